@@ -1,0 +1,62 @@
+package dcb
+
+// AppendRequest commits Events atomically if Condition and all Limits hold.
+type AppendRequest struct {
+	Events    []Event
+	Condition *AppendCondition
+	Limits    []Limit
+	// IdempotencyKey makes resends safe. One is generated when it is empty.
+	IdempotencyKey string
+	// ReturnMissedEvents asks that a conflict error carry Error.Missed.
+	ReturnMissedEvents bool
+}
+
+// AppendCondition refuses an append if an event that matches
+// FailIfEventsMatch has a position greater than After.
+type AppendCondition struct {
+	FailIfEventsMatch Query
+	After             uint64
+	// ItemAfter, when not empty, has one position per query item. Item i is
+	// checked after max(After, ItemAfter[i]).
+	ItemAfter []uint64
+	// Chain is set when the writer also saw events that were still in flight.
+	Chain *ChainLink
+}
+
+// ChainLink makes an append a member of a chain: a pipeline of appends that
+// one writer sends, in Index order, on one stream to one gateway.
+//
+// The member commits only if every member in DependsOn committed (a duplicate
+// does not count), and at most SeenCounts[i] events match item i after that
+// item's position. If DependsOn transitively covers the counted events, and
+// they all commit after that position, no unseen matching event can exist.
+type ChainLink struct {
+	// ID is a random non-zero number chosen by the writer.
+	ID uint64
+	// Index increases by 1 with each member sent, from 1. A decision that is
+	// executed again takes a new index.
+	Index uint64
+	// DependsOn lists indexes in (Index-MaxChainDistance, Index). One that the
+	// gateway has not seen fails the member with CodeDependencyFailed.
+	DependsOn []uint64
+	// SeenCounts is empty (all zero) or has one count per query item.
+	SeenCounts []uint64
+}
+
+// Limit bounds the total of the events that match Item after After, the
+// append's own events included. A nil bound is not checked.
+type Limit struct {
+	Item        QueryItem `json:"item"`
+	After       uint64    `json:"after,omitempty"`
+	MaxCount    *uint64   `json:"maxCount,omitempty"`
+	MaxQuantity *int64    `json:"maxQuantity,omitempty"`
+	MinQuantity *int64    `json:"minQuantity,omitempty"`
+}
+
+// AppendResult gives the consecutive positions of a committed append.
+type AppendResult struct {
+	FirstPosition uint64 `json:"firstPosition"`
+	LastPosition  uint64 `json:"lastPosition"`
+	// Duplicate is true when an earlier call with the same key committed.
+	Duplicate bool `json:"duplicate"`
+}

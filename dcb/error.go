@@ -1,0 +1,64 @@
+package dcb
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// Code classifies an error. Every code except CodeOutcomeUnknown guarantees
+// that the call did not commit.
+type Code string
+
+// The error codes.
+const (
+	CodeConflict             Code = "conflict"
+	CodeLimitExceeded        Code = "limit_exceeded"
+	CodeDependencyFailed     Code = "dependency_failed"
+	CodeIdempotencyKeyReused Code = "idempotency_key_reused"
+	CodeInvalidArgument      Code = "invalid_argument"
+	CodeOverloaded           Code = "overloaded"
+	CodeUnavailable          Code = "unavailable"
+	CodeUnauthenticated      Code = "unauthenticated"
+	CodePermissionDenied     Code = "permission_denied"
+	CodeOutcomeUnknown       Code = "outcome_unknown"
+)
+
+// Error is a failure reported by the store.
+type Error struct {
+	Code    Code
+	Message string
+	// Position is a conflicting event's position for CodeConflict, and the
+	// original append's first position for CodeIdempotencyKeyReused.
+	Position uint64
+	// RetryAfter is the suggested delay for CodeOverloaded and CodeConflict.
+	RetryAfter time.Duration
+	// LimitIndex and Total describe CodeLimitExceeded. Total includes the
+	// refused append's own events.
+	LimitIndex int
+	Total      Total
+	// TooLarge marks a CodeInvalidArgument caused by a byte size limit.
+	TooLarge bool
+	// Missed is the first page of the events that the condition matches. It is
+	// set, on a best-effort basis, for AppendRequest.ReturnMissedEvents.
+	Missed *ReadPage
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Message }
+
+// Errorf returns an Error with code and a formatted message.
+func Errorf(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// GetCode returns the code of err: "" for nil, and CodeOutcomeUnknown for an
+// error that does not wrap an Error.
+func GetCode(err error) Code {
+	if err == nil {
+		return ""
+	}
+	if storeError, ok := errors.AsType[*Error](err); ok {
+		return storeError.Code
+	}
+	return CodeOutcomeUnknown
+}

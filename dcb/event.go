@@ -1,0 +1,31 @@
+// Package dcb defines the data model of a dynamic consistency boundary store:
+// events, queries, conditions, requests, results and errors.
+package dcb
+
+import "time"
+
+// Event is an immutable fact. Type and Tags are compared byte for byte.
+type Event struct {
+	Type string
+	// Tags is a set: order and repetition carry no meaning.
+	Tags     []string
+	Data     []byte
+	Metadata map[string]string
+	// Quantity is the amount that limits and counts sum. Nil means 1.
+	Quantity *int64
+}
+
+// GetQuantity returns Quantity, or 1 when it is nil.
+func (e *Event) GetQuantity() int64 {
+	if e.Quantity == nil {
+		return 1
+	}
+	return *e.Quantity
+}
+
+// SequencedEvent is a committed event. Positions are dense from 1.
+type SequencedEvent struct {
+	Event
+	Position  uint64
+	Timestamp time.Time
+}

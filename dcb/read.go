@@ -1,0 +1,74 @@
+package dcb
+
+// ReadRequest selects the events that match Query with After < position < Before.
+type ReadRequest struct {
+	Query Query
+	After uint64
+	// ItemAfter, when not empty, has one position per query item. Item i
+	// selects only events after max(After, ItemAfter[i]).
+	ItemAfter []uint64
+	// Before is exclusive; 0 means no upper bound.
+	Before    uint64
+	Backwards bool
+	// Limit is the maximum event count; 0 means no limit.
+	Limit uint64
+	// Head, when not 0, is the ReadPage.Head of the read that this request
+	// continues. When 0, the read takes a fresh, linearizable head.
+	Head uint64
+}
+
+// ReadPage is a size-bounded part of a read.
+type ReadPage struct {
+	Events []SequencedEvent
+	// Head is the position at which the read is evaluated.
+	Head uint64
+	// Position, on the last page, is safe as a condition's After and as a
+	// cursor: the last event's position for a forward read cut by Limit, and
+	// otherwise min(Head, Before-1). When HasMore is set it is the cursor that
+	// ReadRequest.ContinueAfter uses.
+	Position uint64
+	// HasMore is true when further pages follow. Such a page may be empty.
+	HasMore bool
+}
+
+// ContinueAfter returns the request for the page that follows page, which
+// must have HasMore set.
+func (r ReadRequest) ContinueAfter(page *ReadPage) ReadRequest {
+	r.Head = page.Head
+	if r.Backwards {
+		r.Before = page.Position
+	} else {
+		r.After = page.Position
+	}
+	if r.Limit > 0 {
+		r.Limit -= uint64(len(page.Events))
+	}
+	return r
+}
+
+// CountRequest asks for the total of each item after After.
+type CountRequest struct {
+	Items []QueryItem `json:"items"`
+	After uint64      `json:"after,omitempty"`
+}
+
+// Total is the number of matching events and the sum of their quantities.
+type Total struct {
+	Count    uint64 `json:"count"`
+	Quantity int64  `json:"quantity"`
+}
+
+// CountResult holds one total per requested item, all taken at Position.
+type CountResult struct {
+	Totals   []Total `json:"totals"`
+	Position uint64  `json:"position"`
+}
+
+// Update is one delivery of a subscription. Without events it is a checkpoint.
+type Update struct {
+	Events []SequencedEvent
+	// Position is the resume cursor: every matching event up to it was delivered.
+	Position uint64
+	// CaughtUp marks the update with which the subscription first reached the head.
+	CaughtUp bool
+}

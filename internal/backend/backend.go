@@ -1,0 +1,33 @@
+// Package backend is the boundary between the public API and the gateway.
+package backend
+
+import "github.com/wildgate/tagstore/dcb"
+
+// Call is one asynchronous operation. Request must be valid, and must not be
+// modified before Done runs. Done runs exactly once, within a few seconds,
+// possibly on a state machine's goroutine: it must only enqueue the result and
+// never block. Its error is nil or a *dcb.Error.
+type Call[Request, Result any] struct {
+	Request Request
+	Done    func(Result, error)
+}
+
+// The calls of a Backend.
+type (
+	// AppendCall commits one append. ReturnMissedEvents is left to the caller.
+	AppendCall = Call[*dcb.AppendRequest, dcb.AppendResult]
+	// ReadCall reads one page of at most about 2 MiB.
+	ReadCall = Call[*dcb.ReadRequest, dcb.ReadPage]
+	// CountCall computes totals at a linearizable head. Without items it
+	// returns only that head.
+	CountCall = Call[*dcb.CountRequest, dcb.CountResult]
+)
+
+// Backend is one gateway lane. It is safe for concurrent use and never blocks
+// on the cluster. Calls submitted by one goroutine start in order, so all
+// members of a chain must use the same lane. It does not retain the slices.
+type Backend interface {
+	SubmitAppends(calls []AppendCall)
+	SubmitReads(calls []ReadCall)
+	SubmitCounts(calls []CountCall)
+}

@@ -1,0 +1,57 @@
+// Package protocol defines the messages between state machines and their
+// versioned encoding.
+package protocol
+
+// NodeID identifies a node by its advertised peer address, "host:port".
+type NodeID string
+
+// Actor identifies a state machine within a node.
+type Actor uint8
+
+// The actors. Gateway lane i is ActorGateway+i; each lane has its own lease.
+const (
+	ActorMembership Actor = iota
+	ActorSequencer
+	ActorReplica
+	ActorGateway
+)
+
+// Address identifies a state machine in the cluster.
+type Address struct {
+	Node  NodeID
+	Actor Actor
+}
+
+// Message is a pointer to one of this package's message structs.
+type Message any
+
+// PartitionID is an index into ClusterMap.Partitions.
+type PartitionID uint16
+
+// MaxPartitionCount bounds the partition count of a cluster.
+const MaxPartitionCount = 1024
+
+// PartitionSet is a bitmap of partitions. The zero value is empty.
+type PartitionSet []uint64
+
+// Contains reports whether partition is in the set.
+func (s PartitionSet) Contains(partition PartitionID) bool {
+	return int(partition/64) < len(s) && s[partition/64]&(1<<(partition%64)) != 0
+}
+
+// Add inserts partition.
+func (s *PartitionSet) Add(partition PartitionID) {
+	for int(partition/64) >= len(*s) {
+		*s = append(*s, 0)
+	}
+	(*s)[partition/64] |= 1 << (partition % 64)
+}
+
+// LeaseID is the index of the log entry that granted a gateway lease.
+type LeaseID uint64
+
+// AttemptID identifies one prepared record. Sequence counts from 1 per lease.
+type AttemptID struct {
+	Lease    LeaseID
+	Sequence uint64
+}

@@ -1,0 +1,98 @@
+package protocol
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Roles is the set of roles that a node may take.
+type Roles uint8
+
+// The roles.
+const (
+	RoleGateway Roles = 1 << iota
+	RoleSequencer
+	RoleStorage
+)
+
+// NodeInfo is what a node states about itself when it registers.
+type NodeInfo struct {
+	ID          NodeID
+	GRPCAddress string
+	HTTPAddress string
+	Zone        string
+	Machine     string
+	Roles       Roles
+}
+
+// Node is a registered member of the cluster.
+type Node struct {
+	NodeInfo
+	// Nonce identifies the process start that registered Incarnation.
+	Nonce uint64
+	// Incarnation is the index of the log entry that registered the latest start.
+	Incarnation uint64
+	// StartPosition is the head at that entry.
+	StartPosition uint64
+	// Down is set while the node's heartbeats are missing. It is a hint only.
+	Down     bool
+	Draining bool
+}
+
+// Partition is the placement of one partition.
+type Partition struct {
+	// Replicas are the nodes of which a majority must store each record.
+	Replicas []NodeID
+	// Learner, if set, copies the partition before it replaces Source, or
+	// before it is added when Source is empty.
+	Learner NodeID
+	Source  NodeID
+	// Outgoing, if set, was replaced. It keeps and serves its data until its
+	// successor has durably applied SwapPosition.
+	Outgoing NodeID
+	// SwapPosition is the head at the latest change of Replicas.
+	SwapPosition uint64
+	// ChangedVersion is the map version of the latest change of Replicas or of
+	// a replica's incarnation. A quorum counted under an older map is void.
+	ChangedVersion uint64
+}
+
+// Voter is a member of the sequencer's Raft group.
+type Voter struct {
+	Node     NodeID
+	MemberID uint64
+	Learner  bool
+}
+
+// ClusterMap is the replicated membership and placement. It is immutable once
+// published; a change produces a new map.
+type ClusterMap struct {
+	ClusterID uint64
+	Hasher    Hasher
+	// Version is the index of the log entry that produced this map.
+	Version uint64
+	// Nodes is sorted by ID.
+	Nodes      []Node
+	Partitions []Partition
+	Voters     []Voter
+}
+
+// FindNode returns the node with id, or nil.
+func (m *ClusterMap) FindNode(id NodeID) *Node {
+	index, found := slices.BinarySearchFunc(m.Nodes, id, func(node Node, id NodeID) int { return cmp.Compare(node.ID, id) })
+	if !found {
+		return nil
+	}
+	return &m.Nodes[index]
+}
+
+// View is delivered reliably and in order to every other machine of a node
+// when the node has registered, and whenever a field changes. It never crosses
+// the network.
+type View struct {
+	Map *ClusterMap
+	// Leader is the last known sequencer leader.
+	Leader NodeID
+	// Incarnation belongs to this process start; Map already contains it.
+	Incarnation uint64
+}

@@ -1,0 +1,146 @@
+package protocol
+
+// This file holds the messages between a gateway and the sequencer.
+
+// NotLeader answers a request that reached a node that does not lead.
+type NotLeader struct {
+	// Leader is empty when no leader is known.
+	Leader NodeID
+}
+
+// LeaseRequest asks for a gateway lease. Repeating a Nonce returns the same
+// lease while that lease is live.
+type LeaseRequest struct{ Nonce uint64 }
+
+// LeaseGrant answers a LeaseRequest once its log entry has committed.
+type LeaseGrant struct {
+	Nonce uint64
+	Lease LeaseID
+	Head  uint64
+}
+
+// LeaseExpired answers a CommitBatch whose lease's expiry has committed. The
+// outcome of every unanswered batch of that lease is unknown.
+type LeaseExpired struct{ Lease LeaseID }
+
+// CommitBatch asks for verdicts on Requests, in order. A batch is decided
+// once: a resend returns the recorded verdicts. With Number 0 and no requests
+// it is a heartbeat, which renews the lease, advances the watermarks, and is
+// answered by a VerdictBatch with Number 0.
+type CommitBatch struct {
+	Lease LeaseID
+	// Number counts from 1 per lease. Batches are decided in arrival order.
+	Number uint64
+	// BatchWatermark states that the gateway holds the verdicts of all batches
+	// with a lower number. The sequencer forgets and thereafter ignores those.
+	BatchWatermark uint64
+	// Watermark fences every attempt with a lower sequence.
+	Watermark uint64
+	// MapVersion is the map under which the gateway counted the quorums.
+	MapVersion uint64
+	Requests   []CommitRequest
+}
+
+// CommitRequest describes one attempt, without payloads.
+type CommitRequest struct {
+	Sequence uint64
+	// Partitions store the record, sorted. It is empty when the gateway wrote
+	// nothing because it expects a refusal. Such a request never commits: if
+	// it passes every check, its verdict is VerdictRetry.
+	Partitions []PartitionID
+	Key        Fingerprint
+	// Digest identifies the events, to tell a duplicate from a reused key.
+	Digest uint64
+	// KeyChecked is the position up to which a partition did not find Key.
+	KeyChecked uint64
+	// DependsOn lists sequences of the same lease that must have committed.
+	DependsOn []uint64
+	Events    []EventSummary
+	Guards    []Guard
+}
+
+// EventSummary is what the sequencer needs to match one event.
+type EventSummary struct {
+	Type     Fingerprint
+	Tags     []Fingerprint
+	Quantity int64
+}
+
+// Item is a query item as fingerprints, without repetitions. An item with
+// neither types nor tags matches every event.
+type Item struct {
+	Types []Fingerprint
+	Tags  []Fingerprint
+}
+
+// Guard bounds the total of the events that match Item. A condition item is a
+// guard with MaxCount 0, or the seen count of a chain member.
+type Guard struct {
+	Item Item
+	// Base is the total in (after, Checked], and Checked >= after. The
+	// sequencer adds the events after Checked.
+	Base    Total
+	Checked uint64
+	// MaxCount bounds the count.
+	MaxCount uint64
+	// IsLimit adds the request's own events to the total, and enables
+	// MinQuantity and MaxQuantity.
+	IsLimit     bool
+	MinQuantity int64
+	MaxQuantity int64
+}
+
+// VerdictCode is the decision on one CommitRequest.
+type VerdictCode uint8
+
+// The verdict codes.
+const (
+	// VerdictCommitted: Position is the first event's.
+	VerdictCommitted VerdictCode = iota
+	// VerdictRetry: the map is outdated or a check ends before the window. The
+	// gateway may submit the same attempt in a new batch.
+	VerdictRetry
+	// VerdictFenced: Sequence is below the lease's watermark.
+	VerdictFenced
+	// VerdictDuplicate and VerdictKeyReused: Position is the first position of
+	// the append that holds the key.
+	VerdictDuplicate
+	VerdictKeyReused
+	// VerdictDependencyFailed: a sequence in DependsOn is not known to have committed.
+	VerdictDependencyFailed
+	// VerdictGuardFailed: guard GuardIndex is out of bounds with Total. Position
+	// is the latest match after Guard.Checked, or 0 if there is none.
+	VerdictGuardFailed
+	// VerdictBeyondHead: Checked of guard GuardIndex exceeds the head, Position.
+	VerdictBeyondHead
+)
+
+// Verdict is a decision with the details that its code defines.
+type Verdict struct {
+	Code       VerdictCode
+	Position   uint64
+	GuardIndex uint32
+	Total      Total
+}
+
+// VerdictBatch answers a CommitBatch after its log entry has committed.
+type VerdictBatch struct {
+	Lease    LeaseID
+	Number   uint64
+	Verdicts []Verdict
+	// Head is a committed position.
+	Head uint64
+	// WindowStart is the lowest checked position that the leader accepts now.
+	WindowStart uint64
+	// Map is set when the batch's MapVersion caused a VerdictRetry.
+	Map *ClusterMap
+}
+
+// HeadRequest asks the leader for a linearizable head.
+type HeadRequest struct{ ID uint64 }
+
+// HeadReply answers a HeadRequest.
+type HeadReply struct {
+	ID   uint64
+	Head uint64
+}

@@ -1,0 +1,80 @@
+package protocol
+
+// This file holds the messages between a replica and the sequencer.
+
+// FeedRequest is a long poll for the commits of Partitions after After. Any
+// member of the Raft group answers from its applied state, as soon as its
+// head exceeds After and otherwise after about 100 ms. A replica may have
+// several requests outstanding.
+type FeedRequest struct {
+	ID            uint64
+	After         uint64
+	Partitions    PartitionSet
+	IncludeFences bool
+}
+
+// FeedFrame lists every commit in (From, To] of the requested partitions. To
+// is the last position of an append, or equals From.
+type FeedFrame struct {
+	ID       uint64
+	From, To uint64
+	// Head is the sender's applied head. To is below it when the frame reached
+	// its size bound.
+	Head uint64
+	// Leader is the sender's hint; the leader's feed has the lowest latency.
+	Leader NodeID
+	// Partitions omits those with no commits in the range and no gap.
+	Partitions []PartitionFeed
+	// Fences is set only on request, and only when To equals Head.
+	Fences *Fences
+}
+
+// PartitionFeed is one partition's part of a FeedFrame.
+type PartitionFeed struct {
+	Partition PartitionID
+	// Trimmed is the last position of the partition's latest commit that the
+	// sequencer no longer holds. If it exceeds From, the replica must copy
+	// (From, Trimmed] from a peer before it applies Commits.
+	Trimmed uint64
+	Commits []Commit
+}
+
+// Commit assigns an attempt its first position.
+type Commit struct {
+	Attempt  AttemptID
+	Position uint64
+	// Timestamp is in microseconds since the Unix epoch, and never decreases.
+	Timestamp int64
+}
+
+// Fences is the lease table at the frame's To: a fenced attempt either
+// committed at or before To, or never commits.
+type Fences struct {
+	// Index is the applied log index. A lease at or below it that is absent
+	// from Leases has expired.
+	Index uint64
+	// MapVersion is the map at Index. A replica drops records only if its own
+	// map is at least as new, since it may host partitions unknown to it.
+	MapVersion uint64
+	// Leases is sorted by Lease.
+	Leases []LeaseFence
+}
+
+// LeaseFence fences the attempts of Lease with a sequence below Watermark.
+type LeaseFence struct {
+	Lease     LeaseID
+	Watermark uint64
+}
+
+// ProgressReport tells the leader what a node has durably applied. It drives
+// feed trimming and replica moves, and is sent about twice a second.
+type ProgressReport struct {
+	Incarnation uint64
+	Partitions  []PartitionProgress
+}
+
+// PartitionProgress is the durable applied position of one hosted partition.
+type PartitionProgress struct {
+	Partition PartitionID
+	Durable   uint64
+}

@@ -1,0 +1,230 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"maps"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// Record is the immutable, canonical encoding of one append. The same bytes
+// travel from the gateway to the log of every node that stores them:
+//
+//	record   = bytes(key) uvarint(event count) bytes(event)...
+//	bytes(x) = uvarint(len(x)) x
+type Record []byte
+
+// EncodedEvent is one event of a Record. It has its own checksum, so it can be
+// read and verified without the rest of the record:
+//
+//	event = crc32c(rest) bytes(type) uvarint(tag count) bytes(tag)... varint(quantity)
+//	        uvarint(metadata count) (bytes(name) bytes(value))... data
+//
+// Tags and metadata names are sorted and distinct.
+type EncodedEvent []byte
+
+// ErrCorruptRecord reports a malformed encoding or a checksum mismatch.
+var ErrCorruptRecord = errors.New("record is malformed or fails its checksum")
+
+const checksumBytes = 4
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// NormalizeNames returns names sorted and distinct. It never modifies names,
+// and copies only if it has to.
+func NormalizeNames(names []string) []string {
+	for index := 1; index < len(names); index++ {
+		if names[index-1] >= names[index] {
+			sorted := slices.Clone(names)
+			slices.Sort(sorted)
+			return slices.Compact(sorted)
+		}
+	}
+	return names
+}
+
+// EncodeRecord encodes an append.
+func EncodeRecord(key string, events []dcb.Event) Record {
+	capacity := len(key) + 8
+	for index := range events {
+		event := &events[index]
+		capacity += 16 + len(event.Type) + len(event.Data)
+		for _, tag := range event.Tags {
+			capacity += 2 + len(tag)
+		}
+	}
+	record := appendString(make([]byte, 0, capacity), key)
+	record = binary.AppendUvarint(record, uint64(len(events)))
+	for index := range events {
+		start := len(record)
+		record = appendEvent(record, &events[index])
+		var prefix [binary.MaxVarintLen64]byte
+		record = slices.Insert(record, start, binary.AppendUvarint(prefix[:0], uint64(len(record)-start))...)
+	}
+	return record
+}
+
+func appendString(buffer []byte, value string) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
+}
+
+func appendEvent(buffer []byte, event *dcb.Event) []byte {
+	start := len(buffer)
+	buffer = appendString(append(buffer, 0, 0, 0, 0), event.Type)
+	tags := NormalizeNames(event.Tags)
+	buffer = binary.AppendUvarint(buffer, uint64(len(tags)))
+	for _, tag := range tags {
+		buffer = appendString(buffer, tag)
+	}
+	buffer = binary.AppendVarint(buffer, event.GetQuantity())
+	buffer = binary.AppendUvarint(buffer, uint64(len(event.Metadata)))
+	if len(event.Metadata) > 0 {
+		for _, name := range slices.Sorted(maps.Keys(event.Metadata)) {
+			buffer = appendString(appendString(buffer, name), event.Metadata[name])
+		}
+	}
+	buffer = append(buffer, event.Data...)
+	binary.LittleEndian.PutUint32(buffer[start:], crc32.Checksum(buffer[start+checksumBytes:], castagnoliTable))
+	return buffer
+}
+
+// fieldReader consumes length-prefixed fields. After a malformed field it
+// returns zero values and failed stays set.
+type fieldReader struct {
+	rest   []byte
+	failed bool
+}
+
+func (r *fieldReader) readUvarint() uint64 {
+	value, size := binary.Uvarint(r.rest)
+	if size <= 0 {
+		r.rest, r.failed = nil, true
+		return 0
+	}
+	r.rest = r.rest[size:]
+	return value
+}
+
+func (r *fieldReader) readVarint() int64 {
+	value := r.readUvarint()
+	return int64(value>>1) ^ -int64(value&1)
+}
+
+// readLength reads a count of elements that each take at least one byte.
+func (r *fieldReader) readLength() int {
+	length := r.readUvarint()
+	if length > uint64(len(r.rest)) {
+		r.rest, r.failed = nil, true
+		return 0
+	}
+	return int(length)
+}
+
+func (r *fieldReader) readBytes() []byte {
+	length := r.readLength()
+	value := r.rest[:length:length]
+	r.rest = r.rest[length:]
+	return value
+}
+
+// RecordReader iterates over a Record without allocating.
+type RecordReader struct {
+	// Key aliases the record.
+	Key        string
+	EventCount int
+	fields     fieldReader
+	size       int
+	events     []byte
+}
+
+// Open parses the record's header.
+func (r Record) Open() (RecordReader, error) {
+	reader := RecordReader{fields: fieldReader{rest: r}, size: len(r)}
+	reader.Key = viewString(reader.fields.readBytes())
+	reader.events = reader.fields.rest
+	reader.EventCount = reader.fields.readLength()
+	if reader.EventCount == 0 {
+		return RecordReader{}, ErrCorruptRecord
+	}
+	return reader, nil
+}
+
+// ComputeDigest returns the keyed hash of all events of the record.
+func (r *RecordReader) ComputeDigest(hasher Hasher) uint64 {
+	return hasher.hash(domainDigest, r.events).Low
+}
+
+// ReadEvent returns the next event and its byte offset in the record. It may
+// be called EventCount times.
+func (r *RecordReader) ReadEvent() (event EncodedEvent, offset int, err error) {
+	event = r.fields.readBytes()
+	if r.fields.failed {
+		return nil, 0, ErrCorruptRecord
+	}
+	return event, r.size - len(r.fields.rest) - len(event), nil
+}
+
+// EventHeader holds the indexed fields of an event. Its strings alias the encoding.
+type EventHeader struct {
+	Type     string
+	Tags     []string
+	Quantity int64
+}
+
+// VerifyChecksum returns ErrCorruptRecord unless the event is intact.
+func (e EncodedEvent) VerifyChecksum() error {
+	if len(e) <= checksumBytes || binary.LittleEndian.Uint32(e) != crc32.Checksum(e[checksumBytes:], castagnoliTable) {
+		return ErrCorruptRecord
+	}
+	return nil
+}
+
+// DecodeHeader verifies the event and fills header, reusing header.Tags.
+func (e EncodedEvent) DecodeHeader(header *EventHeader) error {
+	if e.readHeader(header).failed {
+		return ErrCorruptRecord
+	}
+	return nil
+}
+
+func (e EncodedEvent) readHeader(header *EventHeader) fieldReader {
+	if e.VerifyChecksum() != nil {
+		return fieldReader{failed: true}
+	}
+	fields := fieldReader{rest: e[checksumBytes:]}
+	header.Type = viewString(fields.readBytes())
+	tagCount := fields.readLength()
+	header.Tags = slices.Grow(header.Tags[:0], tagCount)
+	for range tagCount {
+		header.Tags = append(header.Tags, viewString(fields.readBytes()))
+	}
+	header.Quantity = fields.readVarint()
+	return fields
+}
+
+// Decode verifies and decodes the event. The result aliases the encoding.
+func (e EncodedEvent) Decode() (dcb.Event, error) {
+	var header EventHeader
+	fields := e.readHeader(&header)
+	event := dcb.Event{Type: header.Type, Tags: header.Tags}
+	if header.Quantity != 1 {
+		event.Quantity = new(header.Quantity)
+	}
+	if entryCount := fields.readLength(); entryCount > 0 {
+		event.Metadata = map[string]string{}
+		for range entryCount {
+			name := viewString(fields.readBytes())
+			event.Metadata[name] = viewString(fields.readBytes())
+		}
+	}
+	if fields.failed {
+		return dcb.Event{}, ErrCorruptRecord
+	}
+	if len(fields.rest) > 0 {
+		event.Data = fields.rest
+	}
+	return event, nil
+}

@@ -1,0 +1,131 @@
+package protocol
+
+// This file holds the messages between a gateway and a replica.
+
+// PrepareBatch asks a node to store Records durably. It may be empty, when
+// the node only hosts partitions that conditions refer to. Resends are harmless.
+type PrepareBatch struct {
+	ID      uint64
+	Lease   LeaseID
+	Records []PreparedRecord
+}
+
+// PreparedRecord is the record of one attempt.
+type PreparedRecord struct {
+	Sequence uint64
+	Record   Record
+}
+
+// PrepareStatus is a node's answer to a whole PrepareBatch.
+type PrepareStatus uint8
+
+// The prepare statuses.
+const (
+	// PrepareStored: every record is durable, or is already fenced.
+	PrepareStored PrepareStatus = iota
+	PrepareOverloaded
+	PrepareDiskFull
+	// PrepareNotReady: the node has not registered or opened its store yet.
+	PrepareNotReady
+)
+
+// PrepareReply answers a PrepareBatch.
+type PrepareReply struct {
+	ID          uint64
+	Status      PrepareStatus
+	Incarnation uint64
+	// Ready holds the partitions for which this acknowledgment counts: those
+	// that the node durably holds up to its StartPosition and, if it was
+	// swapped in, the partition's SwapPosition.
+	Ready PartitionSet
+}
+
+// LookupKind selects what a Lookup computes.
+type LookupKind uint8
+
+// The lookup kinds.
+const (
+	// LookupKey finds the committed append that holds Key.
+	LookupKey LookupKind = iota
+	// LookupTotal sums the matching events.
+	LookupTotal
+	// LookupForward and LookupBackward return the matching events.
+	LookupForward
+	LookupBackward
+)
+
+// Lookup queries the committed history of one partition in (After, Through].
+// An item with tags is served from the postings of Item.Tags[0], which belongs
+// to Partition. An item without tags covers the events whose home is Partition.
+type Lookup struct {
+	ID        uint64
+	Kind      LookupKind
+	Partition PartitionID
+	Key       Fingerprint
+	Item      Item
+	After     uint64
+	// Through 0 means the replica's applied position.
+	Through uint64
+	// MinApplied delays the lookup until the applied position reaches it. It
+	// is at least Through.
+	MinApplied uint64
+	// MaxEvents, when not 0, bounds the events returned. A LookupTotal that
+	// has to scan may stop, with LookupPartial, once it has counted as many.
+	MaxEvents uint32
+	// MaxBytes stops a read after the event that reaches it.
+	MaxBytes uint32
+	// MaxPostings, when not 0, applies to an item with several tags: if
+	// Tags[0] has more postings in the range, the answer is LookupTooCommon.
+	MaxPostings uint32
+}
+
+// LookupBatch carries independent lookups. Their results may arrive in
+// several LookupReply messages, in any order.
+type LookupBatch struct{ Lookups []Lookup }
+
+// LookupStatus is the outcome of one Lookup.
+type LookupStatus uint8
+
+// The lookup statuses.
+const (
+	// LookupComplete covers the whole range. Covered is its upper end, which
+	// may be below After when Through is 0.
+	LookupComplete LookupStatus = iota
+	// LookupPartial stopped at a size or work bound, having made progress. It
+	// covers (After, Covered], or [Covered, Through] for LookupBackward.
+	LookupPartial
+	// LookupTooCommon: see Lookup.MaxPostings.
+	LookupTooCommon
+	// LookupUnavailable: the partition is not hosted, not caught up, damaged
+	// or overloaded here. Another replica may answer.
+	LookupUnavailable
+)
+
+// LookupResult answers one Lookup.
+type LookupResult struct {
+	ID      uint64
+	Status  LookupStatus
+	Covered uint64
+	// Position is the first position of the append found by LookupKey, or the
+	// latest match counted by LookupTotal. It is 0 when there is none.
+	Position uint64
+	// Digest is that of the append found by LookupKey.
+	Digest uint64
+	Total  Total
+	// PostingCount, for an item with several tags, is the number of postings
+	// of Tags[0] in the range.
+	PostingCount uint64
+	// Events are in the direction of the read.
+	Events []StoredEvent
+}
+
+// StoredEvent is a committed event in its stored encoding.
+type StoredEvent struct {
+	Position uint64
+	// Timestamp is in microseconds since the Unix epoch.
+	Timestamp int64
+	Event     EncodedEvent
+}
+
+// LookupReply carries results of lookups from one gateway lane.
+type LookupReply struct{ Results []LookupResult }
