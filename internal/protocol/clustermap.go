@@ -35,7 +35,10 @@ type Node struct {
 	// StartPosition is the head at that entry.
 	StartPosition uint64
 	// Down is set while the node's heartbeats are missing. It is a hint only.
-	Down     bool
+	Down bool
+	// Dead is set once the node has been down for so long that its replicas
+	// and its vote move to other nodes. It implies Down.
+	Dead     bool
 	Draining bool
 }
 

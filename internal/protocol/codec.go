@@ -1,0 +1,204 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"sync"
+)
+
+// ErrMalformedEncoding reports input that Encode cannot have produced.
+var ErrMalformedEncoding = errors.New("encoding is truncated or malformed")
+
+// Codable is a value with a binary encoding.
+type Codable interface {
+	// Code passes each field to codec, in a fixed order. While encoding it must
+	// not write to the value, which other goroutines may be reading.
+	Code(codec *Codec)
+}
+
+// Codec is a visitor that either encodes or decodes the fields that it is
+// given. One method per type serves both directions, so they cannot disagree.
+// After a malformed field every later field decodes as zero.
+type Codec struct {
+	decoding bool
+	output   []byte
+	input    fieldReader
+	previous deltaBases
+	slabs    slabs
+	// fingerprints is a direct-mapped cache that the encoder and the decoder
+	// update identically. It is cleared on first use, since most values have
+	// no fingerprint.
+	fingerprints        [fingerprintSlotCount]Fingerprint
+	fingerprintsCleared bool
+}
+
+// deltaBases holds the latest value of each delta-coded series.
+type deltaBases struct{ position, id, lease, timestamp uint64 }
+
+// fingerprintSlotCount leaves one byte value to mark a literal fingerprint.
+const fingerprintSlotCount = 255
+
+var codecPool = sync.Pool{New: func() any { return new(Codec) }}
+
+// Encode appends the encoding of value to buffer.
+func Encode(buffer []byte, value Codable) []byte {
+	codec := codecPool.Get().(*Codec)
+	defer codec.release()
+	codec.output = buffer
+	value.Code(codec)
+	return codec.output
+}
+
+// Decode fills value, which must be zero, from all of data. Byte slices in
+// value alias data; strings are copies.
+func Decode(data []byte, value Codable) error {
+	codec := codecPool.Get().(*Codec)
+	defer codec.release()
+	codec.decoding, codec.input = true, fieldReader{rest: data}
+	value.Code(codec)
+	if codec.input.failed || len(codec.input.rest) > 0 {
+		return ErrMalformedEncoding
+	}
+	return nil
+}
+
+func (c *Codec) release() {
+	c.decoding, c.output, c.input = false, nil, fieldReader{}
+	c.previous, c.slabs, c.fingerprintsCleared = deltaBases{}, slabs{}, false
+	codecPool.Put(c)
+}
+
+// IsDecoding reports whether the codec writes to the fields that it is given.
+func (c *Codec) IsDecoding() bool { return c.decoding }
+
+// Require makes Decode fail unless condition holds. Encode ignores it.
+func (c *Codec) Require(condition bool) {
+	if !condition {
+		c.input.fail()
+	}
+}
+
+// Uvarint codes value in 1 to 10 bytes.
+func (c *Codec) Uvarint(value *uint64) {
+	if c.decoding {
+		*value = c.input.readUvarint()
+	} else {
+		c.output = binary.AppendUvarint(c.output, *value)
+	}
+}
+
+// Varint codes value in 1 to 10 bytes, by magnitude.
+func (c *Codec) Varint(value *int64) {
+	if c.decoding {
+		*value = c.input.readVarint()
+	} else {
+		c.output = binary.AppendVarint(c.output, *value)
+	}
+}
+
+// Fixed64 codes value in 8 bytes, which suits hashes and nonces.
+func (c *Codec) Fixed64(value *uint64) {
+	if c.decoding {
+		*value = c.input.readFixed64()
+	} else {
+		c.output = binary.LittleEndian.AppendUint64(c.output, *value)
+	}
+}
+
+func (c *Codec) codeByte(value *byte) {
+	if c.decoding {
+		*value = c.input.readByte()
+	} else {
+		c.output = append(c.output, *value)
+	}
+}
+
+// Bool codes up to 8 flags in one byte.
+func (c *Codec) Bool(flags ...*bool) {
+	var packed byte
+	for index, flag := range flags {
+		if *flag {
+			packed |= 1 << index
+		}
+	}
+	c.codeByte(&packed)
+	if c.decoding {
+		c.Require(packed>>len(flags) == 0)
+		for index, flag := range flags {
+			*flag = packed&(1<<index) != 0
+		}
+	}
+}
+
+// Position codes an event position as the difference from the previous one.
+func (c *Codec) Position(value *uint64) { CodeDelta(c, value, &c.previous.position) }
+
+// ID codes a request ID or a sequence as the difference from the previous one.
+func (c *Codec) ID(value *uint64) { CodeDelta(c, value, &c.previous.id) }
+
+// Timestamp codes a timestamp as the difference from the previous one.
+func (c *Codec) Timestamp(value *int64) { CodeDelta(c, value, &c.previous.timestamp) }
+
+// CodeDelta codes value as its signed difference from base, then sets base to value.
+func CodeDelta[T ~uint64 | ~int64](c *Codec, value *T, base *uint64) {
+	if c.decoding {
+		*value = T(*base + uint64(c.input.readVarint()))
+	} else {
+		c.output = binary.AppendVarint(c.output, int64(uint64(*value)-*base))
+	}
+	*base = uint64(*value)
+}
+
+// CodeUint codes an unsigned integer of any width, and rejects overflow.
+func CodeUint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Codec, value *T) {
+	wide := uint64(*value)
+	c.Uvarint(&wide)
+	if c.decoding {
+		*value = T(wide)
+		c.Require(uint64(*value) == wide)
+	}
+}
+
+// CodeString codes a string. The decoded string is a copy, so that a retained
+// name does not pin a network frame.
+func CodeString[T ~string](c *Codec, value *T) {
+	if c.decoding {
+		*value = T(c.input.readBytes())
+	} else {
+		c.output = appendString(c.output, string(*value))
+	}
+}
+
+// CodeBytes codes a byte slice. The decoded slice aliases the input, or is nil if empty.
+func CodeBytes[T ~[]byte](c *Codec, value *T) {
+	if !c.decoding {
+		c.output = appendString(c.output, viewString(*value))
+	} else if decoded := c.input.readBytes(); len(decoded) > 0 {
+		*value = decoded
+	}
+}
+
+// Code takes 1 byte if the fingerprint occurred recently in the same encoding, and otherwise 17.
+func (f *Fingerprint) Code(c *Codec) {
+	if !c.fingerprintsCleared {
+		clear(c.fingerprints[:])
+		c.fingerprintsCleared = true
+	}
+	slot := byte(f.Low % fingerprintSlotCount)
+	if c.fingerprints[slot] != *f {
+		slot = fingerprintSlotCount
+	}
+	c.codeByte(&slot)
+	if slot == fingerprintSlotCount {
+		f.codeLiteral(c)
+		c.fingerprints[f.Low%fingerprintSlotCount] = *f
+	} else if c.decoding {
+		*f = c.fingerprints[slot]
+	}
+}
+
+// codeLiteral bypasses the cache, for a fingerprint that does not repeat.
+func (f *Fingerprint) codeLiteral(c *Codec) {
+	c.Fixed64(&f.High)
+	c.Fixed64(&f.Low)
+}

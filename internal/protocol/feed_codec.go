@@ -1,0 +1,59 @@
+package protocol
+
+// Code implements Codable.
+func (m *FeedRequest) Code(c *Codec) {
+	c.Fixed64(&m.ID)
+	c.Position(&m.After)
+	m.Partitions.Code(c)
+	c.Bool(&m.IncludeFences)
+}
+
+// Code implements Codable.
+func (m *FeedFrame) Code(c *Codec) {
+	c.Fixed64(&m.ID)
+	c.Position(&m.From)
+	c.Position(&m.To)
+	c.Position(&m.Head)
+	m.Leader.Code(c)
+	CodeSlice(c, &m.Partitions, (*PartitionFeed).Code)
+	CodeOptional(c, &m.Fences, (*Fences).Code)
+}
+
+// Code implements Codable.
+func (f *PartitionFeed) Code(c *Codec) {
+	f.Partition.Code(c)
+	c.Uvarint(&f.Trimmed)
+	CodeSlice(c, &f.Commits, (*Commit).Code)
+}
+
+// Code implements Codable.
+func (m *Commit) Code(c *Codec) {
+	m.Attempt.Code(c)
+	c.Position(&m.Position)
+	c.Timestamp(&m.Timestamp)
+}
+
+// Code implements Codable.
+func (f *Fences) Code(c *Codec) {
+	c.Uvarint(&f.Index)
+	c.Uvarint(&f.MapVersion)
+	CodeSlice(c, &f.Leases, (*LeaseFence).Code)
+}
+
+// Code implements Codable.
+func (f *LeaseFence) Code(c *Codec) {
+	f.Lease.Code(c)
+	c.Uvarint(&f.Watermark)
+}
+
+// Code implements Codable.
+func (m *ProgressReport) Code(c *Codec) {
+	c.Uvarint(&m.Incarnation)
+	CodeSlice(c, &m.Partitions, (*PartitionProgress).Code)
+}
+
+// Code implements Codable.
+func (p *PartitionProgress) Code(c *Codec) {
+	p.Partition.Code(c)
+	c.Position(&p.Durable)
+}

@@ -1,0 +1,66 @@
+package protocol
+
+// Code implements Codable.
+func (m *PrepareBatch) Code(c *Codec) {
+	c.Fixed64(&m.ID)
+	m.Lease.Code(c)
+	CodeSlice(c, &m.Records, (*PreparedRecord).Code)
+}
+
+// Code implements Codable.
+func (r *PreparedRecord) Code(c *Codec) {
+	c.ID(&r.Sequence)
+	CodeBytes(c, &r.Record)
+}
+
+// Code implements Codable.
+func (m *PrepareReply) Code(c *Codec) {
+	c.Fixed64(&m.ID)
+	CodeUint(c, &m.Status)
+	c.Uvarint(&m.Incarnation)
+	m.Ready.Code(c)
+}
+
+// Code implements Codable.
+func (l *Lookup) Code(c *Codec) {
+	c.ID(&l.ID)
+	CodeUint(c, &l.Kind)
+	l.Partition.Code(c)
+	l.Key.Code(c)
+	l.Item.Code(c)
+	c.Uvarint(&l.After)
+	c.Uvarint(&l.Through)
+	c.Position(&l.MinApplied)
+	CodeUint(c, &l.MaxEvents)
+	CodeUint(c, &l.MaxBytes)
+	CodeUint(c, &l.MaxPostings)
+}
+
+// Code implements Codable.
+func (m *LookupBatch) Code(c *Codec) {
+	CodeSlice(c, &m.Lookups, (*Lookup).Code)
+}
+
+// Code implements Codable.
+func (r *LookupResult) Code(c *Codec) {
+	c.ID(&r.ID)
+	CodeUint(c, &r.Status)
+	c.Position(&r.Covered)
+	c.Uvarint(&r.Position)
+	c.Uvarint(&r.Digest)
+	r.Total.Code(c)
+	c.Uvarint(&r.PostingCount)
+	codeSlabSlice(c, &r.Events, &c.slabs.storedEvents, (*StoredEvent).Code)
+}
+
+// Code implements Codable.
+func (e *StoredEvent) Code(c *Codec) {
+	c.Position(&e.Position)
+	c.Timestamp(&e.Timestamp)
+	CodeBytes(c, &e.Event)
+}
+
+// Code implements Codable.
+func (m *LookupReply) Code(c *Codec) {
+	CodeSlice(c, &m.Results, (*LookupResult).Code)
+}
