@@ -1,0 +1,178 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/backend"
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+// appendOperation coordinates one append. Its prepares and checks run at the
+// same time; when both are complete it is submitted to the sequencer.
+type appendOperation struct {
+	operation
+	call backend.AppendCall
+	// serial is the index in Gateway.appends.
+	serial uint64
+	record protocol.Record
+	// commit accumulates the results of checks. Its slices are shared with sent
+	// messages, so Guards is cloned before a second round of checks.
+	commit          protocol.CommitRequest
+	participants    []protocol.PartitionID
+	hasGeneratedKey bool
+
+	// skipsWrite is set while a refusal is expected. The commit request then
+	// only resolves the idempotency key and confirms the refusal.
+	skipsWrite bool
+	// conflictPosition, when not 0, is a committed event that fails the guard
+	// at index conflictGuard.
+	conflictPosition uint64
+	conflictGuard    int
+
+	// deliveries name the prepare batches that carried the append under this lease.
+	deliveries       []delivery
+	inlineDeliveries [3]delivery
+	prepareCount     int
+	preparedAt       time.Duration
+
+	// commitBatch is set while a commit request is outstanding. Only then can
+	// the append commit, so at any other time a refusal is definite.
+	commitBatch *commitBatch
+	// isUncertain is set when a commit request was outstanding as its lease
+	// expired. From then on only a key check gives a definite outcome.
+	isUncertain bool
+	committed   bool
+
+	// dependencies are the chain members that must commit first, and dependents
+	// wait for this append to be submitted.
+	dependencies, dependents []*appendOperation
+	hasFailedDependency      bool
+
+	// isParked is set while the append waits behind a rival; see contention.go.
+	isParked   bool
+	admittedBy *contendedItem
+	claims     []itemClaim
+}
+
+func (a *appendOperation) start(g *Gateway) {
+	a.serial = g.appends.push(a)
+	g.session.usedAt = g.now
+	if g.joinChain(a) && g.admitByItem(a) {
+		g.beginAttempt(a)
+	}
+}
+
+// beginAttempt starts the checks of a, unless it has to wait for a rival.
+func (g *Gateway) beginAttempt(a *appendOperation) {
+	if g.screenContention(a); !a.isParked {
+		g.startChecks(a)
+	}
+}
+
+// schedule makes the next Flush advance a.
+func (g *Gateway) schedule(a *appendOperation) { g.runnable = append(g.runnable, a) }
+
+func (g *Gateway) advanceAppends() {
+	// Advancing one append can schedule others.
+	for index := 0; index < len(g.runnable); index++ {
+		g.advanceAppend(g.runnable[index])
+	}
+	clear(g.runnable)
+	g.runnable = g.runnable[:0]
+}
+
+// advanceAppend takes whichever step a is ready for. It is idempotent. It runs
+// in the same Flush that sends the commit batch, so quorums are counted under
+// the map that the batch names.
+func (g *Gateway) advanceAppend(a *appendOperation) {
+	if a.finished || a.isParked || a.commitBatch != nil || g.session.lease == 0 {
+		return
+	}
+	if !a.skipsWrite && a.prepareCount == 0 {
+		g.sendPrepares(a)
+		return
+	}
+	if a.pendingScans > 0 {
+		return
+	}
+	if !a.skipsWrite {
+		if _, isMissing := g.findMissingQuorum(a); isMissing {
+			return
+		}
+	}
+	if g.waitForDependency(a) {
+		return
+	}
+	g.submitCommit(a)
+	g.scheduleDependents(a)
+}
+
+// sweepAppends repeats unanswered prepares and fails appends that timed out.
+func (g *Gateway) sweepAppends() {
+	for serial := g.appends.start; serial < g.appends.getEnd(); serial++ {
+		a := g.appends.get(serial)
+		if a == nil {
+			continue
+		}
+		switch age := g.now - a.startedAt; {
+		case age < prepareResendDelay:
+			return
+		case a.commitBatch != nil:
+			if age >= verdictTimeout {
+				a.fail(g, newSequencerUnavailableError())
+			}
+		case age >= replicaTimeout:
+			a.fail(g, g.explainTimeout(a))
+		case a.prepareCount > 0:
+			g.resendPrepares(a)
+		}
+	}
+}
+
+func (g *Gateway) explainTimeout(a *appendOperation) *dcb.Error {
+	if g.session.lease == 0 {
+		return newSequencerUnavailableError()
+	}
+	if partition, isMissing := g.findMissingQuorum(a); isMissing && a.prepareCount > 0 {
+		return newNoQuorumError(partition, "did not acknowledge in time")
+	}
+	return dcb.Errorf(dcb.CodeUnavailable, "the checks on partitions %v did not finish within %v", a.participants, replicaTimeout)
+}
+
+func (a *appendOperation) fail(g *Gateway, err *dcb.Error) {
+	if a.commitBatch != nil || a.isUncertain {
+		g.env.Probe("gateway.outcome_unknown")
+		err = dcb.Errorf(dcb.CodeOutcomeUnknown, "%s; resend with the same idempotency key", err.Message)
+	}
+	g.finishAppend(a, dcb.AppendResult{}, err)
+}
+
+// finishAppend answers the caller. The watermark may now fence the attempt.
+func (g *Gateway) finishAppend(a *appendOperation, result dcb.AppendResult, err error) {
+	a.close(&g.appendQuota)
+	a.committed = err == nil && !result.Duplicate
+	removeElement(&g.appends, a.serial)
+	g.leaveCommitBatch(a)
+	g.leavePrepareBatches(a)
+	g.leaveChain(a)
+	g.releaseContendedItems(a, result.FirstPosition)
+	a.call.Done(result, err)
+}
+
+// acknowledgeAppend reports that the events of a are at position.
+func (g *Gateway) acknowledgeAppend(a *appendOperation, position uint64, keyExisted bool) {
+	g.finishAppend(a, dcb.AppendResult{
+		FirstPosition: position,
+		LastPosition:  position + uint64(len(a.commit.Events)) - 1,
+		// Only this call's own earlier attempt can hold a generated key.
+		Duplicate: keyExisted && !a.hasGeneratedKey,
+	}, nil)
+}
+
+func (g *Gateway) refuseReusedKey(a *appendOperation, position uint64) {
+	err := dcb.Errorf(dcb.CodeIdempotencyKeyReused,
+		"idempotency key %q was used for other events at position %d", a.call.Request.IdempotencyKey, position)
+	err.Position = position
+	g.finishAppend(a, dcb.AppendResult{}, err)
+}

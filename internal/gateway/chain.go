@@ -1,0 +1,128 @@
+package gateway
+
+import (
+	"maps"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+const (
+	maxChainCount    = 1 << 14
+	chainIdleTimeout = 10 * time.Second
+	// maxChainGap bounds the skipped indexes that are recorded as failed. After
+	// a larger gap the chain forgets all earlier members.
+	maxChainGap = 1024
+)
+
+// chain remembers the outcomes of the recent members of a dcb.ChainLink chain.
+// Forgetting a member is safe: it only fails the member's dependents.
+type chain struct {
+	members ring[chainMember]
+	usedAt  time.Duration
+}
+
+// chainMember is the zero value for a member that failed or never arrived.
+type chainMember struct {
+	unfinished *appendOperation
+	committed  bool
+}
+
+func (a *appendOperation) getChainLink() *dcb.ChainLink {
+	if condition := a.call.Request.Condition; condition != nil {
+		return condition.Chain
+	}
+	return nil
+}
+
+// joinChain resolves the dependencies of a. It returns false if it refused a.
+func (g *Gateway) joinChain(a *appendOperation) bool {
+	link := a.getChainLink()
+	if link == nil {
+		return true
+	}
+	c := g.chains[link.ID]
+	if c == nil {
+		if len(g.chains) >= maxChainCount {
+			a.fail(g, newOverloadedError("the gateway tracks %d chains", maxChainCount))
+			return false
+		}
+		c = &chain{members: ring[chainMember]{start: link.Index}}
+		g.chains[link.ID] = c
+	}
+	c.usedAt = g.now
+	for _, index := range link.DependsOn {
+		if member := c.members.get(index); member.unfinished != nil {
+			a.dependencies = append(a.dependencies, member.unfinished)
+		} else if !member.committed {
+			a.hasFailedDependency, a.skipsWrite = true, true
+		}
+	}
+	c.addMember(link.Index, a)
+	return true
+}
+
+func (c *chain) addMember(index uint64, a *appendOperation) {
+	if end := c.members.getEnd(); index >= end {
+		if index-end > maxChainGap {
+			c.members = ring[chainMember]{start: index}
+		}
+		for c.members.find(index) == nil {
+			if c.members.length == dcb.MaxChainDistance {
+				c.members.pop()
+			}
+			c.members.push(chainMember{})
+		}
+	}
+	// A resend takes the slot only if the earlier send failed.
+	if member := c.members.find(index); member != nil && *member == (chainMember{}) {
+		member.unfinished = a
+	}
+}
+
+// waitForDependency reports whether a must wait, because the sequencer has to
+// receive a dependency's commit request before that of a.
+func (g *Gateway) waitForDependency(a *appendOperation) bool {
+	if a.noteFailedDependencies(); a.isDoomed() {
+		return false
+	}
+	for _, dependency := range a.dependencies {
+		if !dependency.finished && dependency.commitBatch == nil {
+			dependency.dependents = append(dependency.dependents, a)
+			return true
+		}
+	}
+	return false
+}
+
+func (a *appendOperation) noteFailedDependencies() {
+	for _, dependency := range a.dependencies {
+		if dependency.finished && !dependency.committed {
+			a.hasFailedDependency, a.skipsWrite = true, true
+		}
+	}
+}
+
+func (g *Gateway) scheduleDependents(a *appendOperation) {
+	g.runnable = append(g.runnable, a.dependents...)
+	a.dependents = nil
+}
+
+// leaveChain records the outcome of the finished append a.
+func (g *Gateway) leaveChain(a *appendOperation) {
+	link := a.getChainLink()
+	if link == nil {
+		return
+	}
+	g.scheduleDependents(a)
+	a.dependencies = nil
+	if c := g.chains[link.ID]; c != nil {
+		if member := c.members.find(link.Index); member != nil && member.unfinished == a {
+			*member = chainMember{committed: a.committed}
+		}
+	}
+}
+
+func (g *Gateway) expireChains() {
+	maps.DeleteFunc(g.chains, func(_ uint64, c *chain) bool { return g.now-c.usedAt >= chainIdleTimeout })
+}

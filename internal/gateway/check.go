@@ -1,0 +1,94 @@
+package gateway
+
+import (
+	"math"
+
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+// maxWindowScan bounds the positions over which the sequencer, rather than a
+// partition, matches an item with several tags, which it does event by event.
+const maxWindowScan = 1 << 15
+
+// getRecentPosition returns the position that a check must cover. It leaves a
+// margin for the window to slide before the commit request arrives.
+func (g *Gateway) getRecentPosition() uint64 {
+	return g.windowStart + (g.head-g.windowStart)/8
+}
+
+// startChecks asks partitions for whatever the conflict window cannot tell: the
+// history of the key and of each guard up to a recent position. It continues
+// from earlier results, so it also serves a recheck.
+func (g *Gateway) startChecks(a *appendOperation) {
+	recent := g.getRecentPosition()
+	if a.hasGeneratedKey && !a.isUncertain {
+		a.commit.KeyChecked = g.head
+	} else if a.commit.KeyChecked < recent {
+		g.startLookup(&scan{owner: a, request: protocol.Lookup{
+			Kind: protocol.LookupKey, Key: a.commit.Key, MinApplied: recent,
+			Partition: g.topology.clusterMap.Hasher.GetPartition(a.commit.Key),
+		}})
+	}
+	if !a.isDoomed() {
+		for index := range a.commit.Guards {
+			g.checkGuard(a, index, recent)
+		}
+	}
+	g.schedule(a)
+}
+
+// isDoomed reports whether only an existing key can still change the outcome.
+func (a *appendOperation) isDoomed() bool { return a.conflictPosition != 0 || a.hasFailedDependency }
+
+func (g *Gateway) checkGuard(a *appendOperation, index int, recent uint64) {
+	guard := &a.commit.Guards[index]
+	if len(guard.Item.Tags) > 1 && g.head > maxWindowScan {
+		recent = max(recent, g.head-maxWindowScan)
+	}
+	if guard.Checked >= recent {
+		return
+	}
+	request := protocol.Lookup{Kind: protocol.LookupTotal, Item: guard.Item, After: guard.Checked, MinApplied: recent}
+	if !guard.IsLimit && guard.MaxCount < math.MaxUint32 {
+		request.MaxEvents = uint32(guard.MaxCount) + 1
+	}
+	if len(guard.Item.Tags) == 0 {
+		// The totals of several partitions add up only at a common position.
+		request.Through, request.MinApplied = g.head, g.head
+	}
+	g.createItemScans(a, index, request, g.startLookup)
+}
+
+func (a *appendOperation) handleScanResult(g *Gateway, s *scan, result *protocol.LookupResult) {
+	switch {
+	case s.request.Kind == protocol.LookupTotal:
+		a.addGuardResult(s.index, result)
+		if result.Status == protocol.LookupPartial && !a.isDoomed() {
+			s.skipCovered(result)
+			g.startLookup(s)
+		}
+	case result.Position == 0:
+		a.commit.KeyChecked = result.Covered
+	case result.Digest == a.commit.Digest:
+		g.acknowledgeAppend(a, result.Position, true)
+	default:
+		g.refuseReusedKey(a, result.Position)
+	}
+	if a.pendingScans == 0 {
+		g.schedule(a)
+	}
+}
+
+func (a *appendOperation) addGuardResult(index int, result *protocol.LookupResult) {
+	guard := &a.commit.Guards[index]
+	guard.Base = guard.Base.Add(result.Total)
+	guard.Checked = max(guard.Checked, result.Covered)
+	if !guard.IsLimit && guard.Base.Count > guard.MaxCount && result.Position > a.conflictPosition {
+		a.markConflict(index, result.Position)
+	}
+}
+
+// markConflict records that the committed event at position fails a guard.
+func (a *appendOperation) markConflict(guardIndex int, position uint64) {
+	a.conflictGuard, a.conflictPosition, a.skipsWrite = guardIndex, position, true
+}

@@ -1,0 +1,112 @@
+package gateway
+
+import (
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+// maxCommitBatchWeight ends a batch after the append whose weight reaches it.
+const maxCommitBatchWeight = 4 << 20
+
+// commitBatch is one numbered CommitBatch. Its requests and map version are
+// the same in every resend.
+type commitBatch struct {
+	number     uint64
+	mapVersion uint64
+	requests   []protocol.CommitRequest
+	appends    []*appendOperation
+	weight     int64
+	// waiterCount counts the appends that still wait for the verdicts.
+	waiterCount int
+}
+
+// submitCommit adds the commit request of a to a batch of the current Flush.
+func (g *Gateway) submitCommit(a *appendOperation) {
+	s := &g.session
+	batch := s.batches.get(s.batches.getEnd() - 1)
+	if batch == nil || batch.number < s.unsentNumber || batch.weight >= maxCommitBatchWeight {
+		batch = &commitBatch{mapVersion: g.topology.clusterMap.Version}
+		batch.number = s.batches.push(batch)
+	}
+	batch.appends = append(batch.appends, a)
+	batch.weight += a.weight
+	batch.waiterCount++
+	a.commitBatch = batch
+}
+
+// neverCommitted names sequence 0, which no attempt has.
+var neverCommitted = []uint64{0}
+
+func (g *Gateway) buildCommitRequest(a *appendOperation) protocol.CommitRequest {
+	request := a.commit
+	request.Sequence = g.session.getSequence(a.serial)
+	if a.skipsWrite {
+		request.Partitions = nil
+	}
+	if a.isDoomed() {
+		// The sequencer tests the key first, and then refuses the request.
+		request.Guards, request.DependsOn = nil, neverCommitted
+		return request
+	}
+	for _, dependency := range a.dependencies {
+		switch {
+		case !dependency.finished:
+			request.DependsOn = append(request.DependsOn, g.session.getSequence(dependency.serial))
+		case !dependency.committed:
+			request.DependsOn = append(request.DependsOn, neverCommitted...)
+		}
+	}
+	return request
+}
+
+// sendCommitBatches sends the new batches. When no verdict has arrived for the
+// oldest batch in time, or the leader changed, it first resends the others.
+func (g *Gateway) sendCommitBatches() {
+	s := &g.session
+	first := max(s.unsentNumber, s.batches.start)
+	if first > s.batches.start && g.now >= s.resendAt {
+		g.env.Probe("gateway.commit_batch_resent")
+		first = s.batches.start
+	}
+	if first == s.batches.start {
+		s.resendAt = g.now + sessionResendDelay
+	}
+	s.unsentNumber = s.batches.getEnd()
+	for number := first; number < s.unsentNumber; number++ {
+		if batch := s.batches.get(number); batch != nil {
+			g.sendCommitBatch(batch)
+		}
+	}
+}
+
+func (g *Gateway) sendCommitBatch(batch *commitBatch) {
+	s := &g.session
+	if batch.requests == nil {
+		batch.requests = make([]protocol.CommitRequest, len(batch.appends))
+		for index, a := range batch.appends {
+			batch.requests[index] = g.buildCommitRequest(a)
+		}
+	}
+	s.sentAt = g.now
+	g.sendToLeader(&protocol.CommitBatch{
+		Lease: s.lease, Number: batch.number, MapVersion: batch.mapVersion, Requests: batch.requests,
+		BatchWatermark: s.batches.start, Watermark: s.getSequence(g.appends.start),
+	})
+}
+
+// leaveCommitBatch ends the wait of a for a verdict. A batch that nobody waits
+// for falls below the batch watermark and is not resent.
+func (g *Gateway) leaveCommitBatch(a *appendOperation) {
+	batch := a.commitBatch
+	if batch == nil {
+		return
+	}
+	a.commitBatch = nil
+	if batch.waiterCount--; batch.waiterCount > 0 {
+		return
+	}
+	s := &g.session
+	if batch.number == s.batches.start && s.resendAt > g.now {
+		s.resendAt = g.now + sessionResendDelay
+	}
+	removeElement(&s.batches, batch.number)
+}

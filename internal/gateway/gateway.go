@@ -1,0 +1,164 @@
+// Package gateway coordinates appends and reads. It holds no durable state.
+//
+// An append is stored on a majority of each of its partitions (prepare.go)
+// while one replica per item checks committed history (check.go). One commit
+// request then lets the sequencer check the rest and decide (commit.go). A read
+// takes a linearizable head (head.go) and merges lookups at it (read.go).
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/machine"
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+const (
+	// replicaTimeout bounds how long an operation waits for a head, a lookup or
+	// a quorum. It also bounds how long an abandoned record stays unfenced.
+	replicaTimeout = 3 * time.Second
+	// verdictTimeout bounds an append whose commit request is outstanding.
+	verdictTimeout = 4 * time.Second
+	// sweepInterval is the period of the scan for late appends.
+	sweepInterval = 50 * time.Millisecond
+	// expiryInterval is the period of the removal of idle soft state.
+	expiryInterval = time.Second
+)
+
+// Gateway is one gateway lane. It implements machine.Machine.
+type Gateway struct {
+	env machine.Environment
+	now time.Duration
+
+	// hasher and the quotas are shared with the goroutines that submit calls.
+	hasher      atomic.Pointer[protocol.Hasher]
+	appendQuota quota
+	readQuota   quota
+
+	topology topology
+	leader   leaderLink
+	session  session
+	heads    headQueue
+	lookups  lookupTable
+	prepares prepareTable
+
+	// head is the highest position known to be committed.
+	head uint64
+	// windowStart is the leader's last reported conflict window start.
+	windowStart uint64
+
+	// appends holds the unfinished appends by serial number, with nil for a
+	// finished one. Its start is therefore the fence watermark.
+	appends ring[*appendOperation]
+	// runnable holds the appends whose state changed since the last Flush.
+	runnable  []*appendOperation
+	chains    map[uint64]*chain
+	contended map[protocol.Fingerprint]*contendedItem
+	hotTags   hotTagSampler
+
+	sweptAt, expiredAt time.Duration
+}
+
+// New returns a gateway that refuses calls until it receives a protocol.View.
+func New(env machine.Environment) *Gateway {
+	g := &Gateway{
+		env:       env,
+		now:       env.Now(),
+		chains:    map[uint64]*chain{},
+		contended: map[protocol.Fingerprint]*contendedItem{},
+	}
+	// Request IDs start at a random number, so that a reply addressed to an
+	// earlier process start matches nothing.
+	firstID := env.Random().Uint64()>>2 + 1
+	g.lookups.scans.start = firstID
+	g.lookups.hedgeCursor = firstID
+	g.heads.sentID, g.heads.answeredID = firstID, firstID
+	g.prepares = prepareTable{lastID: firstID, batches: map[uint64]*prepareBatch{}}
+	g.appends.start = 1
+	g.expiredAt = g.now
+	return g
+}
+
+// Step implements machine.Machine.
+func (g *Gateway) Step(from protocol.Address, message protocol.Message) {
+	g.now = g.env.Now()
+	switch message := message.(type) {
+	case *protocol.View:
+		g.handleView(message)
+	case *protocol.NotLeader:
+		g.handleNotLeader(from.Node)
+	case *protocol.LeaseGrant:
+		g.handleLeaseGrant(from.Node, message)
+	case *protocol.LeaseExpired:
+		g.handleLeaseExpired(message)
+	case *protocol.VerdictBatch:
+		g.handleVerdicts(from.Node, message)
+	case *protocol.HeadReply:
+		g.handleHeadReply(from.Node, message)
+	case *protocol.PrepareReply:
+		g.handlePrepareReply(message)
+	case *protocol.LookupReply:
+		g.handleLookupReply(from.Node, message)
+	}
+}
+
+// Flush implements machine.Machine.
+func (g *Gateway) Flush() {
+	g.now = g.env.Now()
+	if g.topology.clusterMap == nil {
+		return
+	}
+	if g.now-g.sweptAt >= sweepInterval {
+		g.sweptAt = g.now
+		g.sweepAppends()
+	}
+	if elapsed := g.now - g.expiredAt; elapsed >= expiryInterval {
+		g.expiredAt = g.now
+		g.expireChains()
+		g.expireContendedItems()
+		g.hotTags.publish(elapsed)
+	}
+	g.hedgeLookups()
+	g.advanceAppends()
+	g.flushSession()
+	g.flushHeads()
+	g.flushPeers()
+}
+
+// Status is a snapshot of a gateway lane.
+type Status struct {
+	// Ready is true once the lane knows the cluster map.
+	Ready bool
+	// Head is the highest position that the lane knows to be committed. An idle
+	// lane does not poll for it.
+	Head    uint64
+	HotTags []dcb.HotTag
+}
+
+// Status must be called as a step of the machine.
+func (g *Gateway) Status() Status {
+	return Status{Ready: g.topology.clusterMap != nil, Head: g.head, HotTags: g.hotTags.published}
+}
+
+// operation is the state that appends, reads and counts share.
+type operation struct {
+	startedAt time.Duration
+	finished  bool
+	// weight is the operation's share of its quota.
+	weight int64
+	// pendingScans counts the scans that have not delivered their last result.
+	pendingScans int
+}
+
+func (o *operation) getOperation() *operation { return o }
+
+// coordinator is an unfinished call.
+type coordinator interface {
+	getOperation() *operation
+	// handleScanResult receives a LookupComplete or LookupPartial result.
+	handleScanResult(g *Gateway, s *scan, result *protocol.LookupResult)
+	// fail finishes the call because a peer did not answer or refused work.
+	fail(g *Gateway, err *dcb.Error)
+}

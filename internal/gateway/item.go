@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+// fingerprinter hashes the names of one request into a shared buffer.
+type fingerprinter struct {
+	hasher protocol.Hasher
+	buffer []protocol.Fingerprint
+}
+
+// hashNames returns the distinct fingerprints of names, in the caller's order.
+func (f *fingerprinter) hashNames(names []string, hash func(protocol.Hasher, string) protocol.Fingerprint) []protocol.Fingerprint {
+	if len(names) == 0 {
+		return nil
+	}
+	if cap(f.buffer)-len(f.buffer) < len(names) {
+		f.buffer = make([]protocol.Fingerprint, 0, max(len(names), 2*cap(f.buffer), 8))
+	}
+	start := len(f.buffer)
+	for _, name := range names {
+		if fingerprint := hash(f.hasher, name); !slices.Contains(f.buffer[start:], fingerprint) {
+			f.buffer = append(f.buffer, fingerprint)
+		}
+	}
+	return slices.Clip(f.buffer[start:])
+}
+
+func (f *fingerprinter) hashItem(item dcb.QueryItem) protocol.Item {
+	return protocol.Item{
+		Types: f.hashNames(item.Types, protocol.Hasher.HashType),
+		Tags:  f.hashNames(item.Tags, protocol.Hasher.HashTag),
+	}
+}
+
+var matchAllItems = []dcb.QueryItem{{}}
+
+// getQueryItems returns the items of query; "match all" becomes one empty item.
+func getQueryItems(query dcb.Query) []dcb.QueryItem {
+	if len(query.Items) == 0 {
+		return matchAllItems
+	}
+	return query.Items
+}
+
+// getItemAfter returns the position after which the item at index applies.
+func getItemAfter(after uint64, itemAfter []uint64, index int) uint64 {
+	if index < len(itemAfter) {
+		return max(after, itemAfter[index])
+	}
+	return after
+}
+
+// estimateScanBytes returns the quota weight of the scans that item needs.
+func estimateScanBytes(hasher protocol.Hasher, item protocol.Item) int64 {
+	if len(item.Tags) == 0 {
+		return scanBytes * int64(hasher.PartitionCount)
+	}
+	return scanBytes
+}
+
+const tagFrequencySlots = 1 << 14
+
+// tagFrequencies is a direct-mapped cache of the magnitude of tags' posting
+// counts. A slot holds 24 bits of the fingerprint and the count's bit length.
+type tagFrequencies []uint32
+
+func (t *tagFrequencies) record(tag protocol.Fingerprint, postingCount uint64) {
+	if *t == nil {
+		*t = make(tagFrequencies, tagFrequencySlots)
+	}
+	(*t)[tag.Low%tagFrequencySlots] = uint32(tag.Low>>40)<<8 | uint32(bits.Len64(postingCount))
+}
+
+// getMagnitude returns the bit length of tag's posting count, or 0 if unknown.
+func (t tagFrequencies) getMagnitude(tag protocol.Fingerprint) int {
+	if t != nil {
+		if slot := t[tag.Low%tagFrequencySlots]; slot>>8 == uint32(tag.Low>>40) {
+			return int(slot & 0xff)
+		}
+	}
+	return 0
+}
+
+// sortByRarity returns tags with the rarest first. It does not modify tags.
+func (t tagFrequencies) sortByRarity(tags []protocol.Fingerprint) []protocol.Fingerprint {
+	compare := func(a, b protocol.Fingerprint) int { return t.getMagnitude(a) - t.getMagnitude(b) }
+	if !slices.IsSortedFunc(tags, compare) {
+		tags = slices.Clone(tags)
+		slices.SortStableFunc(tags, compare)
+	}
+	return tags
+}

@@ -1,0 +1,209 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+const (
+	// prepareResendDelay, times the number of sends so far, separates resends.
+	prepareResendDelay = 250 * time.Millisecond
+	// maxPrepareBatchBytes ends a batch after the record that reaches it.
+	maxPrepareBatchBytes = 1 << 20
+)
+
+// prepareBatch is one PrepareBatch message and its reply.
+type prepareBatch struct {
+	id   uint64
+	peer *peer
+	// message is nil once sent.
+	message   *protocol.PrepareBatch
+	byteCount int
+	appends   []*appendOperation
+	// waiterCount counts the appends that still refer to the batch.
+	waiterCount int
+	reply       *protocol.PrepareReply
+}
+
+// prepareTable holds the unanswered batches that an append still waits for.
+type prepareTable struct {
+	lastID  uint64
+	batches map[uint64]*prepareBatch
+}
+
+// delivery is the membership of one append in one prepare batch.
+type delivery struct {
+	batch *prepareBatch
+	// hasRecord is false when the peer hosted only partitions of guards. Such an
+	// acknowledgment must not count for a storing partition moved to it later.
+	hasRecord bool
+}
+
+// sendPrepares sends a to every replica of its participants whose
+// acknowledgment it lacks.
+func (g *Gateway) sendPrepares(a *appendOperation) {
+	if partition, found := g.findBlockedPartition(a, func(p *peer) bool { return p.down }); found {
+		a.fail(g, newNoQuorumError(partition, "are down"))
+		return
+	}
+	a.prepareCount++
+	a.preparedAt = g.now
+	// Storing partitions come first, so a peer that needs the record gets it.
+	for index, partition := range a.participants {
+		for _, p := range g.topology.replicas[partition] {
+			if !a.isAcknowledged(p, index) {
+				g.addToPrepareBatch(p, a, index < len(a.commit.Partitions))
+			}
+		}
+	}
+}
+
+func (g *Gateway) resendPrepares(a *appendOperation) {
+	if a.skipsWrite || g.now-a.preparedAt < prepareResendDelay*time.Duration(a.prepareCount) {
+		return
+	}
+	if _, isMissing := g.findMissingQuorum(a); isMissing {
+		g.env.Probe("gateway.prepare_resent")
+		g.sendPrepares(a)
+	}
+}
+
+func (g *Gateway) addToPrepareBatch(p *peer, a *appendOperation, withRecord bool) {
+	batch := p.prepare
+	if batch != nil && batch.appends[len(batch.appends)-1] == a {
+		return
+	}
+	if batch == nil || batch.byteCount >= maxPrepareBatchBytes {
+		batch = g.openPrepareBatch(p)
+	}
+	batch.appends = append(batch.appends, a)
+	batch.waiterCount++
+	a.deliveries = append(a.deliveries, delivery{batch: batch, hasRecord: withRecord})
+	if withRecord {
+		record := protocol.PreparedRecord{Sequence: g.session.getSequence(a.serial), Record: a.record}
+		batch.message.Records = append(batch.message.Records, record)
+		batch.byteCount += len(a.record)
+	}
+}
+
+// openPrepareBatch starts a new batch for p, after sending its full one, if any.
+func (g *Gateway) openPrepareBatch(p *peer) *prepareBatch {
+	g.topology.markPending(p)
+	if p.prepare != nil {
+		g.sendPrepareBatch(p)
+	}
+	g.prepares.lastID++
+	id := g.prepares.lastID
+	p.prepare = &prepareBatch{
+		id: id, peer: p, appends: make([]*appendOperation, 0, p.lastBatchLength),
+		message: &protocol.PrepareBatch{ID: id, Lease: g.session.lease, Records: make([]protocol.PreparedRecord, 0, p.lastBatchLength)},
+	}
+	return p.prepare
+}
+
+func (g *Gateway) sendPrepareBatch(p *peer) {
+	batch := p.prepare
+	if batch.waiterCount > 0 {
+		g.prepares.batches[batch.id] = batch
+		g.env.Send(p.address, batch.message)
+	}
+	p.prepare, p.lastBatchLength, batch.message = nil, len(batch.appends), nil
+}
+
+func (g *Gateway) handlePrepareReply(reply *protocol.PrepareReply) {
+	batch := g.prepares.batches[reply.ID]
+	if batch == nil {
+		return
+	}
+	delete(g.prepares.batches, reply.ID)
+	batch.reply = reply
+	for _, a := range batch.appends {
+		switch {
+		case a.finished || a.commitBatch != nil || a.skipsWrite:
+		case reply.Status == protocol.PrepareStored:
+			g.schedule(a)
+		default:
+			g.handlePrepareRefusal(a, reply.Status)
+		}
+	}
+	batch.appends = nil
+}
+
+// handlePrepareRefusal fails a at once if a partition cannot reach a quorum.
+func (g *Gateway) handlePrepareRefusal(a *appendOperation, status protocol.PrepareStatus) {
+	partition, found := g.findBlockedPartition(a, func(p *peer) bool {
+		return p.down || slices.ContainsFunc(a.deliveries, func(d delivery) bool {
+			return d.batch.peer == p && d.batch.reply != nil && d.batch.reply.Status == status
+		})
+	})
+	switch {
+	case found && status == protocol.PrepareOverloaded:
+		a.fail(g, newOverloadedError("the replicas of partition %d are overloaded", partition))
+	case found && status == protocol.PrepareDiskFull:
+		a.fail(g, newNoQuorumError(partition, "have a full disk"))
+	}
+}
+
+// isAcknowledged reports whether p, in its current incarnation, acknowledged a
+// for the participant at index.
+func (a *appendOperation) isAcknowledged(p *peer, index int) bool {
+	for _, d := range a.deliveries {
+		if reply := d.batch.reply; d.batch.peer == p && reply != nil &&
+			reply.Status == protocol.PrepareStored && reply.Incarnation == p.incarnation &&
+			reply.Ready.Contains(a.participants[index]) && (d.hasRecord || index >= len(a.commit.Partitions)) {
+			return true
+		}
+	}
+	return false
+}
+
+// findMissingQuorum returns a participant of which no majority acknowledged a.
+func (g *Gateway) findMissingQuorum(a *appendOperation) (protocol.PartitionID, bool) {
+	for index, partition := range a.participants {
+		if !hasMajority(g.topology.replicas[partition], func(p *peer) bool { return a.isAcknowledged(p, index) }) {
+			return partition, true
+		}
+	}
+	return 0, false
+}
+
+// findBlockedPartition returns a participant that has no majority without the
+// peers for which isBlocked holds.
+func (g *Gateway) findBlockedPartition(a *appendOperation, isBlocked func(*peer) bool) (protocol.PartitionID, bool) {
+	for _, partition := range a.participants {
+		if !hasMajority(g.topology.replicas[partition], func(p *peer) bool { return !isBlocked(p) }) {
+			return partition, true
+		}
+	}
+	return 0, false
+}
+
+func hasMajority(replicas []*peer, isCounted func(*peer) bool) bool {
+	count := 0
+	for _, p := range replicas {
+		if isCounted(p) {
+			count++
+		}
+	}
+	return count > len(replicas)/2
+}
+
+// leavePrepareBatches drops the acknowledgments of a, and forgets batches that
+// nobody waits for, so that a silent peer retains no memory.
+func (g *Gateway) leavePrepareBatches(a *appendOperation) {
+	for _, d := range a.deliveries {
+		d.batch.waiterCount--
+		if d.batch.waiterCount == 0 && d.batch.reply == nil {
+			delete(g.prepares.batches, d.batch.id)
+		}
+	}
+	clear(a.inlineDeliveries[:])
+	a.deliveries, a.prepareCount = a.inlineDeliveries[:0], 0
+}
+
+func newNoQuorumError(partition protocol.PartitionID, reason string) *dcb.Error {
+	return dcb.Errorf(dcb.CodeUnavailable, "partition %d has no quorum: too many of its replicas %s", partition, reason)
+}

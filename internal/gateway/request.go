@@ -1,0 +1,119 @@
+package gateway
+
+import (
+	"crypto/rand"
+	"math"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/backend"
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+// newAppendOperation translates a public request into a record and a commit
+// request. It runs outside the state machine.
+func newAppendOperation(hasher protocol.Hasher, call backend.AppendCall) *appendOperation {
+	request := call.Request
+	a := &appendOperation{call: call, hasGeneratedKey: request.IdempotencyKey == ""}
+	key := request.IdempotencyKey
+	if a.hasGeneratedKey {
+		key = rand.Text()
+	}
+	a.record = protocol.EncodeRecord(key, request.Events)
+	reader, err := a.record.Open()
+	if err != nil {
+		panic("gateway: an append without events passed validation")
+	}
+	names := fingerprinter{hasher: hasher}
+	a.commit = protocol.CommitRequest{
+		Key:    hasher.HashKey(key),
+		Digest: reader.ComputeDigest(hasher),
+		Events: summarizeEvents(&names, request.Events),
+		Guards: buildGuards(&names, request),
+	}
+	a.weight = operationBytes + 2*int64(len(a.record))
+	for index := range a.commit.Guards {
+		a.weight += estimateScanBytes(hasher, a.commit.Guards[index].Item)
+	}
+	a.route(hasher)
+	a.deliveries = a.inlineDeliveries[:0]
+	return a
+}
+
+func summarizeEvents(names *fingerprinter, events []dcb.Event) []protocol.EventSummary {
+	summaries := make([]protocol.EventSummary, len(events))
+	for index := range events {
+		event := &events[index]
+		summaries[index] = protocol.EventSummary{
+			Type:     names.hasher.HashType(event.Type),
+			Tags:     names.hashNames(event.Tags, protocol.Hasher.HashTag),
+			Quantity: event.GetQuantity(),
+		}
+	}
+	return summaries
+}
+
+// buildGuards returns one guard per condition item, then one per limit.
+func buildGuards(names *fingerprinter, request *dcb.AppendRequest) []protocol.Guard {
+	var items []dcb.QueryItem
+	condition := request.Condition
+	if condition != nil {
+		items = getQueryItems(condition.FailIfEventsMatch)
+	}
+	guards := make([]protocol.Guard, 0, len(items)+len(request.Limits))
+	for index, item := range items {
+		guard := protocol.Guard{Item: names.hashItem(item), Checked: getItemAfter(condition.After, condition.ItemAfter, index)}
+		if condition.Chain != nil && index < len(condition.Chain.SeenCounts) {
+			guard.MaxCount = condition.Chain.SeenCounts[index]
+		}
+		guards = append(guards, guard)
+	}
+	for _, limit := range request.Limits {
+		guards = append(guards, protocol.Guard{
+			Item: names.hashItem(limit.Item), Checked: limit.After, IsLimit: true,
+			MaxCount:    getBound(limit.MaxCount, math.MaxUint64),
+			MinQuantity: getBound(limit.MinQuantity, math.MinInt64),
+			MaxQuantity: getBound(limit.MaxQuantity, math.MaxInt64),
+		})
+	}
+	return guards
+}
+
+func getBound[T any](bound *T, unbounded T) T {
+	if bound == nil {
+		return unbounded
+	}
+	return *bound
+}
+
+// route computes the participants: first the partitions that store the record,
+// then those that only guards refer to.
+func (a *appendOperation) route(hasher protocol.Hasher) {
+	var words [protocol.MaxPartitionCount / 64]uint64
+	partitions := make([]protocol.PartitionID, 0, 4)
+	add := func(partition protocol.PartitionID) {
+		if bit := uint64(1) << (partition % 64); words[partition/64]&bit == 0 {
+			words[partition/64] |= bit
+			partitions = append(partitions, partition)
+		}
+	}
+	add(hasher.GetPartition(a.commit.Key))
+	for _, event := range a.commit.Events {
+		for _, tag := range event.Tags {
+			add(hasher.GetPartition(tag))
+		}
+	}
+	slices.Sort(partitions)
+	a.commit.Partitions = slices.Clip(partitions)
+	for index := range a.commit.Guards {
+		tags := a.commit.Guards[index].Item.Tags
+		if len(tags) > 0 {
+			add(hasher.GetPartition(tags[0]))
+			continue
+		}
+		for partition := range protocol.PartitionID(hasher.PartitionCount) {
+			add(partition)
+		}
+	}
+	a.participants = partitions
+}
