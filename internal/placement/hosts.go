@@ -1,0 +1,116 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+// host is a node with its storage load.
+type host struct {
+	node   *protocol.Node
+	domain failureDomain
+	// replicaCount assumes that every move in progress completes.
+	replicaCount int
+	learnerCount int
+}
+
+// hostTable chooses nodes for replicas.
+type hostTable struct {
+	byID map[protocol.NodeID]*host
+	// eligible can take replicas, and is sorted by ID.
+	eligible     []*host
+	learnerCount int
+}
+
+func newHostTable(m *protocol.ClusterMap) *hostTable {
+	table := &hostTable{byID: make(map[protocol.NodeID]*host, len(m.Nodes))}
+	for index := range m.Nodes {
+		node := &m.Nodes[index]
+		entry := &host{node: node, domain: getFailureDomain(node)}
+		table.byID[node.ID] = entry
+		if isEligible(node, protocol.RoleStorage) {
+			table.eligible = append(table.eligible, entry)
+		}
+	}
+	for index := range m.Partitions {
+		partition := &m.Partitions[index]
+		for _, id := range partition.Replicas {
+			table.byID[id].replicaCount++
+		}
+		if partition.Learner != "" {
+			table.countMove(partition.Source, table.byID[partition.Learner])
+		}
+	}
+	return table
+}
+
+func (t *hostTable) countMove(source protocol.NodeID, learner *host) {
+	if source != "" {
+		t.byID[source].replicaCount--
+	}
+	learner.replicaCount++
+	learner.learnerCount++
+	t.learnerCount++
+}
+
+// getDomains returns the failure domains of replicas other than excluded.
+func (t *hostTable) getDomains(replicas []protocol.NodeID, excluded protocol.NodeID) []failureDomain {
+	domains := make([]failureDomain, 0, ReplicaCount)
+	for _, id := range replicas {
+		if id != excluded {
+			domains = append(domains, t.byID[id].domain)
+		}
+	}
+	return domains
+}
+
+// chooseTarget returns the best node to replace source among replicas, or to
+// join them if source is empty; nil if there is none. It minimizes the overlap
+// with the remaining replicas, then the load. Breaking ties by ID makes the
+// same groups recur, so the number of distinct replica sets stays small.
+func (t *hostTable) chooseTarget(replicas []protocol.NodeID, source protocol.NodeID) (best *host, bestOverlap int) {
+	remaining := t.getDomains(replicas, source)
+	for _, candidate := range t.eligible {
+		overlap := candidate.domain.measureOverlap(remaining)
+		isBetter := best == nil || overlap < bestOverlap || overlap == bestOverlap && candidate.replicaCount < best.replicaCount
+		if isBetter && !slices.Contains(replicas, candidate.node.ID) {
+			best, bestOverlap = candidate, overlap
+		}
+	}
+	return best, bestOverlap
+}
+
+// chooseRepair returns a move that replaces a dead or retiring replica, or
+// that adds a missing one. target is nil if none is needed or possible.
+func (t *hostTable) chooseRepair(replicas []protocol.NodeID) (source protocol.NodeID, target *host) {
+	for _, id := range replicas {
+		if node := t.byID[id].node; node.Dead || source == "" && isRetiring(node, protocol.RoleStorage) {
+			source = id
+		}
+	}
+	if source != "" || len(replicas) < ReplicaCount {
+		target, _ = t.chooseTarget(replicas, source)
+	}
+	return source, target
+}
+
+// chooseRebalance returns a move that lowers the overlap of replicas, or that
+// keeps it and narrows a load difference. Each such move lowers the pair (total
+// overlap, sum of squared loads), so rebalancing terminates.
+func (t *hostTable) chooseRebalance(replicas []protocol.NodeID) (source protocol.NodeID, target *host) {
+	bestOverlapGain, bestLoadGain := 0, 1
+	for _, id := range replicas {
+		current := t.byID[id]
+		candidate, overlap := t.chooseTarget(replicas, id)
+		if candidate == nil || !isEligible(current.node, protocol.RoleStorage) {
+			return "", nil
+		}
+		overlapGain := current.domain.measureOverlap(t.getDomains(replicas, id)) - overlap
+		loadGain := current.replicaCount - candidate.replicaCount
+		if overlapGain > bestOverlapGain || overlapGain == bestOverlapGain && loadGain > bestLoadGain {
+			source, target, bestOverlapGain, bestLoadGain = id, candidate, overlapGain, loadGain
+		}
+	}
+	return source, target
+}

@@ -1,0 +1,140 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+const (
+	// maxLearnersPerNode and maxLearnerCount throttle the copy traffic.
+	maxLearnersPerNode = 8
+	maxLearnerCount    = 128
+	// rebalanceScanLength is the number of partitions that one round examines.
+	// Each costs a pass over all nodes, on the leader's commit path.
+	rebalanceScanLength = 64
+	// catchUpTimeout is how soon a learner must reach a position after the
+	// replicas did. It bounds the lag with which a learner is swapped in.
+	catchUpTimeout = 5 * time.Second
+)
+
+// catchUpTarget is the position that a learner must reach before deadline.
+type catchUpTarget struct {
+	position uint64
+	deadline time.Duration
+}
+
+// movePlanner derives the next steps of replica moves from the map and the
+// progress reports. Its state is soft: a new leader resumes from the map alone.
+type movePlanner struct {
+	progress progressTable
+	// targets is indexed by partition.
+	targets []catchUpTarget
+	// scanIndex is the next partition to examine for rebalancing.
+	scanIndex int
+	// balancedCount is the number of consecutive partitions for which no move
+	// could start under the current map. Once it covers all, the scan pauses.
+	balancedCount int
+}
+
+func (p *movePlanner) observeMap(m *protocol.ClusterMap) {
+	p.progress.dropOutdatedReports(m)
+	p.balancedCount = 0
+}
+
+func (p *movePlanner) planMoves(m *protocol.ClusterMap, now time.Duration) []protocol.Move {
+	var moves []protocol.Move
+	for index := range m.Partitions {
+		partition, id := &m.Partitions[index], protocol.PartitionID(index)
+		move := protocol.Move{Partition: id, Learner: partition.Learner, Source: partition.Source, ChangedVersion: partition.ChangedVersion}
+		switch {
+		case partition.Outgoing != "" && p.canRelease(m, id):
+			move.Kind = protocol.MoveRelease
+		case partition.Learner == "":
+			continue
+		case !isEligible(m.FindNode(partition.Learner), protocol.RoleStorage) || wouldLoseLiveReplica(m, partition):
+			move.Kind = protocol.MoveCancel
+		case p.checkLearnerCaughtUp(partition, id, now):
+			move.Kind = protocol.MoveSwap
+		default:
+			continue
+		}
+		moves = append(moves, move)
+	}
+	return append(moves, p.startMoves(m)...)
+}
+
+// wouldLoseLiveReplica reports whether the move replaces a live replica while a
+// dead one, which must be replaced first, remains.
+func wouldLoseLiveReplica(m *protocol.ClusterMap, partition *protocol.Partition) bool {
+	if partition.Source == "" || m.FindNode(partition.Source).Dead {
+		return false
+	}
+	for _, id := range partition.Replicas {
+		if m.FindNode(id).Dead {
+			return true
+		}
+	}
+	return false
+}
+
+// canRelease reports whether the outgoing replica's data is redundant: it may
+// hold one of only two copies of a record committed before the swap.
+func (p *movePlanner) canRelease(m *protocol.ClusterMap, id protocol.PartitionID) bool {
+	partition := &m.Partitions[id]
+	successor := partition.Replicas[len(partition.Replicas)-1]
+	majority, _ := p.progress.getPositions(partition.Replicas, id)
+	return majority >= partition.SwapPosition &&
+		(p.progress.hasReached(successor, id, partition.SwapPosition) || m.FindNode(successor).Dead)
+}
+
+func (p *movePlanner) checkLearnerCaughtUp(partition *protocol.Partition, id protocol.PartitionID, now time.Duration) bool {
+	target := &p.targets[id]
+	// A target of 0 may only mean that no replica has reported to this leader yet.
+	if now >= target.deadline || target.position == 0 {
+		_, highest := p.progress.getPositions(partition.Replicas, id)
+		*target = catchUpTarget{position: highest, deadline: now + catchUpTimeout}
+	}
+	for _, replica := range partition.Replicas {
+		if p.progress.hasReached(replica, id, target.position) {
+			return p.progress.hasReached(partition.Learner, id, max(target.position, partition.SwapPosition))
+		}
+	}
+	return false
+}
+
+// startMoves starts repairs first, then rebalances with the remaining budget.
+func (p *movePlanner) startMoves(m *protocol.ClusterMap) []protocol.Move {
+	if p.balancedCount >= len(m.Partitions) {
+		return nil
+	}
+	var moves []protocol.Move
+	hosts := newHostTable(m)
+	started := make([]bool, len(m.Partitions))
+	tryMove := func(index int, chooseMove func([]protocol.NodeID) (protocol.NodeID, *host)) {
+		partition := &m.Partitions[index]
+		if started[index] || isMoving(partition) || hosts.learnerCount >= maxLearnerCount {
+			return
+		}
+		if source, target := chooseMove(partition.Replicas); target != nil && target.learnerCount < maxLearnersPerNode {
+			hosts.countMove(source, target)
+			started[index] = true
+			moves = append(moves, protocol.Move{
+				Kind: protocol.MoveStart, Partition: protocol.PartitionID(index),
+				Learner: target.node.ID, Source: source, ChangedVersion: partition.ChangedVersion,
+			})
+		}
+	}
+	for index := range m.Partitions {
+		tryMove(index, hosts.chooseRepair)
+	}
+	for range min(rebalanceScanLength, len(m.Partitions)) {
+		tryMove(p.scanIndex, hosts.chooseRebalance)
+		p.scanIndex = (p.scanIndex + 1) % len(m.Partitions)
+		p.balancedCount++
+	}
+	if len(moves) > 0 {
+		p.balancedCount = 0
+	}
+	return moves
+}

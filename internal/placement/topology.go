@@ -1,0 +1,104 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+const (
+	// MaxPreferredGatewayCount bounds the gateways that send commit batches to the leader.
+	MaxPreferredGatewayCount = 64
+	// MaxRelayCount bounds the nodes, besides voters, that send heartbeats to
+	// the leader. It is near the square root of MaxNodeCount, so that a relay
+	// and the leader have a similar number of peers.
+	MaxRelayCount = 64
+	// relayChoiceCount is the number of relays that a node fails over between.
+	relayChoiceCount = 4
+)
+
+// rankedNode is a node with a pseudo-random rank.
+type rankedNode struct {
+	id   protocol.NodeID
+	rank uint64
+}
+
+// insertRanked adds node to lowest, which keeps the limit lowest ranks in order.
+func insertRanked(lowest []rankedNode, node rankedNode, limit int) []rankedNode {
+	if len(lowest) == limit {
+		if node.rank >= lowest[limit-1].rank {
+			return lowest
+		}
+		lowest = lowest[:limit-1]
+	}
+	index, _ := slices.BinarySearchFunc(lowest, node, func(a, b rankedNode) int { return cmp.Compare(a.rank, b.rank) })
+	return slices.Insert(lowest, index, node)
+}
+
+// sampleNodes returns the limit included nodes with the lowest hashes. A change
+// to one node therefore replaces at most one member of the sample.
+func sampleNodes(m *protocol.ClusterMap, limit int, isIncluded func(*protocol.Node) bool) []rankedNode {
+	sample := make([]rankedNode, 0, min(limit, len(m.Nodes)))
+	for index := range m.Nodes {
+		if node := &m.Nodes[index]; isIncluded(node) {
+			sample = insertRanked(sample, rankedNode{id: node.ID, rank: xxhash.Sum64String(string(node.ID))}, limit)
+		}
+	}
+	return sample
+}
+
+func listIDs(nodes []rankedNode) []protocol.NodeID {
+	ids := make([]protocol.NodeID, len(nodes))
+	for index, node := range nodes {
+		ids[index] = node.id
+	}
+	return ids
+}
+
+// ChoosePreferredGateways returns the stable, bounded set of live gateways
+// that clients should use, sorted.
+func ChoosePreferredGateways(m *protocol.ClusterMap) []protocol.NodeID {
+	gateways := listIDs(sampleNodes(m, MaxPreferredGatewayCount, func(node *protocol.Node) bool { return isEligible(node, protocol.RoleGateway) }))
+	slices.Sort(gateways)
+	return gateways
+}
+
+// RelayTree is the two-level tree along which heartbeats travel to the leader
+// and maps travel back. Every node derives it from the map. In a cluster of up
+// to MaxRelayCount nodes, every node reports to the leader.
+type RelayTree struct {
+	relays []rankedNode
+	// direct holds the relays and the members of the Raft group, sorted.
+	direct []protocol.NodeID
+}
+
+// NewRelayTree returns the tree of m.
+func NewRelayTree(m *protocol.ClusterMap) RelayTree {
+	relays := sampleNodes(m, MaxRelayCount, func(node *protocol.Node) bool { return !node.Down })
+	direct := listIDs(relays)
+	for _, voter := range m.Voters {
+		direct = append(direct, voter.Node)
+	}
+	slices.Sort(direct)
+	return RelayTree{relays: relays, direct: slices.Compact(direct)}
+}
+
+// GetRelays returns the relays of node id, best first, or nil if it reports to
+// the leader. id need not be in the map.
+func (t RelayTree) GetRelays(id protocol.NodeID) []protocol.NodeID {
+	if _, isDirect := slices.BinarySearch(t.direct, id); isDirect || len(t.relays) < MaxRelayCount {
+		return nil
+	}
+	// Rendezvous hashing: replacing a relay reassigns only that relay's share.
+	choices := make([]rankedNode, 0, relayChoiceCount)
+	var digest xxhash.Digest
+	for _, relay := range t.relays {
+		digest.ResetWithSeed(relay.rank)
+		_, _ = digest.WriteString(string(id)) // WriteString never fails.
+		choices = insertRanked(choices, rankedNode{id: relay.id, rank: digest.Sum64()}, relayChoiceCount)
+	}
+	return listIDs(choices)
+}
