@@ -43,6 +43,9 @@ var messageConstructors = [256]func() Codable{
 	// Kinds 64 to 79 are for messages between sequencers.
 
 	// Kinds 80 to 95 are for messages between replicas.
+	80: construct[FetchRequest],
+	81: construct[CopyRequest],
+	82: construct[TransferReply],
 }
 
 func construct[T any, P interface {
