@@ -1,0 +1,35 @@
+// Package admin defines the operator requests on a node's HTTP port, and their client.
+package admin
+
+import "errors"
+
+// The paths of the operator requests. Each takes a POST with a JSON body.
+const (
+	InitPath    = "/v1/admin/init"
+	DrainPath   = "/v1/admin/drain"
+	RecoverPath = "/v1/admin/recover-sequencer"
+)
+
+// DefaultPartitionCount is the partition count of a new cluster.
+const DefaultPartitionCount = 64
+
+// ErrAlreadyInitialized refuses a second initialisation. It travels as HTTP 409.
+var ErrAlreadyInitialized = errors.New("the cluster is already initialised")
+
+// InitRequest founds a cluster on the node that receives it.
+type InitRequest struct {
+	// NodeCount is the number of storage nodes to wait for before the
+	// partitions are placed.
+	NodeCount      int `json:"nodeCount"`
+	PartitionCount int `json:"partitionCount"`
+	ReplicaCount   int `json:"replicaCount"`
+	VoterCount     int `json:"voterCount"`
+}
+
+// DrainRequest moves every replica and the vote off a node.
+type DrainRequest struct {
+	// Node is the advertised peer address.
+	Node string `json:"node"`
+	// Cancel returns the node to service.
+	Cancel bool `json:"cancel"`
+}

@@ -1,0 +1,100 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+const maxResponseBytes = 64 << 20
+
+// Client sends operator requests to one node.
+type Client struct {
+	// Address is the node's HTTP address, "host:port".
+	Address string
+	// TLS is nil for plaintext.
+	TLS   *tls.Config
+	Token string
+}
+
+// Initialize founds a cluster, or returns ErrAlreadyInitialized.
+func (c *Client) Initialize(ctx context.Context, request InitRequest) error {
+	return c.post(ctx, InitPath, request)
+}
+
+// Drain starts or cancels the draining of a node.
+func (c *Client) Drain(ctx context.Context, request DrainRequest) error {
+	return c.post(ctx, DrainPath, request)
+}
+
+// RecoverSequencer lets the node's voter vote without verifying its log.
+func (c *Client) RecoverSequencer(ctx context.Context) error {
+	return c.post(ctx, RecoverPath, struct{}{})
+}
+
+// CheckHealth succeeds if the node's process answers.
+func (c *Client) CheckHealth(ctx context.Context) error {
+	_, err := c.send(ctx, http.MethodGet, "/healthz", nil)
+	return err
+}
+
+// CheckReadiness succeeds if every role of the node has caught up.
+func (c *Client) CheckReadiness(ctx context.Context) error {
+	_, err := c.send(ctx, http.MethodGet, "/readyz", nil)
+	return err
+}
+
+// GetStatus returns the node's view of the cluster.
+func (c *Client) GetStatus(ctx context.Context) (dcb.Status, error) {
+	var status dcb.Status
+	content, err := c.send(ctx, http.MethodGet, "/v1/status", nil)
+	if err == nil {
+		err = json.Unmarshal(content, &status)
+	}
+	return status, err
+}
+
+func (c *Client) post(ctx context.Context, path string, request any) error {
+	body, err := json.Marshal(request)
+	if err == nil {
+		_, err = c.send(ctx, http.MethodPost, path, body)
+	}
+	return err
+}
+
+func (c *Client) send(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	scheme := "http://"
+	if c.TLS != nil {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, method, scheme+c.Address+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	if c.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	client := http.Client{Transport: &http.Transport{TLSClientConfig: c.TLS, DisableKeepAlives: true}}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
+	switch {
+	case err != nil:
+		return nil, err
+	case response.StatusCode == http.StatusConflict:
+		return nil, ErrAlreadyInitialized
+	case response.StatusCode >= http.StatusMultipleChoices:
+		return nil, fmt.Errorf("%s answered %s: %s", request.URL, response.Status, bytes.TrimSpace(content))
+	}
+	return content, nil
+}

@@ -1,0 +1,127 @@
+package localcluster
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/admin"
+)
+
+const (
+	pollInterval = 25 * time.Millisecond
+	logTailBytes = 4096
+)
+
+// form initialises a new cluster, and waits until it tolerates the loss of a node.
+func (c *Cluster) form(ctx context.Context) error {
+	indexes := make([]int, len(c.Nodes()))
+	for index := range indexes {
+		indexes[index] = index
+		if err := c.pollNode(ctx, index, (*admin.Client).CheckHealth); err != nil {
+			return err
+		}
+	}
+	if err := c.writeLayout(); err != nil {
+		return err
+	}
+	if !c.layout.Initialized {
+		if err := c.initialize(ctx); err != nil {
+			return err
+		}
+	}
+	if err := c.WaitUntilReady(ctx, indexes...); err != nil {
+		return err
+	}
+	return c.writeManifest()
+}
+
+func (c *Cluster) initialize(ctx context.Context) error {
+	nodes := c.Nodes()
+	copyCount := 3
+	if len(nodes) < copyCount {
+		copyCount = 1
+	}
+	request := admin.InitRequest{
+		NodeCount:      len(nodes),
+		PartitionCount: cmp.Or(c.config.PartitionCount, admin.DefaultPartitionCount),
+		ReplicaCount:   cmp.Or(c.config.ReplicaCount, copyCount),
+		VoterCount:     cmp.Or(c.config.VoterCount, copyCount),
+	}
+	client := admin.Client{Address: nodes[0].HTTPAddress}
+	if err := client.Initialize(ctx, request); err != nil && !errors.Is(err, admin.ErrAlreadyInitialized) {
+		return fmt.Errorf("initialise the cluster: %w\n%s", err, c.ReadLogTail(0))
+	}
+	c.layout.Initialized = true
+	if err := c.writeLayout(); err != nil {
+		return err
+	}
+	return c.pollNode(ctx, 0, func(client *admin.Client, ctx context.Context) error {
+		return checkVoterCount(ctx, client, min(request.VoterCount, len(nodes)))
+	})
+}
+
+func checkVoterCount(ctx context.Context, client *admin.Client, expected int) error {
+	status, err := client.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	voterCount := 0
+	for _, node := range status.Nodes {
+		if node.Voter {
+			voterCount++
+		}
+	}
+	if voterCount < expected {
+		return fmt.Errorf("the sequencer has %d voters, expected %d; problems: %v", voterCount, expected, status.Problems)
+	}
+	return nil
+}
+
+// WaitUntilReady waits until /readyz succeeds on the nodes at indexes, or on
+// every running node if none is given. It fails at once if one of them exits.
+func (c *Cluster) WaitUntilReady(ctx context.Context, indexes ...int) error {
+	if len(indexes) == 0 {
+		for index := range c.Nodes() {
+			if c.IsRunning(index) {
+				indexes = append(indexes, index)
+			}
+		}
+	}
+	for _, index := range indexes {
+		if err := c.pollNode(ctx, index, (*admin.Client).CheckReadiness); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) pollNode(ctx context.Context, index int, check func(*admin.Client, context.Context) error) error {
+	client := &admin.Client{Address: c.Nodes()[index].HTTPAddress}
+	var lastErr error
+	for {
+		err := check(client, ctx)
+		switch {
+		case !c.IsRunning(index):
+			return fmt.Errorf("node %d has exited; its log ends:\n%s", index, c.ReadLogTail(index))
+		case err == nil:
+			return nil
+		case ctx.Err() != nil:
+			return fmt.Errorf("node %d is not ready: %w", index, errors.Join(ctx.Err(), lastErr))
+		}
+		lastErr = err
+		time.Sleep(pollInterval)
+	}
+}
+
+// ReadLogTail returns the end of a node's log, for diagnostics.
+func (c *Cluster) ReadLogTail(index int) string {
+	content, err := os.ReadFile(c.Nodes()[index].LogPath)
+	if err != nil {
+		return err.Error()
+	}
+	return string(content[max(0, len(content)-logTailBytes):])
+}
