@@ -1,0 +1,148 @@
+package recordlog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// garbageDivisor makes a segment worth compacting once 1/garbageDivisor of it
+// is garbage. Padding at high rates stays below that, so nothing is rewritten.
+const garbageDivisor = 4
+
+// span is the range [start, end) of addresses relative to a segment's base.
+type span struct{ start, end uint32 }
+
+// omission is a range that a compacted file lacks. The file is
+//
+//	entry(omission...) retained bytes
+type omission struct {
+	Start, End uint32
+	// TotalBytes is the size of this omission and all earlier ones.
+	TotalBytes uint32
+}
+
+// segmentFile maps addresses to the offsets of an open file.
+type segmentFile struct {
+	file       vfs.File
+	omissions  []omission
+	tableBytes int64
+}
+
+func (f *segmentFile) readOmissions() error {
+	table, err := readLeadingEntry(f.file)
+	if err != nil {
+		return err
+	}
+	f.omissions = make([]omission, len(table)/binary.Size(omission{}))
+	f.tableBytes = int64(HeaderBytes + len(table))
+	_, err = binary.Decode(table, binary.LittleEndian, f.omissions)
+	return err
+}
+
+func (f *segmentFile) translateOffset(offset uint64, length int) (int64, error) {
+	next := sort.Search(len(f.omissions), func(index int) bool { return uint64(f.omissions[index].End) > offset })
+	if next < len(f.omissions) && uint64(f.omissions[next].Start) < offset+uint64(length) {
+		return 0, errors.New("the range was discarded")
+	}
+	if next > 0 {
+		offset -= uint64(f.omissions[next-1].TotalBytes)
+	}
+	return f.tableBytes + int64(offset), nil
+}
+
+// Discard marks the entry at address, with payloadLength bytes, as garbage.
+// It stays readable until a compaction passes it. The mark is not durable.
+func (l *Log) Discard(address uint64, payloadLength int) {
+	l.discardRange(address, address+uint64(HeaderBytes+payloadLength))
+}
+
+func (l *Log) discardRange(start, end uint64) {
+	index := l.segments.findIndex(start)
+	if index < l.compactionCursor || start == end {
+		return
+	}
+	target := l.segments.list[index]
+	added := span{uint32(start - target.base), uint32(end - target.base)}
+	target.garbageBytes += int(end - start)
+	if last := len(target.garbage) - 1; last >= 0 && target.garbage[last].end == added.start {
+		target.garbage[last].end = added.end
+	} else {
+		target.garbage = append(target.garbage, added)
+	}
+}
+
+// Compaction is a job that rewrites one segment without its garbage. All other
+// bytes keep their addresses, so no index changes.
+type Compaction struct {
+	segments *segmentSet
+	target   *segment
+	garbage  []span
+	err      error
+}
+
+// StartCompaction returns a job for a segment that ends at or below the address
+// limit, or nil. No later Replay may start below limit. Each segment is
+// considered once. The caller runs the job and then calls FinishCompaction.
+func (l *Log) StartCompaction(limit uint64) *Compaction {
+	list := l.segments.list
+	for l.compactionCursor+1 < len(list) && list[l.compactionCursor+1].base < min(limit+1, l.durable) {
+		target, next := list[l.compactionCursor], list[l.compactionCursor+1]
+		garbage := target.garbage
+		target.garbage = nil
+		l.compactionCursor++
+		if !target.compacted && uint64(target.garbageBytes)*garbageDivisor >= next.base-target.base {
+			return &Compaction{segments: l.segments, target: target, garbage: garbage}
+		}
+	}
+	return nil
+}
+
+// Run writes the compacted file beside the original.
+func (c *Compaction) Run() {
+	var data []byte
+	if data, c.err = c.segments.readSuffix(c.target.base, c.target.base); c.err != nil {
+		return
+	}
+	slices.SortFunc(c.garbage, func(a, b span) int { return cmp.Compare(a.start, b.start) })
+	var omissions []omission
+	var last omission
+	retained := data[:0]
+	for _, garbage := range c.garbage {
+		if garbage.start < last.End || int(garbage.end) > len(data) {
+			c.err = errors.New("discarded ranges overlap or exceed their segment")
+			return
+		}
+		retained = append(retained, data[last.End:garbage.start]...)
+		if len(omissions) == 0 || garbage.start > last.End {
+			last.Start = garbage.start
+			omissions = append(omissions, last)
+		}
+		last.End, last.TotalBytes = garbage.end, last.TotalBytes+garbage.end-garbage.start
+		omissions[len(omissions)-1] = last
+	}
+	retained = append(retained, data[last.End:]...)
+	var table []byte
+	if table, c.err = binary.Append(nil, binary.LittleEndian, omissions); c.err == nil {
+		c.err = replaceFile(c.segments.fs, c.segments.getPath(c.target.base, compactSuffix), table, retained)
+	}
+}
+
+// FinishCompaction switches reads to the compacted file. If it succeeds, the
+// caller runs RemoveOriginal. An error leaves the log intact.
+func (l *Log) FinishCompaction(compaction *Compaction) error {
+	if compaction.err != nil {
+		return compaction.err
+	}
+	compaction.target.compacted = true
+	return l.segments.closeReaders(0)
+}
+
+// RemoveOriginal frees the space of the replaced file.
+func (c *Compaction) RemoveOriginal() error {
+	return c.segments.fs.Remove(c.segments.getPath(c.target.base, plainSuffix))
+}

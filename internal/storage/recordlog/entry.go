@@ -1,0 +1,101 @@
+package recordlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"iter"
+)
+
+// An entry is encoded, little endian, as
+//
+//	checksum(4) length(4) kind(1) payload(length)
+//
+// The checksum covers the rest of the entry and is seeded with the entry's
+// address and the log's salt. Neither a misdirected write nor a payload that
+// imitates an entry can therefore pass as one.
+const (
+	checksumBytes = 4
+	kindOffset    = 8
+	// HeaderBytes is the distance from an entry's address to its payload.
+	HeaderBytes = 9
+	// blockBytes aligns every write, so no write touches a synced block.
+	blockBytes = 4096
+)
+
+// ErrDamaged reports log bytes that are missing, unreadable or fail their checksum.
+var ErrDamaged = errors.New("record log is damaged")
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// Kind is the caller's type of an entry. 0 is reserved for padding.
+type Kind uint8
+
+// Entry is one verified entry. Payload is immutable and may be retained.
+type Entry struct {
+	Address uint64
+	Kind    Kind
+	Payload []byte
+}
+
+// entryCodec encodes and verifies the entries of one log.
+type entryCodec struct{ salt uint32 }
+
+func (c entryCodec) computeChecksum(address uint64, encoded []byte) uint32 {
+	return crc32.Update(c.salt^uint32(address)^uint32(address>>32), castagnoliTable, encoded[checksumBytes:])
+}
+
+// appendEntry appends the entry whose payload is prefix followed by body.
+func (c entryCodec) appendEntry(buffer []byte, address uint64, kind Kind, prefix, body []byte) []byte {
+	start := len(buffer)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(len(prefix)+len(body))<<32)
+	buffer = append(append(append(buffer, byte(kind)), prefix...), body...)
+	binary.LittleEndian.PutUint32(buffer[start:], c.computeChecksum(address, buffer[start:]))
+	return buffer
+}
+
+// readEntrySize returns the unverified size of the entry at the start of data,
+// or 0 if data cannot start with an entry.
+func readEntrySize(data []byte) int {
+	if len(data) < HeaderBytes || data[kindOffset] == 0 {
+		return 0
+	}
+	size := HeaderBytes + int64(binary.LittleEndian.Uint32(data[checksumBytes:]))
+	if size > int64(len(data)) {
+		return 0
+	}
+	return int(size)
+}
+
+func (c entryCodec) decodeEntry(address uint64, data []byte) (Entry, bool) {
+	size := readEntrySize(data)
+	if size == 0 || binary.LittleEndian.Uint32(data) != c.computeChecksum(address, data[:size]) {
+		return Entry{}, false
+	}
+	return Entry{Address: address, Kind: Kind(data[kindOffset]), Payload: data[HeaderBytes:size:size]}, true
+}
+
+// scanEntries yields the intact entries of data, which starts at address base.
+// After an invalid entry it resumes behind it if its length leads to a valid
+// one, and otherwise at the next block, since every write starts with an entry.
+func (c entryCodec) scanEntries(base uint64, data []byte) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		for offset := uint64(0); offset < uint64(len(data)); {
+			entry, valid := c.decodeEntry(base+offset, data[offset:])
+			if !valid {
+				next := offset + uint64(readEntrySize(data[offset:]))
+				entry, valid = c.decodeEntry(base+next, data[next:])
+			}
+			if !valid {
+				offset = alignToBlock(base+offset+1) - base
+				continue
+			}
+			if !yield(entry) {
+				return
+			}
+			offset = entry.Address + HeaderBytes + uint64(len(entry.Payload)) - base
+		}
+	}
+}
+
+func alignToBlock[T int | uint64](size T) T { return (size + blockBytes - 1) / blockBytes * blockBytes }

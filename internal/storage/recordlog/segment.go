@@ -1,0 +1,190 @@
+package recordlog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sort"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A segment's file is named by its base address in 16 hexadecimal digits.
+const (
+	// plainSuffix marks a file whose offsets are addresses minus the base.
+	plainSuffix = "log"
+	// compactSuffix marks a file that starts with a table of omitted ranges.
+	compactSuffix   = "compact"
+	temporarySuffix = "tmp"
+)
+
+// maxOpenReaders is the number of open files above which CloseIdleFiles acts.
+const maxOpenReaders = 1024
+
+// segment is one file of the log. It extends to the base of the next one.
+type segment struct {
+	base      uint64
+	compacted bool
+	// garbage lists the ranges that a compaction would omit, in any order.
+	garbage      []span
+	garbageBytes int
+	// reader is opened on first use. Guarded by segmentSet.mutex.
+	reader *segmentFile
+}
+
+// segmentSet is the files of a log. Only the log's owner modifies list.
+type segmentSet struct {
+	fs        vfs.FS
+	directory string
+	list      []*segment
+	mutex     sync.Mutex
+	// opened lists the segments that have a reader, oldest first. Guarded by mutex.
+	opened []*segment
+}
+
+// openSegmentSet lists the segments, removes what an interrupted compaction
+// left, and returns the address at which the last segment ends.
+func openSegmentSet(fs vfs.FS, directory string) (set *segmentSet, end uint64, err error) {
+	set = &segmentSet{fs: fs, directory: directory}
+	names, err := fs.List(directory)
+	// A killed process may have left a renamed or created file unsynced.
+	if err = errors.Join(err, set.syncDirectory()); err != nil {
+		return nil, 0, err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		digits, suffix, _ := strings.Cut(name, ".")
+		base, parseError := strconv.ParseUint(digits, 16, 64)
+		switch isReplaced := len(set.list) > 0 && set.list[len(set.list)-1].base == base; {
+		case parseError != nil:
+		case strings.HasSuffix(suffix, temporarySuffix) || suffix == plainSuffix && isReplaced:
+			err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
+		case suffix == plainSuffix || suffix == compactSuffix:
+			set.list = append(set.list, &segment{base: base, compacted: suffix == compactSuffix})
+		}
+	}
+	if err != nil || len(set.list) == 0 {
+		return set, 0, err
+	}
+	end, err = set.sealSegment(set.list[len(set.list)-1])
+	return set, end, err
+}
+
+// sealSegment syncs what a killed process wrote, since replay is about to
+// treat it as durable, and returns the segment's end.
+func (s *segmentSet) sealSegment(last *segment) (end uint64, err error) {
+	file, err := s.fs.OpenReadWrite(s.getSegmentPath(last), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return 0, err
+	}
+	info, err := file.Stat()
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return 0, err
+	}
+	// An empty file still takes an address, so that bases stay distinct.
+	return last.base + uint64(max(info.Size(), 1)), nil
+}
+
+func (s *segmentSet) getPath(base uint64, suffix string) string {
+	return s.fs.PathJoin(s.directory, fmt.Sprintf("%016x.%s", base, suffix))
+}
+
+func (s *segmentSet) getSegmentPath(target *segment) string {
+	if target.compacted {
+		return s.getPath(target.base, compactSuffix)
+	}
+	return s.getPath(target.base, plainSuffix)
+}
+
+func (s *segmentSet) syncDirectory() error { return SyncDirectory(s.fs, s.directory) }
+
+// findIndex returns the index of the segment that holds address, or -1.
+func (s *segmentSet) findIndex(address uint64) int {
+	return sort.Search(len(s.list), func(index int) bool { return s.list[index].base > address }) - 1
+}
+
+func (s *segmentSet) findSegment(address uint64) (*segment, error) {
+	index := s.findIndex(address)
+	if index < 0 {
+		return nil, errors.New("no segment holds the address")
+	}
+	return s.list[index], nil
+}
+
+// readSuffix reads the plain segment base from the address start to its end.
+func (s *segmentSet) readSuffix(base, start uint64) (data []byte, err error) {
+	file, err := s.fs.Open(s.getPath(base, plainSuffix))
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	info, err := file.Stat()
+	if err != nil || info.Size() <= int64(start-base) {
+		return nil, err
+	}
+	data = make([]byte, info.Size()-int64(start-base))
+	return data, readFull(file, data, int64(start-base))
+}
+
+func (s *segmentSet) readAt(data []byte, address uint64) error {
+	_, reader, offset, err := s.locate(address, len(data))
+	if err != nil {
+		return err
+	}
+	return readFull(reader.file, data, offset)
+}
+
+// locate returns the file and the offset in it of length bytes at address.
+func (s *segmentSet) locate(address uint64, length int) (target *segment, reader *segmentFile, offset int64, err error) {
+	if target, err = s.findSegment(address); err != nil {
+		return nil, nil, 0, err
+	}
+	if reader, err = s.getReader(target); err != nil {
+		return nil, nil, 0, err
+	}
+	offset, err = reader.translateOffset(address-target.base, length)
+	return target, reader, offset, err
+}
+
+func (s *segmentSet) getReader(target *segment) (*segmentFile, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if target.reader != nil {
+		return target.reader, nil
+	}
+	file, err := s.fs.Open(s.getSegmentPath(target))
+	if err != nil {
+		return nil, err
+	}
+	reader := &segmentFile{file: file}
+	if target.compacted {
+		if err := reader.readOmissions(); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+	}
+	target.reader = reader
+	s.opened = append(s.opened, target)
+	return reader, nil
+}
+
+// closeReaders closes all but the keepCount most recently opened readers.
+func (s *segmentSet) closeReaders(keepCount int) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for ; len(s.opened) > keepCount; s.opened = s.opened[1:] {
+		err = errors.Join(err, s.opened[0].reader.file.Close())
+		s.opened[0].reader = nil
+	}
+	return err
+}
+
+func readFull(file io.ReaderAt, data []byte, offset int64) error {
+	if count, err := file.ReadAt(data, offset); count < len(data) {
+		return err
+	}
+	return nil
+}

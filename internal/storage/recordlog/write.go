@@ -1,0 +1,126 @@
+package recordlog
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrDiskFull reports a Write that found no space. The next Write repeats its bytes.
+var ErrDiskFull = errors.New("no disk space for the record log")
+
+// Write is a job that makes all entries appended before its start durable.
+type Write struct {
+	writer *segmentWriter
+	chunks []chunk
+	err    error
+}
+
+// StartWrite returns the next group write, or nil if one is outstanding or
+// everything is durable. The caller runs it and then calls FinishWrite.
+func (l *Log) StartWrite() *Write {
+	if l.writing || l.durable == l.end {
+		return nil
+	}
+	l.padToBlock()
+	l.writing = true
+	first := len(l.chunks) - 1
+	for l.chunks[first].address > l.durable {
+		first--
+	}
+	chunks := append([]chunk(nil), l.chunks[first:]...)
+	chunks[0].data, chunks[0].address = chunks[0].data[l.durable-chunks[0].address:], l.durable
+	return &Write{writer: l.writer, chunks: chunks}
+}
+
+// Run writes and syncs.
+func (w *Write) Run() {
+	for _, part := range w.chunks {
+		if w.err = w.writer.writeChunk(part); w.err != nil {
+			return
+		}
+	}
+	w.err = w.writer.syncFile()
+}
+
+// FinishWrite advances GetDurableEnd. After an error other than ErrDiskFull
+// the state of the file is unknown, and the log must not be written again.
+func (l *Log) FinishWrite(write *Write) error {
+	l.writing = false
+	if write.err != nil {
+		return write.err
+	}
+	l.durable = write.chunks[len(write.chunks)-1].getEnd()
+	l.evictChunks()
+	return nil
+}
+
+// segmentWriter holds the file of the segment that was last written.
+type segmentWriter struct {
+	segments *segmentSet
+	file     vfs.File
+	base     uint64
+	// allocatedEnd is the address up to which preallocation was requested.
+	allocatedEnd uint64
+}
+
+func (w *segmentWriter) writeChunk(part chunk) error {
+	if part.segment < w.base {
+		// A write that later ran out of space has already synced this chunk.
+		return nil
+	}
+	if w.file == nil || part.segment != w.base {
+		if err := w.startSegment(part.segment); err != nil {
+			return err
+		}
+	}
+	offset := int64(part.address - part.segment)
+	if part.getEnd() > w.allocatedEnd {
+		// Preallocation is an optimization; the write reports any real failure.
+		_ = w.file.Preallocate(offset, int64(cap(part.data)))
+		w.allocatedEnd = part.address + uint64(cap(part.data))
+	}
+	_, err := w.file.WriteAt(part.data, offset)
+	return classifyWriteError(err)
+}
+
+func (w *segmentWriter) startSegment(base uint64) error {
+	if w.file != nil {
+		if err := errors.Join(w.syncFile(), w.closeFile()); err != nil {
+			return err
+		}
+	}
+	w.base = base
+	file, err := w.segments.fs.Create(w.segments.getPath(base, plainSuffix), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return classifyWriteError(err)
+	}
+	enableDirectWrites(file)
+	w.file = file
+	return w.segments.syncDirectory()
+}
+
+func (w *segmentWriter) syncFile() error {
+	if err := w.file.SyncData(); err != nil {
+		return fmt.Errorf("fsync %s: %w", w.segments.getPath(w.base, plainSuffix), err)
+	}
+	return nil
+}
+
+func (w *segmentWriter) closeFile() error {
+	if w.file == nil {
+		return nil
+	}
+	file := w.file
+	w.file = nil
+	return file.Close()
+}
+
+func classifyWriteError(err error) error {
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrDiskFull, err)
+	}
+	return err
+}
