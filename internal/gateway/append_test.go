@@ -1,0 +1,211 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/machine/machinetest"
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+func findNothing(protocol.Lookup) protocol.LookupResult {
+	return protocol.LookupResult{Covered: initialHead}
+}
+
+func TestAppendWithoutQuorumIsRefusedAndFenced(t *testing.T) {
+	h := newHarness(t)
+	result := h.submitAppend(newRequest("", "x"))
+	h.acknowledgePrepares("b")
+	h.advanceTime(replicaTimeout + 2*heartbeatInterval)
+
+	require.Equal(t, dcb.CodeUnavailable, dcb.GetCode(result.err))
+	require.ErrorContains(t, result.err, "partition 0")
+	batches := machinetest.TakeMessages[*protocol.CommitBatch](h.env)
+	for _, batch := range batches {
+		require.Empty(t, batch.Message.Requests)
+	}
+	require.Equal(t, uint64(3), batches[len(batches)-1].Message.Watermark)
+	require.Empty(t, h.gateway.prepares.batches)
+	require.Zero(t, h.gateway.appendQuota.used.Load())
+}
+
+func TestUnansweredCommitRequestIsUnknown(t *testing.T) {
+	h := newHarness(t)
+	result := h.submitAppend(newRequest("", "x"))
+	h.acknowledgePrepares("a", "b")
+	h.advanceTime(verdictTimeout + sweepInterval)
+	require.ErrorContains(t, result.err, string(dcb.CodeOutcomeUnknown))
+}
+
+func TestRestartedReplicaVoidsOnlyItsOwnAcknowledgment(t *testing.T) {
+	h := newHarness(t)
+	result := h.submitAppend(newRequest("", "x"))
+	h.acknowledgePrepares("a", "b")
+	batch := h.takeCommitBatch()
+
+	changed := *h.clusterMap
+	changed.Version, changed.Nodes = 9, append([]protocol.Node(nil), changed.Nodes...)
+	changed.Nodes[1].Incarnation = 9
+	h.clusterMap = &changed
+	h.decideBatch(batch, protocol.Verdict{Code: protocol.VerdictRetry})
+	require.Empty(t, h.takeCommitBatches())
+	require.Equal(t, 2, h.acknowledgePrepares("b"), "the record is resent to b and c only")
+
+	batch = h.takeCommitBatch()
+	require.Equal(t, uint64(9), batch.MapVersion)
+	h.decideBatch(batch, protocol.Verdict{Position: 1001})
+	require.Equal(t, uint64(1001), result.result.FirstPosition)
+}
+
+func TestExpiredLeaseNeverBecomesDefiniteRefusal(t *testing.T) {
+	h := newHarness(t)
+	result := h.submitAppend(newRequest("", "x"))
+	h.acknowledgePrepares("a", "b")
+	h.deliver("a", &protocol.LeaseExpired{Lease: firstLease})
+	h.grantLease(firstLease + 1)
+	h.answerPrepares(protocol.PrepareOverloaded, "a", "b", "c")
+	require.ErrorContains(t, result.err, string(dcb.CodeOutcomeUnknown))
+}
+
+func TestExpiredLeaseIsResolvedByGeneratedKey(t *testing.T) {
+	h := newHarness(t)
+	result := h.submitAppend(newRequest("", "x"))
+	h.acknowledgePrepares("a", "b")
+	original := h.takeCommitBatch().Requests[0]
+	h.deliver("a", &protocol.VerdictBatch{Lease: firstLease, Head: 1500})
+	h.deliver("a", &protocol.LeaseExpired{Lease: firstLease})
+	h.grantLease(firstLease + 1)
+	h.acknowledgePrepares("a", "b")
+
+	batch := h.takeCommitBatch()
+	require.Equal(t, original.Key, batch.Requests[0].Key)
+	require.Equal(t, original.KeyChecked, batch.Requests[0].KeyChecked)
+	h.decideBatch(batch, protocol.Verdict{Code: protocol.VerdictDuplicate, Position: 1001})
+	require.Equal(t, dcb.AppendResult{FirstPosition: 1001, LastPosition: 1001}, result.result)
+}
+
+func TestBatchIsResentUnchangedToNewLeader(t *testing.T) {
+	h := newHarness(t)
+	h.submitAppend(newRequest("", "x"))
+	h.acknowledgePrepares("a", "b")
+	original := h.takeCommitBatch()
+	h.advanceTime(leaderTimeout)
+	probes := machinetest.TakeMessages[*protocol.HeadRequest](h.env)
+	require.Len(t, probes, 3)
+
+	h.deliver("c", &protocol.HeadReply{ID: probes[0].Message.ID, Head: initialHead})
+	resent := h.takeCommitBatches()
+	require.Len(t, resent, 1)
+	require.Equal(t, protocol.NodeID("c"), resent[0].To.Node)
+	require.Equal(t, original, resent[0].Message)
+}
+
+func TestKeyTakesPrecedenceOverConflictFoundByPartition(t *testing.T) {
+	h := newHarness(t)
+	request := newConditionalRequest("x", 0)
+	request.IdempotencyKey = "k"
+	result := h.submitAppend(request)
+	h.answerLookups(func(lookup protocol.Lookup) protocol.LookupResult {
+		if lookup.Kind == protocol.LookupKey {
+			return protocol.LookupResult{Covered: 900}
+		}
+		return protocol.LookupResult{Covered: initialHead, Position: 950, Total: protocol.NewTotal(1)}
+	})
+	require.False(t, result.done)
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictDuplicate, Position: 950})
+	require.Equal(t, dcb.AppendResult{FirstPosition: 950, LastPosition: 950, Duplicate: true}, result.result)
+}
+
+func TestRecheckContinuesWithoutRewriting(t *testing.T) {
+	h := newHarness(t)
+	h.submitAppend(newConditionalRequest("x", 0))
+	h.answerLookups(findNothing)
+	h.acknowledgePrepares("a", "b")
+	batch := h.takeCommitBatch()
+	h.deliver("a", &protocol.VerdictBatch{
+		Lease: firstLease, Number: batch.Number, Head: 9000, WindowStart: 5000,
+		Verdicts: []protocol.Verdict{{Code: protocol.VerdictRetry}},
+	})
+	require.Zero(t, h.acknowledgePrepares())
+	h.answerLookups(func(lookup protocol.Lookup) protocol.LookupResult {
+		require.Equal(t, uint64(initialHead), lookup.After)
+		require.GreaterOrEqual(t, lookup.MinApplied, uint64(5000))
+		return protocol.LookupResult{Covered: 9000}
+	})
+	require.Equal(t, uint64(9000), h.takeCommitBatch().Requests[0].Guards[0].Checked)
+	require.Equal(t, uint64(initialHead), batch.Requests[0].Guards[0].Checked, "a sent message is immutable")
+}
+
+func TestSilentReplicaIsHedged(t *testing.T) {
+	h := newHarness(t)
+	h.submitAppend(newRequest("k", "x"))
+	h.acknowledgePrepares("b", "c")
+	require.Equal(t, protocol.NodeID("a"), machinetest.TakeMessages[*protocol.LookupBatch](h.env)[0].To.Node)
+	h.advanceTime(minHedgeDelay)
+	require.Equal(t, 1, h.answerLookups(findNothing))
+	h.takeCommitBatch()
+}
+
+func TestRivalsOfContendedItemAreNotWritten(t *testing.T) {
+	h := newHarness(t)
+	h.submitAppend(newConditionalRequest("hot", 900))
+	h.acknowledgePrepares("a", "b")
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: 950})
+
+	winner := h.submitAppend(newConditionalRequest("hot", 950))
+	loser := h.submitAppend(newConditionalRequest("hot", 950))
+	require.Equal(t, 3, h.acknowledgePrepares("a", "b"))
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Position: 1001})
+	require.Equal(t, uint64(1001), winner.result.FirstPosition)
+
+	require.Zero(t, h.acknowledgePrepares())
+	refusal := h.takeCommitBatch()
+	require.Empty(t, refusal.Requests[0].Partitions)
+	h.decideBatch(refusal, protocol.Verdict{Code: protocol.VerdictDependencyFailed})
+	var conflict *dcb.Error
+	require.ErrorAs(t, loser.err, &conflict)
+	require.Equal(t, dcb.CodeConflict, conflict.Code)
+	require.Equal(t, uint64(1001), conflict.Position)
+}
+
+func newChainMember(key string, index uint64, dependsOn ...uint64) *dcb.AppendRequest {
+	request := newConditionalRequest("hot", initialHead)
+	request.IdempotencyKey = key
+	request.Condition.Chain = &dcb.ChainLink{ID: 5, Index: index, DependsOn: dependsOn, SeenCounts: []uint64{index - 1}}
+	return request
+}
+
+func TestChainMembersAreSubmittedAndRetriedInOrder(t *testing.T) {
+	h := newHarness(t)
+	h.submitAppend(newChainMember("needs a lookup", 1))
+	second := h.submitAppend(newChainMember("", 2, 1))
+	h.acknowledgePrepares("a", "b")
+	require.Empty(t, h.takeCommitBatches())
+	h.answerLookups(findNothing)
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictRetry}, protocol.Verdict{Code: protocol.VerdictDependencyFailed})
+
+	batch := h.takeCommitBatch()
+	require.Equal(t, []uint64{batch.Requests[0].Sequence}, batch.Requests[1].DependsOn)
+	h.decideBatch(batch, protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: 1001}, protocol.Verdict{Code: protocol.VerdictDependencyFailed})
+	require.Equal(t, dcb.CodeDependencyFailed, dcb.GetCode(second.err))
+}
+
+func TestUnknownDependencyIsNeverWritten(t *testing.T) {
+	h := newHarness(t)
+	result := h.submitAppend(newChainMember("", 8, 7))
+	require.Zero(t, h.acknowledgePrepares())
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictDependencyFailed})
+	require.Equal(t, dcb.CodeDependencyFailed, dcb.GetCode(result.err))
+}
+
+func TestAppendsBeyondQuotaAreRefused(t *testing.T) {
+	h := newHarness(t)
+	request := newRequest("", "x")
+	request.Events[0].Data = make([]byte, dcb.MaxEventDataBytes)
+	for range quotaBytes / dcb.MaxEventDataBytes {
+		h.submitAppend(request)
+	}
+	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(h.submitAppend(request).err))
+}

@@ -1,0 +1,119 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+func TestReadDoesNotShareEarlierHeadRequest(t *testing.T) {
+	h := newHarness(t)
+	first := h.submitRead(dcb.ReadRequest{After: 5000})
+	second := h.submitRead(dcb.ReadRequest{After: 5000})
+	h.answerHeads(1001)
+	require.Equal(t, uint64(1001), first.result.Position)
+	require.False(t, second.done)
+	h.answerHeads(1002)
+	require.Equal(t, uint64(1002), second.result.Position)
+}
+
+func TestItemWithSeveralTagsMovesToRareTag(t *testing.T) {
+	h := newHarness(t)
+	common := h.clusterMap.Hasher.HashTag("common")
+	answer := func(lookup protocol.Lookup) protocol.LookupResult {
+		if lookup.Item.Tags[0] == common {
+			return protocol.LookupResult{Status: protocol.LookupTooCommon, PostingCount: 900}
+		}
+		return findNothing(lookup)
+	}
+	for _, expectedLookupCount := range []int{2, 1} {
+		result := h.submitRead(dcb.ReadRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"common", "rare"}}}}})
+		h.answerHeads(initialHead)
+		require.Equal(t, expectedLookupCount, h.answerLookups(answer)+h.answerLookups(answer))
+		require.True(t, result.done)
+	}
+}
+
+func encodeEvent(t *testing.T, dataBytes int) protocol.EncodedEvent {
+	reader, err := protocol.EncodeRecord("k", []dcb.Event{{Type: "T", Data: make([]byte, dataBytes)}}).Open()
+	require.NoError(t, err)
+	event, _, err := reader.ReadEvent()
+	require.NoError(t, err)
+	return event
+}
+
+// In the modelled log, tag "n" is on every position that n divides.
+func TestPagesConcatenateToModelRead(t *testing.T) {
+	const head = 120
+	events := []protocol.EncodedEvent{encodeEvent(t, 10), encodeEvent(t, 300_000)}
+	rapid.Check(t, func(property *rapid.T) {
+		h := newHarness(t)
+		event := events[rapid.IntRange(0, 1).Draw(property, "size")]
+		divisors := rapid.SliceOfN(rapid.Uint64Range(1, 20), 1, 5).Draw(property, "divisors")
+		request := dcb.ReadRequest{
+			After:     rapid.Uint64Range(0, head).Draw(property, "after"),
+			Before:    rapid.Uint64Range(0, head+5).Draw(property, "before"),
+			Limit:     rapid.Uint64Range(0, 40).Draw(property, "limit"),
+			Backwards: rapid.Bool().Draw(property, "backwards"),
+		}
+		divisorOfTag := map[protocol.Fingerprint]uint64{}
+		for _, divisor := range divisors {
+			request.Query.Items = append(request.Query.Items, dcb.QueryItem{Tags: []string{fmt.Sprint(divisor)}})
+			divisorOfTag[h.clusterMap.Hasher.HashTag(fmt.Sprint(divisor))] = divisor
+		}
+		through := min(head, request.Before-1)
+		expected := listMultiples(request.After, through, request.Backwards, divisors...)
+		if request.Limit > 0 {
+			expected = expected[:min(int(request.Limit), len(expected))]
+		}
+
+		answer := func(lookup protocol.Lookup) protocol.LookupResult {
+			result := protocol.LookupResult{Covered: lookup.Through}
+			workBound := rapid.IntRange(1, 30).Draw(property, "workBound")
+			for _, position := range listMultiples(lookup.After, lookup.Through, request.Backwards, divisorOfTag[lookup.Item.Tags[0]]) {
+				result.Events = append(result.Events, protocol.StoredEvent{Position: position, Event: event})
+				if count := len(result.Events); count == workBound || count == int(lookup.MaxEvents) || count*len(event) >= int(lookup.MaxBytes) {
+					result.Status, result.Covered = protocol.LookupPartial, position
+					break
+				}
+			}
+			return result
+		}
+		var actual []uint64
+		for next := request; ; {
+			page := h.submitRead(next)
+			h.answerHeads(head)
+			for !page.done {
+				require.NotZero(property, h.answerLookups(answer))
+			}
+			require.NoError(property, page.err)
+			require.LessOrEqual(property, (len(page.result.Events)-1)*len(event), pageBytes)
+			for _, read := range page.result.Events {
+				actual = append(actual, read.Position)
+			}
+			if !page.result.HasMore {
+				break
+			}
+			next = next.ContinueAfter(&page.result)
+		}
+		require.Equal(property, expected, actual)
+	})
+}
+
+func listMultiples(after, through uint64, backwards bool, divisors ...uint64) (positions []uint64) {
+	for position := after + 1; position <= through; position++ {
+		if slices.ContainsFunc(divisors, func(divisor uint64) bool { return position%divisor == 0 }) {
+			positions = append(positions, position)
+		}
+	}
+	if backwards {
+		slices.Reverse(positions)
+	}
+	return positions
+}
