@@ -1,0 +1,128 @@
+package index
+
+import (
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+// maxMergeFactor bounds the inputs of a delayed merge, as a multiple of MergeFanIn.
+const maxMergeFactor = 4
+
+var errMergeCanceled = errors.New("merge was canceled because the index is closed")
+
+// PlanMerge returns a job that merges consecutive runs of one level, or that
+// unmaps the inputs of the previous merge. It returns nil if neither is due,
+// or if a merge or scrub is pending.
+func (x *Index) PlanMerge() *Job {
+	if x.maintaining || x.mergeChecked {
+		return nil
+	}
+	if retired := x.retired; len(retired) > 0 {
+		// Unmapping a removed file frees all its pages, which would stall the owner.
+		return newJob(&x.maintaining, func() error { releaseRuns(retired); return nil }, func() { x.retired = nil })
+	}
+	start, end := x.selectMergeInputs()
+	if start == end {
+		x.mergeChecked = true
+		return nil
+	}
+	inputs := slices.Clone(x.runs[start:end])
+	plan := runPlan{
+		positionRange: positionRange{after: inputs[0].after, through: inputs[len(inputs)-1].through},
+		level:         inputs[0].footer.Level + 1,
+		writeRows: func(writer *runWriter) error {
+			return catchDamage((&merger{inputs: inputs, writer: writer, canceled: &x.closed}).mergeTables)
+		},
+	}
+	for _, input := range inputs {
+		plan.maxKeyCount += input.keys.getRowCount()
+		plan.maxTermCount += input.terms.getRowCount()
+	}
+	// Flushes only append to runs, so start and end stay valid.
+	return x.newWriteJob(&x.maintaining, plan, inputs, func(output *run) {
+		x.runs, x.retired = slices.Replace(x.runs, start, end, output), inputs
+	})
+}
+
+// selectMergeInputs returns the oldest range of runs that is due for a merge,
+// or an empty range. A merge that failed after its rename leaves a valid run
+// on disk. Choosing the oldest range makes the next merge contain that run, so
+// two runs never overlap in part.
+func (x *Index) selectMergeInputs() (start, end int) {
+	fanIn := x.config.MergeFanIn + x.config.getStagger(x.config.MergeFanIn)
+	for ; start+fanIn <= len(x.runs); start++ {
+		group := x.runs[start:min(start+maxMergeFactor*x.config.MergeFanIn, len(x.runs))]
+		if other := slices.IndexFunc(group, func(r *run) bool { return r.footer.Level != group[0].footer.Level }); other >= 0 {
+			group = group[:other]
+		}
+		if count := countRunsWithin(group, x.config.MaxRunBytes); len(group) >= fanIn && count >= 2 {
+			return start, start + count
+		}
+	}
+	return 0, 0
+}
+
+// countRunsWithin returns the length of the longest prefix of runs that fits in maxBytes.
+func countRunsWithin(runs []*run, maxBytes int) int {
+	for count, r := range runs {
+		if maxBytes -= len(r.data); maxBytes < 0 {
+			return count
+		}
+	}
+	return len(runs)
+}
+
+// merger writes the union of consecutive runs. It must run under catchDamage.
+type merger struct {
+	inputs   []*run
+	writer   *runWriter
+	canceled *atomic.Bool
+}
+
+func (m *merger) mergeTables() error {
+	for keys := newMergingScanner(m.inputs, keyTable); keys.current != nil && m.getError() == nil; keys.advance() {
+		m.writer.keys.addRow(keys.current)
+	}
+	m.mergeTerms()
+	return m.getError()
+}
+
+// getError returns a reason to stop early. Once set, it stays set.
+func (m *merger) getError() error {
+	if m.canceled.Load() {
+		return errMergeCanceled
+	}
+	return m.writer.output.err
+}
+
+// mergeTerms concatenates the lists of equal terms. The inputs cover
+// increasing position ranges, so postings are never compared.
+func (m *merger) mergeTerms() {
+	postings := newTableScanners(m.inputs, postingTable)
+	for terms := newMergingScanner(m.inputs, termTable); terms.current != nil && m.getError() == nil; {
+		merged := *terms.current
+		merged[termStart] = m.writer.postings.rowCount
+		var quantity protocol.Total
+		for ; terms.current != nil && compareRows(terms.current, &merged) == 0; terms.advance() {
+			quantity = m.copyPostings(postings[terms.getInput()], terms.current[termCount], quantity)
+		}
+		merged[termCount] = m.writer.postings.rowCount - merged[termStart]
+		m.writer.terms.addRow(&merged)
+	}
+}
+
+// copyPostings copies the next count postings of source with base added to
+// their running quantities, and returns the last running quantity.
+func (m *merger) copyPostings(source *tableScanner, count uint64, base protocol.Total) protocol.Total {
+	last := base
+	for range count {
+		posting := source.readRow()
+		posting.addQuantity(base)
+		last = posting.getQuantity()
+		m.writer.postings.addRow(posting)
+	}
+	return last
+}

@@ -1,0 +1,151 @@
+package index
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+const (
+	// runMagic reads "TSIX" in the file.
+	runMagic      = 0x58495354
+	formatVersion = 1
+)
+
+// The tables of a run.
+const (
+	keyTable = iota
+	termTable
+	postingTable
+	tableCount
+)
+
+// runFooter ends a run file, in little-endian byte order. Every format version
+// keeps its size and its last three fields, so that a newer file can be told
+// from a damaged one.
+type runFooter struct {
+	After, Through uint64
+	// Owner identifies the cluster and the partition.
+	Owner  uint64
+	Tables [tableCount]tableLayout
+	// Level is 0 for a flushed run, and grows by 1 with each merge.
+	Level uint8
+	// BlockShift is the base-2 logarithm of the rows per block.
+	BlockShift uint8
+	// BodyChecksum covers every byte before the footer. The scrub verifies it.
+	BodyChecksum uint32
+	Version      uint32
+	Magic        uint32
+	Checksum     uint32
+}
+
+var footerBytes = binary.Size(runFooter{})
+
+// computeOwner returns the value of runFooter.Owner.
+func computeOwner(config *Config) uint64 {
+	return config.Hasher.HashTag("").Low ^ uint64(config.Hasher.PartitionCount)<<16 ^ uint64(config.Partition)
+}
+
+// run is an immutable file that holds the entries of a position range.
+type run struct {
+	positionRange
+	// The readers belong to the index's owner. A merge creates its own.
+	keys, terms, postings tableReader
+	fileContent
+	footer runFooter
+	unmap  func()
+}
+
+// openRun maps the run of positions and verifies its footer.
+func openRun(config *Config, positions positionRange) (*run, error) {
+	path := getRunPath(config, positions)
+	data, unmap, err := mapFile(config.FS, path)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{positionRange: positions, fileContent: fileContent{data: data, path: path}, unmap: unmap}
+	if err := catchDamage(func() error { return r.readFooter(computeOwner(config)) }); err != nil {
+		unmap()
+		return nil, err
+	}
+	r.keys, r.terms, r.postings = r.newReader(keyTable), r.newReader(termTable), r.newReader(postingTable)
+	return r, nil
+}
+
+func (r *run) readFooter(owner uint64) error {
+	footer := &r.footer
+	if _, err := binary.Decode(r.readUnit(len(r.data)-footerBytes, footerBytes), binary.LittleEndian, footer); err != nil {
+		return err
+	}
+	switch {
+	case footer.Magic != runMagic:
+		return newIndexDamage("%s: magic number is %#x, expected %#x", r.path, footer.Magic, runMagic)
+	case footer.Version != formatVersion:
+		return fmt.Errorf("%s: format version is %d, and this build reads version %d", r.path, footer.Version, formatVersion)
+	case footer.Owner != owner:
+		return newIndexDamage("%s: run belongs to another cluster or partition", r.path)
+	case footer.After != r.after || footer.Through != r.through:
+		return newIndexDamage("%s: run holds positions (%d, %d]", r.path, footer.After, footer.Through)
+	case footer.BlockShift > maxBlockShift:
+		return newIndexDamage("%s: block shift is %d, expected at most %d", r.path, footer.BlockShift, maxBlockShift)
+	}
+	for _, layout := range footer.Tables {
+		if layout.RowCount>>footer.BlockShift > uint64(len(r.data)/directoryEntryBytes) {
+			return newIndexDamage("%s: row count %d exceeds the file size %d", r.path, layout.RowCount, len(r.data))
+		}
+	}
+	return nil
+}
+
+func (r *run) newReader(table int) tableReader {
+	return tableReader{file: r.fileContent, layout: r.footer.Tables[table], blockShift: r.footer.BlockShift}
+}
+
+func releaseRuns(runs []*run) {
+	for _, r := range runs {
+		r.unmap()
+	}
+}
+
+// beginLookup reports whether table may hold fingerprint, and if so prepares
+// the run's readers for a new lookup.
+func (r *run) beginLookup(table int, fingerprint protocol.Fingerprint) bool {
+	filtered := &r.terms
+	if table == keyTable {
+		filtered = &r.keys
+	}
+	if !filtered.mayContain(fingerprint) {
+		return false
+	}
+	filtered.invalidateBlock()
+	r.postings.invalidateBlock()
+	return true
+}
+
+func (r *run) findKey(key protocol.Fingerprint) (row, bool) {
+	return r.keys.getMatchingRow(r.keys.searchRow(&row{keyHigh: key.High, keyLow: key.Low}), key)
+}
+
+func (r *run) findList(tag, eventType protocol.Fingerprint) (postingList, bool) {
+	target := newTerm(tag, eventType)
+	term, found := r.terms.getMatchingRow(r.terms.searchRow(&target), tag)
+	return term.getList(), found && term.getType() == eventType
+}
+
+func (r *run) appendLists(lists []postingList, tag protocol.Fingerprint) []postingList {
+	target := newTerm(tag, protocol.Fingerprint{})
+	for number := r.terms.searchRow(&target); ; number++ {
+		term, found := r.terms.getMatchingRow(number, tag)
+		if !found {
+			return lists
+		}
+		lists = append(lists, term.getList())
+	}
+}
+
+func (r *run) searchAfter(list postingList, position uint64) int {
+	return r.postings.searchValue(list.start, list.end, position+1)
+}
+
+func (r *run) getPosting(number int) row { return r.postings.getRow(number) }

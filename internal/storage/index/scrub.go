@@ -1,0 +1,82 @@
+package index
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const scrubBufferBytes = 64 << 10
+
+// scrubCursor is the progress of the scrub within one run.
+type scrubCursor struct {
+	// positionRange identifies the run. If no run has this range, the scrub
+	// continues at the start of the run that holds position after+1.
+	positionRange
+	// checksum covers the bytes before offset.
+	offset   int
+	checksum uint32
+}
+
+// PlanScrub returns a job that verifies up to maxBytes more bytes of one run.
+// Successive jobs cycle through all runs, and Install reports damage at the
+// latest when a job reaches the end of the damaged run. PlanScrub returns nil
+// if there are no runs, or if a merge or scrub is pending.
+func (x *Index) PlanScrub(maxBytes int) *Job {
+	if x.maintaining || len(x.runs) == 0 {
+		return nil
+	}
+	cursor := x.scrub
+	target := x.runs[slices.IndexFunc(x.runs, func(r *run) bool { return r.through > cursor.after })]
+	if target.positionRange != cursor.positionRange {
+		cursor = scrubCursor{positionRange: target.positionRange}
+	}
+	return newJob(&x.maintaining, func() error { return cursor.verifyNext(x.config.FS, target, maxBytes) }, func() {
+		switch {
+		case cursor.offset < len(target.data)-footerBytes:
+			x.scrub = cursor
+		case target.through < x.GetFlushedPosition():
+			x.scrub = scrubCursor{positionRange: positionRange{after: target.through}}
+		default:
+			x.scrub = scrubCursor{}
+			x.scrubPassCount++
+		}
+	})
+}
+
+// verifyNext reads the file by name instead of through its mapping. That
+// detects a missing file, and adds no pages to the process's resident set.
+func (c *scrubCursor) verifyNext(fs vfs.FS, target *run, maxBytes int) error {
+	file, err := fs.Open(target.path)
+	if errors.Is(err, os.ErrNotExist) {
+		return &DamageError{Cause: err}
+	} else if err != nil {
+		return err
+	}
+	defer closeReadOnly(file)
+	bodyBytes := len(target.data) - footerBytes
+	end := c.offset + min(max(maxBytes, 1), bodyBytes-c.offset)
+	buffer := make([]byte, min(scrubBufferBytes, end-c.offset))
+	for c.offset < end {
+		chunk := buffer[:min(len(buffer), end-c.offset)]
+		if _, err := file.ReadAt(chunk, int64(c.offset)); err != nil {
+			return newIndexDamage("%s: read at offset %d: %w", target.path, c.offset, err)
+		}
+		c.offset, c.checksum = c.offset+len(chunk), updateBodyChecksum(c.checksum, chunk)
+	}
+	if end < bodyBytes {
+		return nil
+	}
+	var footer runFooter
+	if err := binary.Read(io.NewSectionReader(file, int64(end), int64(footerBytes)), binary.LittleEndian, &footer); err != nil {
+		return newIndexDamage("%s: read footer: %w", target.path, err)
+	}
+	if footer != target.footer || c.checksum != footer.BodyChecksum {
+		return newIndexDamage("%s: file checksum mismatch", target.path)
+	}
+	return nil
+}

@@ -1,0 +1,132 @@
+package index
+
+import (
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+// selection names the postings of one tag in a position range. The methods
+// that take one must run under catchDamage.
+type selection struct {
+	positionRange
+	tag protocol.Fingerprint
+	// types is empty to select every type.
+	types []protocol.Fingerprint
+}
+
+// newSelection selects the candidates for item: exactly its matches unless it
+// has several tags.
+func newSelection(item *protocol.Item, positions positionRange) selection {
+	selected := selection{positionRange: positions, tag: homeTag, types: item.Types}
+	if len(item.Tags) > 0 {
+		selected.tag = item.Tags[0]
+	} else if len(item.Types) > 0 {
+		selected.tag = typedHomeTag
+	}
+	return selected
+}
+
+// lookupScratch holds buffers that are reused between lookups.
+type lookupScratch struct {
+	segments []segment
+	lists    []postingList
+	heap     cursorHeap
+	header   protocol.EventHeader
+	tags     []protocol.Fingerprint
+	// arena is unused memory from which returned events are allocated.
+	arena []byte
+}
+
+// findSegments returns, oldest first, the segments that overlap positions and
+// may hold fingerprint in table. The result is valid until the next call.
+func (x *Index) findSegments(table int, fingerprint protocol.Fingerprint, positions positionRange) []segment {
+	segments := x.scratch.segments[:0]
+	start := len(x.runs)
+	for start > 0 && x.runs[start-1].through > positions.after {
+		start--
+	}
+	for _, r := range x.runs[start:] {
+		if r.overlaps(positions) && r.beginLookup(table, fingerprint) {
+			segments = append(segments, r)
+		}
+	}
+	for _, m := range [...]*memtable{x.frozen, x.active} {
+		if m != nil && m.overlaps(positions) {
+			segments = append(segments, m)
+		}
+	}
+	x.scratch.segments = segments
+	return segments
+}
+
+// findLists returns the whole lists of the selected tag and types in source.
+// The result is valid until the next call.
+func (x *Index) findLists(source segment, selected *selection) []postingList {
+	lists := x.scratch.lists[:0]
+	if len(selected.types) == 0 {
+		lists = source.appendLists(lists, selected.tag)
+	}
+	for _, eventType := range selected.types {
+		if list, found := source.findList(selected.tag, eventType); found {
+			lists = append(lists, list)
+		}
+	}
+	x.scratch.lists = lists
+	return lists
+}
+
+// clipList returns the part of list that lies in positions.
+func clipList(source segment, list postingList, positions positionRange) postingList {
+	covered := source.getRange()
+	if positions.through < covered.through {
+		list.end = source.searchAfter(list, positions.through)
+	}
+	if positions.after > covered.after {
+		list.start = source.searchAfter(list, positions.after)
+	}
+	return list
+}
+
+// sumPostings returns the total and the latest position of the selected
+// postings, from the running quantities at the two ends of each list.
+func (x *Index) sumPostings(selected *selection) (total protocol.Total, latest uint64) {
+	for _, source := range x.findSegments(termTable, selected.tag, selected.positionRange) {
+		for _, whole := range x.findLists(source, selected) {
+			list := clipList(source, whole, selected.positionRange)
+			if list.start >= list.end {
+				continue
+			}
+			if list.start > whole.start {
+				previous := source.getPosting(list.start - 1)
+				total = total.Subtract(previous.getQuantity())
+			}
+			last := source.getPosting(list.end - 1)
+			total = total.Add(last.getQuantity())
+			total.Count += uint64(list.end - list.start)
+			latest = max(latest, last[postingPosition])
+		}
+	}
+	return total, latest
+}
+
+// visitPostings calls visit for the selected postings in position order, or
+// in reverse, until it returns false.
+func (x *Index) visitPostings(selected *selection, backward bool, visit func(posting *row) bool) {
+	segments := x.findSegments(termTable, selected.tag, selected.positionRange)
+	if backward {
+		slices.Reverse(segments)
+	}
+	heap := &x.scratch.heap
+	for _, source := range segments {
+		heap.reset(source, backward)
+		for _, whole := range x.findLists(source, selected) {
+			heap.addList(clipList(source, whole, selected.positionRange))
+		}
+		for heap.sortCursors(); len(heap.cursors) > 0; heap.advance() {
+			if !visit(&heap.cursors[0].posting) {
+				return
+			}
+		}
+	}
+}

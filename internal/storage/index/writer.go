@@ -1,0 +1,203 @@
+package index
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	writeBufferBytes = 256 << 10
+	// writebackBytes bounds the dirty pages of a run, so that its final fsync
+	// does not stall the fsyncs of the record log.
+	writebackBytes = 1 << 20
+)
+
+// runPlan describes a run before it is written.
+type runPlan struct {
+	positionRange
+	level uint8
+	// maxKeyCount and maxTermCount size the filters.
+	maxKeyCount, maxTermCount int
+	// writeRows adds all rows to the writer's tables, each table in order.
+	writeRows func(writer *runWriter) error
+}
+
+// writeRun durably writes a run and opens it.
+func writeRun(config *Config, plan runPlan) (*run, error) {
+	path := getRunPath(config, plan.positionRange)
+	temporaryPath := path + temporarySuffix
+	err := writeRunFile(config, temporaryPath, plan)
+	if err == nil {
+		err = config.FS.Rename(temporaryPath, path)
+	}
+	if err == nil {
+		err = syncDirectory(config.FS, config.Directory)
+	}
+	if err != nil {
+		removeObsoleteFile(config.FS, temporaryPath)
+		return nil, fmt.Errorf("write run %s: %w", path, err)
+	}
+	return openRun(config, plan.positionRange)
+}
+
+func writeRunFile(config *Config, path string, plan runPlan) (err error) {
+	file, err := config.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackBytes, NoSyncOnClose: true})
+	defer func() { err = errors.Join(err, file.Close()) }()
+
+	blockShift := uint8(bits.Len(uint(config.BlockRows - 1)))
+	writer := runWriterPool.Get().(*runWriter)
+	defer runWriterPool.Put(writer)
+	writer.output = fileWriter{file: file, buffer: writer.output.buffer[:0]}
+	writer.keys.reset(&writer.output, 1<<blockShift, getFilterSize(plan.maxKeyCount))
+	writer.terms.reset(&writer.output, 1<<blockShift, getFilterSize(plan.maxTermCount))
+	writer.postings.reset(&writer.output, 1<<blockShift, 0)
+	if err := plan.writeRows(writer); err != nil {
+		return err
+	}
+	return writer.output.finishFile(&runFooter{
+		After: plan.after, Through: plan.through, Owner: computeOwner(config),
+		Tables: [tableCount]tableLayout{
+			postingTable: writer.postings.finishTable(),
+			keyTable:     writer.keys.finishTable(),
+			termTable:    writer.terms.finishTable(),
+		},
+		Level: plan.level, BlockShift: blockShift, Version: formatVersion, Magic: runMagic,
+	})
+}
+
+// runWriter writes the tables of one run. Their blocks interleave in the file.
+type runWriter struct {
+	output                fileWriter
+	keys, terms, postings tableWriter
+}
+
+var runWriterPool = sync.Pool{New: func() any { return new(runWriter) }}
+
+// fileWriter buffers checksummed units. After a failed write it discards its
+// input, and err stays set.
+type fileWriter struct {
+	file   vfs.File
+	buffer []byte
+	// writtenBytes is the file offset of buffer, and checksum covers those bytes.
+	writtenBytes int
+	checksum     uint32
+	err          error
+}
+
+// updateBodyChecksum uses another polynomial than the units do. A CRC over a
+// unit and its own CRC is a constant, which would hide a substituted unit.
+func updateBodyChecksum(checksum uint32, data []byte) uint32 {
+	return crc32.Update(checksum, crc32.IEEETable, data)
+}
+
+func (w *fileWriter) getOffset() int { return w.writtenBytes + len(w.buffer) }
+
+// finishUnit sets the checksum of the unit that spans from offset to the end of buffer.
+func (w *fileWriter) finishUnit(offset int) {
+	writeChecksum(w.buffer[offset-w.writtenBytes:], offset)
+	if len(w.buffer) >= writeBufferBytes {
+		w.flushBuffer()
+	}
+}
+
+// writeUnits writes an array of units, and returns its file offset.
+func (w *fileWriter) writeUnits(units []byte, unitBytes int) uint64 {
+	// Aligned filter lines never span two cache lines.
+	w.buffer = append(w.buffer, make([]byte, -w.getOffset()&(filterLineBytes-1))...)
+	start := w.getOffset()
+	for unit := range slices.Chunk(units, unitBytes) {
+		w.buffer = append(w.buffer, unit...)
+		w.finishUnit(w.getOffset() - unitBytes)
+	}
+	return uint64(start)
+}
+
+func (w *fileWriter) flushBuffer() {
+	if w.err == nil {
+		w.checksum = updateBodyChecksum(w.checksum, w.buffer)
+		_, w.err = w.file.Write(w.buffer)
+	}
+	w.writtenBytes += len(w.buffer)
+	w.buffer = w.buffer[:0]
+}
+
+// finishFile writes footer and syncs the file.
+func (w *fileWriter) finishFile(footer *runFooter) (err error) {
+	footer.BodyChecksum = updateBodyChecksum(w.checksum, w.buffer)
+	offset := w.getOffset()
+	if w.buffer, err = binary.Append(w.buffer, binary.LittleEndian, footer); err != nil {
+		return err
+	}
+	w.finishUnit(offset)
+	if w.flushBuffer(); w.err != nil {
+		return w.err
+	}
+	return w.file.Sync()
+}
+
+// tableWriter writes the blocks of a table as they fill, and keeps its
+// directory and filter in memory until finishTable.
+type tableWriter struct {
+	output    *fileWriter
+	blockRows int
+	// pending holds the rows of the incomplete block. rowCount includes them.
+	pending   []row
+	rowCount  uint64
+	directory []byte
+	filter    []byte
+}
+
+func (w *tableWriter) reset(output *fileWriter, blockRows, filterBytes int) {
+	*w = tableWriter{
+		output: output, blockRows: blockRows, pending: w.pending[:0], directory: w.directory[:0],
+		filter: append(w.filter[:0], make([]byte, filterBytes)...),
+	}
+}
+
+func (w *tableWriter) addRow(added *row) {
+	w.pending = append(w.pending, *added)
+	w.rowCount++
+	if len(w.pending) == w.blockRows {
+		w.writeBlock()
+	}
+}
+
+func (w *tableWriter) writeBlock() {
+	if len(w.filter) > 0 {
+		for index := range w.pending {
+			addToFilter(w.filter, w.pending[index].getFingerprint())
+		}
+	}
+	offset := w.output.getOffset()
+	w.output.buffer = appendBlock(w.output.buffer, w.pending)
+	w.output.finishUnit(offset)
+	var entry [directoryEntryBytes]byte
+	binary.LittleEndian.PutUint64(entry[0:], w.pending[0][0])
+	binary.LittleEndian.PutUint64(entry[8:], uint64(offset))
+	binary.LittleEndian.PutUint32(entry[16:], uint32(w.output.getOffset()-offset))
+	w.directory = append(w.directory, entry[:]...)
+	w.pending = w.pending[:0]
+}
+
+func (w *tableWriter) finishTable() tableLayout {
+	if len(w.pending) > 0 {
+		w.writeBlock()
+	}
+	return tableLayout{
+		RowCount:        w.rowCount,
+		DirectoryOffset: w.output.writeUnits(w.directory, directoryEntryBytes),
+		FilterOffset:    w.output.writeUnits(w.filter, filterLineBytes),
+		FilterLineCount: uint64(len(w.filter) / filterLineBytes),
+	}
+}
