@@ -62,3 +62,18 @@ func GetCode(err error) Code {
 	}
 	return CodeOutcomeUnknown
 }
+
+// ConvertError returns the Error that a non-nil err wraps, or else one with
+// CodeOutcomeUnknown and the message of err.
+func ConvertError(err error) *Error {
+	if storeError, ok := errors.AsType[*Error](err); ok {
+		return storeError
+	}
+	return &Error{Code: CodeOutcomeUnknown, Message: err.Error()}
+}
+
+// IsTransient reports whether the code describes the state of the cluster and
+// not the request, so that an unchanged resend can succeed.
+func (c Code) IsTransient() bool {
+	return c == CodeOverloaded || c == CodeUnavailable || c == CodeOutcomeUnknown
+}

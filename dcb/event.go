@@ -23,6 +23,26 @@ func (e *Event) GetQuantity() int64 {
 	return *e.Quantity
 }
 
+// GetSize returns the bytes that count toward MaxAppendBytes: those of the
+// type, tags, data and metadata.
+func (e *Event) GetSize() int {
+	return len(e.Type) + sumLengths(e.Tags) + len(e.Data) + getMetadataSize(e.Metadata)
+}
+
+func sumLengths(names []string) (size int) {
+	for _, name := range names {
+		size += len(name)
+	}
+	return size
+}
+
+func getMetadataSize(metadata map[string]string) (size int) {
+	for key, value := range metadata {
+		size += len(key) + len(value)
+	}
+	return size
+}
+
 // SequencedEvent is a committed event. Positions are dense from 1.
 type SequencedEvent struct {
 	Event

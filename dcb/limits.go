@@ -10,6 +10,13 @@ const (
 	MaxAppendBytes  = 8 << 20
 	// MaxQueryItems bounds the items of a query or count, and the limits of an append.
 	MaxQueryItems = 1024
+	// MaxItemTypes bounds the types of one query item. MaxEventTags bounds its tags.
+	MaxItemTypes = 256
+	// MaxQueryBytes bounds the types and tags of a query, a count, or an append's limits.
+	MaxQueryBytes = 1 << 20
+	// MaxMetadataEntries and MaxMetadataBytes bound the metadata of one event.
+	MaxMetadataEntries = 256
+	MaxMetadataBytes   = 64 << 10
 	// MaxChainDistance bounds how far back a chain member's dependency may be.
 	MaxChainDistance = 1 << 16
 )

@@ -1,5 +1,7 @@
 package dcb
 
+import "iter"
+
 // ReadRequest selects the events that match Query with After < position < Before.
 type ReadRequest struct {
 	Query Query
@@ -46,6 +48,21 @@ func (r ReadRequest) ContinueAfter(page *ReadPage) ReadRequest {
 	return r
 }
 
+// IteratePages yields every page of the read, using readPage to fetch each.
+// The sequence ends after the last page or the first error.
+func (r ReadRequest) IteratePages(readPage func(*ReadRequest) (ReadPage, error)) iter.Seq2[ReadPage, error] {
+	return func(yield func(ReadPage, error) bool) {
+		// Each page has its own request: readPage may retain its argument.
+		for request := new(r); ; {
+			page, err := readPage(request)
+			if !yield(page, err) || err != nil || !page.HasMore {
+				return
+			}
+			request = new(request.ContinueAfter(&page))
+		}
+	}
+}
+
 // CountRequest asks for the total of each item after After.
 type CountRequest struct {
 	Items []QueryItem `json:"items"`
@@ -62,6 +79,15 @@ type Total struct {
 type CountResult struct {
 	Totals   []Total `json:"totals"`
 	Position uint64  `json:"position"`
+}
+
+// SubscribeRequest selects the stored and future events that match Query and
+// have a position greater than After.
+type SubscribeRequest struct {
+	Query Query
+	After uint64
+	// FromNow starts at the current head. After must be 0.
+	FromNow bool
 }
 
 // Update is one delivery of a subscription. Without events it is a checkpoint.

@@ -1,0 +1,58 @@
+// Package tagstorev1 holds the gRPC schema of tagstore, its codec, and the
+// conversions between its messages and package dcb. Conversions share slices
+// and maps with their argument.
+package tagstorev1
+
+import (
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+)
+
+// Transport settings that clients and servers share.
+const (
+	// MaxMessageBytes exceeds the encoding of the largest valid append.
+	MaxMessageBytes = 24 << 20
+	// MaxBatchBytes bounds a Pipeline message that has several calls or results.
+	MaxBatchBytes = 1 << 20
+	// StreamWindowBytes and ConnectionWindowBytes are the HTTP/2 flow control windows.
+	StreamWindowBytes     = 4 << 20
+	ConnectionWindowBytes = 16 << 20
+	// SocketBufferBytes bounds one read or write system call.
+	SocketBufferBytes = 128 << 10
+)
+
+// EncodedMessage is a message in wire format, which Codec sends unchanged.
+type EncodedMessage []byte
+
+// Codec is a gRPC codec for the standard protobuf wire format. It uses a
+// message's generated methods, where it has them, instead of reflection.
+type Codec struct{}
+
+// Name implements encoding.CodecV2.
+func (Codec) Name() string { return proto.Name }
+
+// Marshal implements encoding.CodecV2.
+func (Codec) Marshal(message any) (mem.BufferSlice, error) {
+	switch message := message.(type) {
+	case EncodedMessage:
+		return mem.BufferSlice{mem.SliceBuffer(message)}, nil
+	case interface{ MarshalVT() ([]byte, error) }:
+		encoded, err := message.MarshalVT()
+		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
+	default:
+		return encoding.GetCodecV2(proto.Name).Marshal(message)
+	}
+}
+
+// Unmarshal implements encoding.CodecV2.
+func (Codec) Unmarshal(data mem.BufferSlice, message any) error {
+	generated, ok := message.(interface{ UnmarshalVT([]byte) error })
+	if !ok {
+		return encoding.GetCodecV2(proto.Name).Unmarshal(data, message)
+	}
+	if len(data) == 1 {
+		return generated.UnmarshalVT(data[0].ReadOnlyData())
+	}
+	return generated.UnmarshalVT(data.Materialize())
+}

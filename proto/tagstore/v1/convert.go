@@ -1,0 +1,232 @@
+package tagstorev1
+
+import (
+	"encoding/json"
+	"time"
+
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// buildMessages converts values with two allocations, whatever their number.
+func buildMessages[Value, Message any](values []Value, fill func(*Message, *Value)) []*Message {
+	if len(values) == 0 {
+		return nil
+	}
+	messages := make([]Message, len(values))
+	pointers := make([]*Message, len(values))
+	for i := range values {
+		pointers[i] = &messages[i]
+		fill(pointers[i], &values[i])
+	}
+	return pointers
+}
+
+func buildValues[Message, Value any](messages []*Message, convert func(*Message) Value) []Value {
+	if len(messages) == 0 {
+		return nil
+	}
+	values := make([]Value, len(messages))
+	for i, message := range messages {
+		values[i] = convert(message)
+	}
+	return values
+}
+
+func fillEvent(m *Event, event *dcb.Event) {
+	m.Type, m.Tags, m.Data, m.Metadata, m.Quantity = event.Type, event.Tags, event.Data, event.Metadata, event.Quantity
+}
+
+// ToDCB converts the message.
+func (m *Event) ToDCB() dcb.Event {
+	if m == nil {
+		return dcb.Event{}
+	}
+	return dcb.Event{Type: m.Type, Tags: m.Tags, Data: m.Data, Metadata: m.Metadata, Quantity: m.Quantity}
+}
+
+// FromSequencedEvents converts events to messages.
+func FromSequencedEvents(events []dcb.SequencedEvent) []*SequencedEvent {
+	unused := make([]Event, len(events))
+	return buildMessages(events, func(m *SequencedEvent, event *dcb.SequencedEvent) {
+		m.Event, unused = &unused[0], unused[1:]
+		fillEvent(m.Event, &event.Event)
+		m.Position, m.TimestampUnixNanos = event.Position, event.Timestamp.UnixNano()
+	})
+}
+
+// ToSequencedEvents converts messages to events.
+func ToSequencedEvents(messages []*SequencedEvent) []dcb.SequencedEvent {
+	return buildValues(messages, func(m *SequencedEvent) dcb.SequencedEvent {
+		return dcb.SequencedEvent{Event: m.Event.ToDCB(), Position: m.Position, Timestamp: time.Unix(0, m.TimestampUnixNanos).UTC()}
+	})
+}
+
+func fillQueryItem(m *QueryItem, item *dcb.QueryItem) { m.Types, m.Tags = item.Types, item.Tags }
+
+// ToDCB converts the message.
+func (m *QueryItem) ToDCB() dcb.QueryItem {
+	return dcb.QueryItem{Types: m.GetTypes(), Tags: m.GetTags()}
+}
+
+// FromQuery converts query to a message.
+func FromQuery(query dcb.Query) *Query {
+	return &Query{Items: buildMessages(query.Items, fillQueryItem)}
+}
+
+// ToDCB converts the message. A nil message matches every event.
+func (m *Query) ToDCB() dcb.Query {
+	return dcb.Query{Items: buildValues(m.GetItems(), (*QueryItem).ToDCB)}
+}
+
+func fillLimit(m *Limit, limit *dcb.Limit) {
+	m.Item = new(QueryItem)
+	fillQueryItem(m.Item, &limit.Item)
+	m.After, m.MaxCount, m.MaxQuantity, m.MinQuantity = limit.After, limit.MaxCount, limit.MaxQuantity, limit.MinQuantity
+}
+
+// ToDCB converts the message.
+func (m *Limit) ToDCB() dcb.Limit {
+	return dcb.Limit{Item: m.Item.ToDCB(), After: m.After, MaxCount: m.MaxCount, MaxQuantity: m.MaxQuantity, MinQuantity: m.MinQuantity}
+}
+
+// FromAppendRequest converts request to a message.
+func FromAppendRequest(request *dcb.AppendRequest) *AppendRequest {
+	m := &AppendRequest{
+		Events:             buildMessages(request.Events, fillEvent),
+		Limits:             buildMessages(request.Limits, fillLimit),
+		IdempotencyKey:     request.IdempotencyKey,
+		ReturnMissedEvents: request.ReturnMissedEvents,
+	}
+	if condition := request.Condition; condition != nil {
+		m.Condition = &AppendCondition{FailIfEventsMatch: FromQuery(condition.FailIfEventsMatch), After: condition.After, ItemAfter: condition.ItemAfter}
+		if chain := condition.Chain; chain != nil {
+			m.Condition.Chain = &ChainLink{Id: chain.ID, Index: chain.Index, DependsOn: chain.DependsOn, SeenCounts: chain.SeenCounts}
+		}
+	}
+	return m
+}
+
+// ToDCB converts the message. It fails for a condition without a query, which
+// package dcb cannot represent.
+func (m *AppendRequest) ToDCB() (*dcb.AppendRequest, error) {
+	request := &dcb.AppendRequest{
+		Events:             buildValues(m.Events, (*Event).ToDCB),
+		Limits:             buildValues(m.Limits, (*Limit).ToDCB),
+		IdempotencyKey:     m.IdempotencyKey,
+		ReturnMissedEvents: m.ReturnMissedEvents,
+	}
+	if condition := m.Condition; condition != nil {
+		if condition.FailIfEventsMatch == nil {
+			return nil, dcb.NewMissingQueryError()
+		}
+		request.Condition = &dcb.AppendCondition{FailIfEventsMatch: condition.FailIfEventsMatch.ToDCB(), After: condition.After, ItemAfter: condition.ItemAfter}
+		if chain := condition.Chain; chain != nil {
+			request.Condition.Chain = &dcb.ChainLink{ID: chain.Id, Index: chain.Index, DependsOn: chain.DependsOn, SeenCounts: chain.SeenCounts}
+		}
+	}
+	return request, nil
+}
+
+// FromAppendResult converts result to a message.
+func FromAppendResult(result dcb.AppendResult) *AppendResponse {
+	return &AppendResponse{FirstPosition: result.FirstPosition, LastPosition: result.LastPosition, Duplicate: result.Duplicate}
+}
+
+// ToDCB converts the message.
+func (m *AppendResponse) ToDCB() dcb.AppendResult {
+	return dcb.AppendResult{FirstPosition: m.GetFirstPosition(), LastPosition: m.GetLastPosition(), Duplicate: m.GetDuplicate()}
+}
+
+// FromReadRequest converts request to a message.
+func FromReadRequest(request *dcb.ReadRequest) *ReadRequest {
+	return &ReadRequest{
+		Query: FromQuery(request.Query), After: request.After, ItemAfter: request.ItemAfter,
+		Before: request.Before, Backwards: request.Backwards, Limit: request.Limit, Head: request.Head,
+	}
+}
+
+// ToDCB converts the message.
+func (m *ReadRequest) ToDCB() *dcb.ReadRequest {
+	return &dcb.ReadRequest{
+		Query: m.Query.ToDCB(), After: m.After, ItemAfter: m.ItemAfter,
+		Before: m.Before, Backwards: m.Backwards, Limit: m.Limit, Head: m.Head,
+	}
+}
+
+// FromReadPage converts page to a message.
+func FromReadPage(page dcb.ReadPage) *ReadResponse {
+	return &ReadResponse{Events: FromSequencedEvents(page.Events), Position: page.Position, Head: page.Head, HasMore: page.HasMore}
+}
+
+// ToDCB converts the message.
+func (m *ReadResponse) ToDCB() dcb.ReadPage {
+	return dcb.ReadPage{Events: ToSequencedEvents(m.GetEvents()), Position: m.GetPosition(), Head: m.GetHead(), HasMore: m.GetHasMore()}
+}
+
+// FromCountRequest converts request to a message.
+func FromCountRequest(request *dcb.CountRequest) *CountRequest {
+	return &CountRequest{Items: buildMessages(request.Items, fillQueryItem), After: request.After}
+}
+
+// ToDCB converts the message.
+func (m *CountRequest) ToDCB() *dcb.CountRequest {
+	return &dcb.CountRequest{Items: buildValues(m.Items, (*QueryItem).ToDCB), After: m.After}
+}
+
+func fillTotal(m *Total, total *dcb.Total) { m.Count, m.Quantity = total.Count, total.Quantity }
+
+// ToDCB converts the message.
+func (m *Total) ToDCB() dcb.Total { return dcb.Total{Count: m.GetCount(), Quantity: m.GetQuantity()} }
+
+// FromCountResult converts result to a message.
+func FromCountResult(result dcb.CountResult) *CountResponse {
+	return &CountResponse{Totals: buildMessages(result.Totals, fillTotal), Position: result.Position}
+}
+
+// ToDCB converts the message.
+func (m *CountResponse) ToDCB() dcb.CountResult {
+	return dcb.CountResult{Totals: buildValues(m.GetTotals(), (*Total).ToDCB), Position: m.GetPosition()}
+}
+
+// FromSubscribeRequest converts request to a message.
+func FromSubscribeRequest(request dcb.SubscribeRequest) *SubscribeRequest {
+	return &SubscribeRequest{Query: FromQuery(request.Query), After: request.After, FromNow: request.FromNow}
+}
+
+// ToDCB converts the message.
+func (m *SubscribeRequest) ToDCB() dcb.SubscribeRequest {
+	return dcb.SubscribeRequest{Query: m.Query.ToDCB(), After: m.After, FromNow: m.FromNow}
+}
+
+// FromUpdate converts update to a message.
+func FromUpdate(update dcb.Update) *SubscribeResponse {
+	return &SubscribeResponse{Events: FromSequencedEvents(update.Events), Position: update.Position, CaughtUp: update.CaughtUp}
+}
+
+// ToDCB converts the message.
+func (m *SubscribeResponse) ToDCB() dcb.Update {
+	return dcb.Update{Events: ToSequencedEvents(m.Events), Position: m.Position, CaughtUp: m.CaughtUp}
+}
+
+// FromStatus converts status to a message.
+func FromStatus(status dcb.Status) (*StatusResponse, error) {
+	m := &StatusResponse{Status: new(structpb.Struct)}
+	return m, convertThroughJSON(status, m.Status)
+}
+
+// ToDCB converts the message.
+func (m *StatusResponse) ToDCB() (dcb.Status, error) {
+	var status dcb.Status
+	err := convertThroughJSON(m.Status.AsMap(), &status)
+	return status, err
+}
+
+func convertThroughJSON(source, destination any) error {
+	encoded, err := json.Marshal(source)
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(encoded, destination)
+}

@@ -1,0 +1,82 @@
+package tagstorev1
+
+import (
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+var grpcCodes = map[dcb.Code]codes.Code{
+	dcb.CodeConflict:             codes.Aborted,
+	dcb.CodeDependencyFailed:     codes.Aborted,
+	dcb.CodeLimitExceeded:        codes.FailedPrecondition,
+	dcb.CodeIdempotencyKeyReused: codes.AlreadyExists,
+	dcb.CodeInvalidArgument:      codes.InvalidArgument,
+	dcb.CodeOverloaded:           codes.ResourceExhausted,
+	dcb.CodeUnavailable:          codes.Unavailable,
+	dcb.CodeUnauthenticated:      codes.Unauthenticated,
+	dcb.CodePermissionDenied:     codes.PermissionDenied,
+	dcb.CodeOutcomeUnknown:       codes.DeadlineExceeded,
+}
+
+// FromError converts a non-nil err to a message.
+func FromError(err error) *Error {
+	failure := dcb.ConvertError(err)
+	m := &Error{
+		Code: string(failure.Code), Message: strings.ToValidUTF8(failure.Message, "?"), Position: failure.Position,
+		RetryAfterMicros: failure.RetryAfter.Microseconds(), LimitIndex: int32(failure.LimitIndex), TooLarge: failure.TooLarge,
+	}
+	if failure.Code == dcb.CodeLimitExceeded {
+		m.Total = new(Total)
+		fillTotal(m.Total, &failure.Total)
+	}
+	if failure.Missed != nil {
+		m.Missed = FromReadPage(*failure.Missed)
+	}
+	return m
+}
+
+// ToDCB converts the message, which must not be nil.
+func (m *Error) ToDCB() *dcb.Error {
+	failure := &dcb.Error{
+		Code: dcb.Code(m.Code), Message: m.Message, Position: m.Position,
+		RetryAfter: time.Duration(m.RetryAfterMicros) * time.Microsecond,
+		LimitIndex: int(m.LimitIndex), Total: m.Total.ToDCB(), TooLarge: m.TooLarge,
+	}
+	if m.Missed != nil {
+		failure.Missed = new(m.Missed.ToDCB())
+	}
+	return failure
+}
+
+// ToGRPCError returns err as a gRPC status with an Error detail, or nil for nil.
+func ToGRPCError(err error) error {
+	if err == nil {
+		return nil
+	}
+	detail := FromError(err)
+	code, ok := grpcCodes[dcb.Code(detail.Code)]
+	if !ok {
+		code = codes.Unknown
+	}
+	detailed, err := status.New(code, detail.Code+": "+detail.Message).WithDetails(detail)
+	if err != nil {
+		return err
+	}
+	return detailed.Err()
+}
+
+// FromGRPCError returns the *dcb.Error in the status details of err, or err
+// itself when there is none.
+func FromGRPCError(err error) error {
+	for _, detail := range status.Convert(err).Details() {
+		if m, ok := detail.(*Error); ok {
+			return m.ToDCB()
+		}
+	}
+	return err
+}
