@@ -41,6 +41,11 @@ var messageConstructors = [256]func() Codable{
 	56: construct[DiscoverReply],
 
 	// Kinds 64 to 79 are for messages between sequencers.
+	64: construct[RaftMessage],
+	65: construct[RecoveryRequest],
+	66: construct[RecoveryReply],
+	67: construct[SnapshotRequest],
+	68: construct[SnapshotChunk],
 
 	// Kinds 80 to 95 are for messages between replicas.
 	80: construct[FetchRequest],

@@ -1,0 +1,94 @@
+package protocol
+
+// This file holds the messages between sequencers.
+
+// RaftMessage carries one protobuf-encoded raftpb.Message. A snapshot message
+// carries metadata only; the receiver fetches the data with SnapshotRequest.
+type RaftMessage struct {
+	ClusterID uint64
+	Payload   []byte
+}
+
+// Roster is the membership of the Raft group in the map with Version.
+type Roster struct {
+	ClusterID uint64
+	Version   uint64
+	Voters    []Voter
+}
+
+// RecoveryRequest asks a voter for its term and the end of its log. A member
+// sends it after every start, since it cannot tell whether its own disk is old.
+type RecoveryRequest struct {
+	// Nonce identifies the sender's recovery, so that a delayed reply never matches.
+	Nonce  uint64
+	Roster Roster
+}
+
+// RecoveryReply answers a RecoveryRequest.
+type RecoveryReply struct {
+	Nonce     uint64
+	Roster    Roster
+	Term      uint64
+	LastTerm  uint64
+	LastIndex uint64
+	// Intact is false if the sender's disk was empty or damaged at its start,
+	// and it has not heard from enough voters since.
+	Intact bool
+}
+
+// SnapshotRequest asks the leader for the data of its snapshot at Index, from Offset.
+type SnapshotRequest struct {
+	Index  uint64
+	Offset uint64
+}
+
+// SnapshotChunk answers a SnapshotRequest. Size is that of the whole snapshot.
+type SnapshotChunk struct {
+	Index  uint64
+	Offset uint64
+	Size   uint64
+	Data   []byte
+}
+
+// Code implements Codable.
+func (m *RaftMessage) Code(c *Codec) {
+	c.Fixed64(&m.ClusterID)
+	CodeBytes(c, &m.Payload)
+}
+
+// Code implements Codable.
+func (r *Roster) Code(c *Codec) {
+	c.Fixed64(&r.ClusterID)
+	c.Uvarint(&r.Version)
+	CodeSlice(c, &r.Voters, (*Voter).Code)
+}
+
+// Code implements Codable.
+func (m *RecoveryRequest) Code(c *Codec) {
+	c.Fixed64(&m.Nonce)
+	m.Roster.Code(c)
+}
+
+// Code implements Codable.
+func (m *RecoveryReply) Code(c *Codec) {
+	c.Fixed64(&m.Nonce)
+	m.Roster.Code(c)
+	c.Uvarint(&m.Term)
+	c.Uvarint(&m.LastTerm)
+	c.Uvarint(&m.LastIndex)
+	c.Bool(&m.Intact)
+}
+
+// Code implements Codable.
+func (m *SnapshotRequest) Code(c *Codec) {
+	c.Uvarint(&m.Index)
+	c.Uvarint(&m.Offset)
+}
+
+// Code implements Codable.
+func (m *SnapshotChunk) Code(c *Codec) {
+	c.Uvarint(&m.Index)
+	c.Uvarint(&m.Offset)
+	c.Uvarint(&m.Size)
+	CodeBytes(c, &m.Data)
+}
