@@ -1,0 +1,160 @@
+// Package window implements the conflict window: the sequencer leader's index
+// of the latest events, against which it decides commit requests.
+package window
+
+import (
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+const (
+	// maxCapacity keeps the distance between live postings within a link's range.
+	maxCapacity = 1 << 27
+	// postingsPerEvent is the budget per event of capacity. An event takes one
+	// posting for its type and two per tag, and an append one for its key.
+	postingsPerEvent = 8
+	// bucketsPerEvent keeps the collision chains near length 1.
+	bucketsPerEvent = 4
+	// minBucketCount keeps the largest append fast in a small window.
+	minBucketCount = 1 << 14
+	// maxAppendPostings is the number of postings of the largest legal append.
+	maxAppendPostings = 1 + dcb.MaxAppendEvents*(1+2*dcb.MaxEventTags)
+)
+
+// boundary is the state of the window just after one position.
+type boundary struct {
+	// postingIndex is the first posting of the next event.
+	postingIndex uint64
+	// total covers all events since the window was created.
+	total protocol.Total
+}
+
+// Window indexes the events in (Start, Head]. It is not safe for concurrent use.
+type Window struct {
+	capacity uint64
+	// boundaries is indexed by position, and holds [Start, Head].
+	boundaries ring[boundary]
+	postings   postingTable
+}
+
+// New returns an empty window at position head. It retains the latest capacity
+// events, or fewer if they average more than three tags. When full it takes at
+// most about 600 bytes per event of capacity.
+func New(head uint64, capacity int) *Window {
+	capacity = min(max(capacity, 1), maxCapacity)
+	// The rings have room for one more append, because eviction follows insertion.
+	w := &Window{
+		capacity:   uint64(capacity),
+		boundaries: newRing[boundary](head, capacity+1+dcb.MaxAppendEvents),
+		postings: postingTable{
+			ring:    newRing[posting](noPosting+1, capacity*postingsPerEvent+maxAppendPostings),
+			buckets: make([]uint64, roundUpToPowerOfTwo(max(capacity*bucketsPerEvent, minBucketCount))),
+		},
+	}
+	*w.boundaries.pushElement() = boundary{postingIndex: w.postings.end}
+	return w
+}
+
+// Start returns the lowest checked position that the window can extend.
+func (w *Window) Start() uint64 { return w.boundaries.start }
+
+// Head returns the position of the latest event.
+func (w *Window) Head() uint64 { return w.boundaries.end - 1 }
+
+// Decide returns the verdict on request and, if it commits, inserts its events
+// at the next positions. The request must respect the size limits of package
+// dcb, and no event may repeat a tag. The window does not retain request.
+func (w *Window) Decide(request *protocol.CommitRequest, dependenciesCommitted bool) protocol.Verdict {
+	// The key comes first: any refusal would be wrong for an append that has
+	// already committed, and a guard could fail on that append's own events.
+	if request.KeyChecked < w.Start() {
+		return protocol.Verdict{Code: protocol.VerdictRetry}
+	}
+	w.prefetchBuckets(request)
+	if index, _ := w.postings.findLatest(request.Key, w.postings.start); index != noPosting {
+		original := w.postings.getElement(index)
+		if uint64(original.value) != request.Digest {
+			return protocol.Verdict{Code: protocol.VerdictKeyReused, Position: original.position}
+		}
+		return protocol.Verdict{Code: protocol.VerdictDuplicate, Position: original.position}
+	}
+	if !dependenciesCommitted {
+		return protocol.Verdict{Code: protocol.VerdictDependencyFailed}
+	}
+	if refusal, passed := w.checkGuards(request); !passed {
+		return refusal
+	}
+	if len(request.Partitions) == 0 || len(request.Events) == 0 {
+		return protocol.Verdict{Code: protocol.VerdictRetry}
+	}
+	firstPosition := w.Head() + 1
+	w.insertAppend(request)
+	w.evictEvents()
+	return protocol.Verdict{Code: protocol.VerdictCommitted, Position: firstPosition}
+}
+
+// prefetchBuckets covers the first event, whose tags the guards usually share.
+func (w *Window) prefetchBuckets(request *protocol.CommitRequest) {
+	w.postings.prefetchBucket(request.Key)
+	if len(request.Events) > 0 {
+		event := &request.Events[0]
+		for _, tag := range event.Tags {
+			w.postings.prefetchBucket(tag)
+			w.postings.prefetchBucket(combineFingerprints(tag, event.Type))
+		}
+	}
+}
+
+func (w *Window) checkGuards(request *protocol.CommitRequest) (refusal protocol.Verdict, passed bool) {
+	reachesWindow := true
+	for index := range request.Guards {
+		checked := request.Guards[index].Checked
+		if checked > w.Head() {
+			return protocol.Verdict{Code: protocol.VerdictBeyondHead, Position: w.Head(), GuardIndex: uint32(index)}, false
+		}
+		reachesWindow = reachesWindow && checked >= w.Start()
+	}
+	if !reachesWindow {
+		return protocol.Verdict{Code: protocol.VerdictRetry}, false
+	}
+	for index := range request.Guards {
+		guard := &request.Guards[index]
+		recent := w.matchItem(&guard.Item, guard.Checked)
+		total := guard.Base.Add(recent.total)
+		if guard.IsLimit {
+			total = total.Add(sumOwnEvents(&guard.Item, request.Events))
+		}
+		if !isWithinBounds(guard, total) {
+			return protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: recent.latestPosition, GuardIndex: uint32(index), Total: total}, false
+		}
+	}
+	return protocol.Verdict{}, true
+}
+
+func isWithinBounds(guard *protocol.Guard, total protocol.Total) bool {
+	narrow, fits := total.Narrow()
+	return total.Count <= guard.MaxCount &&
+		(!guard.IsLimit || fits && guard.MinQuantity <= narrow.Quantity && narrow.Quantity <= guard.MaxQuantity)
+}
+
+func (w *Window) insertAppend(request *protocol.CommitRequest) {
+	total := w.boundaries.getElement(w.Head()).total
+	w.postings.insertPosting(request.Key, w.Head()+1, int64(request.Digest))
+	for index := range request.Events {
+		event, position := &request.Events[index], w.Head()+1
+		w.postings.insertPosting(event.Type, position, event.Quantity)
+		for _, tag := range event.Tags {
+			w.postings.insertPosting(tag, position, event.Quantity)
+			w.postings.insertPosting(combineFingerprints(tag, event.Type), position, event.Quantity)
+		}
+		total = total.Add(protocol.NewTotal(event.Quantity))
+		*w.boundaries.pushElement() = boundary{postingIndex: w.postings.end, total: total}
+	}
+}
+
+func (w *Window) evictEvents() {
+	for w.Head()-w.Start() > w.capacity || w.postings.end-w.postings.start > w.capacity*postingsPerEvent {
+		w.boundaries.start++
+		w.postings.start = w.boundaries.getElement(w.Start()).postingIndex
+	}
+}
