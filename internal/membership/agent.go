@@ -1,0 +1,205 @@
+// Package membership implements the agent that runs on every node. It finds
+// the cluster, registers the process, sends heartbeats, and delivers the
+// cluster map and the leader's identity to the node's other machines.
+package membership
+
+import (
+	"math"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/machine"
+	"github.com/wildgate/tagstore/internal/placement"
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+// distantPast precedes every reading of the clock, and can be subtracted from one.
+const distantPast = time.Duration(math.MinInt64 / 2)
+
+// Config configures an Agent.
+type Config struct {
+	Info protocol.NodeInfo
+	// Seeds are nodes to ask for the cluster. Any node will do.
+	Seeds []protocol.NodeID
+	// ClusterID, unless 0, is the cluster to which the node's data belongs. The
+	// agent then joins no other cluster, and takes part in no initialization.
+	ClusterID uint64
+	// OnView is called, as a step of the agent, once the process has registered
+	// and whenever the map or the leader changes. It must not block.
+	OnView func(*protocol.View)
+}
+
+// Agent is the membership machine of one process. It has no durable state.
+// Its methods must be called as steps of the machine.
+type Agent struct {
+	env    machine.Environment
+	config Config
+	nonce  uint64
+
+	// clusterID never changes once it is set.
+	clusterID uint64
+	// awaitingSequencer is set until the local sequencer has said which cluster
+	// its disk belongs to. Until then the agent ignores the network.
+	awaitingSequencer bool
+
+	// clusterMap is the newest map received, or nil; tree is derived from it.
+	clusterMap *protocol.ClusterMap
+	tree       placement.RelayTree
+	leader     protocol.NodeID
+	term       uint64
+	// view is nil until the process has registered.
+	view *protocol.View
+	// removed is set once the map has dropped this process's incarnation. A
+	// process registers only once, so the agent then stops for good.
+	removed bool
+
+	discovery      discovery
+	upstream       upstream
+	relay          relay
+	initialization *initialization
+	drains         []pendingDrain
+}
+
+// New returns the agent of a process that has just started.
+func New(env machine.Environment, config Config) *Agent {
+	return &Agent{
+		env: env, config: config,
+		nonce:             generateID(env),
+		clusterID:         config.ClusterID,
+		awaitingSequencer: config.Info.Roles&protocol.RoleSequencer != 0,
+		discovery:         discovery{peers: map[protocol.NodeID]bool{}, dueAt: distantPast},
+		upstream:          upstream{heardAt: distantPast, sentAt: distantPast},
+		relay:             newRelay(env),
+	}
+}
+
+// generateID returns a random non-zero number.
+func generateID(env machine.Environment) uint64 { return env.Random().Uint64N(math.MaxUint64) + 1 }
+
+func getAgentAddress(id protocol.NodeID) protocol.Address {
+	return protocol.Address{Node: id, Actor: protocol.ActorMembership}
+}
+
+func getSequencerAddress(id protocol.NodeID) protocol.Address {
+	return protocol.Address{Node: id, Actor: protocol.ActorSequencer}
+}
+
+// Step implements machine.Machine.
+func (a *Agent) Step(from protocol.Address, message protocol.Message) {
+	if reply, ok := message.(*protocol.FoundReply); ok {
+		a.handleFoundReply(from.Node, reply.ClusterID)
+	}
+	if a.awaitingSequencer || a.removed {
+		return
+	}
+	switch message := message.(type) {
+	case *protocol.Discover:
+		a.handleDiscover(from, message)
+	case *protocol.DiscoverReply:
+		a.recordDiscoveredNode(message)
+		a.handleAdvertisement(&message.Advertisement)
+	case *protocol.NotLeader:
+		a.handleNotLeader(message.Leader)
+	case *protocol.MapUpdate:
+		a.handleMapUpdate(from, message)
+	case *protocol.Heartbeat:
+		a.relayHeartbeat(from.Node, message)
+	}
+}
+
+// Flush implements machine.Machine.
+func (a *Agent) Flush() {
+	a.flushDrains()
+	a.flushInitialization()
+	if !a.removed {
+		a.flushDiscovery()
+		a.flushHeartbeat()
+	}
+}
+
+func (a *Agent) handleFoundReply(from protocol.NodeID, clusterID uint64) {
+	a.recordFoundingVoter(from, clusterID)
+	if from != a.config.Info.ID {
+		return
+	}
+	if a.awaitingSequencer {
+		a.awaitingSequencer, a.discovery.dueAt = false, distantPast
+	}
+	if clusterID != 0 {
+		a.acceptCluster(from, clusterID)
+	}
+}
+
+// acceptCluster adopts clusterID if the agent has none, and reports whether it
+// is the agent's cluster.
+func (a *Agent) acceptCluster(from protocol.NodeID, clusterID uint64) bool {
+	if a.clusterID == 0 {
+		a.clusterID, a.upstream.urgent = clusterID, true
+		clear(a.discovery.peers)
+	}
+	if a.clusterID != clusterID {
+		a.env.Probe("membership_foreign_cluster")
+		a.discovery.foreignNode = from
+	}
+	return a.clusterID == clusterID
+}
+
+func (a *Agent) getMapVersion() uint64 {
+	if a.clusterMap == nil {
+		return 0
+	}
+	return a.clusterMap.Version
+}
+
+func (a *Agent) handleMapUpdate(from protocol.Address, update *protocol.MapUpdate) {
+	// A deposed leader answers heartbeats until it notices, so its updates are
+	// ignored while a later term's leader answers.
+	if !a.acceptCluster(from.Node, update.ClusterID) || update.Term < a.term && a.isUpstreamResponsive() {
+		return
+	}
+	changed := update.Leader != a.leader || update.Term != a.term
+	// A new leader needs a heartbeat to learn which map this node has.
+	a.upstream.urgent = a.upstream.urgent || changed && from.Actor == protocol.ActorSequencer
+	a.leader, a.term = update.Leader, update.Term
+
+	next := update.Map
+	if update.Delta != nil && update.Delta.Version > a.getMapVersion() {
+		if next = placement.ApplyDelta(a.clusterMap, update.Delta); next == nil {
+			a.env.Probe("membership_delta_gap")
+			a.upstream.urgent = true
+		}
+	}
+	if next != nil && next.Version > a.getMapVersion() {
+		// The first map enables the registration.
+		a.upstream.urgent = a.upstream.urgent || a.clusterMap == nil
+		a.clusterMap, a.tree, changed = next, placement.NewRelayTree(next), true
+	}
+	if a.clusterMap == nil {
+		a.setHints([]protocol.Address{from})
+		return
+	}
+	if changed {
+		a.upstream.contacts = a.listContacts(a.config.Info.ID)
+		a.relay.publisher.Publish(a.clusterMap, a.leader, a.term)
+		a.updateView()
+	}
+	a.recordUpstream(from)
+}
+
+func (a *Agent) updateView() {
+	self := a.clusterMap.FindNode(a.config.Info.ID)
+	if a.view == nil {
+		if self == nil || self.Nonce != a.nonce {
+			return
+		}
+		a.env.Logger().Info("registered with the cluster", "incarnation", self.Incarnation, "leader", a.leader)
+	} else if self == nil || self.Incarnation != a.view.Incarnation {
+		a.removed = true
+		a.env.Logger().Warn("this process is no longer a member of the cluster and can be stopped", "drained", self == nil)
+		return
+	}
+	view := protocol.View{Map: a.clusterMap, Leader: a.leader, Incarnation: self.Incarnation}
+	if a.view == nil || *a.view != view {
+		a.view = &view
+		a.config.OnView(a.view)
+	}
+}

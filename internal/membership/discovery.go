@@ -1,0 +1,116 @@
+package membership
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/placement"
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+const (
+	// The interval between discovery rounds doubles from the minimum to the
+	// maximum, which bounds the load that a large cluster puts on one seed.
+	minDiscoveryInterval = 50 * time.Millisecond
+	maxDiscoveryInterval = time.Second
+	// maxDownProbeCount bounds the down nodes that the leader's agent contacts per round.
+	maxDownProbeCount = 16
+)
+
+// discovery is the state of the exchange of advertisements.
+type discovery struct {
+	dueAt    time.Duration
+	interval time.Duration
+	// peers are the uninitialized nodes heard from. It is empty once a cluster is known.
+	peers map[protocol.NodeID]bool
+	// probeIndex is the index in the map of the node considered last for a probe.
+	probeIndex int
+	// foreignNode is the latest node that named another cluster.
+	foreignNode protocol.NodeID
+}
+
+func (a *Agent) buildAdvertisement(receiver protocol.NodeID) protocol.Advertisement {
+	advertisement := protocol.Advertisement{Info: a.config.Info, ClusterID: a.clusterID}
+	// Outdated contacts could overwrite the receiver's valid hints.
+	if a.isUpstreamResponsive() {
+		advertisement.Contacts = a.listContacts(receiver)
+	}
+	return advertisement
+}
+
+func (a *Agent) sendDiscover(id protocol.NodeID, includePeers bool) {
+	if id != a.config.Info.ID {
+		a.env.Send(getAgentAddress(id), &protocol.Discover{Advertisement: a.buildAdvertisement(id), IncludePeers: includePeers})
+	}
+}
+
+func (a *Agent) handleDiscover(from protocol.Address, request *protocol.Discover) {
+	a.handleAdvertisement(&request.Advertisement)
+	reply := &protocol.DiscoverReply{Advertisement: a.buildAdvertisement(from.Node)}
+	if request.IncludePeers {
+		reply.Peers = slices.Sorted(maps.Keys(a.discovery.peers))
+	}
+	a.env.Send(from, reply)
+}
+
+func (a *Agent) handleAdvertisement(advertisement *protocol.Advertisement) {
+	if advertisement.ClusterID == 0 {
+		a.addPeer(advertisement.Info.ID)
+	} else if a.acceptCluster(advertisement.Info.ID, advertisement.ClusterID) {
+		a.setHints(advertisement.Contacts)
+	}
+}
+
+func (a *Agent) addPeer(id protocol.NodeID) {
+	if a.clusterID == 0 && len(a.discovery.peers) < placement.MaxNodeCount {
+		a.discovery.peers[id] = true
+	}
+}
+
+func (a *Agent) flushDiscovery() {
+	now := a.env.Now()
+	if now < a.discovery.dueAt {
+		return
+	}
+	a.discovery.interval = min(max(2*a.discovery.interval, minDiscoveryInterval), maxDiscoveryInterval)
+	a.discovery.dueAt = now + a.discovery.interval
+	if a.awaitingSequencer || a.clusterID == 0 && a.config.Info.Roles&protocol.RoleSequencer != 0 {
+		a.env.Send(getSequencerAddress(a.config.Info.ID), &protocol.ClusterQuery{})
+	}
+	for _, id := range a.chooseDiscoveryTargets() {
+		a.sendDiscover(id, false)
+	}
+}
+
+// chooseDiscoveryTargets covers both directions: a node without a leader looks
+// for the cluster, and the leader's node looks for nodes that cannot do so
+// because they restarted without a live seed.
+func (a *Agent) chooseDiscoveryTargets() []protocol.NodeID {
+	switch {
+	case a.awaitingSequencer:
+		return nil
+	case a.clusterMap == nil:
+		return a.config.Seeds
+	case !a.isUpstreamResponsive():
+		nodes := a.clusterMap.Nodes
+		return append(slices.Clone(a.config.Seeds), nodes[a.env.Random().IntN(len(nodes))].ID)
+	case a.leader == a.config.Info.ID:
+		return append(a.chooseDownNodes(), a.config.Seeds...)
+	default:
+		return nil
+	}
+}
+
+// chooseDownNodes returns the next down nodes, in rotation.
+func (a *Agent) chooseDownNodes() []protocol.NodeID {
+	var ids []protocol.NodeID
+	nodes := a.clusterMap.Nodes
+	for remaining := len(nodes); remaining > 0 && len(ids) < maxDownProbeCount; remaining-- {
+		a.discovery.probeIndex = (a.discovery.probeIndex + 1) % len(nodes)
+		if node := &nodes[a.discovery.probeIndex]; node.Down {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
+}
