@@ -1,0 +1,113 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	// maxQueuedBytes bounds the envelopes that wait for one session. Exceeding
+	// it ends the session, which tells the senders to resend elsewhere.
+	maxQueuedBytes = 16 << 20
+	// envelopeOverheadBytes is charged per envelope, so that empty ones count.
+	envelopeOverheadBytes = 64
+	// minSendInterval lets the envelopes of many senders share one frame.
+	minSendInterval = time.Millisecond
+)
+
+var (
+	errSilent    = errors.New("the client sent no heartbeat")
+	errQueueFull = errors.New("the client does not read its forwarded commands")
+)
+
+// session is one Join stream.
+type session struct {
+	id        uint64
+	processID uint64
+	group     groupName
+	end       context.CancelCauseFunc
+	// wake holds a token when response is not nil.
+	wake chan struct{}
+
+	// Guarded by Dispatcher.mutex.
+	response         *tagstorev1.JoinResponse
+	queuedBytes      int
+	silentHeartbeats int
+	// turnKeys has the turns that the session holds or waits for.
+	turnKeys map[uint64]struct{}
+}
+
+func newSession(id, processID uint64, group groupName, end context.CancelCauseFunc) *session {
+	return &session{id: id, processID: processID, group: group, end: end, wake: make(chan struct{}, 1), turnKeys: map[uint64]struct{}{}}
+}
+
+// editResponse returns the next message of the session and schedules it.
+func (s *session) editResponse() *tagstorev1.JoinResponse {
+	if s.response == nil {
+		s.response = &tagstorev1.JoinResponse{}
+		s.wake <- struct{}{}
+	}
+	return s.response
+}
+
+func (s *session) enqueueEnvelope(envelope *tagstorev1.Envelope) {
+	if s.queuedBytes += len(envelope.Payload) + envelopeOverheadBytes; s.queuedBytes > maxQueuedBytes {
+		s.end(errQueueFull)
+		return
+	}
+	response := s.editResponse()
+	response.Envelopes = append(response.Envelopes, envelope)
+}
+
+func (d *Dispatcher) sendResponses(s *session, stream tagstorev1.Dispatch_JoinServer) error {
+	for {
+		select {
+		case <-stream.Context().Done():
+			return stream.Context().Err()
+		case <-s.wake:
+		}
+		d.mutex.Lock()
+		response := s.response
+		s.response, s.queuedBytes = nil, 0
+		d.mutex.Unlock()
+		if err := stream.Send(response); err != nil {
+			return err
+		}
+		time.Sleep(minSendInterval)
+	}
+}
+
+func (d *Dispatcher) receiveRequests(s *session, stream tagstorev1.Dispatch_JoinServer, request *tagstorev1.JoinRequest) (err error) {
+	for err == nil {
+		d.applyRequest(s, request)
+		request, err = stream.Recv()
+	}
+	return err
+}
+
+func (d *Dispatcher) applyRequest(s *session, request *tagstorev1.JoinRequest) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.sessions[s.id] == nil {
+		return
+	}
+	s.silentHeartbeats = 0
+	for _, envelope := range request.Envelopes {
+		if recipient := d.sessions[envelope.SessionId]; recipient != nil && recipient.group == s.group {
+			envelope.SessionId = s.id
+			recipient.enqueueEnvelope(envelope)
+		}
+	}
+	for _, key := range request.ReleasedKeys {
+		d.turns.release(key, s)
+	}
+	for _, key := range request.AcquiredKeys {
+		d.turns.acquire(key, s)
+	}
+	for _, key := range request.DemandedKeys {
+		d.demanded.add(key)
+	}
+}
