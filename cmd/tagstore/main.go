@@ -30,6 +30,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		newDevCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -18,18 +18,14 @@ var ErrAlreadyInitialized = errors.New("the cluster is already initialised")
 
 // InitRequest founds a cluster on the node that receives it.
 type InitRequest struct {
-	// NodeCount is the number of storage nodes to wait for before the
+	// NodeCount is the number of nodes to wait for before the
 	// partitions are placed.
 	NodeCount      int `json:"nodeCount"`
 	PartitionCount int `json:"partitionCount"`
-	ReplicaCount   int `json:"replicaCount"`
-	VoterCount     int `json:"voterCount"`
 }
 
 // DrainRequest moves every replica and the vote off a node.
 type DrainRequest struct {
 	// Node is the advertised peer address.
 	Node string `json:"node"`
-	// Cancel returns the node to service.
-	Cancel bool `json:"cancel"`
 }

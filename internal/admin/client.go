@@ -28,7 +28,7 @@ func (c *Client) Initialize(ctx context.Context, request InitRequest) error {
 	return c.post(ctx, InitPath, request)
 }
 
-// Drain starts or cancels the draining of a node.
+// Drain starts the draining of a node.
 func (c *Client) Drain(ctx context.Context, request DrainRequest) error {
 	return c.post(ctx, DrainPath, request)
 }

@@ -38,10 +38,11 @@ type Config struct {
 
 // Loop implements machine.Environment.
 type Loop struct {
-	config Config
-	inbox  *inbox
-	origin time.Time
-	random *rand.Rand
+	config  Config
+	machine machine.Machine
+	inbox   *inbox
+	origin  time.Time
+	random  *rand.Rand
 	// now is refreshed between steps, so that Now costs no clock read.
 	now time.Duration
 
@@ -67,7 +68,10 @@ func New(config Config) *Loop {
 }
 
 // Start runs target on a new goroutine.
-func (l *Loop) Start(target machine.Machine) { l.goroutines.Go(func() { l.run(target) }) }
+func (l *Loop) Start(target machine.Machine) {
+	l.machine = target
+	l.goroutines.Go(l.run)
+}
 
 // Stop ends the loop and waits for its background work. Queued steps are discarded.
 func (l *Loop) Stop() {
@@ -81,13 +85,13 @@ func (l *Loop) requestStop() {
 	}
 }
 
-func (l *Loop) run(target machine.Machine) {
+func (l *Loop) run() {
 	ticker := time.NewTicker(machine.TickInterval)
 	defer ticker.Stop()
 	var steps []step
 	for !l.stopping.Load() {
 		steps = l.inbox.swap(steps)
-		l.runSteps(target, steps)
+		l.runSteps(steps)
 		select {
 		case <-l.inbox.wakeup:
 		case <-ticker.C:
@@ -95,27 +99,27 @@ func (l *Loop) run(target machine.Machine) {
 	}
 }
 
-func (l *Loop) runSteps(target machine.Machine, steps []step) {
+func (l *Loop) runSteps(steps []step) {
 	l.now = time.Since(l.origin)
 	groupStart := l.now
 	for index := 0; index < len(steps) && !l.stopping.Load(); index++ {
 		if next := &steps[index]; next.function != nil {
 			next.function()
 		} else {
-			target.Step(next.from, next.message)
+			l.machine.Step(next.from, next.message)
 		}
 		l.now = time.Since(l.origin)
 		if l.now-groupStart >= maxGroupDuration && index+1 < len(steps) {
-			l.finishGroup(target, groupStart)
+			l.finishGroup(groupStart)
 			groupStart = l.now
 		}
 	}
-	l.finishGroup(target, groupStart)
+	l.finishGroup(groupStart)
 }
 
-func (l *Loop) finishGroup(target machine.Machine, groupStart time.Duration) {
+func (l *Loop) finishGroup(groupStart time.Duration) {
 	if !l.stopping.Load() {
-		target.Flush()
+		l.machine.Flush()
 	}
 	l.now = time.Since(l.origin)
 	l.busyTime.Add(int64(l.now - groupStart))
@@ -129,6 +133,11 @@ func (l *Loop) Deliver(from protocol.Address, message protocol.Message, size int
 // Post runs function as a step of the machine, in the order of the calls. It
 // never blocks or drops, so each caller must bound its own outstanding calls.
 func (l *Loop) Post(function func()) { l.inbox.add(step{function: function}, 0) }
+
+// PostMessage is like Deliver, but never drops message.
+func (l *Loop) PostMessage(from protocol.Address, message protocol.Message) {
+	l.Post(func() { l.machine.Step(from, message) })
+}
 
 // Call runs function as a step of loop's machine and returns its result. After
 // an error, function may still run.

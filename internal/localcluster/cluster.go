@@ -38,11 +38,8 @@ type Config struct {
 	// BasePort is the first of three consecutive ports per node: HTTP, gRPC and
 	// peer. With 0 the operating system chooses free ports.
 	BasePort int
-	// PartitionCount, ReplicaCount and VoterCount apply to a new cluster only.
-	// 0 selects the default for NodeCount.
+	// PartitionCount applies to a new cluster only. It defaults to 64.
 	PartitionCount int
-	ReplicaCount   int
-	VoterCount     int
 	// ServeArguments are appended to every node's command.
 	ServeArguments []string
 	// ProxyPeers routes peer traffic through in-process proxies, which CutLink

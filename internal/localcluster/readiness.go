@@ -41,44 +41,16 @@ func (c *Cluster) form(ctx context.Context) error {
 
 func (c *Cluster) initialize(ctx context.Context) error {
 	nodes := c.Nodes()
-	copyCount := 3
-	if len(nodes) < copyCount {
-		copyCount = 1
-	}
 	request := admin.InitRequest{
 		NodeCount:      len(nodes),
 		PartitionCount: cmp.Or(c.config.PartitionCount, admin.DefaultPartitionCount),
-		ReplicaCount:   cmp.Or(c.config.ReplicaCount, copyCount),
-		VoterCount:     cmp.Or(c.config.VoterCount, copyCount),
 	}
 	client := admin.Client{Address: nodes[0].HTTPAddress}
 	if err := client.Initialize(ctx, request); err != nil && !errors.Is(err, admin.ErrAlreadyInitialized) {
 		return fmt.Errorf("initialise the cluster: %w\n%s", err, c.ReadLogTail(0))
 	}
 	c.layout.Initialized = true
-	if err := c.writeLayout(); err != nil {
-		return err
-	}
-	return c.pollNode(ctx, 0, func(client *admin.Client, ctx context.Context) error {
-		return checkVoterCount(ctx, client, min(request.VoterCount, len(nodes)))
-	})
-}
-
-func checkVoterCount(ctx context.Context, client *admin.Client, expected int) error {
-	status, err := client.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
-	voterCount := 0
-	for _, node := range status.Nodes {
-		if node.Voter {
-			voterCount++
-		}
-	}
-	if voterCount < expected {
-		return fmt.Errorf("the sequencer has %d voters, expected %d; problems: %v", voterCount, expected, status.Problems)
-	}
-	return nil
+	return c.writeLayout()
 }
 
 // WaitUntilReady waits until /readyz succeeds on the nodes at indexes, or on

@@ -9,10 +9,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-)
 
-// WireVersion changes with every incompatible change of frames or messages.
-const WireVersion = 1
+	"github.com/wildgate/tagstore/internal/protocol"
+)
 
 const (
 	magic       = "TAGS"
@@ -29,7 +28,7 @@ type Hello struct {
 
 // Write sends hello.
 func Write(writer io.Writer, hello Hello) error {
-	buffer := binary.LittleEndian.AppendUint16([]byte(magic), WireVersion)
+	buffer := binary.LittleEndian.AppendUint16([]byte(magic), protocol.WireVersion)
 	buffer = binary.LittleEndian.AppendUint64(buffer, hello.ClusterID)
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(hello.Node)))
 	_, err := writer.Write(append(buffer, hello.Node...))
@@ -45,8 +44,8 @@ func Read(reader io.Reader) (Hello, error) {
 	if prefix := string(header[:len(magic)]); prefix != magic {
 		return Hello{}, fmt.Errorf("handshake starts with %q, expected %q: check the peer port and that both nodes agree on TLS", prefix, magic)
 	}
-	if version := binary.LittleEndian.Uint16(header[4:]); version != WireVersion {
-		return Hello{}, fmt.Errorf("peer has wire version %d, expected %d", version, WireVersion)
+	if version := binary.LittleEndian.Uint16(header[4:]); version != protocol.WireVersion {
+		return Hello{}, fmt.Errorf("peer has wire version %d, expected %d", version, protocol.WireVersion)
 	}
 	node := make([]byte, binary.LittleEndian.Uint16(header[14:]))
 	if _, err := io.ReadFull(reader, node); err != nil {
