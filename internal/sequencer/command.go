@@ -1,0 +1,102 @@
+package sequencer
+
+import "github.com/wildgate/tagstore/internal/protocol"
+
+// encodingVersion starts every command and snapshot.
+const encodingVersion = 1
+
+// command is the content of a normal log entry. Its parts apply in field order.
+type command struct {
+	// head is the head that the leader assumed before this entry. A member
+	// whose own head differs has a divergent history, and stops.
+	head uint64
+	// timestamp is the leader's wall time, in microseconds since the Unix epoch.
+	timestamp int64
+	batches   []decidedBatch
+	expired   []protocol.LeaseID
+	// grantNonce, if set, grants a lease whose ID is the entry's index.
+	grantNonce *uint64
+	mapChange  *protocol.MapChange
+	trims      []protocol.PartitionProgress
+}
+
+// decidedBatch is the outcome of a CommitBatch. With number 0 it only moves watermarks.
+type decidedBatch struct {
+	lease protocol.LeaseID
+	watermarks
+	recordedBatch
+	commits []committedAttempt
+	// partitions concatenates the partitions of commits.
+	partitions []protocol.PartitionID
+}
+
+// watermarks are a lease's CommitBatch.Watermark and BatchWatermark.
+type watermarks struct{ sequence, batch uint64 }
+
+// recordedBatch answers resends of batch number.
+type recordedBatch struct {
+	number uint64
+	// verdicts is an encoded verdictList. Only a resend needs to decode it.
+	verdicts []byte
+}
+
+// committedAttempt takes the next eventCount positions.
+type committedAttempt struct {
+	sequence       uint64
+	eventCount     uint32
+	partitionCount uint16
+}
+
+type verdictList []protocol.Verdict
+
+// advance raises w to other, and reports whether it moved.
+func (w *watermarks) advance(other watermarks) bool {
+	previous := *w
+	*w = watermarks{max(w.sequence, other.sequence), max(w.batch, other.batch)}
+	return *w != previous
+}
+
+func codeEncodingVersion(c *protocol.Codec) {
+	version := uint64(encodingVersion)
+	c.Uvarint(&version)
+	c.Require(version == encodingVersion)
+}
+
+func codeLeaseID(id *protocol.LeaseID, c *protocol.Codec) { protocol.CodeUint(c, id) }
+
+func (m *command) Code(c *protocol.Codec) {
+	codeEncodingVersion(c)
+	c.Uvarint(&m.head)
+	c.Varint(&m.timestamp)
+	protocol.CodeSlice(c, &m.batches, (*decidedBatch).Code)
+	protocol.CodeSlice(c, &m.expired, codeLeaseID)
+	protocol.CodeOptional(c, &m.grantNonce, func(nonce *uint64, c *protocol.Codec) { c.Fixed64(nonce) })
+	protocol.CodeOptional(c, &m.mapChange, (*protocol.MapChange).Code)
+	protocol.CodeSlice(c, &m.trims, (*protocol.PartitionProgress).Code)
+}
+
+func (b *decidedBatch) Code(c *protocol.Codec) {
+	codeLeaseID(&b.lease, c)
+	b.watermarks.Code(c)
+	b.recordedBatch.Code(c)
+	protocol.CodeSlice(c, &b.commits, (*committedAttempt).Code)
+	protocol.CodeSlice(c, &b.partitions, (*protocol.PartitionID).Code)
+}
+
+func (w *watermarks) Code(c *protocol.Codec) {
+	c.Uvarint(&w.sequence)
+	c.Uvarint(&w.batch)
+}
+
+func (b *recordedBatch) Code(c *protocol.Codec) {
+	c.Uvarint(&b.number)
+	protocol.CodeBytes(c, &b.verdicts)
+}
+
+func (a *committedAttempt) Code(c *protocol.Codec) {
+	c.ID(&a.sequence)
+	protocol.CodeUint(c, &a.eventCount)
+	protocol.CodeUint(c, &a.partitionCount)
+}
+
+func (v *verdictList) Code(c *protocol.Codec) { protocol.CodeSlice(c, v, protocol.CodeVerdict) }

@@ -1,0 +1,114 @@
+package sequencer
+
+import (
+	"sort"
+
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+const commitsPerChunk = 256
+
+// partitionFeed is the queue of a partition's commits that a majority of its
+// replicas has not durably applied yet. It is chunked so that it grows and
+// shrinks without copying. A stored commit is never overwritten, so frames and
+// snapshots may alias the chunks.
+type partitionFeed struct {
+	// trimmed is the last position of the latest commit that was removed.
+	trimmed uint64
+	chunks  []*feedChunk
+	// The commits occupy slots [start, end) of the concatenated chunks.
+	start, end uint
+}
+
+type feedChunk struct {
+	commits     [commitsPerChunk]protocol.Commit
+	eventCounts [commitsPerChunk]uint32
+}
+
+func (f *partitionFeed) appendCommit(commit protocol.Commit, eventCount uint32) {
+	offset := f.end % commitsPerChunk
+	if offset == 0 {
+		f.chunks = append(f.chunks, new(feedChunk))
+	}
+	chunk := f.chunks[len(f.chunks)-1]
+	chunk.commits[offset], chunk.eventCounts[offset] = commit, eventCount
+	f.end++
+}
+
+func (f *partitionFeed) getCommit(slot uint) (commit *protocol.Commit, eventCount uint32) {
+	chunk := f.chunks[slot/commitsPerChunk]
+	return &chunk.commits[slot%commitsPerChunk], chunk.eventCounts[slot%commitsPerChunk]
+}
+
+func (f *partitionFeed) getLastPosition(slot uint) uint64 {
+	commit, eventCount := f.getCommit(slot)
+	return commit.Position + uint64(eventCount) - 1
+}
+
+// findSlotAfter returns the slot of the first commit that ends after position, or end.
+func (f *partitionFeed) findSlotAfter(position uint64) uint {
+	// Most searches are for the tail, so an exponential search from there
+	// bounds the binary search and avoids cold memory.
+	low, high := f.end, f.end
+	for step := uint(1); low > f.start && f.getLastPosition(low-1) > position; step *= 2 {
+		high = low - 1
+		low -= min(step, low-f.start)
+	}
+	return low + uint(sort.Search(int(high-low), func(offset int) bool { return f.getLastPosition(low+uint(offset)) > position }))
+}
+
+// listCommits returns the commits that end in (after, through].
+func (f *partitionFeed) listCommits(after, through uint64) []protocol.Commit {
+	first, end := f.findSlotAfter(after), f.findSlotAfter(through)
+	var commits []protocol.Commit
+	for slot := first; slot < end; {
+		offset := slot % commitsPerChunk
+		count := min(end-slot, commitsPerChunk-offset)
+		part := f.chunks[slot/commitsPerChunk].commits[offset : offset+count : offset+count]
+		if count == end-first {
+			return part
+		}
+		if commits == nil {
+			commits = make([]protocol.Commit, 0, end-first)
+		}
+		commits = append(commits, part...)
+		slot += count
+	}
+	return commits
+}
+
+// canTrimThrough reports whether a commit ends at or before position.
+func (f *partitionFeed) canTrimThrough(position uint64) bool {
+	return f.start < f.end && f.getLastPosition(f.start) <= position
+}
+
+// trimThrough removes the commits that end at or before position.
+func (f *partitionFeed) trimThrough(position uint64) {
+	if !f.canTrimThrough(position) {
+		return
+	}
+	slot := f.findSlotAfter(position)
+	f.trimmed = f.getLastPosition(slot - 1)
+	chunkCount := slot / commitsPerChunk
+	clear(f.chunks[:chunkCount])
+	f.chunks, f.start, f.end = f.chunks[chunkCount:], slot%commitsPerChunk, f.end-chunkCount*commitsPerChunk
+}
+
+// Code writes each commit after its event count, and ends the list with a count of 0.
+func (f *partitionFeed) Code(c *protocol.Codec) {
+	c.Uvarint(&f.trimmed)
+	var decoded protocol.Commit
+	for slot := f.start; ; slot++ {
+		commit, eventCount := &decoded, uint32(0)
+		if slot < f.end {
+			commit, eventCount = f.getCommit(slot)
+		}
+		if protocol.CodeUint(c, &eventCount); eventCount == 0 {
+			return
+		}
+		commit.Code(c)
+		if c.IsDecoding() {
+			f.appendCommit(decoded, eventCount)
+		}
+	}
+}

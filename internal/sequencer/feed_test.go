@@ -1,0 +1,100 @@
+package sequencer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+func buildFeedRequest(after uint64) *protocol.FeedRequest {
+	return &protocol.FeedRequest{After: after, Partitions: protocol.PartitionSet{0b11}, IncludeFences: true}
+}
+
+func TestFeedPollWaitsForCommitOrTimeout(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	lease := c.grantLease()
+	leader, followers := c.waitForLeader()
+	startTime := c.now
+	idle := call[*protocol.FeedFrame](c, followers[0], buildFeedRequest(0))
+	require.GreaterOrEqual(t, c.now-startTime, feedPollTimeout)
+	require.Equal(t, leader.id, idle.Leader)
+	require.Equal(t, []protocol.LeaseFence{{Lease: lease}}, idle.Fences.Leases)
+
+	leader.Step(clientAddress, buildBatch(lease, 1, 0))
+	startTime = c.now
+	frame := call[*protocol.FeedFrame](c, followers[0], buildFeedRequest(0))
+	require.Less(t, c.now-startTime, feedPollTimeout)
+	require.Len(t, frame.Partitions, 1)
+	require.Equal(t, protocol.AttemptID{Lease: lease, Sequence: 1}, frame.Partitions[0].Commits[0].Attempt)
+}
+
+func TestFrameCarriesFencesOnlyAtHead(t *testing.T) {
+	c := startCluster(t, 3, Config{MaxFrameCommits: 4})
+	c.commitEvents(3)
+	for _, expected := range []struct {
+		after, to uint64
+		hasFences bool
+	}{{0, 2, false}, {2, 3, true}, {7, 7, false}} {
+		frame := callLeader[*protocol.FeedFrame](c, buildFeedRequest(expected.after))
+		require.Equal(t, expected.to, frame.To)
+		require.Equal(t, expected.hasFences, frame.Fences != nil)
+	}
+}
+
+func TestFeedIsTrimmedAtMajorityAndNamesTheGap(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.commitEvents(5)
+	leader, _ := c.waitForLeader()
+	for index, durable := range []uint64{5, 3} {
+		leader.Step(protocol.Address{Node: c.nodes[index].id}, &protocol.ProgressReport{Partitions: []protocol.PartitionProgress{{Durable: durable}}})
+	}
+	c.runFor(300 * time.Millisecond)
+	for _, node := range c.nodes {
+		feed := call[*protocol.FeedFrame](c, node, buildFeedRequest(0)).Partitions[0]
+		require.EqualValues(t, 3, feed.Trimmed)
+		require.Len(t, feed.Commits, 2)
+	}
+}
+
+func TestPartitionFeedMatchesSliceModel(t *testing.T) {
+	const eventCount = 2
+	rapid.Check(t, func(t *rapid.T) {
+		var feed partitionFeed
+		var model []protocol.Commit
+		var head, trimmed uint64
+		getEnd := func(commit protocol.Commit) uint64 { return commit.Position + eventCount - 1 }
+		t.Repeat(map[string]func(*rapid.T){
+			"append": func(t *rapid.T) {
+				for range rapid.IntRange(1, 2*commitsPerChunk).Draw(t, "count") {
+					model = append(model, protocol.Commit{Position: head + 2})
+					feed.appendCommit(model[len(model)-1], eventCount)
+					head += 1 + eventCount
+				}
+			},
+			"trim": func(t *rapid.T) {
+				position := rapid.Uint64Range(0, head).Draw(t, "position")
+				feed.trimThrough(position)
+				for ; len(model) > 0 && getEnd(model[0]) <= position; model = model[1:] {
+					trimmed = getEnd(model[0])
+				}
+			},
+			"restore": func(t *rapid.T) {
+				encoded := protocol.Encode(nil, &feed)
+				feed = partitionFeed{}
+				require.NoError(t, protocol.Decode(encoded, &feed))
+			},
+			"": func(t *rapid.T) {
+				after := rapid.Uint64Range(0, head).Draw(t, "after")
+				through := rapid.Uint64Range(after, head).Draw(t, "through")
+				expected := slices.DeleteFunc(slices.Clone(model), func(commit protocol.Commit) bool { return getEnd(commit) <= after || getEnd(commit) > through })
+				require.True(t, slices.Equal(expected, feed.listCommits(after, through)))
+				require.Equal(t, trimmed, feed.trimmed)
+			},
+		})
+	})
+}

@@ -1,0 +1,274 @@
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wildgate/tagstore/internal/machine"
+	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/sequencer/raftlog"
+)
+
+const (
+	heartbeatsPerElectionTimeout = 6
+	// heartbeatsPerQuorumCheck also bounds a leadership transfer.
+	heartbeatsPerQuorumCheck = 8
+	// maxCampaignBackoffShift bounds the doubling of the delay between failed
+	// campaigns, which lets an election finish on slow disks or links.
+	maxCampaignBackoffShift = 3
+	maxRaftMessageBytes     = 1 << 20
+	// maxInflightMessages and maxInflightBytes pause replication to a slow follower.
+	maxInflightMessages = 1024
+	maxInflightBytes    = 16 << 20
+	// maxSyncCallbacks bounds the replies that wait for a stalled disk. Further
+	// ones are dropped, as the network might drop them.
+	maxSyncCallbacks = 1 << 14
+)
+
+// member drives this node's Raft instance: its timers, messages and storage,
+// and the application of committed entries to the state.
+type member struct {
+	env    machine.Environment
+	config *Config
+	log    *raftlog.Log
+	state  *state
+	roster *protocol.Roster
+
+	id       uint64
+	node     *raft.RawNode
+	leaderID uint64
+	// contacts holds the latest message from each member, in the roster or not.
+	contacts map[uint64]contact
+	// confirmedReads are the results of ReadIndex that the leader has not consumed.
+	confirmedReads []raft.ReadState
+
+	nextHeartbeat deadline
+	// Raft draws its election timeouts from a global source. To stay
+	// deterministic, only a leader ticks, and these fields time elections.
+	leaderContactTime time.Duration
+	campaignTime      time.Duration
+	// campaignCount counts the campaigns since a leader was last known.
+	campaignCount int
+
+	snapshotTransfers
+}
+
+type contact struct {
+	node protocol.NodeID
+	time time.Duration
+}
+
+func newMember(s *Sequencer) (*member, error) {
+	m := &member{env: s.env, config: &s.config, log: s.log, state: s.state, roster: &s.roster, id: s.memberID, contacts: map[uint64]contact{}}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        m.id,
+		HeartbeatTick:             1,
+		ElectionTick:              heartbeatsPerQuorumCheck,
+		Storage:                   raftStorage{s.log.MemoryStorage, m},
+		Applied:                   s.state.applied.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxRaftMessageBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(s.env.Logger().Handler(), slog.LevelDebug)},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start Raft member %d: %w", m.id, err)
+	}
+	m.node = node
+	if len(s.roster.Voters) > 1 {
+		m.scheduleCampaign(0)
+	}
+	return m, nil
+}
+
+func (m *member) isRaftLeader() bool { return m.leaderID == m.id }
+
+// isResponsive reports whether memberID is this member or has sent a message recently.
+func (m *member) isResponsive(memberID uint64) bool {
+	latest, found := m.contacts[memberID]
+	return memberID == m.id || found && m.env.Now()-latest.time < m.config.ElectionTimeout
+}
+
+// findNode returns the node of memberID, or "".
+func (m *member) findNode(memberID uint64) protocol.NodeID {
+	for _, voter := range m.roster.Voters {
+		if voter.MemberID == memberID {
+			return voter.Node
+		}
+	}
+	return m.contacts[memberID].node
+}
+
+func (m *member) scheduleCampaign(minDelay time.Duration) {
+	m.campaignTime = m.env.Now() + minDelay + time.Duration(m.env.Random().Int64N(int64(m.config.ElectionTimeout/2)))
+}
+
+func (m *member) advanceTimers(mayCampaign bool) {
+	now := m.env.Now()
+	m.expireSnapshotUploads()
+	if m.isRaftLeader() {
+		if m.nextHeartbeat.renewIfDue(now, m.config.ElectionTimeout/heartbeatsPerElectionTimeout) {
+			m.node.Tick()
+			m.scheduleCampaign(m.config.ElectionTimeout)
+		}
+		return
+	}
+	// Neither ForgetLeader nor Campaign can fail.
+	if m.leaderID != raft.None && now-m.leaderContactTime >= m.config.ElectionTimeout {
+		_ = m.node.ForgetLeader()
+	}
+	// A member whose disk has stalled could not store its own vote.
+	if mayCampaign && now >= m.campaignTime && m.log.GetWriteDelay() == 0 {
+		m.scheduleCampaign(m.config.ElectionTimeout / 2 << min(m.campaignCount, maxCampaignBackoffShift))
+		m.campaignCount++
+		_ = m.node.Campaign()
+	}
+}
+
+func (m *member) receiveMessage(from protocol.NodeID, message *raftpb.Message) {
+	m.contacts[message.GetFrom()] = contact{from, m.env.Now()}
+	messageType := message.GetType()
+	isFromLeader := messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgSnap
+	if isFromLeader && message.GetTerm() >= m.log.GetHardState().Term {
+		m.leaderContactTime = m.env.Now()
+		m.scheduleCampaign(m.config.ElectionTimeout)
+		switch messageType {
+		case raftpb.MsgHeartbeat:
+			m.verifyHeartbeat(message)
+		case raftpb.MsgSnap:
+			m.startSnapshotDownload(from, message)
+			return
+		}
+	}
+	m.stepRaft(message)
+}
+
+// stepRaft ignores errors: they report a message from a removed member, or of
+// a local type, and Raft has then dropped it.
+func (m *member) stepRaft(message *raftpb.Message) { _ = m.node.Step(message) }
+
+// verifyHeartbeat detects that this member has lost entries that it
+// acknowledged. Raft would commit whatever the log holds at the heartbeat's
+// commit index, so sendMessage adds that entry's term for comparison.
+//
+// A leader never lowers its record of a follower's log within a term. So the
+// member makes the leader campaign at once for a new term, which resets it.
+func (m *member) verifyHeartbeat(heartbeat *raftpb.Message) {
+	term, err := m.log.Term(heartbeat.GetCommit())
+	if errors.Is(err, raft.ErrCompacted) || err == nil && term == heartbeat.GetLogTerm() {
+		return
+	}
+	heartbeat.Commit = nil
+	// Without a term the leader has compacted that entry, and will send a snapshot.
+	if heartbeat.GetLogTerm() != 0 {
+		m.env.Probe("sequencer_acknowledged_entries_lost")
+		m.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &m.id, To: heartbeat.From, Term: new(heartbeat.GetTerm() + 1)})
+	}
+}
+
+func (m *member) sendMessage(message *raftpb.Message) {
+	if message.GetTo() == m.id {
+		m.stepRaft(message)
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		if term, err := m.log.Term(message.GetCommit()); err == nil {
+			message.LogTerm = &term
+		}
+	case raftpb.MsgSnap:
+		m.startSnapshotUpload(message.GetTo())
+	case raftpb.MsgVoteResp:
+		if !message.GetReject() {
+			m.scheduleCampaign(m.config.ElectionTimeout)
+		}
+	}
+	payload, err := proto.Marshal(message)
+	if err != nil {
+		m.env.Fail(fmt.Errorf("encode Raft message %s: %w", message.GetType(), err))
+	} else if node := m.findNode(message.GetTo()); node != "" {
+		m.env.Send(getSequencerAddress(node), &protocol.RaftMessage{ClusterID: m.roster.ClusterID, Payload: payload})
+	}
+}
+
+// processReady performs all work that Raft has pending.
+func (m *member) processReady() error {
+	for m.node.HasReady() {
+		ready := m.node.Ready()
+		if ready.SoftState != nil {
+			if m.leaderID = ready.Lead; m.leaderID != raft.None {
+				m.campaignCount = 0
+			}
+		}
+		m.confirmedReads = append(m.confirmedReads, ready.ReadStates...)
+		for _, message := range ready.Messages {
+			var err error
+			switch message.GetTo() {
+			case raft.LocalAppendThread:
+				err = m.saveToLog(message)
+			case raft.LocalApplyThread:
+				err = m.applyEntries(message)
+			default:
+				m.sendMessage(message)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// saveToLog handles a MsgStorageAppend. Votes and acknowledgments, also the
+// leader's to itself, wait for the fsync. MsgStorageAppendResp only states that
+// the entries are readable, so it does not wait, and a member with a slow disk
+// still applies what a majority of the others has stored.
+func (m *member) saveToLog(request *raftpb.Message) error {
+	if request.Snapshot != nil {
+		if err := m.installSnapshot(request.Snapshot); err != nil {
+			return err
+		}
+	}
+	if err := m.log.SaveEntries(request.Entries); err != nil {
+		return err
+	}
+	if request.Term != nil {
+		m.log.SaveHardState(raftlog.HardState{Term: request.GetTerm(), Vote: request.GetVote(), Commit: request.GetCommit()})
+	}
+	for _, response := range request.Responses {
+		if response.GetType() == raftpb.MsgStorageAppendResp {
+			m.stepRaft(response)
+		} else if response.GetTo() == m.id || m.log.GetCallbackCount() < maxSyncCallbacks {
+			m.log.AfterSync(func() { m.sendMessage(response) })
+		}
+	}
+	return nil
+}
+
+// applyEntries handles a MsgStorageApply.
+func (m *member) applyEntries(request *raftpb.Message) error {
+	for _, entry := range request.Entries {
+		change, err := m.state.applyEntry(entry)
+		if err != nil {
+			return err
+		}
+		if change != nil {
+			m.node.ApplyConfChange(change)
+		}
+	}
+	for _, response := range request.Responses {
+		m.stepRaft(response)
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package raftlog
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	logFileName      = "log"
+	snapshotFileName = "snapshot"
+	temporarySuffix  = ".tmp"
+)
+
+// directory performs the blocking file operations of a Log.
+type directory struct {
+	fs   vfs.FS
+	path string
+}
+
+// create makes the directory, its entries and its ancestors durable.
+func (d directory) create() error {
+	if err := d.fs.MkdirAll(d.path, 0o750); err != nil {
+		return err
+	}
+	for current := d; ; {
+		// An ancestor that this process cannot read was not created by it.
+		if err := current.sync(); err != nil && !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+		parent := d.fs.PathDir(current.path)
+		if parent == current.path {
+			return nil
+		}
+		current.path = parent
+	}
+}
+
+func (d directory) sync() error {
+	file, err := d.fs.OpenDir(d.path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// readFile returns the content of the file called name, or nil if it does not exist.
+func (d directory) readFile(name string) ([]byte, error) {
+	file, err := d.fs.Open(d.fs.PathJoin(d.path, name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+// replaceFile atomically and durably sets the content of the file called
+// name, and returns the file, open for appending. It may modify content.
+func (d directory) replaceFile(name string, content []byte) (vfs.File, error) {
+	path := d.fs.PathJoin(d.path, name)
+	file, err := d.fs.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if err = appendAndSync(file, content); err == nil {
+		if err = d.fs.Rename(path+temporarySuffix, path); err == nil {
+			err = d.sync()
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
+func (d directory) writeSnapshot(snapshot *Snapshot) error {
+	file, err := d.replaceFile(snapshotFileName, encodeFrame(nil, snapshot))
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+func appendAndSync(file vfs.File, content []byte) error {
+	if _, err := file.Write(content); err != nil {
+		return err
+	}
+	return file.SyncData()
+}

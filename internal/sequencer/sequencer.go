@@ -1,0 +1,186 @@
+// Package sequencer checks, orders and commits appends through one Raft group.
+//
+// A Sequencer has three layers, each with a shorter life than the previous one:
+//
+//   - state is what the committed log determines: head, leases, feed and map.
+//   - member is this node's Raft instance. It starts only after recovery has
+//     compared the local log with the other voters'.
+//   - leader decides requests against the state plus its own uncommitted
+//     proposals. It is discarded whenever those might not commit.
+package sequencer
+
+import (
+	"fmt"
+
+	"github.com/wildgate/tagstore/internal/machine"
+	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/sequencer/raftlog"
+)
+
+// maxDeferredRequests bounds the requests that wait for a newly elected leader
+// to apply its first entry. Further ones are dropped, and their senders resend.
+const maxDeferredRequests = 1024
+
+// Sequencer is the machine of the sequencer role. It is dormant until its node
+// is a member of the Raft group.
+type Sequencer struct {
+	env    machine.Environment
+	config Config
+	log    *raftlog.Log
+	state  *state
+	// roster is the newest membership known from any source. It may be ahead of state.
+	roster protocol.Roster
+	// viewLeader is the leader according to the node's membership agent.
+	viewLeader protocol.NodeID
+
+	// memberID is 0 while the node is dormant.
+	memberID uint64
+	// recovery is nil once the member holds all that it may have acknowledged.
+	recovery *recovery
+	member   *member
+	leader   *leader
+
+	deferred []deferredRequest
+	polls    feedPolls
+}
+
+type deferredRequest struct {
+	from    protocol.Address
+	message protocol.Message
+}
+
+// New loads the sequencer's state from config.Directory.
+func New(env machine.Environment, config Config) (*Sequencer, error) {
+	log, err := raftlog.Open(env, config.FS, config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	s := &Sequencer{env: env, config: config.applyDefaults(), log: log, state: &state{}}
+	if err := s.state.load(log); err != nil {
+		return nil, fmt.Errorf("load sequencer state from %s: %w", config.Directory, err)
+	}
+	if log.IsDamaged() {
+		env.Probe("sequencer_log_damaged")
+		env.Logger().Warn("sequencer log is damaged; recovering it from the other voters", "directory", config.Directory)
+	}
+	s.adoptMap(s.state.clusterMap)
+	return s, nil
+}
+
+// Close releases the log file. The machine and its background work must have stopped.
+func (s *Sequencer) Close() error { return s.log.Close() }
+
+// Step implements machine.Machine.
+func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
+	switch message := message.(type) {
+	case *protocol.CommitBatch, *protocol.LeaseRequest, *protocol.HeadRequest,
+		*protocol.Register, *protocol.Heartbeat, *protocol.Drain, *protocol.ProgressReport:
+		s.routeToLeader(from, message)
+	case *protocol.FeedRequest:
+		s.handleFeedRequest(from, message)
+	case *protocol.RaftMessage:
+		s.handleRaftMessage(from, message)
+	case *protocol.SnapshotRequest:
+		if s.member != nil {
+			s.member.handleSnapshotRequest(from, message)
+		}
+	case *protocol.SnapshotChunk:
+		if s.member != nil {
+			s.member.handleSnapshotChunk(from, message)
+		}
+	case *protocol.RecoveryRequest:
+		s.handleRecoveryRequest(from, message)
+	case *protocol.RecoveryReply:
+		s.handleRecoveryReply(from, message)
+	case *protocol.Found:
+		s.handleFound(from, message.Map)
+	case *protocol.ClusterQuery:
+		s.sendFoundReply(from)
+	case *protocol.View:
+		s.viewLeader = message.Leader
+		s.adoptMap(message.Map)
+	}
+}
+
+// Flush implements machine.Machine.
+func (s *Sequencer) Flush() {
+	s.advanceRecovery()
+	if s.member != nil {
+		if err := s.advanceMember(); err != nil {
+			s.env.Fail(fmt.Errorf("sequencer stopped after log index %d: %w", s.state.applied.Index, err))
+			return
+		}
+	}
+	s.answerFeedPolls()
+	s.log.Flush()
+}
+
+func (s *Sequencer) advanceMember() error {
+	s.member.advanceTimers(s.isInRoster() && s.isElectable(s.log.GetLastEntryID()))
+	// Applying first frees pipeline slots for the proposals of this flush.
+	if err := s.member.processReady(); err != nil {
+		return err
+	}
+	s.updateLeadership()
+	if s.leader != nil {
+		s.leader.submitPendingWork()
+		if err := s.member.processReady(); err != nil {
+			return err
+		}
+		s.leader.releaseReplies()
+	}
+	s.adoptMap(s.state.clusterMap)
+	s.member.compactIfDue()
+	return nil
+}
+
+// updateLeadership discards a leader whose proposals might not commit, and
+// creates one once the whole log is applied. The log then ends with an entry
+// of the current term, so the state includes every earlier leader's commits.
+func (s *Sequencer) updateLeadership() {
+	status := s.member.node.BasicStatus()
+	mayLead := s.member.isRaftLeader() && status.LeadTransferee == 0
+	if previous := s.leader; previous != nil && (!mayLead || previous.term != status.GetTerm() || previous.proposalDropped) {
+		s.leader = nil
+		previous.redirectClients(s.getLeaderHint())
+	}
+	if s.leader == nil && mayLead && s.state.applied == s.log.GetLastEntryID() {
+		s.leader = newLeader(s.member)
+		s.env.Logger().Info("leading the sequencer", "term", s.leader.term, "head", s.state.head)
+	}
+	if s.leader != nil || !s.member.isRaftLeader() {
+		deferred := s.deferred
+		s.deferred = nil
+		for _, request := range deferred {
+			s.routeToLeader(request.from, request.message)
+		}
+	}
+}
+
+func (s *Sequencer) routeToLeader(from protocol.Address, message protocol.Message) {
+	switch {
+	case s.leader != nil:
+		s.leader.handleRequest(from, message)
+	case s.member == nil || !s.member.isRaftLeader():
+		s.env.Send(from, &protocol.NotLeader{Leader: s.getLeaderHint()})
+	case len(s.deferred) < maxDeferredRequests:
+		s.env.Probe("sequencer_request_deferred")
+		s.deferred = append(s.deferred, deferredRequest{from, message})
+	}
+}
+
+// getLeaderHint returns the node that is believed to accept requests, or "".
+func (s *Sequencer) getLeaderHint() protocol.NodeID {
+	hint := s.viewLeader
+	if s.member != nil && s.isInRoster() {
+		hint = s.member.findNode(s.member.leaderID)
+	}
+	if hint == s.env.Address().Node && s.leader == nil {
+		return ""
+	}
+	return hint
+}
+
+func getSequencerAddress(node protocol.NodeID) protocol.Address {
+	return protocol.Address{Node: node, Actor: protocol.ActorSequencer}
+}
