@@ -1,0 +1,265 @@
+package decide
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/client"
+	"github.com/wildgate/tagstore/dcb"
+)
+
+const (
+	// maxChainDepth bounds the in-flight appends on one item. Further decisions wait.
+	maxChainDepth = 8192
+	// A decision fails after maxFailureCount transient errors, about 15 s of retries.
+	maxFailureCount = 36
+	minRetryDelay   = 5 * time.Millisecond
+	maxRetryDelay   = 500 * time.Millisecond
+	// latencySmoothing is the inverse weight of a sample in chain.commitLatency.
+	latencySmoothing = 16
+)
+
+// chain is the engine's pipeline of appends. The request's parts are reused,
+// because the client encodes a request before it returns.
+type chain struct {
+	request       dcb.AppendRequest
+	condition     dcb.AppendCondition
+	link          dcb.ChainLink
+	commitLatency time.Duration
+}
+
+// member is one append in flight.
+type member struct {
+	decision *decision
+	index    uint64
+	stamp    uint64
+	sentAt   time.Time
+	result   any
+	// effects has one element per entry of the decision.
+	effects         []effect
+	hasDependencies bool
+	// isCut: the member's writes were removed from its entries.
+	isCut bool
+}
+
+// effect is an item's version after a member, and the member's part in it.
+type effect struct {
+	version
+	writeCount uint64
+	// after and seenCount are the member's condition on the item.
+	after, seenCount uint64
+}
+
+func (c *chain) canExtend(item *entry) bool {
+	return len(item.tentative) < maxChainDepth && c.link.Index+1-item.getLastWriter().index < dcb.MaxChainDistance
+}
+
+// runDecider executes d on the state that getState returns for each item index.
+func (e *engine) runDecider(d *decision, getState func(i int) any) ([]dcb.Event, any, error) {
+	e.states = e.states[:0]
+	for i, item := range d.items {
+		e.states = append(e.states, State{item.fold, getState(i)})
+	}
+	d.executionCount++
+	return e.rules.decide(d.command, e.states)
+}
+
+// executeDecision runs d on committed and tentative events and sends its append.
+func (e *engine) executeDecision(d *decision) {
+	events, result, err := e.runDecider(d, func(i int) any { return d.entries[i].getLatestVersion().state })
+	if err != nil || len(events) == 0 {
+		e.startRefusal(d, result, err)
+		return
+	}
+	effects, err := computeEffects(d.entries, events)
+	if err != nil {
+		e.failDecision(d, err)
+		return
+	}
+	lacksTurn := false
+	for i, item := range d.entries {
+		isReadOnly := effects[i].writeCount == 0
+		lacksTurn = lacksTurn || item.isReadOnly && !isReadOnly && e.needsTurn(d, i) && !d.holdsTurn(item.key)
+		item.isReadOnly = isReadOnly
+	}
+	if lacksTurn {
+		e.routeDecision(d)
+		return
+	}
+	e.sendMember(&member{decision: d, stamp: e.takeStamp(), sentAt: e.now, result: result, effects: effects}, events)
+}
+
+func computeEffects(entries []*entry, events []dcb.Event) (effects []effect, err error) {
+	effects = make([]effect, len(entries))
+	for i, item := range entries {
+		next, query := effect{version: item.getLatestVersion(), after: item.position}, item.toQueryItem()
+		next.seenCount = next.eventCount - item.eventCount
+		for j := range events {
+			if !query.Matches(&events[j]) {
+				continue
+			}
+			if next.state, err = item.applyEvent(next.state, &events[j]); err != nil {
+				return nil, err
+			}
+			next.eventCount++
+			next.writeCount++
+		}
+		effects[i] = next
+	}
+	return effects, nil
+}
+
+// fillCondition writes the items of m, without its dependencies, into the buffers of condition.
+func (m *member) fillCondition(condition *dcb.AppendCondition, link *dcb.ChainLink) {
+	query := &condition.FailIfEventsMatch
+	query.Items, condition.ItemAfter, link.SeenCounts = query.Items[:0], condition.ItemAfter[:0], link.SeenCounts[:0]
+	condition.Chain, link.Index = link, m.index
+	for i, item := range m.decision.entries {
+		query.Items = append(query.Items, item.toQueryItem())
+		condition.ItemAfter = append(condition.ItemAfter, m.effects[i].after)
+		link.SeenCounts = append(link.SeenCounts, m.effects[i].seenCount)
+	}
+}
+
+func (e *engine) sendMember(m *member, events []dcb.Event) {
+	link, condition := &e.chain.link, &e.chain.condition
+	m.index, link.DependsOn = link.Index+1, link.DependsOn[:0]
+	m.fillCondition(condition, link)
+	for _, item := range m.decision.entries {
+		if len(item.tentative) > 0 && !slices.Contains(link.DependsOn, item.getLastWriter().index) {
+			link.DependsOn = append(link.DependsOn, item.getLastWriter().index)
+		}
+	}
+	m.hasDependencies = len(link.DependsOn) > 0
+	for i, item := range m.decision.entries {
+		// A query may name an item twice.
+		if m.effects[i].writeCount > 0 && (len(item.tentative) == 0 || item.getLastWriter() != m) {
+			item.tentative = append(item.tentative, tentativeWrite{m, m.effects[i].version})
+		}
+	}
+	e.chain.request = dcb.AppendRequest{Events: events, Condition: condition, IdempotencyKey: m.decision.key}
+	e.client.AppendAsync(e.lifetime, &e.chain.request, func(result dcb.AppendResult, err error) {
+		e.post(func() { e.completeMember(m, result, err) })
+	})
+}
+
+func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
+	d := m.decision
+	if err == nil && !result.Duplicate {
+		e.chain.commitLatency += (e.now.Sub(m.sentAt) - e.chain.commitLatency) / latencySmoothing
+		e.applyCommit(m, result)
+		e.finishDecision(d, newCommitAnswer(m.result, result), nil)
+		return
+	}
+	e.cutMember(m)
+	if dcb.GetCode(err) == dcb.CodeDependencyFailed {
+		e.routeDecision(d)
+		return
+	}
+	e.invalidateEntries(d)
+	if position, isUsed := getKeyPosition(result, err); isUsed {
+		e.replayDecision(d, position)
+		return
+	}
+	if dcb.GetCode(err) == dcb.CodeOutcomeUnknown {
+		// Without dependencies the append can commit only on the states that it saw. A later
+		// refusal saw other states, and so proves that the append's condition has failed for good.
+		d.keyMayBeUsed, d.mayHaveCommitted, d.inDoubt = true, true, d.inDoubt || m.hasDependencies
+	}
+	if dcb.GetCode(err) == dcb.CodeConflict {
+		e.handleConflict(m, dcb.ConvertError(err).Position)
+	} else {
+		e.retryAfterError(d, err)
+	}
+}
+
+func newCommitAnswer(result any, positions dcb.AppendResult) answer {
+	return answer{result: result, decidedAt: positions.FirstPosition - 1, eventCount: int(positions.LastPosition-positions.FirstPosition) + 1}
+}
+
+func (e *engine) handleConflict(m *member, position uint64) {
+	if e.options.OnConflict != nil {
+		var condition dcb.AppendCondition
+		m.fillCondition(&condition, &dcb.ChainLink{ID: e.chain.link.ID})
+		e.options.OnConflict(m.decision.command, &condition, position)
+	}
+	m.decision.conflictCount++
+	e.routeDecision(m.decision)
+}
+
+// retryAfterError runs d again after a growing delay, or fails it with err.
+func (e *engine) retryAfterError(d *decision, err error) {
+	storeError := dcb.ConvertError(err)
+	if d.failureCount++; !storeError.Code.IsTransient() || d.failureCount > maxFailureCount || errors.Is(err, client.ErrClosed) {
+		e.failDecision(d, err)
+		return
+	}
+	e.retryDecision(d, max(min(minRetryDelay<<(d.failureCount-1), maxRetryDelay), storeError.RetryAfter))
+}
+
+// invalidateEntries forces a read of each entry of d, once its chain has drained.
+func (e *engine) invalidateEntries(d *decision) {
+	for _, item := range d.entries {
+		item.staleAt = e.clock
+	}
+}
+
+// applyCommit advances the entries of m without a read: the commit proves that
+// exactly the events that m saw precede it.
+func (e *engine) applyCommit(m *member, result dcb.AppendResult) {
+	if m.isCut {
+		e.invalidateEntries(m.decision)
+		return
+	}
+	for i, item := range m.decision.entries {
+		if result.LastPosition <= item.position {
+			continue
+		}
+		// Replies may be reordered, but m saw every earlier writer, so they all committed.
+		for len(item.tentative) > 0 && item.tentative[0].member.index <= m.index {
+			item.tentative[0] = tentativeWrite{}
+			item.tentative = item.tentative[1:]
+		}
+		if next := m.effects[i]; next.eventCount != item.eventCount {
+			through := item.position
+			if next.eventCount-next.writeCount == item.eventCount {
+				through = result.FirstPosition - 1
+			}
+			e.history.replaceVersion(item, through, next.version, result.LastPosition)
+		}
+		item.position, item.refreshedAt = result.LastPosition, max(item.refreshedAt, m.stamp)
+		if len(item.tentative) > 0 && item.tentative[0].eventCount <= item.eventCount {
+			// It missed a member that was cut for an unknown outcome but has committed.
+			e.cutMember(item.tentative[0].member)
+		}
+		e.publishSnapshot(m.decision, i)
+		e.notifyWaiters(item)
+	}
+}
+
+// cutMember removes the tentative writes of failed and of all members that
+// depend on it. Each of those runs again when its own reply arrives.
+func (e *engine) cutMember(failed *member) {
+	for pending := []*member{failed}; len(pending) > 0; pending = pending[1:] {
+		m := pending[0]
+		if m.isCut {
+			continue
+		}
+		m.isCut = true
+		for _, item := range m.decision.entries {
+			index, isWriter := slices.BinarySearchFunc(item.tentative, m.index, func(write tentativeWrite, index uint64) int {
+				return cmp.Compare(write.member.index, index)
+			})
+			if !isWriter {
+				continue
+			}
+			for _, write := range item.tentative[index+1:] {
+				pending = append(pending, write.member)
+			}
+			item.tentative = slices.Delete(item.tentative, index, len(item.tentative))
+			e.notifyWaiters(item)
+		}
+	}
+}

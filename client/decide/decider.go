@@ -1,0 +1,63 @@
+// Package decide runs read-decide-append loops that stay fast on contended
+// tags. The application describes its rules as a Decider; the package caches
+// folds, pipelines appends in chains, and coordinates with the other processes
+// that registered the same decider. The store checks every append, so no
+// result depends on that coordination. See docs/contention.md.
+package decide
+
+import "github.com/wildgate/tagstore/dcb"
+
+// Decider holds the rules for one command type. Query and Decide must be pure
+// and fast: they may run several times per command, in any process that
+// registered the same Name and Version. Put time and randomness in the command.
+type Decider[Command, Result any] struct {
+	Name string
+	// Version must change whenever the rules, folds or codecs do.
+	Version string
+	// Query returns the items that the decision depends on.
+	Query func(command Command) []Item
+	// Decide receives one state per item of Query, in order. Returning no
+	// events refuses the command, which writes nothing.
+	Decide func(command Command, states []State) ([]dcb.Event, Result, error)
+	// RefusalsAreFinal declares that no later event can make a refused command
+	// acceptable. Without it, a command that is refused while an earlier run of
+	// it is unanswered fails with dcb.CodeOutcomeUnknown, because that run
+	// could still commit.
+	RefusalsAreFinal bool
+	// CommandCodec and ResultCodec serialize forwarded commands and their
+	// results. The default is JSON.
+	CommandCodec Codec[Command]
+	ResultCodec  Codec[Result]
+}
+
+// Outcome is the final answer to a command.
+type Outcome[Result any] struct {
+	Result Result
+	// Committed is false for a refusal.
+	Committed bool
+	// FirstPosition and LastPosition delimit the committed events.
+	FirstPosition, LastPosition uint64
+	// DecidedAt is the position of the log from which Result follows:
+	// FirstPosition-1, or for a refusal the head at some moment of the call.
+	DecidedAt uint64
+	// ExecutionCount is the number of Decider.Decide calls for the command,
+	// without those of a process that was lost.
+	ExecutionCount int
+}
+
+// Options tunes a registered decider. The zero value is the recommended one;
+// journal/decide.md gives what each mechanism gains.
+type Options struct {
+	// CacheItemCount bounds the cached item states. The default is 131,072.
+	CacheItemCount int
+	// DisableChains makes a decision wait for the in-flight appends on its items.
+	DisableChains bool
+	// DisableForwarding runs every command in the process that received it.
+	DisableForwarding bool
+	// DisableTurns runs decisions without advisory turns on contended items.
+	DisableTurns bool
+	// OnConflict, if set, observes each conflict of an append of this process:
+	// its condition, with the items in Query order, and the position of the
+	// conflicting event. It must not block.
+	OnConflict func(command any, condition *dcb.AppendCondition, position uint64)
+}

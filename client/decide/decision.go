@@ -1,0 +1,233 @@
+package decide
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// decision is a command on its way to a final answer. Until it is finished it
+// waits for exactly one thing: an owner, a turn, an entry, a timer or the store.
+type decision struct {
+	command any
+	key     string
+	items   []Item
+	// routeIndex is the index of the item whose owner runs the command.
+	routeIndex int
+
+	// A local decision has ctx and done; a forwarded one has origin and originID.
+	ctx      context.Context
+	done     func(answer, error)
+	origin   *peer
+	originID uint64
+	// owner is the process that the decision was forwarded to and waits for.
+	owner *peer
+
+	// entries has one element per item once the decision runs in this process.
+	entries []*entry
+	// freshAfter is the stamp after which an entry must have been refreshed to count as current.
+	freshAfter uint64
+	// turnKeys are the turns still to acquire, in order.
+	turnKeys  []uint64
+	heldTurns []*turn
+	// refusal is the last execution's verdict while it awaits confirmation.
+	refusal *refusal
+	// committedAt is the first position of an earlier run, once it is known to have committed.
+	committedAt uint64
+
+	// index is the decision's index in engine.decisions.
+	index                                       int
+	executionCount, conflictCount, failureCount int
+	// keyMayBeUsed: an earlier run may have committed. inDoubt: one may yet commit.
+	keyMayBeUsed, inDoubt bool
+	// mayHaveCommitted: that run is part of this call, so no error may claim that nothing committed.
+	mayHaveCommitted bool
+	// isOwned: this process owns the route item. staysLocal: never forward again.
+	isOwned, staysLocal bool
+	// isShared: the previous command on the route item came from another process.
+	isShared   bool
+	isFinished bool
+}
+
+// answer is an Outcome without type parameters.
+type answer struct {
+	result         any
+	decidedAt      uint64
+	eventCount     int
+	executionCount int
+}
+
+var errOriginLeft = errors.New("the process that forwarded the command left the group")
+
+func (e *engine) trackDecision(d *decision) {
+	d.index = len(e.decisions)
+	e.decisions = append(e.decisions, d)
+}
+
+func (e *engine) startLocalDecision(d *decision) {
+	e.trackDecision(d)
+	err := e.checkAbandoned(d)
+	if err == nil {
+		d.items, err = e.rules.query(d.command)
+	}
+	if err != nil {
+		e.failDecision(d, err)
+		return
+	}
+	if d.key == "" {
+		var buffer [2 * keyPrefixLength]byte
+		d.key = string(strconv.AppendUint(append(buffer[:0], e.keyPrefix...), e.takeStamp(), 36))
+	}
+	d.routeIndex = e.heat.chooseRoute(d.items)
+	e.routeDecision(d)
+}
+
+// routeDecision starts d from the beginning, at its owner or in this process.
+func (e *engine) routeDecision(d *decision) {
+	e.releaseTurns(d)
+	if d.isFinished || e.forwardDecision(d) {
+		return
+	}
+	if d.entries == nil {
+		d.entries = make([]*entry, len(d.items))
+		for i, item := range d.items {
+			d.entries[i] = e.cache.getEntry(item)
+		}
+		route := d.entries[d.routeIndex]
+		d.isShared = route.refreshedAt > 0 && route.lastOrigin != d.origin
+		route.lastOrigin = d.origin
+	}
+	d.refusal = nil
+	e.chooseTurns(d)
+	e.acquireNextTurn(d)
+}
+
+// advanceDecision takes the next step of d, which holds its turns, or makes it
+// wait for the first entry that is not ready.
+func (e *engine) advanceDecision(d *decision) {
+	if d.isFinished {
+		return
+	}
+	var blocker *entry
+	for i, item := range d.entries {
+		if e.isEntryReady(d, i) {
+			continue
+		}
+		if len(item.tentative) == 0 {
+			e.requestRead(item)
+		}
+		if blocker == nil {
+			blocker = item
+		}
+	}
+	switch {
+	case blocker != nil:
+		blocker.waiters = append(blocker.waiters, d)
+	case d.committedAt != 0:
+		e.loadReplayStates(d)
+	case d.refusal != nil:
+		e.confirmRefusal(d)
+	case !e.waitForGap(d):
+		e.executeDecision(d)
+	}
+}
+
+// isEntryReady reports whether d can use its entry i. For an execution that is
+// only a prediction that the append will not conflict; a refusal relies on it.
+func (e *engine) isEntryReady(d *decision, i int) bool {
+	item := d.entries[i]
+	isFresh := item.refreshedAt > d.freshAfter
+	switch {
+	case d.committedAt != 0:
+		return item.position >= d.committedAt
+	case item.isStale():
+		return false
+	case d.refusal != nil:
+		return isFresh
+	case len(item.tentative) > 0:
+		return !e.options.DisableChains && e.chain.canExtend(item)
+	}
+	isSoleWriter := i == d.routeIndex && !item.hasOtherWriters && (d.isOwned || !e.group.hasPeers()) && !d.holdsTurn(item.key)
+	return isFresh || isSoleWriter
+}
+
+// notifyWaiters schedules the waiters of item for the end of the pass, so that
+// many changes of a hot entry advance them once.
+func (e *engine) notifyWaiters(item *entry) {
+	if len(item.waiters) > 0 && !item.isNotified {
+		item.isNotified = true
+		e.changedEntries = append(e.changedEntries, item)
+	}
+}
+
+func (e *engine) advanceWaiters() {
+	for _, item := range e.changedEntries {
+		item.isNotified = false
+		for _, d := range item.takeWaiters() {
+			e.advanceDecision(d)
+		}
+	}
+	clear(e.changedEntries)
+	e.changedEntries = e.changedEntries[:0]
+}
+
+// retryDecision routes d again after delay.
+func (e *engine) retryDecision(d *decision, delay time.Duration) {
+	e.releaseTurns(d)
+	time.AfterFunc(delay, func() { e.post(func() { e.routeDecision(d) }) })
+}
+
+// failDecision finishes d with an error that is not the decider's verdict.
+func (e *engine) failDecision(d *decision, err error) {
+	if d.mayHaveCommitted && dcb.GetCode(err) != dcb.CodeOutcomeUnknown {
+		err = dcb.Errorf(dcb.CodeOutcomeUnknown, "an earlier run with idempotency key %q may have committed, and the last one failed: %v", d.key, err)
+	}
+	if e.lifetime.Err() != nil {
+		err = ErrClosed
+	}
+	e.finishDecision(d, answer{}, err)
+}
+
+func (e *engine) finishDecision(d *decision, a answer, err error) {
+	if d.isFinished {
+		return
+	}
+	d.isFinished = true
+	e.releaseTurns(d)
+	lastIndex := len(e.decisions) - 1
+	last := e.decisions[lastIndex]
+	e.decisions[d.index], last.index = last, d.index
+	e.decisions = slices.Delete(e.decisions, lastIndex, lastIndex+1)
+	e.decisionCount.Add(-1)
+	a.executionCount = d.executionCount
+	if d.origin != nil {
+		e.sendReply(d, a, err)
+	} else {
+		d.done(a, err)
+	}
+}
+
+// checkAbandoned returns the reason why nobody waits for d any more, or nil.
+func (e *engine) checkAbandoned(d *decision) error {
+	switch {
+	case e.closed:
+		return ErrClosed
+	case d.origin == nil:
+		return d.ctx.Err()
+	case d.origin.hasLeft:
+		return errOriginLeft
+	}
+	return nil
+}
+
+func (e *engine) dropAbandonedDecisions() {
+	for _, d := range slices.Backward(e.decisions) {
+		if err := e.checkAbandoned(d); err != nil {
+			e.failDecision(d, err)
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package decide
+
+import (
+	"cmp"
+	"context"
+	cryptorand "crypto/rand"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wildgate/tagstore/client"
+	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	// maxDecisionCount bounds the unanswered commands, local and forwarded. Further ones are refused as overloaded.
+	maxDecisionCount = 1 << 17
+	// With at least batchingDecisionCount unanswered commands, passes are
+	// batchingInterval apart, so that their requests share frames and reads.
+	batchingDecisionCount = 16
+	batchingInterval      = time.Millisecond
+	// keyPrefixLength base32 characters give generated keys 80 random bits.
+	keyPrefixLength = 16
+)
+
+var errOverloaded = &dcb.Error{Code: dcb.CodeOverloaded, Message: "the decider has too many unanswered commands", RetryAfter: 100 * time.Millisecond}
+
+// engine runs the decisions of one Handle. One goroutine owns all its state
+// and works in passes: it runs the posted steps, then sends what they produced.
+type engine struct {
+	client  *client.Client
+	rules   rules
+	options Options
+
+	lifetime      context.Context
+	cancel        context.CancelFunc
+	stopped       chan struct{}
+	wake          chan struct{}
+	decisionCount atomic.Int64
+
+	// mutex guards inbox and closed. inbox is bounded by the requests in flight.
+	mutex  sync.Mutex
+	inbox  []func()
+	closed bool
+
+	// now is the start of the current pass.
+	now time.Time
+	// clock orders the starts of decisions, reads and appends. A request that
+	// has a later stamp than a decision observes a head from within its call.
+	clock     uint64
+	keyPrefix string
+	decisions []*decision
+	cache     cache
+	history   history
+	// unreadEntries are read, and the waiters of changedEntries advanced, at the end of the pass.
+	unreadEntries, changedEntries []*entry
+	chain                         chain
+	group                         group
+	forwarding                    forwarding
+	turns                         turns
+	heat                          heat
+	gaps                          map[uint64]time.Time
+	// states is the reused argument of rules.decide.
+	states []State
+}
+
+func newEngine(c *client.Client, r rules, options Options) *engine {
+	e := &engine{
+		client: c, rules: r, options: options,
+		stopped: make(chan struct{}), wake: make(chan struct{}, 1),
+		keyPrefix:  cryptorand.Text()[:keyPrefixLength],
+		cache:      newCache(cmp.Or(options.CacheItemCount, defaultCacheItemCount)),
+		chain:      chain{link: dcb.ChainLink{ID: rand.Uint64() | 1}},
+		group:      group{processID: rand.Uint64(), sessions: map[string]*session{}},
+		forwarding: forwarding{decisions: map[uint64]*decision{}},
+		turns:      turns{byKey: map[uint64]*turn{}, demandedUntil: map[uint64]time.Time{}},
+		heat:       heat{foldScores: map[*untypedFold]uint64{}},
+		gaps:       map[uint64]time.Time{},
+	}
+	e.lifetime, e.cancel = context.WithCancel(context.Background())
+	return e
+}
+
+// post schedules step on the engine's goroutine. It reports false after Close.
+func (e *engine) post(step func()) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.closed {
+		return false
+	}
+	if e.inbox = append(e.inbox, step); len(e.inbox) == 1 {
+		select {
+		case e.wake <- struct{}{}:
+		default:
+		}
+	}
+	return true
+}
+
+// submit starts a local decision from any goroutine.
+func (e *engine) submit(d *decision) {
+	var err error
+	if e.decisionCount.Add(1) > maxDecisionCount {
+		err = errOverloaded
+	} else if !e.post(func() { e.startLocalDecision(d) }) {
+		err = ErrClosed
+	}
+	if err != nil {
+		e.decisionCount.Add(-1)
+		d.done(answer{}, err)
+	}
+}
+
+func (e *engine) run() {
+	defer close(e.stopped)
+	heartbeats := time.NewTicker(tagstorev1.SessionHeartbeatInterval)
+	defer heartbeats.Stop()
+	e.maintainSessions()
+	var steps []func()
+	for !e.closed {
+		select {
+		case <-e.wake:
+		case <-e.lifetime.Done():
+		case <-heartbeats.C:
+			e.post(e.handleHeartbeat)
+		}
+		e.mutex.Lock()
+		steps, e.inbox = e.inbox, steps[:0]
+		e.closed = e.lifetime.Err() != nil
+		e.mutex.Unlock()
+		e.runPass(steps)
+		if len(e.decisions) >= batchingDecisionCount {
+			time.Sleep(batchingInterval - time.Since(e.now))
+		}
+	}
+	e.dropAbandonedDecisions()
+}
+
+func (e *engine) runPass(steps []func()) {
+	e.now = time.Now()
+	for _, step := range steps {
+		step()
+	}
+	clear(steps)
+	e.advanceWaiters()
+	e.sendReads()
+	e.flushSessions()
+}
+
+func (e *engine) handleHeartbeat() {
+	e.maintainSessions()
+	e.dropAbandonedDecisions()
+	e.expireTurns()
+	e.expireGaps()
+}
+
+func (e *engine) takeStamp() uint64 {
+	e.clock++
+	return e.clock
+}

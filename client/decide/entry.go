@@ -1,0 +1,65 @@
+package decide
+
+// entry is the cached state of one item.
+type entry struct {
+	Item
+	// key is the hash of the item's tags.
+	key uint64
+
+	// version is the fold of all committed matching events, and is exact at
+	// every position from changedAt through position.
+	version
+	changedAt, position uint64
+	// lastRecord is the history record of the state before changedAt.
+	lastRecord uint64
+	// tentative has the in-flight appends that write to the item, in chain
+	// order. Each depends on the one before it, and can commit only after
+	// position: reads are ignored while any exists, so no event is both folded
+	// into version and counted as seen.
+	tentative []tentativeWrite
+
+	// refreshedAt is the stamp of the newest request that advanced position to
+	// the head. The entry is unusable until it exceeds staleAt.
+	refreshedAt, staleAt uint64
+	waiters              []*decision
+	lastOrigin           *peer
+	// publishedCount is eventCount at the last snapshot sent or received.
+	publishedCount uint64
+
+	isReading, isNotified, isRecentlyUsed bool
+	// readsAlone keeps a long or failing read from delaying those of other entries.
+	readsAlone bool
+	// hasOtherWriters: the last refresh found events that this process did not append.
+	hasOtherWriters bool
+	// isReadOnly: the last accepted command did not write to the item, so it needs no turn.
+	isReadOnly bool
+}
+
+// version is a state and the number of events folded into it.
+type version struct {
+	state      any
+	eventCount uint64
+}
+
+type tentativeWrite struct {
+	member *member
+	version
+}
+
+func (item *entry) isStale() bool { return item.refreshedAt <= item.staleAt }
+
+// getLatestVersion includes the tentative events.
+func (item *entry) getLatestVersion() version {
+	if count := len(item.tentative); count > 0 {
+		return item.tentative[count-1].version
+	}
+	return item.version
+}
+
+func (item *entry) getLastWriter() *member { return item.tentative[len(item.tentative)-1].member }
+
+func (item *entry) takeWaiters() []*decision {
+	waiters := item.waiters
+	item.waiters = nil
+	return waiters
+}

@@ -1,0 +1,176 @@
+package decide
+
+import (
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	// contentionSignalCount uses of items that another process wrote last, within
+	// contentionWindow, turn forwarding and turns on for contentionDuration.
+	contentionSignalCount = 8
+	contentionWindow      = time.Second
+	contentionDuration    = 10 * time.Second
+	// maxPayloadBytes bounds a serialized command, result or state. Larger ones are not sent.
+	maxPayloadBytes = 256 << 10
+)
+
+type forwarding struct {
+	// decisions wait for their owners' replies, by command ID.
+	decisions      map[uint64]*decision
+	windowEnd      time.Time
+	signalCount    int
+	contendedUntil time.Time
+}
+
+// noteSharedItem records that several processes write one item. Forwarding
+// pays before any conflict, because each of them would read all its events.
+func (e *engine) noteSharedItem() {
+	f := &e.forwarding
+	if e.now.After(f.windowEnd) {
+		f.windowEnd, f.signalCount = e.now.Add(contentionWindow), 0
+	}
+	if f.signalCount++; f.signalCount == contentionSignalCount {
+		f.contendedUntil = e.now.Add(contentionDuration)
+	}
+}
+
+func (e *engine) isContended() bool {
+	return e.group.hasPeers() && e.now.Before(e.forwarding.contendedUntil)
+}
+
+// encodePayload reports false if value cannot be sent to another process.
+func encodePayload(codec Codec[any], value any) ([]byte, bool) {
+	data, err := codec.Encode(value)
+	return data, err == nil && len(data) <= maxPayloadBytes
+}
+
+// forwardDecision sends d to the owner of its route item, or reports false.
+func (e *engine) forwardDecision(d *decision) bool {
+	if d.staysLocal || e.options.DisableForwarding || !e.isContended() {
+		return false
+	}
+	owner := e.group.home.findOwner(tagstorev1.HashTags(d.items[d.routeIndex].tags))
+	if d.isOwned = owner.processID == e.group.processID; d.isOwned {
+		return false
+	}
+	command, ok := encodePayload(e.rules.commandCodec, d.command)
+	if !ok {
+		d.staysLocal = true
+		return false
+	}
+	id := e.takeStamp()
+	d.owner, e.forwarding.decisions[id] = owner, d
+	batch := owner.editBatch(len(command))
+	batch.Commands = append(batch.Commands, &tagstorev1.ForwardedCommand{
+		Id: id, Command: command, IdempotencyKey: []byte(d.key), RouteIndex: uint32(d.routeIndex), KeyMayBeUsed: d.keyMayBeUsed,
+	})
+	return true
+}
+
+func (e *engine) resendLostCommands() {
+	for id, d := range e.forwarding.decisions {
+		if d.owner.hasLeft {
+			delete(e.forwarding.decisions, id)
+			d.keyMayBeUsed, d.mayHaveCommitted, d.inDoubt = true, true, true
+			e.routeDecision(d)
+		}
+	}
+}
+
+func (e *engine) handleBatch(sender *peer, batch *tagstorev1.PeerBatch) {
+	for _, snapshot := range batch.Snapshots {
+		e.installSnapshot(snapshot)
+	}
+	for _, command := range batch.Commands {
+		e.startForwardedDecision(sender, command)
+	}
+	for _, reply := range batch.Replies {
+		if d := e.forwarding.decisions[reply.Id]; d != nil && d.owner == sender {
+			delete(e.forwarding.decisions, reply.Id)
+			e.handleReply(d, reply)
+		}
+	}
+}
+
+// decodeCommand returns a peer's command and its items, of which itemIndex must be one.
+func (e *engine) decodeCommand(data []byte, itemIndex uint32) (command any, items []Item, err error) {
+	if command, err = e.rules.commandCodec.Decode(data); err != nil {
+		return nil, nil, err
+	}
+	if items, err = e.rules.query(command); err == nil && uint64(itemIndex) >= uint64(len(items)) {
+		err = dcb.Errorf(dcb.CodeInvalidArgument, "item index %d is outside a query of %d items", itemIndex, len(items))
+	}
+	return command, items, err
+}
+
+func (e *engine) startForwardedDecision(origin *peer, forwarded *tagstorev1.ForwardedCommand) {
+	d := &decision{
+		key: string(forwarded.IdempotencyKey), keyMayBeUsed: forwarded.KeyMayBeUsed, routeIndex: int(forwarded.RouteIndex),
+		origin: origin, originID: forwarded.Id, isOwned: true, staysLocal: true,
+	}
+	e.trackDecision(d)
+	var err error = errOverloaded
+	if e.decisionCount.Add(1) <= maxDecisionCount {
+		d.command, d.items, err = e.decodeCommand(forwarded.Command, forwarded.RouteIndex)
+	}
+	if err != nil {
+		e.failDecision(d, err)
+		return
+	}
+	e.routeDecision(d)
+	if d.isShared {
+		e.noteSharedItem()
+	}
+}
+
+// sendReply declines on an error of the decider or a codec, since only a run in
+// the caller's process can give the caller that error with its type.
+func (e *engine) sendReply(d *decision, a answer, err error) {
+	if d.origin.hasLeft || e.lifetime.Err() != nil {
+		// The origin learns that the session ended, and treats the command as in doubt.
+		return
+	}
+	reply := &tagstorev1.ForwardedReply{
+		Id: d.originID, EventCount: uint32(a.eventCount), DecidedAt: a.decidedAt,
+		ExecutionCount: uint32(a.executionCount), Shared: d.isShared, InDoubt: d.inDoubt, MayHaveCommitted: d.mayHaveCommitted, Declined: true,
+	}
+	if storeError, ok := err.(*dcb.Error); ok && storeError.Code.IsTransient() { //nolint:errorlint // A wrapper would be lost.
+		reply.Declined, reply.ErrorCode, reply.ErrorMessage = false, string(storeError.Code), []byte(storeError.Message)
+	} else if err == nil {
+		if result, ok := encodePayload(e.rules.resultCodec, a.result); ok {
+			reply.Declined, reply.Result = false, result
+		}
+	}
+	batch := d.origin.editBatch(len(reply.Result) + len(reply.ErrorMessage))
+	batch.Replies = append(batch.Replies, reply)
+}
+
+func (e *engine) handleReply(d *decision, reply *tagstorev1.ForwardedReply) {
+	d.executionCount += int(reply.ExecutionCount)
+	d.inDoubt = d.inDoubt || reply.InDoubt
+	if reply.Shared {
+		e.noteSharedItem()
+	}
+	if reply.ErrorCode != "" {
+		e.failDecision(d, &dcb.Error{Code: dcb.Code(reply.ErrorCode), Message: string(reply.ErrorMessage), RetryAfter: errOverloaded.RetryAfter})
+		return
+	}
+	a := answer{decidedAt: reply.DecidedAt, eventCount: int(reply.EventCount)}
+	var err error
+	if !reply.Declined {
+		a.result, err = e.rules.resultCodec.Decode(reply.Result)
+	}
+	switch {
+	case reply.Declined || err != nil:
+		d.mayHaveCommitted = d.mayHaveCommitted || reply.MayHaveCommitted || a.eventCount > 0
+		d.staysLocal, d.keyMayBeUsed = true, d.keyMayBeUsed || d.mayHaveCommitted
+		e.routeDecision(d)
+	case a.eventCount == 0:
+		e.finishRefusal(d, a, nil)
+	default:
+		e.finishDecision(d, a, nil)
+	}
+}

@@ -1,0 +1,143 @@
+package decide
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	// ownerSlotCount is the number of key ranges that are assigned to owners.
+	ownerSlotCount = 1 << 12
+	// maxOpeningHeartbeats is the extra time that a new session has to connect.
+	maxOpeningHeartbeats = 20
+	// messageOverheadBytes is an upper bound of a peer message without its command, result or state.
+	messageOverheadBytes = 320
+)
+
+// group is this process's view of the others that registered the decider.
+type group struct {
+	processID uint64
+	// sessions has one session per gateway, by address, since any gateway may report starved keys.
+	sessions map[string]*session
+	// home is the session that carries commands and turns, or nil. All
+	// processes rank the gateways alike, which also keeps their frames few and large.
+	home *session
+}
+
+// peer is a member of the group, as reached through one session.
+type peer struct {
+	session              *session
+	sessionID, processID uint64
+	// batches wait to be sent; the last one has about batchBytes.
+	batches    []*tagstorev1.PeerBatch
+	batchBytes int
+	hasLeft    bool
+}
+
+func (g *group) hasPeers() bool { return g.home != nil && len(g.home.peers) > 1 }
+
+// editBatch returns the batch for a message with a payload of byteCount.
+func (p *peer) editBatch(byteCount int) *tagstorev1.PeerBatch {
+	if len(p.batches) == 0 {
+		p.session.busyPeers = append(p.session.busyPeers, p)
+	}
+	if len(p.batches) == 0 || p.batchBytes >= maxFrameBytes {
+		p.batches, p.batchBytes = append(p.batches, &tagstorev1.PeerBatch{}), 0
+	}
+	p.batchBytes += byteCount + messageOverheadBytes
+	return p.batches[len(p.batches)-1]
+}
+
+func (p *peer) takePayload() []byte {
+	payload, err := p.batches[0].MarshalVT()
+	if err != nil {
+		panic(err) // A PeerBatch has no field that can fail to encode.
+	}
+	p.batches = slices.Delete(p.batches, 0, 1)
+	return payload
+}
+
+// findOwner uses rendezvous hashing over process IDs, so every gateway gives
+// the same owner, and a process that joins or leaves moves only its own keys.
+func (s *session) findOwner(key uint64) *peer {
+	slot := key % ownerSlotCount
+	if s.owners == nil {
+		s.owners = make([]*peer, ownerSlotCount)
+	}
+	if s.owners[slot] == nil {
+		var input [16]byte
+		var bestWeight uint64
+		binary.LittleEndian.PutUint64(input[:], slot)
+		for _, p := range s.peers {
+			binary.LittleEndian.PutUint64(input[8:], p.processID)
+			if weight := xxhash.Sum64(input[:]); weight >= bestWeight {
+				s.owners[slot], bestWeight = p, weight
+			}
+		}
+	}
+	return s.owners[slot]
+}
+
+// maintainSessions runs once per heartbeat.
+func (e *engine) maintainSessions() {
+	for _, address := range e.client.Gateways() {
+		if e.group.sessions[address] == nil {
+			e.openSession(address)
+		}
+	}
+	for _, s := range e.group.sessions {
+		s.editRequest()
+		limit := tagstorev1.MaxSilentHeartbeats
+		if len(s.peers) == 0 {
+			limit += maxOpeningHeartbeats
+		}
+		if s.silentHeartbeats++; s.silentHeartbeats > limit {
+			e.endSession(s)
+		}
+	}
+}
+
+func (e *engine) endSession(s *session) {
+	if s.hasEnded {
+		return
+	}
+	s.hasEnded = true
+	s.cancel()
+	delete(e.group.sessions, s.address)
+	e.setMembers(s, nil)
+	e.expireTurns()
+}
+
+func (e *engine) setMembers(s *session, members []*tagstorev1.GroupMember) {
+	departed := s.peers
+	s.peers, s.owners = make(map[uint64]*peer, len(members)), nil
+	for _, member := range members {
+		p := departed[member.SessionId]
+		if p == nil {
+			p = &peer{session: s, sessionID: member.SessionId, processID: member.ProcessId}
+		}
+		s.peers[p.sessionID] = p
+		delete(departed, p.sessionID)
+	}
+	e.group.chooseHome()
+	for _, p := range departed {
+		p.hasLeft = true
+	}
+	if len(departed) > 0 {
+		e.dropAbandonedDecisions()
+		e.resendLostCommands()
+	}
+}
+
+func (g *group) chooseHome() {
+	g.home = nil
+	for _, s := range g.sessions {
+		if len(s.peers) > 0 && (g.home == nil || xxhash.Sum64String(s.address) > xxhash.Sum64String(g.home.address)) {
+			g.home = s
+		}
+	}
+}

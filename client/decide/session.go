@@ -1,0 +1,147 @@
+package decide
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	// maxFrameBytes is the payload size from which the rest waits for the next frame.
+	maxFrameBytes = 1 << 20
+	// maxResponseBytes exceeds what a gateway queues for one session.
+	maxResponseBytes = 32 << 20
+	// maxQueuedFrames bounds each direction of a session.
+	maxQueuedFrames = 64
+)
+
+// session is a Dispatch stream to one gateway.
+type session struct {
+	address string
+	cancel  context.CancelFunc
+	frames  chan *tagstorev1.JoinRequest
+
+	// request is the next frame, without the envelopes of busyPeers.
+	request   *tagstorev1.JoinRequest
+	busyPeers []*peer
+	// peers is the group by session ID, this process included. It is empty until the gateway answers.
+	peers map[uint64]*peer
+	// owners caches findOwner by slot.
+	owners           []*peer
+	silentHeartbeats int
+	hasEnded         bool
+}
+
+func (s *session) editRequest() *tagstorev1.JoinRequest {
+	if s.request == nil {
+		s.request = &tagstorev1.JoinRequest{}
+	}
+	return s.request
+}
+
+func (e *engine) openSession(address string) {
+	ctx, cancel := context.WithCancel(e.lifetime)
+	s := &session{address: address, cancel: cancel, frames: make(chan *tagstorev1.JoinRequest, maxQueuedFrames)}
+	s.frames <- &tagstorev1.JoinRequest{Decider: e.rules.name, Version: e.rules.version, ProcessId: e.group.processID}
+	e.group.sessions[address] = s
+	go func() {
+		// The cause does not matter: decisions run without the session, and the next heartbeat reopens it.
+		_ = e.runStream(ctx, s)
+		e.post(func() { e.endSession(s) })
+	}()
+}
+
+func (e *engine) runStream(ctx context.Context, s *session) error {
+	connection, err := e.client.Connection(s.address)
+	if err != nil {
+		return err
+	}
+	stream, err := tagstorev1.NewDispatchClient(connection).Join(ctx, grpc.MaxCallRecvMsgSize(maxResponseBytes))
+	if err != nil {
+		return err
+	}
+	go sendFrames(ctx, stream, s.frames)
+	unhandled := make(chan struct{}, maxQueuedFrames)
+	for {
+		response, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		select {
+		case unhandled <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		e.post(func() {
+			<-unhandled
+			e.handleResponse(s, response)
+		})
+	}
+}
+
+// sendFrames leaves a failure to be reported by the stream's Recv.
+func sendFrames(ctx context.Context, stream tagstorev1.Dispatch_JoinClient, frames <-chan *tagstorev1.JoinRequest) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case frame := <-frames:
+			if stream.Send(frame) != nil {
+				return
+			}
+		}
+	}
+}
+
+// flushSessions sends what the pass produced. What a full queue cannot take waits for a later pass.
+func (e *engine) flushSessions() {
+	for _, s := range e.group.sessions {
+		for (s.request != nil || len(s.busyPeers) > 0) && len(s.frames) < maxQueuedFrames {
+			s.frames <- s.takeFrame()
+		}
+	}
+}
+
+func (s *session) takeFrame() *tagstorev1.JoinRequest {
+	frame := s.editRequest()
+	s.request = nil
+	for size := 0; size < maxFrameBytes && len(s.busyPeers) > 0; {
+		p := s.busyPeers[0]
+		payload := p.takePayload()
+		frame.Envelopes = append(frame.Envelopes, &tagstorev1.Envelope{SessionId: p.sessionID, Payload: payload})
+		size += len(payload)
+		if len(p.batches) == 0 {
+			s.busyPeers = s.busyPeers[1:]
+		}
+	}
+	return frame
+}
+
+func (e *engine) handleResponse(s *session, response *tagstorev1.JoinResponse) {
+	if s.hasEnded {
+		return
+	}
+	s.silentHeartbeats = 0
+	if len(response.Members) > 0 {
+		e.setMembers(s, response.Members)
+	}
+	for _, key := range response.DemandedKeys {
+		e.turns.demandedUntil[key] = e.now.Add(demandDuration)
+	}
+	for _, key := range response.StarvedKeys {
+		e.startGap(key)
+	}
+	for _, key := range response.GrantedKeys {
+		if t := e.turns.byKey[key]; t != nil && t.session == s && t.userCount == 0 {
+			e.useTurn(t)
+		}
+	}
+	for _, envelope := range response.Envelopes {
+		var batch tagstorev1.PeerBatch
+		if sender := s.peers[envelope.SessionId]; sender != nil && batch.UnmarshalVT(envelope.Payload) == nil {
+			e.handleBatch(sender, &batch)
+		}
+	}
+}
