@@ -91,11 +91,11 @@ type Compaction struct {
 func (l *Log) StartCompaction(limit uint64) *Compaction {
 	list := l.segments.list
 	for l.compactionCursor+1 < len(list) && list[l.compactionCursor+1].base < min(limit+1, l.durable) {
-		target, next := list[l.compactionCursor], list[l.compactionCursor+1]
+		target := list[l.compactionCursor]
 		garbage := target.garbage
 		target.garbage = nil
 		l.compactionCursor++
-		if !target.compacted && uint64(target.garbageBytes)*garbageDivisor >= next.base-target.base {
+		if !target.compacted && len(garbage) > 0 && uint64(target.garbageBytes)*garbageDivisor >= target.end-target.base {
 			return &Compaction{segments: l.segments, target: target, garbage: garbage}
 		}
 	}
@@ -138,8 +138,10 @@ func (l *Log) FinishCompaction(compaction *Compaction) error {
 	if compaction.err != nil {
 		return compaction.err
 	}
+	l.segments.mutex.Lock()
+	defer l.segments.mutex.Unlock()
 	compaction.target.compacted = true
-	return l.segments.closeReaders(0)
+	return l.segments.closeReader(compaction.target)
 }
 
 // RemoveOriginal frees the space of the replaced file.

@@ -5,8 +5,8 @@
 // memory, because direct writes leave nothing in the page cache.
 //
 // A Log has one owner, which runs the jobs that it returns in the background.
-// Read, ReadEntry and VerifyEntry may run concurrently with each other and with
-// jobs, but not with other methods.
+// Reads may run concurrently with each other and with jobs. Only
+// ReadDurableEntry may also run concurrently with the other methods.
 package recordlog
 
 import (
@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sort"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,6 +21,11 @@ import (
 
 // maxChunkBytes is the unit in which the tail is allocated and evicted.
 const maxChunkBytes = 4 << 20
+
+// skippedSegmentCount sizes the address range that each start leaves unused.
+// If the end of the log was lost, an index that refers to it then reads
+// nothing, instead of a newer entry.
+const skippedSegmentCount = 16
 
 // Config locates and sizes a log.
 type Config struct {
@@ -71,7 +75,7 @@ func Open(config Config, minimumEnd uint64) (*Log, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open record log %s: %w", config.Directory, err)
 	}
-	end = alignToBlock(max(end, minimumEnd, blockBytes))
+	end = alignToBlock(max(end, minimumEnd) + skippedSegmentCount*uint64(config.SegmentBytes))
 	return &Log{
 		config: config, codec: entryCodec{salt: config.Salt}, segments: segments,
 		writer: &segmentWriter{segments: segments}, activeSegment: end, durable: end, end: end,
@@ -92,6 +96,7 @@ func (l *Log) Replay(from uint64, visit func(Entry)) error {
 			return fmt.Errorf("replay record log from address %d: %w", start, err)
 		}
 		l.addChunk(chunk{address: start, segment: segment.base, data: data})
+		segment.end = start + uint64(len(data))
 		previousEnd := start
 		for entry := range l.codec.scanEntries(start, data) {
 			// A gap that is not padding may hold a damaged entry, which Repair restores.
@@ -119,6 +124,7 @@ func (l *Log) Append(kind Kind, prefix, body []byte) uint64 {
 	address := l.end
 	active.data = l.codec.appendEntry(active.data, address, kind, prefix, body)
 	l.end = active.getEnd()
+	l.segments.list[len(l.segments.list)-1].end = l.end
 	return address
 }
 
@@ -131,7 +137,7 @@ func (l *Log) reserveBytes(size int) *chunk {
 	capacity := alignToBlock(max(size, min(maxChunkBytes, l.config.SegmentBytes)))
 	if l.end == l.activeSegment || int(l.end-l.activeSegment)+capacity > l.config.SegmentBytes {
 		l.activeSegment = l.end
-		l.segments.list = append(l.segments.list, &segment{base: l.end})
+		l.segments.addSegment(l.end)
 	}
 	l.addChunk(chunk{address: l.end, segment: l.activeSegment, data: allocateAligned(capacity)})
 	return &l.chunks[len(l.chunks)-1]
@@ -166,53 +172,6 @@ func allocateAligned(capacity int) []byte {
 	buffer := make([]byte, capacity+blockBytes)
 	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % blockBytes)
 	return buffer[start : start : start+capacity]
-}
-
-// findChunk returns the chunk that holds length bytes at address, or nil.
-func (l *Log) findChunk(address uint64, length int) *chunk {
-	index := len(l.chunks) - 1
-	if index >= 0 && address < l.chunks[index].address {
-		index = sort.Search(index, func(index int) bool { return l.chunks[index].address > address }) - 1
-	}
-	if index < 0 || address+uint64(length) > l.chunks[index].getEnd() {
-		return nil
-	}
-	return &l.chunks[index]
-}
-
-// Read returns length unverified bytes, within one entry, at address. The
-// result is immutable and may be retained. Every error wraps ErrDamaged.
-func (l *Log) Read(address uint64, length int) ([]byte, error) {
-	if found := l.findChunk(address, length); found != nil {
-		return found.data[address-found.address:][:length:length], nil
-	}
-	return l.readFromDisk(address, length)
-}
-
-func (l *Log) readFromDisk(address uint64, length int) ([]byte, error) {
-	data := make([]byte, length)
-	if err := l.segments.readAt(data, address); err != nil {
-		return nil, fmt.Errorf("%w: read %d bytes at address %d: %w", ErrDamaged, length, address, err)
-	}
-	return data, nil
-}
-
-// ReadEntry returns the verified payload, of payloadLength bytes, of the entry
-// at address. Every error wraps ErrDamaged.
-func (l *Log) ReadEntry(address uint64, payloadLength int) ([]byte, error) {
-	data, err := l.Read(address, HeaderBytes+payloadLength)
-	if err != nil {
-		return nil, err
-	}
-	return l.decodePayload(address, data)
-}
-
-func (l *Log) decodePayload(address uint64, data []byte) ([]byte, error) {
-	entry, valid := l.codec.decodeEntry(address, data)
-	if !valid || HeaderBytes+len(entry.Payload) != len(data) {
-		return nil, fmt.Errorf("%w: the entry at address %d fails its checksum", ErrDamaged, address)
-	}
-	return entry.Payload, nil
 }
 
 // CloseIdleFiles bounds the files that reads have opened. The owner calls it periodically.

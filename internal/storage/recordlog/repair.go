@@ -35,16 +35,3 @@ func (l *Log) Repair(address uint64, kind Kind, prefix, body []byte) error {
 	}
 	return errors.Join(file.Sync(), file.Close())
 }
-
-// VerifyEntry is ReadEntry without the tail: it checks the bytes on disk. It
-// accepts an entry that is not durable yet.
-func (l *Log) VerifyEntry(address uint64, payloadLength int) error {
-	if address >= l.durable {
-		return nil
-	}
-	data, err := l.readFromDisk(address, HeaderBytes+payloadLength)
-	if err == nil {
-		_, err = l.decodePayload(address, data)
-	}
-	return err
-}

@@ -25,14 +25,16 @@ const (
 // maxOpenReaders is the number of open files above which CloseIdleFiles acts.
 const maxOpenReaders = 1024
 
-// segment is one file of the log. It extends to the base of the next one.
+// segment is one file of the log.
 type segment struct {
-	base      uint64
+	base uint64
+	// end is known only if this process wrote or replayed the segment.
+	end       uint64
 	compacted bool
 	// garbage lists the ranges that a compaction would omit, in any order.
 	garbage      []span
 	garbageBytes int
-	// reader is opened on first use. Guarded by segmentSet.mutex.
+	// reader is opened on first use. Guarded by segmentSet.openMutex.
 	reader *segmentFile
 }
 
@@ -41,8 +43,11 @@ type segmentSet struct {
 	fs        vfs.FS
 	directory string
 	list      []*segment
-	mutex     sync.Mutex
-	// opened lists the segments that have a reader, oldest first. Guarded by mutex.
+	// mutex is held shared during a read, and exclusively by the owner while it
+	// modifies list or closes a reader. It is acquired before openMutex.
+	mutex     sync.RWMutex
+	openMutex sync.Mutex
+	// opened lists the segments that have a reader, oldest first. Guarded by openMutex.
 	opened []*segment
 }
 
@@ -102,6 +107,12 @@ func (s *segmentSet) getSegmentPath(target *segment) string {
 
 func (s *segmentSet) syncDirectory() error { return SyncDirectory(s.fs, s.directory) }
 
+func (s *segmentSet) addSegment(base uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.list = append(s.list, &segment{base: base})
+}
+
 // findIndex returns the index of the segment that holds address, or -1.
 func (s *segmentSet) findIndex(address uint64) int {
 	return sort.Search(len(s.list), func(index int) bool { return s.list[index].base > address }) - 1
@@ -131,6 +142,8 @@ func (s *segmentSet) readSuffix(base, start uint64) (data []byte, err error) {
 }
 
 func (s *segmentSet) readAt(data []byte, address uint64) error {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
 	_, reader, offset, err := s.locate(address, len(data))
 	if err != nil {
 		return err
@@ -151,8 +164,8 @@ func (s *segmentSet) locate(address uint64, length int) (target *segment, reader
 }
 
 func (s *segmentSet) getReader(target *segment) (*segmentFile, error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.openMutex.Lock()
+	defer s.openMutex.Unlock()
 	if target.reader != nil {
 		return target.reader, nil
 	}
@@ -173,13 +186,26 @@ func (s *segmentSet) getReader(target *segment) (*segmentFile, error) {
 
 // closeReaders closes all but the keepCount most recently opened readers.
 func (s *segmentSet) closeReaders(keepCount int) (err error) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for ; len(s.opened) > keepCount; s.opened = s.opened[1:] {
-		err = errors.Join(err, s.opened[0].reader.file.Close())
-		s.opened[0].reader = nil
+	s.openMutex.Lock()
+	excess := slices.Clone(s.opened[:max(0, len(s.opened)-keepCount)])
+	s.openMutex.Unlock()
+	for _, target := range excess {
+		s.mutex.Lock()
+		err = errors.Join(err, s.closeReader(target))
+		s.mutex.Unlock()
 	}
 	return err
+}
+
+// closeReader requires mutex to be held exclusively.
+func (s *segmentSet) closeReader(target *segment) error {
+	reader := target.reader
+	if reader == nil {
+		return nil
+	}
+	target.reader = nil
+	s.opened = slices.DeleteFunc(s.opened, func(opened *segment) bool { return opened == target })
+	return reader.file.Close()
 }
 
 func readFull(file io.ReaderAt, data []byte, offset int64) error {

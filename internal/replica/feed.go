@@ -1,0 +1,168 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/machine"
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+const (
+	// feedTimeout exceeds the time for which a voter holds an idle poll.
+	feedTimeout = 160 * time.Millisecond
+	// avoidDuration is how long a leader that timed out is not preferred.
+	avoidDuration = 2 * time.Second
+	// fenceInterval is the least time between two lease tables.
+	fenceInterval = 100 * time.Millisecond
+)
+
+// feedState follows the commit feed with two polls. The main poll covers all
+// hosted partitions and never waits for one, so fences keep arriving. The
+// catch-up poll lists the feed again for partitions that fell behind it.
+type feedState struct {
+	main, catchUp feedPoll
+	// cursor is the position up to which the main poll has come.
+	cursor uint64
+	// head is the highest position known to be committed.
+	head uint64
+	// source is the voter that receives the next poll.
+	source protocol.NodeID
+	// avoided left a poll unanswered, so hints to it are ignored until avoidedUntil.
+	avoided      protocol.NodeID
+	avoidedUntil time.Duration
+	// fences are applied after the next parallel phase.
+	fences      *protocol.Fences
+	fencesDueAt time.Duration
+}
+
+// feedPoll is one long poll. A resend keeps its ID, so a slow answer still counts.
+type feedPoll struct {
+	// request is nil when no poll is outstanding.
+	request  *protocol.FeedRequest
+	resendAt time.Duration
+}
+
+// feedUpdate is one partition's part of a frame.
+type feedUpdate struct {
+	from, to, trimmed uint64
+	commits           []protocol.Commit
+	isMain            bool
+}
+
+func (r *Replica) pollMainFeed() {
+	feed := &r.feed
+	switch {
+	case feed.main.request == nil && (len(r.hosted) > 0 || r.prepared.pageCount > 0):
+		feed.main.request = &protocol.FeedRequest{ID: r.newRequestID(), After: feed.cursor, IncludeFences: r.now >= feed.fencesDueAt}
+		for _, p := range r.hosted {
+			feed.main.request.Partitions.Add(p.id)
+		}
+		r.sendPoll(&feed.main)
+	case feed.main.request != nil && r.now >= feed.main.resendAt:
+		r.env.Probe("replica.feed_source_switched")
+		if r.now >= feed.avoidedUntil {
+			feed.avoided, feed.avoidedUntil = feed.source, r.now+avoidDuration
+		}
+		feed.source = r.getNextVoter(feed.source)
+		r.sendPoll(&feed.main)
+	}
+}
+
+func (r *Replica) pollCatchUpFeed() {
+	poll := &r.feed.catchUp
+	if poll.request != nil {
+		if r.now >= poll.resendAt {
+			r.sendPoll(poll)
+		}
+		return
+	}
+	var behind protocol.PartitionSet
+	after := r.feed.cursor
+	for _, p := range r.hosted {
+		if p.listed < r.feed.cursor && p.trimmed <= p.listed && len(p.pending) <= r.config.MaxPendingCommits/2 {
+			behind.Add(p.id)
+			after = min(after, p.listed)
+		}
+	}
+	if behind != nil {
+		r.env.Probe("replica.feed_catch_up")
+		poll.request = &protocol.FeedRequest{ID: r.newRequestID(), After: after, Partitions: behind}
+		r.sendPoll(poll)
+	}
+}
+
+func (r *Replica) sendPoll(poll *feedPoll) {
+	poll.resendAt = r.now + feedTimeout
+	r.env.Send(protocol.Address{Node: r.feed.source, Actor: protocol.ActorSequencer}, poll.request)
+}
+
+// getNextVoter returns the voter after current, in a cycle.
+func (r *Replica) getNextVoter(current protocol.NodeID) protocol.NodeID {
+	voters := r.view.Map.Voters
+	index := slices.IndexFunc(voters, func(voter protocol.Voter) bool { return voter.Node == current })
+	return voters[(index+1)%len(voters)].Node
+}
+
+// handleNotLeader leaves a source that cannot serve the feed after one tick,
+// which keeps the search from spinning while no voter can.
+func (r *Replica) handleNotLeader(from protocol.NodeID) {
+	if from == r.feed.source {
+		r.feed.main.resendAt = min(r.feed.main.resendAt, r.now+machine.TickInterval)
+	}
+}
+
+// followLeader moves the polls to a newly announced leader.
+func (r *Replica) followLeader(leader protocol.NodeID) {
+	r.feed.source, r.feed.avoidedUntil = leader, 0
+	if r.feed.main.request != nil {
+		r.sendPoll(&r.feed.main)
+	}
+}
+
+func (r *Replica) handleFeedFrame(from protocol.NodeID, frame *protocol.FeedFrame) {
+	feed := &r.feed
+	for _, poll := range []*feedPoll{&feed.main, &feed.catchUp} {
+		if poll.request == nil || poll.request.ID != frame.ID {
+			continue
+		}
+		r.distributeFrame(frame, poll.request.Partitions, poll == &feed.main)
+		poll.request = nil
+		feed.head = max(feed.head, frame.Head)
+		if poll == &feed.main {
+			feed.cursor = max(feed.cursor, frame.To)
+			feed.source = r.chooseFeedSource(from, frame)
+			if frame.Fences != nil {
+				feed.fences, feed.fencesDueAt = frame.Fences, r.now+fenceInterval
+			}
+		}
+	}
+}
+
+func (r *Replica) distributeFrame(frame *protocol.FeedFrame, requested protocol.PartitionSet, isMain bool) {
+	for _, p := range r.hosted {
+		if requested.Contains(p.id) {
+			p.updates = append(p.updates, feedUpdate{from: frame.From, to: frame.To, isMain: isMain})
+		}
+	}
+	for _, part := range frame.Partitions {
+		if p := r.findPartition(part.Partition); p != nil && requested.Contains(p.id) {
+			update := &p.updates[len(p.updates)-1]
+			update.trimmed, update.commits = part.Trimmed, part.Commits
+		}
+	}
+}
+
+// chooseFeedSource prefers the leader. It leaves a follower that has nothing
+// new, because one that is cut off from the leader looks idle.
+func (r *Replica) chooseFeedSource(sender protocol.NodeID, frame *protocol.FeedFrame) protocol.NodeID {
+	isAvoided := frame.Leader == r.feed.avoided && r.now < r.feed.avoidedUntil
+	switch {
+	case frame.Leader == sender || frame.Leader != "" && !isAvoided:
+		return frame.Leader
+	case frame.To == frame.From:
+		return r.getNextVoter(sender)
+	default:
+		return sender
+	}
+}

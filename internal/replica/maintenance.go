@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/machine"
+	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/storage/index"
+)
+
+const (
+	progressInterval  = 500 * time.Millisecond
+	diskUsageInterval = 200 * time.Millisecond
+	// maxUnflushedAge flushes the index of a quiet partition, so that the
+	// checkpoint advances and garbage in the log is reclaimed.
+	maxUnflushedAge = time.Minute
+	// maxFlushCount and maxMergeCount bound the node's concurrent index jobs.
+	maxFlushCount = 8
+	maxMergeCount = 3
+)
+
+// maintenanceState schedules the work that no request waits for.
+type maintenanceState struct {
+	dueAt, progressDueAt, diskUsageDueAt, appliedDueAt, checkpointDueAt time.Duration
+	flushes, merges                                                     jobGroup
+	// jobCursor rotates the partition that is first offered a job slot.
+	jobCursor int
+
+	isLoggingApplied, isCheckpointing, isCompacting, isDestroying bool
+	// replayFrom is that of the durable checkpoint.
+	replayFrom uint64
+}
+
+// jobGroup limits the index jobs of one kind.
+type jobGroup struct {
+	runningCount int
+	// pausedUntil follows a job that found no space.
+	pausedUntil time.Duration
+}
+
+func (r *Replica) runMaintenance() {
+	state := &r.maintenance
+	if !r.isDue(&state.dueAt, machine.TickInterval/2) {
+		return
+	}
+	if err := errors.Join(r.replacePartitions(), r.log.CloseIdleFiles()); err != nil {
+		r.fail(err)
+		return
+	}
+	r.logProgress()
+	r.startIndexJobs()
+	r.startCompaction()
+	r.startScrubStep()
+	if r.isDue(&state.progressDueAt, progressInterval) {
+		r.reportProgress()
+	}
+	if r.isDue(&state.diskUsageDueAt, diskUsageInterval) {
+		// Without a measurement, a failed write still reveals a full disk.
+		if usage, err := r.config.FS.GetDiskUsage(r.directory); err == nil {
+			r.writes.freeBytes = usage.AvailBytes
+		}
+	}
+}
+
+func (r *Replica) reportProgress() {
+	if r.view.Leader == "" || len(r.hosted) == 0 {
+		return
+	}
+	report := &protocol.ProgressReport{Incarnation: r.view.Incarnation}
+	for _, p := range r.hosted {
+		progress := protocol.PartitionProgress{Partition: p.id}
+		if p.damage == nil {
+			progress.Durable = p.durable
+		}
+		report.Partitions = append(report.Partitions, progress)
+	}
+	r.env.Send(protocol.Address{Node: r.view.Leader, Actor: protocol.ActorSequencer}, report)
+}
+
+func (r *Replica) startIndexJobs() {
+	state := &r.maintenance
+	state.jobCursor++
+	for offset := range r.hosted {
+		p := r.hosted[(state.jobCursor+offset)%len(r.hosted)]
+		if p.canRebuild {
+			continue
+		}
+		if state.flushes.runningCount < maxFlushCount && r.now >= state.flushes.pausedUntil {
+			r.startIndexJob(p, p.index.PlanFlush(r.isHoldingCheckpoint(p)), &state.flushes)
+		}
+		if state.merges.runningCount < maxMergeCount && r.now >= state.merges.pausedUntil && p.damage == nil && !r.isDiskFull() {
+			r.startIndexJob(p, p.index.PlanMerge(), &state.merges)
+		}
+	}
+}
+
+// isHoldingCheckpoint reports whether p's unflushed records keep the checkpoint too far back.
+func (r *Replica) isHoldingCheckpoint(p *partition) bool {
+	return len(p.unflushed) > 0 &&
+		(r.log.GetEnd()-p.unflushed[0].address > r.config.MaxReplayBytes || r.now-p.unflushed[0].loggedAt > maxUnflushedAge)
+}
+
+// startIndexJob runs job, unless it is nil, once the records that it may refer to are durable.
+func (r *Replica) startIndexJob(p *partition, job *index.Job, group *jobGroup) {
+	if job == nil {
+		return
+	}
+	group.runningCount++
+	r.runWhenDurable(func() {
+		r.env.RunInBackground(job.Run, func() { r.finishIndexJob(p, job, group) })
+	})
+}
+
+func (r *Replica) finishIndexJob(p *partition, job *index.Job, group *jobGroup) {
+	group.runningCount--
+	switch err := p.index.Install(job); {
+	case r.findPartition(p.id) != p:
+	case err == nil:
+		for len(p.unflushed) > 0 && p.unflushed[0].lastPosition <= p.index.GetFlushedPosition() {
+			p.unflushed = p.unflushed[1:]
+		}
+	case isIndexDamage(err):
+		r.recordDamage(p, err)
+	case isOutOfSpace(err):
+		r.env.Probe("replica.index_out_of_space")
+		group.pausedUntil = r.env.Now() + diskFullRetryDelay
+	default:
+		r.fail(err)
+	}
+}
+
+// startCompaction reclaims the garbage of one log segment below the checkpoint.
+func (r *Replica) startCompaction() {
+	state := &r.maintenance
+	if state.isCompacting {
+		return
+	}
+	compaction := r.log.StartCompaction(state.replayFrom)
+	if compaction == nil {
+		return
+	}
+	state.isCompacting = true
+	var err error
+	finish := func() {
+		state.isCompacting = false
+		if err != nil {
+			r.env.Logger().Warn("log segment was not compacted", "error", err)
+		}
+	}
+	r.env.RunInBackground(compaction.Run, func() {
+		if err = r.log.FinishCompaction(compaction); err != nil {
+			finish()
+			return
+		}
+		r.env.Probe("replica.segment_compacted")
+		r.env.RunInBackground(func() { err = compaction.RemoveOriginal() }, finish)
+	})
+}
+
+func isIndexDamage(err error) bool {
+	_, isDamage := errors.AsType[*index.DamageError](err)
+	return isDamage
+}
+
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}

@@ -1,0 +1,164 @@
+// Package replica is the state machine of a storage node. It stores prepared
+// records, applies the commit feed to the partitions that the node hosts,
+// answers lookups, and exchanges records with other replicas.
+//
+// Step only queues work. Flush then runs each partition's work in parallel.
+// That work may modify its own partition, and may read the log, the prepared
+// table and the transfer cache, which change only outside the parallel phase.
+package replica
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/machine"
+	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
+)
+
+// minParallelWork is the number of commits and lookups below which waking
+// other cores costs more than it saves.
+const minParallelWork = 128
+
+// Replica implements machine.Machine.
+type Replica struct {
+	env    machine.Environment
+	config Config
+	now    time.Duration
+	failed bool
+
+	// view and log are nil until the first View has opened the store.
+	view *protocol.View
+	log  *recordlog.Log
+	// directory holds the log, the checkpoint and the indexes.
+	directory string
+	// partitions is indexed by ID, and nil where the node hosts no replica.
+	partitions []*partition
+	hosted     []*partition
+	// retired partitions are closed, and are destroyed once their jobs end.
+	retired []*partition
+	// active is scratch space for the partitions that have work.
+	active []*partition
+
+	prepared    preparedTable
+	transferred transferCache
+	// ready is the immutable set that the latest acknowledgment carried.
+	ready       protocol.PartitionSet
+	feed        feedState
+	writes      writeState
+	maintenance maintenanceState
+	scrub       scrubState
+	// waitingLookupCount sums the lookup queues of all partitions.
+	waitingLookupCount int
+	// servingCount is the number of transfer replies being read from disk.
+	servingCount int
+}
+
+// New returns a replica that opens its store when it receives its first View.
+func New(env machine.Environment, config Config) (*Replica, error) {
+	config.applyDefaults()
+	if err := createDirectory(config.FS, config.Directory); err != nil {
+		return nil, fmt.Errorf("create storage directory %s: %w", config.Directory, err)
+	}
+	return &Replica{env: env, config: config, writes: writeState{freeBytes: math.MaxUint64}}, nil
+}
+
+// Step implements machine.Machine.
+func (r *Replica) Step(from protocol.Address, message protocol.Message) {
+	r.now = r.env.Now()
+	switch message := message.(type) {
+	case *protocol.View:
+		r.handleView(message)
+	case *protocol.PrepareBatch:
+		r.handlePrepareBatch(from, message)
+	case *protocol.LookupBatch:
+		r.handleLookupBatch(from, message)
+	case *protocol.FeedFrame:
+		r.handleFeedFrame(from.Node, message)
+	case *protocol.NotLeader:
+		r.handleNotLeader(from.Node)
+	case *protocol.FetchRequest:
+		r.serveFetch(from, message)
+	case *protocol.CopyRequest:
+		r.serveCopy(from, message)
+	case *protocol.TransferReply:
+		r.handleTransferReply(message)
+	}
+}
+
+// Flush implements machine.Machine.
+func (r *Replica) Flush() {
+	if r.view == nil || r.failed {
+		return
+	}
+	r.now = r.env.Now()
+	// The disk and the sequencer work while the partitions do.
+	r.startWrite()
+	r.pollMainFeed()
+	r.runPartitions()
+	r.applyFences()
+	r.pollCatchUpFeed()
+	r.startTransfers()
+	r.runMaintenance()
+	r.startWrite()
+}
+
+// runPartitions is the parallel phase.
+func (r *Replica) runPartitions() {
+	r.active = r.active[:0]
+	work := 0
+	for _, p := range r.hosted {
+		if count := p.countWork(); count > 0 {
+			r.active = append(r.active, p)
+			work += count
+		} else {
+			r.runPartition(p)
+		}
+	}
+	if work >= minParallelWork {
+		r.env.RunInParallel(len(r.active), func(index int) { r.runPartition(r.active[index]) })
+	} else {
+		for _, p := range r.active {
+			r.runPartition(p)
+		}
+	}
+	r.sendLookupResults(r.active)
+}
+
+func (r *Replica) runPartition(p *partition) {
+	r.consumeFeedUpdates(p)
+	r.applyCommits(p)
+	r.executeLookups(p)
+}
+
+// Close releases the files. No background work may be running. It writes
+// nothing, so a clean stop and a crash recover by the same path.
+func (r *Replica) Close() error {
+	for _, p := range r.hosted {
+		p.index.Close()
+	}
+	if r.log == nil {
+		return nil
+	}
+	return r.log.Close()
+}
+
+func (r *Replica) fail(err error) {
+	if !r.failed {
+		r.failed = true
+		r.env.Fail(fmt.Errorf("storage in %s: %w", r.config.Directory, err))
+	}
+}
+
+// newRequestID returns a non-zero ID that no earlier process start has used.
+func (r *Replica) newRequestID() uint64 { return r.env.Random().Uint64() | 1 }
+
+// isDue reports whether *deadline has passed, and if so moves it interval ahead.
+func (r *Replica) isDue(deadline *time.Duration, interval time.Duration) bool {
+	if r.now < *deadline {
+		return false
+	}
+	*deadline = r.now + interval
+	return true
+}

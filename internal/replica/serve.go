@@ -1,0 +1,158 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/storage/index"
+)
+
+// maxServingCount bounds the transfer replies that are being read from disk.
+// Further requests are dropped, and their senders try another peer.
+const maxServingCount = 128
+
+func newLocatedCommit(record index.RecordLocation) locatedCommit {
+	return locatedCommit{protocol.Commit{Position: record.Position, Timestamp: record.Timestamp}, getLocation(record)}
+}
+
+// startReply returns the partition that a peer asks about and an empty reply.
+// The partition is nil if the request needs no further handling.
+func (r *Replica) startReply(peer protocol.Address, id uint64, partitionID protocol.PartitionID) (*partition, *protocol.TransferReply) {
+	p, reply := r.findPartition(partitionID), &protocol.TransferReply{ID: id, Partition: partitionID}
+	switch {
+	case p == nil:
+		r.env.Send(peer, reply)
+	case r.servingCount >= maxServingCount:
+		r.env.Probe("replica.transfer_dropped")
+		return nil, nil
+	case p.damage == nil && len(p.repairs) == 0:
+		reply.Durable = p.durable
+	}
+	return p, reply
+}
+
+func (r *Replica) serveFetch(peer protocol.Address, request *protocol.FetchRequest) {
+	p, reply := r.startReply(peer, request.ID, request.Partition)
+	if p == nil {
+		return
+	}
+	var commits []locatedCommit
+	for _, commit := range request.Commits {
+		if found := r.locateForPeer(p, commit); !found.isMissing() {
+			commits = append(commits, locatedCommit{commit, found})
+		}
+	}
+	r.readRecords(p, r.limitTransfer(commits), func(records []protocol.CommittedRecord) {
+		reply.Records = slices.DeleteFunc(records, isUnreadable)
+		r.env.Send(peer, reply)
+	})
+}
+
+func (r *Replica) locateForPeer(p *partition, commit protocol.Commit) location {
+	if index, found := searchCommits(p.pending, commit.Position); found && !p.pending[index].location.isMissing() {
+		return p.pending[index].location
+	}
+	if found := r.locateCommit(p, commit); !found.isMissing() || commit.Position > p.applied {
+		return found
+	}
+	record, found, err := p.index.FindRecord(commit.Position)
+	if err != nil {
+		r.recordDamage(p, err)
+	}
+	if err != nil || !found || record.Position != commit.Position {
+		return location{}
+	}
+	return getLocation(record)
+}
+
+func (r *Replica) serveCopy(peer protocol.Address, request *protocol.CopyRequest) {
+	p, reply := r.startReply(peer, request.ID, request.Partition)
+	if p == nil {
+		return
+	}
+	through := min(request.Through, p.applied)
+	listed, ok := r.listApplied(p, request.After, through, maxTransferRecords+1)
+	if !ok {
+		r.env.Send(peer, reply)
+		return
+	}
+	commits := r.limitTransfer(listed)
+	reply.Covered = through
+	if len(commits) < len(listed) {
+		reply.Covered = listed[len(commits)].Position - 1
+	}
+	r.readRecords(p, commits, func(records []protocol.CommittedRecord) {
+		if damaged := slices.IndexFunc(records, isUnreadable); damaged >= 0 {
+			records, reply.Covered = records[:damaged], records[damaged].Commit.Position-1
+		}
+		reply.Records = records
+		r.env.Send(peer, reply)
+	})
+}
+
+// listApplied returns the first maxCount commits of p in (after, through],
+// without their attempts. ok is false if the index is damaged there.
+func (r *Replica) listApplied(p *partition, after, through uint64, maxCount int) (commits []locatedCommit, ok bool) {
+	if after >= through {
+		return nil, true
+	}
+	records, err := p.index.ListRecords(after, through, maxCount)
+	if err != nil {
+		r.recordDamage(p, err)
+		return nil, false
+	}
+	commits = make([]locatedCommit, len(records))
+	for index, record := range records {
+		commits[index] = newLocatedCommit(record)
+	}
+	return commits, true
+}
+
+// limitTransfer returns the prefix of commits that fits in one reply.
+func (r *Replica) limitTransfer(commits []locatedCommit) []locatedCommit {
+	count, totalBytes := 0, 0
+	for ; count < min(len(commits), maxTransferRecords) && totalBytes < r.config.MaxTransferBytes; count++ {
+		totalBytes += int(commits[count].location.length)
+	}
+	return commits[:count]
+}
+
+func isUnreadable(record protocol.CommittedRecord) bool { return record.Record == nil }
+
+// readRecords passes the records of commits to done. A damaged record is nil,
+// and is queued for repair. Disk reads run in the background, so that a peer's
+// copy does not delay this node's prepares and lookups.
+func (r *Replica) readRecords(p *partition, commits []locatedCommit, done func([]protocol.CommittedRecord)) {
+	log, records := r.log, make([]protocol.CommittedRecord, len(commits))
+	readRecord := func(index int, readEntry func(uint64, int) ([]byte, error)) {
+		if payload, err := readEntry(commits[index].location.getEntry()); err == nil {
+			records[index].Commit.Attempt, records[index].Record = decodeAttempt(payload), payload[attemptBytes:]
+		}
+	}
+	for index, commit := range commits {
+		records[index].Commit = commit.Commit
+		if address, _ := commit.location.getEntry(); log.IsInMemory(address) {
+			readRecord(index, log.ReadEntry)
+		}
+	}
+	if !slices.ContainsFunc(records, isUnreadable) {
+		done(records)
+		return
+	}
+	r.servingCount++
+	r.env.RunInBackground(func() {
+		for index := range records {
+			if isUnreadable(records[index]) {
+				readRecord(index, log.ReadDurableEntry)
+			}
+		}
+	}, func() {
+		r.servingCount--
+		for _, record := range records {
+			if isUnreadable(record) && r.findPartition(p.id) == p {
+				r.queueRepair(p, record.Commit.Position)
+			}
+		}
+		done(records)
+	})
+}
