@@ -42,10 +42,14 @@ type groupName struct{ credentials, decider, version string }
 
 // New returns a running Dispatcher. The caller must Close it.
 func New() *Dispatcher {
-	d := &Dispatcher{sessions: map[uint64]*session{}, groups: map[groupName][]*session{}, turns: turnTable{}}
+	d := newDispatcher()
 	d.lifetime, d.cancel = context.WithCancel(context.Background())
 	go d.runHeartbeats()
 	return d
+}
+
+func newDispatcher() *Dispatcher {
+	return &Dispatcher{sessions: map[uint64]*session{}, groups: map[groupName][]*session{}, turns: turnTable{}}
 }
 
 // Register adds the Dispatch service to a gRPC server.

@@ -1,0 +1,143 @@
+package decide_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/client/decide"
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/localcluster"
+	"github.com/wildgate/tagstore/internal/localcluster/clustertest"
+)
+
+const unlimited = math.MaxInt32
+
+// runOnCluster runs tests one after another on one cluster of three nodes.
+func runOnCluster(t *testing.T, tests map[string]func(*testing.T, *localcluster.Cluster)) {
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 3})
+	for name, test := range tests {
+		t.Run(name, func(t *testing.T) { test(t, cluster) })
+	}
+}
+
+func TestContention(t *testing.T) {
+	runOnCluster(t, map[string]func(*testing.T, *localcluster.Cluster){
+		"EveryMechanismGivesExactAnswers": testMechanisms,
+		"SellsOutExactly":                 testSellOut,
+		"PlainClientProgresses":           testPlainClient,
+		"WideCommandProgresses":           testWideCommand,
+		"VersionsDoNotMix":                testVersions,
+	})
+}
+
+func (s *scenario) newHotCommand() reservation { return s.newCommand(1, unlimited, "hot") }
+
+// newMixedCommand keeps totals near their bounds, so that refusals keep turning into acceptances and back.
+func (s *scenario) newMixedCommand() reservation {
+	names := []string{fmt.Sprint("show", rand.N(2)*rand.N(4))}
+	if rand.N(5) == 0 {
+		names = append(names, fmt.Sprint("promo", rand.N(10)))
+	}
+	return s.newCommand(rand.N[int64](9)-4, 20, names...)
+}
+
+func testMechanisms(t *testing.T, cluster *localcluster.Cluster) {
+	for name, options := range map[string]decide.Options{
+		"All":          {},
+		"NoChains":     {DisableChains: true},
+		"NoForwarding": {DisableForwarding: true},
+		"NoTurns":      {DisableTurns: true},
+		"ChainsOnly":   {DisableForwarding: true, DisableTurns: true},
+		"TinyCache":    {CacheItemCount: 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newScenario(t, cluster, 3, options)
+			stop := s.startLoad(s.processes, s.newMixedCommand)
+			s.waitForCommits(600)
+			stop()
+			s.checkCalls()
+		})
+	}
+}
+
+func testSellOut(t *testing.T, cluster *localcluster.Cluster) {
+	const seatCount = 2000
+	s := newScenario(t, cluster, 4, decide.Options{})
+	newCommand := func() reservation { return s.newCommand(1, seatCount, "show") }
+	before, err := s.observer.Head(s.ctx)
+	require.NoError(t, err)
+	stop := s.startLoad(s.processes, newCommand)
+	for s.runCommand(s.processes[0], "", newCommand()).outcome.Committed {
+		require.NoError(t, s.ctx.Err())
+	}
+	require.False(t, s.runCommand(s.processes[1], "unused key", newCommand()).outcome.Committed)
+	stop()
+	s.checkCalls()
+	after, err := s.observer.Head(s.ctx)
+	require.NoError(t, err)
+	require.EqualValues(t, seatCount, after-before, "refusals and key probes must write nothing")
+}
+
+func testPlainClient(t *testing.T, cluster *localcluster.Cluster) {
+	s := newScenario(t, cluster, 2, decide.Options{})
+	stop := s.startLoad(s.processes, s.newHotCommand)
+	s.waitForOwner()
+	for commitCount := 0; commitCount < 3; {
+		command := s.newHotCommand()
+		query := dcb.Query{Items: []dcb.QueryItem{{Tags: command.Tags}}}
+		page, err := s.observer.Read(s.ctx, dcb.ReadRequest{Query: query, Backwards: true, Limit: 1})
+		require.NoError(t, err)
+		_, err = s.observer.Append(s.ctx, dcb.AppendRequest{
+			Events: []dcb.Event{command.toEvent()}, Condition: &dcb.AppendCondition{FailIfEventsMatch: query, After: page.Position},
+		})
+		if dcb.GetCode(err) != dcb.CodeConflict {
+			require.NoError(t, err)
+			commitCount++
+			s.waitForCommits(200)
+		}
+	}
+	stop()
+	s.checkCalls()
+}
+
+func testWideCommand(t *testing.T, cluster *localcluster.Cluster) {
+	const hotTagCount = 6
+	s := newScenario(t, cluster, 3, decide.Options{})
+	var names []string
+	for i := range 300 {
+		names = append(names, fmt.Sprint("account", i))
+	}
+	stop := s.startLoad(s.processes, func() reservation { return s.newCommand(1, unlimited, names[50*rand.N(hotTagCount)]) })
+	s.waitForCommits(1000)
+	for _, p := range s.processes {
+		require.NoError(t, s.runCommand(p, "", s.newCommand(1, unlimited, names...)).err)
+	}
+	stop()
+	s.checkCalls()
+}
+
+func testVersions(t *testing.T, cluster *localcluster.Cluster) {
+	s := newScenario(t, cluster, 0, decide.Options{})
+	for _, version := range []int64{1, 1, 2, 2} {
+		p := s.addProcess(decide.Options{}, func(d *decide.Decider[reservation, receipt]) { d.Version = fmt.Sprint(version) })
+		p.beforeDecide.Store(new(func(command reservation) error {
+			if command.Amount != version {
+				t.Errorf("version %d ran a command of version %d", version, command.Amount)
+			}
+			return nil
+		}))
+	}
+	stopOld := s.startLoad(s.processes[:2], s.newHotCommand)
+	stopNew := s.startLoad(s.processes[2:], func() reservation { return s.newCommand(2, unlimited, "hot") })
+	for i, p := range s.processes {
+		s.waitForCommits(500)
+		require.NoError(t, s.runCommand(p, "", s.newCommand(int64(1+i/2), unlimited, "hot")).err)
+	}
+	stopOld()
+	stopNew()
+	s.checkCalls()
+}

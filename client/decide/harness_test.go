@@ -1,0 +1,239 @@
+package decide_test
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/client"
+	"github.com/wildgate/tagstore/client/decide"
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/localcluster"
+)
+
+const testTimeout = 60 * time.Second
+
+// reservation adds Amount, which may be negative, to the total of each of
+// Tags, unless a total would leave the range from 0 to Capacity.
+type reservation struct {
+	ID       string
+	Tags     []string
+	Amount   int64
+	Capacity int64
+}
+
+// receipt has the totals that the decision saw, so that the checker detects any wrong state.
+type receipt struct {
+	Accepted bool
+	Totals   []int64
+}
+
+func applyRule(command reservation, totals []int64) receipt {
+	isOutOfRange := func(total int64) bool { return total+command.Amount < 0 || total+command.Amount > command.Capacity }
+	return receipt{Accepted: !slices.ContainsFunc(totals, isOutOfRange), Totals: totals}
+}
+
+func (r reservation) toEvent() dcb.Event {
+	return dcb.Event{Type: "Reserved", Tags: r.Tags, Data: []byte(r.ID), Quantity: &r.Amount}
+}
+
+// process is a client with its own connections and engine, like an application process.
+type process struct {
+	client *client.Client
+	handle *decide.Handle[reservation, receipt]
+	// beforeDecide, if set, runs at the start of each execution.
+	beforeDecide              atomic.Pointer[func(reservation) error]
+	executionCount, foldCount atomic.Int64
+}
+
+func (p *process) buildDecider(name string) decide.Decider[reservation, receipt] {
+	total := decide.NewFold(func(sum int64, event *dcb.Event) int64 {
+		p.foldCount.Add(1)
+		return sum + *event.Quantity
+	}, "Reserved")
+	return decide.Decider[reservation, receipt]{
+		Name: name,
+		Query: func(command reservation) (items []decide.Item) {
+			for _, tag := range command.Tags {
+				items = append(items, total.Select(tag))
+			}
+			return items
+		},
+		Decide: func(command reservation, states []decide.State) ([]dcb.Event, receipt, error) {
+			if hook := p.beforeDecide.Load(); hook != nil {
+				if err := (*hook)(command); err != nil {
+					return nil, receipt{}, err
+				}
+			}
+			totals := make([]int64, len(states))
+			for i, state := range states {
+				totals[i] = total.Get(state)
+			}
+			result := applyRule(command, totals)
+			if !result.Accepted {
+				return nil, result, nil
+			}
+			return []dcb.Event{command.toEvent()}, result, nil
+		},
+	}
+}
+
+type call struct {
+	command reservation
+	// minPosition is a position that was committed before the call began.
+	minPosition uint64
+	outcome     decide.Outcome[receipt]
+	err         error
+}
+
+// scenario records the calls of one test, on tags and a decider name of its own.
+type scenario struct {
+	t         *testing.T
+	ctx       context.Context
+	cluster   *localcluster.Cluster
+	observer  *client.Client
+	processes []*process
+
+	lastID, commitCount atomic.Int64
+	knownPosition       atomic.Uint64
+	mutex               sync.Mutex
+	calls               []call
+}
+
+func newScenario(t *testing.T, cluster *localcluster.Cluster, processCount int, options decide.Options) *scenario {
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	t.Cleanup(cancel)
+	s := &scenario{t: t, ctx: ctx, cluster: cluster}
+	s.observer = s.connect()
+	for range processCount {
+		s.addProcess(options, func(*decide.Decider[reservation, receipt]) {})
+	}
+	return s
+}
+
+func (s *scenario) connect() *client.Client {
+	c, err := client.Connect(s.ctx, client.Config{Endpoints: s.cluster.GRPCEndpoints()[len(s.processes)%3:]})
+	require.NoError(s.t, err)
+	s.t.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+func (s *scenario) addProcess(options decide.Options, configure func(*decide.Decider[reservation, receipt])) *process {
+	p := &process{client: s.connect()}
+	decider := p.buildDecider(s.t.Name())
+	configure(&decider)
+	var err error
+	p.handle, err = decide.Register(p.client, decider, options)
+	require.NoError(s.t, err)
+	s.t.Cleanup(p.handle.Close)
+	s.processes = append(s.processes, p)
+	return p
+}
+
+func (s *scenario) newCommand(amount, capacity int64, names ...string) reservation {
+	command := reservation{ID: fmt.Sprint(s.t.Name(), s.lastID.Add(1)), Amount: amount, Capacity: capacity}
+	for _, name := range names {
+		command.Tags = append(command.Tags, s.t.Name()+":"+name)
+	}
+	return command
+}
+
+func (s *scenario) runCommand(p *process, key string, command reservation) call {
+	c := call{command: command, minPosition: s.knownPosition.Load()}
+	c.outcome, c.err = p.handle.DecideWithKey(s.ctx, key, command)
+	if c.outcome.Committed {
+		s.knownPosition.Store(c.outcome.LastPosition)
+		s.commitCount.Add(1)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.calls = append(s.calls, c)
+	return c
+}
+
+// startLoad runs commands on processes until stop is called or a handle is closed.
+func (s *scenario) startLoad(processes []*process, newCommand func() reservation) (stop func()) {
+	const callersPerProcess = 32
+	var callers sync.WaitGroup
+	ctx, cancel := context.WithCancel(s.ctx)
+	for i := range callersPerProcess * len(processes) {
+		callers.Go(func() {
+			for ctx.Err() == nil {
+				if err := s.runCommand(processes[i%len(processes)], "", newCommand()).err; errors.Is(err, decide.ErrClosed) {
+					return
+				}
+			}
+		})
+	}
+	stop = func() {
+		cancel()
+		callers.Wait()
+	}
+	s.t.Cleanup(stop)
+	return stop
+}
+
+func (s *scenario) waitForCommits(count int64) {
+	s.t.Helper()
+	expected := s.commitCount.Load() + count
+	require.Eventually(s.t, func() bool { return s.commitCount.Load() >= expected }, testTimeout, time.Millisecond)
+}
+
+// waitForOwner returns the process that has become the only one to execute the running load.
+func (s *scenario) waitForOwner() *process {
+	s.t.Helper()
+	for {
+		for _, p := range s.processes {
+			p.executionCount.Store(0)
+		}
+		s.waitForCommits(300)
+		active := slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return p.executionCount.Load() == 0 })
+		if len(active) == 1 {
+			return active[0]
+		}
+	}
+}
+
+// checkCalls replays the log. Every answer must equal the rule applied at its
+// position, and a command must commit once if accepted and never if refused.
+func (s *scenario) checkCalls(allowedCodes ...dcb.Code) {
+	s.t.Helper()
+	log, err := s.observer.Read(s.ctx, dcb.ReadRequest{})
+	require.NoError(s.t, err)
+	positions := map[string]uint64{}
+	for _, event := range log.Events {
+		require.Zero(s.t, positions[string(event.Data)], "command %s committed twice", event.Data)
+		positions[string(event.Data)] = event.Position
+	}
+	slices.SortFunc(s.calls, func(a, b call) int { return cmp.Compare(a.outcome.DecidedAt, b.outcome.DecidedAt) })
+	totals, events := map[string]int64{}, log.Events
+	for _, c := range s.calls {
+		if dcb.GetCode(c.err) != dcb.CodeOutcomeUnknown {
+			require.Equal(s.t, positions[c.command.ID], c.outcome.FirstPosition, "%+v", c)
+		}
+		if c.err != nil {
+			require.Contains(s.t, allowedCodes, dcb.GetCode(c.err), "%v", c.err)
+			continue
+		}
+		for ; len(events) > 0 && events[0].Position <= c.outcome.DecidedAt; events = events[1:] {
+			for _, tag := range events[0].Tags {
+				totals[tag] += events[0].GetQuantity()
+			}
+		}
+		var seen []int64
+		for _, tag := range c.command.Tags {
+			seen = append(seen, totals[tag])
+		}
+		require.Equal(s.t, applyRule(c.command, seen), c.outcome.Result, "%+v", c)
+		require.Equal(s.t, c.outcome.Result.Accepted, c.outcome.Committed)
+		require.GreaterOrEqual(s.t, c.outcome.DecidedAt, c.minPosition, "the answer is older than the call")
+	}
+}
