@@ -1,0 +1,149 @@
+package workload
+
+import "math"
+
+// The fixed figures of the on-sale.
+const (
+	// HotShow is the hot show's number. Other shows are 1 to ShowCount.
+	HotShow   = 0
+	ShowCount = 200_000
+	// PromoCount is the number of promo codes, numbered from 1.
+	PromoCount = 50_000
+	// DefaultBuyers is the standard value of Parameters.Buyers.
+	DefaultBuyers = 2_000_000
+	// MaxCustomerTickets bounds the tickets per customer and show.
+	MaxCustomerTickets = 6
+	// MaxPromoUses bounds the discounted purchases per promo code.
+	MaxPromoUses = 1000
+
+	maxPurchaseTickets = 4
+	customerCount      = 40_000_000
+	showExponent       = 0.99
+	promoExponent      = 0.6
+	hotFraction        = 1.0 / 6
+	repeatFraction     = 0.05
+	promoFraction      = 0.10
+	// recentArrivalCount is how far back, per process, a repeat looks.
+	recentArrivalCount = 1024
+)
+
+// Kind classifies an operation. The zero value is no operation.
+type Kind uint8
+
+// The kinds of operation.
+const (
+	KindHotPurchase Kind = iota + 1
+	KindOtherPurchase
+	// KindContended is one attempt to append on the storm's tag, which is the
+	// hot show's.
+	KindContended
+	// KindUnique is a conditional append on a tag of its own.
+	KindUnique
+)
+
+// IsPurchase reports whether the on-sale's rules apply to the kind.
+func (k Kind) IsPurchase() bool { return k == KindHotPurchase || k == KindOtherPurchase }
+
+// Operation is one arrival. Worker and Sequence identify it within the run.
+type Operation struct {
+	Sequence uint32
+	Show     uint32
+	Customer uint32
+	Worker   uint16
+	// Promo is the code that the buyer presents, or 0.
+	Promo   uint16
+	Tickets uint8
+	Kind    Kind
+}
+
+// Facts are the totals of an operation's query items.
+type Facts struct {
+	SeatsSold       uint32
+	PromoUses       uint16
+	CustomerTickets uint8
+}
+
+// Outcome is the answer to an operation.
+type Outcome uint8
+
+// The outcomes.
+const (
+	// NoAnswer means that the operation may or may not have committed.
+	NoAnswer Outcome = iota
+	Committed
+	SoldOut
+	CustomerLimit
+	// Conflict ends an operation that makes a single attempt.
+	Conflict
+	// RetriedConflict is a failed attempt, and the only outcome that is not final.
+	RetriedConflict
+)
+
+func (p *Plan) seedOperation(worker uint16, sequence uint32) splitMix {
+	return splitMix(mixBits(mixBits(p.Seed) ^ uint64(worker)<<32 ^ uint64(sequence)))
+}
+
+// GetOperation returns the worker's operation with the given sequence number.
+func (p *Plan) GetOperation(worker uint16, sequence uint32) Operation {
+	operation := Operation{Worker: worker, Sequence: sequence, Kind: p.Sources[worker].Kind, Tickets: 1}
+	if !operation.Kind.IsPurchase() {
+		return operation
+	}
+	random := p.seedOperation(worker, sequence)
+	operation.Tickets += uint8(random.drawBelow(maxPurchaseTickets))
+	if random.drawFraction() < promoFraction {
+		operation.Promo = uint16(p.promos.getRank(random.drawFraction()))
+	}
+	fraction := random.drawFraction()
+	if fraction < hotFraction {
+		operation.Kind, operation.Customer = KindHotPurchase, random.drawBelow(p.Buyers)
+		return operation
+	}
+	if fraction < hotFraction+repeatFraction {
+		if recent, found := p.findRecentPurchase(random, sequence); found {
+			operation.Show, operation.Customer = recent.Show, recent.Customer
+			return operation
+		}
+	}
+	operation.Show, operation.Customer = p.shows.getRank(random.drawFraction()), random.drawBelow(customerCount)
+	return operation
+}
+
+// findRecentPurchase draws a recent purchase for another show from any
+// process, so that repeats also meet across processes. All processes have the
+// same rate, which makes sequence numbers a common clock.
+func (p *Plan) findRecentPurchase(random splitMix, sequence uint32) (Operation, bool) {
+	distance := min(sequence, recentArrivalCount)
+	for range distance {
+		worker := uint16(random.drawBelow(uint32(p.ProcessCount)))
+		if recent := p.GetOperation(worker, sequence-1-random.drawBelow(distance)); recent.Kind == KindOtherPurchase {
+			return recent, true
+		}
+	}
+	return Operation{}, false
+}
+
+// GetCapacity returns the seats of show. A show that never runs out has more
+// than any run can sell.
+func (p *Plan) GetCapacity(show uint32) int64 {
+	if show == HotShow && p.Seats > 0 && p.Workload == OnSale {
+		return int64(p.Seats)
+	}
+	return math.MaxUint32
+}
+
+// ApplyRules decides operation: Committed, SoldOut or CustomerLimit.
+func (p *Plan) ApplyRules(operation Operation, facts Facts) Outcome {
+	tickets := int64(operation.Tickets)
+	switch {
+	case int64(facts.SeatsSold)+tickets > p.GetCapacity(operation.Show):
+		return SoldOut
+	case int64(facts.CustomerTickets)+tickets > MaxCustomerTickets:
+		return CustomerLimit
+	default:
+		return Committed
+	}
+}
+
+// UsesPromo reports whether the buyer gets the discount, given facts.
+func (o Operation) UsesPromo(facts Facts) bool { return o.Promo != 0 && facts.PromoUses < MaxPromoUses }

@@ -1,0 +1,129 @@
+// Package workload defines the benchmark workloads. Every operation and its
+// arrival time is a pure function of the run's parameters, so each process
+// derives its own load and the checker derives everyone's without messages.
+package workload
+
+import (
+	"iter"
+	"math/rand/v2"
+	"time"
+)
+
+// Name identifies a workload.
+type Name string
+
+// The workloads.
+const (
+	OnSale Name = "onsale"
+	Storm  Name = "storm"
+	Unique Name = "unique"
+)
+
+// Style is the way in which on-sale clients make a decision.
+type Style string
+
+// The client styles.
+const (
+	StyleDecide Style = "decide"
+	StyleNaive  Style = "naive"
+	StyleLimit  Style = "limit"
+)
+
+const (
+	// RunIDLength is the length of Parameters.RunID.
+	RunIDLength = 6
+	// bystanderRate is the rate of uncontended appends in the storm workload.
+	bystanderRate = 1000
+	// maxCalmDuration bounds the phase that precedes the storm.
+	maxCalmDuration = 10 * time.Second
+)
+
+// Parameters are the settings that all processes of a run share.
+type Parameters struct {
+	Workload Name  `json:"workload"`
+	Style    Style `json:"style,omitempty"`
+	// RunID is part of every tag and key, which isolates the run from the data
+	// that the store already has.
+	RunID string `json:"runId"`
+	Seed  uint64 `json:"seed"`
+	// Rate is the mean number of arrivals per second over all processes.
+	Rate float64 `json:"offeredPerSecond"`
+	// Concurrency, when not 0, replaces Rate by a closed loop with this many
+	// operations in flight per process.
+	Concurrency  int           `json:"concurrency,omitempty"`
+	Duration     time.Duration `json:"durationNanoseconds"`
+	ProcessCount int           `json:"processCount"`
+	// Seats is the capacity of the hot show; 0 means that it never runs out.
+	Seats uint32 `json:"seats"`
+	// Buyers is the number of distinct customers of the hot show.
+	Buyers uint32 `json:"buyers"`
+}
+
+// Source is the load of one worker process between the offsets From and Until.
+type Source struct {
+	// Kind is KindOtherPurchase for the whole on-sale mix.
+	Kind        Kind
+	Rate        float64
+	Concurrency int
+	From, Until time.Duration
+}
+
+// Plan generates the operations of a run. It is safe for concurrent use.
+type Plan struct {
+	Parameters
+	// Sources has one element per worker process.
+	Sources []Source
+	// CalmDuration is the length of the phase before the main load starts.
+	CalmDuration time.Duration
+
+	shows, promos zipf
+}
+
+// NewPlan returns the plan for parameters.
+func NewPlan(parameters Parameters) *Plan {
+	p := &Plan{Parameters: parameters}
+	kind := KindUnique
+	switch p.Workload {
+	case OnSale:
+		kind = KindOtherPurchase
+		p.shows, p.promos = newZipf(ShowCount, showExponent), newZipf(PromoCount, promoExponent)
+	case Storm:
+		kind = KindContended
+		p.CalmDuration = min(p.Duration/2, maxCalmDuration)
+	case Unique:
+	}
+	for range p.ProcessCount {
+		p.Sources = append(p.Sources, Source{
+			Kind: kind, Rate: p.Rate / float64(p.ProcessCount), Concurrency: p.Concurrency,
+			From: p.CalmDuration, Until: p.GetTotalDuration(),
+		})
+	}
+	if p.Workload == Storm {
+		loneWriter := Source{Kind: KindContended, Concurrency: 1, Until: p.CalmDuration}
+		bystanders := Source{Kind: KindUnique, Rate: bystanderRate, Until: p.GetTotalDuration()}
+		p.Sources = append(p.Sources, loneWriter, bystanders)
+	}
+	return p
+}
+
+// GetTotalDuration returns the offset at which arrivals end.
+func (p *Plan) GetTotalDuration() time.Duration { return p.CalmDuration + p.Duration }
+
+// GenerateArrivals yields the sequence number and scheduled offset of each of
+// the worker's operations: a Poisson process. A closed loop has no schedule.
+func (p *Plan) GenerateArrivals(worker uint16) iter.Seq2[uint32, time.Duration] {
+	return func(yield func(uint32, time.Duration) bool) {
+		source := p.Sources[worker]
+		if source.Concurrency > 0 {
+			return
+		}
+		random := rand.New(rand.NewPCG(p.Seed, mixBits(uint64(worker))))
+		offset := float64(source.From)
+		for sequence := uint32(0); ; sequence++ {
+			offset += random.ExpFloat64() * float64(time.Second) / source.Rate
+			if offset >= float64(source.Until) || !yield(sequence, time.Duration(offset)) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package workload
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+)
+
+// These limits keep worker indexes, sequence numbers and microsecond offsets
+// within their fields.
+const (
+	maxProcessCount = 10_000
+	maxConcurrency  = 100_000
+	maxArrivalCount = 2e9
+	minDuration     = 100 * time.Millisecond
+	maxDuration     = time.Hour
+)
+
+// NewRunID derives a Parameters.RunID from number.
+func NewRunID(number uint64) string {
+	digits := strconv.FormatUint(number|1<<63, 36)
+	return digits[len(digits)-RunIDLength:]
+}
+
+// Validate returns an error that names the first invalid parameter.
+func (p Parameters) Validate() error {
+	switch {
+	case p.Workload == OnSale && !slices.Contains([]Style{StyleDecide, StyleNaive, StyleLimit}, p.Style):
+		return fmt.Errorf("style is %q, expected decide, naive or limit", p.Style)
+	case p.Duration < minDuration || p.Duration > maxDuration:
+		return fmt.Errorf("duration is %v, expected %v to %v", p.Duration, minDuration, maxDuration)
+	case p.Concurrency < 0 || p.Concurrency > maxConcurrency:
+		return fmt.Errorf("concurrency is %d, expected 0 to %d", p.Concurrency, maxConcurrency)
+	case p.Concurrency == 0 && !(p.Rate > 0 && p.Rate*p.Duration.Seconds() <= maxArrivalCount):
+		return fmt.Errorf("rate is %g, expected a positive rate that gives at most %g arrivals", p.Rate, maxArrivalCount)
+	case p.ProcessCount < 1 || p.ProcessCount > maxProcessCount:
+		return fmt.Errorf("processes is %d, expected 1 to %d", p.ProcessCount, maxProcessCount)
+	case p.Workload == OnSale && p.Buyers == 0:
+		return fmt.Errorf("buyers is %d, expected at least 1", p.Buyers)
+	default:
+		return nil
+	}
+}

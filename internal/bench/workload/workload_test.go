@@ -1,0 +1,125 @@
+package workload
+
+import (
+	"encoding/json"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+func newTestParameters(name Name) Parameters {
+	return Parameters{
+		Workload: name, Style: StyleDecide, RunID: NewRunID(7), Seed: 1,
+		Rate: 60_000, Duration: 5 * time.Second, ProcessCount: 4, Buyers: DefaultBuyers,
+	}
+}
+
+func TestOnSaleHasTheSpecifiedMix(t *testing.T) {
+	plan := NewPlan(newTestParameters(OnSale))
+	counts := map[string]float64{}
+	countIf := func(name string, condition bool) {
+		if condition {
+			counts[name]++
+		}
+	}
+	firstWorkers := map[[2]uint32]uint16{}
+	for worker := range uint16(plan.ProcessCount) {
+		var previous time.Duration
+		for sequence, arrival := range plan.GenerateArrivals(worker) {
+			operation := plan.GetOperation(worker, sequence)
+			require.True(t, operation.Tickets >= 1 && operation.Tickets <= 4)
+			pair := [2]uint32{operation.Customer, operation.Show}
+			firstWorker, repeated := firstWorkers[pair]
+			repeated = repeated && operation.Kind == KindOtherPurchase
+			firstWorkers[pair] = worker
+			counts["all"]++
+			countIf("hot", operation.Show == HotShow)
+			countIf("promo", operation.Promo != 0)
+			countIf("four tickets", operation.Tickets == 4)
+			countIf("first show", operation.Show == 1)
+			countIf("repeat", repeated)
+			countIf("repeat at another process", repeated && firstWorker != worker)
+			countIf("gap above the mean", (arrival-previous).Seconds() > 4/plan.Rate)
+			previous = arrival
+		}
+	}
+	expectedFractions := map[string]float64{
+		"all": 1, "hot": 1.0 / 6, "promo": 0.1, "four tickets": 0.25, "first show": 5.0 / 6 / 13.56,
+		"repeat": 0.05, "repeat at another process": 0.05 * 3 / 4, "gap above the mean": 1 / math.E,
+	}
+	for name, expected := range expectedFractions {
+		require.InEpsilon(t, expected, counts[name]/300_000, 0.04, name)
+	}
+}
+
+func TestEventsRoundTripAndMatchTheirQuery(t *testing.T) {
+	for _, name := range []Name{OnSale, Storm, Unique} {
+		plan := NewPlan(newTestParameters(name))
+		for sequence := range uint32(200) {
+			var draft Draft
+			plan.InitDraft(&draft, plan.GetOperation(3, sequence))
+			facts := Facts{SeatsSold: sequence * 99_991, PromoUses: uint16(sequence), CustomerTickets: 2}
+			event := &draft.BuildEvents(new(EventBuffer), facts)[0]
+			require.Len(t, event.Data, 200)
+			require.True(t, json.Valid(event.Data), "%s", event.Data)
+			for _, item := range draft.BuildQuery(new([MaxItemCount]dcb.QueryItem)).Items {
+				require.True(t, item.Matches(event))
+			}
+			operation, seen, err := plan.ParseEvent(event)
+			require.NoError(t, err)
+			require.Equal(t, draft.Operation, operation)
+			require.Equal(t, facts, seen)
+		}
+	}
+}
+
+func TestParseEventRejectsAlteredEvents(t *testing.T) {
+	plan := NewPlan(newTestParameters(OnSale))
+	for name, alterEvent := range map[string]func(*dcb.Event){
+		"data byte": func(event *dcb.Event) { event.Data[150] ^= 1 },
+		"length":    func(event *dcb.Event) { event.Data = event.Data[:40] },
+		"worker":    func(event *dcb.Event) { event.Data[idOffset] = 'f' },
+		"type":      func(event *dcb.Event) { event.Type = "Other" },
+		"lost tag":  func(event *dcb.Event) { event.Tags = event.Tags[1:] },
+		"extra tag": func(event *dcb.Event) { event.Tags = slices.Concat(event.Tags, []string{"x"}) },
+		"quantity":  func(event *dcb.Event) { *event.Quantity++ },
+	} {
+		var draft Draft
+		plan.InitDraft(&draft, plan.GetOperation(0, 5))
+		event := &draft.BuildEvents(new(EventBuffer), Facts{})[0]
+		alterEvent(event)
+		_, _, err := plan.ParseEvent(event)
+		require.ErrorIs(t, err, ErrCorruptEvent, name)
+	}
+}
+
+func TestValidateNamesTheParameter(t *testing.T) {
+	require.NoError(t, newTestParameters(OnSale).Validate())
+	for name, alterParameters := range map[string]func(*Parameters){
+		"style":       func(p *Parameters) { p.Style = "fast" },
+		"rate":        func(p *Parameters) { p.Rate = math.NaN() },
+		"duration":    func(p *Parameters) { p.Duration = 2 * time.Hour },
+		"processes":   func(p *Parameters) { p.ProcessCount = 0 },
+		"concurrency": func(p *Parameters) { p.Concurrency = -1 },
+		"buyers":      func(p *Parameters) { p.Buyers = 0 },
+	} {
+		parameters := newTestParameters(OnSale)
+		alterParameters(&parameters)
+		require.ErrorContains(t, parameters.Validate(), name)
+	}
+}
+
+func BenchmarkBuildPurchase(b *testing.B) {
+	plan := NewPlan(newTestParameters(OnSale))
+	var draft Draft
+	var buffer EventBuffer
+	for sequence := uint32(0); b.Loop(); sequence++ {
+		plan.InitDraft(&draft, plan.GetOperation(0, sequence))
+		draft.BuildEvents(&buffer, Facts{})
+	}
+}
