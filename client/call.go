@@ -1,0 +1,224 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	// maxOutstandingBytes bounds the unfinished calls, each of which costs its
+	// encoding plus callOverheadBytes. Further calls fail as overloaded.
+	maxOutstandingBytes = 256 << 20
+	callOverheadBytes   = 512
+
+	minRetryDelay = 5 * time.Millisecond
+	maxRetryDelay = 500 * time.Millisecond
+)
+
+var errRetryTimeout = errors.New("retry timeout exceeded")
+
+// call is one operation. Until it finishes it is in Client.queue, in the
+// pending table of one session, or waiting for a retry timer.
+type call struct {
+	ctx context.Context
+	id  uint64
+	// encoded is a PipelineRequest with only this call. Concatenated encodings
+	// form a batch, and a resend is independent of the caller's memory.
+	encoded  []byte
+	deadline time.Time
+	isAppend bool
+	// isChained calls are never resent: their link is valid on one stream only.
+	isChained bool
+	done      func(*tagstorev1.PipelineResult, error)
+
+	// Client.mutex guards the fields below.
+	isFinished bool
+	isInFlight bool
+	// isInDoubt is set once a send of an append had an unknown outcome.
+	isInDoubt  bool
+	sendTime   time.Time
+	retryDelay time.Duration
+	lastError  *dcb.Error
+}
+
+// completions collects callbacks, which must run without Client.mutex.
+type completions []completion
+
+type completion struct {
+	call   *call
+	result *tagstorev1.PipelineResult
+	err    error
+}
+
+// updateCalls runs update under the mutex, and then the callbacks of the calls
+// that it finished. Every method with a *completions parameter runs this way.
+func (c *Client) updateCalls(update func(*completions)) {
+	var completed completions
+	c.mutex.Lock()
+	update(&completed)
+	c.mutex.Unlock()
+	for _, entry := range completed {
+		entry.call.done(entry.result, entry.err)
+	}
+}
+
+// submitCall validates request, queues its message as started, and returns started.
+func (c *Client) submitCall(started *call, request interface{ Validate() error }, message *tagstorev1.PipelineCall) *call {
+	err := request.Validate()
+	if err == nil {
+		err = c.admitCall(started, message)
+	}
+	if err != nil {
+		started.isFinished = true
+		go started.done(nil, err)
+	}
+	return started
+}
+
+func (c *Client) admitCall(started *call, message *tagstorev1.PipelineCall) (err error) {
+	started.id, started.deadline = c.lastCallID.Add(1), time.Now().Add(c.config.RetryTimeout)
+	message.Id = started.id
+	batch := tagstorev1.PipelineRequest{Calls: []*tagstorev1.PipelineCall{message}}
+	if started.encoded, err = batch.MarshalVT(); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if cause := c.getCancellation(started); cause != nil {
+		return fmt.Errorf("%w (%w)", c.buildUnsentError(), cause)
+	}
+	if c.outstandingBytes >= maxOutstandingBytes {
+		message := fmt.Sprintf("the client's unfinished calls exceed %d bytes", maxOutstandingBytes)
+		return &dcb.Error{Code: dcb.CodeOverloaded, Message: message, RetryAfter: tickInterval}
+	}
+	c.outstandingBytes += len(started.encoded) + callOverheadBytes
+	c.enqueueCall(started)
+	return nil
+}
+
+func (c *Client) getCancellation(unfinished *call) error {
+	if c.ctx.Err() != nil {
+		return ErrClosed
+	}
+	return unfinished.ctx.Err()
+}
+
+func (c *Client) buildUnsentError() *dcb.Error {
+	if c.connectionError != nil {
+		return dcb.Errorf(dcb.CodeUnavailable, "the request was not sent: %s", dcb.ConvertError(c.connectionError).Message)
+	}
+	return dcb.Errorf(dcb.CodeUnavailable, "the request was not sent")
+}
+
+func (c *Client) enqueueCall(unsent *call) {
+	c.queue = append(c.queue, unsent)
+	if len(c.queue) == 1 {
+		c.notifySender()
+	}
+}
+
+func (c *Client) finishCall(finished *call, result *tagstorev1.PipelineResult, err error, completed *completions) {
+	if finished.isFinished {
+		return
+	}
+	finished.isFinished = true
+	c.outstandingBytes -= len(finished.encoded) + callOverheadBytes
+	*completed = append(*completed, completion{finished, result, err})
+}
+
+// abortCall finishes a call, in any state, with an error that wraps cause.
+func (c *Client) abortCall(aborted *call, cause error, completed *completions) {
+	if aborted.isFinished {
+		return
+	}
+	switch {
+	case aborted.isInFlight:
+		aborted.recordFailure(aborted.buildUnansweredError("the gateway has not answered"))
+	case aborted.lastError == nil:
+		aborted.recordFailure(c.buildUnsentError())
+	}
+	c.finishCall(aborted, nil, fmt.Errorf("%w (%w)", aborted.getFinalError(), cause), completed)
+}
+
+// handleFailure records the failure of one send and reports whether the call
+// must be resent. Otherwise it finishes the call.
+func (c *Client) handleFailure(failed *call, failure *dcb.Error, completed *completions) (mustResend bool) {
+	if failed.isFinished {
+		return false
+	}
+	failed.recordFailure(failure)
+	if !failure.Code.IsTransient() || failed.isChained || c.config.DisableRetries {
+		c.finishCall(failed, nil, failed.getFinalError(), completed)
+		return false
+	}
+	return !c.expireUnsentCall(failed, time.Now(), completed)
+}
+
+// expireUnsentCall aborts a call that may no longer be sent, and reports whether it is finished.
+func (c *Client) expireUnsentCall(unsent *call, now time.Time, completed *completions) bool {
+	if cause := c.getCancellation(unsent); cause != nil {
+		c.abortCall(unsent, cause, completed)
+	} else if now.After(unsent.deadline) {
+		c.abortCall(unsent, errRetryTimeout, completed)
+	}
+	return unsent.isFinished
+}
+
+// scheduleResend queues a call after the server's delay plus exponential jitter.
+func (c *Client) scheduleResend(failed *call) {
+	failed.retryDelay = min(max(2*failed.retryDelay, minRetryDelay), maxRetryDelay)
+	time.AfterFunc(failed.lastError.RetryAfter+rand.N(failed.retryDelay), func() {
+		c.updateCalls(func(completed *completions) {
+			if !c.expireUnsentCall(failed, time.Now(), completed) {
+				c.enqueueCall(failed)
+			}
+		})
+	})
+}
+
+func (k *call) buildUnansweredError(message string) *dcb.Error {
+	if k.isAppend {
+		return &dcb.Error{Code: dcb.CodeOutcomeUnknown, Message: message}
+	}
+	return &dcb.Error{Code: dcb.CodeUnavailable, Message: message}
+}
+
+func (k *call) recordFailure(failure *dcb.Error) {
+	k.isInFlight, k.lastError = false, failure
+	k.isInDoubt = k.isInDoubt || (k.isAppend && failure.Code == dcb.CodeOutcomeUnknown)
+}
+
+// getFinalError returns lastError, unless that is a refusal which an earlier
+// send, still delayed somewhere, could contradict by committing.
+func (k *call) getFinalError() *dcb.Error {
+	if !k.isInDoubt || k.lastError.Code == dcb.CodeOutcomeUnknown || k.isRefusalPermanent() {
+		return k.lastError
+	}
+	return dcb.Errorf(dcb.CodeOutcomeUnknown, "an earlier send may still commit; the last resend failed with %v", k.lastError)
+}
+
+// isRefusalPermanent reports whether lastError also applies to the same append
+// at every later position. Events and keys are never removed, so conflicts and
+// counts only grow. A quantity total can return within its bounds.
+func (k *call) isRefusalPermanent() bool {
+	refusal := k.lastError
+	if refusal.Code != dcb.CodeLimitExceeded {
+		return refusal.Code == dcb.CodeConflict || refusal.Code == dcb.CodeIdempotencyKeyReused
+	}
+	var batch tagstorev1.PipelineRequest
+	if batch.UnmarshalVT(k.encoded) != nil {
+		return false
+	}
+	for i, limit := range batch.Calls[0].Append.Limits {
+		if i == refusal.LimitIndex {
+			return limit.MaxCount != nil && refusal.Total.Count > *limit.MaxCount
+		}
+	}
+	return false
+}

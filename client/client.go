@@ -1,0 +1,140 @@
+// Package client is the Go client of tagstore.
+//
+// A Client sends all calls on one pipelined stream to one gateway, batching
+// those that arrive together. It replaces a failed gateway and resends the
+// affected calls, which idempotency keys make safe. Failures are *dcb.Error
+// values; classify them with dcb.GetCode.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"hash/maphash"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+const defaultRetryTimeout = 10 * time.Second
+
+// ErrClosed is wrapped by the error of every call that Close interrupts or precedes.
+var ErrClosed = errors.New("client is closed")
+
+// Config configures Connect.
+type Config struct {
+	// Endpoints are gRPC addresses (HOST:PORT) of any nodes of the cluster.
+	// With several, the client prefers the first if it is a preferred gateway.
+	// Otherwise clients spread randomly over the preferred gateways.
+	Endpoints []string
+	// TLS enables transport security when it is not nil.
+	TLS *tls.Config
+	// Token is the bearer token, if the cluster requires one.
+	Token string
+	// DisableDiscovery restricts the client to Endpoints, tried in order.
+	DisableDiscovery bool
+	// DisableRetries sends each call at most once. Subscriptions still resume.
+	DisableRetries bool
+	// RetryTimeout bounds the time after which a call is neither sent nor
+	// resent. The default is 10 s.
+	RetryTimeout time.Duration
+}
+
+// Client is a connection to a cluster. It is safe for concurrent use.
+type Client struct {
+	config      Config
+	connections *connectionPool
+	rankingSeed maphash.Seed
+	lastCallID  atomic.Uint64
+	// ctx ends with Close.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	// mutex guards the fields below and the mutable fields of sessions and calls.
+	mutex sync.Mutex
+	// current receives new calls. It is nil while no gateway is reachable.
+	current *session
+	// sessions holds current, and replaced sessions that still await results.
+	sessions map[*session]struct{}
+	// queue holds the unsent calls in submission order.
+	queue []*call
+	// outstandingBytes is the cost of all unfinished calls.
+	outstandingBytes int
+	clusterID        string
+	gateways         []string
+	failureTimes     map[string]time.Time
+	// connectionError is the reason why current is nil.
+	connectionError error
+}
+
+// Connect returns a client as soon as one endpoint answers, or an error when
+// none does. ctx bounds only the connection attempt.
+func Connect(ctx context.Context, config Config) (*Client, error) {
+	if err := validateEndpoints(config.Endpoints); err != nil {
+		return nil, err
+	}
+	config.Endpoints = slices.Clone(config.Endpoints)
+	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
+	c := &Client{
+		config:       config,
+		connections:  newConnectionPool(config),
+		rankingSeed:  maphash.MakeSeed(),
+		sessions:     map[*session]struct{}{},
+		gateways:     slices.Compact(slices.Sorted(slices.Values(config.Endpoints))),
+		failureTimes: map[string]time.Time{},
+	}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	first, err := c.connectToAny(ctx, config.Endpoints, false)
+	if err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	// Moving before the first call keeps the first calls in order.
+	go c.superviseSessions(c.improveGateway(ctx, first))
+	go c.runTimeouts()
+	return c, nil
+}
+
+func validateEndpoints(endpoints []string) error {
+	if len(endpoints) == 0 {
+		return dcb.Errorf(dcb.CodeInvalidArgument, "endpoints is empty; expected at least one gRPC address")
+	}
+	for _, endpoint := range endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil || strings.Contains(endpoint, "/") {
+			return dcb.Errorf(dcb.CodeInvalidArgument, "endpoint %q is not a gRPC address of the form HOST:PORT", endpoint)
+		}
+	}
+	return nil
+}
+
+// Close fails all unfinished calls and subscriptions and closes the connections.
+func (c *Client) Close() error {
+	c.cancel(ErrClosed)
+	return c.connections.closeAll()
+}
+
+// Gateways returns the sorted gRPC addresses of the live preferred gateways,
+// or of Config.Endpoints when discovery is disabled or has found none.
+func (c *Client) Gateways() []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.gateways)
+}
+
+// Connection returns a shared connection to address that carries the client's
+// credentials. The caller must not close it. The client closes it when that
+// gateway stops responding, so call Connection again after an error.
+func (c *Client) Connection(address string) (*grpc.ClientConn, error) {
+	shared, err := c.connections.getConnection(address)
+	if err != nil {
+		return nil, err
+	}
+	return shared.ClientConn, nil
+}

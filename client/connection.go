@@ -1,0 +1,128 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/keepalive"
+
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+// connection is a gRPC connection that counts the reads of its socket, so
+// that a large message on a slow link is not mistaken for a silent gateway.
+type connection struct {
+	*grpc.ClientConn
+	address   string
+	readCount atomic.Uint64
+}
+
+func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return &monitoredSocket{Conn: socket, readCount: &c.readCount}, nil
+}
+
+type monitoredSocket struct {
+	net.Conn
+	readCount *atomic.Uint64
+}
+
+func (s *monitoredSocket) Read(buffer []byte) (int, error) {
+	byteCount, err := s.Conn.Read(buffer)
+	s.readCount.Add(1)
+	return byteCount, err
+}
+
+// bearerToken implements credentials.PerRPCCredentials.
+type bearerToken string
+
+func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"authorization": "Bearer " + string(t)}, nil
+}
+
+// RequireTransportSecurity is false because the server decides where it accepts plaintext.
+func (bearerToken) RequireTransportSecurity() bool { return false }
+
+// connectionPool holds one lazily established connection per address.
+type connectionPool struct {
+	options []grpc.DialOption
+	mutex   sync.Mutex
+	// byAddress is nil after closeAll.
+	byAddress map[string]*connection
+}
+
+func newConnectionPool(config Config) *connectionPool {
+	transport := insecure.NewCredentials()
+	if config.TLS != nil {
+		transport = credentials.NewTLS(config.TLS)
+	}
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(transport),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(tagstorev1.Codec{}), grpc.MaxCallRecvMsgSize(tagstorev1.MaxMessageBytes)),
+		grpc.WithStaticStreamWindowSize(tagstorev1.StreamWindowBytes),
+		grpc.WithStaticConnWindowSize(tagstorev1.ConnectionWindowBytes),
+		grpc.WithReadBufferSize(tagstorev1.SocketBufferBytes),
+		grpc.WithWriteBufferSize(tagstorev1.SocketBufferBytes),
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: connectTimeout}),
+		grpc.WithConnectParams(grpc.ConnectParams{
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxRetryDelay},
+			MinConnectTimeout: connectTimeout,
+		}),
+	}
+	if config.Token != "" {
+		options = append(options, grpc.WithPerRPCCredentials(bearerToken(config.Token)))
+	}
+	return &connectionPool{options: options, byAddress: map[string]*connection{}}
+}
+
+func (p *connectionPool) getConnection(address string) (*connection, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.byAddress == nil {
+		return nil, ErrClosed
+	}
+	if existing := p.byAddress[address]; existing != nil {
+		return existing, nil
+	}
+	created := &connection{address: address}
+	options := append([]grpc.DialOption{grpc.WithContextDialer(created.dialSocket)}, p.options...)
+	var err error
+	if created.ClientConn, err = grpc.NewClient("passthrough:///"+address, options...); err != nil {
+		return nil, err
+	}
+	p.byAddress[address] = created
+	return created, nil
+}
+
+// discardConnection closes a connection whose peer stopped responding, which
+// fails all of its streams.
+func (p *connectionPool) discardConnection(failed *connection) {
+	p.mutex.Lock()
+	if p.byAddress[failed.address] == failed {
+		delete(p.byAddress, failed.address)
+	}
+	p.mutex.Unlock()
+	_ = failed.Close() // Fails only when it is already closed.
+}
+
+func (p *connectionPool) closeAll() (err error) {
+	p.mutex.Lock()
+	connections := p.byAddress
+	p.byAddress = nil
+	p.mutex.Unlock()
+	for _, open := range connections {
+		err = errors.Join(err, open.Close())
+	}
+	return err
+}

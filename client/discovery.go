@@ -1,0 +1,196 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"hash/maphash"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	connectTimeout = 5 * time.Second
+	// switchTimeout replaces connectTimeout while the client has a gateway.
+	switchTimeout = time.Second
+	// attemptDelay is how long an unanswered address delays the attempt on the next.
+	attemptDelay = 250 * time.Millisecond
+	// failurePenalty is how long a failed address ranks behind all others.
+	failurePenalty = 10 * time.Second
+	// maxUnhealthyTicks is how long the client stays with an unhealthy gateway
+	// before it tries up to maxAlternatives others.
+	maxUnhealthyTicks = 3
+	maxAlternatives   = 3
+)
+
+// applyGatewayInfo pins the cluster ID, so that a discovered address, such as
+// one on loopback behind a port forward, never leads to another cluster.
+func (c *Client) applyGatewayInfo(info *tagstorev1.GatewayInfo) {
+	if info.GetReady() {
+		c.clusterID = info.ClusterId
+	}
+	if !c.config.DisableDiscovery && len(info.GetGateways()) > 0 {
+		c.gateways = info.Gateways
+	}
+}
+
+// rankAddresses returns all known addresses, best first. Gateways are ordered
+// by a per-client hash (rendezvous hashing), so clients spread evenly and a
+// change of one gateway moves only the clients that rank it first.
+func (c *Client) rankAddresses() []string {
+	var ranked []string
+	if !c.config.DisableDiscovery {
+		getRank := func(address string) uint64 {
+			if len(c.config.Endpoints) > 1 && address == c.config.Endpoints[0] {
+				return 0
+			}
+			return maphash.String(c.rankingSeed, address)
+		}
+		ranked = slices.SortedFunc(slices.Values(c.gateways), func(a, b string) int { return cmp.Compare(getRank(a), getRank(b)) })
+	}
+	for _, endpoint := range c.config.Endpoints {
+		if !slices.Contains(ranked, endpoint) {
+			ranked = append(ranked, endpoint)
+		}
+	}
+	maps.DeleteFunc(c.failureTimes, func(_ string, failureTime time.Time) bool { return time.Since(failureTime) > failurePenalty })
+	slices.SortStableFunc(ranked, func(a, b string) int { return c.failureTimes[a].Compare(c.failureTimes[b]) })
+	return ranked
+}
+
+// superviseSessions maintains a session with the best gateway until Close.
+func (c *Client) superviseSessions(current *session) {
+	for c.ctx.Err() == nil {
+		if waitForTick(current.ctx); current.ctx.Err() == nil {
+			current = c.improveGateway(current.ctx, current)
+			continue
+		}
+		c.mutex.Lock()
+		c.failureTimes[current.connection.address] = time.Now()
+		addresses := c.rankAddresses()
+		c.mutex.Unlock()
+		replacement, err := c.connectToAny(c.ctx, addresses, false)
+		if err == nil {
+			current = replacement
+			continue
+		}
+		c.mutex.Lock()
+		c.connectionError = err
+		c.mutex.Unlock()
+		waitForTick(c.ctx)
+	}
+}
+
+// improveGateway replaces a session that is unhealthy, or whose gateway does not
+// rank first, if a ready alternative answers. It returns the current session.
+func (c *Client) improveGateway(ctx context.Context, current *session) *session {
+	alternatives := c.selectAlternatives(current)
+	if len(alternatives) == 0 {
+		return current
+	}
+	ctx, cancel := context.WithTimeout(ctx, switchTimeout)
+	defer cancel()
+	if replacement, err := c.connectToAny(ctx, alternatives, true); err == nil {
+		return replacement
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, address := range alternatives {
+		c.failureTimes[address] = time.Now()
+	}
+	return current
+}
+
+func (c *Client) selectAlternatives(current *session) []string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	address := current.connection.address
+	if current.unhealthyTicks >= maxUnhealthyTicks {
+		current.unhealthyTicks, current.isFailing = 0, false
+		c.failureTimes[address] = time.Now()
+		ranked := c.rankAddresses() // The latest failure ranks last.
+		return ranked[:min(len(ranked)-1, maxAlternatives)]
+	}
+	if best := c.rankAddresses()[0]; best != address && c.failureTimes[best].IsZero() {
+		return []string{best}
+	}
+	return nil
+}
+
+// connectionAttempt is the result of openSession.
+type connectionAttempt struct {
+	session *session
+	err     error
+}
+
+// connectToAny installs a session with the first ready node among addresses.
+// Without mustBeReady it accepts another node when no ready one answers in time.
+func (c *Client) connectToAny(ctx context.Context, addresses []string, mustBeReady bool) (*session, error) {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	var selected *session
+	var failures []error
+	for attempt := range c.attemptConnections(ctx, addresses) {
+		switch candidate := attempt.session; {
+		case attempt.err != nil:
+			failures = append(failures, attempt.err)
+		case candidate.info.GetReady() && (selected == nil || !selected.info.GetReady()):
+			if selected != nil {
+				selected.cancel(errReplaced)
+			}
+			selected = candidate
+			cancel()
+		case selected == nil && !mustBeReady:
+			selected = candidate
+			time.AfterFunc(attemptDelay, cancel)
+		default:
+			candidate.cancel(errReplaced)
+		}
+	}
+	if selected == nil {
+		return nil, combineConnectionErrors(failures)
+	}
+	c.installSession(selected)
+	return selected, nil
+}
+
+// attemptConnections tries addresses in order until ctx ends. Each attempt
+// starts when the previous one ends or after attemptDelay. The caller must drain the channel.
+func (c *Client) attemptConnections(ctx context.Context, addresses []string) <-chan connectionAttempt {
+	attempts := make(chan connectionAttempt)
+	go func() {
+		var running sync.WaitGroup
+		for i := 0; i < len(addresses) && (i == 0 || ctx.Err() == nil); i++ {
+			delay, endDelay := context.WithTimeout(ctx, attemptDelay)
+			running.Go(func() {
+				opened, err := c.openSession(ctx, addresses[i])
+				if err != nil || !opened.info.GetReady() {
+					endDelay()
+				}
+				attempts <- connectionAttempt{opened, err}
+			})
+			<-delay.Done()
+			endDelay()
+		}
+		running.Wait()
+		close(attempts)
+	}()
+	return attempts
+}
+
+// combineConnectionErrors prefers a refusal, such as an invalid token, to network errors.
+func combineConnectionErrors(failures []error) error {
+	var messages []string
+	for _, err := range failures {
+		if !dcb.GetCode(err).IsTransient() {
+			return err
+		}
+		messages = append(messages, err.Error())
+	}
+	return dcb.Errorf(dcb.CodeUnavailable, "no gateway is reachable: %s", strings.Join(messages, "; "))
+}

@@ -1,0 +1,130 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"iter"
+
+	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+// Append commits the events of request atomically if its condition and limits
+// hold. Every error code except dcb.CodeOutcomeUnknown guarantees that the call
+// did not commit and never will. To resolve an unknown outcome, set
+// request.IdempotencyKey and repeat the call.
+func (c *Client) Append(ctx context.Context, request dcb.AppendRequest) (dcb.AppendResult, error) {
+	return awaitCall(ctx, c, &request, c.startAppend)
+}
+
+// AppendAsync is Append with a callback. Appends reach the gateway in
+// submission order unless they are resent or the gateway is replaced. request
+// may be reused once AppendAsync returns. done runs exactly once, never inside
+// AppendAsync, and must not block. The end of ctx is detected within 100 ms.
+func (c *Client) AppendAsync(ctx context.Context, request *dcb.AppendRequest, done func(dcb.AppendResult, error)) {
+	c.startAppend(ctx, request, done)
+}
+
+func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, done func(dcb.AppendResult, error)) *call {
+	message := tagstorev1.FromAppendRequest(request)
+	isKeyGenerated := message.IdempotencyKey == ""
+	if isKeyGenerated {
+		message.IdempotencyKey = rand.Text()
+	}
+	started := &call{ctx: ctx, isAppend: true, isChained: message.Condition.GetChain() != nil}
+	started.done = func(response *tagstorev1.PipelineResult, err error) {
+		result := response.GetAppend().ToDCB()
+		// Only this call knows a generated key, so no earlier call used it.
+		result.Duplicate = result.Duplicate && !isKeyGenerated
+		done(result, err)
+	}
+	return c.submitCall(started, request, &tagstorev1.PipelineCall{Append: message})
+}
+
+// Read returns all selected events as one page. Its Position is safe as the
+// After of a condition. Use ReadPages for results that may not fit in memory.
+func (c *Client) Read(ctx context.Context, request dcb.ReadRequest) (dcb.ReadPage, error) {
+	var result dcb.ReadPage
+	for page, err := range c.ReadPages(ctx, request) {
+		if err != nil {
+			return dcb.ReadPage{}, err
+		}
+		if result.Events != nil {
+			page.Events = append(result.Events, page.Events...) //nolint:gocritic // page replaces result.
+		}
+		result = page
+	}
+	return result, nil
+}
+
+// ReadPages yields the pages of a read, all evaluated at one head, also across
+// a failover. It ends with a page that has HasMore unset, or with an error.
+func (c *Client) ReadPages(ctx context.Context, request dcb.ReadRequest) iter.Seq2[dcb.ReadPage, error] {
+	return request.IteratePages(func(pageRequest *dcb.ReadRequest) (dcb.ReadPage, error) {
+		return awaitCall(ctx, c, pageRequest, c.startRead)
+	})
+}
+
+// ReadPageAsync reads one page; dcb.ReadRequest.ContinueAfter gives the request
+// for the next. The rules of AppendAsync apply to request, done and ctx.
+func (c *Client) ReadPageAsync(ctx context.Context, request *dcb.ReadRequest, done func(dcb.ReadPage, error)) {
+	c.startRead(ctx, request, done)
+}
+
+func (c *Client) startRead(ctx context.Context, request *dcb.ReadRequest, done func(dcb.ReadPage, error)) *call {
+	started := &call{ctx: ctx, done: func(response *tagstorev1.PipelineResult, err error) { done(response.GetRead().ToDCB(), err) }}
+	return c.submitCall(started, request, &tagstorev1.PipelineCall{Read: tagstorev1.FromReadRequest(request)})
+}
+
+// Count returns the total of each item of request, all at one position.
+func (c *Client) Count(ctx context.Context, request dcb.CountRequest) (dcb.CountResult, error) {
+	return awaitCall(ctx, c, &request, c.startCount)
+}
+
+// CountAsync is Count with a callback. The rules of AppendAsync apply.
+func (c *Client) CountAsync(ctx context.Context, request *dcb.CountRequest, done func(dcb.CountResult, error)) {
+	c.startCount(ctx, request, done)
+}
+
+func (c *Client) startCount(ctx context.Context, request *dcb.CountRequest, done func(dcb.CountResult, error)) *call {
+	started := &call{ctx: ctx, done: func(response *tagstorev1.PipelineResult, err error) { done(response.GetCount().ToDCB(), err) }}
+	return c.submitCall(started, request, &tagstorev1.PipelineCall{Count: tagstorev1.FromCountRequest(request)})
+}
+
+// Head returns the position of the last committed event, or 0 for an empty store.
+func (c *Client) Head(ctx context.Context) (uint64, error) {
+	result, err := c.Count(ctx, dcb.CountRequest{})
+	return result.Position, err
+}
+
+// Status describes the cluster as the client's gateway sees it.
+func (c *Client) Status(ctx context.Context) (status dcb.Status, err error) {
+	ctx, cancel := context.WithTimeout(ctx, c.config.RetryTimeout)
+	defer cancel()
+	err = c.retryOnGateway(ctx, func(ctx context.Context, store tagstorev1.EventStoreClient) error {
+		response, err := store.Status(ctx, &tagstorev1.StatusRequest{})
+		if err == nil {
+			status, err = response.ToDCB()
+		}
+		return err
+	})
+	return status, err
+}
+
+// awaitCall turns an operation with a callback into a blocking one.
+func awaitCall[Request, Result any](
+	ctx context.Context, c *Client, request Request, start func(context.Context, Request, func(Result, error)) *call,
+) (result Result, err error) {
+	finished := make(chan struct{})
+	started := start(ctx, request, func(callResult Result, callError error) {
+		result, err = callResult, callError
+		close(finished)
+	})
+	select {
+	case <-finished:
+	case <-ctx.Done():
+		c.updateCalls(func(completed *completions) { c.abortCall(started, ctx.Err(), completed) })
+		<-finished
+	}
+	return result, err
+}

@@ -1,0 +1,257 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	tickInterval = 100 * time.Millisecond
+	// maxSilentTicks consecutive ticks without a received byte fail a session.
+	// Counting ticks, not time, tolerates a pause of the client process.
+	maxSilentTicks = 4
+	// responseTimeout fails a session that sends heartbeats but no result.
+	responseTimeout = 20 * time.Second
+)
+
+var (
+	errUnresponsive = errors.New("the gateway stopped responding")
+	errReplaced     = errors.New("another gateway was selected")
+)
+
+// session is one Pipeline stream. A replaced session receives no new calls but
+// stays open for its pending ones, so that their outcomes remain known.
+type session struct {
+	connection *connection
+	stream     tagstorev1.EventStore_PipelineClient
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	// sendSignal wakes the sender when Client.queue has calls.
+	sendSignal chan struct{}
+
+	// Client.mutex guards the fields below once the session is installed.
+	pending map[uint64]*call
+	info    *tagstorev1.GatewayInfo
+	// silentTicks counts the ticks since the connection had lastReadCount.
+	silentTicks   int
+	lastReadCount uint64
+	// isFailing is set while the latest result suggests that the gateway cannot reach the cluster.
+	isFailing bool
+	// unhealthyTicks counts consecutive ticks at which the gateway was failing or not ready.
+	unhealthyTicks int
+}
+
+// openSession opens a stream and waits, as long as ctx lasts, for its first response.
+func (c *Client) openSession(ctx context.Context, address string) (*session, error) {
+	shared, err := c.connections.getConnection(address)
+	if err != nil {
+		return nil, err
+	}
+	s := &session{connection: shared, sendSignal: make(chan struct{}, 1), pending: map[uint64]*call{}}
+	s.ctx, s.cancel = context.WithCancelCause(c.ctx)
+	stop := context.AfterFunc(ctx, func() { s.cancel(ctx.Err()) })
+	err = c.performHandshake(s)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		s.cancel(err)
+		return nil, fmt.Errorf("%s: %w", address, tagstorev1.FromGRPCError(err))
+	}
+	return s, nil
+}
+
+func (c *Client) performHandshake(s *session) (err error) {
+	if s.stream, err = tagstorev1.NewEventStoreClient(s.connection).Pipeline(s.ctx); err != nil {
+		return err
+	}
+	response, err := s.stream.Recv()
+	if err != nil {
+		return err
+	}
+	s.info = response.Gateway
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.clusterID != "" && s.info.GetClusterId() != c.clusterID {
+		return fmt.Errorf("the node has cluster ID %q; expected %q", s.info.GetClusterId(), c.clusterID)
+	}
+	return nil
+}
+
+// installSession makes s the current session.
+func (c *Client) installSession(s *session) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.current, c.connectionError = s, nil
+	c.sessions[s] = struct{}{}
+	c.applyGatewayInfo(s.info)
+	c.notifySender()
+	go c.sendCalls(s)
+	go c.receiveResults(s)
+}
+
+func (c *Client) getCurrentSession() *session {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.current
+}
+
+func (c *Client) notifySender() {
+	if c.current == nil {
+		return
+	}
+	select {
+	case c.current.sendSignal <- struct{}{}:
+	default:
+	}
+}
+
+// sendCalls sends without delay. Batches form while the previous send is in progress.
+func (c *Client) sendCalls(s *session) {
+	var encodings [][]byte
+	for s.ctx.Err() == nil {
+		c.updateCalls(func(completed *completions) { encodings = c.takeBatch(s, encodings[:0], completed) })
+		if len(encodings) == 0 {
+			select {
+			case <-s.sendSignal:
+			case <-s.ctx.Done():
+			}
+		} else if s.stream.SendMsg(tagstorev1.EncodedMessage(slices.Concat(encodings...))) != nil {
+			return // receiveResults gets the stream's error.
+		}
+		clear(encodings)
+	}
+}
+
+// takeBatch moves calls from the queue to s.pending and appends their encodings.
+func (c *Client) takeBatch(s *session, encodings [][]byte, completed *completions) [][]byte {
+	if c.current != s {
+		return encodings
+	}
+	now, batchBytes, takenCount := time.Now(), 0, 0
+	for _, next := range c.queue {
+		if batchBytes > 0 && batchBytes+len(next.encoded) > tagstorev1.MaxBatchBytes {
+			break
+		}
+		takenCount++
+		if c.expireUnsentCall(next, now, completed) {
+			continue
+		}
+		next.isInFlight, next.sendTime = true, now
+		s.pending[next.id] = next
+		encodings = append(encodings, next.encoded)
+		batchBytes += len(next.encoded)
+	}
+	c.queue = slices.Delete(c.queue, 0, takenCount)
+	return encodings
+}
+
+func (c *Client) receiveResults(s *session) {
+	for {
+		response, err := s.stream.Recv()
+		if err != nil {
+			s.cancel(tagstorev1.FromGRPCError(err))
+			c.updateCalls(func(completed *completions) { c.removeSession(s, completed) })
+			if errors.Is(context.Cause(s.ctx), errUnresponsive) {
+				c.connections.discardConnection(s.connection)
+			}
+			return
+		}
+		c.updateCalls(func(completed *completions) { c.handleResponse(s, response, completed) })
+	}
+}
+
+func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineResponse, completed *completions) {
+	if response.Gateway != nil && s == c.current {
+		s.info = response.Gateway
+		c.applyGatewayInfo(s.info)
+	}
+	*completed = slices.Grow(*completed, len(response.Results))
+	for _, result := range response.Results {
+		answered := s.pending[result.Id]
+		if answered == nil {
+			continue
+		}
+		delete(s.pending, result.Id)
+		code := dcb.Code(result.Error.GetCode())
+		s.isFailing = code == dcb.CodeUnavailable || code == dcb.CodeOutcomeUnknown
+		if result.Error == nil {
+			c.finishCall(answered, result, nil, completed)
+		} else if c.handleFailure(answered, result.Error.ToDCB(), completed) {
+			c.scheduleResend(answered)
+		}
+	}
+}
+
+// removeSession returns the pending calls of an ended session to the front of the queue.
+func (c *Client) removeSession(s *session, completed *completions) {
+	cause := fmt.Errorf("%s: %w", s.connection.address, context.Cause(s.ctx))
+	delete(c.sessions, s)
+	if c.current == s {
+		c.current, c.connectionError = nil, cause
+	}
+	var resends []*call
+	for _, unanswered := range s.pending {
+		if c.ctx.Err() != nil {
+			c.abortCall(unanswered, ErrClosed, completed)
+		} else if c.handleFailure(unanswered, unanswered.buildUnansweredError(cause.Error()), completed) {
+			resends = append(resends, unanswered)
+		}
+	}
+	slices.SortFunc(resends, func(a, b *call) int { return cmp.Compare(a.id, b.id) })
+	c.queue = slices.Insert(c.queue, 0, resends...)
+	c.notifySender()
+}
+
+// runTimeouts checks all calls and sessions at each tick, which is cheaper than
+// a timer and a context registration per call. Its last pass follows Close.
+func (c *Client) runTimeouts() {
+	for isClosed := false; !isClosed; {
+		waitForTick(c.ctx)
+		isClosed = c.ctx.Err() != nil
+		c.updateCalls(func(completed *completions) {
+			now := time.Now()
+			c.queue = slices.DeleteFunc(c.queue, func(unsent *call) bool { return c.expireUnsentCall(unsent, now, completed) })
+			for s := range c.sessions {
+				c.checkSession(s, now, completed)
+			}
+		})
+	}
+}
+
+func waitForTick(ctx context.Context) {
+	select {
+	case <-time.After(tickInterval):
+	case <-ctx.Done():
+	}
+}
+
+func (c *Client) checkSession(s *session, now time.Time, completed *completions) {
+	s.silentTicks++
+	if readCount := s.connection.readCount.Load(); readCount != s.lastReadCount {
+		s.silentTicks, s.lastReadCount = 0, readCount
+	}
+	s.unhealthyTicks++
+	if s.info.GetReady() && !s.isFailing {
+		s.unhealthyTicks = 0
+	}
+	isUnresponsive := s.silentTicks >= maxSilentTicks
+	for _, unanswered := range s.pending {
+		if cause := c.getCancellation(unanswered); cause != nil {
+			c.abortCall(unanswered, cause, completed)
+		}
+		isUnresponsive = isUnresponsive || now.Sub(unanswered.sendTime) > responseTimeout
+	}
+	if isUnresponsive {
+		s.cancel(errUnresponsive)
+	} else if s != c.current && len(s.pending) == 0 {
+		s.cancel(errReplaced)
+	}
+}

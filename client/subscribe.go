@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+// SubscribeRequest selects the events of a subscription.
+type SubscribeRequest = dcb.SubscribeRequest
+
+// Subscribe yields the stored events that match request and then live ones, in
+// position order. After a failure it resumes without gap or repetition, for as
+// long as ctx lasts. With FromNow, the first update gives the starting position.
+// The sequence ends only when the caller stops it or with an error.
+func (c *Client) Subscribe(ctx context.Context, request SubscribeRequest) iter.Seq2[dcb.Update, error] {
+	return func(yield func(dcb.Update, error) bool) {
+		err := request.Validate()
+		if err == nil {
+			err = c.retryOnGateway(ctx, (&subscription{request: request, yield: yield}).receiveUpdates)
+		}
+		if err != nil {
+			yield(dcb.Update{}, err)
+		}
+	}
+}
+
+// subscription is the state that survives the failure of a stream.
+type subscription struct {
+	request    SubscribeRequest
+	isCaughtUp bool
+	yield      func(dcb.Update, error) bool
+}
+
+func (s *subscription) receiveUpdates(ctx context.Context, store tagstorev1.EventStoreClient) error {
+	stream, err := store.Subscribe(ctx, tagstorev1.FromSubscribeRequest(s.request))
+	if err != nil {
+		return err
+	}
+	for {
+		response, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		update := response.ToDCB()
+		update.CaughtUp = update.CaughtUp && !s.isCaughtUp
+		s.isCaughtUp = s.isCaughtUp || update.CaughtUp
+		s.request.After, s.request.FromNow = update.Position, false
+		if !s.yield(update, nil) {
+			return nil
+		}
+	}
+}
+
+// retryOnGateway repeats a read-only operation, each time on the current
+// gateway, until it returns nil or a permanent error, or ctx ends.
+func (c *Client) retryOnGateway(ctx context.Context, operation func(context.Context, tagstorev1.EventStoreClient) error) error {
+	lastError := dcb.Errorf(dcb.CodeUnavailable, "no gateway is reachable")
+	for {
+		if current := c.getCurrentSession(); current != nil {
+			attemptContext, cancel := mergeContexts(ctx, current.ctx)
+			err := operation(attemptContext, tagstorev1.NewEventStoreClient(current.connection))
+			cancel()
+			if err = tagstorev1.FromGRPCError(err); !dcb.GetCode(err).IsTransient() {
+				return err
+			}
+			lastError.Message = dcb.ConvertError(err).Message
+		}
+		select {
+		case <-time.After(tickInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("%w (%w)", lastError, ctx.Err())
+		case <-c.ctx.Done():
+			return fmt.Errorf("%w (%w)", lastError, ErrClosed)
+		}
+	}
+}
+
+// mergeContexts returns a child of parent that also ends with other.
+func mergeContexts(parent, other context.Context) (context.Context, context.CancelFunc) {
+	merged, cancel := context.WithCancel(parent)
+	stop := context.AfterFunc(other, cancel)
+	return merged, func() {
+		stop()
+		cancel()
+	}
+}

@@ -1,0 +1,142 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"strings"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/tap"
+
+	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+// Right is a set of permissions.
+type Right uint8
+
+// The rights. RightAdmin includes the others.
+const (
+	RightRead Right = 1 << iota
+	RightAppend
+	RightAdmin
+	// rightConnect belongs to every valid token.
+	rightConnect
+
+	// RightNone marks a route or service that requires no token.
+	RightNone Right = 0
+	allRights       = RightRead | RightAppend | RightAdmin | rightConnect
+)
+
+var rightsByName = map[string]Right{"read": RightRead, "append": RightAppend, "admin": RightAdmin}
+
+// ParseRights parses a comma-separated list of read, append and admin.
+func ParseRights(list string) (Right, error) {
+	var rights Right
+	for name := range strings.SplitSeq(list, ",") {
+		right, ok := rightsByName[strings.ToLower(strings.TrimSpace(name))]
+		if !ok {
+			return 0, fmt.Errorf("unknown right %q; expected read, append or admin", name)
+		}
+		rights |= right
+	}
+	return rights, nil
+}
+
+// Token is a bearer credential.
+type Token struct {
+	// Name is the identity of the holder. Tokens may share one during rotation.
+	Name   string
+	Secret string
+	Rights Right
+}
+
+func (t *Token) requireRight(required Right) error {
+	missing := required &^ t.Rights
+	if missing == 0 {
+		return nil
+	}
+	var names []string
+	for name, right := range rightsByName {
+		if missing&right != 0 {
+			names = append(names, name)
+		}
+	}
+	return dcb.Errorf(dcb.CodePermissionDenied, "token %q does not have the %s right", t.Name, strings.Join(names, " and "))
+}
+
+// authenticator is keyed by digest, so lookup time reveals nothing about a secret.
+type authenticator map[[sha256.Size]byte]*Token
+
+func newAuthenticator(tokens []Token) authenticator {
+	byDigest := authenticator{}
+	for _, token := range tokens {
+		token.Rights |= rightConnect
+		if token.Rights&RightAdmin != 0 {
+			token.Rights = allRights
+		}
+		byDigest[sha256.Sum256([]byte(token.Secret))] = &token
+	}
+	return byDigest
+}
+
+type callerKey struct{}
+
+// authorizeCaller checks an Authorization header and adds its token to ctx.
+func (a authenticator) authorizeCaller(ctx context.Context, header string, required Right) (context.Context, error) {
+	if len(a) == 0 {
+		return context.WithValue(ctx, callerKey{}, &Token{Rights: allRights}), nil
+	}
+	if required == RightNone {
+		return ctx, nil
+	}
+	scheme, secret, _ := strings.Cut(header, " ")
+	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
+		return ctx, dcb.Errorf(dcb.CodeUnauthenticated, `a token is required in the header "Authorization: Bearer TOKEN"`)
+	}
+	caller := a[sha256.Sum256([]byte(secret))]
+	if caller == nil {
+		return ctx, dcb.Errorf(dcb.CodeUnauthenticated, "the bearer token is not valid")
+	}
+	return context.WithValue(ctx, callerKey{}, caller), caller.requireRight(required)
+}
+
+// getCaller returns the token of a request, or one without rights.
+func getCaller(ctx context.Context) *Token {
+	if caller, ok := ctx.Value(callerKey{}).(*Token); ok {
+		return caller
+	}
+	return &Token{}
+}
+
+// GetIdentity returns the token name of the request that ctx belongs to, or ""
+// when it needed no token.
+func GetIdentity(ctx context.Context) string { return getCaller(ctx).Name }
+
+// Registrar returns a registrar for gRPC services whose methods require right.
+func (s *Server) Registrar(right Right) grpc.ServiceRegistrar { return registrar{s, right} }
+
+type registrar struct {
+	server *Server
+	right  Right
+}
+
+func (r registrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	r.server.grpcRights[description.ServiceName] = r.right
+	r.server.grpcServer.RegisterService(description, implementation)
+}
+
+// authorizeMethod runs when the headers of a gRPC call arrive, so a message
+// from an unauthorized caller is never buffered or decoded.
+func (s *Server) authorizeMethod(ctx context.Context, info *tap.Info) (context.Context, error) {
+	required, ok := s.grpcRights[info.FullMethodName]
+	if !ok {
+		service, _, _ := strings.Cut(strings.TrimPrefix(info.FullMethodName, "/"), "/")
+		if required, ok = s.grpcRights[service]; !ok {
+			required = RightAdmin
+		}
+	}
+	ctx, err := s.authenticator.authorizeCaller(ctx, strings.Join(info.Header.Get("authorization"), ","), required)
+	return ctx, tagstorev1.ToGRPCError(err)
+}

@@ -1,0 +1,61 @@
+package api
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const gatewayInfoMaxAge = 200 * time.Millisecond
+
+// gatewayInfoCache shares one GatewayInfo among all streams. The pointer
+// changes only when the content does.
+type gatewayInfoCache struct {
+	build  func() *tagstorev1.GatewayInfo
+	latest atomic.Pointer[tagstorev1.GatewayInfo]
+	// mutex is held during a refresh and guards buildTime.
+	mutex     sync.Mutex
+	buildTime time.Time
+}
+
+// getFresh waits for a refresh if one is due.
+func (c *gatewayInfoCache) getFresh() *tagstorev1.GatewayInfo {
+	c.mutex.Lock()
+	c.refreshAndUnlock()
+	return c.latest.Load()
+}
+
+// startRefresh never waits, so that a slow status cannot delay heartbeats.
+func (c *gatewayInfoCache) startRefresh() {
+	if c.mutex.TryLock() {
+		go c.refreshAndUnlock()
+	}
+}
+
+func (c *gatewayInfoCache) refreshAndUnlock() {
+	defer c.mutex.Unlock()
+	if time.Since(c.buildTime) < gatewayInfoMaxAge {
+		return
+	}
+	if info := c.build(); !proto.Equal(info, c.latest.Load()) {
+		c.latest.Store(info)
+	}
+	c.buildTime = time.Now()
+}
+
+func (s *Server) buildGatewayInfo() *tagstorev1.GatewayInfo {
+	status := s.config.GetStatus()
+	info := &tagstorev1.GatewayInfo{ClusterId: status.ClusterID, Ready: s.isReady() && len(s.config.Lanes) > 0}
+	for _, node := range status.Nodes {
+		if node.Alive && node.PreferredGateway {
+			info.Gateways = append(info.Gateways, node.GRPCAddress)
+		}
+	}
+	slices.Sort(info.Gateways)
+	return info
+}

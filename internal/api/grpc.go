@@ -1,0 +1,86 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+// eventStoreService implements tagstorev1.EventStoreServer.
+type eventStoreService struct {
+	tagstorev1.UnimplementedEventStoreServer
+	server *Server
+}
+
+func (e *eventStoreService) Append(ctx context.Context, message *tagstorev1.AppendRequest) (*tagstorev1.AppendResponse, error) {
+	request, err := message.ToDCB()
+	if err != nil {
+		return nil, tagstorev1.ToGRPCError(err)
+	}
+	result, err := e.server.appendEvents(ctx, request)
+	return tagstorev1.FromAppendResult(result), tagstorev1.ToGRPCError(err)
+}
+
+func (e *eventStoreService) Read(message *tagstorev1.ReadRequest, stream tagstorev1.EventStore_ReadServer) error {
+	return tagstorev1.ToGRPCError(e.server.readEvents(stream.Context(), message.ToDCB(), func(page dcb.ReadPage) error {
+		return stream.Send(tagstorev1.FromReadPage(page))
+	}))
+}
+
+func (e *eventStoreService) Head(ctx context.Context, _ *tagstorev1.HeadRequest) (*tagstorev1.HeadResponse, error) {
+	result, err := e.server.countEvents(ctx, &dcb.CountRequest{})
+	return &tagstorev1.HeadResponse{Position: result.Position}, tagstorev1.ToGRPCError(err)
+}
+
+func (e *eventStoreService) Count(ctx context.Context, message *tagstorev1.CountRequest) (*tagstorev1.CountResponse, error) {
+	result, err := e.server.countEvents(ctx, message.ToDCB())
+	return tagstorev1.FromCountResult(result), tagstorev1.ToGRPCError(err)
+}
+
+func (e *eventStoreService) Subscribe(message *tagstorev1.SubscribeRequest, stream tagstorev1.EventStore_SubscribeServer) error {
+	return tagstorev1.ToGRPCError(e.server.subscribeToEvents(stream.Context(), message.ToDCB(), func(update dcb.Update) error {
+		return stream.Send(tagstorev1.FromUpdate(update))
+	}))
+}
+
+func (e *eventStoreService) Status(context.Context, *tagstorev1.StatusRequest) (*tagstorev1.StatusResponse, error) {
+	return tagstorev1.FromStatus(e.server.config.GetStatus())
+}
+
+func (e *eventStoreService) Pipeline(stream tagstorev1.EventStore_PipelineServer) error {
+	return e.server.servePipeline(stream)
+}
+
+// healthService reports the readiness of the node for every service name.
+type healthService struct {
+	grpc_health_v1.UnimplementedHealthServer
+	server *Server
+}
+
+func (h *healthService) buildResponse() *grpc_health_v1.HealthCheckResponse {
+	if h.server.isReady() {
+		return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}
+	}
+	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING}
+}
+
+func (h *healthService) Check(context.Context, *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
+	return h.buildResponse(), nil
+}
+
+func (h *healthService) Watch(_ *grpc_health_v1.HealthCheckRequest, stream grpc_health_v1.Health_WatchServer) error {
+	reported := grpc_health_v1.HealthCheckResponse_UNKNOWN
+	for ticks := time.Tick(gatewayInfoMaxAge); stream.Context().Err() == nil && h.server.lifetime.Err() == nil; <-ticks {
+		if response := h.buildResponse(); response.Status != reported {
+			if err := stream.Send(response); err != nil {
+				return err
+			}
+			reported = response.Status
+		}
+	}
+	return tagstorev1.ToGRPCError(newShutdownError())
+}

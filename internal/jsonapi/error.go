@@ -1,0 +1,46 @@
+package jsonapi
+
+import (
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// ErrorResponse is the body of a failed request.
+type ErrorResponse struct {
+	Error errorBody `json:"error"`
+}
+
+type errorBody struct {
+	Code                   dcb.Code    `json:"code"`
+	Message                string      `json:"message"`
+	Position               uint64      `json:"position,omitzero"`
+	RetryAfterMilliseconds float64     `json:"retryAfterMs,omitzero"`
+	LimitIndex             *int        `json:"limitIndex,omitzero"`
+	Total                  *dcb.Total  `json:"total,omitzero"`
+	Missed                 *missedPage `json:"missed,omitzero"`
+}
+
+type missedPage struct {
+	Events   []*SequencedEvent `json:"events"`
+	Position uint64            `json:"position"`
+	HasMore  bool              `json:"hasMore"`
+}
+
+// FromError converts failure to its JSON form.
+func FromError(failure *dcb.Error) ErrorResponse {
+	body := errorBody{
+		Code: failure.Code, Message: failure.Message, Position: failure.Position,
+		RetryAfterMilliseconds: float64(failure.RetryAfter) / float64(time.Millisecond),
+	}
+	if failure.Code == dcb.CodeLimitExceeded {
+		body.LimitIndex, body.Total = &failure.LimitIndex, &failure.Total
+	}
+	if page := failure.Missed; page != nil {
+		body.Missed = &missedPage{Position: page.Position, HasMore: page.HasMore}
+		for i := range page.Events {
+			body.Missed.Events = append(body.Missed.Events, FromSequencedEvent(&page.Events[i]))
+		}
+	}
+	return ErrorResponse{body}
+}

@@ -1,0 +1,73 @@
+package jsonapi
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// Event is the JSON form of dcb.Event. Data that is not JSON uses DataBase64.
+type Event struct {
+	Type       string            `json:"type"`
+	Tags       []string          `json:"tags"`
+	Data       jsontext.Value    `json:"data,omitzero"`
+	DataBase64 []byte            `json:"dataBase64,omitempty"`
+	Metadata   map[string]string `json:"metadata,omitempty"`
+	Quantity   *int64            `json:"quantity,omitzero"`
+}
+
+// ToDCB converts the event. The stored bytes are the text of Data, unchanged.
+func (e *Event) ToDCB() (dcb.Event, error) {
+	event := dcb.Event{Type: e.Type, Tags: e.Tags, Data: e.Data, Metadata: e.Metadata, Quantity: e.Quantity}
+	if e.DataBase64 != nil {
+		if e.Data != nil {
+			return event, errors.New("both data and dataBase64 are set; expected at most one")
+		}
+		event.Data = e.DataBase64
+	}
+	return event, nil
+}
+
+// SequencedEvent is the JSON form of dcb.SequencedEvent.
+type SequencedEvent struct {
+	Position uint64 `json:"position"`
+	Event
+	Timestamp time.Time `json:"timestamp"`
+}
+
+// FromSequencedEvent converts event to its JSON form.
+func FromSequencedEvent(event *dcb.SequencedEvent) *SequencedEvent {
+	converted := Event{Type: event.Type, Tags: event.Tags, Metadata: event.Metadata, Quantity: event.Quantity}
+	if isEmbeddable(event.Data) {
+		converted.Data = event.Data
+	} else {
+		converted.DataBase64 = event.Data
+	}
+	return &SequencedEvent{Position: event.Position, Event: converted, Timestamp: event.Timestamp.UTC()}
+}
+
+// isEmbeddable reports whether data is JSON that stays within the encoder's
+// limit of 10,000 nesting levels inside the deepest response.
+func isEmbeddable(data jsontext.Value) bool {
+	const maxUncheckedBytes = 19000 // Two bytes per level.
+	return data.IsValid() && (len(data) <= maxUncheckedBytes || jsontext.Value("[[[[[["+string(data)+"]]]]]]").IsValid())
+}
+
+// WriteLine writes value as compact JSON followed by a newline.
+func WriteLine(writer io.Writer, value any) error {
+	encoded, err := Encode(value)
+	if err == nil {
+		_, err = writer.Write(append(encoded, '\n'))
+	}
+	return err
+}
+
+// Encode returns value as compact JSON. Nil slices become empty arrays.
+func Encode(value any) ([]byte, error) {
+	return json.Marshal(value, json.Deterministic(true), jsontext.AllowInvalidUTF8(true), jsontext.PreserveRawStrings(true))
+}

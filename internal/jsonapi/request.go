@@ -1,0 +1,58 @@
+package jsonapi
+
+import "github.com/wildgate/tagstore/dcb"
+
+type appendRequest struct {
+	Events    []Event `json:"events"`
+	Condition *struct {
+		FailIfEventsMatch *dcb.Query `json:"failIfEventsMatch"`
+		After             uint64     `json:"after"`
+	} `json:"condition"`
+	Limits             []dcb.Limit `json:"limits"`
+	IdempotencyKey     string      `json:"idempotencyKey"`
+	ReturnMissedEvents bool        `json:"returnMissedEvents"`
+}
+
+// DecodeAppendRequest parses the body of POST /v1/append. The caller validates the result.
+func DecodeAppendRequest(document []byte) (*dcb.AppendRequest, error) {
+	var body appendRequest
+	if err := Decode(document, &body); err != nil {
+		return nil, err
+	}
+	request := &dcb.AppendRequest{
+		Events: make([]dcb.Event, len(body.Events)), Limits: body.Limits,
+		IdempotencyKey: body.IdempotencyKey, ReturnMissedEvents: body.ReturnMissedEvents,
+	}
+	for i := range body.Events {
+		var err error
+		if request.Events[i], err = body.Events[i].ToDCB(); err != nil {
+			return nil, dcb.Errorf(dcb.CodeInvalidArgument, "events[%d]: %v", i, err)
+		}
+	}
+	if condition := body.Condition; condition != nil {
+		if condition.FailIfEventsMatch == nil {
+			return nil, dcb.NewMissingQueryError()
+		}
+		request.Condition = &dcb.AppendCondition{FailIfEventsMatch: *condition.FailIfEventsMatch, After: condition.After}
+	}
+	return request, nil
+}
+
+// DecodeReadRequest parses the body of POST /v1/read. The caller validates the result.
+func DecodeReadRequest(document []byte) (*dcb.ReadRequest, error) {
+	var body struct {
+		Query     dcb.Query `json:"query"`
+		After     uint64    `json:"after"`
+		Before    uint64    `json:"before"`
+		Backwards bool      `json:"backwards"`
+		Limit     uint64    `json:"limit"`
+	}
+	err := Decode(document, &body)
+	return &dcb.ReadRequest{Query: body.Query, After: body.After, Before: body.Before, Backwards: body.Backwards, Limit: body.Limit}, err
+}
+
+// DecodeCountRequest parses the body of POST /v1/count. The caller validates the result.
+func DecodeCountRequest(document []byte) (*dcb.CountRequest, error) {
+	request := new(dcb.CountRequest)
+	return request, Decode(document, request)
+}

@@ -1,0 +1,113 @@
+package subscription
+
+import (
+	"context"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/backend"
+)
+
+// subscriber is one subscription. Its methods run on the goroutine of Hub.Subscribe.
+type subscriber struct {
+	hub     *Hub
+	lane    backend.Backend
+	query   dcb.Query
+	deliver func(dcb.Update) error
+	// cursor: every matching event up to it was delivered, and none after it.
+	cursor uint64
+	// reportedPosition and reportTime describe the last delivered update.
+	reportedPosition uint64
+	reportTime       time.Time
+	// signal wakes the subscriber when the tail has something for it.
+	signal chan struct{}
+
+	// tail.mutex guards the fields below.
+	// queue holds the matching events that the tail has read since attachment.
+	queue []*dcb.SequencedEvent
+	// queueStartBytes is tail.readBytes at the first event of queue.
+	queueStartBytes int
+}
+
+// deliverUpdate advances the cursor, and omits checkpoints that are redundant or too frequent.
+func (s *subscriber) deliverUpdate(update dcb.Update) error {
+	s.cursor = update.Position
+	isCheckpoint := len(update.Events) == 0 && !update.CaughtUp
+	if isCheckpoint && (s.cursor == s.reportedPosition || time.Since(s.reportTime) < checkpointInterval) {
+		return nil
+	}
+	s.reportedPosition, s.reportTime = s.cursor, time.Now()
+	return s.deliver(update)
+}
+
+// readUpTo advances the cursor to head with the subscriber's own reads.
+func (s *subscriber) readUpTo(ctx context.Context, head uint64) error {
+	for s.cursor < head {
+		page, err := callWithRetries(ctx, s.hub, s.lane.SubmitReads, &dcb.ReadRequest{Query: s.query, After: s.cursor, Head: head})
+		if err != nil {
+			return err
+		}
+		if err := s.deliverUpdate(dcb.Update{Events: page.Events, Position: page.Position}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// followHead delivers live events. After each detachment the subscriber reads
+// up to the head by itself, so it attaches again without a backlog.
+func (s *subscriber) followHead(ctx context.Context, shared *tail) error {
+	for {
+		if err := s.followTail(ctx, shared); err != nil {
+			return err
+		}
+		waitContext, cancel := context.WithTimeout(ctx, checkpointInterval)
+		head, err := shared.poller.waitForHead(waitContext, s.cursor)
+		cancel()
+		if err == nil {
+			err = s.readUpTo(ctx, head)
+		} else if ctx.Err() == nil {
+			err = s.deliverUpdate(dcb.Update{Position: s.cursor})
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// followTail returns nil when the tail refuses or detaches the subscriber.
+func (s *subscriber) followTail(ctx context.Context, shared *tail) error {
+	start, isAttached := shared.attachSubscriber(s)
+	if !isAttached {
+		return nil
+	}
+	defer shared.detachSubscriber(s)
+	err := s.readUpTo(ctx, start)
+	for err == nil {
+		select {
+		case <-s.signal:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		queue, position, isAttached := shared.takeQueue(s)
+		if !isAttached {
+			return nil
+		}
+		// The tail may be behind the cursor at attachment.
+		update := dcb.Update{Events: make([]dcb.SequencedEvent, 0, len(queue)), Position: max(position, s.cursor)}
+		for _, event := range queue {
+			if event.Position > s.cursor {
+				update.Events = append(update.Events, *event)
+			}
+		}
+		err = s.deliverUpdate(update)
+	}
+	return err
+}
+
+func (s *subscriber) sendSignal() {
+	select {
+	case s.signal <- struct{}{}:
+	default:
+	}
+}
