@@ -31,6 +31,8 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newDevCommand(),
+		newServeCommand(),
+		newCertsCommand(),
 		newVersionCommand(),
 	)
 	return root

@@ -13,8 +13,8 @@ const (
 // DefaultPartitionCount is the partition count of a new cluster.
 const DefaultPartitionCount = 64
 
-// ErrAlreadyInitialized refuses a second initialisation. It travels as HTTP 409.
-var ErrAlreadyInitialized = errors.New("the cluster is already initialised")
+// ErrAlreadyInitialized refuses a second initialization. It travels as HTTP 409.
+var ErrAlreadyInitialized = errors.New("the cluster is already initialized")
 
 // InitRequest founds a cluster on the node that receives it.
 type InitRequest struct {

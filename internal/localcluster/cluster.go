@@ -5,6 +5,7 @@ package localcluster
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -42,6 +43,9 @@ type Config struct {
 	PartitionCount int
 	// ServeArguments are appended to every node's command.
 	ServeArguments []string
+	// TLS and Token are the client credentials that ServeArguments require, if any.
+	TLS   *tls.Config
+	Token string
 	// ProxyPeers routes peer traffic through in-process proxies, which CutLink
 	// and IsolateNode require. It excludes TLS.
 	ProxyPeers bool
@@ -73,7 +77,7 @@ type Cluster struct {
 	stopped   bool
 }
 
-// Start starts the nodes, initialises the cluster if it is new, waits until it
+// Start starts the nodes, initializes the cluster if it is new, waits until it
 // is ready and writes the manifest. ctx bounds only the start.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
 	var err error

@@ -16,7 +16,7 @@ const (
 	logTailBytes = 4096
 )
 
-// form initialises a new cluster, and waits until it tolerates the loss of a node.
+// form initializes a new cluster, and waits until it tolerates the loss of a node.
 func (c *Cluster) form(ctx context.Context) error {
 	indexes := make([]int, len(c.Nodes()))
 	for index := range indexes {
@@ -40,14 +40,12 @@ func (c *Cluster) form(ctx context.Context) error {
 }
 
 func (c *Cluster) initialize(ctx context.Context) error {
-	nodes := c.Nodes()
 	request := admin.InitRequest{
-		NodeCount:      len(nodes),
+		NodeCount:      len(c.Nodes()),
 		PartitionCount: cmp.Or(c.config.PartitionCount, admin.DefaultPartitionCount),
 	}
-	client := admin.Client{Address: nodes[0].HTTPAddress}
-	if err := client.Initialize(ctx, request); err != nil && !errors.Is(err, admin.ErrAlreadyInitialized) {
-		return fmt.Errorf("initialise the cluster: %w\n%s", err, c.ReadLogTail(0))
+	if err := c.NewAdminClient(0).Initialize(ctx, request); err != nil && !errors.Is(err, admin.ErrAlreadyInitialized) {
+		return fmt.Errorf("initialize the cluster: %w\n%s", err, c.ReadLogTail(0))
 	}
 	c.layout.Initialized = true
 	return c.writeLayout()
@@ -72,7 +70,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context, indexes ...int) error {
 }
 
 func (c *Cluster) pollNode(ctx context.Context, index int, check func(*admin.Client, context.Context) error) error {
-	client := &admin.Client{Address: c.Nodes()[index].HTTPAddress}
+	client := c.NewAdminClient(index)
 	var lastErr error
 	for {
 		err := check(client, ctx)
@@ -87,6 +85,11 @@ func (c *Cluster) pollNode(ctx context.Context, index int, check func(*admin.Cli
 		lastErr = err
 		time.Sleep(pollInterval)
 	}
+}
+
+// NewAdminClient returns a client for the status and operator requests of a node.
+func (c *Cluster) NewAdminClient(index int) *admin.Client {
+	return &admin.Client{Address: c.Nodes()[index].HTTPAddress, TLS: c.config.TLS, Token: c.config.Token}
 }
 
 // ReadLogTail returns the end of a node's log, for diagnostics.

@@ -1,0 +1,103 @@
+package node
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/jsonfile"
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+const (
+	// formatVersion identifies the layout of the data directory.
+	formatVersion = 1
+	identityName  = "identity.json"
+	// maxKnownPeerCount bounds the remembered peers, besides the voters.
+	maxKnownPeerCount = 8
+)
+
+// identity binds a data directory to one node of one cluster.
+type identity struct {
+	FormatVersion int             `json:"formatVersion"`
+	Node          protocol.NodeID `json:"node"`
+	// ClusterID is 0 until the node has registered.
+	ClusterID uint64 `json:"clusterId,string"`
+	// KnownPeers extend the seeds, which may all have been replaced.
+	KnownPeers []protocol.NodeID `json:"knownPeers"`
+}
+
+// openDataDirectory locks the directory and loads or creates its identity.
+func (n *Node) openDataDirectory() error {
+	directory := n.config.DataDirectory
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return fmt.Errorf("data-dir: %w", err)
+	}
+	lock, err := vfs.Default.Lock(n.getPath("LOCK"))
+	if err != nil {
+		return fmt.Errorf("data-dir: cannot lock %s, which another node may be using: %w", directory, err)
+	}
+	n.closers = append(n.closers, lock.Close)
+
+	n.identity = identity{FormatVersion: formatVersion, Node: n.info.ID}
+	exists, err := jsonfile.Read(n.getPath(identityName), &n.identity)
+	switch {
+	case err != nil:
+		return fmt.Errorf("data-dir: %w", err)
+	case !exists:
+		return jsonfile.Write(n.getPath(identityName), n.identity)
+	case n.identity.FormatVersion != formatVersion:
+		return fmt.Errorf("data-dir: %s has format version %d, but this binary reads version %d", directory, n.identity.FormatVersion, formatVersion)
+	case n.identity.Node != n.info.ID:
+		return fmt.Errorf("data-dir: %s belongs to node %s, not %s; restore advertise-address or use an empty directory", directory, n.identity.Node, n.info.ID)
+	}
+	return nil
+}
+
+func (n *Node) getPath(name string) string { return filepath.Join(n.config.DataDirectory, name) }
+
+// listSeeds returns the configured and the remembered peers.
+func (n *Node) listSeeds() []protocol.NodeID {
+	seeds := slices.Clone(n.identity.KnownPeers)
+	for _, seed := range n.config.Seeds {
+		seeds = append(seeds, protocol.NodeID(seed))
+	}
+	slices.Sort(seeds)
+	return slices.Compact(seeds)
+}
+
+// updateIdentity runs as a step of the membership machine. A failed write, as
+// on a full disk, does not stop the node, and is repeated with the next view.
+func (n *Node) updateIdentity() {
+	clusterMap := n.view.Load().Map
+	updated := n.identity
+	updated.ClusterID, updated.KnownPeers = clusterMap.ClusterID, listKnownPeers(clusterMap)
+	if n.isWritingIdentity || updated.ClusterID == n.identity.ClusterID && slices.Equal(updated.KnownPeers, n.identity.KnownPeers) {
+		return
+	}
+	n.isWritingIdentity = true
+	var err error
+	n.loops[protocol.ActorMembership].RunInBackground(func() { err = jsonfile.Write(n.getPath(identityName), updated) }, func() {
+		n.isWritingIdentity = false
+		if err != nil {
+			n.config.Logger.Warn("cannot update the identity file", "error", err)
+			return
+		}
+		n.identity = updated
+		n.updateIdentity()
+	})
+}
+
+func listKnownPeers(clusterMap *protocol.ClusterMap) (peers []protocol.NodeID) {
+	for _, voter := range clusterMap.Voters {
+		peers = append(peers, voter.Node)
+	}
+	for index := range min(len(clusterMap.Nodes), maxKnownPeerCount) {
+		peers = append(peers, clusterMap.Nodes[index].ID)
+	}
+	slices.Sort(peers)
+	return slices.Compact(peers)
+}

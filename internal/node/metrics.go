@@ -1,0 +1,118 @@
+package node
+
+import (
+	"io/fs"
+	"path/filepath"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/procfs"
+)
+
+func newProbeCounter() *prometheus.CounterVec {
+	return prometheus.NewCounterVec(prometheus.CounterOpts{Name: "tagstore_probes_total", Help: "Executions of rare protocol branches."}, []string{"name"})
+}
+
+func (n *Node) newRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(n.probes, nodeCollector{n}, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
+// nodeCollector takes its values when it is scraped, so the machines maintain no metrics.
+type nodeCollector struct{ node *Node }
+
+// Describe sends nothing, which registers an unchecked collector: the set of
+// metrics depends on the node's roles and state.
+func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
+
+func (c nodeCollector) Collect(sink chan<- prometheus.Metric) {
+	c.node.collectRoleMetrics(sink)
+	c.node.collectTrafficMetrics(sink)
+	c.node.collectResourceMetrics(sink)
+}
+
+type metricSink chan<- prometheus.Metric
+
+func (s metricSink) addMetric(kind prometheus.ValueType, name, help string, labels prometheus.Labels, value float64) {
+	s <- prometheus.MustNewConstMetric(prometheus.NewDesc("tagstore_"+name, help, nil, labels), kind, value)
+}
+
+func (s metricSink) addGauge(name, help string, value float64) {
+	s.addMetric(prometheus.GaugeValue, name, help, nil, value)
+}
+
+func (s metricSink) addCounter(name, help string, value uint64) {
+	s.addMetric(prometheus.CounterValue, name, help, nil, float64(value))
+}
+
+func (s metricSink) addFlag(name, help string, isSet bool) {
+	value := 0.0
+	if isSet {
+		value = 1
+	}
+	s.addGauge(name, help, value)
+}
+
+func (n *Node) collectRoleMetrics(sink metricSink) {
+	state := n.takeSnapshot()
+	sink.addFlag("ready", "1 if every role has caught up.", state.isReady)
+	sink.addGauge("problems", "Problems that status reports.", float64(len(state.problems)+len(listClusterProblems(state.membership.View))))
+	if n.sequencer.loop != nil {
+		sink.addFlag("sequencer_leader", "1 on the sequencer leader.", state.sequencer.IsLeader)
+		sink.addGauge("sequencer_term", "Raft term.", float64(state.sequencer.Term))
+		sink.addGauge("sequencer_head_position", "Highest position that the voter has applied.", float64(state.sequencer.Head))
+		sink.addGauge("sequencer_leases", "Live gateway leases.", float64(state.sequencer.LeaseCount))
+		sink.addGauge("sequencer_feed_commits", "Commits retained for replicas.", float64(state.sequencer.FeedCommitCount))
+	}
+	if n.replica.loop != nil {
+		sink.addGauge("in_doubt_records", "Prepared records that are neither committed nor dropped.", float64(state.replica.InDoubtCount))
+		sink.addGauge("oldest_in_doubt_seconds", "Age of the oldest in-doubt record.", state.replica.OldestInDoubt.Seconds())
+		sink.addGauge("replica_applied_position", "Position that the hosted partitions have applied.", float64(state.replica.AppliedPosition))
+		sink.addGauge("replica_partitions", "Hosted partitions.", float64(state.replica.PartitionCount))
+		sink.addGauge("replica_ready_partitions", "Hosted partitions that have caught up.", float64(state.replica.ReadyPartitionCount))
+		sink.addFlag("disk_full", "1 while appends are refused for lack of disk space.", state.replica.DiskFull)
+	}
+}
+
+func (n *Node) collectTrafficMetrics(sink metricSink) {
+	statistics := &n.transport.Statistics
+	sink.addCounter("network_sent_bytes_total", "Bytes sent to peers.", statistics.SentBytes.Load())
+	sink.addCounter("network_received_bytes_total", "Bytes received from peers.", statistics.ReceivedBytes.Load())
+	sink.addCounter("network_sent_frames_total", "Frames sent to peers.", statistics.SentFrames.Load())
+	sink.addCounter("network_sent_messages_total", "Messages sent to peers.", statistics.SentMessages.Load())
+	sink.addCounter("network_dropped_messages_total", "Messages dropped by a full or broken link.", statistics.DroppedMessages.Load())
+	for _, loop := range n.loops {
+		if loop != nil {
+			labels := prometheus.Labels{"loop": getActorName(loop.Address().Actor)}
+			sink.addMetric(prometheus.CounterValue, "loop_busy_seconds_total", "Time that a state machine has run.", labels, loop.BusyTime().Seconds())
+			sink.addMetric(prometheus.CounterValue, "loop_dropped_messages_total", "Messages dropped by a full inbox.", labels, float64(loop.DroppedCount()))
+		}
+	}
+}
+
+// collectResourceMetrics omits the values that the operating system does not provide.
+func (n *Node) collectResourceMetrics(sink metricSink) {
+	sink.addGauge("disk_bytes", "Size of the files in the data directory.", float64(measureDirectory(n.config.DataDirectory)))
+	process, err := procfs.Self()
+	if err != nil {
+		return
+	}
+	if counters, err := process.IO(); err == nil {
+		sink.addCounter("disk_written_bytes_total", "Bytes that the process has written to storage.", counters.WriteBytes)
+	}
+	if status, err := process.NewStatus(); err == nil {
+		sink.addGauge("peak_memory_bytes", "Peak resident memory of the process.", float64(status.VmHWM))
+	}
+}
+
+// measureDirectory skips files that are deleted during the walk.
+func measureDirectory(directory string) (totalBytes int64) {
+	_ = filepath.Walk(directory+string(filepath.Separator), func(_ string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() {
+			totalBytes += info.Size()
+		}
+		return nil
+	})
+	return totalBytes
+}
