@@ -17,6 +17,7 @@ func (x *Index) PlanFlush(force bool) *Job {
 		if size := x.active.getSize(); size == 0 || (size < x.flushBytes && !force) {
 			return nil
 		}
+		x.active.linkEntries()
 		x.frozen, x.active = x.active, newMemtable(x.active.through)
 		x.flushBytes = x.config.MemtableBytes
 	}

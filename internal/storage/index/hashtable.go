@@ -47,6 +47,15 @@ func (t *hashTable) storeEntry(entry uint64) {
 	t.slots[slot] = entry
 }
 
+// loadSlot returns the first slot that a search for hash reads.
+func (t *hashTable) loadSlot(hash uint64) uint64 { return t.slots[hash&uint64(len(t.slots)-1)] }
+
+// keepLoaded stops the compiler from removing loads whose only purpose is to
+// fill the cache. Go has no portable prefetch instruction.
+//
+//go:noinline
+func keepLoaded(uint64) {}
+
 // iterateCandidates yields the indexes whose hashes share their low 32 bits with hash.
 func (t *hashTable) iterateCandidates(hash uint64) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {

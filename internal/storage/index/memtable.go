@@ -9,11 +9,17 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
+// maxUnlinkedPostings is the largest batch of memtable.linkEntries.
+const maxUnlinkedPostings = 128
+
 // memtable holds the entries of the latest records, in arrays without pointers.
 type memtable struct {
 	positionRange
 	// postings is in insertion order.
 	postings []row
+	// unlinked names the terms of the last postings, which are in no list yet.
+	// It is empty once the memtable is frozen.
+	unlinked []termName
 	// references maps posting numbers to indexes of postings. Each term owns
 	// an extent whose capacity is its count rounded up to a power of two.
 	references []uint32
@@ -25,10 +31,13 @@ type memtable struct {
 	keyTable  hashTable
 }
 
+type termName struct{ tag, eventType protocol.Fingerprint }
+
 type memtableTerm struct {
 	row
-	// last is the index in postings of the term's latest posting.
-	last uint32
+	// The quantity repeats that of the latest posting, which is rarely cached.
+	quantityLow  uint64
+	quantityHigh int64
 	// next is the index of another term of the same tag, or 0. Term 0 is the
 	// first of its tag, so it is never a successor.
 	next    uint32
@@ -48,32 +57,69 @@ func newMemtable(after uint64) *memtable {
 	return m
 }
 
-// getSize returns the bytes in use.
+// getSize returns the bytes in use, assuming a new term for each unlinked posting.
 func (m *memtable) getSize() int {
 	const rowBytes, termBytes, referenceBytes = int(unsafe.Sizeof(row{})), int(unsafe.Sizeof(memtableTerm{})), 4
 	return len(m.postings)*rowBytes + len(m.references)*referenceBytes +
-		len(m.terms)*(termBytes+hashBytesPerEntry) + len(m.keys)*(rowBytes+hashBytesPerEntry)
+		(len(m.terms)+len(m.unlinked))*(termBytes+hashBytesPerEntry) + len(m.keys)*(rowBytes+hashBytesPerEntry)
+}
+
+// getHashTable returns the hash table that corresponds to keyTable or termTable of a run.
+func (m *memtable) getHashTable(table int) *hashTable {
+	if table == keyTable {
+		return &m.keyTable
+	}
+	return &m.termTable
 }
 
 func (m *memtable) addKey(key protocol.Fingerprint, position, digest uint64) {
-	m.keyTable.insert(key.Low, len(m.keys))
 	m.keys = append(m.keys, row{keyHigh: key.High, keyLow: key.Low, keyPosition: position, keyDigest: digest})
 }
 
 // addPosting appends posting, which holds its own quantity, to a term's list.
 func (m *memtable) addPosting(tag, eventType protocol.Fingerprint, posting *row) {
-	term := m.getOrAddTerm(tag, eventType)
-	count, index := term.row[termCount], len(m.postings)
 	m.postings = append(m.postings, *posting)
-	if count > 0 {
-		m.postings[index].addQuantity(m.postings[term.last].getQuantity())
-		if count&(count-1) == 0 {
-			m.doubleExtent(term)
-		}
+	m.unlinked = append(m.unlinked, termName{tag: tag, eventType: eventType})
+	if len(m.unlinked) == maxUnlinkedPostings {
+		m.linkEntries()
+	}
+}
+
+// linkEntries makes the added keys and postings visible to the find methods.
+// Nearly every hash slot is a cache miss. Loading all of them first overlaps
+// those misses, which is why entries are linked in batches.
+func (m *memtable) linkEntries() {
+	// Each record adds a posting, so no key is unlinked either.
+	if len(m.unlinked) == 0 {
+		return
+	}
+	var loaded uint64
+	for index := m.keyTable.count; index < len(m.keys); index++ {
+		loaded += m.keyTable.loadSlot(m.keys[index][keyLow])
+	}
+	for index := range m.unlinked {
+		loaded += m.termTable.loadSlot(m.unlinked[index].tag.Low)
+	}
+	keepLoaded(loaded)
+	for index := m.keyTable.count; index < len(m.keys); index++ {
+		m.keyTable.insert(m.keys[index][keyLow], index)
+	}
+	first := len(m.postings) - len(m.unlinked)
+	for offset, name := range m.unlinked {
+		m.linkPosting(m.getOrAddTerm(name.tag, name.eventType), first+offset)
+	}
+	m.unlinked = m.unlinked[:0]
+}
+
+func (m *memtable) linkPosting(term *memtableTerm, index int) {
+	count, posting := term.row[termCount], &m.postings[index]
+	posting.addQuantity(protocol.Total{QuantityLow: term.quantityLow, QuantityHigh: term.quantityHigh})
+	term.quantityLow, term.quantityHigh = posting[postingQuantityLow], int64(posting[postingQuantityHigh])
+	if count > 0 && count&(count-1) == 0 {
+		m.doubleExtent(term)
 	}
 	m.references[term.row[termStart]+count] = uint32(index)
 	term.row[termCount]++
-	term.last = uint32(index)
 }
 
 // doubleExtent moves the full extent of term to the end of references.

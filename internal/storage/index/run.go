@@ -108,13 +108,18 @@ func releaseRuns(runs []*run) {
 	}
 }
 
+// getFilteredTable returns the reader of keyTable or termTable.
+func (r *run) getFilteredTable(table int) *tableReader {
+	if table == keyTable {
+		return &r.keys
+	}
+	return &r.terms
+}
+
 // beginLookup reports whether table may hold fingerprint, and if so prepares
 // the run's readers for a new lookup.
 func (r *run) beginLookup(table int, fingerprint protocol.Fingerprint) bool {
-	filtered := &r.terms
-	if table == keyTable {
-		filtered = &r.keys
-	}
+	filtered := r.getFilteredTable(table)
 	if !filtered.mayContain(fingerprint) {
 		return false
 	}

@@ -46,6 +46,13 @@ func (x *Index) findSegments(table int, fingerprint protocol.Fingerprint, positi
 	for start > 0 && x.runs[start-1].through > positions.after {
 		start--
 	}
+	// Each filter line is a cache miss. Loading all of them first overlaps the misses.
+	loaded := x.active.getHashTable(table).loadSlot(fingerprint.Low)
+	for _, r := range x.runs[start:] {
+		loaded += r.getFilteredTable(table).loadFilterLine(fingerprint)
+	}
+	keepLoaded(loaded)
+	x.active.linkEntries()
 	for _, r := range x.runs[start:] {
 		if r.overlaps(positions) && r.beginLookup(table, fingerprint) {
 			segments = append(segments, r)

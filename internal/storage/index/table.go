@@ -115,6 +115,15 @@ func (t *tableReader) getMatchingRow(number int, fingerprint protocol.Fingerprin
 
 // mayContain returns false only if no row has fingerprint.
 func (t *tableReader) mayContain(fingerprint protocol.Fingerprint) bool {
-	offset := int(t.layout.FilterOffset) + getFilterLineOffset(fingerprint, t.layout.FilterLineCount)
-	return matchesFilterLine((*[filterLineBytes]byte)(t.file.readUnit(offset, filterLineBytes)), fingerprint)
+	line := t.file.readUnit(t.locateFilterLine(fingerprint), filterLineBytes)
+	return matchesFilterLine((*[filterLineBytes]byte)(line), fingerprint)
+}
+
+func (t *tableReader) locateFilterLine(fingerprint protocol.Fingerprint) int {
+	return int(t.layout.FilterOffset) + getFilterLineOffset(fingerprint, t.layout.FilterLineCount)
+}
+
+// loadFilterLine returns an unverified byte of the line that mayContain reads.
+func (t *tableReader) loadFilterLine(fingerprint protocol.Fingerprint) uint64 {
+	return uint64(t.file.data[min(uint(t.locateFilterLine(fingerprint)), uint(len(t.file.data)-1))])
 }
