@@ -131,6 +131,10 @@ func (r *Replica) consumeFeedUpdates(p *partition) {
 
 func (r *Replica) retainCommits(p *partition, commits []protocol.Commit) {
 	for _, commit := range commits {
+		// A rebuild may have retained commits that the main poll had not reached.
+		if last := len(p.retained) - 1; last >= 0 && commit.Position <= p.retained[last].Position {
+			continue
+		}
 		if record := r.prepared.findRecord(commit.Attempt); record != nil && record.address < p.acknowledgedEnd {
 			p.retained = append(p.retained, locatedCommit{commit, record.markCommitted()})
 		}

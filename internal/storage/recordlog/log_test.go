@@ -1,0 +1,203 @@
+package recordlog
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func openLog(t require.TestingT, fs vfs.FS, directory string, minimumEnd uint64) *Log {
+	log, err := Open(Config{FS: fs, Directory: directory, Salt: 5, SegmentBytes: 4 * blockBytes}, minimumEnd)
+	require.NoError(t, err)
+	return log
+}
+
+func appendEntry(log *Log, payloadLength int) Entry {
+	payload := bytes.Repeat([]byte{byte(payloadLength) | 1}, payloadLength)
+	return Entry{Address: log.Append(1, payload[:payloadLength/2], payload[payloadLength/2:]), Kind: 1, Payload: payload}
+}
+
+func writeLog(log *Log) error {
+	write := log.StartWrite()
+	if write == nil {
+		return nil
+	}
+	write.Run()
+	return log.FinishWrite(write)
+}
+
+func replayLog(t require.TestingT, log *Log, from uint64) (entries []Entry) {
+	require.NoError(t, log.Replay(from, func(entry Entry) { entries = append(entries, entry) }))
+	return entries
+}
+
+func compactLog(t require.TestingT, log *Log, limit uint64) {
+	for compaction := log.StartCompaction(limit); compaction != nil; compaction = log.StartCompaction(limit) {
+		compaction.Run()
+		require.NoError(t, log.FinishCompaction(compaction))
+		require.NoError(t, compaction.RemoveOriginal())
+	}
+}
+
+func requireReadable(t require.TestingT, log *Log, entries []Entry) {
+	for _, entry := range entries {
+		payload, err := log.ReadEntry(entry.Address, len(entry.Payload))
+		require.NoError(t, err)
+		require.Equal(t, entry.Payload, payload)
+	}
+}
+
+func TestEntriesSurviveReopeningOnRealDisk(t *testing.T) {
+	directory := t.TempDir()
+	log := openLog(t, vfs.Default, directory, 0)
+	var entries []Entry
+	for _, payloadLength := range []int{1, blockBytes - HeaderBytes, 3 * blockBytes, 20 * blockBytes, 300} {
+		entries = append(entries, appendEntry(log, payloadLength))
+		require.NoError(t, writeLog(log))
+	}
+	require.NoError(t, log.Close())
+	log = openLog(t, vfs.Default, directory, 0)
+	require.Equal(t, entries[2:], replayLog(t, log, entries[2].Address))
+	requireReadable(t, log, entries)
+	require.NoError(t, log.Close())
+}
+
+// logModel is a log on a faulty disk, with the entries that it has to hold.
+type logModel struct {
+	disk *vfs.MemFS
+	log  *Log
+	// entries were appended and not discarded.
+	entries    []Entry
+	checkpoint uint64
+	// writesUntilFull, unless negative, counts down to the writes that find no space.
+	writesUntilFull int
+}
+
+func (m *logModel) openLog(t *rapid.T) {
+	m.log = openLog(t, errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpCreate {
+			if m.writesUntilFull == 0 {
+				return syscall.ENOSPC
+			}
+			m.writesUntilFull--
+		}
+		return nil
+	})), "/", m.checkpoint)
+}
+
+func (m *logModel) writeLog(t *rapid.T) {
+	m.writesUntilFull = rapid.IntRange(-3, 4).Draw(t, "writesUntilFull")
+	if err := writeLog(m.log); err != nil {
+		require.ErrorIs(t, err, ErrDiskFull)
+	}
+	m.writesUntilFull = -1
+}
+
+func (m *logModel) crashLog(t *rapid.T) {
+	m.entries = slices.DeleteFunc(m.entries, func(entry Entry) bool { return entry.Address >= m.log.GetDurableEnd() })
+	if write := m.log.StartWrite(); write != nil {
+		require.NoError(t, write.writer.writeChunk(write.chunks[0]))
+	}
+	random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
+	m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random})
+	m.openLog(t)
+	replayed := replayLog(t, m.log, m.checkpoint)
+	for _, entry := range m.entries {
+		if entry.Address >= m.checkpoint {
+			require.Contains(t, replayed, entry)
+		}
+	}
+}
+
+func TestLogMatchesModelUnderTornWritesFullDisksAndCompaction(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m := &logModel{disk: vfs.NewCrashableMem(), writesUntilFull: -1}
+		m.openLog(t)
+		t.Repeat(map[string]func(*rapid.T){
+			"append": func(t *rapid.T) {
+				for _, payloadLength := range rapid.SliceOfN(rapid.IntRange(1, 5*blockBytes), 1, 5).Draw(t, "payloadLengths") {
+					if entry := appendEntry(m.log, payloadLength); rapid.Bool().Draw(t, "isDiscarded") {
+						m.log.Discard(entry.Address, payloadLength)
+					} else {
+						m.entries = append(m.entries, entry)
+					}
+				}
+			},
+			"compact": func(t *rapid.T) {
+				m.checkpoint = m.log.GetDurableEnd()
+				compactLog(t, m.log, m.checkpoint)
+			},
+			"write": m.writeLog,
+			"crash": m.crashLog,
+			"":      func(t *rapid.T) { requireReadable(t, m.log, m.entries) },
+		})
+	})
+}
+
+func TestEveryDamagedByteIsDetectedAndRepairable(t *testing.T) {
+	const payloadLength = 20
+	for offset := range int64(HeaderBytes + payloadLength) {
+		disk := vfs.NewMem()
+		log := openLog(t, disk, "/", 0)
+		damaged := appendEntry(log, payloadLength)
+		require.NoError(t, writeLog(log))
+		intact := appendEntry(log, payloadLength)
+		require.NoError(t, writeLog(log))
+		file, err := disk.OpenReadWrite(log.segments.getPath(damaged.Address, plainSuffix), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		original := make([]byte, 1)
+		require.NoError(t, readFull(file, original, offset))
+		_, err = file.WriteAt([]byte{original[0] ^ 1}, offset)
+		require.NoError(t, err)
+
+		log = openLog(t, disk, "/", 0)
+		require.Equal(t, []Entry{intact}, replayLog(t, log, 0))
+		_, err = log.ReadEntry(damaged.Address, payloadLength)
+		require.ErrorIs(t, err, ErrDamaged)
+		require.NoError(t, log.Repair(damaged.Address, damaged.Kind, nil, damaged.Payload))
+		requireReadable(t, log, []Entry{damaged, intact})
+	}
+}
+
+func FuzzSegmentFile(f *testing.F) {
+	f.Add(entryCodec{salt: 5}.appendEntry(nil, 0, 1, nil, []byte("payload")))
+	f.Add([]byte{1, 0, 0, 0, 9, 0, 0, 0, 8, 0, 0, 0})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		codec := entryCodec{salt: 5}
+		for entry := range codec.scanEntries(0, data) {
+			require.True(t, bytes.HasPrefix(data[entry.Address:], codec.appendEntry(nil, entry.Address, entry.Kind, nil, entry.Payload)))
+		}
+		if payload, err := readLeadingEntry(vfs.NewMemFile(data)); err == nil {
+			require.True(t, bytes.HasPrefix(data[HeaderBytes:], payload))
+		} else {
+			require.ErrorIs(t, err, ErrDamaged)
+		}
+	})
+}
+
+// BenchmarkGroupWrite measures the append, write and fsync of one group of 330-byte entries.
+func BenchmarkGroupWrite(b *testing.B) {
+	payload := make([]byte, 330-HeaderBytes)
+	for _, entryCount := range []int{1, 300, 3000} {
+		b.Run(fmt.Sprint("entries=", entryCount), func(b *testing.B) {
+			log, err := Open(Config{FS: vfs.Default, Directory: b.TempDir(), SegmentBytes: 64 << 20, TailBytes: 64 << 20}, 0)
+			require.NoError(b, err)
+			b.SetBytes(int64(entryCount) * 330)
+			for b.Loop() {
+				for range entryCount {
+					log.Append(1, nil, payload)
+				}
+				require.NoError(b, writeLog(log))
+			}
+			require.NoError(b, log.Close())
+		})
+	}
+}
