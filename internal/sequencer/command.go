@@ -1,6 +1,11 @@
 package sequencer
 
-import "github.com/wildgate/tagstore/internal/protocol"
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/wildgate/tagstore/internal/protocol"
+)
 
 // encodingVersion starts every command and snapshot.
 const encodingVersion = 1
@@ -25,9 +30,7 @@ type decidedBatch struct {
 	lease protocol.LeaseID
 	watermarks
 	recordedBatch
-	commits []committedAttempt
-	// partitions concatenates the partitions of commits.
-	partitions []protocol.PartitionID
+	commits commitList
 }
 
 // watermarks are a lease's CommitBatch.Watermark and BatchWatermark.
@@ -40,11 +43,37 @@ type recordedBatch struct {
 	verdicts []byte
 }
 
-// committedAttempt takes the next eventCount positions.
-type committedAttempt struct {
-	sequence       uint64
-	eventCount     uint32
-	partitionCount uint16
+// commitList holds the committed attempts of a batch, in position order. Every
+// member reads it for every commit, so it is used in place and never decoded:
+//
+//	commit = varint(sequence - previous sequence) uvarint(event count)
+//	         uvarint(partition count) uvarint(partition)...
+type commitList []byte
+
+func (l commitList) appendCommit(request *protocol.CommitRequest, previousSequence uint64) commitList {
+	l = binary.AppendVarint(l, int64(request.Sequence-previousSequence))
+	l = binary.AppendUvarint(l, uint64(len(request.Events)))
+	l = binary.AppendUvarint(l, uint64(len(request.Partitions)))
+	for _, partition := range request.Partitions {
+		l = binary.AppendUvarint(l, uint64(partition))
+	}
+	return l
+}
+
+// readUvarint consumes one field. A malformed one ends the list, and reads as
+// a value that is neither a valid count nor a partition.
+func (l *commitList) readUvarint() uint64 {
+	value, size := binary.Uvarint(*l)
+	if size <= 0 {
+		value, size = math.MaxUint64, len(*l)
+	}
+	*l = (*l)[size:]
+	return value
+}
+
+func (l *commitList) readVarint() int64 {
+	zigzag := l.readUvarint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
 }
 
 type verdictList []protocol.Verdict
@@ -79,8 +108,7 @@ func (b *decidedBatch) Code(c *protocol.Codec) {
 	codeLeaseID(&b.lease, c)
 	b.watermarks.Code(c)
 	b.recordedBatch.Code(c)
-	protocol.CodeSlice(c, &b.commits, (*committedAttempt).Code)
-	protocol.CodeSlice(c, &b.partitions, (*protocol.PartitionID).Code)
+	protocol.CodeBytes(c, &b.commits)
 }
 
 func (w *watermarks) Code(c *protocol.Codec) {
@@ -91,12 +119,6 @@ func (w *watermarks) Code(c *protocol.Codec) {
 func (b *recordedBatch) Code(c *protocol.Codec) {
 	c.Uvarint(&b.number)
 	protocol.CodeBytes(c, &b.verdicts)
-}
-
-func (a *committedAttempt) Code(c *protocol.Codec) {
-	c.ID(&a.sequence)
-	protocol.CodeUint(c, &a.eventCount)
-	protocol.CodeUint(c, &a.partitionCount)
 }
 
 func (v *verdictList) Code(c *protocol.Codec) { protocol.CodeSlice(c, v, protocol.CodeVerdict) }

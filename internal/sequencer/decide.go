@@ -24,7 +24,7 @@ func (l *leader) handleCommitBatch(from protocol.Address, batch *protocol.Commit
 	switch {
 	case batch.Number == 0:
 		if !l.isOverloaded() && tracked.watermarks.advance(getWatermarks(batch)) {
-			l.addBatch(decidedBatch{lease: batch.Lease, watermarks: tracked.watermarks}, 0)
+			l.addBatch(decidedBatch{lease: batch.Lease, watermarks: tracked.watermarks})
 		}
 		l.sendVerdicts(from, &protocol.VerdictBatch{Lease: batch.Lease}, batch.MapVersion)
 	case batch.Number < tracked.watermarks.batch:
@@ -70,14 +70,14 @@ func (l *leader) resendVerdicts(to protocol.Address, batch *protocol.CommitBatch
 func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch, tracked *leaderLease) {
 	tracked.watermarks.advance(getWatermarks(batch))
 	verdicts := make(verdictList, len(batch.Requests))
-	firstCommit, firstPartition := len(l.openCommits), len(l.openPartitions)
+	commitsOffset, previousSequence := len(l.openCommits), uint64(0)
 	for index := range batch.Requests {
+		l.window.Prefetch(batch.Requests, index)
 		request := &batch.Requests[index]
 		verdicts[index] = l.decideRequest(request, tracked, batch.MapVersion)
 		if verdicts[index].Code == protocol.VerdictCommitted {
 			tracked.committed.add(request.Sequence)
-			l.openCommits = append(l.openCommits, committedAttempt{request.Sequence, uint32(len(request.Events)), uint16(len(request.Partitions))})
-			l.openPartitions = append(l.openPartitions, request.Partitions...)
+			l.openCommits, previousSequence = l.openCommits.appendCommit(request, previousSequence), request.Sequence
 		}
 	}
 	tracked.pendingBatches[batch.Number] = batch.MapVersion
@@ -88,9 +88,8 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 		lease:         batch.Lease,
 		watermarks:    tracked.watermarks,
 		recordedBatch: recordedBatch{batch.Number, bytes.Clone(l.buffer)},
-		commits:       l.openCommits[firstCommit:],
-		partitions:    l.openPartitions[firstPartition:],
-	}, len(verdicts))
+		commits:       l.openCommits[commitsOffset:],
+	})
 }
 
 func (l *leader) decideRequest(request *protocol.CommitRequest, tracked *leaderLease, mapVersion uint64) protocol.Verdict {
@@ -120,9 +119,9 @@ func (l *leader) areQuorumsValid(partitions []protocol.PartitionID, mapVersion u
 	return true
 }
 
-func (l *leader) addBatch(batch decidedBatch, verdictCount int) {
+func (l *leader) addBatch(batch decidedBatch) {
 	l.open.batches = append(l.open.batches, batch)
-	if l.openWeight += 1 + verdictCount + len(batch.partitions); l.openWeight >= maxCommandWeight {
+	if l.openBytes += batchHeaderBytes + len(batch.verdicts) + len(batch.commits); l.openBytes >= maxCommandBytes {
 		l.proposeCommand()
 	}
 }

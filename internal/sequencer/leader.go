@@ -14,9 +14,10 @@ const (
 	// maxPipelinedEntries bounds the uncommitted entries before the leader
 	// lets the open command grow instead, so entries get larger with load.
 	maxPipelinedEntries = 4
-	// maxCommandWeight closes the open command regardless of the pipeline. A
-	// verdict and a partition of a commit each weigh 1.
-	maxCommandWeight = 1 << 15
+	// maxCommandBytes closes the open command regardless of the pipeline.
+	maxCommandBytes = 128 << 10
+	// batchHeaderBytes estimates the size of a batch without verdicts and commits.
+	batchHeaderBytes = 16
 	// At maxUncommittedEntries or maxPendingVerdicts, the leader drops requests
 	// and suspends its own proposals until entries commit.
 	maxUncommittedEntries = 4096
@@ -40,13 +41,12 @@ type leader struct {
 	clusterMap *protocol.ClusterMap
 
 	// open accumulates the entry that will have nextIndex.
-	open       command
-	openWeight int
-	nextIndex  uint64
-	// openCommits and openPartitions back the batches of open. They and buffer are reused.
-	openCommits    []committedAttempt
-	openPartitions []protocol.PartitionID
-	buffer         []byte
+	open      command
+	openBytes int
+	nextIndex uint64
+	// openCommits backs the commit lists of open. It and buffer are reused.
+	openCommits commitList
+	buffer      []byte
 	// proposalDropped means that the speculative state is wrong. The leader
 	// then proposes and answers nothing more, and is replaced in the next flush.
 	proposalDropped bool
@@ -156,8 +156,8 @@ func (l *leader) proposeCommand() {
 	// Raft copies the data, so the buffer is reusable.
 	l.buffer = protocol.Encode(l.buffer[:0], &l.open)
 	l.proposeEntry(func() error { return l.member.node.Propose(l.buffer) })
-	l.open, l.openWeight = command{head: l.window.Head(), batches: l.open.batches[:0]}, 0
-	l.openCommits, l.openPartitions = l.openCommits[:0], l.openPartitions[:0]
+	l.open, l.openBytes = command{head: l.window.Head(), batches: l.open.batches[:0]}, 0
+	l.openCommits = l.openCommits[:0]
 }
 
 // proposeEntry calls propose, which appends one entry, unless an earlier

@@ -138,14 +138,24 @@ func (s *state) applyBatch(batch *decidedBatch) error {
 		index, _ := holder.searchBatch(holder.watermarks.batch)
 		holder.batches = slices.Delete(holder.batches, 0, index)
 	}
-	partitions := batch.partitions
-	for _, attempt := range batch.commits {
-		commit := protocol.Commit{Attempt: protocol.AttemptID{Lease: batch.lease, Sequence: attempt.sequence}, Position: s.head + 1, Timestamp: s.timestamp}
-		for _, partition := range partitions[:attempt.partitionCount] {
-			s.feeds[partition].appendCommit(commit, attempt.eventCount)
+	return s.appendCommits(batch.lease, batch.commits)
+}
+
+// appendCommits gives commits the next positions and adds them to their partitions' feeds.
+func (s *state) appendCommits(id protocol.LeaseID, commits commitList) error {
+	commit := protocol.Commit{Attempt: protocol.AttemptID{Lease: id}, Timestamp: s.timestamp}
+	for len(commits) > 0 {
+		commit.Attempt.Sequence += uint64(commits.readVarint())
+		commit.Position = s.head + 1
+		eventCount := commits.readUvarint()
+		for range commits.readUvarint() {
+			partition := commits.readUvarint()
+			if partition >= uint64(len(s.feeds)) {
+				return fmt.Errorf("decode commits of entry %d: %w", s.applied.Index, protocol.ErrMalformedEncoding)
+			}
+			s.feeds[partition].appendCommit(commit, uint32(eventCount))
 		}
-		partitions = partitions[attempt.partitionCount:]
-		s.head += uint64(attempt.eventCount)
+		s.head += eventCount
 	}
 	return nil
 }
