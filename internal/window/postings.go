@@ -63,18 +63,10 @@ type postingTable struct {
 	ring[posting]
 	// buckets hold the index of their latest posting. The length is a power of two.
 	buckets []uint64
-	// prefetchSink keeps the compiler from removing the loads of prefetchBucket.
-	prefetchSink uint64
 }
 
 func (t *postingTable) getBucket(fingerprint protocol.Fingerprint) *uint64 {
 	return &t.buckets[fingerprint.Low&uint64(len(t.buckets)-1)]
-}
-
-// prefetchBucket loads a bucket without branching on it, so that the cache
-// misses of consecutive calls overlap.
-func (t *postingTable) prefetchBucket(fingerprint protocol.Fingerprint) {
-	t.prefetchSink += *t.getBucket(fingerprint)
 }
 
 // findLatest returns the latest posting of fingerprint if its index is at least

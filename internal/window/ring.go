@@ -2,18 +2,25 @@ package window
 
 import "math/bits"
 
-// pageLength is the number of elements that a ring allocates at a time.
-const pageLength = 4096
+const (
+	// pageLength is the number of elements that a ring recycles at a time.
+	pageLength = 4096
+	// maxSlabPageCount bounds the pages of one allocation.
+	maxSlabPageCount = 64
+)
 
 // ring holds the elements with indexes in [start, end). Pages are allocated on
 // first use and recycled once evicted, so memory follows the live length, and
-// neither creation nor growth copies or clears a large array.
+// growth never copies.
 type ring[T any] struct {
 	// pages has a power-of-two length.
 	pages      []*[pageLength]T
 	start, end uint64
 	// oldestPage is the number of the lowest page that is still allocated.
 	oldestPage uint64
+	// slab holds pages that are allocated but were never used. Slabs grow with
+	// the ring, so that a large ring can use huge pages.
+	slab [][pageLength]T
 }
 
 // newRing returns a ring for up to maxLength elements, the first at index start.
@@ -44,7 +51,12 @@ func (r *ring[T]) pushElement() *T {
 
 func (r *ring[T]) acquirePage() *[pageLength]T {
 	if r.oldestPage == r.start/pageLength {
-		return new([pageLength]T)
+		if len(r.slab) == 0 {
+			r.slab = allocateTable[[pageLength]T](min(int(r.end-r.start)/pageLength+1, maxSlabPageCount))
+		}
+		page := &r.slab[0]
+		r.slab = r.slab[1:]
+		return page
 	}
 	slot := r.getPageSlot(r.oldestPage)
 	page := *slot

@@ -35,6 +35,8 @@ type Window struct {
 	// boundaries is indexed by position, and holds [Start, Head].
 	boundaries ring[boundary]
 	postings   postingTable
+	// prefetchSink keeps the compiler from removing the loads of Prefetch.
+	prefetchSink uint64
 }
 
 // New returns an empty window at position head. It retains the latest capacity
@@ -48,7 +50,7 @@ func New(head uint64, capacity int) *Window {
 		boundaries: newRing[boundary](head, capacity+1+dcb.MaxAppendEvents),
 		postings: postingTable{
 			ring:    newRing[posting](noPosting+1, capacity*postingsPerEvent+maxAppendPostings),
-			buckets: make([]uint64, roundUpToPowerOfTwo(max(capacity*bucketsPerEvent, minBucketCount))),
+			buckets: allocateTable[uint64](roundUpToPowerOfTwo(max(capacity*bucketsPerEvent, minBucketCount))),
 		},
 	}
 	*w.boundaries.pushElement() = boundary{postingIndex: w.postings.end}
@@ -70,7 +72,6 @@ func (w *Window) Decide(request *protocol.CommitRequest, dependenciesCommitted b
 	if request.KeyChecked < w.Start() {
 		return protocol.Verdict{Code: protocol.VerdictRetry}
 	}
-	w.prefetchBuckets(request)
 	if index, _ := w.postings.findLatest(request.Key, w.postings.start); index != noPosting {
 		original := w.postings.getElement(index)
 		if uint64(original.value) != request.Digest {
@@ -91,18 +92,6 @@ func (w *Window) Decide(request *protocol.CommitRequest, dependenciesCommitted b
 	w.insertAppend(request)
 	w.evictEvents()
 	return protocol.Verdict{Code: protocol.VerdictCommitted, Position: firstPosition}
-}
-
-// prefetchBuckets covers the first event, whose tags the guards usually share.
-func (w *Window) prefetchBuckets(request *protocol.CommitRequest) {
-	w.postings.prefetchBucket(request.Key)
-	if len(request.Events) > 0 {
-		event := &request.Events[0]
-		for _, tag := range event.Tags {
-			w.postings.prefetchBucket(tag)
-			w.postings.prefetchBucket(combineFingerprints(tag, event.Type))
-		}
-	}
 }
 
 func (w *Window) checkGuards(request *protocol.CommitRequest) (refusal protocol.Verdict, passed bool) {

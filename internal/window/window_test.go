@@ -1,0 +1,134 @@
+package window
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+var hasher = protocol.Hasher{PartitionCount: 1}
+
+func hashTags(tags ...string) (fingerprints []protocol.Fingerprint) {
+	for _, tag := range tags {
+		fingerprints = append(fingerprints, hasher.HashTag(tag))
+	}
+	return fingerprints
+}
+
+func newRequest(w *Window, key string, tags ...string) *protocol.CommitRequest {
+	return &protocol.CommitRequest{
+		Partitions: []protocol.PartitionID{0}, Key: hasher.HashKey(key), KeyChecked: w.Start(),
+		Events: []protocol.EventSummary{{Type: hasher.HashType("T"), Tags: hashTags(tags...), Quantity: 1}},
+	}
+}
+
+func TestConjunctionDoesNotMatchAcrossEvents(t *testing.T) {
+	w := New(0, 16)
+	split := newRequest(w, "split", "a")
+	split.Events = append(split.Events, newRequest(w, "", "b").Events...)
+	require.Equal(t, protocol.Verdict{Position: 1}, w.Decide(split, true))
+
+	guarded := newRequest(w, "first", "a", "b")
+	guarded.Guards = []protocol.Guard{{Item: protocol.Item{Tags: hashTags("a", "b")}}}
+	require.Equal(t, protocol.Verdict{Position: 3}, w.Decide(guarded, true))
+	guarded.Key = hasher.HashKey("second")
+	require.Equal(t, protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: 3, Total: protocol.NewTotal(1)}, w.Decide(guarded, true))
+}
+
+func TestDuplicatePrecedesEveryRefusal(t *testing.T) {
+	w := New(10, 16)
+	request := newRequest(w, "key", "a")
+	request.Guards = []protocol.Guard{{Item: protocol.Item{Tags: hashTags("a")}, Checked: 10}}
+	require.Equal(t, protocol.Verdict{Position: 11}, w.Decide(request, true))
+	request.Guards = append(request.Guards, protocol.Guard{Checked: 99}, protocol.Guard{Checked: 1})
+	require.Equal(t, protocol.Verdict{Code: protocol.VerdictDuplicate, Position: 11}, w.Decide(request, false))
+}
+
+func TestLargestAppendCommitsAtAnyCapacity(t *testing.T) {
+	var tags []string
+	for index := range dcb.MaxEventTags {
+		tags = append(tags, fmt.Sprint(index))
+	}
+	for _, capacity := range []int{0, 1, 100, 61_000, 1 << 17} {
+		w := New(0, capacity)
+		for round := range uint64(5) {
+			request := newRequest(w, fmt.Sprint(round), tags...)
+			for len(request.Events) < dcb.MaxAppendEvents {
+				request.Events = append(request.Events, request.Events[0])
+			}
+			w.Prefetch([]protocol.CommitRequest{*request}, 0)
+			require.Equal(t, protocol.Verdict{Position: round*dcb.MaxAppendEvents + 1}, w.Decide(request, true))
+			require.Equal(t, w.Head()-w.Start(), w.matchItem(&protocol.Item{Tags: hashTags("0", "63")}, w.Start()).total.Count)
+		}
+	}
+}
+
+func TestMemoryFollowsTheLivePostings(t *testing.T) {
+	require.EqualValues(t, 64, unsafe.Sizeof(posting{}))
+	w := New(0, 1000)
+	for index := range 100_000 {
+		w.Decide(newRequest(w, fmt.Sprint(index), "hot", fmt.Sprint(index)), true)
+	}
+	require.EqualValues(t, 99_000, w.Start())
+	pageCount := 0
+	for _, page := range w.postings.pages {
+		if page != nil {
+			pageCount++
+		}
+	}
+	require.LessOrEqual(t, pageCount, 6*1000/pageLength+2)
+}
+
+func newPurchaseRequest(w *Window) protocol.CommitRequest {
+	request := newRequest(w, "", "customer", "show")
+	types, tags := []protocol.Fingerprint{hasher.HashType("T"), hasher.HashType("U")}, request.Events[0].Tags
+	request.Guards = []protocol.Guard{
+		{Item: protocol.Item{Types: types, Tags: tags[1:]}, MaxCount: math.MaxUint64},
+		{Item: protocol.Item{Types: types, Tags: tags}},
+	}
+	return *request
+}
+
+// commitPurchases gives each request a new key and customer, and a check that
+// is 3,000 events old. One of 10,001 shows takes a sixth of the requests.
+func commitPurchases(b *testing.B, w *Window, random *rand.PCG, batch []protocol.CommitRequest) {
+	checked := max(w.Head(), 3000) - 3000
+	for index := range batch {
+		request, tags := &batch[index], batch[index].Events[0].Tags
+		request.Key.Low, tags[0].Low, tags[1].Low = random.Uint64(), random.Uint64(), min(random.Uint64()%12_000, 10_000)*pairMultiplier
+		request.KeyChecked, request.Guards[0].Checked, request.Guards[1].Checked = checked, checked, checked
+	}
+	for index := range batch {
+		w.Prefetch(batch, index)
+		if verdict := w.Decide(&batch[index], true); verdict.Code != protocol.VerdictCommitted {
+			b.Fatalf("verdict %+v, expected a commit", verdict)
+		}
+	}
+}
+
+func BenchmarkDecidePurchase(b *testing.B) {
+	for _, test := range []struct{ capacity, batchLength int }{{1 << 16, 64}, {1 << 19, 64}, {1 << 19, 1}} {
+		b.Run(fmt.Sprintf("capacity=%d/batch=%d", test.capacity, test.batchLength), func(b *testing.B) {
+			w, random := New(0, test.capacity), rand.NewPCG(1, 2)
+			var batch []protocol.CommitRequest
+			for range test.batchLength {
+				batch = append(batch, newPurchaseRequest(w))
+			}
+			for w.Start() < uint64(test.capacity) {
+				commitPurchases(b, w, random, batch)
+			}
+			b.ReportAllocs()
+			for b.Loop() {
+				commitPurchases(b, w, random, batch)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(batch)), "ns/purchase")
+		})
+	}
+}
