@@ -1,0 +1,82 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wildgate/tagstore/client"
+)
+
+const defaultEndpoint = "127.0.0.1:7401"
+
+// connectionFlags holds the flags of every command that acts as a client.
+type connectionFlags struct {
+	endpoints []string
+	token     string
+	useTLS    bool
+	caFile    string
+	// disableDiscovery is set by commands that address one particular node.
+	disableDiscovery bool
+}
+
+func (f *connectionFlags) register(command *cobra.Command) {
+	command.Flags().StringSliceVar(&f.endpoints, "endpoints", nil, "gRPC addresses, as `HOST:PORT,...` (default $TAGSTORE_ENDPOINTS, or "+defaultEndpoint+")")
+	f.registerCredentials(command)
+}
+
+func (f *connectionFlags) registerCredentials(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar(&f.token, "token", "", "bearer token (default $TAGSTORE_TOKEN)")
+	flags.BoolVar(&f.useTLS, "tls", false, "use TLS with the system's certificate authorities")
+	flags.StringVar(&f.caFile, "tls-ca", "", "use TLS with the certificate authority in this PEM `file` (default $TAGSTORE_TLS_CA)")
+}
+
+func (f *connectionFlags) buildConfig() (client.Config, error) {
+	endpoints := cmp.Or(strings.Join(f.endpoints, ","), os.Getenv("TAGSTORE_ENDPOINTS"), defaultEndpoint)
+	config := client.Config{
+		Endpoints: strings.Fields(strings.ReplaceAll(endpoints, ",", " ")),
+		Token:     strings.TrimSpace(cmp.Or(f.token, os.Getenv("TAGSTORE_TOKEN"))),
+	}
+	caFile := cmp.Or(f.caFile, os.Getenv("TAGSTORE_TLS_CA"))
+	if f.useTLS || caFile != "" {
+		config.TLS = &tls.Config{MinVersion: tls.VersionTLS12}
+	}
+	if caFile == "" {
+		return config, nil
+	}
+	certificates, err := os.ReadFile(caFile)
+	if err != nil {
+		return config, fmt.Errorf("--tls-ca: %w", err)
+	}
+	config.TLS.RootCAs = x509.NewCertPool()
+	if !config.TLS.RootCAs.AppendCertsFromPEM(certificates) {
+		return config, fmt.Errorf("--tls-ca: %s contains no PEM certificate", caFile)
+	}
+	return config, nil
+}
+
+func (f *connectionFlags) connect(ctx context.Context) (*client.Client, error) {
+	config, err := f.buildConfig()
+	if err != nil {
+		return nil, err
+	}
+	config.DisableDiscovery = f.disableDiscovery
+	return client.Connect(ctx, config)
+}
+
+// runWithClient connects, calls run, and disconnects.
+func (f *connectionFlags) runWithClient(ctx context.Context, run func(context.Context, *client.Client) error) error {
+	store, err := f.connect(ctx)
+	if err != nil {
+		return err
+	}
+	return errors.Join(run(ctx, store), store.Close())
+}

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wildgate/tagstore/client"
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/jsonapi"
+)
+
+func newStatusCommand() *cobra.Command {
+	connection := connectionFlags{disableDiscovery: true}
+	var asJSON bool
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the cluster's health, its problems and how to resolve them",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return connection.runWithClient(command.Context(), func(ctx context.Context, store *client.Client) error {
+				status, err := store.Status(ctx)
+				if err != nil {
+					return err
+				}
+				if asJSON {
+					return jsonapi.WriteLine(command.OutOrStdout(), status)
+				}
+				return printStatus(command.OutOrStdout(), status)
+			})
+		},
+	}
+	connection.register(command)
+	command.Flags().BoolVar(&asJSON, "json", false, "print the full status as JSON")
+	return command
+}
+
+func printStatus(output io.Writer, status dcb.Status) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Cluster\t%s\n", cmp.Or(status.ClusterID, "not initialized"))
+	fmt.Fprintf(table, "Answered by\t%s (version %s, ready: %t)\n", status.Node, status.Version, status.Ready)
+	fmt.Fprintf(table, "Leader\t%s\n", cmp.Or(status.Leader, "none"))
+	fmt.Fprintf(table, "Position\t%d\n", status.Position)
+	fmt.Fprintf(table, "Partitions\t%s\n", summarizePartitions(status.Partitions))
+	fmt.Fprintf(table, "In doubt\t%d appends, oldest %.1f s\n", status.InDoubtCount, status.OldestInDoubtSeconds)
+	printNodeTable(table, status)
+	if len(status.HotTags) > 0 {
+		fmt.Fprintln(table, "\nHOT TAG\tAPPENDS/S")
+	}
+	for _, hot := range status.HotTags {
+		fmt.Fprintf(table, "%q\t%.0f\n", hot.Tag, hot.AppendsPerSecond)
+	}
+	if len(status.Problems) == 0 {
+		fmt.Fprintln(table, "\nNo problems.")
+	}
+	for _, problem := range status.Problems {
+		fmt.Fprintf(table, "\nProblem: %s\nAction:  %s\n", problem.Description, problem.Action)
+	}
+	return table.Flush()
+}
+
+func summarizePartitions(partitions []dcb.PartitionStatus) string {
+	var healthyCount, degradedCount, unavailableCount, movingCount int
+	for _, partition := range partitions {
+		switch {
+		case partition.AliveCount <= len(partition.Replicas)/2:
+			unavailableCount++
+		case partition.AliveCount < len(partition.Replicas):
+			degradedCount++
+		default:
+			healthyCount++
+		}
+		if partition.Learner != "" {
+			movingCount++
+		}
+	}
+	return fmt.Sprintf("%d healthy, %d degraded, %d without a quorum; %d moving", healthyCount, degradedCount, unavailableCount, movingCount)
+}
+
+func printNodeTable(table io.Writer, status dcb.Status) {
+	replicaCounts := map[string]int{}
+	for _, partition := range status.Partitions {
+		for _, replica := range partition.Replicas {
+			replicaCounts[replica]++
+		}
+	}
+	fmt.Fprintln(table, "\nNODE\tSTATE\tROLES\tREPLICAS\tGRPC\tHTTP\tZONE")
+	for _, node := range status.Nodes {
+		state := "down"
+		if node.Alive {
+			state = "up"
+		}
+		if node.Voter {
+			state += ",voter"
+		}
+		if node.Draining {
+			state += ",draining"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%s\n", node.PeerAddress, state, strings.Join(node.Roles, ","),
+			replicaCounts[node.PeerAddress], node.GRPCAddress, node.HTTPAddress, cmp.Or(node.Zone, "-"))
+	}
+}
