@@ -48,6 +48,9 @@ func (s *subscription) receiveUpdates(ctx context.Context, store tagstorev1.Even
 		}
 		update := response.ToDCB()
 		update.CaughtUp = update.CaughtUp && !s.isCaughtUp
+		if !update.CaughtUp && update.Position == s.request.After {
+			continue // A resumed stream repeats the caught-up marker.
+		}
 		s.isCaughtUp = s.isCaughtUp || update.CaughtUp
 		s.request.After, s.request.FromNow = update.Position, false
 		if !s.yield(update, nil) {

@@ -64,6 +64,7 @@ func attachMissedEvents(conflict error, page dcb.ReadPage, readError error) erro
 		return conflict
 	}
 	extended := *dcb.ConvertError(conflict)
+	page.HasMore = page.Position < page.Head // Also when maxMissedEvents cut the page.
 	extended.Missed = &page
 	return &extended
 }
