@@ -53,11 +53,12 @@ type StormFigures struct {
 
 // Costs are resources divided by the number of committed events.
 type Costs struct {
-	ServerCPUMicros float64 `json:"serverCpuMicros"`
-	ClientCPUMicros float64 `json:"clientCpuMicros"`
-	MergerCPUMicros float64 `json:"mergerCpuMicros"`
-	DiskBytes       float64 `json:"diskBytes"`
-	NetworkBytes    float64 `json:"networkBytes"`
+	ServerCPUMicros  float64 `json:"serverCpuMicros"`
+	ClientCPUMicros  float64 `json:"clientCpuMicros"`
+	MergerCPUMicros  float64 `json:"mergerCpuMicros"`
+	DiskBytes        float64 `json:"diskBytes"`
+	DiskWrittenBytes float64 `json:"diskWrittenBytes"`
+	NetworkBytes     float64 `json:"networkBytes"`
 }
 
 // ClientUsage sums the worker processes.
@@ -127,11 +128,12 @@ func (r *Report) fillUsage(records *collector) {
 		}
 	}
 	r.PerCommit = Costs{
-		ServerCPUMicros: r.divideByCommits(r.Servers.CPUSeconds * 1e6),
-		ClientCPUMicros: r.divideByCommits(clients.CPUSeconds * 1e6),
-		MergerCPUMicros: r.divideByCommits(clients.MergerCPUSeconds * 1e6),
-		DiskBytes:       r.divideByCommits(r.Servers.DiskBytes),
-		NetworkBytes:    r.divideByCommits(r.Servers.NetworkBytes),
+		ServerCPUMicros:  r.divideByCommits(r.Servers.CPUSeconds * 1e6),
+		ClientCPUMicros:  r.divideByCommits(clients.CPUSeconds * 1e6),
+		MergerCPUMicros:  r.divideByCommits(clients.MergerCPUSeconds * 1e6),
+		DiskBytes:        r.divideByCommits(r.Servers.DiskBytes),
+		DiskWrittenBytes: r.divideByCommits(r.Servers.DiskWrittenBytes),
+		NetworkBytes:     r.divideByCommits(r.Servers.NetworkBytes),
 	}
 }
 

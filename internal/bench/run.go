@@ -54,7 +54,6 @@ type Benchmark struct {
 // Run generates the load and checks the answers. Violations are part of the
 // report, and not an error.
 func (b Benchmark) Run(ctx context.Context) (*Report, error) {
-	defer tuneGC(mergerGCPercent, mergerBallastBytes)()
 	base, err := b.Target.GetHead(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("get the head before the run: %w", err)

@@ -97,9 +97,10 @@ func (t textReport) writeCosts() {
 	if t.Servers.MeasuredCount == 0 {
 		t.writeLine("Servers\tnot measured")
 	} else {
-		t.writeLine("Servers\t%.1f µs of CPU, %.0f disk bytes and %.0f network bytes per commit; peak %.0f MiB per node (%d of %d nodes measured)",
-			t.PerCommit.ServerCPUMicros, t.PerCommit.DiskBytes, t.PerCommit.NetworkBytes, t.Servers.PeakMemoryBytes/mebibyte,
-			t.Servers.MeasuredCount, t.Servers.NodeCount)
+		t.writeLine("Servers\t%.1f µs of CPU per commit; peak %.0f MiB per node (%d of %d nodes measured)",
+			t.PerCommit.ServerCPUMicros, t.Servers.PeakMemoryBytes/mebibyte, t.Servers.MeasuredCount, t.Servers.NodeCount)
+		t.writeLine("Per event\t%.0f bytes stored, %.0f written to disk, %.0f sent between nodes",
+			t.PerCommit.DiskBytes, t.PerCommit.DiskWrittenBytes, t.PerCommit.NetworkBytes)
 	}
 	t.writeLine("Clients\t%.1f µs of CPU per commit, plus %.1f µs to follow and merge; peak %d MiB per process",
 		t.PerCommit.ClientCPUMicros, t.PerCommit.MergerCPUMicros, t.Clients.PeakMemoryBytes/mebibyte)

@@ -44,6 +44,9 @@ func tuneGC(percent, ballastBytes int) (restore func()) {
 	}
 }
 
+// TuneMergerGC prepares this process to hold the records of a long run.
+func TuneMergerGC() (restore func()) { return tuneGC(mergerGCPercent, mergerBallastBytes) }
+
 // WorkerConfig holds the settings that a worker takes from its command line.
 type WorkerConfig struct {
 	Client client.Config
@@ -111,6 +114,9 @@ func runUntilInputEnds(ctx context.Context, worker *load.Worker, input *json.Dec
 func profileCPU(directory string, worker uint16, run func() error) error {
 	if directory == "" {
 		return run()
+	}
+	if err := os.MkdirAll(directory, 0o755); err != nil {
+		return err
 	}
 	file, err := os.Create(filepath.Join(directory, fmt.Sprintf("worker-%d.pprof", worker)))
 	if err != nil {

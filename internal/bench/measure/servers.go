@@ -15,9 +15,10 @@ const (
 	scrapeTimeout        = 3 * time.Second
 	maxConcurrentScrapes = 256
 
-	cpuMetric     = "tagstore_process_cpu_seconds_total"
+	cpuMetric     = "process_cpu_seconds_total"
 	memoryMetric  = "tagstore_peak_memory_bytes"
 	diskMetric    = "tagstore_disk_bytes"
+	writtenMetric = "tagstore_disk_written_bytes_total"
 	networkMetric = "tagstore_network_sent_bytes_total"
 )
 
@@ -81,6 +82,8 @@ type ServerUsage struct {
 	PeakMemoryBytes float64 `json:"peakMemoryBytes"`
 	// DiskBytes is the growth of the data directories.
 	DiskBytes float64 `json:"diskBytes"`
+	// DiskWrittenBytes includes what was rewritten or deleted.
+	DiskWrittenBytes float64 `json:"diskWrittenBytes"`
 	// NetworkBytes is the traffic between nodes.
 	NetworkBytes float64 `json:"networkBytes"`
 }
@@ -95,6 +98,7 @@ func (s ServerSample) GetUsageSince(before ServerSample) ServerUsage {
 		usage.MeasuredCount++
 		usage.CPUSeconds += after[cpuMetric] - before[i][cpuMetric]
 		usage.DiskBytes += after[diskMetric] - before[i][diskMetric]
+		usage.DiskWrittenBytes += after[writtenMetric] - before[i][writtenMetric]
 		usage.NetworkBytes += after[networkMetric] - before[i][networkMetric]
 		usage.PeakMemoryBytes = max(usage.PeakMemoryBytes, after[memoryMetric])
 	}

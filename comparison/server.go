@@ -1,0 +1,110 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"time"
+)
+
+const (
+	startTimeout = time.Minute
+	stopTimeout  = 10 * time.Second
+	pollInterval = 100 * time.Millisecond
+)
+
+// installPeers installs PostgreSQL and etcd from conda-forge under prefix,
+// unless prefix/bin already has them.
+func installPeers(ctx context.Context, prefix string) error {
+	_, postgresErr := os.Stat(filepath.Join(prefix, "bin", "postgres"))
+	_, etcdErr := os.Stat(filepath.Join(prefix, "bin", "etcd"))
+	if postgresErr == nil && etcdErr == nil {
+		return nil
+	}
+	// "micromamba create --yes" would replace an existing environment.
+	if _, err := os.Stat(prefix); err == nil {
+		return fmt.Errorf("%s exists but lacks bin/postgres or bin/etcd: remove it or choose another -prefix", prefix)
+	}
+	command := exec.CommandContext(ctx, "micromamba", "create", "--yes", "--prefix", prefix, "--channel", "conda-forge", "postgresql", "etcd")
+	command.Stdout, command.Stderr = os.Stderr, os.Stderr
+	if err := command.Run(); err != nil {
+		return fmt.Errorf("install PostgreSQL and etcd with micromamba: %w", err)
+	}
+	return nil
+}
+
+// findFreePorts returns count distinct loopback ports that were free just now.
+func findFreePorts(count int) ([]int, error) {
+	ports := make([]int, count)
+	for i := range ports {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return nil, err
+		}
+		defer listener.Close()
+		ports[i] = listener.Addr().(*net.TCPAddr).Port
+	}
+	return ports, nil
+}
+
+// servers holds the processes and the data directory of one peer.
+type servers struct {
+	prefix, directory string
+	// credential is the user that runs the processes, or nil for the current one.
+	credential *syscall.Credential
+	processes  []*exec.Cmd
+}
+
+func (s *servers) getLogPath() string { return filepath.Join(s.directory, "log") }
+
+func (s *servers) buildCommand(program string, arguments ...string) *exec.Cmd {
+	command := exec.Command(filepath.Join(s.prefix, "bin", program), arguments...)
+	command.Dir, command.SysProcAttr = s.directory, &syscall.SysProcAttr{Credential: s.credential}
+	return command
+}
+
+func (s *servers) startProcess(program string, arguments ...string) error {
+	log, err := os.OpenFile(s.getLogPath(), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	process := s.buildCommand(program, arguments...)
+	process.Stdout, process.Stderr = log, log
+	if err := process.Start(); err != nil {
+		return err
+	}
+	s.processes = append(s.processes, process)
+	return nil
+}
+
+func (s *servers) waitUntilReady(ctx context.Context, probe func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for err := probe(ctx); err != nil; err = probe(ctx) {
+		if ctx.Err() != nil {
+			log, logErr := os.ReadFile(s.getLogPath())
+			return fmt.Errorf("the server did not become ready: %w\n%s", errors.Join(err, logErr), log)
+		}
+		time.Sleep(pollInterval)
+	}
+	return nil
+}
+
+// Close stops the processes and deletes their data.
+func (s *servers) Close() error {
+	// A process may have exited already, and its exit status does not matter.
+	for _, process := range s.processes {
+		_ = process.Process.Signal(os.Interrupt)
+		defer time.AfterFunc(stopTimeout, func() { _ = process.Process.Signal(syscall.SIGQUIT) }).Stop()
+	}
+	for _, process := range s.processes {
+		_ = process.Wait()
+	}
+	return os.RemoveAll(s.directory)
+}
