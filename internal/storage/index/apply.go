@@ -30,9 +30,11 @@ func (x *Index) Apply(position uint64, timestamp int64, address uint64, record p
 		posting[postingAddress], posting[postingLength] = address+uint64(event.offset), uint64(event.length)
 		posting[postingQuantityLow], posting[postingQuantityHigh] = uint64(event.quantity), uint64(event.quantity>>63)
 		for _, tag := range parser.tags[event.tagStart:event.tagEnd] {
-			active.addPosting(tag, event.eventType, &posting)
+			posting[postingSignature] = tag.signature
+			active.addPosting(tag.fingerprint, event.eventType, &posting)
 		}
 		if parser.isHome {
+			posting[postingSignature] = 0
 			active.addPosting(homeTag, protocol.Fingerprint{}, &posting)
 			active.addPosting(typedHomeTag, event.eventType, &posting)
 		}
@@ -50,12 +52,19 @@ type recordParser struct {
 	digest uint64
 	events []parsedEvent
 	// tags holds the tags that belong to the partition, event by event.
-	tags []protocol.Fingerprint
+	tags []parsedTag
 
 	header protocol.EventHeader
+	// eventTags holds all tags of the event being parsed.
+	eventTags []protocol.Fingerprint
 	// typeName is the latest hashed type, and typeFingerprint its hash.
 	typeName        []byte
 	typeFingerprint protocol.Fingerprint
+}
+
+type parsedTag struct {
+	fingerprint protocol.Fingerprint
+	signature   uint64
 }
 
 type parsedEvent struct {
@@ -97,9 +106,11 @@ func (p *recordParser) parseEvent(config *Config, reader *protocol.RecordReader)
 		p.typeFingerprint = config.Hasher.HashType(p.header.Type)
 	}
 	tagStart := len(p.tags)
-	for _, name := range p.header.Tags {
-		if tag := config.Hasher.HashTag(name); config.Hasher.GetPartition(tag) == config.Partition {
-			p.tags = append(p.tags, tag)
+	p.eventTags = hashTags(p.eventTags, config.Hasher, p.header.Tags)
+	for index, tag := range p.eventTags {
+		if config.Hasher.GetPartition(tag) == config.Partition {
+			signature := computeSignature(p.eventTags[:index]) | computeSignature(p.eventTags[index+1:])
+			p.tags = append(p.tags, parsedTag{fingerprint: tag, signature: signature})
 		}
 	}
 	p.events = append(p.events, parsedEvent{
@@ -110,4 +121,13 @@ func (p *recordParser) parseEvent(config *Config, reader *protocol.RecordReader)
 	p.header.Type = ""
 	clear(p.header.Tags)
 	return nil
+}
+
+// hashTags returns the fingerprints of names, reusing buffer.
+func hashTags(buffer []protocol.Fingerprint, hasher protocol.Hasher, names []string) []protocol.Fingerprint {
+	buffer = buffer[:0]
+	for _, name := range names {
+		buffer = append(buffer, hasher.HashTag(name))
+	}
+	return buffer
 }

@@ -40,6 +40,7 @@ type workload struct {
 	entryCount int
 	// eventsByLength stands in for the log, whose cost is not measured.
 	eventsByLength [512]protocol.EncodedEvent
+	logReadCount   int
 }
 
 func newWorkload() *workload {
@@ -112,6 +113,7 @@ func (w *workload) applyRecords(b *testing.B, apply func(partition int, batch []
 }
 
 func (w *workload) readLog(_ uint64, buffer []byte) error {
+	w.logReadCount++
 	copy(buffer, w.eventsByLength[len(buffer)])
 	return nil
 }
@@ -138,6 +140,11 @@ func (w *workload) runLookups(b *testing.B, execute func(*protocol.Lookup) (prot
 		{"PresentKey", func() protocol.Lookup { return newKeyLookup(1 + w.random.Uint64N(w.head)) }},
 		{"AbsentTag", func() protocol.Lookup { return newTagLookup(protocol.LookupTotal, "no "+w.drawCustomer(), 0) }},
 		{"CustomerTotal", func() protocol.Lookup { return newTagLookup(protocol.LookupTotal, w.drawCustomer(), 0) }},
+		{"CustomerAndShow", func() protocol.Lookup {
+			lookup := newTagLookup(protocol.LookupForward, w.drawCustomer(), 0)
+			lookup.Item.Tags = append(lookup.Item.Tags, benchmarkHasher.HashTag(w.drawShow()))
+			return lookup
+		}},
 		{"ShowTotal", func() protocol.Lookup { return newTagLookup(protocol.LookupTotal, w.drawShow(), 0) }},
 		{"ShowRecentEvent", func() protocol.Lookup { return newTagLookup(protocol.LookupForward, w.drawShow(), w.head-30_000) }},
 		{"HotTotal", func() protocol.Lookup { return newTagLookup(protocol.LookupTotal, "show:hot", 0) }},
@@ -149,6 +156,7 @@ func (w *workload) runLookups(b *testing.B, execute func(*protocol.Lookup) (prot
 				lookups[index] = shape.draw()
 			}
 			foundCount := 0
+			w.logReadCount = 0
 			for index := 0; b.Loop(); index++ {
 				result, err := execute(&lookups[index%len(lookups)])
 				if err != nil {
@@ -159,6 +167,7 @@ func (w *workload) runLookups(b *testing.B, execute func(*protocol.Lookup) (prot
 				}
 			}
 			b.ReportMetric(float64(foundCount)/float64(b.N), "found/op")
+			b.ReportMetric(float64(w.logReadCount)/float64(b.N), "log-reads/op")
 		})
 	}
 }

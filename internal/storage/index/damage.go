@@ -34,8 +34,8 @@ func newIndexDamage(format string, arguments ...any) *DamageError {
 }
 
 // catchDamage encloses every access to the bytes of a run. A disk error under
-// a memory mapping can only surface as a panic, so checksum mismatches take
-// the same route and the readers need no error results.
+// a memory mapping can only surface as a panic, so failed reads and checksum
+// mismatches take the same route and the readers need no error results.
 func catchDamage(access func() error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
@@ -65,22 +65,4 @@ func computeChecksum(unit []byte, offset int) uint32 {
 // writeChecksum fills the last bytes of unit, which starts at the file offset.
 func writeChecksum(unit []byte, offset int) {
 	binary.LittleEndian.PutUint32(unit[len(unit)-checksumBytes:], computeChecksum(unit, offset))
-}
-
-// fileContent is the content of a run file: a sequence of checksummed units.
-type fileContent struct {
-	data []byte
-	path string
-}
-
-// readUnit returns a verified unit with its checksum. It must run under catchDamage.
-func (f *fileContent) readUnit(offset, length int) []byte {
-	if offset < 0 || length < checksumBytes || offset > len(f.data)-length {
-		panic(newIndexDamage("%s: %d bytes at offset %d are outside the file size %d", f.path, length, offset, len(f.data)))
-	}
-	unit := f.data[offset : offset+length]
-	if binary.LittleEndian.Uint32(unit[length-checksumBytes:]) != computeChecksum(unit, offset) {
-		panic(newIndexDamage("%s: checksum mismatch in %d bytes at offset %d", f.path, length, offset))
-	}
-	return unit
 }

@@ -50,3 +50,19 @@ func matchesFilterLine(line *[filterLineBytes]byte, fingerprint protocol.Fingerp
 	}
 	return missing == 0
 }
+
+// A signature is a small Bloom filter over the tags of one event. It lets an
+// item with several tags skip most candidates without reading the log.
+const (
+	signatureWidth      = 24
+	signatureBitsPerTag = 4
+)
+
+func computeSignature(tags []protocol.Fingerprint) (signature uint64) {
+	for _, tag := range tags {
+		for field := range signatureBitsPerTag {
+			signature |= 1 << (tag.Low >> (16 * field) & 0xffff * signatureWidth >> 16)
+		}
+	}
+	return signature
+}

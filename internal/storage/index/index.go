@@ -89,7 +89,7 @@ type Index struct {
 	active *memtable
 	// flushBytes is the size at which active is frozen.
 	flushBytes int
-	// retired runs were replaced by a merge and are still mapped.
+	// retired runs were replaced by a merge and are still open.
 	retired []*run
 
 	// At most one flush and one maintenance job (merge, release or scrub) are
@@ -131,7 +131,7 @@ func (x *Index) Close() {
 	x.releaseIfClosed()
 }
 
-// releaseIfClosed unmaps the runs of a closed index unless a merge may read them.
+// releaseIfClosed releases the runs of a closed index unless a merge may read them.
 func (x *Index) releaseIfClosed() {
 	if x.closed.Load() && !x.maintaining {
 		releaseRuns(x.runs)

@@ -74,12 +74,38 @@ func TestTagWithManyTypesSpansBlocks(t *testing.T) {
 func TestScanStopsAtTheByteBound(t *testing.T) {
 	f := newMemoryFixture(t)
 	for range 6 {
-		f.appendRecord(0, dcb.Event{Type: "A", Tags: localTags[:1], Data: make([]byte, dcb.MaxEventDataBytes)})
+		f.appendRecord(0, dcb.Event{Type: "A", Tags: localTags[:2], Data: make([]byte, dcb.MaxEventDataBytes)})
 	}
-	lookup := protocol.Lookup{Kind: protocol.LookupForward, Item: hashItem(dcb.QueryItem{Tags: localTags[:2]})}
+	lookup := protocol.Lookup{Kind: protocol.LookupTotal, Item: hashItem(dcb.QueryItem{Tags: localTags[:2]})}
 	result, err := f.index.Lookup(&lookup, f.head, f.readLog)
 	require.NoError(t, err)
-	require.Equal(t, protocol.LookupResult{Status: protocol.LookupPartial, Covered: 4, PostingCount: 6}, result)
+	require.Equal(t, protocol.LookupResult{
+		Status: protocol.LookupPartial, Covered: 4, PostingCount: 6, Position: 4, Total: protocol.Total{Count: 4, QuantityLow: 4},
+	}, result)
+}
+
+func TestSignaturesSkipABoundedNumberOfPostingsWithoutReadingTheLog(t *testing.T) {
+	f := newMemoryFixture(t)
+	for range 200 {
+		f.appendRecord(0, dcb.Event{Type: "A", Tags: []string{localTags[0], remoteTags[0]}})
+		require.NoError(t, runJobs(f.index, false))
+	}
+	lookup := protocol.Lookup{Kind: protocol.LookupForward, Item: hashItem(dcb.QueryItem{Tags: []string{localTags[0], remoteTags[1]}})}
+	result, err := f.index.Lookup(&lookup, f.head, nil)
+	require.NoError(t, err)
+	require.Equal(t, protocol.LookupResult{
+		Status: protocol.LookupPartial, Covered: uint64(f.config.MaxScanPostings * skipsPerRead), PostingCount: 200,
+	}, result)
+}
+
+func TestSaturatedSignatureIsResolvedFromTheLog(t *testing.T) {
+	f := newMemoryFixture(t)
+	tags := findTags(0, dcb.MaxEventTags)
+	f.appendRecord(0, dcb.Event{Type: "A", Tags: tags})
+	require.Equal(t, uint64(1<<signatureWidth-1), computeSignature(hashItem(dcb.QueryItem{Tags: tags[1:]}).Tags))
+	for _, other := range []string{remoteTags[0], tags[40]} {
+		require.NoError(t, f.checkItem(dcb.QueryItem{Tags: []string{tags[0], other}}, protocol.Lookup{Kind: protocol.LookupForward}))
+	}
 }
 
 func TestMalformedRecordChangesNothing(t *testing.T) {

@@ -16,6 +16,9 @@ const (
 	// maxEventBytes exceeds the encoding of any valid event. It bounds the
 	// allocation that a malformed posting can cause.
 	maxEventBytes = 8 * dcb.MaxAppendBytes
+	// skipsPerRead is the number of postings rejected by their signature that
+	// count as one log read towards Config.MaxScanPostings.
+	skipsPerRead = 16
 	// arenaBytes is the size of one allocation for returned events.
 	arenaBytes = 16 << 10
 )
@@ -87,6 +90,10 @@ func (x *Index) lookUpItem(lookup *protocol.Lookup, positions positionRange, rea
 // result. The result is partial only if a selected posting remains unread.
 func (x *Index) scanEvents(lookup *protocol.Lookup, selected *selection, read LogReader, result *protocol.LookupResult) (err error) {
 	scan := eventScan{scratch: &x.scratch, hasher: x.config.Hasher, maxPostings: x.config.MaxScanPostings}
+	if len(lookup.Item.Tags) > 1 {
+		scan.otherTags = lookup.Item.Tags[1:]
+		scan.signature = computeSignature(scan.otherTags)
+	}
 	x.visitPostings(selected, lookup.Kind == protocol.LookupBackward, func(posting *row) bool {
 		if scan.hasReachedBound(lookup) {
 			result.Status, result.Covered = protocol.LookupPartial, scan.lastPosition
@@ -106,21 +113,30 @@ type eventScan struct {
 	scratch     *lookupScratch
 	hasher      protocol.Hasher
 	maxPostings int
+	// otherTags are the item's tags after the first, and signature is theirs.
+	otherTags []protocol.Fingerprint
+	signature uint64
 
 	lastPosition           uint64
+	skipCount              int
 	readCount, readBytes   int
 	matchCount, matchBytes int
 }
 
 // hasReachedBound is false before the first event, so a lookup always progresses.
 func (s *eventScan) hasReachedBound(lookup *protocol.Lookup) bool {
-	return s.readCount >= s.maxPostings || s.readBytes >= maxScanBytes ||
+	return s.readCount+s.skipCount/skipsPerRead >= s.maxPostings || s.readBytes >= maxScanBytes ||
 		(lookup.MaxEvents != 0 && s.matchCount >= int(lookup.MaxEvents)) ||
 		(lookup.MaxBytes != 0 && s.matchBytes >= int(lookup.MaxBytes))
 }
 
 // examineEvent reads and verifies the event of posting, and adds it to result if it matches.
 func (s *eventScan) examineEvent(lookup *protocol.Lookup, posting *row, read LogReader, result *protocol.LookupResult) error {
+	s.lastPosition = posting[postingPosition]
+	if s.signature&^posting[postingSignature] != 0 {
+		s.skipCount++
+		return nil
+	}
 	length := int(posting[postingLength])
 	if posting[postingLength] > maxEventBytes {
 		panic(newIndexDamage("posting at position %d has length %d", posting[postingPosition], posting[postingLength]))
@@ -132,10 +148,9 @@ func (s *eventScan) examineEvent(lookup *protocol.Lookup, posting *row, read Log
 	if err := read(posting[postingAddress], event); err != nil {
 		return err
 	}
-	s.lastPosition = posting[postingPosition]
 	s.readCount++
 	s.readBytes += length
-	if isMatch, err := s.matchTags(event, lookup.Item.Tags); !isMatch || err != nil {
+	if isMatch, err := s.matchTags(event); !isMatch || err != nil {
 		return err
 	}
 	s.matchCount++
@@ -151,21 +166,18 @@ func (s *eventScan) examineEvent(lookup *protocol.Lookup, posting *row, read Log
 	return nil
 }
 
-// matchTags verifies event, which has tags[0], and reports whether it has the
-// other tags too. If there are any, it leaves the event's header in scratch.
-func (s *eventScan) matchTags(event protocol.EncodedEvent, tags []protocol.Fingerprint) (bool, error) {
-	if len(tags) <= 1 {
+// matchTags verifies event, and reports whether it has all of otherTags.
+// If there are any, it leaves the event's header in scratch.
+func (s *eventScan) matchTags(event protocol.EncodedEvent) (bool, error) {
+	if len(s.otherTags) == 0 {
 		return true, event.VerifyChecksum()
 	}
 	scratch := s.scratch
 	if err := event.DecodeHeader(&scratch.header); err != nil {
 		return false, err
 	}
-	scratch.tags = scratch.tags[:0]
-	for _, name := range scratch.header.Tags {
-		scratch.tags = append(scratch.tags, s.hasher.HashTag(name))
-	}
-	for _, tag := range tags[1:] {
+	scratch.tags = hashTags(scratch.tags, s.hasher, scratch.header.Tags)
+	for _, tag := range s.otherTags {
 		if !slices.Contains(scratch.tags, tag) {
 			return false, nil
 		}

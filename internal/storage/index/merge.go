@@ -14,14 +14,14 @@ const maxMergeFactor = 4
 var errMergeCanceled = errors.New("merge was canceled because the index is closed")
 
 // PlanMerge returns a job that merges consecutive runs of one level, or that
-// unmaps the inputs of the previous merge. It returns nil if neither is due,
+// releases the inputs of the previous merge. It returns nil if neither is due,
 // or if a merge or scrub is pending.
 func (x *Index) PlanMerge() *Job {
 	if x.maintaining || x.mergeChecked {
 		return nil
 	}
 	if retired := x.retired; len(retired) > 0 {
-		// Unmapping a removed file frees all its pages, which would stall the owner.
+		// Releasing a removed file frees all its pages, which would stall the owner.
 		return newJob(&x.maintaining, func() error { releaseRuns(retired); return nil }, func() { x.retired = nil })
 	}
 	start, end := x.selectMergeInputs()

@@ -52,21 +52,19 @@ type run struct {
 	positionRange
 	// The readers belong to the index's owner. A merge creates its own.
 	keys, terms, postings tableReader
-	fileContent
+	runFile
 	footer runFooter
-	unmap  func()
 }
 
-// openRun maps the run of positions and verifies its footer.
+// openRun opens the run of positions and verifies its footer.
 func openRun(config *Config, positions positionRange) (*run, error) {
-	path := getRunPath(config, positions)
-	data, unmap, err := mapFile(config.FS, path)
+	file, err := openRunFile(config.FS, getRunPath(config, positions))
 	if err != nil {
 		return nil, err
 	}
-	r := &run{positionRange: positions, fileContent: fileContent{data: data, path: path}, unmap: unmap}
+	r := &run{positionRange: positions, runFile: file}
 	if err := catchDamage(func() error { return r.readFooter(computeOwner(config)) }); err != nil {
-		unmap()
+		r.release()
 		return nil, err
 	}
 	r.keys, r.terms, r.postings = r.newReader(keyTable), r.newReader(termTable), r.newReader(postingTable)
@@ -75,7 +73,7 @@ func openRun(config *Config, positions positionRange) (*run, error) {
 
 func (r *run) readFooter(owner uint64) error {
 	footer := &r.footer
-	if _, err := binary.Decode(r.readUnit(len(r.data)-footerBytes, footerBytes), binary.LittleEndian, footer); err != nil {
+	if _, err := binary.Decode(r.viewUnit(len(r.data)-footerBytes, footerBytes), binary.LittleEndian, footer); err != nil {
 		return err
 	}
 	switch {
@@ -99,12 +97,12 @@ func (r *run) readFooter(owner uint64) error {
 }
 
 func (r *run) newReader(table int) tableReader {
-	return tableReader{file: r.fileContent, layout: r.footer.Tables[table], blockShift: r.footer.BlockShift}
+	return tableReader{file: r.runFile, layout: r.footer.Tables[table], blockShift: r.footer.BlockShift}
 }
 
 func releaseRuns(runs []*run) {
 	for _, r := range runs {
-		r.unmap()
+		r.release()
 	}
 }
 
@@ -114,18 +112,6 @@ func (r *run) getFilteredTable(table int) *tableReader {
 		return &r.keys
 	}
 	return &r.terms
-}
-
-// beginLookup reports whether table may hold fingerprint, and if so prepares
-// the run's readers for a new lookup.
-func (r *run) beginLookup(table int, fingerprint protocol.Fingerprint) bool {
-	filtered := r.getFilteredTable(table)
-	if !filtered.mayContain(fingerprint) {
-		return false
-	}
-	filtered.invalidateBlock()
-	r.postings.invalidateBlock()
-	return true
 }
 
 func (r *run) findKey(key protocol.Fingerprint) (row, bool) {

@@ -29,13 +29,14 @@ func (r positionRange) overlaps(other positionRange) bool {
 func (r positionRange) getRange() positionRange { return r }
 
 // maxColumns is the column count of the widest table.
-const maxColumns = 6
+const maxColumns = 7
 
 // row is one entry of a table. Unused columns are zero.
 type row [maxColumns]uint64
 
 // Columns of a posting: the location of one event, or of one record. The
 // quantity is the 128-bit sum over its list, up to and including the posting.
+// Under a real tag, the signature covers the event's other tags.
 const (
 	postingPosition = iota
 	postingTimestamp
@@ -43,6 +44,7 @@ const (
 	postingLength
 	postingQuantityLow
 	postingQuantityHigh
+	postingSignature
 )
 
 // Columns of a term: a tag and a type, with the rows of their posting list.

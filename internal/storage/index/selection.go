@@ -54,7 +54,7 @@ func (x *Index) findSegments(table int, fingerprint protocol.Fingerprint, positi
 	keepLoaded(loaded)
 	x.active.linkEntries()
 	for _, r := range x.runs[start:] {
-		if r.overlaps(positions) && r.beginLookup(table, fingerprint) {
+		if r.overlaps(positions) && r.getFilteredTable(table).mayContain(fingerprint) {
 			segments = append(segments, r)
 		}
 	}

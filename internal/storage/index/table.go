@@ -23,22 +23,18 @@ type tableLayout struct {
 
 // tableReader reads one table. Its methods must run under catchDamage.
 type tableReader struct {
-	file       fileContent
+	file       runFile
 	layout     tableLayout
 	blockShift uint8
-	// block holds the verified rows [blockStart, blockEnd).
+	// block caches the verified rows [blockStart, blockEnd).
 	blockStart, blockEnd int
 	block                block
 }
 
 func (t *tableReader) getRowCount() int { return int(t.layout.RowCount) }
 
-// invalidateBlock makes the next access verify its block again. Mapped bytes
-// can change, so a verification is trusted for one lookup only.
-func (t *tableReader) invalidateBlock() { t.blockEnd = 0 }
-
 func (t *tableReader) readDirectoryEntry(blockNumber int) []byte {
-	return t.file.readUnit(int(t.layout.DirectoryOffset)+blockNumber*directoryEntryBytes, directoryEntryBytes)
+	return t.file.viewUnit(int(t.layout.DirectoryOffset)+blockNumber*directoryEntryBytes, directoryEntryBytes)
 }
 
 // seekRow loads the block of row number, and returns the row's index in it.
@@ -58,8 +54,9 @@ func (t *tableReader) loadBlock(rowNumber int) {
 	offset, length := int(binary.LittleEndian.Uint64(entry[8:])), int(binary.LittleEndian.Uint32(entry[16:]))
 	start := blockNumber << t.blockShift
 	end := min(start+1<<t.blockShift, t.getRowCount())
-	t.invalidateBlock()
-	if !t.block.parseHeader(t.file.readUnit(offset, length), end-start) {
+	// A failed read leaves the buffer overwritten, so no row may refer to it.
+	t.blockEnd = 0
+	if !t.block.parseHeader(t.file.readUnit(t.block.data, offset, length), end-start) {
 		panic(newIndexDamage("%s: block at offset %d is malformed", t.file.path, offset))
 	}
 	t.blockStart, t.blockEnd = start, end
@@ -115,7 +112,7 @@ func (t *tableReader) getMatchingRow(number int, fingerprint protocol.Fingerprin
 
 // mayContain returns false only if no row has fingerprint.
 func (t *tableReader) mayContain(fingerprint protocol.Fingerprint) bool {
-	line := t.file.readUnit(t.locateFilterLine(fingerprint), filterLineBytes)
+	line := t.file.viewUnit(t.locateFilterLine(fingerprint), filterLineBytes)
 	return matchesFilterLine((*[filterLineBytes]byte)(line), fingerprint)
 }
 

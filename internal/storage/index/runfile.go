@@ -1,0 +1,84 @@
+package index
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// runFile is an open run: a sequence of checksummed units. Filters and
+// directories, which are small and probed often, are viewed through a memory
+// mapping. Blocks are read with system calls, which keeps over nine tenths of
+// the file out of the process's resident set.
+type runFile struct {
+	data   []byte
+	path   string
+	reader io.ReaderAt
+	// release invalidates data and reader.
+	release func()
+}
+
+func openRunFile(fs vfs.FS, path string) (runFile, error) {
+	info, err := fs.Stat(path)
+	if err != nil {
+		return runFile{}, err
+	}
+	file, err := fs.Open(path)
+	if err != nil {
+		return runFile{}, err
+	}
+	// A file without a descriptor is already in memory, and is copied.
+	if file.Fd() == vfs.InvalidFd || info.Size() == 0 {
+		defer closeReadOnly(file)
+		data := make([]byte, info.Size())
+		_, err = io.ReadFull(file, data)
+		return runFile{data: data, path: path, reader: bytes.NewReader(data), release: func() {}}, err
+	}
+	data, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		closeReadOnly(file)
+		return runFile{}, fmt.Errorf("mmap %s: %w", path, err)
+	}
+	return runFile{data: data, path: path, reader: file, release: func() {
+		// Munmap fails only for a range that is not a mapping.
+		_ = unix.Munmap(data)
+		closeReadOnly(file)
+	}}, nil
+}
+
+// closeReadOnly closes a file that was not written, so an error loses nothing.
+func closeReadOnly(file vfs.File) { _ = file.Close() }
+
+// viewUnit returns a verified unit from the mapping. It must run under catchDamage.
+func (f *runFile) viewUnit(offset, length int) []byte {
+	f.verifyBounds(offset, length)
+	return f.verifyUnit(f.data[offset:offset+length], offset)
+}
+
+// readUnit returns a verified copy of a unit, reusing buffer. It must run under catchDamage.
+func (f *runFile) readUnit(buffer []byte, offset, length int) []byte {
+	f.verifyBounds(offset, length)
+	unit := slices.Grow(buffer[:0], length)[:length]
+	if _, err := f.reader.ReadAt(unit, int64(offset)); err != nil {
+		panic(newIndexDamage("%s: read %d bytes at offset %d: %w", f.path, length, offset, err))
+	}
+	return f.verifyUnit(unit, offset)
+}
+
+func (f *runFile) verifyBounds(offset, length int) {
+	if offset < 0 || length < checksumBytes || offset > len(f.data)-length {
+		panic(newIndexDamage("%s: %d bytes at offset %d are outside the file size %d", f.path, length, offset, len(f.data)))
+	}
+}
+
+func (f *runFile) verifyUnit(unit []byte, offset int) []byte {
+	if binary.LittleEndian.Uint32(unit[len(unit)-checksumBytes:]) != computeChecksum(unit, offset) {
+		panic(newIndexDamage("%s: checksum mismatch in %d bytes at offset %d", f.path, len(unit), offset))
+	}
+	return unit
+}
