@@ -52,7 +52,7 @@ func (p *movePlanner) planMoves(m *protocol.ClusterMap, now time.Duration) []pro
 			move.Kind = protocol.MoveRelease
 		case partition.Learner == "":
 			continue
-		case !isEligible(m.FindNode(partition.Learner), protocol.RoleStorage) || wouldLoseLiveReplica(m, partition):
+		case !isEligible(m.FindNode(partition.Learner), protocol.RoleStorage) || isBlockingRepair(m, partition):
 			move.Kind = protocol.MoveCancel
 		case p.checkLearnerCaughtUp(partition, id, now):
 			move.Kind = protocol.MoveSwap
@@ -64,9 +64,9 @@ func (p *movePlanner) planMoves(m *protocol.ClusterMap, now time.Duration) []pro
 	return append(moves, p.startMoves(m)...)
 }
 
-// wouldLoseLiveReplica reports whether the move replaces a live replica while a
+// isBlockingRepair reports whether the move replaces a live replica while a
 // dead one, which must be replaced first, remains.
-func wouldLoseLiveReplica(m *protocol.ClusterMap, partition *protocol.Partition) bool {
+func isBlockingRepair(m *protocol.ClusterMap, partition *protocol.Partition) bool {
 	if partition.Source == "" || m.FindNode(partition.Source).Dead {
 		return false
 	}
@@ -79,13 +79,23 @@ func wouldLoseLiveReplica(m *protocol.ClusterMap, partition *protocol.Partition)
 }
 
 // canRelease reports whether the outgoing replica's data is redundant: it may
-// hold one of only two copies of a record committed before the swap.
+// hold one of only two copies of a record committed before the swap. Dead
+// replicas are not awaited, because their repair cannot start before the release.
 func (p *movePlanner) canRelease(m *protocol.ClusterMap, id protocol.PartitionID) bool {
 	partition := &m.Partitions[id]
-	successor := partition.Replicas[len(partition.Replicas)-1]
-	majority, _ := p.progress.getPositions(partition.Replicas, id)
-	return majority >= partition.SwapPosition &&
-		(p.progress.hasReached(successor, id, partition.SwapPosition) || m.FindNode(successor).Dead)
+	reachedCount, awaitedCount := 0, 0
+	for index, replica := range partition.Replicas {
+		switch {
+		case m.FindNode(replica).Dead:
+		case p.progress.hasReached(replica, id, partition.SwapPosition):
+			reachedCount++
+		case index == len(partition.Replicas)-1:
+			return false // The successor is always awaited.
+		default:
+			awaitedCount++
+		}
+	}
+	return reachedCount > len(partition.Replicas)/2 || reachedCount > 0 && awaitedCount == 0
 }
 
 func (p *movePlanner) checkLearnerCaughtUp(partition *protocol.Partition, id protocol.PartitionID, now time.Duration) bool {
