@@ -1,0 +1,42 @@
+# The conflict window
+
+## Problem
+
+The leader decides every append on one core. A table of the latest position per tag answers plain
+conditions, but chains and limits need exact totals, and `customer AND show` must match within one
+event. The goal was 0.5 µs per purchase.
+
+## Design
+
+Each type, tag, (tag, type) pair and key has a list of 64-byte postings in one ring. A posting holds
+the running total before it, and skew-binary jump links find the first posting of a range in
+O(log n). An item with several tags walks its rarest tag. Two hot tags in one item cost time linear
+in the rarer one's events since the checked position.
+
+Eviction options, compared on paper:
+
+| Option | Assessment |
+|---|---|
+| Open addressing with deletion | One more random access per evicted posting. |
+| Two generations of tables | Every miss probes twice, and most probes miss. |
+| Fixed 8-slot buckets that evict their oldest entry | One full bucket would shorten the whole window. |
+| Collision chains through the ring, newest first | Chosen: all links point backwards, so eviction is one assignment. |
+
+## Numbers
+
+`go test ./internal/window -run '^$' -bench .`, on a shared 32-core AMD EPYC with a load average
+near 15. Three alternating runs, in ns per purchase, with the window full:
+
+| Variant | 65,536 events | 524,288 events |
+|---|---|---|
+| Prefetch of buckets within one request | 979, 1154, 928 | 1289, 1765, 1578 |
+| Prefetch of three levels for 16 requests | 721, 842, 778 | 981, 962, 771 |
+| The same with huge pages (chosen) | 787, 764, 718 | 807, 848, 722 |
+| The chosen variant with batches of 1 | | 1100, 1087, 1293 |
+
+The first guess, that bucket misses dominate, was wrong: half of the profile was the postings behind
+the buckets. Huge pages help only the large window.
+
+The goal is missed: 0.8 µs is a quarter of a core at 300,000 purchases/s. The remaining profile is
+22% prefetching postings and 14% buckets that were not prefetched. Not tried: hash bits in the bucket
+word, to skip the posting on a miss; prefetching the guards' own buckets.
