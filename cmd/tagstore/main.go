@@ -31,8 +31,17 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		newDevCommand(),
+		newAppendCommand(),
+		newReadCommand(),
+		newSubscribeCommand(),
+		newCountCommand(),
+		newStatusCommand(),
 		newServeCommand(),
+		newInitCommand(),
+		newDrainCommand(),
+		newRecoverSequencerCommand(),
 		newCertsCommand(),
+		newBenchCommand(),
 		newVersionCommand(),
 	)
 	return root

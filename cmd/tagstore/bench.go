@@ -1,0 +1,158 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wildgate/tagstore/internal/bench"
+	"github.com/wildgate/tagstore/internal/bench/workload"
+)
+
+// benchOptions holds the flags of one bench subcommand.
+type benchOptions struct {
+	connection connectionFlags
+	parameters workload.Parameters
+	worker     bench.WorkerConfig
+	isWorker   bool
+	printJSON  bool
+	nodeCount  int
+
+	// The flags of a run on several machines.
+	startAtUnix            int64
+	shareText              string
+	sendAddress, writePath string
+	listenAddress          string
+	readPaths              []string
+
+	// resolveFlags derives these from the flags.
+	share   bench.Share
+	startAt time.Time
+}
+
+func newBenchCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bench",
+		Short: "Run a benchmark and check every answer",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(
+		newWorkloadCommand(workload.OnSale, "Sell tickets for one hot show and 200,000 others", 1000),
+		newWorkloadCommand(workload.Storm, "Send conflicting appends on one tag, beside uncontended ones", 50_000),
+		newWorkloadCommand(workload.Unique, "Send conditional appends on unique tags", 10_000),
+	)
+	return command
+}
+
+func newWorkloadCommand(name workload.Name, description string, defaultRate float64) *cobra.Command {
+	o := &benchOptions{parameters: workload.Parameters{Workload: name}}
+	command := &cobra.Command{
+		Use:   string(name),
+		Short: description,
+		Long:  description + ".\nWithout --endpoints it starts a temporary cluster. A wrong answer makes it exit with status 1.",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return o.runBench(command) },
+	}
+	o.connection.register(command)
+	flags := command.Flags()
+	flags.Float64Var(&o.parameters.Rate, "rate", defaultRate, "mean arrivals per second")
+	flags.DurationVar(&o.parameters.Duration, "duration", 30*time.Second, "length of the run")
+	flags.IntVar(&o.parameters.ProcessCount, "processes", 16, "client processes, over all machines")
+	flags.Uint64Var(&o.parameters.Seed, "seed", 0, "seed of the arrivals (default: a new one)")
+	flags.IntVar(&o.nodeCount, "nodes", 3, "nodes of the temporary cluster")
+	flags.BoolVar(&o.printJSON, "json", false, "print the report as one JSON object")
+	flags.StringVar(&o.worker.ProfileDirectory, "profile-dir", "", "directory that receives a CPU profile of each client process")
+	flags.BoolVar(&o.isWorker, workerFlagName, false, "run as a client process of another bench command")
+	flags.Lookup(workerFlagName).Hidden = true
+	flags.Lookup("endpoints").Usage = "gRPC addresses, as `HOST:PORT,...` (default: a temporary cluster)"
+	command.MarkFlagsMutuallyExclusive("endpoints", "nodes")
+	if name == workload.OnSale {
+		o.registerOnSaleFlags(command)
+	} else {
+		flags.IntVar(&o.parameters.Concurrency, "concurrency", 0, "run a closed loop with this many operations in flight per process")
+		command.MarkFlagsMutuallyExclusive("rate", "concurrency")
+	}
+	o.registerMachineFlags(command)
+	return command
+}
+
+func (o *benchOptions) registerOnSaleFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar((*string)(&o.parameters.Style), "style", string(workload.StyleDecide), "client style: decide, naive or limit")
+	flags.Uint32Var(&o.parameters.Seats, "seats", 0, "seats of the hot show (default: they never run out)")
+	flags.Uint32Var(&o.parameters.Buyers, "buyers", workload.DefaultBuyers, "distinct customers of the hot show")
+	flags.BoolVar(&o.worker.Decide.DisableChains, "disable-chains", false, "decide style without chains")
+	flags.BoolVar(&o.worker.Decide.DisableForwarding, "disable-forwarding", false, "decide style without command forwarding")
+	flags.BoolVar(&o.worker.Decide.DisableTurns, "disable-turns", false, "decide style without turns")
+}
+
+func (o *benchOptions) registerMachineFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.Int64Var(&o.startAtUnix, "start-at", 0, "several machines: the start of the run, in Unix seconds")
+	flags.StringVar(&o.shareText, "share", "", "several machines: this machine's `INDEX/COUNT`, with INDEX from 0")
+	flags.StringVar(&o.sendAddress, "send-records", "", "with --share: the merging process's `HOST:PORT`")
+	flags.StringVar(&o.writePath, "write-records", "", "with --share: the `FILE` that receives the records")
+	flags.StringVar(&o.listenAddress, "merge-listen", "", "generate no load; merge the records that are sent to `HOST:PORT`")
+	flags.StringSliceVar(&o.readPaths, "merge-files", nil, "generate no load; merge these record `FILES` of a finished run")
+	command.MarkFlagsMutuallyExclusive("send-records", "write-records", "merge-listen", "merge-files")
+}
+
+// resolveFlags validates the flags and derives the remaining options.
+func (o *benchOptions) resolveFlags(command *cobra.Command) error {
+	if o.nodeCount < 1 {
+		return fmt.Errorf("--nodes is %d, expected at least 1", o.nodeCount)
+	}
+	if err := o.resolveMachineFlags(command.Flags().Changed("endpoints")); err != nil {
+		return err
+	}
+	// A JSON number holds 53 bits exactly.
+	runNumber := rand.Uint64N(1 << 53)
+	if !o.startAt.IsZero() {
+		runNumber = uint64(o.startAtUnix)
+	}
+	if !command.Flags().Changed("seed") {
+		o.parameters.Seed = runNumber
+	}
+	o.parameters.RunID = workload.NewRunID(runNumber)
+	o.parameters.Style = workload.Style(strings.ToLower(string(o.parameters.Style)))
+	if err := o.parameters.Validate(); err != nil {
+		return fmt.Errorf("--%w", err)
+	}
+	return nil
+}
+
+func (o *benchOptions) resolveMachineFlags(hasEndpoints bool) (err error) {
+	o.share = bench.WholeRun
+	isShare := o.shareText != ""
+	isDistributed := isShare || o.listenAddress != "" || len(o.readPaths) > 0
+	if o.startAtUnix != 0 {
+		o.startAt = time.Unix(o.startAtUnix, 0)
+	}
+	switch {
+	case isShare != (o.sendAddress != "" || o.writePath != ""):
+		return errors.New("--share must be given together with --send-records or --write-records")
+	case isDistributed && (o.startAt.IsZero() || !hasEndpoints):
+		return errors.New("a run on several machines needs --start-at and --endpoints")
+	case !o.startAt.IsZero() && len(o.readPaths) == 0 && time.Now().After(o.startAt):
+		return fmt.Errorf("--start-at is %d (%v), which has passed", o.startAtUnix, o.startAt)
+	case isShare:
+		o.share, err = parseShare(o.shareText)
+	}
+	return err
+}
+
+func parseShare(text string) (bench.Share, error) {
+	indexText, countText, _ := strings.Cut(text, "/")
+	index, indexErr := strconv.Atoi(indexText)
+	count, countErr := strconv.Atoi(countText)
+	if indexErr != nil || countErr != nil || index < 0 || index >= count {
+		return bench.Share{}, fmt.Errorf("--share is %q, expected INDEX/COUNT with 0 <= INDEX < COUNT", text)
+	}
+	return bench.Share{Index: index, Count: count}, nil
+}

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wildgate/tagstore/internal/bench"
+	"github.com/wildgate/tagstore/internal/bench/measure"
+	"github.com/wildgate/tagstore/internal/bench/workload"
+	"github.com/wildgate/tagstore/internal/localcluster"
+)
+
+// workerFlagName is the flag that a bench command adds to its own command line
+// to start a client process.
+const workerFlagName = "worker"
+
+func (o *benchOptions) runBench(command *cobra.Command) (err error) {
+	ctx := command.Context()
+	if o.worker.Client, err = o.connection.buildConfig(); err != nil {
+		return err
+	}
+	if o.isWorker {
+		return bench.RunWorker(ctx, o.worker, command.InOrStdin(), command.OutOrStdout())
+	}
+	if err := o.resolveFlags(command); err != nil {
+		return err
+	}
+	defer bench.TuneMergerGC()()
+	if command.Flags().Changed("endpoints") {
+		return o.runOnCluster(command)
+	}
+	directory, err := os.MkdirTemp("", "tagstore-bench-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	fmt.Fprintf(command.ErrOrStderr(), "Starting a temporary cluster of %d nodes in %s\n", o.nodeCount, directory)
+	cluster, err := localcluster.Start(ctx, localcluster.Config{Directory: directory, NodeCount: o.nodeCount})
+	if err != nil {
+		return err
+	}
+	defer cluster.Stop()
+	o.worker.Client.Endpoints = cluster.GRPCEndpoints()
+	err = o.runOnCluster(command)
+	for index := range o.nodeCount {
+		if ctx.Err() == nil && !cluster.IsRunning(index) {
+			fmt.Fprintf(command.ErrOrStderr(), "Node %d exited during the run. Its log ends with:\n%s\n", index, cluster.ReadLogTail(index))
+		}
+	}
+	return err
+}
+
+func (o *benchOptions) runOnCluster(command *cobra.Command) error {
+	ctx := command.Context()
+	cluster, err := bench.ConnectCluster(ctx, o.worker.Client)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	gateways := cluster.GetGateways()
+	benchmark := bench.Benchmark{Plan: workload.NewPlan(o.parameters), Target: cluster.GetTarget(), StartAt: o.startAt, Progress: command.ErrOrStderr()}
+	if benchmark.Generator, err = o.newGenerator(benchmark.Plan, gateways); err != nil {
+		return err
+	}
+	if o.shareText != "" {
+		return o.runShare(ctx, benchmark)
+	}
+	hardware, err := measure.ProbeHardware(ctx, gateways[0])
+	if err != nil {
+		return fmt.Errorf("probe the hardware: %w", err)
+	}
+	report, err := benchmark.Run(ctx)
+	if err != nil {
+		return err
+	}
+	report.Hardware = hardware
+	if o.printJSON {
+		err = json.NewEncoder(command.OutOrStdout()).Encode(report)
+	} else {
+		err = report.WriteText(command.OutOrStdout())
+	}
+	return errors.Join(err, report.GetFailure())
+}
+
+func (o *benchOptions) newGenerator(plan *workload.Plan, gateways []string) (bench.Generator, error) {
+	if len(o.readPaths) > 0 {
+		return bench.NewFileGenerator(o.readPaths), nil
+	}
+	if o.listenAddress != "" {
+		listener, err := net.Listen("tcp", o.listenAddress)
+		if err != nil {
+			return nil, fmt.Errorf("--merge-listen: %w", err)
+		}
+		return bench.NewListenerGenerator(plan, listener), nil
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	workerCommand := slices.Concat([]string{executable}, os.Args[1:], []string{"--" + workerFlagName})
+	return bench.NewProcessGenerator(plan, o.share, workerCommand, gateways), nil
+}
+
+func (o *benchOptions) runShare(ctx context.Context, benchmark bench.Benchmark) (err error) {
+	var output io.WriteCloser
+	if o.writePath != "" {
+		output, err = os.Create(o.writePath)
+	} else {
+		output, err = bench.DialMerger(ctx, o.sendAddress, o.startAt)
+	}
+	if err != nil {
+		return fmt.Errorf("open the destination of the records: %w", err)
+	}
+	return errors.Join(benchmark.RunShare(ctx, output), output.Close())
+}
