@@ -33,9 +33,9 @@ const (
 	keepaliveTimeout  = 2 * time.Second
 	// idleTimeout closes a link that has had nothing to send.
 	idleTimeout = 30 * time.Second
-	// framesPerCoreSecond and frameBurst are the node's frame budget. A frame
-	// costs up to 40 µs on a small virtual machine, so sending takes at most
-	// about a tenth of the processor.
+	// framesPerCoreSecond and frameBurst are the node's frame budget. A small
+	// round trip costs about 75 µs on a small virtual machine, so frames take at
+	// most about a fifth of its processor.
 	framesPerCoreSecond = 2500
 	frameBurst          = 256
 	// warningInterval limits the rate of log records about bad connections.

@@ -28,14 +28,14 @@ type testNode struct {
 	deliveries chan delivery
 }
 
-func openListener(t *testing.T) (net.Listener, protocol.Address) {
+func openListener(t testing.TB) (net.Listener, protocol.Address) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = listener.Close() })
 	return listener, protocol.Address{Node: protocol.NodeID(listener.Addr().String()), Actor: protocol.ActorReplica}
 }
 
-func startTestNode(t *testing.T, clusterID uint64) *testNode {
+func startTestNode(t testing.TB, clusterID uint64) *testNode {
 	listener, address := openListener(t)
 	node := &testNode{address: address, deliveries: make(chan delivery, 1<<16)}
 	node.Transport = Start(Config{
@@ -48,7 +48,7 @@ func startTestNode(t *testing.T, clusterID uint64) *testNode {
 	return node
 }
 
-func (n *testNode) receiveDelivery(t *testing.T) delivery {
+func (n *testNode) receiveDelivery(t testing.TB) delivery {
 	select {
 	case received := <-n.deliveries:
 		return received

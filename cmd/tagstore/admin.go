@@ -1,0 +1,115 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/admin"
+)
+
+const drainPollInterval = 250 * time.Millisecond
+
+// newAdminCommand completes command with the flags that select a node, and with run.
+func newAdminCommand(command *cobra.Command, run func(ctx context.Context, client *admin.Client, output io.Writer, arguments []string) error) *cobra.Command {
+	var connection connectionFlags
+	var client admin.Client
+	connection.registerCredentials(command)
+	command.Flags().StringVar(&client.Address, "http-address", "127.0.0.1:7400", "HTTP address of a node")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		config, err := connection.buildConfig()
+		if err != nil {
+			return err
+		}
+		client.TLS, client.Token = config.TLS, config.Token
+		return run(command.Context(), &client, command.OutOrStdout(), arguments)
+	}
+	return command
+}
+
+func newInitCommand() *cobra.Command {
+	var request admin.InitRequest
+	command := newAdminCommand(&cobra.Command{
+		Use:   "init",
+		Short: "Found a cluster from running, uninitialized nodes",
+		Args:  cobra.NoArgs,
+	}, func(ctx context.Context, client *admin.Client, output io.Writer, _ []string) error {
+		fmt.Fprintf(output, "Waiting for %d nodes to find each other.\n", request.NodeCount)
+		if err := client.Initialize(ctx, request); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(output, "Initialized a cluster with %d partitions.\n", request.PartitionCount)
+		return err
+	})
+	command.Flags().IntVar(&request.NodeCount, "nodes", 3, "number of nodes to wait for")
+	command.Flags().IntVar(&request.PartitionCount, "partitions", admin.DefaultPartitionCount, "partition count, which cannot change later")
+	return command
+}
+
+func newDrainCommand() *cobra.Command {
+	var shouldWait bool
+	command := newAdminCommand(&cobra.Command{
+		Use:   "drain PEER_ADDRESS",
+		Short: "Move a node's replicas and vote elsewhere, and remove it from the cluster",
+		Args:  cobra.ExactArgs(1),
+	}, func(ctx context.Context, client *admin.Client, output io.Writer, arguments []string) error {
+		if err := client.Drain(ctx, admin.DrainRequest{Node: arguments[0]}); err != nil {
+			return err
+		}
+		fmt.Fprintf(output, "Node %s is draining. That continues without this command.\n", arguments[0])
+		if !shouldWait {
+			return nil
+		}
+		return waitUntilRemoved(ctx, client, output, arguments[0])
+	})
+	command.Flags().BoolVar(&shouldWait, "wait", true, "report progress until the node is removed")
+	return command
+}
+
+func waitUntilRemoved(ctx context.Context, client *admin.Client, output io.Writer, peerAddress string) error {
+	for reportedCount := -1; ; time.Sleep(drainPollInterval) {
+		status, err := client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		// A node that has just restarted lists no nodes at all.
+		if len(status.Nodes) == 0 {
+			continue
+		}
+		if !slices.ContainsFunc(status.Nodes, func(node dcb.NodeStatus) bool { return node.PeerAddress == peerAddress }) {
+			_, err := fmt.Fprintf(output, "Node %s is removed and can be stopped.\n", peerAddress)
+			return err
+		}
+		hosted := slices.DeleteFunc(status.Partitions, func(partition dcb.PartitionStatus) bool { return !slices.Contains(partition.Replicas, peerAddress) })
+		if len(hosted) != reportedCount {
+			reportedCount = len(hosted)
+			fmt.Fprintf(output, "Replicas left: %d\n", reportedCount)
+		}
+	}
+}
+
+func newRecoverSequencerCommand() *cobra.Command {
+	var acceptsDataLoss bool
+	command := newAdminCommand(&cobra.Command{
+		Use:   "recover-sequencer",
+		Short: "Let a restarted voter vote although the voters that it waits for are lost",
+		Args:  cobra.NoArgs,
+	}, func(ctx context.Context, client *admin.Client, output io.Writer, _ []string) error {
+		if !acceptsDataLoss {
+			return errors.New("if this voter's disk is empty or an old copy, confirmed commits may be lost; start the missing voters, or pass --accept-data-loss")
+		}
+		if err := client.RecoverSequencer(ctx); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintln(output, "The voter now trusts its log. Repeat this on each voter that still waits.")
+		return err
+	})
+	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "confirm that commits held only by the lost voters may be lost")
+	return command
+}

@@ -1,0 +1,146 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.yaml.in/yaml/v3"
+
+	"github.com/wildgate/tagstore/client"
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/admin"
+	"github.com/wildgate/tagstore/internal/localcluster"
+	"github.com/wildgate/tagstore/internal/localcluster/clustertest"
+	"github.com/wildgate/tagstore/internal/node"
+	"github.com/wildgate/tagstore/internal/transport/handshake"
+)
+
+const operatorTestTimeout = time.Minute
+
+func runOperatorCommand(t *testing.T, arguments ...string) error {
+	ctx, cancel := context.WithTimeout(t.Context(), operatorTestTimeout)
+	defer cancel()
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetOut(t.Output())
+	return root.ExecuteContext(ctx)
+}
+
+// appendAndCountEvents appends one event and reads the whole log.
+func appendAndCountEvents(t *testing.T, config client.Config) int {
+	config.RetryTimeout = operatorTestTimeout
+	store, err := client.Connect(t.Context(), config)
+	require.NoError(t, err)
+	defer store.Close()
+	_, err = store.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "Created", Tags: []string{"a"}}}})
+	require.NoError(t, err)
+	page, err := store.Read(t.Context(), dcb.ReadRequest{})
+	require.NoError(t, err)
+	return len(page.Events)
+}
+
+type testCredentials struct {
+	directory   string
+	authorities *x509.CertPool
+	certificate tls.Certificate
+	tokens      []node.TokenEntry
+}
+
+func createTestCredentials(t *testing.T, directory string) (created testCredentials) {
+	require.NoError(t, runOperatorCommand(t, "certs", "--output-dir", directory, "localhost,127.0.0.1"))
+	readFile := func(name string) []byte {
+		content, err := os.ReadFile(filepath.Join(directory, name))
+		require.NoError(t, err)
+		return content
+	}
+	certificate, err := tls.X509KeyPair(readFile("localhost.crt"), readFile("localhost.key"))
+	require.NoError(t, err)
+	created = testCredentials{directory: directory, authorities: x509.NewCertPool(), certificate: certificate}
+	require.True(t, created.authorities.AppendCertsFromPEM(readFile("ca.crt")))
+	require.NoError(t, yaml.Unmarshal(readFile("tokens.yaml"), &created.tokens))
+	return created
+}
+
+func TestCertsKeepsExistingFilesAndRefusesInvalidHosts(t *testing.T) {
+	first := createTestCredentials(t, t.TempDir())
+	second := createTestCredentials(t, first.directory)
+	require.True(t, first.authorities.Equal(second.authorities))
+	require.Equal(t, first.certificate.Certificate, second.certificate.Certificate)
+	require.Equal(t, first.tokens, second.tokens)
+	for _, host := range []string{"a/b", "db1:7402", "ca", ""} {
+		require.ErrorContains(t, runOperatorCommand(t, "certs", "--output-dir", first.directory, host), "must be an IP address or a DNS name")
+	}
+}
+
+func TestSecuredClusterRequiresTokensAndPeerCertificates(t *testing.T) {
+	directory := t.TempDir()
+	own, foreign := createTestCredentials(t, directory), createTestCredentials(t, t.TempDir())
+	clientTLS := &tls.Config{RootCAs: own.authorities}
+	operatorToken, applicationToken := own.tokens[0].Secret, own.tokens[1].Secret
+	cluster := clustertest.Start(t, localcluster.Config{PartitionCount: 4, TLS: clientTLS, Token: operatorToken, ServeArguments: []string{
+		"--tls-ca", directory + "/ca.crt", "--tls-cert", directory + "/localhost.crt", "--tls-key", directory + "/localhost.key",
+		"--tokens-file", directory + "/tokens.yaml",
+	}})
+	require.Equal(t, 1, appendAndCountEvents(t, client.Config{Endpoints: cluster.GRPCEndpoints(), TLS: clientTLS, Token: applicationToken}))
+
+	target := cluster.Nodes()[0]
+	runInit := func(token string) error {
+		return runOperatorCommand(t, "init", "--http-address", target.HTTPAddress, "--tls-ca", directory+"/ca.crt", "--token", token)
+	}
+	require.ErrorContains(t, runInit(""), "401")
+	require.ErrorContains(t, runInit(applicationToken), "403")
+	require.ErrorIs(t, runInit(operatorToken), admin.ErrAlreadyInitialized)
+
+	readPeerHello := func(certificates ...tls.Certificate) error {
+		config := &tls.Config{RootCAs: own.authorities, Certificates: certificates}
+		connection, err := tls.DialWithDialer(&net.Dialer{Timeout: operatorTestTimeout}, "tcp", target.PeerAddress, config)
+		require.NoError(t, err)
+		defer connection.Close()
+		_, err = handshake.Read(connection)
+		return err
+	}
+	require.NoError(t, readPeerHello(own.certificate))
+	require.ErrorContains(t, readPeerHello(), "certificate required")
+	require.ErrorContains(t, readPeerHello(foreign.certificate), "unknown certificate authority")
+}
+
+func TestDrainReplacesVoterWithAddedNode(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{PartitionCount: 2})
+	require.Equal(t, 1, appendAndCountEvents(t, client.Config{Endpoints: cluster.GRPCEndpoints()}))
+	added, err := cluster.AddNode()
+	require.NoError(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), operatorTestTimeout)
+	defer cancel()
+	require.NoError(t, cluster.WaitUntilReady(ctx, added))
+
+	drained := cluster.Nodes()[0]
+	require.NoError(t, runOperatorCommand(t, "drain", "--http-address", drained.HTTPAddress, drained.PeerAddress))
+	require.NoError(t, cluster.StopNode(0))
+	require.NoError(t, cluster.KillNode(1))
+	require.Equal(t, 2, appendAndCountEvents(t, client.Config{Endpoints: cluster.GRPCEndpoints()[added:]}))
+}
+
+func TestRecoverSequencerResumesWithoutLostVoter(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{PartitionCount: 2})
+	require.Equal(t, 1, appendAndCountEvents(t, client.Config{Endpoints: cluster.GRPCEndpoints()}))
+	for index := range cluster.Nodes() {
+		require.NoError(t, cluster.KillNode(index))
+	}
+	survivors := cluster.Nodes()[:2]
+	for index, survivor := range survivors {
+		require.NoError(t, cluster.RestartNode(index))
+		require.Eventually(t, func() bool { return cluster.NewAdminClient(index).CheckHealth(t.Context()) == nil }, operatorTestTimeout, 20*time.Millisecond)
+		require.ErrorContains(t, runOperatorCommand(t, "recover-sequencer", "--http-address", survivor.HTTPAddress), "--accept-data-loss")
+	}
+	for _, survivor := range survivors {
+		require.NoError(t, runOperatorCommand(t, "recover-sequencer", "--http-address", survivor.HTTPAddress, "--accept-data-loss"))
+	}
+	require.Equal(t, 2, appendAndCountEvents(t, client.Config{Endpoints: cluster.GRPCEndpoints()[:2]}))
+}
