@@ -1,52 +1,72 @@
 package index
 
-import (
-	"cmp"
-
-	"github.com/wildgate/tagstore/internal/protocol"
-)
+import "github.com/wildgate/tagstore/internal/protocol"
 
 // DetachedScan is the part of a lookup that reads the log. It holds copies of
 // its postings, so it may run on any goroutine while the index changes.
 type DetachedScan struct {
-	lookup   *protocol.Lookup
-	hasher   protocol.Hasher
-	postings []row
-	// isTruncated is set if the lookup selects more than postings.
-	isTruncated bool
-	readBytes   int
-	result      protocol.LookupResult
+	lookup *protocol.Lookup
+	// start is the scan before its first posting.
+	start eventScan
+	// postings omits those that their signature excludes.
+	postings  []row
+	readBytes int
+	// lastPosition is that of the last planned posting, omitted or not.
+	lastPosition uint64
+	// result is the outcome, without the matches, if all postings are read.
+	result protocol.LookupResult
+}
+
+func (x *Index) newEventScan(lookup *protocol.Lookup, scratch *lookupScratch) eventScan {
+	scan := eventScan{scratch: scratch, hasher: x.config.Hasher, maxPostings: x.config.MaxScanPostings}
+	if len(lookup.Item.Tags) > 1 {
+		scan.otherTags = lookup.Item.Tags[1:]
+		scan.signature = computeSignature(scan.otherTags)
+	}
+	return scan
 }
 
 // PlanScan detaches a lookup for which Lookup called its LogReader. Running the
 // scan gives the result that Lookup would have given.
 func (x *Index) PlanScan(lookup *protocol.Lookup, applied uint64) (*DetachedScan, error) {
 	positions := positionRange{after: lookup.After, through: cmp.Or(lookup.Through, applied)}
-	selected := newSelection(&lookup.Item, positions)
-	scan := &DetachedScan{lookup: lookup, hasher: x.config.Hasher, result: protocol.LookupResult{ID: lookup.ID, Covered: positions.through}}
-	// bounds counts a posting as a match only if it is certain to be one.
-	bounds, hasOtherTags := eventScan{maxPostings: x.config.MaxScanPostings}, len(lookup.Item.Tags) > 1
+	selected, bounds := newSelection(&lookup.Item, positions), x.newEventScan(lookup, nil)
+	scan := &DetachedScan{lookup: lookup, start: bounds, result: protocol.LookupResult{ID: lookup.ID, Covered: positions.through}}
 	err := x.readSegments(func() error {
-		if hasOtherTags {
+		if len(bounds.otherTags) > 0 {
 			candidates, _ := x.sumPostings(&selected)
 			scan.result.PostingCount = candidates.Count
 		}
 		x.visitPostings(&selected, lookup.Kind == protocol.LookupBackward, func(posting *row) bool {
-			if scan.isTruncated = bounds.hasReachedBound(lookup); scan.isTruncated {
+			if bounds.hasReachedBound(lookup) {
+				scan.result.Status, scan.result.Covered = protocol.LookupPartial, bounds.lastPosition
 				return false
 			}
-			scan.postings = append(scan.postings, *posting)
-			bounds.readCount++
-			bounds.readBytes += int(posting[postingLength])
-			if !hasOtherTags {
-				bounds.matchCount, bounds.matchBytes = bounds.readCount, bounds.readBytes
+			if bounds.countPosting(posting) {
+				scan.postings = append(scan.postings, *posting)
 			}
 			return true
 		})
 		return nil
 	})
-	scan.readBytes = bounds.readBytes
+	scan.readBytes, scan.lastPosition = bounds.readBytes, bounds.lastPosition
 	return scan, err
+}
+
+// countPosting advances the scan like examineEvent but without reading, so it
+// counts a match only if that is certain.
+func (s *eventScan) countPosting(posting *row) (needsRead bool) {
+	s.lastPosition = posting[postingPosition]
+	if s.signature&^posting[postingSignature] != 0 {
+		s.skipCount++
+		return false
+	}
+	s.readCount++
+	s.readBytes += int(posting[postingLength])
+	if len(s.otherTags) == 0 {
+		s.matchCount, s.matchBytes = s.readCount, s.readBytes
+	}
+	return true
 }
 
 // GetReadBytes returns the most bytes that Run reads from the log.
@@ -54,13 +74,15 @@ func (s *DetachedScan) GetReadBytes() int { return s.readBytes }
 
 // Run reads the events. It reports damage as Lookup does.
 func (s *DetachedScan) Run(read LogReader) (protocol.LookupResult, error) {
-	scratch := lookupScratch{arena: make([]byte, min(s.readBytes, maxScanBytes))}
-	scan, result := eventScan{scratch: &scratch, hasher: s.hasher, maxPostings: len(s.postings)}, s.result
+	scan, result := s.start, s.result
+	scan.scratch = &lookupScratch{arena: make([]byte, min(s.readBytes, maxScanBytes))}
 	err := catchDamage(func() error {
-		for !scan.hasReachedBound(s.lookup) {
-			posting := &s.postings[scan.readCount]
-			if cause := scan.examineEvent(s.lookup, posting, read, &result); cause != nil {
-				event := newRecordLocation(posting)
+		for index := range s.postings {
+			if scan.hasReachedBound(s.lookup) {
+				break
+			}
+			if cause := scan.examineEvent(s.lookup, &s.postings[index], read, &result); cause != nil {
+				event := newRecordLocation(&s.postings[index])
 				return &DamageError{InLog: true, Position: event.Position, Address: event.Address, Length: event.Length, Cause: cause}
 			}
 		}
@@ -69,7 +91,7 @@ func (s *DetachedScan) Run(read LogReader) (protocol.LookupResult, error) {
 	if err != nil {
 		return protocol.LookupResult{ID: s.lookup.ID, Status: protocol.LookupUnavailable}, err
 	}
-	if s.isTruncated || scan.readCount < len(s.postings) {
+	if scan.hasReachedBound(s.lookup) && scan.lastPosition != s.lastPosition {
 		result.Status, result.Covered = protocol.LookupPartial, scan.lastPosition
 	}
 	return result, nil

@@ -200,13 +200,31 @@ func (f *fixture) computeExpected(kind protocol.LookupKind, item dcb.QueryItem, 
 	return expected
 }
 
-// checkItem continues lookup as a gateway does, and compares the joined answer with the model's.
+type lookupExecutor func(*protocol.Lookup) (protocol.LookupResult, error)
+
+func (f *fixture) executeDirectly(lookup *protocol.Lookup) (protocol.LookupResult, error) {
+	return f.index.Lookup(lookup, f.head, f.readLog)
+}
+
+func (f *fixture) executeDetached(lookup *protocol.Lookup) (protocol.LookupResult, error) {
+	scan, err := f.index.PlanScan(lookup, f.head)
+	if err != nil {
+		return protocol.LookupResult{ID: lookup.ID, Status: protocol.LookupUnavailable}, err
+	}
+	return scan.Run(f.readLog)
+}
+
 func (f *fixture) checkItem(item dcb.QueryItem, lookup protocol.Lookup) error {
+	return errors.Join(f.checkExecutor(item, lookup, f.executeDirectly), f.checkExecutor(item, lookup, f.executeDetached))
+}
+
+// checkExecutor continues lookup as a gateway does, and compares the joined answer with the model's.
+func (f *fixture) checkExecutor(item dcb.QueryItem, lookup protocol.Lookup, execute lookupExecutor) error {
 	expected := f.computeExpected(lookup.Kind, item, lookup.After, lookup.Through)
 	lookup.Item = hashItem(item)
 	var actual answer
 	for {
-		result, err := f.index.Lookup(&lookup, f.head, f.readLog)
+		result, err := execute(&lookup)
 		if err != nil {
 			require.Equal(f.t, protocol.LookupResult{ID: lookup.ID, Status: protocol.LookupUnavailable}, result)
 			return err

@@ -18,10 +18,13 @@ func drawSubset(t *rapid.T, names []string, maxCount int) []string {
 	return rapid.SliceOfNDistinct(rapid.SampledFrom(names), 0, maxCount, rapid.ID).Draw(t, "names")
 }
 
+// saturatingTags fill a signature, so that only the log tells whether an event matches.
+var saturatingTags = findTags(1, 24)[len(remoteTags):]
+
 var eventGenerator = rapid.Custom(func(t *rapid.T) dcb.Event {
 	return dcb.Event{
 		Type:     rapid.SampledFrom(allTypes).Draw(t, "type"),
-		Tags:     drawSubset(t, allTags, 4),
+		Tags:     append(drawSubset(t, allTags, 4), rapid.SampledFrom([][]string{nil, nil, nil, saturatingTags}).Draw(t, "more tags")...),
 		Data:     rapid.SliceOfN(rapid.Byte(), 0, 5).Draw(t, "data"),
 		Quantity: rapid.Ptr(rapid.Int64(), true).Draw(t, "quantity"),
 	}

@@ -1,0 +1,127 @@
+package index
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+const (
+	// maxScanBytes stops a lookup after the event with which it has read as
+	// many bytes from the log.
+	maxScanBytes = 4 << 20
+	// maxEventBytes exceeds the encoding of any valid event. It bounds the
+	// allocation that a malformed posting can cause.
+	maxEventBytes = 8 * dcb.MaxAppendBytes
+	// skipsPerRead is the number of postings rejected by their signature that
+	// count as one log read towards Config.MaxScanPostings.
+	skipsPerRead = 16
+	// arenaBytes is the size of one allocation for returned events.
+	arenaBytes = 16 << 10
+)
+
+// eventScan is the progress of one lookup through the log.
+type eventScan struct {
+	scratch *lookupScratch
+	hasher  protocol.Hasher
+	// otherTags are the item's tags after the first.
+	otherTags                                  []protocol.Fingerprint
+	isTotal                                    bool
+	maxReadCount, maxMatchCount, maxMatchBytes int
+
+	lastPosition           uint64
+	skipCount              int
+	readCount, readBytes   int
+	matchCount, matchBytes int
+}
+
+func (x *Index) newEventScan(lookup *protocol.Lookup) eventScan {
+	return eventScan{
+		scratch:       &x.scratch,
+		hasher:        x.config.Hasher,
+		otherTags:     lookup.Item.Tags[min(1, len(lookup.Item.Tags)):],
+		isTotal:       lookup.Kind == protocol.LookupTotal,
+		maxReadCount:  x.config.MaxScanPostings,
+		maxMatchCount: cmp.Or(int(lookup.MaxEvents), math.MaxInt),
+		maxMatchBytes: cmp.Or(int(lookup.MaxBytes), math.MaxInt),
+	}
+}
+
+// advanceTo reports whether the scan may handle posting, and otherwise marks
+// result as partial. It accepts the first posting, so a lookup always progresses.
+func (s *eventScan) advanceTo(posting *row, result *protocol.LookupResult) bool {
+	if s.readCount+s.skipCount/skipsPerRead >= s.maxReadCount || s.readBytes >= maxScanBytes ||
+		s.matchCount >= s.maxMatchCount || s.matchBytes >= s.maxMatchBytes {
+		result.Status, result.Covered = protocol.LookupPartial, s.lastPosition
+		return false
+	}
+	s.lastPosition = posting[postingPosition]
+	return true
+}
+
+// countRead accounts for reading the event of posting, and returns its length.
+// It must run under catchDamage.
+func (s *eventScan) countRead(posting *row) int {
+	length := posting[postingLength]
+	if length > maxEventBytes {
+		panic(newIndexDamage("posting at position %d has length %d", posting[postingPosition], length))
+	}
+	s.readCount++
+	s.readBytes += int(length)
+	return int(length)
+}
+
+func (s *eventScan) countMatch(length int) {
+	s.matchCount++
+	if !s.isTotal {
+		s.matchBytes += length
+	}
+}
+
+// examineEvent reads and verifies the event of posting, and adds it to result if it matches.
+func (s *eventScan) examineEvent(posting *row, read LogReader, result *protocol.LookupResult) error {
+	length, location := s.countRead(posting), newRecordLocation(posting)
+	if len(s.scratch.arena) < length {
+		s.scratch.arena = make([]byte, max(length, arenaBytes))
+	}
+	event := protocol.EncodedEvent(s.scratch.arena[:length:length])
+	isMatch, err := false, read(location.Address, event)
+	if err == nil {
+		isMatch, err = s.matchTags(event)
+	}
+	switch {
+	case err != nil:
+		return &DamageError{InLog: true, Position: location.Position, Address: location.Address, Length: location.Length, Cause: err}
+	case !isMatch:
+		return nil
+	case s.isTotal:
+		result.Total, result.Position = result.Total.Add(protocol.NewTotal(s.scratch.header.Quantity)), location.Position
+	default:
+		s.scratch.arena = s.scratch.arena[length:]
+		result.Events = append(result.Events, protocol.StoredEvent{Position: location.Position, Timestamp: location.Timestamp, Event: event})
+	}
+	s.countMatch(length)
+	return nil
+}
+
+// matchTags verifies event, and reports whether it has all of otherTags.
+// If there are any, it leaves the event's header in scratch.
+func (s *eventScan) matchTags(event protocol.EncodedEvent) (bool, error) {
+	if len(s.otherTags) == 0 {
+		return true, event.VerifyChecksum()
+	}
+	scratch := s.scratch
+	if err := event.DecodeHeader(&scratch.header); err != nil {
+		return false, err
+	}
+	scratch.tags = hashTags(scratch.tags, s.hasher, scratch.header.Tags)
+	for _, tag := range s.otherTags {
+		if !slices.Contains(scratch.tags, tag) {
+			return false, nil
+		}
+	}
+	return true, nil
+}
