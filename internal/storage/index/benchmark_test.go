@@ -131,7 +131,7 @@ func newTagLookup(kind protocol.LookupKind, name string, after uint64) protocol.
 	}
 }
 
-func (w *workload) runLookups(b *testing.B, execute lookupExecutor) {
+func (w *workload) runLookups(b *testing.B, execute func(*protocol.Lookup) (protocol.LookupResult, error)) {
 	for _, shape := range []struct {
 		name string
 		draw func() protocol.Lookup

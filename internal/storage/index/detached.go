@@ -9,12 +9,14 @@ type DetachedScan struct {
 	scan      eventScan
 	postings  []row
 	readBytes int
+	// lastPosition is that of the last posting that was planned or skipped.
+	lastPosition uint64
 	// result is the answer if none of postings matches.
 	result protocol.LookupResult
 }
 
 // PlanScan detaches a lookup of any kind but LookupKey. Running the scan gives
-// the events or the total that Lookup would have given.
+// the result that Lookup would have given.
 func (x *Index) PlanScan(lookup *protocol.Lookup, applied uint64) (*DetachedScan, error) {
 	positions, result := beginLookup(lookup, applied)
 	bounds := x.newEventScan(lookup)
@@ -31,7 +33,7 @@ func (x *Index) PlanScan(lookup *protocol.Lookup, applied uint64) (*DetachedScan
 		})
 		return nil
 	})
-	planned.readBytes = bounds.readBytes
+	planned.readBytes, planned.lastPosition = bounds.readBytes, bounds.lastPosition
 	return planned, err
 }
 
@@ -43,10 +45,14 @@ func (s *DetachedScan) Run(read LogReader) (protocol.LookupResult, error) {
 	scan, result := s.scan, s.result
 	scan.scratch = &lookupScratch{arena: make([]byte, min(s.readBytes, maxScanBytes))}
 	// PlanScan has verified the lengths, so countRead cannot panic.
-	for index := 0; index < len(s.postings) && scan.advanceTo(&s.postings[index], &result); index++ {
+	for index := 0; index < len(s.postings) && scan.advanceTo(s.postings[index][postingPosition], &result); index++ {
 		if err := scan.examineEvent(&s.postings[index], read, &result); err != nil {
 			return protocol.LookupResult{ID: result.ID, Status: protocol.LookupUnavailable}, err
 		}
+	}
+	if scan.lastPosition != s.lastPosition {
+		// At a bound, Lookup also stops before postings that it would skip.
+		scan.advanceTo(s.lastPosition, &result)
 	}
 	return result, nil
 }

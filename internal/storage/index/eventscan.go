@@ -50,15 +50,15 @@ func (x *Index) newEventScan(lookup *protocol.Lookup) eventScan {
 	}
 }
 
-// advanceTo reports whether the scan may handle posting, and otherwise marks
-// result as partial. It accepts the first posting, so a lookup always progresses.
-func (s *eventScan) advanceTo(posting *row, result *protocol.LookupResult) bool {
+// advanceTo reports whether the scan may go on to position, and otherwise marks
+// result as partial. It accepts the first position, so a lookup always progresses.
+func (s *eventScan) advanceTo(position uint64, result *protocol.LookupResult) bool {
 	if s.readCount+s.skipCount/skipsPerRead >= s.maxReadCount || s.readBytes >= maxScanBytes ||
 		s.matchCount >= s.maxMatchCount || s.matchBytes >= s.maxMatchBytes {
 		result.Status, result.Covered = protocol.LookupPartial, s.lastPosition
 		return false
 	}
-	s.lastPosition = posting[postingPosition]
+	s.lastPosition = position
 	return true
 }
 

@@ -88,7 +88,7 @@ func (x *Index) visitCandidates(scan *eventScan, lookup *protocol.Lookup, positi
 	}
 	signature := computeSignature(scan.otherTags)
 	x.visitPostings(&selected, lookup.Kind == protocol.LookupBackward, func(posting *row) bool {
-		if !scan.advanceTo(posting, result) {
+		if !scan.advanceTo(posting[postingPosition], result) {
 			return false
 		}
 		if signature&^posting[postingSignature] != 0 {

@@ -200,12 +200,6 @@ func (f *fixture) computeExpected(kind protocol.LookupKind, item dcb.QueryItem, 
 	return expected
 }
 
-type lookupExecutor func(*protocol.Lookup) (protocol.LookupResult, error)
-
-func (f *fixture) executeDirectly(lookup *protocol.Lookup) (protocol.LookupResult, error) {
-	return f.index.Lookup(lookup, f.head, f.readLog)
-}
-
 func (f *fixture) executeDetached(lookup *protocol.Lookup) (protocol.LookupResult, error) {
 	scan, err := f.index.PlanScan(lookup, f.head)
 	if err != nil {
@@ -214,21 +208,23 @@ func (f *fixture) executeDetached(lookup *protocol.Lookup) (protocol.LookupResul
 	return scan.Run(f.readLog)
 }
 
+// checkItem continues lookup as a gateway does, and compares the joined answer
+// with the model's. At each step, a detached scan must give the same result.
 func (f *fixture) checkItem(item dcb.QueryItem, lookup protocol.Lookup) error {
-	return errors.Join(f.checkExecutor(item, lookup, f.executeDirectly), f.checkExecutor(item, lookup, f.executeDetached))
-}
-
-// checkExecutor continues lookup as a gateway does, and compares the joined answer with the model's.
-func (f *fixture) checkExecutor(item dcb.QueryItem, lookup protocol.Lookup, execute lookupExecutor) error {
 	expected := f.computeExpected(lookup.Kind, item, lookup.After, lookup.Through)
 	lookup.Item = hashItem(item)
 	var actual answer
 	for {
-		result, err := execute(&lookup)
+		result, err := f.index.Lookup(&lookup, f.head, f.readLog)
 		if err != nil {
 			require.Equal(f.t, protocol.LookupResult{ID: lookup.ID, Status: protocol.LookupUnavailable}, result)
 			return err
 		}
+		detached, err := f.executeDetached(&lookup)
+		if err != nil {
+			return err
+		}
+		require.Equal(f.t, result, detached)
 		f.checkBounds(&lookup, &result)
 		actual = answer{append(actual.events, result.Events...), actual.total.Add(result.Total), max(actual.latest, result.Position)}
 		switch {
