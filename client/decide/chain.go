@@ -100,7 +100,7 @@ func computeEffects(entries []*entry, events []dcb.Event) (effects []effect, err
 			if !query.Matches(&events[j]) {
 				continue
 			}
-			if next.state, err = item.applyEvent(next.state, &events[j]); err != nil {
+			if next.state, err = item.applyEvent(next.state, normalizeEvent(&events[j])); err != nil {
 				return nil, err
 			}
 			next.eventCount++
@@ -109,6 +109,16 @@ func computeEffects(entries []*entry, events []dcb.Event) (effects []effect, err
 		effects[i] = next
 	}
 	return effects, nil
+}
+
+// normalizeEvent returns event as a read will, so that a fold cannot tell a tentative event from a stored one.
+func normalizeEvent(event *dcb.Event) *dcb.Event {
+	if event.Quantity == nil || *event.Quantity != 1 {
+		return event
+	}
+	stored := *event
+	stored.Quantity = nil
+	return &stored
 }
 
 // fillCondition writes the items of m, without its dependencies, into the buffers of condition.

@@ -83,7 +83,7 @@ func testBadInput(t *testing.T, cluster *localcluster.Cluster) {
 	_, err := decide.Register(p.client, p.buildDecider(""), decide.Options{})
 	require.ErrorContains(t, err, "Decider.Name")
 
-	// The fold panics on an event without a quantity.
+	// The fold panics on an event without data.
 	poisoned := s.newCommand(1, 9, "poisoned")
 	_, err = s.observer.Append(s.ctx, dcb.AppendRequest{Events: []dcb.Event{{Type: "Reserved", Tags: poisoned.Tags}}})
 	require.NoError(t, err)

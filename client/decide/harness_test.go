@@ -19,10 +19,11 @@ import (
 	"github.com/wildgate/tagstore/internal/localcluster"
 )
 
-const testTimeout = 60 * time.Second
+const testTimeout = 30 * time.Second
 
 // reservation adds Amount, which may be negative, to the total of each of
-// Tags, unless a total would leave the range from 0 to Capacity.
+// Tags, unless a total would leave the range from 0 to Capacity. Tags beyond
+// the limit of one event are only checked.
 type reservation struct {
 	ID       string
 	Tags     []string
@@ -42,7 +43,7 @@ func applyRule(command reservation, totals []int64) receipt {
 }
 
 func (r reservation) toEvent() dcb.Event {
-	return dcb.Event{Type: "Reserved", Tags: r.Tags, Data: []byte(r.ID), Quantity: &r.Amount}
+	return dcb.Event{Type: "Reserved", Tags: r.Tags[:min(len(r.Tags), dcb.MaxEventTags)], Data: []byte(r.ID), Quantity: &r.Amount}
 }
 
 // process is a client with its own connections and engine, like an application process.
@@ -57,7 +58,10 @@ type process struct {
 func (p *process) buildDecider(name string) decide.Decider[reservation, receipt] {
 	total := decide.NewFold(func(sum int64, event *dcb.Event) int64 {
 		p.foldCount.Add(1)
-		return sum + *event.Quantity
+		if len(event.Data) == 0 {
+			panic("the event has no command ID")
+		}
+		return sum + event.GetQuantity()
 	}, "Reserved")
 	return decide.Decider[reservation, receipt]{
 		Name: name,
@@ -68,6 +72,7 @@ func (p *process) buildDecider(name string) decide.Decider[reservation, receipt]
 			return items
 		},
 		Decide: func(command reservation, states []decide.State) ([]dcb.Event, receipt, error) {
+			p.executionCount.Add(1)
 			if hook := p.beforeDecide.Load(); hook != nil {
 				if err := (*hook)(command); err != nil {
 					return nil, receipt{}, err
@@ -147,7 +152,11 @@ func (s *scenario) newCommand(amount, capacity int64, names ...string) reservati
 }
 
 func (s *scenario) runCommand(p *process, key string, command reservation) call {
-	c := call{command: command, minPosition: s.knownPosition.Load()}
+	c := call{command: command}
+	// A repeated key is answered with the outcome of an earlier call.
+	if key == "" {
+		c.minPosition = s.knownPosition.Load()
+	}
 	c.outcome, c.err = p.handle.DecideWithKey(s.ctx, key, command)
 	if c.outcome.Committed {
 		s.knownPosition.Store(c.outcome.LastPosition)
