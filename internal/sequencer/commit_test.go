@@ -135,6 +135,10 @@ func TestDroppedProposalLeavesNoWindowEntry(t *testing.T) {
 	leader.Step(clientAddress, buildBatch(lease, 1, 0))
 	leader.Step(clientAddress, &protocol.LeaseRequest{Nonce: 9})
 	require.Equal(t, 1, leader.env.Probes["sequencer_proposal_dropped"])
+	// Raft aborts the transfer before the next flush, and would accept the next proposal.
+	for range heartbeatsPerQuorumCheck {
+		leader.member.node.Tick()
+	}
 	c.runFor(time.Second)
 	require.Empty(t, takeReplies[*protocol.VerdictBatch](c))
 

@@ -35,6 +35,7 @@ func TestRandomFaultsLoseNoCommit(t *testing.T) {
 			c := startCluster(t, 3+2*int(seed%2), Config{SnapshotInterval: 8 << (seed % 7), SnapshotChunkBytes: 2048, LeaseTimeout: time.Hour})
 			run := faultRun{testCluster: c, lease: c.grantLease(), acknowledged: map[uint64]uint64{}, oldDisks: map[*testNode]*vfs.MemFS{}}
 			c.random, c.lossRate, c.delayRate = rand.New(rand.NewPCG(seed, 0)), 0.02, 0.3*float64(seed%3)
+			c.addNode()
 			for range 60 {
 				run.sendBatches(time.Duration(c.random.IntN(500)) * time.Millisecond)
 				run.injectFault(c.nodes[c.random.IntN(len(c.nodes))])
@@ -68,7 +69,7 @@ func (r *faultRun) sendBatches(duration time.Duration) {
 }
 
 func (r *faultRun) injectFault(node *testNode) {
-	switch r.random.IntN(10) {
+	switch r.random.IntN(13) {
 	case 0:
 		node.cutPower()
 	case 1:
@@ -83,8 +84,21 @@ func (r *faultRun) injectFault(node *testNode) {
 		for _, node := range r.nodes {
 			r.startNode(node, node.copyDisk())
 		}
+	case 7, 8:
+		r.changeRoles(node)
 	default:
 		r.healFaults()
+	}
+}
+
+// changeRoles registers node with or without the sequencer role, which changes the desired voters.
+func (r *faultRun) changeRoles(node *testNode) {
+	info := buildNodeInfo(node.id)
+	if r.random.IntN(2) == 0 {
+		info.Roles = protocol.RoleStorage
+	}
+	for _, receiver := range r.listRunningNodes() {
+		receiver.Step(protocol.Address{Node: node.id}, &protocol.Register{Info: info, Nonce: r.random.Uint64(), MapVersion: receiver.roster.Version})
 	}
 }
 
@@ -113,7 +127,11 @@ func (r *faultRun) healFaults() {
 func (r *faultRun) verifyFeeds() {
 	r.waitUntilConverged()
 	require.NotEmpty(r.t, r.acknowledged)
+	leader, _ := r.waitForLeader()
 	for _, node := range r.nodes {
+		if findMemberID(leader.roster.Voters, node.id) == 0 {
+			continue
+		}
 		commits := call[*protocol.FeedFrame](r.testCluster, node, buildFeedRequest(0)).Partitions[0].Commits
 		for position, sequence := range r.acknowledged {
 			if position > uint64(len(commits)) || commits[position-1].Attempt.Sequence != sequence {

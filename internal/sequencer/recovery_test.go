@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wildgate/tagstore/internal/protocol"
 )
@@ -60,6 +61,23 @@ func TestVoterBelowFloorElectsNoShorterLog(t *testing.T) {
 
 	c.startNode(holder, holder.fs)
 	c.requireConvergedHead(5)
+}
+
+func TestVoterWithOldDiskNeverVotesTwiceInOneTerm(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	leader, followers := c.waitForLeader()
+	voter, candidate := followers[0], followers[1]
+	oldDisk := voter.copyDisk()
+	leader.member.node.TransferLeader(candidate.memberID)
+	c.waitUntil("the next term has a leader", func() bool { return candidate.leader != nil })
+	// Without a leader's heartbeats, only recovery tells the voter about that term.
+	c.startNode(candidate, candidate.copyDisk())
+	c.startNode(voter, oldDisk)
+	c.waitUntil("the voter joins Raft", func() bool { return voter.member != nil })
+
+	last := candidate.log.GetLastEntryID()
+	voter.member.stepRaft(&raftpb.Message{Type: raftpb.MsgVote.Enum(), From: &leader.memberID, Term: &last.Term, LogTerm: &last.Term, Index: &last.Index})
+	require.NotEqual(t, leader.memberID, voter.member.node.BasicStatus().GetVote())
 }
 
 func TestDelayedFoundDoesNotLetWipedVoterVote(t *testing.T) {

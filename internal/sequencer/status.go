@@ -67,7 +67,7 @@ func (s *Sequencer) getPhase() Phase {
 }
 
 func (s *Sequencer) listProblems() []dcb.Problem {
-	const forceAdvice = "If they are lost for good, force sequencer recovery on this node; commits that only they hold are then lost."
+	const forceAdvice = "If they are lost for good, run tagstore recover-sequencer against this node; commits that only they hold are then lost."
 	var problems []dcb.Problem
 	addProblem := func(description, action string) {
 		problems = append(problems, dcb.Problem{Description: description, Action: action})
