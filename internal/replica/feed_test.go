@@ -103,3 +103,32 @@ func TestProgressIsReportedOnlyOnceDurable(t *testing.T) {
 			reports[len(reports)-1].Message.Partitions)
 	}
 }
+
+func TestScanFromDiskMatchesLookupAndDelaysNoOther(t *testing.T) {
+	c := startCluster(t, Config{})
+	for index := range 90 {
+		c.commitAttempt(c.newAttempt([]protocol.PartitionID{0, 1}[:1+index%2]...), c.a, c.b)
+	}
+	c.runFor(time.Second)
+	c.a.isDiskStalled = true
+	tags := []protocol.Fingerprint{testHasher.HashTag(getTag(0)), testHasher.HashTag(getTag(1))}
+	for range 200 {
+		lookup := protocol.Lookup{
+			ID: 1, Kind: protocol.LookupTotal + protocol.LookupKind(c.random.IntN(3)), Item: protocol.Item{Tags: tags},
+			After: c.random.Uint64N(20), Through: 20 + c.random.Uint64N(20),
+			MaxEvents: c.random.Uint32N(12), MaxBytes: c.random.Uint32N(4) * 1000,
+		}
+		if lookup.Kind != protocol.LookupTotal {
+			lookup.Item.Tags = tags[:1+c.random.IntN(2)]
+		}
+		expected, err := c.a.replica.partitions[0].index.Lookup(&lookup, c.head, c.a.replica.log.Read)
+		require.NoError(t, err)
+
+		c.a.replica.Step(gatewayAddress, &protocol.LookupBatch{Lookups: []protocol.Lookup{lookup, {ID: 2, Kind: protocol.LookupKey}}})
+		c.runNode(c.a)
+		require.EqualValues(t, 2, machinetest.TakeMessages[*protocol.LookupReply](c.a.env)[0].Message.Results[0].ID)
+		c.a.env.CompleteTasks()
+		c.runNode(c.a)
+		require.Equal(t, []protocol.LookupResult{expected}, machinetest.TakeMessages[*protocol.LookupReply](c.a.env)[0].Message.Results)
+	}
+}

@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	testLease          protocol.LeaseID = 7
-	testPartitionCount                  = 2
+	testLease          = protocol.LeaseID(7)
+	testPartitionCount = 2
 	// settleDuration exceeds every timeout and interval that recovery involves.
 	settleDuration = 5 * time.Second
 )

@@ -96,9 +96,8 @@ func (r *Replica) addPartition(id protocol.PartitionID) error {
 func (r *Replica) retirePartition(p *partition) {
 	r.env.Probe("replica.partition_retired")
 	for _, lookup := range p.lookups {
-		p.results = append(p.results, finishedLookup{result: newUnavailableResult(lookup.request), reply: lookup.reply})
+		r.collectResults([]finishedLookup{lookup.refuse()})
 	}
-	r.sendLookupResults([]*partition{p})
 	p.index.Close()
 	r.partitions[p.id], r.retired = nil, append(r.retired, p)
 	r.hosted = slices.DeleteFunc(r.hosted, func(hosted *partition) bool { return hosted == p })

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/protocol"
@@ -39,82 +40,92 @@ type finishedLookup struct {
 	reply      *lookupReplyBuilder
 }
 
-func newUnavailableResult(lookup *protocol.Lookup) protocol.LookupResult {
-	return protocol.LookupResult{ID: lookup.ID, Status: protocol.LookupUnavailable}
+func (l waitingLookup) finish(result protocol.LookupResult) finishedLookup {
+	finished := finishedLookup{result: result, reply: l.reply}
+	for index := range result.Events {
+		finished.eventBytes += len(result.Events[index].Event)
+	}
+	return finished
+}
+
+func (l waitingLookup) refuse() finishedLookup {
+	return l.finish(protocol.LookupResult{ID: l.request.ID, Status: protocol.LookupUnavailable})
 }
 
 func (r *Replica) handleLookupBatch(from protocol.Address, batch *protocol.LookupBatch) {
 	reply := &lookupReplyBuilder{gateway: from, deadline: r.now + lookupTimeout, unansweredCount: len(batch.Lookups)}
 	for index := range batch.Lookups {
-		lookup := &batch.Lookups[index]
-		p := r.findPartition(lookup.Partition)
+		lookup := waitingLookup{request: &batch.Lookups[index], reply: reply}
+		p := r.findPartition(lookup.request.Partition)
 		if p == nil || !p.canServe() || len(p.lookups) >= maxPartitionLookups || r.waitingLookupCount >= maxWaitingLookups {
-			reply.results = append(reply.results, newUnavailableResult(lookup))
+			reply.results = append(reply.results, lookup.refuse().result)
 			continue
 		}
-		p.lookups = append(p.lookups, waitingLookup{request: lookup, reply: reply})
+		p.lookups = append(p.lookups, lookup)
 		r.waitingLookupCount++
 	}
 	r.sendLookupReply(reply)
 }
 
-// executeLookups moves the lookups that can be answered, or never will be, to p.results.
+// executeLookups removes the lookups that can be answered, or never will be, from p.lookups.
 func (r *Replica) executeLookups(p *partition) {
 	waiting, totalBytes := p.lookups[:0], 0
 	for _, lookup := range p.lookups {
-		finished := finishedLookup{reply: lookup.reply}
 		switch {
-		case p.canServe() && lookup.request.MinApplied <= p.applied && lookup.request.Through <= p.applied && totalBytes < maxReplyBytes:
-			finished.result = r.executeLookup(p, lookup.request)
+		case p.canServe() && max(lookup.request.MinApplied, lookup.request.Through) <= p.applied && totalBytes < maxReplyBytes:
+			totalBytes += r.executeLookup(p, lookup)
 		case p.canServe() && r.now < lookup.reply.deadline:
 			waiting = append(waiting, lookup)
-			continue
 		default:
 			r.env.Probe("replica.lookup_abandoned")
-			finished.result = newUnavailableResult(lookup.request)
+			p.results = append(p.results, lookup.refuse())
 		}
-		for index := range finished.result.Events {
-			finished.eventBytes += len(finished.result.Events[index].Event)
-		}
-		totalBytes += finished.eventBytes
-		p.results = append(p.results, finished)
 	}
 	clear(p.lookups[len(waiting):])
 	p.lookups = waiting
 }
 
-func (r *Replica) executeLookup(p *partition, lookup *protocol.Lookup) protocol.LookupResult {
-	result, err := p.index.Lookup(lookup, p.applied, r.log.Read)
+// executeLookup adds lookup to p.results or to p.scans, and returns the size of its events.
+func (r *Replica) executeLookup(p *partition, lookup waitingLookup) (eventBytes int) {
+	result, err := p.index.Lookup(lookup.request, p.applied, r.readTail)
+	if errors.Is(err, errNotInTail) {
+		planned := queuedScan{waitingLookup: lookup, partition: p}
+		if planned.scan, err = p.index.PlanScan(lookup.request, p.applied); err == nil {
+			p.scans = append(p.scans, planned)
+			return planned.scan.GetReadBytes()
+		}
+	}
+	finished := lookup.finish(result)
 	if err != nil {
 		r.recordDamage(p, err)
-		return newUnavailableResult(lookup)
+		finished = lookup.refuse()
 	}
-	return result
+	p.results = append(p.results, finished)
+	return finished.eventBytes
 }
 
-// sendLookupResults sends the results of partitions, grouped by their batch.
-func (r *Replica) sendLookupResults(partitions []*partition) {
-	var replies []*lookupReplyBuilder
-	for _, p := range partitions {
-		for index := range p.results {
-			finished := &p.results[index]
-			reply := finished.reply
-			if reply.results == nil {
-				reply.results = make([]protocol.LookupResult, 0, reply.unansweredCount)
-				replies = append(replies, reply)
-			}
-			reply.results = append(reply.results, finished.result)
-			if reply.eventBytes += finished.eventBytes; reply.eventBytes >= maxReplyBytes {
-				r.sendLookupReply(reply)
-			}
+// collectResults adds results to the replies of their batches, which sendLookupReplies sends.
+func (r *Replica) collectResults(results []finishedLookup) {
+	for index := range results {
+		reply := results[index].reply
+		if reply.results == nil {
+			reply.results = make([]protocol.LookupResult, 0, reply.unansweredCount)
+			r.unsentReplies = append(r.unsentReplies, reply)
 		}
-		r.waitingLookupCount -= len(p.results)
-		clear(p.results)
-		p.results = p.results[:0]
+		reply.results = append(reply.results, results[index].result)
+		if reply.eventBytes += results[index].eventBytes; reply.eventBytes >= maxReplyBytes {
+			r.sendLookupReply(reply)
+		}
 	}
-	for _, reply := range replies {
+	r.waitingLookupCount -= len(results)
+}
+
+func (r *Replica) sendLookupReplies() {
+	for _, reply := range r.unsentReplies {
 		r.sendLookupReply(reply)
 	}
+	clear(r.unsentReplies)
+	r.unsentReplies = r.unsentReplies[:0]
 }
 
 func (r *Replica) sendLookupReply(reply *lookupReplyBuilder) {

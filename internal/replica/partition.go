@@ -52,7 +52,9 @@ type partition struct {
 	unflushed []unflushedBatch
 
 	lookups []waitingLookup
+	// results and scans are the output of a parallel phase.
 	results []finishedLookup
+	scans   []queuedScan
 
 	transfer transferState
 	// repairs lists applied records whose bytes in the log are damaged, by position.

@@ -49,8 +49,10 @@ type Replica struct {
 	writes      writeState
 	maintenance maintenanceState
 	scrub       scrubState
-	// waitingLookupCount sums the lookup queues of all partitions.
+	scans       scanState
+	// waitingLookupCount counts the accepted lookups that have no result yet.
 	waitingLookupCount int
+	unsentReplies      []*lookupReplyBuilder
 	// servingCount is the number of transfer replies being read from disk.
 	servingCount int
 }
@@ -97,6 +99,8 @@ func (r *Replica) Flush() {
 	r.startWrite()
 	r.pollMainFeed()
 	r.runPartitions()
+	r.startScans()
+	r.sendLookupReplies()
 	r.applyFences()
 	r.pollCatchUpFeed()
 	r.startTransfers()
@@ -123,7 +127,11 @@ func (r *Replica) runPartitions() {
 			r.runPartition(p)
 		}
 	}
-	r.sendLookupResults(r.active)
+	for _, p := range r.active {
+		r.collectResults(p.results)
+		clear(p.results)
+		p.results = p.results[:0]
+	}
 }
 
 func (r *Replica) runPartition(p *partition) {

@@ -38,11 +38,11 @@ func (r *Replica) startScrubStep() {
 
 func (r *Replica) scrubRecords(p *partition, commits []locatedCommit) {
 	var damagedPositions []uint64
-	log := r.log
+	log := r.log.NewDiskReader()
 	r.scrub.isRunning = true
 	r.env.RunInBackground(func() {
 		for _, commit := range commits {
-			if _, err := log.ReadDurableEntry(commit.location.getEntry()); err != nil {
+			if _, err := log.ReadEntry(commit.location.getEntry()); err != nil {
 				damagedPositions = append(damagedPositions, commit.Position)
 			}
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/protocol"
 	"github.com/wildgate/tagstore/internal/storage/index"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
 // maxServingCount bounds the transfer replies that are being read from disk.
@@ -123,30 +124,25 @@ func isUnreadable(record protocol.CommittedRecord) bool { return record.Record =
 // and is queued for repair. Disk reads run in the background, so that a peer's
 // copy does not delay this node's prepares and lookups.
 func (r *Replica) readRecords(p *partition, commits []locatedCommit, done func([]protocol.CommittedRecord)) {
-	log, records := r.log, make([]protocol.CommittedRecord, len(commits))
-	readRecord := func(index int, readEntry func(uint64, int) ([]byte, error)) {
-		if payload, err := readEntry(commits[index].location.getEntry()); err == nil {
-			records[index].Commit.Attempt, records[index].Record = decodeAttempt(payload), payload[attemptBytes:]
-		}
-	}
-	for index, commit := range commits {
-		records[index].Commit = commit.Commit
-		if address, _ := commit.location.getEntry(); log.IsInMemory(address) {
-			readRecord(index, log.ReadEntry)
-		}
-	}
-	if !slices.ContainsFunc(records, isUnreadable) {
-		done(records)
-		return
-	}
-	r.servingCount++
-	r.env.RunInBackground(func() {
-		for index := range records {
-			if isUnreadable(records[index]) {
-				readRecord(index, log.ReadDurableEntry)
+	records := make([]protocol.CommittedRecord, len(commits))
+	readAll := func(log *recordlog.Reader) {
+		for index, commit := range commits {
+			records[index].Commit = commit.Commit
+			if payload, err := log.ReadEntry(commit.location.getEntry()); err == nil {
+				records[index].Commit.Attempt, records[index].Record = decodeAttempt(payload), payload[attemptBytes:]
 			}
 		}
-	}, func() {
+	}
+	// Recent records skip the background, where a slow disk may hold up tasks.
+	if !slices.ContainsFunc(commits, func(commit locatedCommit) bool { return r.log.FindInTail(commit.location.address, 1) == nil }) {
+		if readAll(&r.log.Reader); !slices.ContainsFunc(records, isUnreadable) {
+			done(records)
+			return
+		}
+	}
+	snapshot := r.log.NewSnapshot()
+	r.servingCount++
+	r.env.RunInBackground(func() { readAll(snapshot) }, func() {
 		r.servingCount--
 		for _, record := range records {
 			if isUnreadable(record) && r.findPartition(p.id) == p {

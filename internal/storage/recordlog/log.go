@@ -5,8 +5,8 @@
 // memory, because direct writes leave nothing in the page cache.
 //
 // A Log has one owner, which runs the jobs that it returns in the background.
-// Reads may run concurrently with each other and with jobs. Only
-// ReadDurableEntry may also run concurrently with the other methods.
+// Its reads may run concurrently with each other and with jobs, but not with
+// its other methods. NewSnapshot and NewDiskReader lift that restriction.
 package recordlog
 
 import (
@@ -52,13 +52,11 @@ func (c *chunk) getEnd() uint64 { return c.address + uint64(len(c.data)) }
 
 // Log is an open log.
 type Log struct {
-	config   Config
-	codec    entryCodec
-	segments *segmentSet
+	// Reader's tail covers at least [durable, end).
+	Reader
+	config Config
 	// writer belongs to the outstanding Write, if there is one.
-	writer *segmentWriter
-	// chunks is sorted, and covers at least [durable, end).
-	chunks    []chunk
+	writer    *segmentWriter
 	tailBytes int
 	// activeSegment is the base address of the segment that receives appends.
 	activeSegment uint64
@@ -77,7 +75,7 @@ func Open(config Config, minimumEnd uint64) (*Log, error) {
 	}
 	end = alignToBlock(max(end, minimumEnd) + skippedSegmentCount*uint64(config.SegmentBytes))
 	return &Log{
-		config: config, codec: entryCodec{salt: config.Salt}, segments: segments,
+		config: config, Reader: Reader{codec: entryCodec{salt: config.Salt}, segments: segments},
 		writer: &segmentWriter{segments: segments}, activeSegment: end, durable: end, end: end,
 	}, nil
 }

@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/storage/index"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
+)
+
+// A lookup that needs events from beyond the log's tail continues in the
+// background as a scan. In the parallel phase, its disk reads would delay
+// every prepare and lookup of the node.
+
+const (
+	// maxScanTaskCount bounds the concurrent background tasks, and so the disk's queue depth.
+	maxScanTaskCount = 64
+	// scanTaskBytes ends a task after the scan with which it reads as many bytes.
+	scanTaskBytes = 4 << 10
+	// maxQueuedScanBytes bounds what the queued scans will read. Further ones
+	// are answered as unavailable.
+	maxQueuedScanBytes = 256 << 20
+)
+
+var errNotInTail = errors.New("the bytes are not in the log's tail")
+
+type scanState struct {
+	queue       []queuedScan
+	queuedBytes int
+	taskCount   int
+}
+
+type queuedScan struct {
+	waitingLookup
+	partition *partition
+	scan      *index.DetachedScan
+}
+
+// readTail is an index.LogReader that does no I/O.
+func (r *Replica) readTail(address uint64, buffer []byte) error {
+	if copy(buffer, r.log.FindInTail(address, len(buffer))) < len(buffer) {
+		return errNotInTail
+	}
+	return nil
+}
+
+// startScans queues the scans that the parallel phase planned, and starts the oldest ones.
+func (r *Replica) startScans() {
+	state := &r.scans
+	var refused []finishedLookup
+	for _, p := range r.active {
+		for _, planned := range p.scans {
+			if state.queuedBytes >= maxQueuedScanBytes {
+				refused = append(refused, planned.refuse())
+				continue
+			}
+			state.queue = append(state.queue, planned)
+			state.queuedBytes += planned.scan.GetReadBytes()
+		}
+		p.scans = nil
+	}
+	var snapshot *recordlog.Reader
+	for len(state.queue) > 0 && state.taskCount < maxScanTaskCount {
+		var task []queuedScan
+		for taskBytes := 0; len(state.queue) > 0 && taskBytes < scanTaskBytes; {
+			if next := state.popScan(); r.now < next.reply.deadline {
+				task, taskBytes = append(task, next), taskBytes+next.scan.GetReadBytes()
+			} else {
+				refused = append(refused, next.refuse())
+			}
+		}
+		if snapshot == nil {
+			snapshot = r.log.NewSnapshot()
+		}
+		r.runScans(task, snapshot)
+	}
+	if refused != nil {
+		r.env.Probe("replica.scan_refused")
+		r.collectResults(refused)
+	}
+}
+
+func (s *scanState) popScan() queuedScan {
+	next := s.queue[0]
+	s.queue[0], s.queue = queuedScan{}, s.queue[1:]
+	s.queuedBytes -= next.scan.GetReadBytes()
+	return next
+}
+
+func (r *Replica) runScans(task []queuedScan, log *recordlog.Reader) {
+	results, errs := make([]protocol.LookupResult, len(task)), make([]error, len(task))
+	r.scans.taskCount++
+	r.env.RunInBackground(func() {
+		for index, queued := range task {
+			results[index], errs[index] = queued.scan.Run(log.Read)
+		}
+	}, func() {
+		r.scans.taskCount--
+		for index, queued := range task {
+			if errs[index] != nil && slices.Contains(r.hosted, queued.partition) {
+				r.recordDamage(queued.partition, errs[index])
+			}
+			r.collectResults([]finishedLookup{queued.finish(results[index])})
+		}
+	})
+}
