@@ -52,3 +52,7 @@ rollbacks, wipes, message loss and reordering, with 60 fault steps per seed. 2,5
 1,200 with voter changes added. Twelve guards were then removed one at a time: nine removals failed a
 test at once, and three (adopting the term, spending the vote, discarding the leader after a dropped
 proposal) were caught only after a test was added or sharpened.
+
+On three idle processes of a shared machine, the leader was killed six times. The next append was
+answered after 0.33 to 0.42 s. The node was ready again within 0.35 s, also the three times that its
+data directory (about 100 events) was deleted.
