@@ -1,0 +1,113 @@
+package history
+
+import "cmp"
+
+func (c *checker) checkRead(call *readCall) {
+	c.report.OperationCounts["read"]++
+	request := &call.Request
+	if !c.checkHead(call.Head, call) {
+		return
+	}
+	if request.Head == 0 {
+		c.addObservation(call, call.span, call.Head, call.Head)
+	} else if request.Head != call.Head {
+		c.addViolation(KindReadPosition, call, "the continued read has head %d; expected %d", call.Head, request.Head)
+	}
+
+	after, through := call.getRange()
+	items := listBoundedItems(request.Query, after, request.ItemAfter)
+	limit := cmp.Or(request.Limit, noBound)
+	expected := c.summarizePositions(c.listMatches(items, through, request.Backwards, limit))
+	if call.Events != expected {
+		c.addViolation(KindRead, call, "expected events %+v", expected)
+		return
+	}
+	expectedPosition := through
+	if expected.Count == limit && !request.Backwards {
+		expectedPosition = expected.LastPosition
+	}
+	if !call.HasMore && call.Position != expectedPosition {
+		c.addViolation(KindReadPosition, call, "position is %d; expected %d", call.Position, expectedPosition)
+	}
+}
+
+// getRange returns the positions (after, through] that the page claims to cover.
+func (r *readCall) getRange() (after, through uint64) {
+	after, through = r.Request.After, r.Head
+	if r.Request.Before != 0 {
+		through = min(through, r.Request.Before-1)
+	}
+	switch {
+	case r.HasMore && r.Request.Backwards:
+		after = max(after+1, r.Position) - 1
+	case r.HasMore:
+		through = min(through, r.Position)
+	}
+	return after, through
+}
+
+func (c *checker) checkCount(call *countCall) {
+	c.report.OperationCounts["count"]++
+	head, totals := call.Result.Position, call.Result.Totals
+	if !c.checkHead(head, call) {
+		return
+	}
+	c.addObservation(call, call.span, head, head)
+	if len(totals) != len(call.Request.Items) {
+		c.addViolation(KindCount, call, "%d totals were returned for %d items", len(totals), len(call.Request.Items))
+		return
+	}
+	for index, item := range call.Request.Items {
+		if expected := c.foldItem(item, call.Request.After, head).Total; totals[index] != expected {
+			c.addViolation(KindCount, call, "totals[%d] is %+v; expected %+v", index, totals[index], expected)
+		}
+	}
+}
+
+// delivery describes one update of a subscription in a violation.
+type delivery struct {
+	Request any
+	Update  *update
+}
+
+func (c *checker) checkSubscription(call *subscription) {
+	cursor := call.Request.After
+	for index := range call.Updates {
+		c.report.OperationCounts["subscription.update"]++
+		current := &call.Updates[index]
+		operation := delivery{&call.Request, current}
+		startsAtHead := index == 0 && call.Request.FromNow
+		if startsAtHead {
+			cursor = current.Position
+		}
+		if !c.checkUpdate(call, operation, cursor) {
+			return
+		}
+		minHead, maxHead := uint64(0), uint64(noBound)
+		if current.Position > call.Request.After {
+			minHead = c.roundUpToBoundary(current.Position)
+		}
+		if current.CaughtUp || startsAtHead {
+			maxHead = current.Position
+		}
+		c.addObservation(operation, span{call.Start, current.Time}, minHead, maxHead)
+		cursor = current.Position
+	}
+}
+
+// checkUpdate reports whether the update holds exactly the matches after cursor.
+func (c *checker) checkUpdate(call *subscription, operation delivery, cursor uint64) bool {
+	current := operation.Update
+	items := listBoundedItems(call.Request.Query, cursor, nil)
+	switch expected := c.summarizePositions(c.listMatches(items, current.Position, false, noBound)); {
+	case current.Position > max(c.head, call.Request.After):
+		c.addViolation(KindDurability, operation, "position %d was delivered, but the log ends at %d", current.Position, c.head)
+	case current.Position < cursor:
+		c.addViolation(KindSubscription, operation, "the position moved backward from %d", cursor)
+	case current.Events != expected:
+		c.addViolation(KindSubscription, operation, "expected events %+v after position %d", expected, cursor)
+	default:
+		return true
+	}
+	return false
+}
