@@ -42,6 +42,7 @@ func newRootCommand() *cobra.Command {
 		newRecoverSequencerCommand(),
 		newCertsCommand(),
 		newBenchCommand(),
+		newVerifyCommand(),
 		newVersionCommand(),
 	)
 	return root
