@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -13,11 +14,16 @@ const (
 	// leaves room for the others. Further lookups are answered as unavailable.
 	maxWaitingLookups   = 512 << 10
 	maxPartitionLookups = 32 << 10
-	// lookupTimeout is how long a lookup waits for its MinApplied.
+	// lookupTimeout is how long a lookup waits for its MinApplied or for its turn.
 	lookupTimeout = time.Second
-	// maxReplyBytes ends a reply after the result that reaches it, and defers a
-	// partition's remaining lookups to the next Flush.
+	// maxReplyBytes ends a reply after the result that reaches it.
 	maxReplyBytes = 2 << 20
+	// maxLookupCost defers a partition's remaining lookups to the next parallel
+	// phase, so that a backlog of them cannot starve prepares and the feed. The
+	// unit of cost is one byte of a returned event.
+	maxLookupCost  = 128 << 10
+	lookupBaseCost = 1 << 10
+	postingCost    = 16
 )
 
 // lookupReplyBuilder collects the results for one LookupBatch.
@@ -32,6 +38,8 @@ type lookupReplyBuilder struct {
 type waitingLookup struct {
 	request *protocol.Lookup
 	reply   *lookupReplyBuilder
+	// position is the applied position that request needs.
+	position uint64
 }
 
 type finishedLookup struct {
@@ -55,8 +63,9 @@ func (l waitingLookup) refuse() finishedLookup {
 func (r *Replica) handleLookupBatch(from protocol.Address, batch *protocol.LookupBatch) {
 	reply := &lookupReplyBuilder{gateway: from, deadline: r.now + lookupTimeout, unansweredCount: len(batch.Lookups)}
 	for index := range batch.Lookups {
-		lookup := waitingLookup{request: &batch.Lookups[index], reply: reply}
-		p := r.findPartition(lookup.request.Partition)
+		request := &batch.Lookups[index]
+		lookup := waitingLookup{request: request, reply: reply, position: max(request.MinApplied, request.Through)}
+		p := r.findPartition(request.Partition)
 		if p == nil || !p.canServe() || len(p.lookups) >= maxPartitionLookups || r.waitingLookupCount >= maxWaitingLookups {
 			reply.results = append(reply.results, lookup.refuse().result)
 			continue
@@ -67,26 +76,29 @@ func (r *Replica) handleLookupBatch(from protocol.Address, batch *protocol.Looku
 	r.sendLookupReply(reply)
 }
 
-// executeLookups removes the lookups that can be answered, or never will be, from p.lookups.
+// executeLookups removes from p.lookups, oldest first, those that can be
+// answered or never will be, until it has spent maxLookupCost.
 func (r *Replica) executeLookups(p *partition) {
-	waiting, totalBytes := p.lookups[:0], 0
-	for _, lookup := range p.lookups {
-		switch {
-		case p.canServe() && max(lookup.request.MinApplied, lookup.request.Through) <= p.applied && totalBytes < maxReplyBytes:
-			totalBytes += r.executeLookup(p, lookup)
-		case p.canServe() && r.now < lookup.reply.deadline:
-			waiting = append(waiting, lookup)
-		default:
+	waiting, rest := p.lookups[:0], p.lookups
+	for cost := 0; len(rest) > 0 && cost < maxLookupCost; rest = rest[1:] {
+		switch lookup := rest[0]; {
+		case !p.canServe() || r.now >= lookup.reply.deadline:
 			r.env.Probe("replica.lookup_abandoned")
 			p.results = append(p.results, lookup.refuse())
+		case lookup.position > p.applied:
+			waiting = append(waiting, lookup)
+		default:
+			cost += lookupBaseCost + r.executeLookup(p, lookup)
 		}
 	}
+	p.blockedLookupCount = len(waiting)
+	waiting = append(waiting, rest...)
 	clear(p.lookups[len(waiting):])
 	p.lookups = waiting
 }
 
-// executeLookup adds lookup to p.results or to p.scans, and returns the size of its events.
-func (r *Replica) executeLookup(p *partition, lookup waitingLookup) (eventBytes int) {
+// executeLookup adds lookup to p.results or to p.scans, and returns its variable cost.
+func (r *Replica) executeLookup(p *partition, lookup waitingLookup) (cost int) {
 	result, err := p.index.Lookup(lookup.request, p.applied, r.readTail)
 	if errors.Is(err, errNotInTail) {
 		planned := queuedScan{waitingLookup: lookup, partition: p}
@@ -101,7 +113,7 @@ func (r *Replica) executeLookup(p *partition, lookup waitingLookup) (eventBytes 
 		finished = lookup.refuse()
 	}
 	p.results = append(p.results, finished)
-	return finished.eventBytes
+	return finished.eventBytes + postingCost*int(min(result.PostingCount, uint64(cmp.Or(lookup.request.MaxPostings, maxLookupCost))))
 }
 
 // collectResults adds results to the replies of their batches, which sendLookupReplies sends.

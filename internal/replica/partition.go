@@ -10,7 +10,7 @@ import (
 )
 
 // maxAppliesPerFlush bounds how long one partition can extend a parallel phase.
-const maxAppliesPerFlush = 16 << 10
+const maxAppliesPerFlush = 2 << 10
 
 // partition is the node's replica of one partition.
 // durable <= logged <= applied <= listed always holds.
@@ -52,6 +52,8 @@ type partition struct {
 	unflushed []unflushedBatch
 
 	lookups []waitingLookup
+	// blockedLookupCount is the prefix of lookups that was last found waiting for applied.
+	blockedLookupCount int
 	// results and scans are the output of a parallel phase.
 	results []finishedLookup
 	scans   []queuedScan
@@ -95,13 +97,20 @@ func (r *Replica) isCurrent(p *partition) bool {
 	return p.canServe() && len(p.pending)+len(p.retained) < r.config.MaxPendingCommits
 }
 
-func (p *partition) countWork() int {
-	count := len(p.lookups)
-	if !p.isMissingRecord() {
+// countRunnable returns the queued commits and lookups that wait for nothing but their turn.
+func (p *partition) countRunnable() int {
+	count := len(p.lookups) - p.blockedLookupCount
+	if len(p.pending) > 0 && !p.isMissingRecord() && p.damage == nil && !p.index.IsBacklogged() {
 		count += len(p.pending)
 	}
+	return count
+}
+
+// countWork estimates the commits and lookups of the next parallel phase.
+func (p *partition) countWork() int {
+	count := p.countRunnable()
 	for index := range p.updates {
-		count += len(p.updates[index].commits)
+		count += len(p.updates[index].commits) + p.blockedLookupCount
 	}
 	return count
 }

@@ -39,7 +39,8 @@ type Replica struct {
 	// retired partitions are closed, and are destroyed once their jobs end.
 	retired []*partition
 	// active is scratch space for the partitions that have work.
-	active []*partition
+	active           []*partition
+	isFlushRequested bool
 
 	prepared    preparedTable
 	transferred transferCache
@@ -127,10 +128,21 @@ func (r *Replica) runPartitions() {
 			r.runPartition(p)
 		}
 	}
-	for _, p := range r.active {
+	for _, p := range r.hosted {
 		r.collectResults(p.results)
 		clear(p.results)
 		p.results = p.results[:0]
+		if p.countRunnable() > 0 {
+			r.requestFlush()
+		}
+	}
+}
+
+// requestFlush causes another Flush before the next tick, since one follows every completion.
+func (r *Replica) requestFlush() {
+	if !r.isFlushRequested {
+		r.isFlushRequested = true
+		r.env.RunInBackground(func() {}, func() { r.isFlushRequested = false })
 	}
 }
 

@@ -49,7 +49,7 @@ func (r *Replica) readTail(address uint64, buffer []byte) error {
 func (r *Replica) startScans() {
 	state := &r.scans
 	var refused []finishedLookup
-	for _, p := range r.active {
+	for _, p := range r.hosted {
 		for _, planned := range p.scans {
 			if state.queuedBytes >= maxQueuedScanBytes {
 				refused = append(refused, planned.refuse())
