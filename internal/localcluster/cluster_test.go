@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -75,4 +76,15 @@ func TestStartRefusesPortInUse(t *testing.T) {
 	defer listener.Close()
 	_, err = localcluster.Start(t.Context(), localcluster.Config{Directory: t.TempDir(), BasePort: listener.Addr().(*net.TCPAddr).Port})
 	require.ErrorContains(t, err, listener.Addr().String()+" is not available")
+}
+
+func TestStoppedLeaderHandsOverLeadership(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{PartitionCount: 4})
+	require.Equal(t, 1, appendEvent(t, cluster, 0))
+	status, err := cluster.NewAdminClient(0).GetStatus(t.Context())
+	require.NoError(t, err)
+	leader := slices.IndexFunc(cluster.Nodes(), func(node localcluster.Node) bool { return node.PeerAddress == status.Leader })
+	require.NoError(t, cluster.StopNode(leader))
+	require.Contains(t, cluster.ReadLogTail(leader), "transferring sequencer leadership")
+	require.Equal(t, 2, appendEvent(t, cluster, (leader+1)%3))
 }

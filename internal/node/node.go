@@ -88,6 +88,7 @@ func (n *Node) reportFailure(err error) {
 func (n *Node) Stop() (err error) {
 	n.stopOnce.Do(func() {
 		n.stopping.Store(true)
+		n.handOverLeadership()
 		for _, closer := range slices.Backward(n.closers) {
 			err = errors.Join(err, closer())
 		}

@@ -47,6 +47,9 @@ func (n *Node) startServers() error {
 	for _, lane := range n.lanes {
 		config.Lanes = append(config.Lanes, newBackend(lane))
 	}
+	if len(n.lanes) > 0 {
+		config.Archive = gateway.NewArchive(n.lanes[0].machine, n.lanes[0].loop.Post)
+	}
 	server := api.New(config)
 	dispatcher.Register(server.Registrar(api.RightAppend))
 	n.registerAdminHandlers(server)
