@@ -21,6 +21,8 @@ type appendOperation struct {
 	commit          protocol.CommitRequest
 	participants    []protocol.PartitionID
 	hasGeneratedKey bool
+	// restoredTimestamp is 0 except in a restore.
+	restoredTimestamp int64
 
 	// skipsWrite is set while a refusal is expected. The commit request then
 	// only resolves the idempotency key and confirms the refusal.

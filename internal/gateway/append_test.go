@@ -51,7 +51,7 @@ func TestRestartedReplicaVoidsOnlyItsOwnAcknowledgment(t *testing.T) {
 	h.clusterMap = &changed
 	h.decideBatch(batch, protocol.Verdict{Code: protocol.VerdictRetry})
 	require.Empty(t, h.takeCommitBatches())
-	require.Equal(t, 2, h.acknowledgePrepares("b"), "the record is resent to b and c only")
+	require.Equal(t, 1, h.acknowledgePrepares("b"), "a has acknowledged, and c still has the record queued")
 
 	batch = h.takeCommitBatch()
 	require.Equal(t, uint64(9), batch.MapVersion)
@@ -208,4 +208,18 @@ func TestAppendsBeyondQuotaAreRefused(t *testing.T) {
 		h.submitAppend(request)
 	}
 	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(h.submitAppend(request).err))
+}
+
+func TestQuotaShrinksWhileAllOperationsAreSlow(t *testing.T) {
+	var limit quota
+	limit.used.Store(quotaBytes / 2)
+	limit.recordSuccess(2 * maxQueueDelay)
+	limit.adjustLimit()
+	require.True(t, limit.isExhausted())
+
+	for range 3 {
+		limit.recordSuccess(maxQueueDelay)
+		limit.adjustLimit()
+	}
+	require.False(t, limit.isExhausted())
 }

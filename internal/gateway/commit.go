@@ -13,6 +13,7 @@ type commitBatch struct {
 	number     uint64
 	mapVersion uint64
 	requests   []protocol.CommitRequest
+	timestamps []int64
 	appends    []*appendOperation
 	weight     int64
 	// waiterCount counts the appends that still wait for the verdicts.
@@ -26,6 +27,9 @@ func (g *Gateway) submitCommit(a *appendOperation) {
 	if batch == nil || batch.number < s.unsentNumber || batch.weight >= maxCommitBatchWeight {
 		batch = &commitBatch{mapVersion: g.topology.clusterMap.Version}
 		batch.number = s.batches.push(batch)
+	}
+	if a.restoredTimestamp != 0 {
+		batch.setTimestamp(len(batch.appends), a.restoredTimestamp)
 	}
 	batch.appends = append(batch.appends, a)
 	batch.weight += a.weight
@@ -88,7 +92,7 @@ func (g *Gateway) sendCommitBatch(batch *commitBatch) {
 	}
 	s.sentAt = g.now
 	g.sendToLeader(&protocol.CommitBatch{
-		Lease: s.lease, Number: batch.number, MapVersion: batch.mapVersion, Requests: batch.requests,
+		Lease: s.lease, Number: batch.number, MapVersion: batch.mapVersion, Requests: batch.requests, Timestamps: batch.timestamps,
 		BatchWatermark: s.batches.start, Watermark: s.getSequence(g.appends.start),
 	})
 }

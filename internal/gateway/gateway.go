@@ -113,6 +113,8 @@ func (g *Gateway) Flush() {
 	if g.now-g.sweptAt >= sweepInterval {
 		g.sweptAt = g.now
 		g.sweepAppends()
+		g.appendQuota.adjustLimit()
+		g.readQuota.adjustLimit()
 	}
 	if elapsed := g.now - g.expiredAt; elapsed >= expiryInterval {
 		g.expiredAt = g.now

@@ -18,6 +18,11 @@ const (
 	maxHedgeDelay      = 400 * time.Millisecond
 	// avoidDuration is how long a peer that caused a hedge is not preferred.
 	avoidDuration = 250 * time.Millisecond
+	// Each lookup earns one credit and each hedge costs hedgeCost, which caps the
+	// load that hedges add. The balance covers the lookups lost with one replica.
+	hedgeCost           = 16
+	hedgeCreditsPerPass = 16 * hedgeCost
+	maxHedgeCredits     = 8192 * hedgeCost
 )
 
 // lookupTable tracks outstanding lookups. Every copy of a hedged lookup has
@@ -30,13 +35,16 @@ type lookupTable struct {
 	hedgeCursor uint64
 	late        []uint64
 	hedgedAt    time.Duration
-	latency     time.Duration
-	frequencies tagFrequencies
+	// spentCredits is the amount by which the hedge balance is below its maximum.
+	spentCredits int
+	latency      time.Duration
+	frequencies  tagFrequencies
 }
 
 // startLookup sends s.request to the preferred replica of its partition.
 func (g *Gateway) startLookup(s *scan) {
 	s.owner.getOperation().pendingScans++
+	g.lookups.spentCredits--
 	s.request.ID = g.lookups.scans.push(s)
 	s.peer, s.sendCount, s.sentAt, s.resendAt = nil, 0, g.now, g.now
 	g.sendLookup(s)
@@ -97,6 +105,7 @@ func (g *Gateway) hedgeLookups() {
 		return
 	}
 	t.hedgedAt = g.now
+	t.spentCredits = max(0, t.spentCredits-hedgeCreditsPerPass)
 	delay := min(max(hedgeLatencyFactor*t.latency, minHedgeDelay), maxHedgeDelay)
 	for t.hedgeCursor = max(t.hedgeCursor, t.scans.start); t.hedgeCursor < t.scans.getEnd(); t.hedgeCursor++ {
 		if s := t.scans.get(t.hedgeCursor); s != nil {
@@ -122,7 +131,8 @@ func (g *Gateway) hedgeLookup(s *scan, delay time.Duration) bool {
 		}
 		return false
 	}
-	if g.now >= s.resendAt {
+	if g.now >= s.resendAt && g.lookups.spentCredits < maxHedgeCredits {
+		g.lookups.spentCredits += hedgeCost
 		g.env.Probe("gateway.lookup_hedged")
 		s.resendAt = g.now + min(delay*time.Duration(s.sendCount), maxHedgeDelay)
 		g.sendLookup(s)

@@ -54,11 +54,19 @@ func (g *Gateway) sendPrepares(a *appendOperation) {
 	// Storing partitions come first, so a peer that needs the record gets it.
 	for index, partition := range a.participants {
 		for _, p := range g.topology.replicas[partition] {
-			if !a.isAcknowledged(p, index) {
+			if !a.isAcknowledged(p, index) && !g.isQueuedAt(p, a) {
 				g.addToPrepareBatch(p, a, index < len(a.commit.Partitions))
 			}
 		}
 	}
+}
+
+// isQueuedAt reports whether p is still working through batches that precede
+// one with a. A resend to such a peer would only add to its backlog.
+func (g *Gateway) isQueuedAt(p *peer, a *appendOperation) bool {
+	return g.now-p.answeredAt < prepareResendDelay && slices.ContainsFunc(a.deliveries, func(d delivery) bool {
+		return d.batch.peer == p && d.batch.reply == nil && d.batch.id > p.answeredID
+	})
 }
 
 func (g *Gateway) resendPrepares(a *appendOperation) {
@@ -120,6 +128,9 @@ func (g *Gateway) handlePrepareReply(reply *protocol.PrepareReply) {
 	}
 	delete(g.prepares.batches, reply.ID)
 	batch.reply = reply
+	if p := batch.peer; reply.Status == protocol.PrepareStored {
+		p.answeredID, p.answeredAt = max(p.answeredID, reply.ID), g.now
+	}
 	for _, a := range batch.appends {
 		switch {
 		case a.finished || a.commitBatch != nil || a.skipsWrite:

@@ -40,6 +40,9 @@ type readOperation struct {
 
 	events    []protocol.StoredEvent
 	byteCount int
+	// records, if set, makes the scans return whole appends, and receives them
+	// in place of the page.
+	records *[]protocol.StoredEvent
 
 	round int
 	// scanShare is the MaxBytes of each lookup of this round.
@@ -106,6 +109,8 @@ func (r *readOperation) handleHead(g *Gateway, head uint64) {
 	}
 	if request.Backwards {
 		lookup.Kind = protocol.LookupBackward
+	} else if r.records != nil {
+		lookup.Kind = protocol.LookupRecords
 	}
 	r.queued = make([]*scan, 0, len(r.items))
 	for index, item := range r.items {
@@ -222,6 +227,9 @@ func (r *readOperation) finish(g *Gateway) {
 	case r.truncated:
 		page.HasMore, page.Position = true, r.through
 	}
+	if r.records != nil {
+		*r.records, r.events = r.events, nil
+	}
 	page.Events = make([]dcb.SequencedEvent, len(r.events))
 	for index, stored := range r.events {
 		event, err := stored.Event.Decode()
@@ -231,6 +239,7 @@ func (r *readOperation) finish(g *Gateway) {
 		}
 		page.Events[index] = dcb.SequencedEvent{Event: event, Position: stored.Position, Timestamp: time.UnixMicro(stored.Timestamp).UTC()}
 	}
+	g.readQuota.recordSuccess(g.now - r.startedAt)
 	r.close(&g.readQuota)
 	r.call.Done(page, nil)
 }

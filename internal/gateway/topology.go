@@ -24,6 +24,9 @@ type peer struct {
 	prepare *prepareBatch
 	// lastBatchLength sizes the next prepare batch.
 	lastBatchLength int
+	// answeredID is the latest prepare batch that the peer stored, at answeredAt.
+	answeredID uint64
+	answeredAt time.Duration
 }
 
 // topology is the cluster map resolved to peers.

@@ -39,6 +39,7 @@ func (g *Gateway) handleVerdicts(from protocol.NodeID, reply *protocol.VerdictBa
 func (g *Gateway) applyVerdict(a *appendOperation, verdict *protocol.Verdict) {
 	switch verdict.Code {
 	case protocol.VerdictCommitted:
+		g.appendQuota.recordSuccess(g.now - a.startedAt)
 		g.hotTags.recordCommit(a.call.Request.Events)
 		g.acknowledgeAppend(a, verdict.Position, false)
 	case protocol.VerdictDuplicate:

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+const (
+	// quotaBytes bounds the estimated memory of a lane's unfinished appends,
+	// and separately that of its reads and counts.
+	quotaBytes = 48 << 20
+	// A quota shrinks, down to minQuotaBytes, while even its fastest operations
+	// take longer than maxQueueDelay. A saturated cluster thus refuses work
+	// instead of queueing it until it times out.
+	minQuotaBytes = 1 << 20
+	maxQueueDelay = 250 * time.Millisecond
+	// operationBytes and scanBytes estimate memory for the quotas.
+	operationBytes = 1024
+	scanBytes      = 384
+	// overloadRetryDelay is the delay suggested with CodeOverloaded.
+	overloadRetryDelay = 50 * time.Millisecond
+)
+
+// quota bounds the weight of unfinished operations.
+type quota struct {
+	used atomic.Int64
+	// withheld is the part of quotaBytes that is currently not granted.
+	withheld atomic.Int64
+	// The machine owns these counts of successes since the last adjustment.
+	fastCount, slowCount int
+}
+
+// isExhausted ignores the weight of the next operation, so that small
+// operations cannot starve a large one, and a refusal needs no encoding.
+func (q *quota) isExhausted() bool { return q.used.Load() >= quotaBytes-q.withheld.Load() }
+
+func (q *quota) recordSuccess(latency time.Duration) {
+	if latency > maxQueueDelay {
+		q.slowCount++
+	} else {
+		q.fastCount++
+	}
+}
+
+// adjustLimit runs every sweepInterval.
+func (q *quota) adjustLimit() {
+	limit := quotaBytes - q.withheld.Load()
+	if used := q.used.Load(); q.fastCount > 0 || used == 0 {
+		limit += limit / 8
+	} else if q.slowCount > 0 {
+		limit = min(limit, used-used/4)
+	}
+	q.withheld.Store(quotaBytes - min(max(limit, minQuotaBytes), quotaBytes))
+	q.fastCount, q.slowCount = 0, 0
+}
+
+// close marks the operation finished and returns its weight to limit.
+func (o *operation) close(limit *quota) {
+	o.finished = true
+	limit.used.Add(-o.weight)
+}
+
+func newOverloadedError(format string, arguments ...any) *dcb.Error {
+	err := dcb.Errorf(dcb.CodeOverloaded, format, arguments...)
+	err.RetryAfter = overloadRetryDelay
+	return err
+}
