@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/paging"
 )
 
 const defaultRetryTimeout = 10 * time.Second
@@ -53,6 +54,7 @@ type Client struct {
 	config      Config
 	connections *connectionPool
 	rankingSeed maphash.Seed
+	pageReader  paging.Reader
 	lastCallID  atomic.Uint64
 	// ctx ends with Close.
 	ctx    context.Context

@@ -72,7 +72,8 @@ func (g *testGateway) runProxy(listener net.Listener) {
 
 func (g *testGateway) forwardBytes(destination io.WriteCloser, source io.Reader) {
 	buffer := make([]byte, 4096)
-	for byteCount, err := 0, error(nil); err == nil; {
+	for err := error(nil); err == nil; {
+		var byteCount int
 		if byteCount, err = source.Read(buffer); err == nil && !g.isSilent.Load() {
 			_, err = destination.Write(buffer[:byteCount])
 		}

@@ -60,7 +60,7 @@ func (c *Client) Read(ctx context.Context, request dcb.ReadRequest) (dcb.ReadPag
 // ReadPages yields the pages of a read, all evaluated at one head, also across
 // a failover. It ends with a page that has HasMore unset, or with an error.
 func (c *Client) ReadPages(ctx context.Context, request dcb.ReadRequest) iter.Seq2[dcb.ReadPage, error] {
-	return request.IteratePages(func(pageRequest *dcb.ReadRequest) (dcb.ReadPage, error) {
+	return c.pageReader.IteratePages(request, func(pageRequest *dcb.ReadRequest) (dcb.ReadPage, error) {
 		return awaitCall(ctx, c, pageRequest, c.startRead)
 	})
 }

@@ -1,7 +1,5 @@
 package dcb
 
-import "iter"
-
 // ReadRequest selects the events that match Query with After < position < Before.
 type ReadRequest struct {
 	Query Query
@@ -46,21 +44,6 @@ func (r ReadRequest) ContinueAfter(page *ReadPage) ReadRequest {
 		r.Limit -= uint64(len(page.Events))
 	}
 	return r
-}
-
-// IteratePages yields every page of the read, using readPage to fetch each.
-// The sequence ends after the last page or the first error.
-func (r ReadRequest) IteratePages(readPage func(*ReadRequest) (ReadPage, error)) iter.Seq2[ReadPage, error] {
-	return func(yield func(ReadPage, error) bool) {
-		// Each page has its own request: readPage may retain its argument.
-		for request := new(r); ; {
-			page, err := readPage(request)
-			if !yield(page, err) || err != nil || !page.HasMore {
-				return
-			}
-			request = new(request.ContinueAfter(&page))
-		}
-	}
 }
 
 // CountRequest asks for the total of each item after After.

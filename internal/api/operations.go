@@ -92,9 +92,8 @@ func (s *Server) readEvents(ctx context.Context, request *dcb.ReadRequest, deliv
 	if err := s.admitRequest(getCaller(ctx), RightRead, request); err != nil {
 		return err
 	}
-	lane := s.selectLane(&s.unaryCallCount)
-	pages := request.IteratePages(func(pageRequest *dcb.ReadRequest) (dcb.ReadPage, error) {
-		return backend.Await(ctx, lane.SubmitReads, pageRequest, dcb.CodeUnavailable)
+	pages := s.pageReader.IteratePages(*request, func(pageRequest *dcb.ReadRequest) (dcb.ReadPage, error) {
+		return backend.Await(ctx, s.selectLane(&s.unaryCallCount).SubmitReads, pageRequest, dcb.CodeUnavailable)
 	})
 	for page, err := range pages {
 		if err == nil {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/backend"
+	"github.com/wildgate/tagstore/internal/paging"
 	"github.com/wildgate/tagstore/internal/subscription"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -29,6 +30,8 @@ type Config struct {
 	Lanes     []backend.Backend
 	GetStatus func() dcb.Status
 	IsReady   func() bool
+	// Archive serves the Backup service. It is set whenever Lanes is not empty.
+	Archive backend.Archive
 	// OnConflict, if set, receives the query of each append that conflicts and
 	// is not a chain member. It must not block.
 	OnConflict func(dcb.Query)
@@ -49,6 +52,7 @@ type Server struct {
 	authenticator authenticator
 	metrics       *metrics
 	hub           *subscription.Hub
+	pageReader    paging.Reader
 	info          gatewayInfoCache
 	grpcServer    *grpc.Server
 	// grpcRights is keyed by full method name or by service name.
@@ -84,6 +88,7 @@ func New(config Config) *Server {
 	s.grpcServer = grpc.NewServer(s.buildGRPCOptions()...)
 	tagstorev1.RegisterEventStoreServer(s.Registrar(RightRead), &eventStoreService{server: s})
 	grpc_health_v1.RegisterHealthServer(s.Registrar(RightNone), &healthService{server: s})
+	tagstorev1.RegisterBackupServer(s.Registrar(RightAdmin), &backupService{server: s})
 	reflection.Register(s.grpcServer)
 	s.registerRoutes()
 	return s

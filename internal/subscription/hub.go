@@ -19,6 +19,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/backend"
+	"github.com/wildgate/tagstore/internal/paging"
 )
 
 const (
@@ -37,8 +38,9 @@ const (
 // Hub serves subscriptions from gateway lanes. It is safe for concurrent use,
 // and runs goroutines only while it has caught-up subscribers.
 type Hub struct {
-	lanes     []backend.Backend
-	callSlots *semaphore.Weighted
+	lanes      []backend.Backend
+	pageReader paging.Reader
+	callSlots  *semaphore.Weighted
 
 	mutex sync.Mutex
 	// tail is nil when no subscriber is caught up.
@@ -57,10 +59,10 @@ func (h *Hub) Subscribe(ctx context.Context, request dcb.SubscribeRequest, deliv
 		return err
 	}
 	s := &subscriber{
-		hub: h, lane: h.selectLane(), query: request.Query, cursor: request.After,
+		hub: h, query: request.Query, cursor: request.After,
 		deliver: deliver, signal: make(chan struct{}, 1),
 	}
-	head, err := callWithRetries(ctx, h, s.lane.SubmitCounts, &dcb.CountRequest{})
+	head, err := callWithRetries(ctx, h, h.selectLane().SubmitCounts, &dcb.CountRequest{})
 	if err != nil {
 		return err
 	}
@@ -87,7 +89,7 @@ func (h *Hub) acquireTail(head uint64) *tail {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.tail == nil {
-		h.tail = startTail(h.selectLane(), head)
+		h.tail = startTail(h.selectLane, head)
 	}
 	h.tail.subscriberCount.Add(1)
 	return h.tail

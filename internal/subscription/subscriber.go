@@ -5,13 +5,11 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/backend"
 )
 
 // subscriber is one subscription. Its methods run on the goroutine of Hub.Subscribe.
 type subscriber struct {
 	hub     *Hub
-	lane    backend.Backend
 	query   dcb.Query
 	deliver func(dcb.Update) error
 	// cursor: every matching event up to it was delivered, and none after it.
@@ -42,8 +40,13 @@ func (s *subscriber) deliverUpdate(update dcb.Update) error {
 
 // readUpTo advances the cursor to head with the subscriber's own reads.
 func (s *subscriber) readUpTo(ctx context.Context, head uint64) error {
-	for s.cursor < head {
-		page, err := callWithRetries(ctx, s.hub, s.lane.SubmitReads, &dcb.ReadRequest{Query: s.query, After: s.cursor, Head: head})
+	if s.cursor >= head {
+		return nil
+	}
+	readPage := func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+		return callWithRetries(ctx, s.hub, s.hub.selectLane().SubmitReads, request)
+	}
+	for page, err := range s.hub.pageReader.IteratePages(dcb.ReadRequest{Query: s.query, After: s.cursor, Head: head}, readPage) {
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/backend"
+	"github.com/wildgate/tagstore/internal/paging"
 )
 
 const (
@@ -26,7 +27,8 @@ const (
 
 // tail reads all new events once and queues them for the attached subscribers.
 type tail struct {
-	lane            backend.Backend
+	selectLane      func() backend.Backend
+	pageReader      paging.Reader
 	poller          *headPoller
 	stop            context.CancelFunc
 	subscriberCount atomic.Int64
@@ -41,9 +43,9 @@ type tail struct {
 	isFailing bool
 }
 
-func startTail(lane backend.Backend, head uint64) *tail {
+func startTail(selectLane func() backend.Backend, head uint64) *tail {
 	ctx, stop := context.WithCancel(context.Background())
-	t := &tail{lane: lane, poller: startHeadPoller(ctx, lane, head), stop: stop, index: newQueryIndex(), position: head}
+	t := &tail{selectLane: selectLane, poller: startHeadPoller(ctx, selectLane(), head), stop: stop, index: newQueryIndex(), position: head}
 	go t.followHead(ctx, head)
 	go t.runCheckpoints(ctx)
 	return t
@@ -65,8 +67,8 @@ func (t *tail) followHead(ctx context.Context, position uint64) {
 }
 
 func (t *tail) readRange(ctx context.Context, after, head uint64) error {
-	pages := dcb.ReadRequest{After: after, Head: head}.IteratePages(func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
-		return backend.Await(ctx, t.lane.SubmitReads, request, dcb.CodeUnavailable)
+	pages := t.pageReader.IteratePages(dcb.ReadRequest{After: after, Head: head}, func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+		return backend.Await(ctx, t.selectLane().SubmitReads, request, dcb.CodeUnavailable)
 	})
 	for page, err := range pages {
 		if err != nil {

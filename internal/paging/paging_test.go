@@ -1,0 +1,72 @@
+package paging_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/api/apitest"
+	"github.com/wildgate/tagstore/internal/paging"
+)
+
+func TestPagesCoverTheReadAtAnyDensity(t *testing.T) {
+	var reader paging.Reader
+	rapid.Check(t, func(t *rapid.T) {
+		var store apitest.Store
+		for i, runLength := range rapid.SliceOfN(rapid.IntRange(1, 900), 1, 20).Draw(t, "runLengths") {
+			_, err := store.Append(apitest.NewAppend(runLength, []string{"selected", "other"}[i%2]))
+			require.NoError(t, err)
+		}
+		head := uint64(len(store.GetEvents()))
+		request := dcb.ReadRequest{
+			Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"selected"}}}},
+			After: rapid.Uint64Range(0, head).Draw(t, "after"),
+		}
+		last := head
+		if rapid.Bool().Draw(t, "hasBefore") {
+			last -= rapid.Uint64Range(0, head).Draw(t, "excludedCount")
+			request.Before = last + 1
+		}
+		var expected, actual []uint64
+		for _, event := range store.GetEvents()[:last] {
+			if event.Position > request.After && request.Query.Matches(&event.Event) {
+				expected = append(expected, event.Position)
+			}
+		}
+		previous := dcb.ReadPage{HasMore: true}
+		for page, err := range reader.IteratePages(request, store.Read) {
+			require.NoError(t, err)
+			require.True(t, previous.HasMore)
+			for _, event := range page.Events {
+				require.True(t, previous.Position < event.Position && event.Position <= page.Position)
+				actual = append(actual, event.Position)
+			}
+			previous = page
+			_, err = store.Append(apitest.NewAppend(1, "selected")) // Beyond the head of the read.
+			require.NoError(t, err)
+		}
+		require.True(t, slices.Equal(expected, actual))
+		require.False(t, previous.HasMore)
+		require.Equal(t, last, previous.Position)
+	})
+}
+
+func TestFailedRangeEndsTheRead(t *testing.T) {
+	var store apitest.Store
+	_, err := store.Append(apitest.NewAppend(2000))
+	require.NoError(t, err)
+	pages := new(paging.Reader).IteratePages(dcb.ReadRequest{}, func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+		if request.After < 500 && 500 < request.Before {
+			return dcb.ReadPage{}, dcb.Errorf(dcb.CodeUnavailable, "no replica")
+		}
+		return store.Read(request)
+	})
+	var page dcb.ReadPage
+	for page, err = range pages {
+		require.Less(t, page.Position, uint64(500))
+	}
+	require.Equal(t, dcb.CodeUnavailable, dcb.GetCode(err))
+}
