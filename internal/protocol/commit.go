@@ -39,6 +39,9 @@ type CommitBatch struct {
 	// MapVersion is the map under which the gateway counted the quorums.
 	MapVersion uint64
 	Requests   []CommitRequest
+	// Timestamps is empty except in a restore. An element that is not 0 is the
+	// original timestamp of the request at the same index.
+	Timestamps []int64
 }
 
 // CommitRequest describes one attempt, without payloads.

@@ -56,6 +56,7 @@ func (m *CommitBatch) Code(c *Codec) {
 	c.ID(&m.Watermark)
 	c.Uvarint(&m.MapVersion)
 	CodeSlice(c, &m.Requests, (*CommitRequest).Code)
+	CodeSlice(c, &m.Timestamps, func(timestamp *int64, c *Codec) { c.Timestamp(timestamp) })
 }
 
 // Code implements Codable.

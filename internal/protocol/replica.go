@@ -52,6 +52,10 @@ const (
 	// LookupForward and LookupBackward return the matching events.
 	LookupForward
 	LookupBackward
+	// LookupRecords is LookupForward for whole appends: those whose home is
+	// Partition and whose first position is in the range. Item must be empty.
+	// Each StoredEvent.Event of the result holds a Record.
+	LookupRecords
 )
 
 // Lookup queries the committed history of one partition in (After, Through].

@@ -99,7 +99,11 @@ func (r *Replica) executeLookups(p *partition) {
 
 // executeLookup adds lookup to p.results or to p.scans, and returns its variable cost.
 func (r *Replica) executeLookup(p *partition, lookup waitingLookup) (cost int) {
-	result, err := p.index.Lookup(lookup.request, p.applied, r.readTail)
+	// A backup always reads in the background, where its size delays nothing else.
+	result, err := protocol.LookupResult{}, errNotInTail
+	if lookup.request.Kind != protocol.LookupRecords {
+		result, err = p.index.Lookup(lookup.request, p.applied, r.readTail)
+	}
 	if errors.Is(err, errNotInTail) {
 		planned := queuedScan{waitingLookup: lookup, partition: p}
 		if planned.scan, err = p.index.PlanScan(lookup.request, p.applied); err == nil {

@@ -88,12 +88,27 @@ func (s *scanState) popScan() queuedScan {
 	return next
 }
 
+// selectReader reads whole records as log entries, because only the entry's
+// checksum covers the idempotency key.
+func (s *queuedScan) selectReader(log *recordlog.Reader) index.LogReader {
+	if s.request.Kind != protocol.LookupRecords {
+		return log.Read
+	}
+	return func(address uint64, buffer []byte) error {
+		payload, err := log.ReadEntry(location{address: address, length: uint32(len(buffer))}.getEntry())
+		if err == nil {
+			copy(buffer, payload[attemptBytes:])
+		}
+		return err
+	}
+}
+
 func (r *Replica) runScans(task []queuedScan, log *recordlog.Reader) {
 	results, errs := make([]protocol.LookupResult, len(task)), make([]error, len(task))
 	r.scans.taskCount++
 	r.env.RunInBackground(func() {
 		for index, queued := range task {
-			results[index], errs[index] = queued.scan.Run(log.Read)
+			results[index], errs[index] = queued.scan.Run(queued.selectReader(log))
 		}
 	}, func() {
 		r.scans.taskCount--

@@ -48,6 +48,8 @@ type recordedBatch struct {
 //
 //	commit = varint(sequence - previous sequence) uvarint(event count)
 //	         uvarint(partition count) uvarint(partition)...
+//
+// A restored commit is preceded by varint(timestamp) uvarint(0).
 type commitList []byte
 
 func (l commitList) appendCommit(request *protocol.CommitRequest, previousSequence uint64) commitList {
@@ -58,6 +60,11 @@ func (l commitList) appendCommit(request *protocol.CommitRequest, previousSequen
 		l = binary.AppendUvarint(l, uint64(partition))
 	}
 	return l
+}
+
+// appendTimestamp gives the next commit its own timestamp.
+func (l commitList) appendTimestamp(timestamp int64) commitList {
+	return append(binary.AppendVarint(l, timestamp), 0)
 }
 
 // readUvarint consumes one field. A malformed one ends the list, and reads as

@@ -77,6 +77,9 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 		verdicts[index] = l.decideRequest(request, tracked, batch.MapVersion)
 		if verdicts[index].Code == protocol.VerdictCommitted {
 			tracked.committed.add(request.Sequence)
+			if index < len(batch.Timestamps) && batch.Timestamps[index] != 0 {
+				l.openCommits = l.openCommits.appendTimestamp(batch.Timestamps[index])
+			}
 			l.openCommits, previousSequence = l.openCommits.appendCommit(request, previousSequence), request.Sequence
 		}
 	}

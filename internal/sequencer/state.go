@@ -145,9 +145,13 @@ func (s *state) applyBatch(batch *decidedBatch) error {
 func (s *state) appendCommits(id protocol.LeaseID, commits commitList) error {
 	commit := protocol.Commit{Attempt: protocol.AttemptID{Lease: id}, Timestamp: s.timestamp}
 	for len(commits) > 0 {
-		commit.Attempt.Sequence += uint64(commits.readVarint())
+		value, eventCount := commits.readVarint(), commits.readUvarint()
+		if eventCount == 0 {
+			commit.Timestamp, s.timestamp = value, max(s.timestamp, value)
+			continue
+		}
+		commit.Attempt.Sequence += uint64(value)
 		commit.Position = s.head + 1
-		eventCount := commits.readUvarint()
 		for range commits.readUvarint() {
 			partition := commits.readUvarint()
 			if partition >= uint64(len(s.feeds)) {
@@ -156,6 +160,7 @@ func (s *state) appendCommits(id protocol.LeaseID, commits commitList) error {
 			s.feeds[partition].appendCommit(commit, uint32(eventCount))
 		}
 		s.head += eventCount
+		commit.Timestamp = s.timestamp
 	}
 	return nil
 }

@@ -29,7 +29,7 @@ type eventScan struct {
 	hasher  protocol.Hasher
 	// otherTags are the item's tags after the first.
 	otherTags                                  []protocol.Fingerprint
-	isTotal                                    bool
+	isTotal, readsRecords                      bool
 	maxReadCount, maxMatchCount, maxMatchBytes int
 
 	lastPosition           uint64
@@ -44,6 +44,7 @@ func (x *Index) newEventScan(lookup *protocol.Lookup) eventScan {
 		hasher:        x.config.Hasher,
 		otherTags:     lookup.Item.Tags[min(1, len(lookup.Item.Tags)):],
 		isTotal:       lookup.Kind == protocol.LookupTotal,
+		readsRecords:  lookup.Kind == protocol.LookupRecords,
 		maxReadCount:  x.config.MaxScanPostings,
 		maxMatchCount: cmp.Or(int(lookup.MaxEvents), math.MaxInt),
 		maxMatchBytes: cmp.Or(int(lookup.MaxBytes), math.MaxInt),
@@ -110,6 +111,9 @@ func (s *eventScan) examineEvent(posting *row, read LogReader, result *protocol.
 // matchTags verifies event, and reports whether it has all of otherTags.
 // If there are any, it leaves the event's header in scratch.
 func (s *eventScan) matchTags(event protocol.EncodedEvent) (bool, error) {
+	if s.readsRecords {
+		return true, nil
+	}
 	if len(s.otherTags) == 0 {
 		return true, event.VerifyChecksum()
 	}

@@ -7,7 +7,8 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
-// LogReader fills buffer with the log bytes that start at address.
+// LogReader fills buffer with the log bytes that start at address. For
+// LookupRecords those are a whole record, and the reader must verify it.
 type LogReader func(address uint64, buffer []byte) error
 
 // Lookup executes lookup. The index must hold all of the partition's records
@@ -20,7 +21,7 @@ func (x *Index) Lookup(lookup *protocol.Lookup, applied uint64, read LogReader) 
 		case protocol.LookupKey:
 			result.Position, result.Digest = x.findKey(lookup.Key, positions)
 			return nil
-		case protocol.LookupTotal, protocol.LookupForward, protocol.LookupBackward:
+		case protocol.LookupTotal, protocol.LookupForward, protocol.LookupBackward, protocol.LookupRecords:
 			return x.lookUpItem(lookup, positions, read, &result)
 		default:
 			return fmt.Errorf("lookup kind %d is unknown", lookup.Kind)
@@ -71,6 +72,10 @@ func (x *Index) lookUpItem(lookup *protocol.Lookup, positions positionRange, rea
 func (x *Index) visitCandidates(scan *eventScan, lookup *protocol.Lookup, positions positionRange,
 	result *protocol.LookupResult, visit func(posting *row) bool,
 ) {
+	if lookup.Kind == protocol.LookupRecords {
+		x.visitHomeRecords(scan, positions, result, visit)
+		return
+	}
 	selected := newSelection(&lookup.Item, positions)
 	if len(scan.otherTags) > 0 {
 		candidates, _ := x.sumPostings(&selected)

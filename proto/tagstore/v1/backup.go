@@ -1,0 +1,17 @@
+package tagstorev1
+
+import "github.com/wildgate/tagstore/dcb"
+
+// MaxBatchAppends bounds the appends of one AppendBatch sent to WriteAppends.
+const MaxBatchAppends = 2048
+
+// FromEvents converts events to messages.
+func FromEvents(events []dcb.Event) []*Event { return buildMessages(events, fillEvent) }
+
+// ToDCB returns the unconditional request that commits the append.
+func (m *StoredAppend) ToDCB() dcb.AppendRequest {
+	return dcb.AppendRequest{IdempotencyKey: m.GetIdempotencyKey(), Events: buildValues(m.GetEvents(), (*Event).ToDCB)}
+}
+
+// GetLastPosition returns the position of the append's last event.
+func (m *StoredAppend) GetLastPosition() uint64 { return m.Position + uint64(len(m.Events)) - 1 }
