@@ -16,7 +16,7 @@ func (l lane) SubmitRecordReads(calls []backend.RecordReadCall) {
 }
 
 func (l lane) SubmitRestores(calls []backend.RestoreCall) {
-	submitCalls(l, &l.gateway.appendQuota, calls, newRestoreOperation)
+	submitCalls(l, &l.gateway.appendQuota, calls, l.newRestoreOperation)
 }
 
 // newRecordReadOperation returns a match-all read in which each append takes
@@ -43,9 +43,9 @@ func newRecordReadOperation(hasher protocol.Hasher, call backend.RecordReadCall)
 // lower head is VerdictBeyondHead, and a higher one a conflict. The window
 // alone decides that, so the guard is added after routing and makes no
 // partition a participant.
-func newRestoreOperation(hasher protocol.Hasher, call backend.RestoreCall) *appendOperation {
+func (l lane) newRestoreOperation(hasher protocol.Hasher, call backend.RestoreCall) *appendOperation {
 	restore, request := call.Request, call.Request.Append
-	a := newAppendOperation(hasher, backend.AppendCall{Request: &request, Done: call.Done})
+	a := l.newAppendOperation(hasher, backend.AppendCall{Request: &request, Done: call.Done})
 	request.Condition = &dcb.AppendCondition{Chain: &restore.Link}
 	if restore.Position != 0 {
 		a.commit.Guards = []protocol.Guard{{Checked: restore.Position - 1}}

@@ -20,7 +20,7 @@ func NewBackend(g *Gateway, post func(func())) backend.Backend {
 }
 
 func (l lane) SubmitAppends(calls []backend.AppendCall) {
-	submitCalls(l, &l.gateway.appendQuota, calls, newAppendOperation)
+	submitCalls(l, &l.gateway.appendQuota, calls, l.newAppendOperation)
 }
 
 func (l lane) SubmitReads(calls []backend.ReadCall) {

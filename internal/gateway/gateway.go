@@ -32,8 +32,9 @@ type Gateway struct {
 	env machine.Environment
 	now time.Duration
 
-	// hasher and the quotas are shared with the goroutines that submit calls.
+	// hasher, keys and the quotas are shared with the goroutines that submit calls.
 	hasher      atomic.Pointer[protocol.Hasher]
+	keys        keyGenerator
 	appendQuota quota
 	readQuota   quota
 
@@ -65,6 +66,7 @@ type Gateway struct {
 func New(env machine.Environment) *Gateway {
 	g := &Gateway{
 		env:       env,
+		keys:      keyGenerator{prefix: drawKeyPrefix(env)},
 		now:       env.Now(),
 		chains:    map[uint64]*chain{},
 		contended: map[protocol.Fingerprint]*contendedItem{},

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"crypto/rand"
 	"math"
 	"slices"
 
@@ -12,12 +11,12 @@ import (
 
 // newAppendOperation translates a public request into a record and a commit
 // request. It runs outside the state machine.
-func newAppendOperation(hasher protocol.Hasher, call backend.AppendCall) *appendOperation {
+func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall) *appendOperation {
 	request := call.Request
 	a := &appendOperation{call: call, hasGeneratedKey: request.IdempotencyKey == ""}
 	key := request.IdempotencyKey
 	if a.hasGeneratedKey {
-		key = rand.Text()
+		key = l.gateway.keys.generateKey()
 	}
 	a.record = protocol.EncodeRecord(key, request.Events)
 	reader, err := a.record.Open()
