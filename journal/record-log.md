@@ -30,3 +30,15 @@ run would have gone unnoticed: the checkpoint would have claimed positions that 
 
 Events carry checksums without their address. If a lost last segment's addresses were reused, an old
 posting could land exactly on a new, valid event. Each start therefore skips 16 segments' worth of addresses.
+
+## Measurements
+
+`go test -bench GroupWrite ./internal/storage/recordlog`, one run on a shared 32-core AMD EPYC, ext4:
+
+| Entries of 330 bytes per group | Append, write and fsync | Throughput |
+|--:|--:|--:|
+| 1 | 0.29 ms | |
+| 300 | 0.44 ms | 226 MB/s |
+| 3,000 | 1.29 ms | 769 MB/s |
+
+In an on-sale run at 80,000 arrivals/s, a node's log grew by 420 bytes per purchase, padding and applied batches included.

@@ -28,3 +28,18 @@ block per append at low rates, for a fact that the sequencer keeps anyway.
 The sequencer may have trimmed its feed on this replica's report, so even a damaged index can be the last
 one that lists some commit. A running replica therefore destroys it only after a peer has confirmed a
 durable position at least as high, and serves copies from its intact parts until then.
+
+## Keeping the machine responsive
+
+`go test -bench StoreAndApply ./internal/replica` measured 0.66 µs of serial work per record, mostly the copy
+into the log, and 3.6 µs in the parallel phase, mostly in the index (one run, shared 32-core AMD EPYC). At
+300,000 records/s the serial part takes a fifth of one core.
+
+The first version had two faults. Both come from the parallel phase being a barrier:
+
+- Lookups read old events from disk inside it, so one cold read of a long history held up every prepare.
+  A lookup now tries the log's tail only, and otherwise continues as a background scan.
+- It ran every queued lookup. In an overloaded on-sale run the loop was busy for 28 of 31 s, one node
+  hedged 7.9 million lookups, and commits stopped. A phase now spends at most about 128 lookups per partition, and
+  the machine handles its messages in between. The gain was not isolated: later runs used another rate,
+  and the machine's load average was 60 to 90 throughout.
