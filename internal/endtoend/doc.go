@@ -1,0 +1,3 @@
+// Package endtoend holds tests that run real node processes, with real sockets
+// and fsync, through the public interfaces only.
+package endtoend
