@@ -1,0 +1,150 @@
+package main
+
+import (
+	"context"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wildgate/tagstore/client"
+	"github.com/wildgate/tagstore/internal/backup"
+)
+
+const copyProgressInterval = time.Second
+
+// newCopyCommand completes command, which takes one path, with the connection
+// flags and with run. verb starts its summary.
+func newCopyCommand(command *cobra.Command, verb string, run func(ctx context.Context, store *backup.Store, path string) (backup.Summary, error)) *cobra.Command {
+	var connection connectionFlags
+	connection.register(command)
+	command.Args = cobra.ExactArgs(1)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return connection.runWithClient(command.Context(), func(ctx context.Context, connected *client.Client) error {
+			return reportCopy(command, verb, func(onProgress func(doneCount, totalCount uint64)) (backup.Summary, error) {
+				return run(ctx, &backup.Store{Client: connected, OnProgress: onProgress}, arguments[0])
+			})
+		})
+	}
+	return command
+}
+
+// reportCopy prints the progress and the summary of run to standard error.
+func reportCopy(command *cobra.Command, verb string, run func(onProgress func(doneCount, totalCount uint64)) (backup.Summary, error)) error {
+	startTime := time.Now()
+	reportTime := startTime
+	summary, err := run(func(doneCount, totalCount uint64) {
+		if time.Since(reportTime) < copyProgressInterval {
+			return
+		}
+		if reportTime = time.Now(); totalCount == 0 {
+			command.PrintErrf("%d events validated\n", doneCount)
+		} else {
+			command.PrintErrf("%d of %d events (%d%%)\n", doneCount, totalCount, 100*doneCount/totalCount)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	command.PrintErrf("%s %d events in %v, up to position %d.\n", verb, summary.EventCount, time.Since(startTime).Round(time.Millisecond), summary.Position)
+	if summary.SkippedCount > 0 {
+		command.PrintErrf("Skipped %d events that were already present.\n", summary.SkippedCount)
+	}
+	return nil
+}
+
+func newBackupCommand() *cobra.Command {
+	return newCopyCommand(&cobra.Command{
+		Use:   "backup DIRECTORY",
+		Short: "Create or extend a backup of a running cluster",
+		Long:  "Copy the events up to the current head into DIRECTORY. Repeat the command to add later events, or to resume.",
+	}, "Backed up", func(ctx context.Context, store *backup.Store, path string) (backup.Summary, error) {
+		return store.WriteBackup(ctx, path)
+	})
+}
+
+func newCheckBackupCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "check-backup DIRECTORY",
+		Short: "Check that a backup is complete and intact, without a cluster",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return reportCopy(command, "Checked", func(onProgress func(doneCount, totalCount uint64)) (backup.Summary, error) {
+				return backup.VerifyDirectory(command.Context(), arguments[0], onProgress)
+			})
+		},
+	}
+}
+
+func newRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore DIRECTORY",
+		Short: "Restore a backup into an empty cluster of any size",
+		Long:  "Restore a backup with its positions, timestamps and idempotency keys. No other client may append meanwhile. Repeat the command to resume.",
+	}
+	through := command.Flags().Uint64("through", 0, "restore only the appends that end at or before this `position`")
+	return newCopyCommand(command, "Restored", func(ctx context.Context, store *backup.Store, path string) (backup.Summary, error) {
+		return store.RestoreBackup(ctx, path, *through)
+	})
+}
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export FILE",
+		Short: "Write all events with their idempotency keys as JSON Lines",
+		Long:  "Write the events up to the current head to FILE, or to standard output for -. Repeat the command to resume a file.",
+	}
+	after := command.Flags().Uint64("after", 0, "export the events after this `position`, which must end an append")
+	return newCopyCommand(command, "Exported", func(ctx context.Context, store *backup.Store, path string) (backup.Summary, error) {
+		if path == "-" {
+			return store.ExportLines(ctx, command.OutOrStdout(), *after)
+		}
+		return store.ExportFile(ctx, path, *after)
+	})
+}
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Append the events of a JSON Lines file",
+		Long:  "Validate FILE, or standard input for -, and append its events in order. Repeating the command appends only what is missing.",
+	}
+	keepsPositions := command.Flags().Bool("keep-positions", false, "give each event the position and timestamp of its line")
+	return newCopyCommand(command, "Imported", func(ctx context.Context, store *backup.Store, path string) (backup.Summary, error) {
+		file, err := openSeekableInput(path, command.InOrStdin())
+		if err != nil {
+			return backup.Summary{}, err
+		}
+		defer file.Close()
+		return store.ImportLines(ctx, file, *keepsPositions)
+	})
+}
+
+// openSeekableInput opens a regular file, and copies any other input to an
+// unlinked temporary file.
+func openSeekableInput(path string, input io.Reader) (*os.File, error) {
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return file, nil
+		}
+		defer file.Close()
+		input = file
+	}
+	temporary, err := os.CreateTemp("", "tagstore-import-")
+	if err != nil {
+		return nil, err
+	}
+	if err = os.Remove(temporary.Name()); err == nil {
+		_, err = io.Copy(temporary, input)
+	}
+	if err != nil {
+		temporary.Close()
+		return nil, err
+	}
+	return temporary, nil
+}

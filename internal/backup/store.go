@@ -1,0 +1,108 @@
+// Package backup copies a store to and from backup directories and JSON Lines
+// files, through the public Backup service. See docs/backup.md.
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/wildgate/tagstore/client"
+	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	// responseTimeout abandons a gateway that does not answer.
+	responseTimeout = 15 * time.Second
+	// retryTimeout ends an operation whose retries make no progress.
+	retryTimeout = time.Minute
+	retryDelay   = 100 * time.Millisecond
+	// defaultCheckpointBytes is the uncompressed size of a backup segment, and
+	// the distance between export checkpoints. It bounds the work lost to a kill.
+	defaultCheckpointBytes = 64 << 20
+)
+
+type storedAppend = tagstorev1.StoredAppend
+
+// Store runs operations on one cluster, one at a time.
+type Store struct {
+	Client *client.Client
+	// OnProgress, if set, receives the event counts of the running operation.
+	// totalCount is 0 while an import validates its input.
+	OnProgress func(doneCount, totalCount uint64)
+	// gatewayIndex selects among the client's gateways. A failure advances it.
+	gatewayIndex atomic.Uint64
+	// checkpointBytes is 0 except in tests.
+	checkpointBytes int64
+}
+
+// Summary describes a completed operation.
+type Summary struct {
+	// EventCount excludes the events that an earlier run copied.
+	EventCount uint64
+	// SkippedCount counts the events that the destination already held.
+	SkippedCount uint64
+	// Position is the store position that the operation reached.
+	Position uint64
+}
+
+func (s *Store) getCheckpointBytes() int64 { return cmp.Or(s.checkpointBytes, defaultCheckpointBytes) }
+
+func (s *Store) reportProgress(doneCount, totalCount uint64) {
+	if s.OnProgress != nil {
+		s.OnProgress(doneCount, totalCount)
+	}
+}
+
+// attempt is one use of one gateway. It calls markProgress to restart both timeouts.
+type attempt func(ctx context.Context, service tagstorev1.BackupClient, markProgress func()) error
+
+// retryOnGateways repeats run until it succeeds or fails permanently.
+func (s *Store) retryOnGateways(ctx context.Context, run attempt) error {
+	for progressTime := time.Now(); ; {
+		index, gateways := s.gatewayIndex.Load(), s.Client.Gateways()
+		connection, err := s.Client.Connection(gateways[index%uint64(len(gateways))])
+		if err != nil {
+			return err
+		}
+		attemptContext, cancel := context.WithCancel(ctx)
+		timer := time.AfterFunc(responseTimeout, cancel)
+		err = tagstorev1.FromGRPCError(run(attemptContext, tagstorev1.NewBackupClient(connection), func() {
+			progressTime = time.Now()
+			timer.Reset(responseTimeout)
+		}))
+		timer.Stop()
+		cancel()
+		switch code := dcb.GetCode(err); {
+		case err != nil && ctx.Err() != nil:
+			return context.Cause(ctx)
+		case !code.IsTransient() && code != dcb.CodeDependencyFailed:
+			return err
+		case time.Since(progressTime) > retryTimeout:
+			return fmt.Errorf("no progress for %v: %w", retryTimeout, err)
+		case code != dcb.CodeDependencyFailed: // That only marks the first new append after a duplicate.
+			s.gatewayIndex.CompareAndSwap(index, index+1)
+			time.Sleep(retryDelay)
+		}
+	}
+}
+
+// sendValue sends value on channel unless ctx ends first.
+func sendValue[T any](ctx context.Context, channel chan<- T, value T) error {
+	select {
+	case channel <- value:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func countEvents(appends []*storedAppend) (eventCount uint64) {
+	for _, stored := range appends {
+		eventCount += uint64(len(stored.Events))
+	}
+	return eventCount
+}

@@ -1,0 +1,124 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	// maxBatchAppends and tagstorev1.MaxBatchBytes bound a batch of several appends.
+	maxBatchAppends = 1024
+	// maxUnacknowledgedBatches and maxUnacknowledgedBytes keep one writer at a
+	// fraction of a gateway lane's quota.
+	maxUnacknowledgedBatches = 8
+	maxUnacknowledgedBytes   = 8 << 20
+	// maxQueuedBatches bounds the batches that are built but not yet sent.
+	maxQueuedBatches = 4
+)
+
+type batch struct {
+	appends   []*storedAppend
+	byteCount int
+}
+
+// batchWriter is the state of a bulk write that survives the failure of a stream.
+type batchWriter struct {
+	queue <-chan batch
+	// unacknowledged is sent first on each new stream.
+	unacknowledged []batch
+	summary        Summary
+	onProgress     func(doneCount uint64)
+}
+
+// writeAppends commits, in order, the appends that produce emits. totalCount is
+// their event count. A failure leaves a prefix of them committed.
+func (s *Store) writeAppends(ctx context.Context, totalCount uint64, produce func(emit func(*storedAppend) error) error) (Summary, error) {
+	group, ctx := errgroup.WithContext(ctx)
+	queue := make(chan batch, maxQueuedBatches)
+	writer := &batchWriter{queue: queue, onProgress: func(doneCount uint64) { s.reportProgress(doneCount, totalCount) }}
+	group.Go(func() error { return buildBatches(ctx, produce, queue) })
+	group.Go(func() error { return s.retryOnGateways(ctx, writer.runStream) })
+	err := group.Wait()
+	return writer.summary, err
+}
+
+func buildBatches(ctx context.Context, produce func(emit func(*storedAppend) error) error, queue chan<- batch) error {
+	defer close(queue)
+	var open batch
+	err := produce(func(stored *storedAppend) (err error) {
+		size := stored.SizeVT()
+		if len(open.appends) == maxBatchAppends || len(open.appends) > 0 && open.byteCount+size > tagstorev1.MaxBatchBytes {
+			err = sendValue(ctx, queue, open)
+			open = batch{}
+		}
+		open.appends, open.byteCount = append(open.appends, stored), open.byteCount+size
+		return err
+	})
+	if err != nil || len(open.appends) == 0 {
+		return err
+	}
+	return sendValue(ctx, queue, open)
+}
+
+func (w *batchWriter) runStream(ctx context.Context, service tagstorev1.BackupClient, markProgress func()) error {
+	stream, err := service.WriteAppends(ctx)
+	if err != nil {
+		return err
+	}
+	for sentCount := 0; ; {
+		for ; sentCount < len(w.unacknowledged) || w.dequeueBatch(); sentCount++ {
+			// After io.EOF, Recv returns the remaining responses and then the cause.
+			if err := stream.Send(&tagstorev1.AppendBatch{Appends: w.unacknowledged[sentCount].appends}); err != nil && !errors.Is(err, io.EOF) {
+				return err
+			}
+		}
+		if sentCount == 0 {
+			return nil
+		}
+		response, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		if response.AcknowledgedCount > 0 {
+			markProgress()
+		}
+		if w.acknowledgeAppends(response) {
+			sentCount--
+		}
+	}
+}
+
+// dequeueBatch moves the next batch to unacknowledged. It returns false at the
+// limits and at the end of the queue.
+func (w *batchWriter) dequeueBatch() bool {
+	byteCount := 0
+	for _, sent := range w.unacknowledged {
+		byteCount += sent.byteCount
+	}
+	if len(w.unacknowledged) >= maxUnacknowledgedBatches || byteCount >= maxUnacknowledgedBytes {
+		return false
+	}
+	next, isOpen := <-w.queue
+	if isOpen {
+		w.unacknowledged = append(w.unacknowledged, next)
+	}
+	return isOpen
+}
+
+// acknowledgeAppends reports whether response completes the oldest batch.
+func (w *batchWriter) acknowledgeAppends(response *tagstorev1.WriteAppendsResponse) bool {
+	oldest := &w.unacknowledged[0]
+	w.summary.EventCount += countEvents(oldest.appends[:response.AcknowledgedCount]) - response.DuplicateEventCount
+	w.summary.SkippedCount += response.DuplicateEventCount
+	w.onProgress(w.summary.EventCount + w.summary.SkippedCount)
+	if oldest.appends = oldest.appends[response.AcknowledgedCount:]; len(oldest.appends) > 0 {
+		return false
+	}
+	w.unacknowledged = w.unacknowledged[1:]
+	return true
+}
