@@ -16,8 +16,8 @@ const (
 
 // cache holds entries in two rings. A new entry passes through probation, so
 // that a stream of items that are used once and cheap to read again does not
-// evict the long histories in protected. Eviction is always safe: a decision
-// keeps its entries, and two entries of one item merely conflict.
+// evict the long histories in protected. The entries of unfinished decisions
+// are pinned: a second entry for one item would be safe, but would conflict.
 type cache struct {
 	entries              map[uint64]*entry
 	probation, protected ring
@@ -43,14 +43,41 @@ func (c *cache) getEntry(item Item) *entry {
 	item.tags = slices.Clone(item.tags)
 	added := &entry{Item: item, key: key, version: version{state: item.fold.initial}}
 	c.entries[key+item.fold.id] = added
-	evicted := c.probation.replaceOldest(added)
-	if evicted != nil && (evicted.isRecentlyUsed || evicted.eventCount >= minProtectedEventCount) {
-		evicted = c.protectEntry(evicted)
-	}
-	if evicted != nil && c.entries[evicted.key+evicted.fold.id] == evicted {
-		delete(c.entries, evicted.key+evicted.fold.id)
-	}
+	c.retireEntry(c.probation.replaceOldest(added))
 	return added
+}
+
+// retireEntry protects or forgets an entry that is in neither ring.
+func (c *cache) retireEntry(item *entry) {
+	if item != nil && (item.isRecentlyUsed || item.eventCount >= minProtectedEventCount) {
+		item = c.protectEntry(item)
+	}
+	switch {
+	case item == nil:
+	case item.pinCount > 0:
+		item.isEvicted = true
+	case c.entries[item.key+item.fold.id] == item:
+		delete(c.entries, item.key+item.fold.id)
+	}
+}
+
+// pinEntries returns the entries of items, which stay cached until unpinEntries.
+func (c *cache) pinEntries(items []Item) []*entry {
+	entries := make([]*entry, len(items))
+	for i, item := range items {
+		entries[i] = c.getEntry(item)
+		entries[i].pinCount++
+	}
+	return entries
+}
+
+func (c *cache) unpinEntries(entries []*entry) {
+	for _, item := range entries {
+		if item.pinCount--; item.pinCount == 0 && item.isEvicted {
+			item.isEvicted = false
+			c.retireEntry(item)
+		}
+	}
 }
 
 // protectEntry adds item to the protected ring and returns the entry that the

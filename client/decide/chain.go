@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// maxChainDepth bounds the in-flight appends on one item. Further decisions wait.
-	maxChainDepth = 8192
 	// A decision fails after maxFailureCount transient errors, about 15 s of retries.
 	maxFailureCount = 36
 	minRetryDelay   = 5 * time.Millisecond
@@ -53,7 +51,7 @@ type effect struct {
 }
 
 func (c *chain) canExtend(item *entry) bool {
-	return len(item.tentative) < maxChainDepth && c.link.Index+1-item.getLastWriter().index < dcb.MaxChainDistance
+	return c.link.Index+1-item.getLastWriter().index < dcb.MaxChainDistance
 }
 
 // runDecider executes d on the state that getState returns for each item index.
@@ -94,30 +92,34 @@ func (e *engine) executeDecision(d *decision) {
 func computeEffects(entries []*entry, events []dcb.Event) (effects []effect, err error) {
 	effects = make([]effect, len(entries))
 	for i, item := range entries {
-		next, query := effect{version: item.getLatestVersion(), after: item.position}, item.toQueryItem()
-		next.seenCount = next.eventCount - item.eventCount
-		for j := range events {
-			if !query.Matches(&events[j]) {
+		latest := item.getLatestVersion()
+		effects[i] = effect{version: latest, after: item.position, seenCount: latest.eventCount - item.eventCount}
+	}
+	for j := range events {
+		event := normalizeEvent(&events[j])
+		for i, item := range entries {
+			if !item.toQueryItem().Matches(event) {
 				continue
 			}
-			if next.state, err = item.applyEvent(next.state, normalizeEvent(&events[j])); err != nil {
+			if effects[i].state, err = item.applyEvent(effects[i].state, event); err != nil {
 				return nil, err
 			}
-			next.eventCount++
-			next.writeCount++
+			effects[i].eventCount++
+			effects[i].writeCount++
 		}
-		effects[i] = next
 	}
 	return effects, nil
 }
 
 // normalizeEvent returns event as a read will, so that a fold cannot tell a tentative event from a stored one.
 func normalizeEvent(event *dcb.Event) *dcb.Event {
-	if event.Quantity == nil || *event.Quantity != 1 {
-		return event
-	}
 	stored := *event
-	stored.Quantity = nil
+	stored.Tags = slices.Clone(event.Tags)
+	slices.Sort(stored.Tags)
+	stored.Tags = slices.Compact(stored.Tags)
+	if event.GetQuantity() == 1 {
+		stored.Quantity = nil
+	}
 	return &stored
 }
 
@@ -160,6 +162,7 @@ func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
 	if err == nil && !result.Duplicate {
 		e.chain.commitLatency += (e.now.Sub(m.sentAt) - e.chain.commitLatency) / latencySmoothing
 		e.applyCommit(m, result)
+		d.getRoute().growCapacity()
 		e.finishDecision(d, newCommitAnswer(m.result, result), nil)
 		return
 	}
@@ -169,6 +172,7 @@ func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
 		return
 	}
 	e.invalidateEntries(d)
+	d.getRoute().shrinkCapacity()
 	if position, isUsed := getKeyPosition(result, err); isUsed {
 		e.replayDecision(d, position)
 		return
@@ -196,6 +200,7 @@ func (e *engine) handleConflict(m *member, position uint64) {
 		e.options.OnConflict(m.decision.command, &condition, position)
 	}
 	m.decision.conflictCount++
+	e.noteSharedItem()
 	e.routeDecision(m.decision)
 }
 

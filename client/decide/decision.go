@@ -49,9 +49,11 @@ type decision struct {
 	// isOwned: this process owns the route item. staysLocal: never forward again.
 	isOwned, staysLocal bool
 	// isShared: the previous command on the route item came from another process.
-	isShared   bool
-	isFinished bool
+	isShared               bool
+	isAdmitted, isFinished bool
 }
+
+func (d *decision) getRoute() *entry { return d.entries[d.routeIndex] }
 
 // answer is an Outcome without type parameters.
 type answer struct {
@@ -90,20 +92,24 @@ func (e *engine) startLocalDecision(d *decision) {
 func (e *engine) routeDecision(d *decision) {
 	e.releaseTurns(d)
 	if d.isFinished || e.forwardDecision(d) {
+		e.releaseAdmission(d)
 		return
 	}
 	if d.entries == nil {
-		d.entries = make([]*entry, len(d.items))
-		for i, item := range d.items {
-			d.entries[i] = e.cache.getEntry(item)
-		}
-		route := d.entries[d.routeIndex]
+		d.entries = e.cache.pinEntries(d.items)
+		route := d.getRoute()
 		d.isShared = route.refreshedAt > 0 && route.lastOrigin != d.origin
 		route.lastOrigin = d.origin
+		// Concurrent commands on one item reveal a hot tag a round trip before the first conflict does.
+		if d.isShared || !d.isOwned && route.admittedCount > 0 {
+			e.noteSharedItem()
+		}
 	}
-	d.refusal = nil
-	e.chooseTurns(d)
-	e.acquireNextTurn(d)
+	if e.admitDecision(d) {
+		d.refusal = nil
+		e.chooseTurns(d)
+		e.acquireNextTurn(d)
+	}
 }
 
 // advanceDecision takes the next step of d, which holds its turns, or makes it
@@ -158,18 +164,21 @@ func (e *engine) isEntryReady(d *decision, i int) bool {
 // notifyWaiters schedules the waiters of item for the end of the pass, so that
 // many changes of a hot entry advance them once.
 func (e *engine) notifyWaiters(item *entry) {
-	if len(item.waiters) > 0 && !item.isNotified {
+	if len(item.waiters)+len(item.queued) > 0 && !item.isNotified {
 		item.isNotified = true
 		e.changedEntries = append(e.changedEntries, item)
 	}
 }
 
 func (e *engine) advanceWaiters() {
-	for _, item := range e.changedEntries {
+	// Advancing a decision can notify further entries.
+	for i := 0; i < len(e.changedEntries); i++ {
+		item := e.changedEntries[i]
 		item.isNotified = false
 		for _, d := range item.takeWaiters() {
 			e.advanceDecision(d)
 		}
+		e.admitQueuedDecisions(item)
 	}
 	clear(e.changedEntries)
 	e.changedEntries = e.changedEntries[:0]
@@ -198,6 +207,8 @@ func (e *engine) finishDecision(d *decision, a answer, err error) {
 	}
 	d.isFinished = true
 	e.releaseTurns(d)
+	e.releaseAdmission(d)
+	e.cache.unpinEntries(d.entries)
 	lastIndex := len(e.decisions) - 1
 	last := e.decisions[lastIndex]
 	e.decisions[d.index], last.index = last, d.index

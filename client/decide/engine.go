@@ -20,7 +20,7 @@ const (
 	// With at least batchingDecisionCount unanswered commands, passes are
 	// batchingInterval apart, so that their requests share frames and reads.
 	batchingDecisionCount = 16
-	batchingInterval      = time.Millisecond
+	batchingInterval      = 2 * time.Millisecond
 	// keyPrefixLength base32 characters give generated keys 80 random bits.
 	keyPrefixLength = 16
 )

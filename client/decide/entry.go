@@ -23,10 +23,13 @@ type entry struct {
 	refreshedAt, staleAt uint64
 	waiters              []*decision
 	lastOrigin           *peer
+	admission
 	// publishedCount is eventCount at the last snapshot sent or received.
 	publishedCount uint64
 
-	isReading, isNotified, isRecentlyUsed bool
+	// pinCount counts the decisions that use the entry. isEvicted: only they keep it in the cache.
+	pinCount                                         int32
+	isEvicted, isReading, isNotified, isRecentlyUsed bool
 	// readsAlone keeps a long or failing read from delaying those of other entries.
 	readsAlone bool
 	// hasOtherWriters: the last refresh found events that this process did not append.

@@ -121,9 +121,6 @@ func (e *engine) startForwardedDecision(origin *peer, forwarded *tagstorev1.Forw
 		return
 	}
 	e.routeDecision(d)
-	if d.isShared {
-		e.noteSharedItem()
-	}
 }
 
 // sendReply declines on an error of the decider or a codec, since only a run in

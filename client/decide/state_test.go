@@ -29,6 +29,17 @@ func TestCacheKeepsLongHistoriesWithinItsBound(t *testing.T) {
 	require.Len(t, c.entries, capacity)
 }
 
+func TestCacheKeepsPinnedEntries(t *testing.T) {
+	fold, c := newCountFold(), newCache(2)
+	pinned := c.pinEntries([]Item{fold.Select("pinned")})
+	for i := range 10 {
+		c.getEntry(fold.Select(fmt.Sprint(i))).eventCount = 1000
+	}
+	require.Same(t, pinned[0], c.getEntry(fold.Select("pinned")))
+	c.unpinEntries(pinned)
+	require.Len(t, c.entries, 2)
+}
+
 func TestHistoryKnowsOnlyProvenPositions(t *testing.T) {
 	var h history
 	item := &entry{version: version{state: "empty"}}

@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -10,9 +11,9 @@ const (
 	// maxTurnsPerDecision bounds the sequential round trips of a decision with many items.
 	maxTurnsPerDecision = 8
 	// maxTurnWait bounds the wait for a grant; the decisions then run without it.
-	maxTurnWait = 2 * time.Second
+	maxTurnWait = 10 * time.Second
 	// After demandConflictCount conflicts a decision asks the owners of its items to take turns for demandDuration.
-	demandConflictCount = 3
+	demandConflictCount = 4
 	demandDuration      = 2 * time.Second
 )
 
@@ -39,7 +40,7 @@ func (d *decision) holdsTurn(key uint64) bool {
 
 // needsTurn reports whether d must hold the turn of its item i to write to it.
 func (e *engine) needsTurn(d *decision, i int) bool {
-	item, route := d.entries[i], d.entries[d.routeIndex]
+	item, route := d.entries[i], d.getRoute()
 	if e.options.DisableTurns || e.group.home == nil {
 		return false
 	}
@@ -53,7 +54,9 @@ func (e *engine) needsTurn(d *decision, i int) bool {
 	return (d.isOwned || e.isContended()) && !containsAll(item.tags, route.tags)
 }
 
-// chooseTurns sets d.turnKeys. All processes acquire in key order, so they cannot deadlock.
+// chooseTurns sets d.turnKeys. Demanded keys are the hottest and come last.
+// Processes agree on that order except while a demand is in transit; the
+// gateway's expiry of turns resolves a deadlock from that interval.
 func (e *engine) chooseTurns(d *decision) {
 	d.turnKeys = nil
 	for i, item := range d.entries {
@@ -71,7 +74,13 @@ func (e *engine) chooseTurns(d *decision) {
 		}
 	}
 	d.turnKeys = d.turnKeys[:min(len(d.turnKeys), maxTurnsPerDecision*(1+d.conflictCount))]
-	slices.Sort(d.turnKeys)
+	getRank := func(key uint64) int {
+		if _, isDemanded := e.turns.demandedUntil[key]; isDemanded {
+			return 1
+		}
+		return 0
+	}
+	slices.SortFunc(d.turnKeys, func(a, b uint64) int { return cmp.Or(getRank(a)-getRank(b), cmp.Compare(a, b)) })
 	d.turnKeys = slices.Compact(d.turnKeys)
 }
 

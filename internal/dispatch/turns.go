@@ -1,9 +1,10 @@
 package dispatch
 
 const (
-	// maxHeldHeartbeats is the age (about 500 ms) at which a turn that another
-	// session waits for is taken from its holder.
-	maxHeldHeartbeats = 5
+	// maxHeldHeartbeats is the age (about 2 s) at which a turn that another
+	// session waits for is taken from its live holder. It must exceed the commit
+	// latency under overload, since every expiry can cut a chain (journal/decide.md).
+	maxHeldHeartbeats = 20
 	// maxTurnsPerSession bounds the table. Further turns are granted without exclusion.
 	maxTurnsPerSession = 1 << 16
 )
