@@ -1,0 +1,123 @@
+package projection_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/client"
+	"github.com/wildgate/tagstore/client/projection"
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/tagstoretest"
+)
+
+func selectType(eventType string) dcb.Query {
+	return dcb.Query{Items: []dcb.QueryItem{{Types: []string{eventType}}}}
+}
+
+// newCopier derives copyCount Output events from each Input event that passes check.
+func newCopier(copyCount int, check func(dcb.SequencedEvent) error) projection.Projection {
+	return projection.Projection{Name: "copier", Query: selectType("Input"), Handle: func(_ context.Context, event dcb.SequencedEvent) ([]dcb.Event, error) {
+		return slices.Repeat([]dcb.Event{{Type: "Output", Data: fmt.Append(nil, event.Position)}}, copyCount), check(event)
+	}}
+}
+
+func acceptEvent(dcb.SequencedEvent) error { return nil }
+
+func appendInputs(t *testing.T, store *client.Client, eventCount int) (lastPosition uint64) {
+	result, err := store.Append(t.Context(), dcb.AppendRequest{Events: slices.Repeat([]dcb.Event{{Type: "Input"}}, eventCount)})
+	require.NoError(t, err)
+	return result.LastPosition
+}
+
+func startInstance(t *testing.T, store *client.Client, definition projection.Projection) {
+	result := make(chan error, 1)
+	go func() { result <- projection.Run(t.Context(), store, definition) }()
+	t.Cleanup(func() { require.ErrorIs(t, <-result, context.Canceled) })
+}
+
+func waitForCheckpoint(t *testing.T, store *client.Client, expected uint64) {
+	require.Eventually(t, func() bool {
+		position, err := projection.GetCheckpoint(t.Context(), store, "copier")
+		return err == nil && position == expected
+	}, time.Minute, time.Millisecond)
+}
+
+func requireCopies(t *testing.T, store *client.Client, copyCount int) {
+	inputs, err := store.Read(t.Context(), dcb.ReadRequest{Query: selectType("Input")})
+	require.NoError(t, err)
+	outputs, err := store.Read(t.Context(), dcb.ReadRequest{Query: selectType("Output")})
+	require.NoError(t, err)
+	require.Equal(t, copyCount*len(inputs.Events), len(outputs.Events))
+	for index, output := range outputs.Events {
+		require.Equal(t, fmt.Sprint(inputs.Events[index/copyCount].Position), string(output.Data))
+	}
+}
+
+func TestCompetingInstancesApplyEachEventOnce(t *testing.T) {
+	const instanceCount = 3
+	store := tagstoretest.Start(t)
+	// Every instance handles the first event before any of them commits.
+	var barrier sync.WaitGroup
+	barrier.Add(instanceCount)
+	for range instanceCount {
+		arrive := sync.OnceFunc(barrier.Done)
+		startInstance(t, store.Connect(t), newCopier(1, func(dcb.SequencedEvent) error {
+			arrive()
+			barrier.Wait()
+			return nil
+		}))
+	}
+	for range 100 {
+		waitForCheckpoint(t, store.Client, appendInputs(t, store.Client, 3))
+	}
+	requireCopies(t, store.Client, 1)
+}
+
+func TestResumesAtTheFailedEventAndSplitsBatches(t *testing.T) {
+	const copyCount = 1500
+	store := tagstoretest.Start(t).Client
+	lastPosition, failure := appendInputs(t, store, 10), errors.New("handler failure")
+	err := projection.Run(t.Context(), store, newCopier(copyCount, func(event dcb.SequencedEvent) error {
+		if event.Position == 6 {
+			return failure
+		}
+		return nil
+	}))
+	require.ErrorIs(t, err, failure)
+	require.ErrorContains(t, err, "position 6")
+	waitForCheckpoint(t, store, 5)
+
+	startInstance(t, store, newCopier(copyCount, acceptEvent))
+	waitForCheckpoint(t, store, lastPosition)
+	requireCopies(t, store, copyCount)
+}
+
+func TestMatchAllQuerySkipsCheckpoints(t *testing.T) {
+	store := tagstoretest.Start(t).Client
+	definition := newCopier(0, acceptEvent)
+	definition.Query = dcb.Query{}
+	startInstance(t, store, definition)
+	for index := range uint64(5) {
+		position := appendInputs(t, store, 1)
+		require.Equal(t, 2*index+1, position)
+		waitForCheckpoint(t, store, position)
+	}
+}
+
+func TestPermanentErrorsEndRun(t *testing.T) {
+	store := tagstoretest.Start(t).Client
+	appendInputs(t, store, 1)
+	definition := newCopier(dcb.MaxAppendEvents, acceptEvent)
+	require.ErrorContains(t, projection.Run(t.Context(), store, definition), "do not fit in one append")
+	require.ErrorContains(t, projection.Run(t.Context(), store, projection.Projection{Handle: definition.Handle}), "name has 0 bytes")
+	require.ErrorContains(t, projection.Run(t.Context(), store, projection.Projection{Name: "a"}), "no Handle function")
+	require.NoError(t, store.Close())
+	require.ErrorIs(t, projection.Run(t.Context(), store, definition), client.ErrClosed)
+}

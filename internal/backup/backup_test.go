@@ -1,0 +1,126 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+func writeTestBackup(t *testing.T, source *Store, path string) *directory {
+	_, err := source.WriteBackup(t.Context(), path)
+	require.NoError(t, err)
+	d, err := openBackup(path, 0)
+	require.NoError(t, err)
+	return d
+}
+
+func TestIncrementalBackupKeepsLargestAppends(t *testing.T) {
+	source, target, path := startStore(t), startStore(t), t.TempDir()
+	require.Empty(t, writeTestBackup(t, source, path).Segments)
+	appends := populateStore(t, source.Client, 1, 500)
+	first := writeTestBackup(t, source, path)
+
+	for _, events := range [][]dcb.Event{
+		slices.Repeat([]dcb.Event{{Type: "Large", Data: bytes.Repeat([]byte{7}, dcb.MaxEventDataBytes-len("Large"))}}, 8),
+		slices.Repeat([]dcb.Event{{Type: "Small"}}, dcb.MaxAppendEvents),
+	} {
+		_, err := source.Client.Append(t.Context(), dcb.AppendRequest{Events: events})
+		require.NoError(t, err)
+	}
+	summary, err := source.WriteBackup(t.Context(), path)
+	require.NoError(t, err)
+	require.Equal(t, Summary{EventCount: 4104, SkippedCount: first.Position, Position: first.Position + 4104}, summary)
+
+	_, err = target.RestoreBackup(t.Context(), path, 0)
+	require.NoError(t, err)
+	requireSameEvents(t, source.Client, target.Client)
+	requireSameKeys(t, target.Client, appends)
+
+	// The restored cluster continues the backup, from which the source then diverges.
+	populateStore(t, target.Client, 2, 10)
+	require.Greater(t, writeTestBackup(t, target, path).Position, summary.Position)
+	_, err = source.WriteBackup(t.Context(), path)
+	require.ErrorContains(t, err, "before the backup's")
+	populateStore(t, source.Client, 3, 100)
+	_, err = source.WriteBackup(t.Context(), path)
+	require.ErrorContains(t, err, "differ at position")
+}
+
+func TestInterruptedBackupResumes(t *testing.T) {
+	source, target, path := startStore(t), startStore(t), t.TempDir()
+	populateStore(t, source.Client, 1, 10_000)
+	_, err := source.WriteBackup(cancelAtProgress(t, source, 2000), path)
+	require.ErrorIs(t, err, context.Canceled)
+	_, err = target.RestoreBackup(t.Context(), path, 0)
+	require.ErrorContains(t, err, "the backup was interrupted")
+
+	d, _, err := loadDirectory(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(d.getSegmentPath(d.getEnd()), []byte("torn segment"), 0o600))
+	summary, err := source.WriteBackup(t.Context(), path)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, summary.SkippedCount, uint64(2000))
+	_, err = target.RestoreBackup(t.Context(), path, 0)
+	require.NoError(t, err)
+	requireSameEvents(t, source.Client, target.Client)
+}
+
+func TestRestoreThroughPositionNeverSplitsAnAppend(t *testing.T) {
+	source, target, path := startStore(t), startStore(t), t.TempDir()
+	for range 3 {
+		_, err := source.Client.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "A"}, {Type: "B"}}})
+		require.NoError(t, err)
+	}
+	writeTestBackup(t, source, path)
+	summary, err := target.RestoreBackup(t.Context(), path, 3)
+	require.NoError(t, err)
+	require.Equal(t, Summary{EventCount: 2, Position: 2}, summary)
+	require.Equal(t, readEvents(t, source.Client)[:2], readEvents(t, target.Client))
+
+	_, err = target.Client.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "Foreign"}}})
+	require.NoError(t, err)
+	_, err = target.RestoreBackup(t.Context(), path, 0)
+	require.ErrorContains(t, err, "differ at position 3; restore into an empty cluster")
+	require.Len(t, readEvents(t, target.Client), 3)
+}
+
+func TestRestoreStopsAtForeignAppend(t *testing.T) {
+	source, target, path := startStore(t), startStore(t), t.TempDir()
+	populateStore(t, source.Client, 1, (maxUnacknowledgedBatches+1)*maxBatchAppends)
+	writeTestBackup(t, source, path)
+	var foreign dcb.AppendResult
+	var foreignError error
+	runAtProgress(target, 1, func() {
+		foreign, foreignError = target.Client.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "Foreign"}}})
+	})
+	_, err := target.RestoreBackup(t.Context(), path, 0)
+	require.NoError(t, foreignError)
+	require.ErrorContains(t, err, "another client appended")
+	require.Equal(t, int(foreign.LastPosition), len(readEvents(t, target.Client)), "no event may commit at a shifted position")
+}
+
+func TestDamagedBackupIsRefused(t *testing.T) {
+	source, target := startStore(t), startStore(t)
+	populateStore(t, source.Client, 1, 20)
+	for expected, damage := range map[string]func(d *directory) error{
+		"is damaged":        func(d *directory) error { return os.Truncate(d.getSegmentPath(0), 100) },
+		"no such file":      func(d *directory) error { return os.Remove(d.getSegmentPath(0)) },
+		"no manifest.json":  func(d *directory) error { return os.Remove(d.getManifestPath()) },
+		"format version 2":  func(d *directory) error { d.FormatVersion++; return d.writeManifest() },
+		"does not continue": func(d *directory) error { d.Segments[0].After++; return d.writeManifest() },
+	} {
+		d := writeTestBackup(t, source, t.TempDir())
+		require.NoError(t, damage(d))
+		_, err := VerifyDirectory(t.Context(), d.path, func(_, _ uint64) {})
+		require.ErrorContains(t, err, expected)
+		_, err = target.RestoreBackup(t.Context(), d.path, 0)
+		require.ErrorContains(t, err, expected)
+	}
+	require.Empty(t, readEvents(t, target.Client))
+}
