@@ -38,6 +38,11 @@ func TestEventsRoundTripAcrossPages(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, page.Events, 150)
 	require.EqualValues(t, 51, page.Events[149].Position)
+	require.EqualValues(t, 200, page.Position)
+
+	page, err = c.Read(t.Context(), dcb.ReadRequest{Backwards: true})
+	require.NoError(t, err)
+	require.EqualValues(t, 250, page.Position, "a backward read of several pages must report the head")
 
 	totals, err := c.Count(t.Context(), dcb.CountRequest{Items: []dcb.QueryItem{{Tags: []string{"a"}}}, After: 50})
 	require.NoError(t, err)

@@ -32,7 +32,8 @@ type ReadPage struct {
 }
 
 // ContinueAfter returns the request for the page that follows page, which
-// must have HasMore set.
+// must have HasMore set. It lowers Before in a backward read, so the position of
+// the whole read is then min(Head, Before-1) with the first request's Before.
 func (r ReadRequest) ContinueAfter(page *ReadPage) ReadRequest {
 	r.Head = page.Head
 	if r.Backwards {

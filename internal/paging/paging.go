@@ -36,6 +36,11 @@ func (r *Reader) IteratePages(request dcb.ReadRequest, readPage ReadPageFunc) it
 	return func(yield func(dcb.ReadPage, error) bool) {
 		for remaining := request; ; {
 			page, err := readPage(new(remaining))
+			last := min(page.Head, request.Before-1) // Before 0 wraps around to no bound.
+			if request.Backwards && !page.HasMore {
+				// The page reports the bound of its own request, which ContinueAfter has lowered.
+				page.Position = last
+			}
 			if !yield(page, err) || err != nil || !page.HasMore {
 				return
 			}
@@ -44,7 +49,7 @@ func (r *Reader) IteratePages(request dcb.ReadRequest, readPage ReadPageFunc) it
 			if request.Backwards || request.Limit != 0 || !r.acquireSlot() {
 				continue
 			}
-			ahead := readAhead{request: remaining, readPage: readPage, last: min(page.Head, request.Before-1)} // Before 0 wraps around.
+			ahead := readAhead{request: remaining, readPage: readPage, last: last}
 			ahead.fitSpan(fullSpan, len(page.Events))
 			ahead.yieldPages(yield, r.releaseSlot)
 			return
