@@ -59,6 +59,9 @@ type Config struct {
 
 	Version string
 	Logger  *slog.Logger
+
+	// memtableBytes is 0 except in tests that need index files from few events.
+	memtableBytes int
 }
 
 // NewDefaultConfig returns the settings of a node with all roles on loopback.

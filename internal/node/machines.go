@@ -115,7 +115,9 @@ func (n *Node) startReplica(loop *eventloop.Loop) error {
 	if loop == nil {
 		return nil
 	}
-	opened, err := replica.New(loop, replica.Config{FS: vfs.Default, Directory: n.getPath("replica"), MemoryBytes: n.config.MemoryBytes / replicaMemoryDivisor})
+	config := replica.Config{FS: vfs.Default, Directory: n.getPath("replica"), MemoryBytes: n.config.MemoryBytes / replicaMemoryDivisor}
+	config.Index.MemtableBytes = n.config.memtableBytes
+	opened, err := replica.New(loop, config)
 	if err == nil {
 		n.closers = append(n.closers, opened.Close)
 		n.replica = startActor(n, loop, opened)
