@@ -1,62 +1,88 @@
 package decide
 
-// An entry admits a bounded number of the decisions that it routes. The others
-// queue without turns or reads. Otherwise a backlog would hold turns until they
-// expire, each expiry would cut the chain, and each cut would grow the backlog.
+import "time"
+
+// A decision runs once its route entry, and then the engine, has admitted it.
+// Until then it holds no turn and reads nothing. Otherwise a backlog would hold
+// turns until they expire and overload the gateway; both cut chains, and each
+// cut grows the backlog.
 const (
-	// The bound grows by one with each commit and is halved by a failed append.
-	minAdmittedCount = 512
-	maxAdmittedCount = 8192
+	// A capacity grows with commits and shrinks with failed appends.
+	minCapacity       = 512
+	maxRouteCapacity  = 8192
+	maxEngineCapacity = 2 * maxRouteCapacity
+	// engineGrowthDivisor commits grow the engine's capacity by one.
+	engineGrowthDivisor = 8
 	// maxQueuedCount leaves room for other items' commands. Further ones are refused as overloaded.
 	maxQueuedCount = maxDecisionCount * 3 / 4
 )
 
 type admission struct {
-	admittedCount int
-	// extraCapacity is the bound minus minAdmittedCount.
-	extraCapacity int
+	admittedCount int32
+	// extraCapacity is the capacity minus minCapacity.
+	extraCapacity int32
 	queued        []*decision
 }
 
-func (a *admission) hasCapacity() bool { return a.admittedCount < minAdmittedCount+a.extraCapacity }
+func (a *admission) hasCapacity() bool { return a.admittedCount < minCapacity+a.extraCapacity }
 
-func (a *admission) growCapacity() {
-	a.extraCapacity = min(a.extraCapacity+1, maxAdmittedCount-minAdmittedCount)
+func (a *admission) growCapacity(limit int32) {
+	a.extraCapacity = min(a.extraCapacity+1, limit-minCapacity)
 }
 
-func (a *admission) shrinkCapacity() { a.extraCapacity /= 2 }
+// getAdmissions returns what d must pass, in order. It has passed the first d.admissionCount.
+func (e *engine) getAdmissions(d *decision) [2]*admission {
+	return [2]*admission{&d.getRoute().admission, &e.admission}
+}
+
+func (e *engine) growCapacities(m *member) {
+	m.decision.getRoute().growCapacity(maxRouteCapacity)
+	if m.index%engineGrowthDivisor == 0 {
+		e.admission.growCapacity(maxEngineCapacity)
+	}
+}
+
+// shrinkEngineCapacity reacts to an overloaded store, once for all appends that were sent together.
+func (e *engine) shrinkEngineCapacity(sentAt time.Time) {
+	if a := &e.admission; sentAt.After(e.overloadedAt) {
+		a.extraCapacity, e.overloadedAt = min(a.extraCapacity, a.admittedCount)/2, e.now
+	}
+}
 
 // admitDecision reports whether d may run now. Otherwise it queues or fails d.
 func (e *engine) admitDecision(d *decision) bool {
-	switch a := &d.getRoute().admission; {
-	case d.isAdmitted:
-	case a.hasCapacity() && len(a.queued) == 0:
-		d.isAdmitted = true
-		a.admittedCount++
-	case len(a.queued) >= maxQueuedCount:
-		e.failDecision(d, errOverloaded)
-	default:
-		a.queued = append(a.queued, d)
+	for admissions := e.getAdmissions(d); d.admissionCount < len(admissions); d.admissionCount++ {
+		switch a := admissions[d.admissionCount]; {
+		case len(a.queued) >= maxQueuedCount:
+			e.failDecision(d, errOverloaded)
+			return false
+		case len(a.queued) > 0 || !a.hasCapacity():
+			a.queued = append(a.queued, d)
+			return false
+		default:
+			a.admittedCount++
+		}
 	}
-	return d.isAdmitted
+	return true
 }
 
-func (e *engine) admitQueuedDecisions(route *entry) {
-	for len(route.queued) > 0 && route.hasCapacity() {
-		d := route.queued[0]
-		route.queued[0], route.queued = nil, route.queued[1:]
+func (e *engine) admitQueuedDecisions(a *admission) {
+	for len(a.queued) > 0 && a.hasCapacity() {
+		d := a.queued[0]
+		a.queued[0], a.queued = nil, a.queued[1:]
 		if !d.isFinished {
-			d.isAdmitted = true
-			route.admittedCount++
-			e.routeDecision(d)
+			d.admissionCount++
+			a.admittedCount++
+			e.runDecision(d)
 		}
 	}
 }
 
-func (e *engine) releaseAdmission(d *decision) {
-	if d.isAdmitted {
-		d.isAdmitted = false
-		d.getRoute().admittedCount--
+// suspendDecision gives up the turns and admissions of d.
+func (e *engine) suspendDecision(d *decision) {
+	e.releaseTurns(d)
+	for ; d.admissionCount > 0; d.admissionCount-- {
+		e.getAdmissions(d)[d.admissionCount-1].admittedCount--
 		e.notifyWaiters(d.getRoute())
 	}
 }

@@ -61,6 +61,7 @@ func (e *engine) runDecider(d *decision, getState func(i int) any) ([]dcb.Event,
 		e.states = append(e.states, State{item.fold, getState(i)})
 	}
 	d.executionCount++
+	e.progressCount.Add(1)
 	return e.rules.decide(d.command, e.states)
 }
 
@@ -162,7 +163,7 @@ func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
 	if err == nil && !result.Duplicate {
 		e.chain.commitLatency += (e.now.Sub(m.sentAt) - e.chain.commitLatency) / latencySmoothing
 		e.applyCommit(m, result)
-		d.getRoute().growCapacity()
+		e.growCapacities(m)
 		e.finishDecision(d, newCommitAnswer(m.result, result), nil)
 		return
 	}
@@ -172,7 +173,9 @@ func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
 		return
 	}
 	e.invalidateEntries(d)
-	d.getRoute().shrinkCapacity()
+	if dcb.GetCode(err) == dcb.CodeOverloaded {
+		e.shrinkEngineCapacity(m.sentAt)
+	}
 	if position, isUsed := getKeyPosition(result, err); isUsed {
 		e.replayDecision(d, position)
 		return
@@ -200,6 +203,7 @@ func (e *engine) handleConflict(m *member, position uint64) {
 		e.options.OnConflict(m.decision.command, &condition, position)
 	}
 	m.decision.conflictCount++
+	m.decision.getRoute().extraCapacity /= 2
 	e.noteSharedItem()
 	e.routeDecision(m.decision)
 }

@@ -40,8 +40,8 @@ type decision struct {
 	committedAt uint64
 
 	// index is the decision's index in engine.decisions.
-	index                                       int
-	executionCount, conflictCount, failureCount int
+	index                                                       int
+	executionCount, conflictCount, failureCount, admissionCount int
 	// keyMayBeUsed: an earlier run may have committed. inDoubt: one may yet commit.
 	keyMayBeUsed, inDoubt bool
 	// mayHaveCommitted: that run is part of this call, so no error may claim that nothing committed.
@@ -49,8 +49,8 @@ type decision struct {
 	// isOwned: this process owns the route item. staysLocal: never forward again.
 	isOwned, staysLocal bool
 	// isShared: the previous command on the route item came from another process.
-	isShared               bool
-	isAdmitted, isFinished bool
+	isShared   bool
+	isFinished bool
 }
 
 func (d *decision) getRoute() *entry { return d.entries[d.routeIndex] }
@@ -90,9 +90,8 @@ func (e *engine) startLocalDecision(d *decision) {
 
 // routeDecision starts d from the beginning, at its owner or in this process.
 func (e *engine) routeDecision(d *decision) {
-	e.releaseTurns(d)
 	if d.isFinished || e.forwardDecision(d) {
-		e.releaseAdmission(d)
+		e.suspendDecision(d)
 		return
 	}
 	if d.entries == nil {
@@ -105,6 +104,12 @@ func (e *engine) routeDecision(d *decision) {
 			e.noteSharedItem()
 		}
 	}
+	e.runDecision(d)
+}
+
+// runDecision starts d from the beginning in this process.
+func (e *engine) runDecision(d *decision) {
+	e.releaseTurns(d)
 	if e.admitDecision(d) {
 		d.refusal = nil
 		e.chooseTurns(d)
@@ -171,6 +176,7 @@ func (e *engine) notifyWaiters(item *entry) {
 }
 
 func (e *engine) advanceWaiters() {
+	e.admitQueuedDecisions(&e.admission)
 	// Advancing a decision can notify further entries.
 	for i := 0; i < len(e.changedEntries); i++ {
 		item := e.changedEntries[i]
@@ -178,7 +184,8 @@ func (e *engine) advanceWaiters() {
 		for _, d := range item.takeWaiters() {
 			e.advanceDecision(d)
 		}
-		e.admitQueuedDecisions(item)
+		e.admitQueuedDecisions(&item.admission)
+		e.admitQueuedDecisions(&e.admission)
 	}
 	clear(e.changedEntries)
 	e.changedEntries = e.changedEntries[:0]
@@ -186,7 +193,7 @@ func (e *engine) advanceWaiters() {
 
 // retryDecision routes d again after delay.
 func (e *engine) retryDecision(d *decision, delay time.Duration) {
-	e.releaseTurns(d)
+	e.suspendDecision(d)
 	time.AfterFunc(delay, func() { e.post(func() { e.routeDecision(d) }) })
 }
 
@@ -206,8 +213,7 @@ func (e *engine) finishDecision(d *decision, a answer, err error) {
 		return
 	}
 	d.isFinished = true
-	e.releaseTurns(d)
-	e.releaseAdmission(d)
+	e.suspendDecision(d)
 	e.cache.unpinEntries(d.entries)
 	lastIndex := len(e.decisions) - 1
 	last := e.decisions[lastIndex]

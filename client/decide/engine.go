@@ -5,6 +5,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ const (
 	// batchingInterval apart, so that their requests share frames and reads.
 	batchingDecisionCount = 16
 	batchingInterval      = 2 * time.Millisecond
+	// maxStepsPerFlush keeps requests flowing while the engine works off a backlog.
+	maxStepsPerFlush = 512
 	// keyPrefixLength base32 characters give generated keys 80 random bits.
 	keyPrefixLength = 16
 )
@@ -39,6 +42,8 @@ type engine struct {
 	stopped       chan struct{}
 	wake          chan struct{}
 	decisionCount atomic.Int64
+	// progressCount stands still only while the engine is blocked, and its sessions then fall silent.
+	progressCount atomic.Uint64
 
 	// mutex guards inbox and closed. inbox is bounded by the requests in flight.
 	mutex  sync.Mutex
@@ -49,11 +54,13 @@ type engine struct {
 	now time.Time
 	// clock orders the starts of decisions, reads and appends. A request that
 	// has a later stamp than a decision observes a head from within its call.
-	clock     uint64
-	keyPrefix string
-	decisions []*decision
-	cache     cache
-	history   history
+	clock        uint64
+	keyPrefix    string
+	decisions    []*decision
+	admission    admission
+	overloadedAt time.Time
+	cache        cache
+	history      history
 	// unreadEntries are read, and the waiters of changedEntries advanced, at the end of the pass.
 	unreadEntries, changedEntries []*entry
 	chain                         chain
@@ -70,6 +77,7 @@ func newEngine(c *client.Client, r rules, options Options) *engine {
 	e := &engine{
 		client: c, rules: r, options: options,
 		stopped: make(chan struct{}), wake: make(chan struct{}, 1),
+		admission:  admission{extraCapacity: maxEngineCapacity - minCapacity},
 		keyPrefix:  cryptorand.Text()[:keyPrefixLength],
 		cache:      newCache(cmp.Or(options.CacheItemCount, defaultCacheItemCount)),
 		chain:      chain{link: dcb.ChainLink{ID: rand.Uint64() | 1}},
@@ -140,13 +148,16 @@ func (e *engine) run() {
 
 func (e *engine) runPass(steps []func()) {
 	e.now = time.Now()
-	for _, step := range steps {
-		step()
+	for chunk := range slices.Chunk(steps, maxStepsPerFlush) {
+		for _, step := range chunk {
+			step()
+		}
+		e.progressCount.Add(1)
+		e.advanceWaiters()
+		e.sendReads()
+		e.flushSessions()
 	}
 	clear(steps)
-	e.advanceWaiters()
-	e.sendReads()
-	e.flushSessions()
 }
 
 func (e *engine) handleHeartbeat() {

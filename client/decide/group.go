@@ -90,7 +90,6 @@ func (e *engine) maintainSessions() {
 		}
 	}
 	for _, s := range e.group.sessions {
-		s.editRequest()
 		limit := tagstorev1.MaxSilentHeartbeats
 		if len(s.peers) == 0 {
 			limit += maxOpeningHeartbeats

@@ -2,6 +2,7 @@ package decide
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -62,7 +63,7 @@ func (e *engine) runStream(ctx context.Context, s *session) error {
 	if err != nil {
 		return err
 	}
-	go sendFrames(ctx, stream, s.frames)
+	go e.sendFrames(stream, s.frames)
 	unhandled := make(chan struct{}, maxQueuedFrames)
 	for {
 		response, err := stream.Recv()
@@ -81,15 +82,22 @@ func (e *engine) runStream(ctx context.Context, s *session) error {
 	}
 }
 
-// sendFrames leaves a failure to be reported by the stream's Recv.
-func sendFrames(ctx context.Context, stream tagstorev1.Dispatch_JoinClient, frames <-chan *tagstorev1.JoinRequest) {
-	for {
+// sendFrames leaves a failure to be reported by the stream's Recv. It sends the
+// heartbeats itself: an engine that is merely busy must not lose its tags, since
+// moving them makes every process busier.
+func (e *engine) sendFrames(stream tagstorev1.Dispatch_JoinClient, frames <-chan *tagstorev1.JoinRequest) {
+	heartbeats := time.NewTicker(tagstorev1.SessionHeartbeatInterval)
+	defer heartbeats.Stop()
+	var reportedCount uint64
+	for err := stream.Send(<-frames); err == nil; {
 		select {
-		case <-ctx.Done():
+		case <-stream.Context().Done():
 			return
 		case frame := <-frames:
-			if stream.Send(frame) != nil {
-				return
+			err = stream.Send(frame)
+		case <-heartbeats.C:
+			if count := e.progressCount.Load(); count != reportedCount {
+				reportedCount, err = count, stream.Send(&tagstorev1.JoinRequest{})
 			}
 		}
 	}
