@@ -47,6 +47,17 @@ func waitUntil(t *testing.T, condition string, isMet func() bool) {
 	}
 }
 
+// restartNodes returns once all of nodes are ready.
+func restartNodes(t *testing.T, cluster *localcluster.Cluster, nodes ...int) {
+	t.Helper()
+	for _, node := range nodes {
+		requireNoError(t, cluster.RestartNode(node))
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+	defer cancel()
+	requireNoError(t, cluster.WaitUntilReady(ctx, nodes...))
+}
+
 func getStatus(t *testing.T, cluster *localcluster.Cluster, node int) dcb.Status {
 	t.Helper()
 	status, err := cluster.NewAdminClient(node).GetStatus(t.Context())

@@ -112,12 +112,7 @@ func TestPartitionWithoutQuorumRefusesOnlyItsAppends(t *testing.T) {
 	}
 	requireCopyCount(t, s.leaderClient, request, 0)
 
-	for _, node := range s.majority {
-		requireNoError(t, s.RestartNode(node))
-	}
-	waitUntil(t, "both nodes are ready", func() bool {
-		return !slices.ContainsFunc(s.majority, func(node int) bool { return s.NewAdminClient(node).CheckReadiness(t.Context()) != nil })
-	})
+	restartNodes(t, s.Cluster, s.majority...)
 	requireCopyCount(t, s.leaderClient, request, 0)
 	requireSingleCommit(t, s.leaderClient, request)
 }
