@@ -19,9 +19,13 @@ type Roster struct {
 // RecoveryRequest asks a voter for its term and the end of its log. A member
 // sends it after every start, since it cannot tell whether its own disk is old.
 type RecoveryRequest struct {
-	// Nonce identifies the sender's recovery, so that a delayed reply never matches.
+	// Nonce identifies the sender's round of requests, so that a delayed reply never matches.
 	Nonce  uint64
 	Roster Roster
+	// Reporters are the voters whose replies the sender awaits before it joins
+	// Raft. The receiver fences every other node. If Reporters is empty, the
+	// request is only a query.
+	Reporters []NodeID
 }
 
 // RecoveryReply answers a RecoveryRequest.
@@ -34,6 +38,11 @@ type RecoveryReply struct {
 	// Intact is false if the sender's disk was empty or damaged at its start,
 	// and it has not heard from enough voters since.
 	Intact bool
+	// IsCandidate, IsLeader and CommitIndex show which votes and acknowledgments
+	// the sender is still counting in Term.
+	IsCandidate bool
+	IsLeader    bool
+	CommitIndex uint64
 }
 
 // SnapshotRequest asks the leader for the data of its snapshot at Index, from Offset.
@@ -67,6 +76,7 @@ func (r *Roster) Code(c *Codec) {
 func (m *RecoveryRequest) Code(c *Codec) {
 	c.Fixed64(&m.Nonce)
 	m.Roster.Code(c)
+	CodeSlice(c, &m.Reporters, (*NodeID).Code)
 }
 
 // Code implements Codable.
@@ -76,7 +86,8 @@ func (m *RecoveryReply) Code(c *Codec) {
 	c.Uvarint(&m.Term)
 	c.Uvarint(&m.LastTerm)
 	c.Uvarint(&m.LastIndex)
-	c.Bool(&m.Intact)
+	c.Bool(&m.Intact, &m.IsCandidate, &m.IsLeader)
+	c.Uvarint(&m.CommitIndex)
 }
 
 // Code implements Codable.

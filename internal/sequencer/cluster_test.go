@@ -36,6 +36,8 @@ type testCluster struct {
 	replies []protocol.Message
 	// lossRate and delayRate apply to each message between sequencers in each round.
 	lossRate, delayRate float64
+	// isDeliverable, if set, filters the messages between sequencers.
+	isDeliverable func(from, to *testNode, message protocol.Message) bool
 }
 
 type testNode struct {
@@ -46,6 +48,8 @@ type testNode struct {
 	// isolated cuts the node off from other sequencers, but not from the client.
 	isolated    bool
 	diskStalled bool
+	// suspended stops the node and its clock, and drops the messages sent to it.
+	suspended bool
 }
 
 func buildNodeInfo(id protocol.NodeID) protocol.NodeInfo {
@@ -94,7 +98,7 @@ func (n *testNode) cutPower() { n.Sequencer, n.fs = nil, n.copyDisk() }
 
 func (c *testCluster) listRunningNodes() (running []*testNode) {
 	for _, node := range c.nodes {
-		if node.Sequencer != nil {
+		if node.Sequencer != nil && !node.suspended {
 			running = append(running, node)
 		}
 	}
@@ -104,7 +108,7 @@ func (c *testCluster) listRunningNodes() (running []*testNode) {
 func (c *testCluster) runRound() {
 	c.now += roundDuration
 	for _, node := range c.listRunningNodes() {
-		node.env.Time = c.now
+		node.env.Time += roundDuration
 		if !node.diskStalled {
 			node.env.CompleteTasks()
 		}
@@ -130,8 +134,8 @@ func (c *testCluster) deliverMessage(from *testNode, envelope machinetest.Envelo
 	case c.random.Float64() < c.delayRate:
 		from.env.Sent = append(from.env.Sent, envelope)
 	default:
-		for _, node := range c.nodes {
-			if node.Sequencer != nil && !node.isolated && envelope.To == node.env.Address() {
+		for _, node := range c.listRunningNodes() {
+			if !node.isolated && envelope.To == node.env.Address() && (c.isDeliverable == nil || c.isDeliverable(from, node, message)) {
 				node.Step(from.env.Address(), message)
 			}
 		}

@@ -28,7 +28,33 @@ type faultRun struct {
 	rolledBack *testNode
 }
 
-func TestRandomFaultsLoseNoCommit(t *testing.T) {
+func TestRandomFaultsLoseNoCommit(t *testing.T) { runFaultSchedules(t, (*faultRun).injectFault) }
+
+func TestRandomSuspensionsAndLinkFailuresLoseNoCommit(t *testing.T) {
+	runFaultSchedules(t, func(r *faultRun, node *testNode) {
+		switch r.random.IntN(5) {
+		case 0:
+			node.suspended = true
+		case 1:
+			r.cutRandomLinks()
+		default:
+			r.injectFault(node)
+		}
+	})
+}
+
+// cutRandomLinks cuts each direction of each link with probability 1/3.
+func (r *faultRun) cutRandomLinks() {
+	isCut := map[[2]*testNode]bool{}
+	for _, from := range r.nodes {
+		for _, to := range r.nodes {
+			isCut[[2]*testNode{from, to}] = r.random.IntN(3) == 0
+		}
+	}
+	r.isDeliverable = func(from, to *testNode, _ protocol.Message) bool { return !isCut[[2]*testNode{from, to}] }
+}
+
+func runFaultSchedules(t *testing.T, injectFault func(*faultRun, *testNode)) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -38,7 +64,7 @@ func TestRandomFaultsLoseNoCommit(t *testing.T) {
 			c.addNode()
 			for range 60 {
 				run.sendBatches(time.Duration(c.random.IntN(500)) * time.Millisecond)
-				run.injectFault(c.nodes[c.random.IntN(len(c.nodes))])
+				injectFault(&run, c.nodes[c.random.IntN(len(c.nodes))])
 			}
 			run.healFaults()
 			c.lossRate = 0
@@ -116,8 +142,9 @@ func (r *faultRun) rollBackDisk(node *testNode) {
 }
 
 func (r *faultRun) healFaults() {
+	r.isDeliverable = nil
 	for _, node := range r.nodes {
-		node.isolated, node.diskStalled = false, false
+		node.isolated, node.diskStalled, node.suspended = false, false, false
 		if node.Sequencer == nil {
 			r.startNode(node, node.fs)
 		}

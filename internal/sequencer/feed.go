@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"math"
 	"sort"
 
 	"github.com/wildgate/tagstore/internal/protocol"
@@ -43,6 +44,14 @@ func (f *partitionFeed) getCommit(slot uint) (commit *protocol.Commit, eventCoun
 func (f *partitionFeed) getLastPosition(slot uint) uint64 {
 	commit, eventCount := f.getCommit(slot)
 	return commit.Position + uint64(eventCount) - 1
+}
+
+// getEndPosition returns the last position of the latest commit, trimmed or not.
+func (f *partitionFeed) getEndPosition() uint64 {
+	if f.start == f.end {
+		return f.trimmed
+	}
+	return f.getLastPosition(f.end - 1)
 }
 
 // findSlotAfter returns the slot of the first commit that ends after position, or end.
@@ -108,6 +117,7 @@ func (f *partitionFeed) Code(c *protocol.Codec) {
 		}
 		commit.Code(c)
 		if c.IsDecoding() {
+			c.Require(f.getEndPosition() < decoded.Position && decoded.Position <= math.MaxUint64-uint64(eventCount))
 			f.appendCommit(decoded, eventCount)
 		}
 	}

@@ -39,6 +39,7 @@ type member struct {
 	log    *raftlog.Log
 	state  *state
 	roster *protocol.Roster
+	fences *peerFences
 
 	id       uint64
 	node     *raft.RawNode
@@ -65,7 +66,7 @@ type contact struct {
 }
 
 func newMember(s *Sequencer) (*member, error) {
-	m := &member{env: s.env, config: &s.config, log: s.log, state: s.state, roster: &s.roster, id: s.memberID, contacts: map[uint64]contact{}}
+	m := &member{env: s.env, config: &s.config, log: s.log, state: s.state, roster: &s.roster, fences: s.fences, id: s.memberID, contacts: map[uint64]contact{}}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        m.id,
 		HeartbeatTick:             1,
@@ -173,13 +174,22 @@ func (m *member) verifyHeartbeat(heartbeat *raftpb.Message) {
 	// Without a term the leader has compacted that entry, and will send a snapshot.
 	if heartbeat.GetLogTerm() != 0 {
 		m.env.Probe("sequencer_acknowledged_entries_lost")
-		m.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &m.id, To: heartbeat.From, Term: new(heartbeat.GetTerm() + 1)})
+		m.requestNewTerm(heartbeat.GetFrom(), heartbeat.GetTerm())
 	}
+}
+
+// requestNewTerm makes leaderID, if it is still in term, step down and campaign at once.
+func (m *member) requestNewTerm(leaderID, term uint64) {
+	m.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &m.id, To: &leaderID, Term: new(term + 1)})
 }
 
 func (m *member) sendMessage(message *raftpb.Message) {
 	if message.GetTo() == m.id {
 		m.stepRaft(message)
+		return
+	}
+	node := m.findNode(message.GetTo())
+	if node == "" || !m.fences.admitMessage(node, message) {
 		return
 	}
 	switch message.GetType() {
@@ -197,9 +207,9 @@ func (m *member) sendMessage(message *raftpb.Message) {
 	payload, err := proto.Marshal(message)
 	if err != nil {
 		m.env.Fail(fmt.Errorf("encode Raft message %s: %w", message.GetType(), err))
-	} else if node := m.findNode(message.GetTo()); node != "" {
-		m.env.Send(getSequencerAddress(node), &protocol.RaftMessage{ClusterID: m.roster.ClusterID, Payload: payload})
+		return
 	}
+	m.env.Send(getSequencerAddress(node), &protocol.RaftMessage{ClusterID: m.roster.ClusterID, Payload: payload})
 }
 
 // processReady performs all work that Raft has pending.
@@ -212,20 +222,35 @@ func (m *member) processReady() error {
 			}
 		}
 		m.confirmedReads = append(m.confirmedReads, ready.ReadStates...)
-		for _, message := range ready.Messages {
-			var err error
-			switch message.GetTo() {
-			case raft.LocalAppendThread:
-				err = m.saveToLog(message)
-			case raft.LocalApplyThread:
-				err = m.applyEntries(message)
-			default:
-				m.sendMessage(message)
-			}
-			if err != nil {
-				return err
-			}
+		if err := m.dispatchMessages(ready.Messages); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func (m *member) dispatchMessages(messages []*raftpb.Message) error {
+	var voteRequests []*raftpb.Message
+	for _, message := range messages {
+		var err error
+		switch {
+		case message.GetTo() == raft.LocalAppendThread:
+			err = m.saveToLog(message)
+		case message.GetTo() == raft.LocalApplyThread:
+			err = m.applyEntries(message)
+		case message.GetType() == raftpb.MsgVote:
+			voteRequests = append(voteRequests, message)
+		default:
+			m.sendMessage(message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	// A voter that forgets its vote learns the term from the candidate's
+	// report, so the term must be durable before anyone votes in it.
+	for _, request := range voteRequests {
+		m.log.AfterSync(func() { m.sendMessage(request) })
 	}
 	return nil
 }

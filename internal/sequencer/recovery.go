@@ -1,58 +1,78 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/wildgate/tagstore/internal/machine"
 	"github.com/wildgate/tagstore/internal/protocol"
 	"github.com/wildgate/tagstore/internal/sequencer/raftlog"
 )
 
 const (
 	recoveryRequestInterval = 50 * time.Millisecond
-	// recoveryGraceTimeouts, in election timeouts, is how long recovery waits
-	// for all voters before a quorum suffices. By then a silent leader or
-	// candidate has lost the quorum that this member was part of.
-	recoveryGraceTimeouts = 3
+	// recoveryRoundTimeouts, in election timeouts, is how long a round waits for
+	// a silent voter before the next round fences it. Only availability depends
+	// on it: fencing a running leader causes an election.
+	recoveryRoundTimeouts = 3
 )
 
 // recovery restores what Raft assumes of a member's disk, which may be intact,
 // old, damaged or empty. All four take the same path:
 //
 //  1. The member stays out of Raft until enough other voters to intersect every
-//     majority have reported their term and last entry.
+//     majority have reported their term and last entry, and have fenced every
+//     voter that has not (see peerFences).
 //  2. It joins in the highest reported term, with that term's vote spent, so it
 //     neither votes twice nor follows a deposed leader.
 //  3. Until its log reaches the highest reported entry, the floor, it supports
 //     only candidates whose log does. So an entry that it acknowledged and lost
 //     still constrains elections.
+//  4. It has recovered once it leads, or has also stored the log that a leader
+//     reported. Only a leader is certain to hold every commit.
 //
 // After a total power loss the voter with the highest entry satisfies every floor.
 type recovery struct {
-	nonce       uint64
-	startTime   time.Duration
-	nextRequest deadline
+	round       recoveryRound
 	reports     map[protocol.NodeID]voterReport
 	highestTerm uint64
+	// leaderLast is the last entry in the first report of a leader after step 2, or nil.
+	leaderLast *raftlog.EntryID
 	// forced skips step 1 on the operator's command.
 	forced bool
-	// syncing is set once the log has reached the floor in memory.
+	// syncing is set once the log is complete in memory.
 	syncing bool
 }
 
-// voterReport merges one voter's replies. Each reply is a sufficient bound, so
-// last is the lowest: a voter may since have lost an unsynced tail that nobody holds.
+// recoveryRound is one attempt to collect a report from each of reporters.
+type recoveryRound struct {
+	nonce uint64
+	// voters were the other voters at startTime. reporters is a subset.
+	voters, reporters []protocol.NodeID
+	startTime         time.Duration
+	nextRequest       deadline
+}
+
+// voterReport merges one voter's replies in one round. Each is a sufficient bound,
+// so last is the lowest: a voter may since have lost an unsynced tail that nobody holds.
 type voterReport struct {
+	nonce       uint64
 	last        raftlog.EntryID
 	intact      bool
 	receiveTime time.Duration
 }
 
-func newRecovery(env machine.Environment) *recovery {
-	return &recovery{nonce: env.Random().Uint64() | 1, startTime: env.Now(), reports: map[protocol.NodeID]voterReport{}}
+func (r *recovery) hasReported(node protocol.NodeID) bool {
+	report, found := r.reports[node]
+	return found && report.nonce == r.round.nonce
+}
+
+// selectReported returns those of nodes that have reported in the current round.
+func (r *recovery) selectReported(nodes []protocol.NodeID) []protocol.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node protocol.NodeID) bool { return !r.hasReported(node) })
 }
 
 func (r *recovery) getFloor() raftlog.EntryID {
@@ -91,7 +111,7 @@ func (s *Sequencer) listAwaitedVoters() (awaited []protocol.NodeID, missingCount
 	others := s.listOtherVoters()
 	isNewCluster := !s.isLogIntact() && s.recovery.getFloor().Compare(foundingEntry) <= 0 && s.roster.Version <= foundingEntry.Index
 	for _, node := range others {
-		if report, found := s.recovery.reports[node]; !found || !report.intact && !s.isLogIntact() && !isNewCluster {
+		if !s.recovery.hasReported(node) || !s.recovery.reports[node].intact && !s.isLogIntact() && !isNewCluster {
 			awaited = append(awaited, node)
 		}
 	}
@@ -110,15 +130,15 @@ func (s *Sequencer) advanceRecovery() {
 	if r == nil || r.syncing {
 		return
 	}
-	if r.nextRequest.renewIfDue(s.env.Now(), recoveryRequestInterval) {
+	if s.member == nil {
+		s.advanceRound()
+	}
+	if (s.member == nil || s.isInRoster()) && r.round.nextRequest.renewIfDue(s.env.Now(), recoveryRequestInterval) {
 		for _, node := range s.listOtherVoters() {
-			s.env.Send(getSequencerAddress(node), &protocol.RecoveryRequest{Nonce: r.nonce, Roster: s.roster})
+			s.env.Send(getSequencerAddress(node), &protocol.RecoveryRequest{Nonce: r.round.nonce, Roster: s.roster, Reporters: r.round.reporters})
 		}
 	}
-	if s.member == nil && (r.forced || s.hasEnoughReports()) {
-		s.joinRaft()
-	}
-	if s.member != nil && s.state.clusterMap != nil && s.isElectable(s.log.GetLastEntryID()) {
+	if s.hasCaughtUp() {
 		r.syncing = true
 		s.log.AfterSync(func() {
 			if s.recovery == r {
@@ -128,10 +148,32 @@ func (s *Sequencer) advanceRecovery() {
 	}
 }
 
-func (s *Sequencer) hasEnoughReports() bool {
-	awaited, missingCount := s.listAwaitedVoters()
-	graceElapsed := s.env.Now()-s.recovery.startTime >= recoveryGraceTimeouts*s.config.ElectionTimeout
-	return missingCount == 0 && (len(awaited) == 0 || graceElapsed)
+func (s *Sequencer) hasCaughtUp() bool {
+	last, leaderLast := s.log.GetLastEntryID(), s.recovery.leaderLast
+	if s.member == nil || s.state.clusterMap == nil || !s.isElectable(last) {
+		return false
+	}
+	return s.member.isRaftLeader() || leaderLast != nil && last.Compare(*leaderLast) >= 0
+}
+
+// advanceRound joins Raft once a round is complete. The first round awaits all
+// voters. If only a quorum answers, the next round awaits that quorum.
+func (s *Sequencer) advanceRound() {
+	r, voters := s.recovery, s.listOtherVoters()
+	startRound := func(reporters []protocol.NodeID) {
+		r.round = recoveryRound{nonce: generateNonce(s.env), voters: voters, reporters: reporters, startTime: s.env.Now()}
+	}
+	if r.round.nonce == 0 || !slices.Equal(voters, r.round.voters) {
+		startRound(voters)
+	}
+	_, missingCount := s.listAwaitedVoters()
+	switch {
+	case r.forced || missingCount == 0 && len(r.selectReported(r.round.reporters)) == len(r.round.reporters):
+		s.joinRaft()
+	case missingCount == 0 && s.env.Now()-r.round.startTime >= recoveryRoundTimeouts*s.config.ElectionTimeout:
+		s.env.Probe("sequencer_silent_voter_fenced")
+		startRound(r.selectReported(voters))
+	}
 }
 
 func (s *Sequencer) joinRaft() {
@@ -147,30 +189,52 @@ func (s *Sequencer) joinRaft() {
 		return
 	}
 	s.member = member
+	s.recovery.round.nextRequest, s.fences.nextQuery = 0, 0
 }
 
 func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protocol.RecoveryRequest) {
 	if !s.adoptRoster(request.Roster) {
 		return
 	}
+	s.fences.applyRequest(from.Node, request)
 	last := s.log.GetLastEntryID()
-	s.env.Send(from, &protocol.RecoveryReply{
+	reply := &protocol.RecoveryReply{
 		Nonce: request.Nonce, Roster: s.roster, Intact: s.isLogIntact(),
 		Term: max(s.log.GetHardState().Term, last.Term), LastTerm: last.Term, LastIndex: last.Index,
-	})
+	}
+	if s.member != nil {
+		status := s.member.node.BasicStatus()
+		reply.Term, reply.CommitIndex = status.GetTerm(), status.GetCommit()
+		reply.IsCandidate, reply.IsLeader = status.RaftState == raft.StateCandidate, status.RaftState == raft.StateLeader
+	}
+	s.env.Send(from, reply)
 }
 
 func (s *Sequencer) handleRecoveryReply(from protocol.Address, reply *protocol.RecoveryReply) {
-	if !s.adoptRoster(reply.Roster) || s.recovery == nil || reply.Nonce != s.recovery.nonce {
+	if !s.adoptRoster(reply.Roster) {
 		return
 	}
-	report := voterReport{last: raftlog.EntryID{Term: reply.LastTerm, Index: reply.LastIndex}, intact: reply.Intact}
-	if previous := s.recovery.reports[from.Node]; previous.intact && previous.last.Compare(report.last) < 0 {
+	// A leader that cannot commit without this member never lifts its fence in this term.
+	if s.fences.applyReply(from.Node, reply) > s.config.ElectionTimeout && reply.IsLeader && s.member != nil && s.member.findNode(s.member.leaderID) == from.Node {
+		s.env.Probe("sequencer_fenced_leader_deposed")
+		s.member.requestNewTerm(s.member.leaderID, reply.Term)
+	}
+	if s.recovery != nil && reply.Nonce != 0 && reply.Nonce == s.recovery.round.nonce {
+		s.recordReport(from.Node, reply)
+	}
+}
+
+func (s *Sequencer) recordReport(node protocol.NodeID, reply *protocol.RecoveryReply) {
+	r := s.recovery
+	report := voterReport{nonce: reply.Nonce, last: raftlog.EntryID{Term: reply.LastTerm, Index: reply.LastIndex}, intact: reply.Intact}
+	if r.leaderLast == nil && s.member != nil && reply.IsLeader && reply.Term >= s.log.GetHardState().Term {
+		r.leaderLast = new(report.last)
+	}
+	if previous := r.reports[node]; r.hasReported(node) && previous.intact && previous.last.Compare(report.last) < 0 {
 		report = previous
 	}
 	report.receiveTime = s.env.Now()
-	s.recovery.reports[from.Node] = report
-	s.recovery.highestTerm = max(s.recovery.highestTerm, reply.Term)
+	r.reports[node], r.highestTerm = report, max(r.highestTerm, reply.Term)
 }
 
 // handleRaftMessage passes to Raft the messages that recovery permits.

@@ -44,7 +44,7 @@ func (s *Sequencer) adoptRoster(roster protocol.Roster) bool {
 	}
 	s.roster = roster
 	if memberID := findMemberID(roster.Voters, s.env.Address().Node); memberID > s.memberID {
-		s.memberID, s.member, s.leader, s.recovery = memberID, nil, nil, newRecovery(s.env)
+		s.memberID, s.member, s.leader, s.recovery = memberID, nil, nil, &recovery{reports: map[protocol.NodeID]voterReport{}}
 	}
 	return true
 }

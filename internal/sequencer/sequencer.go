@@ -39,6 +39,7 @@ type Sequencer struct {
 	recovery *recovery
 	member   *member
 	leader   *leader
+	fences   *peerFences
 
 	deferred []deferredRequest
 	polls    feedPolls
@@ -56,6 +57,7 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 		return nil, err
 	}
 	s := &Sequencer{env: env, config: config.applyDefaults(), log: log, state: &state{}}
+	s.fences = newPeerFences(env, &s.roster)
 	if err := s.state.load(log); err != nil {
 		return nil, fmt.Errorf("load sequencer state from %s: %w", config.Directory, err)
 	}
@@ -112,10 +114,14 @@ func (s *Sequencer) Flush() {
 		}
 	}
 	s.answerFeedPolls()
+	s.log.SetOnlyCopy(s.state.countVoters() == 1)
 	s.log.Flush()
 }
 
 func (s *Sequencer) advanceMember() error {
+	if s.isInRoster() {
+		s.fences.queryRosterIfDue()
+	}
 	s.member.advanceTimers(s.isInRoster() && s.isElectable(s.log.GetLastEntryID()))
 	// Applying first frees pipeline slots for the proposals of this flush.
 	if err := s.member.processReady(); err != nil {

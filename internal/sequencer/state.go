@@ -120,6 +120,9 @@ func (s *state) applyCommand(c *command) error {
 		s.clusterMap = placement.Apply(s.clusterMap, *c.mapChange, s.applied.Index, s.head)
 	}
 	for _, trim := range c.trims {
+		if int(trim.Partition) >= len(s.feeds) {
+			return fmt.Errorf("entry %d trims partition %d of %d: %w", s.applied.Index, trim.Partition, len(s.feeds), protocol.ErrMalformedEncoding)
+		}
 		s.feeds[trim.Partition].trimThrough(trim.Durable)
 	}
 	return nil
@@ -138,11 +141,14 @@ func (s *state) applyBatch(batch *decidedBatch) error {
 		index, _ := holder.searchBatch(holder.watermarks.batch)
 		holder.batches = slices.Delete(holder.batches, 0, index)
 	}
-	return s.appendCommits(batch.lease, batch.commits)
+	if !s.appendCommits(batch.lease, batch.commits) {
+		return fmt.Errorf("decode commits of entry %d: %w", s.applied.Index, protocol.ErrMalformedEncoding)
+	}
+	return nil
 }
 
 // appendCommits gives commits the next positions and adds them to their partitions' feeds.
-func (s *state) appendCommits(id protocol.LeaseID, commits commitList) error {
+func (s *state) appendCommits(id protocol.LeaseID, commits commitList) (isWellFormed bool) {
 	commit := protocol.Commit{Attempt: protocol.AttemptID{Lease: id}, Timestamp: s.timestamp}
 	for len(commits) > 0 {
 		value, eventCount := commits.readVarint(), commits.readUvarint()
@@ -150,19 +156,24 @@ func (s *state) appendCommits(id protocol.LeaseID, commits commitList) error {
 			commit.Timestamp, s.timestamp = value, max(s.timestamp, value)
 			continue
 		}
+		if eventCount > math.MaxUint32 {
+			return false
+		}
 		commit.Attempt.Sequence += uint64(value)
 		commit.Position = s.head + 1
+		minPartition := uint64(0)
 		for range commits.readUvarint() {
 			partition := commits.readUvarint()
-			if partition >= uint64(len(s.feeds)) {
-				return fmt.Errorf("decode commits of entry %d: %w", s.applied.Index, protocol.ErrMalformedEncoding)
+			if partition < minPartition || partition >= uint64(len(s.feeds)) {
+				return false
 			}
+			minPartition = partition + 1
 			s.feeds[partition].appendCommit(commit, uint32(eventCount))
 		}
 		s.head += eventCount
 		commit.Timestamp = s.timestamp
 	}
-	return nil
+	return true
 }
 
 func (s *state) buildConfState() *raftpb.ConfState {
@@ -202,6 +213,9 @@ func (s *state) Code(c *protocol.Codec) {
 	protocol.CodeSlice(c, &s.leases, (*lease).Code)
 	protocol.CodeSlice(c, &s.feeds, (*partitionFeed).Code)
 	c.Require(s.clusterMap != nil && len(s.feeds) == len(s.clusterMap.Partitions))
+	for index := range s.feeds {
+		c.Require(s.feeds[index].getEndPosition() <= s.head)
+	}
 }
 
 func (l *lease) Code(c *protocol.Codec) {

@@ -59,7 +59,7 @@ func (s *Sequencer) getPhase() Phase {
 		return PhaseVerifying
 	case s.leader != nil:
 		return PhaseLeading
-	case s.recovery != nil:
+	case s.recovery != nil && (s.member.leaderID != 0 || !s.isElectable(s.log.GetLastEntryID())):
 		return PhaseCatchingUp
 	default:
 		return PhaseFollowing
@@ -85,7 +85,7 @@ func (s *Sequencer) listProblems() []dcb.Problem {
 				"Start or reconnect those voters. "+forceAdvice)
 		}
 	case phase == PhaseCatchingUp:
-		addProblem(fmt.Sprintf("The sequencer is catching up from log index %d to %d.", s.log.GetLastEntryID().Index, s.recovery.getFloor().Index),
+		addProblem(fmt.Sprintf("The sequencer is catching up from log index %d.", s.log.GetLastEntryID().Index),
 			"Keep the other voters running. "+forceAdvice)
 	case phase == PhaseFollowing && s.member.leaderID == 0:
 		addProblem("The sequencer has no leader.", fmt.Sprintf("Start or reconnect the voters %v.", s.listOtherVoters()))

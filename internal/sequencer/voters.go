@@ -43,6 +43,18 @@ func applyVoterChange(clusterMap *protocol.ClusterMap, change *raftpb.ConfChange
 	return &changed
 }
 
+// countVoters returns the number of members that are not learners.
+func (s *state) countVoters() (count int) {
+	if s.clusterMap != nil {
+		for _, voter := range s.clusterMap.Voters {
+			if !voter.Learner {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 func (l *leader) maintainVoters() {
 	v := &l.voters
 	if clusterMap := l.state.clusterMap; v.desiredVersion != clusterMap.Version {

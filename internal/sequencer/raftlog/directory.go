@@ -11,6 +11,7 @@ import (
 const (
 	logFileName      = "log"
 	snapshotFileName = "snapshot"
+	endFileName      = "end"
 	temporarySuffix  = ".tmp"
 )
 

@@ -11,12 +11,13 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
-// Both files consist of frames, with little-endian integers:
+// All files consist of frames, with little-endian integers:
 //
 //	frame = magic(4) crc32c(rest)(4) version(4) len(payload)(8) payload
 //
 // The snapshot file is one frame with a Snapshot. The log file has one frame
-// with a record per fsync, so a crash can tear only its last frame.
+// with a record per fsync, so a crash can tear only its last frame. The end
+// file, if present, is one frame with an EntryID.
 const (
 	frameMagic     = "TSRL"
 	formatVersion  = 1
@@ -56,6 +57,9 @@ func (r *record) Code(c *protocol.Codec) {
 	c.Uvarint(&r.hardState.Vote)
 	c.Uvarint(&r.hardState.Commit)
 	protocol.CodeSlice(c, &r.entries, codeEntry)
+	for offset, entry := range r.entries {
+		c.Require(entry.GetIndex() > uint64(offset) && entry.GetIndex() == r.entries[0].GetIndex()+uint64(offset))
+	}
 }
 
 func codeEntry(entry **raftpb.Entry, c *protocol.Codec) {
@@ -117,3 +121,6 @@ func containsFrame(data []byte) bool {
 		data = data[offset+1:]
 	}
 }
+
+// isSingleFrame reports whether data is exactly one intact frame.
+func isSingleFrame(data []byte) bool { return len(data) > 0 && measureFrame(data) == len(data) }

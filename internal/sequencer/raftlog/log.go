@@ -1,4 +1,4 @@
-// Package raftlog stores a Raft log and its snapshot in two checksummed files.
+// Package raftlog stores a Raft log and its snapshot in checksummed files.
 //
 // Every change takes effect in memory at once and reaches the disk in the
 // background, with one fsync for all that accumulated during the previous one.
@@ -42,6 +42,9 @@ type Log struct {
 	hardState HardState
 	snapshot  Snapshot
 	damaged   bool
+	// hasDiscardedTail is set if Open found bytes after the last intact frame.
+	hasDiscardedTail bool
+	isOnlyCopy       bool
 	// appendedBytes counts entry data since the latest snapshot.
 	appendedBytes int
 
@@ -63,9 +66,9 @@ type Log struct {
 	diskFull   bool
 	retryTime  time.Duration
 
-	// file and buffer belong to the running write.
-	file   vfs.File
-	buffer []byte
+	// file, endFile and buffer belong to the running write.
+	file, endFile vfs.File
+	buffer        []byte
 }
 
 // IsDamaged reports whether Open found damage that no new hard state has superseded.
@@ -155,6 +158,9 @@ func (l *Log) Flush() {
 		// The only possible error is ErrUnavailable, for a log without entries.
 		next.record.entries, _ = l.Entries(l.snapshot.Index+1, l.GetLastEntryID().Index+1, math.MaxUint64)
 	}
+	if l.isOnlyCopy {
+		next.end = new(l.GetLastEntryID())
+	}
 	if !l.diskFull {
 		l.writeStart = l.env.Now()
 	}
@@ -168,6 +174,8 @@ type write struct {
 	snapshot  *Snapshot
 	record    record
 	isRewrite bool
+	// end, if set, is stored in the end file once record is durable.
+	end *EntryID
 	// callbackCount is the number of callbacks that wait for nothing later.
 	callbackCount int
 }
@@ -178,11 +186,18 @@ func (l *Log) performWrite(w *write) error {
 			return err
 		}
 	}
+	if err := l.writeRecord(w); err != nil || w.end == nil {
+		return err
+	}
+	return l.writeEnd(w.end)
+}
+
+func (l *Log) writeRecord(w *write) error {
 	l.buffer = encodeFrame(l.buffer, &w.record)
 	if !w.isRewrite {
 		return appendAndSync(l.file, l.buffer)
 	}
-	err := l.Close()
+	err := closeFile(&l.file)
 	if err == nil {
 		l.file, err = l.directory.replaceFile(logFileName, l.buffer)
 	}
@@ -248,10 +263,13 @@ func (l *Log) StartCompaction(id EntryID, encodeState func() []byte) {
 	})
 }
 
-// Close closes the log file. No write may be running.
-func (l *Log) Close() error {
-	file := l.file
-	if l.file = nil; file == nil {
+// Close closes the files. No write may be running.
+func (l *Log) Close() error { return errors.Join(closeFile(&l.file), closeFile(&l.endFile)) }
+
+// closeFile closes *slot, unless it is nil, and sets it to nil.
+func closeFile(slot *vfs.File) error {
+	file := *slot
+	if *slot = nil; file == nil {
 		return nil
 	}
 	return file.Close()

@@ -159,7 +159,7 @@ func TestReceivedSnapshotSupersedesConflictingLog(t *testing.T) {
 }
 
 func FuzzRecordRoundTrip(f *testing.F) {
-	f.Add(protocol.Encode(nil, &record{HardState{1, 2, 3}, []*raftpb.Entry{{Data: []byte("entry")}}}))
+	f.Add(protocol.Encode(nil, &record{HardState{1, 2, 3}, []*raftpb.Entry{{Index: new(uint64(1)), Data: []byte("entry")}}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var first, second record
 		if protocol.Decode(data, &first) != nil {
@@ -169,5 +169,36 @@ func FuzzRecordRoundTrip(f *testing.F) {
 		require.Equal(t, len(frame), measureFrame(append(frame, data...)))
 		require.NoError(t, decodeFrame(frame, &second))
 		require.Equal(t, frame, encodeFrame(nil, &second))
+	})
+}
+
+// FuzzOpen loads a log of two frames with valid checksums, followed by tail.
+func FuzzOpen(f *testing.F) {
+	encodeRecord := func(index uint64) []byte {
+		return protocol.Encode(nil, &record{HardState{1, 2, index}, []*raftpb.Entry{{Index: &index}, {Index: new(index + 1)}}})
+	}
+	f.Add(uint64(0), encodeRecord(1), encodeRecord(2), []byte(frameMagic))
+	f.Add(uint64(2), encodeRecord(2), encodeRecord(9), encodeFrame(nil, &record{}))
+	f.Fuzz(func(t *testing.T, snapshotIndex uint64, first, second, tail []byte) {
+		var content []byte
+		for _, payload := range [][]byte{first, second} {
+			if decoded := new(record); protocol.Decode(payload, decoded) == nil {
+				content = append(content, encodeFrame(nil, decoded)...)
+			}
+		}
+		fs := vfs.NewMem()
+		empty := openLog(t, fs)
+		empty.overwriteFile(logFileName, append(content, tail...))
+		empty.overwriteFile(snapshotFileName, encodeFrame(nil, &Snapshot{Index: snapshotIndex}))
+		log, err := Open(empty.env, fs, testDirectory)
+		if err != nil {
+			return
+		}
+		lastIndex := log.GetLastEntryID().Index
+		require.LessOrEqual(t, log.GetHardState().Commit, lastIndex)
+		entries, _ := log.Entries(snapshotIndex+1, lastIndex+1, math.MaxUint64)
+		for offset, entry := range entries {
+			require.Equal(t, snapshotIndex+1+uint64(offset), entry.GetIndex())
+		}
 	})
 }

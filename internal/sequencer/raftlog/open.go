@@ -15,7 +15,7 @@ import (
 // No file changes before the first write.
 func Open(env machine.Environment, fs vfs.FS, path string) (*Log, error) {
 	l := &Log{MemoryStorage: raft.NewMemoryStorage(), env: env, directory: directory{fs, path}, needsRewrite: true}
-	for _, step := range []func() error{l.directory.create, l.loadSnapshot, l.loadEntries} {
+	for _, step := range []func() error{l.directory.create, l.loadSnapshot, l.loadEntries, l.verifyEnd} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("open sequencer log in %s: %w", path, err)
 		}
@@ -28,7 +28,7 @@ func (l *Log) loadSnapshot() error {
 	if data == nil || err != nil {
 		return err
 	}
-	if size := measureFrame(data); size == 0 || size != len(data) {
+	if !isSingleFrame(data) {
 		l.damaged = true
 		return nil
 	}
@@ -66,6 +66,7 @@ func (l *Log) replayRecords(content []byte) ([]*raftpb.Entry, error) {
 		if size == 0 {
 			// The first frame is synced before the file gets its name, so it is never torn.
 			l.damaged = l.damaged || len(rest) == len(content) || containsFrame(rest)
+			l.hasDiscardedTail = true
 			l.env.Probe("sequencer_log_tail_discarded")
 			break
 		}
