@@ -1,0 +1,170 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/simulation/disk"
+	"github.com/wildgate/tagstore/internal/verify/workload"
+)
+
+// cluster is the whole state of one simulation.
+type cluster struct {
+	scheduler
+	settings settings
+	nodes    []*node
+	// endedProcesses may still hold suspended tasks.
+	endedProcesses []*process
+	network        network
+	observer       observer
+	clients        clients
+	// faultEnds undo the faults that were started. Each may be called repeatedly.
+	faultEnds []func()
+
+	// counters counts probes, faults and the outcomes of operations.
+	counters map[string]int
+	// trace is nil unless tracing is enabled.
+	trace  io.Writer
+	logger *slog.Logger
+}
+
+// node is a machine with a disk. It outlives its processes.
+type node struct {
+	info protocol.NodeInfo
+	disk *disk.Disk
+	// process is nil while the node is stopped.
+	process *process
+	// isRetired prevents further starts: the node was drained or is permanently dead.
+	isRetired        bool
+	isDrainRequested bool
+
+	wallClockOffset  time.Duration
+	extraSyncLatency time.Duration
+	// startupChangesUntilCrash becomes changesUntilCrash of the next process.
+	startupChangesUntilCrash int
+
+	dataLoss
+}
+
+func newCluster(seed uint64, trace io.Writer) *cluster {
+	c := &cluster{
+		scheduler: scheduler{random: rand.New(rand.NewPCG(seed, 0))},
+		network:   network{links: map[linkID]*link{}},
+		observer:  newObserver(),
+		clients:   clients{generator: workload.NewGenerator(seed, 1)},
+		counters:  map[string]int{},
+		trace:     trace,
+		logger:    slog.New(slog.DiscardHandler),
+	}
+	if trace != nil {
+		c.logger = newTraceLogger(c)
+	}
+	c.settings = drawSettings(&c.scheduler)
+	return c
+}
+
+// foundCluster starts the first nodes and returns once initialization has succeeded.
+func (c *cluster) foundCluster() {
+	c.writeTrace("settings %+v", c.settings)
+	for _, roles := range c.settings.nodeRoles {
+		c.addNode(roles)
+	}
+	founder, outcome := drawElement(c.random, c.nodes...).process, errors.New("initialization has not finished")
+	founder.environments[protocol.ActorMembership].postStep(func() {
+		founder.agent.Initialize(c.settings.partitionCount, len(c.nodes), func(_ uint64, err error) { outcome = err })
+	})
+	c.waitUntil(recoveryTimeout, func() error { return outcome })
+}
+
+func (c *cluster) addNode(roles protocol.Roles) *node {
+	name := fmt.Sprintf("n%d", len(c.nodes))
+	added := &node{info: protocol.NodeInfo{ID: protocol.NodeID(name), Machine: name, Roles: roles}, disk: disk.New(c.random)}
+	c.nodes = append(c.nodes, added)
+	c.startProcess(added)
+	c.markRecovering(added)
+	return added
+}
+
+// findNode returns the node with id, or nil.
+func (c *cluster) findNode(id protocol.NodeID) *node {
+	if index := slices.IndexFunc(c.nodes, func(n *node) bool { return n.info.ID == id }); index >= 0 {
+		return c.nodes[index]
+	}
+	return nil
+}
+
+// listMembers returns the nodes that are not retired.
+func (c *cluster) listMembers() []*node {
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n.isRetired })
+}
+
+func (c *cluster) listSeeds() (seeds []protocol.NodeID) {
+	for _, n := range c.listMembers() {
+		seeds = append(seeds, n.info.ID)
+	}
+	return seeds
+}
+
+func (c *cluster) listProcesses() (processes []*process) {
+	for _, n := range c.nodes {
+		if n.process != nil {
+			processes = append(processes, n.process)
+		}
+	}
+	return processes
+}
+
+// findLeader returns the node that leads in the highest term, or nil.
+func (c *cluster) findLeader() (leader *node) {
+	var term uint64
+	for _, p := range c.listProcesses() {
+		if p.sequencer == nil {
+			continue
+		}
+		if status := p.sequencer.Status(); status.IsLeader && status.Term > term {
+			leader, term = p.node, status.Term
+		}
+	}
+	return leader
+}
+
+// killProcess stops n at once. Its unsynced writes stay in the page cache. The
+// caller may be a step or a task of that process, whose further output is dropped.
+func (c *cluster) killProcess(n *node) {
+	p := n.process
+	if p == nil {
+		return
+	}
+	c.writeTrace("%s stops", n.info.ID)
+	p.hasEnded, n.process = true, nil
+	p.mount.Detach()
+	c.endedProcesses = append(c.endedProcesses, p)
+	c.reviveAwaitedVoters(n)
+}
+
+// restartNode kills n and starts it after a random delay.
+func (c *cluster) restartNode(n *node, losesPower bool) {
+	c.killProcess(n)
+	if losesPower {
+		n.disk.LosePower()
+	}
+	c.scheduleFaultEnd(func() { c.startProcess(n) })
+}
+
+// releaseTasks ends the coroutines of all processes.
+func (c *cluster) releaseTasks() {
+	for _, n := range c.nodes {
+		c.killProcess(n)
+	}
+	for _, p := range c.endedProcesses {
+		for _, unfinished := range p.tasks {
+			unfinished.cancel()
+		}
+	}
+}

@@ -1,0 +1,81 @@
+package disk
+
+import (
+	"bytes"
+	"io/fs"
+	"path"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// file implements vfs.File.
+type file struct {
+	mount  *Mount
+	inode  *inode
+	name   string
+	offset int64
+}
+
+func (f *file) Read(buffer []byte) (int, error) {
+	count, err := f.ReadAt(buffer, f.offset)
+	f.offset += int64(count)
+	return count, err
+}
+
+func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
+	return bytes.NewReader(f.inode.data).ReadAt(buffer, offset)
+}
+
+func (f *file) Write(data []byte) (int, error) {
+	count, err := f.WriteAt(data, f.offset)
+	f.offset += int64(count)
+	return count, err
+}
+
+// WriteAt writes a random prefix of data if the disk's space is exhausted.
+func (f *file) WriteAt(data []byte, offset int64) (int, error) {
+	err := f.mount.beginChange(false)
+	if err != nil || len(data) == 0 {
+		return 0, err
+	}
+	if f.mount.disk.Space == SpaceExhausted {
+		data, err = data[:f.mount.disk.random.IntN(len(data))], &fs.PathError{Op: "write", Path: f.name, Err: syscall.ENOSPC}
+	}
+	f.inode.writeAt(data, int(offset))
+	return len(data), err
+}
+
+func (f *file) Sync() error {
+	if err := f.mount.beginChange(true); err != nil {
+		return err
+	}
+	if f.mount.FailsNextSync {
+		f.mount.FailsNextSync, f.mount.HasFailedSync = false, true
+		f.inode.tearChanges(f.mount.disk.random)
+		return &fs.PathError{Op: "sync", Path: f.name, Err: syscall.EIO}
+	}
+	f.inode.syncChanges()
+	return nil
+}
+
+func (f *file) Stat() (vfs.FileInfo, error) {
+	return fileInfo{name: path.Base(f.name), size: int64(len(f.inode.data))}, nil
+}
+
+func (f *file) SyncData() error              { return f.Sync() }
+func (*file) SyncTo(int64) (bool, error)     { return false, nil }
+func (*file) Preallocate(int64, int64) error { return nil }
+func (*file) Prefetch(int64, int64) error    { return nil }
+func (*file) Fd() uintptr                    { return vfs.InvalidFd }
+func (*file) Close() error                   { return nil }
+
+// fileInfo implements the methods of vfs.FileInfo that the product uses.
+type fileInfo struct {
+	vfs.FileInfo
+	name string
+	size int64
+}
+
+func (i fileInfo) Name() string { return i.name }
+func (i fileInfo) Size() int64  { return i.size }

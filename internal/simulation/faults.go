@@ -1,0 +1,194 @@
+package simulation
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/placement"
+	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/simulation/disk"
+)
+
+const (
+	minFaultDuration = 20 * time.Millisecond
+	maxFaultDuration = 5 * time.Second
+	// maxChangesUntilCrash covers the file operations of a start.
+	maxChangesUntilCrash = 60
+	maxNodeCount         = 12
+)
+
+// fault is one kind of fault. inject may do nothing if its preconditions do not hold.
+type fault struct {
+	name   string
+	inject func(c *cluster, target *node)
+}
+
+// faultKinds may overlap freely. Only those of dataloss.go limit themselves.
+var faultKinds = []fault{
+	{"crash", func(c *cluster, target *node) { c.restartNode(target, false) }},
+	{"power loss", func(c *cluster, target *node) { c.restartNode(target, true) }},
+	{"total power loss", (*cluster).cutAllPower},
+	{"crash during recovery", (*cluster).crashDuringRecovery},
+	{"crash during a write", requireProcess(func(c *cluster, p *process) { p.changesUntilCrash = 1 + c.random.IntN(maxChangesUntilCrash) })},
+	{"pause", requireProcess(func(c *cluster, p *process) { c.scheduleFaultEnd(p.pauseProcess()) })},
+	{"clock jump", requireProcess((*cluster).shiftClocks)},
+	{"leader handover", requireProcess((*cluster).startHandover)},
+
+	{"failed fsync", requireProcess(func(_ *cluster, p *process) { p.mount.FailsNextSync = true })},
+	{"full disk", (*cluster).fillDisk},
+	{"slow disk", func(c *cluster, target *node) {
+		addTemporarily(c, &target.extraSyncLatency, c.drawDuration(20*time.Millisecond, 2*time.Second))
+	}},
+	{"empty disk", (*cluster).wipeDisk},
+	{"old disk", (*cluster).rollBackDisk},
+	{"bit flip", (*cluster).flipBits},
+
+	{"full cut", func(c *cluster, target *node) { c.scheduleFaultEnd(c.isolateNodes(target, c.drawTarget())) }},
+	{"partial cut", func(c *cluster, _ *node) {
+		c.scheduleFaultEnd(c.cutLinks(func(_, _ *node) bool { return c.drawOneIn(4) }))
+	}},
+	{"one-way cut", (*cluster).cutOneDirection},
+	{"delay", (*cluster).delayLinks},
+	{"loss", func(c *cluster, _ *node) { addTemporarily(c, &c.network.lossPercent, 1+c.random.IntN(30)) }},
+	{"duplication", func(c *cluster, _ *node) { addTemporarily(c, &c.network.duplicationPercent, 1+c.random.IntN(50)) }},
+	{"reordering", func(c *cluster, _ *node) { addTemporarily(c, &c.network.reorderingPercent, 1+c.random.IntN(50)) }},
+
+	{"add node", func(c *cluster, target *node) {
+		if len(c.nodes) < maxNodeCount && len(c.listMembers()) < len(c.settings.nodeRoles)+2 {
+			c.addNode(target.info.Roles)
+		}
+	}},
+	{"drain node", requireProcess(func(c *cluster, p *process) { c.drainNode(p, c.drawTarget()) })},
+	{"dead node", (*cluster).destroyNode},
+}
+
+func requireProcess(inject func(*cluster, *process)) func(*cluster, *node) {
+	return func(c *cluster, target *node) {
+		if target.process != nil {
+			inject(c, target.process)
+		}
+	}
+}
+
+// injectFaults injects a random subset of faultKinds for duration. A small
+// subset repeats the same few faults, which reaches deeper states than a mix of all.
+func (c *cluster) injectFaults(duration time.Duration) {
+	enabled := slices.Clone(faultKinds)
+	c.random.Shuffle(len(enabled), func(i, j int) { enabled[i], enabled[j] = enabled[j], enabled[i] })
+	enabled = enabled[:drawElement(c.random, 2, 4, 6, 10, len(enabled))]
+	for end := c.now + duration; c.now < end && c.err == nil; {
+		if !c.drawOneIn(4) {
+			c.advanceTime(c.addJitter(c.settings.faultInterval))
+		}
+		c.submitBurst()
+		c.advanceTime(c.addJitter(3 * c.getAppendLatency() / 2))
+		kind, target := drawElement(c.random, enabled...), c.drawTarget()
+		c.writeTrace("fault: %s, target %s", kind.name, target.info.ID)
+		kind.inject(c, target)
+	}
+}
+
+// drawTarget returns a member, and prefers the leader.
+func (c *cluster) drawTarget() *node {
+	if leader := c.findLeader(); leader != nil && c.drawOneIn(4) {
+		return leader
+	}
+	return drawElement(c.random, c.listMembers()...)
+}
+
+// scheduleFaultEnd calls end once: after a random duration, or in endFaults.
+func (c *cluster) scheduleFaultEnd(end func()) {
+	end = sync.OnceFunc(end)
+	c.faultEnds = append(c.faultEnds, end)
+	c.scheduleAction(c.drawDuration(minFaultDuration, maxFaultDuration), end)
+}
+
+// endFaults ends every fault except the loss of permanently dead nodes.
+func (c *cluster) endFaults() {
+	// Ending a fault may start another one.
+	for index := 0; index < len(c.faultEnds); index++ {
+		c.faultEnds[index]()
+	}
+	c.faultEnds, c.network.intercept = nil, nil
+	for _, n := range c.listMembers() {
+		n.startupChangesUntilCrash = 0
+		c.startProcess(n)
+		n.process.changesUntilCrash, n.process.mount.FailsNextSync = 0, false
+	}
+}
+
+func addTemporarily[T int | time.Duration](c *cluster, value *T, amount T) {
+	*value += amount
+	c.scheduleFaultEnd(func() { *value -= amount })
+}
+
+func (c *cluster) cutAllPower(*node) {
+	for _, n := range c.listMembers() {
+		c.restartNode(n, true)
+	}
+}
+
+func (c *cluster) crashDuringRecovery(target *node) {
+	c.restartNode(target, c.drawOneIn(2))
+	target.startupChangesUntilCrash = 1 + c.random.IntN(maxChangesUntilCrash)
+}
+
+// shiftClocks sets the wall clock anywhere, and advances the monotonic clock.
+func (c *cluster) shiftClocks(p *process) {
+	p.node.wallClockOffset = c.drawDuration(time.Millisecond, 1000*time.Hour) * drawElement[time.Duration](c.random, -1, 1)
+	p.clockOffset += c.drawDuration(50*time.Millisecond, 5*time.Minute)
+}
+
+func (c *cluster) startHandover(p *process) {
+	if p.sequencer != nil {
+		p.environments[protocol.ActorSequencer].postStep(func() { p.sequencer.StartHandover() })
+	}
+}
+
+func (c *cluster) fillDisk(target *node) {
+	filled := target.disk
+	filled.Space = drawElement(c.random, disk.SpaceLow, disk.SpaceExhausted, disk.SpaceExhausted)
+	c.scheduleFaultEnd(func() { filled.Space = disk.SpaceAmple })
+}
+
+func (c *cluster) cutOneDirection(target *node) {
+	isOutbound := c.drawOneIn(2)
+	c.scheduleFaultEnd(c.cutLinks(func(from, to *node) bool { return isOutbound && from == target || !isOutbound && to == target }))
+}
+
+// delayLinks slows some links from and to target, without reordering.
+func (c *cluster) delayLinks(target *node) {
+	for _, other := range c.listMembers() {
+		for _, route := range []*link{c.network.getLink(target.info.ID, other.info.ID), c.network.getLink(other.info.ID, target.info.ID)} {
+			if c.drawOneIn(2) {
+				addTemporarily(c, &route.extraLatency, c.drawDuration(10*time.Millisecond, maxMessageDelay))
+			}
+		}
+	}
+}
+
+// drainNode asks the agent of requester to drain target. It keeps enough live nodes
+// of each kind for every drain and replacement to finish.
+func (c *cluster) drainNode(requester *process, target *node) {
+	remaining := slices.DeleteFunc(c.listMembers(), func(n *node) bool {
+		return n == target || n.isDrainRequested || n.info.Roles != target.info.Roles
+	})
+	if len(remaining) < placement.ReplicaCount {
+		return
+	}
+	target.isDrainRequested = true
+	requester.environments[protocol.ActorMembership].postStep(func() { requester.agent.Drain(target.info.ID, func(error) {}) })
+}
+
+// retireRemovedNodes destroys the nodes that previous lists and next does not,
+// as an operator would after a drain.
+func (c *cluster) retireRemovedNodes(previous, next *protocol.ClusterMap) {
+	for _, member := range previous.Nodes {
+		if n := c.findNode(member.ID); next.FindNode(member.ID) == nil {
+			c.counters["node drained"]++
+			n.isRetired = true
+			c.killProcess(n)
+		}
+	}
+}

@@ -1,0 +1,57 @@
+// Package simulation runs a whole cluster of the production state machines and
+// storage code on a simulated network, disk and clock. A seed determines the
+// topology, the limits, the workload and the faults, so every run can be
+// replayed exactly. docs/simulation.md describes the fault model and the checks.
+package simulation
+
+import (
+	"io"
+	"runtime/debug"
+	"time"
+)
+
+// faultPhaseDuration is the simulated time during which faults are injected.
+const faultPhaseDuration = 8 * time.Second
+
+// Result describes one simulation.
+type Result struct {
+	// Err is the first violation, or nil.
+	Err error
+	// Digest covers the time and content of every message between two nodes.
+	Digest uint32
+	// Duration is the simulated time.
+	Duration time.Duration
+	// Counters counts probes, destructive faults and the outcomes of operations.
+	Counters map[string]int
+}
+
+// Run runs the simulation with seed. Unless trace is nil, it receives every
+// message, fault and log line. Concurrent calls do not affect each other.
+func Run(seed uint64, trace io.Writer) Result {
+	c := newCluster(seed, trace)
+	return c.runScript(func() {
+		c.startClients()
+		c.injectFaults(faultPhaseDuration)
+	})
+}
+
+// runScript founds the cluster, calls script, and audits the outcome.
+func (c *cluster) runScript(script func()) Result {
+	defer c.releaseTasks()
+	for _, phase := range []func(){c.foundCluster, script, c.auditCluster} {
+		if c.err == nil {
+			c.runPhase(phase)
+		}
+	}
+	return Result{Err: c.err, Digest: c.network.digest, Duration: c.now, Counters: c.counters}
+}
+
+// runPhase reports a panic as a violation, so that a campaign names the seed and continues.
+func (c *cluster) runPhase(phase func()) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			c.reportViolation("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
+	phase()
+}
