@@ -87,5 +87,6 @@ Sell a seat unless it is sold already (a second call gets a conflict), then read
     "condition": {"failIfEventsMatch": {"items": [{"tags": ["seat:A1"]}]}}}'
   curl http://%[1]s/v1/read -H 'Content-Type: application/json' -d '{"query": {"items": [{"tags": ["seat:A1"]}]}}'
 
+The web console is at http://%[1]s/
 Ctrl-C stops the cluster and keeps its data.
 `

@@ -14,6 +14,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/api"
 	"github.com/wildgate/tagstore/internal/backend"
+	"github.com/wildgate/tagstore/internal/console"
 	"github.com/wildgate/tagstore/internal/dispatch"
 	"github.com/wildgate/tagstore/internal/gateway"
 )
@@ -53,6 +54,9 @@ func (n *Node) startServers() error {
 	server := api.New(config)
 	dispatcher.Register(server.Registrar(api.RightAppend))
 	n.registerAdminHandlers(server)
+	webConsole := console.New(console.Config{GetStatus: n.GetStatus, Metrics: config.Registry, PeerTLS: n.credentials.peerTLS})
+	webConsole.Register(server)
+	n.addCleanup(webConsole.Close)
 	if n.config.EnablePprof {
 		server.Handle("GET /debug/pprof/", api.RightAdmin, http.HandlerFunc(pprof.Index))
 		server.Handle("GET /debug/pprof/profile", api.RightAdmin, http.HandlerFunc(pprof.Profile))

@@ -1,0 +1,116 @@
+import { fetchJSON } from "./api.js";
+import { CHART_DURATION_MS, renderChart } from "./chart.js";
+import { createBadge, createElement, getElement, renderChildren } from "./dom.js";
+import { formatBytes, formatCount, formatDuration, formatOptional, NO_VALUE } from "./format.js";
+import { findReachableNodes, getClusterState, getNodeState, listProblems } from "./health.js";
+import { renderPartitions } from "./partitions.js";
+import { createTagLink } from "./query.js";
+import { computeRates } from "./rates.js";
+
+const MAX_HOT_TAG_COUNT = 10;
+const MAX_LISTED_NODE_COUNT = 3;
+
+/** @type {import("./chart.js").Sample[]} */
+let samples = [];
+/** @type {NodeReport[]} */
+let previousReports = [];
+
+export async function refreshOverview() {
+  try {
+    renderOverview(await fetchJSON("v1/console/overview"));
+    getElement("overview-view").classList.remove("stale");
+  } catch (error) {
+    previousReports = [];
+    getElement("overview-view").classList.add("stale");
+    const description = `The node at ${location.host} does not answer (${error}).`;
+    const action = "The figures below are stale. Restart the node, or open the console of another node.";
+    renderHealth({ label: "Disconnected", color: "critical" }, [{ description, action, nodes: [] }]);
+  }
+}
+
+/** @param {Overview} overview */
+function renderOverview(overview) {
+  const { status } = overview;
+  const reports = overview.reports.filter((report) => !report.error);
+  const rates = computeRates(previousReports, reports);
+  renderChildren("identity", [new Text(`cluster ${status.clusterId || "not initialized"} · node ${status.node}`)]);
+  getElement("identity").title = `Version ${status.version}`;
+  getElement("coverage").textContent = reports.length < status.nodes.length ? `Figures cover ${reports.length} of ${status.nodes.length} nodes.` : "";
+  renderHealth(getClusterState(overview), listProblems(overview));
+  renderSummary(overview, rates);
+  renderCharts(rates);
+  renderChildren("nodes", status.nodes.map((node) => createNodeRow(overview, node, reports.find((report) => report.node === node.peerAddress))));
+  renderPartitions(overview);
+  renderHotTags(reports);
+  previousReports = reports;
+}
+
+/** @param {{label: string, color: string}} state @param {(Problem & {nodes: string[]})[]} problems */
+function renderHealth(state, problems) {
+  const panels = problems.map(({ description, action, nodes }) => {
+    const source = nodes.length > MAX_LISTED_NODE_COUNT ? `${nodes.length} nodes` : nodes.join(", ");
+    return createElement("div", `problem ${state.color}`, createElement("strong", "", description), createElement("span", "muted", source && ` Reported by ${source}.`), createElement("p", "", action));
+  });
+  renderChildren("health", [createBadge(state)]);
+  renderChildren("problems", panels);
+}
+
+/** @param {Overview} overview @param {import("./rates.js").Rates} rates */
+function renderSummary(overview, rates) {
+ const { status, reports } = overview;
+  const inDoubtCount = reports.reduce((sum, report) => sum + report.inDoubtCount, 0);
+  const oldestSeconds = Math.max(0, ...reports.map((report) => report.oldestInDoubtSeconds));
+  const aliveCount = findReachableNodes(overview).size;
+  const figures = [
+    ["Head position", formatCount(status.position), "committed events"],
+    ["Appends per second", formatOptional(rates.appends, formatCount), `${formatOptional(rates.conflicts, formatCount)} conflicts per second`],
+    ["Append latency, p99", formatOptional(rates.p99, formatDuration), `median ${formatOptional(rates.p50, formatDuration)}`],
+    ["In-doubt appends", formatCount(inDoubtCount), inDoubtCount > 0 ? `sum of all nodes, oldest ${formatDuration(oldestSeconds)}` : "none awaits a decision"],
+    ["Nodes alive", `${aliveCount} of ${status.nodes.length}`, status.leader ? `leader ${status.leader}` : "no leader"],
+  ];
+  const cards = figures.map(([name, value, detail]) => createElement("div", "card", createElement("dt", "muted", name), createElement("dd", "value", value), createElement("dd", "muted", detail)));
+  renderChildren("summary", cards);
+}
+
+/** @param {import("./rates.js").Rates} rates */
+function renderCharts(rates) {
+  const timeMs = performance.now();
+  samples = [...samples.filter((sample) => timeMs - sample.timeMs <= CHART_DURATION_MS), { timeMs, rates }];
+  renderChart("rate-chart", samples, [{ name: "appends", color: "accent" }, { name: "reads", color: "healthy" }, { name: "conflicts", color: "warning" }, { name: "errors", color: "critical" }], formatCount);
+  renderChart("latency-chart", samples, [{ name: "p50", color: "accent" }, { name: "p99", color: "warning" }], formatDuration);
+}
+
+/** @param {Overview} overview @param {NodeStatus} node @param {NodeReport} [report] */
+function createNodeRow(overview, node, report) {
+  const vote = node.peerAddress === overview.status.leader ? "leader" : node.voter ? "voter" : "standby";
+  const descriptions = [
+    node.peerAddress,
+    createBadge(getNodeState(overview, node.peerAddress)),
+    node.roles.map((role) => (role === "sequencer" ? `sequencer (${vote})` : role)).join(", "),
+    [node.zone, node.machine].filter(Boolean).join(" / "),
+  ];
+  const figures = [
+    report ? `${report.readyPartitionCount} of ${report.partitionCount}` : NO_VALUE,
+    formatOptional(report && computeRates(previousReports, [report]).appends, formatCount),
+    formatOptional(report?.inDoubtCount, formatCount),
+    report?.inDoubtCount ? formatDuration(report.oldestInDoubtSeconds) : NO_VALUE,
+    formatOptional(report?.memoryBytes, formatBytes),
+    formatOptional(report?.diskBytes, formatBytes),
+  ];
+  return createElement("tr", "", ...descriptions.map((content) => createElement("td", "", content)), ...figures.map((content) => createElement("td", "number", content)));
+}
+
+/** @param {NodeReport[]} reports */
+function renderHotTags(reports) {
+  /** @type {Map<string, number>} */
+  const ratesByTag = new Map();
+  for (const { tag, appendsPerSecond } of reports.flatMap((report) => report.hotTags ?? [])) {
+    ratesByTag.set(tag, (ratesByTag.get(tag) ?? 0) + appendsPerSecond);
+  }
+  const hottest = [...ratesByTag].sort((a, b) => b[1] - a[1]).slice(0, MAX_HOT_TAG_COUNT);
+  const rows = hottest.map(([tag, rate]) => {
+    const bar = Object.assign(createElement("progress", ""), { max: hottest[0][1], value: rate, ariaHidden: "true" });
+    return createElement("div", "hot-tag", createTagLink(tag), bar, createElement("span", "number", formatCount(rate)));
+  });
+  renderChildren("hot-tags", rows.length > 0 ? rows : [createElement("p", "muted", "No tag is appended frequently.")]);
+}

@@ -1,0 +1,66 @@
+// The query form, and its representation in the URL fragment: one `types` and one `tags` parameter
+// per item, each with one name per line.
+
+import { createElement, getElement } from "./dom.js";
+
+/** @param {string} tag */
+export function createTagLink(tag) {
+  const href = `#events?${new URLSearchParams({ types: "", tags: formatName(tag) })}`;
+  return Object.assign(createElement("a", "tag truncated", tag), { href, title: tag });
+}
+
+/**
+ * Quotes a name that contains a line break, or anything else that JSON escapes.
+ * @param {string} name
+ */
+function formatName(name) {
+  const quoted = JSON.stringify(name);
+  return quoted === `"${name}"` && name === name.trim() ? name : quoted;
+}
+
+/**
+ * Returns one name per line. A line in double quotes is a JSON string; others are trimmed.
+ * @param {string} text
+ * @returns {string[]}
+ */
+function parseNames(text) {
+  const lines = text.split("\n").map((line) => line.trim());
+  return lines.filter(Boolean).map((line) => (line.startsWith('"') ? JSON.parse(line) : line));
+}
+
+export function addQueryItem(types = "", tags = "") {
+  const items = getElement("query-items");
+  const typesLabel = items.childElementCount > 0 ? "Or any of these types" : "Any of these types";
+  items.append(createElement("div", "query-item", createField(typesLabel, "types", types), createField("With all of these tags", "tags", tags)));
+}
+
+/** @param {string} label @param {string} name @param {string} value */
+function createField(label, name, value) {
+  return createElement("label", "", label, Object.assign(createElement("textarea", ""), { name, value, placeholder: "no filter", spellcheck: false }));
+}
+
+/** Returns the URL fragment that represents the form. */
+export function encodeQueryForm() {
+  const fields = [...getElement("query-items").querySelectorAll("textarea")];
+  return `#events?${new URLSearchParams(fields.map(({ name, value }) => [name, value]))}`;
+}
+
+function decodeFragment() {
+  const parameters = new URLSearchParams(location.hash.replace(/^[^?]*/, ""));
+  const [types, tags] = [parameters.getAll("types"), parameters.getAll("tags")];
+  return Array.from({ length: Math.max(1, types.length, tags.length) }, (_, index) => ({ types: types[index] ?? "", tags: tags[index] ?? "" }));
+}
+
+export function fillQueryForm() {
+  getElement("query-items").replaceChildren();
+  for (const { types, tags } of decodeFragment()) addQueryItem(types, tags);
+}
+
+/**
+ * Returns the non-empty items of the URL fragment.
+ * @returns {{items: QueryItem[]}}
+ */
+export function getQuery() {
+  const items = decodeFragment().map(({ types, tags }) => ({ types: parseNames(types), tags: parseNames(tags) }));
+  return { items: items.filter(({ types, tags }) => types.length + tags.length > 0) };
+}
