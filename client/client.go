@@ -56,6 +56,9 @@ type Client struct {
 	rankingSeed maphash.Seed
 	pageReader  paging.Reader
 	lastCallID  atomic.Uint64
+	// seenPosition is a committed position from a recent result.
+	seenPosition   atomic.Uint64
+	openBatchCount atomic.Int32
 	// ctx ends with Close.
 	ctx    context.Context
 	cancel context.CancelCauseFunc

@@ -4,10 +4,13 @@ import (
 	"context"
 	"crypto/rand"
 	"iter"
+	"sync"
 
 	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
+
+var appendBuffers = sync.Pool{New: func() any { return new(tagstorev1.AppendBuffer) }}
 
 // Append commits the events of request atomically if its condition and limits
 // hold. Every error code except dcb.CodeOutcomeUnknown guarantees that the call
@@ -26,10 +29,12 @@ func (c *Client) AppendAsync(ctx context.Context, request *dcb.AppendRequest, do
 }
 
 func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, done func(dcb.AppendResult, error)) *call {
-	message := tagstorev1.FromAppendRequest(request)
+	buffer := appendBuffers.Get().(*tagstorev1.AppendBuffer)
+	defer appendBuffers.Put(buffer)
+	message := buffer.Convert(request)
 	isKeyGenerated := message.IdempotencyKey == ""
 	if isKeyGenerated {
-		message.IdempotencyKey = rand.Text()
+		message.IdempotencyKey, message.KeyCreatedAfter = rand.Text(), c.seenPosition.Load()
 	}
 	started := &call{ctx: ctx, isAppend: true, isChained: message.Condition.GetChain() != nil}
 	started.done = func(response *tagstorev1.PipelineResult, err error) {
@@ -39,6 +44,19 @@ func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, do
 		done(result, err)
 	}
 	return c.submitCall(started, request, &tagstorev1.PipelineCall{Append: message})
+}
+
+// Batch delays the client's calls until submit returns, so that the Async calls
+// that it makes share one frame. submit must be brief and must not wait for a call.
+func (c *Client) Batch(submit func()) {
+	c.openBatchCount.Add(1)
+	defer func() {
+		c.openBatchCount.Add(-1)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.notifySender()
+	}()
+	submit()
 }
 
 // Read returns all selected events as one page. Its Position is safe as the

@@ -104,7 +104,7 @@ func (c *Client) getCurrentSession() *session {
 }
 
 func (c *Client) notifySender() {
-	if c.current == nil {
+	if c.current == nil || len(c.queue) == 0 {
 		return
 	}
 	select {
@@ -174,6 +174,7 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		c.applyGatewayInfo(s.info)
 	}
 	*completed = slices.Grow(*completed, len(response.Results))
+	position := c.seenPosition.Load()
 	for _, result := range response.Results {
 		answered := s.pending[result.Id]
 		if answered == nil {
@@ -183,11 +184,13 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		code := dcb.Code(result.Error.GetCode())
 		s.isFailing = code == dcb.CodeUnavailable || code == dcb.CodeOutcomeUnknown
 		if result.Error == nil {
+			position = max(position, result.Append.GetLastPosition(), result.Read.GetHead())
 			c.finishCall(answered, result, nil, completed)
 		} else if c.handleFailure(answered, result.Error.ToDCB(), completed) {
 			c.scheduleResend(answered)
 		}
 	}
+	c.seenPosition.Store(position)
 }
 
 // removeSession returns the pending calls of an ended session to the front of the queue.
@@ -219,6 +222,7 @@ func (c *Client) runTimeouts() {
 		c.updateCalls(func(completed *completions) {
 			now := time.Now()
 			c.queue = slices.DeleteFunc(c.queue, func(unsent *call) bool { return c.expireUnsentCall(unsent, now, completed) })
+			c.notifySender() // A Batch that does not return must not delay other callers for ever.
 			for s := range c.sessions {
 				c.checkSession(s, now, completed)
 			}

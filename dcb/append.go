@@ -7,6 +7,10 @@ type AppendRequest struct {
 	Limits    []Limit
 	// IdempotencyKey makes resends safe. One is generated when it is empty.
 	IdempotencyKey string
+	// KeyCreatedAfter is an optional position that the caller had seen before it
+	// generated IdempotencyKey, and must not be raised for a resend. The key is
+	// searched for only after it, so a recent one saves a partition lookup.
+	KeyCreatedAfter uint64
 	// ReturnMissedEvents asks that a conflict error carry Error.Missed.
 	ReturnMissedEvents bool
 }
@@ -57,6 +61,7 @@ type Limit struct {
 type AppendResult struct {
 	FirstPosition uint64 `json:"firstPosition"`
 	LastPosition  uint64 `json:"lastPosition"`
-	// Duplicate is true when an earlier call with the same key committed.
+	// Duplicate is true when an earlier attempt with the same key committed. After
+	// a failover, that attempt may belong to this call.
 	Duplicate bool `json:"duplicate"`
 }

@@ -8,106 +8,70 @@ import (
 
 const (
 	defaultCacheItemCount = 1 << 17
-	// probationShare is the inverse of the part of the cache that holds new entries.
-	probationShare = 16
-	// minProtectedEventCount is the size from which an entry is worth keeping after one use.
-	minProtectedEventCount = 2
+	// minKeptEventCount is the size from which an entry is worth keeping after one use.
+	minKeptEventCount = 2
 )
 
-// cache holds entries in two rings. A new entry passes through probation, so
-// that a stream of items that are used once and cheap to read again does not
-// evict the long histories in protected. The entries of unfinished decisions
-// are pinned: a second entry for one item would be safe, but would conflict.
+// cache holds the entries of unfinished decisions, and a bounded number of
+// others. A second entry for an item in use would be safe, but would conflict.
+// Items that are used once and cheap to read again are dropped at once, so that
+// a stream of them does not evict long histories.
 type cache struct {
-	entries              map[uint64]*entry
-	probation, protected ring
+	entries map[uint64]*entry
+	// kept is a ring of at most capacity entries, evicted by the second-chance algorithm.
+	kept                  []*entry
+	capacity, oldestIndex int
 }
 
-func newCache(capacity int) cache {
-	probationCapacity := max(1, capacity/probationShare)
-	return cache{
-		entries:   map[uint64]*entry{},
-		probation: ring{capacity: probationCapacity},
-		protected: ring{capacity: max(1, capacity-probationCapacity)},
-	}
-}
+func newCache(capacity int) cache { return cache{entries: map[uint64]*entry{}, capacity: capacity} }
 
-func (c *cache) getEntry(item Item) *entry {
+// pinEntry returns the entry of item, which stays cached until unpinEntry.
+func (c *cache) pinEntry(item Item) *entry {
 	key := tagstorev1.HashTags(item.tags)
 	cached := c.entries[key+item.fold.id]
 	if cached != nil && cached.fold == item.fold && containsAll(cached.tags, item.tags) && containsAll(item.tags, cached.tags) {
 		cached.isRecentlyUsed = true
+		cached.pinCount++
 		return cached
 	}
+	added := &entry{Item: item, key: key, version: version{state: item.fold.initial}, pinCount: 1}
 	// The tags may be a slice of the command, which the caller can reuse after the call.
-	item.tags = slices.Clone(item.tags)
-	added := &entry{Item: item, key: key, version: version{state: item.fold.initial}}
+	added.tags = append(added.inlineTags[:0], item.tags...) //nolint:gocritic // inlineTags is only the memory of tags.
 	c.entries[key+item.fold.id] = added
-	c.retireEntry(c.probation.replaceOldest(added))
 	return added
 }
 
-// retireEntry protects or forgets an entry that is in neither ring.
-func (c *cache) retireEntry(item *entry) {
-	if item != nil && (item.isRecentlyUsed || item.eventCount >= minProtectedEventCount) {
-		item = c.protectEntry(item)
+func (c *cache) unpinEntry(item *entry) {
+	item.pinCount--
+	if !item.isKept && (item.isRecentlyUsed || item.isReadOnly || item.eventCount >= minKeptEventCount) {
+		c.keepEntry(item)
 	}
-	switch {
-	case item == nil:
-	case item.pinCount > 0:
-		item.isEvicted = true
-	case c.entries[item.key+item.fold.id] == item:
-		delete(c.entries, item.key+item.fold.id)
-	}
+	c.dropIfUnused(item)
 }
 
-// pinEntries returns the entries of items, which stay cached until unpinEntries.
-func (c *cache) pinEntries(items []Item) []*entry {
-	entries := make([]*entry, len(items))
-	for i, item := range items {
-		entries[i] = c.getEntry(item)
-		entries[i].pinCount++
+func (c *cache) keepEntry(item *entry) {
+	item.isKept = true
+	if len(c.kept) < c.capacity {
+		c.kept = append(c.kept, item)
+		return
 	}
-	return entries
-}
-
-func (c *cache) unpinEntries(entries []*entry) {
-	for _, item := range entries {
-		if item.pinCount--; item.pinCount == 0 && item.isEvicted {
-			item.isEvicted = false
-			c.retireEntry(item)
-		}
-	}
-}
-
-// protectEntry adds item to the protected ring and returns the entry that the
-// second-chance algorithm evicts, if any.
-func (c *cache) protectEntry(item *entry) *entry {
 	for {
-		item.isRecentlyUsed = false
-		if item = c.protected.replaceOldest(item); item == nil || !item.isRecentlyUsed {
-			return item
+		slot := &c.kept[c.oldestIndex]
+		c.oldestIndex = (c.oldestIndex + 1) % c.capacity
+		oldest := *slot
+		if !oldest.isRecentlyUsed {
+			*slot, oldest.isKept = item, false
+			c.dropIfUnused(oldest)
+			return
 		}
+		oldest.isRecentlyUsed = false
 	}
 }
 
-// ring is a FIFO queue of fixed capacity.
-type ring struct {
-	entries     []*entry
-	capacity    int
-	oldestIndex int
-}
-
-// replaceOldest adds item and returns the entry that it displaced, if any.
-func (r *ring) replaceOldest(item *entry) *entry {
-	if len(r.entries) < r.capacity {
-		r.entries = append(r.entries, item)
-		return nil
+func (c *cache) dropIfUnused(item *entry) {
+	if key := item.key + item.fold.id; !item.isKept && item.pinCount == 0 && c.entries[key] == item {
+		delete(c.entries, key)
 	}
-	oldest := r.entries[r.oldestIndex]
-	r.entries[r.oldestIndex] = item
-	r.oldestIndex = (r.oldestIndex + 1) % r.capacity
-	return oldest
 }
 
 func containsAll(tags, subset []string) bool {

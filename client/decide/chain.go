@@ -152,7 +152,7 @@ func (e *engine) sendMember(m *member, events []dcb.Event) {
 			item.tentative = append(item.tentative, tentativeWrite{m, m.effects[i].version})
 		}
 	}
-	e.chain.request = dcb.AppendRequest{Events: events, Condition: condition, IdempotencyKey: m.decision.key}
+	e.chain.request = dcb.AppendRequest{Events: events, Condition: condition, IdempotencyKey: m.decision.key, KeyCreatedAfter: m.decision.keyCreatedAfter}
 	e.client.AppendAsync(e.lifetime, &e.chain.request, func(result dcb.AppendResult, err error) {
 		e.post(func() { e.completeMember(m, result, err) })
 	})

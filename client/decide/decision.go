@@ -13,9 +13,10 @@ import (
 // decision is a command on its way to a final answer. Until it is finished it
 // waits for exactly one thing: an owner, a turn, an entry, a timer or the store.
 type decision struct {
-	command any
-	key     string
-	items   []Item
+	command         any
+	key             string
+	keyCreatedAfter uint64
+	items           []Item
 	// routeIndex is the index of the item whose owner runs the command.
 	routeIndex int
 
@@ -28,7 +29,8 @@ type decision struct {
 	owner *peer
 
 	// entries has one element per item once the decision runs in this process.
-	entries []*entry
+	entries       []*entry
+	inlineEntries [3]*entry
 	// freshAfter is the stamp after which an entry must have been refreshed to count as current.
 	freshAfter uint64
 	// turnKeys are the turns still to acquire, in order.
@@ -81,6 +83,7 @@ func (e *engine) startLocalDecision(d *decision) {
 		return
 	}
 	if d.key == "" {
+		d.keyCreatedAfter = e.seenPosition
 		var buffer [2 * keyPrefixLength]byte
 		d.key = string(strconv.AppendUint(append(buffer[:0], e.keyPrefix...), e.takeStamp(), 36))
 	}
@@ -95,7 +98,10 @@ func (e *engine) routeDecision(d *decision) {
 		return
 	}
 	if d.entries == nil {
-		d.entries = e.cache.pinEntries(d.items)
+		d.entries = d.inlineEntries[:0]
+		for _, item := range d.items {
+			d.entries = append(d.entries, e.cache.pinEntry(item))
+		}
 		route := d.getRoute()
 		d.isShared = route.refreshedAt > 0 && route.lastOrigin != d.origin
 		route.lastOrigin = d.origin
@@ -214,13 +220,15 @@ func (e *engine) finishDecision(d *decision, a answer, err error) {
 	}
 	d.isFinished = true
 	e.suspendDecision(d)
-	e.cache.unpinEntries(d.entries)
+	for _, item := range d.entries {
+		e.cache.unpinEntry(item)
+	}
 	lastIndex := len(e.decisions) - 1
 	last := e.decisions[lastIndex]
 	e.decisions[d.index], last.index = last, d.index
 	e.decisions = slices.Delete(e.decisions, lastIndex, lastIndex+1)
 	e.decisionCount.Add(-1)
-	a.executionCount = d.executionCount
+	a.executionCount, e.seenPosition = d.executionCount, max(e.seenPosition, a.decidedAt)
 	if d.origin != nil {
 		e.sendReply(d, a, err)
 	} else {

@@ -54,8 +54,10 @@ type engine struct {
 	now time.Time
 	// clock orders the starts of decisions, reads and appends. A request that
 	// has a later stamp than a decision observes a head from within its call.
-	clock        uint64
-	keyPrefix    string
+	clock     uint64
+	keyPrefix string
+	// seenPosition is the highest committed position of an answer.
+	seenPosition uint64
 	decisions    []*decision
 	admission    admission
 	overloadedAt time.Time
@@ -149,12 +151,14 @@ func (e *engine) run() {
 func (e *engine) runPass(steps []func()) {
 	e.now = time.Now()
 	for chunk := range slices.Chunk(steps, maxStepsPerFlush) {
-		for _, step := range chunk {
-			step()
-		}
+		e.client.Batch(func() {
+			for _, step := range chunk {
+				step()
+			}
+			e.advanceWaiters()
+			e.sendReads()
+		})
 		e.progressCount.Add(1)
-		e.advanceWaiters()
-		e.sendReads()
 		e.flushSessions()
 	}
 	clear(steps)

@@ -4,7 +4,8 @@ package decide
 type entry struct {
 	Item
 	// key is the hash of the item's tags.
-	key uint64
+	key        uint64
+	inlineTags [2]string
 
 	// version is the fold of all committed matching events, and is exact at
 	// every position from changedAt through position.
@@ -27,9 +28,9 @@ type entry struct {
 	// publishedCount is eventCount at the last snapshot sent or received.
 	publishedCount uint64
 
-	// pinCount counts the decisions that use the entry. isEvicted: only they keep it in the cache.
-	pinCount                                         int32
-	isEvicted, isReading, isNotified, isRecentlyUsed bool
+	// pinCount counts the decisions that use the entry. isKept: it is in cache.kept.
+	pinCount                                      int32
+	isKept, isRecentlyUsed, isReading, isNotified bool
 	// readsAlone keeps a long or failing read from delaying those of other entries.
 	readsAlone bool
 	// hasOtherWriters: the last refresh found events that this process did not append.

@@ -65,7 +65,8 @@ func (e *engine) forwardDecision(d *decision) bool {
 	d.owner, e.forwarding.decisions[id] = owner, d
 	batch := owner.editBatch(len(command))
 	batch.Commands = append(batch.Commands, &tagstorev1.ForwardedCommand{
-		Id: id, Command: command, IdempotencyKey: []byte(d.key), RouteIndex: uint32(d.routeIndex), KeyMayBeUsed: d.keyMayBeUsed,
+		Id: id, Command: command, RouteIndex: uint32(d.routeIndex),
+		IdempotencyKey: []byte(d.key), KeyMayBeUsed: d.keyMayBeUsed, KeyCreatedAfter: d.keyCreatedAfter,
 	})
 	return true
 }
@@ -108,8 +109,8 @@ func (e *engine) decodeCommand(data []byte, itemIndex uint32) (command any, item
 
 func (e *engine) startForwardedDecision(origin *peer, forwarded *tagstorev1.ForwardedCommand) {
 	d := &decision{
-		key: string(forwarded.IdempotencyKey), keyMayBeUsed: forwarded.KeyMayBeUsed, routeIndex: int(forwarded.RouteIndex),
-		origin: origin, originID: forwarded.Id, isOwned: true, staysLocal: true,
+		key: string(forwarded.IdempotencyKey), keyMayBeUsed: forwarded.KeyMayBeUsed, keyCreatedAfter: forwarded.KeyCreatedAfter,
+		routeIndex: int(forwarded.RouteIndex), origin: origin, originID: forwarded.Id, isOwned: true, staysLocal: true,
 	}
 	e.trackDecision(d)
 	var err error = errOverloaded

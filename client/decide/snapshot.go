@@ -34,7 +34,8 @@ func (e *engine) installSnapshot(snapshot *tagstorev1.FoldSnapshot) {
 	if err != nil {
 		return
 	}
-	item := e.cache.getEntry(items[snapshot.ItemIndex])
+	item := e.cache.pinEntry(items[snapshot.ItemIndex])
+	defer e.cache.unpinEntry(item)
 	if len(item.tentative) > 0 || snapshot.Position <= item.position {
 		return
 	}

@@ -13,31 +13,28 @@ func newCountFold() *Fold[int] {
 	return NewFold(func(count int, _ *dcb.Event) int { return count + 1 })
 }
 
-func TestCacheKeepsLongHistoriesWithinItsBound(t *testing.T) {
-	const capacity = 64
-	fold, c := newCountFold(), newCache(capacity)
-	long := c.getEntry(fold.Select("a", "b"))
-	long.eventCount = 1000
-	for i := range 100 * capacity {
-		c.getEntry(fold.Select(fmt.Sprint("short", i)))
+func useItems(c *cache, fold *Fold[int], itemCount int, eventCount uint64) {
+	for i := range itemCount {
+		item := c.pinEntry(fold.Select(fmt.Sprint(eventCount, i)))
+		item.eventCount = eventCount
+		c.unpinEntry(item)
 	}
-	require.Same(t, long, c.getEntry(fold.Select("b", "a")))
-	require.NotSame(t, long, c.getEntry(newCountFold().Select("a", "b")))
-	for i := range 100 * capacity {
-		c.getEntry(fold.Select(fmt.Sprint("long", i))).eventCount = 1000
-	}
-	require.Len(t, c.entries, capacity)
 }
 
-func TestCacheKeepsPinnedEntries(t *testing.T) {
-	fold, c := newCountFold(), newCache(2)
-	pinned := c.pinEntries([]Item{fold.Select("pinned")})
-	for i := range 10 {
-		c.getEntry(fold.Select(fmt.Sprint(i))).eventCount = 1000
-	}
-	require.Same(t, pinned[0], c.getEntry(fold.Select("pinned")))
-	c.unpinEntries(pinned)
-	require.Len(t, c.entries, 2)
+func TestCacheKeepsLongHistoriesAndPinnedEntries(t *testing.T) {
+	const capacity = 64
+	fold, c := newCountFold(), newCache(capacity)
+	long := c.pinEntry(fold.Select("a", "b"))
+	long.eventCount = 1000
+	c.unpinEntry(long)
+	useItems(&c, fold, 100*capacity, 1)
+	require.Same(t, long, c.pinEntry(fold.Select("b", "a")))
+	useItems(&c, fold, 100*capacity, 1000)
+	require.Same(t, long, c.pinEntry(fold.Select("a", "b")))
+	c.unpinEntry(long)
+	c.unpinEntry(long)
+	require.Len(t, c.entries, capacity)
+	require.NotSame(t, long, c.pinEntry(newCountFold().Select("a", "b")))
 }
 
 func TestHistoryKnowsOnlyProvenPositions(t *testing.T) {

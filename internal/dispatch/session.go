@@ -15,7 +15,7 @@ const (
 	// envelopeOverheadBytes is charged per envelope, so that empty ones count.
 	envelopeOverheadBytes = 64
 	// minSendInterval lets the envelopes of many senders share one frame.
-	minSendInterval = time.Millisecond
+	minSendInterval = 2 * time.Millisecond
 )
 
 var (

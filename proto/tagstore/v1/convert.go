@@ -9,18 +9,26 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 )
 
-// buildMessages converts values with two allocations, whatever their number.
-func buildMessages[Value, Message any](values []Value, fill func(*Message, *Value)) []*Message {
-	if len(values) == 0 {
-		return nil
+// messageList is reusable memory for a repeated message field.
+type messageList[Message any] []*Message
+
+// fillMessages converts values into list, which grows with two allocations, whatever their number.
+func fillMessages[Value, Message any](list *messageList[Message], values []Value, fill func(*Message, *Value)) []*Message {
+	if len(*list) < len(values) {
+		messages := make([]Message, len(values))
+		*list = make([]*Message, len(values))
+		for i := range messages {
+			(*list)[i] = &messages[i]
+		}
 	}
-	messages := make([]Message, len(values))
-	pointers := make([]*Message, len(values))
 	for i := range values {
-		pointers[i] = &messages[i]
-		fill(pointers[i], &values[i])
+		fill((*list)[i], &values[i])
 	}
-	return pointers
+	return (*list)[:len(values)]
+}
+
+func buildMessages[Value, Message any](values []Value, fill func(*Message, *Value)) []*Message {
+	return fillMessages(new(messageList[Message]), values, fill)
 }
 
 func buildValues[Message, Value any](messages []*Message, convert func(*Message) Value) []Value {
@@ -93,19 +101,38 @@ func (m *Limit) ToDCB() dcb.Limit {
 
 // FromAppendRequest converts request to a message.
 func FromAppendRequest(request *dcb.AppendRequest) *AppendRequest {
-	m := &AppendRequest{
-		Events:             buildMessages(request.Events, fillEvent),
+	return new(AppendBuffer).Convert(request)
+}
+
+// AppendBuffer converts appends without allocating. The zero value is ready to use.
+type AppendBuffer struct {
+	message   AppendRequest
+	condition AppendCondition
+	query     Query
+	chain     ChainLink
+	events    messageList[Event]
+	items     messageList[QueryItem]
+}
+
+// Convert returns request as a message, which is valid until the next call.
+func (b *AppendBuffer) Convert(request *dcb.AppendRequest) *AppendRequest {
+	b.message = AppendRequest{
+		Events:             fillMessages(&b.events, request.Events, fillEvent),
 		Limits:             buildMessages(request.Limits, fillLimit),
 		IdempotencyKey:     request.IdempotencyKey,
+		KeyCreatedAfter:    request.KeyCreatedAfter,
 		ReturnMissedEvents: request.ReturnMissedEvents,
 	}
 	if condition := request.Condition; condition != nil {
-		m.Condition = &AppendCondition{FailIfEventsMatch: FromQuery(condition.FailIfEventsMatch), After: condition.After, ItemAfter: condition.ItemAfter}
+		b.query.Items = fillMessages(&b.items, condition.FailIfEventsMatch.Items, fillQueryItem)
+		b.condition = AppendCondition{FailIfEventsMatch: &b.query, After: condition.After, ItemAfter: condition.ItemAfter}
+		b.message.Condition = &b.condition
 		if chain := condition.Chain; chain != nil {
-			m.Condition.Chain = &ChainLink{Id: chain.ID, Index: chain.Index, DependsOn: chain.DependsOn, SeenCounts: chain.SeenCounts}
+			b.chain = ChainLink{Id: chain.ID, Index: chain.Index, DependsOn: chain.DependsOn, SeenCounts: chain.SeenCounts}
+			b.condition.Chain = &b.chain
 		}
 	}
-	return m
+	return &b.message
 }
 
 // ToDCB converts the message. It fails for a condition without a query, which
@@ -115,6 +142,7 @@ func (m *AppendRequest) ToDCB() (*dcb.AppendRequest, error) {
 		Events:             buildValues(m.Events, (*Event).ToDCB),
 		Limits:             buildValues(m.Limits, (*Limit).ToDCB),
 		IdempotencyKey:     m.IdempotencyKey,
+		KeyCreatedAfter:    m.KeyCreatedAfter,
 		ReturnMissedEvents: m.ReturnMissedEvents,
 	}
 	if condition := m.Condition; condition != nil {

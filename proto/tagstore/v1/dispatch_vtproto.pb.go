@@ -383,6 +383,11 @@ func (m *ForwardedCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeyCreatedAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyCreatedAfter))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.KeyMayBeUsed {
 		i--
 		if m.KeyMayBeUsed {
@@ -746,6 +751,9 @@ func (m *ForwardedCommand) SizeVT() (n int) {
 	}
 	if m.KeyMayBeUsed {
 		n += 2
+	}
+	if m.KeyCreatedAfter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyCreatedAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1906,6 +1914,25 @@ func (m *ForwardedCommand) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeyMayBeUsed = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyCreatedAfter", wireType)
+			}
+			m.KeyCreatedAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyCreatedAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -543,8 +543,11 @@ type AppendRequest struct {
 	IdempotencyKey string                 `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Asks that a conflict error carry the events that the condition matches.
 	ReturnMissedEvents bool `protobuf:"varint,5,opt,name=return_missed_events,json=returnMissedEvents,proto3" json:"return_missed_events,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A position that the caller had seen before it generated idempotency_key.
+	// The key is searched for only after it, which saves a lookup.
+	KeyCreatedAfter uint64 `protobuf:"varint,6,opt,name=key_created_after,json=keyCreatedAfter,proto3" json:"key_created_after,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -610,6 +613,13 @@ func (x *AppendRequest) GetReturnMissedEvents() bool {
 		return x.ReturnMissedEvents
 	}
 	return false
+}
+
+func (x *AppendRequest) GetKeyCreatedAfter() uint64 {
+	if x != nil {
+		return x.KeyCreatedAfter
+	}
+	return 0
 }
 
 type AppendResponse struct {
@@ -1614,13 +1624,14 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\r_min_quantity\"9\n" +
 	"\x05Total\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x1a\n" +
-	"\bquantity\x18\x02 \x01(\x12R\bquantity\"\xfe\x01\n" +
+	"\bquantity\x18\x02 \x01(\x12R\bquantity\"\xaa\x02\n" +
 	"\rAppendRequest\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.tagstore.v1.EventR\x06events\x12:\n" +
 	"\tcondition\x18\x02 \x01(\v2\x1c.tagstore.v1.AppendConditionR\tcondition\x12*\n" +
 	"\x06limits\x18\x03 \x03(\v2\x12.tagstore.v1.LimitR\x06limits\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x120\n" +
-	"\x14return_missed_events\x18\x05 \x01(\bR\x12returnMissedEvents\"z\n" +
+	"\x14return_missed_events\x18\x05 \x01(\bR\x12returnMissedEvents\x12*\n" +
+	"\x11key_created_after\x18\x06 \x01(\x04R\x0fkeyCreatedAfter\"z\n" +
 	"\x0eAppendResponse\x12%\n" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12\x1c\n" +

@@ -547,6 +547,11 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeyCreatedAfter != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyCreatedAfter))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ReturnMissedEvents {
 		i--
 		if m.ReturnMissedEvents {
@@ -1719,6 +1724,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 	}
 	if m.ReturnMissedEvents {
 		n += 2
+	}
+	if m.KeyCreatedAfter != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyCreatedAfter))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3568,6 +3576,25 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReturnMissedEvents = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyCreatedAfter", wireType)
+			}
+			m.KeyCreatedAfter = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeyCreatedAfter |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
