@@ -121,7 +121,7 @@ func newImportCommand() *cobra.Command {
 	})
 }
 
-// openSeekableInput opens a regular file, and copies any other input to an
+// openSeekableInput opens a file, and copies a pipe or standard input to an
 // unlinked temporary file.
 func openSeekableInput(path string, input io.Reader) (*os.File, error) {
 	if path != "-" {
@@ -129,7 +129,7 @@ func openSeekableInput(path string, input io.Reader) (*os.File, error) {
 		if err != nil {
 			return nil, err
 		}
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		if _, err := file.Seek(0, io.SeekStart); err == nil {
 			return file, nil
 		}
 		defer file.Close()

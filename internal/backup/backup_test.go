@@ -102,7 +102,9 @@ func TestRestoreStopsAtForeignAppend(t *testing.T) {
 	_, err := target.RestoreBackup(t.Context(), path, 0)
 	require.NoError(t, foreignError)
 	require.ErrorContains(t, err, "another client appended")
-	require.Equal(t, int(foreign.LastPosition), len(readEvents(t, target.Client)), "no event may commit at a shifted position")
+	original, events := readEvents(t, source.Client), readEvents(t, target.Client)
+	require.Equal(t, int(foreign.LastPosition), len(events), "no event may commit at a shifted position")
+	require.True(t, events[len(events)-1].Timestamp.After(original[len(original)-1].Timestamp), "the foreign append must not get a restored timestamp")
 }
 
 func TestDamagedBackupIsRefused(t *testing.T) {

@@ -105,8 +105,11 @@ func parseLines(input io.Reader, keepsPositions bool, visit func(lineNumber int,
 }
 
 func (p *lineParser) addLine(text []byte) error {
-	if len(bytes.TrimSpace(text)) == 0 {
+	switch trimmed := bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff"))); {
+	case len(trimmed) == 0:
 		return nil
+	case trimmed[0] == '[':
+		return errors.New("found a JSON array; expected one event object per line")
 	}
 	var line eventLine
 	if err := jsonapi.Decode(text, &line); err != nil {

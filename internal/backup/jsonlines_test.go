@@ -81,6 +81,7 @@ func TestImportErrorsNameTheLine(t *testing.T) {
 	store := startStore(t)
 	for _, test := range []struct{ line, expected string }{
 		{`{"type":"A"`, "invalid JSON"},
+		{`[{"type":"A"}]`, "found a JSON array"},
 		{`{"type":"A","tag":["a"]}`, `unknown field "tag"`},
 		{`{"tags":["a"]}`, `type is ""`},
 		{`{"type":"A","data":1,"dataBase64":"AA=="}`, "both data and dataBase64"},

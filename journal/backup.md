@@ -1,0 +1,44 @@
+# Backup and restore
+
+Problem: a restore must keep positions, keys, append boundaries and timestamps, in a cluster with another
+partition count and hash secret. The public read has neither keys nor boundaries. The rejected options
+below were rejected on paper and not measured. Current figures are in docs/backup.md.
+
+## Reading
+
+| Option | Outcome |
+|---|---|
+| Copy data directories | Ties the backup to the partition count, the secret and the storage format. |
+| Replica copy requests | Return each record once per partition of its tags. |
+| `LookupRecords` on home partitions, merged by the read operation | Chosen. It reuses hedging, failover and paging. |
+
+Event checksums do not cover the key, so this lookup reads and verifies whole log entries. It always runs
+in the background. The tool reads several position ranges at once and sizes them from the latest page:
+every partition returns at least one record per page, which with long ranges of large records would read
+up to 64 records to deliver two. It also checks that positions are dense.
+
+Files hold protobuf messages instead of `protocol.Record`. That costs a decode on the gateway, and leaves
+the storage format free to change.
+
+## Writing
+
+A restore is one chain of ordinary appends, so it adds no durability protocol. A match-all guard checked at
+`position-1` pins each append. As a public condition it would make all 64 partitions participants and weigh
+24 KiB of the lane's quota; the restore path adds the guard after routing.
+
+Original timestamps travel as a list per commit batch, and as an escape (event count 0) in the Raft entry.
+Normal traffic pays one byte per batch and one branch per commit. A field per request would cost a byte per
+append on the leader's link, and a timestamp inside the record would change the key's digest.
+
+A restore keeps no progress file: the target's head is the progress, and the append there is compared with
+the backup. Comparing cluster IDs would stop a restored cluster from continuing its backup.
+
+## Import
+
+Keys derived from a running hash of the lines would let a file grow between imports, but two different files
+with the same first event would silently lose it. The key therefore depends on the whole file. That needs a
+first pass, which also validates every line before any write. The pass is single-threaded and took about
+4 s of the first 8.5 s run on a million lines; parallel parsing is the next gain.
+
+The shared JSON encoder compacts `data`. After an export and import, a resend with the original key would
+then count as other events, so the export splices in the stored bytes.
