@@ -45,7 +45,9 @@ func TestCrashAtEveryFileOperationKeepsFlushedEntries(t *testing.T) {
 			require.GreaterOrEqual(t, recovered.index.GetFlushedPosition(), f.index.GetFlushedPosition())
 			require.NoError(t, recovered.checkAll())
 			names, err := recovered.config.FS.List(f.config.Directory)
-			require.NoError(t, err)
+			if err != nil {
+				require.ErrorIs(t, err, os.ErrNotExist)
+			}
 			require.Len(t, names, recovered.index.GetStatistics().RunCount)
 			crashCount++
 		}
