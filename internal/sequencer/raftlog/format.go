@@ -46,7 +46,8 @@ func (s *Snapshot) Code(c *protocol.Codec) {
 // HardState is Raft's persistent state apart from the entries.
 type HardState struct{ Term, Vote, Commit uint64 }
 
-// record replaces the hard state, and the log from the index of its first entry.
+// record replaces the hard state. Each of its entries in turn replaces the log
+// from its index, since a new leader may overwrite entries between two writes.
 type record struct {
 	hardState HardState
 	entries   []*raftpb.Entry
@@ -57,9 +58,6 @@ func (r *record) Code(c *protocol.Codec) {
 	c.Uvarint(&r.hardState.Vote)
 	c.Uvarint(&r.hardState.Commit)
 	protocol.CodeSlice(c, &r.entries, codeEntry)
-	for offset, entry := range r.entries {
-		c.Require(entry.GetIndex() > uint64(offset) && entry.GetIndex() == r.entries[0].GetIndex()+uint64(offset))
-	}
 }
 
 func codeEntry(entry **raftpb.Entry, c *protocol.Codec) {

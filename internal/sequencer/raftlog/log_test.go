@@ -75,6 +75,21 @@ func TestOverwrittenSuffixStaysOverwritten(t *testing.T) {
 	require.Equal(t, log.GetHardState(), reopened.GetHardState())
 }
 
+func TestSuffixOverwrittenBeforeItsWriteStaysOverwritten(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	log := openLog(t, fs)
+	log.saveEntries(1, 1, 1)
+	log.completeWrite()
+	log.saveEntries(3, 1, 1, 1)
+	log.saveEntries(4, 2)
+	log.saveEntries(2, 3)
+	log.completeWrite()
+
+	reopened := openLog(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+	require.False(t, reopened.IsDamaged())
+	require.Equal(t, []uint64{1, 3}, reopened.listTerms())
+}
+
 func TestCallbackWaitsForItsOwnWrite(t *testing.T) {
 	log := openLog(t, vfs.NewMem())
 	var synced []uint64

@@ -74,15 +74,18 @@ func (l *Log) replayRecords(content []byte) ([]*raftpb.Entry, error) {
 		if err := decodeFrame(rest[:size], &next); err != nil {
 			return nil, err
 		}
-		if len(entries) > 0 && len(next.entries) > 0 {
-			firstIndex, nextIndex := entries[0].GetIndex(), next.entries[0].GetIndex()
-			if nextIndex > firstIndex+uint64(len(entries)) {
-				l.damaged = true
-				break
+		for _, entry := range next.entries {
+			if len(entries) > 0 {
+				keptCount := max(entry.GetIndex(), entries[0].GetIndex()) - entries[0].GetIndex()
+				if keptCount > uint64(len(entries)) {
+					l.damaged = true
+					return entries, nil
+				}
+				entries = entries[:keptCount]
 			}
-			entries = entries[:max(nextIndex, firstIndex)-firstIndex]
+			entries = append(entries, entry)
 		}
-		l.hardState, entries, rest = next.hardState, append(entries, next.entries...), rest[size:]
+		l.hardState, rest = next.hardState, rest[size:]
 	}
 	return entries, nil
 }
