@@ -138,7 +138,7 @@ func TestEncodingIsStable(t *testing.T) {
 		Sequence: 6, KeyChecked: 7, Guards: []Guard{{Item: Item{Tags: []Fingerprint{tag, tag}}, Checked: 6, MaxCount: 9}},
 	}}}
 	expected := "05" + "0604000a00" + "01" + "0200" + hex.EncodeToString(make([]byte, 24)) + "0e0000" +
-		"01" + "0002" + "ff01000000000000000200000000000000" + "02" + "010409"
+		"01" + "0002" + "ff01000000000000000200000000000000" + "02" + "010409" + "00"
 	require.Equal(t, expected, hex.EncodeToString(AppendMessage(nil, batch)))
 }
 
