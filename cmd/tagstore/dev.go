@@ -39,6 +39,7 @@ func newDevCommand() *cobra.Command {
 	flags.StringVar(&config.Directory, "data-dir", "tagstore-dev", "directory of the nodes' data and logs")
 	flags.IntVar(&config.BasePort, "base-port", 7400, "first of three ports per node: HTTP, gRPC, peer; 0 selects free ports")
 	flags.IntVar(&config.PartitionCount, "partitions", admin.DefaultPartitionCount, "partition count of a new cluster")
+	flags.StringVar(&config.Token, "token", "", "admin token that initializes a new cluster whose serve flags include --tokens-file")
 	return command
 }
 

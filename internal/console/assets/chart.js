@@ -14,17 +14,24 @@ export const CHART_DURATION_MS = 60_000;
  * @param {(value: number) => string} formatValue
  */
 export function renderChart(id, samples, series, formatValue) {
-  const maximum = roundAxisMaximum(Math.max(...series.flatMap(({ name }) => samples.map(({ rates }) => rates[name] ?? 0))));
+  const maximum = roundAxisMaximum(
+    Math.max(...series.flatMap(({ name }) => samples.map(({ rates }) => rates[name] ?? 0))),
+  );
   const plot = createSVGElement("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none", "aria-hidden": "true" });
   plot.append(createSVGElement("path", { class: "gridline", d: "M0 0H100M0 50H100M0 100H100" }));
   for (const { name, color } of series.toReversed()) {
     plot.append(createSVGElement("path", { class: color, d: buildPath(samples, name, maximum) }));
   }
   const { rates } = samples[samples.length - 1];
-  const legend = series.map(({ name, color }) => createBadge({ label: `${name} ${formatOptional(rates[name], formatValue)}`, color }));
+  const legend = series.map(({ name, color }) =>
+    createBadge({ label: `${name} ${formatOptional(rates[name], formatValue)}`, color }),
+  );
   const valueAxis = createAxis("axis vertical", [maximum, maximum / 2, 0].map(formatValue));
   const timeAxis = createAxis("axis", [`${CHART_DURATION_MS / 1000} s ago`, "now"]);
-  renderChildren(id, [createElement("div", "list", ...legend), createElement("div", "chart", valueAxis, plot, timeAxis)]);
+  renderChildren(id, [
+    createElement("div", "list", ...legend),
+    createElement("div", "chart", valueAxis, plot, timeAxis),
+  ]);
 }
 
 /** @param {number} value */

@@ -89,7 +89,9 @@ function describeRange(events) {
 /** @param {StoredEvent} event */
 function createEventRow(event) {
   const preview = event.dataBase64 ? `base64 ${event.dataBase64}` : (JSON.stringify(event.data) ?? "");
-  const summary = createElement("summary", "event-columns",
+  const summary = createElement(
+    "summary",
+    "event-columns",
     createElement("span", "", formatCount(event.position)),
     createElement("time", "muted", new Date(event.timestamp).toISOString().replace("T", " ").replace("Z", "")),
     createElement("strong", "truncated", event.type),
@@ -97,7 +99,9 @@ function createEventRow(event) {
     createElement("code", "muted truncated", preview.slice(0, MAX_PREVIEW_LENGTH)),
   );
   const row = createElement("details", "", summary);
-  row.addEventListener("toggle", () => row.append(createElement("pre", "", JSON.stringify(event, null, 2))), { once: true });
+  row.addEventListener("toggle", () => row.append(createElement("pre", "", JSON.stringify(event, null, 2))), {
+    once: true,
+  });
   rowsByEvent.set(event, row);
   return row;
 }

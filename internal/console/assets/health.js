@@ -27,8 +27,11 @@ export function findReachableNodes({ status, reports }) {
 
 /** @param {Overview} overview */
 export function listPartitions(overview) {
- const reachable = findReachableNodes(overview);
- return overview.status.partitions.map((partition) => ({ ...partition, aliveCount: partition.replicas.filter((address) => reachable.has(address)).length }));
+  const reachable = findReachableNodes(overview);
+  return overview.status.partitions.map((partition) => ({
+    ...partition,
+    aliveCount: partition.replicas.filter((address) => reachable.has(address)).length,
+  }));
 }
 
 /** @param {Overview} overview @param {string} address */
@@ -56,7 +59,8 @@ export function listProblems({ status, reports }) {
     }
     if (report.error) {
       const description = `Node ${report.node} gave no report: ${report.error}.`;
-      const action = "Check that it runs, that the other nodes can reach its HTTP address, and that it has the same tokens.";
+      const action =
+        "Check that it runs, that the other nodes can reach its HTTP address, and that it has the same tokens.";
       problems.set(description, { description, action, nodes: [status.node] });
     }
   }

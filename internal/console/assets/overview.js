@@ -35,11 +35,21 @@ function renderOverview(overview) {
   const rates = computeRates(previousReports, reports);
   renderChildren("identity", [new Text(`cluster ${status.clusterId || "not initialized"} · node ${status.node}`)]);
   getElement("identity").title = `Version ${status.version}`;
-  getElement("coverage").textContent = reports.length < status.nodes.length ? `Figures cover ${reports.length} of ${status.nodes.length} nodes.` : "";
+  getElement("coverage").textContent =
+    reports.length < status.nodes.length ? `Figures cover ${reports.length} of ${status.nodes.length} nodes.` : "";
   renderHealth(getClusterState(overview), listProblems(overview));
   renderSummary(overview, rates);
   renderCharts(rates);
-  renderChildren("nodes", status.nodes.map((node) => createNodeRow(overview, node, reports.find((report) => report.node === node.peerAddress))));
+  renderChildren(
+    "nodes",
+    status.nodes.map((node) =>
+      createNodeRow(
+        overview,
+        node,
+        reports.find((report) => report.node === node.peerAddress),
+      ),
+    ),
+  );
   renderPartitions(overview);
   renderHotTags(reports);
   previousReports = reports;
@@ -49,7 +59,13 @@ function renderOverview(overview) {
 function renderHealth(state, problems) {
   const panels = problems.map(({ description, action, nodes }) => {
     const source = nodes.length > MAX_LISTED_NODE_COUNT ? `${nodes.length} nodes` : nodes.join(", ");
-    return createElement("div", `problem ${state.color}`, createElement("strong", "", description), createElement("span", "muted", source && ` Reported by ${source}.`), createElement("p", "", action));
+    return createElement(
+      "div",
+      `problem ${state.color}`,
+      createElement("strong", "", description),
+      createElement("span", "muted", source && ` Reported by ${source}.`),
+      createElement("p", "", action),
+    );
   });
   renderChildren("health", [createBadge(state)]);
   renderChildren("problems", panels);
@@ -57,18 +73,38 @@ function renderHealth(state, problems) {
 
 /** @param {Overview} overview @param {import("./rates.js").Rates} rates */
 function renderSummary(overview, rates) {
- const { status, reports } = overview;
+  const { status, reports } = overview;
   const inDoubtCount = reports.reduce((sum, report) => sum + report.inDoubtCount, 0);
   const oldestSeconds = Math.max(0, ...reports.map((report) => report.oldestInDoubtSeconds));
   const aliveCount = findReachableNodes(overview).size;
   const figures = [
     ["Head position", formatCount(status.position), "committed events"],
-    ["Appends per second", formatOptional(rates.appends, formatCount), `${formatOptional(rates.conflicts, formatCount)} conflicts per second`],
-    ["Append latency, p99", formatOptional(rates.p99, formatDuration), `median ${formatOptional(rates.p50, formatDuration)}`],
-    ["In-doubt appends", formatCount(inDoubtCount), inDoubtCount > 0 ? `sum of all nodes, oldest ${formatDuration(oldestSeconds)}` : "none awaits a decision"],
+    [
+      "Appends per second",
+      formatOptional(rates.appends, formatCount),
+      `${formatOptional(rates.conflicts, formatCount)} conflicts per second`,
+    ],
+    [
+      "Append latency, p99",
+      formatOptional(rates.p99, formatDuration),
+      `median ${formatOptional(rates.p50, formatDuration)}`,
+    ],
+    [
+      "In-doubt appends",
+      formatCount(inDoubtCount),
+      inDoubtCount > 0 ? `sum of all nodes, oldest ${formatDuration(oldestSeconds)}` : "none awaits a decision",
+    ],
     ["Nodes alive", `${aliveCount} of ${status.nodes.length}`, status.leader ? `leader ${status.leader}` : "no leader"],
   ];
-  const cards = figures.map(([name, value, detail]) => createElement("div", "card", createElement("dt", "muted", name), createElement("dd", "value", value), createElement("dd", "muted", detail)));
+  const cards = figures.map(([name, value, detail]) =>
+    createElement(
+      "div",
+      "card",
+      createElement("dt", "muted", name),
+      createElement("dd", "value", value),
+      createElement("dd", "muted", detail),
+    ),
+  );
   renderChildren("summary", cards);
 }
 
@@ -76,8 +112,26 @@ function renderSummary(overview, rates) {
 function renderCharts(rates) {
   const timeMs = performance.now();
   samples = [...samples.filter((sample) => timeMs - sample.timeMs <= CHART_DURATION_MS), { timeMs, rates }];
-  renderChart("rate-chart", samples, [{ name: "appends", color: "accent" }, { name: "reads", color: "healthy" }, { name: "conflicts", color: "warning" }, { name: "errors", color: "critical" }], formatCount);
-  renderChart("latency-chart", samples, [{ name: "p50", color: "accent" }, { name: "p99", color: "warning" }], formatDuration);
+  renderChart(
+    "rate-chart",
+    samples,
+    [
+      { name: "appends", color: "accent" },
+      { name: "reads", color: "healthy" },
+      { name: "conflicts", color: "warning" },
+      { name: "errors", color: "critical" },
+    ],
+    formatCount,
+  );
+  renderChart(
+    "latency-chart",
+    samples,
+    [
+      { name: "p50", color: "accent" },
+      { name: "p99", color: "warning" },
+    ],
+    formatDuration,
+  );
 }
 
 /** @param {Overview} overview @param {NodeStatus} node @param {NodeReport} [report] */
@@ -97,7 +151,12 @@ function createNodeRow(overview, node, report) {
     formatOptional(report?.memoryBytes, formatBytes),
     formatOptional(report?.diskBytes, formatBytes),
   ];
-  return createElement("tr", "", ...descriptions.map((content) => createElement("td", "", content)), ...figures.map((content) => createElement("td", "number", content)));
+  return createElement(
+    "tr",
+    "",
+    ...descriptions.map((content) => createElement("td", "", content)),
+    ...figures.map((content) => createElement("td", "number", content)),
+  );
 }
 
 /** @param {NodeReport[]} reports */

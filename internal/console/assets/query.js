@@ -31,12 +31,24 @@ function parseNames(text) {
 export function addQueryItem(types = "", tags = "") {
   const items = getElement("query-items");
   const typesLabel = items.childElementCount > 0 ? "Or any of these types" : "Any of these types";
-  items.append(createElement("div", "query-item", createField(typesLabel, "types", types), createField("With all of these tags", "tags", tags)));
+  items.append(
+    createElement(
+      "div",
+      "query-item",
+      createField(typesLabel, "types", types),
+      createField("With all of these tags", "tags", tags),
+    ),
+  );
 }
 
 /** @param {string} label @param {string} name @param {string} value */
 function createField(label, name, value) {
-  return createElement("label", "", label, Object.assign(createElement("textarea", ""), { name, value, placeholder: "no filter", spellcheck: false }));
+  return createElement(
+    "label",
+    "",
+    label,
+    Object.assign(createElement("textarea", ""), { name, value, placeholder: "no filter", spellcheck: false }),
+  );
 }
 
 /** Returns the URL fragment that represents the form. */
@@ -48,7 +60,10 @@ export function encodeQueryForm() {
 function decodeFragment() {
   const parameters = new URLSearchParams(location.hash.replace(/^[^?]*/, ""));
   const [types, tags] = [parameters.getAll("types"), parameters.getAll("tags")];
-  return Array.from({ length: Math.max(1, types.length, tags.length) }, (_, index) => ({ types: types[index] ?? "", tags: tags[index] ?? "" }));
+  return Array.from({ length: Math.max(1, types.length, tags.length) }, (_, index) => ({
+    types: types[index] ?? "",
+    tags: tags[index] ?? "",
+  }));
 }
 
 export function fillQueryForm() {

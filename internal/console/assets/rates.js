@@ -30,7 +30,11 @@ export function computeRates(previousReports, reports) {
   }
   if (buckets.length === 0) return {};
   if (appendCount === 0) return rates;
-  return { ...rates, p50: estimateLatency(buckets, 0.5 * appendCount), p99: estimateLatency(buckets, 0.99 * appendCount) };
+  return {
+    ...rates,
+    p50: estimateLatency(buckets, 0.5 * appendCount),
+    p99: estimateLatency(buckets, 0.99 * appendCount),
+  };
 }
 
 /** @param {string} key "operation/code" */

@@ -1,0 +1,73 @@
+import { appendEvents } from "./append.js";
+import { checkQuantity, decodeEvent, encodeJSON, type WireEvent } from "./codec.js";
+import { runDecision, type DecideOptions, type Decider, type Outcome } from "./decide.js";
+import { resolveOptions } from "./options.js";
+import { subscribeToEvents } from "./subscribe.js";
+import { Transport } from "./transport.js";
+import type {
+  AppendRequest,
+  AppendResult,
+  CallOptions,
+  ClientOptions,
+  CountRequest,
+  CountResult,
+  Event,
+  ReadRequest,
+  ReadResult,
+  SubscribeRequest,
+  Update,
+} from "./types.js";
+
+/** A client of one cluster. E is the application's union of events. Calls may be concurrent. */
+export class Client<E extends Event = Event> {
+  readonly #transport: Transport;
+
+  constructor(options: ClientOptions) {
+    this.#transport = new Transport(resolveOptions(options));
+  }
+
+  /** Commits the events at most once. Any error except `outcome_unknown` means that they never commit. */
+  append(request: AppendRequest<E>, { signal }: CallOptions = {}): Promise<AppendResult> {
+    return appendEvents(this.#transport, request, signal);
+  }
+
+  /** Returns all selected events in memory. A truncated response is read again, never returned. */
+  async read(request: ReadRequest = {}, { signal }: CallOptions = {}): Promise<ReadResult<E>> {
+    const call = { path: "/v1/read", body: encodeJSON(request), signal };
+    const { events, position } = await this.#transport.executeCall<{ events: WireEvent[]; position: number }>(call);
+    return { events: events.map(decodeEvent<E>), position };
+  }
+
+  /** Returns the total of each item without reading its events. */
+  async count(request: CountRequest, { signal }: CallOptions = {}): Promise<CountResult> {
+    const call = { path: "/v1/count", body: encodeJSON(request), signal };
+    const result = await this.#transport.executeCall<CountResult>(call);
+    result.totals.forEach(checkQuantity);
+    return result;
+  }
+
+  /** Returns the position of the last committed event. */
+  async head({ signal }: CallOptions = {}): Promise<number> {
+    const { position } = await this.#transport.executeCall<{ position: number }>({ path: "/v1/head", signal });
+    return position;
+  }
+
+  /** Yields stored and then live events, resuming without gap or repetition until `signal` aborts. */
+  async *subscribe(
+    { query = { items: [] }, after = 0 }: SubscribeRequest = {},
+    { signal }: CallOptions = {},
+  ): AsyncGenerator<Update<E>, void> {
+    try {
+      // A fixed position, unlike the server's fromNow, survives the loss of the first connection.
+      const position = after === "now" ? await this.head({ signal }) : after;
+      yield* subscribeToEvents<E>(this.#transport, query, position, signal);
+    } catch (error) {
+      if (!signal?.aborted) throw error;
+    }
+  }
+
+  /** Reads, decides, and appends on the condition that nothing matching has committed since. Repeats after a conflict. */
+  decide<State, Result>(decider: Decider<E, State, Result>, options: DecideOptions = {}): Promise<Outcome<Result>> {
+    return runDecision(this, decider, options);
+  }
+}

@@ -1,0 +1,65 @@
+import type { AppendRequest, Total } from "./types.js";
+
+const TRANSIENT_CODES = ["overloaded", "unavailable", "outcome_unknown"] as const;
+const CODES = [
+  ...TRANSIENT_CODES,
+  "conflict",
+  "limit_exceeded",
+  "idempotency_key_reused",
+  "invalid_argument",
+  "unauthenticated",
+  "permission_denied",
+] as const;
+
+/** Every code except `outcome_unknown` guarantees that the call did not commit and never will. */
+export type ErrorCode = (typeof CODES)[number];
+
+type ErrorDetails = Pick<TagstoreError, "position" | "retryAfterMs" | "limitIndex" | "total" | "request"> & {
+  cause?: unknown;
+};
+
+/** A failed call. */
+export class TagstoreError extends Error {
+  override readonly name = "TagstoreError";
+  /** A matching event's position for `conflict`; the original append's for `idempotency_key_reused`. */
+  declare readonly position?: number;
+  /** The suggested delay for `overloaded` and `conflict`. */
+  declare readonly retryAfterMs?: number;
+  /** The index of the violated limit, for `limit_exceeded`. */
+  declare readonly limitIndex?: number;
+  /** The total including the refused events, for `limit_exceeded`. */
+  declare readonly total?: Total;
+  /** The append with its idempotency key, for `outcome_unknown`. Append it again to learn the outcome. */
+  declare readonly request?: AppendRequest;
+
+  constructor(
+    readonly code: ErrorCode,
+    message: string,
+    { cause, request, ...details }: ErrorDetails = {},
+  ) {
+    super(`${code}: ${message}`, cause === undefined ? undefined : { cause });
+    Object.assign(this, details);
+    // Not enumerable, so that logging the error does not log event data.
+    Object.defineProperty(this, "request", { value: request });
+  }
+}
+
+/** Reports whether `error` is a TagstoreError with one of `codes`. */
+export function hasCode(error: unknown, ...codes: ErrorCode[]): error is TagstoreError {
+  return error instanceof TagstoreError && codes.includes(error.code);
+}
+
+/** Reports whether `error` describes the state of the cluster, so that an unchanged resend can succeed. */
+export function isTransient(error: unknown): error is TagstoreError {
+  return hasCode(error, ...TRANSIENT_CODES);
+}
+
+/** Returns the error in a response body, or undefined if it has no known code, as in a proxy's error page. */
+export function parseError(body: string): TagstoreError | undefined {
+  try {
+    const { code, message, ...details } = JSON.parse(body).error;
+    return CODES.includes(code) ? new TagstoreError(code, message, details) : undefined;
+  } catch {
+    return undefined;
+  }
+}

@@ -1,0 +1,41 @@
+import { TagstoreError } from "./error.js";
+import type { ClientOptions } from "./types.js";
+
+/** setTimeout treats a longer delay as 1 ms. */
+const MAX_TIMEOUT_MS = 2 ** 31 - 1;
+
+/** Validates `options` and applies the defaults. */
+export function resolveOptions(options: ClientOptions): Required<ClientOptions> {
+  if (!Array.isArray(options.endpoints) || options.endpoints.length === 0) {
+    throw new TagstoreError("invalid_argument", "endpoints must be an array of at least one URL");
+  }
+  const token = options.token?.trim() ?? "";
+  if (/[^ -~]/.test(token))
+    throw new TagstoreError("invalid_argument", "token must consist of printable ASCII characters");
+  return {
+    endpoints: options.endpoints.map(parseEndpoint),
+    token,
+    attemptTimeoutMs: checkTimeout("attemptTimeoutMs", options.attemptTimeoutMs ?? 3_000, 1),
+    retryTimeoutMs: checkTimeout("retryTimeoutMs", options.retryTimeoutMs ?? 10_000, 0),
+    subscriptionIdleTimeoutMs: checkTimeout(
+      "subscriptionIdleTimeoutMs",
+      options.subscriptionIdleTimeoutMs ?? 10_000,
+      1,
+    ),
+    // Browsers refuse a call of fetch as a method of another object.
+    fetch: (input, init) => (options.fetch ?? fetch)(input, init),
+  };
+}
+
+function parseEndpoint(endpoint: string): string {
+  if (!/^\s*https?:\/\//i.test(endpoint) || !URL.canParse(endpoint)) {
+    throw new TagstoreError("invalid_argument", `endpoint "${endpoint}" is not an http:// or https:// URL`);
+  }
+  const { origin, pathname } = new URL(endpoint);
+  return origin + pathname.replace(/\/$/, "");
+}
+
+function checkTimeout(name: string, value: number, minimum: number): number {
+  if (value >= minimum && value <= MAX_TIMEOUT_MS) return value;
+  throw new TagstoreError("invalid_argument", `${name} is ${value}; expected ${minimum} to ${MAX_TIMEOUT_MS}`);
+}

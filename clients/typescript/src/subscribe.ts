@@ -1,0 +1,83 @@
+import { waitForRetry } from "./backoff.js";
+import { decodeEvent, encodeJSON } from "./codec.js";
+import { isTransient, parseError, TagstoreError } from "./error.js";
+import { MessageParser, type Message } from "./sse.js";
+import type { Transport } from "./transport.js";
+import type { Event, Query, Update } from "./types.js";
+
+/** The server refuses, without an error code, a request line and headers above 1 MiB. */
+const MAX_ENCODED_QUERY_LENGTH = 1_000_000;
+
+/**
+ * Implements Client.subscribe. It has its own endpoint index, because an idle stream cannot be told
+ * from a stalled one, and its reconnections should not move other calls.
+ */
+export async function* subscribeToEvents<E extends Event>(
+  transport: Transport,
+  query: Query,
+  after: number,
+  signal?: AbortSignal,
+): AsyncGenerator<Update<E>, void> {
+  const encodedQuery = encodeQuery(query);
+  let hasCaughtUp = false;
+  let failureCount = 0;
+  for (let index = transport.endpointIndex; !signal?.aborted; index = transport.getNextIndex(index)) {
+    const call = { path: `/v1/subscribe?query=${encodedQuery}&after=${encodeURIComponent(after)}`, signal };
+    let retryAfterMs: number | undefined;
+    try {
+      for await (const update of parseUpdates<E>(
+        transport.streamResponse(index, call, transport.options.subscriptionIdleTimeoutMs),
+      )) {
+        if (signal?.aborted) return;
+        failureCount = 0;
+        update.caughtUp &&= !hasCaughtUp;
+        if (update.position <= after && !update.caughtUp) continue;
+        hasCaughtUp ||= update.caughtUp;
+        after = update.position;
+        yield update;
+      }
+    } catch (error) {
+      if (!isTransient(error)) throw error;
+      retryAfterMs = error.retryAfterMs;
+    }
+    await waitForRetry(failureCount++, retryAfterMs, signal);
+  }
+}
+
+function encodeQuery(query: Query): string {
+  const encoded = encodeURIComponent(encodeJSON(query));
+  if (encoded.length <= MAX_ENCODED_QUERY_LENGTH) return encoded;
+  throw new TagstoreError(
+    "invalid_argument",
+    `the URL-encoded query has ${encoded.length} bytes; the maximum is ${MAX_ENCODED_QUERY_LENGTH}`,
+  );
+}
+
+/** Merges the consecutive events of each chunk into one update. */
+async function* parseUpdates<E extends Event>(chunks: AsyncIterable<string>): AsyncGenerator<Update<E>, void> {
+  const parser = new MessageParser();
+  for await (const chunk of chunks) {
+    const messages = parser.parseChunk(chunk);
+    let events: Update<E>["events"] = [];
+    for (const [index, message] of messages.entries()) {
+      if (message.name) {
+        yield* parseNamedMessage<E>(message);
+        continue;
+      }
+      const event = decodeEvent<E>(JSON.parse(message.data));
+      events.push(event);
+      if (messages[index + 1]?.name !== "") {
+        yield { events, position: event.position, caughtUp: false };
+        events = [];
+      }
+    }
+  }
+}
+
+/** Ignores unknown names, which a later server version may add. */
+function parseNamedMessage<E extends Event>({ name, data }: Message): Update<E>[] {
+  if (name === "error")
+    throw parseError(data) ?? new TagstoreError("unavailable", `the subscription ended with ${data}`);
+  if (name !== "caught-up" && name !== "checkpoint") return [];
+  return [{ events: [], position: JSON.parse(data).position, caughtUp: name === "caught-up" }];
+}

@@ -1,0 +1,116 @@
+import { waitForRetry } from "./backoff.js";
+import { isTransient, parseError, TagstoreError } from "./error.js";
+import type { CallOptions, ClientOptions } from "./types.js";
+
+const MAX_QUOTED_BODY_LENGTH = 200;
+/** The system calls whose failure, in Node.js, proves that no request byte was sent. */
+const CONNECT_SYSTEM_CALLS: unknown[] = ["connect", "getaddrinfo"];
+
+/** An HTTP request. It is a POST if it has a body. */
+export interface Call extends CallOptions {
+  path: string;
+  body?: string;
+  /** True if a send without an answer may have committed. */
+  isAppend?: boolean;
+  /** Receives the error of every failed send. */
+  onFailure?: (error: unknown) => void;
+}
+
+/** Sends calls with timeouts, resends and failover. */
+export class Transport {
+  /** The endpoint that new calls use. */
+  endpointIndex = 0;
+
+  constructor(readonly options: Required<ClientOptions>) {}
+
+  /** Returns the index of the endpoint that replaces the one at `index`. */
+  getNextIndex(index: number): number {
+    return (index + 1) % this.options.endpoints.length;
+  }
+
+  /** Resends `call` until a result, an error that is not transient, an abort, or the retry timeout. */
+  async executeCall<Result>(call: Call): Promise<Result> {
+    const deadline = performance.now() + this.options.retryTimeoutMs;
+    for (let failureCount = 0; ; failureCount++) {
+      call.signal?.throwIfAborted();
+      const index = this.endpointIndex;
+      try {
+        return await this.#fetchJSON(index, call);
+      } catch (error) {
+        call.onFailure?.(error);
+        if (!isTransient(error)) throw error;
+        call.signal?.throwIfAborted();
+        // Concurrent failures of one endpoint advance the index once.
+        if (this.endpointIndex === index) this.endpointIndex = this.getNextIndex(index);
+        if (performance.now() + (error.retryAfterMs ?? 0) >= deadline) throw error;
+        await waitForRetry(failureCount, error.retryAfterMs, call.signal);
+      }
+    }
+  }
+
+  async #fetchJSON<Result>(index: number, call: Call): Promise<Result> {
+    let body = "";
+    for await (const chunk of this.streamResponse(index, call, this.options.attemptTimeoutMs)) body += chunk;
+    try {
+      return JSON.parse(body);
+    } catch (error) {
+      throw this.#convertFailure(index, call, error);
+    }
+  }
+
+  /**
+   * Sends `call` once and yields the text of a successful response. `timeoutMs` bounds each wait for
+   * the network, so neither a long response nor a slow consumer causes a timeout.
+   */
+  async *streamResponse(index: number, call: Call, timeoutMs: number): AsyncGenerator<string, void> {
+    const controller = new AbortController();
+    const abortRequest = () => controller.abort(call.signal?.reason);
+    const applyTimeout = <Value>(pending: Promise<Value>) => {
+      const timer = setTimeout(() => controller.abort(new Error(`no response within ${timeoutMs} ms`)), timeoutMs);
+      return pending.finally(() => clearTimeout(timer));
+    };
+    call.signal?.addEventListener("abort", abortRequest);
+    try {
+      const response = await applyTimeout(this.#sendRequest(index, call, controller.signal));
+      if (!response.ok || !response.body) {
+        const body = await applyTimeout(response.text());
+        throw parseError(body) ?? new Error(`HTTP status ${response.status}: ${body.slice(0, MAX_QUOTED_BODY_LENGTH)}`);
+      }
+      const reader = response.body.getReader();
+      const decoder = new TextDecoder();
+      for (;;) {
+        const { done, value } = await applyTimeout(reader.read());
+        if (done) return;
+        yield decoder.decode(value, { stream: true });
+      }
+    } catch (error) {
+      throw this.#convertFailure(index, call, error);
+    } finally {
+      call.signal?.removeEventListener("abort", abortRequest);
+      abortRequest(); // Closes the connection if the consumer stopped before the end of the response.
+    }
+  }
+
+  #sendRequest(index: number, { path, body }: Call, signal: AbortSignal): Promise<Response> {
+    const { endpoints, token } = this.options;
+    const headers = {
+      ...(body && { "Content-Type": "application/json" }),
+      ...(token && { Authorization: `Bearer ${token}` }),
+    };
+    return this.options.fetch(endpoints[index] + path, {
+      method: body ? "POST" : "GET",
+      headers,
+      body,
+      signal,
+      redirect: "manual",
+    });
+  }
+
+  #convertFailure(index: number, call: Call, error: unknown): TagstoreError {
+    if (error instanceof TagstoreError) return error;
+    const cause = (error instanceof Error && error.cause) || error;
+    const isUnsent = cause instanceof Error && "syscall" in cause && CONNECT_SYSTEM_CALLS.includes(cause.syscall);
+    const code = call.isAppend && !isUnsent ? "outcome_unknown" : "unavailable";
+    return new TagstoreError(code, `${this.options.endpoints[index]}: ${cause}`, { cause });
+  }
+}

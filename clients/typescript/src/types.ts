@@ -1,0 +1,129 @@
+/** An immutable fact. Applications narrow it to a union that is discriminated by `type`. */
+export interface Event {
+  type: string;
+  tags?: readonly string[];
+  /** A JSON value, or a Uint8Array. Bytes that are valid JSON are read back as the JSON value. */
+  data?: unknown;
+  metadata?: Readonly<Record<string, string>>;
+  /** The signed integer that limits and counts sum. Default 1. */
+  quantity?: number;
+}
+
+/** A committed event. Positions are dense from 1, and `timestamp` is in RFC 3339 format. */
+export type SequencedEvent<E extends Event = Event> = E & {
+  tags: readonly string[];
+  position: number;
+  timestamp: string;
+};
+
+/** Matches an event whose type is among `types` and that has all of `tags`. At least one list is required. */
+export type QueryItem =
+  { types: readonly string[]; tags?: readonly string[] } | { types?: readonly string[]; tags: readonly string[] };
+
+/** A disjunction of items. A query without items matches every event. */
+export interface Query {
+  items: readonly QueryItem[];
+}
+
+/** Refuses an append if a matching event has a position greater than `after` (default 0). */
+export interface AppendCondition {
+  failIfEventsMatch: Query;
+  after?: number;
+}
+
+/** Bounds the total of the events that match `item` after `after`, the append's own events included. */
+export interface Limit {
+  item: QueryItem;
+  after?: number;
+  maxCount?: number;
+  maxQuantity?: number;
+  minQuantity?: number;
+}
+
+/** Commits `events` atomically if `condition` and all `limits` hold. */
+export interface AppendRequest<E extends Event = Event> {
+  events: readonly E[];
+  condition?: AppendCondition;
+  limits?: readonly Limit[];
+  /** Makes resends safe. One is generated when it is absent or empty. */
+  idempotencyKey?: string;
+}
+
+/** The consecutive positions of a committed append. */
+export interface AppendResult {
+  firstPosition: number;
+  lastPosition: number;
+  /** True when an earlier send with the same key committed, possibly one of this call. */
+  duplicate: boolean;
+}
+
+/** Selects the events that match `query` with `after` < position < `before`. 0 means no bound or limit. */
+export interface ReadRequest {
+  query?: Query;
+  after?: number;
+  before?: number;
+  backwards?: boolean;
+  limit?: number;
+}
+
+/** A complete read. */
+export interface ReadResult<E extends Event = Event> {
+  events: SequencedEvent<E>[];
+  /** Safe as a condition's `after` and as the cursor of a forward read. */
+  position: number;
+}
+
+/** Asks for the total of each item after `after`. */
+export interface CountRequest {
+  items: readonly QueryItem[];
+  after?: number;
+}
+
+/** The number of matching events and the sum of their quantities. */
+export interface Total {
+  count: number;
+  quantity: number;
+}
+
+/** One total per requested item, all taken at `position`. */
+export interface CountResult {
+  totals: Total[];
+  position: number;
+}
+
+/** Selects the stored and future events that match `query`. */
+export interface SubscribeRequest {
+  query?: Query;
+  /** An exclusive position (default 0), or "now" for the head at the start of the iteration. */
+  after?: number | "now";
+}
+
+/** One delivery of a subscription. Without events it is a checkpoint. */
+export interface Update<E extends Event = Event> {
+  events: SequencedEvent<E>[];
+  /** The resume cursor: every matching event up to it was delivered. */
+  position: number;
+  /** Marks the update with which the subscription first reached the head. */
+  caughtUp: boolean;
+}
+
+/** The options of every call. */
+export interface CallOptions {
+  signal?: AbortSignal;
+}
+
+/** Configures a Client. */
+export interface ClientOptions {
+  /** HTTP base URLs of gateways of one cluster, in failover order. */
+  endpoints: readonly string[];
+  /** The bearer token. */
+  token?: string;
+  /** Time without response bytes after which one send fails. Default 3,000. */
+  attemptTimeoutMs?: number;
+  /** Time after which a call is no longer resent; 0 disables resends. Default 10,000. */
+  retryTimeoutMs?: number;
+  /** Time without response bytes after which a subscription reconnects. Default 10,000. */
+  subscriptionIdleTimeoutMs?: number;
+  /** Replaces the global `fetch`, for example to add tracing or a certificate authority. */
+  fetch?: typeof fetch;
+}

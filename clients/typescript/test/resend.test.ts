@@ -1,0 +1,123 @@
+// Scripts the answers to consecutive sends, for sequences that a real cluster produces rarely.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text } from "node:stream/consumers";
+import { test, type TestContext } from "node:test";
+import { Client, TagstoreError } from "@wildgate/tagstore";
+
+type Responder = (response: ServerResponse) => void;
+
+const request = {
+  events: [{ type: "Sold", tags: ["a"] }],
+  limits: [{ item: { tags: ["a"] }, maxCount: 5, maxQuantity: 5 }],
+};
+const dropConnection: Responder = (response) => response.destroy();
+
+function createResponder(status: number, body: string): Responder {
+  return (response) => response.writeHead(status).end(body);
+}
+
+function createRefusal(code: string, details = {}): Responder {
+  return createResponder(400, JSON.stringify({ error: { code, message: "scripted", ...details } }));
+}
+
+async function startServer(context: TestContext, responders: Responder[]) {
+  const received: { url?: string; body: string }[] = [];
+  const server = createServer(async (incoming, response) => {
+    received.push({ url: incoming.url, body: await text(incoming) });
+    responders[received.length - 1]!(response);
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  context.after(() => server.close().closeAllConnections());
+  const endpoints = [`http://127.0.0.1:${(server.address() as AddressInfo).port}`];
+  return { client: new Client({ endpoints }), received, server, endpoints };
+}
+
+const firstAnswers: [name: string, responder: Responder, isInDoubt: boolean][] = [
+  ["a lost connection", dropConnection, true],
+  ["a proxy error", createResponder(503, "<h1>Service Unavailable</h1>"), true],
+  ["a truncated success", createResponder(200, '{"firstPosition":'), true],
+  ["outcome_unknown", createRefusal("outcome_unknown"), true],
+  ["unavailable", createRefusal("unavailable"), false],
+];
+const finalRefusals: [code: string, details: object, isPermanent: boolean][] = [
+  ["conflict", {}, true],
+  ["idempotency_key_reused", {}, true],
+  ["limit_exceeded", { limitIndex: 0, total: { count: 6, quantity: 1 } }, true],
+  ["limit_exceeded", { limitIndex: 0, total: { count: 5, quantity: 6 } }, false],
+  ["invalid_argument", {}, false],
+  ["unauthenticated", {}, false],
+  ["overloaded", { retryAfterMs: 60_000 }, false],
+];
+for (const [name, responder, isInDoubt] of firstAnswers) {
+  test(`refusals after ${name}`, async (context) => {
+    for (const [code, details, isPermanent] of finalRefusals) {
+      const { client, received } = await startServer(context, [
+        responder,
+        createRefusal("overloaded"),
+        createRefusal(code, details),
+      ]);
+      await assert.rejects(client.append(request), { code: isInDoubt && !isPermanent ? "outcome_unknown" : code });
+      assert.deepEqual(received, Array(3).fill(received[0]));
+    }
+  });
+}
+
+test("an abort in flight is an unknown outcome that carries the request to resend", async (context) => {
+  const controller = new AbortController();
+  const result = { firstPosition: 1, lastPosition: 1, duplicate: true };
+  const { client, received } = await startServer(context, [
+    () => controller.abort(),
+    createResponder(200, JSON.stringify(result)),
+  ]);
+  const error = await client.append(request, controller).catch((error: unknown) => error);
+  assert.ok(error instanceof TagstoreError && error.request?.idempotencyKey);
+  assert.equal(error.code, "outcome_unknown");
+  assert.deepEqual(await client.append(error.request), result);
+  assert.deepEqual(received[1], received[0]);
+});
+
+test("a refused connection is a definite failure", async (context) => {
+  const { server, endpoints } = await startServer(context, []);
+  await once(server.close(), "close");
+  await assert.rejects(new Client({ endpoints, retryTimeoutMs: 0 }).append(request), { code: "unavailable" });
+});
+
+test("a truncated read is repeated", async (context) => {
+  const { client } = await startServer(context, [
+    createResponder(200, '{"events":['),
+    createResponder(200, '{"events":[],"position":7}'),
+  ]);
+  assert.deepEqual(await client.read(), { events: [], position: 7 });
+});
+
+test("a subscription resumes after its last complete message and reports caughtUp once", async (context) => {
+  const { client, received } = await startServer(context, [
+    createResponder(200, 'data: {"position":1}\n\nevent: caught-up\ndata: {"position":2}\n\ndata: {"position":3}\n'),
+    createResponder(
+      200,
+      'data: {"position":3}\n\nevent: caught-up\ndata: {"position":3}\n\nevent: checkpoint\ndata: {"position":9}\n\n',
+    ),
+    createResponder(200, 'event: error\ndata: {"error":{"code":"unavailable","message":"shutdown"}}\n\n'),
+    createRefusal("unauthenticated"),
+  ]);
+  const updates: unknown[] = [];
+  const consumeUpdates = async () => {
+    for await (const { events, position, caughtUp } of client.subscribe())
+      updates.push([events.length, position, caughtUp]);
+  };
+  await assert.rejects(consumeUpdates, { code: "unauthenticated" });
+  assert.deepEqual(updates, [
+    [1, 1, false],
+    [0, 2, true],
+    [1, 3, false],
+    [0, 9, false],
+  ]);
+  assert.deepEqual(
+    received.map(({ url }) => new URLSearchParams(url).get("after")),
+    ["0", "2", "9", "9"],
+  );
+});
