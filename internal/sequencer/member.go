@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wildgate/tagstore/internal/machine"
@@ -152,7 +153,23 @@ func (m *member) receiveMessage(from protocol.NodeID, message *raftpb.Message) {
 			return
 		}
 	}
+	// Raft would answer a follower that has lost acknowledged entries with the same
+	// append, without pause, until verifyHeartbeat has caused a new term.
+	if messageType == raftpb.MsgAppResp && message.GetReject() && message.GetIndex() <= m.getProgress(message.GetFrom()).Match &&
+		message.GetTerm() == m.log.GetHardState().Term {
+		return
+	}
 	m.stepRaft(message)
+}
+
+// getProgress returns what Raft knows of the log of memberID.
+func (m *member) getProgress(memberID uint64) (found tracker.Progress) {
+	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == memberID {
+			found = progress
+		}
+	})
+	return found
 }
 
 // stepRaft ignores errors: they report a message from a removed member, or of

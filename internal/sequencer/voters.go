@@ -3,7 +3,6 @@ package sequencer
 import (
 	"slices"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -71,13 +70,9 @@ func (l *leader) maintainVoters() {
 	v.caughtUpIndex = l.state.applied.Index
 }
 
-func (l *leader) isCaughtUp(memberID uint64) (caughtUp bool) {
-	l.member.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if id == memberID {
-			caughtUp = progress.State == tracker.StateReplicate && progress.Match >= l.voters.caughtUpIndex
-		}
-	})
-	return caughtUp && l.member.isResponsive(memberID)
+func (l *leader) isCaughtUp(memberID uint64) bool {
+	progress := l.member.getProgress(memberID)
+	return progress.State == tracker.StateReplicate && progress.Match >= l.voters.caughtUpIndex && l.member.isResponsive(memberID)
 }
 
 func (l *leader) isDesired(voter protocol.Voter) bool {

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"sort"
 	"syscall"
 	"time"
 
@@ -118,8 +119,10 @@ func (l *Log) SaveEntries(entries []*raftpb.Entry) error {
 		l.appendedBytes += len(entry.GetData())
 		l.dirty = true
 	}
-	if !l.needsRewrite {
-		l.unwritten = append(l.unwritten, entries...)
+	if !l.needsRewrite && len(entries) > 0 {
+		// A record holds consecutive entries, so those that entries overwrite are dropped.
+		keptCount := sort.Search(len(l.unwritten), func(offset int) bool { return l.unwritten[offset].GetIndex() >= entries[0].GetIndex() })
+		l.unwritten = append(l.unwritten[:keptCount], entries...)
 	}
 	return l.Append(entries)
 }
