@@ -34,11 +34,10 @@ func getRunPath(config *Config, positions positionRange) string {
 
 // recoverRuns opens the live runs, oldest first, and removes obsolete files.
 func recoverRuns(config *Config) (runs []*run, err error) {
-	if err := createDirectory(config.FS, config.Directory); err != nil {
-		return nil, err
-	}
 	// A process that crashed may have renamed a run without syncing the directory.
-	if err := syncDirectory(config.FS, config.Directory); err != nil {
+	if err := syncDirectory(config.FS, config.Directory); errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
 		return nil, err
 	}
 	names, err := config.FS.List(config.Directory)

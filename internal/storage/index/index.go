@@ -34,7 +34,8 @@ const (
 // Sizes may differ from those under which existing runs were written.
 type Config struct {
 	FS vfs.FS
-	// Directory belongs to this index alone. Open creates it.
+	// Directory belongs to this index alone. The first flush creates it, so that
+	// Open succeeds on a full disk.
 	Directory string
 	Hasher    protocol.Hasher
 	Partition protocol.PartitionID

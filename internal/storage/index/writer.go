@@ -48,6 +48,11 @@ func writeRun(config *Config, plan runPlan) (*run, error) {
 }
 
 func writeRunFile(config *Config, path string, plan runPlan) (err error) {
+	if plan.after == 0 {
+		if err := createDirectory(config.FS, config.Directory); err != nil {
+			return err
+		}
+	}
 	file, err := config.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
