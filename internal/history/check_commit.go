@@ -102,7 +102,9 @@ func (c *checker) findBrokenGuard(call *appendCall, head uint64) *Violation {
 	if link := call.getChainLink(); link != nil {
 		hasCommitted := func(member *appendCall) bool {
 			position := c.getFirstPosition(member)
-			return position != 0 && position <= head && mayHaveCommitted(member.Code) && !member.Result.Duplicate
+			// A gateway whose lease expired finds the call's own commit by its key, and reports a duplicate.
+			return position != 0 && position <= head && mayHaveCommitted(member.Code) &&
+				(!member.Result.Duplicate || len(c.writes[member.Events[0].Digest].calls) == 1)
 		}
 		for _, index := range link.DependsOn {
 			if !slices.ContainsFunc(c.chainMembers[chainMember{link.ID, index}], hasCommitted) {
