@@ -38,7 +38,8 @@ func (c *cluster) auditCluster() {
 		c.demandProgress(p)
 	}
 	c.waitUntil(answerTimeout, func() error { return c.checkProcesses((*process).checkCallsAnswered) })
-	c.waitUntil(inDoubtTimeout, func() error { return c.checkProcesses((*process).checkNothingInDoubt) })
+	// A delayed heartbeat renews the lease of a dead gateway, so delays must have ended too.
+	c.waitUntil(max(0, c.network.lastArrival-c.now)+inDoubtTimeout, func() error { return c.checkProcesses((*process).checkNothingInDoubt) })
 	c.waitUntil(recoveryTimeout, func() error { return c.checkProcesses((*process).checkFeedTrimmed) })
 	c.waitUntil(recoveryTimeout, c.checkReplicaContents)
 	c.waitUntil(recoveryTimeout, c.recordFinalLog)

@@ -55,7 +55,7 @@ type node struct {
 func newCluster(seed uint64, trace io.Writer) *cluster {
 	c := &cluster{
 		scheduler: scheduler{random: rand.New(rand.NewPCG(seed, 0))},
-		network:   network{links: map[linkID]*link{}},
+		network:   network{links: map[linkID]*link{}, lostKinds: map[inboundKind]int{}},
 		observer:  newObserver(),
 		clients:   clients{generator: workload.NewGenerator(seed, 1)},
 		counters:  map[string]int{},

@@ -74,6 +74,20 @@ func (c *cluster) wipeDisk(target *node) {
 	}
 }
 
+// wipeDisksInTurn wipes each of targets as soon as the fault model allows it, until stop is called.
+func (c *cluster) wipeDisksInTurn(targets []*node) (stop func()) {
+	isStopped := false
+	for _, index := range c.random.Perm(len(targets)) {
+		c.runWhen(func() bool { return isStopped || c.mayLoseData(targets[index]) }, func() {
+			if !isStopped {
+				c.wipeDisk(targets[index])
+				c.startProcess(targets[index])
+			}
+		})
+	}
+	return func() { isStopped = true }
+}
+
 // rollBackDisk copies the disk of target now, and restores the copy later.
 func (c *cluster) rollBackDisk(target *node) {
 	backup, hasFlippedBits := target.disk.Clone(), target.hasFlippedBits

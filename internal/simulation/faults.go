@@ -11,7 +11,6 @@ import (
 )
 
 const (
-	minFaultDuration = 20 * time.Millisecond
 	maxFaultDuration = 5 * time.Second
 	// maxChangesUntilCrash covers the file operations of a start.
 	maxChangesUntilCrash = 60
@@ -41,6 +40,7 @@ var faultKinds = []fault{
 		addTemporarily(c, &target.extraSyncLatency, c.drawDuration(20*time.Millisecond, 2*time.Second))
 	}},
 	{"empty disk", (*cluster).wipeDisk},
+	{"empty disks in turn", func(c *cluster, _ *node) { c.scheduleFaultEnd(c.wipeDisksInTurn(c.listMembers())) }},
 	{"old disk", (*cluster).rollBackDisk},
 	{"bit flip", (*cluster).flipBits},
 
@@ -51,6 +51,7 @@ var faultKinds = []fault{
 	{"one-way cut", (*cluster).cutOneDirection},
 	{"delay", (*cluster).delayLinks},
 	{"loss", func(c *cluster, _ *node) { addTemporarily(c, &c.network.lossPercent, 1+c.random.IntN(30)) }},
+	{"selective loss", (*cluster).loseMessageKinds},
 	{"duplication", func(c *cluster, _ *node) { addTemporarily(c, &c.network.duplicationPercent, 1+c.random.IntN(50)) }},
 	{"reordering", func(c *cluster, _ *node) { addTemporarily(c, &c.network.reorderingPercent, 1+c.random.IntN(50)) }},
 
@@ -101,7 +102,7 @@ func (c *cluster) drawTarget() *node {
 func (c *cluster) scheduleFaultEnd(end func()) {
 	end = sync.OnceFunc(end)
 	c.faultEnds = append(c.faultEnds, end)
-	c.scheduleAction(c.drawDuration(minFaultDuration, maxFaultDuration), end)
+	c.scheduleAction(c.drawDuration(c.settings.minFaultDuration, maxFaultDuration), end)
 }
 
 // endFaults ends every fault except the loss of permanently dead nodes.
@@ -166,6 +167,27 @@ func (c *cluster) delayLinks(target *node) {
 			}
 		}
 	}
+}
+
+// loseMessageKinds drops some kinds of messages to target or to all nodes. It
+// stalls one stage of the protocol while the others continue.
+func (c *cluster) loseMessageKinds(target *node) {
+	var lost []inboundKind
+	receivers := drawElement(c.random, []*node{target}, c.listMembers())
+	for _, kind := range c.network.seenKinds {
+		if c.drawOneIn(4 + len(receivers)) {
+			for _, receiver := range receivers {
+				lost = append(lost, inboundKind{receiver.info.ID, kind})
+			}
+		}
+	}
+	addLosses := func(count int) {
+		for _, inbound := range lost {
+			c.network.lostKinds[inbound] += count
+		}
+	}
+	addLosses(1)
+	c.scheduleFaultEnd(func() { addLosses(-1) })
 }
 
 // drainNode asks the agent of requester to drain target. It keeps enough live nodes

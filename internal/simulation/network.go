@@ -16,11 +16,22 @@ type network struct {
 	links map[linkID]*link
 	// Each percentage applies to every message between two nodes.
 	lossPercent, duplicationPercent, reorderingPercent int
+	// lostKinds counts the active faults that drop one kind of message on its way to one node.
+	lostKinds map[inboundKind]int
+	seenKinds []byte
 	// intercept, if set, sees each message first, and consumes it by returning true.
 	intercept func(envelope) bool
+	// lastArrival is when all messages in flight will have arrived.
+	lastArrival time.Duration
 	// digest covers the time and the encoding of every message between two nodes.
 	digest uint32
 	buffer []byte
+}
+
+// inboundKind identifies a kind of message by the first byte of its encoding.
+type inboundKind struct {
+	receiver protocol.NodeID
+	kind     byte
 }
 
 type linkID struct{ from, to protocol.NodeID }
@@ -67,7 +78,11 @@ func (c *cluster) transmitMessage(sent envelope) {
 	n.buffer = protocol.AppendMessage(n.buffer[:0], sent.message)
 	n.digest = crc32.Update(n.digest^uint32(c.now), crc32.IEEETable, n.buffer)
 	route := n.getLink(sent.from.Node, sent.to.Node)
-	if route.cutCount > 0 || c.drawPercent(n.lossPercent) {
+	inbound := inboundKind{sent.to.Node, n.buffer[0]}
+	if !slices.Contains(n.seenKinds, inbound.kind) {
+		n.seenKinds = append(n.seenKinds, inbound.kind)
+	}
+	if route.cutCount > 0 || n.lostKinds[inbound] > 0 || c.drawPercent(n.lossPercent) {
 		c.traceMessage("drop", sent)
 		return
 	}
@@ -76,16 +91,19 @@ func (c *cluster) transmitMessage(sent envelope) {
 		c.reportViolation("%s sent an invalid message: %w", sent.from.Node, err)
 		return
 	}
-	deliver := func() { c.deliverMessage(envelope{sent.from, sent.to, decoded}) }
+	deliverAfter := func(delay time.Duration) {
+		n.lastArrival = max(n.lastArrival, c.now+delay)
+		c.scheduleAction(delay, func() { c.deliverMessage(envelope{sent.from, sent.to, decoded}) })
+	}
 	if c.drawPercent(n.duplicationPercent) {
-		c.scheduleAction(c.drawDuration(c.settings.networkLatency, maxMessageDelay), deliver)
+		deliverAfter(c.drawDuration(c.settings.networkLatency, maxMessageDelay))
 	}
 	if c.drawPercent(n.reorderingPercent) {
-		c.scheduleAction(c.drawDuration(c.settings.networkLatency, maxMessageDelay), deliver)
+		deliverAfter(c.drawDuration(c.settings.networkLatency, maxMessageDelay))
 		return
 	}
 	route.lastArrival = max(route.lastArrival, c.now+c.addJitter(c.settings.networkLatency)+route.extraLatency)
-	c.scheduleAction(route.lastArrival-c.now, deliver)
+	deliverAfter(route.lastArrival - c.now)
 }
 
 // deliverMessage passes sent to the current process of its destination, which

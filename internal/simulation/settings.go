@@ -15,11 +15,12 @@ const allRoles = protocol.RoleGateway | protocol.RoleSequencer | protocol.RoleSt
 // settings are fixed for one simulation.
 type settings struct {
 	// nodeRoles has one element per founding node.
-	nodeRoles      []protocol.Roles
-	partitionCount int
-	laneCount      int
-	sequencer      sequencer.Config
-	replica        replica.Config
+	nodeRoles        []protocol.Roles
+	partitionCount   int
+	laneCount        int
+	sequencer        sequencer.Config
+	replica          replica.Config
+	minFaultDuration time.Duration
 
 	// The remaining fields are means.
 	networkLatency    time.Duration
@@ -48,6 +49,7 @@ func drawSettings(s *scheduler) settings {
 		laneCount:         drawElement(s.random, 1, 1, 2),
 		sequencer:         drawSequencerConfig(s),
 		replica:           drawReplicaConfig(s),
+		minFaultDuration:  drawElement(s.random, 20*time.Millisecond, 20*time.Millisecond, 500*time.Millisecond),
 		networkLatency:    s.drawDuration(100*time.Microsecond, 8*time.Millisecond),
 		syncLatency:       s.drawDuration(200*time.Microsecond, 12*time.Millisecond),
 		flushDelay:        s.drawDuration(10*time.Microsecond, time.Millisecond),
