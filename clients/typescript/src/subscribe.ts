@@ -21,6 +21,8 @@ export async function* subscribeToEvents<E extends Event>(
   const encodedQuery = encodeQuery(query);
   let hasCaughtUp = false;
   let failureCount = 0;
+  // The deadline applies until the first update, so that a wrong endpoint or certificate is reported.
+  let deadline = performance.now() + transport.options.retryTimeoutMs;
   for (let index = transport.endpointIndex; !signal?.aborted; index = transport.getNextIndex(index)) {
     const call = { path: `/v1/subscribe?query=${encodedQuery}&after=${encodeURIComponent(after)}`, signal };
     let retryAfterMs: number | undefined;
@@ -30,6 +32,7 @@ export async function* subscribeToEvents<E extends Event>(
       )) {
         if (signal?.aborted) return;
         failureCount = 0;
+        deadline = Infinity;
         update.caughtUp &&= !hasCaughtUp;
         if (update.position <= after && !update.caughtUp) continue;
         hasCaughtUp ||= update.caughtUp;
@@ -37,7 +40,7 @@ export async function* subscribeToEvents<E extends Event>(
         yield update;
       }
     } catch (error) {
-      if (!isTransient(error)) throw error;
+      if (!isTransient(error) || performance.now() >= deadline) throw error;
       retryAfterMs = error.retryAfterMs;
     }
     await waitForRetry(failureCount++, retryAfterMs, signal);

@@ -109,8 +109,13 @@ export class Transport {
   #convertFailure(index: number, call: Call, error: unknown): TagstoreError {
     if (error instanceof TagstoreError) return error;
     const cause = (error instanceof Error && error.cause) || error;
-    const isUnsent = cause instanceof Error && "syscall" in cause && CONNECT_SYSTEM_CALLS.includes(cause.syscall);
-    const code = call.isAppend && !isUnsent ? "outcome_unknown" : "unavailable";
+    const code = call.isAppend && !isConnectFailure(cause) ? "outcome_unknown" : "unavailable";
     return new TagstoreError(code, `${this.options.endpoints[index]}: ${cause}`, { cause });
   }
+}
+
+/** A host name with several addresses fails with one error per address. */
+function isConnectFailure(error: unknown): boolean {
+  if (error instanceof AggregateError) return error.errors.length > 0 && error.errors.every(isConnectFailure);
+  return error instanceof Error && "syscall" in error && CONNECT_SYSTEM_CALLS.includes(error.syscall);
 }

@@ -83,7 +83,9 @@ test("an abort in flight is an unknown outcome that carries the request to resen
 test("a refused connection is a definite failure", async (context) => {
   const { server, endpoints } = await startServer(context, []);
   await once(server.close(), "close");
-  await assert.rejects(new Client({ endpoints, retryTimeoutMs: 0 }).append(request), { code: "unavailable" });
+  const client = new Client({ endpoints, retryTimeoutMs: 0 });
+  await assert.rejects(client.append(request), { code: "unavailable" });
+  await assert.rejects(client.subscribe().next(), { code: "unavailable" });
 });
 
 test("a truncated read is repeated", async (context) => {

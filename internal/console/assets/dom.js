@@ -18,6 +18,14 @@ export function createBadge({ label, color }) {
   return createElement("span", `badge ${color}`, label);
 }
 
+/**
+ * Wraps the parts of `text` that are between backticks in code elements.
+ * @param {string} text
+ */
+export function createCodeSpans(text) {
+  return text.split("`").map((part, index) => (index % 2 === 1 ? createElement("code", "", part) : part));
+}
+
 /** @param {string} id */
 export function getElement(id) {
   return /** @type {HTMLElement} */ (document.getElementById(id));

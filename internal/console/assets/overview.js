@@ -1,6 +1,6 @@
 import { fetchJSON } from "./api.js";
 import { CHART_DURATION_MS, renderChart } from "./chart.js";
-import { createBadge, createElement, getElement, renderChildren } from "./dom.js";
+import { createBadge, createCodeSpans, createElement, getElement, renderChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatOptional, NO_VALUE } from "./format.js";
 import { findReachableNodes, getClusterState, getNodeState, listProblems } from "./health.js";
 import { renderPartitions } from "./partitions.js";
@@ -64,7 +64,7 @@ function renderHealth(state, problems) {
       `problem ${state.color}`,
       createElement("strong", "", description),
       createElement("span", "muted", source && ` Reported by ${source}.`),
-      createElement("p", "", action),
+      createElement("p", "", ...createCodeSpans(action)),
     );
   });
   renderChildren("health", [createBadge(state)]);
