@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -145,8 +146,16 @@ func (c *Cluster) AddNode() (int, error) {
 	return index, errors.Join(c.writeLayout(), c.startProcess(index), c.writeManifest())
 }
 
+// listSeeds returns the first nodes, and a running one in case those have all been removed.
+func (c *Cluster) listSeeds() []string {
+	seeds := slices.Clone(c.layout.PeerAddresses[:min(len(c.layout.PeerAddresses), maxSeedCount)])
+	if index := slices.IndexFunc(c.members, func(m *member) bool { return m.process != nil && m.process.isRunning() }); index >= len(seeds) {
+		seeds = append(seeds, c.members[index].PeerAddress)
+	}
+	return seeds
+}
+
 func (c *Cluster) buildCommand(target *member) []string {
-	seeds := c.layout.PeerAddresses[:min(len(c.layout.PeerAddresses), maxSeedCount)]
 	return append([]string{
 		c.config.Binary, "serve",
 		"--data-dir", target.DataDirectory,
@@ -154,7 +163,7 @@ func (c *Cluster) buildCommand(target *member) []string {
 		"--grpc-address", target.GRPCAddress,
 		"--peer-address", target.peerListenAddress,
 		"--advertise-address", target.PeerAddress,
-		"--join", strings.Join(seeds, ","),
+		"--join", strings.Join(c.listSeeds(), ","),
 	}, c.config.ServeArguments...)
 }
 

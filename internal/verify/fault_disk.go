@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -34,6 +35,12 @@ func (i *injector) restartWithChangedData(ctx context.Context, node int, duratio
 
 func (i *injector) wipeNode(ctx context.Context, node int, duration time.Duration) error {
 	return i.restartWithChangedData(ctx, node, duration, os.RemoveAll)
+}
+
+// killAllAndWipe loses the data of node while no node is running.
+func (i *injector) killAllAndWipe(ctx context.Context, node int, duration time.Duration) error {
+	nodes := slices.Insert(i.shuffleOthers(node), i.random.IntN(len(i.members)), node)
+	return errors.Join(i.killNodes(nodes), os.RemoveAll(i.getDataDirectory(node)), i.healInTurn(ctx, nodes, duration, i.cluster.RestartNode))
 }
 
 // restoreOldCopy uses the copy of an earlier fault, or one that is only duration old.

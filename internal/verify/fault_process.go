@@ -52,20 +52,19 @@ func (i *injector) crashNodeRepeatedly(ctx context.Context, node int, _ time.Dur
 }
 
 func (i *injector) killMajority(ctx context.Context, node int, duration time.Duration) error {
-	return i.killNodes(ctx, append(i.shuffleOthers(node)[:len(i.members)/2], node), duration)
+	nodes := append(i.shuffleOthers(node)[:len(i.members)/2], node)
+	return errors.Join(i.killNodes(nodes), i.healInTurn(ctx, nodes, duration, i.cluster.RestartNode))
 }
 
 func (i *injector) killAllNodes(ctx context.Context, node int, duration time.Duration) error {
-	return i.killNodes(ctx, append(i.shuffleOthers(node), node), duration)
+	nodes := append(i.shuffleOthers(node), node)
+	return errors.Join(i.killNodes(nodes), i.healInTurn(ctx, nodes, duration, i.cluster.RestartNode))
 }
 
 // killNodes pauses nodes first, so that they stop at the same moment although
 // each kill waits for its process.
-func (i *injector) killNodes(ctx context.Context, nodes []int, duration time.Duration) error {
-	if err := errors.Join(applyToNodes(nodes, i.cluster.PauseNode), applyToNodes(nodes, i.cluster.KillNode)); err != nil {
-		return err
-	}
-	return i.healInTurn(ctx, nodes, duration, i.cluster.RestartNode)
+func (i *injector) killNodes(nodes []int) error {
+	return errors.Join(applyToNodes(nodes, i.cluster.PauseNode), applyToNodes(nodes, i.cluster.KillNode))
 }
 
 func (i *injector) pauseAllNodes(ctx context.Context, node int, duration time.Duration) error {

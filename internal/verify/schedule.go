@@ -39,6 +39,7 @@ var faultKinds = map[string]func(i *injector, ctx context.Context, node int, dur
 	"pause-all":     (*injector).pauseAllNodes,
 	"wipe":          (*injector).wipeNode,
 	"wipe-with-lag": (*injector).wipeAcknowledger,
+	"kill-all-wipe": (*injector).killAllAndWipe,
 	"old-copy":      (*injector).restoreOldCopy,
 	"bit-flip":      (*injector).corruptNode,
 	"isolate":       (*injector).isolateNode,
@@ -48,6 +49,7 @@ var faultKinds = map[string]func(i *injector, ctx context.Context, node int, dur
 	"combined":      (*injector).combineFaults,
 	"add":           (*injector).addNode,
 	"drain":         (*injector).drainNode,
+	"replace":       (*injector).replaceNode,
 }
 
 // ListFaultKinds returns the sorted values of Fault.Kind.
