@@ -50,6 +50,9 @@ func (r *Replica) runMaintenance() {
 		return
 	}
 	r.logProgress()
+	if allocation := r.log.StartAllocation(); allocation != nil {
+		r.env.RunInBackground(allocation.Run, func() { r.log.FinishAllocation(allocation) })
+	}
 	r.startIndexJobs()
 	r.startCompaction()
 	r.startScrubStep()

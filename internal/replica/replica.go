@@ -10,6 +10,7 @@ package replica
 import (
 	"fmt"
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/machine"
@@ -17,9 +18,9 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
-// minParallelWork is the number of commits and lookups below which waking
-// other cores costs more than it saves.
-const minParallelWork = 128
+// minWorkPerTask is the number of commits and lookups, about 1 µs each, that
+// justifies waking one more core.
+const minWorkPerTask = 384
 
 // Replica implements machine.Machine.
 type Replica struct {
@@ -121,12 +122,13 @@ func (r *Replica) runPartitions() {
 			r.runPartition(p)
 		}
 	}
-	if work >= minParallelWork {
-		r.env.RunInParallel(len(r.active), func(index int) { r.runPartition(r.active[index]) })
-	} else {
-		for _, p := range r.active {
-			r.runPartition(p)
-		}
+	if len(r.active) > 0 {
+		var takenCount atomic.Int64
+		r.env.RunInParallel(min(1+work/minWorkPerTask, len(r.active)), func(int) {
+			for count := takenCount.Add(1); count <= int64(len(r.active)); count = takenCount.Add(1) {
+				r.runPartition(r.active[count-1])
+			}
+		})
 	}
 	for _, p := range r.hosted {
 		r.collectResults(p.results)

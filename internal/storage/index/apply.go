@@ -40,6 +40,7 @@ func (x *Index) Apply(position uint64, timestamp int64, address uint64, record p
 		}
 	}
 	active.through = posting[postingPosition]
+	active.reserveCapacity(x.config.MemtableBytes)
 	return nil
 }
 

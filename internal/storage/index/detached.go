@@ -46,6 +46,9 @@ func (s *DetachedScan) Run(read LogReader) (protocol.LookupResult, error) {
 	scan.scratch = &lookupScratch{arena: make([]byte, min(s.readBytes, maxScanBytes))}
 	// PlanScan has verified the lengths, so countRead cannot panic.
 	for index := 0; index < len(s.postings) && scan.advanceTo(s.postings[index][postingPosition], &result); index++ {
+		if !scan.hasRoomFor(&s.postings[index], &result) {
+			return result, nil
+		}
 		if err := scan.examineEvent(&s.postings[index], read, &result); err != nil {
 			return protocol.LookupResult{ID: result.ID, Status: protocol.LookupUnavailable}, err
 		}

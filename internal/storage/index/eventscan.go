@@ -30,6 +30,7 @@ type eventScan struct {
 	// otherTags are the item's tags after the first.
 	otherTags                                  []protocol.Fingerprint
 	isTotal, readsRecords                      bool
+	isStrict, isBackward                       bool
 	maxReadCount, maxMatchCount, maxMatchBytes int
 
 	lastPosition           uint64
@@ -45,6 +46,8 @@ func (x *Index) newEventScan(lookup *protocol.Lookup) eventScan {
 		otherTags:     lookup.Item.Tags[min(1, len(lookup.Item.Tags)):],
 		isTotal:       lookup.Kind == protocol.LookupTotal,
 		readsRecords:  lookup.Kind == protocol.LookupRecords,
+		isStrict:      lookup.StrictMaxBytes,
+		isBackward:    lookup.Kind == protocol.LookupBackward,
 		maxReadCount:  x.config.MaxScanPostings,
 		maxMatchCount: cmp.Or(int(lookup.MaxEvents), math.MaxInt),
 		maxMatchBytes: cmp.Or(int(lookup.MaxBytes), math.MaxInt),
@@ -61,6 +64,19 @@ func (s *eventScan) advanceTo(position uint64, result *protocol.LookupResult) bo
 	}
 	s.lastPosition = position
 	return true
+}
+
+// hasRoomFor reports whether a strict scan may read the event of posting, and
+// otherwise ends result just before it.
+func (s *eventScan) hasRoomFor(posting *row, result *protocol.LookupResult) bool {
+	if !s.isStrict || posting[postingLength] <= uint64(s.maxMatchBytes-s.matchBytes) {
+		return true
+	}
+	result.Status, result.Covered = protocol.LookupPartial, posting[postingPosition]-1
+	if s.isBackward {
+		result.Covered = posting[postingPosition] + 1
+	}
+	return false
 }
 
 // countRead accounts for reading the event of posting, and returns its length.

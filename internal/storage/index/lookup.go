@@ -100,6 +100,6 @@ func (x *Index) visitCandidates(scan *eventScan, lookup *protocol.Lookup, positi
 			scan.skipCount++
 			return true
 		}
-		return visit(posting)
+		return scan.hasRoomFor(posting, result) && visit(posting)
 	})
 }

@@ -12,6 +12,9 @@ import (
 // maxUnlinkedPostings is the largest batch of memtable.linkEntries.
 const maxUnlinkedPostings = 128
 
+// reserveDivisor is the fraction of its final size at which a memtable reserves its arrays.
+const reserveDivisor = 32
+
 // memtable holds the entries of the latest records, in arrays without pointers.
 type memtable struct {
 	positionRange
@@ -29,6 +32,8 @@ type memtable struct {
 	// tag's other terms by hashTerm.
 	termTable hashTable
 	keyTable  hashTable
+	// isReserved is set once reserveCapacity has run.
+	isReserved bool
 }
 
 type termName struct{ tag, eventType protocol.Fingerprint }
@@ -62,6 +67,21 @@ func (m *memtable) getSize() int {
 	const rowBytes, termBytes, referenceBytes = int(unsafe.Sizeof(row{})), int(unsafe.Sizeof(memtableTerm{})), 4
 	return len(m.postings)*rowBytes + len(m.references)*referenceBytes +
 		(len(m.terms)+len(m.unlinked))*(termBytes+hashBytesPerEntry) + len(m.keys)*(rowBytes+hashBytesPerEntry)
+}
+
+// reserveCapacity extrapolates the arrays to a memtable of finalBytes, once.
+// Growing them by append would allocate five times their final size.
+func (m *memtable) reserveCapacity(finalBytes int) {
+	if m.isReserved || m.getSize() <= finalBytes/reserveDivisor {
+		return
+	}
+	// The extra quarter covers sampling error and the records applied before the flush is planned.
+	factor := (finalBytes + finalBytes/4) / m.getSize()
+	m.postings = slices.Grow(m.postings, factor*len(m.postings))
+	m.references = slices.Grow(m.references, factor*len(m.references))
+	m.terms = slices.Grow(m.terms, factor*len(m.terms))
+	m.keys = slices.Grow(m.keys, factor*len(m.keys))
+	m.isReserved = true
 }
 
 // getHashTable returns the hash table that corresponds to keyTable or termTable of a run.

@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -62,6 +61,9 @@ type Log struct {
 	activeSegment uint64
 	durable, end  uint64
 	writing       bool
+	// spareBuffer, if not nil, becomes the next chunk.
+	spareBuffer []byte
+	allocating  bool
 	// compactionCursor is the index of the next segment to consider for compaction.
 	compactionCursor int
 }
@@ -132,12 +134,12 @@ func (l *Log) reserveBytes(size int) *chunk {
 		return &l.chunks[count-1]
 	}
 	l.padToBlock()
-	capacity := alignToBlock(max(size, min(maxChunkBytes, l.config.SegmentBytes)))
+	capacity := max(alignToBlock(size), l.getChunkBytes())
 	if l.end == l.activeSegment || int(l.end-l.activeSegment)+capacity > l.config.SegmentBytes {
 		l.activeSegment = l.end
 		l.segments.addSegment(l.end)
 	}
-	l.addChunk(chunk{address: l.end, segment: l.activeSegment, data: allocateAligned(capacity)})
+	l.addChunk(chunk{address: l.end, segment: l.activeSegment, data: l.takeBuffer(capacity)})
 	return &l.chunks[len(l.chunks)-1]
 }
 
@@ -163,13 +165,6 @@ func (l *Log) evictChunks() {
 		count++
 	}
 	l.chunks = slices.Delete(l.chunks, 0, count)
-}
-
-// allocateAligned returns an empty buffer that direct I/O accepts.
-func allocateAligned(capacity int) []byte {
-	buffer := make([]byte, capacity+blockBytes)
-	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % blockBytes)
-	return buffer[start : start : start+capacity]
 }
 
 // CloseIdleFiles bounds the files that reads have opened. The owner calls it periodically.
