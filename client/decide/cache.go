@@ -2,8 +2,6 @@ package decide
 
 import (
 	"slices"
-
-	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 const (
@@ -25,19 +23,20 @@ type cache struct {
 
 func newCache(capacity int) cache { return cache{entries: map[uint64]*entry{}, capacity: capacity} }
 
+func (item Item) getCacheKey() uint64 { return item.key + item.fold.id }
+
 // pinEntry returns the entry of item, which stays cached until unpinEntry.
 func (c *cache) pinEntry(item Item) *entry {
-	key := tagstorev1.HashTags(item.tags)
-	cached := c.entries[key+item.fold.id]
+	cached := c.entries[item.getCacheKey()]
 	if cached != nil && cached.fold == item.fold && containsAll(cached.tags, item.tags) && containsAll(item.tags, cached.tags) {
 		cached.isRecentlyUsed = true
 		cached.pinCount++
 		return cached
 	}
-	added := &entry{Item: item, key: key, version: version{state: item.fold.initial}, pinCount: 1}
+	added := &entry{Item: item, version: version{state: item.fold.initial}, pinCount: 1}
 	// The tags may be a slice of the command, which the caller can reuse after the call.
 	added.tags = append(added.inlineTags[:0], item.tags...) //nolint:gocritic // inlineTags is only the memory of tags.
-	c.entries[key+item.fold.id] = added
+	c.entries[item.getCacheKey()] = added
 	return added
 }
 
@@ -69,7 +68,7 @@ func (c *cache) keepEntry(item *entry) {
 }
 
 func (c *cache) dropIfUnused(item *entry) {
-	if key := item.key + item.fold.id; !item.isKept && item.pinCount == 0 && c.entries[key] == item {
+	if key := item.getCacheKey(); !item.isKept && item.pinCount == 0 && c.entries[key] == item {
 		delete(c.entries, key)
 	}
 }

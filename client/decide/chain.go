@@ -202,7 +202,9 @@ func (e *engine) handleConflict(m *member, position uint64) {
 		m.fillCondition(&condition, &dcb.ChainLink{ID: e.chain.link.ID})
 		e.options.OnConflict(m.decision.command, &condition, position)
 	}
-	m.decision.conflictCount++
+	if m.decision.conflictCount++; m.decision.conflictCount > 2 {
+		e.conflictedAt = e.now
+	}
 	m.decision.getRoute().extraCapacity /= 2
 	e.noteSharedItem()
 	e.routeDecision(m.decision)

@@ -1,11 +1,14 @@
 package decide_test
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/client/decide"
@@ -29,6 +32,7 @@ func TestContention(t *testing.T) {
 		"EveryMechanismGivesExactAnswers": testMechanisms,
 		"SellsOutExactly":                 testSellOut,
 		"PlainClientProgresses":           testPlainClient,
+		"ProgressesInPlainStorm":          testPlainStorm,
 		"WideCommandProgresses":           testWideCommand,
 		"VersionsDoNotMix":                testVersions,
 	})
@@ -82,25 +86,52 @@ func testSellOut(t *testing.T, cluster *localcluster.Cluster) {
 	require.EqualValues(t, seatCount, after-before, "refusals and key probes must write nothing")
 }
 
+// tryPlainAppend makes one attempt of a read-then-append loop on the hot tag.
+func (s *scenario) tryPlainAppend() error {
+	command := s.newHotCommand()
+	query := dcb.Query{Items: []dcb.QueryItem{{Tags: command.Tags}}}
+	page, err := s.observer.Read(s.ctx, dcb.ReadRequest{Query: query, Backwards: true, Limit: 1})
+	if err == nil {
+		_, err = s.observer.Append(s.ctx, dcb.AppendRequest{
+			Events: []dcb.Event{command.toEvent()}, Condition: &dcb.AppendCondition{FailIfEventsMatch: query, After: page.Position},
+		})
+	}
+	return err
+}
+
 func testPlainClient(t *testing.T, cluster *localcluster.Cluster) {
 	s := newScenario(t, cluster, 2, decide.Options{})
 	stop := s.startLoad(s.processes, s.newHotCommand)
 	s.waitForOwner()
 	for commitCount := 0; commitCount < 3; {
-		command := s.newHotCommand()
-		query := dcb.Query{Items: []dcb.QueryItem{{Tags: command.Tags}}}
-		page, err := s.observer.Read(s.ctx, dcb.ReadRequest{Query: query, Backwards: true, Limit: 1})
-		require.NoError(t, err)
-		_, err = s.observer.Append(s.ctx, dcb.AppendRequest{
-			Events: []dcb.Event{command.toEvent()}, Condition: &dcb.AppendCondition{FailIfEventsMatch: query, After: page.Position},
-		})
-		if dcb.GetCode(err) != dcb.CodeConflict {
+		if err := s.tryPlainAppend(); dcb.GetCode(err) != dcb.CodeConflict {
 			require.NoError(t, err)
 			commitCount++
 			s.waitForCommits(200)
 		}
 	}
 	stop()
+	s.checkCalls()
+}
+
+func testPlainStorm(t *testing.T, cluster *localcluster.Cluster) {
+	s := newScenario(t, cluster, 2, decide.Options{})
+	storm, endStorm := context.WithCancel(s.ctx)
+	var plainClients sync.WaitGroup
+	defer plainClients.Wait()
+	defer endStorm()
+	for range 100 {
+		plainClients.Go(func() {
+			for storm.Err() == nil {
+				assert.Contains(t, []dcb.Code{"", dcb.CodeConflict}, dcb.GetCode(s.tryPlainAppend()))
+			}
+		})
+	}
+	for range 3 {
+		stop := s.startLoad(s.processes, s.newHotCommand)
+		s.waitForCommits(300)
+		stop()
+	}
 	s.checkCalls()
 }
 

@@ -74,11 +74,7 @@ func (e *engine) trackDecision(d *decision) {
 
 func (e *engine) startLocalDecision(d *decision) {
 	e.trackDecision(d)
-	err := e.checkAbandoned(d)
-	if err == nil {
-		d.items, err = e.rules.query(d.command)
-	}
-	if err != nil {
+	if err := e.checkAbandoned(d); err != nil {
 		e.failDecision(d, err)
 		return
 	}

@@ -18,10 +18,12 @@ import (
 const (
 	// maxDecisionCount bounds the unanswered commands, local and forwarded. Further ones are refused as overloaded.
 	maxDecisionCount = 1 << 17
-	// With at least batchingDecisionCount unanswered commands, passes are
-	// batchingInterval apart, so that their requests share frames and reads.
+	// With at least batchingDecisionCount unanswered commands, passes are a frame
+	// interval apart, so that their requests share frames and reads.
 	batchingDecisionCount = 16
-	batchingInterval      = 2 * time.Millisecond
+	// Passes are not delayed for racingDuration after a repeated conflict: a
+	// delay between read and append would lose every race against plain clients.
+	racingDuration = 50 * time.Millisecond
 	// maxStepsPerFlush keeps requests flowing while the engine works off a backlog.
 	maxStepsPerFlush = 512
 	// keyPrefixLength base32 characters give generated keys 80 random bits.
@@ -41,6 +43,7 @@ type engine struct {
 	cancel        context.CancelFunc
 	stopped       chan struct{}
 	wake          chan struct{}
+	replayReads   chan struct{}
 	decisionCount atomic.Int64
 	// progressCount stands still only while the engine is blocked, and its sessions then fall silent.
 	progressCount atomic.Uint64
@@ -57,12 +60,12 @@ type engine struct {
 	clock     uint64
 	keyPrefix string
 	// seenPosition is the highest committed position of an answer.
-	seenPosition uint64
-	decisions    []*decision
-	admission    admission
-	overloadedAt time.Time
-	cache        cache
-	history      history
+	seenPosition               uint64
+	decisions                  []*decision
+	admission                  admission
+	overloadedAt, conflictedAt time.Time
+	cache                      cache
+	history                    history
 	// unreadEntries are read, and the waiters of changedEntries advanced, at the end of the pass.
 	unreadEntries, changedEntries []*entry
 	chain                         chain
@@ -78,7 +81,7 @@ type engine struct {
 func newEngine(c *client.Client, r rules, options Options) *engine {
 	e := &engine{
 		client: c, rules: r, options: options,
-		stopped: make(chan struct{}), wake: make(chan struct{}, 1),
+		stopped: make(chan struct{}), wake: make(chan struct{}, 1), replayReads: make(chan struct{}, maxReplayReads),
 		admission:  admission{extraCapacity: maxEngineCapacity - minCapacity},
 		keyPrefix:  cryptorand.Text()[:keyPrefixLength],
 		cache:      newCache(cmp.Or(options.CacheItemCount, defaultCacheItemCount)),
@@ -112,9 +115,10 @@ func (e *engine) post(step func()) bool {
 // submit starts a local decision from any goroutine.
 func (e *engine) submit(d *decision) {
 	var err error
+	d.items, err = e.rules.query(d.command)
 	if e.decisionCount.Add(1) > maxDecisionCount {
 		err = errOverloaded
-	} else if !e.post(func() { e.startLocalDecision(d) }) {
+	} else if err == nil && !e.post(func() { e.startLocalDecision(d) }) {
 		err = ErrClosed
 	}
 	if err != nil {
@@ -141,8 +145,8 @@ func (e *engine) run() {
 		e.closed = e.lifetime.Err() != nil
 		e.mutex.Unlock()
 		e.runPass(steps)
-		if len(e.decisions) >= batchingDecisionCount {
-			time.Sleep(batchingInterval - time.Since(e.now))
+		if len(e.decisions) >= batchingDecisionCount && e.now.Sub(e.conflictedAt) > racingDuration {
+			time.Sleep(tagstorev1.GetFrameInterval(e.group.getSize()) - time.Since(e.now))
 		}
 	}
 	e.dropAbandonedDecisions()

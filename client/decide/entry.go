@@ -3,8 +3,6 @@ package decide
 // entry is the cached state of one item.
 type entry struct {
 	Item
-	// key is the hash of the item's tags.
-	key        uint64
 	inlineTags [2]string
 
 	// version is the fold of all committed matching events, and is exact at
@@ -12,7 +10,8 @@ type entry struct {
 	version
 	changedAt, position uint64
 	// lastRecord is the history record of the state before changedAt.
-	lastRecord uint64
+	lastRecord  uint64
+	checkpoints []checkpoint
 	// tentative has the in-flight appends that write to the item, in chain
 	// order. Each depends on the one before it, and can commit only after
 	// position: reads are ignored while any exists, so no event is both folded

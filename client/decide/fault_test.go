@@ -27,16 +27,9 @@ func TestFaults(t *testing.T) {
 func testOwnerKilled(t *testing.T, cluster *localcluster.Cluster) {
 	const historyEventCount = 5 * dcb.MaxAppendEvents
 	s := newScenario(t, cluster, 2, decide.Options{})
-	var history []dcb.Event
-	for range historyEventCount {
-		history = append(history, s.newHotCommand().toEvent())
-	}
 	stop := s.startLoad(s.processes, s.newHotCommand)
 	owner := s.waitForOwner()
-	for events := range slices.Chunk(history, dcb.MaxAppendEvents) {
-		_, err := s.observer.Append(s.ctx, dcb.AppendRequest{Events: events})
-		require.NoError(t, err)
-	}
+	s.appendHotEvents(historyEventCount)
 	s.waitForCommits(500)
 	successor := s.processes[1-slices.Index(s.processes, owner)]
 	successor.foldCount.Store(0)

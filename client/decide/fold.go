@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // Fold reduces the events of a query item to a state of type S. States are
@@ -34,7 +35,9 @@ func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *F
 }
 
 // Select returns the item that folds the events that have all of tags.
-func (f *Fold[S]) Select(tags ...string) Item { return Item{fold: &f.untyped, tags: tags} }
+func (f *Fold[S]) Select(tags ...string) Item {
+	return Item{fold: &f.untyped, tags: tags, key: tagstorev1.HashTags(tags)}
+}
 
 // Get returns the value of state. It panics if state belongs to another fold.
 func (f *Fold[S]) Get(state State) S {
@@ -48,6 +51,8 @@ func (f *Fold[S]) Get(state State) S {
 type Item struct {
 	fold *untypedFold
 	tags []string
+	// key is the hash of tags.
+	key uint64
 }
 
 // State is the folded value of an Item. Fold.Get unwraps it.

@@ -1,6 +1,9 @@
 package decide
 
 import (
+	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -16,6 +19,8 @@ const (
 	// maxPayloadBytes bounds a serialized command, result or state. Larger ones are not sent.
 	maxPayloadBytes = 256 << 10
 )
+
+var errUndecodable = errors.New("the forwarded command cannot be decoded")
 
 type forwarding struct {
 	// decisions wait for their owners' replies, by command ID.
@@ -52,7 +57,7 @@ func (e *engine) forwardDecision(d *decision) bool {
 	if d.staysLocal || e.options.DisableForwarding || !e.isContended() {
 		return false
 	}
-	owner := e.group.home.findOwner(tagstorev1.HashTags(d.items[d.routeIndex].tags))
+	owner := e.group.home.findOwner(d.items[d.routeIndex].key)
 	if d.isOwned = owner.processID == e.group.processID; d.isOwned {
 		return false
 	}
@@ -72,8 +77,8 @@ func (e *engine) forwardDecision(d *decision) bool {
 }
 
 func (e *engine) resendLostCommands() {
-	for id, d := range e.forwarding.decisions {
-		if d.owner.hasLeft {
+	for _, id := range slices.Sorted(maps.Keys(e.forwarding.decisions)) {
+		if d := e.forwarding.decisions[id]; d.owner.hasLeft {
 			delete(e.forwarding.decisions, id)
 			d.keyMayBeUsed, d.mayHaveCommitted, d.inDoubt = true, true, true
 			e.routeDecision(d)
@@ -81,14 +86,44 @@ func (e *engine) resendLostCommands() {
 	}
 }
 
-func (e *engine) handleBatch(sender *peer, batch *tagstorev1.PeerBatch) {
-	for _, snapshot := range batch.Snapshots {
+// delivery is a decoded envelope.
+type delivery struct {
+	senderID uint64
+	batch    tagstorev1.PeerBatch
+	// decisions has one element per command. One that could not be decoded has no items.
+	decisions []*decision
+}
+
+// decodeEnvelopes runs on a session's goroutine, to shorten the serial work of a hot tag's owner.
+func (e *engine) decodeEnvelopes(envelopes []*tagstorev1.Envelope) ([]delivery, error) {
+	deliveries := make([]delivery, len(envelopes))
+	for i, envelope := range envelopes {
+		received := &deliveries[i]
+		if err := received.batch.UnmarshalVT(envelope.Payload); err != nil {
+			return nil, err
+		}
+		received.senderID, received.decisions = envelope.SessionId, make([]*decision, len(received.batch.Commands))
+		for j, forwarded := range received.batch.Commands {
+			d := &decision{
+				key: string(forwarded.IdempotencyKey), keyMayBeUsed: forwarded.KeyMayBeUsed, keyCreatedAfter: forwarded.KeyCreatedAfter,
+				routeIndex: int(forwarded.RouteIndex), originID: forwarded.Id, isOwned: true, staysLocal: true,
+			}
+			d.command, d.items = e.decodeCommand(forwarded.Command, forwarded.RouteIndex)
+			received.decisions[j] = d
+		}
+	}
+	return deliveries, nil
+}
+
+func (e *engine) handleDelivery(sender *peer, received *delivery) {
+	for _, snapshot := range received.batch.Snapshots {
 		e.installSnapshot(snapshot)
 	}
-	for _, command := range batch.Commands {
-		e.startForwardedDecision(sender, command)
+	for _, d := range received.decisions {
+		d.origin = sender
+		e.startForwardedDecision(d)
 	}
-	for _, reply := range batch.Replies {
+	for _, reply := range received.batch.Replies {
 		if d := e.forwarding.decisions[reply.Id]; d != nil && d.owner == sender {
 			delete(e.forwarding.decisions, reply.Id)
 			e.handleReply(d, reply)
@@ -96,32 +131,28 @@ func (e *engine) handleBatch(sender *peer, batch *tagstorev1.PeerBatch) {
 	}
 }
 
-// decodeCommand returns a peer's command and its items, of which itemIndex must be one.
-func (e *engine) decodeCommand(data []byte, itemIndex uint32) (command any, items []Item, err error) {
-	if command, err = e.rules.commandCodec.Decode(data); err != nil {
-		return nil, nil, err
+// decodeCommand returns a peer's command and its items, or no items unless itemIndex is one of them.
+func (e *engine) decodeCommand(data []byte, itemIndex uint32) (command any, items []Item) {
+	command, err := e.rules.commandCodec.Decode(data)
+	if err == nil {
+		items, err = e.rules.query(command)
 	}
-	if items, err = e.rules.query(command); err == nil && uint64(itemIndex) >= uint64(len(items)) {
-		err = dcb.Errorf(dcb.CodeInvalidArgument, "item index %d is outside a query of %d items", itemIndex, len(items))
+	if err != nil || uint64(itemIndex) >= uint64(len(items)) {
+		return nil, nil
 	}
-	return command, items, err
+	return command, items
 }
 
-func (e *engine) startForwardedDecision(origin *peer, forwarded *tagstorev1.ForwardedCommand) {
-	d := &decision{
-		key: string(forwarded.IdempotencyKey), keyMayBeUsed: forwarded.KeyMayBeUsed, keyCreatedAfter: forwarded.KeyCreatedAfter,
-		routeIndex: int(forwarded.RouteIndex), origin: origin, originID: forwarded.Id, isOwned: true, staysLocal: true,
-	}
+func (e *engine) startForwardedDecision(d *decision) {
 	e.trackDecision(d)
-	var err error = errOverloaded
-	if e.decisionCount.Add(1) <= maxDecisionCount {
-		d.command, d.items, err = e.decodeCommand(forwarded.Command, forwarded.RouteIndex)
+	switch {
+	case e.decisionCount.Add(1) > maxDecisionCount:
+		e.failDecision(d, errOverloaded)
+	case d.items == nil:
+		e.failDecision(d, errUndecodable)
+	default:
+		e.routeDecision(d)
 	}
-	if err != nil {
-		e.failDecision(d, err)
-		return
-	}
-	e.routeDecision(d)
 }
 
 // sendReply declines on an error of the decider or a codec, since only a run in

@@ -38,7 +38,14 @@ type peer struct {
 	hasLeft    bool
 }
 
-func (g *group) hasPeers() bool { return g.home != nil && len(g.home.peers) > 1 }
+func (g *group) getSize() int {
+	if g.home == nil {
+		return 1
+	}
+	return len(g.home.peers)
+}
+
+func (g *group) hasPeers() bool { return g.getSize() > 1 }
 
 // editBatch returns the batch for a message with a payload of byteCount.
 func (p *peer) editBatch(byteCount int) *tagstorev1.PeerBatch {

@@ -15,6 +15,7 @@ import (
 func TestHandle(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *localcluster.Cluster){
 		"RepeatedKeyGivesOriginalOutcome": testRepeatedKey,
+		"RepeatedKeyAfterLongHistory":     testOldKey,
 		"CachedStateNeverRefuses":         testOutdatedCache,
 		"ErrorsAndPanicsReachTheCaller":   testDeciderErrors,
 		"BadInputFailsOneCommand":         testBadInput,
@@ -35,6 +36,18 @@ func testRepeatedKey(t *testing.T, cluster *localcluster.Cluster) {
 		require.Equal(t, dcb.CodeIdempotencyKeyReused, dcb.GetCode(s.runCommand(s.processes[0], key, s.newHotCommand()).err))
 	}
 	s.checkCalls(dcb.CodeIdempotencyKeyReused)
+}
+
+func testOldKey(t *testing.T, cluster *localcluster.Cluster) {
+	s := newScenario(t, cluster, 1, decide.Options{})
+	p, command := s.processes[0], s.newHotCommand()
+	s.appendHotEvents(5000)
+	require.True(t, s.runCommand(p, "old key", command).outcome.Committed)
+	s.appendHotEvents(70_000) // More than the engine's history holds.
+	require.True(t, s.runCommand(p, "", s.newHotCommand()).outcome.Committed)
+	p.foldCount.Store(0)
+	require.Equal(t, []int64{5000}, s.runCommand(p, "old key", command).outcome.Result.Totals)
+	require.Less(t, p.foldCount.Load(), int64(1000), "the replay must start from a checkpoint")
 }
 
 func testOutdatedCache(t *testing.T, cluster *localcluster.Cluster) {

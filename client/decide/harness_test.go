@@ -190,6 +190,17 @@ func (s *scenario) startLoad(processes []*process, newCommand func() reservation
 	return stop
 }
 
+func (s *scenario) appendHotEvents(count int) {
+	events := make([]dcb.Event, count)
+	for i := range events {
+		events[i] = s.newHotCommand().toEvent()
+	}
+	for chunk := range slices.Chunk(events, dcb.MaxAppendEvents) {
+		_, err := s.observer.Append(s.ctx, dcb.AppendRequest{Events: chunk})
+		require.NoError(s.t, err)
+	}
+}
+
 func (s *scenario) waitForCommits(count int64) {
 	s.t.Helper()
 	expected := s.commitCount.Load() + count

@@ -1,7 +1,5 @@
 package decide
 
-import tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
-
 const (
 	heatCounterCount = 1 << 13
 	// heatHalfLife is the number of commands after which all counts are halved.
@@ -28,7 +26,7 @@ type heat struct {
 func (h *heat) chooseRoute(items []Item) int {
 	routeIndex, routeCount, routeScore := 0, uint64(0), uint64(0)
 	for i, item := range items {
-		counter := &h.counters[tagstorev1.HashTags(item.tags)%heatCounterCount]
+		counter := &h.counters[item.key%heatCounterCount]
 		count := uint64(*counter)
 		*counter++
 		score := h.foldScores[item.fold] + count

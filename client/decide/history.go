@@ -1,7 +1,43 @@
 package decide
 
-// maxHistoryRecords bounds the replaced states that are kept, over all entries.
-const maxHistoryRecords = 1 << 16
+import (
+	"slices"
+	"sort"
+)
+
+const (
+	// maxHistoryRecords bounds the replaced states that are kept, over all entries.
+	maxHistoryRecords = 1 << 16
+	// An entry takes a checkpoint every checkpointEventCount events. At
+	// maxCheckpointCount it drops every second one of the older half.
+	checkpointEventCount = 256
+	maxCheckpointCount   = 512
+)
+
+// checkpoint is an old state from which a replay folds, instead of from the start of the log.
+type checkpoint struct {
+	state    any
+	position uint64
+}
+
+func (item *entry) addCheckpoint(next checkpoint) {
+	if len(item.checkpoints) == maxCheckpointCount {
+		for i := range maxCheckpointCount / 4 {
+			item.checkpoints[i] = item.checkpoints[2*i]
+		}
+		item.checkpoints = slices.Delete(item.checkpoints, maxCheckpointCount/4, maxCheckpointCount/2)
+	}
+	item.checkpoints = append(item.checkpoints, next)
+}
+
+// findCheckpoint returns the last checkpoint before position.
+func (item *entry) findCheckpoint(position uint64) checkpoint {
+	count := sort.Search(len(item.checkpoints), func(i int) bool { return item.checkpoints[i].position >= position })
+	if count == 0 {
+		return checkpoint{state: item.fold.initial}
+	}
+	return item.checkpoints[count-1]
+}
 
 // history is a ring of replaced states. It gives the states of several entries
 // at one position, although a hot entry never stops changing.
@@ -28,6 +64,9 @@ func (h *history) replaceVersion(item *entry, through uint64, next version, posi
 		h.records[h.lastID%maxHistoryRecords] = record
 	}
 	h.lastID++
+	if next.eventCount/checkpointEventCount > item.eventCount/checkpointEventCount {
+		item.addCheckpoint(checkpoint{next.state, position})
+	}
 	item.lastRecord, item.version, item.changedAt, item.position = h.lastID, next, position, position
 }
 

@@ -6,6 +6,9 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 )
 
+// maxReplayReads bounds the concurrent reads of replays. Further ones wait.
+const maxReplayReads = 64
+
 // getKeyPosition returns the first position of the earlier append that used the key of this one.
 func getKeyPosition(result dcb.AppendResult, err error) (position uint64, isUsed bool) {
 	if storeError, ok := errors.AsType[*dcb.Error](err); ok {
@@ -26,10 +29,14 @@ func (e *engine) replayDecision(d *decision, firstPosition uint64) {
 // It folds an item again if its state at that time has left the history.
 func (e *engine) loadReplayStates(d *decision) {
 	states, missingIndexes := e.findStates(d, d.committedAt-1)
+	starts := make([]checkpoint, len(states))
+	for _, i := range missingIndexes {
+		starts[i] = d.entries[i].findCheckpoint(d.committedAt)
+	}
 	go func() {
 		var err error
 		for _, i := range missingIndexes {
-			if states[i], err = e.foldBefore(d.entries[i].Item, d.committedAt); err != nil {
+			if states[i], err = e.foldBefore(d.entries[i].Item, starts[i], d.committedAt); err != nil {
 				e.post(func() { e.failDecision(d, err) })
 				return
 			}
@@ -39,9 +46,11 @@ func (e *engine) loadReplayStates(d *decision) {
 }
 
 // foldBefore blocks, and must not run on the engine's goroutine.
-func (e *engine) foldBefore(item Item, before uint64) (any, error) {
-	state := item.fold.initial
-	request := dcb.ReadRequest{Query: dcb.Query{Items: []dcb.QueryItem{item.toQueryItem()}}, Before: before}
+func (e *engine) foldBefore(item Item, start checkpoint, before uint64) (any, error) {
+	e.replayReads <- struct{}{}
+	defer func() { <-e.replayReads }()
+	state := start.state
+	request := dcb.ReadRequest{Query: dcb.Query{Items: []dcb.QueryItem{item.toQueryItem()}}, After: start.position, Before: before}
 	for page, err := range e.client.ReadPages(e.lifetime, request) {
 		for i := 0; err == nil && i < len(page.Events); i++ {
 			state, err = item.applyEvent(state, &page.Events[i].Event)

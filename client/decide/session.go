@@ -70,6 +70,10 @@ func (e *engine) runStream(ctx context.Context, s *session) error {
 		if err != nil {
 			return err
 		}
+		deliveries, err := e.decodeEnvelopes(response.Envelopes)
+		if err != nil {
+			return err
+		}
 		select {
 		case unhandled <- struct{}{}:
 		case <-ctx.Done():
@@ -77,7 +81,7 @@ func (e *engine) runStream(ctx context.Context, s *session) error {
 		}
 		e.post(func() {
 			<-unhandled
-			e.handleResponse(s, response)
+			e.handleResponse(s, response, deliveries)
 		})
 	}
 }
@@ -127,7 +131,7 @@ func (s *session) takeFrame() *tagstorev1.JoinRequest {
 	return frame
 }
 
-func (e *engine) handleResponse(s *session, response *tagstorev1.JoinResponse) {
+func (e *engine) handleResponse(s *session, response *tagstorev1.JoinResponse, deliveries []delivery) {
 	if s.hasEnded {
 		return
 	}
@@ -146,10 +150,9 @@ func (e *engine) handleResponse(s *session, response *tagstorev1.JoinResponse) {
 			e.useTurn(t)
 		}
 	}
-	for _, envelope := range response.Envelopes {
-		var batch tagstorev1.PeerBatch
-		if sender := s.peers[envelope.SessionId]; sender != nil && batch.UnmarshalVT(envelope.Payload) == nil {
-			e.handleBatch(sender, &batch)
+	for i := range deliveries {
+		if sender := s.peers[deliveries[i].senderID]; sender != nil {
+			e.handleDelivery(sender, &deliveries[i])
 		}
 	}
 }

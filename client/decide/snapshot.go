@@ -30,8 +30,8 @@ func (e *engine) publishSnapshot(d *decision, i int) {
 
 // installSnapshot ignores a snapshot that is outdated or undecodable: the events can always be read.
 func (e *engine) installSnapshot(snapshot *tagstorev1.FoldSnapshot) {
-	_, items, err := e.decodeCommand(snapshot.Command, snapshot.ItemIndex)
-	if err != nil {
+	_, items := e.decodeCommand(snapshot.Command, snapshot.ItemIndex)
+	if items == nil {
 		return
 	}
 	item := e.cache.pinEntry(items[snapshot.ItemIndex])

@@ -14,8 +14,6 @@ const (
 	maxQueuedBytes = 16 << 20
 	// envelopeOverheadBytes is charged per envelope, so that empty ones count.
 	envelopeOverheadBytes = 64
-	// minSendInterval lets the envelopes of many senders share one frame.
-	minSendInterval = 2 * time.Millisecond
 )
 
 var (
@@ -70,13 +68,13 @@ func (d *Dispatcher) sendResponses(s *session, stream tagstorev1.Dispatch_JoinSe
 		case <-s.wake:
 		}
 		d.mutex.Lock()
-		response := s.response
+		response, groupSize := s.response, len(d.groups[s.group])
 		s.response, s.queuedBytes = nil, 0
 		d.mutex.Unlock()
 		if err := stream.Send(response); err != nil {
 			return err
 		}
-		time.Sleep(minSendInterval)
+		time.Sleep(tagstorev1.GetFrameInterval(groupSize))
 	}
 }
 

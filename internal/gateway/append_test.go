@@ -223,3 +223,13 @@ func TestQuotaShrinksWhileAllOperationsAreSlow(t *testing.T) {
 	}
 	require.False(t, limit.isExhausted())
 }
+
+func TestOnlyARecentlyCreatedKeySkipsItsLookup(t *testing.T) {
+	for createdAfter, expectedLookupCount := range map[uint64]int{0: 1, 1: 1, initialHead: 0} {
+		h := newHarness(t)
+		request := newRequest("key", "x")
+		request.KeyCreatedAfter = createdAfter
+		h.submitAppend(request)
+		require.Equal(t, expectedLookupCount, h.answerLookups(findNothing), "KeyCreatedAfter %d", createdAfter)
+	}
+}

@@ -15,6 +15,13 @@ const (
 	MaxSilentHeartbeats = 7
 )
 
+// GetFrameInterval returns the time between the frames of a busy session. A
+// frame costs far more than a command in it, so a large group sends less often.
+func GetFrameInterval(groupSize int) time.Duration {
+	const perMember, minimum, maximum = 60 * time.Microsecond, 2 * time.Millisecond, 5 * time.Millisecond
+	return min(max(time.Duration(groupSize)*perMember, minimum), maximum)
+}
+
 // HashTags returns the Dispatch key of a tag set, whatever its order.
 func HashTags(tags []string) uint64 {
 	var key uint64
