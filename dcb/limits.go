@@ -20,3 +20,20 @@ const (
 	// MaxChainDistance bounds how far back a chain member's dependency may be.
 	MaxChainDistance = 1 << 16
 )
+
+var maxEntriesByField = map[string]int{
+	"events": MaxAppendEvents, "tags": MaxEventTags, "metadata": MaxMetadataEntries,
+	"items": MaxQueryItems, "limits": MaxQueryItems, "types": MaxItemTypes,
+}
+
+// GetMaxEntries returns the limit of the list or map with the JSON name field,
+// so that a decoder can refuse further entries before it allocates them.
+func GetMaxEntries(field string) (maxCount int, isLimited bool) {
+	maxCount, isLimited = maxEntriesByField[field]
+	return maxCount, isLimited
+}
+
+// NewTooManyEntriesError returns the error of a decoder that stopped at such a limit.
+func NewTooManyEntriesError(path string, maxCount int) *Error {
+	return newInvalidError("%s has at least %d entries; the maximum is %d", path, maxCount+1, maxCount)
+}

@@ -46,6 +46,7 @@ func newBenchCommand() *cobra.Command {
 		newWorkloadCommand(workload.OnSale, "Sell tickets for one hot show and 200,000 others", 1000),
 		newWorkloadCommand(workload.Storm, "Send conflicting appends on one tag, beside uncontended ones", 50_000),
 		newWorkloadCommand(workload.Unique, "Send conditional appends on unique tags", 10_000),
+		newBreadthCommand(),
 	)
 	return command
 }
@@ -59,19 +60,16 @@ func newWorkloadCommand(name workload.Name, description string, defaultRate floa
 		Args:  cobra.NoArgs,
 		RunE:  func(command *cobra.Command, _ []string) error { return o.runBench(command) },
 	}
-	o.connection.register(command)
+	o.registerClusterFlags(command)
 	flags := command.Flags()
 	flags.Float64Var(&o.parameters.Rate, "rate", defaultRate, "mean arrivals per second")
 	flags.DurationVar(&o.parameters.Duration, "duration", 30*time.Second, "length of the run")
 	flags.IntVar(&o.parameters.ProcessCount, "processes", 16, "client processes, over all machines")
 	flags.Uint64Var(&o.parameters.Seed, "seed", 0, "seed of the arrivals (default: a new one)")
-	flags.IntVar(&o.nodeCount, "nodes", 3, "nodes of the temporary cluster")
 	flags.BoolVar(&o.printJSON, "json", false, "print the report as one JSON object")
 	flags.StringVar(&o.worker.ProfileDirectory, "profile-dir", "", "directory that receives a CPU profile of each client process")
 	flags.BoolVar(&o.isWorker, workerFlagName, false, "run as a client process of another bench command")
 	flags.Lookup(workerFlagName).Hidden = true
-	flags.Lookup("endpoints").Usage = "gRPC addresses, as `HOST:PORT,...` (default: a temporary cluster)"
-	command.MarkFlagsMutuallyExclusive("endpoints", "nodes")
 	if name == workload.OnSale {
 		o.registerOnSaleFlags(command)
 	} else {
@@ -80,6 +78,14 @@ func newWorkloadCommand(name workload.Name, description string, defaultRate floa
 	}
 	o.registerMachineFlags(command)
 	return command
+}
+
+func (o *benchOptions) registerClusterFlags(command *cobra.Command) {
+	o.connection.register(command)
+	flags := command.Flags()
+	flags.IntVar(&o.nodeCount, "nodes", 3, "nodes of the temporary cluster")
+	flags.Lookup("endpoints").Usage = "gRPC addresses, as `HOST:PORT,...` (default: a temporary cluster)"
+	command.MarkFlagsMutuallyExclusive("endpoints", "nodes")
 }
 
 func (o *benchOptions) registerOnSaleFlags(command *cobra.Command) {

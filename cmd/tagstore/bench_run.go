@@ -34,8 +34,13 @@ func (o *benchOptions) runBench(command *cobra.Command) (err error) {
 		return err
 	}
 	defer bench.TuneMergerGC()()
+	return o.provideCluster(command, o.runOnCluster)
+}
+
+// provideCluster calls run, with a temporary cluster if --endpoints is not set.
+func (o *benchOptions) provideCluster(command *cobra.Command, run func(*cobra.Command) error) error {
 	if command.Flags().Changed("endpoints") {
-		return o.runOnCluster(command)
+		return run(command)
 	}
 	directory, err := os.MkdirTemp("", "tagstore-bench-")
 	if err != nil {
@@ -43,15 +48,15 @@ func (o *benchOptions) runBench(command *cobra.Command) (err error) {
 	}
 	defer os.RemoveAll(directory)
 	fmt.Fprintf(command.ErrOrStderr(), "Starting a temporary cluster of %d nodes in %s\n", o.nodeCount, directory)
-	cluster, err := localcluster.Start(ctx, localcluster.Config{Directory: directory, NodeCount: o.nodeCount})
+	cluster, err := localcluster.Start(command.Context(), localcluster.Config{Directory: directory, NodeCount: o.nodeCount})
 	if err != nil {
 		return err
 	}
 	defer cluster.Stop()
 	o.worker.Client.Endpoints = cluster.GRPCEndpoints()
-	err = o.runOnCluster(command)
+	err = run(command)
 	for index := range o.nodeCount {
-		if ctx.Err() == nil && !cluster.IsRunning(index) {
+		if command.Context().Err() == nil && !cluster.IsRunning(index) {
 			fmt.Fprintf(command.ErrOrStderr(), "Node %d exited during the run. Its log ends with:\n%s\n", index, cluster.ReadLogTail(index))
 		}
 	}

@@ -10,6 +10,10 @@ import (
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
+// maxStatusEventBytes bounds the missed events in a status. It travels as base64
+// in a trailer, and most gRPC libraries refuse trailers above 8 KiB.
+const maxStatusEventBytes = 4 << 10
+
 // eventStoreService implements tagstorev1.EventStoreServer.
 type eventStoreService struct {
 	tagstorev1.UnimplementedEventStoreServer
@@ -22,12 +26,30 @@ func (e *eventStoreService) Append(ctx context.Context, message *tagstorev1.Appe
 		return nil, tagstorev1.ToGRPCError(err)
 	}
 	result, err := e.server.appendEvents(ctx, request)
+	if err != nil {
+		truncateMissedEvents(dcb.ConvertError(err).Missed)
+	}
 	return tagstorev1.FromAppendResult(result), tagstorev1.ToGRPCError(err)
 }
 
+// truncateMissedEvents shortens page, which may be nil, to maxStatusEventBytes.
+func truncateMissedEvents(page *dcb.ReadPage) {
+	if page == nil {
+		return
+	}
+	size := 0
+	for index, event := range tagstorev1.FromSequencedEvents(page.Events) {
+		if size += event.SizeVT(); size > maxStatusEventBytes {
+			page.Events, page.Position, page.HasMore = page.Events[:index], event.Position-1, true
+			return
+		}
+	}
+}
+
 func (e *eventStoreService) Read(message *tagstorev1.ReadRequest, stream tagstorev1.EventStore_ReadServer) error {
-	return tagstorev1.ToGRPCError(e.server.readEvents(stream.Context(), message.ToDCB(), func(page dcb.ReadPage) error {
-		return stream.Send(tagstorev1.FromReadPage(page))
+	ctx := stream.Context()
+	return tagstorev1.ToGRPCError(e.server.readEvents(ctx, e.server.openStreamAccount(ctx), message.ToDCB(), func(page dcb.ReadPage) error {
+		return sendAndWait(stream, tagstorev1.FromReadPage(page))
 	}))
 }
 
@@ -42,8 +64,9 @@ func (e *eventStoreService) Count(ctx context.Context, message *tagstorev1.Count
 }
 
 func (e *eventStoreService) Subscribe(message *tagstorev1.SubscribeRequest, stream tagstorev1.EventStore_SubscribeServer) error {
-	return tagstorev1.ToGRPCError(e.server.subscribeToEvents(stream.Context(), message.ToDCB(), func(update dcb.Update) error {
-		return stream.Send(tagstorev1.FromUpdate(update))
+	ctx := stream.Context()
+	return tagstorev1.ToGRPCError(e.server.subscribeToEvents(ctx, e.server.openStreamAccount(ctx), message.ToDCB(), func(update dcb.Update) error {
+		return sendAndWait(stream, tagstorev1.FromUpdate(update))
 	}))
 }
 

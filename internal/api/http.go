@@ -160,7 +160,7 @@ func (s *Server) handleRead(writer http.ResponseWriter, request *http.Request) e
 	}
 	writer.Header().Set("Content-Type", "application/json")
 	buffer, separator, hasWritten := bytes.NewBufferString(`{"events":[`), "", false
-	err = s.readEvents(request.Context(), decoded, func(page dcb.ReadPage) error {
+	err = s.readEvents(request.Context(), s.openResponseAccount(writer), decoded, func(page dcb.ReadPage) error {
 		for i := range page.Events {
 			encoded, err := jsonapi.Encode(jsonapi.FromSequencedEvent(&page.Events[i]))
 			if err != nil {

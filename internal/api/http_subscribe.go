@@ -20,7 +20,7 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 		return err
 	}
 	hasWritten := false
-	err = s.subscribeToEvents(request.Context(), parsed, func(update dcb.Update) error {
+	err = s.subscribeToEvents(request.Context(), s.openResponseAccount(writer), parsed, func(update dcb.Update) error {
 		if !hasWritten {
 			writer.Header().Set("Content-Type", "text/event-stream")
 			writer.Header().Set("Cache-Control", "no-store")

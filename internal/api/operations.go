@@ -7,6 +7,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/backend"
+	"github.com/wildgate/tagstore/internal/readbudget"
 )
 
 // This file holds the operations that gRPC and HTTP share.
@@ -81,29 +82,24 @@ func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest) (
 	lane := s.selectLane(&s.unaryCallCount)
 	result, err = backend.Await(ctx, lane.SubmitAppends, request, dcb.CodeOutcomeUnknown)
 	if missed := s.handleConflict(caller, request, err); missed != nil {
-		page, readError := backend.Await(ctx, lane.SubmitReads, missed, dcb.CodeUnavailable)
+		account := s.readBudget.OpenAccount(nil) // It never sends, so it cannot stall.
+		defer account.Close()
+		page, readError := backend.Await(ctx, account.BindLane(lane), missed, dcb.CodeUnavailable)
 		err = attachMissedEvents(err, page, readError)
 	}
 	return result, err
 }
 
-func (s *Server) readEvents(ctx context.Context, request *dcb.ReadRequest, deliver func(dcb.ReadPage) error) (err error) {
+// readEvents closes account when it returns, as subscribeToEvents does.
+func (s *Server) readEvents(ctx context.Context, account *readbudget.Account, request *dcb.ReadRequest, deliver func(dcb.ReadPage) error) (err error) {
+	defer account.Close()
 	defer s.metrics.reads.observeSince(time.Now(), &err)
 	if err := s.admitRequest(getCaller(ctx), RightRead, request); err != nil {
 		return err
 	}
-	pages := s.pageReader.IteratePages(*request, func(pageRequest *dcb.ReadRequest) (dcb.ReadPage, error) {
-		return backend.Await(ctx, s.selectLane(&s.unaryCallCount).SubmitReads, pageRequest, dcb.CodeUnavailable)
-	})
-	for page, err := range pages {
-		if err == nil {
-			err = deliver(page)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return account.DeliverPages(*request, func(pageRequest *dcb.ReadRequest) (dcb.ReadPage, error) {
+		return backend.Await(ctx, account.BindLane(s.selectLane(&s.unaryCallCount)), pageRequest, dcb.CodeUnavailable)
+	}, deliver)
 }
 
 func (s *Server) countEvents(ctx context.Context, request *dcb.CountRequest) (result dcb.CountResult, err error) {
@@ -114,7 +110,8 @@ func (s *Server) countEvents(ctx context.Context, request *dcb.CountRequest) (re
 	return backend.Await(ctx, s.selectLane(&s.unaryCallCount).SubmitCounts, request, dcb.CodeUnavailable)
 }
 
-func (s *Server) subscribeToEvents(ctx context.Context, request dcb.SubscribeRequest, deliver func(dcb.Update) error) error {
+func (s *Server) subscribeToEvents(ctx context.Context, account *readbudget.Account, request dcb.SubscribeRequest, deliver func(dcb.Update) error) error {
+	defer account.Close()
 	if err := s.admitRequest(getCaller(ctx), RightRead, &request); err != nil {
 		return err
 	}
@@ -123,7 +120,7 @@ func (s *Server) subscribeToEvents(ctx context.Context, request dcb.SubscribeReq
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.lifetime, cancel)()
-	err := s.hub.Subscribe(ctx, request, deliver)
+	err := s.hub.Subscribe(ctx, account, request, deliver)
 	if s.lifetime.Err() != nil {
 		return newShutdownError()
 	}

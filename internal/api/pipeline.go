@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/backend"
+	"github.com/wildgate/tagstore/internal/readbudget"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -21,10 +23,15 @@ const (
 	// maxInFlightCost bounds the calls of one stream whose results are unsent.
 	// At the bound the stream is not read, and flow control blocks the client.
 	// A call costs its size plus one of the amounts below, which allows at most
-	// 32,768 appends, or 2,048 calls that can return a page.
+	// 32,768 appends, or 2,048 calls that can return a page. A call whose small
+	// page is larger costs that instead, so one stream cannot use up the read budget.
 	maxInFlightCost = 64 << 20
 	plainCallCost   = 2 << 10
 	pageCallCost    = 32 << 10
+
+	// The field numbers of PipelineRequest.calls and PipelineCall.id.
+	callsFieldNumber  = 1
+	callIDFieldNumber = 1
 )
 
 // pipeline serves one Pipeline stream. One goroutine receives calls and submits
@@ -35,10 +42,13 @@ type pipeline struct {
 	stream   tagstorev1.EventStore_PipelineServer
 	caller   *Token
 	capacity *semaphore.Weighted
+	account  *readbudget.Account
 
 	// lane is chosen at the first call, so streams used only for discovery do not skew the spread.
-	lane backend.Backend
-	// The receiver collects admitted calls here.
+	lane        backend.Backend
+	submitReads func([]backend.ReadCall)
+	// The receiver decodes into message, and collects the admitted calls.
+	message tagstorev1.PipelineCall
 	appends []backend.AppendCall
 	reads   []backend.ReadCall
 	counts  []backend.CountCall
@@ -67,9 +77,10 @@ func (s *Server) servePipeline(stream tagstorev1.EventStore_PipelineServer) erro
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	p := &pipeline{
-		server: s, stream: stream, caller: getCaller(ctx),
+		server: s, stream: stream, caller: getCaller(ctx), account: s.openStreamAccount(ctx),
 		capacity: semaphore.NewWeighted(maxInFlightCost), sendSignal: make(chan struct{}, 1),
 	}
+	defer p.account.Close()
 	// Holding the whole capacity proves that all results were sent, and admits no further call.
 	drainAndEnd := func(cause error) {
 		_ = p.capacity.Acquire(ctx, maxInFlightCost) // Fails only if the stream has already ended.
@@ -84,57 +95,103 @@ func (s *Server) servePipeline(stream tagstorev1.EventStore_PipelineServer) erro
 	return nil
 }
 
+// receiveCalls decodes a batch call by call, so that the stream's capacity also
+// bounds what has been decoded.
 func (p *pipeline) receiveCalls(ctx context.Context) error {
+	var batch []byte
 	for {
-		batch, err := p.stream.Recv()
-		if err != nil {
+		if err := p.stream.RecvMsg(decoderFunc(func(encoded []byte) { batch = bytes.Clone(encoded) })); err != nil {
 			return err
 		}
 		if p.lane == nil {
 			p.lane = p.server.selectLane(&p.server.pipelineCount)
+			p.submitReads = p.account.BindLane(p.lane)
 		}
-		now := time.Now()
-		for _, message := range batch.Calls {
-			call := &pipelineCall{pipeline: p, cost: getCallCost(message), startTime: now}
-			call.result.Id = message.Id
-			if !p.capacity.TryAcquire(call.cost) {
-				p.submitCalls()
-				if err := p.capacity.Acquire(ctx, call.cost); err != nil {
-					return err
-				}
-			}
-			if err := p.admitCall(call, message); err != nil {
-				call.enqueueResult(err)
-			}
+		if err := p.startCalls(ctx, batch); err != nil {
+			return err
 		}
-		p.submitCalls()
+		batch = nil
 	}
 }
 
-func getCallCost(message *tagstorev1.PipelineCall) int64 {
-	if message.Read != nil || message.Append.GetReturnMissedEvents() {
-		return int64(message.SizeVT()) + pageCallCost
+func (p *pipeline) startCalls(ctx context.Context, batch []byte) error {
+	defer p.submitCalls()
+	for now := time.Now(); len(batch) > 0; {
+		number, encoded, malformed := consumeField(&batch)
+		if malformed != nil {
+			return status.Error(codes.InvalidArgument, malformed.Message)
+		}
+		if number != callsFieldNumber {
+			continue
+		}
+		call := &pipelineCall{pipeline: p, startTime: now}
+		decoded, err := p.decodeCall(call, encoded)
+		call.cost = int64(len(encoded) + decoded.getResultCost())
+		if !p.capacity.TryAcquire(call.cost) {
+			p.submitCalls()
+			if err := p.capacity.Acquire(ctx, call.cost); err != nil {
+				return err
+			}
+		}
+		if err == nil {
+			err = p.admitCall(call, decoded)
+		}
+		if err != nil {
+			call.enqueueResult(err)
+		}
 	}
-	return int64(message.SizeVT()) + plainCallCost
+	return nil
 }
 
-func (p *pipeline) admitCall(call *pipelineCall, message *tagstorev1.PipelineCall) (err error) {
-	metrics := p.server.metrics
+// decodedCall has one request, or none if decoding failed.
+type decodedCall struct {
+	append *dcb.AppendRequest
+	read   *dcb.ReadRequest
+	count  *dcb.CountRequest
+}
+
+func (d decodedCall) getResultCost() int {
+	switch {
+	case d.read != nil:
+		return max(pageCallCost, readbudget.GetSmallPageBytes(d.read.Query))
+	case d.append != nil && d.append.ReturnMissedEvents && d.append.Condition != nil:
+		return max(pageCallCost, readbudget.GetSmallPageBytes(d.append.Condition.FailIfEventsMatch))
+	default:
+		return plainCallCost
+	}
+}
+
+func (p *pipeline) decodeCall(call *pipelineCall, encoded []byte) (decoded decodedCall, err error) {
+	message, metrics := &p.message, p.server.metrics
+	defer message.Reset()
+	if err := decodeMessage(encoded, message); err != nil {
+		call.result.Id = findCallID(encoded)
+		return decoded, err
+	}
+	call.result.Id = message.Id
 	switch hasAppend, hasRead, hasCount := message.Append != nil, message.Read != nil, message.Count != nil; {
 	case hasAppend && !hasRead && !hasCount:
 		call.metrics = metrics.appends
-		if call.request, err = message.Append.ToDCB(); err != nil {
-			return err
-		}
-		return collectCall(p, &p.appends, RightAppend, call.request, call.finishAppend)
+		decoded.append, err = message.Append.ToDCB()
 	case hasRead && !hasAppend && !hasCount:
-		call.metrics = metrics.reads
-		return collectCall(p, &p.reads, RightRead, message.Read.ToDCB(), call.finishRead)
+		call.metrics, decoded.read = metrics.reads, message.Read.ToDCB()
 	case hasCount && !hasAppend && !hasRead:
-		call.metrics = metrics.counts
-		return collectCall(p, &p.counts, RightRead, message.Count.ToDCB(), call.finishCount)
+		call.metrics, decoded.count = metrics.counts, message.Count.ToDCB()
 	default:
-		return dcb.Errorf(dcb.CodeInvalidArgument, "call %d must have exactly one of append, read and count", message.Id)
+		err = dcb.Errorf(dcb.CodeInvalidArgument, "call %d must have exactly one of append, read and count", message.Id)
+	}
+	return decoded, err
+}
+
+func (p *pipeline) admitCall(call *pipelineCall, decoded decodedCall) error {
+	switch {
+	case decoded.append != nil:
+		call.request = decoded.append
+		return collectCall(p, &p.appends, RightAppend, decoded.append, call.finishAppend)
+	case decoded.read != nil:
+		return collectCall(p, &p.reads, RightRead, decoded.read, call.finishRead)
+	default:
+		return collectCall(p, &p.counts, RightRead, decoded.count, call.finishCount)
 	}
 }
 
@@ -151,7 +208,7 @@ func collectCall[Request interface{ Validate() error }, Result any](
 func (p *pipeline) submitCalls() {
 	if p.lane != nil {
 		flushCalls(&p.appends, p.lane.SubmitAppends)
-		flushCalls(&p.reads, p.lane.SubmitReads)
+		flushCalls(&p.reads, p.submitReads)
 		flushCalls(&p.counts, p.lane.SubmitCounts)
 	}
 }
@@ -170,7 +227,8 @@ func (c *pipelineCall) finishAppend(result dcb.AppendResult, err error) {
 		c.result.Append = tagstorev1.FromAppendResult(result)
 	} else if missed := p.server.handleConflict(p.caller, c.request, err); missed != nil {
 		// A lane's callback must not wait for that lane's input queue.
-		go p.lane.SubmitReads([]backend.ReadCall{{Request: missed, Done: func(page dcb.ReadPage, readError error) {
+		go p.submitReads([]backend.ReadCall{{Request: missed, Done: func(page dcb.ReadPage, readError error) {
+			c.page = &page
 			c.enqueueResult(attachMissedEvents(err, page, readError))
 		}}})
 		return
@@ -192,7 +250,7 @@ func (c *pipelineCall) finishCount(result dcb.CountResult, err error) {
 
 // enqueueResult queues the call for the sender. err is nil after a success.
 func (c *pipelineCall) enqueueResult(err error) {
-	c.err = err
+	c.err, c.request = err, nil
 	p := c.pipeline
 	p.mutex.Lock()
 	p.finished = append(p.finished, c)
@@ -224,7 +282,7 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 				heartbeat.Gateway, sentInfo = info, info
 			}
 			p.server.info.startRefresh()
-			err = p.stream.Send(heartbeat)
+			err = p.sendResponse(heartbeat)
 		case <-ctx.Done():
 			err = context.Cause(ctx)
 		}
@@ -250,11 +308,24 @@ func (p *pipeline) sendResults(calls []*pipelineCall) error {
 		if size < tagstorev1.MaxBatchBytes && i < len(calls)-1 {
 			continue
 		}
-		if err := p.stream.Send(&tagstorev1.PipelineResponse{Results: results}); err != nil {
+		if err := p.sendResponse(&tagstorev1.PipelineResponse{Results: results}); err != nil {
 			return err
+		}
+		for _, sent := range calls[i+1-len(results) : i+1] {
+			sent.releaseResult()
 		}
 		p.capacity.Release(cost)
 		results, size, cost = results[len(results):], 0, 0
 	}
 	return nil
+}
+
+func (p *pipeline) sendResponse(response *tagstorev1.PipelineResponse) error {
+	return p.account.Send(func() error { return p.stream.Send(response) })
+}
+
+// releaseResult frees the page of a sent call, while the sender still refers to the call.
+func (c *pipelineCall) releaseResult() {
+	c.pipeline.account.ReleasePage(c.page)
+	c.page, c.err, c.result.Read, c.result.Error = nil, nil, nil, nil
 }

@@ -11,13 +11,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/backend"
-	"github.com/wildgate/tagstore/internal/paging"
+	"github.com/wildgate/tagstore/internal/readbudget"
 	"github.com/wildgate/tagstore/internal/subscription"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -52,7 +53,7 @@ type Server struct {
 	authenticator authenticator
 	metrics       *metrics
 	hub           *subscription.Hub
-	pageReader    paging.Reader
+	readBudget    *readbudget.Budget
 	info          gatewayInfoCache
 	grpcServer    *grpc.Server
 	// grpcRights is keyed by full method name or by service name.
@@ -75,6 +76,7 @@ func New(config Config) *Server {
 		authenticator: newAuthenticator(config.Tokens),
 		metrics:       newMetrics(config.Registry),
 		hub:           subscription.NewHub(config.Lanes),
+		readBudget:    readbudget.New(),
 		mux:           http.NewServeMux(),
 		grpcRights: map[string]Right{
 			tagstorev1.EventStore_Append_FullMethodName:   RightAppend,
@@ -95,7 +97,12 @@ func New(config Config) *Server {
 }
 
 func (s *Server) buildGRPCOptions() []grpc.ServerOption {
-	options := []grpc.ServerOption{
+	security := insecure.NewCredentials()
+	if s.config.TLS != nil {
+		security = credentials.NewTLS(s.config.TLS)
+	}
+	return []grpc.ServerOption{
+		grpc.Creds(connectionCredentials{security}),
 		grpc.ForceServerCodecV2(tagstorev1.Codec{}),
 		grpc.MaxRecvMsgSize(tagstorev1.MaxMessageBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
@@ -107,10 +114,6 @@ func (s *Server) buildGRPCOptions() []grpc.ServerOption {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.InTapHandle(s.authorizeMethod),
 	}
-	if s.config.TLS != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(s.config.TLS)))
-	}
-	return options
 }
 
 // GRPCServer returns the gRPC server, for the caller to serve and stop.

@@ -10,6 +10,9 @@ import "github.com/wildgate/tagstore/dcb"
 type Call[Request, Result any] struct {
 	Request Request
 	Done    func(Result, error)
+	// MaxResultBytes, when not 0, is a strict bound on the events of a ReadCall's
+	// page. A page whose first event does not fit is empty and has HasMore set.
+	MaxResultBytes int
 }
 
 // The calls of a Backend.

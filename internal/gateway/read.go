@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -14,9 +13,13 @@ import (
 const (
 	// pageBytes ends a page after the event that reaches it.
 	pageBytes = 2 << 20
-	// maxConcurrentScans bounds the outstanding lookups of one read. Each may
-	// return one event of any size, so this bounds the read's memory.
-	maxConcurrentScans = 128
+	// minEventBytes is the least that an event counts toward pageBytes. It bounds
+	// the decoded size of a page of tiny events.
+	minEventBytes = 128
+	// maxConcurrentScans bounds the outstanding lookups of one read, which share
+	// the page's bytes. maxOversizedScans bounds those that may return one event of any size.
+	maxConcurrentScans = 1024
+	maxOversizedScans  = 4
 	// maxPageRounds bounds how often partial scans continue within one page.
 	maxPageRounds = 4
 )
@@ -28,6 +31,10 @@ type readItem struct {
 
 // readOperation builds one page. It runs all scans in rounds, each with a share
 // of the page's bytes. The page ends where the first unfinished scan stopped.
+//
+// A scan whose next event exceeds its share returns only that event's position.
+// Such oversized scans end the round, a few at a time and in read order, so that
+// the page fills before each of them has fetched a large event.
 type readOperation struct {
 	operation
 	call  backend.ReadCall
@@ -40,22 +47,24 @@ type readOperation struct {
 
 	events    []protocol.StoredEvent
 	byteCount int
+	maxBytes  int
 	// records, if set, makes the scans return whole appends, and receives them
 	// in place of the page.
 	records *[]protocol.StoredEvent
 
 	round int
-	// scanShare is the MaxBytes of each lookup of this round.
-	scanShare uint32
 	// queued holds this round's unsent scans, and partial the next round's.
 	queued, partial []*scan
+	// oversized holds the scans that are queued again at the end of this round.
+	oversized       []*scan
+	maxPendingScans int
 }
 
 func newReadOperation(hasher protocol.Hasher, call backend.ReadCall) *readOperation {
 	request := call.Request
 	queryItems := getQueryItems(request.Query)
 	r := &readOperation{call: call, items: make([]readItem, 0, len(queryItems))}
-	r.weight = operationBytes
+	r.weight, r.maxBytes = operationBytes, min(cmp.Or(call.MaxResultBytes, pageBytes), pageBytes)
 	names := fingerprinter{hasher: hasher}
 	for index, queryItem := range queryItems {
 		item := readItem{names.hashItem(queryItem), getItemAfter(request.After, request.ItemAfter, index)}
@@ -103,10 +112,7 @@ func (r *readOperation) handleHead(g *Gateway, head uint64) {
 	}
 	r.head = cmp.Or(request.Head, head)
 	r.after, r.through = request.After, r.getUpperBound()
-	lookup := protocol.Lookup{
-		Kind: protocol.LookupForward, Through: r.through, MinApplied: r.through,
-		MaxEvents: uint32(min(request.Limit, math.MaxUint32)),
-	}
+	lookup := protocol.Lookup{Kind: protocol.LookupForward, Through: r.through, MinApplied: r.through}
 	if request.Backwards {
 		lookup.Kind = protocol.LookupBackward
 	} else if r.records != nil {
@@ -132,16 +138,32 @@ func (r *readOperation) getUpperBound() uint64 {
 
 func (r *readOperation) startRound(g *Gateway) {
 	r.round++
-	r.scanShare = uint32((pageBytes-r.byteCount)/max(1, len(r.queued)) + 1)
+	share := uint32(max(1, (r.maxBytes-r.byteCount)/max(1, len(r.queued))))
+	r.maxPendingScans = maxConcurrentScans
+	maxEvents := uint64(share/minEventBytes + 1)
+	maxEvents = min(maxEvents, cmp.Or(r.call.Request.Limit, maxEvents))
+	for _, s := range r.queued {
+		s.request.MaxBytes, s.request.MaxEvents, s.request.StrictMaxBytes = share, uint32(maxEvents), r.records == nil
+	}
+	r.advance(g)
+}
+
+func (r *readOperation) startOversizedScans(g *Gateway) {
+	slices.SortStableFunc(r.oversized, func(a, b *scan) int {
+		if r.call.Request.Backwards {
+			return cmp.Compare(b.request.Through, a.request.Through)
+		}
+		return cmp.Compare(a.request.After, b.request.After)
+	})
+	r.queued, r.oversized, r.maxPendingScans = r.oversized, nil, maxOversizedScans
 	r.advance(g)
 }
 
 func (r *readOperation) advance(g *Gateway) {
-	for len(r.queued) > 0 && r.pendingScans < maxConcurrentScans {
+	for len(r.queued) > 0 && r.pendingScans < r.maxPendingScans {
 		s := r.queued[0]
 		r.queued = r.queued[1:]
 		s.request.After, s.request.Through = max(s.request.After, r.after), min(s.request.Through, r.through)
-		s.request.MaxBytes = r.scanShare
 		if s.request.After < s.request.Through {
 			g.startLookup(s)
 		}
@@ -149,8 +171,12 @@ func (r *readOperation) advance(g *Gateway) {
 	if r.pendingScans > 0 {
 		return
 	}
+	if len(r.oversized) > 0 {
+		r.startOversizedScans(g)
+		return
+	}
 	limit := r.call.Request.Limit
-	hasRoom := r.byteCount < pageBytes/2 && (limit == 0 || uint64(len(r.events)) < limit)
+	hasRoom := r.byteCount < r.maxBytes/2 && (limit == 0 || uint64(len(r.events)) < limit)
 	if len(r.partial) > 0 && hasRoom && r.round < maxPageRounds {
 		r.queued, r.partial = r.partial, nil
 		r.startRound(g)
@@ -178,14 +204,19 @@ func (r *readOperation) truncate(after, through uint64) {
 func (r *readOperation) handleScanResult(g *Gateway, s *scan, result *protocol.LookupResult) {
 	r.events = append(r.events, result.Events...)
 	for index := range result.Events {
-		r.byteCount += len(result.Events[index].Event)
+		r.byteCount += max(len(result.Events[index].Event), minEventBytes)
 	}
-	if r.byteCount > 4*pageBytes {
+	if r.byteCount > 2*r.maxBytes {
 		r.mergeEvents()
 	}
 	if result.Status == protocol.LookupPartial {
 		s.skipCovered(result)
-		r.partial = append(r.partial, s)
+		if s.request.StrictMaxBytes && len(result.Events) == 0 && r.call.MaxResultBytes == 0 {
+			s.request.StrictMaxBytes = false
+			r.oversized = append(r.oversized, s)
+		} else {
+			r.partial = append(r.partial, s)
+		}
 	}
 	r.advance(g)
 }
@@ -201,14 +232,14 @@ func (r *readOperation) mergeEvents() {
 	}
 	r.byteCount = 0
 	for index, event := range r.events {
-		if r.byteCount >= pageBytes {
+		if r.byteCount >= r.maxBytes {
 			r.truncate(event.Position-1, event.Position)
 		}
 		if event.Position <= r.after || event.Position > r.through {
 			r.events = slices.Delete(r.events, index, len(r.events))
 			return
 		}
-		r.byteCount += len(event.Event)
+		r.byteCount += max(len(event.Event), minEventBytes)
 	}
 }
 

@@ -19,6 +19,31 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 )
 
+// maxUncountedBytes is the size up to which decoding takes a few MiB at worst. In
+// a larger document, decoding stops at the first list or map that exceeds its limit.
+const maxUncountedBytes = 32 << 10
+
+var (
+	strictOptions   = json.RejectUnknownMembers(true)
+	countingOptions = json.JoinOptions(strictOptions, json.WithUnmarshalers(json.UnmarshalFromFunc(checkEntryCount)))
+)
+
+// checkEntryCount runs before each value, and leaves its decoding to the default.
+func checkEntryCount(decoder *jsontext.Decoder, _ any) error {
+	kind, count := decoder.StackIndex(decoder.StackDepth())
+	if kind == '{' {
+		count /= 2 // Names and values are counted separately.
+	}
+	// Every limit is a multiple of the smallest, and building the pointer allocates.
+	if count > 0 && count%dcb.MaxEventTags == 0 {
+		container := decoder.StackPointer().Parent()
+		if maxCount, ok := dcb.GetMaxEntries(container.LastToken()); ok && int(count) >= maxCount {
+			return dcb.NewTooManyEntriesError(formatPath(container), maxCount)
+		}
+	}
+	return errors.ErrUnsupported
+}
+
 // Decode parses one JSON document into destination. It accepts a byte order
 // mark, and leaves destination unchanged for empty input. The error has
 // dcb.CodeInvalidArgument and names the field.
@@ -27,9 +52,16 @@ func Decode(document []byte, destination any) error {
 	if len(bytes.TrimSpace(document)) == 0 {
 		return nil
 	}
-	err := json.Unmarshal(document, destination, json.RejectUnknownMembers(true))
+	options := strictOptions
+	if len(document) > maxUncountedBytes {
+		options = countingOptions
+	}
+	err := json.Unmarshal(document, destination, options)
 	if err == nil {
 		return nil
+	}
+	if refusal, ok := errors.AsType[*dcb.Error](err); ok {
+		return refusal
 	}
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		return dcb.Errorf(dcb.CodeInvalidArgument, "invalid JSON in %.200s at byte %d: %v", formatPath(syntax.JSONPointer), syntax.ByteOffset, syntax.Err)

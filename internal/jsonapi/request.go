@@ -24,6 +24,10 @@ func DecodeAppendRequest(document []byte) (*dcb.AppendRequest, error) {
 		IdempotencyKey: body.IdempotencyKey, ReturnMissedEvents: body.ReturnMissedEvents,
 	}
 	for i := range body.Events {
+		// Without whitespace between tokens, a reformatted resend has the same events.
+		if data := &body.Events[i].Data; *data != nil {
+			_ = data.Compact() // Decode has validated it.
+		}
 		var err error
 		if request.Events[i], err = body.Events[i].ToDCB(); err != nil {
 			return nil, dcb.Errorf(dcb.CodeInvalidArgument, "events[%d]: %v", i, err)

@@ -20,7 +20,22 @@ const (
 	maxRangesAhead = 6
 	// maxReadsAhead bounds the reads of one Reader that do so; others are sequential.
 	maxReadsAhead = 8
+	// MaxPagesAhead bounds the pages that all reads of one Reader have requested in advance.
+	MaxPagesAhead = maxRangesAhead * maxReadsAhead
+	// sparsePageBytes, a third of a full page, is the size up to which the next range is twice as long.
+	sparsePageBytes = 700 << 10
+	// EventOverheadBytes is the memory of a decoded event besides dcb.Event.GetSize.
+	EventOverheadBytes = 128
 )
+
+// EstimateMemory returns the approximate bytes that events occupy.
+func EstimateMemory(events []dcb.SequencedEvent) int {
+	size := len(events) * EventOverheadBytes
+	for index := range events {
+		size += events[index].GetSize()
+	}
+	return size
+}
 
 // ReadPageFunc reads one page. It must be safe for concurrent use, and may retain its argument.
 type ReadPageFunc func(*dcb.ReadRequest) (dcb.ReadPage, error)
@@ -50,7 +65,7 @@ func (r *Reader) IteratePages(request dcb.ReadRequest, readPage ReadPageFunc) it
 				continue
 			}
 			ahead := readAhead{request: remaining, readPage: readPage, last: last}
-			ahead.fitSpan(fullSpan, len(page.Events))
+			ahead.fitSpan(fullSpan)
 			ahead.yieldPages(yield, r.releaseSlot)
 			return
 		}
@@ -76,8 +91,6 @@ type readAhead struct {
 	pending  []*rangeRead
 	// span is the number of positions in the next range.
 	span uint64
-	// fullEventCount is the event count of the latest page that was full.
-	fullEventCount int
 }
 
 // rangeRead is the first page of a range. page and err are set once finished is closed.
@@ -123,10 +136,10 @@ func (a *readAhead) takePage() (dcb.ReadPage, error) {
 	span := page.Position - oldest.request.After
 	if page.HasMore {
 		a.pending[0] = a.startRange(oldest.request.ContinueAfter(&page))
-		a.fitSpan(span, len(page.Events))
+		a.fitSpan(span)
 		return page, nil
 	}
-	if len(page.Events) <= a.fullEventCount/3 {
+	if EstimateMemory(page.Events) <= sparsePageBytes {
 		a.span = max(a.span, 2*span)
 	}
 	a.pending = slices.Delete(a.pending, 0, 1)
@@ -135,6 +148,6 @@ func (a *readAhead) takePage() (dcb.ReadPage, error) {
 }
 
 // fitSpan leaves a margin below a full page, since an overflowing range needs a second, sequential request.
-func (a *readAhead) fitSpan(fullSpan uint64, fullEventCount int) {
-	a.span, a.fullEventCount = max(fullSpan-fullSpan/4, 1), fullEventCount
+func (a *readAhead) fitSpan(fullSpan uint64) {
+	a.span = max(fullSpan-fullSpan/4, 1)
 }

@@ -78,6 +78,9 @@ type Lookup struct {
 	MaxEvents uint32
 	// MaxBytes stops a read after the event that reaches it.
 	MaxBytes uint32
+	// StrictMaxBytes stops LookupForward and LookupBackward before the event that
+	// would exceed MaxBytes instead, even if the lookup then makes no progress.
+	StrictMaxBytes bool
 	// MaxPostings, when not 0, applies to an item with several tags: if
 	// Tags[0] has more postings in the range, the answer is LookupTooCommon.
 	MaxPostings uint32

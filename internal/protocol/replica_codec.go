@@ -33,6 +33,7 @@ func (l *Lookup) Code(c *Codec) {
 	c.Position(&l.MinApplied)
 	CodeUint(c, &l.MaxEvents)
 	CodeUint(c, &l.MaxBytes)
+	c.Bool(&l.StrictMaxBytes)
 	CodeUint(c, &l.MaxPostings)
 }
 

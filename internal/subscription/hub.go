@@ -19,7 +19,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/backend"
-	"github.com/wildgate/tagstore/internal/paging"
+	"github.com/wildgate/tagstore/internal/readbudget"
 )
 
 const (
@@ -38,9 +38,8 @@ const (
 // Hub serves subscriptions from gateway lanes. It is safe for concurrent use,
 // and runs goroutines only while it has caught-up subscribers.
 type Hub struct {
-	lanes      []backend.Backend
-	pageReader paging.Reader
-	callSlots  *semaphore.Weighted
+	lanes     []backend.Backend
+	callSlots *semaphore.Weighted
 
 	mutex sync.Mutex
 	// tail is nil when no subscriber is caught up.
@@ -53,13 +52,14 @@ func NewHub(lanes []backend.Backend) *Hub {
 }
 
 // Subscribe calls deliver with consecutive updates until ctx ends or an error
-// occurs. deliver may block, and must not modify the events.
-func (h *Hub) Subscribe(ctx context.Context, request dcb.SubscribeRequest, deliver func(dcb.Update) error) error {
+// occurs. deliver may block, and must not modify the events. The subscriber's own
+// reads are charged to account.
+func (h *Hub) Subscribe(ctx context.Context, account *readbudget.Account, request dcb.SubscribeRequest, deliver func(dcb.Update) error) error {
 	if err := request.Validate(); err != nil {
 		return err
 	}
 	s := &subscriber{
-		hub: h, query: request.Query, cursor: request.After,
+		hub: h, account: account, query: request.Query, cursor: request.After,
 		deliver: deliver, signal: make(chan struct{}, 1),
 	}
 	head, err := callWithRetries(ctx, h, h.selectLane().SubmitCounts, &dcb.CountRequest{})

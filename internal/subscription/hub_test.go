@@ -15,16 +15,18 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/api/apitest"
 	"github.com/wildgate/tagstore/internal/backend"
+	"github.com/wildgate/tagstore/internal/readbudget"
 	"github.com/wildgate/tagstore/internal/subscription"
 )
 
 // fixture runs a hub on a virtual clock.
 type fixture struct {
-	t     *testing.T
-	ctx   context.Context
-	store apitest.Store
-	lane  *apitest.Lane
-	hub   *subscription.Hub
+	budget *readbudget.Budget
+	t      *testing.T
+	ctx    context.Context
+	store  apitest.Store
+	lane   *apitest.Lane
+	hub    *subscription.Hub
 	// mutex guards the recorders.
 	mutex     sync.Mutex
 	recorders []*recorder
@@ -42,7 +44,7 @@ func runScenario(t *testing.T, scenario func(*fixture)) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer time.Sleep(time.Hour) // Lets all goroutines observe the cancellation.
 		defer cancel()
-		f := &fixture{t: t, ctx: ctx}
+		f := &fixture{t: t, ctx: ctx, budget: readbudget.New()}
 		f.lane = f.store.NewLane()
 		f.hub = subscription.NewHub([]backend.Backend{f.lane})
 		scenario(f)
@@ -55,7 +57,9 @@ func (f *fixture) startSubscriber(request dcb.SubscribeRequest, deliveryDelay ti
 	r := &recorder{request: request}
 	f.recorders = append(f.recorders, r)
 	go func() {
-		err := f.hub.Subscribe(f.ctx, request, func(update dcb.Update) error {
+		account := f.budget.OpenAccount(func() {})
+		defer account.Close()
+		err := f.hub.Subscribe(f.ctx, account, request, func(update dcb.Update) error {
 			time.Sleep(deliveryDelay)
 			f.mutex.Lock()
 			defer f.mutex.Unlock()

@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/readbudget"
 )
 
 // subscriber is one subscription. Its methods run on the goroutine of Hub.Subscribe.
 type subscriber struct {
 	hub     *Hub
+	account *readbudget.Account
 	query   dcb.Query
 	deliver func(dcb.Update) error
 	// cursor: every matching event up to it was delivered, and none after it.
@@ -44,17 +46,11 @@ func (s *subscriber) readUpTo(ctx context.Context, head uint64) error {
 		return nil
 	}
 	readPage := func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
-		return callWithRetries(ctx, s.hub, s.hub.selectLane().SubmitReads, request)
+		return callWithRetries(ctx, s.hub, s.account.BindLane(s.hub.selectLane()), request)
 	}
-	for page, err := range s.hub.pageReader.IteratePages(dcb.ReadRequest{Query: s.query, After: s.cursor, Head: head}, readPage) {
-		if err != nil {
-			return err
-		}
-		if err := s.deliverUpdate(dcb.Update{Events: page.Events, Position: page.Position}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return s.account.DeliverPages(dcb.ReadRequest{Query: s.query, After: s.cursor, Head: head}, readPage, func(page dcb.ReadPage) error {
+		return s.deliverUpdate(dcb.Update{Events: page.Events, Position: page.Position})
+	})
 }
 
 // followHead delivers live events. After each detachment the subscriber reads

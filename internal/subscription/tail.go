@@ -19,8 +19,6 @@ const (
 	// maxQueueLength bounds one queue, and maxUpdateBytes one delivery from it.
 	maxQueueLength = 1 << 15
 	maxUpdateBytes = 1 << 20
-	// eventOverheadBytes is added to dcb.Event.GetSize in these bounds.
-	eventOverheadBytes = 128
 	// maxTailLag is the distance to the head, in positions, at which the tail restarts there.
 	maxTailLag = 1 << 19
 )
@@ -83,7 +81,7 @@ func (t *tail) publishPage(page dcb.ReadPage) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for i := range page.Events {
-		t.readBytes += page.Events[i].GetSize() + eventOverheadBytes
+		t.readBytes += page.Events[i].GetSize() + paging.EventOverheadBytes
 		t.index.visitMatches(&page.Events[i], t.enqueueEvent)
 	}
 	t.position, t.isFailing = page.Position, false
@@ -165,7 +163,7 @@ func (t *tail) takeQueue(s *subscriber) (events []*dcb.SequencedEvent, position 
 			s.sendSignal()
 			return events, event.Position - 1, true
 		}
-		size += event.GetSize() + eventOverheadBytes
+		size += event.GetSize() + paging.EventOverheadBytes
 	}
 	events, s.queue = s.queue, nil
 	return events, t.position, t.index.keys[s] != nil

@@ -1,0 +1,199 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+// An empty list element takes 2 bytes on the wire and up to 200 in memory. The
+// elements of a large message are therefore counted before it is decoded.
+
+const (
+	// maxUncountedBytes is the size up to which decoding takes a few MiB at worst.
+	maxUncountedBytes = 32 << 10
+	// maxMessageWeight bounds all fields of a message together, at about 16 bytes
+	// of memory per unit. The largest valid append weighs 2.1 million.
+	maxMessageWeight = 3 << 20
+	submessageWeight = 16
+)
+
+// generatedMessage is a message of package tagstorev1.
+type generatedMessage interface {
+	proto.Message
+	UnmarshalVT([]byte) error
+}
+
+// decodeMessage returns a dcb.CodeInvalidArgument error for a malformed message or too many elements.
+func decodeMessage(encoded []byte, message generatedMessage) error {
+	if len(encoded) > maxUncountedBytes {
+		weight := 0
+		if err := getSchema(message.ProtoReflect().Descriptor()).checkCounts(encoded, &weight); err != nil {
+			return err
+		}
+	}
+	if err := message.UnmarshalVT(encoded); err != nil {
+		return newMalformedError(err)
+	}
+	return nil
+}
+
+func newMalformedError(cause error) *dcb.Error {
+	return dcb.Errorf(dcb.CodeInvalidArgument, "encoding is not valid protobuf: %v", cause)
+}
+
+// schema describes the fields of a message by field number. No request type is recursive.
+type schema []fieldSchema
+
+type fieldSchema struct {
+	name             string
+	maxCount, weight int
+	isList, isPacked bool
+	fields           schema
+}
+
+// schemas caches a schema per protoreflect.MessageDescriptor.
+var schemas sync.Map
+
+func getSchema(descriptor protoreflect.MessageDescriptor) schema {
+	if cached, ok := schemas.Load(descriptor); ok {
+		return cached.(schema)
+	}
+	var built schema
+	for index := range descriptor.Fields().Len() {
+		field := descriptor.Fields().Get(index)
+		described := fieldSchema{name: field.JSONName(), maxCount: maxMessageWeight, weight: 1, isList: field.IsList(), isPacked: field.IsPacked()}
+		if maxCount, ok := dcb.GetMaxEntries(described.name); ok && descriptor.ParentFile() == tagstorev1.File_tagstore_v1_event_store_proto {
+			described.maxCount = maxCount
+		}
+		if field.Message() != nil && !field.IsMap() {
+			described.fields, described.weight = getSchema(field.Message()), submessageWeight
+		}
+		built = append(built, make(schema, max(0, int(field.Number())+1-len(built)))...)
+		built[field.Number()] = described
+	}
+	schemas.Store(descriptor, built)
+	return built
+}
+
+// checkCounts adds the weight of encoded to weight.
+func (s schema) checkCounts(encoded []byte, weight *int) *dcb.Error {
+	counts := append(make([]int, 0, 16), make([]int, len(s))...)
+	for len(encoded) > 0 {
+		number, content, err := consumeField(&encoded)
+		if err != nil {
+			return err
+		}
+		if int(number) >= len(s) || s[number].name == "" {
+			continue
+		}
+		field := &s[number]
+		counts[number]++
+		*weight += field.weight
+		if field.isPacked {
+			*weight += len(content)
+		}
+		if counts[number] > field.maxCount {
+			return dcb.NewTooManyEntriesError(field.name, field.maxCount)
+		}
+		if *weight > maxMessageWeight {
+			return dcb.Errorf(dcb.CodeInvalidArgument, "%s: the message has more entries than any valid request", field.name)
+		}
+		if field.fields == nil {
+			continue
+		}
+		if err := field.fields.checkCounts(content, weight); err != nil {
+			err.Message = field.formatPath(counts[number]-1) + "." + err.Message
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *fieldSchema) formatPath(index int) string {
+	if f.isList {
+		return fmt.Sprintf("%s[%d]", f.name, index)
+	}
+	return f.name
+}
+
+// consumeField removes the first field from encoded, and returns its value without a length prefix.
+func consumeField(encoded *[]byte) (number protowire.Number, content []byte, err *dcb.Error) {
+	number, wireType, tagLength := protowire.ConsumeTag(*encoded)
+	if tagLength < 0 {
+		return 0, nil, newMalformedError(protowire.ParseError(tagLength))
+	}
+	content = (*encoded)[tagLength:]
+	length := protowire.ConsumeFieldValue(number, wireType, content)
+	if length < 0 {
+		return 0, nil, newMalformedError(protowire.ParseError(length))
+	}
+	content, *encoded = content[:length], content[length:]
+	if wireType == protowire.BytesType {
+		content, _ = protowire.ConsumeBytes(content)
+	}
+	return number, content, nil
+}
+
+// decoderFunc receives the bytes of a message from tagstorev1.Codec, and must not retain them.
+type decoderFunc func(encoded []byte)
+
+func (f decoderFunc) UnmarshalVT(encoded []byte) error {
+	f(encoded)
+	return nil
+}
+
+// receiveMessage keeps decoding errors from the codec, where gRPC would turn them into INTERNAL.
+func receiveMessage(receive func(any) error, message any) error {
+	generated, ok := message.(generatedMessage)
+	if !ok {
+		return receive(message)
+	}
+	var decodeError error
+	if err := receive(decoderFunc(func(encoded []byte) { decodeError = decodeMessage(encoded, generated) })); err != nil {
+		return err
+	}
+	return tagstorev1.ToGRPCError(decodeError)
+}
+
+type checkedStream struct{ grpc.ServerStream }
+
+func (s checkedStream) RecvMsg(message any) error {
+	return receiveMessage(s.ServerStream.RecvMsg, message)
+}
+
+// addCountChecks returns a copy of service whose requests are decoded by decodeMessage.
+func addCountChecks(service grpc.ServiceDesc) *grpc.ServiceDesc {
+	service.Methods, service.Streams = slices.Clone(service.Methods), slices.Clone(service.Streams)
+	for index, method := range service.Methods {
+		service.Methods[index].Handler = func(server any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+			return method.Handler(server, ctx, func(message any) error { return receiveMessage(receive, message) }, interceptor)
+		}
+	}
+	for index, method := range service.Streams {
+		service.Streams[index].Handler = func(server any, stream grpc.ServerStream) error {
+			return method.Handler(server, checkedStream{stream})
+		}
+	}
+	return &service
+}
+
+// findCallID returns the ID of an encoded PipelineCall that decodeMessage refused, or 0.
+func findCallID(encoded []byte) uint64 {
+	for {
+		number, content, err := consumeField(&encoded)
+		if err != nil || number == callIDFieldNumber {
+			id, _ := protowire.ConsumeVarint(content)
+			return id
+		}
+	}
+}
