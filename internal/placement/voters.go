@@ -61,6 +61,9 @@ func listVoterCandidates(m *protocol.ClusterMap) []voterCandidate {
 		switch {
 		case candidate.membership == membershipNone && !isEligible(node, protocol.RoleSequencer):
 			continue
+		case candidate.membership == membershipLearner && node.Dead:
+			// It is never promoted, so the voter that it replaces could never leave.
+			continue
 		case isRetiring(node, protocol.RoleSequencer):
 			candidate.health = healthRetiring
 		case node.Dead:
