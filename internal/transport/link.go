@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/protocol"
@@ -12,7 +13,6 @@ import (
 const (
 	// maxQueuedBytes bounds a link's queue. Further messages are dropped.
 	maxQueuedBytes = 32 << 20
-	dialTimeout    = time.Second
 	// The delay after a failed dial doubles from minRedialDelay to maxRedialDelay.
 	minRedialDelay = 10 * time.Millisecond
 	maxRedialDelay = 160 * time.Millisecond
@@ -48,6 +48,10 @@ type outboundConnection struct {
 	// ctx ends when the connection is dead. Cancelling it closes the socket.
 	ctx    context.Context
 	cancel context.CancelFunc
+
+	mutex sync.Mutex // guards awaitsKeepalive and the read deadline
+	// awaitsKeepalive is set from a write until the next keepalive.
+	awaitsKeepalive bool
 }
 
 func (l *link) run() {
@@ -109,6 +113,7 @@ func (l *link) sendMessages(pending []envelope) {
 	for len(pending) > 0 && l.ensureConnection() {
 		var messageCount int
 		l.buffer, messageCount = encodeFrame(l.buffer, l.transport.clusterID.Load(), pending)
+		l.connection.setAwaitsKeepalive(true)
 		_ = l.connection.SetWriteDeadline(time.Now().Add(writeTimeout)) // Write reports a closed socket.
 		if _, err := l.connection.Write(l.buffer); err != nil {
 			l.disconnect()
@@ -146,8 +151,9 @@ func (l *link) connect() error {
 	if err != nil {
 		return err
 	}
-	dialer := net.Dialer{Timeout: dialTimeout}
-	socket, err := dialer.DialContext(t.ctx, "tcp", string(l.peer))
+	socket, err := dialWithOverlap(t.ctx, func(ctx context.Context) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", string(l.peer))
+	})
 	if err != nil {
 		return err
 	}
@@ -177,9 +183,23 @@ func (l *link) disconnect() {
 func (c *outboundConnection) watchKeepalives() {
 	defer c.cancel()
 	var buffer [16]byte
-	for c.SetReadDeadline(time.Now().Add(keepaliveTimeout)) == nil {
+	for {
 		if _, err := c.Read(buffer[:]); err != nil {
 			return
 		}
+		c.setAwaitsKeepalive(false)
 	}
+}
+
+func (c *outboundConnection) setAwaitsKeepalive(awaitsKeepalive bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.awaitsKeepalive == awaitsKeepalive {
+		return
+	}
+	var deadline time.Time
+	if c.awaitsKeepalive = awaitsKeepalive; awaitsKeepalive {
+		deadline = time.Now().Add(keepaliveTimeout)
+	}
+	_ = c.SetReadDeadline(deadline) // Read reports a closed socket.
 }

@@ -39,8 +39,10 @@ func (t *Transport) serveConnection(socket net.Conn) {
 	}
 	peer, err := t.exchangeHello(connection)
 	if err == nil {
-		t.goroutines.Go(func() { t.sendKeepalives(connection) })
-		err = t.receiveFrames(bufio.NewReaderSize(connection, readBufferBytes), peer)
+		reader := notifyingReader{Reader: connection, received: make(chan struct{}, 1)}
+		t.goroutines.Go(func() { t.sendKeepalives(connection, reader.received) })
+		defer close(reader.received)
+		err = t.receiveFrames(bufio.NewReaderSize(reader, readBufferBytes), peer)
 	}
 	// A peer that stops or restarts is reported by membership, not here.
 	if _, isSocketError := errors.AsType[*net.OpError](err); !isSocketError && !errors.Is(err, io.EOF) {
@@ -48,10 +50,26 @@ func (t *Transport) serveConnection(socket net.Conn) {
 	}
 }
 
-// sendKeepalives also makes TCP detect a sender that vanished, which ends receiveFrames.
-func (t *Transport) sendKeepalives(connection net.Conn) {
-	for t.sleep(keepaliveInterval) {
-		if _, err := connection.Write([]byte{0}); err != nil {
+// notifyingReader signals received after each read.
+type notifyingReader struct {
+	io.Reader
+	received chan struct{}
+}
+
+func (r notifyingReader) Read(buffer []byte) (int, error) {
+	byteCount, err := r.Reader.Read(buffer)
+	select {
+	case r.received <- struct{}{}:
+	default:
+	}
+	return byteCount, err
+}
+
+// sendKeepalives answers received data, so an idle connection costs nothing.
+// TCP's own keepalive detects a sender that vanished.
+func (t *Transport) sendKeepalives(connection net.Conn, received <-chan struct{}) {
+	for range received {
+		if _, err := connection.Write([]byte{0}); err != nil || !t.sleep(keepaliveInterval) {
 			return
 		}
 	}

@@ -26,9 +26,9 @@ import (
 const (
 	// handshakeTimeout bounds the TLS and protocol handshakes.
 	handshakeTimeout = 3 * time.Second
-	// The receiving end writes one byte per keepaliveInterval. The sending end
-	// closes a connection on which none arrives for keepaliveTimeout, instead
-	// of waiting through TCP's exponential retransmission backoff.
+	// While data arrives, the receiving end writes one byte per keepaliveInterval.
+	// The sending end closes a connection if none arrives within keepaliveTimeout
+	// of a write, instead of waiting through TCP's exponential retransmission backoff.
 	keepaliveInterval = 500 * time.Millisecond
 	keepaliveTimeout  = 2 * time.Second
 	// idleTimeout closes a link that has had nothing to send.
