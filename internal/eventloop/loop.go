@@ -82,6 +82,7 @@ func (l *Loop) Stop() {
 func (l *Loop) requestStop() {
 	if !l.stopping.Swap(true) {
 		close(l.stopped)
+		l.Post(func() {}) // The loop may be idle.
 	}
 }
 
@@ -89,14 +90,26 @@ func (l *Loop) run() {
 	ticker := time.NewTicker(machine.TickInterval)
 	defer ticker.Stop()
 	var steps []step
+	interval := machine.TickInterval
 	for !l.stopping.Load() {
 		steps = l.inbox.swap(steps)
 		l.runSteps(steps)
+		if next := l.getTickInterval(); next != interval {
+			interval = next
+			ticker.Reset(interval)
+		}
 		select {
 		case <-l.inbox.wakeup:
 		case <-ticker.C:
 		}
 	}
+}
+
+func (l *Loop) getTickInterval() time.Duration {
+	if idler, isIdler := l.machine.(machine.Idler); isIdler && !l.stopping.Load() {
+		return min(max(idler.GetIdleDuration(), machine.TickInterval), machine.MaxIdleDuration)
+	}
+	return machine.TickInterval
 }
 
 func (l *Loop) runSteps(steps []step) {

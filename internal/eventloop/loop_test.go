@@ -57,6 +57,30 @@ func TestFlushRunsOnTicksAndWithinBacklog(t *testing.T) {
 	})
 }
 
+type idleMachine struct {
+	recordingMachine
+	idleDuration time.Duration
+}
+
+func (m *idleMachine) GetIdleDuration() time.Duration { return m.idleDuration }
+
+func TestIdleMachineSkipsTicksUntilItHasWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, idler := New(Config{}), &idleMachine{idleDuration: time.Hour}
+		loop.Start(idler)
+		time.Sleep(5 * machine.MaxIdleDuration / 2)
+		idleFlushCount, err := Call(t.Context(), loop, func() int {
+			idler.idleDuration = 0
+			return idler.flushCount
+		})
+		time.Sleep(10 * machine.TickInterval)
+		loop.Stop()
+		require.NoError(t, err)
+		require.Equal(t, 3, idleFlushCount)
+		require.GreaterOrEqual(t, idler.flushCount, idleFlushCount+10)
+	})
+}
+
 func TestStopWaitsForBackgroundWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		loop := New(Config{})

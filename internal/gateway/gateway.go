@@ -131,6 +131,14 @@ func (g *Gateway) Flush() {
 	g.flushPeers()
 }
 
+// GetIdleDuration implements machine.Idler.
+func (g *Gateway) GetIdleDuration() time.Duration {
+	if g.session.lease != 0 || len(g.prepares.batches) > 0 || !g.appendQuota.isIdle() || !g.readQuota.isIdle() {
+		return 0
+	}
+	return expiryInterval
+}
+
 // Status is a snapshot of a gateway lane.
 type Status struct {
 	// Ready is true once the lane knows the cluster map.

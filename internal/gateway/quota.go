@@ -36,6 +36,9 @@ type quota struct {
 // operations cannot starve a large one, and a refusal needs no encoding.
 func (q *quota) isExhausted() bool { return q.used.Load() >= quotaBytes-q.withheld.Load() }
 
+// isIdle reports whether no operation is unfinished and the limit is at its maximum.
+func (q *quota) isIdle() bool { return q.used.Load() == 0 && q.withheld.Load() == 0 }
+
 func (q *quota) recordSuccess(latency time.Duration) {
 	if latency > maxQueueDelay {
 		q.slowCount++

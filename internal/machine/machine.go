@@ -10,8 +10,11 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
-// TickInterval is the longest time between two calls of Machine.Flush.
+// TickInterval is the longest time between two calls of Machine.Flush, unless the machine is idle.
 const TickInterval = 10 * time.Millisecond
+
+// MaxIdleDuration is the longest time between two flushes of an idle machine.
+const MaxIdleDuration = time.Second
 
 // Machine is a state machine with a single owner. It starts no goroutines,
 // reads no clock, and never lets map iteration order affect its output.
@@ -22,6 +25,13 @@ type Machine interface {
 	// Flush runs after each group of steps and completions, and at least every
 	// TickInterval. It sends accumulated batches and handles timeouts.
 	Flush()
+}
+
+// Idler is optionally implemented by a Machine, to save the wakeups of ticks that it does not need.
+type Idler interface {
+	// GetIdleDuration is called after Flush. It returns for how long the
+	// machine needs no further Flush, unless a step occurs.
+	GetIdleDuration() time.Duration
 }
 
 // Environment supplies time, randomness, the network and concurrency. Only

@@ -103,6 +103,10 @@ func (a *Agent) Step(from protocol.Address, message protocol.Message) {
 		a.handleMapUpdate(from, message)
 	case *protocol.Heartbeat:
 		a.relayHeartbeat(from.Node, message)
+	case *protocol.ProgressReport:
+		a.relay.progress[a.config.Info.ID] = *message
+		// The leader has a bounded number of direct peers, so these need not wait.
+		a.upstream.urgent = a.upstream.urgent || a.upstream.address.Actor == protocol.ActorSequencer
 	}
 }
 
@@ -114,6 +118,14 @@ func (a *Agent) Flush() {
 		a.flushDiscovery()
 		a.flushHeartbeat()
 	}
+}
+
+// GetIdleDuration implements machine.Idler.
+func (a *Agent) GetIdleDuration() time.Duration {
+	if a.upstream.urgent || a.initialization != nil || len(a.drains) > 0 {
+		return 0
+	}
+	return min(a.discovery.dueAt, a.upstream.sentAt+placement.HeartbeatInterval) - a.env.Now()
 }
 
 func (a *Agent) handleFoundReply(from protocol.NodeID, clusterID uint64) {

@@ -16,6 +16,9 @@ const (
 	maxDiscoveryInterval = time.Second
 	// maxDownProbeCount bounds the down nodes that the leader's agent contacts per round.
 	maxDownProbeCount = 16
+	// maxSeedClientCount is the expected number of members that contact their
+	// seeds per round during an election. A seed is often a voter.
+	maxSeedClientCount = 64
 )
 
 // discovery is the state of the exchange of advertisements.
@@ -94,7 +97,11 @@ func (a *Agent) chooseDiscoveryTargets() []protocol.NodeID {
 		return a.config.Seeds
 	case !a.isUpstreamResponsive():
 		nodes := a.clusterMap.Nodes
-		return append(slices.Clone(a.config.Seeds), nodes[a.env.Random().IntN(len(nodes))].ID)
+		targets := []protocol.NodeID{nodes[a.env.Random().IntN(len(nodes))].ID}
+		if len(nodes) <= maxSeedClientCount || a.env.Random().IntN(len(nodes)) < maxSeedClientCount {
+			return slices.Concat(a.config.Seeds, targets)
+		}
+		return targets
 	case a.leader == a.config.Info.ID:
 		return append(a.chooseDownNodes(), a.config.Seeds...)
 	default:

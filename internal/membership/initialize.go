@@ -16,6 +16,8 @@ const (
 	initializeTimeout = time.Minute
 	// initializeRetryInterval is the time between resends of Discover and Found.
 	initializeRetryInterval = 100 * time.Millisecond
+	// retryDelayPerPeer extends that interval in a large cluster, which bounds the message rate.
+	retryDelayPerPeer = 300 * time.Microsecond
 	// peerReplyTimeout is how long a known node that is not needed for the
 	// expected count may take to report an existing cluster.
 	peerReplyTimeout = 2 * time.Second
@@ -94,7 +96,7 @@ func (a *Agent) flushInitialization() {
 	case now-call.startedAt >= initializeTimeout:
 		a.finishInitialization(0, call.describeTimeout())
 	case now >= call.resendAt && !a.awaitingSequencer:
-		call.resendAt = now + initializeRetryInterval
+		call.resendAt = now + max(initializeRetryInterval, time.Duration(len(a.discovery.peers))*retryDelayPerPeer)
 		if call.initialMap == nil {
 			a.discoverFounders()
 		} else {

@@ -16,10 +16,16 @@ type relay struct {
 	// batch has a key for each node heard since the agent's previous heartbeat.
 	// The value is that node's registration, or nil.
 	batch map[protocol.NodeID]*protocol.Register
+	// progress holds the reports received since then, the agent's own too.
+	progress map[protocol.NodeID]protocol.ProgressReport
 }
 
 func newRelay(env machine.Environment) relay {
-	return relay{publisher: placement.NewPublisher(env), batch: map[protocol.NodeID]*protocol.Register{}}
+	return relay{
+		publisher: placement.NewPublisher(env),
+		batch:     map[protocol.NodeID]*protocol.Register{},
+		progress:  map[protocol.NodeID]protocol.ProgressReport{},
+	}
 }
 
 // relayHeartbeat answers only while the leader itself answers this agent. The
@@ -34,6 +40,11 @@ func (a *Agent) relayHeartbeat(from protocol.NodeID, heartbeat *protocol.Heartbe
 			a.relay.batch[from], a.upstream.urgent = registration, true
 		}
 	}
+	for _, progress := range heartbeat.Progress {
+		if progress.Node == from {
+			a.relay.progress[from] = progress.Report
+		}
+	}
 	a.relay.publisher.AnswerHeartbeat(from, heartbeat.MapVersion)
 }
 
@@ -44,5 +55,9 @@ func (r *relay) moveBatchTo(heartbeat *protocol.Heartbeat) {
 			heartbeat.Registrations = append(heartbeat.Registrations, *registration)
 		}
 	}
+	for _, id := range slices.Sorted(maps.Keys(r.progress)) {
+		heartbeat.Progress = append(heartbeat.Progress, protocol.NodeProgress{Node: id, Report: r.progress[id]})
+	}
 	clear(r.batch)
+	clear(r.progress)
 }

@@ -67,6 +67,28 @@ func (c *testCluster) stopRelays(count int) {
 	}
 }
 
+func TestProgressReachesLeaderInHeartbeatsOfRelays(t *testing.T) {
+	const nodeCount = 300
+	c := newTestCluster(t, nodeCount)
+	require.NoError(t, c.initializeFrom(c.nodes[0], 64, nodeCount))
+	c.electLeader(c.nodes[1])
+	c.waitUntilConverged()
+	expected, received := map[protocol.NodeID]uint64{}, map[protocol.NodeID]uint64{}
+	c.onDelivery = func(p *packet) {
+		if heartbeat, ok := p.message.(*protocol.Heartbeat); ok && p.to == getSequencerAddress(c.leader) {
+			for _, progress := range heartbeat.Progress {
+				received[progress.Node] = progress.Report.Incarnation
+			}
+		}
+	}
+	for index, node := range c.nodes {
+		expected[node.info.ID] = uint64(index)
+		node.agent.Step(protocol.Address{Node: node.info.ID, Actor: protocol.ActorReplica}, &protocol.ProgressReport{Incarnation: uint64(index)})
+	}
+	c.runFor(3 * placement.HeartbeatInterval)
+	require.Equal(t, expected, received)
+}
+
 func TestLeaderLoadIsIndependentOfTheNodeCount(t *testing.T) {
 	const maxPeerCount, stoppedRelayCount, roundCount = placement.MaxRelayCount + 5, 4, 10
 	for _, nodeCount := range []int{300, 3000} {

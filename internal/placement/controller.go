@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -85,7 +86,7 @@ func NewController(env machine.Environment, config ControllerConfig, m *protocol
 	return c
 }
 
-// Step handles Register, Heartbeat, Drain and ProgressReport, and ignores other messages.
+// Step handles Register, Heartbeat and Drain, and ignores other messages.
 func (c *Controller) Step(from protocol.Address, message protocol.Message) {
 	switch message := message.(type) {
 	case *protocol.Register:
@@ -99,13 +100,14 @@ func (c *Controller) Step(from protocol.Address, message protocol.Message) {
 		for index := range message.Registrations {
 			c.queueRegistration(&message.Registrations[index])
 		}
+		for _, progress := range message.Progress {
+			c.planner.progress.recordReport(c.clusterMap, progress.Node, &progress.Report)
+		}
 		c.publisher.AnswerHeartbeat(from.Node, message.MapVersion)
 	case *protocol.Drain:
 		if node := c.clusterMap.FindNode(message.Node); node != nil && (message.MapVersion == 0 || node.Incarnation <= message.MapVersion) {
 			c.drains[node.ID] = true
 		}
-	case *protocol.ProgressReport:
-		c.planner.progress.recordReport(c.clusterMap, from.Node, message)
 	}
 }
 
@@ -167,6 +169,7 @@ func (c *Controller) getPlanDelay() time.Duration {
 
 func (c *Controller) planNodeChanges(now time.Duration) []protocol.NodeChange {
 	var changes []protocol.NodeChange
+	downTimeout := ScaleTimeout(c.config.DownTimeout, c.clusterMap)
 	for index := range c.clusterMap.Nodes {
 		node := &c.clusterMap.Nodes[index]
 		state, tracked := c.liveness[node.ID]
@@ -181,11 +184,11 @@ func (c *Controller) planNodeChanges(now time.Duration) []protocol.NodeChange {
 		case isDrained(c.clusterMap, node):
 			change.Kind = protocol.NodeRemoved
 			delete(c.liveness, node.ID)
-		case !node.Dead && age >= c.config.DeadTimeout:
+		case !node.Dead && age >= max(c.config.DeadTimeout, downTimeout):
 			change.Kind = protocol.NodeDead
-		case !node.Down && age >= c.config.DownTimeout:
+		case !node.Down && age >= downTimeout:
 			change.Kind = protocol.NodeDown
-		case node.Down && state.confirmed && age < c.config.DownTimeout:
+		case node.Down && state.confirmed && age < downTimeout:
 			change.Kind = protocol.NodeUp
 		default:
 			continue
@@ -201,4 +204,13 @@ func (c *Controller) planNodeChanges(now time.Duration) []protocol.NodeChange {
 func (c *Controller) GetDurablePosition(partition protocol.PartitionID) uint64 {
 	majority, _ := c.planner.progress.getPositions(c.clusterMap.Partitions[partition].Replicas, partition)
 	return majority
+}
+
+// GetLowestDurablePosition is GetDurablePosition for all replicas instead of a majority.
+func (c *Controller) GetLowestDurablePosition(partition protocol.PartitionID) uint64 {
+	lowest := uint64(math.MaxUint64)
+	for _, id := range c.clusterMap.Partitions[partition].Replicas {
+		lowest = min(lowest, c.planner.progress[id].durable[partition])
+	}
+	return lowest
 }

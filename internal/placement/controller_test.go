@@ -68,7 +68,7 @@ func (f *fixture) reportProgress(node protocol.Node, durable uint64) {
 			report.Partitions = append(report.Partitions, protocol.PartitionProgress{Partition: protocol.PartitionID(index), Durable: durable})
 		}
 	}
-	f.controller.Step(protocol.Address{Node: node.ID}, report)
+	f.controller.Step(protocol.Address{Node: "relay"}, &protocol.Heartbeat{MapVersion: f.clusterMap.Version, Progress: []protocol.NodeProgress{{Node: node.ID, Report: *report}}})
 }
 
 func (f *fixture) runFor(duration time.Duration) {

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -18,7 +19,16 @@ const (
 	MaxRelayCount = 64
 	// relayChoiceCount is the number of relays that a node fails over between.
 	relayChoiceCount = 4
+	// nodesPerTimeoutStep is the number of nodes for which ScaleTimeout adds the base timeout once.
+	nodesPerTimeoutStep = 750
 )
+
+// ScaleTimeout returns the failure detection timeout for the size of m. In a
+// large cluster the bursts of work on one node last longer, and a false
+// detection causes another burst, since every node is told of it.
+func ScaleTimeout(base time.Duration, m *protocol.ClusterMap) time.Duration {
+	return base + base/nodesPerTimeoutStep*time.Duration(max(0, len(m.Nodes)-MaxRelayCount))
+}
 
 // rankedNode is a node with a pseudo-random rank.
 type rankedNode struct {

@@ -67,7 +67,8 @@ type LeaseFence struct {
 }
 
 // ProgressReport tells the leader what a node has durably applied. It drives
-// feed trimming and replica moves, and is sent about twice a second.
+// feed trimming and replica moves. A replica sends it about twice a second to
+// its own membership agent, whose next heartbeat carries it.
 type ProgressReport struct {
 	Incarnation uint64
 	Partitions  []PartitionProgress

@@ -22,6 +22,14 @@ type Heartbeat struct {
 	// Relayed and Registrations are what a relay received since its previous heartbeat.
 	Relayed       []NodeID
 	Registrations []Register
+	// Progress holds the new reports of the sender and of the relayed nodes.
+	Progress []NodeProgress
+}
+
+// NodeProgress is the ProgressReport of one node.
+type NodeProgress struct {
+	Node   NodeID
+	Report ProgressReport
 }
 
 // MapUpdate answers a Heartbeat, and is pushed when the map or the leader changes.

@@ -82,6 +82,13 @@ func (m *Heartbeat) Code(c *Codec) {
 	c.Uvarint(&m.MapVersion)
 	CodeSlice(c, &m.Relayed, (*NodeID).Code)
 	CodeSlice(c, &m.Registrations, (*Register).Code)
+	CodeSlice(c, &m.Progress, (*NodeProgress).Code)
+}
+
+// Code implements Codable.
+func (p *NodeProgress) Code(c *Codec) {
+	p.Node.Code(c)
+	p.Report.Code(c)
 }
 
 // Code implements Codable.

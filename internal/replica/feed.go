@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/machine"
@@ -11,7 +10,7 @@ import (
 const (
 	// feedTimeout exceeds the time for which a voter holds an idle poll.
 	feedTimeout = 160 * time.Millisecond
-	// avoidDuration is how long a leader that timed out is not preferred.
+	// avoidDuration is how long a source that timed out is not preferred.
 	avoidDuration = 2 * time.Second
 	// fenceInterval is the least time between two lease tables.
 	fenceInterval = 100 * time.Millisecond
@@ -28,6 +27,7 @@ type feedState struct {
 	head uint64
 	// source is the voter that receives the next poll.
 	source protocol.NodeID
+	pacing feedPacing
 	// avoided left a poll unanswered, so hints to it are ignored until avoidedUntil.
 	avoided      protocol.NodeID
 	avoidedUntil time.Duration
@@ -53,7 +53,7 @@ type feedUpdate struct {
 func (r *Replica) pollMainFeed() {
 	feed := &r.feed
 	switch {
-	case feed.main.request == nil && (len(r.hosted) > 0 || r.prepared.pageCount > 0):
+	case feed.main.request == nil && (len(r.hosted) > 0 || r.prepared.pageCount > 0) && r.admitMainPoll():
 		feed.main.request = &protocol.FeedRequest{ID: r.newRequestID(), After: feed.cursor, IncludeFences: r.now >= feed.fencesDueAt}
 		for _, p := range r.hosted {
 			feed.main.request.Partitions.Add(p.id)
@@ -64,6 +64,7 @@ func (r *Replica) pollMainFeed() {
 		if r.now >= feed.avoidedUntil {
 			feed.avoided, feed.avoidedUntil = feed.source, r.now+avoidDuration
 		}
+		feed.pacing.timeoutCount++
 		feed.source = r.getNextVoter(feed.source)
 		r.sendPoll(&feed.main)
 	}
@@ -93,28 +94,22 @@ func (r *Replica) pollCatchUpFeed() {
 }
 
 func (r *Replica) sendPoll(poll *feedPoll) {
-	poll.resendAt = r.now + feedTimeout
+	poll.resendAt = r.now + r.feed.pacing.getTimeout()
 	r.env.Send(protocol.Address{Node: r.feed.source, Actor: protocol.ActorSequencer}, poll.request)
 }
 
-// getNextVoter returns the voter after current, in a cycle.
-func (r *Replica) getNextVoter(current protocol.NodeID) protocol.NodeID {
-	voters := r.view.Map.Voters
-	index := slices.IndexFunc(voters, func(voter protocol.Voter) bool { return voter.Node == current })
-	return voters[(index+1)%len(voters)].Node
-}
-
-// handleNotLeader leaves a source that cannot serve the feed after one tick,
+// handleNotLeader leaves a source that cannot serve the feed after a delay,
 // which keeps the search from spinning while no voter can.
 func (r *Replica) handleNotLeader(from protocol.NodeID) {
 	if from == r.feed.source {
-		r.feed.main.resendAt = min(r.feed.main.resendAt, r.now+machine.TickInterval)
+		delay := max(machine.TickInterval, time.Duration(r.feed.pacing.hostCount)*pollIntervalPerHost)
+		r.feed.main.resendAt = min(r.feed.main.resendAt, r.now+delay)
 	}
 }
 
-// followLeader moves the polls to a newly announced leader.
+// followLeader moves the polls to the source for a newly announced leader.
 func (r *Replica) followLeader(leader protocol.NodeID) {
-	r.feed.source, r.feed.avoidedUntil = leader, 0
+	r.feed.source, r.feed.avoidedUntil = r.choosePreferredSource(leader), 0
 	if r.feed.main.request != nil {
 		r.sendPoll(&r.feed.main)
 	}
@@ -131,6 +126,7 @@ func (r *Replica) handleFeedFrame(from protocol.NodeID, frame *protocol.FeedFram
 		feed.head = max(feed.head, frame.Head)
 		if poll == &feed.main {
 			feed.cursor = max(feed.cursor, frame.To)
+			feed.pacing.recordFrame(frame, r.now)
 			feed.source = r.chooseFeedSource(from, frame)
 			if frame.Fences != nil {
 				feed.fences, feed.fencesDueAt = frame.Fences, r.now+fenceInterval
@@ -150,19 +146,5 @@ func (r *Replica) distributeFrame(frame *protocol.FeedFrame, requested protocol.
 			update := &p.updates[len(p.updates)-1]
 			update.trimmed, update.commits = part.Trimmed, part.Commits
 		}
-	}
-}
-
-// chooseFeedSource prefers the leader. It leaves a follower that has nothing
-// new, because one that is cut off from the leader looks idle.
-func (r *Replica) chooseFeedSource(sender protocol.NodeID, frame *protocol.FeedFrame) protocol.NodeID {
-	isAvoided := frame.Leader == r.feed.avoided && r.now < r.feed.avoidedUntil
-	switch {
-	case frame.Leader == sender || frame.Leader != "" && !isAvoided:
-		return frame.Leader
-	case frame.To == frame.From:
-		return r.getNextVoter(sender)
-	default:
-		return sender
 	}
 }

@@ -64,6 +64,7 @@ type testNode struct {
 	// replica is nil while the node is down.
 	replica       *Replica
 	isDiskStalled bool
+	pollCounts    map[protocol.NodeID]int
 }
 
 type testAttempt struct {
@@ -107,6 +108,7 @@ func (c *testCluster) changeMap(change func(*protocol.ClusterMap)) {
 
 func (c *testCluster) startNodes(nodes ...*testNode) {
 	for _, node := range nodes {
+		node.pollCounts = map[protocol.NodeID]int{}
 		node.env = machinetest.NewEnvironment(protocol.Address{Node: node.id, Actor: protocol.ActorReplica}, c.random.Uint64())
 		node.env.Time = c.now
 		config := c.config
@@ -156,6 +158,7 @@ func (c *testCluster) runNode(node *testNode) {
 	node.env.Sent = nil
 	for _, envelope := range sent {
 		if request, isPoll := envelope.Message.(*protocol.FeedRequest); isPoll {
+			node.pollCounts[envelope.To.Node]++
 			if envelope.To.Node != c.silentVoter {
 				node.replica.Step(envelope.To, c.buildFrame(request))
 			}

@@ -17,7 +17,7 @@ const (
 
 func (r *Replica) handleView(view *protocol.View) {
 	previous := r.view
-	r.view = view
+	r.view, r.feed.pacing.hostCount = view, countHosts(view.Map)
 	var err error
 	if previous == nil {
 		r.feed.source = r.getNextVoter("")

@@ -68,7 +68,7 @@ func (r *Replica) runMaintenance() {
 }
 
 func (r *Replica) reportProgress() {
-	if r.view.Leader == "" || len(r.hosted) == 0 {
+	if len(r.hosted) == 0 {
 		return
 	}
 	report := &protocol.ProgressReport{Incarnation: r.view.Incarnation}
@@ -79,7 +79,7 @@ func (r *Replica) reportProgress() {
 		}
 		report.Partitions = append(report.Partitions, progress)
 	}
-	r.env.Send(protocol.Address{Node: r.view.Leader, Actor: protocol.ActorSequencer}, report)
+	r.env.Send(protocol.Address{Node: r.env.Address().Node, Actor: protocol.ActorMembership}, report)
 }
 
 func (r *Replica) startIndexJobs() {

@@ -10,6 +10,7 @@ package replica
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -108,6 +109,21 @@ func (r *Replica) Flush() {
 	r.startTransfers()
 	r.runMaintenance()
 	r.startWrite()
+}
+
+// GetIdleDuration implements machine.Idler.
+func (r *Replica) GetIdleDuration() time.Duration {
+	isBusy := func(p *partition) bool { return !p.canServe() || p.durable < r.feed.head }
+	switch poll := &r.feed.main; {
+	case r.waitingLookupCount > 0 || len(r.retired) > 0 || slices.ContainsFunc(r.hosted, isBusy):
+		return 0
+	case poll.request != nil:
+		return min(diskUsageInterval, poll.resendAt-r.now)
+	case len(r.hosted) > 0:
+		return min(diskUsageInterval, r.feed.pacing.dueAt-r.now)
+	default:
+		return machine.MaxIdleDuration
+	}
 }
 
 // runPartitions is the parallel phase.

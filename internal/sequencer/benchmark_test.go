@@ -184,7 +184,7 @@ func reportAllDurable(s *Sequencer) {
 		report.Partitions = append(report.Partitions, protocol.PartitionProgress{Partition: partition, Durable: s.state.head})
 	}
 	for _, node := range s.state.clusterMap.Nodes {
-		s.Step(protocol.Address{Node: node.ID, Actor: protocol.ActorReplica}, report)
+		s.Step(protocol.Address{Node: node.ID}, &protocol.Heartbeat{Progress: []protocol.NodeProgress{{Node: node.ID, Report: *report}}})
 	}
 }
 

@@ -24,7 +24,8 @@ type Config struct {
 	// equal share, and at least one commit.
 	MaxFrameCommits int
 	// ElectionTimeout is the silence after which a follower abandons its leader.
-	// It campaigns after a random delay of up to half as much again.
+	// It campaigns after a random delay of up to half as much again. In a large
+	// cluster placement.ScaleTimeout extends it.
 	ElectionTimeout time.Duration
 	// LeaseTimeout is the silence after which a gateway's lease expires.
 	LeaseTimeout time.Duration

@@ -51,9 +51,12 @@ func TestFeedIsTrimmedAtMajorityAndNamesTheGap(t *testing.T) {
 	c.commitEvents(5)
 	leader, _ := c.waitForLeader()
 	for index, durable := range []uint64{5, 3} {
-		leader.Step(protocol.Address{Node: c.nodes[index].id}, &protocol.ProgressReport{Partitions: []protocol.PartitionProgress{{Durable: durable}}})
+		progress := protocol.NodeProgress{Node: c.nodes[index].id, Report: protocol.ProgressReport{Partitions: []protocol.PartitionProgress{{Durable: durable}}}}
+		leader.Step(protocol.Address{Node: progress.Node}, &protocol.Heartbeat{Progress: []protocol.NodeProgress{progress}})
 	}
 	c.runFor(300 * time.Millisecond)
+	require.Equal(t, 5, leader.Status().FeedCommitCount, "the third replica has trimDelay to poll")
+	c.runFor(2 * trimDelay)
 	for _, node := range c.nodes {
 		feed := call[*protocol.FeedFrame](c, node, buildFeedRequest(0)).Partitions[0]
 		require.EqualValues(t, 3, feed.Trimmed)

@@ -24,6 +24,10 @@ const (
 	maxPendingVerdicts    = 1 << 20
 	// maintenanceInterval separates checks of leases, feeds, voters and the disk.
 	maintenanceInterval = 100 * time.Millisecond
+	// trimDelay is the least time for which the feed keeps a commit that one
+	// replica lacks. It outlasts the interval between a replica's polls, so
+	// only a replica that has failed or stalled must copy from a peer.
+	trimDelay = 600 * time.Millisecond
 )
 
 // leader decides requests during one term. Its window, leases and clusterMap
@@ -59,6 +63,9 @@ type leader struct {
 	controller      *placement.Controller
 	voters          voterChanges
 	nextMaintenance deadline
+	// sampledHead is renewed every trimDelay. delayedHead is its previous value.
+	sampledHead, delayedHead uint64
+	nextHeadSample           deadline
 }
 
 type pendingReply struct {
@@ -135,10 +142,14 @@ func (l *leader) proposeMapChange(change protocol.MapChange) {
 }
 
 func (l *leader) trimFeeds() {
+	if l.nextHeadSample.renewIfDue(l.env.Now(), trimDelay) {
+		l.delayedHead, l.sampledHead = l.sampledHead, l.state.head
+	}
 	l.open.trims = nil
 	for index := range l.state.feeds {
 		partition := protocol.PartitionID(index)
-		if durable := l.controller.GetDurablePosition(partition); l.state.feeds[index].canTrimThrough(durable) {
+		durable := min(l.controller.GetDurablePosition(partition), max(l.delayedHead, l.controller.GetLowestDurablePosition(partition)))
+		if l.state.feeds[index].canTrimThrough(durable) {
 			l.open.trims = append(l.open.trims, protocol.PartitionProgress{Partition: partition, Durable: durable})
 		}
 	}

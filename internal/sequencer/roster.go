@@ -3,6 +3,7 @@ package sequencer
 import (
 	"slices"
 
+	"github.com/wildgate/tagstore/internal/placement"
 	"github.com/wildgate/tagstore/internal/protocol"
 	"github.com/wildgate/tagstore/internal/sequencer/raftlog"
 )
@@ -28,6 +29,7 @@ func (s *Sequencer) isInRoster() bool {
 
 func (s *Sequencer) adoptMap(clusterMap *protocol.ClusterMap) {
 	if clusterMap != nil {
+		s.config.ElectionTimeout = placement.ScaleTimeout(s.baseElectionTimeout, clusterMap)
 		s.adoptRoster(protocol.Roster{ClusterID: clusterMap.ClusterID, Version: clusterMap.Version, Voters: clusterMap.Voters})
 	}
 }

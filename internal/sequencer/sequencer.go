@@ -11,6 +11,7 @@ package sequencer
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/wildgate/tagstore/internal/machine"
 	"github.com/wildgate/tagstore/internal/protocol"
@@ -26,8 +27,10 @@ const maxDeferredRequests = 1024
 type Sequencer struct {
 	env    machine.Environment
 	config Config
-	log    *raftlog.Log
-	state  *state
+	// baseElectionTimeout is the configured value, from which adoptMap derives config.ElectionTimeout.
+	baseElectionTimeout time.Duration
+	log                 *raftlog.Log
+	state               *state
 	// roster is the newest membership known from any source. It may be ahead of state.
 	roster protocol.Roster
 	// viewLeader is the leader according to the node's membership agent.
@@ -57,7 +60,7 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 		return nil, err
 	}
 	s := &Sequencer{env: env, config: config.applyDefaults(), log: log, state: &state{}}
-	s.fences = newPeerFences(env, &s.roster)
+	s.baseElectionTimeout, s.fences = s.config.ElectionTimeout, newPeerFences(env, &s.roster)
 	if err := s.state.load(log); err != nil {
 		return nil, fmt.Errorf("load sequencer state from %s: %w", config.Directory, err)
 	}
@@ -76,7 +79,7 @@ func (s *Sequencer) Close() error { return s.log.Close() }
 func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
 	switch message := message.(type) {
 	case *protocol.CommitBatch, *protocol.LeaseRequest, *protocol.HeadRequest,
-		*protocol.Register, *protocol.Heartbeat, *protocol.Drain, *protocol.ProgressReport:
+		*protocol.Register, *protocol.Heartbeat, *protocol.Drain:
 		s.routeToLeader(from, message)
 	case *protocol.FeedRequest:
 		s.handleFeedRequest(from, message)
@@ -116,6 +119,14 @@ func (s *Sequencer) Flush() {
 	s.answerFeedPolls()
 	s.log.SetOnlyCopy(s.state.countVoters() == 1)
 	s.log.Flush()
+}
+
+// GetIdleDuration implements machine.Idler. A dormant node has no timers.
+func (s *Sequencer) GetIdleDuration() time.Duration {
+	if s.memberID != 0 {
+		return 0
+	}
+	return machine.MaxIdleDuration
 }
 
 func (s *Sequencer) advanceMember() error {
