@@ -70,6 +70,7 @@ export class Transport {
       return pending.finally(() => clearTimeout(timer));
     };
     call.signal?.addEventListener("abort", abortRequest);
+    let isComplete = false;
     try {
       const response = await applyTimeout(this.#sendRequest(index, call, controller.signal));
       if (!response.ok || !response.body) {
@@ -80,6 +81,7 @@ export class Transport {
       const decoder = new TextDecoder();
       for (;;) {
         const { done, value } = await applyTimeout(reader.read());
+        isComplete = done;
         if (done) return;
         yield decoder.decode(value, { stream: true });
       }
@@ -87,7 +89,7 @@ export class Transport {
       throw this.#convertFailure(index, call, error);
     } finally {
       call.signal?.removeEventListener("abort", abortRequest);
-      abortRequest(); // Closes the connection if the consumer stopped before the end of the response.
+      if (!isComplete) abortRequest(); // Closes the connection when the consumer stops early.
     }
   }
 
