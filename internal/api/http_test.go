@@ -69,6 +69,8 @@ func TestHTTPOperations(t *testing.T) {
 			`{"error":{"code":"conflict","message":"an event matches","position":4,"missed":{"events":[{"position":4,"type":"E","tags":[]}],"position":4,"hasMore":false}}}`},
 		{"/v1/count", `{"items":[{"types":["T","B"]}]}`, 200, `{"totals":[{"count":2,"quantity":1}],"position":4}`},
 		{"/v1/head", "", 200, `{"position":4}`},
+		{"/v1/append", `{"events":[{"type":"B","dataBase64":"MQo="}]}`, 200, `{"firstPosition":5,"lastPosition":5,"duplicate":false}`},
+		{"/v1/read", `{"after":4}`, 200, `{"position":5,"events":[{"position":5,"type":"B","tags":[],"dataBase64":"MQo="}]}`},
 	}
 	for _, step := range steps {
 		status, body := sendRequest(t, server.URL+step.path, step.body)

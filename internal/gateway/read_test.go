@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/backend"
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
@@ -77,6 +78,13 @@ func TestPagesConcatenateToModelRead(t *testing.T) {
 			result := protocol.LookupResult{Covered: lookup.Through}
 			workBound := rapid.IntRange(1, 30).Draw(property, "workBound")
 			for _, position := range listMultiples(lookup.After, lookup.Through, request.Backwards, divisorOfTag[lookup.Item.Tags[0]]) {
+				if lookup.StrictMaxBytes && (len(result.Events)+1)*len(event) > int(lookup.MaxBytes) {
+					result.Status, result.Covered = protocol.LookupPartial, position-1
+					if request.Backwards {
+						result.Covered = position + 1
+					}
+					break
+				}
 				result.Events = append(result.Events, protocol.StoredEvent{Position: position, Event: event})
 				if count := len(result.Events); count == workBound || count == int(lookup.MaxEvents) || count*len(event) >= int(lookup.MaxBytes) {
 					result.Status, result.Covered = protocol.LookupPartial, position
@@ -87,13 +95,18 @@ func TestPagesConcatenateToModelRead(t *testing.T) {
 		}
 		var actual []uint64
 		for next := request; ; {
-			page := h.submitRead(next)
+			page, maxBytes := &outcome[dcb.ReadPage]{}, rapid.SampledFrom([]int{0, 0, 500, 700_000}).Draw(property, "maxBytes")
+			h.backend.SubmitReads([]backend.ReadCall{{Request: new(next), Done: page.record, MaxResultBytes: maxBytes}})
+			h.gateway.Flush()
 			h.answerHeads(head)
 			for !page.done {
 				require.NotZero(property, h.answerLookups(answer))
 			}
 			require.NoError(property, page.err)
 			require.LessOrEqual(property, (len(page.result.Events)-1)*len(event), pageBytes)
+			if maxBytes != 0 {
+				require.LessOrEqual(property, len(page.result.Events)*len(event), maxBytes)
+			}
 			for _, read := range page.result.Events {
 				actual = append(actual, read.Position)
 			}
@@ -116,4 +129,28 @@ func listMultiples(after, through uint64, backwards bool, divisors ...uint64) (p
 		slices.Reverse(positions)
 	}
 	return positions
+}
+
+func TestPageOfManyItemsFetchesFewLargeEvents(t *testing.T) {
+	h, event, fetchedCount := newHarness(t), encodeEvent(t, dcb.MaxEventDataBytes), 0
+	var request dcb.ReadRequest
+	positions := map[protocol.Fingerprint]uint64{}
+	for index := range uint64(200) {
+		request.Query.Items = append(request.Query.Items, dcb.QueryItem{Tags: []string{fmt.Sprint(index)}})
+		positions[h.clusterMap.Hasher.HashTag(fmt.Sprint(index))] = 200 - index
+	}
+	page := h.submitRead(request)
+	for h.answerHeads(initialHead); !page.done; {
+		require.NotZero(t, h.answerLookups(func(lookup protocol.Lookup) protocol.LookupResult {
+			position := positions[lookup.Item.Tags[0]]
+			if lookup.StrictMaxBytes {
+				return protocol.LookupResult{Status: protocol.LookupPartial, Covered: position - 1}
+			}
+			fetchedCount++
+			return protocol.LookupResult{Covered: lookup.Through, Events: []protocol.StoredEvent{{Position: position, Event: event}}}
+		}))
+	}
+	require.Len(t, page.result.Events, 2)
+	require.EqualValues(t, 2, page.result.Position)
+	require.LessOrEqual(t, fetchedCount, 4+maxOversizedScans)
 }

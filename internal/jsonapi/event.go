@@ -1,6 +1,7 @@
 package jsonapi
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"time"
@@ -52,8 +53,12 @@ func FromSequencedEvent(event *dcb.SequencedEvent) *SequencedEvent {
 }
 
 // isEmbeddable reports whether data is JSON that stays within the encoder's
-// limit of 10,000 nesting levels inside the deepest response.
+// limit of 10,000 nesting levels inside the deepest response. A scalar between
+// whitespace is more likely binary data, which must keep those bytes.
 func isEmbeddable(data jsontext.Value) bool {
+	if kind := data.Kind(); kind != '{' && kind != '[' && len(bytes.TrimSpace(data)) < len(data) {
+		return false
+	}
 	const maxUncheckedBytes = 19000 // Two bytes per level.
 	return data.IsValid() && (len(data) <= maxUncheckedBytes || jsontext.Value("[[[[[["+string(data)+"]]]]]]").IsValid())
 }

@@ -214,7 +214,7 @@ func (f *fixture) checkItem(item dcb.QueryItem, lookup protocol.Lookup) error {
 	expected := f.computeExpected(lookup.Kind, item, lookup.After, lookup.Through)
 	lookup.Item = hashItem(item)
 	var actual answer
-	for {
+	for isStrict := lookup.StrictMaxBytes; ; {
 		result, err := f.index.Lookup(&lookup, f.head, f.readLog)
 		if err != nil {
 			require.Equal(f.t, protocol.LookupResult{ID: lookup.ID, Status: protocol.LookupUnavailable}, result)
@@ -226,6 +226,7 @@ func (f *fixture) checkItem(item dcb.QueryItem, lookup protocol.Lookup) error {
 		}
 		require.Equal(f.t, result, detached)
 		f.checkBounds(&lookup, &result)
+		lookup.StrictMaxBytes = isStrict && len(result.Events) > 0
 		actual = answer{append(actual.events, result.Events...), actual.total.Add(result.Total), max(actual.latest, result.Position)}
 		switch {
 		case result.Status == protocol.LookupComplete:
@@ -246,13 +247,17 @@ func (f *fixture) checkBounds(lookup *protocol.Lookup, result *protocol.LookupRe
 		require.Equal(f.t, through, result.Covered)
 	} else {
 		require.Equal(f.t, protocol.LookupPartial, result.Status)
-		require.True(f.t, lookup.After < result.Covered && result.Covered <= through, "partial result made no progress")
+		mayBeOversized := lookup.StrictMaxBytes && len(result.Events) == 0
+		require.True(f.t, mayBeOversized || lookup.After < result.Covered && result.Covered <= through, "partial result made no progress")
 	}
 	require.LessOrEqual(f.t, len(result.Events), min(int(cmp.Or(lookup.MaxEvents, math.MaxInt32)), f.index.config.MaxScanPostings))
 	byteCount := 0
 	for _, stored := range result.Events {
 		require.Less(f.t, byteCount, int(cmp.Or(lookup.MaxBytes, math.MaxInt32)))
 		byteCount += len(stored.Event)
+	}
+	if lookup.StrictMaxBytes && lookup.MaxBytes != 0 {
+		require.LessOrEqual(f.t, byteCount, int(lookup.MaxBytes))
 	}
 }
 

@@ -103,8 +103,9 @@ func (m *indexMachine) checkInvariants(t *rapid.T) {
 		ID:    7,
 		Kind:  rapid.SampledFrom([]protocol.LookupKind{protocol.LookupTotal, protocol.LookupForward, protocol.LookupBackward}).Draw(t, "kind"),
 		After: m.drawPosition(t), Through: m.drawPosition(t),
-		MaxEvents: rapid.Uint32Range(0, 5).Draw(t, "max events"),
-		MaxBytes:  rapid.SampledFrom([]uint32{0, 1, 100}).Draw(t, "max bytes"),
+		MaxEvents:      rapid.Uint32Range(0, 5).Draw(t, "max events"),
+		MaxBytes:       rapid.SampledFrom([]uint32{0, 1, 100}).Draw(t, "max bytes"),
+		StrictMaxBytes: rapid.Bool().Draw(t, "strict"),
 	}))
 	through := rapid.SampledFrom([]uint64{m.drawPosition(t), math.MaxUint64}).Draw(t, "through")
 	require.NoError(t, m.checkRecords(m.drawPosition(t), through, rapid.IntRange(0, 20).Draw(t, "max count")))
