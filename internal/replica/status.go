@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -14,7 +15,7 @@ const stuckFailureCount = 8
 
 // Status is a snapshot of a replica for operators.
 type Status struct {
-	// Ready is true when the store is open and every partition in PartitionCount is ready.
+	// Ready is true when the store is open and every partition, unless it is a learner, has caught up.
 	Ready bool
 	// PartitionCount counts the partitions in whose quorum the node is, and
 	// ReadyPartitionCount those of them for which its acknowledgments count.
@@ -42,7 +43,7 @@ func (r *Replica) Status() Status {
 			}
 		}
 	}
-	status.Ready = r.view != nil && !r.failed && status.ReadyPartitionCount == status.PartitionCount
+	status.Ready = r.view != nil && !r.failed && !slices.ContainsFunc(r.hosted, r.isCatchingUp)
 	for _, record := range r.prepared.listRecords() {
 		if !record.committed.Load() {
 			status.InDoubtCount++
@@ -51,6 +52,12 @@ func (r *Replica) Status() Status {
 	}
 	status.Problems = r.listProblems()
 	return status
+}
+
+// isCatchingUp includes an outgoing replica, which may have held one of only two
+// copies of a record. Until it has that record again, no other disk may be lost.
+func (r *Replica) isCatchingUp(p *partition) bool {
+	return !r.isCurrent(p) && r.view.Map.Partitions[p.id].Learner != r.env.Address().Node
 }
 
 func (r *Replica) listProblems() []dcb.Problem {
@@ -78,6 +85,6 @@ func (r *Replica) listProblems() []dcb.Problem {
 		return p.transfer.failureCount >= stuckFailureCount && (p.isMissingRecord() || p.needsCopy())
 	})
 	addProblem("are catching up on this node", "wait, and keep their other replicas running",
-		func(p *partition) bool { return p.isReplica && p.damage == nil && !r.isCurrent(p) })
+		func(p *partition) bool { return p.damage == nil && r.isCatchingUp(p) })
 	return problems
 }
