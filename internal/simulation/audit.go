@@ -31,7 +31,7 @@ var auditorAddress = protocol.Address{Node: "auditor", Actor: protocol.ActorRepl
 func (c *cluster) auditCluster() {
 	c.writeTrace("faults end")
 	c.endFaults()
-	c.waitUntil(recoveryTimeout, func() error { return c.checkProcesses((*process).checkReadiness) })
+	c.waitUntilReady()
 	c.clients.isRunning = false
 	c.waitUntil(recoveryTimeout, c.checkConvergence)
 	for _, p := range c.listProcesses() {
@@ -54,6 +54,10 @@ func (c *cluster) auditCluster() {
 	if err := report.Err(); err != nil {
 		c.reportViolation("%w", err)
 	}
+}
+
+func (c *cluster) waitUntilReady() {
+	c.waitUntil(recoveryTimeout, func() error { return c.checkProcesses((*process).checkReadiness) })
 }
 
 func (c *cluster) checkProcesses(check func(*process) error) error {

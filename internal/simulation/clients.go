@@ -115,10 +115,10 @@ func (c *cluster) submitWithResends(lane *gatewayLane, request *dcb.AppendReques
 // submitRivals submits concurrent appends that each read one of a few tags and
 // write one, which provokes lost updates and write skew.
 func (c *cluster) submitRivals() {
-	drawTags := func() []string { return []string{"contended:" + strconv.Itoa(c.random.IntN(contendedTagCount))} }
+	drawTag := func() string { return "contended:" + strconv.Itoa(c.random.IntN(contendedTagCount)) }
 	for range 2 + c.random.IntN(maxRivalCount-1) {
-		request := c.buildAppend(drawTags()...)
-		request.Condition = &dcb.AppendCondition{FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{{Tags: drawTags()}}}, After: c.clients.head}
+		request := c.buildAppend(drawTag())
+		request.Condition = buildCondition(drawTag(), c.clients.head)
 		c.useLane(func(lane *gatewayLane) { c.submitAppend(lane, request) })
 	}
 }
@@ -128,6 +128,10 @@ func (c *cluster) buildAppend(tags ...string) *dcb.AppendRequest {
 	event := c.clients.generator.GenerateEvent(c.clients.head, 0)
 	event.Tags = tags
 	return &dcb.AppendRequest{Events: []dcb.Event{event}, IdempotencyKey: c.clients.generator.GenerateKey()}
+}
+
+func buildCondition(tag string, after uint64) *dcb.AppendCondition {
+	return &dcb.AppendCondition{FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{tag}}}}, After: after}
 }
 
 // outcome receives the answer to a call. Until then, err is errUnanswered.

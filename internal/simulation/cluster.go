@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -13,6 +12,8 @@ import (
 	"github.com/wildgate/tagstore/internal/simulation/disk"
 	"github.com/wildgate/tagstore/internal/verify/workload"
 )
+
+const initializationRetryInterval = time.Second
 
 // cluster is the whole state of one simulation.
 type cluster struct {
@@ -69,17 +70,29 @@ func newCluster(seed uint64, trace io.Writer) *cluster {
 	return c
 }
 
-// foundCluster starts the first nodes and returns once initialization has succeeded.
+// foundCluster starts the first nodes and their initialization.
 func (c *cluster) foundCluster() {
 	c.writeTrace("settings %+v", c.settings)
 	for _, roles := range c.settings.nodeRoles {
 		c.addNode(roles)
 	}
-	founder, outcome := drawElement(c.random, c.nodes...).process, errors.New("initialization has not finished")
-	founder.environments[protocol.ActorMembership].postStep(func() {
-		founder.agent.Initialize(c.settings.partitionCount, len(c.nodes), func(_ uint64, err error) { outcome = err })
-	})
-	c.waitUntil(recoveryTimeout, func() error { return outcome })
+	c.requestInitialization()
+}
+
+// requestInitialization repeats the request on random nodes, as an operator
+// would after a fault, until a node has registered.
+func (c *cluster) requestInitialization() {
+	if c.observer.latestMap.Version > 0 {
+		return
+	}
+	if founder := drawElement(c.random, c.nodes...).process; founder != nil {
+		founder.environments[protocol.ActorMembership].postStep(func() {
+			founder.agent.Initialize(c.settings.partitionCount, len(c.nodes), func(clusterID uint64, err error) {
+				c.writeTrace("%s initialized cluster %d: %v", founder.node.info.ID, clusterID, err)
+			})
+		})
+	}
+	c.scheduleAction(initializationRetryInterval, c.requestInitialization)
 }
 
 func (c *cluster) addNode(roles protocol.Roles) *node {

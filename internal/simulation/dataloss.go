@@ -119,7 +119,7 @@ func (c *cluster) flipBits(target *node) {
 // destroyNode stops target for good, and adds a node that can take over its data.
 func (c *cluster) destroyNode(target *node) {
 	isUnready := func(n *node) bool { return !n.isReady() }
-	if !c.mayLoseData(target) || len(c.nodes) >= maxNodeCount || slices.ContainsFunc(c.listMembers(), isUnready) {
+	if !c.mayLoseData(target) || !c.mayAddNode() || slices.ContainsFunc(c.listMembers(), isUnready) {
 		return
 	}
 	c.counters["node destroyed"]++

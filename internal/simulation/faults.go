@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -14,55 +15,67 @@ const (
 	maxFaultDuration = 5 * time.Second
 	// maxChangesUntilCrash covers the file operations of a start.
 	maxChangesUntilCrash = 60
-	maxNodeCount         = 12
+	maxAddedNodes        = 6
 )
 
-// fault is one kind of fault. inject may do nothing if its preconditions do not hold.
-type fault struct {
-	name   string
-	inject func(c *cluster, target *node)
-}
+// faultKinds may overlap freely, except for those of dataloss.go. A fault does
+// nothing if its preconditions do not hold.
+var faultKinds = map[string]func(c *cluster, target *node){
+	"crash":                 func(c *cluster, target *node) { c.restartNode(target, false) },
+	"power loss":            func(c *cluster, target *node) { c.restartNode(target, true) },
+	"total power loss":      (*cluster).cutAllPower,
+	"crash during recovery": (*cluster).crashDuringRecovery,
+	"crash during a write":  requireProcess(func(c *cluster, p *process) { p.changesUntilCrash = 1 + c.random.IntN(maxChangesUntilCrash) }),
+	"pause":                 requireProcess(func(c *cluster, p *process) { c.scheduleFaultEnd(p.pauseProcess()) }),
+	"clock jump":            requireProcess((*cluster).shiftClocks),
+	"leader handover":       requireProcess((*cluster).startHandover),
 
-// faultKinds may overlap freely. Only those of dataloss.go limit themselves.
-var faultKinds = []fault{
-	{"crash", func(c *cluster, target *node) { c.restartNode(target, false) }},
-	{"power loss", func(c *cluster, target *node) { c.restartNode(target, true) }},
-	{"total power loss", (*cluster).cutAllPower},
-	{"crash during recovery", (*cluster).crashDuringRecovery},
-	{"crash during a write", requireProcess(func(c *cluster, p *process) { p.changesUntilCrash = 1 + c.random.IntN(maxChangesUntilCrash) })},
-	{"pause", requireProcess(func(c *cluster, p *process) { c.scheduleFaultEnd(p.pauseProcess()) })},
-	{"clock jump", requireProcess((*cluster).shiftClocks)},
-	{"leader handover", requireProcess((*cluster).startHandover)},
-
-	{"failed fsync", requireProcess(func(_ *cluster, p *process) { p.mount.FailsNextSync = true })},
-	{"full disk", (*cluster).fillDisk},
-	{"slow disk", func(c *cluster, target *node) {
+	"failed fsync": requireProcess(func(_ *cluster, p *process) { p.mount.FailsNextSync = true }),
+	"full disk":    (*cluster).fillDisk,
+	"slow disk": func(c *cluster, target *node) {
 		addTemporarily(c, &target.extraSyncLatency, c.drawDuration(20*time.Millisecond, 2*time.Second))
-	}},
-	{"empty disk", (*cluster).wipeDisk},
-	{"empty disks in turn", func(c *cluster, _ *node) { c.scheduleFaultEnd(c.wipeDisksInTurn(c.listMembers())) }},
-	{"old disk", (*cluster).rollBackDisk},
-	{"bit flip", (*cluster).flipBits},
+	},
+	"empty disk":          (*cluster).wipeDisk,
+	"empty disks in turn": func(c *cluster, _ *node) { c.scheduleFaultEnd(c.wipeDisksInTurn(c.listMembers())) },
+	"old disk":            (*cluster).rollBackDisk,
+	"bit flip":            (*cluster).flipBits,
 
-	{"full cut", func(c *cluster, target *node) { c.scheduleFaultEnd(c.isolateNodes(target, c.drawTarget())) }},
-	{"partial cut", func(c *cluster, _ *node) {
+	"full cut": func(c *cluster, target *node) { c.scheduleFaultEnd(c.isolateNodes(target, c.drawTarget())) },
+	"partial cut": func(c *cluster, _ *node) {
 		c.scheduleFaultEnd(c.cutLinks(func(_, _ *node) bool { return c.drawOneIn(4) }))
-	}},
-	{"one-way cut", (*cluster).cutOneDirection},
-	{"delay", (*cluster).delayLinks},
-	{"loss", func(c *cluster, _ *node) { addTemporarily(c, &c.network.lossPercent, 1+c.random.IntN(30)) }},
-	{"selective loss", (*cluster).loseMessageKinds},
-	{"duplication", func(c *cluster, _ *node) { addTemporarily(c, &c.network.duplicationPercent, 1+c.random.IntN(50)) }},
-	{"reordering", func(c *cluster, _ *node) { addTemporarily(c, &c.network.reorderingPercent, 1+c.random.IntN(50)) }},
+	},
+	"one-way cut":    (*cluster).cutOneDirection,
+	"delay":          (*cluster).delayLinks,
+	"loss":           func(c *cluster, _ *node) { addTemporarily(c, &c.network.lossPercent, 1+c.random.IntN(30)) },
+	"selective loss": (*cluster).loseMessageKinds,
+	"duplication":    func(c *cluster, _ *node) { addTemporarily(c, &c.network.duplicationPercent, 1+c.random.IntN(50)) },
+	"reordering":     func(c *cluster, _ *node) { addTemporarily(c, &c.network.reorderingPercent, 1+c.random.IntN(50)) },
 
-	{"add node", func(c *cluster, target *node) {
-		if len(c.nodes) < maxNodeCount && len(c.listMembers()) < len(c.settings.nodeRoles)+2 {
+	"add node": func(c *cluster, target *node) {
+		if c.mayAddNode() && len(c.listMembers()) < len(c.settings.nodeRoles)+2 {
 			c.addNode(target.info.Roles)
 		}
-	}},
-	{"drain node", requireProcess(func(c *cluster, p *process) { c.drainNode(p, c.drawTarget()) })},
-	{"dead node", (*cluster).destroyNode},
+	},
+	"drain node": requireProcess(func(c *cluster, p *process) { c.drainNode(p, c.drawTarget()) }),
+	"dead node":  (*cluster).destroyNode,
 }
+
+// A simulation draws its faults from one of these groups. The faults of the
+// smaller groups interact, and would rarely meet in a subset of all.
+var (
+	allFaults       = slices.Sorted(maps.Keys(faultKinds))
+	placementFaults = []string{
+		"add node", "drain node", "dead node", "empty disks in turn", "old disk", "full disk", "selective loss", "full cut", "power loss",
+	}
+	electionFaults = []string{
+		"leader handover", "slow disk", "power loss", "partial cut", "one-way cut", "old disk", "empty disk", "pause", "delay", "reordering",
+	}
+	storageFaults = []string{
+		"bit flip", "full disk", "failed fsync", "crash during a write", "crash during recovery", "total power loss", "selective loss", "old disk",
+	}
+)
+
+func (c *cluster) mayAddNode() bool { return len(c.nodes) < len(c.settings.nodeRoles)+maxAddedNodes }
 
 func requireProcess(inject func(*cluster, *process)) func(*cluster, *node) {
 	return func(c *cluster, target *node) {
@@ -75,9 +88,9 @@ func requireProcess(inject func(*cluster, *process)) func(*cluster, *node) {
 // injectFaults injects a random subset of faultKinds for duration. A small
 // subset repeats the same few faults, which reaches deeper states than a mix of all.
 func (c *cluster) injectFaults(duration time.Duration) {
-	enabled := slices.Clone(faultKinds)
+	enabled := slices.Clone(drawElement(c.random, allFaults, allFaults, placementFaults, electionFaults, storageFaults))
 	c.random.Shuffle(len(enabled), func(i, j int) { enabled[i], enabled[j] = enabled[j], enabled[i] })
-	enabled = enabled[:drawElement(c.random, 2, 4, 6, 10, len(enabled))]
+	enabled = enabled[:drawElement(c.random, 2, 4, 6, 8, len(enabled))]
 	for end := c.now + duration; c.now < end && c.err == nil; {
 		if !c.drawOneIn(4) {
 			c.advanceTime(c.addJitter(c.settings.faultInterval))
@@ -85,8 +98,8 @@ func (c *cluster) injectFaults(duration time.Duration) {
 		c.submitBurst()
 		c.advanceTime(c.addJitter(3 * c.getAppendLatency() / 2))
 		kind, target := drawElement(c.random, enabled...), c.drawTarget()
-		c.writeTrace("fault: %s, target %s", kind.name, target.info.ID)
-		kind.inject(c, target)
+		c.writeTrace("fault: %s, target %s", kind, target.info.ID)
+		faultKinds[kind](c, target)
 	}
 }
 

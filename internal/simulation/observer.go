@@ -16,15 +16,17 @@ type observer struct {
 	// latestMap is empty until a node has registered.
 	latestMap *protocol.ClusterMap
 	attempts  map[protocol.AttemptID]*attempt
+	prepares  map[prepareID][]*attempt
 	batches   map[batchID]*observedBatch
 	// commits holds each committed attempt by its first position.
 	commits map[uint64]*attempt
 }
 
 type attempt struct {
-	id         protocol.AttemptID
-	record     protocol.Record
-	preparedAt time.Duration
+	id              protocol.AttemptID
+	record          protocol.Record
+	preparedAt      time.Duration
+	acknowledgments []acknowledgment
 	// partitions is set by the first commit request that may commit.
 	partitions []protocol.PartitionID
 	// position is 0 until the attempt is known to have committed.
@@ -45,7 +47,7 @@ type observedBatch struct {
 
 func newObserver() observer {
 	return observer{
-		maps: map[uint64]*protocol.ClusterMap{}, attempts: map[protocol.AttemptID]*attempt{},
+		maps: map[uint64]*protocol.ClusterMap{}, attempts: map[protocol.AttemptID]*attempt{}, prepares: map[prepareID][]*attempt{},
 		batches: map[batchID]*observedBatch{}, commits: map[uint64]*attempt{}, latestMap: &protocol.ClusterMap{},
 	}
 }
@@ -53,7 +55,9 @@ func newObserver() observer {
 func (c *cluster) observeMessage(sent envelope) {
 	switch message := sent.message.(type) {
 	case *protocol.PrepareBatch:
-		c.observePrepares(message)
+		c.observePrepares(sent.from, message)
+	case *protocol.PrepareReply:
+		c.observeAcknowledgments(sent, message)
 	case *protocol.CommitBatch:
 		c.observeCommitBatch(message)
 	case *protocol.VerdictBatch:
@@ -68,11 +72,14 @@ func (c *cluster) observeMessage(sent envelope) {
 	}
 }
 
-// observeMap checks that a version identifies one map. clusterMap may be nil.
+// observeMap checks that there is one cluster, and one map per version. clusterMap may be nil.
 func (c *cluster) observeMap(clusterMap *protocol.ClusterMap) {
 	o := &c.observer
 	if clusterMap == nil {
 		return
+	}
+	if o.latestMap.ClusterID != 0 && clusterMap.ClusterID != o.latestMap.ClusterID {
+		c.reportViolation("clusters %d and %d were both founded", o.latestMap.ClusterID, clusterMap.ClusterID)
 	}
 	if known := o.maps[clusterMap.Version]; known == nil {
 		o.maps[clusterMap.Version] = clusterMap
@@ -87,7 +94,8 @@ func (c *cluster) observeMap(clusterMap *protocol.ClusterMap) {
 }
 
 // observePrepares checks that an attempt ID identifies one record.
-func (c *cluster) observePrepares(batch *protocol.PrepareBatch) {
+func (c *cluster) observePrepares(gateway protocol.Address, batch *protocol.PrepareBatch) {
+	var attempts []*attempt
 	for _, prepared := range batch.Records {
 		id := protocol.AttemptID{Lease: batch.Lease, Sequence: prepared.Sequence}
 		if known := c.observer.attempts[id]; known == nil {
@@ -95,7 +103,9 @@ func (c *cluster) observePrepares(batch *protocol.PrepareBatch) {
 		} else if !bytes.Equal(known.record, prepared.Record) {
 			c.reportViolation("attempt %v has two different records", id)
 		}
+		attempts = append(attempts, c.observer.attempts[id])
 	}
+	c.observer.prepares[prepareID{gateway, batch.ID}] = attempts
 }
 
 func (c *cluster) observeCommitBatch(batch *protocol.CommitBatch) {
@@ -154,52 +164,10 @@ func (c *cluster) observeCommit(id protocol.AttemptID, position uint64) *attempt
 	return nil
 }
 
-// checkMajorityDurability searches the synced bytes of the replicas' disks. A
-// replica also counts if an injected fault may have destroyed its copy.
-func (c *cluster) checkMajorityDurability(committed *attempt) {
-	isHolder := map[protocol.NodeID]bool{}
-	for _, partition := range committed.partitions {
-		replicas := c.observer.maps[committed.mapVersion].Partitions[partition].Replicas
-		missingCount := len(replicas)/2 + 1
-		for _, id := range replicas {
-			if n := c.findNode(id); missingCount > 0 && (isHolder[id] || n.mayHaveLostDataSince(committed.preparedAt) || n.disk.HoldsDurably(committed.record)) {
-				isHolder[id] = true
-				missingCount--
-			}
-		}
-		if missingCount > 0 {
-			c.reportViolation("attempt %v committed at position %d, but is not durable on a majority of %v, the replicas of partition %d",
-				committed.id, committed.position, replicas, partition)
-		}
-	}
-}
-
 // listCommits returns the committed attempts in position order.
 func (o *observer) listCommits() (commits []*attempt) {
 	for _, position := range slices.Sorted(maps.Keys(o.commits)) {
 		commits = append(commits, o.commits[position])
 	}
 	return commits
-}
-
-// checkQuorumValidity verifies that no commit counted acknowledgments that an
-// earlier restart or replica move had voided.
-func (c *cluster) checkQuorumValidity() {
-	commits := c.observer.listCommits()
-	for _, version := range slices.Sorted(maps.Keys(c.observer.maps)) {
-		clusterMap := c.observer.maps[version]
-		for index, partition := range clusterMap.Partitions {
-			changePosition := partition.SwapPosition
-			for _, id := range partition.Replicas {
-				changePosition = max(changePosition, clusterMap.FindNode(id).StartPosition)
-			}
-			for _, committed := range commits {
-				if committed.position > changePosition && committed.mapVersion != 0 && committed.mapVersion < partition.ChangedVersion &&
-					slices.Contains(committed.partitions, protocol.PartitionID(index)) {
-					c.reportViolation("position %d committed under map %d, but map %d changed partition %d at position %d",
-						committed.position, committed.mapVersion, partition.ChangedVersion, index, changePosition)
-				}
-			}
-		}
-	}
 }

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/placement"
 	"github.com/wildgate/tagstore/internal/protocol"
 	"github.com/wildgate/tagstore/internal/simulation/disk"
 )
@@ -28,7 +31,8 @@ func TestChainWhoseVerdictsExpiredIsResolvedByItsKeys(t *testing.T) {
 		var last *outcome[dcb.AppendResult]
 		for _, link := range []dcb.ChainLink{{ID: 1, Index: 1}, {ID: 1, Index: 2, DependsOn: []uint64{1}, SeenCounts: []uint64{1}}} {
 			request := s.buildAppend("a")
-			request.Condition = &dcb.AppendCondition{FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"a"}}}}, Chain: &link}
+			request.Condition = buildCondition("a", 0)
+			request.Condition.Chain = &link
 			last = s.submitAppend(s.getGateway().lanes[0], request)
 		}
 		s.waitForCondition("the chain commits", func() bool { return len(*lost) > 0 })
@@ -74,5 +78,100 @@ func TestNodeWithFullDiskSurvivesTheAssignmentOfAPartition(t *testing.T) {
 			return slices.ContainsFunc(s.observer.latestMap.Partitions, func(partition protocol.Partition) bool { return partition.Learner != "" })
 		})
 		s.advanceTime(time.Second)
+	})
+}
+
+func TestRolledBackFollowerCausesNoMessageStorm(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 1), func(s scenario) {
+		follower := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return n != s.findLeader() })]
+		backup := follower.disk.Clone()
+		s.requireCommit(s.buildAppend("a"))
+		s.replaceDisk(follower, backup)
+		s.requireCommit(s.buildAppend("a"))
+		// Without the new term that the follower asks for, the leader's match index stays wrong.
+		rejectionCount := 0
+		interceptMessages(s, func(_ protocol.NodeID, wrapper *protocol.RaftMessage) bool {
+			message := decodeRaftMessage(wrapper)
+			if message.GetReject() {
+				rejectionCount++
+			}
+			return message.GetType() == raftpb.MsgTimeoutNow
+		})
+		s.startProcess(follower)
+		s.advanceTime(time.Second)
+		s.Positive(rejectionCount)
+		s.Less(rejectionCount, 50, "expected about one rejection per heartbeat")
+	})
+}
+
+// startMove drains a replica of partition 0 in a cluster with four storage nodes.
+func (s scenario) startMove() (source, successor *node, others []*node) {
+	replicas := s.listReplicas(0)
+	successor = s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return n.process.replica != nil && !slices.Contains(replicas, n) })]
+	s.drainNode(s.getGateway(), replicas[0])
+	return replicas[0], successor, replicas[1:]
+}
+
+func TestDelayedEmptyPrepareDoesNotCountForAPartitionThatMovedThere(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 4, 1), func(s scenario) {
+		_, successor, others := s.startMove()
+		delayed := interceptMessages(s, func(to protocol.NodeID, batch *protocol.PrepareBatch) bool {
+			return to == successor.info.ID || to != others[0].info.ID && len(batch.Records) > 0
+		})
+		// The successor receives an empty prepare, for the partition of the condition.
+		hasher, request := s.observer.latestMap.Hasher, s.buildAppendTo(0)
+		for request.Condition == nil {
+			tag := s.clients.generator.GenerateKey()
+			if replicas := s.listReplicas(hasher.GetPartition(hasher.HashTag(tag))); slices.Contains(replicas, successor) && slices.Contains(replicas, others[0]) {
+				request.Condition = buildCondition(tag, 0)
+			}
+		}
+		answer := s.submitAppend(s.getGateway().lanes[0], request)
+		s.waitForCounter("node drained", 1)
+		s.ErrorIs(answer.err, errUnanswered)
+		s.deliverMessage((*delayed)[slices.IndexFunc(*delayed, func(sent envelope) bool { return sent.to.Node == successor.info.ID })])
+		_, err := waitForAnswer(s.cluster, answer)
+		s.Equal(dcb.CodeUnavailable, dcb.GetCode(err))
+	})
+}
+
+// The outgoing replica holds one of the only two copies of the record. If it
+// reported readiness without it, the second wipe would destroy the other.
+func TestWipedOutgoingReplicaIsReadyOnlyWithItsRecords(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 4, 1), func(s scenario) {
+		source, successor, others := s.startMove()
+		// Without progress reports from the two holders, the empty learner counts as caught up.
+		s.network.intercept = func(sent envelope) bool {
+			switch sent.message.(type) {
+			case *protocol.PrepareBatch, *protocol.TransferReply:
+				return sent.to.Node == successor.info.ID || sent.to.Node == others[1].info.ID || source.isRecovering
+			case *protocol.ProgressReport:
+				return sent.from.Node == source.info.ID || sent.from.Node == others[0].info.ID
+			}
+			return false
+		}
+		s.requireCommit(s.buildAppendTo(0))
+		s.waitForCondition("the learner is swapped in", func() bool { return s.observer.latestMap.Partitions[0].Outgoing != "" })
+		s.wipeDisk(source)
+		s.startProcess(source)
+		s.advanceTime(3 * time.Second)
+		s.False(source.isReady())
+		s.wipeDisksInTurn(others[:1])
+		s.network.intercept = nil
+		s.waitForCounter("disk wiped", 2)
+	})
+}
+
+func TestDeadLearnerDoesNotBlockTheDrainOfAVoter(t *testing.T) {
+	runScenario(t, listSeparateRoles(4, 3, 1), func(s scenario) {
+		// The fifth machine makes node 3 a learner, just before it is marked down.
+		s.killProcess(s.nodes[3])
+		s.nodes[3].isRetired = true
+		s.addNode(protocol.RoleSequencer)
+		s.addNode(protocol.RoleSequencer)
+		s.waitForCondition("node 3 is a learner", func() bool { return s.isVoter(s.nodes[3]) })
+		s.drainNode(s.getGateway(), s.nodes[0])
+		s.advanceTime(placement.DefaultDeadTimeout)
+		s.waitForCounter("node drained", 1)
 	})
 }

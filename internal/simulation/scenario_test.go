@@ -46,6 +46,8 @@ func runScenario(t *testing.T, nodeRoles []protocol.Roles, script func(s scenari
 
 func (s scenario) waitUntilConverged() {
 	s.waitUntil(recoveryTimeout, s.checkConvergence)
+	// The fault model polls readiness too.
+	s.advanceTime(pollInterval)
 	s.NoError(s.err)
 }
 

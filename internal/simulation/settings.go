@@ -10,7 +10,12 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/index"
 )
 
-const allRoles = protocol.RoleGateway | protocol.RoleSequencer | protocol.RoleStorage
+const (
+	allRoles = protocol.RoleGateway | protocol.RoleSequencer | protocol.RoleStorage
+	// One in largeClusterRarity clusters is large enough to use heartbeat relays.
+	largeClusterRarity    = 200
+	largeClusterNodeCount = 70
+)
 
 // settings are fixed for one simulation.
 type settings struct {
@@ -44,7 +49,7 @@ func listSeparateRoles(sequencerCount, storageCount, gatewayCount int) []protoco
 // hundred appends reach them.
 func drawSettings(s *scheduler) settings {
 	drawn := settings{
-		nodeRoles:         repeatRoles(allRoles, drawElement(s.random, 1, 3, 3, 3, 3, 3, 4, 4, 5, 5, 6)),
+		nodeRoles:         repeatRoles(allRoles, drawElement(s.random, 1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 6)),
 		partitionCount:    drawElement(s.random, 1, 2, 3, 4, 8),
 		laneCount:         drawElement(s.random, 1, 1, 2),
 		sequencer:         drawSequencerConfig(s),
@@ -58,6 +63,9 @@ func drawSettings(s *scheduler) settings {
 	}
 	if s.drawOneIn(5) {
 		drawn.nodeRoles = listSeparateRoles(3, drawElement(s.random, 3, 4, 5), 2)
+	}
+	if s.drawOneIn(largeClusterRarity) {
+		drawn.nodeRoles = repeatRoles(allRoles, largeClusterNodeCount)
 	}
 	return drawn
 }

@@ -30,6 +30,10 @@ type Result struct {
 func Run(seed uint64, trace io.Writer) Result {
 	c := newCluster(seed, trace)
 	return c.runScript(func() {
+		// Some runs also inject faults into the initialization.
+		if !c.drawOneIn(6) {
+			c.waitUntilReady()
+		}
 		c.startClients()
 		c.injectFaults(faultPhaseDuration)
 	})

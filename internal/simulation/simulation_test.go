@@ -12,7 +12,6 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -24,9 +23,10 @@ const (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount = flag.Uint64("seed-count", fixedSeedCount, "number of consecutive seeds of TestSeeds")
-	isTracing = flag.Bool("print-trace", false, "print every message, fault and log line; use with one seed or one scenario")
+	firstSeed   = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
+	seedCount   = flag.Uint64("seed-count", fixedSeedCount, "number of consecutive seeds of TestSeeds")
+	maxFailures = flag.Int("max-failures", 20, "number of failed seeds after which TestSeeds starts no more")
+	isTracing   = flag.Bool("print-trace", false, "print every message, fault and log line; use with one seed or one scenario")
 )
 
 func TestMain(m *testing.M) {
@@ -44,35 +44,63 @@ func openTrace(t *testing.T) io.Writer {
 	return output
 }
 
+// campaign runs the selected seeds on all cores.
+type campaign struct {
+	// mutex guards the other fields.
+	mutex         sync.Mutex
+	startedCount  uint64
+	failureCount  int
+	simulatedTime time.Duration
+	// seedCounts holds, for each counter, the number of seeds that reached it.
+	seedCounts map[string]int
+}
+
+func (c *campaign) takeSeed() (seed uint64, ok bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.startedCount == *seedCount || c.failureCount >= *maxFailures {
+		return 0, false
+	}
+	c.startedCount++
+	return *firstSeed + c.startedCount - 1, true
+}
+
+func (c *campaign) runSeed(t *testing.T, seed uint64) {
+	result := Run(seed, openTrace(t))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.simulatedTime += result.Duration
+	for name := range result.Counters {
+		c.seedCounts[name]++
+	}
+	if result.Err != nil {
+		c.failureCount++
+		t.Errorf("seed %d: %v", seed, result.Err)
+	}
+}
+
 func TestSeeds(t *testing.T) {
-	var startedCount atomic.Uint64
+	c := campaign{seedCounts: map[string]int{}}
 	var workers sync.WaitGroup
-	// mutex guards the totals.
-	var mutex sync.Mutex
-	counters, simulatedTime, failureCount := map[string]int{}, time.Duration(0), 0
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for number := startedCount.Add(1); number <= *seedCount; number = startedCount.Add(1) {
-				seed := *firstSeed + number - 1
-				result := Run(seed, openTrace(t))
-				mutex.Lock()
-				simulatedTime += result.Duration
-				for name := range result.Counters {
-					counters[name]++
-				}
-				if result.Err != nil {
-					failureCount++
-					t.Errorf("seed %d: %v", seed, result.Err)
-				}
-				mutex.Unlock()
+			for seed, ok := c.takeSeed(); ok; seed, ok = c.takeSeed() {
+				c.runSeed(t, seed)
 			}
 		})
 	}
 	workers.Wait()
-	for _, name := range slices.Sorted(maps.Keys(counters)) {
-		t.Logf("%7d seeds reached %s", counters[name], name)
+	for _, name := range slices.Sorted(maps.Keys(c.seedCounts)) {
+		t.Logf("%7d seeds reached %s", c.seedCounts[name], name)
 	}
-	t.Logf("%d of %d seeds from %d failed; %v simulated", failureCount, *seedCount, *firstSeed, simulatedTime.Round(time.Second))
+	t.Logf("%d of %d seeds from %d failed; %v simulated", c.failureCount, c.startedCount, *firstSeed, c.simulatedTime.Round(time.Second))
+	for minSeedCount, names := range requiredCounters {
+		for _, name := range names {
+			if c.startedCount >= minSeedCount && c.seedCounts[name] == 0 {
+				t.Errorf("none of %d seeds reached %q", c.startedCount, name)
+			}
+		}
+	}
 }
 
 func TestSeedReplaysExactly(t *testing.T) {

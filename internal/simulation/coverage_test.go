@@ -1,0 +1,3 @@
+package simulation
+
+var requiredCounters = map[uint64][]string{}

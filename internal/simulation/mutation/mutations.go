@@ -1,0 +1,69 @@
+package main
+
+// disableCondition and forceCondition keep the original expression in the
+// mutant, so that none of its variables becomes unused.
+func disableCondition(guard, file, condition string) mutation {
+	return mutation{guard, file, condition, "(false && (" + condition + "))"}
+}
+
+func forceCondition(guard, file, condition string) mutation {
+	return mutation{guard, file, condition, "(true || " + condition + ")"}
+}
+
+var mutations = []mutation{
+	{"majority of acknowledgments", "gateway/prepare.go", "count > len(replicas)/2", "count > 0"},
+	forceCondition("acknowledgment of the current incarnation", "gateway/prepare.go", "reply.Incarnation == p.incarnation"),
+	forceCondition("acknowledgment of a ready partition", "gateway/prepare.go", "reply.Ready.Contains(a.participants[index])"),
+	forceCondition("acknowledgment of the record itself", "gateway/prepare.go", "d.hasRecord"),
+	{"unanswered commit request is unknown", "gateway/append.go", "a.commitBatch != nil || a.isUncertain", "a.isUncertain"},
+	{"expired lease is unknown", "gateway/session.go", "a.isUncertain = true", ""},
+	disableCondition("read shares no earlier head request", "gateway/head.go", "waiter.minimumID > reply.ID"),
+	disableCondition("partition totals at one position", "gateway/check.go", "len(guard.Item.Tags) == 0"),
+
+	disableCondition("key check reaches the window", "window/window.go", "request.KeyChecked < w.Start()"),
+	disableCondition("guard check reaches the window", "window/window.go", "!reachesWindow"),
+	disableCondition("digest of a key", "window/window.go", "uint64(original.value) != request.Digest"),
+	disableCondition("chain dependencies", "window/window.go", "!dependenciesCommitted"),
+	{"recent events count", "window/window.go", "guard.Base.Add(recent.total)", "guard.Base"},
+	forceCondition("all tags on one event", "window/match.go", "w.hasAllTags(entry.position, item.Tags)"),
+
+	disableCondition("attempt watermark", "sequencer/decide.go", "request.Sequence < tracked.watermarks.sequence"),
+	disableCondition("batch watermark", "sequencer/decide.go", "batch.Number < tracked.watermarks.batch"),
+	disableCondition("batch is decided once", "sequencer/decide.go", "isPending || l.resendVerdicts(from, batch)"),
+	disableCondition("restart or move voids a quorum", "sequencer/decide.go", "placements[partition].ChangedVersion > mapVersion"),
+	forceCondition("expiry is announced once applied", "sequencer/decide.go", "l.state.hasExpired(batch.Lease)"),
+	forceCondition("verdict waits for its entry", "sequencer/leader.go", "l.replies[count].index <= l.state.applied.Index"),
+	{"dropped proposal discards the leader", "sequencer/leader.go", "l.proposalDropped = true", ""},
+	forceCondition("leader applies its first entry", "sequencer/sequencer.go", "s.state.applied == s.log.GetLastEntryID()"),
+	{"head is confirmed by a quorum", "sequencer/leader.go", "l.heads.addRequest(from, message.ID)", "l.env.Send(from, &protocol.HeadReply{ID: message.ID, Head: l.state.head})"},
+	{"Raft responses wait for fsync", "sequencer/member.go", "m.log.AfterSync(func() { m.sendMessage(response) })", "m.sendMessage(response)"},
+	{"heartbeat is compared with the log", "sequencer/member.go", "m.verifyHeartbeat(message)", ""},
+	disableCondition("rejection below the match index", "sequencer/member.go", "message.GetIndex() <= m.getProgress(message.GetFrom()).Match"),
+	{"timestamps never decrease", "sequencer/state.go", "max(s.timestamp, c.timestamp)", "c.timestamp"},
+	{"voter compares its log before it votes", "sequencer/recovery.go", "case r.forced ||", "case true ||"},
+	forceCondition("vote floor", "sequencer/recovery.go", "last.Compare(s.recovery.getFloor()) >= 0"),
+	{"restarted voter adopts the highest term", "sequencer/recovery.go", "s.recovery.highestTerm, ", ""},
+	forceCondition("silent voter is fenced", "sequencer/peer_fences.go", "fence.firstReply != nil && message.GetTerm() > fence.firstReply.Term"),
+	{"fsync of the Raft log", "sequencer/raftlog/directory.go", "return file.SyncData()", "return nil"},
+	{"fsync of the Raft directory", "sequencer/raftlog/directory.go", "err = d.sync()", ""},
+
+	forceCondition("acknowledgment waits for fsync", "replica/prepare.go", "writes.prepares[count].logEnd <= durableEnd"),
+	disableCondition("prepare after its fence", "replica/prepare.go", "record.Sequence < watermark"),
+	{"outgoing replica catches up before it is ready", "replica/status.go", "r.view.Map.Partitions[p.id].Learner != r.env.Address().Node", "p.isReplica"},
+	forceCondition("fence keeps committed records", "replica/prepare.go", "!record.committed.Load()"),
+	forceCondition("replica catches up before it serves", "replica/partition.go", "p.durable >= p.required"),
+	{"trimmed feed forces a copy", "replica/partition.go", "max(update.from, update.trimmed)", "update.from"},
+	{"lagging partition retains its prepares", "replica/partition.go", "r.retainCommits(p, update.commits)", ""},
+	disableCondition("lookup waits for its position", "replica/lookup.go", "lookup.position > p.applied"),
+	{"new replica reaches the swap position", "replica/hosting.go", "max(p.required, placement.SwapPosition)", "p.required"},
+	disableCondition("checkpoint lists unapplied records", "replica/checkpoint.go", "stored.address < replayFrom"),
+	disableCondition("replay stops at a gap", "replica/recovery.go", "applied.previous > p.index.GetLastPosition()"),
+	forceCondition("rebuild waits for a complete peer", "replica/transfer.go", "reply.Durable >= p.index.GetLastPosition()"),
+	{"fsync of the record log", "storage/recordlog/write.go", "w.err = w.writer.syncFile()", ""},
+	{"fsync of the record log directory", "storage/recordlog/write.go", "return w.segments.syncDirectory()", "return nil"},
+	disableCondition("checksum of a log entry", "storage/recordlog/entry.go", "binary.LittleEndian.Uint32(data) != c.computeChecksum(address, data[:size])"),
+
+	disableCondition("dead learner is not a desired voter", "placement/voters.go", "candidate.membership == membershipLearner && node.Dead"),
+	forceCondition("delayed registration", "placement/apply.go", "node.Incarnation <= registration.MapVersion"),
+	forceCondition("outgoing replica waits for its successor", "placement/moves.go", "p.canRelease(m, id)"),
+}
