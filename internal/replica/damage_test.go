@@ -93,6 +93,9 @@ func TestDamagedIndexIsKeptUntilPeerHoldsItsRecords(t *testing.T) {
 	c.flipBit(c.a, getIndexName(0), func([]byte) int { return 10 })
 	c.startNodes(c.a)
 	c.runFor(settleDuration)
+	// A peer that answers with an incomplete replica does not permit the rebuild either.
+	c.a.replica.Step(protocol.Address{}, &protocol.TransferReply{ID: c.a.replica.partitions[0].transfer.id, Durable: 1})
+	c.runFor(settleDuration)
 	require.False(t, c.a.replica.Status().Ready)
 	require.Contains(t, c.a.replica.Status().Problems[0].Description, "partitions [0] have damaged data")
 	require.Zero(t, c.a.env.Probes["replica.partition_rebuilt"])

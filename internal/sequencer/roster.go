@@ -66,7 +66,10 @@ func (s *Sequencer) handleFound(from protocol.Address, clusterMap *protocol.Clus
 			s.env.Fail(err)
 			return
 		}
-		s.adoptMap(clusterMap)
+		// Recovery spreads the roster. If a crash then lost the snapshot, the other
+		// voters would belong to a cluster whose map nobody has.
+		s.roster.ClusterID = clusterMap.ClusterID
+		s.log.AfterSync(func() { s.adoptMap(clusterMap) })
 	}
 	s.sendFoundReply(from)
 }

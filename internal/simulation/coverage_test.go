@@ -1,3 +1,29 @@
 package simulation
 
-var requiredCounters = map[uint64][]string{}
+// requiredCounters lists the probes, faults and outcomes that any run of at
+// least the given number of seeds must reach. Each is expected 10 times or more
+// in that many seeds, so a miss means that the branch is no longer tested.
+var requiredCounters = map[uint64][]string{
+	fixedSeedCount: {
+		"append.committed", "append.conflict", "append.dependency_failed", "append.duplicate", "append.idempotency_key_reused",
+		"append.invalid_argument", "append.limit_exceeded", "append.outcome_unknown", "append.overloaded", "append.unavailable",
+		"count", "crash at a file operation", "disk rolled back", "disk wiped", "gateway.append_retried",
+		"gateway.commit_batch_resent", "gateway.lease_expired", "gateway.lookup_hedged", "gateway.outcome_unknown",
+		"gateway.prepare_resent", "membership_delta_gap", "node destroyed", "node drained", "read", "read continued",
+		"replica.checkpoint_damaged", "replica.copy_requested", "replica.feed_catch_up", "replica.feed_source_switched",
+		"replica.fence_dropped_records", "replica.fetch_requested", "replica.index_damaged", "replica.index_out_of_space",
+		"replica.lookup_abandoned", "replica.partition_rebuilt", "replica.partition_retired", "replica.prepare_after_fence",
+		"replica.prepare_refused_disk_full", "replica.prepare_refused_feed_lag", "replica.prepare_refused_write_backlog",
+		"replica.record_damaged", "replica.record_repaired", "replica.segment_compacted", "replica.transfer_timeout",
+		"replica.write_out_of_space", "sequencer_acknowledged_entries_lost", "sequencer_batch_below_watermark",
+		"sequencer_batch_resent", "sequencer_disk_full", "sequencer_fenced_leader_deposed", "sequencer_lease_expired",
+		"sequencer_log_damaged", "sequencer_log_tail_discarded", "sequencer_map_outdated", "sequencer_request_deferred",
+		"sequencer_response_fenced", "sequencer_silent_voter_fenced", "sequencer_slow_leader_disk",
+		"sequencer_snapshot_installed", "sequencer_vote_below_floor", "sequencer_voter_change", "stop after a disk error",
+	},
+	5_000: {
+		"replica.index_damaged_at_start", "replica.replay_gap", "replica.replay_record_damaged", "sequencer_attempt_fenced",
+		"sequencer_proposal_dropped",
+	},
+	50_000: {"replica.unapplied_record_damaged"},
+}

@@ -20,6 +20,8 @@ type environment struct {
 	actor            protocol.Actor
 	machine          machine.Machine
 	isFlushScheduled bool
+	// idleUntil is the machine's time before which it needs no tick.
+	idleUntil time.Duration
 }
 
 // runStep runs step as a step of the machine. The steps that follow within the
@@ -31,10 +33,17 @@ func (e *environment) runStep(step func()) {
 			e.isFlushScheduled = true
 			e.scheduleWork(e.cluster.addJitter(e.cluster.settings.flushDelay), func() {
 				e.isFlushScheduled = false
-				e.machine.Flush()
+				e.flushMachine()
 			})
 		}
 	})
+}
+
+func (e *environment) flushMachine() {
+	e.machine.Flush()
+	if idler, isIdler := e.machine.(machine.Idler); isIdler && !e.hasEnded {
+		e.idleUntil = e.Now() + min(idler.GetIdleDuration(), machine.MaxIdleDuration)
+	}
 }
 
 // postStep queues step. Steps run in the order of the calls.

@@ -117,8 +117,8 @@ func (p *process) publishView(view *protocol.View) {
 
 func (p *process) flushMachines() {
 	for _, env := range p.environments {
-		if env != nil && !p.hasEnded {
-			env.machine.Flush()
+		if env != nil && !p.hasEnded && env.Now() >= env.idleUntil {
+			env.flushMachine()
 		}
 	}
 	p.scheduleWork(machine.TickInterval, p.flushMachines)

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -79,6 +81,24 @@ func TestNodeWithFullDiskSurvivesTheAssignmentOfAPartition(t *testing.T) {
 		})
 		s.advanceTime(time.Second)
 	})
+}
+
+func TestCrashOfTheFirstVoterNeverPreventsInitialization(t *testing.T) {
+	for changeCount := 1; changeCount <= 10; changeCount++ {
+		t.Run(fmt.Sprint(changeCount), func(t *testing.T) {
+			runFoundingScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
+				// Only the first Found arrives, as if its sender had crashed too.
+				var first *protocol.Found
+				interceptMessages(s, func(_ protocol.NodeID, found *protocol.Found) bool {
+					first = cmp.Or(first, found)
+					return found != first && found.Map == first.Map
+				})
+				s.nodes[0].process.changesUntilCrash = changeCount
+				s.waitForCounter("crash at a file operation", 1)
+				s.waitUntilConverged()
+			})
+		})
+	}
 }
 
 func TestRolledBackFollowerCausesNoMessageStorm(t *testing.T) {

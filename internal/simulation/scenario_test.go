@@ -17,14 +17,22 @@ import (
 // scenarioSeedCount is the number of message timings under which each scenario runs.
 const scenarioSeedCount = 2
 
-// scenario is a ready cluster with production timeouts, driven by a script.
+// scenario is a cluster with production timeouts, driven by a script.
 type scenario struct {
 	*cluster
 	*require.Assertions
 }
 
-// runScenario runs script, followed by the same audit as a random simulation.
+// runScenario runs script on a ready cluster, followed by the same audit as a random simulation.
 func runScenario(t *testing.T, nodeRoles []protocol.Roles, script func(s scenario)) {
+	runFoundingScenario(t, nodeRoles, func(s scenario) {
+		s.waitUntilConverged()
+		script(s)
+	})
+}
+
+// runFoundingScenario starts script at the same time as the initialization.
+func runFoundingScenario(t *testing.T, nodeRoles []protocol.Roles, script func(s scenario)) {
 	t.Parallel()
 	for seed := range uint64(scenarioSeedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -36,10 +44,7 @@ func runScenario(t *testing.T, nodeRoles []protocol.Roles, script func(s scenari
 				networkLatency: time.Millisecond, syncLatency: 2 * time.Millisecond, flushDelay: 50 * time.Microsecond,
 				operationInterval: 50 * time.Millisecond, minFaultDuration: 20 * time.Millisecond,
 			}
-			s.NoError(s.runScript(func() {
-				s.waitUntilConverged()
-				script(s)
-			}).Err)
+			s.NoError(s.runScript(func() { script(s) }).Err)
 		})
 	}
 }

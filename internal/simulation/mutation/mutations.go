@@ -39,6 +39,7 @@ var mutations = []mutation{
 	{"Raft responses wait for fsync", "sequencer/member.go", "m.log.AfterSync(func() { m.sendMessage(response) })", "m.sendMessage(response)"},
 	{"heartbeat is compared with the log", "sequencer/member.go", "m.verifyHeartbeat(message)", ""},
 	disableCondition("rejection below the match index", "sequencer/member.go", "message.GetIndex() <= m.getProgress(message.GetFrom()).Match"),
+	{"founding snapshot is durable before it is announced", "sequencer/roster.go", "s.log.AfterSync(func() { s.adoptMap(clusterMap) })", "s.adoptMap(clusterMap)"},
 	{"timestamps never decrease", "sequencer/state.go", "max(s.timestamp, c.timestamp)", "c.timestamp"},
 	{"voter compares its log before it votes", "sequencer/recovery.go", "case r.forced ||", "case true ||"},
 	forceCondition("vote floor", "sequencer/recovery.go", "last.Compare(s.recovery.getFloor()) >= 0"),
