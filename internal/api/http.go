@@ -162,12 +162,8 @@ func (s *Server) handleRead(writer http.ResponseWriter, request *http.Request) e
 	buffer, separator, hasWritten := bytes.NewBufferString(`{"events":[`), "", false
 	err = s.readEvents(request.Context(), s.openResponseAccount(writer), decoded, func(page dcb.ReadPage) error {
 		for i := range page.Events {
-			encoded, err := jsonapi.Encode(jsonapi.FromSequencedEvent(&page.Events[i]))
-			if err != nil {
-				return err
-			}
 			buffer.WriteString(separator)
-			buffer.Write(encoded)
+			buffer.Write(jsonapi.AppendEvent(buffer.AvailableBuffer(), &page.Events[i]))
 			separator = ","
 		}
 		if !page.HasMore {

@@ -40,11 +40,8 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 func writeUpdate(writer http.ResponseWriter, update dcb.Update) error {
 	var buffer bytes.Buffer
 	for i := range update.Events {
-		encoded, err := jsonapi.Encode(jsonapi.FromSequencedEvent(&update.Events[i]))
-		if err != nil {
-			return err
-		}
-		fmt.Fprintf(&buffer, "id: %d\ndata: %s\n\n", update.Events[i].Position, encoded)
+		message := strconv.AppendUint(append(buffer.AvailableBuffer(), "id: "...), update.Events[i].Position, 10)
+		buffer.Write(append(jsonapi.AppendEvent(append(message, "\ndata: "...), &update.Events[i]), "\n\n"...))
 	}
 	const marker = "event: %s\nid: %[2]d\ndata: {\"position\":%[2]d}\n\n"
 	if update.CaughtUp {

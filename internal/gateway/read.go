@@ -16,12 +16,12 @@ const (
 	// minEventBytes is the least that an event counts toward pageBytes. It bounds
 	// the decoded size of a page of tiny events.
 	minEventBytes = 128
-	// maxConcurrentScans bounds the outstanding lookups of one read, which share
-	// the page's bytes. maxOversizedScans bounds those that may return one event of any size.
+	// maxConcurrentScans bounds the outstanding lookups of one read.
 	maxConcurrentScans = 1024
-	maxOversizedScans  = 4
 	// maxPageRounds bounds how often partial scans continue within one page.
-	maxPageRounds = 4
+	maxPageRounds = 6
+	// maxBucketsPerEvent is the mean distance of positions below which a bucket sort is used.
+	maxBucketsPerEvent = 16
 )
 
 type readItem struct {
@@ -32,9 +32,9 @@ type readItem struct {
 // readOperation builds one page. It runs all scans in rounds, each with a share
 // of the page's bytes. The page ends where the first unfinished scan stopped.
 //
-// A scan whose next event exceeds its share returns only that event's position.
-// Such oversized scans end the round, a few at a time and in read order, so that
-// the page fills before each of them has fetched a large event.
+// A lookup stops before an event that exceeds its share, and reports that event's
+// position and length. The next round fetches only as many of those events, in
+// read order, as fill a page. A read thus holds a few pages at most.
 type readOperation struct {
 	operation
 	call  backend.ReadCall
@@ -54,10 +54,13 @@ type readOperation struct {
 
 	round int
 	// queued holds this round's unsent scans, and partial the next round's.
-	queued, partial []*scan
-	// oversized holds the scans that are queued again at the end of this round.
-	oversized       []*scan
-	maxPendingScans int
+	queued  []*scan
+	partial []partialScan
+}
+
+type partialScan struct {
+	*scan
+	nextEventBytes uint32
 }
 
 func newReadOperation(hasher protocol.Hasher, call backend.ReadCall) *readOperation {
@@ -118,11 +121,11 @@ func (r *readOperation) handleHead(g *Gateway, head uint64) {
 	} else if r.records != nil {
 		lookup.Kind = protocol.LookupRecords
 	}
-	r.queued = make([]*scan, 0, len(r.items))
+	r.partial = make([]partialScan, 0, len(r.items))
 	for index, item := range r.items {
 		lookup.Item, lookup.After = item.Item, item.after
 		if item.after < r.through {
-			g.createItemScans(r, index, lookup, func(s *scan) { r.queued = append(r.queued, s) })
+			g.createItemScans(r, index, lookup, func(s *scan) { r.partial = append(r.partial, partialScan{scan: s}) })
 		}
 	}
 	r.startRound(g)
@@ -136,49 +139,61 @@ func (r *readOperation) getUpperBound() uint64 {
 	return r.head
 }
 
+// startRound queues the partial scans whose next event it can afford.
 func (r *readOperation) startRound(g *Gateway) {
 	r.round++
-	share := uint32(max(1, (r.maxBytes-r.byteCount)/max(1, len(r.queued))))
-	r.maxPendingScans = maxConcurrentScans
-	maxEvents := uint64(share/minEventBytes + 1)
-	maxEvents = min(maxEvents, cmp.Or(r.call.Request.Limit, maxEvents))
-	for _, s := range r.queued {
-		s.request.MaxBytes, s.request.MaxEvents, s.request.StrictMaxBytes = share, uint32(maxEvents), r.records == nil
+	freeBytes, oversizedBytes := r.maxBytes-r.byteCount, 0
+	if r.call.MaxResultBytes == 0 {
+		// The events of this round may displace later ones from a full page.
+		freeBytes, oversizedBytes = max(freeBytes, pageBytes/4), pageBytes
+	}
+	scans := r.partial
+	share := uint32(max(1, freeBytes/max(1, len(scans))))
+	maxEvents := r.getMaxScanEvents(share)
+	r.queued, r.partial = make([]*scan, 0, len(scans)), scans[:0]
+	for _, s := range scans {
+		if s.nextEventBytes > share {
+			if oversizedBytes <= 0 {
+				r.partial = append(r.partial, s)
+				continue
+			}
+			oversizedBytes -= int(s.nextEventBytes)
+		}
+		s.request.MaxBytes, s.request.MaxEvents, s.request.StrictMaxBytes = max(share, s.nextEventBytes), maxEvents, r.records == nil
+		r.queued = append(r.queued, s.scan)
 	}
 	r.advance(g)
 }
 
-func (r *readOperation) startOversizedScans(g *Gateway) {
-	slices.SortStableFunc(r.oversized, func(a, b *scan) int {
-		if r.call.Request.Backwards {
-			return cmp.Compare(b.request.Through, a.request.Through)
+// getMaxScanEvents assumes in the first round that the events up to the limit
+// are spread over the scans, so that not every scan returns that many.
+func (r *readOperation) getMaxScanEvents(share uint32) uint32 {
+	maxEvents := uint64(share/minEventBytes + 1)
+	if limit := min(r.call.Request.Limit, pageBytes); limit != 0 {
+		maxEvents = min(maxEvents, limit)
+		if r.round == 1 {
+			maxEvents = min(maxEvents, 2*limit/uint64(max(1, len(r.partial)))+1)
 		}
-		return cmp.Compare(a.request.After, b.request.After)
-	})
-	r.queued, r.oversized, r.maxPendingScans = r.oversized, nil, maxOversizedScans
-	r.advance(g)
+	}
+	return uint32(maxEvents)
 }
 
 func (r *readOperation) advance(g *Gateway) {
-	for len(r.queued) > 0 && r.pendingScans < r.maxPendingScans {
+	for len(r.queued) > 0 && r.pendingScans < maxConcurrentScans {
 		s := r.queued[0]
 		r.queued = r.queued[1:]
-		s.request.After, s.request.Through = max(s.request.After, r.after), min(s.request.Through, r.through)
-		if s.request.After < s.request.Through {
+		if r.clampScan(s) {
 			g.startLookup(s)
 		}
 	}
 	if r.pendingScans > 0 {
 		return
 	}
-	if len(r.oversized) > 0 {
-		r.startOversizedScans(g)
-		return
+	if len(r.partial) > 0 {
+		r.mergeEvents()
+		r.sortPartialScans()
 	}
-	limit := r.call.Request.Limit
-	hasRoom := r.byteCount < r.maxBytes/2 && (limit == 0 || uint64(len(r.events)) < limit)
-	if len(r.partial) > 0 && hasRoom && r.round < maxPageRounds {
-		r.queued, r.partial = r.partial, nil
+	if len(r.partial) > 0 && r.round < maxPageRounds && r.hasRoom() {
 		r.startRound(g)
 		return
 	}
@@ -187,6 +202,37 @@ func (r *readOperation) advance(g *Gateway) {
 	}
 	r.finish(g)
 }
+
+// clampScan restricts s to the page's range, and reports whether any position remains.
+func (r *readOperation) clampScan(s *scan) bool {
+	s.request.After, s.request.Through = max(s.request.After, r.after), min(s.request.Through, r.through)
+	return s.request.After < s.request.Through
+}
+
+// sortPartialScans keeps the scans that can add to the page, in read order.
+func (r *readOperation) sortPartialScans() {
+	r.partial = slices.DeleteFunc(r.partial, func(s partialScan) bool { return !r.clampScan(s.scan) })
+	slices.SortStableFunc(r.partial, func(a, b partialScan) int {
+		if r.call.Request.Backwards {
+			return cmp.Compare(b.request.Through, a.request.Through)
+		}
+		return cmp.Compare(a.request.After, b.request.After)
+	})
+}
+
+// hasRoom reports whether another round is worthwhile: the page is not nearly
+// full, or less than half of it precedes the first partial scan.
+func (r *readOperation) hasRoom() bool {
+	unread, usableBytes := &r.partial[0].request, 0
+	for _, event := range r.events {
+		if backwards := r.call.Request.Backwards; (backwards && event.Position > unread.Through) || (!backwards && event.Position <= unread.After) {
+			usableBytes += getPageBytes(event)
+		}
+	}
+	return r.byteCount < r.maxBytes-r.maxBytes/8 || usableBytes < r.maxBytes/2
+}
+
+func getPageBytes(event protocol.StoredEvent) int { return max(len(event.Event), minEventBytes) }
 
 // truncate ends the page before the unread range (after, through].
 func (r *readOperation) truncate(after, through uint64) {
@@ -204,43 +250,65 @@ func (r *readOperation) truncate(after, through uint64) {
 func (r *readOperation) handleScanResult(g *Gateway, s *scan, result *protocol.LookupResult) {
 	r.events = append(r.events, result.Events...)
 	for index := range result.Events {
-		r.byteCount += max(len(result.Events[index].Event), minEventBytes)
+		r.byteCount += getPageBytes(result.Events[index])
 	}
 	if r.byteCount > 2*r.maxBytes {
 		r.mergeEvents()
 	}
 	if result.Status == protocol.LookupPartial {
 		s.skipCovered(result)
-		if s.request.StrictMaxBytes && len(result.Events) == 0 && r.call.MaxResultBytes == 0 {
-			s.request.StrictMaxBytes = false
-			r.oversized = append(r.oversized, s)
-		} else {
-			r.partial = append(r.partial, s)
-		}
+		r.partial = append(r.partial, partialScan{s, result.NextEventBytes})
 	}
 	r.advance(g)
 }
 
 // mergeEvents sorts the events in read order, removes repetitions, and cuts
-// them to the page's range and size.
+// them to the page's range, size and limit.
 func (r *readOperation) mergeEvents() {
 	backwards := r.call.Request.Backwards
-	slices.SortFunc(r.events, func(a, b protocol.StoredEvent) int { return cmp.Compare(a.Position, b.Position) })
-	r.events = slices.CompactFunc(r.events, func(a, b protocol.StoredEvent) bool { return a.Position == b.Position })
+	r.events = sortEvents(r.events)
 	if backwards {
 		slices.Reverse(r.events)
 	}
 	r.byteCount = 0
 	for index, event := range r.events {
-		if r.byteCount >= r.maxBytes {
+		if r.byteCount >= r.maxBytes || (index > 0 && uint64(index) == r.call.Request.Limit) {
 			r.truncate(event.Position-1, event.Position)
 		}
 		if event.Position <= r.after || event.Position > r.through {
 			r.events = slices.Delete(r.events, index, len(r.events))
 			return
 		}
-		r.byteCount += max(len(event.Event), minEventBytes)
+		r.byteCount += getPageBytes(event)
 	}
+}
+
+// sortEvents returns events by position, without repetitions. It may modify events.
+func sortEvents(events []protocol.StoredEvent) []protocol.StoredEvent {
+	compare := func(a, b protocol.StoredEvent) int { return cmp.Compare(a.Position, b.Position) }
+	if !slices.IsSortedFunc(events, compare) {
+		first, last := slices.MinFunc(events, compare).Position, slices.MaxFunc(events, compare).Position
+		if last-first < maxBucketsPerEvent*uint64(len(events)) {
+			return sortDenseEvents(events, first, last)
+		}
+		slices.SortFunc(events, compare)
+	}
+	return slices.CompactFunc(events, func(a, b protocol.StoredEvent) bool { return a.Position == b.Position })
+}
+
+// sortDenseEvents takes linear time, with one bucket for each position from first to last.
+func sortDenseEvents(events []protocol.StoredEvent, first, last uint64) []protocol.StoredEvent {
+	buckets := make([]int32, last-first+1)
+	for index := range events {
+		buckets[events[index].Position-first] = int32(index + 1)
+	}
+	sorted := make([]protocol.StoredEvent, 0, len(events))
+	for _, bucket := range buckets {
+		if bucket != 0 {
+			sorted = append(sorted, events[bucket-1])
+		}
+	}
+	return sorted
 }
 
 func (r *readOperation) finish(g *Gateway) {

@@ -79,7 +79,7 @@ func TestPagesConcatenateToModelRead(t *testing.T) {
 			workBound := rapid.IntRange(1, 30).Draw(property, "workBound")
 			for _, position := range listMultiples(lookup.After, lookup.Through, request.Backwards, divisorOfTag[lookup.Item.Tags[0]]) {
 				if lookup.StrictMaxBytes && (len(result.Events)+1)*len(event) > int(lookup.MaxBytes) {
-					result.Status, result.Covered = protocol.LookupPartial, position-1
+					result.Status, result.Covered, result.NextEventBytes = protocol.LookupPartial, position-1, uint32(len(event))
 					if request.Backwards {
 						result.Covered = position + 1
 					}
@@ -143,8 +143,8 @@ func TestPageOfManyItemsFetchesFewLargeEvents(t *testing.T) {
 	for h.answerHeads(initialHead); !page.done; {
 		require.NotZero(t, h.answerLookups(func(lookup protocol.Lookup) protocol.LookupResult {
 			position := positions[lookup.Item.Tags[0]]
-			if lookup.StrictMaxBytes {
-				return protocol.LookupResult{Status: protocol.LookupPartial, Covered: position - 1}
+			if int(lookup.MaxBytes) < len(event) {
+				return protocol.LookupResult{Status: protocol.LookupPartial, Covered: position - 1, NextEventBytes: uint32(len(event))}
 			}
 			fetchedCount++
 			return protocol.LookupResult{Covered: lookup.Through, Events: []protocol.StoredEvent{{Position: position, Event: event}}}
@@ -152,5 +152,5 @@ func TestPageOfManyItemsFetchesFewLargeEvents(t *testing.T) {
 	}
 	require.Len(t, page.result.Events, 2)
 	require.EqualValues(t, 2, page.result.Position)
-	require.LessOrEqual(t, fetchedCount, 4+maxOversizedScans)
+	require.Equal(t, 2, fetchedCount)
 }

@@ -2,8 +2,11 @@ package jsonapi
 
 import (
 	"bytes"
+	"encoding/base64"
 	"errors"
 	"io"
+	"slices"
+	"strconv"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -75,4 +78,45 @@ func WriteLine(writer io.Writer, value any) error {
 // Encode returns value as compact JSON. Nil slices become empty arrays.
 func Encode(value any) ([]byte, error) {
 	return json.Marshal(value, json.Deterministic(true), jsontext.AllowInvalidUTF8(true), jsontext.PreserveRawStrings(true))
+}
+
+// AppendEvent appends the encoding of FromSequencedEvent(event) to buffer. It
+// avoids reflection, which is most of the cost of a long read.
+func AppendEvent(buffer []byte, event *dcb.SequencedEvent) []byte {
+	buffer = strconv.AppendUint(append(buffer, `{"position":`...), event.Position, 10)
+	buffer = append(appendString(append(buffer, `,"type":`...), event.Type), `,"tags":[`...)
+	for index, tag := range event.Tags {
+		if index > 0 {
+			buffer = append(buffer, ',')
+		}
+		buffer = appendString(buffer, tag)
+	}
+	buffer = appendData(append(buffer, ']'), event.Data)
+	if len(event.Metadata) > 0 {
+		metadata, _ := Encode(event.Metadata) // Every map of strings has an encoding.
+		buffer = append(append(buffer, `,"metadata":`...), metadata...)
+	}
+	if event.Quantity != nil {
+		buffer = strconv.AppendInt(append(buffer, `,"quantity":`...), *event.Quantity, 10)
+	}
+	return append(event.Timestamp.UTC().AppendFormat(append(buffer, `,"timestamp":"`...), time.RFC3339Nano), `"}`...)
+}
+
+func appendString(buffer []byte, value string) []byte {
+	buffer, _ = jsontext.AppendQuote(buffer, value) // Invalid UTF-8 is replaced, as in Encode.
+	return buffer
+}
+
+func appendData(buffer []byte, data jsontext.Value) []byte {
+	switch {
+	case len(data) == 0:
+		return buffer
+	case !isEmbeddable(data):
+		return append(base64.StdEncoding.AppendEncode(append(buffer, `,"dataBase64":"`...), data), '"')
+	case slices.ContainsFunc([]byte(" \t\r\n"), func(space byte) bool { return bytes.IndexByte(data, space) >= 0 }):
+		compact := data.Clone()
+		_ = compact.Compact() // isEmbeddable has validated it.
+		data = compact
+	}
+	return append(append(buffer, `,"data":`...), data...)
 }

@@ -122,6 +122,8 @@ type LookupResult struct {
 	// PostingCount, for an item with several tags, is the number of postings
 	// of Tags[0] in the range.
 	PostingCount uint64
+	// NextEventBytes is the length of the event before which StrictMaxBytes stopped the lookup, or 0.
+	NextEventBytes uint32
 	// Events are in the direction of the read.
 	Events []StoredEvent
 }

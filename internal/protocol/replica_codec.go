@@ -51,6 +51,7 @@ func (r *LookupResult) Code(c *Codec) {
 	c.Uvarint(&r.Digest)
 	r.Total.Code(c)
 	c.Uvarint(&r.PostingCount)
+	CodeUint(c, &r.NextEventBytes)
 	codeSlabSlice(c, &r.Events, &c.slabs.storedEvents, (*StoredEvent).Code)
 }
 

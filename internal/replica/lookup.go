@@ -72,6 +72,9 @@ func (r *Replica) handleLookupBatch(from protocol.Address, batch *protocol.Looku
 		}
 		p.lookups = append(p.lookups, lookup)
 		r.waitingLookupCount++
+		if request.MaxBytes != 0 && len(request.Item.Tags) == 0 {
+			p.expectedEventCount += int(min(uint64(request.MaxEvents), (request.Through-request.After)/uint64(len(r.partitions))))
+		}
 	}
 	r.sendLookupReply(reply)
 }
@@ -91,7 +94,7 @@ func (r *Replica) executeLookups(p *partition) {
 			cost += lookupBaseCost + r.executeLookup(p, lookup)
 		}
 	}
-	p.blockedLookupCount = len(waiting)
+	p.blockedLookupCount, p.expectedEventCount = len(waiting), 0
 	waiting = append(waiting, rest...)
 	clear(p.lookups[len(waiting):])
 	p.lookups = waiting

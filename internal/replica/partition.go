@@ -54,6 +54,8 @@ type partition struct {
 	lookups []waitingLookup
 	// blockedLookupCount is the prefix of lookups that was last found waiting for applied.
 	blockedLookupCount int
+	// expectedEventCount estimates the results of the new reads without tags.
+	expectedEventCount int
 	// results and scans are the output of a parallel phase.
 	results []finishedLookup
 	scans   []queuedScan
@@ -108,7 +110,7 @@ func (p *partition) countRunnable() int {
 
 // countWork estimates the commits and lookups of the next parallel phase.
 func (p *partition) countWork() int {
-	count := p.countRunnable()
+	count := p.countRunnable() + p.expectedEventCount
 	for index := range p.updates {
 		count += len(p.updates[index].commits) + p.blockedLookupCount
 	}
@@ -155,7 +157,7 @@ func (r *Replica) retainCommits(p *partition, commits []protocol.Commit) {
 // locateCommit finds the record of a commit that is neither pending nor applied in p.
 func (r *Replica) locateCommit(p *partition, commit protocol.Commit) location {
 	// A transferred record comes first, since it may replace a damaged one.
-	if found := r.transferred.findLocation(commit.Position); !found.isMissing() {
+	if found := r.transferred.findSlot(commit.Position).location; !found.isMissing() {
 		return found
 	}
 	if record := r.prepared.findRecord(commit.Attempt); record != nil {
@@ -204,9 +206,19 @@ func (r *Replica) applyCommit(p *partition, commit *locatedCommit) bool {
 }
 
 func (r *Replica) indexRecord(p *partition, record index.RecordLocation) error {
-	payload, err := r.log.ReadEntry(getLocation(record).getEntry())
+	read := func() (protocol.Record, error) {
+		payload, err := r.log.ReadEntry(getLocation(record).getEntry())
+		if err != nil {
+			return nil, err
+		}
+		return payload[attemptBytes:], nil
+	}
+	if record.Length >= index.MinSharedRecordBytes {
+		return p.index.ApplyShared(&r.parseCache, record, read)
+	}
+	encoded, err := read()
 	if err != nil {
 		return err
 	}
-	return p.index.Apply(record.Position, record.Timestamp, record.Address, payload[attemptBytes:])
+	return p.index.Apply(record.Position, record.Timestamp, record.Address, encoded)
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/machine"
 	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/storage/index"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
@@ -46,6 +47,7 @@ type Replica struct {
 
 	prepared    preparedTable
 	transferred transferCache
+	parseCache  index.ParseCache
 	// ready is the immutable set that the latest acknowledgment carried.
 	ready       protocol.PartitionSet
 	feed        feedState
@@ -58,6 +60,8 @@ type Replica struct {
 	unsentReplies      []*lookupReplyBuilder
 	// servingCount is the number of transfer replies being read from disk.
 	servingCount int
+	// meanRecordBytes is a moving average over the logged records.
+	meanRecordBytes int
 }
 
 // New returns a replica that opens its store when it receives its first View.
@@ -131,6 +135,10 @@ func (r *Replica) runPartitions() {
 	r.active = r.active[:0]
 	work := 0
 	for _, p := range r.hosted {
+		if p.isMissingRecord() {
+			// If the record has arrived, the commits behind it count as work.
+			p.pending[0].location = r.locateCommit(p, p.pending[0].Commit)
+		}
 		if count := p.countWork(); count > 0 {
 			r.active = append(r.active, p)
 			work += count

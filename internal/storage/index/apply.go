@@ -12,44 +12,60 @@ func (x *Index) Apply(position uint64, timestamp int64, address uint64, record p
 	if position <= x.GetLastPosition() {
 		return nil
 	}
-	parser, active := &x.parser, x.active
-	if err := parser.parseRecord(&x.config, record); err != nil {
-		return &DamageError{InLog: true, Position: position, Address: address, Length: uint32(len(record)), Cause: err}
+	location := RecordLocation{Position: position, Timestamp: timestamp, Address: address, Length: uint32(len(record))}
+	if err := x.parser.parseRecord(&x.config, record); err != nil {
+		return newRecordDamage(location, err)
 	}
+	x.applyParsed(location, &x.parser, x.parser.tags)
+	return nil
+}
+
+func newRecordDamage(location RecordLocation, cause error) error {
+	return &DamageError{InLog: true, Position: location.Position, Address: location.Address, Length: location.Length, Cause: cause}
+}
+
+// applyParsed indexes a record. tags are those of parser that belong to the partition.
+func (x *Index) applyParsed(location RecordLocation, parser *recordParser, tags []parsedTag) {
+	active, isHome := x.active, parser.home == x.config.Partition
 	posting := row{
-		postingPosition: position, postingTimestamp: uint64(timestamp),
-		postingAddress: address, postingLength: uint64(len(record)),
+		postingPosition: location.Position, postingTimestamp: uint64(location.Timestamp),
+		postingAddress: location.Address, postingLength: uint64(location.Length),
 	}
 	active.addPosting(recordsTag, protocol.Fingerprint{}, &posting)
-	if parser.isHome {
-		active.addKey(parser.key, position, parser.digest)
+	if isHome {
+		active.addKey(parser.key, location.Position, parser.digest)
 	}
-	for index := range parser.events {
-		event := &parser.events[index]
-		posting[postingPosition] = position + uint64(index)
-		posting[postingAddress], posting[postingLength] = address+uint64(event.offset), uint64(event.length)
-		posting[postingQuantityLow], posting[postingQuantityHigh] = uint64(event.quantity), uint64(event.quantity>>63)
-		for _, tag := range parser.tags[event.tagStart:event.tagEnd] {
-			posting[postingSignature] = tag.signature
-			active.addPosting(tag.fingerprint, event.eventType, &posting)
+	for index := 0; index < len(parser.events) && (isHome || len(tags) > 0); index++ {
+		if !isHome {
+			index = tags[0].eventIndex
 		}
-		if parser.isHome {
+		event := &parser.events[index]
+		posting[postingPosition] = location.Position + uint64(index)
+		posting[postingAddress], posting[postingLength] = location.Address+uint64(event.offset), uint64(event.length)
+		posting[postingQuantityLow], posting[postingQuantityHigh] = uint64(event.quantity), uint64(event.quantity>>63)
+		for ; len(tags) > 0 && tags[0].eventIndex == index; tags = tags[1:] {
+			posting[postingSignature] = tags[0].signature
+			active.addPosting(tags[0].fingerprint, event.eventType, &posting)
+		}
+		if isHome {
 			posting[postingSignature] = 0
 			active.addPosting(homeTag, protocol.Fingerprint{}, &posting)
 			active.addPosting(typedHomeTag, event.eventType, &posting)
 		}
 	}
-	active.through = posting[postingPosition]
+	active.through = location.Position + uint64(len(parser.events)) - 1
 	active.reserveCapacity(x.config.MemtableBytes)
-	return nil
 }
 
 // recordParser extracts what one partition indexes of a record. Its buffers
 // are reused, so parsing does not allocate.
 type recordParser struct {
-	key    protocol.Fingerprint
-	isHome bool
-	// digest is set only if isHome is.
+	// isShared makes the parser extract what any partition indexes.
+	isShared bool
+
+	key  protocol.Fingerprint
+	home protocol.PartitionID
+	// digest is set only for the home partition.
 	digest uint64
 	events []parsedEvent
 	// tags holds the tags that belong to the partition, event by event.
@@ -66,13 +82,13 @@ type recordParser struct {
 type parsedTag struct {
 	fingerprint protocol.Fingerprint
 	signature   uint64
+	eventIndex  int
 }
 
 type parsedEvent struct {
-	eventType        protocol.Fingerprint
-	quantity         int64
-	offset, length   int
-	tagStart, tagEnd int
+	eventType      protocol.Fingerprint
+	quantity       int64
+	offset, length int
 }
 
 func (p *recordParser) parseRecord(config *Config, record protocol.Record) error {
@@ -81,8 +97,8 @@ func (p *recordParser) parseRecord(config *Config, record protocol.Record) error
 		return err
 	}
 	p.key = config.Hasher.HashKey(reader.Key)
-	p.isHome = config.Hasher.GetPartition(p.key) == config.Partition
-	if p.isHome {
+	p.home = config.Hasher.GetPartition(p.key)
+	if p.isShared || p.home == config.Partition {
 		p.digest = reader.ComputeDigest(config.Hasher)
 	}
 	p.events, p.tags = p.events[:0], p.tags[:0]
@@ -106,17 +122,16 @@ func (p *recordParser) parseEvent(config *Config, reader *protocol.RecordReader)
 		p.typeName = append(p.typeName[:0], p.header.Type...)
 		p.typeFingerprint = config.Hasher.HashType(p.header.Type)
 	}
-	tagStart := len(p.tags)
 	p.eventTags = hashTags(p.eventTags, config.Hasher, p.header.Tags)
 	for index, tag := range p.eventTags {
-		if config.Hasher.GetPartition(tag) == config.Partition {
+		if p.isShared || config.Hasher.GetPartition(tag) == config.Partition {
 			signature := computeSignature(p.eventTags[:index]) | computeSignature(p.eventTags[index+1:])
-			p.tags = append(p.tags, parsedTag{fingerprint: tag, signature: signature})
+			p.tags = append(p.tags, parsedTag{fingerprint: tag, signature: signature, eventIndex: len(p.events)})
 		}
 	}
 	p.events = append(p.events, parsedEvent{
 		eventType: p.typeFingerprint, quantity: p.header.Quantity,
-		offset: offset, length: len(event), tagStart: tagStart, tagEnd: len(p.tags),
+		offset: offset, length: len(event),
 	})
 	// The header's strings would keep the record's whole network frame alive.
 	p.header.Type = ""

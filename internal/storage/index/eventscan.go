@@ -73,6 +73,7 @@ func (s *eventScan) hasRoomFor(posting *row, result *protocol.LookupResult) bool
 		return true
 	}
 	result.Status, result.Covered = protocol.LookupPartial, posting[postingPosition]-1
+	result.NextEventBytes = uint32(s.countRead(posting))
 	if s.isBackward {
 		result.Covered = posting[postingPosition] + 1
 	}

@@ -49,12 +49,11 @@ func (Codec) Marshal(message any) (mem.BufferSlice, error) {
 
 // Unmarshal implements encoding.CodecV2.
 func (Codec) Unmarshal(data mem.BufferSlice, message any) error {
-	generated, ok := message.(interface{ UnmarshalVT([]byte) error })
+	generated, ok := message.(unmarshaler)
 	if !ok {
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, message)
 	}
-	if len(data) == 1 {
-		return generated.UnmarshalVT(data[0].ReadOnlyData())
-	}
-	return generated.UnmarshalVT(data.Materialize())
+	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer buffer.Free()
+	return decodeMessage(buffer.ReadOnlyData(), generated)
 }
