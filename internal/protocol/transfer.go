@@ -16,6 +16,9 @@ type CopyRequest struct {
 	ID             uint64
 	Partition      PartitionID
 	After, Through uint64
+	// OmittedHomes are the partitions that the sender is copying. A record whose key
+	// belongs to one of them, other than Partition, is listed without its bytes.
+	OmittedHomes PartitionSet
 }
 
 // TransferReply answers a FetchRequest or a CopyRequest, up to a size bound.
@@ -34,6 +37,7 @@ type TransferReply struct {
 // CommittedRecord is a record with its commit.
 type CommittedRecord struct {
 	Commit Commit
+	// Record is empty if CopyRequest.OmittedHomes applies.
 	Record Record
 }
 
@@ -50,6 +54,7 @@ func (m *CopyRequest) Code(c *Codec) {
 	m.Partition.Code(c)
 	c.Position(&m.After)
 	c.Position(&m.Through)
+	m.OmittedHomes.Code(c)
 }
 
 // Code implements Codable.

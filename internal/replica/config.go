@@ -49,6 +49,6 @@ func (c *Config) applyDefaults() {
 	c.MaxPreparedRecords = cmp.Or(c.MaxPreparedRecords, 4<<20)
 	c.MaxPendingCommits = cmp.Or(c.MaxPendingCommits, 64<<10)
 	c.MaxFeedLag = cmp.Or(c.MaxFeedLag, 256<<10)
-	c.MaxTransferBytes = cmp.Or(c.MaxTransferBytes, 256<<10)
+	c.MaxTransferBytes = cmp.Or(c.MaxTransferBytes, 1<<20)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, 250*time.Millisecond)
 }

@@ -22,6 +22,9 @@ const (
 
 const attemptBytes = 16
 
+// meanRecordCount is the number of recent records that dominate Replica.meanRecordBytes.
+const meanRecordCount = 16
+
 // location is the address and length of a record's own bytes in the log. The
 // zero value means that the node does not have the record.
 type location struct {
@@ -58,6 +61,7 @@ func decodeAttempt(payload []byte) protocol.AttemptID {
 }
 
 func (r *Replica) appendRecord(attempt protocol.AttemptID, record protocol.Record) location {
+	r.meanRecordBytes += (len(record) - r.meanRecordBytes) / meanRecordCount
 	prefix := encodeAttempt(attempt)
 	return newLocation(r.log.Append(kindRecord, prefix[:], record), attemptBytes+len(record))
 }

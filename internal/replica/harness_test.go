@@ -53,6 +53,8 @@ type testCluster struct {
 	silentVoter protocol.NodeID
 	// frameLimit, unless 0, is the position at which frames end.
 	frameLimit uint64
+	// transferredRecordCount counts the records whose bytes went from one replica to another.
+	transferredRecordCount int
 }
 
 type testNode struct {
@@ -167,7 +169,16 @@ func (c *testCluster) runNode(node *testNode) {
 		} else if peer := c.nodes[envelope.To.Node[0]-'a']; peer.replica != nil {
 			decoded, err := protocol.DecodeMessage(protocol.AppendMessage(nil, envelope.Message))
 			require.NoError(c.t, err)
+			c.countTransferredRecords(decoded)
 			peer.replica.Step(node.env.Address(), decoded)
+		}
+	}
+}
+
+func (c *testCluster) countTransferredRecords(message protocol.Message) {
+	if reply, isReply := message.(*protocol.TransferReply); isReply {
+		for _, record := range reply.Records {
+			c.transferredRecordCount += min(len(record.Record), 1)
 		}
 	}
 }

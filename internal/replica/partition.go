@@ -175,8 +175,11 @@ func (r *Replica) applyCommits(p *partition) {
 		return
 	}
 	count := 0
-	for count < min(len(p.pending), maxAppliesPerFlush) && !p.index.IsBacklogged() && r.applyCommit(p, &p.pending[count]) {
-		count++
+	for ; count < len(p.pending); count++ {
+		commit := &p.pending[count]
+		if !r.ensureLocated(p, commit) || count == maxAppliesPerFlush || p.index.IsBacklogged() || !r.applyCommit(p, commit) {
+			break
+		}
 	}
 	p.pending = slices.Delete(p.pending, 0, count)
 	p.applied = p.listed
@@ -185,13 +188,16 @@ func (r *Replica) applyCommits(p *partition) {
 	}
 }
 
-func (r *Replica) applyCommit(p *partition, commit *locatedCommit) bool {
+// ensureLocated reports whether the node has the record of commit, which may
+// have arrived after the commit.
+func (r *Replica) ensureLocated(p *partition, commit *locatedCommit) bool {
 	if commit.location.isMissing() {
-		// The prepare may have arrived after the commit.
-		if commit.location = r.locateCommit(p, commit.Commit); commit.location.isMissing() {
-			return false
-		}
+		commit.location = r.locateCommit(p, commit.Commit)
 	}
+	return !commit.location.isMissing()
+}
+
+func (r *Replica) applyCommit(p *partition, commit *locatedCommit) bool {
 	record := index.RecordLocation{
 		Position: commit.Position, Timestamp: commit.Timestamp,
 		Address: commit.location.address, Length: commit.location.length,

@@ -137,7 +137,7 @@ func (r *Replica) runPartitions() {
 	for _, p := range r.hosted {
 		if p.isMissingRecord() {
 			// If the record has arrived, the commits behind it count as work.
-			p.pending[0].location = r.locateCommit(p, p.pending[0].Commit)
+			r.ensureLocated(p, &p.pending[0])
 		}
 		if count := p.countWork(); count > 0 {
 			r.active = append(r.active, p)

@@ -12,6 +12,13 @@ import (
 // Further requests are dropped, and their senders try another peer.
 const maxServingCount = 128
 
+const (
+	// maxInlineRecords is the largest reply that the machine reads from the tail itself.
+	maxInlineRecords = 256
+	// fetchListCount is the number of applied records that one index search lists for a fetch.
+	fetchListCount = 32
+)
+
 func newLocatedCommit(record index.RecordLocation) locatedCommit {
 	return locatedCommit{protocol.Commit{Position: record.Position, Timestamp: record.Timestamp}, getLocation(record)}
 }
@@ -37,33 +44,38 @@ func (r *Replica) serveFetch(peer protocol.Address, request *protocol.FetchReque
 	if p == nil {
 		return
 	}
-	var commits []locatedCommit
+	var commits, applied []locatedCommit
 	for _, commit := range request.Commits {
-		if found := r.locateForPeer(p, commit); !found.isMissing() {
+		if found := r.locateForPeer(p, commit, &applied); !found.isMissing() {
 			commits = append(commits, locatedCommit{commit, found})
 		}
 	}
-	r.readRecords(p, r.limitTransfer(commits), func(records []protocol.CommittedRecord) {
+	r.readRecords(p, r.limitTransfer(commits), nil, func(records []protocol.CommittedRecord) {
 		reply.Records = slices.DeleteFunc(records, isUnreadable)
 		r.env.Send(peer, reply)
 	})
 }
 
-func (r *Replica) locateForPeer(p *partition, commit protocol.Commit) location {
+// locateForPeer keeps the result of its latest index search in applied, for the next commit.
+func (r *Replica) locateForPeer(p *partition, commit protocol.Commit, applied *[]locatedCommit) location {
 	if index, found := searchCommits(p.pending, commit.Position); found && !p.pending[index].location.isMissing() {
 		return p.pending[index].location
 	}
 	if found := r.locateCommit(p, commit); !found.isMissing() || commit.Position > p.applied {
 		return found
 	}
-	record, found, err := p.index.FindRecord(commit.Position)
-	if err != nil {
-		r.recordDamage(p, err)
+	index, found := searchCommits(*applied, commit.Position)
+	if !found {
+		*applied, _ = r.listApplied(p, commit.Position-1, p.applied, fetchListCount)
+		if len(*applied) == 0 {
+			// The damage that ended the search may lie beyond commit.
+			*applied, _ = r.listApplied(p, commit.Position-1, commit.Position, 1)
+		}
+		if index, found = searchCommits(*applied, commit.Position); !found {
+			return location{}
+		}
 	}
-	if err != nil || !found || record.Position != commit.Position {
-		return location{}
-	}
-	return getLocation(record)
+	return (*applied)[index].location
 }
 
 func (r *Replica) serveCopy(peer protocol.Address, request *protocol.CopyRequest) {
@@ -82,7 +94,7 @@ func (r *Replica) serveCopy(peer protocol.Address, request *protocol.CopyRequest
 	if len(commits) < len(listed) {
 		reply.Covered = listed[len(commits)].Position - 1
 	}
-	r.readRecords(p, commits, func(records []protocol.CommittedRecord) {
+	r.readRecords(p, commits, request.OmittedHomes, func(records []protocol.CommittedRecord) {
 		if damaged := slices.IndexFunc(records, isUnreadable); damaged >= 0 {
 			records, reply.Covered = records[:damaged], records[damaged].Commit.Position-1
 		}
@@ -120,21 +132,37 @@ func (r *Replica) limitTransfer(commits []locatedCommit) []locatedCommit {
 
 func isUnreadable(record protocol.CommittedRecord) bool { return record.Record == nil }
 
+// omitRecord returns an empty record if the home of record is one of omittedHomes other than requested.
+func omitRecord(record protocol.Record, hasher protocol.Hasher, requested protocol.PartitionID,
+	omittedHomes protocol.PartitionSet,
+) protocol.Record {
+	if reader, err := record.Open(); err == nil {
+		if home := hasher.GetPartition(hasher.HashKey(reader.Key)); home != requested && omittedHomes.Contains(home) {
+			return protocol.Record{}
+		}
+	}
+	return record
+}
+
 // readRecords passes the records of commits to done. A damaged record is nil,
-// and is queued for repair. Disk reads run in the background, so that a peer's
-// copy does not delay this node's prepares and lookups.
-func (r *Replica) readRecords(p *partition, commits []locatedCommit, done func([]protocol.CommittedRecord)) {
-	records := make([]protocol.CommittedRecord, len(commits))
+// and is queued for repair. Disk reads and long replies run in the background,
+// so that a peer's copy does not delay this node's prepares and lookups.
+func (r *Replica) readRecords(p *partition, commits []locatedCommit, omittedHomes protocol.PartitionSet,
+	done func([]protocol.CommittedRecord),
+) {
+	records, hasher, id := make([]protocol.CommittedRecord, len(commits)), r.view.Map.Hasher, p.id
 	readAll := func(log *recordlog.Reader) {
 		for index, commit := range commits {
 			records[index].Commit = commit.Commit
 			if payload, err := log.ReadEntry(commit.location.getEntry()); err == nil {
-				records[index].Commit.Attempt, records[index].Record = decodeAttempt(payload), payload[attemptBytes:]
+				records[index].Commit.Attempt = decodeAttempt(payload)
+				records[index].Record = omitRecord(payload[attemptBytes:], hasher, id, omittedHomes)
 			}
 		}
 	}
 	// Recent records skip the background, where a slow disk may hold up tasks.
-	if !slices.ContainsFunc(commits, func(commit locatedCommit) bool { return r.log.FindInTail(commit.location.address, 1) == nil }) {
+	needsDisk := func(commit locatedCommit) bool { return r.log.FindInTail(commit.location.address, 1) == nil }
+	if len(commits) <= maxInlineRecords && !slices.ContainsFunc(commits, needsDisk) {
 		if readAll(&r.log.Reader); !slices.ContainsFunc(records, isUnreadable) {
 			done(records)
 			return

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -8,20 +9,42 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
-// This file obtains records from peers; serve.go is the other side.
+// This file requests records from peers. transfer_reply.go stores them, and
+// serve.go is the other side. journal/catch-up.md explains the limits.
 
 const (
 	// fetchDelay lets a prepare that is merely late arrive before it is fetched.
 	fetchDelay = 5 * time.Millisecond
-	// minTransferTimeout doubles with each consecutive failure, at most maxBackoffShift times.
-	minTransferTimeout = 100 * time.Millisecond
+	// A timeout is minTransferTimeout plus the time that the outstanding replies
+	// take at minTransferBytesPerSecond. It doubles with each consecutive
+	// failure, at most maxBackoffShift times and up to maxTransferTimeout.
+	minTransferTimeout        = 100 * time.Millisecond
+	maxTransferTimeout        = 4 * time.Second
+	minTransferBytesPerSecond = 8 << 20
 	// minTransferRetryDelay follows a reply without progress, and doubles likewise.
 	minTransferRetryDelay = 5 * time.Millisecond
 	maxBackoffShift       = 4
 	// maxTransferRecords bounds the records of one request or reply.
-	maxTransferRecords = 1024
-	// transferCacheSlots is the range of positions that the transfer cache covers.
-	transferCacheSlots = 256 << 10
+	maxTransferRecords = 4096
+	// maxOutstandingReplies, times Config.MaxTransferBytes, bounds the bytes
+	// that the partitions of one transferClass wait for.
+	maxOutstandingReplies = 8
+	// maxCopyLead is how many positions a copy may start ahead of the slowest
+	// one. It keeps their records within the transfer cache's range.
+	maxCopyLead = transferCacheSlots / 4
+	// A partition with more than Config.MaxPendingCommits/sharedFetchDivisor
+	// pending commits relies on the fetches of others. Below that, a duplicate
+	// costs less than waiting for the timeout of another partition's peer.
+	sharedFetchDivisor = 256
+)
+
+// transferClass keeps a move or a rebuild from delaying the fetches that lookups wait for.
+type transferClass int
+
+const (
+	classServing transferClass = iota
+	classCatchingUp
+	transferClassCount
 )
 
 // transferState is a partition's one outstanding request to a peer.
@@ -29,6 +52,8 @@ type transferState struct {
 	// request is nil when none is outstanding. A resend keeps its id, so a slow answer still counts.
 	request protocol.Message
 	id      uint64
+	// expectedBytes estimates the reply to request.
+	expectedBytes int
 	// dueAt is the time of the resend, or the earliest time of the next request.
 	dueAt time.Duration
 	// peerCursor selects the peer. It advances on each failure.
@@ -36,6 +61,8 @@ type transferState struct {
 	failureCount int
 	// delayedPosition is the position up to which commits have had their fetchDelay.
 	delayedPosition uint64
+	// copiedPosition is the end of the latest copy.
+	copiedPosition uint64
 }
 
 func (t *transferState) recordFailure() {
@@ -44,41 +71,34 @@ func (t *transferState) recordFailure() {
 }
 
 func (t *transferState) getBackoff(minimum time.Duration) time.Duration {
-	return minimum << min(t.failureCount, maxBackoffShift)
+	return min(minimum<<min(t.failureCount, maxBackoffShift), maxTransferTimeout)
 }
 
-// transferCache maps the positions of recently transferred records to their
-// locations, so that a record that several partitions obtain is logged once.
-// It is direct-mapped, and grows on demand.
-type transferCache struct {
-	slots []transferCacheSlot
-	// lastPosition spares newer commits a cache miss in slots.
-	lastPosition uint64
+// copyGroup is the partitions whose copies make progress. Each record travels
+// only in the copy of its home partition, if that is one of them.
+type copyGroup struct {
+	members protocol.PartitionSet
+	// listed is the lowest listed position of the members.
+	listed uint64
 }
 
-type transferCacheSlot struct {
-	position uint64
-	location location
+func (p *partition) needsCopy() bool { return p.trimmed > p.listed && p.damage == nil }
+
+func (p *partition) needsTransfer() bool {
+	return p.transfer.request != nil || p.isMissingRecord() || p.needsCopy() || p.damage != nil || len(p.repairs) > 0
 }
 
-func (c *transferCache) findLocation(position uint64) location {
-	if index := int(position % transferCacheSlots); position <= c.lastPosition && index < len(c.slots) && c.slots[index].position == position {
-		return c.slots[index].location
+func (p *partition) getTransferClass() transferClass {
+	if p.isReplica && p.canServe() && !p.needsCopy() {
+		return classServing
 	}
-	return location{}
+	return classCatchingUp
 }
 
-func (c *transferCache) addLocation(position uint64, stored location) {
-	index := int(position % transferCacheSlots)
-	if index >= len(c.slots) {
-		c.slots = append(c.slots, make([]transferCacheSlot, index+1-len(c.slots))...)
-	}
-	c.lastPosition = max(c.lastPosition, position)
-	c.slots[index] = transferCacheSlot{position: position, location: stored}
-}
-
-func (p *partition) needsCopy() bool {
-	return p.trimmed > p.listed && len(p.pending) == 0 && p.damage == nil
+// compareUrgency puts the partition that is furthest behind first, unless its
+// requests fail: it would then hold the byte limit for ever.
+func compareUrgency(left, right *partition) int {
+	return cmp.Or(cmp.Compare(left.transfer.failureCount/2, right.transfer.failureCount/2), cmp.Compare(left.applied, right.applied))
 }
 
 func (r *Replica) startTransfers() {
@@ -87,53 +107,101 @@ func (r *Replica) startTransfers() {
 	if r.isLogBacklogged() || r.writes.outOfSpace || r.writes.freeBytes < r.config.MinFreeBytes/2 {
 		return
 	}
-	// Copies that make progress stay within the transfer cache's range of each other.
-	copyLimit := uint64(math.MaxUint64)
+	var outstandingBytes [transferClassCount]int
+	var due []*partition
+	group := copyGroup{listed: math.MaxInt64}
 	for _, p := range r.hosted {
-		if p.needsCopy() && p.transfer.failureCount == 0 {
-			copyLimit = min(copyLimit, p.listed+transferCacheSlots/2)
+		if p.needsCopy() && p.transfer.failureCount == 0 && !r.isDiskFull() {
+			group.members.Add(p.id)
+			group.listed = min(group.listed, p.listed)
+		}
+		if r.now >= p.transfer.dueAt && p.needsTransfer() {
+			due = append(due, p)
+		} else if p.transfer.request != nil {
+			outstandingBytes[p.getTransferClass()] += p.transfer.expectedBytes
 		}
 	}
-	for _, p := range r.hosted {
-		transfer := &p.transfer
-		if r.now < transfer.dueAt {
-			continue
-		}
-		if transfer.request != nil {
-			r.env.Probe("replica.transfer_timeout")
-			transfer.recordFailure()
-		} else if transfer.request = r.planTransfer(p, copyLimit); transfer.request == nil {
-			continue
-		}
-		transfer.dueAt = r.now + transfer.getBackoff(minTransferTimeout)
-		if peers := r.listPeers(p); len(peers) > 0 {
-			r.env.Send(protocol.Address{Node: peers[transfer.peerCursor%len(peers)], Actor: protocol.ActorReplica}, transfer.request)
+	slices.SortStableFunc(due, compareUrgency)
+	for _, p := range due {
+		if classBytes := &outstandingBytes[p.getTransferClass()]; *classBytes < maxOutstandingReplies*r.config.MaxTransferBytes {
+			*classBytes += r.sendTransfer(p, group, *classBytes)
 		}
 	}
 }
 
-// planTransfer returns the request that p needs most, or nil.
-func (r *Replica) planTransfer(p *partition, copyLimit uint64) protocol.Message {
+// sendTransfer sends or resends the request of p, if it has one, and returns the expected size of the reply.
+func (r *Replica) sendTransfer(p *partition, group copyGroup, outstandingBytes int) int {
 	transfer := &p.transfer
+	isResend := transfer.request != nil
+	if isResend {
+		r.env.Probe("replica.transfer_timeout")
+		transfer.recordFailure()
+	} else if transfer.request, transfer.expectedBytes = r.planTransfer(p, group); transfer.request == nil {
+		return 0
+	}
+	queueTime := time.Duration(outstandingBytes+transfer.expectedBytes) * time.Second / minTransferBytesPerSecond
+	transfer.dueAt = r.now + transfer.getBackoff(minTransferTimeout+queueTime)
+	if !isResend {
+		r.markRequested(transfer.request, transfer.dueAt)
+	}
+	if peers := r.listPeers(p); len(peers) > 0 {
+		r.env.Send(protocol.Address{Node: peers[transfer.peerCursor%len(peers)], Actor: protocol.ActorReplica}, transfer.request)
+	}
+	return transfer.expectedBytes
+}
+
+// markRequested tells other partitions until when they may rely on request, if it is a fetch.
+func (r *Replica) markRequested(request protocol.Message, until time.Duration) {
+	if fetch, isFetch := request.(*protocol.FetchRequest); isFetch {
+		for _, commit := range fetch.Commits {
+			slot := r.transferred.findSlot(commit.Position)
+			slot.position, slot.requestedUntil = commit.Position, until
+			r.transferred.setSlot(slot)
+		}
+	}
+}
+
+func (r *Replica) isFetchedByOther(p *partition, position uint64) bool {
+	return len(p.pending) > r.config.MaxPendingCommits/sharedFetchDivisor && r.now < r.transferred.findSlot(position).requestedUntil
+}
+
+// needsFetch reports whether p is blocked by a record that no other partition's transfer will bring.
+func (r *Replica) needsFetch(p *partition, group copyGroup) bool {
+	if !p.isMissingRecord() {
+		return false
+	}
+	position := p.pending[0].Position
+	awaitsCopy := group.listed < position && position <= p.transfer.copiedPosition
+	return !awaitsCopy && !r.isFetchedByOther(p, position)
+}
+
+// planTransfer returns the request that p needs most, or nil.
+func (r *Replica) planTransfer(p *partition, group copyGroup) (request protocol.Message, expectedBytes int) {
+	transfer, needsFetch := &p.transfer, r.needsFetch(p, group)
 	switch {
-	case p.isMissingRecord() && p.isReplica && transfer.delayedPosition < p.pending[0].Position:
+	case needsFetch && p.isReplica && transfer.delayedPosition < p.pending[0].Position:
 		transfer.delayedPosition, transfer.dueAt = p.listed, r.now+fetchDelay
-		return nil
-	case p.needsCopy() && p.listed <= copyLimit && !r.isDiskFull():
-		r.env.Probe("replica.copy_requested")
-		transfer.id = r.newRequestID()
-		// Copying beyond the gap overtakes the trimming of the feed.
-		return &protocol.CopyRequest{ID: transfer.id, Partition: p.id, After: p.listed, Through: math.MaxInt64}
+		return nil, 0
 	case p.damage != nil && !p.canRebuild:
 		// The reply to an empty fetch carries the peer's durable position.
 		transfer.id = r.newRequestID()
-		return &protocol.FetchRequest{ID: transfer.id, Partition: p.id}
-	case p.damage == nil && (p.isMissingRecord() || len(p.repairs) > 0):
+		return &protocol.FetchRequest{ID: transfer.id, Partition: p.id}, 0
+	case p.needsCopy() && !needsFetch && len(p.pending) <= r.config.MaxPendingCommits/2 &&
+		p.listed <= group.listed+maxCopyLead && !r.isDiskFull():
+		r.env.Probe("replica.copy_requested")
+		transfer.id = r.newRequestID()
+		// Copying beyond the gap overtakes the trimming of the feed.
+		return &protocol.CopyRequest{
+			ID: transfer.id, Partition: p.id, After: p.listed, Through: math.MaxInt64, OmittedHomes: group.members,
+		}, r.config.MaxTransferBytes
+	case p.damage == nil && (needsFetch || len(p.repairs) > 0):
 		r.env.Probe("replica.fetch_requested")
 		transfer.id = r.newRequestID()
-		return &protocol.FetchRequest{ID: transfer.id, Partition: p.id, Commits: r.listMissingCommits(p)}
+		commits := r.listMissingCommits(p)
+		return &protocol.FetchRequest{ID: transfer.id, Partition: p.id, Commits: commits},
+			min(len(commits)*r.meanRecordBytes, r.config.MaxTransferBytes)
 	default:
-		return nil
+		return nil, 0
 	}
 }
 
@@ -142,13 +210,13 @@ func (r *Replica) listMissingCommits(p *partition) []protocol.Commit {
 	for _, damaged := range p.repairs {
 		commits = append(commits, protocol.Commit{Position: damaged.Position})
 	}
-	for index := 0; index < len(p.pending) && len(commits) < maxTransferRecords; index++ {
+	for index := range min(len(p.pending), maxTransferRecords-len(commits)) {
 		commit := &p.pending[index]
 		// applyCommits has just tried the first commit, and may have found it damaged.
-		if commit.location.isMissing() && index > 0 {
-			commit.location = r.locateCommit(p, commit.Commit)
+		if index > 0 {
+			r.ensureLocated(p, commit)
 		}
-		if commit.location.isMissing() {
+		if commit.location.isMissing() && (index == 0 || !r.isFetchedByOther(p, commit.Position)) {
 			commits = append(commits, commit.Commit)
 		}
 	}
@@ -164,68 +232,4 @@ func (r *Replica) listPeers(p *partition) []protocol.NodeID {
 		node := r.view.Map.FindNode(id)
 		return id == r.env.Address().Node || node == nil || node.Down && skipsDown
 	})
-}
-
-func (r *Replica) handleTransferReply(reply *protocol.TransferReply) {
-	p := r.findPartition(reply.Partition)
-	if p == nil || p.transfer.request == nil || p.transfer.id != reply.ID {
-		return
-	}
-	transfer := &p.transfer
-	var progressed bool
-	if _, isCopy := transfer.request.(*protocol.CopyRequest); p.damage != nil {
-		p.canRebuild = reply.Durable >= p.index.GetLastPosition()
-		progressed = p.canRebuild
-	} else if isCopy {
-		progressed = r.storeCopy(p, reply)
-	} else {
-		progressed = r.storeFetched(p, reply.Records)
-	}
-	transfer.request = nil
-	if progressed {
-		transfer.dueAt, transfer.failureCount = r.now, 0
-	} else {
-		transfer.dueAt = r.now + transfer.getBackoff(minTransferRetryDelay)
-		transfer.recordFailure()
-	}
-}
-
-// storeCopy queues copied records like commits from the feed. Nothing is
-// replaced, so the prepares that this node acknowledged stay.
-func (r *Replica) storeCopy(p *partition, reply *protocol.TransferReply) (progressed bool) {
-	if reply.Covered <= p.listed {
-		return false
-	}
-	for _, record := range reply.Records {
-		if record.Commit.Position > p.listed {
-			p.pending = append(p.pending, locatedCommit{record.Commit, r.storeRecord(p, record)})
-		}
-	}
-	p.listed = reply.Covered
-	return true
-}
-
-// storeFetched reports progress only if the record that blocks p has arrived,
-// so that a peer that has only later records is not asked for ever.
-func (r *Replica) storeFetched(p *partition, records []protocol.CommittedRecord) (progressed bool) {
-	for _, record := range records {
-		if index, found := searchCommits(p.pending, record.Commit.Position); !found {
-			r.repairRecord(p, record)
-		} else if p.pending[index].location.isMissing() {
-			p.pending[index].location = r.storeRecord(p, record)
-		}
-	}
-	return len(records) > 0 && !p.isMissingRecord()
-}
-
-// storeRecord logs a transferred record unless the log has an intact copy.
-func (r *Replica) storeRecord(p *partition, record protocol.CommittedRecord) location {
-	if found := r.locateCommit(p, record.Commit); !found.isMissing() {
-		if _, err := r.log.ReadEntry(found.getEntry()); err == nil {
-			return found
-		}
-	}
-	stored := r.appendRecord(record.Commit.Attempt, record.Record)
-	r.transferred.addLocation(record.Commit.Position, stored)
-	return stored
 }

@@ -59,7 +59,7 @@ var mutations = []mutation{
 	{"new replica reaches the swap position", "replica/hosting.go", "max(p.required, placement.SwapPosition)", "p.required"},
 	disableCondition("checkpoint lists unapplied records", "replica/checkpoint.go", "stored.address < replayFrom"),
 	disableCondition("replay stops at a gap", "replica/recovery.go", "applied.previous > p.index.GetLastPosition()"),
-	forceCondition("rebuild waits for a complete peer", "replica/transfer.go", "reply.Durable >= p.index.GetLastPosition()"),
+	forceCondition("rebuild waits for a complete peer", "replica/transfer_reply.go", "reply.Durable >= p.index.GetLastPosition()"),
 	{"fsync of the record log", "storage/recordlog/write.go", "w.err = w.writer.syncFile()", ""},
 	{"fsync of the record log directory", "storage/recordlog/write.go", "return w.segments.syncDirectory()", "return nil"},
 	disableCondition("checksum of a log entry", "storage/recordlog/entry.go", "binary.LittleEndian.Uint32(data) != c.computeChecksum(address, data[:size])"),
