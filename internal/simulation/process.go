@@ -171,11 +171,11 @@ func (p *process) interceptFileOperation(isSync bool) {
 }
 
 // handleFailure restarts a process that stopped itself, as a supervisor would.
-// The only valid causes are a failed sync, and a start on a disk without space.
+// The only valid causes are a failed sync, and a start on a new disk without space.
 func (p *process) handleFailure(err error) {
 	switch {
 	case p.hasEnded:
-	case p.mount.HasFailedSync && errors.Is(err, syscall.EIO), p.view == nil && errors.Is(err, syscall.ENOSPC):
+	case p.mount.HasFailedSync && errors.Is(err, syscall.EIO), p.view == nil && p.node.isRecovering && errors.Is(err, syscall.ENOSPC):
 		p.cluster.counters["stop after a disk error"]++
 		p.cluster.restartNode(p.node, false)
 	default:
