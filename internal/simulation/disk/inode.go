@@ -65,12 +65,13 @@ func (n *inode) writeAt(data []byte, offset int) {
 // isKept returns true for it, and otherwise undoes it.
 func (n *inode) settleChanges(isKept func() bool) {
 	for _, write := range slices.Backward(n.unsyncedWrites) {
-		for start, end := 0, 0; start < write.length; start = end {
-			end = min(write.length, start+sectorBytes-(write.offset+start)%sectorBytes)
+		for start := 0; start < write.length; {
+			end := min(write.length, start+sectorBytes-(write.offset+start)%sectorBytes)
 			if sector := n.data[write.offset+start : write.offset+end]; !isKept() {
 				clear(sector)
 				copy(sector, write.previous[min(start, len(write.previous)):])
 			}
+			start = end
 		}
 	}
 	hasLostChange := false
