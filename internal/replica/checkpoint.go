@@ -45,7 +45,8 @@ func (r *Replica) logAppliedBatch() {
 	if batch == nil {
 		return
 	}
-	payload := protocol.Encode(nil, &batch)
+	payload := protocol.Encode(r.maintenance.appliedBuffer[:0], &batch)
+	r.maintenance.appliedBuffer = payload
 	address := r.log.Append(kindApplied, nil, payload)
 	// Compaction stays below the checkpoint, where no applied batch is needed.
 	r.log.Discard(address, len(payload))
@@ -105,7 +106,7 @@ func (r *Replica) buildCheckpoint(replayFrom uint64) *checkpoint {
 		}
 	}
 	for attempt, record := range r.prepared.listRecords() {
-		pinRecord(attempt, record.getLocation())
+		pinRecord(attempt, record.location)
 	}
 	for _, p := range r.hosted {
 		built.applied = append(built.applied, p.getUnloggedRange())

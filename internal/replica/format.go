@@ -30,6 +30,8 @@ const meanRecordCount = 16
 type location struct {
 	address uint64
 	length  uint32
+	// summarySlot is where Replica.summaries may hold the record's summary.
+	summarySlot uint32
 }
 
 func getLocation(record index.RecordLocation) location {
@@ -63,7 +65,9 @@ func decodeAttempt(payload []byte) protocol.AttemptID {
 func (r *Replica) appendRecord(attempt protocol.AttemptID, record protocol.Record) location {
 	r.meanRecordBytes += (len(record) - r.meanRecordBytes) / meanRecordCount
 	prefix := encodeAttempt(attempt)
-	return newLocation(r.log.Append(kindRecord, prefix[:], record), attemptBytes+len(record))
+	stored := newLocation(r.log.Append(kindRecord, prefix[:], record), attemptBytes+len(record))
+	stored.summarySlot = r.summaries.QueueRecord(stored.address, record)
+	return stored
 }
 
 // appliedRange states that records are all of a partition's records in

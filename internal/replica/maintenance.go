@@ -31,6 +31,8 @@ type maintenanceState struct {
 	isLoggingApplied, isCheckpointing, isCompacting, isDestroying bool
 	// replayFrom is that of the durable checkpoint.
 	replayFrom uint64
+	// appliedBuffer is reused to encode applied batches.
+	appliedBuffer []byte
 }
 
 // jobGroup limits the index jobs of one kind.

@@ -12,6 +12,9 @@ import (
 // maxAppliesPerFlush bounds how long one partition can extend a parallel phase.
 const maxAppliesPerFlush = 2 << 10
 
+// prefetchCount is the number of commits whose cache misses overlap.
+const prefetchCount = 32
+
 // partition is the node's replica of one partition.
 // durable <= logged <= applied <= listed always holds.
 type partition struct {
@@ -176,6 +179,9 @@ func (r *Replica) applyCommits(p *partition) {
 	}
 	count := 0
 	for ; count < len(p.pending); count++ {
+		if count%prefetchCount == 0 {
+			r.prefetchSummaries(p.pending[count:])
+		}
 		commit := &p.pending[count]
 		if !r.ensureLocated(p, commit) || count == maxAppliesPerFlush || p.index.IsBacklogged() || !r.applyCommit(p, commit) {
 			break
@@ -186,6 +192,14 @@ func (r *Replica) applyCommits(p *partition) {
 	if len(p.pending) > 0 {
 		p.applied = p.pending[0].Position - 1
 	}
+}
+
+func (r *Replica) prefetchSummaries(commits []locatedCommit) {
+	slots := make([]uint32, 0, prefetchCount)
+	for index := range min(len(commits), prefetchCount) {
+		slots = append(slots, commits[index].location.summarySlot)
+	}
+	r.summaries.PrefetchSlots(slots)
 }
 
 // ensureLocated reports whether the node has the record of commit, which may
@@ -202,7 +216,7 @@ func (r *Replica) applyCommit(p *partition, commit *locatedCommit) bool {
 		Position: commit.Position, Timestamp: commit.Timestamp,
 		Address: commit.location.address, Length: commit.location.length,
 	}
-	if r.indexRecord(p, record) != nil {
+	if !p.index.ApplySummary(r.summaries, commit.location.summarySlot, record) && r.indexRecord(p, record) != nil {
 		r.env.Probe("replica.unapplied_record_damaged")
 		commit.location = location{}
 		return false

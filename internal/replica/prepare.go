@@ -178,7 +178,7 @@ func (r *Replica) applyFences() {
 	r.prepared.removeFenced(fences, func(record *preparedRecord) {
 		// An index may refer to a replayed record without having marked it.
 		if !record.committed.Load() && record.address >= r.writes.startAddress {
-			r.log.Discard(record.getLocation().getEntry())
+			r.log.Discard(record.getEntry())
 			hasDropped = true
 		}
 	})

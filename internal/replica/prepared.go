@@ -17,17 +17,12 @@ const pageRecordCount = 32
 
 // preparedRecord is a slot of the prepared table.
 type preparedRecord struct {
-	// address is 0 in an empty slot.
-	address uint64
-	length  uint32
+	// location is missing in an empty slot.
+	location
 	// committed is set once a partition refers to the record. Several may do so
 	// in one parallel phase.
 	committed  atomic.Bool
 	preparedAt time.Duration
-}
-
-func (p *preparedRecord) getLocation() location {
-	return location{address: p.address, length: p.length}
 }
 
 // markCommitted keeps the record's bytes in the log after its fence, and returns their location.
@@ -35,7 +30,7 @@ func (p *preparedRecord) markCommitted() location {
 	if !p.committed.Load() {
 		p.committed.Store(true)
 	}
-	return p.getLocation()
+	return p.location
 }
 
 type preparedPage struct {
@@ -104,7 +99,7 @@ func (t *preparedTable) reserveSlot(attempt protocol.AttemptID) *preparedRecord 
 }
 
 func (p *preparedRecord) setLocation(stored location, now time.Duration) {
-	p.address, p.length, p.preparedAt = stored.address, stored.length, now
+	p.location, p.preparedAt = stored, now
 }
 
 // getWatermark returns the sequence below which the attempts of lease are fenced.

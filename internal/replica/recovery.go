@@ -7,12 +7,20 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/storage/index"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
 // storePrefix starts the name of the store's directory. The name holds the
 // cluster ID and the format version, where damage to a file cannot erase them.
 const storePrefix = "cluster-"
+
+// The summary cache takes Config.MemoryBytes/summaryMemoryDivisor, up to
+// maxSummaryBytes. It only has to cover the time from a prepare to its commit.
+const (
+	summaryMemoryDivisor = 32
+	maxSummaryBytes      = 16 << 20
+)
 
 // openStore recovers what the disk holds. Intact, old, torn and empty disks
 // take this one path; whatever is missing afterwards comes from the feed and from peers.
@@ -35,6 +43,7 @@ func (r *Replica) openStore() error {
 		return err
 	}
 	r.writes.startAddress, r.maintenance.replayFrom = r.log.GetEnd(), stored.replayFrom
+	r.summaries = index.NewSummaryCache(r.view.Map.Hasher, min(int(r.config.MemoryBytes/summaryMemoryDivisor), maxSummaryBytes)/index.SummaryBytes)
 	r.partitions = make([]*partition, len(r.view.Map.Partitions))
 	if err := r.reconcilePartitions(); err != nil {
 		return err

@@ -48,6 +48,7 @@ type Replica struct {
 	prepared    preparedTable
 	transferred transferCache
 	parseCache  index.ParseCache
+	summaries   *index.SummaryCache
 	// ready is the immutable set that the latest acknowledgment carried.
 	ready       protocol.PartitionSet
 	feed        feedState
@@ -105,6 +106,7 @@ func (r *Replica) Flush() {
 	// The disk and the sequencer work while the partitions do.
 	r.startWrite()
 	r.pollMainFeed()
+	r.summaries.SummarizeQueued(r.env.RunInParallel)
 	r.runPartitions()
 	r.startScans()
 	r.sendLookupReplies()

@@ -33,6 +33,13 @@ func (x *Index) PlanFlush(force bool) *Job {
 }
 
 func (m *memtable) writeRows(writer *runWriter) error {
+	// The postings are read in random order below. A sequential pass, which the
+	// processor prefetches, first brings them into its cache.
+	var loaded uint64
+	for index := range m.postings {
+		loaded += m.postings[index][0]
+	}
+	keepLoaded(loaded)
 	for _, index := range sortRows(len(m.keys), func(index uint32) *row { return &m.keys[index] }) {
 		writer.keys.addRow(&m.keys[index])
 	}

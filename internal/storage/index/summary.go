@@ -1,0 +1,130 @@
+package index
+
+import "github.com/wildgate/tagstore/internal/protocol"
+
+const (
+	// SummaryBytes is the size of a recordSummary: two cache lines.
+	SummaryBytes   = 128
+	maxSummaryTags = 3
+	// summariesPerTask, at about 0.5 µs each, justifies waking one more core.
+	summariesPerTask = 512
+)
+
+// recordSummary is everything that any partition indexes of a record with one
+// event. The event extends from eventOffset to the end of the record.
+type recordSummary struct {
+	address        uint64
+	key, eventType protocol.Fingerprint
+	digest         uint64
+	quantity       int64
+	tags           [maxSummaryTags]protocol.Fingerprint
+	signatures     [maxSummaryTags]uint32
+	partitions     [maxSummaryTags]protocol.PartitionID
+	home           protocol.PartitionID
+	eventOffset    uint16
+	tagCount       uint8
+}
+
+// SummaryCache holds the summaries of the latest small records in a ring. A
+// record is parsed once, while it is still in the processor's cache, instead of
+// being read, verified and hashed by each of its partitions on another core.
+// Large records use a ParseCache, whose locks and allocations they can afford.
+// Only PrefetchSlots and ApplySummary may run concurrently.
+type SummaryCache struct {
+	config    Config
+	summaries []recordSummary
+	nextSlot  uint32
+	// queued records have distinct slots, which SummarizeQueued fills.
+	queued []queuedRecord
+}
+
+type queuedRecord struct {
+	record  protocol.Record
+	address uint64
+	slot    uint32
+}
+
+// NewSummaryCache returns a cache of slotCount summaries, at least 1.
+func NewSummaryCache(hasher protocol.Hasher, slotCount int) *SummaryCache {
+	return &SummaryCache{config: Config{Hasher: hasher}, summaries: make([]recordSummary, max(slotCount, 1))}
+}
+
+// QueueRecord returns the slot to pass to ApplySummary for the record at the
+// non-zero address. A record that is malformed or does not fit a summary is not cached.
+func (c *SummaryCache) QueueRecord(address uint64, record protocol.Record) (slot uint32) {
+	if len(record) >= MinSharedRecordBytes || len(c.queued) == len(c.summaries) {
+		return 0
+	}
+	slot, c.nextSlot = c.nextSlot, (c.nextSlot+1)%uint32(len(c.summaries))
+	c.queued = append(c.queued, queuedRecord{record: record, address: address, slot: slot})
+	return slot
+}
+
+var sharedParserPool = sync.Pool{New: func() any { return &recordParser{isShared: true} }}
+
+// SummarizeQueued parses the queued records. runInParallel has the contract of
+// machine.Environment.RunInParallel.
+func (c *SummaryCache) SummarizeQueued(runInParallel func(count int, work func(index int))) {
+	if len(c.queued) == 0 {
+		return
+	}
+	taskCount := 1 + len(c.queued)/summariesPerTask
+	runInParallel(taskCount, func(task int) {
+		parser := sharedParserPool.Get().(*recordParser)
+		for _, queued := range c.queued[task*len(c.queued)/taskCount : (task+1)*len(c.queued)/taskCount] {
+			c.summarizeRecord(parser, queued)
+		}
+		sharedParserPool.Put(parser)
+	})
+	clear(c.queued)
+	c.queued = c.queued[:0]
+}
+
+func (c *SummaryCache) summarizeRecord(parser *recordParser, queued queuedRecord) {
+	if parser.parseRecord(&c.config, queued.record) != nil {
+		return
+	}
+	event, summary := &parser.events[0], &c.summaries[queued.slot]
+	if len(parser.tags) > maxSummaryTags || event.offset+event.length != len(queued.record) {
+		return
+	}
+	*summary = recordSummary{
+		address: queued.address, key: parser.key, eventType: event.eventType, digest: parser.digest, quantity: event.quantity,
+		home: parser.home, eventOffset: uint16(event.offset), tagCount: uint8(len(parser.tags)),
+	}
+	for index, tag := range parser.tags {
+		summary.tags[index], summary.signatures[index] = tag.fingerprint, uint32(tag.signature)
+		summary.partitions[index] = c.config.Hasher.GetPartition(tag.fingerprint)
+	}
+}
+
+// PrefetchSlots overlaps the cache misses of the next calls of ApplySummary.
+func (c *SummaryCache) PrefetchSlots(slots []uint32) {
+	var loaded uint64
+	for _, slot := range slots {
+		loaded += c.summaries[slot].address + uint64(c.summaries[slot].tagCount)
+	}
+	keepLoaded(loaded)
+}
+
+// ApplySummary is Apply for the record at location. It does nothing and returns
+// false unless slot of cache holds that record's summary.
+func (x *Index) ApplySummary(cache *SummaryCache, slot uint32, location RecordLocation) bool {
+	summary, parser := &cache.summaries[slot], &x.parser
+	if summary.address != location.Address || location.Position <= x.GetLastPosition() {
+		return false
+	}
+	parser.key, parser.home, parser.digest = summary.key, summary.home, summary.digest
+	parser.events = append(parser.events[:0], parsedEvent{
+		eventType: summary.eventType, quantity: summary.quantity,
+		offset: int(summary.eventOffset), length: int(location.Length) - int(summary.eventOffset),
+	})
+	parser.tags = parser.tags[:0]
+	for index, partition := range summary.partitions[:summary.tagCount] {
+		if partition == x.config.Partition {
+			parser.tags = append(parser.tags, parsedTag{fingerprint: summary.tags[index], signature: uint64(summary.signatures[index])})
+		}
+	}
+	x.applyParsed(location, parser, parser.tags)
+	return true
+}
