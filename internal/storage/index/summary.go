@@ -1,6 +1,10 @@
 package index
 
-import "github.com/wildgate/tagstore/internal/protocol"
+import (
+	"sync"
+
+	"github.com/wildgate/tagstore/internal/protocol"
+)
 
 const (
 	// SummaryBytes is the size of a recordSummary: two cache lines.
