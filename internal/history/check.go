@@ -49,7 +49,7 @@ func (h *History) Check(rule Rule) Report {
 		report:          Report{EventCount: len(h.log), OperationCounts: map[string]int{}},
 		violationCounts: map[Kind]int{}, keyPositions: map[string]uint64{},
 	}
-	if !c.checkDensity() {
+	if !c.checkLogOrder() {
 		return c.report // Every other check addresses the log by position.
 	}
 	c.groupAppends(h.appends)
@@ -74,11 +74,16 @@ func (h *History) Check(rule Rule) Report {
 	return c.report
 }
 
-func (c *checker) checkDensity() bool {
+// checkLogOrder reports whether the positions are dense.
+func (c *checker) checkLogOrder() bool {
 	for position := uint64(1); position <= c.head; position++ {
-		if stored := c.getEvent(position); stored.Position != position {
+		stored := c.getEvent(position)
+		if stored.Position != position {
 			c.addViolation(KindDensity, stored, "event %d of the log has position %d", position, stored.Position)
 			return false
+		}
+		if position > 1 && stored.Timestamp < c.getEvent(position-1).Timestamp {
+			c.addViolation(KindTimestampOrder, stored, "the timestamp decreases at position %d", position)
 		}
 	}
 	return true

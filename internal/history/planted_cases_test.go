@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 )
@@ -19,6 +20,9 @@ func newLimitRefusal(count uint64, quantity int64) dcb.Error {
 var commitCases = []plantedCase{
 	{"gap in positions", KindDensity, func(s *script, isFaulty bool) {
 		s.stored[2].Position = chooseValue[uint64](isFaulty, 3, 4)
+	}},
+	{"decreasing timestamp", KindTimestampOrder, func(s *script, isFaulty bool) {
+		s.stored[chooseValue(isFaulty, 2, 0)].Timestamp = time.Unix(1, 0)
 	}},
 	{"lost append", KindDurability, func(s *script, isFaulty bool) {
 		s.stored = s.stored[:chooseValue(isFaulty, 3, 1)]
@@ -97,6 +101,16 @@ var guardCases = []plantedCase{
 	{"chain member with a failed dependency", KindChain, func(s *script, isFaulty bool) {
 		dependency := s.refuseAppend(s.newChainMember(1, 2), unknownOutcome)
 		s.storeEvents(chooseValue(isFaulty, dependency.Events, nil))
+		s.commitAppend(s.newChainMember(2, 3, 1))
+	}},
+	{"chain member whose dependency repeated an earlier append", KindChain, func(s *script, isFaulty bool) {
+		dependency := s.newChainMember(1, 2)
+		s.storeEvents(dependency.Events)
+		if isFaulty {
+			earlier := &dcb.AppendRequest{Events: dependency.Events, IdempotencyKey: dependency.IdempotencyKey}
+			s.acknowledgeAppend(earlier, dcb.AppendResult{FirstPosition: 4, LastPosition: 4})
+		}
+		s.acknowledgeAppend(dependency, dcb.AppendResult{FirstPosition: 4, LastPosition: 4, Duplicate: true})
 		s.commitAppend(s.newChainMember(2, 3, 1))
 	}},
 	{"conflict with an event that does not match", KindFalseConflict, func(s *script, isFaulty bool) {

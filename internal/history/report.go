@@ -19,6 +19,7 @@ type Kind string
 // The kinds of violations. docs/testing.md defines each.
 const (
 	KindDensity        Kind = "density"
+	KindTimestampOrder Kind = "timestamp_order"
 	KindDurability     Kind = "durability"
 	KindAtomicity      Kind = "atomicity"
 	KindUnknownEvent   Kind = "unknown_event"

@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"slices"
 	"time"
+
+	"github.com/wildgate/tagstore/dcb"
 )
 
 // bitFlipPatterns select the classes of checksummed files in a data directory.
@@ -79,21 +81,44 @@ func (i *injector) wipeAcknowledger(ctx context.Context, node int, duration time
 
 // corruptNode flips bits in the files of a stopped or of a running node.
 func (i *injector) corruptNode(ctx context.Context, node int, duration time.Duration) error {
+	damaged := map[string][]byte{}
+	corrupt := func(directory string) error { return i.corruptFiles(directory, damaged) }
 	if i.random.IntN(2) == 0 {
-		return i.restartWithChangedData(ctx, node, 0, i.corruptFiles)
+		return i.restartWithChangedData(ctx, node, 0, corrupt)
 	}
-	defer sleepFor(ctx, duration)
-	return errors.Join(i.cluster.PauseNode(node), i.corruptFiles(i.getDataDirectory(node)), i.cluster.ResumeNode(node))
+	if err := errors.Join(i.cluster.PauseNode(node), corrupt(i.getDataDirectory(node)), i.cluster.ResumeNode(node)); err != nil {
+		return err
+	}
+	sleepFor(ctx, duration)
+	// A voter with a damaged file counts as a lost disk, so the scrub must replace
+	// the file before the next fault. Other damage costs only single records.
+	return i.waitForStatus(ctx, node, "the voter's damaged file is replaced", func(status *dcb.Status) bool {
+		isVoter := slices.ContainsFunc(status.Nodes, func(member dcb.NodeStatus) bool { return member.PeerAddress == status.Node && member.Voter })
+		return !isVoter || !hasDamagedSequencerFile(damaged)
+	})
 }
 
-// corruptFiles damages one file of each class in a random non-empty set of classes.
-func (i *injector) corruptFiles(directory string) error {
+func hasDamagedSequencerFile(damaged map[string][]byte) bool {
+	for path, content := range damaged {
+		if filepath.Base(filepath.Dir(path)) == "sequencer" {
+			current, _ := os.ReadFile(path) // A deleted file holds no damage.
+			return len(content) > 0 && bytes.HasPrefix(current, content)
+		}
+	}
+	return false
+}
+
+// corruptFiles damages one file of each class in a random non-empty set of
+// classes. It adds their new contents to damaged, by path.
+func (i *injector) corruptFiles(directory string, damaged map[string][]byte) error {
 	remainingCount := 1 + i.random.IntN(len(bitFlipPatterns))
 	for _, class := range i.random.Perm(len(bitFlipPatterns)) {
 		names, err := fs.Glob(os.DirFS(directory), bitFlipPatterns[class])
+		names = slices.DeleteFunc(names, func(name string) bool { return filepath.Ext(name) == ".tmp" })
 		if len(names) > 0 && remainingCount > 0 {
 			remainingCount--
-			err = i.flipBits(filepath.Join(directory, names[i.random.IntN(len(names))]))
+			path := filepath.Join(directory, names[i.random.IntN(len(names))])
+			damaged[path], err = i.flipBits(path)
 		}
 		// SIGSTOP is asynchronous, so the node may still have deleted the file.
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -103,23 +128,25 @@ func (i *injector) corruptFiles(directory string) error {
 	return nil
 }
 
-func (i *injector) flipBits(path string) error {
+// flipBits returns the damaged content.
+func (i *injector) flipBits(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
 	content = bytes.TrimRight(content, "\x00") // Preallocated space holds no data.
 	if err != nil || len(content) == 0 {
-		return err
+		return nil, err
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	offsets := make([]int, 1+i.random.IntN(maxFlipsPerFile))
+	damaged, offsets := bytes.Clone(content), make([]int, 1+i.random.IntN(maxFlipsPerFile))
 	for index := range offsets {
 		// The first non-zero byte from a random offset is data, not padding.
 		offset := len(content) - len(bytes.TrimLeft(content[i.random.IntN(len(content)):], "\x00"))
-		_, writeErr := file.WriteAt([]byte{content[offset] ^ 1<<i.random.IntN(8)}, int64(offset))
+		damaged[offset] = content[offset] ^ 1<<i.random.IntN(8)
+		_, writeErr := file.WriteAt(damaged[offset:offset+1], int64(offset))
 		offsets[index], err = offset, errors.Join(err, writeErr)
 	}
 	fmt.Fprintf(i.config.Progress, "          flipped bits at offsets %v of %s\n", offsets, path)
-	return errors.Join(err, file.Sync(), file.Close())
+	return damaged, errors.Join(err, file.Sync(), file.Close())
 }
