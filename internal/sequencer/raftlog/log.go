@@ -67,6 +67,8 @@ type Log struct {
 	diskFull   bool
 	retryTime  time.Duration
 
+	scrub scrubState
+
 	// file, endFile and buffer belong to the running write.
 	file, endFile vfs.File
 	buffer        []byte
@@ -150,6 +152,7 @@ func (l *Log) AfterSync(callback func()) {
 
 // Flush starts a write, unless one is running or nothing has changed.
 func (l *Log) Flush() {
+	l.startScrubIfDue()
 	if !l.dirty || l.writing || l.needsSnapshot && l.writingSnapshot || l.diskFull && l.env.Now() < l.retryTime {
 		return
 	}
@@ -158,6 +161,7 @@ func (l *Log) Flush() {
 		next.snapshot, l.writingSnapshot = new(l.snapshot), true
 	}
 	if l.needsRewrite {
+		l.scrub.fileReplaced = true
 		// The only possible error is ErrUnavailable, for a log without entries.
 		next.record.entries, _ = l.Entries(l.snapshot.Index+1, l.GetLastEntryID().Index+1, math.MaxUint64)
 	}
@@ -177,6 +181,8 @@ type write struct {
 	snapshot  *Snapshot
 	record    record
 	isRewrite bool
+	// frameBytes is the encoded size of record, once it is written.
+	frameBytes int
 	// end, if set, is stored in the end file once record is durable.
 	end *EntryID
 	// callbackCount is the number of callbacks that wait for nothing later.
@@ -197,10 +203,11 @@ func (l *Log) performWrite(w *write) error {
 
 func (l *Log) writeRecord(w *write) error {
 	l.buffer = encodeFrame(l.buffer, &w.record)
+	w.frameBytes = len(l.buffer)
 	if !w.isRewrite {
 		return appendAndSync(l.file, l.buffer)
 	}
-	err := closeFile(&l.file)
+	err := l.Close()
 	if err == nil {
 		l.file, err = l.directory.replaceFile(logFileName, l.buffer)
 	}
@@ -218,6 +225,10 @@ func (l *Log) finishWrite(w *write, err error) {
 		l.handleWriteError(err)
 		return
 	}
+	if w.isRewrite {
+		l.scrub.syncedBytes = 0
+	}
+	l.scrub.syncedBytes += w.frameBytes
 	readyCount := w.callbackCount
 	if !l.dirty {
 		readyCount = len(l.callbacks)
