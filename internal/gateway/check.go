@@ -43,8 +43,8 @@ func (a *appendOperation) isDoomed() bool { return a.conflictPosition != 0 || a.
 
 func (g *Gateway) checkGuard(a *appendOperation, index int, recent uint64) {
 	guard := &a.commit.Guards[index]
-	if len(guard.Item.Tags) > 1 && g.head > maxWindowScan {
-		recent = max(recent, g.head-maxWindowScan)
+	if len(guard.Item.Tags) > 1 {
+		recent = max(recent, g.head-min(g.head, maxWindowScan), a.intersectionCheckEnd)
 	}
 	if guard.Checked >= recent {
 		return

@@ -32,7 +32,12 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 	}
 	a.weight = operationBytes + 2*int64(len(a.record))
 	for index := range a.commit.Guards {
-		a.weight += estimateScanBytes(hasher, a.commit.Guards[index].Item)
+		guard := &a.commit.Guards[index]
+		a.weight += estimateScanBytes(hasher, guard.Item)
+		// The cost is events times limits, which no state machine may spend.
+		if guard.IsLimit {
+			guard.Base = sumOwnEvents(&guard.Item, a.commit.Events)
+		}
 	}
 	a.route(hasher)
 	a.deliveries = a.inlineDeliveries[:0]

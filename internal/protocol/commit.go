@@ -81,13 +81,13 @@ type Item struct {
 type Guard struct {
 	Item Item
 	// Base is the total in (after, Checked], and Checked >= after. The
-	// sequencer adds the events after Checked.
+	// sequencer adds the events after Checked. In a limit, Base also includes
+	// the request's own events.
 	Base    Total
 	Checked uint64
 	// MaxCount bounds the count.
 	MaxCount uint64
-	// IsLimit adds the request's own events to the total, and enables
-	// MinQuantity and MaxQuantity.
+	// IsLimit enables MinQuantity and MaxQuantity.
 	IsLimit     bool
 	MinQuantity int64
 	MaxQuantity int64
@@ -101,7 +101,8 @@ const (
 	// VerdictCommitted: Position is the first event's.
 	VerdictCommitted VerdictCode = iota
 	// VerdictRetry: the map is outdated or a check ends before the window. The
-	// gateway may submit the same attempt in a new batch.
+	// gateway may submit the same attempt in a new batch. If Position is not 0,
+	// it must first check the items with several tags up to that position.
 	VerdictRetry
 	// VerdictFenced: Sequence is below the lease's watermark.
 	VerdictFenced

@@ -2,13 +2,16 @@ package window
 
 import (
 	"math"
-	"slices"
 
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
 // pairMultiplier is odd, so multiplying by it loses no bits.
 const pairMultiplier = 0x9e3779b97f4a7c15
+
+// maxScanCost bounds the postings that intersectTags compares for one request,
+// to about 10 ms. Every other request of the cluster waits for that work.
+const maxScanCost = 1 << 22
 
 // matches summarizes a set of events.
 type matches struct {
@@ -69,6 +72,7 @@ func (w *Window) sumTag(tag protocol.Fingerprint, types []protocol.Fingerprint, 
 }
 
 // intersectTags tests each event of the item's rarest tag for the other tags.
+// The result is incomplete if scanCost then exceeds maxScanCost.
 func (w *Window) intersectTags(item *protocol.Item, lowest uint64) matches {
 	var result matches
 	// Usually one tag is absent, which is cheaper to detect than to count a hot one.
@@ -80,7 +84,7 @@ func (w *Window) intersectTags(item *protocol.Item, lowest uint64) matches {
 	rarest := w.findRarestTag(item, lowest)
 	for listIndex := range countLists(item.Types) {
 		index, _ := w.postings.findLatest(getList(rarest, item.Types, listIndex), lowest)
-		for index != noPosting {
+		for index != noPosting && w.scanCost <= maxScanCost {
 			entry := w.postings.getElement(index)
 			if w.hasAllTags(entry.position, item.Tags) {
 				result = result.merge(matches{total: protocol.NewTotal(entry.value), latestPosition: entry.position})
@@ -109,28 +113,9 @@ func (w *Window) hasAllTags(position uint64, tags []protocol.Fingerprint) bool {
 		for index < end && w.postings.getElement(index).fingerprint != tag {
 			index++
 		}
-		if index == end {
+		if w.scanCost += index - start + 1; index == end {
 			return false
 		}
 	}
 	return true
-}
-
-// sumOwnEvents totals the uncommitted events that match item.
-func sumOwnEvents(item *protocol.Item, events []protocol.EventSummary) (total protocol.Total) {
-	for index := range events {
-		if event := &events[index]; matchesEvent(item, event) {
-			total = total.Add(protocol.NewTotal(event.Quantity))
-		}
-	}
-	return total
-}
-
-func matchesEvent(item *protocol.Item, event *protocol.EventSummary) bool {
-	for _, tag := range item.Tags {
-		if !slices.Contains(event.Tags, tag) {
-			return false
-		}
-	}
-	return len(item.Types) == 0 || slices.Contains(item.Types, event.Type)
 }

@@ -51,7 +51,7 @@ func (m *model) decide(request *protocol.CommitRequest, dependenciesCommitted bo
 		return retry
 	}
 	for index, guard := range request.Guards {
-		if total, position, holds := m.evaluateGuard(guard, request.Events); !holds {
+		if total, position, holds := m.evaluateGuard(guard); !holds {
 			return protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: position, GuardIndex: uint32(index), Total: total}
 		}
 	}
@@ -66,7 +66,7 @@ func (m *model) decide(request *protocol.CommitRequest, dependenciesCommitted bo
 	return verdict
 }
 
-func (m *model) evaluateGuard(guard protocol.Guard, ownEvents []protocol.EventSummary) (total protocol.Total, position uint64, holds bool) {
+func (m *model) evaluateGuard(guard protocol.Guard) (total protocol.Total, position uint64, holds bool) {
 	isMatch := func(event protocol.EventSummary) bool {
 		lacksTag := slices.ContainsFunc(guard.Item.Tags, func(tag protocol.Fingerprint) bool { return !slices.Contains(event.Tags, tag) })
 		return !lacksTag && (len(guard.Item.Types) == 0 || slices.Contains(guard.Item.Types, event.Type))
@@ -79,11 +79,6 @@ func (m *model) evaluateGuard(guard protocol.Guard, ownEvents []protocol.EventSu
 	}
 	if !guard.IsLimit {
 		return total, position, total.Count <= guard.MaxCount
-	}
-	for _, event := range ownEvents {
-		if isMatch(event) {
-			total = total.Add(protocol.NewTotal(event.Quantity))
-		}
 	}
 	narrow, fits := total.Narrow()
 	return total, position, fits && narrow.Count <= guard.MaxCount && narrow.Quantity >= guard.MinQuantity && narrow.Quantity <= guard.MaxQuantity

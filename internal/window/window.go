@@ -35,6 +35,8 @@ type Window struct {
 	// boundaries is indexed by position, and holds [Start, Head].
 	boundaries ring[boundary]
 	postings   postingTable
+	// scanCost counts the postings compared for the current request.
+	scanCost uint64
 	// prefetchSink keeps the compiler from removing the loads of Prefetch.
 	prefetchSink uint64
 }
@@ -106,13 +108,14 @@ func (w *Window) checkGuards(request *protocol.CommitRequest) (refusal protocol.
 	if !reachesWindow {
 		return protocol.Verdict{Code: protocol.VerdictRetry}, false
 	}
+	w.scanCost = 0
 	for index := range request.Guards {
 		guard := &request.Guards[index]
 		recent := w.matchItem(&guard.Item, guard.Checked)
-		total := guard.Base.Add(recent.total)
-		if guard.IsLimit {
-			total = total.Add(sumOwnEvents(&guard.Item, request.Events))
+		if w.scanCost > maxScanCost {
+			return protocol.Verdict{Code: protocol.VerdictRetry, Position: w.Head()}, false
 		}
+		total := guard.Base.Add(recent.total)
 		if !isWithinBounds(guard, total) {
 			return protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: recent.latestPosition, GuardIndex: uint32(index), Total: total}, false
 		}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"unsafe"
 
@@ -131,4 +132,21 @@ func BenchmarkDecidePurchase(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(batch)), "ns/purchase")
 		})
 	}
+}
+
+func TestExpensiveIntersectionsAreLeftToPartitions(t *testing.T) {
+	w := New(0, 1<<16)
+	history := newRequest(w, "history", "a", "b")
+	history.Events = slices.Repeat(history.Events, dcb.MaxAppendEvents)
+	require.Equal(t, protocol.Verdict{Position: 1}, w.Decide(history, true))
+
+	request := newRequest(w, "guarded")
+	guard := protocol.Guard{Item: protocol.Item{Tags: hashTags("a", "b")}, MaxCount: math.MaxUint64}
+	request.Guards = slices.Repeat([]protocol.Guard{guard}, dcb.MaxQueryItems)
+	require.Equal(t, protocol.Verdict{Code: protocol.VerdictRetry, Position: dcb.MaxAppendEvents}, w.Decide(request, true))
+
+	for index := range request.Guards[1:] {
+		request.Guards[index].Checked = w.Head()
+	}
+	require.Equal(t, protocol.Verdict{Position: dcb.MaxAppendEvents + 1}, w.Decide(request, true))
 }
