@@ -45,4 +45,6 @@ balance by chance. Growing from 3 to 12 nodes takes 144 moves, the minimum.
 
 The first version released an outgoing replica only when a majority had reached the swap position.
 The property test found a deadlock: with two dead replicas there is no majority, and their repair
-waits for the release. Dead replicas are no longer awaited.
+waits for the release. Dead replicas are no longer awaited. A review then found that this went too far:
+if the successor is one of the two, the release can leave a record on a single node. Such a partition,
+which has no quorum anyway, keeps its outgoing replica until a dead one returns or the successor is drained.

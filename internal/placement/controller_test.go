@@ -191,6 +191,32 @@ func TestTwoDeadReplicasDoNotBlockTheReleaseThatTheirRepairNeeds(t *testing.T) {
 	require.Equal(t, []protocol.NodeID{getNodeID(3), getNodeID(4), getNodeID(5)}, f.clusterMap.Partitions[0].Replicas)
 }
 
+// A record may be on the outgoing replica and the one running replica only.
+func TestOutgoingReplicaKeepsTheSecondCopyWhileItsSuccessorIsDead(t *testing.T) {
+	f := newFixture(t, newTestMap(t, 1, 6, 6, 1))
+	outgoing, successor := getNodeID(2), getNodeID(3)
+	f.controller.Step(protocol.Address{}, &protocol.Drain{Node: outgoing})
+	for f.countMoves(protocol.MoveSwap) == 0 {
+		f.runFor(HeartbeatInterval)
+	}
+	f.stopped[getNodeID(1)], f.stopped[successor] = true, true
+	f.runFor(time.Minute)
+	require.Equal(t, outgoing, f.clusterMap.Partitions[0].Outgoing)
+
+	f.drainDeadSuccessors()
+	f.runFor(time.Minute)
+	require.ElementsMatch(t, []protocol.NodeID{getNodeID(0), getNodeID(4), getNodeID(5)}, f.clusterMap.Partitions[0].Replicas)
+}
+
+// drainDeadSuccessors is the operator's statement that those nodes are lost.
+func (f *fixture) drainDeadSuccessors() {
+	for _, partition := range f.clusterMap.Partitions {
+		if successor := partition.Replicas[len(partition.Replicas)-1]; partition.Outgoing != "" && f.clusterMap.FindNode(successor).Dead {
+			f.controller.Step(protocol.Address{}, &protocol.Drain{Node: successor})
+		}
+	}
+}
+
 func TestAddedNodeTakesItsShareInThrottledMoves(t *testing.T) {
 	f := newFixture(t, newTestMap(t, 64, 3, 3, 1))
 	f.startNode(newNodeInfo(3, 4, 1))
@@ -247,6 +273,8 @@ func TestPlacementConvergesAfterRandomOperations(t *testing.T) {
 		for index := range largeVoterCount {
 			f.startNode(newNodeInfo(maxNodeIndex+1+index, machineCount, zoneCount))
 		}
+		f.runFor(2 * testDeadTimeout)
+		f.drainDeadSuccessors()
 		f.runFor(time.Minute)
 		settled := f.clusterMap
 		f.changeLeader()

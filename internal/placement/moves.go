@@ -81,16 +81,20 @@ func isBlockingRepair(m *protocol.ClusterMap, partition *protocol.Partition) boo
 // canRelease reports whether the outgoing replica's data is redundant: it may
 // hold one of only two copies of a record committed before the swap. Dead
 // replicas are not awaited, because their repair cannot start before the release.
+// The exception is the successor, which holds the replacement copy: without a
+// majority it is awaited until the operator drains it.
 func (p *movePlanner) canRelease(m *protocol.ClusterMap, id protocol.PartitionID) bool {
 	partition := &m.Partitions[id]
 	reachedCount, awaitedCount := 0, 0
 	for index, replica := range partition.Replicas {
-		switch {
-		case m.FindNode(replica).Dead:
+		switch node, isSuccessor := m.FindNode(replica), index == len(partition.Replicas)-1; {
+		case node.Dead && isSuccessor && !node.Draining:
+			awaitedCount++
+		case node.Dead:
 		case p.progress.hasReached(replica, id, partition.SwapPosition):
 			reachedCount++
-		case index == len(partition.Replicas)-1:
-			return false // The successor is always awaited.
+		case isSuccessor:
+			return false
 		default:
 			awaitedCount++
 		}
