@@ -60,6 +60,14 @@ func (a *Agent) Initialize(partitionCount, expectedNodeCount int, done func(clus
 	}
 }
 
+// CancelInitialization ends a call of Initialize that is still discovering
+// nodes. One that has chosen a map continues, since a voter may have stored it.
+func (a *Agent) CancelInitialization() {
+	if a.initialization != nil && a.initialization.initialMap == nil {
+		a.finishInitialization(0, errors.New("initialization was cancelled"))
+	}
+}
+
 func (a *Agent) checkInitialize(partitionCount, expectedNodeCount int) error {
 	if a.clusterID != 0 || a.initialization != nil && a.initialization.initialMap != nil {
 		return ErrAlreadyInitialized

@@ -18,8 +18,19 @@ const maxAdminRequestBytes = 4096
 
 // Initialize founds a cluster once request.NodeCount nodes have found each other.
 func (n *Node) Initialize(ctx context.Context, request admin.InitRequest) error {
+	// Only the membership loop uses isFinished.
+	isFinished := false
 	err := n.runMembershipOperation(ctx, func(done func(error)) {
-		n.membership.machine.Initialize(request.PartitionCount, request.NodeCount, func(_ uint64, err error) { done(err) })
+		n.membership.machine.Initialize(request.PartitionCount, request.NodeCount, func(_ uint64, err error) {
+			isFinished = true
+			done(err)
+		})
+	})
+	// The partition count is permanent, so an interrupted request must not take effect later.
+	n.membership.loop.Post(func() {
+		if !isFinished {
+			n.membership.machine.CancelInitialization()
+		}
 	})
 	if errors.Is(err, membership.ErrAlreadyInitialized) {
 		return admin.ErrAlreadyInitialized
