@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
@@ -34,6 +35,25 @@ func TestScrubRepairsDifferentDamageOnEveryReplica(t *testing.T) {
 			require.Equal(t, 1, c.countCopies(node, attempt))
 		}
 		require.Empty(t, node.replica.Status().Problems)
+	}
+}
+
+func TestScrubStepOfLargeRecordsIsBoundedByBytes(t *testing.T) {
+	c := startCluster(t, Config{ScrubInterval: time.Hour})
+	for range 3 {
+		attempt := c.newAttempt(0)
+		reader, err := attempt.record.Open()
+		require.NoError(t, err)
+		event := dcb.Event{Type: "Large", Tags: []string{getTag(0)}, Data: make([]byte, dcb.MaxEventDataBytes)}
+		attempt.record = protocol.EncodeRecord(reader.Key, slices.Repeat([]dcb.Event{event}, reader.EventCount))
+		c.commitAttempt(attempt, c.a, c.b, c.c)
+	}
+	c.runFor(settleDuration)
+	r := c.a.replica
+	for _, expected := range []uint64{c.commits[0].commit.Position, c.commits[1].commit.Position, 0} {
+		r.scrub.dueAt, r.scrub.cursor = 0, len(r.hosted)-1
+		c.runFor(settleDuration)
+		require.Equal(t, expected, r.findPartition(0).scrubbed)
 	}
 }
 

@@ -5,6 +5,7 @@ import "time"
 const (
 	// One scrub step verifies this much of one partition.
 	scrubRecordCount = 512
+	scrubRecordBytes = 2 << 20
 	scrubIndexBytes  = 1 << 20
 )
 
@@ -26,9 +27,10 @@ func (r *Replica) startScrubStep() {
 		return
 	}
 	r.startIndexJob(p, p.index.PlanScrub(scrubIndexBytes), &r.maintenance.merges)
-	commits, _ := r.listApplied(p, p.scrubbed, p.durable, scrubRecordCount)
+	listed, _ := r.listApplied(p, p.scrubbed, p.durable, scrubRecordCount+1)
+	commits := limitCommits(listed, scrubRecordCount, scrubRecordBytes)
 	p.scrubbed = 0
-	if len(commits) == scrubRecordCount {
+	if len(commits) < len(listed) {
 		p.scrubbed = commits[len(commits)-1].Position
 	}
 	if len(commits) > 0 {

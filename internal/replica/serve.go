@@ -123,8 +123,13 @@ func (r *Replica) listApplied(p *partition, after, through uint64, maxCount int)
 
 // limitTransfer returns the prefix of commits that fits in one reply.
 func (r *Replica) limitTransfer(commits []locatedCommit) []locatedCommit {
+	return limitCommits(commits, maxTransferRecords, r.config.MaxTransferBytes)
+}
+
+// limitCommits cuts commits after maxCount records, or after the record that reaches maxBytes.
+func limitCommits(commits []locatedCommit, maxCount, maxBytes int) []locatedCommit {
 	count, totalBytes := 0, 0
-	for ; count < min(len(commits), maxTransferRecords) && totalBytes < r.config.MaxTransferBytes; count++ {
+	for ; count < min(len(commits), maxCount) && totalBytes < maxBytes; count++ {
 		totalBytes += int(commits[count].location.length)
 	}
 	return commits[:count]
