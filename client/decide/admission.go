@@ -1,16 +1,18 @@
 package decide
 
-import "time"
+import (
+	"container/heap"
+	"slices"
+)
 
 // A decision runs once its route entry, and then the engine, has admitted it.
 // Until then it holds no turn and reads nothing. Otherwise a backlog would hold
 // turns until they expire and overload the gateway; both cut chains, and each
 // cut grows the backlog.
 const (
-	// A capacity grows with commits and shrinks with failed appends.
-	minCapacity       = 512
-	maxRouteCapacity  = 8192
-	maxEngineCapacity = 2 * maxRouteCapacity
+	// A capacity starts at its maximum, is halved by failed appends and grows with commits.
+	minCapacity = 256
+	maxCapacity = 16384
 	// engineGrowthDivisor commits grow the engine's capacity by one.
 	engineGrowthDivisor = 8
 	// maxQueuedCount leaves room for other items' commands. Further ones are refused as overloaded.
@@ -19,33 +21,48 @@ const (
 
 type admission struct {
 	admittedCount int32
-	// extraCapacity is the capacity minus minCapacity.
-	extraCapacity int32
-	queued        []*decision
+	// reduction is maxCapacity minus the capacity, and reducedAt the stamp of its last increase.
+	reduction int32
+	reducedAt uint64
+	queued    decisionQueue
 }
 
-func (a *admission) hasCapacity() bool { return a.admittedCount < minCapacity+a.extraCapacity }
+// decisionQueue is a heap by arrival. In FIFO order, a decision that has waited
+// for its route would wait as long again for the engine, and a hot tag would starve.
+type decisionQueue []*decision
 
-func (a *admission) growCapacity(limit int32) {
-	a.extraCapacity = min(a.extraCapacity+1, limit-minCapacity)
+func (q *decisionQueue) Len() int           { return len(*q) }
+func (q *decisionQueue) Less(i, j int) bool { return (*q)[i].arrivedAt < (*q)[j].arrivedAt }
+func (q *decisionQueue) Swap(i, j int)      { (*q)[i], (*q)[j] = (*q)[j], (*q)[i] }
+func (q *decisionQueue) Push(d any)         { *q = append(*q, castValue[*decision](d)) }
+
+func (q *decisionQueue) Pop() any {
+	lastIndex := len(*q) - 1
+	d := (*q)[lastIndex]
+	*q = slices.Delete(*q, lastIndex, lastIndex+1)
+	return d
+}
+
+func (a *admission) hasCapacity() bool { return a.admittedCount < maxCapacity-a.reduction }
+
+func (a *admission) growCapacity() { a.reduction = max(a.reduction-1, 0) }
+
+// halveCapacity reacts to a failure of m, once for all appends that were in flight together.
+func (e *engine) halveCapacity(a *admission, m *member) {
+	if m.stamp > a.reducedAt {
+		a.reduction, a.reducedAt = maxCapacity-max((maxCapacity-a.reduction)/2, minCapacity), e.clock
+	}
 }
 
 // getAdmissions returns what d must pass, in order. It has passed the first d.admissionCount.
 func (e *engine) getAdmissions(d *decision) [2]*admission {
-	return [2]*admission{&d.getRoute().admission, &e.admission}
+	return [2]*admission{&d.route.admission, &e.admission}
 }
 
 func (e *engine) growCapacities(m *member) {
-	m.decision.getRoute().growCapacity(maxRouteCapacity)
+	m.decision.route.growCapacity()
 	if m.index%engineGrowthDivisor == 0 {
-		e.admission.growCapacity(maxEngineCapacity)
-	}
-}
-
-// shrinkEngineCapacity reacts to an overloaded store, once for all appends that were sent together.
-func (e *engine) shrinkEngineCapacity(sentAt time.Time) {
-	if a := &e.admission; sentAt.After(e.overloadedAt) {
-		a.extraCapacity, e.overloadedAt = min(a.extraCapacity, a.admittedCount)/2, e.now
+		e.admission.growCapacity()
 	}
 }
 
@@ -57,7 +74,7 @@ func (e *engine) admitDecision(d *decision) bool {
 			e.failDecision(d, errOverloaded)
 			return false
 		case len(a.queued) > 0 || !a.hasCapacity():
-			a.queued = append(a.queued, d)
+			heap.Push(&a.queued, d)
 			return false
 		default:
 			a.admittedCount++
@@ -68,9 +85,7 @@ func (e *engine) admitDecision(d *decision) bool {
 
 func (e *engine) admitQueuedDecisions(a *admission) {
 	for len(a.queued) > 0 && a.hasCapacity() {
-		d := a.queued[0]
-		a.queued[0], a.queued = nil, a.queued[1:]
-		if !d.isFinished {
+		if d := castValue[*decision](heap.Pop(&a.queued)); !d.isFinished {
 			d.admissionCount++
 			a.admittedCount++
 			e.runDecision(d)
@@ -83,6 +98,6 @@ func (e *engine) suspendDecision(d *decision) {
 	e.releaseTurns(d)
 	for ; d.admissionCount > 0; d.admissionCount-- {
 		e.getAdmissions(d)[d.admissionCount-1].admittedCount--
-		e.notifyWaiters(d.getRoute())
+		e.notifyWaiters(d.route)
 	}
 }

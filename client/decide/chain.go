@@ -68,11 +68,11 @@ func (e *engine) runDecider(d *decision, getState func(i int) any) ([]dcb.Event,
 // executeDecision runs d on committed and tentative events and sends its append.
 func (e *engine) executeDecision(d *decision) {
 	events, result, err := e.runDecider(d, func(i int) any { return d.entries[i].getLatestVersion().state })
-	if err != nil || len(events) == 0 {
+	if d.route.wasRefused = err != nil || len(events) == 0; d.route.wasRefused {
 		e.startRefusal(d, result, err)
 		return
 	}
-	effects, err := computeEffects(d.entries, events)
+	effects, err := e.computeEffects(d.entries, events)
 	if err != nil {
 		e.failDecision(d, err)
 		return
@@ -90,7 +90,7 @@ func (e *engine) executeDecision(d *decision) {
 	e.sendMember(&member{decision: d, stamp: e.takeStamp(), sentAt: e.now, result: result, effects: effects}, events)
 }
 
-func computeEffects(entries []*entry, events []dcb.Event) (effects []effect, err error) {
+func (e *engine) computeEffects(entries []*entry, events []dcb.Event) (effects []effect, err error) {
 	effects = make([]effect, len(entries))
 	for i, item := range entries {
 		latest := item.getLatestVersion()
@@ -105,6 +105,7 @@ func computeEffects(entries []*entry, events []dcb.Event) (effects []effect, err
 			if effects[i].state, err = item.applyEvent(effects[i].state, event); err != nil {
 				return nil, err
 			}
+			e.filter.addEvent(item, event)
 			effects[i].eventCount++
 			effects[i].writeCount++
 		}
@@ -164,6 +165,8 @@ func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
 		e.chain.commitLatency += (e.now.Sub(m.sentAt) - e.chain.commitLatency) / latencySmoothing
 		e.applyCommit(m, result)
 		e.growCapacities(m)
+		// An owner whose chain never drains makes no read that would reset this.
+		d.route.hasOtherWriters = d.route.hasOtherWriters && (!d.isOwned || !m.hasDependencies)
 		e.finishDecision(d, newCommitAnswer(m.result, result), nil)
 		return
 	}
@@ -174,9 +177,11 @@ func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
 	}
 	e.invalidateEntries(d)
 	if dcb.GetCode(err) == dcb.CodeOverloaded {
-		e.shrinkEngineCapacity(m.sentAt)
+		e.halveCapacity(&e.admission, m)
 	}
 	if position, isUsed := getKeyPosition(result, err); isUsed {
+		// After a lease expiry, a duplicate may be this very append.
+		d.mayHaveCommitted = d.mayHaveCommitted || result.Duplicate
 		e.replayDecision(d, position)
 		return
 	}
@@ -205,7 +210,7 @@ func (e *engine) handleConflict(m *member, position uint64) {
 	if m.decision.conflictCount++; m.decision.conflictCount > 2 {
 		e.conflictedAt = e.now
 	}
-	m.decision.getRoute().extraCapacity /= 2
+	e.halveCapacity(&m.decision.route.admission, m)
 	e.noteSharedItem()
 	e.routeDecision(m.decision)
 }
@@ -250,7 +255,7 @@ func (e *engine) applyCommit(m *member, result dcb.AppendResult) {
 			}
 			e.history.replaceVersion(item, through, next.version, result.LastPosition)
 		}
-		item.position, item.refreshedAt = result.LastPosition, max(item.refreshedAt, m.stamp)
+		item.position, item.loadedAt, item.refreshedAt = result.LastPosition, max(item.loadedAt, m.stamp), max(item.refreshedAt, m.stamp)
 		if len(item.tentative) > 0 && item.tentative[0].eventCount <= item.eventCount {
 			// It missed a member that was cut for an unknown outcome but has committed.
 			e.cutMember(item.tentative[0].member)

@@ -35,6 +35,7 @@ func TestContention(t *testing.T) {
 		"ProgressesInPlainStorm":          testPlainStorm,
 		"WideCommandProgresses":           testWideCommand,
 		"VersionsDoNotMix":                testVersions,
+		"NarrowItemsAreExact":             testNarrowItems,
 	})
 }
 

@@ -28,11 +28,13 @@ type decision struct {
 	// owner is the process that the decision was forwarded to and waits for.
 	owner *peer
 
-	// entries has one element per item once the decision runs in this process.
+	// route is set once the decision stays in this process, and entries, one per item, once it is admitted.
+	route         *entry
 	entries       []*entry
 	inlineEntries [3]*entry
 	// freshAfter is the stamp after which an entry must have been refreshed to count as current.
 	freshAfter uint64
+	arrivedAt  uint64
 	// turnKeys are the turns still to acquire, in order.
 	turnKeys  []uint64
 	heldTurns []*turn
@@ -50,12 +52,13 @@ type decision struct {
 	mayHaveCommitted bool
 	// isOwned: this process owns the route item. staysLocal: never forward again.
 	isOwned, staysLocal bool
+	// needsHead: reads take a fresh head. Otherwise they stop at engine.seenPosition, which
+	// saves a round trip and covers the writes of this owner and of earlier holders of its turns.
+	needsHead bool
 	// isShared: the previous command on the route item came from another process.
 	isShared   bool
 	isFinished bool
 }
-
-func (d *decision) getRoute() *entry { return d.entries[d.routeIndex] }
 
 // answer is an Outcome without type parameters.
 type answer struct {
@@ -68,7 +71,7 @@ type answer struct {
 var errOriginLeft = errors.New("the process that forwarded the command left the group")
 
 func (e *engine) trackDecision(d *decision) {
-	d.index = len(e.decisions)
+	d.index, d.arrivedAt = len(e.decisions), e.takeStamp()
 	e.decisions = append(e.decisions, d)
 }
 
@@ -93,13 +96,11 @@ func (e *engine) routeDecision(d *decision) {
 		e.suspendDecision(d)
 		return
 	}
-	if d.entries == nil {
-		d.entries = d.inlineEntries[:0]
-		for _, item := range d.items {
-			d.entries = append(d.entries, e.cache.pinEntry(item))
-		}
-		route := d.getRoute()
-		d.isShared = route.refreshedAt > 0 && route.lastOrigin != d.origin
+	if d.route == nil {
+		route := e.cache.pinEntry(d.items[d.routeIndex])
+		d.route = route
+		e.filter.trackRoute(route, d.items)
+		d.isShared = route.loadedAt > 0 && route.lastOrigin != d.origin
 		route.lastOrigin = d.origin
 		// Concurrent commands on one item reveal a hot tag a round trip before the first conflict does.
 		if d.isShared || !d.isOwned && route.admittedCount > 0 {
@@ -112,11 +113,23 @@ func (e *engine) routeDecision(d *decision) {
 // runDecision starts d from the beginning in this process.
 func (e *engine) runDecision(d *decision) {
 	e.releaseTurns(d)
-	if e.admitDecision(d) {
-		d.refusal = nil
-		e.chooseTurns(d)
-		e.acquireNextTurn(d)
+	if !e.admitDecision(d) {
+		return
 	}
+	if d.entries == nil {
+		d.entries = d.inlineEntries[:0]
+		for i, item := range d.items {
+			if i == d.routeIndex {
+				d.entries = append(d.entries, d.route)
+			} else {
+				d.entries = append(d.entries, e.cache.pinEntry(item))
+			}
+		}
+	}
+	d.refusal = nil
+	d.needsHead = !d.isOwned || d.executionCount > 0 || d.route.hasOtherWriters || d.route.wasRefused
+	e.chooseTurns(d)
+	e.acquireNextTurn(d)
 }
 
 // advanceDecision takes the next step of d, which holds its turns, or makes it
@@ -127,11 +140,11 @@ func (e *engine) advanceDecision(d *decision) {
 	}
 	var blocker *entry
 	for i, item := range d.entries {
-		if e.isEntryReady(d, i) {
+		if e.isEntryReady(d, i) || e.loadFromFilter(d, item) {
 			continue
 		}
 		if len(item.tentative) == 0 {
-			e.requestRead(item)
+			e.requestRead(item, d.needsHead || item.staleAt > 0 && item.isStale())
 		}
 		if blocker == nil {
 			blocker = item
@@ -165,7 +178,19 @@ func (e *engine) isEntryReady(d *decision, i int) bool {
 		return !e.options.DisableChains && e.chain.canExtend(item)
 	}
 	isSoleWriter := i == d.routeIndex && !item.hasOtherWriters && (d.isOwned || !e.group.hasPeers()) && !d.holdsTurn(item.key)
-	return isFresh || isSoleWriter
+	return isFresh || isSoleWriter || !d.needsHead && item.loadedAt > d.freshAfter
+}
+
+// loadFromFilter reports whether d can execute on item as empty, without a read.
+func (e *engine) loadFromFilter(d *decision, item *entry) bool {
+	if d.refusal != nil || d.committedAt != 0 || item.staleAt > 0 || len(item.tentative) > 0 || !e.filter.provesEmpty(d.route, item.Item) {
+		return false
+	}
+	// d waits for a stale route anyway, and asks again.
+	if !d.route.isStale() {
+		item.position, item.loadedAt = max(item.position, d.route.position), max(item.loadedAt, d.route.loadedAt)
+	}
+	return true
 }
 
 // notifyWaiters schedules the waiters of item for the end of the pass, so that
@@ -219,12 +244,15 @@ func (e *engine) finishDecision(d *decision, a answer, err error) {
 	for _, item := range d.entries {
 		e.cache.unpinEntry(item)
 	}
+	if d.entries == nil && d.route != nil {
+		e.cache.unpinEntry(d.route)
+	}
 	lastIndex := len(e.decisions) - 1
 	last := e.decisions[lastIndex]
 	e.decisions[d.index], last.index = last, d.index
 	e.decisions = slices.Delete(e.decisions, lastIndex, lastIndex+1)
 	e.decisionCount.Add(-1)
-	a.executionCount, e.seenPosition = d.executionCount, max(e.seenPosition, a.decidedAt)
+	a.executionCount, e.seenPosition = d.executionCount, max(e.seenPosition, a.decidedAt+uint64(a.eventCount))
 	if d.origin != nil {
 		e.sendReply(d, a, err)
 	} else {
@@ -245,8 +273,17 @@ func (e *engine) checkAbandoned(d *decision) error {
 	return nil
 }
 
-func (e *engine) dropAbandonedDecisions() {
-	for _, d := range slices.Backward(e.decisions) {
+// sweepDecisions looks for abandoned decisions in the next part of a backlog.
+func (e *engine) sweepDecisions() {
+	if e.sweepIndex += maxSweepCount; e.sweepIndex >= len(e.decisions) {
+		e.sweepIndex = 0
+	}
+	e.dropAbandonedDecisions(e.decisions[e.sweepIndex:min(e.sweepIndex+maxSweepCount, len(e.decisions))])
+}
+
+// dropAbandonedDecisions takes a part of e.decisions, which changes only at and after a finished one.
+func (e *engine) dropAbandonedDecisions(decisions []*decision) {
+	for _, d := range slices.Backward(decisions) {
 		if err := e.checkAbandoned(d); err != nil {
 			e.failDecision(d, err)
 		}

@@ -21,11 +21,16 @@ const (
 	// With at least batchingDecisionCount unanswered commands, passes are a frame
 	// interval apart, so that their requests share frames and reads.
 	batchingDecisionCount = 16
+	// A slow store gets larger batches, which cost it less per request.
+	passesPerCommit = 4
+	maxPassInterval = 8 * time.Millisecond
 	// Passes are not delayed for racingDuration after a repeated conflict: a
 	// delay between read and append would lose every race against plain clients.
 	racingDuration = 50 * time.Millisecond
 	// maxStepsPerFlush keeps requests flowing while the engine works off a backlog.
 	maxStepsPerFlush = 512
+	// maxSweepCount decisions are checked for cancellation per heartbeat.
+	maxSweepCount = 8192
 	// keyPrefixLength base32 characters give generated keys 80 random bits.
 	keyPrefixLength = 16
 )
@@ -59,21 +64,24 @@ type engine struct {
 	// has a later stamp than a decision observes a head from within its call.
 	clock     uint64
 	keyPrefix string
-	// seenPosition is the highest committed position of an answer.
-	seenPosition               uint64
-	decisions                  []*decision
-	admission                  admission
-	overloadedAt, conflictedAt time.Time
-	cache                      cache
-	history                    history
-	// unreadEntries are read, and the waiters of changedEntries advanced, at the end of the pass.
-	unreadEntries, changedEntries []*entry
-	chain                         chain
-	group                         group
-	forwarding                    forwarding
-	turns                         turns
-	heat                          heat
-	gaps                          map[uint64]time.Time
+	// seenPosition is the highest head that an answer or the group has reported.
+	seenPosition uint64
+	decisions    []*decision
+	sweepIndex   int
+	admission    admission
+	conflictedAt time.Time
+	cache        cache
+	history      history
+	// The unread entries are read, and the waiters of changedEntries advanced, at the end of the pass.
+	unreadAtHead, unreadAtSeen, changedEntries []*entry
+
+	filter     tagFilter
+	chain      chain
+	group      group
+	forwarding forwarding
+	turns      turns
+	heat       heat
+	gaps       map[uint64]time.Time
 	// states is the reused argument of rules.decide.
 	states []State
 }
@@ -82,15 +90,13 @@ func newEngine(c *client.Client, r rules, options Options) *engine {
 	e := &engine{
 		client: c, rules: r, options: options,
 		stopped: make(chan struct{}), wake: make(chan struct{}, 1), replayReads: make(chan struct{}, maxReplayReads),
-		admission:  admission{extraCapacity: maxEngineCapacity - minCapacity},
-		keyPrefix:  cryptorand.Text()[:keyPrefixLength],
-		cache:      newCache(cmp.Or(options.CacheItemCount, defaultCacheItemCount)),
-		chain:      chain{link: dcb.ChainLink{ID: rand.Uint64() | 1}},
-		group:      group{processID: rand.Uint64(), sessions: map[string]*session{}},
-		forwarding: forwarding{decisions: map[uint64]*decision{}},
-		turns:      turns{byKey: map[uint64]*turn{}, demandedUntil: map[uint64]time.Time{}},
-		heat:       heat{foldScores: map[*untypedFold]uint64{}},
-		gaps:       map[uint64]time.Time{},
+		keyPrefix: cryptorand.Text()[:keyPrefixLength],
+		cache:     newCache(cmp.Or(options.CacheItemCount, defaultCacheItemCount)),
+		chain:     chain{link: dcb.ChainLink{ID: rand.Uint64() | 1}},
+		group:     group{processID: rand.Uint64(), sessions: map[string]*session{}},
+		turns:     turns{byKey: map[uint64]*turn{}, demandedUntil: map[uint64]time.Time{}},
+		heat:      heat{foldScores: map[*untypedFold]uint64{}},
+		gaps:      map[uint64]time.Time{},
 	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	return e
@@ -146,10 +152,11 @@ func (e *engine) run() {
 		e.mutex.Unlock()
 		e.runPass(steps)
 		if len(e.decisions) >= batchingDecisionCount && e.now.Sub(e.conflictedAt) > racingDuration {
-			time.Sleep(tagstorev1.GetFrameInterval(e.group.getSize()) - time.Since(e.now))
+			interval := max(tagstorev1.GetFrameInterval(e.group.getSize()), min(e.chain.commitLatency/passesPerCommit, maxPassInterval))
+			time.Sleep(interval - time.Since(e.now))
 		}
 	}
-	e.dropAbandonedDecisions()
+	e.dropAbandonedDecisions(e.decisions)
 }
 
 func (e *engine) runPass(steps []func()) {
@@ -160,7 +167,8 @@ func (e *engine) runPass(steps []func()) {
 				step()
 			}
 			e.advanceWaiters()
-			e.sendReads()
+			e.sendReads(&e.unreadAtHead, 0)
+			e.sendReads(&e.unreadAtSeen, e.seenPosition)
 		})
 		e.progressCount.Add(1)
 		e.flushSessions()
@@ -170,7 +178,7 @@ func (e *engine) runPass(steps []func()) {
 
 func (e *engine) handleHeartbeat() {
 	e.maintainSessions()
-	e.dropAbandonedDecisions()
+	e.sweepDecisions()
 	e.expireTurns()
 	e.expireGaps()
 }

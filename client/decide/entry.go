@@ -18,15 +18,17 @@ type entry struct {
 	// into version and counted as seen.
 	tentative []tentativeWrite
 
-	// refreshedAt is the stamp of the newest request that advanced position to
-	// the head. The entry is unusable until it exceeds staleAt.
-	refreshedAt, staleAt uint64
-	waiters              []*decision
-	lastOrigin           *peer
+	// loadedAt is the stamp of the newest request that advanced position, and
+	// refreshedAt of the newest that advanced it to the head. The entry is
+	// unusable until loadedAt exceeds staleAt.
+	loadedAt, refreshedAt, staleAt uint64
+	waiters                        []*decision
+	lastOrigin                     *peer
 	admission
 	// publishedCount is eventCount at the last snapshot sent or received.
 	publishedCount uint64
 
+	filterGeneration uint32
 	// pinCount counts the decisions that use the entry. isKept: it is in cache.kept.
 	pinCount                                      int32
 	isKept, isRecentlyUsed, isReading, isNotified bool
@@ -36,6 +38,8 @@ type entry struct {
 	hasOtherWriters bool
 	// isReadOnly: the last accepted command did not write to the item, so it needs no turn.
 	isReadOnly bool
+	// wasRefused: the last command that the entry routed was refused, so the next one will likely need a fresh head.
+	wasRefused bool
 }
 
 // version is a state and the number of events folded into it.
@@ -49,7 +53,7 @@ type tentativeWrite struct {
 	version
 }
 
-func (item *entry) isStale() bool { return item.refreshedAt <= item.staleAt }
+func (item *entry) isStale() bool { return item.loadedAt <= item.staleAt }
 
 // getLatestVersion includes the tentative events.
 func (item *entry) getLatestVersion() version {

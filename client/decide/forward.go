@@ -1,8 +1,8 @@
 package decide
 
 import (
+	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -23,11 +23,32 @@ const (
 var errUndecodable = errors.New("the forwarded command cannot be decoded")
 
 type forwarding struct {
-	// decisions wait for their owners' replies, by command ID.
-	decisions      map[uint64]*decision
+	// decisions wait for their owners' replies, at the index that is their command
+	// ID. An ID is free again once its owner has replied or left.
+	decisions      []*decision
+	freeIDs        []uint64
 	windowEnd      time.Time
 	signalCount    int
 	contendedUntil time.Time
+}
+
+func (f *forwarding) addDecision(d *decision) (id uint64) {
+	if len(f.freeIDs) == 0 {
+		f.freeIDs, f.decisions = append(f.freeIDs, uint64(len(f.decisions))), append(f.decisions, nil)
+	}
+	id, f.freeIDs = f.freeIDs[len(f.freeIDs)-1], f.freeIDs[:len(f.freeIDs)-1]
+	f.decisions[id] = d
+	return id
+}
+
+// takeDecision returns the decision that waits for a reply of owner with id, or nil.
+func (f *forwarding) takeDecision(id uint64, owner *peer) *decision {
+	if id >= uint64(len(f.decisions)) || f.decisions[id] == nil || f.decisions[id].owner != owner {
+		return nil
+	}
+	d := f.decisions[id]
+	f.decisions[id], f.freeIDs = nil, append(f.freeIDs, id)
+	return d
 }
 
 // noteSharedItem records that several processes write one item. Forwarding
@@ -66,23 +87,25 @@ func (e *engine) forwardDecision(d *decision) bool {
 		d.staysLocal = true
 		return false
 	}
-	id := e.takeStamp()
-	d.owner, e.forwarding.decisions[id] = owner, d
-	batch := owner.editBatch(len(command))
-	batch.Commands = append(batch.Commands, &tagstorev1.ForwardedCommand{
-		Id: id, Command: command, RouteIndex: uint32(d.routeIndex),
+	d.owner = owner
+	owner.enqueueBatch(&tagstorev1.PeerBatch{Commands: []*tagstorev1.ForwardedCommand{{
+		Id: e.forwarding.addDecision(d), Command: command, RouteIndex: uint32(d.routeIndex),
 		IdempotencyKey: []byte(d.key), KeyMayBeUsed: d.keyMayBeUsed, KeyCreatedAfter: d.keyCreatedAfter,
-	})
+	}}})
 	return true
 }
 
 func (e *engine) resendLostCommands() {
-	for _, id := range slices.Sorted(maps.Keys(e.forwarding.decisions)) {
-		if d := e.forwarding.decisions[id]; d.owner.hasLeft {
-			delete(e.forwarding.decisions, id)
-			d.keyMayBeUsed, d.mayHaveCommitted, d.inDoubt = true, true, true
-			e.routeDecision(d)
+	var lost []*decision
+	for id, d := range e.forwarding.decisions {
+		if d != nil && d.owner.hasLeft {
+			lost = append(lost, e.forwarding.takeDecision(uint64(id), d.owner))
 		}
+	}
+	slices.SortFunc(lost, func(a, b *decision) int { return cmp.Compare(a.arrivedAt, b.arrivedAt) })
+	for _, d := range lost {
+		d.keyMayBeUsed, d.mayHaveCommitted, d.inDoubt = true, true, true
+		e.routeDecision(d)
 	}
 }
 
@@ -124,8 +147,7 @@ func (e *engine) handleDelivery(sender *peer, received *delivery) {
 		e.startForwardedDecision(d)
 	}
 	for _, reply := range received.batch.Replies {
-		if d := e.forwarding.decisions[reply.Id]; d != nil && d.owner == sender {
-			delete(e.forwarding.decisions, reply.Id)
+		if d := e.forwarding.takeDecision(reply.Id, sender); d != nil {
 			e.handleReply(d, reply)
 		}
 	}
@@ -173,8 +195,7 @@ func (e *engine) sendReply(d *decision, a answer, err error) {
 			reply.Declined, reply.Result = false, result
 		}
 	}
-	batch := d.origin.editBatch(len(reply.Result) + len(reply.ErrorMessage))
-	batch.Replies = append(batch.Replies, reply)
+	d.origin.enqueueBatch(&tagstorev1.PeerBatch{Replies: []*tagstorev1.ForwardedReply{reply}})
 }
 
 func (e *engine) handleReply(d *decision, reply *tagstorev1.ForwardedReply) {

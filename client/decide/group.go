@@ -14,8 +14,8 @@ const (
 	ownerSlotCount = 1 << 12
 	// maxOpeningHeartbeats is the extra time that a new session has to connect.
 	maxOpeningHeartbeats = 20
-	// messageOverheadBytes is an upper bound of a peer message without its command, result or state.
-	messageOverheadBytes = 320
+	// initialPayloadBytes holds a typical batch without growing.
+	initialPayloadBytes = 256
 )
 
 // group is this process's view of the others that registered the decider.
@@ -32,10 +32,9 @@ type group struct {
 type peer struct {
 	session              *session
 	sessionID, processID uint64
-	// batches wait to be sent; the last one has about batchBytes.
-	batches    []*tagstorev1.PeerBatch
-	batchBytes int
-	hasLeft    bool
+	// payloads are encoded PeerBatch messages that wait to be sent.
+	payloads [][]byte
+	hasLeft  bool
 }
 
 func (g *group) getSize() int {
@@ -47,25 +46,21 @@ func (g *group) getSize() int {
 
 func (g *group) hasPeers() bool { return g.getSize() > 1 }
 
-// editBatch returns the batch for a message with a payload of byteCount.
-func (p *peer) editBatch(byteCount int) *tagstorev1.PeerBatch {
-	if len(p.batches) == 0 {
+// enqueueBatch appends to the last payload: concatenated encodings form one batch.
+func (p *peer) enqueueBatch(batch *tagstorev1.PeerBatch) {
+	count := len(p.payloads)
+	if count == 0 {
 		p.session.busyPeers = append(p.session.busyPeers, p)
 	}
-	if len(p.batches) == 0 || p.batchBytes >= maxFrameBytes {
-		p.batches, p.batchBytes = append(p.batches, &tagstorev1.PeerBatch{}), 0
+	if count == 0 || len(p.payloads[count-1]) >= maxFrameBytes {
+		p.payloads = append(p.payloads, make([]byte, 0, initialPayloadBytes))
 	}
-	p.batchBytes += byteCount + messageOverheadBytes
-	return p.batches[len(p.batches)-1]
-}
-
-func (p *peer) takePayload() []byte {
-	payload, err := p.batches[0].MarshalVT()
-	if err != nil {
+	payload, size := &p.payloads[len(p.payloads)-1], batch.SizeVT()
+	*payload = slices.Grow(*payload, size)[:len(*payload)+size]
+	// The encoder fills the end of its buffer.
+	if _, err := batch.MarshalToSizedBufferVT(*payload); err != nil {
 		panic(err) // A PeerBatch has no field that can fail to encode.
 	}
-	p.batches = slices.Delete(p.batches, 0, 1)
-	return payload
 }
 
 // findOwner uses rendezvous hashing over process IDs, so every gateway gives
@@ -134,7 +129,7 @@ func (e *engine) setMembers(s *session, members []*tagstorev1.GroupMember) {
 		p.hasLeft = true
 	}
 	if len(departed) > 0 {
-		e.dropAbandonedDecisions()
+		e.dropAbandonedDecisions(e.decisions)
 		e.resendLostCommands()
 	}
 }

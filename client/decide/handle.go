@@ -58,7 +58,7 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 
 // DecideAsync is DecideWithKey without waiting; an empty key is generated.
 // done runs exactly once and must not block. It runs within the call if Query
-// fails or the handle is closed or overloaded, and within 100 ms of the end of ctx.
+// fails or the handle is closed or overloaded, and soon after the end of ctx.
 func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, command Command, done func(Outcome[Result], error)) {
 	h.engine.submit(&decision{
 		ctx: ctx, command: command, key: key, keyMayBeUsed: key != "",

@@ -9,46 +9,57 @@ import (
 // maxEntriesPerRead bounds the items that share a read. Each returned event is matched against all of them.
 const maxEntriesPerRead = 32
 
-func (e *engine) requestRead(item *entry) {
-	if item.isReading {
-		return
+// read is one request for the events that entries lack.
+type read struct {
+	entries []*entry
+	// head is the position at which the read is evaluated, or 0 for a fresh head.
+	head  uint64
+	stamp uint64
+}
+
+func (e *engine) requestRead(item *entry, needsHead bool) {
+	switch {
+	case item.isReading:
+	case item.readsAlone:
+		e.sendRead(&read{entries: []*entry{item}})
+	case needsHead:
+		e.unreadAtHead = append(e.unreadAtHead, item)
+	default:
+		e.unreadAtSeen = append(e.unreadAtSeen, item)
 	}
 	item.isReading = true
-	if item.readsAlone {
-		e.sendRead([]*entry{item})
-	} else {
-		e.unreadEntries = append(e.unreadEntries, item)
-	}
 }
 
-func (e *engine) sendReads() {
-	for entries := range slices.Chunk(slices.Clone(e.unreadEntries), maxEntriesPerRead) {
-		e.sendRead(entries)
+// sendReads empties unread.
+func (e *engine) sendReads(unread *[]*entry, head uint64) {
+	for entries := range slices.Chunk(slices.Clone(*unread), maxEntriesPerRead) {
+		e.sendRead(&read{entries: entries, head: head})
 	}
-	e.unreadEntries = e.unreadEntries[:0]
+	*unread = (*unread)[:0]
 }
 
-// sendRead reads one page of the events that entries lack.
-func (e *engine) sendRead(entries []*entry) {
+// sendRead reads one page.
+func (e *engine) sendRead(r *read) {
+	entries := r.entries
 	request := dcb.ReadRequest{Query: dcb.Query{Items: make([]dcb.QueryItem, len(entries))}, ItemAfter: make([]uint64, len(entries))}
 	for i, item := range entries {
 		request.Query.Items[i], request.ItemAfter[i] = item.toQueryItem(), item.position
 	}
-	stamp := e.takeStamp()
+	request.Head, r.stamp = r.head, e.takeStamp()
 	e.client.ReadPageAsync(e.lifetime, &request, func(page dcb.ReadPage, err error) {
 		e.post(func() {
 			for _, item := range entries {
-				e.completeRead(item, &page, stamp, err)
+				e.completeRead(item, &page, r, err)
 			}
 		})
 	})
 }
 
 // completeRead wakes the waiters of item, which request another read if they need one.
-func (e *engine) completeRead(item *entry, page *dcb.ReadPage, stamp uint64, err error) {
+func (e *engine) completeRead(item *entry, page *dcb.ReadPage, r *read, err error) {
 	wasAlone := item.readsAlone
 	if err == nil && len(item.tentative) == 0 {
-		err = e.applyPage(item, page, stamp)
+		err = e.applyPage(item, page, r)
 	}
 	item.isReading, item.readsAlone = false, err != nil || page.HasMore
 	if err != nil && wasAlone {
@@ -59,7 +70,7 @@ func (e *engine) completeRead(item *entry, page *dcb.ReadPage, stamp uint64, err
 	e.notifyWaiters(item)
 }
 
-func (e *engine) applyPage(item *entry, page *dcb.ReadPage, stamp uint64) error {
+func (e *engine) applyPage(item *entry, page *dcb.ReadPage, r *read) error {
 	previousCount, query := item.eventCount, item.toQueryItem()
 	for i := range page.Events {
 		event := &page.Events[i]
@@ -71,6 +82,7 @@ func (e *engine) applyPage(item *entry, page *dcb.ReadPage, stamp uint64) error 
 			item.staleAt = e.clock
 			return err
 		}
+		e.filter.addEvent(item, &event.Event)
 		e.history.replaceVersion(item, event.Position-1, version{state, item.eventCount + 1}, event.Position)
 	}
 	item.position = max(item.position, page.Position)
@@ -79,10 +91,13 @@ func (e *engine) applyPage(item *entry, page *dcb.ReadPage, stamp uint64) error 
 		item.staleAt = e.clock
 		return nil
 	}
-	item.hasOtherWriters = item.refreshedAt > 0 && item.eventCount > previousCount
+	item.hasOtherWriters = item.loadedAt > 0 && item.eventCount > previousCount
 	if item.hasOtherWriters {
 		e.noteSharedItem()
 	}
-	item.refreshedAt = max(item.refreshedAt, stamp)
+	item.loadedAt = max(item.loadedAt, r.stamp)
+	if r.head == 0 {
+		item.refreshedAt = max(item.refreshedAt, r.stamp)
+	}
 	return nil
 }

@@ -22,7 +22,7 @@ type refusal struct {
 
 func (e *engine) startRefusal(d *decision, result any, err error) {
 	e.releaseTurns(d)
-	d.refusal = &refusal{result: result, err: err}
+	d.refusal, d.needsHead = &refusal{result: result, err: err}, true
 	for _, item := range d.entries {
 		if len(item.tentative) > 0 {
 			d.refusal.eventCount = math.MaxUint64

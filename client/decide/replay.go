@@ -21,7 +21,7 @@ func getKeyPosition(result dcb.AppendResult, err error) (position uint64, isUsed
 // firstPosition. That run saw exactly the log before it, and deciders are pure.
 func (e *engine) replayDecision(d *decision, firstPosition uint64) {
 	e.releaseTurns(d)
-	d.refusal, d.committedAt = nil, firstPosition
+	d.refusal, d.committedAt, d.needsHead = nil, firstPosition, true
 	e.advanceDecision(d)
 }
 

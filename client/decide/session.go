@@ -2,6 +2,7 @@ package decide
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -111,6 +112,7 @@ func (e *engine) sendFrames(stream tagstorev1.Dispatch_JoinClient, frames <-chan
 func (e *engine) flushSessions() {
 	for _, s := range e.group.sessions {
 		for (s.request != nil || len(s.busyPeers) > 0) && len(s.frames) < maxQueuedFrames {
+			s.editRequest().Position = e.seenPosition
 			s.frames <- s.takeFrame()
 		}
 	}
@@ -121,10 +123,11 @@ func (s *session) takeFrame() *tagstorev1.JoinRequest {
 	s.request = nil
 	for size := 0; size < maxFrameBytes && len(s.busyPeers) > 0; {
 		p := s.busyPeers[0]
-		payload := p.takePayload()
+		payload := p.payloads[0]
+		p.payloads = slices.Delete(p.payloads, 0, 1)
 		frame.Envelopes = append(frame.Envelopes, &tagstorev1.Envelope{SessionId: p.sessionID, Payload: payload})
 		size += len(payload)
-		if len(p.batches) == 0 {
+		if len(p.payloads) == 0 {
 			s.busyPeers = s.busyPeers[1:]
 		}
 	}
@@ -135,7 +138,7 @@ func (e *engine) handleResponse(s *session, response *tagstorev1.JoinResponse, d
 	if s.hasEnded {
 		return
 	}
-	s.silentHeartbeats = 0
+	s.silentHeartbeats, e.seenPosition = 0, max(e.seenPosition, response.Position)
 	if len(response.Members) > 0 {
 		e.setMembers(s, response.Members)
 	}

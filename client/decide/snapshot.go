@@ -22,8 +22,7 @@ func (e *engine) publishSnapshot(d *decision, i int) {
 	snapshot := &tagstorev1.FoldSnapshot{Command: command, ItemIndex: uint32(i), Position: item.position, EventCount: item.eventCount, State: state}
 	for _, p := range e.group.home.peers {
 		if p.processID != e.group.processID {
-			batch := p.editBatch(len(command) + len(state))
-			batch.Snapshots = append(batch.Snapshots, snapshot)
+			p.enqueueBatch(&tagstorev1.PeerBatch{Snapshots: []*tagstorev1.FoldSnapshot{snapshot}})
 		}
 	}
 }
@@ -41,6 +40,6 @@ func (e *engine) installSnapshot(snapshot *tagstorev1.FoldSnapshot) {
 	}
 	if state, err := item.fold.codec.Decode(snapshot.State); err == nil {
 		e.history.replaceVersion(item, item.position, version{state, snapshot.EventCount}, snapshot.Position)
-		item.publishedCount, item.hasOtherWriters = snapshot.EventCount, true
+		item.publishedCount, item.hasOtherWriters, item.filterGeneration = snapshot.EventCount, true, 0
 	}
 }

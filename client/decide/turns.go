@@ -40,7 +40,7 @@ func (d *decision) holdsTurn(key uint64) bool {
 
 // needsTurn reports whether d must hold the turn of its item i to write to it.
 func (e *engine) needsTurn(d *decision, i int) bool {
-	item, route := d.entries[i], d.getRoute()
+	item, route := d.entries[i], d.route
 	if e.options.DisableTurns || e.group.home == nil {
 		return false
 	}

@@ -24,8 +24,8 @@ import (
 // collections. The merging process keeps gigabytes that have no pointers, so
 // frequent collections cost it little.
 const (
-	workerGCPercent    = 400
-	workerBallastBytes = 16 << 20
+	workerGCPercent    = 100
+	workerBallastBytes = 48 << 20
 	mergerGCPercent    = 25
 	mergerBallastBytes = 512 << 20
 )

@@ -105,6 +105,9 @@ func (d *Dispatcher) addSession(ctx context.Context, first *tagstorev1.JoinReque
 	d.lastSessionID++
 	s := newSession(d.lastSessionID, first.ProcessId, group, end)
 	d.sessions[s.id] = s
+	if members := d.groups[group]; len(members) > 0 {
+		s.position = members[0].position
+	}
 	d.setMembers(group, append(d.groups[group], s))
 	return s, nil
 }

@@ -31,15 +31,20 @@ type session struct {
 	wake chan struct{}
 
 	// Guarded by Dispatcher.mutex.
-	response         *tagstorev1.JoinResponse
-	queuedBytes      int
+	response    *tagstorev1.JoinResponse
+	queuedBytes int
+	// position is the highest that any member has sent. The members of a group share it.
+	position         *uint64
 	silentHeartbeats int
 	// turnKeys has the turns that the session holds or waits for.
 	turnKeys map[uint64]struct{}
 }
 
 func newSession(id, processID uint64, group groupName, end context.CancelCauseFunc) *session {
-	return &session{id: id, processID: processID, group: group, end: end, wake: make(chan struct{}, 1), turnKeys: map[uint64]struct{}{}}
+	return &session{
+		id: id, processID: processID, group: group, end: end,
+		wake: make(chan struct{}, 1), position: new(uint64), turnKeys: map[uint64]struct{}{},
+	}
 }
 
 // editResponse returns the next message of the session and schedules it.
@@ -69,7 +74,7 @@ func (d *Dispatcher) sendResponses(s *session, stream tagstorev1.Dispatch_JoinSe
 		}
 		d.mutex.Lock()
 		response, groupSize := s.response, len(d.groups[s.group])
-		s.response, s.queuedBytes = nil, 0
+		response.Position, s.response, s.queuedBytes = *s.position, nil, 0
 		d.mutex.Unlock()
 		if err := stream.Send(response); err != nil {
 			return err
@@ -92,7 +97,7 @@ func (d *Dispatcher) applyRequest(s *session, request *tagstorev1.JoinRequest) {
 	if d.sessions[s.id] == nil {
 		return
 	}
-	s.silentHeartbeats = 0
+	s.silentHeartbeats, *s.position = 0, max(*s.position, request.Position)
 	for _, envelope := range request.Envelopes {
 		if recipient := d.sessions[envelope.SessionId]; recipient != nil && recipient.group == s.group {
 			envelope.SessionId = s.id

@@ -36,7 +36,9 @@ type JoinRequest struct {
 	// Turns to queue for.
 	AcquiredKeys []uint64 `protobuf:"fixed64,6,rep,packed,name=acquired_keys,json=acquiredKeys,proto3" json:"acquired_keys,omitempty"`
 	// Keys whose owner is asked to take turns like everyone else.
-	DemandedKeys  []uint64 `protobuf:"fixed64,7,rep,packed,name=demanded_keys,json=demandedKeys,proto3" json:"demanded_keys,omitempty"`
+	DemandedKeys []uint64 `protobuf:"fixed64,7,rep,packed,name=demanded_keys,json=demandedKeys,proto3" json:"demanded_keys,omitempty"`
+	// The highest committed position that the process knows.
+	Position      uint64 `protobuf:"varint,8,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +122,13 @@ func (x *JoinRequest) GetDemandedKeys() []uint64 {
 	return nil
 }
 
+func (x *JoinRequest) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
 type JoinResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The whole group, when it has changed.
@@ -128,7 +137,10 @@ type JoinResponse struct {
 	GrantedKeys  []uint64       `protobuf:"fixed64,3,rep,packed,name=granted_keys,json=grantedKeys,proto3" json:"granted_keys,omitempty"`
 	DemandedKeys []uint64       `protobuf:"fixed64,4,rep,packed,name=demanded_keys,json=demandedKeys,proto3" json:"demanded_keys,omitempty"`
 	// Keys on which appends outside any chain had a conflict.
-	StarvedKeys   []uint64 `protobuf:"fixed64,5,rep,packed,name=starved_keys,json=starvedKeys,proto3" json:"starved_keys,omitempty"`
+	StarvedKeys []uint64 `protobuf:"fixed64,5,rep,packed,name=starved_keys,json=starvedKeys,proto3" json:"starved_keys,omitempty"`
+	// The highest position that a member has sent. It covers the appends of the
+	// earlier holders of a granted turn.
+	Position      uint64 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +208,13 @@ func (x *JoinResponse) GetStarvedKeys() []uint64 {
 		return x.StarvedKeys
 	}
 	return nil
+}
+
+func (x *JoinResponse) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
 }
 
 type GroupMember struct {
@@ -660,7 +679,7 @@ var File_tagstore_v1_dispatch_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\x84\x02\n" +
+	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\xa0\x02\n" +
 	"\vJoinRequest\x12\x18\n" +
 	"\adecider\x18\x01 \x01(\tR\adecider\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1d\n" +
@@ -669,13 +688,15 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\tenvelopes\x18\x04 \x03(\v2\x15.tagstore.v1.EnvelopeR\tenvelopes\x12#\n" +
 	"\rreleased_keys\x18\x05 \x03(\x06R\freleasedKeys\x12#\n" +
 	"\racquired_keys\x18\x06 \x03(\x06R\facquiredKeys\x12#\n" +
-	"\rdemanded_keys\x18\a \x03(\x06R\fdemandedKeys\"\xe2\x01\n" +
+	"\rdemanded_keys\x18\a \x03(\x06R\fdemandedKeys\x12\x1a\n" +
+	"\bposition\x18\b \x01(\x04R\bposition\"\xfe\x01\n" +
 	"\fJoinResponse\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.tagstore.v1.GroupMemberR\amembers\x123\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x15.tagstore.v1.EnvelopeR\tenvelopes\x12!\n" +
 	"\fgranted_keys\x18\x03 \x03(\x06R\vgrantedKeys\x12#\n" +
 	"\rdemanded_keys\x18\x04 \x03(\x06R\fdemandedKeys\x12!\n" +
-	"\fstarved_keys\x18\x05 \x03(\x06R\vstarvedKeys\"K\n" +
+	"\fstarved_keys\x18\x05 \x03(\x06R\vstarvedKeys\x12\x1a\n" +
+	"\bposition\x18\x06 \x01(\x04R\bposition\"K\n" +
 	"\vGroupMember\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1d\n" +
