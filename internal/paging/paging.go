@@ -24,6 +24,8 @@ const (
 	MaxPagesAhead = maxRangesAhead * maxReadsAhead
 	// sparsePageBytes, a third of a full page, is the size up to which the next range is twice as long.
 	sparsePageBytes = 700 << 10
+	// matchAllSpan fits in one page if events have up to 500 bytes.
+	matchAllSpan = 4096
 	// EventOverheadBytes is the memory of a decoded event besides dcb.Event.GetSize.
 	EventOverheadBytes = 128
 )
@@ -48,28 +50,44 @@ type Reader struct {
 // IteratePages yields the pages of request in order. The sequence ends with the
 // page that has HasMore unset, or with the first error.
 func (r *Reader) IteratePages(request dcb.ReadRequest, readPage ReadPageFunc) iter.Seq2[dcb.ReadPage, error] {
+	return r.IterateReleasablePages(request, readPage, func(*dcb.ReadPage) {})
+}
+
+// IterateReleasablePages is IteratePages for pages that hold resources. It calls
+// discardPage for a page that it read ahead but then has to read again.
+func (r *Reader) IterateReleasablePages(request dcb.ReadRequest, readPage ReadPageFunc, discardPage func(*dcb.ReadPage)) iter.Seq2[dcb.ReadPage, error] {
 	return func(yield func(dcb.ReadPage, error) bool) {
-		for remaining := request; ; {
+		for remaining, span := request, estimateSpan(&request); ; {
+			if span != 0 && !request.Backwards && request.Limit == 0 && r.acquireSlot() {
+				ahead := readAhead{request: remaining, readPage: readPage, discardPage: discardPage, last: getLastPosition(&request, remaining.Head), span: span}
+				ahead.yieldPages(yield, r.releaseSlot)
+				return
+			}
 			page, err := readPage(new(remaining))
-			last := min(page.Head, request.Before-1) // Before 0 wraps around to no bound.
 			if request.Backwards && !page.HasMore {
 				// The page reports the bound of its own request, which ContinueAfter has lowered.
-				page.Position = last
+				page.Position = getLastPosition(&request, page.Head)
 			}
 			if !yield(page, err) || err != nil || !page.HasMore {
 				return
 			}
-			fullSpan := page.Position - remaining.After
+			span = fitSpan(page.Position - remaining.After)
 			remaining = remaining.ContinueAfter(&page)
-			if request.Backwards || request.Limit != 0 || !r.acquireSlot() {
-				continue
-			}
-			ahead := readAhead{request: remaining, readPage: readPage, last: last}
-			ahead.fitSpan(fullSpan)
-			ahead.yieldPages(yield, r.releaseSlot)
-			return
 		}
 	}
+}
+
+func getLastPosition(request *dcb.ReadRequest, head uint64) uint64 {
+	return min(head, request.Before-1) // Before 0 wraps around to no bound.
+}
+
+// estimateSpan returns 0 if a first page must measure the density or take the
+// head. A match-all subscriber needs neither, which halves its lag when it is behind.
+func estimateSpan(request *dcb.ReadRequest) uint64 {
+	if last := getLastPosition(request, request.Head); len(request.Query.Items) == 0 && last > matchAllSpan && last-matchAllSpan > request.After {
+		return matchAllSpan
+	}
+	return 0
 }
 
 func (r *Reader) acquireSlot() bool {
@@ -85,10 +103,11 @@ func (r *Reader) releaseSlot() { r.readAheadCount.Add(-1) }
 // readAhead is the rest of one read. The pending ranges are contiguous and end
 // at request.After; (request.After, last] has not been requested yet.
 type readAhead struct {
-	request  dcb.ReadRequest
-	readPage ReadPageFunc
-	last     uint64
-	pending  []*rangeRead
+	request     dcb.ReadRequest
+	readPage    ReadPageFunc
+	discardPage func(*dcb.ReadPage)
+	last        uint64
+	pending     []*rangeRead
 	// span is the number of positions in the next range.
 	span uint64
 }
@@ -135,8 +154,8 @@ func (a *readAhead) takePage() (dcb.ReadPage, error) {
 	page := oldest.page
 	span := page.Position - oldest.request.After
 	if page.HasMore {
-		a.pending[0] = a.startRange(oldest.request.ContinueAfter(&page))
-		a.fitSpan(span)
+		a.span = fitSpan(span)
+		a.continueOldestRange(oldest.request.ContinueAfter(&page))
 		return page, nil
 	}
 	if EstimateMemory(page.Events) <= sparsePageBytes {
@@ -147,7 +166,21 @@ func (a *readAhead) takePage() (dcb.ReadPage, error) {
 	return page, nil
 }
 
+// continueOldestRange requests the rest of a range that overflowed. A rest of
+// many pages would be read sequentially, so the read is divided again from there.
+func (a *readAhead) continueOldestRange(rest dcb.ReadRequest) {
+	if rest.Before-rest.After <= maxRangesAhead*a.span {
+		a.pending[0] = a.startRange(rest)
+		return
+	}
+	for _, later := range a.pending[1:] {
+		<-later.finished
+		a.discardPage(&later.page)
+	}
+	a.pending, a.request.After = nil, rest.After
+}
+
 // fitSpan leaves a margin below a full page, since an overflowing range needs a second, sequential request.
-func (a *readAhead) fitSpan(fullSpan uint64) {
-	a.span = max(fullSpan-fullSpan/4, 1)
+func fitSpan(fullSpan uint64) uint64 {
+	return max(fullSpan-fullSpan/4, 1)
 }

@@ -70,3 +70,19 @@ func TestFailedRangeEndsTheRead(t *testing.T) {
 	}
 	require.Equal(t, dcb.CodeUnavailable, dcb.GetCode(err))
 }
+
+func TestEveryPageIsYieldedOrDiscardedWhenRangesAreTooLong(t *testing.T) {
+	const head = 30_000
+	var store apitest.Store
+	_, err := store.Append(apitest.NewAppend(head))
+	require.NoError(t, err)
+	var events []dcb.SequencedEvent
+	yieldedCount, discardedCount := 0, 0
+	for page, err := range new(paging.Reader).IterateReleasablePages(dcb.ReadRequest{Head: head}, store.Read, func(*dcb.ReadPage) { discardedCount++ }) {
+		require.NoError(t, err)
+		events, yieldedCount = append(events, page.Events...), yieldedCount+1
+	}
+	require.Equal(t, store.GetEvents(), events)
+	require.NotZero(t, discardedCount)
+	require.EqualValues(t, store.ReadCount.Load(), yieldedCount+discardedCount)
+}

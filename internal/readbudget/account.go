@@ -82,7 +82,7 @@ func (a *Account) disconnectIfStalled() {
 // DeliverPages passes each page of request to deliver and then releases it.
 // readPage must read through BindLane of this account.
 func (a *Account) DeliverPages(request dcb.ReadRequest, readPage paging.ReadPageFunc, deliver func(dcb.ReadPage) error) error {
-	for page, err := range a.budget.pageReader.IteratePages(request, readPage) {
+	for page, err := range a.budget.pageReader.IterateReleasablePages(request, readPage, a.ReleasePage) {
 		if err == nil {
 			err = a.Send(func() error { return deliver(page) })
 			a.ReleasePage(&page)

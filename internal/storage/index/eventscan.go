@@ -59,7 +59,7 @@ func (x *Index) newEventScan(lookup *protocol.Lookup) eventScan {
 func (s *eventScan) advanceTo(position uint64, result *protocol.LookupResult) bool {
 	if s.readCount+s.skipCount/skipsPerRead >= s.maxReadCount || s.readBytes >= maxScanBytes ||
 		s.matchCount >= s.maxMatchCount || s.matchBytes >= s.maxMatchBytes {
-		result.Status, result.Covered = protocol.LookupPartial, s.lastPosition
+		result.Status, result.Covered, result.NextEventBytes = protocol.LookupPartial, s.lastPosition, 0
 		return false
 	}
 	s.lastPosition = position
@@ -69,11 +69,13 @@ func (s *eventScan) advanceTo(position uint64, result *protocol.LookupResult) bo
 // hasRoomFor reports whether a strict scan may read the event of posting, and
 // otherwise ends result just before it.
 func (s *eventScan) hasRoomFor(posting *row, result *protocol.LookupResult) bool {
-	if !s.isStrict || posting[postingLength] <= uint64(s.maxMatchBytes-s.matchBytes) {
+	length := posting[postingLength]
+	// countRead reports a length above maxEventBytes as damage.
+	if !s.isStrict || length <= uint64(s.maxMatchBytes-s.matchBytes) || length > maxEventBytes {
 		return true
 	}
 	result.Status, result.Covered = protocol.LookupPartial, posting[postingPosition]-1
-	result.NextEventBytes = uint32(s.countRead(posting))
+	result.NextEventBytes = uint32(length)
 	if s.isBackward {
 		result.Covered = posting[postingPosition] + 1
 	}
