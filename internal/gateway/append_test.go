@@ -233,3 +233,26 @@ func TestOnlyARecentlyCreatedKeySkipsItsLookup(t *testing.T) {
 		require.Equal(t, expectedLookupCount, h.answerLookups(findNothing), "KeyCreatedAfter %d", createdAfter)
 	}
 }
+
+func TestImpliedItemNeedsNoLookup(t *testing.T) {
+	for name, test := range map[string]struct {
+		widerTypes            []string
+		widerAfter, seenCount uint64
+		expectedLookupCount   int
+	}{
+		"implied":                {expectedLookupCount: 1},
+		"wider item starts late": {widerAfter: 1, expectedLookupCount: 2},
+		"wider item saw events":  {seenCount: 1, expectedLookupCount: 2},
+		"fewer types":            {widerTypes: []string{"T"}, expectedLookupCount: 2},
+	} {
+		h := newHarness(t)
+		request := newRequest("", "x")
+		request.Condition = &dcb.AppendCondition{
+			FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{{Types: test.widerTypes, Tags: []string{"x"}}, {Tags: []string{"y", "x"}}}},
+			ItemAfter:         []uint64{test.widerAfter, 0},
+			Chain:             &dcb.ChainLink{ID: 1, Index: 1, SeenCounts: []uint64{test.seenCount, 0}},
+		}
+		h.submitAppend(request)
+		require.Equal(t, test.expectedLookupCount, h.answerLookups(findNothing), name)
+	}
+}

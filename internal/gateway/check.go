@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math"
+	"slices"
 
 	"github.com/wildgate/tagstore/internal/protocol"
 )
@@ -44,6 +45,9 @@ func (a *appendOperation) isDoomed() bool { return a.conflictPosition != 0 || a.
 func (g *Gateway) checkGuard(a *appendOperation, index int, recent uint64) {
 	guard := &a.commit.Guards[index]
 	if len(guard.Item.Tags) > 1 {
+		if isGuardImplied(guard, a.commit.Guards) {
+			guard.Checked = max(guard.Checked, g.head)
+		}
 		recent = max(recent, g.head-min(g.head, maxWindowScan), a.intersectionCheckEnd)
 	}
 	if guard.Checked >= recent {
@@ -58,6 +62,25 @@ func (g *Gateway) checkGuard(a *appendOperation, index int, recent uint64) {
 		request.Through, request.MinApplied = g.head, g.head
 	}
 	g.createItemScans(a, index, request, g.startLookup)
+}
+
+// isGuardImplied reports whether every event that would fail the condition item
+// guard fails a guard with fewer tags too, as "customer AND show" does "show".
+// It tries only the first guards, so that a request's cost stays linear.
+func isGuardImplied(guard *protocol.Guard, guards []protocol.Guard) bool {
+	const maxCandidateCount = 4
+	for index := range min(len(guards), maxCandidateCount) {
+		wider := &guards[index]
+		if !guard.IsLimit && !wider.IsLimit && wider.MaxCount == 0 && wider.Checked <= guard.Checked && isNarrowerItem(guard.Item, wider.Item) {
+			return true
+		}
+	}
+	return false
+}
+
+// isNarrowerItem recognizes the case that wider has one of the tags of item, and its types or none.
+func isNarrowerItem(item, wider protocol.Item) bool {
+	return len(wider.Tags) == 1 && slices.Contains(item.Tags, wider.Tags[0]) && (len(wider.Types) == 0 || slices.Equal(wider.Types, item.Types))
 }
 
 func (a *appendOperation) handleScanResult(g *Gateway, s *scan, result *protocol.LookupResult) {
