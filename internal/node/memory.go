@@ -3,30 +3,42 @@ package node
 import (
 	"os"
 	"runtime/debug"
+
+	"github.com/wildgate/tagstore/internal/prefault"
 )
 
 // Each consumer gets Config.MemoryBytes divided by its divisor. The rest is
 // left for requests in flight.
 const (
 	replicaMemoryDivisor = 3
-	garbageMemoryDivisor = 3
 	windowMemoryDivisor  = 8
 	// windowEventBytes is the conflict window's memory per event with two tags.
 	windowEventBytes = 512
 )
 
+// Between two collections, the garbage grows to garbagePercent of the live heap
+// and the ballast. Most of the live heap has no pointers, so a collection costs
+// less than the page faults of more garbage would.
+const (
+	garbagePercent       = 30
+	ballastMemoryDivisor = 3
+)
+
 // heapBallast is never written, so it occupies no physical memory. The
-// collector counts it as live, and therefore lets that much more garbage
-// accumulate between cycles.
+// collector counts it as live, and therefore collects a small heap less often.
 var heapBallast []byte
 
-// TuneGarbageCollector spends a share of memoryBytes on fewer collections, and
-// makes memoryBytes the soft limit of the Go runtime. It affects the whole
-// process, and does nothing if GOGC or GOMEMLIMIT is set.
+// TuneGarbageCollector spends a share of memoryBytes on fewer collections, maps
+// the heap ahead of its growth, and makes memoryBytes the soft limit of the Go
+// runtime. It affects the whole process, and does nothing if GOGC or GOMEMLIMIT is set.
 func TuneGarbageCollector(memoryBytes int64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	heapBallast = make([]byte, memoryBytes/garbageMemoryDivisor)
+	heapBallast = make([]byte, memoryBytes/ballastMemoryDivisor)
+	// Collections during the reservation would only delay the start.
+	debug.SetGCPercent(-1)
+	go prefault.Reserve(int(min(memoryBytes, defaultMemoryBytes))).Run()
+	debug.SetGCPercent(garbagePercent)
 	debug.SetMemoryLimit(memoryBytes + int64(len(heapBallast)))
 }
