@@ -56,12 +56,15 @@ func getItemAfter(after uint64, itemAfter []uint64, index int) uint64 {
 	return after
 }
 
+func countNames(item protocol.Item) int { return len(item.Types) + len(item.Tags) }
+
 // estimateScanBytes returns the quota weight of the scans that item needs.
 func estimateScanBytes(hasher protocol.Hasher, item protocol.Item) int64 {
+	weight := int64(max(scanBytes, nameBytes*countNames(item)))
 	if len(item.Tags) == 0 {
-		return scanBytes * int64(hasher.PartitionCount)
+		weight *= int64(hasher.PartitionCount)
 	}
-	return scanBytes
+	return weight
 }
 
 const tagFrequencySlots = 1 << 14

@@ -23,6 +23,9 @@ const (
 	hedgeCost           = 16
 	hedgeCreditsPerPass = 16 * hedgeCost
 	maxHedgeCredits     = 8192 * hedgeCost
+	// maxLookupBatchNames ends a batch after the lookup with which it has as many
+	// types and tags. One count can otherwise exceed the transport's frame size.
+	maxLookupBatchNames = 1 << 16
 )
 
 // lookupTable tracks outstanding lookups. Every copy of a hedged lookup has
@@ -61,6 +64,18 @@ func (g *Gateway) sendLookup(s *scan) {
 	s.sendCount++
 	g.topology.markPending(s.peer)
 	s.peer.lookups = append(s.peer.lookups, s.request)
+}
+
+func (g *Gateway) sendLookupBatches(p *peer) {
+	start, nameCount := 0, 0
+	for index := range p.lookups {
+		if nameCount += countNames(p.lookups[index].Item); nameCount >= maxLookupBatchNames || index == len(p.lookups)-1 {
+			g.env.Send(p.address, &protocol.LookupBatch{Lookups: slices.Clone(p.lookups[start : index+1])})
+			start, nameCount = index+1, 0
+		}
+	}
+	clear(p.lookups)
+	p.lookups = p.lookups[:0]
 }
 
 // closeLookup forgets the lookup of s, and reports whether its owner still runs.

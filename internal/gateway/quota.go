@@ -16,9 +16,10 @@ const (
 	// instead of queueing it until it times out.
 	minQuotaBytes = 1 << 20
 	maxQueueDelay = 250 * time.Millisecond
-	// operationBytes and scanBytes estimate memory for the quotas.
+	// operationBytes, scanBytes and nameBytes estimate memory for the quotas.
 	operationBytes = 1024
 	scanBytes      = 384
+	nameBytes      = 16
 	// overloadRetryDelay is the delay suggested with CodeOverloaded.
 	overloadRetryDelay = 50 * time.Millisecond
 )

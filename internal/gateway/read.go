@@ -193,7 +193,7 @@ func (r *readOperation) advance(g *Gateway) {
 		r.mergeEvents()
 		r.sortPartialScans()
 	}
-	if len(r.partial) > 0 && r.round < maxPageRounds && r.hasRoom() {
+	if len(r.partial) > 0 && (r.round < maxPageRounds && r.hasRoom() || r.needsProgress()) {
 		r.startRound(g)
 		return
 	}
@@ -211,6 +211,9 @@ func (r *readOperation) clampScan(s *scan) bool {
 
 // sortPartialScans keeps the scans that can add to the page, in read order.
 func (r *readOperation) sortPartialScans() {
+	for index := range r.partial {
+		r.skipFetchedEvent(&r.partial[index])
+	}
 	r.partial = slices.DeleteFunc(r.partial, func(s partialScan) bool { return !r.clampScan(s.scan) })
 	slices.SortStableFunc(r.partial, func(a, b partialScan) int {
 		if r.call.Request.Backwards {
@@ -218,6 +221,32 @@ func (r *readOperation) sortPartialScans() {
 		}
 		return cmp.Compare(a.request.After, b.request.After)
 	})
+}
+
+// skipFetchedEvent moves s past the event before which it stopped, if another
+// scan has returned that event. The events must be merged.
+func (r *readOperation) skipFetchedEvent(s *partialScan) {
+	position, direction := s.request.After+1, 1
+	if r.call.Request.Backwards {
+		position, direction = s.request.Through, -1
+	}
+	compare := func(event protocol.StoredEvent, position uint64) int {
+		return direction * cmp.Compare(event.Position, position)
+	}
+	if _, isFetched := slices.BinarySearchFunc(r.events, position, compare); isFetched {
+		s.skipCovered(&protocol.LookupResult{Covered: position})
+		s.nextEventBytes = 0
+	}
+}
+
+// needsProgress reports whether the page covers no position yet, so that the
+// next page would repeat it for ever. A caller that sets MaxResultBytes handles that itself.
+func (r *readOperation) needsProgress() bool {
+	unread := &r.partial[0].request
+	if r.call.Request.Backwards {
+		return r.call.MaxResultBytes == 0 && unread.Through == r.through
+	}
+	return r.call.MaxResultBytes == 0 && unread.After == r.after
 }
 
 // hasRoom reports whether another round is worthwhile: the page is not nearly

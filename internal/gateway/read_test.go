@@ -10,6 +10,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/backend"
+	"github.com/wildgate/tagstore/internal/machine/machinetest"
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
@@ -153,4 +154,54 @@ func TestPageOfManyItemsFetchesFewLargeEvents(t *testing.T) {
 	require.Len(t, page.result.Events, 2)
 	require.EqualValues(t, 2, page.result.Position)
 	require.Equal(t, 2, fetchedCount)
+}
+
+// Every item's only posting is the same large event, which matches all of them or none.
+func TestPagePassesLargeEventThatManyItemsShare(t *testing.T) {
+	const position = 500
+	event := encodeEvent(t, dcb.MaxEventDataBytes)
+	for _, test := range []struct{ isMatch, backwards bool }{{true, false}, {true, true}, {false, false}, {false, true}} {
+		h, fetchedCount := newHarness(t), 0
+		request := dcb.ReadRequest{After: position - 1, Before: position + 1, Backwards: test.backwards}
+		for index := range dcb.MaxEventTags {
+			request.Query.Items = append(request.Query.Items, dcb.QueryItem{Tags: []string{fmt.Sprint(index), "other"}})
+		}
+		page := h.submitRead(request)
+		for h.answerHeads(initialHead); !page.done; {
+			require.NotZero(t, h.answerLookups(func(lookup protocol.Lookup) protocol.LookupResult {
+				result := protocol.LookupResult{Covered: position}
+				if int(lookup.MaxBytes) < len(event) {
+					result = protocol.LookupResult{Status: protocol.LookupPartial, Covered: position - 1, NextEventBytes: uint32(len(event))}
+					if test.backwards {
+						result.Covered = position + 1
+					}
+				} else if test.isMatch {
+					fetchedCount++
+					result.Events = []protocol.StoredEvent{{Position: position, Event: event}}
+				}
+				return result
+			}))
+		}
+		require.False(t, page.result.HasMore, "%+v", test)
+		require.Equal(t, test.isMatch, len(page.result.Events) == 1)
+		require.LessOrEqual(t, fetchedCount, 2)
+	}
+}
+
+func TestLookupsOfTheLargestCountAreSplitIntoMessages(t *testing.T) {
+	h := newHarness(t)
+	var item dcb.QueryItem
+	for index := range dcb.MaxItemTypes {
+		item.Types = append(item.Types, fmt.Sprint(index))
+	}
+	request := &dcb.CountRequest{Items: slices.Repeat([]dcb.QueryItem{item}, dcb.MaxQueryItems)}
+	h.backend.SubmitCounts([]backend.CountCall{{Request: request}})
+	h.gateway.Flush()
+	h.answerHeads(initialHead)
+	lookupCount := 0
+	for _, sent := range machinetest.TakeMessages[*protocol.LookupBatch](h.env) {
+		require.Less(t, len(protocol.AppendMessage(nil, sent.Message)), 2<<20)
+		lookupCount += len(sent.Message.Lookups)
+	}
+	require.Equal(t, dcb.MaxQueryItems, lookupCount)
 }

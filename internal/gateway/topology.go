@@ -96,11 +96,7 @@ func (g *Gateway) flushPeers() {
 		if p.prepare != nil {
 			g.sendPrepareBatch(p)
 		}
-		if len(p.lookups) > 0 {
-			g.env.Send(p.address, &protocol.LookupBatch{Lookups: slices.Clone(p.lookups)})
-			clear(p.lookups)
-			p.lookups = p.lookups[:0]
-		}
+		g.sendLookupBatches(p)
 	}
 	g.topology.pending = g.topology.pending[:0]
 }
