@@ -11,8 +11,10 @@ import (
 // cut grows the backlog.
 const (
 	// A capacity starts at its maximum, is halved by failed appends and grows with commits.
-	minCapacity = 256
-	maxCapacity = 16384
+	// The engine's minimum keeps the busiest process, which meets overload most often, from starving.
+	minRouteCapacity  = 512
+	minEngineCapacity = 2048
+	maxCapacity       = 8192
 	// engineGrowthDivisor commits grow the engine's capacity by one.
 	engineGrowthDivisor = 8
 	// maxQueuedCount leaves room for other items' commands. Further ones are refused as overloaded.
@@ -48,7 +50,7 @@ func (a *admission) hasCapacity() bool { return a.admittedCount < maxCapacity-a.
 func (a *admission) growCapacity() { a.reduction = max(a.reduction-1, 0) }
 
 // halveCapacity reacts to a failure of m, once for all appends that were in flight together.
-func (e *engine) halveCapacity(a *admission, m *member) {
+func (e *engine) halveCapacity(a *admission, m *member, minCapacity int32) {
 	if m.stamp > a.reducedAt {
 		a.reduction, a.reducedAt = maxCapacity-max((maxCapacity-a.reduction)/2, minCapacity), e.clock
 	}

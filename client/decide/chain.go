@@ -177,7 +177,7 @@ func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
 	}
 	e.invalidateEntries(d)
 	if dcb.GetCode(err) == dcb.CodeOverloaded {
-		e.halveCapacity(&e.admission, m)
+		e.halveCapacity(&e.admission, m, minEngineCapacity)
 	}
 	if position, isUsed := getKeyPosition(result, err); isUsed {
 		// After a lease expiry, a duplicate may be this very append.
@@ -210,7 +210,7 @@ func (e *engine) handleConflict(m *member, position uint64) {
 	if m.decision.conflictCount++; m.decision.conflictCount > 2 {
 		e.conflictedAt = e.now
 	}
-	e.halveCapacity(&m.decision.route.admission, m)
+	e.halveCapacity(&m.decision.route.admission, m, minRouteCapacity)
 	e.noteSharedItem()
 	e.routeDecision(m.decision)
 }
