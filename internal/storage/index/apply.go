@@ -74,7 +74,9 @@ type recordParser struct {
 	header protocol.EventHeader
 	// eventTags holds all tags of the event being parsed.
 	eventTags []protocol.Fingerprint
-	// typeName is the latest hashed type, and typeFingerprint its hash.
+	// typeName is the latest hashed type, and typeFingerprint its hash under
+	// typeHasher. A pooled parser may serve several clusters in one process.
+	typeHasher      protocol.Hasher
 	typeName        []byte
 	typeFingerprint protocol.Fingerprint
 }
@@ -118,8 +120,8 @@ func (p *recordParser) parseEvent(config *Config, reader *protocol.RecordReader)
 	if err := event.DecodeHeader(&p.header); err != nil {
 		return err
 	}
-	if p.typeName == nil || string(p.typeName) != p.header.Type {
-		p.typeName = append(p.typeName[:0], p.header.Type...)
+	if p.typeHasher != config.Hasher || string(p.typeName) != p.header.Type {
+		p.typeHasher, p.typeName = config.Hasher, append(p.typeName[:0], p.header.Type...)
 		p.typeFingerprint = config.Hasher.HashType(p.header.Type)
 	}
 	p.eventTags = hashTags(p.eventTags, config.Hasher, p.header.Tags)
