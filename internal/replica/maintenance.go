@@ -8,6 +8,7 @@ import (
 	"github.com/wildgate/tagstore/internal/machine"
 	"github.com/wildgate/tagstore/internal/protocol"
 	"github.com/wildgate/tagstore/internal/storage/index"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
 const (
@@ -121,6 +122,8 @@ func (r *Replica) startIndexJob(p *partition, job *index.Job, group *jobGroup) {
 func (r *Replica) finishIndexJob(p *partition, job *index.Job, group *jobGroup) {
 	group.runningCount--
 	switch err := p.index.Install(job); {
+	case err != nil && !isIndexDamage(err) && !isOutOfSpace(err):
+		r.fail(err)
 	case r.findPartition(p.id) != p:
 	case err == nil:
 		for len(p.unflushed) > 0 && p.unflushed[0].lastPosition <= p.index.GetFlushedPosition() {
@@ -128,11 +131,9 @@ func (r *Replica) finishIndexJob(p *partition, job *index.Job, group *jobGroup) 
 		}
 	case isIndexDamage(err):
 		r.recordDamage(p, err)
-	case isOutOfSpace(err):
+	default:
 		r.env.Probe("replica.index_out_of_space")
 		group.pausedUntil = r.env.Now() + diskFullRetryDelay
-	default:
-		r.fail(err)
 	}
 }
 
@@ -150,7 +151,9 @@ func (r *Replica) startCompaction() {
 	var err error
 	finish := func() {
 		state.isCompacting = false
-		if err != nil {
+		if errors.Is(err, recordlog.ErrSyncFailed) {
+			r.fail(err)
+		} else if err != nil {
 			r.env.Logger().Warn("log segment was not compacted", "error", err)
 		}
 	}

@@ -31,6 +31,9 @@ var auditorAddress = protocol.Address{Node: "auditor", Actor: protocol.ActorRepl
 func (c *cluster) auditCluster() {
 	c.writeTrace("faults end")
 	c.endFaults()
+	c.waitUntil(recoveryTimeout, func() error { return c.checkProcesses((*process).checkNoFailedSync) })
+	// A process that has just stopped for that reason starts again.
+	c.endFaults()
 	c.waitUntilReady()
 	c.clients.isRunning = false
 	c.waitUntil(recoveryTimeout, c.checkConvergence)
@@ -107,6 +110,13 @@ func (c *cluster) demandProgress(p *process) {
 			return err
 		})
 	}
+}
+
+func (p *process) checkNoFailedSync() error {
+	if p.mount.HasFailedSync {
+		return fmt.Errorf("%s still runs after a failed fsync", p.node.info.ID)
+	}
+	return nil
 }
 
 func (p *process) checkCallsAnswered() error {

@@ -90,8 +90,10 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	for _, name := range slices.Sorted(maps.Keys(c.seedCounts)) {
-		t.Logf("%7d seeds reached %s", c.seedCounts[name], name)
+	if testing.Verbose() {
+		for _, name := range slices.Sorted(maps.Keys(c.seedCounts)) {
+			t.Logf("%7d seeds reached %s", c.seedCounts[name], name)
+		}
 	}
 	t.Logf("%d of %d seeds from %d failed; %v simulated", c.failureCount, c.startedCount, *firstSeed, c.simulatedTime.Round(time.Second))
 	for minSeedCount, names := range requiredCounters {

@@ -63,6 +63,13 @@ func (d directory) readFile(name string) ([]byte, error) {
 // replaceFile atomically and durably sets the content of the file called
 // name, and returns the file, open for appending. It may modify content.
 func (d directory) replaceFile(name string, content []byte) (vfs.File, error) {
+	// Linux reports a failed writeback only to descriptors that were open by then,
+	// and a write and a compaction may sync the directory concurrently.
+	parent, err := d.fs.OpenDir(d.path)
+	if err != nil {
+		return nil, err
+	}
+	defer parent.Close()
 	path := d.fs.PathJoin(d.path, name)
 	file, err := d.fs.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -70,7 +77,7 @@ func (d directory) replaceFile(name string, content []byte) (vfs.File, error) {
 	}
 	if err = appendAndSync(file, content); err == nil {
 		if err = d.fs.Rename(path+temporarySuffix, path); err == nil {
-			err = d.sync()
+			err = parent.Sync()
 		}
 	}
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io/fs"
 	"path"
+	"strings"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +16,9 @@ type file struct {
 	inode  *inode
 	name   string
 	offset int64
+	// failedSyncCount is that of inode at the previous sync, or at the open. As on
+	// Linux, each descriptor that is open during a failure reports it once.
+	failedSyncCount int
 }
 
 func (f *file) Read(buffer []byte) (int, error) {
@@ -50,9 +54,13 @@ func (f *file) Sync() error {
 	if err := f.mount.beginChange(true); err != nil {
 		return err
 	}
-	if f.mount.FailsNextSync {
+	if f.mount.FailsNextSync && strings.HasSuffix(f.name, f.mount.FailingSuffix) {
 		f.mount.FailsNextSync, f.mount.HasFailedSync = false, true
 		f.inode.tearChanges(f.mount.disk.random)
+		f.inode.failedSyncCount++
+	}
+	if f.failedSyncCount != f.inode.failedSyncCount {
+		f.failedSyncCount = f.inode.failedSyncCount
 		return &fs.PathError{Op: "sync", Path: f.name, Err: syscall.EIO}
 	}
 	f.inode.syncChanges()

@@ -21,6 +21,8 @@ type inode struct {
 	// entries equals syncedEntries after unsyncedChanges.
 	entries, syncedEntries map[string]*inode
 	unsyncedChanges        []entryChange
+
+	failedSyncCount int
 }
 
 // unsyncedWrite replaced previous, which is shorter than length if the file grew.

@@ -22,8 +22,10 @@ var ErrDetached = errors.New("the process that mounted the disk has ended")
 type Mount struct {
 	// FS is nil, so a method that the product does not use yet panics.
 	vfs.FS
-	// FailsNextSync makes one sync return EIO and tear its unsynced changes.
+	// FailsNextSync makes one sync of a path that ends with FailingSuffix return
+	// EIO and tear its unsynced changes.
 	FailsNextSync bool
+	FailingSuffix string
 	// HasFailedSync is set once that has happened.
 	HasFailedSync bool
 
@@ -98,7 +100,7 @@ func (m *Mount) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &file{mount: m, inode: found, name: name}, nil
+	return &file{mount: m, inode: found, name: name, failedSyncCount: found.failedSyncCount}, nil
 }
 
 // OpenReadWrite implements vfs.FS.

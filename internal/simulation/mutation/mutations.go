@@ -46,7 +46,7 @@ var mutations = []mutation{
 	{"restarted voter adopts the highest term", "sequencer/recovery.go", "s.recovery.highestTerm, ", ""},
 	forceCondition("silent voter is fenced", "sequencer/peer_fences.go", "fence.firstReply != nil && message.GetTerm() > fence.firstReply.Term"),
 	{"fsync of the Raft log", "sequencer/raftlog/directory.go", "return file.SyncData()", "return nil"},
-	{"fsync of the Raft directory", "sequencer/raftlog/directory.go", "err = d.sync()", ""},
+	{"fsync of the Raft directory", "sequencer/raftlog/directory.go", "err = parent.Sync()", ""},
 
 	forceCondition("acknowledgment waits for fsync", "replica/prepare.go", "writes.prepares[count].logEnd <= durableEnd"),
 	disableCondition("prepare after its fence", "replica/prepare.go", "record.Sequence < watermark"),
@@ -58,10 +58,11 @@ var mutations = []mutation{
 	disableCondition("lookup waits for its position", "replica/lookup.go", "lookup.position > p.applied"),
 	{"new replica reaches the swap position", "replica/hosting.go", "max(p.required, placement.SwapPosition)", "p.required"},
 	disableCondition("checkpoint lists unapplied records", "replica/checkpoint.go", "stored.address < replayFrom"),
+	disableCondition("failed fsync of a compaction stops the node", "replica/maintenance.go", "errors.Is(err, recordlog.ErrSyncFailed)"),
 	disableCondition("replay stops at a gap", "replica/recovery.go", "applied.previous > p.index.GetLastPosition()"),
-	forceCondition("rebuild waits for a complete peer", "replica/transfer_reply.go", "reply.Durable >= p.index.GetLastPosition()"),
+	forceCondition("rebuild waits for a complete peer", "replica/transfer.go", "reply.Durable >= p.index.GetLastPosition()"),
 	{"fsync of the record log", "storage/recordlog/write.go", "w.err = w.writer.syncFile()", ""},
-	{"fsync of the record log directory", "storage/recordlog/write.go", "return w.segments.syncDirectory()", "return nil"},
+	{"fsync of the record log directory", "storage/recordlog/write.go", "return syncFile(directory)", "return nil"},
 	disableCondition("checksum of a log entry", "storage/recordlog/entry.go", "binary.LittleEndian.Uint32(data) != c.computeChecksum(address, data[:size])"),
 
 	disableCondition("dead learner is not a desired voter", "placement/voters.go", "candidate.membership == membershipLearner && node.Dead"),

@@ -35,7 +35,18 @@ func SyncDirectory(fs vfs.FS, directory string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	return errors.Join(syncFile(file), file.Close())
+}
+
+// ErrSyncFailed reports a failed fsync, which may also have discarded other
+// unsynced changes. The log must not be written again.
+var ErrSyncFailed = errors.New("fsync failed")
+
+func syncFile(file vfs.File) error {
+	if err := file.Sync(); err != nil {
+		return fmt.Errorf("%w: %w", ErrSyncFailed, err)
+	}
+	return nil
 }
 
 // replaceFile writes an entry with payload, followed by trailer, to path.
@@ -47,7 +58,7 @@ func replaceFile(fs vfs.FS, path string, payload, trailer []byte) error {
 	}
 	_, err = file.Write(append(entryCodec{}.appendEntry(nil, 0, leadingEntryKind, payload, nil), trailer...))
 	if err = classifyWriteError(err); err == nil {
-		err = file.Sync()
+		err = syncFile(file)
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = classifyWriteError(fs.Rename(temporaryPath, path))

@@ -93,13 +93,20 @@ func (w *segmentWriter) startSegment(base uint64) error {
 		}
 	}
 	w.base = base
+	// Linux reports a failed writeback only to descriptors that were open by then,
+	// and a compaction may sync the directory at any time.
+	directory, err := w.segments.fs.OpenDir(w.segments.directory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
 	file, err := w.segments.fs.Create(w.segments.getPath(base, plainSuffix), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return classifyWriteError(err)
 	}
 	enableDirectWrites(file)
 	w.file = file
-	return w.segments.syncDirectory()
+	return syncFile(directory)
 }
 
 func (w *segmentWriter) syncFile() error {
