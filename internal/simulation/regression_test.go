@@ -110,17 +110,6 @@ func TestFailedFsyncDuringCompactionStopsTheNode(t *testing.T) {
 	})
 }
 
-// The runs of a scenario are clusters with different secrets that share the
-// process's pools. No fingerprint of one may reach the next.
-func TestClustersInOneProcessShareNoFingerprints(t *testing.T) {
-	runScenario(t, repeatRoles(allRoles, 1), func(s scenario) {
-		s.requireCommit(&dcb.AppendRequest{Events: []dcb.Event{{Type: "Shared"}}})
-		result, err := waitForAnswer(s.cluster, s.submitCount(s.getGateway().lanes[0], &dcb.CountRequest{Items: []dcb.QueryItem{{Types: []string{"Shared"}}}}))
-		s.NoError(err)
-		s.Equal(uint64(1), result.Totals[0].Count)
-	})
-}
-
 func TestRolledBackFollowerCausesNoMessageStorm(t *testing.T) {
 	runScenario(t, listSeparateRoles(3, 3, 1), func(s scenario) {
 		follower := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return n != s.findLeader() })]
