@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"time"
 )
 
 const (
@@ -21,25 +22,31 @@ const (
 )
 
 var (
-	failedSeedPattern = regexp.MustCompile(`: (seed \d+): `)
-	failedTestPattern = regexp.MustCompile(`--- FAIL: (\w+)`)
+	selection = flag.String("run", "", "regular expression that selects guards")
+	seedCount = flag.Int("seed-count", 1000, "number of simulation seeds per mutant")
+	timeout   = flag.Duration("timeout", 5*time.Minute, "timeout of each test run, which ends a mutant's infinite loop")
 )
+
+// failurePatterns extract the cause of a failure from test output, most specific first.
+var failurePatterns = []*regexp.Regexp{
+	regexp.MustCompile(`: (seed \d+): `),
+	regexp.MustCompile(`--- FAIL: (\w+)`),
+	regexp.MustCompile(`panic: (test timed out)`),
+}
 
 // mutation replaces the only occurrence of original in file, which is relative to internal/.
 type mutation struct{ guard, file, original, replacement string }
 
 func main() {
-	selection := flag.String("run", "", "regular expression that selects guards")
-	seedCount := flag.Int("seed-count", 1000, "number of simulation seeds per mutant")
 	flag.Parse()
-	if err := testMutants(*selection, *seedCount); err != nil {
+	if err := testMutants(); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 }
 
-func testMutants(selection string, seedCount int) error {
-	selected, err := regexp.Compile(selection)
+func testMutants() error {
+	selected, err := regexp.Compile(*selection)
 	if err != nil {
 		return fmt.Errorf("-run: %w", err)
 	}
@@ -49,14 +56,14 @@ func testMutants(selection string, seedCount int) error {
 		if !selected.MatchString(m.guard) {
 			continue
 		}
-		if err := m.testMutant(seedCount); err != nil {
+		if err := m.testMutant(); err != nil {
 			failures = append(failures, fmt.Errorf("%s: %w", m.guard, err))
 		}
 	}
 	return errors.Join(failures...)
 }
 
-func (m mutation) testMutant(seedCount int) error {
+func (m mutation) testMutant() error {
 	directory, err := os.MkdirTemp("", "tagstore-mutation-")
 	if err != nil {
 		return err
@@ -67,7 +74,7 @@ func (m mutation) testMutant(seedCount int) error {
 		return err
 	}
 	packageFailure, packageError := findFailure(overlayPath, "./internal/"+filepath.Dir(m.file))
-	simulationFailure, simulationError := findFailure(overlayPath, simulationPackage, "-max-failures=1", fmt.Sprintf("-seed-count=%d", seedCount))
+	simulationFailure, simulationError := findFailure(overlayPath, simulationPackage, "-max-failures=1", fmt.Sprintf("-seed-count=%d", *seedCount))
 	if err := errors.Join(packageError, simulationError); err != nil {
 		return err
 	}
@@ -96,11 +103,11 @@ func (m mutation) writeOverlay(directory string) (overlayPath string, err error)
 // findFailure returns the first seed or test that fails, or notDetected. A
 // mutant that does not build is an error.
 func findFailure(overlayPath string, arguments ...string) (string, error) {
-	output, err := exec.Command("go", append([]string{"test", "-vet=off", "-failfast", "-overlay", overlayPath}, arguments...)...).CombinedOutput()
+	output, err := exec.Command("go", append([]string{"test", "-vet=off", "-failfast", "-timeout", timeout.String(), "-overlay", overlayPath}, arguments...)...).CombinedOutput()
 	if err == nil {
 		return notDetected, nil
 	}
-	for _, pattern := range []*regexp.Regexp{failedSeedPattern, failedTestPattern} {
+	for _, pattern := range failurePatterns {
 		if match := pattern.FindSubmatch(output); match != nil {
 			return string(match[1]), nil
 		}
