@@ -20,9 +20,10 @@ Eviction options, compared on paper:
 | Open addressing with deletion | One more random access per evicted posting. |
 | Two generations of tables | Every miss probes twice, and most probes miss. |
 | Fixed 8-slot buckets that evict their oldest entry | One full bucket would shorten the whole window. |
-| Collision chains through the ring, newest first | Chosen: all links point backwards, so eviction is one assignment. |
+| Collision chains through the ring, newest first | The first version (commit efa8ecd): all links point backwards, so eviction is one assignment. |
+| 7-slot buckets with signatures, which overflow into the next bucket | Chosen: eviction is still one assignment, and a search rarely loads another list's posting. |
 
-## Numbers
+## Numbers of the first version
 
 `go test ./internal/window -run '^$' -bench .`, on a shared 32-core AMD EPYC with a load average
 near 15. Three alternating runs, in ns per purchase, with the window full:
@@ -38,5 +39,5 @@ The first guess, that bucket misses dominate, was wrong: half of the profile was
 the buckets. Huge pages help only the large window.
 
 The goal is missed: 0.8 µs is a quarter of a core at 300,000 purchases/s. The remaining profile is
-22% prefetching postings and 14% buckets that were not prefetched. Not tried: hash bits in the bucket
-word, to skip the posting on a miss; prefetching the guards' own buckets.
+22% prefetching postings and 14% buckets that were not prefetched.
+Later changes are in [sequencer-throughput.md](sequencer-throughput.md).

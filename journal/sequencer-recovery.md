@@ -34,16 +34,40 @@ Details that turned out to matter:
   a wiped voter vote.
 - Two empty voters do not count each other's reports, unless no voter has ever stored an entry.
 
+## The silent voter
+
+With five voters one may stay silent. The first version waited three election timeouts, by which a
+running leader or candidate has discarded the acknowledgment or vote that the member forgot. A suspended
+one has not. `peer_fences_test.go` scripts both cases; on that version one lost an acknowledged commit,
+and the other elected two leaders in one term.
+
+| Option | Result |
+|---|---|
+| Wait for all voters | One dead voter would block every restart. |
+| Start numbers of all voters in every Raft message | They must be ordered and survive a reporter's restart, but a counter on disk repeats after a rollback. |
+| The silent voter must step down | A restarted reporter has forgotten whom it fenced, so every restart would cause an election. |
+| Reporters withhold votes and acknowledgments until the silent voter counts nothing older | **Chosen** (`peer_fences.go`). A leader shows that by committing its log of that moment through other voters, so an ordinary restart causes no election. |
+
+A request names the voters that the member awaits, not the silent ones, so learners and removed voters
+are fenced too. The review found two more gaps, on paper only:
+
+- A candidate sent its vote requests before its term was durable, so after a crash its report could
+  omit a term in which the member had voted. They now wait for the fsync.
+- A leader can commit an entry that it has not synced, crash, and then report a log without it. A member
+  is therefore ready only once it holds the log that a leader reported, not as soon as it reaches the floor.
+
+## The single voter
+
+The log file cannot show whether an unreadable last frame was torn or was damaged after its fsync.
+Refusing both needs an operator after a power loss. A marker frame in the same file shares a sector with
+the frame that it vouches for. So a single voter syncs its last entry's ID to a separate file before it
+acknowledges, which also reveals truncation. The price is a second fsync per group of commits.
+
 ## Limits
 
 - A second disk lost before the first voter is ready again is outside the fault model.
-- A single voter has nobody to ask. It refuses to serve from a damaged log, and stops if a replica has
-  applied a position beyond its head. It cannot tell a damaged last frame from a torn one.
-- With more than three voters, one may stay silent. The member then waits three election timeouts, by
-  which a running leader or candidate has discarded the acknowledgment or vote that the member forgot.
-  If the silent voter is that leader or candidate and its process is suspended for longer, in the same
-  moment as the disk rollback, it can still count it. Closing this needs start numbers of all voters in
-  every Raft message; it is not built. Three voters always hear from both others.
+- A single voter cannot detect an old copy of its whole directory. It stops if a replica has applied a
+  position beyond its head.
 
 ## Evidence
 
@@ -56,3 +80,7 @@ proposal) were caught only after a test was added or sharpened.
 On three idle processes of a shared machine, the leader was killed six times. The next append was
 answered after 0.33 to 0.42 s. The node was ready again within 0.35 s, also the three times that its
 data directory (about 100 events) was deleted.
+
+With the fences, 500 seeds passed again, and 500 with suspensions and one-way link failures added. Neither
+found a bug that `tagstore verify` then did: entries overwritten between two writes share a frame with
+their replacements, and replay took the frame as consecutive.

@@ -31,7 +31,36 @@ commit latency bounds it: the leader loop was about 60% busy.
 
 The conflict window takes about 1.0 µs of the remaining 1.3, and the feed about 0.2. One guess was
 wrong: a window 16 times smaller, to save cache misses, gave only 655,000 / 800,000 / 746,000 against
-618,000 / 687,000 / 693,000. The next step would be to split the window's lookups over several cores.
+618,000 / 687,000 / 693,000.
+
+## Less work in the window
+
+The load average was now 35 to 130, so these figures are CPU time from a profile: nanoseconds per
+request in the leader's `Step`, which decides a batch. Applying the entry adds 170 to 195 in all three builds.
+
+| Build, cumulative | Three alternating runs | Gain of this change |
+|---|--:|--:|
+| Collision chains | 1,172 / 1,168 / 1,106 | |
+| Buckets with signatures, prefetched 32 requests at a time | 1,104 / 1,168 / 1,090 | 2%, within the noise |
+| A tag with one event type shares its two lists; the table grows in the background | 900 / 878 / 908 | 20% |
+
+Sharing takes a purchase from six postings to four. A tag with several types gains nothing from it.
+Growing the table is meant to keep its page faults out of a new leader's first batches, which was not
+measured; without it the last build took 764, 822 and 911.
+
+**The aim of 670 ns in all is still missed on the shared machine: about 1,080.** A third of `Step` waits
+for cache and TLB misses.
+
+Tried and removed, with one or two runs each:
+
+| Change | Result |
+|---|---|
+| `PREFETCHT0` instructions, 12 requests ahead of the decision | 1,332 against 1,177. The instruction itself took 340, probably for TLB misses, which only a short loop of loads overlaps. |
+| Prefetching the requests' guards | 866 and 996 against 764 and 822. |
+| A one-byte fast path for varints; copying a commit by field | No clear change in applying, where the stores to new feed chunks dominate. |
+
+Not built: applying entries while the next batch is decided would save at most a sixth. A window sharded
+over cores must still order the requests on a hot tag, which one purchase in six has.
 
 ## Choices made without a comparison
 

@@ -13,7 +13,8 @@ small virtual machine. State machines must neither block on a socket nor spend t
 | Head-of-line blocking | Three on-demand classes: control, payload (prepares and read results from 64 KiB), bulk (copies, snapshots) | With two, an 8 MiB prepare queues either ahead of Raft or behind a copy. Classes by actor would double the small frames. |
 | Queue bound | Size estimated from slice lengths at `Send` | Encoding in `Send` is exact, but runs on the machine's goroutine. |
 | Batching | Send what is pending at once; delay up to 4 ms only while the node exceeds 2,500 frames per core and second | A fixed linger adds latency to an idle cluster. The budget derives from the 75 µs above and is not tuned. |
-| Dead connections | The receiver writes a byte every 500 ms; 2 s of silence closes the connection | TCP's retransmission backoff would prolong an outage after the network heals. |
+| Dead connections | While data arrives the receiver writes a byte every 500 ms; 2 s of silence after a write closes the connection | TCP's retransmission backoff would prolong an outage after the network heals. Unconditional keepalives cost the seed of 3,000 nodes 12,000 system calls a second. |
+| Connecting | A new attempt each second, for up to 8 s; the first result counts | A 1 s timeout never connects on a slow network. One long attempt backs off like a retransmission. |
 | Cluster ID | In the handshake and in every frame | The handshake alone misses a node that joins another cluster later. |
 | Parallel work | The caller takes part; each participant wakes two workers while indexes remain | Waking every worker costs more than a short job. |
 | Garbage collection | An untouched ballast of a third of `memory`, plus a soft limit | `GOGC=off` with a limit fills the whole budget even under light load. |
@@ -29,5 +30,4 @@ machine shared with builds and tests:
 | 1,024 in flight | 1.0, 0.78, 0.70 µs per message | about 400 |
 | 256 records per message, 16 in flight | 829, 1,391, 1,985 MB/s | 3.4 |
 
-One run of `tagstore dev --nodes 100` there was ready after 1.2 s. Idle, it used 2.7 GB and 4.8 cores in all.
-That was not profiled; each node has six loops that tick every 10 ms.
+Idle cost is in [large-clusters.md](large-clusters.md).

@@ -131,6 +131,7 @@ func (l *leader) submitPendingWork() {
 		l.proposeIfNotEmpty()
 	}
 	l.heads.startRound(l.member)
+	l.window.GrowIfDue(l.env.RunInBackground)
 }
 
 func (l *leader) proposeMapChange(change protocol.MapChange) {

@@ -6,8 +6,8 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
-// pairMultiplier is odd, so multiplying by it loses no bits.
-const pairMultiplier = 0x9e3779b97f4a7c15
+// typicalTypeCount is the number of types in an item up to which matching does not allocate.
+const typicalTypeCount = 4
 
 // maxScanCost bounds the postings that intersectTags compares for one request,
 // to about 10 ms. Every other request of the cluster waits for that work.
@@ -21,24 +21,6 @@ type matches struct {
 
 func (m matches) merge(other matches) matches {
 	return matches{total: m.total.Add(other.total), latestPosition: max(m.latestPosition, other.latestPosition)}
-}
-
-// combineFingerprints names the list of the events with both tag and eventType.
-// The inputs are independent keyed hashes, so the result collides no more
-// often than they do.
-func combineFingerprints(tag, eventType protocol.Fingerprint) protocol.Fingerprint {
-	return protocol.Fingerprint{High: tag.High + eventType.High*pairMultiplier, Low: tag.Low + eventType.Low*pairMultiplier}
-}
-
-// countLists and getList enumerate the disjoint lists that together hold the
-// events with tag and one of types, or with any type if types is empty.
-func countLists(types []protocol.Fingerprint) int { return max(1, len(types)) }
-
-func getList(tag protocol.Fingerprint, types []protocol.Fingerprint, index int) protocol.Fingerprint {
-	if len(types) == 0 {
-		return tag
-	}
-	return combineFingerprints(tag, types[index])
 }
 
 // matchItem returns the events in (after, head] that match item. after must be
@@ -58,15 +40,17 @@ func (w *Window) matchItem(item *protocol.Item, after uint64) matches {
 	}
 	var result matches
 	for _, eventType := range item.Types {
-		result = result.merge(w.postings.sumList(eventType, from.postingIndex))
+		if latest := w.postings.findLatest(eventType, from.postingIndex); latest != noPosting {
+			result = result.merge(w.postings.sumList(latest, from.postingIndex))
+		}
 	}
 	return result
 }
 
 func (w *Window) sumTag(tag protocol.Fingerprint, types []protocol.Fingerprint, lowest uint64) matches {
 	var result matches
-	for listIndex := range countLists(types) {
-		result = result.merge(w.postings.sumList(getList(tag, types, listIndex), lowest))
+	for _, latest := range w.postings.findTagLists(make([]uint64, 0, typicalTypeCount), tag, types, lowest) {
+		result = result.merge(w.postings.sumList(latest, lowest))
 	}
 	return result
 }
@@ -77,13 +61,12 @@ func (w *Window) intersectTags(item *protocol.Item, lowest uint64) matches {
 	var result matches
 	// Usually one tag is absent, which is cheaper to detect than to count a hot one.
 	for _, tag := range item.Tags {
-		if latest, _ := w.postings.findLatest(tag, lowest); latest == noPosting {
+		if w.postings.findLatest(tag, lowest) == noPosting {
 			return result
 		}
 	}
 	rarest := w.findRarestTag(item, lowest)
-	for listIndex := range countLists(item.Types) {
-		index, _ := w.postings.findLatest(getList(rarest, item.Types, listIndex), lowest)
+	for _, index := range w.postings.findTagLists(make([]uint64, 0, typicalTypeCount), rarest, item.Types, lowest) {
 		for index != noPosting && w.scanCost <= maxScanCost {
 			entry := w.postings.getElement(index)
 			if w.hasAllTags(entry.position, item.Tags) {
@@ -109,10 +92,7 @@ func (w *Window) findRarestTag(item *protocol.Item, lowest uint64) (rarest proto
 func (w *Window) hasAllTags(position uint64, tags []protocol.Fingerprint) bool {
 	start, end := w.boundaries.getElement(position-1).postingIndex, w.boundaries.getElement(position).postingIndex
 	for _, tag := range tags {
-		index := start
-		for index < end && w.postings.getElement(index).fingerprint != tag {
-			index++
-		}
+		index := w.postings.findTagPosting(start, end, tag)
 		if w.scanCost += index - start + 1; index == end {
 			return false
 		}

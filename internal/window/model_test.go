@@ -88,7 +88,9 @@ func (m *model) evaluateGuard(guard protocol.Guard) (total protocol.Total, posit
 type workload struct {
 	*rand.Rand
 	tagCount int
-	// lowMask, when small, forces fingerprints into the same buckets.
+	// One event in typeChangePeriod draws a random type, so that tags share postings for long.
+	typeChangePeriod int
+	// lowMask forces fingerprints into few buckets, with few signatures.
 	lowMask uint64
 }
 
@@ -122,8 +124,12 @@ func (g workload) generateRequest(m *model) *protocol.CommitRequest {
 		request.Partitions = []protocol.PartitionID{0}
 	}
 	for range 1 + g.IntN(4) {
+		typeCount := 1
+		if g.IntN(g.typeChangePeriod) == 0 {
+			typeCount = 3
+		}
 		request.Events = append(request.Events, protocol.EventSummary{
-			Type: g.generateNames(hasher.HashType, 3, 1)[0], Tags: g.generateNames(hasher.HashTag, g.tagCount, g.IntN(7)),
+			Type: g.generateNames(hasher.HashType, typeCount, 1)[0], Tags: g.generateNames(hasher.HashTag, g.tagCount, g.IntN(7)),
 			Quantity: []int64{1, 1, 2, 0, -1, -3, math.MaxInt64, math.MinInt64}[g.IntN(8)],
 		})
 	}
@@ -142,9 +148,10 @@ func TestWindowAgreesWithModel(t *testing.T) {
 	observedCodes := map[protocol.VerdictCode]bool{}
 	rapid.Check(t, func(t *rapid.T) {
 		generator := workload{
-			Rand:     rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
-			tagCount: rapid.SampledFrom([]int{2, 8, 100}).Draw(t, "tagCount"),
-			lowMask:  rapid.SampledFrom([]uint64{0, 7, math.MaxUint64}).Draw(t, "lowMask"),
+			Rand:             rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
+			tagCount:         rapid.SampledFrom([]int{2, 8, 100}).Draw(t, "tagCount"),
+			typeChangePeriod: rapid.SampledFrom([]int{1, 30}).Draw(t, "typeChangePeriod"),
+			lowMask:          rapid.SampledFrom([]uint64{0, 7, 0xff<<48 | 7, math.MaxUint64}).Draw(t, "lowMask"),
 		}
 		capacity := rapid.SampledFrom([]int{1, 3, 40, 700}).Draw(t, "capacity")
 		expected := &model{start: rapid.SampledFrom([]uint64{0, pageLength - 1, 1<<32 - 5}).Draw(t, "head")}

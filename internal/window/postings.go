@@ -39,10 +39,10 @@ type posting struct {
 	// previous and jump point into the same list; jump skips 2^(level+1)-1 postings.
 	previous link
 	jump     link
-	// collision is the latest posting of the next list in the same bucket. It
-	// is meaningful only in the latest posting of a list.
-	collision link
-	level     uint8
+	level    uint8
+	// sharedType, if not 0, points to the posting of the event's type, which all
+	// earlier events of the list have too.
+	sharedType link
 }
 
 func (p *posting) getTotalBefore() protocol.Total {
@@ -55,51 +55,26 @@ func (p *posting) getTotalThrough() protocol.Total {
 
 // postingTable maps each fingerprint to its list of postings.
 //
-// Every link points to an older posting, the collision chains included, since
-// an insertion moves its list to the front of the bucket. Eviction is therefore
-// one assignment to the ring's start: traversals stop at the first index below
-// it, and nothing is ever deleted from the table.
+// Every link points to an older posting. Eviction is therefore one assignment
+// to the ring's start: traversals stop at the first index below it, a slot that
+// points below it is free, and nothing is ever deleted from the table.
 type postingTable struct {
 	ring[posting]
-	// buckets hold the index of their latest posting. The length is a power of two.
-	buckets []uint64
+	// buckets has more slots than the ring has postings.
+	buckets []bucket
 }
 
-func (t *postingTable) getBucket(fingerprint protocol.Fingerprint) *uint64 {
-	return &t.buckets[fingerprint.Low&uint64(len(t.buckets)-1)]
-}
-
-// findLatest returns the latest posting of fingerprint if its index is at least
-// lowest, and the posting before it in the bucket. Either may be noPosting.
-func (t *postingTable) findLatest(fingerprint protocol.Fingerprint, lowest uint64) (latest, predecessor uint64) {
-	for index := *t.getBucket(fingerprint); index >= lowest; {
-		entry := t.getElement(index)
-		if entry.fingerprint == fingerprint {
-			return index, predecessor
-		}
-		predecessor, index = index, entry.collision.follow(index, lowest)
-	}
-	return noPosting, noPosting
-}
-
-func (t *postingTable) insertPosting(fingerprint protocol.Fingerprint, position uint64, value int64) {
-	latest, predecessor := t.findLatest(fingerprint, t.start)
-	bucket, index := t.getBucket(fingerprint), t.end
-	entry := t.pushElement()
-	*entry = posting{fingerprint: fingerprint, position: position, value: value}
+// insertPosting returns the new posting, and the list's former latest posting or noPosting.
+func (t *postingTable) insertPosting(fingerprint protocol.Fingerprint, position uint64, value int64) (entry *posting, latest uint64) {
+	index := t.end
+	latest = t.replaceLatest(fingerprint, index)
+	entry = t.pushElement()
+	*entry = posting{}
+	entry.fingerprint, entry.position, entry.value = fingerprint, position, value
 	if latest != noPosting {
 		t.extendList(entry, index, latest)
-		successor := t.getElement(latest).collision.follow(latest, t.start)
-		if predecessor == noPosting {
-			*bucket = successor
-		} else {
-			t.getElement(predecessor).collision = newLink(predecessor, successor)
-		}
 	}
-	if *bucket >= t.start {
-		entry.collision = newLink(index, *bucket)
-	}
-	*bucket = index
+	return entry, latest
 }
 
 // extendList links entry, at index, behind the posting latest. The jump links
@@ -118,12 +93,8 @@ func (t *postingTable) extendList(entry *posting, index, latest uint64) {
 	}
 }
 
-// sumList totals the postings of fingerprint with an index of at least lowest.
-func (t *postingTable) sumList(fingerprint protocol.Fingerprint, lowest uint64) matches {
-	index, _ := t.findLatest(fingerprint, lowest)
-	if index == noPosting {
-		return matches{}
-	}
+// sumList totals the posting at index and those before it in its list, down to lowest.
+func (t *postingTable) sumList(index, lowest uint64) matches {
 	latest := t.getElement(index)
 	earliest := latest
 	for {

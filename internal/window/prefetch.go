@@ -4,64 +4,78 @@ import "github.com/wildgate/tagstore/internal/protocol"
 
 const (
 	// prefetchGroupLength is the number of requests prefetched together.
-	prefetchGroupLength = 16
-	// maxPrefetchCount bounds the buckets per group, to stay within the L1 cache.
-	maxPrefetchCount = 128
+	prefetchGroupLength = 32
+	// maxPrefetchCount bounds the lists per group, to stay within the L1 cache.
+	maxPrefetchCount = 96
 )
 
 // Prefetch is a hint that batch[index] is the next request to be decided, and
 // that the rest of batch follows. It changes no verdict.
 //
-// A decision is dominated by dependent cache misses: the bucket, its latest
-// posting, then that posting's links. Loading one level at a time for a group
-// of requests lets the processor overlap the misses.
+// A decision is dominated by dependent cache and TLB misses: the bucket, the
+// list's latest posting, then the target of that posting's jump. Loading one
+// level at a time, in a short loop, lets the processor overlap the misses.
 func (w *Window) Prefetch(batch []protocol.CommitRequest, index int) {
-	if index%prefetchGroupLength != 0 {
-		return
+	if index%prefetchGroupLength == 0 {
+		w.prefetchGroup(batch[index:min(index+prefetchGroupLength, len(batch))])
 	}
-	table := &w.postings
-	buckets := table.listBuckets(make([]*uint64, 0, maxPrefetchCount), batch[index:min(index+prefetchGroupLength, len(batch))])
-	heads := make([]uint64, 0, maxPrefetchCount)
-	for _, bucket := range buckets {
-		heads = append(heads, *bucket)
-	}
-	w.prefetchSink += table.loadPostings(heads)
-	linked := make([]uint64, 0, 2*maxPrefetchCount)
-	for _, head := range heads {
-		if head >= table.start {
-			entry := table.getElement(head)
-			linked = append(linked, head-uint64(entry.collision), head-uint64(entry.jump))
-		}
-	}
-	w.prefetchSink += table.loadPostings(linked)
 }
 
-// listBuckets fills buckets, up to its capacity, with those into which the
-// requests would insert. Their guards usually name the same tags.
-func (t *postingTable) listBuckets(buckets []*uint64, requests []protocol.CommitRequest) []*uint64 {
+// prefetchGroup covers the lists that requests would extend. Their guards usually name the same tags.
+func (w *Window) prefetchGroup(requests []protocol.CommitRequest) {
+	t := &w.postings
 	for index := range requests {
-		buckets = append(buckets, t.getBucket(requests[index].Key))
-		for _, event := range requests[index].Events {
-			for _, tag := range event.Tags {
-				// The remaining requests need room for their keys.
-				if len(buckets)+2+len(requests) > cap(buckets) {
-					return buckets
-				}
-				buckets = append(buckets, t.getBucket(tag), t.getBucket(combineFingerprints(tag, event.Type)))
+		w.prefetchSink += t.buckets[t.getBucketIndex(requests[index].Key)].overflowIndex
+	}
+	tags, pairs := make([]protocol.Fingerprint, 0, maxPrefetchCount), make([]protocol.Fingerprint, 0, maxPrefetchCount)
+	for index := range requests {
+		for eventIndex := range requests[index].Events {
+			event := &requests[index].Events[eventIndex]
+			for _, tag := range event.Tags[:min(len(event.Tags), maxPrefetchCount-len(tags))] {
+				tags, pairs = append(tags, tag), append(pairs, combineFingerprints(tag, event.Type))
 			}
 		}
 	}
-	return buckets
+	splitPairs := pairs[:0]
+	for index, latest := range w.prefetchLists(tags, make([]uint64, 0, maxPrefetchCount)) {
+		if latest != noPosting && t.getSharedType(latest) == nil {
+			splitPairs = append(splitPairs, pairs[index])
+		}
+	}
+	w.prefetchLists(splitPairs, make([]uint64, 0, maxPrefetchCount))
 }
 
-// loadPostings reads the live postings among indexes. It clamps an evicted
-// index instead of branching on it, since a misprediction ends the overlap.
-func (t *postingTable) loadPostings(indexes []uint64) (checksum uint64) {
-	if t.start == t.end {
-		return 0
+// prefetchLists appends to latest the probable latest posting of each of lists, or noPosting.
+func (w *Window) prefetchLists(lists []protocol.Fingerprint, latest []uint64) []uint64 {
+	t, checksum := &w.postings, uint64(0)
+	for _, list := range lists {
+		checksum += t.buckets[t.getBucketIndex(list)].overflowIndex
 	}
-	for _, index := range indexes {
-		checksum += t.getElement(max(index, t.start)).position
+	live := make([]uint64, 0, maxPrefetchCount)
+	for _, list := range lists {
+		index := t.guessLatest(list)
+		if latest = append(latest, index); index != noPosting {
+			live = append(live, index)
+		}
 	}
-	return checksum
+	for _, index := range live {
+		checksum += t.getElement(index).position
+	}
+	for _, index := range live {
+		entry := t.getElement(index)
+		// Clamping an evicted index avoids a branch, whose misprediction would end the overlap.
+		checksum += t.getElement(max(index-uint64(entry.jump), t.start)).position + t.getElement(index-uint64(entry.sharedType)).position
+	}
+	w.prefetchSink += checksum
+	return latest
+}
+
+// guessLatest is findLatest by signature alone, in the list's own bucket.
+func (t *postingTable) guessLatest(list protocol.Fingerprint) uint64 {
+	for _, candidate := range &t.buckets[t.getBucketIndex(list)].slots {
+		if candidate.mayMatch(list, t.start) {
+			return candidate.getIndex()
+		}
+	}
+	return noPosting
 }

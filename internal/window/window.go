@@ -11,12 +11,8 @@ const (
 	// maxCapacity keeps the distance between live postings within a link's range.
 	maxCapacity = 1 << 27
 	// postingsPerEvent is the budget per event of capacity. An event takes one
-	// posting for its type and two per tag, and an append one for its key.
+	// posting for its type and up to two per tag, and an append one for its key.
 	postingsPerEvent = 8
-	// bucketsPerEvent keeps the collision chains near length 1.
-	bucketsPerEvent = 4
-	// minBucketCount keeps the largest append fast in a small window.
-	minBucketCount = 1 << 14
 	// maxAppendPostings is the number of postings of the largest legal append.
 	maxAppendPostings = 1 + dcb.MaxAppendEvents*(1+2*dcb.MaxEventTags)
 )
@@ -31,7 +27,9 @@ type boundary struct {
 
 // Window indexes the events in (Start, Head]. It is not safe for concurrent use.
 type Window struct {
-	capacity uint64
+	// capacity is below maxCapacity until the hash table has grown.
+	capacity, maxCapacity uint64
+	isGrowing             bool
 	// boundaries is indexed by position, and holds [Start, Head].
 	boundaries ring[boundary]
 	postings   postingTable
@@ -42,19 +40,18 @@ type Window struct {
 }
 
 // New returns an empty window at position head. It retains the latest capacity
-// events, or fewer if they average more than three tags. When full it takes at
-// most about 600 bytes per event of capacity.
+// events, or fewer before GrowIfDue has completed or if they average more than
+// three tags. When full it takes at most about 630 bytes per event of capacity.
 func New(head uint64, capacity int) *Window {
 	capacity = min(max(capacity, 1), maxCapacity)
 	// The rings have room for one more append, because eviction follows insertion.
 	w := &Window{
-		capacity:   uint64(capacity),
-		boundaries: newRing[boundary](head, capacity+1+dcb.MaxAppendEvents),
-		postings: postingTable{
-			ring:    newRing[posting](noPosting+1, capacity*postingsPerEvent+maxAppendPostings),
-			buckets: allocateTable[uint64](roundUpToPowerOfTwo(max(capacity*bucketsPerEvent, minBucketCount))),
-		},
+		capacity:    uint64(min(capacity, initialCapacity)),
+		maxCapacity: uint64(capacity),
+		boundaries:  newRing[boundary](head, capacity+1+dcb.MaxAppendEvents),
+		postings:    postingTable{ring: newRing[posting](noPosting+1, getMaxPostingCount(uint64(capacity)))},
 	}
+	w.postings.buckets = allocateBuckets(w.capacity)
 	*w.boundaries.pushElement() = boundary{postingIndex: w.postings.end}
 	return w
 }
@@ -74,7 +71,7 @@ func (w *Window) Decide(request *protocol.CommitRequest, dependenciesCommitted b
 	if request.KeyChecked < w.Start() {
 		return protocol.Verdict{Code: protocol.VerdictRetry}
 	}
-	if index, _ := w.postings.findLatest(request.Key, w.postings.start); index != noPosting {
+	if index := w.postings.findLatest(request.Key, w.postings.start); index != noPosting {
 		original := w.postings.getElement(index)
 		if uint64(original.value) != request.Digest {
 			return protocol.Verdict{Code: protocol.VerdictKeyReused, Position: original.position}
@@ -131,13 +128,11 @@ func isWithinBounds(guard *protocol.Guard, total protocol.Total) bool {
 
 func (w *Window) insertAppend(request *protocol.CommitRequest) {
 	total := w.boundaries.getElement(w.Head()).total
-	w.postings.insertPosting(request.Key, w.Head()+1, int64(request.Digest))
 	for index := range request.Events {
 		event, position := &request.Events[index], w.Head()+1
-		w.postings.insertPosting(event.Type, position, event.Quantity)
-		for _, tag := range event.Tags {
-			w.postings.insertPosting(tag, position, event.Quantity)
-			w.postings.insertPosting(combineFingerprints(tag, event.Type), position, event.Quantity)
+		w.postings.insertEvent(event, position)
+		if index == 0 {
+			w.postings.insertPosting(request.Key, position, int64(request.Digest))
 		}
 		total = total.Add(protocol.NewTotal(event.Quantity))
 		*w.boundaries.pushElement() = boundary{postingIndex: w.postings.end, total: total}

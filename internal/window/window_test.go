@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/machine/machinetest"
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
@@ -87,6 +88,27 @@ func TestMemoryFollowsTheLivePostings(t *testing.T) {
 	require.LessOrEqual(t, pageCount, 6*1000/pageLength+2)
 }
 
+func TestGrowthKeepsEventsAndRaisesCapacity(t *testing.T) {
+	w, env := New(0, 2*initialCapacity), machinetest.NewEnvironment(protocol.Address{}, 1)
+	commitEvents := func(count int) {
+		for range count {
+			w.Decide(newRequest(w, fmt.Sprint(w.Head()+1), "hot", fmt.Sprint(w.Head()+1)), true)
+			w.GrowIfDue(env.RunInBackground)
+		}
+	}
+	commitEvents(initialCapacity + 10)
+	require.EqualValues(t, 10, w.Start())
+	require.Len(t, env.Tasks, 1)
+	env.CompleteTasks()
+	commitEvents(initialCapacity + 5)
+	require.EqualValues(t, 15, w.Start())
+	require.Empty(t, env.Tasks)
+	for position := w.Start() + 1; position <= w.Head(); position++ {
+		require.Equal(t, protocol.Verdict{Code: protocol.VerdictDuplicate, Position: position}, w.Decide(newRequest(w, fmt.Sprint(position)), true))
+		require.Equal(t, position, w.matchItem(&protocol.Item{Tags: hashTags("hot", fmt.Sprint(position))}, w.Start()).latestPosition)
+	}
+}
+
 func newPurchaseRequest(w *Window) protocol.CommitRequest {
 	request := newRequest(w, "", "customer", "show")
 	types, tags := []protocol.Fingerprint{hasher.HashType("T"), hasher.HashType("U")}, request.Events[0].Tags
@@ -123,6 +145,7 @@ func BenchmarkDecidePurchase(b *testing.B) {
 				batch = append(batch, newPurchaseRequest(w))
 			}
 			for w.Start() < uint64(test.capacity) {
+				w.GrowIfDue(func(work, done func()) { work(); done() })
 				commitPurchases(b, w, random, batch)
 			}
 			b.ReportAllocs()
