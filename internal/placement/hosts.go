@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/protocol"
@@ -13,6 +14,22 @@ type host struct {
 	// replicaCount assumes that every move in progress completes.
 	replicaCount int
 	learnerCount int
+	// machineReplicaCount is the sum of replicaCount over the node's machine.
+	machineReplicaCount *int
+	// isReserved marks a node that takes a replica only to improve its spread.
+	isReserved bool
+}
+
+func (h *host) addReplicas(count int) {
+	h.replicaCount += count
+	*h.machineReplicaCount += count
+}
+
+func (h *host) getLoad() int {
+	if h.isReserved {
+		return h.replicaCount + 2*protocol.MaxPartitionCount
+	}
+	return h.replicaCount
 }
 
 // hostTable chooses nodes for replicas.
@@ -25,9 +42,14 @@ type hostTable struct {
 
 func newHostTable(m *protocol.ClusterMap) *hostTable {
 	table := &hostTable{byID: make(map[protocol.NodeID]*host, len(m.Nodes))}
+	reserved, machineReplicaCounts := findMachinesWithoutStorage(m), map[failureDomain]*int{}
 	for index := range m.Nodes {
 		node := &m.Nodes[index]
-		entry := &host{node: node, domain: getFailureDomain(node)}
+		domain := getFailureDomain(node)
+		if machineReplicaCounts[domain] == nil {
+			machineReplicaCounts[domain] = new(int)
+		}
+		entry := &host{node: node, domain: domain, machineReplicaCount: machineReplicaCounts[domain], isReserved: reserved[domain]}
 		table.byID[node.ID] = entry
 		if isEligible(node, protocol.RoleStorage) {
 			table.eligible = append(table.eligible, entry)
@@ -36,7 +58,7 @@ func newHostTable(m *protocol.ClusterMap) *hostTable {
 	for index := range m.Partitions {
 		partition := &m.Partitions[index]
 		for _, id := range partition.Replicas {
-			table.byID[id].replicaCount++
+			table.byID[id].addReplicas(1)
 		}
 		if partition.Learner != "" {
 			table.countMove(partition.Source, table.byID[partition.Learner])
@@ -47,9 +69,9 @@ func newHostTable(m *protocol.ClusterMap) *hostTable {
 
 func (t *hostTable) countMove(source protocol.NodeID, learner *host) {
 	if source != "" {
-		t.byID[source].replicaCount--
+		t.byID[source].addReplicas(-1)
 	}
-	learner.replicaCount++
+	learner.addReplicas(1)
 	learner.learnerCount++
 	t.learnerCount++
 }
@@ -67,13 +89,14 @@ func (t *hostTable) getDomains(replicas []protocol.NodeID, excluded protocol.Nod
 
 // chooseTarget returns the best node to replace source among replicas, or to
 // join them if source is empty; nil if there is none. It minimizes the overlap
-// with the remaining replicas, then the load. Breaking ties by ID makes the
-// same groups recur, so the number of distinct replica sets stays small.
+// with the remaining replicas, then the node's load, then its machine's. Breaking
+// ties by ID makes the same groups recur, so the number of distinct replica sets stays small.
 func (t *hostTable) chooseTarget(replicas []protocol.NodeID, source protocol.NodeID) (best *host, bestOverlap int) {
 	remaining := t.getDomains(replicas, source)
 	for _, candidate := range t.eligible {
 		overlap := candidate.domain.measureOverlap(remaining)
-		isBetter := best == nil || overlap < bestOverlap || overlap == bestOverlap && candidate.replicaCount < best.replicaCount
+		isBetter := best == nil ||
+			cmp.Or(overlap-bestOverlap, candidate.getLoad()-best.getLoad(), *candidate.machineReplicaCount-*best.machineReplicaCount) < 0
 		if isBetter && !slices.Contains(replicas, candidate.node.ID) {
 			best, bestOverlap = candidate, overlap
 		}
@@ -107,7 +130,7 @@ func (t *hostTable) chooseRebalance(replicas []protocol.NodeID) (source protocol
 			return "", nil
 		}
 		overlapGain := current.domain.measureOverlap(t.getDomains(replicas, id)) - overlap
-		loadGain := current.replicaCount - candidate.replicaCount
+		loadGain := current.getLoad() - candidate.getLoad()
 		if overlapGain > bestOverlapGain || overlapGain == bestOverlapGain && loadGain > bestLoadGain {
 			source, target, bestOverlapGain, bestLoadGain = id, candidate, overlapGain, loadGain
 		}

@@ -71,7 +71,15 @@ func listIDs(nodes []rankedNode) []protocol.NodeID {
 // ChoosePreferredGateways returns the stable, bounded set of live gateways
 // that clients should use, sorted.
 func ChoosePreferredGateways(m *protocol.ClusterMap) []protocol.NodeID {
-	gateways := listIDs(sampleNodes(m, MaxPreferredGatewayCount, func(node *protocol.Node) bool { return isEligible(node, protocol.RoleGateway) }))
+	sampleGateways := func(excluded machineSet) []protocol.NodeID {
+		return listIDs(sampleNodes(m, MaxPreferredGatewayCount, func(node *protocol.Node) bool {
+			return isEligible(node, protocol.RoleGateway) && !excluded[getFailureDomain(node)]
+		}))
+	}
+	gateways := sampleGateways(findMachinesWithoutGateways(m))
+	if len(gateways) == 0 {
+		gateways = sampleGateways(nil)
+	}
 	slices.Sort(gateways)
 	return gateways
 }
