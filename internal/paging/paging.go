@@ -10,18 +10,18 @@ package paging
 import (
 	"iter"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"github.com/wildgate/tagstore/dcb"
 )
 
 const (
-	// maxRangesAhead bounds the pages that one read has requested in advance.
-	maxRangesAhead = 6
-	// maxReadsAhead bounds the reads of one Reader that do so; others are sequential.
-	maxReadsAhead = 8
-	// MaxPagesAhead bounds the pages that all reads of one Reader have requested in advance.
-	MaxPagesAhead = maxRangesAhead * maxReadsAhead
+	// MaxPagesAhead bounds the pages that all reads of one Reader have requested
+	// in advance. A read reserves MaxDepth of them while half are free, and then
+	// minDepth. Further reads are sequential.
+	MaxPagesAhead = 48
+	MaxDepth      = 12
+	minDepth      = 4
 	// sparsePageBytes, a third of a full page, is the size up to which the next range is twice as long.
 	sparsePageBytes = 700 << 10
 	// matchAllSpan fits in one page if events have up to 500 bytes.
@@ -44,7 +44,8 @@ type ReadPageFunc func(*dcb.ReadRequest) (dcb.ReadPage, error)
 
 // Reader bounds the memory of read-ahead. Its zero value is ready for concurrent use.
 type Reader struct {
-	readAheadCount atomic.Int64
+	mutex         sync.Mutex
+	reservedCount int
 }
 
 // IteratePages yields the pages of request in order. The sequence ends with the
@@ -58,10 +59,14 @@ func (r *Reader) IteratePages(request dcb.ReadRequest, readPage ReadPageFunc) it
 func (r *Reader) IterateReleasablePages(request dcb.ReadRequest, readPage ReadPageFunc, discardPage func(*dcb.ReadPage)) iter.Seq2[dcb.ReadPage, error] {
 	return func(yield func(dcb.ReadPage, error) bool) {
 		for remaining, span := request, estimateSpan(&request); ; {
-			if span != 0 && !request.Backwards && request.Limit == 0 && r.acquireSlot() {
-				ahead := readAhead{request: remaining, readPage: readPage, discardPage: discardPage, last: getLastPosition(&request, remaining.Head), span: span}
-				ahead.yieldPages(yield, r.releaseSlot)
-				return
+			if span != 0 && !request.Backwards && request.Limit == 0 {
+				if depth := r.reserveDepth(); depth > 0 {
+					defer r.releaseDepth(depth)
+					last := getLastPosition(&request, remaining.Head)
+					ahead := readAhead{request: remaining, readPage: readPage, discardPage: discardPage, last: last, span: span, depth: depth}
+					ahead.yieldPages(yield)
+					return
+				}
 			}
 			page, err := readPage(new(remaining))
 			if request.Backwards && !page.HasMore {
@@ -90,15 +95,23 @@ func estimateSpan(request *dcb.ReadRequest) uint64 {
 	return 0
 }
 
-func (r *Reader) acquireSlot() bool {
-	if r.readAheadCount.Add(1) <= maxReadsAhead {
-		return true
+// reserveDepth returns the number of pages that a read may request in advance, or 0.
+func (r *Reader) reserveDepth() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	depth := min(minDepth, MaxPagesAhead-r.reservedCount)
+	if r.reservedCount < MaxPagesAhead/2 {
+		depth = MaxDepth
 	}
-	r.releaseSlot()
-	return false
+	r.reservedCount += depth
+	return depth
 }
 
-func (r *Reader) releaseSlot() { r.readAheadCount.Add(-1) }
+func (r *Reader) releaseDepth(depth int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.reservedCount -= depth
+}
 
 // readAhead is the rest of one read. The pending ranges are contiguous and end
 // at request.After; (request.After, last] has not been requested yet.
@@ -108,6 +121,8 @@ type readAhead struct {
 	discardPage func(*dcb.ReadPage)
 	last        uint64
 	pending     []*rangeRead
+	// depth bounds pending.
+	depth int
 	// span is the number of positions in the next range.
 	span uint64
 }
@@ -120,10 +135,9 @@ type rangeRead struct {
 	err      error
 }
 
-func (a *readAhead) yieldPages(yield func(dcb.ReadPage, error) bool, release func()) {
-	defer release()
+func (a *readAhead) yieldPages(yield func(dcb.ReadPage, error) bool) {
 	for {
-		for len(a.pending) == 0 || (len(a.pending) < maxRangesAhead && a.request.After < a.last) {
+		for len(a.pending) == 0 || (len(a.pending) < a.depth && a.request.After < a.last) {
 			next := a.request
 			a.request.After = min(a.request.After+a.span, a.last)
 			next.Before = a.request.After + 1
@@ -169,7 +183,7 @@ func (a *readAhead) takePage() (dcb.ReadPage, error) {
 // continueOldestRange requests the rest of a range that overflowed. A rest of
 // many pages would be read sequentially, so the read is divided again from there.
 func (a *readAhead) continueOldestRange(rest dcb.ReadRequest) {
-	if rest.Before-rest.After <= maxRangesAhead*a.span {
+	if rest.Before-rest.After <= uint64(a.depth)*a.span {
 		a.pending[0] = a.startRange(rest)
 		return
 	}

@@ -35,9 +35,9 @@ const (
 	// ahead cannot hold all of them while they wait for an earlier page.
 	maxFullPages = paging.MaxPagesAhead
 	// maxAccountFullPages is the share of one client stream.
-	maxAccountFullPages = maxFullPages / 3
+	maxAccountFullPages = paging.MaxDepth + 8
 	// While fewer than maxSpeculativePages full pages are reserved, a read starts with one.
-	maxSpeculativePages = maxFullPages / 4
+	maxSpeculativePages = maxFullPages / 2
 
 	stallTimeout       = 2 * time.Second
 	stallCheckInterval = 100 * time.Millisecond

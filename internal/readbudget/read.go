@@ -3,6 +3,7 @@ package readbudget
 import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/backend"
+	"github.com/wildgate/tagstore/internal/paging"
 )
 
 // BindLane returns lane.SubmitReads with every page charged to the account.
@@ -32,9 +33,9 @@ func (c chargedLane) submitReads(calls []backend.ReadCall) {
 	c.lane.SubmitReads(reserved)
 }
 
-// canSpeculate leaves most full pages to reads that are known to need one.
+// canSpeculate leaves some full pages to reads that are known to need one.
 func (c chargedLane) canSpeculate() bool {
-	return len(c.account.budget.fullPages) < maxSpeculativePages && len(c.account.fullPages) < maxAccountFullPages/2
+	return len(c.account.budget.fullPages) < maxSpeculativePages && len(c.account.fullPages) < paging.MaxDepth
 }
 
 // buildFullRead takes over a reserved full page.

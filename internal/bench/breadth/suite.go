@@ -109,4 +109,6 @@ func (s *Suite) runRows(ctx context.Context, output io.Writer) (err error) {
 }
 
 // generateName returns a type or tag that no event has yet.
-func (s *Suite) generateName() string { return s.runID + ":" + strconv.FormatUint(s.nameCount.Add(1), 36) }
+func (s *Suite) generateName() string {
+	return s.runID + ":" + strconv.FormatUint(s.nameCount.Add(1), 36)
+}
