@@ -69,7 +69,8 @@ func requireMaximalSpread(t require.TestingT, m *protocol.ClusterMap) {
 // measureImbalance returns the largest difference of replica counts between healthy nodes.
 func measureImbalance(m *protocol.ClusterMap) int {
 	loads := map[protocol.NodeID]int{}
-	for _, id := range listNodeIDs(m, isHealthy) {
+	reserved := findMachinesWithoutStorage(m)
+	for _, id := range listNodeIDs(m, func(node protocol.Node) bool { return isHealthy(node) && !reserved[getFailureDomain(&node)] }) {
 		loads[id] = 0
 	}
 	for _, partition := range m.Partitions {
@@ -90,7 +91,7 @@ func TestInitialMap(t *testing.T) {
 		{64, 5, 5, 1, 5, 5},
 		{64, 12, 1, 1, 3, 4},
 		{64, 12, 6, 3, 5, 4},
-		{1024, 3000, 999, 3, 5, 1000},
+		{1024, 3003, 1001, 3, 5, 1000},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			m := newTestMap(t, test.partitionCount, test.nodeCount, test.machineCount, test.zoneCount)
