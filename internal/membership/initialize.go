@@ -99,7 +99,7 @@ func (a *Agent) flushInitialization() {
 	call, now := a.initialization, a.env.Now()
 	switch {
 	case call == nil:
-	case call.initialMap == nil && a.clusterID != 0:
+	case a.clusterID != 0 && (call.initialMap == nil || call.initialMap.ClusterID != a.clusterID):
 		a.finishInitialization(a.clusterID, ErrAlreadyInitialized)
 	case now-call.startedAt >= initializeTimeout:
 		a.finishInitialization(0, call.describeTimeout())

@@ -53,6 +53,9 @@ type Controller struct {
 	registrations map[protocol.NodeID]protocol.Register
 	drains        map[protocol.NodeID]bool
 
+	// removalVersion is at least the version of the latest map that removed a node.
+	removalVersion uint64
+
 	plannedAt time.Duration
 	// awaitingProposal is set from returning a change until the next map.
 	awaitingProposal bool
@@ -72,12 +75,13 @@ func NewController(env machine.Environment, config ControllerConfig, m *protocol
 	config.DeadTimeout = max(cmp.Or(config.DeadTimeout, DefaultDeadTimeout), config.DownTimeout)
 	c := &Controller{
 		env: env, config: config, clusterMap: m,
-		publisher:     NewPublisher(env),
-		planner:       movePlanner{progress: progressTable{}, targets: make([]catchUpTarget, len(m.Partitions))},
-		liveness:      map[protocol.NodeID]liveness{},
-		registrations: map[protocol.NodeID]protocol.Register{},
-		drains:        map[protocol.NodeID]bool{},
-		plannedAt:     env.Now(),
+		publisher:      NewPublisher(env),
+		planner:        movePlanner{progress: progressTable{}, targets: make([]catchUpTarget, len(m.Partitions))},
+		liveness:       map[protocol.NodeID]liveness{},
+		registrations:  map[protocol.NodeID]protocol.Register{},
+		drains:         map[protocol.NodeID]bool{},
+		removalVersion: m.Version,
+		plannedAt:      env.Now(),
 	}
 	for _, id := range NewRelayTree(m).direct {
 		c.publisher.addSubscriber(id, m.Version)
@@ -117,8 +121,15 @@ func (c *Controller) recordHeartbeat(id protocol.NodeID) {
 	}
 }
 
+// isRegistrationCurrent also rejects a request that may predate the removal of
+// its node. It would undo the drain, and add a member whose process has left.
+func (c *Controller) isRegistrationCurrent(registration *protocol.Register) bool {
+	return isRegistrationValid(c.clusterMap, registration) &&
+		(registration.MapVersion >= c.removalVersion || c.clusterMap.FindNode(registration.Info.ID) != nil)
+}
+
 func (c *Controller) queueRegistration(registration *protocol.Register) {
-	if len(c.registrations) < MaxNodeCount && isRegistrationValid(c.clusterMap, registration) {
+	if len(c.registrations) < MaxNodeCount && c.isRegistrationCurrent(registration) {
 		c.registrations[registration.Info.ID] = *registration
 		c.recordHeartbeat(registration.Info.ID)
 	}
@@ -128,6 +139,9 @@ func (c *Controller) queueRegistration(registration *protocol.Register) {
 // caller may drop them: whatever is still needed is planned again.
 func (c *Controller) Flush(m *protocol.ClusterMap) []protocol.MapChange {
 	if m.Version != c.clusterMap.Version {
+		if slices.ContainsFunc(c.clusterMap.Nodes, func(node protocol.Node) bool { return node.Draining && m.FindNode(node.ID) == nil }) {
+			c.removalVersion = m.Version
+		}
 		c.clusterMap, c.awaitingProposal = m, false
 		c.planner.observeMap(m)
 		c.publisher.Publish(m, c.env.Address().Node, c.config.Term)
@@ -143,7 +157,9 @@ func (c *Controller) Flush(m *protocol.ClusterMap) []protocol.MapChange {
 	}
 	change := protocol.MapChange{Nodes: c.planNodeChanges(now), Moves: c.planner.planMoves(m, now)}
 	for _, id := range slices.Sorted(maps.Keys(c.registrations)) {
-		change.Registrations = append(change.Registrations, c.registrations[id])
+		if registration := c.registrations[id]; c.isRegistrationCurrent(&registration) {
+			change.Registrations = append(change.Registrations, registration)
+		}
 	}
 	clear(c.registrations)
 	clear(c.drains)

@@ -27,6 +27,8 @@ type cluster struct {
 	clients        clients
 	// faultEnds undo the faults that were started. Each may be called repeatedly.
 	faultEnds []func()
+	// hasStoppedInitializing leaves further initialization requests to a script.
+	hasStoppedInitializing bool
 
 	// counters counts probes, faults and the outcomes of operations.
 	counters map[string]int
@@ -82,17 +84,21 @@ func (c *cluster) foundCluster() {
 // requestInitialization repeats the request on random nodes, as an operator
 // would after a fault, until a node has registered.
 func (c *cluster) requestInitialization() {
-	if c.observer.latestMap.Version > 0 {
+	if c.observer.latestMap.Version > 0 || c.hasStoppedInitializing {
 		return
 	}
 	if founder := drawElement(c.random, c.nodes...).process; founder != nil {
-		founder.environments[protocol.ActorMembership].postStep(func() {
-			founder.agent.Initialize(c.settings.partitionCount, len(c.nodes), func(clusterID uint64, err error) {
-				c.writeTrace("%s initialized cluster %d: %v", founder.node.info.ID, clusterID, err)
-			})
-		})
+		c.initializeCluster(founder, len(c.nodes))
 	}
 	c.scheduleAction(initializationRetryInterval, c.requestInitialization)
+}
+
+func (c *cluster) initializeCluster(founder *process, nodeCount int) {
+	founder.environments[protocol.ActorMembership].postStep(func() {
+		founder.agent.Initialize(c.settings.partitionCount, nodeCount, func(clusterID uint64, err error) {
+			c.writeTrace("%s initialized cluster %d: %v", founder.node.info.ID, clusterID, err)
+		})
+	})
 }
 
 func (c *cluster) addNode(roles protocol.Roles) *node {

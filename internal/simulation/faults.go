@@ -75,7 +75,11 @@ var (
 	}
 )
 
-func (c *cluster) mayAddNode() bool { return len(c.nodes) < len(c.settings.nodeRoles)+maxAddedNodes }
+// mayAddNode waits for the initialization. Overlapping initializations of
+// different sets of nodes can leave a node in a cluster that never forms.
+func (c *cluster) mayAddNode() bool {
+	return c.observer.latestMap.Version > 0 && len(c.nodes) < len(c.settings.nodeRoles)+maxAddedNodes
+}
 
 func requireProcess(inject func(*cluster, *process)) func(*cluster, *node) {
 	return func(c *cluster, target *node) {

@@ -101,6 +101,44 @@ func TestCrashOfTheFirstVoterNeverPreventsInitialization(t *testing.T) {
 	}
 }
 
+func TestInitializationEndsOnceItsNodeJoinsAnotherCluster(t *testing.T) {
+	runFoundingScenario(t, repeatRoles(allRoles, 4), func(s scenario) {
+		// The first voter is unreachable from its first Found on. A second request then omits it.
+		lost := interceptMessages(s, func(to protocol.NodeID, _ *protocol.Found) bool { return to == s.nodes[0].info.ID })
+		s.initializeCluster(s.nodes[1].process, 4)
+		s.waitForCondition("Found is sent", func() bool { return len(*lost) > 0 })
+		s.killProcess(s.nodes[0])
+		s.killProcess(s.nodes[2])
+		s.startProcess(s.nodes[2])
+		s.hasStoppedInitializing = true
+		s.initializeCluster(s.nodes[2].process, 3)
+		s.waitUntilConverged()
+		// Node 0 must not hear of the cluster before the next resend of Found.
+		interceptMessages(s, func(to protocol.NodeID, message protocol.Message) bool {
+			_, isFound := message.(*protocol.Found)
+			return to == s.nodes[0].info.ID && !isFound
+		})
+		s.startProcess(s.nodes[0])
+		s.advanceTime(time.Second)
+	})
+}
+
+func TestDelayedRegistrationDoesNotUndoADrain(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 1), func(s scenario) {
+		requester := s.getGateway()
+		delayed := interceptMessages(s, func(_ protocol.NodeID, heartbeat *protocol.Heartbeat) bool { return len(heartbeat.Registrations) > 0 })
+		added := s.addNode(protocol.RoleStorage)
+		s.waitForCondition("the node registers", func() bool { return len(*delayed) > 0 })
+		s.network.intercept = nil
+		s.waitUntilConverged()
+		s.drainNode(requester, added)
+		s.waitForCounter("node drained", 1)
+		s.deliverMessage((*delayed)[0])
+		s.advanceTime(time.Second)
+		s.Nil(s.observer.latestMap.FindNode(added.info.ID))
+	})
+}
+
 func TestFailedFsyncDuringCompactionStopsTheNode(t *testing.T) {
 	runScenario(t, listSeparateRoles(1, 1, 1), func(s scenario) {
 		mount := s.listReplicas(0)[0].process.mount

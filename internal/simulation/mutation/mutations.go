@@ -67,5 +67,7 @@ var mutations = []mutation{
 
 	disableCondition("dead learner is not a desired voter", "placement/voters.go", "candidate.membership == membershipLearner && node.Dead"),
 	forceCondition("delayed registration", "placement/apply.go", "node.Incarnation <= registration.MapVersion"),
+	forceCondition("registration predates a removal", "placement/controller.go", "registration.MapVersion >= c.removalVersion"),
+	disableCondition("initialization ends in another cluster", "membership/initialize.go", "call.initialMap.ClusterID != a.clusterID"),
 	forceCondition("outgoing replica waits for its successor", "placement/moves.go", "p.canRelease(m, id)"),
 }
