@@ -10,7 +10,8 @@ import (
 )
 
 // maxAppliesPerFlush bounds how long one partition can extend a parallel phase.
-const maxAppliesPerFlush = 2 << 10
+// A partition with 50,000 commits/s keeps up with as few as 7 phases per second.
+const maxAppliesPerFlush = 8 << 10
 
 // prefetchCount is the number of commits whose cache misses overlap.
 const prefetchCount = 32

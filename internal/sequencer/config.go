@@ -20,8 +20,7 @@ type Config struct {
 	SnapshotBytes    int
 	// SnapshotChunkBytes bounds one message of a snapshot transfer.
 	SnapshotChunkBytes int
-	// MaxFrameCommits bounds a feed frame. Each requested partition gets an
-	// equal share, and at least one commit.
+	// MaxFrameCommits bounds a feed frame. Each requested partition may still get one commit.
 	MaxFrameCommits int
 	// ElectionTimeout is the silence after which a follower abandons its leader.
 	// It campaigns after a random delay of up to half as much again. In a large

@@ -2,7 +2,6 @@ package sequencer
 
 import (
 	"fmt"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -77,24 +76,27 @@ func (s *state) buildFrame(request *protocol.FeedRequest, maxCommits int) *proto
 	return frame
 }
 
-// chooseFrameEnd returns the highest end of an append up to which no requested
-// partition exceeds its share of maxCommits.
+// chooseFrameEnd returns the end of an append up to which the requested
+// partitions have at most maxCommits together, or one each. Equal shares would
+// let one hot partition hold a replica below the commit rate.
 func (s *state) chooseFrameEnd(request *protocol.FeedRequest, maxCommits int) uint64 {
-	partitionCount := 0
-	for _, word := range request.Partitions {
-		partitionCount += bits.OnesCount64(word)
-	}
-	share := uint(max(1, maxCommits/max(1, partitionCount)))
 	end := max(s.head, request.After)
-	if end-request.After <= uint64(share) {
-		return end
-	}
-	for index := range s.feeds {
-		if feed := &s.feeds[index]; request.Partitions.Contains(protocol.PartitionID(index)) {
-			if slot := feed.findSlotAfter(request.After) + share; slot < feed.end {
-				end = min(end, feed.getLastPosition(slot-1))
+	for (end-request.After)*uint64(len(s.feeds)) > uint64(maxCommits) {
+		// middle is the position that halves the commits of the busiest partition.
+		totalCount, maxCount, middle := uint(0), uint(1), end
+		for index := range s.feeds {
+			if feed := &s.feeds[index]; request.Partitions.Contains(protocol.PartitionID(index)) {
+				start := feed.findSlotAfter(request.After)
+				count := feed.findSlotAfter(end) - start
+				if totalCount += count; count > maxCount {
+					maxCount, middle = count, feed.getLastPosition(start+(count-1)/2)
+				}
 			}
 		}
+		if totalCount <= uint(maxCommits) || middle == end {
+			break
+		}
+		end = middle
 	}
 	return end
 }

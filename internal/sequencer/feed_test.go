@@ -34,7 +34,7 @@ func TestFeedPollWaitsForCommitOrTimeout(t *testing.T) {
 }
 
 func TestFrameCarriesFencesOnlyAtHead(t *testing.T) {
-	c := startCluster(t, 3, Config{MaxFrameCommits: 4})
+	c := startCluster(t, 3, Config{MaxFrameCommits: 2})
 	c.commitEvents(3)
 	for _, expected := range []struct {
 		after, to uint64
