@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +9,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -98,18 +98,20 @@ func (s *Server) servePipeline(stream tagstorev1.EventStore_PipelineServer) erro
 // receiveCalls decodes a batch call by call, so that the stream's capacity also
 // bounds what has been decoded.
 func (p *pipeline) receiveCalls(ctx context.Context) error {
-	var batch []byte
+	var batch mem.Buffer
 	for {
-		if err := p.stream.RecvMsg(decoderFunc(func(encoded []byte) { batch = bytes.Clone(encoded) })); err != nil {
+		if err := p.stream.RecvMsg(decoderFunc(func(encoded []byte) { batch = mem.Copy(encoded, mem.DefaultBufferPool()) })); err != nil {
 			return err
 		}
 		if p.lane == nil {
 			p.lane = p.server.selectLane(&p.server.pipelineCount)
 			p.submitReads = p.account.BindLane(p.lane)
 		}
-		if err := p.startCalls(ctx, batch); err != nil {
+		if err := p.startCalls(ctx, batch.ReadOnlyData()); err != nil {
 			return err
 		}
+		// Both decoders copy what they keep.
+		batch.Free()
 		batch = nil
 	}
 }
@@ -163,6 +165,10 @@ func (d decodedCall) getResultCost() int {
 
 func (p *pipeline) decodeCall(call *pipelineCall, encoded []byte) (decoded decodedCall, err error) {
 	message, metrics := &p.message, p.server.metrics
+	if call.result.Id, decoded.append = decodeSmallAppend(encoded); decoded.append != nil {
+		call.metrics = metrics.appends
+		return decoded, nil
+	}
 	defer message.Reset()
 	if err := decodeMessage(encoded, message); err != nil {
 		call.result.Id = findCallID(encoded)

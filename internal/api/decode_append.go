@@ -1,0 +1,160 @@
+package api
+
+import (
+	"bytes"
+	"unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// The generated decoder and the conversion to package dcb allocate about 35
+// times for a conditional append. decodeSmallAppend allocates twice. It accepts
+// only fields in the order of their numbers, as encoders write them, and leaves
+// everything else, including all errors, to the generated decoder.
+
+// smallAppend is a request with room for its usual lists.
+type smallAppend struct {
+	request   dcb.AppendRequest
+	condition dcb.AppendCondition
+	events    [1]dcb.Event
+	items     [2]dcb.QueryItem
+	names     [10]string
+	integers  [6]uint64
+}
+
+// appendDecoder reads the fields of event_store.proto by their numbers, all below 16.
+type appendDecoder struct {
+	// rest is the unread part of the current message. Decoded values alias it.
+	rest []byte
+	// hasFailed is set if a message had a field that was not read.
+	hasFailed bool
+	// The decoded lists are consecutive parts of names and integers.
+	names    []string
+	integers []uint64
+}
+
+// decodeSmallAppend decodes a PipelineCall. It returns a nil request unless the
+// call is an append without limits or metadata. It does not retain encoded.
+func decodeSmallAppend(encoded []byte) (callID uint64, request *dcb.AppendRequest) {
+	d := appendDecoder{rest: encoded}
+	callID, _ = d.readVarint(1)
+	content, isAppend := d.readBytes(2)
+	if !isAppend || len(d.rest) > 0 || len(encoded) > maxUncountedBytes {
+		return 0, nil
+	}
+	memory := new(smallAppend)
+	d = appendDecoder{rest: bytes.Clone(content), names: memory.names[:0], integers: memory.integers[:0]}
+	request = &memory.request
+	events := memory.events[:0]
+	for d.readMessage(1, func() { events = append(events, d.readEvent()) }) {
+		request.Events = events
+	}
+	d.readMessage(2, func() { request.Condition = d.readCondition(memory) })
+	request.IdempotencyKey, _ = d.readString(4)
+	returnMissedEvents, _ := d.readVarint(5)
+	request.ReturnMissedEvents = returnMissedEvents != 0
+	request.KeyCreatedAfter, _ = d.readVarint(6)
+	if d.hasFailed || len(d.rest) > 0 {
+		return 0, nil
+	}
+	return callID, request
+}
+
+func (d *appendDecoder) readEvent() (event dcb.Event) {
+	event.Type, _ = d.readString(1)
+	event.Tags = d.readStrings(2)
+	event.Data, _ = d.readBytes(3)
+	if quantity, found := d.readVarint(5); found {
+		event.Quantity = new(protowire.DecodeZigZag(quantity))
+	}
+	return event
+}
+
+func (d *appendDecoder) readCondition(memory *smallAppend) *dcb.AppendCondition {
+	condition, items := &memory.condition, memory.items[:0]
+	hasQuery := d.readMessage(1, func() {
+		for d.readMessage(1, func() { items = append(items, dcb.QueryItem{Types: d.readStrings(1), Tags: d.readStrings(2)}) }) {
+			condition.FailIfEventsMatch.Items = items
+		}
+	})
+	d.hasFailed = d.hasFailed || !hasQuery
+	condition.After, _ = d.readVarint(2)
+	condition.ItemAfter = d.readPackedVarints(3)
+	d.readMessage(4, func() {
+		chain := &dcb.ChainLink{ID: d.readFixed64(1)}
+		chain.Index, _ = d.readVarint(2)
+		chain.DependsOn, chain.SeenCounts = d.readPackedVarints(3), d.readPackedVarints(4)
+		condition.Chain = chain
+	})
+	return condition
+}
+
+// readField consumes the next field if it has number and wireType and is well-formed.
+func readField[Value any](d *appendDecoder, number protowire.Number, wireType protowire.Type,
+	consume func([]byte) (Value, int),
+) (zero Value, found bool) {
+	if len(d.rest) == 0 || d.rest[0] != byte(protowire.EncodeTag(number, wireType)) {
+		return zero, false
+	}
+	value, length := consume(d.rest[1:])
+	if length < 0 {
+		return zero, false
+	}
+	d.rest = d.rest[1+length:]
+	return value, true
+}
+
+func (d *appendDecoder) readVarint(number protowire.Number) (uint64, bool) {
+	return readField(d, number, protowire.VarintType, protowire.ConsumeVarint)
+}
+
+func (d *appendDecoder) readFixed64(number protowire.Number) uint64 {
+	value, _ := readField(d, number, protowire.Fixed64Type, protowire.ConsumeFixed64)
+	return value
+}
+
+func (d *appendDecoder) readBytes(number protowire.Number) ([]byte, bool) {
+	content, found := readField(d, number, protowire.BytesType, protowire.ConsumeBytes)
+	return content[:len(content):len(content)], found
+}
+
+func (d *appendDecoder) readString(number protowire.Number) (string, bool) {
+	content, found := d.readBytes(number)
+	return unsafe.String(unsafe.SliceData(content), len(content)), found
+}
+
+func (d *appendDecoder) readMessage(number protowire.Number, readFields func()) bool {
+	content, found := d.readBytes(number)
+	if found {
+		rest := d.rest
+		d.rest = content
+		readFields()
+		d.rest, d.hasFailed = rest, d.hasFailed || len(d.rest) > 0
+	}
+	return found
+}
+
+func (d *appendDecoder) readStrings(number protowire.Number) (values []string) {
+	start := len(d.names)
+	for name, found := d.readString(number); found; name, found = d.readString(number) {
+		d.names = append(d.names, name)
+		values = d.names[start:len(d.names):len(d.names)]
+	}
+	return values
+}
+
+func (d *appendDecoder) readPackedVarints(number protowire.Number) (values []uint64) {
+	start := len(d.integers)
+	for content, _ := d.readBytes(number); len(content) > 0; {
+		value, length := protowire.ConsumeVarint(content)
+		if length < 0 {
+			d.hasFailed = true
+			return nil
+		}
+		d.integers, content = append(d.integers, value), content[length:]
+		values = d.integers[start:len(d.integers):len(d.integers)]
+	}
+	return values
+}

@@ -1,0 +1,61 @@
+package api
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+func encodeChainedAppend(t testing.TB) []byte {
+	types, tags := []string{"Sold", "Refunded"}, []string{"show:1", "customer:2"}
+	encoded, err := (&tagstorev1.PipelineCall{Id: 300, Append: tagstorev1.FromAppendRequest(&dcb.AppendRequest{
+		Events: []dcb.Event{{Type: "Sold", Tags: tags, Data: []byte("data"), Quantity: new(int64(-2))}, {Type: "Paid", Tags: tags}},
+		Condition: &dcb.AppendCondition{
+			FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{{Types: types, Tags: tags[:1]}, {Types: types, Tags: tags}, {}}},
+			After:             7, ItemAfter: []uint64{1000, 0, 9},
+			Chain: &dcb.ChainLink{ID: 5, Index: 6, DependsOn: []uint64{4, 5}, SeenCounts: []uint64{3, 0, 1}},
+		},
+		IdempotencyKey: "key", ReturnMissedEvents: true, KeyCreatedAfter: 8,
+	})}).MarshalVT()
+	require.NoError(t, err)
+	return encoded
+}
+
+// compareDecoders reports whether decodeSmallAppend accepts encoded.
+func compareDecoders(t *testing.T, encoded []byte) bool {
+	input := bytes.Clone(encoded)
+	callID, actual := decodeSmallAppend(input)
+	if actual == nil {
+		return false
+	}
+	clear(input)
+	var call tagstorev1.PipelineCall
+	require.NoError(t, call.UnmarshalVT(encoded))
+	expected, err := call.Append.ToDCB()
+	require.NoError(t, err)
+	require.True(t, call.Id == callID && call.Read == nil && call.Count == nil)
+	require.Equal(t, expected, actual)
+	return true
+}
+
+func TestSmallAppendDecoderMatchesGeneratedDecoder(t *testing.T) {
+	encoded := encodeChainedAppend(t)
+	require.True(t, compareDecoders(t, encoded))
+	for offset := range encoded {
+		compareDecoders(t, encoded[:offset])
+		mutated := bytes.Clone(encoded)
+		for range 255 {
+			mutated[offset]++
+			compareDecoders(t, mutated)
+		}
+	}
+}
+
+func FuzzSmallAppendDecoder(f *testing.F) {
+	f.Add(encodeChainedAppend(f))
+	f.Fuzz(func(t *testing.T, encoded []byte) { compareDecoders(t, encoded) })
+}
