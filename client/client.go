@@ -125,6 +125,14 @@ func (c *Client) Close() error {
 	return c.connections.closeAll()
 }
 
+// ClusterID returns the ID of the cluster, or "" until a ready gateway has
+// answered. From then on the client sends its calls to no other cluster.
+func (c *Client) ClusterID() string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.clusterID
+}
+
 // Gateways returns the sorted gRPC addresses of the live preferred gateways,
 // or of Config.Endpoints when discovery is disabled or has found none.
 func (c *Client) Gateways() []string {

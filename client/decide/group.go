@@ -87,7 +87,7 @@ func (s *session) findOwner(key uint64) *peer {
 // maintainSessions runs once per heartbeat.
 func (e *engine) maintainSessions() {
 	for _, address := range e.client.Gateways() {
-		if e.group.sessions[address] == nil {
+		if e.group.sessions[address] == nil && e.client.ClusterID() != "" {
 			e.openSession(address)
 		}
 	}

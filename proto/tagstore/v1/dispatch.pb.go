@@ -25,7 +25,7 @@ const (
 type JoinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first message names the group. Only sessions with the same
-	// credentials, decider and version see each other.
+	// cluster, credentials, decider and version see each other.
 	Decider string `protobuf:"bytes,1,opt,name=decider,proto3" json:"decider,omitempty"`
 	Version string `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Random, and the same in all sessions of one registered decider.
@@ -38,7 +38,9 @@ type JoinRequest struct {
 	// Keys whose owner is asked to take turns like everyone else.
 	DemandedKeys []uint64 `protobuf:"fixed64,7,rep,packed,name=demanded_keys,json=demandedKeys,proto3" json:"demanded_keys,omitempty"`
 	// The highest committed position that the process knows.
-	Position      uint64 `protobuf:"varint,8,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,8,opt,name=position,proto3" json:"position,omitempty"`
+	// The cluster that the process appends to, which may not be this gateway's.
+	ClusterId     string `protobuf:"bytes,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +129,13 @@ func (x *JoinRequest) GetPosition() uint64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *JoinRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type JoinResponse struct {
@@ -679,7 +688,7 @@ var File_tagstore_v1_dispatch_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\xa0\x02\n" +
+	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\xbf\x02\n" +
 	"\vJoinRequest\x12\x18\n" +
 	"\adecider\x18\x01 \x01(\tR\adecider\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1d\n" +
@@ -689,7 +698,9 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\rreleased_keys\x18\x05 \x03(\x06R\freleasedKeys\x12#\n" +
 	"\racquired_keys\x18\x06 \x03(\x06R\facquiredKeys\x12#\n" +
 	"\rdemanded_keys\x18\a \x03(\x06R\fdemandedKeys\x12\x1a\n" +
-	"\bposition\x18\b \x01(\x04R\bposition\"\xfe\x01\n" +
+	"\bposition\x18\b \x01(\x04R\bposition\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\t \x01(\tR\tclusterId\"\xfe\x01\n" +
 	"\fJoinResponse\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.tagstore.v1.GroupMemberR\amembers\x123\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x15.tagstore.v1.EnvelopeR\tenvelopes\x12!\n" +
