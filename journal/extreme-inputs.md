@@ -1,0 +1,23 @@
+# Extreme legal inputs and full disks
+
+The simulator and `tagstore verify` use small requests. A review sent the largest legal ones to a local
+cluster. Times are single runs on a shared machine.
+
+| Request | Before | Change | After |
+|---|---|---|---|
+| 4,096 events with 64 tags, and 1,024 limits on those tags | Blocked the leader for 4 s, and the resend blocked its successor | The gateway sums a limit's own events, outside any state machine | Commits in 4.6 s, without an election |
+| Backward read of 64 items that all match the same 1 MiB events | No result in 40 s: only 15 scans passed the event per page, so every page was empty | Scans skip an event that another one fetched; a page continues until it covers a position | 0.06 s |
+| Count of 1,024 items with 256 types, on a node without storage | A 185 MB frame closed the peer connection; `unavailable` | Lookup messages are split | 0.65 s |
+
+Intersections in the conflict window had the same product of guards and events. They now have a budget per
+request, after which the gateway checks them on partitions. Lower request limits were not an option,
+because the public limits are fixed.
+
+Still slow: summing own events takes time proportional to events × limits × tags², on the caller's goroutine.
+A check must finish within 3 s, which 1,024 limits over 4,096 matching events with 64 tags do not.
+
+## Full disk
+
+Three nodes shared a 600 MB ext4 file system. Filled by their own data, they refused appends and answered
+counts, also after a restart. When another program took the 128 MiB reserve too, under load or before a
+restart, counts stopped: the sequencer could not write its log. All resumed when space returned.
