@@ -37,10 +37,12 @@ func newInitCommand() *cobra.Command {
 	var request admin.InitRequest
 	command := newAdminCommand(&cobra.Command{
 		Use:   "init",
-		Short: "Found a cluster from running, uninitialized nodes",
+		Short: "Create a cluster from running, uninitialized nodes",
 		Args:  cobra.NoArgs,
 	}, func(ctx context.Context, client *admin.Client, output io.Writer, _ []string) error {
-		fmt.Fprintf(output, "Waiting for %d nodes to find each other.\n", request.NodeCount)
+		if request.NodeCount > 1 {
+			fmt.Fprintf(output, "Waiting for %d nodes to find each other.\n", request.NodeCount)
+		}
 		if err := client.Initialize(ctx, request); err != nil {
 			return err
 		}

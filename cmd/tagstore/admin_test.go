@@ -94,9 +94,11 @@ func TestSecuredClusterRequiresTokensAndPeerCertificates(t *testing.T) {
 	runInit := func(token string) error {
 		return runOperatorCommand(t, "init", "--http-address", target.HTTPAddress, "--tls-ca", directory+"/ca.crt", "--token", token)
 	}
-	require.ErrorContains(t, runInit(""), "401")
+	require.ErrorContains(t, runInit(""), "401 Unauthorized: a token is required")
 	require.ErrorContains(t, runInit(applicationToken), "403")
 	require.ErrorIs(t, runInit(operatorToken), admin.ErrAlreadyInitialized)
+	require.ErrorIs(t, runOperatorCommand(t, "init", "--http-address", target.HTTPAddress, "--tls-ca", foreign.directory+"/ca.crt"), admin.ErrTLSMismatch)
+	require.ErrorContains(t, runOperatorCommand(t, "read", "--endpoints", target.GRPCAddress), "--tls or --tls-ca")
 
 	readPeerHello := func(certificates ...tls.Certificate) error {
 		config := &tls.Config{RootCAs: own.authorities, Certificates: certificates}

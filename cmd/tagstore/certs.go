@@ -56,8 +56,9 @@ func createCredentials(output io.Writer, directory string, hostLists []string) e
 	if err := reportCreation(output, tokensPath, certificates.CreateFile(tokensPath, tokens, 0o600)); err != nil {
 		return err
 	}
-	_, err = fmt.Fprint(output, "\nKeep ca.key off the nodes. Start each node with:\n"+
-		"  --tls-ca ca.crt --tls-cert HOST.crt --tls-key HOST.key --tokens-file tokens.yaml\n")
+	_, err = fmt.Fprintf(output, "\nThe authority is %s. Keep ca.key off the nodes. Start each node with:\n"+
+		"  --tls-ca ca.crt --tls-cert HOST.crt --tls-key HOST.key --tokens-file tokens.yaml\n"+
+		"Clients need --tls-ca ca.crt, and --token with a secret from tokens.yaml.\n", filepath.Join(directory, "ca.{crt,key}"))
 	return err
 }
 

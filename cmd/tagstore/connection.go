@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wildgate/tagstore/client"
+	"github.com/wildgate/tagstore/dcb"
 )
 
 const defaultEndpoint = "127.0.0.1:7401"
@@ -69,7 +70,11 @@ func (f *connectionFlags) connect(ctx context.Context) (*client.Client, error) {
 		return nil, err
 	}
 	config.DisableDiscovery = f.disableDiscovery
-	return client.Connect(ctx, config)
+	store, err := client.Connect(ctx, config)
+	if dcb.GetCode(err) == dcb.CodeUnavailable && ctx.Err() == nil {
+		return nil, fmt.Errorf("%w\nCheck that --endpoints has the gRPC address of a running node, and that --tls or --tls-ca matches it", err)
+	}
+	return store, err
 }
 
 // runWithClient connects, calls run, and disconnects.

@@ -25,30 +25,25 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "tagstore",
 		Short:         "A partitioned, replicated event store with dynamic consistency boundaries",
+		Example:       "  tagstore dev\n  tagstore append --type NameClaimed --tag name:ada --fail-if-tag name:ada\n  tagstore read --tag name:ada",
 		Version:       getVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(
-		newDevCommand(),
-		newAppendCommand(),
-		newReadCommand(),
-		newSubscribeCommand(),
-		newCountCommand(),
-		newStatusCommand(),
-		newServeCommand(),
-		newInitCommand(),
-		newDrainCommand(),
-		newRecoverSequencerCommand(),
-		newCertsCommand(),
-		newBackupCommand(),
-		newCheckBackupCommand(),
-		newRestoreCommand(),
-		newExportCommand(),
-		newImportCommand(),
-		newBenchCommand(),
-		newVerifyCommand(),
-		newVersionCommand(),
-	)
+	addCommandGroup(root, "Events", newAppendCommand(), newReadCommand(), newSubscribeCommand(), newCountCommand())
+	addCommandGroup(root, "Cluster", newDevCommand(), newServeCommand(), newInitCommand(), newStatusCommand(),
+		newDrainCommand(), newRecoverSequencerCommand(), newCertsCommand())
+	addCommandGroup(root, "Backup", newBackupCommand(), newCheckBackupCommand(), newRestoreCommand(), newExportCommand(), newImportCommand())
+	addCommandGroup(root, "Testing", newBenchCommand(), newVerifyCommand())
+	root.AddCommand(newVersionCommand())
 	return root
+}
+
+// addCommandGroup adds commands to root under one heading of the help text.
+func addCommandGroup(root *cobra.Command, heading string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: heading, Title: heading + ":"})
+	for _, command := range commands {
+		command.GroupID = heading
+		root.AddCommand(command)
+	}
 }

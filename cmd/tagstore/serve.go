@@ -21,7 +21,7 @@ func newServeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "serve",
 		Short: "Run one node",
-		Long: "Run one node. It joins the cluster of its seeds; `tagstore init` founds a new cluster.\n\n" +
+		Long: "Run one node. It joins the cluster of its seeds; `tagstore init` creates a new cluster.\n\n" +
 			"A setting comes from its flag, else from the environment (TAGSTORE_DATA_DIR for --data-dir),\nelse from the --config file.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {

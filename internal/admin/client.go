@@ -5,14 +5,22 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/jsonapi"
 )
 
 const maxResponseBytes = 64 << 20
+
+// plaintextRefusal is the body with which a TLS listener of net/http answers a plaintext request.
+const plaintextRefusal = "Client sent an HTTP request to an HTTPS server."
+
+// ErrTLSMismatch reports client TLS settings that no retry can make work.
+var ErrTLSMismatch = errors.New("the TLS settings of the client (--tls, --tls-ca) do not match the node")
 
 // Client sends operator requests to one node.
 type Client struct {
@@ -60,6 +68,14 @@ func (c *Client) GetStatus(ctx context.Context) (dcb.Status, error) {
 	return status, err
 }
 
+// GetBaseURL returns the scheme and address of the node.
+func (c *Client) GetBaseURL() string {
+	if c.TLS != nil {
+		return "https://" + c.Address
+	}
+	return "http://" + c.Address
+}
+
 func (c *Client) post(ctx context.Context, path string, request any) error {
 	body, err := json.Marshal(request)
 	if err == nil {
@@ -69,11 +85,7 @@ func (c *Client) post(ctx context.Context, path string, request any) error {
 }
 
 func (c *Client) send(ctx context.Context, method, path string, body []byte) ([]byte, error) {
-	scheme := "http://"
-	if c.TLS != nil {
-		scheme = "https://"
-	}
-	request, err := http.NewRequestWithContext(ctx, method, scheme+c.Address+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, c.GetBaseURL()+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +96,7 @@ func (c *Client) send(ctx context.Context, method, path string, body []byte) ([]
 	client := http.Client{Transport: &http.Transport{TLSClientConfig: c.TLS, DisableKeepAlives: true}}
 	response, err := client.Do(request)
 	if err != nil {
-		return nil, err
+		return nil, c.explainTransportError(ctx, err)
 	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
@@ -94,7 +106,31 @@ func (c *Client) send(ctx context.Context, method, path string, body []byte) ([]
 	case response.StatusCode == http.StatusConflict:
 		return nil, ErrAlreadyInitialized
 	case response.StatusCode >= http.StatusMultipleChoices:
-		return nil, fmt.Errorf("%s answered %s: %s", request.URL, response.Status, bytes.TrimSpace(content))
+		message := extractErrorMessage(content)
+		if message == plaintextRefusal {
+			return nil, fmt.Errorf("%w: %s requires TLS", ErrTLSMismatch, c.Address)
+		}
+		return nil, fmt.Errorf("%s answered %s: %s", request.URL, response.Status, message)
 	}
 	return content, nil
+}
+
+func (c *Client) explainTransportError(ctx context.Context, err error) error {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	switch {
+	case isUntrusted || errors.Is(err, http.ErrSchemeMismatch):
+		return fmt.Errorf("%w: %w", ErrTLSMismatch, err)
+	case ctx.Err() != nil:
+		return err
+	}
+	return fmt.Errorf("%w\nCheck that %s is the HTTP address of a running node", err, c.Address)
+}
+
+// extractErrorMessage returns the message of a JSON error body, or else the whole body.
+func extractErrorMessage(body []byte) string {
+	var response jsonapi.ErrorResponse
+	if json.Unmarshal(body, &response) == nil && response.Error.Message != "" {
+		return response.Error.Message
+	}
+	return string(bytes.TrimSpace(body))
 }

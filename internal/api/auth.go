@@ -110,10 +110,6 @@ func getCaller(ctx context.Context) *Token {
 	return &Token{}
 }
 
-// GetIdentity returns the token name of the request that ctx belongs to, or ""
-// when it needed no token.
-func GetIdentity(ctx context.Context) string { return getCaller(ctx).Name }
-
 // Registrar returns a registrar for gRPC services whose methods require right.
 func (s *Server) Registrar(right Right) grpc.ServiceRegistrar { return registrar{s, right} }
 

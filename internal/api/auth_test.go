@@ -26,9 +26,7 @@ func startServerWithTokens(t *testing.T) *apitest.Server {
 
 func TestHTTPRoutesRequireRights(t *testing.T) {
 	server := startServerWithTokens(t)
-	server.Handle("GET /identity", api.RightAdmin, http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
-		assert.Equal(t, "admin-holder", api.GetIdentity(request.Context()))
-	}))
+	server.Handle("GET /operator", api.RightAdmin, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	secrets := []string{"", "unknown", "read", "append", "admin"}
 	expectedStatuses := map[[2]string][]int{
 		{"/readyz", ""}:               {200, 200, 200, 200, 200},
@@ -37,7 +35,7 @@ func TestHTTPRoutesRequireRights(t *testing.T) {
 		{"/v1/subscribe", ""}:         {401, 401, 200, 403, 200},
 		{"/v1/status", ""}:            {401, 401, 200, 403, 200},
 		{"/metrics", ""}:              {401, 401, 200, 403, 200},
-		{"/identity", ""}:             {401, 401, 403, 403, 200},
+		{"/operator", ""}:             {401, 401, 403, 403, 200},
 	}
 	for route, expected := range expectedStatuses {
 		for i, secret := range secrets {

@@ -34,8 +34,8 @@ type Config struct {
 	Binary string
 	// Directory holds the data and logs of all nodes. Existing data is reused.
 	Directory string
-	// NodeCount defaults to 3. Every node that Directory already holds is
-	// started, even if NodeCount is lower.
+	// NodeCount must cover the nodes that Directory already holds. It defaults
+	// to their number, or to 3 for a new cluster.
 	NodeCount int
 	// BasePort is the first of three consecutive ports per node: HTTP, gRPC and
 	// peer. With 0 the operating system chooses free ports.
@@ -122,7 +122,12 @@ func (c *Cluster) startNodes() error {
 	if _, err := jsonfile.Read(c.getPath(layoutName), &c.layout); err != nil {
 		return err
 	}
-	for range cmp.Or(max(c.config.NodeCount, len(c.layout.PeerAddresses)), defaultNodeCount) {
+	existingCount := len(c.layout.PeerAddresses)
+	nodeCount := cmp.Or(c.config.NodeCount, existingCount, defaultNodeCount)
+	if nodeCount < existingCount {
+		return fmt.Errorf("node count %d is below the %d nodes that directory %s holds", nodeCount, existingCount, c.config.Directory)
+	}
+	for range nodeCount {
 		if err := c.addMember(); err != nil {
 			return err
 		}

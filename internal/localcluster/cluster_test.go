@@ -57,6 +57,8 @@ func TestNodesAndClusterRestartWithTheirData(t *testing.T) {
 
 	cluster.Stop()
 	require.False(t, cluster.IsRunning(2))
+	_, err = localcluster.Start(t.Context(), localcluster.Config{Binary: clustertest.BuildBinary(t), Directory: config.Directory, NodeCount: 1})
+	require.ErrorContains(t, err, "node count 1 is below the 3 nodes")
 	require.Equal(t, 5, appendEvent(t, clustertest.Start(t, config), 2))
 }
 

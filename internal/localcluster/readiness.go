@@ -77,8 +77,8 @@ func (c *Cluster) pollNode(ctx context.Context, index int, check func(*admin.Cli
 		switch {
 		case !c.IsRunning(index):
 			return fmt.Errorf("node %d has exited; its log ends:\n%s", index, c.ReadLogTail(index))
-		case err == nil:
-			return nil
+		case err == nil || errors.Is(err, admin.ErrTLSMismatch):
+			return err
 		case ctx.Err() != nil:
 			return fmt.Errorf("node %d is not ready: %w", index, errors.Join(ctx.Err(), lastErr))
 		}
