@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/wildgate/tagstore/internal/durablefs"
 )
 
 // WriteBackup extends the backup in path, which it creates if necessary, to the current head.
@@ -47,7 +49,7 @@ func (s *Store) beginBackup(ctx context.Context, path string) (*directory, error
 	if err := s.compareHistory(ctx, d, d.getEnd(), "use an empty directory"); err != nil {
 		return nil, err
 	}
-	return d, errors.Join(d.writeManifest(), syncParentDirectory(filepath.Clean(path)))
+	return d, errors.Join(d.writeManifest(), durablefs.SyncParentDirectory(vfs.Default, filepath.Clean(path)))
 }
 
 func (s *Store) copySegments(ctx context.Context, d *directory) error {

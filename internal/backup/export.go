@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wildgate/tagstore/internal/durablefs"
 	"github.com/wildgate/tagstore/internal/jsonfile"
 )
 
@@ -91,7 +92,7 @@ func (s *Store) ExportFile(ctx context.Context, path string, after uint64) (Summ
 	if err := os.Rename(partialPath, path); err != nil {
 		return summary, err
 	}
-	return summary, errors.Join(os.Remove(checkpointPath), os.Remove(lockPath), syncParentDirectory(path))
+	return summary, errors.Join(os.Remove(checkpointPath), os.Remove(lockPath), durablefs.SyncParentDirectory(vfs.Default, path))
 }
 
 func (s *Store) completeFile(ctx context.Context, file *os.File, checkpointPath string, after uint64) (Summary, error) {
@@ -128,12 +129,4 @@ func (s *Store) restoreCheckpoint(ctx context.Context, file *os.File, path strin
 		checkpoint = exportCheckpoint{ClusterID: status.ClusterID, After: after, Position: after}
 	}
 	return checkpoint, errors.Join(jsonfile.Write(path, checkpoint), file.Truncate(checkpoint.ByteCount))
-}
-
-func syncParentDirectory(path string) error {
-	parent, err := vfs.Default.OpenDir(vfs.Default.PathDir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(parent.Sync(), parent.Close())
 }

@@ -12,9 +12,12 @@ import (
 	"os"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/klauspost/compress/zstd"
 
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+
+	"github.com/wildgate/tagstore/internal/durablefs"
 )
 
 // segment describes one immutable file, which holds the appends in (After, Through]:
@@ -66,7 +69,7 @@ func (w *segmentWriter) writeAppends(appends []*storedAppend) error {
 
 // finishFile makes the file durable and closes it.
 func (w *segmentWriter) finishFile() error {
-	err := errors.Join(w.compressor.Close(), w.file.Sync(), w.file.Close(), syncParentDirectory(w.file.Name()))
+	err := errors.Join(w.compressor.Close(), w.file.Sync(), w.file.Close(), durablefs.SyncParentDirectory(vfs.Default, w.file.Name()))
 	w.SHA256 = hex.EncodeToString(w.checksum.Sum(nil))
 	return err
 }

@@ -5,10 +5,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/durablefs"
 	"github.com/wildgate/tagstore/internal/machine"
 	"github.com/wildgate/tagstore/internal/protocol"
 	"github.com/wildgate/tagstore/internal/storage/index"
-	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
 const (
@@ -151,7 +151,7 @@ func (r *Replica) startCompaction() {
 	var err error
 	finish := func() {
 		state.isCompacting = false
-		if errors.Is(err, recordlog.ErrSyncFailed) {
+		if errors.Is(err, durablefs.ErrSyncFailed) {
 			r.fail(err)
 		} else if err != nil {
 			r.env.Logger().Warn("log segment was not compacted", "error", err)

@@ -4,8 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/wildgate/tagstore/internal/durablefs"
 	"github.com/wildgate/tagstore/internal/protocol"
 	"github.com/wildgate/tagstore/internal/storage/index"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
@@ -32,7 +31,7 @@ func (r *Replica) openStore() error {
 	if err != nil {
 		return err
 	}
-	if err := createDirectory(r.config.FS, r.getPath("log")); err != nil {
+	if err := durablefs.CreateDirectory(r.config.FS, r.getPath("log")); err != nil {
 		return err
 	}
 	r.log, err = recordlog.Open(recordlog.Config{
@@ -71,23 +70,10 @@ func (r *Replica) claimDirectory() error {
 		}
 	}
 	r.directory = r.config.FS.PathJoin(r.config.Directory, expected)
-	return createDirectory(r.config.FS, r.directory)
+	return durablefs.CreateDirectory(r.config.FS, r.directory)
 }
 
 func (r *Replica) getPath(name string) string { return r.config.FS.PathJoin(r.directory, name) }
-
-func createDirectory(fs vfs.FS, directory string) error {
-	parent := fs.PathDir(directory)
-	if _, err := fs.Stat(parent); err != nil && parent != directory {
-		if err := createDirectory(fs, parent); err != nil {
-			return err
-		}
-	}
-	if err := fs.MkdirAll(directory, 0o750); err != nil {
-		return err
-	}
-	return recordlog.SyncDirectory(fs, parent)
-}
 
 func (r *Replica) replayLog(stored *checkpoint) error {
 	for _, record := range stored.pinned {

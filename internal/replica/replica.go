@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/durablefs"
 	"github.com/wildgate/tagstore/internal/machine"
 	"github.com/wildgate/tagstore/internal/protocol"
 	"github.com/wildgate/tagstore/internal/storage/index"
@@ -68,7 +69,7 @@ type Replica struct {
 // New returns a replica that opens its store when it receives its first View.
 func New(env machine.Environment, config Config) (*Replica, error) {
 	config.applyDefaults()
-	if err := createDirectory(config.FS, config.Directory); err != nil {
+	if err := durablefs.CreateDirectory(config.FS, config.Directory); err != nil {
 		return nil, fmt.Errorf("create storage directory %s: %w", config.Directory, err)
 	}
 	return &Replica{env: env, config: config, writes: writeState{freeBytes: math.MaxUint64}}, nil

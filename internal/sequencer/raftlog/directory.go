@@ -6,6 +6,8 @@ import (
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/durablefs"
 )
 
 const (
@@ -26,25 +28,17 @@ func (d directory) create() error {
 	if err := d.fs.MkdirAll(d.path, 0o750); err != nil {
 		return err
 	}
-	for current := d; ; {
+	for current := d.path; ; {
 		// An ancestor that this process cannot read was not created by it.
-		if err := current.sync(); err != nil && !errors.Is(err, fs.ErrPermission) {
+		if err := durablefs.SyncDirectory(d.fs, current); err != nil && !errors.Is(err, fs.ErrPermission) {
 			return err
 		}
-		parent := d.fs.PathDir(current.path)
-		if parent == current.path {
+		parent := d.fs.PathDir(current)
+		if parent == current {
 			return nil
 		}
-		current.path = parent
+		current = parent
 	}
-}
-
-func (d directory) sync() error {
-	file, err := d.fs.OpenDir(d.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }
 
 // readFile returns the content of the file called name, or nil if it does not exist.

@@ -58,11 +58,11 @@ var mutations = []mutation{
 	disableCondition("lookup waits for its position", "replica/lookup.go", "lookup.position > p.applied"),
 	{"new replica reaches the swap position", "replica/hosting.go", "max(p.required, placement.SwapPosition)", "p.required"},
 	disableCondition("checkpoint lists unapplied records", "replica/checkpoint.go", "stored.address < replayFrom"),
-	disableCondition("failed fsync of a compaction stops the node", "replica/maintenance.go", "errors.Is(err, recordlog.ErrSyncFailed)"),
+	disableCondition("failed fsync of a compaction stops the node", "replica/maintenance.go", "errors.Is(err, durablefs.ErrSyncFailed)"),
 	disableCondition("replay stops at a gap", "replica/recovery.go", "applied.previous > p.index.GetLastPosition()"),
 	forceCondition("rebuild waits for a complete peer", "replica/transfer_reply.go", "reply.Durable >= p.index.GetLastPosition()"),
 	{"fsync of the record log", "storage/recordlog/write.go", "w.err = w.writer.syncFile()", ""},
-	{"fsync of the record log directory", "storage/recordlog/write.go", "return syncFile(directory)", "return nil"},
+	{"fsync of the record log directory", "storage/recordlog/write.go", "return durablefs.SyncFile(directory)", "return nil"},
 	disableCondition("checksum of a log entry", "storage/recordlog/entry.go", "binary.LittleEndian.Uint32(data) != c.computeChecksum(address, data[:size])"),
 
 	disableCondition("dead learner is not a desired voter", "placement/voters.go", "candidate.membership == membershipLearner && node.Dead"),

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/durablefs"
 )
 
 // The directory needs no manifest. A run is named after its position range,
@@ -35,7 +37,7 @@ func getRunPath(config *Config, positions positionRange) string {
 // recoverRuns opens the live runs, oldest first, and removes obsolete files.
 func recoverRuns(config *Config) (runs []*run, err error) {
 	// A process that crashed may have renamed a run without syncing the directory.
-	if err := syncDirectory(config.FS, config.Directory); errors.Is(err, os.ErrNotExist) {
+	if err := durablefs.SyncDirectory(config.FS, config.Directory); errors.Is(err, os.ErrNotExist) {
 		return nil, nil
 	} else if err != nil {
 		return nil, err
@@ -94,28 +96,6 @@ func classifyFiles(names []string) (live []positionRange, obsolete []string, err
 // Open removes it.
 func removeObsoleteFile(fs vfs.FS, path string) { _ = fs.Remove(path) }
 
-// createDirectory durably creates path and its missing ancestors.
-func createDirectory(fs vfs.FS, path string) error {
-	parent := fs.PathDir(path)
-	if _, err := fs.Stat(parent); errors.Is(err, os.ErrNotExist) && parent != path {
-		if err := createDirectory(fs, parent); err != nil {
-			return err
-		}
-	}
-	if err := fs.MkdirAll(path, 0o750); err != nil {
-		return err
-	}
-	return syncDirectory(fs, parent)
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 // Destroy durably removes the index in directory, if there is one. The index
 // must be closed and have no jobs. After a crash during Destroy, Open finds a
 // valid prefix of the index or reports damage.
@@ -126,5 +106,5 @@ func Destroy(fs vfs.FS, directory string) error {
 	if err := fs.RemoveAll(directory); err != nil {
 		return err
 	}
-	return syncDirectory(fs, fs.PathDir(directory))
+	return durablefs.SyncParentDirectory(fs, directory)
 }

@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/durablefs"
 )
 
 const (
@@ -38,7 +40,7 @@ func writeRun(config *Config, plan runPlan) (*run, error) {
 		err = config.FS.Rename(temporaryPath, path)
 	}
 	if err == nil {
-		err = syncDirectory(config.FS, config.Directory)
+		err = durablefs.SyncDirectory(config.FS, config.Directory)
 	}
 	if err != nil {
 		removeObsoleteFile(config.FS, temporaryPath)
@@ -49,7 +51,7 @@ func writeRun(config *Config, plan runPlan) (*run, error) {
 
 func writeRunFile(config *Config, path string, plan runPlan) (err error) {
 	if plan.after == 0 {
-		if err := createDirectory(config.FS, config.Directory); err != nil {
+		if err := durablefs.CreateDirectory(config.FS, config.Directory); err != nil {
 			return err
 		}
 	}

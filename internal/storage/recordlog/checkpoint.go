@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/durablefs"
 )
 
 // leadingEntryKind is the kind of the entry that starts a checkpoint or a
@@ -29,26 +31,6 @@ func ReadCheckpoint(fs vfs.FS, path string) ([]byte, error) {
 	return payload, errors.Join(err, file.Close())
 }
 
-// SyncDirectory makes the names in directory durable.
-func SyncDirectory(fs vfs.FS, directory string) error {
-	file, err := fs.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(syncFile(file), file.Close())
-}
-
-// ErrSyncFailed reports a failed fsync, which may also have discarded other
-// unsynced changes. The log must not be written again.
-var ErrSyncFailed = errors.New("fsync failed")
-
-func syncFile(file vfs.File) error {
-	if err := file.Sync(); err != nil {
-		return fmt.Errorf("%w: %w", ErrSyncFailed, err)
-	}
-	return nil
-}
-
 // replaceFile writes an entry with payload, followed by trailer, to path.
 func replaceFile(fs vfs.FS, path string, payload, trailer []byte) error {
 	temporaryPath := path + "." + temporarySuffix
@@ -58,7 +40,7 @@ func replaceFile(fs vfs.FS, path string, payload, trailer []byte) error {
 	}
 	_, err = file.Write(append(entryCodec{}.appendEntry(nil, 0, leadingEntryKind, payload, nil), trailer...))
 	if err = classifyWriteError(err); err == nil {
-		err = syncFile(file)
+		err = durablefs.SyncFile(file)
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = classifyWriteError(fs.Rename(temporaryPath, path))
@@ -66,7 +48,7 @@ func replaceFile(fs vfs.FS, path string, payload, trailer []byte) error {
 	if err != nil {
 		return errors.Join(err, fs.Remove(temporaryPath))
 	}
-	return SyncDirectory(fs, fs.PathDir(path))
+	return durablefs.SyncParentDirectory(fs, path)
 }
 
 func readLeadingEntry(file vfs.File) ([]byte, error) {

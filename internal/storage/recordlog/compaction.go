@@ -133,7 +133,7 @@ func (c *Compaction) Run() {
 }
 
 // FinishCompaction switches reads to the compacted file. If it succeeds, the
-// caller runs RemoveOriginal. Any error but ErrSyncFailed leaves the log intact.
+// caller runs RemoveOriginal. Any error but a failed fsync leaves the log intact.
 func (l *Log) FinishCompaction(compaction *Compaction) error {
 	if compaction.err != nil {
 		return compaction.err

@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/durablefs"
 )
 
 // A segment's file is named by its base address in 16 hexadecimal digits.
@@ -57,7 +59,7 @@ func openSegmentSet(fs vfs.FS, directory string) (set *segmentSet, end uint64, e
 	set = &segmentSet{fs: fs, directory: directory}
 	names, err := fs.List(directory)
 	// A killed process may have left a renamed or created file unsynced.
-	if err = errors.Join(err, set.syncDirectory()); err != nil {
+	if err = errors.Join(err, durablefs.SyncDirectory(set.fs, set.directory)); err != nil {
 		return nil, 0, err
 	}
 	slices.Sort(names)
@@ -104,8 +106,6 @@ func (s *segmentSet) getSegmentPath(target *segment) string {
 	}
 	return s.getPath(target.base, plainSuffix)
 }
-
-func (s *segmentSet) syncDirectory() error { return SyncDirectory(s.fs, s.directory) }
 
 func (s *segmentSet) addSegment(base uint64) {
 	s.mutex.Lock()

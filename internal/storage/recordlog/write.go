@@ -6,6 +6,8 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/durablefs"
 )
 
 // ErrDiskFull reports a Write that found no space. The next Write repeats its bytes.
@@ -106,7 +108,7 @@ func (w *segmentWriter) startSegment(base uint64) error {
 	}
 	enableDirectWrites(file)
 	w.file = file
-	return syncFile(directory)
+	return durablefs.SyncFile(directory)
 }
 
 func (w *segmentWriter) syncFile() error {
