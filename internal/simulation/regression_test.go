@@ -48,6 +48,26 @@ func TestChainWhoseVerdictsExpiredIsResolvedByItsKeys(t *testing.T) {
 	})
 }
 
+// Partition 0 answers before a matching event commits on it, and partition 1 afterwards.
+func TestPartitionsThatAnswerAtDifferentPositionsMissNoConflict(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 6, 1), func(s scenario) {
+		for range 2 * s.settings.sequencer.WindowCapacity {
+			s.requireCommit(s.buildAppend())
+		}
+		interceptMessages(s, func(to protocol.NodeID, _ *protocol.LookupBatch) bool {
+			return slices.Contains(s.listReplicas(1), s.findNode(to))
+		})
+		request, rival := s.buildAppendTo(0), s.buildAppendTo(0)
+		rival.Events[0].Type = "Rare"
+		request.Condition = &dcb.AppendCondition{FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{{Types: []string{"Rare"}}}}}
+		answer := s.submitAppend(s.getGateway().lanes[0], request)
+		s.requireCommit(rival)
+		s.network.intercept = nil
+		_, err := waitForAnswer(s.cluster, answer)
+		s.Equal(dcb.CodeConflict, dcb.GetCode(err))
+	})
+}
+
 // Each record misses another replica, so no replica is complete after the power loss.
 func TestIncompleteReplicasRepairEachOtherAfterTotalPowerLoss(t *testing.T) {
 	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
