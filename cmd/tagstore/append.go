@@ -56,19 +56,19 @@ func newAppendCommand() *cobra.Command {
 			})
 		},
 	}
-	connection.register(command)
-	options.register(command)
+	connection.registerFlags(command)
+	options.registerFlags(command)
 	return command
 }
 
-func (f *appendFlags) register(command *cobra.Command) {
+func (f *appendFlags) registerFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&f.event.Type, "type", "", "event type")
 	flags.StringArrayVar(&f.event.Tags, "tag", nil, "event `tag` (repeatable)")
 	flags.StringVar(&f.data, "data", "", "event data, usually JSON")
 	flags.StringToStringVar(&f.event.Metadata, "metadata", nil, "event metadata, as `KEY=VALUE` (repeatable)")
 	flags.Int64Var(&f.quantity, "quantity", 1, "amount that limits and counts sum")
-	f.condition.register(command, "fail-if-", "fail if there are")
+	f.condition.registerFlags(command, "fail-if-", "fail if there are")
 	flags.Uint64Var(&f.after, "after", 0, "apply the --fail-if flags only to events after this `position`")
 	flags.StringArrayVar(&f.limits, "limit", nil, "limit condition, as `JSON` (repeatable)")
 	flags.StringVar(&f.idempotencyKey, "idempotency-key", "", "key that makes repeating the command safe (default random)")

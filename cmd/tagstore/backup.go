@@ -18,7 +18,7 @@ const copyProgressInterval = time.Second
 // flags and with run. verb starts its summary.
 func newCopyCommand(command *cobra.Command, verb string, run func(ctx context.Context, store *backup.Store, path string) (backup.Summary, error)) *cobra.Command {
 	var connection connectionFlags
-	connection.register(command)
+	connection.registerFlags(command)
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		return connection.runWithClient(command.Context(), func(ctx context.Context, connected *client.Client) error {

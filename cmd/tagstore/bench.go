@@ -81,7 +81,7 @@ func newWorkloadCommand(name workload.Name, description string, defaultRate floa
 }
 
 func (o *benchOptions) registerClusterFlags(command *cobra.Command) {
-	o.connection.register(command)
+	o.connection.registerFlags(command)
 	flags := command.Flags()
 	flags.IntVar(&o.nodeCount, "nodes", 3, "nodes of the temporary cluster")
 	flags.Lookup("endpoints").Usage = "gRPC addresses, as `HOST:PORT,...` (default: a temporary cluster)"

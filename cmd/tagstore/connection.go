@@ -28,7 +28,7 @@ type connectionFlags struct {
 	disableDiscovery bool
 }
 
-func (f *connectionFlags) register(command *cobra.Command) {
+func (f *connectionFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringSliceVar(&f.endpoints, "endpoints", nil, "gRPC addresses, as `HOST:PORT,...` (default $TAGSTORE_ENDPOINTS, or "+defaultEndpoint+")")
 	f.registerCredentials(command)
 }
@@ -64,7 +64,7 @@ func (f *connectionFlags) buildConfig() (client.Config, error) {
 	return config, nil
 }
 
-func (f *connectionFlags) connect(ctx context.Context) (*client.Client, error) {
+func (f *connectionFlags) connectClient(ctx context.Context) (*client.Client, error) {
 	config, err := f.buildConfig()
 	if err != nil {
 		return nil, err
@@ -79,7 +79,7 @@ func (f *connectionFlags) connect(ctx context.Context) (*client.Client, error) {
 
 // runWithClient connects, calls run, and disconnects.
 func (f *connectionFlags) runWithClient(ctx context.Context, run func(context.Context, *client.Client) error) error {
-	store, err := f.connect(ctx)
+	store, err := f.connectClient(ctx)
 	if err != nil {
 		return err
 	}

@@ -20,8 +20,8 @@ type queryFlags struct {
 	document *string
 }
 
-// register adds the flags prefix+"type", prefix+"tag" and prefix+"query". verb starts their help text.
-func (f *queryFlags) register(command *cobra.Command, prefix, verb string) {
+// registerFlags adds the flags prefix+"type", prefix+"tag" and prefix+"query". verb starts their help text.
+func (f *queryFlags) registerFlags(command *cobra.Command, prefix, verb string) {
 	f.prefix = prefix
 	flags := command.Flags()
 	flags.StringArrayVar(&f.item.Types, prefix+"type", nil, verb+" events of this `type` (repeat for any of several)")
@@ -54,8 +54,8 @@ func (f *queryFlags) buildQuery() (query dcb.Query, err error) {
 func configureQueryCommand(command *cobra.Command, run func(context.Context, *client.Client, dcb.Query) error) {
 	var connection connectionFlags
 	var selection queryFlags
-	connection.register(command)
-	selection.register(command, "", "select")
+	connection.registerFlags(command)
+	selection.registerFlags(command, "", "select")
 	command.Args = cobra.NoArgs
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		query, err := selection.buildQuery()

@@ -35,7 +35,7 @@ func newStatusCommand() *cobra.Command {
 			})
 		},
 	}
-	connection.register(command)
+	connection.registerFlags(command)
 	command.Flags().BoolVar(&asJSON, "json", false, "print the full status as JSON")
 	return command
 }

@@ -33,35 +33,35 @@ type Client struct {
 
 // Initialize founds a cluster, or returns ErrAlreadyInitialized.
 func (c *Client) Initialize(ctx context.Context, request InitRequest) error {
-	return c.post(ctx, InitPath, request)
+	return c.postJSON(ctx, InitPath, request)
 }
 
 // Drain starts the draining of a node.
 func (c *Client) Drain(ctx context.Context, request DrainRequest) error {
-	return c.post(ctx, DrainPath, request)
+	return c.postJSON(ctx, DrainPath, request)
 }
 
 // RecoverSequencer lets the node's voter vote without verifying its log.
 func (c *Client) RecoverSequencer(ctx context.Context) error {
-	return c.post(ctx, RecoverPath, struct{}{})
+	return c.postJSON(ctx, RecoverPath, struct{}{})
 }
 
 // CheckHealth succeeds if the node's process answers.
 func (c *Client) CheckHealth(ctx context.Context) error {
-	_, err := c.send(ctx, http.MethodGet, "/healthz", nil)
+	_, err := c.sendRequest(ctx, http.MethodGet, "/healthz", nil)
 	return err
 }
 
 // CheckReadiness succeeds if every role of the node has caught up.
 func (c *Client) CheckReadiness(ctx context.Context) error {
-	_, err := c.send(ctx, http.MethodGet, "/readyz", nil)
+	_, err := c.sendRequest(ctx, http.MethodGet, "/readyz", nil)
 	return err
 }
 
 // GetStatus returns the node's view of the cluster.
 func (c *Client) GetStatus(ctx context.Context) (dcb.Status, error) {
 	var status dcb.Status
-	content, err := c.send(ctx, http.MethodGet, "/v1/status", nil)
+	content, err := c.sendRequest(ctx, http.MethodGet, "/v1/status", nil)
 	if err == nil {
 		err = json.Unmarshal(content, &status)
 	}
@@ -76,15 +76,15 @@ func (c *Client) GetBaseURL() string {
 	return "http://" + c.Address
 }
 
-func (c *Client) post(ctx context.Context, path string, request any) error {
+func (c *Client) postJSON(ctx context.Context, path string, request any) error {
 	body, err := json.Marshal(request)
 	if err == nil {
-		_, err = c.send(ctx, http.MethodPost, path, body)
+		_, err = c.sendRequest(ctx, http.MethodPost, path, body)
 	}
 	return err
 }
 
-func (c *Client) send(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+func (c *Client) sendRequest(ctx context.Context, method, path string, body []byte) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.GetBaseURL()+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

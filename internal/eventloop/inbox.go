@@ -34,7 +34,7 @@ type inbox struct {
 
 func newInbox() *inbox { return &inbox{wakeup: make(chan struct{}, 1)} }
 
-func (i *inbox) add(next step, size int) {
+func (i *inbox) addStep(next step, size int) {
 	i.mutex.Lock()
 	if next.function == nil {
 		if i.messageCount >= maxInboxMessages || i.messageBytes >= maxInboxBytes {
@@ -53,8 +53,8 @@ func (i *inbox) add(next step, size int) {
 	}
 }
 
-// swap returns the queued steps, and reuses finished as the next queue.
-func (i *inbox) swap(finished []step) []step {
+// swapSteps returns the queued steps, and reuses finished as the next queue.
+func (i *inbox) swapSteps(finished []step) []step {
 	clear(finished)
 	i.mutex.Lock()
 	defer i.mutex.Unlock()

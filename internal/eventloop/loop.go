@@ -70,7 +70,7 @@ func New(config Config) *Loop {
 // Start runs target on a new goroutine.
 func (l *Loop) Start(target machine.Machine) {
 	l.machine = target
-	l.goroutines.Go(l.run)
+	l.goroutines.Go(l.runLoop)
 }
 
 // Stop ends the loop and waits for its background work. Queued steps are discarded.
@@ -86,13 +86,13 @@ func (l *Loop) requestStop() {
 	}
 }
 
-func (l *Loop) run() {
+func (l *Loop) runLoop() {
 	ticker := time.NewTicker(machine.TickInterval)
 	defer ticker.Stop()
 	var steps []step
 	interval := machine.TickInterval
 	for !l.stopping.Load() {
-		steps = l.inbox.swap(steps)
+		steps = l.inbox.swapSteps(steps)
 		l.runSteps(steps)
 		if next := l.getTickInterval(); next != interval {
 			interval = next
@@ -140,12 +140,12 @@ func (l *Loop) finishGroup(groupStart time.Duration) {
 
 // Deliver queues a message of size bytes, or drops it if the inbox is full.
 func (l *Loop) Deliver(from protocol.Address, message protocol.Message, size int) {
-	l.inbox.add(step{from: from, message: message}, size)
+	l.inbox.addStep(step{from: from, message: message}, size)
 }
 
 // Post runs function as a step of the machine, in the order of the calls. It
 // never blocks or drops, so each caller must bound its own outstanding calls.
-func (l *Loop) Post(function func()) { l.inbox.add(step{function: function}, 0) }
+func (l *Loop) Post(function func()) { l.inbox.addStep(step{function: function}, 0) }
 
 // PostMessage is like Deliver, but never drops message.
 func (l *Loop) PostMessage(from protocol.Address, message protocol.Message) {

@@ -60,7 +60,7 @@ type appendOperation struct {
 	claims     []itemClaim
 }
 
-func (a *appendOperation) start(g *Gateway) {
+func (a *appendOperation) startOperation(g *Gateway) {
 	a.serial = g.appends.push(a)
 	g.session.usedAt = g.now
 	if g.joinChain(a) && g.admitByItem(a) {
@@ -75,8 +75,8 @@ func (g *Gateway) beginAttempt(a *appendOperation) {
 	}
 }
 
-// schedule makes the next Flush advance a.
-func (g *Gateway) schedule(a *appendOperation) { g.runnable = append(g.runnable, a) }
+// scheduleAppend makes the next Flush advance a.
+func (g *Gateway) scheduleAppend(a *appendOperation) { g.runnable = append(g.runnable, a) }
 
 func (g *Gateway) advanceAppends() {
 	// Advancing one append can schedule others.
@@ -125,10 +125,10 @@ func (g *Gateway) sweepAppends() {
 			return
 		case a.commitBatch != nil:
 			if age >= verdictTimeout {
-				a.fail(g, newSequencerUnavailableError())
+				a.failOperation(g, newSequencerUnavailableError())
 			}
 		case age >= replicaTimeout:
-			a.fail(g, g.explainTimeout(a))
+			a.failOperation(g, g.explainTimeout(a))
 		case a.prepareCount > 0:
 			g.resendPrepares(a)
 		}
@@ -145,7 +145,7 @@ func (g *Gateway) explainTimeout(a *appendOperation) *dcb.Error {
 	return dcb.Errorf(dcb.CodeUnavailable, "the checks on partitions %v did not finish within %v", a.participants, replicaTimeout)
 }
 
-func (a *appendOperation) fail(g *Gateway, err *dcb.Error) {
+func (a *appendOperation) failOperation(g *Gateway, err *dcb.Error) {
 	if a.commitBatch != nil || a.isUncertain {
 		g.env.Probe("gateway.outcome_unknown")
 		err = dcb.Errorf(dcb.CodeOutcomeUnknown, "%s; resend with the same idempotency key", err.Message)
@@ -155,7 +155,7 @@ func (a *appendOperation) fail(g *Gateway, err *dcb.Error) {
 
 // finishAppend answers the caller. The watermark may now fence the attempt.
 func (g *Gateway) finishAppend(a *appendOperation, result dcb.AppendResult, err error) {
-	a.close(&g.appendQuota)
+	a.closeOperation(&g.appendQuota)
 	a.committed = err == nil && !result.Duplicate
 	removeElement(&g.appends, a.serial)
 	g.leaveCommitBatch(a)

@@ -63,7 +63,7 @@ func TestExpiredLeaseNeverBecomesDefiniteRefusal(t *testing.T) {
 	h := newHarness(t)
 	result := h.submitAppend(newRequest("", "x"))
 	h.acknowledgePrepares("a", "b")
-	h.deliver("a", &protocol.LeaseExpired{Lease: firstLease})
+	h.deliverMessage("a", &protocol.LeaseExpired{Lease: firstLease})
 	h.grantLease(firstLease + 1)
 	h.answerPrepares(protocol.PrepareOverloaded, "a", "b", "c")
 	require.ErrorContains(t, result.err, string(dcb.CodeOutcomeUnknown))
@@ -74,8 +74,8 @@ func TestExpiredLeaseIsResolvedByGeneratedKey(t *testing.T) {
 	result := h.submitAppend(newRequest("", "x"))
 	h.acknowledgePrepares("a", "b")
 	original := h.takeCommitBatch().Requests[0]
-	h.deliver("a", &protocol.VerdictBatch{Lease: firstLease, Head: 1500})
-	h.deliver("a", &protocol.LeaseExpired{Lease: firstLease})
+	h.deliverMessage("a", &protocol.VerdictBatch{Lease: firstLease, Head: 1500})
+	h.deliverMessage("a", &protocol.LeaseExpired{Lease: firstLease})
 	h.grantLease(firstLease + 1)
 	h.acknowledgePrepares("a", "b")
 
@@ -95,7 +95,7 @@ func TestBatchIsResentUnchangedToNewLeader(t *testing.T) {
 	probes := machinetest.TakeMessages[*protocol.HeadRequest](h.env)
 	require.Len(t, probes, 3)
 
-	h.deliver("c", &protocol.HeadReply{ID: probes[0].Message.ID, Head: initialHead})
+	h.deliverMessage("c", &protocol.HeadReply{ID: probes[0].Message.ID, Head: initialHead})
 	resent := h.takeCommitBatches()
 	require.Len(t, resent, 1)
 	require.Equal(t, protocol.NodeID("c"), resent[0].To.Node)
@@ -124,7 +124,7 @@ func TestRecheckContinuesWithoutRewriting(t *testing.T) {
 	h.answerLookups(findNothing)
 	h.acknowledgePrepares("a", "b")
 	batch := h.takeCommitBatch()
-	h.deliver("a", &protocol.VerdictBatch{
+	h.deliverMessage("a", &protocol.VerdictBatch{
 		Lease: firstLease, Number: batch.Number, Head: 9000, WindowStart: 5000,
 		Verdicts: []protocol.Verdict{{Code: protocol.VerdictRetry}},
 	})

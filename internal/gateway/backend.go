@@ -33,7 +33,7 @@ func (l lane) SubmitCounts(calls []backend.CountCall) {
 
 type startable interface {
 	coordinator
-	start(g *Gateway)
+	startOperation(g *Gateway)
 }
 
 func submitCalls[Request, Result any, Operation startable](
@@ -63,7 +63,7 @@ func submitCalls[Request, Result any, Operation startable](
 		g.now = g.env.Now()
 		for _, created := range admitted {
 			created.getOperation().startedAt = g.now
-			created.start(g)
+			created.startOperation(g)
 		}
 	})
 }

@@ -44,7 +44,7 @@ func (g *Gateway) joinChain(a *appendOperation) bool {
 	c := g.chains[link.ID]
 	if c == nil {
 		if len(g.chains) >= maxChainCount {
-			a.fail(g, newOverloadedError("the gateway tracks %d chains", maxChainCount))
+			a.failOperation(g, newOverloadedError("the gateway tracks %d chains", maxChainCount))
 			return false
 		}
 		c = &chain{members: ring[chainMember]{start: link.Index}}
@@ -83,7 +83,7 @@ func (c *chain) addMember(index uint64, a *appendOperation) {
 // waitForDependency reports whether a must wait, because the sequencer has to
 // receive a dependency's commit request before that of a.
 func (g *Gateway) waitForDependency(a *appendOperation) bool {
-	if a.noteFailedDependencies(); a.isDoomed() {
+	if a.noteFailedDependencies(); a.isRefusalCertain() {
 		return false
 	}
 	for _, dependency := range a.dependencies {

@@ -31,16 +31,18 @@ func (g *Gateway) startChecks(a *appendOperation) {
 			Partition: g.topology.clusterMap.Hasher.GetPartition(a.commit.Key),
 		}})
 	}
-	if !a.isDoomed() {
+	if !a.isRefusalCertain() {
 		for index := range a.commit.Guards {
 			g.checkGuard(a, index, recent)
 		}
 	}
-	g.schedule(a)
+	g.scheduleAppend(a)
 }
 
-// isDoomed reports whether only an existing key can still change the outcome.
-func (a *appendOperation) isDoomed() bool { return a.conflictPosition != 0 || a.hasFailedDependency }
+// isRefusalCertain reports whether only an existing key can still change the outcome.
+func (a *appendOperation) isRefusalCertain() bool {
+	return a.conflictPosition != 0 || a.hasFailedDependency
+}
 
 func (g *Gateway) checkGuard(a *appendOperation, index int, recent uint64) {
 	guard := &a.commit.Guards[index]
@@ -87,7 +89,7 @@ func (a *appendOperation) handleScanResult(g *Gateway, s *scan, result *protocol
 	switch {
 	case s.request.Kind == protocol.LookupTotal:
 		a.addGuardResult(s.index, result)
-		if result.Status == protocol.LookupPartial && !a.isDoomed() {
+		if result.Status == protocol.LookupPartial && !a.isRefusalCertain() {
 			s.skipCovered(result)
 			g.startLookup(s)
 		}
@@ -99,7 +101,7 @@ func (a *appendOperation) handleScanResult(g *Gateway, s *scan, result *protocol
 		g.refuseReusedKey(a, result.Position)
 	}
 	if a.pendingScans == 0 {
-		g.schedule(a)
+		g.scheduleAppend(a)
 	}
 }
 

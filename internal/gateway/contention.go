@@ -75,7 +75,7 @@ func (g *Gateway) admitByItem(a *appendOperation) bool {
 	}
 	if busiest.weight >= maxItemWeight {
 		g.env.Probe("gateway.item_overloaded")
-		a.fail(g, newOverloadedError("%d appends already contend for one item of this request", busiest.appendCount))
+		a.failOperation(g, newOverloadedError("%d appends already contend for one item of this request", busiest.appendCount))
 		return false
 	}
 	a.admittedBy = busiest
@@ -84,7 +84,7 @@ func (g *Gateway) admitByItem(a *appendOperation) bool {
 	return true
 }
 
-// screenContention marks a as doomed, parks it behind a rival, or makes it the
+// screenContention marks a as certain to be refused, parks it behind a rival, or makes it the
 // holder of its contended items. A parked append holds nothing, so there is no
 // deadlock.
 func (g *Gateway) screenContention(a *appendOperation) {

@@ -27,7 +27,7 @@ func newCountOperation(hasher protocol.Hasher, call backend.CountCall) *countOpe
 	return c
 }
 
-func (c *countOperation) start(g *Gateway) { g.requestHead(c) }
+func (c *countOperation) startOperation(g *Gateway) { g.requestHead(c) }
 
 func (c *countOperation) handleHead(g *Gateway, head uint64) {
 	c.head = head
@@ -57,15 +57,15 @@ func (c *countOperation) finishIfComplete(g *Gateway) {
 	for index, total := range c.totals {
 		var fits bool
 		if result.Totals[index], fits = total.Narrow(); !fits {
-			c.fail(g, dcb.Errorf(dcb.CodeInvalidArgument, "items[%d]: the sum of quantities overflows 64 bits", index))
+			c.failOperation(g, dcb.Errorf(dcb.CodeInvalidArgument, "items[%d]: the sum of quantities overflows 64 bits", index))
 			return
 		}
 	}
-	c.close(&g.readQuota)
+	c.closeOperation(&g.readQuota)
 	c.call.Done(result, nil)
 }
 
-func (c *countOperation) fail(g *Gateway, err *dcb.Error) {
-	c.close(&g.readQuota)
+func (c *countOperation) failOperation(g *Gateway, err *dcb.Error) {
+	c.closeOperation(&g.readQuota)
 	c.call.Done(dcb.CountResult{}, err)
 }

@@ -122,7 +122,7 @@ func (g *Gateway) Flush() {
 		g.expiredAt = g.now
 		g.expireChains()
 		g.expireContendedItems()
-		g.hotTags.publish(elapsed)
+		g.hotTags.publishRates(elapsed)
 	}
 	g.hedgeLookups()
 	g.advanceAppends()
@@ -171,6 +171,6 @@ type coordinator interface {
 	getOperation() *operation
 	// handleScanResult receives a LookupComplete or LookupPartial result.
 	handleScanResult(g *Gateway, s *scan, result *protocol.LookupResult)
-	// fail finishes the call because a peer did not answer or refused work.
-	fail(g *Gateway, err *dcb.Error)
+	// failOperation finishes the call because a peer did not answer or refused work.
+	failOperation(g *Gateway, err *dcb.Error)
 }

@@ -35,7 +35,7 @@ type outcome[Result any] struct {
 	err    error
 }
 
-func (o *outcome[Result]) record(result Result, err error) {
+func (o *outcome[Result]) recordResult(result Result, err error) {
 	if o.done {
 		panic("Done ran twice")
 	}
@@ -52,7 +52,7 @@ func newHarness(t *testing.T) *harness {
 		h.clusterMap.Nodes = append(h.clusterMap.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id}, Incarnation: 1})
 		h.clusterMap.Voters = append(h.clusterMap.Voters, protocol.Voter{Node: id})
 	}
-	h.deliver("a", &protocol.View{Map: h.clusterMap, Leader: "a"})
+	h.deliverMessage("a", &protocol.View{Map: h.clusterMap, Leader: "a"})
 
 	first := h.submitAppend(newRequest("", "setup"))
 	h.grantLease(firstLease)
@@ -73,7 +73,7 @@ func newConditionalRequest(tag string, after uint64) *dcb.AppendRequest {
 	return request
 }
 
-func (h *harness) deliver(from protocol.NodeID, message protocol.Message) {
+func (h *harness) deliverMessage(from protocol.NodeID, message protocol.Message) {
 	h.gateway.Step(protocol.Address{Node: from}, message)
 	h.gateway.Flush()
 }
@@ -87,14 +87,14 @@ func (h *harness) advanceTime(duration time.Duration) {
 
 func (h *harness) submitAppend(request *dcb.AppendRequest) *outcome[dcb.AppendResult] {
 	result := &outcome[dcb.AppendResult]{}
-	h.backend.SubmitAppends([]backend.AppendCall{{Request: request, Done: result.record}})
+	h.backend.SubmitAppends([]backend.AppendCall{{Request: request, Done: result.recordResult}})
 	h.gateway.Flush()
 	return result
 }
 
 func (h *harness) submitRead(request dcb.ReadRequest) *outcome[dcb.ReadPage] {
 	result := &outcome[dcb.ReadPage]{}
-	h.backend.SubmitReads([]backend.ReadCall{{Request: &request, Done: result.record}})
+	h.backend.SubmitReads([]backend.ReadCall{{Request: &request, Done: result.recordResult}})
 	h.gateway.Flush()
 	return result
 }
@@ -102,7 +102,7 @@ func (h *harness) submitRead(request dcb.ReadRequest) *outcome[dcb.ReadPage] {
 func (h *harness) grantLease(lease protocol.LeaseID) {
 	requests := machinetest.TakeMessages[*protocol.LeaseRequest](h.env)
 	require.NotEmpty(h, requests)
-	h.deliver("a", &protocol.LeaseGrant{Nonce: requests[0].Message.Nonce, Lease: lease})
+	h.deliverMessage("a", &protocol.LeaseGrant{Nonce: requests[0].Message.Nonce, Lease: lease})
 }
 
 // answerPrepares answers the prepares sent to nodes, drops the others, and
@@ -111,7 +111,7 @@ func (h *harness) answerPrepares(status protocol.PrepareStatus, nodes ...protoco
 	for _, sent := range machinetest.TakeMessages[*protocol.PrepareBatch](h.env) {
 		recordCount += len(sent.Message.Records)
 		if slices.Contains(nodes, sent.To.Node) {
-			h.deliver(sent.To.Node, &protocol.PrepareReply{
+			h.deliverMessage(sent.To.Node, &protocol.PrepareReply{
 				ID: sent.Message.ID, Status: status, Ready: protocol.PartitionSet{1},
 				Incarnation: h.clusterMap.FindNode(sent.To.Node).Incarnation,
 			})
@@ -129,7 +129,7 @@ func (h *harness) answerLookups(answer func(protocol.Lookup) protocol.LookupResu
 		for _, lookup := range sent.Message.Lookups {
 			result := answer(lookup)
 			result.ID = lookup.ID
-			h.deliver(sent.To.Node, &protocol.LookupReply{Results: []protocol.LookupResult{result}})
+			h.deliverMessage(sent.To.Node, &protocol.LookupReply{Results: []protocol.LookupResult{result}})
 			lookupCount++
 		}
 	}
@@ -138,7 +138,7 @@ func (h *harness) answerLookups(answer func(protocol.Lookup) protocol.LookupResu
 
 func (h *harness) answerHeads(head uint64) {
 	for _, sent := range machinetest.TakeMessages[*protocol.HeadRequest](h.env) {
-		h.deliver("a", &protocol.HeadReply{ID: sent.Message.ID, Head: head})
+		h.deliverMessage("a", &protocol.HeadReply{ID: sent.Message.ID, Head: head})
 	}
 }
 
@@ -160,5 +160,5 @@ func (h *harness) decideBatch(batch *protocol.CommitBatch, verdicts ...protocol.
 	for _, verdict := range verdicts {
 		head = max(head, verdict.Position)
 	}
-	h.deliver("a", &protocol.VerdictBatch{Lease: batch.Lease, Number: batch.Number, Verdicts: verdicts, Head: head, Map: h.clusterMap})
+	h.deliverMessage("a", &protocol.VerdictBatch{Lease: batch.Lease, Number: batch.Number, Verdicts: verdicts, Head: head, Map: h.clusterMap})
 }

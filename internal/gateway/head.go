@@ -42,7 +42,7 @@ func (g *Gateway) flushHeads() {
 			break
 		}
 		h.waiters.pop()
-		consumer.fail(g, newSequencerUnavailableError())
+		consumer.failOperation(g, newSequencerUnavailableError())
 	}
 	searching := g.isLeaderSuspect() && (h.waiters.length > 0 || g.appends.length > 0 || g.session.lease != 0)
 	isDue := g.now >= h.resendAt

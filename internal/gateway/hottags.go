@@ -48,8 +48,8 @@ func (s *hotTagSampler) recordCommit(events []dcb.Event) {
 	}
 }
 
-// publish ends a sampling period that lasted for elapsed.
-func (s *hotTagSampler) publish(elapsed time.Duration) {
+// publishRates ends a sampling period that lasted for elapsed.
+func (s *hotTagSampler) publishRates(elapsed time.Duration) {
 	tags := make([]dcb.HotTag, 0, len(s.counts))
 	for tag, count := range s.counts {
 		tags = append(tags, dcb.HotTag{Tag: tag, AppendsPerSecond: float64(*count) / elapsed.Seconds()})

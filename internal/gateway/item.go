@@ -73,7 +73,7 @@ const tagFrequencySlots = 1 << 14
 // counts. A slot holds 24 bits of the fingerprint and the count's bit length.
 type tagFrequencies []uint32
 
-func (t *tagFrequencies) record(tag protocol.Fingerprint, postingCount uint64) {
+func (t *tagFrequencies) recordFrequency(tag protocol.Fingerprint, postingCount uint64) {
 	if *t == nil {
 		*t = make(tagFrequencies, tagFrequencySlots)
 	}

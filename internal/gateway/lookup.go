@@ -141,7 +141,7 @@ func (g *Gateway) hedgeLookups() {
 func (g *Gateway) hedgeLookup(s *scan, delay time.Duration) bool {
 	if owner := s.owner.getOperation(); owner.finished || g.now-s.sentAt >= replicaTimeout {
 		if g.closeLookup(s) {
-			s.owner.fail(g, dcb.Errorf(dcb.CodeUnavailable,
+			s.owner.failOperation(g, dcb.Errorf(dcb.CodeUnavailable,
 				"no current replica of partition %d answered within %v", s.request.Partition, replicaTimeout))
 		}
 		return false

@@ -46,7 +46,7 @@ type delivery struct {
 // acknowledgment it lacks.
 func (g *Gateway) sendPrepares(a *appendOperation) {
 	if partition, found := g.findBlockedPartition(a, func(p *peer) bool { return p.down }); found {
-		a.fail(g, newNoQuorumError(partition, "are down"))
+		a.failOperation(g, newNoQuorumError(partition, "are down"))
 		return
 	}
 	a.prepareCount++
@@ -135,7 +135,7 @@ func (g *Gateway) handlePrepareReply(reply *protocol.PrepareReply) {
 		switch {
 		case a.finished || a.commitBatch != nil || a.skipsWrite:
 		case reply.Status == protocol.PrepareStored:
-			g.schedule(a)
+			g.scheduleAppend(a)
 		default:
 			g.handlePrepareRefusal(a, reply.Status)
 		}
@@ -152,9 +152,9 @@ func (g *Gateway) handlePrepareRefusal(a *appendOperation, status protocol.Prepa
 	})
 	switch {
 	case found && status == protocol.PrepareOverloaded:
-		a.fail(g, newOverloadedError("the replicas of partition %d are overloaded", partition))
+		a.failOperation(g, newOverloadedError("the replicas of partition %d are overloaded", partition))
 	case found && status == protocol.PrepareDiskFull:
-		a.fail(g, newNoQuorumError(partition, "have a full disk"))
+		a.failOperation(g, newNoQuorumError(partition, "have a full disk"))
 	}
 }
 

@@ -60,8 +60,8 @@ func (q *quota) adjustLimit() {
 	q.fastCount, q.slowCount = 0, 0
 }
 
-// close marks the operation finished and returns its weight to limit.
-func (o *operation) close(limit *quota) {
+// closeOperation marks the operation finished and returns its weight to limit.
+func (o *operation) closeOperation(limit *quota) {
 	o.finished = true
 	limit.used.Add(-o.weight)
 }

@@ -99,7 +99,7 @@ func (r *readOperation) mergeTypeOnlyItem(item readItem) bool {
 	return true
 }
 
-func (r *readOperation) start(g *Gateway) {
+func (r *readOperation) startOperation(g *Gateway) {
 	if head := r.call.Request.Head; head != 0 && head <= g.head {
 		r.handleHead(g, head)
 	} else {
@@ -110,7 +110,7 @@ func (r *readOperation) start(g *Gateway) {
 func (r *readOperation) handleHead(g *Gateway, head uint64) {
 	request := r.call.Request
 	if request.Head > head {
-		r.fail(g, newBeyondHeadError("head", request.Head, head))
+		r.failOperation(g, newBeyondHeadError("head", request.Head, head))
 		return
 	}
 	r.head = cmp.Or(request.Head, head)
@@ -162,7 +162,7 @@ func (r *readOperation) startRound(g *Gateway) {
 		s.request.MaxBytes, s.request.MaxEvents, s.request.StrictMaxBytes = max(share, s.nextEventBytes), maxEvents, r.records == nil
 		r.queued = append(r.queued, s.scan)
 	}
-	r.advance(g)
+	r.advanceRead(g)
 }
 
 // getMaxScanEvents assumes in the first round that the events up to the limit
@@ -178,7 +178,7 @@ func (r *readOperation) getMaxScanEvents(share uint32) uint32 {
 	return uint32(maxEvents)
 }
 
-func (r *readOperation) advance(g *Gateway) {
+func (r *readOperation) advanceRead(g *Gateway) {
 	for len(r.queued) > 0 && r.pendingScans < maxConcurrentScans {
 		s := r.queued[0]
 		r.queued = r.queued[1:]
@@ -193,14 +193,14 @@ func (r *readOperation) advance(g *Gateway) {
 		r.mergeEvents()
 		r.sortPartialScans()
 	}
-	if len(r.partial) > 0 && (r.round < maxPageRounds && r.hasRoom() || r.needsProgress()) {
+	if len(r.partial) > 0 && (r.round < maxPageRounds && r.hasPageCapacity() || r.needsProgress()) {
 		r.startRound(g)
 		return
 	}
 	for _, s := range r.partial {
-		r.truncate(s.request.After, s.request.Through)
+		r.truncatePage(s.request.After, s.request.Through)
 	}
-	r.finish(g)
+	r.finishRead(g)
 }
 
 // clampScan restricts s to the page's range, and reports whether any position remains.
@@ -249,9 +249,9 @@ func (r *readOperation) needsProgress() bool {
 	return r.call.MaxResultBytes == 0 && unread.After == r.after
 }
 
-// hasRoom reports whether another round is worthwhile: the page is not nearly
+// hasPageCapacity reports whether another round is worthwhile: the page is not nearly
 // full, or less than half of it precedes the first partial scan.
-func (r *readOperation) hasRoom() bool {
+func (r *readOperation) hasPageCapacity() bool {
 	unread, usableBytes := &r.partial[0].request, 0
 	for _, event := range r.events {
 		if backwards := r.call.Request.Backwards; (backwards && event.Position > unread.Through) || (!backwards && event.Position <= unread.After) {
@@ -263,8 +263,8 @@ func (r *readOperation) hasRoom() bool {
 
 func getPageBytes(event protocol.StoredEvent) int { return max(len(event.Event), minEventBytes) }
 
-// truncate ends the page before the unread range (after, through].
-func (r *readOperation) truncate(after, through uint64) {
+// truncatePage ends the page before the unread range (after, through].
+func (r *readOperation) truncatePage(after, through uint64) {
 	if max(after, r.after) >= min(through, r.through) {
 		return
 	}
@@ -288,7 +288,7 @@ func (r *readOperation) handleScanResult(g *Gateway, s *scan, result *protocol.L
 		s.skipCovered(result)
 		r.partial = append(r.partial, partialScan{s, result.NextEventBytes})
 	}
-	r.advance(g)
+	r.advanceRead(g)
 }
 
 // mergeEvents sorts the events in read order, removes repetitions, and cuts
@@ -302,7 +302,7 @@ func (r *readOperation) mergeEvents() {
 	r.byteCount = 0
 	for index, event := range r.events {
 		if r.byteCount >= r.maxBytes || (index > 0 && uint64(index) == r.call.Request.Limit) {
-			r.truncate(event.Position-1, event.Position)
+			r.truncatePage(event.Position-1, event.Position)
 		}
 		if event.Position <= r.after || event.Position > r.through {
 			r.events = slices.Delete(r.events, index, len(r.events))
@@ -340,7 +340,7 @@ func sortDenseEvents(events []protocol.StoredEvent, first, last uint64) []protoc
 	return sorted
 }
 
-func (r *readOperation) finish(g *Gateway) {
+func (r *readOperation) finishRead(g *Gateway) {
 	r.mergeEvents()
 	request := r.call.Request
 	page := dcb.ReadPage{Head: r.head, Position: r.getUpperBound()}
@@ -362,18 +362,18 @@ func (r *readOperation) finish(g *Gateway) {
 	for index, stored := range r.events {
 		event, err := stored.Event.Decode()
 		if err != nil {
-			r.fail(g, dcb.Errorf(dcb.CodeUnavailable, "event at position %d: %v", stored.Position, err))
+			r.failOperation(g, dcb.Errorf(dcb.CodeUnavailable, "event at position %d: %v", stored.Position, err))
 			return
 		}
 		page.Events[index] = dcb.SequencedEvent{Event: event, Position: stored.Position, Timestamp: time.UnixMicro(stored.Timestamp).UTC()}
 	}
 	g.readQuota.recordSuccess(g.now - r.startedAt)
-	r.close(&g.readQuota)
+	r.closeOperation(&g.readQuota)
 	r.call.Done(page, nil)
 }
 
-func (r *readOperation) fail(g *Gateway, err *dcb.Error) {
-	r.close(&g.readQuota)
+func (r *readOperation) failOperation(g *Gateway, err *dcb.Error) {
+	r.closeOperation(&g.readQuota)
 	r.call.Done(dcb.ReadPage{}, err)
 }
 

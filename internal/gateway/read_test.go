@@ -97,7 +97,7 @@ func TestPagesConcatenateToModelRead(t *testing.T) {
 		var actual []uint64
 		for next := request; ; {
 			page, maxBytes := &outcome[dcb.ReadPage]{}, rapid.SampledFrom([]int{0, 0, 500, 700_000}).Draw(property, "maxBytes")
-			h.backend.SubmitReads([]backend.ReadCall{{Request: new(next), Done: page.record, MaxResultBytes: maxBytes}})
+			h.backend.SubmitReads([]backend.ReadCall{{Request: new(next), Done: page.recordResult, MaxResultBytes: maxBytes}})
 			h.gateway.Flush()
 			h.answerHeads(head)
 			for !page.done {

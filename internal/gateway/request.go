@@ -39,7 +39,7 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 			guard.Base = sumOwnEvents(&guard.Item, a.commit.Events)
 		}
 	}
-	a.route(hasher)
+	a.assignParticipants(hasher)
 	a.deliveries = a.inlineDeliveries[:0]
 	return a
 }
@@ -90,9 +90,9 @@ func getBound[T any](bound *T, unbounded T) T {
 	return *bound
 }
 
-// route computes the participants: first the partitions that store the record,
+// assignParticipants computes the participants: first the partitions that store the record,
 // then those that only guards refer to.
-func (a *appendOperation) route(hasher protocol.Hasher) {
+func (a *appendOperation) assignParticipants(hasher protocol.Hasher) {
 	var words [protocol.MaxPartitionCount / 64]uint64
 	partitions := make([]protocol.PartitionID, 0, 4)
 	add := func(partition protocol.PartitionID) {

@@ -56,7 +56,7 @@ func (g *Gateway) setScanTags(s *scan, tags []protocol.Fingerprint) {
 // tags are common, the rarest one is scanned without a bound.
 func (g *Gateway) tryNextTag(s *scan, postingCount uint64) {
 	tags := s.request.Item.Tags
-	g.lookups.frequencies.record(tags[0], postingCount)
+	g.lookups.frequencies.recordFrequency(tags[0], postingCount)
 	s.commonTagCount++
 	if s.commonTagCount < len(tags) {
 		g.setScanTags(s, slices.Concat(tags[1:], tags[:1]))

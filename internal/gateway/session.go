@@ -70,7 +70,7 @@ func (g *Gateway) handleLeaseGrant(from protocol.NodeID, grant *protocol.LeaseGr
 		lease: grant.Lease, serialOffset: g.appends.start - 1,
 		batches: ring[*commitBatch]{start: 1}, unsentNumber: 1, usedAt: g.now, sentAt: g.now,
 	}
-	g.visitAppends(g.schedule)
+	g.visitAppends(g.scheduleAppend)
 }
 
 // handleLeaseExpired restarts every unfinished append under the next lease. No
@@ -85,14 +85,14 @@ func (g *Gateway) handleLeaseExpired(expired *protocol.LeaseExpired) {
 		g.leavePrepareBatches(a)
 		if a.commitBatch != nil {
 			a.isUncertain = true
-			g.recheck(a)
+			g.recheckAppend(a)
 		}
 	})
 	g.session = session{}
 }
 
-// recheck takes back the commit request of a and repeats outdated checks.
-func (g *Gateway) recheck(a *appendOperation) {
+// recheckAppend takes back the commit request of a and repeats outdated checks.
+func (g *Gateway) recheckAppend(a *appendOperation) {
 	g.leaveCommitBatch(a)
 	a.commit.Guards = slices.Clone(a.commit.Guards)
 	g.startChecks(a)

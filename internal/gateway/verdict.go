@@ -68,11 +68,11 @@ func (g *Gateway) applyVerdict(a *appendOperation, verdict *protocol.Verdict) {
 // retryAppend submits a again. Acknowledgments that are still valid are kept.
 func (g *Gateway) retryAppend(a *appendOperation) {
 	g.env.Probe("gateway.append_retried")
-	a.skipsWrite = a.isDoomed()
+	a.skipsWrite = a.isRefusalCertain()
 	if _, isMissing := g.findMissingQuorum(a); isMissing {
 		a.prepareCount = 0
 	}
-	g.recheck(a)
+	g.recheckAppend(a)
 }
 
 func (g *Gateway) handleDependencyVerdict(a *appendOperation) {

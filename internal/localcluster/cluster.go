@@ -95,7 +95,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	}
 	cluster := &Cluster{config: config, network: newProxyNetwork()}
 	if err = cluster.startNodes(); err == nil {
-		err = cluster.form(ctx)
+		err = cluster.formCluster(ctx)
 	}
 	if err != nil {
 		cluster.Stop()
@@ -203,7 +203,7 @@ func (c *Cluster) Stop() {
 	var group sync.WaitGroup
 	for _, member := range c.members {
 		if member.process != nil {
-			group.Go(member.process.stop)
+			group.Go(member.process.stopCommand)
 		}
 	}
 	resources := c.resources

@@ -39,7 +39,7 @@ func (c *Cluster) startProcess(index int) error {
 	command := exec.Command(target.Command[0], target.Command[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newProcessAttributes()
 	child := &process{command: command, exited: make(chan struct{})}
-	if err := child.start(func(err error) { c.reportExit(index, err) }); err != nil {
+	if err := child.startCommand(func(err error) { c.reportExit(index, err) }); err != nil {
 		return fmt.Errorf("start node %d: %w", index, err)
 	}
 	target.process, target.PID = child, command.Process.Pid
@@ -55,7 +55,7 @@ func (c *Cluster) reportExit(index int, err error) {
 	}
 }
 
-func (p *process) start(onExit func(error)) error {
+func (p *process) startCommand(onExit func(error)) error {
 	started := make(chan error)
 	go func() {
 		// The parent death signal fires when the creating thread ends, so this
@@ -73,18 +73,18 @@ func (p *process) start(onExit func(error)) error {
 	return <-started
 }
 
-// stop and kill ignore signal errors, which mean that the process has ended.
-func (p *process) stop() {
+// stopCommand and kill ignore signal errors, which mean that the process has ended.
+func (p *process) stopCommand() {
 	_ = p.command.Process.Signal(syscall.SIGTERM)
 	_ = p.command.Process.Signal(syscall.SIGCONT)
 	select {
 	case <-p.exited:
 	case <-time.After(stopTimeout):
-		p.kill()
+		p.killCommand()
 	}
 }
 
-func (p *process) kill() {
+func (p *process) killCommand() {
 	_ = p.command.Process.Kill()
 	<-p.exited
 }
@@ -114,10 +114,10 @@ func (c *Cluster) IsRunning(index int) bool {
 }
 
 // KillNode sends SIGKILL and waits for the process to end.
-func (c *Cluster) KillNode(index int) error { return c.endNode(index, (*process).kill) }
+func (c *Cluster) KillNode(index int) error { return c.endNode(index, (*process).killCommand) }
 
 // StopNode shuts the node down gracefully and waits for the process to end.
-func (c *Cluster) StopNode(index int) error { return c.endNode(index, (*process).stop) }
+func (c *Cluster) StopNode(index int) error { return c.endNode(index, (*process).stopCommand) }
 
 // PauseNode freezes the node with SIGSTOP.
 func (c *Cluster) PauseNode(index int) error { return c.signalNode(index, syscall.SIGSTOP) }

@@ -71,7 +71,7 @@ func (c *Cluster) HealLinks() {
 	}
 }
 
-func (n *proxyNetwork) serve(listener net.Listener, targetAddress string) {
+func (n *proxyNetwork) serveListener(listener net.Listener, targetAddress string) {
 	for {
 		source, err := listener.Accept()
 		if err != nil {

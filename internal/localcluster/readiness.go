@@ -16,8 +16,8 @@ const (
 	logTailBytes = 4096
 )
 
-// form initializes a new cluster, and waits until it tolerates the loss of a node.
-func (c *Cluster) form(ctx context.Context) error {
+// formCluster initializes a new cluster, and waits until it tolerates the loss of a node.
+func (c *Cluster) formCluster(ctx context.Context) error {
 	indexes := make([]int, len(c.Nodes()))
 	for index := range indexes {
 		indexes[index] = index
@@ -29,7 +29,7 @@ func (c *Cluster) form(ctx context.Context) error {
 		return err
 	}
 	if !c.layout.Initialized {
-		if err := c.initialize(ctx); err != nil {
+		if err := c.initializeCluster(ctx); err != nil {
 			return err
 		}
 	}
@@ -39,7 +39,7 @@ func (c *Cluster) form(ctx context.Context) error {
 	return c.writeManifest()
 }
 
-func (c *Cluster) initialize(ctx context.Context) error {
+func (c *Cluster) initializeCluster(ctx context.Context) error {
 	request := admin.InitRequest{
 		NodeCount:      len(c.Nodes()),
 		PartitionCount: cmp.Or(c.config.PartitionCount, admin.DefaultPartitionCount),

@@ -80,7 +80,7 @@ func NewDefaultConfig() Config {
 	}
 }
 
-func (c *Config) validate() error {
+func (c *Config) validateSettings() error {
 	for _, seed := range c.Seeds {
 		if host, port, err := net.SplitHostPort(seed); err != nil || host == "" || port == "" {
 			return fmt.Errorf("join: %q is not a peer address of the form host:port", seed)

@@ -14,13 +14,13 @@ type listeners struct{ http, grpc, peer net.Listener }
 
 // openListeners binds the three ports and derives the node's advertised addresses.
 func (n *Node) openListeners() (err error) {
-	if n.listeners.http, err = n.listen("http-address", n.config.HTTPAddress); err != nil {
+	if n.listeners.http, err = n.openListener("http-address", n.config.HTTPAddress); err != nil {
 		return err
 	}
-	if n.listeners.grpc, err = n.listen("grpc-address", n.config.GRPCAddress); err != nil {
+	if n.listeners.grpc, err = n.openListener("grpc-address", n.config.GRPCAddress); err != nil {
 		return err
 	}
-	if n.listeners.peer, err = n.listen("peer-address", n.config.PeerAddress); err != nil {
+	if n.listeners.peer, err = n.openListener("peer-address", n.config.PeerAddress); err != nil {
 		return err
 	}
 	host, port, err := net.SplitHostPort(cmp.Or(n.config.AdvertiseAddress, n.config.PeerAddress))
@@ -39,9 +39,9 @@ func (n *Node) openListeners() (err error) {
 	return nil
 }
 
-// listen checks the resolved address before it binds, so that a refused
+// openListener checks the resolved address before it binds, so that a refused
 // configuration never opens a port beyond loopback.
-func (n *Node) listen(setting, address string) (net.Listener, error) {
+func (n *Node) openListener(setting, address string) (net.Listener, error) {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", setting, err)

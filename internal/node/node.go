@@ -52,7 +52,7 @@ type Node struct {
 // cluster. It never founds one.
 func Start(config Config) (*Node, error) {
 	roles, err := parseRoles(config.Roles)
-	if err := errors.Join(err, config.validate()); err != nil {
+	if err := errors.Join(err, config.validateSettings()); err != nil {
 		return nil, err
 	}
 	n := &Node{

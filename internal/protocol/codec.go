@@ -43,7 +43,7 @@ var codecPool = sync.Pool{New: func() any { return new(Codec) }}
 // Encode appends the encoding of value to buffer.
 func Encode(buffer []byte, value Codable) []byte {
 	codec := codecPool.Get().(*Codec)
-	defer codec.release()
+	defer codec.releaseCodec()
 	codec.output = buffer
 	value.Code(codec)
 	return codec.output
@@ -53,7 +53,7 @@ func Encode(buffer []byte, value Codable) []byte {
 // value alias data; strings are copies.
 func Decode(data []byte, value Codable) error {
 	codec := codecPool.Get().(*Codec)
-	defer codec.release()
+	defer codec.releaseCodec()
 	codec.decoding, codec.input = true, fieldReader{rest: data}
 	value.Code(codec)
 	if codec.input.failed || len(codec.input.rest) > 0 {
@@ -62,7 +62,7 @@ func Decode(data []byte, value Codable) error {
 	return nil
 }
 
-func (c *Codec) release() {
+func (c *Codec) releaseCodec() {
 	c.decoding, c.output, c.input = false, nil, fieldReader{}
 	c.previous, c.slabs, c.fingerprintsCleared = deltaBases{}, slabs{}, false
 	codecPool.Put(c)
@@ -74,7 +74,7 @@ func (c *Codec) IsDecoding() bool { return c.decoding }
 // Require makes Decode fail unless condition holds. Encode ignores it.
 func (c *Codec) Require(condition bool) {
 	if !condition {
-		c.input.fail()
+		c.input.markFailed()
 	}
 }
 

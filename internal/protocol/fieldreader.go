@@ -9,11 +9,11 @@ type fieldReader struct {
 	failed bool
 }
 
-func (r *fieldReader) fail() { r.rest, r.failed = nil, true }
+func (r *fieldReader) markFailed() { r.rest, r.failed = nil, true }
 
 func (r *fieldReader) readByte() byte {
 	if len(r.rest) == 0 {
-		r.fail()
+		r.markFailed()
 		return 0
 	}
 	value := r.rest[0]
@@ -23,7 +23,7 @@ func (r *fieldReader) readByte() byte {
 
 func (r *fieldReader) readFixed64() uint64 {
 	if len(r.rest) < 8 {
-		r.fail()
+		r.markFailed()
 		return 0
 	}
 	value := binary.LittleEndian.Uint64(r.rest)
@@ -34,7 +34,7 @@ func (r *fieldReader) readFixed64() uint64 {
 func (r *fieldReader) readUvarint() uint64 {
 	value, size := binary.Uvarint(r.rest)
 	if size <= 0 {
-		r.fail()
+		r.markFailed()
 		return 0
 	}
 	r.rest = r.rest[size:]
@@ -50,7 +50,7 @@ func (r *fieldReader) readVarint() int64 {
 func (r *fieldReader) readLength() int {
 	length := r.readUvarint()
 	if length > uint64(len(r.rest)) {
-		r.fail()
+		r.markFailed()
 		return 0
 	}
 	return int(length)

@@ -24,21 +24,21 @@ const (
 	domainDigest
 )
 
-func (h Hasher) hash(domain uint64, value []byte) Fingerprint {
+func (h Hasher) hashValue(domain uint64, value []byte) Fingerprint {
 	high, low := siphash.Hash128(h.Secret[0]+domain, h.Secret[1], value)
 	return Fingerprint{High: high, Low: low}
 }
 
 // HashTag returns the fingerprint of tag.
-func (h Hasher) HashTag(tag string) Fingerprint { return h.hash(domainTag, viewBytes(tag)) }
+func (h Hasher) HashTag(tag string) Fingerprint { return h.hashValue(domainTag, viewBytes(tag)) }
 
 // HashType returns the fingerprint of eventType.
 func (h Hasher) HashType(eventType string) Fingerprint {
-	return h.hash(domainType, viewBytes(eventType))
+	return h.hashValue(domainType, viewBytes(eventType))
 }
 
 // HashKey returns the fingerprint of an idempotency key.
-func (h Hasher) HashKey(key string) Fingerprint { return h.hash(domainKey, viewBytes(key)) }
+func (h Hasher) HashKey(key string) Fingerprint { return h.hashValue(domainKey, viewBytes(key)) }
 
 // GetPartition returns the partition of a tag or key. It depends on High
 // only, so Low stays uniform within a partition and suits hash tables.

@@ -115,7 +115,7 @@ func (r Record) Open() (RecordReader, error) {
 
 // ComputeDigest returns the keyed hash of all events of the record.
 func (r *RecordReader) ComputeDigest(hasher Hasher) uint64 {
-	return hasher.hash(domainDigest, r.events).Low
+	return hasher.hashValue(domainDigest, r.events).Low
 }
 
 // ReadEvent returns the next event and its byte offset in the record. It may

@@ -12,48 +12,48 @@ const WireVersion = 4
 // messageConstructors is indexed by kind, the first byte of an encoded
 // message. A kind is never renumbered or reused.
 var messageConstructors = [256]func() Codable{
-	1: construct[NotLeader],
-	2: construct[LeaseRequest],
-	3: construct[LeaseGrant],
-	4: construct[LeaseExpired],
-	5: construct[CommitBatch],
-	6: construct[VerdictBatch],
-	7: construct[HeadRequest],
-	8: construct[HeadReply],
+	1: newMessage[NotLeader],
+	2: newMessage[LeaseRequest],
+	3: newMessage[LeaseGrant],
+	4: newMessage[LeaseExpired],
+	5: newMessage[CommitBatch],
+	6: newMessage[VerdictBatch],
+	7: newMessage[HeadRequest],
+	8: newMessage[HeadReply],
 
-	16: construct[FeedRequest],
-	17: construct[FeedFrame],
-	18: construct[ProgressReport],
+	16: newMessage[FeedRequest],
+	17: newMessage[FeedFrame],
+	18: newMessage[ProgressReport],
 
-	32: construct[PrepareBatch],
-	33: construct[PrepareReply],
-	34: construct[LookupBatch],
-	35: construct[LookupReply],
+	32: newMessage[PrepareBatch],
+	33: newMessage[PrepareReply],
+	34: newMessage[LookupBatch],
+	35: newMessage[LookupReply],
 
-	48: construct[Register],
-	49: construct[Heartbeat],
-	50: construct[MapUpdate],
-	51: construct[Drain],
-	52: construct[Found],
-	53: construct[FoundReply],
-	54: construct[ClusterQuery],
-	55: construct[Discover],
-	56: construct[DiscoverReply],
+	48: newMessage[Register],
+	49: newMessage[Heartbeat],
+	50: newMessage[MapUpdate],
+	51: newMessage[Drain],
+	52: newMessage[Found],
+	53: newMessage[FoundReply],
+	54: newMessage[ClusterQuery],
+	55: newMessage[Discover],
+	56: newMessage[DiscoverReply],
 
 	// Kinds 64 to 79 are for messages between sequencers.
-	64: construct[RaftMessage],
-	65: construct[RecoveryRequest],
-	66: construct[RecoveryReply],
-	67: construct[SnapshotRequest],
-	68: construct[SnapshotChunk],
+	64: newMessage[RaftMessage],
+	65: newMessage[RecoveryRequest],
+	66: newMessage[RecoveryReply],
+	67: newMessage[SnapshotRequest],
+	68: newMessage[SnapshotChunk],
 
 	// Kinds 80 to 95 are for messages between replicas.
-	80: construct[FetchRequest],
-	81: construct[CopyRequest],
-	82: construct[TransferReply],
+	80: newMessage[FetchRequest],
+	81: newMessage[CopyRequest],
+	82: newMessage[TransferReply],
 }
 
-func construct[T any, P interface {
+func newMessage[T any, P interface {
 	*T
 	Codable
 }]() Codable {

@@ -127,8 +127,8 @@ func (a *Account) holdPage(events []dcb.SequencedEvent, reserved reservation) {
 
 func (a *Account) releaseReservation(reserved reservation) {
 	if reserved.isFull {
-		a.budget.fullPages.release()
-		a.fullPages.release()
+		a.budget.fullPages.releaseSlot()
+		a.fullPages.releaseSlot()
 	} else {
 		a.budget.smallBytes.Add(-int64(reserved.smallBytes))
 	}
@@ -140,7 +140,7 @@ func (a *Account) reserveFullPage(acquire func(slots) bool) bool {
 		return false
 	}
 	if !acquire(a.budget.fullPages) {
-		a.fullPages.release()
+		a.fullPages.releaseSlot()
 		return false
 	}
 	return true

@@ -102,4 +102,4 @@ func (s slots) tryAcquire() bool {
 	}
 }
 
-func (s slots) release() { <-s }
+func (s slots) releaseSlot() { <-s }

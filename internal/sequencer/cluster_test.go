@@ -68,7 +68,7 @@ func startCluster(t *testing.T, voterCount int, config Config) *testCluster {
 	c.initialMap, err = placement.NewInitialMap(testClusterID, protocol.Hasher{PartitionCount: testPartitionCount}, infos)
 	require.NoError(t, err)
 	for _, node := range c.nodes {
-		require.EqualValues(t, testClusterID, call[*protocol.FoundReply](c, node, &protocol.Found{Map: c.initialMap}).ClusterID)
+		require.EqualValues(t, testClusterID, callNode[*protocol.FoundReply](c, node, &protocol.Found{Map: c.initialMap}).ClusterID)
 	}
 	c.waitUntilConverged()
 	return c
@@ -202,8 +202,8 @@ func takeReplies[M any](c *testCluster) (matching []M) {
 	return matching
 }
 
-// call sends request to node and returns the first reply of type M.
-func call[M any](c *testCluster, node *testNode, request protocol.Message) M {
+// callNode sends request to node and returns the first reply of type M.
+func callNode[M any](c *testCluster, node *testNode, request protocol.Message) M {
 	c.t.Helper()
 	c.replies = nil
 	node.Step(clientAddress, request)
@@ -218,7 +218,7 @@ func call[M any](c *testCluster, node *testNode, request protocol.Message) M {
 func callLeader[M any](c *testCluster, request protocol.Message) M {
 	c.t.Helper()
 	leader, _ := c.waitForLeader()
-	return call[M](c, leader, request)
+	return callNode[M](c, leader, request)
 }
 
 func (c *testCluster) grantLease() protocol.LeaseID {
@@ -244,7 +244,7 @@ func (c *testCluster) commitEvents(count uint64) {
 		head := leader.state.head
 		batch := buildBatch(lease, number, head)
 		batch.MapVersion = leader.state.clusterMap.Version
-		require.Equal(c.t, []protocol.Verdict{{Position: head + 1}}, call[*protocol.VerdictBatch](c, leader, batch).Verdicts)
+		require.Equal(c.t, []protocol.Verdict{{Position: head + 1}}, callNode[*protocol.VerdictBatch](c, leader, batch).Verdicts)
 	}
 }
 

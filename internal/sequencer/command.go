@@ -85,8 +85,8 @@ func (l *commitList) readVarint() int64 {
 
 type verdictList []protocol.Verdict
 
-// advance raises w to other, and reports whether it moved.
-func (w *watermarks) advance(other watermarks) bool {
+// advanceWatermarks raises w to other, and reports whether it moved.
+func (w *watermarks) advanceWatermarks(other watermarks) bool {
 	previous := *w
 	*w = watermarks{max(w.sequence, other.sequence), max(w.batch, other.batch)}
 	return *w != previous

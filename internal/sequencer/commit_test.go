@@ -121,7 +121,7 @@ func TestSingleVoterServesHeadOnlyAfterItsFirstEntry(t *testing.T) {
 	require.Less(t, node.state.head, uint64(3), "the latest commit index is not synced")
 	c.waitUntil("Raft elects the node", func() bool { return node.member != nil && node.member.isRaftLeader() })
 
-	require.EqualValues(t, 3, call[*protocol.HeadReply](c, node, &protocol.HeadRequest{}).Head)
+	require.EqualValues(t, 3, callNode[*protocol.HeadReply](c, node, &protocol.HeadRequest{}).Head)
 	require.Positive(t, node.env.Probes["sequencer_request_deferred"])
 }
 
@@ -159,7 +159,7 @@ func TestIsolatedLeaderReleasesNoVerdictOrHead(t *testing.T) {
 	deposed.isolated = false
 	c.requireConvergedHead(2)
 	leader, _ := c.waitForLeader()
-	require.Equal(t, leader.id, call[*protocol.NotLeader](c, deposed, &protocol.HeadRequest{}).Leader)
+	require.Equal(t, leader.id, callNode[*protocol.NotLeader](c, deposed, &protocol.HeadRequest{}).Leader)
 }
 
 func TestProposedIncarnationVoidsOlderQuorums(t *testing.T) {

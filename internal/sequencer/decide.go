@@ -23,7 +23,7 @@ func (l *leader) handleCommitBatch(from protocol.Address, batch *protocol.Commit
 	_, isPending := tracked.pendingBatches[batch.Number]
 	switch {
 	case batch.Number == 0:
-		if !l.isOverloaded() && tracked.watermarks.advance(getWatermarks(batch)) {
+		if !l.isOverloaded() && tracked.watermarks.advanceWatermarks(getWatermarks(batch)) {
 			l.addBatch(decidedBatch{lease: batch.Lease, watermarks: tracked.watermarks})
 		}
 		l.sendVerdicts(from, &protocol.VerdictBatch{Lease: batch.Lease}, batch.MapVersion)
@@ -61,14 +61,14 @@ func (l *leader) resendVerdicts(to protocol.Address, batch *protocol.CommitBatch
 	// An earlier leader may have decided the batch. Its commits can still serve as dependencies.
 	for index := range min(len(verdicts), len(batch.Requests)) {
 		if verdicts[index].Code == protocol.VerdictCommitted {
-			l.leases[batch.Lease].committed.add(batch.Requests[index].Sequence)
+			l.leases[batch.Lease].committed.addSequence(batch.Requests[index].Sequence)
 		}
 	}
 	return true
 }
 
 func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch, tracked *leaderLease) {
-	tracked.watermarks.advance(getWatermarks(batch))
+	tracked.watermarks.advanceWatermarks(getWatermarks(batch))
 	verdicts := make(verdictList, len(batch.Requests))
 	commitsOffset, previousSequence := len(l.openCommits), uint64(0)
 	for index := range batch.Requests {
@@ -76,7 +76,7 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 		request := &batch.Requests[index]
 		verdicts[index] = l.decideRequest(request, tracked, batch.MapVersion)
 		if verdicts[index].Code == protocol.VerdictCommitted {
-			tracked.committed.add(request.Sequence)
+			tracked.committed.addSequence(request.Sequence)
 			if index < len(batch.Timestamps) && batch.Timestamps[index] != 0 {
 				l.openCommits = l.openCommits.appendTimestamp(batch.Timestamps[index])
 			}

@@ -20,14 +20,14 @@ func TestFeedPollWaitsForCommitOrTimeout(t *testing.T) {
 	lease := c.grantLease()
 	leader, followers := c.waitForLeader()
 	startTime := c.now
-	idle := call[*protocol.FeedFrame](c, followers[0], buildFeedRequest(0))
+	idle := callNode[*protocol.FeedFrame](c, followers[0], buildFeedRequest(0))
 	require.GreaterOrEqual(t, c.now-startTime, feedPollTimeout)
 	require.Equal(t, leader.id, idle.Leader)
 	require.Equal(t, []protocol.LeaseFence{{Lease: lease}}, idle.Fences.Leases)
 
 	leader.Step(clientAddress, buildBatch(lease, 1, 0))
 	startTime = c.now
-	frame := call[*protocol.FeedFrame](c, followers[0], buildFeedRequest(0))
+	frame := callNode[*protocol.FeedFrame](c, followers[0], buildFeedRequest(0))
 	require.Less(t, c.now-startTime, feedPollTimeout)
 	require.Len(t, frame.Partitions, 1)
 	require.Equal(t, protocol.AttemptID{Lease: lease, Sequence: 1}, frame.Partitions[0].Commits[0].Attempt)
@@ -58,7 +58,7 @@ func TestFeedIsTrimmedAtMajorityAndNamesTheGap(t *testing.T) {
 	require.Equal(t, 5, leader.Status().FeedCommitCount, "the third replica has trimDelay to poll")
 	c.runFor(2 * trimDelay)
 	for _, node := range c.nodes {
-		feed := call[*protocol.FeedFrame](c, node, buildFeedRequest(0)).Partitions[0]
+		feed := callNode[*protocol.FeedFrame](c, node, buildFeedRequest(0)).Partitions[0]
 		require.EqualValues(t, 3, feed.Trimmed)
 		require.Len(t, feed.Commits, 2)
 	}

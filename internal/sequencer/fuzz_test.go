@@ -32,7 +32,7 @@ func buildFuzzSnapshot(f *testing.F) raftlog.Snapshot {
 func requireUsableState(t *testing.T, s *state) {
 	var restored state
 	encoded := protocol.Encode(nil, s)
-	require.NoError(t, restored.restore(raftlog.Snapshot{Index: s.applied.Index, Data: encoded}))
+	require.NoError(t, restored.restoreSnapshot(raftlog.Snapshot{Index: s.applied.Index, Data: encoded}))
 	require.Equal(t, encoded, protocol.Encode(nil, &restored))
 	for _, feed := range s.buildFrame(&protocol.FeedRequest{Partitions: protocol.PartitionSet{^uint64(0)}, IncludeFences: true}, 1<<10).Partitions {
 		previous := feed.Trimmed
@@ -60,7 +60,7 @@ func FuzzApplyEntry(f *testing.F) {
 	f.Add(true, change)
 	f.Fuzz(func(t *testing.T, isVoterChange bool, data []byte) {
 		var s state
-		require.NoError(t, s.restore(snapshot))
+		require.NoError(t, s.restoreSnapshot(snapshot))
 		entry := &raftpb.Entry{Index: new(snapshot.Index + 1), Data: data}
 		if isVoterChange {
 			entry.Type = raftpb.EntryConfChange.Enum()
@@ -76,7 +76,7 @@ func FuzzRestoreSnapshot(f *testing.F) {
 	f.Add(snapshot.Data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var s state
-		if s.restore(raftlog.Snapshot{Index: snapshot.Index, Data: data}) == nil {
+		if s.restoreSnapshot(raftlog.Snapshot{Index: snapshot.Index, Data: data}) == nil {
 			requireUsableState(t, &s)
 		}
 	})

@@ -31,7 +31,7 @@ type sequenceSet []sequenceWord
 // sequenceWord holds sequences 64*number to 64*number+63.
 type sequenceWord struct{ number, bits uint64 }
 
-func (s *sequenceSet) add(sequence uint64) {
+func (s *sequenceSet) addSequence(sequence uint64) {
 	if *s == nil {
 		*s = make(sequenceSet, sequenceSetWords)
 	}

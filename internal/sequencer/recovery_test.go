@@ -40,7 +40,7 @@ func TestVoterWithOldDiskWaitsForHolderOfCommits(t *testing.T) {
 	require.Equal(t, PhaseVerifying, status.Phase)
 	require.False(t, status.Ready)
 	require.Contains(t, status.Problems[0].Description, holder.id)
-	call[*protocol.NotLeader](c, loser, buildFeedRequest(0))
+	callNode[*protocol.NotLeader](c, loser, buildFeedRequest(0))
 
 	c.startNode(holder, holder.fs)
 	c.requireConvergedHead(5)
@@ -98,7 +98,7 @@ func TestMemberRefusesSecondCluster(t *testing.T) {
 	second := *c.initialMap
 	second.ClusterID++
 	require.EqualValues(t, testClusterID, callLeader[*protocol.FoundReply](c, &protocol.Found{Map: &second}).ClusterID)
-	require.Zero(t, call[*protocol.FoundReply](c, c.addNode(), &protocol.ClusterQuery{}).ClusterID)
+	require.Zero(t, callNode[*protocol.FoundReply](c, c.addNode(), &protocol.ClusterQuery{}).ClusterID)
 }
 
 func TestEachVoterInTurnRecoversFromEmptyOrOldDisk(t *testing.T) {
@@ -112,7 +112,7 @@ func TestEachVoterInTurnRecoversFromEmptyOrOldDisk(t *testing.T) {
 			}
 		}
 		for _, node := range c.nodes {
-			require.Len(t, call[*protocol.FeedFrame](c, node, buildFeedRequest(0)).Partitions[0].Commits, 60)
+			require.Len(t, callNode[*protocol.FeedFrame](c, node, buildFeedRequest(0)).Partitions[0].Commits, 60)
 		}
 	}
 }

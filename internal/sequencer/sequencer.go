@@ -61,7 +61,7 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 	}
 	s := &Sequencer{env: env, config: config.applyDefaults(), log: log, state: &state{}}
 	s.baseElectionTimeout, s.fences = s.config.ElectionTimeout, newPeerFences(env, &s.roster)
-	if err := s.state.load(log); err != nil {
+	if err := s.state.loadLog(log); err != nil {
 		return nil, fmt.Errorf("load sequencer state from %s: %w", config.Directory, err)
 	}
 	if log.IsDamaged() {

@@ -73,14 +73,14 @@ func (m *member) compactIfDue() {
 		return
 	}
 	m.snapshotRequested = false
-	frozen := m.state.clone()
+	frozen := m.state.cloneState()
 	m.log.StartCompaction(frozen.applied, func() []byte { return protocol.Encode(make([]byte, 0, len(previous.Data)), frozen) })
 }
 
 func (m *member) installSnapshot(received *raftpb.Snapshot) error {
 	m.env.Probe("sequencer_snapshot_installed")
 	snapshot := raftlog.Snapshot{Index: received.GetMetadata().GetIndex(), Term: received.GetMetadata().GetTerm(), Data: received.GetData()}
-	if err := m.state.restore(snapshot); err != nil {
+	if err := m.state.restoreSnapshot(snapshot); err != nil {
 		return err
 	}
 	return m.log.InstallSnapshot(snapshot)

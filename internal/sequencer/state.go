@@ -50,13 +50,13 @@ func (l *lease) searchBatch(number uint64) (index int, found bool) {
 	return slices.BinarySearchFunc(l.batches, number, func(b recordedBatch, number uint64) int { return cmp.Compare(b.number, number) })
 }
 
-// load restores the snapshot of log and applies the entries known to be committed.
-func (s *state) load(log *raftlog.Log) error {
+// loadLog restores the snapshot of log and applies the entries known to be committed.
+func (s *state) loadLog(log *raftlog.Log) error {
 	snapshot, commitIndex := log.GetSnapshot(), log.GetHardState().Commit
 	if snapshot.Index == 0 {
 		return nil
 	}
-	if err := s.restore(snapshot); err != nil || commitIndex == snapshot.Index {
+	if err := s.restoreSnapshot(snapshot); err != nil || commitIndex == snapshot.Index {
 		return err
 	}
 	entries, err := log.Entries(snapshot.Index+1, commitIndex+1, math.MaxUint64)
@@ -71,7 +71,7 @@ func (s *state) load(log *raftlog.Log) error {
 	return nil
 }
 
-func (s *state) restore(snapshot raftlog.Snapshot) error {
+func (s *state) restoreSnapshot(snapshot raftlog.Snapshot) error {
 	*s = state{applied: raftlog.EntryID{Term: snapshot.Term, Index: snapshot.Index}}
 	if err := protocol.Decode(snapshot.Data, s); err != nil {
 		return fmt.Errorf("decode snapshot at index %d: %w", snapshot.Index, err)
@@ -137,7 +137,7 @@ func (s *state) applyBatch(batch *decidedBatch) error {
 		index, _ := holder.searchBatch(batch.number)
 		holder.batches = slices.Insert(holder.batches, index, batch.recordedBatch)
 	}
-	if holder.watermarks.advance(batch.watermarks) {
+	if holder.watermarks.advanceWatermarks(batch.watermarks) {
 		index, _ := holder.searchBatch(holder.watermarks.batch)
 		holder.batches = slices.Delete(holder.batches, 0, index)
 	}
@@ -191,9 +191,9 @@ func (s *state) buildConfState() *raftpb.ConfState {
 	return confState
 }
 
-// clone returns a copy that another goroutine may encode while s changes. It
+// cloneState returns a copy that another goroutine may encode while s changes. It
 // shares the stored commits and verdicts, which are immutable.
-func (s *state) clone() *state {
+func (s *state) cloneState() *state {
 	frozen := *s
 	frozen.leases, frozen.feeds = slices.Clone(s.leases), slices.Clone(s.feeds)
 	for index := range frozen.leases {

@@ -54,8 +54,8 @@ type outboundConnection struct {
 	awaitsKeepalive bool
 }
 
-func (l *link) run() {
-	defer l.disconnect()
+func (l *link) runSender() {
+	defer l.closeConnection()
 	idleTicker := time.NewTicker(idleTimeout)
 	defer idleTicker.Stop()
 	var pending []envelope
@@ -69,7 +69,7 @@ func (l *link) run() {
 			l.sendMessages(pending)
 			clear(pending)
 		case <-idleTicker.C:
-			if isIdle && l.unregister() {
+			if isIdle && l.unregisterLink() {
 				return
 			}
 			isIdle = true
@@ -98,7 +98,7 @@ func (l *link) swapQueue(sent []envelope) []envelope {
 	return queued
 }
 
-func (l *link) unregister() bool {
+func (l *link) unregisterLink() bool {
 	l.transport.mutex.Lock()
 	defer l.transport.mutex.Unlock()
 	if len(l.queue) > 0 {
@@ -116,7 +116,7 @@ func (l *link) sendMessages(pending []envelope) {
 		l.connection.setAwaitsKeepalive(true)
 		_ = l.connection.SetWriteDeadline(time.Now().Add(writeTimeout)) // Write reports a closed socket.
 		if _, err := l.connection.Write(l.buffer); err != nil {
-			l.disconnect()
+			l.closeConnection()
 			break
 		}
 		pending = pending[messageCount:]
@@ -134,18 +134,18 @@ func (l *link) ensureConnection() bool {
 	if l.connection != nil && l.connection.ctx.Err() == nil {
 		return true
 	}
-	if err := l.connect(); err != nil {
-		l.disconnect()
+	if err := l.openConnection(); err != nil {
+		l.closeConnection()
 		l.transport.config.Logger.Debug("cannot connect to peer", "peer", l.peer, "error", err)
 		l.redialDelay = min(max(2*l.redialDelay, minRedialDelay), maxRedialDelay)
-		l.transport.sleep(l.redialDelay)
+		l.transport.sleepUnlessClosed(l.redialDelay)
 		return false
 	}
 	l.redialDelay = 0
 	return true
 }
 
-func (l *link) connect() error {
+func (l *link) openConnection() error {
 	t := l.transport
 	host, _, err := net.SplitHostPort(string(l.peer))
 	if err != nil {
@@ -173,7 +173,7 @@ func (l *link) connect() error {
 	return nil
 }
 
-func (l *link) disconnect() {
+func (l *link) closeConnection() {
 	if l.connection != nil {
 		l.connection.cancel()
 		l.connection = nil

@@ -23,7 +23,7 @@ func (t *Transport) acceptConnections() {
 			continue
 		}
 		t.logWarning("cannot accept a peer connection", "", err)
-		if !t.sleep(maxRedialDelay) {
+		if !t.sleepUnlessClosed(maxRedialDelay) {
 			return
 		}
 	}
@@ -69,7 +69,7 @@ func (r notifyingReader) Read(buffer []byte) (int, error) {
 // TCP's own keepalive detects a sender that vanished.
 func (t *Transport) sendKeepalives(connection net.Conn, received <-chan struct{}) {
 	for range received {
-		if _, err := connection.Write([]byte{0}); err != nil || !t.sleep(keepaliveInterval) {
+		if _, err := connection.Write([]byte{0}); err != nil || !t.sleepUnlessClosed(keepaliveInterval) {
 			return
 		}
 	}

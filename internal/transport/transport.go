@@ -101,7 +101,7 @@ func (t *Transport) Send(from protocol.Actor, to protocol.Address, message proto
 		t.config.Deliver(protocol.Address{Node: to.Node, Actor: from}, to.Actor, message, size)
 		return
 	}
-	target := t.enqueue(linkKey{peer: to.Node, class: class}, envelope{from: from, to: to.Actor, message: message}, size)
+	target := t.enqueueEnvelope(linkKey{peer: to.Node, class: class}, envelope{from: from, to: to.Actor, message: message}, size)
 	if target == nil {
 		t.Statistics.DroppedMessages.Add(1)
 		return
@@ -112,8 +112,8 @@ func (t *Transport) Send(from protocol.Actor, to protocol.Address, message proto
 	}
 }
 
-// enqueue returns the link that took next, or nil if next was dropped.
-func (t *Transport) enqueue(key linkKey, next envelope, size int) *link {
+// enqueueEnvelope returns the link that took next, or nil if next was dropped.
+func (t *Transport) enqueueEnvelope(key linkKey, next envelope, size int) *link {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	target := t.links[key]
@@ -123,7 +123,7 @@ func (t *Transport) enqueue(key linkKey, next envelope, size int) *link {
 		}
 		target = &link{linkKey: key, transport: t, wakeup: make(chan struct{}, 1)}
 		t.links[key] = target
-		t.goroutines.Go(target.run)
+		t.goroutines.Go(target.runSender)
 	}
 	if target.queuedBytes >= maxQueuedBytes {
 		return nil
@@ -173,8 +173,8 @@ func (t *Transport) logWarning(message, peer string, err error) {
 	}
 }
 
-// sleep returns false if the transport was closed meanwhile.
-func (t *Transport) sleep(duration time.Duration) bool {
+// sleepUnlessClosed returns false if the transport was closed meanwhile.
+func (t *Transport) sleepUnlessClosed(duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
 		return true

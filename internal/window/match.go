@@ -19,7 +19,7 @@ type matches struct {
 	latestPosition uint64
 }
 
-func (m matches) merge(other matches) matches {
+func (m matches) mergeMatches(other matches) matches {
 	return matches{total: m.total.Add(other.total), latestPosition: max(m.latestPosition, other.latestPosition)}
 }
 
@@ -41,7 +41,7 @@ func (w *Window) matchItem(item *protocol.Item, after uint64) matches {
 	var result matches
 	for _, eventType := range item.Types {
 		if latest := w.postings.findLatest(eventType, from.postingIndex); latest != noPosting {
-			result = result.merge(w.postings.sumList(latest, from.postingIndex))
+			result = result.mergeMatches(w.postings.sumList(latest, from.postingIndex))
 		}
 	}
 	return result
@@ -50,7 +50,7 @@ func (w *Window) matchItem(item *protocol.Item, after uint64) matches {
 func (w *Window) sumTag(tag protocol.Fingerprint, types []protocol.Fingerprint, lowest uint64) matches {
 	var result matches
 	for _, latest := range w.postings.findTagLists(make([]uint64, 0, typicalTypeCount), tag, types, lowest) {
-		result = result.merge(w.postings.sumList(latest, lowest))
+		result = result.mergeMatches(w.postings.sumList(latest, lowest))
 	}
 	return result
 }
@@ -70,9 +70,9 @@ func (w *Window) intersectTags(item *protocol.Item, lowest uint64) matches {
 		for index != noPosting && w.scanCost <= maxScanCost {
 			entry := w.postings.getElement(index)
 			if w.hasAllTags(entry.position, item.Tags) {
-				result = result.merge(matches{total: protocol.NewTotal(entry.value), latestPosition: entry.position})
+				result = result.mergeMatches(matches{total: protocol.NewTotal(entry.value), latestPosition: entry.position})
 			}
-			index = entry.previous.follow(index, lowest)
+			index = entry.previous.followLink(index, lowest)
 		}
 	}
 	return result

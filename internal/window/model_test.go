@@ -27,7 +27,7 @@ type modelEvent struct {
 
 func (m *model) getHead() uint64 { return m.start + uint64(len(m.events)) }
 
-func (m *model) decide(request *protocol.CommitRequest, dependenciesCommitted bool) protocol.Verdict {
+func (m *model) decideRequest(request *protocol.CommitRequest, dependenciesCommitted bool) protocol.Verdict {
 	retry := protocol.Verdict{Code: protocol.VerdictRetry}
 	if request.KeyChecked < m.start {
 		return retry
@@ -161,7 +161,7 @@ func TestWindowAgreesWithModel(t *testing.T) {
 			w.Prefetch([]protocol.CommitRequest{*request}, 0)
 			verdict := w.Decide(request, dependenciesCommitted)
 			observedCodes[verdict.Code] = true
-			require.Equal(t, expected.decide(request, dependenciesCommitted), verdict)
+			require.Equal(t, expected.decideRequest(request, dependenciesCommitted), verdict)
 			require.Equal(t, expected.getHead(), w.Head())
 			// No event takes more than twice its budget of postings.
 			retainedCount := int(w.Head() - w.Start())

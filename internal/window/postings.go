@@ -16,9 +16,9 @@ func newLink(from, to uint64) link {
 	return link(from - to)
 }
 
-// follow returns the target of the link of posting from, or noPosting if there
+// followLink returns the target of the link of posting from, or noPosting if there
 // is none at or above lowest.
-func (l link) follow(from, lowest uint64) uint64 {
+func (l link) followLink(from, lowest uint64) uint64 {
 	if l == 0 || from-uint64(l) < lowest {
 		return noPosting
 	}
@@ -86,9 +86,9 @@ func (t *postingTable) extendList(entry *posting, index, latest uint64) {
 	entry.sumLow, entry.sumHigh, entry.count = total.QuantityLow, int32(total.QuantityHigh), uint32(total.Count)
 	entry.previous = newLink(index, latest)
 	entry.jump = entry.previous
-	if middle := parent.jump.follow(latest, t.start); middle != noPosting {
+	if middle := parent.jump.followLink(latest, t.start); middle != noPosting {
 		if ancestor := t.getElement(middle); ancestor.level == parent.level {
-			entry.jump, entry.level = newLink(index, ancestor.jump.follow(middle, t.start)), parent.level+1
+			entry.jump, entry.level = newLink(index, ancestor.jump.followLink(middle, t.start)), parent.level+1
 		}
 	}
 }
@@ -98,9 +98,9 @@ func (t *postingTable) sumList(index, lowest uint64) matches {
 	latest := t.getElement(index)
 	earliest := latest
 	for {
-		next := earliest.jump.follow(index, lowest)
+		next := earliest.jump.followLink(index, lowest)
 		if next == noPosting {
-			if next = earliest.previous.follow(index, lowest); next == noPosting {
+			if next = earliest.previous.followLink(index, lowest); next == noPosting {
 				break
 			}
 		}

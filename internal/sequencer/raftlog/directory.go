@@ -23,8 +23,8 @@ type directory struct {
 	path string
 }
 
-// create makes the directory, its entries and its ancestors durable.
-func (d directory) create() error {
+// createDirectory makes the directory, its entries and its ancestors durable.
+func (d directory) createDirectory() error {
 	if err := d.fs.MkdirAll(d.path, 0o750); err != nil {
 		return err
 	}

@@ -15,7 +15,7 @@ import (
 // No file changes before the first write.
 func Open(env machine.Environment, fs vfs.FS, path string) (*Log, error) {
 	l := &Log{MemoryStorage: raft.NewMemoryStorage(), env: env, directory: directory{fs, path}, needsRewrite: true}
-	for _, step := range []func() error{l.directory.create, l.loadSnapshot, l.loadEntries, l.verifyEnd} {
+	for _, step := range []func() error{l.directory.createDirectory, l.loadSnapshot, l.loadEntries, l.verifyEnd} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("open sequencer log in %s: %w", path, err)
 		}
