@@ -157,6 +157,9 @@ func (e *engine) advanceDecision(d *decision) {
 		e.loadReplayStates(d)
 	case d.refusal != nil:
 		e.confirmRefusal(d)
+	case !d.isOwned && e.isForwardable(d):
+		// Contention began during the read. An append from here would cut the owner's first chain.
+		e.routeDecision(d)
 	case !e.waitForGap(d):
 		e.executeDecision(d)
 	}

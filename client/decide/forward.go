@@ -73,9 +73,13 @@ func encodePayload(codec Codec[any], value any) ([]byte, bool) {
 	return data, err == nil && len(data) <= maxPayloadBytes
 }
 
+func (e *engine) isForwardable(d *decision) bool {
+	return !d.staysLocal && !e.options.DisableForwarding && e.isContended()
+}
+
 // forwardDecision sends d to the owner of its route item, or reports false.
 func (e *engine) forwardDecision(d *decision) bool {
-	if d.staysLocal || e.options.DisableForwarding || !e.isContended() {
+	if !e.isForwardable(d) {
 		return false
 	}
 	owner := e.group.home.findOwner(d.items[d.routeIndex].key)

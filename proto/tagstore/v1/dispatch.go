@@ -18,7 +18,7 @@ const (
 // GetFrameInterval returns the time between the frames of a busy session. A
 // frame costs far more than a command in it, so a large group sends less often.
 func GetFrameInterval(groupSize int) time.Duration {
-	const perMember, minimum, maximum = 60 * time.Microsecond, 2 * time.Millisecond, 5 * time.Millisecond
+	const perMember, minimum, maximum = 200 * time.Microsecond, time.Millisecond, 6 * time.Millisecond
 	return min(max(time.Duration(groupSize)*perMember, minimum), maximum)
 }
 
