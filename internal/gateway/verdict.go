@@ -103,12 +103,24 @@ func (g *Gateway) refuseLimit(a *appendOperation, verdict *protocol.Verdict) {
 	g.recordRefusal(a, int(verdict.GuardIndex), 0)
 	limitIndex := int(verdict.GuardIndex) - (len(a.commit.Guards) - len(a.call.Request.Limits))
 	total, fits := verdict.Total.Narrow()
-	err := dcb.Errorf(dcb.CodeLimitExceeded,
-		"limits[%d]: count %d and quantity %d would be out of bounds", limitIndex, total.Count, total.Quantity)
+	err := dcb.Errorf(dcb.CodeLimitExceeded, "limits[%d]: %s", limitIndex, describeViolatedBound(&a.call.Request.Limits[limitIndex], total))
 	if !fits {
 		total.Quantity = 0
 		err.Message = fmt.Sprintf("limits[%d]: the sum of quantities would overflow 64 bits", limitIndex)
 	}
 	err.LimitIndex, err.Total = limitIndex, total
 	g.finishAppend(a, dcb.AppendResult{}, err)
+}
+
+// describeViolatedBound names the first bound of limit that total violates.
+func describeViolatedBound(limit *dcb.Limit, total dcb.Total) string {
+	switch {
+	case limit.MaxCount != nil && total.Count > *limit.MaxCount:
+		return fmt.Sprintf("the count would be %d, above maxCount %d", total.Count, *limit.MaxCount)
+	case limit.MaxQuantity != nil && total.Quantity > *limit.MaxQuantity:
+		return fmt.Sprintf("the quantity would be %d, above maxQuantity %d", total.Quantity, *limit.MaxQuantity)
+	case limit.MinQuantity != nil && total.Quantity < *limit.MinQuantity:
+		return fmt.Sprintf("the quantity would be %d, below minQuantity %d", total.Quantity, *limit.MinQuantity)
+	}
+	return "the total would be out of bounds"
 }
