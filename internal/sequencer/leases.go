@@ -6,12 +6,8 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
-const (
-	// maxLeases bounds the live leases. Further requests are dropped.
-	maxLeases = 1 << 16
-	// sequenceSetWords lets a lease remember its latest 262,144 sequences.
-	sequenceSetWords = 1 << 12
-)
+// maxLeases bounds the live leases. Further requests are dropped.
+const maxLeases = 1 << 16
 
 // leaderLease is the leader's speculative view of a lease whose expiry it has not proposed.
 type leaderLease struct {
@@ -22,36 +18,6 @@ type leaderLease struct {
 	// pendingBatches holds the MapVersion of each batch that is decided but not applied.
 	pendingBatches map[uint64]uint64
 	committed      sequenceSet
-}
-
-// sequenceSet is a bitmap of recent sequences. It forgets old ones, but never
-// contains a sequence that was not added.
-type sequenceSet []sequenceWord
-
-// sequenceWord holds sequences 64*number to 64*number+63.
-type sequenceWord struct{ number, bits uint64 }
-
-func (s *sequenceSet) addSequence(sequence uint64) {
-	if *s == nil {
-		*s = make(sequenceSet, sequenceSetWords)
-	}
-	word := &(*s)[sequence/64%sequenceSetWords]
-	if word.number != sequence/64 {
-		*word = sequenceWord{number: sequence / 64}
-	}
-	word.bits |= 1 << (sequence % 64)
-}
-
-func (s sequenceSet) containsAll(sequences []uint64) bool {
-	for _, sequence := range sequences {
-		if s == nil {
-			return false
-		}
-		if word := s[sequence/64%sequenceSetWords]; word.number != sequence/64 || word.bits&(1<<(sequence%64)) == 0 {
-			return false
-		}
-	}
-	return true
 }
 
 func (l *leader) trackLease(granted *lease) {
