@@ -8,10 +8,12 @@ import (
 )
 
 const (
-	// tagFilterWordCount makes the filter 16 MiB.
-	tagFilterWordCount = 1 << 21
+	// The filter grows from 32 KiB to 16 MiB, whenever it has one tag per word.
+	minFilterWordCount = 1 << 12
+	maxFilterWordCount = 1 << 21
+	filterGrowthFactor = 8
 	// The filter is emptied at maxFilterTagCount tags, where about a sixth of its answers are false positives.
-	maxFilterTagCount = 16 * tagFilterWordCount
+	maxFilterTagCount = 16 * maxFilterWordCount
 )
 
 // tagFilter is a Bloom filter of the tags on the events of route entries. An
@@ -38,7 +40,7 @@ func (f *tagFilter) trackRoute(route *entry, items []Item) {
 		return
 	}
 	if f.words == nil || f.tagCount >= maxFilterTagCount {
-		*f = tagFilter{seed: maphash.MakeSeed(), words: make([]uint64, tagFilterWordCount), generation: f.generation + 1}
+		*f = tagFilter{seed: maphash.MakeSeed(), words: make([]uint64, minFilterWordCount), generation: f.generation + 1}
 	}
 	route.filterGeneration = f.generation
 }
@@ -50,13 +52,17 @@ func (f *tagFilter) isTracking(route *entry) bool {
 // locateTag returns four bits of one word, so that a tag costs one cache miss.
 func (f *tagFilter) locateTag(route *entry, tag string) (word *uint64, mask uint64) {
 	hash := maphash.String(f.seed, tag) ^ route.key
-	return &f.words[hash%tagFilterWordCount], 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63) | 1<<(hash>>40&63)
+	return &f.words[hash&uint64(len(f.words)-1)], 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63) | 1<<(hash>>40&63)
 }
 
 // addEvent must be called for every event, committed or tentative, that is folded into item.
 func (f *tagFilter) addEvent(item *entry, event *dcb.Event) {
 	if !f.isTracking(item) {
 		return
+	}
+	if f.tagCount >= len(f.words) && len(f.words) < maxFilterWordCount {
+		// A tag's new word is a copy of its old one.
+		f.words = slices.Repeat(f.words, filterGrowthFactor)
 	}
 	for _, tag := range event.Tags {
 		if slices.Contains(item.tags, tag) {

@@ -24,10 +24,11 @@ import (
 // collections. The merging process keeps gigabytes that have no pointers, so
 // frequent collections cost it little.
 const (
-	workerGCPercent    = 100
-	workerBallastBytes = 48 << 20
-	mergerGCPercent    = 25
-	mergerBallastBytes = 512 << 20
+	workerGCPercent         = 100
+	workerBallastBytes      = 48 << 20
+	totalWorkerBallastBytes = 768 << 20
+	mergerGCPercent         = 25
+	mergerBallastBytes      = 512 << 20
 )
 
 // tuneGC sets the GC percentage, unless GOGC is set, and allocates a
@@ -65,7 +66,8 @@ func RunWorker(ctx context.Context, config WorkerConfig, input io.Reader, output
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(task.ThreadCount)
 	}
-	defer tuneGC(workerGCPercent, workerBallastBytes)()
+	// Many workers each allocate less, and first touches of their heaps would add up.
+	defer tuneGC(workerGCPercent, min(workerBallastBytes, totalWorkerBallastBytes/task.Parameters.ProcessCount))()
 	config.Client.Endpoints = rotateEndpoints(task.Endpoints, int(task.Worker))
 	connection, err := client.Connect(ctx, config.Client)
 	if err != nil {
