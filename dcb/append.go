@@ -10,6 +10,7 @@ type AppendRequest struct {
 	// KeyCreatedAfter is an optional position that the caller had seen before it
 	// generated IdempotencyKey, and must not be raised for a resend. The key is
 	// searched for only after it, so a recent one saves a partition lookup.
+	// A position beyond the head is refused with CodeInvalidArgument.
 	KeyCreatedAfter uint64
 	// ReturnMissedEvents asks that a conflict error carry Error.Missed.
 	ReturnMissedEvents bool

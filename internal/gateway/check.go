@@ -22,7 +22,6 @@ func (g *Gateway) getRecentPosition() uint64 {
 // from earlier results, so it also serves a recheck.
 func (g *Gateway) startChecks(a *appendOperation) {
 	recent := g.getRecentPosition()
-	a.commit.KeyChecked = max(a.commit.KeyChecked, min(a.call.Request.KeyCreatedAfter, g.head))
 	if a.hasGeneratedKey && !a.isUncertain {
 		a.commit.KeyChecked = g.head
 	} else if a.commit.KeyChecked < recent {

@@ -30,6 +30,10 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 		Events: summarizeEvents(&names, request.Events),
 		Guards: buildGuards(&names, request),
 	}
+	if !a.hasGeneratedKey {
+		// It may exceed the head that this gateway knows. The sequencer validates it.
+		a.commit.KeyChecked = request.KeyCreatedAfter
+	}
 	a.weight = operationBytes + 2*int64(len(a.record))
 	for index := range a.commit.Guards {
 		guard := &a.commit.Guards[index]

@@ -58,11 +58,18 @@ func (g *Gateway) applyVerdict(a *appendOperation, verdict *protocol.Verdict) {
 			g.refuseConflict(a, int(verdict.GuardIndex), verdict.Position)
 		}
 	case protocol.VerdictBeyondHead:
-		g.finishAppend(a, dcb.AppendResult{}, newBeyondHeadError("after", a.commit.Guards[verdict.GuardIndex].Checked, verdict.Position))
+		g.finishAppend(a, dcb.AppendResult{}, a.explainBeyondHead(verdict))
 	default:
 		// The watermark never passes an unfinished append, so none is fenced.
 		g.env.Fail(fmt.Errorf("unexpected verdict code %d for an unfinished append", verdict.Code))
 	}
+}
+
+func (a *appendOperation) explainBeyondHead(verdict *protocol.Verdict) error {
+	if a.commit.KeyChecked > verdict.Position {
+		return newBeyondHeadError("keyCreatedAfter", a.commit.KeyChecked, verdict.Position)
+	}
+	return newBeyondHeadError("after", a.commit.Guards[verdict.GuardIndex].Checked, verdict.Position)
 }
 
 // retryAppend submits a again. Acknowledgments that are still valid are kept.

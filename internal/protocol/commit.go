@@ -115,7 +115,7 @@ const (
 	// VerdictGuardFailed: guard GuardIndex is out of bounds with Total. Position
 	// is the latest match after Guard.Checked, or 0 if there is none.
 	VerdictGuardFailed
-	// VerdictBeyondHead: Checked of guard GuardIndex exceeds the head, Position.
+	// VerdictBeyondHead: KeyChecked, or else Checked of guard GuardIndex, exceeds the head, Position.
 	VerdictBeyondHead
 )
 

@@ -41,6 +41,9 @@ func (m *model) decideRequest(request *protocol.CommitRequest, dependenciesCommi
 			return verdict
 		}
 	}
+	if request.KeyChecked > m.getHead() {
+		return protocol.Verdict{Code: protocol.VerdictBeyondHead, Position: m.getHead()}
+	}
 	if !dependenciesCommitted {
 		return protocol.Verdict{Code: protocol.VerdictDependencyFailed}
 	}

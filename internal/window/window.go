@@ -78,6 +78,10 @@ func (w *Window) Decide(request *protocol.CommitRequest, dependenciesCommitted b
 		}
 		return protocol.Verdict{Code: protocol.VerdictDuplicate, Position: original.position}
 	}
+	// A key that committed at or before KeyChecked would be hidden from its resends.
+	if request.KeyChecked > w.Head() {
+		return protocol.Verdict{Code: protocol.VerdictBeyondHead, Position: w.Head()}
+	}
 	if !dependenciesCommitted {
 		return protocol.Verdict{Code: protocol.VerdictDependencyFailed}
 	}
