@@ -284,9 +284,10 @@ func (e *engine) sweepDecisions() {
 	e.dropAbandonedDecisions(e.decisions[e.sweepIndex:min(e.sweepIndex+maxSweepCount, len(e.decisions))])
 }
 
-// dropAbandonedDecisions takes a part of e.decisions, which changes only at and after a finished one.
+// dropAbandonedDecisions takes a part of e.decisions, and iterates over a copy:
+// dropping one decision releases its turns, which can finish any other.
 func (e *engine) dropAbandonedDecisions(decisions []*decision) {
-	for _, d := range slices.Backward(decisions) {
+	for _, d := range slices.Backward(slices.Clone(decisions)) {
 		if err := e.checkAbandoned(d); err != nil {
 			e.failDecision(d, err)
 		}
