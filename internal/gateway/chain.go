@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"maps"
+	"math/bits"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -10,6 +11,8 @@ import (
 const (
 	maxChainCount    = 1 << 14
 	chainIdleTimeout = 10 * time.Second
+	// maxChainSlotCount bounds the members that all chains remember, at 16 bytes each.
+	maxChainSlotCount = 1 << 22
 	// maxChainGap bounds the skipped indexes that are recorded as failed. After
 	// a larger gap the chain forgets all earlier members.
 	maxChainGap = 1024
@@ -47,8 +50,7 @@ func (g *Gateway) joinChain(a *appendOperation) bool {
 			a.failOperation(g, newOverloadedError("the gateway tracks %d chains", maxChainCount))
 			return false
 		}
-		c = &chain{members: ring[chainMember]{start: link.Index}}
-		g.chains[link.ID] = c
+		c = g.createChain(link)
 	}
 	c.usedAt = g.now
 	for _, index := range link.DependsOn {
@@ -58,17 +60,36 @@ func (g *Gateway) joinChain(a *appendOperation) bool {
 			a.hasFailedDependency, a.skipsWrite = true, true
 		}
 	}
-	c.addMember(link.Index, a)
+	c.addMember(link.Index, a, g.getChainCapacity())
 	return true
 }
 
-func (c *chain) addMember(index uint64, a *appendOperation) {
+// getChainCapacity returns each chain's share of maxChainSlotCount, a power of 2.
+func (g *Gateway) getChainCapacity() uint64 {
+	return min(dcb.MaxChainDistance, uint64(maxChainSlotCount)>>bits.Len(uint(max(len(g.chains), 1)-1)))
+}
+
+func (g *Gateway) createChain(link *dcb.ChainLink) *chain {
+	previousCapacity := g.getChainCapacity()
+	created := &chain{members: ring[chainMember]{start: link.Index}}
+	g.chains[link.ID] = created
+	if capacity := g.getChainCapacity(); capacity < previousCapacity {
+		for _, c := range g.chains {
+			if uint64(len(c.members.slots)) > capacity {
+				c.members.resize(capacity)
+			}
+		}
+	}
+	return created
+}
+
+func (c *chain) addMember(index uint64, a *appendOperation, capacity uint64) {
 	if end := c.members.getEnd(); index >= end {
 		if index-end > maxChainGap {
 			c.members = ring[chainMember]{start: index}
 		}
 		for c.members.find(index) == nil {
-			if c.members.length == dcb.MaxChainDistance {
+			if c.members.length == capacity {
 				c.members.pop()
 			}
 			c.members.push(chainMember{})

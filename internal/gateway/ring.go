@@ -33,15 +33,21 @@ func (r *ring[T]) get(index uint64) (value T) {
 func (r *ring[T]) push(value T) uint64 {
 	end := r.getEnd()
 	if r.length == uint64(len(r.slots)) {
-		slots := make([]T, max(4, 2*len(r.slots)))
-		for index := r.start; index != end; index++ {
-			slots[index&uint64(len(slots)-1)] = *r.find(index)
-		}
-		r.slots = slots
+		r.resize(max(4, 2*r.length))
 	}
 	r.length++
 	*r.find(end) = value
 	return end
+}
+
+// resize sets the capacity, a power of 2, and drops the oldest elements that exceed it.
+func (r *ring[T]) resize(capacity uint64) {
+	end, length := r.getEnd(), min(r.length, capacity)
+	slots := make([]T, capacity)
+	for index := end - length; index != end; index++ {
+		slots[index&(capacity-1)] = *r.find(index)
+	}
+	r.slots, r.start, r.length = slots, end-length, length
 }
 
 // pop removes the first element, which must exist.
