@@ -76,7 +76,7 @@ func NewController(env machine.Environment, config ControllerConfig, m *protocol
 	c := &Controller{
 		env: env, config: config, clusterMap: m,
 		publisher:      NewPublisher(env),
-		planner:        movePlanner{progress: progressTable{}, targets: make([]catchUpTarget, len(m.Partitions))},
+		planner:        newMovePlanner(m),
 		liveness:       map[protocol.NodeID]liveness{},
 		registrations:  map[protocol.NodeID]protocol.Register{},
 		drains:         map[protocol.NodeID]bool{},
@@ -105,7 +105,7 @@ func (c *Controller) Step(from protocol.Address, message protocol.Message) {
 			c.queueRegistration(&message.Registrations[index])
 		}
 		for _, progress := range message.Progress {
-			c.planner.progress.recordReport(c.clusterMap, progress.Node, &progress.Report)
+			c.planner.observeProgress(c.clusterMap, &progress, c.env.Now())
 		}
 		c.publisher.AnswerHeartbeat(from.Node, message.MapVersion)
 	case *protocol.Drain:

@@ -24,6 +24,8 @@ type fixture struct {
 	changes    []protocol.MapChange
 	// stopped nodes send nothing; stalled nodes report position 0.
 	stopped, stalled map[protocol.NodeID]bool
+	// fullNode reports a full disk.
+	fullNode protocol.NodeID
 }
 
 func newFixture(t require.TestingT, m *protocol.ClusterMap) *fixture {
@@ -62,7 +64,7 @@ func (f *fixture) applyChange(change protocol.MapChange) {
 }
 
 func (f *fixture) reportProgress(node protocol.Node, durable uint64) {
-	report := &protocol.ProgressReport{Incarnation: node.Incarnation}
+	report := &protocol.ProgressReport{Incarnation: node.Incarnation, MapVersion: f.clusterMap.Version, DiskFull: node.ID == f.fullNode}
 	for index, partition := range f.clusterMap.Partitions {
 		if partition.Learner == node.ID || slices.Contains(partition.Replicas, node.ID) {
 			report.Partitions = append(report.Partitions, protocol.PartitionProgress{Partition: protocol.PartitionID(index), Durable: durable})
@@ -171,6 +173,44 @@ func TestEachStepOfAMoveWaitsForDurableProgress(t *testing.T) {
 	require.Nil(t, f.clusterMap.FindNode(source))
 }
 
+func TestReportFromBeforeAReleaseDoesNotSwapTheNodeIn(t *testing.T) {
+	f := newFixture(t, newTestMap(t, 1, 4, 4, 1))
+	released := f.clusterMap.Nodes[3]
+	// The report dates from when the node still hosted the partition, and the head has not moved since.
+	outdated := protocol.NodeProgress{Node: released.ID, Report: protocol.ProgressReport{
+		Incarnation: released.Incarnation, MapVersion: f.clusterMap.Version, Partitions: []protocol.PartitionProgress{{Durable: 100}},
+	}}
+	planMoves := func() {
+		f.env.Time += planInterval
+		for _, change := range f.controller.Flush(f.clusterMap) {
+			f.applyChange(change)
+		}
+	}
+	f.reportProgress(f.clusterMap.Nodes[1], 100)
+	f.controller.Step(protocol.Address{}, &protocol.Drain{Node: getNodeID(0)})
+	for range 4 {
+		f.controller.Step(protocol.Address{Node: "relay"}, &protocol.Heartbeat{Progress: []protocol.NodeProgress{outdated}})
+		planMoves()
+	}
+	require.Equal(t, released.ID, f.clusterMap.Partitions[0].Learner)
+
+	f.reportProgress(released, 100)
+	planMoves()
+	require.Contains(t, f.clusterMap.Partitions[0].Replicas, released.ID)
+}
+
+func TestLearnerWithAFullDiskIsReplaced(t *testing.T) {
+	f := newFixture(t, newTestMap(t, 1, 5, 5, 1))
+	learner := getNodeID(3)
+	f.fullNode, f.stalled[learner], f.stopped[getNodeID(0)] = learner, true, true
+	f.runFor(2 * testDeadTimeout)
+	require.Equal(t, []protocol.NodeID{getNodeID(1), getNodeID(2), getNodeID(4)}, f.clusterMap.Partitions[0].Replicas)
+
+	f.fullNode, f.stalled[learner], f.stopped[getNodeID(1)] = "", false, true
+	f.runFor(time.Minute)
+	require.Equal(t, []protocol.NodeID{getNodeID(2), getNodeID(4), learner}, f.clusterMap.Partitions[0].Replicas)
+}
+
 func TestPartitionWithoutARunningReplicaKeepsItsReplicas(t *testing.T) {
 	f := newFixture(t, newTestMap(t, 1, 6, 6, 1))
 	replicas := f.clusterMap.Partitions[0].Replicas
@@ -209,8 +249,13 @@ func TestOutgoingReplicaKeepsTheSecondCopyWhileItsSuccessorIsDead(t *testing.T) 
 }
 
 // drainDeadSuccessors is the operator's statement that those nodes are lost.
+// A partition with a quorum must recover without it.
 func (f *fixture) drainDeadSuccessors() {
 	for _, partition := range f.clusterMap.Partitions {
+		running := slices.DeleteFunc(slices.Clone(partition.Replicas), func(id protocol.NodeID) bool { return f.stopped[id] })
+		if len(running) > len(partition.Replicas)/2 {
+			continue
+		}
 		if successor := partition.Replicas[len(partition.Replicas)-1]; partition.Outgoing != "" && f.clusterMap.FindNode(successor).Dead {
 			f.controller.Step(protocol.Address{}, &protocol.Drain{Node: successor})
 		}

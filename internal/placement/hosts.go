@@ -7,6 +7,11 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
+const (
+	minHostLimit       = 48
+	minReplicasPerHost = 4
+)
+
 // host is a node with its storage load.
 type host struct {
 	node   *protocol.Node
@@ -20,28 +25,44 @@ type host struct {
 	isReserved bool
 }
 
-func (h *host) addReplicas(count int) {
-	h.replicaCount += count
-	*h.machineReplicaCount += count
-}
-
-func (h *host) getLoad() int {
-	if h.isReserved {
-		return h.replicaCount + 2*protocol.MaxPartitionCount
-	}
-	return h.replicaCount
-}
-
 // hostTable chooses nodes for replicas.
 type hostTable struct {
 	byID map[protocol.NodeID]*host
 	// eligible can take replicas, and is sorted by ID.
 	eligible     []*host
 	learnerCount int
+	// vacancyCount is the number of further nodes that may take replicas.
+	vacancyCount int
+}
+
+func (t *hostTable) addReplicas(h *host, count int) {
+	if !h.node.Dead {
+		t.vacancyCount += min(h.replicaCount, 1) - min(h.replicaCount+count, 1)
+	}
+	h.replicaCount += count
+	*h.machineReplicaCount += count
+}
+
+// getLoad ranks the nodes that should hold no replicas after all others.
+func (t *hostTable) getLoad(h *host) int {
+	switch {
+	case h.isReserved:
+		return h.replicaCount + 2*protocol.MaxPartitionCount
+	case h.replicaCount == 0 && t.vacancyCount <= 0:
+		return protocol.MaxPartitionCount
+	default:
+		return h.replicaCount
+	}
+}
+
+// getMaxHostCount bounds the nodes that hold replicas. A gateway sends a frame
+// to each of them per round, so further ones would only shrink its batches.
+func getMaxHostCount(m *protocol.ClusterMap) int {
+	return max(minHostLimit, len(m.Partitions)*ReplicaCount/minReplicasPerHost)
 }
 
 func newHostTable(m *protocol.ClusterMap) *hostTable {
-	table := &hostTable{byID: make(map[protocol.NodeID]*host, len(m.Nodes))}
+	table := &hostTable{byID: make(map[protocol.NodeID]*host, len(m.Nodes)), vacancyCount: getMaxHostCount(m)}
 	reserved, machineReplicaCounts := findMachinesWithoutStorage(m), map[failureDomain]*int{}
 	for index := range m.Nodes {
 		node := &m.Nodes[index]
@@ -58,7 +79,7 @@ func newHostTable(m *protocol.ClusterMap) *hostTable {
 	for index := range m.Partitions {
 		partition := &m.Partitions[index]
 		for _, id := range partition.Replicas {
-			table.byID[id].addReplicas(1)
+			table.addReplicas(table.byID[id], 1)
 		}
 		if partition.Learner != "" {
 			table.countMove(partition.Source, table.byID[partition.Learner])
@@ -69,9 +90,9 @@ func newHostTable(m *protocol.ClusterMap) *hostTable {
 
 func (t *hostTable) countMove(source protocol.NodeID, learner *host) {
 	if source != "" {
-		t.byID[source].addReplicas(-1)
+		t.addReplicas(t.byID[source], -1)
 	}
-	learner.addReplicas(1)
+	t.addReplicas(learner, 1)
 	learner.learnerCount++
 	t.learnerCount++
 }
@@ -96,7 +117,7 @@ func (t *hostTable) chooseTarget(replicas []protocol.NodeID, source protocol.Nod
 	for _, candidate := range t.eligible {
 		overlap := candidate.domain.measureOverlap(remaining)
 		isBetter := best == nil ||
-			cmp.Or(overlap-bestOverlap, candidate.getLoad()-best.getLoad(), *candidate.machineReplicaCount-*best.machineReplicaCount) < 0
+			cmp.Or(overlap-bestOverlap, t.getLoad(candidate)-t.getLoad(best), *candidate.machineReplicaCount-*best.machineReplicaCount) < 0
 		if isBetter && !slices.Contains(replicas, candidate.node.ID) {
 			best, bestOverlap = candidate, overlap
 		}
@@ -130,7 +151,7 @@ func (t *hostTable) chooseRebalance(replicas []protocol.NodeID) (source protocol
 			return "", nil
 		}
 		overlapGain := current.domain.measureOverlap(t.getDomains(replicas, id)) - overlap
-		loadGain := current.getLoad() - candidate.getLoad()
+		loadGain := t.getLoad(current) - t.getLoad(candidate)
 		if overlapGain > bestOverlapGain || overlapGain == bestOverlapGain && loadGain > bestLoadGain {
 			source, target, bestOverlapGain, bestLoadGain = id, candidate, overlapGain, loadGain
 		}

@@ -49,7 +49,7 @@ func NewInitialMap(clusterID uint64, hasher protocol.Hasher, nodes []protocol.No
 		partition := &m.Partitions[index]
 		for range min(ReplicaCount, len(hosts.eligible)) {
 			target, _ := hosts.chooseTarget(partition.Replicas, "")
-			target.addReplicas(1)
+			hosts.addReplicas(target, 1)
 			partition.Replicas = append(partition.Replicas, target.node.ID)
 		}
 	}

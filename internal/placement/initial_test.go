@@ -79,7 +79,7 @@ func measureImbalance(m *protocol.ClusterMap) int {
 		}
 	}
 	sorted := slices.Sorted(maps.Values(loads))
-	return sorted[len(sorted)-1] - sorted[0]
+	return sorted[len(sorted)-1] - sorted[max(0, len(sorted)-getMaxHostCount(m))]
 }
 
 func TestInitialMap(t *testing.T) {
@@ -92,6 +92,8 @@ func TestInitialMap(t *testing.T) {
 		{64, 12, 1, 1, 3, 4},
 		{64, 12, 6, 3, 5, 4},
 		{1024, 3003, 1001, 3, 5, 1000},
+		// Machines and zones differ in size here, so no replica set recurs.
+		{1024, 3000, 999, 3, 5, 1024},
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			m := newTestMap(t, test.partitionCount, test.nodeCount, test.machineCount, test.zoneCount)
@@ -105,6 +107,10 @@ func TestInitialMap(t *testing.T) {
 				distinct := slices.Compact(slices.Sorted(slices.Values(partition.Replicas)))
 				require.Len(t, distinct, min(ReplicaCount, test.nodeCount))
 				replicaSets[fmt.Sprint(distinct)] = true
+				for _, id := range distinct {
+					hasSpareMachines := test.machineCount >= test.voterCount+minSpareMachineCount
+					require.False(t, hasSpareMachines && findVoterMachines(m)[getFailureDomain(m.FindNode(id))], "%s shares a voter's machine", id)
+				}
 			}
 			require.LessOrEqual(t, len(replicaSets), test.maxSetCount)
 			require.LessOrEqual(t, measureImbalance(m), 1)

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/protocol"
@@ -16,18 +17,27 @@ const (
 	// catchUpTimeout is how soon a learner must reach a position after the
 	// replicas did. It bounds the lag with which a learner is swapped in.
 	catchUpTimeout = 5 * time.Second
+	// diskFullTimeout is how long a node is no learner after it reported a full
+	// disk. A node without partitions sends no reports, so it must be tried again.
+	diskFullTimeout = 10 * time.Second
 )
 
 // catchUpTarget is the position that a learner must reach before deadline.
 type catchUpTarget struct {
 	position uint64
 	deadline time.Duration
+	learner  protocol.NodeID
+	// mapVersion is that of the first map in which this leader saw learner. A
+	// report under an earlier map may describe a copy that was deleted since.
+	mapVersion uint64
 }
 
 // movePlanner derives the next steps of replica moves from the map and the
 // progress reports. Its state is soft: a new leader resumes from the map alone.
 type movePlanner struct {
 	progress progressTable
+	// diskFullUntil holds the nodes that cannot be learners, with the expiry of that state.
+	diskFullUntil map[protocol.NodeID]time.Duration
 	// targets is indexed by partition.
 	targets []catchUpTarget
 	// scanIndex is the next partition to examine for rebalancing.
@@ -37,12 +47,43 @@ type movePlanner struct {
 	balancedCount int
 }
 
+func newMovePlanner(m *protocol.ClusterMap) movePlanner {
+	p := movePlanner{progress: progressTable{}, diskFullUntil: map[protocol.NodeID]time.Duration{}, targets: make([]catchUpTarget, len(m.Partitions))}
+	p.observeMap(m)
+	return p
+}
+
 func (p *movePlanner) observeMap(m *protocol.ClusterMap) {
 	p.progress.dropOutdatedReports(m)
 	p.balancedCount = 0
+	for index := range m.Partitions {
+		if learner := m.Partitions[index].Learner; learner != p.targets[index].learner {
+			p.targets[index] = catchUpTarget{learner: learner, mapVersion: m.Version}
+		}
+	}
+}
+
+func (p *movePlanner) observeProgress(m *protocol.ClusterMap, progress *protocol.NodeProgress, now time.Duration) {
+	if p.progress.recordReport(m, progress.Node, &progress.Report) && progress.Report.DiskFull {
+		p.diskFullUntil[progress.Node] = now + diskFullTimeout
+	}
+}
+
+func (p *movePlanner) expireFullDisks(now time.Duration) {
+	for id, until := range p.diskFullUntil {
+		if now >= until {
+			delete(p.diskFullUntil, id)
+			p.balancedCount = 0
+		}
+	}
+}
+
+func (p *movePlanner) canLearn(node *protocol.Node) bool {
+	return isEligible(node, protocol.RoleStorage) && p.diskFullUntil[node.ID] == 0
 }
 
 func (p *movePlanner) planMoves(m *protocol.ClusterMap, now time.Duration) []protocol.Move {
+	p.expireFullDisks(now)
 	var moves []protocol.Move
 	for index := range m.Partitions {
 		partition, id := &m.Partitions[index], protocol.PartitionID(index)
@@ -52,7 +93,7 @@ func (p *movePlanner) planMoves(m *protocol.ClusterMap, now time.Duration) []pro
 			move.Kind = protocol.MoveRelease
 		case partition.Learner == "":
 			continue
-		case !isEligible(m.FindNode(partition.Learner), protocol.RoleStorage) || isBlockingRepair(m, partition):
+		case !p.canLearn(m.FindNode(partition.Learner)) || isBlockingRepair(m, partition):
 			move.Kind = protocol.MoveCancel
 		case p.checkLearnerCaughtUp(partition, id, now):
 			move.Kind = protocol.MoveSwap
@@ -104,10 +145,13 @@ func (p *movePlanner) canRelease(m *protocol.ClusterMap, id protocol.PartitionID
 
 func (p *movePlanner) checkLearnerCaughtUp(partition *protocol.Partition, id protocol.PartitionID, now time.Duration) bool {
 	target := &p.targets[id]
+	if p.progress[partition.Learner].mapVersion < target.mapVersion {
+		return false
+	}
 	// A target of 0 may only mean that no replica has reported to this leader yet.
 	if now >= target.deadline || target.position == 0 {
 		_, highest := p.progress.getPositions(partition.Replicas, id)
-		*target = catchUpTarget{position: highest, deadline: now + catchUpTimeout}
+		target.position, target.deadline = highest, now+catchUpTimeout
 	}
 	for _, replica := range partition.Replicas {
 		if p.progress.hasReached(replica, id, target.position) {
@@ -124,6 +168,7 @@ func (p *movePlanner) startMoves(m *protocol.ClusterMap) []protocol.Move {
 	}
 	var moves []protocol.Move
 	hosts := newHostTable(m)
+	hosts.eligible = slices.DeleteFunc(hosts.eligible, func(candidate *host) bool { return !p.canLearn(candidate.node) })
 	started := make([]bool, len(m.Partitions))
 	tryMove := func(index int, chooseMove func([]protocol.NodeID) (protocol.NodeID, *host)) {
 		partition := &m.Partitions[index]

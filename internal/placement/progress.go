@@ -13,6 +13,7 @@ type progressTable map[protocol.NodeID]nodeProgress
 
 type nodeProgress struct {
 	incarnation uint64
+	mapVersion  uint64
 	durable     map[protocol.PartitionID]uint64
 }
 
@@ -21,15 +22,16 @@ func hasIncarnation(m *protocol.ClusterMap, id protocol.NodeID, incarnation uint
 	return node != nil && node.Incarnation == incarnation
 }
 
-func (t progressTable) recordReport(m *protocol.ClusterMap, id protocol.NodeID, report *protocol.ProgressReport) {
-	if !hasIncarnation(m, id, report.Incarnation) {
-		return
+func (t progressTable) recordReport(m *protocol.ClusterMap, id protocol.NodeID, report *protocol.ProgressReport) (isCurrent bool) {
+	if !hasIncarnation(m, id, report.Incarnation) || report.MapVersion < t[id].mapVersion {
+		return false
 	}
 	durable := make(map[protocol.PartitionID]uint64, len(report.Partitions))
 	for _, progress := range report.Partitions {
 		durable[progress.Partition] = progress.Durable
 	}
-	t[id] = nodeProgress{incarnation: report.Incarnation, durable: durable}
+	t[id] = nodeProgress{incarnation: report.Incarnation, mapVersion: report.MapVersion, durable: durable}
+	return true
 }
 
 func (t progressTable) dropOutdatedReports(m *protocol.ClusterMap) {

@@ -10,7 +10,7 @@ func TestRolesSeparateAsMachinesAreAdded(t *testing.T) {
 	for _, test := range []struct{ machineCount, nodesPerMachine, storageMachineCount, sharedMachineCount int }{
 		{machineCount: 12, nodesPerMachine: 1, storageMachineCount: 12, sharedMachineCount: 12},
 		{machineCount: 32, nodesPerMachine: 1, storageMachineCount: 27, sharedMachineCount: 27},
-		{machineCount: 400, nodesPerMachine: 3, storageMachineCount: 192, sharedMachineCount: 0},
+		{machineCount: 400, nodesPerMachine: 3, storageMachineCount: 48, sharedMachineCount: 0},
 	} {
 		m := newTestMap(t, 64, test.machineCount*test.nodesPerMachine, test.machineCount, 1)
 		voters, storage, gateways, shared := findVoterMachines(m), machineSet{}, machineSet{}, machineSet{}

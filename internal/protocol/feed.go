@@ -71,7 +71,10 @@ type LeaseFence struct {
 // its own membership agent, whose next heartbeat carries it.
 type ProgressReport struct {
 	Incarnation uint64
-	Partitions  []PartitionProgress
+	// MapVersion is the version of the map under which the node hosts Partitions.
+	MapVersion uint64
+	DiskFull   bool
+	Partitions []PartitionProgress
 }
 
 // PartitionProgress is the durable applied position of one hosted partition.

@@ -49,6 +49,8 @@ func (f *LeaseFence) Code(c *Codec) {
 // Code implements Codable.
 func (m *ProgressReport) Code(c *Codec) {
 	c.Uvarint(&m.Incarnation)
+	c.Uvarint(&m.MapVersion)
+	c.Bool(&m.DiskFull)
 	CodeSlice(c, &m.Partitions, (*PartitionProgress).Code)
 }
 

@@ -74,7 +74,7 @@ func (r *Replica) reportProgress() {
 	if len(r.hosted) == 0 {
 		return
 	}
-	report := &protocol.ProgressReport{Incarnation: r.view.Incarnation}
+	report := &protocol.ProgressReport{Incarnation: r.view.Incarnation, MapVersion: r.view.Map.Version, DiskFull: r.isDiskFull()}
 	for _, p := range r.hosted {
 		progress := protocol.PartitionProgress{Partition: p.id}
 		if p.damage == nil {
