@@ -8,14 +8,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wildgate/tagstore/internal/jsonfile"
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
 const (
 	// formatVersion identifies the layout of the data directory.
 	formatVersion = 1
-	identityName  = "identity.json"
 	// maxKnownPeerCount bounds the remembered peers, besides the voters.
 	maxKnownPeerCount = 8
 )
@@ -43,16 +41,20 @@ func (n *Node) openDataDirectory() error {
 	n.closers = append(n.closers, lock.Close)
 
 	n.identity = identity{FormatVersion: formatVersion, Node: n.info.ID}
-	exists, err := jsonfile.Read(n.getPath(identityName), &n.identity)
+	exists, needsWrite, err := n.readIdentity()
 	switch {
 	case err != nil:
 		return fmt.Errorf("data-dir: %w", err)
 	case !exists:
-		return jsonfile.Write(n.getPath(identityName), n.identity)
+		return writeIdentity(directory, n.identity)
 	case n.identity.FormatVersion != formatVersion:
 		return fmt.Errorf("data-dir: %s has format version %d, but this binary reads version %d", directory, n.identity.FormatVersion, formatVersion)
 	case n.identity.Node != n.info.ID:
 		return fmt.Errorf("data-dir: %s belongs to node %s, not %s; restore advertise-address or use an empty directory", directory, n.identity.Node, n.info.ID)
+	case needsWrite:
+		if err := writeIdentity(directory, n.identity); err != nil {
+			n.config.Logger.Warn("cannot repair the identity file", "error", err)
+		}
 	}
 	return nil
 }
@@ -80,7 +82,7 @@ func (n *Node) updateIdentity() {
 	}
 	n.isWritingIdentity = true
 	var err error
-	n.loops[protocol.ActorMembership].RunInBackground(func() { err = jsonfile.Write(n.getPath(identityName), updated) }, func() {
+	n.loops[protocol.ActorMembership].RunInBackground(func() { err = writeIdentity(n.config.DataDirectory, updated) }, func() {
 		n.isWritingIdentity = false
 		if err != nil {
 			n.config.Logger.Warn("cannot update the identity file", "error", err)

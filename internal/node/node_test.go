@@ -56,8 +56,8 @@ func TestStartNamesTheInvalidSetting(t *testing.T) {
 	setTokens := func(content string) func(*Config) {
 		return func(c *Config) { c.TokensFile = writeFile(t, t.TempDir(), "tokens.yaml", content) }
 	}
-	setIdentity := func(content string) func(*Config) {
-		return func(c *Config) { writeFile(t, c.DataDirectory, identityName, content) }
+	setIdentity := func(stored identity) func(*Config) {
+		return func(c *Config) { require.NoError(t, writeIdentity(c.DataDirectory, stored)) }
 	}
 	for expected, modify := range map[string]func(*Config){
 		`grpc-address: ":0" is beyond loopback`: func(c *Config) { c.GRPCAddress = ":0" },
@@ -71,8 +71,8 @@ func TestStartNamesTheInvalidSetting(t *testing.T) {
 		"lists no token":                        setTokens("\n"),
 		"secret of at least":                    setTokens("- {name: a, secret: short, rights: read}"),
 		"field right not found":                 setTokens("- {name: a, right: read}"),
-		"belongs to node other:1":               setIdentity(`{"formatVersion": 1, "node": "other:1"}`),
-		"format version 99":                     setIdentity(`{"formatVersion": 99}`),
+		"belongs to node other:1":               setIdentity(identity{FormatVersion: formatVersion, Node: "other:1"}),
+		"format version 99":                     setIdentity(identity{FormatVersion: 99}),
 	} {
 		config := newTestConfig(t)
 		modify(&config)
