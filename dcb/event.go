@@ -23,7 +23,7 @@ func (e *Event) GetQuantity() int64 {
 	return *e.Quantity
 }
 
-// GetSize returns the bytes that count toward MaxAppendBytes: those of the
+// GetSize returns the bytes that count toward MaxAppendTotalBytes: those of the
 // type, tags, data and metadata.
 func (e *Event) GetSize() int {
 	return len(e.Type) + sumLengths(e.Tags) + len(e.Data) + getMetadataSize(e.Metadata)

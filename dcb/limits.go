@@ -7,7 +7,10 @@ const (
 	// MaxNameBytes bounds a tag, a type and an idempotency key.
 	MaxNameBytes    = 255
 	MaxAppendEvents = 4096
-	MaxAppendBytes  = 8 << 20
+	// MaxAppendBytes bounds the data of an append's events. MaxAppendTotalBytes
+	// bounds their data, types, tags and metadata together.
+	MaxAppendBytes      = 8 << 20
+	MaxAppendTotalBytes = 9 << 20
 	// MaxQueryItems bounds the items of a query or count, and the limits of an append.
 	MaxQueryItems = 1024
 	// MaxItemTypes bounds the types of one query item. MaxEventTags bounds its tags.

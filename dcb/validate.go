@@ -136,7 +136,14 @@ func validateEvents(events []Event) *Error {
 	if len(events) == 0 {
 		return newInvalidError(" is empty; an append requires at least 1 event")
 	}
-	return validateList(events, MaxAppendEvents, MaxAppendBytes, validateEvent)
+	if err := validateList(events, MaxAppendEvents, MaxAppendTotalBytes, validateEvent); err != nil {
+		return err
+	}
+	dataBytes := 0
+	for i := range events {
+		dataBytes += len(events[i].Data)
+	}
+	return prependPath(validateSize(dataBytes, MaxAppendBytes), "[*].data")
 }
 
 func validateEvent(event *Event) (int, *Error) {

@@ -33,8 +33,10 @@ func TestValidRequestIsAcceptedWithoutAllocation(t *testing.T) {
 
 func TestInvalidRequestNamesTheField(t *testing.T) {
 	mutations := map[string]func(*AppendRequest){
-		"events has 4097 entries":           func(r *AppendRequest) { r.Events = append(r.Events, r.Events[1]) },
-		"bytes; the maximum is 8388608":     func(r *AppendRequest) { r.Events = slices.Repeat(r.Events[:1], 8) },
+		"events has 4097 entries": func(r *AppendRequest) { r.Events = append(r.Events, r.Events[1]) },
+		"bytes; the maximum is 8388608": func(r *AppendRequest) {
+			r.Events = append(slices.Repeat(r.Events[:1], 8), Event{Type: "T", Data: []byte{0}})
+		},
 		`events[1].type is ""`:              func(r *AppendRequest) { r.Events[1].Type = "" },
 		"events[0].tags has 65 entries":     func(r *AppendRequest) { r.Events[0].Tags = append(r.Events[0].Tags, "a") },
 		`events[0].tags[2] ("\xff") is not`: func(r *AppendRequest) { r.Events[0].Tags[2] = "\xff" },

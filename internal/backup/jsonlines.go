@@ -67,9 +67,10 @@ func appendLines(buffer []byte, stored *storedAppend) ([]byte, error) {
 // lineParser validates lines and groups them into appends.
 type lineParser struct {
 	keepsPositions bool
-	// open is the append of the latest line, and openBytes the size of its events.
-	open      *storedAppend
-	openBytes int
+	// open is the append of the latest line. openBytes is the size of its
+	// events, and openDataBytes that of their data.
+	open                     *storedAppend
+	openBytes, openDataBytes int
 }
 
 // parseLines passes each append of input, with the number of its first line, to
@@ -127,15 +128,17 @@ func (p *lineParser) addLine(text []byte) error {
 		}
 	}
 	if line.IdempotencyKey == "" || line.IdempotencyKey != p.open.GetIdempotencyKey() {
-		p.open, p.openBytes = stored, event.GetSize()
+		p.open, p.openBytes, p.openDataBytes = stored, event.GetSize(), len(event.Data)
 		return nil
 	}
 	p.open.Events, p.openBytes = append(p.open.Events, stored.Events...), p.openBytes+event.GetSize()
+	p.openDataBytes += len(event.Data)
 	switch {
 	case stored.TimestampUnixMicros != p.open.TimestampUnixMicros:
 		return fmt.Errorf("timestamp %q differs from that of the previous line, which has the same idempotencyKey", line.Timestamp)
-	case len(p.open.Events) > dcb.MaxAppendEvents || p.openBytes > dcb.MaxAppendBytes:
-		return fmt.Errorf("the append with idempotencyKey %q exceeds %d events or %d bytes", line.IdempotencyKey, dcb.MaxAppendEvents, dcb.MaxAppendBytes)
+	case len(p.open.Events) > dcb.MaxAppendEvents || p.openDataBytes > dcb.MaxAppendBytes || p.openBytes > dcb.MaxAppendTotalBytes:
+		return fmt.Errorf("the append with idempotencyKey %q exceeds %d events, %d bytes of data or %d bytes in total",
+			line.IdempotencyKey, dcb.MaxAppendEvents, dcb.MaxAppendBytes, dcb.MaxAppendTotalBytes)
 	}
 	return nil
 }

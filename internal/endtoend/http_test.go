@@ -191,7 +191,7 @@ func (s *httpSession) checkLimits(t *testing.T) {
 
 func (s *httpSession) checkMaximumSizes(t *testing.T) {
 	for eventType, size := range map[string]struct{ eventCount, dataBytes int }{
-		"Large": {dcb.MaxAppendBytes/dcb.MaxEventDataBytes - 1, dcb.MaxEventDataBytes},
+		"Large": {dcb.MaxAppendBytes / dcb.MaxEventDataBytes, dcb.MaxEventDataBytes},
 		"Many":  {dcb.MaxAppendEvents, 100},
 	} {
 		data := `"` + strings.Repeat("x", size.dataBytes-2) + `"`
