@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"net/http"
 	"strconv"
@@ -15,11 +14,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/jsonapi"
-	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
-
-// maxBodyBytes allows the largest append with its data in base64.
-const maxBodyBytes = tagstorev1.MaxMessageBytes
 
 var httpStatuses = map[dcb.Code]int{
 	dcb.CodeConflict:             http.StatusConflict,
@@ -35,9 +30,9 @@ var httpStatuses = map[dcb.Code]int{
 }
 
 func (s *Server) registerRoutes() {
-	s.Handle("POST /v1/append", RightAppend, newJSONHandler(jsonapi.DecodeAppendRequest, s.appendEvents))
-	s.Handle("POST /v1/count", RightRead, newJSONHandler(jsonapi.DecodeCountRequest, s.countEvents))
-	s.Handle("POST /v1/read", RightRead, fallibleHandler(s.handleRead))
+	s.Handle("POST /v1/append", RightAppend, s.limitBody(newJSONHandler(jsonapi.DecodeAppendRequest, s.appendEvents)))
+	s.Handle("POST /v1/count", RightRead, s.limitBody(newJSONHandler(jsonapi.DecodeCountRequest, s.countEvents)))
+	s.Handle("POST /v1/read", RightRead, s.limitBody(s.handleRead))
 	s.Handle("GET /v1/head", RightRead, fallibleHandler(s.handleHead))
 	s.Handle("GET /v1/subscribe", RightRead, fallibleHandler(s.handleSubscribe))
 	s.Handle("GET /v1/status", RightRead, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
@@ -57,10 +52,30 @@ func (s *Server) HTTPHandler() http.Handler {
 		if err := errors.Join(s.checkHost(request), checkOrigin(request)); err != nil {
 			return err
 		}
+		if _, pattern := s.mux.Handler(request); pattern == "" {
+			writer = routingErrorWriter{writer, request}
+		}
 		s.mux.ServeHTTP(writer, request)
 		return nil
 	})
 }
+
+// routingErrorWriter replaces the plain text errors of http.ServeMux with JSON.
+type routingErrorWriter struct {
+	http.ResponseWriter
+	request *http.Request
+}
+
+func (w routingErrorWriter) WriteHeader(status int) {
+	path := w.request.URL.Path
+	failure := dcb.Errorf(dcb.CodeInvalidArgument, "path %.200q does not exist", path)
+	if status == http.StatusMethodNotAllowed {
+		failure.Message = fmt.Sprintf("method is %.20s; path %.200q expects %s", w.request.Method, path, w.Header().Get("Allow"))
+	}
+	writeResponse(w.ResponseWriter, status, jsonapi.FromError(failure))
+}
+
+func (routingErrorWriter) Write(text []byte) (int, error) { return len(text), nil }
 
 // Handle adds a route, in the syntax of http.ServeMux, that requires right.
 func (s *Server) Handle(pattern string, right Right, handler http.Handler) {
@@ -104,19 +119,6 @@ func writeResponse(writer http.ResponseWriter, status int, value any) {
 	writer.Header().Set("Content-Type", "application/json")
 	writer.WriteHeader(status)
 	_ = jsonapi.WriteLine(writer, value) // Fails only if the client has disconnected.
-}
-
-// decodeBody ignores Content-Type, so that plain `curl -d` works. checkOrigin
-// refuses the cross-origin form posts that this would otherwise allow.
-func decodeBody[Request any](writer http.ResponseWriter, request *http.Request, decode func([]byte) (*Request, error)) (*Request, error) {
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBodyBytes))
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, &dcb.Error{Code: dcb.CodeInvalidArgument, TooLarge: true, Message: fmt.Sprintf("the request body exceeds %d bytes", maxBodyBytes)}
-	}
-	if err != nil {
-		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "reading the request body: %v", err)
-	}
-	return decode(body)
 }
 
 func newJSONHandler[Request, Result any](

@@ -81,6 +81,33 @@ func TestHTTPOperations(t *testing.T) {
 	require.Contains(t, metrics, `tagstore_requests_total{code="conflict",operation="append"} 1`)
 }
 
+func TestRoutingErrorsAreJSON(t *testing.T) {
+	server := apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{})
+	status, body := sendRequest(t, server.URL+"/v1/missing", "")
+	require.Equal(t, http.StatusNotFound, status)
+	require.JSONEq(t, `{"error":{"code":"invalid_argument","message":"path \"/v1/missing\" does not exist"}}`, body)
+	status, body = sendRequest(t, server.URL+"/v1/append", "")
+	require.Equal(t, http.StatusMethodNotAllowed, status)
+	require.JSONEq(t, `{"error":{"code":"invalid_argument","message":"method is GET; path \"/v1/append\" expects POST"}}`, body)
+}
+
+func TestDataIsAnyJSONValue(t *testing.T) {
+	server := apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{})
+	for _, data := range []string{`{"a":1,"a":2}`, `"\ud800"`, `[{"\udc00":1e999}]`, `null`, `false`, `""`, `-0`} {
+		status, body := sendRequest(t, server.URL+"/v1/append", `{"events":[{"type":"T","data": `+data+` }]}`)
+		require.Equal(t, http.StatusOK, status, body)
+		_, body = sendRequest(t, server.URL+"/v1/read", `{"backwards":true,"limit":1}`)
+		require.Contains(t, body, `"data":`+data+`}`)
+
+		for _, invalid := range []string{`"data":1`, `"type":"U"`, `"tags":["\ud800"]`, `"metadata":{"k":"","k":""}`, `"other":1`} {
+			status, _ = sendRequest(t, server.URL+"/v1/append", `{"events":[{"type":"T","data":`+data+`,`+invalid+`}]}`)
+			require.Equal(t, http.StatusBadRequest, status, invalid)
+		}
+	}
+	status, _ := sendRequest(t, server.URL+"/v1/append", `{"events":[{"type":"T","data":"`+"\xff"+`"}]}`)
+	require.Equal(t, http.StatusBadRequest, status, "JSON text is UTF-8")
+}
+
 func TestInvalidInputNamesTheField(t *testing.T) {
 	var store apitest.Store
 	server := apitest.StartServer(t, store.NewLane(), api.Config{})

@@ -61,6 +61,8 @@ type Server struct {
 	mux        *http.ServeMux
 	// Streams are few and heavy, so they are spread over lanes separately from unary calls.
 	unaryCallCount, pipelineCount atomic.Uint64
+	// totalBodyBytes is the size of the bodies of unanswered HTTP requests.
+	totalBodyBytes atomic.Int64
 	// lifetime ends with Close.
 	lifetime    context.Context
 	endLifetime context.CancelFunc

@@ -3,15 +3,17 @@
 //
 // Decoding is strict. Unknown, repeated or differently capitalized fields and
 // invalid Unicode are errors, because ignoring or repairing them could remove
-// a condition or change a tag.
+// a condition or change a tag. Event data is opaque, and may be any JSON value.
 package jsonapi
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"reflect"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -25,7 +27,11 @@ const maxUncountedBytes = 32 << 10
 
 var (
 	strictOptions   = json.RejectUnknownMembers(true)
-	countingOptions = json.JoinOptions(strictOptions, json.WithUnmarshalers(json.UnmarshalFromFunc(checkEntryCount)))
+	entryCounter    = json.UnmarshalFromFunc(checkEntryCount)
+	countingOptions = json.JoinOptions(strictOptions, json.WithUnmarshalers(entryCounter))
+	// dataOptions allow repeated names and unpaired surrogate escapes, as RFC 8259
+	// does. They also allow bytes that are not UTF-8, which their users must refuse.
+	dataOptions = json.JoinOptions(jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 )
 
 // checkEntryCount runs before each value, and leaves its decoding to the default.
@@ -57,6 +63,9 @@ func Decode(document []byte, destination any) error {
 		options = countingOptions
 	}
 	err := json.Unmarshal(document, destination, options)
+	if _, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		err = decodeWithOpaqueData(document, destination)
+	}
 	if err == nil {
 		return nil
 	}
@@ -70,6 +79,24 @@ func Decode(document []byte, destination any) error {
 		return describeSemanticError(document, semantic)
 	}
 	return dcb.Errorf(dcb.CodeInvalidArgument, "invalid JSON: %v", err)
+}
+
+// decodeWithOpaqueData applies the strict rules only outside event data. Options
+// hold for a whole document, so it decodes with dataOptions, and then validates a
+// copy in which each data value is a 0 padded to the same length.
+func decodeWithOpaqueData(document []byte, destination any) error {
+	masked := bytes.Clone(document)
+	dataReader := json.UnmarshalFromFunc(func(decoder *jsontext.Decoder, data *jsontext.Value) error {
+		value, err := decoder.ReadValue()
+		if err == nil && utf8.Valid(value) {
+			*data = value.Clone()
+			copy(masked[int(decoder.InputOffset())-len(value):], "0"+strings.Repeat(" ", len(value)-1))
+		}
+		return err
+	})
+	err := json.Unmarshal(document, destination, dataOptions, json.WithUnmarshalers(json.JoinUnmarshalers(entryCounter, dataReader)))
+	discarded := reflect.New(reflect.TypeOf(destination).Elem()).Interface()
+	return cmp.Or(json.Unmarshal(masked, discarded, countingOptions), err)
 }
 
 func describeSemanticError(document []byte, err *json.SemanticError) error {

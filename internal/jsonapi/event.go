@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"time"
+	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -63,7 +64,8 @@ func isEmbeddable(data jsontext.Value) bool {
 		return false
 	}
 	const maxUncheckedBytes = 19000 // Two bytes per level.
-	return data.IsValid() && (len(data) <= maxUncheckedBytes || jsontext.Value("[[[[[["+string(data)+"]]]]]]").IsValid())
+	return data.IsValid(dataOptions) && utf8.Valid(data) &&
+		(len(data) <= maxUncheckedBytes || jsontext.Value("[[[[[["+string(data)+"]]]]]]").IsValid(dataOptions))
 }
 
 // WriteLine writes value as compact JSON followed by a newline.
@@ -77,7 +79,7 @@ func WriteLine(writer io.Writer, value any) error {
 
 // Encode returns value as compact JSON. Nil slices become empty arrays.
 func Encode(value any) ([]byte, error) {
-	return json.Marshal(value, json.Deterministic(true), jsontext.AllowInvalidUTF8(true), jsontext.PreserveRawStrings(true))
+	return json.Marshal(value, json.Deterministic(true), dataOptions, jsontext.PreserveRawStrings(true))
 }
 
 // AppendEvent appends the encoding of FromSequencedEvent(event) to buffer. It
