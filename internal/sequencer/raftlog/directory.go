@@ -65,7 +65,7 @@ func (d directory) replaceFile(name string, content []byte) (vfs.File, error) {
 	}
 	defer parent.Close()
 	path := d.fs.PathJoin(d.path, name)
-	file, err := d.fs.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
+	file, err := d.openTemporaryFile(name)
 	if err != nil {
 		return nil, err
 	}
@@ -77,6 +77,7 @@ func (d directory) replaceFile(name string, content []byte) (vfs.File, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
+	d.renewReserve(name)
 	return file, nil
 }
 
