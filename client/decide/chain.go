@@ -211,6 +211,9 @@ func (e *engine) handleConflict(m *member, position uint64) {
 		e.conflictedAt = e.now
 	}
 	e.halveCapacity(&m.decision.route.admission, m, minRouteCapacity)
+	if len(m.decision.heldTurns) > 0 {
+		e.turns.verifiesUntil = e.now.Add(verificationDuration)
+	}
 	e.noteSharedItem()
 	e.routeDecision(m.decision)
 }

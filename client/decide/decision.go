@@ -144,7 +144,7 @@ func (e *engine) advanceDecision(d *decision) {
 			continue
 		}
 		if len(item.tentative) == 0 {
-			e.requestRead(item, d.needsHead || item.staleAt > 0 && item.isStale())
+			e.requestRead(item, d.needsHead || item.isInvalidated())
 		}
 		if blocker == nil {
 			blocker = item
@@ -181,7 +181,7 @@ func (e *engine) isEntryReady(d *decision, i int) bool {
 		return !e.options.DisableChains && e.chain.canExtend(item)
 	}
 	isSoleWriter := i == d.routeIndex && !item.hasOtherWriters && (d.isOwned || !e.group.hasPeers()) && !d.holdsTurn(item.key)
-	return isFresh || isSoleWriter || !d.needsHead && item.loadedAt > d.freshAfter
+	return isFresh || isSoleWriter || !d.needsHead && (item.loadedAt > d.freshAfter || d.receivedWithTurn(item))
 }
 
 // loadFromFilter reports whether d can execute on item as empty, without a read.

@@ -55,6 +55,9 @@ type tentativeWrite struct {
 
 func (item *entry) isStale() bool { return item.loadedAt <= item.staleAt }
 
+// isInvalidated is isStale for an entry that is not merely new.
+func (item *entry) isInvalidated() bool { return item.staleAt > 0 && item.isStale() }
+
 // getLatestVersion includes the tentative events.
 func (item *entry) getLatestVersion() version {
 	if count := len(item.tentative); count > 0 {

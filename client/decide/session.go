@@ -148,6 +148,9 @@ func (e *engine) handleResponse(s *session, response *tagstorev1.JoinResponse, d
 	for _, key := range response.StarvedKeys {
 		e.startGap(key)
 	}
+	for _, state := range response.TurnStates {
+		e.receiveTurnState(state)
+	}
 	for _, key := range response.GrantedKeys {
 		if t := e.turns.byKey[key]; t != nil && t.session == s && t.userCount == 0 {
 			e.useTurn(t)

@@ -15,12 +15,16 @@ const (
 	// After demandConflictCount conflicts a decision asks the owners of its items to take turns for demandDuration.
 	demandConflictCount = 4
 	demandDuration      = 2 * time.Second
+	// A conflict despite a turn reveals a writer that takes none. For
+	// verificationDuration, states that come with turns are then checked by a read.
+	verificationDuration = 2 * time.Second
 )
 
 type turns struct {
 	byKey map[uint64]*turn
 	// demandedUntil has the keys on which even the owner takes turns.
 	demandedUntil map[uint64]time.Time
+	verifiesUntil time.Time
 }
 
 // turn is this process's claim on a key: requested if userCount is 0, else
@@ -32,6 +36,12 @@ type turn struct {
 	requestedAt time.Time
 	waiters     []*decision
 	userCount   int
+	// currentEntries have the previous holder's states, and need no read.
+	currentEntries []*entry
+}
+
+func (d *decision) receivedWithTurn(item *entry) bool {
+	return slices.ContainsFunc(d.heldTurns, func(t *turn) bool { return slices.Contains(t.currentEntries, item) })
 }
 
 func (d *decision) holdsTurn(key uint64) bool {
@@ -131,6 +141,9 @@ func (e *engine) releaseTurns(d *decision) {
 	held := d.heldTurns
 	d.heldTurns = nil
 	for _, t := range held {
+		if t.userCount == 1 {
+			e.leaveTurnState(t, d)
+		}
 		e.releaseTurn(t)
 	}
 }

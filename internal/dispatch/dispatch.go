@@ -49,7 +49,7 @@ func New() *Dispatcher {
 }
 
 func newDispatcher() *Dispatcher {
-	return &Dispatcher{sessions: map[uint64]*session{}, groups: map[groupName][]*session{}, turns: turnTable{}}
+	return &Dispatcher{sessions: map[uint64]*session{}, groups: map[groupName][]*session{}, turns: newTurnTable()}
 }
 
 // Register adds the Dispatch service to a gRPC server.
@@ -117,7 +117,7 @@ func (d *Dispatcher) removeSession(s *session) {
 	defer d.mutex.Unlock()
 	delete(d.sessions, s.id)
 	for key := range s.turnKeys {
-		d.turns.release(key, s)
+		d.turns.releaseTurn(key, s)
 	}
 	d.setMembers(s.group, removeFromList(d.groups[s.group], s))
 }

@@ -104,11 +104,14 @@ func (d *Dispatcher) applyRequest(s *session, request *tagstorev1.JoinRequest) {
 			recipient.enqueueEnvelope(envelope)
 		}
 	}
+	for _, state := range request.TurnStates {
+		d.turns.storeState(state, s)
+	}
 	for _, key := range request.ReleasedKeys {
-		d.turns.release(key, s)
+		d.turns.releaseTurn(key, s)
 	}
 	for _, key := range request.AcquiredKeys {
-		d.turns.acquire(key, s)
+		d.turns.acquireTurn(key, s)
 	}
 	for _, key := range request.DemandedKeys {
 		d.demanded.add(key)

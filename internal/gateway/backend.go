@@ -31,6 +31,14 @@ func (l lane) SubmitCounts(calls []backend.CountCall) {
 	submitCalls(l, &l.gateway.readQuota, calls, newCountOperation)
 }
 
+// continuesChain reports whether request depends on an earlier chain member. It
+// may use the withheld part of the quota: a refusal would fail every member
+// behind it, so an overloaded lane would starve its hottest tag.
+func continuesChain(request any) bool {
+	a, isAppend := request.(*dcb.AppendRequest)
+	return isAppend && a.Condition != nil && a.Condition.Chain != nil && len(a.Condition.Chain.DependsOn) > 0
+}
+
 type startable interface {
 	coordinator
 	startOperation(g *Gateway)
@@ -48,7 +56,7 @@ func submitCalls[Request, Result any, Operation startable](
 		switch {
 		case hasher == nil:
 			call.Done(noResult, dcb.Errorf(dcb.CodeUnavailable, "this node has not joined a cluster yet"))
-		case limit.isExhausted():
+		case limit.isExhausted() && (limit.used.Load() >= quotaBytes || !continuesChain(call.Request)):
 			call.Done(noResult, newOverloadedError("the gateway has too many requests in flight"))
 		default:
 			created := newOperation(*hasher, call)

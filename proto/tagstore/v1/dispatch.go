@@ -15,6 +15,9 @@ const (
 	MaxSilentHeartbeats = 7
 )
 
+// MaxTurnStateBytes bounds TurnState.Payload. Without a state, the next holder reads the events.
+const MaxTurnStateBytes = 1 << 10
+
 // GetFrameInterval returns the time between the frames of a busy session. A
 // frame costs far more than a command in it, so a large group sends less often.
 func GetFrameInterval(groupSize int) time.Duration {

@@ -40,7 +40,9 @@ type JoinRequest struct {
 	// The highest committed position that the process knows.
 	Position uint64 `protobuf:"varint,8,opt,name=position,proto3" json:"position,omitempty"`
 	// The cluster that the process appends to, which may not be this gateway's.
-	ClusterId     string `protobuf:"bytes,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// What the next holders of released_keys receive.
+	TurnStates    []*TurnState `protobuf:"bytes,10,rep,name=turn_states,json=turnStates,proto3" json:"turn_states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +140,13 @@ func (x *JoinRequest) GetClusterId() string {
 	return ""
 }
 
+func (x *JoinRequest) GetTurnStates() []*TurnState {
+	if x != nil {
+		return x.TurnStates
+	}
+	return nil
+}
+
 type JoinResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The whole group, when it has changed.
@@ -149,7 +158,9 @@ type JoinResponse struct {
 	StarvedKeys []uint64 `protobuf:"fixed64,5,rep,packed,name=starved_keys,json=starvedKeys,proto3" json:"starved_keys,omitempty"`
 	// The highest position that a member has sent. It covers the appends of the
 	// earlier holders of a granted turn.
-	Position      uint64 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint64 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
+	// What the previous holders of granted_keys left, if they were in this group.
+	TurnStates    []*TurnState `protobuf:"bytes,7,rep,name=turn_states,json=turnStates,proto3" json:"turn_states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +237,66 @@ func (x *JoinResponse) GetPosition() uint64 {
 	return 0
 }
 
+func (x *JoinResponse) GetTurnStates() []*TurnState {
+	if x != nil {
+		return x.TurnStates
+	}
+	return nil
+}
+
+type TurnState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	// A PeerBatch of snapshots. The gateway does not decode it.
+	Payload       []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TurnState) Reset() {
+	*x = TurnState{}
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TurnState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TurnState) ProtoMessage() {}
+
+func (x *TurnState) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TurnState.ProtoReflect.Descriptor instead.
+func (*TurnState) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TurnState) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *TurnState) GetPayload() []byte {
+	if x != nil {
+		return x.Payload
+	}
+	return nil
+}
+
 type GroupMember struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	SessionId     uint64                 `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
@@ -236,7 +307,7 @@ type GroupMember struct {
 
 func (x *GroupMember) Reset() {
 	*x = GroupMember{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[2]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -248,7 +319,7 @@ func (x *GroupMember) String() string {
 func (*GroupMember) ProtoMessage() {}
 
 func (x *GroupMember) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[2]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -261,7 +332,7 @@ func (x *GroupMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMember.ProtoReflect.Descriptor instead.
 func (*GroupMember) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{2}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupMember) GetSessionId() uint64 {
@@ -290,7 +361,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[3]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +373,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[3]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +386,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{3}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Envelope) GetSessionId() uint64 {
@@ -343,7 +414,7 @@ type PeerBatch struct {
 
 func (x *PeerBatch) Reset() {
 	*x = PeerBatch{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[4]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -355,7 +426,7 @@ func (x *PeerBatch) String() string {
 func (*PeerBatch) ProtoMessage() {}
 
 func (x *PeerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[4]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -368,7 +439,7 @@ func (x *PeerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerBatch.ProtoReflect.Descriptor instead.
 func (*PeerBatch) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{4}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PeerBatch) GetCommands() []*ForwardedCommand {
@@ -408,7 +479,7 @@ type ForwardedCommand struct {
 
 func (x *ForwardedCommand) Reset() {
 	*x = ForwardedCommand{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[5]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -420,7 +491,7 @@ func (x *ForwardedCommand) String() string {
 func (*ForwardedCommand) ProtoMessage() {}
 
 func (x *ForwardedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[5]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -433,7 +504,7 @@ func (x *ForwardedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedCommand.ProtoReflect.Descriptor instead.
 func (*ForwardedCommand) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{5}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ForwardedCommand) GetId() uint64 {
@@ -502,7 +573,7 @@ type ForwardedReply struct {
 
 func (x *ForwardedReply) Reset() {
 	*x = ForwardedReply{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[6]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -514,7 +585,7 @@ func (x *ForwardedReply) String() string {
 func (*ForwardedReply) ProtoMessage() {}
 
 func (x *ForwardedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[6]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -527,7 +598,7 @@ func (x *ForwardedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedReply.ProtoReflect.Descriptor instead.
 func (*ForwardedReply) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{6}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ForwardedReply) GetId() uint64 {
@@ -621,7 +692,7 @@ type FoldSnapshot struct {
 
 func (x *FoldSnapshot) Reset() {
 	*x = FoldSnapshot{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[7]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +704,7 @@ func (x *FoldSnapshot) String() string {
 func (*FoldSnapshot) ProtoMessage() {}
 
 func (x *FoldSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[7]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +717,7 @@ func (x *FoldSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoldSnapshot.ProtoReflect.Descriptor instead.
 func (*FoldSnapshot) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{7}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FoldSnapshot) GetCommand() []byte {
@@ -688,7 +759,7 @@ var File_tagstore_v1_dispatch_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\xbf\x02\n" +
+	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\xf8\x02\n" +
 	"\vJoinRequest\x12\x18\n" +
 	"\adecider\x18\x01 \x01(\tR\adecider\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1d\n" +
@@ -700,14 +771,22 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\rdemanded_keys\x18\a \x03(\x06R\fdemandedKeys\x12\x1a\n" +
 	"\bposition\x18\b \x01(\x04R\bposition\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\t \x01(\tR\tclusterId\"\xfe\x01\n" +
+	"cluster_id\x18\t \x01(\tR\tclusterId\x127\n" +
+	"\vturn_states\x18\n" +
+	" \x03(\v2\x16.tagstore.v1.TurnStateR\n" +
+	"turnStates\"\xb7\x02\n" +
 	"\fJoinResponse\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.tagstore.v1.GroupMemberR\amembers\x123\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x15.tagstore.v1.EnvelopeR\tenvelopes\x12!\n" +
 	"\fgranted_keys\x18\x03 \x03(\x06R\vgrantedKeys\x12#\n" +
 	"\rdemanded_keys\x18\x04 \x03(\x06R\fdemandedKeys\x12!\n" +
 	"\fstarved_keys\x18\x05 \x03(\x06R\vstarvedKeys\x12\x1a\n" +
-	"\bposition\x18\x06 \x01(\x04R\bposition\"K\n" +
+	"\bposition\x18\x06 \x01(\x04R\bposition\x127\n" +
+	"\vturn_states\x18\a \x03(\v2\x16.tagstore.v1.TurnStateR\n" +
+	"turnStates\"7\n" +
+	"\tTurnState\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x18\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"K\n" +
 	"\vGroupMember\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1d\n" +
@@ -768,31 +847,34 @@ func file_tagstore_v1_dispatch_proto_rawDescGZIP() []byte {
 	return file_tagstore_v1_dispatch_proto_rawDescData
 }
 
-var file_tagstore_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tagstore_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tagstore_v1_dispatch_proto_goTypes = []any{
 	(*JoinRequest)(nil),      // 0: tagstore.v1.JoinRequest
 	(*JoinResponse)(nil),     // 1: tagstore.v1.JoinResponse
-	(*GroupMember)(nil),      // 2: tagstore.v1.GroupMember
-	(*Envelope)(nil),         // 3: tagstore.v1.Envelope
-	(*PeerBatch)(nil),        // 4: tagstore.v1.PeerBatch
-	(*ForwardedCommand)(nil), // 5: tagstore.v1.ForwardedCommand
-	(*ForwardedReply)(nil),   // 6: tagstore.v1.ForwardedReply
-	(*FoldSnapshot)(nil),     // 7: tagstore.v1.FoldSnapshot
+	(*TurnState)(nil),        // 2: tagstore.v1.TurnState
+	(*GroupMember)(nil),      // 3: tagstore.v1.GroupMember
+	(*Envelope)(nil),         // 4: tagstore.v1.Envelope
+	(*PeerBatch)(nil),        // 5: tagstore.v1.PeerBatch
+	(*ForwardedCommand)(nil), // 6: tagstore.v1.ForwardedCommand
+	(*ForwardedReply)(nil),   // 7: tagstore.v1.ForwardedReply
+	(*FoldSnapshot)(nil),     // 8: tagstore.v1.FoldSnapshot
 }
 var file_tagstore_v1_dispatch_proto_depIdxs = []int32{
-	3, // 0: tagstore.v1.JoinRequest.envelopes:type_name -> tagstore.v1.Envelope
-	2, // 1: tagstore.v1.JoinResponse.members:type_name -> tagstore.v1.GroupMember
-	3, // 2: tagstore.v1.JoinResponse.envelopes:type_name -> tagstore.v1.Envelope
-	5, // 3: tagstore.v1.PeerBatch.commands:type_name -> tagstore.v1.ForwardedCommand
-	6, // 4: tagstore.v1.PeerBatch.replies:type_name -> tagstore.v1.ForwardedReply
-	7, // 5: tagstore.v1.PeerBatch.snapshots:type_name -> tagstore.v1.FoldSnapshot
-	0, // 6: tagstore.v1.Dispatch.Join:input_type -> tagstore.v1.JoinRequest
-	1, // 7: tagstore.v1.Dispatch.Join:output_type -> tagstore.v1.JoinResponse
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 0: tagstore.v1.JoinRequest.envelopes:type_name -> tagstore.v1.Envelope
+	2, // 1: tagstore.v1.JoinRequest.turn_states:type_name -> tagstore.v1.TurnState
+	3, // 2: tagstore.v1.JoinResponse.members:type_name -> tagstore.v1.GroupMember
+	4, // 3: tagstore.v1.JoinResponse.envelopes:type_name -> tagstore.v1.Envelope
+	2, // 4: tagstore.v1.JoinResponse.turn_states:type_name -> tagstore.v1.TurnState
+	6, // 5: tagstore.v1.PeerBatch.commands:type_name -> tagstore.v1.ForwardedCommand
+	7, // 6: tagstore.v1.PeerBatch.replies:type_name -> tagstore.v1.ForwardedReply
+	8, // 7: tagstore.v1.PeerBatch.snapshots:type_name -> tagstore.v1.FoldSnapshot
+	0, // 8: tagstore.v1.Dispatch.Join:input_type -> tagstore.v1.JoinRequest
+	1, // 9: tagstore.v1.Dispatch.Join:output_type -> tagstore.v1.JoinResponse
+	9, // [9:10] is the sub-list for method output_type
+	8, // [8:9] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_dispatch_proto_init() }
@@ -806,7 +888,7 @@ func file_tagstore_v1_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_dispatch_proto_rawDesc), len(file_tagstore_v1_dispatch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
