@@ -14,8 +14,8 @@ const (
 	// A quota shrinks, down to minQuotaBytes, while even its fastest operations
 	// take longer than maxQueueDelay. A saturated cluster thus refuses work
 	// instead of queueing it until it times out.
-	minQuotaBytes = 1 << 20
-	maxQueueDelay = 250 * time.Millisecond
+	minQuotaBytes = 8 << 20
+	maxQueueDelay = 400 * time.Millisecond
 	// operationBytes, scanBytes and nameBytes estimate memory for the quotas.
 	operationBytes = 1024
 	scanBytes      = 384

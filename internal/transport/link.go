@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -18,8 +19,10 @@ const (
 	maxRedialDelay = 160 * time.Millisecond
 	// writeTimeout bounds the write of one frame to a peer that still sends keepalives.
 	writeTimeout = 30 * time.Second
-	// maxFrameDelay bounds the latency that the frame budget adds.
-	maxFrameDelay = 4 * time.Millisecond
+	// maxFrameDelay bounds the latency that the frame budget adds. A node has
+	// few links to sequencers, and every operation waits for them, so they wait less.
+	maxFrameDelay          = 50 * time.Millisecond
+	maxSequencerFrameDelay = 8 * time.Millisecond
 )
 
 type linkKey struct {
@@ -82,12 +85,20 @@ func (l *link) runSender() {
 // waitForFrameBudget delays a frame only while the whole node exceeds its
 // budget. Busy links then take turns, so their frames grow with their number.
 func (l *link) waitForFrameBudget() {
-	now := time.Now()
-	if l.transport.frameBudget.TokensAt(now.Add(maxFrameDelay)) < 1 {
-		time.Sleep(maxFrameDelay)
-		return
+	now, delay := time.Now(), maxFrameDelay
+	if l.transport.frameBudget.TokensAt(now.Add(maxFrameDelay)) >= 1 {
+		delay = l.transport.frameBudget.ReserveN(now, 1).DelayFrom(now)
 	}
-	time.Sleep(l.transport.frameBudget.ReserveN(now, 1).DelayFrom(now))
+	if delay > maxSequencerFrameDelay && l.hasMessageForSequencer() {
+		delay = maxSequencerFrameDelay
+	}
+	time.Sleep(delay)
+}
+
+func (l *link) hasMessageForSequencer() bool {
+	l.transport.mutex.Lock()
+	defer l.transport.mutex.Unlock()
+	return slices.ContainsFunc(l.queue, func(queued envelope) bool { return queued.to == protocol.ActorSequencer })
 }
 
 func (l *link) swapQueue(sent []envelope) []envelope {

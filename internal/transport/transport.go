@@ -38,6 +38,9 @@ const (
 	// most about a fifth of its processor.
 	framesPerCoreSecond = 2500
 	frameBurst          = 256
+	// firstCoreFramesPerSecond is lower, because a single core also runs the
+	// network stack and every state machine.
+	firstCoreFramesPerSecond = 800
 	// warningInterval limits the rate of log records about bad connections.
 	warningInterval = 5 * time.Second
 )
@@ -81,7 +84,7 @@ type Transport struct {
 func Start(config Config) *Transport {
 	t := &Transport{
 		config:      config,
-		frameBudget: rate.NewLimiter(rate.Limit(framesPerCoreSecond*runtime.GOMAXPROCS(0)), frameBurst),
+		frameBudget: rate.NewLimiter(rate.Limit(firstCoreFramesPerSecond+framesPerCoreSecond*(runtime.GOMAXPROCS(0)-1)), frameBurst),
 		warnings:    rate.Sometimes{Interval: warningInterval},
 		links:       map[linkKey]*link{},
 	}
