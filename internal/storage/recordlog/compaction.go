@@ -28,6 +28,7 @@ type omission struct {
 
 // segmentFile maps addresses to the offsets of an open file.
 type segmentFile struct {
+	prefetched readUnitSet
 	file       vfs.File
 	omissions  []omission
 	tableBytes int64

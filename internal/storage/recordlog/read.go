@@ -12,6 +12,8 @@ type Reader struct {
 	segments *segmentSet
 	// chunks is the tail, sorted by address.
 	chunks []chunk
+	// isScrub excludes the reads from the choice of what to cache.
+	isScrub bool
 }
 
 // NewSnapshot returns a reader of the entries appended so far. It is safe on any goroutine.
@@ -21,7 +23,9 @@ func (l *Log) NewSnapshot() *Reader {
 
 // NewDiskReader returns a reader of the durable entries that bypasses the
 // tail. It is safe on any goroutine.
-func (l *Log) NewDiskReader() *Reader { return &Reader{codec: l.codec, segments: l.segments} }
+func (l *Log) NewDiskReader() *Reader {
+	return &Reader{codec: l.codec, segments: l.segments, isScrub: true}
+}
 
 // FindInTail returns length immutable, unverified bytes at address, or nil if
 // reading them needs I/O.
@@ -41,7 +45,7 @@ func (r *Reader) FindInTail(address uint64, length int) []byte {
 func (r *Reader) Read(address uint64, buffer []byte) error {
 	if data := r.FindInTail(address, len(buffer)); data != nil {
 		copy(buffer, data)
-	} else if err := r.segments.readAt(buffer, address); err != nil {
+	} else if err := r.segments.readAt(buffer, address, r.isScrub); err != nil {
 		return fmt.Errorf("%w: read %d bytes at address %d: %w", ErrDamaged, len(buffer), address, err)
 	}
 	return nil

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -51,6 +52,8 @@ type segmentSet struct {
 	openMutex sync.Mutex
 	// opened lists the segments that have a reader, oldest first. Guarded by openMutex.
 	opened []*segment
+	// recentReadCount counts the reads of recent segments since the last one started.
+	recentReadCount atomic.Int64
 }
 
 // openSegmentSet lists the segments, removes what an interrupted compaction
@@ -141,12 +144,15 @@ func (s *segmentSet) readSuffix(base, start uint64) (data []byte, err error) {
 	return data, readFull(file, data, int64(start-base))
 }
 
-func (s *segmentSet) readAt(data []byte, address uint64) error {
+func (s *segmentSet) readAt(data []byte, address uint64, isScrub bool) error {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	_, reader, offset, err := s.locate(address, len(data))
+	target, reader, offset, err := s.locate(address, len(data))
 	if err != nil {
 		return err
+	}
+	if !isScrub {
+		s.recordRead(target, reader, offset)
 	}
 	return readFull(reader.file, data, offset)
 }

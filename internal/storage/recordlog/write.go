@@ -106,7 +106,9 @@ func (w *segmentWriter) startSegment(base uint64) error {
 	if err != nil {
 		return classifyWriteError(err)
 	}
-	enableDirectWrites(file)
+	if w.segments.chooseDirectWrites() {
+		enableDirectWrites(file)
+	}
 	w.file = file
 	return durablefs.SyncFile(directory)
 }
