@@ -1,6 +1,31 @@
 package index
 
-import "slices"
+import (
+	"io"
+	"slices"
+)
+
+// readAheadBytes is the size of a merge's reads. A block has about 1 KiB.
+const readAheadBytes = 32 << 10
+
+// readAheadBuffer is an io.ReaderAt for ascending offsets, on one goroutine.
+type readAheadBuffer struct {
+	source io.ReaderAt
+	// data holds the bytes of source from offset.
+	data   []byte
+	offset int64
+}
+
+func (b *readAheadBuffer) ReadAt(buffer []byte, offset int64) (int, error) {
+	if offset < b.offset || offset+int64(len(buffer)) > b.offset+int64(len(b.data)) {
+		// An error matters only if it affects buffer, and then the second read reports it.
+		count, _ := b.source.ReadAt(b.data[:cap(b.data)], offset)
+		if b.data, b.offset = b.data[:count], offset; count < len(buffer) {
+			return b.source.ReadAt(buffer, offset)
+		}
+	}
+	return copy(buffer, b.data[offset-b.offset:]), nil
+}
 
 // tableScanner reads a table sequentially, decoding a block at a time. Its
 // methods must run under catchDamage.
@@ -17,6 +42,7 @@ func newTableScanners(runs []*run, table int) []*tableScanner {
 	scanners := make([]*tableScanner, len(runs))
 	for input, r := range runs {
 		scanners[input] = &tableScanner{reader: r.newReader(table), input: input, rows: make([]row, 0, 1<<r.footer.BlockShift)}
+		scanners[input].reader.file.reader = &readAheadBuffer{source: r.reader, data: make([]byte, 0, min(readAheadBytes, len(r.data)))}
 	}
 	return scanners
 }
