@@ -5,7 +5,8 @@ package protocol
 // FeedRequest is a long poll for the commits of Partitions after After. Any
 // member of the Raft group answers from its applied state, as soon as its
 // head exceeds After and otherwise after about 100 ms. A replica may have
-// several requests outstanding.
+// several requests outstanding. A leader whose head is below After also sends
+// a HeadReply, with After as its ID.
 type FeedRequest struct {
 	ID            uint64
 	After         uint64

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/machine"
@@ -104,6 +105,14 @@ func (r *Replica) handleNotLeader(from protocol.NodeID) {
 	if from == r.feed.source {
 		delay := max(machine.TickInterval, time.Duration(r.feed.pacing.hostCount)*pollIntervalPerHost)
 		r.feed.main.resendAt = min(r.feed.main.resendAt, r.now+delay)
+	}
+}
+
+// handleHeadReply stops the node if the sequencer has lost commits that it has
+// applied. It would otherwise skip the commits that reuse their positions.
+func (r *Replica) handleHeadReply(reply *protocol.HeadReply) {
+	if polledAfter := reply.ID; reply.Head < min(polledAfter, r.feed.cursor) {
+		r.fail(fmt.Errorf("history diverges: this node has applied position %d, but the sequencer's head is %d", polledAfter, reply.Head))
 	}
 }
 

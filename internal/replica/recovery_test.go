@@ -198,3 +198,13 @@ func FuzzDecodeCheckpoint(f *testing.F) {
 		}
 	})
 }
+
+func TestRunningNodeStopsWhenTheSequencerLostItsCommits(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.commitRecords(2, c.a, c.b)
+	c.requireCaughtUp(c.a)
+	c.a.replica.Step(protocol.Address{}, &protocol.HeadReply{ID: 1, Head: 1})
+	require.NoError(t, c.a.env.Failure, "a delayed reply to an earlier poll")
+	c.a.replica.Step(protocol.Address{}, &protocol.HeadReply{ID: c.head, Head: c.head - 1})
+	require.ErrorContains(t, c.a.env.Failure, "history diverges")
+}

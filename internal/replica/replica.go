@@ -87,6 +87,8 @@ func (r *Replica) Step(from protocol.Address, message protocol.Message) {
 		r.handleLookupBatch(from, message)
 	case *protocol.FeedFrame:
 		r.handleFeedFrame(from.Node, message)
+	case *protocol.HeadReply:
+		r.handleHeadReply(message)
 	case *protocol.NotLeader:
 		r.handleNotLeader(from.Node)
 	case *protocol.FetchRequest:

@@ -39,6 +39,10 @@ func (s *Sequencer) handleFeedRequest(from protocol.Address, request *protocol.F
 	case len(s.polls.waiting) < maxFeedPolls:
 		s.polls.waiting = append(s.polls.waiting, feedPoll{from, request, s.env.Now() + feedPollTimeout})
 		s.polls.lowestAfter = min(s.polls.lowestAfter, request.After)
+		if request.After > s.state.head && s.leader != nil {
+			// Either this leader is deposed, and cannot confirm its head, or commits are lost.
+			s.leader.heads.addRequest(from, request.After)
+		}
 	}
 }
 

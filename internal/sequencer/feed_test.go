@@ -101,3 +101,15 @@ func TestPartitionFeedMatchesSliceModel(t *testing.T) {
 		})
 	})
 }
+
+func TestOnlyAConfirmedLeaderReportsItsHeadToAPollBeyondIt(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.commitEvents(3)
+	require.Equal(t, &protocol.HeadReply{ID: 7, Head: 3}, callLeader[*protocol.HeadReply](c, buildFeedRequest(7)))
+
+	deposed, _ := c.waitForLeader()
+	deposed.isolated = true
+	deposed.Step(clientAddress, buildFeedRequest(7))
+	c.runFor(2 * time.Second)
+	require.Empty(t, takeReplies[*protocol.HeadReply](c))
+}

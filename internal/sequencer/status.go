@@ -88,7 +88,7 @@ func (s *Sequencer) listProblems() []dcb.Problem {
 		addProblem(fmt.Sprintf("The sequencer is catching up from log index %d.", s.log.GetLastEntryID().Index),
 			"Keep the other voters running. "+forceAdvice)
 	case phase == PhaseFollowing && s.member.leaderID == 0:
-		addProblem("The sequencer has no leader.", fmt.Sprintf("Start or reconnect the voters %v.", s.listOtherVoters()))
+		addProblem("The sequencer has no leader.", fmt.Sprintf("Start or reconnect the voters %v. If they run, see their status.", s.listOtherVoters()))
 	}
 	return problems
 }
