@@ -21,3 +21,20 @@ A check must finish within 3 s, which 1,024 limits over 4,096 matching events wi
 Three nodes shared a 600 MB ext4 file system. Filled by their own data, they refused appends and answered
 counts, also after a restart. When another program took the 128 MiB reserve too, under load or before a
 restart, counts stopped: the sequencer could not write its log. All resumed when space returned.
+
+A reserve that is deleted on `ENOSPC` goes to the other program if that still writes. The sequencer therefore
+preallocates its log and the log's next replacement beyond their length, which needs no format change. A unit
+test showed a second cause: three full replicas that each missed one record never fetched it. They now delete a
+reserve file, and may fetch half its size. Passing that space to a segment by rename would be safer, and was not built.
+
+Checked on loop-mounted ext4, filled with `fallocate` and then zeros, and again before each of three restarts.
+Before, no read succeeded after a restart of three full nodes. With the reserves, reads succeeded with one of three
+nodes full, with all three, and on a one-node cluster. Appends resumed when space returned.
+
+## Outside the fault model
+
+The data-loss rows of that table in `docs/guarantees.md` were run on real processes, with old copies on all nodes
+in place of a disk that ignores fsync. One failed. After `recover-sequencer` had lost 20 commits, storage-only nodes
+that had kept running skipped the commits that reused those positions, and still acknowledged them: only a
+starting replica compared its position with the head. A leader now confirms its head to any poll beyond it, and
+the replica stops. A head that passes the old position before the next poll still hides the loss.

@@ -65,7 +65,7 @@ func (r *Replica) runMaintenance() {
 	if r.isDue(&state.diskUsageDueAt, diskUsageInterval) {
 		// Without a measurement, a failed write still reveals a full disk.
 		if usage, err := r.config.FS.GetDiskUsage(r.directory); err == nil {
-			r.writes.freeBytes = usage.AvailBytes
+			r.recordFreeSpace(usage.AvailBytes)
 		}
 	}
 }

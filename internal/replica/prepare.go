@@ -28,6 +28,10 @@ type writeState struct {
 	// freeBytes is the free disk space that was last measured.
 	freeBytes uint64
 	retryAt   time.Duration
+	// hasReserve is set once this process start has created the reserve file.
+	hasReserve bool
+	// transferEnd is the log address at which transfers stop while space is short.
+	transferEnd uint64
 }
 
 type waitingPrepare struct {
@@ -128,6 +132,7 @@ func (r *Replica) finishWrite(write *recordlog.Write) {
 	switch {
 	case r.writes.outOfSpace:
 		r.env.Probe("replica.write_out_of_space")
+		r.releaseReserve()
 		r.writes.retryAt = r.env.Now() + diskFullRetryDelay
 		for _, prepare := range r.writes.prepares {
 			r.env.Send(prepare.gateway, &protocol.PrepareReply{ID: prepare.id, Status: protocol.PrepareDiskFull})

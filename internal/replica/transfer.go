@@ -102,9 +102,7 @@ func compareUrgency(left, right *partition) int {
 }
 
 func (r *Replica) startTransfers() {
-	// Fetches may use half of the reserve: when all disks fill at once, reads
-	// depend on the last records that each replica missed.
-	if r.isLogBacklogged() || r.writes.outOfSpace || r.writes.freeBytes < r.config.MinFreeBytes/2 {
+	if r.isLogBacklogged() || !r.canStoreTransfers() {
 		return
 	}
 	var outstandingBytes [transferClassCount]int
