@@ -64,7 +64,7 @@ func (d *Dispatcher) Close() { d.cancel() }
 // query, so that owners of its tags leave a gap in their chains. It never blocks.
 func (d *Dispatcher) ReportConflict(query dcb.Query) {
 	for _, item := range query.Items {
-		d.starved.add(tagstorev1.HashTags(item.Tags))
+		d.starved.addKey(tagstorev1.HashTags(item.Tags))
 	}
 }
 
@@ -154,7 +154,7 @@ func (d *Dispatcher) runHeartbeats() {
 }
 
 func (d *Dispatcher) sendHeartbeats() {
-	starved, demanded := d.starved.drain(), d.demanded.drain()
+	starved, demanded := d.starved.drainKeys(), d.demanded.drainKeys()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.turns.expireHolders()

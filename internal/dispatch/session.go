@@ -114,6 +114,6 @@ func (d *Dispatcher) applyRequest(s *session, request *tagstorev1.JoinRequest) {
 		d.turns.acquireTurn(key, s)
 	}
 	for _, key := range request.DemandedKeys {
-		d.demanded.add(key)
+		d.demanded.addKey(key)
 	}
 }

@@ -96,7 +96,7 @@ func (r *Replica) addPartition(id protocol.PartitionID) error {
 func (r *Replica) retirePartition(p *partition) {
 	r.env.Probe("replica.partition_retired")
 	for _, lookup := range p.lookups {
-		r.collectResults([]finishedLookup{lookup.refuse()})
+		r.collectResults([]finishedLookup{lookup.buildRefusal()})
 	}
 	p.index.Close()
 	r.partitions[p.id], r.retired = nil, append(r.retired, p)

@@ -48,7 +48,7 @@ type finishedLookup struct {
 	reply      *lookupReplyBuilder
 }
 
-func (l waitingLookup) finish(result protocol.LookupResult) finishedLookup {
+func (l waitingLookup) attachResult(result protocol.LookupResult) finishedLookup {
 	finished := finishedLookup{result: result, reply: l.reply}
 	for index := range result.Events {
 		finished.eventBytes += len(result.Events[index].Event)
@@ -56,8 +56,8 @@ func (l waitingLookup) finish(result protocol.LookupResult) finishedLookup {
 	return finished
 }
 
-func (l waitingLookup) refuse() finishedLookup {
-	return l.finish(protocol.LookupResult{ID: l.request.ID, Status: protocol.LookupUnavailable})
+func (l waitingLookup) buildRefusal() finishedLookup {
+	return l.attachResult(protocol.LookupResult{ID: l.request.ID, Status: protocol.LookupUnavailable})
 }
 
 func (r *Replica) handleLookupBatch(from protocol.Address, batch *protocol.LookupBatch) {
@@ -67,7 +67,7 @@ func (r *Replica) handleLookupBatch(from protocol.Address, batch *protocol.Looku
 		lookup := waitingLookup{request: request, reply: reply, position: max(request.MinApplied, request.Through)}
 		p := r.findPartition(request.Partition)
 		if p == nil || !p.canServe() || len(p.lookups) >= maxPartitionLookups || r.waitingLookupCount >= maxWaitingLookups {
-			reply.results = append(reply.results, lookup.refuse().result)
+			reply.results = append(reply.results, lookup.buildRefusal().result)
 			continue
 		}
 		p.lookups = append(p.lookups, lookup)
@@ -87,7 +87,7 @@ func (r *Replica) executeLookups(p *partition) {
 		switch lookup := rest[0]; {
 		case !p.canServe() || r.now >= lookup.reply.deadline:
 			r.env.Probe("replica.lookup_abandoned")
-			p.results = append(p.results, lookup.refuse())
+			p.results = append(p.results, lookup.buildRefusal())
 		case lookup.position > p.applied:
 			waiting = append(waiting, lookup)
 		default:
@@ -114,10 +114,10 @@ func (r *Replica) executeLookup(p *partition, lookup waitingLookup) (cost int) {
 			return planned.scan.GetReadBytes()
 		}
 	}
-	finished := lookup.finish(result)
+	finished := lookup.attachResult(result)
 	if err != nil {
 		r.recordDamage(p, err)
-		finished = lookup.refuse()
+		finished = lookup.buildRefusal()
 	}
 	p.results = append(p.results, finished)
 	return finished.eventBytes + postingCost*int(min(result.PostingCount, uint64(cmp.Or(lookup.request.MaxPostings, maxLookupCost))))

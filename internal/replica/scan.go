@@ -52,7 +52,7 @@ func (r *Replica) startScans() {
 	for _, p := range r.hosted {
 		for _, planned := range p.scans {
 			if state.queuedBytes >= maxQueuedScanBytes {
-				refused = append(refused, planned.refuse())
+				refused = append(refused, planned.buildRefusal())
 				continue
 			}
 			state.queue = append(state.queue, planned)
@@ -67,7 +67,7 @@ func (r *Replica) startScans() {
 			if next := state.popScan(); r.now < next.reply.deadline {
 				task, taskBytes = append(task, next), taskBytes+next.scan.GetReadBytes()
 			} else {
-				refused = append(refused, next.refuse())
+				refused = append(refused, next.buildRefusal())
 			}
 		}
 		if snapshot == nil {
@@ -116,7 +116,7 @@ func (r *Replica) runScans(task []queuedScan, log *recordlog.Reader) {
 			if errs[index] != nil && slices.Contains(r.hosted, queued.partition) {
 				r.recordDamage(queued.partition, errs[index])
 			}
-			r.collectResults([]finishedLookup{queued.finish(results[index])})
+			r.collectResults([]finishedLookup{queued.attachResult(results[index])})
 		}
 	})
 }

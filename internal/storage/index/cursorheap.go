@@ -16,7 +16,7 @@ type listCursor struct {
 	remaining postingList
 }
 
-func (h *cursorHeap) reset(source segment, backward bool) {
+func (h *cursorHeap) resetCursors(source segment, backward bool) {
 	h.source, h.backward, h.cursors = source, backward, h.cursors[:0]
 }
 
@@ -44,8 +44,8 @@ func (h *cursorHeap) readNext(cursor *listCursor) bool {
 	return true
 }
 
-// advance consumes the posting of cursors[0].
-func (h *cursorHeap) advance() {
+// advanceFirstCursor consumes the posting of cursors[0].
+func (h *cursorHeap) advanceFirstCursor() {
 	if !h.readNext(&h.cursors[0]) {
 		heap.Pop(h)
 	} else if len(h.cursors) > 1 {

@@ -16,7 +16,7 @@ type hashTable struct {
 	count int
 }
 
-func (t *hashTable) reset() {
+func (t *hashTable) clearSlots() {
 	if t.slots == nil {
 		t.slots = make([]uint64, minHashSlots)
 	}
@@ -24,7 +24,7 @@ func (t *hashTable) reset() {
 	t.count = 0
 }
 
-func (t *hashTable) insert(hash uint64, index int) {
+func (t *hashTable) insertIndex(hash uint64, index int) {
 	t.count++
 	if 2*t.count > len(t.slots) {
 		previous := t.slots

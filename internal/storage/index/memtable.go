@@ -57,8 +57,8 @@ func newMemtable(after uint64) *memtable {
 	m := memtablePool.Get().(*memtable)
 	m.positionRange = positionRange{after: after, through: after}
 	m.postings, m.references, m.terms, m.keys = m.postings[:0], m.references[:0], m.terms[:0], m.keys[:0]
-	m.termTable.reset()
-	m.keyTable.reset()
+	m.termTable.clearSlots()
+	m.keyTable.clearSlots()
 	return m
 }
 
@@ -122,7 +122,7 @@ func (m *memtable) linkEntries() {
 	}
 	keepLoaded(loaded)
 	for index := m.keyTable.count; index < len(m.keys); index++ {
-		m.keyTable.insert(m.keys[index][keyLow], index)
+		m.keyTable.insertIndex(m.keys[index][keyLow], index)
 	}
 	first := len(m.postings) - len(m.unlinked)
 	for offset, name := range m.unlinked {
@@ -162,9 +162,9 @@ func (m *memtable) getOrAddTerm(tag, eventType protocol.Fingerprint) *memtableTe
 	added := memtableTerm{row: newTerm(tag, eventType), isFirst: first == nil}
 	added.row[termStart] = uint64(len(m.references))
 	if first == nil {
-		m.termTable.insert(tag.Low, index)
+		m.termTable.insertIndex(tag.Low, index)
 	} else {
-		m.termTable.insert(hashTerm(tag, eventType), index)
+		m.termTable.insertIndex(hashTerm(tag, eventType), index)
 		added.next, first.next = first.next, uint32(index)
 	}
 	m.references = append(m.references, 0)

@@ -83,7 +83,7 @@ type merger struct {
 }
 
 func (m *merger) mergeTables() error {
-	for keys := newMergingScanner(m.inputs, keyTable); keys.current != nil && m.getError() == nil; keys.advance() {
+	for keys := newMergingScanner(m.inputs, keyTable); keys.current != nil && m.getError() == nil; keys.advanceRow() {
 		m.writer.keys.addRow(keys.current)
 	}
 	m.mergeTerms()
@@ -106,7 +106,7 @@ func (m *merger) mergeTerms() {
 		merged := *terms.current
 		merged[termStart] = m.writer.postings.rowCount
 		var quantity protocol.Total
-		for ; terms.current != nil && compareRows(terms.current, &merged) == 0; terms.advance() {
+		for ; terms.current != nil && compareRows(terms.current, &merged) == 0; terms.advanceRow() {
 			quantity = m.copyPostings(postings[terms.getInput()], terms.current[termCount], quantity)
 		}
 		merged[termCount] = m.writer.postings.rowCount - merged[termStart]

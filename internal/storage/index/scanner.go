@@ -94,7 +94,7 @@ func newMergingScanner(runs []*run, table int) *mergingScanner {
 // getInput returns the index of the run that current comes from.
 func (s *mergingScanner) getInput() int { return s.scanners[s.selected].input }
 
-func (s *mergingScanner) advance() {
+func (s *mergingScanner) advanceRow() {
 	if index := s.selected; s.scanners[index].hasRow() {
 		head := s.scanners[index].readRow()
 		s.heads[index], s.values[index] = head, head[0]

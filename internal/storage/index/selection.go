@@ -126,11 +126,11 @@ func (x *Index) visitPostings(selected *selection, backward bool, visit func(pos
 	}
 	heap := &x.scratch.heap
 	for _, source := range segments {
-		heap.reset(source, backward)
+		heap.resetCursors(source, backward)
 		for _, whole := range x.findLists(source, selected) {
 			heap.addList(clipList(source, whole, selected.positionRange))
 		}
-		for heap.sortCursors(); len(heap.cursors) > 0; heap.advance() {
+		for heap.sortCursors(); len(heap.cursors) > 0; heap.advanceFirstCursor() {
 			if !visit(&heap.cursors[0].posting) {
 				return
 			}

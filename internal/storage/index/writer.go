@@ -66,9 +66,9 @@ func writeRunFile(config *Config, path string, plan runPlan) (err error) {
 	writer := runWriterPool.Get().(*runWriter)
 	defer runWriterPool.Put(writer)
 	writer.output = fileWriter{file: file, buffer: writer.output.buffer[:0]}
-	writer.keys.reset(&writer.output, 1<<blockShift, getFilterSize(plan.maxKeyCount))
-	writer.terms.reset(&writer.output, 1<<blockShift, getFilterSize(plan.maxTermCount))
-	writer.postings.reset(&writer.output, 1<<blockShift, 0)
+	writer.keys.resetTable(&writer.output, 1<<blockShift, getFilterSize(plan.maxKeyCount))
+	writer.terms.resetTable(&writer.output, 1<<blockShift, getFilterSize(plan.maxTermCount))
+	writer.postings.resetTable(&writer.output, 1<<blockShift, 0)
 	if err := plan.writeRows(writer); err != nil {
 		return err
 	}
@@ -165,7 +165,7 @@ type tableWriter struct {
 	filter    []byte
 }
 
-func (w *tableWriter) reset(output *fileWriter, blockRows, filterBytes int) {
+func (w *tableWriter) resetTable(output *fileWriter, blockRows, filterBytes int) {
 	*w = tableWriter{
 		output: output, blockRows: blockRows, pending: w.pending[:0], directory: w.directory[:0],
 		filter: append(w.filter[:0], make([]byte, filterBytes)...),
