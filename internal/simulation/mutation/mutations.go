@@ -62,7 +62,7 @@ var mutations = []mutation{
 	disableCondition("replay stops at a gap", "replica/recovery.go", "applied.previous > p.index.GetLastPosition()"),
 	forceCondition("rebuild waits for a complete peer", "replica/transfer_reply.go", "reply.Durable >= p.index.GetLastPosition()"),
 	{"fsync of the record log", "storage/recordlog/write.go", "w.err = w.writer.syncFile()", ""},
-	{"fsync of the record log directory", "storage/recordlog/write.go", "return durablefs.SyncFile(directory)", "return nil"},
+	{"fsync of the record log directory", "storage/recordlog/write.go", "return durablefs.SyncFile(directory)", "_ = durablefs.SyncFile; return nil"},
 	disableCondition("checksum of a log entry", "storage/recordlog/entry.go", "binary.LittleEndian.Uint32(data) != c.computeChecksum(address, data[:size])"),
 
 	disableCondition("dead learner is not a desired voter", "placement/voters.go", "candidate.membership == membershipLearner && node.Dead"),
