@@ -85,7 +85,8 @@ func (r *Replica) executeLookups(p *partition) {
 	waiting, rest := p.lookups[:0], p.lookups
 	for cost := 0; len(rest) > 0 && cost < maxLookupCost; rest = rest[1:] {
 		switch lookup := rest[0]; {
-		case !p.canServe() || r.now >= lookup.reply.deadline:
+		// A trimmed feed proves that other replicas are further on, and a copy takes long.
+		case !p.canServe() || r.now >= lookup.reply.deadline || p.needsCopy() && p.listed < lookup.position:
 			r.env.Probe("replica.lookup_abandoned")
 			p.results = append(p.results, lookup.buildRefusal())
 		case lookup.position > p.applied:
