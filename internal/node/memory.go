@@ -12,6 +12,8 @@ import (
 const (
 	replicaMemoryDivisor = 3
 	windowMemoryDivisor  = 8
+	// mappedMemoryDivisor covers the executable and the index filters, which the Go runtime does not count.
+	mappedMemoryDivisor = 10
 	// windowEventBytes is the conflict window's memory per event with two tags.
 	windowEventBytes = 512
 )
@@ -29,7 +31,7 @@ const (
 var heapBallast []byte
 
 // TuneGarbageCollector spends a share of memoryBytes on fewer collections, maps
-// the heap ahead of its growth, and makes memoryBytes the soft limit of the Go
+// the heap ahead of its growth, and sets the soft memory limit of the Go
 // runtime. It affects the whole process, and does nothing if GOGC or GOMEMLIMIT is set.
 func TuneGarbageCollector(memoryBytes int64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
@@ -40,5 +42,5 @@ func TuneGarbageCollector(memoryBytes int64) {
 	debug.SetGCPercent(-1)
 	go prefault.Reserve(int(min(memoryBytes, defaultMemoryBytes))).Run()
 	debug.SetGCPercent(garbagePercent)
-	debug.SetMemoryLimit(memoryBytes + int64(len(heapBallast)))
+	debug.SetMemoryLimit(memoryBytes - memoryBytes/mappedMemoryDivisor + int64(len(heapBallast)))
 }
