@@ -109,7 +109,6 @@ func (r *Replica) Flush() {
 	// The disk and the sequencer work while the partitions do.
 	r.startWrite()
 	r.pollMainFeed()
-	r.summaries.SummarizeQueued(r.env.RunInParallel)
 	r.runPartitions()
 	r.startScans()
 	r.sendLookupReplies()
@@ -138,7 +137,7 @@ func (r *Replica) GetIdleDuration() time.Duration {
 // runPartitions is the parallel phase.
 func (r *Replica) runPartitions() {
 	r.active = r.active[:0]
-	work := 0
+	work, maxWork := r.summaries.GetQueuedCount(), 0
 	for _, p := range r.hosted {
 		if p.isMissingRecord() {
 			// If the record has arrived, the commits behind it count as work.
@@ -147,18 +146,15 @@ func (r *Replica) runPartitions() {
 		if count := p.countWork(); count > 0 {
 			r.active = append(r.active, p)
 			work += count
+			// The longest task starts first, or the phase would end with it alone.
+			if count > maxWork {
+				maxWork, r.active[len(r.active)-1], r.active[0] = count, r.active[0], p
+			}
 		} else {
 			r.runPartition(p)
 		}
 	}
-	if len(r.active) > 0 {
-		var takenCount atomic.Int64
-		r.env.RunInParallel(min(1+work/minWorkPerTask, len(r.active)), func(int) {
-			for count := takenCount.Add(1); count <= int64(len(r.active)); count = takenCount.Add(1) {
-				r.runPartition(r.active[count-1])
-			}
-		})
-	}
+	r.runTasks(work)
 	for _, p := range r.hosted {
 		r.collectResults(p.results)
 		clear(p.results)
@@ -167,6 +163,25 @@ func (r *Replica) runPartitions() {
 			r.requestFlush()
 		}
 	}
+}
+
+// runTasks runs the active partitions and the tasks of the summary cache on as many cores as work justifies.
+func (r *Replica) runTasks(work int) {
+	taskCount := len(r.active) + r.summaries.GetTaskCount()
+	if taskCount == 0 {
+		return
+	}
+	var takenCount atomic.Int64
+	r.env.RunInParallel(min(1+work/minWorkPerTask, taskCount), func(int) {
+		for task := int(takenCount.Add(1)) - 1; task < taskCount; task = int(takenCount.Add(1)) - 1 {
+			if task < len(r.active) {
+				r.runPartition(r.active[task])
+			} else {
+				r.summaries.RunTask(task - len(r.active))
+			}
+		}
+	})
+	r.summaries.FinishTasks()
 }
 
 // requestFlush causes another Flush before the next tick, since one follows every completion.

@@ -10,8 +10,8 @@ const (
 	// SummaryBytes is the size of a recordSummary: two cache lines.
 	SummaryBytes   = 128
 	maxSummaryTags = 3
-	// summariesPerTask, at about 0.5 µs each, justifies waking one more core.
-	summariesPerTask = 512
+	// summariesPerTask takes about 60 µs.
+	summariesPerTask = 128
 )
 
 // recordSummary is everything that any partition indexes of a record with one
@@ -33,12 +33,12 @@ type recordSummary struct {
 // record is parsed once, while it is still in the processor's cache, instead of
 // being read, verified and hashed by each of its partitions on another core.
 // Large records use a ParseCache, whose locks and allocations they can afford.
-// Only PrefetchSlots and ApplySummary may run concurrently.
+// Only RunTask, PrefetchSlots and ApplySummary may run concurrently.
 type SummaryCache struct {
 	config    Config
 	summaries []recordSummary
 	nextSlot  uint32
-	// queued records have distinct slots, which SummarizeQueued fills.
+	// queued records have the slots just before nextSlot, which RunTask fills.
 	queued []queuedRecord
 }
 
@@ -66,22 +66,37 @@ func (c *SummaryCache) QueueRecord(address uint64, record protocol.Record) (slot
 
 var sharedParserPool = sync.Pool{New: func() any { return &recordParser{isShared: true} }}
 
-// SummarizeQueued parses the queued records. runInParallel has the contract of
-// machine.Environment.RunInParallel.
-func (c *SummaryCache) SummarizeQueued(runInParallel func(count int, work func(index int))) {
-	if len(c.queued) == 0 {
-		return
+// GetQueuedCount returns the number of records that wait for their summary.
+func (c *SummaryCache) GetQueuedCount() int { return len(c.queued) }
+
+// GetTaskCount returns the number of tasks into which the queued records are split.
+func (c *SummaryCache) GetTaskCount() int {
+	return (len(c.queued) + summariesPerTask - 1) / summariesPerTask
+}
+
+// RunTask parses one part of the queued records.
+func (c *SummaryCache) RunTask(task int) {
+	taskCount := c.GetTaskCount()
+	parser := sharedParserPool.Get().(*recordParser)
+	for _, queued := range c.queued[task*len(c.queued)/taskCount : (task+1)*len(c.queued)/taskCount] {
+		c.summarizeRecord(parser, queued)
 	}
-	taskCount := 1 + len(c.queued)/summariesPerTask
-	runInParallel(taskCount, func(task int) {
-		parser := sharedParserPool.Get().(*recordParser)
-		for _, queued := range c.queued[task*len(c.queued)/taskCount : (task+1)*len(c.queued)/taskCount] {
-			c.summarizeRecord(parser, queued)
-		}
-		sharedParserPool.Put(parser)
-	})
+	sharedParserPool.Put(parser)
+}
+
+// FinishTasks makes the summaries of all tasks, which must have returned, available.
+func (c *SummaryCache) FinishTasks() {
 	clear(c.queued)
 	c.queued = c.queued[:0]
+}
+
+// isQueued reports whether a task may be writing slot.
+func (c *SummaryCache) isQueued(slot uint32) bool {
+	age := int(c.nextSlot) - int(slot)
+	if age <= 0 {
+		age += len(c.summaries)
+	}
+	return age <= len(c.queued)
 }
 
 func (c *SummaryCache) summarizeRecord(parser *recordParser, queued queuedRecord) {
@@ -106,7 +121,9 @@ func (c *SummaryCache) summarizeRecord(parser *recordParser, queued queuedRecord
 func (c *SummaryCache) PrefetchSlots(slots []uint32) {
 	var loaded uint64
 	for _, slot := range slots {
-		loaded += c.summaries[slot].address + uint64(c.summaries[slot].tagCount)
+		if !c.isQueued(slot) {
+			loaded += c.summaries[slot].address + uint64(c.summaries[slot].tagCount)
+		}
 	}
 	keepLoaded(loaded)
 }
@@ -115,7 +132,7 @@ func (c *SummaryCache) PrefetchSlots(slots []uint32) {
 // false unless slot of cache holds that record's summary.
 func (x *Index) ApplySummary(cache *SummaryCache, slot uint32, location RecordLocation) bool {
 	summary, parser := &cache.summaries[slot], &x.parser
-	if summary.address != location.Address || location.Position <= x.GetLastPosition() {
+	if cache.isQueued(slot) || summary.address != location.Address || location.Position <= x.GetLastPosition() {
 		return false
 	}
 	parser.key, parser.home, parser.digest = summary.key, summary.home, summary.digest

@@ -14,11 +14,8 @@ import (
 
 func addSummary(cache *SummaryCache, address uint64, record protocol.Record) uint32 {
 	slot := cache.QueueRecord(address, record)
-	cache.SummarizeQueued(func(count int, work func(index int)) {
-		for index := range count {
-			work(index)
-		}
-	})
+	cache.RunTask(0)
+	cache.FinishTasks()
 	return slot
 }
 
@@ -43,6 +40,19 @@ func TestSummaryGivesTheSameEntriesAsItsRecord(t *testing.T) {
 	require.Equal(t, expected.active.postings, actual.active.postings)
 	require.Equal(t, expected.active.terms, actual.active.terms)
 	require.Equal(t, expected.active.keys, actual.active.keys)
+}
+
+func TestQueuedSummaryIsNotApplied(t *testing.T) {
+	cache, record := NewSummaryCache(testHasher, 2), protocol.EncodeRecord("key", []dcb.Event{{Type: "Sold"}})
+	x := newMemoryFixture(t).index
+	for position := uint64(1); position <= 5; position++ {
+		location := RecordLocation{Position: position, Address: 100 * position, Length: uint32(len(record))}
+		slot := cache.QueueRecord(location.Address, record)
+		cache.RunTask(0)
+		require.False(t, x.ApplySummary(cache, slot, location))
+		cache.FinishTasks()
+		require.True(t, x.ApplySummary(cache, slot, location))
+	}
 }
 
 func TestOverwrittenSummaryIsNotApplied(t *testing.T) {
