@@ -93,6 +93,7 @@ func (o *benchOptions) registerOnSaleFlags(command *cobra.Command) {
 	flags.StringVar((*string)(&o.parameters.Style), "style", string(workload.StyleDecide), "client style: decide, naive or limit")
 	flags.Uint32Var(&o.parameters.Seats, "seats", 0, "seats of the hot show (default: they never run out)")
 	flags.Uint32Var(&o.parameters.Buyers, "buyers", workload.DefaultBuyers, "distinct customers of the hot show")
+	flags.Float64Var(&o.parameters.HotShare, "hot-share", 0, "fraction of arrivals for the hot show (default or 0: one sixth)")
 	flags.BoolVar(&o.worker.Decide.DisableChains, "disable-chains", false, "decide style without chains")
 	flags.BoolVar(&o.worker.Decide.DisableForwarding, "disable-forwarding", false, "decide style without command forwarding")
 	flags.BoolVar(&o.worker.Decide.DisableTurns, "disable-turns", false, "decide style without turns")

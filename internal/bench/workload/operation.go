@@ -1,6 +1,9 @@
 package workload
 
-import "math"
+import (
+	"cmp"
+	"math"
+)
 
 // The fixed figures of the on-sale.
 const (
@@ -20,7 +23,7 @@ const (
 	customerCount      = 40_000_000
 	showExponent       = 0.99
 	promoExponent      = 0.6
-	hotFraction        = 1.0 / 6
+	defaultHotShare    = 1.0 / 6
 	repeatFraction     = 0.05
 	promoFraction      = 0.10
 	// recentArrivalCount is how far back, per process, a repeat looks.
@@ -94,12 +97,12 @@ func (p *Plan) GetOperation(worker uint16, sequence uint32) Operation {
 	if random.drawFraction() < promoFraction {
 		operation.Promo = uint16(p.promos.getRank(random.drawFraction()))
 	}
-	fraction := random.drawFraction()
-	if fraction < hotFraction {
+	fraction, hotShare := random.drawFraction(), cmp.Or(p.HotShare, defaultHotShare)
+	if fraction < hotShare {
 		operation.Kind, operation.Customer = KindHotPurchase, random.drawBelow(p.Buyers)
 		return operation
 	}
-	if fraction < hotFraction+repeatFraction {
+	if fraction < hotShare+repeatFraction {
 		if recent, found := p.findRecentPurchase(random, sequence); found {
 			operation.Show, operation.Customer = recent.Show, recent.Customer
 			return operation

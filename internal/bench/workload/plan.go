@@ -57,6 +57,8 @@ type Parameters struct {
 	Seats uint32 `json:"seats"`
 	// Buyers is the number of distinct customers of the hot show.
 	Buyers uint32 `json:"buyers"`
+	// HotShare is the fraction of arrivals for the hot show; 0 means one sixth.
+	HotShare float64 `json:"hotShare,omitempty"`
 }
 
 // Source is the load of one worker process between the offsets From and Until.

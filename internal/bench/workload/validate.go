@@ -38,6 +38,8 @@ func (p Parameters) Validate() error {
 		return fmt.Errorf("processes is %d, expected 1 to %d", p.ProcessCount, maxProcessCount)
 	case p.Workload == OnSale && p.Buyers == 0:
 		return fmt.Errorf("buyers is %d, expected at least 1", p.Buyers)
+	case !(p.HotShare >= 0 && p.HotShare <= 1):
+		return fmt.Errorf("hot-share is %g, expected 0 to 1", p.HotShare)
 	default:
 		return nil
 	}

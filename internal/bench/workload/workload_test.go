@@ -57,6 +57,18 @@ func TestOnSaleHasTheSpecifiedMix(t *testing.T) {
 	}
 }
 
+func TestHotShareSetsTheHotShowsFraction(t *testing.T) {
+	parameters := newTestParameters(OnSale)
+	parameters.HotShare = 1
+	require.NoError(t, parameters.Validate())
+	plan := NewPlan(parameters)
+	for sequence := range uint32(1000) {
+		require.Equal(t, KindHotPurchase, plan.GetOperation(0, sequence).Kind)
+	}
+	parameters.HotShare = 1.5
+	require.ErrorContains(t, parameters.Validate(), "hot-share is 1.5")
+}
+
 func TestEventsRoundTripAndMatchTheirQuery(t *testing.T) {
 	for _, name := range []Name{OnSale, Storm, Unique} {
 		plan := NewPlan(newTestParameters(name))
