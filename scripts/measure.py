@@ -1,0 +1,225 @@
+#!/usr/bin/env python3
+"""Run one measurement of docs/performance.md on a temporary cluster and print a summary.
+
+Arguments after the scenario go to `tagstore bench`. Needs Linux.
+
+    scripts/measure.py plain onsale --rate 200000 --duration 15s
+    scripts/measure.py stop-leader onsale --rate 200000 --duration 15s
+"""
+
+import argparse
+import contextlib
+import datetime
+import json
+import os
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+
+ALL_ROLES = "gateway,sequencer,storage"
+FAULT_SECOND = 5
+READY_TIMEOUT_SECONDS = 300
+
+
+def find_free_addresses(count):
+    with contextlib.ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
+        return [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
+
+
+class Node:
+    """One `tagstore serve` process."""
+
+    def __init__(self, command, roles, directory, addresses):
+        self.roles, self.directory = roles, directory
+        self.http_address, self.grpc_address, self.peer_address = addresses
+        self.command = [
+            *command, "--roles", roles, "--data-dir", directory, "--http-address", self.http_address,
+            "--grpc-address", self.grpc_address, "--peer-address", self.peer_address, "--log-level", "error",
+        ]
+        self.start_process()
+
+    def start_process(self):
+        self.process = subprocess.Popen(self.command)
+        self.retry_connection(lambda: socket.create_connection(self.http_address.split(":")))
+
+    def kill_process(self):
+        self.process.kill()
+        self.process.wait()
+
+    def wait_until_ready(self):
+        self.retry_connection(lambda: urllib.request.urlopen(f"http://{self.http_address}/readyz", timeout=1))
+
+    def retry_connection(self, open_connection):
+        deadline = time.monotonic() + READY_TIMEOUT_SECONDS
+        while time.monotonic() < deadline and self.process.poll() is None:
+            with contextlib.suppress(OSError), open_connection():
+                return
+            time.sleep(0.05)
+        self.kill_process()
+        raise TimeoutError(f"node {self.peer_address} has exited or is not ready after {READY_TIMEOUT_SECONDS} s")
+
+
+class Cluster:
+    """An initialized cluster with one node per element of node_roles; exit_stack deletes it."""
+
+    def __init__(self, exit_stack, binary, node_roles, use_tls=False):
+        directory = Path(exit_stack.enter_context(tempfile.TemporaryDirectory(prefix="tagstore-measure-")))
+        addresses = find_free_addresses(3 * len(node_roles))
+        command, tls_flags = [binary, "serve", "--join", ",".join(addresses[2::3])], []
+        if use_tls:
+            subprocess.check_output([binary, "certs", "--output-dir", directory, "127.0.0.1"])
+            tls_flags = ["--tls-ca", directory / "ca.crt"]
+            command += [*tls_flags, "--tls-cert", directory / "127.0.0.1.crt", "--tls-key", directory / "127.0.0.1.key"]
+        self.binary, self.nodes = binary, []
+        for index, roles in enumerate(node_roles):
+            self.nodes.append(Node(command, roles, directory / f"node{index}", addresses[3 * index : 3 * index + 3]))
+            exit_stack.callback(self.nodes[-1].kill_process)
+        subprocess.check_output([binary, "init", "--http-address", addresses[0], "--nodes", str(len(node_roles)), *tls_flags])
+        endpoints = ",".join(node.grpc_address for node in self.nodes if "gateway" in node.roles)
+        self.client_flags = ["--endpoints", endpoints, *tls_flags]
+
+    def run_client(self, *arguments):
+        return subprocess.check_output([self.binary, *arguments, *self.client_flags], text=True)
+
+    def find_node(self, role):
+        if role == "leader":
+            leader = json.loads(self.run_client("status", "--json"))["leader"]
+            return next(node for node in self.nodes if node.peer_address == leader)
+        return next(node for node in self.nodes if node.roles == role)
+
+
+def run_bench(binary, arguments, on_progress=lambda line, pid: None):
+    """Print the summary of one run and return its report. on_progress receives each line of standard error."""
+    with tempfile.TemporaryFile() as output:
+        with subprocess.Popen([binary, "bench", *arguments, "--json"], stdout=output, stderr=subprocess.PIPE, text=True) as bench:
+            line = ""
+            for line in bench.stderr:
+                on_progress(line, bench.pid)
+        if output.tell() == 0:
+            sys.exit(f"bench printed no report: {line}")
+        output.seek(0)
+        report = json.load(output)
+    print(format_report(report), flush=True)
+    if report["violationCount"]:
+        sys.exit(f"violations: {report['violationExamples']}")
+    return report
+
+
+def format_milliseconds(value):
+    return "inf" if value is None else f"{value:.{int(value < 10)}f}"
+
+
+def format_report(report):
+    """Return one line; latencies are p50/p99/p99.9/maximum in milliseconds."""
+    fields = [f"{report['offeredPerSecond']:.0f}: {report['commitsPerSecond']:.0f}/s"]
+    if report["workload"] == "onsale":
+        fields.append(f"hot {report['hotPurchasesPerSecond']:.0f}/s x{report['attemptsPerPurchase']:.3f}")
+    if report["workload"] == "storm":
+        fields.append(f"lone {report['loneWriterCommitsPerSecond']:.0f}/s attempts {report['attemptsPerSecond']:.0f}/s")
+        fields.append(f"p99 ratio {report['bystanderP99Ratio'] or float('inf'):.2f}")
+    else:
+        fields.append("PASS" if report["withinLatencyLimits"] else "MISS")
+    if report["seats"]:
+        fields.append(f"sold {report['hotSeatsSold']} arrivals {report['arrivalCount']} overtaking {report['overtakingCount']}")
+    for name, latency in report["latency"].items():
+        fields.append(f"{name} " + "/".join(format_milliseconds(latency[key]) for key in ("p50Ms", "p99Ms", "p999Ms", "maxMs")))
+    if "followerLag" in report:
+        fields.append(f"lag {format_milliseconds(report['followerLag']['p99Ms'])}")
+    if report["unansweredCount"]:
+        fields.append(f"unanswered {report['unansweredCount']}")
+    fields.append("cpu {serverCpuMicros:.0f}+{clientCpuMicros:.0f} disk {diskBytes:.0f} net {networkBytes:.0f}".format(**report["perCommit"]))
+    fields.append(f"MiB {report['servers']['peakMemoryBytes'] >> 20}+{report['clients']['peakMemoryBytes'] >> 20}")
+    return " ".join(fields)
+
+
+def find_busiest_child(pid):
+    """Return the child process with the most CPU time, which is the hot show's owner."""
+    return int(subprocess.check_output(["ps", "--ppid", str(pid), "--sort=-pcpu", "-o", "pid="]).split()[0])
+
+
+def measure_longest_pause(cluster, tag):
+    """Return the longest interval between consecutive events of tag, in milliseconds."""
+    timestamps = re.findall(r'"timestamp":"([^"]+)"', cluster.run_client("read", "--tag", tag))
+    seconds = [datetime.datetime.fromisoformat(timestamp).timestamp() for timestamp in dict.fromkeys(timestamps)]
+    return 1000 * max(later - earlier for earlier, later in zip(seconds, seconds[1:]))
+
+
+def measure_fault(exit_stack, options):
+    """Inject the fault at FAULT_SECOND. Each node has one role; a stopped node resumes for the answer checks."""
+    cluster = Cluster(exit_stack, options.binary, ALL_ROLES.split(",") * 3)
+    role = options.scenario.split("-")[1]
+
+    def inject_fault(line, bench_pid):
+        if line.split()[:2] == [str(FAULT_SECOND), "s"]:
+            if role == "owner":
+                os.kill(find_busiest_child(bench_pid), signal.SIGKILL)
+            else:
+                cluster.find_node(role).process.send_signal(signal.SIGSTOP)
+        elif line.startswith("Checking"):
+            for node in cluster.nodes:
+                node.process.send_signal(signal.SIGCONT)
+
+    report = run_bench(options.binary, options.arguments + cluster.client_flags, inject_fault)
+    series = report["series"][FAULT_SECOND - 1 :]
+    print(" k/s,hot:", *(f"{sample['commitCount'] // 1000},{sample['hotCommitCount'] // 1000}" for sample in series))
+    print(" p99,hot:", *(f"{format_milliseconds(sample['p99Ms'])},{format_milliseconds(sample['hotP99Ms'])}" for sample in series))
+    hot_tag = f"show:{report['runId']}-0"
+    print(f" longest hot pause {measure_longest_pause(cluster, hot_tag):.0f} ms")
+
+
+def measure_large_store(exit_stack, options):
+    """Alternate between an empty and a filled store, then time a restart and a rebuild."""
+    cluster = Cluster(exit_stack, options.binary, [ALL_ROLES] * 3)
+    subprocess.check_call(["go", "run", ".", *cluster.client_flags], cwd=Path(__file__).parent / "fill")
+    for _ in range(3):
+        for label, flags in (("empty", []), ("filled", cluster.client_flags)):
+            print(label, end=" ")
+            run_bench(options.binary, options.arguments + flags)
+    for node in cluster.nodes:
+        print(f"restart {measure_restart(node, wipe=False):.1f} s", flush=True)
+    print(f"rebuild {measure_restart(cluster.nodes[0], wipe=True):.1f} s")
+
+
+def measure_restart(node, wipe):
+    node.kill_process()
+    if wipe:
+        shutil.rmtree(node.directory)
+    start = time.monotonic()
+    node.start_process()
+    node.wait_until_ready()
+    return time.monotonic() - start
+
+
+def measure_tls(exit_stack, options):
+    cluster = Cluster(exit_stack, options.binary, [ALL_ROLES] * 3, use_tls=True)
+    run_bench(options.binary, options.arguments + cluster.client_flags)
+
+
+SCENARIOS = {
+    "plain": lambda _, options: run_bench(options.binary, options.arguments),
+    "tls": measure_tls,
+    "large-store": measure_large_store,
+    **dict.fromkeys(["stop-storage", "stop-gateway", "stop-leader", "kill-owner"], measure_fault),
+}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--binary", default="bin/tagstore", help="the tagstore executable")
+    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("arguments", nargs=argparse.REMAINDER)
+    options = parser.parse_args()
+    with contextlib.ExitStack() as exit_stack:
+        SCENARIOS[options.scenario](exit_stack, options)
+
+
+if __name__ == "__main__":
+    main()
