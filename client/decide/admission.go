@@ -14,11 +14,11 @@ const (
 	// The engine's minimum keeps the busiest process, which meets overload most often, from starving.
 	minRouteCapacity  = 512
 	minEngineCapacity = 2048
-	maxCapacity       = 8192
+	maxCapacity       = 12288
 	// engineGrowthDivisor commits grow the engine's capacity by one.
 	engineGrowthDivisor = 8
 	// maxQueuedCount leaves room for other items' commands. Further ones are refused as overloaded.
-	maxQueuedCount = maxDecisionCount * 3 / 4
+	maxQueuedCount = maxDecisionCount / 2
 )
 
 type admission struct {
@@ -31,16 +31,26 @@ type admission struct {
 
 // decisionQueue is a heap by arrival. In FIFO order, a decision that has waited
 // for its route would wait as long again for the engine, and a hot tag would starve.
-type decisionQueue []*decision
+type decisionQueue []queuedDecision
+
+// queuedDecision repeats arrivedAt, so that a comparison does not miss the cache twice.
+type queuedDecision struct {
+	arrivedAt uint64
+	decision  *decision
+}
 
 func (q *decisionQueue) Len() int           { return len(*q) }
 func (q *decisionQueue) Less(i, j int) bool { return (*q)[i].arrivedAt < (*q)[j].arrivedAt }
 func (q *decisionQueue) Swap(i, j int)      { (*q)[i], (*q)[j] = (*q)[j], (*q)[i] }
-func (q *decisionQueue) Push(d any)         { *q = append(*q, castValue[*decision](d)) }
+
+func (q *decisionQueue) Push(element any) {
+	d := castValue[*decision](element)
+	*q = append(*q, queuedDecision{d.arrivedAt, d})
+}
 
 func (q *decisionQueue) Pop() any {
 	lastIndex := len(*q) - 1
-	d := (*q)[lastIndex]
+	d := (*q)[lastIndex].decision
 	*q = slices.Delete(*q, lastIndex, lastIndex+1)
 	return d
 }
@@ -90,7 +100,7 @@ func (e *engine) admitQueuedDecisions(a *admission) {
 		if d := castValue[*decision](heap.Pop(&a.queued)); !d.isFinished {
 			d.admissionCount++
 			a.admittedCount++
-			e.runDecision(d)
+			e.routeDecision(d)
 		}
 	}
 }

@@ -19,12 +19,9 @@ const (
 	latencySmoothing = 16
 )
 
-// chain is the engine's pipeline of appends. The request's parts are reused,
-// because the client encodes a request before it returns.
+// chain is the engine's pipeline of appends.
 type chain struct {
-	request       dcb.AppendRequest
-	condition     dcb.AppendCondition
-	link          dcb.ChainLink
+	id, lastIndex uint64
 	commitLatency time.Duration
 }
 
@@ -37,7 +34,9 @@ type member struct {
 	result   any
 	// effects has one element per entry of the decision.
 	effects         []effect
-	hasDependencies bool
+	events          []dcb.Event
+	dependsOn       []uint64
+	inlineDependsOn [1]uint64
 	// isCut: the member's writes were removed from its entries.
 	isCut bool
 }
@@ -51,7 +50,7 @@ type effect struct {
 }
 
 func (c *chain) canExtend(item *entry) bool {
-	return c.link.Index+1-item.getLastWriter().index < dcb.MaxChainDistance
+	return c.lastIndex+1-item.getLastWriter().index < dcb.MaxChainDistance
 }
 
 // runDecider executes d on the state that getState returns for each item index.
@@ -87,7 +86,7 @@ func (e *engine) executeDecision(d *decision) {
 		e.routeDecision(d)
 		return
 	}
-	e.sendMember(&member{decision: d, stamp: e.takeStamp(), sentAt: e.now, result: result, effects: effects}, events)
+	e.enqueueMember(&member{decision: d, stamp: e.takeStamp(), sentAt: e.now, result: result, effects: effects, events: events})
 }
 
 func (e *engine) computeEffects(entries []*entry, events []dcb.Event) (effects []effect, err error) {
@@ -125,11 +124,12 @@ func normalizeEvent(event *dcb.Event) *dcb.Event {
 	return &stored
 }
 
-// fillCondition writes the items of m, without its dependencies, into the buffers of condition.
-func (m *member) fillCondition(condition *dcb.AppendCondition, link *dcb.ChainLink) {
+// fillCondition writes the condition of m into buffer.
+func (m *member) fillCondition(buffer *appendBuffer, chainID uint64) {
+	condition, link := &buffer.condition, &buffer.link
 	query := &condition.FailIfEventsMatch
 	query.Items, condition.ItemAfter, link.SeenCounts = query.Items[:0], condition.ItemAfter[:0], link.SeenCounts[:0]
-	condition.Chain, link.Index = link, m.index
+	condition.Chain, link.ID, link.Index, link.DependsOn = link, chainID, m.index, m.dependsOn
 	for i, item := range m.decision.entries {
 		query.Items = append(query.Items, item.toQueryItem())
 		condition.ItemAfter = append(condition.ItemAfter, m.effects[i].after)
@@ -137,24 +137,29 @@ func (m *member) fillCondition(condition *dcb.AppendCondition, link *dcb.ChainLi
 	}
 }
 
-func (e *engine) sendMember(m *member, events []dcb.Event) {
-	link, condition := &e.chain.link, &e.chain.condition
-	m.index, link.DependsOn = link.Index+1, link.DependsOn[:0]
-	m.fillCondition(condition, link)
+func (e *engine) enqueueMember(m *member) {
+	e.chain.lastIndex++
+	m.index, m.dependsOn = e.chain.lastIndex, m.inlineDependsOn[:0]
 	for _, item := range m.decision.entries {
-		if len(item.tentative) > 0 && !slices.Contains(link.DependsOn, item.getLastWriter().index) {
-			link.DependsOn = append(link.DependsOn, item.getLastWriter().index)
+		if len(item.tentative) > 0 && !slices.Contains(m.dependsOn, item.getLastWriter().index) {
+			m.dependsOn = append(m.dependsOn, item.getLastWriter().index)
 		}
 	}
-	m.hasDependencies = len(link.DependsOn) > 0
 	for i, item := range m.decision.entries {
 		// A query may name an item twice.
 		if m.effects[i].writeCount > 0 && (len(item.tentative) == 0 || item.getLastWriter() != m) {
 			item.tentative = append(item.tentative, tentativeWrite{m, m.effects[i].version})
 		}
 	}
-	e.chain.request = dcb.AppendRequest{Events: events, Condition: condition, IdempotencyKey: m.decision.key, KeyCreatedAfter: m.decision.keyCreatedAfter}
-	e.client.AppendAsync(e.lifetime, &e.chain.request, func(result dcb.AppendResult, err error) {
+	e.enqueueRequest(m)
+}
+
+func (m *member) sendRequest(e *engine, buffer *appendBuffer) {
+	m.fillCondition(buffer, e.chain.id)
+	buffer.request = dcb.AppendRequest{
+		Events: m.events, Condition: &buffer.condition, IdempotencyKey: m.decision.key, KeyCreatedAfter: m.decision.keyCreatedAfter,
+	}
+	e.client.AppendAsync(e.lifetime, &buffer.request, func(result dcb.AppendResult, err error) {
 		e.post(func() { e.completeMember(m, result, err) })
 	})
 }
@@ -166,7 +171,7 @@ func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
 		e.applyCommit(m, result)
 		e.growCapacities(m)
 		// An owner whose chain never drains makes no read that would reset this.
-		d.route.hasOtherWriters = d.route.hasOtherWriters && (!d.isOwned || !m.hasDependencies)
+		d.route.hasOtherWriters = d.route.hasOtherWriters && (!d.isOwned || len(m.dependsOn) == 0)
 		e.finishDecision(d, newCommitAnswer(m.result, result), nil)
 		return
 	}
@@ -188,7 +193,7 @@ func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
 	if dcb.GetCode(err) == dcb.CodeOutcomeUnknown {
 		// Without dependencies the append can commit only on the states that it saw. A later
 		// refusal saw other states, and so proves that the append's condition has failed for good.
-		d.keyMayBeUsed, d.mayHaveCommitted, d.inDoubt = true, true, d.inDoubt || m.hasDependencies
+		d.keyMayBeUsed, d.mayHaveCommitted, d.inDoubt = true, true, d.inDoubt || len(m.dependsOn) > 0
 	}
 	if dcb.GetCode(err) == dcb.CodeConflict {
 		e.handleConflict(m, dcb.ConvertError(err).Position)
@@ -203,9 +208,9 @@ func newCommitAnswer(result any, positions dcb.AppendResult) answer {
 
 func (e *engine) handleConflict(m *member, position uint64) {
 	if e.options.OnConflict != nil {
-		var condition dcb.AppendCondition
-		m.fillCondition(&condition, &dcb.ChainLink{ID: e.chain.link.ID})
-		e.options.OnConflict(m.decision.command, &condition, position)
+		var buffer appendBuffer
+		m.fillCondition(&buffer, e.chain.id)
+		e.options.OnConflict(m.decision.command, &buffer.condition, position)
 	}
 	if m.decision.conflictCount++; m.decision.conflictCount > 2 {
 		e.conflictedAt = e.now

@@ -92,6 +92,9 @@ func (e *engine) startLocalDecision(d *decision) {
 
 // routeDecision starts d from the beginning, at its owner or in this process.
 func (e *engine) routeDecision(d *decision) {
+	if d.origin != nil && !d.origin.hasLeft && d.origin.session.findOwner(d.items[d.routeIndex].key).processID != e.group.processID {
+		e.finishDecision(d, answer{}, errNotOwner)
+	}
 	if d.isFinished || e.forwardDecision(d) {
 		e.suspendDecision(d)
 		return
@@ -99,6 +102,9 @@ func (e *engine) routeDecision(d *decision) {
 	if d.route == nil {
 		route := e.cache.pinEntry(d.items[d.routeIndex])
 		d.route = route
+		if d.isOwned {
+			e.dedication.recordDecision(route.key)
+		}
 		e.filter.trackRoute(route, d.items)
 		d.isShared = route.loadedAt > 0 && route.lastOrigin != d.origin
 		route.lastOrigin = d.origin

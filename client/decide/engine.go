@@ -48,6 +48,7 @@ type engine struct {
 	cancel        context.CancelFunc
 	stopped       chan struct{}
 	wake          chan struct{}
+	requests      chan []request
 	replayReads   chan struct{}
 	decisionCount atomic.Int64
 	// progressCount stands still only while the engine is blocked, and its sessions then fall silent.
@@ -81,7 +82,10 @@ type engine struct {
 	forwarding forwarding
 	turns      turns
 	heat       heat
-	gaps       map[uint64]time.Time
+	dedication dedication
+	// outbox has the requests of the current pass, in order.
+	outbox []request
+	gaps   map[uint64]time.Time
 	// states is the reused argument of rules.decide.
 	states []State
 }
@@ -90,9 +94,10 @@ func newEngine(c *client.Client, r rules, options Options) *engine {
 	e := &engine{
 		client: c, rules: r, options: options,
 		stopped: make(chan struct{}), wake: make(chan struct{}, 1), replayReads: make(chan struct{}, maxReplayReads),
+		requests:  make(chan []request, maxQueuedFrames),
 		keyPrefix: cryptorand.Text()[:keyPrefixLength],
 		cache:     newCache(cmp.Or(options.CacheItemCount, defaultCacheItemCount)),
-		chain:     chain{link: dcb.ChainLink{ID: rand.Uint64() | 1}},
+		chain:     chain{id: rand.Uint64() | 1},
 		group:     group{processID: rand.Uint64(), sessions: map[string]*session{}},
 		turns:     turns{byKey: map[uint64]*turn{}, demandedUntil: map[uint64]time.Time{}},
 		heat:      heat{foldScores: map[*untypedFold]uint64{}},
@@ -135,6 +140,8 @@ func (e *engine) submit(d *decision) {
 
 func (e *engine) run() {
 	defer close(e.stopped)
+	defer close(e.requests)
+	go e.sendRequests()
 	heartbeats := time.NewTicker(tagstorev1.SessionHeartbeatInterval)
 	defer heartbeats.Stop()
 	e.maintainSessions()
@@ -162,14 +169,13 @@ func (e *engine) run() {
 func (e *engine) runPass(steps []func()) {
 	e.now = time.Now()
 	for chunk := range slices.Chunk(steps, maxStepsPerFlush) {
-		e.client.Batch(func() {
-			for _, step := range chunk {
-				step()
-			}
-			e.advanceWaiters()
-			e.sendReads(&e.unreadAtHead, 0)
-			e.sendReads(&e.unreadAtSeen, e.seenPosition)
-		})
+		for _, step := range chunk {
+			step()
+		}
+		e.advanceWaiters()
+		e.enqueueReads(&e.unreadAtHead, 0)
+		e.enqueueReads(&e.unreadAtSeen, e.seenPosition)
+		e.flushRequests()
 		e.progressCount.Add(1)
 		e.flushSessions()
 	}
@@ -178,6 +184,7 @@ func (e *engine) runPass(steps []func()) {
 
 func (e *engine) handleHeartbeat() {
 	e.maintainSessions()
+	e.announceDedication()
 	e.sweepDecisions()
 	e.expireTurns()
 	e.expireGaps()

@@ -20,7 +20,10 @@ const (
 	maxPayloadBytes = 256 << 10
 )
 
-var errUndecodable = errors.New("the forwarded command cannot be decoded")
+var (
+	errUndecodable = errors.New("the forwarded command cannot be decoded")
+	errNotOwner    = errors.New("another process owns the route item of the forwarded command")
+)
 
 type forwarding struct {
 	// decisions wait for their owners' replies, at the index that is their command
@@ -190,7 +193,8 @@ func (e *engine) sendReply(d *decision, a answer, err error) {
 	}
 	reply := &tagstorev1.ForwardedReply{
 		Id: d.originID, EventCount: uint32(a.eventCount), DecidedAt: a.decidedAt,
-		ExecutionCount: uint32(a.executionCount), Shared: d.isShared, InDoubt: d.inDoubt, MayHaveCommitted: d.mayHaveCommitted, Declined: true,
+		ExecutionCount: uint32(a.executionCount), Shared: d.isShared, InDoubt: d.inDoubt, MayHaveCommitted: d.mayHaveCommitted,
+		Declined: true, Redirected: errors.Is(err, errNotOwner),
 	}
 	if storeError, ok := err.(*dcb.Error); ok && storeError.Code.IsTransient() { //nolint:errorlint // A wrapper would be lost.
 		reply.Declined, reply.ErrorCode, reply.ErrorMessage = false, string(storeError.Code), []byte(storeError.Message)
@@ -220,7 +224,7 @@ func (e *engine) handleReply(d *decision, reply *tagstorev1.ForwardedReply) {
 	switch {
 	case reply.Declined || err != nil:
 		d.mayHaveCommitted = d.mayHaveCommitted || reply.MayHaveCommitted || a.eventCount > 0
-		d.staysLocal, d.keyMayBeUsed = true, d.keyMayBeUsed || d.mayHaveCommitted
+		d.staysLocal, d.keyMayBeUsed = !reply.Redirected, d.keyMayBeUsed || d.mayHaveCommitted
 		e.routeDecision(d)
 	case a.eventCount == 0:
 		e.finishRefusal(d, a, nil)

@@ -1,7 +1,6 @@
 package decide
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -10,8 +9,6 @@ import (
 )
 
 const (
-	// ownerSlotCount is the number of key ranges that are assigned to owners.
-	ownerSlotCount = 1 << 12
 	// maxOpeningHeartbeats is the extra time that a new session has to connect.
 	maxOpeningHeartbeats = 20
 	// initialPayloadBytes holds a typical batch without growing.
@@ -30,8 +27,8 @@ type group struct {
 
 // peer is a member of the group, as reached through one session.
 type peer struct {
-	session              *session
-	sessionID, processID uint64
+	session                            *session
+	sessionID, processID, dedicatedKey uint64
 	// payloads are encoded PeerBatch messages that wait to be sent.
 	payloads [][]byte
 	hasLeft  bool
@@ -61,27 +58,6 @@ func (p *peer) enqueueBatch(batch *tagstorev1.PeerBatch) {
 	if _, err := batch.MarshalToSizedBufferVT(*payload); err != nil {
 		panic(err) // A PeerBatch has no field that can fail to encode.
 	}
-}
-
-// findOwner uses rendezvous hashing over process IDs, so every gateway gives
-// the same owner, and a process that joins or leaves moves only its own keys.
-func (s *session) findOwner(key uint64) *peer {
-	slot := key % ownerSlotCount
-	if s.owners == nil {
-		s.owners = make([]*peer, ownerSlotCount)
-	}
-	if s.owners[slot] == nil {
-		var input [16]byte
-		var bestWeight uint64
-		binary.LittleEndian.PutUint64(input[:], slot)
-		for _, p := range s.peers {
-			binary.LittleEndian.PutUint64(input[8:], p.processID)
-			if weight := xxhash.Sum64(input[:]); weight >= bestWeight {
-				s.owners[slot], bestWeight = p, weight
-			}
-		}
-	}
-	return s.owners[slot]
 }
 
 // maintainSessions runs once per heartbeat.
@@ -121,7 +97,7 @@ func (e *engine) setMembers(s *session, members []*tagstorev1.GroupMember) {
 		if p == nil {
 			p = &peer{session: s, sessionID: member.SessionId, processID: member.ProcessId}
 		}
-		s.peers[p.sessionID] = p
+		s.peers[p.sessionID], p.dedicatedKey = p, member.DedicatedKey
 		delete(departed, p.sessionID)
 	}
 	e.group.chooseHome()

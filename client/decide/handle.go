@@ -34,7 +34,7 @@ func Register[Command, Result any](c *client.Client, decider Decider[Command, Re
 
 // Decide runs command until it commits or is refused. An error of the decider
 // is returned unchanged and, like a refusal, follows from committed events. A
-// command whose ctx ends first may still commit.
+// command whose ctx ends first may still commit, and must not be modified.
 func (h *Handle[Command, Result]) Decide(ctx context.Context, command Command) (Outcome[Result], error) {
 	return h.DecideWithKey(ctx, "", command)
 }

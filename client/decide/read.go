@@ -11,7 +11,8 @@ const maxEntriesPerRead = 32
 
 // read is one request for the events that entries lack.
 type read struct {
-	entries []*entry
+	entries   []*entry
+	itemAfter []uint64
 	// head is the position at which the read is evaluated, or 0 for a fresh head.
 	head  uint64
 	stamp uint64
@@ -21,7 +22,7 @@ func (e *engine) requestRead(item *entry, needsHead bool) {
 	switch {
 	case item.isReading:
 	case item.readsAlone:
-		e.sendRead(&read{entries: []*entry{item}})
+		e.enqueueRead(&read{entries: []*entry{item}})
 	case needsHead:
 		e.unreadAtHead = append(e.unreadAtHead, item)
 	default:
@@ -30,25 +31,31 @@ func (e *engine) requestRead(item *entry, needsHead bool) {
 	item.isReading = true
 }
 
-// sendReads empties unread.
-func (e *engine) sendReads(unread *[]*entry, head uint64) {
+// enqueueReads empties unread.
+func (e *engine) enqueueReads(unread *[]*entry, head uint64) {
 	for entries := range slices.Chunk(slices.Clone(*unread), maxEntriesPerRead) {
-		e.sendRead(&read{entries: entries, head: head})
+		e.enqueueRead(&read{entries: entries, head: head})
 	}
 	*unread = (*unread)[:0]
 }
 
-// sendRead reads one page.
-func (e *engine) sendRead(r *read) {
-	entries := r.entries
-	request := dcb.ReadRequest{Query: dcb.Query{Items: make([]dcb.QueryItem, len(entries))}, ItemAfter: make([]uint64, len(entries))}
-	for i, item := range entries {
-		request.Query.Items[i], request.ItemAfter[i] = item.toQueryItem(), item.position
+func (e *engine) enqueueRead(r *read) {
+	r.stamp, r.itemAfter = e.takeStamp(), make([]uint64, len(r.entries))
+	for i, item := range r.entries {
+		r.itemAfter[i] = item.position
 	}
-	request.Head, r.stamp = r.head, e.takeStamp()
+	e.enqueueRequest(r)
+}
+
+// sendRequest reads one page.
+func (r *read) sendRequest(e *engine, _ *appendBuffer) {
+	request := dcb.ReadRequest{Query: dcb.Query{Items: make([]dcb.QueryItem, len(r.entries))}, ItemAfter: r.itemAfter, Head: r.head}
+	for i, item := range r.entries {
+		request.Query.Items[i] = item.toQueryItem()
+	}
 	e.client.ReadPageAsync(e.lifetime, &request, func(page dcb.ReadPage, err error) {
 		e.post(func() {
-			for _, item := range entries {
+			for _, item := range r.entries {
 				e.completeRead(item, &page, r, err)
 			}
 		})

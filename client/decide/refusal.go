@@ -79,7 +79,7 @@ func (e *engine) findStates(d *decision, position uint64) (states []any, missing
 // sends a member of another chain that depends on an index that is never sent.
 // The store checks the key of such an append and writes nothing.
 func (e *engine) probeKey(d *decision, position uint64) {
-	link := dcb.ChainLink{ID: e.chain.link.ID ^ 2, Index: 2, DependsOn: []uint64{1}}
+	link := dcb.ChainLink{ID: e.chain.id ^ 2, Index: 2, DependsOn: []uint64{1}}
 	request := dcb.AppendRequest{
 		Events:         []dcb.Event{{Type: probeEventType}},
 		Condition:      &dcb.AppendCondition{After: position, Chain: &link},

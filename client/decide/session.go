@@ -46,7 +46,7 @@ func (s *session) editRequest() *tagstorev1.JoinRequest {
 func (e *engine) openSession(address string) {
 	ctx, cancel := context.WithCancel(e.lifetime)
 	s := &session{address: address, cancel: cancel, frames: make(chan *tagstorev1.JoinRequest, maxQueuedFrames)}
-	s.frames <- &tagstorev1.JoinRequest{ClusterId: e.client.ClusterID(), Decider: e.rules.name, Version: e.rules.version, ProcessId: e.group.processID}
+	s.frames <- &tagstorev1.JoinRequest{ClusterId: e.client.ClusterID(), Decider: e.rules.name, Version: e.rules.version, ProcessId: e.group.processID, DedicatedKey: new(e.dedication.key)}
 	e.group.sessions[address] = s
 	go func() {
 		// The cause does not matter: decisions run without the session, and the next heartbeat reopens it.

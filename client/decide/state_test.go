@@ -73,3 +73,23 @@ func TestDefaultCodecRejectsLossyValues(t *testing.T) {
 	_, err = encodeJSON(command{unexported: 1})
 	require.ErrorContains(t, err, "round trip")
 }
+
+func TestDedicatedOwnerKeepsOnlyItsHotKey(t *testing.T) {
+	const hotKey = 7
+	var d dedication
+	for i := range uint64(dedicationLead) {
+		d.recordDecision(hotKey)
+		d.recordDecision(hotKey)
+		d.recordDecision(100 + i)
+	}
+	require.True(t, d.updateKey(minDedicationGroupSize))
+	s := session{peers: map[uint64]*peer{1: {processID: 1, dedicatedKey: d.key}, 2: {processID: 2}, 3: {processID: 3}}}
+	for key := range uint64(ownerSlotCount) {
+		require.Equal(t, key == hotKey, s.findOwner(key) == s.peers[1], "key %d", key)
+	}
+	for range maxCoolHeartbeats {
+		require.False(t, d.updateKey(minDedicationGroupSize))
+	}
+	require.True(t, d.updateKey(minDedicationGroupSize))
+	require.Zero(t, d.key)
+}

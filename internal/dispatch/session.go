@@ -31,8 +31,9 @@ type session struct {
 	wake chan struct{}
 
 	// Guarded by Dispatcher.mutex.
-	response    *tagstorev1.JoinResponse
-	queuedBytes int
+	response     *tagstorev1.JoinResponse
+	queuedBytes  int
+	dedicatedKey uint64
 	// position is the highest that any member has sent. The members of a group share it.
 	position         *uint64
 	silentHeartbeats int
@@ -98,6 +99,10 @@ func (d *Dispatcher) applyRequest(s *session, request *tagstorev1.JoinRequest) {
 		return
 	}
 	s.silentHeartbeats, *s.position = 0, max(*s.position, request.Position)
+	if key := request.DedicatedKey; key != nil && *key != s.dedicatedKey {
+		s.dedicatedKey = *key
+		d.setMembers(s.group, d.groups[s.group])
+	}
 	for _, envelope := range request.Envelopes {
 		if recipient := d.sessions[envelope.SessionId]; recipient != nil && recipient.group == s.group {
 			envelope.SessionId = s.id

@@ -42,7 +42,9 @@ type JoinRequest struct {
 	// The cluster that the process appends to, which may not be this gateway's.
 	ClusterId string `protobuf:"bytes,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// What the next holders of released_keys receive.
-	TurnStates    []*TurnState `protobuf:"bytes,10,rep,name=turn_states,json=turnStates,proto3" json:"turn_states,omitempty"`
+	TurnStates []*TurnState `protobuf:"bytes,10,rep,name=turn_states,json=turnStates,proto3" json:"turn_states,omitempty"`
+	// When present, replaces the session's GroupMember.dedicated_key.
+	DedicatedKey  *uint64 `protobuf:"fixed64,11,opt,name=dedicated_key,json=dedicatedKey,proto3,oneof" json:"dedicated_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,6 +147,13 @@ func (x *JoinRequest) GetTurnStates() []*TurnState {
 		return x.TurnStates
 	}
 	return nil
+}
+
+func (x *JoinRequest) GetDedicatedKey() uint64 {
+	if x != nil && x.DedicatedKey != nil {
+		return *x.DedicatedKey
+	}
+	return 0
 }
 
 type JoinResponse struct {
@@ -298,9 +307,11 @@ func (x *TurnState) GetPayload() []byte {
 }
 
 type GroupMember struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SessionId     uint64                 `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
-	ProcessId     uint64                 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	SessionId uint64                 `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	ProcessId uint64                 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// When not 0, a key so hot that the member keeps it and gives up its others.
+	DedicatedKey  uint64 `protobuf:"fixed64,3,opt,name=dedicated_key,json=dedicatedKey,proto3" json:"dedicated_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +356,13 @@ func (x *GroupMember) GetSessionId() uint64 {
 func (x *GroupMember) GetProcessId() uint64 {
 	if x != nil {
 		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *GroupMember) GetDedicatedKey() uint64 {
+	if x != nil {
+		return x.DedicatedKey
 	}
 	return 0
 }
@@ -567,8 +585,10 @@ type ForwardedReply struct {
 	ErrorMessage []byte `protobuf:"bytes,10,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	// An append of this run was not answered.
 	MayHaveCommitted bool `protobuf:"varint,11,opt,name=may_have_committed,json=mayHaveCommitted,proto3" json:"may_have_committed,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With declined: another process owns the route item now, and the sender forwards again.
+	Redirected    bool `protobuf:"varint,12,opt,name=redirected,proto3" json:"redirected,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForwardedReply) Reset() {
@@ -678,6 +698,13 @@ func (x *ForwardedReply) GetMayHaveCommitted() bool {
 	return false
 }
 
+func (x *ForwardedReply) GetRedirected() bool {
+	if x != nil {
+		return x.Redirected
+	}
+	return false
+}
+
 // The committed state of item item_index of the query of command.
 type FoldSnapshot struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -759,7 +786,7 @@ var File_tagstore_v1_dispatch_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\xf8\x02\n" +
+	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\xb4\x03\n" +
 	"\vJoinRequest\x12\x18\n" +
 	"\adecider\x18\x01 \x01(\tR\adecider\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1d\n" +
@@ -774,7 +801,9 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"cluster_id\x18\t \x01(\tR\tclusterId\x127\n" +
 	"\vturn_states\x18\n" +
 	" \x03(\v2\x16.tagstore.v1.TurnStateR\n" +
-	"turnStates\"\xb7\x02\n" +
+	"turnStates\x12(\n" +
+	"\rdedicated_key\x18\v \x01(\x06H\x00R\fdedicatedKey\x88\x01\x01B\x10\n" +
+	"\x0e_dedicated_key\"\xb7\x02\n" +
 	"\fJoinResponse\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.tagstore.v1.GroupMemberR\amembers\x123\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x15.tagstore.v1.EnvelopeR\tenvelopes\x12!\n" +
@@ -786,12 +815,13 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"turnStates\"7\n" +
 	"\tTurnState\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"K\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"p\n" +
 	"\vGroupMember\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x02 \x01(\x06R\tprocessId\"C\n" +
+	"process_id\x18\x02 \x01(\x06R\tprocessId\x12#\n" +
+	"\rdedicated_key\x18\x03 \x01(\x06R\fdedicatedKey\"C\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x18\n" +
@@ -807,7 +837,7 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\vroute_index\x18\x04 \x01(\rR\n" +
 	"routeIndex\x12%\n" +
 	"\x0fkey_may_be_used\x18\x05 \x01(\bR\fkeyMayBeUsed\x12*\n" +
-	"\x11key_created_after\x18\x06 \x01(\x04R\x0fkeyCreatedAfter\"\xe2\x02\n" +
+	"\x11key_created_after\x18\x06 \x01(\x04R\x0fkeyCreatedAfter\"\x82\x03\n" +
 	"\x0eForwardedReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x1f\n" +
@@ -823,7 +853,10 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"error_code\x18\t \x01(\tR\terrorCode\x12#\n" +
 	"\rerror_message\x18\n" +
 	" \x01(\fR\ferrorMessage\x12,\n" +
-	"\x12may_have_committed\x18\v \x01(\bR\x10mayHaveCommitted\"\x9a\x01\n" +
+	"\x12may_have_committed\x18\v \x01(\bR\x10mayHaveCommitted\x12\x1e\n" +
+	"\n" +
+	"redirected\x18\f \x01(\bR\n" +
+	"redirected\"\x9a\x01\n" +
 	"\fFoldSnapshot\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1d\n" +
 	"\n" +
@@ -882,6 +915,7 @@ func file_tagstore_v1_dispatch_proto_init() {
 	if File_tagstore_v1_dispatch_proto != nil {
 		return
 	}
+	file_tagstore_v1_dispatch_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

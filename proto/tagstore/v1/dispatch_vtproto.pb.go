@@ -49,6 +49,12 @@ func (m *JoinRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DedicatedKey != nil {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(*m.DedicatedKey))
+		i--
+		dAtA[i] = 0x59
+	}
 	if len(m.TurnStates) > 0 {
 		for iNdEx := len(m.TurnStates) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.TurnStates[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -312,6 +318,12 @@ func (m *GroupMember) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DedicatedKey != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DedicatedKey))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.ProcessId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProcessId))
@@ -542,6 +554,16 @@ func (m *ForwardedReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Redirected {
+		i--
+		if m.Redirected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.MayHaveCommitted {
 		i--
 		if m.MayHaveCommitted {
@@ -733,6 +755,9 @@ func (m *JoinRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.DedicatedKey != nil {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -804,6 +829,9 @@ func (m *GroupMember) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SessionId))
 	}
 	if m.ProcessId != 0 {
+		n += 9
+	}
+	if m.DedicatedKey != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -925,6 +953,9 @@ func (m *ForwardedReply) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.MayHaveCommitted {
+		n += 2
+	}
+	if m.Redirected {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1336,6 +1367,17 @@ func (m *JoinRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DedicatedKey", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.DedicatedKey = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1838,6 +1880,16 @@ func (m *GroupMember) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DedicatedKey", wireType)
+			}
+			m.DedicatedKey = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DedicatedKey = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -2599,6 +2651,26 @@ func (m *ForwardedReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayHaveCommitted = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Redirected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Redirected = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
