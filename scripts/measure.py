@@ -16,6 +16,7 @@ import re
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
 import sys
 import tempfile
@@ -54,8 +55,9 @@ class Node:
         self.process.kill()
         self.process.wait()
 
-    def wait_until_ready(self):
-        self.retry_connection(lambda: urllib.request.urlopen(f"http://{self.http_address}/readyz", timeout=1))
+    def wait_until_ready(self, tls_context=None):
+        url = f"{'https' if tls_context else 'http'}://{self.http_address}/readyz"
+        self.retry_connection(lambda: urllib.request.urlopen(url, timeout=1, context=tls_context))
 
     def retry_connection(self, open_connection):
         deadline = time.monotonic() + READY_TIMEOUT_SECONDS
@@ -85,6 +87,8 @@ class Cluster:
         subprocess.check_output([binary, "init", "--http-address", addresses[0], "--nodes", str(len(node_roles)), *tls_flags])
         endpoints = ",".join(node.grpc_address for node in self.nodes if "gateway" in node.roles)
         self.client_flags = ["--endpoints", endpoints, *tls_flags]
+        for node in self.nodes:
+            node.wait_until_ready(ssl.create_default_context(cafile=directory / "ca.crt") if use_tls else None)
 
     def run_client(self, *arguments):
         return subprocess.check_output([self.binary, *arguments, *self.client_flags], text=True)
