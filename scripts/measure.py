@@ -12,6 +12,7 @@ import contextlib
 import datetime
 import json
 import os
+import random
 import re
 import shutil
 import signal
@@ -30,9 +31,13 @@ READY_TIMEOUT_SECONDS = 300
 
 
 def find_free_addresses(count):
-    with contextlib.ExitStack() as stack:
-        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
+    """Choose ports below the ephemeral range, so that a node's outgoing connection cannot take another's listener."""
+    addresses = set()
+    while len(addresses) < count:
+        port = random.randrange(20_000, 32_768)
+        with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            addresses.add(f"127.0.0.1:{port}")
+    return list(addresses)
 
 
 class Node:
