@@ -5,7 +5,8 @@ Three nodes hold all 64 partitions and share a 32-core virtual machine with the 
 below about 70% utilization, so the real budget is 75 µs.
 
 The first profile was taken before this page was written. The floors are estimates; the measured
-column is from that profile (on-sale, 150,000 arrivals/s, shared machine).
+column is from that profile (on-sale, 150,000 arrivals/s, shared machine), in rounded shares
+of the total, with the remainder in the last server row.
 
 ## Unit costs
 
