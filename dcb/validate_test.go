@@ -2,6 +2,7 @@ package dcb
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -34,7 +35,23 @@ func TestValidRequestIsAcceptedWithoutAllocation(t *testing.T) {
 func TestInvalidRequestNamesTheField(t *testing.T) {
 	mutations := map[string]func(*AppendRequest){
 		"events has 4097 entries": func(r *AppendRequest) { r.Events = append(r.Events, r.Events[1]) },
-		"bytes; the maximum is 8388608": func(r *AppendRequest) {
+		"bytes; the maximum is 9437184": func(r *AppendRequest) {
+			r.Events = slices.Repeat([]Event{{Type: "T", Tags: r.Events[0].Tags}}, 600)
+		},
+		"events[0].metadata has 257 entries": func(r *AppendRequest) {
+			r.Events[0].Metadata = map[string]string{}
+			for index := range MaxMetadataEntries + 1 {
+				r.Events[0].Metadata[strconv.Itoa(index)] = ""
+			}
+		},
+		"failIfEventsMatch.items has 1025 entries": func(r *AppendRequest) {
+			r.Condition.FailIfEventsMatch.Items = make([]QueryItem, MaxQueryItems+1)
+		},
+		"failIfEventsMatch.items has 1060800 bytes; the maximum is 1048576": func(r *AppendRequest) {
+			r.Condition.FailIfEventsMatch.Items = slices.Repeat([]QueryItem{{Tags: r.Events[0].Tags}}, 65)
+		},
+		"limits has 1025 entries": func(r *AppendRequest) { r.Limits = slices.Repeat(r.Limits, MaxQueryItems+1) },
+		"events[*].data has 8388609 bytes; the maximum is 8388608": func(r *AppendRequest) {
 			r.Events = append(slices.Repeat(r.Events[:1], 8), Event{Type: "T", Data: []byte{0}})
 		},
 		`events[1].type is ""`:              func(r *AppendRequest) { r.Events[1].Type = "" },

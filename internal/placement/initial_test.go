@@ -67,6 +67,7 @@ func requireMaximalSpread(t require.TestingT, m *protocol.ClusterMap) {
 }
 
 // measureImbalance returns the largest difference of replica counts between healthy nodes.
+// Only empty nodes beyond the host limit are exempt.
 func measureImbalance(m *protocol.ClusterMap) int {
 	loads := map[protocol.NodeID]int{}
 	reserved := findMachinesWithoutStorage(m)
@@ -79,7 +80,10 @@ func measureImbalance(m *protocol.ClusterMap) int {
 		}
 	}
 	sorted := slices.Sorted(maps.Values(loads))
-	return sorted[len(sorted)-1] - sorted[max(0, len(sorted)-getMaxHostCount(m))]
+	for len(sorted) > getMaxHostCount(m) && sorted[0] == 0 {
+		sorted = sorted[1:]
+	}
+	return sorted[len(sorted)-1] - sorted[0]
 }
 
 func TestInitialMap(t *testing.T) {

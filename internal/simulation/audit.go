@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -41,8 +42,8 @@ func (c *cluster) auditCluster() {
 		c.demandProgress(p)
 	}
 	c.waitUntil(answerTimeout, func() error { return c.checkProcesses((*process).checkCallsAnswered) })
-	// A delayed heartbeat renews the lease of a dead gateway, so delays must have ended too.
-	c.waitUntil(max(0, c.network.lastArrival-c.now)+inDoubtTimeout, func() error { return c.checkProcesses((*process).checkNothingInDoubt) })
+	// A delayed heartbeat renews the lease of a dead gateway, so those must have arrived too.
+	c.waitUntil(max(0, c.network.lastLeaseRenewal-c.now)+inDoubtTimeout, func() error { return c.checkProcesses((*process).checkNothingInDoubt) })
 	c.waitUntil(recoveryTimeout, func() error { return c.checkProcesses((*process).checkFeedTrimmed) })
 	c.waitUntil(recoveryTimeout, c.checkReplicaContents)
 	c.waitUntil(recoveryTimeout, c.recordFinalLog)
@@ -86,7 +87,26 @@ func (c *cluster) checkConvergence() error {
 			return fmt.Errorf("partition %d is moving in %v", index, describedMap{clusterMap})
 		}
 	}
-	return c.checkProcesses((*process).checkReadiness)
+	return cmp.Or(c.checkVoterRedundancy(), c.checkProcesses((*process).checkReadiness))
+}
+
+// checkVoterRedundancy does not use placement.ChooseVoters, so it detects a wrong choice too.
+func (c *cluster) checkVoterRedundancy() error {
+	clusterMap := c.observer.latestMap
+	candidates := slices.DeleteFunc(c.listMembers(), func(n *node) bool { return n.info.Roles&protocol.RoleSequencer == 0 })
+	hasSpare := slices.ContainsFunc(candidates, func(n *node) bool { return !c.isVoter(n) })
+	for _, voter := range clusterMap.Voters {
+		if voter.Learner || hasSpare && c.findNode(voter.Node).isRetired {
+			return fmt.Errorf("%s is a learner, or a dead voter that has a replacement, in %v", voter.Node, describedMap{clusterMap})
+		}
+	}
+	// Each simulated node has its own machine.
+	for _, groupSize := range []int{3, 5} {
+		if len(candidates) >= groupSize && len(clusterMap.Voters) < groupSize {
+			return fmt.Errorf("expected %d voters in %v", groupSize, describedMap{clusterMap})
+		}
+	}
+	return nil
 }
 
 // waitForAnswer advances time until a running gateway must have answered.

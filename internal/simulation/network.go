@@ -21,8 +21,8 @@ type network struct {
 	seenKinds []byte
 	// intercept, if set, sees each message first, and consumes it by returning true.
 	intercept func(envelope) bool
-	// lastArrival is when all messages in flight will have arrived.
-	lastArrival time.Duration
+	// lastLeaseRenewal is when all commit batches in flight, including heartbeats, will have arrived.
+	lastLeaseRenewal time.Duration
 	// digest covers the time and the encoding of every message between two nodes.
 	digest uint32
 	buffer []byte
@@ -92,7 +92,9 @@ func (c *cluster) transmitMessage(sent envelope) {
 		return
 	}
 	deliverAfter := func(delay time.Duration) {
-		n.lastArrival = max(n.lastArrival, c.now+delay)
+		if _, renewsLease := decoded.(*protocol.CommitBatch); renewsLease {
+			n.lastLeaseRenewal = max(n.lastLeaseRenewal, c.now+delay)
+		}
 		c.scheduleAction(delay, func() { c.deliverMessage(envelope{sent.from, sent.to, decoded}) })
 	}
 	if c.drawPercent(n.duplicationPercent) {

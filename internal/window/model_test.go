@@ -121,6 +121,18 @@ func (g workload) generatePosition(m *model) uint64 {
 	}
 }
 
+func (g workload) generateQuantity() int64 {
+	return []int64{1, 1, 2, 0, -1, -3, math.MaxInt64, math.MinInt64}[g.IntN(8)]
+}
+
+// generateBase stands for the events before Checked and a limit's own events. Its sum may overflow int64.
+func (g workload) generateBase() (base protocol.Total) {
+	for g.IntN(2) == 0 {
+		base = base.Add(protocol.NewTotal(g.generateQuantity()))
+	}
+	return base
+}
+
 func (g workload) generateRequest(m *model) *protocol.CommitRequest {
 	request := &protocol.CommitRequest{Key: g.generateNames(hasher.HashKey, 5000, 1)[0], Digest: g.Uint64N(2) << 63, KeyChecked: g.generatePosition(m)}
 	if g.IntN(20) > 0 {
@@ -133,13 +145,13 @@ func (g workload) generateRequest(m *model) *protocol.CommitRequest {
 		}
 		request.Events = append(request.Events, protocol.EventSummary{
 			Type: g.generateNames(hasher.HashType, typeCount, 1)[0], Tags: g.generateNames(hasher.HashTag, g.tagCount, g.IntN(7)),
-			Quantity: []int64{1, 1, 2, 0, -1, -3, math.MaxInt64, math.MinInt64}[g.IntN(8)],
+			Quantity: g.generateQuantity(),
 		})
 	}
 	for range g.IntN(3) {
 		request.Guards = append(request.Guards, protocol.Guard{
 			Item:    protocol.Item{Types: g.generateNames(hasher.HashType, 3, g.IntN(3)), Tags: g.generateNames(hasher.HashTag, g.tagCount, g.IntN(4))},
-			Base:    []protocol.Total{{}, protocol.NewTotal(-2)}[g.IntN(2)],
+			Base:    g.generateBase(),
 			Checked: g.generatePosition(m), MaxCount: []uint64{0, 2, math.MaxUint64}[g.IntN(3)],
 			IsLimit: g.IntN(2) == 0, MinQuantity: -g.Int64N(4), MaxQuantity: g.Int64N(4),
 		})

@@ -70,3 +70,18 @@ func TestInjectedFaultsReachTheCaller(t *testing.T) {
 	mount.Detach()
 	require.ErrorIs(t, mount.Remove("/a"), ErrDetached)
 }
+
+func TestFailedSyncIsReportedOnceToEachOpenDescriptor(t *testing.T) {
+	_, mount, created := createSyncedFile(t, 1)
+	openedBefore, err := mount.Open("/a")
+	require.NoError(t, err)
+	mount.FailsNextSync = true
+	require.ErrorIs(t, created.Sync(), syscall.EIO)
+	require.NoError(t, created.Sync(), "a retry must hide the loss, as on Linux")
+
+	openedAfter, err := mount.Open("/a")
+	require.NoError(t, err)
+	require.NoError(t, openedAfter.Sync())
+	require.ErrorIs(t, openedBefore.Sync(), syscall.EIO)
+	require.NoError(t, openedBefore.Sync())
+}
