@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/status"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -56,6 +57,17 @@ func TestPlainGRPCClient(t *testing.T) {
 	}
 	_, err = pages.Recv()
 	require.ErrorIs(t, err, io.EOF)
+}
+
+func TestReflectionDescribesTheEventStore(t *testing.T) {
+	stream, err := grpc_reflection_v1.NewServerReflectionClient(dialLane(t, new(apitest.Store).NewLane())).ServerReflectionInfo(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&grpc_reflection_v1.ServerReflectionRequest{
+		MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: "tagstore.v1.EventStore"},
+	}))
+	response, err := stream.Recv()
+	require.NoError(t, err)
+	require.NotEmpty(t, response.GetFileDescriptorResponse().GetFileDescriptorProto())
 }
 
 // delayedLane answers each read later, with the number of reads then in flight as its position.

@@ -69,6 +69,7 @@ func TestHTTPOperations(t *testing.T) {
 			`{"error":{"code":"conflict","message":"an event matches","position":4,"missed":{"events":[{"position":4,"type":"E","tags":[]}],"position":4,"hasMore":false}}}`},
 		{"/v1/count", `{"items":[{"types":["T","B"]}]}`, 200, `{"totals":[{"count":2,"quantity":1}],"position":4}`},
 		{"/v1/head", "", 200, `{"position":4}`},
+		{"/healthz", "", 200, `{"alive":true}`},
 		{"/v1/append", `{"events":[{"type":"B","dataBase64":"MQo="}]}`, 200, `{"firstPosition":5,"lastPosition":5,"duplicate":false}`},
 		{"/v1/read", `{"after":4}`, 200, `{"position":5,"events":[{"position":5,"type":"B","tags":[],"dataBase64":"MQo="}]}`},
 	}
@@ -79,6 +80,7 @@ func TestHTTPOperations(t *testing.T) {
 	}
 	_, metrics := sendRequest(t, server.URL+"/metrics", "")
 	require.Contains(t, metrics, `tagstore_requests_total{code="conflict",operation="append"} 1`)
+	require.Contains(t, metrics, `tagstore_request_duration_seconds_count{operation="read"} 3`)
 }
 
 func TestRoutingErrorsAreJSON(t *testing.T) {
@@ -114,6 +116,7 @@ func TestInvalidInputNamesTheField(t *testing.T) {
 	tests := []struct{ path, body, expected string }{
 		{"append", `{"events":[]}`, "events is empty"},
 		{"append", `{"events":[{"type":"T","tag":["a"]}]}`, `unknown field "events[0].tag"`},
+		{"append", `{"events":[{"Type":"T"}]}`, `unknown field "events[0].Type"`},
 		{"append", `{"events":[{"type":"T","tags":["a",null]}]}`, `events[0].tags[1] is ""`},
 		{"append", `{"events":[{"type":"T","tags": "a"}]}`, `events[0].tags is "a"; expected an array`},
 		{"append", `{"events":[{"type":"T","tags":["\ud800"]}]}`, "invalid JSON in events[0].tags[0]"},
@@ -169,6 +172,10 @@ func TestServerSentEventsResumeFromLastEventID(t *testing.T) {
 	requireLines("id: 2", `data: {"position":2,"type":"T","tags":[],"data":[1,2]}`, "", "event: caught-up", "id: 3", `data: {"position":3}`, "")
 	sendRequest(t, server.URL+"/v1/append", minimalAppend)
 	requireLines("id: 4", `data: {"position":4,"type":"T","tags":[]}`, "")
+	sendRequest(t, server.URL+"/v1/append", `{"events":[{"type":"U"}]}`)
+	requireLines("event: checkpoint", "id: 5", `data: {"position":5}`, "")
+	_, metrics := sendRequest(t, server.URL+"/metrics", "")
+	require.Contains(t, metrics, "tagstore_subscriptions 1")
 	server.Close()
 	requireLines("event: error")
 }

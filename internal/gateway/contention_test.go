@@ -1,0 +1,32 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/protocol"
+)
+
+func TestContendedItemGetsARetryDelayAndAQuarterOfTheQuota(t *testing.T) {
+	h := newHarness(t)
+	refused := h.submitAppend(newConditionalRequest("hot", 900))
+	h.acknowledgePrepares("a", "b")
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: 950})
+	require.Equal(t, dcb.CodeConflict, dcb.GetCode(refused.err))
+	require.Positive(t, dcb.ConvertError(refused.err).RetryAfter)
+
+	submitLargeAppend := func(tag string) error {
+		request := newConditionalRequest(tag, 950)
+		request.Events[0].Data = make([]byte, dcb.MaxEventDataBytes)
+		return h.submitAppend(request).err
+	}
+	require.NoError(t, submitLargeAppend("hot"))
+	var err error
+	for range quotaBytes / 4 / dcb.MaxEventDataBytes {
+		err = submitLargeAppend("hot")
+	}
+	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(err))
+	require.NoError(t, submitLargeAppend("other"))
+}
