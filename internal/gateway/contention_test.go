@@ -23,10 +23,12 @@ func TestContendedItemGetsARetryDelayAndAQuarterOfTheQuota(t *testing.T) {
 		return h.submitAppend(request).err
 	}
 	require.NoError(t, submitLargeAppend("hot"))
+	appendWeight := h.gateway.appendQuota.used.Load()
 	var err error
-	for range quotaBytes / 4 / dcb.MaxEventDataBytes {
+	for err == nil {
 		err = submitLargeAppend("hot")
 	}
 	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(err))
+	require.InDelta(t, quotaBytes/4, h.gateway.appendQuota.used.Load(), float64(appendWeight))
 	require.NoError(t, submitLargeAppend("other"))
 }
