@@ -10,8 +10,8 @@ type entry struct {
 	version
 	changedAt, position uint64
 	// lastRecord is the history record of the state before changedAt.
-	lastRecord  uint64
-	checkpoints []checkpoint
+	lastRecord, lastMilestone uint64
+	checkpoints               []checkpoint
 	// tentative has the in-flight appends that write to the item, in chain
 	// order. Each depends on the one before it, and can commit only after
 	// position: reads are ignored while any exists, so no event is both folded

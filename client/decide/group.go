@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -21,7 +22,7 @@ type group struct {
 	// sessions has one session per gateway, by address, since any gateway may report starved keys.
 	sessions map[string]*session
 	// home is the session that carries commands and turns, or nil. All
-	// processes rank the gateways alike, which also keeps their frames few and large.
+	// processes choose the same gateway, which also keeps their frames few and large.
 	home *session
 }
 
@@ -71,11 +72,14 @@ func (e *engine) maintainSessions() {
 		limit := tagstorev1.MaxSilentHeartbeats
 		if len(s.peers) == 0 {
 			limit += maxOpeningHeartbeats
+		} else {
+			s.settlingHeartbeats = max(s.settlingHeartbeats-1, 0)
 		}
 		if s.silentHeartbeats++; s.silentHeartbeats > limit {
 			e.endSession(s)
 		}
 	}
+	e.group.chooseHome()
 }
 
 func (e *engine) endSession(s *session) {
@@ -91,8 +95,11 @@ func (e *engine) endSession(s *session) {
 
 func (e *engine) setMembers(s *session, members []*tagstorev1.GroupMember) {
 	departed := s.peers
-	s.peers, s.owners = make(map[uint64]*peer, len(members)), nil
+	s.peers, s.owners, s.homeCount = make(map[uint64]*peer, len(members)), nil, 0
 	for _, member := range members {
+		if member.IsHome {
+			s.homeCount++
+		}
 		p := departed[member.SessionId]
 		if p == nil {
 			p = &peer{session: s, sessionID: member.SessionId, processID: member.ProcessId}
@@ -110,11 +117,32 @@ func (e *engine) setMembers(s *session, members []*tagstorev1.GroupMember) {
 	}
 }
 
+// chooseHome follows the majority of the group, and a common ranking in a tie.
+// So the group stays where it is when a gateway returns: while it moves, two
+// gateways grant the same turns.
 func (g *group) chooseHome() {
-	g.home = nil
+	previous, best := g.home, g.home
+	if best != nil && len(best.peers) == 0 {
+		best = nil
+	}
 	for _, s := range g.sessions {
-		if len(s.peers) > 0 && (g.home == nil || xxhash.Sum64String(s.address) > xxhash.Sum64String(g.home.address)) {
-			g.home = s
+		if len(s.peers) > 0 && (best == nil || s.outranks(best)) {
+			best = s
 		}
 	}
+	if g.home = best; best == previous {
+		return
+	}
+	for _, s := range []*session{previous, best} {
+		if s != nil {
+			s.editRequest().IsHome = new(s == best)
+		}
+	}
+}
+
+func (s *session) outranks(other *session) bool {
+	if isSettled := s.settlingHeartbeats == 0; isSettled != (other.settlingHeartbeats == 0) {
+		return isSettled
+	}
+	return cmp.Or(cmp.Compare(s.homeCount, other.homeCount), cmp.Compare(xxhash.Sum64String(s.address), xxhash.Sum64String(other.address))) > 0
 }

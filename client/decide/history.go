@@ -8,6 +8,9 @@ import (
 const (
 	// maxHistoryRecords bounds the replaced states that are kept, over all entries.
 	maxHistoryRecords = 1 << 16
+	// A search skips milestoneEventCount events at a time. Otherwise a refusal
+	// would cost as much as the chain is deep, and a backlog would never drain.
+	milestoneEventCount = 128
 	// An entry takes a checkpoint every checkpointEventCount events. At
 	// maxCheckpointCount it drops every second one of the older half.
 	checkpointEventCount = 256
@@ -51,19 +54,23 @@ type history struct {
 type historyRecord struct {
 	state         any
 	from, through uint64
-	previousID    uint64
+	// previousID and milestoneID are earlier records of the same entry.
+	previousID, milestoneID uint64
 }
 
 // replaceVersion makes next the version of item at position. The replaced one
 // is known to have been exact through position through.
 func (h *history) replaceVersion(item *entry, through uint64, next version, position uint64) {
-	record := historyRecord{state: item.state, from: item.changedAt, through: through, previousID: item.lastRecord}
+	record := historyRecord{state: item.state, from: item.changedAt, through: through, previousID: item.lastRecord, milestoneID: item.lastMilestone}
 	if len(h.records) < maxHistoryRecords {
 		h.records = append(h.records, record)
 	} else {
 		h.records[h.lastID%maxHistoryRecords] = record
 	}
 	h.lastID++
+	if next.eventCount/milestoneEventCount > item.eventCount/milestoneEventCount {
+		item.lastMilestone = h.lastID
+	}
 	if next.eventCount/checkpointEventCount > item.eventCount/checkpointEventCount {
 		item.addCheckpoint(checkpoint{next.state, position})
 	}
@@ -75,12 +82,23 @@ func (h *history) findState(item *entry, position uint64) (state any, isKnown bo
 	if position >= item.changedAt {
 		return item.state, position <= item.position
 	}
-	for id := item.lastRecord; id != 0 && h.lastID-id < maxHistoryRecords; {
-		record := &h.records[(id-1)%maxHistoryRecords]
+	for record := h.findRecord(item.lastRecord); record != nil; {
 		if position >= record.from {
 			return record.state, position <= record.through
 		}
-		id = record.previousID
+		if milestone := h.findRecord(record.milestoneID); milestone != nil && position < milestone.from {
+			record = milestone
+		} else {
+			record = h.findRecord(record.previousID)
+		}
 	}
 	return nil, false
+}
+
+// findRecord returns nil if id is 0 or its record was overwritten.
+func (h *history) findRecord(id uint64) *historyRecord {
+	if id == 0 || h.lastID-id >= maxHistoryRecords {
+		return nil
+	}
+	return &h.records[(id-1)%maxHistoryRecords]
 }

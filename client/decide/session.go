@@ -33,7 +33,11 @@ type session struct {
 	// owners caches findOwner by slot.
 	owners           []*peer
 	silentHeartbeats int
-	hasEnded         bool
+	// homeCount is the number of members whose home this gateway is.
+	homeCount int
+	// settlingHeartbeats counts down while a gateway that has returned may still list dead sessions.
+	settlingHeartbeats int
+	hasEnded           bool
 }
 
 func (s *session) editRequest() *tagstorev1.JoinRequest {
@@ -48,6 +52,9 @@ func (e *engine) openSession(address string) {
 	s := &session{address: address, cancel: cancel, frames: make(chan *tagstorev1.JoinRequest, maxQueuedFrames)}
 	s.frames <- &tagstorev1.JoinRequest{ClusterId: e.client.ClusterID(), Decider: e.rules.name, Version: e.rules.version, ProcessId: e.group.processID, DedicatedKey: new(e.dedication.key)}
 	e.group.sessions[address] = s
+	if e.group.home != nil {
+		s.settlingHeartbeats = 2 * tagstorev1.MaxSilentHeartbeats
+	}
 	go func() {
 		// The cause does not matter: decisions run without the session, and the next heartbeat reopens it.
 		_ = e.runStream(ctx, s)

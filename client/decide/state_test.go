@@ -93,3 +93,33 @@ func TestDedicatedOwnerKeepsOnlyItsHotKey(t *testing.T) {
 	require.True(t, d.updateKey(minDedicationGroupSize))
 	require.Zero(t, d.key)
 }
+
+func TestHistoryFindsEveryStateAcrossMilestones(t *testing.T) {
+	const eventCount = 10 * milestoneEventCount
+	var h history
+	item := &entry{version: version{state: uint64(0)}}
+	for position := uint64(1); position <= eventCount; position++ {
+		h.replaceVersion(item, position-1, version{position, position}, position)
+	}
+	for position := range uint64(eventCount) {
+		state, isKnown := h.findState(item, position)
+		require.True(t, isKnown)
+		require.Equal(t, position, state)
+	}
+}
+
+func TestGroupStaysWhenAGatewayReturns(t *testing.T) {
+	peers := map[uint64]*peer{1: {}}
+	current := &session{address: "a", peers: peers, homeCount: 2}
+	returned := &session{address: "b", peers: peers, homeCount: 3, settlingHeartbeats: 1}
+	g := group{sessions: map[string]*session{"a": current, "b": returned}, home: current}
+	g.chooseHome()
+	require.Same(t, current, g.home, "the returned gateway still counts dead sessions")
+	returned.homeCount, returned.settlingHeartbeats = 0, 0
+	g.chooseHome()
+	require.Same(t, current, g.home)
+	current.peers = nil
+	g.chooseHome()
+	require.Same(t, returned, g.home)
+	require.True(t, returned.request.GetIsHome())
+}

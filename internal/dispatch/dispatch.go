@@ -135,7 +135,7 @@ func (d *Dispatcher) setMembers(group groupName, sessions []*session) {
 	d.groups[group] = sessions
 	members := make([]*tagstorev1.GroupMember, len(sessions))
 	for i, s := range sessions {
-		members[i] = &tagstorev1.GroupMember{SessionId: s.id, ProcessId: s.processID, DedicatedKey: s.dedicatedKey}
+		members[i] = &tagstorev1.GroupMember{SessionId: s.id, ProcessId: s.processID, DedicatedKey: s.dedicatedKey, IsHome: s.isHome}
 		s.editResponse().Members = members
 	}
 }

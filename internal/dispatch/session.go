@@ -34,6 +34,7 @@ type session struct {
 	response     *tagstorev1.JoinResponse
 	queuedBytes  int
 	dedicatedKey uint64
+	isHome       bool
 	// position is the highest that any member has sent. The members of a group share it.
 	position         *uint64
 	silentHeartbeats int
@@ -99,10 +100,7 @@ func (d *Dispatcher) applyRequest(s *session, request *tagstorev1.JoinRequest) {
 		return
 	}
 	s.silentHeartbeats, *s.position = 0, max(*s.position, request.Position)
-	if key := request.DedicatedKey; key != nil && *key != s.dedicatedKey {
-		s.dedicatedKey = *key
-		d.setMembers(s.group, d.groups[s.group])
-	}
+	d.updateMember(s, request)
 	for _, envelope := range request.Envelopes {
 		if recipient := d.sessions[envelope.SessionId]; recipient != nil && recipient.group == s.group {
 			envelope.SessionId = s.id
@@ -120,5 +118,21 @@ func (d *Dispatcher) applyRequest(s *session, request *tagstorev1.JoinRequest) {
 	}
 	for _, key := range request.DemandedKeys {
 		d.demanded.addKey(key)
+	}
+}
+
+func (d *Dispatcher) updateMember(s *session, request *tagstorev1.JoinRequest) {
+	if request.DedicatedKey != nil {
+		s.dedicatedKey = *request.DedicatedKey
+	}
+	if request.IsHome != nil {
+		s.isHome = *request.IsHome
+	}
+	if request.GetIsHome() {
+		// The process may have held turns at another gateway since these states were left.
+		d.turns.clearStates()
+	}
+	if request.DedicatedKey != nil || request.IsHome != nil {
+		d.setMembers(s.group, d.groups[s.group])
 	}
 }

@@ -117,3 +117,5 @@ func (t *turnTable) takeState(key uint64) (turnState, bool) {
 	}
 	return state, exists
 }
+
+func (t *turnTable) clearStates() { t.states, t.stateBytes = map[uint64]turnState{}, 0 }

@@ -44,7 +44,9 @@ type JoinRequest struct {
 	// What the next holders of released_keys receive.
 	TurnStates []*TurnState `protobuf:"bytes,10,rep,name=turn_states,json=turnStates,proto3" json:"turn_states,omitempty"`
 	// When present, replaces the session's GroupMember.dedicated_key.
-	DedicatedKey  *uint64 `protobuf:"fixed64,11,opt,name=dedicated_key,json=dedicatedKey,proto3,oneof" json:"dedicated_key,omitempty"`
+	DedicatedKey *uint64 `protobuf:"fixed64,11,opt,name=dedicated_key,json=dedicatedKey,proto3,oneof" json:"dedicated_key,omitempty"`
+	// When present, replaces the session's GroupMember.is_home.
+	IsHome        *bool `protobuf:"varint,12,opt,name=is_home,json=isHome,proto3,oneof" json:"is_home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *JoinRequest) GetDedicatedKey() uint64 {
 		return *x.DedicatedKey
 	}
 	return 0
+}
+
+func (x *JoinRequest) GetIsHome() bool {
+	if x != nil && x.IsHome != nil {
+		return *x.IsHome
+	}
+	return false
 }
 
 type JoinResponse struct {
@@ -311,7 +320,9 @@ type GroupMember struct {
 	SessionId uint64                 `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	ProcessId uint64                 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// When not 0, a key so hot that the member keeps it and gives up its others.
-	DedicatedKey  uint64 `protobuf:"fixed64,3,opt,name=dedicated_key,json=dedicatedKey,proto3" json:"dedicated_key,omitempty"`
+	DedicatedKey uint64 `protobuf:"fixed64,3,opt,name=dedicated_key,json=dedicatedKey,proto3" json:"dedicated_key,omitempty"`
+	// The member sends its commands and turns through this gateway.
+	IsHome        bool `protobuf:"varint,4,opt,name=is_home,json=isHome,proto3" json:"is_home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -365,6 +376,13 @@ func (x *GroupMember) GetDedicatedKey() uint64 {
 		return x.DedicatedKey
 	}
 	return 0
+}
+
+func (x *GroupMember) GetIsHome() bool {
+	if x != nil {
+		return x.IsHome
+	}
+	return false
 }
 
 type Envelope struct {
@@ -786,7 +804,7 @@ var File_tagstore_v1_dispatch_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\xb4\x03\n" +
+	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\xde\x03\n" +
 	"\vJoinRequest\x12\x18\n" +
 	"\adecider\x18\x01 \x01(\tR\adecider\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1d\n" +
@@ -802,8 +820,11 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\vturn_states\x18\n" +
 	" \x03(\v2\x16.tagstore.v1.TurnStateR\n" +
 	"turnStates\x12(\n" +
-	"\rdedicated_key\x18\v \x01(\x06H\x00R\fdedicatedKey\x88\x01\x01B\x10\n" +
-	"\x0e_dedicated_key\"\xb7\x02\n" +
+	"\rdedicated_key\x18\v \x01(\x06H\x00R\fdedicatedKey\x88\x01\x01\x12\x1c\n" +
+	"\ais_home\x18\f \x01(\bH\x01R\x06isHome\x88\x01\x01B\x10\n" +
+	"\x0e_dedicated_keyB\n" +
+	"\n" +
+	"\b_is_home\"\xb7\x02\n" +
 	"\fJoinResponse\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.tagstore.v1.GroupMemberR\amembers\x123\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x15.tagstore.v1.EnvelopeR\tenvelopes\x12!\n" +
@@ -815,13 +836,14 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"turnStates\"7\n" +
 	"\tTurnState\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"p\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\x89\x01\n" +
 	"\vGroupMember\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x02 \x01(\x06R\tprocessId\x12#\n" +
-	"\rdedicated_key\x18\x03 \x01(\x06R\fdedicatedKey\"C\n" +
+	"\rdedicated_key\x18\x03 \x01(\x06R\fdedicatedKey\x12\x17\n" +
+	"\ais_home\x18\x04 \x01(\bR\x06isHome\"C\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x18\n" +
