@@ -51,6 +51,8 @@ type member struct {
 	confirmedReads []raft.ReadState
 
 	nextHeartbeat deadline
+	// nextProbeTimes holds, per follower, when a heartbeat response may next repeat a probe.
+	nextProbeTimes map[uint64]time.Duration
 	// Raft draws its election timeouts from a global source. To stay
 	// deterministic, only a leader ticks, and these fields time elections.
 	leaderContactTime time.Duration
@@ -68,6 +70,7 @@ type contact struct {
 
 func newMember(s *Sequencer) (*member, error) {
 	m := &member{env: s.env, config: &s.config, log: s.log, state: s.state, roster: &s.roster, fences: s.fences, id: s.memberID, contacts: map[uint64]contact{}}
+	m.nextProbeTimes = map[uint64]time.Duration{}
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        m.id,
 		HeartbeatTick:             1,
@@ -159,7 +162,24 @@ func (m *member) receiveMessage(from protocol.NodeID, message *raftpb.Message) {
 		message.GetTerm() == m.log.GetHardState().Term {
 		return
 	}
+	if messageType == raftpb.MsgHeartbeatResp && !m.admitHeartbeatResponse(message.GetFrom()) {
+		return
+	}
 	m.stepRaft(message)
+}
+
+// admitHeartbeatResponse limits the rate of responses from a follower in
+// StateProbe. Raft answers each with up to maxRaftMessageBytes of entries, and a
+// follower that was paused returns thousands at once: one per ReadIndex.
+func (m *member) admitHeartbeatResponse(memberID uint64) bool {
+	if m.getProgress(memberID).State != tracker.StateProbe {
+		return true
+	}
+	if m.env.Now() < m.nextProbeTimes[memberID] {
+		return false
+	}
+	m.nextProbeTimes[memberID] = m.env.Now() + m.config.ElectionTimeout/heartbeatsPerElectionTimeout/2
+	return true
 }
 
 // getProgress returns what Raft knows of the log of memberID.
