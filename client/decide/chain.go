@@ -15,6 +15,8 @@ const (
 	maxFailureCount = 36
 	minRetryDelay   = 5 * time.Millisecond
 	maxRetryDelay   = 500 * time.Millisecond
+	// After a duplicate has cut a chain, callers' keys are probed first for probingDuration.
+	probingDuration = 10 * time.Second
 	// latencySmoothing is the inverse weight of a sample in chain.commitLatency.
 	latencySmoothing = 16
 )
@@ -175,6 +177,7 @@ func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
 		e.finishDecision(d, newCommitAnswer(m.result, result), nil)
 		return
 	}
+	hadSuccessors := len(d.route.tentative) > 1
 	e.cutMember(m)
 	if dcb.GetCode(err) == dcb.CodeDependencyFailed {
 		e.routeDecision(d)
@@ -187,13 +190,16 @@ func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
 	if position, isUsed := getKeyPosition(result, err); isUsed {
 		// After a lease expiry, a duplicate may be this very append.
 		d.mayHaveCommitted = d.mayHaveCommitted || result.Duplicate
+		if hadSuccessors {
+			e.probesUntil = e.now.Add(probingDuration)
+		}
 		e.replayDecision(d, position)
 		return
 	}
 	if dcb.GetCode(err) == dcb.CodeOutcomeUnknown {
 		// Without dependencies the append can commit only on the states that it saw. A later
 		// refusal saw other states, and so proves that the append's condition has failed for good.
-		d.keyMayBeUsed, d.mayHaveCommitted, d.inDoubt = true, true, d.inDoubt || len(m.dependsOn) > 0
+		d.keyMayBeUsed, d.needsProbe, d.mayHaveCommitted, d.inDoubt = true, true, true, d.inDoubt || len(m.dependsOn) > 0
 	}
 	if dcb.GetCode(err) == dcb.CodeConflict {
 		e.handleConflict(m, dcb.ConvertError(err).Position)

@@ -48,6 +48,7 @@ type decision struct {
 	executionCount, conflictCount, failureCount, admissionCount int
 	// keyMayBeUsed: an earlier run may have committed. inDoubt: one may yet commit.
 	keyMayBeUsed, inDoubt bool
+	needsProbe            bool
 	// mayHaveCommitted: that run is part of this call, so no error may claim that nothing committed.
 	mayHaveCommitted bool
 	// isOwned: this process owns the route item. staysLocal: never forward again.
@@ -95,13 +96,13 @@ func (e *engine) routeDecision(d *decision) {
 	if d.origin != nil && !d.origin.hasLeft && d.origin.session.findOwner(d.items[d.routeIndex].key).processID != e.group.processID {
 		e.finishDecision(d, answer{}, errNotOwner)
 	}
-	if d.isFinished || e.forwardDecision(d) {
+	if d.isFinished || e.waitForGroup(d) || e.forwardDecision(d) {
 		e.suspendDecision(d)
 		return
 	}
 	if d.route == nil {
 		route := e.cache.pinEntry(d.items[d.routeIndex])
-		d.route = route
+		d.route, d.needsProbe = route, d.needsProbe || d.keyMayBeUsed && e.now.Before(e.probesUntil)
 		if d.isOwned {
 			e.dedication.recordDecision(route.key)
 		}
@@ -133,6 +134,14 @@ func (e *engine) runDecision(d *decision) {
 		}
 	}
 	d.refusal = nil
+	if d.needsProbe {
+		// A duplicate inside a chain would fail every member behind it.
+		e.probeKey(d, func() {
+			d.needsProbe = false
+			e.routeDecision(d)
+		})
+		return
+	}
 	d.needsHead = !d.isOwned || d.executionCount > 0 || d.route.hasOtherWriters || d.route.wasRefused
 	e.chooseTurns(d)
 	e.acquireNextTurn(d)

@@ -66,13 +66,13 @@ type engine struct {
 	clock     uint64
 	keyPrefix string
 	// seenPosition is the highest head that an answer or the group has reported.
-	seenPosition uint64
-	decisions    []*decision
-	sweepIndex   int
-	admission    admission
-	conflictedAt time.Time
-	cache        cache
-	history      history
+	seenPosition              uint64
+	decisions                 []*decision
+	sweepIndex                int
+	admission                 admission
+	conflictedAt, probesUntil time.Time
+	cache                     cache
+	history                   history
 	// The unread entries are read, and the waiters of changedEntries advanced, at the end of the pass.
 	unreadAtHead, unreadAtSeen, changedEntries []*entry
 
@@ -184,6 +184,7 @@ func (e *engine) runPass(steps []func()) {
 
 func (e *engine) handleHeartbeat() {
 	e.maintainSessions()
+	e.resumeAfterRegrouping()
 	e.announceDedication()
 	e.sweepDecisions()
 	e.expireTurns()

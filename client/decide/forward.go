@@ -97,7 +97,7 @@ func (e *engine) forwardDecision(d *decision) bool {
 	d.owner = owner
 	owner.enqueueBatch(&tagstorev1.PeerBatch{Commands: []*tagstorev1.ForwardedCommand{{
 		Id: e.forwarding.addDecision(d), Command: command, RouteIndex: uint32(d.routeIndex),
-		IdempotencyKey: []byte(d.key), KeyMayBeUsed: d.keyMayBeUsed, KeyCreatedAfter: d.keyCreatedAfter,
+		IdempotencyKey: []byte(d.key), KeyMayBeUsed: d.keyMayBeUsed, KeyCreatedAfter: d.keyCreatedAfter, NeedsProbe: d.needsProbe,
 	}}})
 	return true
 }
@@ -111,7 +111,7 @@ func (e *engine) resendLostCommands() {
 	}
 	slices.SortFunc(lost, func(a, b *decision) int { return cmp.Compare(a.arrivedAt, b.arrivedAt) })
 	for _, d := range lost {
-		d.keyMayBeUsed, d.mayHaveCommitted, d.inDoubt = true, true, true
+		d.keyMayBeUsed, d.needsProbe, d.mayHaveCommitted, d.inDoubt = true, true, true, true
 		e.routeDecision(d)
 	}
 }
@@ -136,7 +136,7 @@ func (e *engine) decodeEnvelopes(envelopes []*tagstorev1.Envelope) ([]delivery, 
 		for j, forwarded := range received.batch.Commands {
 			d := &decision{
 				key: string(forwarded.IdempotencyKey), keyMayBeUsed: forwarded.KeyMayBeUsed, keyCreatedAfter: forwarded.KeyCreatedAfter,
-				routeIndex: int(forwarded.RouteIndex), originID: forwarded.Id, isOwned: true, staysLocal: true,
+				needsProbe: forwarded.NeedsProbe, routeIndex: int(forwarded.RouteIndex), originID: forwarded.Id, isOwned: true, staysLocal: true,
 			}
 			d.command, d.items = e.decodeCommand(forwarded.Command, forwarded.RouteIndex)
 			received.decisions[j] = d
@@ -224,7 +224,7 @@ func (e *engine) handleReply(d *decision, reply *tagstorev1.ForwardedReply) {
 	switch {
 	case reply.Declined || err != nil:
 		d.mayHaveCommitted = d.mayHaveCommitted || reply.MayHaveCommitted || a.eventCount > 0
-		d.staysLocal, d.keyMayBeUsed = !reply.Redirected, d.keyMayBeUsed || d.mayHaveCommitted
+		d.staysLocal, d.needsProbe, d.keyMayBeUsed = !reply.Redirected, d.mayHaveCommitted, d.keyMayBeUsed || d.mayHaveCommitted
 		e.routeDecision(d)
 	case a.eventCount == 0:
 		e.finishRefusal(d, a, nil)

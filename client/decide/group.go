@@ -3,6 +3,7 @@ package decide
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -10,6 +11,11 @@ import (
 )
 
 const (
+	// A contended group that has lost all gateways waits up to maxRegroupDelay for
+	// one, and then rejoinDelay for its members. Without the wait, every process
+	// would load the hot tags and write to them.
+	maxRegroupDelay = 5 * time.Second
+	rejoinDelay     = 200 * time.Millisecond
 	// maxOpeningHeartbeats is the extra time that a new session has to connect.
 	maxOpeningHeartbeats = 20
 	// initialPayloadBytes holds a typical batch without growing.
@@ -24,6 +30,9 @@ type group struct {
 	// home is the session that carries commands and turns, or nil. All
 	// processes choose the same gateway, which also keeps their frames few and large.
 	home *session
+	// waiters are routed at regroupedAt.
+	waiters     []*decision
+	regroupedAt time.Time
 }
 
 // peer is a member of the group, as reached through one session.
@@ -108,6 +117,11 @@ func (e *engine) setMembers(s *session, members []*tagstorev1.GroupMember) {
 		delete(departed, p.sessionID)
 	}
 	e.group.chooseHome()
+	if g, rejoinedAt := &e.group, e.now.Add(rejoinDelay); g.home != nil && g.regroupedAt.After(rejoinedAt) {
+		g.regroupedAt = rejoinedAt
+	} else if g.home == nil && len(departed) > 1 && e.now.Before(e.forwarding.contendedUntil) {
+		g.regroupedAt = e.now.Add(maxRegroupDelay)
+	}
 	for _, p := range departed {
 		p.hasLeft = true
 	}
@@ -145,4 +159,23 @@ func (s *session) outranks(other *session) bool {
 		return isSettled
 	}
 	return cmp.Or(cmp.Compare(s.homeCount, other.homeCount), cmp.Compare(xxhash.Sum64String(s.address), xxhash.Sum64String(other.address))) > 0
+}
+
+// waitForGroup delays d and reports true while the group has no settled home.
+func (e *engine) waitForGroup(d *decision) bool {
+	if d.origin != nil || !e.now.Before(e.group.regroupedAt) {
+		return false
+	}
+	e.group.waiters = append(e.group.waiters, d)
+	return true
+}
+
+func (e *engine) resumeAfterRegrouping() {
+	if e.now.Before(e.group.regroupedAt) {
+		return
+	}
+	for _, d := range e.group.waiters {
+		e.routeDecision(d)
+	}
+	e.group.waiters = nil
 }

@@ -46,7 +46,8 @@ func (e *engine) confirmRefusal(d *decision) {
 		return
 	}
 	if d.keyMayBeUsed {
-		e.probeKey(d, position)
+		// The command must not be refused because of its own events.
+		e.probeKey(d, func() { e.finishRefusal(d, answer{result: d.refusal.result, decidedAt: position}, d.refusal.err) })
 	} else {
 		e.finishRefusal(d, answer{result: d.refusal.result, decidedAt: position}, d.refusal.err)
 	}
@@ -75,14 +76,14 @@ func (e *engine) findStates(d *decision, position uint64) (states []any, missing
 	return states, missingIndexes
 }
 
-// probeKey keeps a command from being refused because of its own events. It
+// probeKey replays d if its key has committed, and otherwise calls onUnused. It
 // sends a member of another chain that depends on an index that is never sent.
 // The store checks the key of such an append and writes nothing.
-func (e *engine) probeKey(d *decision, position uint64) {
+func (e *engine) probeKey(d *decision, onUnused func()) {
 	link := dcb.ChainLink{ID: e.chain.id ^ 2, Index: 2, DependsOn: []uint64{1}}
 	request := dcb.AppendRequest{
 		Events:         []dcb.Event{{Type: probeEventType}},
-		Condition:      &dcb.AppendCondition{After: position, Chain: &link},
+		Condition:      &dcb.AppendCondition{FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{d.route.toQueryItem()}}, Chain: &link},
 		IdempotencyKey: d.key,
 	}
 	e.client.AppendAsync(e.lifetime, &request, func(result dcb.AppendResult, err error) {
@@ -90,7 +91,7 @@ func (e *engine) probeKey(d *decision, position uint64) {
 			if firstPosition, isUsed := getKeyPosition(result, err); isUsed {
 				e.replayDecision(d, firstPosition)
 			} else if dcb.GetCode(err) == dcb.CodeDependencyFailed {
-				e.finishRefusal(d, answer{result: d.refusal.result, decidedAt: position}, d.refusal.err)
+				onUnused()
 			} else {
 				e.retryAfterError(d, err)
 			}

@@ -509,8 +509,10 @@ type ForwardedCommand struct {
 	// An earlier run may have committed, so a refusal must check the key.
 	KeyMayBeUsed    bool   `protobuf:"varint,5,opt,name=key_may_be_used,json=keyMayBeUsed,proto3" json:"key_may_be_used,omitempty"`
 	KeyCreatedAfter uint64 `protobuf:"varint,6,opt,name=key_created_after,json=keyCreatedAfter,proto3" json:"key_created_after,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// That run was lost recently, so the key is checked before the command joins a chain.
+	NeedsProbe    bool `protobuf:"varint,7,opt,name=needs_probe,json=needsProbe,proto3" json:"needs_probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForwardedCommand) Reset() {
@@ -583,6 +585,13 @@ func (x *ForwardedCommand) GetKeyCreatedAfter() uint64 {
 		return x.KeyCreatedAfter
 	}
 	return 0
+}
+
+func (x *ForwardedCommand) GetNeedsProbe() bool {
+	if x != nil {
+		return x.NeedsProbe
+	}
+	return false
 }
 
 type ForwardedReply struct {
@@ -851,7 +860,7 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\tPeerBatch\x129\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1d.tagstore.v1.ForwardedCommandR\bcommands\x125\n" +
 	"\areplies\x18\x02 \x03(\v2\x1b.tagstore.v1.ForwardedReplyR\areplies\x127\n" +
-	"\tsnapshots\x18\x03 \x03(\v2\x19.tagstore.v1.FoldSnapshotR\tsnapshots\"\xd9\x01\n" +
+	"\tsnapshots\x18\x03 \x03(\v2\x19.tagstore.v1.FoldSnapshotR\tsnapshots\"\xfa\x01\n" +
 	"\x10ForwardedCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12'\n" +
@@ -859,7 +868,9 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\vroute_index\x18\x04 \x01(\rR\n" +
 	"routeIndex\x12%\n" +
 	"\x0fkey_may_be_used\x18\x05 \x01(\bR\fkeyMayBeUsed\x12*\n" +
-	"\x11key_created_after\x18\x06 \x01(\x04R\x0fkeyCreatedAfter\"\x82\x03\n" +
+	"\x11key_created_after\x18\x06 \x01(\x04R\x0fkeyCreatedAfter\x12\x1f\n" +
+	"\vneeds_probe\x18\a \x01(\bR\n" +
+	"needsProbe\"\x82\x03\n" +
 	"\x0eForwardedReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x1f\n" +

@@ -502,6 +502,16 @@ func (m *ForwardedCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NeedsProbe {
+		i--
+		if m.NeedsProbe {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.KeyCreatedAfter != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyCreatedAfter))
 		i--
@@ -934,6 +944,9 @@ func (m *ForwardedCommand) SizeVT() (n int) {
 	}
 	if m.KeyCreatedAfter != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyCreatedAfter))
+	}
+	if m.NeedsProbe {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2411,6 +2424,26 @@ func (m *ForwardedCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsProbe", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsProbe = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
