@@ -54,8 +54,8 @@ type Fences struct {
 	// Index is the applied log index. A lease at or below it that is absent
 	// from Leases has expired.
 	Index uint64
-	// MapVersion is the map at Index. A replica drops records only if its own
-	// map is at least as new, since it may host partitions unknown to it.
+	// MapVersion is the map at Index. A replica with an older map delays
+	// dropping records, since it may host partitions unknown to it.
 	MapVersion uint64
 	// Leases is sorted by Lease.
 	Leases []LeaseFence

@@ -15,6 +15,8 @@ const (
 	avoidDuration = 2 * time.Second
 	// fenceInterval is the least time between two lease tables.
 	fenceInterval = 100 * time.Millisecond
+	// fenceMapTimeout is how long fences wait for the map that they name.
+	fenceMapTimeout = time.Second
 )
 
 // feedState follows the commit feed with two polls. The main poll covers all
@@ -35,6 +37,8 @@ type feedState struct {
 	// fences are applied after the next parallel phase.
 	fences      *protocol.Fences
 	fencesDueAt time.Duration
+	// mapCurrentAt is when fences last named a map that this node had.
+	mapCurrentAt time.Duration
 }
 
 // feedPoll is one long poll. A resend keeps its ID, so a slow answer still counts.

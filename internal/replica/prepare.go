@@ -176,7 +176,15 @@ func (r *Replica) releaseDurable() {
 func (r *Replica) applyFences() {
 	fences := r.feed.fences
 	r.feed.fences = nil
-	if fences == nil || fences.Index < r.prepared.fences.Index || fences.MapVersion > r.view.Map.Version {
+	if fences == nil || fences.Index < r.prepared.fences.Index {
+		return
+	}
+	// A newer map may assign this node a partition that needs these records. The node has
+	// acknowledged nothing for that partition, so waiting only saves a fetch. The wait is
+	// bounded because followers serve fences, but only the leader publishes maps.
+	if fences.MapVersion <= r.view.Map.Version {
+		r.feed.mapCurrentAt = r.now
+	} else if r.now-r.feed.mapCurrentAt < fenceMapTimeout {
 		return
 	}
 	hasDropped := false
