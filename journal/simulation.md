@@ -31,6 +31,8 @@ A seed costs 0.09 to 0.13 CPU-seconds on a shared machine. A quarter is allocati
 | 8 | 17 of 300 | **Wrong answers**, minutes after an optimization: a pooled parser kept a fingerprint of another cluster in the same process. | The cache is keyed by the hasher. |
 | 9 | 1 of 5,000 | A repeated registration undid a drain, and the absent node became a voter. | Reject registrations that predate a removal. |
 | 10 | 1 of 5,000 | An `init` kept inviting its first voter after its own node had joined another cluster. | It ends then. A `Found` that is already in flight can still strand that voter. |
+| 11 | 7 of 110,000 | A replica without a link to the leader got fences from followers, but not the map that they named. It kept its in-doubt records until the link returned. | Fences wait at most 1 s for their map. |
+| 12 | 1 of 110,000 | **Permanent outage.** After a change from two voters to one, a crash lost the commit index of the removal. Raft needed the vote of a member that the roster no longer listed. | The only voter commits through the roster's version. Members of the applied map stay addressable. |
 
 ## Where the test was wrong
 
@@ -43,7 +45,8 @@ A seed costs 0.09 to 0.13 CPU-seconds on a shared machine. A quarter is allocati
 
 ## Results
 
-After the last of these fixes, 55,000 fresh seeds (163 simulated hours) passed: 5,000 on each of 11 commits.
+After fix 10, 55,000 fresh seeds (163 simulated hours) passed: 5,000 on each of 11 commits.
+A later campaign of 110,000 seeds found bugs 11 and 12.
 
 All 55 mutants fail a test. The simulation package alone detects 45 within 299 seeds, and 10 of those escape the
 tests of their own package. At first four mutants survived everything. Three got a test or a new check of

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -105,14 +106,14 @@ func (m *member) isResponsive(memberID uint64) bool {
 	return memberID == m.id || found && m.env.Now()-latest.time < m.config.ElectionTimeout
 }
 
-// findNode returns the node of memberID, or "".
+// findNode returns the node of memberID, or "". Raft's quorum is that of the
+// applied map, which may include a voter that the roster has already removed.
 func (m *member) findNode(memberID uint64) protocol.NodeID {
-	for _, voter := range m.roster.Voters {
-		if voter.MemberID == memberID {
-			return voter.Node
-		}
+	node := findMemberNode(m.roster.Voters, memberID)
+	if node == "" && m.state.clusterMap != nil {
+		node = findMemberNode(m.state.clusterMap.Voters, memberID)
 	}
-	return m.contacts[memberID].node
+	return cmp.Or(node, m.contacts[memberID].node)
 }
 
 func (m *member) scheduleCampaign(minDelay time.Duration) {

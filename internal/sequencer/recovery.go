@@ -182,6 +182,9 @@ func (s *Sequencer) joinRaft() {
 	if term > hardState.Term || hardState.Vote == 0 {
 		hardState.Term, hardState.Vote = term, s.memberID
 	}
+	if s.hasLostCommitOfLastRemoval() {
+		hardState.Commit = max(hardState.Commit, s.roster.Version)
+	}
 	s.log.SaveHardState(hardState)
 	member, err := newMember(s)
 	if err != nil {
@@ -190,6 +193,15 @@ func (s *Sequencer) joinRaft() {
 	}
 	s.member = member
 	s.recovery.round.nextRequest, s.fences.nextQuery = 0, 0
+}
+
+// hasLostCommitOfLastRemoval reports whether the roster makes this member the
+// only voter, while its applied map has two. Raft would wait for the vote of the
+// removed member, which is dormant after a restart. Every majority of one or two
+// voters includes this member, so its own log is committed through roster.Version.
+func (s *Sequencer) hasLostCommitOfLastRemoval() bool {
+	return s.state.countVoters() == 2 && len(s.listOtherVoters()) == 0 &&
+		s.isLogIntact() && s.roster.Version <= s.log.GetLastEntryID().Index
 }
 
 func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protocol.RecoveryRequest) {

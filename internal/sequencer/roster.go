@@ -21,6 +21,14 @@ func findMemberID(voters []protocol.Voter, node protocol.NodeID) uint64 {
 	return 0
 }
 
+// findMemberNode returns the node of memberID among voters, or "".
+func findMemberNode(voters []protocol.Voter, memberID uint64) protocol.NodeID {
+	if index := slices.IndexFunc(voters, func(voter protocol.Voter) bool { return voter.MemberID == memberID }); index >= 0 {
+		return voters[index].Node
+	}
+	return ""
+}
+
 // isInRoster is false for a removed member. That member still answers Raft
 // messages, because voters that have not applied its removal may need its vote.
 func (s *Sequencer) isInRoster() bool {

@@ -59,3 +59,9 @@ func TestDrainingLeaderIsReplaced(t *testing.T) {
 	c.commitEvents(1)
 	c.requireConvergedHead(6)
 }
+
+func TestVoterOfTheAppliedMapIsAddressableAfterItsRemovalFromTheRoster(t *testing.T) {
+	voters := []protocol.Voter{{Node: "remaining", MemberID: 1}, {Node: "removed", MemberID: 2}}
+	restarted := member{roster: &protocol.Roster{Voters: voters[:1]}, state: &state{clusterMap: &protocol.ClusterMap{Voters: voters}}}
+	require.Equal(t, voters[1].Node, restarted.findNode(voters[1].MemberID))
+}
