@@ -30,9 +30,10 @@ A seed costs 0.09 to 0.13 CPU-seconds on a shared machine. A quarter is allocati
 | 7 | 1 seed | **Lost durability.** A compaction only logged its failed directory fsync, which had discarded the name of a new segment. | Every failed fsync stops the node. Writers open the directory before they change it. |
 | 8 | 17 of 300 | **Wrong answers**, minutes after an optimization: a pooled parser kept a fingerprint of another cluster in the same process. | The cache is keyed by the hasher. |
 | 9 | 1 of 5,000 | A repeated registration undid a drain, and the absent node became a voter. | Reject registrations that predate a removal. |
-| 10 | 1 of 5,000 | An `init` kept inviting its first voter after its own node had joined another cluster. | It ends then. A `Found` that is already in flight can still strand that voter. |
+| 10 | 1 of 5,000 | An `init` kept inviting its first voter after its own node had joined another cluster. | It ends then. |
 | 11 | 7 of 110,000 | A replica without a link to the leader got fences from followers, but not the map that they named. It kept its in-doubt records until the link returned. | Fences wait at most 1 s for their map. |
 | 12 | 1 of 110,000 | **Permanent outage.** After a change from two voters to one, a crash lost the commit index of the removal. Raft needed the vote of a member that the roster no longer listed. | The only voter commits through the roster's version. Members of the applied map stay addressable. |
+| 13 | 1 of 100,000 | Of two concurrent `init` calls, the loser's `Found` was delayed by 5 s and claimed a voter that had just been wiped. | `Found` must repeat a nonce of the voter's current process start. |
 
 ## Where the test was wrong
 

@@ -86,7 +86,7 @@ func getSequencerAddress(id protocol.NodeID) protocol.Address {
 // Step implements machine.Machine.
 func (a *Agent) Step(from protocol.Address, message protocol.Message) {
 	if reply, ok := message.(*protocol.FoundReply); ok {
-		a.handleFoundReply(from.Node, reply.ClusterID)
+		a.handleFoundReply(from.Node, reply)
 	}
 	if a.awaitingSequencer || a.removed {
 		return
@@ -128,16 +128,16 @@ func (a *Agent) GetIdleDuration() time.Duration {
 	return min(a.discovery.dueAt, a.upstream.sentAt+placement.HeartbeatInterval) - a.env.Now()
 }
 
-func (a *Agent) handleFoundReply(from protocol.NodeID, clusterID uint64) {
-	a.recordFoundingVoter(from, clusterID)
+func (a *Agent) handleFoundReply(from protocol.NodeID, reply *protocol.FoundReply) {
+	a.recordFoundingVoter(from, reply)
 	if from != a.config.Info.ID {
 		return
 	}
 	if a.awaitingSequencer {
 		a.awaitingSequencer, a.discovery.dueAt = false, distantPast
 	}
-	if clusterID != 0 {
-		a.acceptCluster(from, clusterID)
+	if reply.ClusterID != 0 {
+		a.acceptCluster(from, reply.ClusterID)
 	}
 }
 

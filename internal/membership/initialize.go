@@ -39,6 +39,8 @@ type initialization struct {
 	initialMap *protocol.ClusterMap
 	// pendingVoters have not confirmed initialMap yet.
 	pendingVoters []protocol.Voter
+	// voterNonces holds the latest FoundReply.Nonce of each of them.
+	voterNonces map[protocol.NodeID]uint64
 }
 
 // Initialize founds a cluster once at least expectedNodeCount uninitialized
@@ -55,7 +57,7 @@ func (a *Agent) Initialize(partitionCount, expectedNodeCount int, done func(clus
 	}
 	a.initialization = &initialization{
 		partitionCount: partitionCount, expectedNodeCount: expectedNodeCount, done: done,
-		startedAt: a.env.Now(), resendAt: distantPast,
+		startedAt: a.env.Now(), resendAt: distantPast, voterNonces: map[protocol.NodeID]uint64{},
 		nodes: map[protocol.NodeID]protocol.NodeInfo{a.config.Info.ID: a.config.Info},
 	}
 }
@@ -171,18 +173,22 @@ func (a *Agent) sendFound() {
 		voters = voters[:1]
 	}
 	for _, voter := range voters {
-		a.env.Send(getSequencerAddress(voter.Node), &protocol.Found{Map: call.initialMap})
+		a.env.Send(getSequencerAddress(voter.Node), &protocol.Found{Map: call.initialMap, Nonce: call.voterNonces[voter.Node]})
 	}
 }
 
-func (a *Agent) recordFoundingVoter(from protocol.NodeID, clusterID uint64) {
-	call := a.initialization
-	if call == nil || clusterID == 0 {
+func (a *Agent) recordFoundingVoter(from protocol.NodeID, reply *protocol.FoundReply) {
+	call, clusterID := a.initialization, reply.ClusterID
+	if call == nil {
 		return
 	}
 	index := slices.IndexFunc(call.pendingVoters, func(voter protocol.Voter) bool { return voter.Node == from })
 	switch {
 	case index < 0:
+	case clusterID == 0:
+		if call.voterNonces[from] != reply.Nonce {
+			call.voterNonces[from], call.resendAt = reply.Nonce, distantPast
+		}
 	case clusterID != call.initialMap.ClusterID:
 		a.finishInitialization(clusterID, fmt.Errorf("node %s belongs to cluster %016x: %w", from, clusterID, ErrAlreadyInitialized))
 	case len(call.pendingVoters) == 1:

@@ -71,7 +71,12 @@ type Drain struct {
 
 // Found asks a dormant sequencer to become a founding voter of Map. It is
 // idempotent, and ignored by a member of any cluster.
-type Found struct{ Map *ClusterMap }
+type Found struct {
+	Map *ClusterMap
+	// Nonce must repeat that of a FoundReply from the same process start. A delayed
+	// Found of a lost initialization could otherwise claim a voter after a wipe.
+	Nonce uint64
+}
 
 // ClusterQuery asks a sequencer, leader or not, which cluster it belongs to.
 type ClusterQuery struct{}
@@ -80,6 +85,8 @@ type ClusterQuery struct{}
 type FoundReply struct {
 	// ClusterID is the cluster that the sequencer durably belongs to, or 0.
 	ClusterID uint64
+	// Nonce identifies the sequencer's process start.
+	Nonce uint64
 }
 
 // Advertisement is what an agent knows about itself and its cluster.

@@ -124,12 +124,14 @@ func (m *Drain) Code(c *Codec) {
 
 // Code implements Codable.
 func (m *Found) Code(c *Codec) {
+	c.Fixed64(&m.Nonce)
 	CodeOptional(c, &m.Map, (*ClusterMap).Code)
 	c.Require(m.Map != nil)
 }
 
 // Code implements Codable.
 func (m *FoundReply) Code(c *Codec) {
+	c.Fixed64(&m.Nonce)
 	c.Fixed64(&m.ClusterID)
 }
 

@@ -73,8 +73,8 @@ func startVoters(b *testing.B) (leader *endpoint, sequencer *Sequencer) {
 	}
 	initialMap, err := placement.NewInitialMap(testClusterID, benchmarkHasher, infos)
 	require.NoError(b, err)
-	for voter := range voters {
-		voter.Deliver(voter.Address(), &protocol.Found{Map: initialMap}, 0)
+	for voter, founder := range voters {
+		voter.Deliver(voter.Address(), &protocol.Found{Map: initialMap, Nonce: founder.startNonce}, 0)
 	}
 	require.Eventually(b, func() bool {
 		for leader, sequencer = range voters {

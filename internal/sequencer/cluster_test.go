@@ -68,7 +68,7 @@ func startCluster(t *testing.T, voterCount int, config Config) *testCluster {
 	c.initialMap, err = placement.NewInitialMap(testClusterID, protocol.Hasher{PartitionCount: testPartitionCount}, infos)
 	require.NoError(t, err)
 	for _, node := range c.nodes {
-		require.EqualValues(t, testClusterID, callNode[*protocol.FoundReply](c, node, &protocol.Found{Map: c.initialMap}).ClusterID)
+		require.EqualValues(t, testClusterID, callNode[*protocol.FoundReply](c, node, &protocol.Found{Map: c.initialMap, Nonce: node.startNonce}).ClusterID)
 	}
 	c.waitUntilConverged()
 	return c

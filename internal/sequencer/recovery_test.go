@@ -86,7 +86,7 @@ func TestDelayedFoundDoesNotLetWipedVoterVote(t *testing.T) {
 	holder.cutPower()
 	lagging.isolated = false
 	c.startNode(loser, vfs.NewCrashableMem())
-	loser.Step(clientAddress, &protocol.Found{Map: c.initialMap})
+	loser.Step(clientAddress, &protocol.Found{Map: c.initialMap, Nonce: loser.startNonce})
 	c.requireNoLeaderFor(5 * time.Second)
 
 	c.startNode(holder, holder.fs)
@@ -97,8 +97,19 @@ func TestMemberRefusesSecondCluster(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	second := *c.initialMap
 	second.ClusterID++
-	require.EqualValues(t, testClusterID, callLeader[*protocol.FoundReply](c, &protocol.Found{Map: &second}).ClusterID)
+	require.EqualValues(t, testClusterID, callNode[*protocol.FoundReply](c, c.nodes[0], &protocol.Found{Map: &second, Nonce: c.nodes[0].startNonce}).ClusterID)
 	require.Zero(t, callNode[*protocol.FoundReply](c, c.addNode(), &protocol.ClusterQuery{}).ClusterID)
+}
+
+func TestDelayedFoundOfLostInitializationCannotClaimWipedVoter(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.commitEvents(5)
+	voter, lost := c.nodes[0], *c.initialMap
+	lost.ClusterID++
+	delayed := &protocol.Found{Map: &lost, Nonce: voter.startNonce}
+	c.startNode(voter, vfs.NewCrashableMem())
+	voter.Step(clientAddress, delayed)
+	c.requireConvergedHead(5)
 }
 
 func TestEachVoterInTurnRecoversFromEmptyOrOldDisk(t *testing.T) {
@@ -191,7 +202,7 @@ func TestDamagedSingleVoterNeverServes(t *testing.T) {
 		c := startCluster(t, 1, Config{})
 		c.commitEvents(5)
 		restartWithDamagedFile(c, c.nodes[0], name)
-		c.nodes[0].Step(clientAddress, &protocol.Found{Map: c.initialMap})
+		c.nodes[0].Step(clientAddress, &protocol.Found{Map: c.initialMap, Nonce: c.nodes[0].startNonce})
 		c.requireNoLeaderFor(3 * time.Second)
 	}
 }

@@ -59,15 +59,16 @@ func (s *Sequencer) adoptRoster(roster protocol.Roster) bool {
 	return true
 }
 
-// handleFound installs the first snapshot. It does not let the node vote: a
-// delayed Found may reach a voter that was wiped, so recovery follows as after
+// handleFound installs the first snapshot. It does not let the node vote: an
+// initialization may outlast a wipe of this voter, so recovery follows as after
 // any start.
-func (s *Sequencer) handleFound(from protocol.Address, clusterMap *protocol.ClusterMap) {
+func (s *Sequencer) handleFound(from protocol.Address, found *protocol.Found) {
+	clusterMap := found.Map
 	if clusterMap == nil || findMemberID(clusterMap.Voters, s.env.Address().Node) == 0 {
 		return
 	}
 	isEmpty := s.state.clusterMap == nil && s.member == nil && !s.log.IsDamaged()
-	if isEmpty && (s.roster.ClusterID == 0 || s.roster.ClusterID == clusterMap.ClusterID) {
+	if isEmpty && found.Nonce == s.startNonce && (s.roster.ClusterID == 0 || s.roster.ClusterID == clusterMap.ClusterID) {
 		*s.state = state{applied: foundingEntry, clusterMap: clusterMap, feeds: make([]partitionFeed, len(clusterMap.Partitions))}
 		snapshot := raftlog.Snapshot{Index: foundingEntry.Index, Term: foundingEntry.Term, Data: protocol.Encode(nil, s.state)}
 		if err := s.log.InstallSnapshot(snapshot); err != nil {
@@ -84,7 +85,7 @@ func (s *Sequencer) handleFound(from protocol.Address, clusterMap *protocol.Clus
 
 // sendFoundReply names the node's cluster once the founding snapshot is durable.
 func (s *Sequencer) sendFoundReply(to protocol.Address) {
-	reply := &protocol.FoundReply{ClusterID: s.roster.ClusterID}
+	reply := &protocol.FoundReply{ClusterID: s.roster.ClusterID, Nonce: s.startNonce}
 	if s.state.applied != foundingEntry {
 		s.env.Send(to, reply)
 	} else if s.log.GetCallbackCount() < maxSyncCallbacks {

@@ -33,6 +33,8 @@ type Sequencer struct {
 	state               *state
 	// roster is the newest membership known from any source. It may be ahead of state.
 	roster protocol.Roster
+	// startNonce identifies this process start to an initialization.
+	startNonce uint64
 	// viewLeader is the leader according to the node's membership agent.
 	viewLeader protocol.NodeID
 
@@ -59,7 +61,7 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Sequencer{env: env, config: config.applyDefaults(), log: log, state: &state{}}
+	s := &Sequencer{startNonce: env.Random().Uint64() | 1, env: env, config: config.applyDefaults(), log: log, state: &state{}}
 	s.baseElectionTimeout, s.fences = s.config.ElectionTimeout, newPeerFences(env, &s.roster)
 	if err := s.state.loadLog(log); err != nil {
 		return nil, fmt.Errorf("load sequencer state from %s: %w", config.Directory, err)
@@ -98,7 +100,7 @@ func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.RecoveryReply:
 		s.handleRecoveryReply(from, message)
 	case *protocol.Found:
-		s.handleFound(from, message.Map)
+		s.handleFound(from, message)
 	case *protocol.ClusterQuery:
 		s.sendFoundReply(from)
 	case *protocol.View:
