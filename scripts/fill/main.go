@@ -7,6 +7,7 @@ import (
 	"flag"
 	"log"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -27,13 +28,14 @@ const (
 func main() {
 	endpoints := flag.String("endpoints", "127.0.0.1:7401", "gRPC addresses, as HOST:PORT,...")
 	eventCount := flag.Int64("events", 100_000_000, "number of events, rounded down to whole appends")
+	sharesTag := flag.Bool("shared-tag", false, "give all events of an append one tag, so that only two partitions store it")
 	flag.Parse()
-	if err := fillStore(strings.Split(*endpoints, ","), *eventCount); err != nil {
+	if err := fillStore(strings.Split(*endpoints, ","), *eventCount, *sharesTag); err != nil {
 		log.Fatal(err)
 	}
 }
 
-func fillStore(endpoints []string, eventCount int64) error {
+func fillStore(endpoints []string, eventCount int64, sharesTag bool) error {
 	var remainingCount atomic.Int64
 	remainingCount.Store(eventCount)
 	writers, ctx := errgroup.WithContext(context.Background())
@@ -46,7 +48,7 @@ func fillStore(endpoints []string, eventCount int64) error {
 		for range writersPerGateway {
 			writers.Go(func() error {
 				for remainingCount.Add(-eventsPerAppend) >= 0 {
-					if _, err := store.Append(ctx, dcb.AppendRequest{Events: buildEvents()}); err != nil {
+					if _, err := store.Append(ctx, dcb.AppendRequest{Events: buildEvents(sharesTag)}); err != nil {
 						return err
 					}
 				}
@@ -57,7 +59,11 @@ func fillStore(endpoints []string, eventCount int64) error {
 	return writers.Wait()
 }
 
-func buildEvents() []dcb.Event {
+func buildEvents(sharesTag bool) []dcb.Event {
+	if sharesTag {
+		tags := []string{"s:" + strconv.FormatInt(rand.Int64N(showCount), 36)}
+		return slices.Repeat([]dcb.Event{{Type: "Sold", Tags: tags}}, eventsPerAppend)
+	}
 	events := make([]dcb.Event, eventsPerAppend)
 	for i := range events {
 		show, customer := strconv.FormatInt(rand.Int64N(showCount), 36), strconv.FormatInt(rand.Int64N(customerCount), 36)
