@@ -90,12 +90,10 @@ func (l *Loop) runLoop() {
 	ticker := time.NewTicker(machine.TickInterval)
 	defer ticker.Stop()
 	var steps []step
-	var pacing pacer
 	interval := machine.TickInterval
 	for !l.stopping.Load() {
 		steps = l.inbox.swapSteps(steps)
 		l.runSteps(steps)
-		time.Sleep(pacing.getDelay(l.now, l.BusyTime()))
 		if next := l.getTickInterval(); next != interval {
 			interval = next
 			ticker.Reset(interval)
