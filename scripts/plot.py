@@ -1,33 +1,68 @@
 #!/usr/bin/env python3
-"""Draw docs/plots/NAME.svg for each plot in docs/plots/data.json. Needs matplotlib.
+"""Draw docs/plots/NAME.svg for each plot in docs/plots/data.json.
 
 A series has one list of runs per x value. The line is their median, and the band their range.
 """
 
 import json
+import math
 import statistics
+from html import escape
 from pathlib import Path
 
-from matplotlib import pyplot
-
 PLOT_DIRECTORY = Path(__file__).resolve().parent.parent / "docs" / "plots"
+WIDTH, HEIGHT = 640, 280
+LEFT, RIGHT, TOP, BOTTOM = 80, 610, 35, 230
+COLORS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7"]
 
 
-def draw_plot(name, plot):
-    figure, axes = pyplot.subplots(figsize=(6.4, 2.8), layout="constrained")
-    for label, runs in plot["series"].items():
-        axes.plot(plot["x"], list(map(statistics.median, runs)), marker=".", label=label)
-        axes.fill_between(plot["x"], list(map(min, runs)), list(map(max, runs)), alpha=0.2)
-    axes.set(xlabel=plot["xLabel"], ylabel=plot["yLabel"], ylim=(0, 1.1 * axes.get_ylim()[1]))
-    axes.grid(alpha=0.3)
-    axes.legend()
-    figure.savefig(PLOT_DIRECTORY / f"{name}.svg", metadata={"Date": None})
+def choose_ticks(maximum):
+    """Return about five round values from 0 to at least maximum."""
+    magnitude = 10 ** math.floor(math.log10(maximum / 6))
+    step = next(magnitude * factor for factor in (1, 2, 5, 10) if magnitude * factor >= maximum / 6)
+    return [index * step for index in range(math.ceil(maximum / step) + 1)]
+
+
+def format_text(x, y, text, attributes='text-anchor="middle"'):
+    return f'<text x="{x:.0f}" y="{y:.0f}" {attributes}>{escape(text)}</text>'
+
+
+def generate_elements(plot):
+    x_ticks = choose_ticks(max(plot["x"]))
+    y_ticks = choose_ticks(max(max(map(max, runs)) for runs in plot["series"].values()))
+
+    def scale_x(value):
+        return LEFT + (RIGHT - LEFT) * value / x_ticks[-1]
+
+    def scale_y(value):
+        return BOTTOM - (BOTTOM - TOP) * value / y_ticks[-1]
+
+    def format_points(values):
+        return [f"{scale_x(x):.1f},{scale_y(y):.1f}" for x, y in zip(plot["x"], values)]
+
+    yield f'<svg xmlns="http://www.w3.org/2000/svg" width="{WIDTH}" height="{HEIGHT}" font-family="sans-serif" font-size="12">'
+    yield '<rect width="100%" height="100%" fill="white"/>'
+    for tick in x_ticks:
+        yield f'<path d="M{scale_x(tick):.0f} {TOP}V{BOTTOM}" stroke="#ddd"/>'
+        yield format_text(scale_x(tick), BOTTOM + 18, f"{tick:,.10g}")
+    for tick in y_ticks:
+        yield f'<path d="M{LEFT} {scale_y(tick):.0f}H{RIGHT}" stroke="#ddd"/>'
+        yield format_text(LEFT - 6, scale_y(tick) + 4, f"{tick:,.10g}", 'text-anchor="end"')
+    yield format_text((LEFT + RIGHT) / 2, HEIGHT - 10, plot["xLabel"])
+    yield format_text(-(TOP + BOTTOM) / 2, 14, plot["yLabel"], 'text-anchor="middle" transform="rotate(-90)"')
+    for index, (label, runs) in enumerate(plot["series"].items()):
+        color = COLORS[index % len(COLORS)]
+        band = " ".join(format_points(map(min, runs)) + format_points(map(max, runs))[::-1])
+        line = " ".join(format_points(map(statistics.median, runs)))
+        yield f'<polygon points="{band}" fill="{color}" opacity="0.2"/>'
+        yield f'<polyline points="{line}" fill="none" stroke="{color}" stroke-width="2"/>'
+        yield format_text(LEFT + (RIGHT - LEFT) * index / len(plot["series"]), TOP - 14, label, f'fill="{color}"')
+    yield "</svg>"
 
 
 def main():
-    pyplot.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "tagstore"})
     for name, plot in json.loads((PLOT_DIRECTORY / "data.json").read_text()).items():
-        draw_plot(name, plot)
+        (PLOT_DIRECTORY / f"{name}.svg").write_text("\n".join(generate_elements(plot)) + "\n")
 
 
 if __name__ == "__main__":
