@@ -7,7 +7,7 @@ import (
 
 // WireVersion identifies the encoding of messages. Peers exchange it in their
 // handshake. Increase it when the encoding of an existing kind changes.
-const WireVersion = 6
+const WireVersion = 7
 
 // messageConstructors is indexed by kind, the first byte of an encoded
 // message. A kind is never renumbered or reused.
