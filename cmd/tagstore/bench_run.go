@@ -124,5 +124,5 @@ func (o *benchOptions) runShare(ctx context.Context, benchmark bench.Benchmark) 
 	if err != nil {
 		return fmt.Errorf("open the destination of the records: %w", err)
 	}
-	return errors.Join(benchmark.RunShare(ctx, output), output.Close())
+	return errors.Join(benchmark.RunShare(ctx, o.share, output), output.Close())
 }

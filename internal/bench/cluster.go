@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -13,12 +14,16 @@ import (
 	"github.com/wildgate/tagstore/internal/bench/measure"
 )
 
-// maxLogReaders bounds the gateways through which the final log is read.
-const maxLogReaders = 8
+const (
+	// maxLogReaders bounds the gateways through which one machine reads the final log.
+	maxLogReaders = 8
+	// maxReadAttempts keeps one unavailable gateway from discarding a long run.
+	maxReadAttempts = 5
+)
 
 // Cluster holds the merging process's connections to a tagstore cluster.
 type Cluster struct {
-	// readers has one client per gateway; the first also serves the follower.
+	// readers[0] serves the follower. The others read the final log, each through its own gateway.
 	readers     []*client.Client
 	readCount   atomic.Uint64
 	httpClient  *http.Client
@@ -48,7 +53,8 @@ func ConnectCluster(ctx context.Context, config client.Config) (*Cluster, error)
 		c.metricsURLs = append(c.metricsURLs, scheme+node.HTTPAddress+"/metrics")
 	}
 	gateways := first.Gateways()
-	for index := 1; index < min(len(gateways), maxLogReaders); index++ {
+	// A random choice spreads the reads of several machines over all gateways.
+	for _, index := range rand.Perm(len(gateways))[:min(len(gateways), maxLogReaders)] {
 		config.Endpoints = rotateEndpoints(gateways, index)
 		reader, err := client.Connect(ctx, config)
 		if err != nil {
@@ -82,9 +88,13 @@ func (c *Cluster) GetTarget() Target {
 }
 
 func (c *Cluster) readRange(ctx context.Context, after, last uint64) ([]dcb.SequencedEvent, error) {
-	reader := c.readers[c.readCount.Add(1)%uint64(len(c.readers))]
-	page, err := reader.Read(ctx, dcb.ReadRequest{After: after, Before: last + 1})
-	return page.Events, err
+	for attempt := 1; ; attempt++ {
+		reader := c.readers[1+c.readCount.Add(1)%uint64(len(c.readers)-1)]
+		page, err := reader.Read(ctx, dcb.ReadRequest{After: after, Before: last + 1})
+		if !dcb.GetCode(err).IsTransient() || attempt == maxReadAttempts {
+			return page.Events, err
+		}
+	}
 }
 
 func (c *Cluster) followLog(ctx context.Context, after uint64, deliver func([]dcb.SequencedEvent)) error {

@@ -12,6 +12,8 @@ import (
 // collector merges the record streams of all workers.
 type collector struct {
 	plan *workload.Plan
+	// workersFinished is closed when every worker has sent its summary.
+	workersFinished chan struct{}
 
 	// mutex guards the fields below until all streams have ended.
 	mutex sync.Mutex
@@ -20,10 +22,14 @@ type collector struct {
 	timeline  *measure.Timeline
 	batches   [][]record.Record
 	summaries map[uint16]*record.Summary
+	logParts  map[record.Range]*record.LogPart
 }
 
 func newCollector(plan *workload.Plan, base uint64) *collector {
-	return &collector{plan: plan, base: base, timeline: measure.NewTimeline(plan), summaries: map[uint16]*record.Summary{}}
+	return &collector{
+		plan: plan, workersFinished: make(chan struct{}), base: base, timeline: measure.NewTimeline(plan),
+		summaries: map[uint16]*record.Summary{}, logParts: map[record.Range]*record.LogPart{},
+	}
 }
 
 // addMessage is a record.Sink.
@@ -41,7 +47,12 @@ func (c *collector) addMessage(message *record.Message) error {
 		if c.summaries[summary.Worker] != nil {
 			return fmt.Errorf("worker %d reported twice: each machine needs its own --share", summary.Worker)
 		}
-		c.summaries[summary.Worker] = summary
+		if c.summaries[summary.Worker] = summary; len(c.summaries) == len(c.plan.Sources) {
+			close(c.workersFinished)
+		}
+	}
+	if part := message.LogPart; part != nil {
+		c.logParts[part.Range] = part
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,26 +18,53 @@ import (
 	"github.com/wildgate/tagstore/internal/bench/workload"
 )
 
-// deliveryTimeout is how long the merging process waits for a machine after
-// that machine's workers must have finished.
-const deliveryTimeout = 10 * time.Second
+const (
+	// deliveryTimeout is how long the merging process waits for a silent machine
+	// after that machine's workers must have finished.
+	deliveryTimeout = 20 * time.Second
+	// The log is final once its head has not moved for stableHeadDuration.
+	stableHeadDuration = time.Second
+)
 
 // RunShare generates one machine's share of the load, starting at StartAt, and
-// writes its records to output. It reads nothing from the merging process.
-func (b Benchmark) RunShare(ctx context.Context, output io.Writer) error {
-	head, err := b.Target.GetHead(ctx)
+// writes its records and its share of the final log to output. It reads nothing
+// from the merging process.
+func (b Benchmark) RunShare(ctx context.Context, share Share, output io.Writer) error {
+	base, err := b.Target.GetHead(ctx)
 	if err != nil {
 		return fmt.Errorf("get the head before the run: %w", err)
 	}
 	sink := record.NewStreamSink(output)
-	if err := sink(&record.Message{FirstPosition: head + 1, Parameters: &b.Plan.Parameters}); err != nil {
+	if err := sink(&record.Message{FirstPosition: base + 1, Parameters: &b.Plan.Parameters}); err != nil {
 		return err
 	}
 	err = b.Generator(ctx, sink, func() time.Time {
 		fmt.Fprintf(b.Progress, "The workers are connected; the run starts in %v\n", time.Until(b.StartAt).Round(time.Millisecond))
 		return b.StartAt
 	})
-	return errors.Join(err, ctx.Err())
+	if err := errors.Join(err, ctx.Err()); err != nil {
+		return err
+	}
+	head, err := b.waitForFinalHead(ctx)
+	if err != nil {
+		return fmt.Errorf("get the head after the run: %w", err)
+	}
+	fmt.Fprintf(b.Progress, "Reading 1/%d of %d events\n", share.Count, head-base)
+	return b.newLogReader(base, head).SendShare(ctx, share.Index, share.Count, sink)
+}
+
+// waitForFinalHead keeps this machine's reads from delaying the last answers of other machines.
+func (b Benchmark) waitForFinalHead(ctx context.Context) (head uint64, err error) {
+	arrivalsEnd := b.StartAt.Add(b.Plan.GetTotalDuration())
+	changeTime := time.Now()
+	waitUntil(ctx, arrivalsEnd.Add(load.AnswerTimeout), func() bool {
+		previous := head
+		if head, err = b.Target.GetHead(ctx); head != previous {
+			changeTime = time.Now()
+		}
+		return err != nil || min(time.Since(changeTime), time.Since(arrivalsEnd)) >= stableHeadDuration
+	})
+	return head, err
 }
 
 // DialMerger connects to the merging process, which may start as late as deadline.
@@ -69,21 +97,22 @@ func NewFileGenerator(paths []string) Generator {
 	}
 }
 
-// NewListenerGenerator receives the record streams of a run, until all workers
-// have finished or must have. It closes listener.
+// NewListenerGenerator receives the record streams of a run. It accepts them
+// until all workers have finished or must have, and then closes listener.
 func NewListenerGenerator(plan *workload.Plan, listener net.Listener) Generator {
 	return func(ctx context.Context, sink record.Sink, beginRun func() time.Time) error {
-		ctx, cancel := context.WithDeadline(ctx, beginRun().Add(plan.GetTotalDuration()+load.AnswerTimeout+deliveryTimeout))
-		defer cancel()
+		answerDeadline := beginRun().Add(plan.GetTotalDuration() + load.AnswerTimeout)
+		group, ctx := errgroup.WithContext(ctx)
+		accepting, stopAccepting := context.WithDeadline(ctx, answerDeadline)
+		defer stopAccepting()
+		context.AfterFunc(accepting, func() { listener.Close() })
 		var finishedCount atomic.Int64
 		countingSink := func(message *record.Message) error {
 			if message.Summary != nil && finishedCount.Add(1) == int64(len(plan.Sources)) {
-				defer cancel()
+				stopAccepting()
 			}
 			return sink(message)
 		}
-		group, ctx := errgroup.WithContext(ctx)
-		context.AfterFunc(ctx, func() { listener.Close() })
 		group.Go(func() error {
 			for {
 				connection, err := listener.Accept()
@@ -93,17 +122,23 @@ func NewListenerGenerator(plan *workload.Plan, listener net.Listener) Generator 
 					return err
 				}
 				context.AfterFunc(ctx, func() { connection.Close() })
-				group.Go(func() error { return receiveRecords(connection, countingSink) })
+				group.Go(func() error { return receiveRecords(connection, answerDeadline, countingSink) })
 			}
 		})
 		return group.Wait()
 	}
 }
 
-// receiveRecords treats a broken connection as a lost machine, whose arrivals
-// the report counts as unanswered.
-func receiveRecords(connection net.Conn, sink record.Sink) error {
-	err := record.ReadStream(connection, sink)
+// receiveRecords treats a broken or silent connection as a lost machine. The
+// report counts its arrivals as unanswered, and its log parts are read again.
+func receiveRecords(connection net.Conn, answerDeadline time.Time, sink record.Sink) error {
+	extendDeadline := func() error {
+		return connection.SetReadDeadline(time.Now().Add(max(time.Until(answerDeadline), 0) + deliveryTimeout))
+	}
+	err := extendDeadline()
+	if err == nil {
+		err = record.ReadStream(connection, func(message *record.Message) error { return cmp.Or(sink(message), extendDeadline()) })
+	}
 	if _, broken := errors.AsType[*net.OpError](err); err == nil || broken || errors.Is(err, io.ErrUnexpectedEOF) {
 		return nil
 	}

@@ -41,6 +41,7 @@ type OnSaleFigures struct {
 	HotSeatsSold            int64   `json:"hotSeatsSold"`
 	SoldOut                 bool    `json:"soldOut"`
 	OvertakingCount         uint64  `json:"overtakingCount"`
+	OvertakenBuyerCount     uint64  `json:"overtakenBuyerCount"`
 }
 
 // StormFigures are the figures particular to the storm.
@@ -98,7 +99,8 @@ func (r *Report) fillFigures(records *collector, result check.Result) {
 		r.CommitsPerSecond = hot + other
 		r.OnSaleFigures = &OnSaleFigures{
 			PurchasesPerSecond: hot + other, HotPurchasesPerSecond: hot, OtherPurchasesPerSecond: other,
-			AttemptsPerPurchase: r.divideByCommits(float64(r.AttemptCount)), OvertakingCount: result.OvertakingCount,
+			AttemptsPerPurchase: r.divideByCommits(float64(r.AttemptCount)),
+			OvertakingCount:     result.OvertakingCount, OvertakenBuyerCount: result.OvertakenBuyerCount,
 			HotSeatsSold: result.HotSeatsSold, SoldOut: result.HotSeatsSold == records.plan.GetCapacity(workload.HotShow),
 		}
 	case workload.Storm:

@@ -4,9 +4,12 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -69,10 +72,13 @@ func (b Benchmark) Run(ctx context.Context) (*Report, error) {
 		return nil, fmt.Errorf("get the head after the run: %w", err)
 	}
 	fmt.Fprintf(b.Progress, "Checking %d answers against %d events\n", records.timeline.ArrivalCount, head-records.base)
-	log, err := check.ReadLog(ctx, b.Plan, b.Target.ReadRange, records.base, head, &report.Violations)
+	log, err := b.newLogReader(records.base, head).ReadLog(ctx, records.logParts, &report.Violations)
 	if err != nil {
 		return nil, fmt.Errorf("read the final log: %w", err)
 	}
+	// The checker's tables reuse the memory of the log parts.
+	records.logParts = nil
+	debug.FreeOSMemory()
 	input := check.Input{Plan: b.Plan, Log: log, Batches: records.batches, ClockTolerance: localClockTolerance}
 	if !b.StartAt.IsZero() {
 		input.ClockTolerance = remoteClockTolerance
@@ -81,14 +87,28 @@ func (b Benchmark) Run(ctx context.Context) (*Report, error) {
 	return report, nil
 }
 
+func (b Benchmark) newLogReader(base, head uint64) check.LogReader {
+	return check.LogReader{Plan: b.Plan, ReadRange: b.Target.ReadRange, Base: base, Head: head}
+}
+
 func (b Benchmark) collectRecords(ctx context.Context, records *collector, report *Report) error {
 	observer := newObserver(ctx, b, records, report)
-	defer observer.stopTasks()
-	if err := b.Generator(ctx, records.addMessage, observer.beginRun); err != nil {
-		return err
+	var generatorErr, observerErr error
+	generatorEnded := make(chan struct{})
+	go func() {
+		defer close(generatorEnded)
+		generatorErr = cmp.Or(b.Generator(ctx, records.addMessage, observer.beginRun), ctx.Err())
+	}()
+	select {
+	case <-records.workersFinished:
+		// The measurement ends before other machines read the final log.
+		observerErr = observer.endRun()
+	case <-generatorEnded:
+		if generatorErr == nil {
+			observerErr = observer.endRun()
+		}
 	}
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	return observer.endRun()
+	observer.stopTasks()
+	<-generatorEnded
+	return errors.Join(generatorErr, observerErr)
 }

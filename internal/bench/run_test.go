@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/bench/check"
+	"github.com/wildgate/tagstore/internal/bench/measure"
 	"github.com/wildgate/tagstore/internal/bench/record"
 	"github.com/wildgate/tagstore/internal/bench/workload"
 )
@@ -149,7 +151,7 @@ func TestRecordsMergeFromFiles(t *testing.T) {
 	benchmark := store.newBenchmark(workload.OnSale, 1)
 	benchmark.StartAt = time.Now()
 	var records bytes.Buffer
-	require.NoError(t, benchmark.RunShare(t.Context(), &records))
+	require.NoError(t, benchmark.RunShare(t.Context(), WholeRun, &records))
 	path := filepath.Join(t.TempDir(), "records")
 	require.NoError(t, os.WriteFile(path, records.Bytes(), 0o600))
 
@@ -171,13 +173,21 @@ func TestRecordsMergeOverTCP(t *testing.T) {
 	require.NoError(t, err)
 	connection, err := DialMerger(t.Context(), listener.Addr().String(), time.Now().Add(time.Minute))
 	require.NoError(t, err)
-	defer connection.Close()
 	share := new(memoryStore).newBenchmark(workload.OnSale, 1)
 	share.StartAt = time.Now()
 	var group errgroup.Group
-	group.Go(func() error { return share.RunShare(t.Context(), connection) })
+	group.Go(func() error {
+		return errors.Join(share.RunShare(t.Context(), WholeRun, connection), connection.Close())
+	})
 	merger := share
+	merger.Target.ReadRange = func(context.Context, uint64, uint64) ([]dcb.SequencedEvent, error) {
+		return nil, errors.New("the merging process read a range that the share had sent")
+	}
 	merger.Generator = NewListenerGenerator(share.Plan, listener)
 	require.True(t, requireCleanRun(t, merger).SoldOut)
 	require.NoError(t, group.Wait())
+}
+
+func TestConsecutiveMissedWindowsAreJoined(t *testing.T) {
+	require.Equal(t, "0-2, 17", formatStartSeconds([]measure.Window{{}, {StartSecond: 1}, {StartSecond: 2}, {StartSecond: 17}}))
 }

@@ -5,6 +5,8 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strconv"
+	"strings"
 	"text/tabwriter"
 
 	"golang.org/x/text/language"
@@ -65,7 +67,7 @@ func (t textReport) writeRates() {
 	case workload.OnSale:
 		t.writeLine("Purchases\t%.0f/s (hot show %.0f/s, other shows %.0f/s), %.3f attempts each",
 			t.PurchasesPerSecond, t.HotPurchasesPerSecond, t.OtherPurchasesPerSecond, t.AttemptsPerPurchase)
-		t.writeLine("Overtaking\t%d hot purchases passed a buyer who arrived over 1 s earlier", t.OvertakingCount)
+		t.writeLine("Overtaking\t%d hot purchases passed a buyer who arrived over 1 s earlier (%d such buyers)", t.OvertakingCount, t.OvertakenBuyerCount)
 	case workload.Storm:
 		t.writeLine("Storm tag\t%.0f attempts/s, %.0f commits/s (lone writer %.0f/s)", t.AttemptsPerSecond, t.CommitsPerSecond, t.LoneWriterCommitsPerSecond)
 		if t.BystanderP99Ratio != nil {
@@ -112,6 +114,11 @@ func (t textReport) writeVerdict() {
 	} else {
 		t.writeLine("Latency limits\tMISSED")
 	}
+	for _, class := range slices.Sorted(maps.Keys(t.Latency)) {
+		if windows := t.Latency[class].MissedWindows; len(windows) > 0 {
+			t.writeLine("\t%s, in the windows that start at second %s", classLabels[class], formatStartSeconds(windows))
+		}
+	}
 	if t.ViolationCount == 0 {
 		t.writeLine("Answer checks\tpassed: all %d answers agree with the final log", t.CommitCount+t.RefusalCount)
 	} else {
@@ -127,4 +134,21 @@ func (t textReport) writeVerdict() {
 	default:
 		t.writeLine("Hot show\t%d of %d seats sold", t.HotSeatsSold, t.Seats)
 	}
+}
+
+// formatStartSeconds joins consecutive windows, as in "0-2, 17".
+func formatStartSeconds(windows []measure.Window) string {
+	var ranges []string
+	for len(windows) > 0 {
+		first, length := windows[0].StartSecond, 1
+		for length < len(windows) && windows[length].StartSecond == first+length {
+			length++
+		}
+		text := strconv.Itoa(first)
+		if length > 1 {
+			text += "-" + strconv.Itoa(first+length-1)
+		}
+		ranges, windows = append(ranges, text), windows[length:]
+	}
+	return strings.Join(ranges, ", ")
 }

@@ -27,8 +27,8 @@ const (
 	workerGCPercent         = 100
 	workerBallastBytes      = 48 << 20
 	totalWorkerBallastBytes = 768 << 20
-	mergerGCPercent         = 25
-	mergerBallastBytes      = 512 << 20
+	mergerGCPercent         = 10
+	mergerBallastBytes      = 1280 << 20
 )
 
 // tuneGC sets the GC percentage, unless GOGC is set, and allocates a

@@ -1,9 +1,10 @@
 // Package check verifies every answer of a benchmark run against the final
 // log. It recomputes all totals from the log and does not use the decision
-// function of the clients. It takes about 40 bytes per event beside the records.
+// function of the clients. It takes 36 bytes per event beside the records.
 package check
 
 import (
+	"sync"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/bench/record"
@@ -22,9 +23,8 @@ type Input struct {
 // Result holds the figures that only the log can give.
 type Result struct {
 	HotSeatsSold int64
-	// OvertakingCount is the number of hot purchases that committed ahead of a
-	// hot buyer who had arrived more than overtakingThreshold earlier.
-	OvertakingCount uint64
+	// OvertakingCount purchases overtook OvertakenBuyerCount buyers; see overtakingThreshold.
+	OvertakingCount, OvertakenBuyerCount uint64
 }
 
 type checker struct {
@@ -37,6 +37,7 @@ type checker struct {
 	// soldOutRefusals and customerRefusals await the totals of the replay.
 	soldOutRefusals  []*record.Record
 	customerRefusals [customerShardCount][]*record.Record
+	delayedBuyers    []delayedBuyer
 }
 
 // VerifyRun reports every wrong answer of the run to violations.
@@ -48,10 +49,14 @@ func VerifyRun(input Input, violations *Violations) Result {
 			c.verifyAnswer(&batch[i])
 		}
 	}
-	hotSeatsSold := c.replayShowsAndPromos()
-	c.verifySoldOutRefusals()
-	c.verifyCustomers()
-	return Result{HotSeatsSold: hotSeatsSold, OvertakingCount: c.countOvertaking()}
+	var result Result
+	var passes sync.WaitGroup
+	passes.Go(func() { result.HotSeatsSold = c.replayShowsAndPromos() })
+	passes.Go(func() { result.OvertakingCount, result.OvertakenBuyerCount = c.countOvertaking() })
+	passes.Go(c.verifySoldOutRefusals)
+	passes.Go(c.verifyCustomers)
+	passes.Wait()
+	return result
 }
 
 func (c *checker) indexLog() {
@@ -83,6 +88,7 @@ func (c *checker) findEntry(worker uint16, sequence uint32) (index uint32, found
 
 func (c *checker) verifyAnswer(answer *record.Record) {
 	index, found := c.findEntry(answer.Worker, answer.Sequence)
+	c.noteDelayedBuyer(answer, index, found)
 	switch answer.Outcome {
 	case workload.NoAnswer:
 		return

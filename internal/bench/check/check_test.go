@@ -3,6 +3,7 @@ package check
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -164,26 +165,72 @@ func TestOvertakingCountsOnlyBeyondOneSecond(t *testing.T) {
 			expected++
 		}
 	}
-	last.Arrival = 0
-	require.Equal(t, expected-1, VerifyRun(h.Input, new(Violations)).OvertakingCount)
+	last.Arrival, last.Latency = 0, last.Arrival+last.Latency
+	result := VerifyRun(h.Input, new(Violations))
+	require.Equal(t, expected-1, result.OvertakingCount)
+	require.EqualValues(t, 1, result.OvertakenBuyerCount)
+}
+
+func TestUnansweredBuyerIsOvertakenOnlyIfAbsentFromTheLog(t *testing.T) {
+	h := newHistory(3000, 0, workload.DefaultBuyers)
+	first := h.findAnswer(workload.Committed)
+	first.Outcome, first.Position = workload.NoAnswer, 0
+	require.Zero(t, VerifyRun(h.Input, new(Violations)).OvertakingCount)
+	h.addAnswer(record.Record{Kind: workload.KindHotPurchase, Sequence: 10_000, Outcome: workload.NoAnswer})
+	result := VerifyRun(h.Input, new(Violations))
+	require.Positive(t, result.OvertakingCount)
+	require.EqualValues(t, 1, result.OvertakenBuyerCount)
+}
+
+// readRange is a RangeReader.
+func (h *history) readRange(_ context.Context, after, last uint64) (events []dcb.SequencedEvent, _ error) {
+	for position := after + 1; position <= last; position++ {
+		entry, draft := h.Log.Entries[position-h.Log.Base-1], new(workload.Draft)
+		h.Plan.InitDraft(draft, entry.Operation)
+		events = append(events, dcb.SequencedEvent{Event: draft.BuildEvents(new(workload.EventBuffer), entry.Seen)[0], Position: position})
+	}
+	return events, nil
+}
+
+func readShare(t *testing.T, reader LogReader, shareIndex, shareCount int) map[record.Range]*record.LogPart {
+	var mutex sync.Mutex
+	parts := map[record.Range]*record.LogPart{}
+	require.NoError(t, reader.SendShare(t.Context(), shareIndex, shareCount, func(message *record.Message) error {
+		mutex.Lock()
+		defer mutex.Unlock()
+		parts[message.LogPart.Range] = message.LogPart
+		return nil
+	}))
+	return parts
+}
+
+func TestReadLogReadsTheRangesOfALostShare(t *testing.T) {
+	h := newHistory(2*rangeEventCount+1000, 0, workload.DefaultBuyers)
+	reader := LogReader{Plan: h.Plan, ReadRange: h.readRange, Base: h.Log.Base, Head: h.Log.Base + uint64(len(h.Log.Entries))}
+	received := readShare(t, reader, 0, 2)
+	require.Len(t, received, 2)
+	var violations Violations
+	log, err := reader.ReadLog(t.Context(), received, &violations)
+	require.NoError(t, err)
+	require.True(t, slices.Equal(h.Log.Entries, log.Entries))
+	require.Empty(t, violations.Examples)
 }
 
 func TestReadLogFindsGapsAndCorruptEvents(t *testing.T) {
 	h := newHistory(4, 0, 100)
-	var events []dcb.SequencedEvent
-	for i, entry := range h.Log.Entries {
-		draft := new(workload.Draft)
-		h.Plan.InitDraft(draft, entry.Operation)
-		events = append(events, dcb.SequencedEvent{Event: draft.BuildEvents(new(workload.EventBuffer), entry.Seen)[0], Position: uint64(i + 1)})
-	}
+	events, err := h.readRange(t.Context(), h.Log.Base, h.Log.Base+3)
+	require.NoError(t, err)
 	events[1].Data[120] ^= 1
 	events[2].Event = dcb.Event{Type: "FromAnotherApplication"}
-	readRange := func(context.Context, uint64, uint64) ([]dcb.SequencedEvent, error) { return events[:3], nil }
-	var violations Violations
-	log, err := ReadLog(t.Context(), h.Plan, readRange, 0, 4, &violations)
-	require.NoError(t, err)
-	require.Equal(t, []Entry{h.Log.Entries[0], {}, {}, {}}, log.Entries)
-	require.Equal(t, map[Rule]uint64{CorruptEvent: 1, PositionGap: 1}, violations.ByRule)
+	readRange := func(context.Context, uint64, uint64) ([]dcb.SequencedEvent, error) { return events, nil }
+	reader := LogReader{Plan: h.Plan, ReadRange: readRange, Base: h.Log.Base, Head: h.Log.Base + 4}
+	for _, received := range []map[record.Range]*record.LogPart{nil, readShare(t, reader, 0, 1)} {
+		var violations Violations
+		log, err := reader.ReadLog(t.Context(), received, &violations)
+		require.NoError(t, err)
+		require.Equal(t, []Entry{h.Log.Entries[0], {}, {}, {}}, log.Entries)
+		require.Equal(t, map[Rule]uint64{CorruptEvent: 1, PositionGap: 1}, violations.ByRule)
+	}
 }
 
 func BenchmarkVerifyRun(b *testing.B) {

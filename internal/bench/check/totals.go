@@ -3,22 +3,17 @@ package check
 import (
 	"cmp"
 	"iter"
-	"math"
 	"runtime"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/wildgate/tagstore/internal/bench/record"
 	"github.com/wildgate/tagstore/internal/bench/workload"
 )
 
-const (
-	// customerShardCount keeps the working set of one customer shard within
-	// a few megabytes; a table of all pairs would take gigabytes.
-	customerShardCount  = 1024
-	overtakingThreshold = time.Second
-)
+// customerShardCount keeps the working set of one customer shard within a few
+// megabytes; a table of all pairs would take gigabytes.
+const customerShardCount = 1024
 
 // verifyTotal checks one query item of the entry at index. A plain condition
 // held if and only if the total that the decision saw equals the total just
@@ -141,6 +136,9 @@ func comparePurchases(a, b customerPurchase) int {
 
 func (c *checker) verifyCustomers() {
 	var shards [customerShardCount][]uint32
+	for shard := range shards {
+		shards[shard] = make([]uint32, 0, len(c.Log.Entries)/customerShardCount*33/32)
+	}
 	for index, entry := range c.Log.Entries {
 		if entry.Kind.IsPurchase() {
 			shard := getCustomerShard(entry.Operation)
@@ -192,29 +190,4 @@ func (c *checker) verifyCustomerRefusals(purchases []customerPurchase, refusals 
 		}
 		c.verifyRefusal(answer, c.findExhaustion(indexes, workload.MaxCustomerTickets-int64(operation.Tickets)), FalseRefusal)
 	}
-}
-
-// countOvertaking walks the log backwards with the earliest arrival among the
-// hot buyers who were still waiting: those who committed later, got no
-// answer, or waited beyond the threshold to be told that the show had sold out.
-func (c *checker) countOvertaking() (count uint64) {
-	earliestWaiting := record.Micros(math.MaxUint32)
-	for _, batch := range c.Batches {
-		for _, answer := range batch {
-			late := answer.Outcome == workload.SoldOut && answer.Latency.ToDuration() > overtakingThreshold
-			if answer.Kind == workload.KindHotPurchase && (late || answer.Outcome == workload.NoAnswer) {
-				earliestWaiting = min(earliestWaiting, answer.Arrival)
-			}
-		}
-	}
-	for index, arrival := range slices.Backward(c.arrivals) {
-		if arrival == 0 || c.Log.Entries[index].Kind != workload.KindHotPurchase {
-			continue
-		}
-		if arrival.ToDuration()-earliestWaiting.ToDuration() > overtakingThreshold {
-			count++
-		}
-		earliestWaiting = min(earliestWaiting, arrival)
-	}
-	return count
 }

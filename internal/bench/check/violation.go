@@ -3,6 +3,8 @@ package check
 import (
 	"fmt"
 	"sync"
+
+	"github.com/wildgate/tagstore/internal/bench/record"
 )
 
 // Rule names a property that a run must have.
@@ -50,5 +52,11 @@ func (v *Violations) Addf(rule Rule, format string, arguments ...any) {
 	v.ByRule[rule]++
 	if v.ByRule[rule] <= maxExamplesPerRule {
 		v.Examples = append(v.Examples, string(rule)+": "+fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (v *Violations) addFindings(findings []record.Finding) {
+	for _, finding := range findings {
+		v.Addf(Rule(finding.Rule), "%s", finding.Message)
 	}
 }

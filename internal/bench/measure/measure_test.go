@@ -59,6 +59,13 @@ func TestLimitsHoldPerClassInEveryWindow(t *testing.T) {
 	require.False(t, classes[HotRefusals].WithinLimits)
 }
 
+func TestMissedWindowsAreListed(t *testing.T) {
+	windows := buildTimeline(workload.StyleDecide, 11, workload.Committed, 101*time.Millisecond).SummarizeClasses()[HotPurchases].MissedWindows
+	require.Len(t, windows, 9, "the windows that contain both second 9 and second 10")
+	require.Equal(t, 1, windows[0].StartSecond)
+	require.InDelta(t, 101, float64(windows[0].P99), 1)
+}
+
 func TestNoAnswerIsInfinite(t *testing.T) {
 	timeline := buildTimeline(workload.StyleDecide, 4, workload.NoAnswer, 0)
 	text, err := json.Marshal(timeline.SummarizeClasses()[HotPurchases].Latency)

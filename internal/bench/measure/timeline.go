@@ -154,6 +154,13 @@ type ClassLatency struct {
 	Latency
 	WorstWindowP99 Milliseconds `json:"worstWindowP99Ms"`
 	WithinLimits   bool         `json:"withinLimits"`
+	MissedWindows  []Window     `json:"missedWindows,omitempty"`
+}
+
+// Window is the latency of the arrivals in windowSeconds consecutive seconds.
+type Window struct {
+	StartSecond int `json:"startSecond"`
+	Latency
 }
 
 // SummarizeClasses returns the latency of each class that had arrivals.
@@ -162,15 +169,18 @@ func (t *Timeline) SummarizeClasses() map[Class]ClassLatency {
 	summaries := map[Class]ClassLatency{}
 	lastStart := max(int((t.plan.GetTotalDuration()-1)/time.Second)+1-windowSeconds, 0)
 	for class := range ClassCount {
-		summary := ClassLatency{Latency: t.mergeSeconds(class, 0, len(t.seconds)).Summarize(), WithinLimits: true}
+		summary := ClassLatency{Latency: t.mergeSeconds(class, 0, len(t.seconds)).Summarize()}
 		if summary.Count == 0 {
 			continue
 		}
 		for start := 0; start <= lastStart; start++ {
 			window := t.mergeSeconds(class, start, start+windowSeconds)
 			summary.WorstWindowP99 = max(summary.WorstWindowP99, window.GetP99())
-			summary.WithinLimits = summary.WithinLimits && t.meetsLimits(class, window)
+			if !t.meetsLimits(class, window) {
+				summary.MissedWindows = append(summary.MissedWindows, Window{StartSecond: start, Latency: window.Summarize()})
+			}
 		}
+		summary.WithinLimits = len(summary.MissedWindows) == 0
 		summaries[class] = summary
 	}
 	return summaries

@@ -56,7 +56,23 @@ type Message struct {
 	Records    []Record
 	// Summary is set in a worker's last message.
 	Summary *Summary
+	// LogPart is set in the messages that follow all summaries of a machine.
+	LogPart *LogPart
 }
+
+// Range selects the positions in (After, Last].
+type Range struct{ After, Last uint64 }
+
+// LogPart is a range of the final log in the encoding of package check, which
+// is about 20 times smaller than the events.
+type LogPart struct {
+	Range    Range
+	Entries  []byte
+	Findings []Finding
+}
+
+// Finding is a violation that the reader of a LogPart found.
+type Finding struct{ Rule, Message string }
 
 // Summary describes a worker that has finished.
 type Summary struct {
