@@ -27,13 +27,16 @@ type appendOperation struct {
 	// restoredTimestamp is 0 except in a restore.
 	restoredTimestamp int64
 
-	// skipsWrite is set while a refusal is expected. The commit request then
+	// skipsWrite is set while a refusal is expected. A commit request then
 	// only resolves the idempotency key and confirms the refusal.
 	skipsWrite bool
 	// conflictPosition, when not 0, is a committed event that fails the guard
 	// at index conflictGuard.
 	conflictPosition uint64
 	conflictGuard    int
+	// refusalHead is a head that was requested after the conflict was found, or 0.
+	refusalHead    uint64
+	isAwaitingHead bool
 
 	// deliveries name the prepare batches that carried the append under this lease.
 	deliveries       []delivery
@@ -92,6 +95,10 @@ func (g *Gateway) advanceAppends() {
 // the map that the batch names.
 func (g *Gateway) advanceAppend(a *appendOperation) {
 	if a.finished || a.isParked || a.commitBatch != nil || g.session.lease == 0 {
+		return
+	}
+	if a.isRefusedLocally() {
+		g.advanceRefusal(a)
 		return
 	}
 	if !a.skipsWrite && a.prepareCount == 0 {

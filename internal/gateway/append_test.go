@@ -114,7 +114,12 @@ func TestKeyTakesPrecedenceOverConflictFoundByPartition(t *testing.T) {
 		return protocol.LookupResult{Covered: initialHead, Position: 950, Total: protocol.NewTotal(1)}
 	})
 	require.False(t, result.done)
-	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictDuplicate, Position: 950})
+	h.answerHeads(1200)
+	digest := h.gateway.appends.get(h.gateway.appends.start).commit.Digest
+	h.answerLookups(func(lookup protocol.Lookup) protocol.LookupResult {
+		require.Equal(t, uint64(1200), lookup.MinApplied)
+		return protocol.LookupResult{Covered: 1200, Position: 950, Digest: digest}
+	})
 	require.Equal(t, dcb.AppendResult{FirstPosition: 950, LastPosition: 950, Duplicate: true}, result.result)
 }
 
@@ -146,28 +151,6 @@ func TestSilentReplicaIsHedged(t *testing.T) {
 	h.advanceTime(minHedgeDelay)
 	require.Equal(t, 1, h.answerLookups(findNothing))
 	h.takeCommitBatch()
-}
-
-func TestRivalsOfContendedItemAreNotWritten(t *testing.T) {
-	h := newHarness(t)
-	h.submitAppend(newConditionalRequest("hot", 900))
-	h.acknowledgePrepares("a", "b")
-	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: 950})
-
-	winner := h.submitAppend(newConditionalRequest("hot", 950))
-	loser := h.submitAppend(newConditionalRequest("hot", 950))
-	require.Equal(t, 3, h.acknowledgePrepares("a", "b"))
-	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Position: 1001})
-	require.Equal(t, uint64(1001), winner.result.FirstPosition)
-
-	require.Zero(t, h.acknowledgePrepares())
-	refusal := h.takeCommitBatch()
-	require.Empty(t, refusal.Requests[0].Partitions)
-	h.decideBatch(refusal, protocol.Verdict{Code: protocol.VerdictDependencyFailed})
-	var conflict *dcb.Error
-	require.ErrorAs(t, loser.err, &conflict)
-	require.Equal(t, dcb.CodeConflict, conflict.Code)
-	require.Equal(t, uint64(1001), conflict.Position)
 }
 
 func newChainMember(key string, index uint64, dependsOn ...uint64) *dcb.AppendRequest {

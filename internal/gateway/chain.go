@@ -104,7 +104,7 @@ func (c *chain) addMember(index uint64, a *appendOperation, capacity uint64) {
 // waitForDependency reports whether a must wait, because the sequencer has to
 // receive a dependency's commit request before that of a.
 func (g *Gateway) waitForDependency(a *appendOperation) bool {
-	if a.noteFailedDependencies(); a.isRefusalCertain() {
+	if a.noteFailedDependencies(); a.hasFailedDependency {
 		return false
 	}
 	for _, dependency := range a.dependencies {

@@ -22,13 +22,10 @@ func (g *Gateway) getRecentPosition() uint64 {
 // from earlier results, so it also serves a recheck.
 func (g *Gateway) startChecks(a *appendOperation) {
 	recent := g.getRecentPosition()
-	if a.hasGeneratedKey && !a.isUncertain {
+	if a.isKeyUnused() {
 		a.commit.KeyChecked = g.head
-	} else if a.commit.KeyChecked < recent {
-		g.startLookup(&scan{owner: a, request: protocol.Lookup{
-			Kind: protocol.LookupKey, Key: a.commit.Key, MinApplied: recent,
-			Partition: g.topology.clusterMap.Hasher.GetPartition(a.commit.Key),
-		}})
+	} else if a.commit.KeyChecked < recent && !a.isRefusedLocally() {
+		g.checkKey(a, recent)
 	}
 	if !a.isRefusalCertain() {
 		for index := range a.commit.Guards {
@@ -36,6 +33,14 @@ func (g *Gateway) startChecks(a *appendOperation) {
 		}
 	}
 	g.scheduleAppend(a)
+}
+
+// checkKey searches the history up to at least minApplied for the key of a.
+func (g *Gateway) checkKey(a *appendOperation, minApplied uint64) {
+	g.startLookup(&scan{owner: a, request: protocol.Lookup{
+		Kind: protocol.LookupKey, Key: a.commit.Key, MinApplied: minApplied,
+		Partition: g.topology.clusterMap.Hasher.GetPartition(a.commit.Key),
+	}})
 }
 
 // isRefusalCertain reports whether only an existing key can still change the outcome.

@@ -46,7 +46,7 @@ func (g *Gateway) buildCommitRequest(a *appendOperation) protocol.CommitRequest 
 	if a.skipsWrite {
 		request.Partitions = nil
 	}
-	if a.isRefusalCertain() {
+	if a.hasFailedDependency {
 		// The sequencer tests the key first, and then refuses the request.
 		request.Guards, request.DependsOn = nil, neverCommitted
 		return request

@@ -24,7 +24,7 @@ const (
 
 // contendedItem is soft state about a guard that recently refused an append.
 // It saves work for appends that are sure to lose; the sequencer still decides
-// every append.
+// every commit.
 type contendedItem struct {
 	refusedAt time.Duration
 	// lastMatch is the latest known committed event that matches the item.
@@ -32,22 +32,18 @@ type contendedItem struct {
 	// holder is an append in flight whose commit would fail the parked ones.
 	holder *appendOperation
 	parked []*appendOperation
+	// holderChecked is the position after which a match fails the holder.
+	holderChecked uint64
 	// appendCount and weight cover the unfinished appends admitted by the item.
 	appendCount int64
 	weight      int64
 }
 
-// getContentionKey identifies a guard's item and kind. The fingerprints are
-// keyed and distinct, so their sum is as collision resistant as each of them.
-func getContentionKey(guard *protocol.Guard) (key protocol.Fingerprint) {
+// getContentionKey identifies a guard's item and kind.
+func getContentionKey(guard *protocol.Guard) protocol.Fingerprint {
+	key := sumNames(guard.Item)
 	if guard.IsLimit {
-		key.Low = 1
-	}
-	for _, names := range [][]protocol.Fingerprint{guard.Item.Types, guard.Item.Tags} {
-		for _, name := range names {
-			key.High += name.High
-			key.Low += name.Low
-		}
+		key.Low++
 	}
 	return key
 }
@@ -102,7 +98,7 @@ func (g *Gateway) screenContention(a *appendOperation) {
 			blocker = item
 		default:
 			if eventIndex := a.findOwnMatch(index); eventIndex >= 0 {
-				claims = append(claims, itemClaim{item: item, eventIndex: eventIndex})
+				claims = append(claims, itemClaim{item: item, eventIndex: eventIndex, checked: guard.Checked})
 			}
 		}
 	}
@@ -113,7 +109,7 @@ func (g *Gateway) screenContention(a *appendOperation) {
 	}
 	a.claims = claims
 	for _, claim := range claims {
-		claim.item.holder = a
+		claim.item.holder, claim.item.holderChecked = a, claim.checked
 	}
 }
 
@@ -121,6 +117,7 @@ func (g *Gateway) screenContention(a *appendOperation) {
 type itemClaim struct {
 	item       *contendedItem
 	eventIndex int
+	checked    uint64
 }
 
 // findOwnMatch returns the index of an event of a that matches the condition
@@ -144,14 +141,42 @@ func (g *Gateway) releaseContendedItems(a *appendOperation, firstPosition uint64
 		if firstPosition != 0 {
 			item.lastMatch = max(item.lastMatch, firstPosition+uint64(claim.eventIndex))
 		}
-		parked = append(parked, item.parked...)
-		item.holder, item.parked = nil, nil
+		if item.holder == a {
+			parked = append(parked, item.releaseHolder()...)
+		}
 	}
+	g.restartRivals(parked)
+}
+
+// releaseHolder returns the appends that were parked.
+func (c *contendedItem) releaseHolder() []*appendOperation {
+	parked := c.parked
+	c.holder, c.parked = nil, nil
+	return parked
+}
+
+func (g *Gateway) restartRivals(parked []*appendOperation) {
 	for _, rival := range parked {
 		if !rival.finished {
 			rival.isParked = false
 			g.beginAttempt(rival)
 		}
+	}
+}
+
+// recordReadMatch learns the latest match of a contended item from a read. The
+// appends that follow the read then need not wait for a holder that has already lost.
+func (g *Gateway) recordReadMatch(request *protocol.Lookup, events []protocol.StoredEvent) {
+	if len(g.contended) == 0 || len(events) == 0 || request.Kind != protocol.LookupForward {
+		return
+	}
+	item, position := g.contended[sumNames(request.Item)], events[len(events)-1].Position
+	if item == nil || position <= item.lastMatch {
+		return
+	}
+	item.lastMatch = position
+	if item.holder != nil && position > item.holderChecked {
+		g.restartRivals(item.releaseHolder())
 	}
 }
 

@@ -45,6 +45,8 @@ type Gateway struct {
 	lookups  lookupTable
 	prepares prepareTable
 
+	runningReads runningReads
+
 	// head is the highest position known to be committed.
 	head uint64
 	// windowStart is the leader's last reported conflict window start.

@@ -42,7 +42,9 @@ func (g *Gateway) flushHeads() {
 			break
 		}
 		h.waiters.pop()
-		consumer.failOperation(g, newSequencerUnavailableError())
+		if !consumer.getOperation().finished {
+			consumer.failOperation(g, newSequencerUnavailableError())
+		}
 	}
 	searching := g.isLeaderSuspect() && (h.waiters.length > 0 || g.appends.length > 0 || g.session.lease != 0)
 	isDue := g.now >= h.resendAt
@@ -80,7 +82,9 @@ func (g *Gateway) handleHeadReply(from protocol.NodeID, reply *protocol.HeadRepl
 			break
 		}
 		h.waiters.pop()
-		waiter.consumer.handleHead(g, reply.Head)
+		if !waiter.consumer.getOperation().finished {
+			waiter.consumer.handleHead(g, reply.Head)
+		}
 	}
 }
 

@@ -58,6 +58,18 @@ func getItemAfter(after uint64, itemAfter []uint64, index int) uint64 {
 
 func countNames(item protocol.Item) int { return len(item.Types) + len(item.Tags) }
 
+// sumNames identifies item. Its fingerprints are keyed and distinct, so their
+// sum is as collision resistant as each of them.
+func sumNames(item protocol.Item) (sum protocol.Fingerprint) {
+	for _, names := range [][]protocol.Fingerprint{item.Types, item.Tags} {
+		for _, name := range names {
+			sum.High += name.High
+			sum.Low += name.Low
+		}
+	}
+	return sum
+}
+
 // estimateScanBytes returns the quota weight of the scans that item needs.
 func estimateScanBytes(hasher protocol.Hasher, item protocol.Item) int64 {
 	weight := int64(max(scanBytes, nameBytes*countNames(item)))

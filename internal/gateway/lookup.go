@@ -108,6 +108,7 @@ func (g *Gateway) handleLookupReply(from protocol.NodeID, reply *protocol.Lookup
 		if result.Status == protocol.LookupTooCommon {
 			g.tryNextTag(s, result.PostingCount)
 		} else {
+			g.recordReadMatch(&s.request, result.Events)
 			s.owner.handleScanResult(g, s, result)
 		}
 	}

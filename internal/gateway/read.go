@@ -49,6 +49,8 @@ type readOperation struct {
 	// records, if set, makes the scans return whole appends, and receives them
 	// in place of the page.
 	records *[]protocol.StoredEvent
+	// followers are identical reads that get a copy of the page; see shared_read.go.
+	followers []*readOperation
 
 	round int
 	// queued holds this round's unsent scans, and partial the next round's.
@@ -111,7 +113,9 @@ func (r *readOperation) handleHead(g *Gateway, head uint64) {
 		r.failOperation(g, newBeyondHeadError("head", request.Head, head))
 		return
 	}
-	r.head = cmp.Or(request.Head, head)
+	if r.head = cmp.Or(request.Head, head); g.runningReads.joinRead(r) {
+		return
+	}
 	r.after, r.through = request.After, r.getUpperBound()
 	lookup := protocol.Lookup{Kind: protocol.LookupForward, Through: r.through, MinApplied: r.through}
 	if request.Backwards {
@@ -338,13 +342,11 @@ func (r *readOperation) finishRead(g *Gateway) {
 		page.Events[index] = dcb.SequencedEvent{Event: event, Position: stored.Position, Timestamp: time.UnixMicro(stored.Timestamp).UTC()}
 	}
 	g.readQuota.recordSuccess(g.now - r.startedAt)
-	r.closeOperation(&g.readQuota)
-	r.call.Done(page, nil)
+	r.answerCalls(g, page, nil)
 }
 
 func (r *readOperation) failOperation(g *Gateway, err *dcb.Error) {
-	r.closeOperation(&g.readQuota)
-	r.call.Done(dcb.ReadPage{}, err)
+	r.answerCalls(g, dcb.ReadPage{}, err)
 }
 
 func newBeyondHeadError(field string, position, head uint64) *dcb.Error {

@@ -83,18 +83,14 @@ func (g *Gateway) retryAppend(a *appendOperation) {
 }
 
 func (g *Gateway) handleDependencyVerdict(a *appendOperation) {
-	a.noteFailedDependencies()
-	switch {
-	case a.hasFailedDependency:
-		g.finishAppend(a, dcb.AppendResult{}, &dcb.Error{
-			Code: dcb.CodeDependencyFailed, Message: "a chain member that this append depends on did not commit",
-		})
-	case a.conflictPosition != 0:
-		g.refuseConflict(a, a.conflictGuard, a.conflictPosition)
-	default:
+	if a.noteFailedDependencies(); !a.hasFailedDependency {
 		// The dependency is itself being retried, or its batch was overtaken.
 		g.retryAppend(a)
+		return
 	}
+	g.finishAppend(a, dcb.AppendResult{}, &dcb.Error{
+		Code: dcb.CodeDependencyFailed, Message: "a chain member that this append depends on did not commit",
+	})
 }
 
 func (g *Gateway) refuseConflict(a *appendOperation, guardIndex int, position uint64) {

@@ -17,6 +17,7 @@ var mutations = []mutation{
 	forceCondition("acknowledgment of the record itself", "gateway/prepare.go", "d.hasRecord"),
 	{"unanswered commit request is unknown", "gateway/append.go", "a.commitBatch != nil || a.isUncertain", "a.isUncertain"},
 	{"expired lease is unknown", "gateway/session.go", "a.isUncertain = true", ""},
+	{"refusal checks the key at a fresh head", "gateway/refusal.go", "a.isKeyUnused() || a.refusalHead != 0 &&", "a.isKeyUnused() ||"},
 	disableCondition("read shares no earlier head request", "gateway/head.go", "waiter.minimumID > reply.ID"),
 	disableCondition("partition totals at one position", "gateway/check.go", "len(guard.Item.Tags) == 0"),
 

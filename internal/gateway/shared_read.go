@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+const (
+	runningReadSlotCount = 251
+	// maxFollowerCount bounds the reads that one read answers, and so the copying in one step.
+	maxFollowerCount = 64
+)
+
+// runningReads is a direct-mapped cache of the unfinished reads that have a
+// head. The contenders for a hot tag all send the same read, and at the same
+// head one page answers them all.
+type runningReads [runningReadSlotCount]*readOperation
+
+func (t *runningReads) findSlot(r *readOperation) **readOperation {
+	hash := r.head*31 + uint64(r.maxBytes)
+	for _, item := range r.items {
+		hash += item.after + sumNames(item.Item).Low
+	}
+	return &t[hash%runningReadSlotCount]
+}
+
+// joinRead reports whether an identical read will answer r. Otherwise later reads can join r.
+func (t *runningReads) joinRead(r *readOperation) bool {
+	slot := t.findSlot(r)
+	if running := *slot; running != nil && len(running.followers) < maxFollowerCount && isSameRead(running, r) {
+		running.followers = append(running.followers, r)
+		return true
+	}
+	*slot = r
+	return false
+}
+
+func isSameRead(first, second *readOperation) bool {
+	a, b := first.call.Request, second.call.Request
+	return first.head == second.head && first.call.MaxResultBytes == second.call.MaxResultBytes && first.records == second.records &&
+		a.After == b.After && a.Before == b.Before && a.Backwards == b.Backwards && a.Limit == b.Limit &&
+		slices.EqualFunc(first.items, second.items, func(a, b readItem) bool {
+			return a.after == b.after && slices.Equal(a.Tags, b.Tags) && slices.Equal(a.Types, b.Types)
+		})
+}
+
+// answerCalls finishes r and the reads that joined it.
+func (r *readOperation) answerCalls(g *Gateway, page dcb.ReadPage, err error) {
+	if slot := g.runningReads.findSlot(r); *slot == r {
+		*slot = nil
+	}
+	for _, follower := range r.followers {
+		// Each caller owns its slice. The memory that the events refer to is immutable.
+		copied := page
+		copied.Events = slices.Clone(page.Events)
+		follower.answerCalls(g, copied, err)
+	}
+	r.closeOperation(&g.readQuota)
+	r.call.Done(page, err)
+}
