@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -17,7 +18,9 @@ const (
 	// maxScanTaskCount bounds the concurrent background tasks, and so the disk's queue depth.
 	maxScanTaskCount = 64
 	// scanTaskBytes ends a task after the scan with which it reads as many bytes.
-	scanTaskBytes = 4 << 10
+	// sharedScanTaskBytes replaces it while the scans read the same part of the log.
+	scanTaskBytes       = 4 << 10
+	sharedScanTaskBytes = 2 << 20
 	// maxQueuedScanBytes bounds what the queued scans will read. Further ones
 	// are answered as unavailable.
 	maxQueuedScanBytes = 256 << 20
@@ -49,6 +52,7 @@ func (r *Replica) readTail(address uint64, buffer []byte) error {
 func (r *Replica) startScans() {
 	state := &r.scans
 	var refused []finishedLookup
+	previousCount := len(state.queue)
 	for _, p := range r.hosted {
 		for _, planned := range p.scans {
 			if state.queuedBytes >= maxQueuedScanBytes {
@@ -60,10 +64,11 @@ func (r *Replica) startScans() {
 		}
 		p.scans = nil
 	}
+	slices.SortStableFunc(state.queue[previousCount:], func(a, b queuedScan) int { return cmp.Compare(a.getSharedRange(), b.getSharedRange()) })
 	var snapshot *recordlog.Reader
 	for len(state.queue) > 0 && state.taskCount < maxScanTaskCount {
 		var task []queuedScan
-		for taskBytes := 0; len(state.queue) > 0 && taskBytes < scanTaskBytes; {
+		for taskBytes := 0; len(state.queue) > 0 && state.queue[0].canJoinTask(task, taskBytes); {
 			if next := state.popScan(); r.now < next.reply.deadline {
 				task, taskBytes = append(task, next), taskBytes+next.scan.GetReadBytes()
 			} else {
@@ -88,27 +93,28 @@ func (s *scanState) popScan() queuedScan {
 	return next
 }
 
-// selectReader reads whole records as log entries, because only the entry's
-// checksum covers the idempotency key.
-func (s *queuedScan) selectReader(log *recordlog.Reader) index.LogReader {
-	if s.request.Kind != protocol.LookupRecords {
-		return log.Read
+// getSharedRange identifies the position range of a scan without tags, which
+// the other partitions scan too. It is 0 for a scan with tags.
+func (s *queuedScan) getSharedRange() uint64 {
+	if len(s.request.Item.Tags) > 0 {
+		return 0
 	}
-	return func(address uint64, buffer []byte) error {
-		payload, err := log.ReadEntry(location{address: address, length: uint32(len(buffer))}.getEntry())
-		if err == nil {
-			copy(buffer, payload[attemptBytes:])
-		}
-		return err
-	}
+	return s.request.Through
+}
+
+func (s *queuedScan) canJoinTask(task []queuedScan, taskBytes int) bool {
+	return taskBytes < scanTaskBytes ||
+		taskBytes < sharedScanTaskBytes && s.getSharedRange() != 0 && s.getSharedRange() == task[len(task)-1].getSharedRange()
 }
 
 func (r *Replica) runScans(task []queuedScan, log *recordlog.Reader) {
 	results, errs := make([]protocol.LookupResult, len(task)), make([]error, len(task))
 	r.scans.taskCount++
 	r.env.RunInBackground(func() {
-		for index, queued := range task {
-			results[index], errs[index] = queued.scan.Run(queued.selectReader(log))
+		batch := scanBatches.Get().(*scanBatch)
+		defer scanBatches.Put(batch)
+		for index, read := range batch.loadEvents(task, log) {
+			results[index], errs[index] = task[index].scan.Run(read)
 		}
 	}, func() {
 		r.scans.taskCount--

@@ -40,6 +40,14 @@ func (x *Index) PlanScan(lookup *protocol.Lookup, applied uint64) (*DetachedScan
 // GetReadBytes returns the most bytes that Run reads from the log.
 func (s *DetachedScan) GetReadBytes() int { return s.readBytes }
 
+// GetReadCount returns the most reads that Run makes.
+func (s *DetachedScan) GetReadCount() int { return len(s.postings) }
+
+// GetRead returns the location of Run's read with the given index.
+func (s *DetachedScan) GetRead(index int) RecordLocation {
+	return newRecordLocation(&s.postings[index])
+}
+
 // Run reads the events. It reports damage as Lookup does.
 func (s *DetachedScan) Run(read LogReader) (protocol.LookupResult, error) {
 	scan, result := s.scan, s.result

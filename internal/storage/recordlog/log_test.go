@@ -53,6 +53,47 @@ func requireReadable(t require.TestingT, log *Log, entries []Entry) {
 		require.NoError(t, err)
 		require.Equal(t, entry.Payload, payload)
 	}
+	for index, read := range readPayloads(log, entries) {
+		require.NoError(t, read.Err)
+		require.Equal(t, entries[index].Payload, read.Buffer)
+	}
+}
+
+func readPayloads(log *Log, entries []Entry) (reads []BatchedRead) {
+	for _, entry := range entries {
+		reads = append(reads, BatchedRead{Address: entry.Address + HeaderBytes, Buffer: make([]byte, len(entry.Payload))})
+	}
+	log.ReadBatch(reads)
+	return reads
+}
+
+func TestBatchCombinesReadsAndFailsOnlyTheMissingOne(t *testing.T) {
+	readCount := 0
+	log := openLog(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt {
+			readCount++
+		}
+		return nil
+	})), "/", 0)
+	var entries []Entry
+	for payloadLength := 100; payloadLength < 400; payloadLength++ {
+		entries = append(entries, appendEntry(log, payloadLength))
+	}
+	missing := appendEntry(log, 2*blockBytes)
+	log.Discard(missing.Address, len(missing.Payload))
+	entries = append(entries, missing, appendEntry(log, 10), appendEntry(log, 4*blockBytes))
+	require.NoError(t, writeLog(log))
+	compactLog(t, log, log.GetEnd())
+	slices.Reverse(entries)
+	for index, read := range readPayloads(log, entries) {
+		if entries[index].Address == missing.Address {
+			require.ErrorIs(t, read.Err, ErrDamaged)
+		} else {
+			require.NoError(t, read.Err)
+			require.Equal(t, entries[index].Payload, read.Buffer)
+		}
+	}
+	require.Less(t, readCount, len(entries)/10)
 }
 
 func TestEntriesSurviveReopeningOnRealDisk(t *testing.T) {

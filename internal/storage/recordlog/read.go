@@ -61,8 +61,14 @@ func (r *Reader) ReadEntry(address uint64, payloadLength int) ([]byte, error) {
 			return nil, err
 		}
 	}
+	return r.VerifyEntry(address, data)
+}
+
+// VerifyEntry returns the payload of data, which was read as the whole entry at
+// address. Every error wraps ErrDamaged.
+func (r *Reader) VerifyEntry(address uint64, data []byte) ([]byte, error) {
 	entry, valid := r.codec.decodeEntry(address, data)
-	if !valid || len(entry.Payload) != payloadLength {
+	if !valid || HeaderBytes+len(entry.Payload) != len(data) {
 		return nil, fmt.Errorf("%w: the entry at address %d fails its checksum", ErrDamaged, address)
 	}
 	return entry.Payload, nil

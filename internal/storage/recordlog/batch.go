@@ -1,0 +1,95 @@
+package recordlog
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+)
+
+// Records are logged in nearly the order of their positions. The events of a
+// position range therefore lie close together, and one system call reads many.
+
+const (
+	// maxGapBytes is the most that is read between two requested ranges. Copying
+	// it costs about as much as a system call, and far less than a disk access.
+	maxGapBytes = 16 << 10
+	// maxExtentBytes bounds one combined read, so that it stays in the processor's cache.
+	maxExtentBytes = 256 << 10
+)
+
+var extentBuffers = sync.Pool{New: func() any { return new([maxExtentBytes]byte) }}
+
+// BatchedRead holds the arguments and the result of one Reader.Read.
+type BatchedRead struct {
+	Address uint64
+	Buffer  []byte
+	Err     error
+}
+
+// diskRead is a BatchedRead that the tail cannot serve.
+type diskRead struct {
+	address uint64
+	// offset is in the segment's file. It is set by readExtent.
+	offset int64
+	read   *BatchedRead
+}
+
+// ReadBatch has the effect of Read for each of reads, which may be in any order.
+func (r *Reader) ReadBatch(reads []BatchedRead) {
+	var pending []diskRead
+	for index := range reads {
+		read := &reads[index]
+		if data := r.FindInTail(read.Address, len(read.Buffer)); data != nil {
+			copy(read.Buffer, data)
+		} else {
+			pending = append(slices.Grow(pending, len(reads)-index), diskRead{address: read.Address, read: read})
+		}
+	}
+	slices.SortFunc(pending, func(a, b diskRead) int { return cmp.Compare(a.address, b.address) })
+	for len(pending) > 0 {
+		count, isRead := r.segments.readExtent(pending)
+		for index := 0; index < count && !isRead; index++ {
+			read := pending[index].read
+			read.Err = r.Read(read.Address, read.Buffer)
+		}
+		pending = pending[count:]
+	}
+}
+
+// readExtent tries to serve the first count of pending, at least one, with one
+// system call. It declines a single read. After a failure, separate reads tell
+// which of them is damaged.
+func (s *segmentSet) readExtent(pending []diskRead) (count int, isRead bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	target, reader, start, err := s.locate(pending[0].address, len(pending[0].read.Buffer))
+	if err != nil {
+		return 1, false
+	}
+	segmentEnd, end := uint64(math.MaxUint64), start
+	if next := s.findIndex(target.base) + 1; next < len(s.list) {
+		segmentEnd = s.list[next].base
+	}
+	for ; count < len(pending) && pending[count].address < segmentEnd; count++ {
+		length := len(pending[count].read.Buffer)
+		offset, err := reader.translateOffset(pending[count].address-target.base, length)
+		if err != nil || offset > end+maxGapBytes || offset+int64(length) > start+maxExtentBytes {
+			break
+		}
+		pending[count].offset, end = offset, max(end, offset+int64(length))
+	}
+	if count <= 1 {
+		return 1, false
+	}
+	s.recordRead(target, reader, start)
+	extent := extentBuffers.Get().(*[maxExtentBytes]byte)
+	defer extentBuffers.Put(extent)
+	if readFull(reader.file, extent[:end-start], start) != nil {
+		return count, false
+	}
+	for _, served := range pending[:count] {
+		copy(served.read.Buffer, extent[served.offset-start:])
+	}
+	return count, true
+}
