@@ -76,6 +76,7 @@ type Client struct {
 	clusterID        string
 	gateways         []string
 	failureTimes     map[string]time.Time
+	ranges           rangeRouter
 	// connectionError is the reason why current is nil.
 	connectionError error
 }
@@ -95,6 +96,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		sessions:     map[*session]struct{}{},
 		gateways:     slices.Compact(slices.Sorted(slices.Values(config.Endpoints))),
 		failureTimes: map[string]time.Time{},
+		ranges:       rangeRouter{failureTimes: map[string]time.Time{}},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	first, err := c.connectToAny(ctx, config.Endpoints, false)

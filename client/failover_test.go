@@ -19,11 +19,11 @@ import (
 
 // testGateway is an API server behind a TCP proxy that can drop all traffic.
 type testGateway struct {
-	server                *apitest.Server
-	address               string
-	isSilent, isNotReady  atomic.Bool
-	isIsolated, isForeign atomic.Bool
-	appendCount           atomic.Int64
+	server                 *apitest.Server
+	address                string
+	isSilent, isNotReady   atomic.Bool
+	isIsolated, isForeign  atomic.Bool
+	appendCount, readCount atomic.Int64
 }
 
 func startGateways(t *testing.T, store *apitest.Store) (gateways []*testGateway, addresses []string) {
@@ -41,6 +41,10 @@ func startGateways(t *testing.T, store *apitest.Store) (gateways []*testGateway,
 			}
 			gateway.appendCount.Add(1)
 			return store.Append(request)
+		}
+		lane.Read = func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+			gateway.readCount.Add(1)
+			return store.Read(request)
 		}
 		gateway.server = apitest.StartServer(t, lane, api.Config{
 			GetStatus: func() dcb.Status {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/paging"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -78,8 +79,9 @@ func (c *Client) Read(ctx context.Context, request dcb.ReadRequest) (dcb.ReadPag
 // ReadPages yields the pages of a read, all evaluated at one head, also across
 // a failover. It ends with a page that has HasMore unset, or with an error.
 func (c *Client) ReadPages(ctx context.Context, request dcb.ReadRequest) iter.Seq2[dcb.ReadPage, error] {
-	return c.pageReader.IteratePages(request, func(pageRequest *dcb.ReadRequest) (dcb.ReadPage, error) {
-		return awaitCall(ctx, c, pageRequest, c.startRead)
+	return c.pageReader.IteratePages(request, paging.Source{
+		ReadPage:  func(page *dcb.ReadRequest) (dcb.ReadPage, error) { return awaitCall(ctx, c, page, c.startRead) },
+		ReadRange: func(page *dcb.ReadRequest) (dcb.ReadPage, error) { return c.readRange(ctx, page) },
 	})
 }
 

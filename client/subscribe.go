@@ -20,8 +20,10 @@ type SubscribeRequest = dcb.SubscribeRequest
 func (c *Client) Subscribe(ctx context.Context, request SubscribeRequest) iter.Seq2[dcb.Update, error] {
 	return func(yield func(dcb.Update, error) bool) {
 		err := request.Validate()
-		if err == nil {
-			err = c.retryOnGateway(ctx, (&subscription{request: request, yield: yield}).receiveUpdates)
+		for s := (&subscription{request: request, reportedPosition: request.After, yield: yield}); err == nil && !s.isStopped; s.rate = (rateMeter{}) {
+			if err = c.retryOnGateway(ctx, s.receiveUpdates); err == nil && !s.isStopped {
+				c.followWithRanges(ctx, s)
+			}
 		}
 		if err != nil {
 			yield(dcb.Update{}, err)
@@ -31,11 +33,27 @@ func (c *Client) Subscribe(ctx context.Context, request SubscribeRequest) iter.S
 
 // subscription is the state that survives the failure of a stream.
 type subscription struct {
-	request    SubscribeRequest
-	isCaughtUp bool
-	yield      func(dcb.Update, error) bool
+	// request.After is the cursor, and reportedPosition that of the latest yielded update.
+	request               SubscribeRequest
+	reportedPosition      uint64
+	isCaughtUp, isStopped bool
+	yield                 func(dcb.Update, error) bool
+	rate                  rateMeter
 }
 
+// deliverUpdate reports whether the caller continues the subscription.
+func (s *subscription) deliverUpdate(update dcb.Update) bool {
+	update.CaughtUp = update.CaughtUp && !s.isCaughtUp
+	if !update.CaughtUp && update.Position == s.reportedPosition {
+		return true // A resumed stream repeats the caught-up marker.
+	}
+	s.isCaughtUp = s.isCaughtUp || update.CaughtUp
+	s.request.After, s.request.FromNow, s.reportedPosition = update.Position, false, update.Position
+	s.isStopped = !s.yield(update, nil)
+	return !s.isStopped
+}
+
+// receiveUpdates returns nil when the subscription is stopped or has become fast.
 func (s *subscription) receiveUpdates(ctx context.Context, store tagstorev1.EventStoreClient) error {
 	stream, err := store.Subscribe(ctx, tagstorev1.FromSubscribeRequest(s.request))
 	if err != nil {
@@ -47,13 +65,7 @@ func (s *subscription) receiveUpdates(ctx context.Context, store tagstorev1.Even
 			return err
 		}
 		update := response.ToDCB()
-		update.CaughtUp = update.CaughtUp && !s.isCaughtUp
-		if !update.CaughtUp && update.Position == s.request.After {
-			continue // A resumed stream repeats the caught-up marker.
-		}
-		s.isCaughtUp = s.isCaughtUp || update.CaughtUp
-		s.request.After, s.request.FromNow = update.Position, false
-		if !s.yield(update, nil) {
+		if s.rate.recordEvents(update.Events); !s.deliverUpdate(update) || s.rate.isFast {
 			return nil
 		}
 	}

@@ -1,9 +1,11 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -48,9 +50,24 @@ func truncateMissedEvents(page *dcb.ReadPage) {
 
 func (e *eventStoreService) Read(message *tagstorev1.ReadRequest, stream tagstorev1.EventStore_ReadServer) error {
 	ctx := stream.Context()
-	return tagstorev1.ToGRPCError(e.server.readEvents(ctx, e.server.openStreamAccount(ctx), message.ToDCB(), func(page dcb.ReadPage) error {
-		return sendAndWait(stream, tagstorev1.FromReadPage(page))
-	}))
+	return tagstorev1.ToGRPCError(e.server.readEvents(ctx, e.server.openStreamAccount(ctx), message.ToDCB(), newPageSender(stream)))
+}
+
+func (e *eventStoreService) ReadPage(message *tagstorev1.ReadPageRequest, stream tagstorev1.EventStore_ReadPageServer) error {
+	if expected := message.ClusterId; expected != "" && expected != e.server.info.latest.Load().GetClusterId() {
+		if actual := e.server.info.getFresh().ClusterId; actual != expected {
+			return tagstorev1.ToGRPCError(dcb.Errorf(dcb.CodeUnavailable, "clusterId is %.40q, but this node belongs to cluster %q", expected, actual))
+		}
+	}
+	ctx := stream.Context()
+	request := cmp.Or(message.Read, new(tagstorev1.ReadRequest)).ToDCB()
+	return tagstorev1.ToGRPCError(e.server.readFirstPage(ctx, e.server.openStreamAccount(ctx), request, newPageSender(stream)))
+}
+
+func newPageSender(stream grpc.ServerStream) func(dcb.ReadPage) error {
+	return func(page dcb.ReadPage) error {
+		return sendEvents(stream, page.Events, &tagstorev1.ReadResponse{Position: page.Position, Head: page.Head, HasMore: page.HasMore})
+	}
 }
 
 func (e *eventStoreService) Head(ctx context.Context, _ *tagstorev1.HeadRequest) (*tagstorev1.HeadResponse, error) {
@@ -66,7 +83,7 @@ func (e *eventStoreService) Count(ctx context.Context, message *tagstorev1.Count
 func (e *eventStoreService) Subscribe(message *tagstorev1.SubscribeRequest, stream tagstorev1.EventStore_SubscribeServer) error {
 	ctx := stream.Context()
 	return tagstorev1.ToGRPCError(e.server.subscribeToEvents(ctx, e.server.openStreamAccount(ctx), message.ToDCB(), func(update dcb.Update) error {
-		return sendAndWait(stream, tagstorev1.FromUpdate(update))
+		return sendEvents(stream, update.Events, &tagstorev1.SubscribeResponse{Position: update.Position, CaughtUp: update.CaughtUp})
 	}))
 }
 

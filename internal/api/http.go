@@ -1,11 +1,11 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"strconv"
@@ -161,19 +161,27 @@ func (s *Server) handleRead(writer http.ResponseWriter, request *http.Request) e
 		return err
 	}
 	writer.Header().Set("Content-Type", "application/json")
-	buffer, separator, hasWritten := bytes.NewBufferString(`{"events":[`), "", false
+	var firstPosition uint64
+	appendElement := func(buffer []byte, event *dcb.SequencedEvent) []byte {
+		if event.Position != firstPosition {
+			buffer = append(buffer, ',')
+		}
+		return jsonapi.AppendEvent(buffer, event)
+	}
+	hasWritten := false
 	err = s.readEvents(request.Context(), s.openResponseAccount(writer), decoded, func(page dcb.ReadPage) error {
-		for i := range page.Events {
-			buffer.WriteString(separator)
-			buffer.Write(jsonapi.AppendEvent(buffer.AvailableBuffer(), &page.Events[i]))
-			separator = ","
+		if !hasWritten {
+			hasWritten = true
+			_, _ = io.WriteString(writer, `{"events":[`) // The next write repeats an error.
 		}
+		if firstPosition == 0 && len(page.Events) > 0 {
+			firstPosition = page.Events[0].Position
+		}
+		trailer := ""
 		if !page.HasMore {
-			fmt.Fprintf(buffer, "],\"position\":%d}\n", page.Position)
+			trailer = fmt.Sprintf("],\"position\":%d}\n", page.Position)
 		}
-		hasWritten = true
-		_, err := buffer.WriteTo(writer)
-		return err
+		return writeEvents(writer, page.Events, appendElement, trailer)
 	})
 	if err != nil && hasWritten {
 		panic(http.ErrAbortHandler)

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"net/http"
@@ -37,19 +36,20 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 	return nil
 }
 
+func appendServerSentEvent(buffer []byte, event *dcb.SequencedEvent) []byte {
+	buffer = strconv.AppendUint(append(buffer, "id: "...), event.Position, 10)
+	return append(jsonapi.AppendEvent(append(buffer, "\ndata: "...), event), "\n\n"...)
+}
+
 func writeUpdate(writer http.ResponseWriter, update dcb.Update) error {
-	var buffer bytes.Buffer
-	for i := range update.Events {
-		message := strconv.AppendUint(append(buffer.AvailableBuffer(), "id: "...), update.Events[i].Position, 10)
-		buffer.Write(append(jsonapi.AppendEvent(append(message, "\ndata: "...), &update.Events[i]), "\n\n"...))
-	}
-	const marker = "event: %s\nid: %[2]d\ndata: {\"position\":%[2]d}\n\n"
+	const markerFormat = "event: %s\nid: %[2]d\ndata: {\"position\":%[2]d}\n\n"
+	marker := ""
 	if update.CaughtUp {
-		fmt.Fprintf(&buffer, marker, "caught-up", update.Position)
+		marker = fmt.Sprintf(markerFormat, "caught-up", update.Position)
 	} else if len(update.Events) == 0 {
-		fmt.Fprintf(&buffer, marker, "checkpoint", update.Position)
+		marker = fmt.Sprintf(markerFormat, "checkpoint", update.Position)
 	}
-	if _, err := buffer.WriteTo(writer); err != nil {
+	if err := writeEvents(writer, update.Events, appendServerSentEvent, marker); err != nil {
 		return err
 	}
 	return http.NewResponseController(writer).Flush()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/backend"
+	"github.com/wildgate/tagstore/internal/paging"
 	"github.com/wildgate/tagstore/internal/readbudget"
 )
 
@@ -97,9 +98,27 @@ func (s *Server) readEvents(ctx context.Context, account *readbudget.Account, re
 	if err := s.admitRequest(getCaller(ctx), RightRead, request); err != nil {
 		return err
 	}
-	return account.DeliverPages(*request, func(pageRequest *dcb.ReadRequest) (dcb.ReadPage, error) {
-		return backend.Await(ctx, account.BindLane(s.selectLane(&s.unaryCallCount)), pageRequest, dcb.CodeUnavailable)
-	}, deliver)
+	return account.DeliverPages(*request, paging.Source{ReadPage: s.newPageReader(ctx, account)}, deliver)
+}
+
+// readFirstPage is readEvents for one page.
+func (s *Server) readFirstPage(ctx context.Context, account *readbudget.Account, request *dcb.ReadRequest, deliver func(dcb.ReadPage) error) (err error) {
+	defer account.Close()
+	defer s.metrics.reads.observeSince(time.Now(), &err)
+	if err := s.admitRequest(getCaller(ctx), RightRead, request); err != nil {
+		return err
+	}
+	page, err := s.newPageReader(ctx, account)(request)
+	if err != nil {
+		return err
+	}
+	return account.DeliverPage(page, deliver)
+}
+
+func (s *Server) newPageReader(ctx context.Context, account *readbudget.Account) paging.ReadPageFunc {
+	return func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+		return backend.Await(ctx, account.BindLane(s.selectLane(&s.unaryCallCount)), request, dcb.CodeUnavailable)
+	}
 }
 
 func (s *Server) countEvents(ctx context.Context, request *dcb.CountRequest) (result dcb.CountResult, err error) {

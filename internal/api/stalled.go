@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"context"
 	"net"
 	"net/http"
@@ -11,10 +12,12 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/readbudget"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// maxQueuedMessageBytes is the largest message that sendAndWait leaves in gRPC's queue.
+// maxQueuedMessageBytes is the largest message that sendEvents leaves in gRPC's queue.
 const maxQueuedMessageBytes = 8 << 10
 
 // openStreamAccount disconnects a stalled client by closing its connection.
@@ -47,30 +50,49 @@ func (c connectionCredentials) ServerHandshake(connection net.Conn) (net.Conn, c
 	return secured, connectionInfo{info, connection}, err
 }
 
-// sendAndWait returns when a large message has been written. SendMsg alone only
-// queues it, so each stalled stream would keep one page outside the read budget.
-func sendAndWait(stream grpc.ServerStream, message interface{ MarshalVT() ([]byte, error) }) error {
-	encoded, err := message.MarshalVT()
+// sendEvents sends one message that has events and the fields of trailer. It
+// returns when a large message has been written. SendMsg alone only queues it,
+// so each stalled stream would keep one page outside the read budget.
+func sendEvents(stream grpc.ServerStream, events []dcb.SequencedEvent, trailer interface{ MarshalVT() ([]byte, error) }) error {
+	encodedTrailer, err := trailer.MarshalVT()
 	if err != nil {
 		return err
 	}
-	if len(encoded) <= maxQueuedMessageBytes {
-		return stream.SendMsg(mem.SliceBuffer(encoded))
+	parts := encodeEvents(events, tagstorev1.AppendEventsField)
+	written, unwrittenCount := make(releaseSignal, len(parts)), 0
+	var message mem.BufferSlice
+	for _, part := range parts {
+		if len(*part) <= maxQueuedMessageBytes {
+			message = append(message, mem.SliceBuffer(bytes.Clone(*part)))
+			partBuffers.Put(part)
+		} else {
+			message = append(message, mem.NewBuffer(part, written))
+			unwrittenCount++
+		}
 	}
-	written := make(releaseSignal)
-	if err := stream.SendMsg(mem.NewBuffer(&encoded, written)); err != nil {
+	if err := stream.SendMsg(append(message, mem.SliceBuffer(encodedTrailer))); err != nil {
 		return err
 	}
-	select {
-	case <-written:
-		return nil
-	case <-stream.Context().Done():
-		return stream.Context().Err()
+	for range unwrittenCount {
+		select {
+		case <-written:
+		case <-stream.Context().Done():
+			// A client may end the stream as soon as it has the message.
+			if len(written) == 0 {
+				return stream.Context().Err()
+			}
+			<-written
+		}
 	}
+	return nil
 }
 
-// releaseSignal is the mem.BufferPool of one buffer. It is closed when gRPC frees that buffer.
+// releaseSignal is the mem.BufferPool of one message. It receives a value for each part that gRPC frees.
 type releaseSignal chan struct{}
 
 func (releaseSignal) Get(length int) *[]byte { return new(make([]byte, length)) }
-func (s releaseSignal) Put(*[]byte)          { close(s) }
+
+func (s releaseSignal) Put(part *[]byte) {
+	partBuffers.Put(part)
+	s <- struct{}{}
+}

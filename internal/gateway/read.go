@@ -124,6 +124,9 @@ func (r *readOperation) handleHead(g *Gateway, head uint64) {
 		lookup.Kind = protocol.LookupRecords
 	}
 	r.partial = make([]partialScan, 0, len(r.items))
+	if len(request.Query.Items) == 0 && request.Limit == 0 && r.after < r.through {
+		r.events = make([]protocol.StoredEvent, 0, min(r.through-r.after, uint64(r.maxBytes/minEventBytes)))
+	}
 	for index, item := range r.items {
 		lookup.Item, lookup.After = item.Item, item.after
 		if item.after < r.through {
@@ -333,8 +336,9 @@ func (r *readOperation) finishRead(g *Gateway) {
 		*r.records, r.events = r.events, nil
 	}
 	page.Events = make([]dcb.SequencedEvent, len(r.events))
+	var decoder protocol.EventDecoder
 	for index, stored := range r.events {
-		event, err := stored.Event.Decode()
+		event, err := decoder.DecodeEvent(stored.Event)
 		if err != nil {
 			r.failOperation(g, dcb.Errorf(dcb.CodeUnavailable, "event at position %d: %v", stored.Position, err))
 			return

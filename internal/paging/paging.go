@@ -42,6 +42,19 @@ func EstimateMemory(events []dcb.SequencedEvent) int {
 // ReadPageFunc reads one page. It must be safe for concurrent use, and may retain its argument.
 type ReadPageFunc func(*dcb.ReadRequest) (dcb.ReadPage, error)
 
+// Source supplies the pages of a read. Only ReadPage is required.
+type Source struct {
+	ReadPage ReadPageFunc
+	// ReadRange replaces ReadPage for the pages that are requested concurrently.
+	ReadRange ReadPageFunc
+	// DiscardPage receives a page that was read ahead but has to be read again.
+	DiscardPage func(*dcb.ReadPage)
+	// GetHead returns a recent head without blocking. A read without Before then
+	// continues beyond its own head for as long as whole ranges are available, so
+	// a fast subscriber always has requests in flight.
+	GetHead func() uint64
+}
+
 // Reader bounds the memory of read-ahead. Its zero value is ready for concurrent use.
 type Reader struct {
 	mutex         sync.Mutex
@@ -50,25 +63,22 @@ type Reader struct {
 
 // IteratePages yields the pages of request in order. The sequence ends with the
 // page that has HasMore unset, or with the first error.
-func (r *Reader) IteratePages(request dcb.ReadRequest, readPage ReadPageFunc) iter.Seq2[dcb.ReadPage, error] {
-	return r.IterateReleasablePages(request, readPage, func(*dcb.ReadPage) {})
-}
-
-// IterateReleasablePages is IteratePages for pages that hold resources. It calls
-// discardPage for a page that it read ahead but then has to read again.
-func (r *Reader) IterateReleasablePages(request dcb.ReadRequest, readPage ReadPageFunc, discardPage func(*dcb.ReadPage)) iter.Seq2[dcb.ReadPage, error] {
+func (r *Reader) IteratePages(request dcb.ReadRequest, source Source) iter.Seq2[dcb.ReadPage, error] {
+	if source.ReadRange == nil {
+		source.ReadRange = source.ReadPage
+	}
 	return func(yield func(dcb.ReadPage, error) bool) {
 		for remaining, span := request, estimateSpan(&request); ; {
 			if span != 0 && !request.Backwards && request.Limit == 0 {
 				if depth := r.reserveDepth(); depth > 0 {
 					defer r.releaseDepth(depth)
 					last := getLastPosition(&request, remaining.Head)
-					ahead := readAhead{request: remaining, readPage: readPage, discardPage: discardPage, last: last, span: span, depth: depth}
+					ahead := readAhead{request: remaining, source: source, last: last, span: span, depth: depth}
 					ahead.yieldPages(yield)
 					return
 				}
 			}
-			page, err := readPage(new(remaining))
+			page, err := source.ReadPage(new(remaining))
 			if request.Backwards && !page.HasMore {
 				// The page reports the bound of its own request, which ContinueAfter has lowered.
 				page.Position = getLastPosition(&request, page.Head)
@@ -116,11 +126,10 @@ func (r *Reader) releaseDepth(depth int) {
 // readAhead is the rest of one read. The pending ranges are contiguous and end
 // at request.After; (request.After, last] has not been requested yet.
 type readAhead struct {
-	request     dcb.ReadRequest
-	readPage    ReadPageFunc
-	discardPage func(*dcb.ReadPage)
-	last        uint64
-	pending     []*rangeRead
+	request dcb.ReadRequest
+	source  Source
+	last    uint64
+	pending []*rangeRead
 	// depth bounds pending.
 	depth int
 	// span is the number of positions in the next range.
@@ -154,7 +163,7 @@ func (a *readAhead) startRange(request dcb.ReadRequest) *rangeRead {
 	started := &rangeRead{request: request, finished: make(chan struct{})}
 	go func() {
 		defer close(started.finished)
-		started.page, started.err = a.readPage(&started.request)
+		started.page, started.err = a.source.ReadRange(&started.request)
 	}()
 	return started
 }
@@ -176,8 +185,19 @@ func (a *readAhead) takePage() (dcb.ReadPage, error) {
 		a.span = max(a.span, 2*span)
 	}
 	a.pending = slices.Delete(a.pending, 0, 1)
+	a.extendRead()
 	page.HasMore = page.Position < a.last
 	return page, nil
+}
+
+// extendRead adds the whole ranges by which the head has advanced.
+func (a *readAhead) extendRead() {
+	if a.source.GetHead == nil {
+		return
+	}
+	if head := a.source.GetHead(); head >= a.last+a.span {
+		a.request.Head, a.last = head, head-(head-a.request.After)%a.span
+	}
 }
 
 // continueOldestRange requests the rest of a range that overflowed. A rest of
@@ -188,8 +208,9 @@ func (a *readAhead) continueOldestRange(rest dcb.ReadRequest) {
 		return
 	}
 	for _, later := range a.pending[1:] {
-		<-later.finished
-		a.discardPage(&later.page)
+		if <-later.finished; a.source.DiscardPage != nil {
+			a.source.DiscardPage(&later.page)
+		}
 	}
 	a.pending, a.request.After = nil, rest.After
 }

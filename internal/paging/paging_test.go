@@ -37,7 +37,7 @@ func TestPagesCoverTheReadAtAnyDensity(t *testing.T) {
 			}
 		}
 		previous := dcb.ReadPage{HasMore: true}
-		for page, err := range reader.IteratePages(request, store.Read) {
+		for page, err := range reader.IteratePages(request, paging.Source{ReadPage: store.Read}) {
 			require.NoError(t, err)
 			require.True(t, previous.HasMore)
 			for _, event := range page.Events {
@@ -58,12 +58,12 @@ func TestFailedRangeEndsTheRead(t *testing.T) {
 	var store apitest.Store
 	_, err := store.Append(apitest.NewAppend(2000))
 	require.NoError(t, err)
-	pages := new(paging.Reader).IteratePages(dcb.ReadRequest{}, func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+	pages := new(paging.Reader).IteratePages(dcb.ReadRequest{}, paging.Source{ReadPage: func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
 		if request.After < 500 && 500 < request.Before {
 			return dcb.ReadPage{}, dcb.Errorf(dcb.CodeUnavailable, "no replica")
 		}
 		return store.Read(request)
-	})
+	}})
 	var page dcb.ReadPage
 	for page, err = range pages {
 		require.Less(t, page.Position, uint64(500))
@@ -78,11 +78,32 @@ func TestEveryPageIsYieldedOrDiscardedWhenRangesAreTooLong(t *testing.T) {
 	require.NoError(t, err)
 	var events []dcb.SequencedEvent
 	yieldedCount, discardedCount := 0, 0
-	for page, err := range new(paging.Reader).IterateReleasablePages(dcb.ReadRequest{Head: head}, store.Read, func(*dcb.ReadPage) { discardedCount++ }) {
+	source := paging.Source{ReadPage: store.Read, DiscardPage: func(*dcb.ReadPage) { discardedCount++ }}
+	for page, err := range new(paging.Reader).IteratePages(dcb.ReadRequest{Head: head}, source) {
 		require.NoError(t, err)
 		events, yieldedCount = append(events, page.Events...), yieldedCount+1
 	}
 	require.Equal(t, store.GetEvents(), events)
 	require.NotZero(t, discardedCount)
 	require.EqualValues(t, store.ReadCount.Load(), yieldedCount+discardedCount)
+}
+
+func TestReadFollowsTheHeadWhileWholeRangesAreAvailable(t *testing.T) {
+	const firstHead, lastHead = 1000, 5000
+	var store apitest.Store
+	_, err := store.Append(apitest.NewAppend(firstHead))
+	require.NoError(t, err)
+	source := paging.Source{ReadPage: store.Read, GetHead: func() uint64 { return uint64(len(store.GetEvents())) }}
+	var events []dcb.SequencedEvent
+	for page, err := range new(paging.Reader).IteratePages(dcb.ReadRequest{Head: firstHead}, source) {
+		require.NoError(t, err)
+		events = append(events, page.Events...)
+		require.EqualValues(t, len(events), page.Position)
+		if source.GetHead() < lastHead {
+			_, err = store.Append(apitest.NewAppend(apitest.PageEventCount))
+			require.NoError(t, err)
+		}
+	}
+	require.Greater(t, len(events), lastHead/2)
+	require.Equal(t, store.GetEvents()[:len(events)], events)
 }

@@ -167,12 +167,37 @@ func (e EncodedEvent) readHeader(header *EventHeader) fieldReader {
 }
 
 // Decode verifies and decodes the event. The result aliases the encoding.
-func (e EncodedEvent) Decode() (dcb.Event, error) {
-	var header EventHeader
-	fields := e.readHeader(&header)
-	event := dcb.Event{Type: header.Type, Tags: header.Tags}
-	if header.Quantity != 1 {
-		event.Quantity = new(header.Quantity)
+func (e EncodedEvent) Decode() (dcb.Event, error) { return new(EventDecoder).DecodeEvent(e) }
+
+// EventDecoder decodes the events of one page, whose tags and quantities share
+// allocations. Its zero value is ready to use.
+type EventDecoder struct {
+	header     EventHeader
+	tags       []string
+	quantities []int64
+}
+
+// maxDecoderSlabLength bounds the doubling of an EventDecoder's allocations.
+const maxDecoderSlabLength = 1024
+
+// copyToSlab returns a copy of values in slab, which it replaces when that is full.
+func copyToSlab[Value any](slab *[]Value, values ...Value) []Value {
+	if cap(*slab)-len(*slab) < len(values) {
+		*slab = make([]Value, 0, max(len(values), min(2*cap(*slab), maxDecoderSlabLength)))
+	}
+	*slab = append(*slab, values...)
+	return slices.Clip((*slab)[len(*slab)-len(values):])
+}
+
+// DecodeEvent verifies and decodes encoded. The result aliases the encoding.
+func (d *EventDecoder) DecodeEvent(encoded EncodedEvent) (dcb.Event, error) {
+	fields := encoded.readHeader(&d.header)
+	event := dcb.Event{Type: d.header.Type}
+	if len(d.header.Tags) > 0 {
+		event.Tags = copyToSlab(&d.tags, d.header.Tags...)
+	}
+	if d.header.Quantity != 1 {
+		event.Quantity = &copyToSlab(&d.quantities, d.header.Quantity)[0]
 	}
 	if entryCount := fields.readLength(); entryCount > 0 {
 		event.Metadata = map[string]string{}

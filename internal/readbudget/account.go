@@ -80,18 +80,24 @@ func (a *Account) disconnectIfStalled() {
 }
 
 // DeliverPages passes each page of request to deliver and then releases it.
-// readPage must read through BindLane of this account.
-func (a *Account) DeliverPages(request dcb.ReadRequest, readPage paging.ReadPageFunc, deliver func(dcb.ReadPage) error) error {
-	for page, err := range a.budget.pageReader.IterateReleasablePages(request, readPage, a.ReleasePage) {
+// source must read through BindLane of this account.
+func (a *Account) DeliverPages(request dcb.ReadRequest, source paging.Source, deliver func(dcb.ReadPage) error) error {
+	source.DiscardPage = a.ReleasePage
+	for page, err := range a.budget.pageReader.IteratePages(request, source) {
 		if err == nil {
-			err = a.Send(func() error { return deliver(page) })
-			a.ReleasePage(&page)
+			err = a.DeliverPage(page, deliver)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// DeliverPage passes page to deliver and then releases it.
+func (a *Account) DeliverPage(page dcb.ReadPage, deliver func(dcb.ReadPage) error) error {
+	defer a.ReleasePage(&page)
+	return a.Send(func() error { return deliver(page) })
 }
 
 // ReleasePage returns the reservation of a page that has been sent. page may be nil.

@@ -23,7 +23,6 @@ import (
 )
 
 const (
-	headPollInterval = 10 * time.Millisecond
 	// checkpointInterval is the minimum time between updates without events.
 	checkpointInterval = time.Second
 	// minSharingSubscribers is the number of caught-up subscribers from which they share the tail.
@@ -72,7 +71,7 @@ func (h *Hub) Subscribe(ctx context.Context, account *readbudget.Account, reques
 	if request.FromNow {
 		s.cursor = head.Position
 	}
-	if err := s.readUpTo(ctx, head.Position); err != nil {
+	if err := s.readUpTo(ctx, head.Position, nil); err != nil {
 		return err
 	}
 	if err := s.deliverUpdate(dcb.Update{Position: s.cursor, CaughtUp: true}); err != nil {

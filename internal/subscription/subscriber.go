@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/paging"
 	"github.com/wildgate/tagstore/internal/readbudget"
 )
 
@@ -40,15 +41,16 @@ func (s *subscriber) deliverUpdate(update dcb.Update) error {
 	return s.deliver(update)
 }
 
-// readUpTo advances the cursor to head with the subscriber's own reads.
-func (s *subscriber) readUpTo(ctx context.Context, head uint64) error {
+// readUpTo advances the cursor to head with the subscriber's own reads, and
+// possibly further if getHead, which is as in paging.Source, is not nil.
+func (s *subscriber) readUpTo(ctx context.Context, head uint64, getHead func() uint64) error {
 	if s.cursor >= head {
 		return nil
 	}
-	readPage := func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+	source := paging.Source{GetHead: getHead, ReadPage: func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
 		return callWithRetries(ctx, s.hub, s.account.BindLane(s.hub.selectLane()), request)
-	}
-	return s.account.DeliverPages(dcb.ReadRequest{Query: s.query, After: s.cursor, Head: head}, readPage, func(page dcb.ReadPage) error {
+	}}
+	return s.account.DeliverPages(dcb.ReadRequest{Query: s.query, After: s.cursor, Head: head}, source, func(page dcb.ReadPage) error {
 		return s.deliverUpdate(dcb.Update{Events: page.Events, Position: page.Position})
 	})
 }
@@ -61,10 +63,10 @@ func (s *subscriber) followHead(ctx context.Context, shared *tail) error {
 			return err
 		}
 		waitContext, cancel := context.WithTimeout(ctx, checkpointInterval)
-		head, err := shared.poller.waitForHead(waitContext, s.cursor)
+		head, err := shared.poller.WaitForHead(waitContext, s.cursor)
 		cancel()
 		if err == nil {
-			err = s.readUpTo(ctx, head)
+			err = s.readUpTo(ctx, head, shared.getUnsharedHead)
 		} else if ctx.Err() == nil {
 			err = s.deliverUpdate(dcb.Update{Position: s.cursor})
 		}
@@ -81,7 +83,7 @@ func (s *subscriber) followTail(ctx context.Context, shared *tail) error {
 		return nil
 	}
 	defer shared.detachSubscriber(s)
-	err := s.readUpTo(ctx, start)
+	err := s.readUpTo(ctx, start, nil)
 	for err == nil {
 		select {
 		case <-s.signal:

@@ -27,7 +27,7 @@ const (
 type tail struct {
 	selectLane      func() backend.Backend
 	pageReader      paging.Reader
-	poller          *headPoller
+	poller          *paging.HeadPoller
 	stop            context.CancelFunc
 	subscriberCount atomic.Int64
 
@@ -43,7 +43,12 @@ type tail struct {
 
 func startTail(selectLane func() backend.Backend, head uint64) *tail {
 	ctx, stop := context.WithCancel(context.Background())
-	t := &tail{selectLane: selectLane, poller: startHeadPoller(ctx, selectLane(), head), stop: stop, index: newQueryIndex(), position: head}
+	lane := selectLane()
+	poller := paging.StartHeadPoller(ctx, head, func(ctx context.Context) (uint64, error) {
+		result, err := backend.Await(ctx, lane.SubmitCounts, &dcb.CountRequest{}, dcb.CodeUnavailable)
+		return result.Position, err
+	})
+	t := &tail{selectLane: selectLane, poller: poller, stop: stop, index: newQueryIndex(), position: head}
 	go t.followHead(ctx, head)
 	go t.runCheckpoints(ctx)
 	return t
@@ -51,7 +56,7 @@ func startTail(selectLane func() backend.Backend, head uint64) *tail {
 
 func (t *tail) followHead(ctx context.Context, position uint64) {
 	for {
-		head, err := t.poller.waitForHead(ctx, position)
+		head, err := t.poller.WaitForHead(ctx, position)
 		if err != nil {
 			return
 		}
@@ -64,10 +69,18 @@ func (t *tail) followHead(ctx context.Context, position uint64) {
 	}
 }
 
+// getUnsharedHead returns the head, or 0 while subscribers should end their own reads and attach.
+func (t *tail) getUnsharedHead() uint64 {
+	if t.subscriberCount.Load() >= minSharingSubscribers {
+		return 0
+	}
+	return t.poller.GetHead()
+}
+
 func (t *tail) readRange(ctx context.Context, after, head uint64) error {
-	pages := t.pageReader.IteratePages(dcb.ReadRequest{After: after, Head: head}, func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+	pages := t.pageReader.IteratePages(dcb.ReadRequest{After: after, Head: head}, paging.Source{ReadPage: func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
 		return backend.Await(ctx, t.selectLane().SubmitReads, request, dcb.CodeUnavailable)
-	})
+	}})
 	for page, err := range pages {
 		if err != nil {
 			return err

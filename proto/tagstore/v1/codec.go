@@ -35,6 +35,8 @@ func (Codec) Name() string { return proto.Name }
 // Marshal implements encoding.CodecV2.
 func (Codec) Marshal(message any) (mem.BufferSlice, error) {
 	switch message := message.(type) {
+	case mem.BufferSlice:
+		return message, nil
 	case mem.Buffer:
 		return mem.BufferSlice{message}, nil
 	case EncodedMessage:

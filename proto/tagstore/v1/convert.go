@@ -228,11 +228,6 @@ func (m *SubscribeRequest) ToDCB() dcb.SubscribeRequest {
 	return dcb.SubscribeRequest{Query: m.Query.ToDCB(), After: m.After, FromNow: m.FromNow}
 }
 
-// FromUpdate converts update to a message.
-func FromUpdate(update dcb.Update) *SubscribeResponse {
-	return &SubscribeResponse{Events: FromSequencedEvents(update.Events), Position: update.Position, CaughtUp: update.CaughtUp}
-}
-
 // ToDCB converts the message.
 func (m *SubscribeResponse) ToDCB() dcb.Update {
 	return dcb.Update{Events: ToSequencedEvents(m.Events), Position: m.Position, CaughtUp: m.CaughtUp}

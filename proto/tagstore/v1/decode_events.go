@@ -16,9 +16,15 @@ const (
 	slabLength = 64
 
 	// The field numbers of event_store.proto.
-	resultsField, readField = 1, 3
-	eventsField, eventField = 1, 1
-	typeField, tagsField    = 1, 2
+	resultsField, readField    = 1, 3
+	eventsField, eventField    = 1, 1
+	typeField, tagsField       = 1, 2
+	dataField, metadataField   = 3, 4
+	mapKeyField, mapValueField = 1, 2
+	// The tags, with field number and wire type, of the fields that are not length-delimited.
+	positionTag  = 2<<3 | byte(protowire.VarintType)
+	timestampTag = 3<<3 | byte(protowire.Fixed64Type)
+	quantityTag  = 5<<3 | byte(protowire.VarintType)
 )
 
 type unmarshaler interface{ UnmarshalVT([]byte) error }

@@ -780,6 +780,59 @@ func (x *ReadRequest) GetHead() uint64 {
 	return 0
 }
 
+type ReadPageRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Read  *ReadRequest           `protobuf:"bytes,1,opt,name=read,proto3" json:"read,omitempty"`
+	// When not empty, a node of another cluster refuses the call.
+	ClusterId     string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadPageRequest) Reset() {
+	*x = ReadPageRequest{}
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadPageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadPageRequest) ProtoMessage() {}
+
+func (x *ReadPageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadPageRequest.ProtoReflect.Descriptor instead.
+func (*ReadPageRequest) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReadPageRequest) GetRead() *ReadRequest {
+	if x != nil {
+		return x.Read
+	}
+	return nil
+}
+
+func (x *ReadPageRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 // ReadResponse is one page of a read.
 type ReadResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -796,7 +849,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[11]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +861,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[11]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +874,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{11}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadResponse) GetEvents() []*SequencedEvent {
@@ -860,7 +913,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[12]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +925,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[12]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +938,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{12}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{13}
 }
 
 type HeadResponse struct {
@@ -897,7 +950,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -909,7 +962,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -922,7 +975,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{13}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeadResponse) GetPosition() uint64 {
@@ -942,7 +995,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1007,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1020,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{14}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CountRequest) GetItems() []*QueryItem {
@@ -994,7 +1047,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1059,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1072,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{15}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CountResponse) GetTotals() []*Total {
@@ -1048,7 +1101,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1060,7 +1113,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1073,7 +1126,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{16}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SubscribeRequest) GetQuery() *Query {
@@ -1111,7 +1164,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1176,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1189,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{17}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SubscribeResponse) GetEvents() []*SequencedEvent {
@@ -1182,7 +1235,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1247,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1260,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{18}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Error) GetCode() string {
@@ -1275,7 +1328,7 @@ type PipelineRequest struct {
 
 func (x *PipelineRequest) Reset() {
 	*x = PipelineRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1340,7 @@ func (x *PipelineRequest) String() string {
 func (*PipelineRequest) ProtoMessage() {}
 
 func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1353,7 @@ func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineRequest.ProtoReflect.Descriptor instead.
 func (*PipelineRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{19}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PipelineRequest) GetCalls() []*PipelineCall {
@@ -1326,7 +1379,7 @@ type PipelineCall struct {
 
 func (x *PipelineCall) Reset() {
 	*x = PipelineCall{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1391,7 @@ func (x *PipelineCall) String() string {
 func (*PipelineCall) ProtoMessage() {}
 
 func (x *PipelineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1404,7 @@ func (x *PipelineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineCall.ProtoReflect.Descriptor instead.
 func (*PipelineCall) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{20}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PipelineCall) GetId() uint64 {
@@ -1393,7 +1446,7 @@ type PipelineResponse struct {
 
 func (x *PipelineResponse) Reset() {
 	*x = PipelineResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1458,7 @@ func (x *PipelineResponse) String() string {
 func (*PipelineResponse) ProtoMessage() {}
 
 func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1471,7 @@ func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResponse.ProtoReflect.Descriptor instead.
 func (*PipelineResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{21}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PipelineResponse) GetResults() []*PipelineResult {
@@ -1449,7 +1502,7 @@ type PipelineResult struct {
 
 func (x *PipelineResult) Reset() {
 	*x = PipelineResult{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1514,7 @@ func (x *PipelineResult) String() string {
 func (*PipelineResult) ProtoMessage() {}
 
 func (x *PipelineResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1527,7 @@ func (x *PipelineResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResult.ProtoReflect.Descriptor instead.
 func (*PipelineResult) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{22}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PipelineResult) GetId() uint64 {
@@ -1526,7 +1579,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1538,7 +1591,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1551,7 +1604,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{23}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GatewayInfo) GetClusterId() string {
@@ -1644,7 +1697,11 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x05limit\x18\x05 \x01(\x04R\x05limit\x12\x1d\n" +
 	"\n" +
 	"item_after\x18\x06 \x03(\x04R\titemAfter\x12\x12\n" +
-	"\x04head\x18\a \x01(\x04R\x04head\"\x8e\x01\n" +
+	"\x04head\x18\a \x01(\x04R\x04head\"^\n" +
+	"\x0fReadPageRequest\x12,\n" +
+	"\x04read\x18\x01 \x01(\v2\x18.tagstore.v1.ReadRequestR\x04read\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"\x8e\x01\n" +
 	"\fReadResponse\x123\n" +
 	"\x06events\x18\x01 \x03(\v2\x1b.tagstore.v1.SequencedEventR\x06events\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
@@ -1697,11 +1754,12 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
-	"\bgateways\x18\x03 \x03(\tR\bgateways2\xe9\x03\n" +
+	"\bgateways\x18\x03 \x03(\tR\bgateways2\xb0\x04\n" +
 	"\n" +
 	"EventStore\x12A\n" +
 	"\x06Append\x12\x1a.tagstore.v1.AppendRequest\x1a\x1b.tagstore.v1.AppendResponse\x12=\n" +
-	"\x04Read\x12\x18.tagstore.v1.ReadRequest\x1a\x19.tagstore.v1.ReadResponse0\x01\x12;\n" +
+	"\x04Read\x12\x18.tagstore.v1.ReadRequest\x1a\x19.tagstore.v1.ReadResponse0\x01\x12E\n" +
+	"\bReadPage\x12\x1c.tagstore.v1.ReadPageRequest\x1a\x19.tagstore.v1.ReadResponse0\x01\x12;\n" +
 	"\x04Head\x12\x18.tagstore.v1.HeadRequest\x1a\x19.tagstore.v1.HeadResponse\x12>\n" +
 	"\x05Count\x12\x19.tagstore.v1.CountRequest\x1a\x1a.tagstore.v1.CountResponse\x12L\n" +
 	"\tSubscribe\x12\x1d.tagstore.v1.SubscribeRequest\x1a\x1e.tagstore.v1.SubscribeResponse0\x01\x12A\n" +
@@ -1720,7 +1778,7 @@ func file_tagstore_v1_event_store_proto_rawDescGZIP() []byte {
 	return file_tagstore_v1_event_store_proto_rawDescData
 }
 
-var file_tagstore_v1_event_store_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_tagstore_v1_event_store_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_tagstore_v1_event_store_proto_goTypes = []any{
 	(*Event)(nil),             // 0: tagstore.v1.Event
 	(*SequencedEvent)(nil),    // 1: tagstore.v1.SequencedEvent
@@ -1733,25 +1791,26 @@ var file_tagstore_v1_event_store_proto_goTypes = []any{
 	(*AppendRequest)(nil),     // 8: tagstore.v1.AppendRequest
 	(*AppendResponse)(nil),    // 9: tagstore.v1.AppendResponse
 	(*ReadRequest)(nil),       // 10: tagstore.v1.ReadRequest
-	(*ReadResponse)(nil),      // 11: tagstore.v1.ReadResponse
-	(*HeadRequest)(nil),       // 12: tagstore.v1.HeadRequest
-	(*HeadResponse)(nil),      // 13: tagstore.v1.HeadResponse
-	(*CountRequest)(nil),      // 14: tagstore.v1.CountRequest
-	(*CountResponse)(nil),     // 15: tagstore.v1.CountResponse
-	(*SubscribeRequest)(nil),  // 16: tagstore.v1.SubscribeRequest
-	(*SubscribeResponse)(nil), // 17: tagstore.v1.SubscribeResponse
-	(*Error)(nil),             // 18: tagstore.v1.Error
-	(*PipelineRequest)(nil),   // 19: tagstore.v1.PipelineRequest
-	(*PipelineCall)(nil),      // 20: tagstore.v1.PipelineCall
-	(*PipelineResponse)(nil),  // 21: tagstore.v1.PipelineResponse
-	(*PipelineResult)(nil),    // 22: tagstore.v1.PipelineResult
-	(*GatewayInfo)(nil),       // 23: tagstore.v1.GatewayInfo
-	nil,                       // 24: tagstore.v1.Event.MetadataEntry
-	(*StatusRequest)(nil),     // 25: tagstore.v1.StatusRequest
-	(*StatusResponse)(nil),    // 26: tagstore.v1.StatusResponse
+	(*ReadPageRequest)(nil),   // 11: tagstore.v1.ReadPageRequest
+	(*ReadResponse)(nil),      // 12: tagstore.v1.ReadResponse
+	(*HeadRequest)(nil),       // 13: tagstore.v1.HeadRequest
+	(*HeadResponse)(nil),      // 14: tagstore.v1.HeadResponse
+	(*CountRequest)(nil),      // 15: tagstore.v1.CountRequest
+	(*CountResponse)(nil),     // 16: tagstore.v1.CountResponse
+	(*SubscribeRequest)(nil),  // 17: tagstore.v1.SubscribeRequest
+	(*SubscribeResponse)(nil), // 18: tagstore.v1.SubscribeResponse
+	(*Error)(nil),             // 19: tagstore.v1.Error
+	(*PipelineRequest)(nil),   // 20: tagstore.v1.PipelineRequest
+	(*PipelineCall)(nil),      // 21: tagstore.v1.PipelineCall
+	(*PipelineResponse)(nil),  // 22: tagstore.v1.PipelineResponse
+	(*PipelineResult)(nil),    // 23: tagstore.v1.PipelineResult
+	(*GatewayInfo)(nil),       // 24: tagstore.v1.GatewayInfo
+	nil,                       // 25: tagstore.v1.Event.MetadataEntry
+	(*StatusRequest)(nil),     // 26: tagstore.v1.StatusRequest
+	(*StatusResponse)(nil),    // 27: tagstore.v1.StatusResponse
 }
 var file_tagstore_v1_event_store_proto_depIdxs = []int32{
-	24, // 0: tagstore.v1.Event.metadata:type_name -> tagstore.v1.Event.MetadataEntry
+	25, // 0: tagstore.v1.Event.metadata:type_name -> tagstore.v1.Event.MetadataEntry
 	0,  // 1: tagstore.v1.SequencedEvent.event:type_name -> tagstore.v1.Event
 	2,  // 2: tagstore.v1.Query.items:type_name -> tagstore.v1.QueryItem
 	3,  // 3: tagstore.v1.AppendCondition.fail_if_events_match:type_name -> tagstore.v1.Query
@@ -1761,42 +1820,45 @@ var file_tagstore_v1_event_store_proto_depIdxs = []int32{
 	4,  // 7: tagstore.v1.AppendRequest.condition:type_name -> tagstore.v1.AppendCondition
 	6,  // 8: tagstore.v1.AppendRequest.limits:type_name -> tagstore.v1.Limit
 	3,  // 9: tagstore.v1.ReadRequest.query:type_name -> tagstore.v1.Query
-	1,  // 10: tagstore.v1.ReadResponse.events:type_name -> tagstore.v1.SequencedEvent
-	2,  // 11: tagstore.v1.CountRequest.items:type_name -> tagstore.v1.QueryItem
-	7,  // 12: tagstore.v1.CountResponse.totals:type_name -> tagstore.v1.Total
-	3,  // 13: tagstore.v1.SubscribeRequest.query:type_name -> tagstore.v1.Query
-	1,  // 14: tagstore.v1.SubscribeResponse.events:type_name -> tagstore.v1.SequencedEvent
-	7,  // 15: tagstore.v1.Error.total:type_name -> tagstore.v1.Total
-	11, // 16: tagstore.v1.Error.missed:type_name -> tagstore.v1.ReadResponse
-	20, // 17: tagstore.v1.PipelineRequest.calls:type_name -> tagstore.v1.PipelineCall
-	8,  // 18: tagstore.v1.PipelineCall.append:type_name -> tagstore.v1.AppendRequest
-	10, // 19: tagstore.v1.PipelineCall.read:type_name -> tagstore.v1.ReadRequest
-	14, // 20: tagstore.v1.PipelineCall.count:type_name -> tagstore.v1.CountRequest
-	22, // 21: tagstore.v1.PipelineResponse.results:type_name -> tagstore.v1.PipelineResult
-	23, // 22: tagstore.v1.PipelineResponse.gateway:type_name -> tagstore.v1.GatewayInfo
-	9,  // 23: tagstore.v1.PipelineResult.append:type_name -> tagstore.v1.AppendResponse
-	11, // 24: tagstore.v1.PipelineResult.read:type_name -> tagstore.v1.ReadResponse
-	15, // 25: tagstore.v1.PipelineResult.count:type_name -> tagstore.v1.CountResponse
-	18, // 26: tagstore.v1.PipelineResult.error:type_name -> tagstore.v1.Error
-	8,  // 27: tagstore.v1.EventStore.Append:input_type -> tagstore.v1.AppendRequest
-	10, // 28: tagstore.v1.EventStore.Read:input_type -> tagstore.v1.ReadRequest
-	12, // 29: tagstore.v1.EventStore.Head:input_type -> tagstore.v1.HeadRequest
-	14, // 30: tagstore.v1.EventStore.Count:input_type -> tagstore.v1.CountRequest
-	16, // 31: tagstore.v1.EventStore.Subscribe:input_type -> tagstore.v1.SubscribeRequest
-	25, // 32: tagstore.v1.EventStore.Status:input_type -> tagstore.v1.StatusRequest
-	19, // 33: tagstore.v1.EventStore.Pipeline:input_type -> tagstore.v1.PipelineRequest
-	9,  // 34: tagstore.v1.EventStore.Append:output_type -> tagstore.v1.AppendResponse
-	11, // 35: tagstore.v1.EventStore.Read:output_type -> tagstore.v1.ReadResponse
-	13, // 36: tagstore.v1.EventStore.Head:output_type -> tagstore.v1.HeadResponse
-	15, // 37: tagstore.v1.EventStore.Count:output_type -> tagstore.v1.CountResponse
-	17, // 38: tagstore.v1.EventStore.Subscribe:output_type -> tagstore.v1.SubscribeResponse
-	26, // 39: tagstore.v1.EventStore.Status:output_type -> tagstore.v1.StatusResponse
-	21, // 40: tagstore.v1.EventStore.Pipeline:output_type -> tagstore.v1.PipelineResponse
-	34, // [34:41] is the sub-list for method output_type
-	27, // [27:34] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	10, // 10: tagstore.v1.ReadPageRequest.read:type_name -> tagstore.v1.ReadRequest
+	1,  // 11: tagstore.v1.ReadResponse.events:type_name -> tagstore.v1.SequencedEvent
+	2,  // 12: tagstore.v1.CountRequest.items:type_name -> tagstore.v1.QueryItem
+	7,  // 13: tagstore.v1.CountResponse.totals:type_name -> tagstore.v1.Total
+	3,  // 14: tagstore.v1.SubscribeRequest.query:type_name -> tagstore.v1.Query
+	1,  // 15: tagstore.v1.SubscribeResponse.events:type_name -> tagstore.v1.SequencedEvent
+	7,  // 16: tagstore.v1.Error.total:type_name -> tagstore.v1.Total
+	12, // 17: tagstore.v1.Error.missed:type_name -> tagstore.v1.ReadResponse
+	21, // 18: tagstore.v1.PipelineRequest.calls:type_name -> tagstore.v1.PipelineCall
+	8,  // 19: tagstore.v1.PipelineCall.append:type_name -> tagstore.v1.AppendRequest
+	10, // 20: tagstore.v1.PipelineCall.read:type_name -> tagstore.v1.ReadRequest
+	15, // 21: tagstore.v1.PipelineCall.count:type_name -> tagstore.v1.CountRequest
+	23, // 22: tagstore.v1.PipelineResponse.results:type_name -> tagstore.v1.PipelineResult
+	24, // 23: tagstore.v1.PipelineResponse.gateway:type_name -> tagstore.v1.GatewayInfo
+	9,  // 24: tagstore.v1.PipelineResult.append:type_name -> tagstore.v1.AppendResponse
+	12, // 25: tagstore.v1.PipelineResult.read:type_name -> tagstore.v1.ReadResponse
+	16, // 26: tagstore.v1.PipelineResult.count:type_name -> tagstore.v1.CountResponse
+	19, // 27: tagstore.v1.PipelineResult.error:type_name -> tagstore.v1.Error
+	8,  // 28: tagstore.v1.EventStore.Append:input_type -> tagstore.v1.AppendRequest
+	10, // 29: tagstore.v1.EventStore.Read:input_type -> tagstore.v1.ReadRequest
+	11, // 30: tagstore.v1.EventStore.ReadPage:input_type -> tagstore.v1.ReadPageRequest
+	13, // 31: tagstore.v1.EventStore.Head:input_type -> tagstore.v1.HeadRequest
+	15, // 32: tagstore.v1.EventStore.Count:input_type -> tagstore.v1.CountRequest
+	17, // 33: tagstore.v1.EventStore.Subscribe:input_type -> tagstore.v1.SubscribeRequest
+	26, // 34: tagstore.v1.EventStore.Status:input_type -> tagstore.v1.StatusRequest
+	20, // 35: tagstore.v1.EventStore.Pipeline:input_type -> tagstore.v1.PipelineRequest
+	9,  // 36: tagstore.v1.EventStore.Append:output_type -> tagstore.v1.AppendResponse
+	12, // 37: tagstore.v1.EventStore.Read:output_type -> tagstore.v1.ReadResponse
+	12, // 38: tagstore.v1.EventStore.ReadPage:output_type -> tagstore.v1.ReadResponse
+	14, // 39: tagstore.v1.EventStore.Head:output_type -> tagstore.v1.HeadResponse
+	16, // 40: tagstore.v1.EventStore.Count:output_type -> tagstore.v1.CountResponse
+	18, // 41: tagstore.v1.EventStore.Subscribe:output_type -> tagstore.v1.SubscribeResponse
+	27, // 42: tagstore.v1.EventStore.Status:output_type -> tagstore.v1.StatusResponse
+	22, // 43: tagstore.v1.EventStore.Pipeline:output_type -> tagstore.v1.PipelineResponse
+	36, // [36:44] is the sub-list for method output_type
+	28, // [28:36] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_event_store_proto_init() }
@@ -1813,7 +1875,7 @@ func file_tagstore_v1_event_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_event_store_proto_rawDesc), len(file_tagstore_v1_event_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	EventStore_Append_FullMethodName    = "/tagstore.v1.EventStore/Append"
 	EventStore_Read_FullMethodName      = "/tagstore.v1.EventStore/Read"
+	EventStore_ReadPage_FullMethodName  = "/tagstore.v1.EventStore/ReadPage"
 	EventStore_Head_FullMethodName      = "/tagstore.v1.EventStore/Head"
 	EventStore_Count_FullMethodName     = "/tagstore.v1.EventStore/Count"
 	EventStore_Subscribe_FullMethodName = "/tagstore.v1.EventStore/Subscribe"
@@ -38,7 +39,14 @@ type EventStoreClient interface {
 	// Append commits events atomically if the condition and all limits hold.
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
 	// Read streams all pages of a read. The last page has has_more unset.
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error)
+	// ReadPage sends only the first page of a read, so that a client can request
+	// the ranges of a long read from several gateways. It is a stream so that the
+	// server accounts for the page's memory until the client has accepted it.
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
+	// buf:lint:ignore RPC_RESPONSE_STANDARD_NAME
+	ReadPage(ctx context.Context, in *ReadPageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error)
 	// Head returns the position of the last committed event.
 	Head(ctx context.Context, in *HeadRequest, opts ...grpc.CallOption) (*HeadResponse, error)
 	// Count returns the totals of query items at one position.
@@ -90,6 +98,25 @@ func (c *eventStoreClient) Read(ctx context.Context, in *ReadRequest, opts ...gr
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type EventStore_ReadClient = grpc.ServerStreamingClient[ReadResponse]
 
+func (c *eventStoreClient) ReadPage(ctx context.Context, in *ReadPageRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &EventStore_ServiceDesc.Streams[1], EventStore_ReadPage_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ReadPageRequest, ReadResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type EventStore_ReadPageClient = grpc.ServerStreamingClient[ReadResponse]
+
 func (c *eventStoreClient) Head(ctx context.Context, in *HeadRequest, opts ...grpc.CallOption) (*HeadResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(HeadResponse)
@@ -112,7 +139,7 @@ func (c *eventStoreClient) Count(ctx context.Context, in *CountRequest, opts ...
 
 func (c *eventStoreClient) Subscribe(ctx context.Context, in *SubscribeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SubscribeResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &EventStore_ServiceDesc.Streams[1], EventStore_Subscribe_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &EventStore_ServiceDesc.Streams[2], EventStore_Subscribe_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -141,7 +168,7 @@ func (c *eventStoreClient) Status(ctx context.Context, in *StatusRequest, opts .
 
 func (c *eventStoreClient) Pipeline(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[PipelineRequest, PipelineResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &EventStore_ServiceDesc.Streams[2], EventStore_Pipeline_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &EventStore_ServiceDesc.Streams[3], EventStore_Pipeline_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +189,14 @@ type EventStoreServer interface {
 	// Append commits events atomically if the condition and all limits hold.
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)
 	// Read streams all pages of a read. The last page has has_more unset.
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
 	Read(*ReadRequest, grpc.ServerStreamingServer[ReadResponse]) error
+	// ReadPage sends only the first page of a read, so that a client can request
+	// the ranges of a long read from several gateways. It is a stream so that the
+	// server accounts for the page's memory until the client has accepted it.
+	// buf:lint:ignore RPC_REQUEST_RESPONSE_UNIQUE
+	// buf:lint:ignore RPC_RESPONSE_STANDARD_NAME
+	ReadPage(*ReadPageRequest, grpc.ServerStreamingServer[ReadResponse]) error
 	// Head returns the position of the last committed event.
 	Head(context.Context, *HeadRequest) (*HeadResponse, error)
 	// Count returns the totals of query items at one position.
@@ -190,6 +224,9 @@ func (UnimplementedEventStoreServer) Append(context.Context, *AppendRequest) (*A
 }
 func (UnimplementedEventStoreServer) Read(*ReadRequest, grpc.ServerStreamingServer[ReadResponse]) error {
 	return status.Error(codes.Unimplemented, "method Read not implemented")
+}
+func (UnimplementedEventStoreServer) ReadPage(*ReadPageRequest, grpc.ServerStreamingServer[ReadResponse]) error {
+	return status.Error(codes.Unimplemented, "method ReadPage not implemented")
 }
 func (UnimplementedEventStoreServer) Head(context.Context, *HeadRequest) (*HeadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Head not implemented")
@@ -255,6 +292,17 @@ func _EventStore_Read_Handler(srv interface{}, stream grpc.ServerStream) error {
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type EventStore_ReadServer = grpc.ServerStreamingServer[ReadResponse]
+
+func _EventStore_ReadPage_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ReadPageRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(EventStoreServer).ReadPage(m, &grpc.GenericServerStream[ReadPageRequest, ReadResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type EventStore_ReadPageServer = grpc.ServerStreamingServer[ReadResponse]
 
 func _EventStore_Head_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(HeadRequest)
@@ -356,6 +404,11 @@ var EventStore_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "Read",
 			Handler:       _EventStore_Read_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ReadPage",
+			Handler:       _EventStore_ReadPage_Handler,
 			ServerStreams: true,
 		},
 		{

@@ -1,0 +1,74 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/paging"
+)
+
+// One gateway receives and sends every byte of a subscription's stream, besides
+// its share of the appends. A fast subscription therefore leaves its stream,
+// polls the head itself, and reads ranges from several gateways until it slows down.
+
+const (
+	// A subscription is fast once it delivers rateSampleBytes within
+	// fastSampleDuration (32 MiB/s), and until that takes slowSampleDuration.
+	fastSampleDuration = 250 * time.Millisecond
+	slowSampleDuration = time.Second
+)
+
+// rateSampleBytes is modified only by tests.
+var rateSampleBytes = 8 << 20
+
+// rateMeter classifies the rate at which events are delivered.
+type rateMeter struct {
+	sampleStart time.Time
+	sampleBytes int
+	isFast      bool
+}
+
+func (m *rateMeter) recordEvents(events []dcb.SequencedEvent) {
+	m.sampleBytes += paging.EstimateMemory(events)
+	if elapsed := time.Since(m.sampleStart); m.sampleBytes >= rateSampleBytes || elapsed >= slowSampleDuration {
+		isFast := elapsed < fastSampleDuration || m.isFast && elapsed < slowSampleDuration
+		*m = rateMeter{sampleStart: time.Now(), isFast: isFast}
+	}
+}
+
+// followWithRanges returns when s is stopped or slow, or after any error. The
+// stream that follows reports an error that is permanent.
+func (c *Client) followWithRanges(ctx context.Context, s *subscription) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	source := paging.Source{ReadPage: func(request *dcb.ReadRequest) (dcb.ReadPage, error) { return c.readRange(ctx, request) }}
+	head, err := c.Head(ctx)
+	if err != nil || !c.deliverRanges(s, head, source) || !s.deliverUpdate(dcb.Update{Position: head, CaughtUp: true}) {
+		return
+	}
+	poller := paging.StartHeadPoller(ctx, head, c.Head)
+	source.GetHead = poller.GetHead
+	for {
+		waitContext, cancelWait := context.WithTimeout(ctx, slowSampleDuration)
+		head, err := poller.WaitForHead(waitContext, s.request.After)
+		cancelWait()
+		if err != nil || !c.deliverRanges(s, head, source) {
+			return
+		}
+	}
+}
+
+// deliverRanges reports whether s has reached head and is still fast.
+func (c *Client) deliverRanges(s *subscription, head uint64, source paging.Source) bool {
+	for page, err := range c.pageReader.IteratePages(dcb.ReadRequest{Query: s.request.Query, After: s.request.After, Head: head}, source) {
+		if err != nil || len(page.Events) > 0 && !s.deliverUpdate(dcb.Update{Events: page.Events, Position: page.Position}) {
+			return false
+		}
+		s.request.After = page.Position
+		if s.rate.recordEvents(page.Events); !s.rate.isFast {
+			return false
+		}
+	}
+	return true
+}

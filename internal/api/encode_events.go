@@ -1,0 +1,47 @@
+package api
+
+import (
+	"io"
+	"sync"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// partEventCount is the number of events that one goroutine encodes.
+const partEventCount = 1024
+
+var partBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// encodeEvents returns consecutive parts of the encoding of events, at least one.
+// They are encoded in parallel, since a stream's single sender would otherwise
+// limit a replay. The caller returns each part to partBuffers.
+func encodeEvents(events []dcb.SequencedEvent, appendEvent func([]byte, *dcb.SequencedEvent) []byte) []*[]byte {
+	parts := make([]*[]byte, max(1, len(events)/partEventCount))
+	encodePart := func(part int) {
+		parts[part] = partBuffers.Get().(*[]byte)
+		buffer := (*parts[part])[:0]
+		for index := part * len(events) / len(parts); index < (part+1)*len(events)/len(parts); index++ {
+			buffer = appendEvent(buffer, &events[index])
+		}
+		*parts[part] = buffer
+	}
+	var encoders sync.WaitGroup
+	for part := 1; part < len(parts); part++ {
+		encoders.Go(func() { encodePart(part) })
+	}
+	encodePart(0)
+	encoders.Wait()
+	return parts
+}
+
+// writeEvents writes the encoding of events, followed by trailer.
+func writeEvents(writer io.Writer, events []dcb.SequencedEvent, appendEvent func([]byte, *dcb.SequencedEvent) []byte, trailer string) error {
+	for _, part := range encodeEvents(events, appendEvent) {
+		if _, err := writer.Write(*part); err != nil {
+			return err
+		}
+		partBuffers.Put(part)
+	}
+	_, err := io.WriteString(writer, trailer)
+	return err
+}

@@ -1,0 +1,70 @@
+package tagstorev1
+
+import (
+	"encoding/binary"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// AppendEventsField appends event as one element of ReadResponse.events or of
+// SubscribeResponse.events. Unlike the generated encoder, it needs no messages.
+func AppendEventsField(buffer []byte, event *dcb.SequencedEvent) []byte {
+	eventSize := computeEventSize(&event.Event)
+	size := computeFieldSize(eventSize) + 1 + protowire.SizeVarint(event.Position) + 1 + protowire.SizeFixed64()
+	buffer = appendFieldHeader(appendFieldHeader(buffer, eventsField, size), eventField, eventSize)
+	buffer = appendEventFields(buffer, &event.Event)
+	buffer = protowire.AppendVarint(append(buffer, positionTag), event.Position)
+	return protowire.AppendFixed64(append(buffer, timestampTag), uint64(event.Timestamp.UnixNano()))
+}
+
+func computeFieldSize(contentSize int) int { return 1 + protowire.SizeBytes(contentSize) }
+
+func computeEventSize(event *dcb.Event) int {
+	size := computeFieldSize(len(event.Type))
+	for _, tag := range event.Tags {
+		size += computeFieldSize(len(tag))
+	}
+	if len(event.Data) > 0 {
+		size += computeFieldSize(len(event.Data))
+	}
+	if len(event.Metadata) > 0 {
+		for key, value := range event.Metadata {
+			size += computeFieldSize(computeFieldSize(len(key)) + computeFieldSize(len(value)))
+		}
+	}
+	if event.Quantity != nil {
+		size += 1 + protowire.SizeVarint(protowire.EncodeZigZag(*event.Quantity))
+	}
+	return size
+}
+
+func appendEventFields(buffer []byte, event *dcb.Event) []byte {
+	buffer = appendDelimitedField(buffer, typeField, event.Type)
+	for _, tag := range event.Tags {
+		buffer = appendDelimitedField(buffer, tagsField, tag)
+	}
+	if len(event.Data) > 0 {
+		buffer = appendDelimitedField(buffer, dataField, event.Data)
+	}
+	if len(event.Metadata) > 0 {
+		for key, value := range event.Metadata {
+			buffer = appendFieldHeader(buffer, metadataField, computeFieldSize(len(key))+computeFieldSize(len(value)))
+			buffer = appendDelimitedField(appendDelimitedField(buffer, mapKeyField, key), mapValueField, value)
+		}
+	}
+	if event.Quantity != nil {
+		buffer = protowire.AppendVarint(append(buffer, quantityTag), protowire.EncodeZigZag(*event.Quantity))
+	}
+	return buffer
+}
+
+// appendFieldHeader starts a length-delimited field, whose number must be less than 16.
+func appendFieldHeader(buffer []byte, number protowire.Number, contentSize int) []byte {
+	return binary.AppendUvarint(append(buffer, byte(protowire.EncodeTag(number, protowire.BytesType))), uint64(contentSize))
+}
+
+func appendDelimitedField[Content string | []byte](buffer []byte, number protowire.Number, content Content) []byte {
+	return append(appendFieldHeader(buffer, number, len(content)), content...)
+}
