@@ -29,6 +29,11 @@ type chain struct {
 
 // member is one append in flight.
 type member struct {
+	engine *engine
+	// positions and err are the store's reply.
+	positions dcb.AppendResult
+	err       error
+
 	decision *decision
 	index    uint64
 	stamp    uint64
@@ -88,7 +93,7 @@ func (e *engine) executeDecision(d *decision) {
 		e.routeDecision(d)
 		return
 	}
-	e.enqueueMember(&member{decision: d, stamp: e.takeStamp(), sentAt: e.now, result: result, effects: effects, events: events})
+	e.enqueueMember(&member{engine: e, decision: d, stamp: e.takeStamp(), sentAt: e.now, result: result, effects: effects, events: events})
 }
 
 func (e *engine) computeEffects(entries []*entry, events []dcb.Event) (effects []effect, err error) {
@@ -161,10 +166,15 @@ func (m *member) sendRequest(e *engine, buffer *appendBuffer) {
 	buffer.request = dcb.AppendRequest{
 		Events: m.events, Condition: &buffer.condition, IdempotencyKey: m.decision.key, KeyCreatedAfter: m.decision.keyCreatedAfter,
 	}
-	e.client.AppendAsync(e.lifetime, &buffer.request, func(result dcb.AppendResult, err error) {
-		e.post(func() { e.completeMember(m, result, err) })
-	})
+	e.client.AppendAsync(e.lifetime, &buffer.request, m.postReply)
 }
+
+func (m *member) postReply(positions dcb.AppendResult, err error) {
+	m.positions, m.err = positions, err
+	m.engine.postStep(m, false)
+}
+
+func (m *member) runStep(e *engine) { e.completeMember(m, m.positions, m.err) }
 
 func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
 	d := m.decision
@@ -222,7 +232,8 @@ func (e *engine) handleConflict(m *member, position uint64) {
 		e.conflictedAt = e.now
 	}
 	e.halveCapacity(&m.decision.route.admission, m, minRouteCapacity)
-	if len(m.decision.heldTurns) > 0 {
+	// The first member of a chain more likely met the previous owner of its route.
+	if len(m.decision.heldTurns) > 0 && len(m.dependsOn) > 0 {
 		e.turns.verifiesUntil = e.now.Add(verificationDuration)
 	}
 	e.noteSharedItem()

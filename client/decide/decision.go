@@ -76,6 +76,8 @@ func (e *engine) trackDecision(d *decision) {
 	e.decisions = append(e.decisions, d)
 }
 
+func (d *decision) runStep(e *engine) { e.startLocalDecision(d) }
+
 func (e *engine) startLocalDecision(d *decision) {
 	e.trackDecision(d)
 	if err := e.checkAbandoned(d); err != nil {
@@ -239,7 +241,7 @@ func (e *engine) advanceWaiters() {
 // retryDecision routes d again after delay.
 func (e *engine) retryDecision(d *decision, delay time.Duration) {
 	e.suspendDecision(d)
-	time.AfterFunc(delay, func() { e.post(func() { e.routeDecision(d) }) })
+	time.AfterFunc(delay, func() { e.postFunc(func() { e.routeDecision(d) }) })
 }
 
 // failDecision finishes d with an error that is not the decider's verdict.
@@ -281,7 +283,7 @@ func (e *engine) finishDecision(d *decision, a answer, err error) {
 // checkAbandoned returns the reason why nobody waits for d any more, or nil.
 func (e *engine) checkAbandoned(d *decision) error {
 	switch {
-	case e.closed:
+	case e.inbox.isClosed:
 		return ErrClosed
 	case d.origin == nil:
 		return d.ctx.Err()

@@ -95,6 +95,9 @@ func (e *engine) forwardDecision(d *decision) bool {
 		return false
 	}
 	d.owner = owner
+	if key, exists := d.predictFirstTurn(); exists && !e.options.DisableTurns {
+		owner.turnKeys = append(owner.turnKeys, key)
+	}
 	owner.enqueueBatch(&tagstorev1.PeerBatch{Commands: []*tagstorev1.ForwardedCommand{{
 		Id: e.forwarding.addDecision(d), Command: command, RouteIndex: uint32(d.routeIndex),
 		IdempotencyKey: []byte(d.key), KeyMayBeUsed: d.keyMayBeUsed, KeyCreatedAfter: d.keyCreatedAfter, NeedsProbe: d.needsProbe,
@@ -147,7 +150,10 @@ func (e *engine) decodeEnvelopes(envelopes []*tagstorev1.Envelope) ([]delivery, 
 
 func (e *engine) handleDelivery(sender *peer, received *delivery) {
 	for _, snapshot := range received.batch.Snapshots {
-		e.installSnapshot(snapshot)
+		if item := e.pinSnapshotEntry(snapshot); item != nil {
+			e.installSnapshot(item, snapshot)
+			e.cache.unpinEntry(item)
+		}
 	}
 	for _, d := range received.decisions {
 		d.origin = sender

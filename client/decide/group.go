@@ -41,6 +41,8 @@ type peer struct {
 	sessionID, processID, dedicatedKey uint64
 	// payloads are encoded PeerBatch messages that wait to be sent.
 	payloads [][]byte
+	// turnKeys are requested for the peer with the next payload.
+	turnKeys []uint64
 	hasLeft  bool
 }
 
@@ -116,6 +118,7 @@ func (e *engine) setMembers(s *session, members []*tagstorev1.GroupMember) {
 		s.peers[p.sessionID], p.dedicatedKey = p, member.DedicatedKey
 		delete(departed, p.sessionID)
 	}
+	s.setFrameInterval(len(members))
 	e.group.chooseHome()
 	if g, rejoinedAt := &e.group, e.now.Add(rejoinDelay); g.home != nil && g.regroupedAt.After(rejoinedAt) {
 		g.regroupedAt = rejoinedAt

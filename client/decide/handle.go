@@ -28,7 +28,7 @@ func Register[Command, Result any](c *client.Client, decider Decider[Command, Re
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Options.CacheItemCount is %d; expected 0 or more", options.CacheItemCount)
 	}
 	e := newEngine(c, eraseDecider(decider), options)
-	go e.run()
+	go e.runPasses()
 	return &Handle[Command, Result]{e}, nil
 }
 

@@ -54,7 +54,7 @@ func (r *read) sendRequest(e *engine, _ *appendBuffer) {
 		request.Query.Items[i] = item.toQueryItem()
 	}
 	e.client.ReadPageAsync(e.lifetime, &request, func(page dcb.ReadPage, err error) {
-		e.post(func() {
+		e.postFunc(func() {
 			for _, item := range r.entries {
 				e.completeRead(item, &page, r, err)
 			}

@@ -87,7 +87,7 @@ func (e *engine) probeKey(d *decision, onUnused func()) {
 		IdempotencyKey: d.key,
 	}
 	e.client.AppendAsync(e.lifetime, &request, func(result dcb.AppendResult, err error) {
-		e.post(func() {
+		e.postFunc(func() {
 			if firstPosition, isUsed := getKeyPosition(result, err); isUsed {
 				e.replayDecision(d, firstPosition)
 			} else if dcb.GetCode(err) == dcb.CodeDependencyFailed {

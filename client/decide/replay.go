@@ -37,11 +37,11 @@ func (e *engine) loadReplayStates(d *decision) {
 		var err error
 		for _, i := range missingIndexes {
 			if states[i], err = e.foldBefore(d.entries[i].Item, starts[i], d.committedAt); err != nil {
-				e.post(func() { e.failDecision(d, err) })
+				e.postFunc(func() { e.failDecision(d, err) })
 				return
 			}
 		}
-		e.post(func() { e.verifyReplay(d, states) })
+		e.postFunc(func() { e.verifyReplay(d, states) })
 	}()
 }
 
@@ -76,7 +76,7 @@ func (e *engine) verifyReplay(d *decision, states []any) {
 		return
 	}
 	e.client.AppendAsync(e.lifetime, &dcb.AppendRequest{Events: events, IdempotencyKey: d.key}, func(positions dcb.AppendResult, err error) {
-		e.post(func() {
+		e.postFunc(func() {
 			if err != nil {
 				e.failDecision(d, err)
 			} else {

@@ -17,6 +17,8 @@ const (
 	maxResponseBytes = 32 << 20
 	// maxQueuedFrames bounds each direction of a session.
 	maxQueuedFrames = 64
+	// scopeSuffix separates versions of this package that would disagree on owners or payloads.
+	scopeSuffix = "/2"
 )
 
 // session is a Dispatch stream to one gateway.
@@ -32,6 +34,7 @@ type session struct {
 	peers map[uint64]*peer
 	// owners caches findOwner by slot.
 	owners           []*peer
+	frameInterval    time.Duration
 	silentHeartbeats int
 	// homeCount is the number of members whose home this gateway is.
 	homeCount int
@@ -50,7 +53,7 @@ func (s *session) editRequest() *tagstorev1.JoinRequest {
 func (e *engine) openSession(address string) {
 	ctx, cancel := context.WithCancel(e.lifetime)
 	s := &session{address: address, cancel: cancel, frames: make(chan *tagstorev1.JoinRequest, maxQueuedFrames)}
-	s.frames <- &tagstorev1.JoinRequest{ClusterId: e.client.ClusterID(), Decider: e.rules.name, Version: e.rules.version, ProcessId: e.group.processID, DedicatedKey: new(e.dedication.key)}
+	s.frames <- &tagstorev1.JoinRequest{Scope: e.client.ClusterID() + scopeSuffix, Decider: e.rules.name, Version: e.rules.version, ProcessId: e.group.processID, DedicatedKey: new(e.dedication.key)}
 	e.group.sessions[address] = s
 	if e.group.home != nil {
 		s.settlingHeartbeats = 2 * tagstorev1.MaxSilentHeartbeats
@@ -58,7 +61,7 @@ func (e *engine) openSession(address string) {
 	go func() {
 		// The cause does not matter: decisions run without the session, and the next heartbeat reopens it.
 		_ = e.runStream(ctx, s)
-		e.post(func() { e.endSession(s) })
+		e.postFunc(func() { e.endSession(s) })
 	}()
 }
 
@@ -87,10 +90,11 @@ func (e *engine) runStream(ctx context.Context, s *session) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		e.post(func() {
+		handle := stepFunc(func() {
 			<-unhandled
 			e.handleResponse(s, response, deliveries)
 		})
+		e.postStep(handle, len(deliveries)+len(response.GrantedKeys) > 0)
 	}
 }
 
@@ -132,7 +136,8 @@ func (s *session) takeFrame() *tagstorev1.JoinRequest {
 		p := s.busyPeers[0]
 		payload := p.payloads[0]
 		p.payloads = slices.Delete(p.payloads, 0, 1)
-		frame.Envelopes = append(frame.Envelopes, &tagstorev1.Envelope{SessionId: p.sessionID, Payload: payload})
+		frame.Envelopes = append(frame.Envelopes, &tagstorev1.Envelope{SessionId: p.sessionID, Payload: payload, TurnKeys: p.turnKeys})
+		p.turnKeys = nil
 		size += len(payload)
 		if len(p.payloads) == 0 {
 			s.busyPeers = s.busyPeers[1:]
@@ -155,17 +160,11 @@ func (e *engine) handleResponse(s *session, response *tagstorev1.JoinResponse, d
 	for _, key := range response.StarvedKeys {
 		e.startGap(key)
 	}
-	for _, state := range response.TurnStates {
-		e.receiveTurnState(state)
-	}
-	for _, key := range response.GrantedKeys {
-		if t := e.turns.byKey[key]; t != nil && t.session == s && t.userCount == 0 {
-			e.useTurn(t)
-		}
-	}
+	e.openGrants(s, response)
 	for i := range deliveries {
 		if sender := s.peers[deliveries[i].senderID]; sender != nil {
 			e.handleDelivery(sender, &deliveries[i])
 		}
 	}
+	e.closeGrants()
 }

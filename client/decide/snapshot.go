@@ -37,30 +37,32 @@ func (e *engine) publishSnapshot(d *decision, i int) {
 	}
 }
 
-// installSnapshot returns the entry of snapshot if it now includes the snapshot's
-// events. One that is undecodable is ignored, since the events can always be read.
-func (e *engine) installSnapshot(snapshot *tagstorev1.FoldSnapshot) *entry {
+// pinSnapshotEntry returns nil for an undecodable snapshot. It is ignored, since the events can always be read.
+func (e *engine) pinSnapshotEntry(snapshot *tagstorev1.FoldSnapshot) *entry {
 	_, items := e.decodeCommand(snapshot.Command, snapshot.ItemIndex)
 	if items == nil {
 		return nil
 	}
-	item := e.cache.pinEntry(items[snapshot.ItemIndex])
-	defer e.cache.unpinEntry(item)
+	return e.cache.pinEntry(items[snapshot.ItemIndex])
+}
+
+// installSnapshot reports whether item now includes the events of snapshot.
+func (e *engine) installSnapshot(item *entry, snapshot *tagstorev1.FoldSnapshot) bool {
 	if snapshot.Position <= item.position {
-		return item
+		return true
 	}
 	state, err := item.fold.codec.Decode(snapshot.State)
 	if err != nil || len(item.tentative) > 0 {
-		return nil
+		return false
 	}
 	e.history.replaceVersion(item, item.position, version{state, snapshot.EventCount}, snapshot.Position)
 	item.publishedCount, item.hasOtherWriters, item.filterGeneration = snapshot.EventCount, true, 0
-	return item
+	return true
 }
 
-// leaveTurnState passes the states that d has under the turn t to its next holder.
+// encodeTurnState returns the states that d has under the turn t, for its next holder.
 // Otherwise every process would read every event of a shared item.
-func (e *engine) leaveTurnState(t *turn, d *decision) {
+func (e *engine) encodeTurnState(t *turn, d *decision) []byte {
 	var batch tagstorev1.PeerBatch
 	for i, item := range d.entries {
 		if item.key != t.key || item.isStale() || len(item.tentative) > 0 || d.executionCount == 0 {
@@ -70,22 +72,26 @@ func (e *engine) leaveTurnState(t *turn, d *decision) {
 			batch.Snapshots = append(batch.Snapshots, snapshot)
 		}
 	}
-	if payload, err := batch.MarshalVT(); err == nil && len(payload) > 0 && len(payload) <= tagstorev1.MaxTurnStateBytes {
-		request := t.session.editRequest()
-		request.TurnStates = append(request.TurnStates, &tagstorev1.TurnState{Key: t.key, Payload: payload})
+	if payload, err := batch.MarshalVT(); err == nil && len(payload) <= tagstorev1.MaxTurnStateBytes {
+		return payload
 	}
+	return nil
 }
 
-// receiveTurnState runs just before the grant that state accompanies.
-func (e *engine) receiveTurnState(state *tagstorev1.TurnState) {
+// installTurnState takes over the states that the previous holder of t left.
+func (e *engine) installTurnState(t *turn, payload []byte) {
 	var batch tagstorev1.PeerBatch
-	t := e.turns.byKey[state.Key]
-	if t == nil || batch.UnmarshalVT(state.Payload) != nil {
+	if batch.UnmarshalVT(payload) != nil {
 		return
 	}
+	t.state = payload
 	for _, snapshot := range batch.Snapshots {
-		item := e.installSnapshot(snapshot)
-		if item != nil && !item.isInvalidated() && e.now.After(e.turns.verifiesUntil) {
+		item := e.pinSnapshotEntry(snapshot)
+		if item == nil {
+			continue
+		}
+		e.turns.pinnedEntries = append(e.turns.pinnedEntries, item)
+		if e.installSnapshot(item, snapshot) && !item.isInvalidated() && e.now.After(e.turns.verifiesUntil) {
 			item.loadedAt, t.currentEntries = e.takeStamp(), append(t.currentEntries, item)
 		}
 	}

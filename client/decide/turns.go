@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 const (
@@ -25,11 +27,16 @@ type turns struct {
 	// demandedUntil has the keys on which even the owner takes turns.
 	demandedUntil map[uint64]time.Time
 	verifiesUntil time.Time
+	// open has the turns of the response that is being handled, and openedAt is its stamp, or 0.
+	open     []*turn
+	openedAt uint64
+	// pinnedEntries keep the states of the open turns cached for the response's commands.
+	pinnedEntries []*entry
 }
 
 // turn is this process's claim on a key: requested if userCount is 0, else
-// held. A grant serves the decisions that wait at that moment. Later ones wait
-// for the next grant, so a busy process cannot keep the turn.
+// held. A grant serves the decisions that wait for it or arrive with it. Later
+// ones wait for the next grant, so a busy process cannot keep the turn.
 type turn struct {
 	key         uint64
 	session     *session
@@ -38,6 +45,9 @@ type turn struct {
 	userCount   int
 	// currentEntries have the previous holder's states, and need no read.
 	currentEntries []*entry
+	// state is what the next holder receives.
+	state  []byte
+	isOpen bool
 }
 
 func (d *decision) receivedWithTurn(item *entry) bool {
@@ -60,8 +70,22 @@ func (e *engine) needsTurn(d *decision, i int) bool {
 	if item == route {
 		return !d.isOwned && item.hasOtherWriters && e.isContended()
 	}
-	// An item that has all tags of the route item is written only together with it.
-	return (d.isOwned || e.isContended()) && !containsAll(item.tags, route.tags)
+	return (d.isOwned || e.isContended()) && !d.isInsideRoute(i)
+}
+
+// isInsideRoute reports whether item i has all tags of the route item, and so is written only together with it.
+func (d *decision) isInsideRoute(i int) bool {
+	return i == d.routeIndex || containsAll(d.items[i].tags, d.items[d.routeIndex].tags)
+}
+
+// predictFirstTurn returns the key that the owner of d will probably acquire first.
+func (d *decision) predictFirstTurn() (key uint64, exists bool) {
+	for i, item := range d.items {
+		if !d.isInsideRoute(i) && (!exists || item.key < key) {
+			key, exists = item.key, true
+		}
+	}
+	return key, exists
 }
 
 // chooseTurns sets d.turnKeys. Demanded keys are the hottest and come last.
@@ -106,7 +130,8 @@ func (e *engine) demandTurns(key uint64) {
 // acquireNextTurn queues d for its next turn, or advances it if it holds them all.
 func (e *engine) acquireNextTurn(d *decision) {
 	if len(d.turnKeys) == 0 || e.group.home == nil {
-		d.freshAfter = e.takeStamp()
+		// With openedAt, a read-only item can use the state of a turn that d does not hold.
+		d.freshAfter = cmp.Or(e.turns.openedAt, e.takeStamp())
 		e.advanceDecision(d)
 		return
 	}
@@ -119,22 +144,70 @@ func (e *engine) acquireNextTurn(d *decision) {
 		request := t.session.editRequest()
 		request.AcquiredKeys = append(request.AcquiredKeys, key)
 	}
-	t.waiters = append(t.waiters, d)
+	if t.isOpen {
+		e.joinTurn(t, d)
+	} else {
+		t.waiters = append(t.waiters, d)
+	}
 }
 
-// useTurn serves the waiters of a requested turn that was granted or given up.
-func (e *engine) useTurn(t *turn) {
-	waiters := t.waiters
-	// The extra user keeps the turn while the waiters start.
-	t.waiters, t.userCount = nil, 1
-	for _, d := range waiters {
-		if !d.isFinished {
-			t.userCount++
-			d.heldTurns = append(d.heldTurns, t)
-			e.acquireNextTurn(d)
+func (e *engine) joinTurn(t *turn, d *decision) {
+	t.userCount++
+	t.state, d.heldTurns = nil, append(d.heldTurns, t)
+	e.acquireNextTurn(d)
+}
+
+// openGrants serves the waiters of the turns that response grants, and keeps
+// the turns open for its commands. The senders of those requested most of them.
+func (e *engine) openGrants(s *session, response *tagstorev1.JoinResponse) {
+	e.turns.openedAt = e.takeStamp()
+	for _, key := range response.GrantedKeys {
+		switch t := e.turns.byKey[key]; {
+		case t == nil:
+			t = &turn{key: key, session: s}
+			e.turns.byKey[key] = t
+			e.openTurn(t)
+		case t.session != s:
+			request := s.editRequest()
+			request.ReleasedKeys = append(request.ReleasedKeys, key)
+		case t.userCount == 0:
+			e.openTurn(t)
 		}
 	}
-	e.releaseTurn(t)
+	for _, state := range response.TurnStates {
+		if t := e.turns.byKey[state.Key]; t != nil && t.isOpen {
+			e.installTurnState(t, state.Payload)
+		}
+	}
+	e.serveWaiters()
+}
+
+// openTurn adds a user, which keeps the turn until closeGrants.
+func (e *engine) openTurn(t *turn) {
+	t.isOpen, t.userCount = true, 1
+	e.turns.open = append(e.turns.open, t)
+}
+
+func (e *engine) serveWaiters() {
+	for _, t := range e.turns.open {
+		for _, d := range t.waiters {
+			if !d.isFinished {
+				e.joinTurn(t, d)
+			}
+		}
+		t.waiters = nil
+	}
+}
+
+func (e *engine) closeGrants() {
+	for _, t := range e.turns.open {
+		t.isOpen = false
+		e.releaseTurn(t)
+	}
+	for _, item := range e.turns.pinnedEntries {
+		e.cache.unpinEntry(item)
+	}
+	e.turns.open, e.turns.pinnedEntries, e.turns.openedAt = e.turns.open[:0], e.turns.pinnedEntries[:0], 0
 }
 
 func (e *engine) releaseTurns(d *decision) {
@@ -142,7 +215,7 @@ func (e *engine) releaseTurns(d *decision) {
 	d.heldTurns = nil
 	for _, t := range held {
 		if t.userCount == 1 {
-			e.leaveTurnState(t, d)
+			t.state = e.encodeTurnState(t, d)
 		}
 		e.releaseTurn(t)
 	}
@@ -155,6 +228,9 @@ func (e *engine) releaseTurn(t *turn) {
 	delete(e.turns.byKey, t.key)
 	request := t.session.editRequest()
 	request.ReleasedKeys = append(request.ReleasedKeys, t.key)
+	if len(t.state) > 0 {
+		request.TurnStates = append(request.TurnStates, &tagstorev1.TurnState{Key: t.key, Payload: t.state})
+	}
 	for _, d := range t.waiters {
 		d.turnKeys = slices.Insert(d.turnKeys, 0, t.key)
 		e.acquireNextTurn(d)
@@ -165,7 +241,9 @@ func (e *engine) expireTurns() {
 	maps.DeleteFunc(e.turns.demandedUntil, func(_ uint64, until time.Time) bool { return e.now.After(until) })
 	for _, t := range e.turns.byKey {
 		if t.userCount == 0 && (t.session.hasEnded || e.now.Sub(t.requestedAt) > maxTurnWait) {
-			e.useTurn(t)
+			e.openTurn(t)
 		}
 	}
+	e.serveWaiters()
+	e.closeGrants()
 }

@@ -38,7 +38,7 @@ type Dispatcher struct {
 	turns         turnTable
 }
 
-type groupName struct{ clusterID, credentials, decider, version string }
+type groupName struct{ scope, credentials, decider, version string }
 
 // New returns a running Dispatcher. The caller must Close it.
 func New() *Dispatcher {
@@ -93,7 +93,7 @@ func (d *Dispatcher) addSession(ctx context.Context, first *tagstorev1.JoinReque
 		return nil, status.Errorf(codes.InvalidArgument, "decider has %d bytes and version has %d; expected 1 to %d and 0 to %[3]d",
 			len(first.Decider), len(first.Version), dcb.MaxNameBytes)
 	}
-	group := groupName{clusterID: first.ClusterId, decider: first.Decider, version: first.Version}
+	group := groupName{scope: first.Scope, decider: first.Decider, version: first.Version}
 	if values := metadata.ValueFromIncomingContext(ctx, "authorization"); len(values) > 0 {
 		group.credentials = values[0]
 	}

@@ -112,3 +112,18 @@ func TestTurnStateReachesOnlyTheNextHolderInTheGroup(t *testing.T) {
 	}
 	require.Zero(t, d.turns.stateBytes)
 }
+
+func TestEnvelopeQueuesItsRecipientForTurns(t *testing.T) {
+	const freeKey, heldKey = 7, 8
+	d := newDispatcher()
+	sender, _ := joinGroup(t, d, "", "")
+	owner, _ := joinGroup(t, d, "", "")
+	d.applyRequest(sender, &tagstorev1.JoinRequest{AcquiredKeys: []uint64{heldKey}})
+	d.applyRequest(sender, &tagstorev1.JoinRequest{Envelopes: []*tagstorev1.Envelope{{SessionId: owner.id, TurnKeys: []uint64{freeKey, heldKey}}}})
+	require.Equal(t, []uint64{freeKey}, owner.response.GrantedKeys)
+	d.applyRequest(owner, &tagstorev1.JoinRequest{AcquiredKeys: []uint64{heldKey}})
+	d.applyRequest(sender, &tagstorev1.JoinRequest{ReleasedKeys: []uint64{heldKey}})
+	require.Equal(t, []uint64{freeKey, heldKey}, owner.response.GrantedKeys)
+	d.applyRequest(owner, &tagstorev1.JoinRequest{ReleasedKeys: []uint64{freeKey, heldKey}})
+	require.Empty(t, d.turns.queues)
+}

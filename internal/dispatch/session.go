@@ -14,6 +14,7 @@ const (
 	maxQueuedBytes = 16 << 20
 	// envelopeOverheadBytes is charged per envelope, so that empty ones count.
 	envelopeOverheadBytes = 64
+	minFrameInterval      = time.Millisecond
 )
 
 var (
@@ -31,10 +32,11 @@ type session struct {
 	wake chan struct{}
 
 	// Guarded by Dispatcher.mutex.
-	response     *tagstorev1.JoinResponse
-	queuedBytes  int
-	dedicatedKey uint64
-	isHome       bool
+	response      *tagstorev1.JoinResponse
+	queuedBytes   int
+	dedicatedKey  uint64
+	isHome        bool
+	frameInterval time.Duration
 	// position is the highest that any member has sent. The members of a group share it.
 	position         *uint64
 	silentHeartbeats int
@@ -44,7 +46,7 @@ type session struct {
 
 func newSession(id, processID uint64, group groupName, end context.CancelCauseFunc) *session {
 	return &session{
-		id: id, processID: processID, group: group, end: end,
+		id: id, processID: processID, group: group, end: end, frameInterval: minFrameInterval,
 		wake: make(chan struct{}, 1), position: new(uint64), turnKeys: map[uint64]struct{}{},
 	}
 }
@@ -75,13 +77,13 @@ func (d *Dispatcher) sendResponses(s *session, stream tagstorev1.Dispatch_JoinSe
 		case <-s.wake:
 		}
 		d.mutex.Lock()
-		response, groupSize := s.response, len(d.groups[s.group])
+		response, interval := s.response, s.frameInterval
 		response.Position, s.response, s.queuedBytes = *s.position, nil, 0
 		d.mutex.Unlock()
 		if err := stream.Send(response); err != nil {
 			return err
 		}
-		time.Sleep(tagstorev1.GetFrameInterval(groupSize))
+		time.Sleep(interval)
 	}
 }
 
@@ -102,10 +104,7 @@ func (d *Dispatcher) applyRequest(s *session, request *tagstorev1.JoinRequest) {
 	s.silentHeartbeats, *s.position = 0, max(*s.position, request.Position)
 	d.updateMember(s, request)
 	for _, envelope := range request.Envelopes {
-		if recipient := d.sessions[envelope.SessionId]; recipient != nil && recipient.group == s.group {
-			envelope.SessionId = s.id
-			recipient.enqueueEnvelope(envelope)
-		}
+		d.relayEnvelope(s, envelope)
 	}
 	for _, state := range request.TurnStates {
 		d.turns.storeState(state, s)
@@ -121,7 +120,22 @@ func (d *Dispatcher) applyRequest(s *session, request *tagstorev1.JoinRequest) {
 	}
 }
 
+func (d *Dispatcher) relayEnvelope(sender *session, envelope *tagstorev1.Envelope) {
+	recipient := d.sessions[envelope.SessionId]
+	if recipient == nil || recipient.group != sender.group {
+		return
+	}
+	for _, key := range envelope.TurnKeys {
+		d.turns.acquireTurn(key, recipient)
+	}
+	envelope.SessionId, envelope.TurnKeys = sender.id, nil
+	recipient.enqueueEnvelope(envelope)
+}
+
 func (d *Dispatcher) updateMember(s *session, request *tagstorev1.JoinRequest) {
+	if interval := time.Duration(request.FrameIntervalMicroseconds) * time.Microsecond; interval > 0 {
+		s.frameInterval = min(max(interval, minFrameInterval), tagstorev1.SessionHeartbeatInterval)
+	}
 	if request.DedicatedKey != nil {
 		s.dedicatedKey = *request.DedicatedKey
 	}

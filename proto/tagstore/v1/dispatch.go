@@ -18,13 +18,6 @@ const (
 // MaxTurnStateBytes bounds TurnState.Payload. Without a state, the next holder reads the events.
 const MaxTurnStateBytes = 1 << 10
 
-// GetFrameInterval returns the time between the frames of a busy session. A
-// frame costs far more than a command in it, so a large group sends less often.
-func GetFrameInterval(groupSize int) time.Duration {
-	const perMember, minimum, maximum = 200 * time.Microsecond, time.Millisecond, 6 * time.Millisecond
-	return min(max(time.Duration(groupSize)*perMember, minimum), maximum)
-}
-
 // HashTags returns the Dispatch key of a tag set, whatever its order.
 func HashTags(tags []string) uint64 {
 	var key uint64

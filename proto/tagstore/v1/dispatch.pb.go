@@ -25,7 +25,7 @@ const (
 type JoinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first message names the group. Only sessions with the same
-	// cluster, credentials, decider and version see each other.
+	// scope, credentials, decider and version see each other.
 	Decider string `protobuf:"bytes,1,opt,name=decider,proto3" json:"decider,omitempty"`
 	Version string `protobuf:"bytes,2,opt,name=version,proto3" json:"version,omitempty"`
 	// Random, and the same in all sessions of one registered decider.
@@ -39,16 +39,19 @@ type JoinRequest struct {
 	DemandedKeys []uint64 `protobuf:"fixed64,7,rep,packed,name=demanded_keys,json=demandedKeys,proto3" json:"demanded_keys,omitempty"`
 	// The highest committed position that the process knows.
 	Position uint64 `protobuf:"varint,8,opt,name=position,proto3" json:"position,omitempty"`
-	// The cluster that the process appends to, which may not be this gateway's.
-	ClusterId string `protobuf:"bytes,9,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The ID of the cluster that the process appends to, which may not be this
+	// gateway's, and the version of the protocol between the processes.
+	Scope string `protobuf:"bytes,9,opt,name=scope,proto3" json:"scope,omitempty"`
 	// What the next holders of released_keys receive.
 	TurnStates []*TurnState `protobuf:"bytes,10,rep,name=turn_states,json=turnStates,proto3" json:"turn_states,omitempty"`
 	// When present, replaces the session's GroupMember.dedicated_key.
 	DedicatedKey *uint64 `protobuf:"fixed64,11,opt,name=dedicated_key,json=dedicatedKey,proto3,oneof" json:"dedicated_key,omitempty"`
 	// When present, replaces the session's GroupMember.is_home.
-	IsHome        *bool `protobuf:"varint,12,opt,name=is_home,json=isHome,proto3,oneof" json:"is_home,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsHome *bool `protobuf:"varint,12,opt,name=is_home,json=isHome,proto3,oneof" json:"is_home,omitempty"`
+	// When not 0, the least time between the gateway's messages from now on.
+	FrameIntervalMicroseconds uint32 `protobuf:"varint,13,opt,name=frame_interval_microseconds,json=frameIntervalMicroseconds,proto3" json:"frame_interval_microseconds,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -137,9 +140,9 @@ func (x *JoinRequest) GetPosition() uint64 {
 	return 0
 }
 
-func (x *JoinRequest) GetClusterId() string {
+func (x *JoinRequest) GetScope() string {
 	if x != nil {
-		return x.ClusterId
+		return x.Scope
 	}
 	return ""
 }
@@ -163,6 +166,13 @@ func (x *JoinRequest) GetIsHome() bool {
 		return *x.IsHome
 	}
 	return false
+}
+
+func (x *JoinRequest) GetFrameIntervalMicroseconds() uint32 {
+	if x != nil {
+		return x.FrameIntervalMicroseconds
+	}
+	return 0
 }
 
 type JoinResponse struct {
@@ -390,7 +400,10 @@ type Envelope struct {
 	// The recipient in a request, the sender in a response.
 	SessionId uint64 `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// A PeerBatch. The gateway does not decode it.
-	Payload       []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	Payload []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
+	// In a request: turns that the recipient will need for the payload. It is
+	// queued for them, so a free one is granted in the message with the envelope.
+	TurnKeys      []uint64 `protobuf:"fixed64,3,rep,packed,name=turn_keys,json=turnKeys,proto3" json:"turn_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -435,6 +448,13 @@ func (x *Envelope) GetSessionId() uint64 {
 func (x *Envelope) GetPayload() []byte {
 	if x != nil {
 		return x.Payload
+	}
+	return nil
+}
+
+func (x *Envelope) GetTurnKeys() []uint64 {
+	if x != nil {
+		return x.TurnKeys
 	}
 	return nil
 }
@@ -813,7 +833,7 @@ var File_tagstore_v1_dispatch_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\xde\x03\n" +
+	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\x95\x04\n" +
 	"\vJoinRequest\x12\x18\n" +
 	"\adecider\x18\x01 \x01(\tR\adecider\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1d\n" +
@@ -823,14 +843,14 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\rreleased_keys\x18\x05 \x03(\x06R\freleasedKeys\x12#\n" +
 	"\racquired_keys\x18\x06 \x03(\x06R\facquiredKeys\x12#\n" +
 	"\rdemanded_keys\x18\a \x03(\x06R\fdemandedKeys\x12\x1a\n" +
-	"\bposition\x18\b \x01(\x04R\bposition\x12\x1d\n" +
-	"\n" +
-	"cluster_id\x18\t \x01(\tR\tclusterId\x127\n" +
+	"\bposition\x18\b \x01(\x04R\bposition\x12\x14\n" +
+	"\x05scope\x18\t \x01(\tR\x05scope\x127\n" +
 	"\vturn_states\x18\n" +
 	" \x03(\v2\x16.tagstore.v1.TurnStateR\n" +
 	"turnStates\x12(\n" +
 	"\rdedicated_key\x18\v \x01(\x06H\x00R\fdedicatedKey\x88\x01\x01\x12\x1c\n" +
-	"\ais_home\x18\f \x01(\bH\x01R\x06isHome\x88\x01\x01B\x10\n" +
+	"\ais_home\x18\f \x01(\bH\x01R\x06isHome\x88\x01\x01\x12>\n" +
+	"\x1bframe_interval_microseconds\x18\r \x01(\rR\x19frameIntervalMicrosecondsB\x10\n" +
 	"\x0e_dedicated_keyB\n" +
 	"\n" +
 	"\b_is_home\"\xb7\x02\n" +
@@ -852,11 +872,12 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"process_id\x18\x02 \x01(\x06R\tprocessId\x12#\n" +
 	"\rdedicated_key\x18\x03 \x01(\x06R\fdedicatedKey\x12\x17\n" +
-	"\ais_home\x18\x04 \x01(\bR\x06isHome\"C\n" +
+	"\ais_home\x18\x04 \x01(\bR\x06isHome\"`\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\xb6\x01\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1b\n" +
+	"\tturn_keys\x18\x03 \x03(\x06R\bturnKeys\"\xb6\x01\n" +
 	"\tPeerBatch\x129\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1d.tagstore.v1.ForwardedCommandR\bcommands\x125\n" +
 	"\areplies\x18\x02 \x03(\v2\x1b.tagstore.v1.ForwardedReplyR\areplies\x127\n" +
