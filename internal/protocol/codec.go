@@ -25,6 +25,9 @@ type Codec struct {
 	input    fieldReader
 	previous deltaBases
 	slabs    slabs
+	// recentItem holds the types of the latest item and the tags of the latest
+	// event summary, which the next item usually repeats.
+	recentItem Item
 	// fingerprints is a direct-mapped cache that the encoder and the decoder
 	// update identically. It is cleared on first use, since most values have
 	// no fingerprint.
@@ -54,9 +57,9 @@ func Encode(buffer []byte, value Codable) []byte {
 func Decode(data []byte, value Codable) error {
 	codec := codecPool.Get().(*Codec)
 	defer codec.releaseCodec()
-	codec.decoding, codec.input = true, fieldReader{rest: data}
+	codec.decoding, codec.input = true, fieldReader{data: data}
 	value.Code(codec)
-	if codec.input.failed || len(codec.input.rest) > 0 {
+	if codec.input.failed || len(codec.input.getRest()) > 0 {
 		return ErrMalformedEncoding
 	}
 	return nil
@@ -64,7 +67,7 @@ func Decode(data []byte, value Codable) error {
 
 func (c *Codec) releaseCodec() {
 	c.decoding, c.output, c.input = false, nil, fieldReader{}
-	c.previous, c.slabs, c.fingerprintsCleared = deltaBases{}, slabs{}, false
+	c.previous, c.slabs, c.recentItem, c.fingerprintsCleared = deltaBases{}, slabs{}, Item{}, false
 	codecPool.Put(c)
 }
 
@@ -78,12 +81,28 @@ func (c *Codec) Require(condition bool) {
 	}
 }
 
+// appendUvarint appends to c.output in place. Assigning the result of
+// binary.AppendUvarint would take a write barrier per field.
+func (c *Codec) appendUvarint(value uint64) {
+	for ; value >= 0x80; value >>= 7 {
+		c.output = append(c.output, byte(value)|0x80)
+	}
+	c.output = append(c.output, byte(value))
+}
+
+func (c *Codec) appendVarint(value int64) { c.appendUvarint(uint64(value<<1 ^ value>>63)) }
+
+func (c *Codec) appendFixed64(value uint64) {
+	c.output = append(c.output, 0, 0, 0, 0, 0, 0, 0, 0)
+	binary.LittleEndian.PutUint64(c.output[len(c.output)-8:], value)
+}
+
 // Uvarint codes value in 1 to 10 bytes.
 func (c *Codec) Uvarint(value *uint64) {
 	if c.decoding {
 		*value = c.input.readUvarint()
 	} else {
-		c.output = binary.AppendUvarint(c.output, *value)
+		c.appendUvarint(*value)
 	}
 }
 
@@ -92,7 +111,7 @@ func (c *Codec) Varint(value *int64) {
 	if c.decoding {
 		*value = c.input.readVarint()
 	} else {
-		c.output = binary.AppendVarint(c.output, *value)
+		c.appendVarint(*value)
 	}
 }
 
@@ -101,7 +120,7 @@ func (c *Codec) Fixed64(value *uint64) {
 	if c.decoding {
 		*value = c.input.readFixed64()
 	} else {
-		c.output = binary.LittleEndian.AppendUint64(c.output, *value)
+		c.appendFixed64(*value)
 	}
 }
 
@@ -144,7 +163,7 @@ func CodeDelta[T ~uint64 | ~int64](c *Codec, value *T, base *uint64) {
 	if c.decoding {
 		*value = T(*base + uint64(c.input.readVarint()))
 	} else {
-		c.output = binary.AppendVarint(c.output, int64(uint64(*value)-*base))
+		c.appendVarint(int64(uint64(*value) - *base))
 	}
 	*base = uint64(*value)
 }
@@ -184,17 +203,32 @@ func (f *Fingerprint) Code(c *Codec) {
 		clear(c.fingerprints[:])
 		c.fingerprintsCleared = true
 	}
-	slot := byte(f.Low % fingerprintSlotCount)
-	if c.fingerprints[slot] != *f {
-		slot = fingerprintSlotCount
+	if c.decoding {
+		*f = c.readFingerprint()
+	} else {
+		c.appendFingerprint(*f)
 	}
-	c.codeByte(&slot)
-	if slot == fingerprintSlotCount {
-		f.codeLiteral(c)
-		c.fingerprints[f.Low%fingerprintSlotCount] = *f
-	} else if c.decoding {
-		*f = c.fingerprints[slot]
+}
+
+func (c *Codec) appendFingerprint(fingerprint Fingerprint) {
+	slot := byte(fingerprint.Low % fingerprintSlotCount)
+	if c.fingerprints[slot] == fingerprint {
+		c.output = append(c.output, slot)
+		return
 	}
+	c.fingerprints[slot] = fingerprint
+	c.output = append(c.output, fingerprintSlotCount)
+	c.appendFixed64(fingerprint.High)
+	c.appendFixed64(fingerprint.Low)
+}
+
+func (c *Codec) readFingerprint() Fingerprint {
+	if slot := c.input.readByte(); slot != fingerprintSlotCount {
+		return c.fingerprints[slot]
+	}
+	fingerprint := Fingerprint{High: c.input.readFixed64(), Low: c.input.readFixed64()}
+	c.fingerprints[fingerprint.Low%fingerprintSlotCount] = fingerprint
+	return fingerprint
 }
 
 // codeLiteral bypasses the cache, for a fingerprint that does not repeat.

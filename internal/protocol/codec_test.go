@@ -85,6 +85,22 @@ func TestSlicesBeyondTheAllocationBoundsRoundTrip(t *testing.T) {
 	}
 }
 
+func TestItemsThatRepeatEarlierListsRoundTrip(t *testing.T) {
+	names := make([]Fingerprint, maxRangeLength+2)
+	for index := range names {
+		names[index].Low = uint64(index)
+	}
+	lists := [][]Fingerprint{nil, names[:1], names[1:3], names[2:], names[1:], {names[1], names[0]}, {names[len(names)-1], names[0]}}
+	request := CommitRequest{Events: []EventSummary{{Tags: names}}}
+	for _, previous := range lists {
+		for _, list := range lists {
+			request.Guards = append(request.Guards, Guard{Item: Item{Types: previous}}, Guard{Item: Item{Types: list, Tags: list}})
+		}
+	}
+	requireRoundTrip(t, &CommitBatch{Requests: []CommitRequest{request}})
+	require.ErrorIs(t, Decode([]byte{1, 0, 0, 0}, new(Item)), ErrMalformedEncoding, "range of an empty list")
+}
+
 func TestTruncatedAndPaddedMessagesAreRejected(t *testing.T) {
 	for _, message := range generateMessages(5) {
 		data := AppendMessage(nil, message)
@@ -131,14 +147,14 @@ func TestAppendingToADecodedSliceLeavesItsSlabIntact(t *testing.T) {
 	require.Equal(t, batch, &decoded)
 }
 
-// The sequencer's log stores these encodings, so a change also breaks old data.
+// A change needs a new WireVersion. The sequencer's log uses the same integer and slice encodings.
 func TestEncodingIsStable(t *testing.T) {
 	tag := Fingerprint{High: 1, Low: 2}
 	batch := &CommitBatch{Lease: 3, Number: 4, Watermark: 5, Requests: []CommitRequest{{
 		Sequence: 6, KeyChecked: 7, Guards: []Guard{{Item: Item{Tags: []Fingerprint{tag, tag}}, Checked: 6, MaxCount: 9}},
 	}}}
 	expected := "05" + "0604000a00" + "01" + "0200" + hex.EncodeToString(make([]byte, 24)) + "0e0000" +
-		"01" + "0002" + "ff01000000000000000200000000000000" + "02" + "010409" + "00"
+		"01" + "0000" + "0002" + "ff01000000000000000200000000000000" + "02" + "010409" + "00"
 	require.Equal(t, expected, hex.EncodeToString(AppendMessage(nil, batch)))
 }
 

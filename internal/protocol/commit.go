@@ -102,7 +102,7 @@ const (
 	VerdictCommitted VerdictCode = iota
 	// VerdictRetry: the map is outdated or a check ends before the window. The
 	// gateway may submit the same attempt in a new batch. If Position is not 0,
-	// it must first check the items with several tags up to that position.
+	// matching cost too much, and it must first check all guards up to that position.
 	VerdictRetry
 	// VerdictFenced: Sequence is below the lease's watermark.
 	VerdictFenced

@@ -76,12 +76,14 @@ func (e *EventSummary) Code(c *Codec) {
 	e.Type.Code(c)
 	codeSlabSlice(c, &e.Tags, &c.slabs.fingerprints, (*Fingerprint).Code)
 	c.Varint(&e.Quantity)
+	c.recentItem.Tags = e.Tags
 }
 
 // Code implements Codable.
 func (item *Item) Code(c *Codec) {
-	codeSlabSlice(c, &item.Types, &c.slabs.fingerprints, (*Fingerprint).Code)
-	codeSlabSlice(c, &item.Tags, &c.slabs.fingerprints, (*Fingerprint).Code)
+	codeFingerprints(c, &item.Types, c.recentItem.Types)
+	codeFingerprints(c, &item.Tags, c.recentItem.Tags)
+	c.recentItem.Types = item.Types
 }
 
 // Code implements Codable.

@@ -5,39 +5,47 @@ import "encoding/binary"
 // fieldReader consumes length-prefixed fields. After a malformed field it
 // returns zero values and failed stays set.
 type fieldReader struct {
-	rest   []byte
+	// Reading advances offset. Reslicing data would take a write barrier per field.
+	data   []byte
+	offset int
 	failed bool
 }
 
-func (r *fieldReader) markFailed() { r.rest, r.failed = nil, true }
+func (r *fieldReader) markFailed() { r.offset, r.failed = len(r.data), true }
+
+// getRest returns the unread input.
+func (r *fieldReader) getRest() []byte { return r.data[r.offset:] }
 
 func (r *fieldReader) readByte() byte {
-	if len(r.rest) == 0 {
+	if r.offset >= len(r.data) {
 		r.markFailed()
 		return 0
 	}
-	value := r.rest[0]
-	r.rest = r.rest[1:]
-	return value
+	r.offset++
+	return r.data[r.offset-1]
 }
 
 func (r *fieldReader) readFixed64() uint64 {
-	if len(r.rest) < 8 {
+	rest := r.getRest()
+	if len(rest) < 8 {
 		r.markFailed()
 		return 0
 	}
-	value := binary.LittleEndian.Uint64(r.rest)
-	r.rest = r.rest[8:]
-	return value
+	r.offset += 8
+	return binary.LittleEndian.Uint64(rest)
 }
 
 func (r *fieldReader) readUvarint() uint64 {
-	value, size := binary.Uvarint(r.rest)
+	if offset := uint(r.offset); offset < uint(len(r.data)) && r.data[offset] < 0x80 {
+		r.offset++
+		return uint64(r.data[offset])
+	}
+	value, size := binary.Uvarint(r.getRest())
 	if size <= 0 {
 		r.markFailed()
 		return 0
 	}
-	r.rest = r.rest[size:]
+	r.offset += size
 	return value
 }
 
@@ -47,9 +55,10 @@ func (r *fieldReader) readVarint() int64 {
 }
 
 // readLength reads a count of elements that each take at least one byte.
-func (r *fieldReader) readLength() int {
-	length := r.readUvarint()
-	if length > uint64(len(r.rest)) {
+func (r *fieldReader) readLength() int { return r.checkLength(r.readUvarint()) }
+
+func (r *fieldReader) checkLength(length uint64) int {
+	if length > uint64(len(r.data)-r.offset) {
 		r.markFailed()
 		return 0
 	}
@@ -58,7 +67,6 @@ func (r *fieldReader) readLength() int {
 
 func (r *fieldReader) readBytes() []byte {
 	length := r.readLength()
-	value := r.rest[:length:length]
-	r.rest = r.rest[length:]
-	return value
+	r.offset += length
+	return r.data[r.offset-length : r.offset : r.offset]
 }

@@ -103,9 +103,9 @@ type RecordReader struct {
 
 // Open parses the record's header.
 func (r Record) Open() (RecordReader, error) {
-	reader := RecordReader{fields: fieldReader{rest: r}, size: len(r)}
+	reader := RecordReader{fields: fieldReader{data: r}, size: len(r)}
 	reader.Key = viewString(reader.fields.readBytes())
-	reader.events = reader.fields.rest
+	reader.events = reader.fields.getRest()
 	reader.EventCount = reader.fields.readLength()
 	if reader.EventCount == 0 {
 		return RecordReader{}, ErrCorruptRecord
@@ -125,7 +125,7 @@ func (r *RecordReader) ReadEvent() (event EncodedEvent, offset int, err error) {
 	if r.fields.failed {
 		return nil, 0, ErrCorruptRecord
 	}
-	return event, r.size - len(r.fields.rest) - len(event), nil
+	return event, r.size - len(r.fields.getRest()) - len(event), nil
 }
 
 // EventHeader holds the indexed fields of an event. Its strings alias the encoding.
@@ -155,7 +155,7 @@ func (e EncodedEvent) readHeader(header *EventHeader) fieldReader {
 	if e.VerifyChecksum() != nil {
 		return fieldReader{failed: true}
 	}
-	fields := fieldReader{rest: e[checksumBytes:]}
+	fields := fieldReader{data: e[checksumBytes:]}
 	header.Type = viewString(fields.readBytes())
 	tagCount := fields.readLength()
 	header.Tags = slices.Grow(header.Tags[:0], tagCount)
@@ -209,8 +209,8 @@ func (d *EventDecoder) DecodeEvent(encoded EncodedEvent) (dcb.Event, error) {
 	if fields.failed {
 		return dcb.Event{}, ErrCorruptRecord
 	}
-	if len(fields.rest) > 0 {
-		event.Data = fields.rest
+	if len(fields.getRest()) > 0 {
+		event.Data = fields.getRest()
 	}
 	return event, nil
 }
