@@ -22,7 +22,7 @@ type appendOperation struct {
 	participants    []protocol.PartitionID
 	hasGeneratedKey bool
 	// intersectionCheckEnd is the position up to which partitions must check the
-	// items with several tags, because the sequencer found them too expensive.
+	// guards, because the sequencer found them too expensive.
 	intersectionCheckEnd uint64
 	// restoredTimestamp is 0 except in a restore.
 	restoredTimestamp int64

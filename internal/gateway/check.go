@@ -29,7 +29,7 @@ func (g *Gateway) startChecks(a *appendOperation) {
 	}
 	if !a.isRefusalCertain() {
 		for index := range a.commit.Guards {
-			g.checkGuard(a, index, recent)
+			g.checkGuard(a, index, max(recent, a.intersectionCheckEnd))
 		}
 	}
 	g.scheduleAppend(a)
@@ -54,7 +54,7 @@ func (g *Gateway) checkGuard(a *appendOperation, index int, recent uint64) {
 		if isGuardImplied(guard, a.commit.Guards) {
 			guard.Checked = max(guard.Checked, g.head)
 		}
-		recent = max(recent, g.head-min(g.head, maxWindowScan), a.intersectionCheckEnd)
+		recent = max(recent, g.head-min(g.head, maxWindowScan))
 	}
 	if guard.Checked >= recent {
 		return

@@ -67,20 +67,15 @@ func (l commitList) appendTimestamp(timestamp int64) commitList {
 	return append(binary.AppendVarint(l, timestamp), 0)
 }
 
-// readUvarint consumes one field. A malformed one ends the list, and reads as
-// a value that is neither a valid count nor a partition.
-func (l *commitList) readUvarint() uint64 {
-	value, size := binary.Uvarint(*l)
-	if size <= 0 {
-		value, size = math.MaxUint64, len(*l)
+// readUvarint returns the first field and the remaining list. A malformed field
+// ends the list, and reads as a value that is neither a valid count nor a partition.
+func (l commitList) readUvarint() (value uint64, rest commitList) {
+	for index, part := range l {
+		if value |= uint64(part&0x7f) << (7 * uint(index)); part < 0x80 {
+			return value, l[index+1:]
+		}
 	}
-	*l = (*l)[size:]
-	return value
-}
-
-func (l *commitList) readVarint() int64 {
-	zigzag := l.readUvarint()
-	return int64(zigzag>>1) ^ -int64(zigzag&1)
+	return math.MaxUint64, nil
 }
 
 type verdictList []protocol.Verdict

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -71,6 +72,9 @@ func (s *state) buildFrame(request *protocol.FeedRequest, maxCommits int) *proto
 			continue
 		}
 		if commits := feed.listCommits(frame.From, frame.To); len(commits) > 0 || feed.trimmed > frame.From {
+			if frame.Partitions == nil {
+				frame.Partitions = make([]protocol.PartitionFeed, 0, countPartitions(request.Partitions))
+			}
 			frame.Partitions = append(frame.Partitions, protocol.PartitionFeed{Partition: partition, Trimmed: feed.trimmed, Commits: commits})
 		}
 	}
@@ -78,6 +82,13 @@ func (s *state) buildFrame(request *protocol.FeedRequest, maxCommits int) *proto
 		frame.Fences = s.buildFences()
 	}
 	return frame
+}
+
+func countPartitions(partitions protocol.PartitionSet) (count int) {
+	for _, word := range partitions {
+		count += bits.OnesCount64(word)
+	}
+	return min(count, protocol.MaxPartitionCount)
 }
 
 // chooseFrameEnd returns the end of an append up to which the requested

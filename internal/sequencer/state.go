@@ -151,7 +151,10 @@ func (s *state) applyBatch(batch *decidedBatch) error {
 func (s *state) appendCommits(id protocol.LeaseID, commits commitList) (isWellFormed bool) {
 	commit := protocol.Commit{Attempt: protocol.AttemptID{Lease: id}, Timestamp: s.timestamp}
 	for len(commits) > 0 {
-		value, eventCount := commits.readVarint(), commits.readUvarint()
+		var zigzag, eventCount, partitionCount, partition uint64
+		zigzag, commits = commits.readUvarint()
+		eventCount, commits = commits.readUvarint()
+		value := int64(zigzag>>1) ^ -int64(zigzag&1)
 		if eventCount == 0 {
 			commit.Timestamp, s.timestamp = value, max(s.timestamp, value)
 			continue
@@ -162,8 +165,9 @@ func (s *state) appendCommits(id protocol.LeaseID, commits commitList) (isWellFo
 		commit.Attempt.Sequence += uint64(value)
 		commit.Position = s.head + 1
 		minPartition := uint64(0)
-		for range commits.readUvarint() {
-			partition := commits.readUvarint()
+		partitionCount, commits = commits.readUvarint()
+		for range partitionCount {
+			partition, commits = commits.readUvarint()
 			if partition < minPartition || partition >= uint64(len(s.feeds)) {
 				return false
 			}

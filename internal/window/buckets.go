@@ -6,98 +6,81 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
-// This file is the hash table from a fingerprint to its latest posting.
+// This file is the hash table from a fingerprint to the head of its chain.
+//
+// It compares signatures only, so an insertion or a lookup loads one cache line
+// and no posting. Fingerprints with the same bucket and signature share a
+// chain, and whoever walks a chain compares the full fingerprints.
 
 const (
 	slotsPerBucket = 7
-	// signatureBits leaves 54 bits for a posting index: 57 years at 10 million postings a second.
-	signatureBits = 10
-	signatureMask = 1<<signatureBits - 1
+	// indexBits lasts 57 years at 10 million postings a second.
+	indexBits     = 54
+	signatureBits = 64 - indexBits
 )
 
-// slot holds the index of a list's latest posting above a signature of its
-// fingerprint, so a search rarely loads a posting of another list.
+// slot holds a chain's signature above the index of its latest posting.
 type slot uint64
 
 func newSlot(fingerprint protocol.Fingerprint, index uint64) slot {
-	return slot(index<<signatureBits | fingerprint.Low&signatureMask)
+	return slot(fingerprint.Low<<indexBits | index)
 }
 
-func (s slot) getIndex() uint64 { return uint64(s) >> signatureBits }
+func (s slot) getIndex() uint64 { return uint64(s) % (1 << indexBits) }
 
-// mayMatch reports whether s has fingerprint's signature and an index of at least lowest.
-func (s slot) mayMatch(fingerprint protocol.Fingerprint, lowest uint64) bool {
-	return (uint64(s)^fingerprint.Low)&signatureMask == 0 && s.getIndex() >= lowest
-}
-
-// bucket fills one cache line. A list whose own bucket is full uses the next one with a free slot.
+// bucket fills one cache line.
 type bucket struct {
 	slots [slotsPerBucket]slot
-	// overflowIndex is the latest posting of all lists that passed this bucket.
-	overflowIndex uint64
+	// overflowHead is the latest posting that found no free slot. A chain that
+	// starts in a free slot continues there, so it includes those postings.
+	overflowHead uint64
 }
 
-func (b *bucket) findOldestSlot() *slot {
+// findSlot returns the slot with the signature of fingerprint and an index of at least start, or nil.
+func (b *bucket) findSlot(fingerprint protocol.Fingerprint, start uint64) *slot {
+	lowest, count := newSlot(fingerprint, start), slot(1<<indexBits-start)
+	for offset, candidate := range &b.slots {
+		if candidate-lowest < count {
+			return &b.slots[offset]
+		}
+	}
+	return nil
+}
+
+// findOldestSlot returns the offset of the slot with the lowest posting index, and that index.
+func (b *bucket) findOldestSlot() (offset, index uint64) {
 	// Replacing each signature with the slot's offset makes the search branch-free.
-	oldest := ^slot(0)
-	for offset := range slot(slotsPerBucket) {
-		oldest = min(oldest, b.slots[offset]&^signatureMask|offset)
-	}
-	return &b.slots[oldest&signatureMask]
+	const shift = signatureBits
+	s := &b.slots
+	oldest := uint64(min(s[0]<<shift, s[1]<<shift|1, s[2]<<shift|2, s[3]<<shift|3, s[4]<<shift|4, s[5]<<shift|5, s[6]<<shift|6))
+	return oldest % (1 << shift), oldest >> shift
 }
 
-// getBucketIndex uses the high bits of Low, and the signature its low bits.
-func (t *postingTable) getBucketIndex(fingerprint protocol.Fingerprint) uint64 {
+// getBucket uses the high bits of Low, and the signature its low bits.
+func (t *postingTable) getBucket(fingerprint protocol.Fingerprint) *bucket {
 	bucketIndex, _ := bits.Mul64(fingerprint.Low, uint64(len(t.buckets)))
-	return bucketIndex
+	return &t.buckets[bucketIndex]
 }
 
-func (t *postingTable) getNextBucketIndex(bucketIndex uint64) uint64 {
-	return (bucketIndex + 1) % uint64(len(t.buckets))
-}
-
-// findSlot returns the slot of fingerprint, or nil if its latest posting is below lowest.
-func (t *postingTable) findSlot(fingerprint protocol.Fingerprint, lowest uint64) (found *slot, bucketIndex uint64) {
-	for bucketIndex = t.getBucketIndex(fingerprint); ; bucketIndex = t.getNextBucketIndex(bucketIndex) {
-		current := &t.buckets[bucketIndex]
-		for offset, candidate := range &current.slots {
-			if candidate.mayMatch(fingerprint, lowest) && t.getElement(candidate.getIndex()).fingerprint == fingerprint {
-				return &current.slots[offset], bucketIndex
-			}
-		}
-		if current.overflowIndex < lowest || t.getNextBucketIndex(bucketIndex) == t.getBucketIndex(fingerprint) {
-			return nil, 0
-		}
-	}
-}
-
-func (t *postingTable) findFreeSlot(fingerprint protocol.Fingerprint) (free *slot, bucketIndex uint64) {
-	for bucketIndex = t.getBucketIndex(fingerprint); ; bucketIndex = t.getNextBucketIndex(bucketIndex) {
-		if free = t.buckets[bucketIndex].findOldestSlot(); free.getIndex() < t.start {
-			return free, bucketIndex
-		}
-	}
-}
-
-// findLatest returns the latest posting of fingerprint, or noPosting if it is below lowest.
-func (t *postingTable) findLatest(fingerprint protocol.Fingerprint, lowest uint64) uint64 {
-	if found, _ := t.findSlot(fingerprint, lowest); found != nil {
+// findChain returns the head of a chain with all live postings of fingerprint. The head may be evicted.
+func (t *postingTable) findChain(fingerprint protocol.Fingerprint) uint64 {
+	home := t.getBucket(fingerprint)
+	if found := home.findSlot(fingerprint, t.start); found != nil {
 		return found.getIndex()
 	}
-	return noPosting
+	return home.overflowHead
 }
 
-// replaceLatest makes index the latest posting of fingerprint, and returns the previous one or noPosting.
-func (t *postingTable) replaceLatest(fingerprint protocol.Fingerprint, index uint64) (previous uint64) {
-	target, bucketIndex := t.findSlot(fingerprint, t.start)
-	if target != nil {
-		previous = target.getIndex()
+// extendChain makes posting index the head of the chain of fingerprint, and returns its link to the former head.
+func (t *postingTable) extendChain(fingerprint protocol.Fingerprint, index uint64) link {
+	home, head := t.getBucket(fingerprint), newSlot(fingerprint, index)
+	previous := home.overflowHead
+	if found := home.findSlot(fingerprint, t.start); found != nil {
+		previous, *found = found.getIndex(), head
+	} else if offset, oldest := home.findOldestSlot(); oldest < t.start {
+		home.slots[offset] = head
 	} else {
-		target, bucketIndex = t.findFreeSlot(fingerprint)
+		home.overflowHead = index
 	}
-	*target = newSlot(fingerprint, index)
-	for passed := t.getBucketIndex(fingerprint); passed != bucketIndex; passed = t.getNextBucketIndex(passed) {
-		t.buckets[passed].overflowIndex = max(t.buckets[passed].overflowIndex, index)
-	}
-	return previous
+	return link(index - max(previous, t.start-1))
 }

@@ -1,46 +1,70 @@
 package window
 
-// initialCapacity sizes the first hash table. Insertions touch all of its
-// pages almost at once, and the page faults of a large table would stall a new
-// leader for up to several election timeouts.
+import (
+	"os"
+	"unsafe"
+)
+
+// initialCapacity sizes the first hash tables. The page faults of full-size
+// ones would stall a new leader for up to several election timeouts.
 const initialCapacity = 1 << 16
 
-func getMaxPostingCount(capacity uint64) int {
-	return int(capacity)*postingsPerEvent + maxAppendPostings
+// Most postings extend a chain, while each key takes a slot.
+const (
+	postingsPerBucket = 7
+	keysPerBucket     = 3
+)
+
+// hashTables are the buckets of both posting tables.
+type hashTables struct{ postings, keys []bucket }
+
+func allocateHashTables(capacity uint64) hashTables {
+	return hashTables{
+		postings: allocateTable[bucket](int(capacity)*postingsPerEvent/postingsPerBucket + 1),
+		keys:     allocateTable[bucket](int(capacity)/keysPerBucket + 1),
+	}
 }
 
-func allocateBuckets(capacity uint64) []bucket {
-	return allocateTable[bucket](getMaxPostingCount(capacity)/(slotsPerBucket-1) + 1)
-}
-
-// GrowIfDue prepares the full-size hash table once a quarter of the first is in
-// use. runInBackground must behave like that of machine.Environment.
+// GrowIfDue maps memory in the background before the window needs it.
+// runInBackground must behave like that of machine.Environment.
 func (w *Window) GrowIfDue(runInBackground func(work, done func())) {
+	w.boundaries.reservePagesIfDue(runInBackground)
+	w.postings.reservePagesIfDue(runInBackground)
+	w.keys.reservePagesIfDue(runInBackground)
+	w.growHashTablesIfDue(runInBackground)
+}
+
+// growHashTablesIfDue prepares the full-size tables once a quarter of the first capacity is in use.
+func (w *Window) growHashTablesIfDue(runInBackground func(work, done func())) {
 	if w.isGrowing || w.capacity == w.maxCapacity || w.Head()-w.Start() < w.capacity/4 {
 		return
 	}
 	w.isGrowing = true
-	var buckets []bucket
-	runInBackground(func() {
-		buckets = allocateBuckets(w.maxCapacity)
-		// Writing takes the page faults here. Unlike clear, the loop can be preempted.
-		for index := range buckets {
-			buckets[index].overflowIndex = noPosting
-		}
-	}, func() {
-		w.postings.rehashInto(buckets)
+	var tables hashTables
+	runInBackground(func() { tables = allocateHashTables(w.maxCapacity) }, func() {
+		w.postings.rehashInto(tables.postings)
+		w.keys.rehashInto(tables.keys)
+		// A cache's tail may now belong to another chain.
+		clear(w.caches.byList)
 		w.capacity, w.isGrowing = w.maxCapacity, false
 	})
 }
 
 func (t *postingTable) rehashInto(buckets []bucket) {
-	previous := t.buckets
 	t.buckets = buckets
-	for bucketIndex := range previous {
-		for _, used := range &previous[bucketIndex].slots {
-			if index := used.getIndex(); index >= t.start {
-				t.replaceLatest(t.getElement(index).fingerprint, index)
-			}
-		}
+	for index := t.start; index < t.end; index++ {
+		entry := t.getElement(index)
+		entry.previous = t.extendChain(entry.fingerprint, index)
 	}
+}
+
+// allocateTable returns length zero elements whose pages are mapped. T must have no pointers.
+func allocateTable[T any](length int) []T {
+	table := make([]T, length)
+	memory := unsafe.Slice((*byte)(unsafe.Pointer(&table[0])), uintptr(length)*unsafe.Sizeof(table[0]))
+	adviseHugePages(memory)
+	for offset := 0; offset < len(memory); offset += os.Getpagesize() {
+		memory[offset] = 0
+	}
+	return table
 }

@@ -2,5 +2,4 @@
 
 package window
 
-// allocateTable returns length zero elements.
-func allocateTable[T any](length int) []T { return make([]T, length) }
+func adviseHugePages([]byte) {}

@@ -91,7 +91,7 @@ func (m *model) evaluateGuard(guard protocol.Guard) (total protocol.Total, posit
 type workload struct {
 	*rand.Rand
 	tagCount int
-	// One event in typeChangePeriod draws a random type, so that tags share postings for long.
+	// One event in typeChangePeriod draws a random type, so that cached lists have one type for long.
 	typeChangePeriod int
 	// lowMask forces fingerprints into few buckets, with few signatures.
 	lowMask uint64
@@ -171,10 +171,20 @@ func TestWindowAgreesWithModel(t *testing.T) {
 		capacity := rapid.SampledFrom([]int{1, 3, 40, 700}).Draw(t, "capacity")
 		expected := &model{start: rapid.SampledFrom([]uint64{0, pageLength - 1, 1<<32 - 5}).Draw(t, "head")}
 		w := New(expected.start, capacity)
+		scanLimit := rapid.SampledFrom([]uint64{100, 2000, maxScanCost}).Draw(t, "scanLimit")
 		for range rapid.SampledFrom([]int{10, 200, 5000}).Draw(t, "requestCount") {
 			request, dependenciesCommitted := generator.generateRequest(expected), generator.IntN(20) > 0
 			w.Prefetch([]protocol.CommitRequest{*request}, 0)
+			w.scanLimit = scanLimit
 			verdict := w.Decide(request, dependenciesCommitted)
+			// An abandoned scan must leave the caches consistent.
+			if verdict.Code == protocol.VerdictRetry && verdict.Position != 0 {
+				if generator.IntN(2) == 0 {
+					continue
+				}
+				w.scanLimit = maxScanCost
+				verdict = w.Decide(request, dependenciesCommitted)
+			}
 			observedCodes[verdict.Code] = true
 			require.Equal(t, expected.decideRequest(request, dependenciesCommitted), verdict)
 			require.Equal(t, expected.getHead(), w.Head())

@@ -5,77 +5,63 @@ import "github.com/wildgate/tagstore/internal/protocol"
 const (
 	// prefetchGroupLength is the number of requests prefetched together.
 	prefetchGroupLength = 32
-	// maxPrefetchCount bounds the lists per group, to stay within the L1 cache.
-	maxPrefetchCount = 96
+	// maxPrefetchCount bounds the cache lines that a group loads at once, to stay within the L1 cache.
+	maxPrefetchCount = 256
 )
 
 // Prefetch is a hint that batch[index] is the next request to be decided, and
 // that the rest of batch follows. It changes no verdict.
 //
-// A decision is dominated by dependent cache and TLB misses: the bucket, the
-// list's latest posting, then the target of that posting's jump. Loading one
-// level at a time, in a short loop, lets the processor overlap the misses.
+// A decision is dominated by cache and TLB misses. They cost a tenth as much
+// when a short loop of independent loads lets the processor overlap them.
 func (w *Window) Prefetch(batch []protocol.CommitRequest, index int) {
 	if index%prefetchGroupLength == 0 {
 		w.prefetchGroup(batch[index:min(index+prefetchGroupLength, len(batch))])
 	}
 }
 
-// prefetchGroup covers the lists that requests would extend. Their guards usually name the same tags.
+// prefetchGroup loads the buckets that requests would extend, since their guards
+// usually name the same tags, and the boundaries that they would read or evict.
 func (w *Window) prefetchGroup(requests []protocol.CommitRequest) {
-	t := &w.postings
+	start, head := w.Start(), w.Head()
+	checksum := prefetchRequests(requests)
+	words := make([]*uint64, 0, maxPrefetchCount)
 	for index := range requests {
-		w.prefetchSink += t.buckets[t.getBucketIndex(requests[index].Key)].overflowIndex
+		words = append(words, &w.keys.getBucket(requests[index].Key).overflowHead, &w.boundaries.getElement(min(start+uint64(index)+1, head)).keyIndex)
 	}
-	tags, pairs := make([]protocol.Fingerprint, 0, maxPrefetchCount), make([]protocol.Fingerprint, 0, maxPrefetchCount)
 	for index := range requests {
-		for eventIndex := range requests[index].Events {
-			event := &requests[index].Events[eventIndex]
-			for _, tag := range event.Tags[:min(len(event.Tags), maxPrefetchCount-len(tags))] {
-				tags, pairs = append(tags, tag), append(pairs, combineFingerprints(tag, event.Type))
+		request := &requests[index]
+		for guardIndex := range min(len(request.Guards), cap(words)-len(words)) {
+			words = append(words, &w.boundaries.getElement(min(max(request.Guards[guardIndex].Checked, start), head)).postingIndex)
+		}
+		for eventIndex := range request.Events {
+			tags := request.Events[eventIndex].Tags
+			for _, tag := range tags[:min(len(tags), cap(words)-len(words))] {
+				words = append(words, &w.postings.getBucket(tag).overflowHead)
 			}
 		}
 	}
-	splitPairs := pairs[:0]
-	for index, latest := range w.prefetchLists(tags, make([]uint64, 0, maxPrefetchCount)) {
-		if latest != noPosting && t.getSharedType(latest) == nil {
-			splitPairs = append(splitPairs, pairs[index])
-		}
-	}
-	w.prefetchLists(splitPairs, make([]uint64, 0, maxPrefetchCount))
-}
-
-// prefetchLists appends to latest the probable latest posting of each of lists, or noPosting.
-func (w *Window) prefetchLists(lists []protocol.Fingerprint, latest []uint64) []uint64 {
-	t, checksum := &w.postings, uint64(0)
-	for _, list := range lists {
-		checksum += t.buckets[t.getBucketIndex(list)].overflowIndex
-	}
-	live := make([]uint64, 0, maxPrefetchCount)
-	for _, list := range lists {
-		index := t.guessLatest(list)
-		if latest = append(latest, index); index != noPosting {
-			live = append(live, index)
-		}
-	}
-	for _, index := range live {
-		checksum += t.getElement(index).position
-	}
-	for _, index := range live {
-		entry := t.getElement(index)
-		// Clamping an evicted index avoids a branch, whose misprediction would end the overlap.
-		checksum += t.getElement(max(index-uint64(entry.jump), t.start)).position + t.getElement(index-uint64(entry.sharedType)).position
+	for _, word := range words {
+		checksum += *word
 	}
 	w.prefetchSink += checksum
-	return latest
 }
 
-// guessLatest is findLatest by signature alone, in the list's own bucket.
-func (t *postingTable) guessLatest(list protocol.Fingerprint) uint64 {
-	for _, candidate := range &t.buckets[t.getBucketIndex(list)].slots {
-		if candidate.mayMatch(list, t.start) {
-			return candidate.getIndex()
+// prefetchRequests loads the requests themselves, which another core has written.
+func prefetchRequests(requests []protocol.CommitRequest) (checksum uint64) {
+	for index := range requests {
+		request := &requests[index]
+		checksum += request.Sequence + request.KeyChecked + uint64(len(request.Guards))
+	}
+	for index := range requests {
+		request := &requests[index]
+		if len(request.Partitions) > 0 && len(request.Events) > 0 {
+			checksum += uint64(request.Partitions[0]) + request.Events[0].Type.High + uint64(request.Events[0].Quantity)
+		}
+		for guardIndex := range request.Guards {
+			guard := &request.Guards[guardIndex]
+			checksum += uint64(len(guard.Item.Types)) + guard.MaxCount
 		}
 	}
-	return noPosting
+	return checksum
 }

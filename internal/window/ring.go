@@ -5,8 +5,8 @@ import "math/bits"
 const (
 	// pageLength is the number of elements that a ring recycles at a time.
 	pageLength = 4096
-	// maxSlabPageCount bounds the pages of one allocation.
-	maxSlabPageCount = 64
+	// slabPageCount is the number of pages that a large ring allocates together, so that it can use huge pages.
+	slabPageCount = 32
 )
 
 // ring holds the elements with indexes in [start, end). Pages are allocated on
@@ -18,9 +18,9 @@ type ring[T any] struct {
 	start, end uint64
 	// oldestPage is the number of the lowest page that is still allocated.
 	oldestPage uint64
-	// slab holds pages that are allocated but were never used. Slabs grow with
-	// the ring, so that a large ring can use huge pages.
-	slab [][pageLength]T
+	// sparePages are mapped but were never used. isReserving is set while more are being mapped.
+	sparePages  []*[pageLength]T
+	isReserving bool
 }
 
 // newRing returns a ring for up to maxLength elements, the first at index start.
@@ -51,11 +51,11 @@ func (r *ring[T]) pushElement() *T {
 
 func (r *ring[T]) acquirePage() *[pageLength]T {
 	if r.oldestPage == r.start/pageLength {
-		if len(r.slab) == 0 {
-			r.slab = allocateTable[[pageLength]T](min(int(r.end-r.start)/pageLength+1, maxSlabPageCount))
+		if len(r.sparePages) == 0 {
+			return new([pageLength]T)
 		}
-		page := &r.slab[0]
-		r.slab = r.slab[1:]
+		page := r.sparePages[0]
+		r.sparePages = r.sparePages[1:]
 		return page
 	}
 	slot := r.getPageSlot(r.oldestPage)
@@ -63,4 +63,19 @@ func (r *ring[T]) acquirePage() *[pageLength]T {
 	*slot = nil
 	r.oldestPage++
 	return page
+}
+
+// reservePagesIfDue keeps spare pages ahead of a large ring, so that its growth causes no page faults.
+func (r *ring[T]) reservePagesIfDue(runInBackground func(work, done func())) {
+	if r.isReserving || len(r.sparePages) >= min(int(r.end-r.start)/pageLength/2, slabPageCount/2) {
+		return
+	}
+	r.isReserving = true
+	var slab [][pageLength]T
+	runInBackground(func() { slab = allocateTable[[pageLength]T](slabPageCount) }, func() {
+		for index := range slab {
+			r.sparePages = append(r.sparePages, &slab[index])
+		}
+		r.isReserving = false
+	})
 }

@@ -11,37 +11,40 @@ const (
 	// maxCapacity keeps the distance between live postings within a link's range.
 	maxCapacity = 1 << 27
 	// postingsPerEvent is the budget per event of capacity. An event takes one
-	// posting for its type and up to two per tag, and an append one for its key.
-	postingsPerEvent = 8
+	// posting for its type and one per tag.
+	postingsPerEvent = 7
 	// maxAppendPostings is the number of postings of the largest legal append.
-	maxAppendPostings = 1 + dcb.MaxAppendEvents*(1+2*dcb.MaxEventTags)
+	maxAppendPostings = dcb.MaxAppendEvents * (1 + dcb.MaxEventTags)
 )
 
 // boundary is the state of the window just after one position.
 type boundary struct {
-	// postingIndex is the first posting of the next event.
-	postingIndex uint64
+	// postingIndex and keyIndex are the ends of the two posting tables.
+	postingIndex, keyIndex uint64
 	// total covers all events since the window was created.
 	total protocol.Total
 }
 
 // Window indexes the events in (Start, Head]. It is not safe for concurrent use.
 type Window struct {
-	// capacity is below maxCapacity until the hash table has grown.
+	// capacity is below maxCapacity until the hash tables have grown.
 	capacity, maxCapacity uint64
 	isGrowing             bool
 	// boundaries is indexed by position, and holds [Start, Head].
 	boundaries ring[boundary]
-	postings   postingTable
-	// scanCost counts the postings compared for the current request.
-	scanCost uint64
+	// postings holds types and tags. Keys are separate, so that none shares the chain of a hot tag.
+	postings, keys postingTable
+	caches         listCaches
+	// scanCost measures the work on the current request. scanLimit is maxScanCost, except in tests.
+	scanCost, scanLimit uint64
 	// prefetchSink keeps the compiler from removing the loads of Prefetch.
 	prefetchSink uint64
 }
 
 // New returns an empty window at position head. It retains the latest capacity
 // events, or fewer before GrowIfDue has completed or if they average more than
-// three tags. When full it takes at most about 630 bytes per event of capacity.
+// six tags. When full it takes 205 bytes per event of capacity and 40 per tag,
+// and about 100 more for each tag or type whose totals are cached.
 func New(head uint64, capacity int) *Window {
 	capacity = min(max(capacity, 1), maxCapacity)
 	// The rings have room for one more append, because eviction follows insertion.
@@ -49,10 +52,14 @@ func New(head uint64, capacity int) *Window {
 		capacity:    uint64(min(capacity, initialCapacity)),
 		maxCapacity: uint64(capacity),
 		boundaries:  newRing[boundary](head, capacity+1+dcb.MaxAppendEvents),
-		postings:    postingTable{ring: newRing[posting](noPosting+1, getMaxPostingCount(uint64(capacity)))},
+		postings:    postingTable{ring: newRing[posting](1, capacity*postingsPerEvent+maxAppendPostings)},
+		keys:        postingTable{ring: newRing[posting](1, capacity+1)},
+		caches:      listCaches{byList: map[protocol.Fingerprint]*listCache{}},
+		scanLimit:   maxScanCost,
 	}
-	w.postings.buckets = allocateBuckets(w.capacity)
-	*w.boundaries.pushElement() = boundary{postingIndex: w.postings.end}
+	tables := allocateHashTables(w.capacity)
+	w.postings.buckets, w.keys.buckets = tables.postings, tables.keys
+	w.pushBoundary(protocol.Total{})
 	return w
 }
 
@@ -71,8 +78,7 @@ func (w *Window) Decide(request *protocol.CommitRequest, dependenciesCommitted b
 	if request.KeyChecked < w.Start() {
 		return protocol.Verdict{Code: protocol.VerdictRetry}
 	}
-	if index := w.postings.findLatest(request.Key, w.postings.start); index != noPosting {
-		original := w.postings.getElement(index)
+	if original := w.keys.findLatest(request.Key); original != nil {
 		if uint64(original.value) != request.Digest {
 			return protocol.Verdict{Code: protocol.VerdictKeyReused, Position: original.position}
 		}
@@ -113,7 +119,7 @@ func (w *Window) checkGuards(request *protocol.CommitRequest) (refusal protocol.
 	for index := range request.Guards {
 		guard := &request.Guards[index]
 		recent := w.matchItem(&guard.Item, guard.Checked)
-		if w.scanCost > maxScanCost {
+		if w.scanCost > w.scanLimit {
 			return protocol.Verdict{Code: protocol.VerdictRetry, Position: w.Head()}, false
 		}
 		total := guard.Base.Add(recent.total)
@@ -131,21 +137,29 @@ func isWithinBounds(guard *protocol.Guard, total protocol.Total) bool {
 }
 
 func (w *Window) insertAppend(request *protocol.CommitRequest) {
+	w.keys.insertPosting(request.Key, w.Head()+1, int64(request.Digest), 0)
 	total := w.boundaries.getElement(w.Head()).total
 	for index := range request.Events {
-		event, position := &request.Events[index], w.Head()+1
-		w.postings.insertEvent(event, position)
-		if index == 0 {
-			w.postings.insertPosting(request.Key, position, int64(request.Digest))
-		}
+		event := &request.Events[index]
+		w.postings.insertEvent(event, w.Head()+1)
 		total = total.Add(protocol.NewTotal(event.Quantity))
-		*w.boundaries.pushElement() = boundary{postingIndex: w.postings.end, total: total}
+		w.pushBoundary(total)
 	}
+}
+
+func (w *Window) pushBoundary(total protocol.Total) {
+	*w.boundaries.pushElement() = boundary{postingIndex: w.postings.end, keyIndex: w.keys.end, total: total}
 }
 
 func (w *Window) evictEvents() {
 	for w.Head()-w.Start() > w.capacity || w.postings.end-w.postings.start > w.capacity*postingsPerEvent {
 		w.boundaries.start++
-		w.postings.start = w.boundaries.getElement(w.Start()).postingIndex
+		first := w.boundaries.getElement(w.Start())
+		w.postings.start, w.keys.start = first.postingIndex, first.keyIndex
+	}
+	// A full window has at least capacity postings, so it is swept at least twice per turnover.
+	if w.postings.start-w.caches.sweptStart > w.capacity/2 {
+		w.caches.sweptStart = w.postings.start
+		w.caches.sweepCaches(w.Start())
 	}
 }

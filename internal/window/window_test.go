@@ -73,7 +73,7 @@ func TestLargestAppendCommitsAtAnyCapacity(t *testing.T) {
 }
 
 func TestMemoryFollowsTheLivePostings(t *testing.T) {
-	require.EqualValues(t, 64, unsafe.Sizeof(posting{}))
+	require.EqualValues(t, 40, unsafe.Sizeof(posting{}))
 	w := New(0, 1000)
 	for index := range 100_000 {
 		w.Decide(newRequest(w, fmt.Sprint(index), "hot", fmt.Sprint(index)), true)
@@ -85,7 +85,7 @@ func TestMemoryFollowsTheLivePostings(t *testing.T) {
 			pageCount++
 		}
 	}
-	require.LessOrEqual(t, pageCount, 6*1000/pageLength+2)
+	require.LessOrEqual(t, pageCount, 3*1000/pageLength+2)
 }
 
 func TestGrowthKeepsEventsAndRaisesCapacity(t *testing.T) {
@@ -98,13 +98,14 @@ func TestGrowthKeepsEventsAndRaisesCapacity(t *testing.T) {
 	}
 	commitEvents(initialCapacity + 10)
 	require.EqualValues(t, 10, w.Start())
-	require.Len(t, env.Tasks, 1)
+	require.Len(t, env.Tasks, 4, "one task for the hash tables and one per ring")
 	env.CompleteTasks()
 	commitEvents(initialCapacity + 5)
 	require.EqualValues(t, 15, w.Start())
-	require.Empty(t, env.Tasks)
+	require.False(t, w.isGrowing)
 	for position := w.Start() + 1; position <= w.Head(); position++ {
 		require.Equal(t, protocol.Verdict{Code: protocol.VerdictDuplicate, Position: position}, w.Decide(newRequest(w, fmt.Sprint(position)), true))
+		w.scanCost = 0
 		require.Equal(t, position, w.matchItem(&protocol.Item{Tags: hashTags("hot", fmt.Sprint(position))}, w.Start()).latestPosition)
 	}
 }
@@ -120,12 +121,16 @@ func newPurchaseRequest(w *Window) protocol.CommitRequest {
 }
 
 // commitPurchases gives each request a new key and customer, and a check that
-// is 3,000 events old. One of 10,001 shows takes a sixth of the requests.
+// is 10,000 events old. Show 0 takes a sixth of the requests, and the others are about Zipf-distributed.
 func commitPurchases(b *testing.B, w *Window, random *rand.PCG, batch []protocol.CommitRequest) {
-	checked := max(w.Head(), 3000) - 3000
+	checked := max(w.Head(), 10_000) - 10_000
 	for index := range batch {
 		request, tags := &batch[index], batch[index].Events[0].Tags
-		request.Key.Low, tags[0].Low, tags[1].Low = random.Uint64(), random.Uint64(), min(random.Uint64()%12_000, 10_000)*pairMultiplier
+		show := uint64(0)
+		if magnitude := random.Uint64() % 21; magnitude < 18 {
+			show = 1<<magnitude | random.Uint64()&(1<<magnitude-1)
+		}
+		request.Key.Low, tags[0].Low, tags[1].Low = random.Uint64(), random.Uint64(), show*0x9e3779b97f4a7c15
 		request.KeyChecked, request.Guards[0].Checked, request.Guards[1].Checked = checked, checked, checked
 	}
 	for index := range batch {
@@ -172,4 +177,21 @@ func TestExpensiveIntersectionsAreLeftToPartitions(t *testing.T) {
 		request.Guards[index].Checked = w.Head()
 	}
 	require.Equal(t, protocol.Verdict{Position: dcb.MaxAppendEvents + 1}, w.Decide(request, true))
+}
+
+func TestAbandonedSumOfAHotTagResumesInTheNextRequest(t *testing.T) {
+	const eventCount = 1000
+	w := New(0, 2*eventCount)
+	for index := range eventCount {
+		w.Decide(newRequest(w, fmt.Sprint(index), "hot"), true)
+	}
+	// Each link of the chain has length 2.
+	w.scanLimit = eventCount + 100
+	request := newRequest(w, "guarded")
+	request.Guards = []protocol.Guard{{Item: protocol.Item{Tags: hashTags("hot")}}}
+	require.Equal(t, protocol.Verdict{Code: protocol.VerdictRetry, Position: eventCount}, w.Decide(request, true))
+	for range 2 {
+		require.EqualValues(t, eventCount, w.Decide(request, true).Total.Count)
+	}
+	require.Zero(t, w.scanCost)
 }

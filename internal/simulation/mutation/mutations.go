@@ -26,7 +26,7 @@ var mutations = []mutation{
 	disableCondition("digest of a key", "window/window.go", "uint64(original.value) != request.Digest"),
 	disableCondition("chain dependencies", "window/window.go", "!dependenciesCommitted"),
 	{"recent events count", "window/window.go", "guard.Base.Add(recent.total)", "guard.Base"},
-	forceCondition("all tags on one event", "window/match.go", "w.hasAllTags(entry.position, item.Tags)"),
+	forceCondition("all tags on one event", "window/match.go", "w.hasAllTags(index-uint64(entry.eventType), item.Tags)"),
 
 	disableCondition("attempt watermark", "sequencer/decide.go", "request.Sequence < tracked.watermarks.sequence"),
 	disableCondition("batch watermark", "sequencer/decide.go", "batch.Number < tracked.watermarks.batch"),
