@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/wildgate/tagstore/internal/tcp"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -26,7 +27,7 @@ type connection struct {
 }
 
 func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	socket, err := tcp.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/tcp"
 )
 
 type listeners struct{ http, grpc, peer net.Listener }
@@ -51,7 +52,7 @@ func (n *Node) openListener(setting, address string) (net.Listener, error) {
 		return nil, fmt.Errorf("%s: %q is beyond loopback, which requires tls-cert, tls-key, tls-ca and tokens-file "+
 			"(`tagstore certs` creates them), or --insecure on a trusted network", setting, address)
 	}
-	listener, err := net.ListenTCP("tcp", resolved)
+	listener, err := tcp.Listen(resolved.String())
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", setting, err)
 	}

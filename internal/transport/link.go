@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/tcp"
 )
 
 const (
@@ -163,7 +164,7 @@ func (l *link) openConnection() error {
 		return err
 	}
 	socket, err := dialWithOverlap(t.ctx, func(ctx context.Context) (net.Conn, error) {
-		return new(net.Dialer).DialContext(ctx, "tcp", string(l.peer))
+		return tcp.Dial(ctx, string(l.peer))
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,24 @@
+// Package tcp opens sockets that suit bursts of requests and replies.
+//
+// Where BBR is the system's congestion control, it paces each burst at the
+// connection's past rate, and every ten seconds it limits the connection to
+// four packets in flight for 200 ms. Both appear as tail latency, so these
+// sockets use Reno instead. See journal/transport.md.
+package tcp
+
+import (
+	"context"
+	"net"
+)
+
+// Dial connects to address.
+func Dial(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{Control: replaceBBR}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// Listen binds address. Accepted connections inherit the listener's congestion control.
+func Listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: replaceBBR}
+	return config.Listen(context.Background(), "tcp", address)
+}
