@@ -15,18 +15,6 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
-// timedEnvironment sums the time of the work that a server would run in parallel.
-type timedEnvironment struct {
-	*machinetest.Environment
-	parallelTime time.Duration
-}
-
-func (e *timedEnvironment) RunInParallel(count int, work func(index int)) {
-	start := time.Now()
-	e.Environment.RunInParallel(count, work)
-	e.parallelTime += time.Since(start)
-}
-
 // buildRound returns the prepares, key lookups and commits of count two-tag appends after head.
 func buildRound(hasher protocol.Hasher, head, count uint64) (*protocol.PrepareBatch, *protocol.LookupBatch, *protocol.FeedFrame) {
 	prepares, lookups := &protocol.PrepareBatch{Lease: testLease}, &protocol.LookupBatch{}
@@ -57,34 +45,39 @@ func buildRound(hasher protocol.Hasher, head, count uint64) (*protocol.PrepareBa
 }
 
 // BenchmarkStoreAndApply splits the cost of a record, on a node with 64
-// partitions, into the machine's serial work and its parallel phase.
+// partitions, into the machine's serial work and its background tasks, with their I/O.
 func BenchmarkStoreAndApply(b *testing.B) {
 	const roundRecordCount = 600
 	clusterMap := &protocol.ClusterMap{
 		Hasher: protocol.Hasher{PartitionCount: 64}, Nodes: []protocol.Node{{NodeInfo: protocol.NodeInfo{ID: "a"}}},
 		Partitions: slices.Repeat([]protocol.Partition{{Replicas: []protocol.NodeID{"a"}}}, 64), Voters: []protocol.Voter{{Node: "a"}},
 	}
-	env := &timedEnvironment{Environment: machinetest.NewEnvironment(protocol.Address{Node: "a"}, 1)}
+	env := machinetest.NewEnvironment(protocol.Address{Node: "a"}, 1)
 	r, err := New(env, Config{FS: vfs.Default, Directory: b.TempDir()})
 	require.NoError(b, err)
 	r.Step(gatewayAddress, &protocol.View{Map: clusterMap})
 	r.Flush()
-	var machineTime time.Duration
+	var totalTime, backgroundTime time.Duration
 	for b.Loop() {
 		prepares, lookups, frame := buildRound(clusterMap.Hasher, r.feed.cursor, roundRecordCount)
 		frame.ID = r.feed.main.request.ID
 		start := time.Now()
 		for _, message := range []protocol.Message{prepares, lookups, frame} {
 			r.Step(gatewayAddress, message)
-			r.Flush()
+			for r.Flush(); len(env.Tasks) > 0; r.Flush() {
+				task, taskStart := env.Tasks[0], time.Now()
+				env.Tasks = env.Tasks[1:]
+				task.Work()
+				backgroundTime += time.Since(taskStart)
+				task.Done()
+			}
 		}
-		machineTime += time.Since(start)
-		env.CompleteTasks()
+		totalTime += time.Since(start)
 		env.Sent, env.Time = nil, env.Time+2*time.Millisecond
 	}
 	recordCount := b.N * roundRecordCount
 	require.EqualValues(b, recordCount, r.Status().AppliedPosition)
-	b.ReportMetric(float64(machineTime-env.parallelTime)/float64(recordCount), "serial-ns/record")
-	b.ReportMetric(float64(env.parallelTime)/float64(recordCount), "parallel-ns/record")
+	b.ReportMetric(float64(totalTime-backgroundTime)/float64(recordCount), "serial-ns/record")
+	b.ReportMetric(float64(backgroundTime)/float64(recordCount), "background-ns/record")
 	require.NoError(b, r.Close())
 }

@@ -54,7 +54,7 @@ func (r *Replica) logAppliedBatch() {
 		if len(p.unlogged) > 0 {
 			p.addUnflushedBatch(address, r.now)
 		}
-		p.logged, p.loggedLast, p.unlogged = p.applied, p.index.GetLastPosition(), p.unlogged[:0]
+		p.logged, p.loggedLast, p.unlogged = p.applied, p.lastPosition, p.unlogged[:0]
 	}
 	r.maintenance.isLoggingApplied = true
 	r.runWhenDurable(func() {
@@ -67,8 +67,8 @@ func (r *Replica) logAppliedBatch() {
 
 // addUnflushedBatch notes that the applied batch at address ends with the index's last record.
 func (p *partition) addUnflushedBatch(address uint64, now time.Duration) {
-	if last := p.index.GetLastPosition(); last > p.index.GetFlushedPosition() {
-		p.unflushed = append(p.unflushed, unflushedBatch{address: address, lastPosition: last, loggedAt: now})
+	if p.lastPosition > p.index.GetFlushedPosition() {
+		p.unflushed = append(p.unflushed, unflushedBatch{address: address, lastPosition: p.lastPosition, loggedAt: now})
 	}
 }
 

@@ -34,6 +34,9 @@ type Config struct {
 	MaxFeedLag uint64
 	// MaxTransferBytes ends a reply to a peer after the record that reaches it.
 	MaxTransferBytes int
+	// MinBackgroundWork is the work, in commits, from which a task is worth a
+	// handover to another core. The machine runs a smaller one itself.
+	MinBackgroundWork int
 	// ScrubInterval is the pause between two steps of the background scrub.
 	ScrubInterval time.Duration
 	// Index sizes each partition's index. The replica sets the other fields.
@@ -50,5 +53,6 @@ func (c *Config) applyDefaults() {
 	c.MaxPendingCommits = cmp.Or(c.MaxPendingCommits, 64<<10)
 	c.MaxFeedLag = cmp.Or(c.MaxFeedLag, 256<<10)
 	c.MaxTransferBytes = cmp.Or(c.MaxTransferBytes, 1<<20)
+	c.MinBackgroundWork = cmp.Or(c.MinBackgroundWork, 64)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, 250*time.Millisecond)
 }

@@ -16,15 +16,19 @@ import (
 const maxRepairs = 256
 
 // recordDamage reacts to an error of p's index: a damaged record is fetched
-// again, and a damaged index is rebuilt. It may run in the parallel phase.
+// again, and a damaged index is rebuilt.
 func (r *Replica) recordDamage(p *partition, err error) {
 	if damage, ok := errors.AsType[*index.DamageError](err); ok && damage.InLog {
 		r.queueRepair(p, damage.Position)
-	} else if p.damage == nil {
-		r.env.Probe("replica.index_damaged")
-		r.env.Logger().Error("partition is damaged and will be rebuilt from a peer", "partition", p.id, "error", err)
-		p.damage = err
+		return
 	}
+	p.runWhenIdle(func() {
+		if p.damage == nil {
+			r.env.Probe("replica.index_damaged")
+			r.env.Logger().Error("partition is damaged and will be rebuilt from a peer", "partition", p.id, "error", err)
+			p.damage = err
+		}
+	})
 }
 
 func (p *partition) searchRepairs(position uint64) (slot int, found bool) {
@@ -34,8 +38,12 @@ func (p *partition) searchRepairs(position uint64) (slot int, found bool) {
 }
 
 // queueRepair schedules a fetch of the record that holds position. An
-// unapplied record is left to applyCommit, which verifies it.
+// unapplied record is left to applyRecord, which verifies it.
 func (r *Replica) queueRepair(p *partition, position uint64) {
+	p.runWhenIdle(func() { r.addRepair(p, position) })
+}
+
+func (r *Replica) addRepair(p *partition, position uint64) {
 	if position > p.applied || len(p.repairs) >= maxRepairs {
 		return
 	}
@@ -86,7 +94,7 @@ func (r *Replica) rebuildPartition(p *partition) error {
 	}
 	located := slices.DeleteFunc(p.pending, func(commit locatedCommit) bool { return commit.location.isMissing() })
 	*p = partition{
-		id: p.id, index: emptyIndex, isReplica: p.isReplica, required: max(p.required, p.applied),
+		id: p.id, index: emptyIndex, work: p.work, isReplica: p.isReplica, required: max(p.required, p.applied),
 		retained: append(located, p.retained...), acknowledgedEnd: p.acknowledgedEnd, lookups: p.lookups,
 	}
 	return nil

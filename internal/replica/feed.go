@@ -34,7 +34,7 @@ type feedState struct {
 	// avoided left a poll unanswered, so hints to it are ignored until avoidedUntil.
 	avoided      protocol.NodeID
 	avoidedUntil time.Duration
-	// fences are applied after the next parallel phase.
+	// fences are applied by the next Flush.
 	fences      *protocol.Fences
 	fencesDueAt time.Duration
 	// mapCurrentAt is when fences last named a map that this node had.
@@ -149,15 +149,16 @@ func (r *Replica) handleFeedFrame(from protocol.NodeID, frame *protocol.FeedFram
 }
 
 func (r *Replica) distributeFrame(frame *protocol.FeedFrame, requested protocol.PartitionSet, isMain bool) {
-	for _, p := range r.hosted {
-		if requested.Contains(p.id) {
-			p.updates = append(p.updates, feedUpdate{from: frame.From, to: frame.To, isMain: isMain})
-		}
-	}
+	updated := make(protocol.PartitionSet, 0, protocol.MaxPartitionCount/64)
 	for _, part := range frame.Partitions {
 		if p := r.findPartition(part.Partition); p != nil && requested.Contains(p.id) {
-			update := &p.updates[len(p.updates)-1]
-			update.trimmed, update.commits = part.Trimmed, part.Commits
+			r.consumeFeedUpdate(p, feedUpdate{from: frame.From, to: frame.To, trimmed: part.Trimmed, commits: part.Commits, isMain: isMain})
+			updated.Add(p.id)
+		}
+	}
+	for _, p := range r.hosted {
+		if requested.Contains(p.id) && !updated.Contains(p.id) {
+			r.consumeFeedUpdate(p, feedUpdate{from: frame.From, to: frame.To, isMain: isMain})
 		}
 	}
 }

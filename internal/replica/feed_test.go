@@ -132,16 +132,3 @@ func TestScanFromDiskMatchesLookupAndDelaysNoOther(t *testing.T) {
 		require.Equal(t, []protocol.LookupResult{expected}, machinetest.TakeMessages[*protocol.LookupReply](c.a.env)[0].Message.Results)
 	}
 }
-
-func TestLookupBacklogIsAnsweredInBoundedPhases(t *testing.T) {
-	const phaseLookupCount = maxLookupCost / lookupBaseCost
-	c := startCluster(t, Config{})
-	c.runFor(time.Second)
-	c.a.replica.Step(gatewayAddress, &protocol.LookupBatch{Lookups: make([]protocol.Lookup, 2*phaseLookupCount)})
-	for _, expectsAnotherFlush := range []bool{true, false} {
-		c.a.replica.Flush()
-		require.Len(t, machinetest.TakeMessages[*protocol.LookupReply](c.a.env)[0].Message.Results, phaseLookupCount)
-		require.Equal(t, expectsAnotherFlush, len(c.a.env.Tasks) > 0)
-		c.a.env.CompleteTasks()
-	}
-}

@@ -86,7 +86,10 @@ func (r *Replica) addPartition(id protocol.PartitionID) error {
 	if err != nil {
 		return err
 	}
-	p := &partition{id: id, index: opened, required: r.getStartPosition(), transfer: transferState{peerCursor: int(id)}}
+	p := &partition{
+		id: id, index: opened, work: new(indexWork), lastPosition: opened.GetLastPosition(),
+		required: r.getStartPosition(), transfer: transferState{peerCursor: int(id)},
+	}
 	r.partitions[id], r.hosted = p, append(r.hosted, p)
 	// Fences are valid only with the commits of all hosted partitions.
 	r.feed.main.request = nil
@@ -95,10 +98,15 @@ func (r *Replica) addPartition(id protocol.PartitionID) error {
 
 func (r *Replica) retirePartition(p *partition) {
 	r.env.Probe("replica.partition_retired")
-	for _, lookup := range p.lookups {
-		r.collectResults([]finishedLookup{lookup.buildRefusal()})
-	}
-	p.index.Close()
+	p.runWhenIdle(func() {
+		for _, planned := range p.scans {
+			p.lookups = append(p.lookups, planned.waitingLookup)
+		}
+		for _, lookup := range p.lookups {
+			r.collectResults([]finishedLookup{lookup.buildRefusal()})
+		}
+		p.index.Close()
+	})
 	r.partitions[p.id], r.retired = nil, append(r.retired, p)
 	r.hosted = slices.DeleteFunc(r.hosted, func(hosted *partition) bool { return hosted == p })
 }
@@ -113,7 +121,7 @@ func (r *Replica) replacePartitions() error {
 			}
 		}
 	}
-	if len(r.retired) == 0 || r.maintenance.isDestroying || r.retired[0].index.GetJobCount() > 0 {
+	if len(r.retired) == 0 || r.maintenance.isDestroying || r.retired[0].isBusy || r.retired[0].index.GetJobCount() > 0 {
 		return nil
 	}
 	r.maintenance.isDestroying = true

@@ -1,10 +1,11 @@
 package replica
 
 import (
-	"cmp"
-	"errors"
+	"math"
+	"slices"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/machine"
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
@@ -18,12 +19,6 @@ const (
 	lookupTimeout = time.Second
 	// maxReplyBytes ends a reply after the result that reaches it.
 	maxReplyBytes = 2 << 20
-	// maxLookupCost defers a partition's remaining lookups to the next parallel
-	// phase, so that a backlog of them cannot starve prepares and the feed. The
-	// unit of cost is one byte of a returned event.
-	maxLookupCost  = 128 << 10
-	lookupBaseCost = 1 << 10
-	postingCost    = 16
 )
 
 // lookupReplyBuilder collects the results for one LookupBatch.
@@ -70,7 +65,7 @@ func (r *Replica) handleLookupBatch(from protocol.Address, batch *protocol.Looku
 			reply.results = append(reply.results, lookup.buildRefusal().result)
 			continue
 		}
-		p.lookups = append(p.lookups, lookup)
+		p.lookups, p.minLookupPosition = append(p.lookups, lookup), min(p.minLookupPosition, lookup.position)
 		r.waitingLookupCount++
 		if request.MaxBytes != 0 && len(request.Item.Tags) == 0 {
 			p.expectedEventCount += int(min(uint64(request.MaxEvents), (request.Through-request.After)/uint64(len(r.partitions))))
@@ -79,49 +74,56 @@ func (r *Replica) handleLookupBatch(from protocol.Address, batch *protocol.Looku
 	r.sendLookupReply(reply)
 }
 
-// executeLookups removes from p.lookups, oldest first, those that can be
-// answered or never will be, until it has spent maxLookupCost.
-func (r *Replica) executeLookups(p *partition) {
-	waiting, rest := p.lookups[:0], p.lookups
-	for cost := 0; len(rest) > 0 && cost < maxLookupCost; rest = rest[1:] {
-		switch lookup := rest[0]; {
-		// A trimmed feed proves that other replicas are further on, and a copy takes long.
-		case !p.canServe() || r.now >= lookup.reply.deadline || p.needsCopy() && p.listed < lookup.position:
-			r.env.Probe("replica.lookup_abandoned")
-			p.results = append(p.results, lookup.buildRefusal())
-		case lookup.position > p.applied:
-			waiting = append(waiting, lookup)
-		default:
-			cost += lookupBaseCost + r.executeLookup(p, lookup)
-		}
+// refuseLookups answers the lookups of p that have timed out or never will be executed.
+func (r *Replica) refuseLookups(p *partition) {
+	if len(p.lookups) == 0 || p.canServe() && !p.needsCopy() && !r.isDue(&p.timeoutCheckDueAt, machine.TickInterval) {
+		return
 	}
-	p.blockedLookupCount, p.expectedEventCount = len(waiting), 0
-	waiting = append(waiting, rest...)
-	clear(p.lookups[len(waiting):])
-	p.lookups = waiting
+	p.lookups = slices.DeleteFunc(p.lookups, func(lookup waitingLookup) bool {
+		// A trimmed feed proves that other replicas are further on, and a copy takes long.
+		isRefused := !p.canServe() || r.now >= lookup.reply.deadline || p.needsCopy() && p.listed < lookup.position
+		if isRefused {
+			r.env.Probe("replica.lookup_abandoned")
+			r.collectResults([]finishedLookup{lookup.buildRefusal()})
+		}
+		return isRefused
+	})
 }
 
-// executeLookup adds lookup to p.results or to p.scans, and returns its variable cost.
-func (r *Replica) executeLookup(p *partition, lookup waitingLookup) (cost int) {
-	// A backup always reads in the background, where its size delays nothing else.
-	result, err := protocol.LookupResult{}, errNotInTail
-	if lookup.request.Kind != protocol.LookupRecords {
-		result, err = p.index.Lookup(lookup.request, p.applied, r.readTail)
-	}
-	if errors.Is(err, errNotInTail) {
-		planned := queuedScan{waitingLookup: lookup, partition: p}
-		if planned.scan, err = p.index.PlanScan(lookup.request, p.applied); err == nil {
-			p.scans = append(p.scans, planned)
-			return planned.scan.GetReadBytes()
+// takeLookups moves the oldest lookups that need at most applied from p to
+// taken, as many as one task can execute.
+func (p *partition) takeLookups(taken []waitingLookup, applied uint64) []waitingLookup {
+	p.minLookupPosition = math.MaxUint64
+	p.lookups = slices.DeleteFunc(p.lookups, func(lookup waitingLookup) bool {
+		if lookup.position <= applied && len(taken) < maxLookupCost/lookupBaseCost {
+			taken = append(taken, lookup)
+			return true
 		}
+		p.minLookupPosition = min(p.minLookupPosition, lookup.position)
+		return false
+	})
+	p.expectedEventCount = 0
+	return taken
+}
+
+// finishLookups takes over the outcomes of a task's lookups, and those that it did not execute.
+func (r *Replica) finishLookups(p *partition) {
+	work := p.work
+	r.collectResults(work.results)
+	for _, lookup := range work.lookups {
+		p.minLookupPosition = min(p.minLookupPosition, lookup.position)
 	}
-	finished := lookup.attachResult(result)
-	if err != nil {
+	p.lookups = slices.Insert(p.lookups, 0, work.lookups...)
+	for _, planned := range work.scans {
+		planned.partition = p
+		p.scans = append(p.scans, planned)
+	}
+	for _, err := range work.lookupErrors {
 		r.recordDamage(p, err)
-		finished = lookup.buildRefusal()
 	}
-	p.results = append(p.results, finished)
-	return finished.eventBytes + postingCost*int(min(result.PostingCount, uint64(cmp.Or(lookup.request.MaxPostings, maxLookupCost))))
+	clear(work.results)
+	clear(work.lookups)
+	work.results, work.lookups, work.scans, work.lookupErrors = work.results[:0], work.lookups[:0], nil, nil
 }
 
 // collectResults adds results to the replies of their batches, which sendLookupReplies sends.

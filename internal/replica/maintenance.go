@@ -90,15 +90,23 @@ func (r *Replica) startIndexJobs() {
 	state.jobCursor++
 	for offset := range r.hosted {
 		p := r.hosted[(state.jobCursor+offset)%len(r.hosted)]
-		if p.canRebuild {
-			continue
+		if !p.isAwaitingJobs {
+			p.isAwaitingJobs = true
+			p.runWhenIdle(func() { r.startPartitionJobs(p) })
 		}
-		if state.flushes.runningCount < maxFlushCount && r.now >= state.flushes.pausedUntil {
-			r.startIndexJob(p, p.index.PlanFlush(r.isHoldingCheckpoint(p)), &state.flushes)
-		}
-		if state.merges.runningCount < maxMergeCount && r.now >= state.merges.pausedUntil && p.damage == nil && !r.isDiskFull() {
-			r.startIndexJob(p, p.index.PlanMerge(), &state.merges)
-		}
+	}
+}
+
+func (r *Replica) startPartitionJobs(p *partition) {
+	state := &r.maintenance
+	if p.isAwaitingJobs = false; p.canRebuild {
+		return
+	}
+	if state.flushes.runningCount < maxFlushCount && r.now >= state.flushes.pausedUntil {
+		r.startIndexJob(p, p.index.PlanFlush(r.isHoldingCheckpoint(p)), &state.flushes)
+	}
+	if state.merges.runningCount < maxMergeCount && r.now >= state.merges.pausedUntil && p.damage == nil && !r.isDiskFull() {
+		r.startIndexJob(p, p.index.PlanMerge(), &state.merges)
 	}
 }
 
@@ -115,7 +123,7 @@ func (r *Replica) startIndexJob(p *partition, job *index.Job, group *jobGroup) {
 	}
 	group.runningCount++
 	r.runWhenDurable(func() {
-		r.env.RunInBackground(job.Run, func() { r.finishIndexJob(p, job, group) })
+		r.env.RunInBackground(job.Run, func() { p.runWhenIdle(func() { r.finishIndexJob(p, job, group) }) })
 	})
 }
 

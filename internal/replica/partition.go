@@ -9,18 +9,26 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/index"
 )
 
-// maxAppliesPerFlush bounds how long one partition can extend a parallel phase.
-// A partition with 50,000 commits/s keeps up with as few as 7 phases per second.
-const maxAppliesPerFlush = 8 << 10
-
-// prefetchCount is the number of commits whose cache misses overlap.
-const prefetchCount = 32
+// unreadableRetryDelay is how long a commit whose record was unreadable counts
+// as missing, so that it is fetched, before the log is tried again.
+const unreadableRetryDelay = 500 * time.Millisecond
 
 // partition is the node's replica of one partition.
 // durable <= logged <= applied <= listed always holds.
 type partition struct {
-	id    protocol.PartitionID
-	index *index.Index
+	id protocol.PartitionID
+	// index and work belong to a task while isBusy is set. The machine may then only
+	// plan a merge or a scrub, and read the flushed position and the job count.
+	index  *index.Index
+	work   *indexWork
+	isBusy bool
+	// deferred holds the functions that wait for the task.
+	deferred []func()
+	// estimatedWork is set by listRunnable.
+	estimatedWork int
+	// isAwaitingJobs is set while deferred holds a call that starts index jobs.
+	isAwaitingJobs bool
+
 	// isReplica is false for a learner and for an outgoing replica.
 	isReplica bool
 	// required is the durable position at which the partition has caught up.
@@ -30,16 +38,19 @@ type partition struct {
 	listed uint64
 	// applied is the position up to which the index holds every record.
 	applied uint64
+	// lastPosition is the last position of the last applied record.
+	lastPosition uint64
 	// logged is applied as of the latest appliedBatch, and durable as of the
 	// latest one that is durable.
 	logged, durable uint64
 	// trimmed, while above listed, is the end of a gap that only a copy can fill.
 	trimmed uint64
 
-	// updates are feed frames that the next parallel phase consumes.
-	updates []feedUpdate
 	// pending holds the commits in (applied, listed], in order.
 	pending []locatedCommit
+	// The commit at unreadablePosition is not located again until unreadableUntil.
+	unreadablePosition uint64
+	unreadableUntil    time.Duration
 	// retained holds, in order, commits above listed whose prepares this node
 	// may have acknowledged. Their fence must not drop them: after the loss of
 	// one other node, this one may have the only copy.
@@ -55,20 +66,20 @@ type partition struct {
 	// unflushed lists the applied batches that a restart would have to replay.
 	unflushed []unflushedBatch
 
-	lookups []waitingLookup
-	// blockedLookupCount is the prefix of lookups that was last found waiting for applied.
-	blockedLookupCount int
+	// None of lookups needs a position below minLookupPosition.
+	lookups           []waitingLookup
+	minLookupPosition uint64
+	timeoutCheckDueAt time.Duration
 	// expectedEventCount estimates the results of the new reads without tags.
 	expectedEventCount int
-	// results and scans are the output of a parallel phase.
-	results []finishedLookup
-	scans   []queuedScan
+	// scans were planned by a task, and are not queued yet.
+	scans []queuedScan
 
 	transfer transferState
 	// repairs lists applied records whose bytes in the log are damaged, by position.
 	repairs []index.RecordLocation
-	// damage is set when the index has to be rebuilt. canRebuild follows once a
-	// peer has confirmed that it holds everything that the index does.
+	// damage is set when the index has to be rebuilt, and excludes tasks. canRebuild
+	// follows once a peer has confirmed that it holds everything that the index does.
 	damage     error
 	canRebuild bool
 	// scrubbed is the position up to which the current scrub pass has come.
@@ -79,6 +90,10 @@ type partition struct {
 type locatedCommit struct {
 	protocol.Commit
 	location location
+}
+
+func (c *locatedCommit) getRecordLocation() index.RecordLocation {
+	return index.RecordLocation{Position: c.Position, Timestamp: c.Timestamp, Address: c.location.address, Length: c.location.length}
 }
 
 type unflushedBatch struct {
@@ -103,44 +118,30 @@ func (r *Replica) isCurrent(p *partition) bool {
 	return p.canServe() && len(p.pending)+len(p.retained) < r.config.MaxPendingCommits
 }
 
-// countRunnable returns the queued commits and lookups that wait for nothing but their turn.
-func (p *partition) countRunnable() int {
-	count := len(p.lookups) - p.blockedLookupCount
-	if len(p.pending) > 0 && !p.isMissingRecord() && p.damage == nil && !p.index.IsBacklogged() {
-		count += len(p.pending)
+// getPositionBefore returns the applied position of p once it has applied count pending commits.
+func (p *partition) getPositionBefore(count int) uint64 {
+	if count == len(p.pending) {
+		return p.listed
 	}
-	return count
-}
-
-// countWork estimates the commits and lookups of the next parallel phase.
-func (p *partition) countWork() int {
-	count := p.countRunnable() + p.expectedEventCount
-	for index := range p.updates {
-		count += len(p.updates[index].commits) + p.blockedLookupCount
-	}
-	return count
+	return p.pending[count].Position - 1
 }
 
 func (p *partition) isMissingRecord() bool {
 	return len(p.pending) > 0 && p.pending[0].location.isMissing()
 }
 
-func (r *Replica) consumeFeedUpdates(p *partition) {
-	for _, update := range p.updates {
-		p.trimmed = max(p.trimmed, update.trimmed)
-		if max(update.from, update.trimmed) <= p.listed && len(p.pending) < r.config.MaxPendingCommits {
-			for _, commit := range update.commits {
-				if commit.Position > p.listed {
-					p.pending = append(p.pending, locatedCommit{commit, r.locateCommit(p, commit)})
-				}
+func (r *Replica) consumeFeedUpdate(p *partition, update feedUpdate) {
+	p.trimmed = max(p.trimmed, update.trimmed)
+	if max(update.from, update.trimmed) <= p.listed && len(p.pending) < r.config.MaxPendingCommits {
+		for _, commit := range update.commits {
+			if commit.Position > p.listed {
+				p.pending = append(p.pending, locatedCommit{commit, r.locateCommit(p, commit)})
 			}
-			p.listed = max(p.listed, update.to)
-		} else if update.isMain {
-			r.retainCommits(p, update.commits)
 		}
+		p.listed = max(p.listed, update.to)
+	} else if update.isMain {
+		r.retainCommits(p, update.commits)
 	}
-	clear(p.updates)
-	p.updates = p.updates[:0]
 	if count, _ := searchCommits(p.retained, p.listed+1); count > 0 {
 		p.retained = slices.Delete(p.retained, 0, count)
 	}
@@ -173,73 +174,27 @@ func (r *Replica) locateCommit(p *partition, commit protocol.Commit) location {
 	return location{}
 }
 
-// applyCommits applies pending commits up to the first whose record is missing.
-func (r *Replica) applyCommits(p *partition) {
-	if p.damage != nil {
-		return
-	}
-	count := 0
-	for ; count < len(p.pending); count++ {
-		if count%prefetchCount == 0 {
-			r.prefetchSummaries(p.pending[count:])
-		}
-		commit := &p.pending[count]
-		if !r.ensureLocated(p, commit) || count == maxAppliesPerFlush || p.index.IsBacklogged() || !r.applyCommit(p, commit) {
-			break
-		}
-	}
-	p.pending = slices.Delete(p.pending, 0, count)
-	p.applied = p.listed
-	if len(p.pending) > 0 {
-		p.applied = p.pending[0].Position - 1
-	}
-}
-
-func (r *Replica) prefetchSummaries(commits []locatedCommit) {
-	slots := make([]uint32, 0, prefetchCount)
-	for index := range min(len(commits), prefetchCount) {
-		slots = append(slots, commits[index].location.summarySlot)
-	}
-	r.summaries.PrefetchSlots(slots)
-}
-
 // ensureLocated reports whether the node has the record of commit, which may
 // have arrived after the commit.
 func (r *Replica) ensureLocated(p *partition, commit *locatedCommit) bool {
-	if commit.location.isMissing() {
+	if commit.location.isMissing() && (commit.Position != p.unreadablePosition || r.now >= p.unreadableUntil) {
 		commit.location = r.locateCommit(p, commit.Commit)
 	}
 	return !commit.location.isMissing()
 }
 
-func (r *Replica) applyCommit(p *partition, commit *locatedCommit) bool {
-	record := index.RecordLocation{
-		Position: commit.Position, Timestamp: commit.Timestamp,
-		Address: commit.location.address, Length: commit.location.length,
+// finishCommits moves the commits that a task has applied from p.pending to p.unlogged.
+func (r *Replica) finishCommits(p *partition) {
+	work := p.work
+	for index := range work.commits {
+		p.unlogged = append(p.unlogged, work.commits[index].getRecordLocation())
 	}
-	if !p.index.ApplySummary(r.summaries, commit.location.summarySlot, record) && r.indexRecord(p, record) != nil {
+	p.pending = slices.Delete(p.pending, 0, len(work.commits))
+	p.applied, p.lastPosition = work.applied, work.lastPosition
+	if work.isNextUnreadable {
 		r.env.Probe("replica.unapplied_record_damaged")
-		commit.location = location{}
-		return false
+		p.pending[0].location = location{}
+		p.unreadablePosition, p.unreadableUntil = p.pending[0].Position, r.now+unreadableRetryDelay
 	}
-	p.unlogged = append(p.unlogged, record)
-	return true
-}
-
-func (r *Replica) indexRecord(p *partition, record index.RecordLocation) error {
-	read := func() (protocol.Record, error) {
-		payload, err := r.log.ReadEntry(getLocation(record).getEntry())
-		if err != nil {
-			return nil, err
-		}
-		return payload[attemptBytes:], nil
-	}
-	if record.Length >= index.MinSharedRecordBytes {
-		return p.index.ApplyShared(&r.parseCache, record, read)
-	}
-	encoded, err := read()
-	if err != nil {
-		return err
-	}
-	return p.index.Apply(record.Position, record.Timestamp, record.Address, encoded)
+	work.commits, work.isNextUnreadable = nil, false
 }

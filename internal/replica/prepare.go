@@ -123,6 +123,7 @@ func (r *Replica) startWrite() {
 	}
 	if write := r.log.StartWrite(); write != nil {
 		r.env.RunInBackground(write.Run, func() { r.finishWrite(write) })
+		r.startSummaries(1)
 	}
 }
 
@@ -190,7 +191,7 @@ func (r *Replica) applyFences() {
 	hasDropped := false
 	r.prepared.removeFenced(fences, func(record *preparedRecord) {
 		// An index may refer to a replayed record without having marked it.
-		if !record.committed.Load() && record.address >= r.writes.startAddress {
+		if !record.isCommitted && record.address >= r.writes.startAddress {
 			r.log.Discard(record.getEntry())
 			hasDropped = true
 		}

@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"sort"
-	"sync/atomic"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/protocol"
@@ -19,17 +18,14 @@ const pageRecordCount = 32
 type preparedRecord struct {
 	// location is missing in an empty slot.
 	location
-	// committed is set once a partition refers to the record. Several may do so
-	// in one parallel phase.
-	committed  atomic.Bool
-	preparedAt time.Duration
+	// isCommitted is set once a partition refers to the record.
+	isCommitted bool
+	preparedAt  time.Duration
 }
 
 // markCommitted keeps the record's bytes in the log after its fence, and returns their location.
 func (p *preparedRecord) markCommitted() location {
-	if !p.committed.Load() {
-		p.committed.Store(true)
-	}
+	p.isCommitted = true
 	return p.location
 }
 

@@ -100,7 +100,7 @@ func (r *Replica) replayBatch(batch appliedBatch, address uint64) {
 		if p := r.findPartition(batch[index].partition); p != nil {
 			previousLast := p.index.GetLastPosition()
 			r.replayRange(p, &batch[index])
-			if p.index.GetLastPosition() > previousLast {
+			if p.lastPosition = p.index.GetLastPosition(); p.lastPosition > previousLast {
 				p.addUnflushedBatch(address, r.now)
 			}
 		}
@@ -112,8 +112,9 @@ func (r *Replica) replayRange(p *partition, applied *appliedRange) {
 		r.env.Probe("replica.replay_gap")
 		return
 	}
+	source := recordSource{log: &r.log.Reader, parseCache: &r.parseCache}
 	for _, record := range applied.records {
-		if record.Position > p.index.GetLastPosition() && r.indexRecord(p, record) != nil {
+		if record.Position > p.index.GetLastPosition() && source.indexRecord(p.index, record) != nil {
 			r.env.Probe("replica.replay_record_damaged")
 			return
 		}
@@ -126,7 +127,7 @@ func (r *Replica) resumePartitions() error {
 	startPosition := r.getStartPosition()
 	r.feed.cursor = startPosition
 	for _, p := range r.hosted {
-		p.loggedLast = p.index.GetLastPosition()
+		p.loggedLast = p.lastPosition
 		p.applied = max(p.applied, p.loggedLast)
 		if p.applied > startPosition {
 			return fmt.Errorf("history diverges: partition %d has applied position %d, but the sequencer's head is %d",

@@ -2,16 +2,16 @@
 // records, applies the commit feed to the partitions that the node hosts,
 // answers lookups, and exchanges records with other replicas.
 //
-// Step only queues work. Flush then runs each partition's work in parallel.
-// That work may modify its own partition, and may read the log, the prepared
-// table and the transfer cache, which change only outside the parallel phase.
+// The machine owns the log, the prepared table and the queues of commits and
+// lookups. Indexing and lookups run in background tasks, so prepares never wait
+// for them. While a task owns a partition's index, the machine reaches that
+// index through runWhenIdle.
 package replica
 
 import (
 	"fmt"
 	"math"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/durablefs"
@@ -20,10 +20,6 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/index"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
-
-// minWorkPerTask is the number of commits and lookups, about 1 µs each, that
-// justifies waking one more core.
-const minWorkPerTask = 384
 
 // Replica implements machine.Machine.
 type Replica struct {
@@ -41,9 +37,8 @@ type Replica struct {
 	partitions []*partition
 	hosted     []*partition
 	// retired partitions are closed, and are destroyed once their jobs end.
-	retired []*partition
-	// active is scratch space for the partitions that have work.
-	active           []*partition
+	retired          []*partition
+	tasks            taskScheduler
 	isFlushRequested bool
 
 	prepared    preparedTable
@@ -92,9 +87,9 @@ func (r *Replica) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.NotLeader:
 		r.handleNotLeader(from.Node)
 	case *protocol.FetchRequest:
-		r.serveFetch(from, message)
+		r.serveWhenIdle(r.findPartition(message.Partition), func() { r.serveFetch(from, message) })
 	case *protocol.CopyRequest:
-		r.serveCopy(from, message)
+		r.serveWhenIdle(r.findPartition(message.Partition), func() { r.serveCopy(from, message) })
 	case *protocol.TransferReply:
 		r.handleTransferReply(message)
 	}
@@ -109,7 +104,8 @@ func (r *Replica) Flush() {
 	// The disk and the sequencer work while the partitions do.
 	r.startWrite()
 	r.pollMainFeed()
-	r.runPartitions()
+	r.startSummaries(summaryBatchCount)
+	r.startTasks()
 	r.startScans()
 	r.sendLookupReplies()
 	r.applyFences()
@@ -134,68 +130,12 @@ func (r *Replica) GetIdleDuration() time.Duration {
 	}
 }
 
-// runPartitions is the parallel phase.
-func (r *Replica) runPartitions() {
-	r.active = r.active[:0]
-	work, maxWork := r.summaries.GetQueuedCount(), 0
-	for _, p := range r.hosted {
-		if p.isMissingRecord() {
-			// If the record has arrived, the commits behind it count as work.
-			r.ensureLocated(p, &p.pending[0])
-		}
-		if count := p.countWork(); count > 0 {
-			r.active = append(r.active, p)
-			work += count
-			// The longest task starts first, or the phase would end with it alone.
-			if count > maxWork {
-				maxWork, r.active[len(r.active)-1], r.active[0] = count, r.active[0], p
-			}
-		} else {
-			r.runPartition(p)
-		}
-	}
-	r.runTasks(work)
-	for _, p := range r.hosted {
-		r.collectResults(p.results)
-		clear(p.results)
-		p.results = p.results[:0]
-		if p.countRunnable() > 0 {
-			r.requestFlush()
-		}
-	}
-}
-
-// runTasks runs the active partitions and the tasks of the summary cache on as many cores as work justifies.
-func (r *Replica) runTasks(work int) {
-	taskCount := len(r.active) + r.summaries.GetTaskCount()
-	if taskCount == 0 {
-		return
-	}
-	var takenCount atomic.Int64
-	r.env.RunInParallel(min(1+work/minWorkPerTask, taskCount), func(int) {
-		for task := int(takenCount.Add(1)) - 1; task < taskCount; task = int(takenCount.Add(1)) - 1 {
-			if task < len(r.active) {
-				r.runPartition(r.active[task])
-			} else {
-				r.summaries.RunTask(task - len(r.active))
-			}
-		}
-	})
-	r.summaries.FinishTasks()
-}
-
 // requestFlush causes another Flush before the next tick, since one follows every completion.
 func (r *Replica) requestFlush() {
 	if !r.isFlushRequested {
 		r.isFlushRequested = true
 		r.env.RunInBackground(func() {}, func() { r.isFlushRequested = false })
 	}
-}
-
-func (r *Replica) runPartition(p *partition) {
-	r.consumeFeedUpdates(p)
-	r.applyCommits(p)
-	r.executeLookups(p)
 }
 
 // Close releases the files. No background work may be running. It writes

@@ -40,14 +40,6 @@ type queuedScan struct {
 	scan      *index.DetachedScan
 }
 
-// readTail is an index.LogReader that does no I/O.
-func (r *Replica) readTail(address uint64, buffer []byte) error {
-	if copy(buffer, r.log.FindInTail(address, len(buffer))) < len(buffer) {
-		return errNotInTail
-	}
-	return nil
-}
-
 // startScans queues the scans that the parallel phase planned, and starts the oldest ones.
 func (r *Replica) startScans() {
 	state := &r.scans

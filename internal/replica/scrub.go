@@ -23,7 +23,12 @@ func (r *Replica) startScrubStep() {
 	}
 	scrub.cursor = (scrub.cursor + 1) % len(r.hosted)
 	p := r.hosted[scrub.cursor]
-	if !p.canServe() {
+	scrub.isRunning = true
+	p.runWhenIdle(func() { r.scrubPartition(p) })
+}
+
+func (r *Replica) scrubPartition(p *partition) {
+	if r.scrub.isRunning = false; !p.canServe() {
 		return
 	}
 	r.startIndexJob(p, p.index.PlanScrub(scrubIndexBytes), &r.maintenance.merges)

@@ -45,7 +45,7 @@ func (r *Replica) Status() Status {
 	}
 	status.Ready = r.view != nil && !r.failed && !slices.ContainsFunc(r.hosted, r.isCatchingUp)
 	for _, record := range r.prepared.listRecords() {
-		if !record.committed.Load() {
+		if !record.isCommitted {
 			status.InDoubtCount++
 			status.OldestInDoubt = max(status.OldestInDoubt, now-record.preparedAt)
 		}

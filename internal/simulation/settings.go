@@ -92,6 +92,7 @@ func drawReplicaConfig(s *scheduler) replica.Config {
 		MaxPendingCommits:  drawElement(s.random, 4, 32, 0),
 		MaxFeedLag:         drawElement[uint64](s.random, 16, 0, 0),
 		MaxTransferBytes:   drawElement(s.random, 200, 2000, 0),
+		MinBackgroundWork:  drawElement(s.random, 1, 1, 12, 0),
 		ScrubInterval:      drawElement(s.random, 0, time.Second),
 		Index: index.Config{
 			MemtableBytes:   drawElement(s.random, 2000, 8000, 0),

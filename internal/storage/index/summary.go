@@ -1,7 +1,7 @@
 package index
 
 import (
-	"sync"
+	"slices"
 
 	"github.com/wildgate/tagstore/internal/protocol"
 )
@@ -10,8 +10,6 @@ const (
 	// SummaryBytes is the size of a recordSummary: two cache lines.
 	SummaryBytes   = 128
 	maxSummaryTags = 3
-	// summariesPerTask takes about 60 µs.
-	summariesPerTask = 128
 )
 
 // recordSummary is everything that any partition indexes of a record with one
@@ -33,13 +31,18 @@ type recordSummary struct {
 // record is parsed once, while it is still in the processor's cache, instead of
 // being read, verified and hashed by each of its partitions on another core.
 // Large records use a ParseCache, whose locks and allocations they can afford.
-// Only RunTask, PrefetchSlots and ApplySummary may run concurrently.
+//
+// The cache has one owner. A SummaryJob fills slots and a SummaryView reads
+// them, both on any goroutine. A slot is not reused while either covers it.
 type SummaryCache struct {
-	config    Config
 	summaries []recordSummary
-	nextSlot  uint32
-	// queued records have the slots just before nextSlot, which RunTask fills.
-	queued []queuedRecord
+	// Records are numbered in the order of queueing. A record's slot is its
+	// number modulo the slot count. Those below finishedEnd are summarized.
+	finishedEnd, queuedEnd uint64
+	// viewStarts holds the first number of each open view, in ascending order.
+	viewStarts []uint64
+	queued     []queuedRecord
+	job        *SummaryJob
 }
 
 type queuedRecord struct {
@@ -50,60 +53,76 @@ type queuedRecord struct {
 
 // NewSummaryCache returns a cache of slotCount summaries, at least 1.
 func NewSummaryCache(hasher protocol.Hasher, slotCount int) *SummaryCache {
-	return &SummaryCache{config: Config{Hasher: hasher}, summaries: make([]recordSummary, max(slotCount, 1))}
+	summaries := make([]recordSummary, max(slotCount, 1))
+	job := &SummaryJob{config: Config{Hasher: hasher}, summaries: summaries, parser: recordParser{isShared: true}}
+	return &SummaryCache{summaries: summaries, job: job}
 }
 
 // QueueRecord returns the slot to pass to ApplySummary for the record at the
 // non-zero address. A record that is malformed or does not fit a summary is not cached.
 func (c *SummaryCache) QueueRecord(address uint64, record protocol.Record) (slot uint32) {
-	if len(record) >= MinSharedRecordBytes || len(c.queued) == len(c.summaries) {
+	oldestInUse, slotCount := c.finishedEnd, uint64(len(c.summaries))
+	if len(c.viewStarts) > 0 {
+		oldestInUse = c.viewStarts[0]
+	}
+	if len(record) >= MinSharedRecordBytes || c.queuedEnd-oldestInUse == slotCount {
 		return 0
 	}
-	slot, c.nextSlot = c.nextSlot, (c.nextSlot+1)%uint32(len(c.summaries))
-	c.queued = append(c.queued, queuedRecord{record: record, address: address, slot: slot})
+	slot = uint32(c.queuedEnd % slotCount)
+	c.queued, c.queuedEnd = append(c.queued, queuedRecord{record: record, address: address, slot: slot}), c.queuedEnd+1
 	return slot
 }
 
-var sharedParserPool = sync.Pool{New: func() any { return &recordParser{isShared: true} }}
-
-// GetQueuedCount returns the number of records that wait for their summary.
+// GetQueuedCount returns the number of records that wait for a job.
 func (c *SummaryCache) GetQueuedCount() int { return len(c.queued) }
 
-// GetTaskCount returns the number of tasks into which the queued records are split.
-func (c *SummaryCache) GetTaskCount() int {
-	return (len(c.queued) + summariesPerTask - 1) / summariesPerTask
+// StartJob returns a job that summarizes the queued records. The caller runs it,
+// and calls FinishJob before it starts another.
+func (c *SummaryCache) StartJob() *SummaryJob {
+	c.job.records, c.queued = c.queued, c.job.records[:0]
+	return c.job
 }
 
-// RunTask parses one part of the queued records.
-func (c *SummaryCache) RunTask(task int) {
-	taskCount := c.GetTaskCount()
-	parser := sharedParserPool.Get().(*recordParser)
-	for _, queued := range c.queued[task*len(c.queued)/taskCount : (task+1)*len(c.queued)/taskCount] {
-		c.summarizeRecord(parser, queued)
+// FinishJob makes the summaries of job available to new views.
+func (c *SummaryCache) FinishJob(job *SummaryJob) { c.finishedEnd += uint64(len(job.records)) }
+
+// OpenView returns the finished summaries, except those in the oldest quarter
+// of the ring, which stays free for new records. The caller must call CloseView.
+func (c *SummaryCache) OpenView() SummaryView {
+	slotCount := uint64(len(c.summaries))
+	start := min(c.queuedEnd-min(c.queuedEnd, slotCount-slotCount/4), c.finishedEnd)
+	c.viewStarts = append(c.viewStarts, start)
+	return SummaryView{summaries: c.summaries, start: start, startSlot: uint32(start % slotCount), count: uint32(c.finishedEnd - start)}
+}
+
+// CloseView lets the cache reuse the slots of view.
+func (c *SummaryCache) CloseView(view SummaryView) {
+	index := slices.Index(c.viewStarts, view.start)
+	c.viewStarts = slices.Delete(c.viewStarts, index, index+1)
+}
+
+// SummaryJob parses a batch of records.
+type SummaryJob struct {
+	config    Config
+	summaries []recordSummary
+	records   []queuedRecord
+	parser    recordParser
+}
+
+// Run fills the slots of the job's records.
+func (j *SummaryJob) Run() {
+	for _, queued := range j.records {
+		j.summarizeRecord(queued)
 	}
-	sharedParserPool.Put(parser)
+	clear(j.records)
 }
 
-// FinishTasks makes the summaries of all tasks, which must have returned, available.
-func (c *SummaryCache) FinishTasks() {
-	clear(c.queued)
-	c.queued = c.queued[:0]
-}
-
-// isQueued reports whether a task may be writing slot.
-func (c *SummaryCache) isQueued(slot uint32) bool {
-	age := int(c.nextSlot) - int(slot)
-	if age <= 0 {
-		age += len(c.summaries)
-	}
-	return age <= len(c.queued)
-}
-
-func (c *SummaryCache) summarizeRecord(parser *recordParser, queued queuedRecord) {
-	if parser.parseRecord(&c.config, queued.record) != nil {
+func (j *SummaryJob) summarizeRecord(queued queuedRecord) {
+	parser := &j.parser
+	if parser.parseRecord(&j.config, queued.record) != nil {
 		return
 	}
-	event, summary := &parser.events[0], &c.summaries[queued.slot]
+	event, summary := &parser.events[0], &j.summaries[queued.slot]
 	if len(parser.tags) > maxSummaryTags || event.offset+event.length != len(queued.record) {
 		return
 	}
@@ -113,28 +132,43 @@ func (c *SummaryCache) summarizeRecord(parser *recordParser, queued queuedRecord
 	}
 	for index, tag := range parser.tags {
 		summary.tags[index], summary.signatures[index] = tag.fingerprint, uint32(tag.signature)
-		summary.partitions[index] = c.config.Hasher.GetPartition(tag.fingerprint)
+		summary.partitions[index] = j.config.Hasher.GetPartition(tag.fingerprint)
 	}
 }
 
+// SummaryView is a range of a cache's slots that does not change. The zero value is empty.
+type SummaryView struct {
+	summaries []recordSummary
+	// The view covers count records from the one with the number start.
+	start            uint64
+	startSlot, count uint32
+}
+
+func (v *SummaryView) containsSlot(slot uint32) bool {
+	if slot < v.startSlot {
+		slot += uint32(len(v.summaries))
+	}
+	return slot-v.startSlot < v.count
+}
+
 // PrefetchSlots overlaps the cache misses of the next calls of ApplySummary.
-func (c *SummaryCache) PrefetchSlots(slots []uint32) {
+func (v *SummaryView) PrefetchSlots(slots []uint32) {
 	var loaded uint64
 	for _, slot := range slots {
-		if !c.isQueued(slot) {
-			loaded += c.summaries[slot].address + uint64(c.summaries[slot].tagCount)
+		if v.containsSlot(slot) {
+			loaded += v.summaries[slot].address + uint64(v.summaries[slot].tagCount)
 		}
 	}
 	keepLoaded(loaded)
 }
 
 // ApplySummary is Apply for the record at location. It does nothing and returns
-// false unless slot of cache holds that record's summary.
-func (x *Index) ApplySummary(cache *SummaryCache, slot uint32, location RecordLocation) bool {
-	summary, parser := &cache.summaries[slot], &x.parser
-	if cache.isQueued(slot) || summary.address != location.Address || location.Position <= x.GetLastPosition() {
+// false unless slot of view holds that record's summary.
+func (x *Index) ApplySummary(view *SummaryView, slot uint32, location RecordLocation) bool {
+	if !view.containsSlot(slot) || view.summaries[slot].address != location.Address || location.Position <= x.GetLastPosition() {
 		return false
 	}
+	summary, parser := &view.summaries[slot], &x.parser
 	parser.key, parser.home, parser.digest = summary.key, summary.home, summary.digest
 	parser.events = append(parser.events[:0], parsedEvent{
 		eventType: summary.eventType, quantity: summary.quantity,

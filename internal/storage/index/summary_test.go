@@ -14,9 +14,16 @@ import (
 
 func addSummary(cache *SummaryCache, address uint64, record protocol.Record) uint32 {
 	slot := cache.QueueRecord(address, record)
-	cache.RunTask(0)
-	cache.FinishTasks()
+	job := cache.StartJob()
+	job.Run()
+	cache.FinishJob(job)
 	return slot
+}
+
+func applySummary(x *Index, cache *SummaryCache, slot uint32, location RecordLocation) bool {
+	view := cache.OpenView()
+	defer cache.CloseView(view)
+	return x.ApplySummary(&view, slot, location)
 }
 
 func TestSummaryGivesTheSameEntriesAsItsRecord(t *testing.T) {
@@ -31,7 +38,7 @@ func TestSummaryGivesTheSameEntriesAsItsRecord(t *testing.T) {
 		}
 		record := protocol.EncodeRecord(fmt.Sprint(number), events)
 		location := RecordLocation{Position: 1 + 2*number, Timestamp: int64(number), Address: 1 + 1000*number, Length: uint32(len(record))}
-		isApplied := actual.ApplySummary(cache, addSummary(cache, location.Address, record), location)
+		isApplied := applySummary(actual, cache, addSummary(cache, location.Address, record), location)
 		require.Equal(t, len(events) == 1 && len(events[0].Tags) <= maxSummaryTags, isApplied)
 		for _, x := range []*Index{expected, actual} {
 			require.NoError(t, x.Apply(location.Position, location.Timestamp, location.Address, record))
@@ -48,10 +55,11 @@ func TestQueuedSummaryIsNotApplied(t *testing.T) {
 	for position := uint64(1); position <= 5; position++ {
 		location := RecordLocation{Position: position, Address: 100 * position, Length: uint32(len(record))}
 		slot := cache.QueueRecord(location.Address, record)
-		cache.RunTask(0)
-		require.False(t, x.ApplySummary(cache, slot, location))
-		cache.FinishTasks()
-		require.True(t, x.ApplySummary(cache, slot, location))
+		job := cache.StartJob()
+		job.Run()
+		require.False(t, applySummary(x, cache, slot, location))
+		cache.FinishJob(job)
+		require.True(t, applySummary(x, cache, slot, location))
 	}
 }
 
@@ -60,5 +68,18 @@ func TestOverwrittenSummaryIsNotApplied(t *testing.T) {
 	slot := addSummary(cache, 100, record)
 	addSummary(cache, 200, record)
 	location := RecordLocation{Position: 1, Address: 100, Length: uint32(len(record))}
-	require.False(t, newMemoryFixture(t).index.ApplySummary(cache, slot, location))
+	require.False(t, applySummary(newMemoryFixture(t).index, cache, slot, location))
+}
+
+func TestOpenViewKeepsItsSummaries(t *testing.T) {
+	cache, record := NewSummaryCache(testHasher, 4), protocol.EncodeRecord("key", []dcb.Event{{Type: "Sold"}})
+	slot := addSummary(cache, 100, record)
+	view := cache.OpenView()
+	for address := uint64(200); address < 210; address++ {
+		addSummary(cache, address, record)
+	}
+	x := newMemoryFixture(t).index
+	require.True(t, x.ApplySummary(&view, slot, RecordLocation{Position: 1, Address: 100, Length: uint32(len(record))}))
+	cache.CloseView(view)
+	require.True(t, applySummary(x, cache, addSummary(cache, 300, record), RecordLocation{Position: 2, Address: 300, Length: uint32(len(record))}))
 }
