@@ -7,6 +7,8 @@ import (
 	"hash/crc32"
 	"io"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
@@ -16,7 +18,8 @@ import (
 //	message = from:uint8 to:uint8 length:uint32 encoding
 //
 // Every frame repeats the cluster ID, because either end may have learned its
-// own after the handshake.
+// own after the handshake. With compressedFlag in its length, a frame holds its
+// messages as one S2 block.
 const (
 	frameHeaderBytes   = 16
 	messageHeaderBytes = 6
@@ -26,6 +29,9 @@ const (
 	maxFrameBytes = 128 << 20
 	// maxRetainedBufferBytes bounds the encoding buffer that a link keeps.
 	maxRetainedBufferBytes = 4 << 20
+	compressedFlag         = 1 << 31
+	// minCompressedFrameBytes is about four small records. Fewer have little in common.
+	minCompressedFrameBytes = 1 << 10
 )
 
 var (
@@ -49,10 +55,36 @@ func encodeFrame(buffer []byte, clusterID uint64, pending []envelope) (frame []b
 		frame = protocol.AppendMessage(frame, next.message)
 		binary.LittleEndian.PutUint32(frame[start-4:], uint32(len(frame)-start))
 	}
-	binary.LittleEndian.PutUint32(frame[4:], uint32(len(frame)-frameHeaderBytes))
 	binary.LittleEndian.PutUint64(frame[8:], clusterID)
-	binary.LittleEndian.PutUint32(frame, crc32.Checksum(frame[4:], checksumTable))
+	sealFrame(frame, 0)
 	return frame, messageCount
+}
+
+// sealFrame writes the length, with flags, and the checksum.
+func sealFrame(frame []byte, flags uint32) {
+	binary.LittleEndian.PutUint32(frame[4:], uint32(len(frame)-frameHeaderBytes)|flags)
+	binary.LittleEndian.PutUint32(frame, crc32.Checksum(frame[4:], checksumTable))
+}
+
+// compressFrame overwrites frame with its compressed form if that saves an eighth.
+func compressFrame(frame []byte, scratch *[]byte) []byte {
+	if len(frame) < minCompressedFrameBytes {
+		return frame
+	}
+	body := frame[frameHeaderBytes:]
+	if *scratch = s2.Encode(*scratch, body); len(*scratch) > len(body)-len(body)/8 {
+		return frame
+	}
+	frame = append(frame[:frameHeaderBytes], *scratch...)
+	sealFrame(frame, compressedFlag)
+	return frame
+}
+
+func decompressBody(block []byte) ([]byte, error) {
+	if length, err := s2.DecodedLen(block); err != nil || length > maxFrameBytes {
+		return nil, errCorruptFrame
+	}
+	return s2.Decode(nil, block)
 }
 
 // readFrame allocates each body, because decoded messages alias it.
@@ -61,7 +93,8 @@ func readFrame(reader io.Reader) (clusterID uint64, body []byte, err error) {
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return 0, nil, err
 	}
-	length := binary.LittleEndian.Uint32(header[4:])
+	flaggedLength := binary.LittleEndian.Uint32(header[4:])
+	length := flaggedLength &^ compressedFlag
 	if length > maxFrameBytes {
 		return 0, nil, fmt.Errorf("%w: length %d exceeds %d", errCorruptFrame, length, maxFrameBytes)
 	}
@@ -72,7 +105,10 @@ func readFrame(reader io.Reader) (clusterID uint64, body []byte, err error) {
 	if crc32.Update(crc32.Checksum(header[4:], checksumTable), checksumTable, body) != binary.LittleEndian.Uint32(header[:]) {
 		return 0, nil, errCorruptFrame
 	}
-	return binary.LittleEndian.Uint64(header[8:]), body, nil
+	if flaggedLength&compressedFlag != 0 {
+		body, err = decompressBody(body)
+	}
+	return binary.LittleEndian.Uint64(header[8:]), body, err
 }
 
 func decodeMessages(body []byte, deliver func(received envelope, size int)) error {

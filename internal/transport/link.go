@@ -45,6 +45,7 @@ type link struct {
 	connection  *outboundConnection
 	redialDelay time.Duration
 	buffer      []byte
+	scratch     []byte
 }
 
 type outboundConnection struct {
@@ -52,6 +53,9 @@ type outboundConnection struct {
 	// ctx ends when the connection is dead. Cancelling it closes the socket.
 	ctx    context.Context
 	cancel context.CancelFunc
+	// isCompressed is set for a peer on another host, except under TLS, where the
+	// size of a frame would tell an observer about its content.
+	isCompressed bool
 
 	mutex sync.Mutex // guards awaitsKeepalive and the read deadline
 	// awaitsKeepalive is set from a write until the next keepalive.
@@ -125,6 +129,9 @@ func (l *link) sendMessages(pending []envelope) {
 	for len(pending) > 0 && l.ensureConnection() {
 		var messageCount int
 		l.buffer, messageCount = encodeFrame(l.buffer, l.transport.clusterID.Load(), pending)
+		if l.connection.isCompressed {
+			l.buffer = compressFrame(l.buffer, &l.scratch)
+		}
 		l.connection.setAwaitsKeepalive(true)
 		_ = l.connection.SetWriteDeadline(time.Now().Add(writeTimeout)) // Write reports a closed socket.
 		if _, err := l.connection.Write(l.buffer); err != nil {
@@ -138,7 +145,7 @@ func (l *link) sendMessages(pending []envelope) {
 	}
 	statistics.DroppedMessages.Add(uint64(len(pending)))
 	if cap(l.buffer) > maxRetainedBufferBytes {
-		l.buffer = nil
+		l.buffer, l.scratch = nil, nil
 	}
 }
 
@@ -171,7 +178,7 @@ func (l *link) openConnection() error {
 	}
 	ctx, cancel := context.WithCancel(t.ctx)
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	l.connection = &outboundConnection{Conn: socket, ctx: ctx, cancel: cancel}
+	l.connection = &outboundConnection{Conn: socket, ctx: ctx, cancel: cancel, isCompressed: t.config.TLS == nil && !isOnSameHost(socket)}
 	if t.config.TLS != nil {
 		config := t.config.TLS.Clone()
 		config.ServerName = host
@@ -183,6 +190,11 @@ func (l *link) openConnection() error {
 	}
 	t.goroutines.Go(l.connection.watchKeepalives)
 	return nil
+}
+
+func isOnSameHost(socket net.Conn) bool {
+	remote := socket.RemoteAddr().(*net.TCPAddr).IP
+	return remote.IsLoopback() || remote.Equal(socket.LocalAddr().(*net.TCPAddr).IP)
 }
 
 func (l *link) closeConnection() {
