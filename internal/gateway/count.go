@@ -6,6 +6,10 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
+// maxSplitCountScans is the number of concurrent lookups up to which a count
+// halves the range of an item that needs many, because it has several common tags.
+const maxSplitCountScans = 8
+
 // countOperation sums the matches of each item at one head.
 type countOperation struct {
 	operation
@@ -43,7 +47,14 @@ func (c *countOperation) handleHead(g *Gateway, head uint64) {
 func (c *countOperation) handleScanResult(g *Gateway, s *scan, result *protocol.LookupResult) {
 	c.totals[s.index] = c.totals[s.index].Add(result.Total)
 	if result.Status == protocol.LookupPartial {
+		coveredCount := result.Covered - s.request.After
 		s.skipCovered(result)
+		if half := (s.request.Through - s.request.After) / 2; half > coveredCount && c.pendingScans+1 < maxSplitCountScans {
+			upper := *s
+			s.request.Through -= half
+			upper.request.After = s.request.Through
+			g.startLookup(&upper)
+		}
 		g.startLookup(s)
 	}
 	c.finishIfComplete(g)

@@ -49,7 +49,7 @@ func (g *Gateway) startLookup(s *scan) {
 	s.owner.getOperation().pendingScans++
 	g.lookups.spentCredits--
 	s.request.ID = g.lookups.scans.push(s)
-	s.peer, s.sendCount, s.sentAt, s.resendAt = nil, 0, g.now, g.now
+	s.peer, s.sendCount, s.sentAt, s.resendAt = nil, 0, g.now, g.now+s.getMinHedgeDelay()
 	g.sendLookup(s)
 }
 
@@ -128,7 +128,9 @@ func (g *Gateway) hedgeLookups() {
 			if g.now-s.sentAt < delay {
 				break
 			}
-			s.peer.avoidUntil = g.now + avoidDuration
+			if g.now >= s.resendAt {
+				s.peer.avoidUntil = g.now + avoidDuration
+			}
 			t.late = append(t.late, t.hedgeCursor)
 		}
 	}
@@ -150,6 +152,9 @@ func (g *Gateway) hedgeLookup(s *scan, delay time.Duration) bool {
 	if g.now >= s.resendAt && g.lookups.spentCredits < maxHedgeCredits {
 		g.lookups.spentCredits += hedgeCost
 		g.env.Probe("gateway.lookup_hedged")
+		if s.sendCount == 1 && s.getMinHedgeDelay() > 0 {
+			s.peer.avoidUntil = g.now + avoidDuration
+		}
 		s.resendAt = g.now + min(delay*time.Duration(s.sendCount), maxHedgeDelay)
 		g.sendLookup(s)
 	}

@@ -205,3 +205,40 @@ func TestLookupsOfTheLargestCountAreSplitIntoMessages(t *testing.T) {
 	}
 	require.Equal(t, dcb.MaxQueryItems, lookupCount)
 }
+
+func TestLongCountIsSplitIntoDisjointRanges(t *testing.T) {
+	const maxCoveredCount = 7
+	h := newHarness(t)
+	var count outcome[dcb.CountResult]
+	h.backend.SubmitCounts([]backend.CountCall{{Request: &dcb.CountRequest{Items: []dcb.QueryItem{{Tags: []string{"a", "b"}}}}, Done: count.recordResult}})
+	h.gateway.Flush()
+	h.answerHeads(initialHead)
+	var lookupCounts []int
+	for !count.done {
+		lookupCounts = append(lookupCounts, h.answerLookups(func(lookup protocol.Lookup) protocol.LookupResult {
+			result := protocol.LookupResult{Covered: min(lookup.Through, lookup.After+maxCoveredCount)}
+			if result.Covered < lookup.Through {
+				result.Status = protocol.LookupPartial
+			}
+			for position := lookup.After + 1; position <= result.Covered; position++ {
+				result.Total = result.Total.Add(protocol.NewTotal(int64(position)))
+			}
+			return result
+		}))
+		require.NotContains(t, lookupCounts, 0)
+	}
+	require.Equal(t, []dcb.Total{{Count: initialHead, Quantity: initialHead * (initialHead + 1) / 2}}, count.result.Totals)
+	require.Equal(t, maxSplitCountScans, slices.Max(lookupCounts))
+}
+
+func TestBulkReadIsHedgedLate(t *testing.T) {
+	h := newHarness(t)
+	read := h.submitRead(dcb.ReadRequest{})
+	h.answerHeads(initialHead + bulkScanPositions)
+	require.NotEmpty(t, machinetest.TakeMessages[*protocol.LookupBatch](h.env))
+	h.advanceTime(bulkHedgeDelay / 2)
+	require.Zero(t, h.answerLookups(findNothing))
+	h.advanceTime(bulkHedgeDelay / 2)
+	require.NotZero(t, h.answerLookups(findNothing))
+	require.True(t, read.done)
+}

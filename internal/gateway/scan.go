@@ -11,6 +11,13 @@ import (
 // with several tags before the item's other tags were tried.
 const rareTagPostings = 8
 
+// A read of at least bulkScanPositions without tags is hedged only after
+// bulkHedgeDelay. Its replies are late when links are full, and a hedge doubles them.
+const (
+	bulkScanPositions = 1024
+	bulkHedgeDelay    = 250 * time.Millisecond
+)
+
 // scan is a series of lookups for one key, one tagged item, or one partition
 // of an item without tags.
 type scan struct {
@@ -26,6 +33,15 @@ type scan struct {
 	sendCount int
 	sentAt    time.Duration
 	resendAt  time.Duration
+}
+
+func (s *scan) getMinHedgeDelay() time.Duration {
+	if len(s.request.Item.Tags) == 0 && s.request.Through >= s.request.After+bulkScanPositions {
+		if read, isRead := s.owner.(*readOperation); isRead && read.call.Request.Limit == 0 {
+			return bulkHedgeDelay
+		}
+	}
+	return 0
 }
 
 // createItemScans calls visit with each scan that request.Item needs: one for
