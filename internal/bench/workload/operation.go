@@ -95,7 +95,7 @@ func (p *Plan) GetOperation(worker uint16, sequence uint32) Operation {
 	random := p.seedOperation(worker, sequence)
 	operation.Tickets += uint8(random.drawBelow(maxPurchaseTickets))
 	if random.drawFraction() < promoFraction {
-		operation.Promo = uint16(p.promos.getRank(random.drawFraction()))
+		operation.Promo = uint16(p.promos.drawRank(&random))
 	}
 	fraction, hotShare := random.drawFraction(), cmp.Or(p.HotShare, defaultHotShare)
 	if fraction < hotShare {
@@ -108,7 +108,8 @@ func (p *Plan) GetOperation(worker uint16, sequence uint32) Operation {
 			return operation
 		}
 	}
-	operation.Show, operation.Customer = p.shows.getRank(random.drawFraction()), random.drawBelow(customerCount)
+	operation.Show = p.shows.drawRank(&random)
+	operation.Customer = random.drawBelow(customerCount)
 	return operation
 }
 

@@ -57,6 +57,26 @@ func TestOnSaleHasTheSpecifiedMix(t *testing.T) {
 	}
 }
 
+func TestZipfRanksHaveExactProbabilities(t *testing.T) {
+	const rankCount, drawCount = 20, 1_000_000
+	for _, exponent := range []float64{showExponent, promoExponent} {
+		distribution, random := newZipf(rankCount, exponent), splitMix(1)
+		var counts, weights [rankCount]float64
+		for range drawCount {
+			counts[distribution.drawRank(&random)-1]++
+		}
+		totalWeight := 0.0
+		for i := range weights {
+			weights[i] = math.Pow(float64(i+1), -exponent)
+			totalWeight += weights[i]
+		}
+		for i, weight := range weights {
+			expected := drawCount * weight / totalWeight
+			require.InDelta(t, expected, counts[i], 4*math.Sqrt(expected), "exponent %g, rank %d", exponent, i+1)
+		}
+	}
+}
+
 func TestHotShareSetsTheHotShowsFraction(t *testing.T) {
 	parameters := newTestParameters(OnSale)
 	parameters.HotShare = 1
