@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
+
+	"google.golang.org/grpc/mem"
 
 	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -30,12 +33,12 @@ type call struct {
 	id  uint64
 	// encoded is a PipelineRequest with only this call. Concatenated encodings
 	// form a batch, and a resend is independent of the caller's memory.
-	encoded  []byte
+	encoded  mem.SliceBuffer
 	deadline time.Time
 	isAppend bool
 	// isChained calls are never resent: their link is valid on one stream only.
 	isChained bool
-	done      func(*tagstorev1.PipelineResult, error)
+	done      callback
 
 	// Client.mutex guards the fields below.
 	isFinished bool
@@ -47,25 +50,54 @@ type call struct {
 	lastError  *dcb.Error
 }
 
+// callback converts a result, which it must not retain, for the caller's
+// function. Unlike a closure, a function type needs no allocation.
+type callback interface {
+	deliverResult(result *tagstorev1.PipelineResult, err error)
+}
+
+type (
+	appendCallback func(dcb.AppendResult, error)
+	readCallback   func(dcb.ReadPage, error)
+	countCallback  func(dcb.CountResult, error)
+)
+
+func (done appendCallback) deliverResult(result *tagstorev1.PipelineResult, err error) {
+	done(result.GetAppend().ToDCB(), err)
+}
+
+func (done readCallback) deliverResult(result *tagstorev1.PipelineResult, err error) {
+	done(result.GetRead().ToDCB(), err)
+}
+
+func (done countCallback) deliverResult(result *tagstorev1.PipelineResult, err error) {
+	done(result.GetCount().ToDCB(), err)
+}
+
 // completions collects callbacks, which must run without Client.mutex.
 type completions []completion
 
 type completion struct {
-	call   *call
+	done   callback
 	result *tagstorev1.PipelineResult
 	err    error
 }
 
+var completionBuffers = sync.Pool{New: func() any { return new(completions) }}
+
 // updateCalls runs update under the mutex, and then the callbacks of the calls
 // that it finished. Every method with a *completions parameter runs this way.
 func (c *Client) updateCalls(update func(*completions)) {
-	var completed completions
+	completed := completionBuffers.Get().(*completions)
 	c.mutex.Lock()
-	update(&completed)
+	update(completed)
 	c.mutex.Unlock()
-	for _, entry := range completed {
-		entry.call.done(entry.result, entry.err)
+	for _, entry := range *completed {
+		entry.done.deliverResult(entry.result, entry.err)
 	}
+	clear(*completed)
+	*completed = (*completed)[:0]
+	completionBuffers.Put(completed)
 }
 
 // submitCall validates request, queues its message as started, and returns started.
@@ -76,7 +108,7 @@ func (c *Client) submitCall(started *call, request interface{ Validate() error }
 	}
 	if err != nil {
 		started.isFinished = true
-		go started.done(nil, err)
+		go started.done.deliverResult(nil, err)
 	}
 	return started
 }
@@ -129,7 +161,7 @@ func (c *Client) finishCall(finished *call, result *tagstorev1.PipelineResult, e
 	}
 	finished.isFinished = true
 	c.outstandingBytes -= len(finished.encoded) + callOverheadBytes
-	*completed = append(*completed, completion{finished, result, err})
+	*completed = append(*completed, completion{finished.done, result, err})
 }
 
 // abortCall finishes a call, in any state, with an error that wraps cause.

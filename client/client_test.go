@@ -145,6 +145,8 @@ func BenchmarkPipelinedAppend(b *testing.B) {
 		Events:    []dcb.Event{{Type: types[0], Tags: tags, Data: make([]byte, 200)}},
 		Condition: &dcb.AppendCondition{FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{{Types: types, Tags: tags[:1]}, {Types: types, Tags: tags}}}},
 	}
+	request.IdempotencyKey, request.Events[0].Quantity = "0123456789abcdef-123456", new(int64(2))
+	request.Condition.Chain = &dcb.ChainLink{ID: 1, Index: 2, DependsOn: []uint64{1}, SeenCounts: []uint64{1, 0}}
 	inFlight := make(chan struct{}, 1024)
 	done := func(dcb.AppendResult, error) { <-inFlight }
 	b.ReportAllocs()

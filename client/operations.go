@@ -33,17 +33,16 @@ func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, do
 	buffer := appendBuffers.Get().(*tagstorev1.AppendBuffer)
 	defer appendBuffers.Put(buffer)
 	message := buffer.Convert(request)
-	isKeyGenerated := message.IdempotencyKey == ""
-	if isKeyGenerated {
+	if message.IdempotencyKey == "" {
 		message.IdempotencyKey, message.KeyCreatedAfter = rand.Text(), c.seenPosition.Load()
+		callerDone := done
+		done = func(result dcb.AppendResult, err error) {
+			// Only this call knows a generated key, so no earlier call used it.
+			result.Duplicate = false
+			callerDone(result, err)
+		}
 	}
-	started := &call{ctx: ctx, isAppend: true, isChained: message.Condition.GetChain() != nil}
-	started.done = func(response *tagstorev1.PipelineResult, err error) {
-		result := response.GetAppend().ToDCB()
-		// Only this call knows a generated key, so no earlier call used it.
-		result.Duplicate = result.Duplicate && !isKeyGenerated
-		done(result, err)
-	}
+	started := &call{ctx: ctx, isAppend: true, isChained: message.Condition.GetChain() != nil, done: appendCallback(done)}
 	return c.submitCall(started, request, &tagstorev1.PipelineCall{Append: message})
 }
 
@@ -92,7 +91,7 @@ func (c *Client) ReadPageAsync(ctx context.Context, request *dcb.ReadRequest, do
 }
 
 func (c *Client) startRead(ctx context.Context, request *dcb.ReadRequest, done func(dcb.ReadPage, error)) *call {
-	started := &call{ctx: ctx, done: func(response *tagstorev1.PipelineResult, err error) { done(response.GetRead().ToDCB(), err) }}
+	started := &call{ctx: ctx, done: readCallback(done)}
 	return c.submitCall(started, request, &tagstorev1.PipelineCall{Read: tagstorev1.FromReadRequest(request)})
 }
 
@@ -107,7 +106,7 @@ func (c *Client) CountAsync(ctx context.Context, request *dcb.CountRequest, done
 }
 
 func (c *Client) startCount(ctx context.Context, request *dcb.CountRequest, done func(dcb.CountResult, error)) *call {
-	started := &call{ctx: ctx, done: func(response *tagstorev1.PipelineResult, err error) { done(response.GetCount().ToDCB(), err) }}
+	started := &call{ctx: ctx, done: countCallback(done)}
 	return c.submitCall(started, request, &tagstorev1.PipelineCall{Count: tagstorev1.FromCountRequest(request)})
 }
 

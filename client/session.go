@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc/mem"
+
 	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -19,6 +21,8 @@ const (
 	maxSilentTicks = 4
 	// responseTimeout fails a session that sends heartbeats but no result.
 	responseTimeout = 20 * time.Second
+	// maxBatchCalls and tagstorev1.MaxBatchBytes bound one message. Further calls go in the next.
+	maxBatchCalls = 4096
 )
 
 var (
@@ -37,7 +41,7 @@ type session struct {
 	sendSignal chan struct{}
 
 	// Client.mutex guards the fields below once the session is installed.
-	pending map[uint64]*call
+	pending pendingTable
 	info    *tagstorev1.GatewayInfo
 	// silentTicks counts the ticks since the connection had lastReadCount.
 	silentTicks   int
@@ -54,7 +58,7 @@ func (c *Client) openSession(ctx context.Context, address string) (*session, err
 	if err != nil {
 		return nil, err
 	}
-	s := &session{connection: shared, sendSignal: make(chan struct{}, 1), pending: map[uint64]*call{}}
+	s := &session{connection: shared, sendSignal: make(chan struct{}, 1), pending: pendingTable{}}
 	s.ctx, s.cancel = context.WithCancelCause(c.ctx)
 	stop := context.AfterFunc(ctx, func() { s.cancel(ctx.Err()) })
 	err = c.performHandshake(s)
@@ -115,29 +119,29 @@ func (c *Client) notifySender() {
 
 // sendCalls sends without delay. Batches form while the previous send is in progress.
 func (c *Client) sendCalls(s *session) {
-	var encodings [][]byte
 	for s.ctx.Err() == nil {
-		c.updateCalls(func(completed *completions) { encodings = c.takeBatch(s, encodings[:0], completed) })
+		var encodings mem.BufferSlice
+		c.updateCalls(func(completed *completions) { encodings = c.takeBatch(s, completed) })
 		if len(encodings) == 0 {
 			select {
 			case <-s.sendSignal:
 			case <-s.ctx.Done():
 			}
-		} else if s.stream.SendMsg(tagstorev1.EncodedMessage(slices.Concat(encodings...))) != nil {
+		} else if s.stream.SendMsg(encodings) != nil {
 			return // receiveResults gets the stream's error.
 		}
-		clear(encodings)
 	}
 }
 
-// takeBatch moves calls from the queue to s.pending and appends their encodings.
-func (c *Client) takeBatch(s *session, encodings [][]byte, completed *completions) [][]byte {
+// takeBatch moves calls from the queue to s.pending and returns their encodings.
+func (c *Client) takeBatch(s *session, completed *completions) mem.BufferSlice {
 	if c.current != s {
-		return encodings
+		return nil
 	}
+	encodings := make(mem.BufferSlice, 0, min(len(c.queue), maxBatchCalls))
 	now, batchBytes, takenCount := time.Now(), 0, 0
 	for _, next := range c.queue {
-		if batchBytes > 0 && batchBytes+len(next.encoded) > tagstorev1.MaxBatchBytes {
+		if len(encodings) == maxBatchCalls || batchBytes > 0 && batchBytes+len(next.encoded) > tagstorev1.MaxBatchBytes {
 			break
 		}
 		takenCount++
@@ -145,8 +149,8 @@ func (c *Client) takeBatch(s *session, encodings [][]byte, completed *completion
 			continue
 		}
 		next.isInFlight, next.sendTime = true, now
-		s.pending[next.id] = next
-		encodings = append(encodings, next.encoded)
+		s.pending.addCall(next)
+		encodings = append(encodings, &next.encoded)
 		batchBytes += len(next.encoded)
 	}
 	c.queue = slices.Delete(c.queue, 0, takenCount)
@@ -154,9 +158,9 @@ func (c *Client) takeBatch(s *session, encodings [][]byte, completed *completion
 }
 
 func (c *Client) receiveResults(s *session) {
+	var buffer tagstorev1.ResponseBuffer
 	for {
-		response, err := s.stream.Recv()
-		if err != nil {
+		if err := s.stream.RecvMsg(&buffer); err != nil {
 			s.cancel(tagstorev1.FromGRPCError(err))
 			c.updateCalls(func(completed *completions) { c.removeSession(s, completed) })
 			if errors.Is(context.Cause(s.ctx), errUnresponsive) {
@@ -164,7 +168,8 @@ func (c *Client) receiveResults(s *session) {
 			}
 			return
 		}
-		c.updateCalls(func(completed *completions) { c.handleResponse(s, response, completed) })
+		c.updateCalls(func(completed *completions) { c.handleResponse(s, &buffer.Response, completed) })
+		buffer.Reset()
 	}
 }
 
@@ -176,11 +181,10 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 	*completed = slices.Grow(*completed, len(response.Results))
 	position := c.seenPosition.Load()
 	for _, result := range response.Results {
-		answered := s.pending[result.Id]
+		answered := s.pending.takeCall(result.Id)
 		if answered == nil {
 			continue
 		}
-		delete(s.pending, result.Id)
 		code := dcb.Code(result.Error.GetCode())
 		s.isFailing = code == dcb.CodeUnavailable || code == dcb.CodeOutcomeUnknown
 		if result.Error == nil {
@@ -201,7 +205,7 @@ func (c *Client) removeSession(s *session, completed *completions) {
 		c.current, c.connectionError = nil, cause
 	}
 	var resends []*call
-	for _, unanswered := range s.pending {
+	for unanswered := range s.pending.iterateCalls {
 		if c.ctx.Err() != nil {
 			c.abortCall(unanswered, ErrClosed, completed)
 		} else if c.handleFailure(unanswered, unanswered.buildUnansweredError(cause.Error()), completed) {
@@ -247,7 +251,7 @@ func (c *Client) checkSession(s *session, now time.Time, completed *completions)
 		s.unhealthyTicks = 0
 	}
 	isUnresponsive := s.silentTicks >= maxSilentTicks
-	for _, unanswered := range s.pending {
+	for unanswered := range s.pending.iterateCalls {
 		if cause := c.getCancellation(unanswered); cause != nil {
 			c.abortCall(unanswered, cause, completed)
 		}

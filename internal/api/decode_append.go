@@ -18,6 +18,8 @@ import (
 type smallAppend struct {
 	request   dcb.AppendRequest
 	condition dcb.AppendCondition
+	chain     dcb.ChainLink
+	quantity  [1]int64
 	events    [1]dcb.Event
 	items     [2]dcb.QueryItem
 	names     [10]string
@@ -30,9 +32,10 @@ type appendDecoder struct {
 	rest []byte
 	// hasFailed is set if a message had a field that was not read.
 	hasFailed bool
-	// The decoded lists are consecutive parts of names and integers.
-	names    []string
-	integers []uint64
+	// The decoded lists and quantities are consecutive parts of these slices.
+	names      []string
+	integers   []uint64
+	quantities []int64
 }
 
 // decodeSmallAppend decodes a PipelineCall. It returns a nil request unless the
@@ -45,7 +48,7 @@ func decodeSmallAppend(encoded []byte) (callID uint64, request *dcb.AppendReques
 		return 0, nil
 	}
 	memory := new(smallAppend)
-	d = appendDecoder{rest: bytes.Clone(content), names: memory.names[:0], integers: memory.integers[:0]}
+	d = appendDecoder{rest: bytes.Clone(content), names: memory.names[:0], integers: memory.integers[:0], quantities: memory.quantity[:0]}
 	request = &memory.request
 	events := memory.events[:0]
 	for d.readMessage(1, func() { events = append(events, d.readEvent()) }) {
@@ -67,7 +70,8 @@ func (d *appendDecoder) readEvent() (event dcb.Event) {
 	event.Tags = d.readStrings(2)
 	event.Data, _ = d.readBytes(3)
 	if quantity, found := d.readVarint(5); found {
-		event.Quantity = new(protowire.DecodeZigZag(quantity))
+		d.quantities = append(d.quantities, protowire.DecodeZigZag(quantity))
+		event.Quantity = &d.quantities[len(d.quantities)-1]
 	}
 	return event
 }
@@ -83,7 +87,8 @@ func (d *appendDecoder) readCondition(memory *smallAppend) *dcb.AppendCondition 
 	condition.After, _ = d.readVarint(2)
 	condition.ItemAfter = d.readPackedVarints(3)
 	d.readMessage(4, func() {
-		chain := &dcb.ChainLink{ID: d.readFixed64(1)}
+		chain := &memory.chain
+		chain.ID = d.readFixed64(1)
 		chain.Index, _ = d.readVarint(2)
 		chain.DependsOn, chain.SeenCounts = d.readPackedVarints(3), d.readPackedVarints(4)
 		condition.Chain = chain

@@ -71,6 +71,8 @@ type pipelineCall struct {
 	result tagstorev1.PipelineResult
 	page   *dcb.ReadPage
 	err    error
+	// appendResponse backs result.Append.
+	appendResponse tagstorev1.AppendResponse
 }
 
 func (s *Server) servePipeline(stream tagstorev1.EventStore_PipelineServer) error {
@@ -100,7 +102,7 @@ func (s *Server) servePipeline(stream tagstorev1.EventStore_PipelineServer) erro
 func (p *pipeline) receiveCalls(ctx context.Context) error {
 	var batch mem.Buffer
 	for {
-		if err := p.stream.RecvMsg(decoderFunc(func(encoded []byte) { batch = mem.Copy(encoded, mem.DefaultBufferPool()) })); err != nil {
+		if err := p.stream.RecvMsg(&batch); err != nil {
 			return err
 		}
 		if p.lane == nil {
@@ -230,7 +232,7 @@ func flushCalls[Call any](calls *[]Call, submit func([]Call)) {
 func (c *pipelineCall) finishAppend(result dcb.AppendResult, err error) {
 	p := c.pipeline
 	if err == nil {
-		c.result.Append = tagstorev1.FromAppendResult(result)
+		c.result.Append = c.appendResponse.SetResult(result)
 	} else if missed := p.server.handleConflict(p.caller, c.request, err); missed != nil {
 		// A lane's callback must not wait for that lane's input queue.
 		go p.submitReads([]backend.ReadCall{{Request: missed, Done: func(page dcb.ReadPage, readError error) {

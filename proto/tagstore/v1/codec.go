@@ -22,6 +22,10 @@ const (
 	SocketBufferBytes = 128 << 10
 )
 
+// bufferPool has a tier for each power of two. gRPC clears a whole buffer before
+// it reuses it, and its default pool has no tier between 32 KiB and 1 MiB.
+var bufferPool = mem.NewTieredBufferPool(1<<11, 1<<12, 1<<13, 1<<14, 1<<15, 1<<16, 1<<17, 1<<18, 1<<19, 1<<20, 1<<21)
+
 // EncodedMessage is a message in wire format, which Codec sends unchanged.
 type EncodedMessage []byte
 
@@ -49,13 +53,18 @@ func (Codec) Marshal(message any) (mem.BufferSlice, error) {
 	}
 }
 
-// Unmarshal implements encoding.CodecV2.
+// Unmarshal implements encoding.CodecV2. A *mem.Buffer receives the undecoded
+// message, which the caller must free.
 func (Codec) Unmarshal(data mem.BufferSlice, message any) error {
-	generated, ok := message.(unmarshaler)
-	if !ok {
+	switch message := message.(type) {
+	case *mem.Buffer:
+		*message = data.MaterializeToBuffer(bufferPool)
+		return nil
+	case unmarshaler:
+		buffer := data.MaterializeToBuffer(bufferPool)
+		defer buffer.Free()
+		return decodeMessage(buffer.ReadOnlyData(), message)
+	default:
 		return encoding.GetCodecV2(proto.Name).Unmarshal(data, message)
 	}
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
-	defer buffer.Free()
-	return decodeMessage(buffer.ReadOnlyData(), generated)
 }

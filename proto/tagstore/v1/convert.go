@@ -159,7 +159,13 @@ func (m *AppendRequest) ToDCB() (*dcb.AppendRequest, error) {
 
 // FromAppendResult converts result to a message.
 func FromAppendResult(result dcb.AppendResult) *AppendResponse {
-	return &AppendResponse{FirstPosition: result.FirstPosition, LastPosition: result.LastPosition, Duplicate: result.Duplicate}
+	return new(AppendResponse).SetResult(result)
+}
+
+// SetResult converts result into the message, and returns the message.
+func (m *AppendResponse) SetResult(result dcb.AppendResult) *AppendResponse {
+	m.FirstPosition, m.LastPosition, m.Duplicate = result.FirstPosition, result.LastPosition, result.Duplicate
+	return m
 }
 
 // ToDCB converts the message.

@@ -51,12 +51,6 @@ func decodeMessage(encoded []byte, message unmarshaler) error {
 		return d.decodeEvents(encoded, message, &message.Events)
 	case *SubscribeResponse:
 		return d.decodeEvents(encoded, message, &message.Events)
-	case *PipelineResponse:
-		return decodeLeadingFields(encoded, message, resultsField, func(content []byte) error {
-			result := new(PipelineResult)
-			message.Results = append(message.Results, result)
-			return d.decodeResult(content, result)
-		})
 	default:
 		return message.UnmarshalVT(encoded)
 	}

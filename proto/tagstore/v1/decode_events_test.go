@@ -16,10 +16,12 @@ func TestBulkDecoderAgreesWithGeneratedDecoder(t *testing.T) {
 			Metadata: rapid.MapOfN(rapid.String(), rapid.String(), 0, 1).Draw(t, "metadata"),
 		}}
 	})
+	var responses ResponseBuffer
 	rapid.Check(t, func(t *rapid.T) {
 		events := append(rapid.SliceOf(generateEvent).Draw(t, "events"), &SequencedEvent{Event: &Event{Data: make([]byte, minBulkBytes)}})
 		page := &ReadResponse{Events: events, Head: 9}
 		results := []*PipelineResult{{Id: 1, Read: page}, {}, {Read: page}, {Id: 2, Append: &AppendResponse{LastPosition: 3}}}
+		results = rapid.Permutation(results).Draw(t, "results")
 		for _, message := range []proto.Message{page, &SubscribeResponse{Events: events, CaughtUp: true}, &PipelineResponse{Results: results}} {
 			encoded, err := proto.Marshal(message)
 			require.NoError(t, err)
@@ -28,7 +30,11 @@ func TestBulkDecoderAgreesWithGeneratedDecoder(t *testing.T) {
 			}
 			expected, actual := message.ProtoReflect().New().Interface(), message.ProtoReflect().New().Interface()
 			isValid := expected.(unmarshaler).UnmarshalVT(encoded) == nil
-			require.Equal(t, isValid, decodeMessage(encoded, actual.(unmarshaler)) == nil)
+			destination := actual.(unmarshaler)
+			if _, isPipeline := message.(*PipelineResponse); isPipeline {
+				actual, destination = &responses.Response, &responses
+			}
+			require.Equal(t, isValid, decodeMessage(encoded, destination) == nil)
 			require.True(t, !isValid || proto.Equal(expected, actual))
 		}
 	})
