@@ -155,10 +155,10 @@ def find_busiest_child(pid):
 
 
 def measure_longest_pause(cluster, tag):
-    """Return the longest interval between consecutive events of tag, in milliseconds."""
+    """Return the longest interval between consecutive events of tag in milliseconds, and the second of the run at which it began."""
     timestamps = re.findall(r'"timestamp":"([^"]+)"', cluster.run_client("read", "--tag", tag))
     seconds = [datetime.datetime.fromisoformat(timestamp).timestamp() for timestamp in dict.fromkeys(timestamps)]
-    return 1000 * max(later - earlier for earlier, later in zip(seconds, seconds[1:]))
+    return max((1000 * (later - earlier), earlier - seconds[0]) for earlier, later in zip(seconds, seconds[1:]))
 
 
 def measure_fault(exit_stack, options):
@@ -181,7 +181,7 @@ def measure_fault(exit_stack, options):
     print(" k/s,hot:", *(f"{sample['commitCount'] // 1000},{sample['hotCommitCount'] // 1000}" for sample in series))
     print(" p99,hot:", *(f"{format_milliseconds(sample['p99Ms'])},{format_milliseconds(sample['hotP99Ms'])}" for sample in series))
     hot_tag = f"show:{report['runId']}-0"
-    print(f" longest hot pause {measure_longest_pause(cluster, hot_tag):.0f} ms")
+    print(" longest hot pause {:.0f} ms, at second {:.1f}".format(*measure_longest_pause(cluster, hot_tag)))
 
 
 def measure_large_store(exit_stack, options):

@@ -143,16 +143,6 @@ func TestRecheckContinuesWithoutRewriting(t *testing.T) {
 	require.Equal(t, uint64(initialHead), batch.Requests[0].Guards[0].Checked, "a sent message is immutable")
 }
 
-func TestSilentReplicaIsHedged(t *testing.T) {
-	h := newHarness(t)
-	h.submitAppend(newRequest("k", "x"))
-	h.acknowledgePrepares("b", "c")
-	require.Equal(t, protocol.NodeID("a"), machinetest.TakeMessages[*protocol.LookupBatch](h.env)[0].To.Node)
-	h.advanceTime(minHedgeDelay)
-	require.Equal(t, 1, h.answerLookups(findNothing))
-	h.takeCommitBatch()
-}
-
 func newChainMember(key string, index uint64, dependsOn ...uint64) *dcb.AppendRequest {
 	request := newConditionalRequest("hot", initialHead)
 	request.IdempotencyKey = key

@@ -22,7 +22,7 @@ const (
 // harness drives a gateway on node "a" of a one-partition cluster whose
 // replicas and voters are "a", "b" and "c". The test plays all of them.
 type harness struct {
-	*testing.T
+	testing.TB
 	env        *machinetest.Environment
 	gateway    *Gateway
 	backend    backend.Backend
@@ -42,9 +42,9 @@ func (o *outcome[Result]) recordResult(result Result, err error) {
 	*o = outcome[Result]{done: true, result: result, err: err}
 }
 
-func newHarness(t *testing.T) *harness {
+func newHarness(t testing.TB) *harness {
 	env := machinetest.NewEnvironment(protocol.Address{Node: "a", Actor: protocol.ActorGateway}, 1)
-	h := &harness{T: t, env: env, gateway: New(env)}
+	h := &harness{TB: t, env: env, gateway: New(env)}
 	h.backend = NewBackend(h.gateway, func(step func()) { step() })
 	nodes := []protocol.NodeID{"a", "b", "c"}
 	h.clusterMap = &protocol.ClusterMap{Version: 1, Hasher: protocol.Hasher{PartitionCount: 1}, Partitions: []protocol.Partition{{Replicas: nodes}}}

@@ -33,6 +33,8 @@ type scan struct {
 	sendCount int
 	sentAt    time.Duration
 	resendAt  time.Duration
+	// latePeer is the first peer, if the lookup was hedged.
+	latePeer *peer
 }
 
 func (s *scan) getMinHedgeDelay() time.Duration {

@@ -17,8 +17,9 @@ type peer struct {
 	// rank orders replicas for lookups: 0 for the local node, else random. A
 	// fixed order sends a lane's lookups to few peers, in large batches.
 	rank uint64
-	// avoidUntil is set when a lookup was not answered in time.
+	// avoidUntil is set when a hedge was answered before the peer's lookup.
 	avoidUntil time.Duration
+	peerActivity
 
 	lookups []protocol.Lookup
 	prepare *prepareBatch
@@ -84,6 +85,13 @@ func (g *Gateway) refreshPeer(id protocol.NodeID, p *peer) *peer {
 	return p
 }
 
+// recordReply notes a sign of life from node.
+func (t *topology) recordReply(node protocol.NodeID) {
+	if p := t.peers[node]; p != nil {
+		p.isAwaited = false
+	}
+}
+
 // markPending must be called before work is added to p.
 func (t *topology) markPending(p *peer) {
 	if len(p.lookups) == 0 && p.prepare == nil {
@@ -93,6 +101,7 @@ func (t *topology) markPending(p *peer) {
 
 func (g *Gateway) flushPeers() {
 	for _, p := range g.topology.pending {
+		p.recordRequest(g.now)
 		if p.prepare != nil {
 			g.sendPrepareBatch(p)
 		}
