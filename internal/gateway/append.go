@@ -39,10 +39,9 @@ type appendOperation struct {
 	isAwaitingHead bool
 
 	// deliveries name the prepare batches that carried the append under this lease.
-	deliveries       []delivery
-	inlineDeliveries [3]delivery
-	prepareCount     int
-	preparedAt       time.Duration
+	deliveries   []delivery
+	prepareCount int
+	preparedAt   time.Duration
 
 	// commitBatch is set while a commit request is outstanding. Only then can
 	// the append commit, so at any other time a refusal is definite.
@@ -61,6 +60,15 @@ type appendOperation struct {
 	isParked   bool
 	admittedBy *contendedItem
 	claims     []itemClaim
+
+	// inline backs the slices of a small append, which saves their allocations.
+	inline struct {
+		deliveries               [3]delivery
+		dependencies, dependents [1]*appendOperation
+		events                   [1]protocol.EventSummary
+		names                    [6]protocol.Fingerprint
+		participants             [4]protocol.PartitionID
+	}
 }
 
 func (a *appendOperation) startOperation(g *Gateway) {
@@ -170,6 +178,8 @@ func (g *Gateway) finishAppend(a *appendOperation, result dcb.AppendResult, err 
 	g.leaveChain(a)
 	g.releaseContendedItems(a, result.FirstPosition)
 	a.call.Done(result, err)
+	// Queued messages refer to a.inline, and must not keep the payload in memory.
+	a.call, a.record = backend.AppendCall{}, nil
 }
 
 // acknowledgeAppend reports that the events of a are at position.

@@ -126,7 +126,8 @@ func (a *appendOperation) noteFailedDependencies() {
 
 func (g *Gateway) scheduleDependents(a *appendOperation) {
 	g.runnable = append(g.runnable, a.dependents...)
-	a.dependents = nil
+	clear(a.inline.dependents[:])
+	a.dependents = a.inline.dependents[:0]
 }
 
 // leaveChain records the outcome of the finished append a.
@@ -136,6 +137,8 @@ func (g *Gateway) leaveChain(a *appendOperation) {
 		return
 	}
 	g.scheduleDependents(a)
+	// A remaining pointer would keep all earlier members in memory.
+	clear(a.inline.dependencies[:])
 	a.dependencies = nil
 	if c := g.chains[link.ID]; c != nil {
 		if member := c.members.find(link.Index); member != nil && member.unfinished == a {

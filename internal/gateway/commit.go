@@ -40,8 +40,9 @@ func (g *Gateway) submitCommit(a *appendOperation) {
 // neverCommitted names sequence 0, which no attempt has.
 var neverCommitted = []uint64{0}
 
-func (g *Gateway) buildCommitRequest(a *appendOperation) protocol.CommitRequest {
-	request := a.commit
+// fillCommitRequest appends the dependencies of a to dependsOn, which must be empty.
+func (g *Gateway) fillCommitRequest(request *protocol.CommitRequest, a *appendOperation, dependsOn []uint64) {
+	*request = a.commit
 	request.Sequence = g.session.getSequence(a.serial)
 	if a.skipsWrite {
 		request.Partitions = nil
@@ -49,17 +50,19 @@ func (g *Gateway) buildCommitRequest(a *appendOperation) protocol.CommitRequest 
 	if a.hasFailedDependency {
 		// The sequencer tests the key first, and then refuses the request.
 		request.Guards, request.DependsOn = nil, neverCommitted
-		return request
+		return
 	}
 	for _, dependency := range a.dependencies {
 		switch {
 		case !dependency.finished:
-			request.DependsOn = append(request.DependsOn, g.session.getSequence(dependency.serial))
+			dependsOn = append(dependsOn, g.session.getSequence(dependency.serial))
 		case !dependency.committed:
-			request.DependsOn = append(request.DependsOn, neverCommitted...)
+			dependsOn = append(dependsOn, neverCommitted...)
 		}
 	}
-	return request
+	if len(dependsOn) > 0 {
+		request.DependsOn = dependsOn
+	}
 }
 
 // sendCommitBatches sends the new batches. When no verdict has arrived for the
@@ -86,8 +89,9 @@ func (g *Gateway) sendCommitBatch(batch *commitBatch) {
 	s := &g.session
 	if batch.requests == nil {
 		batch.requests = make([]protocol.CommitRequest, len(batch.appends))
+		sequences := make([]uint64, len(batch.appends))
 		for index, a := range batch.appends {
-			batch.requests[index] = g.buildCommitRequest(a)
+			g.fillCommitRequest(&batch.requests[index], a, sequences[index:index:index+1])
 		}
 	}
 	s.sentAt = g.now

@@ -8,36 +8,6 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
-// fingerprinter hashes the names of one request into a shared buffer.
-type fingerprinter struct {
-	hasher protocol.Hasher
-	buffer []protocol.Fingerprint
-}
-
-// hashNames returns the distinct fingerprints of names, in the caller's order.
-func (f *fingerprinter) hashNames(names []string, hash func(protocol.Hasher, string) protocol.Fingerprint) []protocol.Fingerprint {
-	if len(names) == 0 {
-		return nil
-	}
-	if cap(f.buffer)-len(f.buffer) < len(names) {
-		f.buffer = make([]protocol.Fingerprint, 0, max(len(names), 2*cap(f.buffer), 8))
-	}
-	start := len(f.buffer)
-	for _, name := range names {
-		if fingerprint := hash(f.hasher, name); !slices.Contains(f.buffer[start:], fingerprint) {
-			f.buffer = append(f.buffer, fingerprint)
-		}
-	}
-	return slices.Clip(f.buffer[start:])
-}
-
-func (f *fingerprinter) hashItem(item dcb.QueryItem) protocol.Item {
-	return protocol.Item{
-		Types: f.hashNames(item.Types, protocol.Hasher.HashType),
-		Tags:  f.hashNames(item.Tags, protocol.Hasher.HashTag),
-	}
-}
-
 var matchAllItems = []dcb.QueryItem{{}}
 
 // getQueryItems returns the items of query; "match all" becomes one empty item.

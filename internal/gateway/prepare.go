@@ -17,12 +17,12 @@ const (
 
 // prepareBatch is one PrepareBatch message and its reply.
 type prepareBatch struct {
-	id   uint64
-	peer *peer
-	// message is nil once sent.
-	message   *protocol.PrepareBatch
+	id        uint64
+	lease     protocol.LeaseID
+	peer      *peer
 	byteCount int
-	appends   []*appendOperation
+	// appends is set from the send until the reply.
+	appends []*appendOperation
 	// waiterCount counts the appends that still refer to the batch.
 	waiterCount int
 	reply       *protocol.PrepareReply
@@ -81,18 +81,18 @@ func (g *Gateway) resendPrepares(a *appendOperation) {
 
 func (g *Gateway) addToPrepareBatch(p *peer, a *appendOperation, withRecord bool) {
 	batch := p.prepare
-	if batch != nil && batch.appends[len(batch.appends)-1] == a {
+	if batch != nil && p.appends[len(p.appends)-1] == a {
 		return
 	}
 	if batch == nil || batch.byteCount >= maxPrepareBatchBytes {
 		batch = g.openPrepareBatch(p)
 	}
-	batch.appends = append(batch.appends, a)
+	p.appends = append(p.appends, a)
 	batch.waiterCount++
 	a.deliveries = append(a.deliveries, delivery{batch: batch, hasRecord: withRecord})
 	if withRecord {
 		record := protocol.PreparedRecord{Sequence: g.session.getSequence(a.serial), Record: a.record}
-		batch.message.Records = append(batch.message.Records, record)
+		p.records = append(p.records, record)
 		batch.byteCount += len(a.record)
 	}
 }
@@ -104,21 +104,25 @@ func (g *Gateway) openPrepareBatch(p *peer) *prepareBatch {
 		g.sendPrepareBatch(p)
 	}
 	g.prepares.lastID++
-	id := g.prepares.lastID
-	p.prepare = &prepareBatch{
-		id: id, peer: p, appends: make([]*appendOperation, 0, p.lastBatchLength),
-		message: &protocol.PrepareBatch{ID: id, Lease: g.session.lease, Records: make([]protocol.PreparedRecord, 0, p.lastBatchLength)},
-	}
+	p.prepare = &prepareBatch{id: g.prepares.lastID, lease: g.session.lease, peer: p}
 	return p.prepare
 }
 
 func (g *Gateway) sendPrepareBatch(p *peer) {
 	batch := p.prepare
-	if batch.waiterCount > 0 {
+	p.prepare, batch.appends = nil, takeElements(&p.appends)
+	if records := takeElements(&p.records); batch.waiterCount > 0 {
 		g.prepares.batches[batch.id] = batch
-		g.env.Send(p.address, batch.message)
+		g.env.Send(p.address, &protocol.PrepareBatch{ID: batch.id, Lease: batch.lease, Records: records})
 	}
-	p.prepare, p.lastBatchLength, batch.message = nil, len(batch.appends), nil
+}
+
+// takeElements returns a copy of buffer, and empties it for reuse.
+func takeElements[T any](buffer *[]T) []T {
+	elements := slices.Clone(*buffer)
+	clear(*buffer)
+	*buffer = (*buffer)[:0]
+	return elements
 }
 
 func (g *Gateway) handlePrepareReply(reply *protocol.PrepareReply) {
@@ -211,8 +215,8 @@ func (g *Gateway) leavePrepareBatches(a *appendOperation) {
 			delete(g.prepares.batches, d.batch.id)
 		}
 	}
-	clear(a.inlineDeliveries[:])
-	a.deliveries, a.prepareCount = a.inlineDeliveries[:0], 0
+	clear(a.inline.deliveries[:])
+	a.deliveries, a.prepareCount = a.inline.deliveries[:0], 0
 }
 
 func newNoQuorumError(partition protocol.PartitionID, reason string) *dcb.Error {

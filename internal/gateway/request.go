@@ -23,11 +23,11 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 	if err != nil {
 		panic("gateway: an append without events passed validation")
 	}
-	names := fingerprinter{hasher: hasher}
+	names := fingerprinter{hasher: hasher, buffer: a.inline.names[:0]}
 	a.commit = protocol.CommitRequest{
 		Key:    hasher.HashKey(key),
 		Digest: reader.ComputeDigest(hasher),
-		Events: summarizeEvents(&names, request.Events),
+		Events: summarizeEvents(a.inline.events[:0], &names, request.Events),
 		Guards: buildGuards(&names, request),
 	}
 	if !a.hasGeneratedKey {
@@ -44,17 +44,17 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 		}
 	}
 	a.assignParticipants(hasher)
-	a.deliveries = a.inlineDeliveries[:0]
+	a.deliveries, a.dependencies, a.dependents = a.inline.deliveries[:0], a.inline.dependencies[:0], a.inline.dependents[:0]
 	return a
 }
 
-func summarizeEvents(names *fingerprinter, events []dcb.Event) []protocol.EventSummary {
-	summaries := make([]protocol.EventSummary, len(events))
+func summarizeEvents(buffer []protocol.EventSummary, names *fingerprinter, events []dcb.Event) []protocol.EventSummary {
+	summaries := slices.Grow(buffer, len(events))[:len(events)]
 	for index := range events {
 		event := &events[index]
 		summaries[index] = protocol.EventSummary{
-			Type:     names.hasher.HashType(event.Type),
-			Tags:     names.hashNames(event.Tags, protocol.Hasher.HashTag),
+			Type:     names.hashNames(typeName, event.Type)[0],
+			Tags:     names.hashNames(tagName, event.Tags...),
 			Quantity: event.GetQuantity(),
 		}
 	}
@@ -98,7 +98,7 @@ func getBound[T any](bound *T, unbounded T) T {
 // then those that only guards refer to.
 func (a *appendOperation) assignParticipants(hasher protocol.Hasher) {
 	var words [protocol.MaxPartitionCount / 64]uint64
-	partitions := make([]protocol.PartitionID, 0, 4)
+	partitions := a.inline.participants[:0]
 	add := func(partition protocol.PartitionID) {
 		if bit := uint64(1) << (partition % 64); words[partition/64]&bit == 0 {
 			words[partition/64] |= bit

@@ -22,9 +22,10 @@ type peer struct {
 	peerActivity
 
 	lookups []protocol.Lookup
+	// prepare is the open batch. It holds appends and records.
 	prepare *prepareBatch
-	// lastBatchLength sizes the next prepare batch.
-	lastBatchLength int
+	appends []*appendOperation
+	records []protocol.PreparedRecord
 	// answeredID is the latest prepare batch that the peer stored, at answeredAt.
 	answeredID uint64
 	answeredAt time.Duration

@@ -33,19 +33,6 @@ const checksumBytes = 4
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// NormalizeNames returns names sorted and distinct. It never modifies names,
-// and copies only if it has to.
-func NormalizeNames(names []string) []string {
-	for index := 1; index < len(names); index++ {
-		if names[index-1] >= names[index] {
-			sorted := slices.Clone(names)
-			slices.Sort(sorted)
-			return slices.Compact(sorted)
-		}
-	}
-	return names
-}
-
 // EncodeRecord encodes an append.
 func EncodeRecord(key string, events []dcb.Event) Record {
 	capacity := len(key) + 8
@@ -74,7 +61,10 @@ func appendString(buffer []byte, value string) []byte {
 func appendEvent(buffer []byte, event *dcb.Event) []byte {
 	start := len(buffer)
 	buffer = appendString(append(buffer, 0, 0, 0, 0), event.Type)
-	tags := NormalizeNames(event.Tags)
+	var inlineTags [8]string
+	tags := append(inlineTags[:0], event.Tags...)
+	slices.Sort(tags)
+	tags = slices.Compact(tags)
 	buffer = binary.AppendUvarint(buffer, uint64(len(tags)))
 	for _, tag := range tags {
 		buffer = appendString(buffer, tag)
