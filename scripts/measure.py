@@ -154,20 +154,23 @@ def find_busiest_child(pid):
     return int(subprocess.check_output(["ps", "--ppid", str(pid), "--sort=-pcpu", "-o", "pid="]).split()[0])
 
 
-def measure_longest_pause(cluster, tag):
-    """Return the longest interval between consecutive events of tag in milliseconds, and the second of the run at which it began."""
+def measure_longest_pause(cluster, tag, fault_time):
+    """Return the longest interval between consecutive events of tag that ends after fault_time, in milliseconds."""
     timestamps = re.findall(r'"timestamp":"([^"]+)"', cluster.run_client("read", "--tag", tag))
     seconds = [datetime.datetime.fromisoformat(timestamp).timestamp() for timestamp in dict.fromkeys(timestamps)]
-    return max((1000 * (later - earlier), earlier - seconds[0]) for earlier, later in zip(seconds, seconds[1:]))
+    return 1000 * max(later - earlier for earlier, later in zip(seconds, seconds[1:]) if later > fault_time)
 
 
 def measure_fault(exit_stack, options):
     """Inject the fault at FAULT_SECOND. Each node has one role; a stopped node resumes for the answer checks."""
     cluster = Cluster(exit_stack, options.binary, ALL_ROLES.split(",") * 3)
     role = options.scenario.split("-")[1]
+    fault_time = None
 
     def inject_fault(line, bench_pid):
+        nonlocal fault_time
         if line.split()[:2] == [str(FAULT_SECOND), "s"]:
+            fault_time = time.time()
             if role == "owner":
                 os.kill(find_busiest_child(bench_pid), signal.SIGKILL)
             else:
@@ -181,7 +184,7 @@ def measure_fault(exit_stack, options):
     print(" k/s,hot:", *(f"{sample['commitCount'] // 1000},{sample['hotCommitCount'] // 1000}" for sample in series))
     print(" p99,hot:", *(f"{format_milliseconds(sample['p99Ms'])},{format_milliseconds(sample['hotP99Ms'])}" for sample in series))
     hot_tag = f"show:{report['runId']}-0"
-    print(" longest hot pause {:.0f} ms, at second {:.1f}".format(*measure_longest_pause(cluster, hot_tag)))
+    print(f" longest hot pause from the fault on {measure_longest_pause(cluster, hot_tag, fault_time):.0f} ms")
 
 
 def measure_large_store(exit_stack, options):
