@@ -165,6 +165,27 @@ func TestChainMembersAreSubmittedAndRetriedInOrder(t *testing.T) {
 	require.Equal(t, dcb.CodeDependencyFailed, dcb.GetCode(second.err))
 }
 
+func TestRetryDoesNotSpreadToLaterChainMembers(t *testing.T) {
+	h := newHarness(t)
+	submitMember := func(index uint64, dependsOn ...uint64) {
+		h.submitAppend(newChainMember("", index, dependsOn...))
+		h.acknowledgePrepares("a", "b")
+	}
+	submitMember(1)
+	first := h.takeCommitBatch()
+	submitMember(2, 1)
+	second := h.takeCommitBatch()
+	h.decideBatch(first, protocol.Verdict{Code: protocol.VerdictRetry})
+	h.takeCommitBatch()
+
+	submitMember(3, 2)
+	require.Empty(t, h.takeCommitBatches(), "the outstanding request of member 2 cannot commit")
+	h.decideBatch(second, protocol.Verdict{Code: protocol.VerdictDependencyFailed})
+	require.Len(t, h.takeCommitBatch().Requests, 2)
+	submitMember(4, 3)
+	require.Len(t, h.takeCommitBatch().Requests, 1)
+}
+
 func TestUnknownDependencyIsNeverWritten(t *testing.T) {
 	h := newHarness(t)
 	result := h.submitAppend(newChainMember("", 8, 7))

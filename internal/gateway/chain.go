@@ -102,13 +102,14 @@ func (c *chain) addMember(index uint64, a *appendOperation, capacity uint64) {
 }
 
 // waitForDependency reports whether a must wait, because the sequencer has to
-// receive a dependency's commit request before that of a.
+// receive a dependency's commit request before that of a. A request behind the retry
+// barrier does not count, or in a dense chain one retry would cause others for ever.
 func (g *Gateway) waitForDependency(a *appendOperation) bool {
 	if a.noteFailedDependencies(); a.hasFailedDependency {
 		return false
 	}
 	for _, dependency := range a.dependencies {
-		if !dependency.finished && dependency.commitBatch == nil {
+		if !dependency.finished && (dependency.commitBatch == nil || dependency.commitBatch.number < g.session.retryBarrier) {
 			dependency.dependents = append(dependency.dependents, a)
 			return true
 		}

@@ -11,10 +11,15 @@ import (
 // partition, matches an item with several tags, which it does event by event.
 const maxWindowScan = 1 << 15
 
+// minWindowMargin is what about 100 ms commit at peak. It applies to a small
+// window, such as a new leader's, of which it takes half at most.
+const minWindowMargin = 1 << 15
+
 // getRecentPosition returns the position that a check must cover. It leaves a
 // margin for the window to slide before the commit request arrives.
 func (g *Gateway) getRecentPosition() uint64 {
-	return g.windowStart + (g.head-g.windowStart)/8
+	length := g.head - g.windowStart
+	return g.windowStart + max(length/8, min(length/2, minWindowMargin))
 }
 
 // startChecks asks partitions for whatever the conflict window cannot tell: the

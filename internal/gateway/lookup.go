@@ -41,7 +41,9 @@ func (g *Gateway) sendLookup(s *scan) {
 	replicas := g.topology.replicas[s.request.Partition]
 	next := slices.Index(replicas, s.peer) + 1
 	if s.peer == nil {
-		next = max(0, slices.IndexFunc(replicas, g.isPreferred))
+		if next = slices.IndexFunc(replicas, g.isPreferred); next < 0 {
+			next = max(0, slices.IndexFunc(replicas, func(p *peer) bool { return !p.down }))
+		}
 	}
 	s.peer = replicas[next%len(replicas)]
 	s.sendCount++

@@ -27,6 +27,9 @@ type session struct {
 	// on were opened in the current Flush.
 	batches      ring[*commitBatch]
 	unsentNumber uint64
+	// retryBarrier is the first batch opened after a chain member was last retried
+	// for a reason of its own. Members in earlier batches may be retried because of it.
+	retryBarrier uint64
 
 	usedAt, sentAt, resendAt time.Duration
 }

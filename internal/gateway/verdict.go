@@ -75,6 +75,9 @@ func (a *appendOperation) explainBeyondHead(verdict *protocol.Verdict) error {
 // retryAppend submits a again. Acknowledgments that are still valid are kept.
 func (g *Gateway) retryAppend(a *appendOperation) {
 	g.env.Probe("gateway.append_retried")
+	if s := &g.session; a.getChainLink() != nil && a.commitBatch.number >= s.retryBarrier {
+		s.retryBarrier = s.batches.getEnd()
+	}
 	a.skipsWrite = a.isRefusalCertain()
 	if _, isMissing := g.findMissingQuorum(a); isMissing {
 		a.prepareCount = 0
