@@ -11,10 +11,16 @@ import (
 // cut grows the backlog.
 const (
 	// A capacity starts at its maximum, is halved by failed appends and grows with commits.
-	// The engine's minimum keeps the busiest process, which meets overload most often, from starving.
 	minRouteCapacity  = 512
 	minEngineCapacity = 2048
 	maxCapacity       = 12288
+	// A saturated store serves each process in proportion to its requests in flight. So
+	// only an owner with fullShare of the group's commands uses its engine's whole
+	// capacity, and others use proportionally less, down to minCapacityRatio of it.
+	fullShare        = 0.2
+	minCapacityRatio = 0.125
+	// shareSmoothing is the inverse weight of a heartbeat in the share.
+	shareSmoothing = 4
 	// engineGrowthDivisor commits grow the engine's capacity by one.
 	engineGrowthDivisor = 8
 	// maxQueuedCount leaves room for other items' commands. Further ones are refused as overloaded.
@@ -26,7 +32,9 @@ type admission struct {
 	// reduction is maxCapacity minus the capacity, and reducedAt the stamp of its last increase.
 	reduction int32
 	reducedAt uint64
-	queued    decisionQueue
+	// unusedRatio is the part of the capacity that is left to other owners.
+	unusedRatio float32
+	queued      decisionQueue
 }
 
 // decisionQueue is a heap by arrival. In FIFO order, a decision that has waited
@@ -55,7 +63,16 @@ func (q *decisionQueue) Pop() any {
 	return d
 }
 
-func (a *admission) hasCapacity() bool { return a.admittedCount < maxCapacity-a.reduction }
+func (a *admission) hasCapacity() bool {
+	return float32(a.admittedCount) < float32(maxCapacity-a.reduction)*(1-a.unusedRatio)
+}
+
+// adjustShare takes the commands of this owner and of all owners during one heartbeat.
+func (a *admission) adjustShare(ownedCount, groupCount uint64) {
+	share := float32(ownedCount+1) / float32(groupCount+1)
+	target := 1 - min(max(share/fullShare, minCapacityRatio), 1)
+	a.unusedRatio += (target - a.unusedRatio) / shareSmoothing
+}
 
 func (a *admission) growCapacity() { a.reduction = max(a.reduction-1, 0) }
 

@@ -50,6 +50,10 @@ type Outcome[Result any] struct {
 type Options struct {
 	// CacheItemCount bounds the cached item states. The default is 131,072.
 	CacheItemCount int
+	// OwnerCount bounds the processes that run contended commands; the others forward
+	// theirs. The default is 16. Raise it if Decide needs more than 16 cores in
+	// total. The largest value among the processes applies.
+	OwnerCount int
 	// DisableChains makes a decision wait for the in-flight appends on its items.
 	DisableChains bool
 	// DisableForwarding runs every command in the process that received it.

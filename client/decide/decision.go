@@ -106,7 +106,7 @@ func (e *engine) routeDecision(d *decision) {
 		route := e.cache.pinEntry(d.items[d.routeIndex])
 		d.route, d.needsProbe = route, d.needsProbe || d.keyMayBeUsed && e.now.Before(e.probesUntil)
 		if d.isOwned {
-			e.dedication.recordDecision(route.key)
+			e.balancer.recordDecision(route.key)
 		}
 		e.filter.trackRoute(route, d.items)
 		d.isShared = route.loadedAt > 0 && route.lastOrigin != d.origin

@@ -64,7 +64,7 @@ type engine struct {
 	forwarding forwarding
 	turns      turns
 	heat       heat
-	dedication dedication
+	balancer   balancer
 	// outbox has the requests of the current pass, in order.
 	outbox []request
 	gaps   map[uint64]time.Time
@@ -73,6 +73,7 @@ type engine struct {
 }
 
 func newEngine(c *client.Client, r rules, options Options) *engine {
+	options.OwnerCount = min(cmp.Or(options.OwnerCount, defaultOwnerCount), ownerSlotCount)
 	e := &engine{
 		client: c, rules: r, options: options,
 		stopped: make(chan struct{}), inbox: inbox{wake: make(chan struct{}, 1)}, replayReads: make(chan struct{}, maxReplayReads),
@@ -82,7 +83,7 @@ func newEngine(c *client.Client, r rules, options Options) *engine {
 		chain:     chain{id: rand.Uint64() | 1},
 		group:     group{processID: rand.Uint64(), sessions: map[string]*session{}},
 		turns:     turns{byKey: map[uint64]*turn{}, demandedUntil: map[uint64]time.Time{}},
-		heat:      heat{foldScores: map[*untypedFold]uint64{}},
+		heat:      heat{folds: map[*untypedFold]*foldHeat{}},
 		gaps:      map[uint64]time.Time{},
 	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
@@ -107,7 +108,7 @@ func (e *engine) submit(d *decision) {
 func (e *engine) handleHeartbeat() {
 	e.maintainSessions()
 	e.resumeAfterRegrouping()
-	e.announceDedication()
+	e.balanceLoad()
 	e.sweepDecisions()
 	e.expireTurns()
 	e.expireGaps()

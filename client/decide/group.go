@@ -37,8 +37,9 @@ type group struct {
 
 // peer is a member of the group, as reached through one session.
 type peer struct {
-	session                            *session
-	sessionID, processID, dedicatedKey uint64
+	session              *session
+	sessionID, processID uint64
+	claim                *tagstorev1.Claim
 	// payloads are encoded PeerBatch messages that wait to be sent.
 	payloads [][]byte
 	// turnKeys are requested for the peer with the next payload.
@@ -46,14 +47,7 @@ type peer struct {
 	hasLeft  bool
 }
 
-func (g *group) getSize() int {
-	if g.home == nil {
-		return 1
-	}
-	return len(g.home.peers)
-}
-
-func (g *group) hasPeers() bool { return g.getSize() > 1 }
+func (g *group) hasPeers() bool { return g.home != nil && len(g.home.peers) > 1 }
 
 // enqueueBatch appends to the last payload: concatenated encodings form one batch.
 func (p *peer) enqueueBatch(batch *tagstorev1.PeerBatch) {
@@ -106,7 +100,7 @@ func (e *engine) endSession(s *session) {
 
 func (e *engine) setMembers(s *session, members []*tagstorev1.GroupMember) {
 	departed := s.peers
-	s.peers, s.owners, s.homeCount = make(map[uint64]*peer, len(members)), nil, 0
+	s.peers, s.homeCount = make(map[uint64]*peer, len(members)), 0
 	for _, member := range members {
 		if member.IsHome {
 			s.homeCount++
@@ -115,10 +109,11 @@ func (e *engine) setMembers(s *session, members []*tagstorev1.GroupMember) {
 		if p == nil {
 			p = &peer{session: s, sessionID: member.SessionId, processID: member.ProcessId}
 		}
-		s.peers[p.sessionID], p.dedicatedKey = p, member.DedicatedKey
+		s.peers[p.sessionID], p.claim = p, member.Claim
 		delete(departed, p.sessionID)
 	}
-	s.setFrameInterval(len(members))
+	s.ownerTable = newOwnerTable(s.peers)
+	s.updateFrameInterval(e.group.processID)
 	e.group.chooseHome()
 	if g, rejoinedAt := &e.group, e.now.Add(rejoinDelay); g.home != nil && g.regroupedAt.After(rejoinedAt) {
 		g.regroupedAt = rejoinedAt

@@ -24,8 +24,9 @@ func Register[Command, Result any](c *client.Client, decider Decider[Command, Re
 			len(decider.Name), len(decider.Version), dcb.MaxNameBytes)
 	case decider.Query == nil || decider.Decide == nil:
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "decider %q must have both Query and Decide", decider.Name)
-	case options.CacheItemCount < 0:
-		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Options.CacheItemCount is %d; expected 0 or more", options.CacheItemCount)
+	case min(options.CacheItemCount, options.OwnerCount) < 0:
+		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Options.CacheItemCount is %d and OwnerCount is %d; expected 0 or more",
+			options.CacheItemCount, options.OwnerCount)
 	}
 	e := newEngine(c, eraseDecider(decider), options)
 	go e.runPasses()

@@ -8,50 +8,80 @@ const (
 	// times as hot, plus heatMargin, so that noise does not make processes disagree.
 	heatRatio  = 2
 	heatMargin = 8
+	// Two folds are equally common if their command counts differ by at most one part in occurrenceDivisor.
+	occurrenceDivisor = 16
 )
 
 // heat estimates how often items occur in this process's commands.
 type heat struct {
-	counters [heatCounterCount]uint32
-	// foldScores sums the counts of each fold's items, so it grows with the
-	// probability that two commands collide on an item of that fold.
-	foldScores   map[*untypedFold]uint64
+	counters     [heatCounterCount]uint32
+	folds        map[*untypedFold]*foldHeat
 	commandCount int
 }
+
+type foldHeat struct {
+	// commandCount is the number of commands with an item of the fold, and lastCommand the latest of them.
+	commandCount, lastCommand int
+	// score sums the counts of the fold's items, so it grows with the
+	// probability that two commands collide on one of them.
+	score uint64
+}
+
+// outranks prefers the fold that more commands have, and then the more contended
+// one. Routing some commands by an optional item, however hot, would make its
+// owner write the items that the remaining commands are routed by.
+func (f *foldHeat) outranks(other *foldHeat) bool {
+	if difference := f.commandCount - other.commandCount; max(difference, -difference) > max(f.commandCount, other.commandCount)/occurrenceDivisor {
+		return difference > 0
+	}
+	return isHotter(f.score, other.score)
+}
+
+func isHotter(count, otherCount uint64) bool { return count > heatRatio*otherCount+heatMargin }
 
 // chooseRoute records a command and returns the index of its hottest item.
 // Items of different folds are compared by fold: a popular promo code must not
 // attract the commands of cold shows while the hot show's go elsewhere, for
 // its owner would write it without a turn.
 func (h *heat) chooseRoute(items []Item) int {
-	routeIndex, routeCount, routeScore := 0, uint64(0), uint64(0)
-	for i, item := range items {
-		counter := &h.counters[item.key%heatCounterCount]
-		count := uint64(*counter)
-		*counter++
-		score := h.foldScores[item.fold] + count
-		h.foldScores[item.fold] = score
-		isHotter := score > heatRatio*routeScore+heatMargin
-		if item.fold == items[routeIndex].fold {
-			isHotter = count > heatRatio*routeCount+heatMargin
-		}
-		if i == 0 || isHotter {
-			routeIndex, routeCount, routeScore = i, count, score
-		}
-	}
 	if h.commandCount++; h.commandCount%heatHalfLife == 0 {
 		h.halveCounts()
 	}
+	var routeFold *foldHeat
+	routeIndex, routeCount := 0, uint64(0)
+	for i := range items {
+		fold, count := h.recordItem(&items[i])
+		if i == 0 || fold == routeFold && isHotter(count, routeCount) || fold.outranks(routeFold) {
+			routeIndex, routeCount, routeFold = i, count, fold
+		}
+	}
 	return routeIndex
+}
+
+// recordItem returns the heat of the fold of item, and the item's earlier occurrences.
+func (h *heat) recordItem(item *Item) (*foldHeat, uint64) {
+	fold := h.folds[item.fold]
+	if fold == nil {
+		fold = &foldHeat{}
+		h.folds[item.fold] = fold
+	}
+	if fold.lastCommand != h.commandCount {
+		fold.commandCount, fold.lastCommand = fold.commandCount+1, h.commandCount
+	}
+	counter := &h.counters[item.key%heatCounterCount]
+	count := uint64(*counter)
+	*counter++
+	fold.score += count
+	return fold, count
 }
 
 func (h *heat) halveCounts() {
 	for i := range h.counters {
 		h.counters[i] /= 2
 	}
-	for fold, score := range h.foldScores {
-		if h.foldScores[fold] = score / 2; score == 0 {
-			delete(h.foldScores, fold)
+	for key, fold := range h.folds {
+		if fold.commandCount, fold.score = fold.commandCount/2, fold.score/2; fold.commandCount == 0 {
+			delete(h.folds, key)
 		}
 	}
 }

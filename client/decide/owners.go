@@ -1,7 +1,10 @@
 package decide
 
 import (
+	"cmp"
 	"encoding/binary"
+	"maps"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 )
@@ -9,88 +12,69 @@ import (
 const (
 	// ownerSlotCount is the number of key ranges that are assigned to owners.
 	ownerSlotCount = 1 << 12
-	// An owner dedicates itself to a key that has dedicationLead more decisions
-	// in one heartbeat (10,000/s) than all its other keys together. It stops
-	// after maxCoolHeartbeats in a row with under a quarter of that lead.
-	dedicationLead    = 1000
-	maxCoolHeartbeats = 20
-	// In a smaller group the others could not absorb the owner's remaining keys.
-	minDedicationGroupSize = 4
+	// Each further owner makes every batch smaller, and the queue of a turn longer.
+	defaultOwnerCount = 16
+	// shedScale is the denominator of Claim.ShedFraction.
+	shedScale = 256
 )
 
-// dedication finds the route key that dominates the decisions of an owner.
-type dedication struct {
-	// key is the key that this process is dedicated to, or 0.
-	key            uint64
-	coolHeartbeats int
-	// candidate and lead are a majority vote (Boyer-Moore) over one heartbeat.
-	candidate uint64
-	lead      int
+// ownerTable assigns keys to the members of a group by rendezvous hashing. It
+// depends only on their process IDs and claims, so every gateway's member list
+// gives the same owners, and a change of one member moves few keys.
+type ownerTable struct {
+	// owners are the members that own keys. The others only forward.
+	owners []*peer
+	// slots caches findOwner, as an index in owners plus 1.
+	slots []uint16
 }
 
-func (d *dedication) recordDecision(key uint64) {
-	switch {
-	case key == d.candidate:
-		d.lead++
-	case d.lead == 0:
-		d.candidate, d.lead = key, 1
-	default:
-		d.lead--
+func newOwnerTable(peers map[uint64]*peer) ownerTable {
+	ownerCount := uint32(1)
+	for _, p := range peers {
+		ownerCount = max(ownerCount, p.claim.GetOwnerCount())
 	}
+	// Members that shed keys come first, so that no joining process takes a hot key.
+	members := slices.SortedFunc(maps.Values(peers), func(a, b *peer) int {
+		return cmp.Or(cmp.Compare(b.claim.GetShedFraction(), a.claim.GetShedFraction()), cmp.Compare(a.processID, b.processID))
+	})
+	return ownerTable{owners: members[:min(ownerCount, uint32(len(members)))]}
 }
 
-// updateKey runs once per heartbeat and reports whether key changed.
-func (d *dedication) updateKey(groupSize int) bool {
-	previous := d.key
-	if d.key == 0 && d.lead >= dedicationLead {
-		d.key = d.candidate
-	}
-	if d.coolHeartbeats++; d.candidate == d.key && d.lead >= dedicationLead/4 {
-		d.coolHeartbeats = 0
-	}
-	if d.coolHeartbeats > maxCoolHeartbeats || groupSize < minDedicationGroupSize {
-		d.key = 0
-	}
-	d.lead = 0
-	return d.key != previous
+func (t *ownerTable) hasOwner(processID uint64) bool {
+	return slices.ContainsFunc(t.owners, func(p *peer) bool { return p.processID == processID })
 }
 
-func (e *engine) announceDedication() {
-	if e.dedication.updateKey(e.group.getSize()) {
-		for _, s := range e.group.sessions {
-			s.editRequest().DedicatedKey = new(e.dedication.key)
-		}
-	}
-}
-
-// findOwner uses rendezvous hashing over process IDs, so every gateway gives
-// the same owner, and a process that joins or leaves moves only its own keys.
-func (s *session) findOwner(key uint64) *peer {
+// findOwner requires a group with at least one member.
+func (t *ownerTable) findOwner(key uint64) *peer {
 	slot := key % ownerSlotCount
-	if s.owners == nil {
-		s.owners = make([]*peer, ownerSlotCount)
+	if t.slots == nil {
+		t.slots = make([]uint16, ownerSlotCount)
 	}
-	if s.owners[slot] == nil {
+	if t.slots[slot] == 0 {
 		var bestWeight uint64
-		for _, p := range s.peers {
+		for i, p := range t.owners {
 			if weight := p.getWeight(slot); weight >= bestWeight {
-				s.owners[slot], bestWeight = p, weight
+				t.slots[slot], bestWeight = uint16(i+1), weight
 			}
 		}
 	}
-	return s.owners[slot]
+	return t.owners[t.slots[slot]-1]
 }
 
-// getWeight ranks a dedicated peer first for its key's slot, and last for all others.
+// getWeight ranks a peer first for the slot of its kept key, and last for the slots that it sheds.
 func (p *peer) getWeight(slot uint64) uint64 {
-	var rank uint64
-	if p.dedicatedKey == 0 {
-		rank = 1
-	} else if p.dedicatedKey%ownerSlotCount == slot {
+	hash, shedFraction, rank := hashPair(slot, p.processID), uint64(p.claim.GetShedFraction()), uint64(1)
+	if shedFraction > 0 && p.claim.KeptKey%ownerSlotCount == slot {
 		rank = 2
+	} else if hash%shedScale < shedFraction {
+		rank = 0
 	}
+	return rank<<62 | hash>>2
+}
+
+func hashPair(first, second uint64) uint64 {
 	var input [16]byte
-	binary.LittleEndian.PutUint64(input[:], slot)
-	binary.LittleEndian.PutUint64(input[8:], p.processID)
-	return rank<<62 | xxhash.Sum64(input[:])>>2
+	binary.LittleEndian.PutUint64(input[:], first)
+	binary.LittleEndian.PutUint64(input[8:], second)
+	return xxhash.Sum64(input[:])
 }

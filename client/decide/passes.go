@@ -13,7 +13,8 @@ import (
 const (
 	// batchingDecisionCount is the number of unanswered commands from which the engine batches.
 	batchingDecisionCount = 16
-	// The frame interval grows with the group, which bounds the gateway's frames per second.
+	// The frame interval grows with the group, or for an owner with the number
+	// of owners. That bounds the gateway's frames per second.
 	frameIntervalPerMember = 150 * time.Microsecond
 	minFrameInterval       = time.Millisecond
 	maxFrameInterval       = 8 * time.Millisecond
@@ -74,7 +75,11 @@ func (g *group) getFrameInterval() time.Duration {
 	return g.home.frameInterval
 }
 
-func (s *session) setFrameInterval(memberCount int) {
+func (s *session) updateFrameInterval(processID uint64) {
+	memberCount := len(s.peers)
+	if s.hasOwner(processID) {
+		memberCount = len(s.owners)
+	}
 	interval := min(max(time.Duration(memberCount)*frameIntervalPerMember, minFrameInterval), maxFrameInterval)
 	if interval != s.frameInterval {
 		s.frameInterval, s.editRequest().FrameIntervalMicroseconds = interval, uint32(interval.Microseconds())

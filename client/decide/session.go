@@ -32,8 +32,9 @@ type session struct {
 	busyPeers []*peer
 	// peers is the group by session ID, this process included. It is empty until the gateway answers.
 	peers map[uint64]*peer
-	// owners caches findOwner by slot.
-	owners           []*peer
+	ownerTable
+	// decisionCount is the group's total in the last response.
+	decisionCount    uint64
 	frameInterval    time.Duration
 	silentHeartbeats int
 	// homeCount is the number of members whose home this gateway is.
@@ -53,7 +54,9 @@ func (s *session) editRequest() *tagstorev1.JoinRequest {
 func (e *engine) openSession(address string) {
 	ctx, cancel := context.WithCancel(e.lifetime)
 	s := &session{address: address, cancel: cancel, frames: make(chan *tagstorev1.JoinRequest, maxQueuedFrames)}
-	s.frames <- &tagstorev1.JoinRequest{Scope: e.client.ClusterID() + scopeSuffix, Decider: e.rules.name, Version: e.rules.version, ProcessId: e.group.processID, DedicatedKey: new(e.dedication.key)}
+	s.frames <- &tagstorev1.JoinRequest{
+		Scope: e.client.ClusterID() + scopeSuffix, Decider: e.rules.name, Version: e.rules.version, ProcessId: e.group.processID, Claim: e.buildClaim(),
+	}
 	e.group.sessions[address] = s
 	if e.group.home != nil {
 		s.settlingHeartbeats = 2 * tagstorev1.MaxSilentHeartbeats
@@ -124,6 +127,9 @@ func (e *engine) flushSessions() {
 	for _, s := range e.group.sessions {
 		for (s.request != nil || len(s.busyPeers) > 0) && len(s.frames) < maxQueuedFrames {
 			s.editRequest().Position = e.seenPosition
+			if s == e.group.home {
+				s.request.DecisionCount, e.balancer.unreportedCount = e.balancer.unreportedCount, 0
+			}
 			s.frames <- s.takeFrame()
 		}
 	}
@@ -151,6 +157,10 @@ func (e *engine) handleResponse(s *session, response *tagstorev1.JoinResponse, d
 		return
 	}
 	s.silentHeartbeats, e.seenPosition = 0, max(e.seenPosition, response.Position)
+	if len(s.peers) > 0 {
+		e.balancer.groupCount += response.DecisionCount - s.decisionCount
+	}
+	s.decisionCount = response.DecisionCount
 	if len(response.Members) > 0 {
 		e.setMembers(s, response.Members)
 	}

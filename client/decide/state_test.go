@@ -58,12 +58,23 @@ func TestHistoryKnowsOnlyProvenPositions(t *testing.T) {
 
 func TestRouteFollowsTheMostContendedFold(t *testing.T) {
 	promos, shows := newCountFold(), newCountFold()
-	h := heat{foldScores: map[*untypedFold]uint64{}}
+	h := heat{folds: map[*untypedFold]*foldHeat{}}
 	for i := range 3 * heatHalfLife {
 		h.chooseRoute([]Item{promos.Select(fmt.Sprint("promo", i%20)), shows.Select("hot")})
 	}
 	require.Equal(t, 1, h.chooseRoute([]Item{promos.Select("promo0"), shows.Select("cold")}))
 	require.Equal(t, 1, h.chooseRoute([]Item{shows.Select("cold"), shows.Select("hot")}))
+}
+
+func TestOptionalItemIsNotTheRoute(t *testing.T) {
+	promos, shows := newCountFold(), newCountFold()
+	h := heat{folds: map[*untypedFold]*foldHeat{}}
+	for i := range 3 * heatHalfLife {
+		show := shows.Select(fmt.Sprint("show", i))
+		h.chooseRoute([]Item{show})
+		require.Equal(t, 1, h.chooseRoute([]Item{promos.Select("popular"), show}))
+		require.Equal(t, 0, h.chooseRoute([]Item{show, promos.Select("popular")}))
+	}
 }
 
 func TestDefaultCodecRejectsLossyValues(t *testing.T) {
@@ -72,26 +83,6 @@ func TestDefaultCodecRejectsLossyValues(t *testing.T) {
 	require.NoError(t, err)
 	_, err = encodeJSON(command{unexported: 1})
 	require.ErrorContains(t, err, "round trip")
-}
-
-func TestDedicatedOwnerKeepsOnlyItsHotKey(t *testing.T) {
-	const hotKey = 7
-	var d dedication
-	for i := range uint64(dedicationLead) {
-		d.recordDecision(hotKey)
-		d.recordDecision(hotKey)
-		d.recordDecision(100 + i)
-	}
-	require.True(t, d.updateKey(minDedicationGroupSize))
-	s := session{peers: map[uint64]*peer{1: {processID: 1, dedicatedKey: d.key}, 2: {processID: 2}, 3: {processID: 3}}}
-	for key := range uint64(ownerSlotCount) {
-		require.Equal(t, key == hotKey, s.findOwner(key) == s.peers[1], "key %d", key)
-	}
-	for range maxCoolHeartbeats {
-		require.False(t, d.updateKey(minDedicationGroupSize))
-	}
-	require.True(t, d.updateKey(minDedicationGroupSize))
-	require.Zero(t, d.key)
 }
 
 func TestHistoryFindsEveryStateAcrossMilestones(t *testing.T) {

@@ -106,7 +106,7 @@ func (d *Dispatcher) addSession(ctx context.Context, first *tagstorev1.JoinReque
 	s := newSession(d.lastSessionID, first.ProcessId, group, end)
 	d.sessions[s.id] = s
 	if members := d.groups[group]; len(members) > 0 {
-		s.position = members[0].position
+		s.totals = members[0].totals
 	}
 	d.setMembers(group, append(d.groups[group], s))
 	return s, nil
@@ -135,7 +135,7 @@ func (d *Dispatcher) setMembers(group groupName, sessions []*session) {
 	d.groups[group] = sessions
 	members := make([]*tagstorev1.GroupMember, len(sessions))
 	for i, s := range sessions {
-		members[i] = &tagstorev1.GroupMember{SessionId: s.id, ProcessId: s.processID, DedicatedKey: s.dedicatedKey, IsHome: s.isHome}
+		members[i] = &tagstorev1.GroupMember{SessionId: s.id, ProcessId: s.processID, Claim: s.claim, IsHome: s.isHome}
 		s.editResponse().Members = members
 	}
 }

@@ -37,9 +37,9 @@ func TestEnvelopesStayInsideTheGroup(t *testing.T) {
 	sendEnvelope(d, sender, peer, nil)
 	require.Equal(t, sender.id, peer.response.Envelopes[0].SessionId)
 	require.Len(t, peer.response.Members, 2)
-	d.applyRequest(sender, &tagstorev1.JoinRequest{IsHome: new(true), DedicatedKey: new(uint64(7))})
+	d.applyRequest(sender, &tagstorev1.JoinRequest{IsHome: new(true), Claim: &tagstorev1.Claim{KeptKey: 7}})
 	require.True(t, peer.response.Members[0].IsHome)
-	require.EqualValues(t, 7, peer.response.Members[0].DedicatedKey)
+	require.EqualValues(t, 7, peer.response.Members[0].Claim.KeptKey)
 	d.removeSession(sender)
 	require.Len(t, peer.response.Members, 1)
 }

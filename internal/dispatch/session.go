@@ -32,22 +32,24 @@ type session struct {
 	wake chan struct{}
 
 	// Guarded by Dispatcher.mutex.
-	response      *tagstorev1.JoinResponse
-	queuedBytes   int
-	dedicatedKey  uint64
-	isHome        bool
-	frameInterval time.Duration
-	// position is the highest that any member has sent. The members of a group share it.
-	position         *uint64
+	response         *tagstorev1.JoinResponse
+	queuedBytes      int
+	claim            *tagstorev1.Claim
+	isHome           bool
+	frameInterval    time.Duration
+	totals           *groupTotals
 	silentHeartbeats int
 	// turnKeys has the turns that the session holds or waits for.
 	turnKeys map[uint64]struct{}
 }
 
+// groupTotals is shared by the sessions of a group: the maximum and the sum of what they have sent.
+type groupTotals struct{ position, decisionCount uint64 }
+
 func newSession(id, processID uint64, group groupName, end context.CancelCauseFunc) *session {
 	return &session{
 		id: id, processID: processID, group: group, end: end, frameInterval: minFrameInterval,
-		wake: make(chan struct{}, 1), position: new(uint64), turnKeys: map[uint64]struct{}{},
+		wake: make(chan struct{}, 1), totals: new(groupTotals), turnKeys: map[uint64]struct{}{},
 	}
 }
 
@@ -78,7 +80,8 @@ func (d *Dispatcher) sendResponses(s *session, stream tagstorev1.Dispatch_JoinSe
 		}
 		d.mutex.Lock()
 		response, interval := s.response, s.frameInterval
-		response.Position, s.response, s.queuedBytes = *s.position, nil, 0
+		response.Position, response.DecisionCount = s.totals.position, s.totals.decisionCount
+		s.response, s.queuedBytes = nil, 0
 		d.mutex.Unlock()
 		if err := stream.Send(response); err != nil {
 			return err
@@ -101,7 +104,8 @@ func (d *Dispatcher) applyRequest(s *session, request *tagstorev1.JoinRequest) {
 	if d.sessions[s.id] == nil {
 		return
 	}
-	s.silentHeartbeats, *s.position = 0, max(*s.position, request.Position)
+	s.silentHeartbeats, s.totals.position = 0, max(s.totals.position, request.Position)
+	s.totals.decisionCount += request.DecisionCount
 	d.updateMember(s, request)
 	for _, envelope := range request.Envelopes {
 		d.relayEnvelope(s, envelope)
@@ -136,8 +140,9 @@ func (d *Dispatcher) updateMember(s *session, request *tagstorev1.JoinRequest) {
 	if interval := time.Duration(request.FrameIntervalMicroseconds) * time.Microsecond; interval > 0 {
 		s.frameInterval = min(max(interval, minFrameInterval), tagstorev1.SessionHeartbeatInterval)
 	}
-	if request.DedicatedKey != nil {
-		s.dedicatedKey = *request.DedicatedKey
+	if claim := request.Claim; claim != nil {
+		// The copy drops unknown fields, which could make every member list large.
+		s.claim = &tagstorev1.Claim{OwnerCount: claim.OwnerCount, ShedFraction: claim.ShedFraction, KeptKey: claim.KeptKey}
 	}
 	if request.IsHome != nil {
 		s.isHome = *request.IsHome
@@ -146,7 +151,7 @@ func (d *Dispatcher) updateMember(s *session, request *tagstorev1.JoinRequest) {
 		// The process may have held turns at another gateway since these states were left.
 		d.turns.clearStates()
 	}
-	if request.DedicatedKey != nil || request.IsHome != nil {
+	if request.Claim != nil || request.IsHome != nil {
 		d.setMembers(s.group, d.groups[s.group])
 	}
 }

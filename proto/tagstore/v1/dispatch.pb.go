@@ -44,14 +44,16 @@ type JoinRequest struct {
 	Scope string `protobuf:"bytes,9,opt,name=scope,proto3" json:"scope,omitempty"`
 	// What the next holders of released_keys receive.
 	TurnStates []*TurnState `protobuf:"bytes,10,rep,name=turn_states,json=turnStates,proto3" json:"turn_states,omitempty"`
-	// When present, replaces the session's GroupMember.dedicated_key.
-	DedicatedKey *uint64 `protobuf:"fixed64,11,opt,name=dedicated_key,json=dedicatedKey,proto3,oneof" json:"dedicated_key,omitempty"`
 	// When present, replaces the session's GroupMember.is_home.
 	IsHome *bool `protobuf:"varint,12,opt,name=is_home,json=isHome,proto3,oneof" json:"is_home,omitempty"`
 	// When not 0, the least time between the gateway's messages from now on.
 	FrameIntervalMicroseconds uint32 `protobuf:"varint,13,opt,name=frame_interval_microseconds,json=frameIntervalMicroseconds,proto3" json:"frame_interval_microseconds,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// When present, replaces the session's GroupMember.claim.
+	Claim *Claim `protobuf:"bytes,14,opt,name=claim,proto3" json:"claim,omitempty"`
+	// The commands that the process has taken as an owner since it last sent a count.
+	DecisionCount uint64 `protobuf:"varint,15,opt,name=decision_count,json=decisionCount,proto3" json:"decision_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinRequest) Reset() {
@@ -154,13 +156,6 @@ func (x *JoinRequest) GetTurnStates() []*TurnState {
 	return nil
 }
 
-func (x *JoinRequest) GetDedicatedKey() uint64 {
-	if x != nil && x.DedicatedKey != nil {
-		return *x.DedicatedKey
-	}
-	return 0
-}
-
 func (x *JoinRequest) GetIsHome() bool {
 	if x != nil && x.IsHome != nil {
 		return *x.IsHome
@@ -171,6 +166,20 @@ func (x *JoinRequest) GetIsHome() bool {
 func (x *JoinRequest) GetFrameIntervalMicroseconds() uint32 {
 	if x != nil {
 		return x.FrameIntervalMicroseconds
+	}
+	return 0
+}
+
+func (x *JoinRequest) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *JoinRequest) GetDecisionCount() uint64 {
+	if x != nil {
+		return x.DecisionCount
 	}
 	return 0
 }
@@ -188,7 +197,9 @@ type JoinResponse struct {
 	// earlier holders of a granted turn.
 	Position uint64 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
 	// What the previous holders of granted_keys left, if they were in this group.
-	TurnStates    []*TurnState `protobuf:"bytes,7,rep,name=turn_states,json=turnStates,proto3" json:"turn_states,omitempty"`
+	TurnStates []*TurnState `protobuf:"bytes,7,rep,name=turn_states,json=turnStates,proto3" json:"turn_states,omitempty"`
+	// The sum of every decision_count that the group has sent to this gateway.
+	DecisionCount uint64 `protobuf:"varint,8,opt,name=decision_count,json=decisionCount,proto3" json:"decision_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -272,6 +283,13 @@ func (x *JoinResponse) GetTurnStates() []*TurnState {
 	return nil
 }
 
+func (x *JoinResponse) GetDecisionCount() uint64 {
+	if x != nil {
+		return x.DecisionCount
+	}
+	return 0
+}
+
 type TurnState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -329,10 +347,9 @@ type GroupMember struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	SessionId uint64                 `protobuf:"varint,1,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	ProcessId uint64                 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
-	// When not 0, a key so hot that the member keeps it and gives up its others.
-	DedicatedKey uint64 `protobuf:"fixed64,3,opt,name=dedicated_key,json=dedicatedKey,proto3" json:"dedicated_key,omitempty"`
 	// The member sends its commands and turns through this gateway.
-	IsHome        bool `protobuf:"varint,4,opt,name=is_home,json=isHome,proto3" json:"is_home,omitempty"`
+	IsHome        bool   `protobuf:"varint,4,opt,name=is_home,json=isHome,proto3" json:"is_home,omitempty"`
+	Claim         *Claim `protobuf:"bytes,5,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -381,18 +398,82 @@ func (x *GroupMember) GetProcessId() uint64 {
 	return 0
 }
 
-func (x *GroupMember) GetDedicatedKey() uint64 {
-	if x != nil {
-		return x.DedicatedKey
-	}
-	return 0
-}
-
 func (x *GroupMember) GetIsHome() bool {
 	if x != nil {
 		return x.IsHome
 	}
 	return false
+}
+
+func (x *GroupMember) GetClaim() *Claim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+// A member's input to the assignment of keys to owners, which every member computes.
+type Claim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of members that should own keys. The largest in the group applies.
+	OwnerCount uint32 `protobuf:"varint,1,opt,name=owner_count,json=ownerCount,proto3" json:"owner_count,omitempty"`
+	// The fraction of its keys that the member leaves to others, in units of 1/256.
+	ShedFraction uint32 `protobuf:"varint,2,opt,name=shed_fraction,json=shedFraction,proto3" json:"shed_fraction,omitempty"`
+	// With shed_fraction: the member's hottest key, which it keeps.
+	KeptKey       uint64 `protobuf:"fixed64,3,opt,name=kept_key,json=keptKey,proto3" json:"kept_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Claim) Reset() {
+	*x = Claim{}
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Claim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Claim) ProtoMessage() {}
+
+func (x *Claim) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Claim.ProtoReflect.Descriptor instead.
+func (*Claim) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Claim) GetOwnerCount() uint32 {
+	if x != nil {
+		return x.OwnerCount
+	}
+	return 0
+}
+
+func (x *Claim) GetShedFraction() uint32 {
+	if x != nil {
+		return x.ShedFraction
+	}
+	return 0
+}
+
+func (x *Claim) GetKeptKey() uint64 {
+	if x != nil {
+		return x.KeptKey
+	}
+	return 0
 }
 
 type Envelope struct {
@@ -410,7 +491,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[4]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +503,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[4]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +516,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{4}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Envelope) GetSessionId() uint64 {
@@ -470,7 +551,7 @@ type PeerBatch struct {
 
 func (x *PeerBatch) Reset() {
 	*x = PeerBatch{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[5]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -482,7 +563,7 @@ func (x *PeerBatch) String() string {
 func (*PeerBatch) ProtoMessage() {}
 
 func (x *PeerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[5]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -495,7 +576,7 @@ func (x *PeerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerBatch.ProtoReflect.Descriptor instead.
 func (*PeerBatch) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{5}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PeerBatch) GetCommands() []*ForwardedCommand {
@@ -537,7 +618,7 @@ type ForwardedCommand struct {
 
 func (x *ForwardedCommand) Reset() {
 	*x = ForwardedCommand{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[6]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +630,7 @@ func (x *ForwardedCommand) String() string {
 func (*ForwardedCommand) ProtoMessage() {}
 
 func (x *ForwardedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[6]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +643,7 @@ func (x *ForwardedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedCommand.ProtoReflect.Descriptor instead.
 func (*ForwardedCommand) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{6}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ForwardedCommand) GetId() uint64 {
@@ -640,7 +721,7 @@ type ForwardedReply struct {
 
 func (x *ForwardedReply) Reset() {
 	*x = ForwardedReply{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[7]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +733,7 @@ func (x *ForwardedReply) String() string {
 func (*ForwardedReply) ProtoMessage() {}
 
 func (x *ForwardedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[7]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +746,7 @@ func (x *ForwardedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedReply.ProtoReflect.Descriptor instead.
 func (*ForwardedReply) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{7}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ForwardedReply) GetId() uint64 {
@@ -766,7 +847,7 @@ type FoldSnapshot struct {
 
 func (x *FoldSnapshot) Reset() {
 	*x = FoldSnapshot{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[8]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +859,7 @@ func (x *FoldSnapshot) String() string {
 func (*FoldSnapshot) ProtoMessage() {}
 
 func (x *FoldSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[8]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +872,7 @@ func (x *FoldSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoldSnapshot.ProtoReflect.Descriptor instead.
 func (*FoldSnapshot) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{8}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FoldSnapshot) GetCommand() []byte {
@@ -833,7 +914,7 @@ var File_tagstore_v1_dispatch_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\x95\x04\n" +
+	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\xb0\x04\n" +
 	"\vJoinRequest\x12\x18\n" +
 	"\adecider\x18\x01 \x01(\tR\adecider\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1d\n" +
@@ -847,13 +928,13 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\x05scope\x18\t \x01(\tR\x05scope\x127\n" +
 	"\vturn_states\x18\n" +
 	" \x03(\v2\x16.tagstore.v1.TurnStateR\n" +
-	"turnStates\x12(\n" +
-	"\rdedicated_key\x18\v \x01(\x06H\x00R\fdedicatedKey\x88\x01\x01\x12\x1c\n" +
-	"\ais_home\x18\f \x01(\bH\x01R\x06isHome\x88\x01\x01\x12>\n" +
-	"\x1bframe_interval_microseconds\x18\r \x01(\rR\x19frameIntervalMicrosecondsB\x10\n" +
-	"\x0e_dedicated_keyB\n" +
+	"turnStates\x12\x1c\n" +
+	"\ais_home\x18\f \x01(\bH\x00R\x06isHome\x88\x01\x01\x12>\n" +
+	"\x1bframe_interval_microseconds\x18\r \x01(\rR\x19frameIntervalMicroseconds\x12(\n" +
+	"\x05claim\x18\x0e \x01(\v2\x12.tagstore.v1.ClaimR\x05claim\x12%\n" +
+	"\x0edecision_count\x18\x0f \x01(\x04R\rdecisionCountB\n" +
 	"\n" +
-	"\b_is_home\"\xb7\x02\n" +
+	"\b_is_homeJ\x04\b\v\x10\f\"\xde\x02\n" +
 	"\fJoinResponse\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.tagstore.v1.GroupMemberR\amembers\x123\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x15.tagstore.v1.EnvelopeR\tenvelopes\x12!\n" +
@@ -862,17 +943,23 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\fstarved_keys\x18\x05 \x03(\x06R\vstarvedKeys\x12\x1a\n" +
 	"\bposition\x18\x06 \x01(\x04R\bposition\x127\n" +
 	"\vturn_states\x18\a \x03(\v2\x16.tagstore.v1.TurnStateR\n" +
-	"turnStates\"7\n" +
+	"turnStates\x12%\n" +
+	"\x0edecision_count\x18\b \x01(\x04R\rdecisionCount\"7\n" +
 	"\tTurnState\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\x89\x01\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\x94\x01\n" +
 	"\vGroupMember\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x02 \x01(\x06R\tprocessId\x12#\n" +
-	"\rdedicated_key\x18\x03 \x01(\x06R\fdedicatedKey\x12\x17\n" +
-	"\ais_home\x18\x04 \x01(\bR\x06isHome\"`\n" +
+	"process_id\x18\x02 \x01(\x06R\tprocessId\x12\x17\n" +
+	"\ais_home\x18\x04 \x01(\bR\x06isHome\x12(\n" +
+	"\x05claim\x18\x05 \x01(\v2\x12.tagstore.v1.ClaimR\x05claimJ\x04\b\x03\x10\x04\"h\n" +
+	"\x05Claim\x12\x1f\n" +
+	"\vowner_count\x18\x01 \x01(\rR\n" +
+	"ownerCount\x12#\n" +
+	"\rshed_fraction\x18\x02 \x01(\rR\fshedFraction\x12\x19\n" +
+	"\bkept_key\x18\x03 \x01(\x06R\akeptKey\"`\n" +
 	"\bEnvelope\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x18\n" +
@@ -934,34 +1021,37 @@ func file_tagstore_v1_dispatch_proto_rawDescGZIP() []byte {
 	return file_tagstore_v1_dispatch_proto_rawDescData
 }
 
-var file_tagstore_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_tagstore_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tagstore_v1_dispatch_proto_goTypes = []any{
 	(*JoinRequest)(nil),      // 0: tagstore.v1.JoinRequest
 	(*JoinResponse)(nil),     // 1: tagstore.v1.JoinResponse
 	(*TurnState)(nil),        // 2: tagstore.v1.TurnState
 	(*GroupMember)(nil),      // 3: tagstore.v1.GroupMember
-	(*Envelope)(nil),         // 4: tagstore.v1.Envelope
-	(*PeerBatch)(nil),        // 5: tagstore.v1.PeerBatch
-	(*ForwardedCommand)(nil), // 6: tagstore.v1.ForwardedCommand
-	(*ForwardedReply)(nil),   // 7: tagstore.v1.ForwardedReply
-	(*FoldSnapshot)(nil),     // 8: tagstore.v1.FoldSnapshot
+	(*Claim)(nil),            // 4: tagstore.v1.Claim
+	(*Envelope)(nil),         // 5: tagstore.v1.Envelope
+	(*PeerBatch)(nil),        // 6: tagstore.v1.PeerBatch
+	(*ForwardedCommand)(nil), // 7: tagstore.v1.ForwardedCommand
+	(*ForwardedReply)(nil),   // 8: tagstore.v1.ForwardedReply
+	(*FoldSnapshot)(nil),     // 9: tagstore.v1.FoldSnapshot
 }
 var file_tagstore_v1_dispatch_proto_depIdxs = []int32{
-	4, // 0: tagstore.v1.JoinRequest.envelopes:type_name -> tagstore.v1.Envelope
-	2, // 1: tagstore.v1.JoinRequest.turn_states:type_name -> tagstore.v1.TurnState
-	3, // 2: tagstore.v1.JoinResponse.members:type_name -> tagstore.v1.GroupMember
-	4, // 3: tagstore.v1.JoinResponse.envelopes:type_name -> tagstore.v1.Envelope
-	2, // 4: tagstore.v1.JoinResponse.turn_states:type_name -> tagstore.v1.TurnState
-	6, // 5: tagstore.v1.PeerBatch.commands:type_name -> tagstore.v1.ForwardedCommand
-	7, // 6: tagstore.v1.PeerBatch.replies:type_name -> tagstore.v1.ForwardedReply
-	8, // 7: tagstore.v1.PeerBatch.snapshots:type_name -> tagstore.v1.FoldSnapshot
-	0, // 8: tagstore.v1.Dispatch.Join:input_type -> tagstore.v1.JoinRequest
-	1, // 9: tagstore.v1.Dispatch.Join:output_type -> tagstore.v1.JoinResponse
-	9, // [9:10] is the sub-list for method output_type
-	8, // [8:9] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	5,  // 0: tagstore.v1.JoinRequest.envelopes:type_name -> tagstore.v1.Envelope
+	2,  // 1: tagstore.v1.JoinRequest.turn_states:type_name -> tagstore.v1.TurnState
+	4,  // 2: tagstore.v1.JoinRequest.claim:type_name -> tagstore.v1.Claim
+	3,  // 3: tagstore.v1.JoinResponse.members:type_name -> tagstore.v1.GroupMember
+	5,  // 4: tagstore.v1.JoinResponse.envelopes:type_name -> tagstore.v1.Envelope
+	2,  // 5: tagstore.v1.JoinResponse.turn_states:type_name -> tagstore.v1.TurnState
+	4,  // 6: tagstore.v1.GroupMember.claim:type_name -> tagstore.v1.Claim
+	7,  // 7: tagstore.v1.PeerBatch.commands:type_name -> tagstore.v1.ForwardedCommand
+	8,  // 8: tagstore.v1.PeerBatch.replies:type_name -> tagstore.v1.ForwardedReply
+	9,  // 9: tagstore.v1.PeerBatch.snapshots:type_name -> tagstore.v1.FoldSnapshot
+	0,  // 10: tagstore.v1.Dispatch.Join:input_type -> tagstore.v1.JoinRequest
+	1,  // 11: tagstore.v1.Dispatch.Join:output_type -> tagstore.v1.JoinResponse
+	11, // [11:12] is the sub-list for method output_type
+	10, // [10:11] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_dispatch_proto_init() }
@@ -976,7 +1066,7 @@ func file_tagstore_v1_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_dispatch_proto_rawDesc), len(file_tagstore_v1_dispatch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
