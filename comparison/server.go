@@ -18,22 +18,31 @@ const (
 	pollInterval = 100 * time.Millisecond
 )
 
-// installPeers installs PostgreSQL and etcd from conda-forge under prefix,
-// unless prefix/bin already has them.
+// installPeers installs PostgreSQL from conda-forge and builds etcd, unless
+// prefix/bin already has them. conda-forge has no current etcd, so the module in
+// the directory etcd pins its server with that release's own dependencies.
 func installPeers(ctx context.Context, prefix string) error {
-	_, postgresErr := os.Stat(filepath.Join(prefix, "bin", "postgres"))
-	_, etcdErr := os.Stat(filepath.Join(prefix, "bin", "etcd"))
-	if postgresErr == nil && etcdErr == nil {
+	if _, err := os.Stat(filepath.Join(prefix, "bin", "postgres")); err != nil {
+		// "micromamba create --yes" would replace an existing environment.
+		if _, err := os.Stat(prefix); err == nil {
+			return fmt.Errorf("%s exists but lacks bin/postgres: remove it or choose another -prefix", prefix)
+		}
+		if err := runInstaller(ctx, "micromamba", "create", "--yes", "--prefix", prefix, "--channel", "conda-forge", "postgresql"); err != nil {
+			return err
+		}
+	}
+	etcdPath := filepath.Join(prefix, "bin", "etcd")
+	if _, err := os.Stat(etcdPath); err == nil {
 		return nil
 	}
-	// "micromamba create --yes" would replace an existing environment.
-	if _, err := os.Stat(prefix); err == nil {
-		return fmt.Errorf("%s exists but lacks bin/postgres or bin/etcd: remove it or choose another -prefix", prefix)
-	}
-	command := exec.CommandContext(ctx, "micromamba", "create", "--yes", "--prefix", prefix, "--channel", "conda-forge", "postgresql", "etcd")
+	return runInstaller(ctx, "go", "build", "-C", "etcd", "-o", etcdPath, "go.etcd.io/etcd/server/v3")
+}
+
+func runInstaller(ctx context.Context, program string, arguments ...string) error {
+	command := exec.CommandContext(ctx, program, arguments...)
 	command.Stdout, command.Stderr = os.Stderr, os.Stderr
 	if err := command.Run(); err != nil {
-		return fmt.Errorf("install PostgreSQL and etcd with micromamba: %w", err)
+		return fmt.Errorf("%v: %w", command, err)
 	}
 	return nil
 }
