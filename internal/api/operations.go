@@ -13,8 +13,13 @@ import (
 
 // This file holds the operations that gRPC and HTTP share.
 
-// maxMissedEvents bounds the events that a conflict error carries.
-const maxMissedEvents = 1024
+const (
+	// maxMissedEvents bounds the events that a conflict error carries.
+	maxMissedEvents = 1024
+	// Unary appends use a further lane only beyond unaryAppendsPerLane in flight,
+	// since those of one lane share their prepare and commit batches.
+	unaryAppendsPerLane = 512
+)
 
 // admitRequest returns the reason, if any, why request may not reach a lane.
 func (s *Server) admitRequest(caller *Token, right Right, request interface{ Validate() error }) error {
@@ -80,7 +85,8 @@ func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest) (
 	if request.Condition != nil && request.Condition.Chain != nil {
 		return result, dcb.Errorf(dcb.CodeInvalidArgument, "condition.chain is valid only on the Pipeline stream")
 	}
-	lane := s.selectLane(&s.unaryCallCount)
+	lane := s.config.Lanes[s.unaryAppendsInFlight.Add(1)/unaryAppendsPerLane%int64(len(s.config.Lanes))]
+	defer s.unaryAppendsInFlight.Add(-1)
 	result, err = backend.Await(ctx, lane.SubmitAppends, request, dcb.CodeOutcomeUnknown)
 	if missed := s.handleConflict(caller, request, err); missed != nil {
 		account := s.readBudget.OpenAccount(nil) // It never sends, so it cannot stall.

@@ -23,7 +23,12 @@ import (
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-const maxStreamsPerConnection = 1 << 16
+const (
+	maxStreamsPerConnection = 1 << 16
+	// streamWorkerCount goroutines are reused for gRPC calls, so that their stacks
+	// need not grow each time. Further calls get new goroutines.
+	streamWorkerCount = 256
+)
 
 // Config configures New. Its functions must be safe for concurrent use.
 type Config struct {
@@ -61,6 +66,7 @@ type Server struct {
 	mux        *http.ServeMux
 	// Streams are few and heavy, so they are spread over lanes separately from unary calls.
 	unaryCallCount, pipelineCount atomic.Uint64
+	unaryAppendsInFlight          atomic.Int64
 	// totalBodyBytes is the size of the bodies of unanswered HTTP requests.
 	totalBodyBytes atomic.Int64
 	// lifetime ends with Close.
@@ -114,6 +120,7 @@ func (s *Server) buildGRPCOptions() []grpc.ServerOption {
 		grpc.WriteBufferSize(tagstorev1.SocketBufferBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.InTapHandle(s.authorizeMethod),
 	}
 }
