@@ -104,7 +104,11 @@ func (l *leader) decideRequest(request *protocol.CommitRequest, tracked *leaderL
 		l.env.Probe("sequencer_map_outdated")
 		return protocol.Verdict{Code: protocol.VerdictRetry}
 	}
-	return l.window.Decide(request, tracked.committed.containsAll(request.DependsOn))
+	verdict := l.window.Decide(request, tracked.committed.containsAll(request.DependsOn))
+	if verdict.Code == protocol.VerdictRetry && verdict.Position != 0 {
+		l.env.Probe("sequencer_scan_abandoned")
+	}
+	return verdict
 }
 
 // areQuorumsValid reports whether partitions are sorted and distinct, exist,

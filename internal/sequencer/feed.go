@@ -7,7 +7,8 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
-const commitsPerChunk = 256
+// commitsPerChunk is large, because a frame must copy the commits that span two chunks.
+const commitsPerChunk = 1024
 
 // partitionFeed is the queue of a partition's commits that a majority of its
 // replicas has not durably applied yet. It is chunked so that it grows and

@@ -24,7 +24,7 @@ func (w *Window) Prefetch(batch []protocol.CommitRequest, index int) {
 // usually name the same tags, and the boundaries that they would read or evict.
 func (w *Window) prefetchGroup(requests []protocol.CommitRequest) {
 	start, head := w.Start(), w.Head()
-	checksum := prefetchRequests(requests)
+	checksum := prefetchRequests(requests) + prefetchFingerprints(requests)
 	words := make([]*uint64, 0, maxPrefetchCount)
 	for index := range requests {
 		words = append(words, &w.keys.getBucket(requests[index].Key).overflowHead, &w.boundaries.getElement(min(start+uint64(index)+1, head)).keyIndex)
@@ -61,6 +61,25 @@ func prefetchRequests(requests []protocol.CommitRequest) (checksum uint64) {
 		for guardIndex := range request.Guards {
 			guard := &request.Guards[guardIndex]
 			checksum += uint64(len(guard.Item.Types)) + guard.MaxCount
+		}
+	}
+	return checksum
+}
+
+// prefetchFingerprints loads the lists of the requests' first events and of their guards.
+func prefetchFingerprints(requests []protocol.CommitRequest) (checksum uint64) {
+	loadList := func(list []protocol.Fingerprint) {
+		if len(list) > 0 {
+			checksum += list[0].Low + list[len(list)-1].Low
+		}
+	}
+	for index := range requests {
+		request := &requests[index]
+		if len(request.Events) > 0 {
+			loadList(request.Events[0].Tags)
+		}
+		for guardIndex := range request.Guards {
+			loadList(request.Guards[guardIndex].Item.Tags)
 		}
 	}
 	return checksum

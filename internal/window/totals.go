@@ -1,8 +1,8 @@
 package window
 
 import (
-	"math/bits"
 	"slices"
+	"sort"
 
 	"github.com/wildgate/tagstore/internal/protocol"
 )
@@ -15,6 +15,9 @@ type runningTotals struct {
 	// latest. All totals are relative to the point between older and newer.
 	start, end     protocol.Total
 	latestPosition uint64
+	// found is the earliest event after foundAfter. The members of a chain repeat one search.
+	foundAfter uint64
+	found      runningTotal
 }
 
 // runningTotal is the total before the event at position.
@@ -32,7 +35,7 @@ func (r *runningTotals) addEvent(entry *posting) {
 		r.newer = append(r.newer, runningTotal{entry.position, r.end})
 		r.end, r.latestPosition = r.end.Add(protocol.NewTotal(entry.value)), entry.position
 	} else {
-		r.start = r.start.Subtract(protocol.NewTotal(entry.value))
+		r.start, r.found = r.start.Subtract(protocol.NewTotal(entry.value)), runningTotal{}
 		r.older = append(r.older, runningTotal{entry.position, r.start})
 	}
 }
@@ -42,10 +45,32 @@ func (r *runningTotals) sumEvents(after uint64) matches {
 	if r.latestPosition <= after {
 		return matches{}
 	}
-	if len(r.older) > 0 && r.older[0].position > after {
-		return matches{r.end.Subtract(r.older[countPrefix(r.older, after, true)-1].before), r.latestPosition}
+	if after < r.foundAfter || after >= r.found.position {
+		r.foundAfter, r.found = after, r.findEventAfter(after)
 	}
-	return matches{r.end.Subtract(r.newer[countPrefix(r.newer, after, false)].before), r.latestPosition}
+	return matches{r.end.Subtract(r.found.before), r.latestPosition}
+}
+
+// findEventAfter returns the earliest event after position, which must exist.
+func (r *runningTotals) findEventAfter(position uint64) runningTotal {
+	index := r.countNewerThrough(position)
+	if index == 0 {
+		if count := sort.Search(len(r.older), func(index int) bool { return r.older[index].position <= position }); count > 0 {
+			return r.older[count-1]
+		}
+	}
+	return r.newer[index]
+}
+
+// countNewerThrough returns the number of events of newer at or before position.
+// Most positions are recent, so doubling a range from the end avoids cold memory.
+func (r *runningTotals) countNewerThrough(position uint64) int {
+	length := 1
+	for length < len(r.newer) && r.newer[len(r.newer)-length].position > position {
+		length *= 2
+	}
+	low := max(len(r.newer)-length, 0)
+	return low + sort.Search(len(r.newer)-low, func(offset int) bool { return r.newer[low+offset].position > position })
 }
 
 // trimThrough removes events at or before position. It moves those of newer only if that frees half of it.
@@ -53,7 +78,7 @@ func (r *runningTotals) trimThrough(position uint64) {
 	if len(r.older) > 0 && r.older[0].position <= position {
 		r.older = nil
 	}
-	if count := countPrefix(r.newer, position, false); count > len(r.newer)/2 {
+	if count := r.countNewerThrough(position); count > len(r.newer)/2 {
 		r.newer = r.newer[:copy(r.newer, r.newer[count:])]
 	}
 	if len(r.newer) < cap(r.newer)/8 {
@@ -65,16 +90,4 @@ func (r *runningTotals) cloneTotals() *runningTotals {
 	clone := *r
 	clone.older, clone.newer = slices.Clone(r.older), slices.Clone(r.newer)
 	return &clone
-}
-
-// countPrefix returns the number of leading events that are after position, or
-// with isAfter false, that are not. Unlike sort.Search, it probes indexes that
-// do not depend on the length, so they stay in the processor's cache.
-func countPrefix(events []runningTotal, position uint64, isAfter bool) (count int) {
-	for step := 1 << bits.Len(uint(len(events))) / 2; step > 0; step >>= 1 {
-		if count+step <= len(events) && events[count+step-1].position > position == isAfter {
-			count += step
-		}
-	}
-	return count
 }
