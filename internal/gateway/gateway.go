@@ -93,6 +93,10 @@ func (g *Gateway) Step(from protocol.Address, message protocol.Message) {
 		g.handleView(message)
 	case *protocol.NotLeader:
 		g.handleNotLeader(from.Node)
+	case *protocol.UseRelay:
+		g.handleUseRelay()
+	case *protocol.RelayReplies:
+		g.handleRelayReplies(message)
 	case *protocol.LeaseGrant:
 		g.handleLeaseGrant(from.Node, message)
 	case *protocol.LeaseExpired:

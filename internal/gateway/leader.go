@@ -20,6 +20,7 @@ type leaderLink struct {
 	// awaitingReply is set.
 	awaitingReply bool
 	suspectAt     time.Duration
+	route         relayRoute
 }
 
 func (g *Gateway) sendToLeader(message protocol.Message) {
@@ -29,10 +30,6 @@ func (g *Gateway) sendToLeader(message protocol.Message) {
 	if g.leader.node != "" {
 		g.sendToSequencer(g.leader.node, message)
 	}
-}
-
-func (g *Gateway) sendToSequencer(node protocol.NodeID, message protocol.Message) {
-	g.env.Send(protocol.Address{Node: node, Actor: protocol.ActorSequencer}, message)
 }
 
 func (g *Gateway) isLeaderSuspect() bool {

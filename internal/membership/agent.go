@@ -55,6 +55,7 @@ type Agent struct {
 	discovery      discovery
 	upstream       upstream
 	relay          relay
+	requestRelay   requestRelay
 	initialization *initialization
 	drains         []pendingDrain
 }
@@ -69,6 +70,7 @@ func New(env machine.Environment, config Config) *Agent {
 		discovery:         discovery{peers: map[protocol.NodeID]bool{}, dueAt: distantPast},
 		upstream:          upstream{heardAt: distantPast, sentAt: distantPast},
 		relay:             newRelay(env),
+		requestRelay:      requestRelay{env: env},
 	}
 }
 
@@ -103,6 +105,10 @@ func (a *Agent) Step(from protocol.Address, message protocol.Message) {
 		a.handleMapUpdate(from, message)
 	case *protocol.Heartbeat:
 		a.relayHeartbeat(from.Node, message)
+	case *protocol.RelayRequests:
+		a.requestRelay.addRequests(message)
+	case *protocol.RelayReplies:
+		a.requestRelay.distributeReplies(message)
 	case *protocol.ProgressReport:
 		a.relay.progress[a.config.Info.ID] = *message
 		// The leader has a bounded number of direct peers, so these need not wait.
@@ -112,6 +118,7 @@ func (a *Agent) Step(from protocol.Address, message protocol.Message) {
 
 // Flush implements machine.Machine.
 func (a *Agent) Flush() {
+	a.requestRelay.forwardRequestsIfDue()
 	a.flushDrains()
 	a.flushInitialization()
 	if !a.removed {
@@ -122,7 +129,7 @@ func (a *Agent) Flush() {
 
 // GetIdleDuration implements machine.Idler.
 func (a *Agent) GetIdleDuration() time.Duration {
-	if a.upstream.urgent || a.initialization != nil || len(a.drains) > 0 {
+	if a.upstream.urgent || a.initialization != nil || len(a.drains) > 0 || len(a.requestRelay.pending) > 0 {
 		return 0
 	}
 	return min(a.discovery.dueAt, a.upstream.sentAt+placement.HeartbeatInterval) - a.env.Now()

@@ -11,12 +11,14 @@ import (
 )
 
 const (
-	// MaxPreferredGatewayCount bounds the gateways that send commit batches to the leader.
+	// MaxPreferredGatewayCount bounds the gateways that clients are told to use, so that none needs a relay.
 	MaxPreferredGatewayCount = 64
 	// MaxRelayCount bounds the nodes, besides voters, that send heartbeats to
 	// the leader. It is near the square root of MaxNodeCount, so that a relay
 	// and the leader have a similar number of peers.
 	MaxRelayCount = 64
+	// MaxRequestRelayCount bounds the relays of commit batches and head requests.
+	MaxRequestRelayCount = 32
 	// relayChoiceCount is the number of relays that a node fails over between.
 	relayChoiceCount = 4
 	// nodesPerTimeoutStep is the number of nodes for which ScaleTimeout adds the base timeout once.
@@ -95,7 +97,7 @@ type RelayTree struct {
 
 // NewRelayTree returns the tree of m.
 func NewRelayTree(m *protocol.ClusterMap) RelayTree {
-	relays := sampleNodes(m, MaxRelayCount, func(node *protocol.Node) bool { return !node.Down })
+	relays := sampleNodes(m, MaxRelayCount, isUp)
 	direct := listIDs(relays)
 	for _, voter := range m.Voters {
 		direct = append(direct, voter.Node)
@@ -110,10 +112,23 @@ func (t RelayTree) GetRelays(id protocol.NodeID) []protocol.NodeID {
 	if _, isDirect := slices.BinarySearch(t.direct, id); isDirect || len(t.relays) < MaxRelayCount {
 		return nil
 	}
-	// Rendezvous hashing: replacing a relay reassigns only that relay's share.
+	return chooseRelays(t.relays, id)
+}
+
+// ChooseRequestRelays returns the nodes through which the gateway id may send
+// requests to the sequencer, best first. They relay heartbeats too, so they add
+// no connection to the leader.
+func ChooseRequestRelays(m *protocol.ClusterMap, id protocol.NodeID) []protocol.NodeID {
+	return chooseRelays(sampleNodes(m, MaxRequestRelayCount, isUp), id)
+}
+
+func isUp(node *protocol.Node) bool { return !node.Down }
+
+// chooseRelays uses rendezvous hashing: replacing a relay reassigns only that relay's share.
+func chooseRelays(relays []rankedNode, id protocol.NodeID) []protocol.NodeID {
 	choices := make([]rankedNode, 0, relayChoiceCount)
 	var digest xxhash.Digest
-	for _, relay := range t.relays {
+	for _, relay := range relays {
 		digest.ResetWithSeed(relay.rank)
 		_, _ = digest.WriteString(string(id)) // WriteString never fails.
 		choices = insertRanked(choices, rankedNode{id: relay.id, rank: digest.Sum64()}, relayChoiceCount)

@@ -28,6 +28,9 @@ func fillRandomly(random *rand.Rand, value reflect.Value) {
 		value.SetBool(number%2 == 0)
 	case kind == reflect.String:
 		value.SetString(fmt.Sprint(number)[1:])
+	case kind == reflect.Interface:
+		value.Set(reflect.ValueOf(messageConstructors[1+random.IntN(maxRelayedKind)]()))
+		fillRandomly(random, value.Elem().Elem())
 	case kind == reflect.Pointer:
 		if number != 0 {
 			value.Set(reflect.New(value.Type().Elem()))
@@ -116,6 +119,7 @@ func TestTruncatedAndPaddedMessagesAreRejected(t *testing.T) {
 func TestInvalidValuesAreRejected(t *testing.T) {
 	for name, data := range map[string][]byte{
 		"unknown kind":           {255},
+		"nested relay message":   AppendMessage(nil, &RelayRequests{Messages: []RelayedMessage{{Message: &RelayRequests{}}}}),
 		"Found without a map":    AppendMessage(nil, &Found{}),
 		"partition out of range": AppendMessage(nil, &ProgressReport{Partitions: []PartitionProgress{{Partition: MaxPartitionCount}}}),
 	} {

@@ -9,6 +9,9 @@ import (
 // handshake. Increase it when the encoding of an existing kind changes.
 const WireVersion = 7
 
+// maxRelayedKind is the last kind that a RelayedMessage may contain.
+const maxRelayedKind = 8
+
 // messageConstructors is indexed by kind, the first byte of an encoded
 // message. A kind is never renumbered or reused.
 var messageConstructors = [256]func() Codable{
@@ -20,6 +23,10 @@ var messageConstructors = [256]func() Codable{
 	6: newMessage[VerdictBatch],
 	7: newMessage[HeadRequest],
 	8: newMessage[HeadReply],
+
+	12: newMessage[UseRelay],
+	13: newMessage[RelayRequests],
+	14: newMessage[RelayReplies],
 
 	16: newMessage[FeedRequest],
 	17: newMessage[FeedFrame],
@@ -73,11 +80,15 @@ var messageKinds = func() map[reflect.Type]byte {
 // AppendMessage appends the kind and the encoding of message to buffer. It
 // panics if the type of message is not registered.
 func AppendMessage(buffer []byte, message Message) []byte {
+	return Encode(append(buffer, getMessageKind(message)), message.(Codable))
+}
+
+func getMessageKind(message Message) byte {
 	kind, registered := messageKinds[reflect.TypeOf(message)]
 	if !registered {
 		panic(fmt.Sprintf("message type %T has no kind in messageConstructors", message))
 	}
-	return Encode(append(buffer, kind), message.(Codable))
+	return kind
 }
 
 // DecodeMessage decodes exactly one message. The message aliases data, which

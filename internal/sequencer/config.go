@@ -5,7 +5,12 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/placement"
 )
+
+// DefaultMaxDirectGateways covers the preferred gateways, and some that operators' tools use.
+const DefaultMaxDirectGateways = placement.MaxPreferredGatewayCount + 16
 
 // Config configures a Sequencer. A zero limit or timeout selects its default.
 type Config struct {
@@ -22,6 +27,8 @@ type Config struct {
 	SnapshotChunkBytes int
 	// MaxFrameCommits bounds a feed frame. Each requested partition may still get one commit.
 	MaxFrameCommits int
+	// MaxDirectGateways bounds the gateway nodes that reach the leader without a relay.
+	MaxDirectGateways int
 	// ElectionTimeout is the silence after which a follower abandons its leader.
 	// It campaigns after a random delay of up to half as much again. In a large
 	// cluster placement.ScaleTimeout extends it.
@@ -39,6 +46,7 @@ func (c Config) applyDefaults() Config {
 	c.SnapshotBytes = cmp.Or(c.SnapshotBytes, 32<<20)
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 1<<20)
 	c.MaxFrameCommits = cmp.Or(c.MaxFrameCommits, 1<<17)
+	c.MaxDirectGateways = cmp.Or(c.MaxDirectGateways, DefaultMaxDirectGateways)
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 300*time.Millisecond)
 	c.LeaseTimeout = cmp.Or(c.LeaseTimeout, 2*time.Second)
 	return c

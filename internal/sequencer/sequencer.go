@@ -25,7 +25,9 @@ const maxDeferredRequests = 1024
 // Sequencer is the machine of the sequencer role. It is dormant until its node
 // is a member of the Raft group.
 type Sequencer struct {
+	// env is routes.
 	env    machine.Environment
+	routes *gatewayRoutes
 	config Config
 	// baseElectionTimeout is the configured value, from which adoptMap derives config.ElectionTimeout.
 	baseElectionTimeout time.Duration
@@ -61,7 +63,9 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Sequencer{startNonce: env.Random().Uint64() | 1, env: env, config: config.applyDefaults(), log: log, state: &state{}}
+	config = config.applyDefaults()
+	routes := newGatewayRoutes(env, config.MaxDirectGateways)
+	s := &Sequencer{startNonce: generateNonce(env), env: routes, routes: routes, config: config, log: log, state: &state{}}
 	s.baseElectionTimeout, s.fences = s.config.ElectionTimeout, newPeerFences(env, &s.roster)
 	if err := s.state.loadLog(log); err != nil {
 		return nil, fmt.Errorf("load sequencer state from %s: %w", config.Directory, err)
@@ -80,8 +84,15 @@ func (s *Sequencer) Close() error { return s.log.Close() }
 // Step implements machine.Machine.
 func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
 	switch message := message.(type) {
-	case *protocol.CommitBatch, *protocol.LeaseRequest, *protocol.HeadRequest,
-		*protocol.Register, *protocol.Heartbeat, *protocol.Drain:
+	case *protocol.CommitBatch, *protocol.LeaseRequest, *protocol.HeadRequest:
+		s.routes.recordDirectRequest(from)
+		s.routeToLeader(from, message)
+	case *protocol.RelayRequests:
+		for _, relayed := range message.Messages {
+			s.routes.recordRelayedRequest(relayed.Gateway, from.Node)
+			s.routeToLeader(relayed.Gateway, relayed.Message)
+		}
+	case *protocol.Register, *protocol.Heartbeat, *protocol.Drain:
 		s.routeToLeader(from, message)
 	case *protocol.FeedRequest:
 		s.handleFeedRequest(from, message)
@@ -118,6 +129,8 @@ func (s *Sequencer) Flush() {
 			return
 		}
 	}
+	s.routes.flushReplies()
+	s.routes.expireRoutesIfDue()
 	s.answerFeedPolls()
 	s.log.SetOnlyCopy(s.state.countVoters() == 1)
 	s.log.Flush()

@@ -13,13 +13,18 @@ import (
 	"github.com/wildgate/tagstore/internal/verify/workload"
 )
 
-const initializationRetryInterval = time.Second
+const (
+	initializationRetryInterval = time.Second
+	// maxSeedCount is about the number of peers that a real node remembers.
+	maxSeedCount = 12
+)
 
 // cluster is the whole state of one simulation.
 type cluster struct {
 	scheduler
-	settings settings
-	nodes    []*node
+	settings  settings
+	nodes     []*node
+	nodesByID map[protocol.NodeID]*node
 	// endedProcesses may still hold suspended tasks.
 	endedProcesses []*process
 	network        network
@@ -59,6 +64,7 @@ func newCluster(seed uint64, trace io.Writer) *cluster {
 	c := &cluster{
 		scheduler: scheduler{random: rand.New(rand.NewPCG(seed, 0))},
 		network:   network{links: map[linkID]*link{}, lostKinds: map[inboundKind]int{}},
+		nodesByID: map[protocol.NodeID]*node{},
 		observer:  newObserver(),
 		clients:   clients{generator: workload.NewGenerator(seed, 1)},
 		counters:  map[string]int{},
@@ -104,7 +110,7 @@ func (c *cluster) initializeCluster(founder *process, nodeCount int) {
 func (c *cluster) addNode(roles protocol.Roles) *node {
 	name := fmt.Sprintf("n%d", len(c.nodes))
 	added := &node{info: protocol.NodeInfo{ID: protocol.NodeID(name), Machine: name, Roles: roles}, disk: disk.New(c.random)}
-	c.nodes = append(c.nodes, added)
+	c.nodes, c.nodesByID[added.info.ID] = append(c.nodes, added), added
 	c.startProcess(added)
 	c.markRecovering(added)
 	return added
@@ -112,10 +118,7 @@ func (c *cluster) addNode(roles protocol.Roles) *node {
 
 // findNode returns the node with id, or nil.
 func (c *cluster) findNode(id protocol.NodeID) *node {
-	if index := slices.IndexFunc(c.nodes, func(n *node) bool { return n.info.ID == id }); index >= 0 {
-		return c.nodes[index]
-	}
-	return nil
+	return c.nodesByID[id]
 }
 
 // listMembers returns the nodes that are not retired.
@@ -127,7 +130,7 @@ func (c *cluster) listSeeds() (seeds []protocol.NodeID) {
 	for _, n := range c.listMembers() {
 		seeds = append(seeds, n.info.ID)
 	}
-	return seeds
+	return slices.Clone(seeds[:min(len(seeds), maxSeedCount)])
 }
 
 func (c *cluster) listProcesses() (processes []*process) {

@@ -92,7 +92,8 @@ func (c *cluster) transmitMessage(sent envelope) {
 		return
 	}
 	deliverAfter := func(delay time.Duration) {
-		if _, renewsLease := decoded.(*protocol.CommitBatch); renewsLease {
+		switch decoded.(type) {
+		case *protocol.CommitBatch, *protocol.RelayRequests:
 			n.lastLeaseRenewal = max(n.lastLeaseRenewal, c.now+delay)
 		}
 		c.scheduleAction(delay, func() { c.deliverMessage(envelope{sent.from, sent.to, decoded}) })

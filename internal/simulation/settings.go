@@ -76,6 +76,7 @@ func drawSequencerConfig(s *scheduler) sequencer.Config {
 		SnapshotInterval:   drawElement(s.random, 3, 16, 100, 0),
 		SnapshotChunkBytes: drawElement(s.random, 100, 1000, 0),
 		MaxFrameCommits:    drawElement(s.random, 2, 16, 0),
+		MaxDirectGateways:  drawElement(s.random, 1, 0, 0),
 		LeaseTimeout:       drawElement(s.random, 400*time.Millisecond, 0),
 		DownTimeout:        drawElement(s.random, 1500*time.Millisecond, 0),
 		DeadTimeout:        drawElement(s.random, 2*time.Second, 5*time.Second),

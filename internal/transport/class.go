@@ -60,12 +60,20 @@ func estimateContentBytes(message protocol.Message) int {
 		})
 	case *protocol.VerdictBatch:
 		return elementBytes * len(message.Verdicts)
+	case *protocol.RelayRequests:
+		return sumSizes(message.Messages, estimateRelayedBytes)
+	case *protocol.RelayReplies:
+		return sumSizes(message.Messages, estimateRelayedBytes)
 	case *protocol.RaftMessage:
 		return len(message.Payload)
 	case *protocol.SnapshotChunk:
 		return len(message.Data)
 	}
 	return 0
+}
+
+func estimateRelayedBytes(relayed *protocol.RelayedMessage) int {
+	return elementBytes + estimateContentBytes(relayed.Message)
 }
 
 func sumSizes[Element any](elements []Element, getSize func(*Element) int) (total int) {
