@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// formatVersion identifies the layout of the data directory.
-	formatVersion = 1
+	// formatVersion identifies the layout of the data directory. Every version
+	// from oldestFormatVersion is read as it is. Version 2 changed the index runs.
+	formatVersion       = 2
+	oldestFormatVersion = 1
 	// maxKnownPeerCount bounds the remembered peers, besides the voters.
 	maxKnownPeerCount = 8
 )
@@ -47,13 +49,15 @@ func (n *Node) openDataDirectory() error {
 		return fmt.Errorf("data-dir: %w", err)
 	case !exists:
 		return writeIdentity(directory, n.identity)
-	case n.identity.FormatVersion != formatVersion:
-		return fmt.Errorf("data-dir: %s has format version %d, but this binary reads version %d", directory, n.identity.FormatVersion, formatVersion)
+	case n.identity.FormatVersion < oldestFormatVersion || n.identity.FormatVersion > formatVersion:
+		return fmt.Errorf("data-dir: %s has format version %d, but this binary reads versions %d to %d",
+			directory, n.identity.FormatVersion, oldestFormatVersion, formatVersion)
 	case n.identity.Node != n.info.ID:
 		return fmt.Errorf("data-dir: %s belongs to node %s, not %s; restore advertise-address or use an empty directory", directory, n.identity.Node, n.info.ID)
-	case needsWrite:
+	case needsWrite || n.identity.FormatVersion < formatVersion:
+		n.identity.FormatVersion = formatVersion
 		if err := writeIdentity(directory, n.identity); err != nil {
-			n.config.Logger.Warn("cannot repair the identity file", "error", err)
+			n.config.Logger.Warn("cannot rewrite the identity file", "error", err)
 		}
 	}
 	return nil

@@ -16,6 +16,8 @@ type Config struct {
 	Directory string
 	// MemoryBytes is split evenly between the log's tail and the memtables.
 	MemoryBytes int64
+	// MappedBytes bounds the parts of the index files that are memory-mapped.
+	MappedBytes int64
 	// SegmentBytes is the size of one log file.
 	SegmentBytes int
 	// MaxReplayBytes bounds the log that a restart replays, by flushing indexes early.
@@ -45,6 +47,7 @@ type Config struct {
 
 func (c *Config) applyDefaults() {
 	c.MemoryBytes = cmp.Or(c.MemoryBytes, 1<<30)
+	c.MappedBytes = cmp.Or(c.MappedBytes, c.MemoryBytes/2)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 64<<20)
 	c.MaxReplayBytes = cmp.Or(c.MaxReplayBytes, 8*uint64(c.SegmentBytes))
 	c.MaxUnsyncedBytes = cmp.Or(c.MaxUnsyncedBytes, 64<<20)

@@ -72,7 +72,20 @@ func (r *Replica) reconcilePartitions() error {
 			}
 		}
 	}
+	r.distributeMemory()
 	return nil
+}
+
+// distributeMemory gives each hosted partition an equal share.
+func (r *Replica) distributeMemory() {
+	partitionCount := int64(max(len(r.hosted), 1))
+	// Half of the memory holds up to two memtables for each partition.
+	memtableShare := min(max(r.config.MemoryBytes/4/partitionCount, minMemtableBytes), maxMemtableBytes)
+	memtableBytes := cmp.Or(r.config.Index.MemtableBytes, int(memtableShare))
+	mappedBytes := cmp.Or(r.config.Index.MappedBytes, int(r.config.MappedBytes/partitionCount))
+	for _, p := range r.hosted {
+		p.runWhenIdle(func() { p.index.SetMemoryLimits(memtableBytes, mappedBytes) })
+	}
 }
 
 func (r *Replica) addPartition(id protocol.PartitionID) error {
@@ -165,8 +178,5 @@ func (r *Replica) getIndexConfig(id protocol.PartitionID) index.Config {
 	config := r.config.Index
 	config.FS, config.Directory = r.config.FS, r.getPath(getIndexName(id))
 	config.Hasher, config.Partition = r.view.Map.Hasher, id
-	// Half of the memory holds up to two memtables for each partition.
-	share := int(r.config.MemoryBytes) / 4 / len(r.partitions)
-	config.MemtableBytes = cmp.Or(config.MemtableBytes, min(max(share, minMemtableBytes), maxMemtableBytes))
 	return config
 }

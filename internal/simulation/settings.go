@@ -97,6 +97,7 @@ func drawReplicaConfig(s *scheduler) replica.Config {
 		ScrubInterval:      drawElement(s.random, 0, time.Second),
 		Index: index.Config{
 			MemtableBytes:   drawElement(s.random, 2000, 8000, 0),
+			MappedBytes:     drawElement(s.random, 1, 500, 0),
 			MergeFanIn:      drawElement(s.random, 2, 3, 0),
 			BlockRows:       drawElement(s.random, 2, 8, 0),
 			MaxScanPostings: drawElement(s.random, 7, 50, 0),

@@ -16,7 +16,7 @@ func (x *Index) Apply(position uint64, timestamp int64, address uint64, record p
 	if err := x.parser.parseRecord(&x.config, record); err != nil {
 		return newRecordDamage(location, err)
 	}
-	x.applyParsed(location, &x.parser, x.parser.tags)
+	x.applyParsed(location, &x.parser.parsedRecord, x.parser.tags)
 	return nil
 }
 
@@ -24,37 +24,43 @@ func newRecordDamage(location RecordLocation, cause error) error {
 	return &DamageError{InLog: true, Position: location.Position, Address: location.Address, Length: location.Length, Cause: cause}
 }
 
-// applyParsed indexes a record. tags are those of parser that belong to the partition.
-func (x *Index) applyParsed(location RecordLocation, parser *recordParser, tags []parsedTag) {
-	active, isHome := x.active, parser.home == x.config.Partition
-	posting := row{
-		postingPosition: location.Position, postingTimestamp: uint64(location.Timestamp),
-		postingAddress: location.Address, postingLength: uint64(location.Length),
-	}
-	active.addPosting(recordsTag, protocol.Fingerprint{}, &posting)
+// applyParsed indexes a record. tags are those of parsed that belong to the partition.
+func (x *Index) applyParsed(location RecordLocation, parsed *parsedRecord, tags []parsedTag) {
+	active, isHome := x.active, parsed.home == x.config.Partition
+	active.records = append(active.records, location)
 	if isHome {
-		active.addKey(parser.key, location.Position, parser.digest)
+		active.addKey(parsed.key, location.Position, parsed.digest)
 	}
-	for index := 0; index < len(parser.events) && (isHome || len(tags) > 0); index++ {
+	for index := 0; index < len(parsed.events) && (isHome || len(tags) > 0); index++ {
 		if !isHome {
 			index = tags[0].eventIndex
 		}
-		event := &parser.events[index]
-		posting[postingPosition] = location.Position + uint64(index)
-		posting[postingAddress], posting[postingLength] = location.Address+uint64(event.offset), uint64(event.length)
-		posting[postingQuantityLow], posting[postingQuantityHigh] = uint64(event.quantity), uint64(event.quantity>>63)
+		event := &parsed.events[index]
+		posting := memtablePosting{
+			recordIndex: uint32(len(active.records) - 1), eventIndex: uint32(index),
+			offset: uint32(event.offset), length: uint32(event.length), quantity: newRunningQuantity(event.quantity),
+		}
 		for ; len(tags) > 0 && tags[0].eventIndex == index; tags = tags[1:] {
-			posting[postingSignature] = tags[0].signature
+			posting.signature = uint32(tags[0].signature)
 			active.addPosting(tags[0].fingerprint, event.eventType, &posting)
 		}
 		if isHome {
-			posting[postingSignature] = 0
-			active.addPosting(homeTag, protocol.Fingerprint{}, &posting)
+			posting.signature = 0
+			active.addHomePosting(posting)
 			active.addPosting(typedHomeTag, event.eventType, &posting)
 		}
 	}
-	active.through = location.Position + uint64(len(parser.events)) - 1
+	active.through = location.Position + uint64(len(parsed.events)) - 1
 	active.reserveCapacity(x.config.MemtableBytes)
+}
+
+// parsedRecord is what a partition indexes of a record, besides its tags.
+type parsedRecord struct {
+	key  protocol.Fingerprint
+	home protocol.PartitionID
+	// digest is set only for the home partition.
+	digest uint64
+	events []parsedEvent
 }
 
 // recordParser extracts what one partition indexes of a record. Its buffers
@@ -63,11 +69,7 @@ type recordParser struct {
 	// isShared makes the parser extract what any partition indexes.
 	isShared bool
 
-	key  protocol.Fingerprint
-	home protocol.PartitionID
-	// digest is set only for the home partition.
-	digest uint64
-	events []parsedEvent
+	parsedRecord
 	// tags holds the tags that belong to the partition, event by event.
 	tags []parsedTag
 

@@ -56,17 +56,24 @@ func measureColumn(rows []row, column int) (minimum uint64, width uint) {
 	return minimum, width
 }
 
+// packColumn may overwrite the 8 bytes of output that follow the packed values.
 func packColumn(output []byte, rows []row, column int, minimum uint64, width uint) {
-	// pending holds the pendingBits (at most 7) of the incomplete byte at offset.
+	_ = rows[0][column] // Removes the bounds checks of column below.
+	if width == 64 {
+		for index := range rows {
+			binary.LittleEndian.PutUint64(output[8*index:8*index+8:8*index+8], rows[index][column]-minimum)
+		}
+		return
+	}
+	// pending holds the bits of the incomplete byte at bitOffset.
 	var pending uint64
-	var pendingBits, offset uint
+	var bitOffset uint
 	for index := range rows {
-		pending |= (rows[index][column] - minimum) << (pendingBits & 7)
-		binary.LittleEndian.PutUint64(output[offset:offset+8], pending)
-		pendingBits += width
-		offset += pendingBits / 8
-		pending >>= pendingBits &^ 7
-		pendingBits &= 7
+		shift, offset := bitOffset%8, bitOffset/8
+		pending |= (rows[index][column] - minimum) << shift
+		binary.LittleEndian.PutUint64(output[offset:offset+8:offset+8], pending)
+		pending >>= (shift + width) & 56
+		bitOffset += width
 	}
 }
 
@@ -105,16 +112,26 @@ func (b *block) getValue(index, column int) uint64 {
 }
 
 func loadBits(data []byte, bitOffset uint) uint64 {
-	return binary.LittleEndian.Uint64(data[bitOffset/8:bitOffset/8+8]) >> (bitOffset % 8)
+	return binary.LittleEndian.Uint64(data[bitOffset/8:bitOffset/8+8:bitOffset/8+8]) >> (bitOffset % 8)
 }
 
 // decodeRows fills rows with the first rows of the block.
 func (b *block) decodeRows(rows []row) {
-	data := b.data
-	for column, packed := range &b.columns {
+	for column := range b.columns {
+		b.columns[column].unpackValues(b.data, rows, column)
+	}
+}
+
+func (c packedColumn) unpackValues(data []byte, rows []row, column int) {
+	_ = rows[0][column] // Removes the bounds checks of column below.
+	if c.width == 0 {
 		for index := range rows {
-			rows[index][column] = packed.minimum + loadBits(data, packed.bitOffset)&packed.mask
-			packed.bitOffset += packed.width
+			rows[index][column] = c.minimum
 		}
+		return
+	}
+	for index := range rows {
+		rows[index][column] = c.minimum + loadBits(data, c.bitOffset)&c.mask
+		c.bitOffset += c.width
 	}
 }

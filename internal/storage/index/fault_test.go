@@ -2,6 +2,7 @@ package index
 
 import (
 	"encoding/binary"
+	"fmt"
 	"os"
 	"slices"
 	"syscall"
@@ -178,7 +179,7 @@ func TestNewerFormatVersionIsNotDamage(t *testing.T) {
 	writeChecksum(content[len(content)-footerBytes:], len(content)-footerBytes)
 	writeFile(t, f.config.FS, f.index.runs[0].path, content)
 	err := f.openIndex()
-	require.ErrorContains(t, err, "format version is 2")
+	require.ErrorContains(t, err, fmt.Sprint("format version is ", formatVersion+1))
 	require.NotErrorAs(t, err, new(*DamageError))
 }
 

@@ -1,9 +1,15 @@
 package index
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
+
+	"github.com/wildgate/tagstore/internal/protocol"
 )
+
+// prefetchTermCount is the number of terms whose cache misses overlap in a flush.
+const prefetchTermCount = 64
 
 // PlanFlush returns a job that writes a memtable as a run, or nil if a flush
 // is pending or none is due. With force, any unflushed record makes one due.
@@ -22,10 +28,7 @@ func (x *Index) PlanFlush(force bool) *Job {
 		x.flushBytes = x.config.MemtableBytes
 	}
 	frozen := x.frozen
-	plan := runPlan{
-		positionRange: frozen.positionRange, writeRows: frozen.writeRows,
-		maxKeyCount: len(frozen.keys), maxTermCount: len(frozen.terms),
-	}
+	plan := runPlan{positionRange: frozen.positionRange, writeRows: frozen.writeRows}
 	return x.newWriteJob(&x.flushing, plan, nil, func(output *run) {
 		x.runs, x.frozen = append(x.runs, output), nil
 		memtablePool.Put(frozen)
@@ -33,53 +36,98 @@ func (x *Index) PlanFlush(force bool) *Job {
 }
 
 func (m *memtable) writeRows(writer *runWriter) error {
-	// The postings are read in random order below. A sequential pass, which the
-	// processor prefetches, first brings them into its cache.
-	var loaded uint64
-	for index := range m.postings {
-		loaded += m.postings[index][0]
+	writer.keys.resetFilter(len(m.keys) * filterLineWords)
+	getKey := func(index uint32) row { return m.keys[index].getRow() }
+	for _, entry := range writer.sorter.sortRows(len(m.keys), func(index int) uint64 { return m.keys[index].key.High }, getKey) {
+		key := getKey(uint32(entry))
+		writer.keys.addEntry(&key, 0)
 	}
-	keepLoaded(loaded)
-	for _, index := range sortRows(len(m.keys), func(index uint32) *row { return &m.keys[index] }) {
-		writer.keys.addRow(&m.keys[index])
+	writer.terms.resetFilter(m.countTermFilterBits())
+	getTerm := func(index uint32) row { return newTerm(m.terms[index].tag, m.terms[index].eventType) }
+	sorted := writer.sorter.sortRows(len(m.terms), func(index int) uint64 { return m.terms[index].tag.High }, getTerm)
+	for _, tag := range []protocol.Fingerprint{recordsTag, homeTag} {
+		if list, _ := m.findUntypedList(tag); list.start < list.end {
+			m.writeTerm(writer, &termName{tag: tag}, list)
+		}
 	}
-	for _, index := range sortRows(len(m.terms), func(index uint32) *row { return &m.terms[index].row }) {
-		term := m.terms[index].row
-		list := term.getList()
-		term[termStart] = writer.postings.rowCount
-		writer.terms.addRow(&term)
-		for _, reference := range m.references[list.start:list.end] {
-			writer.postings.addRow(&m.postings[reference])
+	for batch := range slices.Chunk(sorted, prefetchTermCount) {
+		m.prefetchTerms(batch)
+		for _, entry := range batch {
+			term := &m.terms[uint32(entry)]
+			m.writeTerm(writer, &term.termName, term.getList())
 		}
 	}
 	return nil
 }
 
-// sortRows returns the indexes of rowCount terms or keys in sorted order.
-// Column 0 is a keyed hash, so one counting pass leaves about one row per
-// bucket and the sort takes linear time.
-func sortRows(rowCount int, getRow func(index uint32) *row) []uint32 {
-	getBucket := func(index uint32) uint64 {
-		bucket, _ := bits.Mul64(getRow(index)[0], uint64(rowCount))
-		return bucket
+// countTermFilterBits includes the two untyped lists.
+func (m *memtable) countTermFilterBits() int {
+	bitCount := (len(m.terms) + 2) * filterLineWords
+	for index := range m.terms {
+		bitCount += bits.OnesCount32(m.terms[index].signature)
 	}
-	order, bounds := make([]uint32, rowCount), make([]uint32, rowCount+1)
-	for index := range uint32(rowCount) {
-		bounds[getBucket(index)]++
+	return bitCount
+}
+
+// prefetchTerms loads the first posting of each sorted term, and its record.
+// Each term needs four dependent loads, but those of different terms overlap.
+func (m *memtable) prefetchTerms(sorted []uint64) {
+	var loaded uint64
+	for _, entry := range sorted {
+		loaded += m.records[m.postings[m.references[m.terms[uint32(entry)].start]].recordIndex].Position
+	}
+	keepLoaded(loaded)
+}
+
+func (m *memtable) writeTerm(writer *runWriter, name *termName, list postingList) {
+	term := writer.startTerm(name.tag, name.eventType)
+	for number := list.start; number < list.end; number++ {
+		posting := writer.postings.addRow()
+		m.readPosting(number, posting)
+		term.countPosting(posting)
+	}
+	writer.terms.addEntry(&term.row, term.signature)
+}
+
+// rowSorter holds the buffers of sortRows.
+type rowSorter struct {
+	entries, sorted []uint64
+	bounds          []uint32
+}
+
+// sortRows returns an entry for each of rowCount terms or keys, in sorted order.
+// An entry is the upper half of the row's column 0 above its index. Column 0 is
+// a keyed hash, so one counting pass leaves about one row per bucket and the
+// sort takes linear time. The result is valid until the next call.
+func (s *rowSorter) sortRows(rowCount int, getHash func(index int) uint64, getRow func(index uint32) row) []uint64 {
+	entries, sorted := slices.Grow(s.entries[:0], rowCount)[:rowCount], slices.Grow(s.sorted[:0], rowCount)[:rowCount]
+	bounds := append(s.bounds[:0], make([]uint32, rowCount+1)...)
+	*s = rowSorter{entries: entries, sorted: sorted, bounds: bounds}
+	getBucket := func(entry uint64) uint64 { return entry >> 32 * uint64(rowCount) >> 32 }
+	for index := range entries {
+		entries[index] = getHash(index)>>32<<32 | uint64(index)
+		bounds[getBucket(entries[index])]++
 	}
 	for bucket := range rowCount {
 		bounds[bucket+1] += bounds[bucket]
 	}
 	// Filling a bucket moves its bound from its end to its start.
-	for index := range uint32(rowCount) {
-		bucket := getBucket(index)
-		bounds[bucket]--
-		order[bounds[bucket]] = index
+	for _, entry := range entries {
+		bound := &bounds[getBucket(entry)]
+		*bound--
+		sorted[*bound] = entry
+	}
+	compareEntries := func(left, right uint64) int {
+		if left>>32 != right>>32 {
+			return cmp.Compare(left, right)
+		}
+		leftRow, rightRow := getRow(uint32(left)), getRow(uint32(right))
+		return compareRows(&leftRow, &rightRow)
 	}
 	for bucket := range rowCount {
-		if members := order[bounds[bucket]:bounds[bucket+1]]; len(members) > 1 {
-			slices.SortFunc(members, func(left, right uint32) int { return compareRows(getRow(left), getRow(right)) })
+		if members := sorted[bounds[bucket]:bounds[bucket+1]]; len(members) > 1 {
+			slices.SortFunc(members, compareEntries)
 		}
 	}
-	return order
+	return sorted
 }

@@ -20,9 +20,9 @@ func listUnits(r *run) []fileExtent {
 	for table := range tableCount {
 		reader := r.newReader(table)
 		for number := 0; number<<reader.blockShift < reader.getRowCount(); number++ {
-			entry := reader.readDirectoryEntry(number)
+			entry := reader.directory.getUnit(number)
 			units = append(units,
-				fileExtent{int(reader.layout.DirectoryOffset) + number*directoryEntryBytes, directoryEntryBytes},
+				fileExtent{reader.directory.offset + number*directoryEntryBytes, directoryEntryBytes},
 				fileExtent{int(binary.LittleEndian.Uint64(entry[8:])), int(binary.LittleEndian.Uint32(entry[16:]))})
 		}
 	}

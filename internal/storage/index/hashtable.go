@@ -50,6 +50,11 @@ func (t *hashTable) storeEntry(entry uint64) {
 // loadSlot returns the first slot that a search for hash reads.
 func (t *hashTable) loadSlot(hash uint64) uint64 { return t.slots[hash&uint64(len(t.slots)-1)] }
 
+// decodeSlot returns the index in slot, and whether it may have been inserted under hash.
+func decodeSlot(slot, hash uint64) (index uint32, isCandidate bool) {
+	return uint32(slot) - 1, uint32(slot>>32) == uint32(hash) && slot != 0
+}
+
 // keepLoaded stops the compiler from removing loads whose only purpose is to
 // fill the cache. Go has no portable prefetch instruction.
 //
@@ -61,7 +66,7 @@ func (t *hashTable) iterateCandidates(hash uint64) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
 		mask := uint64(len(t.slots) - 1)
 		for slot := hash & mask; t.slots[slot] != 0; slot = (slot + 1) & mask {
-			if entry := t.slots[slot]; uint32(entry>>32) == uint32(hash) && !yield(uint32(entry)-1) {
+			if index, isCandidate := decodeSlot(t.slots[slot], hash); isCandidate && !yield(index) {
 				return
 			}
 		}

@@ -24,6 +24,7 @@ import (
 // Defaults of the Config fields of the same names.
 const (
 	DefaultMemtableBytes   = 4 << 20
+	DefaultMappedBytes     = 8 << 20
 	DefaultMergeFanIn      = 8
 	DefaultBlockRows       = 64
 	DefaultMaxRunBytes     = 512 << 20
@@ -41,6 +42,8 @@ type Config struct {
 	Partition protocol.PartitionID
 	// MemtableBytes is the size at which a memtable is flushed.
 	MemtableBytes int
+	// MappedBytes bounds the filters and directories that are read through memory mappings.
+	MappedBytes int
 	// MergeFanIn is the least number of runs of one level that start a merge.
 	// Each partition uses a fixed number in [MergeFanIn, 2*MergeFanIn).
 	MergeFanIn int
@@ -56,6 +59,7 @@ type Config struct {
 
 func (c *Config) applyDefaults() error {
 	c.MemtableBytes = cmp.Or(c.MemtableBytes, DefaultMemtableBytes)
+	c.MappedBytes = cmp.Or(c.MappedBytes, DefaultMappedBytes)
 	c.MergeFanIn = cmp.Or(c.MergeFanIn, DefaultMergeFanIn)
 	c.BlockRows = cmp.Or(c.BlockRows, DefaultBlockRows)
 	c.MaxRunBytes = cmp.Or(c.MaxRunBytes, DefaultMaxRunBytes)
@@ -122,6 +126,7 @@ func Open(config Config) (*Index, error) {
 	x := &Index{config: config, runs: runs}
 	x.flushBytes = config.MemtableBytes - config.getStagger(config.MemtableBytes)
 	x.active = newMemtable(x.GetFlushedPosition())
+	x.assignMappings()
 	return x, nil
 }
 

@@ -86,11 +86,11 @@ func TestScanStopsAtTheByteBound(t *testing.T) {
 
 func TestSignaturesSkipABoundedNumberOfPostingsWithoutReadingTheLog(t *testing.T) {
 	f := newMemoryFixture(t)
-	for range 200 {
-		f.appendRecord(0, dcb.Event{Type: "A", Tags: []string{localTags[0], remoteTags[0]}})
+	for range 100 {
+		f.appendRecord(0, dcb.Event{Type: "A", Tags: []string{localTags[0], remoteTags[0]}}, dcb.Event{Type: "A", Tags: []string{localTags[0], remoteTags[1]}})
 		require.NoError(t, runJobs(f.index, false))
 	}
-	lookup := protocol.Lookup{Kind: protocol.LookupForward, Item: hashItem(dcb.QueryItem{Tags: []string{localTags[0], remoteTags[1]}})}
+	lookup := protocol.Lookup{Kind: protocol.LookupForward, Item: hashItem(dcb.QueryItem{Tags: []string{localTags[0], remoteTags[0], remoteTags[1]}})}
 	result, err := f.index.Lookup(&lookup, f.head, nil)
 	require.NoError(t, err)
 	require.Equal(t, protocol.LookupResult{
@@ -208,21 +208,51 @@ func TestInvalidSizesAreRefused(t *testing.T) {
 	}
 }
 
-func TestFilterRejectsMostAbsentFingerprints(t *testing.T) {
+func TestFilterRejectsMostAbsentTagsAndTagPairs(t *testing.T) {
 	t.Parallel()
 	const entryCount = 100_000
-	filter := make([]byte, getFilterSize(entryCount))
-	for number := range entryCount {
-		addToFilter(filter, testHasher.HashKey(fmt.Sprint(number)))
+	hashTag := func(prefix string, number int) protocol.Fingerprint {
+		return testHasher.HashTag(fmt.Sprint(prefix, number))
 	}
-	matchCount := 0
+	signTag := func(prefix string, number int) uint64 {
+		return computeSignature([]protocol.Fingerprint{hashTag(prefix, number)})
+	}
+	filter := make([]byte, getFilterSize(entryCount*(filterLineWords+signatureBitsPerTag)))
 	for number := range entryCount {
-		absent := testHasher.HashTag(fmt.Sprint(number))
-		line := filter[getFilterLineOffset(absent, uint64(len(filter)/filterLineBytes)):]
-		if matchesFilterLine((*[filterLineBytes]byte)(line), absent) {
-			matchCount++
+		addToFilter(filter, hashTag("first", number), signTag("second", number))
+	}
+	countMatches := func(prefix string, getSignature func(number int) uint64) (matchCount int) {
+		for number := range entryCount {
+			tag := hashTag(prefix, number)
+			mask := newFilterMask(tag, getSignature(number))
+			if mask.matchesLine(filter[getFilterLineNumber(tag, len(filter)/filterLineBytes)*filterLineBytes:]) {
+				matchCount++
+			}
 		}
+		t.Logf("%d matches in %d probes", matchCount, entryCount)
+		return matchCount
 	}
-	t.Logf("%d false positives in %d probes", matchCount, entryCount)
-	require.Less(t, matchCount, entryCount/200)
+	require.Equal(t, entryCount, countMatches("first", func(number int) uint64 { return signTag("second", number) }))
+	require.Less(t, countMatches("absent", func(int) uint64 { return 0 }), entryCount/200)
+	require.Less(t, countMatches("first", func(number int) uint64 { return signTag("absent", number) }), entryCount/8)
+}
+
+func TestMappingsStayWithinTheirLimit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, newSmallConfig(vfs.Default, t.TempDir()))
+	defer f.index.Close()
+	require.NoError(t, f.appendRandomRecords(newRandom(), 100))
+	for _, limit := range []int{1000, 0, 300} {
+		f.index.SetMemoryLimits(f.config.MemtableBytes, limit)
+		require.NoError(t, f.appendRandomRecords(newRandom(), 20))
+		mappedBytes := 0
+		for _, r := range f.index.runs {
+			for _, array := range append(r.filters[:], r.keys.directory, r.terms.directory, r.postings.directory) {
+				mappedBytes += len(array.mapped)
+			}
+		}
+		require.LessOrEqual(t, mappedBytes, limit)
+		require.Equal(t, limit > 0, mappedBytes > 0)
+		require.NoError(t, f.checkAll())
+	}
 }

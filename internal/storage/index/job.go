@@ -68,5 +68,6 @@ func (x *Index) newWriteJob(pending *bool, plan runPlan, replaced []*run, commit
 		x.writtenBytes += uint64(len(output.data))
 		x.mergeChecked = false
 		commit(output)
+		x.assignMappings()
 	})
 }

@@ -49,7 +49,7 @@ func (x *Index) readSegments(read func() error) error {
 }
 
 func (x *Index) findKey(key protocol.Fingerprint, positions positionRange) (position, digest uint64) {
-	for _, source := range x.findSegments(keyTable, key, positions) {
+	for _, source := range x.findSegments(keyTable, key, 0, positions) {
 		if entry, found := source.findKey(key); found && positions.contains(entry[keyPosition]) {
 			return entry[keyPosition], entry[keyDigest]
 		}
@@ -91,12 +91,11 @@ func (x *Index) visitCandidates(scan *eventScan, lookup *protocol.Lookup, positi
 		result.Total, result.Position = x.sumPostings(&selected)
 		return
 	}
-	signature := computeSignature(scan.otherTags)
 	x.visitPostings(&selected, lookup.Kind == protocol.LookupBackward, func(posting *row) bool {
 		if !scan.advanceTo(posting[postingPosition], result) {
 			return false
 		}
-		if signature&^posting[postingSignature] != 0 {
+		if selected.signature&^posting[postingSignature] != 0 {
 			scan.skipCount++
 			return true
 		}

@@ -1,33 +1,41 @@
 package index
 
 import (
+	"math/bits"
 	"slices"
-	"sort"
 	"sync"
 	"unsafe"
 
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
+// This file adds entries to a memtable. memtable_read.go finds them.
+
 // maxUnlinkedPostings is the largest batch of memtable.linkEntries.
-const maxUnlinkedPostings = 128
+const maxUnlinkedPostings = 64
 
 // reserveDivisor is the fraction of its final size at which a memtable reserves its arrays.
 const reserveDivisor = 32
 
 // memtable holds the entries of the latest records, in arrays without pointers.
+// The memtables of a node exceed the processor's caches, so their size is their cost.
 type memtable struct {
 	positionRange
-	// postings is in insertion order.
-	postings []row
+	// records is the list of recordsTag, and homePostings that of homeTag.
+	records      []RecordLocation
+	homePostings []memtablePosting
+	// postings belong to the other lists, and are in insertion order.
+	postings []memtablePosting
+	keys     []memtableKey
 	// unlinked names the terms of the last postings, which are in no list yet.
 	// It is empty once the memtable is frozen.
 	unlinked []termName
+	// unlinkedFilter has a bit set for each unlinked tag and key.
+	unlinkedFilter [8]uint64
 	// references maps posting numbers to indexes of postings. Each term owns
 	// an extent whose capacity is its count rounded up to a power of two.
 	references []uint32
 	terms      []memtableTerm
-	keys       []row
 	// termTable finds the first term of a tag by the tag, and each of the
 	// tag's other terms by hashTerm.
 	termTable hashTable
@@ -36,13 +44,43 @@ type memtable struct {
 	isReserved bool
 }
 
+// runningQuantity is a signed 96-bit sum, which holds 2^31 quantities.
+type runningQuantity struct{ low, middle, high uint32 }
+
+func newRunningQuantity(quantity int64) runningQuantity {
+	return runningQuantity{uint32(quantity), uint32(quantity >> 32), uint32(quantity >> 63)}
+}
+
+func (q runningQuantity) getLowBits() uint64 { return uint64(q.middle)<<32 | uint64(q.low) }
+
+func (q runningQuantity) addQuantity(other runningQuantity) runningQuantity {
+	sum, carry := bits.Add64(q.getLowBits(), other.getLowBits(), 0)
+	return runningQuantity{uint32(sum), uint32(sum >> 32), q.high + other.high + uint32(carry)}
+}
+
+// memtablePosting locates an event within one of memtable.records.
+type memtablePosting struct {
+	recordIndex, eventIndex uint32
+	offset, length          uint32
+	signature               uint32
+	// quantity is the event's own until the posting is linked.
+	quantity runningQuantity
+}
+
+type memtableKey struct {
+	key              protocol.Fingerprint
+	position, digest uint64
+}
+
 type termName struct{ tag, eventType protocol.Fingerprint }
 
 type memtableTerm struct {
-	row
-	// The quantity repeats that of the latest posting, which is rarely cached.
-	quantityLow  uint64
-	quantityHigh int64
+	termName
+	start, count uint32
+	// quantity repeats that of the latest posting, which is rarely cached.
+	quantity runningQuantity
+	// signature is the union of those of the postings.
+	signature uint32
 	// next is the index of another term of the same tag, or 0. Term 0 is the
 	// first of its tag, so it is never a successor.
 	next    uint32
@@ -56,17 +94,22 @@ var memtablePool = sync.Pool{New: func() any { return new(memtable) }}
 func newMemtable(after uint64) *memtable {
 	m := memtablePool.Get().(*memtable)
 	m.positionRange = positionRange{after: after, through: after}
-	m.postings, m.references, m.terms, m.keys = m.postings[:0], m.references[:0], m.terms[:0], m.keys[:0]
+	m.records, m.homePostings, m.postings = m.records[:0], m.homePostings[:0], m.postings[:0]
+	m.references, m.terms, m.keys = m.references[:0], m.terms[:0], m.keys[:0]
 	m.termTable.clearSlots()
 	m.keyTable.clearSlots()
 	return m
 }
 
+func getByteCount[Element any](elements []Element) int {
+	return len(elements) * int(unsafe.Sizeof(elements[0]))
+}
+
 // getSize returns the bytes in use, assuming a new term for each unlinked posting.
 func (m *memtable) getSize() int {
-	const rowBytes, termBytes, referenceBytes = int(unsafe.Sizeof(row{})), int(unsafe.Sizeof(memtableTerm{})), 4
-	return len(m.postings)*rowBytes + len(m.references)*referenceBytes +
-		(len(m.terms)+len(m.unlinked))*(termBytes+hashBytesPerEntry) + len(m.keys)*(rowBytes+hashBytesPerEntry)
+	const termBytes = int(unsafe.Sizeof(memtableTerm{})) + hashBytesPerEntry
+	return getByteCount(m.records) + getByteCount(m.homePostings) + getByteCount(m.postings) + getByteCount(m.references) +
+		(len(m.terms)+len(m.unlinked))*termBytes + getByteCount(m.keys) + len(m.keys)*hashBytesPerEntry
 }
 
 // reserveCapacity extrapolates the arrays to a memtable of finalBytes, once.
@@ -75,8 +118,11 @@ func (m *memtable) reserveCapacity(finalBytes int) {
 	if m.isReserved || m.getSize() <= finalBytes/reserveDivisor {
 		return
 	}
-	// The extra quarter covers sampling error and the records applied before the flush is planned.
-	factor := (finalBytes + finalBytes/4) / m.getSize()
+	m.linkEntries()
+	// The extra eighth covers sampling error and the records applied before the flush is planned.
+	factor := (finalBytes + finalBytes/8) / m.getSize()
+	m.records = slices.Grow(m.records, factor*len(m.records))
+	m.homePostings = slices.Grow(m.homePostings, factor*len(m.homePostings))
 	m.postings = slices.Grow(m.postings, factor*len(m.postings))
 	m.references = slices.Grow(m.references, factor*len(m.references))
 	m.terms = slices.Grow(m.terms, factor*len(m.terms))
@@ -84,156 +130,110 @@ func (m *memtable) reserveCapacity(finalBytes int) {
 	m.isReserved = true
 }
 
-// getHashTable returns the hash table that corresponds to keyTable or termTable of a run.
-func (m *memtable) getHashTable(table int) *hashTable {
-	if table == keyTable {
-		return &m.keyTable
-	}
-	return &m.termTable
+// getUnlinkedBit returns the bit of fingerprint in m.unlinkedFilter.
+func (m *memtable) getUnlinkedBit(fingerprint protocol.Fingerprint) (word *uint64, bit uint64) {
+	return &m.unlinkedFilter[fingerprint.Low/64%uint64(len(m.unlinkedFilter))], 1 << (fingerprint.Low % 64)
 }
 
+// addKey must be followed by addPosting, which bounds the unlinked keys.
 func (m *memtable) addKey(key protocol.Fingerprint, position, digest uint64) {
-	m.keys = append(m.keys, row{keyHigh: key.High, keyLow: key.Low, keyPosition: position, keyDigest: digest})
+	m.keys = append(m.keys, memtableKey{key: key, position: position, digest: digest})
+	word, bit := m.getUnlinkedBit(key)
+	*word |= bit
 }
 
-// addPosting appends posting, which holds its own quantity, to a term's list.
-func (m *memtable) addPosting(tag, eventType protocol.Fingerprint, posting *row) {
+func (m *memtable) addHomePosting(posting memtablePosting) {
+	if count := len(m.homePostings); count > 0 {
+		posting.quantity = posting.quantity.addQuantity(m.homePostings[count-1].quantity)
+	}
+	m.homePostings = append(m.homePostings, posting)
+}
+
+func (m *memtable) addPosting(tag, eventType protocol.Fingerprint, posting *memtablePosting) {
 	m.postings = append(m.postings, *posting)
 	m.unlinked = append(m.unlinked, termName{tag: tag, eventType: eventType})
+	word, bit := m.getUnlinkedBit(tag)
+	*word |= bit
 	if len(m.unlinked) == maxUnlinkedPostings {
 		m.linkEntries()
 	}
 }
 
-// linkEntries makes the added keys and postings visible to the find methods.
-// Nearly every hash slot is a cache miss. Loading all of them first overlaps
-// those misses, which is why entries are linked in batches.
+// ensureLinked makes the entries of a tag or key visible to the find methods.
+func (m *memtable) ensureLinked(fingerprint protocol.Fingerprint) {
+	if word, bit := m.getUnlinkedBit(fingerprint); *word&bit != 0 {
+		m.linkEntries()
+	}
+}
+
+// linkEntries puts the added keys and postings into the hash tables and lists.
 func (m *memtable) linkEntries() {
-	// Each record adds a posting, so no key is unlinked either.
-	if len(m.unlinked) == 0 {
-		return
-	}
-	var loaded uint64
+	m.prefetchUnlinked()
 	for index := m.keyTable.count; index < len(m.keys); index++ {
-		loaded += m.keyTable.loadSlot(m.keys[index][keyLow])
-	}
-	for index := range m.unlinked {
-		loaded += m.termTable.loadSlot(m.unlinked[index].tag.Low)
-	}
-	keepLoaded(loaded)
-	for index := m.keyTable.count; index < len(m.keys); index++ {
-		m.keyTable.insertIndex(m.keys[index][keyLow], index)
+		m.keyTable.insertIndex(m.keys[index].key.Low, index)
 	}
 	first := len(m.postings) - len(m.unlinked)
-	for offset, name := range m.unlinked {
-		m.linkPosting(m.getOrAddTerm(name.tag, name.eventType), first+offset)
+	for offset := range m.unlinked {
+		m.linkPosting(m.getOrAddTerm(&m.unlinked[offset]), first+offset)
 	}
 	m.unlinked = m.unlinked[:0]
+	clear(m.unlinkedFilter[:])
+}
+
+// prefetchUnlinked loads the hash slots of the unlinked entries, and then their
+// terms. Nearly each is a cache miss. Overlapping them is why entries are linked in batches.
+func (m *memtable) prefetchUnlinked() {
+	var loaded uint64
+	for index := m.keyTable.count; index < len(m.keys); index++ {
+		loaded += m.keyTable.loadSlot(m.keys[index].key.Low)
+	}
+	var slots [maxUnlinkedPostings]uint64
+	for index := range m.unlinked {
+		slots[index] = m.termTable.loadSlot(m.unlinked[index].tag.Low)
+	}
+	for index := range m.unlinked {
+		if termIndex, isCandidate := decodeSlot(slots[index], m.unlinked[index].tag.Low); isCandidate {
+			loaded += m.terms[termIndex].tag.High + uint64(m.terms[termIndex].next)
+		}
+	}
+	keepLoaded(loaded)
 }
 
 func (m *memtable) linkPosting(term *memtableTerm, index int) {
-	count, posting := term.row[termCount], &m.postings[index]
-	posting.addQuantity(protocol.Total{QuantityLow: term.quantityLow, QuantityHigh: term.quantityHigh})
-	term.quantityLow, term.quantityHigh = posting[postingQuantityLow], int64(posting[postingQuantityHigh])
-	if count > 0 && count&(count-1) == 0 {
+	posting := &m.postings[index]
+	term.quantity = term.quantity.addQuantity(posting.quantity)
+	posting.quantity, term.signature = term.quantity, term.signature|posting.signature
+	if term.count > 0 && term.count&(term.count-1) == 0 {
 		m.doubleExtent(term)
 	}
-	m.references[term.row[termStart]+count] = uint32(index)
-	term.row[termCount]++
+	m.references[term.start+term.count] = uint32(index)
+	term.count++
 }
 
 // doubleExtent moves the full extent of term to the end of references.
 func (m *memtable) doubleExtent(term *memtableTerm) {
-	list, start := term.getList(), len(m.references)
-	capacity := 2 * (list.end - list.start)
+	start, capacity := len(m.references), 2*int(term.count)
 	m.references = slices.Grow(m.references, capacity)[:start+capacity]
-	copy(m.references[start:], m.references[list.start:list.end])
-	term.row[termStart] = uint64(start)
+	copy(m.references[start:], m.references[term.start:term.start+term.count])
+	term.start = uint32(start)
 }
 
 func hashTerm(tag, eventType protocol.Fingerprint) uint64 { return tag.Low ^ eventType.Low }
 
-func (m *memtable) getOrAddTerm(tag, eventType protocol.Fingerprint) *memtableTerm {
-	first, term := m.findTerm(tag, eventType)
+func (m *memtable) getOrAddTerm(name *termName) *memtableTerm {
+	first, term := m.findTerm(name.tag, name.eventType)
 	if term != nil {
 		return term
 	}
 	index := len(m.terms)
-	added := memtableTerm{row: newTerm(tag, eventType), isFirst: first == nil}
-	added.row[termStart] = uint64(len(m.references))
+	added := memtableTerm{termName: *name, start: uint32(len(m.references)), isFirst: first == nil}
 	if first == nil {
-		m.termTable.insertIndex(tag.Low, index)
+		m.termTable.insertIndex(name.tag.Low, index)
 	} else {
-		m.termTable.insertIndex(hashTerm(tag, eventType), index)
+		m.termTable.insertIndex(hashTerm(name.tag, name.eventType), index)
 		added.next, first.next = first.next, uint32(index)
 	}
 	m.references = append(m.references, 0)
 	m.terms = append(m.terms, added)
 	return &m.terms[index]
 }
-
-func (m *memtable) findFirstTerm(tag protocol.Fingerprint) *memtableTerm {
-	for index := range m.termTable.iterateCandidates(tag.Low) {
-		if term := &m.terms[index]; term.getFingerprint() == tag && term.isFirst {
-			return term
-		}
-	}
-	return nil
-}
-
-// findTerm returns the first term of tag and its term for eventType. Either may be nil.
-func (m *memtable) findTerm(tag, eventType protocol.Fingerprint) (first, match *memtableTerm) {
-	first = m.findFirstTerm(tag)
-	if first == nil || first.getType() == eventType {
-		return first, first
-	}
-	for index := range m.termTable.iterateCandidates(hashTerm(tag, eventType)) {
-		if term := &m.terms[index]; term.getFingerprint() == tag && term.getType() == eventType {
-			return first, term
-		}
-	}
-	return first, nil
-}
-
-func (m *memtable) findKey(key protocol.Fingerprint) (row, bool) {
-	for index := range m.keyTable.iterateCandidates(key.Low) {
-		if m.keys[index].getFingerprint() == key {
-			return m.keys[index], true
-		}
-	}
-	return row{}, false
-}
-
-func (m *memtable) findList(tag, eventType protocol.Fingerprint) (postingList, bool) {
-	if _, term := m.findTerm(tag, eventType); term != nil {
-		return term.getList(), true
-	}
-	return postingList{}, false
-}
-
-func (m *memtable) appendLists(lists []postingList, tag protocol.Fingerprint) []postingList {
-	first := m.findFirstTerm(tag)
-	if first == nil {
-		return lists
-	}
-	lists = append(lists, first.getList())
-	for index := first.next; index != 0; index = m.terms[index].next {
-		lists = append(lists, m.terms[index].getList())
-	}
-	return lists
-}
-
-func (m *memtable) searchAfter(list postingList, position uint64) int {
-	isAfter := func(number int) bool { return m.postings[m.references[number]][postingPosition] > position }
-	// Most lookups ask for what is new, so gallop from the end of the list.
-	for step := 1; list.end-step >= list.start; step *= 2 {
-		if !isAfter(list.end - step) {
-			list.start = list.end - step + 1
-			break
-		}
-		list.end -= step
-	}
-	return list.start + sort.Search(list.end-list.start, func(offset int) bool { return isAfter(list.start + offset) })
-}
-
-func (m *memtable) getPosting(number int) row { return m.postings[m.references[number]] }

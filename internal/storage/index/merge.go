@@ -37,10 +37,6 @@ func (x *Index) PlanMerge() *Job {
 			return catchDamage((&merger{inputs: inputs, writer: writer, canceled: &x.closed}).mergeTables)
 		},
 	}
-	for _, input := range inputs {
-		plan.maxKeyCount += input.keys.getRowCount()
-		plan.maxTermCount += input.terms.getRowCount()
-	}
 	// Flushes only append to runs, so start and end stay valid.
 	return x.newWriteJob(&x.maintaining, plan, inputs, func(output *run) {
 		x.runs, x.retired = slices.Replace(x.runs, start, end, output), inputs
@@ -83,8 +79,14 @@ type merger struct {
 }
 
 func (m *merger) mergeTables() error {
+	keyCount, termBitCount := 0, 0
+	for _, input := range m.inputs {
+		keyCount, termBitCount = keyCount+input.keys.getRowCount(), termBitCount+input.countTermFilterBits()
+	}
+	m.writer.keys.resetFilter(keyCount * filterLineWords)
+	m.writer.terms.resetFilter(termBitCount)
 	for keys := newMergingScanner(m.inputs, keyTable); keys.current != nil && m.getError() == nil; keys.advanceRow() {
-		m.writer.keys.addRow(keys.current)
+		m.writer.keys.addEntry(keys.current, 0)
 	}
 	m.mergeTerms()
 	return m.getError()
@@ -103,26 +105,25 @@ func (m *merger) getError() error {
 func (m *merger) mergeTerms() {
 	postings := newTableScanners(m.inputs, postingTable)
 	for terms := newMergingScanner(m.inputs, termTable); terms.current != nil && m.getError() == nil; {
-		merged := *terms.current
-		merged[termStart] = m.writer.postings.rowCount
+		merged := m.writer.startTerm(terms.current.getFingerprint(), terms.current.getType())
 		var quantity protocol.Total
-		for ; terms.current != nil && compareRows(terms.current, &merged) == 0; terms.advanceRow() {
-			quantity = m.copyPostings(postings[terms.getInput()], terms.current[termCount], quantity)
+		for ; terms.current != nil && compareRows(terms.current, &merged.row) == 0; terms.advanceRow() {
+			quantity = m.copyPostings(&merged, postings[terms.getInput()], terms.current[termCount], quantity)
 		}
-		merged[termCount] = m.writer.postings.rowCount - merged[termStart]
-		m.writer.terms.addRow(&merged)
+		m.writer.terms.addEntry(&merged.row, merged.signature)
 	}
 }
 
-// copyPostings copies the next count postings of source with base added to
+// copyPostings adds the next count postings of source to term, with base added to
 // their running quantities, and returns the last running quantity.
-func (m *merger) copyPostings(source *tableScanner, count uint64, base protocol.Total) protocol.Total {
+func (m *merger) copyPostings(term *termBuilder, source *tableScanner, count uint64, base protocol.Total) protocol.Total {
 	last := base
 	for range count {
-		posting := source.readRow()
+		posting := m.writer.postings.addRow()
+		*posting = *source.readRow()
 		posting.addQuantity(base)
 		last = posting.getQuantity()
-		m.writer.postings.addRow(posting)
+		term.countPosting(posting)
 	}
 	return last
 }

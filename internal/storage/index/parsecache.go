@@ -43,7 +43,7 @@ func (x *Index) ApplyShared(cache *ParseCache, location RecordLocation, read fun
 	if err := shared.parseOnce(&x.config, location, read); err != nil {
 		return err
 	}
-	x.applyParsed(location, &shared.parser, shared.tags[x.config.Partition])
+	x.applyParsed(location, &shared.parser.parsedRecord, shared.tags[x.config.Partition])
 	return nil
 }
 

@@ -113,6 +113,7 @@ func (m *indexMachine) checkInvariants(t *rapid.T) {
 
 func drawSizes(t *rapid.T, config *Config) {
 	config.MemtableBytes = rapid.SampledFrom([]int{1, 2000, 10000}).Draw(t, "memtable bytes")
+	config.MappedBytes = rapid.SampledFrom([]int{0, 1, 500}).Draw(t, "mapped bytes")
 	config.MergeFanIn = rapid.IntRange(2, 4).Draw(t, "fan-in")
 	config.BlockRows = rapid.SampledFrom([]int{1, 2, 3, 8, 64}).Draw(t, "block rows")
 	config.MaxRunBytes = rapid.SampledFrom([]int{0, 8000}).Draw(t, "max run bytes")

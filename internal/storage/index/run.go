@@ -9,8 +9,10 @@ import (
 
 const (
 	// runMagic reads "TSIX" in the file.
-	runMagic      = 0x58495354
-	formatVersion = 1
+	runMagic = 0x58495354
+	// Format version 2 added signatures to the term filter, FilterBitCount and termLastPosition.
+	formatVersion       = 2
+	oldestFormatVersion = 1
 )
 
 // The tables of a run.
@@ -50,7 +52,10 @@ func computeOwner(config *Config) uint64 {
 // run is an immutable file that holds the entries of a position range.
 type run struct {
 	positionRange
-	// The readers belong to the index's owner. A merge creates its own.
+	// hasSignatures reports whether the term filter holds signatures.
+	hasSignatures bool
+	// filters and the readers belong to the index's owner. A merge creates its own readers.
+	filters               [postingTable]unitArray
 	keys, terms, postings tableReader
 	runFile
 	footer runFooter
@@ -68,19 +73,27 @@ func openRun(config *Config, positions positionRange) (*run, error) {
 		return nil, err
 	}
 	r.keys, r.terms, r.postings = r.newReader(keyTable), r.newReader(termTable), r.newReader(postingTable)
+	r.hasSignatures = r.footer.Version > oldestFormatVersion
+	for table := range r.filters {
+		layout := &r.footer.Tables[table]
+		r.filters[table] = unitArray{
+			file: &r.runFile, offset: int(layout.FilterOffset), unitCount: int(layout.FilterLineCount), unitBytes: filterLineBytes, readCount: 1,
+		}
+	}
 	return r, nil
 }
 
 func (r *run) readFooter(owner uint64) error {
 	footer := &r.footer
-	if _, err := binary.Decode(r.viewUnit(len(r.data)-footerBytes, footerBytes), binary.LittleEndian, footer); err != nil {
+	if _, err := binary.Decode(r.readUnit(nil, len(r.data)-footerBytes, footerBytes), binary.LittleEndian, footer); err != nil {
 		return err
 	}
 	switch {
 	case footer.Magic != runMagic:
 		return newIndexDamage("%s: magic number is %#x, expected %#x", r.path, footer.Magic, runMagic)
-	case footer.Version != formatVersion:
-		return fmt.Errorf("%s: format version is %d, and this build reads version %d", r.path, footer.Version, formatVersion)
+	case footer.Version < oldestFormatVersion || footer.Version > formatVersion:
+		return fmt.Errorf("%s: format version is %d, and this build reads versions %d to %d",
+			r.path, footer.Version, oldestFormatVersion, formatVersion)
 	case footer.Owner != owner:
 		return newIndexDamage("%s: run belongs to another cluster or partition", r.path)
 	case footer.After != r.after || footer.Through != r.through:
@@ -88,30 +101,42 @@ func (r *run) readFooter(owner uint64) error {
 	case footer.BlockShift > maxBlockShift:
 		return newIndexDamage("%s: block shift is %d, expected at most %d", r.path, footer.BlockShift, maxBlockShift)
 	}
-	for _, layout := range footer.Tables {
-		if layout.RowCount>>footer.BlockShift > uint64(len(r.data)/directoryEntryBytes) {
-			return newIndexDamage("%s: row count %d exceeds the file size %d", r.path, layout.RowCount, len(r.data))
+	for table, layout := range footer.Tables {
+		if layout.RowCount>>footer.BlockShift > uint64(len(r.data)/directoryEntryBytes) || layout.FilterLineCount == 0 && table != postingTable {
+			return newIndexDamage("%s: layout %v of table %d is invalid for the file size %d", r.path, layout, table, len(r.data))
 		}
+		r.verifyBounds(int(layout.DirectoryOffset), r.getBlockCount(table)*directoryEntryBytes)
+		r.verifyBounds(int(layout.FilterOffset), int(layout.FilterLineCount)*filterLineBytes)
 	}
 	return nil
 }
 
+func (r *run) getBlockCount(table int) int {
+	return (int(r.footer.Tables[table].RowCount) + 1<<r.footer.BlockShift - 1) >> r.footer.BlockShift
+}
+
+// newReader returns a reader that does not use the mapping.
 func (r *run) newReader(table int) tableReader {
-	return tableReader{file: r.runFile, layout: r.footer.Tables[table], blockShift: r.footer.BlockShift}
+	layout := &r.footer.Tables[table]
+	return tableReader{file: r.runFile, rowCount: int(layout.RowCount), blockShift: r.footer.BlockShift, directory: unitArray{
+		file: &r.runFile, offset: int(layout.DirectoryOffset),
+		unitCount: r.getBlockCount(table), unitBytes: directoryEntryBytes, readCount: windowUnitCount,
+	}}
+}
+
+// countTermFilterBits returns an upper bound of the bits that the terms of r set in a filter.
+func (r *run) countTermFilterBits() int {
+	bitCount := r.terms.rowCount * (filterLineWords + signatureWidth)
+	if r.hasSignatures {
+		return min(bitCount, int(r.footer.Tables[termTable].FilterBitCount))
+	}
+	return bitCount
 }
 
 func releaseRuns(runs []*run) {
 	for _, r := range runs {
 		r.release()
 	}
-}
-
-// getFilteredTable returns the reader of keyTable or termTable.
-func (r *run) getFilteredTable(table int) *tableReader {
-	if table == keyTable {
-		return &r.keys
-	}
-	return &r.terms
 }
 
 func (r *run) findKey(key protocol.Fingerprint) (row, bool) {
@@ -136,7 +161,7 @@ func (r *run) appendLists(lists []postingList, tag protocol.Fingerprint) []posti
 }
 
 func (r *run) searchAfter(list postingList, position uint64) int {
-	return r.postings.searchValue(list.start, list.end, position+1)
+	return r.postings.searchValue(list.start, list.end, position+1, float64(position-r.after)/float64(r.through-r.after))
 }
 
 func (r *run) getPosting(number int) row { return r.postings.getRow(number) }

@@ -12,13 +12,15 @@ import (
 )
 
 // runFile is an open run: a sequence of checksummed units. Filters and
-// directories, which are small and probed often, are viewed through a memory
-// mapping. Blocks are read with system calls, which keeps over nine tenths of
-// the file out of the process's resident set.
+// directories, which are small and probed often, may be viewed through the
+// memory mapping data. Blocks are read with system calls, which keeps over nine
+// tenths of the file out of the process's resident set.
 type runFile struct {
 	data   []byte
 	path   string
 	reader io.ReaderAt
+	// dropPages removes the pages of data from the resident set. They return on use.
+	dropPages func()
 	// release invalidates data and reader.
 	release func()
 }
@@ -37,14 +39,15 @@ func openRunFile(fs vfs.FS, path string) (runFile, error) {
 		defer closeReadOnly(file)
 		data := make([]byte, info.Size())
 		_, err = io.ReadFull(file, data)
-		return runFile{data: data, path: path, reader: bytes.NewReader(data), release: func() {}}, err
+		return runFile{data: data, path: path, reader: bytes.NewReader(data), dropPages: func() {}, release: func() {}}, err
 	}
 	data, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
 	if err != nil {
 		closeReadOnly(file)
 		return runFile{}, fmt.Errorf("mmap %s: %w", path, err)
 	}
-	return runFile{data: data, path: path, reader: file, release: func() {
+	dropPages := func() { _ = unix.Madvise(data, unix.MADV_DONTNEED) } // It is only a hint.
+	return runFile{data: data, path: path, reader: file, dropPages: dropPages, release: func() {
 		// Munmap fails only for a range that is not a mapping.
 		_ = unix.Munmap(data)
 		closeReadOnly(file)
@@ -54,30 +57,28 @@ func openRunFile(fs vfs.FS, path string) (runFile, error) {
 // closeReadOnly closes a file that was not written, so an error loses nothing.
 func closeReadOnly(file vfs.File) { _ = file.Close() }
 
-// viewUnit returns a verified unit from the mapping. It must run under catchDamage.
-func (f *runFile) viewUnit(offset, length int) []byte {
-	f.verifyBounds(offset, length)
-	return f.verifyUnit(f.data[offset:offset+length], offset)
-}
-
 // readUnit returns a verified copy of a unit, reusing buffer. It must run under catchDamage.
 func (f *runFile) readUnit(buffer []byte, offset, length int) []byte {
+	return f.verifyUnit(f.readBytes(buffer, offset, length), offset)
+}
+
+func (f *runFile) readBytes(buffer []byte, offset, length int) []byte {
 	f.verifyBounds(offset, length)
-	unit := slices.Grow(buffer[:0], length)[:length]
-	if _, err := f.reader.ReadAt(unit, int64(offset)); err != nil {
+	buffer = slices.Grow(buffer[:0], length)[:length]
+	if _, err := f.reader.ReadAt(buffer, int64(offset)); err != nil {
 		panic(newIndexDamage("%s: read %d bytes at offset %d: %w", f.path, length, offset, err))
 	}
-	return f.verifyUnit(unit, offset)
+	return buffer
 }
 
 func (f *runFile) verifyBounds(offset, length int) {
-	if offset < 0 || length < checksumBytes || offset > len(f.data)-length {
+	if offset < 0 || length < 0 || offset > len(f.data)-length {
 		panic(newIndexDamage("%s: %d bytes at offset %d are outside the file size %d", f.path, length, offset, len(f.data)))
 	}
 }
 
 func (f *runFile) verifyUnit(unit []byte, offset int) []byte {
-	if binary.LittleEndian.Uint32(unit[len(unit)-checksumBytes:]) != computeChecksum(unit, offset) {
+	if len(unit) < checksumBytes || binary.LittleEndian.Uint32(unit[len(unit)-checksumBytes:]) != computeChecksum(unit, offset) {
 		panic(newIndexDamage("%s: checksum mismatch in %d bytes at offset %d", f.path, len(unit), offset))
 	}
 	return unit

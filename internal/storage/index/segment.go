@@ -47,7 +47,8 @@ const (
 	postingSignature
 )
 
-// Columns of a term: a tag and a type, with the rows of their posting list.
+// Columns of a term: a tag and a type, with the rows and the last position of
+// their posting list. That position is 0 in runs of format version 1.
 const (
 	termTagHigh = iota
 	termTagLow
@@ -55,6 +56,7 @@ const (
 	termTypeLow
 	termStart
 	termCount
+	termLastPosition
 )
 
 // Columns of an idempotency key.
@@ -108,11 +110,15 @@ func (r *row) addQuantity(total protocol.Total) {
 
 // postingList is the range [start, end) of a segment's posting numbers. The
 // positions in it increase.
-type postingList struct{ start, end int }
+type postingList struct {
+	start, end int
+	// lastPosition, unless it is 0, is that of the last posting.
+	lastPosition uint64
+}
 
 // getList returns the posting list of a term.
 func (r *row) getList() postingList {
-	return postingList{start: int(r[termStart]), end: int(r[termStart] + r[termCount])}
+	return postingList{start: int(r[termStart]), end: int(r[termStart] + r[termCount]), lastPosition: r[termLastPosition]}
 }
 
 // segment is a run or a memtable.

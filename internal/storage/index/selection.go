@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/protocol"
@@ -13,6 +14,8 @@ type selection struct {
 	tag protocol.Fingerprint
 	// types is empty to select every type.
 	types []protocol.Fingerprint
+	// Runs in which no posting has all bits of signature may be left out.
+	signature uint64
 }
 
 // newSelection selects the candidates for item: exactly its matches unless it
@@ -20,7 +23,7 @@ type selection struct {
 func newSelection(item *protocol.Item, positions positionRange) selection {
 	selected := selection{positionRange: positions, tag: homeTag, types: item.Types}
 	if len(item.Tags) > 0 {
-		selected.tag = item.Tags[0]
+		selected.tag, selected.signature = item.Tags[0], computeSignature(item.Tags[1:])
 	} else if len(item.Types) > 0 {
 		selected.tag = typedHomeTag
 	}
@@ -39,8 +42,8 @@ type lookupScratch struct {
 }
 
 // findSegments returns, oldest first, the segments that overlap positions and
-// may hold fingerprint in table. The result is valid until the next call.
-func (x *Index) findSegments(table int, fingerprint protocol.Fingerprint, positions positionRange) []segment {
+// may hold fingerprint with signature in table. The result is valid until the next call.
+func (x *Index) findSegments(table int, fingerprint protocol.Fingerprint, signature uint64, positions positionRange) []segment {
 	segments := x.scratch.segments[:0]
 	start := len(x.runs)
 	for start > 0 && x.runs[start-1].through > positions.after {
@@ -49,12 +52,19 @@ func (x *Index) findSegments(table int, fingerprint protocol.Fingerprint, positi
 	// Each filter line is a cache miss. Loading all of them first overlaps the misses.
 	loaded := x.active.getHashTable(table).loadSlot(fingerprint.Low)
 	for _, r := range x.runs[start:] {
-		loaded += r.getFilteredTable(table).loadFilterLine(fingerprint)
+		if filter := &r.filters[table]; filter.mapped != nil {
+			loaded += uint64(filter.mapped[getFilterLineNumber(fingerprint, filter.unitCount)*filterLineBytes])
+		}
 	}
 	keepLoaded(loaded)
-	x.active.linkEntries()
+	x.active.ensureLinked(fingerprint)
+	plainMask, signatureMask := newFilterMask(fingerprint, 0), newFilterMask(fingerprint, signature)
 	for _, r := range x.runs[start:] {
-		if r.overlaps(positions) && r.getFilteredTable(table).mayContain(fingerprint) {
+		filter, mask := &r.filters[table], &plainMask
+		if r.hasSignatures {
+			mask = &signatureMask
+		}
+		if r.overlaps(positions) && mask.matchesLine(filter.getUnit(getFilterLineNumber(fingerprint, filter.unitCount))) {
 			segments = append(segments, r)
 		}
 	}
@@ -86,6 +96,9 @@ func (x *Index) findLists(source segment, selected *selection) []postingList {
 // clipList returns the part of list that lies in positions.
 func clipList(source segment, list postingList, positions positionRange) postingList {
 	covered := source.getRange()
+	if covered.through = cmp.Or(list.lastPosition, covered.through); positions.after >= covered.through {
+		return postingList{}
+	}
 	if positions.through < covered.through {
 		list.end = source.searchAfter(list, positions.through)
 	}
@@ -98,7 +111,7 @@ func clipList(source segment, list postingList, positions positionRange) posting
 // sumPostings returns the total and the latest position of the selected
 // postings, from the running quantities at the two ends of each list.
 func (x *Index) sumPostings(selected *selection) (total protocol.Total, latest uint64) {
-	for _, source := range x.findSegments(termTable, selected.tag, selected.positionRange) {
+	for _, source := range x.findSegments(termTable, selected.tag, selected.signature, selected.positionRange) {
 		for _, whole := range x.findLists(source, selected) {
 			list := clipList(source, whole, selected.positionRange)
 			if list.start >= list.end {
@@ -120,7 +133,7 @@ func (x *Index) sumPostings(selected *selection) (total protocol.Total, latest u
 // visitPostings calls visit for the selected postings in position order, or
 // in reverse, until it returns false.
 func (x *Index) visitPostings(selected *selection, backward bool, visit func(posting *row) bool) {
-	segments := x.findSegments(termTable, selected.tag, selected.positionRange)
+	segments := x.findSegments(termTable, selected.tag, selected.signature, selected.positionRange)
 	if backward {
 		slices.Reverse(segments)
 	}

@@ -168,18 +168,17 @@ func (x *Index) ApplySummary(view *SummaryView, slot uint32, location RecordLoca
 	if !view.containsSlot(slot) || view.summaries[slot].address != location.Address || location.Position <= x.GetLastPosition() {
 		return false
 	}
-	summary, parser := &view.summaries[slot], &x.parser
-	parser.key, parser.home, parser.digest = summary.key, summary.home, summary.digest
-	parser.events = append(parser.events[:0], parsedEvent{
+	summary := &view.summaries[slot]
+	parsed := parsedRecord{key: summary.key, home: summary.home, digest: summary.digest, events: []parsedEvent{{
 		eventType: summary.eventType, quantity: summary.quantity,
 		offset: int(summary.eventOffset), length: int(location.Length) - int(summary.eventOffset),
-	})
-	parser.tags = parser.tags[:0]
+	}}}
+	tags := make([]parsedTag, 0, maxSummaryTags)
 	for index, partition := range summary.partitions[:summary.tagCount] {
 		if partition == x.config.Partition {
-			parser.tags = append(parser.tags, parsedTag{fingerprint: summary.tags[index], signature: uint64(summary.signatures[index])})
+			tags = append(tags, parsedTag{fingerprint: summary.tags[index], signature: uint64(summary.signatures[index])})
 		}
 	}
-	x.applyParsed(location, parser, parser.tags)
+	x.applyParsed(location, &parsed, tags)
 	return true
 }

@@ -18,24 +18,24 @@ type tableLayout struct {
 	DirectoryOffset uint64
 	FilterOffset    uint64
 	// FilterLineCount is 0 for the table of postings.
-	FilterLineCount uint64
+	FilterLineCount uint32
+	// FilterBitCount sums the bits of the filter's entries, and so sizes the
+	// filter of a merge. It is 0 in format version 1.
+	FilterBitCount uint32
 }
 
 // tableReader reads one table. Its methods must run under catchDamage.
 type tableReader struct {
 	file       runFile
-	layout     tableLayout
+	rowCount   int
+	directory  unitArray
 	blockShift uint8
 	// block caches the verified rows [blockStart, blockEnd).
 	blockStart, blockEnd int
 	block                block
 }
 
-func (t *tableReader) getRowCount() int { return int(t.layout.RowCount) }
-
-func (t *tableReader) readDirectoryEntry(blockNumber int) []byte {
-	return t.file.viewUnit(int(t.layout.DirectoryOffset)+blockNumber*directoryEntryBytes, directoryEntryBytes)
-}
+func (t *tableReader) getRowCount() int { return t.rowCount }
 
 // seekRow loads the block of row number, and returns the row's index in it.
 func (t *tableReader) seekRow(number int) int {
@@ -45,12 +45,16 @@ func (t *tableReader) seekRow(number int) int {
 	return number - t.blockStart
 }
 
-func (t *tableReader) loadBlock(rowNumber int) {
-	if rowNumber < 0 || rowNumber >= t.getRowCount() {
-		panic(newIndexDamage("%s: row %d is outside a table of %d rows", t.file.path, rowNumber, t.layout.RowCount))
+func (t *tableReader) verifyRange(start, end int) {
+	if start < 0 || start >= end || end > t.rowCount {
+		panic(newIndexDamage("%s: rows [%d, %d) are outside a table of %d rows", t.file.path, start, end, t.rowCount))
 	}
+}
+
+func (t *tableReader) loadBlock(rowNumber int) {
+	t.verifyRange(rowNumber, rowNumber+1)
 	blockNumber := rowNumber >> t.blockShift
-	entry := t.readDirectoryEntry(blockNumber)
+	entry := t.directory.getUnit(blockNumber)
 	offset, length := int(binary.LittleEndian.Uint64(entry[8:])), int(binary.LittleEndian.Uint32(entry[16:]))
 	start := blockNumber << t.blockShift
 	end := min(start+1<<t.blockShift, t.getRowCount())
@@ -71,16 +75,18 @@ func (t *tableReader) getRow(number int) (result row) {
 }
 
 // searchValue returns the first row in [start, end) whose column 0 is at least
-// value, or end. Column 0 must be sorted in that range.
-func (t *tableReader) searchValue(start, end int, value uint64) int {
+// value, or end. Column 0 must be sorted in that range. The search starts at the
+// given fraction of the range.
+func (t *tableReader) searchValue(start, end int, value uint64, fraction float64) int {
 	if start >= end {
 		return end
 	}
+	t.verifyRange(start, end)
 	// Only the blocks after the first are known to begin inside the range.
-	firstBlock, lastBlock := start>>t.blockShift, (end-1)>>t.blockShift
-	blockNumber := firstBlock + sort.Search(lastBlock-firstBlock, func(offset int) bool {
-		return binary.LittleEndian.Uint64(t.readDirectoryEntry(firstBlock+offset+1)) >= value
-	})
+	guess := start + int(fraction*float64(end-start))
+	blockNumber := searchNear(start>>t.blockShift+1, (end-1)>>t.blockShift+1, guess>>t.blockShift+1, func(number int) bool {
+		return binary.LittleEndian.Uint64(t.directory.getUnit(number)) >= value
+	}) - 1
 	start, end = max(start, blockNumber<<t.blockShift), min(end, (blockNumber+1)<<t.blockShift)
 	index := t.seekRow(start)
 	return start + sort.Search(end-start, func(offset int) bool { return t.block.getValue(index+offset, 0) >= value })
@@ -94,7 +100,7 @@ func (t *tableReader) searchRow(target *row) int {
 		return compareRows(&candidate, target) >= 0
 	}
 	// Rows that share column 0 are the types of one tag. They are usually few, so gallop.
-	start, step := t.searchValue(0, t.getRowCount(), target[0]), 1
+	start, step := t.searchValue(0, t.getRowCount(), target[0], float64(target[0])/(1<<64)), 1
 	for start+step <= t.getRowCount() && !isAtOrAbove(start+step-1) {
 		start, step = start+step, 2*step
 	}
@@ -108,19 +114,4 @@ func (t *tableReader) getMatchingRow(number int, fingerprint protocol.Fingerprin
 	}
 	match = t.getRow(number)
 	return match, match.getFingerprint() == fingerprint
-}
-
-// mayContain returns false only if no row has fingerprint.
-func (t *tableReader) mayContain(fingerprint protocol.Fingerprint) bool {
-	line := t.file.viewUnit(t.locateFilterLine(fingerprint), filterLineBytes)
-	return matchesFilterLine((*[filterLineBytes]byte)(line), fingerprint)
-}
-
-func (t *tableReader) locateFilterLine(fingerprint protocol.Fingerprint) int {
-	return int(t.layout.FilterOffset) + getFilterLineOffset(fingerprint, t.layout.FilterLineCount)
-}
-
-// loadFilterLine returns an unverified byte of the line that mayContain reads.
-func (t *tableReader) loadFilterLine(fingerprint protocol.Fingerprint) uint64 {
-	return uint64(t.file.data[min(uint(t.locateFilterLine(fingerprint)), uint(len(t.file.data)-1))])
 }

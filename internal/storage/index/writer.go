@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/durablefs"
+	"github.com/wildgate/tagstore/internal/protocol"
 )
 
 const (
@@ -25,9 +27,7 @@ const (
 type runPlan struct {
 	positionRange
 	level uint8
-	// maxKeyCount and maxTermCount size the filters.
-	maxKeyCount, maxTermCount int
-	// writeRows adds all rows to the writer's tables, each table in order.
+	// writeRows sizes the filters and adds all rows to the writer's tables, each table in order.
 	writeRows func(writer *runWriter) error
 }
 
@@ -66,9 +66,9 @@ func writeRunFile(config *Config, path string, plan runPlan) (err error) {
 	writer := runWriterPool.Get().(*runWriter)
 	defer runWriterPool.Put(writer)
 	writer.output = fileWriter{file: file, buffer: writer.output.buffer[:0]}
-	writer.keys.resetTable(&writer.output, 1<<blockShift, getFilterSize(plan.maxKeyCount))
-	writer.terms.resetTable(&writer.output, 1<<blockShift, getFilterSize(plan.maxTermCount))
-	writer.postings.resetTable(&writer.output, 1<<blockShift, 0)
+	for _, table := range []*tableWriter{&writer.keys, &writer.terms, &writer.postings} {
+		table.resetTable(&writer.output, 1<<blockShift)
+	}
 	if err := plan.writeRows(writer); err != nil {
 		return err
 	}
@@ -87,6 +87,26 @@ func writeRunFile(config *Config, path string, plan runPlan) (err error) {
 type runWriter struct {
 	output                fileWriter
 	keys, terms, postings tableWriter
+	sorter                rowSorter
+}
+
+// termBuilder accumulates a term while its postings are written.
+type termBuilder struct {
+	row row
+	// signature is the union of those of the postings.
+	signature uint64
+}
+
+func (w *runWriter) startTerm(tag, eventType protocol.Fingerprint) termBuilder {
+	term := termBuilder{row: newTerm(tag, eventType)}
+	term.row[termStart] = w.postings.rowCount
+	return term
+}
+
+func (t *termBuilder) countPosting(posting *row) {
+	t.row[termCount]++
+	t.row[termLastPosition] = posting[postingPosition]
+	t.signature |= posting[postingSignature]
 }
 
 var runWriterPool = sync.Pool{New: func() any { return new(runWriter) }}
@@ -158,34 +178,45 @@ func (w *fileWriter) finishFile(footer *runFooter) (err error) {
 type tableWriter struct {
 	output    *fileWriter
 	blockRows int
-	// pending holds the rows of the incomplete block. rowCount includes them.
+	// pending holds the rows of the last block. rowCount includes them.
 	pending   []row
 	rowCount  uint64
 	directory []byte
 	filter    []byte
+	// filterBitCount sums the bits of the entries in filter.
+	filterBitCount int
 }
 
-func (w *tableWriter) resetTable(output *fileWriter, blockRows, filterBytes int) {
+func (w *tableWriter) resetTable(output *fileWriter, blockRows int) {
 	*w = tableWriter{
-		output: output, blockRows: blockRows, pending: w.pending[:0], directory: w.directory[:0],
-		filter: append(w.filter[:0], make([]byte, filterBytes)...),
+		output: output, blockRows: blockRows,
+		pending: slices.Grow(w.pending[:0], blockRows), directory: w.directory[:0], filter: w.filter[:0],
 	}
 }
 
-func (w *tableWriter) addRow(added *row) {
-	w.pending = append(w.pending, *added)
-	w.rowCount++
+// resetFilter makes an empty filter for entries with at most bitCount bits in total.
+func (w *tableWriter) resetFilter(bitCount int) {
+	w.filter = append(w.filter[:0], make([]byte, getFilterSize(bitCount))...)
+}
+
+// addRow returns a row of which the caller sets every column before the next call.
+func (w *tableWriter) addRow() *row {
 	if len(w.pending) == w.blockRows {
 		w.writeBlock()
 	}
+	w.rowCount++
+	w.pending = w.pending[:len(w.pending)+1]
+	return &w.pending[len(w.pending)-1]
+}
+
+// addEntry adds a key or a term to the table and to its filter.
+func (w *tableWriter) addEntry(entry *row, signature uint64) {
+	*w.addRow() = *entry
+	addToFilter(w.filter, entry.getFingerprint(), signature)
+	w.filterBitCount += filterLineWords + bits.OnesCount64(signature&(1<<signatureWidth-1))
 }
 
 func (w *tableWriter) writeBlock() {
-	if len(w.filter) > 0 {
-		for index := range w.pending {
-			addToFilter(w.filter, w.pending[index].getFingerprint())
-		}
-	}
 	offset := w.output.getOffset()
 	w.output.buffer = appendBlock(w.output.buffer, w.pending)
 	w.output.finishUnit(offset)
@@ -205,6 +236,7 @@ func (w *tableWriter) finishTable() tableLayout {
 		RowCount:        w.rowCount,
 		DirectoryOffset: w.output.writeUnits(w.directory, directoryEntryBytes),
 		FilterOffset:    w.output.writeUnits(w.filter, filterLineBytes),
-		FilterLineCount: uint64(len(w.filter) / filterLineBytes),
+		FilterLineCount: uint32(len(w.filter) / filterLineBytes),
+		FilterBitCount:  uint32(min(uint64(w.filterBitCount), math.MaxUint32)),
 	}
 }
