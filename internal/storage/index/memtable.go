@@ -118,7 +118,6 @@ func (m *memtable) reserveCapacity(finalBytes int) {
 	if m.isReserved || m.getSize() <= finalBytes/reserveDivisor {
 		return
 	}
-	m.linkEntries()
 	// The extra eighth covers sampling error and the records applied before the flush is planned.
 	factor := (finalBytes + finalBytes/8) / m.getSize()
 	m.records = slices.Grow(m.records, factor*len(m.records))
