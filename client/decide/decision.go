@@ -19,6 +19,8 @@ type decision struct {
 	items           []Item
 	// routeIndex is the index of the item whose owner runs the command.
 	routeIndex int
+	// backlogBucket counts the decision, if it is local.
+	backlogBucket *int
 
 	// A local decision has ctx and done; a forwarded one has origin and originID.
 	ctx      context.Context
@@ -90,6 +92,10 @@ func (e *engine) startLocalDecision(d *decision) {
 		d.key = string(strconv.AppendUint(append(buffer[:0], e.keyPrefix...), e.takeStamp(), 36))
 	}
 	d.routeIndex = e.heat.chooseRoute(d.items)
+	if d.backlogBucket = e.backlog.admitCommand(d.items[d.routeIndex].key); d.backlogBucket == nil {
+		e.failDecision(d, errOverloaded)
+		return
+	}
 	e.routeDecision(d)
 }
 
@@ -272,6 +278,7 @@ func (e *engine) finishDecision(d *decision, a answer, err error) {
 	e.decisions[d.index], last.index = last, d.index
 	e.decisions = slices.Delete(e.decisions, lastIndex, lastIndex+1)
 	e.decisionCount.Add(-1)
+	e.backlog.removeCommand(d.backlogBucket)
 	a.executionCount, e.seenPosition = d.executionCount, max(e.seenPosition, a.decidedAt+uint64(a.eventCount))
 	if d.origin != nil {
 		e.sendReply(d, a, err)

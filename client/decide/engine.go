@@ -65,6 +65,7 @@ type engine struct {
 	turns      turns
 	heat       heat
 	balancer   balancer
+	backlog    backlog
 	// outbox has the requests of the current pass, in order.
 	outbox []request
 	gaps   map[uint64]time.Time
@@ -109,6 +110,7 @@ func (e *engine) handleHeartbeat() {
 	e.maintainSessions()
 	e.resumeAfterRegrouping()
 	e.balanceLoad()
+	e.backlog.adjustLimit()
 	e.sweepDecisions()
 	e.expireTurns()
 	e.expireGaps()
