@@ -42,7 +42,7 @@ A seed costs 0.09 to 0.13 CPU-seconds on a shared machine. A quarter is allocati
 - The audit expected every dead voter to leave. Five voters on five machines keep a dead one by design.
 - The 5 s for in-doubt records started while heartbeats delayed by 6 s still renewed a dead gateway's lease.
 - The simulated disk reported a failed fsync to one descriptor. Linux reports it to all that are open.
-- After bug 10 the simulator adds no node during `init`, since the remaining case is a documented limit.
+- After bug 10 the simulator added no node during `init`, until [membership-and-placement.md](membership-and-placement.md#founding) solved the remaining case.
 
 ## Results
 

@@ -5,6 +5,7 @@ package membership
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/machine"
@@ -35,8 +36,10 @@ type Agent struct {
 	config Config
 	nonce  uint64
 
-	// clusterID never changes once it is set.
+	// clusterID never changes if it is configured, or once the agent has a map.
 	clusterID uint64
+	// sequencerClusterID is the latest answer of the local sequencer.
+	sequencerClusterID uint64
 	// awaitingSequencer is set until the local sequencer has said which cluster
 	// its disk belongs to. Until then the agent ignores the network.
 	awaitingSequencer bool
@@ -53,6 +56,7 @@ type Agent struct {
 	removed bool
 
 	discovery      discovery
+	seedPolls      seedPolls
 	upstream       upstream
 	relay          relay
 	requestRelay   requestRelay
@@ -62,12 +66,14 @@ type Agent struct {
 
 // New returns the agent of a process that has just started.
 func New(env machine.Environment, config Config) *Agent {
+	config.Seeds = slices.DeleteFunc(slices.Clone(config.Seeds), func(id protocol.NodeID) bool { return id == config.Info.ID })
 	return &Agent{
 		env: env, config: config,
 		nonce:             generateID(env),
 		clusterID:         config.ClusterID,
 		awaitingSequencer: config.Info.Roles&protocol.RoleSequencer != 0,
 		discovery:         discovery{peers: map[protocol.NodeID]bool{}, dueAt: distantPast},
+		seedPolls:         seedPolls{dueAt: distantPast, nextSeedAt: distantPast, seedIndex: env.Random().IntN(max(len(config.Seeds), 1))},
 		upstream:          upstream{heardAt: distantPast, sentAt: distantPast},
 		relay:             newRelay(env),
 		requestRelay:      requestRelay{env: env},
@@ -97,6 +103,7 @@ func (a *Agent) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.Discover:
 		a.handleDiscover(from, message)
 	case *protocol.DiscoverReply:
+		a.delaySeedPolls(message)
 		a.recordDiscoveredNode(message)
 		a.handleAdvertisement(&message.Advertisement)
 	case *protocol.NotLeader:
@@ -123,6 +130,7 @@ func (a *Agent) Flush() {
 	a.flushInitialization()
 	if !a.removed {
 		a.flushDiscovery()
+		a.pollSeedIfDue()
 		a.flushHeartbeat()
 	}
 }
@@ -132,7 +140,14 @@ func (a *Agent) GetIdleDuration() time.Duration {
 	if a.upstream.urgent || a.initialization != nil || len(a.drains) > 0 || len(a.requestRelay.pending) > 0 {
 		return 0
 	}
-	return min(a.discovery.dueAt, a.upstream.sentAt+placement.HeartbeatInterval) - a.env.Now()
+	dueAt := a.discovery.dueAt
+	if a.clusterMap == nil {
+		dueAt = min(dueAt, a.seedPolls.dueAt)
+	}
+	if a.clusterID != 0 {
+		dueAt = min(dueAt, a.upstream.sentAt+placement.HeartbeatInterval)
+	}
+	return dueAt - a.env.Now()
 }
 
 func (a *Agent) handleFoundReply(from protocol.NodeID, reply *protocol.FoundReply) {
@@ -143,17 +158,31 @@ func (a *Agent) handleFoundReply(from protocol.NodeID, reply *protocol.FoundRepl
 	if a.awaitingSequencer {
 		a.awaitingSequencer, a.discovery.dueAt = false, distantPast
 	}
-	if reply.ClusterID != 0 {
+	if a.sequencerClusterID = 0; reply.ClusterID != 0 {
+		a.switchClusterUnlessBound(reply.ClusterID)
 		a.acceptCluster(from, reply.ClusterID)
+		a.sequencerClusterID = reply.ClusterID
 	}
+}
+
+// switchClusterUnlessBound replaces a cluster of which the agent has only heard.
+// That one may be the loser of two overlapping initializations.
+func (a *Agent) switchClusterUnlessBound(clusterID uint64) {
+	if a.clusterID != clusterID && a.clusterMap == nil && a.config.ClusterID == 0 && a.sequencerClusterID == 0 {
+		a.setCluster(clusterID)
+	}
+}
+
+func (a *Agent) setCluster(clusterID uint64) {
+	a.clusterID, a.upstream.urgent = clusterID, true
+	clear(a.discovery.peers)
 }
 
 // acceptCluster adopts clusterID if the agent has none, and reports whether it
 // is the agent's cluster.
 func (a *Agent) acceptCluster(from protocol.NodeID, clusterID uint64) bool {
 	if a.clusterID == 0 {
-		a.clusterID, a.upstream.urgent = clusterID, true
-		clear(a.discovery.peers)
+		a.setCluster(clusterID)
 	}
 	if a.clusterID != clusterID {
 		a.env.Probe("membership_foreign_cluster")
@@ -188,8 +217,10 @@ func (a *Agent) handleMapUpdate(from protocol.Address, update *protocol.MapUpdat
 		}
 	}
 	if next != nil && next.Version > a.getMapVersion() {
-		// The first map enables the registration.
-		a.upstream.urgent = a.upstream.urgent || a.clusterMap == nil
+		// The first map enables the registration and invitations.
+		if a.clusterMap == nil {
+			a.upstream.urgent, a.discovery.dueAt = true, distantPast
+		}
 		a.clusterMap, a.tree, changed = next, placement.NewRelayTree(next), true
 	}
 	if a.clusterMap == nil {

@@ -27,6 +27,7 @@ type testCluster struct {
 	inFlight []packet
 	// onDelivery may replace the packet's message.
 	onDelivery func(*packet)
+	isDropped  func(*packet) bool
 
 	clusterMap *protocol.ClusterMap
 	versions   map[uint64]*protocol.ClusterMap
@@ -55,7 +56,7 @@ type packet struct {
 // newTestCluster starts uninitialized nodes whose only seed is the first node.
 func newTestCluster(t *testing.T, nodeCount int) *testCluster {
 	c := &testCluster{
-		t: t, random: rand.New(rand.NewPCG(1, 2)), onDelivery: func(*packet) {},
+		t: t, random: rand.New(rand.NewPCG(1, 2)), onDelivery: func(*packet) {}, isDropped: func(*packet) bool { return false },
 		byID: map[protocol.NodeID]*testNode{}, versions: map[uint64]*protocol.ClusterMap{},
 	}
 	for range nodeCount {
@@ -160,7 +161,7 @@ func (c *testCluster) collectOutput(env *machinetest.Environment) {
 
 func (c *testCluster) deliverPacket(p *packet) {
 	node := c.byID[p.to.Node]
-	if node == nil || node.agent == nil || c.random.Float64() < c.lossRate {
+	if node == nil || node.agent == nil || c.random.Float64() < c.lossRate || c.isDropped(p) {
 		return
 	}
 	c.onDelivery(p)

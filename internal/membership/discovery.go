@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -10,12 +11,11 @@ import (
 )
 
 const (
-	// The interval between discovery rounds doubles from the minimum to the
-	// maximum, which bounds the load that a large cluster puts on one seed.
+	// The interval between discovery rounds doubles from the minimum to the maximum.
 	minDiscoveryInterval = 50 * time.Millisecond
 	maxDiscoveryInterval = time.Second
-	// maxDownProbeCount bounds the down nodes that the leader's agent contacts per round.
-	maxDownProbeCount = 16
+	// maxInvitationCount bounds the nodes that an agent invites per round.
+	maxInvitationCount = 32
 	// maxSeedClientCount is the expected number of members that contact their
 	// seeds per round during an election. A seed is often a voter.
 	maxSeedClientCount = 64
@@ -27,8 +27,8 @@ type discovery struct {
 	interval time.Duration
 	// peers are the uninitialized nodes heard from. It is empty once a cluster is known.
 	peers map[protocol.NodeID]bool
-	// probeIndex is the index in the map of the node considered last for a probe.
-	probeIndex int
+	// invitationIndex is the index in the map of the node considered last for an invitation.
+	invitationIndex int
 	// foreignNode is the latest node that named another cluster.
 	foreignNode protocol.NodeID
 }
@@ -50,7 +50,7 @@ func (a *Agent) sendDiscover(id protocol.NodeID, includePeers bool) {
 
 func (a *Agent) handleDiscover(from protocol.Address, request *protocol.Discover) {
 	a.handleAdvertisement(&request.Advertisement)
-	reply := &protocol.DiscoverReply{Advertisement: a.buildAdvertisement(from.Node)}
+	reply := &protocol.DiscoverReply{Advertisement: a.buildAdvertisement(from.Node), RetryDelayMilliseconds: uint16(a.reserveSeedPoll().Milliseconds())}
 	if request.IncludePeers {
 		reply.Peers = slices.Sorted(maps.Keys(a.discovery.peers))
 	}
@@ -60,7 +60,13 @@ func (a *Agent) handleDiscover(from protocol.Address, request *protocol.Discover
 func (a *Agent) handleAdvertisement(advertisement *protocol.Advertisement) {
 	if advertisement.ClusterID == 0 {
 		a.addPeer(advertisement.Info.ID)
-	} else if a.acceptCluster(advertisement.Info.ID, advertisement.ClusterID) {
+		return
+	}
+	// Only a cluster with a leader has contacts.
+	if len(advertisement.Contacts) > 0 {
+		a.switchClusterUnlessBound(advertisement.ClusterID)
+	}
+	if a.acceptCluster(advertisement.Info.ID, advertisement.ClusterID) {
 		a.setHints(advertisement.Contacts)
 	}
 }
@@ -78,7 +84,7 @@ func (a *Agent) flushDiscovery() {
 	}
 	a.discovery.interval = min(max(2*a.discovery.interval, minDiscoveryInterval), maxDiscoveryInterval)
 	a.discovery.dueAt = now + a.discovery.interval
-	if a.awaitingSequencer || a.clusterID == 0 && a.config.Info.Roles&protocol.RoleSequencer != 0 {
+	if a.clusterMap == nil && a.config.Info.Roles&protocol.RoleSequencer != 0 {
 		a.env.Send(getSequencerAddress(a.config.Info.ID), &protocol.ClusterQuery{})
 	}
 	for _, id := range a.chooseDiscoveryTargets() {
@@ -87,14 +93,12 @@ func (a *Agent) flushDiscovery() {
 }
 
 // chooseDiscoveryTargets covers both directions: a node without a leader looks
-// for the cluster, and the leader's node looks for nodes that cannot do so
-// because they restarted without a live seed.
+// for the cluster, and the cluster invites the nodes that a busy seed has told
+// to wait, or that restarted without a live seed.
 func (a *Agent) chooseDiscoveryTargets() []protocol.NodeID {
 	switch {
-	case a.awaitingSequencer:
-		return nil
 	case a.clusterMap == nil:
-		return a.config.Seeds
+		return nil
 	case !a.isUpstreamResponsive():
 		nodes := a.clusterMap.Nodes
 		targets := []protocol.NodeID{nodes[a.env.Random().IntN(len(nodes))].ID}
@@ -103,19 +107,22 @@ func (a *Agent) chooseDiscoveryTargets() []protocol.NodeID {
 		}
 		return targets
 	case a.leader == a.config.Info.ID:
-		return append(a.chooseDownNodes(), a.config.Seeds...)
+		return append(a.chooseInvitees(), a.config.Seeds...)
+	case a.upstream.address.Actor == protocol.ActorSequencer:
+		return a.chooseInvitees()
 	default:
 		return nil
 	}
 }
 
-// chooseDownNodes returns the next down nodes, in rotation.
-func (a *Agent) chooseDownNodes() []protocol.NodeID {
+// chooseInvitees returns the next of this node's share of the absent nodes, in rotation.
+func (a *Agent) chooseInvitees() []protocol.NodeID {
 	var ids []protocol.NodeID
 	nodes := a.clusterMap.Nodes
-	for remaining := len(nodes); remaining > 0 && len(ids) < maxDownProbeCount; remaining-- {
-		a.discovery.probeIndex = (a.discovery.probeIndex + 1) % len(nodes)
-		if node := &nodes[a.discovery.probeIndex]; node.Down {
+	for remaining := len(nodes); remaining > 0 && len(ids) < maxInvitationCount; remaining-- {
+		a.discovery.invitationIndex = (a.discovery.invitationIndex + 1) % len(nodes)
+		node := &nodes[a.discovery.invitationIndex]
+		if (node.Down || node.Incarnation == 0) && cmp.Or(a.tree.GetInviter(node.ID), a.leader) == a.config.Info.ID {
 			ids = append(ids, node.ID)
 		}
 	}

@@ -16,8 +16,8 @@ const (
 	initializeTimeout = time.Minute
 	// initializeRetryInterval is the time between resends of Discover and Found.
 	initializeRetryInterval = 100 * time.Millisecond
-	// retryDelayPerPeer extends that interval in a large cluster, which bounds the message rate.
-	retryDelayPerPeer = 300 * time.Microsecond
+	// maxQueriesPerInterval bounds the rate at which the founder opens connections.
+	maxQueriesPerInterval = 32
 	// peerReplyTimeout is how long a known node that is not needed for the
 	// expected count may take to report an existing cluster.
 	peerReplyTimeout = 2 * time.Second
@@ -35,6 +35,8 @@ type initialization struct {
 	resendAt          time.Duration
 	// nodes have stated, during this call, that they know of no cluster.
 	nodes map[protocol.NodeID]protocol.NodeInfo
+	// unqueried are the remaining targets of the current round of queries.
+	unqueried []protocol.NodeID
 	// initialMap is nil during discovery.
 	initialMap *protocol.ClusterMap
 	// pendingVoters have not confirmed initialMap yet.
@@ -106,7 +108,7 @@ func (a *Agent) flushInitialization() {
 	case now-call.startedAt >= initializeTimeout:
 		a.finishInitialization(0, call.describeTimeout())
 	case now >= call.resendAt && !a.awaitingSequencer:
-		call.resendAt = now + max(initializeRetryInterval, time.Duration(len(a.discovery.peers))*retryDelayPerPeer)
+		call.resendAt = now + initializeRetryInterval
 		if call.initialMap == nil {
 			a.discoverFounders()
 		} else {
@@ -127,6 +129,18 @@ func (call *initialization) describeTimeout() error {
 // cluster once enough have.
 func (a *Agent) discoverFounders() {
 	call := a.initialization
+	if len(call.unqueried) == 0 {
+		a.startQueryRound()
+	}
+	queryCount := min(len(call.unqueried), maxQueriesPerInterval)
+	for _, id := range call.unqueried[:queryCount] {
+		a.sendDiscover(id, true)
+	}
+	call.unqueried = call.unqueried[queryCount:]
+}
+
+func (a *Agent) startQueryRound() {
+	call := a.initialization
 	for _, id := range a.config.Seeds {
 		a.addPeer(id)
 	}
@@ -146,9 +160,7 @@ func (a *Agent) discoverFounders() {
 		targets = append(targets, peers[a.env.Random().IntN(len(peers))])
 	}
 	slices.Sort(targets)
-	for _, id := range slices.Compact(targets) {
-		a.sendDiscover(id, true)
-	}
+	call.unqueried = slices.Compact(targets)
 }
 
 func (a *Agent) foundCluster() {

@@ -89,6 +89,46 @@ func TestProgressReachesLeaderInHeartbeatsOfRelays(t *testing.T) {
 	require.Equal(t, expected, received)
 }
 
+func TestSeedsAreNotOverwhelmedByASimultaneousStart(t *testing.T) {
+	// A one-core node accepts maxSeedRate messages a second here, and drops the others.
+	const nodeCount, seedCount, maxSeedRate = 3000, 3, 400
+	c := newTestCluster(t, nodeCount)
+	var seeds []protocol.NodeID
+	for _, seed := range c.nodes[nodeCount-seedCount:] {
+		seeds = append(seeds, seed.info.ID)
+	}
+	for _, node := range c.nodes {
+		node.seeds = seeds
+		c.startNode(node)
+	}
+	type seedSecond struct {
+		seed   protocol.NodeID
+		second time.Duration
+	}
+	counts, totalCount := map[seedSecond]int{}, 0
+	c.isDropped = func(p *packet) bool {
+		if p.from.Node == p.to.Node || !slices.Contains(seeds, p.to.Node) {
+			return false
+		}
+		key := seedSecond{p.to.Node, c.now.Truncate(time.Second)}
+		counts[key]++
+		totalCount++
+		return counts[key] > maxSeedRate
+	}
+	c.runFor(15 * time.Second)
+	startCount := totalCount
+	c.runFor(10 * time.Second)
+	steadyRate := (totalCount - startCount) / 10 / seedCount
+	require.NoError(t, c.initializeFrom(c.nodes[0], 64, nodeCount))
+	initializationDuration := c.now - 25*time.Second
+	c.electLeader(c.nodes[1])
+	c.onDelivery = c.shareMap
+	registrationDuration := c.waitUntilConverged()
+	t.Logf("per seed: %d messages in 15 s, then %d/s; initialization %v, registration %v", startCount/seedCount, steadyRate, initializationDuration, registrationDuration)
+	require.Less(t, steadyRate, maxSeedRate)
+	require.Less(t, registrationDuration, 10*time.Second)
+}
+
 func TestLeaderLoadIsIndependentOfTheNodeCount(t *testing.T) {
 	const maxPeerCount, stoppedRelayCount, roundCount = placement.MaxRelayCount + 5, 4, 10
 	for _, nodeCount := range []int{300, 3000} {

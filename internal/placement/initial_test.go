@@ -95,6 +95,9 @@ func TestInitialMap(t *testing.T) {
 		{64, 5, 5, 1, 5, 5},
 		{64, 12, 1, 1, 3, 4},
 		{64, 12, 6, 3, 5, 4},
+		{64, 16, 16, 1, 5, 16},
+		{64, 32, 32, 1, 5, 9},
+		{64, 48, 48, 1, 5, 43},
 		{1024, 3003, 1001, 3, 5, 1000},
 		// Machines and zones differ in size here, so no replica set recurs.
 		{1024, 3000, 999, 3, 5, 1024},

@@ -109,10 +109,23 @@ func NewRelayTree(m *protocol.ClusterMap) RelayTree {
 // GetRelays returns the relays of node id, best first, or nil if it reports to
 // the leader. id need not be in the map.
 func (t RelayTree) GetRelays(id protocol.NodeID) []protocol.NodeID {
-	if _, isDirect := slices.BinarySearch(t.direct, id); isDirect || len(t.relays) < MaxRelayCount {
+	if t.isDirect(id) {
 		return nil
 	}
 	return chooseRelays(t.relays, id)
+}
+
+func (t RelayTree) isDirect(id protocol.NodeID) bool {
+	_, isDirect := slices.BinarySearch(t.direct, id)
+	return isDirect || len(t.relays) < MaxRelayCount
+}
+
+// GetInviter returns the relay that contacts node id while it is absent, or "" for the leader.
+func (t RelayTree) GetInviter(id protocol.NodeID) protocol.NodeID {
+	if t.isDirect(id) {
+		return ""
+	}
+	return t.relays[xxhash.Sum64String(string(id))%MaxRelayCount].id
 }
 
 // ChooseRequestRelays returns the nodes through which the gateway id may send

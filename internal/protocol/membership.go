@@ -109,6 +109,8 @@ type DiscoverReply struct {
 	Advertisement
 	// Peers, set on request, are the uninitialized nodes known to the sender.
 	Peers []NodeID
+	// RetryDelayMilliseconds is how long a receiver without a map should wait before it asks a seed again.
+	RetryDelayMilliseconds uint16
 }
 
 // MapChange is a batch of changes to the cluster map, stored in one log entry.

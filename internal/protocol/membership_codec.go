@@ -152,6 +152,7 @@ func (m *Discover) Code(c *Codec) {
 func (m *DiscoverReply) Code(c *Codec) {
 	m.Advertisement.Code(c)
 	CodeSlice(c, &m.Peers, (*NodeID).Code)
+	CodeUint(c, &m.RetryDelayMilliseconds)
 }
 
 // Code implements Codable.

@@ -206,6 +206,7 @@ func (s *Sequencer) hasLostCommitOfLastRemoval() bool {
 
 func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protocol.RecoveryRequest) {
 	if !s.adoptRoster(request.Roster) {
+		s.env.Send(from, &protocol.RecoveryReply{Nonce: request.Nonce, Roster: s.roster})
 		return
 	}
 	s.fences.applyRequest(from.Node, request)
@@ -224,6 +225,7 @@ func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protoc
 
 func (s *Sequencer) handleRecoveryReply(from protocol.Address, reply *protocol.RecoveryReply) {
 	if !s.adoptRoster(reply.Roster) {
+		s.yieldToCluster(from.Node, reply)
 		return
 	}
 	// A leader that cannot commit without this member never lifts its fence in this term.

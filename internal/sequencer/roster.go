@@ -5,13 +5,9 @@ import (
 
 	"github.com/wildgate/tagstore/internal/placement"
 	"github.com/wildgate/tagstore/internal/protocol"
-	"github.com/wildgate/tagstore/internal/sequencer/raftlog"
 )
 
 // This file decides which cluster the node belongs to, and as which member.
-
-// foundingEntry is the ID of the snapshot that every founding voter starts from.
-var foundingEntry = raftlog.EntryID{Term: 1, Index: 1}
 
 // findMemberID returns the member ID of node among voters, or 0.
 func findMemberID(voters []protocol.Voter, node protocol.NodeID) uint64 {
@@ -42,10 +38,18 @@ func (s *Sequencer) adoptMap(clusterMap *protocol.ClusterMap) {
 	}
 }
 
+// mayJoin reports whether the node belongs to roster's cluster, or is free to.
+func (s *Sequencer) mayJoin(roster *protocol.Roster) bool {
+	if s.roster.ClusterID != 0 {
+		return roster.ClusterID == s.roster.ClusterID
+	}
+	return roster.ClusterID != s.abandonedClusterID || hasFormed(roster)
+}
+
 // adoptRoster keeps roster if it is newer, and starts recovery if it gives
 // this node a new member ID. It returns false for another cluster's roster.
 func (s *Sequencer) adoptRoster(roster protocol.Roster) bool {
-	if s.roster.ClusterID != 0 && roster.ClusterID != s.roster.ClusterID {
+	if !s.mayJoin(&roster) {
 		s.env.Probe("sequencer_foreign_cluster")
 		return false
 	}
@@ -57,38 +61,4 @@ func (s *Sequencer) adoptRoster(roster protocol.Roster) bool {
 		s.memberID, s.member, s.leader, s.recovery = memberID, nil, nil, &recovery{reports: map[protocol.NodeID]voterReport{}}
 	}
 	return true
-}
-
-// handleFound installs the first snapshot. It does not let the node vote: an
-// initialization may outlast a wipe of this voter, so recovery follows as after
-// any start.
-func (s *Sequencer) handleFound(from protocol.Address, found *protocol.Found) {
-	clusterMap := found.Map
-	if clusterMap == nil || findMemberID(clusterMap.Voters, s.env.Address().Node) == 0 {
-		return
-	}
-	isEmpty := s.state.clusterMap == nil && s.member == nil && !s.log.IsDamaged()
-	if isEmpty && found.Nonce == s.startNonce && (s.roster.ClusterID == 0 || s.roster.ClusterID == clusterMap.ClusterID) {
-		*s.state = state{applied: foundingEntry, clusterMap: clusterMap, feeds: make([]partitionFeed, len(clusterMap.Partitions))}
-		snapshot := raftlog.Snapshot{Index: foundingEntry.Index, Term: foundingEntry.Term, Data: protocol.Encode(nil, s.state)}
-		if err := s.log.InstallSnapshot(snapshot); err != nil {
-			s.env.Fail(err)
-			return
-		}
-		// Recovery spreads the roster. If a crash then lost the snapshot, the other
-		// voters would belong to a cluster whose map nobody has.
-		s.roster.ClusterID = clusterMap.ClusterID
-		s.log.AfterSync(func() { s.adoptMap(clusterMap) })
-	}
-	s.sendFoundReply(from)
-}
-
-// sendFoundReply names the node's cluster once the founding snapshot is durable.
-func (s *Sequencer) sendFoundReply(to protocol.Address) {
-	reply := &protocol.FoundReply{ClusterID: s.roster.ClusterID, Nonce: s.startNonce}
-	if s.state.applied != foundingEntry {
-		s.env.Send(to, reply)
-	} else if s.log.GetCallbackCount() < maxSyncCallbacks {
-		s.log.AfterSync(func() { s.env.Send(to, reply) })
-	}
 }

@@ -37,6 +37,8 @@ type Sequencer struct {
 	roster protocol.Roster
 	// startNonce identifies this process start to an initialization.
 	startNonce uint64
+	// abandonedClusterID is set by yieldToCluster.
+	abandonedClusterID uint64
 	// viewLeader is the leader according to the node's membership agent.
 	viewLeader protocol.NodeID
 

@@ -109,6 +109,10 @@ func (c *cluster) initializeCluster(founder *process, nodeCount int) {
 
 func (c *cluster) addNode(roles protocol.Roles) *node {
 	name := fmt.Sprintf("n%d", len(c.nodes))
+	if len(c.nodes) >= len(c.settings.nodeRoles) && c.observer.latestMap.Version == 0 {
+		// This name sorts first, so the next initialization has another first voter.
+		name = fmt.Sprintf("m%d", len(c.nodes))
+	}
 	added := &node{info: protocol.NodeInfo{ID: protocol.NodeID(name), Machine: name, Roles: roles}, disk: disk.New(c.random)}
 	c.nodes, c.nodesByID[added.info.ID] = append(c.nodes, added), added
 	c.startProcess(added)

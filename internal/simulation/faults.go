@@ -75,10 +75,22 @@ var (
 	}
 )
 
-// mayAddNode waits for the initialization. Overlapping initializations of
-// different sets of nodes can leave a node in a cluster that never forms.
+// mayAddNode lets overlapping initializations discover different nodes, unless
+// each would need only one voter: an operator can found two clusters that way.
 func (c *cluster) mayAddNode() bool {
-	return c.observer.latestMap.Version > 0 && len(c.nodes) < len(c.settings.nodeRoles)+maxAddedNodes
+	hasOneFounder := len(c.settings.nodeRoles) < placement.ReplicaCount && c.observer.latestMap.Version == 0
+	return !hasOneFounder && len(c.nodes) < len(c.settings.nodeRoles)+maxAddedNodes
+}
+
+// addNodeDuringInitialization starts a second initialization, which includes a
+// new node, at about the time when the first has finished its discovery.
+func (c *cluster) addNodeDuringInitialization() {
+	c.advanceTime(c.drawDuration(90*time.Millisecond, 120*time.Millisecond))
+	if c.mayAddNode() {
+		added := c.addNode(c.nodes[0].info.Roles)
+		c.initializeCluster(added.process, len(c.nodes))
+		faultKinds[drawElement(c.random, "slow disk", "slow disk", "crash during a write", "loss")](c, c.nodes[0])
+	}
 }
 
 func requireProcess(inject func(*cluster, *process)) func(*cluster, *node) {

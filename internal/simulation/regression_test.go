@@ -262,3 +262,34 @@ func TestDeadLearnerDoesNotBlockTheDrainOfAVoter(t *testing.T) {
 		s.waitForCounter("node drained", 1)
 	})
 }
+
+func TestOverlappingInitializationsOfDifferentNodesStrandNone(t *testing.T) {
+	runFoundingScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
+		// Node 0 stores the first map, but the other voters never hear of it.
+		s.hasStoppedInitializing = true
+		stranded := s.nodes[0]
+		var reconnect func()
+		interceptMessages(s, func(_ protocol.NodeID, reply *protocol.FoundReply) bool {
+			if reply.ClusterID != 0 && reconnect == nil {
+				reconnect = s.isolateNodes(stranded)
+			}
+			return false
+		})
+		s.waitForCondition("the first voter has stored a map", func() bool { return reconnect != nil })
+		for _, n := range s.nodes {
+			s.killProcess(n)
+			s.startProcess(n)
+		}
+		s.initializeCluster(s.addNode(allRoles).process, 3)
+		reconnect()
+		reconnect = s.isolateNodes(stranded)
+		s.waitForCondition("the second cluster has formed", s.nodes[1].isReady)
+		reconnect()
+		s.waitUntilConverged()
+		s.Equal(1, s.counters["sequencer_founding_abandoned"])
+
+		s.restartNode(stranded, true)
+		s.waitForCondition("the node is ready again", stranded.isReady)
+		s.Equal(1, s.counters["sequencer_founding_abandoned"], "the empty log must be durable")
+	})
+}

@@ -31,6 +31,9 @@ func Run(seed uint64, trace io.Writer) Result {
 	c := newCluster(seed, trace)
 	return c.runScript(func() {
 		// Some runs also inject faults into the initialization.
+		if c.drawOneIn(10) {
+			c.addNodeDuringInitialization()
+		}
 		if !c.drawOneIn(6) {
 			c.waitUntilReady()
 		}

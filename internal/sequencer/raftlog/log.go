@@ -141,6 +141,16 @@ func (l *Log) resetToSnapshot(snapshot Snapshot) error {
 	return l.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &snapshot.Index, Term: &snapshot.Term}})
 }
 
+// ResetIfIdle empties the log, unless a write or a compaction is unfinished.
+func (l *Log) ResetIfIdle() bool {
+	if l.dirty || l.writing || l.writingSnapshot {
+		return false
+	}
+	l.MemoryStorage, l.hardState, l.snapshot, l.appendedBytes = raft.NewMemoryStorage(), HardState{}, Snapshot{}, 0
+	l.dirty, l.needsSnapshot, l.needsRewrite = true, true, true
+	return true
+}
+
 // AfterSync calls callback once everything saved so far is durable, which may be at once.
 func (l *Log) AfterSync(callback func()) {
 	if l.dirty || l.writing {

@@ -33,7 +33,7 @@ func (l *Log) loadSnapshot() error {
 		return nil
 	}
 	var snapshot Snapshot
-	if err := decodeFrame(data, &snapshot); err != nil {
+	if err := decodeFrame(data, &snapshot); err != nil || snapshot.Index == 0 {
 		return err
 	}
 	return l.resetToSnapshot(snapshot)

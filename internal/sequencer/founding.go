@@ -1,0 +1,71 @@
+package sequencer
+
+import (
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/sequencer/raftlog"
+)
+
+// foundingEntry is the ID of the snapshot that every founding voter starts from.
+var foundingEntry = raftlog.EntryID{Term: 1, Index: 1}
+
+// hasFormed reports whether roster's cluster has committed a change of its map.
+// A node must register that way before it serves, so until then there is no event.
+func hasFormed(roster *protocol.Roster) bool { return roster.Version > foundingEntry.Index }
+
+// handleFound installs the first snapshot. It does not let the node vote: an
+// initialization may outlast a wipe of this voter, so recovery follows as after
+// any start.
+func (s *Sequencer) handleFound(from protocol.Address, found *protocol.Found) {
+	clusterMap := found.Map
+	if clusterMap == nil || findMemberID(clusterMap.Voters, s.env.Address().Node) == 0 {
+		return
+	}
+	isEmpty := s.state.clusterMap == nil && s.member == nil && !s.log.IsDamaged()
+	if isEmpty && found.Nonce == s.startNonce && s.mayJoin(&protocol.Roster{ClusterID: clusterMap.ClusterID}) {
+		*s.state = state{applied: foundingEntry, clusterMap: clusterMap, feeds: make([]partitionFeed, len(clusterMap.Partitions))}
+		snapshot := raftlog.Snapshot{Index: foundingEntry.Index, Term: foundingEntry.Term, Data: protocol.Encode(nil, s.state)}
+		if err := s.log.InstallSnapshot(snapshot); err != nil {
+			s.env.Fail(err)
+			return
+		}
+		// Recovery spreads the roster. If a crash then lost the snapshot, the other
+		// voters would belong to a cluster whose map nobody has.
+		s.roster.ClusterID = clusterMap.ClusterID
+		s.log.AfterSync(func() { s.adoptMap(clusterMap) })
+	}
+	s.sendFoundReply(from)
+}
+
+// sendFoundReply names the node's cluster once the founding snapshot is durable.
+func (s *Sequencer) sendFoundReply(to protocol.Address) {
+	reply := &protocol.FoundReply{ClusterID: s.roster.ClusterID, Nonce: s.startNonce}
+	if s.state.applied != foundingEntry {
+		s.env.Send(to, reply)
+	} else if s.log.GetCallbackCount() < maxSyncCallbacks {
+		s.log.AfterSync(func() { s.env.Send(to, reply) })
+	}
+}
+
+// yieldToCluster handles the reply of a voter that belongs to another cluster.
+//
+// Overlapping initializations can each claim some of the other's voters. A cluster
+// forms only once all of its voters have answered, so this one cannot. It yields
+// to one that has formed, or else to the higher ID, so that one of them remains.
+func (s *Sequencer) yieldToCluster(voter protocol.NodeID, reply *protocol.RecoveryReply) {
+	isAwaited := s.recovery != nil && reply.Nonce == s.recovery.round.nonce && slices.Contains(s.listOtherVoters(), voter)
+	hasLeader := s.member != nil && s.member.leaderID != 0
+	if !isAwaited || hasLeader || hasFormed(&s.roster) || !hasFormed(&reply.Roster) && reply.Roster.ClusterID < s.roster.ClusterID {
+		return
+	}
+	// Recovery repeats its request, so a busy log only delays this.
+	if !s.log.ResetIfIdle() {
+		return
+	}
+	s.env.Probe("sequencer_founding_abandoned")
+	s.env.Logger().Warn("abandoned a cluster that cannot form, because another initialization has claimed a voter", "voter", voter)
+	s.abandonedClusterID = s.roster.ClusterID
+	*s.state, s.roster, s.fences = state{}, protocol.Roster{}, newPeerFences(s.env, &s.roster)
+	s.memberID, s.member, s.leader, s.recovery = 0, nil, nil, nil
+}
