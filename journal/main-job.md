@@ -45,4 +45,4 @@ partly noise. The defaults are the first column.
 | etcd 3.4.16, three members | 10,810 (512) | 10,410 (1,024) | 8,659 (4,096) |
 
 With 128 connections, PostgreSQL committed 17/s in a storm of 2,000 clients, against 632/s for a lone writer. It met the
-`naive` style's limit at 2,000 arrivals/s, and missed it at 3,000. etcd 3.4.16 was the newest conda-forge package available.
+`naive` style's limit at 2,000 arrivals/s, and missed it at 3,000. conda-forge has no etcd after 3.4.16, so the comparison now builds 3.7.5 from source.

@@ -10,18 +10,41 @@ The budget for a purchase is about 100 µs of CPU over clients and servers, and 
 and an append. So the client sends all calls on one batched stream, and neither side has a goroutine or a
 timer per call. Batches form only while the previous send is in progress, so an idle client never waits.
 
-`BenchmarkPipelinedAppend` (200-byte event, two-item condition, no store, one core) takes 5.8 and 6.7 µs
+`BenchmarkPipelinedAppend` (200-byte event, two-item condition, no store, one core) first took 5.8 and 6.7 µs
 per append for client and server together, with 46 allocations. The allocation profile is flat: about 26%
 of the bytes are copies of the encoding, and most of the rest are protobuf messages and their `dcb` equivalents.
-A decoder written directly for `dcb` would remove part of that. It was not tried, because it would be a second
-definition of the wire format.
+A decoder written directly for `dcb` was rejected at first, as a second definition of the wire format.
+It was written later (`decodeSmallAppend`, fuzzed against the generated decoder). With a key and a chain link added to the
+benchmark, a further set of changes took 12 allocations and 2,535 bytes to 6 and 1,994, and 5.5–5.6 µs to 4.8–5.2 µs in three
+alternating runs. They were not timed separately; the shares are from profiles of the on-sale at 310,000/s before the change.
 
-With 256 blocking callers (`BenchmarkAppendInterfaces`) the client and unary gRPC both gave 39,000 appends/s and
-HTTP 30,000. That test is probably bound by commit latency, so it does not compare CPU cost.
+| Change | Share of CPU that it addresses |
+|---|---|
+| Pending calls in pages of consecutive IDs, not a map entry each | 1.6% of the clients' |
+| Result messages reused | 1.2% of the clients' |
+| Encodings passed to gRPC as a list, not joined | 0.6% of the clients' |
+| One copy of a batch, from a pool with a tier per power of two; gRPC's own clears 1 MiB for any message above 32 KiB | 0.8% of a node's |
+
+Not built: a shorter encoding of repeated types and tags. An append takes about 450 bytes, or 22 MB/s for the hot show, which is
+a fraction of what its gateway sends to the replicas. The 4 MiB stream window covers 190 ms of that traffic.
 
 A call is encoded at submission, not by the sender. Otherwise a caller whose context ended could reuse
 its buffer while the request was being encoded, and commit mixed data. Concatenated protobuf messages merge
 their repeated fields, so a batch is a plain concatenation.
+
+## Unary appends
+
+Server CPU per append in `tagstore bench breadth`, 256 in flight, two alternating runs. The Go client's stream costs about 116 µs there.
+
+| | gRPC, µs | HTTP, µs |
+|---|---|---|
+| Calls spread over three lanes | 308; 279 | 347; 322 |
+| One lane per 512 calls in flight | 284; 259 | 332; 300 |
+| And 256 reused goroutines for gRPC calls | 261; 253 | 321; 312 |
+
+The guess was that the smaller batches of three lanes explain the gap; they explain 7% of the cost. Most of the rest is a
+system call and a wake-up per request, inside the libraries. JSON decoding is 5% of the gateway node's profile. For appends of
+4,096 events or 1 MiB, receiving and decoding are 7%; the key's digest and the checksums are 13% each.
 
 ## Detecting a silent gateway
 

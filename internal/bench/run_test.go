@@ -191,3 +191,20 @@ func TestRecordsMergeOverTCP(t *testing.T) {
 func TestConsecutiveMissedWindowsAreJoined(t *testing.T) {
 	require.Equal(t, "0-2, 17", formatStartSeconds([]measure.Window{{}, {StartSecond: 1}, {StartSecond: 2}, {StartSecond: 17}}))
 }
+
+// BenchmarkMergeRecords measures the path of a record through one stream into the merging process.
+func BenchmarkMergeRecords(b *testing.B) {
+	const recordCount = 4096
+	message := &record.Message{Records: slices.Repeat([]record.Record{{
+		Position: 1 << 27, Sequence: 1 << 22, Arrival: 1 << 24, Latency: 1 << 15, Attempts: 1, Worker: 1, Kind: workload.KindUnique, Outcome: workload.Committed,
+	}}, recordCount)}
+	records := newCollector(new(memoryStore).newBenchmark(workload.Unique, 1).Plan, 0)
+	reader, writer := io.Pipe()
+	defer writer.Close()
+	go func() { reader.CloseWithError(record.ReadStream(reader, records.addMessage)) }()
+	sink := record.NewStreamSink(writer)
+	for b.Loop() {
+		require.NoError(b, sink(message))
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*recordCount), "ns/record")
+}

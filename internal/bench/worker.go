@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
-	"runtime/debug"
 	"runtime/pprof"
 	"time"
 
@@ -19,34 +18,6 @@ import (
 	"github.com/wildgate/tagstore/internal/bench/record"
 	"github.com/wildgate/tagstore/internal/bench/workload"
 )
-
-// A worker allocates fast and keeps little, so it trades memory for fewer
-// collections. The merging process keeps gigabytes that have no pointers, so
-// frequent collections cost it little.
-const (
-	workerGCPercent         = 100
-	workerBallastBytes      = 48 << 20
-	totalWorkerBallastBytes = 768 << 20
-	mergerGCPercent         = 10
-	mergerBallastBytes      = 1280 << 20
-)
-
-// tuneGC sets the GC percentage, unless GOGC is set, and allocates a
-// ballast that raises the first heap goal. Its pages are never touched, so it
-// takes no memory. The returned function undoes both.
-func tuneGC(percent, ballastBytes int) (restore func()) {
-	if os.Getenv("GOGC") != "" {
-		return func() {}
-	}
-	ballast, previous := make([]byte, ballastBytes), debug.SetGCPercent(percent)
-	return func() {
-		runtime.KeepAlive(ballast)
-		debug.SetGCPercent(previous)
-	}
-}
-
-// TuneMergerGC prepares this process to hold the records of a long run.
-func TuneMergerGC() (restore func()) { return tuneGC(mergerGCPercent, mergerBallastBytes) }
 
 // WorkerConfig holds the settings that a worker takes from its command line.
 type WorkerConfig struct {
@@ -66,8 +37,7 @@ func RunWorker(ctx context.Context, config WorkerConfig, input io.Reader, output
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(task.ThreadCount)
 	}
-	// Many workers each allocate less, and first touches of their heaps would add up.
-	defer tuneGC(workerGCPercent, min(workerBallastBytes, totalWorkerBallastBytes/task.Parameters.ProcessCount))()
+	defer tuneWorkerGC(task.Parameters)()
 	config.Client.Endpoints = rotateEndpoints(task.Endpoints, int(task.Worker))
 	connection, err := client.Connect(ctx, config.Client)
 	if err != nil {
