@@ -106,10 +106,10 @@ func (g *Gateway) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.HeadReply:
 		g.handleHeadReply(from.Node, message)
 	case *protocol.PrepareReply:
-		g.topology.recordReply(from.Node)
+		g.recordReply(from.Node)
 		g.handlePrepareReply(message)
 	case *protocol.LookupReply:
-		g.topology.recordReply(from.Node)
+		g.recordReply(from.Node)
 		g.handleLookupReply(from.Node, message)
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/machine"
+	"github.com/wildgate/tagstore/internal/protocol"
 )
 
 // This file repeats late lookups on other replicas. See journal/hedging.md.
@@ -18,8 +19,12 @@ const (
 	minHedgeDelay      = 30 * time.Millisecond
 	maxHedgeDelay      = 400 * time.Millisecond
 	// A saturated peer answers late but continuously. One that answers nothing for
-	// silenceMargin beyond the smoothed latency has stopped, so its lookups wait no longer.
+	// silenceMargin longer than usual has stopped, so its lookups wait no longer.
 	silenceMargin = 15 * time.Millisecond
+	// The usual silence is the longest recent one, up to maxUsualSilence. Each pass
+	// reduces it by one part in silenceDecayDivisor, so it halves in about 2 s.
+	maxUsualSilence     = 40 * time.Millisecond
+	silenceDecayDivisor = 512
 	// avoidDuration is how long a peer that lost to a hedge, or that is silent
 	// and gets no requests, is not preferred.
 	avoidDuration = 250 * time.Millisecond
@@ -46,12 +51,20 @@ func (p *peerActivity) recordRequest(now time.Duration) {
 	p.requestedAt = now
 }
 
+// recordReply ends the silence of node.
+func (g *Gateway) recordReply(node protocol.NodeID) {
+	if p := g.topology.peers[node]; p != nil && p.isAwaited {
+		p.isAwaited = false
+		g.lookups.usualSilence = max(g.lookups.usualSilence, min(g.now-p.awaitedSince, maxUsualSilence))
+	}
+}
+
 func (t *lookupTable) getHedgeDelay() time.Duration {
 	return min(max(hedgeLatencyFactor*t.latency, minHedgeDelay), maxHedgeDelay)
 }
 
 func (t *lookupTable) getSilenceTimeout() time.Duration {
-	return min(t.latency+silenceMargin, maxHedgeDelay)
+	return min(max(t.latency, t.usualSilence)+silenceMargin, maxHedgeDelay)
 }
 
 func (g *Gateway) isSilent(p *peer) bool {
@@ -70,6 +83,7 @@ func (g *Gateway) hedgeLookups() {
 		return
 	}
 	t.hedgedAt = g.now
+	t.usualSilence -= t.usualSilence / silenceDecayDivisor
 	t.spentCredits = max(0, t.spentCredits-hedgeCreditsPerPass)
 	for t.hedgeCursor = max(t.hedgeCursor, t.scans.start); t.hedgeCursor < t.scans.getEnd(); t.hedgeCursor++ {
 		if s := t.scans.get(t.hedgeCursor); s != nil {

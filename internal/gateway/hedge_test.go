@@ -54,3 +54,16 @@ func TestAnsweringReplicaIsAvoidedOnlyAfterItLostToAHedge(t *testing.T) {
 	h.submitAppend(newRequest("next", "x"))
 	require.NotContains(t, h.takeLookupTargets(), protocol.NodeID("a"))
 }
+
+func TestUsualSilenceCausesNoHedge(t *testing.T) {
+	h := newHarness(t)
+	h.submitAppend(newRequest("", "x"))
+	h.advanceTime(maxUsualSilence)
+	h.acknowledgePrepares("a", "b", "c")
+
+	h.submitAppend(newRequest("k", "x"))
+	h.advanceTime(maxUsualSilence)
+	require.Len(t, h.takeLookupTargets(), 1)
+	h.advanceTime(silenceMargin)
+	require.Len(t, h.takeLookupTargets(), 1)
+}

@@ -24,6 +24,7 @@ type lookupTable struct {
 	// spentCredits is the amount by which the hedge balance is below its maximum.
 	spentCredits int
 	latency      time.Duration
+	usualSilence time.Duration
 	frequencies  tagFrequencies
 }
 

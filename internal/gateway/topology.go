@@ -86,13 +86,6 @@ func (g *Gateway) refreshPeer(id protocol.NodeID, p *peer) *peer {
 	return p
 }
 
-// recordReply notes a sign of life from node.
-func (t *topology) recordReply(node protocol.NodeID) {
-	if p := t.peers[node]; p != nil {
-		p.isAwaited = false
-	}
-}
-
 // markPending must be called before work is added to p.
 func (t *topology) markPending(p *peer) {
 	if len(p.lookups) == 0 && p.prepare == nil {
