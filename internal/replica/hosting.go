@@ -140,8 +140,9 @@ func (r *Replica) replacePartitions() error {
 	r.maintenance.isDestroying = true
 	config := r.getIndexConfig(r.retired[0].id)
 	var err error
-	r.env.RunInBackground(func() { err = index.Destroy(config.FS, config.Directory) }, func() {
+	r.env.RunInBackground(func() { err = destroyMovedIndex(config) }, func() {
 		r.maintenance.isDestroying, r.retired = false, slices.Delete(r.retired, 0, 1)
+		r.restartSweep()
 		if err == nil {
 			// The map may have assigned the partition to this node again.
 			err = r.reconcilePartitions()
@@ -158,8 +159,12 @@ func (r *Replica) destroyUnhostedIndexes() error {
 	names, err := r.config.FS.List(r.directory)
 	for id, p := range r.partitions {
 		if name := getIndexName(protocol.PartitionID(id)); err == nil && p == nil && slices.Contains(names, name) {
-			err = index.Destroy(r.config.FS, r.getPath(name))
+			err = destroyMovedIndex(r.getIndexConfig(protocol.PartitionID(id)))
+			r.restartSweep()
 		}
+	}
+	if slices.Contains(names, sweepMarkerName) {
+		r.restartSweep()
 	}
 	return err
 }

@@ -30,6 +30,7 @@ type maintenanceState struct {
 	jobCursor int
 
 	isLoggingApplied, isCheckpointing, isCompacting, isDestroying bool
+	sweep                                                         sweepState
 	// replayFrom is that of the durable checkpoint.
 	replayFrom uint64
 	// appliedBuffer is reused to encode applied batches.
@@ -152,6 +153,9 @@ func (r *Replica) startCompaction() {
 		return
 	}
 	compaction := r.log.StartCompaction(state.replayFrom)
+	if compaction == nil {
+		compaction = r.planSweepStep()
+	}
 	if compaction == nil {
 		return
 	}

@@ -15,6 +15,8 @@ type transferCache struct {
 	pages [transferCacheSlots / transferCachePageSlots]*[transferCachePageSlots]transferCacheSlot
 	// lastPosition spares newer commits a cache miss in pages.
 	lastPosition uint64
+	// minAddress hides the records that a sweep may have dropped.
+	minAddress uint64
 }
 
 type transferCacheSlot struct {
@@ -31,7 +33,11 @@ func (c *transferCache) findSlot(position uint64) transferCacheSlot {
 	if position > c.lastPosition || page == nil || page[position%transferCachePageSlots].position != position {
 		return transferCacheSlot{}
 	}
-	return page[position%transferCachePageSlots]
+	slot := page[position%transferCachePageSlots]
+	if slot.location.address < c.minAddress {
+		slot.location = location{}
+	}
+	return slot
 }
 
 func (c *transferCache) setSlot(slot transferCacheSlot) {

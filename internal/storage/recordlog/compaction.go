@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"slices"
 	"sort"
 
@@ -82,8 +83,18 @@ func (l *Log) discardRange(start, end uint64) {
 type Compaction struct {
 	segments *segmentSet
 	target   *segment
-	garbage  []span
-	err      error
+	codec    entryCodec
+	// wasCompacted tells which file the job reads.
+	wasCompacted bool
+	// garbage is given, or is found with isGarbage.
+	garbage     []span
+	isGarbage   func(Entry) bool
+	isRewritten bool
+	err         error
+}
+
+func (l *Log) newCompaction(target *segment) *Compaction {
+	return &Compaction{segments: l.segments, target: target, codec: l.codec, wasCompacted: target.compacted}
 }
 
 // StartCompaction returns a job for a segment that ends at or below the address
@@ -97,26 +108,59 @@ func (l *Log) StartCompaction(limit uint64) *Compaction {
 		target.garbage = nil
 		l.compactionCursor++
 		if !target.compacted && len(garbage) > 0 && uint64(target.garbageBytes)*garbageDivisor >= target.end-target.base {
-			return &Compaction{segments: l.segments, target: target, garbage: garbage}
+			compaction := l.newCompaction(target)
+			compaction.garbage = garbage
+			return compaction
 		}
 	}
 	return nil
 }
 
-// Run writes the compacted file beside the original.
+// Run writes the compacted file beside a plain original, or replaces a compacted
+// one. An open reader keeps the replaced file, together with its omissions.
 func (c *Compaction) Run() {
-	var data []byte
-	if data, c.err = c.segments.readSuffix(c.target.base, c.target.base); c.err != nil {
-		return
+	data, omissions, err := c.readSegment()
+	if c.err = err; err == nil && (c.isGarbage == nil || c.sweepSegment(data, omissions)) {
+		c.isRewritten, c.err = true, c.writeSegment(data)
 	}
+}
+
+// readSegment returns the segment's bytes by address, with zeros for the omitted ones.
+func (c *Compaction) readSegment() (data []byte, omissions []omission, err error) {
+	if !c.wasCompacted {
+		data, err = c.segments.readSuffix(c.target.base, c.target.base)
+		return data, nil, err
+	}
+	file, err := c.segments.fs.Open(c.segments.getPath(c.target.base, compactSuffix))
+	if err != nil {
+		return nil, nil, err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	source := &segmentFile{file: file}
+	info, err := file.Stat()
+	if err = errors.Join(err, source.readOmissions()); err != nil {
+		return nil, nil, err
+	}
+	retained := make([]byte, info.Size()-source.tableBytes)
+	err = readFull(file, retained, source.tableBytes)
+	for _, omitted := range source.omissions {
+		count := int(omitted.Start) - len(data)
+		if count > len(retained) {
+			return nil, nil, fmt.Errorf("%w: %s is truncated", ErrDamaged, info.Name())
+		}
+		data, retained = append(append(data, retained[:count]...), make([]byte, omitted.End-omitted.Start)...), retained[count:]
+	}
+	return append(data, retained...), source.omissions, err
+}
+
+func (c *Compaction) writeSegment(data []byte) error {
 	slices.SortFunc(c.garbage, func(a, b span) int { return cmp.Compare(a.start, b.start) })
 	var omissions []omission
 	var last omission
 	retained := data[:0]
 	for _, garbage := range c.garbage {
 		if garbage.start < last.End || int(garbage.end) > len(data) {
-			c.err = errors.New("discarded ranges overlap or exceed their segment")
-			return
+			return errors.New("discarded ranges overlap or exceed their segment")
 		}
 		retained = append(retained, data[last.End:garbage.start]...)
 		if len(omissions) == 0 || garbage.start > last.End {
@@ -127,16 +171,17 @@ func (c *Compaction) Run() {
 		omissions[len(omissions)-1] = last
 	}
 	retained = append(retained, data[last.End:]...)
-	var table []byte
-	if table, c.err = binary.Append(nil, binary.LittleEndian, omissions); c.err == nil {
-		c.err = replaceFile(c.segments.fs, c.segments.getPath(c.target.base, compactSuffix), table, retained)
+	table, err := binary.Append(nil, binary.LittleEndian, omissions)
+	if err != nil {
+		return err
 	}
+	return replaceFile(c.segments.fs, c.segments.getPath(c.target.base, compactSuffix), table, retained)
 }
 
 // FinishCompaction switches reads to the compacted file. If it succeeds, the
 // caller runs RemoveOriginal. Any error but a failed fsync leaves the log intact.
 func (l *Log) FinishCompaction(compaction *Compaction) error {
-	if compaction.err != nil {
+	if compaction.err != nil || !compaction.isRewritten {
 		return compaction.err
 	}
 	l.segments.mutex.Lock()
@@ -145,7 +190,10 @@ func (l *Log) FinishCompaction(compaction *Compaction) error {
 	return l.segments.closeReader(compaction.target)
 }
 
-// RemoveOriginal frees the space of the replaced file.
+// RemoveOriginal frees the space of a replaced plain file.
 func (c *Compaction) RemoveOriginal() error {
+	if c.wasCompacted || !c.isRewritten {
+		return nil
+	}
 	return c.segments.fs.Remove(c.segments.getPath(c.target.base, plainSuffix))
 }

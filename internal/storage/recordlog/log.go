@@ -100,7 +100,7 @@ func (l *Log) Replay(from uint64, visit func(Entry)) error {
 		previousEnd := start
 		for entry := range l.codec.scanEntries(start, data) {
 			// A gap that is not padding may hold a damaged entry, which Repair restores.
-			if gap := data[previousEnd-start : entry.Address-start]; entry.Address == alignToBlock(previousEnd) && isZero(gap) {
+			if isPadding(previousEnd, data[previousEnd-start:entry.Address-start]) {
 				l.discardRange(previousEnd, entry.Address)
 			}
 			previousEnd = entry.Address + uint64(HeaderBytes+len(entry.Payload))
@@ -175,4 +175,7 @@ func (l *Log) Close() error {
 	return errors.Join(l.writer.closeFile(), l.segments.closeReaders(0))
 }
 
-func isZero(data []byte) bool { return bytes.Count(data, []byte{0}) == len(data) }
+// isPadding reports whether data, at address, is zero and ends at the next block boundary.
+func isPadding(address uint64, data []byte) bool {
+	return address+uint64(len(data)) == alignToBlock(address) && bytes.Count(data, []byte{0}) == len(data)
+}

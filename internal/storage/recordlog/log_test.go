@@ -142,6 +142,25 @@ func (m *logModel) writeLog(t *rapid.T) {
 	m.writesUntilFull = -1
 }
 
+// sweepLog drops the entries whose payload length is a multiple of a random divisor.
+func (m *logModel) sweepLog(t *rapid.T) {
+	divisor := rapid.IntRange(1, 4).Draw(t, "divisor")
+	isGarbage := func(entry Entry) bool { return len(entry.Payload)%divisor == 0 }
+	compaction, end := m.log.StartSweep(0, m.checkpoint, isGarbage)
+	for ; compaction != nil; compaction, end = m.log.StartSweep(end, m.checkpoint, isGarbage) {
+		m.entries = slices.DeleteFunc(m.entries, func(entry Entry) bool { return entry.Address < end && isGarbage(entry) })
+		compaction.Run()
+		for _, entry := range m.entries {
+			if entry.Address < end {
+				require.NoError(t, m.log.Repair(entry.Address, entry.Kind, nil, entry.Payload))
+			}
+		}
+		requireReadable(t, m.log, m.entries)
+		require.NoError(t, m.log.FinishCompaction(compaction))
+		require.NoError(t, compaction.RemoveOriginal())
+	}
+}
+
 func (m *logModel) crashLog(t *rapid.T) {
 	m.entries = slices.DeleteFunc(m.entries, func(entry Entry) bool { return entry.Address >= m.log.GetDurableEnd() })
 	if write := m.log.StartWrite(); write != nil {
@@ -176,6 +195,7 @@ func TestLogMatchesModelUnderTornWritesFullDisksAndCompaction(t *testing.T) {
 				m.checkpoint = m.log.GetDurableEnd()
 				compactLog(t, m.log, m.checkpoint)
 			},
+			"sweep": m.sweepLog,
 			"write": m.writeLog,
 			"crash": m.crashLog,
 			"":      func(t *rapid.T) { requireReadable(t, m.log, m.entries) },

@@ -22,6 +22,15 @@ func (l *Log) Repair(address uint64, kind Kind, prefix, body []byte) error {
 	if err != nil {
 		return err
 	}
+	if opened := (&segmentFile{file: file}); target.compacted {
+		// A running sweep may have replaced the file that locate has used.
+		if err = opened.readOmissions(); err == nil {
+			offset, err = opened.translateOffset(address-target.base, len(encoded))
+		}
+		if err != nil {
+			return errors.Join(ErrDamaged, err, file.Close())
+		}
+	}
 	// Replay may have loaded the damaged bytes into the tail.
 	l.chunks = slices.DeleteFunc(l.chunks, func(cached chunk) bool {
 		isStale := cached.segment == target.base && cached.segment != l.activeSegment && cached.getEnd() <= l.durable
