@@ -149,6 +149,22 @@ func omitRecord(record protocol.Record, hasher protocol.Hasher, requested protoc
 	return record
 }
 
+// readEntries returns the unverified log entries of commits.
+func readEntries(log *recordlog.Reader, commits []locatedCommit) []recordlog.BatchedRead {
+	byteCount := 0
+	for index := range commits {
+		byteCount += recordlog.HeaderBytes + attemptBytes + int(commits[index].location.length)
+	}
+	reads, unused := make([]recordlog.BatchedRead, len(commits)), make([]byte, byteCount)
+	for index := range commits {
+		address, payloadLength := commits[index].location.getEntry()
+		reads[index] = recordlog.BatchedRead{Address: address, Buffer: unused[:recordlog.HeaderBytes+payloadLength]}
+		unused = unused[len(reads[index].Buffer):]
+	}
+	log.ReadBatch(reads)
+	return reads
+}
+
 // readRecords passes the records of commits to done. A damaged record is nil,
 // and is queued for repair. Disk reads and long replies run in the background,
 // so that a peer's copy does not delay this node's prepares and lookups.
@@ -157,9 +173,9 @@ func (r *Replica) readRecords(p *partition, commits []locatedCommit, omittedHome
 ) {
 	records, hasher, id := make([]protocol.CommittedRecord, len(commits)), r.view.Map.Hasher, p.id
 	readAll := func(log *recordlog.Reader) {
-		for index, commit := range commits {
-			records[index].Commit = commit.Commit
-			if payload, err := log.ReadEntry(commit.location.getEntry()); err == nil {
+		for index, read := range readEntries(log, commits) {
+			records[index].Commit = commits[index].Commit
+			if payload, err := log.VerifyEntry(read.Address, read.Buffer); err == nil {
 				records[index].Commit.Attempt = decodeAttempt(payload)
 				records[index].Record = omitRecord(payload[attemptBytes:], hasher, id, omittedHomes)
 			}

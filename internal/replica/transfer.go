@@ -28,7 +28,12 @@ const (
 	maxTransferRecords = 4096
 	// maxOutstandingReplies, times Config.MaxTransferBytes, bounds the bytes
 	// that the partitions of one transferClass wait for.
-	maxOutstandingReplies = 8
+	// maxIdleOutstandingReplies replaces it while fewer than idleCommitCount
+	// positions are committed per loadSampleInterval.
+	maxOutstandingReplies     = 8
+	maxIdleOutstandingReplies = 24
+	idleCommitCount           = 100
+	loadSampleInterval        = 100 * time.Millisecond
 	// maxCopyLead is how many positions a copy may start ahead of the slowest
 	// one. It keeps their records within the transfer cache's range.
 	maxCopyLead = transferCacheSlots / 4
@@ -121,10 +126,27 @@ func (r *Replica) startTransfers() {
 	}
 	slices.SortStableFunc(due, compareUrgency)
 	for _, p := range due {
-		if classBytes := &outstandingBytes[p.getTransferClass()]; *classBytes < maxOutstandingReplies*r.config.MaxTransferBytes {
+		if classBytes := &outstandingBytes[p.getTransferClass()]; *classBytes < r.getMaxOutstandingReplies()*r.config.MaxTransferBytes {
 			*classBytes += r.sendTransfer(p, group, *classBytes)
 		}
 	}
+}
+
+// loadSample tells from the advance of the head whether clients are appending.
+type loadSample struct {
+	dueAt  time.Duration
+	head   uint64
+	isIdle bool
+}
+
+func (r *Replica) getMaxOutstandingReplies() int {
+	if r.isDue(&r.load.dueAt, loadSampleInterval) {
+		r.load.isIdle, r.load.head = r.feed.head-r.load.head < idleCommitCount, r.feed.head
+	}
+	if r.load.isIdle {
+		return maxIdleOutstandingReplies
+	}
+	return maxOutstandingReplies
 }
 
 // sendTransfer sends or resends the request of p, if it has one, and returns the expected size of the reply.

@@ -1,6 +1,11 @@
 package replica
 
-import "time"
+import (
+	"runtime"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/protocol"
+)
 
 const (
 	// transferCacheSlots is the range of positions that the transfer cache covers.
@@ -47,4 +52,16 @@ func (c *transferCache) setSlot(slot transferCacheSlot) {
 	}
 	(*page)[slot.position%transferCachePageSlots] = slot
 	c.lastPosition = max(c.lastPosition, slot.position)
+}
+
+// prefetchSlots overlaps the cache misses of the calls of findSlot for records.
+func (c *transferCache) prefetchSlots(records []protocol.CommittedRecord) {
+	var loaded uint64
+	for index := range records {
+		position := records[index].Commit.Position
+		if page := c.pages[position%transferCacheSlots/transferCachePageSlots]; page != nil {
+			loaded += page[position%transferCachePageSlots].position
+		}
+	}
+	runtime.KeepAlive(loaded)
 }

@@ -8,6 +8,7 @@ func (r *Replica) handleTransferReply(reply *protocol.TransferReply) {
 		return
 	}
 	transfer := &p.transfer
+	r.transferred.prefetchSlots(reply.Records)
 	var progressed bool
 	if _, isCopy := transfer.request.(*protocol.CopyRequest); p.damage != nil {
 		p.canRebuild = reply.Durable >= p.index.GetLastPosition()

@@ -23,7 +23,8 @@ var requiredCounters = map[uint64][]string{
 		"sequencer_snapshot_installed", "sequencer_vote_below_floor", "sequencer_voter_change", "stop after a disk error",
 	},
 	5_000: {
-		"replica.index_damaged_at_start", "replica.replay_gap", "replica.replay_record_damaged", "sequencer_attempt_fenced",
+		"replica.index_damaged_at_start", "replica.replay_gap", "replica.replay_record_damaged", "replica.sweep_finished",
+		"sequencer_attempt_fenced",
 		"sequencer_founding_abandoned", "sequencer_log_repaired",
 	},
 	50_000: {"replica.unapplied_record_damaged", "sequencer_proposal_dropped"},
