@@ -263,7 +263,7 @@ func (f *fixture) drainDeadSuccessors() {
 }
 
 func TestAddedNodeTakesItsShareInThrottledMoves(t *testing.T) {
-	f := newFixture(t, newTestMap(t, 64, 3, 3, 1))
+	f := newFixture(t, newTestMap(t, 128, 3, 3, 1))
 	f.startNode(newNodeInfo(3, 4, 1))
 	f.stalled[getNodeID(3)] = true
 	f.runFor(10 * time.Second)
@@ -272,7 +272,7 @@ func TestAddedNodeTakesItsShareInThrottledMoves(t *testing.T) {
 	clear(f.stalled)
 	f.runFor(time.Minute)
 	require.Zero(t, measureImbalance(f.clusterMap))
-	require.Equal(t, 48, f.countMoves(protocol.MoveStart))
+	require.Equal(t, 96, f.countMoves(protocol.MoveStart))
 }
 
 func TestGrowingFrom3To12NodesCopiesLittleMoreThanRequired(t *testing.T) {

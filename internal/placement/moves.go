@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// maxLearnersPerNode and maxLearnerCount throttle the copy traffic.
-	maxLearnersPerNode = 8
+	// maxLearnersPerNode and maxLearnerCount bound the concurrent moves. A node paces
+	// its own copies, and receives a record once for all partitions that it copies together.
+	maxLearnersPerNode = 64
 	maxLearnerCount    = 128
 	// rebalanceScanLength is the number of partitions that one round examines.
 	// Each costs a pass over all nodes, on the leader's commit path.

@@ -43,7 +43,7 @@ type Replica struct {
 
 	prepared    preparedTable
 	transferred transferCache
-	load        loadSample
+	copyPacer   copyPacer
 	parseCache  index.ParseCache
 	summaries   *index.SummaryCache
 	// ready is the immutable set that the latest acknowledgment carried.

@@ -26,14 +26,6 @@ const (
 	maxBackoffShift       = 4
 	// maxTransferRecords bounds the records of one request or reply.
 	maxTransferRecords = 4096
-	// maxOutstandingReplies, times Config.MaxTransferBytes, bounds the bytes
-	// that the partitions of one transferClass wait for.
-	// maxIdleOutstandingReplies replaces it while fewer than idleCommitCount
-	// positions are committed per loadSampleInterval.
-	maxOutstandingReplies     = 8
-	maxIdleOutstandingReplies = 24
-	idleCommitCount           = 100
-	loadSampleInterval        = 100 * time.Millisecond
 	// maxCopyLead is how many positions a copy may start ahead of the slowest
 	// one. It keeps their records within the transfer cache's range.
 	maxCopyLead = transferCacheSlots / 4
@@ -68,6 +60,7 @@ type transferState struct {
 	delayedPosition uint64
 	// copiedPosition is the end of the latest copy.
 	copiedPosition uint64
+	lastCopy       copySize
 }
 
 func (t *transferState) recordFailure() {
@@ -107,6 +100,7 @@ func compareUrgency(left, right *partition) int {
 }
 
 func (r *Replica) startTransfers() {
+	r.copyPacer.sampleLoad(r.now, r.feed.head)
 	if r.isLogBacklogged() || !r.canStoreTransfers() {
 		return
 	}
@@ -126,27 +120,10 @@ func (r *Replica) startTransfers() {
 	}
 	slices.SortStableFunc(due, compareUrgency)
 	for _, p := range due {
-		if classBytes := &outstandingBytes[p.getTransferClass()]; *classBytes < r.getMaxOutstandingReplies()*r.config.MaxTransferBytes {
+		if classBytes := &outstandingBytes[p.getTransferClass()]; *classBytes < r.getMaxOutstandingBytes() {
 			*classBytes += r.sendTransfer(p, group, *classBytes)
 		}
 	}
-}
-
-// loadSample tells from the advance of the head whether clients are appending.
-type loadSample struct {
-	dueAt  time.Duration
-	head   uint64
-	isIdle bool
-}
-
-func (r *Replica) getMaxOutstandingReplies() int {
-	if r.isDue(&r.load.dueAt, loadSampleInterval) {
-		r.load.isIdle, r.load.head = r.feed.head-r.load.head < idleCommitCount, r.feed.head
-	}
-	if r.load.isIdle {
-		return maxIdleOutstandingReplies
-	}
-	return maxOutstandingReplies
 }
 
 // sendTransfer sends or resends the request of p, if it has one, and returns the expected size of the reply.
@@ -207,7 +184,7 @@ func (r *Replica) planTransfer(p *partition, group copyGroup) (request protocol.
 		transfer.id = r.newRequestID()
 		return &protocol.FetchRequest{ID: transfer.id, Partition: p.id}, 0
 	case p.needsCopy() && !needsFetch && len(p.pending) <= r.config.MaxPendingCommits/2 &&
-		p.listed <= group.listed+maxCopyLead && !r.isDiskFull():
+		p.listed <= group.listed+maxCopyLead && !r.isDiskFull() && r.admitCopy(p):
 		r.env.Probe("replica.copy_requested")
 		transfer.id = r.newRequestID()
 		// Copying beyond the gap overtakes the trimming of the feed.

@@ -34,7 +34,9 @@ func (r *Replica) storeCopy(p *partition, reply *protocol.TransferReply) (progre
 	if reply.Covered <= p.listed {
 		return false
 	}
+	p.transfer.lastCopy = copySize{positionCount: reply.Covered - p.listed}
 	for _, record := range reply.Records {
+		p.transfer.lastCopy.byteCount += len(record.Record)
 		switch {
 		case record.Commit.Position <= p.listed:
 		case len(record.Record) == 0:
