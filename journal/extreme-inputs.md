@@ -13,8 +13,16 @@ Intersections in the conflict window had the same product of guards and events. 
 request, after which the gateway checks them on partitions. Lower request limits were not an option,
 because the public limits are fixed.
 
-Still slow: summing own events takes time proportional to events × limits × tags², on the caller's goroutine.
-A check must finish within 3 s, which 1,024 limits over 4,096 matching events with 64 tags do not.
+That left 1,024 limits of several tags each, over 4,096 events with 64 tags. The first append has only its own events
+to sum; the second must also check the first's.
+
+| Tags per limit | First append | With a bit set of own events per tag | Second append | With that, and timeouts that follow progress |
+|--:|--:|--:|---|--:|
+| 2 | 1.3 s | 0.5 s | `unavailable` after 4.2 s | 8.0 s |
+| 60 | 14 s | 0.2 s | `outcome_unknown` after 20 s | 3.3 s |
+
+A longer timeout alone would hold back the lane's watermark, and so fill the replicas' tables of prepared records. Every
+3 s the append therefore takes a new sequence and is stored again, and keeps its checks. After 15 s it is still refused.
 
 ## Full disk
 

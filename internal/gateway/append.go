@@ -48,8 +48,9 @@ type appendOperation struct {
 	commitBatch *commitBatch
 	// isUncertain is set when a commit request was outstanding as its lease
 	// expired. From then on only a key check gives a definite outcome.
-	isUncertain bool
-	committed   bool
+	isUncertain  bool
+	committed    bool
+	renewalCount uint8
 
 	// dependencies are the chain members that must commit first, and dependents
 	// wait for this append to be submitted.
@@ -142,12 +143,28 @@ func (g *Gateway) sweepAppends() {
 			if age >= verdictTimeout {
 				a.failOperation(g, newSequencerUnavailableError())
 			}
+		case age >= replicaTimeout && g.isCheckAdvancing(a) && a.renewalCount < maxRenewalCount:
+			g.renewAttempt(a)
 		case age >= replicaTimeout:
 			a.failOperation(g, g.explainTimeout(a))
 		case a.prepareCount > 0:
 			g.resendPrepares(a)
 		}
 	}
+}
+
+func (g *Gateway) isCheckAdvancing(a *appendOperation) bool {
+	return a.pendingScans > 0 && g.now-a.answeredAt < replicaTimeout/2 && !a.isUncertain
+}
+
+// renewAttempt stores a again under a new serial number and keeps its checks.
+// Waiting under the old one would hold back the watermark of all later appends.
+func (g *Gateway) renewAttempt(a *appendOperation) {
+	g.leavePrepareBatches(a)
+	removeElement(&g.appends, a.serial)
+	a.serial, a.startedAt = g.appends.push(a), g.now
+	a.renewalCount++
+	g.scheduleAppend(a)
 }
 
 func (g *Gateway) explainTimeout(a *appendOperation) *dcb.Error {

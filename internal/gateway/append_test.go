@@ -143,6 +143,29 @@ func TestRecheckContinuesWithoutRewriting(t *testing.T) {
 	require.Equal(t, uint64(initialHead), batch.Requests[0].Guards[0].Checked, "a sent message is immutable")
 }
 
+func TestAdvancingCheckOutlastsTheTimeoutUnderANewSequence(t *testing.T) {
+	h := newHarness(t)
+	request := newRequest("", "x")
+	request.Limits = []dcb.Limit{{Item: dcb.QueryItem{Tags: []string{"x"}}}}
+	result := h.submitAppend(request)
+	h.acknowledgePrepares("a", "b", "c")
+	for range 4 {
+		h.advanceTime(replicaTimeout / 3)
+		h.answerLookups(func(lookup protocol.Lookup) protocol.LookupResult {
+			return protocol.LookupResult{Status: protocol.LookupPartial, Covered: lookup.After + 1, Total: protocol.NewTotal(1)}
+		})
+	}
+	h.answerLookups(findNothing)
+	require.Empty(t, h.takeCommitBatches(), "the first acknowledgments are for a fenced sequence")
+
+	require.Positive(t, h.acknowledgePrepares("a", "b"))
+	batch := h.takeCommitBatch()
+	require.Equal(t, uint64(3), batch.Requests[0].Sequence)
+	require.Equal(t, uint64(5), batch.Requests[0].Guards[0].Base.Count)
+	h.decideBatch(batch, protocol.Verdict{Position: 1001})
+	require.Equal(t, uint64(1001), result.result.FirstPosition)
+}
+
 func newChainMember(key string, index uint64, dependsOn ...uint64) *dcb.AppendRequest {
 	request := newConditionalRequest("hot", initialHead)
 	request.IdempotencyKey = key

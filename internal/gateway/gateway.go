@@ -19,6 +19,9 @@ const (
 	// replicaTimeout bounds how long an operation waits for a head, a lookup or
 	// a quorum. It also bounds how long an abandoned record stays unfenced.
 	replicaTimeout = 3 * time.Second
+	// An append whose checks are still being answered gets another replicaTimeout,
+	// up to maxRenewalCount times. A client gives up on a gateway after 20 s.
+	maxRenewalCount = 4
 	// verdictTimeout bounds an append whose commit request is outstanding.
 	verdictTimeout = 4 * time.Second
 	// sweepInterval is the period of the scan for late appends.
@@ -165,7 +168,9 @@ func (g *Gateway) Status() Status {
 // operation is the state that appends, reads and counts share.
 type operation struct {
 	startedAt time.Duration
-	finished  bool
+	// answeredAt is the time of the latest lookup result.
+	answeredAt time.Duration
+	finished   bool
 	// weight is the operation's share of its quota.
 	weight int64
 	// pendingScans counts the scans that have not delivered their last result.

@@ -100,10 +100,11 @@ func (g *Gateway) hedgeLookups() {
 	})
 }
 
-// hedgeLookup reports whether the late lookup of s stays outstanding.
+// hedgeLookup reports whether the late lookup of s stays outstanding. It
+// does not time out while it waits behind other lookups of the same call.
 func (g *Gateway) hedgeLookup(s *scan) bool {
 	t := &g.lookups
-	if owner := s.owner.getOperation(); owner.finished || g.now-s.sentAt >= replicaTimeout {
+	if owner := s.owner.getOperation(); owner.finished || g.now-max(s.sentAt, owner.answeredAt) >= replicaTimeout {
 		if g.closeLookup(s) {
 			s.owner.failOperation(g, dcb.Errorf(dcb.CodeUnavailable,
 				"no current replica of partition %d answered within %v", s.request.Partition, replicaTimeout))

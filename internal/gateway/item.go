@@ -81,22 +81,3 @@ func (t tagFrequencies) sortByRarity(tags []protocol.Fingerprint) []protocol.Fin
 	}
 	return tags
 }
-
-// sumOwnEvents totals the uncommitted events that match item.
-func sumOwnEvents(item *protocol.Item, events []protocol.EventSummary) (total protocol.Total) {
-	for index := range events {
-		if event := &events[index]; matchesEvent(item, event) {
-			total = total.Add(protocol.NewTotal(event.Quantity))
-		}
-	}
-	return total
-}
-
-func matchesEvent(item *protocol.Item, event *protocol.EventSummary) bool {
-	for _, tag := range item.Tags {
-		if !slices.Contains(event.Tags, tag) {
-			return false
-		}
-	}
-	return len(item.Types) == 0 || slices.Contains(item.Types, event.Type)
-}

@@ -94,6 +94,7 @@ func (g *Gateway) handleLookupReply(from protocol.NodeID, reply *protocol.Lookup
 		if !g.closeLookup(s) {
 			continue
 		}
+		s.owner.getOperation().answeredAt = g.now
 		if result.Status == protocol.LookupTooCommon {
 			g.tryNextTag(s, result.PostingCount)
 		} else {

@@ -36,13 +36,10 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 	}
 	a.weight = operationBytes + 2*int64(len(a.record))
 	for index := range a.commit.Guards {
-		guard := &a.commit.Guards[index]
-		a.weight += estimateScanBytes(hasher, guard.Item)
-		// The cost is events times limits, which no state machine may spend.
-		if guard.IsLimit {
-			guard.Base = sumOwnEvents(&guard.Item, a.commit.Events)
-		}
+		a.weight += estimateScanBytes(hasher, a.commit.Guards[index].Item)
 	}
+	// The cost is events times limits, which no state machine may spend.
+	sumOwnEvents(a.commit.Guards[len(a.commit.Guards)-len(request.Limits):], a.commit.Events)
 	a.assignParticipants(hasher)
 	a.deliveries, a.dependencies, a.dependents = a.inline.deliveries[:0], a.inline.dependencies[:0], a.inline.dependents[:0]
 	return a

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -39,4 +40,25 @@ func TestOnlyLimitsCountTheMatchingEventsOfTheirOwnAppend(t *testing.T) {
 		require.Zero(property, guards[0].Base, "the condition")
 		require.Equal(property, expected, guards[1].Base, "the limit")
 	})
+}
+
+func TestIndexedEventsGiveTheTotalsOfDirectComparison(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	drawNames := func(kind nameKind, count int) (names []protocol.Fingerprint) {
+		for _, number := range random.Perm(5)[:count] {
+			names = append(names, protocol.Fingerprint{High: uint64(kind), Low: uint64(number)})
+		}
+		return names
+	}
+	events, limits := make([]protocol.EventSummary, 100), make([]protocol.Guard, 100)
+	for index := range events {
+		events[index] = protocol.EventSummary{Type: drawNames(typeName, 1)[0], Tags: drawNames(tagName, random.IntN(5)), Quantity: random.Int64N(9) - 4}
+		limits[index].Item = protocol.Item{Types: drawNames(typeName, random.IntN(3)), Tags: drawNames(tagName, random.IntN(3))}
+	}
+	sumOwnEvents(limits, events)
+	for _, limit := range limits {
+		direct := []protocol.Guard{{Item: limit.Item}}
+		sumOwnEvents(direct, events)
+		require.Equal(t, direct[0], limit)
+	}
 }
