@@ -19,10 +19,8 @@ import (
 	"github.com/wildgate/tagstore/internal/transport"
 )
 
-const (
-	loadGeneratorCount = 4
-	loadPipelineDepth  = 8
-)
+// loadShape is the offered load: each generator keeps pipelineDepth batches outstanding.
+type loadShape struct{ generatorCount, pipelineDepth, batchSize int }
 
 var benchmarkHasher = protocol.Hasher{PartitionCount: 64}
 
@@ -87,11 +85,11 @@ func startVoters(b *testing.B) (leader *endpoint, sequencer *Sequencer) {
 	return leader, sequencer
 }
 
-// loadGenerator is a machine that keeps loadPipelineDepth batches of purchases outstanding.
+// loadGenerator is a machine that sends batches of purchases.
 type loadGenerator struct {
 	*endpoint
-	leader         protocol.Address
-	batchSize      int
+	leader protocol.Address
+	loadShape
 	unsentCount    int
 	lease          protocol.LeaseID
 	head           uint64
@@ -119,7 +117,7 @@ func (g *loadGenerator) Step(_ protocol.Address, message protocol.Message) {
 }
 
 func (g *loadGenerator) Flush() {
-	for ; g.lease != 0 && g.unsentCount > 0 && g.sentBatches < g.decidedBatches+loadPipelineDepth; g.unsentCount -= g.batchSize {
+	for ; g.lease != 0 && g.unsentCount > 0 && g.sentBatches < g.decidedBatches+uint64(g.pipelineDepth); g.unsentCount -= g.batchSize {
 		requests, purchases := make([]protocol.CommitRequest, g.batchSize), make([]purchase, g.batchSize)
 		for index := range requests {
 			requests[index] = purchases[index].buildRequest(g.Random(), g.sentBatches*uint64(g.batchSize)+uint64(index)+1, g.head)
@@ -192,19 +190,22 @@ func reportAllDurable(s *Sequencer) {
 // operation is one commit request. The load generators share the process.
 func BenchmarkCommit(b *testing.B) {
 	for _, batchSize := range []int{32, 512} {
-		b.Run(fmt.Sprintf("batch=%d", batchSize), func(b *testing.B) { measureCommits(b, batchSize) })
+		b.Run(fmt.Sprintf("batch=%d", batchSize), func(b *testing.B) {
+			measureCommits(b, loadShape{generatorCount: 4, pipelineDepth: 8, batchSize: batchSize})
+		})
 	}
+	b.Run("idle", func(b *testing.B) { measureCommits(b, loadShape{generatorCount: 1, pipelineDepth: 1, batchSize: 1}) })
 }
 
-func measureCommits(b *testing.B, batchSize int) {
+func measureCommits(b *testing.B, shape loadShape) {
 	leader, sequencer := startVoters(b)
 	var running sync.WaitGroup
 	var generators []*loadGenerator
 	b.ResetTimer()
-	for nonce := range uint64(loadGeneratorCount) {
+	for nonce := range uint64(shape.generatorCount) {
 		g := &loadGenerator{
 			endpoint: startEndpoint(b, protocol.ActorGateway), leader: leader.Address(),
-			batchSize: batchSize, unsentCount: b.N/loadGeneratorCount + 1, onFinished: running.Done,
+			loadShape: shape, unsentCount: b.N/shape.generatorCount + 1, onFinished: running.Done,
 		}
 		generators = append(generators, g)
 		running.Add(1)

@@ -55,7 +55,7 @@ func (d directory) readFile(name string) ([]byte, error) {
 }
 
 // replaceFile atomically and durably sets the content of the file called
-// name, and returns the file, open for appending. It may modify content.
+// name, and returns the file, open for writing. It may modify content.
 func (d directory) replaceFile(name string, content []byte) (vfs.File, error) {
 	// Linux reports a failed writeback only to descriptors that were open by then,
 	// and a write and a compaction may sync the directory concurrently.
@@ -69,7 +69,7 @@ func (d directory) replaceFile(name string, content []byte) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = appendAndSync(file, content); err == nil {
+	if err = writeAndSync(file, content, 0); err == nil {
 		if err = d.fs.Rename(path+temporarySuffix, path); err == nil {
 			err = parent.Sync()
 		}
@@ -89,8 +89,8 @@ func (d directory) writeSnapshot(snapshot *Snapshot) error {
 	return file.Close()
 }
 
-func appendAndSync(file vfs.File, content []byte) error {
-	if _, err := file.Write(content); err != nil {
+func writeAndSync(file vfs.File, content []byte, offset int) error {
+	if _, err := file.WriteAt(content, int64(offset)); err != nil {
 		return err
 	}
 	return file.SyncData()

@@ -24,10 +24,7 @@ func (l *Log) writeEnd(end *EntryID) (err error) {
 		l.endFile, err = l.directory.replaceFile(endFileName, l.buffer)
 		return err
 	}
-	if _, err = l.endFile.WriteAt(l.buffer, 0); err != nil {
-		return err
-	}
-	return l.endFile.SyncData()
+	return writeAndSync(l.endFile, l.buffer, 0)
 }
 
 // verifyEnd compares the loaded log with the end file, if there is one.

@@ -27,6 +27,7 @@ func TestOnlyCopyDetectsLossOfAcknowledgedLastFrame(t *testing.T) {
 	}
 	intact, err := log.directory.readFile(logFileName)
 	require.NoError(t, err)
+	intact = intact[:log.frameEnd]
 	firstFrame := intact[:measureFrame(intact)]
 	for name, content := range map[string][]byte{
 		"intact":    intact,

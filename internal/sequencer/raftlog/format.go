@@ -16,8 +16,8 @@ import (
 //	frame = magic(4) crc32c(rest)(4) version(4) len(payload)(8) payload
 //
 // The snapshot file is one frame with a Snapshot. The log file has one frame
-// with a record per fsync, so a crash can tear only its last frame. The end
-// file, if present, is one frame with an EntryID.
+// with a record per fsync, so a crash can tear only its last frame. Zeros may
+// follow it. The end file, if present, is one frame with an EntryID.
 const (
 	frameMagic     = "TSRL"
 	formatVersion  = 1

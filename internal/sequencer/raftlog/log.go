@@ -22,8 +22,12 @@ import (
 	"github.com/wildgate/tagstore/internal/machine"
 )
 
-// diskFullRetryInterval separates write attempts while the disk is full.
-const diskFullRetryInterval = 500 * time.Millisecond
+const (
+	// diskFullRetryInterval separates write attempts while the disk is full.
+	diskFullRetryInterval = 500 * time.Millisecond
+	// maxPaddingBytes bounds the zeros that one write adds to the log file.
+	maxPaddingBytes = 256 << 10
+)
 
 // EntryID identifies a log entry.
 type EntryID struct{ Term, Index uint64 }
@@ -43,7 +47,7 @@ type Log struct {
 	hardState HardState
 	snapshot  Snapshot
 	damaged   bool
-	// hasDiscardedTail is set if Open found bytes after the last intact frame.
+	// hasDiscardedTail is set if Open found more than zeros after the last intact frame.
 	hasDiscardedTail bool
 	isOnlyCopy       bool
 	// appendedBytes counts entry data since the latest snapshot.
@@ -69,9 +73,11 @@ type Log struct {
 
 	scrub scrubState
 
-	// file, endFile and buffer belong to the running write.
+	// The remaining fields belong to the running write.
 	file, endFile vfs.File
 	buffer        []byte
+	// file holds frames up to frameEnd, and zeros from there to fileBytes.
+	frameEnd, fileBytes int
 }
 
 // IsDamaged reports whether Open found damage that no new hard state has superseded.
@@ -215,13 +221,26 @@ func (l *Log) writeRecord(w *write) error {
 	l.buffer = encodeFrame(l.buffer, &w.record)
 	w.frameBytes = len(l.buffer)
 	if !w.isRewrite {
-		return appendAndSync(l.file, l.buffer)
+		return l.appendFrame()
 	}
+	l.frameEnd, l.fileBytes = len(l.buffer), len(l.buffer)
 	err := l.Close()
 	if err == nil {
 		l.file, err = l.directory.replaceFile(logFileName, l.buffer)
 	}
 	return err
+}
+
+// appendFrame durably adds the frame in buffer to the log file. A frame that
+// extends the file is followed by zeros. The next ones overwrite those, so their
+// fsync changes no metadata and does not wait for the file system's journal.
+func (l *Log) appendFrame() error {
+	offset := l.frameEnd
+	if l.frameEnd += len(l.buffer); l.frameEnd > l.fileBytes {
+		l.fileBytes = l.frameEnd + min(l.frameEnd, maxPaddingBytes)
+		l.buffer = append(l.buffer, make([]byte, l.fileBytes-l.frameEnd)...)
+	}
+	return writeAndSync(l.file, l.buffer, offset)
 }
 
 func (l *Log) finishWrite(w *write, err error) {

@@ -90,6 +90,23 @@ func TestSuffixOverwrittenBeforeItsWriteStaysOverwritten(t *testing.T) {
 	require.Equal(t, []uint64{1, 3}, reopened.listTerms())
 }
 
+func TestFramesOverwritePaddingAndSurviveACrash(t *testing.T) {
+	const writeCount = 100
+	fs := vfs.NewCrashableMem()
+	log, fileSizes := openLog(t, fs), map[int64]bool{}
+	for index := range uint64(writeCount) {
+		log.saveEntries(index+1, 1)
+		log.completeWrite()
+		info, err := log.file.Stat()
+		require.NoError(t, err)
+		fileSizes[info.Size()] = true
+		reopened := openLog(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+		require.Equal(t, index+1, reopened.GetLastEntryID().Index)
+		require.False(t, reopened.IsDamaged() || reopened.hasDiscardedTail)
+	}
+	require.Less(t, len(fileSizes), writeCount/10)
+}
+
 func TestCallbackWaitsForItsOwnWrite(t *testing.T) {
 	log := openLog(t, vfs.NewMem())
 	var synced []uint64
@@ -127,7 +144,7 @@ func TestFailedSyncStopsNodeAndTornTailIsNotDamage(t *testing.T) {
 func TestWriteResumesWhenSpaceReturns(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	var writeError error = syscall.ENOSPC
-	log := openLog(t, failOperation(fs, errorfs.OpFileWrite, &writeError))
+	log := openLog(t, failOperation(fs, errorfs.OpFileWriteAt, &writeError))
 	synced := false
 	log.saveEntries(1, 1, 1)
 	log.AfterSync(func() { synced = true })

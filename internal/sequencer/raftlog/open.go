@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -66,8 +67,9 @@ func (l *Log) replayRecords(content []byte) ([]*raftpb.Entry, error) {
 		if size == 0 {
 			// The first frame is synced before the file gets its name, so it is never torn.
 			l.damaged = l.damaged || len(rest) == len(content) || containsFrame(rest)
-			l.hasDiscardedTail = true
-			l.env.Probe("sequencer_log_tail_discarded")
+			if l.hasDiscardedTail = len(bytes.TrimLeft(rest, "\x00")) > 0; l.hasDiscardedTail {
+				l.env.Probe("sequencer_log_tail_discarded")
+			}
 			break
 		}
 		var next record
