@@ -12,8 +12,8 @@ import (
 // maxListedCount bounds the nodes or partitions that one problem names.
 const maxListedCount = 16
 
-func describeNodes(clusterMap *protocol.ClusterMap) []dcb.NodeStatus {
-	preferred := placement.ChoosePreferredGateways(clusterMap)
+func describeNodes(clusterMap *protocol.ClusterMap, leader protocol.NodeID) []dcb.NodeStatus {
+	preferred := placement.ChoosePreferredGateways(clusterMap, leader)
 	nodes := make([]dcb.NodeStatus, len(clusterMap.Nodes))
 	for index, node := range clusterMap.Nodes {
 		nodes[index] = dcb.NodeStatus{

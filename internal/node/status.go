@@ -87,7 +87,7 @@ func (n *Node) GetStatus() dcb.Status {
 	}
 	if view != nil {
 		status.ClusterID, status.Leader = fmt.Sprintf("%016x", view.Map.ClusterID), string(view.Leader)
-		status.Nodes, status.Partitions = describeNodes(view.Map), describePartitions(view.Map)
+		status.Nodes, status.Partitions = describeNodes(view.Map, view.Leader), describePartitions(view.Map)
 	}
 	if s.membership.Removed {
 		// The last view of a removed node still lists it.

@@ -278,7 +278,7 @@ func TestAddedNodeTakesItsShareInThrottledMoves(t *testing.T) {
 func TestGrowingFrom3To12NodesCopiesLittleMoreThanRequired(t *testing.T) {
 	f := newFixture(t, newTestMap(t, 64, 3, 3, 1))
 	for index := 3; index < 12; index++ {
-		f.startNode(newNodeInfo(index, 12, 1))
+		f.startNode(newNodeInfo(index, 6, 1))
 	}
 	f.runFor(time.Minute)
 	require.Zero(t, measureImbalance(f.clusterMap))

@@ -19,10 +19,12 @@ type host struct {
 	// replicaCount assumes that every move in progress completes.
 	replicaCount int
 	learnerCount int
-	// machineReplicaCount is the sum of replicaCount over the node's machine.
+	// machineReplicaCount is the sum of replicaCount over the nodes of the machine that keep their replicas.
 	machineReplicaCount *int
 	// isReserved marks a node that takes a replica only to improve its spread.
 	isReserved bool
+	// isAvoided marks a node whose machine, if it has no replica, should stay so.
+	isAvoided bool
 }
 
 // hostTable chooses nodes for replicas.
@@ -33,14 +35,19 @@ type hostTable struct {
 	learnerCount int
 	// vacancyCount is the number of further nodes that may take replicas.
 	vacancyCount int
+	// machineVacancyCount is the same for machines.
+	machineVacancyCount int
 }
 
 func (t *hostTable) addReplicas(h *host, count int) {
 	if !h.node.Dead {
 		t.vacancyCount += min(h.replicaCount, 1) - min(h.replicaCount+count, 1)
 	}
+	if !h.node.Dead && !isRetiring(h.node, protocol.RoleStorage) {
+		t.machineVacancyCount += min(*h.machineReplicaCount, 1) - min(*h.machineReplicaCount+count, 1)
+		*h.machineReplicaCount += count
+	}
 	h.replicaCount += count
-	*h.machineReplicaCount += count
 }
 
 // getLoad ranks the nodes that should hold no replicas after all others.
@@ -48,7 +55,9 @@ func (t *hostTable) getLoad(h *host) int {
 	switch {
 	case h.isReserved:
 		return h.replicaCount + 2*protocol.MaxPartitionCount
-	case h.replicaCount == 0 && t.vacancyCount <= 0:
+	case *h.machineReplicaCount == 0 && h.isAvoided:
+		return protocol.MaxPartitionCount + 1
+	case h.replicaCount == 0 && t.vacancyCount <= 0, *h.machineReplicaCount == 0 && t.machineVacancyCount <= 0:
 		return protocol.MaxPartitionCount
 	default:
 		return h.replicaCount
@@ -62,7 +71,11 @@ func getMaxHostCount(m *protocol.ClusterMap) int {
 }
 
 func newHostTable(m *protocol.ClusterMap) *hostTable {
-	table := &hostTable{byID: make(map[protocol.NodeID]*host, len(m.Nodes)), vacancyCount: getMaxHostCount(m)}
+	table := &hostTable{byID: make(map[protocol.NodeID]*host, len(m.Nodes)), vacancyCount: getMaxHostCount(m), machineVacancyCount: MaxNodeCount}
+	var avoided machineSet
+	if maxCount, isLimited := getMaxStorageMachineCount(m); isLimited {
+		table.machineVacancyCount, avoided = maxCount, findVoterMachines(m)
+	}
 	reserved, machineReplicaCounts := findMachinesWithoutStorage(m), map[failureDomain]*int{}
 	for index := range m.Nodes {
 		node := &m.Nodes[index]
@@ -70,7 +83,7 @@ func newHostTable(m *protocol.ClusterMap) *hostTable {
 		if machineReplicaCounts[domain] == nil {
 			machineReplicaCounts[domain] = new(int)
 		}
-		entry := &host{node: node, domain: domain, machineReplicaCount: machineReplicaCounts[domain], isReserved: reserved[domain]}
+		entry := &host{node: node, domain: domain, machineReplicaCount: machineReplicaCounts[domain], isReserved: reserved[domain], isAvoided: avoided[domain]}
 		table.byID[node.ID] = entry
 		if isEligible(node, protocol.RoleStorage) {
 			table.eligible = append(table.eligible, entry)

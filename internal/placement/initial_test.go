@@ -67,7 +67,7 @@ func requireMaximalSpread(t require.TestingT, m *protocol.ClusterMap) {
 }
 
 // measureImbalance returns the largest difference of replica counts between healthy nodes.
-// Only empty nodes beyond the host limit are exempt.
+// Only empty nodes beyond the limits on hosts and machines are exempt.
 func measureImbalance(m *protocol.ClusterMap) int {
 	loads := map[protocol.NodeID]int{}
 	reserved := findMachinesWithoutStorage(m)
@@ -78,6 +78,11 @@ func measureImbalance(m *protocol.ClusterMap) int {
 		for _, id := range partition.Replicas {
 			loads[id]++
 		}
+	}
+	hosts := machineSet{}
+	hosts.addHosts(m)
+	if maxCount, isLimited := getMaxStorageMachineCount(m); isLimited && len(hosts) >= maxCount {
+		maps.DeleteFunc(loads, func(id protocol.NodeID, _ int) bool { return !hosts[getFailureDomain(m.FindNode(id))] })
 	}
 	sorted := slices.Sorted(maps.Values(loads))
 	for len(sorted) > getMaxHostCount(m) && sorted[0] == 0 {
@@ -130,7 +135,7 @@ func TestInitialMapRespectsRoles(t *testing.T) {
 	nodes := []protocol.NodeInfo{{ID: "gateway", Roles: protocol.RoleGateway}, {ID: "sequencer", Roles: protocol.RoleSequencer}, {ID: "storage", Roles: protocol.RoleStorage}}
 	m, err := NewInitialMap(7, protocol.Hasher{PartitionCount: 1}, nodes)
 	require.NoError(t, err)
-	require.Equal(t, []protocol.NodeID{"gateway"}, ChoosePreferredGateways(m))
+	require.Equal(t, []protocol.NodeID{"gateway"}, ChoosePreferredGateways(m, ""))
 	require.Equal(t, []protocol.NodeID{"sequencer"}, ChooseVoters(m))
 	require.Equal(t, []protocol.NodeID{"storage"}, m.Partitions[0].Replicas)
 
@@ -164,8 +169,8 @@ func TestChooseVoters(t *testing.T) {
 
 func TestLosingAPreferredGatewayReplacesOnlyThatOne(t *testing.T) {
 	m := newTestMap(t, 1, 500, 500, 1)
-	before := ChoosePreferredGateways(m)
-	after := ChoosePreferredGateways(Apply(m, protocol.MapChange{Nodes: []protocol.NodeChange{{Kind: protocol.NodeDown, Node: before[0]}}}, 2, 0))
+	before := ChoosePreferredGateways(m, "")
+	after := ChoosePreferredGateways(Apply(m, protocol.MapChange{Nodes: []protocol.NodeChange{{Kind: protocol.NodeDown, Node: before[0]}}}, 2, 0), "")
 	require.Len(t, after, MaxPreferredGatewayCount)
 	require.NotContains(t, after, before[0])
 	require.Subset(t, after, before[1:])

@@ -72,13 +72,13 @@ func listIDs(nodes []rankedNode) []protocol.NodeID {
 
 // ChoosePreferredGateways returns the stable, bounded set of live gateways
 // that clients should use, sorted.
-func ChoosePreferredGateways(m *protocol.ClusterMap) []protocol.NodeID {
+func ChoosePreferredGateways(m *protocol.ClusterMap, leader protocol.NodeID) []protocol.NodeID {
 	sampleGateways := func(excluded machineSet) []protocol.NodeID {
 		return listIDs(sampleNodes(m, MaxPreferredGatewayCount, func(node *protocol.Node) bool {
 			return isEligible(node, protocol.RoleGateway) && !excluded[getFailureDomain(node)]
 		}))
 	}
-	gateways := sampleGateways(findMachinesWithoutGateways(m))
+	gateways := sampleGateways(findMachinesWithoutGateways(m, leader))
 	if len(gateways) == 0 {
 		gateways = sampleGateways(nil)
 	}

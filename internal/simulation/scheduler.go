@@ -24,6 +24,8 @@ type scheduler struct {
 	timers timerHeap
 	// timerCount orders the timers that are due at the same time.
 	timerCount uint64
+	// extraTimerCount raises maxTimerCount for a cluster of thousands of nodes.
+	extraTimerCount uint64
 	// err is the first violation. No action runs after it.
 	err error
 }
@@ -51,8 +53,8 @@ func (h *timerHeap) Pop() any {
 }
 
 func (s *scheduler) scheduleAction(delay time.Duration, action func()) {
-	if s.timerCount++; s.timerCount > maxTimerCount {
-		s.reportViolation("message storm: more than %d actions were scheduled", maxTimerCount)
+	if s.timerCount++; s.timerCount > maxTimerCount+s.extraTimerCount {
+		s.reportViolation("message storm: more than %d actions were scheduled", s.timerCount-1)
 	}
 	heap.Push(&s.timers, &timer{s.now + delay, s.timerCount, action})
 }
