@@ -122,8 +122,27 @@ func (e *engine) admitQueuedDecisions(a *admission) {
 	}
 }
 
+// setAwaitingTurn excludes d from the admitted counts while it waits for a turn,
+// so that a long queue for one item does not stop the commands without that item.
+func (e *engine) setAwaitingTurn(d *decision, isAwaiting bool) {
+	if d.isAwaitingTurn == isAwaiting {
+		return
+	}
+	d.isAwaitingTurn = isAwaiting
+	admissions := e.getAdmissions(d)
+	for _, a := range admissions[:d.admissionCount] {
+		if isAwaiting {
+			a.admittedCount--
+		} else {
+			a.admittedCount++
+		}
+	}
+	e.notifyWaiters(d.route)
+}
+
 // suspendDecision gives up the turns and admissions of d.
 func (e *engine) suspendDecision(d *decision) {
+	e.setAwaitingTurn(d, false)
 	e.releaseTurns(d)
 	for ; d.admissionCount > 0; d.admissionCount-- {
 		e.getAdmissions(d)[d.admissionCount-1].admittedCount--

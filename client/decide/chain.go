@@ -25,11 +25,14 @@ const (
 type chain struct {
 	id, lastIndex uint64
 	commitLatency time.Duration
+	freeMembers   freeList[member]
 }
 
 // member is one append in flight.
 type member struct {
 	engine *engine
+	// onReply is postReply, bound once.
+	onReply func(dcb.AppendResult, error)
 	// positions and err are the store's reply.
 	positions dcb.AppendResult
 	err       error
@@ -45,7 +48,8 @@ type member struct {
 	dependsOn       []uint64
 	inlineDependsOn [1]uint64
 	// isCut: the member's writes were removed from its entries.
-	isCut bool
+	isCut         bool
+	inlineEffects [3]effect
 }
 
 // effect is an item's version after a member, and the member's part in it.
@@ -57,7 +61,7 @@ type effect struct {
 }
 
 func (c *chain) canExtend(item *entry) bool {
-	return c.lastIndex+1-item.getLastWriter().index < dcb.MaxChainDistance
+	return c.lastIndex+1-item.getLastWrite().index < dcb.MaxChainDistance
 }
 
 // runDecider executes d on the state that getState returns for each item index.
@@ -78,14 +82,14 @@ func (e *engine) executeDecision(d *decision) {
 		e.startRefusal(d, result, err)
 		return
 	}
-	effects, err := e.computeEffects(d.entries, events)
-	if err != nil {
+	m := e.newMember(d, events, result)
+	if err := e.computeEffects(m); err != nil {
 		e.failDecision(d, err)
 		return
 	}
 	lacksTurn := false
 	for i, item := range d.entries {
-		isReadOnly := effects[i].writeCount == 0
+		isReadOnly := m.effects[i].writeCount == 0
 		lacksTurn = lacksTurn || item.isReadOnly && !isReadOnly && e.needsTurn(d, i) && !d.holdsTurn(item.key)
 		item.isReadOnly = isReadOnly
 	}
@@ -93,42 +97,56 @@ func (e *engine) executeDecision(d *decision) {
 		e.routeDecision(d)
 		return
 	}
-	e.enqueueMember(&member{engine: e, decision: d, stamp: e.takeStamp(), sentAt: e.now, result: result, effects: effects, events: events})
+	e.enqueueMember(m)
+	e.releaseUnwrittenTurns(m)
 }
 
-func (e *engine) computeEffects(entries []*entry, events []dcb.Event) (effects []effect, err error) {
-	effects = make([]effect, len(entries))
-	for i, item := range entries {
-		latest := item.getLatestVersion()
-		effects[i] = effect{version: latest, after: item.position, seenCount: latest.eventCount - item.eventCount}
+func (e *engine) newMember(d *decision, events []dcb.Event, result any) *member {
+	m := e.chain.freeMembers.takeValue()
+	if m.onReply == nil {
+		m.onReply = m.postReply
 	}
-	for j := range events {
-		event := normalizeEvent(&events[j])
-		for i, item := range entries {
+	m.engine, m.decision, m.events, m.result, m.stamp, m.sentAt = e, d, events, result, e.takeStamp(), e.now
+	return m
+}
+
+func (e *engine) computeEffects(m *member) (err error) {
+	m.effects = m.inlineEffects[:0]
+	for _, item := range m.decision.entries {
+		latest := item.getLatestVersion()
+		m.effects = append(m.effects, effect{version: latest, after: item.position, seenCount: latest.eventCount - item.eventCount})
+	}
+	for j := range m.events {
+		event := normalizeEvent(&m.events[j])
+		for i, item := range m.decision.entries {
 			if !item.toQueryItem().Matches(event) {
 				continue
 			}
-			if effects[i].state, err = item.applyEvent(effects[i].state, event); err != nil {
-				return nil, err
+			next := &m.effects[i]
+			if next.state, err = item.applyEvent(next.state, event); err != nil {
+				return err
 			}
 			e.filter.addEvent(item, event)
-			effects[i].eventCount++
-			effects[i].writeCount++
+			next.eventCount++
+			next.writeCount++
 		}
 	}
-	return effects, nil
+	return nil
 }
 
 // normalizeEvent returns event as a read will, so that a fold cannot tell a tentative event from a stored one.
 func normalizeEvent(event *dcb.Event) *dcb.Event {
-	stored := *event
-	stored.Tags = slices.Clone(event.Tags)
+	stored := &struct {
+		dcb.Event
+		inlineTags [3]string
+	}{Event: *event}
+	stored.Tags = append(stored.inlineTags[:0], event.Tags...) //nolint:gocritic // inlineTags is only the memory of Tags.
 	slices.Sort(stored.Tags)
 	stored.Tags = slices.Compact(stored.Tags)
 	if event.GetQuantity() == 1 {
 		stored.Quantity = nil
 	}
-	return &stored
+	return &stored.Event
 }
 
 // fillCondition writes the condition of m into buffer.
@@ -148,14 +166,14 @@ func (e *engine) enqueueMember(m *member) {
 	e.chain.lastIndex++
 	m.index, m.dependsOn = e.chain.lastIndex, m.inlineDependsOn[:0]
 	for _, item := range m.decision.entries {
-		if len(item.tentative) > 0 && !slices.Contains(m.dependsOn, item.getLastWriter().index) {
-			m.dependsOn = append(m.dependsOn, item.getLastWriter().index)
+		if len(item.tentative) > 0 && !slices.Contains(m.dependsOn, item.getLastWrite().index) {
+			m.dependsOn = append(m.dependsOn, item.getLastWrite().index)
 		}
 	}
 	for i, item := range m.decision.entries {
 		// A query may name an item twice.
-		if m.effects[i].writeCount > 0 && (len(item.tentative) == 0 || item.getLastWriter() != m) {
-			item.tentative = append(item.tentative, tentativeWrite{m, m.effects[i].version})
+		if m.effects[i].writeCount > 0 && (len(item.tentative) == 0 || item.getLastWrite().member != m) {
+			item.tentative = append(item.tentative, tentativeWrite{m, m.index, m.effects[i].version})
 		}
 	}
 	e.enqueueRequest(m)
@@ -166,7 +184,7 @@ func (m *member) sendRequest(e *engine, buffer *appendBuffer) {
 	buffer.request = dcb.AppendRequest{
 		Events: m.events, Condition: &buffer.condition, IdempotencyKey: m.decision.key, KeyCreatedAfter: m.decision.keyCreatedAfter,
 	}
-	e.client.AppendAsync(e.lifetime, &buffer.request, m.postReply)
+	e.client.AppendAsync(e.lifetime, &buffer.request, m.onReply)
 }
 
 func (m *member) postReply(positions dcb.AppendResult, err error) {
@@ -184,7 +202,10 @@ func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
 		e.growCapacities(m)
 		// An owner whose chain never drains makes no read that would reset this.
 		d.route.hasOtherWriters = d.route.hasOtherWriters && (!d.isOwned || len(m.dependsOn) == 0)
-		e.finishDecision(d, newCommitAnswer(m.result, result), nil)
+		if !d.isFinished {
+			e.finishDecision(d, newCommitAnswer(m.result, result), nil)
+			e.recycleCommit(m)
+		}
 		return
 	}
 	hadSuccessors := len(d.route.tentative) > 1
@@ -269,16 +290,17 @@ func (e *engine) applyCommit(m *member, result dcb.AppendResult) {
 			continue
 		}
 		// Replies may be reordered, but m saw every earlier writer, so they all committed.
-		for len(item.tentative) > 0 && item.tentative[0].member.index <= m.index {
-			item.tentative[0] = tentativeWrite{}
-			item.tentative = item.tentative[1:]
-		}
+		item.dropWritesThrough(m.index)
 		if next := m.effects[i]; next.eventCount != item.eventCount {
 			through := item.position
 			if next.eventCount-next.writeCount == item.eventCount {
 				through = result.FirstPosition - 1
 			}
-			e.history.replaceVersion(item, through, next.version, result.LastPosition)
+			// Only a decision that has pinned the entry can ask for a position before this commit.
+			if item.pinCount > 1 {
+				e.history.recordVersion(item, through, next.eventCount)
+			}
+			item.setVersion(next.version, result.LastPosition)
 		}
 		item.position, item.loadedAt, item.refreshedAt = result.LastPosition, max(item.loadedAt, m.stamp), max(item.refreshedAt, m.stamp)
 		if len(item.tentative) > 0 && item.tentative[0].eventCount <= item.eventCount {
@@ -301,7 +323,7 @@ func (e *engine) cutMember(failed *member) {
 		m.isCut = true
 		for _, item := range m.decision.entries {
 			index, isWriter := slices.BinarySearchFunc(item.tentative, m.index, func(write tentativeWrite, index uint64) int {
-				return cmp.Compare(write.member.index, index)
+				return cmp.Compare(write.index, index)
 			})
 			if !isWriter {
 				continue

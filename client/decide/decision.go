@@ -22,9 +22,9 @@ type decision struct {
 	// backlogBucket counts the decision, if it is local.
 	backlogBucket *int
 
-	// A local decision has ctx and done; a forwarded one has origin and originID.
+	// A local decision has ctx and caller; a forwarded one has origin and originID.
 	ctx      context.Context
-	done     func(answer, error)
+	caller   caller
 	origin   *peer
 	originID uint64
 	// owner is the process that the decision was forwarded to and waits for.
@@ -59,8 +59,8 @@ type decision struct {
 	// saves a round trip and covers the writes of this owner and of earlier holders of its turns.
 	needsHead bool
 	// isShared: the previous command on the route item came from another process.
-	isShared   bool
-	isFinished bool
+	isShared                   bool
+	isAwaitingTurn, isFinished bool
 }
 
 // answer is an Outcome without type parameters.
@@ -70,6 +70,9 @@ type answer struct {
 	eventCount     int
 	executionCount int
 }
+
+// caller is the callback of DecideAsync without type parameters.
+type caller interface{ receiveAnswer(a answer, err error) }
 
 var errOriginLeft = errors.New("the process that forwarded the command left the group")
 
@@ -132,14 +135,7 @@ func (e *engine) runDecision(d *decision) {
 		return
 	}
 	if d.entries == nil {
-		d.entries = d.inlineEntries[:0]
-		for i, item := range d.items {
-			if i == d.routeIndex {
-				d.entries = append(d.entries, d.route)
-			} else {
-				d.entries = append(d.entries, e.cache.pinEntry(item))
-			}
-		}
+		e.pinEntries(d)
 	}
 	d.refusal = nil
 	if d.needsProbe {
@@ -153,6 +149,18 @@ func (e *engine) runDecision(d *decision) {
 	d.needsHead = !d.isOwned || d.executionCount > 0 || d.route.hasOtherWriters || d.route.wasRefused
 	e.chooseTurns(d)
 	e.acquireNextTurn(d)
+}
+
+func (e *engine) pinEntries(d *decision) {
+	d.entries = d.inlineEntries[:0]
+	for i := range d.items {
+		item := d.route
+		if i != d.routeIndex {
+			item = e.cache.pinEntry(d.items[i])
+		}
+		item.isInsideRoute = item.key != d.route.key && d.isInsideRoute(i)
+		d.entries = append(d.entries, item)
+	}
 }
 
 // advanceDecision takes the next step of d, which holds its turns, or makes it
@@ -283,7 +291,7 @@ func (e *engine) finishDecision(d *decision, a answer, err error) {
 	if d.origin != nil {
 		e.sendReply(d, a, err)
 	} else {
-		d.done(a, err)
+		d.caller.receiveAnswer(a, err)
 	}
 }
 

@@ -13,11 +13,11 @@ func TestDroppingADecisionMayFinishOthers(t *testing.T) {
 	canceled, cancel := context.WithCancel(t.Context())
 	cancel()
 	var failures []error
-	recordFailure := func(_ answer, err error) { failures = append(failures, err) }
-	waiter, foldError := &decision{ctx: t.Context(), done: recordFailure}, &PanicError{}
+	recordFailure := outcomeCallback[any](func(_ Outcome[any], err error) { failures = append(failures, err) })
+	waiter, foldError := &decision{ctx: t.Context(), caller: recordFailure}, &PanicError{}
 	e.trackDecision(waiter)
-	e.trackDecision(&decision{ctx: canceled, done: recordFailure})
-	e.trackDecision(&decision{ctx: canceled, done: func(answer, error) { e.failDecision(waiter, foldError) }})
+	e.trackDecision(&decision{ctx: canceled, caller: recordFailure})
+	e.trackDecision(&decision{ctx: canceled, caller: outcomeCallback[any](func(Outcome[any], error) { e.failDecision(waiter, foldError) })})
 
 	e.dropAbandonedDecisions(e.decisions)
 	require.ElementsMatch(t, []error{foldError, context.Canceled}, failures)

@@ -102,7 +102,7 @@ func (e *engine) submit(d *decision) {
 	}
 	if err != nil {
 		e.decisionCount.Add(-1)
-		d.done(answer{}, err)
+		d.caller.receiveAnswer(answer{}, err)
 	}
 }
 

@@ -32,6 +32,10 @@ type entry struct {
 	// pinCount counts the decisions that use the entry. isKept: it is in cache.kept.
 	pinCount                                      int32
 	isKept, isRecentlyUsed, isReading, isNotified bool
+	// isInsideRoute: the last decision had the item beside a route with a subset of its tags.
+	isInsideRoute bool
+	// wasShared: the entry was pinned more than once.
+	wasShared bool
 	// readsAlone keeps a long or failing read from delaying those of other entries.
 	readsAlone bool
 	// hasOtherWriters: the last refresh found events that this process did not append.
@@ -50,6 +54,8 @@ type version struct {
 
 type tentativeWrite struct {
 	member *member
+	// index repeats member.index, which is rarely in the CPU's cache.
+	index uint64
 	version
 }
 
@@ -66,10 +72,21 @@ func (item *entry) getLatestVersion() version {
 	return item.version
 }
 
-func (item *entry) getLastWriter() *member { return item.tentative[len(item.tentative)-1].member }
+func (item *entry) getLastWrite() *tentativeWrite { return &item.tentative[len(item.tentative)-1] }
 
 func (item *entry) takeWaiters() []*decision {
 	waiters := item.waiters
 	item.waiters = nil
 	return waiters
+}
+
+// dropWritesThrough removes the tentative writes of the members up to index.
+func (item *entry) dropWritesThrough(index uint64) {
+	for len(item.tentative) > 0 && item.tentative[0].index <= index {
+		item.tentative[0] = tentativeWrite{}
+		item.tentative = item.tentative[1:]
+	}
+	if len(item.tentative) == 0 {
+		item.tentative = nil
+	}
 }

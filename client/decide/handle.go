@@ -61,16 +61,19 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 // done runs exactly once and must not block. It runs within the call if Query
 // fails or the handle is closed or overloaded, and soon after the end of ctx.
 func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, command Command, done func(Outcome[Result], error)) {
-	h.engine.submit(&decision{
-		ctx: ctx, command: command, key: key, keyMayBeUsed: key != "",
-		done: func(a answer, err error) {
-			outcome := Outcome[Result]{Result: castValue[Result](a.result), DecidedAt: a.decidedAt, ExecutionCount: a.executionCount}
-			if a.eventCount > 0 {
-				outcome.Committed, outcome.FirstPosition, outcome.LastPosition = true, a.decidedAt+1, a.decidedAt+uint64(a.eventCount)
-			}
-			done(outcome, err)
-		},
-	})
+	d := newDecision()
+	d.ctx, d.caller, d.command, d.key, d.keyMayBeUsed = ctx, outcomeCallback[Result](done), command, key, key != ""
+	h.engine.submit(d)
+}
+
+type outcomeCallback[Result any] func(Outcome[Result], error)
+
+func (done outcomeCallback[Result]) receiveAnswer(a answer, err error) {
+	outcome := Outcome[Result]{Result: castValue[Result](a.result), DecidedAt: a.decidedAt, ExecutionCount: a.executionCount}
+	if a.eventCount > 0 {
+		outcome.Committed, outcome.FirstPosition, outcome.LastPosition = true, a.decidedAt+1, a.decidedAt+uint64(a.eventCount)
+	}
+	done(outcome, err)
 }
 
 // Close fails the unanswered commands with ErrClosed and hands the tags that

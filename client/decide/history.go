@@ -61,6 +61,12 @@ type historyRecord struct {
 // replaceVersion makes next the version of item at position. The replaced one
 // is known to have been exact through position through.
 func (h *history) replaceVersion(item *entry, through uint64, next version, position uint64) {
+	h.recordVersion(item, through, next.eventCount)
+	item.setVersion(next, position)
+}
+
+// recordVersion saves the version of item before one with nextEventCount events replaces it.
+func (h *history) recordVersion(item *entry, through, nextEventCount uint64) {
 	record := historyRecord{state: item.state, from: item.changedAt, through: through, previousID: item.lastRecord, milestoneID: item.lastMilestone}
 	if len(h.records) < maxHistoryRecords {
 		h.records = append(h.records, record)
@@ -68,13 +74,17 @@ func (h *history) replaceVersion(item *entry, through uint64, next version, posi
 		h.records[h.lastID%maxHistoryRecords] = record
 	}
 	h.lastID++
-	if next.eventCount/milestoneEventCount > item.eventCount/milestoneEventCount {
+	if nextEventCount/milestoneEventCount > item.eventCount/milestoneEventCount {
 		item.lastMilestone = h.lastID
 	}
+	item.lastRecord = h.lastID
+}
+
+func (item *entry) setVersion(next version, position uint64) {
 	if next.eventCount/checkpointEventCount > item.eventCount/checkpointEventCount {
 		item.addCheckpoint(checkpoint{next.state, position})
 	}
-	item.lastRecord, item.version, item.changedAt, item.position = h.lastID, next, position, position
+	item.version, item.changedAt, item.position = next, position, position
 }
 
 // findState returns the state of item at position, if it is known.

@@ -114,3 +114,21 @@ func TestGroupStaysWhenAGatewayReturns(t *testing.T) {
 	require.Same(t, returned, g.home)
 	require.True(t, returned.request.GetIsHome())
 }
+
+func TestFilterKeepsItsTagsWhileGrowing(t *testing.T) {
+	const tagCount = 300_000
+	fold, f := newCountFold(), tagFilter{}
+	route := &entry{Item: fold.Select("show")}
+	f.trackRoute(route, []Item{fold.Select("show", "customer")})
+	for i := range tagCount {
+		f.addEvent(route, &dcb.Event{Tags: []string{"show", fmt.Sprint(i)}})
+	}
+	falsePositiveCount := 0
+	for i := range tagCount {
+		require.False(t, f.provesEmpty(route, fold.Select("show", fmt.Sprint(i))))
+		if !f.provesEmpty(route, fold.Select("show", fmt.Sprint(tagCount+i))) {
+			falsePositiveCount++
+		}
+	}
+	require.Less(t, falsePositiveCount, tagCount/200)
+}

@@ -8,23 +8,29 @@ import (
 )
 
 const (
-	// The filter grows from 32 KiB to 16 MiB, whenever it has one tag per word.
-	minFilterWordCount = 1 << 12
-	maxFilterWordCount = 1 << 21
-	filterGrowthFactor = 8
-	// The filter is emptied at maxFilterTagCount tags, where about a sixth of its answers are false positives.
-	maxFilterTagCount = 16 * maxFilterWordCount
+	// The filter grows from 256 KiB to 64 MiB. Its shards grow one by one, so no pass copies it all.
+	filterShardCount                     = 256
+	minShardWordCount, maxShardWordCount = 1 << 7, 1 << 15
+	filterGrowthFactor                   = 4
+	// The filter is emptied at maxShardTagCount tags in a shard, about 130 million in
+	// total, where a quarter of its answers are false positives.
+	maxShardTagCount = 16 * maxShardWordCount
 )
 
 // tagFilter is a Bloom filter of the tags on the events of route entries. An
 // engine that has folded every event of show:S knows without a read that most
 // items (customer:C AND show:S) are empty. A false positive costs that read.
 type tagFilter struct {
-	seed     maphash.Seed
-	words    []uint64
-	tagCount int
+	seed   maphash.Seed
+	shards []filterShard
 	// generation starts at 1. The filter has all events of the entries with the same filterGeneration.
 	generation uint32
+}
+
+type filterShard struct {
+	words []uint64
+	// tagCount is the number of tags added since words last grew.
+	tagCount int
 }
 
 // isSubsetOf reports whether every event that matches item also matches other.
@@ -39,8 +45,11 @@ func (f *tagFilter) trackRoute(route *entry, items []Item) {
 	if route.loadedAt > 0 || route.eventCount > 0 || !slices.ContainsFunc(items, isNarrower) {
 		return
 	}
-	if f.words == nil || f.tagCount >= maxFilterTagCount {
-		*f = tagFilter{seed: maphash.MakeSeed(), words: make([]uint64, minFilterWordCount), generation: f.generation + 1}
+	if f.shards == nil || f.shards[0].tagCount >= maxShardTagCount {
+		*f = tagFilter{seed: maphash.MakeSeed(), shards: make([]filterShard, filterShardCount), generation: f.generation + 1}
+		for i := range f.shards {
+			f.shards[i].words = make([]uint64, minShardWordCount)
+		}
 	}
 	route.filterGeneration = f.generation
 }
@@ -50,9 +59,26 @@ func (f *tagFilter) isTracking(route *entry) bool {
 }
 
 // locateTag returns four bits of one word, so that a tag costs one cache miss.
-func (f *tagFilter) locateTag(route *entry, tag string) (word *uint64, mask uint64) {
+func (f *tagFilter) locateTag(route *entry, tag string) (shardIndex int, word *uint64, mask uint64) {
 	hash := maphash.String(f.seed, tag) ^ route.key
-	return &f.words[hash&uint64(len(f.words)-1)], 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63) | 1<<(hash>>40&63)
+	shardIndex = int(hash % filterShardCount)
+	words := f.shards[shardIndex].words
+	return shardIndex, &words[hash/filterShardCount&uint64(len(words)-1)], 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63) | 1<<(hash>>40&63)
+}
+
+func (f *tagFilter) addTag(route *entry, tag string) {
+	shardIndex, word, mask := f.locateTag(route, tag)
+	if *word&mask == mask {
+		return
+	}
+	*word |= mask
+	shard := &f.shards[shardIndex]
+	// Shards fill equally fast. They grow at 0.5 to 1 new tags per word, and so at different times.
+	threshold := len(shard.words) * (filterShardCount + shardIndex) / (2 * filterShardCount)
+	if shard.tagCount++; shard.tagCount >= threshold && len(shard.words) < maxShardWordCount {
+		// A tag's new word is a copy of its old one.
+		*shard = filterShard{words: slices.Repeat(shard.words, filterGrowthFactor)}
+	}
 }
 
 // addEvent must be called for every event, committed or tentative, that is folded into item.
@@ -60,18 +86,11 @@ func (f *tagFilter) addEvent(item *entry, event *dcb.Event) {
 	if !f.isTracking(item) {
 		return
 	}
-	if f.tagCount >= len(f.words) && len(f.words) < maxFilterWordCount {
-		// A tag's new word is a copy of its old one.
-		f.words = slices.Repeat(f.words, filterGrowthFactor)
-	}
 	for _, tag := range event.Tags {
 		if slices.Contains(item.tags, tag) {
 			continue
 		}
-		if word, mask := f.locateTag(item, tag); *word&mask != mask {
-			*word |= mask
-			f.tagCount++
-		}
+		f.addTag(item, tag)
 	}
 }
 
@@ -81,7 +100,7 @@ func (f *tagFilter) provesEmpty(route *entry, item Item) bool {
 		if slices.Contains(route.tags, tag) {
 			return false
 		}
-		word, mask := f.locateTag(route, tag)
+		_, word, mask := f.locateTag(route, tag)
 		return *word&mask != mask
 	})
 }

@@ -129,6 +129,7 @@ func (e *engine) demandTurns(key uint64) {
 
 // acquireNextTurn queues d for its next turn, or advances it if it holds them all.
 func (e *engine) acquireNextTurn(d *decision) {
+	e.setAwaitingTurn(d, false)
 	if len(d.turnKeys) == 0 || e.group.home == nil {
 		// With openedAt, a read-only item can use the state of a turn that d does not hold.
 		d.freshAfter = cmp.Or(e.turns.openedAt, e.takeStamp())
@@ -148,6 +149,7 @@ func (e *engine) acquireNextTurn(d *decision) {
 		e.joinTurn(t, d)
 	} else {
 		t.waiters = append(t.waiters, d)
+		e.setAwaitingTurn(d, true)
 	}
 }
 
@@ -208,6 +210,21 @@ func (e *engine) closeGrants() {
 		e.cache.unpinEntry(item)
 	}
 	e.turns.open, e.turns.pinnedEntries, e.turns.openedAt = e.turns.open[:0], e.turns.pinnedEntries[:0], 0
+}
+
+// releaseUnwrittenTurns gives up the turns of m before its commit, if it writes to none of their items.
+func (e *engine) releaseUnwrittenTurns(m *member) {
+	d := m.decision
+	// After a conflict the turns also protect what d only reads.
+	if len(d.heldTurns) == 0 || d.conflictCount > 0 {
+		return
+	}
+	for i, item := range d.entries {
+		if m.effects[i].writeCount > 0 && d.holdsTurn(item.key) {
+			return
+		}
+	}
+	e.releaseTurns(d)
 }
 
 func (e *engine) releaseTurns(d *decision) {
