@@ -31,7 +31,7 @@ func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, 
 	if err != nil {
 		return nil, err
 	}
-	return &monitoredSocket{Conn: socket, readCount: &c.readCount}, nil
+	return &monitoredSocket{Conn: tcp.UseRawSyscalls(socket), readCount: &c.readCount}, nil
 }
 
 type monitoredSocket struct {
