@@ -33,7 +33,6 @@ type engine struct {
 	lifetime      context.Context
 	cancel        context.CancelFunc
 	stopped       chan struct{}
-	requests      chan []request
 	replayReads   chan struct{}
 	decisionCount atomic.Int64
 	// progressCount stands still only while the engine is blocked, and its sessions then fall silent.
@@ -66,9 +65,8 @@ type engine struct {
 	heat       heat
 	balancer   balancer
 	backlog    backlog
-	// outbox has the requests of the current pass, in order.
-	outbox []request
-	gaps   map[uint64]time.Time
+	outbox     outbox
+	gaps       map[uint64]time.Time
 	// states is the reused argument of rules.decide.
 	states []State
 }
@@ -78,7 +76,7 @@ func newEngine(c *client.Client, r rules, options Options) *engine {
 	e := &engine{
 		client: c, rules: r, options: options,
 		stopped: make(chan struct{}), inbox: inbox{wake: make(chan struct{}, 1)}, replayReads: make(chan struct{}, maxReplayReads),
-		requests:  make(chan []request, maxQueuedFrames),
+		outbox:    outbox{handoffs: make(chan []request, maxQueuedFrames)},
 		keyPrefix: cryptorand.Text()[:keyPrefixLength],
 		cache:     newCache(cmp.Or(options.CacheItemCount, defaultCacheItemCount)),
 		chain:     chain{id: rand.Uint64() | 1},

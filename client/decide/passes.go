@@ -27,8 +27,8 @@ const (
 
 func (e *engine) runPasses() {
 	defer close(e.stopped)
-	defer close(e.requests)
-	go e.sendRequests()
+	defer close(e.outbox.handoffs)
+	go e.sendHandoffs()
 	heartbeats, batchTimer := time.NewTicker(tagstorev1.SessionHeartbeatInterval), time.NewTimer(0)
 	defer heartbeats.Stop()
 	e.maintainSessions()
