@@ -19,7 +19,6 @@ const (
 type cache struct {
 	// Items with several tags are mostly short-lived. Their own map stays small enough for the CPU's cache.
 	entries, narrowEntries map[uint64]*entry
-	freeEntries            freeList[entry]
 	// kept is a ring of at most capacity entries, evicted by the second-chance algorithm.
 	kept                  []*entry
 	capacity, oldestIndex int
@@ -43,12 +42,11 @@ func (c *cache) pinEntry(item Item) *entry {
 	entries := c.selectMap(&item)
 	cached := entries[item.getCacheKey()]
 	if cached != nil && cached.fold == item.fold && hasSameTags(cached.tags, item.tags) {
-		cached.isRecentlyUsed, cached.wasShared = true, true
+		cached.isRecentlyUsed = true
 		cached.pinCount++
 		return cached
 	}
-	added := c.freeEntries.takeValue()
-	added.Item, added.state, added.pinCount = item, item.fold.initial, 1
+	added := &entry{Item: item, version: version{state: item.fold.initial}, pinCount: 1}
 	// The tags may be a slice of the command, which the caller can reuse after the call.
 	added.tags = append(added.inlineTags[:0], item.tags...) //nolint:gocritic // inlineTags is only the memory of tags.
 	entries[item.getCacheKey()] = added

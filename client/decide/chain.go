@@ -25,14 +25,11 @@ const (
 type chain struct {
 	id, lastIndex uint64
 	commitLatency time.Duration
-	freeMembers   freeList[member]
 }
 
 // member is one append in flight.
 type member struct {
 	engine *engine
-	// onReply is postReply, bound once.
-	onReply func(dcb.AppendResult, error)
 	// positions and err are the store's reply.
 	positions dcb.AppendResult
 	err       error
@@ -82,7 +79,7 @@ func (e *engine) executeDecision(d *decision) {
 		e.startRefusal(d, result, err)
 		return
 	}
-	m := e.newMember(d, events, result)
+	m := &member{engine: e, decision: d, events: events, result: result, stamp: e.takeStamp(), sentAt: e.now}
 	if err := e.computeEffects(m); err != nil {
 		e.failDecision(d, err)
 		return
@@ -99,15 +96,6 @@ func (e *engine) executeDecision(d *decision) {
 	}
 	e.enqueueMember(m)
 	e.releaseUnwrittenTurns(m)
-}
-
-func (e *engine) newMember(d *decision, events []dcb.Event, result any) *member {
-	m := e.chain.freeMembers.takeValue()
-	if m.onReply == nil {
-		m.onReply = m.postReply
-	}
-	m.engine, m.decision, m.events, m.result, m.stamp, m.sentAt = e, d, events, result, e.takeStamp(), e.now
-	return m
 }
 
 func (e *engine) computeEffects(m *member) (err error) {
@@ -184,7 +172,7 @@ func (m *member) sendRequest(e *engine, buffer *appendBuffer) {
 	buffer.request = dcb.AppendRequest{
 		Events: m.events, Condition: &buffer.condition, IdempotencyKey: m.decision.key, KeyCreatedAfter: m.decision.keyCreatedAfter,
 	}
-	e.client.AppendAsync(e.lifetime, &buffer.request, m.onReply)
+	e.client.AppendAsync(e.lifetime, &buffer.request, m.postReply)
 }
 
 func (m *member) postReply(positions dcb.AppendResult, err error) {
@@ -202,10 +190,7 @@ func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
 		e.growCapacities(m)
 		// An owner whose chain never drains makes no read that would reset this.
 		d.route.hasOtherWriters = d.route.hasOtherWriters && (!d.isOwned || len(m.dependsOn) == 0)
-		if !d.isFinished {
-			e.finishDecision(d, newCommitAnswer(m.result, result), nil)
-			e.recycleCommit(m)
-		}
+		e.finishDecision(d, newCommitAnswer(m.result, result), nil)
 		return
 	}
 	hadSuccessors := len(d.route.tentative) > 1

@@ -34,8 +34,6 @@ type entry struct {
 	isKept, isRecentlyUsed, isReading, isNotified bool
 	// isInsideRoute: the last decision had the item beside a route with a subset of its tags.
 	isInsideRoute bool
-	// wasShared: the entry was pinned more than once.
-	wasShared bool
 	// readsAlone keeps a long or failing read from delaying those of other entries.
 	readsAlone bool
 	// hasOtherWriters: the last refresh found events that this process did not append.

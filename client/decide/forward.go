@@ -137,8 +137,7 @@ func (e *engine) decodeEnvelopes(envelopes []*tagstorev1.Envelope) ([]delivery, 
 		}
 		received.senderID, received.decisions = envelope.SessionId, make([]*decision, len(received.batch.Commands))
 		for j, forwarded := range received.batch.Commands {
-			d := newDecision()
-			*d = decision{
+			d := &decision{
 				key: string(forwarded.IdempotencyKey), keyMayBeUsed: forwarded.KeyMayBeUsed, keyCreatedAfter: forwarded.KeyCreatedAfter,
 				needsProbe: forwarded.NeedsProbe, routeIndex: int(forwarded.RouteIndex), originID: forwarded.Id, isOwned: true, staysLocal: true,
 			}
@@ -237,6 +236,5 @@ func (e *engine) handleReply(d *decision, reply *tagstorev1.ForwardedReply) {
 		e.finishRefusal(d, a, nil)
 	default:
 		e.finishDecision(d, a, nil)
-		recycleDecision(d)
 	}
 }
