@@ -33,7 +33,7 @@ func TestCacheKeepsLongHistoriesAndPinnedEntries(t *testing.T) {
 	require.Same(t, long, c.pinEntry(fold.Select("a", "b")))
 	c.unpinEntry(long)
 	c.unpinEntry(long)
-	require.Len(t, c.entries, capacity)
+	require.Equal(t, capacity, len(c.entries)+len(c.narrowEntries))
 	require.NotSame(t, long, c.pinEntry(newCountFold().Select("a", "b")))
 }
 
