@@ -116,7 +116,7 @@ func (n *Node) startReplica(loop *eventloop.Loop) error {
 		return nil
 	}
 	config := replica.Config{FS: vfs.Default, Directory: n.getPath("replica"), MemoryBytes: n.config.MemoryBytes / replicaMemoryDivisor}
-	config.Index.MemtableBytes = n.config.memtableBytes
+	config.MappedBytes, config.Index.MemtableBytes = n.config.MemoryBytes/mappedMemoryDivisor, n.config.memtableBytes
 	opened, err := replica.New(loop, config)
 	if err == nil {
 		n.closers = append(n.closers, opened.Close)

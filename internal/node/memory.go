@@ -12,8 +12,9 @@ import (
 const (
 	replicaMemoryDivisor = 3
 	windowMemoryDivisor  = 8
-	// mappedMemoryDivisor covers the executable and the index filters, which the Go runtime does not count.
-	mappedMemoryDivisor = 10
+	// The Go runtime counts neither the mapped index files nor the executable.
+	mappedMemoryDivisor     = 5
+	executableMemoryDivisor = 25
 	// windowEventBytes is the conflict window's memory per event with two tags.
 	windowEventBytes = 512
 )
@@ -42,5 +43,5 @@ func TuneGarbageCollector(memoryBytes int64) {
 	debug.SetGCPercent(-1)
 	go prefault.Reserve(int(min(memoryBytes, defaultMemoryBytes))).Run()
 	debug.SetGCPercent(garbagePercent)
-	debug.SetMemoryLimit(memoryBytes - memoryBytes/mappedMemoryDivisor + int64(len(heapBallast)))
+	debug.SetMemoryLimit(memoryBytes - memoryBytes/mappedMemoryDivisor - memoryBytes/executableMemoryDivisor + int64(len(heapBallast)))
 }

@@ -44,6 +44,9 @@ func appendBlock(buffer []byte, rows []row) []byte {
 
 func getPackedSize(rowCount int, width uint) int { return (rowCount*int(width) + 7) / 8 }
 
+// The loops over a column are not inlined: in their callers they run out of registers.
+//
+//go:noinline
 func measureColumn(rows []row, column int) (minimum uint64, width uint) {
 	minimum = rows[0][column]
 	maximum := minimum
@@ -122,6 +125,7 @@ func (b *block) decodeRows(rows []row) {
 	}
 }
 
+//go:noinline
 func (c packedColumn) unpackValues(data []byte, rows []row, column int) {
 	_ = rows[0][column] // Removes the bounds checks of column below.
 	if c.width == 0 {

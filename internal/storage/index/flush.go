@@ -8,8 +8,8 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
-// prefetchTermCount is the number of terms whose cache misses overlap in a flush.
-const prefetchTermCount = 64
+// prefetchCount is the number of terms or postings whose cache misses overlap in a flush.
+const prefetchCount = 64
 
 // PlanFlush returns a job that writes a memtable as a run, or nil if a flush
 // is pending or none is due. With force, any unflushed record makes one due.
@@ -50,7 +50,7 @@ func (m *memtable) writeRows(writer *runWriter) error {
 			m.writeTerm(writer, &termName{tag: tag}, list)
 		}
 	}
-	for batch := range slices.Chunk(sorted, prefetchTermCount) {
+	for batch := range slices.Chunk(sorted, prefetchCount) {
 		m.prefetchTerms(batch)
 		for _, entry := range batch {
 			term := &m.terms[uint32(entry)]
@@ -79,9 +79,20 @@ func (m *memtable) prefetchTerms(sorted []uint64) {
 	keepLoaded(loaded)
 }
 
+func (m *memtable) prefetchPostings(references []uint32) {
+	var loaded uint64
+	for _, reference := range references {
+		loaded += m.records[m.postings[reference].recordIndex].Position
+	}
+	keepLoaded(loaded)
+}
+
 func (m *memtable) writeTerm(writer *runWriter, name *termName, list postingList) {
 	term := writer.startTerm(name.tag, name.eventType)
 	for number := list.start; number < list.end; number++ {
+		if offset := number - list.start; offset%prefetchCount == 1 && number < homeNumberBase {
+			m.prefetchPostings(m.references[number:min(number+prefetchCount, list.end)])
+		}
 		posting := writer.postings.addRow()
 		m.readPosting(number, posting)
 		term.countPosting(posting)
