@@ -48,7 +48,7 @@ func (o *benchOptions) provideCluster(command *cobra.Command, run func(*cobra.Co
 	}
 	defer os.RemoveAll(directory)
 	fmt.Fprintf(command.ErrOrStderr(), "Starting a temporary cluster of %d nodes in %s\n", o.nodeCount, directory)
-	cluster, err := localcluster.Start(command.Context(), localcluster.Config{Directory: directory, NodeCount: o.nodeCount})
+	cluster, err := localcluster.Start(command.Context(), localcluster.Config{Directory: directory, NodeCount: o.nodeCount, PreallocateMemory: true})
 	if err != nil {
 		return err
 	}

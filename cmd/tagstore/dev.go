@@ -21,7 +21,7 @@ import (
 const devStartTimeout = 5 * time.Minute
 
 func newDevCommand() *cobra.Command {
-	var config localcluster.Config
+	config := localcluster.Config{PreallocateMemory: true}
 	var connection connectionFlags
 	command := &cobra.Command{
 		Use:   "dev [flags] [-- serve flags]",

@@ -42,6 +42,8 @@ type Config struct {
 	BasePort int
 	// PartitionCount applies to a new cluster only. It defaults to 64.
 	PartitionCount int
+	// PreallocateMemory keeps the default of --preallocate-memory, which tests that start many nodes do not need.
+	PreallocateMemory bool
 	// ServeArguments are appended to every node's command.
 	ServeArguments []string
 	// TLS and Token are the client credentials that ServeArguments require, if any.
@@ -161,7 +163,7 @@ func (c *Cluster) listSeeds() []string {
 }
 
 func (c *Cluster) buildCommand(target *member) []string {
-	return append([]string{
+	command := []string{
 		c.config.Binary, "serve",
 		"--data-dir", target.DataDirectory,
 		"--http-address", target.HTTPAddress,
@@ -169,7 +171,11 @@ func (c *Cluster) buildCommand(target *member) []string {
 		"--peer-address", target.peerListenAddress,
 		"--advertise-address", target.PeerAddress,
 		"--join", strings.Join(c.listSeeds(), ","),
-	}, c.config.ServeArguments...)
+	}
+	if !c.config.PreallocateMemory {
+		command = append(command, "--preallocate-memory=false")
+	}
+	return append(command, c.config.ServeArguments...)
 }
 
 // Nodes returns a snapshot of the nodes, by index.

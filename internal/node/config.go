@@ -44,6 +44,8 @@ type Config struct {
 
 	LaneCount   int
 	MemoryBytes int64
+	// PreallocateMemory is for TuneGarbageCollector.
+	PreallocateMemory bool
 	// DeadTimeout is how long a node stays down before its replicas and its
 	// vote move elsewhere. 0 selects the default of package placement.
 	DeadTimeout time.Duration

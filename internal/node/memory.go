@@ -27,21 +27,31 @@ const (
 	ballastMemoryDivisor = 3
 )
 
+// A node preallocates only if minAvailableMemoryFactor times its memory is
+// available, so that idle nodes cannot exhaust a small or shared machine.
+// maxPreallocatedBytes bounds the delay of the start.
+const (
+	minAvailableMemoryFactor = 6
+	maxPreallocatedBytes     = 2<<30 - 1
+)
+
 // heapBallast is never written, so it occupies no physical memory. The
 // collector counts it as live, and therefore collects a small heap less often.
 var heapBallast []byte
 
-// TuneGarbageCollector spends a share of memoryBytes on fewer collections, maps
-// the heap ahead of its growth, and sets the soft memory limit of the Go
+// TuneGarbageCollector spends a share of memoryBytes on fewer collections, maps the
+// heap if shouldPreallocate is set, and sets the soft memory limit of the Go
 // runtime. It affects the whole process, and does nothing if GOGC or GOMEMLIMIT is set.
-func TuneGarbageCollector(memoryBytes int64) {
+func TuneGarbageCollector(memoryBytes int64, shouldPreallocate bool) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
 	heapBallast = make([]byte, memoryBytes/ballastMemoryDivisor)
-	// Collections during the reservation would only delay the start.
-	debug.SetGCPercent(-1)
-	go prefault.Reserve(int(min(memoryBytes, defaultMemoryBytes))).Run()
+	runtimeBytes := memoryBytes - memoryBytes/mappedMemoryDivisor - memoryBytes/executableMemoryDivisor
+	if shouldPreallocate && prefault.GetAvailableBytes() >= minAvailableMemoryFactor*memoryBytes {
+		// A sixteenth of the runtime's memory lies outside the heap.
+		prefault.MapHeap(int(min(runtimeBytes-runtimeBytes/16, maxPreallocatedBytes)))
+	}
 	debug.SetGCPercent(garbagePercent)
-	debug.SetMemoryLimit(memoryBytes - memoryBytes/mappedMemoryDivisor - memoryBytes/executableMemoryDivisor + int64(len(heapBallast)))
+	debug.SetMemoryLimit(runtimeBytes + int64(len(heapBallast)))
 }

@@ -1,0 +1,34 @@
+package prefault
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+func TestHeapGrowsIntoMappedPagesAndKeepsItsContents(t *testing.T) {
+	const blockBytes = 16 << 20
+	existing := bytes.Repeat([]byte{7}, blockBytes)
+	if unix.Madvise(existing, unix.MADV_POPULATE_WRITE) != nil {
+		t.Skip("MADV_POPULATE_WRITE needs Linux 5.14")
+	}
+	MapHeap(4 * blockBytes)
+	require.Equal(t, blockBytes, bytes.Count(existing, []byte{7}))
+
+	// Filling an unmapped block would take one fault per page.
+	var before, after unix.Rusage
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &before))
+	require.True(t, bytes.Equal(existing, bytes.Repeat([]byte{7}, blockBytes)))
+	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &after))
+	require.Less(t, int(after.Minflt-before.Minflt), blockBytes/os.Getpagesize()/2)
+}
+
+func TestAvailableMemoryIsWithinTheTotal(t *testing.T) {
+	var info unix.Sysinfo_t
+	require.NoError(t, unix.Sysinfo(&info))
+	require.Positive(t, GetAvailableBytes())
+	require.Less(t, GetAvailableBytes(), int64(info.Totalram)*int64(info.Unit))
+}
