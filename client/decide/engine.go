@@ -108,6 +108,7 @@ func (e *engine) handleHeartbeat() {
 	e.maintainSessions()
 	e.resumeAfterRegrouping()
 	e.balanceLoad()
+	e.group.chooseRelay()
 	e.backlog.adjustLimit()
 	e.sweepDecisions()
 	e.expireTurns()

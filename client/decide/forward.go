@@ -85,7 +85,8 @@ func (e *engine) forwardDecision(d *decision) bool {
 	if !e.isForwardable(d) {
 		return false
 	}
-	owner := e.group.home.findOwner(d.items[d.routeIndex].key)
+	routeKey := d.items[d.routeIndex].key
+	owner := e.group.home.findOwner(routeKey)
 	if d.isOwned = owner.processID == e.group.processID; d.isOwned {
 		return false
 	}
@@ -94,10 +95,13 @@ func (e *engine) forwardDecision(d *decision) bool {
 		d.staysLocal = true
 		return false
 	}
-	d.owner = owner
-	if key, exists := d.predictFirstTurn(); exists && !e.options.DisableTurns {
+	if key, exists := d.predictFirstTurn(); exists && !e.options.DisableTurns && e.group.reserveHomeBytes(len(command)) {
 		owner.turnKeys = append(owner.turnKeys, key)
+	} else {
+		owner = e.group.findRelayedOwner(owner, routeKey)
 	}
+	d.owner = owner
+	e.group.relay.byteCount += len(command) + relayOverheadBytes
 	owner.enqueueBatch(&tagstorev1.PeerBatch{Commands: []*tagstorev1.ForwardedCommand{{
 		Id: e.forwarding.addDecision(d), Command: command, RouteIndex: uint32(d.routeIndex),
 		IdempotencyKey: []byte(d.key), KeyMayBeUsed: d.keyMayBeUsed, KeyCreatedAfter: d.keyCreatedAfter, NeedsProbe: d.needsProbe,
@@ -213,6 +217,7 @@ func (e *engine) sendReply(d *decision, a answer, err error) {
 }
 
 func (e *engine) handleReply(d *decision, reply *tagstorev1.ForwardedReply) {
+	e.group.relay.byteCount += len(reply.Result)
 	d.executionCount += int(reply.ExecutionCount)
 	d.inDoubt = d.inDoubt || reply.InDoubt
 	if reply.Shared {

@@ -27,9 +27,10 @@ type group struct {
 	processID uint64
 	// sessions has one session per gateway, by address, since any gateway may report starved keys.
 	sessions map[string]*session
-	// home is the session that carries commands and turns, or nil. All
+	// home is the session that carries turns and, up to maxRelayBytes, commands, or nil. All
 	// processes choose the same gateway, which also keeps their frames few and large.
-	home *session
+	home  *session
+	relay relay
 	// waiters are routed at regroupedAt.
 	waiters     []*decision
 	regroupedAt time.Time

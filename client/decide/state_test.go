@@ -132,3 +132,26 @@ func TestFilterKeepsItsTagsWhileGrowing(t *testing.T) {
 	}
 	require.Less(t, falsePositiveCount, tagCount/200)
 }
+
+func TestRelaysAreAddedOnlyForBandwidth(t *testing.T) {
+	const memberCount = 12
+	countRelays := func(groupBytes int) int {
+		addresses := map[string]bool{}
+		for processID := range uint64(memberCount) {
+			g := group{processID: processID, sessions: map[string]*session{}, relay: relay{byteCount: groupBytes / memberCount}}
+			for _, address := range []string{"a", "b", "c"} {
+				s := &session{address: address, peers: map[uint64]*peer{}}
+				for id := range uint64(memberCount) {
+					s.peers[id] = &peer{session: s, processID: id}
+				}
+				s.ownerTable, g.sessions[address], g.home = newOwnerTable(s.peers), s, s
+			}
+			g.chooseRelay()
+			addresses[g.findRelayedOwner(g.home.findOwner(7), 7).session.address] = true
+		}
+		return len(addresses)
+	}
+	require.Equal(t, 1, countRelays(maxRelayBytes*9/10))
+	require.Equal(t, 2, countRelays(maxRelayBytes*3/2))
+	require.Equal(t, 3, countRelays(maxRelayBytes*10))
+}
