@@ -31,7 +31,7 @@ func (x *Index) PlanFlush(force bool) *Job {
 	plan := runPlan{positionRange: frozen.positionRange, writeRows: frozen.writeRows}
 	return x.newWriteJob(&x.flushing, plan, nil, func(output *run) {
 		x.runs, x.frozen = append(x.runs, output), nil
-		memtablePool.Put(frozen)
+		freeMemtables.returnObject(frozen)
 	})
 }
 

@@ -3,7 +3,6 @@ package index
 import (
 	"math/bits"
 	"slices"
-	"sync"
 	"unsafe"
 
 	"github.com/wildgate/tagstore/internal/protocol"
@@ -87,12 +86,12 @@ type memtableTerm struct {
 	isFirst bool
 }
 
-// memtablePool recycles arrays between partitions. Behaviour depends on their
+// freeMemtables recycles arrays between partitions. Behaviour depends on their
 // lengths only, so recycling keeps the index deterministic.
-var memtablePool = sync.Pool{New: func() any { return new(memtable) }}
+var freeMemtables = make(freeList[memtable], freeListCapacity)
 
 func newMemtable(after uint64) *memtable {
-	m := memtablePool.Get().(*memtable)
+	m := freeMemtables.takeObject()
 	m.positionRange = positionRange{after: after, through: after}
 	m.records, m.homePostings, m.postings = m.records[:0], m.homePostings[:0], m.postings[:0]
 	m.references, m.terms, m.keys = m.references[:0], m.terms[:0], m.keys[:0]

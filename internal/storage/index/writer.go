@@ -8,7 +8,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -63,8 +62,12 @@ func writeRunFile(config *Config, path string, plan runPlan) (err error) {
 	defer func() { err = errors.Join(err, file.Close()) }()
 
 	blockShift := uint8(bits.Len(uint(config.BlockRows - 1)))
-	writer := runWriterPool.Get().(*runWriter)
-	defer runWriterPool.Put(writer)
+	writer := new(runWriter)
+	// A merge is rare, and its filters would stay allocated.
+	if plan.level == 0 {
+		writer = freeRunWriters.takeObject()
+		defer freeRunWriters.returnObject(writer)
+	}
 	writer.output = fileWriter{file: file, buffer: writer.output.buffer[:0]}
 	for _, table := range []*tableWriter{&writer.keys, &writer.terms, &writer.postings} {
 		table.resetTable(&writer.output, 1<<blockShift)
@@ -109,7 +112,7 @@ func (t *termBuilder) countPosting(posting *row) {
 	t.signature |= posting[postingSignature]
 }
 
-var runWriterPool = sync.Pool{New: func() any { return new(runWriter) }}
+var freeRunWriters = make(freeList[runWriter], freeListCapacity)
 
 // fileWriter buffers checksummed units. After a failed write it discards its
 // input, and err stays set.
