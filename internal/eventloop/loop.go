@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -27,7 +28,6 @@ var ErrStopped = errors.New("the event loop has stopped")
 type Config struct {
 	Address protocol.Address
 	Logger  *slog.Logger
-	Pool    *Pool
 	// Send routes a message and must not block.
 	Send func(from protocol.Actor, to protocol.Address, message protocol.Message)
 	// OnProbe counts a rare branch. It is called from any goroutine.
@@ -204,7 +204,18 @@ func (l *Loop) RunInBackground(work, done func()) {
 }
 
 // RunInParallel implements machine.Environment.
-func (l *Loop) RunInParallel(count int, work func(index int)) { l.config.Pool.Run(count, work) }
+func (l *Loop) RunInParallel(count int, work func(index int)) {
+	var workers sync.WaitGroup
+	workerCount := min(count, runtime.GOMAXPROCS(0))
+	for first := range workerCount {
+		workers.Go(func() {
+			for index := first; index < count; index += workerCount {
+				work(index)
+			}
+		})
+	}
+	workers.Wait()
+}
 
 // Probe implements machine.Environment.
 func (l *Loop) Probe(name string) { l.config.OnProbe(name) }

@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"errors"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -120,31 +119,13 @@ func TestFailEndsStepsAndSends(t *testing.T) {
 	require.Equal(t, &recordingMachine{}, recorder)
 }
 
-func TestPoolRunsEachIndexOnceForConcurrentCallers(t *testing.T) {
-	for _, workerCount := range []int{0, 1, 7} {
-		pool := NewPool(workerCount)
-		var callers sync.WaitGroup
-		for count := range 100 {
-			callers.Go(func() {
-				callCounts := make([]int, count)
-				pool.Run(count, func(index int) { callCounts[index]++ })
-				for _, callCount := range callCounts {
-					assert.Equal(t, 1, callCount)
-				}
-			})
+func TestRunInParallelCallsEachIndexOnce(t *testing.T) {
+	loop := New(Config{})
+	for count := range 100 {
+		callCounts := make([]int, count)
+		loop.RunInParallel(count, func(index int) { callCounts[index]++ })
+		for _, callCount := range callCounts {
+			assert.Equal(t, 1, callCount)
 		}
-		callers.Wait()
-		pool.Close()
 	}
-}
-
-func TestPoolWakesEveryWorkerForLongJob(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		pool := NewPool(15)
-		defer pool.Close()
-		synctest.Wait()
-		start := time.Now()
-		pool.Run(16, func(int) { time.Sleep(time.Second) })
-		require.Equal(t, time.Second, time.Since(start), "the clock is virtual")
-	})
 }

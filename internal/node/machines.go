@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"runtime"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -64,28 +63,25 @@ func (n *Node) startMachines() error {
 }
 
 func (n *Node) createLoops() {
-	pool := eventloop.NewPool(runtime.GOMAXPROCS(0) - 1)
-	n.addCleanup(pool.Close)
 	n.loops = make([]*eventloop.Loop, protocol.ActorGateway)
-	n.loops[protocol.ActorMembership] = n.newLoop(protocol.ActorMembership, pool)
+	n.loops[protocol.ActorMembership] = n.newLoop(protocol.ActorMembership)
 	if n.info.Roles&protocol.RoleSequencer != 0 {
-		n.loops[protocol.ActorSequencer] = n.newLoop(protocol.ActorSequencer, pool)
+		n.loops[protocol.ActorSequencer] = n.newLoop(protocol.ActorSequencer)
 	}
 	if n.info.Roles&protocol.RoleStorage != 0 {
-		n.loops[protocol.ActorReplica] = n.newLoop(protocol.ActorReplica, pool)
+		n.loops[protocol.ActorReplica] = n.newLoop(protocol.ActorReplica)
 	}
 	if n.info.Roles&protocol.RoleGateway != 0 {
 		for range n.config.LaneCount {
-			n.loops = append(n.loops, n.newLoop(protocol.Actor(len(n.loops)), pool))
+			n.loops = append(n.loops, n.newLoop(protocol.Actor(len(n.loops))))
 		}
 	}
 }
 
-func (n *Node) newLoop(id protocol.Actor, pool *eventloop.Pool) *eventloop.Loop {
+func (n *Node) newLoop(id protocol.Actor) *eventloop.Loop {
 	return eventloop.New(eventloop.Config{
 		Address: protocol.Address{Node: n.info.ID, Actor: id},
 		Logger:  n.config.Logger.With("loop", getActorName(id)),
-		Pool:    pool,
 		Send: func(from protocol.Actor, to protocol.Address, message protocol.Message) {
 			n.transport.Send(from, to, message)
 		},

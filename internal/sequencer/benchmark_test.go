@@ -35,7 +35,7 @@ func startEndpoint(b *testing.B, actor protocol.Actor) *endpoint {
 	require.NoError(b, err)
 	e, node, logger := &endpoint{}, protocol.NodeID(listener.Addr().String()), slog.New(slog.DiscardHandler)
 	e.Loop = eventloop.New(eventloop.Config{
-		Address: protocol.Address{Node: node, Actor: actor}, Logger: logger, Pool: eventloop.NewPool(0),
+		Address: protocol.Address{Node: node, Actor: actor}, Logger: logger,
 		Send: func(from protocol.Actor, to protocol.Address, message protocol.Message) {
 			e.transport.Send(from, to, message)
 		},
