@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// appliedInterval is the least time between two applied batches. No request
+	// appliedInterval is the usual time between two applied batches. No request
 	// waits for one: the sequencer keeps each commit until it is reported durable.
 	appliedInterval = 50 * time.Millisecond
+	// maxUnloggedRecords in one partition start a batch early, because prepares wait for its encoding.
+	maxUnloggedRecords = 512
 	// checkpointInterval is the least time between two checkpoints.
 	checkpointInterval = time.Second
 	checkpointFileName = "checkpoint"

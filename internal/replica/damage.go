@@ -95,7 +95,8 @@ func (r *Replica) rebuildPartition(p *partition) error {
 	located := slices.DeleteFunc(p.pending, func(commit locatedCommit) bool { return commit.location.isMissing() })
 	*p = partition{
 		id: p.id, index: emptyIndex, work: p.work, isReplica: p.isReplica, required: max(p.required, p.applied),
-		retained: append(located, p.retained...), acknowledgedEnd: p.acknowledgedEnd, lookups: p.lookups,
+		retained: append(located, p.retained...), acknowledgedEnd: p.acknowledgedEnd, lookups: p.lookups, scans: p.scans,
 	}
+	r.distributeMemory()
 	return nil
 }

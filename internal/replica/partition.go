@@ -18,7 +18,7 @@ const unreadableRetryDelay = 500 * time.Millisecond
 type partition struct {
 	id protocol.PartitionID
 	// index and work belong to a task while isBusy is set. The machine may then only
-	// plan a merge or a scrub, and read the flushed position and the job count.
+	// read the flushed position and the job count.
 	index  *index.Index
 	work   *indexWork
 	isBusy bool
@@ -188,6 +188,9 @@ func (r *Replica) finishCommits(p *partition) {
 	work := p.work
 	for index := range work.commits {
 		p.unlogged = append(p.unlogged, work.commits[index].getRecordLocation())
+	}
+	if len(p.unlogged) >= maxUnloggedRecords {
+		r.maintenance.appliedDueAt = 0
 	}
 	p.pending = slices.Delete(p.pending, 0, len(work.commits))
 	p.applied, p.lastPosition = work.applied, work.lastPosition

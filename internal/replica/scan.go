@@ -11,8 +11,8 @@ import (
 )
 
 // A lookup that needs events from beyond the log's tail continues in the
-// background as a scan. In the parallel phase, its disk reads would delay
-// every prepare and lookup of the node.
+// background as a scan. In its partition's task, its disk reads would delay
+// the commits and lookups of that task.
 
 const (
 	// maxScanTaskCount bounds the concurrent background tasks, and so the disk's queue depth.
@@ -40,7 +40,7 @@ type queuedScan struct {
 	scan      *index.DetachedScan
 }
 
-// startScans queues the scans that the parallel phase planned, and starts the oldest ones.
+// startScans queues the scans that the partitions' tasks planned, and starts the oldest ones.
 func (r *Replica) startScans() {
 	state := &r.scans
 	var refused []finishedLookup

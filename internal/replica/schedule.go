@@ -120,13 +120,19 @@ func (r *Replica) estimateWork(p *partition) (work int) {
 		return 0
 	}
 	p.applied = p.getPositionBefore(0)
-	if len(p.pending) > 0 && r.ensureLocated(p, &p.pending[0]) && !p.index.IsBacklogged() {
-		work = min(len(p.pending), maxCommitsPerTask)
-	}
+	work = r.getCommitLimit(p)
 	if len(p.lookups) > 0 && (work > 0 || p.minLookupPosition <= p.applied) {
 		work += len(p.lookups)*lookupWork + p.expectedEventCount*eventWork
 	}
 	return work
+}
+
+// getCommitLimit returns the most commits that the next task of the idle p can apply.
+func (r *Replica) getCommitLimit(p *partition) int {
+	if len(p.pending) == 0 || !r.ensureLocated(p, &p.pending[0]) || p.index.IsBacklogged() {
+		return 0
+	}
+	return min(len(p.pending), maxCommitsPerTask)
 }
 
 // splitIntoTasks starts tasks with about equal shares of totalWork.
@@ -152,8 +158,8 @@ func (r *Replica) splitIntoTasks(partitions []*partition, totalWork int) {
 // planTask hands the indexes of partitions over to a task.
 func (r *Replica) planTask(partitions []*partition, log *recordlog.Reader) *recordSource {
 	for _, p := range partitions {
-		count := 0
-		for count < min(len(p.pending), maxCommitsPerTask) && r.ensureLocated(p, &p.pending[count]) {
+		count, limit := 0, r.getCommitLimit(p)
+		for count < limit && r.ensureLocated(p, &p.pending[count]) {
 			count++
 		}
 		work := p.work
