@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"os"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"testing"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/eventloop"
 	"github.com/wildgate/tagstore/internal/placement"
+	"github.com/wildgate/tagstore/internal/prefault"
 	"github.com/wildgate/tagstore/internal/protocol"
 	"github.com/wildgate/tagstore/internal/transport"
 )
@@ -189,6 +192,13 @@ func reportAllDurable(s *Sequencer) {
 // BenchmarkCommit measures 3 voters with loopback sockets and fsync. One
 // operation is one commit request. The load generators share the process.
 func BenchmarkCommit(b *testing.B) {
+	// Like a server, the process maps its heap in advance. Setting GOGC prevents that.
+	if os.Getenv("GOGC") == "" {
+		const heapBytes = 2<<30 - 1
+		prefault.MapHeap(heapBytes)
+		defer debug.SetGCPercent(debug.SetGCPercent(-1))
+		defer debug.SetMemoryLimit(debug.SetMemoryLimit(heapBytes + heapBytes/16))
+	}
 	for _, batchSize := range []int{32, 512} {
 		b.Run(fmt.Sprintf("batch=%d", batchSize), func(b *testing.B) {
 			measureCommits(b, loadShape{generatorCount: 4, pipelineDepth: 8, batchSize: batchSize})

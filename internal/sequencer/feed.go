@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"math"
+	"runtime"
 	"sort"
 
 	"github.com/wildgate/tagstore/internal/protocol"
@@ -10,6 +11,9 @@ import (
 // commitsPerChunk is large, because a frame must copy the commits that span two chunks.
 const commitsPerChunk = 1024
 
+// maxPrefetchedCommits keeps prefetchTails within the L2 cache.
+const maxPrefetchedCommits = 8192
+
 // partitionFeed is the queue of a partition's commits that a majority of its
 // replicas has not durably applied yet. It is chunked so that it grows and
 // shrinks without copying. A stored commit is never overwritten, so frames and
@@ -17,29 +21,58 @@ const commitsPerChunk = 1024
 type partitionFeed struct {
 	// trimmed is the last position of the latest commit that was removed.
 	trimmed uint64
-	chunks  []*feedChunk
+	chunks  []feedChunk
 	// The commits occupy slots [start, end) of the concatenated chunks.
 	start, end uint
+	// tail is the commits of the last chunk, and lastPosition the end of the latest
+	// stored commit. With them an append touches one cache line of a chunk, and an idle poll none.
+	tail         []protocol.Commit
+	lastPosition uint64
 }
 
 type feedChunk struct {
-	commits     [commitsPerChunk]protocol.Commit
-	eventCounts [commitsPerChunk]uint32
+	commits []protocol.Commit
+	// extraEventCounts holds each commit's events beyond the first. It is nil while there are none.
+	extraEventCounts []uint32
 }
 
 func (f *partitionFeed) appendCommit(commit protocol.Commit, eventCount uint32) {
 	offset := f.end % commitsPerChunk
 	if offset == 0 {
-		f.chunks = append(f.chunks, new(feedChunk))
+		f.tail = make([]protocol.Commit, commitsPerChunk)
+		f.chunks = append(f.chunks, feedChunk{commits: f.tail})
 	}
-	chunk := f.chunks[len(f.chunks)-1]
-	chunk.commits[offset], chunk.eventCounts[offset] = commit, eventCount
+	if eventCount > 1 {
+		chunk := &f.chunks[len(f.chunks)-1]
+		if chunk.extraEventCounts == nil {
+			chunk.extraEventCounts = make([]uint32, commitsPerChunk)
+		}
+		chunk.extraEventCounts[offset] = eventCount - 1
+	}
+	f.tail[offset] = commit
+	f.lastPosition = commit.Position + uint64(eventCount) - 1
 	f.end++
 }
 
+// prefetchTails loads the slots that commitCount commits, spread evenly over feeds,
+// would take. The processor overlaps the cache misses of loads, but not those of stores.
+func prefetchTails(feeds []partitionFeed, commitCount int) {
+	slotCount, checksum := uint(min(commitCount, maxPrefetchedCommits)/max(len(feeds), 1)), uint64(0)
+	for index := 0; index < len(feeds) && slotCount > 0; index++ {
+		tail, start := feeds[index].tail, feeds[index].end%commitsPerChunk
+		for offset := start; offset < min(start+slotCount+2, uint(len(tail))); offset += 2 {
+			checksum += tail[offset].Position
+		}
+	}
+	runtime.KeepAlive(checksum)
+}
+
 func (f *partitionFeed) getCommit(slot uint) (commit *protocol.Commit, eventCount uint32) {
-	chunk := f.chunks[slot/commitsPerChunk]
-	return &chunk.commits[slot%commitsPerChunk], chunk.eventCounts[slot%commitsPerChunk]
+	chunk, offset := &f.chunks[slot/commitsPerChunk], slot%commitsPerChunk
+	if chunk.extraEventCounts == nil {
+		return &chunk.commits[offset], 1
+	}
+	return &chunk.commits[offset], 1 + chunk.extraEventCounts[offset]
 }
 
 func (f *partitionFeed) getLastPosition(slot uint) uint64 {
@@ -48,15 +81,13 @@ func (f *partitionFeed) getLastPosition(slot uint) uint64 {
 }
 
 // getEndPosition returns the last position of the latest commit, trimmed or not.
-func (f *partitionFeed) getEndPosition() uint64 {
-	if f.start == f.end {
-		return f.trimmed
-	}
-	return f.getLastPosition(f.end - 1)
-}
+func (f *partitionFeed) getEndPosition() uint64 { return max(f.trimmed, f.lastPosition) }
 
 // findSlotAfter returns the slot of the first commit that ends after position, or end.
 func (f *partitionFeed) findSlotAfter(position uint64) uint {
+	if position >= f.lastPosition {
+		return f.end
+	}
 	// Most searches are for the tail, so an exponential search from there
 	// bounds the binary search and avoids cold memory.
 	low, high := f.end, f.end

@@ -65,17 +65,18 @@ func TestFeedIsTrimmedAtMajorityAndNamesTheGap(t *testing.T) {
 }
 
 func TestPartitionFeedMatchesSliceModel(t *testing.T) {
-	const eventCount = 2
 	rapid.Check(t, func(t *rapid.T) {
 		var feed partitionFeed
 		var model []protocol.Commit
 		var head, trimmed uint64
-		getEnd := func(commit protocol.Commit) uint64 { return commit.Position + eventCount - 1 }
+		// Each commit's Sequence holds its event count.
+		getEnd := func(commit protocol.Commit) uint64 { return commit.Position + commit.Attempt.Sequence - 1 }
 		t.Repeat(map[string]func(*rapid.T){
 			"append": func(t *rapid.T) {
+				eventCount := rapid.Uint64Range(1, 2).Draw(t, "eventCount")
 				for range rapid.IntRange(1, 2*commitsPerChunk).Draw(t, "count") {
-					model = append(model, protocol.Commit{Position: head + 2})
-					feed.appendCommit(model[len(model)-1], eventCount)
+					model = append(model, protocol.Commit{Attempt: protocol.AttemptID{Sequence: eventCount}, Position: head + 2})
+					feed.appendCommit(model[len(model)-1], uint32(eventCount))
 					head += 1 + eventCount
 				}
 			},

@@ -149,6 +149,8 @@ func (s *state) applyBatch(batch *decidedBatch) error {
 
 // appendCommits gives commits the next positions and adds them to their partitions' feeds.
 func (s *state) appendCommits(id protocol.LeaseID, commits commitList) (isWellFormed bool) {
+	// A typical list has one partition per two bytes.
+	prefetchTails(s.feeds, len(commits)/2)
 	commit := protocol.Commit{Attempt: protocol.AttemptID{Lease: id}, Timestamp: s.timestamp}
 	for len(commits) > 0 {
 		var zigzag, eventCount, partitionCount, partition uint64

@@ -1,6 +1,10 @@
 package window
 
-import "github.com/wildgate/tagstore/internal/protocol"
+import (
+	"runtime"
+
+	"github.com/wildgate/tagstore/internal/protocol"
+)
 
 const (
 	// prefetchGroupLength is the number of requests prefetched together.
@@ -44,7 +48,7 @@ func (w *Window) prefetchGroup(requests []protocol.CommitRequest) {
 	for _, word := range words {
 		checksum += *word
 	}
-	w.prefetchSink += checksum
+	runtime.KeepAlive(checksum)
 }
 
 // prefetchRequests loads the requests themselves, which another core has written.

@@ -13,25 +13,26 @@ const (
 // first use and recycled once evicted, so memory follows the live length, and
 // growth never copies.
 type ring[T any] struct {
-	// pages has a power-of-two length.
-	pages      []*[pageLength]T
+	// pages has a power-of-two length. A page is a slice, because the nil check
+	// of a pointer to an array would load a second cache line.
+	pages      [][]T
 	start, end uint64
 	// oldestPage is the number of the lowest page that is still allocated.
 	oldestPage uint64
 	// sparePages are mapped but were never used. isReserving is set while more are being mapped.
-	sparePages  []*[pageLength]T
+	sparePages  [][]T
 	isReserving bool
 }
 
 // newRing returns a ring for up to maxLength elements, the first at index start.
 func newRing[T any](start uint64, maxLength int) ring[T] {
 	pageCount := roundUpToPowerOfTwo(maxLength/pageLength + 3)
-	return ring[T]{pages: make([]*[pageLength]T, pageCount), start: start, end: start, oldestPage: start / pageLength}
+	return ring[T]{pages: make([][]T, pageCount), start: start, end: start, oldestPage: start / pageLength}
 }
 
 func roundUpToPowerOfTwo(value int) int { return 1 << bits.Len(uint(value-1)) }
 
-func (r *ring[T]) getPageSlot(page uint64) **[pageLength]T {
+func (r *ring[T]) getPageSlot(page uint64) *[]T {
 	return &r.pages[page&uint64(len(r.pages)-1)]
 }
 
@@ -49,10 +50,10 @@ func (r *ring[T]) pushElement() *T {
 	return &(*slot)[(r.end-1)%pageLength]
 }
 
-func (r *ring[T]) acquirePage() *[pageLength]T {
+func (r *ring[T]) acquirePage() []T {
 	if r.oldestPage == r.start/pageLength {
 		if len(r.sparePages) == 0 {
-			return new([pageLength]T)
+			return make([]T, pageLength)
 		}
 		page := r.sparePages[0]
 		r.sparePages = r.sparePages[1:]
@@ -74,7 +75,7 @@ func (r *ring[T]) reservePagesIfDue(runInBackground func(work, done func())) {
 	var slab [][pageLength]T
 	runInBackground(func() { slab = allocateTable[[pageLength]T](slabPageCount) }, func() {
 		for index := range slab {
-			r.sparePages = append(r.sparePages, &slab[index])
+			r.sparePages = append(r.sparePages, slab[index][:])
 		}
 		r.isReserving = false
 	})

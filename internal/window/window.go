@@ -37,8 +37,6 @@ type Window struct {
 	caches         listCaches
 	// scanCost measures the work on the current request. scanLimit is maxScanCost, except in tests.
 	scanCost, scanLimit uint64
-	// prefetchSink keeps the compiler from removing the loads of Prefetch.
-	prefetchSink uint64
 }
 
 // New returns an empty window at position head. It retains the latest capacity
