@@ -19,6 +19,7 @@ import (
 	"github.com/wildgate/tagstore/internal/machine/machinetest"
 	"github.com/wildgate/tagstore/internal/protocol"
 	"github.com/wildgate/tagstore/internal/storage/index"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
 const (
@@ -236,11 +237,13 @@ func getTag(id protocol.PartitionID) string { return findName("tag", testHasher.
 // newAttempt returns a record of two events that exactly partitions store.
 func (c *testCluster) newAttempt(partitions ...protocol.PartitionID) *testAttempt {
 	c.sequence++
-	event := dcb.Event{Type: "Tested", Data: fmt.Appendf(nil, "payload-%06d-%0100d", c.sequence, 0)}
+	// Random data stays literal in a compressed segment, where damageRecord has to find it.
+	event := dcb.Event{Type: "Tested", Data: make([]byte, 115)}
+	_, _ = rand.NewChaCha8([32]byte{byte(c.sequence), byte(c.sequence >> 8), byte(c.sequence >> 16)}).Read(event.Data)
 	for _, id := range partitions {
 		event.Tags = append(event.Tags, getTag(id))
 	}
-	key := findName(fmt.Sprint("key", c.sequence), testHasher.HashKey, partitions[0])
+	key := findName(fmt.Sprintf("%x", event.Data[:4]), testHasher.HashKey, partitions[0])
 	return &testAttempt{
 		commit: protocol.Commit{Attempt: protocol.AttemptID{Lease: testLease, Sequence: c.sequence}},
 		record: protocol.EncodeRecord(key, []dcb.Event{event, event}), partitions: partitions, data: event.Data,
@@ -347,8 +350,12 @@ func (c *testCluster) readFiles(node *testNode, directory string) map[string][]b
 
 // countCopies returns how often the log of node holds the record of attempt.
 func (c *testCluster) countCopies(node *testNode, attempt *testAttempt) (count int) {
-	for _, content := range c.readFiles(node, "log") {
-		count += bytes.Count(content, attempt.record)
+	for path := range c.readFiles(node, "log") {
+		if !strings.HasSuffix(path, ".patch") {
+			content, err := recordlog.ReadSegmentFile(node.disk, path)
+			require.NoError(c.t, err)
+			count += bytes.Count(content, attempt.record)
+		}
 	}
 	return count
 }
@@ -371,5 +378,5 @@ func (c *testCluster) flipBit(node *testNode, directory string, findOffset func(
 }
 
 func (c *testCluster) damageRecord(node *testNode, attempt *testAttempt) {
-	c.flipBit(node, "log", func(content []byte) int { return bytes.Index(content, attempt.data) })
+	c.flipBit(node, "log", func(content []byte) int { return bytes.Index(content, attempt.data[8:24]) })
 }

@@ -5,7 +5,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/wildgate/tagstore/internal/durablefs"
 	"github.com/wildgate/tagstore/internal/machine"
 	"github.com/wildgate/tagstore/internal/protocol"
 	"github.com/wildgate/tagstore/internal/storage/index"
@@ -20,11 +19,14 @@ const (
 	// maxFlushCount and maxMergeCount bound the node's concurrent index jobs.
 	maxFlushCount = 8
 	maxMergeCount = 3
+	// segmentPauseFactor, times Config.ScrubInterval, is the least time between two segments of a sweep or of compression.
+	segmentPauseFactor = 4
 )
 
 // maintenanceState schedules the work that no request waits for.
 type maintenanceState struct {
 	dueAt, progressDueAt, diskUsageDueAt, appliedDueAt, checkpointDueAt time.Duration
+	compressionDueAt                                                    time.Duration
 	flushes, merges                                                     jobGroup
 	// jobCursor rotates the partition that is first offered a job slot.
 	jobCursor int
@@ -144,39 +146,6 @@ func (r *Replica) finishIndexJob(p *partition, job *index.Job, group *jobGroup) 
 		r.env.Probe("replica.index_out_of_space")
 		group.pausedUntil = r.env.Now() + diskFullRetryDelay
 	}
-}
-
-// startCompaction reclaims the garbage of one log segment below the checkpoint.
-func (r *Replica) startCompaction() {
-	state := &r.maintenance
-	if state.isCompacting {
-		return
-	}
-	compaction := r.log.StartCompaction(state.replayFrom)
-	if compaction == nil {
-		compaction = r.planSweepStep()
-	}
-	if compaction == nil {
-		return
-	}
-	state.isCompacting = true
-	var err error
-	finish := func() {
-		state.isCompacting = false
-		if errors.Is(err, durablefs.ErrSyncFailed) {
-			r.fail(err)
-		} else if err != nil {
-			r.env.Logger().Warn("log segment was not compacted", "error", err)
-		}
-	}
-	r.env.RunInBackground(compaction.Run, func() {
-		if err = r.log.FinishCompaction(compaction); err != nil {
-			finish()
-			return
-		}
-		r.env.Probe("replica.segment_compacted")
-		r.env.RunInBackground(func() { err = compaction.RemoveOriginal() }, finish)
-	})
 }
 
 func isIndexDamage(err error) bool {

@@ -31,7 +31,7 @@ func TestRecordLookupReturnsHomeRecordsAndVerifiesKeys(t *testing.T) {
 	}
 
 	// No event checksum covers the key, which follows the record's first byte.
-	c.flipBit(c.a, "log", func(content []byte) int { return bytes.Index(content, expected[0].Event) + 1 })
+	c.flipBit(c.a, "log", func(content []byte) int { return bytes.Index(content, expected[0].Event[1:8]) })
 	require.Equal(t, protocol.LookupUnavailable, lookUpRecords(0).Status)
 	for after := uint64(0); after < c.head; {
 		result := lookUpRecords(after)

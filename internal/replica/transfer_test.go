@@ -48,8 +48,8 @@ func TestMoveIsPacedOnlyUnderLoadAndOvertakesTheHead(t *testing.T) {
 	const bytesPerPosition, positionsPerCopy = 256, 4096
 	learner := &partition{trimmed: 1, transfer: transferState{lastCopy: copySize{bytesPerPosition * positionsPerCopy, positionsPerCopy}}}
 	r := &Replica{hosted: []*partition{learner}}
-	// countCopies offers one copy per millisecond for one second.
-	countCopies := func(commitsPerSecond uint64) (copyCount int) {
+	// countRequests offers one copy per millisecond for one second.
+	countRequests := func(commitsPerSecond uint64) (copyCount int) {
 		for range 1000 {
 			r.now, r.feed.head = r.now+time.Millisecond, r.feed.head+commitsPerSecond/1000
 			if r.copyPacer.sampleLoad(r.now, r.feed.head); r.admitCopy(learner) {
@@ -58,10 +58,10 @@ func TestMoveIsPacedOnlyUnderLoadAndOvertakesTheHead(t *testing.T) {
 		}
 		return copyCount
 	}
-	require.Equal(t, 1000, countCopies(0))
+	require.Equal(t, 1000, countRequests(0))
 	for _, commitsPerSecond := range []uint64{10_000, 300_000} {
-		countCopies(commitsPerSecond)
-		gainedBytes := (countCopies(commitsPerSecond)*positionsPerCopy - int(commitsPerSecond)) * bytesPerPosition
+		countRequests(commitsPerSecond)
+		gainedBytes := (countRequests(commitsPerSecond)*positionsPerCopy - int(commitsPerSecond)) * bytesPerPosition
 		require.InEpsilon(t, pacedBytesPerSecond, gainedBytes, 0.05)
 	}
 }

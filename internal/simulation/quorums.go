@@ -1,10 +1,15 @@
 package simulation
 
 import (
+	"bytes"
 	"maps"
 	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
 // This file holds the observer's checks of acknowledgments and quorums.
@@ -45,7 +50,7 @@ func (c *cluster) checkMajorityDurability(committed *attempt) {
 			if missingCount == 0 || !slices.Contains(committed.acknowledgments, acknowledgment{id, clusterMap.FindNode(id).Incarnation, partition}) {
 				continue
 			}
-			if n := c.findNode(id); isHolder[id] || n.mayHaveLostDataSince(committed.preparedAt) || n.disk.HoldsDurably(committed.record) {
+			if n := c.findNode(id); isHolder[id] || n.mayHaveLostDataSince(committed.preparedAt) || n.holdsDurably(committed.record) {
 				isHolder[id] = true
 				missingCount--
 			}
@@ -55,6 +60,21 @@ func (c *cluster) checkMajorityDurability(committed *attempt) {
 				committed.id, committed.position, replicas, partition)
 		}
 	}
+}
+
+// holdsDurably reports whether the synced bytes of n's disk contain record, compressed or not.
+func (n *node) holdsDurably(record protocol.Record) bool {
+	return n.disk.HoldsDurably(record) || n.disk.HasDurableFile(func(name string, stored []byte) bool {
+		if !strings.HasSuffix(name, ".compact") {
+			return false
+		}
+		// A copy keeps the disk's faults out of the check. MemFS does not fail.
+		fs := vfs.NewMem()
+		file, _ := fs.Create(name, vfs.WriteCategoryUnspecified)
+		_, _ = file.WriteAt(stored, 0)
+		segment, _ := recordlog.ReadSegmentFile(fs, name)
+		return bytes.Contains(segment, record)
+	})
 }
 
 // checkQuorumValidity verifies that no commit counted acknowledgments that an

@@ -76,13 +76,20 @@ func (d *Disk) MeasureBytes(prefix string) (byteCount int) {
 }
 
 // HoldsDurably reports whether the synced part of a file with a synced path contains content.
-func (d *Disk) HoldsDurably(content []byte) bool { return d.root.holdsDurably(content) }
+func (d *Disk) HoldsDurably(content []byte) bool {
+	return d.HasDurableFile(func(_ string, synced []byte) bool { return bytes.Contains(synced, content) })
+}
 
-func (n *inode) holdsDurably(content []byte) bool {
-	for _, child := range n.syncedEntries {
-		if child.holdsDurably(content) {
+// HasDurableFile reports whether isMatch holds for the base name and the synced part of a file with a synced path.
+func (d *Disk) HasDurableFile(isMatch func(name string, synced []byte) bool) bool {
+	return d.root.hasDurableFile(isMatch)
+}
+
+func (n *inode) hasDurableFile(isMatch func(name string, synced []byte) bool) bool {
+	for name, child := range n.syncedEntries {
+		if child.hasDurableFile(isMatch) || isMatch(name, child.data[:child.syncedSize]) {
 			return true
 		}
 	}
-	return bytes.Contains(n.data[:n.syncedSize], content)
+	return false
 }

@@ -61,7 +61,7 @@ var mutations = []mutation{
 	disableCondition("lookup waits for the commits that its task left", "replica/task.go", "lookup.position > w.applied"),
 	{"new replica reaches the swap position", "replica/hosting.go", "max(p.required, placement.SwapPosition)", "p.required"},
 	disableCondition("checkpoint lists unapplied records", "replica/checkpoint.go", "stored.address < replayFrom"),
-	disableCondition("failed fsync of a compaction stops the node", "replica/maintenance.go", "errors.Is(err, durablefs.ErrSyncFailed)"),
+	disableCondition("failed fsync of a compaction stops the node", "replica/compaction.go", "errors.Is(err, durablefs.ErrSyncFailed)"),
 	disableCondition("replay stops at a gap", "replica/recovery.go", "applied.previous > p.index.GetLastPosition()"),
 	forceCondition("rebuild waits for a complete peer", "replica/transfer_reply.go", "reply.Durable >= p.index.GetLastPosition()"),
 	{"fsync of the record log", "storage/recordlog/write.go", "w.err = w.writer.syncFile()", ""},

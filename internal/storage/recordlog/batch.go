@@ -57,6 +57,14 @@ func (r *Reader) ReadBatch(reads []BatchedRead) {
 	}
 }
 
+// getMaxGapBytes keeps an extent from decompressing a block that no read needs.
+func (f *segmentFile) getMaxGapBytes() int64 {
+	if f.isCompressed {
+		return compressionBlockBytes
+	}
+	return maxGapBytes
+}
+
 // readExtent tries to serve the first count of pending, at least one, with one
 // system call. It declines a single read. After a failure, separate reads tell
 // which of them is damaged.
@@ -64,7 +72,7 @@ func (s *segmentSet) readExtent(pending []diskRead) (count int, isRead bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	target, reader, start, err := s.locate(pending[0].address, len(pending[0].read.Buffer))
-	if err != nil {
+	if err != nil || reader.patches != nil {
 		return 1, false
 	}
 	segmentEnd, end := uint64(math.MaxUint64), start
@@ -74,7 +82,7 @@ func (s *segmentSet) readExtent(pending []diskRead) (count int, isRead bool) {
 	for ; count < len(pending) && pending[count].address < segmentEnd; count++ {
 		length := len(pending[count].read.Buffer)
 		offset, err := reader.translateOffset(pending[count].address-target.base, length)
-		if err != nil || offset > end+maxGapBytes || offset+int64(length) > start+maxExtentBytes {
+		if err != nil || offset > end+reader.getMaxGapBytes() || offset+int64(length) > start+maxExtentBytes {
 			break
 		}
 		pending[count].offset, end = offset, max(end, offset+int64(length))
@@ -85,7 +93,7 @@ func (s *segmentSet) readExtent(pending []diskRead) (count int, isRead bool) {
 	s.recordRead(target, reader, start)
 	extent := extentBuffers.Get().(*[maxExtentBytes]byte)
 	defer extentBuffers.Put(extent)
-	if readFull(reader.file, extent[:end-start], start) != nil {
+	if readFull(reader.content, extent[:end-start], start) != nil {
 		return count, false
 	}
 	for _, served := range pending[:count] {

@@ -4,20 +4,24 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/durablefs"
 )
 
-// leadingEntryKind is the kind of the entry that starts a checkpoint or a
-// compacted segment. It doubles as the format version of those files.
-const leadingEntryKind Kind = 1
+const (
+	// checkpointVersion is the kind of a checkpoint's only entry.
+	checkpointVersion Kind = 1
+	// maxUnsyncedFileBytes bounds what a sync of the log can find queued for another file.
+	maxUnsyncedFileBytes = 1 << 20
+)
 
 // WriteCheckpoint atomically and durably replaces the file at path with a
 // checksummed payload. The error wraps ErrDiskFull if space ran out.
 func WriteCheckpoint(fs vfs.FS, path string, payload []byte) error {
-	return replaceFile(fs, path, payload, nil)
+	return replaceFile(fs, path, checkpointVersion, payload, nil)
 }
 
 // ReadCheckpoint returns the payload at path. The error wraps ErrDamaged if
@@ -27,21 +31,18 @@ func ReadCheckpoint(fs vfs.FS, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	payload, err := readLeadingEntry(file)
-	return payload, errors.Join(err, file.Close())
+	entry, err := readLeadingEntry(file, checkpointVersion)
+	return entry.Payload, errors.Join(err, file.Close())
 }
 
 // replaceFile writes an entry with payload, followed by trailer, to path.
-func replaceFile(fs vfs.FS, path string, payload, trailer []byte) error {
+func replaceFile(fs vfs.FS, path string, version Kind, payload, trailer []byte) error {
 	temporaryPath := path + "." + temporarySuffix
 	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return classifyWriteError(err)
 	}
-	_, err = file.Write(append(entryCodec{}.appendEntry(nil, 0, leadingEntryKind, payload, nil), trailer...))
-	if err = classifyWriteError(err); err == nil {
-		err = durablefs.SyncFile(file)
-	}
+	err = writeAndSync(file, entryCodec{}.appendEntry(nil, 0, version, payload, nil), trailer)
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = classifyWriteError(fs.Rename(temporaryPath, path))
 	}
@@ -51,10 +52,25 @@ func replaceFile(fs vfs.FS, path string, payload, trailer []byte) error {
 	return durablefs.SyncParentDirectory(fs, path)
 }
 
-func readLeadingEntry(file vfs.File) ([]byte, error) {
+func writeAndSync(file vfs.File, header, trailer []byte) error {
+	parts := slices.AppendSeq([][]byte{header}, slices.Chunk(trailer, maxUnsyncedFileBytes))
+	for index, part := range parts {
+		if _, err := file.Write(part); err != nil {
+			return classifyWriteError(err)
+		}
+		if index > 0 || len(parts) == 1 {
+			if err := durablefs.SyncFile(file); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func readLeadingEntry(file vfs.File, maxVersion Kind) (Entry, error) {
 	info, err := file.Stat()
 	if err != nil {
-		return nil, err
+		return Entry{}, err
 	}
 	data := make([]byte, HeaderBytes)
 	if err = readFull(file, data, 0); err == nil {
@@ -62,8 +78,8 @@ func readLeadingEntry(file vfs.File) ([]byte, error) {
 		err = readFull(file, data, 0)
 	}
 	entry, valid := entryCodec{}.decodeEntry(0, data)
-	if err != nil || !valid || entry.Kind != leadingEntryKind {
-		return nil, errors.Join(fmt.Errorf("%w: %s fails its checksum", ErrDamaged, info.Name()), err)
+	if err != nil || !valid || entry.Kind > maxVersion {
+		return Entry{}, errors.Join(fmt.Errorf("%w: %s fails its checksum", ErrDamaged, info.Name()), err)
 	}
-	return entry.Payload, nil
+	return entry, nil
 }

@@ -2,60 +2,26 @@ package recordlog
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
-	"sort"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"sync"
 )
 
-// garbageDivisor makes a segment worth compacting once 1/garbageDivisor of it
-// is garbage. Padding at high rates stays below that, so nothing is rewritten.
-const garbageDivisor = 4
+const (
+	// garbageDivisor makes a compaction urgent once 1/garbageDivisor of a segment
+	// is garbage. Padding at high rates stays below that.
+	garbageDivisor = 4
+	// maxWaitingSegmentCount bounds the segments whose discarded ranges are
+	// remembered while they wait for StartCompression.
+	maxWaitingSegmentCount = 256
+)
+
+// segmentBuffers spares consecutive compactions the page faults of a new buffer.
+var segmentBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // span is the range [start, end) of addresses relative to a segment's base.
 type span struct{ start, end uint32 }
-
-// omission is a range that a compacted file lacks. The file is
-//
-//	entry(omission...) retained bytes
-type omission struct {
-	Start, End uint32
-	// TotalBytes is the size of this omission and all earlier ones.
-	TotalBytes uint32
-}
-
-// segmentFile maps addresses to the offsets of an open file.
-type segmentFile struct {
-	prefetched readUnitSet
-	file       vfs.File
-	omissions  []omission
-	tableBytes int64
-}
-
-func (f *segmentFile) readOmissions() error {
-	table, err := readLeadingEntry(f.file)
-	if err != nil {
-		return err
-	}
-	f.omissions = make([]omission, len(table)/binary.Size(omission{}))
-	f.tableBytes = int64(HeaderBytes + len(table))
-	_, err = binary.Decode(table, binary.LittleEndian, f.omissions)
-	return err
-}
-
-func (f *segmentFile) translateOffset(offset uint64, length int) (int64, error) {
-	next := sort.Search(len(f.omissions), func(index int) bool { return uint64(f.omissions[index].End) > offset })
-	if next < len(f.omissions) && uint64(f.omissions[next].Start) < offset+uint64(length) {
-		return 0, errors.New("the range was discarded")
-	}
-	if next > 0 {
-		offset -= uint64(f.omissions[next-1].TotalBytes)
-	}
-	return f.tableBytes + int64(offset), nil
-}
 
 // Discard marks the entry at address, with payloadLength bytes, as garbage.
 // It stays readable until a compaction passes it. The mark is not durable.
@@ -78,39 +44,62 @@ func (l *Log) discardRange(start, end uint64) {
 	}
 }
 
-// Compaction is a job that rewrites one segment without its garbage. All other
-// bytes keep their addresses, so no index changes.
+// Compaction is a job that rewrites one segment compressed and without its
+// garbage. All other bytes keep their addresses, so no index changes.
 type Compaction struct {
 	segments *segmentSet
 	target   *segment
 	codec    entryCodec
 	// wasCompacted tells which file the job reads.
 	wasCompacted bool
-	// garbage is given, or is found with isGarbage.
-	garbage     []span
-	isGarbage   func(Entry) bool
-	isRewritten bool
-	err         error
+	// garbage holds the discarded ranges. isGarbage, unless nil, finds more.
+	garbage   []span
+	isGarbage func(Entry) bool
+	// An optional job rewrites the segment only if it finds enough garbage.
+	isOptional, isRewritten bool
+	err                     error
 }
 
-func (l *Log) newCompaction(target *segment) *Compaction {
-	return &Compaction{segments: l.segments, target: target, codec: l.codec, wasCompacted: target.compacted}
+func (l *Log) newCompaction(target *segment, isGarbage func(Entry) bool) *Compaction {
+	return &Compaction{
+		segments: l.segments, target: target, codec: l.codec, wasCompacted: target.compacted,
+		garbage: slices.Clone(target.garbage), isGarbage: isGarbage,
+	}
 }
 
-// StartCompaction returns a job for a segment that ends at or below the address
-// limit, or nil. No later Replay may start below limit. Each segment is
+// StartCompaction returns a job for a segment with much garbage that ends at or
+// below the address limit, or nil.
+// No later Replay may start below limit. Each segment is
 // considered once. The caller runs the job and then calls FinishCompaction.
 func (l *Log) StartCompaction(limit uint64) *Compaction {
 	list := l.segments.list
 	for l.compactionCursor+1 < len(list) && list[l.compactionCursor+1].base < min(limit+1, l.durable) {
 		target := list[l.compactionCursor]
-		garbage := target.garbage
-		target.garbage = nil
 		l.compactionCursor++
-		if !target.compacted && len(garbage) > 0 && uint64(target.garbageBytes)*garbageDivisor >= target.end-target.base {
-			compaction := l.newCompaction(target)
-			compaction.garbage = garbage
-			return compaction
+		if target.compacted {
+			continue
+		}
+		if len(target.garbage) > 0 && uint64(target.garbageBytes)*garbageDivisor >= target.end-target.base {
+			return l.newCompaction(target, nil)
+		}
+		if len(l.uncompressed) >= maxWaitingSegmentCount {
+			target.garbage = nil
+		}
+		l.uncompressed = append(l.uncompressed, target)
+	}
+	return nil
+}
+
+// GetUncompressedCount returns the number of segments that wait for StartCompression.
+func (l *Log) GetUncompressedCount() int { return len(l.uncompressed) }
+
+// StartCompression returns a job for the oldest segment that StartCompaction has
+// passed over, or nil. isGarbage is as for StartSweep.
+func (l *Log) StartCompression(isGarbage func(Entry) bool) *Compaction {
+	for len(l.uncompressed) > 0 {
+		target := l.uncompressed[0]
+		if l.uncompressed = l.uncompressed[1:]; !target.compacted {
+			return l.newCompaction(target, isGarbage)
 		}
 	}
 	return nil
@@ -118,64 +107,52 @@ func (l *Log) StartCompaction(limit uint64) *Compaction {
 
 // Run writes the compacted file beside a plain original, or replaces a compacted
 // one. An open reader keeps the replaced file, together with its omissions.
-func (c *Compaction) Run() {
-	data, omissions, err := c.readSegment()
-	if c.err = err; err == nil && (c.isGarbage == nil || c.sweepSegment(data, omissions)) {
-		c.isRewritten, c.err = true, c.writeSegment(data)
-	}
-}
+func (c *Compaction) Run() { c.err = c.rewriteSegment() }
 
-// readSegment returns the segment's bytes by address, with zeros for the omitted ones.
-func (c *Compaction) readSegment() (data []byte, omissions []omission, err error) {
-	if !c.wasCompacted {
-		data, err = c.segments.readSuffix(c.target.base, c.target.base)
-		return data, nil, err
+func (c *Compaction) rewriteSegment() error {
+	path, sourceSuffix := c.segments.getPath(c.target.base, compactSuffix), plainSuffix
+	if c.wasCompacted {
+		sourceSuffix = compactSuffix
 	}
-	file, err := c.segments.fs.Open(c.segments.getPath(c.target.base, compactSuffix))
-	if err != nil {
-		return nil, nil, err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	source := &segmentFile{file: file}
-	info, err := file.Stat()
-	if err = errors.Join(err, source.readOmissions()); err != nil {
-		return nil, nil, err
-	}
-	retained := make([]byte, info.Size()-source.tableBytes)
-	err = readFull(file, retained, source.tableBytes)
-	for _, omitted := range source.omissions {
-		count := int(omitted.Start) - len(data)
-		if count > len(retained) {
-			return nil, nil, fmt.Errorf("%w: %s is truncated", ErrDamaged, info.Name())
-		}
-		data, retained = append(append(data, retained[:count]...), make([]byte, omitted.End-omitted.Start)...), retained[count:]
-	}
-	return append(data, retained...), source.omissions, err
-}
-
-func (c *Compaction) writeSegment(data []byte) error {
-	slices.SortFunc(c.garbage, func(a, b span) int { return cmp.Compare(a.start, b.start) })
-	var omissions []omission
-	var last omission
-	retained := data[:0]
-	for _, garbage := range c.garbage {
-		if garbage.start < last.End || int(garbage.end) > len(data) {
-			return errors.New("discarded ranges overlap or exceed their segment")
-		}
-		retained = append(retained, data[last.End:garbage.start]...)
-		if len(omissions) == 0 || garbage.start > last.End {
-			last.Start = garbage.start
-			omissions = append(omissions, last)
-		}
-		last.End, last.TotalBytes = garbage.end, last.TotalBytes+garbage.end-garbage.start
-		omissions[len(omissions)-1] = last
-	}
-	retained = append(retained, data[last.End:]...)
-	table, err := binary.Append(nil, binary.LittleEndian, omissions)
+	source, err := openSegmentFile(c.segments.fs, c.segments.getPath(c.target.base, sourceSuffix))
 	if err != nil {
 		return err
 	}
-	return replaceFile(c.segments.fs, c.segments.getPath(c.target.base, compactSuffix), table, retained)
+	buffer := segmentBuffers.Get().(*[]byte)
+	defer segmentBuffers.Put(buffer)
+	*buffer, err = source.readSegment(*buffer)
+	if err = errors.Join(err, source.file.Close()); err != nil {
+		return err
+	}
+	if c.isGarbage != nil && !c.sweepSegment(*buffer, source.omissions) && c.isOptional {
+		return nil
+	}
+	content, omissions, err := removeGarbage(*buffer, c.garbage)
+	if err != nil {
+		return err
+	}
+	c.isRewritten = true
+	return writeCompactedFile(c.segments.fs, path, omissions, content)
+}
+
+// removeGarbage overwrites data. The spans of garbage may overlap.
+func removeGarbage(data []byte, garbage []span) (content []byte, omissions []omission, err error) {
+	slices.SortFunc(garbage, func(a, b span) int { return cmp.Compare(a.start, b.start) })
+	content, last := data[:0], omission{}
+	for _, removed := range garbage {
+		if int(removed.end) > len(data) {
+			return nil, nil, fmt.Errorf("a discarded range ends at offset %d, but the segment has %d bytes", removed.end, len(data))
+		}
+		if len(omissions) == 0 || removed.start > last.End {
+			content = append(content, data[last.End:removed.start]...)
+			last.Start = removed.start
+			omissions = append(omissions, last)
+		}
+		last.End = max(last.End, removed.end)
+		last.TotalBytes = last.End - uint32(len(content))
+		omissions[len(omissions)-1] = last
+	}
+	return append(content, data[last.End:]...), omissions, nil
 }
 
 // FinishCompaction switches reads to the compacted file. If it succeeds, the
@@ -186,7 +163,7 @@ func (l *Log) FinishCompaction(compaction *Compaction) error {
 	}
 	l.segments.mutex.Lock()
 	defer l.segments.mutex.Unlock()
-	compaction.target.compacted = true
+	compaction.target.compacted, compaction.target.garbage = true, nil
 	return l.segments.closeReader(compaction.target)
 }
 

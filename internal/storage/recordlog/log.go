@@ -66,6 +66,8 @@ type Log struct {
 	allocating  bool
 	// compactionCursor is the index of the next segment to consider for compaction.
 	compactionCursor int
+	// uncompressed lists, oldest first, the plain segments that the cursor has passed.
+	uncompressed []*segment
 }
 
 // Open opens the log. Appends go to a new segment, at or above minimumEnd, so

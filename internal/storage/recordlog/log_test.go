@@ -2,6 +2,7 @@ package recordlog
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -41,10 +42,14 @@ func replayLog(t require.TestingT, log *Log, from uint64) (entries []Entry) {
 
 func compactLog(t require.TestingT, log *Log, limit uint64) {
 	for compaction := log.StartCompaction(limit); compaction != nil; compaction = log.StartCompaction(limit) {
-		compaction.Run()
-		require.NoError(t, log.FinishCompaction(compaction))
-		require.NoError(t, compaction.RemoveOriginal())
+		runCompaction(t, log, compaction)
 	}
+}
+
+func runCompaction(t require.TestingT, log *Log, compaction *Compaction) {
+	compaction.Run()
+	require.NoError(t, log.FinishCompaction(compaction))
+	require.NoError(t, compaction.RemoveOriginal())
 }
 
 func requireReadable(t require.TestingT, log *Log, entries []Entry) {
@@ -195,6 +200,11 @@ func TestLogMatchesModelUnderTornWritesFullDisksAndCompaction(t *testing.T) {
 				m.checkpoint = m.log.GetDurableEnd()
 				compactLog(t, m.log, m.checkpoint)
 			},
+			"compress": func(t *rapid.T) {
+				if compaction := m.log.StartCompression(func(Entry) bool { return false }); compaction != nil {
+					runCompaction(t, m.log, compaction)
+				}
+			},
 			"sweep": m.sweepLog,
 			"write": m.writeLog,
 			"crash": m.crashLog,
@@ -228,6 +238,42 @@ func TestEveryDamagedByteIsDetectedAndRepairable(t *testing.T) {
 	}
 }
 
+func TestDamageInCompressedBlocksIsDetectedAndRepairable(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		disk := vfs.NewCrashableMem()
+		log := openLog(t, disk, "/", 0)
+		incompressible := make([]byte, 2*blockBytes)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(incompressible)
+		entries := []Entry{{Address: log.Append(1, nil, incompressible), Kind: 1, Payload: incompressible}}
+		for payloadLength := 300; payloadLength < 320; payloadLength++ {
+			entries = append(entries, appendEntry(log, payloadLength))
+		}
+		appendEntry(log, 4*blockBytes)
+		require.NoError(t, writeLog(log))
+		require.Nil(t, log.StartCompaction(log.GetEnd()))
+		runCompaction(t, log, log.StartCompression(func(Entry) bool { return false }))
+		requireReadable(t, log, entries)
+
+		file, err := disk.OpenReadWrite(log.segments.getPath(entries[0].Address, compactSuffix), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		info, err := file.Stat()
+		require.NoError(t, err)
+		require.Less(t, info.Size(), int64(len(incompressible)+1000))
+		offset, stored := info.Size()-rapid.Int64Range(1, 1000).Draw(t, "distanceFromEnd"), make([]byte, 1)
+		require.NoError(t, readFull(file, stored, offset))
+		_, err = file.WriteAt([]byte{stored[0] ^ 1<<rapid.IntRange(0, 7).Draw(t, "bit")}, offset)
+		require.NoError(t, errors.Join(err, file.Sync()))
+		for _, entry := range entries {
+			if _, err := log.ReadEntry(entry.Address, len(entry.Payload)); err != nil {
+				require.ErrorIs(t, err, ErrDamaged)
+				require.NoError(t, log.Repair(entry.Address, entry.Kind, nil, entry.Payload))
+			}
+		}
+		requireReadable(t, log, entries)
+		requireReadable(t, openLog(t, disk.CrashClone(vfs.CrashCloneCfg{}), "/", 0), entries)
+	})
+}
+
 func FuzzSegmentFile(f *testing.F) {
 	f.Add(entryCodec{salt: 5}.appendEntry(nil, 0, 1, nil, []byte("payload")))
 	f.Add([]byte{1, 0, 0, 0, 9, 0, 0, 0, 8, 0, 0, 0})
@@ -236,8 +282,8 @@ func FuzzSegmentFile(f *testing.F) {
 		for entry := range codec.scanEntries(0, data) {
 			require.True(t, bytes.HasPrefix(data[entry.Address:], codec.appendEntry(nil, entry.Address, entry.Kind, nil, entry.Payload)))
 		}
-		if payload, err := readLeadingEntry(vfs.NewMemFile(data)); err == nil {
-			require.True(t, bytes.HasPrefix(data[HeaderBytes:], payload))
+		if entry, err := readLeadingEntry(vfs.NewMemFile(data), compressedVersion); err == nil {
+			require.True(t, bytes.HasPrefix(data[HeaderBytes:], entry.Payload))
 		} else {
 			require.ErrorIs(t, err, ErrDamaged)
 		}

@@ -29,7 +29,7 @@ func (s *readUnitSet) addUnit(unit int64) bool {
 
 // recordRead precedes a read of target at offset. It requires mutex to be held.
 func (s *segmentSet) recordRead(target *segment, reader *segmentFile, offset int64) {
-	if target.base < s.list[max(0, len(s.list)-recentSegmentCount)].base {
+	if target.compacted || target.base < s.list[max(0, len(s.list)-recentSegmentCount)].base {
 		return
 	}
 	s.recentReadCount.Add(1)

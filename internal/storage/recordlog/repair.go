@@ -14,22 +14,9 @@ import (
 // error wraps ErrDamaged if the entry's file or offset cannot be determined.
 func (l *Log) Repair(address uint64, kind Kind, prefix, body []byte) error {
 	encoded := l.codec.appendEntry(nil, address, kind, prefix, body)
-	target, _, offset, err := l.segments.locate(address, len(encoded))
+	target, reader, offset, err := l.segments.locate(address, len(encoded))
 	if err != nil {
 		return fmt.Errorf("%w: repair address %d: %w", ErrDamaged, address, err)
-	}
-	file, err := l.config.FS.OpenReadWrite(l.segments.getSegmentPath(target), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if opened := (&segmentFile{file: file}); target.compacted {
-		// A running sweep may have replaced the file that locate has used.
-		if err = opened.readOmissions(); err == nil {
-			offset, err = opened.translateOffset(address-target.base, len(encoded))
-		}
-		if err != nil {
-			return errors.Join(ErrDamaged, err, file.Close())
-		}
 	}
 	// Replay may have loaded the damaged bytes into the tail.
 	l.chunks = slices.DeleteFunc(l.chunks, func(cached chunk) bool {
@@ -39,6 +26,13 @@ func (l *Log) Repair(address uint64, kind Kind, prefix, body []byte) error {
 		}
 		return isStale
 	})
+	if target.compacted {
+		return l.segments.addPatch(target, reader, patch{address - target.base, encoded})
+	}
+	file, err := l.config.FS.OpenReadWrite(l.segments.getSegmentPath(target), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
 	if _, err := file.WriteAt(encoded, offset); err != nil {
 		return errors.Join(classifyWriteError(err), file.Close())
 	}

@@ -21,7 +21,9 @@ const (
 	// plainSuffix marks a file whose offsets are addresses minus the base.
 	plainSuffix = "log"
 	// compactSuffix marks a file that starts with a table of omitted ranges.
-	compactSuffix   = "compact"
+	compactSuffix = "compact"
+	// patchSuffix marks the repaired entries of a compacted file.
+	patchSuffix     = "patch"
 	temporarySuffix = "tmp"
 )
 
@@ -154,10 +156,13 @@ func (s *segmentSet) readAt(data []byte, address uint64, isScrub bool) error {
 	if !isScrub {
 		s.recordRead(target, reader, offset)
 	}
-	return readFull(reader.file, data, offset)
+	if reader.readPatched(data, address-target.base) {
+		return nil
+	}
+	return readFull(reader.content, data, offset)
 }
 
-// locate returns the file and the offset in it of length bytes at address.
+// locate returns the file and the offset in its content of length bytes at address.
 func (s *segmentSet) locate(address uint64, length int) (target *segment, reader *segmentFile, offset int64, err error) {
 	if target, err = s.findSegment(address); err != nil {
 		return nil, nil, 0, err
@@ -175,15 +180,9 @@ func (s *segmentSet) getReader(target *segment) (*segmentFile, error) {
 	if target.reader != nil {
 		return target.reader, nil
 	}
-	file, err := s.fs.Open(s.getSegmentPath(target))
+	reader, err := openSegmentFile(s.fs, s.getSegmentPath(target))
 	if err != nil {
 		return nil, err
-	}
-	reader := &segmentFile{file: file}
-	if target.compacted {
-		if err := reader.readOmissions(); err != nil {
-			return nil, errors.Join(err, file.Close())
-		}
 	}
 	target.reader = reader
 	s.opened = append(s.opened, target)

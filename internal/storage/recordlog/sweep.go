@@ -14,8 +14,8 @@ func (l *Log) StartSweep(from, limit uint64, isGarbage func(Entry) bool) (compac
 	if index >= l.compactionCursor || list[index+1].base > limit {
 		return nil, from
 	}
-	compaction = l.newCompaction(list[index])
-	compaction.isGarbage = isGarbage
+	compaction = l.newCompaction(list[index], isGarbage)
+	compaction.isOptional = true
 	return compaction, list[index+1].base
 }
 

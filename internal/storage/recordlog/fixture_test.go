@@ -1,0 +1,42 @@
+package recordlog
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// writeFixtureEntries fills and compacts one segment, and returns the entries that it retains.
+func writeFixtureEntries(t *testing.T, log *Log) (entries []Entry) {
+	for _, payloadLength := range []int{100, 5000, 700} {
+		entries = append(entries, appendEntry(log, payloadLength))
+		log.Discard(appendEntry(log, 1500).Address, 1500)
+	}
+	appendEntry(log, 4*blockBytes)
+	require.NoError(t, writeLog(log))
+	compactLog(t, log, log.GetEnd())
+	return entries
+}
+
+// The files in testdata are what writeFixtureEntries left in each version. They must never change.
+func TestCompactedFilesOfEveryVersionAreReadAndSwept(t *testing.T) {
+	entries := writeFixtureEntries(t, openLog(t, vfs.NewMem(), "/", 0))
+	for _, version := range []string{"v1", "v2"} {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join("testdata", version))))
+		log := openLog(t, vfs.Default, directory, 0)
+		requireReadable(t, log, entries)
+
+		writeFixtureEntries(t, log)
+		compaction, _ := log.StartSweep(0, log.GetEnd(), func(entry Entry) bool { return bytes.Equal(entry.Payload, entries[1].Payload) })
+		runCompaction(t, log, compaction)
+		requireReadable(t, log, []Entry{entries[0], entries[2]})
+		_, err := log.ReadEntry(entries[1].Address, len(entries[1].Payload))
+		require.ErrorIs(t, err, ErrDamaged)
+		require.NoError(t, log.Close())
+	}
+}

@@ -1,0 +1,66 @@
+package recordlog
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A compressed block cannot be repaired in place: that needs all its entries at
+// once, and a peer supplies only committed records. The repaired entries of a
+// compacted segment are therefore kept in a second file, which reads prefer:
+//
+//	entry((offset(4) entry)...)
+
+const (
+	patchOffsetBytes = 4
+	// maxPatchCount bounds the patches of one segment, since each repair rewrites them all.
+	maxPatchCount = 1024
+)
+
+// patch is an encoded entry at offset from its segment's base.
+type patch struct {
+	offset uint64
+	entry  []byte
+}
+
+// readPatches returns none if the file is absent or damaged. The entries are then repaired again.
+func readPatches(fs vfs.FS, path string) (patches []patch) {
+	for encoded, _ := ReadCheckpoint(fs, path); len(encoded) > patchOffsetBytes; {
+		end := patchOffsetBytes + readEntrySize(encoded[patchOffsetBytes:])
+		patches = append(patches, patch{uint64(binary.LittleEndian.Uint32(encoded)), encoded[patchOffsetBytes:end]})
+		encoded = encoded[end:]
+	}
+	return patches
+}
+
+// readPatched reports whether a patch has filled buffer with the bytes at offset.
+func (f *segmentFile) readPatched(buffer []byte, offset uint64) bool {
+	for _, repaired := range f.patches {
+		if repaired.offset <= offset && offset+uint64(len(buffer)) <= repaired.offset+uint64(len(repaired.entry)) {
+			copy(buffer, repaired.entry[offset-repaired.offset:])
+			return true
+		}
+	}
+	return false
+}
+
+// addPatch durably adds a patch to target, whose open file is reader.
+func (s *segmentSet) addPatch(target *segment, reader *segmentFile, added patch) error {
+	patches := slices.DeleteFunc(slices.Clone(reader.patches), func(existing patch) bool { return existing.offset == added.offset })
+	if len(patches) >= maxPatchCount {
+		return fmt.Errorf("%w: the segment at address %d has more than %d damaged entries", ErrDamaged, target.base, maxPatchCount)
+	}
+	var encoded []byte
+	for _, repaired := range append(patches, added) {
+		encoded = append(binary.LittleEndian.AppendUint32(encoded, uint32(repaired.offset)), repaired.entry...)
+	}
+	if err := WriteCheckpoint(s.fs, s.getPath(target.base, patchSuffix), encoded); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.closeReader(target)
+}

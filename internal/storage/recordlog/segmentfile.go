@@ -1,0 +1,156 @@
+package recordlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A compacted file starts with an entry whose kind is its format version:
+//
+//	version 1: entry(omission...) content
+//	version 2: entry(tableHeader omission... block end...) compressed block...
+//
+// The content is the segment without the omitted ranges.
+const (
+	uncompressedVersion Kind = 1
+	compressedVersion   Kind = 2
+)
+
+type tableHeader struct{ OmissionCount, ContentBytes uint32 }
+
+// omission is a range, relative to the segment's base, that a compacted file lacks.
+type omission struct {
+	Start, End uint32
+	// TotalBytes is the size of this omission and all earlier ones.
+	TotalBytes uint32
+}
+
+// segmentFile is an open plain or compacted file.
+type segmentFile struct {
+	file    vfs.File
+	content io.ReaderAt
+	// contentBytes is the size of content when the file was opened.
+	contentBytes int64
+	omissions    []omission
+	isCompressed bool
+	patches      []patch
+	prefetched   readUnitSet
+}
+
+func openSegmentFile(fs vfs.FS, path string) (*segmentFile, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	info, err := file.Stat()
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	opened := &segmentFile{file: file, content: file, contentBytes: info.Size()}
+	if stem, isCompacted := strings.CutSuffix(path, compactSuffix); isCompacted {
+		if err := opened.readTable(); err != nil {
+			return nil, errors.Join(err, file.Close())
+		}
+		opened.patches = readPatches(fs, stem+patchSuffix)
+	}
+	return opened, nil
+}
+
+func (f *segmentFile) readTable() error {
+	table, err := readLeadingEntry(f.file, compressedVersion)
+	if err != nil {
+		return err
+	}
+	tableBytes := int64(HeaderBytes + len(table.Payload))
+	f.contentBytes -= tableBytes
+	f.content = io.NewSectionReader(f.file, tableBytes, f.contentBytes)
+	if table.Kind == uncompressedVersion {
+		f.omissions = make([]omission, len(table.Payload)/binary.Size(omission{}))
+		return decodeFields(table.Payload, f.omissions)
+	}
+	var header tableHeader
+	if err := decodeFields(table.Payload, &header); err != nil {
+		return err
+	}
+	blocks := &compressedContent{stored: f.content, size: int64(header.ContentBytes)}
+	blocks.ends = make([]uint32, (blocks.size+compressionBlockBytes-1)/compressionBlockBytes)
+	f.content, f.contentBytes, f.isCompressed = blocks, blocks.size, true
+	f.omissions = make([]omission, header.OmissionCount)
+	return decodeFields(table.Payload, &header, f.omissions, blocks.ends)
+}
+
+func decodeFields(encoded []byte, fields ...any) error {
+	for _, field := range fields {
+		count, err := binary.Decode(encoded, binary.LittleEndian, field)
+		if err != nil {
+			return err
+		}
+		encoded = encoded[count:]
+	}
+	return nil
+}
+
+// writeCompactedFile overwrites content.
+func writeCompactedFile(fs vfs.FS, path string, omissions []omission, content []byte) (err error) {
+	header := tableHeader{OmissionCount: uint32(len(omissions)), ContentBytes: uint32(len(content))}
+	stored, ends := compressInPlace(content)
+	var table []byte
+	for _, field := range []any{header, omissions, ends} {
+		if table, err = binary.Append(table, binary.LittleEndian, field); err != nil {
+			return err
+		}
+	}
+	return replaceFile(fs, path, compressedVersion, table, stored)
+}
+
+// translateOffset returns where the content holds length bytes at offset from the segment's base.
+func (f *segmentFile) translateOffset(offset uint64, length int) (int64, error) {
+	next := sort.Search(len(f.omissions), func(index int) bool { return uint64(f.omissions[index].End) > offset })
+	if next < len(f.omissions) && uint64(f.omissions[next].Start) < offset+uint64(length) {
+		return 0, errors.New("the range was discarded")
+	}
+	if next > 0 {
+		offset -= uint64(f.omissions[next-1].TotalBytes)
+	}
+	return int64(offset), nil
+}
+
+// readSegment returns the segment's bytes by address, in buffer if they fit, with zeros for the omitted ones.
+func (f *segmentFile) readSegment(buffer []byte) ([]byte, error) {
+	size := f.contentBytes
+	if last := len(f.omissions) - 1; last >= 0 {
+		if size += int64(f.omissions[last].TotalBytes); size < int64(f.omissions[last].End) {
+			return nil, fmt.Errorf("%w: the segment has %d bytes, expected at least %d", ErrDamaged, size, f.omissions[last].End)
+		}
+	}
+	data, previous := slices.Grow(buffer[:0], int(size))[:size], omission{}
+	for _, omitted := range append(slices.Clip(f.omissions), omission{Start: uint32(size), End: uint32(size)}) {
+		if err := readFull(f.content, data[previous.End:omitted.Start], int64(previous.End-previous.TotalBytes)); err != nil {
+			return nil, err
+		}
+		clear(data[omitted.Start:omitted.End])
+		previous = omitted
+	}
+	for _, repaired := range f.patches {
+		copy(data[min(repaired.offset, uint64(size)):], repaired.entry)
+	}
+	return data, nil
+}
+
+// ReadSegmentFile returns the bytes of the segment in the file at path, with
+// zeros for the discarded ones. It is for inspection, and needs no open log.
+func ReadSegmentFile(fs vfs.FS, path string) ([]byte, error) {
+	opened, err := openSegmentFile(fs, path)
+	if err != nil {
+		return nil, err
+	}
+	data, err := opened.readSegment(nil)
+	return data, errors.Join(err, opened.file.Close())
+}
