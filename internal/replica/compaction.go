@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/wildgate/tagstore/internal/durablefs"
-	"github.com/wildgate/tagstore/internal/protocol"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
@@ -66,18 +65,4 @@ func (r *Replica) startCompaction() {
 		r.env.Probe("replica.segment_compacted")
 		r.env.RunInBackground(func() { err = compaction.RemoveOriginal() }, finish)
 	})
-}
-
-// visitPositions implements recordlog.Config.VisitPositions.
-func visitPositions(entry recordlog.Entry, visit func(address, position uint64)) {
-	var batch appliedBatch
-	if entry.Kind != kindApplied || protocol.Decode(entry.Payload, &batch) != nil {
-		return
-	}
-	for _, applied := range batch {
-		for _, record := range applied.records {
-			address, _ := getLocation(record).getEntry()
-			visit(address, record.Position)
-		}
-	}
 }

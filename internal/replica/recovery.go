@@ -36,7 +36,7 @@ func (r *Replica) openStore() error {
 	}
 	r.log, err = recordlog.Open(recordlog.Config{
 		FS: r.config.FS, Directory: r.getPath("log"), Salt: uint32(r.view.Map.Hasher.HashType("").Low),
-		VisitPositions: visitPositions, SegmentBytes: r.config.SegmentBytes, TailBytes: int(r.config.MemoryBytes / 2),
+		SegmentBytes: r.config.SegmentBytes, TailBytes: int(r.config.MemoryBytes / 2),
 	}, stored.logEnd)
 	if err != nil {
 		return err

@@ -30,8 +30,7 @@ type BatchedRead struct {
 // diskRead is a BatchedRead that the tail cannot serve.
 type diskRead struct {
 	address uint64
-	// offset is in the content of the segment base.
-	base   uint64
+	// offset is in the segment's file. It is set by readExtent.
 	offset int64
 	read   *BatchedRead
 }
@@ -47,7 +46,7 @@ func (r *Reader) ReadBatch(reads []BatchedRead) {
 			pending = append(slices.Grow(pending, len(reads)-index), diskRead{address: read.Address, read: read})
 		}
 	}
-	r.segments.sortByFileOrder(pending)
+	slices.SortFunc(pending, func(a, b diskRead) int { return cmp.Compare(a.address, b.address) })
 	for len(pending) > 0 {
 		count, isRead := r.segments.readExtent(pending)
 		for index := 0; index < count && !isRead; index++ {
@@ -66,18 +65,6 @@ func (f *segmentFile) getMaxGapBytes() int64 {
 	return maxGapBytes
 }
 
-func (s *segmentSet) sortByFileOrder(pending []diskRead) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	for index := range pending {
-		pending[index].base = math.MaxUint64
-		if target, _, offset, err := s.locate(pending[index].address, len(pending[index].read.Buffer)); err == nil {
-			pending[index].base, pending[index].offset = target.base, offset
-		}
-	}
-	slices.SortFunc(pending, func(a, b diskRead) int { return cmp.Or(cmp.Compare(a.base, b.base), cmp.Compare(a.offset, b.offset)) })
-}
-
 // readExtent tries to serve the first count of pending, at least one, with one
 // system call. It declines a single read. After a failure, separate reads tell
 // which of them is damaged.
@@ -88,10 +75,14 @@ func (s *segmentSet) readExtent(pending []diskRead) (count int, isRead bool) {
 	if err != nil || reader.patches != nil {
 		return 1, false
 	}
-	end := start
-	for ; count < len(pending) && pending[count].base == target.base; count++ {
-		length, offset := len(pending[count].read.Buffer), pending[count].offset
-		if offset > end+reader.getMaxGapBytes() || offset+int64(length) > start+maxExtentBytes {
+	segmentEnd, end := uint64(math.MaxUint64), start
+	if next := s.findIndex(target.base) + 1; next < len(s.list) {
+		segmentEnd = s.list[next].base
+	}
+	for ; count < len(pending) && pending[count].address < segmentEnd; count++ {
+		length := len(pending[count].read.Buffer)
+		offset, err := reader.translateOffset(pending[count].address-target.base, length)
+		if err != nil || offset > end+reader.getMaxGapBytes() || offset+int64(length) > start+maxExtentBytes {
 			break
 		}
 		pending[count].offset, end = offset, max(end, offset+int64(length))

@@ -47,10 +47,9 @@ func (l *Log) discardRange(start, end uint64) {
 // Compaction is a job that rewrites one segment compressed and without its
 // garbage. All other bytes keep their addresses, so no index changes.
 type Compaction struct {
-	segments       *segmentSet
-	target         *segment
-	codec          entryCodec
-	visitPositions func(Entry, func(address, position uint64))
+	segments *segmentSet
+	target   *segment
+	codec    entryCodec
 	// wasCompacted tells which file the job reads.
 	wasCompacted bool
 	// garbage holds the discarded ranges. isGarbage, unless nil, finds more.
@@ -64,7 +63,7 @@ type Compaction struct {
 func (l *Log) newCompaction(target *segment, isGarbage func(Entry) bool) *Compaction {
 	return &Compaction{
 		segments: l.segments, target: target, codec: l.codec, wasCompacted: target.compacted,
-		garbage: slices.Clone(target.garbage), isGarbage: isGarbage, visitPositions: l.config.VisitPositions,
+		garbage: slices.Clone(target.garbage), isGarbage: isGarbage,
 	}
 }
 
@@ -128,14 +127,12 @@ func (c *Compaction) rewriteSegment() error {
 	if c.isGarbage != nil && !c.sweepSegment(*buffer, source.omissions) && c.isOptional {
 		return nil
 	}
-	entries := c.listEntries(*buffer)
 	content, omissions, err := removeGarbage(*buffer, c.garbage)
 	if err != nil {
 		return err
 	}
 	c.isRewritten = true
-	content, placements := sortByPosition(content, locatePieces(entries, c.target.base, omissions))
-	return writeCompactedFile(c.segments.fs, path, omissions, placements, content)
+	return writeCompactedFile(c.segments.fs, path, omissions, content)
 }
 
 // removeGarbage overwrites data. The spans of garbage may overlap.

@@ -37,8 +37,6 @@ type Config struct {
 	SegmentBytes int
 	// TailBytes bounds the durable bytes that are kept in memory.
 	TailBytes int
-	// VisitPositions, unless nil, reports the positions that entry assigns to earlier entries.
-	VisitPositions func(entry Entry, visit func(address, position uint64))
 }
 
 // chunk is a part of the tail within one segment. Its bytes never change, so

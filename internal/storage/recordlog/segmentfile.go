@@ -1,7 +1,6 @@
 package recordlog
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -16,9 +15,9 @@ import (
 // A compacted file starts with an entry whose kind is its format version:
 //
 //	version 1: entry(omission...) content
-//	version 2: entry(tableHeader omission... block end... placement...) compressed block...
+//	version 2: entry(tableHeader omission... block end...) compressed block...
 //
-// The content is the segment without the omitted ranges. With placements, it is in position order.
+// The content is the segment without the omitted ranges.
 const (
 	uncompressedVersion Kind = 1
 	compressedVersion   Kind = 2
@@ -40,7 +39,6 @@ type segmentFile struct {
 	// contentBytes is the size of content when the file was opened.
 	contentBytes int64
 	omissions    []omission
-	placements   []placement
 	isCompressed bool
 	patches      []patch
 	prefetched   readUnitSet
@@ -85,7 +83,6 @@ func (f *segmentFile) readTable() error {
 	blocks.ends = make([]uint32, (blocks.size+compressionBlockBytes-1)/compressionBlockBytes)
 	f.content, f.contentBytes, f.isCompressed = blocks, blocks.size, true
 	f.omissions = make([]omission, header.OmissionCount)
-	f.placements = decodePlacements(table.Payload[binary.Size(header)+binary.Size(f.omissions)+binary.Size(blocks.ends):])
 	return decodeFields(table.Payload, &header, f.omissions, blocks.ends)
 }
 
@@ -101,7 +98,7 @@ func decodeFields(encoded []byte, fields ...any) error {
 }
 
 // writeCompactedFile overwrites content.
-func writeCompactedFile(fs vfs.FS, path string, omissions []omission, placements []placement, content []byte) (err error) {
+func writeCompactedFile(fs vfs.FS, path string, omissions []omission, content []byte) (err error) {
 	header := tableHeader{OmissionCount: uint32(len(omissions)), ContentBytes: uint32(len(content))}
 	stored, ends := compressInPlace(content)
 	var table []byte
@@ -110,7 +107,7 @@ func writeCompactedFile(fs vfs.FS, path string, omissions []omission, placements
 			return err
 		}
 	}
-	return replaceFile(fs, path, compressedVersion, appendPlacements(table, placements), stored)
+	return replaceFile(fs, path, compressedVersion, table, stored)
 }
 
 // translateOffset returns where the content holds length bytes at offset from the segment's base.
@@ -122,22 +119,12 @@ func (f *segmentFile) translateOffset(offset uint64, length int) (int64, error) 
 	if next > 0 {
 		offset -= uint64(f.omissions[next-1].TotalBytes)
 	}
-	if f.placements != nil {
-		return f.findTarget(uint32(offset)), nil
-	}
 	return int64(offset), nil
 }
 
 // readSegment returns the segment's bytes by address, in buffer if they fit, with zeros for the omitted ones.
 func (f *segmentFile) readSegment(buffer []byte) ([]byte, error) {
-	size, content := f.contentBytes, f.content
-	if f.placements != nil {
-		restored, err := f.readInLogOrder()
-		if err != nil {
-			return nil, err
-		}
-		content = bytes.NewReader(restored)
-	}
+	size := f.contentBytes
 	if last := len(f.omissions) - 1; last >= 0 {
 		if size += int64(f.omissions[last].TotalBytes); size < int64(f.omissions[last].End) {
 			return nil, fmt.Errorf("%w: the segment has %d bytes, expected at least %d", ErrDamaged, size, f.omissions[last].End)
@@ -145,7 +132,7 @@ func (f *segmentFile) readSegment(buffer []byte) ([]byte, error) {
 	}
 	data, previous := slices.Grow(buffer[:0], int(size))[:size], omission{}
 	for _, omitted := range append(slices.Clip(f.omissions), omission{Start: uint32(size), End: uint32(size)}) {
-		if err := readFull(content, data[previous.End:omitted.Start], int64(previous.End-previous.TotalBytes)); err != nil {
+		if err := readFull(f.content, data[previous.End:omitted.Start], int64(previous.End-previous.TotalBytes)); err != nil {
 			return nil, err
 		}
 		clear(data[omitted.Start:omitted.End])
