@@ -51,7 +51,8 @@ func (r *Replica) runMaintenance() {
 	if !r.isDue(&state.dueAt, machine.TickInterval/2) {
 		return
 	}
-	if err := errors.Join(r.replacePartitions(), r.log.CloseIdleFiles()); err != nil {
+	r.log.CloseIdleFiles()
+	if err := r.replacePartitions(); err != nil {
 		r.fail(err)
 		return
 	}

@@ -2,7 +2,6 @@ package recordlog
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync"
 )
@@ -69,19 +68,19 @@ func (f *segmentFile) getMaxGapBytes() int64 {
 // system call. It declines a single read. After a failure, separate reads tell
 // which of them is damaged.
 func (s *segmentSet) readExtent(pending []diskRead) (count int, isRead bool) {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	target, reader, start, err := s.locate(pending[0].address, len(pending[0].read.Buffer))
+	reader, err := s.acquireSegment(pending[0].address)
+	if err != nil {
+		return 1, false
+	}
+	defer reader.releaseFile()
+	start, err := reader.translateOffset(pending[0].address-reader.base, len(pending[0].read.Buffer))
 	if err != nil || reader.patches != nil {
 		return 1, false
 	}
-	segmentEnd, end := uint64(math.MaxUint64), start
-	if next := s.findIndex(target.base) + 1; next < len(s.list) {
-		segmentEnd = s.list[next].base
-	}
-	for ; count < len(pending) && pending[count].address < segmentEnd; count++ {
+	end := start
+	for ; count < len(pending) && pending[count].address < reader.end; count++ {
 		length := len(pending[count].read.Buffer)
-		offset, err := reader.translateOffset(pending[count].address-target.base, length)
+		offset, err := reader.translateOffset(pending[count].address-reader.base, length)
 		if err != nil || offset > end+reader.getMaxGapBytes() || offset+int64(length) > start+maxExtentBytes {
 			break
 		}
@@ -90,7 +89,7 @@ func (s *segmentSet) readExtent(pending []diskRead) (count int, isRead bool) {
 	if count <= 1 {
 		return 1, false
 	}
-	s.recordRead(target, reader, start)
+	s.recordRead(reader, start)
 	extent := extentBuffers.Get().(*[maxExtentBytes]byte)
 	defer extentBuffers.Put(extent)
 	if readFull(reader.content, extent[:end-start], start) != nil {

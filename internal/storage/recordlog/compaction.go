@@ -57,7 +57,9 @@ type Compaction struct {
 	isGarbage func(Entry) bool
 	// An optional job rewrites the segment only if it finds enough garbage.
 	isOptional, isRewritten bool
-	err                     error
+	// replaced is the reader of the original file, if it had one.
+	replaced *segmentFile
+	err      error
 }
 
 func (l *Log) newCompaction(target *segment, isGarbage func(Entry) bool) *Compaction {
@@ -161,15 +163,13 @@ func (l *Log) FinishCompaction(compaction *Compaction) error {
 	if compaction.err != nil || !compaction.isRewritten {
 		return compaction.err
 	}
-	l.segments.mutex.Lock()
-	defer l.segments.mutex.Unlock()
-	compaction.target.compacted, compaction.target.garbage = true, nil
-	return l.segments.closeReader(compaction.target)
+	compaction.replaced, compaction.target.garbage = l.segments.detachReader(compaction.target, true), nil
+	return nil
 }
 
-// RemoveOriginal frees the space of a replaced plain file.
+// RemoveOriginal frees the space of the replaced file.
 func (c *Compaction) RemoveOriginal() error {
-	if c.wasCompacted || !c.isRewritten {
+	if c.replaced.releaseFile(); c.wasCompacted || !c.isRewritten {
 		return nil
 	}
 	return c.segments.fs.Remove(c.segments.getPath(c.target.base, plainSuffix))

@@ -11,7 +11,6 @@ package recordlog
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -170,11 +169,12 @@ func (l *Log) evictChunks() {
 }
 
 // CloseIdleFiles bounds the files that reads have opened. The owner calls it periodically.
-func (l *Log) CloseIdleFiles() error { return l.segments.closeReaders(maxOpenReaders) }
+func (l *Log) CloseIdleFiles() { l.segments.closeReaders(maxOpenReaders) }
 
 // Close closes the files without writing. No job may be running.
 func (l *Log) Close() error {
-	return errors.Join(l.writer.closeFile(), l.segments.closeReaders(0))
+	l.segments.closeReaders(0)
+	return l.writer.closeFile()
 }
 
 // isPadding reports whether data, at address, is zero and ends at the next block boundary.

@@ -2,9 +2,11 @@ package recordlog
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"syscall"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"pgregory.net/rapid"
 )
 
@@ -272,6 +275,33 @@ func TestDamageInCompressedBlocksIsDetectedAndRepairable(t *testing.T) {
 		requireReadable(t, log, entries)
 		requireReadable(t, openLog(t, disk.CrashClone(vfs.CrashCloneCfg{}), "/", 0), entries)
 	})
+}
+
+func TestReadsSucceedDuringCompactions(t *testing.T) {
+	log := openLog(t, vfs.Default, t.TempDir(), 0)
+	var entries []Entry
+	for payloadLength := 100; payloadLength < 180; payloadLength++ {
+		entries = append(entries, appendEntry(log, payloadLength))
+		require.NoError(t, writeLog(log))
+	}
+	ctx, stopReaders := context.WithCancel(t.Context())
+	var readers errgroup.Group
+	for range 4 {
+		snapshot := log.NewSnapshot()
+		readers.Go(func() (err error) {
+			for ; err == nil && ctx.Err() == nil; runtime.Gosched() {
+				entry := entries[rand.N(len(entries))]
+				_, err = snapshot.ReadEntry(entry.Address, len(entry.Payload))
+			}
+			return err
+		})
+	}
+	for _, entry := range entries {
+		log.segments.closeReaders(0)
+		compactLog(t, log, entry.Address)
+	}
+	stopReaders()
+	require.NoError(t, errors.Join(readers.Wait(), log.Close()))
 }
 
 func FuzzSegmentFile(f *testing.F) {

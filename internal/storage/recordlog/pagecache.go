@@ -27,9 +27,9 @@ func (s *readUnitSet) addUnit(unit int64) bool {
 	return unit < maxReadUnitCount && s[unit/64].Load()&bit == 0 && s[unit/64].Or(bit)&bit == 0
 }
 
-// recordRead precedes a read of target at offset. It requires mutex to be held.
-func (s *segmentSet) recordRead(target *segment, reader *segmentFile, offset int64) {
-	if target.compacted || target.base < s.list[max(0, len(s.list)-recentSegmentCount)].base {
+// recordRead precedes a read of reader at offset.
+func (s *segmentSet) recordRead(reader acquiredSegment, offset int64) {
+	if !reader.isRecent {
 		return
 	}
 	s.recentReadCount.Add(1)

@@ -47,8 +47,9 @@ func (f *segmentFile) readPatched(buffer []byte, offset uint64) bool {
 	return false
 }
 
-// addPatch durably adds a patch to target, whose open file is reader.
+// addPatch durably adds a patch to target.
 func (s *segmentSet) addPatch(target *segment, reader *segmentFile, added patch) error {
+	defer s.closeReader(target)
 	patches := slices.DeleteFunc(slices.Clone(reader.patches), func(existing patch) bool { return existing.offset == added.offset })
 	if len(patches) >= maxPatchCount {
 		return fmt.Errorf("%w: the segment at address %d has more than %d damaged entries", ErrDamaged, target.base, maxPatchCount)
@@ -57,10 +58,5 @@ func (s *segmentSet) addPatch(target *segment, reader *segmentFile, added patch)
 	for _, repaired := range append(patches, added) {
 		encoded = append(binary.LittleEndian.AppendUint32(encoded, uint32(repaired.offset)), repaired.entry...)
 	}
-	if err := WriteCheckpoint(s.fs, s.getPath(target.base, patchSuffix), encoded); err != nil {
-		return err
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.closeReader(target)
+	return WriteCheckpoint(s.fs, s.getPath(target.base, patchSuffix), encoded)
 }

@@ -24,6 +24,7 @@ func (l *Log) NewSnapshot() *Reader {
 // NewDiskReader returns a reader of the durable entries that bypasses the
 // tail. It is safe on any goroutine.
 func (l *Log) NewDiskReader() *Reader {
+	l.segments.expireOldestTable()
 	return &Reader{codec: l.codec, segments: l.segments, isScrub: true}
 }
 

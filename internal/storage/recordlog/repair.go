@@ -9,32 +9,42 @@ import (
 )
 
 // Repair synchronously restores the durable entry at address, given the
-// arguments of the Append that created it. This is the only write to a synced
-// block. It changes no intact byte, so it does no harm if it is torn. The
-// error wraps ErrDamaged if the entry's file or offset cannot be determined.
+// arguments of the Append that created it. In a plain segment, this is the only
+// write to a synced block. It changes no intact byte, so it does no harm if it is
+// torn. The error wraps ErrDamaged if the entry's file or offset cannot be determined.
 func (l *Log) Repair(address uint64, kind Kind, prefix, body []byte) error {
 	encoded := l.codec.appendEntry(nil, address, kind, prefix, body)
-	target, reader, offset, err := l.segments.locate(address, len(encoded))
+	reader, err := l.segments.acquireSegment(address)
+	if err == nil {
+		defer reader.releaseFile()
+		_, err = reader.translateOffset(address-reader.base, len(encoded))
+	}
 	if err != nil {
 		return fmt.Errorf("%w: repair address %d: %w", ErrDamaged, address, err)
 	}
+	target := l.segments.list[l.segments.findIndex(address)]
 	// Replay may have loaded the damaged bytes into the tail.
-	l.chunks = slices.DeleteFunc(l.chunks, func(cached chunk) bool {
-		isStale := cached.segment == target.base && cached.segment != l.activeSegment && cached.getEnd() <= l.durable
-		if isStale {
-			l.tailBytes -= cap(cached.data)
-		}
-		return isStale
-	})
+	l.evictSegment(target.base)
 	if target.compacted {
-		return l.segments.addPatch(target, reader, patch{address - target.base, encoded})
+		return l.segments.addPatch(target, reader.segmentFile, patch{address - target.base, encoded})
 	}
 	file, err := l.config.FS.OpenReadWrite(l.segments.getSegmentPath(target), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if _, err := file.WriteAt(encoded, offset); err != nil {
+	if _, err := file.WriteAt(encoded, int64(address-target.base)); err != nil {
 		return errors.Join(classifyWriteError(err), file.Close())
 	}
 	return errors.Join(file.Sync(), file.Close())
+}
+
+// evictSegment removes the durable chunks of the segment base from the tail, unless it is active.
+func (l *Log) evictSegment(base uint64) {
+	l.chunks = slices.DeleteFunc(l.chunks, func(cached chunk) bool {
+		isStale := cached.segment == base && cached.segment != l.activeSegment && cached.getEnd() <= l.durable
+		if isStale {
+			l.tailBytes -= cap(cached.data)
+		}
+		return isStale
+	})
 }

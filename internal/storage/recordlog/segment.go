@@ -27,9 +27,6 @@ const (
 	temporarySuffix = "tmp"
 )
 
-// maxOpenReaders is the number of open files above which CloseIdleFiles acts.
-const maxOpenReaders = 1024
-
 // segment is one file of the log.
 type segment struct {
 	base uint64
@@ -39,8 +36,9 @@ type segment struct {
 	// garbage lists the ranges that a compaction would omit, in any order.
 	garbage      []span
 	garbageBytes int
-	// reader is opened on first use. Guarded by segmentSet.openMutex.
-	reader *segmentFile
+	// reader is opened on first use. generation counts how often it was invalidated.
+	reader     *segmentFile
+	generation int
 }
 
 // segmentSet is the files of a log. Only the log's owner modifies list.
@@ -48,11 +46,10 @@ type segmentSet struct {
 	fs        vfs.FS
 	directory string
 	list      []*segment
-	// mutex is held shared during a read, and exclusively by the owner while it
-	// modifies list or closes a reader. It is acquired before openMutex.
-	mutex     sync.RWMutex
-	openMutex sync.Mutex
-	// opened lists the segments that have a reader, oldest first. Guarded by openMutex.
+	// mutex guards opened, and each segment's reader and generation. The owner
+	// also holds it to modify list or a segment's compacted.
+	mutex sync.Mutex
+	// opened lists the segments that have a reader, oldest first.
 	opened []*segment
 	// recentReadCount counts the reads of recent segments since the last one started.
 	recentReadCount atomic.Int64
@@ -123,14 +120,6 @@ func (s *segmentSet) findIndex(address uint64) int {
 	return sort.Search(len(s.list), func(index int) bool { return s.list[index].base > address }) - 1
 }
 
-func (s *segmentSet) findSegment(address uint64) (*segment, error) {
-	index := s.findIndex(address)
-	if index < 0 {
-		return nil, errors.New("no segment holds the address")
-	}
-	return s.list[index], nil
-}
-
 // readSuffix reads the plain segment base from the address start to its end.
 func (s *segmentSet) readSuffix(base, start uint64) (data []byte, err error) {
 	file, err := s.fs.Open(s.getPath(base, plainSuffix))
@@ -147,70 +136,19 @@ func (s *segmentSet) readSuffix(base, start uint64) (data []byte, err error) {
 }
 
 func (s *segmentSet) readAt(data []byte, address uint64, isScrub bool) error {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	target, reader, offset, err := s.locate(address, len(data))
+	reader, err := s.acquireSegment(address)
 	if err != nil {
 		return err
 	}
-	if !isScrub {
-		s.recordRead(target, reader, offset)
+	defer reader.releaseFile()
+	offset, err := reader.translateOffset(address-reader.base, len(data))
+	if err != nil || reader.readPatched(data, address-reader.base) {
+		return err
 	}
-	if reader.readPatched(data, address-target.base) {
-		return nil
+	if !isScrub {
+		s.recordRead(reader, offset)
 	}
 	return readFull(reader.content, data, offset)
-}
-
-// locate returns the file and the offset in its content of length bytes at address.
-func (s *segmentSet) locate(address uint64, length int) (target *segment, reader *segmentFile, offset int64, err error) {
-	if target, err = s.findSegment(address); err != nil {
-		return nil, nil, 0, err
-	}
-	if reader, err = s.getReader(target); err != nil {
-		return nil, nil, 0, err
-	}
-	offset, err = reader.translateOffset(address-target.base, length)
-	return target, reader, offset, err
-}
-
-func (s *segmentSet) getReader(target *segment) (*segmentFile, error) {
-	s.openMutex.Lock()
-	defer s.openMutex.Unlock()
-	if target.reader != nil {
-		return target.reader, nil
-	}
-	reader, err := openSegmentFile(s.fs, s.getSegmentPath(target))
-	if err != nil {
-		return nil, err
-	}
-	target.reader = reader
-	s.opened = append(s.opened, target)
-	return reader, nil
-}
-
-// closeReaders closes all but the keepCount most recently opened readers.
-func (s *segmentSet) closeReaders(keepCount int) (err error) {
-	s.openMutex.Lock()
-	excess := slices.Clone(s.opened[:max(0, len(s.opened)-keepCount)])
-	s.openMutex.Unlock()
-	for _, target := range excess {
-		s.mutex.Lock()
-		err = errors.Join(err, s.closeReader(target))
-		s.mutex.Unlock()
-	}
-	return err
-}
-
-// closeReader requires mutex to be held exclusively.
-func (s *segmentSet) closeReader(target *segment) error {
-	reader := target.reader
-	if reader == nil {
-		return nil
-	}
-	target.reader = nil
-	s.opened = slices.DeleteFunc(s.opened, func(opened *segment) bool { return opened == target })
-	return reader.file.Close()
 }
 
 func readFull(file io.ReaderAt, data []byte, offset int64) error {

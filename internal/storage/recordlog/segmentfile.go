@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -37,11 +38,12 @@ type segmentFile struct {
 	file    vfs.File
 	content io.ReaderAt
 	// contentBytes is the size of content when the file was opened.
-	contentBytes int64
-	omissions    []omission
-	isCompressed bool
-	patches      []patch
-	prefetched   readUnitSet
+	contentBytes   int64
+	omissions      []omission
+	isCompressed   bool
+	patches        []patch
+	referenceCount atomic.Int32
+	prefetched     readUnitSet
 }
 
 func openSegmentFile(fs vfs.FS, path string) (*segmentFile, error) {
@@ -54,6 +56,7 @@ func openSegmentFile(fs vfs.FS, path string) (*segmentFile, error) {
 		return nil, errors.Join(err, file.Close())
 	}
 	opened := &segmentFile{file: file, content: file, contentBytes: info.Size()}
+	opened.referenceCount.Store(1)
 	if stem, isCompacted := strings.CutSuffix(path, compactSuffix); isCompacted {
 		if err := opened.readTable(); err != nil {
 			return nil, errors.Join(err, file.Close())
