@@ -25,7 +25,6 @@ func (x *Index) PlanFlush(force bool) *Job {
 		}
 		x.active.linkEntries()
 		x.frozen, x.active = x.active, newMemtable(x.active.through)
-		x.frozen.lastPositions, x.active.lastPositions = nil, x.frozen.lastPositions
 		x.flushBytes = x.config.MemtableBytes
 	}
 	frozen := x.frozen

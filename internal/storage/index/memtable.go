@@ -39,8 +39,6 @@ type memtable struct {
 	// tag's other terms by hashTerm.
 	termTable hashTable
 	keyTable  hashTable
-	// lastPositions covers the whole index, and passes from one active memtable to the next.
-	lastPositions lastPositionCache
 	// isReserved is set once reserveCapacity has run.
 	isReserved bool
 }
@@ -168,7 +166,6 @@ func (m *memtable) ensureLinked(fingerprint protocol.Fingerprint) {
 
 // linkEntries puts the added keys and postings into the hash tables and lists.
 func (m *memtable) linkEntries() {
-	m.updateLastPositions()
 	m.prefetchUnlinked()
 	for index := m.keyTable.count; index < len(m.keys); index++ {
 		m.keyTable.insertIndex(m.keys[index].key.Low, index)

@@ -111,11 +111,7 @@ func clipList(source segment, list postingList, positions positionRange) posting
 // sumPostings returns the total and the latest position of the selected
 // postings, from the running quantities at the two ends of each list.
 func (x *Index) sumPostings(selected *selection) (total protocol.Total, latest uint64) {
-	if x.active.ensureLinked(selected.tag); x.active.lastPositions.excludesSelection(selected) {
-		return protocol.Total{}, 0
-	}
-	segments := x.findSegments(termTable, selected.tag, selected.signature, selected.positionRange)
-	for _, source := range segments {
+	for _, source := range x.findSegments(termTable, selected.tag, selected.signature, selected.positionRange) {
 		for _, whole := range x.findLists(source, selected) {
 			list := clipList(source, whole, selected.positionRange)
 			if list.start >= list.end {
@@ -130,10 +126,6 @@ func (x *Index) sumPostings(selected *selection) (total protocol.Total, latest u
 			total.Count += uint64(list.end - list.start)
 			latest = max(latest, last[postingPosition])
 		}
-	}
-	hasReadRun := len(segments) > 0 && segments[0].getRange().after < x.GetFlushedPosition()
-	if hasReadRun && total.Count == 0 && selected.signature == 0 && selected.through >= x.GetLastPosition() {
-		x.cacheLastPosition(selected)
 	}
 	return total, latest
 }
