@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/wildgate/tagstore/internal/protocol"
 	"github.com/wildgate/tagstore/internal/storage/index"
 )
@@ -183,5 +185,6 @@ func (r *Replica) getIndexConfig(id protocol.PartitionID) index.Config {
 	config := r.config.Index
 	config.FS, config.Directory = r.config.FS, r.getPath(getIndexName(id))
 	config.Hasher, config.Partition = r.view.Map.Hasher, id
+	config.StaggerOffset = uint16(xxhash.Sum64String(string(r.env.Address().Node)))
 	return config
 }

@@ -13,7 +13,6 @@ package index
 import (
 	"cmp"
 	"fmt"
-	"math/bits"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,6 +30,9 @@ const (
 	DefaultMaxScanPostings = 4096
 )
 
+// staggerCount is the number of distinct times at which partitions flush.
+const staggerCount = 64
+
 // Config describes one partition's index. A size of 0 selects its default.
 // Sizes may differ from those under which existing runs were written.
 type Config struct {
@@ -40,6 +42,8 @@ type Config struct {
 	Directory string
 	Hasher    protocol.Hasher
 	Partition protocol.PartitionID
+	// StaggerOffset differs between nodes, so that the replicas of a partition merge at different times.
+	StaggerOffset uint16
 	// MemtableBytes is the size at which a memtable is flushed.
 	MemtableBytes int
 	// MappedBytes bounds the filters and directories that are read through memory mappings.
@@ -76,12 +80,15 @@ func (c *Config) applyDefaults() error {
 	return nil
 }
 
-// getStagger returns a number in [0, limit) that is spread evenly over
-// consecutive partitions. Partitions fill at the same rate, so equal
-// thresholds would make all of them flush and merge at once.
-func (c *Config) getStagger(limit int) int {
-	return limit * int(bits.Reverse16(uint16(c.Partition))) >> 16
+// Partitions fill at the same rate, so equal thresholds would make all of them
+// flush and merge at once. The partitions of one fan-in flush at evenly spaced times.
+func (c *Config) getStagger() int { return (int(c.Partition) + int(c.StaggerOffset)) % staggerCount }
+
+func (c *Config) getFirstFlushBytes() int {
+	return c.MemtableBytes - c.MemtableBytes*c.getStagger()/staggerCount
 }
+
+func (c *Config) getFanIn() int { return c.MergeFanIn + c.getStagger()%c.MergeFanIn }
 
 // Index is the index of one partition. It is not safe for concurrent use.
 type Index struct {
@@ -124,7 +131,7 @@ func Open(config Config) (*Index, error) {
 		return nil, fmt.Errorf("open index %s: %w", config.Directory, err)
 	}
 	x := &Index{config: config, runs: runs}
-	x.flushBytes = config.MemtableBytes - config.getStagger(config.MemtableBytes)
+	x.flushBytes = config.getFirstFlushBytes()
 	x.active = newMemtable(x.GetFlushedPosition())
 	x.assignMappings()
 	return x, nil

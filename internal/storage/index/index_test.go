@@ -144,6 +144,18 @@ func TestPartitionsFlushAtDifferentSizes(t *testing.T) {
 	require.Len(t, thresholds, 64)
 }
 
+func TestMergeBecomesOverdue(t *testing.T) {
+	f := newMemoryFixture(t)
+	for range f.config.MergeFanIn * 3 / 2 {
+		require.False(t, f.index.IsMergeOverdue())
+		f.appendRecord(0, dcb.Event{Type: "A"})
+		require.NoError(t, runJob(f.index, f.index.PlanFlush(true)))
+	}
+	require.True(t, f.index.IsMergeOverdue())
+	require.NoError(t, runJobs(f.index, false))
+	require.False(t, f.index.IsMergeOverdue())
+}
+
 func TestMergesKeepFilesLogarithmic(t *testing.T) {
 	f := newMemoryFixture(t)
 	require.NoError(t, f.appendRandomRecords(newRandom(), 1500))

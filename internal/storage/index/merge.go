@@ -43,12 +43,18 @@ func (x *Index) PlanMerge() *Job {
 	})
 }
 
+// IsMergeOverdue reports whether half as many runs again as start a merge have been flushed since the last one.
+func (x *Index) IsMergeOverdue() bool {
+	first := len(x.runs) - x.config.getFanIn()*3/2
+	return first >= 0 && x.runs[first].footer.Level == 0
+}
+
 // selectMergeInputs returns the oldest range of runs that is due for a merge,
 // or an empty range. A merge that failed after its rename leaves a valid run
 // on disk. Choosing the oldest range makes the next merge contain that run, so
 // two runs never overlap in part.
 func (x *Index) selectMergeInputs() (start, end int) {
-	fanIn := x.config.MergeFanIn + x.config.getStagger(x.config.MergeFanIn)
+	fanIn := x.config.getFanIn()
 	for ; start+fanIn <= len(x.runs); start++ {
 		group := x.runs[start:min(start+maxMergeFactor*x.config.MergeFanIn, len(x.runs))]
 		if other := slices.IndexFunc(group, func(r *run) bool { return r.footer.Level != group[0].footer.Level }); other >= 0 {
