@@ -21,9 +21,9 @@ type appendOperation struct {
 	commit          protocol.CommitRequest
 	participants    []protocol.PartitionID
 	hasGeneratedKey bool
-	// intersectionCheckEnd is the position up to which partitions must check the
+	// requiredCheckEnd is the position up to which partitions must check the
 	// guards, because the sequencer found them too expensive.
-	intersectionCheckEnd uint64
+	requiredCheckEnd uint64
 	// restoredTimestamp is 0 except in a restore.
 	restoredTimestamp int64
 

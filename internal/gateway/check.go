@@ -34,7 +34,7 @@ func (g *Gateway) startChecks(a *appendOperation) {
 	}
 	if !a.isRefusalCertain() {
 		for index := range a.commit.Guards {
-			g.checkGuard(a, index, max(recent, a.intersectionCheckEnd))
+			g.checkGuard(a, index, max(recent, a.requiredCheckEnd))
 		}
 	}
 	g.scheduleAppend(a)

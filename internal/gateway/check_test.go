@@ -9,11 +9,16 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
-func TestRetryWithPositionMovesIntersectionsToPartitions(t *testing.T) {
+func TestRetryWithPositionMovesGuardsToPartitions(t *testing.T) {
+	t.Run("one tag", func(t *testing.T) { requireGuardMovesToPartition(t, "y") })
+	t.Run("two tags", func(t *testing.T) { requireGuardMovesToPartition(t, "x", "y") })
+}
+
+func requireGuardMovesToPartition(t *testing.T, tags ...string) {
 	h := newHarness(t)
 	request := newRequest("", "x")
 	request.Events = append(request.Events, dcb.Event{Type: "T", Tags: []string{"y", "x"}, Quantity: new(int64(5))})
-	request.Limits = []dcb.Limit{{Item: dcb.QueryItem{Tags: []string{"x", "y"}}, After: initialHead - 1, MaxCount: new(uint64(9))}}
+	request.Limits = []dcb.Limit{{Item: dcb.QueryItem{Tags: tags}, After: initialHead - 1, MaxCount: new(uint64(9))}}
 	h.submitAppend(request)
 	h.acknowledgePrepares("a", "b")
 	batch := h.takeCommitBatch()

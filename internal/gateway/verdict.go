@@ -47,7 +47,7 @@ func (g *Gateway) applyVerdict(a *appendOperation, verdict *protocol.Verdict) {
 	case protocol.VerdictKeyReused:
 		g.refuseReusedKey(a, verdict.Position)
 	case protocol.VerdictRetry:
-		a.intersectionCheckEnd = min(verdict.Position, g.head)
+		a.requiredCheckEnd = min(verdict.Position, g.head)
 		g.retryAppend(a)
 	case protocol.VerdictDependencyFailed:
 		g.handleDependencyVerdict(a)

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/placement"
+	"github.com/wildgate/tagstore/internal/window"
 )
 
 // DefaultMaxDirectGateways covers the preferred gateways, and some that operators' tools use.
@@ -19,6 +20,8 @@ type Config struct {
 	Directory string
 	// WindowCapacity is the event capacity of the leader's conflict window.
 	WindowCapacity int
+	// ScanLimit is the window's limit on the work for one request.
+	ScanLimit uint64
 	// A snapshot is taken after SnapshotInterval entries, or after SnapshotBytes
 	// of entries if that is at least a quarter of the previous snapshot.
 	SnapshotInterval int
@@ -42,6 +45,7 @@ type Config struct {
 
 func (c Config) applyDefaults() Config {
 	c.WindowCapacity = cmp.Or(c.WindowCapacity, 1<<19)
+	c.ScanLimit = cmp.Or(c.ScanLimit, window.DefaultScanLimit)
 	c.SnapshotInterval = cmp.Or(c.SnapshotInterval, 1<<16)
 	c.SnapshotBytes = cmp.Or(c.SnapshotBytes, 32<<20)
 	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 1<<20)

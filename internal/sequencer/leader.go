@@ -89,6 +89,7 @@ func newLeader(m *member) *leader {
 			Term: s.applied.Term, DownTimeout: config.DownTimeout, DeadTimeout: config.DeadTimeout,
 		}, s.clusterMap),
 	}
+	l.window.ScanLimit = config.ScanLimit
 	for index := range s.leases {
 		l.trackLease(&s.leases[index])
 	}

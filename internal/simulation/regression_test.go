@@ -251,13 +251,14 @@ func TestWipedOutgoingReplicaIsReadyOnlyWithItsRecords(t *testing.T) {
 
 func TestDeadLearnerDoesNotBlockTheDrainOfAVoter(t *testing.T) {
 	runScenario(t, listSeparateRoles(4, 3, 1), func(s scenario) {
+		requester := s.getGateway()
 		// The fifth machine makes node 3 a learner, just before it is marked down.
 		s.killProcess(s.nodes[3])
 		s.nodes[3].isRetired = true
 		s.addNode(protocol.RoleSequencer)
 		s.addNode(protocol.RoleSequencer)
 		s.waitForCondition("node 3 is a learner", func() bool { return s.isVoter(s.nodes[3]) })
-		s.drainNode(s.getGateway(), s.nodes[0])
+		s.drainNode(requester, s.nodes[0])
 		s.advanceTime(placement.DefaultDeadTimeout)
 		s.waitForCounter("node drained", 1)
 	})

@@ -73,6 +73,7 @@ func drawSettings(s *scheduler) settings {
 func drawSequencerConfig(s *scheduler) sequencer.Config {
 	return sequencer.Config{
 		WindowCapacity:     drawElement(s.random, 1, 4, 16, 64, 1024),
+		ScanLimit:          drawElement[uint64](s.random, 30, 0),
 		SnapshotInterval:   drawElement(s.random, 3, 16, 100, 0),
 		SnapshotChunkBytes: drawElement(s.random, 100, 1000, 0),
 		MaxFrameCommits:    drawElement(s.random, 2, 16, 0),

@@ -8,11 +8,11 @@ import (
 )
 
 const (
-	// maxScanCost bounds the work on the guards of one request, to about 10 ms.
+	// DefaultScanLimit bounds the work on the guards of one request, to about 10 ms.
 	// Every other request of the cluster waits for that work. Comparing a posting
 	// costs 1, and following a link its length, up to cacheMissCost.
-	maxScanCost   = 1 << 22
-	cacheMissCost = 64
+	DefaultScanLimit = 1 << 22
+	cacheMissCost    = 64
 	// maxUncachedCount is the number of postings above which a sum creates a listCache.
 	maxUncachedCount = 8
 )
@@ -35,7 +35,7 @@ func (m matches) addPosting(entry *posting) matches {
 type rangeStart struct{ after, postingIndex uint64 }
 
 // matchItem returns the events in (after, head] that match item. after must be
-// in [Start, Head]. The result is incomplete if scanCost then exceeds scanLimit.
+// in [Start, Head]. The result is incomplete if scanCost then exceeds ScanLimit.
 func (w *Window) matchItem(item *protocol.Item, after uint64) matches {
 	first := w.boundaries.getElement(after)
 	from := rangeStart{after, first.postingIndex}
@@ -58,7 +58,7 @@ func (w *Window) matchItem(item *protocol.Item, after uint64) matches {
 // lowest, until visit returns false or the scan budget is spent. It returns the
 // first index that it has not passed, which is below lowest after a complete walk.
 func (w *Window) walkChain(list protocol.Fingerprint, index, lowest uint64, visit func(index uint64, entry *posting) bool) uint64 {
-	for index >= lowest && w.scanCost <= w.scanLimit {
+	for index >= lowest && w.scanCost <= w.ScanLimit {
 		entry := w.postings.getElement(index)
 		if entry.fingerprint == list && !visit(index, entry) {
 			break

@@ -171,18 +171,18 @@ func TestWindowAgreesWithModel(t *testing.T) {
 		capacity := rapid.SampledFrom([]int{1, 3, 40, 700}).Draw(t, "capacity")
 		expected := &model{start: rapid.SampledFrom([]uint64{0, pageLength - 1, 1<<32 - 5}).Draw(t, "head")}
 		w := New(expected.start, capacity)
-		scanLimit := rapid.SampledFrom([]uint64{100, 2000, maxScanCost}).Draw(t, "scanLimit")
+		scanLimit := rapid.SampledFrom([]uint64{100, 2000, DefaultScanLimit}).Draw(t, "scanLimit")
 		for range rapid.SampledFrom([]int{10, 200, 5000}).Draw(t, "requestCount") {
 			request, dependenciesCommitted := generator.generateRequest(expected), generator.IntN(20) > 0
 			w.Prefetch([]protocol.CommitRequest{*request}, 0)
-			w.scanLimit = scanLimit
+			w.ScanLimit = scanLimit
 			verdict := w.Decide(request, dependenciesCommitted)
 			// An abandoned scan must leave the caches consistent.
 			if verdict.Code == protocol.VerdictRetry && verdict.Position != 0 {
 				if generator.IntN(2) == 0 {
 					continue
 				}
-				w.scanLimit = maxScanCost
+				w.ScanLimit = DefaultScanLimit
 				verdict = w.Decide(request, dependenciesCommitted)
 			}
 			observedCodes[verdict.Code] = true

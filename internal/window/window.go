@@ -35,8 +35,9 @@ type Window struct {
 	// postings holds types and tags. Keys are separate, so that none shares the chain of a hot tag.
 	postings, keys postingTable
 	caches         listCaches
-	// scanCost measures the work on the current request. scanLimit is maxScanCost, except in tests.
-	scanCost, scanLimit uint64
+	// scanCost measures the work on the current request. Beyond ScanLimit, its verdict is VerdictRetry.
+	scanCost  uint64
+	ScanLimit uint64
 }
 
 // New returns an empty window at position head. It retains the latest capacity
@@ -53,7 +54,7 @@ func New(head uint64, capacity int) *Window {
 		postings:    postingTable{ring: newRing[posting](1, capacity*postingsPerEvent+maxAppendPostings)},
 		keys:        postingTable{ring: newRing[posting](1, capacity+1)},
 		caches:      listCaches{byList: map[protocol.Fingerprint]*listCache{}},
-		scanLimit:   maxScanCost,
+		ScanLimit:   DefaultScanLimit,
 	}
 	tables := allocateHashTables(w.capacity)
 	w.postings.buckets, w.keys.buckets = tables.postings, tables.keys
@@ -117,7 +118,7 @@ func (w *Window) checkGuards(request *protocol.CommitRequest) (refusal protocol.
 	for index := range request.Guards {
 		guard := &request.Guards[index]
 		recent := w.matchItem(&guard.Item, guard.Checked)
-		if w.scanCost > w.scanLimit {
+		if w.scanCost > w.ScanLimit {
 			return protocol.Verdict{Code: protocol.VerdictRetry, Position: w.Head()}, false
 		}
 		total := guard.Base.Add(recent.total)

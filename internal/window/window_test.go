@@ -186,7 +186,7 @@ func TestAbandonedSumOfAHotTagResumesInTheNextRequest(t *testing.T) {
 		w.Decide(newRequest(w, fmt.Sprint(index), "hot"), true)
 	}
 	// Each link of the chain has length 2.
-	w.scanLimit = eventCount + 100
+	w.ScanLimit = eventCount + 100
 	request := newRequest(w, "guarded")
 	request.Guards = []protocol.Guard{{Item: protocol.Item{Tags: hashTags("hot")}}}
 	require.Equal(t, protocol.Verdict{Code: protocol.VerdictRetry, Position: eventCount}, w.Decide(request, true))

@@ -26,6 +26,9 @@ var mutations = []mutation{
 	disableCondition("digest of a key", "window/window.go", "uint64(original.value) != request.Digest"),
 	disableCondition("chain dependencies", "window/window.go", "!dependenciesCommitted"),
 	{"recent events count", "window/window.go", "guard.Base.Add(recent.total)", "guard.Base"},
+	forceCondition("chain holds other fingerprints too", "window/match.go", "entry.fingerprint == list"),
+	disableCondition("incomplete scan decides nothing", "window/window.go", "w.scanCost > w.ScanLimit"),
+	disableCondition("cached totals have no gap", "window/caches.go", "tail > cache.head"),
 	forceCondition("all tags on one event", "window/match.go", "w.hasAllTags(index-uint64(entry.eventType), item.Tags)"),
 
 	disableCondition("attempt watermark", "sequencer/decide.go", "request.Sequence < tracked.watermarks.sequence"),
