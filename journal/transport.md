@@ -31,3 +31,38 @@ machine shared with builds and tests:
 | 256 records per message, 16 in flight | 829, 1,391, 1,985 MB/s | 3.4 |
 
 Idle cost is in [large-clusters.md](large-clusters.md).
+
+## Congestion control
+
+On separate machines the on-sale had a p99 of seconds while no loop was saturated. We had blamed `Decide`'s turns and the
+number of frames. A plain echo program, with no tagstore code, showed stalls of 100 to 300 ms every few seconds. The kernels
+default to BBR, which paces a burst at the connection's earlier rate and periodically shrinks its window to four packets.
+
+| Three machines, 32 s, 20 MB/s per pair | Round trip p50 | p99 | Seconds with a round trip over 50 ms, all six links |
+|---|--:|--:|--:|
+| BBR, 20 KB messages | 5.1–6.9 ms | 54–80 ms | 20 |
+| Reno, 20 KB messages | 3.8–4.3 ms | 13–15 ms | 6 |
+| BBR, 100 KB messages | 4.0–4.4 ms | 70–100 ms | 13 |
+| Reno, 100 KB messages | 3.2 ms | 17–21 ms | 2 |
+| Reno, 4 MB/s per pair | 2.3–2.5 ms | 7.1–7.5 ms | 0 |
+
+`internal/tcp` now selects Reno where the default is BBR. Cubic needs a privilege on these kernels. With that change and two
+small ones to the sequencer's CPU cost, on 16 machines (one run each; the BBR on-sale also ran first, on cold machines):
+
+| | BBR | Reno |
+|---|--:|--:|
+| `unique` at 300,000/s: p50 / p99 / p99.9 | 37 / 124 / 264 ms | 38 / 69 / 120 ms |
+| `onsale` at 250,000/s: other shows' p50 | 103 ms | 68 ms |
+| The same: the follower's median lag | 4.4 s | 0.14 s |
+
+On loopback, two runs each showed no difference. The stalls that remain appear only on busy links. These machines' traffic
+passes through tunnels, which probably use BBR themselves; that was not examined.
+
+Also tried, and not kept:
+
+| Change | Result |
+|---|---|
+| One connection for both directions (echo program only) | 0 to 20% less CPU, since acknowledgments travel with replies. CPU was not the limit |
+| A budget of 7,000 frames/s instead of 18,300 (16 machines, one run) | 40% fewer frames, the same CPU, and p99 212 ms against 69 ms |
+| Raw system calls on peer sockets (one machine, 3 runs) | 43.1–45.8 µs against 44.1–45.6 µs of server CPU |
+| 11 threads instead of 32 for each of 3 nodes on one machine (3 runs) | 42.1–45.6 µs. It had saved 2.5 µs while the replica still used a worker pool |
