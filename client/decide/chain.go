@@ -58,7 +58,8 @@ type effect struct {
 }
 
 func (c *chain) canExtend(item *entry) bool {
-	return c.lastIndex+1-item.getLastWrite().index < dcb.MaxChainDistance
+	return c.lastIndex+1-item.getLastWrite().index < dcb.MaxChainDistance &&
+		(item.conflictCount < reservationConflictCount || len(item.tentative) < maxUnprovenCount)
 }
 
 // runDecider executes d on the state that getState returns for each item index.
@@ -188,6 +189,7 @@ func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
 		e.chain.commitLatency += (e.now.Sub(m.sentAt) - e.chain.commitLatency) / latencySmoothing
 		e.applyCommit(m, result)
 		e.growCapacities(m)
+		d.route.conflictCount = 0
 		// An owner whose chain never drains makes no read that would reset this.
 		d.route.hasOtherWriters = d.route.hasOtherWriters && (!d.isOwned || len(m.dependsOn) == 0)
 		e.finishDecision(d, newCommitAnswer(m.result, result), nil)
@@ -237,6 +239,8 @@ func (e *engine) handleConflict(m *member, position uint64) {
 	if m.decision.conflictCount++; m.decision.conflictCount > 2 {
 		e.conflictedAt = e.now
 	}
+	m.decision.route.conflictCount++
+	e.reserveLostItems(m.decision)
 	e.halveCapacity(&m.decision.route.admission, m, minRouteCapacity)
 	// The first member of a chain more likely met the previous owner of its route.
 	if len(m.decision.heldTurns) > 0 && len(m.dependsOn) > 0 {

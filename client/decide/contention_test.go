@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -33,6 +34,7 @@ func TestContention(t *testing.T) {
 		"SellsOutExactly":                 testSellOut,
 		"PlainClientProgresses":           testPlainClient,
 		"ProgressesInPlainStorm":          testPlainStorm,
+		"ProgressesBesidePlainLoop":       testPlainLoop,
 		"WideCommandProgresses":           testWideCommand,
 		"VersionsDoNotMix":                testVersions,
 		"NarrowItemsAreExact":             testNarrowItems,
@@ -132,6 +134,34 @@ func testPlainStorm(t *testing.T, cluster *localcluster.Cluster) {
 		stop := s.startLoad(s.processes, s.newHotCommand)
 		s.waitForCommits(300)
 		stop()
+	}
+	s.checkCalls()
+}
+
+// A plain writer that chains its appends without reading is faster than any read and append of a slow decider.
+func testPlainLoop(t *testing.T, cluster *localcluster.Cluster) {
+	s := newScenario(t, cluster, 1, decide.Options{})
+	s.processes[0].beforeDecide.Store(new(func(reservation) error {
+		time.Sleep(30 * time.Millisecond)
+		return nil
+	}))
+	loop, endLoop := context.WithCancel(s.ctx)
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer endLoop()
+	writer.Go(func() {
+		condition := dcb.AppendCondition{FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{{Tags: s.newHotCommand().Tags}}}}
+		for loop.Err() == nil {
+			result, err := s.observer.Append(s.ctx, dcb.AppendRequest{Events: []dcb.Event{s.newHotCommand().toEvent()}, Condition: &condition})
+			if dcb.GetCode(err) == dcb.CodeConflict {
+				result.LastPosition, err = s.observer.Head(s.ctx)
+			}
+			assert.NoError(t, err)
+			condition.After = result.LastPosition
+		}
+	})
+	for range 3 {
+		require.True(t, s.runCommand(s.processes[0], "", s.newHotCommand()).outcome.Committed)
 	}
 	s.checkCalls()
 }

@@ -66,7 +66,7 @@ type engine struct {
 	balancer   balancer
 	backlog    backlog
 	outbox     outbox
-	gaps       map[uint64]time.Time
+	gaps       map[uint64]gap
 	// states is the reused argument of rules.decide.
 	states []State
 }
@@ -83,7 +83,7 @@ func newEngine(c *client.Client, r rules, options Options) *engine {
 		group:     group{processID: rand.Uint64(), sessions: map[string]*session{}},
 		turns:     turns{byKey: map[uint64]*turn{}, demandedUntil: map[uint64]time.Time{}},
 		heat:      heat{folds: map[*untypedFold]*foldHeat{}},
-		gaps:      map[uint64]time.Time{},
+		gaps:      map[uint64]gap{},
 	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	return e

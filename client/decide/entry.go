@@ -29,6 +29,8 @@ type entry struct {
 	publishedCount uint64
 
 	filterGeneration uint32
+	// conflictCount counts the conflicts of the commands that the entry routed, since their last commit.
+	conflictCount int32
 	// pinCount counts the decisions that use the entry. isKept: it is in cache.kept.
 	pinCount                                      int32
 	isKept, isRecentlyUsed, isReading, isNotified bool

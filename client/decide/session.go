@@ -168,7 +168,7 @@ func (e *engine) handleResponse(s *session, response *tagstorev1.JoinResponse, d
 		e.turns.demandedUntil[key] = e.now.Add(demandDuration)
 	}
 	for _, key := range response.StarvedKeys {
-		e.startGap(key)
+		e.requestGap(key)
 	}
 	e.openGrants(s, response)
 	for i := range deliveries {

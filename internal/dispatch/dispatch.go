@@ -1,5 +1,5 @@
 // Package dispatch is the gateway's side of client/decide: it tracks which
-// processes run a decider, relays commands between them, and grants turns.
+// processes run a decider, relays commands between them, and grants turns and reservations.
 // Its state is advisory and in memory; losing it costs clients a resend.
 package dispatch
 
@@ -29,6 +29,7 @@ type Dispatcher struct {
 	cancel   context.CancelFunc
 	// starved and demanded collect keys for the next heartbeat to all sessions.
 	starved, demanded keySample
+	reservations      reservationTable
 
 	// mutex guards the fields below and the mutable fields of every session.
 	mutex         sync.Mutex
@@ -49,7 +50,10 @@ func New() *Dispatcher {
 }
 
 func newDispatcher() *Dispatcher {
-	return &Dispatcher{sessions: map[uint64]*session{}, groups: map[groupName][]*session{}, turns: newTurnTable()}
+	return &Dispatcher{
+		sessions: map[uint64]*session{}, groups: map[groupName][]*session{}, turns: newTurnTable(),
+		reservations: reservationTable{byKey: map[uint64]reservation{}},
+	}
 }
 
 // Register adds the Dispatch service to a gRPC server.
@@ -155,6 +159,7 @@ func (d *Dispatcher) runHeartbeats() {
 
 func (d *Dispatcher) sendHeartbeats() {
 	starved, demanded := d.starved.drainKeys(), d.demanded.drainKeys()
+	d.reservations.expireReservations(time.Now())
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.turns.expireHolders()

@@ -122,6 +122,9 @@ func (d *Dispatcher) applyRequest(s *session, request *tagstorev1.JoinRequest) {
 	for _, key := range request.DemandedKeys {
 		d.demanded.addKey(key)
 	}
+	for _, requested := range request.Reservations {
+		d.reservations.addReservation(requested, time.Now())
+	}
 }
 
 func (d *Dispatcher) relayEnvelope(sender *session, envelope *tagstorev1.Envelope) {

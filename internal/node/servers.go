@@ -46,7 +46,7 @@ func (n *Node) startServers() error {
 		AllowedHosts: []string{advertisedHost},
 	}
 	for _, lane := range n.lanes {
-		config.Lanes = append(config.Lanes, newBackend(lane))
+		config.Lanes = append(config.Lanes, dispatcher.WrapLane(newBackend(lane)))
 	}
 	if len(n.lanes) > 0 {
 		config.Archive = gateway.NewArchive(n.lanes[0].machine, n.lanes[0].loop.Post)

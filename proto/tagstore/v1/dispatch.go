@@ -15,6 +15,9 @@ const (
 	MaxSilentHeartbeats = 7
 )
 
+// MaxReservationDuration bounds the delay and the duration of a Reservation.
+const MaxReservationDuration = 250 * time.Millisecond
+
 // MaxTurnStateBytes bounds TurnState.Payload. Without a state, the next holder reads the events.
 const MaxTurnStateBytes = 1 << 10
 

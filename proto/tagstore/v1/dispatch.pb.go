@@ -51,7 +51,8 @@ type JoinRequest struct {
 	// When present, replaces the session's GroupMember.claim.
 	Claim *Claim `protobuf:"bytes,14,opt,name=claim,proto3" json:"claim,omitempty"`
 	// The commands that the process has taken as an owner since it last sent a count.
-	DecisionCount uint64 `protobuf:"varint,15,opt,name=decision_count,json=decisionCount,proto3" json:"decision_count,omitempty"`
+	DecisionCount uint64         `protobuf:"varint,15,opt,name=decision_count,json=decisionCount,proto3" json:"decision_count,omitempty"`
+	Reservations  []*Reservation `protobuf:"bytes,16,rep,name=reservations,proto3" json:"reservations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +185,75 @@ func (x *JoinRequest) GetDecisionCount() uint64 {
 	return 0
 }
 
+func (x *JoinRequest) GetReservations() []*Reservation {
+	if x != nil {
+		return x.Reservations
+	}
+	return nil
+}
+
+// Asks the gateway to delay, for a time, the appends outside chains that have a condition item with key.
+type Reservation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The start, counted from now, and the length. Each is limited to 250 ms.
+	DelayMicroseconds    uint32 `protobuf:"varint,2,opt,name=delay_microseconds,json=delayMicroseconds,proto3" json:"delay_microseconds,omitempty"`
+	DurationMicroseconds uint32 `protobuf:"varint,3,opt,name=duration_microseconds,json=durationMicroseconds,proto3" json:"duration_microseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Reservation) GetKey() uint64 {
+	if x != nil {
+		return x.Key
+	}
+	return 0
+}
+
+func (x *Reservation) GetDelayMicroseconds() uint32 {
+	if x != nil {
+		return x.DelayMicroseconds
+	}
+	return 0
+}
+
+func (x *Reservation) GetDurationMicroseconds() uint32 {
+	if x != nil {
+		return x.DurationMicroseconds
+	}
+	return 0
+}
+
 type JoinResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The whole group, when it has changed.
@@ -206,7 +276,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[1]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -218,7 +288,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[1]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -231,7 +301,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{1}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *JoinResponse) GetMembers() []*GroupMember {
@@ -301,7 +371,7 @@ type TurnState struct {
 
 func (x *TurnState) Reset() {
 	*x = TurnState{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[2]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -313,7 +383,7 @@ func (x *TurnState) String() string {
 func (*TurnState) ProtoMessage() {}
 
 func (x *TurnState) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[2]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -326,7 +396,7 @@ func (x *TurnState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TurnState.ProtoReflect.Descriptor instead.
 func (*TurnState) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{2}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TurnState) GetKey() uint64 {
@@ -356,7 +426,7 @@ type GroupMember struct {
 
 func (x *GroupMember) Reset() {
 	*x = GroupMember{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[3]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +438,7 @@ func (x *GroupMember) String() string {
 func (*GroupMember) ProtoMessage() {}
 
 func (x *GroupMember) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[3]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +451,7 @@ func (x *GroupMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMember.ProtoReflect.Descriptor instead.
 func (*GroupMember) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{3}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GroupMember) GetSessionId() uint64 {
@@ -427,7 +497,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[4]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +509,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[4]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +522,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{4}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Claim) GetOwnerCount() uint32 {
@@ -491,7 +561,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[5]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +573,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[5]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +586,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{5}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Envelope) GetSessionId() uint64 {
@@ -551,7 +621,7 @@ type PeerBatch struct {
 
 func (x *PeerBatch) Reset() {
 	*x = PeerBatch{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[6]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +633,7 @@ func (x *PeerBatch) String() string {
 func (*PeerBatch) ProtoMessage() {}
 
 func (x *PeerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[6]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +646,7 @@ func (x *PeerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerBatch.ProtoReflect.Descriptor instead.
 func (*PeerBatch) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{6}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PeerBatch) GetCommands() []*ForwardedCommand {
@@ -618,7 +688,7 @@ type ForwardedCommand struct {
 
 func (x *ForwardedCommand) Reset() {
 	*x = ForwardedCommand{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[7]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +700,7 @@ func (x *ForwardedCommand) String() string {
 func (*ForwardedCommand) ProtoMessage() {}
 
 func (x *ForwardedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[7]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +713,7 @@ func (x *ForwardedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedCommand.ProtoReflect.Descriptor instead.
 func (*ForwardedCommand) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{7}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ForwardedCommand) GetId() uint64 {
@@ -721,7 +791,7 @@ type ForwardedReply struct {
 
 func (x *ForwardedReply) Reset() {
 	*x = ForwardedReply{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[8]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +803,7 @@ func (x *ForwardedReply) String() string {
 func (*ForwardedReply) ProtoMessage() {}
 
 func (x *ForwardedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[8]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +816,7 @@ func (x *ForwardedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedReply.ProtoReflect.Descriptor instead.
 func (*ForwardedReply) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{8}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ForwardedReply) GetId() uint64 {
@@ -847,7 +917,7 @@ type FoldSnapshot struct {
 
 func (x *FoldSnapshot) Reset() {
 	*x = FoldSnapshot{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[9]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +929,7 @@ func (x *FoldSnapshot) String() string {
 func (*FoldSnapshot) ProtoMessage() {}
 
 func (x *FoldSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[9]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +942,7 @@ func (x *FoldSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoldSnapshot.ProtoReflect.Descriptor instead.
 func (*FoldSnapshot) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{9}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FoldSnapshot) GetCommand() []byte {
@@ -914,7 +984,7 @@ var File_tagstore_v1_dispatch_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\xb0\x04\n" +
+	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\xee\x04\n" +
 	"\vJoinRequest\x12\x18\n" +
 	"\adecider\x18\x01 \x01(\tR\adecider\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1d\n" +
@@ -932,9 +1002,14 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\ais_home\x18\f \x01(\bH\x00R\x06isHome\x88\x01\x01\x12>\n" +
 	"\x1bframe_interval_microseconds\x18\r \x01(\rR\x19frameIntervalMicroseconds\x12(\n" +
 	"\x05claim\x18\x0e \x01(\v2\x12.tagstore.v1.ClaimR\x05claim\x12%\n" +
-	"\x0edecision_count\x18\x0f \x01(\x04R\rdecisionCountB\n" +
+	"\x0edecision_count\x18\x0f \x01(\x04R\rdecisionCount\x12<\n" +
+	"\freservations\x18\x10 \x03(\v2\x18.tagstore.v1.ReservationR\freservationsB\n" +
 	"\n" +
-	"\b_is_homeJ\x04\b\v\x10\f\"\xde\x02\n" +
+	"\b_is_homeJ\x04\b\v\x10\f\"\x83\x01\n" +
+	"\vReservation\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12-\n" +
+	"\x12delay_microseconds\x18\x02 \x01(\rR\x11delayMicroseconds\x123\n" +
+	"\x15duration_microseconds\x18\x03 \x01(\rR\x14durationMicroseconds\"\xde\x02\n" +
 	"\fJoinResponse\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.tagstore.v1.GroupMemberR\amembers\x123\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x15.tagstore.v1.EnvelopeR\tenvelopes\x12!\n" +
@@ -1021,37 +1096,39 @@ func file_tagstore_v1_dispatch_proto_rawDescGZIP() []byte {
 	return file_tagstore_v1_dispatch_proto_rawDescData
 }
 
-var file_tagstore_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_tagstore_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_tagstore_v1_dispatch_proto_goTypes = []any{
 	(*JoinRequest)(nil),      // 0: tagstore.v1.JoinRequest
-	(*JoinResponse)(nil),     // 1: tagstore.v1.JoinResponse
-	(*TurnState)(nil),        // 2: tagstore.v1.TurnState
-	(*GroupMember)(nil),      // 3: tagstore.v1.GroupMember
-	(*Claim)(nil),            // 4: tagstore.v1.Claim
-	(*Envelope)(nil),         // 5: tagstore.v1.Envelope
-	(*PeerBatch)(nil),        // 6: tagstore.v1.PeerBatch
-	(*ForwardedCommand)(nil), // 7: tagstore.v1.ForwardedCommand
-	(*ForwardedReply)(nil),   // 8: tagstore.v1.ForwardedReply
-	(*FoldSnapshot)(nil),     // 9: tagstore.v1.FoldSnapshot
+	(*Reservation)(nil),      // 1: tagstore.v1.Reservation
+	(*JoinResponse)(nil),     // 2: tagstore.v1.JoinResponse
+	(*TurnState)(nil),        // 3: tagstore.v1.TurnState
+	(*GroupMember)(nil),      // 4: tagstore.v1.GroupMember
+	(*Claim)(nil),            // 5: tagstore.v1.Claim
+	(*Envelope)(nil),         // 6: tagstore.v1.Envelope
+	(*PeerBatch)(nil),        // 7: tagstore.v1.PeerBatch
+	(*ForwardedCommand)(nil), // 8: tagstore.v1.ForwardedCommand
+	(*ForwardedReply)(nil),   // 9: tagstore.v1.ForwardedReply
+	(*FoldSnapshot)(nil),     // 10: tagstore.v1.FoldSnapshot
 }
 var file_tagstore_v1_dispatch_proto_depIdxs = []int32{
-	5,  // 0: tagstore.v1.JoinRequest.envelopes:type_name -> tagstore.v1.Envelope
-	2,  // 1: tagstore.v1.JoinRequest.turn_states:type_name -> tagstore.v1.TurnState
-	4,  // 2: tagstore.v1.JoinRequest.claim:type_name -> tagstore.v1.Claim
-	3,  // 3: tagstore.v1.JoinResponse.members:type_name -> tagstore.v1.GroupMember
-	5,  // 4: tagstore.v1.JoinResponse.envelopes:type_name -> tagstore.v1.Envelope
-	2,  // 5: tagstore.v1.JoinResponse.turn_states:type_name -> tagstore.v1.TurnState
-	4,  // 6: tagstore.v1.GroupMember.claim:type_name -> tagstore.v1.Claim
-	7,  // 7: tagstore.v1.PeerBatch.commands:type_name -> tagstore.v1.ForwardedCommand
-	8,  // 8: tagstore.v1.PeerBatch.replies:type_name -> tagstore.v1.ForwardedReply
-	9,  // 9: tagstore.v1.PeerBatch.snapshots:type_name -> tagstore.v1.FoldSnapshot
-	0,  // 10: tagstore.v1.Dispatch.Join:input_type -> tagstore.v1.JoinRequest
-	1,  // 11: tagstore.v1.Dispatch.Join:output_type -> tagstore.v1.JoinResponse
-	11, // [11:12] is the sub-list for method output_type
-	10, // [10:11] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 0: tagstore.v1.JoinRequest.envelopes:type_name -> tagstore.v1.Envelope
+	3,  // 1: tagstore.v1.JoinRequest.turn_states:type_name -> tagstore.v1.TurnState
+	5,  // 2: tagstore.v1.JoinRequest.claim:type_name -> tagstore.v1.Claim
+	1,  // 3: tagstore.v1.JoinRequest.reservations:type_name -> tagstore.v1.Reservation
+	4,  // 4: tagstore.v1.JoinResponse.members:type_name -> tagstore.v1.GroupMember
+	6,  // 5: tagstore.v1.JoinResponse.envelopes:type_name -> tagstore.v1.Envelope
+	3,  // 6: tagstore.v1.JoinResponse.turn_states:type_name -> tagstore.v1.TurnState
+	5,  // 7: tagstore.v1.GroupMember.claim:type_name -> tagstore.v1.Claim
+	8,  // 8: tagstore.v1.PeerBatch.commands:type_name -> tagstore.v1.ForwardedCommand
+	9,  // 9: tagstore.v1.PeerBatch.replies:type_name -> tagstore.v1.ForwardedReply
+	10, // 10: tagstore.v1.PeerBatch.snapshots:type_name -> tagstore.v1.FoldSnapshot
+	0,  // 11: tagstore.v1.Dispatch.Join:input_type -> tagstore.v1.JoinRequest
+	2,  // 12: tagstore.v1.Dispatch.Join:output_type -> tagstore.v1.JoinResponse
+	12, // [12:13] is the sub-list for method output_type
+	11, // [11:12] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_dispatch_proto_init() }
@@ -1066,7 +1143,7 @@ func file_tagstore_v1_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_dispatch_proto_rawDesc), len(file_tagstore_v1_dispatch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
