@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"slices"
 	"time"
 
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -27,6 +28,8 @@ type backlog struct {
 	bucketCounts [backlogBucketCount]int
 	// limit is 0 unless the process is shedding.
 	limit int
+	// largestBucket is an index, as of the start of the period.
+	largestBucket int
 
 	// These fields describe the current period.
 	heartbeatCount, answerCount, initialCount int
@@ -40,7 +43,8 @@ type backlog struct {
 // admitCommand counts a command and returns its bucket, or returns nil to refuse it.
 func (b *backlog) admitCommand(routeKey uint64) *int {
 	bucket := &b.bucketCounts[routeKey%backlogBucketCount]
-	if b.limit != 0 && (b.count >= b.limit || *bucket >= b.limit/2) {
+	// What one bucket held beyond its half when shedding began does not count against the others.
+	if b.limit != 0 && (b.count-max(0, b.bucketCounts[b.largestBucket]-b.limit/2) >= b.limit || *bucket >= b.limit/2) {
 		b.hasRefused = true
 		return nil
 	}
@@ -70,6 +74,7 @@ func (b *backlog) adjustLimit() {
 	b.limit = 0
 	if b.hasRefused || b.growingPeriodCount >= overloadPeriodCount && b.count > overloadPeriodCount*b.peakAnswerCount {
 		b.limit = max(b.peakAnswerCount/2, minBacklogLimit)
+		b.largestBucket = slices.Index(b.bucketCounts[:], slices.Max(b.bucketCounts[:]))
 	}
 	b.heartbeatCount, b.answerCount, b.initialCount, b.hasRefused = 0, 0, b.count, false
 }

@@ -50,9 +50,14 @@ func TestLastingOverloadKeepsAShortBacklog(t *testing.T) {
 }
 
 func TestOverloadedItemLeavesRoomForOthers(t *testing.T) {
-	b := backlog{limit: minBacklogLimit}
-	for range minBacklogLimit {
-		b.admitCommand(1)
+	var b backlog
+	bucket := b.admitCommand(1)
+	for b.limit == 0 {
+		for range minBacklogLimit {
+			b.admitCommand(1)
+		}
+		b.removeCommand(bucket)
+		b.adjustLimit()
 	}
 	require.Nil(t, b.admitCommand(1))
 	require.NotNil(t, b.admitCommand(2))
