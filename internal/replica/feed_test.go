@@ -121,7 +121,7 @@ func TestScanFromDiskMatchesLookupAndDelaysNoOther(t *testing.T) {
 		if lookup.Kind != protocol.LookupTotal {
 			lookup.Item.Tags = tags[:1+c.random.IntN(2)]
 		}
-		expected, err := c.a.replica.partitions[0].index.Lookup(&lookup, c.head, c.a.replica.log.Read)
+		expected, err := c.a.replica.partitions[0].index.ExecuteLookup(&lookup, c.head, c.a.replica.log.Read)
 		require.NoError(t, err)
 
 		c.a.replica.Step(gatewayAddress, &protocol.LookupBatch{Lookups: []protocol.Lookup{lookup, {ID: 2, Kind: protocol.LookupKey}}})

@@ -135,7 +135,7 @@ func (r *Replica) startIndexJob(p *partition, job *index.Job, group *jobGroup) {
 
 func (r *Replica) finishIndexJob(p *partition, job *index.Job, group *jobGroup) {
 	group.runningCount--
-	switch err := p.index.Install(job); {
+	switch err := p.index.InstallJob(job); {
 	case err != nil && !isIndexDamage(err) && !isOutOfSpace(err):
 		r.fail(err)
 	case r.findPartition(p.id) != p:

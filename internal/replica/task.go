@@ -89,7 +89,7 @@ func (w *indexWork) executeLookup(source *recordSource, lookup waitingLookup) (c
 	// A backup always reads as a scan, where its size delays nothing else.
 	result, err := protocol.LookupResult{}, errNotInTail
 	if lookup.request.Kind != protocol.LookupRecords {
-		result, err = w.index.Lookup(lookup.request, w.applied, source.readTail)
+		result, err = w.index.ExecuteLookup(lookup.request, w.applied, source.readTail)
 	}
 	if errors.Is(err, errNotInTail) {
 		planned := queuedScan{waitingLookup: lookup}
@@ -131,7 +131,7 @@ func (s *recordSource) indexRecord(target *index.Index, record index.RecordLocat
 	if err != nil {
 		return err
 	}
-	return target.Apply(record.Position, record.Timestamp, record.Address, encoded)
+	return target.ApplyRecord(record.Position, record.Timestamp, record.Address, encoded)
 }
 
 // readTail is an index.LogReader that does no I/O.

@@ -4,11 +4,11 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
-// Apply indexes a committed record that is stored at address in the log and
+// ApplyRecord indexes a committed record that is stored at address in the log and
 // whose first event has position. Records are applied in position order; one
 // at or below GetLastPosition is ignored. A malformed record changes nothing
 // and returns a DamageError. The index does not retain record.
-func (x *Index) Apply(position uint64, timestamp int64, address uint64, record protocol.Record) error {
+func (x *Index) ApplyRecord(position uint64, timestamp int64, address uint64, record protocol.Record) error {
 	if position <= x.GetLastPosition() {
 		return nil
 	}

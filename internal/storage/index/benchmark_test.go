@@ -199,7 +199,7 @@ func BenchmarkNode(b *testing.B) {
 	b.Run("Apply", func(b *testing.B) {
 		w.applyRecords(b, func(partition int, batch []purchase) {
 			for _, p := range batch {
-				if err := indexes[partition].Apply(p.Position, p.Timestamp, p.Address, p.record); err != nil {
+				if err := indexes[partition].ApplyRecord(p.Position, p.Timestamp, p.Address, p.record); err != nil {
 					b.Fatal(err)
 				}
 			}
@@ -219,7 +219,7 @@ func BenchmarkNode(b *testing.B) {
 		b.ReportMetric(runCount/float64(len(indexes)), "runs/partition")
 	})
 	w.runLookups(b, func(lookup *protocol.Lookup) (protocol.LookupResult, error) {
-		return indexes[lookup.Partition].Lookup(lookup, w.head, w.readLog)
+		return indexes[lookup.Partition].ExecuteLookup(lookup, w.head, w.readLog)
 	})
 	b.Run("Open", func(b *testing.B) {
 		for b.Loop() {

@@ -16,7 +16,7 @@ type DetachedScan struct {
 }
 
 // PlanScan detaches a lookup of any kind but LookupKey. Running the scan gives
-// the result that Lookup would have given.
+// the result that ExecuteLookup would have given.
 func (x *Index) PlanScan(lookup *protocol.Lookup, applied uint64) (*DetachedScan, error) {
 	positions, result := beginLookup(lookup, applied)
 	bounds := x.newEventScan(lookup)
@@ -48,7 +48,7 @@ func (s *DetachedScan) GetRead(index int) RecordLocation {
 	return newRecordLocation(&s.postings[index])
 }
 
-// Run reads the events. It reports damage as Lookup does.
+// Run reads the events. It reports damage as ExecuteLookup does.
 func (s *DetachedScan) Run(read LogReader) (protocol.LookupResult, error) {
 	scan, result := s.scan, s.result
 	scan.scratch = &lookupScratch{arena: make([]byte, min(s.readBytes, maxScanBytes))}
@@ -62,7 +62,7 @@ func (s *DetachedScan) Run(read LogReader) (protocol.LookupResult, error) {
 		}
 	}
 	if scan.lastPosition != s.lastPosition {
-		// At a bound, Lookup also stops before postings that it would skip.
+		// At a bound, ExecuteLookup also stops before postings that it would skip.
 		scan.advanceTo(s.lastPosition, &result)
 	}
 	return result, nil

@@ -76,7 +76,7 @@ func (f *fixture) exerciseIndex(config Config) (errs []error) {
 	}
 	for range 2 {
 		for _, lookup := range lookups {
-			_, err := x.Lookup(&lookup, f.head, f.readLog)
+			_, err := x.ExecuteLookup(&lookup, f.head, f.readLog)
 			errs = append(errs, err)
 		}
 		errs = append(errs, runJobs(x, false))

@@ -138,7 +138,7 @@ func Open(config Config) (*Index, error) {
 }
 
 // Close releases the index without flushing it. Jobs may still be running;
-// afterwards only Install and GetJobCount may be called.
+// afterwards only InstallJob and GetJobCount may be called.
 func (x *Index) Close() {
 	x.closed.Store(true)
 	x.releaseIfClosed()

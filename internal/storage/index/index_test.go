@@ -24,12 +24,12 @@ func TestCommonFirstTagIsRefusedWithoutReadingTheLog(t *testing.T) {
 		f.appendRecord(0, dcb.Event{Type: "A", Tags: localTags[:1]})
 	}
 	lookup := protocol.Lookup{Kind: protocol.LookupTotal, Item: hashItem(dcb.QueryItem{Tags: localTags[:2]}), MaxPostings: 4}
-	result, err := f.index.Lookup(&lookup, f.head, nil)
+	result, err := f.index.ExecuteLookup(&lookup, f.head, nil)
 	require.NoError(t, err)
 	require.Equal(t, protocol.LookupResult{Status: protocol.LookupTooCommon, Covered: 5, PostingCount: 5}, result)
 
 	lookup.After = 1
-	result, err = f.index.Lookup(&lookup, f.head, f.readLog)
+	result, err = f.index.ExecuteLookup(&lookup, f.head, f.readLog)
 	require.NoError(t, err)
 	require.Equal(t, protocol.LookupResult{Status: protocol.LookupComplete, Covered: 5, PostingCount: 4}, result)
 }
@@ -39,7 +39,7 @@ func TestKeyLookupHonoursThrough(t *testing.T) {
 	require.NoError(t, f.appendRandomRecords(newRandom(), 30))
 	for _, record := range f.records[1:] {
 		lookup := protocol.Lookup{Kind: protocol.LookupKey, Key: testHasher.HashKey(record.key), Through: record.Position - 1}
-		result, err := f.index.Lookup(&lookup, f.head, nil)
+		result, err := f.index.ExecuteLookup(&lookup, f.head, nil)
 		require.NoError(t, err)
 		require.Zero(t, result.Position)
 	}
@@ -77,7 +77,7 @@ func TestScanStopsAtTheByteBound(t *testing.T) {
 		f.appendRecord(0, dcb.Event{Type: "A", Tags: localTags[:2], Data: make([]byte, dcb.MaxEventDataBytes)})
 	}
 	lookup := protocol.Lookup{Kind: protocol.LookupTotal, Item: hashItem(dcb.QueryItem{Tags: localTags[:2]})}
-	result, err := f.index.Lookup(&lookup, f.head, f.readLog)
+	result, err := f.index.ExecuteLookup(&lookup, f.head, f.readLog)
 	require.NoError(t, err)
 	require.Equal(t, protocol.LookupResult{
 		Status: protocol.LookupPartial, Covered: 4, PostingCount: 6, Position: 4, Total: protocol.Total{Count: 4, QuantityLow: 4},
@@ -91,7 +91,7 @@ func TestSignaturesSkipABoundedNumberOfPostingsWithoutReadingTheLog(t *testing.T
 		require.NoError(t, runJobs(f.index, false))
 	}
 	lookup := protocol.Lookup{Kind: protocol.LookupForward, Item: hashItem(dcb.QueryItem{Tags: []string{localTags[0], remoteTags[0], remoteTags[1]}})}
-	result, err := f.index.Lookup(&lookup, f.head, nil)
+	result, err := f.index.ExecuteLookup(&lookup, f.head, nil)
 	require.NoError(t, err)
 	require.Equal(t, protocol.LookupResult{
 		Status: protocol.LookupPartial, Covered: uint64(f.config.MaxScanPostings * skipsPerRead), PostingCount: 200,
@@ -114,7 +114,7 @@ func TestMalformedRecordChangesNothing(t *testing.T) {
 	record := protocol.EncodeRecord("key", []dcb.Event{event, event})
 	record[len(record)-1] ^= 1
 	var damage *DamageError
-	require.ErrorAs(t, f.index.Apply(3, 0, 100, record), &damage)
+	require.ErrorAs(t, f.index.ApplyRecord(3, 0, 100, record), &damage)
 	require.Equal(t, DamageError{InLog: true, Position: 3, Address: 100, Length: uint32(len(record)), Cause: protocol.ErrCorruptRecord}, *damage)
 	require.Zero(t, f.index.GetLastPosition())
 	require.Zero(t, f.index.GetStatistics())
@@ -179,7 +179,7 @@ func TestJobsRunConcurrentlyWithLookups(t *testing.T) {
 		require.NoError(t, f.checkAll())
 		group.Wait()
 		for _, job := range jobs {
-			require.NoError(t, f.index.Install(job))
+			require.NoError(t, f.index.InstallJob(job))
 		}
 	}
 	require.NoError(t, f.openIndex())

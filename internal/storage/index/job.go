@@ -6,7 +6,7 @@ var errJobNotRun = errors.New("index job was installed without having run")
 
 // Job is disk work that the owner of an index has planned. Run may be called
 // on any goroutine, concurrently with the index and with its other jobs. The
-// owner then passes the job to Index.Install.
+// owner then passes the job to Index.InstallJob.
 type Job struct {
 	// work reads only state that is immutable while the job is pending.
 	work func() error
@@ -22,13 +22,13 @@ func newJob(pending *bool, work func() error, commit func()) *Job {
 	return &Job{work: work, commit: commit, pending: pending, err: errJobNotRun}
 }
 
-// Run does the job's I/O. Index.Install reports its error.
+// Run does the job's I/O. Index.InstallJob reports its error.
 func (j *Job) Run() { j.err = j.work() }
 
-// Install publishes the outcome of job, and must be called once for each
+// InstallJob publishes the outcome of job, and must be called once for each
 // planned job. A job that failed leaves the index unchanged, and may be
 // planned again.
-func (x *Index) Install(job *Job) error {
+func (x *Index) InstallJob(job *Job) error {
 	*job.pending = false
 	if job.err == nil {
 		job.commit()

@@ -11,10 +11,10 @@ import (
 // LookupRecords those are a whole record, and the reader must verify it.
 type LogReader func(address uint64, buffer []byte) error
 
-// Lookup executes lookup. The index must hold all of the partition's records
+// ExecuteLookup executes lookup. The index must hold all of the partition's records
 // up to applied, which is at least lookup.Through. Damage is reported as a
 // DamageError, with a result whose status is LookupUnavailable.
-func (x *Index) Lookup(lookup *protocol.Lookup, applied uint64, read LogReader) (protocol.LookupResult, error) {
+func (x *Index) ExecuteLookup(lookup *protocol.Lookup, applied uint64, read LogReader) (protocol.LookupResult, error) {
 	positions, result := beginLookup(lookup, applied)
 	err := x.readSegments(func() error {
 		switch lookup.Kind {
@@ -50,7 +50,7 @@ func (x *Index) readSegments(read func() error) error {
 
 func (x *Index) findKey(key protocol.Fingerprint, positions positionRange) (position, digest uint64) {
 	for _, source := range x.findSegments(keyTable, key, 0, positions) {
-		if entry, found := source.findKey(key); found && positions.contains(entry[keyPosition]) {
+		if entry, found := source.findKey(key); found && positions.containsPosition(entry[keyPosition]) {
 			return entry[keyPosition], entry[keyDigest]
 		}
 	}

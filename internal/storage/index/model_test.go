@@ -82,7 +82,7 @@ func (f *fixture) openIndex() error {
 }
 
 func (f *fixture) applyRecord(location RecordLocation) {
-	require.NoError(f.t, f.index.Apply(location.Position, location.Timestamp, location.Address, f.log[location.Address:][:location.Length]))
+	require.NoError(f.t, f.index.ApplyRecord(location.Position, location.Timestamp, location.Address, f.log[location.Address:][:location.Length]))
 }
 
 // appendRecord commits events after skipping gap positions.
@@ -143,7 +143,7 @@ func runJobs(x *Index, force bool) error {
 
 func runJob(x *Index, job *Job) error {
 	job.Run()
-	return x.Install(job)
+	return x.InstallJob(job)
 }
 
 // finishScrubPass scrubs until the pass count grows.
@@ -215,7 +215,7 @@ func (f *fixture) checkItem(item dcb.QueryItem, lookup protocol.Lookup) error {
 	lookup.Item = hashItem(item)
 	var actual answer
 	for isStrict := lookup.StrictMaxBytes; ; {
-		result, err := f.index.Lookup(&lookup, f.head, f.readLog)
+		result, err := f.index.ExecuteLookup(&lookup, f.head, f.readLog)
 		if err != nil {
 			require.Equal(f.t, protocol.LookupResult{ID: lookup.ID, Status: protocol.LookupUnavailable}, result)
 			return err
@@ -262,7 +262,7 @@ func (f *fixture) checkBounds(lookup *protocol.Lookup, result *protocol.LookupRe
 }
 
 func (f *fixture) checkKey(record *modelRecord) error {
-	result, err := f.index.Lookup(&protocol.Lookup{Kind: protocol.LookupKey, Key: testHasher.HashKey(record.key)}, f.head, nil)
+	result, err := f.index.ExecuteLookup(&protocol.Lookup{Kind: protocol.LookupKey, Key: testHasher.HashKey(record.key)}, f.head, nil)
 	if err != nil {
 		return err
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// MinSharedRecordBytes is the record length from which ApplyShared is cheaper than Apply.
+	// MinSharedRecordBytes is the record length from which ApplyShared is cheaper than ApplyRecord.
 	MinSharedRecordBytes = 1 << 10
 	// maxCachedRecordBytes bounds the total length of the records in a
 	// ParseCache, besides the latest one.
@@ -33,7 +33,7 @@ type sharedRecord struct {
 	tags [][]parsedTag
 }
 
-// ApplyShared is Apply for the record that read returns. It does not call read
+// ApplyShared is ApplyRecord for the record that read returns. It does not call read
 // if cache has the record, and returns an error of read unchanged.
 func (x *Index) ApplyShared(cache *ParseCache, location RecordLocation, read func() (protocol.Record, error)) error {
 	if location.Position <= x.GetLastPosition() {

@@ -68,7 +68,7 @@ func (m *indexMachine) installJobs(t *rapid.T) {
 		if rapid.IntRange(0, 3).Draw(t, "delay") == 3 {
 			return false
 		}
-		require.NoError(t, m.index.Install(job))
+		require.NoError(t, m.index.InstallJob(job))
 		return true
 	})
 }

@@ -23,7 +23,7 @@ type scrubCursor struct {
 }
 
 // PlanScrub returns a job that verifies up to maxBytes more bytes of one run.
-// Successive jobs cycle through all runs, and Install reports damage at the
+// Successive jobs cycle through all runs, and InstallJob reports damage at the
 // latest when a job reaches the end of the damaged run. PlanScrub returns nil
 // if there are no runs, or if a merge or scrub is pending.
 func (x *Index) PlanScrub(maxBytes int) *Job {

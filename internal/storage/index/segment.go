@@ -18,11 +18,11 @@ var (
 // positionRange is the range (after, through].
 type positionRange struct{ after, through uint64 }
 
-func (r positionRange) contains(position uint64) bool {
+func (r positionRange) containsPosition(position uint64) bool {
 	return r.after < position && position <= r.through
 }
 
-func (r positionRange) overlaps(other positionRange) bool {
+func (r positionRange) overlapsRange(other positionRange) bool {
 	return max(r.after, other.after) < min(r.through, other.through)
 }
 

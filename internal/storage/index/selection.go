@@ -64,12 +64,12 @@ func (x *Index) findSegments(table int, fingerprint protocol.Fingerprint, signat
 		if r.hasSignatures {
 			mask = &signatureMask
 		}
-		if r.overlaps(positions) && mask.matchesLine(filter.getUnit(getFilterLineNumber(fingerprint, filter.unitCount))) {
+		if r.overlapsRange(positions) && mask.matchesLine(filter.getUnit(getFilterLineNumber(fingerprint, filter.unitCount))) {
 			segments = append(segments, r)
 		}
 	}
 	for _, m := range [...]*memtable{x.frozen, x.active} {
-		if m != nil && m.overlaps(positions) {
+		if m != nil && m.overlapsRange(positions) {
 			segments = append(segments, m)
 		}
 	}

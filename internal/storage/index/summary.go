@@ -162,7 +162,7 @@ func (v *SummaryView) PrefetchSlots(slots []uint32) {
 	keepLoaded(loaded)
 }
 
-// ApplySummary is Apply for the record at location. It does nothing and returns
+// ApplySummary is ApplyRecord for the record at location. It does nothing and returns
 // false unless slot of view holds that record's summary.
 func (x *Index) ApplySummary(view *SummaryView, slot uint32, location RecordLocation) bool {
 	if !view.containsSlot(slot) || view.summaries[slot].address != location.Address || location.Position <= x.GetLastPosition() {

@@ -41,7 +41,7 @@ func TestSummaryGivesTheSameEntriesAsItsRecord(t *testing.T) {
 		isApplied := applySummary(actual, cache, addSummary(cache, location.Address, record), location)
 		require.Equal(t, len(events) == 1 && len(events[0].Tags) <= maxSummaryTags, isApplied)
 		for _, x := range []*Index{expected, actual} {
-			require.NoError(t, x.Apply(location.Position, location.Timestamp, location.Address, record))
+			require.NoError(t, x.ApplyRecord(location.Position, location.Timestamp, location.Address, record))
 		}
 	}
 	require.Equal(t, expected.active.postings, actual.active.postings)
