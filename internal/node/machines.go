@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -112,6 +113,7 @@ func (n *Node) startReplica(loop *eventloop.Loop) error {
 		return nil
 	}
 	config := replica.Config{FS: vfs.Default, Directory: n.getPath("replica"), MemoryBytes: n.config.MemoryBytes / replicaMemoryDivisor}
+	config.Sleep = time.Sleep
 	config.MappedBytes, config.Index.MemtableBytes = n.config.MemoryBytes/mappedMemoryDivisor, n.config.memtableBytes
 	opened, err := replica.New(loop, config)
 	if err == nil {

@@ -41,6 +41,8 @@ type Config struct {
 	MinBackgroundWork int
 	// ScrubInterval is the pause between two steps of the background scrub.
 	ScrubInterval time.Duration
+	// Sleep blocks background work. If it is nil, a running merge does not pause for a slow log.
+	Sleep func(time.Duration)
 	// Index sizes each partition's index. The replica sets the other fields.
 	Index index.Config
 }

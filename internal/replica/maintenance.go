@@ -17,7 +17,6 @@ const (
 	// checkpoint advances and garbage in the log is reclaimed.
 	maxUnflushedAge = time.Minute
 	// maxFlushCount and maxMergeCount bound the node's concurrent index jobs.
-	// Merges run one at a time unless they are overdue, since a burst delays the log's fsyncs.
 	maxFlushCount = 8
 	maxMergeCount = 3
 	// segmentPauseFactor, times Config.ScrubInterval, is the least time between two segments of a sweep or of compression.
@@ -61,6 +60,7 @@ func (r *Replica) runMaintenance() {
 	if allocation := r.log.StartAllocation(); allocation != nil {
 		r.env.RunInBackground(allocation.Run, func() { r.log.FinishAllocation(allocation) })
 	}
+	r.updateLogLoad()
 	r.startIndexJobs()
 	r.startCompaction()
 	r.startScrubStep()
@@ -110,9 +110,8 @@ func (r *Replica) startPartitionJobs(p *partition) {
 	if state.flushes.runningCount < maxFlushCount && r.now >= state.flushes.pausedUntil {
 		r.startIndexJob(p, p.index.PlanFlush(r.isHoldingCheckpoint(p)), &state.flushes)
 	}
-	canMerge := state.merges.runningCount == 0 || state.merges.runningCount < maxMergeCount && p.index.IsMergeOverdue()
-	if canMerge && r.now >= state.merges.pausedUntil && p.damage == nil && !r.isDiskFull() {
-		r.startIndexJob(p, p.index.PlanMerge(), &state.merges)
+	if r.now >= state.merges.pausedUntil && p.damage == nil && !r.isDiskFull() {
+		r.startMerge(p)
 	}
 }
 

@@ -122,7 +122,11 @@ func (r *Replica) startWrite() {
 		return
 	}
 	if write := r.log.StartWrite(); write != nil {
-		r.env.RunInBackground(write.Run, func() { r.finishWrite(write) })
+		startedAt := r.now
+		r.env.RunInBackground(write.Run, func() {
+			r.logLoad.recordWrite(r.env.Now()-startedAt, r.env.Now())
+			r.finishWrite(write)
+		})
 		r.startSummaries(1)
 	}
 }

@@ -50,6 +50,7 @@ type Replica struct {
 	ready       protocol.PartitionSet
 	feed        feedState
 	writes      writeState
+	logLoad     logLoad
 	maintenance maintenanceState
 	scrub       scrubState
 	scans       scanState

@@ -62,3 +62,18 @@ func TestLookupBacklogIsAnsweredInBoundedTasks(t *testing.T) {
 	}
 	require.Empty(t, c.a.env.Tasks)
 }
+
+func TestLookupWaitsForTheCommitsThatItsTaskCouldNotApply(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.commitRecords(1, c.a, c.b)
+	// The uninstalled flush lets the next memtable fill up in the middle of a task.
+	target := c.a.replica.partitions[0].index
+	flush := target.PlanFlush(true)
+	c.frameLimit = c.head
+	c.commitRecords(20, c.a, c.b)
+	c.frameLimit = 0
+	require.Equal(t, protocol.LookupUnavailable, c.readPartition(c.a, 0))
+	flush.Run()
+	require.NoError(t, target.InstallJob(flush))
+	c.requireCaughtUp(c.a)
+}

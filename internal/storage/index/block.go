@@ -134,8 +134,9 @@ func (c packedColumn) unpackValues(data []byte, rows []row, column int) {
 		}
 		return
 	}
+	bitOffset := c.bitOffset
 	for index := range rows {
-		rows[index][column] = c.minimum + loadBits(data, c.bitOffset)&c.mask
-		c.bitOffset += c.width
+		rows[index][column] = c.minimum + loadBits(data, bitOffset)&c.mask
+		bitOffset += c.width
 	}
 }

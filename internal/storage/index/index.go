@@ -88,8 +88,6 @@ func (c *Config) getFirstFlushBytes() int {
 	return c.MemtableBytes - c.MemtableBytes*c.getStagger()/staggerCount
 }
 
-func (c *Config) getFanIn() int { return c.MergeFanIn + c.getStagger()%c.MergeFanIn }
-
 // Index is the index of one partition. It is not safe for concurrent use.
 type Index struct {
 	config Config
@@ -109,6 +107,7 @@ type Index struct {
 	flushing, maintaining bool
 	// mergeChecked is set while runs is known to need no merge.
 	mergeChecked bool
+	fanInFactor  int
 	// closed also cancels a running merge.
 	closed atomic.Bool
 
@@ -130,7 +129,7 @@ func Open(config Config) (*Index, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open index %s: %w", config.Directory, err)
 	}
-	x := &Index{config: config, runs: runs}
+	x := &Index{config: config, runs: runs, fanInFactor: 1}
 	x.flushBytes = config.getFirstFlushBytes()
 	x.active = newMemtable(x.GetFlushedPosition())
 	x.assignMappings()

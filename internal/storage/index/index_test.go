@@ -147,13 +147,13 @@ func TestPartitionsFlushAtDifferentSizes(t *testing.T) {
 func TestMergeBecomesOverdue(t *testing.T) {
 	f := newMemoryFixture(t)
 	for range f.config.MergeFanIn * 3 / 2 {
-		require.False(t, f.index.IsMergeOverdue())
+		require.False(t, f.index.IsMergeOverdue(1))
 		f.appendRecord(0, dcb.Event{Type: "A"})
 		require.NoError(t, runJob(f.index, f.index.PlanFlush(true)))
 	}
-	require.True(t, f.index.IsMergeOverdue())
+	require.True(t, f.index.IsMergeOverdue(1))
 	require.NoError(t, runJobs(f.index, false))
-	require.False(t, f.index.IsMergeOverdue())
+	require.False(t, f.index.IsMergeOverdue(1))
 }
 
 func TestMergesKeepFilesLogarithmic(t *testing.T) {
@@ -169,7 +169,7 @@ func TestJobsRunConcurrentlyWithLookups(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, newSmallConfig(vfs.Default, t.TempDir()))
 	for round := range 40 {
-		jobs := []*Job{f.index.PlanFlush(true), f.index.PlanMerge(), f.index.PlanScrub(1000)}
+		jobs := []*Job{f.index.PlanFlush(true), f.index.PlanMerge(nil), f.index.PlanScrub(1000)}
 		jobs = slices.DeleteFunc(jobs, func(job *Job) bool { return job == nil })
 		var group sync.WaitGroup
 		for _, job := range jobs {
@@ -195,7 +195,7 @@ func TestCloseCancelsAMergeAndDestroyIsDurable(t *testing.T) {
 		f.appendRecord(0, dcb.Event{Type: "A"})
 		require.NoError(t, runJob(f.index, f.index.PlanFlush(true)))
 	}
-	merge := f.index.PlanMerge()
+	merge := f.index.PlanMerge(nil)
 	f.index.Close()
 	require.NoError(t, runJob(f.index, merge))
 	names, err := fs.List("index")

@@ -9,14 +9,14 @@ import (
 )
 
 // maxMergeFactor bounds the inputs of a delayed merge, as a multiple of MergeFanIn.
-const maxMergeFactor = 4
+const maxMergeFactor = 8
 
 var errMergeCanceled = errors.New("merge was canceled because the index is closed")
 
 // PlanMerge returns a job that merges consecutive runs of one level, or that
 // releases the inputs of the previous merge. It returns nil if neither is due,
-// or if a merge or scrub is pending.
-func (x *Index) PlanMerge() *Job {
+// or if a merge or scrub is pending. The merge calls throttle, unless it is nil, after each write.
+func (x *Index) PlanMerge(throttle func()) *Job {
 	if x.maintaining || x.mergeChecked {
 		return nil
 	}
@@ -34,6 +34,7 @@ func (x *Index) PlanMerge() *Job {
 		positionRange: positionRange{after: inputs[0].after, through: inputs[len(inputs)-1].through},
 		level:         inputs[0].footer.Level + 1,
 		writeRows: func(writer *runWriter) error {
+			writer.output.throttle = throttle
 			return catchDamage((&merger{inputs: inputs, writer: writer, canceled: &x.closed}).mergeTables)
 		},
 	}
@@ -43,9 +44,20 @@ func (x *Index) PlanMerge() *Job {
 	})
 }
 
-// IsMergeOverdue reports whether half as many runs again as start a merge have been flushed since the last one.
-func (x *Index) IsMergeOverdue() bool {
-	first := len(x.runs) - x.config.getFanIn()*3/2
+// SetFanInFactor multiplies the number of runs that start a merge by factor.
+func (x *Index) SetFanInFactor(factor int) {
+	if factor != x.fanInFactor {
+		x.fanInFactor, x.mergeChecked = factor, false
+	}
+}
+
+func (x *Index) getFanIn() int {
+	return x.config.MergeFanIn + x.config.getStagger()%x.config.MergeFanIn
+}
+
+// IsMergeOverdue reports whether the unmerged runs are 1.5 times those that start a merge under fanInFactor.
+func (x *Index) IsMergeOverdue(fanInFactor int) bool {
+	first := len(x.runs) - x.getFanIn()*fanInFactor*3/2
 	return first >= 0 && x.runs[first].footer.Level == 0
 }
 
@@ -54,14 +66,14 @@ func (x *Index) IsMergeOverdue() bool {
 // on disk. Choosing the oldest range makes the next merge contain that run, so
 // two runs never overlap in part.
 func (x *Index) selectMergeInputs() (start, end int) {
-	fanIn := x.config.getFanIn()
+	fanIn := x.getFanIn() * x.fanInFactor
 	for ; start+fanIn <= len(x.runs); start++ {
-		group := x.runs[start:min(start+maxMergeFactor*x.config.MergeFanIn, len(x.runs))]
+		group := x.runs[start:]
 		if other := slices.IndexFunc(group, func(r *run) bool { return r.footer.Level != group[0].footer.Level }); other >= 0 {
 			group = group[:other]
 		}
 		if count := countRunsWithin(group, x.config.MaxRunBytes); len(group) >= fanIn && count >= 2 {
-			return start, start + count
+			return start, start + min(count, maxMergeFactor*x.config.MergeFanIn)
 		}
 	}
 	return 0, 0

@@ -130,7 +130,7 @@ func runJobs(x *Index, force bool) error {
 	for {
 		job := x.PlanFlush(force)
 		if job == nil {
-			job = x.PlanMerge()
+			job = x.PlanMerge(nil)
 		}
 		if job == nil {
 			return nil

@@ -123,6 +123,8 @@ type fileWriter struct {
 	writtenBytes int
 	checksum     uint32
 	err          error
+	// throttle, unless it is nil, is called after each write.
+	throttle func()
 }
 
 // updateBodyChecksum uses another polynomial than the units do. A CRC over a
@@ -157,6 +159,9 @@ func (w *fileWriter) flushBuffer() {
 	if w.err == nil {
 		w.checksum = updateBodyChecksum(w.checksum, w.buffer)
 		_, w.err = w.file.Write(w.buffer)
+		if w.throttle != nil {
+			w.throttle()
+		}
 	}
 	w.writtenBytes += len(w.buffer)
 	w.buffer = w.buffer[:0]
