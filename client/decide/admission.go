@@ -114,11 +114,15 @@ func (e *engine) admitDecision(d *decision) bool {
 
 func (e *engine) admitQueuedDecisions(a *admission) {
 	for len(a.queued) > 0 && a.hasCapacity() {
-		if d := castValue[*decision](heap.Pop(&a.queued)); !d.isFinished {
-			d.admissionCount++
-			a.admittedCount++
-			e.routeDecision(d)
+		admitted := make([]*decision, 0, maxPrefetchCount)
+		for len(a.queued) > 0 && a.hasCapacity() && len(admitted) < maxPrefetchCount {
+			if d := castValue[*decision](heap.Pop(&a.queued)); !d.isFinished {
+				d.admissionCount++
+				a.admittedCount++
+				admitted = append(admitted, d)
+			}
 		}
+		e.routeDecisions(admitted)
 	}
 }
 

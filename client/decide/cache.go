@@ -37,10 +37,12 @@ func (c *cache) selectMap(item *Item) map[uint64]*entry {
 
 func (item Item) getCacheKey() uint64 { return item.key + item.fold.id }
 
+// findEntry returns nil, or an entry with the same key as item.
+func (c *cache) findEntry(item *Item) *entry { return c.selectMap(item)[item.getCacheKey()] }
+
 // pinEntry returns the entry of item, which stays cached until unpinEntry.
 func (c *cache) pinEntry(item Item) *entry {
-	entries := c.selectMap(&item)
-	cached := entries[item.getCacheKey()]
+	cached := c.findEntry(&item)
 	if cached != nil && cached.fold == item.fold && hasSameTags(cached.tags, item.tags) {
 		cached.isRecentlyUsed = true
 		cached.pinCount++
@@ -49,7 +51,7 @@ func (c *cache) pinEntry(item Item) *entry {
 	added := &entry{Item: item, version: version{state: item.fold.initial}, pinCount: 1}
 	// The tags may be a slice of the command, which the caller can reuse after the call.
 	added.tags = append(added.inlineTags[:0], item.tags...) //nolint:gocritic // inlineTags is only the memory of tags.
-	entries[item.getCacheKey()] = added
+	c.selectMap(&item)[item.getCacheKey()] = added
 	return added
 }
 

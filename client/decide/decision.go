@@ -102,6 +102,14 @@ func (e *engine) startLocalDecision(d *decision) {
 	e.routeDecision(d)
 }
 
+// routeDecisions takes at most maxPrefetchCount decisions.
+func (e *engine) routeDecisions(decisions []*decision) {
+	e.prefetchExecutions(decisions)
+	for _, d := range decisions {
+		e.routeDecision(d)
+	}
+}
+
 // routeDecision starts d from the beginning, at its owner or in this process.
 func (e *engine) routeDecision(d *decision) {
 	if d.origin != nil && !d.origin.hasLeft && d.origin.session.findOwner(d.items[d.routeIndex].key).processID != e.group.processID {

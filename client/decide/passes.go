@@ -55,8 +55,11 @@ func (e *engine) runPasses() {
 
 func (e *engine) runPass(steps []step) {
 	for chunk := range slices.Chunk(steps, maxStepsPerFlush) {
-		for _, next := range chunk {
-			next.runStep(e)
+		for batch := range slices.Chunk(chunk, maxPrefetchCount) {
+			prefetchSteps(batch)
+			for _, next := range batch {
+				next.runStep(e)
+			}
 		}
 		e.advanceWaiters()
 		e.enqueueReads(&e.unreadAtHead, 0)

@@ -88,6 +88,7 @@ func (e *engine) runStream(ctx context.Context, s *session) error {
 		if err != nil {
 			return err
 		}
+		states := e.decodeTurnStates(response.TurnStates)
 		select {
 		case unhandled <- struct{}{}:
 		case <-ctx.Done():
@@ -95,7 +96,7 @@ func (e *engine) runStream(ctx context.Context, s *session) error {
 		}
 		handle := stepFunc(func() {
 			<-unhandled
-			e.handleResponse(s, response, deliveries)
+			e.handleResponse(s, response, deliveries, states)
 		})
 		e.postStep(handle, len(deliveries)+len(response.GrantedKeys) > 0)
 	}
@@ -152,7 +153,7 @@ func (s *session) takeFrame() *tagstorev1.JoinRequest {
 	return frame
 }
 
-func (e *engine) handleResponse(s *session, response *tagstorev1.JoinResponse, deliveries []delivery) {
+func (e *engine) handleResponse(s *session, response *tagstorev1.JoinResponse, deliveries []delivery, states []turnState) {
 	if s.hasEnded {
 		return
 	}
@@ -170,11 +171,7 @@ func (e *engine) handleResponse(s *session, response *tagstorev1.JoinResponse, d
 	for _, key := range response.StarvedKeys {
 		e.requestGap(key)
 	}
-	e.openGrants(s, response)
-	for i := range deliveries {
-		if sender := s.peers[deliveries[i].senderID]; sender != nil {
-			e.handleDelivery(sender, &deliveries[i])
-		}
-	}
+	e.openGrants(s, response.GrantedKeys, states)
+	e.handleDeliveries(s, deliveries)
 	e.closeGrants()
 }

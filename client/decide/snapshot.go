@@ -29,35 +29,44 @@ func (e *engine) publishSnapshot(d *decision, i int) {
 		return
 	}
 	item.publishedCount = item.eventCount
-	snapshot := e.takeSnapshot(d, i)
+	message := e.takeSnapshot(d, i)
 	for _, p := range e.group.home.peers {
-		if snapshot != nil && p.processID != e.group.processID {
-			p.enqueueBatch(&tagstorev1.PeerBatch{Snapshots: []*tagstorev1.FoldSnapshot{snapshot}})
+		if message != nil && p.processID != e.group.processID {
+			p.enqueueBatch(&tagstorev1.PeerBatch{Snapshots: []*tagstorev1.FoldSnapshot{message}})
 		}
 	}
 }
 
-// pinSnapshotEntry returns nil for an undecodable snapshot. It is ignored, since the events can always be read.
-func (e *engine) pinSnapshotEntry(snapshot *tagstorev1.FoldSnapshot) *entry {
-	_, items := e.decodeCommand(snapshot.Command, snapshot.ItemIndex)
-	if items == nil {
-		return nil
-	}
-	return e.cache.pinEntry(items[snapshot.ItemIndex])
+// snapshot is a decoded FoldSnapshot.
+type snapshot struct {
+	item Item
+	version
+	position uint64
 }
 
-// installSnapshot reports whether item now includes the events of snapshot.
-func (e *engine) installSnapshot(item *entry, snapshot *tagstorev1.FoldSnapshot) bool {
-	if snapshot.Position <= item.position {
-		return true
+// decodeSnapshots may run on any goroutine. It drops what it cannot decode, since the events can always be read.
+func (e *engine) decodeSnapshots(messages []*tagstorev1.FoldSnapshot) (snapshots []snapshot) {
+	for _, message := range messages {
+		_, items := e.decodeCommand(message.Command, message.ItemIndex)
+		if items == nil {
+			continue
+		}
+		item := items[message.ItemIndex]
+		if state, err := item.fold.codec.Decode(message.State); err == nil {
+			snapshots = append(snapshots, snapshot{item, version{state, message.EventCount}, message.Position})
+		}
 	}
-	state, err := item.fold.codec.Decode(snapshot.State)
-	if err != nil || len(item.tentative) > 0 {
-		return false
+	return snapshots
+}
+
+// installSnapshot returns the pinned entry of received, and whether it now includes the snapshot's events.
+func (e *engine) installSnapshot(received *snapshot) (item *entry, isInstalled bool) {
+	item = e.cache.pinEntry(received.item)
+	if received.position > item.position && len(item.tentative) == 0 {
+		e.history.replaceVersion(item, item.position, received.version, received.position)
+		item.publishedCount, item.hasOtherWriters, item.filterGeneration = received.eventCount, true, 0
 	}
-	e.history.replaceVersion(item, item.position, version{state, snapshot.EventCount}, snapshot.Position)
-	item.publishedCount, item.hasOtherWriters, item.filterGeneration = snapshot.EventCount, true, 0
-	return true
+	return item, received.position <= item.position
 }
 
 // encodeTurnState returns the states that d has under the turn t, for its next holder.
@@ -68,8 +77,8 @@ func (e *engine) encodeTurnState(t *turn, d *decision) []byte {
 		if item.key != t.key || item.isStale() || len(item.tentative) > 0 || d.executionCount == 0 {
 			continue
 		}
-		if snapshot := e.takeSnapshot(d, i); snapshot != nil {
-			batch.Snapshots = append(batch.Snapshots, snapshot)
+		if message := e.takeSnapshot(d, i); message != nil {
+			batch.Snapshots = append(batch.Snapshots, message)
 		}
 	}
 	if payload, err := batch.MarshalVT(); err == nil && len(payload) <= tagstorev1.MaxTurnStateBytes {
@@ -78,20 +87,31 @@ func (e *engine) encodeTurnState(t *turn, d *decision) []byte {
 	return nil
 }
 
-// installTurnState takes over the states that the previous holder of t left.
-func (e *engine) installTurnState(t *turn, payload []byte) {
-	var batch tagstorev1.PeerBatch
-	if batch.UnmarshalVT(payload) != nil {
-		return
-	}
-	t.state = payload
-	for _, snapshot := range batch.Snapshots {
-		item := e.pinSnapshotEntry(snapshot)
-		if item == nil {
-			continue
+// turnState is a decoded TurnState.
+type turnState struct {
+	key       uint64
+	payload   []byte
+	snapshots []snapshot
+}
+
+func (e *engine) decodeTurnStates(messages []*tagstorev1.TurnState) []turnState {
+	states := make([]turnState, 0, len(messages))
+	for _, message := range messages {
+		var batch tagstorev1.PeerBatch
+		if batch.UnmarshalVT(message.Payload) == nil {
+			states = append(states, turnState{message.Key, message.Payload, e.decodeSnapshots(batch.Snapshots)})
 		}
+	}
+	return states
+}
+
+// installTurnState takes over the states that the previous holder of t left.
+func (e *engine) installTurnState(t *turn, state *turnState) {
+	t.state = state.payload
+	for i := range state.snapshots {
+		item, isInstalled := e.installSnapshot(&state.snapshots[i])
 		e.turns.pinnedEntries = append(e.turns.pinnedEntries, item)
-		if e.installSnapshot(item, snapshot) && !item.isInvalidated() && e.now.After(e.turns.verifiesUntil) {
+		if isInstalled && !item.isInvalidated() && e.now.After(e.turns.verifiesUntil) {
 			item.loadedAt, t.currentEntries = e.takeStamp(), append(t.currentEntries, item)
 		}
 	}

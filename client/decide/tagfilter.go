@@ -59,15 +59,15 @@ func (f *tagFilter) isTracking(route *entry) bool {
 }
 
 // locateTag returns four bits of one word, so that a tag costs one cache miss.
-func (f *tagFilter) locateTag(route *entry, tag string) (shardIndex int, word *uint64, mask uint64) {
-	hash := maphash.String(f.seed, tag) ^ route.key
+func (f *tagFilter) locateTag(routeKey uint64, tag string) (shardIndex int, word *uint64, mask uint64) {
+	hash := maphash.String(f.seed, tag) ^ routeKey
 	shardIndex = int(hash % filterShardCount)
 	words := f.shards[shardIndex].words
 	return shardIndex, &words[hash/filterShardCount&uint64(len(words)-1)], 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63) | 1<<(hash>>40&63)
 }
 
 func (f *tagFilter) addTag(route *entry, tag string) {
-	shardIndex, word, mask := f.locateTag(route, tag)
+	shardIndex, word, mask := f.locateTag(route.key, tag)
 	if *word&mask == mask {
 		return
 	}
@@ -100,7 +100,21 @@ func (f *tagFilter) provesEmpty(route *entry, item Item) bool {
 		if slices.Contains(route.tags, tag) {
 			return false
 		}
-		_, word, mask := f.locateTag(route, tag)
+		_, word, mask := f.locateTag(route.key, tag)
 		return *word&mask != mask
 	})
+}
+
+// appendWords appends the words of the tags of d, which its execution will probably test or set.
+func (f *tagFilter) appendWords(words []*uint64, d *decision) []*uint64 {
+	route := &d.items[d.routeIndex]
+	for i := 0; f.shards != nil && i < len(d.items); i++ {
+		for _, tag := range d.items[i].tags {
+			if i != d.routeIndex && !slices.Contains(route.tags, tag) {
+				_, word, _ := f.locateTag(route.key, tag)
+				words = append(words, word)
+			}
+		}
+	}
+	return words
 }

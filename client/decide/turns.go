@@ -159,11 +159,11 @@ func (e *engine) joinTurn(t *turn, d *decision) {
 	e.acquireNextTurn(d)
 }
 
-// openGrants serves the waiters of the turns that response grants, and keeps
+// openGrants serves the waiters of the turns that a response grants, and keeps
 // the turns open for its commands. The senders of those requested most of them.
-func (e *engine) openGrants(s *session, response *tagstorev1.JoinResponse) {
+func (e *engine) openGrants(s *session, grantedKeys []uint64, states []turnState) {
 	e.turns.openedAt = e.takeStamp()
-	for _, key := range response.GrantedKeys {
+	for _, key := range grantedKeys {
 		switch t := e.turns.byKey[key]; {
 		case t == nil:
 			t = &turn{key: key, session: s}
@@ -176,9 +176,9 @@ func (e *engine) openGrants(s *session, response *tagstorev1.JoinResponse) {
 			e.openTurn(t)
 		}
 	}
-	for _, state := range response.TurnStates {
-		if t := e.turns.byKey[state.Key]; t != nil && t.isOpen {
-			e.installTurnState(t, state.Payload)
+	for i := range states {
+		if t := e.turns.byKey[states[i].key]; t != nil && t.isOpen {
+			e.installTurnState(t, &states[i])
 		}
 	}
 	e.serveWaiters()
