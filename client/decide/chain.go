@@ -52,9 +52,12 @@ type member struct {
 // effect is an item's version after a member, and the member's part in it.
 type effect struct {
 	version
-	writeCount uint64
 	// after and seenCount are the member's condition on the item.
 	after, seenCount uint64
+	// isImplied: the item lies inside the route, and no event that the member saw on the
+	// route matches it. So any event that fails its condition also fails the route's.
+	isImplied  bool
+	writeCount uint32
 }
 
 func (c *chain) canExtend(item *entry) bool {
@@ -103,7 +106,10 @@ func (e *engine) computeEffects(m *member) (err error) {
 	m.effects = m.inlineEffects[:0]
 	for _, item := range m.decision.entries {
 		latest := item.getLatestVersion()
-		m.effects = append(m.effects, effect{version: latest, after: item.position, seenCount: latest.eventCount - item.eventCount})
+		m.effects = append(m.effects, effect{
+			version: latest, after: item.position, seenCount: latest.eventCount - item.eventCount,
+			isImplied: item.isInsideRoute && latest.eventCount == 0 && e.filter.provesEmpty(m.decision.route, item.Item),
+		})
 	}
 	for j := range m.events {
 		event := normalizeEvent(&m.events[j])
@@ -139,12 +145,15 @@ func normalizeEvent(event *dcb.Event) *dcb.Event {
 }
 
 // fillCondition writes the condition of m into buffer.
-func (m *member) fillCondition(buffer *appendBuffer, chainID uint64) {
+func (m *member) fillCondition(buffer *appendBuffer, chainID uint64, omitsImplied bool) {
 	condition, link := &buffer.condition, &buffer.link
 	query := &condition.FailIfEventsMatch
 	query.Items, condition.ItemAfter, link.SeenCounts = query.Items[:0], condition.ItemAfter[:0], link.SeenCounts[:0]
 	condition.Chain, link.ID, link.Index, link.DependsOn = link, chainID, m.index, m.dependsOn
 	for i, item := range m.decision.entries {
+		if omitsImplied && m.effects[i].isImplied {
+			continue
+		}
 		query.Items = append(query.Items, item.toQueryItem())
 		condition.ItemAfter = append(condition.ItemAfter, m.effects[i].after)
 		link.SeenCounts = append(link.SeenCounts, m.effects[i].seenCount)
@@ -169,7 +178,7 @@ func (e *engine) enqueueMember(m *member) {
 }
 
 func (m *member) sendRequest(e *engine, buffer *appendBuffer) {
-	m.fillCondition(buffer, e.chain.id)
+	m.fillCondition(buffer, e.chain.id, true)
 	buffer.request = dcb.AppendRequest{
 		Events: m.events, Condition: &buffer.condition, IdempotencyKey: m.decision.key, KeyCreatedAfter: m.decision.keyCreatedAfter,
 	}
@@ -233,7 +242,7 @@ func newCommitAnswer(result any, positions dcb.AppendResult) answer {
 func (e *engine) handleConflict(m *member, position uint64) {
 	if e.options.OnConflict != nil {
 		var buffer appendBuffer
-		m.fillCondition(&buffer, e.chain.id)
+		m.fillCondition(&buffer, e.chain.id, false)
 		e.options.OnConflict(m.decision.command, &buffer.condition, position)
 	}
 	if m.decision.conflictCount++; m.decision.conflictCount > 2 {
@@ -282,7 +291,7 @@ func (e *engine) applyCommit(m *member, result dcb.AppendResult) {
 		item.dropWritesThrough(m.index)
 		if next := m.effects[i]; next.eventCount != item.eventCount {
 			through := item.position
-			if next.eventCount-next.writeCount == item.eventCount {
+			if next.eventCount-uint64(next.writeCount) == item.eventCount {
 				through = result.FirstPosition - 1
 			}
 			// Only a decision that has pinned the entry can ask for a position before this commit.
