@@ -65,13 +65,42 @@ the index size, 11 GB at 100 million records.
   did not match. They now share one constructor and one loop over candidates, and the model
   test compares both at every step.
 
-## What is left
+## Format 2
 
-In a profile of one node of an overloaded three-node on-sale, the index took 21% of the CPU:
-lookups 10%, apply 6%, flushes 5%.
+`customer AND show` grew from 3 to 16 µs between 10 and 100 million records, because each run that held the customer
+cost two block reads. In f816fb9 the term filter also holds the postings' signatures, a term holds its last position, and
+memtable entries are 40% smaller. One concurrent pair of runs at 30 million records; the three were not measured apart,
+but only the filter affects the first row:
 
-- Each of a record's three partitions parses, verifies and hashes it: 1.2 µs per record. Doing
-  that once per node would save at most two thirds of it.
-- `customer AND show` grows from 3 to 16 µs between 10 and 100 million records, because each
-  run that holds the customer costs two block reads. Keeping a list's only posting in its
-  term would remove one of them.
+| | Format 1 | Format 2 |
+|---|--:|--:|
+| Customer AND show | 8.7 µs | 2.5 µs |
+| CPU per record | 4.7 µs | 3.7 µs |
+| Bytes per record, stored / written | 119 / 251 | 123 / 235 |
+| Present key | 7.4 µs | 8.8 µs |
+| Total of a customer / of a show | 8.0 / 70 µs | 10.2 / 81 µs |
+| Recent event of a show | 1.3 µs | 2.6 µs |
+
+The last three rows got worse. The machine was shared, so some of that may be noise, but a memtable posting does now
+need a second load for its position.
+
+## Merges under load
+
+From 13 s on, the on-sale p99 doubled. One bit-reversed number chose both a partition's fan-in and its flush time, and it
+was the same on each replica. So 8 partitions on 3 nodes merged at once. One run of 26 s each, at 310,000/s:
+
+| | Worst second, p99 | Worst 10 s, hot / other shows |
+|---|--:|--:|
+| Before | 162 ms | 159 / 114 ms |
+| Independent offsets, one merge at a time (3d7c42b) | 86 ms | 90 / 60 ms |
+
+Longer runs exhaust the disk's write bandwidth, and each level of merges writes 120 bytes per record again. A fixed,
+larger fan-in would slow the lookups of every store, by about 0.1 µs per run for an absent tag and 7 µs for a present
+one. The fan-in therefore follows the load (012cdd2). By calculation the second level then starts after 236 million
+purchases instead of 26 million. The effect on a throttled disk was not measured.
+
+## A cache of last positions
+
+Most on-sale checks ask whether a show has an event after its last one, and read the run that holds that event. A
+direct-mapped cache of terms' last positions (2445de5) saved 0.9 µs of lookups per purchase and cost 0.4 µs of updates, in
+one pair of profiles. That is 1% of the servers' CPU, for a new way to give a wrong answer, so it was removed.

@@ -43,3 +43,35 @@ The first version had two faults. Both come from the parallel phase being a barr
   hedged 7.9 million lookups, and commits stopped. A phase now spends at most about 128 lookups per partition, and
   the machine handles its messages in between. The gain was not isolated: later runs used another rate,
   and the machine's load average was 60 to 90 throughout.
+
+## Tasks instead of a barrier
+
+At 310,000 purchases/s the loop was busy for 8.4 to 9.1 of 10 s, mostly in the parallel phase. Its serial work took 16% of a core.
+
+| Option | Why not |
+|---|---|
+| A second machine for the log | Lookups would still wait at the barrier. |
+| A machine per shard of partitions | The fence, the checkpoint and transfers need one view of all partitions, and each batch of lookups would wake every shard. |
+| A lock per index | The loop would block on a descheduled worker, and a suspended task would deadlock the simulator. |
+
+None of these was built. Chosen (7b45510): the machine keeps all protocol state, and lends an index to a background
+task. The few other users of an index queue behind that task.
+
+The loop fell to 4.6 to 5.4 of 10 s. **By itself that did not lower the latency**, against the guess in
+[storage-performance.md](storage-performance.md). An execution trace showed why: about 100 runnable threads on 32 cores,
+goroutines descheduled for 10 to 30 ms, and stop-the-world pauses of 3 to 12 ms. After the heap was mapped in huge pages,
+a one-second trace at the same rate gave:
+
+| ms | p50 | p90 | p99 |
+|---|--:|--:|--:|
+| The loop runs without a pause | 0.03 | 0.17 | 1.5 |
+| A task waits for a core | 0.06 | 0.57 | 2.1 |
+| A log write waits for a core | 0.11 | 0.47 | 2.0 |
+| `pwrite` | 0.32 | 1.1 | 4.0 |
+| `fdatasync` | 0.42 | 1.3 | 3.9 |
+
+Applying a partition's commits only every 8 ms, unless a lookup waits, saved nothing in two pairs of runs (storage took
+7.8 and 8.0 CPU-seconds in 5 s without it, 8.3 and 9.4 with it). It was not committed.
+
+Of the server CPU of an idle append, the replicas' loops now take 4.5% and their log writes 9%. Wakeups and the
+runtime's monitor thread take most of the rest, and the total was still 8.5 ms.

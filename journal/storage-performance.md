@@ -77,11 +77,42 @@ Now `dd` gave 820 MB/s either way, so that figure was probably the first-touch c
 such reads should not pay it. The log therefore buffers a segment only if recent segments were read
 1,024 times during the previous one, and reads recent segments in 128 KiB units.
 
+## The parallel phase
+
+At 01140b0 prepares waited for the parallel phase. It averaged 1 to 3 ms, but reached 80 to 200 ms when the host took a
+fifth of the CPU time. Capping it at 4 cores, or the process at 6 or 10, changed nothing measurable in one shared run
+each. [replica.md](replica.md) records its removal.
+
+## Huge pages after all
+
+Mapping the heap slightly ahead of its growth left the first two seconds slow. Huge pages had been rejected for their
+first-touch cost, which does not matter before the node serves. p99 in ms at 310,000/s, one run each:
+
+| Heap | First second | Later seconds |
+|---|--:|--:|
+| Mapped ahead of its growth | 489 | 135 to 823 |
+| Not mapped | 733 | 107 to 770 |
+| Mapped at start, 4 KiB pages | 403 | 127 to 199 |
+| Mapped at start, huge pages (a prototype, then 204778a twice) | 58, 76, 100 | 45 to 58, 66 to 79, 80 to 126 |
+
+This was the largest gain in latency. The price is 1.5 GiB per idle node, so it applies only where six times the node's
+memory is available.
+
+## Memory on a large store
+
+Mapped filters grew with the store, and a node reached 2,205 of 2,048 MiB. They now have a fifth of the memory (f816fb9,
+5667812). One node with 100 million small events against an empty one, offered 520,000 purchases/s for 6 s, alternately:
+
+| | Purchases/s, thousands | Server CPU, µs | Peak MiB | Start to ready, s |
+|---|--:|--:|--:|--:|
+| Empty | 497, 464, 389 | 23.4, 24.6, 26.6 | 1,613 to 1,618 | 0.6 |
+| Filled | 389, 463, 421 | 32.9, 27.1, 30.4 | 1,931 to 1,987 | 1.0 to 1.2 |
+
+The machine was shared, and its disk had no room for three filled nodes. An empty store does not merge within 6 s.
+
 ## What is left
 
-Shares of server CPU in a shared profile at 250,000/s: flushes and merges 16%, apply with summaries 14%,
-decoding and translating appends 11%, lookups 9%. Allocation, 9%, is spread over these.
-
-Prepares and their acknowledgments still wait for the parallel phase. It averages 1 to 3 ms, but reached
-80 to 200 ms when the host took a fifth of the CPU time. Capping it at 4 cores, or the process at 6 or 10,
-changed nothing measurable in one shared run each. Removing the wait needs a separate machine for the log.
+With merges running, storage takes 18 µs per purchase over three nodes: lookups 4.0, the loop 3.3, flushes 3.1, apply 2.4,
+summaries 1.7, merges 1.5 and log writes 1.1. No single function exceeds 1.5 µs. A `sync.Pool` lost most memtables, so a
+node allocated 170 MB/s for flushes; the gain of the bounded lists (c437058) was not measured by itself. Sending the
+digest with each prepare would save 0.5 µs, but adds 8 incompressible bytes per copy, and was not built.
