@@ -8,7 +8,7 @@ import (
 )
 
 // partEventCount is the number of events that one goroutine encodes.
-const partEventCount = 1024
+const partEventCount = 512
 
 var partBuffers = sync.Pool{New: func() any { return new([]byte) }}
 

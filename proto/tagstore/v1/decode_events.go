@@ -1,6 +1,9 @@
 package tagstorev1
 
 import (
+	"errors"
+	"sync"
+
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
@@ -14,6 +17,8 @@ const (
 	minBulkBytes = 16 << 10
 	// slabLength is the number of messages, or of tags, that share an allocation.
 	slabLength = 64
+	// partEventCount is the number of events that one goroutine decodes.
+	partEventCount = 1024
 
 	// The field numbers of event_store.proto.
 	resultsField, readField    = 1, 3
@@ -95,22 +100,59 @@ func (d *eventDecoder) decodeResult(encoded []byte, result *PipelineResult) erro
 	})
 }
 
+// decodeEvents decodes the parts of a large page in parallel, since a stream has a single receiver.
 func (d *eventDecoder) decodeEvents(encoded []byte, response unmarshaler, events *[]*SequencedEvent) error {
-	return decodeLeadingFields(encoded, response, eventsField, func(content []byte) error {
-		if len(d.messages) == 0 {
-			d.messages = make([]eventMessages, slabLength)
+	parts, count, trailer := splitEvents(encoded)
+	*events = append(*events, make([]*SequencedEvent, count)...)
+	decoded, errs := (*events)[len(*events)-count:], make([]error, len(parts))
+	var decoders sync.WaitGroup
+	for part := 1; part < len(parts); part++ {
+		decoders.Go(func() { errs[part] = new(eventDecoder).decodePart(parts[part], decoded[part*partEventCount:]) })
+	}
+	errs[0] = d.decodePart(parts[0], decoded)
+	decoders.Wait()
+	return errors.Join(errors.Join(errs...), response.UnmarshalVT(trailer))
+}
+
+// splitEvents counts the events at the start of encoded. It returns the suffixes
+// of encoded at which the parts start, at least one, and what follows the events.
+func splitEvents(encoded []byte) (parts [][]byte, count int, trailer []byte) {
+	for parts = [][]byte{encoded}; ; count++ {
+		_, rest, found := cutField(encoded, eventsField)
+		if !found {
+			return parts, count, encoded
 		}
-		next := &d.messages[0]
-		d.messages, *events = d.messages[1:], append(*events, &next.sequenced)
-		content, rest, found := cutField(content, eventField)
-		if found {
-			next.sequenced.Event = &next.event
-			if err := next.event.UnmarshalVT(d.decodeNames(content, &next.event)); err != nil {
-				return err
-			}
+		if count == len(parts)*partEventCount {
+			parts = append(parts, encoded)
 		}
-		return next.sequenced.UnmarshalVT(rest)
-	})
+		encoded = rest
+	}
+}
+
+// decodePart sets the first partEventCount elements of events, or all if there are fewer.
+func (d *eventDecoder) decodePart(encoded []byte, events []*SequencedEvent) (err error) {
+	for index := 0; index < min(len(events), partEventCount) && err == nil; index++ {
+		var content []byte
+		content, encoded, _ = cutField(encoded, eventsField)
+		events[index], err = d.decodeEvent(content)
+	}
+	return err
+}
+
+func (d *eventDecoder) decodeEvent(encoded []byte) (*SequencedEvent, error) {
+	if len(d.messages) == 0 {
+		d.messages = make([]eventMessages, slabLength)
+	}
+	next := &d.messages[0]
+	d.messages = d.messages[1:]
+	content, rest, found := cutField(encoded, eventField)
+	if found {
+		next.sequenced.Event = &next.event
+		if err := next.event.UnmarshalVT(d.decodeNames(content, &next.event)); err != nil {
+			return nil, err
+		}
+	}
+	return &next.sequenced, next.sequenced.UnmarshalVT(rest)
 }
 
 // decodeNames decodes the type and tags at the start of encoded, and returns the rest.
