@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -116,7 +118,8 @@ func (c *Compaction) rewriteSegment() error {
 	if c.wasCompacted {
 		sourceSuffix = compactSuffix
 	}
-	source, err := openSegmentFile(c.segments.fs, c.segments.getPath(c.target.base, sourceSuffix))
+	// Read-ahead would queue megabytes before the log's writes.
+	source, err := openSegmentFile(c.segments.fs, c.segments.getPath(c.target.base, sourceSuffix), vfs.RandomReadsOption)
 	if err != nil {
 		return err
 	}

@@ -46,8 +46,8 @@ type segmentFile struct {
 	prefetched     readUnitSet
 }
 
-func openSegmentFile(fs vfs.FS, path string) (*segmentFile, error) {
-	file, err := fs.Open(path)
+func openSegmentFile(fs vfs.FS, path string, options ...vfs.OpenOption) (*segmentFile, error) {
+	file, err := fs.Open(path, options...)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +135,7 @@ func (f *segmentFile) readSegment(buffer []byte) ([]byte, error) {
 	}
 	data, previous := slices.Grow(buffer[:0], int(size))[:size], omission{}
 	for _, omitted := range append(slices.Clip(f.omissions), omission{Start: uint32(size), End: uint32(size)}) {
-		if err := readFull(f.content, data[previous.End:omitted.Start], int64(previous.End-previous.TotalBytes)); err != nil {
+		if err := f.readInExtents(data[previous.End:omitted.Start], int64(previous.End-previous.TotalBytes)); err != nil {
 			return nil, err
 		}
 		clear(data[omitted.Start:omitted.End])
@@ -145,6 +145,17 @@ func (f *segmentFile) readSegment(buffer []byte) ([]byte, error) {
 		copy(data[min(repaired.offset, uint64(size)):], repaired.entry)
 	}
 	return data, nil
+}
+
+// readInExtents keeps the disk's queue short for the log's writes.
+func (f *segmentFile) readInExtents(buffer []byte, offset int64) error {
+	for extent := range slices.Chunk(buffer, maxExtentBytes) {
+		if err := readFull(f.content, extent, offset); err != nil {
+			return err
+		}
+		offset += int64(len(extent))
+	}
+	return nil
 }
 
 // ReadSegmentFile returns the bytes of the segment in the file at path, with
