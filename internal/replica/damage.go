@@ -57,7 +57,7 @@ func (r *Replica) addRepair(p *partition, position uint64) {
 	}
 }
 
-// repairRecord restores a damaged record in place, which repairs it for every
+// repairRecord restores a damaged record at its address, which repairs it for every
 // partition that shares it.
 func (r *Replica) repairRecord(p *partition, record protocol.CommittedRecord) {
 	slot, found := p.searchRepairs(record.Commit.Position)

@@ -12,7 +12,7 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
-func TestDamagedRecordIsNotServedAndIsRepairedInPlace(t *testing.T) {
+func TestDamagedRecordIsNotServedAndIsRepairedWithoutRebuild(t *testing.T) {
 	c := startCluster(t, Config{ScrubInterval: time.Hour})
 	c.commitRecords(60, c.a, c.b, c.c)
 	c.damageRecord(c.a, c.commits[3])

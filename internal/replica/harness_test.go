@@ -351,11 +351,10 @@ func (c *testCluster) readFiles(node *testNode, directory string) map[string][]b
 // countCopies returns how often the log of node holds the record of attempt.
 func (c *testCluster) countCopies(node *testNode, attempt *testAttempt) (count int) {
 	for path := range c.readFiles(node, "log") {
-		if !strings.HasSuffix(path, ".patch") {
-			content, err := recordlog.ReadSegmentFile(node.disk, path)
-			require.NoError(c.t, err)
-			count += bytes.Count(content, attempt.record)
-		}
+		config := recordlog.Config{FS: node.disk, Directory: node.disk.PathDir(path), Salt: GetLogSalt(testHasher)}
+		content, err := recordlog.ReadSegmentFile(config, node.disk.PathBase(path))
+		require.NoError(c.t, err)
+		count += bytes.Count(content, attempt.record)
 	}
 	return count
 }

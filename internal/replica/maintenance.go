@@ -19,14 +19,13 @@ const (
 	// maxFlushCount and maxMergeCount bound the node's concurrent index jobs.
 	maxFlushCount = 8
 	maxMergeCount = 3
-	// segmentPauseFactor, times Config.ScrubInterval, is the least time between two segments of a sweep or of compression.
+	// segmentPauseFactor, times Config.ScrubInterval, is the least time between two segments of a sweep.
 	segmentPauseFactor = 4
 )
 
 // maintenanceState schedules the work that no request waits for.
 type maintenanceState struct {
 	dueAt, progressDueAt, diskUsageDueAt, appliedDueAt, checkpointDueAt time.Duration
-	compressionDueAt                                                    time.Duration
 	flushes, merges                                                     jobGroup
 	// jobCursor rotates the partition that is first offered a job slot.
 	jobCursor int

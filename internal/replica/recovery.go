@@ -35,7 +35,7 @@ func (r *Replica) openStore() error {
 		return err
 	}
 	r.log, err = recordlog.Open(recordlog.Config{
-		FS: r.config.FS, Directory: r.getPath("log"), Salt: uint32(r.view.Map.Hasher.HashType("").Low),
+		FS: r.config.FS, Directory: r.getPath("log"), Salt: GetLogSalt(r.view.Map.Hasher),
 		SegmentBytes: r.config.SegmentBytes, TailBytes: int(r.config.MemoryBytes / 2),
 	}, stored.logEnd)
 	if err != nil {
@@ -55,6 +55,9 @@ func (r *Replica) openStore() error {
 	}
 	return r.destroyUnhostedIndexes()
 }
+
+// GetLogSalt returns the recordlog.Config.Salt of a cluster.
+func GetLogSalt(hasher protocol.Hasher) uint32 { return uint32(hasher.HashType("").Low) }
 
 // claimDirectory creates the store's directory, unless another cluster or format has one.
 func (r *Replica) claimDirectory() error {

@@ -189,7 +189,7 @@ func (c *cluster) checkReplicaContent(n *node, partition protocol.PartitionID, e
 				return c.err
 			}
 			// The reply may come from memory, so only the scrub finds this damage.
-			if n.hasFlippedBits && !n.holdsDurably(served.Record) {
+			if n.hasFlippedBits && !c.holdsDurably(n, served.Record) {
 				return fmt.Errorf("position %d is damaged on disk", served.Commit.Position)
 			}
 			expected = expected[1:]

@@ -58,6 +58,8 @@ type node struct {
 	startupChangesUntilCrash int
 
 	dataLoss
+	// decodedFiles is the cache of holdsDurably, by file name.
+	decodedFiles map[string]decodedFile
 }
 
 func newCluster(seed uint64, trace io.Writer) *cluster {

@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/replica"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
@@ -50,7 +50,7 @@ func (c *cluster) checkMajorityDurability(committed *attempt) {
 			if missingCount == 0 || !slices.Contains(committed.acknowledgments, acknowledgment{id, clusterMap.FindNode(id).Incarnation, partition}) {
 				continue
 			}
-			if n := c.findNode(id); isHolder[id] || n.mayHaveLostDataSince(committed.preparedAt) || n.holdsDurably(committed.record) {
+			if n := c.findNode(id); isHolder[id] || n.mayHaveLostDataSince(committed.preparedAt) || c.holdsDurably(n, committed.record) {
 				isHolder[id] = true
 				missingCount--
 			}
@@ -63,19 +63,25 @@ func (c *cluster) checkMajorityDurability(committed *attempt) {
 }
 
 // holdsDurably reports whether the synced bytes of n's disk contain record, compressed or not.
-func (n *node) holdsDurably(record protocol.Record) bool {
+func (c *cluster) holdsDurably(n *node, record protocol.Record) bool {
 	return n.disk.HoldsDurably(record) || n.disk.HasDurableFile(func(name string, stored []byte) bool {
-		if !strings.HasSuffix(name, ".compact") {
-			return false
+		if cached := n.decodedFiles[name]; !bytes.Equal(cached.stored, stored) {
+			// A copy keeps the disk's faults out of the check. MemFS does not fail.
+			config := recordlog.Config{FS: vfs.NewMem(), Salt: replica.GetLogSalt(c.observer.latestMap.Hasher)}
+			file, _ := config.FS.Create(name, vfs.WriteCategoryUnspecified)
+			_, _ = file.WriteAt(stored, 0)
+			segment, _ := recordlog.ReadSegmentFile(config, name)
+			if n.decodedFiles == nil {
+				n.decodedFiles = map[string]decodedFile{}
+			}
+			n.decodedFiles[name] = decodedFile{bytes.Clone(stored), segment}
 		}
-		// A copy keeps the disk's faults out of the check. MemFS does not fail.
-		fs := vfs.NewMem()
-		file, _ := fs.Create(name, vfs.WriteCategoryUnspecified)
-		_, _ = file.WriteAt(stored, 0)
-		segment, _ := recordlog.ReadSegmentFile(fs, name)
-		return bytes.Contains(segment, record)
+		return bytes.Contains(n.decodedFiles[name].segment, record)
 	})
 }
+
+// decodedFile caches the segment that a file with the bytes stored holds.
+type decodedFile struct{ stored, segment []byte }
 
 // checkQuorumValidity verifies that no commit counted acknowledgments that an
 // earlier restart or replica move had voided.

@@ -51,3 +51,11 @@ func allocateAligned(capacity int) []byte {
 	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % blockBytes)
 	return buffer[start : start : start+capacity]
 }
+
+// reserveAligned returns an empty, aligned buffer for size bytes and their padding. It reuses buffer if it can.
+func reserveAligned(buffer []byte, size int) []byte {
+	if size = alignToBlock(size); cap(buffer) < size {
+		return allocateAligned(max(size, 2*cap(buffer)))
+	}
+	return buffer[:0]
+}

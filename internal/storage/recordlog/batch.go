@@ -59,7 +59,7 @@ func (r *Reader) ReadBatch(reads []BatchedRead) {
 // getMaxGapBytes keeps an extent from decompressing a block that no read needs.
 func (f *segmentFile) getMaxGapBytes() int64 {
 	if f.isCompressed {
-		return compressionBlockBytes
+		return blockBytes
 	}
 	return maxGapBytes
 }
@@ -89,7 +89,7 @@ func (s *segmentSet) readExtent(pending []diskRead) (count int, isRead bool) {
 	if count <= 1 {
 		return 1, false
 	}
-	s.recordRead(reader, start)
+	s.recordRead(reader)
 	extent := extentBuffers.Get().(*[maxExtentBytes]byte)
 	defer extentBuffers.Put(extent)
 	if readFull(reader.content, extent[:end-start], start) != nil {

@@ -10,14 +10,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const (
-	// garbageDivisor makes a compaction urgent once 1/garbageDivisor of a segment
-	// is garbage. Padding at high rates stays below that.
-	garbageDivisor = 4
-	// maxWaitingSegmentCount bounds the segments whose discarded ranges are
-	// remembered while they wait for StartCompression.
-	maxWaitingSegmentCount = 256
-)
+// garbageDivisor makes a segment worth compacting once 1/garbageDivisor of it
+// is garbage. Padding at high rates stays below that, so nothing is rewritten.
+const garbageDivisor = 4
 
 // segmentBuffers spares consecutive compactions the page faults of a new buffer.
 var segmentBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -49,26 +44,16 @@ func (l *Log) discardRange(start, end uint64) {
 // Compaction is a job that rewrites one segment compressed and without its
 // garbage. All other bytes keep their addresses, so no index changes.
 type Compaction struct {
-	segments *segmentSet
-	target   *segment
-	codec    entryCodec
-	// wasCompacted tells which file the job reads.
-	wasCompacted bool
-	// garbage holds the discarded ranges. isGarbage, unless nil, finds more.
-	garbage   []span
-	isGarbage func(Entry) bool
-	// An optional job rewrites the segment only if it finds enough garbage.
-	isOptional, isRewritten bool
+	segments     *segmentSet
+	target       *segment
+	sourceSuffix string
+	// garbage is given, or a sweep finds it with isGarbage.
+	garbage     []span
+	isGarbage   func(Entry) bool
+	isRewritten bool
 	// replaced is the reader of the original file, if it had one.
 	replaced *segmentFile
 	err      error
-}
-
-func (l *Log) newCompaction(target *segment, isGarbage func(Entry) bool) *Compaction {
-	return &Compaction{
-		segments: l.segments, target: target, codec: l.codec, wasCompacted: target.compacted,
-		garbage: slices.Clone(target.garbage), isGarbage: isGarbage,
-	}
 }
 
 // StartCompaction returns a job for a segment with much garbage that ends at or
@@ -79,47 +64,23 @@ func (l *Log) StartCompaction(limit uint64) *Compaction {
 	list := l.segments.list
 	for l.compactionCursor+1 < len(list) && list[l.compactionCursor+1].base < min(limit+1, l.durable) {
 		target := list[l.compactionCursor]
+		garbage := target.garbage
+		target.garbage = nil
 		l.compactionCursor++
-		if target.compacted {
-			continue
-		}
-		if len(target.garbage) > 0 && uint64(target.garbageBytes)*garbageDivisor >= target.end-target.base {
-			return l.newCompaction(target, nil)
-		}
-		if len(l.uncompressed) >= maxWaitingSegmentCount {
-			target.garbage = nil
-		}
-		l.uncompressed = append(l.uncompressed, target)
-	}
-	return nil
-}
-
-// GetUncompressedCount returns the number of segments that wait for StartCompression.
-func (l *Log) GetUncompressedCount() int { return len(l.uncompressed) }
-
-// StartCompression returns a job for the oldest segment that StartCompaction has
-// passed over, or nil. isGarbage is as for StartSweep.
-func (l *Log) StartCompression(isGarbage func(Entry) bool) *Compaction {
-	for len(l.uncompressed) > 0 {
-		target := l.uncompressed[0]
-		if l.uncompressed = l.uncompressed[1:]; !target.compacted {
-			return l.newCompaction(target, isGarbage)
+		if !target.isCompacted() && len(garbage) > 0 && uint64(target.garbageBytes)*garbageDivisor >= target.end-target.base {
+			return &Compaction{segments: l.segments, target: target, sourceSuffix: target.suffix, garbage: garbage}
 		}
 	}
 	return nil
 }
 
-// Run writes the compacted file beside a plain original, or replaces a compacted
+// Run writes the compacted file beside the original, or replaces a compacted
 // one. An open reader keeps the replaced file, together with its omissions.
 func (c *Compaction) Run() { c.err = c.rewriteSegment() }
 
 func (c *Compaction) rewriteSegment() error {
-	path, sourceSuffix := c.segments.getPath(c.target.base, compactSuffix), plainSuffix
-	if c.wasCompacted {
-		sourceSuffix = compactSuffix
-	}
 	// Read-ahead would queue megabytes before the log's writes.
-	source, err := openSegmentFile(c.segments.fs, c.segments.getPath(c.target.base, sourceSuffix), vfs.RandomReadsOption)
+	source, err := c.segments.openFile(c.target.base, c.sourceSuffix, vfs.RandomReadsOption)
 	if err != nil {
 		return err
 	}
@@ -129,7 +90,7 @@ func (c *Compaction) rewriteSegment() error {
 	if err = errors.Join(err, source.file.Close()); err != nil {
 		return err
 	}
-	if c.isGarbage != nil && !c.sweepSegment(*buffer, source.omissions) && c.isOptional {
+	if c.isGarbage != nil && !c.sweepSegment(*buffer, source.omissions) {
 		return nil
 	}
 	content, omissions, err := removeGarbage(*buffer, c.garbage)
@@ -137,7 +98,7 @@ func (c *Compaction) rewriteSegment() error {
 		return err
 	}
 	c.isRewritten = true
-	return writeCompactedFile(c.segments.fs, path, omissions, content)
+	return writeCompactedFile(c.segments.fs, c.segments.getPath(c.target.base, compactSuffix), omissions, content)
 }
 
 // removeGarbage overwrites data. The spans of garbage may overlap.
@@ -166,14 +127,14 @@ func (l *Log) FinishCompaction(compaction *Compaction) error {
 	if compaction.err != nil || !compaction.isRewritten {
 		return compaction.err
 	}
-	compaction.replaced, compaction.target.garbage = l.segments.detachReader(compaction.target, true), nil
+	compaction.replaced = l.segments.detachReader(compaction.target, compactSuffix)
 	return nil
 }
 
 // RemoveOriginal frees the space of the replaced file.
 func (c *Compaction) RemoveOriginal() error {
-	if c.replaced.releaseFile(); c.wasCompacted || !c.isRewritten {
+	if c.replaced.releaseFile(); c.sourceSuffix == compactSuffix || !c.isRewritten {
 		return nil
 	}
-	return c.segments.fs.Remove(c.segments.getPath(c.target.base, plainSuffix))
+	return c.segments.fs.Remove(c.segments.getPath(c.target.base, c.sourceSuffix))
 }

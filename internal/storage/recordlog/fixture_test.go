@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,6 +38,31 @@ func TestCompactedFilesOfEveryVersionAreReadAndSwept(t *testing.T) {
 		requireReadable(t, log, []Entry{entries[0], entries[2]})
 		_, err := log.ReadEntry(entries[1].Address, len(entries[1].Payload))
 		require.ErrorIs(t, err, ErrDamaged)
+		require.NoError(t, log.Close())
+	}
+}
+
+// writeUncompactedEntries fills one segment and starts another.
+func writeUncompactedEntries(t *testing.T, log *Log) (entries []Entry) {
+	for _, payloadLength := range []int{100, 9000, 700} {
+		entries = append(entries, appendEntry(log, payloadLength))
+		require.NoError(t, writeLog(log))
+	}
+	return entries
+}
+
+// The files in testdata are what writeUncompactedEntries left in each format. They must never change.
+func TestUncompactedFilesOfEveryFormatAreReplayed(t *testing.T) {
+	entries := writeUncompactedEntries(t, openLog(t, vfs.NewMem(), "/", 0))
+	for _, format := range []string{"plain", "framed"} {
+		directory := t.TempDir()
+		require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join("testdata", format))))
+		log := openLog(t, vfs.Default, directory, 0)
+		requireReadable(t, log, entries)
+		require.Equal(t, entries, replayLog(t, log, 0))
+		added := writeUncompactedEntries(t, log)
+		compactLog(t, log, log.GetEnd())
+		requireReadable(t, log, slices.Concat(entries, added))
 		require.NoError(t, log.Close())
 	}
 }

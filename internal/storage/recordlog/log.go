@@ -65,20 +65,18 @@ type Log struct {
 	allocating  bool
 	// compactionCursor is the index of the next segment to consider for compaction.
 	compactionCursor int
-	// uncompressed lists, oldest first, the plain segments that the cursor has passed.
-	uncompressed []*segment
 }
 
 // Open opens the log. Appends go to a new segment, at or above minimumEnd, so
 // that a torn tail is never overwritten and a lost file's addresses are not reused.
 func Open(config Config, minimumEnd uint64) (*Log, error) {
-	segments, end, err := openSegmentSet(config.FS, config.Directory)
+	segments, end, err := openSegmentSet(config.FS, config.Directory, entryCodec{salt: config.Salt})
 	if err != nil {
 		return nil, fmt.Errorf("open record log %s: %w", config.Directory, err)
 	}
 	end = alignToBlock(max(end, minimumEnd) + skippedSegmentCount*uint64(config.SegmentBytes))
 	return &Log{
-		config: config, Reader: Reader{codec: entryCodec{salt: config.Salt}, segments: segments},
+		config: config, Reader: Reader{codec: segments.codec, segments: segments},
 		writer: &segmentWriter{segments: segments}, activeSegment: end, durable: end, end: end,
 	}, nil
 }
@@ -88,15 +86,19 @@ func Open(config Config, minimumEnd uint64) (*Log, error) {
 // precede the first Append.
 func (l *Log) Replay(from uint64, visit func(Entry)) error {
 	for _, segment := range l.segments.list[max(0, l.segments.findIndex(from)):] {
-		if segment.compacted {
+		if segment.isCompacted() {
 			continue
 		}
 		start := max(from, segment.base)
-		data, err := l.segments.readSuffix(segment.base, start)
+		data, err := l.segments.readSegment(segment.base, segment.suffix)
 		if err != nil {
 			return fmt.Errorf("replay record log from address %d: %w", start, err)
 		}
-		l.addChunk(chunk{address: start, segment: segment.base, data: data})
+		if start > segment.base {
+			data = slices.Clone(data[min(start-segment.base, uint64(len(data))):])
+		}
+		// Append would use any spare capacity of the last chunk.
+		l.addChunk(chunk{address: start, segment: segment.base, data: slices.Clip(data)})
 		segment.end = start + uint64(len(data))
 		previousEnd := start
 		for entry := range l.codec.scanEntries(start, data) {

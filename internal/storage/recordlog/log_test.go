@@ -29,6 +29,12 @@ func appendEntry(log *Log, payloadLength int) Entry {
 	return Entry{Address: log.Append(1, payload[:payloadLength/2], payload[payloadLength/2:]), Kind: 1, Payload: payload}
 }
 
+func appendRandomEntry(log *Log, payloadLength int) Entry {
+	payload := make([]byte, payloadLength)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(payload)
+	return Entry{Address: log.Append(1, nil, payload), Kind: 1, Payload: payload}
+}
+
 func writeLog(log *Log) error {
 	write := log.StartWrite()
 	if write == nil {
@@ -119,6 +125,18 @@ func TestEntriesSurviveReopeningOnRealDisk(t *testing.T) {
 	require.NoError(t, log.Close())
 }
 
+func TestAppendAfterReplayStartsNewSegment(t *testing.T) {
+	disk := vfs.NewMem()
+	log := openLog(t, disk, "/", 0)
+	entries := []Entry{appendEntry(log, 100), appendEntry(log, 200)}
+	require.NoError(t, writeLog(log))
+	log = openLog(t, disk, "/", 0)
+	replayLog(t, log, entries[1].Address)
+	entries = append(entries, appendEntry(log, 1))
+	require.NoError(t, writeLog(log))
+	require.Equal(t, entries, replayLog(t, openLog(t, disk, "/", 0), 0))
+}
+
 // logModel is a log on a faulty disk, with the entries that it has to hold.
 type logModel struct {
 	disk *vfs.MemFS
@@ -192,7 +210,8 @@ func TestLogMatchesModelUnderTornWritesFullDisksAndCompaction(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"append": func(t *rapid.T) {
 				for _, payloadLength := range rapid.SliceOfN(rapid.IntRange(1, 5*blockBytes), 1, 5).Draw(t, "payloadLengths") {
-					if entry := appendEntry(m.log, payloadLength); rapid.Bool().Draw(t, "isDiscarded") {
+					appendAny := rapid.SampledFrom([]func(*Log, int) Entry{appendEntry, appendRandomEntry}).Draw(t, "append")
+					if entry := appendAny(m.log, payloadLength); rapid.Bool().Draw(t, "isDiscarded") {
 						m.log.Discard(entry.Address, payloadLength)
 					} else {
 						m.entries = append(m.entries, entry)
@@ -202,11 +221,6 @@ func TestLogMatchesModelUnderTornWritesFullDisksAndCompaction(t *testing.T) {
 			"compact": func(t *rapid.T) {
 				m.checkpoint = m.log.GetDurableEnd()
 				compactLog(t, m.log, m.checkpoint)
-			},
-			"compress": func(t *rapid.T) {
-				if compaction := m.log.StartCompression(func(Entry) bool { return false }); compaction != nil {
-					runCompaction(t, m.log, compaction)
-				}
 			},
 			"sweep": m.sweepLog,
 			"write": m.writeLog,
@@ -218,14 +232,14 @@ func TestLogMatchesModelUnderTornWritesFullDisksAndCompaction(t *testing.T) {
 
 func TestEveryDamagedByteIsDetectedAndRepairable(t *testing.T) {
 	const payloadLength = 20
-	for offset := range int64(HeaderBytes + payloadLength) {
+	for offset := range int64(frameHeaderBytes + HeaderBytes + payloadLength) {
 		disk := vfs.NewMem()
 		log := openLog(t, disk, "/", 0)
-		damaged := appendEntry(log, payloadLength)
+		damaged := appendRandomEntry(log, payloadLength)
 		require.NoError(t, writeLog(log))
 		intact := appendEntry(log, payloadLength)
 		require.NoError(t, writeLog(log))
-		file, err := disk.OpenReadWrite(log.segments.getPath(damaged.Address, plainSuffix), vfs.WriteCategoryUnspecified)
+		file, err := disk.OpenReadWrite(log.segments.getPath(damaged.Address, framedSuffix), vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		original := make([]byte, 1)
 		require.NoError(t, readFull(file, original, offset))
@@ -245,24 +259,25 @@ func TestDamageInCompressedBlocksIsDetectedAndRepairable(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		disk := vfs.NewCrashableMem()
 		log := openLog(t, disk, "/", 0)
-		incompressible := make([]byte, 2*blockBytes)
-		_, _ = rand.NewChaCha8([32]byte{}).Read(incompressible)
-		entries := []Entry{{Address: log.Append(1, nil, incompressible), Kind: 1, Payload: incompressible}}
+		entries := []Entry{appendRandomEntry(log, 2*blockBytes)}
 		for payloadLength := 300; payloadLength < 320; payloadLength++ {
 			entries = append(entries, appendEntry(log, payloadLength))
 		}
 		appendEntry(log, 4*blockBytes)
 		require.NoError(t, writeLog(log))
-		require.Nil(t, log.StartCompaction(log.GetEnd()))
-		runCompaction(t, log, log.StartCompression(func(Entry) bool { return false }))
+		suffix := rapid.SampledFrom([]string{framedSuffix, compactSuffix}).Draw(t, "suffix")
+		if suffix == compactSuffix {
+			runCompaction(t, log, &Compaction{segments: log.segments, target: log.segments.list[0], sourceSuffix: framedSuffix})
+		}
 		requireReadable(t, log, entries)
 
-		file, err := disk.OpenReadWrite(log.segments.getPath(entries[0].Address, compactSuffix), vfs.WriteCategoryUnspecified)
+		file, err := disk.OpenReadWrite(log.segments.getPath(entries[0].Address, suffix), vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		info, err := file.Stat()
 		require.NoError(t, err)
-		require.Less(t, info.Size(), int64(len(incompressible)+1000))
-		offset, stored := info.Size()-rapid.Int64Range(1, 1000).Draw(t, "distanceFromEnd"), make([]byte, 1)
+		// The compressed blocks follow two that are stored unchanged.
+		require.Less(t, (*log.segments.list[0].reader.content.(*compressedContent).offsets.Load())[3], uint32(2*blockBytes+500))
+		offset, stored := rapid.Int64Range(2*blockBytes, info.Size()-1).Draw(t, "offset"), make([]byte, 1)
 		require.NoError(t, readFull(file, stored, offset))
 		_, err = file.WriteAt([]byte{stored[0] ^ 1<<rapid.IntRange(0, 7).Draw(t, "bit")}, offset)
 		require.NoError(t, errors.Join(err, file.Sync()))

@@ -16,7 +16,7 @@ const maxOpenReaders = 1024
 type acquiredSegment struct {
 	*segmentFile
 	base, end uint64
-	// isRecent is set for a plain segment among the last recentSegmentCount.
+	// isRecent is set for an uncompacted segment among the last recentSegmentCount.
 	isRecent bool
 }
 
@@ -35,7 +35,7 @@ func (s *segmentSet) acquireSegment(address uint64) (acquiredSegment, error) {
 		}
 	}
 	target.reader.referenceCount.Add(1)
-	acquired := acquiredSegment{target.reader, target.base, math.MaxUint64, !target.compacted && index >= len(s.list)-recentSegmentCount}
+	acquired := acquiredSegment{target.reader, target.base, math.MaxUint64, !target.isCompacted() && index >= len(s.list)-recentSegmentCount}
 	if index+1 < len(s.list) {
 		acquired.end = s.list[index+1].base
 	}
@@ -45,11 +45,17 @@ func (s *segmentSet) acquireSegment(address uint64) (acquiredSegment, error) {
 // openReader unlocks mutex while it opens the file of target. It does nothing if
 // target changed meanwhile.
 func (s *segmentSet) openReader(target *segment) error {
-	path, generation := s.getSegmentPath(target), target.generation
 	s.mutex.Unlock()
-	opened, err := openSegmentFile(s.fs, path)
+	target.openMutex.Lock()
+	defer target.openMutex.Unlock()
+	if s.mutex.Lock(); target.reader != nil {
+		return nil
+	}
+	suffix, generation := target.suffix, target.generation
+	s.mutex.Unlock()
+	opened, err := s.openFile(target.base, suffix)
 	s.mutex.Lock()
-	if target.generation != generation || target.reader != nil {
+	if target.generation != generation {
 		opened.releaseFile()
 		return nil
 	}
@@ -61,17 +67,17 @@ func (s *segmentSet) openReader(target *segment) error {
 
 // detachReader makes the next read of target open its files again. It returns
 // the previous reader, or nil, for the caller to release.
-func (s *segmentSet) detachReader(target *segment, isCompacted bool) *segmentFile {
+func (s *segmentSet) detachReader(target *segment, suffix string) *segmentFile {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	reader := target.reader
-	target.reader, target.compacted, target.generation = nil, isCompacted, target.generation+1
+	target.reader, target.suffix, target.generation = nil, suffix, target.generation+1
 	s.opened = slices.DeleteFunc(s.opened, func(opened *segment) bool { return opened == target })
 	return reader
 }
 
 func (s *segmentSet) closeReader(target *segment) {
-	s.detachReader(target, target.compacted).releaseFile()
+	s.detachReader(target, target.suffix).releaseFile()
 }
 
 // listOpened returns, oldest first, all but the keepCount most recently opened segments.
@@ -87,14 +93,17 @@ func (s *segmentSet) closeReaders(keepCount int) {
 	}
 }
 
-// expireOldestTable closes one compacted file. Its table and patches in memory
-// would otherwise hide their damage on disk until the next start.
+// expireOldestTable closes one compacted or patched file. Its table and patches
+// in memory would otherwise hide their damage on disk until the next start.
 func (s *segmentSet) expireOldestTable() {
-	for _, target := range s.listOpened(0) {
-		if target.compacted {
-			s.closeReader(target)
-			return
-		}
+	var oldest *segment
+	s.mutex.Lock()
+	if index := slices.IndexFunc(s.opened, func(opened *segment) bool { return opened.isCompacted() || opened.reader.patches != nil }); index >= 0 {
+		oldest = s.opened[index]
+	}
+	s.mutex.Unlock()
+	if oldest != nil {
+		s.closeReader(oldest)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 
 // A compressed block cannot be repaired in place: that needs all its entries at
 // once, and a peer supplies only committed records. The repaired entries of a
-// compacted segment are therefore kept in a second file, which reads prefer:
+// segment are therefore kept in a second file, which reads prefer:
 //
 //	entry((offset(4) entry)...)
 

@@ -1,17 +1,13 @@
 package recordlog
 
 import (
-	"errors"
 	"fmt"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Repair synchronously restores the durable entry at address, given the
-// arguments of the Append that created it. In a plain segment, this is the only
-// write to a synced block. It changes no intact byte, so it does no harm if it is
-// torn. The error wraps ErrDamaged if the entry's file or offset cannot be determined.
+// arguments of the Append that created it. The error wraps ErrDamaged if the
+// entry's file or offset cannot be determined.
 func (l *Log) Repair(address uint64, kind Kind, prefix, body []byte) error {
 	encoded := l.codec.appendEntry(nil, address, kind, prefix, body)
 	reader, err := l.segments.acquireSegment(address)
@@ -25,17 +21,7 @@ func (l *Log) Repair(address uint64, kind Kind, prefix, body []byte) error {
 	target := l.segments.list[l.segments.findIndex(address)]
 	// Replay may have loaded the damaged bytes into the tail.
 	l.evictSegment(target.base)
-	if target.compacted {
-		return l.segments.addPatch(target, reader.segmentFile, patch{address - target.base, encoded})
-	}
-	file, err := l.config.FS.OpenReadWrite(l.segments.getSegmentPath(target), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	if _, err := file.WriteAt(encoded, int64(address-target.base)); err != nil {
-		return errors.Join(classifyWriteError(err), file.Close())
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return l.segments.addPatch(target, reader.segmentFile, patch{address - target.base, encoded})
 }
 
 // evictSegment removes the durable chunks of the segment base from the tail, unless it is active.

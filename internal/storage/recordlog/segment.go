@@ -18,7 +18,9 @@ import (
 
 // A segment's file is named by its base address in 16 hexadecimal digits.
 const (
-	// plainSuffix marks a file whose offsets are addresses minus the base.
+	// framedSuffix marks a segment as it was first written.
+	framedSuffix = "frames"
+	// plainSuffix marks an uncompressed file, as data format 1 wrote it. Its offsets are addresses minus the base.
 	plainSuffix = "log"
 	// compactSuffix marks a file that starts with a table of omitted ranges.
 	compactSuffix = "compact"
@@ -31,34 +33,46 @@ const (
 type segment struct {
 	base uint64
 	// end is known only if this process wrote or replayed the segment.
-	end       uint64
-	compacted bool
+	end    uint64
+	suffix string
 	// garbage lists the ranges that a compaction would omit, in any order.
 	garbage      []span
 	garbageBytes int
 	// reader is opened on first use. generation counts how often it was invalidated.
 	reader     *segmentFile
 	generation int
+	// openMutex lets one read open the file, which may need a scan. It is taken before segmentSet.mutex.
+	openMutex sync.Mutex
 }
+
+func (s *segment) isCompacted() bool { return s.suffix == compactSuffix }
 
 // segmentSet is the files of a log. Only the log's owner modifies list.
 type segmentSet struct {
 	fs        vfs.FS
 	directory string
+	codec     entryCodec
 	list      []*segment
-	// mutex guards opened, and each segment's reader and generation. The owner
-	// also holds it to modify list or a segment's compacted.
+	// mutex guards opened, written, and each segment's reader and generation. The owner
+	// also holds it to modify list or a segment's suffix.
 	mutex sync.Mutex
 	// opened lists the segments that have a reader, oldest first.
-	opened []*segment
+	opened  []*segment
+	written writtenSegment
 	// recentReadCount counts the reads of recent segments since the last one started.
 	recentReadCount atomic.Int64
 }
 
+// writtenSegment is the segment that was last written. Its file has no footer yet.
+type writtenSegment struct {
+	base    uint64
+	offsets *blockOffsets
+}
+
 // openSegmentSet lists the segments, removes what an interrupted compaction
 // left, and returns the address at which the last segment ends.
-func openSegmentSet(fs vfs.FS, directory string) (set *segmentSet, end uint64, err error) {
-	set = &segmentSet{fs: fs, directory: directory}
+func openSegmentSet(fs vfs.FS, directory string, codec entryCodec) (set *segmentSet, end uint64, err error) {
+	set = &segmentSet{fs: fs, directory: directory, codec: codec}
 	names, err := fs.List(directory)
 	// A killed process may have left a renamed or created file unsynced.
 	if err = errors.Join(err, durablefs.SyncDirectory(set.fs, set.directory)); err != nil {
@@ -66,14 +80,14 @@ func openSegmentSet(fs vfs.FS, directory string) (set *segmentSet, end uint64, e
 	}
 	slices.Sort(names)
 	for _, name := range names {
-		digits, suffix, _ := strings.Cut(name, ".")
-		base, parseError := strconv.ParseUint(digits, 16, 64)
+		base, suffix, parseError := parseFileName(name)
+		isOriginal := suffix == framedSuffix || suffix == plainSuffix
 		switch isReplaced := len(set.list) > 0 && set.list[len(set.list)-1].base == base; {
 		case parseError != nil:
-		case strings.HasSuffix(suffix, temporarySuffix) || suffix == plainSuffix && isReplaced:
+		case strings.HasSuffix(suffix, temporarySuffix) || isOriginal && isReplaced:
 			err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
-		case suffix == plainSuffix || suffix == compactSuffix:
-			set.list = append(set.list, &segment{base: base, compacted: suffix == compactSuffix})
+		case isOriginal || suffix == compactSuffix:
+			set.list = append(set.list, &segment{base: base, suffix: suffix})
 		}
 	}
 	if err != nil || len(set.list) == 0 {
@@ -83,36 +97,43 @@ func openSegmentSet(fs vfs.FS, directory string) (set *segmentSet, end uint64, e
 	return set, end, err
 }
 
+func parseFileName(name string) (base uint64, suffix string, err error) {
+	digits, suffix, _ := strings.Cut(name, ".")
+	base, err = strconv.ParseUint(digits, 16, 64)
+	return base, suffix, err
+}
+
 // sealSegment syncs what a killed process wrote, since replay is about to
 // treat it as durable, and returns the segment's end.
 func (s *segmentSet) sealSegment(last *segment) (end uint64, err error) {
-	file, err := s.fs.OpenReadWrite(s.getSegmentPath(last), vfs.WriteCategoryUnspecified)
+	file, err := s.fs.OpenReadWrite(s.getPath(last.base, last.suffix), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return 0, err
 	}
-	info, err := file.Stat()
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err = errors.Join(file.Sync(), file.Close()); err != nil {
 		return 0, err
 	}
-	// An empty file still takes an address, so that bases stay distinct.
-	return last.base + uint64(max(info.Size(), 1)), nil
+	// An empty file still takes an address, so that bases stay distinct. A compacted
+	// one is last only if later files were lost, and the checkpoint lies beyond it.
+	if last.isCompacted() {
+		return last.base + 1, nil
+	}
+	opened, err := s.openFile(last.base, last.suffix)
+	if err != nil {
+		return 0, err
+	}
+	defer opened.releaseFile()
+	return last.base + uint64(max(opened.contentBytes, 1)), nil
 }
 
 func (s *segmentSet) getPath(base uint64, suffix string) string {
 	return s.fs.PathJoin(s.directory, fmt.Sprintf("%016x.%s", base, suffix))
 }
 
-func (s *segmentSet) getSegmentPath(target *segment) string {
-	if target.compacted {
-		return s.getPath(target.base, compactSuffix)
-	}
-	return s.getPath(target.base, plainSuffix)
-}
-
 func (s *segmentSet) addSegment(base uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.list = append(s.list, &segment{base: base})
+	s.list = append(s.list, &segment{base: base, suffix: framedSuffix})
 }
 
 // findIndex returns the index of the segment that holds address, or -1.
@@ -120,19 +141,14 @@ func (s *segmentSet) findIndex(address uint64) int {
 	return sort.Search(len(s.list), func(index int) bool { return s.list[index].base > address }) - 1
 }
 
-// readSuffix reads the plain segment base from the address start to its end.
-func (s *segmentSet) readSuffix(base, start uint64) (data []byte, err error) {
-	file, err := s.fs.Open(s.getPath(base, plainSuffix))
+// readSegment returns the bytes of the segment base by address.
+func (s *segmentSet) readSegment(base uint64, suffix string) ([]byte, error) {
+	opened, err := s.openFile(base, suffix)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	info, err := file.Stat()
-	if err != nil || info.Size() <= int64(start-base) {
-		return nil, err
-	}
-	data = make([]byte, info.Size()-int64(start-base))
-	return data, readFull(file, data, int64(start-base))
+	defer opened.releaseFile()
+	return opened.readSegment(nil)
 }
 
 func (s *segmentSet) readAt(data []byte, address uint64, isScrub bool) error {
@@ -146,7 +162,7 @@ func (s *segmentSet) readAt(data []byte, address uint64, isScrub bool) error {
 		return err
 	}
 	if !isScrub {
-		s.recordRead(reader, offset)
+		s.recordRead(reader)
 	}
 	return readFull(reader.content, data, offset)
 }

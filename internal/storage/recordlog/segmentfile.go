@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 	"sort"
-	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,7 +32,7 @@ type omission struct {
 	TotalBytes uint32
 }
 
-// segmentFile is an open plain or compacted file.
+// segmentFile is an open file of any format.
 type segmentFile struct {
 	file    vfs.File
 	content io.ReaderAt
@@ -43,27 +42,50 @@ type segmentFile struct {
 	isCompressed   bool
 	patches        []patch
 	referenceCount atomic.Int32
-	prefetched     readUnitSet
 }
 
-func openSegmentFile(fs vfs.FS, path string, options ...vfs.OpenOption) (*segmentFile, error) {
-	file, err := fs.Open(path, options...)
+// openFile requires that mutex is not held. The caller must call releaseFile.
+func (s *segmentSet) openFile(base uint64, suffix string, options ...vfs.OpenOption) (*segmentFile, error) {
+	file, err := s.fs.Open(s.getPath(base, suffix), options...)
 	if err != nil {
 		return nil, err
 	}
+	// This precedes Stat: a file that is no longer written has its final size.
+	s.mutex.Lock()
+	written := s.written
+	s.mutex.Unlock()
 	info, err := file.Stat()
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	opened := &segmentFile{file: file, content: file, contentBytes: info.Size()}
+	opened := &segmentFile{file: file, content: file, contentBytes: info.Size(), patches: readPatches(s.fs, s.getPath(base, patchSuffix))}
 	opened.referenceCount.Store(1)
-	if stem, isCompacted := strings.CutSuffix(path, compactSuffix); isCompacted {
-		if err := opened.readTable(); err != nil {
-			return nil, errors.Join(err, file.Close())
-		}
-		opened.patches = readPatches(fs, stem+patchSuffix)
+	switch suffix {
+	case compactSuffix:
+		err = opened.readTable()
+	case framedSuffix:
+		err = opened.locateFrames(frameCodec{s.codec, base}, written)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
 	}
 	return opened, nil
+}
+
+func (f *segmentFile) locateFrames(frames frameCodec, written writtenSegment) error {
+	if written.offsets == nil || written.base != frames.base {
+		offsets, err := frames.readOffsets(f.file, f.contentBytes)
+		if err != nil {
+			return err
+		}
+		written.offsets = newBlockOffsets(offsets)
+	}
+	f.setBlocks(&compressedContent{stored: f.file, offsets: written.offsets, frames: &frames})
+	return nil
+}
+
+func (f *segmentFile) setBlocks(blocks *compressedContent) {
+	f.content, f.contentBytes, f.isCompressed = blocks, blocks.getSize(), true
 }
 
 func (f *segmentFile) readTable() error {
@@ -82,11 +104,11 @@ func (f *segmentFile) readTable() error {
 	if err := decodeFields(table.Payload, &header); err != nil {
 		return err
 	}
-	blocks := &compressedContent{stored: f.content, size: int64(header.ContentBytes)}
-	blocks.ends = make([]uint32, (blocks.size+compressionBlockBytes-1)/compressionBlockBytes)
-	f.content, f.contentBytes, f.isCompressed = blocks, blocks.size, true
+	paddedBytes := alignToBlock(int(header.ContentBytes))
+	offsets := make([]uint32, 1+paddedBytes/blockBytes)
+	f.setBlocks(&compressedContent{stored: f.content, offsets: newBlockOffsets(offsets), lastBlockDeficit: int64(paddedBytes) - int64(header.ContentBytes)})
 	f.omissions = make([]omission, header.OmissionCount)
-	return decodeFields(table.Payload, &header, f.omissions, blocks.ends)
+	return decodeFields(table.Payload, &header, f.omissions, offsets[1:])
 }
 
 func decodeFields(encoded []byte, fields ...any) error {
@@ -158,13 +180,13 @@ func (f *segmentFile) readInExtents(buffer []byte, offset int64) error {
 	return nil
 }
 
-// ReadSegmentFile returns the bytes of the segment in the file at path, with
-// zeros for the discarded ones. It is for inspection, and needs no open log.
-func ReadSegmentFile(fs vfs.FS, path string) ([]byte, error) {
-	opened, err := openSegmentFile(fs, path)
-	if err != nil {
-		return nil, err
+// ReadSegmentFile returns the bytes of the segment in the file with name, with
+// zeros for the discarded ones, or nil if the file is not a segment. It is for
+// inspection, and needs no open log.
+func ReadSegmentFile(config Config, name string) ([]byte, error) {
+	base, suffix, err := parseFileName(name)
+	if err != nil || !slices.Contains([]string{framedSuffix, plainSuffix, compactSuffix}, suffix) {
+		return nil, nil //nolint:nilerr // The name is that of another file.
 	}
-	data, err := opened.readSegment(nil)
-	return data, errors.Join(err, opened.file.Close())
+	return (&segmentSet{fs: config.FS, directory: config.Directory, codec: entryCodec{config.Salt}}).readSegment(base, suffix)
 }

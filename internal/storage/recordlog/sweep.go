@@ -14,9 +14,7 @@ func (l *Log) StartSweep(from, limit uint64, isGarbage func(Entry) bool) (compac
 	if index >= l.compactionCursor || list[index+1].base > limit {
 		return nil, from
 	}
-	compaction = l.newCompaction(list[index], isGarbage)
-	compaction.isOptional = true
-	return compaction, list[index+1].base
+	return &Compaction{segments: l.segments, target: list[index], sourceSuffix: list[index].suffix, isGarbage: isGarbage}, list[index+1].base
 }
 
 // findGarbage adds the padding and the garbage entries in data[start:end] to
@@ -31,7 +29,7 @@ func (c *Compaction) findGarbage(data []byte, start, end uint32) (garbageBytes i
 			addSpan(span{previousEnd, next})
 		}
 	}
-	for entry := range c.codec.scanEntries(base+uint64(start), data[start:end]) {
+	for entry := range c.segments.codec.scanEntries(base+uint64(start), data[start:end]) {
 		offset := uint32(entry.Address - base)
 		addPadding(offset)
 		if previousEnd = offset + uint32(HeaderBytes+len(entry.Payload)); c.isGarbage(entry) {

@@ -10,6 +10,9 @@ import (
 	"github.com/wildgate/tagstore/internal/durablefs"
 )
 
+// preallocationBytes bounds the space that a segment's file reserves beyond its end.
+const preallocationBytes = 1 << 20
+
 // ErrDiskFull reports a Write that found no space. The next Write repeats its bytes.
 var ErrDiskFull = errors.New("no disk space for the record log")
 
@@ -63,9 +66,10 @@ func (l *Log) FinishWrite(write *Write) error {
 type segmentWriter struct {
 	segments *segmentSet
 	file     vfs.File
-	base     uint64
-	// allocatedEnd is the address up to which preallocation was requested.
-	allocatedEnd uint64
+	writtenSegment
+	// allocatedEnd is the file offset up to which preallocation was requested.
+	allocatedEnd int64
+	buffer       []byte
 }
 
 func (w *segmentWriter) writeChunk(part chunk) error {
@@ -78,23 +82,40 @@ func (w *segmentWriter) writeChunk(part chunk) error {
 			return err
 		}
 	}
-	offset := int64(part.address - part.segment)
-	if part.getEnd() > w.allocatedEnd {
+	// A repeated write replaces the offsets of the failed one.
+	offsets := (*w.offsets.Load())[:(part.address-part.segment)/blockBytes+1]
+	start := int64(offsets[len(offsets)-1])
+	w.buffer, offsets = frameCodec{w.segments.codec, w.base}.encodeWrite(w.buffer, part.data, offsets)
+	w.offsets.Store(&offsets)
+	if end := start + int64(len(w.buffer)); end > w.allocatedEnd {
+		w.allocatedEnd = max(end, start+int64(min(cap(part.data), preallocationBytes)))
 		// Preallocation is an optimization; the write reports any real failure.
-		_ = w.file.Preallocate(offset, int64(cap(part.data)))
-		w.allocatedEnd = part.address + uint64(cap(part.data))
+		_ = w.file.Preallocate(start, w.allocatedEnd-start)
 	}
-	_, err := w.file.WriteAt(part.data, offset)
+	_, err := w.file.WriteAt(w.buffer, start)
 	return classifyWriteError(err)
+}
+
+func (w *segmentWriter) finishSegment() error {
+	offsets := *w.offsets.Load()
+	w.buffer = frameCodec{w.segments.codec, w.base}.encodeFooter(w.buffer, offsets)
+	// Without space for the footer, readers scan the file.
+	if _, err := w.file.WriteAt(w.buffer, int64(offsets[len(offsets)-1])); err != nil && !errors.Is(classifyWriteError(err), ErrDiskFull) {
+		return err
+	}
+	return errors.Join(w.syncFile(), w.closeFile())
 }
 
 func (w *segmentWriter) startSegment(base uint64) error {
 	if w.file != nil {
-		if err := errors.Join(w.syncFile(), w.closeFile()); err != nil {
+		if err := w.finishSegment(); err != nil {
 			return err
 		}
 	}
-	w.base = base
+	w.writtenSegment, w.allocatedEnd = writtenSegment{base, newBlockOffsets([]uint32{0})}, 0
+	w.segments.mutex.Lock()
+	w.segments.written = w.writtenSegment
+	w.segments.mutex.Unlock()
 	// Linux reports a failed writeback only to descriptors that were open by then,
 	// and a compaction may sync the directory at any time.
 	directory, err := w.segments.fs.OpenDir(w.segments.directory)
@@ -102,7 +123,7 @@ func (w *segmentWriter) startSegment(base uint64) error {
 		return err
 	}
 	defer directory.Close()
-	file, err := w.segments.fs.Create(w.segments.getPath(base, plainSuffix), vfs.WriteCategoryUnspecified)
+	file, err := w.segments.fs.Create(w.segments.getPath(base, framedSuffix), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return classifyWriteError(err)
 	}
@@ -115,7 +136,7 @@ func (w *segmentWriter) startSegment(base uint64) error {
 
 func (w *segmentWriter) syncFile() error {
 	if err := w.file.SyncData(); err != nil {
-		return fmt.Errorf("fsync %s: %w", w.segments.getPath(w.base, plainSuffix), err)
+		return fmt.Errorf("fsync %s: %w", w.segments.getPath(w.base, framedSuffix), err)
 	}
 	return nil
 }
