@@ -22,7 +22,7 @@ type Config struct {
 	WindowCapacity int
 	// ScanLimit is the window's limit on the work for one request.
 	ScanLimit uint64
-	// A snapshot is taken after SnapshotInterval entries, or after SnapshotBytes
+	// A snapshot is taken within SnapshotInterval entries, or after SnapshotBytes
 	// of entries if that is at least a quarter of the previous snapshot.
 	SnapshotInterval int
 	SnapshotBytes    int

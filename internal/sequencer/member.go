@@ -61,6 +61,8 @@ type member struct {
 	// campaignCount counts the campaigns since a leader was last known.
 	campaignCount int
 
+	// compactionPercent is the share of the configured limits at which the next snapshot is due.
+	compactionPercent int
 	snapshotTransfers
 }
 
@@ -92,6 +94,7 @@ func newMember(s *Sequencer) (*member, error) {
 		return nil, fmt.Errorf("start Raft member %d: %w", m.id, err)
 	}
 	m.node = node
+	m.drawCompactionPercent()
 	if len(s.roster.Voters) > 1 {
 		m.scheduleCampaign(0)
 	}

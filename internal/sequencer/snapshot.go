@@ -64,15 +64,20 @@ func (s raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &snapshot.Index, Term: &snapshot.Term, ConfState: m.state.buildConfState()}}, nil
 }
 
+// drawCompactionPercent keeps the voters from replacing their log files at the
+// same time. Each acknowledges nothing meanwhile, which stalls commits only if a majority does.
+func (m *member) drawCompactionPercent() { m.compactionPercent = 51 + m.env.Random().IntN(50) }
+
 func (m *member) compactIfDue() {
 	previous := m.log.GetSnapshot()
 	entryCount := m.state.applied.Index - previous.Index
-	isDue := m.snapshotRequested || entryCount >= uint64(m.config.SnapshotInterval) ||
-		m.log.GetAppendedBytes() >= max(m.config.SnapshotBytes, len(previous.Data)/maxSnapshotAmplification)
+	isDue := m.snapshotRequested || entryCount >= uint64(m.config.SnapshotInterval*m.compactionPercent/100) ||
+		m.log.GetAppendedBytes() >= max(m.config.SnapshotBytes/100*m.compactionPercent, len(previous.Data)/maxSnapshotAmplification)
 	if !isDue || entryCount == 0 || !m.log.CanCompact() {
 		return
 	}
 	m.snapshotRequested = false
+	m.drawCompactionPercent()
 	frozen := m.state.cloneState()
 	m.log.StartCompaction(frozen.applied, func() []byte { return protocol.Encode(make([]byte, 0, len(previous.Data)), frozen) })
 }
