@@ -27,6 +27,23 @@ A paced replica can poll after the two others have reported a commit as durable.
 a commit for at least 600 ms unless all replicas have it. Progress reports travel in heartbeats, so the
 relays batch them and a replica needs no connection to the leader.
 
+## Commit batches and head requests
+
+Clients may use any gateway, so limiting the preferred ones did not bound the leader's peers.
+
+| Option | Assessment |
+|---|---|
+| Always relay in a large cluster | A hop for the usual case, in which few gateways are active. |
+| Relays hold leases, or answer from a shared head request | Fewer bytes, but a relay could then cause a wrong answer. |
+| The leader keeps 80 direct slots, and relays only combine messages | **Chosen.** Each head request still reaches the leader, and joins a later ReadIndex round. |
+
+Simulated with the real state machines, 3,000 nodes and 600 gateways that append and count in rounds:
+
+    go test ./internal/simulation -run 'RelaysBound/0' -gateway-count 2994 -active-gateway-count 600 -v
+
+In 1.8 simulated seconds the leader had 112 peers and 19,000 messages in both directions, the busiest relay 3,632 and the busiest
+gateway 164. The 32 relays and their 4 ms interval follow from 75 µs per round trip, and are not tuned.
+
 ## Timeouts
 
 A false election or a false failure is announced to every node, which adds to the load that caused it.

@@ -14,6 +14,21 @@ Agents keep no state, so after a restart of all nodes none knows the cluster. Ea
 its own sequencer before it answers discovery. `Found` goes to the first voter alone, so of two
 concurrent initializations of the same nodes one is refused before it has claimed any voter.
 
+Calls that discover different nodes can have different first voters, and one voter then stayed in a cluster
+that could never form. Reserving nodes during discovery would need durable promises, which a crashed `init` would never release.
+Instead, a voter that finds one of its fellow voters in another cluster empties its log, provided that no node has registered
+and it knows no leader. Of two unformed clusters the lower ID yields. 18 of 3,000 simulated seeds took that path.
+
+## Discovery
+
+Every node asked all its seeds each second, and `init` queried all nodes at once. Redirecting clients to other nodes was rejected: it saves
+nothing on the first contact, and builds a tree that must survive failures. Now a node asks one seed at a time and backs off to 8 s, a seed
+tells it when to return, `init` queries 320 nodes a second, and relays invite the nodes that are still waiting.
+
+`go test ./internal/membership -run SeedsAreNot -v` starts 3,000 agents against 3 seeds that drop all beyond 400 messages a second.
+Each seed was offered 9,522 messages in the first 15 s and then 201 a second, where the old rule gives 3,000. `init` took 9.6 s and registration
+1.2 s. (That run still doubled the backoff, up to 4 s.) The price: a node whose first choice of seed is dead joins a second or more later.
+
 ## The leader's load
 
 Direct heartbeats from 3,000 nodes would be 15,000 messages/s at the leader, and each change would
@@ -48,3 +63,15 @@ The property test found a deadlock: with two dead replicas there is no majority,
 waits for the release. Dead replicas are no longer awaited. A review then found that this went too far:
 if the successor is one of the two, the release can leave a record on a single node. Such a partition,
 which has no quorum anyway, keeps its outgoing replica until a dead one returns or the successor is drained.
+
+## Dividing the roles
+
+Replica counts already differed by at most 1 on 12, 16, 32 and 48 machines. Only unequal zones broke that: 10 to 13 on 16 machines in 3 zones.
+The larger problem was that every machine talked to every other. At 250,000 purchases/s on 16 machines an append took 35 ms,
+against 15 ms with 3 sequencer, 7 storage and 6 gateway machines (one run each).
+
+From 12 machines on, half of them now take replicas, rounded down to a multiple of 3, and clients are directed to the rest.
+The limit only stops new hosts: emptying hosts would halve the disk space of a cluster that grows from 11 machines to 12.
+
+A hot partition gets no special placement. By calculation, at 300,000 purchases/s its hosts receive 270,000 records/s
+against 258,000 for the others with 6 hosts, and 135,000 against 97,000 with 24. Three nodes already take 300,000 each.

@@ -44,7 +44,7 @@ sets recur less often (1,024 distinct sets for 1,024 partitions on 3,000 nodes, 
 
 The first attempt gave every node the same three one-core seeds and started all at once. The seeds' machines became
 unreachable, and `init` found 1 node in 60 s. What worked: initialize 300 nodes, then start the rest at 60 per second with
-40 different seeds. Discovery before `init` has no relays; that is not fixed.
+40 different seeds. Discovery is now paced: see [membership-and-placement.md](membership-and-placement.md#discovery).
 
 ## A lost gateway
 

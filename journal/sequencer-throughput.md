@@ -75,3 +75,40 @@ over cores must still order the requests on a hot tag, which one purchase in six
 - **The feed is a queue per partition**, not one shared list, so a dead partition retains only its own commits.
 - **Elections use the machine's own random source.** Followers do not tick Raft, whose timeouts come
   from `crypto/rand`, so a simulation replays from its seed.
+
+## Fewer cache misses and page faults
+
+The load average was 35 to 60, and the earlier build made 701,000 to 761,000 requests/s under it, against 970,000 on a quiet machine.
+
+| Change | Gain by itself |
+|---|---|
+| [Totals on demand](conflict-window.md#totals-on-demand) | Deciding took 930 ns per request before and 710 after; 600 to 640 with the later tuning. |
+| Guards name ranges of earlier fingerprint lists; the codec avoids write barriers | Encoding 359 to 279 ns and decoding 709 to 492 ns, both outside the loop; 87 to 85 bytes. |
+| The feed's tail and end position kept in its header | Applying 190 to 207 ns before, 178 to 195 after. |
+| The benchmark maps its heap in advance, as `serve` now does (`GOGC=100` turns that off) | 1,089,000 to 1,285,000 and 1,397,000 requests/s. Before all changes, 38% of the CPU time was in the kernel. |
+| Loading the feeds' tails before a batch is applied | Applying 178 to 84 and 88 ns. Stores that miss the cache wait for each other; loads do not. |
+
+Three alternating runs at a load average of 24: 771,000 / 806,000 / 733,000 before, and 1,429,000 / 1,440,000 / 1,432,000 after
+(1,114,000 with `GOGC=100`). **On the loaded machine the aim is missed by 5%.**
+
+The gain is much smaller in `onsale` on the same loaded machine: about 2.0 µs of CPU per request before, and 1.7 to 1.9 before the last
+change above. Batches are small there, and the loop probably starts most of them with cold caches. Applying entries on another
+goroutine was not built, since it is now an eighth of the loop.
+
+## Commit latency
+
+The leader's fsync already ran beside replication, and nothing waits for a tick. But each fsync extended the file. A frame that
+extends it is now followed by up to 256 KiB of zeros, which the next frames overwrite. `-bench Commit/idle`, six alternating runs, in µs:
+985, 917, 691, 1,068, 1,019, 883 before and 891, 763, 691, 990, 865, 930 after. The log's bytes are written twice.
+
+A new leader's first commit took 20 to 45 ms, probably for the page faults of its hash table. The table is now mapped
+when the leader is created, and ring pages in the background. That was not timed separately.
+
+Replacing the log file after a snapshot took 20 to 46 ms, every 13 s at 280,000 purchases/s. All voters reached the limit with the same entry,
+so every commit waited. Each voter now draws its limit between half and all of the configured one. In 30 s there were then seven
+replacements of 13 to 20 ms, at least a second apart.
+
+Raft's work per entry is a large part of the loop in `onsale`, so entries and head rounds were spaced 1 ms apart while one was in flight.
+In three alternating runs, server CPU per purchase went from 51.8, 49.2, 48.5 µs to 49.7, 47.1, 49.1, and the hot p50 from 20, 21, 24 ms to 21, 35, 24. Removed.
+
+Each follower reports one `sequencer_snapshot_installed` per run, whatever the load: the founding snapshot can arrive from the leader before `init` sends it.

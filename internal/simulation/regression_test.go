@@ -140,6 +140,7 @@ func TestInitializationEndsOnceItsNodeJoinsAnotherCluster(t *testing.T) {
 		})
 		s.startProcess(s.nodes[0])
 		s.advanceTime(time.Second)
+		s.Zero(s.nodes[0].process.sequencer.Status().AppliedIndex, "node 0 must not store the first request's map")
 	})
 }
 
