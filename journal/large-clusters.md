@@ -41,8 +41,9 @@ Simulated with the real state machines, 3,000 nodes and 600 gateways that append
 
     go test ./internal/simulation -run 'RelaysBound/0' -gateway-count 2994 -active-gateway-count 600 -v
 
-In 1.8 simulated seconds the leader had 112 peers and 19,000 messages in both directions, the busiest relay 3,632 and the busiest
-gateway 164. The 32 relays and their 4 ms interval follow from 75 µs per round trip, and are not tuned.
+In 1.8 simulated seconds the leader had 112 peers and 19,108 messages in both directions, the busiest relay 3,654 and the busiest
+gateway 168. With 100 real processes that all served HTTP clients, 20 gateways were redirected, and 3,000 appends and counts were correct.
+The 32 relays and their 4 ms interval follow from 75 µs per round trip, and are not tuned.
 
 ## Timeouts
 

@@ -26,8 +26,8 @@ nothing on the first contact, and builds a tree that must survive failures. Now 
 tells it when to return, `init` queries 320 nodes a second, and relays invite the nodes that are still waiting.
 
 `go test ./internal/membership -run SeedsAreNot -v` starts 3,000 agents against 3 seeds that drop all beyond 400 messages a second.
-Each seed was offered 9,522 messages in the first 15 s and then 201 a second, where the old rule gives 3,000. `init` took 9.6 s and registration
-1.2 s. (That run still doubled the backoff, up to 4 s.) The price: a node whose first choice of seed is dead joins a second or more later.
+Each seed was offered 8,102 messages in the first 15 s and then 212 a second, where the old rule gives 3,000. `init` took 9.6 s and registration
+1.2 s. The price: a node whose first choice of seed is dead joins about a second later.
 
 ## The leader's load
 

@@ -89,7 +89,8 @@ The load average was 35 to 60, and the earlier build made 701,000 to 761,000 req
 | Loading the feeds' tails before a batch is applied | Applying 178 to 84 and 88 ns. Stores that miss the cache wait for each other; loads do not. |
 
 Three alternating runs at a load average of 24: 771,000 / 806,000 / 733,000 before, and 1,429,000 / 1,440,000 / 1,432,000 after
-(1,114,000 with `GOGC=100`). **On the loaded machine the aim is missed by 5%.**
+(1,114,000 with `GOGC=100`). Three later runs, at `b4c1ad3` and a load average of 53, made 1,544,000 / 1,576,000 / 1,531,000.
+**On a shared machine the result is within 5% of the aim, on either side.**
 
 The gain is much smaller in `onsale` on the same loaded machine: about 2.0 µs of CPU per request before, and 1.7 to 1.9 before the last
 change above. Batches are small there, and the loop probably starts most of them with cold caches. Applying entries on another
