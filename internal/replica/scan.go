@@ -21,6 +21,8 @@ const (
 	// sharedScanTaskBytes replaces it while the scans read the same part of the log.
 	scanTaskBytes       = 4 << 10
 	sharedScanTaskBytes = 2 << 20
+	// longLookupCount is the number of positions and of allowed events from which an intersection is long.
+	longLookupCount = 4096
 	// maxQueuedScanBytes bounds what the queued scans will read. Further ones
 	// are answered as unavailable.
 	maxQueuedScanBytes = 256 << 20
@@ -38,6 +40,14 @@ type queuedScan struct {
 	waitingLookup
 	partition *partition
 	scan      *index.DetachedScan
+}
+
+// isLongLookup reports whether request runs as a scan even within the tail: a
+// backup, or an unbounded intersection of common tags. Scans of one partition
+// run in parallel, and do not delay its commits.
+func isLongLookup(request *protocol.Lookup) bool {
+	isIntersection := len(request.Item.Tags) > 1 && request.MaxPostings == 0 && request.Through >= request.After+longLookupCount
+	return request.Kind == protocol.LookupRecords || isIntersection && (request.MaxEvents == 0 || request.MaxEvents >= longLookupCount)
 }
 
 // startScans queues the scans that the partitions' tasks planned, and starts the oldest ones.

@@ -86,9 +86,8 @@ func (w *indexWork) executeLookups(source *recordSource) {
 
 // executeLookup adds lookup to w.results or to w.scans, and returns its variable cost.
 func (w *indexWork) executeLookup(source *recordSource, lookup waitingLookup) (cost int) {
-	// A backup always reads as a scan, where its size delays nothing else.
 	result, err := protocol.LookupResult{}, errNotInTail
-	if lookup.request.Kind != protocol.LookupRecords {
+	if !isLongLookup(lookup.request) {
 		result, err = w.index.ExecuteLookup(lookup.request, w.applied, source.readTail)
 	}
 	if errors.Is(err, errNotInTail) {
