@@ -155,7 +155,11 @@ func (f *segmentFile) readSegment(buffer []byte) ([]byte, error) {
 			return nil, fmt.Errorf("%w: the segment has %d bytes, expected at least %d", ErrDamaged, size, f.omissions[last].End)
 		}
 	}
-	data, previous := slices.Grow(buffer[:0], int(size))[:size], omission{}
+	if int64(cap(buffer)) < size {
+		// Unlike slices.Grow, make can be preempted while it clears, so it does not prolong a collection's pause.
+		buffer = make([]byte, size)
+	}
+	data, previous := buffer[:size], omission{}
 	for _, omitted := range append(slices.Clip(f.omissions), omission{Start: uint32(size), End: uint32(size)}) {
 		if err := f.readInExtents(data[previous.End:omitted.Start], int64(previous.End-previous.TotalBytes)); err != nil {
 			return nil, err
