@@ -1,6 +1,11 @@
 package decide
 
-import tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+import (
+	"cmp"
+	"slices"
+
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
 
 // An owner with more than its share of the group's commands sheds keys, but
 // keeps its hottest: a key that moves loses its tag filter. Counts are per heartbeat.
@@ -22,6 +27,8 @@ const (
 type balancer struct {
 	shedFraction uint32
 	keptKey      uint64
+	// dominantKey had over a third of the owner's commands in the last heartbeat, and minOverloadCount. It is 0 if none had.
+	dominantKey uint64
 
 	// ownedCount and groupCount are the commands of this owner and of all, since the last heartbeat.
 	ownedCount, groupCount uint64
@@ -50,6 +57,10 @@ func (b *balancer) recordDecision(key uint64) {
 // updateClaim runs once per heartbeat and reports whether the claim changed.
 func (b *balancer) updateClaim(ownerCount int) bool {
 	previous := b.shedFraction
+	hottest := slices.MaxFunc(b.votes[:], func(a, b vote) int { return cmp.Compare(a.lead, b.lead) })
+	if b.dominantKey = 0; hottest.lead > max(b.ownedCount/3, minOverloadCount) {
+		b.dominantKey = hottest.key
+	}
 	owned, mean := float64(b.ownedCount), float64(max(b.groupCount, b.ownedCount))/float64(ownerCount)
 	allowance := max(overloadRatio*mean, minOverloadCount)
 	b.excessCount = max(b.excessCount+owned-allowance, min(b.excessCount, -maxCreditHeartbeats*mean))
@@ -59,20 +70,14 @@ func (b *balancer) updateClaim(ownerCount int) bool {
 	if b.coolHeartbeats > maxCoolHeartbeats {
 		b.shedFraction, b.excessCount = 0, 0
 	} else if b.excessCount > maxExcessCount {
-		b.shedKeys(owned, mean)
+		b.shedKeys(hottest, owned, mean)
 	}
 	b.ownedCount, b.groupCount, b.votes = 0, 0, [voteCount]vote{}
 	return b.shedFraction != previous
 }
 
 // shedKeys keeps as many keys as bring owned down to mean, if all but the hottest are alike.
-func (b *balancer) shedKeys(owned, mean float64) {
-	var hottest vote
-	for _, v := range b.votes {
-		if v.lead > hottest.lead {
-			hottest = v
-		}
-	}
+func (b *balancer) shedKeys(hottest vote, owned, mean float64) {
 	keptRatio := max(mean-float64(hottest.lead), 0) / max(owned-float64(hottest.lead), 1)
 	b.shedFraction = shedScale - uint32(keptRatio*float64(shedScale-b.shedFraction))
 	b.keptKey, b.excessCount = hottest.key, 0

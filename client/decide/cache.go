@@ -67,7 +67,7 @@ func (item *entry) isWorthKeeping() bool {
 	if item.isInsideRoute {
 		return item.eventCount >= minKeptNarrowEventCount
 	}
-	return item.isRecentlyUsed || item.isReadOnly || item.filterGeneration != 0 || item.eventCount >= minKeptEventCount
+	return item.isRecentlyUsed || item.isReadOnly || item.trackingID != 0 || item.eventCount >= minKeptEventCount
 }
 
 func (c *cache) keepEntry(item *entry) {

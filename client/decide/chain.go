@@ -121,7 +121,7 @@ func (e *engine) computeEffects(m *member) (err error) {
 			if next.state, err = item.applyEvent(next.state, event); err != nil {
 				return err
 			}
-			e.filter.addEvent(item, event)
+			e.filter.addEvent(item, event, m.stamp)
 			next.eventCount++
 			next.writeCount++
 		}
@@ -305,6 +305,7 @@ func (e *engine) applyCommit(m *member, result dcb.AppendResult) {
 			// It missed a member that was cut for an unknown outcome but has committed.
 			e.cutMember(item.tentative[0].member)
 		}
+		e.storeNarrowVersion(m, i)
 		e.publishSnapshot(m.decision, i)
 		e.notifyWaiters(item)
 	}

@@ -37,6 +37,7 @@ func TestContention(t *testing.T) {
 		"ProgressesBesidePlainLoop":       testPlainLoop,
 		"WideCommandProgresses":           testWideCommand,
 		"VersionsDoNotMix":                testVersions,
+		"NarrowStatesSeeUnqueriedTags":    testUnqueriedTags,
 		"NarrowItemsAreExact":             testNarrowItems,
 	})
 }

@@ -179,7 +179,7 @@ func (e *engine) advanceDecision(d *decision) {
 	}
 	var blocker *entry
 	for i, item := range d.entries {
-		if e.isEntryReady(d, i) || e.loadFromFilter(d, item) {
+		if e.isEntryReady(d, i) || e.deriveFromRoute(d, item) {
 			continue
 		}
 		if len(item.tentative) == 0 {
@@ -223,18 +223,6 @@ func (e *engine) isEntryReady(d *decision, i int) bool {
 	return isFresh || isSoleWriter || !d.needsHead && (item.loadedAt > d.freshAfter || d.receivedWithTurn(item))
 }
 
-// loadFromFilter reports whether d can execute on item as empty, without a read.
-func (e *engine) loadFromFilter(d *decision, item *entry) bool {
-	if d.refusal != nil || d.committedAt != 0 || item.staleAt > 0 || len(item.tentative) > 0 || !e.filter.provesEmpty(d.route, item.Item) {
-		return false
-	}
-	// d waits for a stale route anyway, and asks again.
-	if !d.route.isStale() {
-		item.position, item.loadedAt = max(item.position, d.route.position), max(item.loadedAt, d.route.loadedAt)
-	}
-	return true
-}
-
 // notifyWaiters schedules the waiters of item for the end of the pass, so that
 // many changes of a hot entry advance them once.
 func (e *engine) notifyWaiters(item *entry) {
@@ -250,8 +238,13 @@ func (e *engine) advanceWaiters() {
 	for i := 0; i < len(e.changedEntries); i++ {
 		item := e.changedEntries[i]
 		item.isNotified = false
-		for _, d := range item.takeWaiters() {
-			e.advanceDecision(d)
+		for decisions := range slices.Chunk(item.takeAdvancingWaiters(), maxPrefetchCount) {
+			if len(decisions) > 1 {
+				e.prefetchExecutions(decisions)
+			}
+			for _, d := range decisions {
+				e.advanceDecision(d)
+			}
 		}
 		e.admitQueuedDecisions(&item.admission)
 		e.admitQueuedDecisions(&e.admission)

@@ -28,7 +28,8 @@ type entry struct {
 	// publishedCount is eventCount at the last snapshot sent or received.
 	publishedCount uint64
 
-	filterGeneration uint32
+	// trackingID is 0 unless the tag filter has been given every event of the item.
+	trackingID uint64
 	// conflictCount counts the conflicts of the commands that the entry routed, since their last commit.
 	conflictCount int32
 	// pinCount counts the decisions that use the entry. isKept: it is in cache.kept.
@@ -89,4 +90,18 @@ func (item *entry) dropWritesThrough(index uint64) {
 	if len(item.tentative) == 0 {
 		item.tentative = nil
 	}
+}
+
+// takeAdvancingWaiters leaves the refusals that still need a request in flight, or a
+// later one, to refresh the entry. They are the newest waiters, and often most of them.
+func (item *entry) takeAdvancingWaiters() []*decision {
+	count := len(item.waiters)
+	for ; count > 0 && (item.isReading || len(item.tentative) > 0); count-- {
+		if d := item.waiters[count-1]; d.refusal == nil || item.refreshedAt > d.freshAfter {
+			break
+		}
+	}
+	waiters := item.takeWaiters()
+	item.waiters = append(item.waiters, waiters[count:]...)
+	return waiters[:count]
 }

@@ -2,6 +2,7 @@ package decide
 
 import (
 	"math/rand/v2"
+	"reflect"
 
 	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -17,6 +18,8 @@ type untypedFold struct {
 	initial any
 	apply   func(state any, event *dcb.Event) any
 	codec   Codec[any]
+	// isInternable: equal states may replace each other.
+	isInternable bool
 }
 
 // NewFold returns a fold over the events of the given types, or of all types
@@ -31,6 +34,8 @@ func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *F
 		initial: initial,
 		apply:   func(state any, event *dcb.Event) any { return apply(castValue[S](state), event) },
 		codec:   eraseCodec(Codec[S]{}),
+
+		isInternable: hasExactEquality(reflect.TypeFor[S]()),
 	}}
 }
 

@@ -3,6 +3,7 @@ package decide_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 
@@ -68,4 +69,65 @@ func (s *scenario) writeVisit(handle *decide.Handle[[]string, bool]) (err error)
 		Type: []string{"Visited", "Imported"}[rand.N(2)], Tags: tags, Data: []byte(s.newHotCommand().ID), Metadata: map[string]string{"writer": "plain"},
 	}}})
 	return err
+}
+
+// invitation counts the events of Host in the room. It writes one that is also a guest's, unless Guest is empty.
+type invitation struct{ Host, Guest string }
+
+func newInvitationDecider(room string) decide.Decider[invitation, int] {
+	count := decide.NewFold(func(count int, _ *dcb.Event) int { return count + 1 }, "Invited")
+	return decide.Decider[invitation, int]{
+		Name: room,
+		Query: func(command invitation) []decide.Item {
+			return []decide.Item{count.Select(room), count.Select(room, command.Host)}
+		},
+		Decide: func(command invitation, states []decide.State) (events []dcb.Event, hostCount int, err error) {
+			if command.Guest != "" {
+				events = []dcb.Event{{Type: "Invited", Tags: []string{room, command.Host, command.Guest}, Data: fmt.Append(nil, room, count.Get(states[0]))}}
+			}
+			return events, count.Get(states[1]), nil
+		},
+	}
+}
+
+// Commands change narrow items that they do not query, while others commit or are refused on those items.
+func testUnqueriedTags(t *testing.T, cluster *localcluster.Cluster) {
+	const personCount, callerCount, callsPerCaller = 150, 16, 100
+	s := newScenario(t, cluster, 0, decide.Options{})
+	handle, err := decide.Register(s.observer, newInvitationDecider(t.Name()), decide.Options{})
+	require.NoError(t, err)
+	defer handle.Close()
+	var hosts [callerCount * callsPerCaller]string
+	var outcomes [len(hosts)]decide.Outcome[int]
+	var callers sync.WaitGroup
+	for caller := range callerCount {
+		callers.Go(func() {
+			for i := caller; i < len(hosts); i += callerCount {
+				command := invitation{Host: fmt.Sprint(rand.N(personCount))}
+				if rand.N(3) > 0 {
+					command.Guest = fmt.Sprint(rand.N(personCount))
+				}
+				minPosition := s.knownPosition.Load()
+				outcome, err := handle.Decide(s.ctx, command)
+				assert.NoError(t, err)
+				assert.GreaterOrEqual(t, outcome.DecidedAt, minPosition, "the answer is older than the call")
+				s.knownPosition.Store(max(outcome.DecidedAt, outcome.LastPosition))
+				hosts[i], outcomes[i] = command.Host, outcome
+			}
+		})
+	}
+	callers.Wait()
+
+	log, err := s.observer.Read(s.ctx, dcb.ReadRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{t.Name()}}}}})
+	require.NoError(t, err)
+	positions := map[string][]uint64{}
+	for _, event := range log.Events {
+		for _, tag := range event.Tags {
+			positions[tag] = append(positions[tag], event.Position)
+		}
+	}
+	for i, outcome := range outcomes {
+		expected, _ := slices.BinarySearch(positions[hosts[i]], outcome.DecidedAt+1)
+		require.Equal(t, expected, outcome.Result, "%+v", outcome)
+	}
 }

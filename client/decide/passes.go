@@ -56,7 +56,7 @@ func (e *engine) runPasses() {
 func (e *engine) runPass(steps []step) {
 	for chunk := range slices.Chunk(steps, maxStepsPerFlush) {
 		for batch := range slices.Chunk(chunk, maxPrefetchCount) {
-			prefetchSteps(batch)
+			e.prefetchSteps(batch)
 			for _, next := range batch {
 				next.runStep(e)
 			}

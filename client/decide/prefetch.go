@@ -23,8 +23,15 @@ func prefetchValue[T any](value *T) (sum byte) {
 	return sum + bytes[len(bytes)-1]
 }
 
+func prefetchFirstTag(tags []string) byte {
+	if len(tags) == 0 || tags[0] == "" {
+		return 0
+	}
+	return tags[0][0]
+}
+
 // prefetchSteps prepares the local commands and the completed members among steps.
-func prefetchSteps(steps []step) {
+func (e *engine) prefetchSteps(steps []step) {
 	var sum byte
 	submitted, completed := make([]*decision, 0, maxPrefetchCount), make([]*decision, 0, maxPrefetchCount)
 	for _, next := range steps {
@@ -37,13 +44,16 @@ func prefetchSteps(steps []step) {
 		}
 	}
 	prefetchItems(submitted)
-	prefetchDecisions(completed)
+	prefetchItems(completed)
+	routes := make([]*entry, 0, maxPrefetchCount)
 	for _, d := range completed {
+		routes = append(routes, d.route)
 		for _, item := range d.entries {
 			sum += prefetchValue(item)
 		}
 	}
 	runtime.KeepAlive(sum)
+	e.filter.prefetchTags(completed, routes, false)
 }
 
 func prefetchDecisions(decisions []*decision) {
@@ -65,9 +75,7 @@ func prefetchItems(decisions []*decision) {
 	}
 	for _, d := range decisions {
 		for i := range d.items {
-			if tags := d.items[i].tags; len(tags) > 0 && tags[0] != "" {
-				sum += tags[0][0]
-			}
+			sum += prefetchFirstTag(d.items[i].tags)
 		}
 	}
 	runtime.KeepAlive(sum)
@@ -76,21 +84,44 @@ func prefetchItems(decisions []*decision) {
 // prefetchExecutions prepares decisions that are about to run in this process.
 func (e *engine) prefetchExecutions(decisions []*decision) {
 	prefetchItems(decisions)
-	routes, words := make([]*entry, 0, maxPrefetchCount), make([]*uint64, 0, maxPrefetchCount)
+	routes := make([]*entry, 0, maxPrefetchCount)
 	for _, d := range decisions {
-		if route := e.cache.findEntry(&d.items[d.routeIndex]); route != nil {
-			routes = append(routes, route)
-		}
-	}
-	for _, d := range decisions {
-		words = e.filter.appendWords(words, d)
+		routes = append(routes, e.cache.findEntry(&d.items[d.routeIndex]))
 	}
 	var sum byte
-	for _, word := range words {
-		sum += byte(*word)
-	}
 	for _, route := range routes {
-		sum += prefetchValue(route)
+		if route != nil {
+			sum += prefetchValue(route)
+		}
+	}
+	runtime.KeepAlive(sum)
+	e.filter.prefetchTags(decisions, routes, true)
+}
+
+// prefetchTags loads what f has for the narrow items of decisions, before their
+// executions or their commits. routes has each decision's route entry, or nil.
+func (f *tagFilter) prefetchTags(decisions []*decision, routes []*entry, isExecution bool) {
+	words := make([]*uint64, 0, 2*maxPrefetchCount)
+	for i, route := range routes {
+		if route == nil || !f.isTracking(route) {
+			continue
+		}
+		for _, item := range decisions[i].items {
+			if len(item.tags) <= len(route.tags) {
+				continue
+			}
+			tag, _ := item.findExtraTag(route)
+			key := f.states.hashTag(route, tag)
+			word := &f.states.writeStamps[key.hash%writeStampCount]
+			if isExecution {
+				_, word, _ = f.locateTag(route.key, tag)
+			}
+			words = append(words, word, &f.states.locateBucket(key).hashes[0])
+		}
+	}
+	var sum uint64
+	for _, word := range words {
+		sum += *word
 	}
 	runtime.KeepAlive(sum)
 }

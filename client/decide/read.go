@@ -89,7 +89,7 @@ func (e *engine) applyPage(item *entry, page *dcb.ReadPage, r *read) error {
 			item.staleAt = e.clock
 			return err
 		}
-		e.filter.addEvent(item, &event.Event)
+		e.filter.addEvent(item, &event.Event, e.takeStamp())
 		e.history.replaceVersion(item, event.Position-1, version{state, item.eventCount + 1}, event.Position)
 	}
 	item.position = max(item.position, page.Position)

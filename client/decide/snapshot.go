@@ -64,7 +64,7 @@ func (e *engine) installSnapshot(received *snapshot) (item *entry, isInstalled b
 	item = e.cache.pinEntry(received.item)
 	if received.position > item.position && len(item.tentative) == 0 {
 		e.history.replaceVersion(item, item.position, received.version, received.position)
-		item.publishedCount, item.hasOtherWriters, item.filterGeneration = received.eventCount, true, 0
+		item.publishedCount, item.hasOtherWriters, item.trackingID = received.eventCount, true, 0
 	}
 	return item, received.position <= item.position
 }

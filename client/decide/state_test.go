@@ -2,6 +2,7 @@ package decide
 
 import (
 	"fmt"
+	"reflect"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -121,7 +122,7 @@ func TestFilterKeepsItsTagsWhileGrowing(t *testing.T) {
 	route := &entry{Item: fold.Select("show")}
 	f.trackRoute(route, []Item{fold.Select("show", "customer")})
 	for i := range tagCount {
-		f.addEvent(route, &dcb.Event{Tags: []string{"show", fmt.Sprint(i)}})
+		f.addEvent(route, &dcb.Event{Tags: []string{"show", fmt.Sprint(i)}}, 1)
 	}
 	falsePositiveCount := 0
 	for i := range tagCount {
@@ -154,4 +155,56 @@ func TestRelaysAreAddedOnlyForBandwidth(t *testing.T) {
 	require.Equal(t, 1, countRelays(maxRelayBytes*9/10))
 	require.Equal(t, 2, countRelays(maxRelayBytes*3/2))
 	require.Equal(t, 3, countRelays(maxRelayBytes*10))
+}
+
+func TestNarrowVersionLastsUntilTheNextEventWithItsTag(t *testing.T) {
+	const customerCount = 200_000
+	fold, f := newCountFold(), tagFilter{}
+	route := &entry{Item: fold.Select("show")}
+	f.trackRoute(route, []Item{fold.Select("show", "customer")})
+	addEvent := func(customer string, stamp uint64) {
+		f.addEvent(route, &dcb.Event{Tags: []string{"show", customer}}, stamp)
+	}
+	storeState := func(customer string, state int, stamp uint64) {
+		key, _ := f.findNarrowKey(route, fold.Select("show", customer))
+		f.states.storeVersion(key, foldVersion{route.fold, version{state, 1}}, stamp, true)
+	}
+	isKnown := func(item Item) bool {
+		_, exists := f.findVersion(route, item)
+		return exists
+	}
+	addEvent("a", 1)
+	addEvent("b", 1)
+	storeState("a", 1, 1)
+	require.True(t, isKnown(fold.Select("a", "show")))
+	require.False(t, isKnown(newCountFold().Select("a", "show")), "another fold")
+	require.False(t, isKnown(fold.Select("a", "b", "show")), "a further tag")
+	addEvent("a", 2)
+	require.False(t, isKnown(fold.Select("a", "show")), "a later event")
+	storeState("a", 1, 1)
+	require.False(t, isKnown(fold.Select("a", "show")), "a commit that precedes a tentative event")
+
+	for i := range customerCount {
+		addEvent(fmt.Sprint(i), 3)
+		storeState(fmt.Sprint(i), i%100, 3)
+	}
+	evictedCount := 0
+	for i := range customerCount {
+		if stored, exists := f.findVersion(route, fold.Select("show", fmt.Sprint(i))); exists {
+			require.Equal(t, i%100, stored.state)
+		} else {
+			evictedCount++
+		}
+	}
+	require.Less(t, evictedCount, customerCount/20)
+}
+
+func TestOnlyPlainValuesAreInterned(t *testing.T) {
+	require.True(t, hasExactEquality(reflect.TypeFor[struct {
+		counts [2]int
+		name   string
+	}]()))
+	for _, value := range []any{0.0, []int{}, new(int), struct{ field any }{}} {
+		require.False(t, hasExactEquality(reflect.TypeOf(value)), "%T", value)
+	}
 }

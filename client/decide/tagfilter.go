@@ -23,8 +23,9 @@ const (
 type tagFilter struct {
 	seed   maphash.Seed
 	shards []filterShard
-	// generation starts at 1. The filter has all events of the entries with the same filterGeneration.
-	generation uint32
+	// The filter has all events of the entries whose trackingID exceeds clearedID.
+	clearedID, lastID uint64
+	states            *narrowStates
 }
 
 type filterShard struct {
@@ -46,16 +47,20 @@ func (f *tagFilter) trackRoute(route *entry, items []Item) {
 		return
 	}
 	if f.shards == nil || f.shards[0].tagCount >= maxShardTagCount {
-		*f = tagFilter{seed: maphash.MakeSeed(), shards: make([]filterShard, filterShardCount), generation: f.generation + 1}
+		*f = tagFilter{
+			seed: maphash.MakeSeed(), shards: make([]filterShard, filterShardCount), states: newNarrowStates(),
+			clearedID: f.lastID, lastID: f.lastID,
+		}
 		for i := range f.shards {
 			f.shards[i].words = make([]uint64, minShardWordCount)
 		}
 	}
-	route.filterGeneration = f.generation
+	f.lastID++
+	route.trackingID = f.lastID
 }
 
 func (f *tagFilter) isTracking(route *entry) bool {
-	return f.generation != 0 && route.filterGeneration == f.generation
+	return route.trackingID > f.clearedID
 }
 
 // locateTag returns four bits of one word, so that a tag costs one cache miss.
@@ -66,23 +71,27 @@ func (f *tagFilter) locateTag(routeKey uint64, tag string) (shardIndex int, word
 	return shardIndex, &words[hash/filterShardCount&uint64(len(words)-1)], 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63) | 1<<(hash>>40&63)
 }
 
-func (f *tagFilter) addTag(route *entry, tag string) {
+func (f *tagFilter) addTag(route *entry, tag string, stamp uint64) {
 	shardIndex, word, mask := f.locateTag(route.key, tag)
 	if *word&mask == mask {
+		f.states.removeVersion(f.states.hashTag(route, tag), stamp)
 		return
 	}
 	*word |= mask
 	shard := &f.shards[shardIndex]
-	// Shards fill equally fast. They grow at 0.5 to 1 new tags per word, and so at different times.
-	threshold := len(shard.words) * (filterShardCount + shardIndex) / (2 * filterShardCount)
-	if shard.tagCount++; shard.tagCount >= threshold && len(shard.words) < maxShardWordCount {
+	if shard.tagCount++; shard.tagCount >= getGrowthThreshold(len(shard.words), shardIndex) && len(shard.words) < maxShardWordCount {
 		// A tag's new word is a copy of its old one.
 		*shard = filterShard{words: slices.Repeat(shard.words, filterGrowthFactor)}
 	}
 }
 
+// getGrowthThreshold returns between half and all of count. Shards fill equally fast, but so grow at different times.
+func getGrowthThreshold(count, shardIndex int) int {
+	return count * (filterShardCount + shardIndex) / (2 * filterShardCount)
+}
+
 // addEvent must be called for every event, committed or tentative, that is folded into item.
-func (f *tagFilter) addEvent(item *entry, event *dcb.Event) {
+func (f *tagFilter) addEvent(item *entry, event *dcb.Event, stamp uint64) {
 	if !f.isTracking(item) {
 		return
 	}
@@ -90,7 +99,7 @@ func (f *tagFilter) addEvent(item *entry, event *dcb.Event) {
 		if slices.Contains(item.tags, tag) {
 			continue
 		}
-		f.addTag(item, tag)
+		f.addTag(item, tag, stamp)
 	}
 }
 
@@ -103,18 +112,4 @@ func (f *tagFilter) provesEmpty(route *entry, item Item) bool {
 		_, word, mask := f.locateTag(route.key, tag)
 		return *word&mask != mask
 	})
-}
-
-// appendWords appends the words of the tags of d, which its execution will probably test or set.
-func (f *tagFilter) appendWords(words []*uint64, d *decision) []*uint64 {
-	route := &d.items[d.routeIndex]
-	for i := 0; f.shards != nil && i < len(d.items); i++ {
-		for _, tag := range d.items[i].tags {
-			if i != d.routeIndex && !slices.Contains(route.tags, tag) {
-				_, word, _ := f.locateTag(route.key, tag)
-				words = append(words, word)
-			}
-		}
-	}
-	return words
 }
