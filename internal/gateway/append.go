@@ -99,9 +99,7 @@ func (g *Gateway) advanceAppends() {
 	g.runnable = g.runnable[:0]
 }
 
-// advanceAppend takes whichever step a is ready for. It is idempotent. It runs
-// in the same Flush that sends the commit batch, so quorums are counted under
-// the map that the batch names.
+// advanceAppend takes whichever step a is ready for. It is idempotent.
 func (g *Gateway) advanceAppend(a *appendOperation) {
 	if a.finished || a.isParked || a.commitBatch != nil || g.session.lease == 0 {
 		return

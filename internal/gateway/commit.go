@@ -1,11 +1,19 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
-// maxCommitBatchWeight ends a batch after the append whose weight reaches it.
-const maxCommitBatchWeight = 4 << 20
+const (
+	// maxCommitBatchWeight ends a batch after the append whose weight reaches it.
+	maxCommitBatchWeight = 4 << 20
+	// While maxPipelinedBatches are unanswered, the next one grows for up to
+	// maxCommitDelay. Otherwise every prepare reply would cause a message to the leader.
+	maxPipelinedBatches = 3
+	maxCommitDelay      = 2 * time.Millisecond
+)
 
 // commitBatch is one numbered CommitBatch. Its requests and map version are
 // the same in every resend.
@@ -20,7 +28,8 @@ type commitBatch struct {
 	waiterCount int
 }
 
-// submitCommit adds the commit request of a to a batch of the current Flush.
+// submitCommit adds the commit request of a to an unsent batch. That may name an
+// older map than the one under which a counted its quorums, which can only cause a retry.
 func (g *Gateway) submitCommit(a *appendOperation) {
 	s := &g.session
 	batch := s.batches.get(s.batches.getEnd() - 1)
@@ -76,6 +85,9 @@ func (g *Gateway) sendCommitBatches() {
 	}
 	if first == s.batches.start {
 		s.resendAt = g.now + sessionResendDelay
+	}
+	if first-s.batches.start >= maxPipelinedBatches && g.now-s.sentAt < maxCommitDelay {
+		return
 	}
 	s.unsentNumber = s.batches.getEnd()
 	for number := first; number < s.unsentNumber; number++ {

@@ -24,7 +24,7 @@ type session struct {
 	// serialOffset maps serial numbers to this lease's sequences.
 	serialOffset uint64
 	// batches holds the unanswered batches by number. Those from unsentNumber
-	// on were opened in the current Flush.
+	// on have not been sent.
 	batches      ring[*commitBatch]
 	unsentNumber uint64
 	// retryBarrier is the first batch opened after a chain member was last retried
