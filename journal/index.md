@@ -99,6 +99,9 @@ larger fan-in would slow the lookups of every store, by about 0.1 µs per run fo
 one. The fan-in therefore follows the load (012cdd2). By calculation the second level then starts after 236 million
 purchases instead of 26 million. The effect on a throttled disk was not measured.
 
+Pausing merges for 2 ms per 256 KiB while the log is merely busy changed nothing in one pair of 60 s runs (worst 10 s p99,
+hot / other shows: 94 / 67 ms with it, 98 / 57 ms without), and was not committed.
+
 ## A cache of last positions
 
 Most on-sale checks ask whether a show has an event after its last one, and read the run that holds that event. A
