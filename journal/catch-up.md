@@ -37,6 +37,35 @@ One of three nodes is paused for 4 s under `bench unique --rate 150000 --duratio
 The first run after the change was cut short by the script's timeout, and gave only its catch-up time. In one
 on-sale pair, traffic fell from 2,284 to 999 bytes per event, against 750 without a fault; both runs missed the latency limits.
 
+## Rebuilding without load
+
+One of three nodes is wiped, with 5.2 million purchases (2.4 GB uncompressed). One run each.
+
+| Change | Setting | Before | After |
+|---|---|--:|--:|
+| Peers read extents, not single records | cold page cache | 9.9 s, 25 s of CPU per peer | 8.7 s, 17 s |
+| 24 MiB outstanding while the cluster is idle | cold page cache | 8.7 s | 9.1 s: **no gain** |
+| | warm, 16 ms round trips | 14.7 s | 9.0 s |
+| Prefetch the transfer cache's slots | warm; other commits lay between | 6.4 s | 5.1 s |
+
+[Compression](compressed-segments.md) then made it 7.1 s. Each partition's copy decompresses its own blocks.
+
+## Rebalancing under load
+
+`bench onsale --rate 100000` for 30 to 42 s on one machine, while a fourth node joins and a voter is then drained.
+
+| Change | Worst p99 of any class in a 10 s window |
+|---|--:|
+| None; 5 million earlier events, which the later rows lack | 2,900 ms |
+| Copies gain only 32 MiB/s on the head; 64 learners per node in place of 8 | 158 ms |
+| Segment reads hold no lock that the machine needs; other commits lay between | 99 ms |
+| A sweep reads without read-ahead; compressed log | 103, 65, 143, 105 ms |
+| A sweep allocates with `make`, not `slices.Grow` (`36e33d1`) | 89, 48, 48 ms |
+
+Unpaced copies saturated the disk. With 8 learners the new node's log reached 6.9 GB for 2.7 GB of records, since each
+group received shared records again. Pacing adds the partitions' own growth to its rate, so that a move always ends.
+The last row's cause is inferred: clearing 64 MiB cannot be preempted, and so prolongs a collection's pause.
+
 ## Left
 
 The paused node was also a gateway, so the pause itself costs about 500 ms at p99. The resumed node first works

@@ -42,3 +42,5 @@ posting could land exactly on a new, valid event. Each start therefore skips 16 
 | 3,000 | 1.29 ms | 769 MB/s |
 
 In an on-sale run at 80,000 arrivals/s, a node's log grew by 420 bytes per purchase, padding and applied batches included.
+
+The log has since been compressed, which also replaced the repair in place: see [compressed-segments.md](compressed-segments.md).
