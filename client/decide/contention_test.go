@@ -38,6 +38,7 @@ func TestContention(t *testing.T) {
 		"WideCommandProgresses":           testWideCommand,
 		"VersionsDoNotMix":                testVersions,
 		"NarrowStatesSeeUnqueriedTags":    testUnqueriedTags,
+		"NestedRoutesAreExact":            testNestedRoutes,
 		"NarrowItemsAreExact":             testNarrowItems,
 	})
 }

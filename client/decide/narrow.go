@@ -53,6 +53,8 @@ func (e *engine) deriveFromRoute(d *decision, item *entry) bool {
 	if route.position > item.position {
 		if known.eventCount != item.eventCount {
 			item.setVersion(known, route.position)
+			// The item may itself be a route, and the filter lacks the events that it skips.
+			item.trackingID = 0
 		}
 		item.position = route.position
 	}

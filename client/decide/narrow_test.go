@@ -131,3 +131,43 @@ func testUnqueriedTags(t *testing.T, cluster *localcluster.Cluster) {
 		require.Equal(t, expected, outcome.Result, "%+v", outcome)
 	}
 }
+
+// An item that takes its state from a wider route has not folded its own events,
+// so as the route of another command it proves nothing about narrower items.
+func testNestedRoutes(t *testing.T, cluster *localcluster.Cluster) {
+	s := newScenario(t, cluster, 0, decide.Options{})
+	tags := []string{t.Name(), "customer", "seat"}
+	count := decide.NewFold(func(count int, _ *dcb.Event) int { return count + 1 }, "Seated")
+	// A command is the number of tags of its route.
+	handle, err := decide.Register(s.observer, decide.Decider[int, int]{
+		Name: t.Name(),
+		Query: func(tagCount int) []decide.Item {
+			return []decide.Item{count.Select(tags[:tagCount]...), count.Select(tags[:tagCount+1]...)}
+		},
+		Decide: func(tagCount int, states []decide.State) (events []dcb.Event, eventCount int, err error) {
+			if eventCount = count.Get(states[1]); eventCount == 0 {
+				events = []dcb.Event{{Type: "Seated", Tags: tags, Data: fmt.Append(nil, t.Name(), tagCount)}}
+			}
+			return events, eventCount, nil
+		},
+	}, decide.Options{})
+	require.NoError(t, err)
+	defer handle.Close()
+
+	outcomes := make(chan decide.Outcome[int], 3)
+	recordOutcome := func(outcome decide.Outcome[int], err error) {
+		assert.NoError(t, err)
+		outcomes <- outcome
+	}
+	handle.DecideAsync(s.ctx, "", 1, func(outcome decide.Outcome[int], err error) {
+		recordOutcome(outcome, err)
+		// Commands that a callback submits start in one pass, before any read returns.
+		handle.DecideAsync(s.ctx, "", 2, recordOutcome)
+		handle.DecideAsync(s.ctx, "", 1, recordOutcome)
+	})
+	require.True(t, (<-outcomes).Committed)
+	for range 2 {
+		outcome := <-outcomes
+		assert.Equal(t, 1, outcome.Result, "%+v", outcome)
+	}
+}
