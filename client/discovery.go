@@ -26,6 +26,10 @@ const (
 	// before it tries up to maxAlternatives others.
 	maxUnhealthyTicks = 3
 	maxAlternatives   = 3
+	// A client leaves a crowded gateway at most once per minMoveInterval. With
+	// fewer than minGatewaysForMove, the others would become busier than that one.
+	minMoveInterval    = time.Minute
+	minGatewaysForMove = 4
 )
 
 // applyGatewayInfo pins the cluster ID, so that a discovered address, such as
@@ -37,6 +41,21 @@ func (c *Client) applyGatewayInfo(info *tagstorev1.GatewayInfo) {
 	if !c.config.DisableDiscovery && len(info.GetGateways()) > 0 {
 		c.gateways = info.Gateways
 	}
+}
+
+// avoidCrowdedGateway ranks address behind the other gateways. That does not
+// expire, because a return would cut the client's chains again.
+func (c *Client) avoidCrowdedGateway(address string, now time.Time) {
+	if len(c.gateways) < minGatewaysForMove {
+		return
+	}
+	for _, moveTime := range c.crowdedTimes {
+		if now.Sub(moveTime) < minMoveInterval {
+			return
+		}
+	}
+	maps.DeleteFunc(c.crowdedTimes, func(gateway string, _ time.Time) bool { return !slices.Contains(c.gateways, gateway) })
+	c.crowdedTimes[address] = now
 }
 
 // rankAddresses returns all known addresses, best first. Gateways are ordered
@@ -51,7 +70,9 @@ func (c *Client) rankAddresses() []string {
 			}
 			return maphash.String(c.rankingSeed, address)
 		}
-		ranked = slices.SortedFunc(slices.Values(c.gateways), func(a, b string) int { return cmp.Compare(getRank(a), getRank(b)) })
+		ranked = slices.SortedFunc(slices.Values(c.gateways), func(a, b string) int {
+			return cmp.Or(c.crowdedTimes[a].Compare(c.crowdedTimes[b]), cmp.Compare(getRank(a), getRank(b)))
+		})
 	}
 	for _, endpoint := range c.config.Endpoints {
 		if !slices.Contains(ranked, endpoint) {

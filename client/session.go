@@ -178,6 +178,9 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		s.info = response.Gateway
 		c.applyGatewayInfo(s.info)
 	}
+	if response.Crowded && s == c.current {
+		c.avoidCrowdedGateway(s.connection.address, time.Now())
+	}
 	*completed = slices.Grow(*completed, len(response.Results))
 	position := c.seenPosition.Load()
 	for _, result := range response.Results {

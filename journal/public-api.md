@@ -46,6 +46,15 @@ The guess was that the smaller batches of three lanes explain the gap; they expl
 system call and a wake-up per request, inside the libraries. JSON decoding is 5% of the gateway node's profile. For appends of
 4,096 events or 1 MiB, receiving and decoding are 7%; the key's digest and the checksums are 13% each.
 
+## A gateway for the hot owner
+
+On 16 machines, the hot owner's gateway served 77,000 appends/s and others 16,000. Moving the owner would cut its chain and
+only move the load, so its gateway asks the lighter clients to leave (`internal/api/crowding.go`). That needs no load reports between nodes.
+On 6 nodes of one machine at 230,000 arrivals/s, one run each, the busiest gateway's share of appends fell from 26% to 19%.
+The p99 of the second and third seconds, when clients move, was 77 and 94 ms against 70 and 56. An earlier pair, with 30% of arrivals
+hot, gave 34% and 32%; its run with the change fell behind to a p99 of 830 ms, probably because another load test overlapped it.
+The effect on separate machines is not measured.
+
 ## Detecting a silent gateway
 
 | Option | Result |

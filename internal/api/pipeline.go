@@ -276,6 +276,7 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 	sentInfo := p.server.info.getFresh()
 	err := p.stream.Send(&tagstorev1.PipelineResponse{Gateway: sentInfo})
 	var calls []*pipelineCall
+	sample := rateSample{startTime: time.Now()}
 	for heartbeats := time.Tick(heartbeatInterval); err == nil; {
 		select {
 		case <-p.sendSignal:
@@ -283,9 +284,10 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 			calls, p.finished = p.finished, calls[:0]
 			p.mutex.Unlock()
 			err = p.sendResults(calls)
+			sample.callCount += len(calls)
 			clear(calls)
 		case <-heartbeats:
-			heartbeat := new(tagstorev1.PipelineResponse)
+			heartbeat := &tagstorev1.PipelineResponse{Crowded: p.server.crowding.checkStream(&sample, time.Now())}
 			if info := p.server.info.latest.Load(); info != sentInfo {
 				heartbeat.Gateway, sentInfo = info, info
 			}
