@@ -43,7 +43,7 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", 10*time.Second, "length of one run")
 	flag.IntVar(&o.roundCount, "rounds", 3, "measurements per experiment, taken alternately")
 	flag.IntVar(&o.postgresCalls, "postgresql-calls", 64, "connections to PostgreSQL")
-	flag.IntVar(&o.etcdCalls, "etcd-calls", 512, "appends in flight on etcd")
+	flag.IntVar(&o.etcdCalls, "etcd-calls", 1024, "appends in flight on etcd")
 	flag.IntVar(&o.tagstoreCalls, "tagstore-calls", 8192, "appends on unique tags in flight on tagstore")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

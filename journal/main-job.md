@@ -46,3 +46,4 @@ partly noise. The defaults are the first column.
 
 With 128 connections, PostgreSQL committed 17/s in a storm of 2,000 clients, against 632/s for a lone writer. It met the
 `naive` style's limit at 2,000 arrivals/s, and missed it at 3,000. conda-forge has no etcd after 3.4.16, so the comparison now builds 3.7.5 from source.
+That made 31,196 commits/s with 512 calls in flight, 42,202 with 1,024 (now its default) and 41,599 with 2,048.
