@@ -69,6 +69,9 @@ Reading one old event decompresses one block. zstd would also take 60% of the si
 
 - A record can no longer be repaired in place, since its block also holds records that no peer has. It goes into a patch file.
 - 2 of 3,000 seeds found that an open file's cached table hid damage from the scrub. The scrub now reopens such files.
+- Blocks first had no checksum, since entries and events do. But an event's checksum does not depend on its address, and one flipped
+  bit in a copy's offset produced another intact event of the same block. A checksum of the whole block would make every flip damage
+  all its records, so the hash covers only the instructions. Per block, compression went from 3.7 to 4.8 µs, and decompression from 1.7 to 3.0 µs.
 - The first version of D left spare capacity in a replayed chunk, and the next append used it. A process test found the panic.
 
 ## Reclaiming moved partitions

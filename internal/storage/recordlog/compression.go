@@ -2,6 +2,7 @@ package recordlog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"io"
 	"slices"
 	"sync"
@@ -12,8 +13,8 @@ import (
 
 // Each blockBytes of content are compressed separately with S2, or stored
 // unchanged if they do not shrink. Larger blocks save little, but each event read
-// would decompress more, and each flipped bit would damage more. Blocks have no
-// checksum, since entries and events do. journal/compressed-segments.md has the measurements.
+// would decompress more, and each flipped bit would damage more. A compressed
+// block ends with its hashStructure. journal/compressed-segments.md has the measurements.
 
 // damagedByte is not zero, which would pass as padding.
 const damagedByte = 0xa5
@@ -23,7 +24,8 @@ var maxEncodedBlockBytes = s2.MaxEncodedLen(blockBytes)
 // compressBlock puts the stored form of block into buffer, which has at least
 // maxEncodedBlockBytes, and returns its length.
 func compressBlock(buffer, block []byte) int {
-	if length := len(s2.Encode(buffer, block)); length < len(block) {
+	if length := len(s2.Encode(buffer, block)) + checksumBytes; length < len(block) {
+		binary.LittleEndian.PutUint32(buffer[length-checksumBytes:], hashStructure(buffer[:length]))
 		return length
 	}
 	return copy(buffer, block)
@@ -35,9 +37,10 @@ func decompressBlock(buffer, stored []byte) []byte {
 	if len(stored) == len(buffer) {
 		return stored
 	}
+	encoded := stored[:max(0, len(stored)-checksumBytes)]
 	// A damaged length must not make the decoder allocate.
-	if size, _ := s2.DecodedLen(stored); size == len(buffer) {
-		if _, err := s2.Decode(buffer, stored); err == nil {
+	if size, _ := s2.DecodedLen(encoded); size == len(buffer) && hashStructure(stored) == binary.LittleEndian.Uint32(stored[len(encoded):]) {
+		if _, err := s2.Decode(buffer, encoded); err == nil {
 			return buffer
 		}
 	}
