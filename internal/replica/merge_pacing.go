@@ -25,6 +25,8 @@ const (
 	maxFanInFactorSum = 512
 	// mergePause follows each 256 KiB that a merge writes while the log is slow.
 	mergePause = 40 * time.Millisecond
+	// maxPauseCount bounds the pauses between two steps of the machine, since a stopped machine waits for its merge.
+	maxPauseCount = 8
 )
 
 // logLoad classifies the recent writes of the log.
@@ -36,8 +38,9 @@ type logLoad struct {
 
 	minWriteDuration, meanWriteDuration time.Duration
 	slowUntil                           time.Duration
-	// isSlow is read by running merges.
-	isSlow atomic.Bool
+	isSlow                              bool
+	// remainingPauseCount is decremented by running merges.
+	remainingPauseCount atomic.Int64
 }
 
 func (l *logLoad) recordWrite(duration, now time.Duration) {
@@ -53,16 +56,20 @@ func (r *Replica) updateLogLoad() {
 	if r.isDue(&load.intervalEndsAt, logLoadInterval) {
 		load.isBusy = r.log.GetEnd() >= max(load.intervalStart, r.writes.startAddress)+busyLogBytes
 		load.intervalStart = r.log.GetEnd()
-		if load.isSlow.Load() {
+		if load.isSlow {
 			r.env.Probe("replica.merges_deferred")
 		}
 	}
-	load.isSlow.Store(r.now < load.slowUntil)
+	if load.isSlow = r.now < load.slowUntil; load.isSlow {
+		load.remainingPauseCount.Store(maxPauseCount)
+	} else {
+		load.remainingPauseCount.Store(0)
+	}
 }
 
 func (l *logLoad) getFanInFactor() int {
 	switch {
-	case l.isSlow.Load():
+	case l.isSlow:
 		return slowFanInFactor
 	case l.isBusy:
 		return busyFanInFactor
@@ -86,7 +93,7 @@ func (r *Replica) startMerge(p *partition) {
 
 // throttleMerge runs in the background.
 func (r *Replica) throttleMerge() {
-	if r.logLoad.isSlow.Load() && r.config.Sleep != nil {
+	if r.logLoad.remainingPauseCount.Add(-1) >= 0 && r.config.Sleep != nil {
 		r.config.Sleep(mergePause)
 	}
 }

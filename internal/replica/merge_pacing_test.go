@@ -30,3 +30,33 @@ func TestMergesYieldToASlowLogWithinABoundOnRuns(t *testing.T) {
 	c.requireCaughtUp(c.a)
 	require.Less(t, statistics().RunCount, 3*maxFanIn)
 }
+
+// A stopping node waits for its running merge.
+func TestMergeStopsPausingOnceTheMachineHasStopped(t *testing.T) {
+	var pausedDuration time.Duration
+	c := startCluster(t, Config{Sleep: func(duration time.Duration) { pausedDuration += duration }})
+	c.a.replica.logLoad.slowUntil = time.Hour
+	c.runFor(time.Second)
+	for range 1000 {
+		c.a.replica.throttleMerge()
+	}
+	require.Positive(t, pausedDuration)
+	require.LessOrEqual(t, pausedDuration, logLoadInterval)
+}
+
+// The removed inputs of a merge occupy the disk until they are closed.
+func TestMergeThatFillsTheDiskReleasesItsInputs(t *testing.T) {
+	c := startCluster(t, Config{ScrubInterval: time.Hour})
+	r := c.a.replica
+	r.maintenance.merges.pausedUntil = time.Hour
+	c.commitRecords(60, c.a, c.b, c.c)
+	target := r.partitions[0].index
+	merge := target.PlanMerge(nil)
+	merge.Run()
+	r.config.FS = measuredFS{r.config.FS, 0}
+	c.runFor(time.Second)
+	r.maintenance.merges.pausedUntil = 0
+	require.NoError(t, target.InstallJob(merge))
+	c.runFor(time.Second)
+	require.Nil(t, target.PlanMerge(nil), "the release of the inputs is still due")
+}

@@ -13,6 +13,17 @@ const maxMergeFactor = 8
 
 var errMergeCanceled = errors.New("merge was canceled because the index is closed")
 
+// PlanRelease returns a job that closes the inputs of the previous merge, which frees
+// their disk space. It returns nil if there are none, or if a merge or scrub is pending.
+func (x *Index) PlanRelease() *Job {
+	retired := x.retired
+	if x.maintaining || len(retired) == 0 {
+		return nil
+	}
+	// Releasing a removed file frees all its pages, which would stall the owner.
+	return newJob(&x.maintaining, func() error { releaseRuns(retired); return nil }, func() { x.retired = nil })
+}
+
 // PlanMerge returns a job that merges consecutive runs of one level, or that
 // releases the inputs of the previous merge. It returns nil if neither is due,
 // or if a merge or scrub is pending. The merge calls throttle, unless it is nil, after each write.
@@ -20,9 +31,8 @@ func (x *Index) PlanMerge(throttle func()) *Job {
 	if x.maintaining || x.mergeChecked {
 		return nil
 	}
-	if retired := x.retired; len(retired) > 0 {
-		// Releasing a removed file frees all its pages, which would stall the owner.
-		return newJob(&x.maintaining, func() error { releaseRuns(retired); return nil }, func() { x.retired = nil })
+	if release := x.PlanRelease(); release != nil {
+		return release
 	}
 	start, end := x.selectMergeInputs()
 	if start == end {
