@@ -27,6 +27,8 @@ import (
 // buildFixtureAppend must not change. Until then, regenerate it with:
 //
 //	go test ./internal/node -run TestStoredFormats -update-fixture
+//
+// format-2.zip has an uncompressed log, and format-2-frames.zip a compressed one.
 var updateFixture = flag.Bool("update-fixture", false, "rewrite the fixture of the current format version")
 
 const (

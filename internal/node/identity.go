@@ -13,7 +13,7 @@ import (
 
 const (
 	// formatVersion identifies the layout of the data directory. Every version
-	// from oldestFormatVersion is read as it is. Version 2 changed the index runs.
+	// from oldestFormatVersion is read as it is. Version 2 changed the index runs and the log segments.
 	formatVersion       = 2
 	oldestFormatVersion = 1
 	// maxKnownPeerCount bounds the remembered peers, besides the voters.
@@ -55,10 +55,21 @@ func (n *Node) openDataDirectory() error {
 	case n.identity.Node != n.info.ID:
 		return fmt.Errorf("data-dir: %s belongs to node %s, not %s; restore advertise-address or use an empty directory", directory, n.identity.Node, n.info.ID)
 	case needsWrite || n.identity.FormatVersion < formatVersion:
-		n.identity.FormatVersion = formatVersion
-		if err := writeIdentity(directory, n.identity); err != nil {
-			n.config.Logger.Warn("cannot rewrite the identity file", "error", err)
+		return n.rewriteIdentity()
+	}
+	return nil
+}
+
+// rewriteIdentity fails only in an upgrade. Under the old version number, the
+// previous binary would open the directory and ignore the newer files.
+func (n *Node) rewriteIdentity() error {
+	directory, storedVersion := n.config.DataDirectory, n.identity.FormatVersion
+	n.identity.FormatVersion = formatVersion
+	if err := writeIdentity(directory, n.identity); err != nil {
+		if storedVersion < formatVersion {
+			return fmt.Errorf("data-dir: cannot upgrade %s from format version %d to %d: %w", directory, storedVersion, formatVersion, err)
 		}
+		n.config.Logger.Warn("cannot repair the identity file", "error", err)
 	}
 	return nil
 }

@@ -48,3 +48,11 @@ func TestDamagedIdentityIsRepaired(t *testing.T) {
 	}
 	require.Equal(t, identity{FormatVersion: formatVersion, Node: testIdentity.Node}, openWithTornFiles(identityNames...))
 }
+
+func TestUnwritableIdentityFailsOnlyAnUpgrade(t *testing.T) {
+	n := &Node{config: newTestConfig(t), identity: testIdentity}
+	n.config.DataDirectory = filepath.Join(t.TempDir(), "absent")
+	require.NoError(t, n.rewriteIdentity())
+	n.identity.FormatVersion = oldestFormatVersion
+	require.ErrorContains(t, n.rewriteIdentity(), "from format version 1")
+}
