@@ -19,7 +19,7 @@ const (
 	// capacity, and others use proportionally less, down to minCapacityRatio of it.
 	fullShare        = 0.2
 	minCapacityRatio = 0.125
-	// shareSmoothing is the inverse weight of a heartbeat in the share.
+	// shareSmoothing is the inverse weight of a heartbeat in a falling share. A rise, as after a failover, applies at once.
 	shareSmoothing = 4
 	// engineGrowthDivisor commits grow the engine's capacity by one.
 	engineGrowthDivisor = 8
@@ -71,7 +71,7 @@ func (a *admission) hasCapacity() bool {
 func (a *admission) adjustShare(ownedCount, groupCount uint64) {
 	share := float32(ownedCount+1) / float32(groupCount+1)
 	target := 1 - min(max(share/fullShare, minCapacityRatio), 1)
-	a.unusedRatio += (target - a.unusedRatio) / shareSmoothing
+	a.unusedRatio = min(target, a.unusedRatio+(target-a.unusedRatio)/shareSmoothing)
 }
 
 func (a *admission) growCapacity() { a.reduction = max(a.reduction-1, 0) }
