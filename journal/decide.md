@@ -78,11 +78,81 @@ At commit 07a255e:
 | The hot owner killed at 150,000/s | Hot sales paused for 524 ms |
 | The full workload at 305,000 arrivals/s | 228,240/s, 18,108/s hot: missed on the shared machine |
 
+## Second round
+
+Figures are single runs of 3 to 10 s on the same shared machine, where equal runs differed by up to five times in p99.
+"Delayed" means a temporary patch that added 6 ms to each relayed frame, 6 to 8 ms to reads and 8 to 12 ms to appends.
+
+### Where the time went
+
+A trace of every 32nd decision at 250,000/s showed a median of 38 ms, of which the append took 18. The rest was four waits
+for a pass and two for a gateway frame. Of the slowest 2% at the owner, 56% had a promo code (36 ms for its turn), 39% were
+plain purchases (70% of them with a read), and 5% were refusals.
+
+**The slow first second was not Decide's.** Cold caches and cut chains were the suspects. But new processes with new tags
+had p99 46 ms on a cluster that had served for 4 s, and 130 ms on a new one.
+
+Hashing sometimes gave the two or three hottest shows to one owner: one run had 49,000/s on one process and at most
+9,000/s on each other, and dedication never started. That may explain the p99 of 3.8 s on separate machines; it was not reproduced there.
+
+| Change | Commit | Gain by itself |
+|---|---|---|
+| Gateway frames start the passes | ea099a1 | Median at 150,000/s: 28 to 20 ms; delayed, 61 to 49 ms. Client and server CPU rose 5 to 10% |
+| The sender requests the owner's turn | ea099a1 | Mean wait for a turn: 6.3 to 0.6 ms; delayed, 18.4 to 6.0 ms |
+| Overloaded owners shed keys | 582f2be | The second busiest owner has 7% of the commands, not 11 to 14% |
+| At most 16 owners | 582f2be | 100 processes: 183,000/s at 83 µs, where 98,000/s at 170 µs had been measured |
+| Appends in flight follow an owner's share | 582f2be | At 600,000 arrivals/s the hot show gets 14.7% of the commits for 16.7% of the arrivals. Not measured alone |
+| An optional item is never the route | 582f2be | One promo code for 30% of 150,000 buyers/s: 18% failed before, none after |
+| A turn on an item that was only read ends at once; waiting for a turn takes no capacity | b8516c0 | The same load: first-second p99 983 to 171 ms, then 23 to 27 ms |
+| The filter grows by shards, to 64 MiB | b8516c0 | False positives: 0.2% at 1 million tags, 1.2% at 21 million, 1.9% at 30 million |
+| Reservations | 2c25a51 | See below |
+| Implied condition items are not sent | 70c138b | About 1.2 µs of server CPU per purchase, in two pairs of runs |
+| Stored states of narrow items | fcfbf89 | 200,000 buyers: reads for 4% of plain purchases, not 14%; p99 of hot refusals 123 to 47 ms. About 1 µs more in clients, 0 to 3 µs less in servers |
+
+Several relays (02b5b40) are covered by a test of their choice only: their gain was not measured.
+
+A narrow state needs a 92-bit hash. With 8-byte slots the table would be smaller, but by calculation it would confuse two
+buyers about once in eleven years at the peak rate, and the store could not detect that.
+
+### Client CPU
+
+`pprof` does not show the runtime's monitor thread. `perf` put it at 13% of the clients' time, and scheduling at 18%.
+Most of the rest is cache misses.
+
+| Change | Result |
+|---|---|
+| Raw system calls on client sockets, which do not wake the monitor thread | 41.5 to 35.8 µs. A timer slack of 1 ms gained as much, but a library cannot impose it |
+| Small batches are encoded on the engine's goroutine | 35.8 to 33.4 µs |
+| Benchmark workers that share cores use only the threads that they need | 36.9 to 30.2 µs. This tunes the load generator, not the product |
+| Pools for decisions, members and entries (b8516c0) | 1 to 8% **slower** in three pairs; removed in c15a4fa |
+| Loading a batch's memory ahead, and decoding turn states off the engine | The hot owner's serial time: 9.4 to 7.2 µs per decision (7.5 with narrow states) |
+| Decoding commands on the engine; huge pages; a frame interval of 4.8 ms | No gain beyond the noise, or a loss of latency. Dropped |
+
+At 300,000/s the clients now spend 22 to 26 µs per purchase; the goal was 18. Much of it is per pass: at 565,000/s it is 16.5 µs.
+
+### Plain clients on the hot tag
+
+Beside one read-then-append loop, `Decide` committed almost nothing of 50,000 commands/s. The plain writer learns of its own
+commit first, so it wins every race; only the opposite starvation had been handled. Reservations fix that. Three versions failed:
+
+- Every process reserved a starved key, not only its owner. Their short reservations used up the gateway's allowance.
+- Conflicts were counted per command, but a different command leads the chain each time.
+- Reservations grew with every conflict. The equally long ban after one then cost more than it had gained.
+
+`Decide` now commits 42,000 to 50,000/s, at a p99 between 0.1 and 1.5 s. One plain loop commits 20 to 110/s, and 64 loops 15 to 70/s together.
+
+### Other runs
+
+| Run | Result |
+|---|---|
+| 100 processes, 310,000 arrivals/s, 8 s (fcfbf89) | 304,421/s, 50,362/s hot; p99 47 ms hot and 39 ms other; 33 µs |
+| One show, 150,000 arrivals/s, 4 s (70c138b) | 148,904/s, p99 53 ms |
+| One show, 100,000 arrivals/s, owner killed after 3.7 million events (fcfbf89) | p99 27 to 55 ms until then. 33,517 purchases in that second and 102,726 in the next; the backlog was gone after 3 s |
+| Hot owner killed at 280,000/s (02b5b40) | No dip in any second; p99 192 ms in one |
+
 ## Open
 
-- With 100 processes the clients spent 85 µs per purchase at 120,000/s and missed the latency limits. Batches are
-  small, and a popular code's turn passes through up to 100 processes. Granting it first to the longest chain, or
-  routing cold shows by promo code with a turn, might help.
-- When the store is saturated, the hot show gets about one process's share of it, not its share of arrivals.
-- A new owner starts from a snapshot, so it has no tag filter for that item and reads each narrow item.
-- One promo code for 30% of buyers was not measured.
+- A code for 30% of buyers that is never used up gives its commands a median of 420 ms. Its turn passes through 16 owners,
+  each with a large batch. That run's answers are unchecked, since the checker assumes the limit. Fewer owners should help.
+- A new owner has neither filter nor narrow states for the hot item, and reads for every decision from then on.
+- A ten-minute run was not made on this machine; the longest was 42 s.
