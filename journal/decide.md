@@ -92,8 +92,8 @@ plain purchases (70% of them with a read), and 5% were refusals.
 **The slow first second was not Decide's.** Cold caches and cut chains were the suspects. But new processes with new tags
 had p99 46 ms on a cluster that had served for 4 s, and 130 ms on a new one.
 
-Hashing sometimes gave the two or three hottest shows to one owner: one run had 49,000/s on one process and at most
-9,000/s on each other, and dedication never started. That may explain the p99 of 3.8 s on separate machines; it was not reproduced there.
+Hashing can give several hot shows to one owner, and dedication did not correct that: one run had 49,000/s on one process and at most
+9,000/s on each other. That may explain the p99 of 3.8 s on separate machines; it was not reproduced there.
 
 | Change | Commit | Gain by itself |
 |---|---|---|
@@ -145,6 +145,8 @@ commit first, so it wins every race; only the opposite starvation had been handl
 
 | Run | Result |
 |---|---|
+| 310,000 arrivals/s, 10 s (cf0b0f9) | 304,363/s, 50,251/s hot; p99 48 ms hot and 42 ms other; 21.7 µs. Beside heavy test load: 241 and 307 ms |
+| The same, delayed | 303,565/s; median 45 ms, p99 81 to 84 ms, p99.9 at most 277 ms. Beside heavy test load: p99 614 to 811 ms |
 | 100 processes, 310,000 arrivals/s, 8 s (fcfbf89) | 304,421/s, 50,362/s hot; p99 47 ms hot and 39 ms other; 33 µs |
 | One show, 150,000 arrivals/s, 4 s (70c138b) | 148,904/s, p99 53 ms |
 | One show, 100,000 arrivals/s, owner killed after 3.7 million events (fcfbf89) | p99 27 to 55 ms until then. 33,517 purchases in that second and 102,726 in the next; the backlog was gone after 3 s |
