@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,4 +73,27 @@ func TestSubscriptionSwitchesToRangesAndBackWithoutGapOrRepetition(t *testing.T)
 			return
 		}
 	}
+}
+
+// The race detector reports a subscription that still reads the events.
+func TestFastSubscriptionLeavesYieldedEventsToTheCaller(t *testing.T) {
+	client.SetRateSampleBytes(t, 1)
+	var store apitest.Store
+	_, err := store.Append(apitest.NewAppend(2000))
+	require.NoError(t, err)
+	gateways, addresses := startGateways(t, &store)
+	var consumers sync.WaitGroup
+	defer consumers.Wait()
+	for update, err := range apitest.Connect(t, client.Config{}, addresses...).Subscribe(t.Context(), client.SubscribeRequest{}) {
+		require.NoError(t, err)
+		consumers.Go(func() {
+			for index := range update.Events {
+				update.Events[index].Data = nil
+			}
+		})
+		if update.CaughtUp {
+			break
+		}
+	}
+	require.Positive(t, gateways[1].readCount.Load(), "the subscription must have used ranges")
 }

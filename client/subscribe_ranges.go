@@ -62,11 +62,13 @@ func (c *Client) followWithRanges(ctx context.Context, s *subscription) {
 // deliverRanges reports whether s has reached head and is still fast.
 func (c *Client) deliverRanges(s *subscription, head uint64, source paging.Source) bool {
 	for page, err := range c.pageReader.IteratePages(dcb.ReadRequest{Query: s.request.Query, After: s.request.After, Head: head}, source) {
+		// Once delivered, the events belong to the caller.
+		s.rate.recordEvents(page.Events)
 		if err != nil || len(page.Events) > 0 && !s.deliverUpdate(dcb.Update{Events: page.Events, Position: page.Position}) {
 			return false
 		}
 		s.request.After = page.Position
-		if s.rate.recordEvents(page.Events); !s.rate.isFast {
+		if !s.rate.isFast {
 			return false
 		}
 	}
