@@ -39,3 +39,15 @@ func TestBulkDecoderAgreesWithGeneratedDecoder(t *testing.T) {
 		}
 	})
 }
+
+func TestResponseBufferAcceptsResultsAfterOtherFields(t *testing.T) {
+	gateway, err := proto.Marshal(&PipelineResponse{Gateway: &GatewayInfo{}})
+	require.NoError(t, err)
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(gateway, &PipelineResponse{Results: []*PipelineResult{{Id: 1}}})
+	require.NoError(t, err)
+	var buffer ResponseBuffer
+	for range 2 {
+		require.NoError(t, buffer.UnmarshalVT(encoded))
+		require.Len(t, buffer.Response.Results, 1)
+	}
+}

@@ -11,7 +11,7 @@ type ResponseBuffer struct {
 	// Response is valid until the next call of Reset or UnmarshalVT. Events and
 	// errors stay valid after that.
 	Response PipelineResponse
-	// slots[i] backs Response.Results[i].
+	// slots[i] backs Response.Results[i], unless another field precedes that result.
 	slots []*resultSlot
 }
 
@@ -22,7 +22,7 @@ type resultSlot struct {
 
 // Reset releases the events and errors of Response.
 func (b *ResponseBuffer) Reset() {
-	for _, slot := range b.slots[:len(b.Response.Results)] {
+	for _, slot := range b.slots[:min(len(b.Response.Results), len(b.slots))] {
 		*slot = resultSlot{}
 	}
 	b.Response = PipelineResponse{Results: b.Response.Results[:0]}
