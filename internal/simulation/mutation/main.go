@@ -103,7 +103,10 @@ func (m mutation) writeOverlay(directory string) (overlayPath string, err error)
 // findFailure returns the first seed or test that fails, or notDetected. A
 // mutant that does not build is an error.
 func findFailure(overlayPath string, arguments ...string) (string, error) {
-	output, err := exec.Command("go", append([]string{"test", "-vet=off", "-failfast", "-timeout", timeout.String(), "-overlay", overlayPath}, arguments...)...).CombinedOutput()
+	command := exec.Command("go", append([]string{"test", "-vet=off", "-failfast", "-timeout", timeout.String(), "-overlay", overlayPath}, arguments...)...)
+	// A property test would otherwise minimize the mutant's counterexample and save it under testdata.
+	command.Env = append(os.Environ(), "RAPID_NOFAILFILE=true", "RAPID_SHRINKTIME=1ms")
+	output, err := command.CombinedOutput()
 	if err == nil {
 		return notDetected, nil
 	}
