@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/wildgate/tagstore/internal/compression"
 	"github.com/wildgate/tagstore/internal/tcp"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -24,6 +26,29 @@ type connection struct {
 	*grpc.ClientConn
 	address   string
 	readCount atomic.Uint64
+	usesTLS   bool
+	// isCompressible is the policy for the current socket. isCompressed is set once its gateway has agreed.
+	isCompressible, isCompressed atomic.Bool
+}
+
+// shouldCompress is modified only by tests.
+var shouldCompress = compression.ShouldCompress
+
+// negotiateCompression applies the headers of stream, which has received a message, to later streams.
+func (c *connection) negotiateCompression(stream grpc.ClientStream) {
+	if header, err := stream.Header(); err == nil && c.isCompressible.Load() {
+		c.isCompressed.Store(slices.Contains(header.Get(compression.AcceptHeader), compression.Encoding))
+	}
+}
+
+// interceptStream selects the encoding of requests, which the gateway also uses for its responses.
+func (c *connection) interceptStream(
+	ctx context.Context, description *grpc.StreamDesc, target *grpc.ClientConn, method string, openStream grpc.Streamer, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
+	if c.isCompressed.Load() {
+		options = append(slices.Clip(options), grpc.UseCompressor(compression.Encoding))
+	}
+	return openStream(ctx, description, target, method, options...)
 }
 
 func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
@@ -31,6 +56,8 @@ func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, 
 	if err != nil {
 		return nil, err
 	}
+	c.isCompressed.Store(false)
+	c.isCompressible.Store(shouldCompress(socket, c.usesTLS))
 	return &monitoredSocket{Conn: tcp.UseRawSyscalls(socket), readCount: &c.readCount}, nil
 }
 
@@ -58,6 +85,7 @@ func (bearerToken) RequireTransportSecurity() bool { return false }
 // connectionPool holds one lazily established connection per address.
 type connectionPool struct {
 	options []grpc.DialOption
+	usesTLS bool
 	mutex   sync.Mutex
 	// byAddress is nil after closeAll.
 	byAddress map[string]*connection
@@ -84,7 +112,7 @@ func newConnectionPool(config Config) *connectionPool {
 	if config.Token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearerToken(config.Token)))
 	}
-	return &connectionPool{options: options, byAddress: map[string]*connection{}}
+	return &connectionPool{options: options, usesTLS: config.TLS != nil, byAddress: map[string]*connection{}}
 }
 
 func (p *connectionPool) getConnection(address string) (*connection, error) {
@@ -96,8 +124,8 @@ func (p *connectionPool) getConnection(address string) (*connection, error) {
 	if existing := p.byAddress[address]; existing != nil {
 		return existing, nil
 	}
-	created := &connection{address: address}
-	options := append([]grpc.DialOption{grpc.WithContextDialer(created.dialSocket)}, p.options...)
+	created := &connection{address: address, usesTLS: p.usesTLS}
+	options := append([]grpc.DialOption{grpc.WithContextDialer(created.dialSocket), grpc.WithStreamInterceptor(created.interceptStream)}, p.options...)
 	var err error
 	if created.ClientConn, err = grpc.NewClient("passthrough:///"+address, options...); err != nil {
 		return nil, err

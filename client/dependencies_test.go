@@ -9,7 +9,8 @@ import (
 )
 
 func TestClientPackagesImportNoServerPackage(t *testing.T) {
-	const allowedImports = `^(github\.com/wildgate/tagstore/(client|dcb|proto|internal/paging|internal/tcp)|google\.golang\.org|golang\.org/x|github\.com/(planetscale/vtprotobuf|cespare/xxhash))(/|$)`
+	const allowedImports = `^(github\.com/wildgate/tagstore/(client|dcb|proto|internal/(compression|paging|tcp))|` +
+		`google\.golang\.org|golang\.org/x|github\.com/(planetscale/vtprotobuf|cespare/xxhash|klauspost/compress))(/|$)`
 	output, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", "./...").Output()
 	require.NoError(t, err)
 	importPaths := strings.Fields(string(output))

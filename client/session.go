@@ -73,12 +73,18 @@ func (c *Client) openSession(ctx context.Context, address string) (*session, err
 }
 
 func (c *Client) performHandshake(s *session) (err error) {
+	wasCompressed := s.connection.isCompressed.Load()
 	if s.stream, err = tagstorev1.NewEventStoreClient(s.connection).Pipeline(s.ctx); err != nil {
 		return err
 	}
 	response, err := s.stream.Recv()
 	if err != nil {
 		return err
+	}
+	if s.connection.negotiateCompression(s.stream); !wasCompressed && s.connection.isCompressed.Load() {
+		// The encoding of a stream is fixed when it opens.
+		_ = s.stream.CloseSend() // Always returns nil.
+		return c.performHandshake(s)
 	}
 	s.info = response.Gateway
 	c.mutex.Lock()

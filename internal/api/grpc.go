@@ -54,6 +54,7 @@ func (e *eventStoreService) Read(message *tagstorev1.ReadRequest, stream tagstor
 }
 
 func (e *eventStoreService) ReadPage(message *tagstorev1.ReadPageRequest, stream tagstorev1.EventStore_ReadPageServer) error {
+	offerCompression(stream)
 	if expected := message.ClusterId; expected != "" && expected != e.server.info.latest.Load().GetClusterId() {
 		if actual := e.server.info.getFresh().ClusterId; actual != expected {
 			return tagstorev1.ToGRPCError(dcb.Errorf(dcb.CodeUnavailable, "clusterId is %.40q, but this node belongs to cluster %q", expected, actual))
@@ -92,6 +93,7 @@ func (e *eventStoreService) Status(context.Context, *tagstorev1.StatusRequest) (
 }
 
 func (e *eventStoreService) Pipeline(stream tagstorev1.EventStore_PipelineServer) error {
+	offerCompression(stream)
 	return e.server.servePipeline(stream)
 }
 

@@ -73,6 +73,12 @@ func sendEvents(stream grpc.ServerStream, events []dcb.SequencedEvent, trailer i
 	if err := stream.SendMsg(append(message, mem.SliceBuffer(encodedTrailer))); err != nil {
 		return err
 	}
+	if unwrittenCount > 0 && isCompressed(stream) {
+		// gRPC has freed the parts and queued a compressed copy. A further message,
+		// which repeats the position, blocks until at most 64 KiB of that copy remain.
+		_ = stream.SendMsg(tagstorev1.EncodedMessage(encodedTrailer)) // The client may have ended the stream after the events.
+		return nil
+	}
 	for range unwrittenCount {
 		select {
 		case <-written:

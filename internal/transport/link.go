@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/compression"
 	"github.com/wildgate/tagstore/internal/protocol"
 	"github.com/wildgate/tagstore/internal/tcp"
 )
@@ -53,8 +54,7 @@ type outboundConnection struct {
 	// ctx ends when the connection is dead. Cancelling it closes the socket.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// isCompressed is set for a peer on another host, except under TLS, where the
-	// size of a frame would tell an observer about its content.
+
 	isCompressed bool
 
 	mutex sync.Mutex // guards awaitsKeepalive and the read deadline
@@ -178,7 +178,7 @@ func (l *link) openConnection() error {
 	}
 	ctx, cancel := context.WithCancel(t.ctx)
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	l.connection = &outboundConnection{Conn: socket, ctx: ctx, cancel: cancel, isCompressed: t.config.TLS == nil && !isOnSameHost(socket)}
+	l.connection = &outboundConnection{Conn: socket, ctx: ctx, cancel: cancel, isCompressed: compression.ShouldCompress(socket, t.config.TLS != nil)}
 	if t.config.TLS != nil {
 		config := t.config.TLS.Clone()
 		config.ServerName = host
@@ -190,11 +190,6 @@ func (l *link) openConnection() error {
 	}
 	t.goroutines.Go(l.connection.watchKeepalives)
 	return nil
-}
-
-func isOnSameHost(socket net.Conn) bool {
-	remote := socket.RemoteAddr().(*net.TCPAddr).IP
-	return remote.IsLoopback() || remote.Equal(socket.LocalAddr().(*net.TCPAddr).IP)
 }
 
 func (l *link) closeConnection() {
