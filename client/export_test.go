@@ -1,10 +1,34 @@
 package client
 
-import "testing"
+import (
+	"context"
+	"net"
+	"testing"
+
+	"github.com/wildgate/tagstore/dcb"
+)
 
 // SetRateSampleBytes scales, until t ends, the rate from which a subscription is fast.
 func SetRateSampleBytes(t *testing.T, byteCount int) {
 	original := rateSampleBytes
 	rateSampleBytes = byteCount
 	t.Cleanup(func() { rateSampleBytes = original })
+}
+
+// TreatGatewaysAsRemote enables compression on loopback until t ends.
+func TreatGatewaysAsRemote(t *testing.T) {
+	original := shouldCompress
+	shouldCompress = func(_ net.Conn, usesTLS bool) bool { return !usesTLS }
+	t.Cleanup(func() { shouldCompress = original })
+}
+
+func (c *Client) ReadRange(ctx context.Context, request *dcb.ReadRequest) (dcb.ReadPage, error) {
+	return c.readRange(ctx, request)
+}
+
+// CountAvoidedRangeGateways includes the gateways whose failurePenalty has expired.
+func (c *Client) CountAvoidedRangeGateways() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.ranges.failureTimes)
 }

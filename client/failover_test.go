@@ -5,6 +5,7 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,6 +25,9 @@ type testGateway struct {
 	isSilent, isNotReady   atomic.Bool
 	isIsolated, isForeign  atomic.Bool
 	appendCount, readCount atomic.Int64
+	byteCount              atomic.Int64
+	// A test locks readMutex to stall reads.
+	readMutex sync.RWMutex
 }
 
 func startGateways(t *testing.T, store *apitest.Store) (gateways []*testGateway, addresses []string) {
@@ -43,6 +47,8 @@ func startGateways(t *testing.T, store *apitest.Store) (gateways []*testGateway,
 			return store.Append(request)
 		}
 		lane.Read = func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+			gateway.readMutex.RLock()
+			defer gateway.readMutex.RUnlock()
 			gateway.readCount.Add(1)
 			return store.Read(request)
 		}
@@ -79,6 +85,7 @@ func (g *testGateway) forwardBytes(destination io.WriteCloser, source io.Reader)
 	for err := error(nil); err == nil; {
 		var byteCount int
 		if byteCount, err = source.Read(buffer); err == nil && !g.isSilent.Load() {
+			g.byteCount.Add(int64(byteCount))
 			_, err = destination.Write(buffer[:byteCount])
 		}
 	}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -15,9 +16,16 @@ import (
 
 const (
 	// maxRangeGateways bounds the connections that ranges open.
-	maxRangeGateways = 8
-	// rangeSilenceTimeout is the least time without received bytes after which a range is abandoned.
-	rangeSilenceTimeout = 400 * time.Millisecond
+	maxRangeGateways = 16
+	// rangesPerGateway is the read-ahead of a subscription that is behind.
+	rangesPerGateway = 4
+	// maxRangeAttempts bounds the gateways that one range tries before it uses the session.
+	maxRangeAttempts = 2
+	// A range is hedged after rangeSilenceTimeout without a byte from its gateway.
+	rangeSilenceTimeout  = 300 * time.Millisecond
+	silenceCheckInterval = 50 * time.Millisecond
+	// lateRangeTimeout is how long a request that lost to its hedge may still show that its gateway works.
+	lateRangeTimeout = time.Second
 )
 
 // rangeRouter is the state of selectRangeGateway. Client.mutex guards it.
@@ -27,21 +35,72 @@ type rangeRouter struct {
 	failureTimes map[string]time.Time
 }
 
-// readRange reads one page from the next gateway. After any failure it uses the
-// session instead, which retries and classifies errors.
+// rangeResult is the answer to one attempt of readRange.
+type rangeResult struct {
+	page dcb.ReadPage
+	err  error
+}
+
+// readRange reads one page from the next gateway. If that fails or is silent, it
+// also asks another, and then the session, which retries and classifies errors.
 func (c *Client) readRange(ctx context.Context, request *dcb.ReadRequest) (dcb.ReadPage, error) {
-	if address := c.selectRangeGateway(); address != "" {
-		page, err := c.readPageFrom(ctx, address, request)
-		if err == nil {
-			return page, nil
+	ctx, cancel := context.WithCancel(ctx)
+	defer time.AfterFunc(lateRangeTimeout, cancel)
+	results := make(chan rangeResult, maxRangeAttempts+1)
+	for range maxRangeAttempts {
+		address := c.selectRangeGateway()
+		if address == "" {
+			break
 		}
-		if ctx.Err() == nil {
-			c.mutex.Lock()
-			c.ranges.failureTimes[address] = time.Now()
-			c.mutex.Unlock()
+		select {
+		case result := <-results:
+			return result.page, nil
+		case <-c.startRangeAttempt(ctx, address, request, results):
 		}
 	}
-	return awaitCall(ctx, c, request, c.startRead)
+	go func() {
+		page, err := awaitCall(ctx, c, request, c.startRead)
+		results <- rangeResult{page, err}
+	}()
+	result := <-results
+	return result.page, result.err
+}
+
+// startRangeAttempt sends only a success to results. The returned channel is
+// closed when the gateway fails or is silent. It is then avoided, but only until it
+// answers: all gateways are silent together while a replica or the leader is replaced.
+func (c *Client) startRangeAttempt(ctx context.Context, address string, request *dcb.ReadRequest, results chan<- rangeResult) <-chan struct{} {
+	failed := make(chan struct{})
+	reportFailure := sync.OnceFunc(func() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if ctx.Err() == nil {
+			c.ranges.failureTimes[address] = time.Now()
+		}
+		close(failed)
+	})
+	go func() {
+		page, err := c.readPageFrom(ctx, address, request, reportFailure)
+		if err != nil {
+			reportFailure()
+			return
+		}
+		c.mutex.Lock()
+		delete(c.ranges.failureTimes, address)
+		c.mutex.Unlock()
+		results <- rangeResult{page: page}
+	}()
+	return failed
+}
+
+// getRangeDepth returns the number of concurrent ranges that the gateways can serve.
+func (c *Client) getRangeDepth() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.config.DisableDiscovery || c.config.DisableRetries {
+		return rangesPerGateway
+	}
+	return rangesPerGateway * min(len(c.gateways), maxRangeGateways)
 }
 
 // selectRangeGateway returns "" if the range has to use the session.
@@ -62,32 +121,36 @@ func (c *Client) selectRangeGateway() string {
 	return addresses[c.ranges.requestCount%min(len(addresses), maxRangeGateways)]
 }
 
-func (c *Client) readPageFrom(ctx context.Context, address string, request *dcb.ReadRequest) (dcb.ReadPage, error) {
+func (c *Client) readPageFrom(ctx context.Context, address string, request *dcb.ReadRequest, onSilence func()) (dcb.ReadPage, error) {
 	gateway, err := c.connections.getConnection(address)
 	if err != nil {
 		return dcb.ReadPage{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go cancelWhenSilent(ctx, gateway, cancel)
+	go watchForSilence(ctx, gateway, onSilence)
 	message := &tagstorev1.ReadPageRequest{Read: tagstorev1.FromReadRequest(request), ClusterId: c.ClusterID()}
 	stream, err := tagstorev1.NewEventStoreClient(gateway).ReadPage(ctx, message)
 	if err != nil {
 		return dcb.ReadPage{}, err
 	}
 	response, err := stream.Recv()
+	gateway.negotiateCompression(stream)
 	return response.ToDCB(), err
 }
 
-func cancelWhenSilent(ctx context.Context, gateway *connection, cancel context.CancelFunc) {
-	for ctx.Err() == nil {
+// watchForSilence counts intervals, so a pause of this process is not taken for silence.
+func watchForSilence(ctx context.Context, gateway *connection, onSilence func()) {
+	for silence := time.Duration(0); silence < rangeSilenceTimeout; {
 		readCount := gateway.readCount.Load()
 		select {
 		case <-ctx.Done():
-		case <-time.After(rangeSilenceTimeout):
-			if gateway.readCount.Load() == readCount {
-				cancel()
-			}
+			return
+		case <-time.After(silenceCheckInterval):
+		}
+		if silence += silenceCheckInterval; gateway.readCount.Load() != readCount {
+			silence = 0
 		}
 	}
+	onSilence()
 }

@@ -3,7 +3,9 @@ package client_test
 import (
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/client"
@@ -96,4 +98,26 @@ func TestFastSubscriptionLeavesYieldedEventsToTheCaller(t *testing.T) {
 		}
 	}
 	require.Positive(t, gateways[1].readCount.Load(), "the subscription must have used ranges")
+}
+
+func TestGatewaysServeRangesAgainAfterAClusterWideStall(t *testing.T) {
+	var store apitest.Store
+	gateways, addresses := startGateways(t, &store)
+	c := apitest.Connect(t, client.Config{}, addresses...)
+	for _, gateway := range gateways {
+		gateway.readMutex.Lock()
+	}
+	var reads sync.WaitGroup
+	for range gateways {
+		reads.Go(func() {
+			_, err := c.ReadRange(t.Context(), &dcb.ReadRequest{})
+			assert.NoError(t, err)
+		})
+	}
+	assert.Eventually(t, func() bool { return c.CountAvoidedRangeGateways() >= 2 }, time.Minute, time.Millisecond)
+	for _, gateway := range gateways {
+		gateway.readMutex.Unlock()
+	}
+	reads.Wait()
+	require.Eventually(t, func() bool { return c.CountAvoidedRangeGateways() == 0 }, time.Minute, time.Millisecond)
 }

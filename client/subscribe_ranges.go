@@ -13,7 +13,7 @@ import (
 // polls the head itself, and reads ranges from several gateways until it slows down.
 
 const (
-	// A subscription is fast once it delivers rateSampleBytes within
+	// A subscription is fast once it has rateSampleBytes within
 	// fastSampleDuration (32 MiB/s), and until that takes slowSampleDuration.
 	fastSampleDuration = 250 * time.Millisecond
 	slowSampleDuration = time.Second
@@ -22,18 +22,26 @@ const (
 // rateSampleBytes is modified only by tests.
 var rateSampleBytes = 8 << 20
 
-// rateMeter classifies the rate at which events are delivered.
+// rateMeter classifies the rate at which events were delivered or committed,
+// whichever is higher. By delivery alone, a congested stream would never be fast.
 type rateMeter struct {
 	sampleStart time.Time
-	sampleBytes int
-	isFast      bool
+	// startTimestamp is that of the last event before the sample.
+	startTimestamp time.Time
+	sampleBytes    int
+	isFast         bool
 }
 
 func (m *rateMeter) recordEvents(events []dcb.SequencedEvent) {
 	m.sampleBytes += paging.EstimateMemory(events)
-	if elapsed := time.Since(m.sampleStart); m.sampleBytes >= rateSampleBytes || elapsed >= slowSampleDuration {
+	elapsed, timestamp := time.Since(m.sampleStart), m.startTimestamp
+	if len(events) > 0 {
+		timestamp = events[len(events)-1].Timestamp
+		elapsed = min(elapsed, timestamp.Sub(m.startTimestamp))
+	}
+	if m.sampleBytes >= rateSampleBytes || elapsed >= slowSampleDuration {
 		isFast := elapsed < fastSampleDuration || m.isFast && elapsed < slowSampleDuration
-		*m = rateMeter{sampleStart: time.Now(), isFast: isFast}
+		*m = rateMeter{sampleStart: time.Now(), startTimestamp: timestamp, isFast: isFast}
 	}
 }
 
@@ -61,6 +69,7 @@ func (c *Client) followWithRanges(ctx context.Context, s *subscription) {
 
 // deliverRanges reports whether s has reached head and is still fast.
 func (c *Client) deliverRanges(s *subscription, head uint64, source paging.Source) bool {
+	source.Depth = c.getRangeDepth()
 	for page, err := range c.pageReader.IteratePages(dcb.ReadRequest{Query: s.request.Query, After: s.request.After, Head: head}, source) {
 		// Once delivered, the events belong to the caller.
 		s.rate.recordEvents(page.Events)
@@ -68,7 +77,8 @@ func (c *Client) deliverRanges(s *subscription, head uint64, source paging.Sourc
 			return false
 		}
 		s.request.After = page.Position
-		if !s.rate.isFast {
+		// One slow sample, as after a leader change, must not discard the ranges of a backlog.
+		if hasBacklog := page.HasMore && len(page.Events) > 0; !s.rate.isFast && !hasBacklog {
 			return false
 		}
 	}

@@ -22,8 +22,10 @@ const (
 	MaxPagesAhead = 48
 	MaxDepth      = 12
 	minDepth      = 4
-	// sparsePageBytes, a third of a full page, is the size up to which the next range is twice as long.
-	sparsePageBytes = 700 << 10
+	// maxExtraPages bounds what all reads with a Source.Depth request beyond those reservations.
+	maxExtraPages = 52
+	// targetPageBytes, three quarters of a full page, is the size up to which ranges grow.
+	targetPageBytes = 1536 << 10
 	// matchAllSpan fits in one page if events have up to 500 bytes.
 	matchAllSpan = 4096
 	// EventOverheadBytes is the memory of a decoded event besides dcb.Event.GetSize.
@@ -53,12 +55,16 @@ type Source struct {
 	// continues beyond its own head for as long as whole ranges are available, so
 	// a fast subscriber always has requests in flight.
 	GetHead func() uint64
+	// Depth, if above MaxDepth, is the number of concurrent ranges that the source
+	// can serve. Pages are yielded in order, so one late range idles a shallow read.
+	Depth int
 }
 
 // Reader bounds the memory of read-ahead. Its zero value is ready for concurrent use.
 type Reader struct {
 	mutex         sync.Mutex
 	reservedCount int
+	extraCount    int
 }
 
 // IteratePages yields the pages of request in order. The sequence ends with the
@@ -71,9 +77,10 @@ func (r *Reader) IteratePages(request dcb.ReadRequest, source Source) iter.Seq2[
 		for remaining, span := request, estimateSpan(&request); ; {
 			if span != 0 && !request.Backwards && request.Limit == 0 {
 				if depth := r.reserveDepth(); depth > 0 {
-					defer r.releaseDepth(depth)
+					extraDepth := r.reserveExtraDepth(source.Depth - MaxDepth)
+					defer r.releaseDepth(depth, extraDepth)
 					last := getLastPosition(&request, remaining.Head)
-					ahead := readAhead{request: remaining, source: source, last: last, span: span, depth: depth}
+					ahead := readAhead{request: remaining, source: source, last: last, span: span, depth: depth + extraDepth}
 					ahead.yieldPages(yield)
 					return
 				}
@@ -117,10 +124,20 @@ func (r *Reader) reserveDepth() int {
 	return depth
 }
 
-func (r *Reader) releaseDepth(depth int) {
+// reserveExtraDepth returns the part of requestedDepth that maxExtraPages allows.
+func (r *Reader) reserveExtraDepth(requestedDepth int) int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	extraDepth := min(max(requestedDepth, 0), maxExtraPages-r.extraCount)
+	r.extraCount += extraDepth
+	return extraDepth
+}
+
+func (r *Reader) releaseDepth(depth, extraDepth int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.reservedCount -= depth
+	r.extraCount -= extraDepth
 }
 
 // readAhead is the rest of one read. The pending ranges are contiguous and end
@@ -181,9 +198,8 @@ func (a *readAhead) takePage() (dcb.ReadPage, error) {
 		a.continueOldestRange(oldest.request.ContinueAfter(&page))
 		return page, nil
 	}
-	if EstimateMemory(page.Events) <= sparsePageBytes {
-		a.span = max(a.span, 2*span)
-	}
+	growth := min(2, targetPageBytes/float64(1+EstimateMemory(page.Events)))
+	a.span = max(a.span, uint64(growth*float64(span)))
 	a.pending = slices.Delete(a.pending, 0, 1)
 	a.extendRead()
 	page.HasMore = page.Position < a.last

@@ -2,7 +2,9 @@ package paging_test
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -106,4 +108,26 @@ func TestReadFollowsTheHeadWhileWholeRangesAreAvailable(t *testing.T) {
 	}
 	require.Greater(t, len(events), lastHead/2)
 	require.Equal(t, store.GetEvents()[:len(events)], events)
+}
+
+func TestReadsShareABoundedExtraDepth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reader paging.Reader
+		for range 2 { // The second pass needs the reservations of the first to be released.
+			var requestCount atomic.Int64
+			unblocked := make(chan struct{})
+			source := paging.Source{Depth: 1000, ReadPage: func(*dcb.ReadRequest) (dcb.ReadPage, error) {
+				requestCount.Add(1)
+				<-unblocked
+				return dcb.ReadPage{}, dcb.Errorf(dcb.CodeUnavailable, "no replica")
+			}}
+			for _, expectedDepth := range []int64{64, paging.MaxDepth} {
+				go reader.IteratePages(dcb.ReadRequest{Head: 1 << 30}, source)(func(dcb.ReadPage, error) bool { return true })
+				synctest.Wait()
+				require.Equal(t, expectedDepth, requestCount.Swap(0))
+			}
+			close(unblocked)
+			synctest.Wait()
+		}
+	})
 }

@@ -115,3 +115,17 @@ func TestStalledClientsAreDisconnectedOnlyIfTheyBlockARead(t *testing.T) {
 		require.Len(t, budget.accounts, 1)
 	})
 }
+
+func TestLongRangeStartsWithAFullPageOnABusyNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := New()
+		for range maxFullPages {
+			new(results).submitReads(budget.OpenAccount(nil), endlessLane{}, 1)
+		}
+		budget.OpenAccount(nil).BindLane(endlessLane{})([]backend.ReadCall{
+			{Request: &dcb.ReadRequest{After: 5000, Before: 5010}},
+			{Request: &dcb.ReadRequest{After: 5000, Before: 9000}},
+		})
+		require.Len(t, budget.fullPages, maxSpeculativePages+1)
+	})
+}

@@ -24,7 +24,7 @@ func (c chargedLane) submitReads(calls []backend.ReadCall) {
 		case budget.smallBytes.Load() >= maxSmallBytes:
 			budget.disconnectStalledClients()
 			call.Done(dcb.ReadPage{}, newOverloadedError())
-		case c.canSpeculate() && c.account.reserveFullPage(slots.tryAcquire):
+		case (c.canSpeculate() || exceedsSmallPage(call.Request)) && c.account.reserveFullPage(slots.tryAcquire):
 			reserved = append(reserved, c.buildFullRead(call))
 		default:
 			reserved = append(reserved, c.reserveSmallRead(call))
@@ -36,6 +36,12 @@ func (c chargedLane) submitReads(calls []backend.ReadCall) {
 // canSpeculate leaves some full pages to reads that are known to need one.
 func (c chargedLane) canSpeculate() bool {
 	return len(c.account.budget.fullPages) < maxSpeculativePages && len(c.account.fullPages) < paging.MaxDepth
+}
+
+// exceedsSmallPage reports whether request is a range that selects more events than a small page holds.
+func exceedsSmallPage(request *dcb.ReadRequest) bool {
+	return len(request.Query.Items) == 0 && request.Limit == 0 && request.Before > request.After &&
+		request.Before-request.After > uint64(GetSmallPageBytes(request.Query)/paging.EventOverheadBytes)
 }
 
 // buildFullRead takes over a reserved full page.
