@@ -163,7 +163,7 @@ def measure_longest_pause(cluster, tag, fault_time):
 
 def measure_fault(exit_stack, options):
     """Inject the fault at FAULT_SECOND. Each node has one role; a stopped node resumes for the answer checks."""
-    cluster = Cluster(exit_stack, options.binary, ALL_ROLES.split(",") * 3)
+    cluster = Cluster(exit_stack, options.binary, ALL_ROLES.split(",") * 3 + ["storage"] * options.extra_storage_nodes)
     role = options.scenario.split("-")[1]
     fault_time = None
 
@@ -226,6 +226,7 @@ SCENARIOS = {
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--binary", default="bin/tagstore", help="the tagstore executable")
+    parser.add_argument("--extra-storage-nodes", type=int, default=0, help="storage nodes beyond three in a fault scenario")
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("arguments", nargs=argparse.REMAINDER)
     options = parser.parse_args()

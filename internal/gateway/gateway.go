@@ -7,6 +7,7 @@
 package gateway
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -30,10 +31,20 @@ const (
 	expiryInterval = time.Second
 )
 
+// Config holds the thresholds from which a lane has its prepares forwarded. A
+// zero field selects the default.
+type Config struct {
+	// ForwardingBytesPerSecond is the rate of record bytes addressed to other nodes.
+	ForwardingBytesPerSecond int
+	// ForwardingNodeCount is the number of nodes that hold replicas.
+	ForwardingNodeCount int
+}
+
 // Gateway is one gateway lane. It implements machine.Machine.
 type Gateway struct {
-	env machine.Environment
-	now time.Duration
+	env    machine.Environment
+	config Config
+	now    time.Duration
 
 	// hasher, keys and the quotas are shared with the goroutines that submit calls.
 	hasher      atomic.Pointer[protocol.Hasher]
@@ -48,6 +59,7 @@ type Gateway struct {
 	lookups  lookupTable
 	prepares prepareTable
 
+	forwarding   forwardingState
 	runningReads runningReads
 
 	// head is the highest position known to be committed.
@@ -68,9 +80,12 @@ type Gateway struct {
 }
 
 // New returns a gateway that refuses calls until it receives a protocol.View.
-func New(env machine.Environment) *Gateway {
+func New(env machine.Environment, config Config) *Gateway {
+	config.ForwardingBytesPerSecond = cmp.Or(config.ForwardingBytesPerSecond, defaultForwardingBytesPerSecond)
+	config.ForwardingNodeCount = cmp.Or(config.ForwardingNodeCount, defaultForwardingNodeCount)
 	g := &Gateway{
 		env:       env,
+		config:    config,
 		keys:      keyGenerator{prefix: drawKeyPrefix(env)},
 		now:       env.Now(),
 		chains:    map[uint64]*chain{},
@@ -84,7 +99,7 @@ func New(env machine.Environment) *Gateway {
 	g.heads.sentID, g.heads.answeredID = firstID, firstID
 	g.prepares = prepareTable{lastID: firstID, batches: map[uint64]*prepareBatch{}}
 	g.appends.start = 1
-	g.expiredAt = g.now
+	g.expiredAt, g.forwarding.measuredAt = g.now, g.now
 	return g
 }
 
@@ -139,6 +154,7 @@ func (g *Gateway) Flush() {
 	g.advanceAppends()
 	g.flushSession()
 	g.flushHeads()
+	g.flushForwarding()
 	g.flushPeers()
 }
 

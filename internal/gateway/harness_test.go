@@ -44,7 +44,7 @@ func (o *outcome[Result]) recordResult(result Result, err error) {
 
 func newHarness(t testing.TB) *harness {
 	env := machinetest.NewEnvironment(protocol.Address{Node: "a", Actor: protocol.ActorGateway}, 1)
-	h := &harness{TB: t, env: env, gateway: New(env)}
+	h := &harness{TB: t, env: env, gateway: New(env, Config{})}
 	h.backend = NewBackend(h.gateway, func(step func()) { step() })
 	nodes := []protocol.NodeID{"a", "b", "c"}
 	h.clusterMap = &protocol.ClusterMap{Version: 1, Hasher: protocol.Hasher{PartitionCount: 1}, Partitions: []protocol.Partition{{Replicas: nodes}}}

@@ -26,6 +26,9 @@ type prepareBatch struct {
 	// waiterCount counts the appends that still refer to the batch.
 	waiterCount int
 	reply       *protocol.PrepareReply
+	// isForwarded is set if another peer was asked, at forwardedAt, to deliver the batch.
+	isForwarded bool
+	forwardedAt time.Duration
 }
 
 // prepareTable holds the unanswered batches that an append still waits for.
@@ -51,9 +54,18 @@ func (g *Gateway) sendPrepares(a *appendOperation) {
 	}
 	a.prepareCount++
 	a.preparedAt = g.now
+	isForwarded := a.prepareCount == 1 && g.isForwarding()
+	if isForwarded {
+		for _, partition := range a.participants[:len(a.commit.Partitions)] {
+			g.addToReplicaSet(partition, a)
+		}
+	}
 	// Storing partitions come first, so a peer that needs the record gets it.
 	for index, partition := range a.participants {
 		for _, p := range g.topology.replicas[partition] {
+			if isForwarded && slices.ContainsFunc(a.deliveries, func(d delivery) bool { return d.batch.peer == p }) {
+				continue
+			}
 			if !a.isAcknowledged(p, index) && !g.isQueuedAt(p, a) {
 				g.addToPrepareBatch(p, a, index < len(a.commit.Partitions))
 			}
@@ -88,12 +100,25 @@ func (g *Gateway) addToPrepareBatch(p *peer, a *appendOperation, withRecord bool
 		batch = g.openPrepareBatch(p)
 	}
 	p.appends = append(p.appends, a)
+	if withRecord {
+		p.records = append(p.records, g.getPreparedRecord(a))
+	}
+	g.addDelivery(a, batch, withRecord)
+}
+
+func (g *Gateway) getPreparedRecord(a *appendOperation) protocol.PreparedRecord {
+	return protocol.PreparedRecord{Sequence: g.session.getSequence(a.serial), Record: a.record}
+}
+
+// addDelivery makes a wait for the reply to batch.
+func (g *Gateway) addDelivery(a *appendOperation, batch *prepareBatch, withRecord bool) {
 	batch.waiterCount++
 	a.deliveries = append(a.deliveries, delivery{batch: batch, hasRecord: withRecord})
 	if withRecord {
-		record := protocol.PreparedRecord{Sequence: g.session.getSequence(a.serial), Record: a.record}
-		p.records = append(p.records, record)
 		batch.byteCount += len(a.record)
+		if !batch.peer.isLocal() {
+			g.forwarding.byteCount += len(a.record)
+		}
 	}
 }
 
@@ -103,9 +128,13 @@ func (g *Gateway) openPrepareBatch(p *peer) *prepareBatch {
 	if p.prepare != nil {
 		g.sendPrepareBatch(p)
 	}
-	g.prepares.lastID++
-	p.prepare = &prepareBatch{id: g.prepares.lastID, lease: g.session.lease, peer: p}
+	p.prepare = g.newPrepareBatch(p)
 	return p.prepare
+}
+
+func (g *Gateway) newPrepareBatch(p *peer) *prepareBatch {
+	g.prepares.lastID++
+	return &prepareBatch{id: g.prepares.lastID, lease: g.session.lease, peer: p}
 }
 
 func (g *Gateway) sendPrepareBatch(p *peer) {
@@ -113,8 +142,13 @@ func (g *Gateway) sendPrepareBatch(p *peer) {
 	p.prepare, batch.appends = nil, takeElements(&p.appends)
 	if records := takeElements(&p.records); batch.waiterCount > 0 {
 		g.prepares.batches[batch.id] = batch
-		g.env.Send(p.address, &protocol.PrepareBatch{ID: batch.id, Lease: batch.lease, Records: records})
+		g.sendRecords(batch, records, nil)
 	}
+}
+
+func (g *Gateway) sendRecords(batch *prepareBatch, records []protocol.PreparedRecord, targets []protocol.ForwardTarget) {
+	batch.peer.recordRequest(g.now)
+	g.env.Send(batch.peer.address, &protocol.PrepareBatch{ID: batch.id, Lease: batch.lease, Records: records, ForwardTo: targets})
 }
 
 // takeElements returns a copy of buffer, and empties it for reuse.
@@ -131,7 +165,10 @@ func (g *Gateway) handlePrepareReply(reply *protocol.PrepareReply) {
 		return
 	}
 	delete(g.prepares.batches, reply.ID)
-	batch.reply = reply
+	batch.reply, batch.peer.lastReply = reply, reply
+	if batch.isForwarded {
+		g.forwarding.latency += (g.now - batch.forwardedAt - g.forwarding.latency) / 16
+	}
 	if p := batch.peer; reply.Status == protocol.PrepareStored {
 		p.answeredID, p.answeredAt = max(p.answeredID, reply.ID), g.now
 	}
@@ -175,10 +212,15 @@ func (a *appendOperation) isAcknowledged(p *peer, index int) bool {
 	return false
 }
 
+// hasQuorum reports whether a majority acknowledged a for the participant at index.
+func (g *Gateway) hasQuorum(a *appendOperation, index int) bool {
+	return hasMajority(g.topology.replicas[a.participants[index]], func(p *peer) bool { return a.isAcknowledged(p, index) })
+}
+
 // findMissingQuorum returns a participant of which no majority acknowledged a.
 func (g *Gateway) findMissingQuorum(a *appendOperation) (protocol.PartitionID, bool) {
 	for index, partition := range a.participants {
-		if !hasMajority(g.topology.replicas[partition], func(p *peer) bool { return a.isAcknowledged(p, index) }) {
+		if !g.hasQuorum(a, index) {
 			return partition, true
 		}
 	}

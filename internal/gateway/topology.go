@@ -29,7 +29,13 @@ type peer struct {
 	// answeredID is the latest prepare batch that the peer stored, at answeredAt.
 	answeredID uint64
 	answeredAt time.Duration
+	// lastReply is the latest reply to a prepare batch that an append waited for, or nil.
+	lastReply *protocol.PrepareReply
+	// noForwardingUntil is set when a batch that the peer was to forward timed out.
+	noForwardingUntil time.Duration
 }
+
+func (p *peer) isLocal() bool { return p.rank == 0 }
 
 // topology is the cluster map resolved to peers.
 type topology struct {
@@ -37,6 +43,8 @@ type topology struct {
 	peers      map[protocol.NodeID]*peer
 	// replicas holds each partition's peers, sorted by rank.
 	replicas [][]*peer
+	// sets holds each partition's replica set. It is nil until the lane forwards under this map.
+	sets []*replicaSet
 	// pending holds the peers that have lookups or a prepare batch to send.
 	pending []*peer
 }
@@ -56,7 +64,7 @@ func (g *Gateway) installMap(clusterMap *protocol.ClusterMap) {
 		return
 	}
 	previous := t.peers
-	t.clusterMap = clusterMap
+	t.clusterMap, t.sets = clusterMap, nil
 	t.peers = map[protocol.NodeID]*peer{}
 	t.replicas = make([][]*peer, len(clusterMap.Partitions))
 	for index, partition := range clusterMap.Partitions {

@@ -55,7 +55,7 @@ func (n *Node) startMachines() error {
 		return fmt.Errorf("open the replica: %w", err)
 	}
 	for _, loop := range n.loops[protocol.ActorGateway:] {
-		n.lanes = append(n.lanes, startActor(n, loop, gateway.New(loop)))
+		n.lanes = append(n.lanes, startActor(n, loop, gateway.New(loop, gateway.Config{})))
 	}
 	loop := n.loops[protocol.ActorMembership]
 	agent := membership.New(loop, membership.Config{Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listSeeds(), OnView: n.publishView})

@@ -46,11 +46,17 @@ type durabilityCallback struct {
 }
 
 func (r *Replica) handlePrepareBatch(from protocol.Address, batch *protocol.PrepareBatch) {
+	gateway := batch.GetGateway(from)
+	// The targets can form a quorum even if this node refuses the batch.
+	for _, target := range batch.ForwardTo {
+		r.env.Send(protocol.Address{Node: target.Node, Actor: protocol.ActorReplica},
+			&protocol.PrepareBatch{ID: target.ID, Lease: batch.Lease, Records: batch.Records, Gateway: gateway})
+	}
 	if status := r.admitPrepare(batch); status != protocol.PrepareStored {
-		r.env.Send(from, &protocol.PrepareReply{ID: batch.ID, Status: status})
+		r.env.Send(gateway, &protocol.PrepareReply{ID: batch.ID, Status: status})
 		return
 	}
-	waiting := waitingPrepare{gateway: from, id: batch.ID}
+	waiting := waitingPrepare{gateway: gateway, id: batch.ID}
 	if len(batch.Records) == 0 {
 		r.acknowledgePrepares([]waitingPrepare{waiting})
 		return

@@ -55,7 +55,7 @@ func newObserver() observer {
 func (c *cluster) observeMessage(sent envelope) {
 	switch message := sent.message.(type) {
 	case *protocol.PrepareBatch:
-		c.observePrepares(sent.from, message)
+		c.observePrepares(message.GetGateway(sent.from), message)
 	case *protocol.PrepareReply:
 		c.observeAcknowledgments(sent, message)
 	case *protocol.CommitBatch:

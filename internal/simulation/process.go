@@ -90,7 +90,7 @@ func (p *process) createMachines() (err error) {
 	}
 	for lane := 0; lane < settings.laneCount && roles&protocol.RoleGateway != 0; lane++ {
 		env := p.addEnvironment(protocol.ActorGateway + protocol.Actor(lane))
-		created := gateway.New(env)
+		created := gateway.New(env, settings.gateway)
 		env.machine, p.lanes = created, append(p.lanes, &gatewayLane{Backend: gateway.NewBackend(created, env.postStep)})
 	}
 	env := p.addEnvironment(protocol.ActorMembership)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/gateway"
 	"github.com/wildgate/tagstore/internal/protocol"
 	"github.com/wildgate/tagstore/internal/replica"
 	"github.com/wildgate/tagstore/internal/sequencer"
@@ -39,6 +40,8 @@ func runFoundingScenario(t *testing.T, nodeRoles []protocol.Roles, script func(s
 			s := scenario{newCluster(seed, openTrace(t)), require.New(t)}
 			s.settings = settings{
 				nodeRoles: nodeRoles, partitionCount: 4, laneCount: 1,
+				// Only clusters of the default ForwardingNodeCount or more forward.
+				gateway:        gateway.Config{ForwardingBytesPerSecond: 1},
 				sequencer:      sequencer.Config{WindowCapacity: 64, SnapshotInterval: 100},
 				replica:        replica.Config{MemoryBytes: 1 << 20, SegmentBytes: 64 << 10},
 				networkLatency: time.Millisecond, syncLatency: 2 * time.Millisecond, flushDelay: 50 * time.Microsecond,

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/gateway"
 	"github.com/wildgate/tagstore/internal/protocol"
 	"github.com/wildgate/tagstore/internal/replica"
 	"github.com/wildgate/tagstore/internal/sequencer"
@@ -23,6 +24,7 @@ type settings struct {
 	nodeRoles        []protocol.Roles
 	partitionCount   int
 	laneCount        int
+	gateway          gateway.Config
 	sequencer        sequencer.Config
 	replica          replica.Config
 	minFaultDuration time.Duration
@@ -66,6 +68,9 @@ func drawSettings(s *scheduler) settings {
 	}
 	if s.drawOneIn(largeClusterRarity) {
 		drawn.nodeRoles = repeatRoles(allRoles, largeClusterNodeCount)
+	}
+	if s.drawOneIn(2) {
+		drawn.gateway = gateway.Config{ForwardingBytesPerSecond: drawElement(s.random, 1, 1, 5000), ForwardingNodeCount: 1}
 	}
 	return drawn
 }
