@@ -8,10 +8,10 @@ A start counter on disk repeats after a rollback. Instead, a registration names 
 sender has seen, and is void if the node's incarnation is newer. A process never sees a later start,
 so its incarnation is fixed for life. The price is one more round trip at startup.
 
-## Founding
+## Bootstrap
 
 Agents keep no state, so after a restart of all nodes none knows the cluster. Each one therefore asks
-its own sequencer before it answers discovery. `Found` goes to the first voter alone, so of two
+its own sequencer before it answers discovery. `Bootstrap` goes to the first voter alone, so of two
 concurrent initializations of the same nodes one is refused before it has claimed any voter.
 
 Calls that discover different nodes can have different first voters, and one voter then stayed in a cluster
@@ -54,7 +54,7 @@ marked no running node as down.
 ## Replica placement
 
 One greedy rule serves the first map, repairs and rebalancing: least overlap of machines and zones,
-then least load, then lowest ID. On 12 founding nodes it yields 4 distinct replica sets. Later moves
+then least load, then lowest ID. On 12 initial nodes it yields 4 distinct replica sets. Later moves
 do not preserve that grouping. Rendezvous hashing was rejected because 64 partitions are too few to
 balance by chance. Growing from 3 to 12 nodes takes 144 moves, the minimum.
 

@@ -12,7 +12,7 @@ entry, vote twice in one term, or acknowledge a deposed leader. It cannot detect
 |---|---|
 | Trust the disk | Loses commits. With the check removed, `TestVoterWithOldDiskWaitsForHolderOfCommits` elects a leader without them. |
 | Classify the disk, and rejoin a stale voter as a learner under a new member ID | The first design; not built. After a total power loss no leader exists to say what a voter acknowledged, so torn tails look like old disks and every voter becomes a learner. A delayed invitation can also reach a wiped node. |
-| Keep the member ID, and bound elections by a floor | **Chosen.** No classification: intact, old, damaged and empty disks, founding voters and new learners take one path. |
+| Keep the member ID, and bound elections by a floor | **Chosen.** No classification: intact, old, damaged and empty disks, initial voters and new learners take one path. |
 
 ## The floor
 
@@ -30,7 +30,7 @@ Details that turned out to matter:
   follower panic, or commit an overwritten entry. Heartbeats therefore carry the term of their commit
   index. On a mismatch the follower makes the leader campaign at once, which resets the match index.
   A restart on an intact disk causes no election.
-- `Found` only installs the first snapshot. Recovery follows as usual, so a delayed `Found` cannot make
+- `Bootstrap` only installs the first snapshot. Recovery follows as usual, so a delayed `Bootstrap` cannot make
   a wiped voter vote.
 - Two empty voters do not count each other's reports, unless no voter has ever stored an entry.
 

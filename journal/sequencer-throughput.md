@@ -112,4 +112,4 @@ replacements of 13 to 20 ms, at least a second apart.
 Raft's work per entry is a large part of the loop in `onsale`, so entries and head rounds were spaced 1 ms apart while one was in flight.
 In three alternating runs, server CPU per purchase went from 51.8, 49.2, 48.5 µs to 49.7, 47.1, 49.1, and the hot p50 from 20, 21, 24 ms to 21, 35, 24. Removed.
 
-Each follower reports one `sequencer_snapshot_installed` per run, whatever the load: the founding snapshot can arrive from the leader before `init` sends it.
+Each follower reports one `sequencer_snapshot_installed` per run, whatever the load: the bootstrap snapshot can arrive from the leader before `init` sends it.

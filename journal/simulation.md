@@ -33,7 +33,7 @@ A seed costs 0.09 to 0.13 CPU-seconds on a shared machine. A quarter is allocati
 | 10 | 1 of 5,000 | An `init` kept inviting its first voter after its own node had joined another cluster. | It ends then. |
 | 11 | 7 of 110,000 | A replica without a link to the leader got fences from followers, but not the map that they named. It kept its in-doubt records until the link returned. | Fences wait at most 1 s for their map. |
 | 12 | 1 of 110,000 | **Permanent outage.** After a change from two voters to one, a crash lost the commit index of the removal. Raft needed the vote of a member that the roster no longer listed. | The only voter commits through the roster's version. Members of the applied map stay addressable. |
-| 13 | 1 of 100,000 | Of two concurrent `init` calls, the loser's `Found` was delayed by 5 s and claimed a voter that had just been wiped. | `Found` must repeat a nonce of the voter's current process start. |
+| 13 | 1 of 100,000 | Of two concurrent `init` calls, the loser's `Bootstrap` was delayed by 5 s and claimed a voter that had just been wiped. | `Bootstrap` must repeat a nonce of the voter's current process start. |
 
 ## Where the test was wrong
 
@@ -42,7 +42,7 @@ A seed costs 0.09 to 0.13 CPU-seconds on a shared machine. A quarter is allocati
 - The audit expected every dead voter to leave. Five voters on five machines keep a dead one by design.
 - The 5 s for in-doubt records started while heartbeats delayed by 6 s still renewed a dead gateway's lease.
 - The simulated disk reported a failed fsync to one descriptor. Linux reports it to all that are open.
-- After bug 10 the simulator added no node during `init`, until [membership-and-placement.md](membership-and-placement.md#founding) solved the remaining case.
+- After bug 10 the simulator added no node during `init`, until [membership-and-placement.md](membership-and-placement.md#bootstrap) solved the remaining case.
 
 ## Results
 

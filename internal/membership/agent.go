@@ -93,8 +93,8 @@ func getSequencerAddress(id protocol.NodeID) protocol.Address {
 
 // Step implements machine.Machine.
 func (a *Agent) Step(from protocol.Address, message protocol.Message) {
-	if reply, ok := message.(*protocol.FoundReply); ok {
-		a.handleFoundReply(from.Node, reply)
+	if reply, ok := message.(*protocol.BootstrapReply); ok {
+		a.handleBootstrapReply(from.Node, reply)
 	}
 	if a.awaitingSequencer || a.removed {
 		return
@@ -150,8 +150,8 @@ func (a *Agent) GetIdleDuration() time.Duration {
 	return dueAt - a.env.Now()
 }
 
-func (a *Agent) handleFoundReply(from protocol.NodeID, reply *protocol.FoundReply) {
-	a.recordFoundingVoter(from, reply)
+func (a *Agent) handleBootstrapReply(from protocol.NodeID, reply *protocol.BootstrapReply) {
+	a.recordInitialVoter(from, reply)
 	if from != a.config.Info.ID {
 		return
 	}

@@ -35,14 +35,14 @@ func TestInitializeNamesTheCauseOfAFailure(t *testing.T) {
 	require.Contains(t, c.nodes[0].agent.Status().Problems[0].Action, "tagstore init")
 }
 
-func TestConcurrentInitializationsFoundOneCluster(t *testing.T) {
+func TestConcurrentInitializationsCreateOneCluster(t *testing.T) {
 	c := newTestCluster(t, 3)
-	var founded []uint64
+	var bootstrapped []uint64
 	var refusals []error
 	for _, node := range c.nodes {
 		node.agent.Initialize(8, 3, func(clusterID uint64, err error) {
 			if err == nil {
-				founded = append(founded, clusterID)
+				bootstrapped = append(bootstrapped, clusterID)
 			} else {
 				require.ErrorIs(t, err, ErrAlreadyInitialized)
 				refusals = append(refusals, err)
@@ -52,7 +52,7 @@ func TestConcurrentInitializationsFoundOneCluster(t *testing.T) {
 	c.runFor(5 * time.Second)
 	require.Len(t, refusals, 2)
 	for _, node := range c.nodes {
-		require.Equal(t, []uint64{node.storedClusterID}, founded)
+		require.Equal(t, []uint64{node.storedClusterID}, bootstrapped)
 	}
 }
 

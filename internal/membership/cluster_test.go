@@ -174,13 +174,13 @@ func (c *testCluster) deliverPacket(p *packet) {
 
 func (c *testCluster) stepSequencer(node *testNode, p *packet) (reply protocol.Message) {
 	switch message := p.message.(type) {
-	case *protocol.Found:
+	case *protocol.Bootstrap:
 		if node.storedClusterID == 0 {
 			node.storedClusterID, c.clusterMap = message.Map.ClusterID, message.Map
 		}
-		return &protocol.FoundReply{ClusterID: node.storedClusterID}
+		return &protocol.BootstrapReply{ClusterID: node.storedClusterID}
 	case *protocol.ClusterQuery:
-		return &protocol.FoundReply{ClusterID: node.storedClusterID}
+		return &protocol.BootstrapReply{ClusterID: node.storedClusterID}
 	}
 	if node.info.ID == c.leader {
 		c.controller.Step(p.from, p.message)

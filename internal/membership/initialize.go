@@ -14,9 +14,9 @@ import (
 const (
 	// initializeTimeout bounds one call of Initialize.
 	initializeTimeout = time.Minute
-	// initializeRetryInterval is the time between resends of Discover and Found.
+	// initializeRetryInterval is the time between resends of Discover and Bootstrap.
 	initializeRetryInterval = 100 * time.Millisecond
-	// maxQueriesPerInterval bounds the rate at which the founder opens connections.
+	// maxQueriesPerInterval bounds the rate at which the initializer opens connections.
 	maxQueriesPerInterval = 32
 	// peerReplyTimeout is how long a known node that is not needed for the
 	// expected count may take to report an existing cluster.
@@ -41,13 +41,13 @@ type initialization struct {
 	initialMap *protocol.ClusterMap
 	// pendingVoters have not confirmed initialMap yet.
 	pendingVoters []protocol.Voter
-	// voterNonces holds the latest FoundReply.Nonce of each of them.
+	// voterNonces holds the latest BootstrapReply.Nonce of each of them.
 	voterNonces map[protocol.NodeID]uint64
 }
 
-// Initialize founds a cluster once at least expectedNodeCount uninitialized
+// Initialize bootstraps a cluster once at least expectedNodeCount uninitialized
 // nodes, this one included, have been discovered. It calls done once, possibly
-// before it returns: with success when every founding voter has stored the
+// before it returns: with success when every initial voter has stored the
 // first map. A call that is still discovering nodes is cancelled by the next.
 func (a *Agent) Initialize(partitionCount, expectedNodeCount int, done func(clusterID uint64, err error)) {
 	if err := a.checkInitialize(partitionCount, expectedNodeCount); err != nil {
@@ -110,24 +110,24 @@ func (a *Agent) flushInitialization() {
 	case now >= call.resendAt && !a.awaitingSequencer:
 		call.resendAt = now + initializeRetryInterval
 		if call.initialMap == nil {
-			a.discoverFounders()
+			a.discoverInitialNodes()
 		} else {
-			a.sendFound()
+			a.sendBootstrap()
 		}
 	}
 }
 
 func (call *initialization) describeTimeout() error {
 	if call.initialMap != nil {
-		return fmt.Errorf("founding voter %s did not answer within %v", call.pendingVoters[0].Node, initializeTimeout)
+		return fmt.Errorf("initial voter %s did not answer within %v", call.pendingVoters[0].Node, initializeTimeout)
 	}
 	return fmt.Errorf("discovered %d of %d expected nodes within %v: check that each node is running and has a reachable seed",
 		len(call.nodes), call.expectedNodeCount, initializeTimeout)
 }
 
-// discoverFounders queries the nodes that have not answered, and founds the
+// discoverInitialNodes queries the nodes that have not answered, and bootstraps the
 // cluster once enough have.
-func (a *Agent) discoverFounders() {
+func (a *Agent) discoverInitialNodes() {
 	call := a.initialization
 	if len(call.unqueried) == 0 {
 		a.startQueryRound()
@@ -150,11 +150,11 @@ func (a *Agent) startQueryRound() {
 		return answered
 	})
 	if len(call.nodes) >= call.expectedNodeCount && (len(unanswered) == 0 || a.env.Now()-call.startedAt >= peerReplyTimeout) {
-		a.foundCluster()
+		a.bootstrapCluster()
 		return
 	}
 	// A node that starts late is known only to its own seed, which is usually
-	// one of ours but may be any peer.
+	// one of config.Seeds but may be any peer.
 	targets := slices.Concat(unanswered, a.config.Seeds)
 	if len(peers) > 0 {
 		targets = append(targets, peers[a.env.Random().IntN(len(peers))])
@@ -163,7 +163,7 @@ func (a *Agent) startQueryRound() {
 	call.unqueried = slices.Compact(targets)
 }
 
-func (a *Agent) foundCluster() {
+func (a *Agent) bootstrapCluster() {
 	call, random := a.initialization, a.env.Random()
 	hasher := protocol.Hasher{Secret: [2]uint64{random.Uint64(), random.Uint64()}, PartitionCount: uint16(call.partitionCount)}
 	initialMap, err := placement.NewInitialMap(generateID(a.env), hasher, slices.Collect(maps.Values(call.nodes)))
@@ -172,24 +172,24 @@ func (a *Agent) foundCluster() {
 		return
 	}
 	call.initialMap, call.pendingVoters = initialMap, slices.Clone(initialMap.Voters)
-	a.sendFound()
+	a.sendBootstrap()
 }
 
-// sendFound asks the first voter alone until it confirms. Of two concurrent
+// sendBootstrap asks the first voter alone until it confirms. Of two concurrent
 // initializations of the same nodes, one is thus refused before it has
 // claimed any voter.
-func (a *Agent) sendFound() {
+func (a *Agent) sendBootstrap() {
 	call := a.initialization
 	voters := call.pendingVoters
 	if len(voters) == len(call.initialMap.Voters) {
 		voters = voters[:1]
 	}
 	for _, voter := range voters {
-		a.env.Send(getSequencerAddress(voter.Node), &protocol.Found{Map: call.initialMap, Nonce: call.voterNonces[voter.Node]})
+		a.env.Send(getSequencerAddress(voter.Node), &protocol.Bootstrap{Map: call.initialMap, Nonce: call.voterNonces[voter.Node]})
 	}
 }
 
-func (a *Agent) recordFoundingVoter(from protocol.NodeID, reply *protocol.FoundReply) {
+func (a *Agent) recordInitialVoter(from protocol.NodeID, reply *protocol.BootstrapReply) {
 	call, clusterID := a.initialization, reply.ClusterID
 	if call == nil {
 		return

@@ -16,7 +16,7 @@ import (
 
 const maxAdminRequestBytes = 4096
 
-// Initialize founds a cluster once request.NodeCount nodes have found each other.
+// Initialize bootstraps a cluster once request.NodeCount nodes have found each other.
 func (n *Node) Initialize(ctx context.Context, request admin.InitRequest) error {
 	// Only the membership loop uses isFinished.
 	isFinished := false

@@ -10,7 +10,7 @@ import (
 	"github.com/wildgate/tagstore/internal/admin"
 )
 
-func TestInterruptedInitializationFoundsNothingAndCanBeRepeated(t *testing.T) {
+func TestInterruptedInitializationCreatesNothingAndCanBeRepeated(t *testing.T) {
 	first, _ := startTestNode(t, newTestConfig(t))
 	interrupted, cancel := context.WithCancel(t.Context())
 	cancel()

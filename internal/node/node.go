@@ -49,7 +49,7 @@ type Node struct {
 }
 
 // Start opens the data directory and the listeners, and begins to join the
-// cluster. It never founds one.
+// cluster. It never bootstraps one.
 func Start(config Config) (*Node, error) {
 	roles, err := parseRoles(config.Roles)
 	if err := errors.Join(err, config.validateSettings()); err != nil {

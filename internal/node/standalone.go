@@ -22,7 +22,7 @@ func NewStandaloneConfig(dataDirectory string) Config {
 	return config
 }
 
-// StartStandalone starts a one-node cluster, founding it if the data directory
+// StartStandalone starts a one-node cluster, bootstrapping it if the data directory
 // is new, and waits until it is ready.
 func StartStandalone(ctx context.Context, config Config) (*Node, error) {
 	n, err := Start(config)

@@ -57,7 +57,7 @@ func generateMessages(countPerKind int) (messages []Message) {
 		for count := 0; constructor != nil && count < countPerKind; count++ {
 			message := constructor()
 			fillRandomly(random, reflect.ValueOf(message).Elem())
-			if found, ok := message.(*Found); !ok || found.Map != nil {
+			if request, ok := message.(*Bootstrap); !ok || request.Map != nil {
 				messages = append(messages, message)
 			}
 		}
@@ -118,10 +118,10 @@ func TestTruncatedAndPaddedMessagesAreRejected(t *testing.T) {
 
 func TestInvalidValuesAreRejected(t *testing.T) {
 	for name, data := range map[string][]byte{
-		"unknown kind":           {255},
-		"nested relay message":   AppendMessage(nil, &RelayRequests{Messages: []RelayedMessage{{Message: &RelayRequests{}}}}),
-		"Found without a map":    AppendMessage(nil, &Found{}),
-		"partition out of range": AppendMessage(nil, &ProgressReport{Partitions: []PartitionProgress{{Partition: MaxPartitionCount}}}),
+		"unknown kind":            {255},
+		"nested relay message":    AppendMessage(nil, &RelayRequests{Messages: []RelayedMessage{{Message: &RelayRequests{}}}}),
+		"Bootstrap without a map": AppendMessage(nil, &Bootstrap{}),
+		"partition out of range":  AppendMessage(nil, &ProgressReport{Partitions: []PartitionProgress{{Partition: MaxPartitionCount}}}),
 	} {
 		_, err := DecodeMessage(data)
 		require.ErrorIs(t, err, ErrMalformedEncoding, name)

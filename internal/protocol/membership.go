@@ -69,20 +69,20 @@ type Drain struct {
 	MapVersion uint64
 }
 
-// Found asks a dormant sequencer to become a founding voter of Map. It is
+// Bootstrap asks a dormant sequencer to become an initial voter of Map. It is
 // idempotent, and ignored by a member of any cluster.
-type Found struct {
+type Bootstrap struct {
 	Map *ClusterMap
-	// Nonce must repeat that of a FoundReply from the same process start. A delayed
-	// Found of a lost initialization could otherwise claim a voter after a wipe.
+	// Nonce must repeat that of a BootstrapReply from the same process start. A delayed
+	// Bootstrap of a lost initialization could otherwise claim a voter after a wipe.
 	Nonce uint64
 }
 
 // ClusterQuery asks a sequencer, leader or not, which cluster it belongs to.
 type ClusterQuery struct{}
 
-// FoundReply answers Found and ClusterQuery.
-type FoundReply struct {
+// BootstrapReply answers Bootstrap and ClusterQuery.
+type BootstrapReply struct {
 	// ClusterID is the cluster that the sequencer durably belongs to, or 0.
 	ClusterID uint64
 	// Nonce identifies the sequencer's process start.

@@ -123,14 +123,14 @@ func (m *Drain) Code(c *Codec) {
 }
 
 // Code implements Codable.
-func (m *Found) Code(c *Codec) {
+func (m *Bootstrap) Code(c *Codec) {
 	c.Fixed64(&m.Nonce)
 	CodeOptional(c, &m.Map, (*ClusterMap).Code)
 	c.Require(m.Map != nil)
 }
 
 // Code implements Codable.
-func (m *FoundReply) Code(c *Codec) {
+func (m *BootstrapReply) Code(c *Codec) {
 	c.Fixed64(&m.Nonce)
 	c.Fixed64(&m.ClusterID)
 }

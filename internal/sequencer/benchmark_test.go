@@ -57,7 +57,7 @@ func startEndpoint(b *testing.B, actor protocol.Actor) *endpoint {
 	return e
 }
 
-// startVoters founds a group of 3 on real files and returns its leader.
+// startVoters bootstraps a group of 3 on real files and returns its leader.
 func startVoters(b *testing.B) (leader *endpoint, sequencer *Sequencer) {
 	voters := map[*endpoint]*Sequencer{}
 	var infos []protocol.NodeInfo
@@ -74,8 +74,8 @@ func startVoters(b *testing.B) (leader *endpoint, sequencer *Sequencer) {
 	}
 	initialMap, err := placement.NewInitialMap(testClusterID, benchmarkHasher, infos)
 	require.NoError(b, err)
-	for voter, founder := range voters {
-		voter.Deliver(voter.Address(), &protocol.Found{Map: initialMap, Nonce: founder.startNonce}, 0)
+	for voter, sequencer := range voters {
+		voter.Deliver(voter.Address(), &protocol.Bootstrap{Map: initialMap, Nonce: sequencer.startNonce}, 0)
 	}
 	require.Eventually(b, func() bool {
 		for leader, sequencer = range voters {

@@ -56,7 +56,7 @@ func buildNodeInfo(id protocol.NodeID) protocol.NodeInfo {
 	return protocol.NodeInfo{ID: id, Machine: string(id), Roles: protocol.RoleSequencer | protocol.RoleStorage}
 }
 
-// startCluster founds a cluster and waits until every voter is ready.
+// startCluster bootstraps a cluster and waits until every voter is ready.
 func startCluster(t *testing.T, voterCount int, config Config) *testCluster {
 	config.Directory, config.WindowCapacity, config.DownTimeout = testDirectory, 1024, time.Hour
 	c := &testCluster{t: t, config: config, random: rand.New(rand.NewPCG(1, 2))}
@@ -68,7 +68,7 @@ func startCluster(t *testing.T, voterCount int, config Config) *testCluster {
 	c.initialMap, err = placement.NewInitialMap(testClusterID, protocol.Hasher{PartitionCount: testPartitionCount}, infos)
 	require.NoError(t, err)
 	for _, node := range c.nodes {
-		require.EqualValues(t, testClusterID, callNode[*protocol.FoundReply](c, node, &protocol.Found{Map: c.initialMap, Nonce: node.startNonce}).ClusterID)
+		require.EqualValues(t, testClusterID, callNode[*protocol.BootstrapReply](c, node, &protocol.Bootstrap{Map: c.initialMap, Nonce: node.startNonce}).ClusterID)
 	}
 	c.waitUntilConverged()
 	return c

@@ -109,7 +109,7 @@ func (s *Sequencer) listOtherVoters() []protocol.NodeID {
 // vouch for each other, unless no voter has ever stored an entry.
 func (s *Sequencer) listAwaitedVoters() (awaited []protocol.NodeID, missingCount int) {
 	others := s.listOtherVoters()
-	isNewCluster := !s.isLogIntact() && s.recovery.getFloor().Compare(foundingEntry) <= 0 && s.roster.Version <= foundingEntry.Index
+	isNewCluster := !s.isLogIntact() && s.recovery.getFloor().Compare(bootstrapEntry) <= 0 && s.roster.Version <= bootstrapEntry.Index
 	for _, node := range others {
 		if !s.recovery.hasReported(node) || !s.recovery.reports[node].intact && !s.isLogIntact() && !isNewCluster {
 			awaited = append(awaited, node)
@@ -178,7 +178,7 @@ func (s *Sequencer) advanceRound() {
 
 func (s *Sequencer) joinRaft() {
 	hardState := s.log.GetHardState()
-	term := max(hardState.Term, s.recovery.highestTerm, s.log.GetLastEntryID().Term, foundingEntry.Term)
+	term := max(hardState.Term, s.recovery.highestTerm, s.log.GetLastEntryID().Term, bootstrapEntry.Term)
 	if term > hardState.Term || hardState.Vote == 0 {
 		hardState.Term, hardState.Vote = term, s.memberID
 	}

@@ -80,13 +80,13 @@ func TestVoterWithOldDiskNeverVotesTwiceInOneTerm(t *testing.T) {
 	require.NotEqual(t, leader.memberID, voter.member.node.BasicStatus().GetVote())
 }
 
-func TestDelayedFoundDoesNotLetWipedVoterVote(t *testing.T) {
+func TestDelayedBootstrapDoesNotLetWipedVoterVote(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	holder, loser, lagging, _ := commitWithoutThirdVoter(c)
 	holder.cutPower()
 	lagging.isolated = false
 	c.startNode(loser, vfs.NewCrashableMem())
-	loser.Step(clientAddress, &protocol.Found{Map: c.initialMap, Nonce: loser.startNonce})
+	loser.Step(clientAddress, &protocol.Bootstrap{Map: c.initialMap, Nonce: loser.startNonce})
 	c.requireNoLeaderFor(5 * time.Second)
 
 	c.startNode(holder, holder.fs)
@@ -97,16 +97,16 @@ func TestMemberRefusesSecondCluster(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	second := *c.initialMap
 	second.ClusterID++
-	require.EqualValues(t, testClusterID, callNode[*protocol.FoundReply](c, c.nodes[0], &protocol.Found{Map: &second, Nonce: c.nodes[0].startNonce}).ClusterID)
-	require.Zero(t, callNode[*protocol.FoundReply](c, c.addNode(), &protocol.ClusterQuery{}).ClusterID)
+	require.EqualValues(t, testClusterID, callNode[*protocol.BootstrapReply](c, c.nodes[0], &protocol.Bootstrap{Map: &second, Nonce: c.nodes[0].startNonce}).ClusterID)
+	require.Zero(t, callNode[*protocol.BootstrapReply](c, c.addNode(), &protocol.ClusterQuery{}).ClusterID)
 }
 
-func TestDelayedFoundOfLostInitializationCannotClaimWipedVoter(t *testing.T) {
+func TestDelayedBootstrapOfLostInitializationCannotClaimWipedVoter(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	c.commitEvents(5)
 	voter, lost := c.nodes[0], *c.initialMap
 	lost.ClusterID++
-	delayed := &protocol.Found{Map: &lost, Nonce: voter.startNonce}
+	delayed := &protocol.Bootstrap{Map: &lost, Nonce: voter.startNonce}
 	c.startNode(voter, vfs.NewCrashableMem())
 	voter.Step(clientAddress, delayed)
 	c.requireConvergedHead(5)
@@ -202,7 +202,7 @@ func TestDamagedSingleVoterNeverServes(t *testing.T) {
 		c := startCluster(t, 1, Config{})
 		c.commitEvents(5)
 		restartWithDamagedFile(c, c.nodes[0], name)
-		c.nodes[0].Step(clientAddress, &protocol.Found{Map: c.initialMap, Nonce: c.nodes[0].startNonce})
+		c.nodes[0].Step(clientAddress, &protocol.Bootstrap{Map: c.initialMap, Nonce: c.nodes[0].startNonce})
 		c.requireNoLeaderFor(3 * time.Second)
 	}
 }

@@ -112,10 +112,10 @@ func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
 		s.handleRecoveryRequest(from, message)
 	case *protocol.RecoveryReply:
 		s.handleRecoveryReply(from, message)
-	case *protocol.Found:
-		s.handleFound(from, message)
+	case *protocol.Bootstrap:
+		s.handleBootstrap(from, message)
 	case *protocol.ClusterQuery:
-		s.sendFoundReply(from)
+		s.sendBootstrapReply(from)
 	case *protocol.View:
 		s.viewLeader = message.Leader
 		s.adoptMap(message.Map)

@@ -10,7 +10,7 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
-// firstJoinedMemberID exceeds the member IDs of founding voters. A later
+// firstJoinedMemberID exceeds the member IDs of initial voters. A later
 // member's ID is this plus the index of the entry that added it, so none repeats.
 const firstJoinedMemberID = 100
 

@@ -80,8 +80,8 @@ func newCluster(seed uint64, trace io.Writer) *cluster {
 	return c
 }
 
-// foundCluster starts the first nodes and their initialization.
-func (c *cluster) foundCluster() {
+// bootstrapCluster starts the first nodes and their initialization.
+func (c *cluster) bootstrapCluster() {
 	c.writeTrace("settings %+v", c.settings)
 	for _, roles := range c.settings.nodeRoles {
 		c.addNode(roles)
@@ -95,16 +95,16 @@ func (c *cluster) requestInitialization() {
 	if c.observer.latestMap.Version > 0 || c.hasStoppedInitializing {
 		return
 	}
-	if founder := drawElement(c.random, c.nodes...).process; founder != nil {
-		c.initializeCluster(founder, len(c.nodes))
+	if initializer := drawElement(c.random, c.nodes...).process; initializer != nil {
+		c.initializeCluster(initializer, len(c.nodes))
 	}
 	c.scheduleAction(initializationRetryInterval, c.requestInitialization)
 }
 
-func (c *cluster) initializeCluster(founder *process, nodeCount int) {
-	founder.environments[protocol.ActorMembership].postStep(func() {
-		founder.agent.Initialize(c.settings.partitionCount, nodeCount, func(clusterID uint64, err error) {
-			c.writeTrace("%s initialized cluster %d: %v", founder.node.info.ID, clusterID, err)
+func (c *cluster) initializeCluster(initializer *process, nodeCount int) {
+	initializer.environments[protocol.ActorMembership].postStep(func() {
+		initializer.agent.Initialize(c.settings.partitionCount, nodeCount, func(clusterID uint64, err error) {
+			c.writeTrace("%s initialized cluster %d: %v", initializer.node.info.ID, clusterID, err)
 		})
 	})
 }

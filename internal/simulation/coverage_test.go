@@ -25,7 +25,7 @@ var requiredCounters = map[uint64][]string{
 	},
 	5_000: {
 		"replica.index_damaged_at_start", "replica.replay_gap", "replica.replay_record_damaged", "replica.sweep_finished",
-		"sequencer_attempt_fenced", "sequencer_founding_abandoned", "sequencer_log_repaired",
+		"sequencer_attempt_fenced", "sequencer_bootstrap_abandoned", "sequencer_log_repaired",
 	},
 	50_000: {"replica.unapplied_record_damaged", "sequencer_proposal_dropped"},
 }

@@ -78,8 +78,8 @@ var (
 // mayAddNode lets overlapping initializations discover different nodes, unless
 // each would need only one voter: an operator can found two clusters that way.
 func (c *cluster) mayAddNode() bool {
-	hasOneFounder := len(c.settings.nodeRoles) < placement.ReplicaCount && c.observer.latestMap.Version == 0
-	return !hasOneFounder && len(c.nodes) < len(c.settings.nodeRoles)+maxAddedNodes
+	hasOneInitialVoter := len(c.settings.nodeRoles) < placement.ReplicaCount && c.observer.latestMap.Version == 0
+	return !hasOneInitialVoter && len(c.nodes) < len(c.settings.nodeRoles)+maxAddedNodes
 }
 
 // addNodeDuringInitialization starts a second initialization, which includes a

@@ -89,7 +89,7 @@ func (c *cluster) observeMap(clusterMap *protocol.ClusterMap) {
 		return
 	}
 	if o.latestMap.ClusterID != 0 && clusterMap.ClusterID != o.latestMap.ClusterID {
-		c.reportViolation("clusters %d and %d were both founded", o.latestMap.ClusterID, clusterMap.ClusterID)
+		c.reportViolation("clusters %d and %d were both bootstrapped", o.latestMap.ClusterID, clusterMap.ClusterID)
 	}
 	if known := o.maps[clusterMap.Version]; known == nil {
 		o.maps[clusterMap.Version] = clusterMap

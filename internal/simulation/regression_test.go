@@ -106,12 +106,12 @@ func TestNodeWithFullDiskSurvivesTheAssignmentOfAPartition(t *testing.T) {
 func TestCrashOfTheFirstVoterNeverPreventsInitialization(t *testing.T) {
 	for changeCount := 1; changeCount <= 10; changeCount++ {
 		t.Run(fmt.Sprint(changeCount), func(t *testing.T) {
-			runFoundingScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
-				// Only the first Found arrives, as if its sender had crashed too.
-				var first *protocol.Found
-				interceptMessages(s, func(_ protocol.NodeID, found *protocol.Found) bool {
-					first = cmp.Or(first, found)
-					return found != first && found.Map == first.Map
+			runBootstrapScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
+				// Only the first Bootstrap arrives, as if its sender had crashed too.
+				var first *protocol.Bootstrap
+				interceptMessages(s, func(_ protocol.NodeID, request *protocol.Bootstrap) bool {
+					first = cmp.Or(first, request)
+					return request != first && request.Map == first.Map
 				})
 				s.nodes[0].process.changesUntilCrash = changeCount
 				s.waitForCounter("crash at a file operation", 1)
@@ -122,21 +122,21 @@ func TestCrashOfTheFirstVoterNeverPreventsInitialization(t *testing.T) {
 }
 
 func TestInitializationEndsOnceItsNodeJoinsAnotherCluster(t *testing.T) {
-	runFoundingScenario(t, repeatRoles(allRoles, 4), func(s scenario) {
-		// The first voter is unreachable from its first Found on. A second request then omits it.
-		lost := interceptMessages(s, func(to protocol.NodeID, _ *protocol.Found) bool { return to == s.nodes[0].info.ID })
+	runBootstrapScenario(t, repeatRoles(allRoles, 4), func(s scenario) {
+		// The first voter is unreachable from its first Bootstrap on. A second request then omits it.
+		lost := interceptMessages(s, func(to protocol.NodeID, _ *protocol.Bootstrap) bool { return to == s.nodes[0].info.ID })
 		s.initializeCluster(s.nodes[1].process, 4)
-		s.waitForCondition("Found is sent", func() bool { return len(*lost) > 0 })
+		s.waitForCondition("Bootstrap is sent", func() bool { return len(*lost) > 0 })
 		s.killProcess(s.nodes[0])
 		s.killProcess(s.nodes[2])
 		s.startProcess(s.nodes[2])
 		s.hasStoppedInitializing = true
 		s.initializeCluster(s.nodes[2].process, 3)
 		s.waitUntilConverged()
-		// Node 0 must not hear of the cluster before the next resend of Found.
+		// Node 0 must not hear of the cluster before the next resend of Bootstrap.
 		interceptMessages(s, func(to protocol.NodeID, message protocol.Message) bool {
-			_, isFound := message.(*protocol.Found)
-			return to == s.nodes[0].info.ID && !isFound
+			_, isBootstrap := message.(*protocol.Bootstrap)
+			return to == s.nodes[0].info.ID && !isBootstrap
 		})
 		s.startProcess(s.nodes[0])
 		s.advanceTime(time.Second)
@@ -266,12 +266,12 @@ func TestDeadLearnerDoesNotBlockTheDrainOfAVoter(t *testing.T) {
 }
 
 func TestOverlappingInitializationsOfDifferentNodesStrandNone(t *testing.T) {
-	runFoundingScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
+	runBootstrapScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
 		// Node 0 stores the first map, but the other voters never hear of it.
 		s.hasStoppedInitializing = true
 		stranded := s.nodes[0]
 		var reconnect func()
-		interceptMessages(s, func(_ protocol.NodeID, reply *protocol.FoundReply) bool {
+		interceptMessages(s, func(_ protocol.NodeID, reply *protocol.BootstrapReply) bool {
 			if reply.ClusterID != 0 && reconnect == nil {
 				reconnect = s.isolateNodes(stranded)
 			}
@@ -288,10 +288,10 @@ func TestOverlappingInitializationsOfDifferentNodesStrandNone(t *testing.T) {
 		s.waitForCondition("the second cluster has formed", s.nodes[1].isReady)
 		reconnect()
 		s.waitUntilConverged()
-		s.Equal(1, s.counters["sequencer_founding_abandoned"])
+		s.Equal(1, s.counters["sequencer_bootstrap_abandoned"])
 
 		s.restartNode(stranded, true)
 		s.waitForCondition("the node is ready again", stranded.isReady)
-		s.Equal(1, s.counters["sequencer_founding_abandoned"], "the empty log must be durable")
+		s.Equal(1, s.counters["sequencer_bootstrap_abandoned"], "the empty log must be durable")
 	})
 }

@@ -74,7 +74,7 @@ func (t sequencerTraffic) findBusiest(actor protocol.Actor) (busiest protocol.No
 
 func TestRelaysBoundTheLeadersPeers(t *testing.T) {
 	const roundCount = 10
-	runFoundingScenario(t, listSeparateRoles(3, 3, *gatewayCountFlag), func(s scenario) {
+	runBootstrapScenario(t, listSeparateRoles(3, 3, *gatewayCountFlag), func(s scenario) {
 		s.extraTimerCount = uint64(*gatewayCountFlag/200) * maxTimerCount
 		s.waitUntilConverged()
 		active := slices.Clone(s.nodes[len(s.nodes)-*activeGatewayCountFlag:])

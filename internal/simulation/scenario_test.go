@@ -26,14 +26,14 @@ type scenario struct {
 
 // runScenario runs script on a ready cluster, followed by the same audit as a random simulation.
 func runScenario(t *testing.T, nodeRoles []protocol.Roles, script func(s scenario)) {
-	runFoundingScenario(t, nodeRoles, func(s scenario) {
+	runBootstrapScenario(t, nodeRoles, func(s scenario) {
 		s.waitUntilConverged()
 		script(s)
 	})
 }
 
-// runFoundingScenario starts script at the same time as the initialization.
-func runFoundingScenario(t *testing.T, nodeRoles []protocol.Roles, script func(s scenario)) {
+// runBootstrapScenario starts script at the same time as the initialization.
+func runBootstrapScenario(t *testing.T, nodeRoles []protocol.Roles, script func(s scenario)) {
 	t.Parallel()
 	for seed := range uint64(scenarioSeedCount) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

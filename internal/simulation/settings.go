@@ -20,7 +20,7 @@ const (
 
 // settings are fixed for one simulation.
 type settings struct {
-	// nodeRoles has one element per founding node.
+	// nodeRoles has one element per initial node.
 	nodeRoles        []protocol.Roles
 	partitionCount   int
 	laneCount        int

@@ -42,10 +42,10 @@ func Run(seed uint64, trace io.Writer) Result {
 	})
 }
 
-// runScript founds the cluster, calls script, and audits the outcome.
+// runScript bootstraps the cluster, calls script, and audits the outcome.
 func (c *cluster) runScript(script func()) Result {
 	defer c.releaseTasks()
-	for _, phase := range []func(){c.foundCluster, script, c.auditCluster} {
+	for _, phase := range []func(){c.bootstrapCluster, script, c.auditCluster} {
 		if c.err == nil {
 			c.runPhase(phase)
 		}

@@ -43,7 +43,7 @@ var mutations = []mutation{
 	{"Raft responses wait for fsync", "sequencer/member.go", "m.log.AfterSync(func() { m.sendMessage(response) })", "m.sendMessage(response)"},
 	{"heartbeat is compared with the log", "sequencer/member.go", "m.verifyHeartbeat(message)", ""},
 	disableCondition("rejection below the match index", "sequencer/member.go", "message.GetIndex() <= m.getProgress(message.GetFrom()).Match"),
-	{"founding snapshot is durable before it is announced", "sequencer/founding.go", "s.log.AfterSync(func() { s.adoptMap(clusterMap) })", "s.adoptMap(clusterMap)"},
+	{"bootstrap snapshot is durable before it is announced", "sequencer/bootstrap.go", "s.log.AfterSync(func() { s.adoptMap(clusterMap) })", "s.adoptMap(clusterMap)"},
 	{"cluster that cannot form is abandoned", "sequencer/recovery.go", "s.yieldToCluster(from.Node, reply)", ""},
 	{"timestamps never decrease", "sequencer/state.go", "max(s.timestamp, c.timestamp)", "c.timestamp"},
 	{"voter compares its log before it votes", "sequencer/recovery.go", "case r.forced ||", "case true ||"},

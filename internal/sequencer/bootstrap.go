@@ -7,25 +7,25 @@ import (
 	"github.com/wildgate/tagstore/internal/sequencer/raftlog"
 )
 
-// foundingEntry is the ID of the snapshot that every founding voter starts from.
-var foundingEntry = raftlog.EntryID{Term: 1, Index: 1}
+// bootstrapEntry is the ID of the snapshot that every initial voter starts from.
+var bootstrapEntry = raftlog.EntryID{Term: 1, Index: 1}
 
 // hasFormed reports whether roster's cluster has committed a change of its map.
 // A node must register that way before it serves, so until then there is no event.
-func hasFormed(roster *protocol.Roster) bool { return roster.Version > foundingEntry.Index }
+func hasFormed(roster *protocol.Roster) bool { return roster.Version > bootstrapEntry.Index }
 
-// handleFound installs the first snapshot. It does not let the node vote: an
+// handleBootstrap installs the first snapshot. It does not let the node vote: an
 // initialization may outlast a wipe of this voter, so recovery follows as after
 // any start.
-func (s *Sequencer) handleFound(from protocol.Address, found *protocol.Found) {
-	clusterMap := found.Map
+func (s *Sequencer) handleBootstrap(from protocol.Address, request *protocol.Bootstrap) {
+	clusterMap := request.Map
 	if clusterMap == nil || findMemberID(clusterMap.Voters, s.env.Address().Node) == 0 {
 		return
 	}
 	isEmpty := s.state.clusterMap == nil && s.member == nil && !s.log.IsDamaged()
-	if isEmpty && found.Nonce == s.startNonce && s.mayJoin(&protocol.Roster{ClusterID: clusterMap.ClusterID}) {
-		*s.state = state{applied: foundingEntry, clusterMap: clusterMap, feeds: make([]partitionFeed, len(clusterMap.Partitions))}
-		snapshot := raftlog.Snapshot{Index: foundingEntry.Index, Term: foundingEntry.Term, Data: protocol.Encode(nil, s.state)}
+	if isEmpty && request.Nonce == s.startNonce && s.mayJoin(&protocol.Roster{ClusterID: clusterMap.ClusterID}) {
+		*s.state = state{applied: bootstrapEntry, clusterMap: clusterMap, feeds: make([]partitionFeed, len(clusterMap.Partitions))}
+		snapshot := raftlog.Snapshot{Index: bootstrapEntry.Index, Term: bootstrapEntry.Term, Data: protocol.Encode(nil, s.state)}
 		if err := s.log.InstallSnapshot(snapshot); err != nil {
 			s.env.Fail(err)
 			return
@@ -35,13 +35,13 @@ func (s *Sequencer) handleFound(from protocol.Address, found *protocol.Found) {
 		s.roster.ClusterID = clusterMap.ClusterID
 		s.log.AfterSync(func() { s.adoptMap(clusterMap) })
 	}
-	s.sendFoundReply(from)
+	s.sendBootstrapReply(from)
 }
 
-// sendFoundReply names the node's cluster once the founding snapshot is durable.
-func (s *Sequencer) sendFoundReply(to protocol.Address) {
-	reply := &protocol.FoundReply{ClusterID: s.roster.ClusterID, Nonce: s.startNonce}
-	if s.state.applied != foundingEntry {
+// sendBootstrapReply names the node's cluster once the bootstrap snapshot is durable.
+func (s *Sequencer) sendBootstrapReply(to protocol.Address) {
+	reply := &protocol.BootstrapReply{ClusterID: s.roster.ClusterID, Nonce: s.startNonce}
+	if s.state.applied != bootstrapEntry {
 		s.env.Send(to, reply)
 	} else if s.log.GetCallbackCount() < maxSyncCallbacks {
 		s.log.AfterSync(func() { s.env.Send(to, reply) })
@@ -63,7 +63,7 @@ func (s *Sequencer) yieldToCluster(voter protocol.NodeID, reply *protocol.Recove
 	if !s.log.ResetIfIdle() {
 		return
 	}
-	s.env.Probe("sequencer_founding_abandoned")
+	s.env.Probe("sequencer_bootstrap_abandoned")
 	s.env.Logger().Warn("abandoned a cluster that cannot form, because another initialization has claimed a voter", "voter", voter)
 	s.abandonedClusterID = s.roster.ClusterID
 	*s.state, s.roster, s.fences = state{}, protocol.Roster{}, newPeerFences(s.env, &s.roster)
