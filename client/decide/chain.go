@@ -255,7 +255,7 @@ func (e *engine) handleConflict(m *member, position uint64) {
 	if len(m.decision.heldTurns) > 0 && len(m.dependsOn) > 0 {
 		e.turns.verifiesUntil = e.now.Add(verificationDuration)
 	}
-	e.noteSharedItem()
+	e.recordSharedItem()
 	e.routeDecision(m.decision)
 }
 

@@ -94,7 +94,7 @@ func (e *engine) startLocalDecision(d *decision) {
 		var buffer [2 * keyPrefixLength]byte
 		d.key = string(strconv.AppendUint(append(buffer[:0], e.keyPrefix...), e.takeStamp(), 36))
 	}
-	d.routeIndex = e.heat.chooseRoute(d.items)
+	d.routeIndex = e.frequencies.chooseRoute(d.items)
 	if d.backlogBucket = e.backlog.admitCommand(d.items[d.routeIndex].key); d.backlogBucket == nil {
 		e.failDecision(d, errOverloaded)
 		return
@@ -130,7 +130,7 @@ func (e *engine) routeDecision(d *decision) {
 		route.lastOrigin = d.origin
 		// Concurrent commands on one item reveal a hot tag a round trip before the first conflict does.
 		if d.isShared || !d.isOwned && route.admittedCount > 0 {
-			e.noteSharedItem()
+			e.recordSharedItem()
 		}
 	}
 	e.runDecision(d)

@@ -57,16 +57,16 @@ type engine struct {
 	// The unread entries are read, and the waiters of changedEntries advanced, at the end of the pass.
 	unreadAtHead, unreadAtSeen, changedEntries []*entry
 
-	filter     tagFilter
-	chain      chain
-	group      group
-	forwarding forwarding
-	turns      turns
-	heat       heat
-	balancer   balancer
-	backlog    backlog
-	outbox     outbox
-	gaps       map[uint64]gap
+	filter      tagFilter
+	chain       chain
+	group       group
+	forwarding  forwarding
+	turns       turns
+	frequencies frequencySketch
+	balancer    balancer
+	backlog     backlog
+	outbox      outbox
+	gaps        map[uint64]gap
 	// states is the reused argument of rules.decide.
 	states []State
 }
@@ -76,21 +76,21 @@ func newEngine(c *client.Client, r rules, options Options) *engine {
 	e := &engine{
 		client: c, rules: r, options: options,
 		stopped: make(chan struct{}), inbox: inbox{wake: make(chan struct{}, 1)}, replayReads: make(chan struct{}, maxReplayReads),
-		outbox:    outbox{handoffs: make(chan []request, maxQueuedFrames)},
-		keyPrefix: cryptorand.Text()[:keyPrefixLength],
-		cache:     newCache(cmp.Or(options.CacheItemCount, defaultCacheItemCount)),
-		chain:     chain{id: rand.Uint64() | 1},
-		group:     group{processID: rand.Uint64(), sessions: map[string]*session{}},
-		turns:     turns{byKey: map[uint64]*turn{}, demandedUntil: map[uint64]time.Time{}},
-		heat:      heat{folds: map[*untypedFold]*foldHeat{}},
-		gaps:      map[uint64]gap{},
+		outbox:      outbox{handoffs: make(chan []request, maxQueuedFrames)},
+		keyPrefix:   cryptorand.Text()[:keyPrefixLength],
+		cache:       newCache(cmp.Or(options.CacheItemCount, defaultCacheItemCount)),
+		chain:       chain{id: rand.Uint64() | 1},
+		group:       group{processID: rand.Uint64(), sessions: map[string]*session{}},
+		turns:       turns{byKey: map[uint64]*turn{}, demandedUntil: map[uint64]time.Time{}},
+		frequencies: frequencySketch{folds: map[*untypedFold]*foldFrequency{}},
+		gaps:        map[uint64]gap{},
 	}
 	e.lifetime, e.cancel = context.WithCancel(context.Background())
 	return e
 }
 
-// submit starts a local decision from any goroutine.
-func (e *engine) submit(d *decision) {
+// submitDecision starts a local decision from any goroutine.
+func (e *engine) submitDecision(d *decision) {
 	var err error
 	d.items, err = e.rules.query(d.command)
 	if e.decisionCount.Add(1) > maxDecisionCount {

@@ -54,9 +54,9 @@ func (f *forwarding) takeDecision(id uint64, owner *peer) *decision {
 	return d
 }
 
-// noteSharedItem records that several processes write one item. Forwarding
+// recordSharedItem records that several processes write one item. Forwarding
 // pays before any conflict, because each of them would read all its events.
-func (e *engine) noteSharedItem() {
+func (e *engine) recordSharedItem() {
 	f := &e.forwarding
 	if e.now.After(f.windowEnd) {
 		f.windowEnd, f.signalCount = e.now.Add(contentionWindow), 0
@@ -150,7 +150,7 @@ func (e *engine) handleReply(d *decision, reply *tagstorev1.ForwardedReply) {
 	d.executionCount += int(reply.ExecutionCount)
 	d.inDoubt = d.inDoubt || reply.InDoubt
 	if reply.Shared {
-		e.noteSharedItem()
+		e.recordSharedItem()
 	}
 	if reply.ErrorCode != "" {
 		e.failDecision(d, &dcb.Error{Code: dcb.Code(reply.ErrorCode), Message: string(reply.ErrorMessage), RetryAfter: errOverloaded.RetryAfter})

@@ -139,7 +139,7 @@ func (g *group) chooseHome() {
 		best = nil
 	}
 	for _, s := range g.sessions {
-		if len(s.peers) > 0 && (best == nil || s.outranks(best)) {
+		if len(s.peers) > 0 && (best == nil || s.hasPriorityOver(best)) {
 			best = s
 		}
 	}
@@ -153,7 +153,7 @@ func (g *group) chooseHome() {
 	}
 }
 
-func (s *session) outranks(other *session) bool {
+func (s *session) hasPriorityOver(other *session) bool {
 	if isSettled := s.settlingHeartbeats == 0; isSettled != (other.settlingHeartbeats == 0) {
 		return isSettled
 	}

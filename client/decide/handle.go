@@ -61,7 +61,7 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 // done runs exactly once and must not block. It runs within the call if Query
 // fails or the handle is closed or overloaded, and soon after the end of ctx.
 func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, command Command, done func(Outcome[Result], error)) {
-	h.engine.submit(&decision{ctx: ctx, caller: outcomeCallback[Result](done), command: command, key: key, keyMayBeUsed: key != ""})
+	h.engine.submitDecision(&decision{ctx: ctx, caller: outcomeCallback[Result](done), command: command, key: key, keyMayBeUsed: key != ""})
 }
 
 type outcomeCallback[Result any] func(Outcome[Result], error)

@@ -117,14 +117,14 @@ func newScenario(t *testing.T, cluster *localcluster.Cluster, processCount int, 
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	s := &scenario{t: t, ctx: ctx, cluster: cluster}
-	s.observer = s.connect()
+	s.observer = s.connectClient()
 	for range processCount {
 		s.addProcess(options, func(*decide.Decider[reservation, receipt]) {})
 	}
 	return s
 }
 
-func (s *scenario) connect() *client.Client {
+func (s *scenario) connectClient() *client.Client {
 	c, err := client.Connect(s.ctx, client.Config{Endpoints: s.cluster.GRPCEndpoints()[len(s.processes)%3:]})
 	require.NoError(s.t, err)
 	s.t.Cleanup(func() { _ = c.Close() })
@@ -132,7 +132,7 @@ func (s *scenario) connect() *client.Client {
 }
 
 func (s *scenario) addProcess(options decide.Options, configure func(*decide.Decider[reservation, receipt])) *process {
-	p := &process{client: s.connect()}
+	p := &process{client: s.connectClient()}
 	decider := p.buildDecider(s.t.Name())
 	configure(&decider)
 	var err error

@@ -33,7 +33,7 @@ func testNarrowItems(t *testing.T, cluster *localcluster.Cluster) {
 	}
 	var callers sync.WaitGroup
 	for range 3 {
-		handle, err := decide.Register(s.connect(), decider, decide.Options{})
+		handle, err := decide.Register(s.connectClient(), decider, decide.Options{})
 		require.NoError(t, err)
 		t.Cleanup(handle.Close)
 		for range 16 {

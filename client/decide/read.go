@@ -100,7 +100,7 @@ func (e *engine) applyPage(item *entry, page *dcb.ReadPage, r *read) error {
 	}
 	item.hasOtherWriters = item.loadedAt > 0 && item.eventCount > previousCount
 	if item.hasOtherWriters {
-		e.noteSharedItem()
+		e.recordSharedItem()
 	}
 	item.loadedAt = max(item.loadedAt, r.stamp)
 	if r.head == 0 {

@@ -59,8 +59,8 @@ func TestHistoryKnowsOnlyProvenPositions(t *testing.T) {
 
 func TestRouteFollowsTheMostContendedFold(t *testing.T) {
 	promos, shows := newCountFold(), newCountFold()
-	h := heat{folds: map[*untypedFold]*foldHeat{}}
-	for i := range 3 * heatHalfLife {
+	h := frequencySketch{folds: map[*untypedFold]*foldFrequency{}}
+	for i := range 3 * frequencyHalfLife {
 		h.chooseRoute([]Item{promos.Select(fmt.Sprint("promo", i%20)), shows.Select("hot")})
 	}
 	require.Equal(t, 1, h.chooseRoute([]Item{promos.Select("promo0"), shows.Select("cold")}))
@@ -69,8 +69,8 @@ func TestRouteFollowsTheMostContendedFold(t *testing.T) {
 
 func TestOptionalItemIsNotTheRoute(t *testing.T) {
 	promos, shows := newCountFold(), newCountFold()
-	h := heat{folds: map[*untypedFold]*foldHeat{}}
-	for i := range 3 * heatHalfLife {
+	h := frequencySketch{folds: map[*untypedFold]*foldFrequency{}}
+	for i := range 3 * frequencyHalfLife {
 		show := shows.Select(fmt.Sprint("show", i))
 		h.chooseRoute([]Item{show})
 		require.Equal(t, 1, h.chooseRoute([]Item{promos.Select("popular"), show}))

@@ -138,9 +138,9 @@ func TestGatewayCrashAfterPartialPrepareCommitsNothing(t *testing.T) {
 
 	// The prepared record is invisible, also to conditions, and locks nothing.
 	requireCopyCount(t, s.leaderClient, request, 0)
-	rival := newAppend("rival", request.Events[0].Tags...)
-	rival.Condition = &dcb.AppendCondition{After: head}
-	requireSingleCommit(t, s.leaderClient, rival)
+	contender := newAppend("contender", request.Events[0].Tags...)
+	contender.Condition = &dcb.AppendCondition{After: head}
+	requireSingleCommit(t, s.leaderClient, contender)
 
 	waitUntil(t, "the prepared record is dropped", func() bool { return s.countNodesInDoubt(t) == 0 })
 	requireCopyCount(t, s.leaderClient, request, 0)

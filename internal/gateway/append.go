@@ -57,7 +57,7 @@ type appendOperation struct {
 	dependencies, dependents []*appendOperation
 	hasFailedDependency      bool
 
-	// isParked is set while the append waits behind a rival; see contention.go.
+	// isParked is set while the append waits behind a contender; see contention.go.
 	isParked   bool
 	admittedBy *contendedItem
 	claims     []itemClaim
@@ -73,14 +73,14 @@ type appendOperation struct {
 }
 
 func (a *appendOperation) startOperation(g *Gateway) {
-	a.serial = g.appends.push(a)
+	a.serial = g.appends.pushBack(a)
 	g.session.usedAt = g.now
 	if g.joinChain(a) && g.admitByItem(a) {
 		g.beginAttempt(a)
 	}
 }
 
-// beginAttempt starts the checks of a, unless it has to wait for a rival.
+// beginAttempt starts the checks of a, unless it has to wait for a contender.
 func (g *Gateway) beginAttempt(a *appendOperation) {
 	if g.screenContention(a); !a.isParked {
 		g.startChecks(a)
@@ -130,7 +130,7 @@ func (g *Gateway) advanceAppend(a *appendOperation) {
 // sweepAppends repeats unanswered prepares and fails appends that timed out.
 func (g *Gateway) sweepAppends() {
 	for serial := g.appends.start; serial < g.appends.getEnd(); serial++ {
-		a := g.appends.get(serial)
+		a := g.appends.getElement(serial)
 		if a == nil {
 			continue
 		}
@@ -160,7 +160,7 @@ func (g *Gateway) isCheckAdvancing(a *appendOperation) bool {
 func (g *Gateway) renewAttempt(a *appendOperation) {
 	g.leavePrepareBatches(a)
 	removeElement(&g.appends, a.serial)
-	a.serial, a.startedAt = g.appends.push(a), g.now
+	a.serial, a.startedAt = g.appends.pushBack(a), g.now
 	a.renewalCount++
 	g.scheduleAppend(a)
 }

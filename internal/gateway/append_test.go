@@ -115,7 +115,7 @@ func TestKeyTakesPrecedenceOverConflictFoundByPartition(t *testing.T) {
 	})
 	require.False(t, result.done)
 	h.answerHeads(1200)
-	digest := h.gateway.appends.get(h.gateway.appends.start).commit.Digest
+	digest := h.gateway.appends.getElement(h.gateway.appends.start).commit.Digest
 	h.answerLookups(func(lookup protocol.Lookup) protocol.LookupResult {
 		require.Equal(t, uint64(1200), lookup.MinApplied)
 		return protocol.LookupResult{Covered: 1200, Position: 950, Digest: digest}

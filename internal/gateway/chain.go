@@ -54,7 +54,7 @@ func (g *Gateway) joinChain(a *appendOperation) bool {
 	}
 	c.usedAt = g.now
 	for _, index := range link.DependsOn {
-		if member := c.members.get(index); member.unfinished != nil {
+		if member := c.members.getElement(index); member.unfinished != nil {
 			a.dependencies = append(a.dependencies, member.unfinished)
 		} else if !member.committed {
 			a.hasFailedDependency, a.skipsWrite = true, true
@@ -76,7 +76,7 @@ func (g *Gateway) createChain(link *dcb.ChainLink) *chain {
 	if capacity := g.getChainCapacity(); capacity < previousCapacity {
 		for _, c := range g.chains {
 			if uint64(len(c.members.slots)) > capacity {
-				c.members.resize(capacity)
+				c.members.setCapacity(capacity)
 			}
 		}
 	}
@@ -88,15 +88,15 @@ func (c *chain) addMember(index uint64, a *appendOperation, capacity uint64) {
 		if index-end > maxChainGap {
 			c.members = ring[chainMember]{start: index}
 		}
-		for c.members.find(index) == nil {
+		for c.members.findSlot(index) == nil {
 			if c.members.length == capacity {
-				c.members.pop()
+				c.members.popFront()
 			}
-			c.members.push(chainMember{})
+			c.members.pushBack(chainMember{})
 		}
 	}
 	// A resend takes the slot only if the earlier send failed.
-	if member := c.members.find(index); member != nil && *member == (chainMember{}) {
+	if member := c.members.findSlot(index); member != nil && *member == (chainMember{}) {
 		member.unfinished = a
 	}
 }
@@ -105,7 +105,7 @@ func (c *chain) addMember(index uint64, a *appendOperation, capacity uint64) {
 // receive a dependency's commit request before that of a. A request behind the retry
 // barrier does not count, or in a dense chain one retry would cause others for ever.
 func (g *Gateway) waitForDependency(a *appendOperation) bool {
-	if a.noteFailedDependencies(); a.hasFailedDependency {
+	if a.recordFailedDependencies(); a.hasFailedDependency {
 		return false
 	}
 	for _, dependency := range a.dependencies {
@@ -117,7 +117,7 @@ func (g *Gateway) waitForDependency(a *appendOperation) bool {
 	return false
 }
 
-func (a *appendOperation) noteFailedDependencies() {
+func (a *appendOperation) recordFailedDependencies() {
 	for _, dependency := range a.dependencies {
 		if dependency.finished && !dependency.committed {
 			a.hasFailedDependency, a.skipsWrite = true, true
@@ -142,7 +142,7 @@ func (g *Gateway) leaveChain(a *appendOperation) {
 	clear(a.inline.dependencies[:])
 	a.dependencies = nil
 	if c := g.chains[link.ID]; c != nil {
-		if member := c.members.find(link.Index); member != nil && member.unfinished == a {
+		if member := c.members.findSlot(link.Index); member != nil && member.unfinished == a {
 			*member = chainMember{committed: a.committed}
 		}
 	}

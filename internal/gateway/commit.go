@@ -32,10 +32,10 @@ type commitBatch struct {
 // older map than the one under which a counted its quorums, which can only cause a retry.
 func (g *Gateway) submitCommit(a *appendOperation) {
 	s := &g.session
-	batch := s.batches.get(s.batches.getEnd() - 1)
+	batch := s.batches.getElement(s.batches.getEnd() - 1)
 	if batch == nil || batch.number < s.unsentNumber || batch.weight >= maxCommitBatchWeight {
 		batch = &commitBatch{mapVersion: g.topology.clusterMap.Version}
-		batch.number = s.batches.push(batch)
+		batch.number = s.batches.pushBack(batch)
 	}
 	if a.restoredTimestamp != 0 {
 		batch.setTimestamp(len(batch.appends), a.restoredTimestamp)
@@ -91,7 +91,7 @@ func (g *Gateway) sendCommitBatches() {
 	}
 	s.unsentNumber = s.batches.getEnd()
 	for number := first; number < s.unsentNumber; number++ {
-		if batch := s.batches.get(number); batch != nil {
+		if batch := s.batches.getElement(number); batch != nil {
 			g.sendCommitBatch(batch)
 		}
 	}

@@ -14,12 +14,12 @@ const (
 	// contentionTimeout is how long an item counts as contended after a refusal.
 	contentionTimeout = time.Second
 	// maxItemWeight is the share of the append quota that the appends of one
-	// contended item may take, so that a storm cannot crowd out other traffic.
+	// contended item may take, so that they cannot starve other appends.
 	maxItemWeight = quotaBytes / 4
-	// A conflict suggests a random delay of up to retryDelayPerRival for each
-	// unfinished append on the item, so that the rivals do not return together.
-	retryDelayPerRival = time.Millisecond
-	maxRetryDelay      = 250 * time.Millisecond
+	// A conflict suggests a random delay of up to retryDelayPerContender for each
+	// unfinished append on the item, so that the contenders do not return together.
+	retryDelayPerContender = time.Millisecond
+	maxRetryDelay          = 250 * time.Millisecond
 )
 
 // contendedItem is soft state about a guard that recently refused an append.
@@ -80,7 +80,7 @@ func (g *Gateway) admitByItem(a *appendOperation) bool {
 	return true
 }
 
-// screenContention marks a as certain to be refused, parks it behind a rival, or makes it the
+// screenContention marks a as certain to be refused, parks it behind a contender, or makes it the
 // holder of its contended items. A parked append holds nothing, so there is no
 // deadlock.
 func (g *Gateway) screenContention(a *appendOperation) {
@@ -145,7 +145,7 @@ func (g *Gateway) releaseContendedItems(a *appendOperation, firstPosition uint64
 			parked = append(parked, item.releaseHolder()...)
 		}
 	}
-	g.restartRivals(parked)
+	g.restartParkedAppends(parked)
 }
 
 // releaseHolder returns the appends that were parked.
@@ -155,11 +155,11 @@ func (c *contendedItem) releaseHolder() []*appendOperation {
 	return parked
 }
 
-func (g *Gateway) restartRivals(parked []*appendOperation) {
-	for _, rival := range parked {
-		if !rival.finished {
-			rival.isParked = false
-			g.beginAttempt(rival)
+func (g *Gateway) restartParkedAppends(parked []*appendOperation) {
+	for _, contender := range parked {
+		if !contender.finished {
+			contender.isParked = false
+			g.beginAttempt(contender)
 		}
 	}
 }
@@ -176,7 +176,7 @@ func (g *Gateway) recordReadMatch(request *protocol.Lookup, events []protocol.St
 	}
 	item.lastMatch = position
 	if item.holder != nil && position > item.holderChecked {
-		g.restartRivals(item.releaseHolder())
+		g.restartParkedAppends(item.releaseHolder())
 	}
 }
 
@@ -193,8 +193,8 @@ func (g *Gateway) recordRefusal(a *appendOperation, guardIndex int, position uin
 	}
 	item.refusedAt = g.now
 	item.lastMatch = max(item.lastMatch, position)
-	spread := min(retryDelayPerRival*time.Duration(item.appendCount+1), maxRetryDelay)
-	return retryDelayPerRival + time.Duration(g.env.Random().Int64N(int64(spread)))
+	spread := min(retryDelayPerContender*time.Duration(item.appendCount+1), maxRetryDelay)
+	return retryDelayPerContender + time.Duration(g.env.Random().Int64N(int64(spread)))
 }
 
 func (g *Gateway) expireContendedItems() {

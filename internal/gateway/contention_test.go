@@ -26,7 +26,7 @@ func requireConflict(t *testing.T, err error, position uint64) {
 	require.Positive(t, dcb.ConvertError(err).RetryAfter)
 }
 
-func TestRivalsOfContendedItemSendNothing(t *testing.T) {
+func TestContendersOfContendedItemSendNothing(t *testing.T) {
 	h := newContendedHarness(t)
 	winner := h.submitAppend(newConditionalRequest("hot", 950))
 	loser := h.submitAppend(newConditionalRequest("hot", 950))
@@ -63,7 +63,7 @@ func TestKnownConflictRefusesKeyCreatedBeyondTheHead(t *testing.T) {
 	require.Equal(t, dcb.CodeInvalidArgument, dcb.GetCode(refused.err))
 }
 
-func TestReadThatFailsTheHolderRestartsItsRivals(t *testing.T) {
+func TestReadThatFailsTheHolderRestartsItsContenders(t *testing.T) {
 	h := newContendedHarness(t)
 	h.submitAppend(newConditionalRequest("hot", 950))
 	require.Equal(t, 3, h.acknowledgePrepares())

@@ -31,17 +31,17 @@ type headQueue struct {
 }
 
 func (g *Gateway) requestHead(consumer headConsumer) {
-	g.heads.waiters.push(headWaiter{consumer: consumer, minimumID: g.heads.sentID + 1})
+	g.heads.waiters.pushBack(headWaiter{consumer: consumer, minimumID: g.heads.sentID + 1})
 }
 
 func (g *Gateway) flushHeads() {
 	h := &g.heads
 	for h.waiters.length > 0 {
-		consumer := h.waiters.get(h.waiters.start).consumer
+		consumer := h.waiters.getElement(h.waiters.start).consumer
 		if g.now-consumer.getOperation().startedAt < replicaTimeout {
 			break
 		}
-		h.waiters.pop()
+		h.waiters.popFront()
 		if !consumer.getOperation().finished {
 			consumer.failOperation(g, newSequencerUnavailableError())
 		}
@@ -77,11 +77,11 @@ func (g *Gateway) handleHeadReply(from protocol.NodeID, reply *protocol.HeadRepl
 	g.setLeader(from)
 	g.head = max(g.head, reply.Head)
 	for h.waiters.length > 0 {
-		waiter := h.waiters.get(h.waiters.start)
+		waiter := h.waiters.getElement(h.waiters.start)
 		if waiter.minimumID > reply.ID {
 			break
 		}
-		h.waiters.pop()
+		h.waiters.popFront()
 		if !waiter.consumer.getOperation().finished {
 			waiter.consumer.handleHead(g, reply.Head)
 		}

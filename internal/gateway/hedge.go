@@ -86,7 +86,7 @@ func (g *Gateway) hedgeLookups() {
 	t.usualSilence -= t.usualSilence / silenceDecayDivisor
 	t.spentCredits = max(0, t.spentCredits-hedgeCreditsPerPass)
 	for t.hedgeCursor = max(t.hedgeCursor, t.scans.start); t.hedgeCursor < t.scans.getEnd(); t.hedgeCursor++ {
-		if s := t.scans.get(t.hedgeCursor); s != nil {
+		if s := t.scans.getElement(t.hedgeCursor); s != nil {
 			if g.now-s.sentAt < t.getSilenceTimeout() {
 				break
 			}
@@ -95,7 +95,7 @@ func (g *Gateway) hedgeLookups() {
 		}
 	}
 	t.late = slices.DeleteFunc(t.late, func(id uint64) bool {
-		s := t.scans.get(id)
+		s := t.scans.getElement(id)
 		return s == nil || !g.hedgeLookup(s)
 	})
 }

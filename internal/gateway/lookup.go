@@ -32,7 +32,7 @@ type lookupTable struct {
 func (g *Gateway) startLookup(s *scan) {
 	s.owner.getOperation().pendingScans++
 	g.lookups.spentCredits--
-	s.request.ID = g.lookups.scans.push(s)
+	s.request.ID = g.lookups.scans.pushBack(s)
 	s.peer, s.latePeer, s.sendCount, s.sentAt = nil, nil, 0, g.now
 	g.sendLookup(s)
 }
@@ -75,7 +75,7 @@ func (g *Gateway) closeLookup(s *scan) bool {
 func (g *Gateway) handleLookupReply(from protocol.NodeID, reply *protocol.LookupReply) {
 	for index := range reply.Results {
 		result := &reply.Results[index]
-		s := g.lookups.scans.get(result.ID)
+		s := g.lookups.scans.getElement(result.ID)
 		if s == nil {
 			continue
 		}

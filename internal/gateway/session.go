@@ -104,7 +104,7 @@ func (g *Gateway) recheckAppend(a *appendOperation) {
 // visitAppends calls visit with each unfinished append, oldest first.
 func (g *Gateway) visitAppends(visit func(*appendOperation)) {
 	for serial := g.appends.start; serial < g.appends.getEnd(); serial++ {
-		if a := g.appends.get(serial); a != nil {
+		if a := g.appends.getElement(serial); a != nil {
 			visit(a)
 		}
 	}

@@ -21,7 +21,7 @@ func (g *Gateway) handleVerdicts(from protocol.NodeID, reply *protocol.VerdictBa
 	if reply.Map != nil {
 		g.installMap(reply.Map)
 	}
-	batch := g.session.batches.get(reply.Number)
+	batch := g.session.batches.getElement(reply.Number)
 	if batch == nil {
 		return
 	}
@@ -86,7 +86,7 @@ func (g *Gateway) retryAppend(a *appendOperation) {
 }
 
 func (g *Gateway) handleDependencyVerdict(a *appendOperation) {
-	if a.noteFailedDependencies(); !a.hasFailedDependency {
+	if a.recordFailedDependencies(); !a.hasFailedDependency {
 		// The dependency is itself being retried, or its batch was overtaken.
 		g.retryAppend(a)
 		return

@@ -52,7 +52,7 @@ func (c *checker) checkAcknowledgment(call *appendCall) {
 
 func (c *checker) checkConflict(call *appendCall) {
 	selectsEvent := func(bounded boundedItem) bool {
-		return call.Position > bounded.after && c.getEvent(call.Position).matches(bounded.item)
+		return call.Position > bounded.after && c.getEvent(call.Position).matchesItem(bounded.item)
 	}
 	if call.Position > c.head || !slices.ContainsFunc(call.listConditionItems(), selectsEvent) {
 		c.addViolation(KindFalseConflict, call, "the condition matches no event at position %d", call.Position)

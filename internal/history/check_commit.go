@@ -141,7 +141,7 @@ func (c *checker) findConflictHead(call *appendCall) uint64 {
 func (c *checker) sumLimit(call *appendCall, limit dcb.Limit, head uint64) dcb.Total {
 	state := c.foldItem(limit.Item, limit.After, head)
 	for index := range call.Events {
-		if own := &call.Events[index]; own.matches(limit.Item) {
+		if own := &call.Events[index]; own.matchesItem(limit.Item) {
 			state = state.addEvent(own)
 		}
 	}

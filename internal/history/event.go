@@ -69,7 +69,7 @@ func mixHash(hash, value uint64) uint64 {
 	return hash ^ hash>>32
 }
 
-func (e *event) matches(item dcb.QueryItem) bool {
+func (e *event) matchesItem(item dcb.QueryItem) bool {
 	lacksTag := func(tag string) bool { return !slices.Contains(e.Tags, tag) }
 	return (len(item.Types) == 0 || slices.Contains(item.Types, e.Type)) && !slices.ContainsFunc(item.Tags, lacksTag)
 }

@@ -75,7 +75,7 @@ func (x *logIndex) findPostings(item dcb.QueryItem) []*postings {
 		}
 	}
 	if len(node.positions) <= maxScannedPostings {
-		isOther := func(position uint64) bool { return !x.getEvent(position).matches(item) }
+		isOther := func(position uint64) bool { return !x.getEvent(position).matchesItem(item) }
 		return []*postings{{positions: slices.DeleteFunc(slices.Clone(node.positions), isOther)}}
 	}
 	if len(item.Types) == 0 {

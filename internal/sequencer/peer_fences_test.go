@@ -71,7 +71,7 @@ func TestSuspendedCandidateIsNotElectedWithForgottenVote(t *testing.T) {
 	c.runFor(time.Second)
 	c.partitionNetwork()
 	c.runFor(2 * time.Second)
-	candidate, reporter, rolledBack, rival := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
+	candidate, reporter, rolledBack, otherCandidate := c.nodes[0], c.nodes[1], c.nodes[2], c.nodes[3]
 	oldDisk := rolledBack.copyDisk()
 
 	var delayed []protocol.Message
@@ -92,10 +92,10 @@ func TestSuspendedCandidateIsNotElectedWithForgottenVote(t *testing.T) {
 	for _, message := range delayed {
 		reporter.Step(candidate.env.Address(), message)
 	}
-	rival.startCampaign()
+	otherCandidate.startCampaign()
 	c.runFor(20 * roundDuration)
-	require.True(t, rival.member.isRaftLeader())
-	require.Equal(t, rival.Status().Term, candidate.Status().Term)
+	require.True(t, otherCandidate.member.isRaftLeader())
+	require.Equal(t, otherCandidate.Status().Term, candidate.Status().Term)
 	require.False(t, candidate.member.isRaftLeader(), "one term has two leaders")
 }
 

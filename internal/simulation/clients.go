@@ -12,7 +12,7 @@ import (
 
 const (
 	maxBurstOperations = 12
-	maxRivalCount      = 4
+	maxContenderCount  = 4
 	contendedTagCount  = 3
 	// maxResendDelay lets a resend arrive after its key has left the conflict window.
 	maxResendDelay = 4 * time.Second
@@ -86,7 +86,7 @@ func (c *cluster) submitOperation() {
 				c.submitAppend(lane, member)
 			}
 		case percentile < 70:
-			c.submitRivals()
+			c.submitContenders()
 		case percentile < 88:
 			c.submitRead(lane, generator.GenerateRead(head))
 		default:
@@ -112,11 +112,11 @@ func (c *cluster) submitWithResends(lane *gatewayLane, request *dcb.AppendReques
 	})
 }
 
-// submitRivals submits concurrent appends that each read one of a few tags and
+// submitContenders submits concurrent appends that each read one of a few tags and
 // write one, which provokes lost updates and write skew.
-func (c *cluster) submitRivals() {
+func (c *cluster) submitContenders() {
 	drawTag := func() string { return "contended:" + strconv.Itoa(c.random.IntN(contendedTagCount)) }
-	for range 2 + c.random.IntN(maxRivalCount-1) {
+	for range 2 + c.random.IntN(maxContenderCount-1) {
 		request := c.buildAppend(drawTag())
 		request.Condition = buildCondition(drawTag(), c.clients.head)
 		c.useLane(func(lane *gatewayLane) { c.submitAppend(lane, request) })

@@ -76,7 +76,7 @@ var (
 )
 
 // mayAddNode lets overlapping initializations discover different nodes, unless
-// each would need only one voter: an operator can found two clusters that way.
+// each would need only one voter: an operator can create two clusters that way.
 func (c *cluster) mayAddNode() bool {
 	hasOneInitialVoter := len(c.settings.nodeRoles) < placement.ReplicaCount && c.observer.latestMap.Version == 0
 	return !hasOneInitialVoter && len(c.nodes) < len(c.settings.nodeRoles)+maxAddedNodes

@@ -57,11 +57,11 @@ func TestPartitionsThatAnswerAtDifferentPositionsMissNoConflict(t *testing.T) {
 		interceptMessages(s, func(to protocol.NodeID, _ *protocol.LookupBatch) bool {
 			return slices.Contains(s.listReplicas(1), s.findNode(to))
 		})
-		request, rival := s.buildAppendTo(0), s.buildAppendTo(0)
-		rival.Events[0].Type = "Rare"
+		request, contender := s.buildAppendTo(0), s.buildAppendTo(0)
+		contender.Events[0].Type = "Rare"
 		request.Condition = &dcb.AppendCondition{FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{{Types: []string{"Rare"}}}}}
 		answer := s.submitAppend(s.getGateway().lanes[0], request)
-		s.requireCommit(rival)
+		s.requireCommit(contender)
 		s.network.intercept = nil
 		_, err := waitForAnswer(s.cluster, answer)
 		s.Equal(dcb.CodeConflict, dcb.GetCode(err))

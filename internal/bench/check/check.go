@@ -88,7 +88,7 @@ func (c *checker) findEntry(worker uint16, sequence uint32) (index uint32, found
 
 func (c *checker) verifyAnswer(answer *record.Record) {
 	index, found := c.findEntry(answer.Worker, answer.Sequence)
-	c.noteDelayedBuyer(answer, index, found)
+	c.recordDelayedBuyer(answer, index, found)
 	switch answer.Outcome {
 	case workload.NoAnswer:
 		return

@@ -22,9 +22,9 @@ type delayedBuyer struct {
 	decidedAfter uint32
 }
 
-// noteDelayedBuyer gets the operation's log index if found is set. A buyer who
+// recordDelayedBuyer gets the operation's log index if found is set. A buyer who
 // already had the maximum of tickets lost nothing by waiting, and is left out.
-func (c *checker) noteDelayedBuyer(answer *record.Record, index uint32, found bool) {
+func (c *checker) recordDelayedBuyer(answer *record.Record, index uint32, found bool) {
 	isLate := answer.Latency.ToDuration() > overtakingThreshold && (answer.Outcome == workload.Committed || answer.Outcome == workload.SoldOut)
 	if answer.Kind != workload.KindHotPurchase || !isLate && answer.Outcome != workload.NoAnswer {
 		return

@@ -80,6 +80,7 @@ func (c *Config) applyDefaults() error {
 	return nil
 }
 
+// getStagger returns the phase of the partition, in [0, staggerCount).
 // Partitions fill at the same rate, so equal thresholds would make all of them
 // flush and merge at once. The partitions of one fan-in flush at evenly spaced times.
 func (c *Config) getStagger() int { return (int(c.Partition) + int(c.StaggerOffset)) % staggerCount }
