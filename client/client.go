@@ -77,8 +77,8 @@ type Client struct {
 	gateways         []string
 	failureTimes     map[string]time.Time
 	ranges           rangeRouter
-	// crowdedTimes holds the gateways that the client has left on their advice.
-	crowdedTimes map[string]time.Time
+	// moveTimes holds the gateways that the client has left on their advice.
+	moveTimes map[string]time.Time
 	// connectionError is the reason why current is nil.
 	connectionError error
 }
@@ -98,7 +98,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		sessions:     map[*session]struct{}{},
 		gateways:     slices.Compact(slices.Sorted(slices.Values(config.Endpoints))),
 		failureTimes: map[string]time.Time{},
-		crowdedTimes: map[string]time.Time{},
+		moveTimes:    map[string]time.Time{},
 		ranges:       rangeRouter{failureTimes: map[string]time.Time{}},
 	}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())

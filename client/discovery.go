@@ -26,7 +26,7 @@ const (
 	// before it tries up to maxAlternatives others.
 	maxUnhealthyTicks = 3
 	maxAlternatives   = 3
-	// A client leaves a crowded gateway at most once per minMoveInterval. With
+	// A client follows advice to move at most once per minMoveInterval. With
 	// fewer than minGatewaysForMove, the others would become busier than that one.
 	minMoveInterval    = time.Minute
 	minGatewaysForMove = 4
@@ -43,19 +43,19 @@ func (c *Client) applyGatewayInfo(info *tagstorev1.GatewayInfo) {
 	}
 }
 
-// avoidCrowdedGateway ranks address behind the other gateways. That does not
+// avoidGateway ranks address behind the other gateways. That does not
 // expire, because a return would cut the client's chains again.
-func (c *Client) avoidCrowdedGateway(address string, now time.Time) {
+func (c *Client) avoidGateway(address string, now time.Time) {
 	if len(c.gateways) < minGatewaysForMove {
 		return
 	}
-	for _, moveTime := range c.crowdedTimes {
+	for _, moveTime := range c.moveTimes {
 		if now.Sub(moveTime) < minMoveInterval {
 			return
 		}
 	}
-	maps.DeleteFunc(c.crowdedTimes, func(gateway string, _ time.Time) bool { return !slices.Contains(c.gateways, gateway) })
-	c.crowdedTimes[address] = now
+	maps.DeleteFunc(c.moveTimes, func(gateway string, _ time.Time) bool { return !slices.Contains(c.gateways, gateway) })
+	c.moveTimes[address] = now
 }
 
 // rankAddresses returns all known addresses, best first. Gateways are ordered
@@ -71,7 +71,7 @@ func (c *Client) rankAddresses() []string {
 			return maphash.String(c.rankingSeed, address)
 		}
 		ranked = slices.SortedFunc(slices.Values(c.gateways), func(a, b string) int {
-			return cmp.Or(c.crowdedTimes[a].Compare(c.crowdedTimes[b]), cmp.Compare(getRank(a), getRank(b)))
+			return cmp.Or(c.moveTimes[a].Compare(c.moveTimes[b]), cmp.Compare(getRank(a), getRank(b)))
 		})
 	}
 	for _, endpoint := range c.config.Endpoints {

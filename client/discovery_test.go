@@ -8,20 +8,20 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestCrowdedGatewayRanksLast(t *testing.T) {
+func TestAvoidedGatewayRanksLast(t *testing.T) {
 	gateways := []string{"a:1", "b:1", "c:1", "d:1"}
-	c := &Client{config: Config{Endpoints: gateways}, gateways: gateways[:3], rankingSeed: maphash.MakeSeed(), crowdedTimes: map[string]time.Time{}}
+	c := &Client{config: Config{Endpoints: gateways}, gateways: gateways[:3], rankingSeed: maphash.MakeSeed(), moveTimes: map[string]time.Time{}}
 	now := time.Now()
-	c.avoidCrowdedGateway("a:1", now)
+	c.avoidGateway("a:1", now)
 	require.Equal(t, "a:1", c.rankAddresses()[0], "3 gateways are too few")
 
 	c.gateways = gateways
-	c.avoidCrowdedGateway("a:1", now)
+	c.avoidGateway("a:1", now)
 	ranked := c.rankAddresses()
 	require.Equal(t, "a:1", ranked[3])
 
-	c.avoidCrowdedGateway(ranked[0], now.Add(time.Second))
+	c.avoidGateway(ranked[0], now.Add(time.Second))
 	require.Equal(t, ranked, c.rankAddresses())
-	c.avoidCrowdedGateway(ranked[0], now.Add(minMoveInterval))
+	c.avoidGateway(ranked[0], now.Add(minMoveInterval))
 	require.Equal(t, []string{ranked[1], ranked[2], "a:1", ranked[0]}, c.rankAddresses())
 }

@@ -184,8 +184,8 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		s.info = response.Gateway
 		c.applyGatewayInfo(s.info)
 	}
-	if response.Crowded && s == c.current {
-		c.avoidCrowdedGateway(s.connection.address, time.Now())
+	if response.ShouldMove && s == c.current {
+		c.avoidGateway(s.connection.address, time.Now())
 	}
 	*completed = slices.Grow(*completed, len(response.Results))
 	position := c.seenPosition.Load()

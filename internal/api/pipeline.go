@@ -287,7 +287,7 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 			sample.callCount += len(calls)
 			clear(calls)
 		case <-heartbeats:
-			heartbeat := &tagstorev1.PipelineResponse{Crowded: p.server.crowding.checkStream(&sample, time.Now())}
+			heartbeat := &tagstorev1.PipelineResponse{ShouldMove: p.server.imbalance.checkStream(&sample, time.Now())}
 			if info := p.server.info.latest.Load(); info != sentInfo {
 				heartbeat.Gateway, sentInfo = info, info
 			}

@@ -60,7 +60,7 @@ type Server struct {
 	hub           *subscription.Hub
 	readBudget    *readbudget.Budget
 	info          gatewayInfoCache
-	crowding      crowdingDetector
+	imbalance     imbalanceDetector
 	grpcServer    *grpc.Server
 	// grpcRights is keyed by full method name or by service name.
 	grpcRights map[string]Right

@@ -1441,7 +1441,7 @@ type PipelineResponse struct {
 	// Set in the first response and whenever it changes.
 	Gateway *GatewayInfo `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	// Advises the client to use another gateway, because a much busier stream uses this one.
-	Crowded       bool `protobuf:"varint,3,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	ShouldMove    bool `protobuf:"varint,3,opt,name=should_move,json=shouldMove,proto3" json:"should_move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1490,9 +1490,9 @@ func (x *PipelineResponse) GetGateway() *GatewayInfo {
 	return nil
 }
 
-func (x *PipelineResponse) GetCrowded() bool {
+func (x *PipelineResponse) GetShouldMove() bool {
 	if x != nil {
-		return x.Crowded
+		return x.ShouldMove
 	}
 	return false
 }
@@ -1749,11 +1749,12 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06append\x18\x02 \x01(\v2\x1a.tagstore.v1.AppendRequestR\x06append\x12,\n" +
 	"\x04read\x18\x03 \x01(\v2\x18.tagstore.v1.ReadRequestR\x04read\x12/\n" +
-	"\x05count\x18\x04 \x01(\v2\x19.tagstore.v1.CountRequestR\x05count\"\x97\x01\n" +
+	"\x05count\x18\x04 \x01(\v2\x19.tagstore.v1.CountRequestR\x05count\"\x9e\x01\n" +
 	"\x10PipelineResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.tagstore.v1.PipelineResultR\aresults\x122\n" +
-	"\agateway\x18\x02 \x01(\v2\x18.tagstore.v1.GatewayInfoR\agateway\x12\x18\n" +
-	"\acrowded\x18\x03 \x01(\bR\acrowded\"\xe0\x01\n" +
+	"\agateway\x18\x02 \x01(\v2\x18.tagstore.v1.GatewayInfoR\agateway\x12\x1f\n" +
+	"\vshould_move\x18\x03 \x01(\bR\n" +
+	"shouldMove\"\xe0\x01\n" +
 	"\x0ePipelineResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06append\x18\x02 \x01(\v2\x1b.tagstore.v1.AppendResponseR\x06append\x12-\n" +

@@ -1391,9 +1391,9 @@ func (m *PipelineResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Crowded {
+	if m.ShouldMove {
 		i--
-		if m.Crowded {
+		if m.ShouldMove {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2088,7 +2088,7 @@ func (m *PipelineResponse) SizeVT() (n int) {
 		l = m.Gateway.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Crowded {
+	if m.ShouldMove {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -5535,7 +5535,7 @@ func (m *PipelineResponse) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Crowded", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShouldMove", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5552,7 +5552,7 @@ func (m *PipelineResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Crowded = bool(v != 0)
+			m.ShouldMove = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

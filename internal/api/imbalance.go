@@ -17,8 +17,8 @@ const (
 	negligibleCallRate = 1_000
 )
 
-// crowdingDetector holds the highest recent rate of a node's Pipeline streams.
-type crowdingDetector struct {
+// imbalanceDetector holds the highest recent rate of a node's Pipeline streams.
+type imbalanceDetector struct {
 	mutex    sync.Mutex
 	peakRate float64
 	peakTime time.Time
@@ -32,7 +32,7 @@ type rateSample struct {
 
 // checkStream restarts sample once it covers rateSampleInterval, and then
 // reports whether a heavy stream has at least twice its rate.
-func (d *crowdingDetector) checkStream(sample *rateSample, now time.Time) (isCrowded bool) {
+func (d *imbalanceDetector) checkStream(sample *rateSample, now time.Time) (shouldMove bool) {
 	elapsed := now.Sub(sample.startTime)
 	if elapsed < rateSampleInterval {
 		return false

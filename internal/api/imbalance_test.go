@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOnlyLightStreamsBesideAHeavyOneAreCrowded(t *testing.T) {
-	var detector crowdingDetector
+func TestOnlyLightStreamsBesideAHeavyOneShouldMove(t *testing.T) {
+	var detector imbalanceDetector
 	for _, step := range []struct {
 		second, callCount int
 		expected          bool
