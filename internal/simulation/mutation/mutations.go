@@ -40,7 +40,7 @@ var mutations = []mutation{
 	{"dropped proposal discards the leader", "sequencer/leader.go", "l.proposalDropped = true", ""},
 	forceCondition("leader applies its first entry", "sequencer/sequencer.go", "s.state.applied == s.log.GetLastEntryID()"),
 	{"head is confirmed by a quorum", "sequencer/leader.go", "l.heads.addRequest(from, message.ID)", "l.env.Send(from, &protocol.HeadReply{ID: message.ID, Head: l.state.head})"},
-	{"Raft responses wait for fsync", "sequencer/member.go", "m.log.AfterSync(func() { m.sendMessage(response) })", "m.sendMessage(response)"},
+	{"Raft responses wait for fsync", "sequencer/member_ready.go", "m.log.AfterSync(func() { m.sendMessage(response) })", "m.sendMessage(response)"},
 	{"heartbeat is compared with the log", "sequencer/member.go", "m.verifyHeartbeat(message)", ""},
 	disableCondition("rejection below the match index", "sequencer/member.go", "message.GetIndex() <= m.getProgress(message.GetFrom()).Match"),
 	{"bootstrap snapshot is durable before it is announced", "sequencer/bootstrap.go", "s.log.AfterSync(func() { s.adoptMap(clusterMap) })", "s.adoptMap(clusterMap)"},
