@@ -169,16 +169,13 @@ func (g *Gateway) GetIdleDuration() time.Duration {
 // Status is a snapshot of a gateway lane.
 type Status struct {
 	// Ready is true once the lane knows the cluster map.
-	Ready bool
-	// Head is the highest position that the lane knows to be committed. An idle
-	// lane does not poll for it.
-	Head    uint64
+	Ready   bool
 	HotTags []dcb.HotTag
 }
 
 // Status must be called as a step of the machine.
 func (g *Gateway) Status() Status {
-	return Status{Ready: g.topology.clusterMap != nil, Head: g.head, HotTags: g.hotTags.published}
+	return Status{Ready: g.topology.clusterMap != nil, HotTags: g.hotTags.published}
 }
 
 // operation is the state that appends, reads and counts share.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/protocol"
 )
 
 // Phase is a sequencer's relation to the Raft group.
@@ -28,7 +27,6 @@ type Status struct {
 	// Ready is false while a member recovers. A dormant node is ready.
 	Ready        bool
 	IsLeader     bool
-	Leader       protocol.NodeID
 	Term         uint64
 	AppliedIndex uint64
 	Head         uint64
@@ -41,7 +39,7 @@ type Status struct {
 // Status returns the current status. It must be called as a step of the machine.
 func (s *Sequencer) Status() Status {
 	status := Status{
-		Phase: s.getPhase(), Ready: s.recovery == nil || !s.isInRoster(), IsLeader: s.leader != nil, Leader: s.getLeaderHint(),
+		Phase: s.getPhase(), Ready: s.recovery == nil || !s.isInRoster(), IsLeader: s.leader != nil,
 		Term: s.log.GetHardState().Term, AppliedIndex: s.state.applied.Index, Head: s.state.head, LeaseCount: len(s.state.leases),
 		Problems: s.listProblems(),
 	}
