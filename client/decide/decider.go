@@ -46,7 +46,8 @@ type Outcome[Result any] struct {
 }
 
 // Options tunes a registered decider. The zero value is the recommended one;
-// journal/decide.md gives what each mechanism gains.
+// journal/decide.md gives what each mechanism gains. Set a Disable field only to
+// measure that gain on another workload: answers are the same without the mechanism.
 type Options struct {
 	// CacheItemCount bounds the cached item states. The default is 131,072.
 	CacheItemCount int

@@ -56,7 +56,9 @@ type Config struct {
 	TLSAuthorityFile   string
 	TokensFile         string
 	// Insecure allows listening beyond loopback without TLS and tokens.
-	Insecure    bool
+	Insecure bool
+	// EnablePprof serves profiles, for a performance investigation. It is off by
+	// default, because they reveal internals and slow the node while they run.
 	EnablePprof bool
 
 	Version string
