@@ -25,9 +25,30 @@ A record goes to about 7.5 of 16 storage machines, so the hot show's gateway sen
 | S2 over a frame of 4, 16, 64 records | 182, 161, 155 | 0.4 + 0.1 µs | kept, between hosts only |
 | Zstandard, fastest level | 155, 122, 112 | 2.6 + 0.7 µs at 16 | A whole core at 50,000 appends/s |
 | Send to two replicas, and let the third fetch | | | Not built: that replica's lookups would wait for its fetches |
-| One storage node forwards to the others | | | Not built: it adds a hop, and that node's silence stops every append of the batch |
+| One storage node forwards to the others | | | Kept, under high load only: see below |
 
 Frames under TLS are not compressed, because their size would then reveal something about their content.
+
+## Forwarding
+
+Forwarding was first rejected because it adds a hop, and a silent forwarder delays its whole batch. But with 24 storage machines
+the gateway's egress queue cost more than a hop. One run each on one machine, with 24 storage nodes, three gateways of one lane,
+and `bench onsale --rate 100000 --duration 8s`. Frames on one host are not compressed.
+
+| | Direct | Forwarded |
+|---|--:|--:|
+| Sent by the gateways, MB | 1,978 | 739 |
+| Frames sent by the gateways | 578,000 | 273,000 |
+| Sent by the busiest storage node, MB | 58 | 206 |
+| Hot purchases, p50 and p99 in ms | 30, 60 | 24, 47 |
+| Server CPU per purchase, µs | 208 | 219 |
+
+With 12 storage nodes, stopping the one that sent most paused the hot show for 26 and 27 ms, against 9 ms without forwarding.
+With all roles on each of 24 nodes, the same load spreads over many gateways: none of the eight nodes sampled forwarded.
+
+Two alternatives were not built. Merging only the batches of nodes that get identical records saves nothing once replica sets
+overlap; with a batch per set, a node in two sets may receive a record twice instead. Rotating the forwarder with each batch would
+make a chain wait for the slowest of all nodes, and would not share frames with lookups.
 
 ## Fewer commit batches
 
