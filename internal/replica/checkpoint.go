@@ -94,7 +94,7 @@ func (r *Replica) startCheckpoint() {
 			if err == nil {
 				state.replayFrom = replayFrom
 			} else if !errors.Is(err, recordlog.ErrDiskFull) {
-				r.fail(err)
+				r.failNode(err)
 			}
 		})
 	})

@@ -24,7 +24,7 @@ func (r *Replica) startCompaction() {
 	finish := func() {
 		state.isCompacting = false
 		if errors.Is(err, durablefs.ErrSyncFailed) {
-			r.fail(err)
+			r.failNode(err)
 		} else if err != nil {
 			r.env.Logger().Warn("log segment was not compacted", "error", err)
 		}

@@ -66,7 +66,7 @@ func (r *Replica) repairRecord(p *partition, record protocol.CommittedRecord) {
 	}
 	damaged := p.repairs[slot]
 	if int(damaged.Length) != len(record.Record) {
-		r.fail(fmt.Errorf("history diverges: the record at position %d has %d bytes here and %d on a peer",
+		r.failNode(fmt.Errorf("history diverges: the record at position %d has %d bytes here and %d on a peer",
 			damaged.Position, damaged.Length, len(record.Record)))
 		return
 	}
@@ -79,7 +79,7 @@ func (r *Replica) repairRecord(p *partition, record protocol.CommittedRecord) {
 	case errors.Is(err, recordlog.ErrDamaged):
 		r.recordDamage(p, err)
 	case !errors.Is(err, recordlog.ErrDiskFull):
-		r.fail(err)
+		r.failNode(err)
 	}
 }
 

@@ -116,7 +116,7 @@ func (r *Replica) handleNotLeader(from protocol.NodeID) {
 // applied. It would otherwise skip the commits that reuse their positions.
 func (r *Replica) handleHeadReply(reply *protocol.HeadReply) {
 	if polledAfter := reply.ID; reply.Head < min(polledAfter, r.feed.cursor) {
-		r.fail(fmt.Errorf("history diverges: this node has applied position %d, but the sequencer's head is %d", polledAfter, reply.Head))
+		r.failNode(fmt.Errorf("history diverges: this node has applied position %d, but the sequencer's head is %d", polledAfter, reply.Head))
 	}
 }
 

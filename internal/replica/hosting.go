@@ -28,7 +28,7 @@ func (r *Replica) handleView(view *protocol.View) {
 		err = r.reconcilePartitions()
 	}
 	if err != nil {
-		r.fail(err)
+		r.failNode(err)
 	} else if view.Leader != "" && (previous == nil || view.Leader != previous.Leader) {
 		r.followLeader(view.Leader)
 	}
@@ -150,7 +150,7 @@ func (r *Replica) replacePartitions() error {
 			err = r.reconcilePartitions()
 		}
 		if err != nil {
-			r.fail(err)
+			r.failNode(err)
 		}
 	})
 	return nil

@@ -52,7 +52,7 @@ func (r *Replica) runMaintenance() {
 	}
 	r.log.CloseIdleFiles()
 	if err := r.replacePartitions(); err != nil {
-		r.fail(err)
+		r.failNode(err)
 		return
 	}
 	r.logProgress()
@@ -137,7 +137,7 @@ func (r *Replica) finishIndexJob(p *partition, job *index.Job, group *jobGroup) 
 	group.runningCount--
 	switch err := p.index.InstallJob(job); {
 	case err != nil && !isIndexDamage(err) && !isOutOfSpace(err):
-		r.fail(err)
+		r.failNode(err)
 	case r.findPartition(p.id) != p:
 	case err == nil:
 		for len(p.unflushed) > 0 && p.unflushed[0].lastPosition <= p.index.GetFlushedPosition() {

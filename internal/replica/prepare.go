@@ -150,7 +150,7 @@ func (r *Replica) finishWrite(write *recordlog.Write) {
 		}
 		r.writes.prepares = nil
 	case err != nil:
-		r.fail(err)
+		r.failNode(err)
 	default:
 		r.releaseDurable()
 	}

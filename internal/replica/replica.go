@@ -152,7 +152,7 @@ func (r *Replica) Close() error {
 	return r.log.Close()
 }
 
-func (r *Replica) fail(err error) {
+func (r *Replica) failNode(err error) {
 	if !r.failed {
 		r.failed = true
 		r.env.Fail(fmt.Errorf("storage in %s: %w", r.config.Directory, err))
