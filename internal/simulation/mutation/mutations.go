@@ -11,10 +11,10 @@ func forceCondition(guard, file, condition string) mutation {
 }
 
 var mutations = []mutation{
-	{"majority of acknowledgments", "gateway/prepare.go", "count > len(replicas)/2", "count > 0"},
-	forceCondition("acknowledgment of the current incarnation", "gateway/prepare.go", "reply.Incarnation == p.incarnation"),
-	forceCondition("acknowledgment of a ready partition", "gateway/prepare.go", "reply.Ready.Contains(a.participants[index])"),
-	forceCondition("acknowledgment of the record itself", "gateway/prepare.go", "d.hasRecord"),
+	{"majority of acknowledgments", "gateway/quorum.go", "count > len(replicas)/2", "count > 0"},
+	forceCondition("acknowledgment of the current incarnation", "gateway/quorum.go", "reply.Incarnation == p.incarnation"),
+	forceCondition("acknowledgment of a ready partition", "gateway/quorum.go", "reply.Ready.Contains(a.participants[index])"),
+	forceCondition("acknowledgment of the record itself", "gateway/quorum.go", "d.hasRecord"),
 	{"unanswered commit request is unknown", "gateway/append.go", "a.commitBatch != nil || a.isUncertain", "a.isUncertain"},
 	{"expired lease is unknown", "gateway/session.go", "a.isUncertain = true", ""},
 	{"refusal checks the key at a fresh head", "gateway/refusal.go", "a.isKeyUnused() || a.refusalHead != 0 &&", "a.isKeyUnused() ||"},
