@@ -24,6 +24,8 @@ const (
 	forwardLatencyFactor = 3
 	minForwardTimeout    = 25 * time.Millisecond
 	maxForwardTimeout    = 50 * time.Millisecond
+	// forwardLatencySmoothing is the inverse weight of a sample in forwardingState.latency.
+	forwardLatencySmoothing = 16
 )
 
 // forwardingState decides whether a lane forwards, and tracks what it forwarded.

@@ -166,7 +166,7 @@ func (g *Gateway) handlePrepareReply(reply *protocol.PrepareReply) {
 	delete(g.prepares.batches, reply.ID)
 	batch.reply, batch.peer.lastReply = reply, reply
 	if batch.isForwarded {
-		g.forwarding.latency += (g.now - batch.forwardedAt - g.forwarding.latency) / 16
+		g.forwarding.latency += (g.now - batch.forwardedAt - g.forwarding.latency) / forwardLatencySmoothing
 	}
 	if p := batch.peer; reply.Status == protocol.PrepareStored {
 		p.answeredID, p.answeredAt = max(p.answeredID, reply.ID), g.now

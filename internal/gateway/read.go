@@ -48,8 +48,8 @@ type readOperation struct {
 	// records, if set, makes the scans return whole appends, and receives them
 	// in place of the page.
 	records *[]protocol.StoredEvent
-	// followers are identical reads that get a copy of the page; see shared_read.go.
-	followers []*readOperation
+	// joinedReads are identical reads that get a copy of the page; see shared_read.go.
+	joinedReads []*readOperation
 
 	round int
 	// queued holds this round's unsent scans, and partial the next round's.

@@ -8,8 +8,8 @@ import (
 
 const (
 	runningReadSlotCount = 251
-	// maxFollowerCount bounds the reads that one read answers, and so the copying in one step.
-	maxFollowerCount = 64
+	// maxJoinedReadCount bounds the reads that one read answers, and so the copying in one step.
+	maxJoinedReadCount = 64
 )
 
 // runningReads is a direct-mapped cache of the unfinished reads that have a
@@ -28,8 +28,8 @@ func (t *runningReads) findSlot(r *readOperation) **readOperation {
 // joinRead reports whether an identical read will answer r. Otherwise later reads can join r.
 func (t *runningReads) joinRead(r *readOperation) bool {
 	slot := t.findSlot(r)
-	if running := *slot; running != nil && len(running.followers) < maxFollowerCount && isSameRead(running, r) {
-		running.followers = append(running.followers, r)
+	if running := *slot; running != nil && len(running.joinedReads) < maxJoinedReadCount && isSameRead(running, r) {
+		running.joinedReads = append(running.joinedReads, r)
 		return true
 	}
 	*slot = r
@@ -50,11 +50,11 @@ func (r *readOperation) answerCalls(g *Gateway, page dcb.ReadPage, err error) {
 	if slot := g.runningReads.findSlot(r); *slot == r {
 		*slot = nil
 	}
-	for _, follower := range r.followers {
+	for _, joined := range r.joinedReads {
 		// Each caller owns its slice. The memory that the events refer to is immutable.
 		copied := page
 		copied.Events = slices.Clone(page.Events)
-		follower.answerCalls(g, copied, err)
+		joined.answerCalls(g, copied, err)
 	}
 	r.closeOperation(&g.readQuota)
 	r.call.Done(page, err)

@@ -19,8 +19,6 @@ const (
 	// maxFlushCount and maxMergeCount bound the node's concurrent index jobs.
 	maxFlushCount = 8
 	maxMergeCount = 3
-	// segmentPauseFactor, times Config.ScrubInterval, is the least time between two segments of a sweep.
-	segmentPauseFactor = 4
 )
 
 // maintenanceState schedules the work that no request waits for.

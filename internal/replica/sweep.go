@@ -21,6 +21,9 @@ import (
 // sweepMarkerName is an empty file that makes a restart repeat an unfinished sweep.
 const sweepMarkerName = "sweep-pending"
 
+// sweepPauseFactor, times Config.ScrubInterval, is the least time between two segments of a sweep.
+const sweepPauseFactor = 4
+
 // sweepState: the segments in [cursor, end) remain. It is zero if there is no sweep.
 type sweepState struct {
 	cursor, end uint64
@@ -42,7 +45,7 @@ func (r *Replica) restartSweep() { r.maintenance.sweep = sweepState{end: r.log.G
 func (r *Replica) planSweepStep() (compaction *recordlog.Compaction) {
 	sweep := &r.maintenance.sweep
 	// After a crash, the index of a retired partition could be opened again.
-	if sweep.end == 0 || len(r.retired) > 0 || !r.isDue(&sweep.dueAt, segmentPauseFactor*r.config.ScrubInterval) {
+	if sweep.end == 0 || len(r.retired) > 0 || !r.isDue(&sweep.dueAt, sweepPauseFactor*r.config.ScrubInterval) {
 		return nil
 	}
 	if sweep.cursor >= sweep.end {
