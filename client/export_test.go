@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 )
@@ -24,6 +25,14 @@ func TreatGatewaysAsRemote(t *testing.T) {
 
 func (c *Client) ReadRange(ctx context.Context, request *dcb.ReadRequest) (dcb.ReadPage, error) {
 	return c.readRange(ctx, request)
+}
+
+func (c *Client) AvoidRangeGateways(addresses []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, address := range addresses {
+		c.ranges.failureTimes[address] = time.Now()
+	}
 }
 
 // CountAvoidedRangeGateways includes the gateways whose failurePenalty has expired.

@@ -18,15 +18,15 @@ const (
 	// maxRangeGateways bounds the connections that ranges open.
 	maxRangeGateways = 16
 	// rangesPerGateway is the read-ahead of a subscription that is behind.
-	rangesPerGateway = 4
-	// maxRangeAttempts bounds the gateways that one range tries before it uses the session.
-	maxRangeAttempts = 2
-	// A range is hedged after rangeSilenceTimeout without a byte from its gateway.
-	rangeSilenceTimeout  = 300 * time.Millisecond
+	rangesPerGateway     = 4
 	silenceCheckInterval = 50 * time.Millisecond
 	// lateRangeTimeout is how long a request that lost to its hedge may still show that its gateway works.
 	lateRangeTimeout = time.Second
 )
+
+// rangeSilenceTimeouts gives, for each gateway that a range tries, the time without a received
+// byte after which it is hedged. A second silence suggests a stall of the cluster, which hedges worsen.
+var rangeSilenceTimeouts = [...]time.Duration{300 * time.Millisecond, 700 * time.Millisecond}
 
 // rangeRouter is the state of selectRangeGateway. Client.mutex guards it.
 type rangeRouter struct {
@@ -46,16 +46,16 @@ type rangeResult struct {
 func (c *Client) readRange(ctx context.Context, request *dcb.ReadRequest) (dcb.ReadPage, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer time.AfterFunc(lateRangeTimeout, cancel)
-	results := make(chan rangeResult, maxRangeAttempts+1)
-	for range maxRangeAttempts {
-		address := c.selectRangeGateway()
-		if address == "" {
+	results := make(chan rangeResult, len(rangeSilenceTimeouts)+1)
+	address := ""
+	for _, timeout := range rangeSilenceTimeouts {
+		if address = c.selectRangeGateway(address); address == "" {
 			break
 		}
 		select {
 		case result := <-results:
 			return result.page, nil
-		case <-c.startRangeAttempt(ctx, address, request, results):
+		case <-c.startRangeAttempt(ctx, address, request, timeout, results):
 		}
 	}
 	go func() {
@@ -69,7 +69,9 @@ func (c *Client) readRange(ctx context.Context, request *dcb.ReadRequest) (dcb.R
 // startRangeAttempt sends only a success to results. The returned channel is
 // closed when the gateway fails or is silent. It is then avoided, but only until it
 // answers: all gateways are silent together while a replica or the leader is replaced.
-func (c *Client) startRangeAttempt(ctx context.Context, address string, request *dcb.ReadRequest, results chan<- rangeResult) <-chan struct{} {
+func (c *Client) startRangeAttempt(
+	ctx context.Context, address string, request *dcb.ReadRequest, timeout time.Duration, results chan<- rangeResult,
+) <-chan struct{} {
 	failed := make(chan struct{})
 	reportFailure := sync.OnceFunc(func() {
 		c.mutex.Lock()
@@ -80,7 +82,7 @@ func (c *Client) startRangeAttempt(ctx context.Context, address string, request 
 		close(failed)
 	})
 	go func() {
-		page, err := c.readPageFrom(ctx, address, request, reportFailure)
+		page, err := c.readPageFrom(ctx, address, request, timeout, reportFailure)
 		if err != nil {
 			reportFailure()
 			return
@@ -104,7 +106,7 @@ func (c *Client) getRangeDepth() int {
 }
 
 // selectRangeGateway returns "" if the range has to use the session.
-func (c *Client) selectRangeGateway() string {
+func (c *Client) selectRangeGateway(failedAddress string) string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.current == nil || c.config.DisableRetries {
@@ -112,8 +114,13 @@ func (c *Client) selectRangeGateway() string {
 	}
 	addresses := slices.DeleteFunc(c.rankAddresses(), func(address string) bool {
 		isAllowed := address == c.current.connection.address || !c.config.DisableDiscovery && slices.Contains(c.gateways, address)
-		return !isAllowed || time.Since(c.ranges.failureTimes[address]) < failurePenalty
+		return !isAllowed || address == failedAddress
 	})
+	working := slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return time.Since(c.ranges.failureTimes[address]) < failurePenalty })
+	// If most gateways failed, the cause is behind them, and the remaining ones would be overloaded.
+	if 2*len(working) >= len(addresses) {
+		addresses = working
+	}
 	if len(addresses) == 0 {
 		return ""
 	}
@@ -121,14 +128,14 @@ func (c *Client) selectRangeGateway() string {
 	return addresses[c.ranges.requestCount%min(len(addresses), maxRangeGateways)]
 }
 
-func (c *Client) readPageFrom(ctx context.Context, address string, request *dcb.ReadRequest, onSilence func()) (dcb.ReadPage, error) {
+func (c *Client) readPageFrom(ctx context.Context, address string, request *dcb.ReadRequest, timeout time.Duration, onSilence func()) (dcb.ReadPage, error) {
 	gateway, err := c.connections.getConnection(address)
 	if err != nil {
 		return dcb.ReadPage{}, err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go watchForSilence(ctx, gateway, onSilence)
+	go watchForSilence(ctx, gateway, timeout, onSilence)
 	message := &tagstorev1.ReadPageRequest{Read: tagstorev1.FromReadRequest(request), ClusterId: c.ClusterID()}
 	stream, err := tagstorev1.NewEventStoreClient(gateway).ReadPage(ctx, message)
 	if err != nil {
@@ -140,8 +147,8 @@ func (c *Client) readPageFrom(ctx context.Context, address string, request *dcb.
 }
 
 // watchForSilence counts intervals, so a pause of this process is not taken for silence.
-func watchForSilence(ctx context.Context, gateway *connection, onSilence func()) {
-	for silence := time.Duration(0); silence < rangeSilenceTimeout; {
+func watchForSilence(ctx context.Context, gateway *connection, timeout time.Duration, onSilence func()) {
+	for silence := time.Duration(0); silence < timeout; {
 		readCount := gateway.readCount.Load()
 		select {
 		case <-ctx.Done():

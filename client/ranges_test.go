@@ -39,6 +39,15 @@ func TestLongReadUsesTheWorkingGatewaysOfItsCluster(t *testing.T) {
 	}
 }
 
+func TestLongReadIgnoresFailuresOfMostGateways(t *testing.T) {
+	var store apitest.Store
+	gateways, addresses := startGateways(t, &store)
+	c := apitest.Connect(t, client.Config{}, addresses...)
+	c.AvoidRangeGateways(addresses[1:])
+	readWholeStore(t, &store, c)
+	require.Positive(t, gateways[1].readCount.Load())
+}
+
 func TestLongReadWithoutDiscoveryUsesOneGateway(t *testing.T) {
 	var store apitest.Store
 	gateways, addresses := startGateways(t, &store)

@@ -55,7 +55,11 @@ func (c *Client) followWithRanges(ctx context.Context, s *subscription) {
 	if err != nil || !c.deliverRanges(s, head, source) || !s.deliverUpdate(dcb.Update{Position: head, CaughtUp: true}) {
 		return
 	}
-	poller := paging.StartHeadPoller(ctx, head, c.Head)
+	poller := paging.StartHeadPoller(ctx, head, func(ctx context.Context) (uint64, error) {
+		// An empty range reports the head, and leaves a silent gateway sooner than the session does.
+		page, err := c.readRange(ctx, &dcb.ReadRequest{Before: 1})
+		return page.Head, err
+	})
 	source.GetHead = poller.GetHead
 	for {
 		waitContext, cancelWait := context.WithTimeout(ctx, slowSampleDuration)

@@ -13,8 +13,47 @@ machine). The causes below were therefore calculated, not reproduced. Afterwards
 | A lookup that waits 30 ms for the feed was hedged, which doubles its bytes | Bulk lookups are hedged after 250 ms |
 | Beyond the tail each event was a system call | The scans of one range share a task that reads extents of up to 256 KiB |
 
-Not built: compression towards the client, which would add a dependency to every application. The follower's
-machine still receives 87 MB/s, and other clients still use one gateway. Mapping the log into memory would count as the node's memory and block threads.
+Not built: mapping the log into memory, which would count as the node's memory and block threads.
+
+## Catching up
+
+On 24 storage nodes and 16 gateways at 305,000 events/s the follower usually lagged 130 ms, but once behind it barely caught up.
+The lag reached 23 s, and had a median of 3 s after three machines were lost.
+
+An uncommitted patch reproduced this on `dev --nodes 24`, on one shared 32-core machine. It delayed each write by 10 ms, stalled each
+connection for 130 ms once per 5 MiB on average, compressed on loopback, and optionally capped the follower at 130 MB/s. A subscription
+replayed 4.5 million purchases for up to 6 s. The rates include its first half second, which is slow. "Stopped" is SIGSTOP for two nodes
+after 1 s, at least one of them a gateway of the client. Ranges cover two to seven runs.
+
+| Thousand events/s | Capped | Capped, stopped | Uncapped | Uncapped, stopped |
+|---|--:|--:|--:|--:|
+| Before | 233 | 67–168 | 270–274 | |
+| `4e9927a` | 673–748 | 614–640 | 882–1,056 | 719–814; also 429 and 126 |
+| without compression | 412 | | | |
+| with 12 ranges instead of 64 | 281 | 192 | | |
+| without the commit rate | 695 | | | |
+| Final, 5 s, with 3,000 purchases/s | | | 784 | 575–745 |
+
+| Cause | Change |
+|---|---|
+| A range waits for the slowest of 24 links, so 12 ranges of 4,096 events gave only the commit rate | 4 ranges per gateway, on up to 16 gateways. The follower's peak memory rose from about 100 MB to 280–500 MB. |
+| 288 bytes per event | S2 leaves 158 |
+| A stall of the cluster made every gateway silent, which barred them all for 10 s | A silent range is hedged but not cancelled, and its answer clears the gateway |
+| A stream below 32 MiB/s never counted as fast, however far it was behind | The commit rate counts too. This was found by reading the code, and gained nothing in these runs. |
+| A busy gateway read each range twice, first as a small page | Long ranges start with a full page. Not timed separately. |
+| The head was polled through the session, which leaves a silent gateway after about 1 s | It is polled as an empty range |
+
+- The run at 126,000/s did not recur in four attempts. Its small pages suggest that all ranges went through the session. Since then the client ignores
+  failures that affect most gateways, and waits 700 ms before the second hedge. With 1.5 s, one run delivered nothing for that long.
+- With two replicas of one partition stopped, or three nodes including the leader, the rate was 378,000 to 450,000/s before and after that change.
+- Following 110,000 purchases/s on the saturated machine, with the session's gateway and another node stopped, the lag peaked at 1.05 to 1.27 s
+  and was 0.7 s three seconds after the stop. With the earlier client it peaked at 1.3 to 1.7 s and was 0.9 to 1.6 s.
+- Hedging bulk lookups of a silent replica at once gave 831,000/s in one run, against 747,000 to 765,000/s. It was dropped, since
+  a full link also looks silent and hedges would double its load.
+- A purchase holds a random token, so S2 leaves 149 of 285 bytes with blocks of 31 KiB and 145 with 1 MiB, in 0.3 to 0.4 µs. The fastest level of
+  Zstandard leaves 106 in 1.5 µs. It would raise the limit of a 130 MB/s link from 870,000 to 1.2 million events/s, and was not built.
+- gRPC frees a message when it has compressed it, which would release an unsent page from the read budget. A second, small message
+  blocks until the copy has been written.
 
 ## Replay
 
