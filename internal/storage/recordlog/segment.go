@@ -24,7 +24,7 @@ const (
 	plainSuffix = "log"
 	// compactSuffix marks a file that starts with a table of omitted ranges.
 	compactSuffix = "compact"
-	// patchSuffix marks the repaired entries of a compressed file.
+	// patchSuffix marks the repaired entries of a segment of any format.
 	patchSuffix     = "patch"
 	temporarySuffix = "tmp"
 )
