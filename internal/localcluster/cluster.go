@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/jsonfile"
+	"github.com/wildgate/tagstore/internal/prefault"
 )
 
 const (
@@ -42,7 +43,7 @@ type Config struct {
 	BasePort int
 	// PartitionCount applies to a new cluster only. It defaults to 64.
 	PartitionCount int
-	// PreallocateMemory keeps the default of --preallocate-memory, which tests that start many nodes do not need.
+	// PreallocateMemory keeps the default of --preallocate-memory, if the available memory suffices for all nodes.
 	PreallocateMemory bool
 	// ServeArguments are appended to every node's command.
 	ServeArguments []string
@@ -129,6 +130,7 @@ func (c *Cluster) startNodes() error {
 	if nodeCount < existingCount {
 		return fmt.Errorf("node count %d is below the %d nodes that directory %s holds", nodeCount, existingCount, c.config.Directory)
 	}
+	c.config.limitPreallocation(nodeCount, prefault.GetAvailableBytes())
 	for range nodeCount {
 		if err := c.addMember(); err != nil {
 			return err
