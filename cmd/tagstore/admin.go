@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,7 +15,12 @@ import (
 	"github.com/wildgate/tagstore/internal/admin"
 )
 
-const drainPollInterval = 250 * time.Millisecond
+const (
+	adminPollInterval = 250 * time.Millisecond
+	// A service manager reports a node as started before the node listens.
+	initListenerTimeout  = 10 * time.Second
+	initReadinessTimeout = 30 * time.Second
+)
 
 // newAdminCommand completes command with the flags that select a node, and with run.
 func newAdminCommand(command *cobra.Command, run func(ctx context.Context, client *admin.Client, output io.Writer, arguments []string) error) *cobra.Command {
@@ -40,18 +46,44 @@ func newInitCommand() *cobra.Command {
 		Short: "Create a cluster from running, uninitialized nodes",
 		Args:  cobra.NoArgs,
 	}, func(ctx context.Context, client *admin.Client, output io.Writer, _ []string) error {
-		if request.NodeCount > 1 {
-			fmt.Fprintf(output, "Waiting for %d nodes to find each other.\n", request.NodeCount)
-		}
-		if err := client.Initialize(ctx, request); err != nil {
-			return err
-		}
-		_, err := fmt.Fprintf(output, "Initialized a cluster with %d partitions.\n", request.PartitionCount)
-		return err
+		return initializeCluster(ctx, client, output, request)
 	})
 	command.Flags().IntVar(&request.NodeCount, "nodes", 3, "number of nodes to wait for")
 	command.Flags().IntVar(&request.PartitionCount, "partitions", admin.DefaultPartitionCount, "partition count, which cannot change later")
 	return command
+}
+
+func initializeCluster(ctx context.Context, client *admin.Client, output io.Writer, request admin.InitRequest) error {
+	if request.NodeCount > 1 {
+		fmt.Fprintf(output, "Waiting for %d nodes to find each other.\n", request.NodeCount)
+	}
+	var err error
+	pollUntil(ctx, initListenerTimeout, func(context.Context) bool {
+		// The request uses ctx because the node may wait for its peers beyond initListenerTimeout.
+		err = client.Initialize(ctx, request)
+		return !errors.Is(err, syscall.ECONNREFUSED)
+	})
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(output, "Initialized a cluster with %d partitions.\n", request.PartitionCount)
+	if !pollUntil(ctx, initReadinessTimeout, func(ctx context.Context) bool { return client.CheckReadiness(ctx) == nil }) {
+		_, err = fmt.Fprintf(output, "Node %s is not ready yet; see `tagstore status`.\n", client.Address)
+	}
+	return err
+}
+
+// pollUntil calls isDone at least once, and reports whether it returned true before timeout or the end of ctx.
+func pollUntil(ctx context.Context, timeout time.Duration, isDone func(context.Context) bool) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for !isDone(ctx) {
+		if ctx.Err() != nil {
+			return false
+		}
+		time.Sleep(adminPollInterval)
+	}
+	return true
 }
 
 func newDrainCommand() *cobra.Command {
@@ -75,7 +107,7 @@ func newDrainCommand() *cobra.Command {
 }
 
 func waitUntilRemoved(ctx context.Context, client *admin.Client, output io.Writer, peerAddress string) error {
-	for reportedCount := -1; ; time.Sleep(drainPollInterval) {
+	for reportedCount := -1; ; time.Sleep(adminPollInterval) {
 		status, err := client.GetStatus(ctx)
 		if err != nil {
 			return err

@@ -5,8 +5,11 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -111,6 +114,34 @@ func TestSecuredClusterRequiresTokensAndPeerCertificates(t *testing.T) {
 	require.NoError(t, readPeerHello(own.certificate))
 	require.ErrorContains(t, readPeerHello(), "certificate required")
 	require.ErrorContains(t, readPeerHello(foreign.certificate), "unknown certificate authority")
+}
+
+func TestInitWaitsForListenerAndReadiness(t *testing.T) {
+	var initCount, readinessCount atomic.Int32
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == admin.InitPath {
+			initCount.Add(1)
+		} else if readinessCount.Add(1) == 1 {
+			response.WriteHeader(http.StatusServiceUnavailable)
+		}
+	}))
+	require.NoError(t, server.Listener.Close())
+	// The port of a killed node stays reserved and refuses connections.
+	cluster := clustertest.Start(t, localcluster.Config{NodeCount: 1, PartitionCount: 1})
+	require.NoError(t, cluster.KillNode(0))
+	address := cluster.Nodes()[0].HTTPAddress
+	result := make(chan error, 1)
+	go func() { result <- runOperatorCommand(t, "init", "--http-address", address) }()
+
+	time.Sleep(adminPollInterval / 2)
+	var err error
+	server.Listener, err = net.Listen("tcp", address)
+	require.NoError(t, err)
+	server.Start()
+	defer server.Close()
+	require.NoError(t, <-result)
+	require.EqualValues(t, 1, initCount.Load())
+	require.EqualValues(t, 2, readinessCount.Load())
 }
 
 func TestDrainReplacesVoterWithAddedNode(t *testing.T) {
