@@ -36,7 +36,7 @@ type Agent struct {
 	config Config
 	nonce  uint64
 
-	// clusterID never changes if it is configured, or once the agent has a map.
+	// clusterID never changes if it is configured, or while the agent has a map.
 	clusterID uint64
 	// sequencerClusterID is the latest answer of the local sequencer.
 	sequencerClusterID uint64
@@ -129,6 +129,7 @@ func (a *Agent) Flush() {
 	a.flushDrains()
 	a.flushInitialization()
 	if !a.removed {
+		a.expireInitialMap()
 		a.flushDiscovery()
 		a.pollSeedIfDue()
 		a.flushHeartbeat()
@@ -170,6 +171,15 @@ func (a *Agent) handleBootstrapReply(from protocol.NodeID, reply *protocol.Boots
 func (a *Agent) switchClusterUnlessBound(clusterID uint64) {
 	if a.clusterID != clusterID && a.clusterMap == nil && a.config.ClusterID == 0 && a.sequencerClusterID == 0 {
 		a.setCluster(clusterID)
+	}
+}
+
+// expireInitialMap makes the agent look for a cluster again if the leader fell
+// silent before any node registered. The voters may abandon such a cluster.
+func (a *Agent) expireInitialMap() {
+	if a.getMapVersion() == placement.InitialMapVersion && a.env.Now()-a.upstream.heardAt >= placement.DefaultDownTimeout {
+		a.clusterMap, a.tree, a.leader, a.term = nil, placement.RelayTree{}, "", 0
+		a.upstream.contacts, a.relay = nil, newRelay(a.env)
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 	"github.com/wildgate/tagstore/internal/protocol"
 )
 
+// InitialMapVersion is the version of a cluster's first map, in which no node has registered.
+const InitialMapVersion = 1
+
 const (
 	// ReplicaCount is the number of replicas per partition, given enough storage nodes.
 	ReplicaCount = 3
@@ -31,7 +34,7 @@ func NewInitialMap(clusterID uint64, hasher protocol.Hasher, nodes []protocol.No
 	if err := CheckPartitionCount(int(hasher.PartitionCount)); err != nil {
 		return nil, err
 	}
-	m := &protocol.ClusterMap{ClusterID: clusterID, Hasher: hasher, Version: 1}
+	m := &protocol.ClusterMap{ClusterID: clusterID, Hasher: hasher, Version: InitialMapVersion}
 	var roles protocol.Roles
 	for _, info := range nodes {
 		putNode(m, protocol.Node{NodeInfo: info})

@@ -51,15 +51,17 @@ func (s *Sequencer) sendBootstrapReply(to protocol.Address) {
 // yieldToCluster handles the reply of a voter that belongs to another cluster.
 //
 // Overlapping initializations can each claim some of the other's voters. A cluster
-// forms only once all of its voters have answered, so this one cannot. It yields
-// to one that has formed, or else to the higher ID, so that one of them remains.
+// forms only once all of its voters have answered, so this one may never form. It
+// yields to one that has formed, or else to the higher ID, so that one of them remains.
 func (s *Sequencer) yieldToCluster(voter protocol.NodeID, reply *protocol.RecoveryReply) {
-	isAwaited := s.recovery != nil && reply.Nonce == s.recovery.round.nonce && slices.Contains(s.listOtherVoters(), voter)
+	// A former leader has left recovery, and sends only the queries of its fences.
+	isRequested := s.recovery != nil && reply.Nonce == s.recovery.round.nonce || s.fences.isQueryReply(voter, reply)
+	isAwaited := isRequested && slices.Contains(s.listOtherVoters(), voter)
 	hasLeader := s.member != nil && s.member.leaderID != 0
 	if !isAwaited || hasLeader || hasFormed(&s.roster) || !hasFormed(&reply.Roster) && reply.Roster.ClusterID < s.roster.ClusterID {
 		return
 	}
-	// Recovery repeats its request, so a busy log only delays this.
+	// Both requests are repeated, so a busy log only delays this.
 	if !s.log.ResetIfIdle() {
 		return
 	}

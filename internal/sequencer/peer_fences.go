@@ -75,11 +75,17 @@ func (p *peerFences) applyRequest(from protocol.NodeID, request *protocol.Recove
 	})
 }
 
+// isQueryReply reports whether reply answers a query of the current fence of node.
+func (p *peerFences) isQueryReply(node protocol.NodeID, reply *protocol.RecoveryReply) bool {
+	fence := p.fences[node]
+	return fence != nil && fence.nonce == reply.Nonce
+}
+
 // applyReply lifts the fence of node if reply permits it. Otherwise it returns
 // for how long node has been answering without lifting it.
 func (p *peerFences) applyReply(node protocol.NodeID, reply *protocol.RecoveryReply) (blockedDuration time.Duration) {
 	fence := p.fences[node]
-	if fence == nil || fence.lifted || fence.nonce != reply.Nonce {
+	if !p.isQueryReply(node, reply) || fence.lifted {
 		return 0
 	}
 	if fence.firstReply == nil {

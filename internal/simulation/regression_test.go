@@ -295,3 +295,54 @@ func TestOverlappingInitializationsOfDifferentNodesStrandNone(t *testing.T) {
 		s.Equal(1, s.counters["sequencer_bootstrap_abandoned"], "the empty log must be durable")
 	})
 }
+
+// A voter that has won an election has left recovery, although its cluster has committed nothing.
+func TestFormerLeaderAbandonsClusterThatCannotForm(t *testing.T) {
+	runBootstrapScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
+		s.replaceUnformedCluster(func(message protocol.Message) bool {
+			return decodeRaftMessage(message).GetType() == raftpb.MsgApp
+		})
+	})
+}
+
+func TestFirstMapDoesNotBindAgentToAbandonedCluster(t *testing.T) {
+	runBootstrapScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
+		s.replaceUnformedCluster(func(message protocol.Message) bool {
+			update, isUpdate := message.(*protocol.MapUpdate)
+			return isUpdate && update.Map != nil
+		})
+	})
+}
+
+// replaceUnformedCluster drops the first cluster's Raft messages once isLastMessage
+// holds. A second cluster then claims one of its voters, and all nodes must join that one.
+func (s scenario) replaceUnformedCluster(isLastMessage func(protocol.Message) bool) {
+	s.hasStoppedInitializing = true
+	// This voter answers recovery requests, but never stores the first map.
+	claimed := s.nodes[1]
+	var firstClusterID uint64
+	var isStalled bool
+	s.network.intercept = func(sent envelope) bool {
+		isStalled = isStalled || isLastMessage(sent.message)
+		switch message := sent.message.(type) {
+		case *protocol.Bootstrap:
+			firstClusterID = cmp.Or(firstClusterID, message.Map.ClusterID)
+			return message.Map.ClusterID == firstClusterID && sent.to.Node == claimed.info.ID
+		case *protocol.RaftMessage:
+			return message.ClusterID == firstClusterID && (isStalled || sent.to.Node == claimed.info.ID)
+		}
+		return false
+	}
+	s.waitForCondition("the first cluster has stalled", func() bool { return isStalled })
+	s.killProcess(claimed)
+	s.addNode(allRoles)
+	initializer := s.addNode(allRoles)
+	reconnect := s.isolateNodes(s.nodes[0], s.nodes[2])
+	s.advanceTime(time.Second)
+	s.startProcess(claimed)
+	s.initializeCluster(initializer.process, 3)
+	s.waitForCondition("the second cluster has formed", claimed.isReady)
+	reconnect()
+	s.waitUntilConverged()
+	s.Equal(2, s.counters["sequencer_bootstrap_abandoned"])
+}

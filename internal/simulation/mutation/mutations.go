@@ -45,6 +45,8 @@ var mutations = []mutation{
 	disableCondition("rejection below the match index", "sequencer/member.go", "message.GetIndex() <= m.getProgress(message.GetFrom()).Match"),
 	{"bootstrap snapshot is durable before it is announced", "sequencer/bootstrap.go", "s.log.AfterSync(func() { s.adoptMap(clusterMap) })", "s.adoptMap(clusterMap)"},
 	{"cluster that cannot form is abandoned", "sequencer/recovery.go", "s.yieldToCluster(from.Node, reply)", ""},
+	disableCondition("former leader abandons its cluster", "sequencer/bootstrap.go", "s.fences.isQueryReply(voter, reply)"),
+	{"map of an abandoned cluster expires", "membership/agent.go", "a.expireInitialMap()", ""},
 	{"timestamps never decrease", "sequencer/state.go", "max(s.timestamp, c.timestamp)", "c.timestamp"},
 	{"voter compares its log before it votes", "sequencer/recovery.go", "case r.forced ||", "case true ||"},
 	forceCondition("vote floor", "sequencer/recovery.go", "last.Compare(s.recovery.getFloor()) >= 0"),
