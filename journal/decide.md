@@ -152,6 +152,25 @@ commit first, so it wins every race; only the opposite starvation had been handl
 | One show, 100,000 arrivals/s, owner killed after 3.7 million events (fcfbf89) | p99 27 to 55 ms until then. 33,517 purchases in that second and 102,726 in the next; the backlog was gone after 3 s |
 | Hot owner killed at 280,000/s (02b5b40) | No dip in any second; p99 192 ms in one |
 
+### A stopped home gateway
+
+At 310,000/s, two of three `stop-gateway` runs left the hot show slow for 3 s, and 13,000 to 23,000 commands failed.
+Moved owners, lost caches and expired turns were the suspects. A trace of every heartbeat showed another cause: when the home
+gateway's session ended, every process ran its waiting decisions without their turns. They conflicted on promo codes, and each
+conflict at the hot owner cut its whole chain. A cut purchase also needs a read, since the filter already has its buyer.
+
+The waiters now request their turns at the new home gateway. Single runs at 150,000/s with the home gateway stopped;
+the machine's load differed, so only the counts compare:
+
+| | Conflicts after the fault | `dependency_failed` after the fault | Executions per purchase |
+|---|--:|--:|--:|
+| Before | 185 | 37,174 | 1.028 |
+| After | 0 | 5 | 1.001 |
+
+Forwarded commands still wait 0.8 s for the session timeout. Halving it once another member had moved showed no gain in one run,
+and was dropped. In that run the hot owner also appended through the stopped gateway, and its commits paused for 1.2 s. An owner
+then changed its claim during the burst of resent commands, and about 90 conflicts followed, none at the hot owner.
+
 ## Open
 
 - A code for 30% of buyers that is never used up gives its commands a median of 420 ms. Its turn passes through 16 owners,

@@ -91,12 +91,17 @@ func (e *engine) releaseTurn(t *turn) {
 	if t.userCount--; t.userCount > 0 {
 		return
 	}
-	delete(e.turns.byKey, t.key)
 	request := t.session.editRequest()
 	request.ReleasedKeys = append(request.ReleasedKeys, t.key)
 	if len(t.state) > 0 {
 		request.TurnStates = append(request.TurnStates, &tagstorev1.TurnState{Key: t.key, Payload: t.state})
 	}
+	e.requeueWaiters(t)
+}
+
+// requeueWaiters removes t, which has no users. Its waiters request the key from the current home gateway.
+func (e *engine) requeueWaiters(t *turn) {
+	delete(e.turns.byKey, t.key)
 	for _, d := range t.waiters {
 		d.turnKeys = slices.Insert(d.turnKeys, 0, t.key)
 		e.acquireNextTurn(d)
@@ -106,7 +111,12 @@ func (e *engine) releaseTurn(t *turn) {
 func (e *engine) expireTurns() {
 	maps.DeleteFunc(e.turns.demandedUntil, func(_ uint64, until time.Time) bool { return e.now.After(until) })
 	for _, t := range e.turns.byKey {
-		if t.userCount == 0 && (t.session.hasEnded || e.now.Sub(t.requestedAt) > maxTurnWait) {
+		switch {
+		case t.userCount > 0:
+		case t.session.hasEnded:
+			// The whole group loses a gateway at once. Without turns, its waiters would conflict and cut each other's chains.
+			e.requeueWaiters(t)
+		case e.now.Sub(t.requestedAt) > maxTurnWait:
 			e.openTurn(t)
 		}
 	}
