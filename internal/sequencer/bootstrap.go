@@ -58,7 +58,9 @@ func (s *Sequencer) yieldToCluster(voter protocol.NodeID, reply *protocol.Recove
 	isRequested := s.recovery != nil && reply.Nonce == s.recovery.round.nonce || s.fences.isQueryReply(voter, reply)
 	isAwaited := isRequested && slices.Contains(s.listOtherVoters(), voter)
 	hasLeader := s.member != nil && s.member.leaderID != 0
-	if !isAwaited || hasLeader || hasFormed(&s.roster) || !hasFormed(&reply.Roster) && reply.Roster.ClusterID < s.roster.ClusterID {
+	// A roster has version 0 until its map is durable. A crash could still erase that cluster.
+	hasPrecedence := hasFormed(&reply.Roster) || reply.Roster.Version != 0 && reply.Roster.ClusterID > s.roster.ClusterID
+	if !isAwaited || hasLeader || hasFormed(&s.roster) || !hasPrecedence {
 		return
 	}
 	// Both requests are repeated, so a busy log only delays this.

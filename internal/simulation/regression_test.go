@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -293,6 +294,39 @@ func TestOverlappingInitializationsOfDifferentNodesStrandNone(t *testing.T) {
 		s.restartNode(stranded, true)
 		s.waitForCondition("the node is ready again", stranded.isReady)
 		s.Equal(1, s.counters["sequencer_bootstrap_abandoned"], "the empty log must be durable")
+	})
+}
+
+func TestClusterIsNotAbandonedForAMapThatIsNotDurable(t *testing.T) {
+	runBootstrapScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
+		s.hasStoppedInitializing = true
+		contested := s.nodes[1]
+		var claim envelope
+		s.network.intercept = func(sent envelope) bool {
+			if sent.to.Node != contested.info.ID {
+				return false
+			}
+			if request, isBootstrap := sent.message.(*protocol.Bootstrap); isBootstrap && request.Nonce != 0 {
+				// This is the request of an overlapping call, whose higher ID takes precedence.
+				otherMap := *request.Map
+				otherMap.ClusterID = math.MaxUint64
+				claim = sent
+				claim.message = &protocol.Bootstrap{Map: &otherMap, Nonce: request.Nonce}
+				return true
+			}
+			_, isRecovery := sent.message.(*protocol.RecoveryRequest)
+			return isRecovery
+		}
+		s.waitForCondition("the voter's nonce is known", func() bool { return claim.message != nil })
+		contested.extraSyncLatency, s.network.intercept = time.Minute, nil
+		s.deliverMessage(claim)
+		s.advanceTime(time.Second)
+		s.Positive(s.counters["sequencer_foreign_cluster"])
+		contested.extraSyncLatency = 0
+		s.killProcess(contested)
+		contested.disk.LosePower()
+		s.startProcess(contested)
+		s.waitUntilConverged()
 	})
 }
 

@@ -47,6 +47,7 @@ var mutations = []mutation{
 	{"cluster that cannot form is abandoned", "sequencer/recovery.go", "s.yieldToCluster(from.Node, reply)", ""},
 	disableCondition("former leader abandons its cluster", "sequencer/bootstrap.go", "s.fences.isQueryReply(voter, reply)"),
 	{"map of an abandoned cluster expires", "membership/agent.go", "a.expireInitialMap()", ""},
+	forceCondition("only a durable cluster takes precedence", "sequencer/bootstrap.go", "reply.Roster.Version != 0"),
 	{"timestamps never decrease", "sequencer/state.go", "max(s.timestamp, c.timestamp)", "c.timestamp"},
 	{"voter compares its log before it votes", "sequencer/recovery.go", "case r.forced ||", "case true ||"},
 	forceCondition("vote floor", "sequencer/recovery.go", "last.Compare(s.recovery.getFloor()) >= 0"),
