@@ -46,6 +46,9 @@ and `bench onsale --rate 100000 --duration 8s`. Frames on one host are not compr
 With 12 storage nodes, stopping the one that sent most paused the hot show for 26 and 27 ms, against 9 ms without forwarding.
 With all roles on each of 24 nodes, the same load spreads over many gateways: none of the eight nodes sampled forwarded.
 
+On 24 storage and 12 gateway machines at 310,000/s, with compressed client streams as well (`ab04e8a` against `7bfc064`, 15 s each), other shows' p50
+fell from 60 to 47 ms, and the p99 of the last five seconds from 86–98 to 66–74 ms. Over ten minutes a typical second had 80 ms against 100.
+
 Two alternatives were not built. Merging only the batches of nodes that get identical records saves nothing once replica sets
 overlap; with a batch per set, a node in two sets may receive a record twice instead. Rotating the forwarder with each batch would
 make a chain wait for the slowest of all nodes, and would not share frames with lookups.
@@ -54,7 +57,8 @@ make a chain wait for the slowest of all nodes, and would not share frames with 
 
 Every prepare reply can cause a commit batch. Letting a lane with three unanswered batches send only one per 2 ms gained
 nothing: with 12 nodes on one machine at 120,000/s, the leader sent 196,337 messages in 6 s against 195,026, and servers took
-179 against 178 µs per purchase. It was dropped. Separate machines, where more batches are in flight, were not tried.
+179 against 178 µs per purchase. With 27 storage machines, where more batches are in flight, the leader sent 8,400 messages/s
+against 17,900 (one run each), so it was kept (`64b491b`).
 
 ## An idle append
 

@@ -53,3 +53,24 @@ indexes 8 entries for it. Its two guards need at most two lookups, each on one r
   is 4 to 22 CPU-seconds, in the part of a run where the clients' caches are cold too.
 
 [storage-performance.md](storage-performance.md) records what was done about it.
+
+## The disk estimate was wrong
+
+Once 10 s runs met the latency limits, all six runs of 60 and 81 s still had episodes of seconds. CPU was flat at 66%. The nodes wrote 500 to
+630 MB/s; the virtual disk gave that for 30 to 60 s, and then only 370 to 450 MB/s, with 25% I/O wait. The 1,080 MiB/s above is a burst rate.
+Compressing the log and widening merges (`a2c0c65`) brought writes to 340 MB/s, and at most 510 with merges. Two of three 81 s runs then met the limits.
+
+## Runtime settings
+
+Three alternating rounds of 10 s at 310,000/s, at `54a95fc`:
+
+| Change | Server CPU µs | p99 of the first second, ms | Other shows' p99 ms | |
+|---|--:|--:|--:|---|
+| None | 44.0–44.8 | 124–260 | 82–132 | |
+| Profile-guided optimization | 43.7–45.3 | 131–206 | 73–122 | dropped |
+| 8 threads per node | 41.4–42.7 | 134–159 | 79–94 | dropped; see [transport.md](transport.md) |
+| Heap mapped at start | 44.0–44.9 | 67–82 | 54–64 | |
+| The same in huge pages | 42.8–44.2 | 54–62 | 50–86 | kept |
+
+At `a10e477` a purchase costs 46 µs on the servers and 21 µs in the clients, against floors of 16 and 4. Confined to 16 cores and saturated, the servers
+take 32 to 36 µs, so about a quarter is the price of small batches.

@@ -52,19 +52,31 @@ At 150,000/s, silently losing a gateway machine left the hot show at 4,000 to 8,
 of the run, and 866,298 requests failed. Single-machine tests had not shown it. [decide.md](decide.md) has the causes. After
 the fix a similar run, with 16 machines in place of 12, had no failed request and recovered within a second.
 
+## Roles
+
+Sixteen machines of 8 cores, `unique` at 300,000/s, time of an append inside a gateway:
+
+| Layout | Append | Client p50 / p99 |
+|---|--:|--:|
+| All roles everywhere | 24 ms | 33 / 66 ms |
+| 3 sequencers, 7 storage nodes, 6 gateways | 15 ms | 22 / 42 ms |
+
+So default roles divide from 12 machines on. More storage machines are slower: with 27, an on-sale append took 20 to 40 ms against 14 ms with 6.
+The first guess was the 13,000 frames/s of a gateway, but a budget of 5,500 left p50 at 59 ms. It was bytes: at 50 to 90 MB/s, the machine's round
+trip to every peer rose to 7 to 15 ms. [gateway.md](gateway.md) has the fix, and [transport.md](transport.md) the larger effect of congestion control.
+
 ## What limits the design next
 
 | Limit | Measured | Way forward |
 |---|---|---|
-| Round trips of a decision | p50 above 100 ms at peak, with 3 to 10 ms round trips: forward, turn, append, return | Owners inside the gateway's machine; turns granted ahead of need |
-| One follower of the whole log | Falls behind at 300,000 events/s in most runs, and beyond the log's tail each event is a disk read | Stream log ranges from storage nodes; let followers subscribe by partition |
-| The hot owner's gateway | 130 MB/s sent at 53,000 appends/s, since a record goes to up to 9 nodes | Store only a digest on the key's partition (a third less); let one replica forward to the others |
-| One relay per decider group | Not saturated yet | One relay per range of tags |
-| The sequencer's loop | 1 µs per request alone; 713,000 appends/s in a cluster | Below |
+| The hot show's single path | Its p99 is 152 ms against 85 ms. A chain waits for the slowest replica set, and its appends took 35 ms against 22 to 28. The network stalls busy links, which probably explains the peaks | Stripe the owner's appends over two gateways; run owners on a gateway's machine |
+| Round trips of a decision | p50 is 46 to 52 ms: forward, turn, append, return | The same, and turns granted ahead of need |
+| Copies of a record | About 8 on 24 storage nodes, 2,100 bytes of disk | Store only a digest on the key's partition, a third less |
+| The sequencer's loop | 0.6 µs per request alone, but 56% busy at 494,000/s in a cluster, and 86% at 250,000/s on two cores | Below |
 
 ### Ten million appends per second
 
-This is a plan, not a measurement. At 87 bytes per request one leader would receive 870 MB/s and need ten cores of window work.
+This is a plan, not a measurement. At 85 bytes per request one leader would receive 850 MB/s and need six cores of window work.
 
 1. Split the window by fingerprint over the leader's cores. Each shard computes totals and the earlier requests of the same
    batch that touch a guard; one short serial pass then resolves only those dependencies. This should reach the bandwidth limit of one machine.
