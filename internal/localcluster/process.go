@@ -73,7 +73,7 @@ func (p *process) startCommand(onExit func(error)) error {
 	return <-started
 }
 
-// stopCommand and kill ignore signal errors, which mean that the process has ended.
+// stopCommand and killCommand ignore signal errors, which mean that the process has ended.
 func (p *process) stopCommand() {
 	_ = p.command.Process.Signal(syscall.SIGTERM)
 	_ = p.command.Process.Signal(syscall.SIGCONT)

@@ -35,6 +35,9 @@ const (
 	maxPreallocatedBytes     = 2<<30 - 1
 )
 
+// DefaultMinAvailableBytes is what a node with the default Config.MemoryBytes requires for preallocation.
+const DefaultMinAvailableBytes = minAvailableMemoryFactor * defaultMemoryBytes
+
 // heapBallast is never written, so it occupies no physical memory. The
 // collector counts it as live, and therefore collects a small heap less often.
 var heapBallast []byte

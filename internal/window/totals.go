@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/search"
 )
 
 // runningTotals is a sequence of events that grows at both ends, and sums any suffix in logarithmic time.
@@ -63,14 +64,9 @@ func (r *runningTotals) findEventAfter(position uint64) runningTotal {
 }
 
 // countNewerThrough returns the number of events of newer at or before position.
-// Most positions are recent, so doubling a range from the end avoids cold memory.
+// Most positions are recent, so searching from the end avoids cold memory.
 func (r *runningTotals) countNewerThrough(position uint64) int {
-	length := 1
-	for length < len(r.newer) && r.newer[len(r.newer)-length].position > position {
-		length *= 2
-	}
-	low := max(len(r.newer)-length, 0)
-	return low + sort.Search(len(r.newer)-low, func(offset int) bool { return r.newer[low+offset].position > position })
+	return search.FindNear(0, len(r.newer), len(r.newer)-1, func(index int) bool { return r.newer[index].position > position })
 }
 
 // trimThrough removes events at or before position. It moves those of newer only if that frees half of it.

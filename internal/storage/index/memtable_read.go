@@ -1,6 +1,9 @@
 package index
 
-import "github.com/wildgate/tagstore/internal/protocol"
+import (
+	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/search"
+)
 
 // A memtable's posting numbers are indexes of references, or of homePostings or
 // records plus these bases.
@@ -93,7 +96,7 @@ func (m *memtable) appendLists(lists []postingList, tag protocol.Fingerprint) []
 
 func (m *memtable) searchAfter(list postingList, position uint64) int {
 	// Most lookups ask for what is new.
-	return searchNear(list.start, list.end, list.end-1, func(number int) bool {
+	return search.FindNear(list.start, list.end, list.end-1, func(number int) bool {
 		var posting row
 		m.readPosting(number, &posting)
 		return posting[postingPosition] > position

@@ -5,6 +5,7 @@ import (
 	"sort"
 
 	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/search"
 )
 
 // A table is a sequence of rows in blocks, with one directory entry per block:
@@ -84,7 +85,7 @@ func (t *tableReader) searchValue(start, end int, value uint64, fraction float64
 	t.verifyRange(start, end)
 	// Only the blocks after the first are known to begin inside the range.
 	guess := start + int(fraction*float64(end-start))
-	blockNumber := searchNear(start>>t.blockShift+1, (end-1)>>t.blockShift+1, guess>>t.blockShift+1, func(number int) bool {
+	blockNumber := search.FindNear(start>>t.blockShift+1, (end-1)>>t.blockShift+1, guess>>t.blockShift+1, func(number int) bool {
 		return binary.LittleEndian.Uint64(t.directory.getUnit(number)) >= value
 	}) - 1
 	start, end = max(start, blockNumber<<t.blockShift), min(end, (blockNumber+1)<<t.blockShift)

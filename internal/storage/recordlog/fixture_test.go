@@ -11,6 +11,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func openFixtureLog(t *testing.T, name string) *Log {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join("testdata", name))))
+	return openLog(t, vfs.Default, directory, 0)
+}
+
 // writeFixtureEntries fills and compacts one segment, and returns the entries that it retains.
 func writeFixtureEntries(t *testing.T, log *Log) (entries []Entry) {
 	for _, payloadLength := range []int{100, 5000, 700} {
@@ -27,9 +33,7 @@ func writeFixtureEntries(t *testing.T, log *Log) (entries []Entry) {
 func TestCompactedFilesOfEveryVersionAreReadAndSwept(t *testing.T) {
 	entries := writeFixtureEntries(t, openLog(t, vfs.NewMem(), "/", 0))
 	for _, version := range []string{"v1", "v2"} {
-		directory := t.TempDir()
-		require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join("testdata", version))))
-		log := openLog(t, vfs.Default, directory, 0)
+		log := openFixtureLog(t, version)
 		requireReadable(t, log, entries)
 
 		writeFixtureEntries(t, log)
@@ -55,9 +59,7 @@ func writeUncompactedEntries(t *testing.T, log *Log) (entries []Entry) {
 func TestUncompactedFilesOfEveryFormatAreReplayed(t *testing.T) {
 	entries := writeUncompactedEntries(t, openLog(t, vfs.NewMem(), "/", 0))
 	for _, format := range []string{"plain", "framed"} {
-		directory := t.TempDir()
-		require.NoError(t, os.CopyFS(directory, os.DirFS(filepath.Join("testdata", format))))
-		log := openLog(t, vfs.Default, directory, 0)
+		log := openFixtureLog(t, format)
 		requireReadable(t, log, entries)
 		require.Equal(t, entries, replayLog(t, log, 0))
 		added := writeUncompactedEntries(t, log)

@@ -1,10 +1,11 @@
-package index
+// Package search finds an index in sorted data by galloping from a guess.
+package search
 
 import "sort"
 
-// searchNear returns the first index in [start, end) for which the monotonic
+// FindNear returns the first index in [start, end) for which the monotonic
 // isAtOrAbove is true, or end. Its cost is logarithmic in the distance of the result from guess.
-func searchNear(start, end, guess int, isAtOrAbove func(index int) bool) int {
+func FindNear(start, end, guess int, isAtOrAbove func(index int) bool) int {
 	guess = max(start, min(guess, end-1))
 	for step := 1; start <= guess && guess < end; step *= 2 {
 		if isAtOrAbove(guess) {
