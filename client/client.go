@@ -22,7 +22,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/paging"
+	"github.com/wildgate/tagstore/internal/runtime/paging"
 )
 
 const defaultRetryTimeout = 10 * time.Second

@@ -13,8 +13,8 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/api"
-	"github.com/wildgate/tagstore/internal/api/apitest"
+	"github.com/wildgate/tagstore/internal/server/api"
+	"github.com/wildgate/tagstore/internal/server/api/apitest"
 )
 
 func connectToLane(t testing.TB, lane *apitest.Lane, config client.Config) *client.Client {

@@ -15,8 +15,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
-	"github.com/wildgate/tagstore/internal/compression"
-	"github.com/wildgate/tagstore/internal/tcp"
+	"github.com/wildgate/tagstore/internal/runtime/compression"
+	"github.com/wildgate/tagstore/internal/runtime/tcp"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 

@@ -14,8 +14,8 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/api"
-	"github.com/wildgate/tagstore/internal/api/apitest"
+	"github.com/wildgate/tagstore/internal/server/api"
+	"github.com/wildgate/tagstore/internal/server/api/apitest"
 )
 
 // testGateway is an API server behind a TCP proxy that can drop all traffic.

@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/paging"
+	"github.com/wildgate/tagstore/internal/runtime/paging"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/api/apitest"
+	"github.com/wildgate/tagstore/internal/server/api/apitest"
 )
 
 func readWholeStore(t *testing.T, store *apitest.Store, c *client.Client) {

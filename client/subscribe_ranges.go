@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/paging"
+	"github.com/wildgate/tagstore/internal/runtime/paging"
 )
 
 // One gateway receives and sends every byte of a subscription's stream, besides

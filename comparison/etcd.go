@@ -10,7 +10,7 @@ import (
 	"go.uber.org/zap"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/bench/workload"
+	"github.com/wildgate/tagstore/internal/testing/bench/workload"
 )
 
 const etcdMemberCount = 3

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/wildgate/tagstore/internal/bench/workload"
+	"github.com/wildgate/tagstore/internal/testing/bench/workload"
 )
 
 // The bounds of the search for the highest on-sale rate.

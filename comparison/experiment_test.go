@@ -4,7 +4,7 @@ import (
 	"context"
 	"testing"
 
-	"github.com/wildgate/tagstore/internal/bench/workload"
+	"github.com/wildgate/tagstore/internal/testing/bench/workload"
 )
 
 func TestSearchFindsTheHighestPassingRate(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/wildgate/tagstore/internal/bench/workload"
+	"github.com/wildgate/tagstore/internal/testing/bench/workload"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/bench"
-	"github.com/wildgate/tagstore/internal/bench/workload"
+	"github.com/wildgate/tagstore/internal/testing/bench"
+	"github.com/wildgate/tagstore/internal/testing/bench/workload"
 )
 
 // peerStore is a blocking client of a peer.

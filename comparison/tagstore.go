@@ -8,7 +8,7 @@ import (
 	"os"
 	"os/exec"
 
-	"github.com/wildgate/tagstore/internal/bench/workload"
+	"github.com/wildgate/tagstore/internal/testing/bench/workload"
 )
 
 // tagstoreBinary is the path of the tagstore executable.

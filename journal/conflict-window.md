@@ -25,7 +25,7 @@ Eviction options, compared on paper:
 
 ## Numbers of the first version
 
-`go test ./internal/window -run '^$' -bench .`, on a shared 32-core AMD EPYC with a load average
+`go test ./internal/cluster/sequencer/window -run '^$' -bench .`, on a shared 32-core AMD EPYC with a load average
 near 15. Three alternating runs, in ns per purchase, with the window full:
 
 | Variant | 65,536 events | 524,288 events |

@@ -39,7 +39,7 @@ Clients may use any gateway, so limiting the preferred ones did not bound the le
 
 Simulated with the real state machines, 3,000 nodes and 600 gateways that append and count in rounds:
 
-    go test ./internal/simulation -run 'RelaysBound/0' -gateway-count 2994 -active-gateway-count 600 -v
+    go test ./internal/testing/simulation -run 'RelaysBound/0' -gateway-count 2994 -active-gateway-count 600 -v
 
 In 1.8 simulated seconds the leader had 112 peers and 19,108 messages in both directions, the busiest relay 3,654 and the busiest
 gateway 168. With 100 real processes that all served HTTP clients, 20 gateways were redirected, and 3,000 appends and counts were correct.

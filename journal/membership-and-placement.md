@@ -25,7 +25,7 @@ Every node asked all its seeds each second, and `init` queried all nodes at once
 nothing on the first contact, and builds a tree that must survive failures. Now a node asks one seed at a time and backs off to 8 s, a seed
 tells it when to return, `init` queries 320 nodes a second, and relays invite the nodes that are still waiting.
 
-`go test ./internal/membership -run SeedsAreNot -v` starts 3,000 agents against 3 seeds that drop all beyond 400 messages a second.
+`go test ./internal/cluster/membership -run SeedsAreNot -v` starts 3,000 agents against 3 seeds that drop all beyond 400 messages a second.
 Each seed was offered 8,102 messages in the first 15 s and then 212 a second, where the old rule gives 3,000. `init` took 9.6 s and registration
 1.2 s. The price: a node whose first choice of seed is dead joins about a second later.
 
@@ -35,7 +35,7 @@ Direct heartbeats from 3,000 nodes would be 15,000 messages/s at the leader, and
 make it send 3,000 whole maps. Gossip was rejected because a new leader must be known within a few round
 trips. Instead 64 relays, derived from the map, batch heartbeats and registrations and forward deltas.
 
-`go test ./internal/membership -run LeaderLoad -v` runs real agents and the real controller, without
+`go test ./internal/cluster/membership -run LeaderLoad -v` runs real agents and the real controller, without
 Raft, on a simulated network with a 10 ms delay. Counts cover both directions; 1,024 partitions.
 
 | | 300 nodes | 3,000 nodes |

@@ -2,7 +2,7 @@
 
 All figures are from one 32-core machine shared with other builds and load tests (load average 35 to
 60), with 3 nodes and the client on it. They are single runs unless several values are given.
-The commands are `go test ./internal/api -run xxx -bench NAME` and the same in `./client`.
+The commands are `go test ./internal/server/api -run xxx -bench NAME` and the same in `./client`.
 
 ## One pipelined stream
 
@@ -49,7 +49,7 @@ system call and a wake-up per request, inside the libraries. JSON decoding is 5%
 ## A gateway for the hot owner
 
 On 16 machines, the hot owner's gateway served 77,000 appends/s and others 16,000. Moving the owner would cut its chain and
-only move the load, so its gateway asks the lighter clients to leave (`internal/api/crowding.go`). That needs no load reports between nodes.
+only move the load, so its gateway asks the lighter clients to leave (`internal/server/api/crowding.go`). That needs no load reports between nodes.
 On 6 nodes of one machine at 230,000 arrivals/s, one run each, the busiest gateway's share of appends fell from 26% to 19%.
 The p99 of the second and third seconds, when clients move, was 77 and 94 ms against 70 and 56. An earlier pair, with 30% of arrivals
 hot, gave 34% and 32%; its run with the change fell behind to a p99 of 830 ms, probably because another load test overlapped it.
@@ -70,7 +70,7 @@ stream would turn definite refusals into unknown outcomes.
 ## Read-ahead
 
 A replay that requested one page after another ran at about the target append rate, so a follower could not
-have kept up. At a fixed head, position ranges are independent, and `internal/paging` requests six at once.
+have kept up. At a fixed head, position ranges are independent, and `internal/runtime/paging` requests six at once.
 `BenchmarkReplay`, 1 million events, alternating runs:
 
 | | Events/s |

@@ -31,7 +31,7 @@ durable position at least as high, and serves copies from its intact parts until
 
 ## Keeping the machine responsive
 
-`go test -bench StoreAndApply ./internal/replica` measured 0.66 µs of serial work per record, mostly the copy
+`go test -bench StoreAndApply ./internal/cluster/replica` measured 0.66 µs of serial work per record, mostly the copy
 into the log, and 3.6 µs in the parallel phase, mostly in the index (one run, shared 32-core AMD EPYC). At
 300,000 records/s the serial part takes a fifth of one core.
 

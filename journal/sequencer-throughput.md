@@ -7,7 +7,7 @@ no more than 100 bytes each, which allows 0.67 µs of serial work per request.
 
 ## Method
 
-    GOMAXPROCS=8 go test ./internal/sequencer -run '^$' -bench Commit -benchtime 4000000x
+    GOMAXPROCS=8 go test ./internal/cluster/sequencer -run '^$' -bench Commit -benchtime 4000000x
 
 Three voters and four load generators share one process, with loopback sockets and fsync. Requests have
 the shape of a purchase, and each generator keeps 8 batches outstanding. No replica reads the feed. The

@@ -21,7 +21,7 @@ small virtual machine. State machines must neither block on a socket nor spend t
 
 ## Measurements
 
-`go test -bench Link -count 3 ./internal/transport`, one link on loopback, 300-byte records, on a 32-core
+`go test -bench Link -count 3 ./internal/runtime/transport`, one link on loopback, 300-byte records, on a 32-core
 machine shared with builds and tests:
 
 | Load | Three runs | Messages per frame |
@@ -46,7 +46,7 @@ default to BBR, which paces a burst at the connection's earlier rate and periodi
 | Reno, 100 KB messages | 3.2 ms | 17–21 ms | 2 |
 | Reno, 4 MB/s per pair | 2.3–2.5 ms | 7.1–7.5 ms | 0 |
 
-`internal/tcp` now selects Reno where the default is BBR. Cubic needs a privilege on these kernels. With that change and two
+`internal/runtime/tcp` now selects Reno where the default is BBR. Cubic needs a privilege on these kernels. With that change and two
 small ones to the sequencer's CPU cost, on 16 machines (one run each; the BBR on-sale also ran first, on cold machines):
 
 | | BBR | Reno |

@@ -20,7 +20,7 @@ IDs and timestamps are deltas, and a guard omits bounds that have their usual va
 
 ## Numbers
 
-`go test ./internal/protocol -run '^$' -bench CommitBatch`, on a shared 32-core AMD EPYC. Batches of
+`go test ./internal/cluster/protocol -run '^$' -bench CommitBatch`, on a shared 32-core AMD EPYC. Batches of
 128 purchases in which no show or customer repeats, the worst case for size:
 
 | | Per request | Allocations per batch |

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/client"
-	"github.com/wildgate/tagstore/internal/node"
+	"github.com/wildgate/tagstore/internal/server/node"
 )
 
 const startTimeout = time.Minute

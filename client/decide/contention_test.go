@@ -14,8 +14,8 @@ import (
 
 	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/localcluster"
-	"github.com/wildgate/tagstore/internal/localcluster/clustertest"
+	"github.com/wildgate/tagstore/internal/testing/localcluster"
+	"github.com/wildgate/tagstore/internal/testing/localcluster/clustertest"
 )
 
 const unlimited = math.MaxInt32

@@ -11,7 +11,7 @@ import (
 
 	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/localcluster"
+	"github.com/wildgate/tagstore/internal/testing/localcluster"
 )
 
 func TestFaults(t *testing.T) {

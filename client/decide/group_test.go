@@ -14,9 +14,9 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/api"
-	"github.com/wildgate/tagstore/internal/api/apitest"
-	"github.com/wildgate/tagstore/internal/dispatch"
+	"github.com/wildgate/tagstore/internal/cluster/dispatch"
+	"github.com/wildgate/tagstore/internal/server/api"
+	"github.com/wildgate/tagstore/internal/server/api/apitest"
 )
 
 // Two clusters name the same gateway address, as after a restore on the same machines.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/localcluster"
+	"github.com/wildgate/tagstore/internal/testing/localcluster"
 )
 
 func TestHandle(t *testing.T) {

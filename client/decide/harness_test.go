@@ -16,7 +16,7 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/localcluster"
+	"github.com/wildgate/tagstore/internal/testing/localcluster"
 )
 
 const testTimeout = 30 * time.Second

@@ -12,7 +12,7 @@ import (
 
 	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/localcluster"
+	"github.com/wildgate/tagstore/internal/testing/localcluster"
 )
 
 // An item that lies inside the route item may be answered without a read. Each

@@ -8,8 +8,8 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/api"
-	"github.com/wildgate/tagstore/internal/api/apitest"
+	"github.com/wildgate/tagstore/internal/server/api"
+	"github.com/wildgate/tagstore/internal/server/api/apitest"
 )
 
 // A gateway whose lease expired finds the call's own commit by its key, and reports a duplicate.

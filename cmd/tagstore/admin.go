@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/admin"
+	"github.com/wildgate/tagstore/internal/server/admin"
 )
 
 const (

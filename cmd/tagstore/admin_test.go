@@ -18,11 +18,11 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/admin"
-	"github.com/wildgate/tagstore/internal/localcluster"
-	"github.com/wildgate/tagstore/internal/localcluster/clustertest"
-	"github.com/wildgate/tagstore/internal/node"
-	"github.com/wildgate/tagstore/internal/transport/handshake"
+	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
+	"github.com/wildgate/tagstore/internal/server/admin"
+	"github.com/wildgate/tagstore/internal/server/node"
+	"github.com/wildgate/tagstore/internal/testing/localcluster"
+	"github.com/wildgate/tagstore/internal/testing/localcluster/clustertest"
 )
 
 const operatorTestTimeout = time.Minute

@@ -13,7 +13,7 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/jsonapi"
+	"github.com/wildgate/tagstore/internal/server/jsonapi"
 )
 
 // appendFlags describes one event and its condition, or names a JSON request.

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wildgate/tagstore/client"
-	"github.com/wildgate/tagstore/internal/backup"
+	"github.com/wildgate/tagstore/internal/server/backup"
 )
 
 const copyProgressInterval = time.Second

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wildgate/tagstore/internal/bench"
-	"github.com/wildgate/tagstore/internal/bench/workload"
+	"github.com/wildgate/tagstore/internal/testing/bench"
+	"github.com/wildgate/tagstore/internal/testing/bench/workload"
 )
 
 // benchOptions holds the flags of one bench subcommand.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wildgate/tagstore/internal/bench/breadth"
+	"github.com/wildgate/tagstore/internal/testing/bench/breadth"
 )
 
 func newBreadthCommand() *cobra.Command {

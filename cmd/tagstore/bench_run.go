@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wildgate/tagstore/internal/bench"
-	"github.com/wildgate/tagstore/internal/bench/measure"
-	"github.com/wildgate/tagstore/internal/bench/workload"
-	"github.com/wildgate/tagstore/internal/localcluster"
+	"github.com/wildgate/tagstore/internal/testing/bench"
+	"github.com/wildgate/tagstore/internal/testing/bench/measure"
+	"github.com/wildgate/tagstore/internal/testing/bench/workload"
+	"github.com/wildgate/tagstore/internal/testing/localcluster"
 )
 
 // workerFlagName is the flag that a bench command adds to its own command line

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/wildgate/tagstore/internal/certificates"
-	"github.com/wildgate/tagstore/internal/node"
+	"github.com/wildgate/tagstore/internal/server/certificates"
+	"github.com/wildgate/tagstore/internal/server/node"
 )
 
 func newCertsCommand() *cobra.Command {

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/api"
-	"github.com/wildgate/tagstore/internal/api/apitest"
+	"github.com/wildgate/tagstore/internal/server/api"
+	"github.com/wildgate/tagstore/internal/server/api/apitest"
 )
 
 func TestClientCommands(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 	"al.essio.dev/pkg/shellescape"
 	"github.com/spf13/cobra"
 
-	"github.com/wildgate/tagstore/internal/admin"
-	"github.com/wildgate/tagstore/internal/localcluster"
-	"github.com/wildgate/tagstore/internal/placement"
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/server/admin"
+	"github.com/wildgate/tagstore/internal/testing/localcluster"
 )
 
 const devStartTimeout = 5 * time.Minute

@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wildgate/tagstore/internal/admin"
-	"github.com/wildgate/tagstore/internal/localcluster"
-	"github.com/wildgate/tagstore/internal/localcluster/clustertest"
+	"github.com/wildgate/tagstore/internal/server/admin"
+	"github.com/wildgate/tagstore/internal/testing/localcluster"
+	"github.com/wildgate/tagstore/internal/testing/localcluster/clustertest"
 )
 
 func TestDevNamesBasePortWhenPortIsBusy(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/jsonapi"
+	"github.com/wildgate/tagstore/internal/server/jsonapi"
 )
 
 // queryFlags builds a query from either one item's types and tags, or JSON.

@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/wildgate/tagstore/internal/node"
-	"github.com/wildgate/tagstore/internal/placement"
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/server/node"
 )
 
 func newServeCommand() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/jsonapi"
+	"github.com/wildgate/tagstore/internal/server/jsonapi"
 )
 
 func newStatusCommand() *cobra.Command {

@@ -14,8 +14,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wildgate/tagstore/internal/admin"
-	"github.com/wildgate/tagstore/internal/verify"
+	"github.com/wildgate/tagstore/internal/server/admin"
+	"github.com/wildgate/tagstore/internal/testing/verify"
 )
 
 type verifyOptions struct {

@@ -1,7 +1,7 @@
 package index
 
 import (
-	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 // ApplyRecord indexes a committed record that is stored at address in the log and

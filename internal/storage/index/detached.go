@@ -1,6 +1,6 @@
 package index
 
-import "github.com/wildgate/tagstore/internal/protocol"
+import "github.com/wildgate/tagstore/internal/cluster/protocol"
 
 // DetachedScan is the part of a lookup that reads the log. It holds copies of
 // its postings, so it may run on any goroutine while the index changes.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wildgate/tagstore/internal/durablefs"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 // The directory needs no manifest. A run is named after its position range,

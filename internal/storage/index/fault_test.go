@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 // newInterceptedFixture returns a fixture whose every file operation first

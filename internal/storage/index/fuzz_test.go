@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 type fileExtent struct{ offset, length int }

@@ -1,6 +1,6 @@
 package index
 
-import "github.com/wildgate/tagstore/internal/protocol"
+import "github.com/wildgate/tagstore/internal/cluster/protocol"
 
 // visitHomeRecords is visitCandidates for LookupRecords. The partition is a
 // record's home if and only if the record's first event has a home posting, so

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 // This file adds entries to a memtable. memtable_read.go finds them.

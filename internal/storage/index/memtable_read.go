@@ -1,8 +1,8 @@
 package index
 
 import (
-	"github.com/wildgate/tagstore/internal/protocol"
-	"github.com/wildgate/tagstore/internal/search"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/search"
 )
 
 // A memtable's posting numbers are indexes of references, or of homePostings or

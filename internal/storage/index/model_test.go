@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 var testHasher = protocol.Hasher{Secret: [2]uint64{11, 12}, PartitionCount: 2}

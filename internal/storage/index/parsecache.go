@@ -3,7 +3,7 @@ package index
 import (
 	"sync"
 
-	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 const (

@@ -1,7 +1,7 @@
 package index
 
 import (
-	"github.com/wildgate/tagstore/internal/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 // Reserved tags let one structure, the posting list, serve every kind of

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"sort"
 
-	"github.com/wildgate/tagstore/internal/protocol"
-	"github.com/wildgate/tagstore/internal/search"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/search"
 )
 
 // A table is a sequence of rows in blocks, with one directory entry per block:

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wildgate/tagstore/internal/durablefs"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 const (

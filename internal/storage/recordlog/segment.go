@@ -13,7 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wildgate/tagstore/internal/durablefs"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 // A segment's file is named by its base address in 16 hexadecimal digits.

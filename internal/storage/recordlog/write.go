@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wildgate/tagstore/internal/durablefs"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 // preallocationBytes bounds the space that a segment's file reserves beyond its end.

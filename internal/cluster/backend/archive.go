@@ -1,0 +1,62 @@
+package backend
+
+import (
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// RecordRange selects the appends whose first position is in (After, Through].
+type RecordRange struct{ After, Through uint64 }
+
+// Validate refuses an empty range.
+func (r RecordRange) Validate() error {
+	if r.After >= r.Through {
+		return dcb.Errorf(dcb.CodeInvalidArgument, "through is %d; it must exceed after, %d", r.Through, r.After)
+	}
+	return nil
+}
+
+// RecordPage holds, in position order, the selected appends that start at or
+// before Covered. Their commits name no attempt.
+type RecordPage struct {
+	Records []protocol.CommittedRecord
+	Covered uint64
+}
+
+// RestoreRequest is one append of an ordered bulk write.
+type RestoreRequest struct {
+	// Append has a key, and neither a condition nor limits.
+	Append dcb.AppendRequest
+	Link   dcb.ChainLink
+	// Position, when not 0, is the only first position at which Append may commit.
+	Position uint64
+	// Timestamp, when not 0, replaces the sequencer's. It is in microseconds
+	// since the Unix epoch.
+	Timestamp int64
+}
+
+// Validate returns a dcb.CodeInvalidArgument error that names the first invalid field.
+func (r *RestoreRequest) Validate() error {
+	switch {
+	case r.Append.IdempotencyKey == "":
+		return dcb.Errorf(dcb.CodeInvalidArgument, "idempotencyKey is empty; a bulk write requires one per append")
+	case r.Timestamp < 0 || (r.Timestamp == 0) != (r.Position == 0):
+		return dcb.Errorf(dcb.CodeInvalidArgument, "position is %d and timestamp is %d; expected both 0 or both positive", r.Position, r.Timestamp)
+	}
+	return r.Append.Validate()
+}
+
+// The calls of an Archive.
+type (
+	// RecordReadCall reads one page of whole appends.
+	RecordReadCall = Call[RecordRange, RecordPage]
+	// RestoreCall commits one append of a restore or an import.
+	RestoreCall = Call[*RestoreRequest, dcb.AppendResult]
+)
+
+// Archive is the part of a gateway lane that serves backup and restore. The
+// rules of Backend apply.
+type Archive interface {
+	SubmitRecordReads(calls []RecordReadCall)
+	SubmitRestores(calls []RestoreCall)
+}

@@ -1,0 +1,215 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// appendOperation coordinates one append. Its prepares and checks run at the
+// same time; when both are complete it is submitted to the sequencer.
+type appendOperation struct {
+	operation
+	call backend.AppendCall
+	// serial is the index in Gateway.appends.
+	serial uint64
+	record protocol.Record
+	// commit accumulates the results of checks. Its slices are shared with sent
+	// messages, so Guards is cloned before a second round of checks.
+	commit          protocol.CommitRequest
+	participants    []protocol.PartitionID
+	hasGeneratedKey bool
+	// requiredCheckEnd is the position up to which partitions must check the
+	// guards, because the sequencer found them too expensive.
+	requiredCheckEnd uint64
+	// restoredTimestamp is 0 except in a restore.
+	restoredTimestamp int64
+
+	// skipsWrite is set while a refusal is expected. A commit request then
+	// only resolves the idempotency key and confirms the refusal.
+	skipsWrite bool
+	// conflictPosition, when not 0, is a committed event that fails the guard
+	// at index conflictGuard.
+	conflictPosition uint64
+	conflictGuard    int
+	// refusalHead is a head that was requested after the conflict was found, or 0.
+	refusalHead    uint64
+	isAwaitingHead bool
+
+	// deliveries name the prepare batches that carried the append under this lease.
+	deliveries   []delivery
+	prepareCount int
+	preparedAt   time.Duration
+
+	// commitBatch is set while a commit request is outstanding. Only then can
+	// the append commit, so at any other time a refusal is definite.
+	commitBatch *commitBatch
+	// isUncertain is set when a commit request was outstanding as its lease
+	// expired. From then on only a key check gives a definite outcome.
+	isUncertain  bool
+	committed    bool
+	renewalCount uint8
+
+	// dependencies are the chain members that must commit first, and dependents
+	// wait for this append to be submitted.
+	dependencies, dependents []*appendOperation
+	hasFailedDependency      bool
+
+	// isParked is set while the append waits behind a contender; see contention.go.
+	isParked   bool
+	admittedBy *contendedItem
+	claims     []itemClaim
+
+	// inline backs the slices of a small append, which saves their allocations.
+	inline struct {
+		deliveries               [3]delivery
+		dependencies, dependents [1]*appendOperation
+		events                   [1]protocol.EventSummary
+		names                    [6]protocol.Fingerprint
+		participants             [4]protocol.PartitionID
+	}
+}
+
+func (a *appendOperation) startOperation(g *Gateway) {
+	a.serial = g.appends.pushBack(a)
+	g.session.usedAt = g.now
+	if g.joinChain(a) && g.admitByItem(a) {
+		g.beginAttempt(a)
+	}
+}
+
+// beginAttempt starts the checks of a, unless it has to wait for a contender.
+func (g *Gateway) beginAttempt(a *appendOperation) {
+	if g.screenContention(a); !a.isParked {
+		g.startChecks(a)
+	}
+}
+
+// scheduleAppend makes the next Flush advance a.
+func (g *Gateway) scheduleAppend(a *appendOperation) { g.runnable = append(g.runnable, a) }
+
+func (g *Gateway) advanceAppends() {
+	// Advancing one append can schedule others.
+	for index := 0; index < len(g.runnable); index++ {
+		g.advanceAppend(g.runnable[index])
+	}
+	clear(g.runnable)
+	g.runnable = g.runnable[:0]
+}
+
+// advanceAppend takes whichever step a is ready for. It is idempotent.
+func (g *Gateway) advanceAppend(a *appendOperation) {
+	if a.finished || a.isParked || a.commitBatch != nil || g.session.lease == 0 {
+		return
+	}
+	if a.isRefusedLocally() {
+		g.advanceRefusal(a)
+		return
+	}
+	if !a.skipsWrite && a.prepareCount == 0 {
+		g.sendPrepares(a)
+		return
+	}
+	if a.pendingScans > 0 {
+		return
+	}
+	if !a.skipsWrite {
+		if _, isMissing := g.findMissingQuorum(a); isMissing {
+			return
+		}
+	}
+	if g.waitForDependency(a) {
+		return
+	}
+	g.submitCommit(a)
+	g.scheduleDependents(a)
+}
+
+// sweepAppends repeats unanswered prepares and fails appends that timed out.
+func (g *Gateway) sweepAppends() {
+	for serial := g.appends.start; serial < g.appends.getEnd(); serial++ {
+		a := g.appends.getElement(serial)
+		if a == nil {
+			continue
+		}
+		switch age := g.now - a.startedAt; {
+		case age < prepareResendDelay:
+			return
+		case a.commitBatch != nil:
+			if age >= verdictTimeout {
+				a.failOperation(g, newSequencerUnavailableError())
+			}
+		case age >= replicaTimeout && g.isCheckAdvancing(a) && a.renewalCount < maxRenewalCount:
+			g.renewAttempt(a)
+		case age >= replicaTimeout:
+			a.failOperation(g, g.explainTimeout(a))
+		case a.prepareCount > 0:
+			g.resendPrepares(a)
+		}
+	}
+}
+
+func (g *Gateway) isCheckAdvancing(a *appendOperation) bool {
+	return a.pendingScans > 0 && g.now-a.answeredAt < replicaTimeout/2 && !a.isUncertain
+}
+
+// renewAttempt stores a again under a new serial number and keeps its checks.
+// Waiting under the old one would hold back the watermark of all later appends.
+func (g *Gateway) renewAttempt(a *appendOperation) {
+	g.leavePrepareBatches(a)
+	removeElement(&g.appends, a.serial)
+	a.serial, a.startedAt = g.appends.pushBack(a), g.now
+	a.renewalCount++
+	g.scheduleAppend(a)
+}
+
+func (g *Gateway) explainTimeout(a *appendOperation) *dcb.Error {
+	if g.session.lease == 0 {
+		return newSequencerUnavailableError()
+	}
+	if partition, isMissing := g.findMissingQuorum(a); isMissing && a.prepareCount > 0 {
+		return newNoQuorumError(partition, "did not acknowledge in time")
+	}
+	return dcb.Errorf(dcb.CodeUnavailable, "the checks on partitions %v did not finish within %v", a.participants, replicaTimeout)
+}
+
+func (a *appendOperation) failOperation(g *Gateway, err *dcb.Error) {
+	if a.commitBatch != nil || a.isUncertain {
+		g.env.Probe("gateway.outcome_unknown")
+		err = dcb.Errorf(dcb.CodeOutcomeUnknown, "%s; resend with the same idempotency key", err.Message)
+	}
+	g.finishAppend(a, dcb.AppendResult{}, err)
+}
+
+// finishAppend answers the caller. The watermark may now fence the attempt.
+func (g *Gateway) finishAppend(a *appendOperation, result dcb.AppendResult, err error) {
+	a.closeOperation(&g.appendQuota)
+	a.committed = err == nil && !result.Duplicate
+	removeElement(&g.appends, a.serial)
+	g.leaveCommitBatch(a)
+	g.leavePrepareBatches(a)
+	g.leaveChain(a)
+	g.releaseContendedItems(a, result.FirstPosition)
+	a.call.Done(result, err)
+	// Queued messages refer to a.inline, and must not keep the payload in memory.
+	a.call, a.record = backend.AppendCall{}, nil
+}
+
+// acknowledgeAppend reports that the events of a are at position.
+func (g *Gateway) acknowledgeAppend(a *appendOperation, position uint64, keyExisted bool) {
+	g.finishAppend(a, dcb.AppendResult{
+		FirstPosition: position,
+		LastPosition:  position + uint64(len(a.commit.Events)) - 1,
+		// Only this call's own earlier attempt can hold a generated key.
+		Duplicate: keyExisted && !a.hasGeneratedKey,
+	}, nil)
+}
+
+func (g *Gateway) refuseReusedKey(a *appendOperation, position uint64) {
+	err := dcb.Errorf(dcb.CodeIdempotencyKeyReused,
+		"idempotency key %q was used for other events at position %d", a.call.Request.IdempotencyKey, position)
+	err.Position = position
+	g.finishAppend(a, dcb.AppendResult{}, err)
+}

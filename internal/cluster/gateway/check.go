@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"math"
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// maxWindowScan bounds the positions over which the sequencer, rather than a
+// partition, matches an item with several tags, which it does event by event.
+const maxWindowScan = 1 << 15
+
+// minWindowMargin is what about 100 ms commit at peak. It applies to a small
+// window, such as a new leader's, of which it takes half at most.
+const minWindowMargin = 1 << 15
+
+// getRecentPosition returns the position that a check must cover. It leaves a
+// margin for the window to slide before the commit request arrives.
+func (g *Gateway) getRecentPosition() uint64 {
+	length := g.head - g.windowStart
+	return g.windowStart + max(length/8, min(length/2, minWindowMargin))
+}
+
+// startChecks asks partitions for whatever the conflict window cannot tell: the
+// history of the key and of each guard up to a recent position. It continues
+// from earlier results, so it also serves a recheck.
+func (g *Gateway) startChecks(a *appendOperation) {
+	recent := g.getRecentPosition()
+	if a.isKeyUnused() {
+		a.commit.KeyChecked = g.head
+	} else if a.commit.KeyChecked < recent && !a.isRefusedLocally() {
+		g.checkKey(a, recent)
+	}
+	if !a.isRefusalCertain() {
+		for index := range a.commit.Guards {
+			g.checkGuard(a, index, max(recent, a.requiredCheckEnd))
+		}
+	}
+	g.scheduleAppend(a)
+}
+
+// checkKey searches the history up to at least minApplied for the key of a.
+func (g *Gateway) checkKey(a *appendOperation, minApplied uint64) {
+	g.startLookup(&scan{owner: a, request: protocol.Lookup{
+		Kind: protocol.LookupKey, Key: a.commit.Key, MinApplied: minApplied,
+		Partition: g.topology.clusterMap.Hasher.GetPartition(a.commit.Key),
+	}})
+}
+
+// isRefusalCertain reports whether only an existing key can still change the outcome.
+func (a *appendOperation) isRefusalCertain() bool {
+	return a.conflictPosition != 0 || a.hasFailedDependency
+}
+
+func (g *Gateway) checkGuard(a *appendOperation, index int, recent uint64) {
+	guard := &a.commit.Guards[index]
+	if len(guard.Item.Tags) > 1 {
+		if isGuardImplied(guard, a.commit.Guards) {
+			guard.Checked = max(guard.Checked, g.head)
+		}
+		recent = max(recent, g.head-min(g.head, maxWindowScan))
+	}
+	if guard.Checked >= recent {
+		return
+	}
+	request := protocol.Lookup{Kind: protocol.LookupTotal, Item: guard.Item, After: guard.Checked, MinApplied: recent}
+	if !guard.IsLimit && guard.MaxCount < math.MaxUint32 {
+		request.MaxEvents = uint32(guard.MaxCount) + 1
+	}
+	if len(guard.Item.Tags) == 0 {
+		// The totals of several partitions add up only at a common position.
+		request.Through, request.MinApplied = g.head, g.head
+	}
+	g.createItemScans(a, index, request, g.startLookup)
+}
+
+// isGuardImplied reports whether every event that would fail the condition item
+// guard fails a guard with fewer tags too, as "customer AND show" does "show".
+// It tries only the first guards, so that a request's cost stays linear.
+func isGuardImplied(guard *protocol.Guard, guards []protocol.Guard) bool {
+	const maxCandidateCount = 4
+	for index := range min(len(guards), maxCandidateCount) {
+		wider := &guards[index]
+		if !guard.IsLimit && !wider.IsLimit && wider.MaxCount == 0 && wider.Checked <= guard.Checked && isNarrowerItem(guard.Item, wider.Item) {
+			return true
+		}
+	}
+	return false
+}
+
+// isNarrowerItem recognizes the case that wider has one of the tags of item, and its types or none.
+func isNarrowerItem(item, wider protocol.Item) bool {
+	return len(wider.Tags) == 1 && slices.Contains(item.Tags, wider.Tags[0]) && (len(wider.Types) == 0 || slices.Equal(wider.Types, item.Types))
+}
+
+func (a *appendOperation) handleScanResult(g *Gateway, s *scan, result *protocol.LookupResult) {
+	switch {
+	case s.request.Kind == protocol.LookupTotal:
+		a.addGuardResult(s.index, result)
+		if result.Status == protocol.LookupPartial && !a.isRefusalCertain() {
+			s.skipCovered(result)
+			g.startLookup(s)
+		}
+	case result.Position == 0:
+		a.commit.KeyChecked = result.Covered
+	case result.Digest == a.commit.Digest:
+		g.acknowledgeAppend(a, result.Position, true)
+	default:
+		g.refuseReusedKey(a, result.Position)
+	}
+	if a.pendingScans == 0 {
+		g.scheduleAppend(a)
+	}
+}
+
+func (a *appendOperation) addGuardResult(index int, result *protocol.LookupResult) {
+	guard := &a.commit.Guards[index]
+	guard.Base = guard.Base.Add(result.Total)
+	guard.Checked = max(guard.Checked, result.Covered)
+	if !guard.IsLimit && guard.Base.Count > guard.MaxCount && result.Position > a.conflictPosition {
+		a.markConflict(index, result.Position)
+	}
+}
+
+// markConflict records that the committed event at position fails a guard.
+func (a *appendOperation) markConflict(guardIndex int, position uint64) {
+	a.conflictGuard, a.conflictPosition, a.skipsWrite = guardIndex, position, true
+}

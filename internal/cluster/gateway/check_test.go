@@ -1,0 +1,34 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+func TestRetryWithPositionMovesGuardsToPartitions(t *testing.T) {
+	t.Run("one tag", func(t *testing.T) { requireGuardMovesToPartition(t, "y") })
+	t.Run("two tags", func(t *testing.T) { requireGuardMovesToPartition(t, "x", "y") })
+}
+
+func requireGuardMovesToPartition(t *testing.T, tags ...string) {
+	h := newHarness(t)
+	request := newRequest("", "x")
+	request.Events = append(request.Events, dcb.Event{Type: "T", Tags: []string{"y", "x"}, Quantity: new(int64(5))})
+	request.Limits = []dcb.Limit{{Item: dcb.QueryItem{Tags: tags}, After: initialHead - 1, MaxCount: new(uint64(9))}}
+	h.submitAppend(request)
+	h.acknowledgePrepares("a", "b")
+	batch := h.takeCommitBatch()
+	require.Equal(t, protocol.NewTotal(5), batch.Requests[0].Guards[0].Base, "the append's own matching event")
+
+	h.decideBatch(batch, protocol.Verdict{Code: protocol.VerdictRetry, Position: initialHead})
+	require.Equal(t, 1, h.answerLookups(func(lookup protocol.Lookup) protocol.LookupResult {
+		return protocol.LookupResult{Covered: lookup.MinApplied, Total: protocol.NewTotal(2)}
+	}))
+	guard := h.takeCommitBatch().Requests[0].Guards[0]
+	require.Equal(t, protocol.Total{Count: 2, QuantityLow: 7}, guard.Base)
+	require.Equal(t, uint64(initialHead), guard.Checked)
+}

@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	// maxCommitBatchWeight ends a batch after the append whose weight reaches it.
+	maxCommitBatchWeight = 4 << 20
+	// While maxPipelinedBatches are unanswered, the next one grows for up to
+	// maxCommitDelay. Otherwise every prepare reply would cause a message to the leader.
+	maxPipelinedBatches = 3
+	maxCommitDelay      = 2 * time.Millisecond
+)
+
+// commitBatch is one numbered CommitBatch. Its requests and map version are
+// the same in every resend.
+type commitBatch struct {
+	number     uint64
+	mapVersion uint64
+	requests   []protocol.CommitRequest
+	timestamps []int64
+	appends    []*appendOperation
+	weight     int64
+	// waiterCount counts the appends that still wait for the verdicts.
+	waiterCount int
+}
+
+// submitCommit adds the commit request of a to an unsent batch. That may name an
+// older map than the one under which a counted its quorums, which can only cause a retry.
+func (g *Gateway) submitCommit(a *appendOperation) {
+	s := &g.session
+	batch := s.batches.getElement(s.batches.getEnd() - 1)
+	if batch == nil || batch.number < s.unsentNumber || batch.weight >= maxCommitBatchWeight {
+		batch = &commitBatch{mapVersion: g.topology.clusterMap.Version}
+		batch.number = s.batches.pushBack(batch)
+	}
+	if a.restoredTimestamp != 0 {
+		batch.setTimestamp(len(batch.appends), a.restoredTimestamp)
+	}
+	batch.appends = append(batch.appends, a)
+	batch.weight += a.weight
+	batch.waiterCount++
+	a.commitBatch = batch
+}
+
+// neverCommitted names sequence 0, which no attempt has.
+var neverCommitted = []uint64{0}
+
+// fillCommitRequest appends the dependencies of a to dependsOn, which must be empty.
+func (g *Gateway) fillCommitRequest(request *protocol.CommitRequest, a *appendOperation, dependsOn []uint64) {
+	*request = a.commit
+	request.Sequence = g.session.getSequence(a.serial)
+	if a.skipsWrite {
+		request.Partitions = nil
+	}
+	if a.hasFailedDependency {
+		// The sequencer tests the key first, and then refuses the request.
+		request.Guards, request.DependsOn = nil, neverCommitted
+		return
+	}
+	for _, dependency := range a.dependencies {
+		switch {
+		case !dependency.finished:
+			dependsOn = append(dependsOn, g.session.getSequence(dependency.serial))
+		case !dependency.committed:
+			dependsOn = append(dependsOn, neverCommitted...)
+		}
+	}
+	if len(dependsOn) > 0 {
+		request.DependsOn = dependsOn
+	}
+}
+
+// sendCommitBatches sends the new batches. When no verdict has arrived for the
+// oldest batch in time, or the leader changed, it first resends the others.
+func (g *Gateway) sendCommitBatches() {
+	s := &g.session
+	first := max(s.unsentNumber, s.batches.start)
+	if first > s.batches.start && g.now >= s.resendAt {
+		g.env.Probe("gateway.commit_batch_resent")
+		first = s.batches.start
+	}
+	if first == s.batches.start {
+		s.resendAt = g.now + sessionResendDelay
+	}
+	if first-s.batches.start >= maxPipelinedBatches && g.now-s.sentAt < maxCommitDelay {
+		return
+	}
+	s.unsentNumber = s.batches.getEnd()
+	for number := first; number < s.unsentNumber; number++ {
+		if batch := s.batches.getElement(number); batch != nil {
+			g.sendCommitBatch(batch)
+		}
+	}
+}
+
+func (g *Gateway) sendCommitBatch(batch *commitBatch) {
+	s := &g.session
+	if batch.requests == nil {
+		batch.requests = make([]protocol.CommitRequest, len(batch.appends))
+		sequences := make([]uint64, len(batch.appends))
+		for index, a := range batch.appends {
+			g.fillCommitRequest(&batch.requests[index], a, sequences[index:index:index+1])
+		}
+	}
+	s.sentAt = g.now
+	g.sendToLeader(&protocol.CommitBatch{
+		Lease: s.lease, Number: batch.number, MapVersion: batch.mapVersion, Requests: batch.requests, Timestamps: batch.timestamps,
+		BatchWatermark: s.batches.start, Watermark: s.getSequence(g.appends.start),
+	})
+}
+
+// leaveCommitBatch ends the wait of a for a verdict. A batch that nobody waits
+// for falls below the batch watermark and is not resent.
+func (g *Gateway) leaveCommitBatch(a *appendOperation) {
+	batch := a.commitBatch
+	if batch == nil {
+		return
+	}
+	a.commitBatch = nil
+	if batch.waiterCount--; batch.waiterCount > 0 {
+		return
+	}
+	s := &g.session
+	if batch.number == s.batches.start && s.resendAt > g.now {
+		s.resendAt = g.now + sessionResendDelay
+	}
+	removeElement(&s.batches, batch.number)
+}

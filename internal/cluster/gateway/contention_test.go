@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// newContendedHarness returns a gateway that knows of an event with the tag "hot" at position 950.
+func newContendedHarness(t *testing.T) *harness {
+	h := newHarness(t)
+	refused := h.submitAppend(newConditionalRequest("hot", 900))
+	h.acknowledgePrepares("a", "b")
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: 950})
+	requireConflict(t, refused.err, 950)
+	return h
+}
+
+func requireConflict(t *testing.T, err error, position uint64) {
+	t.Helper()
+	require.Equal(t, dcb.CodeConflict, dcb.GetCode(err))
+	require.Equal(t, position, dcb.ConvertError(err).Position)
+	require.Positive(t, dcb.ConvertError(err).RetryAfter)
+}
+
+func TestContendersOfContendedItemSendNothing(t *testing.T) {
+	h := newContendedHarness(t)
+	winner := h.submitAppend(newConditionalRequest("hot", 950))
+	loser := h.submitAppend(newConditionalRequest("hot", 950))
+	require.Equal(t, 3, h.acknowledgePrepares("a", "b"))
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Position: 1001})
+	require.Equal(t, uint64(1001), winner.result.FirstPosition)
+
+	requireConflict(t, loser.err, 1001)
+	require.Zero(t, h.acknowledgePrepares())
+	require.Empty(t, h.takeCommitBatches())
+}
+
+func TestKnownConflictWaitsForAKeyLookupAtAFreshHead(t *testing.T) {
+	h := newContendedHarness(t)
+	request := newConditionalRequest("hot", 900)
+	request.IdempotencyKey = "key"
+	refused := h.submitAppend(request)
+	require.Zero(t, h.answerLookups(findNothing))
+	h.answerHeads(initialHead)
+	require.False(t, refused.done)
+	require.Equal(t, 1, h.answerLookups(findNothing))
+
+	requireConflict(t, refused.err, 950)
+	require.Zero(t, h.acknowledgePrepares())
+	require.Empty(t, h.takeCommitBatches())
+}
+
+func TestKnownConflictRefusesKeyCreatedBeyondTheHead(t *testing.T) {
+	h := newContendedHarness(t)
+	request := newConditionalRequest("hot", 900)
+	request.IdempotencyKey, request.KeyCreatedAfter = "key", initialHead+1
+	refused := h.submitAppend(request)
+	h.answerHeads(initialHead)
+	require.Equal(t, dcb.CodeInvalidArgument, dcb.GetCode(refused.err))
+}
+
+func TestReadThatFailsTheHolderRestartsItsContenders(t *testing.T) {
+	h := newContendedHarness(t)
+	h.submitAppend(newConditionalRequest("hot", 950))
+	require.Equal(t, 3, h.acknowledgePrepares())
+	outdated := h.submitAppend(newConditionalRequest("hot", 950))
+	h.submitAppend(newConditionalRequest("hot", 990))
+	require.Zero(t, h.acknowledgePrepares())
+
+	h.submitRead(dcb.ReadRequest{Query: newConditionalRequest("hot", 0).Condition.FailIfEventsMatch, After: 950, Head: initialHead})
+	h.answerLookups(func(protocol.Lookup) protocol.LookupResult {
+		return protocol.LookupResult{Covered: initialHead, Events: []protocol.StoredEvent{newStoredEvent(t, 980, "hot")}}
+	})
+	requireConflict(t, outdated.err, 980)
+	require.Equal(t, 3, h.acknowledgePrepares())
+}
+
+func TestContendedItemGetsAQuarterOfTheQuota(t *testing.T) {
+	h := newContendedHarness(t)
+	submitLargeAppend := func(tag string) error {
+		request := newConditionalRequest(tag, 950)
+		request.Events[0].Data = make([]byte, dcb.MaxEventDataBytes)
+		return h.submitAppend(request).err
+	}
+	require.NoError(t, submitLargeAppend("hot"))
+	appendWeight := h.gateway.appendQuota.used.Load()
+	var err error
+	for err == nil {
+		err = submitLargeAppend("hot")
+	}
+	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(err))
+	require.InDelta(t, quotaBytes/4, h.gateway.appendQuota.used.Load(), float64(appendWeight))
+	require.NoError(t, submitLargeAppend("other"))
+}

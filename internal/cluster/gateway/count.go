@@ -1,0 +1,82 @@
+package gateway
+
+import (
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// maxSplitCountScans is the number of concurrent lookups up to which a count
+// halves the range of an item that needs many, because it has several common tags.
+const maxSplitCountScans = 8
+
+// countOperation sums the matches of each item at one head.
+type countOperation struct {
+	operation
+	call   backend.CountCall
+	items  []protocol.Item
+	totals []protocol.Total
+	head   uint64
+}
+
+func newCountOperation(hasher protocol.Hasher, call backend.CountCall) *countOperation {
+	c := &countOperation{call: call, totals: make([]protocol.Total, len(call.Request.Items))}
+	c.weight = operationBytes
+	names := fingerprinter{hasher: hasher}
+	for _, queryItem := range call.Request.Items {
+		item := names.hashItem(queryItem)
+		c.items = append(c.items, item)
+		c.weight += estimateScanBytes(hasher, item)
+	}
+	return c
+}
+
+func (c *countOperation) startOperation(g *Gateway) { g.requestHead(c) }
+
+func (c *countOperation) handleHead(g *Gateway, head uint64) {
+	c.head = head
+	if after := c.call.Request.After; after < head {
+		for index, item := range c.items {
+			request := protocol.Lookup{Kind: protocol.LookupTotal, Item: item, After: after, Through: head, MinApplied: head}
+			g.createItemScans(c, index, request, g.startLookup)
+		}
+	}
+	c.finishIfComplete(g)
+}
+
+func (c *countOperation) handleScanResult(g *Gateway, s *scan, result *protocol.LookupResult) {
+	c.totals[s.index] = c.totals[s.index].Add(result.Total)
+	if result.Status == protocol.LookupPartial {
+		coveredCount := result.Covered - s.request.After
+		s.skipCovered(result)
+		if half := (s.request.Through - s.request.After) / 2; half > coveredCount && c.pendingScans+1 < maxSplitCountScans {
+			upper := *s
+			s.request.Through -= half
+			upper.request.After = s.request.Through
+			g.startLookup(&upper)
+		}
+		g.startLookup(s)
+	}
+	c.finishIfComplete(g)
+}
+
+func (c *countOperation) finishIfComplete(g *Gateway) {
+	if c.pendingScans > 0 {
+		return
+	}
+	result := dcb.CountResult{Position: c.head, Totals: make([]dcb.Total, len(c.totals))}
+	for index, total := range c.totals {
+		var fits bool
+		if result.Totals[index], fits = total.Narrow(); !fits {
+			c.failOperation(g, dcb.Errorf(dcb.CodeInvalidArgument, "items[%d]: the sum of quantities overflows 64 bits", index))
+			return
+		}
+	}
+	c.closeOperation(&g.readQuota)
+	c.call.Done(result, nil)
+}
+
+func (c *countOperation) failOperation(g *Gateway, err *dcb.Error) {
+	c.closeOperation(&g.readQuota)
+	c.call.Done(dcb.CountResult{}, err)
+}

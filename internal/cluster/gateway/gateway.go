@@ -1,0 +1,202 @@
+// Package gateway coordinates appends and reads. It holds no durable state.
+//
+// An append is stored on a majority of each of its partitions (prepare.go)
+// while one replica per item checks committed history (check.go). One commit
+// request then lets the sequencer check the rest and decide (commit.go). A read
+// takes a linearizable head (head.go) and merges lookups at it (read.go).
+package gateway
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+)
+
+const (
+	// replicaTimeout bounds how long an operation waits for a head, a lookup or
+	// a quorum. It also bounds how long an abandoned record stays unfenced.
+	replicaTimeout = 3 * time.Second
+	// An append whose checks are still being answered gets another replicaTimeout,
+	// up to maxRenewalCount times. A client gives up on a gateway after 20 s.
+	maxRenewalCount = 4
+	// verdictTimeout bounds an append whose commit request is outstanding.
+	verdictTimeout = 4 * time.Second
+	// sweepInterval is the period of the scan for late appends.
+	sweepInterval = 50 * time.Millisecond
+	// expiryInterval is the period of the removal of idle soft state.
+	expiryInterval = time.Second
+)
+
+// Config holds the thresholds from which a lane has its prepares forwarded. A
+// zero field selects the default.
+type Config struct {
+	// ForwardingBytesPerSecond is the rate of record bytes addressed to other nodes.
+	ForwardingBytesPerSecond int
+	// ForwardingNodeCount is the number of nodes that hold replicas.
+	ForwardingNodeCount int
+}
+
+// Gateway is one gateway lane. It implements machine.Machine.
+type Gateway struct {
+	env    machine.Environment
+	config Config
+	now    time.Duration
+
+	// hasher, keys and the quotas are shared with the goroutines that submit calls.
+	hasher      atomic.Pointer[protocol.Hasher]
+	keys        keyGenerator
+	appendQuota quota
+	readQuota   quota
+
+	topology topology
+	leader   leaderLink
+	session  session
+	heads    headQueue
+	lookups  lookupTable
+	prepares prepareTable
+
+	forwarding   forwardingState
+	runningReads runningReads
+
+	// head is the highest position known to be committed.
+	head uint64
+	// windowStart is the leader's last reported conflict window start.
+	windowStart uint64
+
+	// appends holds the unfinished appends by serial number, with nil for a
+	// finished one. Its start is therefore the fence watermark.
+	appends ring[*appendOperation]
+	// runnable holds the appends whose state changed since the last Flush.
+	runnable  []*appendOperation
+	chains    map[uint64]*chain
+	contended map[protocol.Fingerprint]*contendedItem
+	hotTags   hotTagSampler
+
+	sweptAt, expiredAt time.Duration
+}
+
+// New returns a gateway that refuses calls until it receives a protocol.View.
+func New(env machine.Environment, config Config) *Gateway {
+	config.ForwardingBytesPerSecond = cmp.Or(config.ForwardingBytesPerSecond, defaultForwardingBytesPerSecond)
+	config.ForwardingNodeCount = cmp.Or(config.ForwardingNodeCount, defaultForwardingNodeCount)
+	g := &Gateway{
+		env:       env,
+		config:    config,
+		keys:      keyGenerator{prefix: drawKeyPrefix(env)},
+		now:       env.Now(),
+		chains:    map[uint64]*chain{},
+		contended: map[protocol.Fingerprint]*contendedItem{},
+	}
+	// Request IDs start at a random number, so that a reply addressed to an
+	// earlier process start matches nothing.
+	firstID := env.Random().Uint64()>>2 + 1
+	g.lookups.scans.start = firstID
+	g.lookups.hedgeCursor = firstID
+	g.heads.sentID, g.heads.answeredID = firstID, firstID
+	g.prepares = prepareTable{lastID: firstID, batches: map[uint64]*prepareBatch{}}
+	g.appends.start = 1
+	g.expiredAt, g.forwarding.measuredAt = g.now, g.now
+	return g
+}
+
+// Step implements machine.Machine.
+func (g *Gateway) Step(from protocol.Address, message protocol.Message) {
+	g.now = g.env.Now()
+	switch message := message.(type) {
+	case *protocol.View:
+		g.handleView(message)
+	case *protocol.NotLeader:
+		g.handleNotLeader(from.Node)
+	case *protocol.UseRelay:
+		g.handleUseRelay()
+	case *protocol.RelayReplies:
+		g.handleRelayReplies(message)
+	case *protocol.LeaseGrant:
+		g.handleLeaseGrant(from.Node, message)
+	case *protocol.LeaseExpired:
+		g.handleLeaseExpired(message)
+	case *protocol.VerdictBatch:
+		g.handleVerdicts(from.Node, message)
+	case *protocol.HeadReply:
+		g.handleHeadReply(from.Node, message)
+	case *protocol.PrepareReply:
+		g.recordReply(from.Node)
+		g.handlePrepareReply(message)
+	case *protocol.LookupReply:
+		g.recordReply(from.Node)
+		g.handleLookupReply(from.Node, message)
+	}
+}
+
+// Flush implements machine.Machine.
+func (g *Gateway) Flush() {
+	g.now = g.env.Now()
+	if g.topology.clusterMap == nil {
+		return
+	}
+	if g.now-g.sweptAt >= sweepInterval {
+		g.sweptAt = g.now
+		g.sweepAppends()
+		g.appendQuota.adjustLimit()
+		g.readQuota.adjustLimit()
+	}
+	if elapsed := g.now - g.expiredAt; elapsed >= expiryInterval {
+		g.expiredAt = g.now
+		g.expireChains()
+		g.expireContendedItems()
+		g.hotTags.publishRates(elapsed)
+	}
+	g.hedgeLookups()
+	g.advanceAppends()
+	g.flushSession()
+	g.flushHeads()
+	g.flushForwarding()
+	g.flushPeers()
+}
+
+// GetIdleDuration implements machine.Idler.
+func (g *Gateway) GetIdleDuration() time.Duration {
+	if g.session.lease != 0 || len(g.prepares.batches) > 0 || !g.appendQuota.isIdle() || !g.readQuota.isIdle() {
+		return 0
+	}
+	return expiryInterval
+}
+
+// Status is a snapshot of a gateway lane.
+type Status struct {
+	// Ready is true once the lane knows the cluster map.
+	Ready   bool
+	HotTags []dcb.HotTag
+}
+
+// Status must be called as a step of the machine.
+func (g *Gateway) Status() Status {
+	return Status{Ready: g.topology.clusterMap != nil, HotTags: g.hotTags.published}
+}
+
+// operation is the state that appends, reads and counts share.
+type operation struct {
+	startedAt time.Duration
+	// answeredAt is the time of the latest lookup result.
+	answeredAt time.Duration
+	finished   bool
+	// weight is the operation's share of its quota.
+	weight int64
+	// pendingScans counts the scans that have not delivered their last result.
+	pendingScans int
+}
+
+func (o *operation) getOperation() *operation { return o }
+
+// coordinator is an unfinished call.
+type coordinator interface {
+	getOperation() *operation
+	// handleScanResult receives a LookupComplete or LookupPartial result.
+	handleScanResult(g *Gateway, s *scan, result *protocol.LookupResult)
+	// failOperation finishes the call because a peer did not answer or refused work.
+	failOperation(g *Gateway, err *dcb.Error)
+}

@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+var matchAllItems = []dcb.QueryItem{{}}
+
+// getQueryItems returns the items of query; "match all" becomes one empty item.
+func getQueryItems(query dcb.Query) []dcb.QueryItem {
+	if len(query.Items) == 0 {
+		return matchAllItems
+	}
+	return query.Items
+}
+
+// getItemAfter returns the position after which the item at index applies.
+func getItemAfter(after uint64, itemAfter []uint64, index int) uint64 {
+	if index < len(itemAfter) {
+		return max(after, itemAfter[index])
+	}
+	return after
+}
+
+func countNames(item protocol.Item) int { return len(item.Types) + len(item.Tags) }
+
+// sumNames identifies item. Its fingerprints are keyed and distinct, so their
+// sum is as collision resistant as each of them.
+func sumNames(item protocol.Item) (sum protocol.Fingerprint) {
+	for _, names := range [][]protocol.Fingerprint{item.Types, item.Tags} {
+		for _, name := range names {
+			sum.High += name.High
+			sum.Low += name.Low
+		}
+	}
+	return sum
+}
+
+// estimateScanBytes returns the quota weight of the scans that item needs.
+func estimateScanBytes(hasher protocol.Hasher, item protocol.Item) int64 {
+	weight := int64(max(scanBytes, nameBytes*countNames(item)))
+	if len(item.Tags) == 0 {
+		weight *= int64(hasher.PartitionCount)
+	}
+	return weight
+}
+
+const tagFrequencySlots = 1 << 14
+
+// tagFrequencies is a direct-mapped cache of the magnitude of tags' posting
+// counts. A slot holds 24 bits of the fingerprint and the count's bit length.
+type tagFrequencies []uint32
+
+func (t *tagFrequencies) recordFrequency(tag protocol.Fingerprint, postingCount uint64) {
+	if *t == nil {
+		*t = make(tagFrequencies, tagFrequencySlots)
+	}
+	(*t)[tag.Low%tagFrequencySlots] = uint32(tag.Low>>40)<<8 | uint32(bits.Len64(postingCount))
+}
+
+// getMagnitude returns the bit length of tag's posting count, or 0 if unknown.
+func (t tagFrequencies) getMagnitude(tag protocol.Fingerprint) int {
+	if t != nil {
+		if slot := t[tag.Low%tagFrequencySlots]; slot>>8 == uint32(tag.Low>>40) {
+			return int(slot & 0xff)
+		}
+	}
+	return 0
+}
+
+// sortByRarity returns tags with the rarest first. It does not modify tags.
+func (t tagFrequencies) sortByRarity(tags []protocol.Fingerprint) []protocol.Fingerprint {
+	compare := func(a, b protocol.Fingerprint) int { return t.getMagnitude(a) - t.getMagnitude(b) }
+	if !slices.IsSortedFunc(tags, compare) {
+		tags = slices.Clone(tags)
+		slices.SortStableFunc(tags, compare)
+	}
+	return tags
+}

@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// leaderTimeout is how long the leader may leave all requests unanswered
+// before the gateway also asks the other voters.
+const leaderTimeout = 150 * time.Millisecond
+
+// leaderLink tracks which sequencer voter leads. Only a leader answers a head
+// request, so the gateway finds a new one by sending that request to all voters.
+type leaderLink struct {
+	node protocol.NodeID
+	// announced is the leader of the latest view.
+	announced protocol.NodeID
+	// suspectAt is when the leader counts as lost. It is meaningful only while
+	// awaitingReply is set.
+	awaitingReply bool
+	suspectAt     time.Duration
+	route         relayRoute
+}
+
+func (g *Gateway) sendToLeader(message protocol.Message) {
+	if !g.leader.awaitingReply {
+		g.leader.awaitingReply, g.leader.suspectAt = true, g.now+leaderTimeout
+	}
+	if g.leader.node != "" {
+		g.sendToSequencer(g.leader.node, message)
+	}
+}
+
+func (g *Gateway) isLeaderSuspect() bool {
+	return g.leader.awaitingReply && g.now >= g.leader.suspectAt
+}
+
+func (g *Gateway) handleNotLeader(from protocol.NodeID) {
+	if from == g.leader.node {
+		g.leader.node, g.leader.awaitingReply, g.leader.suspectAt = "", true, g.now
+	}
+}
+
+// setLeader records a sign of life from node, which leads. After a change of
+// leader, the next Flush resends everything that is outstanding.
+func (g *Gateway) setLeader(node protocol.NodeID) {
+	g.leader.awaitingReply = false
+	if node != g.leader.node {
+		g.leader.node = node
+		g.session.resendAt, g.heads.resendAt = g.now, g.now
+	}
+}

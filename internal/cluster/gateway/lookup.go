@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// maxLookupBatchNames ends a batch after the lookup with which it has as many
+// types and tags. One count can otherwise exceed the transport's frame size.
+const maxLookupBatchNames = 1 << 16
+
+// lookupTable tracks outstanding lookups. Every copy of a hedged lookup has
+// the same ID, and the first answer is used.
+type lookupTable struct {
+	// scans holds the scan of each outstanding lookup by ID.
+	scans ring[*scan]
+	// hedgeCursor is the first ID that has not been outstanding for the silence
+	// timeout. late holds the earlier IDs that may still be outstanding.
+	hedgeCursor uint64
+	late        []uint64
+	hedgedAt    time.Duration
+	// spentCredits is the amount by which the hedge balance is below its maximum.
+	spentCredits int
+	latency      time.Duration
+	usualSilence time.Duration
+	frequencies  tagFrequencies
+}
+
+// startLookup sends s.request to the preferred replica of its partition.
+func (g *Gateway) startLookup(s *scan) {
+	s.owner.getOperation().pendingScans++
+	g.lookups.spentCredits--
+	s.request.ID = g.lookups.scans.pushBack(s)
+	s.peer, s.latePeer, s.sendCount, s.sentAt = nil, nil, 0, g.now
+	g.sendLookup(s)
+}
+
+// sendLookup sends the outstanding lookup of s to one more replica.
+func (g *Gateway) sendLookup(s *scan) {
+	replicas := g.topology.replicas[s.request.Partition]
+	next := slices.Index(replicas, s.peer) + 1
+	if s.peer == nil {
+		if next = slices.IndexFunc(replicas, g.isPreferred); next < 0 {
+			next = max(0, slices.IndexFunc(replicas, func(p *peer) bool { return !p.down }))
+		}
+	}
+	s.peer = replicas[next%len(replicas)]
+	s.sendCount++
+	g.topology.markPending(s.peer)
+	s.peer.lookups = append(s.peer.lookups, s.request)
+}
+
+func (g *Gateway) sendLookupBatches(p *peer) {
+	start, nameCount := 0, 0
+	for index := range p.lookups {
+		if nameCount += countNames(p.lookups[index].Item); nameCount >= maxLookupBatchNames || index == len(p.lookups)-1 {
+			g.env.Send(p.address, &protocol.LookupBatch{Lookups: slices.Clone(p.lookups[start : index+1])})
+			start, nameCount = index+1, 0
+		}
+	}
+	clear(p.lookups)
+	p.lookups = p.lookups[:0]
+}
+
+// closeLookup forgets the lookup of s, and reports whether its owner still runs.
+func (g *Gateway) closeLookup(s *scan) bool {
+	removeElement(&g.lookups.scans, s.request.ID)
+	owner := s.owner.getOperation()
+	owner.pendingScans--
+	return !owner.finished
+}
+
+func (g *Gateway) handleLookupReply(from protocol.NodeID, reply *protocol.LookupReply) {
+	for index := range reply.Results {
+		result := &reply.Results[index]
+		s := g.lookups.scans.getElement(result.ID)
+		if s == nil {
+			continue
+		}
+		if result.Status == protocol.LookupUnavailable {
+			if from == s.peer.address.Node && s.sendCount < len(g.topology.replicas[s.request.Partition]) {
+				g.sendLookup(s)
+			}
+			continue
+		}
+		if index == 0 {
+			g.lookups.latency += (g.now - s.sentAt - g.lookups.latency) / 16
+		}
+		if s.latePeer != nil && s.latePeer.address.Node != from {
+			s.latePeer.avoidUntil = g.now + avoidDuration
+		}
+		if !g.closeLookup(s) {
+			continue
+		}
+		s.owner.getOperation().answeredAt = g.now
+		if result.Status == protocol.LookupTooCommon {
+			g.tryNextTag(s, result.PostingCount)
+		} else {
+			g.recordReadMatch(&s.request, result.Events)
+			s.owner.handleScanResult(g, s, result)
+		}
+	}
+}

@@ -1,0 +1,212 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	// prepareResendDelay, times the number of sends so far, separates resends.
+	prepareResendDelay = 250 * time.Millisecond
+	// maxPrepareBatchBytes ends a batch after the record that reaches it.
+	maxPrepareBatchBytes = 1 << 20
+)
+
+// prepareBatch is one PrepareBatch message and its reply.
+type prepareBatch struct {
+	id        uint64
+	lease     protocol.LeaseID
+	peer      *peer
+	byteCount int
+	// appends is set from the send until the reply.
+	appends []*appendOperation
+	// waiterCount counts the appends that still refer to the batch.
+	waiterCount int
+	reply       *protocol.PrepareReply
+	// isForwarded is set if another peer was asked, at forwardedAt, to deliver the batch.
+	isForwarded bool
+	forwardedAt time.Duration
+}
+
+// prepareTable holds the unanswered batches that an append still waits for.
+type prepareTable struct {
+	lastID  uint64
+	batches map[uint64]*prepareBatch
+}
+
+// delivery is the membership of one append in one prepare batch.
+type delivery struct {
+	batch *prepareBatch
+	// hasRecord is false when the peer hosted only partitions of guards. Such an
+	// acknowledgment must not count for a storing partition moved to it later.
+	hasRecord bool
+}
+
+// sendPrepares sends a to every replica of its participants whose
+// acknowledgment it lacks.
+func (g *Gateway) sendPrepares(a *appendOperation) {
+	if partition, found := g.findBlockedPartition(a, func(p *peer) bool { return p.down }); found {
+		a.failOperation(g, newNoQuorumError(partition, "are down"))
+		return
+	}
+	a.prepareCount++
+	a.preparedAt = g.now
+	isForwarded := a.prepareCount == 1 && g.isForwarding()
+	if isForwarded {
+		for _, partition := range a.participants[:len(a.commit.Partitions)] {
+			g.addToReplicaSet(partition, a)
+		}
+	}
+	// Storing partitions come first, so a peer that needs the record gets it.
+	for index, partition := range a.participants {
+		for _, p := range g.topology.replicas[partition] {
+			if isForwarded && slices.ContainsFunc(a.deliveries, func(d delivery) bool { return d.batch.peer == p }) {
+				continue
+			}
+			if !a.isAcknowledged(p, index) && !g.isQueuedAt(p, a) {
+				g.addToPrepareBatch(p, a, index < len(a.commit.Partitions))
+			}
+		}
+	}
+}
+
+// isQueuedAt reports whether p is still working through batches that precede
+// one with a. A resend to such a peer would only add to its backlog.
+func (g *Gateway) isQueuedAt(p *peer, a *appendOperation) bool {
+	return g.now-p.answeredAt < prepareResendDelay && slices.ContainsFunc(a.deliveries, func(d delivery) bool {
+		return d.batch.peer == p && d.batch.reply == nil && d.batch.id > p.answeredID
+	})
+}
+
+func (g *Gateway) resendPrepares(a *appendOperation) {
+	if a.skipsWrite || g.now-a.preparedAt < prepareResendDelay*time.Duration(a.prepareCount) {
+		return
+	}
+	if _, isMissing := g.findMissingQuorum(a); isMissing {
+		g.env.Probe("gateway.prepare_resent")
+		g.sendPrepares(a)
+	}
+}
+
+func (g *Gateway) addToPrepareBatch(p *peer, a *appendOperation, withRecord bool) {
+	batch := p.prepare
+	if batch != nil && p.appends[len(p.appends)-1] == a {
+		return
+	}
+	if batch == nil || batch.byteCount >= maxPrepareBatchBytes {
+		batch = g.openPrepareBatch(p)
+	}
+	p.appends = append(p.appends, a)
+	if withRecord {
+		p.records = append(p.records, g.getPreparedRecord(a))
+	}
+	g.addDelivery(a, batch, withRecord)
+}
+
+func (g *Gateway) getPreparedRecord(a *appendOperation) protocol.PreparedRecord {
+	return protocol.PreparedRecord{Sequence: g.session.getSequence(a.serial), Record: a.record}
+}
+
+// addDelivery makes a wait for the reply to batch.
+func (g *Gateway) addDelivery(a *appendOperation, batch *prepareBatch, withRecord bool) {
+	batch.waiterCount++
+	a.deliveries = append(a.deliveries, delivery{batch: batch, hasRecord: withRecord})
+	if withRecord {
+		batch.byteCount += len(a.record)
+		if !batch.peer.isLocal() {
+			g.forwarding.byteCount += len(a.record)
+		}
+	}
+}
+
+// openPrepareBatch starts a new batch for p, after sending its full one, if any.
+func (g *Gateway) openPrepareBatch(p *peer) *prepareBatch {
+	g.topology.markPending(p)
+	if p.prepare != nil {
+		g.sendPrepareBatch(p)
+	}
+	p.prepare = g.newPrepareBatch(p)
+	return p.prepare
+}
+
+func (g *Gateway) newPrepareBatch(p *peer) *prepareBatch {
+	g.prepares.lastID++
+	return &prepareBatch{id: g.prepares.lastID, lease: g.session.lease, peer: p}
+}
+
+func (g *Gateway) sendPrepareBatch(p *peer) {
+	batch := p.prepare
+	p.prepare, batch.appends = nil, takeElements(&p.appends)
+	if records := takeElements(&p.records); batch.waiterCount > 0 {
+		g.prepares.batches[batch.id] = batch
+		g.sendRecords(batch, records, nil)
+	}
+}
+
+func (g *Gateway) sendRecords(batch *prepareBatch, records []protocol.PreparedRecord, targets []protocol.ForwardTarget) {
+	batch.peer.recordRequest(g.now)
+	g.env.Send(batch.peer.address, &protocol.PrepareBatch{ID: batch.id, Lease: batch.lease, Records: records, ForwardTo: targets})
+}
+
+// takeElements returns a copy of buffer, and empties it for reuse.
+func takeElements[T any](buffer *[]T) []T {
+	elements := slices.Clone(*buffer)
+	clear(*buffer)
+	*buffer = (*buffer)[:0]
+	return elements
+}
+
+func (g *Gateway) handlePrepareReply(reply *protocol.PrepareReply) {
+	batch := g.prepares.batches[reply.ID]
+	if batch == nil {
+		return
+	}
+	delete(g.prepares.batches, reply.ID)
+	batch.reply, batch.peer.lastReply = reply, reply
+	if batch.isForwarded {
+		g.forwarding.latency += (g.now - batch.forwardedAt - g.forwarding.latency) / forwardLatencySmoothing
+	}
+	if p := batch.peer; reply.Status == protocol.PrepareStored {
+		p.answeredID, p.answeredAt = max(p.answeredID, reply.ID), g.now
+	}
+	for _, a := range batch.appends {
+		switch {
+		case a.finished || a.commitBatch != nil || a.skipsWrite:
+		case reply.Status == protocol.PrepareStored:
+			g.scheduleAppend(a)
+		default:
+			g.handlePrepareRefusal(a, reply.Status)
+		}
+	}
+	batch.appends = nil
+}
+
+// handlePrepareRefusal fails a at once if a partition cannot reach a quorum.
+func (g *Gateway) handlePrepareRefusal(a *appendOperation, status protocol.PrepareStatus) {
+	partition, found := g.findBlockedPartition(a, func(p *peer) bool {
+		return p.down || slices.ContainsFunc(a.deliveries, func(d delivery) bool {
+			return d.batch.peer == p && d.batch.reply != nil && d.batch.reply.Status == status
+		})
+	})
+	switch {
+	case found && status == protocol.PrepareOverloaded:
+		a.failOperation(g, newOverloadedError("the replicas of partition %d are overloaded", partition))
+	case found && status == protocol.PrepareDiskFull:
+		a.failOperation(g, newNoQuorumError(partition, "have a full disk"))
+	}
+}
+
+// leavePrepareBatches drops the acknowledgments of a, and forgets batches that
+// nobody waits for, so that a silent peer retains no memory.
+func (g *Gateway) leavePrepareBatches(a *appendOperation) {
+	for _, d := range a.deliveries {
+		d.batch.waiterCount--
+		if d.batch.waiterCount == 0 && d.batch.reply == nil {
+			delete(g.prepares.batches, d.batch.id)
+		}
+	}
+	clear(a.inline.deliveries[:])
+	a.deliveries, a.prepareCount = a.inline.deliveries[:0], 0
+}

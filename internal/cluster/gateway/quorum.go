@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// isAcknowledged reports whether p, in its current incarnation, acknowledged a
+// for the participant at index.
+func (a *appendOperation) isAcknowledged(p *peer, index int) bool {
+	for _, d := range a.deliveries {
+		if reply := d.batch.reply; d.batch.peer == p && reply != nil &&
+			reply.Status == protocol.PrepareStored && reply.Incarnation == p.incarnation &&
+			reply.Ready.Contains(a.participants[index]) && (d.hasRecord || index >= len(a.commit.Partitions)) {
+			return true
+		}
+	}
+	return false
+}
+
+// hasQuorum reports whether a majority acknowledged a for the participant at index.
+func (g *Gateway) hasQuorum(a *appendOperation, index int) bool {
+	return hasMajority(g.topology.replicas[a.participants[index]], func(p *peer) bool { return a.isAcknowledged(p, index) })
+}
+
+// findMissingQuorum returns a participant of which no majority acknowledged a.
+func (g *Gateway) findMissingQuorum(a *appendOperation) (protocol.PartitionID, bool) {
+	for index, partition := range a.participants {
+		if !g.hasQuorum(a, index) {
+			return partition, true
+		}
+	}
+	return 0, false
+}
+
+// findBlockedPartition returns a participant that has no majority without the
+// peers for which isBlocked holds.
+func (g *Gateway) findBlockedPartition(a *appendOperation, isBlocked func(*peer) bool) (protocol.PartitionID, bool) {
+	for _, partition := range a.participants {
+		if !hasMajority(g.topology.replicas[partition], func(p *peer) bool { return !isBlocked(p) }) {
+			return partition, true
+		}
+	}
+	return 0, false
+}
+
+func hasMajority(replicas []*peer, isCounted func(*peer) bool) bool {
+	count := 0
+	for _, p := range replicas {
+		if isCounted(p) {
+			count++
+		}
+	}
+	return count > len(replicas)/2
+}
+
+func newNoQuorumError(partition protocol.PartitionID, reason string) *dcb.Error {
+	return dcb.Errorf(dcb.CodeUnavailable, "partition %d has no quorum: too many of its replicas %s", partition, reason)
+}

@@ -1,0 +1,289 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	// pageBytes ends a page after the event that reaches it.
+	pageBytes = 2 << 20
+	// minEventBytes is the least that an event counts toward pageBytes. It bounds
+	// the decoded size of a page of tiny events.
+	minEventBytes = 128
+	// maxConcurrentScans bounds the outstanding lookups of one read.
+	maxConcurrentScans = 1024
+	// maxPageRounds bounds how often partial scans continue within one page.
+	maxPageRounds = 6
+)
+
+type readItem struct {
+	protocol.Item
+	after uint64
+}
+
+// readOperation builds one page. It runs all scans in rounds, each with a share
+// of the page's bytes. The page ends where the first unfinished scan stopped.
+//
+// A lookup stops before an event that exceeds its share, and reports that event's
+// position and length. The next round fetches only as many of those events, in
+// read order, as fill a page. A read thus holds a few pages at most.
+type readOperation struct {
+	operation
+	call  backend.ReadCall
+	items []readItem
+	head  uint64
+	// The page covers (after, through]. The range shrinks, from the end at
+	// which the read stops, when the page is full; truncated is then set.
+	after, through uint64
+	truncated      bool
+
+	events    []protocol.StoredEvent
+	byteCount int
+	maxBytes  int
+	// records, if set, makes the scans return whole appends, and receives them
+	// in place of the page.
+	records *[]protocol.StoredEvent
+	// joinedReads are identical reads that get a copy of the page; see shared_read.go.
+	joinedReads []*readOperation
+
+	round int
+	// queued holds this round's unsent scans, and partial the next round's.
+	queued  []*scan
+	partial []partialScan
+}
+
+type partialScan struct {
+	*scan
+	nextEventBytes uint32
+}
+
+func newReadOperation(hasher protocol.Hasher, call backend.ReadCall) *readOperation {
+	request := call.Request
+	queryItems := getQueryItems(request.Query)
+	r := &readOperation{call: call, items: make([]readItem, 0, len(queryItems))}
+	r.weight, r.maxBytes = operationBytes, min(cmp.Or(call.MaxResultBytes, pageBytes), pageBytes)
+	names := fingerprinter{hasher: hasher}
+	for index, queryItem := range queryItems {
+		item := readItem{names.hashItem(queryItem), getItemAfter(request.After, request.ItemAfter, index)}
+		if !r.mergeTypeOnlyItem(item) {
+			r.items = append(r.items, item)
+			r.weight += estimateScanBytes(hasher, item.Item)
+		}
+	}
+	return r
+}
+
+// mergeTypeOnlyItem folds item into an earlier item without tags, since each
+// such item costs a lookup on every partition. It reports whether it did.
+func (r *readOperation) mergeTypeOnlyItem(item readItem) bool {
+	if len(item.Tags) > 0 {
+		return false
+	}
+	index := slices.IndexFunc(r.items, func(other readItem) bool {
+		return len(other.Tags) == 0 && other.after == item.after && len(other.Types) < dcb.MaxQueryItems
+	})
+	if index < 0 {
+		return false
+	}
+	for _, eventType := range item.Types {
+		if target := &r.items[index]; !slices.Contains(target.Types, eventType) {
+			target.Types = append(target.Types, eventType)
+		}
+	}
+	return true
+}
+
+func (r *readOperation) startOperation(g *Gateway) {
+	if head := r.call.Request.Head; head != 0 && head <= g.head {
+		r.handleHead(g, head)
+	} else {
+		g.requestHead(r)
+	}
+}
+
+func (r *readOperation) handleHead(g *Gateway, head uint64) {
+	request := r.call.Request
+	if request.Head > head {
+		r.failOperation(g, newBeyondHeadError("head", request.Head, head))
+		return
+	}
+	if r.head = cmp.Or(request.Head, head); g.runningReads.joinRead(r) {
+		return
+	}
+	r.after, r.through = request.After, r.getUpperBound()
+	lookup := protocol.Lookup{Kind: protocol.LookupForward, Through: r.through, MinApplied: r.through}
+	if request.Backwards {
+		lookup.Kind = protocol.LookupBackward
+	} else if r.records != nil {
+		lookup.Kind = protocol.LookupRecords
+	}
+	r.partial = make([]partialScan, 0, len(r.items))
+	if len(request.Query.Items) == 0 && request.Limit == 0 && r.after < r.through {
+		r.events = make([]protocol.StoredEvent, 0, min(r.through-r.after, uint64(r.maxBytes/minEventBytes)))
+	}
+	for index, item := range r.items {
+		lookup.Item, lookup.After = item.Item, item.after
+		if item.after < r.through {
+			g.createItemScans(r, index, lookup, func(s *scan) { r.partial = append(r.partial, partialScan{scan: s}) })
+		}
+	}
+	r.startRound(g)
+}
+
+// getUpperBound returns the highest position that the whole read selects.
+func (r *readOperation) getUpperBound() uint64 {
+	if before := r.call.Request.Before; before != 0 {
+		return min(r.head, before-1)
+	}
+	return r.head
+}
+
+// startRound queues the partial scans whose next event it can afford.
+func (r *readOperation) startRound(g *Gateway) {
+	r.round++
+	freeBytes, oversizedBytes := r.maxBytes-r.byteCount, 0
+	if r.call.MaxResultBytes == 0 {
+		// The events of this round may displace later ones from a full page.
+		freeBytes, oversizedBytes = max(freeBytes, pageBytes/4), pageBytes
+	}
+	scans := r.partial
+	share := uint32(max(1, freeBytes/max(1, len(scans))))
+	maxEvents := r.getMaxScanEvents(share)
+	r.queued, r.partial = make([]*scan, 0, len(scans)), scans[:0]
+	for _, s := range scans {
+		if s.nextEventBytes > share {
+			if oversizedBytes <= 0 {
+				r.partial = append(r.partial, s)
+				continue
+			}
+			oversizedBytes -= int(s.nextEventBytes)
+		}
+		s.request.MaxBytes, s.request.MaxEvents, s.request.StrictMaxBytes = max(share, s.nextEventBytes), maxEvents, r.records == nil
+		r.queued = append(r.queued, s.scan)
+	}
+	r.advanceRead(g)
+}
+
+// getMaxScanEvents assumes in the first round that the events up to the limit
+// are spread over the scans, so that not every scan returns that many.
+func (r *readOperation) getMaxScanEvents(share uint32) uint32 {
+	maxEvents := uint64(share/minEventBytes + 1)
+	if limit := min(r.call.Request.Limit, pageBytes); limit != 0 {
+		maxEvents = min(maxEvents, limit)
+		if r.round == 1 {
+			maxEvents = min(maxEvents, 2*limit/uint64(max(1, len(r.partial)))+1)
+		}
+	}
+	return uint32(maxEvents)
+}
+
+func (r *readOperation) advanceRead(g *Gateway) {
+	for len(r.queued) > 0 && r.pendingScans < maxConcurrentScans {
+		s := r.queued[0]
+		r.queued = r.queued[1:]
+		if r.clampScan(s) {
+			g.startLookup(s)
+		}
+	}
+	if r.pendingScans > 0 {
+		return
+	}
+	if len(r.partial) > 0 {
+		r.mergeEvents()
+		r.sortPartialScans()
+	}
+	if len(r.partial) > 0 && (r.round < maxPageRounds && r.hasPageCapacity() || r.needsProgress()) {
+		r.startRound(g)
+		return
+	}
+	for _, s := range r.partial {
+		r.truncatePage(s.request.After, s.request.Through)
+	}
+	r.finishRead(g)
+}
+
+// clampScan restricts s to the page's range, and reports whether any position remains.
+func (r *readOperation) clampScan(s *scan) bool {
+	s.request.After, s.request.Through = max(s.request.After, r.after), min(s.request.Through, r.through)
+	return s.request.After < s.request.Through
+}
+
+// sortPartialScans keeps the scans that can add to the page, in read order.
+func (r *readOperation) sortPartialScans() {
+	for index := range r.partial {
+		r.skipFetchedEvent(&r.partial[index])
+	}
+	r.partial = slices.DeleteFunc(r.partial, func(s partialScan) bool { return !r.clampScan(s.scan) })
+	slices.SortStableFunc(r.partial, func(a, b partialScan) int {
+		if r.call.Request.Backwards {
+			return cmp.Compare(b.request.Through, a.request.Through)
+		}
+		return cmp.Compare(a.request.After, b.request.After)
+	})
+}
+
+// skipFetchedEvent moves s past the event before which it stopped, if another
+// scan has returned that event. The events must be merged.
+func (r *readOperation) skipFetchedEvent(s *partialScan) {
+	position, direction := s.request.After+1, 1
+	if r.call.Request.Backwards {
+		position, direction = s.request.Through, -1
+	}
+	compare := func(event protocol.StoredEvent, position uint64) int {
+		return direction * cmp.Compare(event.Position, position)
+	}
+	if _, isFetched := slices.BinarySearchFunc(r.events, position, compare); isFetched {
+		s.skipCovered(&protocol.LookupResult{Covered: position})
+		s.nextEventBytes = 0
+	}
+}
+
+// needsProgress reports whether the page covers no position yet, so that the
+// next page would repeat it for ever. A caller that sets MaxResultBytes handles that itself.
+func (r *readOperation) needsProgress() bool {
+	unread := &r.partial[0].request
+	if r.call.Request.Backwards {
+		return r.call.MaxResultBytes == 0 && unread.Through == r.through
+	}
+	return r.call.MaxResultBytes == 0 && unread.After == r.after
+}
+
+// hasPageCapacity reports whether another round is worthwhile: the page is not nearly
+// full, or less than half of it precedes the first partial scan.
+func (r *readOperation) hasPageCapacity() bool {
+	unread, usableBytes := &r.partial[0].request, 0
+	for _, event := range r.events {
+		if backwards := r.call.Request.Backwards; (backwards && event.Position > unread.Through) || (!backwards && event.Position <= unread.After) {
+			usableBytes += getPageBytes(event)
+		}
+	}
+	return r.byteCount < r.maxBytes-r.maxBytes/8 || usableBytes < r.maxBytes/2
+}
+
+func (r *readOperation) handleScanResult(g *Gateway, s *scan, result *protocol.LookupResult) {
+	r.events = append(r.events, result.Events...)
+	for index := range result.Events {
+		r.byteCount += getPageBytes(result.Events[index])
+	}
+	if r.byteCount > 2*r.maxBytes {
+		r.mergeEvents()
+	}
+	if result.Status == protocol.LookupPartial {
+		s.skipCovered(result)
+		r.partial = append(r.partial, partialScan{s, result.NextEventBytes})
+	}
+	r.advanceRead(g)
+}
+
+func (r *readOperation) failOperation(g *Gateway, err *dcb.Error) {
+	r.answerCalls(g, dcb.ReadPage{}, err)
+}
+
+func newBeyondHeadError(field string, position, head uint64) *dcb.Error {
+	return dcb.Errorf(dcb.CodeInvalidArgument, "%s: position %d is beyond the head, %d", field, position, head)
+}

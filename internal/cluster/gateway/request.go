@@ -1,0 +1,124 @@
+package gateway
+
+import (
+	"math"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// newAppendOperation translates a public request into a record and a commit
+// request. It runs outside the state machine.
+func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall) *appendOperation {
+	request := call.Request
+	a := &appendOperation{call: call, hasGeneratedKey: request.IdempotencyKey == ""}
+	key := request.IdempotencyKey
+	if a.hasGeneratedKey {
+		key = l.gateway.keys.generateKey()
+	}
+	a.record = protocol.EncodeRecord(key, request.Events)
+	reader, err := a.record.Open()
+	if err != nil {
+		panic("gateway: an append without events passed validation")
+	}
+	names := fingerprinter{hasher: hasher, buffer: a.inline.names[:0]}
+	a.commit = protocol.CommitRequest{
+		Key:    hasher.HashKey(key),
+		Digest: reader.ComputeDigest(hasher),
+		Events: summarizeEvents(a.inline.events[:0], &names, request.Events),
+		Guards: buildGuards(&names, request),
+	}
+	if !a.hasGeneratedKey {
+		// It may exceed the head that this gateway knows. The sequencer validates it.
+		a.commit.KeyChecked = request.KeyCreatedAfter
+	}
+	a.weight = operationBytes + 2*int64(len(a.record))
+	for index := range a.commit.Guards {
+		a.weight += estimateScanBytes(hasher, a.commit.Guards[index].Item)
+	}
+	// The cost is events times limits, which no state machine may spend.
+	sumOwnEvents(a.commit.Guards[len(a.commit.Guards)-len(request.Limits):], a.commit.Events)
+	a.assignParticipants(hasher)
+	a.deliveries, a.dependencies, a.dependents = a.inline.deliveries[:0], a.inline.dependencies[:0], a.inline.dependents[:0]
+	return a
+}
+
+func summarizeEvents(buffer []protocol.EventSummary, names *fingerprinter, events []dcb.Event) []protocol.EventSummary {
+	summaries := slices.Grow(buffer, len(events))[:len(events)]
+	for index := range events {
+		event := &events[index]
+		summaries[index] = protocol.EventSummary{
+			Type:     names.hashNames(typeName, event.Type)[0],
+			Tags:     names.hashNames(tagName, event.Tags...),
+			Quantity: event.GetQuantity(),
+		}
+	}
+	return summaries
+}
+
+// buildGuards returns one guard per condition item, then one per limit.
+func buildGuards(names *fingerprinter, request *dcb.AppendRequest) []protocol.Guard {
+	var items []dcb.QueryItem
+	condition := request.Condition
+	if condition != nil {
+		items = getQueryItems(condition.FailIfEventsMatch)
+	}
+	guards := make([]protocol.Guard, 0, len(items)+len(request.Limits))
+	for index, item := range items {
+		guard := protocol.Guard{Item: names.hashItem(item), Checked: getItemAfter(condition.After, condition.ItemAfter, index)}
+		if condition.Chain != nil && index < len(condition.Chain.SeenCounts) {
+			guard.MaxCount = condition.Chain.SeenCounts[index]
+		}
+		guards = append(guards, guard)
+	}
+	for _, limit := range request.Limits {
+		guards = append(guards, protocol.Guard{
+			Item: names.hashItem(limit.Item), Checked: limit.After, IsLimit: true,
+			MaxCount:    getBound(limit.MaxCount, math.MaxUint64),
+			MinQuantity: getBound(limit.MinQuantity, math.MinInt64),
+			MaxQuantity: getBound(limit.MaxQuantity, math.MaxInt64),
+		})
+	}
+	return guards
+}
+
+func getBound[T any](bound *T, unbounded T) T {
+	if bound == nil {
+		return unbounded
+	}
+	return *bound
+}
+
+// assignParticipants computes the participants: first the partitions that store the record,
+// then those that only guards refer to.
+func (a *appendOperation) assignParticipants(hasher protocol.Hasher) {
+	var words [protocol.MaxPartitionCount / 64]uint64
+	partitions := a.inline.participants[:0]
+	add := func(partition protocol.PartitionID) {
+		if bit := uint64(1) << (partition % 64); words[partition/64]&bit == 0 {
+			words[partition/64] |= bit
+			partitions = append(partitions, partition)
+		}
+	}
+	add(hasher.GetPartition(a.commit.Key))
+	for _, event := range a.commit.Events {
+		for _, tag := range event.Tags {
+			add(hasher.GetPartition(tag))
+		}
+	}
+	slices.Sort(partitions)
+	a.commit.Partitions = slices.Clip(partitions)
+	for index := range a.commit.Guards {
+		tags := a.commit.Guards[index].Item.Tags
+		if len(tags) > 0 {
+			add(hasher.GetPartition(tags[0]))
+			continue
+		}
+		for partition := range protocol.PartitionID(hasher.PartitionCount) {
+			add(partition)
+		}
+	}
+	a.participants = partitions
+}

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// peer is a storage node, with the work that the next Flush sends to it.
+type peer struct {
+	address protocol.Address
+	// incarnation and down are copied from the current map.
+	incarnation uint64
+	down        bool
+	// rank orders replicas for lookups: 0 for the local node, else random. A
+	// fixed order sends a lane's lookups to few peers, in large batches.
+	rank uint64
+	// avoidUntil is set when a hedge was answered before the peer's lookup.
+	avoidUntil time.Duration
+	peerActivity
+
+	lookups []protocol.Lookup
+	// prepare is the open batch. It holds appends and records.
+	prepare *prepareBatch
+	appends []*appendOperation
+	records []protocol.PreparedRecord
+	// answeredID is the latest prepare batch that the peer stored, at answeredAt.
+	answeredID uint64
+	answeredAt time.Duration
+	// lastReply is the latest reply to a prepare batch that an append waited for, or nil.
+	lastReply *protocol.PrepareReply
+	// noForwardingUntil is set when a batch that the peer was to forward timed out.
+	noForwardingUntil time.Duration
+}
+
+func (p *peer) isLocal() bool { return p.rank == 0 }
+
+// topology is the cluster map resolved to peers.
+type topology struct {
+	clusterMap *protocol.ClusterMap
+	peers      map[protocol.NodeID]*peer
+	// replicas holds each partition's peers, sorted by rank.
+	replicas [][]*peer
+	// sets holds each partition's replica set. It is nil until the lane forwards under this map.
+	sets []*replicaSet
+	// pending holds the peers that have lookups or a prepare batch to send.
+	pending []*peer
+}
+
+func (g *Gateway) handleView(view *protocol.View) {
+	g.installMap(view.Map)
+	if view.Leader != "" && view.Leader != g.leader.announced {
+		g.leader.announced = view.Leader
+		g.setLeader(view.Leader)
+	}
+}
+
+// installMap adopts clusterMap if it is newer than the current map.
+func (g *Gateway) installMap(clusterMap *protocol.ClusterMap) {
+	t := &g.topology
+	if t.clusterMap != nil && clusterMap.Version <= t.clusterMap.Version {
+		return
+	}
+	previous := t.peers
+	t.clusterMap, t.sets = clusterMap, nil
+	t.peers = map[protocol.NodeID]*peer{}
+	t.replicas = make([][]*peer, len(clusterMap.Partitions))
+	for index, partition := range clusterMap.Partitions {
+		for _, id := range partition.Replicas {
+			if t.peers[id] == nil {
+				t.peers[id] = g.refreshPeer(id, previous[id])
+			}
+			t.replicas[index] = append(t.replicas[index], t.peers[id])
+		}
+		slices.SortFunc(t.replicas[index], func(a, b *peer) int { return cmp.Compare(a.rank, b.rank) })
+	}
+	g.hasher.Store(&clusterMap.Hasher)
+}
+
+// refreshPeer updates p from the current map, creating it if it is nil.
+func (g *Gateway) refreshPeer(id protocol.NodeID, p *peer) *peer {
+	if p == nil {
+		p = &peer{address: protocol.Address{Node: id, Actor: protocol.ActorReplica}}
+		if id != g.env.Address().Node {
+			p.rank = g.env.Random().Uint64() | 1
+		}
+	}
+	p.incarnation, p.down = 0, true
+	if node := g.topology.clusterMap.FindNode(id); node != nil {
+		p.incarnation, p.down = node.Incarnation, node.Down
+	}
+	return p
+}
+
+// markPending must be called before work is added to p.
+func (t *topology) markPending(p *peer) {
+	if len(p.lookups) == 0 && p.prepare == nil {
+		t.pending = append(t.pending, p)
+	}
+}
+
+func (g *Gateway) flushPeers() {
+	for _, p := range g.topology.pending {
+		p.recordRequest(g.now)
+		if p.prepare != nil {
+			g.sendPrepareBatch(p)
+		}
+		g.sendLookupBatches(p)
+	}
+	g.topology.pending = g.topology.pending[:0]
+}

@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+func (g *Gateway) handleVerdicts(from protocol.NodeID, reply *protocol.VerdictBatch) {
+	if g.session.lease == 0 || reply.Lease != g.session.lease {
+		return
+	}
+	if from == g.leader.node {
+		g.setLeader(from)
+	}
+	g.head = max(g.head, reply.Head)
+	// The window also holds undecided appends, so it may start beyond the head.
+	g.windowStart = min(max(g.windowStart, reply.WindowStart), g.head)
+	if reply.Map != nil {
+		g.installMap(reply.Map)
+	}
+	batch := g.session.batches.getElement(reply.Number)
+	if batch == nil {
+		return
+	}
+	if len(reply.Verdicts) != len(batch.appends) {
+		g.env.Fail(fmt.Errorf("batch %d has %d requests but %d verdicts", batch.number, len(batch.appends), len(reply.Verdicts)))
+		return
+	}
+	for index, a := range batch.appends {
+		if a.commitBatch == batch {
+			g.applyVerdict(a, &reply.Verdicts[index])
+		}
+	}
+}
+
+func (g *Gateway) applyVerdict(a *appendOperation, verdict *protocol.Verdict) {
+	switch verdict.Code {
+	case protocol.VerdictCommitted:
+		g.appendQuota.recordSuccess(g.now - a.startedAt)
+		g.hotTags.recordCommit(a.call.Request.Events)
+		g.acknowledgeAppend(a, verdict.Position, false)
+	case protocol.VerdictDuplicate:
+		g.acknowledgeAppend(a, verdict.Position, true)
+	case protocol.VerdictKeyReused:
+		g.refuseReusedKey(a, verdict.Position)
+	case protocol.VerdictRetry:
+		a.requiredCheckEnd = min(verdict.Position, g.head)
+		g.retryAppend(a)
+	case protocol.VerdictDependencyFailed:
+		g.handleDependencyVerdict(a)
+	case protocol.VerdictGuardFailed:
+		if a.commit.Guards[verdict.GuardIndex].IsLimit {
+			g.refuseLimit(a, verdict)
+		} else {
+			g.refuseConflict(a, int(verdict.GuardIndex), verdict.Position)
+		}
+	case protocol.VerdictBeyondHead:
+		g.finishAppend(a, dcb.AppendResult{}, a.explainBeyondHead(verdict))
+	default:
+		// The watermark never passes an unfinished append, so none is fenced.
+		g.env.Fail(fmt.Errorf("unexpected verdict code %d for an unfinished append", verdict.Code))
+	}
+}
+
+func (a *appendOperation) explainBeyondHead(verdict *protocol.Verdict) error {
+	if a.commit.KeyChecked > verdict.Position {
+		return newBeyondHeadError("keyCreatedAfter", a.commit.KeyChecked, verdict.Position)
+	}
+	return newBeyondHeadError("after", a.commit.Guards[verdict.GuardIndex].Checked, verdict.Position)
+}
+
+// retryAppend submits a again. Acknowledgments that are still valid are kept.
+func (g *Gateway) retryAppend(a *appendOperation) {
+	g.env.Probe("gateway.append_retried")
+	if s := &g.session; a.getChainLink() != nil && a.commitBatch.number >= s.retryBarrier {
+		s.retryBarrier = s.batches.getEnd()
+	}
+	a.skipsWrite = a.isRefusalCertain()
+	if _, isMissing := g.findMissingQuorum(a); isMissing {
+		a.prepareCount = 0
+	}
+	g.recheckAppend(a)
+}
+
+func (g *Gateway) handleDependencyVerdict(a *appendOperation) {
+	if a.recordFailedDependencies(); !a.hasFailedDependency {
+		// The dependency is itself being retried, or its batch was overtaken.
+		g.retryAppend(a)
+		return
+	}
+	g.finishAppend(a, dcb.AppendResult{}, &dcb.Error{
+		Code: dcb.CodeDependencyFailed, Message: "a chain member that this append depends on did not commit",
+	})
+}
+
+func (g *Gateway) refuseConflict(a *appendOperation, guardIndex int, position uint64) {
+	g.finishAppend(a, dcb.AppendResult{}, &dcb.Error{
+		Code:       dcb.CodeConflict,
+		Message:    "the condition matches the event at position " + strconv.FormatUint(position, 10),
+		Position:   position,
+		RetryAfter: g.recordRefusal(a, guardIndex, position),
+	})
+}
+
+func (g *Gateway) refuseLimit(a *appendOperation, verdict *protocol.Verdict) {
+	g.recordRefusal(a, int(verdict.GuardIndex), 0)
+	limitIndex := int(verdict.GuardIndex) - (len(a.commit.Guards) - len(a.call.Request.Limits))
+	total, fits := verdict.Total.Narrow()
+	err := dcb.Errorf(dcb.CodeLimitExceeded, "limits[%d]: %s", limitIndex, describeViolatedBound(&a.call.Request.Limits[limitIndex], total))
+	if !fits {
+		total.Quantity = 0
+		err.Message = fmt.Sprintf("limits[%d]: the sum of quantities would overflow 64 bits", limitIndex)
+	}
+	err.LimitIndex, err.Total = limitIndex, total
+	g.finishAppend(a, dcb.AppendResult{}, err)
+}
+
+// describeViolatedBound names the first bound of limit that total violates.
+func describeViolatedBound(limit *dcb.Limit, total dcb.Total) string {
+	switch {
+	case limit.MaxCount != nil && total.Count > *limit.MaxCount:
+		return fmt.Sprintf("the count would be %d, above maxCount %d", total.Count, *limit.MaxCount)
+	case limit.MaxQuantity != nil && total.Quantity > *limit.MaxQuantity:
+		return fmt.Sprintf("the quantity would be %d, above maxQuantity %d", total.Quantity, *limit.MaxQuantity)
+	case limit.MinQuantity != nil && total.Quantity < *limit.MinQuantity:
+		return fmt.Sprintf("the quantity would be %d, below minQuantity %d", total.Quantity, *limit.MinQuantity)
+	}
+	return "the total would be out of bounds"
+}

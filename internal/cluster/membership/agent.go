@@ -1,0 +1,265 @@
+// Package membership implements the agent that runs on every node. It finds
+// the cluster, registers the process, sends heartbeats, and delivers the
+// cluster map and the leader's identity to the node's other machines.
+package membership
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+)
+
+// distantPast precedes every reading of the clock, and can be subtracted from one.
+const distantPast = time.Duration(math.MinInt64 / 2)
+
+// Config configures an Agent.
+type Config struct {
+	Info protocol.NodeInfo
+	// Seeds are nodes to ask for the cluster. Any node will do.
+	Seeds []protocol.NodeID
+	// ClusterID, unless 0, is the cluster to which the node's data belongs. The
+	// agent then joins no other cluster, and takes part in no initialization.
+	ClusterID uint64
+	// OnView is called, as a step of the agent, once the process has registered
+	// and whenever the map or the leader changes. It must not block.
+	OnView func(*protocol.View)
+}
+
+// Agent is the membership machine of one process. It has no durable state.
+// Its methods must be called as steps of the machine.
+type Agent struct {
+	env    machine.Environment
+	config Config
+	nonce  uint64
+
+	// clusterID never changes if it is configured, or while the agent has a map.
+	clusterID uint64
+	// sequencerClusterID is the latest answer of the local sequencer.
+	sequencerClusterID uint64
+	// awaitingSequencer is set until the local sequencer has said which cluster
+	// its disk belongs to. Until then the agent ignores the network.
+	awaitingSequencer bool
+
+	// clusterMap is the newest map received, or nil; tree is derived from it.
+	clusterMap *protocol.ClusterMap
+	tree       placement.RelayTree
+	leader     protocol.NodeID
+	term       uint64
+	// view is nil until the process has registered.
+	view *protocol.View
+	// removed is set once the map has dropped this process's incarnation. A
+	// process registers only once, so the agent then stops for good.
+	removed bool
+
+	discovery      discovery
+	seedPolls      seedPolls
+	upstream       upstream
+	relay          relay
+	requestRelay   requestRelay
+	initialization *initialization
+	drains         []pendingDrain
+}
+
+// New returns the agent of a process that has just started.
+func New(env machine.Environment, config Config) *Agent {
+	config.Seeds = slices.DeleteFunc(slices.Clone(config.Seeds), func(id protocol.NodeID) bool { return id == config.Info.ID })
+	return &Agent{
+		env: env, config: config,
+		nonce:             generateID(env),
+		clusterID:         config.ClusterID,
+		awaitingSequencer: config.Info.Roles&protocol.RoleSequencer != 0,
+		discovery:         discovery{peers: map[protocol.NodeID]bool{}, dueAt: distantPast},
+		seedPolls:         seedPolls{dueAt: distantPast, nextSeedAt: distantPast, seedIndex: env.Random().IntN(max(len(config.Seeds), 1))},
+		upstream:          upstream{heardAt: distantPast, sentAt: distantPast},
+		relay:             newRelay(env),
+		requestRelay:      requestRelay{env: env},
+	}
+}
+
+// generateID returns a random non-zero number.
+func generateID(env machine.Environment) uint64 { return env.Random().Uint64N(math.MaxUint64) + 1 }
+
+func getAgentAddress(id protocol.NodeID) protocol.Address {
+	return protocol.Address{Node: id, Actor: protocol.ActorMembership}
+}
+
+func getSequencerAddress(id protocol.NodeID) protocol.Address {
+	return protocol.Address{Node: id, Actor: protocol.ActorSequencer}
+}
+
+// Step implements machine.Machine.
+func (a *Agent) Step(from protocol.Address, message protocol.Message) {
+	if reply, ok := message.(*protocol.BootstrapReply); ok {
+		a.handleBootstrapReply(from.Node, reply)
+	}
+	if a.awaitingSequencer || a.removed {
+		return
+	}
+	switch message := message.(type) {
+	case *protocol.Discover:
+		a.handleDiscover(from, message)
+	case *protocol.DiscoverReply:
+		a.delaySeedPolls(message)
+		a.recordDiscoveredNode(message)
+		a.handleAdvertisement(&message.Advertisement)
+	case *protocol.NotLeader:
+		a.handleNotLeader(message.Leader)
+	case *protocol.MapUpdate:
+		a.handleMapUpdate(from, message)
+	case *protocol.Heartbeat:
+		a.relayHeartbeat(from.Node, message)
+	case *protocol.RelayRequests:
+		a.requestRelay.addRequests(message)
+	case *protocol.RelayReplies:
+		a.requestRelay.distributeReplies(message)
+	case *protocol.ProgressReport:
+		a.relay.progress[a.config.Info.ID] = *message
+		// The leader has a bounded number of direct peers, so these need not wait.
+		a.upstream.urgent = a.upstream.urgent || a.upstream.address.Actor == protocol.ActorSequencer
+	}
+}
+
+// Flush implements machine.Machine.
+func (a *Agent) Flush() {
+	a.requestRelay.forwardRequestsIfDue()
+	a.flushDrains()
+	a.flushInitialization()
+	if !a.removed {
+		a.expireInitialMap()
+		a.flushDiscovery()
+		a.pollSeedIfDue()
+		a.flushHeartbeat()
+	}
+}
+
+// GetIdleDuration implements machine.Idler.
+func (a *Agent) GetIdleDuration() time.Duration {
+	if a.upstream.urgent || a.initialization != nil || len(a.drains) > 0 || len(a.requestRelay.pending) > 0 {
+		return 0
+	}
+	dueAt := a.discovery.dueAt
+	if a.clusterMap == nil {
+		dueAt = min(dueAt, a.seedPolls.dueAt)
+	}
+	if a.clusterID != 0 {
+		dueAt = min(dueAt, a.upstream.sentAt+placement.HeartbeatInterval)
+	}
+	return dueAt - a.env.Now()
+}
+
+func (a *Agent) handleBootstrapReply(from protocol.NodeID, reply *protocol.BootstrapReply) {
+	a.recordInitialVoter(from, reply)
+	if from != a.config.Info.ID {
+		return
+	}
+	if a.awaitingSequencer {
+		a.awaitingSequencer, a.discovery.dueAt = false, distantPast
+	}
+	if a.sequencerClusterID = 0; reply.ClusterID != 0 {
+		a.switchClusterUnlessBound(reply.ClusterID)
+		a.acceptCluster(from, reply.ClusterID)
+		a.sequencerClusterID = reply.ClusterID
+	}
+}
+
+// switchClusterUnlessBound replaces a cluster of which the agent has only heard.
+// That one may be the loser of two overlapping initializations.
+func (a *Agent) switchClusterUnlessBound(clusterID uint64) {
+	if a.clusterID != clusterID && a.clusterMap == nil && a.config.ClusterID == 0 && a.sequencerClusterID == 0 {
+		a.setCluster(clusterID)
+	}
+}
+
+// expireInitialMap makes the agent look for a cluster again if the leader fell
+// silent before any node registered. The voters may abandon such a cluster.
+func (a *Agent) expireInitialMap() {
+	if a.getMapVersion() == placement.InitialMapVersion && a.env.Now()-a.upstream.heardAt >= placement.DefaultDownTimeout {
+		a.clusterMap, a.tree, a.leader, a.term = nil, placement.RelayTree{}, "", 0
+		a.upstream.contacts, a.relay = nil, newRelay(a.env)
+	}
+}
+
+func (a *Agent) setCluster(clusterID uint64) {
+	a.clusterID, a.upstream.urgent = clusterID, true
+	clear(a.discovery.peers)
+}
+
+// acceptCluster adopts clusterID if the agent has none, and reports whether it
+// is the agent's cluster.
+func (a *Agent) acceptCluster(from protocol.NodeID, clusterID uint64) bool {
+	if a.clusterID == 0 {
+		a.setCluster(clusterID)
+	}
+	if a.clusterID != clusterID {
+		a.env.Probe("membership_foreign_cluster")
+		a.discovery.foreignNode = from
+	}
+	return a.clusterID == clusterID
+}
+
+func (a *Agent) getMapVersion() uint64 {
+	if a.clusterMap == nil {
+		return 0
+	}
+	return a.clusterMap.Version
+}
+
+func (a *Agent) handleMapUpdate(from protocol.Address, update *protocol.MapUpdate) {
+	// A deposed leader answers heartbeats until it notices, so its updates are
+	// ignored while a later term's leader answers.
+	if !a.acceptCluster(from.Node, update.ClusterID) || update.Term < a.term && a.isUpstreamResponsive() {
+		return
+	}
+	changed := update.Leader != a.leader || update.Term != a.term
+	// A new leader needs a heartbeat to learn which map this node has.
+	a.upstream.urgent = a.upstream.urgent || changed && from.Actor == protocol.ActorSequencer
+	a.leader, a.term = update.Leader, update.Term
+
+	next := update.Map
+	if update.Delta != nil && update.Delta.Version > a.getMapVersion() {
+		if next = placement.ApplyDelta(a.clusterMap, update.Delta); next == nil {
+			a.env.Probe("membership_delta_gap")
+			a.upstream.urgent = true
+		}
+	}
+	if next != nil && next.Version > a.getMapVersion() {
+		// The first map enables the registration and invitations.
+		if a.clusterMap == nil {
+			a.upstream.urgent, a.discovery.dueAt = true, distantPast
+		}
+		a.clusterMap, a.tree, changed = next, placement.NewRelayTree(next), true
+	}
+	if a.clusterMap == nil {
+		a.setHints([]protocol.Address{from})
+		return
+	}
+	if changed {
+		a.upstream.contacts = a.listContacts(a.config.Info.ID)
+		a.relay.publisher.Publish(a.clusterMap, a.leader, a.term)
+		a.updateView()
+	}
+	a.recordUpstream(from)
+}
+
+func (a *Agent) updateView() {
+	self := a.clusterMap.FindNode(a.config.Info.ID)
+	if a.view == nil {
+		if self == nil || self.Nonce != a.nonce {
+			return
+		}
+		a.env.Logger().Info("registered with the cluster", "incarnation", self.Incarnation, "leader", a.leader)
+	} else if self == nil || self.Incarnation != a.view.Incarnation {
+		a.removed = true
+		a.env.Logger().Warn("this process is no longer a member of the cluster and can be stopped", "drained", self == nil)
+		return
+	}
+	view := protocol.View{Map: a.clusterMap, Leader: a.leader, Incarnation: self.Incarnation}
+	if a.view == nil || *a.view != view {
+		a.view = &view
+		a.config.OnView(a.view)
+	}
+}

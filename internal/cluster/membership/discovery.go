@@ -1,0 +1,130 @@
+package membership
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	// The interval between discovery rounds doubles from the minimum to the maximum.
+	minDiscoveryInterval = 50 * time.Millisecond
+	maxDiscoveryInterval = time.Second
+	// maxInvitationCount bounds the nodes that an agent invites per round.
+	maxInvitationCount = 32
+	// maxSeedClientCount is the expected number of members that contact their
+	// seeds per round during an election. A seed is often a voter.
+	maxSeedClientCount = 64
+)
+
+// discovery is the state of the exchange of advertisements.
+type discovery struct {
+	dueAt    time.Duration
+	interval time.Duration
+	// peers are the uninitialized nodes heard from. It is empty once a cluster is known.
+	peers map[protocol.NodeID]bool
+	// invitationIndex is the index in the map of the node considered last for an invitation.
+	invitationIndex int
+	// foreignNode is the latest node that named another cluster.
+	foreignNode protocol.NodeID
+}
+
+func (a *Agent) buildAdvertisement(receiver protocol.NodeID) protocol.Advertisement {
+	advertisement := protocol.Advertisement{Info: a.config.Info, ClusterID: a.clusterID}
+	// Outdated contacts could overwrite the receiver's valid hints.
+	if a.isUpstreamResponsive() {
+		advertisement.Contacts = a.listContacts(receiver)
+	}
+	return advertisement
+}
+
+func (a *Agent) sendDiscover(id protocol.NodeID, includePeers bool) {
+	if id != a.config.Info.ID {
+		a.env.Send(getAgentAddress(id), &protocol.Discover{Advertisement: a.buildAdvertisement(id), IncludePeers: includePeers})
+	}
+}
+
+func (a *Agent) handleDiscover(from protocol.Address, request *protocol.Discover) {
+	a.handleAdvertisement(&request.Advertisement)
+	reply := &protocol.DiscoverReply{Advertisement: a.buildAdvertisement(from.Node), RetryDelayMilliseconds: uint16(a.reserveSeedPoll().Milliseconds())}
+	if request.IncludePeers {
+		reply.Peers = slices.Sorted(maps.Keys(a.discovery.peers))
+	}
+	a.env.Send(from, reply)
+}
+
+func (a *Agent) handleAdvertisement(advertisement *protocol.Advertisement) {
+	if advertisement.ClusterID == 0 {
+		a.addPeer(advertisement.Info.ID)
+		return
+	}
+	// Only a cluster with a leader has contacts.
+	if len(advertisement.Contacts) > 0 {
+		a.switchClusterUnlessBound(advertisement.ClusterID)
+	}
+	if a.acceptCluster(advertisement.Info.ID, advertisement.ClusterID) {
+		a.setHints(advertisement.Contacts)
+	}
+}
+
+func (a *Agent) addPeer(id protocol.NodeID) {
+	if a.clusterID == 0 && len(a.discovery.peers) < placement.MaxNodeCount {
+		a.discovery.peers[id] = true
+	}
+}
+
+func (a *Agent) flushDiscovery() {
+	now := a.env.Now()
+	if now < a.discovery.dueAt {
+		return
+	}
+	a.discovery.interval = min(max(2*a.discovery.interval, minDiscoveryInterval), maxDiscoveryInterval)
+	a.discovery.dueAt = now + a.discovery.interval
+	if a.clusterMap == nil && a.config.Info.Roles&protocol.RoleSequencer != 0 {
+		a.env.Send(getSequencerAddress(a.config.Info.ID), &protocol.ClusterQuery{})
+	}
+	for _, id := range a.chooseDiscoveryTargets() {
+		a.sendDiscover(id, false)
+	}
+}
+
+// chooseDiscoveryTargets covers both directions: a node without a leader looks
+// for the cluster, and the cluster invites the nodes that a busy seed has told
+// to wait, or that restarted without a live seed.
+func (a *Agent) chooseDiscoveryTargets() []protocol.NodeID {
+	switch {
+	case a.clusterMap == nil:
+		return nil
+	case !a.isUpstreamResponsive():
+		nodes := a.clusterMap.Nodes
+		targets := []protocol.NodeID{nodes[a.env.Random().IntN(len(nodes))].ID}
+		if len(nodes) <= maxSeedClientCount || a.env.Random().IntN(len(nodes)) < maxSeedClientCount {
+			return slices.Concat(a.config.Seeds, targets)
+		}
+		return targets
+	case a.leader == a.config.Info.ID:
+		return append(a.chooseInvitees(), a.config.Seeds...)
+	case a.upstream.address.Actor == protocol.ActorSequencer:
+		return a.chooseInvitees()
+	default:
+		return nil
+	}
+}
+
+// chooseInvitees returns the next of this node's share of the absent nodes, in rotation.
+func (a *Agent) chooseInvitees() []protocol.NodeID {
+	var ids []protocol.NodeID
+	nodes := a.clusterMap.Nodes
+	for remaining := len(nodes); remaining > 0 && len(ids) < maxInvitationCount; remaining-- {
+		a.discovery.invitationIndex = (a.discovery.invitationIndex + 1) % len(nodes)
+		node := &nodes[a.discovery.invitationIndex]
+		if (node.Down || node.Incarnation == 0) && cmp.Or(a.tree.GetInviter(node.ID), a.leader) == a.config.Info.ID {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
+}

@@ -1,0 +1,212 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	// initializeTimeout bounds one call of Initialize.
+	initializeTimeout = time.Minute
+	// initializeRetryInterval is the time between resends of Discover and Bootstrap.
+	initializeRetryInterval = 100 * time.Millisecond
+	// maxQueriesPerInterval bounds the rate at which the initializer opens connections.
+	maxQueriesPerInterval = 32
+	// peerReplyTimeout is how long a known node that is not needed for the
+	// expected count may take to report an existing cluster.
+	peerReplyTimeout = 2 * time.Second
+)
+
+// ErrAlreadyInitialized reports that a discovered node belongs to a cluster.
+var ErrAlreadyInitialized = errors.New("the cluster is already initialized")
+
+// initialization is a call of Initialize in progress.
+type initialization struct {
+	partitionCount    int
+	expectedNodeCount int
+	done              func(clusterID uint64, err error)
+	startedAt         time.Duration
+	resendAt          time.Duration
+	// nodes have stated, during this call, that they know of no cluster.
+	nodes map[protocol.NodeID]protocol.NodeInfo
+	// unqueried are the remaining targets of the current round of queries.
+	unqueried []protocol.NodeID
+	// initialMap is nil during discovery.
+	initialMap *protocol.ClusterMap
+	// pendingVoters have not confirmed initialMap yet.
+	pendingVoters []protocol.Voter
+	// voterNonces holds the latest BootstrapReply.Nonce of each of them.
+	voterNonces map[protocol.NodeID]uint64
+}
+
+// Initialize bootstraps a cluster once at least expectedNodeCount uninitialized
+// nodes, this one included, have been discovered. It calls done once, possibly
+// before it returns: with success when every initial voter has stored the
+// first map. A call that is still discovering nodes is cancelled by the next.
+func (a *Agent) Initialize(partitionCount, expectedNodeCount int, done func(clusterID uint64, err error)) {
+	if err := a.checkInitialize(partitionCount, expectedNodeCount); err != nil {
+		done(a.clusterID, err)
+		return
+	}
+	if a.initialization != nil {
+		a.finishInitialization(0, errors.New("initialization was replaced by a later request"))
+	}
+	a.initialization = &initialization{
+		partitionCount: partitionCount, expectedNodeCount: expectedNodeCount, done: done,
+		startedAt: a.env.Now(), resendAt: distantPast, voterNonces: map[protocol.NodeID]uint64{},
+		nodes: map[protocol.NodeID]protocol.NodeInfo{a.config.Info.ID: a.config.Info},
+	}
+}
+
+// CancelInitialization ends a call of Initialize that is still discovering
+// nodes. One that has chosen a map continues, since a voter may have stored it.
+func (a *Agent) CancelInitialization() {
+	if a.initialization != nil && a.initialization.initialMap == nil {
+		a.finishInitialization(0, errors.New("initialization was cancelled"))
+	}
+}
+
+func (a *Agent) checkInitialize(partitionCount, expectedNodeCount int) error {
+	if a.clusterID != 0 || a.initialization != nil && a.initialization.initialMap != nil {
+		return ErrAlreadyInitialized
+	}
+	if expectedNodeCount < 1 || expectedNodeCount > placement.MaxNodeCount {
+		return fmt.Errorf("expected node count %d is outside 1 to %d", expectedNodeCount, placement.MaxNodeCount)
+	}
+	return placement.CheckPartitionCount(partitionCount)
+}
+
+func (a *Agent) finishInitialization(clusterID uint64, err error) {
+	done := a.initialization.done
+	a.initialization = nil
+	done(clusterID, err)
+}
+
+func (a *Agent) recordDiscoveredNode(reply *protocol.DiscoverReply) {
+	call := a.initialization
+	if call == nil || reply.ClusterID != 0 || len(call.nodes) >= placement.MaxNodeCount {
+		return
+	}
+	call.nodes[reply.Info.ID] = reply.Info
+	for _, id := range reply.Peers {
+		a.addPeer(id)
+	}
+}
+
+func (a *Agent) flushInitialization() {
+	call, now := a.initialization, a.env.Now()
+	switch {
+	case call == nil:
+	case a.clusterID != 0 && (call.initialMap == nil || call.initialMap.ClusterID != a.clusterID):
+		a.finishInitialization(a.clusterID, ErrAlreadyInitialized)
+	case now-call.startedAt >= initializeTimeout:
+		a.finishInitialization(0, call.describeTimeout())
+	case now >= call.resendAt && !a.awaitingSequencer:
+		call.resendAt = now + initializeRetryInterval
+		if call.initialMap == nil {
+			a.discoverInitialNodes()
+		} else {
+			a.sendBootstrap()
+		}
+	}
+}
+
+func (call *initialization) describeTimeout() error {
+	if call.initialMap != nil {
+		return fmt.Errorf("initial voter %s did not answer within %v", call.pendingVoters[0].Node, initializeTimeout)
+	}
+	return fmt.Errorf("discovered %d of %d expected nodes within %v: check that each node is running and has a reachable seed",
+		len(call.nodes), call.expectedNodeCount, initializeTimeout)
+}
+
+// discoverInitialNodes queries the nodes that have not answered, and bootstraps the
+// cluster once enough have.
+func (a *Agent) discoverInitialNodes() {
+	call := a.initialization
+	if len(call.unqueried) == 0 {
+		a.startQueryRound()
+	}
+	queryCount := min(len(call.unqueried), maxQueriesPerInterval)
+	for _, id := range call.unqueried[:queryCount] {
+		a.sendDiscover(id, true)
+	}
+	call.unqueried = call.unqueried[queryCount:]
+}
+
+func (a *Agent) startQueryRound() {
+	call := a.initialization
+	for _, id := range a.config.Seeds {
+		a.addPeer(id)
+	}
+	peers := slices.Sorted(maps.Keys(a.discovery.peers))
+	unanswered := slices.DeleteFunc(slices.Clone(peers), func(id protocol.NodeID) bool {
+		_, answered := call.nodes[id]
+		return answered
+	})
+	if len(call.nodes) >= call.expectedNodeCount && (len(unanswered) == 0 || a.env.Now()-call.startedAt >= peerReplyTimeout) {
+		a.bootstrapCluster()
+		return
+	}
+	// A node that starts late is known only to its own seed, which is usually
+	// one of config.Seeds but may be any peer.
+	targets := slices.Concat(unanswered, a.config.Seeds)
+	if len(peers) > 0 {
+		targets = append(targets, peers[a.env.Random().IntN(len(peers))])
+	}
+	slices.Sort(targets)
+	call.unqueried = slices.Compact(targets)
+}
+
+func (a *Agent) bootstrapCluster() {
+	call, random := a.initialization, a.env.Random()
+	hasher := protocol.Hasher{Secret: [2]uint64{random.Uint64(), random.Uint64()}, PartitionCount: uint16(call.partitionCount)}
+	initialMap, err := placement.NewInitialMap(generateID(a.env), hasher, slices.Collect(maps.Values(call.nodes)))
+	if err != nil {
+		a.finishInitialization(0, err)
+		return
+	}
+	call.initialMap, call.pendingVoters = initialMap, slices.Clone(initialMap.Voters)
+	a.sendBootstrap()
+}
+
+// sendBootstrap asks the first voter alone until it confirms. Of two concurrent
+// initializations of the same nodes, one is thus refused before it has
+// claimed any voter.
+func (a *Agent) sendBootstrap() {
+	call := a.initialization
+	voters := call.pendingVoters
+	if len(voters) == len(call.initialMap.Voters) {
+		voters = voters[:1]
+	}
+	for _, voter := range voters {
+		a.env.Send(getSequencerAddress(voter.Node), &protocol.Bootstrap{Map: call.initialMap, Nonce: call.voterNonces[voter.Node]})
+	}
+}
+
+func (a *Agent) recordInitialVoter(from protocol.NodeID, reply *protocol.BootstrapReply) {
+	call, clusterID := a.initialization, reply.ClusterID
+	if call == nil {
+		return
+	}
+	index := slices.IndexFunc(call.pendingVoters, func(voter protocol.Voter) bool { return voter.Node == from })
+	switch {
+	case index < 0:
+	case clusterID == 0:
+		if call.voterNonces[from] != reply.Nonce {
+			call.voterNonces[from], call.resendAt = reply.Nonce, distantPast
+		}
+	case clusterID != call.initialMap.ClusterID:
+		a.finishInitialization(clusterID, fmt.Errorf("node %s belongs to cluster %016x: %w", from, clusterID, ErrAlreadyInitialized))
+	case len(call.pendingVoters) == 1:
+		a.acceptCluster(from, clusterID)
+		a.finishInitialization(clusterID, nil)
+	default:
+		call.pendingVoters, call.resendAt = slices.Delete(call.pendingVoters, index, index+1), distantPast
+	}
+}

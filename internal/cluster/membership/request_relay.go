@@ -1,0 +1,82 @@
+package membership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+)
+
+const (
+	// minForwardInterval separates the batches of a busy relay, so that all
+	// relays together send the leader at most 8,000 small messages a second.
+	minForwardInterval = 4 * time.Millisecond
+	// maxPendingWeight bounds the sum of measureWeight over the waiting requests.
+	// They leave early rather than exceed it, so a large request travels alone.
+	maxPendingWeight = 1 << 14
+)
+
+// requestRelay combines gateways' requests to the sequencer, and distributes
+// the replies. It answers nothing itself and remembers nothing that it has
+// forwarded, so to both ends it is only a network that may delay or lose messages.
+type requestRelay struct {
+	env machine.Environment
+	// pending has one batch per voter.
+	pending       []*protocol.RelayRequests
+	pendingWeight int
+	dueAt         time.Duration
+}
+
+func (r *requestRelay) addRequests(requests *protocol.RelayRequests) {
+	for _, relayed := range requests.Messages {
+		weight := measureWeight(relayed.Message)
+		if r.pendingWeight+weight > maxPendingWeight {
+			r.forwardRequests()
+		}
+		index := slices.IndexFunc(r.pending, func(batch *protocol.RelayRequests) bool { return batch.Sequencer == requests.Sequencer })
+		if index < 0 {
+			index, r.pending = len(r.pending), append(r.pending, &protocol.RelayRequests{Sequencer: requests.Sequencer})
+		}
+		r.pending[index].Messages = append(r.pending[index].Messages, relayed)
+		r.pendingWeight += weight
+	}
+}
+
+// measureWeight approximates the size of message, in fingerprints.
+func measureWeight(message protocol.Message) int {
+	weight := 1
+	if batch, isBatch := message.(*protocol.CommitBatch); isBatch {
+		for index := range batch.Requests {
+			request := &batch.Requests[index]
+			weight += len(request.DependsOn)
+			for _, event := range request.Events {
+				weight += 1 + len(event.Tags)
+			}
+			for guardIndex := range request.Guards {
+				item := &request.Guards[guardIndex].Item
+				weight += 1 + len(item.Types) + len(item.Tags)
+			}
+		}
+	}
+	return weight
+}
+
+func (r *requestRelay) forwardRequestsIfDue() {
+	if len(r.pending) > 0 && r.env.Now() >= r.dueAt {
+		r.forwardRequests()
+	}
+}
+
+func (r *requestRelay) forwardRequests() {
+	for _, batch := range r.pending {
+		r.env.Send(getSequencerAddress(batch.Sequencer), batch)
+	}
+	r.pending, r.pendingWeight, r.dueAt = nil, 0, r.env.Now()+minForwardInterval
+}
+
+func (r *requestRelay) distributeReplies(replies *protocol.RelayReplies) {
+	for index, relayed := range replies.Messages {
+		r.env.Send(relayed.Gateway, &protocol.RelayReplies{Sequencer: replies.Sequencer, IsFull: replies.IsFull, Messages: replies.Messages[index : index+1]})
+	}
+}

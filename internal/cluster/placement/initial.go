@@ -1,0 +1,88 @@
+// Package placement decides which nodes hold replicas, vote and relay, and
+// maintains and distributes the cluster map that records those decisions.
+package placement
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// InitialMapVersion is the version of a cluster's first map, in which no node has registered.
+const InitialMapVersion = 1
+
+const (
+	// ReplicaCount is the number of replicas per partition, given enough storage nodes.
+	ReplicaCount = 3
+	// MaxNodeCount bounds the nodes of a cluster. Further registrations are ignored.
+	MaxNodeCount = 4096
+)
+
+// CheckPartitionCount returns an error unless a cluster can have partitionCount partitions.
+func CheckPartitionCount(partitionCount int) error {
+	if partitionCount < 1 || partitionCount > protocol.MaxPartitionCount {
+		return fmt.Errorf("partition count %d is outside 1 to %d", partitionCount, protocol.MaxPartitionCount)
+	}
+	return nil
+}
+
+// NewInitialMap returns version 1 of a cluster's map, in which no node has registered yet.
+func NewInitialMap(clusterID uint64, hasher protocol.Hasher, nodes []protocol.NodeInfo) (*protocol.ClusterMap, error) {
+	if err := CheckPartitionCount(int(hasher.PartitionCount)); err != nil {
+		return nil, err
+	}
+	m := &protocol.ClusterMap{ClusterID: clusterID, Hasher: hasher, Version: InitialMapVersion}
+	var roles protocol.Roles
+	for _, info := range nodes {
+		putNode(m, protocol.Node{NodeInfo: info})
+		roles |= info.Roles
+	}
+	if roles&protocol.RoleSequencer == 0 || roles&protocol.RoleStorage == 0 {
+		return nil, errors.New("a cluster needs a node with the sequencer role and a node with the storage role")
+	}
+	for index, id := range ChooseVoters(m) {
+		m.Voters = append(m.Voters, protocol.Voter{Node: id, MemberID: uint64(index + 1)})
+	}
+	m.Partitions = make([]protocol.Partition, hasher.PartitionCount)
+	hosts := newHostTable(m)
+	for index := range m.Partitions {
+		partition := &m.Partitions[index]
+		for range min(ReplicaCount, len(hosts.eligible)) {
+			target, _ := hosts.chooseTarget(partition.Replicas, "")
+			hosts.addReplicas(target, 1)
+			partition.Replicas = append(partition.Replicas, target.node.ID)
+		}
+	}
+	return m, nil
+}
+
+func findNodeIndex(m *protocol.ClusterMap, id protocol.NodeID) (index int, found bool) {
+	return slices.BinarySearchFunc(m.Nodes, id, func(node protocol.Node, id protocol.NodeID) int { return cmp.Compare(node.ID, id) })
+}
+
+// putNode inserts or replaces node in the unpublished map m.
+func putNode(m *protocol.ClusterMap, node protocol.Node) {
+	if index, found := findNodeIndex(m, node.ID); found {
+		m.Nodes[index] = node
+	} else {
+		m.Nodes = slices.Insert(m.Nodes, index, node)
+	}
+}
+
+// deleteNode removes node id from the unpublished map m.
+func deleteNode(m *protocol.ClusterMap, id protocol.NodeID) {
+	if index, found := findNodeIndex(m, id); found {
+		m.Nodes = slices.Delete(m.Nodes, index, index+1)
+	}
+}
+
+// cloneMap returns an unpublished copy of m with version. The copy shares
+// Voters and each Partition.Replicas with m.
+func cloneMap(m *protocol.ClusterMap, version uint64) *protocol.ClusterMap {
+	next := *m
+	next.Version, next.Nodes, next.Partitions = version, slices.Clone(m.Nodes), slices.Clone(m.Partitions)
+	return &next
+}

@@ -1,0 +1,200 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	// maxLearnersPerNode and maxLearnerCount bound the concurrent moves. A node paces
+	// its own copies, and receives a record once for all partitions that it copies together.
+	maxLearnersPerNode = 64
+	maxLearnerCount    = 128
+	// rebalanceScanLength is the number of partitions that one round examines.
+	// Each costs a pass over all nodes, on the leader's commit path.
+	rebalanceScanLength = 64
+	// catchUpTimeout is how soon a learner must reach a position after the
+	// replicas did. It bounds the lag with which a learner is swapped in.
+	catchUpTimeout = 5 * time.Second
+	// diskFullTimeout is how long a node is no learner after it reported a full
+	// disk. A node without partitions sends no reports, so it must be tried again.
+	diskFullTimeout = 10 * time.Second
+)
+
+// catchUpTarget is the position that a learner must reach before deadline.
+type catchUpTarget struct {
+	position uint64
+	deadline time.Duration
+	learner  protocol.NodeID
+	// mapVersion is that of the first map in which this leader saw learner. A
+	// report under an earlier map may describe a copy that was deleted since.
+	mapVersion uint64
+}
+
+// movePlanner derives the next steps of replica moves from the map and the
+// progress reports. Its state is soft: a new leader resumes from the map alone.
+type movePlanner struct {
+	progress progressTable
+	// diskFullUntil holds the nodes that cannot be learners, with the expiry of that state.
+	diskFullUntil map[protocol.NodeID]time.Duration
+	// targets is indexed by partition.
+	targets []catchUpTarget
+	// scanIndex is the next partition to examine for rebalancing.
+	scanIndex int
+	// balancedCount is the number of consecutive partitions for which no move
+	// could start under the current map. Once it covers all, the scan pauses.
+	balancedCount int
+}
+
+func newMovePlanner(m *protocol.ClusterMap) movePlanner {
+	p := movePlanner{progress: progressTable{}, diskFullUntil: map[protocol.NodeID]time.Duration{}, targets: make([]catchUpTarget, len(m.Partitions))}
+	p.observeMap(m)
+	return p
+}
+
+func (p *movePlanner) observeMap(m *protocol.ClusterMap) {
+	p.progress.dropOutdatedReports(m)
+	p.balancedCount = 0
+	for index := range m.Partitions {
+		if learner := m.Partitions[index].Learner; learner != p.targets[index].learner {
+			p.targets[index] = catchUpTarget{learner: learner, mapVersion: m.Version}
+		}
+	}
+}
+
+func (p *movePlanner) observeProgress(m *protocol.ClusterMap, progress *protocol.NodeProgress, now time.Duration) {
+	if p.progress.recordReport(m, progress.Node, &progress.Report) && progress.Report.DiskFull {
+		p.diskFullUntil[progress.Node] = now + diskFullTimeout
+	}
+}
+
+func (p *movePlanner) expireFullDisks(now time.Duration) {
+	for id, until := range p.diskFullUntil {
+		if now >= until {
+			delete(p.diskFullUntil, id)
+			p.balancedCount = 0
+		}
+	}
+}
+
+func (p *movePlanner) canLearn(node *protocol.Node) bool {
+	return isEligible(node, protocol.RoleStorage) && p.diskFullUntil[node.ID] == 0
+}
+
+func (p *movePlanner) planMoves(m *protocol.ClusterMap, now time.Duration) []protocol.Move {
+	p.expireFullDisks(now)
+	var moves []protocol.Move
+	for index := range m.Partitions {
+		partition, id := &m.Partitions[index], protocol.PartitionID(index)
+		move := protocol.Move{Partition: id, Learner: partition.Learner, Source: partition.Source, ChangedVersion: partition.ChangedVersion}
+		switch {
+		case partition.Outgoing != "" && p.canRelease(m, id):
+			move.Kind = protocol.MoveRelease
+		case partition.Learner == "":
+			continue
+		case !p.canLearn(m.FindNode(partition.Learner)) || isBlockingRepair(m, partition):
+			move.Kind = protocol.MoveCancel
+		case p.checkLearnerCaughtUp(partition, id, now):
+			move.Kind = protocol.MoveSwap
+		default:
+			continue
+		}
+		moves = append(moves, move)
+	}
+	return append(moves, p.startMoves(m)...)
+}
+
+// isBlockingRepair reports whether the move replaces a live replica while a
+// dead one, which must be replaced first, remains.
+func isBlockingRepair(m *protocol.ClusterMap, partition *protocol.Partition) bool {
+	if partition.Source == "" || m.FindNode(partition.Source).Dead {
+		return false
+	}
+	for _, id := range partition.Replicas {
+		if m.FindNode(id).Dead {
+			return true
+		}
+	}
+	return false
+}
+
+// canRelease reports whether the outgoing replica's data is redundant: it may
+// hold one of only two copies of a record committed before the swap. Dead
+// replicas are not awaited, because their repair cannot start before the release.
+// The exception is the successor, which holds the replacement copy: without a
+// majority it is awaited until the operator drains it.
+func (p *movePlanner) canRelease(m *protocol.ClusterMap, id protocol.PartitionID) bool {
+	partition := &m.Partitions[id]
+	reachedCount, awaitedCount := 0, 0
+	for index, replica := range partition.Replicas {
+		switch node, isSuccessor := m.FindNode(replica), index == len(partition.Replicas)-1; {
+		case node.Dead && isSuccessor && !node.Draining:
+			awaitedCount++
+		case node.Dead:
+		case p.progress.hasReached(replica, id, partition.SwapPosition):
+			reachedCount++
+		case isSuccessor:
+			return false
+		default:
+			awaitedCount++
+		}
+	}
+	return reachedCount > len(partition.Replicas)/2 || reachedCount > 0 && awaitedCount == 0
+}
+
+func (p *movePlanner) checkLearnerCaughtUp(partition *protocol.Partition, id protocol.PartitionID, now time.Duration) bool {
+	target := &p.targets[id]
+	if p.progress[partition.Learner].mapVersion < target.mapVersion {
+		return false
+	}
+	// A target of 0 may only mean that no replica has reported to this leader yet.
+	if now >= target.deadline || target.position == 0 {
+		_, highest := p.progress.getPositions(partition.Replicas, id)
+		target.position, target.deadline = highest, now+catchUpTimeout
+	}
+	for _, replica := range partition.Replicas {
+		if p.progress.hasReached(replica, id, target.position) {
+			return p.progress.hasReached(partition.Learner, id, max(target.position, partition.SwapPosition))
+		}
+	}
+	return false
+}
+
+// startMoves starts repairs first, then rebalances with the remaining budget.
+func (p *movePlanner) startMoves(m *protocol.ClusterMap) []protocol.Move {
+	if p.balancedCount >= len(m.Partitions) {
+		return nil
+	}
+	var moves []protocol.Move
+	hosts := newHostTable(m)
+	hosts.eligible = slices.DeleteFunc(hosts.eligible, func(candidate *host) bool { return !p.canLearn(candidate.node) })
+	started := make([]bool, len(m.Partitions))
+	tryMove := func(index int, chooseMove func([]protocol.NodeID) (protocol.NodeID, *host)) {
+		partition := &m.Partitions[index]
+		if started[index] || isMoving(partition) || hosts.learnerCount >= maxLearnerCount {
+			return
+		}
+		if source, target := chooseMove(partition.Replicas); target != nil && target.learnerCount < maxLearnersPerNode {
+			hosts.countMove(source, target)
+			started[index] = true
+			moves = append(moves, protocol.Move{
+				Kind: protocol.MoveStart, Partition: protocol.PartitionID(index),
+				Learner: target.node.ID, Source: source, ChangedVersion: partition.ChangedVersion,
+			})
+		}
+	}
+	for index := range m.Partitions {
+		tryMove(index, hosts.chooseRepair)
+	}
+	for range min(rebalanceScanLength, len(m.Partitions)) {
+		tryMove(p.scanIndex, hosts.chooseRebalance)
+		p.scanIndex = (p.scanIndex + 1) % len(m.Partitions)
+		p.balancedCount++
+	}
+	if len(moves) > 0 {
+		p.balancedCount = 0
+	}
+	return moves
+}

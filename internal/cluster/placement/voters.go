@@ -1,0 +1,104 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// The sizes of a fault-tolerant Raft group.
+const (
+	smallVoterCount = 3
+	largeVoterCount = 5
+)
+
+// The health ranks of a voter candidate, best first.
+const (
+	healthGood = iota
+	healthDead
+	healthRetiring
+)
+
+// The membership ranks of a voter candidate, best first.
+const (
+	membershipVoter = iota
+	membershipLearner
+	membershipNone
+)
+
+type voterCandidate struct {
+	id         protocol.NodeID
+	domain     failureDomain
+	health     int
+	membership int
+}
+
+// ChooseVoters returns the desired voters, sorted: 5 given 5 machines, 3 given
+// 3 nodes, otherwise 1. A current member is dropped only for a healthy node
+// that replaces a dead or retiring one or improves the spread over failure
+// domains, or when draining leaves fewer than 5 machines.
+func ChooseVoters(m *protocol.ClusterMap) []protocol.NodeID {
+	candidates := listVoterCandidates(m)
+	var voters []protocol.NodeID
+	var domains []failureDomain
+	for range chooseVoterCount(candidates) {
+		best := slices.MinFunc(candidates, func(a, b voterCandidate) int {
+			return cmp.Or(a.health-b.health, a.domain.measureOverlap(domains)-b.domain.measureOverlap(domains), a.membership-b.membership)
+		})
+		voters, domains = append(voters, best.id), append(domains, best.domain)
+		candidates = slices.DeleteFunc(candidates, func(candidate voterCandidate) bool { return candidate.id == best.id })
+	}
+	slices.Sort(voters)
+	return voters
+}
+
+func listVoterCandidates(m *protocol.ClusterMap) []voterCandidate {
+	var candidates []voterCandidate
+	for index := range m.Nodes {
+		node := &m.Nodes[index]
+		candidate := voterCandidate{id: node.ID, domain: getFailureDomain(node), health: healthGood, membership: getMembership(m, node.ID)}
+		switch {
+		case candidate.membership == membershipNone && !isEligible(node, protocol.RoleSequencer):
+			continue
+		case candidate.membership == membershipLearner && node.Dead:
+			// It is never promoted, so the voter that it replaces could never leave.
+			continue
+		case isRetiring(node, protocol.RoleSequencer):
+			candidate.health = healthRetiring
+		case node.Dead:
+			candidate.health = healthDead
+		}
+		candidates = append(candidates, candidate)
+	}
+	return candidates
+}
+
+func getMembership(m *protocol.ClusterMap, id protocol.NodeID) int {
+	membership := membershipNone
+	for _, voter := range m.Voters {
+		if voter.Node == id {
+			if !voter.Learner {
+				return membershipVoter
+			}
+			membership = membershipLearner
+		}
+	}
+	return membership
+}
+
+func chooseVoterCount(candidates []voterCandidate) int {
+	machines := map[failureDomain]bool{}
+	for _, candidate := range candidates {
+		if candidate.health != healthRetiring {
+			machines[candidate.domain] = true
+		}
+		if len(machines) == largeVoterCount {
+			return largeVoterCount
+		}
+	}
+	if len(candidates) >= smallVoterCount {
+		return smallVoterCount
+	}
+	return min(1, len(candidates))
+}

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/index"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
+)
+
+// maxRepairs bounds a partition's repair queue. Further damage is found again
+// by a later read or scrub.
+const maxRepairs = 256
+
+// recordDamage reacts to an error of p's index: a damaged record is fetched
+// again, and a damaged index is rebuilt.
+func (r *Replica) recordDamage(p *partition, err error) {
+	if damage, ok := errors.AsType[*index.DamageError](err); ok && damage.InLog {
+		r.queueRepair(p, damage.Position)
+		return
+	}
+	p.runWhenIdle(func() {
+		if p.damage == nil {
+			r.env.Probe("replica.index_damaged")
+			r.env.Logger().Error("partition is damaged and will be rebuilt from a peer", "partition", p.id, "error", err)
+			p.damage = err
+		}
+	})
+}
+
+func (p *partition) searchRepairs(position uint64) (slot int, found bool) {
+	return slices.BinarySearchFunc(p.repairs, position, func(record index.RecordLocation, position uint64) int {
+		return cmp.Compare(record.Position, position)
+	})
+}
+
+// queueRepair schedules a fetch of the record that holds position. An
+// unapplied record is left to applyRecord, which verifies it.
+func (r *Replica) queueRepair(p *partition, position uint64) {
+	p.runWhenIdle(func() { r.addRepair(p, position) })
+}
+
+func (r *Replica) addRepair(p *partition, position uint64) {
+	if position > p.applied || len(p.repairs) >= maxRepairs {
+		return
+	}
+	record, found, err := p.index.FindRecord(position)
+	if err != nil {
+		r.recordDamage(p, err)
+	} else if slot, isQueued := p.searchRepairs(record.Position); found && !isQueued {
+		r.env.Probe("replica.record_damaged")
+		r.env.Logger().Warn("record is damaged and will be fetched from a peer", "partition", p.id, "position", record.Position)
+		p.repairs = slices.Insert(p.repairs, slot, record)
+	}
+}
+
+// repairRecord restores a damaged record at its address, which repairs it for every
+// partition that shares it.
+func (r *Replica) repairRecord(p *partition, record protocol.CommittedRecord) {
+	slot, found := p.searchRepairs(record.Commit.Position)
+	if !found {
+		return
+	}
+	damaged := p.repairs[slot]
+	if int(damaged.Length) != len(record.Record) {
+		r.failNode(fmt.Errorf("history diverges: the record at position %d has %d bytes here and %d on a peer",
+			damaged.Position, damaged.Length, len(record.Record)))
+		return
+	}
+	address, _ := getLocation(damaged).getEntry()
+	prefix := encodeAttempt(record.Commit.Attempt)
+	switch err := r.log.Repair(address, kindRecord, prefix[:], record.Record); {
+	case err == nil:
+		r.env.Probe("replica.record_repaired")
+		p.repairs = slices.Delete(p.repairs, slot, slot+1)
+	case errors.Is(err, recordlog.ErrDamaged):
+		r.recordDamage(p, err)
+	case !errors.Is(err, recordlog.ErrDiskFull):
+		r.failNode(err)
+	}
+}
+
+// rebuildPartition empties the damaged p, which then catches up like a new
+// replica. It keeps the unapplied records, since their prepares were acknowledged.
+func (r *Replica) rebuildPartition(p *partition) error {
+	r.env.Probe("replica.partition_rebuilt")
+	p.index.Close()
+	emptyIndex, err := r.recreateIndex(p.id)
+	if err != nil {
+		return err
+	}
+	located := slices.DeleteFunc(p.pending, func(commit locatedCommit) bool { return commit.location.isMissing() })
+	*p = partition{
+		id: p.id, index: emptyIndex, work: p.work, isReplica: p.isReplica, required: max(p.required, p.applied),
+		retained: append(located, p.retained...), acknowledgedEnd: p.acknowledgedEnd, lookups: p.lookups, scans: p.scans,
+	}
+	r.distributeMemory()
+	return nil
+}

@@ -1,0 +1,131 @@
+package replica
+
+import (
+	"encoding/binary"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/index"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
+)
+
+// formatVersion covers the log's entries and the checkpoint. It is a part of
+// the name of the store's directory.
+const formatVersion = 1
+
+// The kinds of log entries.
+const (
+	// kindRecord is lease(8) sequence(8) record, whether prepared or transferred.
+	kindRecord recordlog.Kind = 1
+	// kindApplied is an appliedBatch.
+	kindApplied recordlog.Kind = 2
+)
+
+const attemptBytes = 16
+
+// meanRecordCount is the number of recent records that dominate Replica.meanRecordBytes.
+const meanRecordCount = 16
+
+// location is the address and length of a record's own bytes in the log. The
+// zero value means that the node does not have the record.
+type location struct {
+	address uint64
+	length  uint32
+	// summarySlot is where Replica.summaries may hold the record's summary.
+	summarySlot uint32
+}
+
+func getLocation(record index.RecordLocation) location {
+	return location{address: record.Address, length: record.Length}
+}
+
+func newLocation(entryAddress uint64, payloadLength int) location {
+	return location{address: entryAddress + recordlog.HeaderBytes + attemptBytes, length: uint32(payloadLength - attemptBytes)}
+}
+
+func (l location) isMissing() bool { return l.address == 0 }
+
+// getEntry returns the address and the payload length of the record's log entry.
+func (l location) getEntry() (address uint64, payloadLength int) {
+	return l.address - attemptBytes - recordlog.HeaderBytes, attemptBytes + int(l.length)
+}
+
+func encodeAttempt(attempt protocol.AttemptID) (encoded [attemptBytes]byte) {
+	binary.LittleEndian.PutUint64(encoded[:], uint64(attempt.Lease))
+	binary.LittleEndian.PutUint64(encoded[8:], attempt.Sequence)
+	return encoded
+}
+
+func decodeAttempt(payload []byte) protocol.AttemptID {
+	return protocol.AttemptID{
+		Lease:    protocol.LeaseID(binary.LittleEndian.Uint64(payload)),
+		Sequence: binary.LittleEndian.Uint64(payload[8:]),
+	}
+}
+
+func (r *Replica) appendRecord(attempt protocol.AttemptID, record protocol.Record) location {
+	r.meanRecordBytes += (len(record) - r.meanRecordBytes) / meanRecordCount
+	prefix := encodeAttempt(attempt)
+	stored := newLocation(r.log.Append(kindRecord, prefix[:], record), attemptBytes+len(record))
+	stored.summarySlot = r.summaries.QueueRecord(stored.address, record)
+	return stored
+}
+
+// appliedRange states that records are all of a partition's records in
+// (previous, through]. That stays true for ever, so replay may use any range
+// whose previous its index has reached, whatever was lost or rebuilt since.
+type appliedRange struct {
+	partition protocol.PartitionID
+	// previous is the last position of the partition's preceding record, or 0.
+	previous uint64
+	through  uint64
+	records  []index.RecordLocation
+}
+
+// Code implements protocol.Codable.
+func (a *appliedRange) Code(c *protocol.Codec) {
+	a.partition.Code(c)
+	c.Position(&a.previous)
+	var previousAddress uint64
+	protocol.CodeSlice(c, &a.records, func(record *index.RecordLocation, c *protocol.Codec) {
+		c.Position(&record.Position)
+		c.Timestamp(&record.Timestamp)
+		protocol.CodeDelta(c, &record.Address, &previousAddress)
+		protocol.CodeUint(c, &record.Length)
+	})
+	c.Position(&a.through)
+}
+
+// appliedBatch is the progress of all partitions since the previous batch.
+type appliedBatch []appliedRange
+
+// Code implements protocol.Codable.
+func (b *appliedBatch) Code(c *protocol.Codec) { protocol.CodeSlice(c, b, (*appliedRange).Code) }
+
+// checkpoint holds what a restart needs from the log below replayFrom, beyond
+// what the indexes have flushed.
+type checkpoint struct {
+	replayFrom uint64
+	logEnd     uint64
+	// applied has no records; it carries the positions of idle partitions.
+	applied appliedBatch
+	// pinned records are not applied yet. Listing them lets replayFrom advance
+	// past a stuck partition or a stalled gateway.
+	pinned []pinnedRecord
+}
+
+type pinnedRecord struct {
+	attempt  protocol.AttemptID
+	location location
+}
+
+// Code implements protocol.Codable.
+func (k *checkpoint) Code(c *protocol.Codec) {
+	c.Uvarint(&k.replayFrom)
+	c.Uvarint(&k.logEnd)
+	k.applied.Code(c)
+	protocol.CodeSlice(c, &k.pinned, func(record *pinnedRecord, c *protocol.Codec) {
+		record.attempt.Code(c)
+		c.Uvarint(&record.location.address)
+		protocol.CodeUint(c, &record.location.length)
+	})
+}

@@ -1,0 +1,190 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/index"
+)
+
+const (
+	// A memtable's share of Config.MemoryBytes is clamped to this range.
+	minMemtableBytes = 64 << 10
+	maxMemtableBytes = 8 << 20
+)
+
+func (r *Replica) handleView(view *protocol.View) {
+	previous := r.view
+	r.view, r.feed.pacing.hostCount = view, countHosts(view.Map)
+	var err error
+	if previous == nil {
+		r.feed.source = r.getNextVoter("")
+		err = r.openStore()
+	} else if view.Map.Version != previous.Map.Version {
+		err = r.reconcilePartitions()
+	}
+	if err != nil {
+		r.failNode(err)
+	} else if view.Leader != "" && (previous == nil || view.Leader != previous.Leader) {
+		r.followLeader(view.Leader)
+	}
+}
+
+// findPartition returns the hosted partition with id, or nil.
+func (r *Replica) findPartition(id protocol.PartitionID) *partition {
+	if int(id) >= len(r.partitions) {
+		return nil
+	}
+	return r.partitions[id]
+}
+
+// listHosts returns the nodes that hold data of a partition.
+func listHosts(placement *protocol.Partition) []protocol.NodeID {
+	hosts := slices.Concat(placement.Replicas, []protocol.NodeID{placement.Outgoing, placement.Learner})
+	return slices.DeleteFunc(hosts, func(id protocol.NodeID) bool { return id == "" })
+}
+
+// getStartPosition returns the head at the registration of this process start.
+func (r *Replica) getStartPosition() uint64 {
+	return r.view.Map.FindNode(r.env.Address().Node).StartPosition
+}
+
+// reconcilePartitions makes the hosted partitions those of the map.
+func (r *Replica) reconcilePartitions() error {
+	self := r.env.Address().Node
+	for number := range r.view.Map.Partitions {
+		id, placement := protocol.PartitionID(number), &r.view.Map.Partitions[number]
+		isHost := slices.Contains(listHosts(placement), self)
+		isRetired := slices.ContainsFunc(r.retired, func(p *partition) bool { return p.id == id })
+		if p := r.partitions[id]; p != nil && !isHost {
+			r.retirePartition(p)
+		} else if p == nil && isHost && !isRetired {
+			if err := r.addPartition(id); err != nil {
+				return err
+			}
+		}
+		if p := r.partitions[id]; p != nil {
+			wasReplica := p.isReplica
+			if p.isReplica = slices.Contains(placement.Replicas, self); p.isReplica && !wasReplica {
+				p.required = max(p.required, placement.SwapPosition)
+			}
+		}
+	}
+	r.distributeMemory()
+	return nil
+}
+
+// distributeMemory gives each hosted partition an equal share.
+func (r *Replica) distributeMemory() {
+	partitionCount := int64(max(len(r.hosted), 1))
+	// Half of the memory holds up to two memtables for each partition.
+	memtableShare := min(max(r.config.MemoryBytes/4/partitionCount, minMemtableBytes), maxMemtableBytes)
+	memtableBytes := cmp.Or(r.config.Index.MemtableBytes, int(memtableShare))
+	mappedBytes := cmp.Or(r.config.Index.MappedBytes, int(r.config.MappedBytes/partitionCount))
+	for _, p := range r.hosted {
+		p.runWhenIdle(func() { p.index.SetMemoryLimits(memtableBytes, mappedBytes) })
+	}
+}
+
+func (r *Replica) addPartition(id protocol.PartitionID) error {
+	opened, err := index.Open(r.getIndexConfig(id))
+	// Without a peer to rebuild from, damaged files are left for the operator.
+	if isIndexDamage(err) && len(listHosts(&r.view.Map.Partitions[id])) > 1 {
+		r.env.Probe("replica.index_damaged_at_start")
+		r.env.Logger().Error("partition is damaged and will be rebuilt from a peer", "partition", id, "error", err)
+		opened, err = r.recreateIndex(id)
+	}
+	if err != nil {
+		return err
+	}
+	p := &partition{
+		id: id, index: opened, work: new(indexWork), lastPosition: opened.GetLastPosition(),
+		required: r.getStartPosition(), transfer: transferState{peerCursor: int(id)},
+	}
+	r.partitions[id], r.hosted = p, append(r.hosted, p)
+	// Fences are valid only with the commits of all hosted partitions.
+	r.feed.main.request = nil
+	return nil
+}
+
+func (r *Replica) retirePartition(p *partition) {
+	r.env.Probe("replica.partition_retired")
+	p.runWhenIdle(func() {
+		for _, planned := range p.scans {
+			p.lookups = append(p.lookups, planned.waitingLookup)
+		}
+		for _, lookup := range p.lookups {
+			r.collectResults([]finishedLookup{lookup.buildRefusal()})
+		}
+		p.index.Close()
+	})
+	r.partitions[p.id], r.retired = nil, append(r.retired, p)
+	r.hosted = slices.DeleteFunc(r.hosted, func(hosted *partition) bool { return hosted == p })
+}
+
+// replacePartitions rebuilds damaged partitions and destroys one retired
+// partition, once no job uses their files.
+func (r *Replica) replacePartitions() error {
+	for _, p := range r.hosted {
+		if p.canRebuild && p.index.GetJobCount() == 0 {
+			if err := r.rebuildPartition(p); err != nil {
+				return err
+			}
+		}
+	}
+	if len(r.retired) == 0 || r.maintenance.isDestroying || r.retired[0].isBusy || r.retired[0].index.GetJobCount() > 0 {
+		return nil
+	}
+	r.maintenance.isDestroying = true
+	config := r.getIndexConfig(r.retired[0].id)
+	var err error
+	r.env.RunInBackground(func() { err = destroyMovedIndex(config) }, func() {
+		r.maintenance.isDestroying, r.retired = false, slices.Delete(r.retired, 0, 1)
+		r.restartSweep()
+		if err == nil {
+			// The map may have assigned the partition to this node again.
+			err = r.reconcilePartitions()
+		}
+		if err != nil {
+			r.failNode(err)
+		}
+	})
+	return nil
+}
+
+// destroyUnhostedIndexes removes the partitions that moved away while the node was down.
+func (r *Replica) destroyUnhostedIndexes() error {
+	names, err := r.config.FS.List(r.directory)
+	for id, p := range r.partitions {
+		if name := getIndexName(protocol.PartitionID(id)); err == nil && p == nil && slices.Contains(names, name) {
+			err = destroyMovedIndex(r.getIndexConfig(protocol.PartitionID(id)))
+			r.restartSweep()
+		}
+	}
+	if slices.Contains(names, sweepMarkerName) {
+		r.restartSweep()
+	}
+	return err
+}
+
+func (r *Replica) recreateIndex(id protocol.PartitionID) (*index.Index, error) {
+	config := r.getIndexConfig(id)
+	if err := index.Destroy(config.FS, config.Directory); err != nil {
+		return nil, err
+	}
+	return index.Open(config)
+}
+
+func getIndexName(id protocol.PartitionID) string { return fmt.Sprintf("partition-%04d", id) }
+
+func (r *Replica) getIndexConfig(id protocol.PartitionID) index.Config {
+	config := r.config.Index
+	config.FS, config.Directory = r.config.FS, r.getPath(getIndexName(id))
+	config.Hasher, config.Partition = r.view.Map.Hasher, id
+	config.StaggerOffset = uint16(xxhash.Sum64String(string(r.env.Address().Node)))
+	return config
+}

@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+	"github.com/wildgate/tagstore/internal/storage/index"
+)
+
+const (
+	progressInterval  = 500 * time.Millisecond
+	diskUsageInterval = 200 * time.Millisecond
+	// maxUnflushedAge flushes the index of a quiet partition, so that the
+	// checkpoint advances and garbage in the log is reclaimed.
+	maxUnflushedAge = time.Minute
+	// maxFlushCount and maxMergeCount bound the node's concurrent index jobs.
+	maxFlushCount = 8
+	maxMergeCount = 3
+)
+
+// maintenanceState schedules the work that no request waits for.
+type maintenanceState struct {
+	dueAt, progressDueAt, diskUsageDueAt, appliedDueAt, checkpointDueAt time.Duration
+	flushes, merges                                                     jobGroup
+	// jobCursor rotates the partition that is first offered a job slot.
+	jobCursor int
+
+	isLoggingApplied, isCheckpointing, isCompacting, isDestroying bool
+	sweep                                                         sweepState
+	// replayFrom is that of the durable checkpoint.
+	replayFrom uint64
+	// appliedBuffer is reused to encode applied batches.
+	appliedBuffer []byte
+}
+
+// jobGroup limits the index jobs of one kind.
+type jobGroup struct {
+	runningCount int
+	// pausedUntil follows a job that found no space.
+	pausedUntil time.Duration
+}
+
+func (r *Replica) runMaintenance() {
+	state := &r.maintenance
+	if !r.isDue(&state.dueAt, machine.TickInterval/2) {
+		return
+	}
+	r.log.CloseIdleFiles()
+	if err := r.replacePartitions(); err != nil {
+		r.failNode(err)
+		return
+	}
+	r.logProgress()
+	if allocation := r.log.StartAllocation(); allocation != nil {
+		r.env.RunInBackground(allocation.Run, func() { r.log.FinishAllocation(allocation) })
+	}
+	r.updateLogLoad()
+	r.startIndexJobs()
+	r.startCompaction()
+	r.startScrubStep()
+	if r.isDue(&state.progressDueAt, progressInterval) {
+		r.reportProgress()
+	}
+	if r.isDue(&state.diskUsageDueAt, diskUsageInterval) {
+		// Without a measurement, a failed write still reveals a full disk.
+		if usage, err := r.config.FS.GetDiskUsage(r.directory); err == nil {
+			r.recordFreeSpace(usage.AvailBytes)
+		}
+	}
+}
+
+func (r *Replica) reportProgress() {
+	if len(r.hosted) == 0 {
+		return
+	}
+	report := &protocol.ProgressReport{Incarnation: r.view.Incarnation, MapVersion: r.view.Map.Version, DiskFull: r.isDiskFull()}
+	for _, p := range r.hosted {
+		progress := protocol.PartitionProgress{Partition: p.id}
+		if p.damage == nil {
+			progress.Durable = p.durable
+		}
+		report.Partitions = append(report.Partitions, progress)
+	}
+	r.env.Send(protocol.Address{Node: r.env.Address().Node, Actor: protocol.ActorMembership}, report)
+}
+
+func (r *Replica) startIndexJobs() {
+	state := &r.maintenance
+	state.jobCursor++
+	for offset := range r.hosted {
+		p := r.hosted[(state.jobCursor+offset)%len(r.hosted)]
+		if !p.isAwaitingJobs {
+			p.isAwaitingJobs = true
+			p.runWhenIdle(func() { r.startPartitionJobs(p) })
+		}
+	}
+}
+
+func (r *Replica) startPartitionJobs(p *partition) {
+	state := &r.maintenance
+	if p.isAwaitingJobs = false; p.canRebuild {
+		return
+	}
+	if state.flushes.runningCount < maxFlushCount && r.now >= state.flushes.pausedUntil {
+		r.startIndexJob(p, p.index.PlanFlush(r.isHoldingCheckpoint(p)), &state.flushes)
+	}
+	// A release needs no free space, and does not wait for other partitions' merges.
+	r.startIndexJob(p, p.index.PlanRelease(), &state.merges)
+	if r.now >= state.merges.pausedUntil && p.damage == nil && !r.isDiskFull() {
+		r.startMerge(p)
+	}
+}
+
+// isHoldingCheckpoint reports whether p's unflushed records keep the checkpoint too far back.
+func (r *Replica) isHoldingCheckpoint(p *partition) bool {
+	return len(p.unflushed) > 0 &&
+		(r.log.GetEnd()-p.unflushed[0].address > r.config.MaxReplayBytes || r.now-p.unflushed[0].loggedAt > maxUnflushedAge)
+}
+
+// startIndexJob runs job, unless it is nil, once the records that it may refer to are durable.
+func (r *Replica) startIndexJob(p *partition, job *index.Job, group *jobGroup) {
+	if job == nil {
+		return
+	}
+	group.runningCount++
+	r.runWhenDurable(func() {
+		r.env.RunInBackground(job.Run, func() { p.runWhenIdle(func() { r.finishIndexJob(p, job, group) }) })
+	})
+}
+
+func (r *Replica) finishIndexJob(p *partition, job *index.Job, group *jobGroup) {
+	group.runningCount--
+	switch err := p.index.InstallJob(job); {
+	case err != nil && !isIndexDamage(err) && !isOutOfSpace(err):
+		r.failNode(err)
+	case r.findPartition(p.id) != p:
+	case err == nil:
+		for len(p.unflushed) > 0 && p.unflushed[0].lastPosition <= p.index.GetFlushedPosition() {
+			p.unflushed = p.unflushed[1:]
+		}
+	case isIndexDamage(err):
+		r.recordDamage(p, err)
+	default:
+		r.env.Probe("replica.index_out_of_space")
+		group.pausedUntil = r.env.Now() + diskFullRetryDelay
+	}
+}
+
+func isIndexDamage(err error) bool {
+	_, isDamage := errors.AsType[*index.DamageError](err)
+	return isDamage
+}
+
+func isOutOfSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}

@@ -1,0 +1,203 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/index"
+)
+
+// unreadableRetryDelay is how long a commit whose record was unreadable counts
+// as missing, so that it is fetched, before the log is tried again.
+const unreadableRetryDelay = 500 * time.Millisecond
+
+// partition is the node's replica of one partition.
+// durable <= logged <= applied <= listed always holds.
+type partition struct {
+	id protocol.PartitionID
+	// index and work belong to a task while isBusy is set. The machine may then only
+	// read the flushed position and the job count.
+	index  *index.Index
+	work   *indexWork
+	isBusy bool
+	// deferred holds the functions that wait for the task.
+	deferred []func()
+	// estimatedWork is set by listRunnable.
+	estimatedWork int
+	// isAwaitingJobs is set while deferred holds a call that starts index jobs.
+	isAwaitingJobs bool
+
+	// isReplica is false for a learner and for an outgoing replica.
+	isReplica bool
+	// required is the durable position at which the partition has caught up.
+	required uint64
+
+	// listed is the position up to which every commit is applied or pending.
+	listed uint64
+	// applied is the position up to which the index holds every record.
+	applied uint64
+	// lastPosition is the last position of the last applied record.
+	lastPosition uint64
+	// logged is applied as of the latest appliedBatch, and durable as of the
+	// latest one that is durable.
+	logged, durable uint64
+	// trimmed, while above listed, is the end of a gap that only a copy can fill.
+	trimmed uint64
+
+	// pending holds the commits in (applied, listed], in order.
+	pending []locatedCommit
+	// The commit at unreadablePosition is not located again until unreadableUntil.
+	unreadablePosition uint64
+	unreadableUntil    time.Duration
+	// retained holds, in order, commits above listed whose prepares this node
+	// may have acknowledged. Their fence must not drop them: after the loss of
+	// one other node, this one may have the only copy.
+	retained []locatedCommit
+	// acknowledgedEnd bounds the addresses of the records whose acknowledgment
+	// counted for this partition.
+	acknowledgedEnd uint64
+
+	// unlogged holds the records in (logged, applied], and loggedLast is the
+	// last position of the record before them.
+	unlogged   []index.RecordLocation
+	loggedLast uint64
+	// unflushed lists the applied batches that a restart would have to replay.
+	unflushed []unflushedBatch
+
+	// None of lookups needs a position below minLookupPosition.
+	lookups           []waitingLookup
+	minLookupPosition uint64
+	timeoutCheckDueAt time.Duration
+	// expectedEventCount estimates the results of the new reads without tags.
+	expectedEventCount int
+	// scans were planned by a task, and are not queued yet.
+	scans []queuedScan
+
+	transfer transferState
+	// repairs lists applied records whose bytes in the log are damaged, by position.
+	repairs []index.RecordLocation
+	// damage is set when the index has to be rebuilt, and excludes tasks. canRebuild
+	// follows once a peer has confirmed that it holds everything that the index does.
+	damage     error
+	canRebuild bool
+	// scrubbed is the position up to which the current scrub pass has come.
+	scrubbed uint64
+}
+
+// locatedCommit is a commit with the location of its record, which may be missing.
+type locatedCommit struct {
+	protocol.Commit
+	location location
+}
+
+func (c *locatedCommit) getRecordLocation() index.RecordLocation {
+	return index.RecordLocation{Position: c.Position, Timestamp: c.Timestamp, Address: c.location.address, Length: c.location.length}
+}
+
+type unflushedBatch struct {
+	address      uint64
+	lastPosition uint64
+	loggedAt     time.Duration
+}
+
+// searchCommits returns the index of the first of commits at or after position.
+func searchCommits(commits []locatedCommit, position uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(commits, position, func(commit locatedCommit, position uint64) int {
+		return cmp.Compare(commit.Position, position)
+	})
+}
+
+// canServe reports whether the partition has caught up since it started and is intact.
+func (p *partition) canServe() bool { return p.durable >= p.required && p.damage == nil }
+
+// isCurrent reports whether acknowledgments may count for p. Withdrawing them
+// from a partition that lags is what bounds its pending and retained commits.
+func (r *Replica) isCurrent(p *partition) bool {
+	return p.canServe() && len(p.pending)+len(p.retained) < r.config.MaxPendingCommits
+}
+
+// getPositionBefore returns the applied position of p once it has applied count pending commits.
+func (p *partition) getPositionBefore(count int) uint64 {
+	if count == len(p.pending) {
+		return p.listed
+	}
+	return p.pending[count].Position - 1
+}
+
+func (p *partition) isMissingRecord() bool {
+	return len(p.pending) > 0 && p.pending[0].location.isMissing()
+}
+
+func (r *Replica) consumeFeedUpdate(p *partition, update feedUpdate) {
+	p.trimmed = max(p.trimmed, update.trimmed)
+	if max(update.from, update.trimmed) <= p.listed && len(p.pending) < r.config.MaxPendingCommits {
+		for _, commit := range update.commits {
+			if commit.Position > p.listed {
+				p.pending = append(p.pending, locatedCommit{commit, r.locateCommit(p, commit)})
+			}
+		}
+		p.listed = max(p.listed, update.to)
+	} else if update.isMain {
+		r.retainCommits(p, update.commits)
+	}
+	if count, _ := searchCommits(p.retained, p.listed+1); count > 0 {
+		p.retained = slices.Delete(p.retained, 0, count)
+	}
+}
+
+func (r *Replica) retainCommits(p *partition, commits []protocol.Commit) {
+	for _, commit := range commits {
+		// A rebuild may have retained commits that the main poll had not reached.
+		if last := len(p.retained) - 1; last >= 0 && commit.Position <= p.retained[last].Position {
+			continue
+		}
+		if record := r.prepared.findRecord(commit.Attempt); record != nil && record.address < p.acknowledgedEnd {
+			p.retained = append(p.retained, locatedCommit{commit, record.markCommitted()})
+		}
+	}
+}
+
+// locateCommit finds the record of a commit that is neither pending nor applied in p.
+func (r *Replica) locateCommit(p *partition, commit protocol.Commit) location {
+	// A transferred record comes first, since it may replace a damaged one.
+	if found := r.transferred.findSlot(commit.Position).location; !found.isMissing() {
+		return found
+	}
+	if record := r.prepared.findRecord(commit.Attempt); record != nil {
+		return record.markCommitted()
+	}
+	if index, found := searchCommits(p.retained, commit.Position); found {
+		return p.retained[index].location
+	}
+	return location{}
+}
+
+// ensureLocated reports whether the node has the record of commit, which may
+// have arrived after the commit.
+func (r *Replica) ensureLocated(p *partition, commit *locatedCommit) bool {
+	if commit.location.isMissing() && (commit.Position != p.unreadablePosition || r.now >= p.unreadableUntil) {
+		commit.location = r.locateCommit(p, commit.Commit)
+	}
+	return !commit.location.isMissing()
+}
+
+// finishCommits moves the commits that a task has applied from p.pending to p.unlogged.
+func (r *Replica) finishCommits(p *partition) {
+	work := p.work
+	for index := range work.commits {
+		p.unlogged = append(p.unlogged, work.commits[index].getRecordLocation())
+	}
+	if len(p.unlogged) >= maxUnloggedRecords {
+		r.maintenance.appliedDueAt = 0
+	}
+	p.pending = slices.Delete(p.pending, 0, len(work.commits))
+	p.applied, p.lastPosition = work.applied, work.lastPosition
+	if work.isNextUnreadable {
+		r.env.Probe("replica.unapplied_record_damaged")
+		p.pending[0].location = location{}
+		p.unreadablePosition, p.unreadableUntil = p.pending[0].Position, r.now+unreadableRetryDelay
+	}
+	work.commits, work.isNextUnreadable = nil, false
+}

@@ -1,0 +1,145 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
+	"github.com/wildgate/tagstore/internal/storage/index"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
+)
+
+// storePrefix starts the name of the store's directory. The name holds the
+// cluster ID and the format version, where damage to a file cannot erase them.
+const storePrefix = "cluster-"
+
+// The summary cache takes Config.MemoryBytes/summaryMemoryDivisor, up to
+// maxSummaryBytes. It only has to cover the time from a prepare to its commit.
+const (
+	summaryMemoryDivisor = 32
+	maxSummaryBytes      = 16 << 20
+)
+
+// openStore recovers what the disk holds. Intact, old, torn and empty disks
+// take this one path; whatever is missing afterwards comes from the feed and from peers.
+func (r *Replica) openStore() error {
+	if err := r.claimDirectory(); err != nil {
+		return err
+	}
+	stored, err := r.readCheckpoint()
+	if err != nil {
+		return err
+	}
+	if err := durablefs.CreateDirectory(r.config.FS, r.getPath("log")); err != nil {
+		return err
+	}
+	r.log, err = recordlog.Open(recordlog.Config{
+		FS: r.config.FS, Directory: r.getPath("log"), Salt: GetLogSalt(r.view.Map.Hasher),
+		SegmentBytes: r.config.SegmentBytes, TailBytes: int(r.config.MemoryBytes / 2),
+	}, stored.logEnd)
+	if err != nil {
+		return err
+	}
+	r.writes.startAddress, r.maintenance.replayFrom = r.log.GetEnd(), stored.replayFrom
+	r.summaries = index.NewSummaryCache(r.view.Map.Hasher, min(int(r.config.MemoryBytes/summaryMemoryDivisor), maxSummaryBytes)/index.SummaryBytes)
+	r.partitions = make([]*partition, len(r.view.Map.Partitions))
+	if err := r.reconcilePartitions(); err != nil {
+		return err
+	}
+	if err := r.replayLog(stored); err != nil {
+		return err
+	}
+	if err := r.resumePartitions(); err != nil {
+		return err
+	}
+	return r.destroyUnhostedIndexes()
+}
+
+// GetLogSalt returns the recordlog.Config.Salt of a cluster.
+func GetLogSalt(hasher protocol.Hasher) uint32 { return uint32(hasher.HashType("").Low) }
+
+// claimDirectory creates the store's directory, unless another cluster or format has one.
+func (r *Replica) claimDirectory() error {
+	expected := fmt.Sprintf("%s%016x-v%d", storePrefix, r.view.Map.ClusterID, formatVersion)
+	names, err := r.config.FS.List(r.config.Directory)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if strings.HasPrefix(name, storePrefix) && name != expected {
+			return fmt.Errorf("%s belongs to another cluster or format version, expected %s: check the data directory and the seeds",
+				name, expected)
+		}
+	}
+	r.directory = r.config.FS.PathJoin(r.config.Directory, expected)
+	return durablefs.CreateDirectory(r.config.FS, r.directory)
+}
+
+func (r *Replica) getPath(name string) string { return r.config.FS.PathJoin(r.directory, name) }
+
+func (r *Replica) replayLog(stored *checkpoint) error {
+	for _, record := range stored.pinned {
+		r.prepared.reserveSlot(record.attempt).setLocation(record.location, r.now)
+	}
+	err := r.log.Replay(stored.replayFrom, func(entry recordlog.Entry) {
+		switch {
+		case entry.Kind == kindRecord && len(entry.Payload) >= attemptBytes:
+			r.prepared.reserveSlot(decodeAttempt(entry.Payload)).setLocation(newLocation(entry.Address, len(entry.Payload)), r.now)
+		case entry.Kind == kindApplied:
+			var batch appliedBatch
+			if protocol.Decode(entry.Payload, &batch) == nil {
+				r.replayBatch(batch, entry.Address)
+			}
+			r.log.Discard(entry.Address, len(entry.Payload))
+		}
+	})
+	r.replayBatch(stored.applied, stored.replayFrom)
+	return err
+}
+
+func (r *Replica) replayBatch(batch appliedBatch, address uint64) {
+	r.env.RunInParallel(len(batch), func(index int) {
+		if p := r.findPartition(batch[index].partition); p != nil {
+			previousLast := p.index.GetLastPosition()
+			r.replayRange(p, &batch[index])
+			if p.lastPosition = p.index.GetLastPosition(); p.lastPosition > previousLast {
+				p.addUnflushedBatch(address, r.now)
+			}
+		}
+	})
+}
+
+func (r *Replica) replayRange(p *partition, applied *appliedRange) {
+	if applied.previous > p.index.GetLastPosition() {
+		r.env.Probe("replica.replay_gap")
+		return
+	}
+	source := recordSource{log: &r.log.Reader, parseCache: &r.parseCache}
+	for _, record := range applied.records {
+		if record.Position > p.index.GetLastPosition() && source.indexRecord(p.index, record) != nil {
+			r.env.Probe("replica.replay_record_damaged")
+			return
+		}
+	}
+	p.applied = max(p.applied, applied.through)
+}
+
+// resumePartitions derives the positions of the partitions and of the feed from what was replayed.
+func (r *Replica) resumePartitions() error {
+	startPosition := r.getStartPosition()
+	r.feed.cursor = startPosition
+	for _, p := range r.hosted {
+		p.loggedLast = p.lastPosition
+		p.applied = max(p.applied, p.loggedLast)
+		if p.applied > startPosition {
+			return fmt.Errorf("history diverges: partition %d has applied position %d, but the sequencer's head is %d",
+				p.id, p.applied, startPosition)
+		}
+		p.listed, p.logged, p.durable = p.applied, p.applied, p.applied
+		// An earlier start may have acknowledged any replayed record.
+		p.acknowledgedEnd = r.writes.startAddress
+		r.feed.cursor = min(r.feed.cursor, p.applied)
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/index"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
+)
+
+// A lookup that needs events from beyond the log's tail continues in the
+// background as a scan. In its partition's task, its disk reads would delay
+// the commits and lookups of that task.
+
+const (
+	// maxScanTaskCount bounds the concurrent background tasks, and so the disk's queue depth.
+	maxScanTaskCount = 64
+	// scanTaskBytes ends a task after the scan with which it reads as many bytes.
+	// sharedScanTaskBytes replaces it while the scans read the same part of the log.
+	scanTaskBytes       = 4 << 10
+	sharedScanTaskBytes = 2 << 20
+	// longLookupCount is the number of positions and of allowed events from which an intersection is long.
+	longLookupCount = 4096
+	// maxQueuedScanBytes bounds what the queued scans will read. Further ones
+	// are answered as unavailable.
+	maxQueuedScanBytes = 256 << 20
+)
+
+var errNotInTail = errors.New("the bytes are not in the log's tail")
+
+type scanState struct {
+	queue       []queuedScan
+	queuedBytes int
+	taskCount   int
+}
+
+type queuedScan struct {
+	waitingLookup
+	partition *partition
+	scan      *index.DetachedScan
+}
+
+// isLongLookup reports whether request runs as a scan even within the tail: a
+// backup, or an unbounded intersection of common tags. Scans of one partition
+// run in parallel, and do not delay its commits.
+func isLongLookup(request *protocol.Lookup) bool {
+	isIntersection := len(request.Item.Tags) > 1 && request.MaxPostings == 0 && request.Through >= request.After+longLookupCount
+	return request.Kind == protocol.LookupRecords || isIntersection && (request.MaxEvents == 0 || request.MaxEvents >= longLookupCount)
+}
+
+// startScans queues the scans that the partitions' tasks planned, and starts the oldest ones.
+func (r *Replica) startScans() {
+	state := &r.scans
+	var refused []finishedLookup
+	previousCount := len(state.queue)
+	for _, p := range r.hosted {
+		for _, planned := range p.scans {
+			if state.queuedBytes >= maxQueuedScanBytes {
+				refused = append(refused, planned.buildRefusal())
+				continue
+			}
+			state.queue = append(state.queue, planned)
+			state.queuedBytes += planned.scan.GetReadBytes()
+		}
+		p.scans = nil
+	}
+	slices.SortStableFunc(state.queue[previousCount:], func(a, b queuedScan) int { return cmp.Compare(a.getSharedRange(), b.getSharedRange()) })
+	var snapshot *recordlog.Reader
+	for len(state.queue) > 0 && state.taskCount < maxScanTaskCount {
+		var task []queuedScan
+		for taskBytes := 0; len(state.queue) > 0 && state.queue[0].canJoinTask(task, taskBytes); {
+			if next := state.popScan(); r.now < next.reply.deadline {
+				task, taskBytes = append(task, next), taskBytes+next.scan.GetReadBytes()
+			} else {
+				refused = append(refused, next.buildRefusal())
+			}
+		}
+		if snapshot == nil {
+			snapshot = r.log.NewSnapshot()
+		}
+		r.runScans(task, snapshot)
+	}
+	if refused != nil {
+		r.env.Probe("replica.scan_refused")
+		r.collectResults(refused)
+	}
+}
+
+func (s *scanState) popScan() queuedScan {
+	next := s.queue[0]
+	s.queue[0], s.queue = queuedScan{}, s.queue[1:]
+	s.queuedBytes -= next.scan.GetReadBytes()
+	return next
+}
+
+// getSharedRange identifies the position range of a scan without tags, which
+// the other partitions scan too. It is 0 for a scan with tags.
+func (s *queuedScan) getSharedRange() uint64 {
+	if len(s.request.Item.Tags) > 0 {
+		return 0
+	}
+	return s.request.Through
+}
+
+func (s *queuedScan) canJoinTask(task []queuedScan, taskBytes int) bool {
+	return taskBytes < scanTaskBytes ||
+		taskBytes < sharedScanTaskBytes && s.getSharedRange() != 0 && s.getSharedRange() == task[len(task)-1].getSharedRange()
+}
+
+func (r *Replica) runScans(task []queuedScan, log *recordlog.Reader) {
+	results, errs := make([]protocol.LookupResult, len(task)), make([]error, len(task))
+	r.scans.taskCount++
+	r.env.RunInBackground(func() {
+		batch := scanBatches.Get().(*scanBatch)
+		defer scanBatches.Put(batch)
+		for index, read := range batch.loadEvents(task, log) {
+			results[index], errs[index] = task[index].scan.Run(read)
+		}
+	}, func() {
+		r.scans.taskCount--
+		for index, queued := range task {
+			if errs[index] != nil && slices.Contains(r.hosted, queued.partition) {
+				r.recordDamage(queued.partition, errs[index])
+			}
+			r.collectResults([]finishedLookup{queued.attachResult(results[index])})
+		}
+	})
+}

@@ -1,0 +1,142 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/index"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
+)
+
+// This file holds the code that runs concurrently with the machine. It has no
+// access to the Replica. schedule.go is the machine's side.
+
+const (
+	// prefetchCount is the number of commits whose cache misses overlap.
+	prefetchCount = 32
+	// maxLookupCost defers a partition's remaining lookups to its next task, so
+	// that a backlog of them cannot starve its commits. The unit of cost is one
+	// byte of a returned event.
+	maxLookupCost  = 128 << 10
+	lookupBaseCost = 1 << 10
+	postingCost    = 16
+)
+
+// indexWork is one partition's part of a task: commits to apply, then lookups to execute.
+type indexWork struct {
+	index *index.Index
+	// commits is a prefix of the partition's pending commits. None is missing its record.
+	commits []locatedCommit
+	// applied is the partition's position after commits. A task that stops early shortens both.
+	applied uint64
+	// lookups is left with those that the task did not execute.
+	lookups []waitingLookup
+
+	// lastPosition is that of the index after commits.
+	lastPosition uint64
+	// isNextUnreadable is set if the task stopped at a damaged record.
+	isNextUnreadable bool
+	results          []finishedLookup
+	scans            []queuedScan
+	lookupErrors     []error
+}
+
+// recordSource supplies records to the indexes of one goroutine.
+type recordSource struct {
+	log        *recordlog.Reader
+	summaries  index.SummaryView
+	parseCache *index.ParseCache
+}
+
+func (w *indexWork) applyCommits(source *recordSource) {
+	for count := range w.commits {
+		if count%prefetchCount == 0 {
+			source.prefetchSummaries(w.commits[count:])
+		}
+		record := w.commits[count].getRecordLocation()
+		if w.index.IsBacklogged() || !w.applyRecord(source, w.commits[count].location.summarySlot, record) {
+			w.commits, w.applied = w.commits[:count], record.Position-1
+			break
+		}
+	}
+	w.lastPosition = w.index.GetLastPosition()
+}
+
+func (w *indexWork) applyRecord(source *recordSource, summarySlot uint32, record index.RecordLocation) (isApplied bool) {
+	if !w.index.ApplySummary(&source.summaries, summarySlot, record) {
+		w.isNextUnreadable = source.indexRecord(w.index, record) != nil
+	}
+	return !w.isNextUnreadable
+}
+
+// executeLookups executes the oldest lookups until it has spent maxLookupCost.
+func (w *indexWork) executeLookups(source *recordSource) {
+	remaining, cost := w.lookups[:0], 0
+	for _, lookup := range w.lookups {
+		if lookup.position > w.applied || cost >= maxLookupCost {
+			remaining = append(remaining, lookup)
+		} else {
+			cost += lookupBaseCost + w.executeLookup(source, lookup)
+		}
+	}
+	clear(w.lookups[len(remaining):])
+	w.lookups = remaining
+}
+
+// executeLookup adds lookup to w.results or to w.scans, and returns its variable cost.
+func (w *indexWork) executeLookup(source *recordSource, lookup waitingLookup) (cost int) {
+	result, err := protocol.LookupResult{}, errNotInTail
+	if !isLongLookup(lookup.request) {
+		result, err = w.index.ExecuteLookup(lookup.request, w.applied, source.readTail)
+	}
+	if errors.Is(err, errNotInTail) {
+		planned := queuedScan{waitingLookup: lookup}
+		if planned.scan, err = w.index.PlanScan(lookup.request, w.applied); err == nil {
+			w.scans = append(w.scans, planned)
+			return planned.scan.GetReadBytes()
+		}
+	}
+	finished := lookup.attachResult(result)
+	if err != nil {
+		w.lookupErrors = append(w.lookupErrors, err)
+		finished = lookup.buildRefusal()
+	}
+	w.results = append(w.results, finished)
+	return finished.eventBytes + postingCost*int(min(result.PostingCount, uint64(cmp.Or(lookup.request.MaxPostings, maxLookupCost))))
+}
+
+func (s *recordSource) prefetchSummaries(commits []locatedCommit) {
+	slots := make([]uint32, 0, prefetchCount)
+	for index := range min(len(commits), prefetchCount) {
+		slots = append(slots, commits[index].location.summarySlot)
+	}
+	s.summaries.PrefetchSlots(slots)
+}
+
+// indexRecord applies record to target from the log.
+func (s *recordSource) indexRecord(target *index.Index, record index.RecordLocation) error {
+	read := func() (protocol.Record, error) {
+		payload, err := s.log.ReadEntry(getLocation(record).getEntry())
+		if err != nil {
+			return nil, err
+		}
+		return payload[attemptBytes:], nil
+	}
+	if record.Length >= index.MinSharedRecordBytes {
+		return target.ApplyShared(s.parseCache, record, read)
+	}
+	encoded, err := read()
+	if err != nil {
+		return err
+	}
+	return target.ApplyRecord(record.Position, record.Timestamp, record.Address, encoded)
+}
+
+// readTail is an index.LogReader that does no I/O.
+func (s *recordSource) readTail(address uint64, buffer []byte) error {
+	if copy(buffer, s.log.FindInTail(address, len(buffer))) < len(buffer) {
+		return errNotInTail
+	}
+	return nil
+}

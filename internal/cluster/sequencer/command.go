@@ -1,0 +1,126 @@
+package sequencer
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// encodingVersion starts every command and snapshot.
+const encodingVersion = 1
+
+// command is the content of a normal log entry. Its parts apply in field order.
+type command struct {
+	// head is the head that the leader assumed before this entry. A member
+	// whose own head differs has a divergent history, and stops.
+	head uint64
+	// timestamp is the leader's wall time, in microseconds since the Unix epoch.
+	timestamp int64
+	batches   []decidedBatch
+	expired   []protocol.LeaseID
+	// grantNonce, if set, grants a lease whose ID is the entry's index.
+	grantNonce *uint64
+	mapChange  *protocol.MapChange
+	trims      []protocol.PartitionProgress
+}
+
+// decidedBatch is the outcome of a CommitBatch. With number 0 it only moves watermarks.
+type decidedBatch struct {
+	lease protocol.LeaseID
+	watermarks
+	recordedBatch
+	commits commitList
+}
+
+// watermarks are a lease's CommitBatch.Watermark and BatchWatermark.
+type watermarks struct{ sequence, batch uint64 }
+
+// recordedBatch answers resends of batch number.
+type recordedBatch struct {
+	number uint64
+	// verdicts is an encoded verdictList. Only a resend needs to decode it.
+	verdicts []byte
+}
+
+// commitList holds the committed attempts of a batch, in position order. Every
+// member reads it for every commit, so it is used in place and never decoded:
+//
+//	commit = varint(sequence - previous sequence) uvarint(event count)
+//	         uvarint(partition count) uvarint(partition)...
+//
+// A restored commit is preceded by varint(timestamp) uvarint(0).
+type commitList []byte
+
+func (l commitList) appendCommit(request *protocol.CommitRequest, previousSequence uint64) commitList {
+	l = binary.AppendVarint(l, int64(request.Sequence-previousSequence))
+	l = binary.AppendUvarint(l, uint64(len(request.Events)))
+	l = binary.AppendUvarint(l, uint64(len(request.Partitions)))
+	for _, partition := range request.Partitions {
+		l = binary.AppendUvarint(l, uint64(partition))
+	}
+	return l
+}
+
+// appendTimestamp gives the next commit its own timestamp.
+func (l commitList) appendTimestamp(timestamp int64) commitList {
+	return append(binary.AppendVarint(l, timestamp), 0)
+}
+
+// readUvarint returns the first field and the remaining list. A malformed field
+// ends the list, and reads as a value that is neither a valid count nor a partition.
+func (l commitList) readUvarint() (value uint64, rest commitList) {
+	for index, part := range l {
+		if value |= uint64(part&0x7f) << (7 * uint(index)); part < 0x80 {
+			return value, l[index+1:]
+		}
+	}
+	return math.MaxUint64, nil
+}
+
+type verdictList []protocol.Verdict
+
+// advanceWatermarks raises w to other, and reports whether it moved.
+func (w *watermarks) advanceWatermarks(other watermarks) bool {
+	previous := *w
+	*w = watermarks{max(w.sequence, other.sequence), max(w.batch, other.batch)}
+	return *w != previous
+}
+
+func codeEncodingVersion(c *protocol.Codec) {
+	version := uint64(encodingVersion)
+	c.Uvarint(&version)
+	c.Require(version == encodingVersion)
+}
+
+func codeLeaseID(id *protocol.LeaseID, c *protocol.Codec) { protocol.CodeUint(c, id) }
+
+func (m *command) Code(c *protocol.Codec) {
+	codeEncodingVersion(c)
+	c.Uvarint(&m.head)
+	c.Varint(&m.timestamp)
+	protocol.CodeSlice(c, &m.batches, (*decidedBatch).Code)
+	protocol.CodeSlice(c, &m.expired, codeLeaseID)
+	protocol.CodeOptional(c, &m.grantNonce, func(nonce *uint64, c *protocol.Codec) { c.Fixed64(nonce) })
+	protocol.CodeOptional(c, &m.mapChange, (*protocol.MapChange).Code)
+	protocol.CodeSlice(c, &m.trims, (*protocol.PartitionProgress).Code)
+}
+
+func (b *decidedBatch) Code(c *protocol.Codec) {
+	codeLeaseID(&b.lease, c)
+	b.watermarks.Code(c)
+	b.recordedBatch.Code(c)
+	protocol.CodeBytes(c, &b.commits)
+}
+
+func (w *watermarks) Code(c *protocol.Codec) {
+	c.Uvarint(&w.sequence)
+	c.Uvarint(&w.batch)
+}
+
+func (b *recordedBatch) Code(c *protocol.Codec) {
+	c.Uvarint(&b.number)
+	protocol.CodeBytes(c, &b.verdicts)
+}
+
+func (v *verdictList) Code(c *protocol.Codec) { protocol.CodeSlice(c, v, protocol.CodeVerdict) }

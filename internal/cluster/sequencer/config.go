@@ -1,0 +1,69 @@
+package sequencer
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/cluster/sequencer/window"
+)
+
+// DefaultMaxDirectGateways covers the preferred gateways, and some that operators' tools use.
+const DefaultMaxDirectGateways = placement.MaxPreferredGatewayCount + 16
+
+// Config configures a Sequencer. A zero limit or timeout selects its default.
+type Config struct {
+	FS vfs.FS
+	// Directory holds the Raft log and its snapshot.
+	Directory string
+	// WindowCapacity is the event capacity of the leader's conflict window.
+	WindowCapacity int
+	// ScanLimit is the window's limit on the work for one request.
+	ScanLimit uint64
+	// A snapshot is taken within SnapshotInterval entries, or after SnapshotBytes
+	// of entries if that is at least a quarter of the previous snapshot.
+	SnapshotInterval int
+	SnapshotBytes    int
+	// SnapshotChunkBytes bounds one message of a snapshot transfer.
+	SnapshotChunkBytes int
+	// MaxFrameCommits bounds a feed frame. Each requested partition may still get one commit.
+	MaxFrameCommits int
+	// MaxDirectGateways bounds the gateway nodes that reach the leader without a relay.
+	MaxDirectGateways int
+	// ElectionTimeout is the silence after which a follower abandons its leader.
+	// It campaigns after a random delay of up to half as much again. In a large
+	// cluster placement.ScaleTimeout extends it.
+	ElectionTimeout time.Duration
+	// LeaseTimeout is the silence after which a gateway's lease expires.
+	LeaseTimeout time.Duration
+	// DownTimeout and DeadTimeout are those of placement.ControllerConfig.
+	DownTimeout time.Duration
+	DeadTimeout time.Duration
+}
+
+func (c Config) applyDefaults() Config {
+	c.WindowCapacity = cmp.Or(c.WindowCapacity, 1<<19)
+	c.ScanLimit = cmp.Or(c.ScanLimit, window.DefaultScanLimit)
+	c.SnapshotInterval = cmp.Or(c.SnapshotInterval, 1<<16)
+	c.SnapshotBytes = cmp.Or(c.SnapshotBytes, 32<<20)
+	c.SnapshotChunkBytes = cmp.Or(c.SnapshotChunkBytes, 1<<20)
+	c.MaxFrameCommits = cmp.Or(c.MaxFrameCommits, 1<<17)
+	c.MaxDirectGateways = cmp.Or(c.MaxDirectGateways, DefaultMaxDirectGateways)
+	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, 300*time.Millisecond)
+	c.LeaseTimeout = cmp.Or(c.LeaseTimeout, 2*time.Second)
+	return c
+}
+
+// deadline schedules periodic work. The zero value is due at once.
+type deadline time.Duration
+
+// renewIfDue reports whether the deadline has passed, and if so moves it to now+interval.
+func (d *deadline) renewIfDue(now, interval time.Duration) bool {
+	if now < time.Duration(*d) {
+		return false
+	}
+	*d = deadline(now + interval)
+	return true
+}

@@ -1,0 +1,125 @@
+package sequencer
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	// feedPollTimeout is how long a FeedRequest waits for the head to advance.
+	feedPollTimeout = 100 * time.Millisecond
+	// maxFeedPolls bounds the waiting requests. Further ones are dropped.
+	maxFeedPolls = 1 << 15
+)
+
+// feedPolls holds the unanswered feed requests.
+type feedPolls struct {
+	// waiting is in order of arrival, and so of expiry.
+	waiting []feedPoll
+	// lowestAfter is at most the After of every waiting request.
+	lowestAfter uint64
+}
+
+type feedPoll struct {
+	from       protocol.Address
+	request    *protocol.FeedRequest
+	expiryTime time.Duration
+}
+
+func (s *Sequencer) handleFeedRequest(from protocol.Address, request *protocol.FeedRequest) {
+	switch {
+	case !s.isInRoster() || s.recovery != nil:
+		s.env.Send(from, &protocol.NotLeader{Leader: s.getLeaderHint()})
+	case request.After > s.state.head && s.leader != nil && len(s.roster.Voters) == 1:
+		// Only this voter can have published that position, so its disk is old.
+		s.env.Fail(fmt.Errorf("divergent history: %s has applied position %d, but the log of the only voter ends at %d", from.Node, request.After, s.state.head))
+	case len(s.polls.waiting) < maxFeedPolls:
+		s.polls.waiting = append(s.polls.waiting, feedPoll{from, request, s.env.Now() + feedPollTimeout})
+		s.polls.lowestAfter = min(s.polls.lowestAfter, request.After)
+		if request.After > s.state.head && s.leader != nil {
+			// Either this leader is deposed, and cannot confirm its head, or commits are lost.
+			s.leader.heads.addRequest(from, request.After)
+		}
+	}
+}
+
+func (s *Sequencer) answerFeedPolls() {
+	polls, now := &s.polls, s.env.Now()
+	if len(polls.waiting) == 0 || s.state.head <= polls.lowestAfter && now < polls.waiting[0].expiryTime {
+		return
+	}
+	polls.lowestAfter = s.state.head
+	polls.waiting = slices.DeleteFunc(polls.waiting, func(poll feedPoll) bool {
+		if s.state.head <= poll.request.After && now < poll.expiryTime {
+			return false
+		}
+		frame := s.state.buildFrame(poll.request, s.config.MaxFrameCommits)
+		frame.Leader = s.getLeaderHint()
+		s.env.Send(poll.from, frame)
+		return true
+	})
+}
+
+func (s *state) buildFrame(request *protocol.FeedRequest, maxCommits int) *protocol.FeedFrame {
+	frame := &protocol.FeedFrame{ID: request.ID, From: request.After, To: s.chooseFrameEnd(request, maxCommits), Head: s.head}
+	for index := range s.feeds {
+		partition, feed := protocol.PartitionID(index), &s.feeds[index]
+		if !request.Partitions.Contains(partition) {
+			continue
+		}
+		if commits := feed.listCommits(frame.From, frame.To); len(commits) > 0 || feed.trimmed > frame.From {
+			if frame.Partitions == nil {
+				frame.Partitions = make([]protocol.PartitionFeed, 0, countPartitions(request.Partitions))
+			}
+			frame.Partitions = append(frame.Partitions, protocol.PartitionFeed{Partition: partition, Trimmed: feed.trimmed, Commits: commits})
+		}
+	}
+	if request.IncludeFences && frame.To == s.head {
+		frame.Fences = s.buildFences()
+	}
+	return frame
+}
+
+func countPartitions(partitions protocol.PartitionSet) (count int) {
+	for _, word := range partitions {
+		count += bits.OnesCount64(word)
+	}
+	return min(count, protocol.MaxPartitionCount)
+}
+
+// chooseFrameEnd returns the end of an append up to which the requested
+// partitions have at most maxCommits together, or one each. Equal shares would
+// let one hot partition hold a replica below the commit rate.
+func (s *state) chooseFrameEnd(request *protocol.FeedRequest, maxCommits int) uint64 {
+	end := max(s.head, request.After)
+	for (end-request.After)*uint64(len(s.feeds)) > uint64(maxCommits) {
+		// middle is the position that halves the commits of the busiest partition.
+		totalCount, maxCount, middle := uint(0), uint(1), end
+		for index := range s.feeds {
+			if feed := &s.feeds[index]; request.Partitions.Contains(protocol.PartitionID(index)) {
+				start := feed.findSlotAfter(request.After)
+				count := feed.findSlotAfter(end) - start
+				if totalCount += count; count > maxCount {
+					maxCount, middle = count, feed.getLastPosition(start+(count-1)/2)
+				}
+			}
+		}
+		if totalCount <= uint(maxCommits) || middle == end {
+			break
+		}
+		end = middle
+	}
+	return end
+}
+
+func (s *state) buildFences() *protocol.Fences {
+	fences := &protocol.Fences{Index: s.applied.Index, MapVersion: s.clusterMap.Version, Leases: make([]protocol.LeaseFence, len(s.leases))}
+	for index := range s.leases {
+		fences.Leases[index] = protocol.LeaseFence{Lease: s.leases[index].id, Watermark: s.leases[index].watermarks.sequence}
+	}
+	return fences
+}

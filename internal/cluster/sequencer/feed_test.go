@@ -1,0 +1,116 @@
+package sequencer
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+func buildFeedRequest(after uint64) *protocol.FeedRequest {
+	return &protocol.FeedRequest{After: after, Partitions: protocol.PartitionSet{0b11}, IncludeFences: true}
+}
+
+func TestFeedPollWaitsForCommitOrTimeout(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	lease := c.grantLease()
+	leader, followers := c.waitForLeader()
+	startTime := c.now
+	idle := callNode[*protocol.FeedFrame](c, followers[0], buildFeedRequest(0))
+	require.GreaterOrEqual(t, c.now-startTime, feedPollTimeout)
+	require.Equal(t, leader.id, idle.Leader)
+	require.Equal(t, []protocol.LeaseFence{{Lease: lease}}, idle.Fences.Leases)
+
+	leader.Step(clientAddress, buildBatch(lease, 1, 0))
+	startTime = c.now
+	frame := callNode[*protocol.FeedFrame](c, followers[0], buildFeedRequest(0))
+	require.Less(t, c.now-startTime, feedPollTimeout)
+	require.Len(t, frame.Partitions, 1)
+	require.Equal(t, protocol.AttemptID{Lease: lease, Sequence: 1}, frame.Partitions[0].Commits[0].Attempt)
+}
+
+func TestFrameCarriesFencesOnlyAtHead(t *testing.T) {
+	c := startCluster(t, 3, Config{MaxFrameCommits: 2})
+	c.commitEvents(3)
+	for _, expected := range []struct {
+		after, to uint64
+		hasFences bool
+	}{{0, 2, false}, {2, 3, true}, {7, 7, false}} {
+		frame := callLeader[*protocol.FeedFrame](c, buildFeedRequest(expected.after))
+		require.Equal(t, expected.to, frame.To)
+		require.Equal(t, expected.hasFences, frame.Fences != nil)
+	}
+}
+
+func TestFeedIsTrimmedAtMajorityAndNamesTheGap(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.commitEvents(5)
+	leader, _ := c.waitForLeader()
+	for index, durable := range []uint64{5, 3} {
+		progress := protocol.NodeProgress{Node: c.nodes[index].id, Report: protocol.ProgressReport{Partitions: []protocol.PartitionProgress{{Durable: durable}}}}
+		leader.Step(protocol.Address{Node: progress.Node}, &protocol.Heartbeat{Progress: []protocol.NodeProgress{progress}})
+	}
+	c.runFor(300 * time.Millisecond)
+	require.Equal(t, 5, leader.Status().FeedCommitCount, "the third replica has trimDelay to poll")
+	c.runFor(2 * trimDelay)
+	for _, node := range c.nodes {
+		feed := callNode[*protocol.FeedFrame](c, node, buildFeedRequest(0)).Partitions[0]
+		require.EqualValues(t, 3, feed.Trimmed)
+		require.Len(t, feed.Commits, 2)
+	}
+}
+
+func TestPartitionFeedMatchesSliceModel(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var feed partitionFeed
+		var model []protocol.Commit
+		var head, trimmed uint64
+		// Each commit's Sequence holds its event count.
+		getEnd := func(commit protocol.Commit) uint64 { return commit.Position + commit.Attempt.Sequence - 1 }
+		t.Repeat(map[string]func(*rapid.T){
+			"append": func(t *rapid.T) {
+				eventCount := rapid.Uint64Range(1, 2).Draw(t, "eventCount")
+				for range rapid.IntRange(1, 2*commitsPerChunk).Draw(t, "count") {
+					model = append(model, protocol.Commit{Attempt: protocol.AttemptID{Sequence: eventCount}, Position: head + 2})
+					feed.appendCommit(model[len(model)-1], uint32(eventCount))
+					head += 1 + eventCount
+				}
+			},
+			"trim": func(t *rapid.T) {
+				position := rapid.Uint64Range(0, head).Draw(t, "position")
+				feed.trimThrough(position)
+				for ; len(model) > 0 && getEnd(model[0]) <= position; model = model[1:] {
+					trimmed = getEnd(model[0])
+				}
+			},
+			"restore": func(t *rapid.T) {
+				encoded := protocol.Encode(nil, &feed)
+				feed = partitionFeed{}
+				require.NoError(t, protocol.Decode(encoded, &feed))
+			},
+			"": func(t *rapid.T) {
+				after := rapid.Uint64Range(0, head).Draw(t, "after")
+				through := rapid.Uint64Range(after, head).Draw(t, "through")
+				expected := slices.DeleteFunc(slices.Clone(model), func(commit protocol.Commit) bool { return getEnd(commit) <= after || getEnd(commit) > through })
+				require.True(t, slices.Equal(expected, feed.listCommits(after, through)))
+				require.Equal(t, trimmed, feed.trimmed)
+			},
+		})
+	})
+}
+
+func TestOnlyAConfirmedLeaderReportsItsHeadToAPollBeyondIt(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.commitEvents(3)
+	require.Equal(t, &protocol.HeadReply{ID: 7, Head: 3}, callLeader[*protocol.HeadReply](c, buildFeedRequest(7)))
+
+	deposed, _ := c.waitForLeader()
+	deposed.isolated = true
+	deposed.Step(clientAddress, buildFeedRequest(7))
+	c.runFor(2 * time.Second)
+	require.Empty(t, takeReplies[*protocol.HeadReply](c))
+}

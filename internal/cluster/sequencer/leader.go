@@ -1,0 +1,217 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/sequencer/window"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+)
+
+const (
+	// maxPipelinedEntries bounds the uncommitted entries before the leader
+	// lets the open command grow instead, so entries get larger with load.
+	maxPipelinedEntries = 4
+	// maxCommandBytes closes the open command regardless of the pipeline.
+	maxCommandBytes = 128 << 10
+	// batchHeaderBytes estimates the size of a batch without verdicts and commits.
+	batchHeaderBytes = 16
+	// At maxUncommittedEntries or maxPendingVerdicts, the leader drops requests
+	// and suspends its own proposals until entries commit.
+	maxUncommittedEntries = 4096
+	maxPendingVerdicts    = 1 << 20
+	// maintenanceInterval separates checks of leases, feeds, voters and the disk.
+	maintenanceInterval = 100 * time.Millisecond
+	// trimDelay is the least time for which the feed keeps a commit that one
+	// replica lacks. It outlasts the interval between a replica's polls, so
+	// only a replica that has failed or stalled must copy from a peer.
+	trimDelay = 600 * time.Millisecond
+)
+
+// leader decides requests during one term. Its window, leases and clusterMap
+// are speculative: they equal what the state will be once every proposal and
+// the open command have been applied. Nothing derived from them is sent before then.
+type leader struct {
+	env    machine.Environment
+	member *member
+	state  *state
+	term   uint64
+
+	window     *window.Window
+	leases     map[protocol.LeaseID]*leaderLease
+	leaseIDs   map[uint64]protocol.LeaseID // by nonce
+	clusterMap *protocol.ClusterMap
+
+	// open accumulates the entry that will have nextIndex.
+	open      command
+	openBytes int
+	nextIndex uint64
+	// openCommits backs the commit lists of open. It and buffer are reused.
+	openCommits commitList
+	buffer      []byte
+	// proposalDropped means that the speculative state is wrong. The leader
+	// then proposes and answers nothing more, and is replaced in the next flush.
+	proposalDropped bool
+
+	// replies wait for their entries to be applied, in index order.
+	replies             []pendingReply
+	pendingVerdictCount int
+
+	heads           headRequests
+	controller      *placement.Controller
+	voters          voterChanges
+	nextMaintenance deadline
+	// sampledHead is renewed every trimDelay. delayedHead is its previous value.
+	sampledHead, delayedHead uint64
+	nextHeadSample           deadline
+}
+
+type pendingReply struct {
+	index   uint64
+	to      protocol.Address
+	message protocol.Message
+}
+
+// newLeader requires that m leads Raft and has applied its whole log.
+func newLeader(m *member) *leader {
+	s, config := m.state, m.config
+	l := &leader{
+		env: m.env, member: m, state: s, term: s.applied.Term,
+		window:     window.New(s.head, config.WindowCapacity),
+		leases:     map[protocol.LeaseID]*leaderLease{},
+		leaseIDs:   map[uint64]protocol.LeaseID{},
+		clusterMap: s.clusterMap,
+		open:       command{head: s.head},
+		nextIndex:  s.applied.Index + 1,
+		controller: placement.NewController(m.env, placement.ControllerConfig{
+			Term: s.applied.Term, DownTimeout: config.DownTimeout, DeadTimeout: config.DeadTimeout,
+		}, s.clusterMap),
+	}
+	l.window.ScanLimit = config.ScanLimit
+	for index := range s.leases {
+		l.trackLease(&s.leases[index])
+	}
+	return l
+}
+
+func (l *leader) handleRequest(from protocol.Address, message protocol.Message) {
+	if l.proposalDropped {
+		return
+	}
+	switch message := message.(type) {
+	case *protocol.CommitBatch:
+		l.handleCommitBatch(from, message)
+	case *protocol.LeaseRequest:
+		l.handleLeaseRequest(from, message.Nonce)
+	case *protocol.HeadRequest:
+		l.heads.addRequest(from, message.ID)
+	default:
+		l.controller.Step(from, message)
+	}
+}
+
+func (l *leader) countUncommittedEntries() uint64 { return l.nextIndex - 1 - l.state.applied.Index }
+
+func (l *leader) isOverloaded() bool {
+	return l.countUncommittedEntries() >= maxUncommittedEntries || l.pendingVerdictCount+len(l.replies) >= maxPendingVerdicts
+}
+
+// submitPendingWork passes the proposals and head requests of this flush to Raft.
+func (l *leader) submitPendingWork() {
+	for _, change := range l.controller.Flush(l.state.clusterMap) {
+		l.proposeMapChange(change)
+	}
+	if l.nextMaintenance.renewIfDue(l.env.Now(), maintenanceInterval) && !l.isOverloaded() {
+		l.expireLeases()
+		l.trimFeeds()
+		l.maintainVoters()
+	}
+	if l.countUncommittedEntries() < maxPipelinedEntries {
+		l.proposeIfNotEmpty()
+	}
+	l.heads.startRound(l.member)
+	l.window.GrowIfDue(l.env.RunInBackground)
+}
+
+func (l *leader) proposeMapChange(change protocol.MapChange) {
+	changed := placement.Apply(l.clusterMap, change, l.nextIndex, l.window.Head())
+	if changed != l.clusterMap && !l.isOverloaded() {
+		l.clusterMap, l.open.mapChange = changed, &change
+		l.proposeCommand()
+	}
+}
+
+func (l *leader) trimFeeds() {
+	if l.nextHeadSample.renewIfDue(l.env.Now(), trimDelay) {
+		l.delayedHead, l.sampledHead = l.sampledHead, l.state.head
+	}
+	l.open.trims = nil
+	for index := range l.state.feeds {
+		partition := protocol.PartitionID(index)
+		durable := min(l.controller.GetDurablePosition(partition), max(l.delayedHead, l.controller.GetLowestDurablePosition(partition)))
+		if l.state.feeds[index].canTrimThrough(durable) {
+			l.open.trims = append(l.open.trims, protocol.PartitionProgress{Partition: partition, Durable: durable})
+		}
+	}
+}
+
+func (l *leader) proposeIfNotEmpty() {
+	if len(l.open.batches) > 0 || len(l.open.expired) > 0 || len(l.open.trims) > 0 {
+		l.proposeCommand()
+	}
+}
+
+// proposeCommand proposes the open command and opens the next one.
+func (l *leader) proposeCommand() {
+	l.open.timestamp = l.env.WallTime().UnixMicro()
+	// Raft copies the data, so the buffer is reusable.
+	l.buffer = protocol.Encode(l.buffer[:0], &l.open)
+	l.proposeEntry(func() error { return l.member.node.Propose(l.buffer) })
+	l.open, l.openBytes = command{head: l.window.Head(), batches: l.open.batches[:0]}, 0
+	l.openCommits = l.openCommits[:0]
+}
+
+// proposeEntry calls propose, which appends one entry, unless an earlier
+// proposal was dropped: this one would then commit without its predecessor.
+func (l *leader) proposeEntry(propose func() error) {
+	if !l.proposalDropped && propose() != nil {
+		l.env.Probe("sequencer_proposal_dropped")
+		l.proposalDropped = true
+	}
+	l.nextIndex++
+}
+
+// releaseReplies sends the replies whose entries have been applied. The term
+// must not have changed, so that those entries are this leader's.
+func (l *leader) releaseReplies() {
+	count := 0
+	for ; count < len(l.replies) && l.replies[count].index <= l.state.applied.Index; count++ {
+		reply := l.replies[count]
+		switch message := reply.message.(type) {
+		case *protocol.VerdictBatch:
+			l.releaseVerdicts(reply.to, message)
+		case *protocol.LeaseGrant:
+			message.Head = l.state.head
+			l.env.Send(reply.to, message)
+		}
+	}
+	l.replies = slices.Delete(l.replies, 0, count)
+	l.heads.answerConfirmed(l.member)
+}
+
+// redirectClients tells each client with an unanswered request to resend it to successor.
+func (l *leader) redirectClients(successor protocol.NodeID) {
+	clients := l.heads.listClients()
+	for _, reply := range l.replies {
+		clients = append(clients, reply.to)
+	}
+	redirected := map[protocol.Address]bool{}
+	for _, client := range clients {
+		if !redirected[client] {
+			redirected[client] = true
+			l.env.Send(client, &protocol.NotLeader{Leader: successor})
+		}
+	}
+}

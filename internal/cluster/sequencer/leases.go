@@ -1,0 +1,67 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// maxLeases bounds the live leases. Further requests are dropped.
+const maxLeases = 1 << 16
+
+// leaderLease is the leader's speculative view of a lease whose expiry it has not proposed.
+type leaderLease struct {
+	watermarks watermarks
+	// silence grows with each maintenance run, not with the clock, so that a
+	// leader that was paused does not expire the leases of live gateways.
+	silence time.Duration
+	// pendingBatches holds the MapVersion of each batch that is decided but not applied.
+	pendingBatches map[uint64]uint64
+	committed      sequenceSet
+}
+
+func (l *leader) trackLease(granted *lease) {
+	l.leases[granted.id] = &leaderLease{watermarks: granted.watermarks, pendingBatches: map[uint64]uint64{}}
+	l.leaseIDs[granted.nonce] = granted.id
+}
+
+func (l *leader) handleLeaseRequest(from protocol.Address, nonce uint64) {
+	if id, found := l.leaseIDs[nonce]; found {
+		l.leases[id].silence = 0
+		if uint64(id) <= l.state.applied.Index {
+			l.env.Send(from, &protocol.LeaseGrant{Nonce: nonce, Lease: id, Head: l.state.head})
+		}
+		return
+	}
+	if l.isOverloaded() || len(l.leases) >= maxLeases {
+		l.env.Probe("sequencer_overloaded")
+		return
+	}
+	id := protocol.LeaseID(l.nextIndex)
+	l.trackLease(&lease{id: id, nonce: nonce})
+	l.replies = append(l.replies, pendingReply{l.nextIndex, from, &protocol.LeaseGrant{Nonce: nonce, Lease: id}})
+	l.open.grantNonce = &nonce
+	l.proposeCommand()
+}
+
+// expireLeases fences silent leases at once, and logs their expiry.
+func (l *leader) expireLeases() {
+	for index := range l.state.leases {
+		granted := &l.state.leases[index]
+		tracked := l.leases[granted.id]
+		if tracked == nil {
+			continue
+		}
+		if tracked.silence += maintenanceInterval; tracked.silence > l.member.config.LeaseTimeout {
+			l.env.Probe("sequencer_lease_expired")
+			delete(l.leases, granted.id)
+			delete(l.leaseIDs, granted.nonce)
+			l.open.expired = append(l.open.expired, granted.id)
+		}
+	}
+}
+
+// hasExpired reports whether the expiry of lease id has been applied.
+func (s *state) hasExpired(id protocol.LeaseID) bool {
+	return uint64(id) <= s.applied.Index && s.findLease(id) == nil
+}

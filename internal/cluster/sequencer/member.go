@@ -1,0 +1,254 @@
+package sequencer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/sequencer/raftlog"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+)
+
+const (
+	heartbeatsPerElectionTimeout = 6
+	// heartbeatsPerQuorumCheck also bounds a leadership transfer.
+	heartbeatsPerQuorumCheck = 8
+	// maxCampaignBackoffShift bounds the doubling of the delay between failed
+	// campaigns, which lets an election finish on slow disks or links.
+	maxCampaignBackoffShift = 3
+	maxRaftMessageBytes     = 1 << 20
+	// maxInflightMessages and maxInflightBytes pause replication to a slow follower.
+	maxInflightMessages = 1024
+	maxInflightBytes    = 16 << 20
+	// maxSyncCallbacks bounds the replies that wait for a stalled disk. Further
+	// ones are dropped, as the network might drop them.
+	maxSyncCallbacks = 1 << 14
+)
+
+// member drives this node's Raft instance: its timers, messages and storage,
+// and the application of committed entries to the state.
+type member struct {
+	env    machine.Environment
+	config *Config
+	log    *raftlog.Log
+	state  *state
+	roster *protocol.Roster
+	fences *peerFences
+
+	id       uint64
+	node     *raft.RawNode
+	leaderID uint64
+	// contacts holds the latest message from each member, in the roster or not.
+	contacts map[uint64]contact
+	// confirmedReads are the results of ReadIndex that the leader has not consumed.
+	confirmedReads []raft.ReadState
+
+	nextHeartbeat deadline
+	// nextProbeTimes holds, per follower, when a heartbeat response may next repeat a probe.
+	nextProbeTimes map[uint64]time.Duration
+	// Raft draws its election timeouts from a global source. To stay
+	// deterministic, only a leader ticks, and these fields time elections.
+	leaderContactTime time.Duration
+	campaignTime      time.Duration
+	// campaignCount counts the campaigns since a leader was last known.
+	campaignCount int
+
+	// compactionPercent is the share of the configured limits at which the next snapshot is due.
+	compactionPercent int
+	snapshotTransfers
+}
+
+type contact struct {
+	node protocol.NodeID
+	time time.Duration
+}
+
+func newMember(s *Sequencer) (*member, error) {
+	m := &member{env: s.env, config: &s.config, log: s.log, state: s.state, roster: &s.roster, fences: s.fences, id: s.memberID, contacts: map[uint64]contact{}}
+	m.nextProbeTimes = map[uint64]time.Duration{}
+	node, err := raft.NewRawNode(&raft.Config{
+		ID:                        m.id,
+		HeartbeatTick:             1,
+		ElectionTick:              heartbeatsPerQuorumCheck,
+		Storage:                   raftStorage{s.log.MemoryStorage, m},
+		Applied:                   s.state.applied.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxRaftMessageBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(s.env.Logger().Handler(), slog.LevelDebug)},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start Raft member %d: %w", m.id, err)
+	}
+	m.node = node
+	m.drawCompactionPercent()
+	if len(s.roster.Voters) > 1 {
+		m.scheduleCampaign(0)
+	}
+	return m, nil
+}
+
+func (m *member) isRaftLeader() bool { return m.leaderID == m.id }
+
+// isResponsive reports whether memberID is this member or has sent a message recently.
+func (m *member) isResponsive(memberID uint64) bool {
+	latest, found := m.contacts[memberID]
+	return memberID == m.id || found && m.env.Now()-latest.time < m.config.ElectionTimeout
+}
+
+// findNode returns the node of memberID, or "". Raft's quorum is that of the
+// applied map, which may include a voter that the roster has already removed.
+func (m *member) findNode(memberID uint64) protocol.NodeID {
+	node := findMemberNode(m.roster.Voters, memberID)
+	if node == "" && m.state.clusterMap != nil {
+		node = findMemberNode(m.state.clusterMap.Voters, memberID)
+	}
+	return cmp.Or(node, m.contacts[memberID].node)
+}
+
+func (m *member) scheduleCampaign(minDelay time.Duration) {
+	m.campaignTime = m.env.Now() + minDelay + time.Duration(m.env.Random().Int64N(int64(m.config.ElectionTimeout/2)))
+}
+
+func (m *member) advanceTimers(mayCampaign bool) {
+	now := m.env.Now()
+	m.expireSnapshotUploads()
+	if m.isRaftLeader() {
+		if m.nextHeartbeat.renewIfDue(now, m.config.ElectionTimeout/heartbeatsPerElectionTimeout) {
+			m.node.Tick()
+			m.scheduleCampaign(m.config.ElectionTimeout)
+		}
+		return
+	}
+	// Neither ForgetLeader nor Campaign can fail.
+	if m.leaderID != raft.None && now-m.leaderContactTime >= m.config.ElectionTimeout {
+		_ = m.node.ForgetLeader()
+	}
+	// A member whose disk has stalled could not store its own vote.
+	if mayCampaign && now >= m.campaignTime && m.log.GetWriteDelay() == 0 {
+		m.scheduleCampaign(m.config.ElectionTimeout / 2 << min(m.campaignCount, maxCampaignBackoffShift))
+		m.campaignCount++
+		_ = m.node.Campaign()
+	}
+}
+
+func (m *member) receiveMessage(from protocol.NodeID, message *raftpb.Message) {
+	m.contacts[message.GetFrom()] = contact{from, m.env.Now()}
+	messageType := message.GetType()
+	isFromLeader := messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgSnap
+	if isFromLeader && message.GetTerm() >= m.log.GetHardState().Term {
+		m.leaderContactTime = m.env.Now()
+		m.scheduleCampaign(m.config.ElectionTimeout)
+		switch messageType {
+		case raftpb.MsgHeartbeat:
+			m.verifyHeartbeat(message)
+		case raftpb.MsgSnap:
+			m.startSnapshotDownload(from, message)
+			return
+		}
+	}
+	// Raft would answer a follower that has lost acknowledged entries with the same
+	// append, without pause, until verifyHeartbeat has caused a new term.
+	if messageType == raftpb.MsgAppResp && message.GetReject() && message.GetIndex() <= m.getProgress(message.GetFrom()).Match &&
+		message.GetTerm() == m.log.GetHardState().Term {
+		return
+	}
+	if messageType == raftpb.MsgHeartbeatResp && !m.admitHeartbeatResponse(message.GetFrom()) {
+		return
+	}
+	m.stepRaft(message)
+}
+
+// admitHeartbeatResponse limits the rate of responses from a follower in
+// StateProbe. Raft answers each with up to maxRaftMessageBytes of entries, and a
+// follower that was paused returns thousands at once: one per ReadIndex.
+func (m *member) admitHeartbeatResponse(memberID uint64) bool {
+	if m.getProgress(memberID).State != tracker.StateProbe {
+		return true
+	}
+	if m.env.Now() < m.nextProbeTimes[memberID] {
+		return false
+	}
+	m.nextProbeTimes[memberID] = m.env.Now() + m.config.ElectionTimeout/heartbeatsPerElectionTimeout/2
+	return true
+}
+
+// getProgress returns what Raft knows of the log of memberID.
+func (m *member) getProgress(memberID uint64) (found tracker.Progress) {
+	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == memberID {
+			found = progress
+		}
+	})
+	return found
+}
+
+// stepRaft ignores errors: they report a message from a removed member, or of
+// a local type, and Raft has then dropped it.
+func (m *member) stepRaft(message *raftpb.Message) { _ = m.node.Step(message) }
+
+// verifyHeartbeat detects that this member has lost entries that it
+// acknowledged. Raft would commit whatever the log holds at the heartbeat's
+// commit index, so sendMessage adds that entry's term for comparison.
+//
+// A leader never lowers its record of a follower's log within a term. So the
+// member makes the leader campaign at once for a new term, which resets it.
+func (m *member) verifyHeartbeat(heartbeat *raftpb.Message) {
+	term, err := m.log.Term(heartbeat.GetCommit())
+	if errors.Is(err, raft.ErrCompacted) || err == nil && term == heartbeat.GetLogTerm() {
+		return
+	}
+	heartbeat.Commit = nil
+	// Without a term the leader has compacted that entry, and will send a snapshot.
+	if heartbeat.GetLogTerm() != 0 {
+		m.env.Probe("sequencer_acknowledged_entries_lost")
+		m.requestNewTerm(heartbeat.GetFrom(), heartbeat.GetTerm())
+	}
+}
+
+// requestNewTerm makes leaderID, if it is still in term, step down and campaign at once.
+func (m *member) requestNewTerm(leaderID, term uint64) {
+	m.sendMessage(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &m.id, To: &leaderID, Term: new(term + 1)})
+}
+
+func (m *member) sendMessage(message *raftpb.Message) {
+	if message.GetTo() == m.id {
+		m.stepRaft(message)
+		return
+	}
+	node := m.findNode(message.GetTo())
+	if node == "" || !m.fences.admitMessage(node, message) {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		if term, err := m.log.Term(message.GetCommit()); err == nil {
+			message.LogTerm = &term
+		}
+	case raftpb.MsgSnap:
+		m.startSnapshotUpload(message.GetTo())
+	case raftpb.MsgVoteResp:
+		if !message.GetReject() {
+			m.scheduleCampaign(m.config.ElectionTimeout)
+		}
+	}
+	payload, err := proto.Marshal(message)
+	if err != nil {
+		m.env.Fail(fmt.Errorf("encode Raft message %s: %w", message.GetType(), err))
+		return
+	}
+	m.env.Send(getSequencerAddress(node), &protocol.RaftMessage{ClusterID: m.roster.ClusterID, Payload: payload})
+}

@@ -1,0 +1,296 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/sequencer/raftlog"
+)
+
+const (
+	recoveryRequestInterval = 50 * time.Millisecond
+	// recoveryRoundTimeouts, in election timeouts, is how long a round waits for
+	// a silent voter before the next round fences it. Only availability depends
+	// on it: fencing a running leader causes an election.
+	recoveryRoundTimeouts = 3
+)
+
+// recovery restores what Raft assumes of a member's disk, which may be intact,
+// old, damaged or empty. All four take the same path:
+//
+//  1. The member stays out of Raft until enough other voters to intersect every
+//     majority have reported their term and last entry, and have fenced every
+//     voter that has not (see peerFences).
+//  2. It joins in the highest reported term, with that term's vote spent, so it
+//     neither votes twice nor follows a deposed leader.
+//  3. Until its log reaches the highest reported entry, the floor, it supports
+//     only candidates whose log does. So an entry that it acknowledged and lost
+//     still constrains elections.
+//  4. It has recovered once it leads, or has also stored the log that a leader
+//     reported. Only a leader is certain to hold every commit.
+//
+// After a total power loss the voter with the highest entry satisfies every floor.
+type recovery struct {
+	round       recoveryRound
+	reports     map[protocol.NodeID]voterReport
+	highestTerm uint64
+	// leaderLast is the last entry in the first report of a leader after step 2, or nil.
+	leaderLast *raftlog.EntryID
+	// forced skips step 1 on the operator's command.
+	forced bool
+	// syncing is set once the log is complete in memory.
+	syncing bool
+}
+
+// recoveryRound is one attempt to collect a report from each of reporters.
+type recoveryRound struct {
+	nonce uint64
+	// voters were the other voters at startTime. reporters is a subset.
+	voters, reporters []protocol.NodeID
+	startTime         time.Duration
+	nextRequest       deadline
+}
+
+// voterReport merges one voter's replies in one round. Each is a sufficient bound,
+// so last is the lowest: a voter may since have lost an unsynced tail that nobody holds.
+type voterReport struct {
+	nonce       uint64
+	last        raftlog.EntryID
+	intact      bool
+	receiveTime time.Duration
+}
+
+func (r *recovery) hasReported(node protocol.NodeID) bool {
+	report, found := r.reports[node]
+	return found && report.nonce == r.round.nonce
+}
+
+// selectReported returns those of nodes that have reported in the current round.
+func (r *recovery) selectReported(nodes []protocol.NodeID) []protocol.NodeID {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node protocol.NodeID) bool { return !r.hasReported(node) })
+}
+
+func (r *recovery) getFloor() raftlog.EntryID {
+	var floor raftlog.EntryID
+	for _, report := range r.reports {
+		if report.last.Compare(floor) > 0 {
+			floor = report.last
+		}
+	}
+	return floor
+}
+
+// isElectable reports whether this member may support a candidate whose log ends with last.
+func (s *Sequencer) isElectable(last raftlog.EntryID) bool {
+	return s.recovery == nil || last.Compare(s.recovery.getFloor()) >= 0
+}
+
+// isLogIntact is false if the log is known to be incomplete. Joining Raft
+// stores a term, so term 0 marks an empty disk.
+func (s *Sequencer) isLogIntact() bool { return s.log.GetHardState().Term > 0 && !s.log.IsDamaged() }
+
+func (s *Sequencer) listOtherVoters() []protocol.NodeID {
+	var nodes []protocol.NodeID
+	for _, voter := range s.roster.Voters {
+		if !voter.Learner && voter.Node != s.env.Address().Node {
+			nodes = append(nodes, voter.Node)
+		}
+	}
+	return nodes
+}
+
+// listAwaitedVoters returns the voters without a usable report, and how many
+// of them must still report. Two members that both lost their logs cannot
+// vouch for each other, unless no voter has ever stored an entry.
+func (s *Sequencer) listAwaitedVoters() (awaited []protocol.NodeID, missingCount int) {
+	others := s.listOtherVoters()
+	isNewCluster := !s.isLogIntact() && s.recovery.getFloor().Compare(bootstrapEntry) <= 0 && s.roster.Version <= bootstrapEntry.Index
+	for _, node := range others {
+		if !s.recovery.hasReported(node) || !s.recovery.reports[node].intact && !s.isLogIntact() && !isNewCluster {
+			awaited = append(awaited, node)
+		}
+	}
+	requiredCount := min(len(others), len(others)/2+1)
+	if isNewCluster {
+		requiredCount = len(others)
+	}
+	if s.log.IsDamaged() {
+		requiredCount = max(requiredCount, 1)
+	}
+	return awaited, max(0, requiredCount-(len(others)-len(awaited)))
+}
+
+func (s *Sequencer) advanceRecovery() {
+	r := s.recovery
+	if r == nil || r.syncing {
+		return
+	}
+	if s.member == nil {
+		s.advanceRound()
+	}
+	if (s.member == nil || s.isInRoster()) && r.round.nextRequest.renewIfDue(s.env.Now(), recoveryRequestInterval) {
+		for _, node := range s.listOtherVoters() {
+			s.env.Send(getSequencerAddress(node), &protocol.RecoveryRequest{Nonce: r.round.nonce, Roster: s.roster, Reporters: r.round.reporters})
+		}
+	}
+	if s.hasCaughtUp() {
+		r.syncing = true
+		s.log.AfterSync(func() {
+			if s.recovery == r {
+				s.recovery = nil
+			}
+		})
+	}
+}
+
+func (s *Sequencer) hasCaughtUp() bool {
+	last, leaderLast := s.log.GetLastEntryID(), s.recovery.leaderLast
+	if s.member == nil || s.state.clusterMap == nil || !s.isElectable(last) {
+		return false
+	}
+	return s.member.isRaftLeader() || leaderLast != nil && last.Compare(*leaderLast) >= 0
+}
+
+// advanceRound joins Raft once a round is complete. The first round awaits all
+// voters. If only a quorum answers, the next round awaits that quorum.
+func (s *Sequencer) advanceRound() {
+	r, voters := s.recovery, s.listOtherVoters()
+	startRound := func(reporters []protocol.NodeID) {
+		r.round = recoveryRound{nonce: generateNonce(s.env), voters: voters, reporters: reporters, startTime: s.env.Now()}
+	}
+	if r.round.nonce == 0 || !slices.Equal(voters, r.round.voters) {
+		startRound(voters)
+	}
+	_, missingCount := s.listAwaitedVoters()
+	switch {
+	case r.forced || missingCount == 0 && len(r.selectReported(r.round.reporters)) == len(r.round.reporters):
+		s.joinRaft()
+	case missingCount == 0 && s.env.Now()-r.round.startTime >= recoveryRoundTimeouts*s.config.ElectionTimeout:
+		s.env.Probe("sequencer_silent_voter_fenced")
+		startRound(r.selectReported(voters))
+	}
+}
+
+func (s *Sequencer) joinRaft() {
+	hardState := s.log.GetHardState()
+	term := max(hardState.Term, s.recovery.highestTerm, s.log.GetLastEntryID().Term, bootstrapEntry.Term)
+	if term > hardState.Term || hardState.Vote == 0 {
+		hardState.Term, hardState.Vote = term, s.memberID
+	}
+	if s.hasLostCommitOfLastRemoval() {
+		hardState.Commit = max(hardState.Commit, s.roster.Version)
+	}
+	s.log.SaveHardState(hardState)
+	member, err := newMember(s)
+	if err != nil {
+		s.env.Fail(err)
+		return
+	}
+	s.member = member
+	s.recovery.round.nextRequest, s.fences.nextQuery = 0, 0
+}
+
+// hasLostCommitOfLastRemoval reports whether the roster makes this member the
+// only voter, while its applied map has two. Raft would wait for the vote of the
+// removed member, which is dormant after a restart. Every majority of one or two
+// voters includes this member, so its own log is committed through roster.Version.
+func (s *Sequencer) hasLostCommitOfLastRemoval() bool {
+	return s.state.countVoters() == 2 && len(s.listOtherVoters()) == 0 &&
+		s.isLogIntact() && s.roster.Version <= s.log.GetLastEntryID().Index
+}
+
+func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protocol.RecoveryRequest) {
+	if !s.adoptRoster(request.Roster) {
+		s.env.Send(from, &protocol.RecoveryReply{Nonce: request.Nonce, Roster: s.roster})
+		return
+	}
+	s.fences.applyRequest(from.Node, request)
+	last := s.log.GetLastEntryID()
+	reply := &protocol.RecoveryReply{
+		Nonce: request.Nonce, Roster: s.roster, Intact: s.isLogIntact(),
+		Term: max(s.log.GetHardState().Term, last.Term), LastTerm: last.Term, LastIndex: last.Index,
+	}
+	if s.member != nil {
+		status := s.member.node.BasicStatus()
+		reply.Term, reply.CommitIndex = status.GetTerm(), status.GetCommit()
+		reply.IsCandidate, reply.IsLeader = status.RaftState == raft.StateCandidate, status.RaftState == raft.StateLeader
+	}
+	s.env.Send(from, reply)
+}
+
+func (s *Sequencer) handleRecoveryReply(from protocol.Address, reply *protocol.RecoveryReply) {
+	if !s.adoptRoster(reply.Roster) {
+		s.yieldToCluster(from.Node, reply)
+		return
+	}
+	// A leader that cannot commit without this member never lifts its fence in this term.
+	if s.fences.applyReply(from.Node, reply) > s.config.ElectionTimeout && reply.IsLeader && s.member != nil && s.member.findNode(s.member.leaderID) == from.Node {
+		s.env.Probe("sequencer_fenced_leader_deposed")
+		s.member.requestNewTerm(s.member.leaderID, reply.Term)
+	}
+	if s.recovery != nil && reply.Nonce != 0 && reply.Nonce == s.recovery.round.nonce {
+		s.recordReport(from.Node, reply)
+	}
+}
+
+func (s *Sequencer) recordReport(node protocol.NodeID, reply *protocol.RecoveryReply) {
+	r := s.recovery
+	report := voterReport{nonce: reply.Nonce, last: raftlog.EntryID{Term: reply.LastTerm, Index: reply.LastIndex}, intact: reply.Intact}
+	if r.leaderLast == nil && s.member != nil && reply.IsLeader && reply.Term >= s.log.GetHardState().Term {
+		r.leaderLast = new(report.last)
+	}
+	if previous := r.reports[node]; r.hasReported(node) && previous.intact && previous.last.Compare(report.last) < 0 {
+		report = previous
+	}
+	report.receiveTime = s.env.Now()
+	r.reports[node], r.highestTerm = report, max(r.highestTerm, reply.Term)
+}
+
+// handleRaftMessage passes to Raft the messages that recovery permits.
+func (s *Sequencer) handleRaftMessage(from protocol.Address, envelope *protocol.RaftMessage) {
+	message := &raftpb.Message{}
+	if !s.adoptRoster(protocol.Roster{ClusterID: envelope.ClusterID}) || proto.Unmarshal(envelope.Payload, message) != nil {
+		return
+	}
+	if message.GetTo() > s.memberID {
+		// The reply's roster tells this node that it is a member.
+		s.env.Send(from, &protocol.RecoveryRequest{Roster: protocol.Roster{ClusterID: envelope.ClusterID}})
+	}
+	if s.member == nil || message.GetTo() != s.memberID {
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if !s.isElectable(raftlog.EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()}) {
+			s.env.Probe("sequencer_vote_below_floor")
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if !s.isElectable(s.log.GetLastEntryID()) {
+			return
+		}
+	}
+	s.member.receiveMessage(from.Node, message)
+}
+
+// ForceRecovery makes a recovering member proceed with the voters that still
+// answer. Commits that only the others hold are lost. It returns false, and
+// does nothing, unless the member is recovering.
+func (s *Sequencer) ForceRecovery() bool {
+	if s.recovery == nil {
+		return false
+	}
+	s.env.Logger().Warn("operator forced sequencer recovery")
+	s.recovery.forced = true
+	for node, report := range s.recovery.reports {
+		if s.env.Now()-report.receiveTime > s.config.ElectionTimeout {
+			delete(s.recovery.reports, node)
+		}
+	}
+	return true
+}

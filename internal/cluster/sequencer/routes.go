@@ -1,0 +1,93 @@
+package sequencer
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+)
+
+const (
+	// routeTimeout is the silence after which a gateway loses its direct slot or its route.
+	routeTimeout = 2 * time.Second
+	// maxRelayedRoutes bounds the routes. Further lanes are answered directly.
+	maxRelayedRoutes = maxLeases
+)
+
+// gatewayRoutes bounds the gateways with which a voter exchanges messages directly.
+// The first active ones get a direct slot, and the others are told to use relays.
+//
+// It wraps the environment, so that a reply to a lane takes the path of that
+// lane's latest request. Routes affect only the path, never a reply's content.
+type gatewayRoutes struct {
+	machine.Environment
+	maxDirectCount int
+	// directSlots holds the time of each node's latest request.
+	directSlots map[protocol.NodeID]time.Duration
+	relayed     map[protocol.Address]relayedRoute
+	// unsent holds the replies of the current flush, by relay.
+	unsent     map[protocol.NodeID][]protocol.RelayedMessage
+	nextExpiry deadline
+}
+
+type relayedRoute struct {
+	relay       protocol.NodeID
+	requestTime time.Duration
+}
+
+func newGatewayRoutes(env machine.Environment, maxDirectCount int) *gatewayRoutes {
+	return &gatewayRoutes{
+		Environment: env, maxDirectCount: maxDirectCount,
+		directSlots: map[protocol.NodeID]time.Duration{},
+		relayed:     map[protocol.Address]relayedRoute{},
+		unsent:      map[protocol.NodeID][]protocol.RelayedMessage{},
+	}
+}
+
+func (r *gatewayRoutes) isFull() bool { return len(r.directSlots) >= r.maxDirectCount }
+
+// recordDirectRequest redirects later requests of lane if its node gets no slot. This one is still served.
+func (r *gatewayRoutes) recordDirectRequest(lane protocol.Address) {
+	delete(r.relayed, lane)
+	if _, hasSlot := r.directSlots[lane.Node]; hasSlot || !r.isFull() {
+		r.directSlots[lane.Node] = r.Now()
+		return
+	}
+	r.Probe("sequencer_gateway_redirected")
+	r.Environment.Send(lane, &protocol.UseRelay{})
+}
+
+func (r *gatewayRoutes) recordRelayedRequest(lane protocol.Address, relay protocol.NodeID) {
+	if delete(r.relayed, lane); len(r.relayed) < maxRelayedRoutes {
+		r.relayed[lane] = relayedRoute{relay, r.Now()}
+	}
+}
+
+// Send implements machine.Environment. A relayed message leaves in flushReplies.
+func (r *gatewayRoutes) Send(to protocol.Address, message protocol.Message) {
+	if route, isRelayed := r.relayed[to]; isRelayed {
+		r.unsent[route.relay] = append(r.unsent[route.relay], protocol.RelayedMessage{Gateway: to, Message: message})
+	} else {
+		r.Environment.Send(to, message)
+	}
+}
+
+func (r *gatewayRoutes) flushReplies() {
+	if len(r.unsent) == 0 {
+		return
+	}
+	for _, relay := range slices.Sorted(maps.Keys(r.unsent)) {
+		replies := &protocol.RelayReplies{Sequencer: r.Address().Node, IsFull: r.isFull(), Messages: r.unsent[relay]}
+		r.Environment.Send(protocol.Address{Node: relay, Actor: protocol.ActorMembership}, replies)
+	}
+	clear(r.unsent)
+}
+
+func (r *gatewayRoutes) expireRoutesIfDue() {
+	if now := r.Now(); r.nextExpiry.renewIfDue(now, routeTimeout/2) {
+		maps.DeleteFunc(r.directSlots, func(_ protocol.NodeID, requestTime time.Duration) bool { return now-requestTime > routeTimeout })
+		maps.DeleteFunc(r.relayed, func(_ protocol.Address, route relayedRoute) bool { return now-route.requestTime > routeTimeout })
+	}
+}

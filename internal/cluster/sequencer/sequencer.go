@@ -1,0 +1,220 @@
+// Package sequencer checks, orders and commits appends through one Raft group.
+//
+// A Sequencer has three layers, each with a shorter life than the previous one:
+//
+//   - state is what the committed log determines: head, leases, feed and map.
+//   - member is this node's Raft instance. It starts only after recovery has
+//     compared the local log with the other voters'.
+//   - leader decides requests against the state plus its own uncommitted
+//     proposals. It is discarded whenever those might not commit.
+package sequencer
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/sequencer/raftlog"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+)
+
+// maxDeferredRequests bounds the requests that wait for a newly elected leader
+// to apply its first entry. Further ones are dropped, and their senders resend.
+const maxDeferredRequests = 1024
+
+// Sequencer is the machine of the sequencer role. It is dormant until its node
+// is a member of the Raft group.
+type Sequencer struct {
+	// env is routes.
+	env    machine.Environment
+	routes *gatewayRoutes
+	config Config
+	// baseElectionTimeout is the configured value, from which adoptMap derives config.ElectionTimeout.
+	baseElectionTimeout time.Duration
+	log                 *raftlog.Log
+	state               *state
+	// roster is the newest membership known from any source. It may be ahead of state.
+	roster protocol.Roster
+	// startNonce identifies this process start to an initialization.
+	startNonce uint64
+	// abandonedClusterID is set by yieldToCluster.
+	abandonedClusterID uint64
+	// viewLeader is the leader according to the node's membership agent.
+	viewLeader protocol.NodeID
+
+	// memberID is 0 while the node is dormant.
+	memberID uint64
+	// recovery is nil once the member holds all that it may have acknowledged.
+	recovery *recovery
+	member   *member
+	leader   *leader
+	fences   *peerFences
+
+	deferred []deferredRequest
+	polls    feedPolls
+}
+
+type deferredRequest struct {
+	from    protocol.Address
+	message protocol.Message
+}
+
+// New loads the sequencer's state from config.Directory.
+func New(env machine.Environment, config Config) (*Sequencer, error) {
+	log, err := raftlog.Open(env, config.FS, config.Directory)
+	if err != nil {
+		return nil, err
+	}
+	config = config.applyDefaults()
+	routes := newGatewayRoutes(env, config.MaxDirectGateways)
+	s := &Sequencer{startNonce: generateNonce(env), env: routes, routes: routes, config: config, log: log, state: &state{}}
+	s.baseElectionTimeout, s.fences = s.config.ElectionTimeout, newPeerFences(env, &s.roster)
+	if err := s.state.loadLog(log); err != nil {
+		return nil, fmt.Errorf("load sequencer state from %s: %w", config.Directory, err)
+	}
+	if log.IsDamaged() {
+		env.Probe("sequencer_log_damaged")
+		env.Logger().Warn("sequencer log is damaged; recovering it from the other voters", "directory", config.Directory)
+	}
+	s.adoptMap(s.state.clusterMap)
+	return s, nil
+}
+
+// Close releases the log file. The machine and its background work must have stopped.
+func (s *Sequencer) Close() error { return s.log.Close() }
+
+// Step implements machine.Machine.
+func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
+	switch message := message.(type) {
+	case *protocol.CommitBatch, *protocol.LeaseRequest, *protocol.HeadRequest:
+		s.routes.recordDirectRequest(from)
+		s.routeToLeader(from, message)
+	case *protocol.RelayRequests:
+		for _, relayed := range message.Messages {
+			s.routes.recordRelayedRequest(relayed.Gateway, from.Node)
+			s.routeToLeader(relayed.Gateway, relayed.Message)
+		}
+	case *protocol.Register, *protocol.Heartbeat, *protocol.Drain:
+		s.routeToLeader(from, message)
+	case *protocol.FeedRequest:
+		s.handleFeedRequest(from, message)
+	case *protocol.RaftMessage:
+		s.handleRaftMessage(from, message)
+	case *protocol.SnapshotRequest:
+		if s.member != nil {
+			s.member.handleSnapshotRequest(from, message)
+		}
+	case *protocol.SnapshotChunk:
+		if s.member != nil {
+			s.member.handleSnapshotChunk(from, message)
+		}
+	case *protocol.RecoveryRequest:
+		s.handleRecoveryRequest(from, message)
+	case *protocol.RecoveryReply:
+		s.handleRecoveryReply(from, message)
+	case *protocol.Bootstrap:
+		s.handleBootstrap(from, message)
+	case *protocol.ClusterQuery:
+		s.sendBootstrapReply(from)
+	case *protocol.View:
+		s.viewLeader = message.Leader
+		s.adoptMap(message.Map)
+	}
+}
+
+// Flush implements machine.Machine.
+func (s *Sequencer) Flush() {
+	s.advanceRecovery()
+	if s.member != nil {
+		if err := s.advanceMember(); err != nil {
+			s.env.Fail(fmt.Errorf("sequencer stopped after log index %d: %w", s.state.applied.Index, err))
+			return
+		}
+	}
+	s.routes.flushReplies()
+	s.routes.expireRoutesIfDue()
+	s.answerFeedPolls()
+	s.log.SetOnlyCopy(s.state.countVoters() == 1)
+	s.log.Flush()
+}
+
+// GetIdleDuration implements machine.Idler. A dormant node has no timers.
+func (s *Sequencer) GetIdleDuration() time.Duration {
+	if s.memberID != 0 {
+		return 0
+	}
+	return machine.MaxIdleDuration
+}
+
+func (s *Sequencer) advanceMember() error {
+	if s.isInRoster() {
+		s.fences.queryRosterIfDue()
+	}
+	s.member.advanceTimers(s.isInRoster() && s.isElectable(s.log.GetLastEntryID()))
+	// Applying first frees pipeline slots for the proposals of this flush.
+	if err := s.member.processReady(); err != nil {
+		return err
+	}
+	s.updateLeadership()
+	if s.leader != nil {
+		s.leader.submitPendingWork()
+		if err := s.member.processReady(); err != nil {
+			return err
+		}
+		s.leader.releaseReplies()
+	}
+	s.adoptMap(s.state.clusterMap)
+	s.member.compactIfDue()
+	return nil
+}
+
+// updateLeadership discards a leader whose proposals might not commit, and
+// creates one once the whole log is applied. The log then ends with an entry
+// of the current term, so the state includes every earlier leader's commits.
+func (s *Sequencer) updateLeadership() {
+	status := s.member.node.BasicStatus()
+	mayLead := s.member.isRaftLeader() && status.LeadTransferee == 0
+	if previous := s.leader; previous != nil && (!mayLead || previous.term != status.GetTerm() || previous.proposalDropped) {
+		s.leader = nil
+		previous.redirectClients(s.getLeaderHint())
+	}
+	if s.leader == nil && mayLead && s.state.applied == s.log.GetLastEntryID() {
+		s.leader = newLeader(s.member)
+		s.env.Logger().Info("leading the sequencer", "term", s.leader.term, "head", s.state.head)
+	}
+	if s.leader != nil || !s.member.isRaftLeader() {
+		deferred := s.deferred
+		s.deferred = nil
+		for _, request := range deferred {
+			s.routeToLeader(request.from, request.message)
+		}
+	}
+}
+
+func (s *Sequencer) routeToLeader(from protocol.Address, message protocol.Message) {
+	switch {
+	case s.leader != nil:
+		s.leader.handleRequest(from, message)
+	case s.member == nil || !s.member.isRaftLeader():
+		s.env.Send(from, &protocol.NotLeader{Leader: s.getLeaderHint()})
+	case len(s.deferred) < maxDeferredRequests:
+		s.env.Probe("sequencer_request_deferred")
+		s.deferred = append(s.deferred, deferredRequest{from, message})
+	}
+}
+
+// getLeaderHint returns the node that is believed to accept requests, or "".
+func (s *Sequencer) getLeaderHint() protocol.NodeID {
+	hint := s.viewLeader
+	if s.member != nil && s.isInRoster() {
+		hint = s.member.findNode(s.member.leaderID)
+	}
+	if hint == s.env.Address().Node && s.leader == nil {
+		return ""
+	}
+	return hint
+}
+
+func getSequencerAddress(node protocol.NodeID) protocol.Address {
+	return protocol.Address{Node: node, Actor: protocol.ActorSequencer}
+}

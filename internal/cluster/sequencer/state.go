@@ -1,0 +1,232 @@
+package sequencer
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/sequencer/raftlog"
+)
+
+// state is the replicated state: a function of the log up to applied.
+type state struct {
+	applied raftlog.EntryID
+	// voterChangeIndex is the latest voter change applied since the last restore, or 0.
+	voterChangeIndex uint64
+	head             uint64
+	// timestamp never decreases, whatever the leaders' clocks do.
+	timestamp int64
+	// clusterMap is nil until the first snapshot is installed.
+	clusterMap *protocol.ClusterMap
+	// leases is sorted by id.
+	leases []lease
+	feeds  []partitionFeed
+}
+
+// lease is a live gateway lease.
+type lease struct {
+	id         protocol.LeaseID
+	nonce      uint64
+	watermarks watermarks
+	// batches holds the decided batches from the batch watermark on, sorted by number.
+	batches []recordedBatch
+}
+
+func (s *state) findLease(id protocol.LeaseID) *lease {
+	index, found := slices.BinarySearchFunc(s.leases, id, func(l lease, id protocol.LeaseID) int { return cmp.Compare(l.id, id) })
+	if !found {
+		return nil
+	}
+	return &s.leases[index]
+}
+
+func (l *lease) searchBatch(number uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(l.batches, number, func(b recordedBatch, number uint64) int { return cmp.Compare(b.number, number) })
+}
+
+// loadLog restores the snapshot of log and applies the entries known to be committed.
+func (s *state) loadLog(log *raftlog.Log) error {
+	snapshot, commitIndex := log.GetSnapshot(), log.GetHardState().Commit
+	if snapshot.Index == 0 {
+		return nil
+	}
+	if err := s.restoreSnapshot(snapshot); err != nil || commitIndex == snapshot.Index {
+		return err
+	}
+	entries, err := log.Entries(snapshot.Index+1, commitIndex+1, math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if _, err := s.applyEntry(entry); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *state) restoreSnapshot(snapshot raftlog.Snapshot) error {
+	*s = state{applied: raftlog.EntryID{Term: snapshot.Term, Index: snapshot.Index}}
+	if err := protocol.Decode(snapshot.Data, s); err != nil {
+		return fmt.Errorf("decode snapshot at index %d: %w", snapshot.Index, err)
+	}
+	return nil
+}
+
+// applyEntry applies the next committed entry, and returns its voter change, if any.
+func (s *state) applyEntry(entry *raftpb.Entry) (*raftpb.ConfChange, error) {
+	s.applied = raftlog.EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
+	if entry.GetType() == raftpb.EntryConfChange {
+		change := &raftpb.ConfChange{}
+		if err := proto.Unmarshal(entry.GetData(), change); err != nil {
+			return nil, fmt.Errorf("decode voter change at index %d: %w", entry.GetIndex(), err)
+		}
+		s.clusterMap, s.voterChangeIndex = applyVoterChange(s.clusterMap, change, entry.GetIndex()), entry.GetIndex()
+		return change, nil
+	}
+	if len(entry.GetData()) == 0 {
+		return nil, nil
+	}
+	var decoded command
+	if err := protocol.Decode(entry.GetData(), &decoded); err != nil {
+		return nil, fmt.Errorf("decode entry at index %d: %w", entry.GetIndex(), err)
+	}
+	return nil, s.applyCommand(&decoded)
+}
+
+func (s *state) applyCommand(c *command) error {
+	if c.head != s.head {
+		return fmt.Errorf("divergent history: entry %d follows position %d, but the head is %d", s.applied.Index, c.head, s.head)
+	}
+	s.timestamp = max(s.timestamp, c.timestamp)
+	for index := range c.batches {
+		if err := s.applyBatch(&c.batches[index]); err != nil {
+			return err
+		}
+	}
+	if len(c.expired) > 0 {
+		s.leases = slices.DeleteFunc(s.leases, func(l lease) bool { return slices.Contains(c.expired, l.id) })
+	}
+	if c.grantNonce != nil {
+		s.leases = append(s.leases, lease{id: protocol.LeaseID(s.applied.Index), nonce: *c.grantNonce})
+	}
+	if c.mapChange != nil {
+		s.clusterMap = placement.Apply(s.clusterMap, *c.mapChange, s.applied.Index, s.head)
+	}
+	for _, trim := range c.trims {
+		if int(trim.Partition) >= len(s.feeds) {
+			return fmt.Errorf("entry %d trims partition %d of %d: %w", s.applied.Index, trim.Partition, len(s.feeds), protocol.ErrMalformedEncoding)
+		}
+		s.feeds[trim.Partition].trimThrough(trim.Durable)
+	}
+	return nil
+}
+
+func (s *state) applyBatch(batch *decidedBatch) error {
+	holder := s.findLease(batch.lease)
+	if holder == nil {
+		return fmt.Errorf("divergent history: entry %d uses lease %d, which is not live", s.applied.Index, batch.lease)
+	}
+	if batch.number != 0 {
+		index, _ := holder.searchBatch(batch.number)
+		holder.batches = slices.Insert(holder.batches, index, batch.recordedBatch)
+	}
+	if holder.watermarks.advanceWatermarks(batch.watermarks) {
+		index, _ := holder.searchBatch(holder.watermarks.batch)
+		holder.batches = slices.Delete(holder.batches, 0, index)
+	}
+	if !s.appendCommits(batch.lease, batch.commits) {
+		return fmt.Errorf("decode commits of entry %d: %w", s.applied.Index, protocol.ErrMalformedEncoding)
+	}
+	return nil
+}
+
+// appendCommits gives commits the next positions and adds them to their partitions' feeds.
+func (s *state) appendCommits(id protocol.LeaseID, commits commitList) (isWellFormed bool) {
+	// A typical list has one partition per two bytes.
+	prefetchTails(s.feeds, len(commits)/2)
+	commit := protocol.Commit{Attempt: protocol.AttemptID{Lease: id}, Timestamp: s.timestamp}
+	for len(commits) > 0 {
+		var zigzag, eventCount, partitionCount, partition uint64
+		zigzag, commits = commits.readUvarint()
+		eventCount, commits = commits.readUvarint()
+		value := int64(zigzag>>1) ^ -int64(zigzag&1)
+		if eventCount == 0 {
+			commit.Timestamp, s.timestamp = value, max(s.timestamp, value)
+			continue
+		}
+		if eventCount > math.MaxUint32 {
+			return false
+		}
+		commit.Attempt.Sequence += uint64(value)
+		commit.Position = s.head + 1
+		minPartition := uint64(0)
+		partitionCount, commits = commits.readUvarint()
+		for range partitionCount {
+			partition, commits = commits.readUvarint()
+			if partition < minPartition || partition >= uint64(len(s.feeds)) {
+				return false
+			}
+			minPartition = partition + 1
+			s.feeds[partition].appendCommit(commit, uint32(eventCount))
+		}
+		s.head += eventCount
+		commit.Timestamp = s.timestamp
+	}
+	return true
+}
+
+func (s *state) buildConfState() *raftpb.ConfState {
+	confState := raftpb.EnsureConfState(nil)
+	if s.clusterMap == nil {
+		return confState
+	}
+	for _, voter := range s.clusterMap.Voters {
+		if voter.Learner {
+			confState.Learners = append(confState.Learners, voter.MemberID)
+		} else {
+			confState.Voters = append(confState.Voters, voter.MemberID)
+		}
+	}
+	return confState
+}
+
+// cloneState returns a copy that another goroutine may encode while s changes. It
+// shares the stored commits and verdicts, which are immutable.
+func (s *state) cloneState() *state {
+	frozen := *s
+	frozen.leases, frozen.feeds = slices.Clone(s.leases), slices.Clone(s.feeds)
+	for index := range frozen.leases {
+		frozen.leases[index].batches = slices.Clone(s.leases[index].batches)
+	}
+	for index := range frozen.feeds {
+		frozen.feeds[index].chunks = slices.Clone(s.feeds[index].chunks)
+	}
+	return &frozen
+}
+
+func (s *state) Code(c *protocol.Codec) {
+	codeEncodingVersion(c)
+	c.Uvarint(&s.head)
+	c.Varint(&s.timestamp)
+	protocol.CodeOptional(c, &s.clusterMap, (*protocol.ClusterMap).Code)
+	protocol.CodeSlice(c, &s.leases, (*lease).Code)
+	protocol.CodeSlice(c, &s.feeds, (*partitionFeed).Code)
+	c.Require(s.clusterMap != nil && len(s.feeds) == len(s.clusterMap.Partitions))
+	for index := range s.feeds {
+		c.Require(s.feeds[index].getEndPosition() <= s.head)
+	}
+}
+
+func (l *lease) Code(c *protocol.Codec) {
+	codeLeaseID(&l.id, c)
+	c.Fixed64(&l.nonce)
+	l.watermarks.Code(c)
+	protocol.CodeSlice(c, &l.batches, (*recordedBatch).Code)
+}

@@ -1,0 +1,164 @@
+package sequencer
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// firstJoinedMemberID exceeds the member IDs of initial voters. A later
+// member's ID is this plus the index of the entry that added it, so none repeats.
+const firstJoinedMemberID = 100
+
+// voterChanges is the leader's state for moving the Raft group toward
+// placement.ChooseVoters, one member at a time: add a learner, promote it once
+// it has caught up, then remove the voter that it replaces.
+type voterChanges struct {
+	// pendingIndex is the entry of the latest proposed change.
+	pendingIndex uint64
+	// caughtUpIndex was the applied index at the previous maintenance run. A
+	// member that has stored it counts as caught up.
+	caughtUpIndex uint64
+	// desired is placement.ChooseVoters of the map with desiredVersion.
+	desired        []protocol.NodeID
+	desiredVersion uint64
+}
+
+// applyVoterChange returns clusterMap after change, which is logged at index.
+// The context of change is the member's node.
+func applyVoterChange(clusterMap *protocol.ClusterMap, change *raftpb.ConfChange, index uint64) *protocol.ClusterMap {
+	changed := *clusterMap
+	changed.Version = index
+	changed.Voters = slices.DeleteFunc(slices.Clone(clusterMap.Voters), func(voter protocol.Voter) bool { return voter.MemberID == change.GetNodeId() })
+	if change.GetType() != raftpb.ConfChangeRemoveNode {
+		changed.Voters = append(changed.Voters, protocol.Voter{
+			Node: protocol.NodeID(change.GetContext()), MemberID: change.GetNodeId(), Learner: change.GetType() == raftpb.ConfChangeAddLearnerNode,
+		})
+	}
+	return &changed
+}
+
+// countVoters returns the number of members that are not learners.
+func (s *state) countVoters() (count int) {
+	if s.clusterMap != nil {
+		for _, voter := range s.clusterMap.Voters {
+			if !voter.Learner {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+func (l *leader) maintainVoters() {
+	v := &l.voters
+	if clusterMap := l.state.clusterMap; v.desiredVersion != clusterMap.Version {
+		v.desired, v.desiredVersion = placement.ChooseVoters(clusterMap), clusterMap.Version
+	}
+	// A leader whose disk has stalled commits only while all of a majority of
+	// followers answer, and its unsynced entries accumulate.
+	if l.member.log.GetWriteDelay() > l.member.config.ElectionTimeout && !l.isCaughtUp(l.member.id) {
+		l.env.Probe("sequencer_slow_leader_disk")
+		l.transferLeadership()
+	} else if v.pendingIndex <= l.state.applied.Index && len(v.desired) > 0 {
+		_ = l.removeSurplusVoter() || l.resolveLearner() || l.addLearner()
+	}
+	v.caughtUpIndex = l.state.applied.Index
+}
+
+func (l *leader) isCaughtUp(memberID uint64) bool {
+	progress := l.member.getProgress(memberID)
+	return progress.State == tracker.StateReplicate && progress.Match >= l.voters.caughtUpIndex && l.member.isResponsive(memberID)
+}
+
+func (l *leader) isDesired(voter protocol.Voter) bool {
+	return slices.Contains(l.voters.desired, voter.Node)
+}
+
+// listVoters returns the members that are not learners.
+func (l *leader) listVoters() []protocol.Voter {
+	return slices.DeleteFunc(slices.Clone(l.clusterMap.Voters), func(voter protocol.Voter) bool { return voter.Learner })
+}
+
+// hasCaughtUpMajority reports whether a group of voters could commit now.
+func (l *leader) hasCaughtUpMajority(voters []protocol.Voter) bool {
+	caughtUpCount := 0
+	for _, voter := range voters {
+		if l.isCaughtUp(voter.MemberID) {
+			caughtUpCount++
+		}
+	}
+	return caughtUpCount > len(voters)/2
+}
+
+// removeSurplusVoter, like resolveLearner and addLearner, reports whether it acted.
+func (l *leader) removeSurplusVoter() bool {
+	voters := l.listVoters()
+	if len(voters) <= len(l.voters.desired) {
+		return false
+	}
+	for index, voter := range voters {
+		if l.isDesired(voter) || !l.hasCaughtUpMajority(slices.Concat(voters[:index], voters[index+1:])) {
+			continue
+		}
+		if voter.MemberID == l.member.id {
+			return l.transferLeadership()
+		}
+		l.proposeVoterChange(raftpb.ConfChangeRemoveNode, voter)
+		return true
+	}
+	return false
+}
+
+func (l *leader) resolveLearner() bool {
+	for _, voter := range l.clusterMap.Voters {
+		switch {
+		case !voter.Learner:
+		case !l.isDesired(voter):
+			l.proposeVoterChange(raftpb.ConfChangeRemoveNode, voter)
+			return true
+		case l.isCaughtUp(voter.MemberID):
+			l.proposeVoterChange(raftpb.ConfChangeAddNode, voter)
+			return true
+		}
+	}
+	return false
+}
+
+func (l *leader) addLearner() bool {
+	for _, node := range l.voters.desired {
+		if findMemberID(l.clusterMap.Voters, node) == 0 {
+			l.proposeIfNotEmpty()
+			l.proposeVoterChange(raftpb.ConfChangeAddLearnerNode, protocol.Voter{Node: node, MemberID: firstJoinedMemberID + l.nextIndex})
+			return true
+		}
+	}
+	return false
+}
+
+func (l *leader) proposeVoterChange(changeType raftpb.ConfChangeType, voter protocol.Voter) {
+	l.env.Probe("sequencer_voter_change")
+	l.env.Logger().Info("changing sequencer voters", "change", changeType.String(), "voter", voter.Node)
+	// The replies of the open command expect it at nextIndex.
+	l.proposeIfNotEmpty()
+	change := &raftpb.ConfChange{Type: &changeType, NodeId: &voter.MemberID, Context: []byte(voter.Node)}
+	l.clusterMap, l.voters.pendingIndex = applyVoterChange(l.clusterMap, change, l.nextIndex), l.nextIndex
+	l.proposeEntry(func() error { return l.member.node.ProposeConfChange(change) })
+}
+
+// transferLeadership starts a transfer to a caught-up voter, and reports whether there is one.
+func (l *leader) transferLeadership() bool {
+	for _, voter := range l.listVoters() {
+		if voter.MemberID != l.member.id && l.isDesired(voter) && l.isCaughtUp(voter.MemberID) {
+			l.env.Logger().Info("transferring sequencer leadership", "successor", voter.Node)
+			l.proposeIfNotEmpty()
+			l.member.node.TransferLeader(voter.MemberID)
+			return true
+		}
+	}
+	return false
+}

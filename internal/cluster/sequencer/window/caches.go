@@ -1,0 +1,107 @@
+package window
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// A list is the events with one tag or one type. Guards sum a short list by
+// walking its chain. This file caches the running totals of the long ones, so
+// that each of their postings is visited once, and only if a guard needs it.
+
+// maxCacheCount bounds the retained caches. A further one serves one guard.
+const maxCacheCount = 1 << 14
+
+type listCaches struct {
+	byList map[protocol.Fingerprint]*listCache
+	// sweptStart is the start of the postings at the latest sweep.
+	sweptStart uint64
+	// recent is scratch space for extendCache.
+	recent []uint64
+}
+
+// listCache holds the list's events whose postings are in (tail, head].
+type listCache struct {
+	// tail is where the walk of the list's chain continues.
+	head, tail uint64
+	isUsed     bool
+	all        runningTotals
+	// byType is nil while every event has firstType.
+	byType    map[protocol.Fingerprint]*runningTotals
+	firstType protocol.Fingerprint
+}
+
+func (c *listCaches) createCache(list protocol.Fingerprint, head uint64) *listCache {
+	cache := &listCache{head: head, tail: head}
+	if len(c.byList) < maxCacheCount {
+		c.byList[list] = cache
+	}
+	return cache
+}
+
+// extendCache makes cache cover the postings from lowest to head. If the scan
+// budget ends first, a later call continues from what this one has covered.
+func (w *Window) extendCache(cache *listCache, list protocol.Fingerprint, head, lowest uint64) {
+	t, recent := &w.postings, w.caches.recent[:0]
+	if tail := w.walkChain(list, head, max(cache.head+1, t.start), func(index uint64, _ *posting) bool {
+		recent = append(recent, index)
+		return true
+	}); tail > cache.head {
+		// The postings in between are evicted, or too many.
+		*cache = listCache{tail: tail}
+	}
+	for _, index := range slices.Backward(recent) {
+		cache.addEvent(t.getElement(index), t.getEventType(index))
+	}
+	cache.head, cache.isUsed, w.caches.recent = head, true, recent
+	cache.tail = w.walkChain(list, cache.tail, lowest, func(index uint64, entry *posting) bool {
+		cache.addEvent(entry, t.getEventType(index))
+		return true
+	})
+}
+
+func (c *listCache) addEvent(entry *posting, eventType protocol.Fingerprint) {
+	if c.all.latestPosition == 0 {
+		c.firstType = eventType
+	}
+	if c.byType == nil && eventType != c.firstType {
+		c.byType = map[protocol.Fingerprint]*runningTotals{c.firstType: c.all.cloneTotals()}
+	}
+	c.all.addEvent(entry)
+	if c.byType != nil {
+		totals := c.byType[eventType]
+		if totals == nil {
+			totals = &runningTotals{}
+			c.byType[eventType] = totals
+		}
+		totals.addEvent(entry)
+	}
+}
+
+func (c *listCache) sumEvents(types []protocol.Fingerprint, after uint64) (result matches) {
+	if len(types) == 0 || c.byType == nil && slices.Contains(types, c.firstType) {
+		return c.all.sumEvents(after)
+	}
+	for _, eventType := range types {
+		if totals := c.byType[eventType]; totals != nil {
+			result = result.mergeMatches(totals.sumEvents(after))
+		}
+	}
+	return result
+}
+
+// sweepCaches drops the caches that no guard has used since the previous sweep,
+// and the events at or before position from the others.
+func (c *listCaches) sweepCaches(position uint64) {
+	maps.DeleteFunc(c.byList, func(_ protocol.Fingerprint, cache *listCache) bool { return !cache.isUsed })
+	for _, cache := range c.byList {
+		cache.isUsed = false
+		cache.all.trimThrough(position)
+		maps.DeleteFunc(cache.byType, func(_ protocol.Fingerprint, totals *runningTotals) bool {
+			totals.trimThrough(position)
+			return totals.latestPosition <= position
+		})
+	}
+}

@@ -1,0 +1,138 @@
+package window
+
+import (
+	"math"
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	// DefaultScanLimit bounds the work on the guards of one request, to about 10 ms.
+	// Every other request of the cluster waits for that work. Comparing a posting
+	// costs 1, and following a link its length, up to cacheMissCost.
+	DefaultScanLimit = 1 << 22
+	cacheMissCost    = 64
+	// maxUncachedCount is the number of postings above which a sum creates a listCache.
+	maxUncachedCount = 8
+)
+
+// matches summarizes a set of events.
+type matches struct {
+	total          protocol.Total
+	latestPosition uint64
+}
+
+func (m matches) mergeMatches(other matches) matches {
+	return matches{total: m.total.Add(other.total), latestPosition: max(m.latestPosition, other.latestPosition)}
+}
+
+func (m matches) addPosting(entry *posting) matches {
+	return m.mergeMatches(matches{total: protocol.NewTotal(entry.value), latestPosition: entry.position})
+}
+
+// rangeStart selects the events after a position. Their postings start at postingIndex.
+type rangeStart struct{ after, postingIndex uint64 }
+
+// matchItem returns the events in (after, head] that match item. after must be
+// in [Start, Head]. The result is incomplete if scanCost then exceeds ScanLimit.
+func (w *Window) matchItem(item *protocol.Item, after uint64) matches {
+	first := w.boundaries.getElement(after)
+	from := rangeStart{after, first.postingIndex}
+	switch {
+	case len(item.Tags) > 1:
+		return w.intersectTags(item, from)
+	case len(item.Tags) == 1:
+		return w.sumList(item.Tags[0], item.Types, from)
+	case len(item.Types) == 0 && after < w.Head():
+		return matches{total: w.boundaries.getElement(w.Head()).total.Subtract(first.total), latestPosition: w.Head()}
+	}
+	var result matches
+	for _, eventType := range item.Types {
+		result = result.mergeMatches(w.sumList(eventType, nil, from))
+	}
+	return result
+}
+
+// walkChain calls visit with each posting of list in the chain from index down to
+// lowest, until visit returns false or the scan budget is spent. It returns the
+// first index that it has not passed, which is below lowest after a complete walk.
+func (w *Window) walkChain(list protocol.Fingerprint, index, lowest uint64, visit func(index uint64, entry *posting) bool) uint64 {
+	for index >= lowest && w.scanCost <= w.ScanLimit {
+		entry := w.postings.getElement(index)
+		if entry.fingerprint == list && !visit(index, entry) {
+			break
+		}
+		w.scanCost += uint64(min(entry.previous, cacheMissCost))
+		index -= uint64(entry.previous)
+	}
+	return index
+}
+
+// sumList totals the events that have list as a tag or as their type, and one of types if there are any.
+func (w *Window) sumList(list protocol.Fingerprint, types []protocol.Fingerprint, from rangeStart) (result matches) {
+	head := w.postings.findChain(list)
+	if head < from.postingIndex {
+		return result
+	}
+	cache := w.caches.byList[list]
+	if cache == nil {
+		visitCount := 0
+		if w.walkChain(list, head, from.postingIndex, func(index uint64, entry *posting) bool {
+			if w.hasAnyType(index, types) {
+				result = result.addPosting(entry)
+			}
+			visitCount++
+			return visitCount <= maxUncachedCount
+		}) < from.postingIndex {
+			return result
+		}
+		cache = w.caches.createCache(list, head)
+	}
+	w.extendCache(cache, list, head, from.postingIndex)
+	return cache.sumEvents(types, from.after)
+}
+
+func (w *Window) hasAnyType(index uint64, types []protocol.Fingerprint) bool {
+	w.scanCost += uint64(len(types))
+	return len(types) == 0 || slices.Contains(types, w.postings.getEventType(index))
+}
+
+// intersectTags tests each event of the item's rarest tag for the other tags.
+func (w *Window) intersectTags(item *protocol.Item, from rangeStart) (result matches) {
+	// Usually one tag is absent, which is cheaper to detect than to count a hot one.
+	for _, tag := range item.Tags {
+		if w.postings.findChain(tag) < from.postingIndex {
+			return result
+		}
+	}
+	rarest := w.findRarestTag(item.Tags, from)
+	w.walkChain(rarest, w.postings.findChain(rarest), from.postingIndex, func(index uint64, entry *posting) bool {
+		if w.hasAnyType(index, item.Types) && w.hasAllTags(index-uint64(entry.eventType), item.Tags) {
+			result = result.addPosting(entry)
+		}
+		return true
+	})
+	return result
+}
+
+func (w *Window) findRarestTag(tags []protocol.Fingerprint, from rangeStart) (rarest protocol.Fingerprint) {
+	lowestCount := uint64(math.MaxUint64)
+	for _, tag := range tags {
+		if count := w.sumList(tag, nil, from).total.Count; count < lowestCount {
+			rarest, lowestCount = tag, count
+		}
+	}
+	return rarest
+}
+
+// hasAllTags searches the tags of the event whose type is the posting typeIndex.
+func (w *Window) hasAllTags(typeIndex uint64, tags []protocol.Fingerprint) bool {
+	t, foundCount := &w.postings, 0
+	for index := typeIndex + 1; index < t.end && t.getElement(index).eventType != 0; index++ {
+		if w.scanCost += uint64(len(tags)); slices.Contains(tags, t.getElement(index).fingerprint) {
+			foundCount++
+		}
+	}
+	return foundCount == len(tags)
+}

@@ -1,0 +1,198 @@
+package window
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// model decides requests by scanning a plain list of the events after start.
+type model struct {
+	start  uint64
+	events []modelEvent
+}
+
+type modelEvent struct {
+	protocol.EventSummary
+	// request is set on the first event of an append.
+	request *protocol.CommitRequest
+}
+
+func (m *model) getHead() uint64 { return m.start + uint64(len(m.events)) }
+
+func (m *model) decideRequest(request *protocol.CommitRequest, dependenciesCommitted bool) protocol.Verdict {
+	retry := protocol.Verdict{Code: protocol.VerdictRetry}
+	if request.KeyChecked < m.start {
+		return retry
+	}
+	for index, event := range m.events {
+		if event.request != nil && event.request.Key == request.Key {
+			verdict := protocol.Verdict{Code: protocol.VerdictKeyReused, Position: m.start + uint64(index) + 1}
+			if event.request.Digest == request.Digest {
+				verdict.Code = protocol.VerdictDuplicate
+			}
+			return verdict
+		}
+	}
+	if request.KeyChecked > m.getHead() {
+		return protocol.Verdict{Code: protocol.VerdictBeyondHead, Position: m.getHead()}
+	}
+	if !dependenciesCommitted {
+		return protocol.Verdict{Code: protocol.VerdictDependencyFailed}
+	}
+	if index := slices.IndexFunc(request.Guards, func(g protocol.Guard) bool { return g.Checked > m.getHead() }); index >= 0 {
+		return protocol.Verdict{Code: protocol.VerdictBeyondHead, Position: m.getHead(), GuardIndex: uint32(index)}
+	}
+	if slices.ContainsFunc(request.Guards, func(g protocol.Guard) bool { return g.Checked < m.start }) {
+		return retry
+	}
+	for index, guard := range request.Guards {
+		if total, position, holds := m.evaluateGuard(guard); !holds {
+			return protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: position, GuardIndex: uint32(index), Total: total}
+		}
+	}
+	if len(request.Partitions) == 0 {
+		return retry
+	}
+	verdict := protocol.Verdict{Position: m.getHead() + 1}
+	m.events = append(m.events, modelEvent{request.Events[0], request})
+	for _, event := range request.Events[1:] {
+		m.events = append(m.events, modelEvent{EventSummary: event})
+	}
+	return verdict
+}
+
+func (m *model) evaluateGuard(guard protocol.Guard) (total protocol.Total, position uint64, holds bool) {
+	isMatch := func(event protocol.EventSummary) bool {
+		lacksTag := slices.ContainsFunc(guard.Item.Tags, func(tag protocol.Fingerprint) bool { return !slices.Contains(event.Tags, tag) })
+		return !lacksTag && (len(guard.Item.Types) == 0 || slices.Contains(guard.Item.Types, event.Type))
+	}
+	total = guard.Base
+	for index := guard.Checked - m.start; index < uint64(len(m.events)); index++ {
+		if event := m.events[index]; isMatch(event.EventSummary) {
+			total, position = total.Add(protocol.NewTotal(event.Quantity)), m.start+index+1
+		}
+	}
+	if !guard.IsLimit {
+		return total, position, total.Count <= guard.MaxCount
+	}
+	narrow, fits := total.Narrow()
+	return total, position, fits && narrow.Count <= guard.MaxCount && narrow.Quantity >= guard.MinQuantity && narrow.Quantity <= guard.MaxQuantity
+}
+
+// workload generates requests of every shape.
+type workload struct {
+	*rand.Rand
+	tagCount int
+	// One event in typeChangePeriod draws a random type, so that cached lists have one type for long.
+	typeChangePeriod int
+	// lowMask forces fingerprints into few buckets, with few signatures.
+	lowMask uint64
+}
+
+func (g workload) generateNames(hash func(string) protocol.Fingerprint, universeSize, count int) (names []protocol.Fingerprint) {
+	for range count {
+		name := hash(fmt.Sprint(g.IntN(1 + g.IntN(universeSize))))
+		if name.Low &= g.lowMask; !slices.Contains(names, name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// generatePosition is usually inside the window, and sometimes just outside.
+func (g workload) generatePosition(m *model) uint64 {
+	switch g.IntN(40) {
+	case 0:
+		return max(m.start, 1) - 1
+	case 1:
+		return m.getHead() + 1
+	case 2, 3, 4:
+		return m.start
+	default:
+		return m.start + g.Uint64N(uint64(len(m.events))+1)
+	}
+}
+
+func (g workload) generateQuantity() int64 {
+	return []int64{1, 1, 2, 0, -1, -3, math.MaxInt64, math.MinInt64}[g.IntN(8)]
+}
+
+// generateBase stands for the events before Checked and a limit's own events. Its sum may overflow int64.
+func (g workload) generateBase() (base protocol.Total) {
+	for g.IntN(2) == 0 {
+		base = base.Add(protocol.NewTotal(g.generateQuantity()))
+	}
+	return base
+}
+
+func (g workload) generateRequest(m *model) *protocol.CommitRequest {
+	request := &protocol.CommitRequest{Key: g.generateNames(hasher.HashKey, 5000, 1)[0], Digest: g.Uint64N(2) << 63, KeyChecked: g.generatePosition(m)}
+	if g.IntN(20) > 0 {
+		request.Partitions = []protocol.PartitionID{0}
+	}
+	for range 1 + g.IntN(4) {
+		typeCount := 1
+		if g.IntN(g.typeChangePeriod) == 0 {
+			typeCount = 3
+		}
+		request.Events = append(request.Events, protocol.EventSummary{
+			Type: g.generateNames(hasher.HashType, typeCount, 1)[0], Tags: g.generateNames(hasher.HashTag, g.tagCount, g.IntN(7)),
+			Quantity: g.generateQuantity(),
+		})
+	}
+	for range g.IntN(3) {
+		request.Guards = append(request.Guards, protocol.Guard{
+			Item:    protocol.Item{Types: g.generateNames(hasher.HashType, 3, g.IntN(3)), Tags: g.generateNames(hasher.HashTag, g.tagCount, g.IntN(4))},
+			Base:    g.generateBase(),
+			Checked: g.generatePosition(m), MaxCount: []uint64{0, 2, math.MaxUint64}[g.IntN(3)],
+			IsLimit: g.IntN(2) == 0, MinQuantity: -g.Int64N(4), MaxQuantity: g.Int64N(4),
+		})
+	}
+	return request
+}
+
+func TestWindowAgreesWithModel(t *testing.T) {
+	observedCodes := map[protocol.VerdictCode]bool{}
+	rapid.Check(t, func(t *rapid.T) {
+		generator := workload{
+			Rand:             rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0)),
+			tagCount:         rapid.SampledFrom([]int{2, 8, 100}).Draw(t, "tagCount"),
+			typeChangePeriod: rapid.SampledFrom([]int{1, 30}).Draw(t, "typeChangePeriod"),
+			lowMask:          rapid.SampledFrom([]uint64{0, 7, 0xff<<48 | 7, math.MaxUint64}).Draw(t, "lowMask"),
+		}
+		capacity := rapid.SampledFrom([]int{1, 3, 40, 700}).Draw(t, "capacity")
+		expected := &model{start: rapid.SampledFrom([]uint64{0, pageLength - 1, 1<<32 - 5}).Draw(t, "head")}
+		w := New(expected.start, capacity)
+		scanLimit := rapid.SampledFrom([]uint64{100, 2000, DefaultScanLimit}).Draw(t, "scanLimit")
+		for range rapid.SampledFrom([]int{10, 200, 5000}).Draw(t, "requestCount") {
+			request, dependenciesCommitted := generator.generateRequest(expected), generator.IntN(20) > 0
+			w.Prefetch([]protocol.CommitRequest{*request}, 0)
+			w.ScanLimit = scanLimit
+			verdict := w.Decide(request, dependenciesCommitted)
+			// An abandoned scan must leave the caches consistent.
+			if verdict.Code == protocol.VerdictRetry && verdict.Position != 0 {
+				if generator.IntN(2) == 0 {
+					continue
+				}
+				w.ScanLimit = DefaultScanLimit
+				verdict = w.Decide(request, dependenciesCommitted)
+			}
+			observedCodes[verdict.Code] = true
+			require.Equal(t, expected.decideRequest(request, dependenciesCommitted), verdict)
+			require.Equal(t, expected.getHead(), w.Head())
+			// No event takes more than twice its budget of postings.
+			retainedCount := int(w.Head() - w.Start())
+			require.True(t, min(len(expected.events), capacity/2) <= retainedCount && retainedCount <= capacity)
+			expected.start, expected.events = w.Start(), expected.events[w.Start()-expected.start:]
+		}
+	})
+	require.Len(t, observedCodes, 7, "every verdict but VerdictFenced must occur")
+}

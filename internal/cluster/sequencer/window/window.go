@@ -1,0 +1,164 @@
+// Package window implements the conflict window: the sequencer leader's index
+// of the latest events, against which it decides commit requests.
+package window
+
+import (
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	// maxCapacity keeps the distance between live postings within a link's range.
+	maxCapacity = 1 << 27
+	// postingsPerEvent is the budget per event of capacity. An event takes one
+	// posting for its type and one per tag.
+	postingsPerEvent = 7
+	// maxAppendPostings is the number of postings of the largest legal append.
+	maxAppendPostings = dcb.MaxAppendEvents * (1 + dcb.MaxEventTags)
+)
+
+// boundary is the state of the window just after one position.
+type boundary struct {
+	// postingIndex and keyIndex are the ends of the two posting tables.
+	postingIndex, keyIndex uint64
+	// total covers all events since the window was created.
+	total protocol.Total
+}
+
+// Window indexes the events in (Start, Head]. It is not safe for concurrent use.
+type Window struct {
+	// capacity is below maxCapacity until the hash tables have grown.
+	capacity, maxCapacity uint64
+	isGrowing             bool
+	// boundaries is indexed by position, and holds [Start, Head].
+	boundaries ring[boundary]
+	// postings holds types and tags. Keys are separate, so that none shares the chain of a hot tag.
+	postings, keys postingTable
+	caches         listCaches
+	// scanCost measures the work on the current request. Beyond ScanLimit, its verdict is VerdictRetry.
+	scanCost  uint64
+	ScanLimit uint64
+}
+
+// New returns an empty window at position head. It retains the latest capacity
+// events, or fewer before GrowIfDue has completed or if they average more than
+// six tags. When full it takes 205 bytes per event of capacity and 40 per tag,
+// and about 100 more for each tag or type whose totals are cached.
+func New(head uint64, capacity int) *Window {
+	capacity = min(max(capacity, 1), maxCapacity)
+	// The rings have room for one more append, because eviction follows insertion.
+	w := &Window{
+		capacity:    uint64(min(capacity, initialCapacity)),
+		maxCapacity: uint64(capacity),
+		boundaries:  newRing[boundary](head, capacity+1+dcb.MaxAppendEvents),
+		postings:    postingTable{ring: newRing[posting](1, capacity*postingsPerEvent+maxAppendPostings)},
+		keys:        postingTable{ring: newRing[posting](1, capacity+1)},
+		caches:      listCaches{byList: map[protocol.Fingerprint]*listCache{}},
+		ScanLimit:   DefaultScanLimit,
+	}
+	tables := allocateHashTables(w.capacity)
+	w.postings.buckets, w.keys.buckets = tables.postings, tables.keys
+	w.pushBoundary(protocol.Total{})
+	return w
+}
+
+// Start returns the lowest checked position that the window can extend.
+func (w *Window) Start() uint64 { return w.boundaries.start }
+
+// Head returns the position of the latest event.
+func (w *Window) Head() uint64 { return w.boundaries.end - 1 }
+
+// Decide returns the verdict on request and, if it commits, inserts its events
+// at the next positions. The request must respect the size limits of package
+// dcb, and no event may repeat a tag. The window does not retain request.
+func (w *Window) Decide(request *protocol.CommitRequest, dependenciesCommitted bool) protocol.Verdict {
+	// The key comes first: any refusal would be wrong for an append that has
+	// already committed, and a guard could fail on that append's own events.
+	if request.KeyChecked < w.Start() {
+		return protocol.Verdict{Code: protocol.VerdictRetry}
+	}
+	if original := w.keys.findLatest(request.Key); original != nil {
+		if uint64(original.value) != request.Digest {
+			return protocol.Verdict{Code: protocol.VerdictKeyReused, Position: original.position}
+		}
+		return protocol.Verdict{Code: protocol.VerdictDuplicate, Position: original.position}
+	}
+	// A key that committed at or before KeyChecked would be hidden from its resends.
+	if request.KeyChecked > w.Head() {
+		return protocol.Verdict{Code: protocol.VerdictBeyondHead, Position: w.Head()}
+	}
+	if !dependenciesCommitted {
+		return protocol.Verdict{Code: protocol.VerdictDependencyFailed}
+	}
+	if refusal, passed := w.checkGuards(request); !passed {
+		return refusal
+	}
+	if len(request.Partitions) == 0 || len(request.Events) == 0 {
+		return protocol.Verdict{Code: protocol.VerdictRetry}
+	}
+	firstPosition := w.Head() + 1
+	w.insertAppend(request)
+	w.evictEvents()
+	return protocol.Verdict{Code: protocol.VerdictCommitted, Position: firstPosition}
+}
+
+func (w *Window) checkGuards(request *protocol.CommitRequest) (refusal protocol.Verdict, passed bool) {
+	reachesWindow := true
+	for index := range request.Guards {
+		checked := request.Guards[index].Checked
+		if checked > w.Head() {
+			return protocol.Verdict{Code: protocol.VerdictBeyondHead, Position: w.Head(), GuardIndex: uint32(index)}, false
+		}
+		reachesWindow = reachesWindow && checked >= w.Start()
+	}
+	if !reachesWindow {
+		return protocol.Verdict{Code: protocol.VerdictRetry}, false
+	}
+	w.scanCost = 0
+	for index := range request.Guards {
+		guard := &request.Guards[index]
+		recent := w.matchItem(&guard.Item, guard.Checked)
+		if w.scanCost > w.ScanLimit {
+			return protocol.Verdict{Code: protocol.VerdictRetry, Position: w.Head()}, false
+		}
+		total := guard.Base.Add(recent.total)
+		if !isWithinBounds(guard, total) {
+			return protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: recent.latestPosition, GuardIndex: uint32(index), Total: total}, false
+		}
+	}
+	return protocol.Verdict{}, true
+}
+
+func isWithinBounds(guard *protocol.Guard, total protocol.Total) bool {
+	narrow, fits := total.Narrow()
+	return total.Count <= guard.MaxCount &&
+		(!guard.IsLimit || fits && guard.MinQuantity <= narrow.Quantity && narrow.Quantity <= guard.MaxQuantity)
+}
+
+func (w *Window) insertAppend(request *protocol.CommitRequest) {
+	w.keys.insertPosting(request.Key, w.Head()+1, int64(request.Digest), 0)
+	total := w.boundaries.getElement(w.Head()).total
+	for index := range request.Events {
+		event := &request.Events[index]
+		w.postings.insertEvent(event, w.Head()+1)
+		total = total.Add(protocol.NewTotal(event.Quantity))
+		w.pushBoundary(total)
+	}
+}
+
+func (w *Window) pushBoundary(total protocol.Total) {
+	*w.boundaries.pushElement() = boundary{postingIndex: w.postings.end, keyIndex: w.keys.end, total: total}
+}
+
+func (w *Window) evictEvents() {
+	for w.Head()-w.Start() > w.capacity || w.postings.end-w.postings.start > w.capacity*postingsPerEvent {
+		w.boundaries.start++
+		first := w.boundaries.getElement(w.Start())
+		w.postings.start, w.keys.start = first.postingIndex, first.keyIndex
+	}
+	// A full window has at least capacity postings, so it is swept at least twice per turnover.
+	if w.postings.start-w.caches.sweptStart > w.capacity/2 {
+		w.caches.sweptStart = w.postings.start
+		w.caches.sweepCaches(w.Start())
+	}
+}

@@ -1,0 +1,197 @@
+package window
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"unsafe"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
+)
+
+var hasher = protocol.Hasher{PartitionCount: 1}
+
+func hashTags(tags ...string) (fingerprints []protocol.Fingerprint) {
+	for _, tag := range tags {
+		fingerprints = append(fingerprints, hasher.HashTag(tag))
+	}
+	return fingerprints
+}
+
+func newRequest(w *Window, key string, tags ...string) *protocol.CommitRequest {
+	return &protocol.CommitRequest{
+		Partitions: []protocol.PartitionID{0}, Key: hasher.HashKey(key), KeyChecked: w.Start(),
+		Events: []protocol.EventSummary{{Type: hasher.HashType("T"), Tags: hashTags(tags...), Quantity: 1}},
+	}
+}
+
+func TestConjunctionDoesNotMatchAcrossEvents(t *testing.T) {
+	w := New(0, 16)
+	split := newRequest(w, "split", "a")
+	split.Events = append(split.Events, newRequest(w, "", "b").Events...)
+	require.Equal(t, protocol.Verdict{Position: 1}, w.Decide(split, true))
+
+	guarded := newRequest(w, "first", "a", "b")
+	guarded.Guards = []protocol.Guard{{Item: protocol.Item{Tags: hashTags("a", "b")}}}
+	require.Equal(t, protocol.Verdict{Position: 3}, w.Decide(guarded, true))
+	guarded.Key = hasher.HashKey("second")
+	require.Equal(t, protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: 3, Total: protocol.NewTotal(1)}, w.Decide(guarded, true))
+}
+
+func TestDuplicatePrecedesEveryRefusal(t *testing.T) {
+	w := New(10, 16)
+	request := newRequest(w, "key", "a")
+	request.Guards = []protocol.Guard{{Item: protocol.Item{Tags: hashTags("a")}, Checked: 10}}
+	require.Equal(t, protocol.Verdict{Position: 11}, w.Decide(request, true))
+	request.Guards = append(request.Guards, protocol.Guard{Checked: 99}, protocol.Guard{Checked: 1})
+	require.Equal(t, protocol.Verdict{Code: protocol.VerdictDuplicate, Position: 11}, w.Decide(request, false))
+}
+
+func TestLargestAppendCommitsAtAnyCapacity(t *testing.T) {
+	var tags []string
+	for index := range dcb.MaxEventTags {
+		tags = append(tags, fmt.Sprint(index))
+	}
+	for _, capacity := range []int{0, 1, 100, 61_000, 1 << 17} {
+		w := New(0, capacity)
+		for round := range uint64(5) {
+			request := newRequest(w, fmt.Sprint(round), tags...)
+			for len(request.Events) < dcb.MaxAppendEvents {
+				request.Events = append(request.Events, request.Events[0])
+			}
+			w.Prefetch([]protocol.CommitRequest{*request}, 0)
+			require.Equal(t, protocol.Verdict{Position: round*dcb.MaxAppendEvents + 1}, w.Decide(request, true))
+			require.Equal(t, w.Head()-w.Start(), w.matchItem(&protocol.Item{Tags: hashTags("0", "63")}, w.Start()).total.Count)
+		}
+	}
+}
+
+func TestMemoryFollowsTheLivePostings(t *testing.T) {
+	require.EqualValues(t, 40, unsafe.Sizeof(posting{}))
+	w := New(0, 1000)
+	for index := range 100_000 {
+		w.Decide(newRequest(w, fmt.Sprint(index), "hot", fmt.Sprint(index)), true)
+	}
+	require.EqualValues(t, 99_000, w.Start())
+	pageCount := 0
+	for _, page := range w.postings.pages {
+		if page != nil {
+			pageCount++
+		}
+	}
+	require.LessOrEqual(t, pageCount, 3*1000/pageLength+2)
+}
+
+func TestGrowthKeepsEventsAndRaisesCapacity(t *testing.T) {
+	w, env := New(0, 2*initialCapacity), machinetest.NewEnvironment(protocol.Address{}, 1)
+	commitEvents := func(count int) {
+		for range count {
+			w.Decide(newRequest(w, fmt.Sprint(w.Head()+1), "hot", fmt.Sprint(w.Head()+1)), true)
+			w.GrowIfDue(env.RunInBackground)
+		}
+	}
+	commitEvents(initialCapacity + 10)
+	require.EqualValues(t, 10, w.Start())
+	require.Len(t, env.Tasks, 4, "one task for the hash tables and one per ring")
+	env.CompleteTasks()
+	commitEvents(initialCapacity + 5)
+	require.EqualValues(t, 15, w.Start())
+	require.False(t, w.isGrowing)
+	for position := w.Start() + 1; position <= w.Head(); position++ {
+		require.Equal(t, protocol.Verdict{Code: protocol.VerdictDuplicate, Position: position}, w.Decide(newRequest(w, fmt.Sprint(position)), true))
+		w.scanCost = 0
+		require.Equal(t, position, w.matchItem(&protocol.Item{Tags: hashTags("hot", fmt.Sprint(position))}, w.Start()).latestPosition)
+	}
+}
+
+func newPurchaseRequest(w *Window) protocol.CommitRequest {
+	request := newRequest(w, "", "customer", "show")
+	types, tags := []protocol.Fingerprint{hasher.HashType("T"), hasher.HashType("U")}, request.Events[0].Tags
+	request.Guards = []protocol.Guard{
+		{Item: protocol.Item{Types: types, Tags: tags[1:]}, MaxCount: math.MaxUint64},
+		{Item: protocol.Item{Types: types, Tags: tags}},
+	}
+	return *request
+}
+
+// commitPurchases gives each request a new key and customer, and a check that
+// is 10,000 events old. Show 0 takes a sixth of the requests, and the others are about Zipf-distributed.
+func commitPurchases(b *testing.B, w *Window, random *rand.PCG, batch []protocol.CommitRequest) {
+	checked := max(w.Head(), 10_000) - 10_000
+	for index := range batch {
+		request, tags := &batch[index], batch[index].Events[0].Tags
+		show := uint64(0)
+		if magnitude := random.Uint64() % 21; magnitude < 18 {
+			show = 1<<magnitude | random.Uint64()&(1<<magnitude-1)
+		}
+		request.Key.Low, tags[0].Low, tags[1].Low = random.Uint64(), random.Uint64(), show*0x9e3779b97f4a7c15
+		request.KeyChecked, request.Guards[0].Checked, request.Guards[1].Checked = checked, checked, checked
+	}
+	for index := range batch {
+		w.Prefetch(batch, index)
+		if verdict := w.Decide(&batch[index], true); verdict.Code != protocol.VerdictCommitted {
+			b.Fatalf("verdict %+v, expected a commit", verdict)
+		}
+	}
+}
+
+func BenchmarkDecidePurchase(b *testing.B) {
+	for _, test := range []struct{ capacity, batchLength int }{{1 << 16, 64}, {1 << 19, 64}, {1 << 19, 1}} {
+		b.Run(fmt.Sprintf("capacity=%d/batch=%d", test.capacity, test.batchLength), func(b *testing.B) {
+			w, random := New(0, test.capacity), rand.NewPCG(1, 2)
+			var batch []protocol.CommitRequest
+			for range test.batchLength {
+				batch = append(batch, newPurchaseRequest(w))
+			}
+			for w.Start() < uint64(test.capacity) {
+				w.GrowIfDue(func(work, done func()) { work(); done() })
+				commitPurchases(b, w, random, batch)
+			}
+			b.ReportAllocs()
+			for b.Loop() {
+				commitPurchases(b, w, random, batch)
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(batch)), "ns/purchase")
+		})
+	}
+}
+
+func TestExpensiveIntersectionsAreLeftToPartitions(t *testing.T) {
+	w := New(0, 1<<16)
+	history := newRequest(w, "history", "a", "b")
+	history.Events = slices.Repeat(history.Events, dcb.MaxAppendEvents)
+	require.Equal(t, protocol.Verdict{Position: 1}, w.Decide(history, true))
+
+	request := newRequest(w, "guarded")
+	guard := protocol.Guard{Item: protocol.Item{Tags: hashTags("a", "b")}, MaxCount: math.MaxUint64}
+	request.Guards = slices.Repeat([]protocol.Guard{guard}, dcb.MaxQueryItems)
+	require.Equal(t, protocol.Verdict{Code: protocol.VerdictRetry, Position: dcb.MaxAppendEvents}, w.Decide(request, true))
+
+	for index := range request.Guards[1:] {
+		request.Guards[index].Checked = w.Head()
+	}
+	require.Equal(t, protocol.Verdict{Position: dcb.MaxAppendEvents + 1}, w.Decide(request, true))
+}
+
+func TestAbandonedSumOfAHotTagResumesInTheNextRequest(t *testing.T) {
+	const eventCount = 1000
+	w := New(0, 2*eventCount)
+	for index := range eventCount {
+		w.Decide(newRequest(w, fmt.Sprint(index), "hot"), true)
+	}
+	// Each link of the chain has length 2.
+	w.ScanLimit = eventCount + 100
+	request := newRequest(w, "guarded")
+	request.Guards = []protocol.Guard{{Item: protocol.Item{Tags: hashTags("hot")}}}
+	require.Equal(t, protocol.Verdict{Code: protocol.VerdictRetry, Position: eventCount}, w.Decide(request, true))
+	for range 2 {
+		require.EqualValues(t, eventCount, w.Decide(request, true).Total.Count)
+	}
+	require.Zero(t, w.scanCost)
+}

@@ -1,0 +1,64 @@
+package eventloop
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// A message that arrives when either limit is reached is dropped.
+const (
+	maxInboxMessages = 1 << 16
+	maxInboxBytes    = 128 << 20
+)
+
+// step is a posted function or, if function is nil, a message.
+type step struct {
+	function func()
+	from     protocol.Address
+	message  protocol.Message
+}
+
+// inbox is a multi-producer queue that its consumer takes whole, so that one
+// lock acquisition and at most one wakeup serve a group of steps.
+type inbox struct {
+	wakeup       chan struct{}
+	droppedCount atomic.Uint64
+
+	mutex        sync.Mutex // guards the fields below
+	steps        []step
+	messageCount int
+	messageBytes int
+}
+
+func newInbox() *inbox { return &inbox{wakeup: make(chan struct{}, 1)} }
+
+func (i *inbox) addStep(next step, size int) {
+	i.mutex.Lock()
+	if next.function == nil {
+		if i.messageCount >= maxInboxMessages || i.messageBytes >= maxInboxBytes {
+			i.mutex.Unlock()
+			i.droppedCount.Add(1)
+			return
+		}
+		i.messageCount++
+		i.messageBytes += size
+	}
+	i.steps = append(i.steps, next)
+	i.mutex.Unlock()
+	select {
+	case i.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// swapSteps returns the queued steps, and reuses finished as the next queue.
+func (i *inbox) swapSteps(finished []step) []step {
+	clear(finished)
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	queued := i.steps
+	i.steps, i.messageCount, i.messageBytes = finished[:0], 0, 0
+	return queued
+}

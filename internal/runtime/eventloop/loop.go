@@ -1,0 +1,227 @@
+// Package eventloop drives a machine.Machine on one goroutine with real time,
+// real randomness and real concurrency.
+package eventloop
+
+import (
+	"context"
+	cryptorand "crypto/rand"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+)
+
+// maxGroupDuration bounds the steps between two flushes, so that a backlog
+// does not delay the output of the steps that have already run.
+const maxGroupDuration = 2 * time.Millisecond
+
+// ErrStopped reports that the loop no longer runs steps.
+var ErrStopped = errors.New("the event loop has stopped")
+
+// Config connects a loop to its node. All fields are required.
+type Config struct {
+	Address protocol.Address
+	Logger  *slog.Logger
+	// Send routes a message and must not block.
+	Send func(from protocol.Actor, to protocol.Address, message protocol.Message)
+	// OnProbe counts a rare branch. It is called from any goroutine.
+	OnProbe func(name string)
+	// OnFailure is called when the machine stops the node.
+	OnFailure func(err error)
+}
+
+// Loop implements machine.Environment.
+type Loop struct {
+	config  Config
+	machine machine.Machine
+	inbox   *inbox
+	origin  time.Time
+	random  *rand.Rand
+	// now is refreshed between steps, so that Now costs no clock read.
+	now time.Duration
+
+	stopping   atomic.Bool
+	stopped    chan struct{}
+	goroutines sync.WaitGroup
+	busyTime   atomic.Int64
+}
+
+var _ machine.Environment = (*Loop)(nil)
+
+// New returns a loop that queues messages and functions until Start.
+func New(config Config) *Loop {
+	var seed [32]byte
+	_, _ = cryptorand.Read(seed[:]) // It is documented never to fail.
+	return &Loop{
+		config:  config,
+		inbox:   newInbox(),
+		origin:  time.Now(),
+		random:  rand.New(rand.NewChaCha8(seed)),
+		stopped: make(chan struct{}),
+	}
+}
+
+// Start runs target on a new goroutine.
+func (l *Loop) Start(target machine.Machine) {
+	l.machine = target
+	l.goroutines.Go(l.runLoop)
+}
+
+// Stop ends the loop and waits for its background work. Queued steps are discarded.
+func (l *Loop) Stop() {
+	l.requestStop()
+	l.goroutines.Wait()
+}
+
+func (l *Loop) requestStop() {
+	if !l.stopping.Swap(true) {
+		close(l.stopped)
+		l.Post(func() {}) // The loop may be idle.
+	}
+}
+
+func (l *Loop) runLoop() {
+	ticker := time.NewTicker(machine.TickInterval)
+	defer ticker.Stop()
+	var steps []step
+	interval := machine.TickInterval
+	for !l.stopping.Load() {
+		steps = l.inbox.swapSteps(steps)
+		l.runSteps(steps)
+		if next := l.getTickInterval(); next != interval {
+			interval = next
+			ticker.Reset(interval)
+		}
+		select {
+		case <-l.inbox.wakeup:
+		case <-ticker.C:
+		}
+	}
+}
+
+func (l *Loop) getTickInterval() time.Duration {
+	if idler, isIdler := l.machine.(machine.Idler); isIdler && !l.stopping.Load() {
+		return min(max(idler.GetIdleDuration(), machine.TickInterval), machine.MaxIdleDuration)
+	}
+	return machine.TickInterval
+}
+
+func (l *Loop) runSteps(steps []step) {
+	l.now = time.Since(l.origin)
+	groupStart := l.now
+	for index := 0; index < len(steps) && !l.stopping.Load(); index++ {
+		if next := &steps[index]; next.function != nil {
+			next.function()
+		} else {
+			l.machine.Step(next.from, next.message)
+		}
+		l.now = time.Since(l.origin)
+		if l.now-groupStart >= maxGroupDuration && index+1 < len(steps) {
+			l.finishGroup(groupStart)
+			groupStart = l.now
+		}
+	}
+	l.finishGroup(groupStart)
+}
+
+func (l *Loop) finishGroup(groupStart time.Duration) {
+	if !l.stopping.Load() {
+		l.machine.Flush()
+	}
+	l.now = time.Since(l.origin)
+	l.busyTime.Add(int64(l.now - groupStart))
+}
+
+// Deliver queues a message of size bytes, or drops it if the inbox is full.
+func (l *Loop) Deliver(from protocol.Address, message protocol.Message, size int) {
+	l.inbox.addStep(step{from: from, message: message}, size)
+}
+
+// Post runs function as a step of the machine, in the order of the calls. It
+// never blocks or drops, so each caller must bound its own outstanding calls.
+func (l *Loop) Post(function func()) { l.inbox.addStep(step{function: function}, 0) }
+
+// PostMessage is like Deliver, but never drops message.
+func (l *Loop) PostMessage(from protocol.Address, message protocol.Message) {
+	l.Post(func() { l.machine.Step(from, message) })
+}
+
+// Call runs function as a step of loop's machine and returns its result. After
+// an error, function may still run.
+func Call[Result any](ctx context.Context, loop *Loop, function func() Result) (result Result, err error) {
+	results := make(chan Result, 1)
+	loop.Post(func() { results <- function() })
+	select {
+	case result = <-results:
+	case <-loop.stopped:
+		err = ErrStopped
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	return result, err
+}
+
+// BusyTime is the total time spent in steps and flushes.
+func (l *Loop) BusyTime() time.Duration { return time.Duration(l.busyTime.Load()) }
+
+// DroppedCount is the number of messages that found the inbox full.
+func (l *Loop) DroppedCount() uint64 { return l.inbox.droppedCount.Load() }
+
+// Address implements machine.Environment.
+func (l *Loop) Address() protocol.Address { return l.config.Address }
+
+// Now implements machine.Environment. It is constant during a step.
+func (l *Loop) Now() time.Duration { return l.now }
+
+// WallTime implements machine.Environment.
+func (l *Loop) WallTime() time.Time { return time.Now() }
+
+// Random implements machine.Environment.
+func (l *Loop) Random() *rand.Rand { return l.random }
+
+// Logger implements machine.Environment.
+func (l *Loop) Logger() *slog.Logger { return l.config.Logger }
+
+// Send implements machine.Environment.
+func (l *Loop) Send(to protocol.Address, message protocol.Message) {
+	if !l.stopping.Load() {
+		l.config.Send(l.config.Address.Actor, to, message)
+	}
+}
+
+// RunInBackground implements machine.Environment.
+func (l *Loop) RunInBackground(work, done func()) {
+	l.goroutines.Go(func() {
+		work()
+		l.Post(done)
+	})
+}
+
+// RunInParallel implements machine.Environment.
+func (l *Loop) RunInParallel(count int, work func(index int)) {
+	var workers sync.WaitGroup
+	workerCount := min(count, runtime.GOMAXPROCS(0))
+	for first := range workerCount {
+		workers.Go(func() {
+			for index := first; index < count; index += workerCount {
+				work(index)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// Probe implements machine.Environment.
+func (l *Loop) Probe(name string) { l.config.OnProbe(name) }
+
+// Fail implements machine.Environment.
+func (l *Loop) Fail(err error) {
+	l.requestStop()
+	l.config.OnFailure(err)
+}

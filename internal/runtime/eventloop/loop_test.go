@@ -1,0 +1,131 @@
+package eventloop
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+)
+
+type recordingMachine struct {
+	messages   []protocol.Message
+	flushCount int
+}
+
+func (m *recordingMachine) Step(_ protocol.Address, message protocol.Message) {
+	m.messages = append(m.messages, message)
+}
+
+func (m *recordingMachine) Flush() { m.flushCount++ }
+
+func TestFullInboxDropsDeliveriesButNotPosts(t *testing.T) {
+	loop, recorder := New(Config{}), &recordingMachine{}
+	for index := range 3 {
+		loop.Deliver(protocol.Address{}, index, maxInboxBytes/2)
+	}
+	loop.PostMessage(protocol.Address{}, "view")
+	loop.Start(recorder)
+	defer loop.Stop()
+	messages, err := Call(t.Context(), loop, func() []protocol.Message { return recorder.messages })
+	require.NoError(t, err)
+	require.Equal(t, []protocol.Message{0, 1, "view"}, messages)
+	require.EqualValues(t, 1, loop.DroppedCount())
+}
+
+func TestFlushRunsOnTicksAndWithinBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, recorder := New(Config{}), &recordingMachine{}
+		var flushCounts []int
+		for range 4 {
+			loop.Post(func() {
+				flushCounts = append(flushCounts, recorder.flushCount)
+				time.Sleep(maxGroupDuration / 2)
+			})
+		}
+		loop.Start(recorder)
+		time.Sleep(10 * machine.TickInterval)
+		loop.Stop()
+		require.Equal(t, []int{0, 0, 1, 1}, flushCounts)
+		require.GreaterOrEqual(t, recorder.flushCount, 10)
+	})
+}
+
+type idleMachine struct {
+	recordingMachine
+	idleDuration time.Duration
+}
+
+func (m *idleMachine) GetIdleDuration() time.Duration { return m.idleDuration }
+
+func TestIdleMachineSkipsTicksUntilItHasWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, idler := New(Config{}), &idleMachine{idleDuration: time.Hour}
+		loop.Start(idler)
+		time.Sleep(5 * machine.MaxIdleDuration / 2)
+		idleFlushCount, err := Call(t.Context(), loop, func() int {
+			idler.idleDuration = 0
+			return idler.flushCount
+		})
+		time.Sleep(10 * machine.TickInterval)
+		loop.Stop()
+		require.NoError(t, err)
+		require.Equal(t, 3, idleFlushCount)
+		require.GreaterOrEqual(t, idler.flushCount, idleFlushCount+10)
+	})
+}
+
+func TestStopWaitsForBackgroundWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop := New(Config{})
+		loop.Start(&recordingMachine{})
+		isFinished := false
+		loop.Post(func() {
+			loop.RunInBackground(func() {}, func() {
+				loop.RunInBackground(func() {
+					time.Sleep(time.Minute)
+					isFinished = true
+				}, func() { t.Error("a completion ran after Stop") })
+			})
+		})
+		synctest.Wait()
+		loop.Stop()
+		require.True(t, isFinished)
+	})
+}
+
+func TestFailEndsStepsAndSends(t *testing.T) {
+	expected, failures := errors.New("fsync failed"), make(chan error, 1)
+	loop := New(Config{
+		OnFailure: func(err error) { failures <- err },
+		Send:      func(protocol.Actor, protocol.Address, protocol.Message) { t.Error("a message was sent after Fail") },
+	})
+	loop.Post(func() {
+		loop.Fail(expected)
+		loop.Send(protocol.Address{}, "acknowledgment")
+	})
+	loop.Deliver(protocol.Address{}, "request", 1)
+	recorder := &recordingMachine{}
+	loop.Start(recorder)
+	require.Equal(t, expected, <-failures)
+	_, err := Call(t.Context(), loop, func() int { return 1 })
+	require.ErrorIs(t, err, ErrStopped)
+	loop.Stop()
+	require.Equal(t, &recordingMachine{}, recorder)
+}
+
+func TestRunInParallelCallsEachIndexOnce(t *testing.T) {
+	loop := New(Config{})
+	for count := range 100 {
+		callCounts := make([]int, count)
+		loop.RunInParallel(count, func(index int) { callCounts[index]++ })
+		for _, callCount := range callCounts {
+			assert.Equal(t, 1, callCount)
+		}
+	}
+}

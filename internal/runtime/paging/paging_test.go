@@ -1,0 +1,133 @@
+package paging_test
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/paging"
+	"github.com/wildgate/tagstore/internal/server/api/apitest"
+)
+
+func TestPagesCoverTheReadAtAnyDensity(t *testing.T) {
+	var reader paging.Reader
+	rapid.Check(t, func(t *rapid.T) {
+		var store apitest.Store
+		for i, runLength := range rapid.SliceOfN(rapid.IntRange(1, 900), 1, 20).Draw(t, "runLengths") {
+			_, err := store.Append(apitest.NewAppend(runLength, []string{"selected", "other"}[i%2]))
+			require.NoError(t, err)
+		}
+		head := uint64(len(store.GetEvents()))
+		request := dcb.ReadRequest{
+			Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"selected"}}}},
+			After: rapid.Uint64Range(0, head).Draw(t, "after"),
+		}
+		last := head
+		if rapid.Bool().Draw(t, "hasBefore") {
+			last -= rapid.Uint64Range(0, head).Draw(t, "excludedCount")
+			request.Before = last + 1
+		}
+		var expected, actual []uint64
+		for _, event := range store.GetEvents()[:last] {
+			if event.Position > request.After && request.Query.Matches(&event.Event) {
+				expected = append(expected, event.Position)
+			}
+		}
+		previous := dcb.ReadPage{HasMore: true}
+		for page, err := range reader.IteratePages(request, paging.Source{ReadPage: store.Read}) {
+			require.NoError(t, err)
+			require.True(t, previous.HasMore)
+			for _, event := range page.Events {
+				require.True(t, previous.Position < event.Position && event.Position <= page.Position)
+				actual = append(actual, event.Position)
+			}
+			previous = page
+			_, err = store.Append(apitest.NewAppend(1, "selected")) // Beyond the head of the read.
+			require.NoError(t, err)
+		}
+		require.True(t, slices.Equal(expected, actual))
+		require.False(t, previous.HasMore)
+		require.Equal(t, last, previous.Position)
+	})
+}
+
+func TestFailedRangeEndsTheRead(t *testing.T) {
+	var store apitest.Store
+	_, err := store.Append(apitest.NewAppend(2000))
+	require.NoError(t, err)
+	pages := new(paging.Reader).IteratePages(dcb.ReadRequest{}, paging.Source{ReadPage: func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+		if request.After < 500 && 500 < request.Before {
+			return dcb.ReadPage{}, dcb.Errorf(dcb.CodeUnavailable, "no replica")
+		}
+		return store.Read(request)
+	}})
+	var page dcb.ReadPage
+	for page, err = range pages {
+		require.Less(t, page.Position, uint64(500))
+	}
+	require.Equal(t, dcb.CodeUnavailable, dcb.GetCode(err))
+}
+
+func TestEveryPageIsYieldedOrDiscardedWhenRangesAreTooLong(t *testing.T) {
+	const head = 30_000
+	var store apitest.Store
+	_, err := store.Append(apitest.NewAppend(head))
+	require.NoError(t, err)
+	var events []dcb.SequencedEvent
+	yieldedCount, discardedCount := 0, 0
+	source := paging.Source{ReadPage: store.Read, DiscardPage: func(*dcb.ReadPage) { discardedCount++ }}
+	for page, err := range new(paging.Reader).IteratePages(dcb.ReadRequest{Head: head}, source) {
+		require.NoError(t, err)
+		events, yieldedCount = append(events, page.Events...), yieldedCount+1
+	}
+	require.Equal(t, store.GetEvents(), events)
+	require.NotZero(t, discardedCount)
+	require.EqualValues(t, store.ReadCount.Load(), yieldedCount+discardedCount)
+}
+
+func TestReadFollowsTheHeadWhileWholeRangesAreAvailable(t *testing.T) {
+	const firstHead, lastHead = 1000, 5000
+	var store apitest.Store
+	_, err := store.Append(apitest.NewAppend(firstHead))
+	require.NoError(t, err)
+	source := paging.Source{ReadPage: store.Read, GetHead: func() uint64 { return uint64(len(store.GetEvents())) }}
+	var events []dcb.SequencedEvent
+	for page, err := range new(paging.Reader).IteratePages(dcb.ReadRequest{Head: firstHead}, source) {
+		require.NoError(t, err)
+		events = append(events, page.Events...)
+		require.EqualValues(t, len(events), page.Position)
+		if source.GetHead() < lastHead {
+			_, err = store.Append(apitest.NewAppend(apitest.PageEventCount))
+			require.NoError(t, err)
+		}
+	}
+	require.Greater(t, len(events), lastHead/2)
+	require.Equal(t, store.GetEvents()[:len(events)], events)
+}
+
+func TestReadsShareABoundedExtraDepth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reader paging.Reader
+		for range 2 { // The second pass needs the reservations of the first to be released.
+			var requestCount atomic.Int64
+			unblocked := make(chan struct{})
+			source := paging.Source{Depth: 1000, ReadPage: func(*dcb.ReadRequest) (dcb.ReadPage, error) {
+				requestCount.Add(1)
+				<-unblocked
+				return dcb.ReadPage{}, dcb.Errorf(dcb.CodeUnavailable, "no replica")
+			}}
+			for _, expectedDepth := range []int64{64, paging.MaxDepth} {
+				go reader.IteratePages(dcb.ReadRequest{Head: 1 << 30}, source)(func(dcb.ReadPage, error) bool { return true })
+				synctest.Wait()
+				require.Equal(t, expectedDepth, requestCount.Swap(0))
+			}
+			close(unblocked)
+			synctest.Wait()
+		}
+	})
+}

@@ -1,0 +1,84 @@
+package transport
+
+import "github.com/wildgate/tagstore/internal/cluster/protocol"
+
+// trafficClass selects one of the connections to a peer, so that small urgent
+// messages never queue behind large ones.
+type trafficClass uint8
+
+const (
+	// classControl carries Raft, heartbeats, commits and every small message.
+	classControl trafficClass = iota
+	// classPayload carries large prepares and read results.
+	classPayload
+	// classBulk carries replica copies and sequencer snapshots.
+	classBulk
+)
+
+const (
+	// payloadThresholdBytes is the size from which a message is worth a frame
+	// of its own. Smaller ones share the control connection's frames.
+	payloadThresholdBytes = 64 << 10
+	// messageBytes and elementBytes approximate the memory of a message, and of
+	// one request, lookup or result in it, without payloads.
+	messageBytes = 512
+	elementBytes = 128
+)
+
+// classifyMessage runs on the sending machine's goroutine, so it estimates
+// size from slice lengths and does not encode.
+func classifyMessage(message protocol.Message) (class trafficClass, size int) {
+	size = messageBytes + estimateContentBytes(message)
+	switch message.(type) {
+	case *protocol.TransferReply, *protocol.SnapshotChunk:
+		return classBulk, size
+	case *protocol.PrepareBatch, *protocol.LookupReply:
+		if size >= payloadThresholdBytes {
+			return classPayload, size
+		}
+	}
+	return classControl, size
+}
+
+func estimateContentBytes(message protocol.Message) int {
+	switch message := message.(type) {
+	case *protocol.PrepareBatch:
+		return sumSizes(message.Records, func(record *protocol.PreparedRecord) int { return len(record.Record) })
+	case *protocol.TransferReply:
+		return sumSizes(message.Records, func(record *protocol.CommittedRecord) int { return len(record.Record) })
+	case *protocol.LookupReply:
+		return sumSizes(message.Results, func(result *protocol.LookupResult) int {
+			return elementBytes + sumSizes(result.Events, func(event *protocol.StoredEvent) int { return len(event.Event) })
+		})
+	case *protocol.FeedFrame:
+		return sumSizes(message.Partitions, func(feed *protocol.PartitionFeed) int { return elementBytes * len(feed.Commits) })
+	case *protocol.LookupBatch:
+		return elementBytes * len(message.Lookups)
+	case *protocol.CommitBatch:
+		return sumSizes(message.Requests, func(request *protocol.CommitRequest) int {
+			return elementBytes * (len(request.Events) + len(request.Guards))
+		})
+	case *protocol.VerdictBatch:
+		return elementBytes * len(message.Verdicts)
+	case *protocol.RelayRequests:
+		return sumSizes(message.Messages, estimateRelayedBytes)
+	case *protocol.RelayReplies:
+		return sumSizes(message.Messages, estimateRelayedBytes)
+	case *protocol.RaftMessage:
+		return len(message.Payload)
+	case *protocol.SnapshotChunk:
+		return len(message.Data)
+	}
+	return 0
+}
+
+func estimateRelayedBytes(relayed *protocol.RelayedMessage) int {
+	return elementBytes + estimateContentBytes(relayed.Message)
+}
+
+func sumSizes[Element any](elements []Element, getSize func(*Element) int) (total int) {
+	for index := range elements {
+		total += getSize(&elements[index])
+	}
+	return total
+}

@@ -1,0 +1,131 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// A frame has this layout, with little-endian integers:
+//
+//	frame   = crc32c(rest):uint32 length:uint32 cluster:uint64 message...
+//	message = from:uint8 to:uint8 length:uint32 encoding
+//
+// Every frame repeats the cluster ID, because either end may have learned its
+// own after the handshake. With compressedFlag in its length, a frame holds its
+// messages as one S2 block.
+const (
+	frameHeaderBytes   = 16
+	messageHeaderBytes = 6
+	// targetFrameBytes ends a frame after the message that reaches it.
+	targetFrameBytes = 256 << 10
+	// maxFrameBytes bounds what a receiver allocates for one frame.
+	maxFrameBytes = 128 << 20
+	// maxRetainedBufferBytes bounds the encoding buffer that a link keeps.
+	maxRetainedBufferBytes = 4 << 20
+	compressedFlag         = 1 << 31
+	// minCompressedFrameBytes is about four small records. Fewer have little in common.
+	minCompressedFrameBytes = 1 << 10
+)
+
+var (
+	errCorruptFrame = errors.New("frame is malformed or fails its checksum")
+	checksumTable   = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// envelope is a message with the actors at its two ends.
+type envelope struct {
+	from, to protocol.Actor
+	message  protocol.Message
+}
+
+// encodeFrame overwrites buffer with a frame of the first messageCount of pending.
+func encodeFrame(buffer []byte, clusterID uint64, pending []envelope) (frame []byte, messageCount int) {
+	frame = append(buffer[:0], make([]byte, frameHeaderBytes)...)
+	for ; messageCount < len(pending) && len(frame) < targetFrameBytes; messageCount++ {
+		next := pending[messageCount]
+		frame = append(frame, byte(next.from), byte(next.to), 0, 0, 0, 0)
+		start := len(frame)
+		frame = protocol.AppendMessage(frame, next.message)
+		binary.LittleEndian.PutUint32(frame[start-4:], uint32(len(frame)-start))
+	}
+	binary.LittleEndian.PutUint64(frame[8:], clusterID)
+	sealFrame(frame, 0)
+	return frame, messageCount
+}
+
+// sealFrame writes the length, with flags, and the checksum.
+func sealFrame(frame []byte, flags uint32) {
+	binary.LittleEndian.PutUint32(frame[4:], uint32(len(frame)-frameHeaderBytes)|flags)
+	binary.LittleEndian.PutUint32(frame, crc32.Checksum(frame[4:], checksumTable))
+}
+
+// compressFrame overwrites frame with its compressed form if that saves an eighth.
+func compressFrame(frame []byte, scratch *[]byte) []byte {
+	if len(frame) < minCompressedFrameBytes {
+		return frame
+	}
+	body := frame[frameHeaderBytes:]
+	if *scratch = s2.Encode(*scratch, body); len(*scratch) > len(body)-len(body)/8 {
+		return frame
+	}
+	frame = append(frame[:frameHeaderBytes], *scratch...)
+	sealFrame(frame, compressedFlag)
+	return frame
+}
+
+func decompressBody(block []byte) ([]byte, error) {
+	if length, err := s2.DecodedLen(block); err != nil || length > maxFrameBytes {
+		return nil, errCorruptFrame
+	}
+	return s2.Decode(nil, block)
+}
+
+// readFrame allocates each body, because decoded messages alias it.
+func readFrame(reader io.Reader) (clusterID uint64, body []byte, err error) {
+	var header [frameHeaderBytes]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return 0, nil, err
+	}
+	flaggedLength := binary.LittleEndian.Uint32(header[4:])
+	length := flaggedLength &^ compressedFlag
+	if length > maxFrameBytes {
+		return 0, nil, fmt.Errorf("%w: length %d exceeds %d", errCorruptFrame, length, maxFrameBytes)
+	}
+	body = make([]byte, length)
+	if _, err := io.ReadFull(reader, body); err != nil {
+		return 0, nil, err
+	}
+	if crc32.Update(crc32.Checksum(header[4:], checksumTable), checksumTable, body) != binary.LittleEndian.Uint32(header[:]) {
+		return 0, nil, errCorruptFrame
+	}
+	if flaggedLength&compressedFlag != 0 {
+		body, err = decompressBody(body)
+	}
+	return binary.LittleEndian.Uint64(header[8:]), body, err
+}
+
+func decodeMessages(body []byte, deliver func(received envelope, size int)) error {
+	for len(body) > 0 {
+		if len(body) < messageHeaderBytes {
+			return errCorruptFrame
+		}
+		end := messageHeaderBytes + uint64(binary.LittleEndian.Uint32(body[2:]))
+		if end > uint64(len(body)) {
+			return errCorruptFrame
+		}
+		message, err := protocol.DecodeMessage(body[messageHeaderBytes:end:end])
+		if err != nil {
+			return err
+		}
+		deliver(envelope{from: protocol.Actor(body[0]), to: protocol.Actor(body[1]), message: message}, int(end))
+		body = body[end:]
+	}
+	return nil
+}

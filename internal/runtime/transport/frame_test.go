@@ -1,0 +1,41 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+func TestFrameIsCompressedOnlyIfItShrinks(t *testing.T) {
+	random := make([]byte, 4096)
+	_, _ = rand.Read(random)
+	var scratch []byte
+	for name, test := range map[string]struct {
+		record       []byte
+		isCompressed bool
+	}{
+		"repetitive": {bytes.Repeat([]byte("purchase"), 512), true},
+		"random":     {random, false},
+		"short":      {make([]byte, 100), false},
+	} {
+		frame, _ := encodeFrame(nil, 7, []envelope{{message: &protocol.PrepareBatch{Records: []protocol.PreparedRecord{{Record: test.record}}}}})
+		sent := compressFrame(bytes.Clone(frame), &scratch)
+		require.Equal(t, test.isCompressed, len(sent) < len(frame), name)
+		clusterID, body, err := readFrame(bytes.NewReader(sent))
+		require.NoError(t, err, name)
+		require.Equal(t, uint64(7), clusterID, name)
+		require.Equal(t, frame[frameHeaderBytes:], body, name)
+	}
+}
+
+func TestCompressedFrameAboveTheSizeLimitIsRefused(t *testing.T) {
+	frame := binary.AppendUvarint(make([]byte, frameHeaderBytes), maxFrameBytes+1)
+	sealFrame(frame, compressedFlag)
+	_, _, err := readFrame(bytes.NewReader(frame))
+	require.ErrorIs(t, err, errCorruptFrame)
+}

@@ -1,0 +1,55 @@
+// Package handshake encodes the first bytes that each end of a peer connection sends:
+//
+//	"TAGS" version:uint16 cluster:uint64 length:uint16 node
+//
+// Integers are little-endian.
+package handshake
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	magic       = "TAGS"
+	headerBytes = 16
+)
+
+// Hello identifies one end of a connection.
+type Hello struct {
+	// ClusterID is 0 while the node has not joined a cluster.
+	ClusterID uint64
+	// Node is the advertised peer address.
+	Node string
+}
+
+// Write sends hello.
+func Write(writer io.Writer, hello Hello) error {
+	buffer := binary.LittleEndian.AppendUint16([]byte(magic), protocol.WireVersion)
+	buffer = binary.LittleEndian.AppendUint64(buffer, hello.ClusterID)
+	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(hello.Node)))
+	_, err := writer.Write(append(buffer, hello.Node...))
+	return err
+}
+
+// Read consumes exactly one Hello.
+func Read(reader io.Reader) (Hello, error) {
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(reader, header[:]); err != nil {
+		return Hello{}, err
+	}
+	if prefix := string(header[:len(magic)]); prefix != magic {
+		return Hello{}, fmt.Errorf("handshake starts with %q, expected %q: check the peer port and that both nodes agree on TLS", prefix, magic)
+	}
+	if version := binary.LittleEndian.Uint16(header[4:]); version != protocol.WireVersion {
+		return Hello{}, fmt.Errorf("peer has wire version %d, expected %d", version, protocol.WireVersion)
+	}
+	node := make([]byte, binary.LittleEndian.Uint16(header[14:]))
+	if _, err := io.ReadFull(reader, node); err != nil {
+		return Hello{}, err
+	}
+	return Hello{ClusterID: binary.LittleEndian.Uint64(header[6:]), Node: string(node)}, nil
+}

@@ -1,0 +1,224 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/compression"
+	"github.com/wildgate/tagstore/internal/runtime/tcp"
+)
+
+const (
+	// maxQueuedBytes bounds a link's queue. Further messages are dropped.
+	maxQueuedBytes = 32 << 20
+	// The delay after a failed dial doubles from minRedialDelay to maxRedialDelay.
+	minRedialDelay = 10 * time.Millisecond
+	maxRedialDelay = 160 * time.Millisecond
+	// writeTimeout bounds the write of one frame to a peer that still sends keepalives.
+	writeTimeout = 30 * time.Second
+	// maxFrameDelay bounds the latency that the frame budget adds. A node has
+	// few links to sequencers, and every operation waits for them, so they wait less.
+	maxFrameDelay          = 50 * time.Millisecond
+	maxSequencerFrameDelay = 8 * time.Millisecond
+)
+
+type linkKey struct {
+	peer  protocol.NodeID
+	class trafficClass
+}
+
+// link is the sending end of one connection.
+type link struct {
+	linkKey
+	transport *Transport
+	wakeup    chan struct{}
+
+	// queue and queuedBytes are guarded by transport.mutex.
+	queue       []envelope
+	queuedBytes int
+
+	// The remaining fields belong to the link's goroutine.
+	connection  *outboundConnection
+	redialDelay time.Duration
+	buffer      []byte
+	scratch     []byte
+}
+
+type outboundConnection struct {
+	net.Conn
+	// ctx ends when the connection is dead. Cancelling it closes the socket.
+	ctx    context.Context
+	cancel context.CancelFunc
+
+	isCompressed bool
+
+	mutex sync.Mutex // guards awaitsKeepalive and the read deadline
+	// awaitsKeepalive is set from a write until the next keepalive.
+	awaitsKeepalive bool
+}
+
+func (l *link) runSender() {
+	defer l.closeConnection()
+	idleTicker := time.NewTicker(idleTimeout)
+	defer idleTicker.Stop()
+	var pending []envelope
+	isIdle := false
+	for {
+		select {
+		case <-l.wakeup:
+			isIdle = false
+			l.waitForFrameBudget()
+			pending = l.swapQueue(pending)
+			l.sendMessages(pending)
+			clear(pending)
+		case <-idleTicker.C:
+			if isIdle && l.unregisterLink() {
+				return
+			}
+			isIdle = true
+		case <-l.transport.ctx.Done():
+			return
+		}
+	}
+}
+
+// waitForFrameBudget delays a frame only while the whole node exceeds its
+// budget. Busy links then take turns, so their frames grow with their number.
+func (l *link) waitForFrameBudget() {
+	now, delay := time.Now(), maxFrameDelay
+	if l.transport.frameBudget.TokensAt(now.Add(maxFrameDelay)) >= 1 {
+		delay = l.transport.frameBudget.ReserveN(now, 1).DelayFrom(now)
+	}
+	if delay > maxSequencerFrameDelay && l.hasMessageForSequencer() {
+		delay = maxSequencerFrameDelay
+	}
+	time.Sleep(delay)
+}
+
+func (l *link) hasMessageForSequencer() bool {
+	l.transport.mutex.Lock()
+	defer l.transport.mutex.Unlock()
+	return slices.ContainsFunc(l.queue, func(queued envelope) bool { return queued.to == protocol.ActorSequencer })
+}
+
+func (l *link) swapQueue(sent []envelope) []envelope {
+	l.transport.mutex.Lock()
+	defer l.transport.mutex.Unlock()
+	queued := l.queue
+	l.queue, l.queuedBytes = sent[:0], 0
+	return queued
+}
+
+func (l *link) unregisterLink() bool {
+	l.transport.mutex.Lock()
+	defer l.transport.mutex.Unlock()
+	if len(l.queue) > 0 {
+		return false
+	}
+	delete(l.transport.links, l.linkKey)
+	return true
+}
+
+func (l *link) sendMessages(pending []envelope) {
+	statistics := &l.transport.Statistics
+	for len(pending) > 0 && l.ensureConnection() {
+		var messageCount int
+		l.buffer, messageCount = encodeFrame(l.buffer, l.transport.clusterID.Load(), pending)
+		if l.connection.isCompressed {
+			l.buffer = compressFrame(l.buffer, &l.scratch)
+		}
+		l.connection.setAwaitsKeepalive(true)
+		_ = l.connection.SetWriteDeadline(time.Now().Add(writeTimeout)) // Write reports a closed socket.
+		if _, err := l.connection.Write(l.buffer); err != nil {
+			l.closeConnection()
+			break
+		}
+		pending = pending[messageCount:]
+		statistics.SentFrames.Add(1)
+		statistics.SentMessages.Add(uint64(messageCount))
+		statistics.SentBytes.Add(uint64(len(l.buffer)))
+	}
+	statistics.DroppedMessages.Add(uint64(len(pending)))
+	if cap(l.buffer) > maxRetainedBufferBytes {
+		l.buffer, l.scratch = nil, nil
+	}
+}
+
+func (l *link) ensureConnection() bool {
+	if l.connection != nil && l.connection.ctx.Err() == nil {
+		return true
+	}
+	if err := l.openConnection(); err != nil {
+		l.closeConnection()
+		l.transport.config.Logger.Debug("cannot connect to peer", "peer", l.peer, "error", err)
+		l.redialDelay = min(max(2*l.redialDelay, minRedialDelay), maxRedialDelay)
+		l.transport.sleepUnlessClosed(l.redialDelay)
+		return false
+	}
+	l.redialDelay = 0
+	return true
+}
+
+func (l *link) openConnection() error {
+	t := l.transport
+	host, _, err := net.SplitHostPort(string(l.peer))
+	if err != nil {
+		return err
+	}
+	socket, err := dialWithOverlap(t.ctx, func(ctx context.Context) (net.Conn, error) {
+		return tcp.Dial(ctx, string(l.peer))
+	})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(t.ctx)
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	l.connection = &outboundConnection{Conn: socket, ctx: ctx, cancel: cancel, isCompressed: compression.ShouldCompress(socket, t.config.TLS != nil)}
+	if t.config.TLS != nil {
+		config := t.config.TLS.Clone()
+		config.ServerName = host
+		l.connection.Conn = tls.Client(socket, config)
+	}
+	if _, err := t.exchangeHello(l.connection); err != nil {
+		t.logWarning("handshake with peer failed", string(l.peer), err)
+		return err
+	}
+	t.goroutines.Go(l.connection.watchKeepalives)
+	return nil
+}
+
+func (l *link) closeConnection() {
+	if l.connection != nil {
+		l.connection.cancel()
+		l.connection = nil
+	}
+}
+
+func (c *outboundConnection) watchKeepalives() {
+	defer c.cancel()
+	var buffer [16]byte
+	for {
+		if _, err := c.Read(buffer[:]); err != nil {
+			return
+		}
+		c.setAwaitsKeepalive(false)
+	}
+}
+
+func (c *outboundConnection) setAwaitsKeepalive(awaitsKeepalive bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.awaitsKeepalive == awaitsKeepalive {
+		return
+	}
+	var deadline time.Time
+	if c.awaitsKeepalive = awaitsKeepalive; awaitsKeepalive {
+		deadline = time.Now().Add(keepaliveTimeout)
+	}
+	_ = c.SetReadDeadline(deadline) // Read reports a closed socket.
+}

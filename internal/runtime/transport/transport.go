@@ -1,0 +1,187 @@
+// Package transport carries protocol messages between nodes over TCP.
+//
+// A link is an on-demand connection that carries one class of messages in one
+// direction. Its goroutine encodes everything pending into one checksummed
+// frame, so batches grow with load and an idle link sends at once. Delivery is
+// best effort: a full queue or a broken connection drops messages.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
+)
+
+const (
+	// handshakeTimeout bounds the TLS and protocol handshakes.
+	handshakeTimeout = 3 * time.Second
+	// While data arrives, the receiving end writes one byte per keepaliveInterval.
+	// The sending end closes a connection if none arrives within keepaliveTimeout
+	// of a write, instead of waiting through TCP's exponential retransmission backoff.
+	keepaliveInterval = 500 * time.Millisecond
+	keepaliveTimeout  = 2 * time.Second
+	// idleTimeout closes a link that has had nothing to send.
+	idleTimeout = 30 * time.Second
+	// framesPerCoreSecond and frameBurst are the node's frame budget. A small
+	// round trip costs about 75 µs on a small virtual machine, so frames take at
+	// most about a fifth of its processor.
+	framesPerCoreSecond = 2500
+	frameBurst          = 256
+	// firstCoreFramesPerSecond is lower, because a single core also runs the
+	// network stack and every state machine.
+	firstCoreFramesPerSecond = 800
+	// warningInterval limits the rate of log records about bad connections.
+	warningInterval = 5 * time.Second
+)
+
+// Config connects a transport to its node.
+type Config struct {
+	Node     protocol.NodeID
+	Listener net.Listener
+	// ClusterID is 0 until the node has joined a cluster.
+	ClusterID uint64
+	// TLS, if set, is used for both dialing and accepting.
+	TLS    *tls.Config
+	Logger *slog.Logger
+	// Deliver receives each message with its approximate size in bytes. It is
+	// called concurrently and must not block.
+	Deliver func(from protocol.Address, to protocol.Actor, message protocol.Message, size int)
+}
+
+// Statistics are totals since the start. They exclude local messages.
+type Statistics struct {
+	SentBytes, ReceivedBytes, SentFrames, SentMessages, DroppedMessages atomic.Uint64
+}
+
+// Transport is one node's end of all peer connections.
+type Transport struct {
+	Statistics Statistics
+
+	config      Config
+	clusterID   atomic.Uint64
+	frameBudget *rate.Limiter
+	warnings    rate.Sometimes
+	ctx         context.Context
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
+
+	mutex sync.Mutex // guards links and their queues
+	links map[linkKey]*link
+}
+
+// Start accepts connections on config.Listener until Close.
+func Start(config Config) *Transport {
+	t := &Transport{
+		config:      config,
+		frameBudget: rate.NewLimiter(rate.Limit(firstCoreFramesPerSecond+framesPerCoreSecond*(runtime.GOMAXPROCS(0)-1)), frameBurst),
+		warnings:    rate.Sometimes{Interval: warningInterval},
+		links:       map[linkKey]*link{},
+	}
+	t.clusterID.Store(config.ClusterID)
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.goroutines.Go(t.acceptConnections)
+	return t
+}
+
+// SetClusterID makes the transport refuse the nodes of every other cluster.
+func (t *Transport) SetClusterID(clusterID uint64) { t.clusterID.Store(clusterID) }
+
+// Send queues message and never blocks. A local message is not encoded.
+func (t *Transport) Send(from protocol.Actor, to protocol.Address, message protocol.Message) {
+	class, size := classifyMessage(message)
+	if to.Node == t.config.Node {
+		t.config.Deliver(protocol.Address{Node: to.Node, Actor: from}, to.Actor, message, size)
+		return
+	}
+	target := t.enqueueEnvelope(linkKey{peer: to.Node, class: class}, envelope{from: from, to: to.Actor, message: message}, size)
+	if target == nil {
+		t.Statistics.DroppedMessages.Add(1)
+		return
+	}
+	select {
+	case target.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// enqueueEnvelope returns the link that took next, or nil if next was dropped.
+func (t *Transport) enqueueEnvelope(key linkKey, next envelope, size int) *link {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	target := t.links[key]
+	if target == nil {
+		if t.ctx.Err() != nil {
+			return nil
+		}
+		target = &link{linkKey: key, transport: t, wakeup: make(chan struct{}, 1)}
+		t.links[key] = target
+		t.goroutines.Go(target.runSender)
+	}
+	if target.queuedBytes >= maxQueuedBytes {
+		return nil
+	}
+	target.queue = append(target.queue, next)
+	target.queuedBytes += size
+	return target
+}
+
+// Close ends all connections and discards queued messages.
+func (t *Transport) Close() {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	_ = t.config.Listener.Close()
+	t.goroutines.Wait()
+}
+
+// exchangeHello runs the handshake, which is the same at both ends.
+func (t *Transport) exchangeHello(connection net.Conn) (protocol.NodeID, error) {
+	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return "", err
+	}
+	if err := handshake.Write(connection, handshake.Hello{ClusterID: t.clusterID.Load(), Node: string(t.config.Node)}); err != nil {
+		return "", err
+	}
+	hello, err := handshake.Read(connection)
+	if err != nil {
+		return "", err
+	}
+	if err := t.checkClusterID(hello.ClusterID); err != nil {
+		return "", err
+	}
+	return protocol.NodeID(hello.Node), connection.SetDeadline(time.Time{})
+}
+
+func (t *Transport) checkClusterID(remote uint64) error {
+	if local := t.clusterID.Load(); local != 0 && remote != 0 && local != remote {
+		return fmt.Errorf("peer belongs to cluster %016x, this node to cluster %016x", remote, local)
+	}
+	return nil
+}
+
+func (t *Transport) logWarning(message, peer string, err error) {
+	if t.ctx.Err() == nil {
+		t.warnings.Do(func() { t.config.Logger.Warn(message, "peer", peer, "error", err) })
+	}
+}
+
+// sleepUnlessClosed returns false if the transport was closed meanwhile.
+func (t *Transport) sleepUnlessClosed(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-t.ctx.Done():
+		return false
+	}
+}

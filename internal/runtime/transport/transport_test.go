@@ -1,0 +1,188 @@
+package transport
+
+import (
+	"bytes"
+	"io"
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
+)
+
+const testTimeout = 30 * time.Second
+
+type delivery struct {
+	from    protocol.Address
+	to      protocol.Actor
+	message protocol.Message
+}
+
+type testNode struct {
+	*Transport
+	address    protocol.Address
+	deliveries chan delivery
+}
+
+func openListener(t testing.TB) (net.Listener, protocol.Address) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener, protocol.Address{Node: protocol.NodeID(listener.Addr().String()), Actor: protocol.ActorReplica}
+}
+
+func startTestNode(t testing.TB, clusterID uint64) *testNode {
+	listener, address := openListener(t)
+	node := &testNode{address: address, deliveries: make(chan delivery, 1<<16)}
+	node.Transport = Start(Config{
+		Node: address.Node, Listener: listener, ClusterID: clusterID, Logger: slog.New(slog.DiscardHandler),
+		Deliver: func(from protocol.Address, to protocol.Actor, message protocol.Message, _ int) {
+			node.deliveries <- delivery{from, to, message}
+		},
+	})
+	t.Cleanup(node.Close)
+	return node
+}
+
+func (n *testNode) receiveDelivery(t testing.TB) delivery {
+	select {
+	case received := <-n.deliveries:
+		return received
+	case <-time.After(testTimeout):
+		require.FailNow(t, "no message arrived")
+		return delivery{}
+	}
+}
+
+// completeHandshake plays a peer that afterwards sends no keepalives.
+func completeHandshake(t *testing.T, connection net.Conn, clusterID uint64) {
+	t.Cleanup(func() { _ = connection.Close() })
+	require.NoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(t, handshake.Write(connection, handshake.Hello{ClusterID: clusterID, Node: "mock"}))
+	_, err := handshake.Read(connection)
+	require.NoError(t, err)
+}
+
+func acceptLink(t *testing.T, listener net.Listener) net.Conn {
+	connection, err := listener.Accept()
+	require.NoError(t, err)
+	completeHandshake(t, connection, 0)
+	return connection
+}
+
+func readFirstMessage(t *testing.T, connection net.Conn) protocol.Message {
+	_, body, err := readFrame(connection)
+	require.NoError(t, err)
+	var messages []protocol.Message
+	require.NoError(t, decodeMessages(body, func(received envelope, _ int) { messages = append(messages, received.message) }))
+	return messages[0]
+}
+
+func TestMessagesArriveInOrderWithTheirAddresses(t *testing.T) {
+	sender, receiver := startTestNode(t, 7), startTestNode(t, 0)
+	const messageCount = 20000
+	for id := range uint64(messageCount) {
+		sender.Send(protocol.ActorGateway+1, receiver.address, &protocol.HeadRequest{ID: id})
+	}
+	from := protocol.Address{Node: sender.address.Node, Actor: protocol.ActorGateway + 1}
+	for id := range uint64(messageCount) {
+		require.Equal(t, delivery{from, protocol.ActorReplica, &protocol.HeadRequest{ID: id}}, receiver.receiveDelivery(t))
+	}
+	large := &protocol.PrepareBatch{Records: []protocol.PreparedRecord{{Record: bytes.Repeat([]byte{1, 2, 3}, 3<<20)}}}
+	sender.Send(protocol.ActorGateway, receiver.address, large)
+	require.Equal(t, large, receiver.receiveDelivery(t).message)
+}
+
+func TestLocalMessageIsNotEncoded(t *testing.T) {
+	node, message := startTestNode(t, 1), &protocol.HeadRequest{ID: 1}
+	node.Send(protocol.ActorGateway, node.address, message)
+	require.Same(t, message, node.receiveDelivery(t).message)
+}
+
+func TestHandshakeRefusesAnotherCluster(t *testing.T) {
+	sender, receiver := startTestNode(t, 1), startTestNode(t, 2)
+	sender.Send(protocol.ActorGateway, receiver.address, &protocol.HeadRequest{})
+	require.Eventually(t, func() bool { return sender.Statistics.DroppedMessages.Load() == 1 }, testTimeout, time.Millisecond)
+	require.Empty(t, receiver.deliveries)
+}
+
+func TestFrameOfClusterJoinedAfterHandshakeIsRefused(t *testing.T) {
+	receiver := startTestNode(t, 1)
+	connection, err := net.Dial("tcp", string(receiver.address.Node))
+	require.NoError(t, err)
+	completeHandshake(t, connection, 0)
+	frame, _ := encodeFrame(nil, 2, []envelope{{message: &protocol.HeadRequest{}}})
+	_, err = connection.Write(frame)
+	require.NoError(t, err)
+	_, err = io.ReadAll(connection)
+	require.NoError(t, err, "the receiver must close the connection")
+	require.Empty(t, receiver.deliveries)
+}
+
+func TestSilentConnectionIsClosedAndReplaced(t *testing.T) {
+	sender := startTestNode(t, 1)
+	listener, address := openListener(t)
+	sender.Send(protocol.ActorGateway, address, &protocol.HeadRequest{ID: 1})
+	_, err := io.ReadAll(acceptLink(t, listener))
+	require.NoError(t, err, "the sender must close a connection without keepalives")
+	sender.Send(protocol.ActorGateway, address, &protocol.HeadRequest{ID: 2})
+	require.Equal(t, &protocol.HeadRequest{ID: 2}, readFirstMessage(t, acceptLink(t, listener)))
+}
+
+func TestStalledBulkLinkDropsOverflowAndDoesNotBlockControlMessages(t *testing.T) {
+	sender := startTestNode(t, 1)
+	listener, address := openListener(t)
+	chunk := &protocol.SnapshotChunk{Data: make([]byte, 1<<20)}
+	for range 4 * maxQueuedBytes / len(chunk.Data) {
+		sender.Send(protocol.ActorSequencer, address, chunk)
+	}
+	require.NotZero(t, sender.Statistics.DroppedMessages.Load())
+	acceptLink(t, listener)
+	heartbeat := &protocol.RaftMessage{Payload: []byte{1}}
+	sender.Send(protocol.ActorSequencer, address, heartbeat)
+	require.Equal(t, heartbeat, readFirstMessage(t, acceptLink(t, listener)))
+}
+
+func TestEveryFlippedByteOfFrameIsDetected(t *testing.T) {
+	frame, messageCount := encodeFrame(nil, 9, []envelope{{message: &protocol.HeadRequest{ID: 1}}, {message: &protocol.HeadReply{Head: 2}}})
+	require.Equal(t, 2, messageCount)
+	for index := range frame {
+		damaged := bytes.Clone(frame)
+		damaged[index] ^= 0x10
+		_, _, err := readFrame(bytes.NewReader(damaged))
+		require.Error(t, err, "byte %d", index)
+	}
+}
+
+func TestHandshakeNamesWrongVersionAndWrongProtocol(t *testing.T) {
+	var buffer bytes.Buffer
+	require.NoError(t, handshake.Write(&buffer, handshake.Hello{Node: "mock"}))
+	buffer.Bytes()[4]++
+	_, err := handshake.Read(&buffer)
+	require.ErrorContains(t, err, "wire version")
+	_, err = handshake.Read(bytes.NewBufferString("HTTP/1.1 400 Bad Request"))
+	require.ErrorContains(t, err, "check the peer port")
+}
+
+func FuzzDecodeStream(f *testing.F) {
+	frame, _ := encodeFrame(nil, 1, []envelope{{message: &protocol.RaftMessage{Payload: []byte("payload")}}})
+	f.Add(frame[frameHeaderBytes:])
+	var buffer bytes.Buffer
+	require.NoError(f, handshake.Write(&buffer, handshake.Hello{ClusterID: 1, Node: "mock"}))
+	f.Add(buffer.Bytes())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decodedBytes := 0
+		if decodeMessages(data, func(_ envelope, size int) { decodedBytes += size }) == nil {
+			require.Len(t, data, decodedBytes)
+		}
+		if hello, err := handshake.Read(bytes.NewReader(data)); err == nil {
+			var encoded bytes.Buffer
+			require.NoError(t, handshake.Write(&encoded, hello))
+			require.True(t, bytes.HasPrefix(data, encoded.Bytes()))
+		}
+	})
+}

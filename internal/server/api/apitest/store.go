@@ -1,0 +1,134 @@
+// Package apitest runs the public API over an in-memory store, for tests.
+package apitest
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+)
+
+// PageEventCount is the size of a full page. It is small so that tests cross page boundaries.
+const PageEventCount = 100
+
+// Store is an event log with plain conditions and idempotency keys.
+// It ignores limits, chains and per-item positions.
+type Store struct {
+	// ReadCount is the number of pages read so far.
+	ReadCount atomic.Int64
+
+	mutex   sync.Mutex
+	events  []dcb.SequencedEvent
+	results map[string]dcb.AppendResult
+}
+
+// GetEvents returns all committed events.
+func (s *Store) GetEvents() []dcb.SequencedEvent {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.events
+}
+
+// Append executes one append.
+func (s *Store) Append(request *dcb.AppendRequest) (dcb.AppendResult, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if result, ok := s.results[request.IdempotencyKey]; ok && request.IdempotencyKey != "" {
+		isEqual := func(stored dcb.SequencedEvent, event dcb.Event) bool { return reflect.DeepEqual(stored.Event, event) }
+		if !slices.EqualFunc(s.events[result.FirstPosition-1:result.LastPosition], request.Events, isEqual) {
+			return dcb.AppendResult{}, dcb.Errorf(dcb.CodeIdempotencyKeyReused, "the key has other events")
+		}
+		result.Duplicate = true
+		return result, nil
+	}
+	if condition := request.Condition; condition != nil {
+		if found := readPage(s.events, &dcb.ReadRequest{Query: condition.FailIfEventsMatch, After: condition.After}).Events; len(found) > 0 {
+			return dcb.AppendResult{}, &dcb.Error{Code: dcb.CodeConflict, Message: "an event matches", Position: found[0].Position}
+		}
+	}
+	result := dcb.AppendResult{FirstPosition: uint64(len(s.events)) + 1, LastPosition: uint64(len(s.events) + len(request.Events))}
+	for i, event := range request.Events {
+		s.events = append(s.events, dcb.SequencedEvent{Event: event, Position: result.FirstPosition + uint64(i), Timestamp: time.Now().UTC()})
+	}
+	if s.results == nil {
+		s.results = map[string]dcb.AppendResult{}
+	}
+	s.results[request.IdempotencyKey] = result
+	return result, nil
+}
+
+// Read reads one page.
+func (s *Store) Read(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+	s.ReadCount.Add(1)
+	return readPage(s.GetEvents(), request), nil
+}
+
+func readPage(events []dcb.SequencedEvent, request *dcb.ReadRequest) dcb.ReadPage {
+	head := cmp.Or(request.Head, uint64(len(events)))
+	last := min(head, request.Before-1) // Before 0 wraps around to no bound.
+	page := dcb.ReadPage{Head: head, Position: last}
+	selected := events[min(request.After, last):last]
+	candidates := slices.All(selected)
+	if request.Backwards {
+		candidates = slices.Backward(selected)
+	}
+	for _, event := range candidates {
+		if !request.Query.Matches(&event.Event) {
+			continue
+		}
+		page.Events = append(page.Events, event)
+		isAtLimit := uint64(len(page.Events)) == request.Limit
+		if isAtLimit || len(page.Events) == PageEventCount {
+			if page.HasMore = !isAtLimit; page.HasMore || !request.Backwards {
+				page.Position = event.Position
+			}
+			break
+		}
+	}
+	return page
+}
+
+// Count computes totals.
+func (s *Store) Count(request *dcb.CountRequest) (dcb.CountResult, error) {
+	events := s.GetEvents()
+	result := dcb.CountResult{Totals: make([]dcb.Total, len(request.Items)), Position: uint64(len(events))}
+	for i, item := range request.Items {
+		for _, event := range events {
+			if event.Position > request.After && item.Matches(&event.Event) {
+				result.Totals[i].Count++
+				result.Totals[i].Quantity += event.GetQuantity()
+			}
+		}
+	}
+	return result, nil
+}
+
+// Lane is a synchronous backend.Backend. Tests replace its functions to inject failures.
+type Lane struct {
+	Append func(*dcb.AppendRequest) (dcb.AppendResult, error)
+	Read   func(*dcb.ReadRequest) (dcb.ReadPage, error)
+	Count  func(*dcb.CountRequest) (dcb.CountResult, error)
+}
+
+// NewLane returns a lane that executes calls on the store.
+func (s *Store) NewLane() *Lane { return &Lane{Append: s.Append, Read: s.Read, Count: s.Count} }
+
+// SubmitAppends implements backend.Backend.
+func (l *Lane) SubmitAppends(calls []backend.AppendCall) { executeCalls(calls, l.Append) }
+
+// SubmitReads implements backend.Backend.
+func (l *Lane) SubmitReads(calls []backend.ReadCall) { executeCalls(calls, l.Read) }
+
+// SubmitCounts implements backend.Backend.
+func (l *Lane) SubmitCounts(calls []backend.CountCall) { executeCalls(calls, l.Count) }
+
+func executeCalls[Request, Result any](calls []backend.Call[Request, Result], execute func(Request) (Result, error)) {
+	for _, call := range calls {
+		call.Done(execute(call.Request))
+	}
+}

@@ -1,0 +1,168 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+// maxPendingBatches bounds the submitted batches that one WriteAppends stream
+// queues for an answer. At the bound the stream stops receiving.
+const maxPendingBatches = 4
+
+type backupService struct {
+	tagstorev1.UnimplementedBackupServer
+	server *Server
+}
+
+func (b *backupService) ReadAppends(ctx context.Context, request *tagstorev1.ReadAppendsRequest) (*tagstorev1.ReadAppendsResponse, error) {
+	response, err := b.readPage(ctx, backend.RecordRange{After: request.After, Through: request.Through})
+	return response, tagstorev1.ToGRPCError(err)
+}
+
+func (b *backupService) readPage(ctx context.Context, selected backend.RecordRange) (*tagstorev1.ReadAppendsResponse, error) {
+	if err := b.server.admitRequest(getCaller(ctx), RightAdmin, selected); err != nil {
+		return nil, err
+	}
+	page, err := backend.Await(ctx, b.server.config.Archive.SubmitRecordReads, selected, dcb.CodeUnavailable)
+	if err != nil {
+		return nil, err
+	}
+	appends := make([]*tagstorev1.StoredAppend, len(page.Records))
+	for index, record := range page.Records {
+		if appends[index], err = decodeRecord(record); err != nil {
+			return nil, dcb.Errorf(dcb.CodeUnavailable, "append at position %d: %v", record.Commit.Position, err)
+		}
+	}
+	return &tagstorev1.ReadAppendsResponse{Appends: appends, Covered: page.Covered}, nil
+}
+
+func decodeRecord(record protocol.CommittedRecord) (*tagstorev1.StoredAppend, error) {
+	reader, err := record.Record.Open()
+	if err != nil {
+		return nil, err
+	}
+	events := make([]dcb.Event, reader.EventCount)
+	for index := range events {
+		encoded, _, err := reader.ReadEvent()
+		if err == nil {
+			events[index], err = encoded.Decode()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return &tagstorev1.StoredAppend{
+		IdempotencyKey: reader.Key, Events: tagstorev1.FromEvents(events),
+		Position: record.Commit.Position, TimestampUnixMicros: record.Commit.Timestamp,
+	}, nil
+}
+
+// pendingBatch collects the results of one AppendBatch.
+type pendingBatch struct {
+	requests []backend.RestoreRequest
+	results  []dcb.AppendResult
+	errs     []error
+	finished sync.WaitGroup
+}
+
+func (b *backupService) WriteAppends(stream tagstorev1.Backup_WriteAppendsServer) error {
+	pending := make(chan *pendingBatch, maxPendingBatches)
+	var receiveError error
+	go func() {
+		receiveError = b.receiveBatches(stream, pending)
+		close(pending)
+	}()
+	for {
+		select {
+		case <-b.server.lifetime.Done():
+			return tagstorev1.ToGRPCError(dcb.Errorf(dcb.CodeOutcomeUnknown, "this node is shutting down"))
+		case batch, isOpen := <-pending:
+			if !isOpen {
+				return receiveError
+			}
+			response, err := batch.awaitResponse()
+			if sendError := stream.Send(response); sendError != nil {
+				return sendError
+			}
+			if err != nil {
+				return tagstorev1.ToGRPCError(err)
+			}
+		}
+	}
+}
+
+// receiveBatches submits all appends of stream as one chain.
+func (b *backupService) receiveBatches(stream tagstorev1.Backup_WriteAppendsServer, pending chan<- *pendingBatch) error {
+	ctx, link := stream.Context(), dcb.ChainLink{ID: rand.Uint64() | 1, Index: 1}
+	for {
+		message, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		batch, err := b.submitBatch(getCaller(ctx), message.Appends, &link)
+		if err != nil {
+			return tagstorev1.ToGRPCError(err)
+		}
+		select {
+		case pending <- batch:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// submitBatch gives link to the first of appends, and advances it past the last.
+func (b *backupService) submitBatch(caller *Token, appends []*tagstorev1.StoredAppend, link *dcb.ChainLink) (*pendingBatch, error) {
+	count := len(appends)
+	if count == 0 || count > tagstorev1.MaxBatchAppends {
+		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "appends has %d entries; expected 1 to %d", count, tagstorev1.MaxBatchAppends)
+	}
+	batch := &pendingBatch{requests: make([]backend.RestoreRequest, count), results: make([]dcb.AppendResult, count), errs: make([]error, count)}
+	calls := make([]backend.RestoreCall, count)
+	for index, stored := range appends {
+		request := &batch.requests[index]
+		*request = backend.RestoreRequest{Append: stored.ToDCB(), Link: *link, Position: stored.Position, Timestamp: stored.TimestampUnixMicros}
+		if err := b.server.admitRequest(caller, RightAdmin, request); err != nil {
+			return nil, err
+		}
+		link.Index, link.DependsOn = link.Index+1, []uint64{link.Index}
+		calls[index] = backend.RestoreCall{Request: request, Done: func(result dcb.AppendResult, err error) {
+			batch.results[index], batch.errs[index] = result, err
+			batch.finished.Done()
+		}}
+	}
+	batch.finished.Add(count)
+	b.server.config.Archive.SubmitRestores(calls)
+	return batch, nil
+}
+
+// awaitResponse acknowledges the appends before the first failure, which it also returns.
+func (p *pendingBatch) awaitResponse() (*tagstorev1.WriteAppendsResponse, error) {
+	p.finished.Wait()
+	response := &tagstorev1.WriteAppendsResponse{}
+	for index, result := range p.results {
+		request := &p.requests[index]
+		switch {
+		case p.errs[index] != nil:
+			return response, p.errs[index]
+		case request.Position != 0 && result.FirstPosition != request.Position:
+			return response, dcb.Errorf(dcb.CodeIdempotencyKeyReused, "idempotency key %q is at position %d; expected position %d",
+				request.Append.IdempotencyKey, result.FirstPosition, request.Position)
+		case result.Duplicate:
+			response.DuplicateEventCount += uint64(len(request.Append.Events))
+		}
+		response.AcknowledgedCount++
+	}
+	return response, nil
+}

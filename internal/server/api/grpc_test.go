@@ -1,0 +1,108 @@
+package api_test
+
+import (
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/reflection/grpc_reflection_v1"
+	"google.golang.org/grpc/status"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/server/api"
+	"github.com/wildgate/tagstore/internal/server/api/apitest"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+// dialLane returns a connection with the default codec, as other clients have.
+func dialLane(t *testing.T, lane backend.Backend) *grpc.ClientConn {
+	address := apitest.StartServer(t, lane, api.Config{}).GRPCAddress
+	connection, err := grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, connection.Close()) })
+	return connection
+}
+
+func TestPlainGRPCClient(t *testing.T) {
+	connection := dialLane(t, new(apitest.Store).NewLane())
+	health, err := grpc_health_v1.NewHealthClient(connection).Check(t.Context(), &grpc_health_v1.HealthCheckRequest{})
+	require.NoError(t, err)
+	require.Equal(t, grpc_health_v1.HealthCheckResponse_SERVING, health.Status)
+
+	store := tagstorev1.NewEventStoreClient(connection)
+	request := tagstorev1.FromAppendRequest(apitest.NewAppend(apitest.PageEventCount + 1))
+	_, err = store.Append(t.Context(), request)
+	require.NoError(t, err)
+	request.Condition = &tagstorev1.AppendCondition{After: 6}
+	_, err = store.Append(t.Context(), request)
+	require.Equal(t, codes.InvalidArgument, status.Code(err))
+	request.Condition.FailIfEventsMatch = &tagstorev1.Query{}
+	_, err = store.Append(t.Context(), request)
+	require.Equal(t, codes.Aborted, status.Code(err))
+	require.EqualValues(t, 7, dcb.ConvertError(tagstorev1.FromGRPCError(err)).Position)
+
+	pages, err := store.Read(t.Context(), &tagstorev1.ReadRequest{})
+	require.NoError(t, err)
+	for _, eventCount := range []int{apitest.PageEventCount, 1} {
+		page, err := pages.Recv()
+		require.NoError(t, err)
+		require.Len(t, page.Events, eventCount)
+	}
+	_, err = pages.Recv()
+	require.ErrorIs(t, err, io.EOF)
+}
+
+func TestReflectionDescribesTheEventStore(t *testing.T) {
+	stream, err := grpc_reflection_v1.NewServerReflectionClient(dialLane(t, new(apitest.Store).NewLane())).ServerReflectionInfo(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&grpc_reflection_v1.ServerReflectionRequest{
+		MessageRequest: &grpc_reflection_v1.ServerReflectionRequest_FileContainingSymbol{FileContainingSymbol: "tagstore.v1.EventStore"},
+	}))
+	response, err := stream.Recv()
+	require.NoError(t, err)
+	require.NotEmpty(t, response.GetFileDescriptorResponse().GetFileDescriptorProto())
+}
+
+// delayedLane answers each read later, with the number of reads then in flight as its position.
+type delayedLane struct {
+	backend.Backend
+	inFlightCount atomic.Int64
+}
+
+func (l *delayedLane) SubmitReads(calls []backend.ReadCall) {
+	for _, call := range calls {
+		page := dcb.ReadPage{Position: uint64(l.inFlightCount.Add(1))}
+		time.AfterFunc(50*time.Millisecond, func() {
+			l.inFlightCount.Add(-1)
+			call.Done(page, nil)
+		})
+	}
+}
+
+func TestPipelineBoundsCallsAndAnswersAllBeforeEnding(t *testing.T) {
+	stream, err := tagstorev1.NewEventStoreClient(dialLane(t, new(delayedLane))).Pipeline(t.Context())
+	require.NoError(t, err)
+	var batch tagstorev1.PipelineRequest
+	for id := range uint64(10000) {
+		batch.Calls = append(batch.Calls, &tagstorev1.PipelineCall{Id: id, Read: &tagstorev1.ReadRequest{}})
+	}
+	require.NoError(t, stream.Send(&batch))
+	require.NoError(t, stream.CloseSend())
+	answered := map[uint64]bool{}
+	response, err := stream.Recv()
+	for ; err == nil; response, err = stream.Recv() {
+		for _, result := range response.Results {
+			require.LessOrEqual(t, result.Read.Position, uint64(2048))
+			answered[result.Id] = true
+		}
+	}
+	require.ErrorIs(t, err, io.EOF)
+	require.Len(t, answered, len(batch.Calls))
+}

@@ -1,0 +1,190 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/server/jsonapi"
+)
+
+var httpStatuses = map[dcb.Code]int{
+	dcb.CodeConflict:             http.StatusConflict,
+	dcb.CodeLimitExceeded:        http.StatusConflict,
+	dcb.CodeDependencyFailed:     http.StatusConflict,
+	dcb.CodeIdempotencyKeyReused: http.StatusUnprocessableEntity,
+	dcb.CodeInvalidArgument:      http.StatusBadRequest,
+	dcb.CodeOverloaded:           http.StatusTooManyRequests,
+	dcb.CodeUnavailable:          http.StatusServiceUnavailable,
+	dcb.CodeUnauthenticated:      http.StatusUnauthorized,
+	dcb.CodePermissionDenied:     http.StatusForbidden,
+	dcb.CodeOutcomeUnknown:       http.StatusGatewayTimeout,
+}
+
+func (s *Server) registerRoutes() {
+	s.Handle("POST /v1/append", RightAppend, s.limitBody(newJSONHandler(jsonapi.DecodeAppendRequest, s.appendEvents)))
+	s.Handle("POST /v1/count", RightRead, s.limitBody(newJSONHandler(jsonapi.DecodeCountRequest, s.countEvents)))
+	s.Handle("POST /v1/read", RightRead, s.limitBody(s.handleRead))
+	s.Handle("GET /v1/head", RightRead, fallibleHandler(s.handleHead))
+	s.Handle("GET /v1/subscribe", RightRead, fallibleHandler(s.handleSubscribe))
+	s.Handle("GET /v1/status", RightRead, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		WriteJSON(writer, s.config.GetStatus())
+	}))
+	s.Handle("GET /metrics", RightRead, promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{}))
+	s.Handle("GET /healthz", RightNone, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		WriteJSON(writer, map[string]bool{"alive": true})
+	}))
+	s.Handle("GET /readyz", RightNone, fallibleHandler(s.handleReadiness))
+}
+
+// HTTPHandler returns the handler of all HTTP routes.
+func (s *Server) HTTPHandler() http.Handler {
+	return fallibleHandler(func(writer http.ResponseWriter, request *http.Request) error {
+		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		if err := errors.Join(s.checkHost(request), checkOrigin(request)); err != nil {
+			return err
+		}
+		if _, pattern := s.mux.Handler(request); pattern == "" {
+			writer = routingErrorWriter{writer, request}
+		}
+		s.mux.ServeHTTP(writer, request)
+		return nil
+	})
+}
+
+// routingErrorWriter replaces the plain text errors of http.ServeMux with JSON.
+type routingErrorWriter struct {
+	http.ResponseWriter
+	request *http.Request
+}
+
+func (w routingErrorWriter) WriteHeader(status int) {
+	path := w.request.URL.Path
+	failure := dcb.Errorf(dcb.CodeInvalidArgument, "path %.200q does not exist", path)
+	if status == http.StatusMethodNotAllowed {
+		failure.Message = fmt.Sprintf("method is %.20s; path %.200q expects %s", w.request.Method, path, w.Header().Get("Allow"))
+	}
+	writeResponse(w.ResponseWriter, status, jsonapi.FromError(failure))
+}
+
+func (routingErrorWriter) Write(text []byte) (int, error) { return len(text), nil }
+
+// Handle adds a route, in the syntax of http.ServeMux, that requires right.
+func (s *Server) Handle(pattern string, right Right, handler http.Handler) {
+	s.mux.Handle(pattern, fallibleHandler(func(writer http.ResponseWriter, request *http.Request) error {
+		ctx, err := s.authenticator.authorizeCaller(request.Context(), request.Header.Get("Authorization"), right)
+		if err == nil {
+			handler.ServeHTTP(writer, request.WithContext(ctx))
+		}
+		return err
+	}))
+}
+
+// fallibleHandler is a handler that either writes a response or returns an error.
+type fallibleHandler func(http.ResponseWriter, *http.Request) error
+
+func (h fallibleHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if err := h(writer, request); err != nil {
+		WriteError(writer, err)
+	}
+}
+
+// WriteJSON writes a successful response with value as its body.
+func WriteJSON(writer http.ResponseWriter, value any) { writeResponse(writer, http.StatusOK, value) }
+
+// WriteError writes the status and the JSON body that correspond to err.
+func WriteError(writer http.ResponseWriter, err error) {
+	failure := dcb.ConvertError(err)
+	status := cmp.Or(httpStatuses[failure.Code], http.StatusInternalServerError)
+	switch {
+	case failure.TooLarge:
+		status = http.StatusRequestEntityTooLarge
+	case failure.Code == dcb.CodeOverloaded:
+		writer.Header().Set("Retry-After", strconv.Itoa(max(1, int(math.Ceil(failure.RetryAfter.Seconds())))))
+	case failure.Code == dcb.CodeUnauthenticated:
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	writeResponse(writer, status, jsonapi.FromError(failure))
+}
+
+func writeResponse(writer http.ResponseWriter, status int, value any) {
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(status)
+	_ = jsonapi.WriteLine(writer, value) // Fails only if the client has disconnected.
+}
+
+func newJSONHandler[Request, Result any](
+	decode func([]byte) (*Request, error), execute func(context.Context, *Request) (Result, error),
+) fallibleHandler {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		decoded, err := decodeBody(writer, request, decode)
+		if err != nil {
+			return err
+		}
+		result, err := execute(request.Context(), decoded)
+		if err == nil {
+			WriteJSON(writer, result)
+		}
+		return err
+	}
+}
+
+func (s *Server) handleHead(writer http.ResponseWriter, request *http.Request) error {
+	result, err := s.countEvents(request.Context(), &dcb.CountRequest{})
+	if err == nil {
+		WriteJSON(writer, map[string]uint64{"position": result.Position})
+	}
+	return err
+}
+
+func (s *Server) handleReadiness(writer http.ResponseWriter, _ *http.Request) error {
+	if !s.isReady() {
+		return dcb.Errorf(dcb.CodeUnavailable, "this node is not ready; /v1/status lists the problems")
+	}
+	WriteJSON(writer, map[string]bool{"ready": true})
+	return nil
+}
+
+// handleRead streams one JSON document page by page. A failure after the first
+// write aborts the connection, so a partial read is never a valid response.
+func (s *Server) handleRead(writer http.ResponseWriter, request *http.Request) error {
+	decoded, err := decodeBody(writer, request, jsonapi.DecodeReadRequest)
+	if err != nil {
+		return err
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	var firstPosition uint64
+	appendElement := func(buffer []byte, event *dcb.SequencedEvent) []byte {
+		if event.Position != firstPosition {
+			buffer = append(buffer, ',')
+		}
+		return jsonapi.AppendEvent(buffer, event)
+	}
+	hasWritten := false
+	err = s.readEvents(request.Context(), s.openResponseAccount(writer), decoded, func(page dcb.ReadPage) error {
+		if !hasWritten {
+			hasWritten = true
+			_, _ = io.WriteString(writer, `{"events":[`) // The next write repeats an error.
+		}
+		if firstPosition == 0 && len(page.Events) > 0 {
+			firstPosition = page.Events[0].Position
+		}
+		trailer := ""
+		if !page.HasMore {
+			trailer = fmt.Sprintf("],\"position\":%d}\n", page.Position)
+		}
+		return writeEvents(writer, page.Events, appendElement, trailer)
+	})
+	if err != nil && hasWritten {
+		panic(http.ErrAbortHandler)
+	}
+	return err
+}

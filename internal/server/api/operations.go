@@ -1,0 +1,153 @@
+package api
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/paging"
+	"github.com/wildgate/tagstore/internal/server/readbudget"
+)
+
+// This file holds the operations that gRPC and HTTP share.
+
+const (
+	// maxMissedEvents bounds the events that a conflict error carries.
+	maxMissedEvents = 1024
+	// Unary appends use a further lane only beyond unaryAppendsPerLane in flight,
+	// since those of one lane share their prepare and commit batches.
+	unaryAppendsPerLane = 512
+)
+
+// admitRequest returns the reason, if any, why request may not reach a lane.
+func (s *Server) admitRequest(caller *Token, right Right, request interface{ Validate() error }) error {
+	if err := caller.requireRight(right); err != nil {
+		return err
+	}
+	if err := request.Validate(); err != nil {
+		return err
+	}
+	if len(s.config.Lanes) == 0 {
+		return dcb.Errorf(dcb.CodeUnavailable, "this node does not have the gateway role")
+	}
+	if s.lifetime.Err() != nil {
+		return newShutdownError()
+	}
+	return nil
+}
+
+func newShutdownError() error { return dcb.Errorf(dcb.CodeUnavailable, "this node is shutting down") }
+
+// selectLane assigns lanes round-robin by counter. It returns nil on a node
+// without lanes, where no request is admitted.
+func (s *Server) selectLane(counter *atomic.Uint64) backend.Backend {
+	if len(s.config.Lanes) == 0 {
+		return nil
+	}
+	return s.config.Lanes[counter.Add(1)%uint64(len(s.config.Lanes))]
+}
+
+// handleConflict reports err to OnConflict if it is a conflict, and returns the
+// read of the missed events if the caller asked for them and may read.
+func (s *Server) handleConflict(caller *Token, request *dcb.AppendRequest, err error) *dcb.ReadRequest {
+	condition := request.Condition
+	if condition == nil || dcb.GetCode(err) != dcb.CodeConflict {
+		return nil
+	}
+	if s.config.OnConflict != nil && condition.Chain == nil {
+		s.config.OnConflict(condition.FailIfEventsMatch)
+	}
+	if !request.ReturnMissedEvents || caller.requireRight(RightRead) != nil {
+		return nil
+	}
+	return &dcb.ReadRequest{Query: condition.FailIfEventsMatch, After: condition.After, ItemAfter: condition.ItemAfter, Limit: maxMissedEvents}
+}
+
+// attachMissedEvents returns a copy of conflict with page, unless the read failed.
+func attachMissedEvents(conflict error, page dcb.ReadPage, readError error) error {
+	if readError != nil {
+		return conflict
+	}
+	extended := *dcb.ConvertError(conflict)
+	page.HasMore = page.Position < page.Head // Also when maxMissedEvents cut the page.
+	extended.Missed = &page
+	return &extended
+}
+
+func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest) (result dcb.AppendResult, err error) {
+	defer s.metrics.appends.observeSince(time.Now(), &err)
+	caller := getCaller(ctx)
+	if err := s.admitRequest(caller, RightAppend, request); err != nil {
+		return result, err
+	}
+	if request.Condition != nil && request.Condition.Chain != nil {
+		return result, dcb.Errorf(dcb.CodeInvalidArgument, "condition.chain is valid only on the Pipeline stream")
+	}
+	lane := s.config.Lanes[s.unaryAppendsInFlight.Add(1)/unaryAppendsPerLane%int64(len(s.config.Lanes))]
+	defer s.unaryAppendsInFlight.Add(-1)
+	result, err = backend.Await(ctx, lane.SubmitAppends, request, dcb.CodeOutcomeUnknown)
+	if missed := s.handleConflict(caller, request, err); missed != nil {
+		account := s.readBudget.OpenAccount(nil) // It never sends, so it cannot stall.
+		defer account.Close()
+		page, readError := backend.Await(ctx, account.BindLane(lane), missed, dcb.CodeUnavailable)
+		err = attachMissedEvents(err, page, readError)
+	}
+	return result, err
+}
+
+// readEvents closes account when it returns, as subscribeToEvents does.
+func (s *Server) readEvents(ctx context.Context, account *readbudget.Account, request *dcb.ReadRequest, deliver func(dcb.ReadPage) error) (err error) {
+	defer account.Close()
+	defer s.metrics.reads.observeSince(time.Now(), &err)
+	if err := s.admitRequest(getCaller(ctx), RightRead, request); err != nil {
+		return err
+	}
+	return account.DeliverPages(*request, paging.Source{ReadPage: s.newPageReader(ctx, account)}, deliver)
+}
+
+// readFirstPage is readEvents for one page.
+func (s *Server) readFirstPage(ctx context.Context, account *readbudget.Account, request *dcb.ReadRequest, deliver func(dcb.ReadPage) error) (err error) {
+	defer account.Close()
+	defer s.metrics.reads.observeSince(time.Now(), &err)
+	if err := s.admitRequest(getCaller(ctx), RightRead, request); err != nil {
+		return err
+	}
+	page, err := s.newPageReader(ctx, account)(request)
+	if err != nil {
+		return err
+	}
+	return account.DeliverPage(page, deliver)
+}
+
+func (s *Server) newPageReader(ctx context.Context, account *readbudget.Account) paging.ReadPageFunc {
+	return func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
+		return backend.Await(ctx, account.BindLane(s.selectLane(&s.unaryCallCount)), request, dcb.CodeUnavailable)
+	}
+}
+
+func (s *Server) countEvents(ctx context.Context, request *dcb.CountRequest) (result dcb.CountResult, err error) {
+	defer s.metrics.counts.observeSince(time.Now(), &err)
+	if err := s.admitRequest(getCaller(ctx), RightRead, request); err != nil {
+		return result, err
+	}
+	return backend.Await(ctx, s.selectLane(&s.unaryCallCount).SubmitCounts, request, dcb.CodeUnavailable)
+}
+
+func (s *Server) subscribeToEvents(ctx context.Context, account *readbudget.Account, request dcb.SubscribeRequest, deliver func(dcb.Update) error) error {
+	defer account.Close()
+	if err := s.admitRequest(getCaller(ctx), RightRead, &request); err != nil {
+		return err
+	}
+	s.metrics.subscriptions.Inc()
+	defer s.metrics.subscriptions.Dec()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.lifetime, cancel)()
+	err := s.hub.Subscribe(ctx, account, request, deliver)
+	if s.lifetime.Err() != nil {
+		return newShutdownError()
+	}
+	return err
+}

@@ -1,0 +1,93 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/server/readbudget"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	heartbeatInterval = 100 * time.Millisecond
+	// maxInFlightCost bounds the calls of one stream whose results are unsent.
+	// At the bound the stream is not read, and flow control blocks the client.
+	// A call costs its size plus one of the amounts below, which allows at most
+	// 32,768 appends, or 2,048 calls that can return a page. A call whose small
+	// page is larger costs that instead, so one stream cannot use up the read budget.
+	maxInFlightCost = 64 << 20
+	plainCallCost   = 2 << 10
+	pageCallCost    = 32 << 10
+)
+
+// pipeline serves one Pipeline stream. One goroutine receives calls and submits
+// them, in order, to one lane. The lane's callbacks queue the outcomes. A second
+// goroutine converts and sends whatever has been queued since its last send.
+type pipeline struct {
+	server   *Server
+	stream   tagstorev1.EventStore_PipelineServer
+	caller   *Token
+	capacity *semaphore.Weighted
+	account  *readbudget.Account
+
+	// lane is chosen at the first call, so streams used only for discovery do not skew the spread.
+	lane        backend.Backend
+	submitReads func([]backend.ReadCall)
+	// The receiver decodes into message, and collects the admitted calls.
+	message tagstorev1.PipelineCall
+	appends []backend.AppendCall
+	reads   []backend.ReadCall
+	counts  []backend.CountCall
+
+	mutex    sync.Mutex
+	finished []*pipelineCall
+	// sendSignal wakes the sender when finished becomes non-empty.
+	sendSignal chan struct{}
+}
+
+// pipelineCall is one call from its receipt to the sending of its result.
+type pipelineCall struct {
+	pipeline  *pipeline
+	cost      int64
+	startTime time.Time
+	metrics   *operationMetrics
+	request   *dcb.AppendRequest
+	// result gets page and err from the sender: callbacks run on the lane's
+	// goroutine, where converting events would delay other calls.
+	result tagstorev1.PipelineResult
+	page   *dcb.ReadPage
+	err    error
+	// appendResponse backs result.Append.
+	appendResponse tagstorev1.AppendResponse
+}
+
+func (s *Server) servePipeline(stream tagstorev1.EventStore_PipelineServer) error {
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	p := &pipeline{
+		server: s, stream: stream, caller: getCaller(ctx), account: s.openStreamAccount(ctx),
+		capacity: semaphore.NewWeighted(maxInFlightCost), sendSignal: make(chan struct{}, 1),
+	}
+	defer p.account.Close()
+	// Holding the whole capacity proves that all results were sent, and admits no further call.
+	drainAndEnd := func(cause error) {
+		_ = p.capacity.Acquire(ctx, maxInFlightCost) // Fails only if the stream has already ended.
+		cancel(cause)
+	}
+	// This status has no Error detail: it says nothing about unanswered calls.
+	defer context.AfterFunc(s.lifetime, func() { drainAndEnd(status.Error(codes.Unavailable, "this node is shutting down")) })()
+	go func() { drainAndEnd(p.receiveCalls(ctx)) }()
+	if err := p.sendResponses(ctx); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return nil
+}

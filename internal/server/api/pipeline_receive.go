@@ -1,0 +1,152 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/server/readbudget"
+)
+
+// The field numbers of PipelineRequest.calls and PipelineCall.id.
+const (
+	callsFieldNumber  = 1
+	callIDFieldNumber = 1
+)
+
+// receiveCalls decodes a batch call by call, so that the stream's capacity also
+// bounds what has been decoded.
+func (p *pipeline) receiveCalls(ctx context.Context) error {
+	var batch mem.Buffer
+	for {
+		if err := p.stream.RecvMsg(&batch); err != nil {
+			return err
+		}
+		if p.lane == nil {
+			p.lane = p.server.selectLane(&p.server.pipelineCount)
+			p.submitReads = p.account.BindLane(p.lane)
+		}
+		if err := p.startCalls(ctx, batch.ReadOnlyData()); err != nil {
+			return err
+		}
+		// Both decoders copy what they keep.
+		batch.Free()
+		batch = nil
+	}
+}
+
+func (p *pipeline) startCalls(ctx context.Context, batch []byte) error {
+	defer p.submitCalls()
+	for now := time.Now(); len(batch) > 0; {
+		number, encoded, malformed := consumeField(&batch)
+		if malformed != nil {
+			return status.Error(codes.InvalidArgument, malformed.Message)
+		}
+		if number != callsFieldNumber {
+			continue
+		}
+		call := &pipelineCall{pipeline: p, startTime: now}
+		decoded, err := p.decodeCall(call, encoded)
+		call.cost = int64(len(encoded) + decoded.getResultCost())
+		if !p.capacity.TryAcquire(call.cost) {
+			p.submitCalls()
+			if err := p.capacity.Acquire(ctx, call.cost); err != nil {
+				return err
+			}
+		}
+		if err == nil {
+			err = p.admitCall(call, decoded)
+		}
+		if err != nil {
+			call.enqueueResult(err)
+		}
+	}
+	return nil
+}
+
+// decodedCall has one request, or none if decoding failed.
+type decodedCall struct {
+	append *dcb.AppendRequest
+	read   *dcb.ReadRequest
+	count  *dcb.CountRequest
+}
+
+func (d decodedCall) getResultCost() int {
+	switch {
+	case d.read != nil:
+		return max(pageCallCost, readbudget.GetSmallPageBytes(d.read.Query))
+	case d.append != nil && d.append.ReturnMissedEvents && d.append.Condition != nil:
+		return max(pageCallCost, readbudget.GetSmallPageBytes(d.append.Condition.FailIfEventsMatch))
+	default:
+		return plainCallCost
+	}
+}
+
+func (p *pipeline) decodeCall(call *pipelineCall, encoded []byte) (decoded decodedCall, err error) {
+	message, metrics := &p.message, p.server.metrics
+	if call.result.Id, decoded.append = decodeSmallAppend(encoded); decoded.append != nil {
+		call.metrics = metrics.appends
+		return decoded, nil
+	}
+	defer message.Reset()
+	if err := decodeMessage(encoded, message); err != nil {
+		call.result.Id = findCallID(encoded)
+		return decoded, err
+	}
+	call.result.Id = message.Id
+	switch hasAppend, hasRead, hasCount := message.Append != nil, message.Read != nil, message.Count != nil; {
+	case hasAppend && !hasRead && !hasCount:
+		call.metrics = metrics.appends
+		decoded.append, err = message.Append.ToDCB()
+	case hasRead && !hasAppend && !hasCount:
+		call.metrics, decoded.read = metrics.reads, message.Read.ToDCB()
+	case hasCount && !hasAppend && !hasRead:
+		call.metrics, decoded.count = metrics.counts, message.Count.ToDCB()
+	default:
+		err = dcb.Errorf(dcb.CodeInvalidArgument, "call %d must have exactly one of append, read and count", message.Id)
+	}
+	return decoded, err
+}
+
+func (p *pipeline) admitCall(call *pipelineCall, decoded decodedCall) error {
+	switch {
+	case decoded.append != nil:
+		call.request = decoded.append
+		return collectCall(p, &p.appends, RightAppend, decoded.append, call.finishAppend)
+	case decoded.read != nil:
+		return collectCall(p, &p.reads, RightRead, decoded.read, call.finishRead)
+	default:
+		return collectCall(p, &p.counts, RightRead, decoded.count, call.finishCount)
+	}
+}
+
+func collectCall[Request interface{ Validate() error }, Result any](
+	p *pipeline, calls *[]backend.Call[Request, Result], right Right, request Request, done func(Result, error),
+) error {
+	err := p.server.admitRequest(p.caller, right, request)
+	if err == nil {
+		*calls = append(*calls, backend.Call[Request, Result]{Request: request, Done: done})
+	}
+	return err
+}
+
+func (p *pipeline) submitCalls() {
+	if p.lane != nil {
+		flushCalls(&p.appends, p.lane.SubmitAppends)
+		flushCalls(&p.reads, p.submitReads)
+		flushCalls(&p.counts, p.lane.SubmitCounts)
+	}
+}
+
+func flushCalls[Call any](calls *[]Call, submit func([]Call)) {
+	if len(*calls) > 0 {
+		submit(*calls)
+		clear(*calls)
+		*calls = (*calls)[:0]
+	}
+}

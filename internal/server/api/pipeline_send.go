@@ -1,0 +1,121 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+func (c *pipelineCall) finishAppend(result dcb.AppendResult, err error) {
+	p := c.pipeline
+	if err == nil {
+		c.result.Append = c.appendResponse.SetResult(result)
+	} else if missed := p.server.handleConflict(p.caller, c.request, err); missed != nil {
+		// A lane's callback must not wait for that lane's input queue.
+		go p.submitReads([]backend.ReadCall{{Request: missed, Done: func(page dcb.ReadPage, readError error) {
+			c.page = &page
+			c.enqueueResult(attachMissedEvents(err, page, readError))
+		}}})
+		return
+	}
+	c.enqueueResult(err)
+}
+
+func (c *pipelineCall) finishRead(page dcb.ReadPage, err error) {
+	c.page = &page
+	c.enqueueResult(err)
+}
+
+func (c *pipelineCall) finishCount(result dcb.CountResult, err error) {
+	if err == nil {
+		c.result.Count = tagstorev1.FromCountResult(result)
+	}
+	c.enqueueResult(err)
+}
+
+// enqueueResult queues the call for the sender. err is nil after a success.
+func (c *pipelineCall) enqueueResult(err error) {
+	c.err, c.request = err, nil
+	p := c.pipeline
+	p.mutex.Lock()
+	p.finished = append(p.finished, c)
+	isFirst := len(p.finished) == 1
+	p.mutex.Unlock()
+	if isFirst {
+		select {
+		case p.sendSignal <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (p *pipeline) sendResponses(ctx context.Context) error {
+	sentInfo := p.server.info.getFresh()
+	err := p.stream.Send(&tagstorev1.PipelineResponse{Gateway: sentInfo})
+	var calls []*pipelineCall
+	sample := rateSample{startTime: time.Now()}
+	for heartbeats := time.Tick(heartbeatInterval); err == nil; {
+		select {
+		case <-p.sendSignal:
+			p.mutex.Lock()
+			calls, p.finished = p.finished, calls[:0]
+			p.mutex.Unlock()
+			err = p.sendResults(calls)
+			sample.callCount += len(calls)
+			clear(calls)
+		case <-heartbeats:
+			heartbeat := &tagstorev1.PipelineResponse{ShouldMove: p.server.imbalance.checkStream(&sample, time.Now())}
+			if info := p.server.info.latest.Load(); info != sentInfo {
+				heartbeat.Gateway, sentInfo = info, info
+			}
+			p.server.info.startRefresh()
+			err = p.sendResponse(heartbeat)
+		case <-ctx.Done():
+			err = context.Cause(ctx)
+		}
+	}
+	return err
+}
+
+func (p *pipeline) sendResults(calls []*pipelineCall) error {
+	now := time.Now()
+	results := make([]*tagstorev1.PipelineResult, 0, len(calls))
+	size, cost := 0, int64(0)
+	for i, call := range calls {
+		if call.err != nil {
+			call.result.Error = tagstorev1.FromError(call.err)
+		} else if call.page != nil {
+			call.result.Read = tagstorev1.FromReadPage(*call.page)
+		}
+		if call.metrics != nil {
+			call.metrics.observeCall(now.Sub(call.startTime), call.err)
+		}
+		results = append(results, &call.result)
+		size, cost = size+call.result.SizeVT(), cost+call.cost
+		if size < tagstorev1.MaxBatchBytes && i < len(calls)-1 {
+			continue
+		}
+		if err := p.sendResponse(&tagstorev1.PipelineResponse{Results: results}); err != nil {
+			return err
+		}
+		for _, sent := range calls[i+1-len(results) : i+1] {
+			sent.releaseResult()
+		}
+		p.capacity.Release(cost)
+		results, size, cost = results[len(results):], 0, 0
+	}
+	return nil
+}
+
+func (p *pipeline) sendResponse(response *tagstorev1.PipelineResponse) error {
+	return p.account.Send(func() error { return p.stream.Send(response) })
+}
+
+// releaseResult frees the page of a sent call, while the sender still refers to the call.
+func (c *pipelineCall) releaseResult() {
+	c.pipeline.account.ReleasePage(c.page)
+	c.page, c.err, c.result.Read, c.result.Error = nil, nil, nil, nil
+}

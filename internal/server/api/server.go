@@ -1,0 +1,137 @@
+// Package api serves the public gRPC and HTTP interfaces from gateway lanes.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/server/readbudget"
+	"github.com/wildgate/tagstore/internal/server/subscription"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	maxStreamsPerConnection = 1 << 16
+	// streamWorkerCount goroutines are reused for gRPC calls, so that their stacks
+	// need not grow each time. Further calls get new goroutines.
+	streamWorkerCount = 256
+)
+
+// Config configures New. Its functions must be safe for concurrent use.
+type Config struct {
+	// Lanes is empty on a node without the gateway role.
+	Lanes     []backend.Backend
+	GetStatus func() dcb.Status
+	IsReady   func() bool
+	// Archive serves the Backup service. It is set whenever Lanes is not empty.
+	Archive backend.Archive
+	// OnConflict, if set, receives the query of each append that conflicts and
+	// is not a chain member. It must not block.
+	OnConflict func(dcb.Query)
+	// Tokens are the accepted credentials. Without any, every caller has all rights.
+	Tokens []Token
+	// TLS secures the gRPC server. The caller secures the HTTP listener.
+	TLS *tls.Config
+	// Registry, if set, receives the request metrics and is served at /metrics.
+	Registry *prometheus.Registry
+	// AllowedHosts are the names, besides localhost and IP addresses, by which
+	// an HTTP listener on loopback without tokens or TLS may be addressed.
+	AllowedHosts []string
+}
+
+// Server implements the public API. Register further services and routes before serving.
+type Server struct {
+	config        Config
+	authenticator authenticator
+	metrics       *metrics
+	hub           *subscription.Hub
+	readBudget    *readbudget.Budget
+	info          gatewayInfoCache
+	imbalance     imbalanceDetector
+	grpcServer    *grpc.Server
+	// grpcRights is keyed by full method name or by service name.
+	grpcRights map[string]Right
+	mux        *http.ServeMux
+	// Streams are few and heavy, so they are spread over lanes separately from unary calls.
+	unaryCallCount, pipelineCount atomic.Uint64
+	unaryAppendsInFlight          atomic.Int64
+	// totalBodyBytes is the size of the bodies of unanswered HTTP requests.
+	totalBodyBytes atomic.Int64
+	// lifetime ends with Close.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+}
+
+// New returns a server that does not listen yet.
+func New(config Config) *Server {
+	if config.Registry == nil {
+		config.Registry = prometheus.NewRegistry()
+	}
+	s := &Server{
+		config:        config,
+		authenticator: newAuthenticator(config.Tokens),
+		metrics:       newMetrics(config.Registry),
+		hub:           subscription.NewHub(config.Lanes),
+		readBudget:    readbudget.New(),
+		mux:           http.NewServeMux(),
+		grpcRights: map[string]Right{
+			tagstorev1.EventStore_Append_FullMethodName:   RightAppend,
+			tagstorev1.EventStore_Pipeline_FullMethodName: rightConnect, // Each call is checked.
+			"grpc.reflection.v1.ServerReflection":         rightConnect,
+			"grpc.reflection.v1alpha.ServerReflection":    rightConnect,
+		},
+	}
+	s.info.build = s.buildGatewayInfo
+	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	s.grpcServer = grpc.NewServer(s.buildGRPCOptions()...)
+	tagstorev1.RegisterEventStoreServer(s.Registrar(RightRead), &eventStoreService{server: s})
+	grpc_health_v1.RegisterHealthServer(s.Registrar(RightNone), &healthService{server: s})
+	tagstorev1.RegisterBackupServer(s.Registrar(RightAdmin), &backupService{server: s})
+	reflection.Register(s.grpcServer)
+	s.registerRoutes()
+	return s
+}
+
+func (s *Server) buildGRPCOptions() []grpc.ServerOption {
+	security := insecure.NewCredentials()
+	if s.config.TLS != nil {
+		security = credentials.NewTLS(s.config.TLS)
+	}
+	return []grpc.ServerOption{
+		grpc.Creds(connectionCredentials{security}),
+		grpc.ForceServerCodecV2(tagstorev1.Codec{}),
+		grpc.MaxRecvMsgSize(tagstorev1.MaxMessageBytes),
+		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
+		grpc.StaticStreamWindowSize(tagstorev1.StreamWindowBytes),
+		grpc.StaticConnWindowSize(tagstorev1.ConnectionWindowBytes),
+		grpc.ReadBufferSize(tagstorev1.SocketBufferBytes),
+		grpc.WriteBufferSize(tagstorev1.SocketBufferBytes),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.NumStreamWorkers(streamWorkerCount),
+		grpc.InTapHandle(s.authorizeMethod),
+	}
+}
+
+// GRPCServer returns the gRPC server, for the caller to serve and stop.
+// Services registered directly on it require RightAdmin.
+func (s *Server) GRPCServer() *grpc.Server { return s.grpcServer }
+
+// Close refuses new calls, ends subscriptions, and ends each Pipeline stream
+// after its last result. Call it before a graceful stop of the listeners.
+func (s *Server) Close() { s.endLifetime() }
+
+func (s *Server) isReady() bool { return s.lifetime.Err() == nil && s.config.IsReady() }

@@ -1,0 +1,94 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
+)
+
+// WriteBackup extends the backup in path, which it creates if necessary, to the current head.
+func (s *Store) WriteBackup(ctx context.Context, path string) (Summary, error) {
+	if err := os.MkdirAll(path, 0o750); err != nil {
+		return Summary{}, err
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(path, "LOCK"))
+	if err != nil {
+		return Summary{}, fmt.Errorf("cannot lock %s, which another backup may be using: %w", path, err)
+	}
+	defer lock.Close()
+	d, err := s.beginBackup(ctx, path)
+	if err != nil {
+		return Summary{}, err
+	}
+	summary := Summary{EventCount: d.Position - d.getEnd(), SkippedCount: d.getEnd(), Position: d.Position}
+	return summary, s.copySegments(ctx, d)
+}
+
+// beginBackup records the current head as the position of the backup in path.
+func (s *Store) beginBackup(ctx context.Context, path string) (*directory, error) {
+	d, exists, err := loadDirectory(path)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := os.Stat(d.getSegmentPath(0)); err == nil && !exists {
+		return nil, fmt.Errorf("%s has segments but no %s; use an empty directory", path, manifestName)
+	}
+	if d.Position, err = s.Client.Head(ctx); err != nil {
+		return nil, err
+	}
+	if d.Position < d.getEnd() {
+		return nil, fmt.Errorf("the store ends at position %d, before the backup's %d; use an empty directory", d.Position, d.getEnd())
+	}
+	if err := s.compareHistory(ctx, d, d.getEnd(), "use an empty directory"); err != nil {
+		return nil, err
+	}
+	return d, errors.Join(d.writeManifest(), durablefs.SyncParentDirectory(vfs.Default, filepath.Clean(path)))
+}
+
+func (s *Store) copySegments(ctx context.Context, d *directory) error {
+	var open *segmentWriter
+	err := s.readAppends(ctx, d.getEnd(), d.Position, func(page []*storedAppend) (err error) {
+		if open == nil {
+			if open, err = createSegment(d.getSegmentPath(d.getEnd()), d.getEnd()); err != nil {
+				return err
+			}
+		}
+		if err := open.writeAppends(page); err != nil || open.byteCount < s.getCheckpointBytes() && open.Through < d.Position {
+			return err
+		}
+		full := open
+		open = nil
+		if err := full.finishFile(); err != nil {
+			return err
+		}
+		d.Segments = append(d.Segments, full.segment)
+		return d.writeManifest()
+	})
+	if open != nil {
+		return errors.Join(err, open.finishFile(), os.Remove(open.file.Name()))
+	}
+	return err
+}
+
+// compareHistory fails with advice unless the store and the backup hold the
+// same append at position. Equal keys, events and microsecond timestamps identify
+// a history, which unlike a cluster ID also recognizes a restored cluster.
+func (s *Store) compareHistory(ctx context.Context, d *directory, position uint64, advice string) error {
+	if position == 0 {
+		return nil
+	}
+	return d.readAppends(position-1, position, func(expected *storedAppend) error {
+		page, err := s.readPage(ctx, expected.Position-1, expected.Position)
+		if err == nil && (len(page.Appends) != 1 || !proto.Equal(page.Appends[0], expected)) {
+			return fmt.Errorf("the store and the backup in %s differ at position %d; %s", d.path, position, advice)
+		}
+		return err
+	})
+}

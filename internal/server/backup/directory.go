@@ -1,0 +1,115 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"github.com/wildgate/tagstore/internal/storage/jsonfile"
+)
+
+const (
+	// formatVersion identifies the layout of the manifest and the segments.
+	formatVersion = 1
+	manifestName  = "manifest.json"
+)
+
+// directory is a backup directory with its manifest. A segment file belongs to
+// the backup only once the manifest lists it, and is durable before that.
+type directory struct {
+	path string
+
+	FormatVersion int `json:"formatVersion"`
+	// Position is the head that the latest backup set out to reach. The backup
+	// is complete when Segments reach it.
+	Position uint64 `json:"position"`
+	// Segments cover the positions from 1 without a gap.
+	Segments []segment `json:"segments"`
+}
+
+// loadDirectory returns an empty backup if path has no manifest.
+func loadDirectory(path string) (d *directory, exists bool, err error) {
+	d = &directory{path: path}
+	if exists, err = jsonfile.Read(d.getManifestPath(), d); err != nil || !exists {
+		return &directory{path: path, FormatVersion: formatVersion}, false, err
+	}
+	if d.FormatVersion != formatVersion {
+		return nil, true, fmt.Errorf("%s has format version %d, but this binary reads version %d", path, d.FormatVersion, formatVersion)
+	}
+	var position uint64
+	for index, listed := range d.Segments {
+		if listed.After != position || listed.Through <= position {
+			return nil, true, fmt.Errorf("%s: segments[%d] does not continue from position %d", d.getManifestPath(), index, position)
+		}
+		position = listed.Through
+	}
+	return d, true, nil
+}
+
+// openBackup loads a backup that reaches through, or a complete one if through is 0.
+func openBackup(path string, through uint64) (*directory, error) {
+	switch d, exists, err := loadDirectory(path); {
+	case err != nil:
+		return nil, err
+	case !exists:
+		return nil, fmt.Errorf("%s is not a backup directory: it has no %s", path, manifestName)
+	case through > d.getEnd():
+		return nil, fmt.Errorf("--through is %d, but the backup ends at position %d", through, d.getEnd())
+	case through == 0 && d.getEnd() != d.Position:
+		return nil, fmt.Errorf("the backup was interrupted at position %d of %d; repeat it, or restore that part with --through %[1]d", d.getEnd(), d.Position)
+	default:
+		return d, nil
+	}
+}
+
+func (d *directory) getManifestPath() string { return filepath.Join(d.path, manifestName) }
+
+// getSegmentPath names a segment by its first position, so a resumed backup
+// overwrites the unlisted file that an interruption left.
+func (d *directory) getSegmentPath(after uint64) string {
+	return filepath.Join(d.path, fmt.Sprintf("%020d.appends.zst", after+1))
+}
+
+// getEnd returns the last position that the segments hold.
+func (d *directory) getEnd() uint64 {
+	if len(d.Segments) == 0 {
+		return 0
+	}
+	return d.Segments[len(d.Segments)-1].Through
+}
+
+func (d *directory) writeManifest() error { return jsonfile.Write(d.getManifestPath(), d) }
+
+// readAppends passes to visit each append that has an event in (after, through].
+func (d *directory) readAppends(after, through uint64, visit func(*storedAppend) error) error {
+	for _, listed := range d.Segments {
+		if listed.Through <= after || listed.After >= through {
+			continue
+		}
+		err := readSegment(d.getSegmentPath(listed.After), listed, func(stored *storedAppend) error {
+			if stored.GetLastPosition() <= after || stored.Position > through {
+				return nil
+			}
+			return visit(stored)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// VerifyDirectory checks that the backup in path is complete and intact.
+func VerifyDirectory(ctx context.Context, path string, onProgress func(doneCount, totalCount uint64)) (Summary, error) {
+	d, err := openBackup(path, 0)
+	if err != nil {
+		return Summary{}, err
+	}
+	for _, listed := range d.Segments {
+		if err := readSegment(d.getSegmentPath(listed.After), listed, func(*storedAppend) error { return ctx.Err() }); err != nil {
+			return Summary{}, err
+		}
+		onProgress(listed.Through, d.Position)
+	}
+	return Summary{EventCount: d.Position, Position: d.Position}, nil
+}

@@ -1,0 +1,132 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
+	"github.com/wildgate/tagstore/internal/storage/jsonfile"
+)
+
+// encoderCount is the number of goroutines that encode one page.
+const encoderCount = 8
+
+// exportCheckpoint states that the first ByteCount bytes of the partial file
+// are durable and hold the events in (After, Position].
+type exportCheckpoint struct {
+	ClusterID string `json:"clusterId"`
+	After     uint64 `json:"after"`
+	Position  uint64 `json:"position"`
+	ByteCount int64  `json:"byteCount"`
+}
+
+// ExportLines writes the events between after and the current head as JSON Lines.
+func (s *Store) ExportLines(ctx context.Context, output io.Writer, after uint64) (Summary, error) {
+	return s.exportPages(ctx, after, func(lines []byte, _ uint64) error {
+		_, err := output.Write(lines)
+		return err
+	})
+}
+
+func (s *Store) exportPages(ctx context.Context, after uint64, write func(lines []byte, lastPosition uint64) error) (Summary, error) {
+	head, err := s.Client.Head(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	if after > head {
+		return Summary{}, fmt.Errorf("--after is %d, but the store ends at position %d", after, head)
+	}
+	return Summary{EventCount: head - after, Position: head}, s.readAppends(ctx, after, head, func(page []*storedAppend) error {
+		lines, err := encodePage(page)
+		if err != nil {
+			return err
+		}
+		return write(lines, page[len(page)-1].GetLastPosition())
+	})
+}
+
+func encodePage(page []*storedAppend) ([]byte, error) {
+	var group errgroup.Group
+	var parts [encoderCount][]byte
+	for index := range parts {
+		group.Go(func() (err error) {
+			for _, stored := range page[len(page)*index/encoderCount : len(page)*(index+1)/encoderCount] {
+				if parts[index], err = appendLines(parts[index], stored); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(parts[:]...), err
+}
+
+// ExportFile is ExportLines into a new file, which appears only when it is
+// complete. It resumes an interrupted export to the same path.
+func (s *Store) ExportFile(ctx context.Context, path string, after uint64) (Summary, error) {
+	if _, err := os.Lstat(path); err == nil {
+		return Summary{}, fmt.Errorf("%s already exists", path)
+	}
+	partialPath, checkpointPath, lockPath := path+".partial", path+".checkpoint", path+".lock"
+	lock, err := vfs.Default.Lock(lockPath)
+	if err != nil {
+		return Summary{}, fmt.Errorf("cannot lock %s: %w", lockPath, err)
+	}
+	defer lock.Close()
+	file, err := os.OpenFile(partialPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return Summary{}, err
+	}
+	summary, err := s.completeFile(ctx, file, checkpointPath, after)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return summary, err
+	}
+	if err := os.Rename(partialPath, path); err != nil {
+		return summary, err
+	}
+	return summary, errors.Join(os.Remove(checkpointPath), os.Remove(lockPath), durablefs.SyncParentDirectory(vfs.Default, path))
+}
+
+func (s *Store) completeFile(ctx context.Context, file *os.File, checkpointPath string, after uint64) (Summary, error) {
+	checkpoint, err := s.restoreCheckpoint(ctx, file, checkpointPath, after)
+	if err != nil {
+		return Summary{}, err
+	}
+	skippedCount, byteCount := checkpoint.Position-after, checkpoint.ByteCount
+	summary, err := s.exportPages(ctx, checkpoint.Position, func(lines []byte, lastPosition uint64) error {
+		byteCount += int64(len(lines))
+		if _, err := file.Write(lines); err != nil || byteCount-checkpoint.ByteCount < s.getCheckpointBytes() {
+			return err
+		}
+		if err := file.Sync(); err != nil {
+			return err
+		}
+		checkpoint.Position, checkpoint.ByteCount = lastPosition, byteCount
+		return jsonfile.Write(checkpointPath, checkpoint)
+	})
+	summary.SkippedCount = skippedCount
+	return summary, err
+}
+
+// restoreCheckpoint truncates file to its checkpoint, or to 0 bytes if the
+// checkpoint is missing or belongs to another export.
+func (s *Store) restoreCheckpoint(ctx context.Context, file *os.File, path string, after uint64) (checkpoint exportCheckpoint, err error) {
+	status, statusError := s.Client.Status(ctx)
+	info, statError := file.Stat()
+	_, readError := jsonfile.Read(path, &checkpoint)
+	if err := errors.Join(statusError, statError, readError); err != nil {
+		return checkpoint, err
+	}
+	if checkpoint.ClusterID != status.ClusterID || checkpoint.After != after || checkpoint.ByteCount > info.Size() {
+		checkpoint = exportCheckpoint{ClusterID: status.ClusterID, After: after, Position: after}
+	}
+	return checkpoint, errors.Join(jsonfile.Write(path, checkpoint), file.Truncate(checkpoint.ByteCount))
+}

@@ -1,0 +1,161 @@
+package backup
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/server/jsonapi"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	// maxLineBytes exceeds the JSON form of the largest valid event.
+	maxLineBytes = 4 << 20
+	// maxClockSkew bounds how far in the future an imported timestamp may be.
+	// Timestamps never decrease, so later appends would inherit it.
+	maxClockSkew = time.Hour
+	// readBufferBytes is the size of one read of the input.
+	readBufferBytes = 256 << 10
+)
+
+// eventLine is one line of a JSON Lines file. Consecutive lines with the same
+// key form one append.
+type eventLine struct {
+	Position       uint64 `json:"position"`
+	Timestamp      string `json:"timestamp"`
+	IdempotencyKey string `json:"idempotencyKey"`
+	jsonapi.Event
+}
+
+// appendLines appends one line per event of stored to buffer.
+func appendLines(buffer []byte, stored *storedAppend) ([]byte, error) {
+	timestamp := time.UnixMicro(stored.TimestampUnixMicros).UTC().Format(time.RFC3339Nano)
+	for index, event := range stored.Events {
+		line := eventLine{
+			Position: stored.Position + uint64(index), Timestamp: timestamp, IdempotencyKey: stored.IdempotencyKey,
+			Event: jsonapi.FromSequencedEvent(&dcb.SequencedEvent{Event: event.ToDCB()}).Event,
+		}
+		// An import must reproduce the bytes of data, or a resend with the same
+		// key would count as other events. The encoder would remove whitespace.
+		data := line.Data
+		line.Data = nil
+		if bytes.ContainsAny(data, "\r\n") || len(bytes.TrimSpace(data)) < len(data) {
+			data, line.DataBase64 = nil, data
+		}
+		encoded, err := jsonapi.Encode(&line)
+		if err != nil {
+			return nil, fmt.Errorf("event at position %d: %w", line.Position, err)
+		}
+		buffer = append(buffer, encoded[:len(encoded)-1]...)
+		if len(data) > 0 {
+			buffer = append(append(buffer, `,"data":`...), data...)
+		}
+		buffer = append(buffer, "}\n"...)
+	}
+	return buffer, nil
+}
+
+// lineParser validates lines and groups them into appends.
+type lineParser struct {
+	keepsPositions bool
+	// open is the append of the latest line. openBytes is the size of its
+	// events, and openDataBytes that of their data.
+	open                     *storedAppend
+	openBytes, openDataBytes int
+}
+
+// parseLines passes each append of input, with the number of its first line, to
+// visit. Positions and timestamps are 0 unless keepsPositions is set.
+func parseLines(input io.Reader, keepsPositions bool, visit func(lineNumber int, stored *storedAppend) error) error {
+	scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(input, readBufferBytes), unicode.BOMOverride(transform.Nop)))
+	scanner.Buffer(nil, maxLineBytes)
+	parser := lineParser{keepsPositions: keepsPositions}
+	lineNumber, openLineNumber := 1, 0
+	for ; scanner.Scan(); lineNumber++ {
+		previous := parser.open
+		if err := parser.addLine(scanner.Bytes()); err != nil {
+			return fmt.Errorf("line %d: %s", lineNumber, strings.TrimPrefix(dcb.ConvertError(err).Message, "events[0]."))
+		}
+		if parser.open == previous {
+			continue
+		}
+		if previous != nil {
+			if err := visit(openLineNumber, previous); err != nil {
+				return err
+			}
+		}
+		openLineNumber = lineNumber
+	}
+	switch err := scanner.Err(); {
+	case errors.Is(err, bufio.ErrTooLong):
+		return fmt.Errorf("line %d: the line exceeds %d bytes", lineNumber, maxLineBytes)
+	case err != nil || parser.open == nil:
+		return err
+	default:
+		return visit(openLineNumber, parser.open)
+	}
+}
+
+func (p *lineParser) addLine(text []byte) error {
+	switch trimmed := bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff"))); {
+	case len(trimmed) == 0:
+		return nil
+	case trimmed[0] == '[':
+		return errors.New("found a JSON array; expected one event object per line")
+	}
+	var line eventLine
+	if err := jsonapi.Decode(text, &line); err != nil {
+		return err
+	}
+	event, err := line.ToDCB()
+	request := dcb.AppendRequest{IdempotencyKey: line.IdempotencyKey, Events: []dcb.Event{event}}
+	if err := errors.Join(err, request.Validate()); err != nil {
+		return err
+	}
+	stored := &storedAppend{IdempotencyKey: line.IdempotencyKey, Events: tagstorev1.FromEvents(request.Events)}
+	if p.keepsPositions {
+		if err := p.setPosition(stored, &line); err != nil {
+			return err
+		}
+	}
+	if line.IdempotencyKey == "" || line.IdempotencyKey != p.open.GetIdempotencyKey() {
+		p.open, p.openBytes, p.openDataBytes = stored, event.GetSize(), len(event.Data)
+		return nil
+	}
+	p.open.Events, p.openBytes = append(p.open.Events, stored.Events...), p.openBytes+event.GetSize()
+	p.openDataBytes += len(event.Data)
+	switch {
+	case stored.TimestampUnixMicros != p.open.TimestampUnixMicros:
+		return fmt.Errorf("timestamp %q differs from that of the previous line, which has the same idempotencyKey", line.Timestamp)
+	case len(p.open.Events) > dcb.MaxAppendEvents || p.openDataBytes > dcb.MaxAppendBytes || p.openBytes > dcb.MaxAppendTotalBytes:
+		return fmt.Errorf("the append with idempotencyKey %q exceeds %d events, %d bytes of data or %d bytes in total",
+			line.IdempotencyKey, dcb.MaxAppendEvents, dcb.MaxAppendBytes, dcb.MaxAppendTotalBytes)
+	}
+	return nil
+}
+
+// setPosition gives stored the position and timestamp of line.
+func (p *lineParser) setPosition(stored *storedAppend, line *eventLine) error {
+	timestamp, err := time.Parse(time.RFC3339Nano, line.Timestamp)
+	stored.Position, stored.TimestampUnixMicros = line.Position, timestamp.UnixMicro()
+	switch {
+	case line.Position == 0:
+		return errors.New("position is missing; --keep-positions requires it")
+	case p.open != nil && line.Position != p.open.GetLastPosition()+1:
+		return fmt.Errorf("position is %d; expected %d", line.Position, p.open.GetLastPosition()+1)
+	case err != nil || stored.TimestampUnixMicros <= 0 || time.Until(timestamp) > maxClockSkew:
+		return fmt.Errorf("timestamp is %.60q; expected an RFC 3339 time between 1970 and now", line.Timestamp)
+	case stored.TimestampUnixMicros < p.open.GetTimestampUnixMicros():
+		return fmt.Errorf("timestamp %q precedes that of the previous line", line.Timestamp)
+	}
+	return nil
+}

@@ -1,0 +1,174 @@
+import assert from "node:assert/strict";
+import { execSync } from "node:child_process";
+import { after, afterEach, before, beforeEach, test } from "node:test";
+import { chromium, type Browser, type Page } from "playwright-core";
+import { Client } from "../../../../clients/typescript/src/index.js";
+import { Cluster, TOKENS, waitUntil } from "../../../../clients/typescript/test/cluster.js";
+
+const cluster = new Cluster();
+let browser: Browser;
+let client: Client;
+let page: Page;
+let pageErrors: string[];
+
+before(async () => {
+  await cluster.start();
+  // The page comes from node 0, so it can learn of these requests only from another node's report.
+  client = new Client({ endpoints: cluster.endpoints.slice(1), token: TOKENS.admin, retryTimeoutMs: 60_000 });
+  const executablePath = process.env.CHROMIUM_BINARY ?? execSync("command -v chromium").toString().trim();
+  browser = await chromium.launch({
+    executablePath,
+    args: [
+      "--disable-gpu",
+      "--disable-quic",
+      "--disable-background-networking",
+      "--disable-component-update",
+      "--disable-sync",
+    ],
+  });
+});
+
+after(async () => {
+  await browser?.close();
+  await cluster.stop();
+});
+
+beforeEach(async () => {
+  page = await browser.newPage();
+  pageErrors = [];
+  page.on("pageerror", (error) => pageErrors.push(error.message));
+  page.on("console", (message) => /Content Security Policy/.test(message.text()) && pageErrors.push(message.text()));
+  await page.goto(cluster.endpoints[0]);
+  await signIn(TOKENS.read);
+  await waitForText("#nodes", "ready");
+});
+
+afterEach(async () => {
+  await page.close();
+  assert.deepEqual(pageErrors, []);
+});
+
+function clickButton(name: string) {
+  return page.getByRole("button", { name, exact: true }).click();
+}
+
+async function signIn(token: string) {
+  await page.getByLabel("Token with").fill(token);
+  await clickButton("Sign in");
+}
+
+function waitForText(selector: string, hasText: string | RegExp) {
+  return page.locator(selector, { hasText }).first().waitFor();
+}
+
+async function waitForTypes(expected: string[]) {
+  const getTypes = () => page.locator("#event-rows strong").allTextContents();
+  await waitUntil(`the event types are ${expected}`, async () => String(await getTypes()) === String(expected));
+}
+
+async function queryTags(tags: string) {
+  await page.getByRole("link", { name: "Events" }).click();
+  await page.getByLabel("all of these tags").fill(tags);
+  await clickButton("Run query");
+}
+
+/** Returns the types of the appended events, newest first. */
+async function appendNumberedEvents(tag: string, length: number, prefix = "Type") {
+  const events = Array.from({ length }, (_, index) => ({ type: prefix + index, tags: [tag] }));
+  await client.append({ events });
+  return events.map(({ type }) => type).reverse();
+}
+
+test("sign-in names the reason for a refused token", async () => {
+  await clickButton("Sign out");
+  await signIn("incorrect");
+  await waitForText("#sign-in-error", "not valid");
+  await signIn(TOKENS.append);
+  await waitForText("#sign-in-error", "does not have the read right");
+  assert.equal(await page.locator("#content").isVisible(), false);
+});
+
+test("the overview shows the health and traffic of all nodes", async () => {
+  await waitForText("#health", "Healthy");
+  await waitForText("#partition-counts", "8 healthy");
+  await clickButton("5");
+  await waitForText("#replicas", /Partition 5(.* ready){3}/);
+  await waitUntil("rates, latency and the hot tag are shown", async () => {
+    await Promise.all(Array.from({ length: 32 }, () => appendNumberedEvents("frequent", 1)));
+    return /appends [1-9].*p99 \d.*frequent/s.test(await page.locator("#overview-view").innerText());
+  });
+});
+
+test("paging visits every event once in both directions", async () => {
+  const types = await appendNumberedEvents("paged", 120);
+  await queryTags(" paged \n\n");
+  await waitForTypes(types.slice(0, 50));
+  for (const [index, offset] of [50, 100, 50, 0].entries()) {
+    await clickButton(index < 2 ? "Older" : "Newer");
+    await waitForTypes(types.slice(offset, offset + 50));
+    assert.equal(await page.locator("#older").isDisabled(), offset === 100);
+    assert.equal(await page.locator("#newer").isDisabled(), offset === 0);
+  }
+  await page.getByLabel("Up to position").fill(String((await client.head()) - 110));
+  await clickButton("Run query");
+  await waitForTypes(types.slice(110));
+});
+
+test("a query of several items survives a reload", async () => {
+  await appendNumberedEvents("first", 1, "First");
+  await appendNumberedEvents("second", 3, "Second");
+  await queryTags("first");
+  await clickButton("Add OR item");
+  await page.getByLabel("Or any of these types").fill("Second0\nSecond2");
+  await clickButton("Run query");
+  await page.reload();
+  await waitForTypes(["Second2", "Second0", "First0"]);
+});
+
+test("an invalid query shows the server's error", async () => {
+  await queryTags("x".repeat(256));
+  await waitForText("#event-error", "255");
+});
+
+test("the live tail adds matching events and keeps the newest page", async () => {
+  await queryTags("live");
+  await page.getByLabel("Live tail").check();
+  let types: string[] = [];
+  for (const count of [1, 3, 200]) {
+    await appendNumberedEvents("unrelated", 1);
+    types = [...(await appendNumberedEvents("live", count, `Batch${count}-`)), ...types];
+    await waitForTypes(types.slice(0, 50));
+  }
+});
+
+test("event text stays text, and large integers stay exact", async () => {
+  const markup = "<b class=markup>bold</b><script>document.title=1</script>";
+  const tag = ` ${markup}\n"&#`;
+  const data = new TextEncoder().encode(`{"id":9007199254740993,"text":"${markup}"}`);
+  await client.append({
+    events: [{ type: markup, tags: [tag], data, metadata: { [markup]: markup } }, { type: "Other" }],
+  });
+  await queryTags("");
+  await page.getByRole("link", { name: markup }).click();
+  await waitForTypes([markup]);
+  await page.locator("#event-rows strong").click();
+  await waitForText("#event-rows pre", `"id": 9007199254740993, "text": "${markup}"`);
+  assert.equal(await page.locator(".markup").count(), 0);
+  await assert.rejects(
+    page.evaluate(() => (document.body.innerHTML = "<b></b>")),
+    /TrustedHTML/,
+  );
+});
+
+test("node failures are shown with their actions", async () => {
+  cluster.signalNode(2, "SIGKILL");
+  await waitForText("#problems", /no heartbeats.*Restart/);
+  await waitForText("#health", "Degraded");
+  await waitForText("#nodes", "down");
+  await waitForText("#partition-counts", "8 degraded");
+  cluster.signalNode(1, "SIGKILL");
+  await waitForText("#health", "Unavailable");
+  await waitForText("#partition-counts", "8 without quorum");
+  cluster.signalNode(0, "SIGKILL");
+  await waitForText("#health", "Disconnected");
+});

@@ -1,0 +1,130 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	minMemoryBytes      = 128 << 20
+	defaultMemoryBytes  = 2 << 30
+	coresPerLane        = 8
+	maxDefaultLaneCount = 3
+	maxLaneCount        = 64
+)
+
+// roleNames is indexed by the bit number of a protocol.Roles value.
+var roleNames = []string{"gateway", "sequencer", "storage"}
+
+// Config holds the settings of a node. Errors name a setting by its flag.
+type Config struct {
+	DataDirectory string
+	// HTTPAddress, GRPCAddress and PeerAddress are the listeners, "host:port".
+	HTTPAddress string
+	GRPCAddress string
+	PeerAddress string
+	// AdvertiseAddress is the "host" or "host:port" at which peers reach this
+	// node, and thus its ID. It defaults to PeerAddress.
+	AdvertiseAddress string
+	// Seeds are the peer addresses of some other nodes.
+	Seeds   []string
+	Roles   []string
+	Zone    string
+	Machine string
+
+	LaneCount   int
+	MemoryBytes int64
+	// PreallocateMemory is for TuneGarbageCollector.
+	PreallocateMemory bool
+	// DeadTimeout is how long a node stays down before its replicas and its
+	// vote move elsewhere. 0 selects the default of package placement.
+	DeadTimeout time.Duration
+
+	// The TLS files serve clients and peers alike. They are all set or all empty.
+	TLSCertificateFile string
+	TLSKeyFile         string
+	TLSAuthorityFile   string
+	TokensFile         string
+	// Insecure allows listening beyond loopback without TLS and tokens.
+	Insecure bool
+	// EnablePprof serves profiles, for a performance investigation. It is off by
+	// default, because they reveal internals and slow the node while they run.
+	EnablePprof bool
+
+	Version string
+	Logger  *slog.Logger
+
+	// memtableBytes is 0 except in tests that need index files from few events.
+	memtableBytes int
+}
+
+// NewDefaultConfig returns the settings of a node with all roles on loopback.
+func NewDefaultConfig() Config {
+	hostname, _ := os.Hostname() // Without a host name the label stays empty.
+	return Config{
+		DataDirectory: "tagstore-data",
+		HTTPAddress:   "127.0.0.1:7400",
+		GRPCAddress:   "127.0.0.1:7401",
+		PeerAddress:   "127.0.0.1:7402",
+		Roles:         slices.Clone(roleNames),
+		Machine:       hostname,
+		LaneCount:     min(max(runtime.GOMAXPROCS(0)/coresPerLane, 1), maxDefaultLaneCount),
+		MemoryBytes:   defaultMemoryBytes,
+		Logger:        slog.Default(),
+	}
+}
+
+func (c *Config) validateSettings() error {
+	for _, seed := range c.Seeds {
+		if host, port, err := net.SplitHostPort(seed); err != nil || host == "" || port == "" {
+			return fmt.Errorf("join: %q is not a peer address of the form host:port", seed)
+		}
+	}
+	tlsFiles := []string{c.TLSCertificateFile, c.TLSKeyFile, c.TLSAuthorityFile}
+	switch {
+	case c.DataDirectory == "":
+		return errors.New("data-dir: the path must not be empty")
+	case c.LaneCount < 1 || c.LaneCount > maxLaneCount:
+		return fmt.Errorf("gateway-lanes: %d is outside 1 to %d", c.LaneCount, maxLaneCount)
+	case c.MemoryBytes < minMemoryBytes:
+		return fmt.Errorf("memory: %d bytes is below the minimum of %d MiB", c.MemoryBytes, minMemoryBytes>>20)
+	case c.DeadTimeout < 0:
+		return fmt.Errorf("dead-timeout: %s is negative", c.DeadTimeout)
+	case cmp.Or(tlsFiles...) != "" && slices.Contains(tlsFiles, ""):
+		return errors.New("tls-cert, tls-key and tls-ca must be set together; `tagstore certs` creates them")
+	}
+	return nil
+}
+
+func parseRoles(names []string) (roles protocol.Roles, err error) {
+	for _, name := range names {
+		bit := slices.Index(roleNames, strings.ToLower(strings.TrimSpace(name)))
+		if bit < 0 {
+			return 0, fmt.Errorf("roles: %q is not one of %s", name, strings.Join(roleNames, ", "))
+		}
+		roles |= 1 << bit
+	}
+	if roles == 0 {
+		return 0, errors.New("roles: the list must not be empty")
+	}
+	return roles, nil
+}
+
+func formatRoles(roles protocol.Roles) (names []string) {
+	for bit, name := range roleNames {
+		if roles&(1<<bit) != 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,120 @@
+package node
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	// formatVersion identifies the layout of the data directory. Every version
+	// from oldestFormatVersion is read as it is. Version 2 changed the index runs and the log segments.
+	formatVersion       = 2
+	oldestFormatVersion = 1
+	// maxKnownPeerCount bounds the remembered peers, besides the voters.
+	maxKnownPeerCount = 8
+)
+
+// identity binds a data directory to one node of one cluster.
+type identity struct {
+	FormatVersion int             `json:"formatVersion"`
+	Node          protocol.NodeID `json:"node"`
+	// ClusterID is 0 until the node has registered.
+	ClusterID uint64 `json:"clusterId,string"`
+	// KnownPeers extend the seeds, which may all have been replaced.
+	KnownPeers []protocol.NodeID `json:"knownPeers"`
+}
+
+// openDataDirectory locks the directory and loads or creates its identity.
+func (n *Node) openDataDirectory() error {
+	directory := n.config.DataDirectory
+	if err := os.MkdirAll(directory, 0o750); err != nil {
+		return fmt.Errorf("data-dir: %w", err)
+	}
+	lock, err := vfs.Default.Lock(n.getPath("LOCK"))
+	if err != nil {
+		return fmt.Errorf("data-dir: cannot lock %s, which another node may be using: %w", directory, err)
+	}
+	n.closers = append(n.closers, lock.Close)
+
+	n.identity = identity{FormatVersion: formatVersion, Node: n.info.ID}
+	exists, needsWrite, err := n.readIdentity()
+	switch {
+	case err != nil:
+		return fmt.Errorf("data-dir: %w", err)
+	case !exists:
+		return writeIdentity(directory, n.identity)
+	case n.identity.FormatVersion < oldestFormatVersion || n.identity.FormatVersion > formatVersion:
+		return fmt.Errorf("data-dir: %s has format version %d, but this binary reads versions %d to %d",
+			directory, n.identity.FormatVersion, oldestFormatVersion, formatVersion)
+	case n.identity.Node != n.info.ID:
+		return fmt.Errorf("data-dir: %s belongs to node %s, not %s; restore advertise-address or use an empty directory", directory, n.identity.Node, n.info.ID)
+	case needsWrite || n.identity.FormatVersion < formatVersion:
+		return n.rewriteIdentity()
+	}
+	return nil
+}
+
+// rewriteIdentity fails only in an upgrade. Under the old version number, the
+// previous binary would open the directory and ignore the newer files.
+func (n *Node) rewriteIdentity() error {
+	directory, storedVersion := n.config.DataDirectory, n.identity.FormatVersion
+	n.identity.FormatVersion = formatVersion
+	if err := writeIdentity(directory, n.identity); err != nil {
+		if storedVersion < formatVersion {
+			return fmt.Errorf("data-dir: cannot upgrade %s from format version %d to %d: %w", directory, storedVersion, formatVersion, err)
+		}
+		n.config.Logger.Warn("cannot repair the identity file", "error", err)
+	}
+	return nil
+}
+
+func (n *Node) getPath(name string) string { return filepath.Join(n.config.DataDirectory, name) }
+
+// listSeeds returns the configured and the remembered peers.
+func (n *Node) listSeeds() []protocol.NodeID {
+	seeds := slices.Clone(n.identity.KnownPeers)
+	for _, seed := range n.config.Seeds {
+		seeds = append(seeds, protocol.NodeID(seed))
+	}
+	slices.Sort(seeds)
+	return slices.Compact(seeds)
+}
+
+// updateIdentity runs as a step of the membership machine. A failed write, as
+// on a full disk, does not stop the node, and is repeated with the next view.
+func (n *Node) updateIdentity() {
+	clusterMap := n.view.Load().Map
+	updated := n.identity
+	updated.ClusterID, updated.KnownPeers = clusterMap.ClusterID, listKnownPeers(clusterMap)
+	if n.isWritingIdentity || updated.ClusterID == n.identity.ClusterID && slices.Equal(updated.KnownPeers, n.identity.KnownPeers) {
+		return
+	}
+	n.isWritingIdentity = true
+	var err error
+	n.loops[protocol.ActorMembership].RunInBackground(func() { err = writeIdentity(n.config.DataDirectory, updated) }, func() {
+		n.isWritingIdentity = false
+		if err != nil {
+			n.config.Logger.Warn("cannot update the identity file", "error", err)
+			return
+		}
+		n.identity = updated
+		n.updateIdentity()
+	})
+}
+
+func listKnownPeers(clusterMap *protocol.ClusterMap) (peers []protocol.NodeID) {
+	for _, voter := range clusterMap.Voters {
+		peers = append(peers, voter.Node)
+	}
+	for index := range min(len(clusterMap.Nodes), maxKnownPeerCount) {
+		peers = append(peers, clusterMap.Nodes[index].ID)
+	}
+	slices.Sort(peers)
+	return slices.Compact(peers)
+}

@@ -1,0 +1,58 @@
+package node
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+var testIdentity = identity{FormatVersion: formatVersion, Node: "a:1", ClusterID: 7, KnownPeers: []protocol.NodeID{"b:1"}}
+
+func storeTestIdentity(t *testing.T, directory string) (content []byte) {
+	require.NoError(t, writeIdentity(directory, testIdentity))
+	content, err := os.ReadFile(filepath.Join(directory, identityNames[0]))
+	require.NoError(t, err)
+	return content
+}
+
+func TestNoFlippedBitChangesTheIdentity(t *testing.T) {
+	content := storeTestIdentity(t, t.TempDir())
+	for bit := range 8 * len(content) {
+		damaged := bytes.Clone(content)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		if extracted := extractIdentity(damaged); extracted != nil {
+			require.Equal(t, extractIdentity(content), extracted, "bit %d", bit)
+		}
+	}
+}
+
+func TestDamagedIdentityIsRepaired(t *testing.T) {
+	config := newTestConfig(t)
+	content := storeTestIdentity(t, config.DataDirectory)
+	openWithTornFiles := func(names ...string) identity {
+		for _, name := range names {
+			writeFile(t, config.DataDirectory, name, string(content[:len(content)/2]))
+		}
+		n := &Node{config: config, info: protocol.NodeInfo{ID: testIdentity.Node}}
+		require.NoError(t, n.openDataDirectory())
+		require.NoError(t, n.Stop())
+		return n.identity
+	}
+	for _, name := range identityNames {
+		require.Equal(t, testIdentity, openWithTornFiles(name))
+	}
+	require.Equal(t, identity{FormatVersion: formatVersion, Node: testIdentity.Node}, openWithTornFiles(identityNames...))
+}
+
+func TestUnwritableIdentityFailsOnlyAnUpgrade(t *testing.T) {
+	n := &Node{config: newTestConfig(t), identity: testIdentity}
+	n.config.DataDirectory = filepath.Join(t.TempDir(), "absent")
+	require.NoError(t, n.rewriteIdentity())
+	n.identity.FormatVersion = oldestFormatVersion
+	require.ErrorContains(t, n.rewriteIdentity(), "from format version 1")
+}

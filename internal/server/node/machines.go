@@ -1,0 +1,142 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/cluster/gateway"
+	"github.com/wildgate/tagstore/internal/cluster/membership"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/replica"
+	"github.com/wildgate/tagstore/internal/cluster/sequencer"
+	"github.com/wildgate/tagstore/internal/runtime/eventloop"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+	"github.com/wildgate/tagstore/internal/runtime/transport"
+)
+
+// actor is a machine with the loop that owns it. loop is nil if the node lacks the role.
+type actor[Machine machine.Machine] struct {
+	loop    *eventloop.Loop
+	machine Machine
+}
+
+func startActor[Machine machine.Machine](n *Node, loop *eventloop.Loop, target Machine) actor[Machine] {
+	loop.Start(target)
+	n.addCleanup(loop.Stop)
+	return actor[Machine]{loop: loop, machine: target}
+}
+
+func getActorName(id protocol.Actor) string {
+	if id >= protocol.ActorGateway {
+		return fmt.Sprintf("gateway%d", id-protocol.ActorGateway)
+	}
+	return [...]string{protocol.ActorMembership: "membership", protocol.ActorSequencer: "sequencer", protocol.ActorReplica: "replica"}[id]
+}
+
+// startMachines creates every loop first, so that messages and views queue for
+// a machine that is still opening its files.
+func (n *Node) startMachines() error {
+	n.createLoops()
+	n.transport = transport.Start(transport.Config{
+		Node:      n.info.ID,
+		Listener:  n.listeners.peer,
+		ClusterID: n.identity.ClusterID,
+		TLS:       n.credentials.peerTLS,
+		Logger:    n.config.Logger,
+		Deliver:   n.deliverMessage,
+	})
+	n.addCleanup(n.transport.Close)
+	if err := n.startSequencer(n.loops[protocol.ActorSequencer]); err != nil {
+		return fmt.Errorf("open the sequencer: %w", err)
+	}
+	if err := n.startReplica(n.loops[protocol.ActorReplica]); err != nil {
+		return fmt.Errorf("open the replica: %w", err)
+	}
+	for _, loop := range n.loops[protocol.ActorGateway:] {
+		n.lanes = append(n.lanes, startActor(n, loop, gateway.New(loop, gateway.Config{})))
+	}
+	loop := n.loops[protocol.ActorMembership]
+	agent := membership.New(loop, membership.Config{Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listSeeds(), OnView: n.publishView})
+	n.membership = startActor(n, loop, agent)
+	return nil
+}
+
+func (n *Node) createLoops() {
+	n.loops = make([]*eventloop.Loop, protocol.ActorGateway)
+	n.loops[protocol.ActorMembership] = n.newLoop(protocol.ActorMembership)
+	if n.info.Roles&protocol.RoleSequencer != 0 {
+		n.loops[protocol.ActorSequencer] = n.newLoop(protocol.ActorSequencer)
+	}
+	if n.info.Roles&protocol.RoleStorage != 0 {
+		n.loops[protocol.ActorReplica] = n.newLoop(protocol.ActorReplica)
+	}
+	if n.info.Roles&protocol.RoleGateway != 0 {
+		for range n.config.LaneCount {
+			n.loops = append(n.loops, n.newLoop(protocol.Actor(len(n.loops))))
+		}
+	}
+}
+
+func (n *Node) newLoop(id protocol.Actor) *eventloop.Loop {
+	return eventloop.New(eventloop.Config{
+		Address: protocol.Address{Node: n.info.ID, Actor: id},
+		Logger:  n.config.Logger.With("loop", getActorName(id)),
+		Send: func(from protocol.Actor, to protocol.Address, message protocol.Message) {
+			n.transport.Send(from, to, message)
+		},
+		OnProbe:   func(name string) { n.probes.WithLabelValues(name).Inc() },
+		OnFailure: func(err error) { n.reportFailure(fmt.Errorf("%s: %w", getActorName(id), err)) },
+	})
+}
+
+func (n *Node) startSequencer(loop *eventloop.Loop) error {
+	if loop == nil {
+		return nil
+	}
+	opened, err := sequencer.New(loop, sequencer.Config{
+		FS:             vfs.Default,
+		Directory:      n.getPath("sequencer"),
+		WindowCapacity: int(n.config.MemoryBytes / windowMemoryDivisor / windowEventBytes),
+		DeadTimeout:    n.config.DeadTimeout,
+	})
+	if err == nil {
+		n.closers = append(n.closers, opened.Close)
+		n.sequencer = startActor(n, loop, opened)
+	}
+	return err
+}
+
+func (n *Node) startReplica(loop *eventloop.Loop) error {
+	if loop == nil {
+		return nil
+	}
+	config := replica.Config{FS: vfs.Default, Directory: n.getPath("replica"), MemoryBytes: n.config.MemoryBytes / replicaMemoryDivisor}
+	config.Sleep = time.Sleep
+	config.MappedBytes, config.Index.MemtableBytes = n.config.MemoryBytes/mappedMemoryDivisor, n.config.memtableBytes
+	opened, err := replica.New(loop, config)
+	if err == nil {
+		n.closers = append(n.closers, opened.Close)
+		n.replica = startActor(n, loop, opened)
+	}
+	return err
+}
+
+func (n *Node) deliverMessage(from protocol.Address, to protocol.Actor, message protocol.Message, size int) {
+	if int(to) < len(n.loops) && n.loops[to] != nil {
+		n.loops[to].Deliver(from, message, size)
+	}
+}
+
+// publishView runs as a step of the membership machine.
+func (n *Node) publishView(view *protocol.View) {
+	n.transport.SetClusterID(view.Map.ClusterID)
+	for _, loop := range n.loops[protocol.ActorMembership+1:] {
+		if loop != nil {
+			loop.PostMessage(protocol.Address{Node: n.info.ID, Actor: protocol.ActorMembership}, view)
+		}
+	}
+	n.view.Store(view)
+	n.updateIdentity()
+}

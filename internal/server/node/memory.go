@@ -1,0 +1,60 @@
+package node
+
+import (
+	"os"
+	"runtime/debug"
+
+	"github.com/wildgate/tagstore/internal/runtime/prefault"
+)
+
+// Each consumer gets Config.MemoryBytes divided by its divisor. The rest is
+// left for requests in flight.
+const (
+	replicaMemoryDivisor = 3
+	windowMemoryDivisor  = 8
+	// The Go runtime counts neither the mapped index files nor the executable.
+	mappedMemoryDivisor     = 5
+	executableMemoryDivisor = 25
+	// windowEventBytes is the conflict window's memory per event with two tags.
+	windowEventBytes = 512
+)
+
+// Between two collections, the garbage grows to garbagePercent of the live heap
+// and the ballast. Most of the live heap has no pointers, so a collection costs
+// less than the page faults of more garbage would.
+const (
+	garbagePercent       = 30
+	ballastMemoryDivisor = 3
+)
+
+// A node preallocates only if minAvailableMemoryFactor times its memory is
+// available, so that idle nodes cannot exhaust a small or shared machine.
+// maxPreallocatedBytes bounds the delay of the start.
+const (
+	minAvailableMemoryFactor = 6
+	maxPreallocatedBytes     = 2<<30 - 1
+)
+
+// DefaultMinAvailableBytes is what a node with the default Config.MemoryBytes requires for preallocation.
+const DefaultMinAvailableBytes = minAvailableMemoryFactor * defaultMemoryBytes
+
+// heapBallast is never written, so it occupies no physical memory. The
+// collector counts it as live, and therefore collects a small heap less often.
+var heapBallast []byte
+
+// TuneGarbageCollector spends a share of memoryBytes on fewer collections, maps the
+// heap if shouldPreallocate is set, and sets the soft memory limit of the Go
+// runtime. It affects the whole process, and does nothing if GOGC or GOMEMLIMIT is set.
+func TuneGarbageCollector(memoryBytes int64, shouldPreallocate bool) {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	heapBallast = make([]byte, memoryBytes/ballastMemoryDivisor)
+	runtimeBytes := memoryBytes - memoryBytes/mappedMemoryDivisor - memoryBytes/executableMemoryDivisor
+	if shouldPreallocate && prefault.GetAvailableBytes() >= minAvailableMemoryFactor*memoryBytes {
+		// A sixteenth of the runtime's memory lies outside the heap.
+		prefault.MapHeap(int(min(runtimeBytes-runtimeBytes/16, maxPreallocatedBytes)))
+	}
+	debug.SetGCPercent(garbagePercent)
+	debug.SetMemoryLimit(runtimeBytes + int64(len(heapBallast)))
+}

@@ -1,0 +1,104 @@
+// Package node wires the state machines, the transport and the public API into
+// one running node.
+package node
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/wildgate/tagstore/internal/cluster/gateway"
+	"github.com/wildgate/tagstore/internal/cluster/membership"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/replica"
+	"github.com/wildgate/tagstore/internal/cluster/sequencer"
+	"github.com/wildgate/tagstore/internal/runtime/eventloop"
+	"github.com/wildgate/tagstore/internal/runtime/transport"
+)
+
+// Node is a running node.
+type Node struct {
+	config      Config
+	info        protocol.NodeInfo
+	credentials credentials
+	listeners   listeners
+	transport   *transport.Transport
+	probes      *prometheus.CounterVec
+
+	// loops is indexed by actor, with nil for a role that the node lacks.
+	loops      []*eventloop.Loop
+	membership actor[*membership.Agent]
+	sequencer  actor[*sequencer.Sequencer]
+	replica    actor[*replica.Replica]
+	lanes      []actor[*gateway.Gateway]
+	// view is nil until the node has registered.
+	view atomic.Pointer[protocol.View]
+
+	// identity and isWritingIdentity belong to the membership loop once it runs.
+	identity          identity
+	isWritingIdentity bool
+
+	failures chan error
+	stopping atomic.Bool
+	stopOnce sync.Once
+	// closers run in reverse order.
+	closers []func() error
+}
+
+// Start opens the data directory and the listeners, and begins to join the
+// cluster. It never bootstraps one.
+func Start(config Config) (*Node, error) {
+	roles, err := parseRoles(config.Roles)
+	if err := errors.Join(err, config.validateSettings()); err != nil {
+		return nil, err
+	}
+	n := &Node{
+		config:   config,
+		info:     protocol.NodeInfo{Zone: config.Zone, Machine: config.Machine, Roles: roles},
+		probes:   newProbeCounter(),
+		failures: make(chan error, 1),
+	}
+	for _, runPhase := range []func() error{n.loadCredentials, n.openListeners, n.openDataDirectory, n.startMachines, n.startServers} {
+		if err := runPhase(); err != nil {
+			return nil, errors.Join(err, n.Stop())
+		}
+	}
+	config.Logger.Info("node started", "node", n.info.ID, "http", n.info.HTTPAddress, "grpc", n.info.GRPCAddress,
+		"roles", formatRoles(roles), "version", config.Version)
+	return n, nil
+}
+
+// Info returns the node's advertised addresses, labels and roles.
+func (n *Node) Info() protocol.NodeInfo { return n.info }
+
+// Failures delivers the first fatal error. The receiver must end the process or call Stop.
+func (n *Node) Failures() <-chan error { return n.failures }
+
+func (n *Node) reportFailure(err error) {
+	select {
+	case n.failures <- err:
+	default:
+	}
+}
+
+// Stop answers the calls in flight, then ends the machines and closes the files.
+func (n *Node) Stop() (err error) {
+	n.stopOnce.Do(func() {
+		n.stopping.Store(true)
+		n.handOverLeadership()
+		for _, closer := range slices.Backward(n.closers) {
+			err = errors.Join(err, closer())
+		}
+	})
+	return err
+}
+
+func (n *Node) addCleanup(cleanup func()) {
+	n.closers = append(n.closers, func() error {
+		cleanup()
+		return nil
+	})
+}

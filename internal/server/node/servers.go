@@ -1,0 +1,108 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/dispatch"
+	"github.com/wildgate/tagstore/internal/cluster/gateway"
+	"github.com/wildgate/tagstore/internal/server/api"
+	"github.com/wildgate/tagstore/internal/server/console"
+)
+
+const (
+	// shutdownTimeout bounds the wait for calls in flight.
+	shutdownTimeout   = 5 * time.Second
+	readHeaderTimeout = 10 * time.Second
+	httpIdleTimeout   = 2 * time.Minute
+)
+
+func newBackend(lane actor[*gateway.Gateway]) backend.Backend {
+	return gateway.NewBackend(lane.machine, lane.loop.Post)
+}
+
+func (n *Node) startServers() error {
+	advertisedHost, _, err := net.SplitHostPort(n.info.HTTPAddress)
+	if err != nil {
+		return err
+	}
+	dispatcher := dispatch.New()
+	config := api.Config{
+		OnConflict:   dispatcher.ReportConflict,
+		GetStatus:    n.GetStatus,
+		IsReady:      n.IsReady,
+		Tokens:       n.credentials.tokens,
+		TLS:          n.credentials.clientTLS,
+		Registry:     n.newRegistry(),
+		AllowedHosts: []string{advertisedHost},
+	}
+	for _, lane := range n.lanes {
+		config.Lanes = append(config.Lanes, dispatcher.WrapLane(newBackend(lane)))
+	}
+	if len(n.lanes) > 0 {
+		config.Archive = gateway.NewArchive(n.lanes[0].machine, n.lanes[0].loop.Post)
+	}
+	server := api.New(config)
+	dispatcher.Register(server.Registrar(api.RightAppend))
+	n.registerAdminHandlers(server)
+	webConsole := console.New(console.Config{GetStatus: n.GetStatus, Metrics: config.Registry, PeerTLS: n.credentials.peerTLS})
+	webConsole.Register(server)
+	n.addCleanup(webConsole.Close)
+	if n.config.EnablePprof {
+		server.Handle("GET /debug/pprof/", api.RightAdmin, http.HandlerFunc(pprof.Index))
+		server.Handle("GET /debug/pprof/profile", api.RightAdmin, http.HandlerFunc(pprof.Profile))
+		server.Handle("GET /debug/pprof/trace", api.RightAdmin, http.HandlerFunc(pprof.Trace))
+	}
+
+	httpServer := n.startHTTPServer(server.HTTPHandler())
+	go func() { n.reportServerExit("gRPC", server.GRPCServer().Serve(n.listeners.grpc)) }()
+	n.addCleanup(func() {
+		dispatcher.Close()
+		server.Close()
+		stopServers(httpServer, server.GRPCServer())
+	})
+	return nil
+}
+
+func (n *Node) startHTTPServer(handler http.Handler) *http.Server {
+	server := &http.Server{
+		Handler:           handler,
+		TLSConfig:         n.credentials.clientTLS.Clone(),
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       httpIdleTimeout,
+		ErrorLog:          slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
+	}
+	serve := server.Serve
+	if server.TLSConfig != nil {
+		serve = func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }
+	}
+	go func() { n.reportServerExit("HTTP", serve(n.listeners.http)) }()
+	return server
+}
+
+func (n *Node) reportServerExit(name string, err error) {
+	if !n.stopping.Load() {
+		n.reportFailure(fmt.Errorf("%s server: %w", name, err))
+	}
+}
+
+func stopServers(httpServer *http.Server, grpcServer *grpc.Server) {
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	context.AfterFunc(ctx, grpcServer.Stop)
+	var group sync.WaitGroup
+	group.Go(grpcServer.GracefulStop)
+	if httpServer.Shutdown(ctx) != nil {
+		_ = httpServer.Close() // Its listener is closed already.
+	}
+	group.Wait()
+}

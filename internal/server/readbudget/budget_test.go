@@ -1,0 +1,131 @@
+package readbudget
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/paging"
+)
+
+const fullPageBytes = 2 << 20
+
+var tagRead = &dcb.ReadRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"a"}}}}}
+
+// endlessLane fills every page with events that have data. Without data it never answers.
+type endlessLane struct {
+	backend.Backend
+	data []byte
+}
+
+func (l endlessLane) SubmitReads(calls []backend.ReadCall) {
+	for _, call := range calls {
+		if l.data != nil {
+			count := cmp.Or(call.MaxResultBytes, fullPageBytes) / len(l.data)
+			call.Done(dcb.ReadPage{Events: slices.Repeat([]dcb.SequencedEvent{{Event: dcb.Event{Data: l.data}}}, count), HasMore: true}, nil)
+		}
+	}
+}
+
+// results counts finished reads.
+type results struct {
+	mutex                                 sync.Mutex
+	pageCount, pageBytes, overloadedCount int
+}
+
+// submitReads starts count reads whose pages are never released.
+func (r *results) submitReads(account *Account, lane endlessLane, count int) {
+	account.BindLane(lane)(slices.Repeat([]backend.ReadCall{{Request: tagRead, Done: func(page dcb.ReadPage, err error) {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.pageCount += min(1, len(page.Events))
+		r.pageBytes += paging.EstimateMemory(page.Events)
+		if dcb.GetCode(err) == dcb.CodeOverloaded {
+			r.overloadedCount++
+		}
+	}}}, count))
+	synctest.Wait()
+}
+
+// openStalledAccount returns an account whose client accepts nothing until it is disconnected.
+func openStalledAccount(t *testing.T, budget *Budget) *Account {
+	ctx, disconnect := context.WithCancel(t.Context())
+	account := budget.OpenAccount(disconnect)
+	go func() {
+		defer account.Close()
+		_ = account.Send(func() error { <-ctx.Done(); return nil })
+	}()
+	return account
+}
+
+func TestUnsentPagesAreBoundedAndReleasedByClose(t *testing.T) {
+	for _, dataBytes := range []int{1 << 10, 1 << 20} {
+		synctest.Test(t, func(t *testing.T) {
+			budget, finished := New(), new(results)
+			var accounts []*Account
+			for range 20 {
+				accounts = append(accounts, budget.OpenAccount(nil))
+				finished.submitReads(accounts[len(accounts)-1], endlessLane{data: make([]byte, dataBytes)}, 1000)
+			}
+			require.GreaterOrEqual(t, finished.pageCount, maxFullPages)
+			require.Less(t, finished.pageBytes, 300<<20)
+			for _, account := range accounts {
+				account.Close()
+			}
+			synctest.Wait()
+			require.Zero(t, budget.smallBytes.Load())
+			require.Empty(t, budget.fullPages)
+		})
+	}
+}
+
+func TestThousandsOfSmallReadsStayInFlight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		account, finished := New().OpenAccount(nil), new(results)
+		finished.submitReads(account, endlessLane{}, 16_000)
+		require.Zero(t, finished.overloadedCount)
+		finished.submitReads(account, endlessLane{}, 1000)
+		require.NotZero(t, finished.overloadedCount)
+	})
+}
+
+func TestStalledClientsAreDisconnectedOnlyIfTheyBlockARead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const stalledCount = 2 * maxFullPages
+		budget, smallEvents := New(), endlessLane{data: make([]byte, 1<<10)}
+		for range stalledCount {
+			new(results).submitReads(openStalledAccount(t, budget), smallEvents, 1)
+		}
+		account, finished := budget.OpenAccount(nil), new(results)
+		finished.submitReads(account, smallEvents, 1)
+		require.Equal(t, 1, finished.pageCount)
+		time.Sleep(time.Hour)
+		require.Len(t, budget.accounts, stalledCount+1)
+
+		finished.submitReads(account, endlessLane{data: make([]byte, 1<<20)}, 1)
+		require.Equal(t, 2, finished.pageCount)
+		require.Len(t, budget.accounts, 1)
+	})
+}
+
+func TestLongRangeStartsWithAFullPageOnABusyNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := New()
+		for range maxFullPages {
+			new(results).submitReads(budget.OpenAccount(nil), endlessLane{}, 1)
+		}
+		budget.OpenAccount(nil).BindLane(endlessLane{})([]backend.ReadCall{
+			{Request: &dcb.ReadRequest{After: 5000, Before: 5010}},
+			{Request: &dcb.ReadRequest{After: 5000, Before: 9000}},
+		})
+		require.Len(t, budget.fullPages, maxSpeculativePages+1)
+	})
+}

@@ -1,0 +1,119 @@
+// Package subscription serves the subscriptions of one node.
+//
+// A subscriber first catches up with reads of its own query. While there are
+// subscribers, one poller follows the head. A few subscribers then keep reading
+// for themselves, which involves only the partitions that their queries need.
+// Many subscribers share the tail instead: one read of all new events, matched
+// against their queries through an index. The tail is only an optimization: it
+// detaches a subscriber that is slow, or all of them when it fails or lags, and
+// they continue from their cursors with their own reads.
+package subscription
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/server/readbudget"
+)
+
+const (
+	// checkpointInterval is the minimum time between updates without events.
+	checkpointInterval = time.Second
+	// minSharingSubscribers is the number of caught-up subscribers from which they share the tail.
+	minSharingSubscribers = 16
+	// maxConcurrentCalls bounds the backend calls of all subscribers together.
+	maxConcurrentCalls = 256
+	// A transient backend error is retried every retryDelay until retryTimeout.
+	retryDelay   = 100 * time.Millisecond
+	retryTimeout = 5 * time.Second
+)
+
+// Hub serves subscriptions from gateway lanes. It is safe for concurrent use,
+// and runs goroutines only while it has caught-up subscribers.
+type Hub struct {
+	lanes     []backend.Backend
+	callSlots *semaphore.Weighted
+
+	mutex sync.Mutex
+	// tail is nil when no subscriber is caught up.
+	tail *tail
+}
+
+// NewHub returns a hub that reads from lanes.
+func NewHub(lanes []backend.Backend) *Hub {
+	return &Hub{lanes: lanes, callSlots: semaphore.NewWeighted(maxConcurrentCalls)}
+}
+
+// Subscribe calls deliver with consecutive updates until ctx ends or an error
+// occurs. deliver may block, and must not modify the events. The subscriber's own
+// reads are charged to account.
+func (h *Hub) Subscribe(ctx context.Context, account *readbudget.Account, request dcb.SubscribeRequest, deliver func(dcb.Update) error) error {
+	if err := request.Validate(); err != nil {
+		return err
+	}
+	s := &subscriber{
+		hub: h, account: account, query: request.Query, cursor: request.After,
+		deliver: deliver, signal: make(chan struct{}, 1),
+	}
+	head, err := callWithRetries(ctx, h, h.selectLane().SubmitCounts, &dcb.CountRequest{})
+	if err != nil {
+		return err
+	}
+	if request.After > head.Position {
+		return dcb.Errorf(dcb.CodeInvalidArgument, "after is %d, which is beyond the head %d", request.After, head.Position)
+	}
+	if request.FromNow {
+		s.cursor = head.Position
+	}
+	if err := s.readUpTo(ctx, head.Position, nil); err != nil {
+		return err
+	}
+	if err := s.deliverUpdate(dcb.Update{Position: s.cursor, CaughtUp: true}); err != nil {
+		return err
+	}
+	shared := h.acquireTail(s.cursor)
+	defer h.releaseTail()
+	return s.followHead(ctx, shared)
+}
+
+func (h *Hub) selectLane() backend.Backend { return h.lanes[rand.N(len(h.lanes))] }
+
+func (h *Hub) acquireTail(head uint64) *tail {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.tail == nil {
+		h.tail = startTail(h.selectLane, head)
+	}
+	h.tail.subscriberCount.Add(1)
+	return h.tail
+}
+
+func (h *Hub) releaseTail() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.tail.subscriberCount.Add(-1) == 0 {
+		h.tail.stop()
+		h.tail = nil
+	}
+}
+
+func callWithRetries[Request, Result any](
+	ctx context.Context, h *Hub, submit func([]backend.Call[Request, Result]), request Request,
+) (result Result, err error) {
+	for deadline := time.Now().Add(retryTimeout); ; time.Sleep(retryDelay) {
+		if err := h.callSlots.Acquire(ctx, 1); err != nil {
+			return result, err
+		}
+		result, err = backend.Await(ctx, submit, request, dcb.CodeUnavailable)
+		h.callSlots.Release(1)
+		if !dcb.GetCode(err).IsTransient() || ctx.Err() != nil || time.Now().After(deadline) {
+			return result, err
+		}
+	}
+}

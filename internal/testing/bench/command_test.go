@@ -1,0 +1,64 @@
+package bench_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/testing/localcluster"
+	"github.com/wildgate/tagstore/internal/testing/localcluster/clustertest"
+)
+
+// startBench starts "tagstore bench". The returned function requires that it
+// succeeds, and returns its standard output.
+func startBench(t *testing.T, flags string, arguments ...string) func() []byte {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), clustertest.BuildBinary(t),
+		append(strings.Fields("bench "+flags+" --duration 1s --processes 3"), arguments...)...)
+	var output, diagnostics bytes.Buffer
+	command.Stdout, command.Stderr = &output, &diagnostics
+	require.NoError(t, command.Start())
+	return func() []byte {
+		t.Helper()
+		require.NoError(t, command.Wait(), "%s%s", &diagnostics, &output)
+		return output.Bytes()
+	}
+}
+
+func requireCleanReport(t *testing.T, output []byte) {
+	t.Helper()
+	var report struct{ CommitCount, UnansweredCount, ViolationCount, Seats, HotSeatsSold int }
+	require.NoError(t, json.Unmarshal(output, &report))
+	require.Positive(t, report.CommitCount, "%s", output)
+	require.Zero(t, report.UnansweredCount+report.ViolationCount, "%s", output)
+	require.Equal(t, report.Seats, report.HotSeatsSold)
+}
+
+func TestCommandSellsOutOnATemporaryCluster(t *testing.T) {
+	require.Contains(t, string(startBench(t, "onsale --rate 600 --seats 20 --seed 1")()), "sold out exactly: 20 of 20 seats")
+}
+
+func TestCommandsShareOneCluster(t *testing.T) {
+	flags := " --json --seed 1 --endpoints " + strings.Join(clustertest.Start(t, localcluster.Config{}).GRPCEndpoints(), ",")
+	for _, workload := range []string{
+		"onsale --rate 600 --seats 20 --buyers 10", "onsale --rate 600 --seats 20 --buyers 10 --style naive",
+		"onsale --rate 600 --seats 20 --buyers 10 --style limit", "storm --rate 500", "unique --concurrency 2",
+	} {
+		t.Run(workload, func(t *testing.T) { requireCleanReport(t, startBench(t, workload+flags)()) })
+	}
+	t.Run("two shares", func(t *testing.T) {
+		run := fmt.Sprint("onsale --rate 600 --seats 20 --start-at ", time.Now().Unix()+4, flags)
+		paths := []string{filepath.Join(t.TempDir(), "0"), filepath.Join(t.TempDir(), "1")}
+		waitForFirst := startBench(t, run, "--share", "0/2", "--write-records", paths[0])
+		startBench(t, run, "--share", "1/2", "--write-records", paths[1])()
+		waitForFirst()
+		requireCleanReport(t, startBench(t, run, "--merge-files", strings.Join(paths, ","))())
+	})
+}

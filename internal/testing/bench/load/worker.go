@@ -1,0 +1,211 @@
+// Package load generates the load of one client process, in each client style,
+// and records the answers. No goroutine is started per operation.
+package load
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/testing/bench/measure"
+	"github.com/wildgate/tagstore/internal/testing/bench/record"
+	"github.com/wildgate/tagstore/internal/testing/bench/workload"
+)
+
+const (
+	// AnswerTimeout is how long a worker waits for answers after its last arrival.
+	AnswerTimeout = 10 * time.Second
+	// maxInFlight bounds a worker's memory under overload. A further arrival
+	// is not submitted, and counts as unanswered.
+	maxInFlight = 1 << 17
+	// minSleep bounds timer wake-ups at high rates. The delay that it adds
+	// counts as latency, which runs from the scheduled arrival.
+	minSleep      = 3 * time.Millisecond
+	flushInterval = 100 * time.Millisecond
+)
+
+// Store is the part of the client that the plain styles use. A callback must
+// not run inside the call that submits it.
+type Store interface {
+	AppendAsync(ctx context.Context, request *dcb.AppendRequest, done func(dcb.AppendResult, error))
+	ReadPageAsync(ctx context.Context, request *dcb.ReadRequest, done func(dcb.ReadPage, error))
+}
+
+// Driver starts an operation without blocking, and later finishes its call once.
+type Driver func(*Worker, workload.Operation, time.Duration)
+
+// NewPlainDriver returns the driver for every plan whose style is not StyleDecide.
+func NewPlainDriver(plan *workload.Plan, store Store) Driver {
+	if plan.Style == workload.StyleLimit {
+		return newLimitDriver(store)
+	}
+	return newNaiveDriver(store)
+}
+
+// Worker runs one source of a plan.
+type Worker struct {
+	Plan   *workload.Plan
+	Index  uint16
+	Driver Driver
+	Sink   record.Sink
+
+	// ctx and start are constant once Run has set them.
+	ctx          context.Context
+	start        time.Time
+	inFlight     atomic.Int64
+	nextSequence atomic.Uint32
+
+	mutex   sync.Mutex
+	records []record.Record
+	errors  map[string]record.ErrorCount
+}
+
+// Run generates the load, with offsets counted from start, and sends the
+// records and a summary to Sink. An operation that is still in flight after
+// AnswerTimeout gets no record.
+func (w *Worker) Run(ctx context.Context, start time.Time) error {
+	source := w.Plan.Sources[w.Index]
+	ctx, cancel := context.WithDeadline(ctx, start.Add(source.Until+AnswerTimeout))
+	defer cancel()
+	w.ctx, w.start, w.errors = ctx, start, map[string]record.ErrorCount{}
+	// The generator counts as in flight, so 0 means that all work is done.
+	w.inFlight.Add(1)
+	go func() {
+		defer w.inFlight.Add(-1)
+		w.generateLoad(source)
+	}()
+	for done := false; !done; {
+		done = !sleepFor(ctx, flushInterval) || w.inFlight.Load() == 0
+		if err := w.Sink(w.takeMessage(done)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sleepFor reports whether duration passed before ctx ended.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+func (w *Worker) generateLoad(source workload.Source) {
+	if !sleepFor(w.ctx, source.From-time.Since(w.start)) {
+		return
+	}
+	for range source.Concurrency {
+		w.continueClosedLoop(time.Since(w.start))
+	}
+	var now time.Duration
+	for sequence, arrival := range w.Plan.GenerateArrivals(w.Index) {
+		if arrival > now {
+			// Measuring minSleep from the previous wake-up keeps batches regular.
+			if !sleepFor(w.ctx, max(arrival, now+minSleep)-time.Since(w.start)) {
+				return
+			}
+			now = time.Since(w.start)
+		}
+		if w.inFlight.Load() < maxInFlight {
+			w.startOperation(sequence, arrival)
+		}
+	}
+}
+
+func (w *Worker) continueClosedLoop(now time.Duration) {
+	if source := &w.Plan.Sources[w.Index]; source.Concurrency > 0 && now < source.Until && w.ctx.Err() == nil {
+		w.startOperation(w.nextSequence.Add(1)-1, now)
+	}
+}
+
+func (w *Worker) startOperation(sequence uint32, arrival time.Duration) {
+	w.inFlight.Add(1)
+	w.Driver(w, w.Plan.GetOperation(w.Index, sequence), arrival)
+}
+
+func (w *Worker) takeMessage(last bool) *record.Message {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	message := &record.Message{Records: w.records}
+	w.records = make([]record.Record, 0, len(w.records)*9/8)
+	if last {
+		message.Summary = &record.Summary{Worker: w.Index, Errors: maps.Clone(w.errors)}
+		message.Summary.CPUTime, message.Summary.PeakMemoryBytes = measure.GetProcessUsage()
+	}
+	return message
+}
+
+// call is the state that the operations of all styles share. Each style embeds
+// it in a struct that also backs its requests.
+type call struct {
+	workload.Draft
+	worker   *Worker
+	arrival  time.Duration
+	attempts uint32
+}
+
+func (c *call) initCall(worker *Worker, operation workload.Operation, arrival time.Duration) {
+	c.worker, c.arrival = worker, arrival
+	worker.Plan.InitDraft(&c.Draft, operation)
+}
+
+// recordOutcome finishes the call, unless outcome is RetriedConflict.
+func (c *call) recordOutcome(outcome workload.Outcome, position uint64, itemMask uint8) {
+	c.worker.recordOutcome(c.Operation, c.arrival, record.Record{Outcome: outcome, Position: position, ItemMask: itemMask, Attempts: c.attempts})
+}
+
+func (w *Worker) recordOutcome(operation workload.Operation, arrival time.Duration, answer record.Record) {
+	now := time.Since(w.start)
+	answer.Worker, answer.Sequence, answer.Kind = operation.Worker, operation.Sequence, operation.Kind
+	answer.Arrival, answer.Latency = record.ToMicros(arrival), record.ToMicros(now-arrival)
+	w.mutex.Lock()
+	w.records = append(w.records, answer)
+	w.mutex.Unlock()
+	if answer.Outcome != workload.RetriedConflict {
+		w.continueClosedLoop(now)
+		w.inFlight.Add(-1)
+	}
+}
+
+// recordFailure finishes the call without an answer. The client has already
+// resent whatever it could.
+func (c *call) recordFailure(err error) {
+	c.worker.countError(err)
+	c.recordOutcome(workload.NoAnswer, 0, 0)
+}
+
+func (w *Worker) countError(err error) {
+	code := string(dcb.GetCode(err))
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	count := w.errors[code]
+	if count.Count++; count.Count == 1 {
+		count.Example = err.Error()
+	}
+	w.errors[code] = count
+}
+
+// findStoreError returns the store's error in err if it has code, or nil.
+func findStoreError(err error, code dcb.Code) *dcb.Error {
+	if storeError, ok := errors.AsType[*dcb.Error](err); ok && storeError.Code == code {
+		return storeError
+	}
+	return nil
+}
+
+// getItemMask returns record.Record.ItemMask for a conflict at position.
+func getItemMask(condition *dcb.AppendCondition, position uint64) (mask uint8) {
+	for i := range condition.FailIfEventsMatch.Items {
+		if position > condition.After && (len(condition.ItemAfter) == 0 || position > condition.ItemAfter[i]) {
+			mask |= 1 << i
+		}
+	}
+	return mask
+}

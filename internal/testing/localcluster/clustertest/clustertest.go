@@ -1,0 +1,72 @@
+// Package clustertest starts real-process clusters from Go tests.
+package clustertest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/testing/localcluster"
+)
+
+const startTimeout = 90 * time.Second
+
+// buildOnce writes to the module's bin directory, under a name per test
+// package, so that runs leave no temporary files and reuse the linked binary.
+var buildOnce = sync.OnceValues(func() (string, error) {
+	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("locate the module: %w", err)
+	}
+	root := filepath.Dir(strings.TrimSpace(string(moduleFile)))
+	binary := filepath.Join(root, "bin", "test", filepath.Base(os.Args[0]), "tagstore")
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "./cmd/tagstore")
+	build.Dir = root
+	if output, err := build.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build tagstore: %w\n%s", err, output)
+	}
+	return binary, nil
+})
+
+// BuildBinary builds cmd/tagstore, once per test process, and returns its path.
+func BuildBinary(t testing.TB) string {
+	t.Helper()
+	binary, err := buildOnce()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return binary
+}
+
+// Start returns a ready cluster that stops with the test. Binary and Directory
+// of config are optional. If the test fails, the end of each log is printed.
+func Start(t testing.TB, config localcluster.Config) *localcluster.Cluster {
+	t.Helper()
+	if config.Binary == "" {
+		config.Binary = BuildBinary(t)
+	}
+	if config.Directory == "" {
+		config.Directory = t.TempDir()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), startTimeout)
+	defer cancel()
+	cluster, err := localcluster.Start(ctx, config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			for index := range cluster.Nodes() {
+				t.Logf("log of node %d:\n%s", index, cluster.ReadLogTail(index))
+			}
+		}
+		cluster.Stop()
+	})
+	return cluster
+}

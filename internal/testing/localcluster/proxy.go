@@ -1,0 +1,121 @@
+package localcluster
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
+)
+
+// link is one direction between two peer addresses.
+type link struct{ from, to string }
+
+// proxyNetwork forwards peer connections. Each connection carries messages in
+// one direction and names its sender in the handshake, so one proxy in front
+// of each node can cut any link.
+type proxyNetwork struct {
+	mutex       sync.Mutex
+	cutLinks    map[link]bool
+	connections map[*proxyConnection]struct{}
+}
+
+type proxyConnection struct {
+	link
+	source net.Conn
+	// discarding is never reset: a stream that lost bytes cannot continue.
+	discarding atomic.Bool
+}
+
+func newProxyNetwork() *proxyNetwork {
+	return &proxyNetwork{cutLinks: map[link]bool{}, connections: map[*proxyConnection]struct{}{}}
+}
+
+// CutLink silently discards what node from sends to node to. The opposite
+// direction is unaffected. It panics without Config.ProxyPeers.
+func (c *Cluster) CutLink(from, to int) {
+	if !c.config.ProxyPeers {
+		panic("localcluster: CutLink requires Config.ProxyPeers")
+	}
+	nodes := c.Nodes()
+	cut := link{from: nodes[from].PeerAddress, to: nodes[to].PeerAddress}
+	c.network.mutex.Lock()
+	defer c.network.mutex.Unlock()
+	c.network.cutLinks[cut] = true
+	for connection := range c.network.connections {
+		if connection.link == cut {
+			connection.discarding.Store(true)
+		}
+	}
+}
+
+// IsolateNode cuts every link from and to a node. Clients still reach it.
+func (c *Cluster) IsolateNode(index int) {
+	for other := range c.Nodes() {
+		c.CutLink(index, other)
+		c.CutLink(other, index)
+	}
+}
+
+// HealLinks restores every link.
+func (c *Cluster) HealLinks() {
+	c.network.mutex.Lock()
+	defer c.network.mutex.Unlock()
+	clear(c.network.cutLinks)
+	for connection := range c.network.connections {
+		if connection.discarding.Load() {
+			_ = connection.source.Close()
+		}
+	}
+}
+
+func (n *proxyNetwork) serveListener(listener net.Listener, targetAddress string) {
+	for {
+		source, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		go n.forwardConnection(source, listener.Addr().String(), targetAddress)
+	}
+}
+
+func (n *proxyNetwork) forwardConnection(source net.Conn, receiver, targetAddress string) {
+	defer source.Close()
+	var consumed bytes.Buffer
+	hello, err := handshake.Read(io.TeeReader(source, &consumed))
+	if err != nil {
+		return
+	}
+	target, err := net.Dial("tcp", targetAddress)
+	if err != nil {
+		return
+	}
+	connection := &proxyConnection{link: link{from: hello.Node, to: receiver}, source: source}
+	n.mutex.Lock()
+	connection.discarding.Store(n.cutLinks[connection.link])
+	n.connections[connection] = struct{}{}
+	n.mutex.Unlock()
+
+	go connection.copyBytes(source, target)
+	connection.copyBytes(target, io.MultiReader(&consumed, source))
+
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	delete(n.connections, connection)
+}
+
+func (c *proxyConnection) copyBytes(writer io.WriteCloser, reader io.Reader) {
+	defer writer.Close()
+	buffer := make([]byte, 64<<10)
+	for {
+		size, err := reader.Read(buffer)
+		if err == nil && !c.discarding.Load() {
+			_, err = writer.Write(buffer[:size])
+		}
+		if err != nil {
+			return
+		}
+	}
+}

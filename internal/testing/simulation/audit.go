@@ -1,0 +1,231 @@
+package simulation
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// This file holds the checks that follow the end of the faults.
+
+const (
+	// recoveryTimeout bounds each stage of recovery, in simulated time.
+	recoveryTimeout = 60 * time.Second
+	// answerTimeout bounds the time for which a gateway leaves a call unanswered.
+	answerTimeout = 15 * time.Second
+	// inDoubtTimeout is the promised bound on the life of an in-doubt record.
+	inDoubtTimeout = 5 * time.Second
+)
+
+// auditorAddress is the sender of the audit's requests to replicas.
+var auditorAddress = protocol.Address{Node: "auditor", Actor: protocol.ActorReplica}
+
+// auditCluster ends the faults, demands progress, and checks all recorded answers.
+func (c *cluster) auditCluster() {
+	c.writeTrace("faults end")
+	c.endFaults()
+	c.waitUntil(recoveryTimeout, func() error { return c.checkProcesses((*process).checkNoFailedSync) })
+	// A process that has just stopped for that reason starts again.
+	c.endFaults()
+	c.waitUntilReady()
+	c.clients.isRunning = false
+	c.waitUntil(recoveryTimeout, c.checkConvergence)
+	for _, p := range c.listProcesses() {
+		c.demandProgress(p)
+	}
+	c.waitUntil(answerTimeout, func() error { return c.checkProcesses((*process).checkCallsAnswered) })
+	// A delayed heartbeat renews the lease of a dead gateway, so those must have arrived too.
+	c.waitUntil(max(0, c.network.lastLeaseRenewal-c.now)+inDoubtTimeout, func() error { return c.checkProcesses((*process).checkNothingInDoubt) })
+	c.waitUntil(recoveryTimeout, func() error { return c.checkProcesses((*process).checkFeedTrimmed) })
+	c.waitUntil(recoveryTimeout, c.checkReplicaContents)
+	c.waitUntil(recoveryTimeout, c.recordFinalLog)
+	if c.err != nil {
+		return
+	}
+	c.checkQuorumValidity()
+	report := c.clients.history.Check(nil)
+	for name, count := range report.OperationCounts {
+		c.counters[name] += count
+	}
+	if err := report.Err(); err != nil {
+		c.reportViolation("%w", err)
+	}
+}
+
+func (c *cluster) waitUntilReady() {
+	c.waitUntil(recoveryTimeout, func() error { return c.checkProcesses((*process).checkReadiness) })
+}
+
+func (c *cluster) checkProcesses(check func(*process) error) error {
+	for _, p := range c.listProcesses() {
+		if err := check(p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkConvergence returns nil if all members are ready and no change of placement is unfinished.
+func (c *cluster) checkConvergence() error {
+	clusterMap := c.observer.latestMap
+	expectedVoters := placement.ChooseVoters(clusterMap)
+	for _, member := range clusterMap.Nodes {
+		if n := c.findNode(member.ID); member.Draining || n.isRetired && c.isHost(n) || c.isVoter(n) != slices.Contains(expectedVoters, member.ID) {
+			return fmt.Errorf("the roles of %s are not final in %v", member.ID, describedMap{clusterMap})
+		}
+	}
+	for index, partition := range clusterMap.Partitions {
+		if partition.Learner != "" || partition.Outgoing != "" {
+			return fmt.Errorf("partition %d is moving in %v", index, describedMap{clusterMap})
+		}
+	}
+	return cmp.Or(c.checkVoterRedundancy(), c.checkProcesses((*process).checkReadiness))
+}
+
+// checkVoterRedundancy does not use placement.ChooseVoters, so it detects a wrong choice too.
+func (c *cluster) checkVoterRedundancy() error {
+	clusterMap := c.observer.latestMap
+	candidates := slices.DeleteFunc(c.listMembers(), func(n *node) bool { return n.info.Roles&protocol.RoleSequencer == 0 })
+	hasSpare := slices.ContainsFunc(candidates, func(n *node) bool { return !c.isVoter(n) })
+	for _, voter := range clusterMap.Voters {
+		if voter.Learner || hasSpare && c.findNode(voter.Node).isRetired {
+			return fmt.Errorf("%s is a learner, or a dead voter that has a replacement, in %v", voter.Node, describedMap{clusterMap})
+		}
+	}
+	// Each simulated node has its own machine.
+	for _, groupSize := range []int{3, 5} {
+		if len(candidates) >= groupSize && len(clusterMap.Voters) < groupSize {
+			return fmt.Errorf("expected %d voters in %v", groupSize, describedMap{clusterMap})
+		}
+	}
+	return nil
+}
+
+// waitForAnswer advances time until a running gateway must have answered.
+func waitForAnswer[Result any](c *cluster, answer *outcome[Result]) (Result, error) {
+	for deadline := c.now + answerTimeout; errors.Is(answer.err, errUnanswered) && c.now < deadline; {
+		c.advanceTime(time.Millisecond)
+	}
+	return answer.result, answer.err
+}
+
+// demandProgress makes each lane of p commit an append that needs a quorum of every partition.
+func (c *cluster) demandProgress(p *process) {
+	for _, lane := range p.lanes {
+		c.waitUntil(recoveryTimeout, func() error {
+			if p.hasEnded {
+				return nil
+			}
+			request := c.buildAppend("progress")
+			request.Limits = []dcb.Limit{{Item: dcb.QueryItem{Types: []string{request.Events[0].Type}}, MaxCount: new(uint64(math.MaxUint32))}}
+			_, err := waitForAnswer(c, c.submitAppend(lane, request))
+			return err
+		})
+	}
+}
+
+func (p *process) checkNoFailedSync() error {
+	if p.mount.HasFailedSync {
+		return fmt.Errorf("%s still runs after a failed fsync", p.node.info.ID)
+	}
+	return nil
+}
+
+func (p *process) checkCallsAnswered() error {
+	for _, lane := range p.lanes {
+		if lane.unansweredCount > 0 {
+			return fmt.Errorf("a gateway of %s has %d unanswered calls", p.node.info.ID, lane.unansweredCount)
+		}
+	}
+	return nil
+}
+
+func (p *process) checkNothingInDoubt() error {
+	if p.replica != nil && p.replica.Status().InDoubtCount > 0 {
+		return fmt.Errorf("%s has in-doubt records: %+v", p.node.info.ID, p.replica.Status())
+	}
+	return nil
+}
+
+func (p *process) checkFeedTrimmed() error {
+	if p.cluster.isVoter(p.node) && p.sequencer.Status().FeedCommitCount > 0 {
+		return fmt.Errorf("%s has untrimmed commits: %+v", p.node.info.ID, p.sequencer.Status())
+	}
+	return nil
+}
+
+// checkReplicaContents returns nil if every replica, not just a majority, serves
+// exactly the committed records of its partition.
+func (c *cluster) checkReplicaContents() error {
+	for index, partition := range c.observer.latestMap.Partitions {
+		id := protocol.PartitionID(index)
+		expected := slices.DeleteFunc(c.observer.listCommits(), func(a *attempt) bool { return !slices.Contains(a.partitions, id) })
+		for _, replica := range partition.Replicas {
+			if err := c.checkReplicaContent(c.findNode(replica), id, expected); err != nil {
+				return fmt.Errorf("partition %d on %s: %w", id, replica, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *cluster) checkReplicaContent(n *node, partition protocol.PartitionID, expected []*attempt) error {
+	for after := uint64(0); len(expected) > 0; {
+		reply := c.requestCopy(n, &protocol.CopyRequest{ID: c.random.Uint64(), Partition: partition, After: after, Through: expected[len(expected)-1].position})
+		if reply.Covered <= after {
+			return fmt.Errorf("position %d is not served", expected[0].position)
+		}
+		for _, served := range reply.Records {
+			if served.Commit.Position != expected[0].position || !bytes.Equal(served.Record, expected[0].record) {
+				c.reportViolation("%s served %+v for partition %d, expected %+v", n.info.ID, served, partition, expected[0])
+				return c.err
+			}
+			// The reply may come from memory, so only the scrub finds this damage.
+			if n.hasFlippedBits && !c.holdsDurably(n, served.Record) {
+				return fmt.Errorf("position %d is damaged on disk", served.Commit.Position)
+			}
+			expected = expected[1:]
+		}
+		after = reply.Covered
+	}
+	return nil
+}
+
+// requestCopy returns the reply of n, or an empty reply if there is none.
+func (c *cluster) requestCopy(n *node, request *protocol.CopyRequest) protocol.TransferReply {
+	answer := &outcome[protocol.TransferReply]{err: errUnanswered}
+	c.network.intercept = func(sent envelope) bool {
+		if reply, isReply := sent.message.(*protocol.TransferReply); isReply && reply.ID == request.ID {
+			answer.result, answer.err = *reply, nil
+		}
+		return sent.to == auditorAddress
+	}
+	c.deliverMessage(envelope{auditorAddress, protocol.Address{Node: n.info.ID, Actor: protocol.ActorReplica}, request})
+	reply, _ := waitForAnswer(c, answer)
+	return reply
+}
+
+// recordFinalLog adds all events to the history, or none if a page fails.
+func (c *cluster) recordFinalLog() error {
+	var events []dcb.SequencedEvent
+	for request, hasMore := (dcb.ReadRequest{}), true; hasMore; {
+		page, err := waitForAnswer(c, c.submitRead(drawElement(c.random, c.listLanes()...), new(request)))
+		if err != nil {
+			return fmt.Errorf("read the final log: %w", err)
+		}
+		events, request, hasMore = append(events, page.Events...), request.ContinueAfter(&page), page.HasMore
+	}
+	if !slices.IsSortedFunc(events, func(a, b dcb.SequencedEvent) int { return a.Timestamp.Compare(b.Timestamp) }) {
+		c.reportViolation("the timestamps of the final log decrease")
+	}
+	c.clients.history.RecordLog(events)
+	return nil
+}

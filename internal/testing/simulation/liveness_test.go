@@ -1,0 +1,105 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/sequencer"
+)
+
+// Followers serve fences, but not the map that those name.
+func TestReplicaCutOffFromTheLeaderSettlesInDoubtRecords(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 1), func(s scenario) {
+		leader, host := s.findLeader(), s.listReplicas(0)[0]
+		interceptMessages(s, func(_ protocol.NodeID, batch *protocol.CommitBatch) bool { return batch.Number != 0 })
+		s.submitAppend(s.getGateway().lanes[0], s.buildAppendTo(0))
+		s.waitForCondition("the record is in doubt", func() bool { return host.process.checkNothingInDoubt() != nil })
+		reconnect := s.cutLinks(func(from, to *node) bool { return from == leader && to == host })
+		defer reconnect()
+		s.killProcess(s.getGateway().node)
+		// The registration changes the map.
+		s.addNode(protocol.RoleGateway)
+		s.advanceTime(inDoubtTimeout)
+		s.NoError(host.process.checkNothingInDoubt())
+	})
+}
+
+// The remaining voter restarts with a Raft quorum of two, and a roster without the other voter.
+func TestOnlyVoterRecoversAfterLosingTheCommitOfARemoval(t *testing.T) {
+	for _, restartsRemovedVoter := range []bool{false, true} {
+		t.Run(fmt.Sprint("restartsRemovedVoter=", restartsRemovedVoter), func(t *testing.T) {
+			runScenario(t, listSeparateRoles(1, 1, 1), func(s scenario) {
+				remaining := s.nodes[0]
+				removed := s.abandonGrowthAtTwoVoters()
+				lastMessage := s.crashLeaderAtCommitOfVoterChange()
+				if restartsRemovedVoter {
+					s.restartAsDormant(removed, lastMessage)
+				}
+				s.startProcess(remaining)
+				s.waitForCondition("the remaining voter leads", func() bool { return s.findLeader() == remaining })
+			})
+		})
+	}
+}
+
+// abandonGrowthAtTwoVoters adds two nodes to a single voter, and stops the one
+// that is still a learner. It returns the other, which the leader will remove.
+func (s scenario) abandonGrowthAtTwoVoters() *node {
+	learner, voter := s.addNode(protocol.RoleSequencer), s.addNode(protocol.RoleSequencer)
+	interceptMessages(s, func(to protocol.NodeID, _ *protocol.RaftMessage) bool { return to == learner.info.ID })
+	s.waitForCondition("there are two voters", func() bool {
+		return slices.ContainsFunc(s.observer.latestMap.Voters, func(member protocol.Voter) bool { return member.Node == voter.info.ID && !member.Learner })
+	})
+	s.killProcess(learner)
+	return voter
+}
+
+// crashLeaderAtCommitOfVoterChange stops the leader after it has sent the commit
+// index of the next voter change, and before it has stored that index.
+func (s scenario) crashLeaderAtCommitOfVoterChange() (lastMessage *raftpb.Message) {
+	leader, changeIndex := s.findLeader(), uint64(0)
+	interceptMessages(s, func(_ protocol.NodeID, wrapper *protocol.RaftMessage) bool {
+		message := decodeRaftMessage(wrapper)
+		for _, entry := range message.Entries {
+			if entry.GetType() == raftpb.EntryConfChange && entry.GetIndex() > message.GetCommit() {
+				changeIndex = entry.GetIndex()
+			}
+		}
+		if changeIndex != 0 && message.GetCommit() >= changeIndex {
+			lastMessage = message
+			s.killProcess(leader)
+		}
+		return false
+	})
+	s.advanceTime(placement.DefaultDeadTimeout)
+	s.waitForCondition("the leader stops", func() bool { return leader.process == nil })
+	s.network.intercept = nil
+	s.advanceTime(time.Second)
+	return lastMessage
+}
+
+// restartAsDormant restarts removed after it has stored the commit index of
+// lastMessage. Any write stores it, and a message with a higher term causes one.
+func (s scenario) restartAsDormant(removed *node, lastMessage *raftpb.Message) {
+	payload, err := proto.Marshal(&raftpb.Message{
+		Type: raftpb.MsgVote.Enum(), From: lastMessage.From, To: lastMessage.To, Term: new(lastMessage.GetTerm() + 1),
+	})
+	s.NoError(err)
+	s.deliverMessage(envelope{
+		from:    protocol.Address{Node: s.nodes[0].info.ID, Actor: protocol.ActorSequencer},
+		to:      protocol.Address{Node: removed.info.ID, Actor: protocol.ActorSequencer},
+		message: &protocol.RaftMessage{ClusterID: s.observer.latestMap.ClusterID, Payload: payload},
+	})
+	s.advanceTime(time.Second)
+	s.killProcess(removed)
+	s.startProcess(removed)
+	s.advanceTime(time.Second)
+	s.Equal(sequencer.PhaseDormant, removed.process.sequencer.Status().Phase)
+}

@@ -1,0 +1,183 @@
+package simulation
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// observer checks the internal invariants. It knows only the messages that the
+// machines send and the bytes on the disks.
+type observer struct {
+	maps map[uint64]*protocol.ClusterMap
+	// latestMap is empty until a node has registered.
+	latestMap *protocol.ClusterMap
+	attempts  map[protocol.AttemptID]*attempt
+	prepares  map[prepareID][]*attempt
+	batches   map[batchID]*observedBatch
+	// commits holds each committed attempt by its first position.
+	commits map[uint64]*attempt
+}
+
+type attempt struct {
+	id              protocol.AttemptID
+	record          protocol.Record
+	preparedAt      time.Duration
+	acknowledgments []acknowledgment
+	// partitions is set by the first commit request that may commit.
+	partitions []protocol.PartitionID
+	// position is 0 until the attempt is known to have committed.
+	position uint64
+	// mapVersion is that of the batch that committed it, or 0 if no verdict was sent.
+	mapVersion uint64
+}
+
+type batchID struct {
+	lease  protocol.LeaseID
+	number uint64
+}
+
+type observedBatch struct {
+	request  *protocol.CommitBatch
+	verdicts []protocol.Verdict
+}
+
+func newObserver() observer {
+	return observer{
+		maps: map[uint64]*protocol.ClusterMap{}, attempts: map[protocol.AttemptID]*attempt{}, prepares: map[prepareID][]*attempt{},
+		batches: map[batchID]*observedBatch{}, commits: map[uint64]*attempt{}, latestMap: &protocol.ClusterMap{},
+	}
+}
+
+func (c *cluster) observeMessage(sent envelope) {
+	switch message := sent.message.(type) {
+	case *protocol.PrepareBatch:
+		c.observePrepares(message.GetGateway(sent.from), message)
+	case *protocol.PrepareReply:
+		c.observeAcknowledgments(sent, message)
+	case *protocol.CommitBatch:
+		c.observeCommitBatch(message)
+	case *protocol.VerdictBatch:
+		c.observeMap(message.Map)
+		c.observeVerdicts(message)
+	case *protocol.RelayRequests:
+		c.observeRelayed(message.Messages)
+	case *protocol.RelayReplies:
+		c.observeRelayed(message.Messages)
+	case *protocol.FeedFrame:
+		for _, feed := range message.Partitions {
+			for _, commit := range feed.Commits {
+				c.observeCommit(commit.Attempt, commit.Position)
+			}
+		}
+	}
+}
+
+func (c *cluster) observeRelayed(messages []protocol.RelayedMessage) {
+	for _, relayed := range messages {
+		c.observeMessage(envelope{message: relayed.Message})
+	}
+}
+
+// observeMap checks that there is one cluster, and one map per version. clusterMap may be nil.
+func (c *cluster) observeMap(clusterMap *protocol.ClusterMap) {
+	o := &c.observer
+	if clusterMap == nil {
+		return
+	}
+	if o.latestMap.ClusterID != 0 && clusterMap.ClusterID != o.latestMap.ClusterID {
+		c.reportViolation("clusters %d and %d were both bootstrapped", o.latestMap.ClusterID, clusterMap.ClusterID)
+	}
+	if known := o.maps[clusterMap.Version]; known == nil {
+		o.maps[clusterMap.Version] = clusterMap
+		c.writeTrace("%v", describedMap{clusterMap})
+	} else if !bytes.Equal(protocol.Encode(nil, known), protocol.Encode(nil, clusterMap)) {
+		c.reportViolation("two maps have the same version: %+v and %+v", known, clusterMap)
+	}
+	if previous := o.latestMap; clusterMap.Version > previous.Version {
+		o.latestMap = clusterMap
+		c.retireRemovedNodes(previous, clusterMap)
+	}
+}
+
+// observePrepares checks that an attempt ID identifies one record.
+func (c *cluster) observePrepares(gateway protocol.Address, batch *protocol.PrepareBatch) {
+	var attempts []*attempt
+	for _, prepared := range batch.Records {
+		id := protocol.AttemptID{Lease: batch.Lease, Sequence: prepared.Sequence}
+		if known := c.observer.attempts[id]; known == nil {
+			c.observer.attempts[id] = &attempt{id: id, record: prepared.Record, preparedAt: c.now}
+		} else if !bytes.Equal(known.record, prepared.Record) {
+			c.reportViolation("attempt %v has two different records", id)
+		}
+		attempts = append(attempts, c.observer.attempts[id])
+	}
+	c.observer.prepares[prepareID{gateway, batch.ID}] = attempts
+}
+
+func (c *cluster) observeCommitBatch(batch *protocol.CommitBatch) {
+	id := batchID{batch.Lease, batch.Number}
+	if batch.Number == 0 || c.observer.batches[id] != nil {
+		return
+	}
+	c.observer.batches[id] = &observedBatch{request: batch}
+	for _, request := range batch.Requests {
+		if known := c.observer.attempts[protocol.AttemptID{Lease: batch.Lease, Sequence: request.Sequence}]; known != nil && len(request.Partitions) > 0 {
+			known.partitions = request.Partitions
+		}
+	}
+}
+
+// observeVerdicts checks that a batch is decided once, and that its commits are durable.
+func (c *cluster) observeVerdicts(reply *protocol.VerdictBatch) {
+	batch := c.observer.batches[batchID{reply.Lease, reply.Number}]
+	if batch == nil {
+		return
+	}
+	if batch.verdicts != nil {
+		if !slices.Equal(batch.verdicts, reply.Verdicts) {
+			c.reportViolation("batch %d of lease %d has the verdicts %+v and %+v", reply.Number, reply.Lease, batch.verdicts, reply.Verdicts)
+		}
+		return
+	}
+	batch.verdicts = reply.Verdicts
+	for index, verdict := range reply.Verdicts {
+		if verdict.Code != protocol.VerdictCommitted {
+			continue
+		}
+		id := protocol.AttemptID{Lease: reply.Lease, Sequence: batch.request.Requests[index].Sequence}
+		if committed := c.observeCommit(id, verdict.Position); committed != nil {
+			committed.mapVersion = batch.request.MapVersion
+			c.checkMajorityDurability(committed)
+		}
+	}
+}
+
+// observeCommit checks that attempts and positions correspond one to one. It
+// returns nil after a violation.
+func (c *cluster) observeCommit(id protocol.AttemptID, position uint64) *attempt {
+	committed, occupant := c.observer.attempts[id], c.observer.commits[position]
+	switch {
+	case committed == nil || committed.partitions == nil:
+		c.reportViolation("attempt %v committed at position %d without a prepare and a commit request", id, position)
+	case committed.position != 0 && committed.position != position:
+		c.reportViolation("attempt %v committed at positions %d and %d", id, committed.position, position)
+	case occupant != nil && occupant != committed:
+		c.reportViolation("attempts %v and %v committed at position %d", occupant.id, id, position)
+	default:
+		committed.position, c.observer.commits[position] = position, committed
+		return committed
+	}
+	return nil
+}
+
+// listCommits returns the committed attempts in position order.
+func (o *observer) listCommits() (commits []*attempt) {
+	for _, position := range slices.Sorted(maps.Keys(o.commits)) {
+		commits = append(commits, o.commits[position])
+	}
+	return commits
+}

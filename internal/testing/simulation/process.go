@@ -1,0 +1,202 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/gateway"
+	"github.com/wildgate/tagstore/internal/cluster/membership"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/replica"
+	"github.com/wildgate/tagstore/internal/cluster/sequencer"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
+)
+
+const (
+	sequencerDirectory = "/sequencer"
+	replicaDirectory   = "/replica"
+	// changeLatencyDivisor relates the latency of other file operations to that of a sync.
+	changeLatencyDivisor = 8
+)
+
+// process is one start of a node. It wires the machines as package node does.
+type process struct {
+	cluster *cluster
+	node    *node
+	mount   *disk.Mount
+	logger  *slog.Logger
+
+	// environments is indexed by actor, and nil for a role that the node lacks.
+	environments []*environment
+	agent        *membership.Agent
+	sequencer    *sequencer.Sequencer
+	replica      *replica.Replica
+	lanes        []*gatewayLane
+	// view is the latest one that all machines have received.
+	view *protocol.View
+
+	tasks       []*task
+	runningTask *task
+
+	clockOffset time.Duration
+	hasEnded    bool
+	// suspendedWork accumulates while pauseCount is positive.
+	pauseCount    int
+	suspendedWork []func()
+	// changesUntilCrash, unless 0, counts down the file operations before a crash.
+	changesUntilCrash int
+}
+
+// startProcess starts n, unless it runs or has been retired.
+func (c *cluster) startProcess(n *node) {
+	if n.process != nil || n.isRetired {
+		return
+	}
+	c.writeTrace("%s starts", n.info.ID)
+	p := &process{
+		cluster: c, node: n, logger: c.logger.With("node", n.info.ID), clockOffset: -c.now,
+		environments:      make([]*environment, int(protocol.ActorGateway)+c.settings.laneCount),
+		changesUntilCrash: n.startupChangesUntilCrash,
+	}
+	p.mount = n.disk.Mount(p.interceptFileOperation)
+	n.process, n.startupChangesUntilCrash = p, 0
+	if err := p.createMachines(); err != nil {
+		p.handleFailure(err)
+	}
+	p.scheduleWork(0, p.flushMachines)
+}
+
+func (p *process) createMachines() (err error) {
+	settings, roles := &p.cluster.settings, p.node.info.Roles
+	if roles&protocol.RoleSequencer != 0 {
+		env, config := p.addEnvironment(protocol.ActorSequencer), settings.sequencer
+		config.FS, config.Directory = p.mount, sequencerDirectory
+		if p.sequencer, err = sequencer.New(env, config); err != nil {
+			return err
+		}
+		env.machine = p.sequencer
+	}
+	if roles&protocol.RoleStorage != 0 {
+		env, config := p.addEnvironment(protocol.ActorReplica), settings.replica
+		config.FS, config.Directory = p.mount, replicaDirectory
+		if p.replica, err = replica.New(env, config); err != nil {
+			return err
+		}
+		env.machine = p.replica
+	}
+	for lane := 0; lane < settings.laneCount && roles&protocol.RoleGateway != 0; lane++ {
+		env := p.addEnvironment(protocol.ActorGateway + protocol.Actor(lane))
+		created := gateway.New(env, settings.gateway)
+		env.machine, p.lanes = created, append(p.lanes, &gatewayLane{Backend: gateway.NewBackend(created, env.postStep)})
+	}
+	env := p.addEnvironment(protocol.ActorMembership)
+	p.agent = membership.New(env, membership.Config{Info: p.node.info, Seeds: p.cluster.listSeeds(), OnView: p.publishView})
+	env.machine = p.agent
+	return nil
+}
+
+func (p *process) addEnvironment(actor protocol.Actor) *environment {
+	p.environments[actor] = &environment{process: p, actor: actor}
+	return p.environments[actor]
+}
+
+func (p *process) publishView(view *protocol.View) {
+	p.cluster.observeMap(view.Map)
+	source := p.environments[protocol.ActorMembership]
+	for _, env := range p.environments {
+		if env != nil && env != source {
+			env.postStep(func() { env.machine.Step(source.Address(), view) })
+		}
+	}
+	p.scheduleWork(0, func() { p.view = view })
+}
+
+func (p *process) flushMachines() {
+	for _, env := range p.environments {
+		if env != nil && !p.hasEnded && env.Now() >= env.idleUntil {
+			env.flushMachine()
+		}
+	}
+	p.scheduleWork(machine.TickInterval, p.flushMachines)
+}
+
+func (p *process) scheduleWork(delay time.Duration, work func()) {
+	p.cluster.scheduleAction(delay, func() { p.runUnlessSuspended(work) })
+}
+
+// runUnlessSuspended defers work while the process is paused, and drops it once it has ended.
+func (p *process) runUnlessSuspended(work func()) {
+	switch {
+	case p.hasEnded:
+	case p.pauseCount > 0:
+		p.suspendedWork = append(p.suspendedWork, work)
+	default:
+		work()
+	}
+}
+
+// pauseProcess suspends p until the returned function is called.
+func (p *process) pauseProcess() (resume func()) {
+	p.pauseCount++
+	return func() {
+		p.pauseCount--
+		suspended := p.suspendedWork
+		p.suspendedWork = nil
+		for _, work := range suspended {
+			p.runUnlessSuspended(work)
+		}
+	}
+}
+
+// interceptFileOperation crashes the process when that is due, and otherwise
+// adds the disk's latency. File operations within a step take no time.
+func (p *process) interceptFileOperation(isSync bool) {
+	c := p.cluster
+	if p.changesUntilCrash--; p.changesUntilCrash == 0 {
+		c.counters["crash at a file operation"]++
+		c.restartNode(p.node, c.drawOneIn(2))
+		return
+	}
+	latency := c.settings.syncLatency + p.node.extraSyncLatency
+	if !isSync {
+		latency /= changeLatencyDivisor
+	}
+	if p.runningTask != nil {
+		p.runningTask.suspend(c.addJitter(latency))
+	}
+}
+
+// handleFailure restarts a process that stopped itself, as a supervisor would.
+// The only valid causes are a failed sync, and a start on a new disk without space.
+func (p *process) handleFailure(err error) {
+	switch {
+	case p.hasEnded:
+	case p.mount.HasFailedSync && errors.Is(err, syscall.EIO), p.view == nil && p.node.isRecovering && errors.Is(err, syscall.ENOSPC):
+		p.cluster.counters["stop after a disk error"]++
+		p.cluster.restartNode(p.node, false)
+	default:
+		p.cluster.reportViolation("%s stopped: %w", p.node.info.ID, err)
+	}
+}
+
+// checkReadiness returns nil if the node's readiness endpoint would report success.
+func (p *process) checkReadiness() error {
+	if status := p.agent.Status(); p.view == nil || !status.Connected {
+		return fmt.Errorf("%s has not joined: %+v", p.node.info.ID, status.Problems)
+	}
+	if p.sequencer != nil {
+		if status := p.sequencer.Status(); !status.Ready {
+			return fmt.Errorf("the sequencer of %s is not ready: %+v", p.node.info.ID, status)
+		}
+	}
+	if p.replica != nil {
+		if status := p.replica.Status(); !status.Ready {
+			return fmt.Errorf("the replica of %s is not ready: %+v", p.node.info.ID, status)
+		}
+	}
+	return nil
+}

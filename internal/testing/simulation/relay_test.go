@@ -1,0 +1,122 @@
+package simulation
+
+import (
+	"flag"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/sequencer"
+)
+
+var (
+	gatewayCountFlag       = flag.Int("gateway-count", 180, "number of gateway nodes in TestRelaysBoundTheLeadersPeers")
+	activeGatewayCountFlag = flag.Int("active-gateway-count", 160, "how many of those receive calls")
+)
+
+// callGateways makes each of gateways append and count at once, and returns the time until all have succeeded.
+func (s scenario) callGateways(gateways []*node) time.Duration {
+	var appends []*outcome[dcb.AppendResult]
+	var counts []*outcome[dcb.CountResult]
+	startTime := s.now
+	for _, gateway := range gateways {
+		lane := gateway.process.lanes[0]
+		appends = append(appends, s.submitAppend(lane, s.buildAppend()))
+		counts = append(counts, s.submitCount(lane, &dcb.CountRequest{Items: []dcb.QueryItem{{Tags: []string{"absent"}}}}))
+	}
+	for index := range gateways {
+		_, err := waitForAnswer(s.cluster, appends[index])
+		s.NoError(err)
+		_, err = waitForAnswer(s.cluster, counts[index])
+		s.NoError(err)
+	}
+	return s.now - startTime
+}
+
+// sequencerTraffic describes the messages between gateways, relays and voters.
+type sequencerTraffic struct {
+	// messageCounts covers both directions.
+	messageCounts map[protocol.Address]int
+	voterPeers    map[protocol.Address]bool
+}
+
+func (s scenario) recordSequencerTraffic(run func()) sequencerTraffic {
+	traffic := sequencerTraffic{map[protocol.Address]int{}, map[protocol.Address]bool{}}
+	s.network.intercept = func(sent envelope) bool {
+		switch sent.message.(type) {
+		case *protocol.CommitBatch, *protocol.VerdictBatch, *protocol.HeadRequest, *protocol.HeadReply, *protocol.RelayRequests, *protocol.RelayReplies:
+			for _, ends := range [][2]protocol.Address{{sent.from, sent.to}, {sent.to, sent.from}} {
+				if traffic.messageCounts[ends[0]]++; ends[0].Actor == protocol.ActorSequencer {
+					traffic.voterPeers[ends[1]] = true
+				}
+			}
+		}
+		return false
+	}
+	run()
+	s.network.intercept = nil
+	return traffic
+}
+
+// findBusiest returns the node whose actor has the most messages.
+func (t sequencerTraffic) findBusiest(actor protocol.Actor) (busiest protocol.NodeID, messageCount int) {
+	for address, count := range t.messageCounts {
+		if address.Actor == actor && (count > messageCount || count == messageCount && address.Node < busiest) {
+			busiest, messageCount = address.Node, count
+		}
+	}
+	return busiest, messageCount
+}
+
+func TestRelaysBoundTheLeadersPeers(t *testing.T) {
+	const roundCount = 10
+	runBootstrapScenario(t, listSeparateRoles(3, 3, *gatewayCountFlag), func(s scenario) {
+		s.extraTimerCount = uint64(*gatewayCountFlag/200) * maxTimerCount
+		s.waitUntilConverged()
+		active := slices.Clone(s.nodes[len(s.nodes)-*activeGatewayCountFlag:])
+		few := s.recordSequencerTraffic(func() { s.callGateways(active[:placement.MaxPreferredGatewayCount]) })
+		s.Len(few.voterPeers, placement.MaxPreferredGatewayCount)
+		s.Zero(s.counters["sequencer_gateway_redirected"])
+
+		s.callGateways(active)
+		var duration time.Duration
+		many := s.recordSequencerTraffic(func() {
+			for range roundCount {
+				duration += s.callGateways(active)
+			}
+		})
+		t.Logf("%d appends and counts in %v; the leader had %d peers", roundCount*len(active), duration, len(many.voterPeers))
+		for role, actor := range map[string]protocol.Actor{"voter": protocol.ActorSequencer, "relay": protocol.ActorMembership, "gateway": protocol.ActorGateway} {
+			_, messageCount := many.findBusiest(actor)
+			t.Logf("busiest %s: %d messages", role, messageCount)
+		}
+		s.LessOrEqual(len(many.voterPeers), sequencer.DefaultMaxDirectGateways+placement.MaxRequestRelayCount)
+
+		relay, _ := many.findBusiest(protocol.ActorMembership)
+		s.killProcess(s.findNode(relay))
+		active = slices.DeleteFunc(active, func(n *node) bool { return n.process == nil })
+		s.Less(s.callGateways(active), time.Second)
+		s.Positive(s.counters["gateway.relay_switched"])
+	})
+}
+
+func TestGatewayLeavesItsRelayOnceTheLeaderHasRoom(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, sequencer.DefaultMaxDirectGateways+1), func(s scenario) {
+		direct, relayed := s.nodes[6:len(s.nodes)-1], s.nodes[len(s.nodes)-1:]
+		listVoterPeers := func() []protocol.Address {
+			return slices.Collect(maps.Keys(s.recordSequencerTraffic(func() { s.callGateways(relayed) }).voterPeers))
+		}
+		lane := protocol.Address{Node: relayed[0].info.ID, Actor: protocol.ActorGateway}
+		s.callGateways(direct)
+		s.callGateways(relayed)
+		s.advanceTime(10 * time.Second)
+		s.NotContains(listVoterPeers(), lane)
+		s.killProcess(direct[0])
+		s.advanceTime(10 * time.Second)
+		s.Contains(listVoterPeers(), lane)
+	})
+}

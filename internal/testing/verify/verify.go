@@ -1,0 +1,125 @@
+// Package verify tests a real cluster against the documented guarantees. It runs
+// random operations through the public client, injects faults, requires progress
+// after each, and checks the recorded history.
+package verify
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/wildgate/tagstore/client"
+	"github.com/wildgate/tagstore/internal/testing/history"
+	"github.com/wildgate/tagstore/internal/testing/localcluster"
+	"github.com/wildgate/tagstore/internal/testing/verify/workload"
+)
+
+// The defaults of Config.
+const (
+	// MinNodeCount is the smallest cluster that tolerates a fault.
+	MinNodeCount           = 3
+	DefaultWorkerCount     = 64
+	DefaultRate            = 2000
+	DefaultRecoveryTimeout = time.Minute
+)
+
+const progressInterval = 5 * time.Second
+
+// Config describes a run. Zero values select the defaults.
+type Config struct {
+	// Client selects an existing, empty cluster if it has Endpoints. Faults must
+	// then come from outside, and Cluster and Schedule are ignored.
+	Client client.Config
+	// Cluster describes the local cluster. Its Directory is required.
+	Cluster  localcluster.Config
+	Schedule []Fault
+	// Duration is the time for which traffic continues after the schedule.
+	Duration time.Duration
+	// Seed drives all random choices. Process scheduling is not reproducible.
+	Seed        uint64
+	WorkerCount int
+	// Rate bounds the operations per second of all workers together.
+	Rate int
+	// RecoveryTimeout is the time without a required progress that counts as a stall.
+	RecoveryTimeout time.Duration
+	// HistoryPath, if set, receives the history as gzip-compressed JSON Lines.
+	HistoryPath string
+	Progress    io.Writer
+}
+
+// Report is the result of a run.
+type Report struct {
+	history.Report
+	// FaultCounts counts, by kind, the faults from which the cluster recovered.
+	FaultCounts map[string]int `json:"faultCounts"`
+}
+
+func (c *Config) applyDefaults() error {
+	c.WorkerCount, c.Rate = cmp.Or(c.WorkerCount, DefaultWorkerCount), cmp.Or(c.Rate, DefaultRate)
+	c.RecoveryTimeout = cmp.Or(c.RecoveryTimeout, DefaultRecoveryTimeout)
+	c.Cluster.NodeCount = cmp.Or(c.Cluster.NodeCount, MinNodeCount)
+	if c.Progress == nil {
+		c.Progress = io.Discard
+	}
+	if c.WorkerCount < 0 || c.Rate < 0 || c.RecoveryTimeout < 0 {
+		return fmt.Errorf("worker count %d, rate %d and recovery timeout %s must all be positive", c.WorkerCount, c.Rate, c.RecoveryTimeout)
+	}
+	if c.Cluster.NodeCount < MinNodeCount {
+		return fmt.Errorf("node count is %d; tolerating a fault requires at least %d", c.Cluster.NodeCount, MinNodeCount)
+	}
+	return nil
+}
+
+// Run returns an error for every violation, stall, or node that failed by
+// itself. After a stall it still checks the history, if the log is readable.
+func Run(ctx context.Context, config Config) (Report, error) {
+	report := Report{FaultCounts: map[string]int{}}
+	if err := config.applyDefaults(); err != nil {
+		return report, err
+	}
+	traffic := newLoad(&config)
+	var faults *injector
+	if len(config.Client.Endpoints) == 0 {
+		var err error
+		if faults, err = startInjector(ctx, &config, traffic); err != nil {
+			return report, err
+		}
+		defer faults.cluster.Stop()
+		config.Client.Endpoints = faults.cluster.GRPCEndpoints()
+	}
+	defer traffic.closeClients()
+	if err := traffic.connectClients(ctx); err != nil {
+		return report, err
+	}
+
+	progressErr := runTraffic(ctx, traffic, faults, report.FaultCounts)
+	fmt.Fprintln(config.Progress, "reading the log and checking the history")
+	logErr := traffic.recordFinalLog(ctx)
+	if logErr == nil {
+		report.Report = traffic.history.Check(workload.TransferRule{})
+	}
+	return report, errors.Join(report.Err(), progressErr, logErr, writeHistoryFile(config.HistoryPath, traffic.history))
+}
+
+// runTraffic returns the first stall. faults is nil for an existing cluster.
+func runTraffic(ctx context.Context, traffic *load, faults *injector, faultCounts map[string]int) error {
+	traffic.startTraffic(ctx)
+	defer traffic.stopTraffic()
+	if faults != nil {
+		if err := faults.runSchedule(ctx, faultCounts); err != nil {
+			return err
+		}
+	}
+	for end := time.Now().Add(traffic.config.Duration); time.Now().Before(end) && ctx.Err() == nil; {
+		sleepFor(ctx, min(progressInterval, time.Until(end)))
+		fmt.Fprintf(traffic.config.Progress, "%7.1fs  head %d\n", traffic.getTime().Seconds(), traffic.head.Load())
+	}
+	if err := traffic.waitForApplications(ctx); err != nil || faults == nil {
+		return err
+	}
+	traffic.stopTraffic()
+	return faults.waitForSettlement(ctx)
+}
