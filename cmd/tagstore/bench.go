@@ -64,7 +64,7 @@ func newWorkloadCommand(name workload.Name, description string, defaultRate floa
 	flags := command.Flags()
 	flags.Float64Var(&o.parameters.Rate, "rate", defaultRate, "mean arrivals per second")
 	flags.DurationVar(&o.parameters.Duration, "duration", 30*time.Second, "length of the run")
-	flags.IntVar(&o.parameters.ProcessCount, "processes", 16, "client processes, over all machines")
+	flags.IntVar(&o.parameters.ProcessCount, "processes", 0, "client processes, over all machines (default: 16, and one per 18,750/s above 300,000/s)")
 	flags.Uint64Var(&o.parameters.Seed, "seed", 0, "seed of the arrivals (default: a new one)")
 	flags.BoolVar(&o.printJSON, "json", false, "print the report as one JSON object")
 	flags.StringVar(&o.worker.ProfileDirectory, "profile-dir", "", "directory that receives a CPU profile of each client process")
@@ -92,8 +92,8 @@ func (o *benchOptions) registerOnSaleFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar((*string)(&o.parameters.Style), "style", string(workload.StyleDecide), "client style: decide, naive or limit")
 	flags.Uint32Var(&o.parameters.Seats, "seats", 0, "seats of the hot show (default: they never run out)")
-	flags.Uint32Var(&o.parameters.Buyers, "buyers", workload.DefaultBuyers, "distinct customers of the hot show")
-	flags.Float64Var(&o.parameters.HotShare, "hot-share", 0, "fraction of arrivals for the hot show (default or 0: one sixth)")
+	flags.Uint32Var(&o.parameters.Buyers, "buyers", 0, "distinct customers of the hot show (default: 2 million, or 40 million above 1.5 million hot arrivals)")
+	flags.Float64Var(&o.parameters.HotShare, "hot-share", 0, "fraction of arrivals for the hot show (default or 0: one sixth, at most 100,000/s)")
 	flags.BoolVar(&o.worker.Decide.DisableChains, "disable-chains", false, "decide style without chains")
 	flags.BoolVar(&o.worker.Decide.DisableForwarding, "disable-forwarding", false, "decide style without command forwarding")
 	flags.BoolVar(&o.worker.Decide.DisableTurns, "disable-turns", false, "decide style without turns")
@@ -125,6 +125,12 @@ func (o *benchOptions) resolveFlags(command *cobra.Command) error {
 	}
 	if !command.Flags().Changed("seed") {
 		o.parameters.Seed = runNumber
+	}
+	if !command.Flags().Changed("processes") {
+		o.parameters.ProcessCount = o.parameters.GetDefaultProcessCount()
+	}
+	if o.parameters.Workload == workload.OnSale && !command.Flags().Changed("buyers") {
+		o.parameters.Buyers = o.parameters.GetDefaultBuyers()
 	}
 	o.parameters.RunID = workload.NewRunID(runNumber)
 	o.parameters.Style = workload.Style(strings.ToLower(string(o.parameters.Style)))

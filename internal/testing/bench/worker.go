@@ -36,11 +36,7 @@ func RunWorker(ctx context.Context, config WorkerConfig, input io.Reader, output
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(task.ThreadCount)
-		if task.ThreadCount <= minWorkerThreads {
-			go adaptThreadCount(ctx, task.ThreadCount)
-		}
 	}
-	defer tuneWorkerGC(task.Parameters)()
 	config.Client.Endpoints = rotateEndpoints(task.Endpoints, int(task.Worker))
 	connection, err := client.Connect(ctx, config.Client)
 	if err != nil {

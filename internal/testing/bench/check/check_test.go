@@ -106,7 +106,15 @@ var plantedViolations = []struct {
 		h.addPromoUses(workload.MaxPromoUses - 1)
 		h.addEntry(1, workload.PromoCount, workload.Facts{PromoUses: workload.MaxPromoUses})
 	}},
-	{"one seat left", UnsoldSeats, func(h *history) { h.Plan.Seats++ }},
+	{"one seat left", UnsoldSeats, func(h *history) {
+		h.Plan.Seats++
+		// Refusals of several tickets must stay true, so they are moved to the end of the run.
+		for i, answer := range h.Batches[0] {
+			if answer.Outcome == workload.SoldOut {
+				h.Batches[0][i].Position, h.Batches[0][i].Latency = 0, record.ToMicros(time.Minute)
+			}
+		}
+	}},
 	{"truncated log", LostCommit, func(h *history) { h.Log.Entries = h.Log.Entries[:len(h.Log.Entries)-1] }},
 	{"other position", WrongPosition, func(h *history) { h.findAnswer(workload.Committed).Position++ }},
 	{"event stored twice", DuplicateCommit, func(h *history) {
@@ -160,7 +168,7 @@ func TestOvertakingCountsOnlyBeyondOneSecond(t *testing.T) {
 	var last *record.Record
 	var expected uint64
 	for i, answer := range h.Batches[0] {
-		if answer.Kind == workload.KindHotPurchase && answer.Arrival.ToDuration() > time.Second {
+		if answer.Kind == workload.KindHotPurchase && answer.Outcome == workload.Committed && answer.Arrival.ToDuration() > time.Second {
 			last = &h.Batches[0][i]
 			expected++
 		}

@@ -1,5 +1,5 @@
 // Package load generates the load of one client process, in each client style,
-// and records the answers. No goroutine is started per operation.
+// and records the answers.
 package load
 
 import (
@@ -142,7 +142,7 @@ func (w *Worker) takeMessage(last bool) *record.Message {
 	return message
 }
 
-// call is the state that the operations of all styles share. Each style embeds
+// call is the state that the operations of the plain styles share. Each embeds
 // it in a struct that also backs its requests.
 type call struct {
 	workload.Draft

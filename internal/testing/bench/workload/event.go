@@ -41,6 +41,8 @@ const (
 	factsOffset = idOffset + 2*idBytes + len(ticketsField) + 1 + len(factsField)
 )
 
+const showPrefix = "show:"
+
 var eventTypes = []string{EventType}
 
 // ErrCorruptEvent reports an event that names the run but that no operation
@@ -82,7 +84,7 @@ func (p *Plan) InitDraft(draft *Draft, operation Operation) {
 	keyEnd := len(buffer)
 	ends := make([]int, 0, MaxItemCount)
 	if operation.Kind != KindUnique {
-		buffer = p.appendTag(buffer, "show:", operation.Show)
+		buffer = p.appendTag(buffer, showPrefix, operation.Show)
 		ends = append(ends, len(buffer))
 	}
 	if operation.Kind.IsPurchase() {
@@ -142,20 +144,31 @@ func (d *Draft) getEventTags(facts Facts) []string {
 }
 
 func (d *Draft) appendData(data []byte, facts Facts) []byte {
-	var seen [factsBytes]byte
-	binary.BigEndian.PutUint32(seen[:], facts.SeatsSold)
-	binary.BigEndian.PutUint16(seen[4:], facts.PromoUses)
-	seen[6] = facts.CustomerTickets
+	token := d.generateToken()
+	return appendData(data, d.Key, d.Tickets, facts, token[:])
+}
+
+// generateToken returns the random half of the event's data.
+func (d *Draft) generateToken() (token [tokenBytes]byte) {
 	const entropyBytes = tokenBytes * 3 / 4
 	var entropy [entropyBytes + 8]byte
 	random := d.tokenSeed
 	for i := 0; i < entropyBytes; i += 8 {
 		binary.LittleEndian.PutUint64(entropy[i:], random.drawBits())
 	}
-	data = append(append(data, keyField...), d.Key...)
-	data = append(append(data, ticketsField...), '0'+d.Tickets)
+	base64.RawURLEncoding.Encode(token[:], entropy[:entropyBytes])
+	return token
+}
+
+func appendData[Token string | []byte](data []byte, key string, tickets uint8, facts Facts, token Token) []byte {
+	var seen [factsBytes]byte
+	binary.BigEndian.PutUint32(seen[:], facts.SeatsSold)
+	binary.BigEndian.PutUint16(seen[4:], facts.PromoUses)
+	seen[6] = facts.CustomerTickets
+	data = append(append(data, keyField...), key...)
+	data = append(append(data, ticketsField...), '0'+tickets)
 	data = hex.AppendEncode(append(data, factsField...), seen[:])
-	data = base64.RawURLEncoding.AppendEncode(append(data, tokenField...), entropy[:entropyBytes])
+	data = append(append(data, tokenField...), token...)
 	return append(data, dataSuffix...)
 }
 

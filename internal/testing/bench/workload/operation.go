@@ -1,9 +1,6 @@
 package workload
 
-import (
-	"cmp"
-	"math"
-)
+import "math"
 
 // The fixed figures of the on-sale.
 const (
@@ -12,7 +9,7 @@ const (
 	ShowCount = 200_000
 	// PromoCount is the number of promo codes, numbered from 1.
 	PromoCount = 50_000
-	// DefaultBuyers is the standard value of Parameters.Buyers.
+	// DefaultBuyers is the value of Parameters.Buyers in a short run.
 	DefaultBuyers = 2_000_000
 	// MaxCustomerTickets bounds the tickets per customer and show.
 	MaxCustomerTickets = 6
@@ -26,6 +23,14 @@ const (
 	defaultHotShare    = 1.0 / 6
 	repeatFraction     = 0.05
 	promoFraction      = 0.10
+	// maxHotRate caps the hot show's arrivals per second, unless Parameters.HotShare is set.
+	maxHotRate = 100_000
+	// Beyond maxShortRunHotArrivals, all customers are buyers of the hot show:
+	// DefaultBuyers can make only 5 million purchases.
+	maxShortRunHotArrivals = 1_500_000
+	// A run has defaultProcessCount processes, and more where one would exceed maxProcessRate.
+	defaultProcessCount = 16
+	maxProcessRate      = 300_000 / defaultProcessCount
 	// recentArrivalCount is how far back, per process, a repeat looks.
 	recentArrivalCount = 1024
 )
@@ -97,30 +102,31 @@ func (p *Plan) GetOperation(worker uint16, sequence uint32) Operation {
 	if random.drawFraction() < promoFraction {
 		operation.Promo = uint16(p.promos.drawRank(&random))
 	}
-	fraction, hotShare := random.drawFraction(), cmp.Or(p.HotShare, defaultHotShare)
-	if fraction < hotShare {
-		operation.Kind, operation.Customer = KindHotPurchase, random.drawBelow(p.Buyers)
-		return operation
+	if random.drawFraction() < p.hotShare {
+		operation.Kind = KindHotPurchase
 	}
-	if fraction < hotShare+repeatFraction {
-		if recent, found := p.findRecentPurchase(random, sequence); found {
+	if random.drawFraction() < repeatFraction {
+		if recent, found := p.findRecentPurchase(random, sequence, operation.Kind); found {
 			operation.Show, operation.Customer = recent.Show, recent.Customer
 			return operation
 		}
 	}
-	operation.Show = p.shows.drawRank(&random)
-	operation.Customer = random.drawBelow(customerCount)
+	if operation.Kind == KindHotPurchase {
+		operation.Customer = random.drawBelow(p.Buyers)
+	} else {
+		operation.Show, operation.Customer = p.shows.drawRank(&random), random.drawBelow(customerCount)
+	}
 	return operation
 }
 
-// findRecentPurchase draws a recent purchase for another show from any
+// findRecentPurchase draws a recent purchase of the given kind from any
 // process, so that repeats also meet across processes. All processes have the
 // same rate, which makes sequence numbers a common clock.
-func (p *Plan) findRecentPurchase(random splitMix, sequence uint32) (Operation, bool) {
+func (p *Plan) findRecentPurchase(random splitMix, sequence uint32, kind Kind) (Operation, bool) {
 	distance := min(sequence, recentArrivalCount)
 	for range distance {
 		worker := uint16(random.drawBelow(uint32(p.ProcessCount)))
-		if recent := p.GetOperation(worker, sequence-1-random.drawBelow(distance)); recent.Kind == KindOtherPurchase {
+		if recent := p.GetOperation(worker, sequence-1-random.drawBelow(distance)); recent.Kind == kind {
 			return recent, true
 		}
 	}

@@ -4,7 +4,9 @@
 package workload
 
 import (
+	"cmp"
 	"iter"
+	"math"
 	"math/rand/v2"
 	"time"
 )
@@ -57,8 +59,26 @@ type Parameters struct {
 	Seats uint32 `json:"seats"`
 	// Buyers is the number of distinct customers of the hot show.
 	Buyers uint32 `json:"buyers"`
-	// HotShare is the fraction of arrivals for the hot show; 0 means one sixth.
+	// HotShare is the fraction of arrivals for the hot show; 0 means one
+	// sixth, or less if that would exceed maxHotRate.
 	HotShare float64 `json:"hotShare,omitempty"`
+}
+
+func (p Parameters) getHotShare() float64 {
+	return cmp.Or(p.HotShare, min(defaultHotShare, maxHotRate/p.Rate))
+}
+
+// GetDefaultBuyers returns the standard value of Buyers for the run's rate and duration.
+func (p Parameters) GetDefaultBuyers() uint32 {
+	if math.Round(p.getHotShare()*p.Rate*p.Duration.Seconds()) > maxShortRunHotArrivals {
+		return customerCount
+	}
+	return DefaultBuyers
+}
+
+// GetDefaultProcessCount returns the standard value of ProcessCount for the run's rate.
+func (p Parameters) GetDefaultProcessCount() int {
+	return max(defaultProcessCount, int(min(math.Ceil(p.Rate/maxProcessRate), maxProcessCount)))
 }
 
 // Source is the load of one worker process between the offsets From and Until.
@@ -79,6 +99,8 @@ type Plan struct {
 	CalmDuration time.Duration
 
 	shows, promos zipf
+	hotShare      float64
+	hotShowTag    string
 }
 
 // NewPlan returns the plan for parameters.
@@ -89,6 +111,7 @@ func NewPlan(parameters Parameters) *Plan {
 	case OnSale:
 		kind = KindOtherPurchase
 		p.shows, p.promos = newZipf(ShowCount, showExponent), newZipf(PromoCount, promoExponent)
+		p.hotShare, p.hotShowTag = p.getHotShare(), string(p.appendTag(nil, showPrefix, HotShow))
 	case Storm:
 		kind = KindContended
 		p.CalmDuration = min(p.Duration/2, maxCalmDuration)

@@ -20,7 +20,10 @@ func newTestParameters(name Name) Parameters {
 }
 
 func TestOnSaleHasTheSpecifiedMix(t *testing.T) {
-	plan := NewPlan(newTestParameters(OnSale))
+	parameters := newTestParameters(OnSale)
+	// With this many buyers, a hot buyer hardly ever returns by chance.
+	parameters.Buyers = customerCount
+	plan := NewPlan(parameters)
 	counts := map[string]float64{}
 	countIf := func(name string, condition bool) {
 		if condition {
@@ -35,7 +38,6 @@ func TestOnSaleHasTheSpecifiedMix(t *testing.T) {
 			require.True(t, operation.Tickets >= 1 && operation.Tickets <= 4)
 			pair := [2]uint32{operation.Customer, operation.Show}
 			firstWorker, repeated := firstWorkers[pair]
-			repeated = repeated && operation.Kind == KindOtherPurchase
 			firstWorkers[pair] = worker
 			counts["all"]++
 			countIf("hot", operation.Show == HotShow)
@@ -43,6 +45,7 @@ func TestOnSaleHasTheSpecifiedMix(t *testing.T) {
 			countIf("four tickets", operation.Tickets == 4)
 			countIf("first show", operation.Show == 1)
 			countIf("repeat", repeated)
+			countIf("hot repeat", repeated && operation.Show == HotShow)
 			countIf("repeat at another process", repeated && firstWorker != worker)
 			countIf("gap above the mean", (arrival-previous).Seconds() > 4/plan.Rate)
 			previous = arrival
@@ -50,7 +53,7 @@ func TestOnSaleHasTheSpecifiedMix(t *testing.T) {
 	}
 	expectedFractions := map[string]float64{
 		"all": 1, "hot": 1.0 / 6, "promo": 0.1, "four tickets": 0.25, "first show": 5.0 / 6 / 13.56,
-		"repeat": 0.05, "repeat at another process": 0.05 * 3 / 4, "gap above the mean": 1 / math.E,
+		"repeat": 0.05, "hot repeat": 0.05 / 6, "repeat at another process": 0.05 * 3 / 4, "gap above the mean": 1 / math.E,
 	}
 	for name, expected := range expectedFractions {
 		require.InEpsilon(t, expected, counts[name]/300_000, 0.04, name)
@@ -87,6 +90,42 @@ func TestHotShareSetsTheHotShowsFraction(t *testing.T) {
 	}
 	parameters.HotShare = 1.5
 	require.ErrorContains(t, parameters.Validate(), "hot-share is 1.5")
+}
+
+func TestDefaultsFollowRateAndDuration(t *testing.T) {
+	for _, test := range []struct {
+		rate, hotShare, expectedHotRate float64
+		duration                        time.Duration
+		expectedBuyers                  uint32
+		expectedProcessCount            int
+	}{
+		{300_000, 0, 50_000, 30 * time.Second, 2_000_000, 16},
+		{300_000, 0, 50_000, 31 * time.Second, 40_000_000, 16},
+		{1_000_000, 0, 100_000, 15 * time.Second, 2_000_000, 54},
+		{150_000, 1, 150_000, 15 * time.Second, 40_000_000, 16},
+	} {
+		parameters := Parameters{Workload: OnSale, Rate: test.rate, HotShare: test.hotShare, Duration: test.duration}
+		require.InEpsilon(t, test.expectedHotRate, NewPlan(parameters).hotShare*test.rate, 1e-9)
+		require.Equal(t, test.expectedBuyers, parameters.GetDefaultBuyers())
+		require.Equal(t, test.expectedProcessCount, parameters.GetDefaultProcessCount())
+	}
+}
+
+func TestPurchaseCommandProducesTheOperationsEvent(t *testing.T) {
+	parameters := newTestParameters(OnSale)
+	parameters.Seats = 100
+	plan := NewPlan(parameters)
+	for sequence := range uint32(500) {
+		expected := plan.GetOperation(3, sequence)
+		facts := Facts{SeatsSold: sequence % 110, PromoUses: uint16(sequence * 4), CustomerTickets: uint8(sequence % 7)}
+		purchase := plan.NewPurchase(expected)
+		require.Equal(t, expected, plan.FindOperation(purchase.ID))
+		require.Equal(t, plan.ApplyRules(expected, facts), plan.DecidePurchase(purchase, facts))
+		operation, seen, err := plan.ParseEvent(new(purchase.BuildEvent(facts)))
+		require.NoError(t, err)
+		require.Equal(t, expected, operation)
+		require.Equal(t, facts, seen)
+	}
 }
 
 func TestEventsRoundTripAndMatchTheirQuery(t *testing.T) {
@@ -148,10 +187,7 @@ func TestValidateNamesTheParameter(t *testing.T) {
 
 func BenchmarkBuildPurchase(b *testing.B) {
 	plan := NewPlan(newTestParameters(OnSale))
-	var draft Draft
-	var buffer EventBuffer
 	for sequence := uint32(0); b.Loop(); sequence++ {
-		plan.InitDraft(&draft, plan.GetOperation(0, sequence))
-		draft.BuildEvents(&buffer, Facts{})
+		plan.NewPurchase(plan.GetOperation(0, sequence)).BuildEvent(Facts{})
 	}
 }
