@@ -48,6 +48,8 @@ func createCredentials(output io.Writer, directory string, hostLists []string) e
 		{Name: "operator", Secret: rand.Text(), Rights: "read,append,admin"},
 		{Name: "application", Secret: rand.Text(), Rights: "read,append"},
 		{Name: "reader", Secret: rand.Text(), Rights: "read"},
+		{Name: "monitoring", Secret: rand.Text(), Rights: "monitor"},
+		{Name: "backup", Secret: rand.Text(), Rights: "backup"},
 	})
 	if err != nil {
 		return err

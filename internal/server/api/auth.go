@@ -16,28 +16,43 @@ import (
 // Right is a set of permissions.
 type Right uint8
 
-// The rights. RightAdmin includes the others.
+// The rights. See expandRights for those that include others.
 const (
 	RightRead Right = 1 << iota
 	RightAppend
 	RightAdmin
+	// RightMonitor allows metrics and status, which reveal no event and no tag.
+	RightMonitor
+	// RightBackup allows reading whole appends, with their idempotency keys.
+	RightBackup
 	// rightConnect belongs to every valid token.
 	rightConnect
 
 	// RightNone marks a route or service that requires no token.
 	RightNone Right = 0
-	allRights       = RightRead | RightAppend | RightAdmin | rightConnect
+	allRights       = RightRead | RightAppend | RightAdmin | RightMonitor | RightBackup | rightConnect
 )
 
-var rightsByName = map[string]Right{"read": RightRead, "append": RightAppend, "admin": RightAdmin}
+var rightsByName = map[string]Right{"monitor": RightMonitor, "read": RightRead, "append": RightAppend, "backup": RightBackup, "admin": RightAdmin}
 
-// ParseRights parses a comma-separated list of read, append and admin.
+// expandRights adds the rights that granted includes.
+func expandRights(granted Right) Right {
+	switch {
+	case granted&RightAdmin != 0:
+		granted = allRights
+	case granted&(RightBackup|RightRead) != 0:
+		granted |= RightRead | RightMonitor
+	}
+	return granted | rightConnect
+}
+
+// ParseRights parses a comma-separated list of the names of rights.
 func ParseRights(list string) (Right, error) {
 	var rights Right
 	for name := range strings.SplitSeq(list, ",") {
 		right, ok := rightsByName[strings.ToLower(strings.TrimSpace(name))]
 		if !ok {
-			return 0, fmt.Errorf("unknown right %q; expected read, append or admin", name)
+			return 0, fmt.Errorf("unknown right %q; expected monitor, read, append, backup or admin", name)
 		}
 		rights |= right
 	}
@@ -72,10 +87,7 @@ type authenticator map[[sha256.Size]byte]*Token
 func newAuthenticator(tokens []Token) authenticator {
 	byDigest := authenticator{}
 	for _, token := range tokens {
-		token.Rights |= rightConnect
-		if token.Rights&RightAdmin != 0 {
-			token.Rights = allRights
-		}
+		token.Rights = expandRights(token.Rights)
 		byDigest[sha256.Sum256([]byte(token.Secret))] = &token
 	}
 	return byDigest
@@ -108,6 +120,15 @@ func getCaller(ctx context.Context) *Token {
 		return caller
 	}
 	return &Token{}
+}
+
+// getVisibleStatus omits the tag names for a caller that may not read events.
+func (s *Server) getVisibleStatus(ctx context.Context) dcb.Status {
+	status := s.config.GetStatus()
+	if getCaller(ctx).requireRight(RightRead) != nil {
+		status.HotTags = []dcb.HotTag{}
+	}
+	return status
 }
 
 // Registrar returns a registrar for gRPC services whose methods require right.

@@ -1,7 +1,9 @@
 package api_test
 
 import (
+	"io"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -16,32 +18,52 @@ import (
 
 func startServerWithTokens(t *testing.T) *apitest.Server {
 	var tokens []api.Token
-	for _, name := range []string{"read", "append", "admin"} {
+	for _, name := range []string{"read", "append", "admin", "monitor", "backup"} {
 		rights, err := api.ParseRights(name)
 		require.NoError(t, err)
 		tokens = append(tokens, api.Token{Name: name + "-holder", Secret: name, Rights: rights})
 	}
-	return apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{Tokens: tokens})
+	return apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{Tokens: tokens, GetStatus: func() dcb.Status {
+		return dcb.Status{Ready: true, HotTags: []dcb.HotTag{{Tag: "email:ada"}}}
+	}})
 }
 
 func TestHTTPRoutesRequireRights(t *testing.T) {
 	server := startServerWithTokens(t)
 	server.Handle("GET /operator", api.RightAdmin, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
-	secrets := []string{"", "unknown", "read", "append", "admin"}
+	secrets := []string{"", "unknown", "read", "append", "admin", "monitor", "backup"}
 	expectedStatuses := map[[2]string][]int{
-		{"/readyz", ""}:               {200, 200, 200, 200, 200},
-		{"/v1/append", minimalAppend}: {401, 401, 403, 200, 200},
-		{"/v1/read", "{}"}:            {401, 401, 200, 403, 200},
-		{"/v1/subscribe", ""}:         {401, 401, 200, 403, 200},
-		{"/v1/status", ""}:            {401, 401, 200, 403, 200},
-		{"/metrics", ""}:              {401, 401, 200, 403, 200},
-		{"/operator", ""}:             {401, 401, 403, 403, 200},
+		{"/readyz", ""}:               {200, 200, 200, 200, 200, 200, 200},
+		{"/v1/append", minimalAppend}: {401, 401, 403, 200, 200, 403, 403},
+		{"/v1/read", "{}"}:            {401, 401, 200, 403, 200, 403, 200},
+		{"/v1/count", "{}"}:           {401, 401, 200, 403, 200, 403, 200},
+		{"/v1/subscribe", ""}:         {401, 401, 200, 403, 200, 403, 200},
+		{"/v1/status", ""}:            {401, 401, 200, 403, 200, 200, 200},
+		{"/metrics", ""}:              {401, 401, 200, 403, 200, 200, 200},
+		{"/operator", ""}:             {401, 401, 403, 403, 200, 403, 403},
 	}
 	for route, expected := range expectedStatuses {
 		for i, secret := range secrets {
 			status, _ := openRequest(t, server.URL+route[0], route[1], "Authorization", "Bearer "+secret)
 			assert.Equal(t, expected[i], status, "%s with token %q", route[0], secret)
 		}
+	}
+}
+
+func TestMonitorRightRevealsNoEventsOrTags(t *testing.T) {
+	server := startServerWithTokens(t)
+	for secret, canRead := range map[string]bool{"monitor": false, "read": true} {
+		_, body := openRequest(t, server.URL+"/v1/status", "", "Authorization", "Bearer "+secret)
+		document, err := io.ReadAll(body)
+		require.NoError(t, err)
+		require.Equal(t, canRead, strings.Contains(string(document), "email:ada"), secret)
+
+		store := apitest.Connect(t, client.Config{Token: secret}, server.GRPCAddress)
+		status, err := store.Status(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, canRead, len(status.HotTags) > 0, secret)
+		_, err = store.Read(t.Context(), dcb.ReadRequest{})
+		require.Equal(t, canRead, dcb.GetCode(err) != dcb.CodePermissionDenied, secret)
 	}
 }
 

@@ -28,7 +28,7 @@ func (b *backupService) ReadAppends(ctx context.Context, request *tagstorev1.Rea
 }
 
 func (b *backupService) readPage(ctx context.Context, selected backend.RecordRange) (*tagstorev1.ReadAppendsResponse, error) {
-	if err := b.server.admitRequest(getCaller(ctx), RightAdmin, selected); err != nil {
+	if err := b.server.admitRequest(getCaller(ctx), RightBackup, selected); err != nil {
 		return nil, err
 	}
 	page, err := backend.Await(ctx, b.server.config.Archive.SubmitRecordReads, selected, dcb.CodeUnavailable)

@@ -88,8 +88,8 @@ func (e *eventStoreService) Subscribe(message *tagstorev1.SubscribeRequest, stre
 	}))
 }
 
-func (e *eventStoreService) Status(context.Context, *tagstorev1.StatusRequest) (*tagstorev1.StatusResponse, error) {
-	return tagstorev1.FromStatus(e.server.config.GetStatus())
+func (e *eventStoreService) Status(ctx context.Context, _ *tagstorev1.StatusRequest) (*tagstorev1.StatusResponse, error) {
+	return tagstorev1.FromStatus(e.server.getVisibleStatus(ctx))
 }
 
 func (e *eventStoreService) Pipeline(stream tagstorev1.EventStore_PipelineServer) error {

@@ -35,10 +35,10 @@ func (s *Server) registerRoutes() {
 	s.Handle("POST /v1/read", RightRead, s.limitBody(s.handleRead))
 	s.Handle("GET /v1/head", RightRead, fallibleHandler(s.handleHead))
 	s.Handle("GET /v1/subscribe", RightRead, fallibleHandler(s.handleSubscribe))
-	s.Handle("GET /v1/status", RightRead, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		WriteJSON(writer, s.config.GetStatus())
+	s.Handle("GET /v1/status", RightMonitor, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		WriteJSON(writer, s.getVisibleStatus(request.Context()))
 	}))
-	s.Handle("GET /metrics", RightRead, promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{}))
+	s.Handle("GET /metrics", RightMonitor, promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{}))
 	s.Handle("GET /healthz", RightNone, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		WriteJSON(writer, map[string]bool{"alive": true})
 	}))

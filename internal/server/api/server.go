@@ -89,6 +89,8 @@ func New(config Config) *Server {
 		mux:           http.NewServeMux(),
 		grpcRights: map[string]Right{
 			tagstorev1.EventStore_Append_FullMethodName:   RightAppend,
+			tagstorev1.EventStore_Status_FullMethodName:   RightMonitor,
+			tagstorev1.Backup_ReadAppends_FullMethodName:  RightBackup,
 			tagstorev1.EventStore_Pipeline_FullMethodName: rightConnect, // Each call is checked.
 			"grpc.reflection.v1.ServerReflection":         rightConnect,
 			"grpc.reflection.v1alpha.ServerReflection":    rightConnect,

@@ -72,19 +72,25 @@ func TestBackupEndsAtItsStartingHead(t *testing.T) {
 	require.Equal(t, head, writeTestBackup(t, source, t.TempDir()).getEnd())
 }
 
-func TestBackupServiceRequiresAdminRight(t *testing.T) {
-	const secret = "application-secret-1"
+func TestReadingRequiresBackupRightAndWritingRequiresAdminRight(t *testing.T) {
 	config := node.NewStandaloneConfig(t.TempDir())
 	config.TokensFile = filepath.Join(t.TempDir(), "tokens.yaml")
-	require.NoError(t, os.WriteFile(config.TokensFile, []byte(`[{name: application, rights: "read,append", secret: `+secret+`}]`), 0o600))
+	require.NoError(t, os.WriteFile(config.TokensFile, []byte(`[{name: application, rights: "read,append", secret: application-secret},
+		{name: archive, rights: backup, secret: the-archive-secret}]`), 0o600))
 	started, err := node.StartStandalone(t.Context(), config)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, started.Stop()) })
-	store := connectStore(t, client.Config{Endpoints: []string{started.Info().GRPCAddress}, Token: secret})
-	populateStore(t, store.Client, 1, 1)
+	application := connectStore(t, client.Config{Endpoints: []string{started.Info().GRPCAddress}, Token: "application-secret"})
+	archive := connectStore(t, client.Config{Endpoints: []string{started.Info().GRPCAddress}, Token: "the-archive-secret"})
+	populateStore(t, application.Client, 1, 1)
 
-	_, err = store.WriteBackup(t.Context(), t.TempDir())
-	require.Equal(t, dcb.CodePermissionDenied, dcb.GetCode(err), "%v", err)
-	_, err = store.ImportLines(t.Context(), strings.NewReader(`{"type":"A"}`), false)
-	require.Equal(t, dcb.CodePermissionDenied, dcb.GetCode(err), "%v", err)
+	_, err = application.WriteBackup(t.Context(), t.TempDir())
+	require.ErrorContains(t, err, "does not have the backup right")
+	require.NotEmpty(t, writeTestBackup(t, archive, t.TempDir()).Segments)
+	_, err = archive.ExportFile(t.Context(), filepath.Join(t.TempDir(), "events.jsonl"), 0)
+	require.NoError(t, err)
+	for _, store := range []*Store{application, archive} {
+		_, err = store.ImportLines(t.Context(), strings.NewReader(`{"type":"A"}`), false)
+		require.ErrorContains(t, err, "does not have the admin right")
+	}
 }

@@ -3,32 +3,17 @@ package node
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
-	"io"
 	"os"
-
-	"go.yaml.in/yaml/v3"
 
 	"github.com/wildgate/tagstore/internal/server/api"
 )
-
-// minSecretLength keeps secrets out of reach of online guessing.
-const minSecretLength = 16
 
 // credentials is empty for a node without TLS and tokens.
 type credentials struct {
 	// clientTLS authenticates the node only; peerTLS authenticates both ends.
 	clientTLS, peerTLS *tls.Config
 	tokens             []api.Token
-}
-
-// TokenEntry is one element of the YAML list in Config.TokensFile.
-type TokenEntry struct {
-	Name   string `yaml:"name"`
-	Secret string `yaml:"secret"`
-	// Rights is a comma-separated subset of read, append and admin.
-	Rights string `yaml:"rights"`
 }
 
 func (n *Node) loadCredentials() (err error) {
@@ -61,34 +46,4 @@ func (n *Node) loadCredentials() (err error) {
 		ClientAuth:   tls.RequireAndVerifyClientCert,
 	}
 	return nil
-}
-
-func loadTokens(path string) ([]api.Token, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	decoder := yaml.NewDecoder(file)
-	decoder.KnownFields(true)
-	var entries []TokenEntry
-	if err := decoder.Decode(&entries); err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
-	}
-	// An empty list would turn authentication off.
-	if len(entries) == 0 {
-		return nil, errors.New("the file lists no token")
-	}
-	tokens := make([]api.Token, len(entries))
-	for index, entry := range entries {
-		if entry.Name == "" || len(entry.Secret) < minSecretLength {
-			return nil, fmt.Errorf("token %d needs a name and a secret of at least %d characters", index+1, minSecretLength)
-		}
-		rights, err := api.ParseRights(entry.Rights)
-		if err != nil {
-			return nil, fmt.Errorf("token %q: %w", entry.Name, err)
-		}
-		tokens[index] = api.Token{Name: entry.Name, Secret: entry.Secret, Rights: rights}
-	}
-	return tokens, nil
 }

@@ -27,7 +27,7 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Backup copies whole appends out of and into a store. It requires the admin right.
+// Backup copies whole appends out of a store (the backup right) and into one (the admin right).
 type BackupClient interface {
 	// ReadAppends returns one page of committed appends, in position order.
 	ReadAppends(ctx context.Context, in *ReadAppendsRequest, opts ...grpc.CallOption) (*ReadAppendsResponse, error)
@@ -73,7 +73,7 @@ type Backup_WriteAppendsClient = grpc.BidiStreamingClient[AppendBatch, WriteAppe
 // All implementations must embed UnimplementedBackupServer
 // for forward compatibility.
 //
-// Backup copies whole appends out of and into a store. It requires the admin right.
+// Backup copies whole appends out of a store (the backup right) and into one (the admin right).
 type BackupServer interface {
 	// ReadAppends returns one page of committed appends, in position order.
 	ReadAppends(context.Context, *ReadAppendsRequest) (*ReadAppendsResponse, error)

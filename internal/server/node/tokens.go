@@ -1,0 +1,83 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/wildgate/tagstore/internal/server/api"
+	"github.com/wildgate/tagstore/internal/storage/yamlfile"
+)
+
+// minSecretLength keeps secrets out of reach of online guessing.
+const minSecretLength = 16
+
+// TokenEntry is one element of the YAML list in Config.TokensFile.
+type TokenEntry struct {
+	Name   string `yaml:"name"`
+	Secret string `yaml:"secret"`
+	// Rights is in the syntax of api.ParseRights.
+	Rights string `yaml:"rights"`
+}
+
+// loadTokens returns at least one token, because an empty list turns authentication off.
+func loadTokens(path string) ([]api.Token, error) {
+	root, err := yamlfile.Read(path)
+	switch {
+	case err != nil:
+		return nil, err
+	case root != nil && root.Kind != yaml.SequenceNode:
+		return nil, fmt.Errorf("line %d: expected a list whose entries start with `- name:`", root.Line)
+	case root == nil || len(root.Content) == 0:
+		return nil, errors.New("the file lists no token")
+	}
+	tokens := make([]api.Token, len(root.Content))
+	indexBySecret := map[string]int{}
+	for index, entry := range root.Content {
+		token, err := parseToken(entry)
+		if err != nil {
+			return nil, err
+		}
+		if other, exists := indexBySecret[token.Secret]; exists && tokens[other] != token {
+			return nil, fmt.Errorf("line %d: token %q has the same secret as token %q at line %d; give each token its own secret",
+				entry.Line, token.Name, tokens[other].Name, root.Content[other].Line)
+		}
+		tokens[index], indexBySecret[token.Secret] = token, index
+	}
+	return tokens, nil
+}
+
+func parseToken(entry *yaml.Node) (token api.Token, err error) {
+	fields, err := yamlfile.ListFields(entry)
+	if err != nil {
+		return token, err
+	}
+	for _, field := range fields {
+		if err := setTokenField(&token, field); err != nil {
+			return token, fmt.Errorf("line %d: field %q: %w", field.Value.Line, field.Name, err)
+		}
+	}
+	if token.Name == "" || token.Rights == api.RightNone || len(token.Secret) < minSecretLength {
+		return token, fmt.Errorf("line %d: a token needs a name, rights, and a secret of at least %d characters", entry.Line, minSecretLength)
+	}
+	return token, nil
+}
+
+func setTokenField(token *api.Token, field yamlfile.Field) (err error) {
+	switch field.Name {
+	case "name":
+		token.Name, err = yamlfile.GetText(field.Value)
+	case "secret":
+		token.Secret, err = yamlfile.GetText(field.Value)
+	case "rights":
+		var names []string
+		if names, err = yamlfile.ListTexts(field.Value); err == nil {
+			token.Rights, err = api.ParseRights(strings.Join(names, ","))
+		}
+	default:
+		err = errors.New("expected name, secret or rights")
+	}
+	return err
+}
