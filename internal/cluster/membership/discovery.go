@@ -49,6 +49,10 @@ func (a *Agent) sendDiscover(id protocol.NodeID, includePeers bool) {
 }
 
 func (a *Agent) handleDiscover(from protocol.Address, request *protocol.Discover) {
+	// A seed name may include this node's own address.
+	if from.Node == a.config.Info.ID {
+		return
+	}
 	a.handleAdvertisement(&request.Advertisement)
 	reply := &protocol.DiscoverReply{Advertisement: a.buildAdvertisement(from.Node), RetryDelayMilliseconds: uint16(a.reserveSeedPoll().Milliseconds())}
 	if request.IncludePeers {

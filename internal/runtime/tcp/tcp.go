@@ -17,6 +17,19 @@ func Dial(ctx context.Context, address string) (net.Conn, error) {
 	return dialer.DialContext(ctx, "tcp", address)
 }
 
+// Resolve returns "ip:port" for each IP address of the host in address. It caches nothing.
+func Resolve(ctx context.Context, address string) ([]string, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	addresses, err := net.DefaultResolver.LookupHost(ctx, host)
+	for index, ip := range addresses {
+		addresses[index] = net.JoinHostPort(ip, port)
+	}
+	return addresses, err
+}
+
 // Listen binds address. Accepted connections inherit the listener's congestion control.
 func Listen(address string) (net.Listener, error) {
 	config := net.ListenConfig{Control: replaceBBR}

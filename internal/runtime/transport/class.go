@@ -13,6 +13,8 @@ const (
 	classPayload
 	// classBulk carries replica copies and sequencer snapshots.
 	classBulk
+	// classSeed carries discovery requests to a configured seed. No other class reaches a node under an alias.
+	classSeed
 )
 
 const (

@@ -1,16 +1,10 @@
 package transport
 
 import (
-	"context"
-	"crypto/tls"
-	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/compression"
-	"github.com/wildgate/tagstore/internal/runtime/tcp"
 )
 
 const (
@@ -30,6 +24,8 @@ const (
 type linkKey struct {
 	peer  protocol.NodeID
 	class trafficClass
+	// seedAddress, in classSeed only, is one of the addresses of the name peer.
+	seedAddress string
 }
 
 // link is the sending end of one connection.
@@ -47,19 +43,6 @@ type link struct {
 	redialDelay time.Duration
 	buffer      []byte
 	scratch     []byte
-}
-
-type outboundConnection struct {
-	net.Conn
-	// ctx ends when the connection is dead. Cancelling it closes the socket.
-	ctx    context.Context
-	cancel context.CancelFunc
-
-	isCompressed bool
-
-	mutex sync.Mutex // guards awaitsKeepalive and the read deadline
-	// awaitsKeepalive is set from a write until the next keepalive.
-	awaitsKeepalive bool
 }
 
 func (l *link) runSender() {
@@ -125,6 +108,10 @@ func (l *link) unregisterLink() bool {
 }
 
 func (l *link) sendMessages(pending []envelope) {
+	if l.class == classSeed && l.seedAddress == "" {
+		l.forwardToSeedAddresses(pending)
+		return
+	}
 	statistics := &l.transport.Statistics
 	for len(pending) > 0 && l.ensureConnection() {
 		var messageCount int
@@ -153,43 +140,16 @@ func (l *link) ensureConnection() bool {
 	if l.connection != nil && l.connection.ctx.Err() == nil {
 		return true
 	}
-	if err := l.openConnection(); err != nil {
-		l.closeConnection()
+	var err error
+	if l.connection, err = l.transport.dialPeer(l.linkKey); err != nil {
 		l.transport.config.Logger.Debug("cannot connect to peer", "peer", l.peer, "error", err)
 		l.redialDelay = min(max(2*l.redialDelay, minRedialDelay), maxRedialDelay)
 		l.transport.sleepUnlessClosed(l.redialDelay)
 		return false
 	}
 	l.redialDelay = 0
+	l.transport.goroutines.Go(l.connection.watchKeepalives)
 	return true
-}
-
-func (l *link) openConnection() error {
-	t := l.transport
-	host, _, err := net.SplitHostPort(string(l.peer))
-	if err != nil {
-		return err
-	}
-	socket, err := dialWithOverlap(t.ctx, func(ctx context.Context) (net.Conn, error) {
-		return tcp.Dial(ctx, string(l.peer))
-	})
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(t.ctx)
-	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	l.connection = &outboundConnection{Conn: socket, ctx: ctx, cancel: cancel, isCompressed: compression.ShouldCompress(socket, t.config.TLS != nil)}
-	if t.config.TLS != nil {
-		config := t.config.TLS.Clone()
-		config.ServerName = host
-		l.connection.Conn = tls.Client(socket, config)
-	}
-	if _, err := t.exchangeHello(l.connection); err != nil {
-		t.logWarning("handshake with peer failed", string(l.peer), err)
-		return err
-	}
-	t.goroutines.Go(l.connection.watchKeepalives)
-	return nil
 }
 
 func (l *link) closeConnection() {
@@ -197,28 +157,4 @@ func (l *link) closeConnection() {
 		l.connection.cancel()
 		l.connection = nil
 	}
-}
-
-func (c *outboundConnection) watchKeepalives() {
-	defer c.cancel()
-	var buffer [16]byte
-	for {
-		if _, err := c.Read(buffer[:]); err != nil {
-			return
-		}
-		c.setAwaitsKeepalive(false)
-	}
-}
-
-func (c *outboundConnection) setAwaitsKeepalive(awaitsKeepalive bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.awaitsKeepalive == awaitsKeepalive {
-		return
-	}
-	var deadline time.Time
-	if c.awaitsKeepalive = awaitsKeepalive; awaitsKeepalive {
-		deadline = time.Now().Add(keepaliveTimeout)
-	}
-	_ = c.SetReadDeadline(deadline) // Read reports a closed socket.
 }

@@ -37,12 +37,12 @@ func (t *Transport) serveConnection(socket net.Conn) {
 	if t.config.TLS != nil {
 		connection = tls.Server(socket, t.config.TLS)
 	}
-	peer, err := t.exchangeHello(connection)
+	hello, err := t.exchangeHello(connection)
 	if err == nil {
 		reader := notifyingReader{Reader: connection, received: make(chan struct{}, 1)}
 		t.goroutines.Go(func() { t.sendKeepalives(connection, reader.received) })
 		defer close(reader.received)
-		err = t.receiveFrames(bufio.NewReaderSize(reader, readBufferBytes), peer)
+		err = t.receiveFrames(bufio.NewReaderSize(reader, readBufferBytes), protocol.NodeID(hello.Node))
 	}
 	// A peer that stops or restarts is reported by membership, not here.
 	if _, isSocketError := errors.AsType[*net.OpError](err); !isSocketError && !errors.Is(err, io.EOF) {

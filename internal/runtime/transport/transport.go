@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"net"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/tcp"
 	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
 )
 
@@ -51,6 +53,10 @@ type Config struct {
 	Listener net.Listener
 	// ClusterID is 0 until the node has joined a cluster.
 	ClusterID uint64
+	// Seeds are the names at which any node may answer a Discover message.
+	Seeds []string
+	// Resolve returns at least one IP address with port for a "host:port". It defaults to tcp.Resolve.
+	Resolve func(ctx context.Context, name string) ([]string, error)
 	// TLS, if set, is used for both dialing and accepting.
 	TLS    *tls.Config
 	Logger *slog.Logger
@@ -82,6 +88,9 @@ type Transport struct {
 
 // Start accepts connections on config.Listener until Close.
 func Start(config Config) *Transport {
+	if config.Resolve == nil {
+		config.Resolve = tcp.Resolve
+	}
 	t := &Transport{
 		config:      config,
 		frameBudget: rate.NewLimiter(rate.Limit(firstCoreFramesPerSecond+framesPerCoreSecond*(runtime.GOMAXPROCS(0)-1)), frameBurst),
@@ -104,7 +113,14 @@ func (t *Transport) Send(from protocol.Actor, to protocol.Address, message proto
 		t.config.Deliver(protocol.Address{Node: to.Node, Actor: from}, to.Actor, message, size)
 		return
 	}
-	target := t.enqueueEnvelope(linkKey{peer: to.Node, class: class}, envelope{from: from, to: to.Actor, message: message}, size)
+	if _, isDiscover := message.(*protocol.Discover); isDiscover && slices.Contains(t.config.Seeds, string(to.Node)) {
+		class = classSeed
+	}
+	t.sendEnvelope(linkKey{peer: to.Node, class: class}, envelope{from: from, to: to.Actor, message: message}, size)
+}
+
+func (t *Transport) sendEnvelope(key linkKey, next envelope, size int) {
+	target := t.enqueueEnvelope(key, next, size)
 	if target == nil {
 		t.Statistics.DroppedMessages.Add(1)
 		return
@@ -146,21 +162,20 @@ func (t *Transport) Close() {
 }
 
 // exchangeHello runs the handshake, which is the same at both ends.
-func (t *Transport) exchangeHello(connection net.Conn) (protocol.NodeID, error) {
+func (t *Transport) exchangeHello(connection net.Conn) (hello handshake.Hello, err error) {
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return "", err
+		return hello, err
 	}
 	if err := handshake.Write(connection, handshake.Hello{ClusterID: t.clusterID.Load(), Node: string(t.config.Node)}); err != nil {
-		return "", err
+		return hello, err
 	}
-	hello, err := handshake.Read(connection)
-	if err != nil {
-		return "", err
+	if hello, err = handshake.Read(connection); err != nil {
+		return hello, err
 	}
 	if err := t.checkClusterID(hello.ClusterID); err != nil {
-		return "", err
+		return hello, err
 	}
-	return protocol.NodeID(hello.Node), connection.SetDeadline(time.Time{})
+	return hello, connection.SetDeadline(time.Time{})
 }
 
 func (t *Transport) checkClusterID(remote uint64) error {

@@ -35,15 +35,19 @@ func openListener(t testing.TB) (net.Listener, protocol.Address) {
 	return listener, protocol.Address{Node: protocol.NodeID(listener.Addr().String()), Actor: protocol.ActorReplica}
 }
 
-func startTestNode(t testing.TB, clusterID uint64) *testNode {
+func startTestNode(t testing.TB, clusterID uint64, options ...func(*Config)) *testNode {
 	listener, address := openListener(t)
 	node := &testNode{address: address, deliveries: make(chan delivery, 1<<16)}
-	node.Transport = Start(Config{
+	config := Config{
 		Node: address.Node, Listener: listener, ClusterID: clusterID, Logger: slog.New(slog.DiscardHandler),
 		Deliver: func(from protocol.Address, to protocol.Actor, message protocol.Message, _ int) {
 			node.deliveries <- delivery{from, to, message}
 		},
-	})
+	}
+	for _, applyOption := range options {
+		applyOption(&config)
+	}
+	node.Transport = Start(config)
 	t.Cleanup(node.Close)
 	return node
 }
@@ -62,7 +66,7 @@ func (n *testNode) receiveDelivery(t testing.TB) delivery {
 func completeHandshake(t *testing.T, connection net.Conn, clusterID uint64) {
 	t.Cleanup(func() { _ = connection.Close() })
 	require.NoError(t, connection.SetDeadline(time.Now().Add(testTimeout)))
-	require.NoError(t, handshake.Write(connection, handshake.Hello{ClusterID: clusterID, Node: "mock"}))
+	require.NoError(t, handshake.Write(connection, handshake.Hello{ClusterID: clusterID, Node: connection.LocalAddr().String()}))
 	_, err := handshake.Read(connection)
 	require.NoError(t, err)
 }

@@ -43,6 +43,7 @@ func (n *Node) startMachines() error {
 		Node:      n.info.ID,
 		Listener:  n.listeners.peer,
 		ClusterID: n.identity.ClusterID,
+		Seeds:     n.config.Seeds,
 		TLS:       n.credentials.peerTLS,
 		Logger:    n.config.Logger,
 		Deliver:   n.deliverMessage,

@@ -26,6 +26,15 @@ type Hello struct {
 	Node string
 }
 
+// CheckNode fails unless the sender of h is expected. After nodes exchange IP
+// addresses, a name leads to the wrong one until its DNS record is current.
+func (h Hello) CheckNode(expected protocol.NodeID) error {
+	if h.Node != string(expected) {
+		return fmt.Errorf("the address of %s leads to node %s", expected, h.Node)
+	}
+	return nil
+}
+
 // Write sends hello.
 func Write(writer io.Writer, hello Hello) error {
 	buffer := binary.LittleEndian.AppendUint16([]byte(magic), protocol.WireVersion)
