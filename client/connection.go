@@ -51,8 +51,9 @@ func (c *connection) interceptStream(
 	return openStream(ctx, description, target, method, options...)
 }
 
-func (c *connection) dialSocket(ctx context.Context, address string) (net.Conn, error) {
-	socket, err := tcp.Dial(ctx, address)
+func (c *connection) dialSocket(ctx context.Context, _ string) (net.Conn, error) {
+	_, socketAddress := splitAddress(c.address)
+	socket, err := tcp.Dial(ctx, socketAddress)
 	if err != nil {
 		return nil, err
 	}
@@ -84,9 +85,14 @@ func (bearerToken) RequireTransportSecurity() bool { return false }
 
 // connectionPool holds one lazily established connection per address.
 type connectionPool struct {
-	options []grpc.DialOption
-	usesTLS bool
-	mutex   sync.Mutex
+	options     []grpc.DialOption
+	usesTLS     bool
+	endpoints   []string
+	resolveName func(context.Context, string) ([]string, error)
+
+	mutex sync.Mutex
+	// fallbacks is indexed like endpoints.
+	fallbacks [][]string
 	// byAddress is nil after closeAll.
 	byAddress map[string]*connection
 }
@@ -112,7 +118,10 @@ func newConnectionPool(config Config) *connectionPool {
 	if config.Token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearerToken(config.Token)))
 	}
-	return &connectionPool{options: options, usesTLS: config.TLS != nil, byAddress: map[string]*connection{}}
+	return &connectionPool{
+		options: options, usesTLS: config.TLS != nil, byAddress: map[string]*connection{},
+		endpoints: config.Endpoints, resolveName: resolveName, fallbacks: make([][]string, len(config.Endpoints)),
+	}
 }
 
 func (p *connectionPool) getConnection(address string) (*connection, error) {
@@ -126,8 +135,9 @@ func (p *connectionPool) getConnection(address string) (*connection, error) {
 	}
 	created := &connection{address: address, usesTLS: p.usesTLS}
 	options := append([]grpc.DialOption{grpc.WithContextDialer(created.dialSocket), grpc.WithStreamInterceptor(created.interceptStream)}, p.options...)
+	name, _ := splitAddress(address)
 	var err error
-	if created.ClientConn, err = grpc.NewClient("passthrough:///"+address, options...); err != nil {
+	if created.ClientConn, err = grpc.NewClient("passthrough:///"+name, options...); err != nil {
 		return nil, err
 	}
 	p.byAddress[address] = created

@@ -74,11 +74,7 @@ func (c *Client) rankAddresses() []string {
 			return cmp.Or(c.moveTimes[a].Compare(c.moveTimes[b]), cmp.Compare(getRank(a), getRank(b)))
 		})
 	}
-	for _, endpoint := range c.config.Endpoints {
-		if !slices.Contains(ranked, endpoint) {
-			ranked = append(ranked, endpoint)
-		}
-	}
+	ranked = c.connections.appendEndpoints(ranked)
 	maps.DeleteFunc(c.failureTimes, func(_ string, failureTime time.Time) bool { return time.Since(failureTime) > failurePenalty })
 	slices.SortStableFunc(ranked, func(a, b string) int { return c.failureTimes[a].Compare(c.failureTimes[b]) })
 	return ranked
@@ -96,6 +92,10 @@ func (c *Client) superviseSessions(current *session) {
 		addresses := c.rankAddresses()
 		c.mutex.Unlock()
 		replacement, err := c.connectToAny(c.ctx, addresses, false)
+		if err != nil && len(addresses) > int(connectTimeout/attemptDelay) {
+			// Gateways whose addresses have all changed can use up connectTimeout before any endpoint is tried.
+			replacement, err = c.connectToAny(c.ctx, c.config.Endpoints, false)
+		}
 		if err == nil {
 			current = replacement
 			continue
@@ -110,6 +110,13 @@ func (c *Client) superviseSessions(current *session) {
 // improveGateway replaces a session that is unhealthy, or whose gateway does not
 // rank first, if a ready alternative answers. It returns the current session.
 func (c *Client) improveGateway(ctx context.Context, current *session) *session {
+	c.mutex.Lock()
+	isUnhealthy := current.unhealthyTicks >= maxUnhealthyTicks
+	c.mutex.Unlock()
+	if isUnhealthy {
+		// The lookup serves the next attempt, so that a slow one does not delay this one.
+		defer c.connections.resolveEndpoints(ctx)
+	}
 	alternatives := c.selectAlternatives(current)
 	if len(alternatives) == 0 {
 		return current
@@ -156,7 +163,7 @@ func (c *Client) connectToAny(ctx context.Context, addresses []string, mustBeRea
 	defer cancel()
 	var selected *session
 	var failures []error
-	for attempt := range c.attemptConnections(ctx, addresses) {
+	for attempt := range c.attemptConnections(ctx, addresses, !mustBeReady) {
 		switch candidate := attempt.session; {
 		case attempt.err != nil:
 			failures = append(failures, attempt.err)
@@ -181,15 +188,17 @@ func (c *Client) connectToAny(ctx context.Context, addresses []string, mustBeRea
 }
 
 // attemptConnections tries addresses in order until ctx ends. Each attempt
-// starts when the previous one ends or after attemptDelay. The caller must drain the channel.
-func (c *Client) attemptConnections(ctx context.Context, addresses []string) <-chan connectionAttempt {
+// starts when the previous one ends or after attemptDelay. With addsFallbacks, the
+// current addresses of the endpoints follow. The caller must drain the channel.
+func (c *Client) attemptConnections(ctx context.Context, addresses []string, addsFallbacks bool) <-chan connectionAttempt {
 	attempts := make(chan connectionAttempt)
 	go func() {
 		var running sync.WaitGroup
 		for i := 0; i < len(addresses) && (i == 0 || ctx.Err() == nil); i++ {
 			delay, endDelay := context.WithTimeout(ctx, attemptDelay)
+			address := addresses[i]
 			running.Go(func() {
-				opened, err := c.openSession(ctx, addresses[i])
+				opened, err := c.openSession(ctx, address)
 				if err != nil || !opened.info.GetReady() {
 					endDelay()
 				}
@@ -197,6 +206,10 @@ func (c *Client) attemptConnections(ctx context.Context, addresses []string) <-c
 			})
 			<-delay.Done()
 			endDelay()
+			if addsFallbacks && i == len(addresses)-1 && ctx.Err() == nil {
+				c.connections.resolveEndpoints(ctx)
+				addresses, addsFallbacks = c.connections.appendEndpoints(addresses), false
+			}
 		}
 		running.Wait()
 		close(attempts)

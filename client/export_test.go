@@ -41,3 +41,10 @@ func (c *Client) CountAvoidedRangeGateways() int {
 	defer c.mutex.Unlock()
 	return len(c.ranges.failureTimes)
 }
+
+// SetResolver replaces the lookup of endpoints until t ends.
+func SetResolver(t *testing.T, resolve func() []string) {
+	original := resolveName
+	resolveName = func(context.Context, string) ([]string, error) { return resolve(), nil }
+	t.Cleanup(func() { resolveName = original })
+}
