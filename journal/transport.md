@@ -66,3 +66,17 @@ Also tried, and not kept:
 | A budget of 7,000 frames/s instead of 18,300 (16 machines, one run) | 40% fewer frames, the same CPU, and p99 212 ms against 69 ms |
 | Raw system calls on peer sockets (one machine, 3 runs) | 43.1–45.8 µs against 44.1–45.6 µs of server CPU |
 | 11 threads instead of 32 for each of 3 nodes on one machine (3 runs) | 42.1–45.6 µs. It had saved 2.5 µs while the replica still used a worker pool |
+
+## Names that lead to another node
+
+Three nodes restarted on each other's addresses while their names lagged for 3 s. None was ready 45 s after the names were current:
+each link had connected to a live node of the same cluster, received keepalives, and so never dialed again.
+
+| Option | Verdict |
+|---|---|
+| Check the peer's ID on every connection | Breaks seeds that are aliases, such as a service name |
+| Exempt every `Discover` message | An invitation for an absent member would recruit an unrelated, uninitialized node that took its address |
+| Exempt only `Discover` to a configured seed, on connections of their own | Chosen. It costs a connection per seed address, which closes when idle |
+| Separate IDs from addresses, and distribute addresses in the map | Not built. It changes the stored map, and DNS already does that job |
+
+The simulator does not run the transport. It models lagging records and connections that outlive them, and shares the ID check.

@@ -133,6 +133,9 @@ func (c *cluster) listMembers() []*node {
 }
 
 func (c *cluster) listSeeds() (seeds []protocol.NodeID) {
+	if c.network.usesSeedName {
+		return []protocol.NodeID{seedName}
+	}
 	for _, n := range c.listMembers() {
 		seeds = append(seeds, n.info.ID)
 	}

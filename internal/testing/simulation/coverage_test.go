@@ -7,6 +7,7 @@ var requiredCounters = map[uint64][]string{
 	fixedSeedCount: {
 		"append.committed", "append.conflict", "append.dependency_failed", "append.duplicate", "append.idempotency_key_reused",
 		"append.invalid_argument", "append.limit_exceeded", "append.outcome_unknown", "append.overloaded", "append.unavailable",
+		"connection to a stale address",
 		"count", "crash at a file operation", "disk rolled back", "disk wiped", "gateway.append_retried",
 		"gateway.commit_batch_resent", "gateway.lease_expired", "gateway.lookup_hedged", "gateway.outcome_unknown",
 		"gateway.prepare_resent", "membership_delta_gap", "node destroyed", "node drained", "read", "read continued",

@@ -51,6 +51,8 @@ var faultKinds = map[string]func(c *cluster, target *node){
 	"duplication":    func(c *cluster, _ *node) { addTemporarily(c, &c.network.duplicationPercent, 1+c.random.IntN(50)) },
 	"reordering":     func(c *cluster, _ *node) { addTemporarily(c, &c.network.reorderingPercent, 1+c.random.IntN(50)) },
 
+	"address change": (*cluster).changeAddresses,
+
 	"add node": func(c *cluster, target *node) {
 		if c.mayAddNode() && len(c.listMembers()) < len(c.settings.nodeRoles)+2 {
 			c.addNode(target.info.Roles)

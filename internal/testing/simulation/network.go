@@ -13,6 +13,7 @@ const maxMessageDelay = 6 * time.Second
 
 // network carries messages between nodes. Without faults each link is a FIFO queue.
 type network struct {
+	names
 	links map[linkID]*link
 	// Each percentage applies to every message between two nodes.
 	lossPercent, duplicationPercent, reorderingPercent int
@@ -69,7 +70,9 @@ func (c *cluster) sendMessage(sender *process, sent envelope) {
 		// As in the real transport, a local message is neither encoded nor lost.
 		c.scheduleAction(0, func() { sender.receiveMessage(sent) })
 	default:
-		c.transmitMessage(sent)
+		for _, sent.to.Node = range c.listDestinations(sender, sent.to.Node) {
+			c.transmitMessage(sent)
+		}
 	}
 }
 

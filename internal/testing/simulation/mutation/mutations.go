@@ -11,6 +11,7 @@ func forceCondition(guard, file, condition string) mutation {
 }
 
 var mutations = []mutation{
+	disableCondition("dialer checks the peer's ID", "runtime/transport/handshake/handshake.go", "h.Node != string(expected)"),
 	{"majority of acknowledgments", "cluster/gateway/quorum.go", "count > len(replicas)/2", "count > 0"},
 	forceCondition("acknowledgment of the current incarnation", "cluster/gateway/quorum.go", "reply.Incarnation == p.incarnation"),
 	forceCondition("acknowledgment of a ready partition", "cluster/gateway/quorum.go", "reply.Ready.Contains(a.participants[index])"),
