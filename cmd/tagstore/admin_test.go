@@ -77,7 +77,7 @@ func TestCertsKeepsExistingFilesAndRefusesInvalidHosts(t *testing.T) {
 	require.True(t, first.authorities.Equal(second.authorities))
 	require.Equal(t, first.certificate.Certificate, second.certificate.Certificate)
 	require.Equal(t, first.tokens, second.tokens)
-	for _, host := range []string{"a/b", "db1:7402", "ca", ""} {
+	for _, host := range []string{"a/b", "db1:7402", "ca", ",db1"} {
 		require.ErrorContains(t, runOperatorCommand(t, "certs", "--output-dir", first.directory, host), "must be an IP address or a DNS name")
 	}
 }

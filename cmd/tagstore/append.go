@@ -43,6 +43,9 @@ func newAppendCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if key := options.idempotencyKey; key != "" && request.IdempotencyKey != "" && key != request.IdempotencyKey {
+				return fmt.Errorf("--idempotency-key is %q, but --file has the idempotencyKey %q", key, request.IdempotencyKey)
+			}
 			request.IdempotencyKey = cmp.Or(options.idempotencyKey, request.IdempotencyKey, rand.Text())
 			return connection.runWithClient(command.Context(), func(ctx context.Context, store *client.Client) error {
 				result, err := store.Append(ctx, *request)
@@ -66,13 +69,16 @@ func (f *appendFlags) registerFlags(command *cobra.Command) {
 	flags.StringVar(&f.event.Type, "type", "", "event type")
 	flags.StringArrayVar(&f.event.Tags, "tag", nil, "event `tag` (repeatable)")
 	flags.StringVar(&f.data, "data", "", "event data, usually JSON")
-	flags.StringToStringVar(&f.event.Metadata, "metadata", nil, "event metadata, as `KEY=VALUE` (repeatable)")
+	f.event.Metadata = map[string]string{}
+	flags.Var(metadataEntries(f.event.Metadata), "metadata", "one metadata entry, as `KEY=VALUE` (repeatable)")
 	flags.Int64Var(&f.quantity, "quantity", 1, "amount that limits and counts sum")
 	f.condition.registerFlags(command, "fail-if-", "fail if there are")
 	flags.Uint64Var(&f.after, "after", 0, "apply the --fail-if flags only to events after this `position`")
 	flags.StringArrayVar(&f.limits, "limit", nil, "limit condition, as `JSON` (repeatable)")
 	flags.StringVar(&f.idempotencyKey, "idempotency-key", "", "key that makes repeating the command safe (default random)")
 	flags.StringVar(&f.file, "file", "", "read the request, in the format of POST /v1/append, from this `path` (- for standard input)")
+	setFlagRule(flags, allowEmpty, "data")
+	setFlagRule(flags, allowRepetition, "metadata")
 	command.MarkFlagsOneRequired("type", "file")
 	for _, name := range []string{"type", "tag", "data", "metadata", "quantity", "fail-if-type", "fail-if-tag", "fail-if-query", "after", "limit"} {
 		command.MarkFlagsMutuallyExclusive("file", name)

@@ -84,6 +84,7 @@ func newRestoreCommand() *cobra.Command {
 		Long:  "Restore a backup with its positions, timestamps and idempotency keys. No other client may append meanwhile. Repeat the command to resume.",
 	}
 	through := command.Flags().Uint64("through", 0, "restore only the appends that end at or before this `position`")
+	setFlagRule(command.Flags(), refuseZero, "through")
 	return newCopyCommand(command, "Restored", func(ctx context.Context, store *backup.Store, path string) (backup.Summary, error) {
 		return store.RestoreBackup(ctx, path, *through)
 	})

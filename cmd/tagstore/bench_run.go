@@ -42,13 +42,17 @@ func (o *benchOptions) provideCluster(command *cobra.Command, run func(*cobra.Co
 	if command.Flags().Changed("endpoints") {
 		return run(command)
 	}
+	memoryBytes, err := getNodeMemoryBytes(nil)
+	if err != nil {
+		return err
+	}
 	directory, err := os.MkdirTemp("", "tagstore-bench-")
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
 	fmt.Fprintf(command.ErrOrStderr(), "Starting a temporary cluster of %d nodes in %s\n", o.nodeCount, directory)
-	cluster, err := localcluster.Start(command.Context(), localcluster.Config{Directory: directory, NodeCount: o.nodeCount, PreallocateMemory: true})
+	cluster, err := localcluster.Start(command.Context(), localcluster.Config{Directory: directory, NodeCount: o.nodeCount, PreallocatedNodeBytes: memoryBytes})
 	if err != nil {
 		return err
 	}

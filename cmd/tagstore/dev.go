@@ -21,7 +21,7 @@ import (
 const devStartTimeout = 5 * time.Minute
 
 func newDevCommand() *cobra.Command {
-	config := localcluster.Config{PreallocateMemory: true}
+	var config localcluster.Config
 	var connection connectionFlags
 	command := &cobra.Command{
 		Use:   "dev [flags] [-- serve flags]",
@@ -40,6 +40,9 @@ func newDevCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if config.PreallocatedNodeBytes, err = getNodeMemoryBytes(arguments); err != nil {
+				return err
+			}
 			config.TLS, config.Token = credentials.TLS, credentials.Token
 			return runDevCluster(command.Context(), command.OutOrStdout(), config)
 		},
@@ -49,6 +52,7 @@ func newDevCommand() *cobra.Command {
 	flags.StringVar(&config.Directory, "data-dir", "tagstore-dev", "directory of the nodes' data and logs")
 	flags.IntVar(&config.BasePort, "base-port", 7400, "first of three ports per node: HTTP, gRPC, peer; 0 selects free ports")
 	flags.IntVar(&config.PartitionCount, "partitions", admin.DefaultPartitionCount, "partition count of a new cluster")
+	setFlagRule(flags, refuseZero, "nodes")
 	connection.registerCredentials(command)
 	return command
 }

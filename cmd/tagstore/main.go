@@ -36,6 +36,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Backup", newBackupCommand(), newCheckBackupCommand(), newRestoreCommand(), newExportCommand(), newImportCommand())
 	addCommandGroup(root, "Testing", newBenchCommand(), newVerifyCommand())
 	root.AddCommand(newVersionCommand())
+	addInputChecks(root)
 	return root
 }
 

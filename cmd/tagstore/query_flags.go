@@ -27,7 +27,8 @@ func (f *queryFlags) registerFlags(command *cobra.Command, prefix, verb string) 
 	flags.StringArrayVar(&f.item.Types, prefix+"type", nil, verb+" events of this `type` (repeat for any of several)")
 	flags.StringArrayVar(&f.item.Tags, prefix+"tag", nil, verb+" events with this `tag` (repeat for all of several)")
 	flags.Func(prefix+"query", verb+" events that match this `JSON` query: "+`{"items":[{"types":["T"],"tags":["a"]}]}`, func(document string) error {
-		if strings.TrimSpace(document) == "" {
+		// Both would decode to the query that matches every event.
+		if trimmed := strings.TrimSpace(document); trimmed == "" || trimmed == "null" {
 			return errors.New("expected a JSON query")
 		}
 		f.document = &document

@@ -40,6 +40,7 @@ func newReadCommand() *cobra.Command {
 	flags.Uint64Var(&request.Before, "before", 0, "select events before this `position`")
 	flags.BoolVar(&request.Backwards, "backwards", false, "print the newest event first")
 	flags.Uint64Var(&request.Limit, "limit", 0, "print at most this `number` of events")
+	setFlagRule(flags, refuseZero, "before", "limit")
 	return command
 }
 

@@ -43,6 +43,18 @@ func newServeCommand() *cobra.Command {
 	return command
 }
 
+// getNodeMemoryBytes returns the memory of a serve command with these arguments, in this process's environment.
+func getNodeMemoryBytes(serveArguments []string) (int64, error) {
+	flags := newServeCommand().Flags()
+	memory := flags.Lookup("memory").Value.(*byteSize)
+	addFlagChecks(flags)
+	if err := flags.Parse(serveArguments); err != nil {
+		return 0, fmt.Errorf("flags for serve: %w", err)
+	}
+	err := applySettings(flags)
+	return int64(*memory), err
+}
+
 func registerNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.DataDirectory, "data-dir", config.DataDirectory, "directory of this node's data")
 	flags.StringVar(&config.HTTPAddress, "http-address", config.HTTPAddress, "listener for HTTP, metrics and operator requests")
@@ -63,6 +75,10 @@ func registerNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.TokensFile, "tokens-file", "", "YAML list of client tokens")
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow listeners beyond loopback without TLS and tokens")
 	flags.BoolVar(&config.EnablePprof, "pprof", false, "serve /debug/pprof/ to admin tokens")
+	setFlagRule(flags, allowEmpty, "advertise-address", "join", "zone", "machine")
+	setFlagRule(flags, refuseZero, "dead-timeout")
+	// dev and verify set these for each node, and the flags that follow theirs may override them.
+	setFlagRule(flags, allowRepetition, "http-address", "grpc-address", "peer-address", "advertise-address", "machine", "preallocate-memory")
 }
 
 func newLogger(output io.Writer, format string, level slog.Level) (*slog.Logger, error) {

@@ -1,90 +1,110 @@
 package main
 
 import (
+	"errors"
 	"fmt"
-	"maps"
 	"os"
-	"slices"
+	"regexp"
 	"strings"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/pflag"
-	"go.yaml.in/yaml/v3"
+
+	"github.com/wildgate/tagstore/internal/storage/yamlfile"
 )
 
-const (
-	configFlagName = "config"
-	maxByteSize    = 1 << 44
-)
+const configFlagName = "config"
+
+// securityVariable matches the likely misspellings of the variables that enable
+// tokens and TLS. Other unknown variables are ignored, because clients, scripts
+// and Kubernetes services share the prefix.
+var securityVariable = regexp.MustCompile(`(?i)^TAGSTORE_(TLS|SSL|CONFIG|TOKENS|TOKEN.*(FILE|PATH))`)
 
 // applySettings fills each flag that the command line omits from the
 // environment or, failing that, from the configuration file.
-func applySettings(flags *pflag.FlagSet) (err error) {
-	flags.VisitAll(func(flag *pflag.Flag) {
-		variable := "TAGSTORE_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))
-		if value := strings.TrimSpace(os.Getenv(variable)); value != "" && !flag.Changed {
-			if setErr := flags.Set(flag.Name, value); setErr != nil {
-				err = fmt.Errorf("%s: %w", variable, setErr)
-			}
-		}
-	})
-	if path := flags.Lookup(configFlagName).Value.String(); err == nil && path != "" {
-		return applyConfigFile(flags, path)
+func applySettings(flags *pflag.FlagSet) error {
+	if err := applyEnvironment(flags); err != nil {
+		return err
 	}
-	return err
+	path := flags.Lookup(configFlagName).Value.String()
+	if path == "" {
+		return nil
+	}
+	if err := applyConfigFile(flags, path); err != nil {
+		return fmt.Errorf("config %s: %w", path, err)
+	}
+	return nil
+}
+
+func getVariableName(flagName string) string {
+	return "TAGSTORE_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
+}
+
+func applyEnvironment(flags *pflag.FlagSet) error {
+	flagsByVariable := map[string]*pflag.Flag{}
+	flags.VisitAll(func(flag *pflag.Flag) { flagsByVariable[getVariableName(flag.Name)] = flag })
+	for _, entry := range os.Environ() {
+		variable, _, _ := strings.Cut(entry, "=")
+		if flag := flagsByVariable[variable]; flag != nil {
+			if err := applyVariable(flags, flag); err != nil {
+				return err
+			}
+		} else if securityVariable.MatchString(variable) {
+			return fmt.Errorf("%s is not a setting; expected TAGSTORE_CONFIG, TAGSTORE_TOKENS_FILE, TAGSTORE_TLS_CERT, TAGSTORE_TLS_KEY or TAGSTORE_TLS_CA", variable)
+		}
+	}
+	return nil
+}
+
+// applyVariable sets flag from its environment variable, unless the command line has set it.
+func applyVariable(flags *pflag.FlagSet, flag *pflag.Flag) error {
+	variable := getVariableName(flag.Name)
+	value, isSet := os.LookupEnv(variable)
+	if value = strings.TrimSpace(value); !isSet || flag.Changed || value == "" && hasFlagRule(flag, allowEmpty) {
+		return nil
+	}
+	if err := flags.Set(flag.Name, value); err != nil {
+		return fmt.Errorf("%s: %w", variable, err)
+	}
+	return nil
 }
 
 // applyConfigFile reads a YAML mapping whose keys are flag names.
 func applyConfigFile(flags *pflag.FlagSet, path string) error {
-	content, err := os.ReadFile(path)
+	root, err := yamlfile.Read(path)
+	if err != nil || root == nil {
+		return err
+	}
+	settings, err := yamlfile.ListFields(root)
 	if err != nil {
-		return fmt.Errorf("config: %w", err)
+		return err
 	}
-	var settings map[string]yaml.Node
-	if err := yaml.Unmarshal(content, &settings); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	for _, name := range slices.Sorted(maps.Keys(settings)) {
-		value := settings[name]
-		if err := applyFileSetting(flags, name, &value); err != nil {
-			return fmt.Errorf("%s:%d: %w", path, value.Line, err)
+	for _, setting := range settings {
+		if err := applyFileSetting(flags, setting); err != nil {
+			return fmt.Errorf("line %d: setting %q: %w", setting.Value.Line, setting.Name, err)
 		}
 	}
 	return nil
 }
 
-func applyFileSetting(flags *pflag.FlagSet, name string, value *yaml.Node) error {
-	flag := flags.Lookup(strings.ToLower(strings.ReplaceAll(name, "_", "-")))
-	if flag == nil || flag.Name == configFlagName {
-		return fmt.Errorf("unknown setting %q", name)
-	}
-	if flag.Changed {
+func applyFileSetting(flags *pflag.FlagSet, setting yamlfile.Field) (err error) {
+	var text string
+	switch flag := flags.Lookup(setting.Name); {
+	case flag == nil || flag.Name == configFlagName || flag.Name == "help":
+		return errors.New("unknown setting")
+	case flag.Changed:
 		return nil
-	}
-	if list, isList := flag.Value.(pflag.SliceValue); isList && value.Kind == yaml.SequenceNode {
+	case flag.Value.Type() == "stringSlice":
 		var elements []string
-		if err := value.Decode(&elements); err != nil {
-			return fmt.Errorf("setting %q: %w", name, err)
-		}
-		return list.Replace(elements)
+		elements, err = yamlfile.ListTexts(setting.Value)
+		text = strings.Join(elements, ",")
+	default:
+		text, err = yamlfile.GetText(setting.Value)
 	}
-	if value.Kind != yaml.ScalarNode {
-		return fmt.Errorf("setting %q takes a single value", name)
+	if err != nil {
+		return err
 	}
-	return flags.Set(flag.Name, value.Value)
-}
-
-// byteSize is a flag value such as "2GiB".
-type byteSize int64
-
-func (s *byteSize) Type() string   { return "size" }
-func (s *byteSize) String() string { return humanize.IBytes(uint64(*s)) }
-
-func (s *byteSize) Set(text string) error {
-	size, err := humanize.ParseBytes(text)
-	if err != nil || size > maxByteSize {
-		return fmt.Errorf("expected a size such as 512MiB or 2GiB, up to %s", humanize.IBytes(maxByteSize))
+	if strings.HasPrefix(text, "~/") {
+		return errors.New("~ is not expanded; write the absolute path")
 	}
-	*s = byteSize(size)
-	return nil
+	return flags.Set(setting.Name, text)
 }

@@ -13,6 +13,7 @@ func parseServeFlags(t *testing.T, fileContent string, arguments ...string) *pfl
 	path := filepath.Join(t.TempDir(), "node.yaml")
 	require.NoError(t, os.WriteFile(path, []byte(fileContent), 0o600))
 	flags := newServeCommand().Flags()
+	addFlagChecks(flags)
 	require.NoError(t, flags.Parse(append(arguments, "--config", path)))
 	return flags
 }
@@ -29,15 +30,55 @@ func TestFlagOverridesEnvironmentWhichOverridesFile(t *testing.T) {
 
 func TestSettingErrorsNameTheirSource(t *testing.T) {
 	for content, expected := range map[string]string{
-		"zone: a\nmemry: 1GiB": `node.yaml:2: unknown setting "memry"`,
-		"memory: plenty":       `node.yaml:1: invalid argument "plenty" for "--memory"`,
-		"zone: [a, b]":         `setting "zone" takes a single value`,
-		"zone: a\nzone: b":     `"zone" already defined`,
+		"zone: a\nmemry: 1GiB":           `node.yaml: line 2: setting "memry": unknown setting`,
+		"memory: plenty":                 `line 1: setting "memory": invalid argument "plenty"`,
+		"memory: 1,5GB":                  "a comma may separate",
+		"zone: [a, b]":                   `setting "zone": expected a single value`,
+		"zone: a\nzone: b":               `"zone" already defined`,
+		"tokens-file: a\nTokens_File: b": "also defined at line 2",
+		"zone: a\n---\ntokens-file: a":   "line 2: a second YAML document",
+		"zone: a\n...\ntokens-file: a":   "document start",
+		"tokens-file:":                   "the value is empty",
+		"tokens-file: null":              "the value is empty",
+		"tls-ca: ''":                     "the value is empty",
+		"roles: []":                      "the value is empty",
+		"tokens-file=a":                  "expected entries of the form",
+		"zone: ${ZONE}":                  "not expanded",
+		"data-dir: ~/data":               "not expanded",
+		"zone: |\n  a\n  tokens-file: b": "line break",
+		"gateway-lanes: 0x10":            "decimal digits",
+		"dead-timeout: 0":                "above 0",
 	} {
 		require.ErrorContains(t, applySettings(parseServeFlags(t, content)), expected)
 	}
-	t.Setenv("TAGSTORE_GATEWAY_LANES", "many")
-	require.ErrorContains(t, applySettings(parseServeFlags(t, "")), "TAGSTORE_GATEWAY_LANES")
+	for variable, value := range map[string]string{
+		"TAGSTORE_GATEWAY_LANES": "many", "TAGSTORE_TOKENS_FILE": " ", "TAGSTORE_TLS_KEY": "", "TAGSTORE_TOKEN_FILE": "a", "TAGSTORE_CONFIG_FILE": "a",
+	} {
+		t.Run(variable, func(t *testing.T) {
+			t.Setenv(variable, value)
+			require.ErrorContains(t, applySettings(parseServeFlags(t, "")), variable)
+		})
+	}
+}
+
+func TestSettingsTakeEffectAsWritten(t *testing.T) {
+	t.Setenv("TAGSTORE_JOIN", "a:1, b:2\r\nc:3,")
+	t.Setenv("TAGSTORE_ZONE", "")
+	t.Setenv("TAGSTORE_TOKEN", "for-clients")
+	flags := parseServeFlags(t, "---\ngateway-lanes: 010\nzone: &name 010\nmachine: *name\nroles:\n- storage, gateway\n---\n")
+	require.NoError(t, applySettings(flags))
+	for name, expected := range map[string]string{"join": "[a:1,b:2,c:3]", "gateway-lanes": "10", "zone": "010", "machine": "010", "roles": "[storage,gateway]"} {
+		require.Equal(t, expected, flags.Lookup(name).Value.String())
+	}
+}
+
+func TestNodeMemoryFollowsServeArgumentsAndEnvironment(t *testing.T) {
+	t.Setenv("TAGSTORE_MEMORY", "8GiB")
+	for expected, arguments := range map[int64][]string{8 << 30: nil, 32 << 30: {"--pprof", "--memory", "32GiB"}} {
+		memoryBytes, err := getNodeMemoryBytes(arguments)
+		require.NoError(t, err)
+		require.Equal(t, expected, memoryBytes)
+	}
 }
 
 func TestExampleConfigurationIsValid(t *testing.T) {

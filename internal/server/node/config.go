@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
+	"regexp"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -25,6 +28,8 @@ const (
 
 // roleNames is indexed by the bit number of a protocol.Roles value.
 var roleNames = []string{"gateway", "sequencer", "storage"}
+
+var hostNamePattern = regexp.MustCompile(`^[\w.-]*$`)
 
 // Config holds the settings of a node. Errors name a setting by its flag.
 type Config struct {
@@ -85,10 +90,8 @@ func NewDefaultConfig() Config {
 }
 
 func (c *Config) validateSettings() error {
-	for _, seed := range c.Seeds {
-		if host, port, err := net.SplitHostPort(seed); err != nil || host == "" || port == "" {
-			return fmt.Errorf("join: %q is not a peer address of the form host:port", seed)
-		}
+	if err := c.validateAddresses(); err != nil {
+		return err
 	}
 	tlsFiles := []string{c.TLSCertificateFile, c.TLSKeyFile, c.TLSAuthorityFile}
 	switch {
@@ -104,6 +107,36 @@ func (c *Config) validateSettings() error {
 		return errors.New("tls-cert, tls-key and tls-ca must be set together; `tagstore certs` creates them")
 	}
 	return nil
+}
+
+func (c *Config) validateAddresses() error {
+	for _, seed := range c.Seeds {
+		if host, isValid := parseAddress(seed); !isValid || host == "" {
+			return fmt.Errorf("join: %q is not a peer address of the form host:port", seed)
+		}
+	}
+	for _, listener := range [][2]string{{"http-address", c.HTTPAddress}, {"grpc-address", c.GRPCAddress}, {"peer-address", c.PeerAddress}} {
+		if _, isValid := parseAddress(listener[1]); !isValid {
+			return fmt.Errorf("%s: %q is not an address of the form host:port or :port", listener[0], listener[1])
+		}
+	}
+	if _, isValid := parseAddress(c.AdvertiseAddress); !isValid && !isValidHost(strings.Trim(c.AdvertiseAddress, "[]")) {
+		return fmt.Errorf("advertise-address: %q is not of the form host or host:port", c.AdvertiseAddress)
+	}
+	return nil
+}
+
+// parseAddress requires a numeric port. Package net would take an empty one as any free port.
+func parseAddress(address string) (host string, isValid bool) {
+	host, port, splitError := net.SplitHostPort(address)
+	_, portError := strconv.ParseUint(port, 10, 16)
+	return host, splitError == nil && portError == nil && isValidHost(host)
+}
+
+// isValidHost accepts an IP address, a host name, and the empty host.
+func isValidHost(host string) bool {
+	_, err := netip.ParseAddr(host)
+	return err == nil || hostNamePattern.MatchString(host)
 }
 
 func parseRoles(names []string) (roles protocol.Roles, err error) {

@@ -27,16 +27,13 @@ const (
 	ballastMemoryDivisor = 3
 )
 
-// A node preallocates only if minAvailableMemoryFactor times its memory is
+// A node preallocates only if MinAvailableMemoryFactor times its memory is
 // available, so that idle nodes cannot exhaust a small or shared machine.
 // maxPreallocatedBytes bounds the delay of the start.
 const (
-	minAvailableMemoryFactor = 6
+	MinAvailableMemoryFactor = 6
 	maxPreallocatedBytes     = 2<<30 - 1
 )
-
-// DefaultMinAvailableBytes is what a node with the default Config.MemoryBytes requires for preallocation.
-const DefaultMinAvailableBytes = minAvailableMemoryFactor * defaultMemoryBytes
 
 // heapBallast is never written, so it occupies no physical memory. The
 // collector counts it as live, and therefore collects a small heap less often.
@@ -51,7 +48,7 @@ func TuneGarbageCollector(memoryBytes int64, shouldPreallocate bool) {
 	}
 	heapBallast = make([]byte, memoryBytes/ballastMemoryDivisor)
 	runtimeBytes := memoryBytes - memoryBytes/mappedMemoryDivisor - memoryBytes/executableMemoryDivisor
-	if shouldPreallocate && prefault.GetAvailableBytes() >= minAvailableMemoryFactor*memoryBytes {
+	if shouldPreallocate && prefault.GetAvailableBytes() >= MinAvailableMemoryFactor*memoryBytes {
 		// A sixteenth of the runtime's memory lies outside the heap.
 		prefault.MapHeap(int(min(runtimeBytes-runtimeBytes/16, maxPreallocatedBytes)))
 	}

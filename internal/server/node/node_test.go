@@ -61,8 +61,12 @@ func TestStartNamesTheInvalidSetting(t *testing.T) {
 	}
 	for expected, modify := range map[string]func(*Config){
 		`grpc-address: ":0" is beyond loopback`: func(c *Config) { c.GRPCAddress = ":0" },
-		"http-address: address 7400":            func(c *Config) { c.HTTPAddress = "7400" },
+		`http-address: "7400"`:                  func(c *Config) { c.HTTPAddress = "7400" },
 		"advertise-address:":                    func(c *Config) { c.AdvertiseAddress = "0.0.0.0" },
+		`peer-address: "127.0.0.1:"`:            func(c *Config) { c.PeerAddress = "127.0.0.1:" },
+		`advertise-address: "http://db1"`:       func(c *Config) { c.AdvertiseAddress = "http://db1" },
+		`advertise-address: "db1,db2"`:          func(c *Config) { c.AdvertiseAddress = "db1,db2" },
+		`join: "db1:74020"`:                     func(c *Config) { c.Seeds = []string{"db1:74020"} },
 		`join: "db1"`:                           func(c *Config) { c.Seeds = []string{"db1"} },
 		`roles: "leader"`:                       func(c *Config) { c.Roles = []string{"leader"} },
 		"memory: 2 bytes":                       func(c *Config) { c.MemoryBytes = 2 },

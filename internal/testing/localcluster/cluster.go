@@ -43,8 +43,9 @@ type Config struct {
 	BasePort int
 	// PartitionCount applies to a new cluster only. It defaults to 64.
 	PartitionCount int
-	// PreallocateMemory keeps the default of --preallocate-memory, if the available memory suffices for all nodes.
-	PreallocateMemory bool
+	// PreallocatedNodeBytes is the --memory of each node, which preallocates if the available
+	// memory suffices for all nodes. With 0 no node preallocates.
+	PreallocatedNodeBytes int64
 	// ServeArguments are appended to every node's command.
 	ServeArguments []string
 	// TLS and Token are the client credentials that ServeArguments require, if any.
@@ -174,7 +175,7 @@ func (c *Cluster) buildCommand(target *member) []string {
 		"--advertise-address", target.PeerAddress,
 		"--join", strings.Join(c.listSeeds(), ","),
 	}
-	if !c.config.PreallocateMemory {
+	if c.config.PreallocatedNodeBytes == 0 {
 		command = append(command, "--preallocate-memory=false")
 	}
 	return append(command, c.config.ServeArguments...)

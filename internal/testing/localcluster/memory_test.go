@@ -10,15 +10,16 @@ import (
 func TestPreallocationRequiresMemoryForAllNodes(t *testing.T) {
 	for _, test := range []struct {
 		nodeCount               int
-		availableGiB            int64
-		isRequested, isExpected bool
+		availableGiB, memoryGiB int64
+		isExpected              bool
 	}{
-		{nodeCount: 3, availableGiB: 120, isRequested: true, isExpected: true},
+		{nodeCount: 3, availableGiB: 120, memoryGiB: 2, isExpected: true},
 		{nodeCount: 3, availableGiB: 120},
-		{nodeCount: 3, availableGiB: 14, isRequested: true},
-		{nodeCount: 100, availableGiB: 120, isRequested: true},
+		{nodeCount: 3, availableGiB: 14, memoryGiB: 2},
+		{nodeCount: 3, availableGiB: 120, memoryGiB: 16},
+		{nodeCount: 100, availableGiB: 120, memoryGiB: 2},
 	} {
-		cluster := Cluster{config: Config{PreallocateMemory: test.isRequested}}
+		cluster := Cluster{config: Config{PreallocatedNodeBytes: test.memoryGiB << 30}}
 		cluster.config.limitPreallocation(test.nodeCount, test.availableGiB<<30)
 		isEnabled := !slices.Contains(cluster.buildCommand(&member{}), "--preallocate-memory=false")
 		require.Equal(t, test.isExpected, isEnabled, "%+v", test)
