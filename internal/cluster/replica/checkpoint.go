@@ -93,8 +93,8 @@ func (r *Replica) startCheckpoint() {
 			state.isCheckpointing = false
 			if err == nil {
 				state.replayFrom = replayFrom
-			} else if !errors.Is(err, recordlog.ErrDiskFull) {
-				r.failNode(err)
+			} else {
+				r.handleWriteError(err)
 			}
 		})
 	})

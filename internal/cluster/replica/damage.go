@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/index"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
@@ -15,9 +16,13 @@ import (
 // by a later read or scrub.
 const maxRepairs = 256
 
-// recordDamage reacts to an error of p's index: a damaged record is fetched
-// again, and a damaged index is rebuilt.
+// recordDamage reacts to an error of p's index: a damaged record is fetched again,
+// and a damaged index is rebuilt. A failed read is not damage, and changes nothing.
 func (r *Replica) recordDamage(p *partition, err error) {
+	if errors.Is(err, durablefs.ErrReadFailed) {
+		r.reportDiskError(err)
+		return
+	}
 	if damage, ok := errors.AsType[*index.DamageError](err); ok && damage.InLog {
 		r.queueRepair(p, damage.Position)
 		return
@@ -75,11 +80,11 @@ func (r *Replica) repairRecord(p *partition, record protocol.CommittedRecord) {
 	switch err := r.log.Repair(address, kindRecord, prefix[:], record.Record); {
 	case err == nil:
 		r.env.Probe("replica.record_repaired")
-		p.repairs = slices.Delete(p.repairs, slot, slot+1)
-	case errors.Is(err, recordlog.ErrDamaged):
-		r.recordDamage(p, err)
-	case !errors.Is(err, recordlog.ErrDiskFull):
-		r.failNode(err)
+		p.repairs, p.repairFailure = slices.Delete(p.repairs, slot, slot+1), deviceFailure{}
+	case errors.Is(err, recordlog.ErrDamaged) || errors.Is(err, durablefs.ErrReadFailed):
+		r.recordDamage(p, p.repairFailure.escalateError(err, r.now))
+	default:
+		r.handleWriteError(err)
 	}
 }
 
@@ -88,7 +93,11 @@ func (r *Replica) repairRecord(p *partition, record protocol.CommittedRecord) {
 func (r *Replica) rebuildPartition(p *partition) error {
 	r.env.Probe("replica.partition_rebuilt")
 	p.index.Close()
-	emptyIndex, err := r.recreateIndex(p.id)
+	config := r.getIndexConfig(p.id)
+	if err := index.Destroy(config.FS, config.Directory); err != nil {
+		return err
+	}
+	emptyIndex, err := index.Open(config)
 	if err != nil {
 		return err
 	}

@@ -93,16 +93,18 @@ func (r *Replica) distributeMemory() {
 func (r *Replica) addPartition(id protocol.PartitionID) error {
 	opened, err := index.Open(r.getIndexConfig(id))
 	// Without a peer to rebuild from, damaged files are left for the operator.
+	var damage error
 	if isIndexDamage(err) && len(listHosts(&r.view.Map.Partitions[id])) > 1 {
 		r.env.Probe("replica.index_damaged_at_start")
 		r.env.Logger().Error("partition is damaged and will be rebuilt from a peer", "partition", id, "error", err)
-		opened, err = r.recreateIndex(id)
+		damage = err
+		opened, err = index.OpenPlaceholder(r.getIndexConfig(id))
 	}
 	if err != nil {
 		return err
 	}
 	p := &partition{
-		id: id, index: opened, work: new(indexWork), lastPosition: opened.GetLastPosition(),
+		id: id, index: opened, work: new(indexWork), lastPosition: opened.GetFlushedPosition(), damage: damage,
 		required: r.getStartPosition(), transfer: transferState{peerCursor: int(id)},
 	}
 	r.partitions[id], r.hosted = p, append(r.hosted, p)
@@ -169,14 +171,6 @@ func (r *Replica) destroyUnhostedIndexes() error {
 		r.restartSweep()
 	}
 	return err
-}
-
-func (r *Replica) recreateIndex(id protocol.PartitionID) (*index.Index, error) {
-	config := r.getIndexConfig(id)
-	if err := index.Destroy(config.FS, config.Directory); err != nil {
-		return nil, err
-	}
-	return index.Open(config)
 }
 
 func getIndexName(id protocol.PartitionID) string { return fmt.Sprintf("partition-%04d", id) }

@@ -2,11 +2,11 @@ package replica
 
 import (
 	"errors"
-	"syscall"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/index"
 )
 
@@ -30,6 +30,7 @@ type maintenanceState struct {
 
 	isLoggingApplied, isCheckpointing, isCompacting, isDestroying bool
 	sweep                                                         sweepState
+	diskErrorLogDueAt                                             time.Duration
 	// replayFrom is that of the durable checkpoint.
 	replayFrom uint64
 	// appliedBuffer is reused to encode applied batches.
@@ -134,26 +135,25 @@ func (r *Replica) startIndexJob(p *partition, job *index.Job, group *jobGroup) {
 func (r *Replica) finishIndexJob(p *partition, job *index.Job, group *jobGroup) {
 	group.runningCount--
 	switch err := p.index.InstallJob(job); {
-	case err != nil && !isIndexDamage(err) && !isOutOfSpace(err):
+	case durablefs.IsOutOfSpace(err):
+		r.env.Probe("replica.index_out_of_space")
+		group.pausedUntil = r.env.Now() + diskFullRetryDelay
+	case errors.Is(err, durablefs.ErrReadFailed) || durablefs.IsOutOfResources(err):
+		r.reportDiskError(err)
+		group.pausedUntil = r.env.Now() + diskFullRetryDelay
+	case err != nil && !isIndexDamage(err):
 		r.failNode(err)
 	case r.findPartition(p.id) != p:
-	case err == nil:
+	case err != nil:
+		r.recordDamage(p, err)
+	default:
 		for len(p.unflushed) > 0 && p.unflushed[0].lastPosition <= p.index.GetFlushedPosition() {
 			p.unflushed = p.unflushed[1:]
 		}
-	case isIndexDamage(err):
-		r.recordDamage(p, err)
-	default:
-		r.env.Probe("replica.index_out_of_space")
-		group.pausedUntil = r.env.Now() + diskFullRetryDelay
 	}
 }
 
 func isIndexDamage(err error) bool {
 	_, isDamage := errors.AsType[*index.DamageError](err)
 	return isDamage
-}
-
-func isOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }

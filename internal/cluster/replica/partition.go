@@ -2,15 +2,17 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/index"
 )
 
-// unreadableRetryDelay is how long a commit whose record was unreadable counts
-// as missing, so that it is fetched, before the log is tried again.
+// unreadableRetryDelay is the time after which the log is tried again for a commit
+// whose record was unreadable. A damaged record is fetched meanwhile.
 const unreadableRetryDelay = 500 * time.Millisecond
 
 // partition is the node's replica of one partition.
@@ -84,6 +86,8 @@ type partition struct {
 	canRebuild bool
 	// scrubbed is the position up to which the current scrub pass has come.
 	scrubbed uint64
+	// Each of these tracks one kind of read.
+	applyFailure, repairFailure, indexScrubFailure, recordScrubFailure deviceFailure
 }
 
 // locatedCommit is a commit with the location of its record, which may be missing.
@@ -177,7 +181,10 @@ func (r *Replica) locateCommit(p *partition, commit protocol.Commit) location {
 // ensureLocated reports whether the node has the record of commit, which may
 // have arrived after the commit.
 func (r *Replica) ensureLocated(p *partition, commit *locatedCommit) bool {
-	if commit.location.isMissing() && (commit.Position != p.unreadablePosition || r.now >= p.unreadableUntil) {
+	if commit.Position == p.unreadablePosition && r.now < p.unreadableUntil && (commit.location.isMissing() || r.log.FindInTail(commit.location.address, 1) == nil) {
+		return false
+	}
+	if commit.location.isMissing() {
 		commit.location = r.locateCommit(p, commit.Commit)
 	}
 	return !commit.location.isMissing()
@@ -194,10 +201,23 @@ func (r *Replica) finishCommits(p *partition) {
 	}
 	p.pending = slices.Delete(p.pending, 0, len(work.commits))
 	p.applied, p.lastPosition = work.applied, work.lastPosition
-	if work.isNextUnreadable {
-		r.env.Probe("replica.unapplied_record_damaged")
-		p.pending[0].location = location{}
-		p.unreadablePosition, p.unreadableUntil = p.pending[0].Position, r.now+unreadableRetryDelay
+	if len(work.commits) > 0 {
+		p.applyFailure = deviceFailure{}
 	}
-	work.commits, work.isNextUnreadable = nil, false
+	if work.nextRecordError != nil {
+		r.delayUnreadableCommit(p, p.applyFailure.escalateError(work.nextRecordError, r.now))
+	}
+	work.commits, work.nextRecordError = nil, nil
+}
+
+// delayUnreadableCommit takes the error of the first pending commit's record.
+func (r *Replica) delayUnreadableCommit(p *partition, err error) {
+	p.unreadablePosition, p.unreadableUntil = p.pending[0].Position, r.now+unreadableRetryDelay
+	if errors.Is(err, durablefs.ErrReadFailed) {
+		// The location stays: after the attempt's fence, nothing else refers to the record.
+		r.reportDiskError(err)
+		return
+	}
+	r.env.Probe("replica.unapplied_record_damaged")
+	p.pending[0].location = location{}
 }

@@ -150,7 +150,8 @@ func (r *Replica) finishWrite(write *recordlog.Write) {
 		}
 		r.writes.prepares = nil
 	case err != nil:
-		r.failNode(err)
+		r.handleWriteError(err)
+		r.writes.retryAt = r.env.Now() + diskFullRetryDelay
 	default:
 		r.releaseDurable()
 	}

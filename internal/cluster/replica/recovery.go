@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -82,47 +84,57 @@ func (r *Replica) replayLog(stored *checkpoint) error {
 	for _, record := range stored.pinned {
 		r.prepared.reserveSlot(record.attempt).setLocation(record.location, r.now)
 	}
+	var readFailure error
 	err := r.log.Replay(stored.replayFrom, func(entry recordlog.Entry) {
 		switch {
 		case entry.Kind == kindRecord && len(entry.Payload) >= attemptBytes:
 			r.prepared.reserveSlot(decodeAttempt(entry.Payload)).setLocation(newLocation(entry.Address, len(entry.Payload)), r.now)
-		case entry.Kind == kindApplied:
+		case entry.Kind == kindApplied && readFailure == nil:
 			var batch appliedBatch
 			if protocol.Decode(entry.Payload, &batch) == nil {
-				r.replayBatch(batch, entry.Address)
+				readFailure = r.replayBatch(batch, entry.Address)
 			}
 			r.log.Discard(entry.Address, len(entry.Payload))
 		}
 	})
-	r.replayBatch(stored.applied, stored.replayFrom)
-	return err
+	return cmp.Or(err, readFailure, r.replayBatch(stored.applied, stored.replayFrom))
 }
 
-func (r *Replica) replayBatch(batch appliedBatch, address uint64) {
+func (r *Replica) replayBatch(batch appliedBatch, address uint64) error {
+	readFailures := make([]error, len(batch))
 	r.env.RunInParallel(len(batch), func(index int) {
-		if p := r.findPartition(batch[index].partition); p != nil {
+		if p := r.findPartition(batch[index].partition); p != nil && p.damage == nil {
 			previousLast := p.index.GetLastPosition()
-			r.replayRange(p, &batch[index])
+			readFailures[index] = r.replayRange(p, &batch[index])
 			if p.lastPosition = p.index.GetLastPosition(); p.lastPosition > previousLast {
 				p.addUnflushedBatch(address, r.now)
 			}
 		}
 	})
+	return cmp.Or(readFailures...)
 }
 
-func (r *Replica) replayRange(p *partition, applied *appliedRange) {
+// replayRange stops at damage. It returns an error only for a failed read, since
+// the next checkpoint would otherwise drop the intact rest of the log.
+func (r *Replica) replayRange(p *partition, applied *appliedRange) error {
 	if applied.previous > p.index.GetLastPosition() {
 		r.env.Probe("replica.replay_gap")
-		return
+		return nil
 	}
 	source := recordSource{log: &r.log.Reader, parseCache: &r.parseCache}
 	for _, record := range applied.records {
-		if record.Position > p.index.GetLastPosition() && source.indexRecord(p.index, record) != nil {
+		if record.Position <= p.index.GetLastPosition() {
+			continue
+		}
+		if err := source.indexRecord(p.index, record); errors.Is(err, durablefs.ErrReadFailed) {
+			return err
+		} else if err != nil {
 			r.env.Probe("replica.replay_record_damaged")
-			return
+			return nil
 		}
 	}
 	p.applied = max(p.applied, applied.through)
+	return nil
 }
 
 // resumePartitions derives the positions of the partitions and of the feed from what was replayed.

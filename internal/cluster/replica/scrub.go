@@ -1,6 +1,12 @@
 package replica
 
-import "time"
+import (
+	"errors"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
+)
 
 const (
 	// One scrub step verifies this much of one partition.
@@ -9,7 +15,8 @@ const (
 	scrubIndexBytes  = 1 << 20
 )
 
-// scrubState cycles through the partitions, verifying their records and indexes on disk.
+// scrubState cycles through the partitions, verifying their records and indexes
+// on the device. A partition repeats a step whose reads failed.
 type scrubState struct {
 	dueAt     time.Duration
 	isRunning bool
@@ -31,35 +38,65 @@ func (r *Replica) scrubPartition(p *partition) {
 	if r.scrub.isRunning = false; !p.canServe() {
 		return
 	}
-	r.startIndexJob(p, p.index.PlanScrub(scrubIndexBytes), &r.maintenance.merges)
+	r.scrubIndex(p)
 	listed, _ := r.listApplied(p, p.scrubbed, p.durable, scrubRecordCount+1)
 	commits := limitCommits(listed, scrubRecordCount, scrubRecordBytes)
-	p.scrubbed = 0
 	if len(commits) < len(listed) {
-		p.scrubbed = commits[len(commits)-1].Position
-	}
-	if len(commits) > 0 {
-		r.scrubRecords(p, commits)
+		r.scrubRecords(p, commits, commits[len(commits)-1].Position)
+	} else if len(commits) > 0 {
+		r.scrubRecords(p, commits, 0)
 	}
 }
 
-func (r *Replica) scrubRecords(p *partition, commits []locatedCommit) {
-	var damagedPositions []uint64
+func (r *Replica) scrubIndex(p *partition) {
+	job := p.index.PlanScrub(scrubIndexBytes)
+	if job == nil {
+		return
+	}
+	r.env.RunInBackground(job.Run, func() {
+		p.runWhenIdle(func() {
+			if err := p.indexScrubFailure.escalateError(p.index.InstallJob(job), r.now); err != nil && r.findPartition(p.id) == p {
+				r.recordDamage(p, err)
+			}
+		})
+	})
+}
+
+// scrubRecords verifies the records of commits, and then sets p.scrubbed to next.
+func (r *Replica) scrubRecords(p *partition, commits []locatedCommit, next uint64) {
+	var results []recordlog.BatchedRead
 	log := r.log.NewDiskReader()
 	r.scrub.isRunning = true
 	r.env.RunInBackground(func() {
-		for _, commit := range commits {
-			if _, err := log.ReadEntry(commit.location.getEntry()); err != nil {
-				damagedPositions = append(damagedPositions, commit.Position)
+		defer log.Close()
+		results = readEntries(log, commits)
+		for index := range results {
+			if read := &results[index]; read.Err == nil {
+				_, read.Err = log.VerifyEntry(read.Address, read.Buffer)
 			}
 		}
 	}, func() {
-		r.scrub.isRunning = false
-		if r.findPartition(p.id) != p {
-			return
-		}
-		for _, position := range damagedPositions {
-			r.queueRepair(p, position)
+		if r.scrub.isRunning = false; r.findPartition(p.id) == p {
+			r.finishRecordScrub(p, commits, results, next)
 		}
 	})
+}
+
+func (r *Replica) finishRecordScrub(p *partition, commits []locatedCommit, results []recordlog.BatchedRead, next uint64) {
+	var readFailure error
+	for _, read := range results {
+		if errors.Is(read.Err, durablefs.ErrReadFailed) {
+			readFailure = read.Err
+		}
+	}
+	if errors.Is(p.recordScrubFailure.escalateError(readFailure, r.now), durablefs.ErrReadFailed) {
+		r.reportDiskError(readFailure)
+		return
+	}
+	p.scrubbed, p.recordScrubFailure = next, deviceFailure{}
+	for index, read := range results {
+		if read.Err != nil {
+			r.queueRepair(p, commits[index].Position)
+		}
+	}
 }

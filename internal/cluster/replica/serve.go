@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/index"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
@@ -165,16 +167,20 @@ func readEntries(log *recordlog.Reader, commits []locatedCommit) []recordlog.Bat
 	return reads
 }
 
-// readRecords passes the records of commits to done. A damaged record is nil,
-// and is queued for repair. Disk reads and long replies run in the background,
+// readRecords passes the records of commits to done. An unreadable record is nil,
+// and a damaged one is queued for repair. Disk reads and long replies run in the background,
 // so that a peer's copy does not delay this node's prepares and lookups.
 func (r *Replica) readRecords(p *partition, commits []locatedCommit, omittedHomes protocol.PartitionSet,
 	done func([]protocol.CommittedRecord),
 ) {
 	records, hasher, id := make([]protocol.CommittedRecord, len(commits)), r.view.Map.Hasher, p.id
+	var readFailure error
 	readAll := func(log *recordlog.Reader) {
 		for index, read := range readEntries(log, commits) {
 			records[index].Commit = commits[index].Commit
+			if errors.Is(read.Err, durablefs.ErrReadFailed) {
+				readFailure = read.Err
+			}
 			if payload, err := log.VerifyEntry(read.Address, read.Buffer); err == nil {
 				records[index].Commit.Attempt = decodeAttempt(payload)
 				records[index].Record = omitRecord(payload[attemptBytes:], hasher, id, omittedHomes)
@@ -193,8 +199,11 @@ func (r *Replica) readRecords(p *partition, commits []locatedCommit, omittedHome
 	r.servingCount++
 	r.env.RunInBackground(func() { readAll(snapshot) }, func() {
 		r.servingCount--
+		if readFailure != nil {
+			r.reportDiskError(readFailure)
+		}
 		for _, record := range records {
-			if isUnreadable(record) && r.findPartition(p.id) == p {
+			if isUnreadable(record) && readFailure == nil && r.findPartition(p.id) == p {
 				r.queueRepair(p, record.Commit.Position)
 			}
 		}

@@ -35,11 +35,11 @@ type indexWork struct {
 
 	// lastPosition is that of the index after commits.
 	lastPosition uint64
-	// isNextUnreadable is set if the task stopped at a damaged record.
-	isNextUnreadable bool
-	results          []finishedLookup
-	scans            []queuedScan
-	lookupErrors     []error
+	// nextRecordError is set if the task stopped at a record that it could not read.
+	nextRecordError error
+	results         []finishedLookup
+	scans           []queuedScan
+	lookupErrors    []error
 }
 
 // recordSource supplies records to the indexes of one goroutine.
@@ -65,9 +65,9 @@ func (w *indexWork) applyCommits(source *recordSource) {
 
 func (w *indexWork) applyRecord(source *recordSource, summarySlot uint32, record index.RecordLocation) (isApplied bool) {
 	if !w.index.ApplySummary(&source.summaries, summarySlot, record) {
-		w.isNextUnreadable = source.indexRecord(w.index, record) != nil
+		w.nextRecordError = source.indexRecord(w.index, record)
 	}
-	return !w.isNextUnreadable
+	return w.nextRecordError == nil
 }
 
 // executeLookups executes the oldest lookups until it has spent maxLookupCost.

@@ -2,13 +2,13 @@ package node
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 const (
@@ -33,7 +33,7 @@ type identity struct {
 // openDataDirectory locks the directory and loads or creates its identity.
 func (n *Node) openDataDirectory() error {
 	directory := n.config.DataDirectory
-	if err := os.MkdirAll(directory, 0o750); err != nil {
+	if err := durablefs.CreateRootDirectory(vfs.Default, directory); err != nil {
 		return fmt.Errorf("data-dir: %w", err)
 	}
 	lock, err := vfs.Default.Lock(n.getPath("LOCK"))

@@ -6,9 +6,12 @@ import (
 	"errors"
 	"hash/crc32"
 	"io/fs"
-	"os"
+	"math"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/jsonfile"
 )
 
@@ -50,7 +53,8 @@ func extractIdentity(content []byte) []byte {
 func (n *Node) readIdentity() (exists, needsWrite bool, err error) {
 	var intact []byte
 	for _, name := range identityNames {
-		content, err := os.ReadFile(n.getPath(name))
+		// The page cache would hide a damaged copy until a reboot.
+		content, err := durablefs.ReadFile(durablefs.DeviceFS{FS: vfs.Default}, n.getPath(name), math.MaxInt)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return false, false, err
 		}

@@ -1,4 +1,9 @@
-// Package durablefs makes changes to directories survive a power loss.
+// Package durablefs holds what the storage code assumes of the operating system:
+// when names are durable, how to read past the page cache, and what errors mean.
+//
+// A file's pages are lost to a failed writeback, but a directory's entries are not. The
+// journaling file systems refuse all further changes after a failed journal write.
+// A successful fsync of a directory therefore covers all of its visible entries.
 package durablefs
 
 import (
@@ -8,10 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-// ErrSyncFailed reports a failed fsync, which may also have discarded other
-// unsynced changes. Unlike a failed write, it must not be retried.
-var ErrSyncFailed = errors.New("fsync failed")
 
 // SyncFile syncs an open file or directory. Its error wraps ErrSyncFailed.
 func SyncFile(file vfs.File) error {
@@ -45,4 +46,22 @@ func CreateDirectory(fs vfs.FS, path string) error {
 		return err
 	}
 	return SyncDirectory(fs, parent)
+}
+
+// CreateRootDirectory is CreateDirectory for a path whose ancestors a killed process
+// may have created without syncing them. It also syncs the entries of path.
+func CreateRootDirectory(fs vfs.FS, path string) error {
+	if err := fs.MkdirAll(path, 0o750); err != nil {
+		return err
+	}
+	if err := SyncDirectory(fs, path); err != nil {
+		return err
+	}
+	for ; fs.PathDir(path) != path; path = fs.PathDir(path) {
+		// An ancestor that this process cannot read was not created by it.
+		if err := SyncParentDirectory(fs, path); err != nil && !errors.Is(err, os.ErrPermission) {
+			return err
+		}
+	}
+	return nil
 }

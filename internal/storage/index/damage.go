@@ -5,9 +5,13 @@ import (
 	"fmt"
 	"hash/crc32"
 	"runtime/debug"
+	"syscall"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
-// DamageError reports bytes that are unreadable or fail their checksum.
+// DamageError reports bytes that are missing or fail their checksum. A read that
+// failed for another reason returns durablefs.ErrReadFailed instead.
 type DamageError struct {
 	// InLog is true if the log bytes at Address and Length, which hold the
 	// event at Position, are damaged. Otherwise the index itself is damaged,
@@ -33,6 +37,30 @@ func newIndexDamage(format string, arguments ...any) *DamageError {
 	return &DamageError{Cause: fmt.Errorf(format, arguments...)}
 }
 
+// errMappingFault is a SIGBUS, which Linux raises for an I/O error and for a truncated file.
+var errMappingFault = fmt.Errorf("fault in a mapped run: %w", syscall.EIO)
+
+// readFailure carries a result of classifyReadError through a panic.
+type readFailure struct{ error }
+
+// classifyReadError takes the error of an open or a read of the run at path.
+func classifyReadError(path string, err error) error {
+	if durablefs.IsMissingData(err) {
+		return newIndexDamage("%s: %w", path, err)
+	}
+	return durablefs.NewReadFailure(fmt.Errorf("%s: %w", path, err))
+}
+
+// explainMappingFault returns the damage of a truncated run, or else fault.
+func (x *Index) explainMappingFault(fault error) error {
+	for _, r := range x.runs {
+		if _, err := r.reader.ReadAt(make([]byte, 1), int64(len(r.data)-1)); err != nil {
+			return classifyReadError(r.path, err)
+		}
+	}
+	return fault
+}
+
 // catchDamage encloses every access to the bytes of a run. A disk error under
 // a memory mapping can only surface as a panic, so failed reads and checksum
 // mismatches take the same route and the readers need no error results.
@@ -43,8 +71,10 @@ func catchDamage(access func() error) (err error) {
 		case nil:
 		case *DamageError:
 			err = cause
+		case readFailure:
+			err = cause.error
 		case interface{ Addr() uintptr }:
-			err = newIndexDamage("mapped run is unreadable at memory address %#x", cause.Addr())
+			err = durablefs.NewReadFailure(errMappingFault)
 		default:
 			panic(cause)
 		}

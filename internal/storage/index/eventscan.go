@@ -2,11 +2,13 @@ package index
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 const (
@@ -113,6 +115,8 @@ func (s *eventScan) examineEvent(posting *row, read LogReader, result *protocol.
 		isMatch, err = s.matchTags(event)
 	}
 	switch {
+	case errors.Is(err, durablefs.ErrReadFailed):
+		return err
 	case err != nil:
 		return &DamageError{InLog: true, Position: location.Position, Address: location.Address, Length: location.Length, Cause: err}
 	case !isMatch:

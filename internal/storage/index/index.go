@@ -12,6 +12,7 @@ package index
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"sync/atomic"
 
@@ -135,6 +136,22 @@ func Open(config Config) (*Index, error) {
 	x.active = newMemtable(x.GetFlushedPosition())
 	x.assignMappings()
 	return x, nil
+}
+
+// OpenPlaceholder returns a stand-in for an index that Open found damaged. It holds no
+// entries and changes no file. GetLastPosition is the highest position that the files name.
+func OpenPlaceholder(config Config) (*Index, error) {
+	names, err := config.FS.List(config.Directory)
+	if err = errors.Join(err, config.applyDefaults()); err != nil {
+		return nil, fmt.Errorf("open index %s: %w", config.Directory, err)
+	}
+	var lastPosition uint64
+	for _, name := range names {
+		if positions, ok := parseRunName(name); ok {
+			lastPosition = max(lastPosition, positions.through)
+		}
+	}
+	return &Index{config: config, fanInFactor: 1, flushBytes: config.MemtableBytes, active: newMemtable(lastPosition)}, nil
 }
 
 // Close releases the index without flushing it. Jobs may still be running;

@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -45,7 +46,11 @@ func (x *Index) readSegments(read func() error) error {
 	if x.closed.Load() {
 		return fmt.Errorf("index %s is closed", x.config.Directory)
 	}
-	return catchDamage(read)
+	err := catchDamage(read)
+	if errors.Is(err, errMappingFault) {
+		return x.explainMappingFault(err)
+	}
+	return err
 }
 
 func (x *Index) findKey(key protocol.Fingerprint, positions positionRange) (position, digest uint64) {

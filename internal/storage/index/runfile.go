@@ -66,7 +66,7 @@ func (f *runFile) readBytes(buffer []byte, offset, length int) []byte {
 	f.verifyBounds(offset, length)
 	buffer = slices.Grow(buffer[:0], length)[:length]
 	if _, err := f.reader.ReadAt(buffer, int64(offset)); err != nil {
-		panic(newIndexDamage("%s: read %d bytes at offset %d: %w", f.path, length, offset, err))
+		panic(readFailure{classifyReadError(f.path, fmt.Errorf("read %d bytes at offset %d: %w", length, offset, err))})
 	}
 	return buffer
 }

@@ -2,15 +2,16 @@ package index
 
 import (
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"io"
-	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
-const scrubBufferBytes = 64 << 10
+const scrubBufferBytes = 256 << 10
 
 // scrubCursor is the progress of the scrub within one run.
 type scrubCursor struct {
@@ -48,14 +49,12 @@ func (x *Index) PlanScrub(maxBytes int) *Job {
 	})
 }
 
-// verifyNext reads the file by name instead of through its mapping. That
-// detects a missing file, and adds no pages to the process's resident set.
+// verifyNext reads the file by name, and from the device. That detects a missing
+// file, and damage below the cached or mapped pages, which stay as they are.
 func (c *scrubCursor) verifyNext(fs vfs.FS, target *run, maxBytes int) error {
-	file, err := fs.Open(target.path)
-	if errors.Is(err, os.ErrNotExist) {
-		return &DamageError{Cause: err}
-	} else if err != nil {
-		return err
+	file, err := durablefs.DeviceFS{FS: fs}.Open(target.path)
+	if err != nil {
+		return classifyReadError(target.path, err)
 	}
 	defer closeReadOnly(file)
 	bodyBytes := len(target.data) - footerBytes
@@ -64,7 +63,7 @@ func (c *scrubCursor) verifyNext(fs vfs.FS, target *run, maxBytes int) error {
 	for c.offset < end {
 		chunk := buffer[:min(len(buffer), end-c.offset)]
 		if _, err := file.ReadAt(chunk, int64(c.offset)); err != nil {
-			return newIndexDamage("%s: read at offset %d: %w", target.path, c.offset, err)
+			return classifyReadError(target.path, fmt.Errorf("read at offset %d: %w", c.offset, err))
 		}
 		c.offset, c.checksum = c.offset+len(chunk), updateBodyChecksum(c.checksum, chunk)
 	}
@@ -73,7 +72,7 @@ func (c *scrubCursor) verifyNext(fs vfs.FS, target *run, maxBytes int) error {
 	}
 	var footer runFooter
 	if err := binary.Read(io.NewSectionReader(file, int64(end), int64(footerBytes)), binary.LittleEndian, &footer); err != nil {
-		return newIndexDamage("%s: read footer: %w", target.path, err)
+		return classifyReadError(target.path, fmt.Errorf("read footer: %w", err))
 	}
 	if footer != target.footer || c.checksum != footer.BodyChecksum {
 		return newIndexDamage("%s: file checksum mismatch", target.path)

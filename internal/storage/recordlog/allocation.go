@@ -1,6 +1,6 @@
 package recordlog
 
-import "unsafe"
+import "github.com/wildgate/tagstore/internal/storage/durablefs"
 
 // Allocation is a job that prepares the memory of the tail's next chunk. On a
 // virtual machine, the page faults of one chunk can take 15 ms.
@@ -23,7 +23,7 @@ func (l *Log) StartAllocation() *Allocation {
 
 // Run allocates the chunk and writes to each of its pages.
 func (a *Allocation) Run() {
-	a.buffer = allocateAligned(a.capacity)
+	a.buffer = durablefs.AllocateAligned(a.capacity)
 	for offset := 0; offset < a.capacity; offset += blockBytes {
 		a.buffer[:a.capacity][offset] = 0
 	}
@@ -39,23 +39,16 @@ func (l *Log) getChunkBytes() int { return alignToBlock(min(maxChunkBytes, l.con
 // takeBuffer returns an empty, zeroed buffer of exactly capacity bytes.
 func (l *Log) takeBuffer(capacity int) (buffer []byte) {
 	if cap(l.spareBuffer) != capacity {
-		return allocateAligned(capacity)
+		return durablefs.AllocateAligned(capacity)
 	}
 	buffer, l.spareBuffer = l.spareBuffer, nil
 	return buffer
 }
 
-// allocateAligned returns an empty buffer that direct I/O accepts.
-func allocateAligned(capacity int) []byte {
-	buffer := make([]byte, capacity+blockBytes)
-	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) % blockBytes)
-	return buffer[start : start : start+capacity]
-}
-
 // reserveAligned returns an empty, aligned buffer for size bytes and their padding. It reuses buffer if it can.
 func reserveAligned(buffer []byte, size int) []byte {
 	if size = alignToBlock(size); cap(buffer) < size {
-		return allocateAligned(max(size, 2*cap(buffer)))
+		return durablefs.AllocateAligned(max(size, 2*cap(buffer)))
 	}
 	return buffer[:0]
 }

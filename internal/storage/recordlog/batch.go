@@ -47,7 +47,7 @@ func (r *Reader) ReadBatch(reads []BatchedRead) {
 	}
 	slices.SortFunc(pending, func(a, b diskRead) int { return cmp.Compare(a.address, b.address) })
 	for len(pending) > 0 {
-		count, isRead := r.segments.readExtent(pending)
+		count, isRead := r.readExtent(pending)
 		for index := 0; index < count && !isRead; index++ {
 			read := pending[index].read
 			read.Err = r.Read(read.Address, read.Buffer)
@@ -56,9 +56,10 @@ func (r *Reader) ReadBatch(reads []BatchedRead) {
 	}
 }
 
-// getMaxGapBytes keeps an extent from decompressing a block that no read needs.
-func (f *segmentFile) getMaxGapBytes() int64 {
-	if f.isCompressed {
+// getMaxGapBytes keeps an extent from decompressing a block that no read
+// needs, unless each read is a disk access.
+func (r *Reader) getMaxGapBytes(file *segmentFile) int64 {
+	if file.isCompressed && r.device == nil {
 		return blockBytes
 	}
 	return maxGapBytes
@@ -67,8 +68,8 @@ func (f *segmentFile) getMaxGapBytes() int64 {
 // readExtent tries to serve the first count of pending, at least one, with one
 // system call. It declines a single read. After a failure, separate reads tell
 // which of them is damaged.
-func (s *segmentSet) readExtent(pending []diskRead) (count int, isRead bool) {
-	reader, err := s.acquireSegment(pending[0].address)
+func (r *Reader) readExtent(pending []diskRead) (count int, isRead bool) {
+	reader, err := r.acquireSegment(pending[0].address)
 	if err != nil {
 		return 1, false
 	}
@@ -81,7 +82,7 @@ func (s *segmentSet) readExtent(pending []diskRead) (count int, isRead bool) {
 	for ; count < len(pending) && pending[count].address < reader.end; count++ {
 		length := len(pending[count].read.Buffer)
 		offset, err := reader.translateOffset(pending[count].address-reader.base, length)
-		if err != nil || offset > end+reader.getMaxGapBytes() || offset+int64(length) > start+maxExtentBytes {
+		if err != nil || offset > end+r.getMaxGapBytes(reader.segmentFile) || offset+int64(length) > start+maxExtentBytes {
 			break
 		}
 		pending[count].offset, end = offset, max(end, offset+int64(length))
@@ -89,7 +90,7 @@ func (s *segmentSet) readExtent(pending []diskRead) (count int, isRead bool) {
 	if count <= 1 {
 		return 1, false
 	}
-	s.recordRead(reader)
+	r.segments.recordRead(reader)
 	extent := extentBuffers.Get().(*[maxExtentBytes]byte)
 	defer extentBuffers.Put(extent)
 	if readFull(reader.content, extent[:end-start], start) != nil {

@@ -21,7 +21,7 @@ const (
 // WriteCheckpoint atomically and durably replaces the file at path with a
 // checksummed payload. The error wraps ErrDiskFull if space ran out.
 func WriteCheckpoint(fs vfs.FS, path string, payload []byte) error {
-	return replaceFile(fs, path, checkpointVersion, payload, nil)
+	return replaceFile(fs, path, nil, encodeLeadingEntry(checkpointVersion, payload))
 }
 
 // ReadCheckpoint returns the payload at path. The error wraps ErrDamaged if
@@ -35,14 +35,18 @@ func ReadCheckpoint(fs vfs.FS, path string) ([]byte, error) {
 	return entry.Payload, errors.Join(err, file.Close())
 }
 
-// replaceFile writes an entry with payload, followed by trailer, to path.
-func replaceFile(fs vfs.FS, path string, version Kind, payload, trailer []byte) error {
+func encodeLeadingEntry(version Kind, payload []byte) []byte {
+	return entryCodec{}.appendEntry(nil, 0, version, payload, nil)
+}
+
+// replaceFile atomically and durably writes header and body to path.
+func replaceFile(fs vfs.FS, path string, header, body []byte) error {
 	temporaryPath := path + "." + temporarySuffix
 	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return classifyWriteError(err)
 	}
-	err = writeAndSync(file, entryCodec{}.appendEntry(nil, 0, version, payload, nil), trailer)
+	err = writeAndSync(file, header, body)
 	if err = errors.Join(err, file.Close()); err == nil {
 		err = classifyWriteError(fs.Rename(temporaryPath, path))
 	}
@@ -52,8 +56,8 @@ func replaceFile(fs vfs.FS, path string, version Kind, payload, trailer []byte) 
 	return durablefs.SyncParentDirectory(fs, path)
 }
 
-func writeAndSync(file vfs.File, header, trailer []byte) error {
-	parts := slices.AppendSeq([][]byte{header}, slices.Chunk(trailer, maxUnsyncedFileBytes))
+func writeAndSync(file vfs.File, header, body []byte) error {
+	parts := slices.AppendSeq([][]byte{header}, slices.Chunk(body, maxUnsyncedFileBytes))
 	for index, part := range parts {
 		if _, err := file.Write(part); err != nil {
 			return classifyWriteError(err)
@@ -78,8 +82,13 @@ func readLeadingEntry(file vfs.File, maxVersion Kind) (Entry, error) {
 		err = readFull(file, data, 0)
 	}
 	entry, valid := entryCodec{}.decodeEntry(0, data)
-	if err != nil || !valid || entry.Kind > maxVersion {
-		return Entry{}, errors.Join(fmt.Errorf("%w: %s fails its checksum", ErrDamaged, info.Name()), err)
+	switch {
+	case err != nil && !durablefs.IsMissingData(err):
+		return Entry{}, err
+	case err != nil || !valid:
+		return Entry{}, fmt.Errorf("%w: %s fails its checksum", ErrDamaged, info.Name())
+	case entry.Kind > maxVersion:
+		return Entry{}, fmt.Errorf("%s has format version %d, but this binary reads versions up to %d", info.Name(), entry.Kind, maxVersion)
 	}
 	return entry, nil
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"hash/crc32"
 	"iter"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 // An entry is encoded, little endian, as
@@ -20,10 +22,10 @@ const (
 	// HeaderBytes is the distance from an entry's address to its payload.
 	HeaderBytes = 9
 	// blockBytes aligns every write, so no write touches a synced block.
-	blockBytes = 4096
+	blockBytes = durablefs.BlockBytes
 )
 
-// ErrDamaged reports log bytes that are missing, unreadable or fail their checksum.
+// ErrDamaged reports log bytes that are missing or fail their checksum.
 var ErrDamaged = errors.New("record log is damaged")
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)

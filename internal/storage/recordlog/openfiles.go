@@ -1,7 +1,7 @@
 package recordlog
 
 import (
-	"errors"
+	"fmt"
 	"math"
 	"slices"
 )
@@ -26,7 +26,7 @@ func (s *segmentSet) acquireSegment(address uint64) (acquiredSegment, error) {
 	defer s.mutex.Unlock()
 	index := s.findIndex(address)
 	if index < 0 {
-		return acquiredSegment{}, errors.New("no segment holds the address")
+		return acquiredSegment{}, fmt.Errorf("%w: no segment holds the address", ErrDamaged)
 	}
 	target := s.list[index]
 	for target.reader == nil {
@@ -90,20 +90,6 @@ func (s *segmentSet) listOpened(keepCount int) []*segment {
 func (s *segmentSet) closeReaders(keepCount int) {
 	for _, target := range s.listOpened(keepCount) {
 		s.closeReader(target)
-	}
-}
-
-// expireOldestTable closes one compacted or patched file. Its table and patches
-// in memory would otherwise hide their damage on disk until the next start.
-func (s *segmentSet) expireOldestTable() {
-	var oldest *segment
-	s.mutex.Lock()
-	if index := slices.IndexFunc(s.opened, func(opened *segment) bool { return opened.isCompacted() || opened.reader.patches != nil }); index >= 0 {
-		oldest = s.opened[index]
-	}
-	s.mutex.Unlock()
-	if oldest != nil {
-		s.closeReader(oldest)
 	}
 }
 

@@ -2,7 +2,9 @@ package recordlog
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,13 +29,17 @@ type patch struct {
 }
 
 // readPatches returns none if the file is absent or damaged. The entries are then repaired again.
-func readPatches(fs vfs.FS, path string) (patches []patch) {
-	for encoded, _ := ReadCheckpoint(fs, path); len(encoded) > patchOffsetBytes; {
+func readPatches(fs vfs.FS, path string) (patches []patch, err error) {
+	encoded, err := ReadCheckpoint(fs, path)
+	if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	for len(encoded) > patchOffsetBytes {
 		end := patchOffsetBytes + readEntrySize(encoded[patchOffsetBytes:])
 		patches = append(patches, patch{uint64(binary.LittleEndian.Uint32(encoded)), encoded[patchOffsetBytes:end]})
 		encoded = encoded[end:]
 	}
-	return patches
+	return patches, nil
 }
 
 // readPatched reports whether a patch has filled buffer with the bytes at offset.

@@ -1,9 +1,12 @@
 package recordlog
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 // Reader reads from the tail where it can, and otherwise from the files.
@@ -12,20 +15,13 @@ type Reader struct {
 	segments *segmentSet
 	// chunks is the tail, sorted by address.
 	chunks []chunk
-	// isScrub excludes the reads from the choice of what to cache.
-	isScrub bool
+	// device, if set, replaces the shared files of segments.
+	device *deviceReader
 }
 
 // NewSnapshot returns a reader of the entries appended so far. It is safe on any goroutine.
 func (l *Log) NewSnapshot() *Reader {
 	return &Reader{codec: l.codec, segments: l.segments, chunks: slices.Clone(l.chunks)}
-}
-
-// NewDiskReader returns a reader of the durable entries that bypasses the
-// tail. It is safe on any goroutine.
-func (l *Log) NewDiskReader() *Reader {
-	l.segments.expireOldestTable()
-	return &Reader{codec: l.codec, segments: l.segments, isScrub: true}
 }
 
 // FindInTail returns length immutable, unverified bytes at address, or nil if
@@ -42,18 +38,50 @@ func (r *Reader) FindInTail(address uint64, length int) []byte {
 }
 
 // Read fills buffer with unverified bytes, within one entry, at address. Every
-// error wraps ErrDamaged.
+// error wraps either ErrDamaged or durablefs.ErrReadFailed.
 func (r *Reader) Read(address uint64, buffer []byte) error {
 	if data := r.FindInTail(address, len(buffer)); data != nil {
 		copy(buffer, data)
-	} else if err := r.segments.readAt(buffer, address, r.isScrub); err != nil {
-		return fmt.Errorf("%w: read %d bytes at address %d: %w", ErrDamaged, len(buffer), address, err)
+	} else if err := r.readFromFile(buffer, address); err != nil {
+		return fmt.Errorf("read %d bytes at address %d: %w", len(buffer), address, classifyReadError(err))
 	}
 	return nil
 }
 
+func (r *Reader) acquireSegment(address uint64) (acquiredSegment, error) {
+	if r.device != nil {
+		return r.device.acquireSegment(address)
+	}
+	return r.segments.acquireSegment(address)
+}
+
+func (r *Reader) readFromFile(data []byte, address uint64) error {
+	reader, err := r.acquireSegment(address)
+	if err != nil {
+		return err
+	}
+	defer reader.releaseFile()
+	offset, err := reader.translateOffset(address-reader.base, len(data))
+	if err != nil || reader.readPatched(data, address-reader.base) {
+		return err
+	}
+	r.segments.recordRead(reader)
+	return readFull(reader.content, data, offset)
+}
+
+func classifyReadError(err error) error {
+	switch {
+	case errors.Is(err, ErrDamaged):
+		return err
+	case durablefs.IsMissingData(err):
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	default:
+		return durablefs.NewReadFailure(err)
+	}
+}
+
 // ReadEntry returns the verified payload, of payloadLength bytes, of the entry
-// at address. It is immutable and may be retained. Every error wraps ErrDamaged.
+// at address. It is immutable and may be retained. The errors are those of Read.
 func (r *Reader) ReadEntry(address uint64, payloadLength int) ([]byte, error) {
 	data := r.FindInTail(address, HeaderBytes+payloadLength)
 	if data == nil {

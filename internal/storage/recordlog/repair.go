@@ -7,16 +7,16 @@ import (
 
 // Repair synchronously restores the durable entry at address, given the
 // arguments of the Append that created it. The error wraps ErrDamaged if the
-// entry's file or offset cannot be determined.
+// device lacks the entry's file or offset, and durablefs.ErrReadFailed if that is unknown.
 func (l *Log) Repair(address uint64, kind Kind, prefix, body []byte) error {
 	encoded := l.codec.appendEntry(nil, address, kind, prefix, body)
 	reader, err := l.segments.acquireSegment(address)
 	if err == nil {
 		defer reader.releaseFile()
-		_, err = reader.translateOffset(address-reader.base, len(encoded))
+		err = l.segments.verifyOffsetOnDevice(address, len(encoded))
 	}
 	if err != nil {
-		return fmt.Errorf("%w: repair address %d: %w", ErrDamaged, address, err)
+		return fmt.Errorf("repair address %d: %w", address, classifyReadError(err))
 	}
 	target := l.segments.list[l.segments.findIndex(address)]
 	// Replay may have loaded the damaged bytes into the tail.

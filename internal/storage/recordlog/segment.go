@@ -103,29 +103,6 @@ func parseFileName(name string) (base uint64, suffix string, err error) {
 	return base, suffix, err
 }
 
-// sealSegment syncs what a killed process wrote, since replay is about to
-// treat it as durable, and returns the segment's end.
-func (s *segmentSet) sealSegment(last *segment) (end uint64, err error) {
-	file, err := s.fs.OpenReadWrite(s.getPath(last.base, last.suffix), vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return 0, err
-	}
-	if err = errors.Join(file.Sync(), file.Close()); err != nil {
-		return 0, err
-	}
-	// An empty file still takes an address, so that bases stay distinct. A compacted
-	// one is last only if later files were lost, and the checkpoint lies beyond it.
-	if last.isCompacted() {
-		return last.base + 1, nil
-	}
-	opened, err := s.openFile(last.base, last.suffix)
-	if err != nil {
-		return 0, err
-	}
-	defer opened.releaseFile()
-	return last.base + uint64(max(opened.contentBytes, 1)), nil
-}
-
 func (s *segmentSet) getPath(base uint64, suffix string) string {
 	return s.fs.PathJoin(s.directory, fmt.Sprintf("%016x.%s", base, suffix))
 }
@@ -149,22 +126,6 @@ func (s *segmentSet) readSegment(base uint64, suffix string) ([]byte, error) {
 	}
 	defer opened.releaseFile()
 	return opened.readSegment(nil)
-}
-
-func (s *segmentSet) readAt(data []byte, address uint64, isScrub bool) error {
-	reader, err := s.acquireSegment(address)
-	if err != nil {
-		return err
-	}
-	defer reader.releaseFile()
-	offset, err := reader.translateOffset(address-reader.base, len(data))
-	if err != nil || reader.readPatched(data, address-reader.base) {
-		return err
-	}
-	if !isScrub {
-		s.recordRead(reader)
-	}
-	return readFull(reader.content, data, offset)
 }
 
 func readFull(file io.ReaderAt, data []byte, offset int64) error {

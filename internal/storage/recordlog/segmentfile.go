@@ -35,7 +35,10 @@ type omission struct {
 // segmentFile is an open file of any format.
 type segmentFile struct {
 	file    vfs.File
+	suffix  string
 	content io.ReaderAt
+	// frameOffsets is nil unless suffix is framedSuffix.
+	frameOffsets *blockOffsets
 	// contentBytes is the size of content when the file was opened.
 	contentBytes   int64
 	omissions      []omission
@@ -46,25 +49,36 @@ type segmentFile struct {
 
 // openFile requires that mutex is not held. The caller must call releaseFile.
 func (s *segmentSet) openFile(base uint64, suffix string, options ...vfs.OpenOption) (*segmentFile, error) {
-	file, err := s.fs.Open(s.getPath(base, suffix), options...)
+	return s.openFileIn(s.fs, base, suffix, nil, options...)
+}
+
+// openFileIn is openFile through fs. It finds the frames' offsets if frameOffsets is nil.
+func (s *segmentSet) openFileIn(fs vfs.FS, base uint64, suffix string, frameOffsets *blockOffsets, options ...vfs.OpenOption) (*segmentFile, error) {
+	patches, err := readPatches(fs, s.getPath(base, patchSuffix))
+	if err != nil {
+		return nil, err
+	}
+	file, err := fs.Open(s.getPath(base, suffix), options...)
 	if err != nil {
 		return nil, err
 	}
 	// This precedes Stat: a file that is no longer written has its final size.
 	s.mutex.Lock()
-	written := s.written
+	if s.written.offsets != nil && s.written.base == base {
+		frameOffsets = s.written.offsets
+	}
 	s.mutex.Unlock()
 	info, err := file.Stat()
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	opened := &segmentFile{file: file, content: file, contentBytes: info.Size(), patches: readPatches(s.fs, s.getPath(base, patchSuffix))}
+	opened := &segmentFile{file: file, suffix: suffix, content: file, contentBytes: info.Size(), patches: patches}
 	opened.referenceCount.Store(1)
 	switch suffix {
 	case compactSuffix:
 		err = opened.readTable()
 	case framedSuffix:
-		err = opened.locateFrames(frameCodec{s.codec, base}, written)
+		err = opened.locateFrames(frameCodec{s.codec, base}, frameOffsets)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -72,15 +86,15 @@ func (s *segmentSet) openFile(base uint64, suffix string, options ...vfs.OpenOpt
 	return opened, nil
 }
 
-func (f *segmentFile) locateFrames(frames frameCodec, written writtenSegment) error {
-	if written.offsets == nil || written.base != frames.base {
+func (f *segmentFile) locateFrames(frames frameCodec, known *blockOffsets) error {
+	if f.frameOffsets = known; known == nil {
 		offsets, err := frames.readOffsets(f.file, f.contentBytes)
 		if err != nil {
 			return err
 		}
-		written.offsets = newBlockOffsets(offsets)
+		f.frameOffsets = newBlockOffsets(offsets)
 	}
-	f.setBlocks(&compressedContent{stored: f.file, offsets: written.offsets, frames: &frames})
+	f.setBlocks(&compressedContent{stored: f.file, offsets: f.frameOffsets, frames: &frames})
 	return nil
 }
 
@@ -115,7 +129,7 @@ func decodeFields(encoded []byte, fields ...any) error {
 	for _, field := range fields {
 		count, err := binary.Decode(encoded, binary.LittleEndian, field)
 		if err != nil {
-			return err
+			return fmt.Errorf("%w: %w", ErrDamaged, err)
 		}
 		encoded = encoded[count:]
 	}
@@ -132,14 +146,14 @@ func writeCompactedFile(fs vfs.FS, path string, omissions []omission, content []
 			return err
 		}
 	}
-	return replaceFile(fs, path, compressedVersion, table, stored)
+	return replaceFile(fs, path, encodeLeadingEntry(compressedVersion, table), stored)
 }
 
 // translateOffset returns where the content holds length bytes at offset from the segment's base.
 func (f *segmentFile) translateOffset(offset uint64, length int) (int64, error) {
 	next := sort.Search(len(f.omissions), func(index int) bool { return uint64(f.omissions[index].End) > offset })
 	if next < len(f.omissions) && uint64(f.omissions[next].Start) < offset+uint64(length) {
-		return 0, errors.New("the range was discarded")
+		return 0, fmt.Errorf("%w: the range was discarded", ErrDamaged)
 	}
 	if next > 0 {
 		offset -= uint64(f.omissions[next-1].TotalBytes)

@@ -3,7 +3,6 @@ package recordlog
 import (
 	"errors"
 	"fmt"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -50,7 +49,8 @@ func (w *Write) Run() {
 	w.err = w.writer.syncFile()
 }
 
-// FinishWrite advances GetDurableEnd. After an error other than ErrDiskFull
+// FinishWrite advances GetDurableEnd. After ErrDiskFull, or an error that satisfies
+// durablefs.IsOutOfResources, the next Write repeats the bytes. After any other
 // the state of the file is unknown, and the log must not be written again.
 func (l *Log) FinishWrite(write *Write) error {
 	l.writing = false
@@ -128,7 +128,7 @@ func (w *segmentWriter) startSegment(base uint64) error {
 		return classifyWriteError(err)
 	}
 	if w.segments.chooseDirectWrites() {
-		enableDirectWrites(file)
+		durablefs.EnableDirectIO(file)
 	}
 	w.file = file
 	return durablefs.SyncFile(directory)
@@ -136,7 +136,7 @@ func (w *segmentWriter) startSegment(base uint64) error {
 
 func (w *segmentWriter) syncFile() error {
 	if err := w.file.SyncData(); err != nil {
-		return fmt.Errorf("fsync %s: %w", w.segments.getPath(w.base, framedSuffix), err)
+		return fmt.Errorf("%w: %s: %w", durablefs.ErrSyncFailed, w.segments.getPath(w.base, framedSuffix), err)
 	}
 	return nil
 }
@@ -151,7 +151,7 @@ func (w *segmentWriter) closeFile() error {
 }
 
 func classifyWriteError(err error) error {
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+	if durablefs.IsOutOfSpace(err) {
 		return fmt.Errorf("%w: %w", ErrDiskFull, err)
 	}
 	return err

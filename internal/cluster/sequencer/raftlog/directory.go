@@ -2,8 +2,8 @@ package raftlog
 
 import (
 	"errors"
-	"io"
 	"io/fs"
+	"math"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,35 +23,15 @@ type directory struct {
 	path string
 }
 
-// createDirectory makes the directory, its entries and its ancestors durable.
-func (d directory) createDirectory() error {
-	if err := d.fs.MkdirAll(d.path, 0o750); err != nil {
-		return err
-	}
-	for current := d.path; ; {
-		// An ancestor that this process cannot read was not created by it.
-		if err := durablefs.SyncDirectory(d.fs, current); err != nil && !errors.Is(err, fs.ErrPermission) {
-			return err
-		}
-		parent := d.fs.PathDir(current)
-		if parent == current {
-			return nil
-		}
-		current = parent
-	}
-}
+func (d directory) createDirectory() error { return durablefs.CreateRootDirectory(d.fs, d.path) }
 
 // readFile returns the content of the file called name, or nil if it does not exist.
 func (d directory) readFile(name string) ([]byte, error) {
-	file, err := d.fs.Open(d.fs.PathJoin(d.path, name))
+	content, err := durablefs.ReadFile(d.fs, d.fs.PathJoin(d.path, name), math.MaxInt)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	return io.ReadAll(file)
+	return content, err
 }
 
 // replaceFile atomically and durably sets the content of the file called

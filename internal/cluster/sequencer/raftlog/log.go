@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"math"
 	"sort"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,10 +19,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wildgate/tagstore/internal/runtime/machine"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 const (
-	// diskFullRetryInterval separates write attempts while the disk is full.
+	// diskFullRetryInterval separates write attempts while space or file descriptors are short.
 	diskFullRetryInterval = 500 * time.Millisecond
 	// maxPaddingBytes bounds the zeros that one write adds to the log file.
 	maxPaddingBytes = 256 << 10
@@ -68,7 +68,8 @@ type Log struct {
 	writingSnapshot bool
 	// writeStart is the start of the oldest write that has not succeeded.
 	writeStart time.Duration
-	diskFull   bool
+	// writeError is the result of the latest write.
+	writeError error
 	retryTime  time.Duration
 
 	scrub scrubState
@@ -84,7 +85,7 @@ type Log struct {
 func (l *Log) IsDamaged() bool { return l.damaged }
 
 // IsDiskFull reports whether the latest write failed for lack of space.
-func (l *Log) IsDiskFull() bool { return l.diskFull }
+func (l *Log) IsDiskFull() bool { return durablefs.IsOutOfSpace(l.writeError) }
 
 // GetHardState returns the latest hard state, synced or not.
 func (l *Log) GetHardState() HardState { return l.hardState }
@@ -100,7 +101,7 @@ func (l *Log) GetCallbackCount() int { return len(l.callbacks) }
 
 // GetWriteDelay returns for how long the oldest incomplete write has been running.
 func (l *Log) GetWriteDelay() time.Duration {
-	if !l.writing && !l.diskFull {
+	if !l.writing && l.writeError == nil {
 		return 0
 	}
 	return l.env.Now() - l.writeStart
@@ -169,7 +170,7 @@ func (l *Log) AfterSync(callback func()) {
 // Flush starts a write, unless one is running or nothing has changed.
 func (l *Log) Flush() {
 	l.startScrubIfDue()
-	if !l.dirty || l.writing || l.needsSnapshot && l.writingSnapshot || l.diskFull && l.env.Now() < l.retryTime {
+	if !l.dirty || l.writing || l.needsSnapshot && l.writingSnapshot || l.writeError != nil && l.env.Now() < l.retryTime {
 		return
 	}
 	next := write{record: record{l.hardState, l.unwritten}, isRewrite: l.needsRewrite, callbackCount: len(l.callbacks)}
@@ -184,7 +185,7 @@ func (l *Log) Flush() {
 	if l.isOnlyCopy {
 		next.end = new(l.GetLastEntryID())
 	}
-	if !l.diskFull {
+	if l.writeError == nil {
 		l.writeStart = l.env.Now()
 	}
 	l.writing, l.dirty, l.needsRewrite, l.needsSnapshot, l.unwritten = true, false, false, false, nil
@@ -244,7 +245,7 @@ func (l *Log) appendFrame() error {
 }
 
 func (l *Log) finishWrite(w *write, err error) {
-	l.writing, l.diskFull = false, err != nil
+	l.writing, l.writeError = false, err
 	if w.snapshot != nil {
 		l.writingSnapshot = false
 	}
@@ -269,13 +270,18 @@ func (l *Log) finishWrite(w *write, err error) {
 	}
 }
 
-// handleWriteError schedules a retry if the disk is full, and otherwise stops the node.
+// handleWriteError schedules a retry if space or another resource is short, and otherwise
+// stops the node. A retry writes new files, so it does not depend on pages that an fsync lost.
 func (l *Log) handleWriteError(err error) {
-	if !errors.Is(err, syscall.ENOSPC) {
+	switch {
+	case durablefs.IsOutOfSpace(err):
+		l.env.Probe("sequencer_disk_full")
+	case durablefs.IsOutOfResources(err):
+		l.env.Probe("sequencer_write_repeated")
+		l.env.Logger().Warn("cannot write the sequencer log; retrying", "directory", l.directory.path, "error", err)
+	default:
 		l.env.Fail(fmt.Errorf("write sequencer log in %s: %w", l.directory.path, err))
-		return
 	}
-	l.env.Probe("sequencer_disk_full")
 	l.retryTime = l.env.Now() + diskFullRetryInterval
 }
 

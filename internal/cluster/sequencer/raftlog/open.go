@@ -13,7 +13,8 @@ import (
 
 // Open loads the log in path, creating the directory if necessary. Damage is
 // not an error: the Log then holds the intact prefix, and IsDamaged is true.
-// No file changes before the first write.
+// No file changes before the first write. That write replaces the log file, since
+// what Open read may include a frame that a failed fsync left only in the page cache.
 func Open(env machine.Environment, fs vfs.FS, path string) (*Log, error) {
 	l := &Log{MemoryStorage: raft.NewMemoryStorage(), env: env, directory: directory{fs, path}, needsRewrite: true}
 	for _, step := range []func() error{l.directory.createDirectory, l.loadSnapshot, l.loadEntries, l.verifyEnd} {

@@ -1,6 +1,11 @@
 package raftlog
 
-import "time"
+import (
+	"math"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
+)
 
 const (
 	// Two scrubs are scrubInterval apart, plus the time that reading the files
@@ -23,7 +28,7 @@ type scrubState struct {
 // startScrubIfDue verifies the files in the background, and rewrites them from memory if one is damaged.
 func (l *Log) startScrubIfDue() {
 	scrub := &l.scrub
-	if scrub.running || scrub.syncedBytes == 0 || l.env.Now() < scrub.dueTime || l.writing || l.writingSnapshot || l.needsSnapshot || l.diskFull {
+	if scrub.running || scrub.syncedBytes == 0 || l.env.Now() < scrub.dueTime || l.writing || l.writingSnapshot || l.needsSnapshot || l.writeError != nil {
 		return
 	}
 	var singleFrameNames []string
@@ -34,11 +39,11 @@ func (l *Log) startScrubIfDue() {
 		singleFrameNames = append(singleFrameNames, endFileName)
 	}
 	scrub.running, scrub.fileReplaced = true, false
-	syncedBytes, isIntact := scrub.syncedBytes, false
-	l.env.RunInBackground(func() { isIntact = l.directory.verifyFiles(singleFrameNames, syncedBytes) }, func() {
+	syncedBytes, isDamaged := scrub.syncedBytes, false
+	l.env.RunInBackground(func() { isDamaged = l.directory.findDamage(singleFrameNames, syncedBytes) }, func() {
 		scrub.running = false
 		scrub.dueTime = l.env.Now() + scrubInterval + time.Second/scrubBytesPerSecond*time.Duration(syncedBytes+len(l.snapshot.Data))
-		if !isIntact && !scrub.fileReplaced {
+		if isDamaged && !scrub.fileReplaced {
 			l.env.Probe("sequencer_log_repaired")
 			l.env.Logger().Warn("a sequencer file is damaged; rewriting the files from memory", "directory", l.directory.path)
 			l.dirty, l.needsRewrite, l.needsSnapshot = true, true, l.snapshot.Index > 0
@@ -46,24 +51,30 @@ func (l *Log) startScrubIfDue() {
 	})
 }
 
-// verifyFiles reports whether each of singleFrameNames, and the first logBytes
-// of the log file, are readable and intact.
-func (d directory) verifyFiles(singleFrameNames []string, logBytes int) bool {
+// findDamage verifies each of singleFrameNames, and the first logBytes of the log file.
+func (d directory) findDamage(singleFrameNames []string, logBytes int) bool {
 	for _, name := range singleFrameNames {
-		if data, err := d.readFile(name); err != nil || !isSingleFrame(data) {
-			return false
+		if d.isDamagedOnDevice(name, math.MaxInt, isSingleFrame) {
+			return true
 		}
 	}
-	data, err := d.readFile(logFileName)
-	if err != nil || len(data) < logBytes {
-		return false
+	return d.isDamagedOnDevice(logFileName, logBytes, func(data []byte) bool { return measureFrames(data) == logBytes })
+}
+
+// isDamagedOnDevice applies isIntact to the first maxBytes of the file called name. It
+// counts an unreadable sector as damage, since a rewrite from memory loses nothing.
+func (d directory) isDamagedOnDevice(name string, maxBytes int, isIntact func([]byte) bool) bool {
+	data, err := durablefs.ReadFile(durablefs.DeviceFS{FS: d.fs}, d.fs.PathJoin(d.path, name), maxBytes)
+	if err != nil {
+		return durablefs.IsMissingData(err) || durablefs.IsDeviceError(err)
 	}
-	for rest := data[:logBytes]; len(rest) > 0; {
-		size := measureFrame(rest)
-		if size == 0 {
-			return false
-		}
-		rest = rest[size:]
+	return !isIntact(data)
+}
+
+// measureFrames returns the size of the intact frames at the start of data.
+func measureFrames(data []byte) (end int) {
+	for size := measureFrame(data); size > 0; size = measureFrame(data[end:]) {
+		end += size
 	}
-	return true
+	return end
 }

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
+)
+
+// Only missing bytes and a failed checksum are damage. Any other failed read is
+// repeated. A failed write is repeated if it lacked space, file descriptors or
+// memory, and otherwise stops the node. Neither removes a file.
+
+const (
+	// deviceFailureTimeout separates an outage of the device from a bad sector, or from
+	// a checksum that failed within the file system. Linux reports all three as EIO.
+	deviceFailureTimeout = time.Minute
+	// diskErrorLogInterval is the least time between two log lines of reportDiskError.
+	diskErrorLogInterval = 10 * time.Second
+)
+
+// deviceFailure tracks the attempts of one read that is repeated until it succeeds.
+type deviceFailure struct {
+	// deadline is 0 unless the latest attempt ended with a device error.
+	deadline time.Duration
+}
+
+// escalateError takes the result of each attempt. It returns err, or an error of
+// damage once the device has failed every attempt for deviceFailureTimeout.
+func (f *deviceFailure) escalateError(err error, now time.Duration) error {
+	switch {
+	case !errors.Is(err, durablefs.ErrReadFailed) || !durablefs.IsDeviceError(err):
+		f.deadline = 0
+	case f.deadline == 0:
+		f.deadline = now + deviceFailureTimeout
+	case now >= f.deadline:
+		return fmt.Errorf("unreadable for %s: %s", deviceFailureTimeout, err.Error())
+	}
+	return err
+}
+
+// reportDiskError notes a failed operation that will be repeated.
+func (r *Replica) reportDiskError(err error) {
+	r.env.Probe("replica.disk_operation_repeated")
+	if r.isDue(&r.maintenance.diskErrorLogDueAt, diskErrorLogInterval) {
+		r.env.Logger().Warn("a disk operation failed and will be repeated", "error", err)
+	}
+}
+
+// handleWriteError takes the error of a write to the log, a patch or the checkpoint.
+// It stops the node unless the write may be repeated.
+func (r *Replica) handleWriteError(err error) {
+	if durablefs.IsOutOfResources(err) {
+		r.reportDiskError(err)
+	} else if !errors.Is(err, recordlog.ErrDiskFull) {
+		r.failNode(err)
+	}
+}
