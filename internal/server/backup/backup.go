@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -14,6 +16,7 @@ import (
 )
 
 // WriteBackup extends the backup in path, which it creates if necessary, to the current head.
+// It succeeds only if the segments of earlier runs are intact too.
 func (s *Store) WriteBackup(ctx context.Context, path string) (Summary, error) {
 	if err := os.MkdirAll(path, 0o750); err != nil {
 		return Summary{}, err
@@ -37,8 +40,15 @@ func (s *Store) beginBackup(ctx context.Context, path string) (*directory, error
 	if err != nil {
 		return nil, err
 	}
-	if _, err := os.Stat(d.getSegmentPath(0)); err == nil && !exists {
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return nil, err
+	}
+	if !exists && slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return strings.HasSuffix(entry.Name(), segmentSuffix) }) {
 		return nil, fmt.Errorf("%s has segments but no %s; use an empty directory", path, manifestName)
+	}
+	if err := d.verifyChecksums(ctx, 0, d.getEnd()); err != nil {
+		return nil, fmt.Errorf("%w; replace that file with an intact copy, or back up into an empty directory", err)
 	}
 	if d.Position, err = s.Client.Head(ctx); err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package backup
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"testing"
@@ -107,15 +108,50 @@ func TestRestoreStopsAtForeignAppend(t *testing.T) {
 	require.True(t, events[len(events)-1].Timestamp.After(original[len(original)-1].Timestamp), "the foreign append must not get a restored timestamp")
 }
 
+func TestDamageInAnySegmentStopsBackupAndRestoreBeforeTheyWrite(t *testing.T) {
+	source, target, path := startStore(t), startStore(t), t.TempDir()
+	var d *directory
+	for seed := range uint64(3) {
+		populateStore(t, source.Client, seed, 2*maxBatchAppends)
+		d = writeTestBackup(t, source, path)
+	}
+	populateStore(t, source.Client, 3, 1)
+	for _, listed := range []segment{d.Segments[0], d.Segments[len(d.Segments)-2]} {
+		segmentPath := d.getSegmentPath(listed.After)
+		intact, err := os.ReadFile(segmentPath)
+		require.NoError(t, err)
+		flipped := slices.Clone(intact)
+		flipped[len(flipped)/2] ^= 1
+		for _, damage := range []func() error{
+			func() error { return os.Remove(segmentPath) },
+			func() error { return os.WriteFile(segmentPath, flipped, 0o600) },
+		} {
+			require.NoError(t, damage())
+			_, err = source.WriteBackup(t.Context(), path)
+			require.ErrorContains(t, err, segmentPath)
+			_, err = target.RestoreBackup(t.Context(), path, 0)
+			require.ErrorContains(t, err, segmentPath)
+			require.Empty(t, readEvents(t, target.Client))
+		}
+		require.NoError(t, os.WriteFile(segmentPath, intact, 0o600))
+	}
+	require.Greater(t, writeTestBackup(t, source, path).Position, d.Position)
+
+	require.NoError(t, errors.Join(os.Remove(d.getManifestPath()), os.Remove(d.getSegmentPath(0))))
+	_, err := source.WriteBackup(t.Context(), path)
+	require.ErrorContains(t, err, "has segments but no manifest.json")
+}
+
 func TestDamagedBackupIsRefused(t *testing.T) {
 	source, target := startStore(t), startStore(t)
 	populateStore(t, source.Client, 1, 20)
 	for expected, damage := range map[string]func(d *directory) error{
-		"is damaged":        func(d *directory) error { return os.Truncate(d.getSegmentPath(0), 100) },
-		"no such file":      func(d *directory) error { return os.Remove(d.getSegmentPath(0)) },
-		"no manifest.json":  func(d *directory) error { return os.Remove(d.getManifestPath()) },
-		"format version 2":  func(d *directory) error { d.FormatVersion++; return d.writeManifest() },
-		"does not continue": func(d *directory) error { d.Segments[0].After++; return d.writeManifest() },
+		"is damaged":         func(d *directory) error { return os.Truncate(d.getSegmentPath(0), 100) },
+		"no such file":       func(d *directory) error { return os.Remove(d.getSegmentPath(0)) },
+		"no manifest.json":   func(d *directory) error { return os.Remove(d.getManifestPath()) },
+		"format version 2":   func(d *directory) error { d.FormatVersion++; return d.writeManifest() },
+		"the segments reach": func(d *directory) error { d.Position--; return d.writeManifest() },
+		"does not continue":  func(d *directory) error { d.Segments[0].After++; return d.writeManifest() },
 	} {
 		d := writeTestBackup(t, source, t.TempDir())
 		require.NoError(t, damage(d))

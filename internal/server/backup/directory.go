@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wildgate/tagstore/internal/storage/jsonfile"
 )
@@ -12,6 +15,9 @@ const (
 	// formatVersion identifies the layout of the manifest and the segments.
 	formatVersion = 1
 	manifestName  = "manifest.json"
+	segmentSuffix = ".appends.zst"
+	// checksumWorkerCount is the number of segments that are read concurrently.
+	checksumWorkerCount = 4
 )
 
 // directory is a backup directory with its manifest. A segment file belongs to
@@ -43,6 +49,9 @@ func loadDirectory(path string) (d *directory, exists bool, err error) {
 		}
 		position = listed.Through
 	}
+	if d.Position < position {
+		return nil, true, fmt.Errorf("%s: position is %d, but the segments reach position %d", d.getManifestPath(), d.Position, position)
+	}
 	return d, true, nil
 }
 
@@ -67,7 +76,7 @@ func (d *directory) getManifestPath() string { return filepath.Join(d.path, mani
 // getSegmentPath names a segment by its first position, so a resumed backup
 // overwrites the unlisted file that an interruption left.
 func (d *directory) getSegmentPath(after uint64) string {
-	return filepath.Join(d.path, fmt.Sprintf("%020d.appends.zst", after+1))
+	return filepath.Join(d.path, fmt.Sprintf("%020d%s", after+1, segmentSuffix))
 }
 
 // getEnd returns the last position that the segments hold.
@@ -80,12 +89,33 @@ func (d *directory) getEnd() uint64 {
 
 func (d *directory) writeManifest() error { return jsonfile.Write(d.getManifestPath(), d) }
 
+// selectSegments returns the segments that have an event in (after, through].
+func (d *directory) selectSegments(after, through uint64) []segment {
+	return slices.DeleteFunc(slices.Clone(d.Segments), func(listed segment) bool { return listed.Through <= after || listed.After >= through })
+}
+
+// verifyChecksums checks each segment that has an event in (after, through], without decoding it.
+func (d *directory) verifyChecksums(ctx context.Context, after, through uint64) error {
+	var group errgroup.Group
+	group.SetLimit(checksumWorkerCount)
+	for _, listed := range d.selectSegments(after, through) {
+		group.Go(func() error {
+			if err := context.Cause(ctx); err != nil {
+				return err
+			}
+			file, err := openSegment(d.getSegmentPath(listed.After), listed)
+			if err != nil {
+				return err
+			}
+			return file.Close()
+		})
+	}
+	return group.Wait()
+}
+
 // readAppends passes to visit each append that has an event in (after, through].
 func (d *directory) readAppends(after, through uint64, visit func(*storedAppend) error) error {
-	for _, listed := range d.Segments {
-		if listed.Through <= after || listed.After >= through {
-			continue
-		}
+	for _, listed := range d.selectSegments(after, through) {
 		err := readSegment(d.getSegmentPath(listed.After), listed, func(stored *storedAppend) error {
 			if stored.GetLastPosition() <= after || stored.Position > through {
 				return nil

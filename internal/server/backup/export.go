@@ -2,8 +2,11 @@ package backup
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash"
 	"io"
 	"os"
 	"slices"
@@ -25,6 +28,8 @@ type exportCheckpoint struct {
 	After     uint64 `json:"after"`
 	Position  uint64 `json:"position"`
 	ByteCount int64  `json:"byteCount"`
+	// SHA256 is the checksum of those bytes.
+	SHA256 string `json:"sha256"`
 }
 
 // ExportLines writes the events between after and the current head as JSON Lines.
@@ -81,7 +86,7 @@ func (s *Store) ExportFile(ctx context.Context, path string, after uint64) (Summ
 		return Summary{}, fmt.Errorf("cannot lock %s: %w", lockPath, err)
 	}
 	defer lock.Close()
-	file, err := os.OpenFile(partialPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	file, err := os.OpenFile(partialPath, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -96,20 +101,21 @@ func (s *Store) ExportFile(ctx context.Context, path string, after uint64) (Summ
 }
 
 func (s *Store) completeFile(ctx context.Context, file *os.File, checkpointPath string, after uint64) (Summary, error) {
-	checkpoint, err := s.restoreCheckpoint(ctx, file, checkpointPath, after)
+	checksum := sha256.New()
+	checkpoint, err := s.restoreCheckpoint(ctx, file, checksum, checkpointPath, after)
 	if err != nil {
 		return Summary{}, err
 	}
 	skippedCount, byteCount := checkpoint.Position-after, checkpoint.ByteCount
 	summary, err := s.exportPages(ctx, checkpoint.Position, func(lines []byte, lastPosition uint64) error {
 		byteCount += int64(len(lines))
-		if _, err := file.Write(lines); err != nil || byteCount-checkpoint.ByteCount < s.getCheckpointBytes() {
+		if _, err := io.MultiWriter(file, checksum).Write(lines); err != nil || byteCount-checkpoint.ByteCount < s.getCheckpointBytes() {
 			return err
 		}
 		if err := file.Sync(); err != nil {
 			return err
 		}
-		checkpoint.Position, checkpoint.ByteCount = lastPosition, byteCount
+		checkpoint.Position, checkpoint.ByteCount, checkpoint.SHA256 = lastPosition, byteCount, hex.EncodeToString(checksum.Sum(nil))
 		return jsonfile.Write(checkpointPath, checkpoint)
 	})
 	summary.SkippedCount = skippedCount
@@ -117,15 +123,17 @@ func (s *Store) completeFile(ctx context.Context, file *os.File, checkpointPath 
 }
 
 // restoreCheckpoint truncates file to its checkpoint, or to 0 bytes if the
-// checkpoint is missing or belongs to another export.
-func (s *Store) restoreCheckpoint(ctx context.Context, file *os.File, path string, after uint64) (checkpoint exportCheckpoint, err error) {
+// checkpoint is missing, belongs to another export or does not match the file.
+// It writes the bytes that remain to checksum.
+func (s *Store) restoreCheckpoint(ctx context.Context, file *os.File, checksum hash.Hash, path string, after uint64) (checkpoint exportCheckpoint, err error) {
 	status, statusError := s.Client.Status(ctx)
-	info, statError := file.Stat()
 	_, readError := jsonfile.Read(path, &checkpoint)
-	if err := errors.Join(statusError, statError, readError); err != nil {
+	_, copyError := io.Copy(checksum, io.NewSectionReader(file, 0, checkpoint.ByteCount))
+	if err := errors.Join(statusError, readError, copyError); err != nil {
 		return checkpoint, err
 	}
-	if checkpoint.ClusterID != status.ClusterID || checkpoint.After != after || checkpoint.ByteCount > info.Size() {
+	if checkpoint.ClusterID != status.ClusterID || checkpoint.After != after || checkpoint.SHA256 != hex.EncodeToString(checksum.Sum(nil)) {
+		checksum.Reset()
 		checkpoint = exportCheckpoint{ClusterID: status.ClusterID, After: after, Position: after}
 	}
 	return checkpoint, errors.Join(jsonfile.Write(path, checkpoint), file.Truncate(checkpoint.ByteCount))

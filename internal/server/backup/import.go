@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -14,11 +15,14 @@ import (
 
 // importPlan is the result of validating a whole file.
 type importPlan struct {
-	input          io.ReadSeeker
+	input io.ReadSeeker
+	// inputBytes keeps a later pass from reading lines that were added after validation.
+	inputBytes     int64
 	keepsPositions bool
 
 	first      *storedAppend
 	eventCount uint64
+	hasKeys    bool
 	// keyPrefix is derived from all events and keys of the file, and not from
 	// its formatting. It starts the key of each line that has none.
 	keyPrefix string
@@ -29,11 +33,8 @@ type importPlan struct {
 // each event gets the position and timestamp of its line.
 func (s *Store) ImportLines(ctx context.Context, input io.ReadSeeker, keepsPositions bool) (Summary, error) {
 	plan := &importPlan{input: input, keepsPositions: keepsPositions}
-	if err := plan.validateInput(ctx, s.reportProgress); err != nil {
+	if err := s.validateImport(ctx, plan); err != nil {
 		return Summary{}, fmt.Errorf("%w; nothing was imported", err)
-	}
-	if err := s.checkPredecessor(ctx, plan.first); err != nil {
-		return Summary{}, err
 	}
 	summary, err := s.writeAppends(ctx, plan.eventCount, plan.emitAppends)
 	if code := dcb.GetCode(err); code == dcb.CodeConflict || code == dcb.CodeIdempotencyKeyReused {
@@ -45,24 +46,39 @@ func (s *Store) ImportLines(ctx context.Context, input io.ReadSeeker, keepsPosit
 	return summary, err
 }
 
+func (s *Store) validateImport(ctx context.Context, plan *importPlan) (err error) {
+	if plan.inputBytes, err = plan.input.Seek(0, io.SeekEnd); err != nil {
+		return err
+	}
+	if err := plan.validateInput(ctx, s.reportProgress); err != nil {
+		return err
+	}
+	if err := s.checkPredecessor(ctx, plan.first); err != nil {
+		return err
+	}
+	return s.checkStoredKeys(ctx, plan)
+}
+
 func (p *importPlan) parseInput(visit func(lineNumber int, stored *storedAppend) error) error {
 	if _, err := p.input.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	return parseLines(p.input, p.keepsPositions, visit)
+	return parseLines(io.LimitReader(p.input, p.inputBytes), p.keepsPositions, visit)
 }
 
 func (p *importPlan) validateInput(ctx context.Context, onProgress func(doneCount, totalCount uint64)) error {
-	digest := sha256.New()
-	err := p.parseInput(func(_ int, stored *storedAppend) error {
+	digest, keys := sha256.New(), keyUses{}
+	err := p.parseInput(func(lineNumber int, stored *storedAppend) error {
 		if p.first == nil {
 			p.first = stored
 		}
 		p.eventCount += uint64(len(stored.Events))
 		onProgress(p.eventCount, 0)
-		digest.Write(protocol.EncodeRecord(stored.IdempotencyKey, stored.ToDCB().Events))
-		return ctx.Err()
+		record := protocol.EncodeRecord(stored.IdempotencyKey, stored.ToDCB().Events)
+		digest.Write(record)
+		return cmp.Or(keys.addAppend(lineNumber, stored, record), ctx.Err())
 	})
+	p.hasKeys = len(keys) > 0
 	p.keyPrefix = "import:" + hex.EncodeToString(digest.Sum(nil)[:16]) + ":"
 	return err
 }

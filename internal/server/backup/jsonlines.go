@@ -8,9 +8,7 @@ import (
 	"io"
 	"strings"
 	"time"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"unicode/utf8"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
@@ -23,16 +21,18 @@ const (
 	// maxClockSkew bounds how far in the future an imported timestamp may be.
 	// Timestamps never decrease, so later appends would inherit it.
 	maxClockSkew = time.Hour
-	// readBufferBytes is the size of one read of the input.
-	readBufferBytes = 256 << 10
 )
 
-// eventLine is one line of a JSON Lines file. Consecutive lines with the same
-// key form one append.
+// eventLine is one line of a JSON Lines file. Without EventCount, consecutive
+// lines with the same key form one append.
 type eventLine struct {
 	Position       uint64 `json:"position"`
 	Timestamp      string `json:"timestamp"`
 	IdempotencyKey string `json:"idempotencyKey"`
+	// EventIndex and EventCount locate the event in its append, so that an import
+	// detects a missing line. Earlier versions exported neither.
+	EventIndex uint64 `json:"eventIndex"`
+	EventCount uint64 `json:"eventCount"`
 	jsonapi.Event
 }
 
@@ -42,6 +42,7 @@ func appendLines(buffer []byte, stored *storedAppend) ([]byte, error) {
 	for index, event := range stored.Events {
 		line := eventLine{
 			Position: stored.Position + uint64(index), Timestamp: timestamp, IdempotencyKey: stored.IdempotencyKey,
+			EventIndex: uint64(index), EventCount: uint64(len(stored.Events)),
 			Event: jsonapi.FromSequencedEvent(&dcb.SequencedEvent{Event: event.ToDCB()}).Event,
 		}
 		// An import must reproduce the bytes of data, or a resend with the same
@@ -71,12 +72,14 @@ type lineParser struct {
 	// events, and openDataBytes that of their data.
 	open                     *storedAppend
 	openBytes, openDataBytes int
+	// previous is the latest line.
+	previous eventLine
 }
 
 // parseLines passes each append of input, with the number of its first line, to
 // visit. Positions and timestamps are 0 unless keepsPositions is set.
 func parseLines(input io.Reader, keepsPositions bool, visit func(lineNumber int, stored *storedAppend) error) error {
-	scanner := bufio.NewScanner(transform.NewReader(bufio.NewReaderSize(input, readBufferBytes), unicode.BOMOverride(transform.Nop)))
+	scanner := bufio.NewScanner(newTextReader(input))
 	scanner.Buffer(nil, maxLineBytes)
 	parser := lineParser{keepsPositions: keepsPositions}
 	lineNumber, openLineNumber := 1, 0
@@ -100,6 +103,9 @@ func parseLines(input io.Reader, keepsPositions bool, visit func(lineNumber int,
 		return fmt.Errorf("line %d: the line exceeds %d bytes", lineNumber, maxLineBytes)
 	case err != nil || parser.open == nil:
 		return err
+	case parser.expectsLine():
+		return fmt.Errorf("line %d: the file ends after %d of the %d events of the append that starts here",
+			openLineNumber, len(parser.open.Events), parser.previous.EventCount)
 	default:
 		return visit(openLineNumber, parser.open)
 	}
@@ -109,6 +115,8 @@ func (p *lineParser) addLine(text []byte) error {
 	switch trimmed := bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff"))); {
 	case len(trimmed) == 0:
 		return nil
+	case !utf8.Valid(text):
+		return errors.New("the line is neither valid UTF-8 nor valid UTF-16 with a byte order mark")
 	case trimmed[0] == '[':
 		return errors.New("found a JSON array; expected one event object per line")
 	}
@@ -127,7 +135,11 @@ func (p *lineParser) addLine(text []byte) error {
 			return err
 		}
 	}
-	if line.IdempotencyKey == "" || line.IdempotencyKey != p.open.GetIdempotencyKey() {
+	continuesAppend, err := p.checkGrouping(&line)
+	if err != nil {
+		return err
+	}
+	if p.previous = line; !continuesAppend {
 		p.open, p.openBytes, p.openDataBytes = stored, event.GetSize(), len(event.Data)
 		return nil
 	}
@@ -141,6 +153,26 @@ func (p *lineParser) addLine(text []byte) error {
 			line.IdempotencyKey, dcb.MaxAppendEvents, dcb.MaxAppendBytes, dcb.MaxAppendTotalBytes)
 	}
 	return nil
+}
+
+// expectsLine reports whether the open append has fewer events than its lines announce.
+func (p *lineParser) expectsLine() bool { return p.previous.EventIndex+1 < p.previous.EventCount }
+
+// checkGrouping reports whether line continues the open append. It fails if a line of an append is missing or repeated.
+func (p *lineParser) checkGrouping(line *eventLine) (continuesAppend bool, err error) {
+	previous := &p.previous
+	hasSameKey := line.IdempotencyKey == previous.IdempotencyKey
+	continuesAppend = p.expectsLine() || hasSameKey && line.IdempotencyKey != "" && line.EventCount == 0 && previous.EventCount == 0
+	switch {
+	case p.expectsLine() && (!hasSameKey || line.EventIndex != previous.EventIndex+1 || line.EventCount != previous.EventCount):
+		return false, fmt.Errorf("the append with idempotencyKey %q is incomplete; expected its line with eventIndex %d and eventCount %d",
+			previous.IdempotencyKey, previous.EventIndex+1, previous.EventCount)
+	case !p.expectsLine() && line.EventIndex != 0:
+		return false, fmt.Errorf("eventIndex is %d; expected 0, because no earlier line starts this append", line.EventIndex)
+	case continuesAppend && line.Position != 0 && previous.Position != 0 && line.Position != previous.Position+1:
+		return false, fmt.Errorf("position is %d; expected %d, because the previous line belongs to the same append", line.Position, previous.Position+1)
+	}
+	return continuesAppend, nil
 }
 
 // setPosition gives stored the position and timestamp of line.

@@ -41,6 +41,25 @@ func TestInterruptedExportResumesAndImportsExactly(t *testing.T) {
 	requireSameKeys(t, target.Client, appends)
 }
 
+func TestExportRestartsIfThePartialFileIsDamaged(t *testing.T) {
+	source, path := startStore(t), filepath.Join(t.TempDir(), "events.jsonl")
+	populateStore(t, source.Client, 1, 10_000)
+	_, err := source.ExportFile(cancelAtProgress(t, source, 2000), path, 0)
+	require.ErrorIs(t, err, context.Canceled)
+	partial, err := os.ReadFile(path + ".partial")
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path+".partial", bytes.Replace(partial, []byte("Type"), []byte("Typo"), 1), 0o600))
+
+	_, err = source.ExportFile(t.Context(), path, 0)
+	require.NoError(t, err)
+	var expected bytes.Buffer
+	_, err = source.ExportLines(t.Context(), &expected, 0)
+	require.NoError(t, err)
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected.Bytes(), actual))
+}
+
 func TestInterruptedImportResumesInOrder(t *testing.T) {
 	const lineCount = 30_000
 	store := startStore(t)
@@ -61,12 +80,14 @@ func TestInterruptedImportResumesInOrder(t *testing.T) {
 }
 
 func TestImportIgnoresFileFormatting(t *testing.T) {
-	const clean = "{\"type\":\"A\",\"tags\":[\"é\"]}\n{\"type\":\"B\",\"data\":1}\n"
+	const clean = "{\"type\":\"A\",\"tags\":[\"é😀\ufffd\"]}\n{\"type\":\"B\",\"data\":1}\n"
 	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+	require.NoError(t, err)
+	bigEndian, err := unicode.UTF16(unicode.BigEndian, unicode.UseBOM).NewEncoder().String(clean)
 	require.NoError(t, err)
 	store := startStore(t)
 	for _, variant := range []string{
-		clean, utf16, "\ufeff" + clean, "\ufeff\r\n" + clean, strings.TrimSpace(clean),
+		clean, utf16, bigEndian, "\ufeff" + clean, "\ufeff\r\n" + clean, strings.TrimSpace(clean),
 		strings.ReplaceAll(clean, "\n", "\r\n"), strings.ReplaceAll(clean, "\n", " \n\n\t\n"),
 	} {
 		summary, err := store.ImportLines(t.Context(), strings.NewReader(variant), false)
@@ -96,11 +117,6 @@ func TestImportErrorsNameTheLine(t *testing.T) {
 		require.ErrorContains(t, err, "line 3: "+test.expected)
 	}
 	require.Empty(t, readEvents(t, store.Client))
-
-	reusedKey := firstLines + `{"type":"B"}` + "\n" + `{"type":"C","idempotencyKey":"k"}` + "\n" + `{"type":"D"}`
-	_, err := store.ImportLines(t.Context(), strings.NewReader(reusedKey), false)
-	require.ErrorContains(t, err, "line 4: idempotency_key_reused")
-	require.Len(t, readEvents(t, store.Client), 2)
 }
 
 func TestExportRefusesToSplitAnAppend(t *testing.T) {

@@ -29,6 +29,9 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, through uint64) 
 	if err := s.compareHistory(ctx, d, head, restoreAdvice); err != nil {
 		return Summary{}, err
 	}
+	if err := d.verifyChecksums(ctx, head, through); err != nil {
+		return Summary{}, fmt.Errorf("%w; nothing was restored", err)
+	}
 	summary, err := s.writeAppends(ctx, through-head, func(emit func(*storedAppend) error) error {
 		return d.readAppends(head, through, func(stored *storedAppend) error {
 			if stored.GetLastPosition() > through {

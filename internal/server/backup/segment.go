@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
+	"math"
 	"os"
 	"slices"
 
@@ -74,22 +75,31 @@ func (w *segmentWriter) finishFile() error {
 	return err
 }
 
+// openSegment returns the file at offset 0, if it has the expected checksum.
+func openSegment(path string, expected segment) (*os.File, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("the segment with positions %d to %d is unreadable: %w", expected.After+1, expected.Through, err)
+	}
+	checksum := sha256.New()
+	_, err = io.Copy(checksum, io.NewSectionReader(file, 0, math.MaxInt64))
+	if actual := hex.EncodeToString(checksum.Sum(nil)); err == nil && actual != expected.SHA256 {
+		err = fmt.Errorf("%s is damaged: its SHA-256 checksum is %s; the manifest has %s", path, actual, expected.SHA256)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
+}
+
 // readSegment verifies the checksum of the file before it passes any append to visit.
 func readSegment(path string, expected segment, visit func(*storedAppend) error) error {
-	file, err := os.Open(path)
+	file, err := openSegment(path, expected)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
-	checksum := sha256.New()
-	size, err := io.Copy(checksum, file)
-	if err != nil {
-		return err
-	}
-	if actual := hex.EncodeToString(checksum.Sum(nil)); actual != expected.SHA256 {
-		return fmt.Errorf("%s is damaged: its SHA-256 checksum is %s; the manifest has %s", path, actual, expected.SHA256)
-	}
-	decompressor, err := zstd.NewReader(io.NewSectionReader(file, 0, size))
+	decompressor, err := zstd.NewReader(file)
 	if err != nil {
 		return err
 	}
@@ -107,6 +117,9 @@ func readSegment(path string, expected segment, visit func(*storedAppend) error)
 		if err := visit(stored); err != nil {
 			return err
 		}
+	}
+	if _, err := input.ReadByte(); !errors.Is(err, io.EOF) {
+		return fmt.Errorf("%s differs from the manifest: it continues after position %d", path, expected.Through)
 	}
 	return nil
 }

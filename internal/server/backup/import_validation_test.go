@@ -1,0 +1,114 @@
+package backup
+
+import (
+	"bytes"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+)
+
+// keyedLines has appends of 3, 1 and 2 events.
+const keyedLines = `{"type":"A","idempotencyKey":"a","tags":["😀"]}
+{"type":"A","idempotencyKey":"a","data":{"nested":{}}}
+{"type":"A","idempotencyKey":"a"}
+{"type":"B","idempotencyKey":"b"}
+{"type":"C","idempotencyKey":"c"}
+{"type":"C","idempotencyKey":"c"}
+`
+
+func exportKeyedLines(t *testing.T) string {
+	store := startStore(t)
+	_, err := store.ImportLines(t.Context(), strings.NewReader(keyedLines), false)
+	require.NoError(t, err)
+	var exported bytes.Buffer
+	_, err = store.ExportLines(t.Context(), &exported, 0)
+	require.NoError(t, err)
+	return exported.String()
+}
+
+func encodeUTF16(t *testing.T, text string) string {
+	encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+	require.NoError(t, err)
+	return encoded
+}
+
+func TestDamagedExportNeverYieldsPartOfAnAppend(t *testing.T) {
+	exported := exportKeyedLines(t)
+	var damaged []string
+	for _, content := range []string{exported, encodeUTF16(t, exported)} {
+		for offset := range len(content) {
+			damaged = append(damaged, content[:offset], content[offset:])
+		}
+	}
+	lines := slices.Collect(strings.Lines(exported))
+	for index, line := range lines {
+		before, after := strings.Join(lines[:index], ""), strings.Join(lines[index+1:], "")
+		damaged = append(damaged, before+after, before+line+line+after)
+	}
+	expectedCounts, appendCount := map[string]int{"a": 3, "b": 1, "c": 2}, 0
+	for _, content := range damaged {
+		// Only the appends that the parser yields matter, whether or not it fails later.
+		_ = parseLines(strings.NewReader(content), false, func(_ int, stored *storedAppend) error {
+			require.Len(t, stored.Events, expectedCounts[stored.IdempotencyKey], "%q", content)
+			appendCount++
+			return nil
+		})
+	}
+	require.Positive(t, appendCount)
+
+	store := startStore(t)
+	_, err := store.ImportLines(t.Context(), strings.NewReader(strings.Join(lines[:5], "")), false)
+	require.ErrorContains(t, err, "line 5: the file ends after 1 of the 2 events")
+	require.Empty(t, readEvents(t, store.Client))
+}
+
+func TestExportWithoutEventCountsImports(t *testing.T) {
+	exported := exportKeyedLines(t)
+	earlierFormat := regexp.MustCompile(`"eventIndex":\d,"eventCount":\d,`).ReplaceAllString(exported, "")
+	require.NotContains(t, earlierFormat, "eventCount")
+	store := startStore(t)
+	lines := slices.Collect(strings.Lines(earlierFormat))
+	_, err := store.ImportLines(t.Context(), strings.NewReader(lines[0]+lines[2]), false)
+	require.ErrorContains(t, err, "line 2: position is 3; expected 2")
+
+	_, err = store.ImportLines(t.Context(), strings.NewReader(earlierFormat), true)
+	require.NoError(t, err)
+	summary, err := store.ImportLines(t.Context(), strings.NewReader(exported+earlierFormat), false)
+	require.NoError(t, err)
+	require.Equal(t, Summary{SkippedCount: 12, Position: 6}, summary)
+}
+
+func TestImportWritesNothingUnlessEveryLineCanCommit(t *testing.T) {
+	store := startStore(t)
+	_, err := store.ImportLines(t.Context(), strings.NewReader(keyedLines), false)
+	require.NoError(t, err)
+	const first = `{"type":"New","idempotencyKey":"new"}` + "\n"
+	utf16 := encodeUTF16(t, first+`{"type":"😀"}`)
+	for content, expected := range map[string]string{
+		first + `{"type":"B"}` + "\n" + `{"type":"C","idempotencyKey":"new"}`: `line 3: idempotencyKey "new" belongs to another append at line 1`,
+		first + `{"type":"Other","idempotencyKey":"b"}`:                       "line 2: idempotency_key_reused",
+		first + "{\"type\":\"caf\xe9\"}":                                      "line 2: the line is neither valid UTF-8",
+		first + `{"type":"\ud83d"}`:                                           "line 2: invalid JSON",
+		strings.Replace(utf16, "\x00\xde", "", 1):                             "line 2: the line is neither valid",
+		strings.Replace(utf16, "\x3d\xd8", "", 1):                             "line 2: the line is neither valid",
+		utf16 + "\n": "line 2: the line is neither valid",
+	} {
+		_, err := store.ImportLines(t.Context(), strings.NewReader(content), false)
+		require.ErrorContains(t, err, expected, "%q", content)
+	}
+	events := readEvents(t, store.Client)
+	require.Len(t, events, 6)
+
+	timestamp := `"timestamp":"` + events[5].Timestamp.UTC().Format("2006-01-02T15:04:05.999999Z") + `"`
+	movedKey := `{"type":"New","position":7,` + timestamp + "}\n" + `{"type":"B","idempotencyKey":"b","position":8,` + timestamp + "}"
+	_, err = store.ImportLines(t.Context(), strings.NewReader(movedKey), true)
+	require.ErrorContains(t, err, `line 2: the store has idempotencyKey "b" at position 4; expected position 8`)
+
+	summary, err := store.ImportLines(t.Context(), strings.NewReader(keyedLines+first), false)
+	require.NoError(t, err)
+	require.Equal(t, Summary{EventCount: 1, SkippedCount: 6, Position: 7}, summary)
+}
