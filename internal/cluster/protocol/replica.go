@@ -43,7 +43,7 @@ const (
 	PrepareStored PrepareStatus = iota
 	PrepareOverloaded
 	PrepareDiskFull
-	// PrepareNotReady: the node has not registered or opened its store yet.
+	// PrepareNotReady: the node has not opened its store yet, or is copying all its partitions.
 	PrepareNotReady
 )
 

@@ -11,33 +11,47 @@ type FetchRequest struct {
 	Commits   []Commit
 }
 
-// CopyRequest asks for all applied records of Partition in (After, Through].
+// CopyRequest asks for the applied records of Partitions whose first position is in (After, Through].
 type CopyRequest struct {
 	ID             uint64
-	Partition      PartitionID
+	Partitions     []PartitionID
 	After, Through uint64
-	// OmittedHomes are the partitions that the sender is copying. A record whose key
-	// belongs to one of them, other than Partition, is listed without its bytes.
-	OmittedHomes PartitionSet
+	// Omitted holds partitions that other peers supply for the same range. A record
+	// that one of them stores is listed, but is not in TransferReply.Records.
+	Omitted PartitionSet
 }
 
 // TransferReply answers a FetchRequest or a CopyRequest, up to a size bound.
 type TransferReply struct {
-	ID        uint64
-	Partition PartitionID
-	// Records is sorted by position.
+	ID uint64
+	// Records is sorted by position, and holds each record once.
 	Records []CommittedRecord
-	// Covered, for a CopyRequest, states that Records is complete in (After, Covered].
-	Covered uint64
-	// Durable is the sender's durable applied position, or 0 if it knows its
-	// replica to be damaged.
-	Durable uint64
+
+	// Partition is that of a FetchRequest. Durable is the sender's durable applied
+	// position in it, or 0 if the sender knows its replica to be damaged.
+	Partition PartitionID
+	Durable   uint64
+
+	// Copy is nil in the reply to a FetchRequest.
+	Copy *CopyResult
+}
+
+// CopyResult describes the range that the reply to a CopyRequest covers.
+type CopyResult struct {
+	// Refused lists the partitions for which the sender can cover no position.
+	// Unless it is empty, the reply holds nothing else.
+	Refused []PartitionID
+	// Positions holds, for each of CopyRequest.Partitions, the first positions of
+	// all its records in (After, Covered], in ascending order.
+	Positions [][]uint64
+	Covered   uint64
+	// IsLogSlow reports that the sender's prepares wait longer than usual for its disk.
+	IsLogSlow bool
 }
 
 // CommittedRecord is a record with its commit.
 type CommittedRecord struct {
 	Commit Commit
-	// Record is empty if CopyRequest.OmittedHomes applies.
 	Record Record
 }
 
@@ -51,19 +65,29 @@ func (m *FetchRequest) Code(c *Codec) {
 // Code implements Codable.
 func (m *CopyRequest) Code(c *Codec) {
 	c.Fixed64(&m.ID)
-	m.Partition.Code(c)
+	CodeSlice(c, &m.Partitions, (*PartitionID).Code)
 	c.Position(&m.After)
 	c.Position(&m.Through)
-	m.OmittedHomes.Code(c)
+	m.Omitted.Code(c)
 }
 
 // Code implements Codable.
 func (m *TransferReply) Code(c *Codec) {
 	c.Fixed64(&m.ID)
-	m.Partition.Code(c)
 	CodeSlice(c, &m.Records, (*CommittedRecord).Code)
-	c.Position(&m.Covered)
+	m.Partition.Code(c)
 	c.Position(&m.Durable)
+	CodeOptional(c, &m.Copy, (*CopyResult).Code)
+}
+
+// Code implements Codable.
+func (m *CopyResult) Code(c *Codec) {
+	CodeSlice(c, &m.Refused, (*PartitionID).Code)
+	CodeSlice(c, &m.Positions, func(positions *[]uint64, c *Codec) {
+		CodeSlice(c, positions, func(position *uint64, c *Codec) { c.Position(position) })
+	})
+	c.Position(&m.Covered)
+	c.Bool(&m.IsLogSlow)
 }
 
 // Code implements Codable.

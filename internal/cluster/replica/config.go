@@ -34,7 +34,7 @@ type Config struct {
 	MaxPendingCommits int
 	// MaxFeedLag is the distance from the head, in positions, at which prepares are refused.
 	MaxFeedLag uint64
-	// MaxTransferBytes ends a reply to a peer after the record that reaches it.
+	// MaxTransferBytes is the size of a copied range, and ends the reply to a fetch after the record that reaches it.
 	MaxTransferBytes int
 	// MinBackgroundWork is the work, in commits, from which a task is worth a
 	// handover to another core. The machine runs a smaller one itself.

@@ -86,7 +86,7 @@ func (r *Replica) pollCatchUpFeed() {
 	var behind protocol.PartitionSet
 	after := r.feed.cursor
 	for _, p := range r.hosted {
-		if p.listed < r.feed.cursor && p.trimmed <= p.listed && len(p.pending) <= r.config.MaxPendingCommits/2 {
+		if p.listed < r.feed.cursor && p.listed >= p.getCopyEnd() && len(p.pending) <= r.config.MaxPendingCommits/2 {
 			behind.Add(p.id)
 			after = min(after, p.listed)
 		}

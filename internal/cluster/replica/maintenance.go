@@ -58,7 +58,7 @@ func (r *Replica) runMaintenance() {
 	if allocation := r.log.StartAllocation(); allocation != nil {
 		r.env.RunInBackground(allocation.Run, func() { r.log.FinishAllocation(allocation) })
 	}
-	r.updateLogLoad()
+	r.updatePacer()
 	r.startIndexJobs()
 	r.startCompaction()
 	r.startScrubStep()

@@ -53,9 +53,9 @@ type partition struct {
 	// The commit at unreadablePosition is not located again until unreadableUntil.
 	unreadablePosition uint64
 	unreadableUntil    time.Duration
-	// retained holds, in order, commits above listed whose prepares this node
-	// may have acknowledged. Their fence must not drop them: after the loss of
-	// one other node, this one may have the only copy.
+	// retained holds, in order, commits above listed whose records the log holds.
+	// Their fence must not drop those that this node may have acknowledged: after
+	// the loss of one other node, this one may have the only copy.
 	retained []locatedCommit
 	// acknowledgedEnd bounds the addresses of the records whose acknowledgment
 	// counted for this partition.
@@ -78,6 +78,7 @@ type partition struct {
 	scans []queuedScan
 
 	transfer transferState
+	copy     partitionCopy
 	// repairs lists applied records whose bytes in the log are damaged, by position.
 	repairs []index.RecordLocation
 	// damage is set when the index has to be rebuilt, and excludes tasks. canRebuild
@@ -119,7 +120,7 @@ func (p *partition) canServe() bool { return p.durable >= p.required && p.damage
 // isCurrent reports whether acknowledgments may count for p. Withdrawing them
 // from a partition that lags is what bounds its pending and retained commits.
 func (r *Replica) isCurrent(p *partition) bool {
-	return p.canServe() && len(p.pending)+len(p.retained) < r.config.MaxPendingCommits
+	return p.canServe() && !p.needsCopy() && len(p.pending)+len(p.retained) < r.config.MaxPendingCommits
 }
 
 // getPositionBefore returns the applied position of p once it has applied count pending commits.
@@ -135,7 +136,12 @@ func (p *partition) isMissingRecord() bool {
 }
 
 func (r *Replica) consumeFeedUpdate(p *partition, update feedUpdate) {
-	p.trimmed = max(p.trimmed, update.trimmed)
+	hadGap := p.needsCopy()
+	if p.trimmed = max(p.trimmed, update.trimmed); p.needsCopy() {
+		if p.copy.end = max(p.copy.end, update.to); !hadGap {
+			r.unlistMissingCommits(p)
+		}
+	}
 	if max(update.from, update.trimmed) <= p.listed && len(p.pending) < r.config.MaxPendingCommits {
 		for _, commit := range update.commits {
 			if commit.Position > p.listed {
@@ -151,13 +157,37 @@ func (r *Replica) consumeFeedUpdate(p *partition, update feedUpdate) {
 	}
 }
 
+// unlistMissingCommits moves the start of a new gap back to the first record that
+// p lacks, so that the copy brings all of them.
+func (r *Replica) unlistMissingCommits(p *partition) {
+	for index := range p.pending {
+		if r.lacksRecord(p, &p.pending[index]) {
+			p.listed = p.pending[index].Position - 1
+			p.pending, p.retained = p.pending[:index], append(r.listLocated(p, p.pending[index:]), p.retained...)
+			return
+		}
+	}
+}
+
+func (r *Replica) listLocated(p *partition, commits []locatedCommit) (located []locatedCommit) {
+	for index := range commits {
+		if !r.lacksRecord(p, &commits[index]) {
+			located = append(located, commits[index])
+		}
+	}
+	return located
+}
+
+// retainCommits keeps the records of commits that p cannot list yet. It must keep
+// those that it acknowledged. Keeping the others saves their fetch once no gap precedes them.
 func (r *Replica) retainCommits(p *partition, commits []protocol.Commit) {
 	for _, commit := range commits {
 		// A rebuild may have retained commits that the main poll had not reached.
 		if last := len(p.retained) - 1; last >= 0 && commit.Position <= p.retained[last].Position {
 			continue
 		}
-		if record := r.prepared.findRecord(commit.Attempt); record != nil && record.address < p.acknowledgedEnd {
+		isUseful := !p.needsCopy() && len(p.pending)+len(p.retained) < r.config.MaxPendingCommits
+		if record := r.prepared.findRecord(commit.Attempt); record != nil && (record.address < p.acknowledgedEnd || isUseful) {
 			p.retained = append(p.retained, locatedCommit{commit, record.markCommitted()})
 		}
 	}
@@ -188,6 +218,11 @@ func (r *Replica) ensureLocated(p *partition, commit *locatedCommit) bool {
 		commit.location = r.locateCommit(p, commit.Commit)
 	}
 	return !commit.location.isMissing()
+}
+
+// lacksRecord reports whether the record of commit has to come from a peer.
+func (r *Replica) lacksRecord(p *partition, commit *locatedCommit) bool {
+	return !r.ensureLocated(p, commit) && commit.location.isMissing()
 }
 
 // finishCommits moves the commits that a task has applied from p.pending to p.unlogged.

@@ -87,6 +87,9 @@ func (r *Replica) admitPrepare(batch *protocol.PrepareBatch) protocol.PrepareSta
 	case r.isDiskFull():
 		r.env.Probe("replica.prepare_refused_disk_full")
 		return protocol.PrepareDiskFull
+	case r.isFarBehind():
+		r.env.Probe("replica.prepare_refused_copying")
+		return protocol.PrepareNotReady
 	case r.isLogBacklogged() || len(r.writes.prepares) >= maxWaitingPrepares:
 		r.env.Probe("replica.prepare_refused_write_backlog")
 		return protocol.PrepareOverloaded
@@ -96,6 +99,12 @@ func (r *Replica) admitPrepare(batch *protocol.PrepareBatch) protocol.PrepareSta
 	default:
 		return protocol.PrepareStored
 	}
+}
+
+// isFarBehind reports whether every hosted partition has a gap. No acknowledgment
+// would count, and the copy brings the record, so logging a prepare would be wasted.
+func (r *Replica) isFarBehind() bool {
+	return len(r.hosted) > 0 && !slices.ContainsFunc(r.hosted, func(p *partition) bool { return !p.needsCopy() })
 }
 
 func (r *Replica) isDiskFull() bool {
@@ -130,7 +139,9 @@ func (r *Replica) startWrite() {
 	if write := r.log.StartWrite(); write != nil {
 		startedAt := r.now
 		r.env.RunInBackground(write.Run, func() {
-			r.logLoad.recordWrite(r.env.Now()-startedAt, r.env.Now())
+			if len(r.writes.prepares) > 0 {
+				r.pacer.recordWrite(r.env.Now()-startedAt, r.env.Now())
+			}
 			r.finishWrite(write)
 		})
 		r.startSummaries(1)

@@ -43,22 +43,27 @@ type Replica struct {
 
 	prepared    preparedTable
 	transferred transferCache
-	copyPacer   copyPacer
+	copy        copyState
+	copyServer  copyServer
 	parseCache  index.ParseCache
 	summaries   *index.SummaryCache
 	// ready is the immutable set that the latest acknowledgment carried.
 	ready       protocol.PartitionSet
 	feed        feedState
 	writes      writeState
-	logLoad     logLoad
+	pacer       backgroundPacer
 	maintenance maintenanceState
 	scrub       scrubState
 	scans       scanState
 	// waitingLookupCount counts the accepted lookups that have no result yet.
 	waitingLookupCount int
 	unsentReplies      []*lookupReplyBuilder
-	// servingCount is the number of transfer replies being read from disk.
+	// servingCount is the number of fetch replies being read from disk.
 	servingCount int
+	// unresponsivePeer is the latest peer whose fetch timed out, until it replies.
+	unresponsivePeer protocol.NodeID
+	// transferredBytes sums the records that peers have sent.
+	transferredBytes uint64
 	// meanRecordBytes is a moving average over the logged records.
 	meanRecordBytes int
 }
@@ -91,9 +96,9 @@ func (r *Replica) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.FetchRequest:
 		r.serveWhenIdle(r.findPartition(message.Partition), func() { r.serveFetch(from, message) })
 	case *protocol.CopyRequest:
-		r.serveWhenIdle(r.findPartition(message.Partition), func() { r.serveCopy(from, message) })
+		r.queueCopyRequest(from, message)
 	case *protocol.TransferReply:
-		r.handleTransferReply(message)
+		r.handleTransferReply(from.Node, message)
 	}
 }
 
@@ -112,7 +117,9 @@ func (r *Replica) Flush() {
 	r.sendLookupReplies()
 	r.applyFences()
 	r.pollCatchUpFeed()
-	r.startTransfers()
+	r.startFetches()
+	r.advanceCopy()
+	r.startServedCopies()
 	r.runMaintenance()
 	r.startWrite()
 }
@@ -121,7 +128,7 @@ func (r *Replica) Flush() {
 func (r *Replica) GetIdleDuration() time.Duration {
 	isBusy := func(p *partition) bool { return !p.canServe() || p.durable < r.feed.head }
 	switch poll := &r.feed.main; {
-	case r.waitingLookupCount > 0 || len(r.retired) > 0 || slices.ContainsFunc(r.hosted, isBusy):
+	case r.waitingLookupCount > 0 || len(r.retired) > 0 || len(r.copyServer.queue) > 0 || slices.ContainsFunc(r.hosted, isBusy):
 		return 0
 	case poll.request != nil:
 		return min(diskUsageInterval, poll.resendAt-r.now)

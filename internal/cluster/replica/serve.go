@@ -10,7 +10,7 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
-// maxServingCount bounds the transfer replies that are being read from disk.
+// maxServingCount bounds the fetch replies that are being read from disk.
 // Further requests are dropped, and their senders try another peer.
 const maxServingCount = 128
 
@@ -21,30 +21,26 @@ const (
 	fetchListCount = 32
 )
 
-func newLocatedCommit(record index.RecordLocation) locatedCommit {
-	return locatedCommit{protocol.Commit{Position: record.Position, Timestamp: record.Timestamp}, getLocation(record)}
-}
-
-// startReply returns the partition that a peer asks about and an empty reply.
-// The partition is nil if the request needs no further handling.
-func (r *Replica) startReply(peer protocol.Address, id uint64, partitionID protocol.PartitionID) (*partition, *protocol.TransferReply) {
-	p, reply := r.findPartition(partitionID), &protocol.TransferReply{ID: id, Partition: partitionID}
-	switch {
-	case p == nil:
-		r.env.Send(peer, reply)
-	case r.servingCount >= maxServingCount:
-		r.env.Probe("replica.transfer_dropped")
-		return nil, nil
-	case p.damage == nil && len(p.repairs) == 0:
-		reply.Durable = p.durable
+// newLocatedCommits returns the commits of records, without their attempts.
+func newLocatedCommits(records []index.RecordLocation) []locatedCommit {
+	commits := make([]locatedCommit, len(records))
+	for index, record := range records {
+		commits[index] = locatedCommit{protocol.Commit{Position: record.Position, Timestamp: record.Timestamp}, getLocation(record)}
 	}
-	return p, reply
+	return commits
 }
 
 func (r *Replica) serveFetch(peer protocol.Address, request *protocol.FetchRequest) {
-	p, reply := r.startReply(peer, request.ID, request.Partition)
-	if p == nil {
+	p, reply := r.findPartition(request.Partition), &protocol.TransferReply{ID: request.ID, Partition: request.Partition}
+	switch {
+	case p == nil:
+		r.env.Send(peer, reply)
 		return
+	case r.servingCount >= maxServingCount:
+		r.env.Probe("replica.transfer_dropped")
+		return
+	case p.damage == nil && len(p.repairs) == 0:
+		reply.Durable = p.durable
 	}
 	var commits, applied []locatedCommit
 	for _, commit := range request.Commits {
@@ -52,7 +48,7 @@ func (r *Replica) serveFetch(peer protocol.Address, request *protocol.FetchReque
 			commits = append(commits, locatedCommit{commit, found})
 		}
 	}
-	r.readRecords(p, r.limitTransfer(commits), nil, func(records []protocol.CommittedRecord) {
+	r.readRecords(p, limitCommits(commits, maxFetchRecords, r.config.MaxTransferBytes), func(records []protocol.CommittedRecord) {
 		reply.Records = slices.DeleteFunc(records, isUnreadable)
 		r.env.Send(peer, reply)
 	})
@@ -80,31 +76,6 @@ func (r *Replica) locateForPeer(p *partition, commit protocol.Commit, applied *[
 	return (*applied)[index].location
 }
 
-func (r *Replica) serveCopy(peer protocol.Address, request *protocol.CopyRequest) {
-	p, reply := r.startReply(peer, request.ID, request.Partition)
-	if p == nil {
-		return
-	}
-	through := min(request.Through, p.applied)
-	listed, ok := r.listApplied(p, request.After, through, maxTransferRecords+1)
-	if !ok {
-		r.env.Send(peer, reply)
-		return
-	}
-	commits := r.limitTransfer(listed)
-	reply.Covered = through
-	if len(commits) < len(listed) {
-		reply.Covered = listed[len(commits)].Position - 1
-	}
-	r.readRecords(p, commits, request.OmittedHomes, func(records []protocol.CommittedRecord) {
-		if damaged := slices.IndexFunc(records, isUnreadable); damaged >= 0 {
-			records, reply.Covered = records[:damaged], records[damaged].Commit.Position-1
-		}
-		reply.Records = records
-		r.env.Send(peer, reply)
-	})
-}
-
 // listApplied returns the first maxCount commits of p in (after, through],
 // without their attempts. ok is false if the index is damaged there.
 func (r *Replica) listApplied(p *partition, after, through uint64, maxCount int) (commits []locatedCommit, ok bool) {
@@ -116,16 +87,7 @@ func (r *Replica) listApplied(p *partition, after, through uint64, maxCount int)
 		r.recordDamage(p, err)
 		return nil, false
 	}
-	commits = make([]locatedCommit, len(records))
-	for index, record := range records {
-		commits[index] = newLocatedCommit(record)
-	}
-	return commits, true
-}
-
-// limitTransfer returns the prefix of commits that fits in one reply.
-func (r *Replica) limitTransfer(commits []locatedCommit) []locatedCommit {
-	return limitCommits(commits, maxTransferRecords, r.config.MaxTransferBytes)
+	return newLocatedCommits(records), true
 }
 
 // limitCommits cuts commits after maxCount records, or after the record that reaches maxBytes.
@@ -138,18 +100,6 @@ func limitCommits(commits []locatedCommit, maxCount, maxBytes int) []locatedComm
 }
 
 func isUnreadable(record protocol.CommittedRecord) bool { return record.Record == nil }
-
-// omitRecord returns an empty record if the home of record is one of omittedHomes other than requested.
-func omitRecord(record protocol.Record, hasher protocol.Hasher, requested protocol.PartitionID,
-	omittedHomes protocol.PartitionSet,
-) protocol.Record {
-	if reader, err := record.Open(); err == nil {
-		if home := hasher.GetPartition(hasher.HashKey(reader.Key)); home != requested && omittedHomes.Contains(home) {
-			return protocol.Record{}
-		}
-	}
-	return record
-}
 
 // readEntries returns the unverified log entries of commits.
 func readEntries(log *recordlog.Reader, commits []locatedCommit) []recordlog.BatchedRead {
@@ -167,26 +117,29 @@ func readEntries(log *recordlog.Reader, commits []locatedCommit) []recordlog.Bat
 	return reads
 }
 
-// readRecords passes the records of commits to done. An unreadable record is nil,
-// and a damaged one is queued for repair. Disk reads and long replies run in the background,
-// so that a peer's copy does not delay this node's prepares and lookups.
-func (r *Replica) readRecords(p *partition, commits []locatedCommit, omittedHomes protocol.PartitionSet,
-	done func([]protocol.CommittedRecord),
-) {
-	records, hasher, id := make([]protocol.CommittedRecord, len(commits)), r.view.Map.Hasher, p.id
-	var readFailure error
-	readAll := func(log *recordlog.Reader) {
-		for index, read := range readEntries(log, commits) {
-			records[index].Commit = commits[index].Commit
-			if errors.Is(read.Err, durablefs.ErrReadFailed) {
-				readFailure = read.Err
-			}
-			if payload, err := log.VerifyEntry(read.Address, read.Buffer); err == nil {
-				records[index].Commit.Attempt = decodeAttempt(payload)
-				records[index].Record = omitRecord(payload[attemptBytes:], hasher, id, omittedHomes)
-			}
+// readCommittedRecords returns the records of commits, with their attempts. An
+// unreadable record is nil. It is damaged unless readFailure is set.
+func readCommittedRecords(log *recordlog.Reader, commits []locatedCommit) (records []protocol.CommittedRecord, readFailure error) {
+	records = make([]protocol.CommittedRecord, len(commits))
+	for index, read := range readEntries(log, commits) {
+		records[index].Commit = commits[index].Commit
+		if errors.Is(read.Err, durablefs.ErrReadFailed) {
+			readFailure = read.Err
+		}
+		if payload, err := log.VerifyEntry(read.Address, read.Buffer); err == nil {
+			records[index].Commit.Attempt, records[index].Record = decodeAttempt(payload), payload[attemptBytes:]
 		}
 	}
+	return records, readFailure
+}
+
+// readRecords passes the records of commits to done. An unreadable record is nil,
+// and a damaged one is queued for repair. Disk reads and long replies run in the background,
+// so that a peer's fetch does not delay this node's prepares and lookups.
+func (r *Replica) readRecords(p *partition, commits []locatedCommit, done func([]protocol.CommittedRecord)) {
+	var records []protocol.CommittedRecord
+	var readFailure error
+	readAll := func(log *recordlog.Reader) { records, readFailure = readCommittedRecords(log, commits) }
 	// Recent records skip the background, where a slow disk may hold up tasks.
 	needsDisk := func(commit locatedCommit) bool { return r.log.FindInTail(commit.location.address, 1) == nil }
 	if len(commits) <= maxInlineRecords && !slices.ContainsFunc(commits, needsDisk) {

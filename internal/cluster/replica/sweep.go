@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -69,21 +68,12 @@ func (r *Replica) planSweepStep() (compaction *recordlog.Compaction) {
 
 // newGarbageTest returns a test for applied batches and for records that none of hosted stores.
 func newGarbageTest(hasher protocol.Hasher, hosted protocol.PartitionSet) func(recordlog.Entry) bool {
-	var header protocol.EventHeader
-	isTagHosted := func(tag string) bool { return hosted.Contains(hasher.GetPartition(hasher.HashTag(tag))) }
+	isHosted := newMembershipTest(hasher, hosted)
 	return func(entry recordlog.Entry) bool {
 		if entry.Kind != kindRecord || len(entry.Payload) < attemptBytes {
 			return entry.Kind == kindApplied
 		}
-		reader, err := protocol.Record(entry.Payload[attemptBytes:]).Open()
-		if err != nil || hosted.Contains(hasher.GetPartition(hasher.HashKey(reader.Key))) {
-			return false
-		}
-		for range reader.EventCount {
-			if event, _, err := reader.ReadEvent(); err != nil || event.DecodeHeader(&header) != nil || slices.ContainsFunc(header.Tags, isTagHosted) {
-				return false
-			}
-		}
-		return true
+		isStored, err := isHosted(entry.Payload[attemptBytes:])
+		return err == nil && !isStored
 	}
 }

@@ -179,8 +179,8 @@ func (c *cluster) checkReplicaContents() error {
 
 func (c *cluster) checkReplicaContent(n *node, partition protocol.PartitionID, expected []*attempt) error {
 	for after := uint64(0); len(expected) > 0; {
-		reply := c.requestCopy(n, &protocol.CopyRequest{ID: c.random.Uint64(), Partition: partition, After: after, Through: expected[len(expected)-1].position})
-		if reply.Covered <= after {
+		reply := c.requestCopy(n, &protocol.CopyRequest{ID: c.random.Uint64(), Partitions: []protocol.PartitionID{partition}, After: after, Through: expected[len(expected)-1].position})
+		if reply.Copy == nil || reply.Copy.Covered <= after {
 			return fmt.Errorf("position %d is not served", expected[0].position)
 		}
 		for _, served := range reply.Records {
@@ -194,7 +194,7 @@ func (c *cluster) checkReplicaContent(n *node, partition protocol.PartitionID, e
 			}
 			expected = expected[1:]
 		}
-		after = reply.Covered
+		after = reply.Copy.Covered
 	}
 	return nil
 }

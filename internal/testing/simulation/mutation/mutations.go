@@ -70,7 +70,7 @@ var mutations = []mutation{
 	disableCondition("checkpoint lists unapplied records", "cluster/replica/checkpoint.go", "stored.address < replayFrom"),
 	disableCondition("failed fsync of a compaction stops the node", "cluster/replica/compaction.go", "errors.Is(err, durablefs.ErrSyncFailed)"),
 	disableCondition("replay stops at a gap", "cluster/replica/recovery.go", "applied.previous > p.index.GetLastPosition()"),
-	forceCondition("rebuild waits for a complete peer", "cluster/replica/transfer_reply.go", "reply.Durable >= p.index.GetLastPosition()"),
+	forceCondition("rebuild waits for a complete peer", "cluster/replica/fetch_reply.go", "reply.Durable >= p.index.GetLastPosition()"),
 	{"fsync of the record log", "storage/recordlog/write.go", "w.err = w.writer.syncFile()", ""},
 	{"fsync of the record log directory", "storage/recordlog/write.go", "return durablefs.SyncFile(directory)", "_ = durablefs.SyncFile; return nil"},
 	disableCondition("checksum of a log entry", "storage/recordlog/entry.go", "binary.LittleEndian.Uint32(data) != c.computeChecksum(address, data[:size])"),

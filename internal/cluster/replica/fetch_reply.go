@@ -2,7 +2,21 @@ package replica
 
 import "github.com/wildgate/tagstore/internal/cluster/protocol"
 
-func (r *Replica) handleTransferReply(reply *protocol.TransferReply) {
+func (r *Replica) handleTransferReply(peer protocol.NodeID, reply *protocol.TransferReply) {
+	if peer == r.unresponsivePeer {
+		r.unresponsivePeer = ""
+	}
+	for _, record := range reply.Records {
+		r.transferredBytes += uint64(len(record.Record))
+	}
+	if reply.Copy != nil {
+		r.handleCopyReply(reply)
+	} else {
+		r.handleFetchReply(reply)
+	}
+}
+
+func (r *Replica) handleFetchReply(reply *protocol.TransferReply) {
 	p := r.findPartition(reply.Partition)
 	if p == nil || p.transfer.request == nil || p.transfer.id != reply.ID {
 		return
@@ -10,11 +24,9 @@ func (r *Replica) handleTransferReply(reply *protocol.TransferReply) {
 	transfer := &p.transfer
 	r.transferred.prefetchSlots(reply.Records)
 	var progressed bool
-	if _, isCopy := transfer.request.(*protocol.CopyRequest); p.damage != nil {
+	if p.damage != nil {
 		p.canRebuild = reply.Durable >= p.index.GetLastPosition()
 		progressed = p.canRebuild
-	} else if isCopy {
-		progressed = r.storeCopy(p, reply)
 	} else {
 		progressed = r.storeFetched(p, reply.Records)
 	}
@@ -26,27 +38,6 @@ func (r *Replica) handleTransferReply(reply *protocol.TransferReply) {
 		transfer.dueAt = r.now + transfer.getBackoff(minTransferRetryDelay)
 		transfer.recordFailure()
 	}
-}
-
-// storeCopy queues copied records like commits from the feed. Nothing is
-// replaced, so the prepares that this node acknowledged stay.
-func (r *Replica) storeCopy(p *partition, reply *protocol.TransferReply) (progressed bool) {
-	if reply.Covered <= p.listed {
-		return false
-	}
-	p.transfer.lastCopy = copySize{positionCount: reply.Covered - p.listed}
-	for _, record := range reply.Records {
-		p.transfer.lastCopy.byteCount += len(record.Record)
-		switch {
-		case record.Commit.Position <= p.listed:
-		case len(record.Record) == 0:
-			p.pending = append(p.pending, locatedCommit{record.Commit, r.locateCommit(p, record.Commit)})
-		default:
-			p.pending = append(p.pending, locatedCommit{record.Commit, r.storeRecord(p, record)})
-		}
-	}
-	p.listed, p.transfer.copiedPosition = reply.Covered, reply.Covered
-	return true
 }
 
 // storeFetched reports progress only if the record that blocks p has arrived,

@@ -15,7 +15,7 @@ func TestMergesYieldToASlowLogWithinABoundOnRuns(t *testing.T) {
 	require.Zero(t, pauseCount)
 
 	const maxFanIn = 3
-	maxRunCount, load := 0, &c.a.replica.logLoad
+	maxRunCount, load := 0, &c.a.replica.pacer
 	for range 300 {
 		load.recordWrite(time.Millisecond, c.now)
 		load.recordWrite(100*time.Millisecond, c.now)
@@ -35,7 +35,7 @@ func TestMergesYieldToASlowLogWithinABoundOnRuns(t *testing.T) {
 func TestMergeStopsPausingOnceTheMachineHasStopped(t *testing.T) {
 	var pausedDuration time.Duration
 	c := startCluster(t, Config{Sleep: func(duration time.Duration) { pausedDuration += duration }})
-	c.a.replica.logLoad.slowUntil = time.Hour
+	c.a.replica.pacer.slowUntil = time.Hour
 	c.runFor(time.Second)
 	for range 1000 {
 		c.a.replica.throttleMerge()

@@ -1,0 +1,321 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// A partition whose commits the sequencer has trimmed copies them from peers.
+// This file plans the requests, copy_reply.go stores the replies, and
+// copy_serve.go is the peer's side. journal/catch-up.md has the measurements.
+//
+// The unit is a range of positions, for all partitions that need it. One
+// request per peer covers those partitions, and names the partitions of the
+// requests before it, whose records it omits. A record is therefore transferred
+// and logged once, however many partitions store it. Up to maxCopyWindow
+// consecutive ranges are outstanding, so a round trip does not limit the rate.
+//
+// A range is stored once all its requests are answered and all its partitions
+// have reached its start. A failed or shortened range leaves a hole, which the
+// next new range fills while the later ones wait.
+
+const (
+	// maxCopyWindow bounds the active ranges, and separately the inactive ones.
+	// Each is sized to hold about Config.MaxTransferBytes.
+	maxCopyWindow = 16
+	// From isolationFailureCount consecutive failures on, a partition copies one
+	// position at a time, and shares no range with partitions of other peers.
+	isolationFailureCount = 2
+)
+
+// copyState is the node's copy of all partitions.
+type copyState struct {
+	// ranges is sorted by after.
+	ranges []*copyRange
+	// extraWindow, plus 1, is the current bound on the active ranges. It grows
+	// with each stored range, and returns to 0 after a failure.
+	extraWindow int
+	density     densityEstimate
+	// rangeCount rotates the peers.
+	rangeCount int
+}
+
+// partitionCopy is a partition's part of copyState.
+type partitionCopy struct {
+	// end is the feed's position when the partition last had a gap. The node may
+	// have refused the prepares before it, and a copy is cheaper than their fetches.
+	end uint64
+	// cursor is the position up to which the partition is listed or in active ranges.
+	cursor uint64
+	// failedPeers are avoided until all peers have failed.
+	failedPeers []protocol.NodeID
+	retryAt     time.Duration
+}
+
+// copyRange is the positions (after, through] of members.
+type copyRange struct {
+	after, through uint64
+	members        []*partition
+	// requests divides members among peers.
+	requests []*copyRequest
+	deadline time.Duration
+	// isIsolated is set for the range of partitions whose requests keep failing.
+	isIsolated bool
+	// isAbandoned is set after a failure of one of its peers. Another range then
+	// covers its positions, but it is still stored if its replies arrive first.
+	isAbandoned bool
+	// isActive is set if no hole precedes the range and it is not abandoned.
+	isActive bool
+}
+
+type copyRequest struct {
+	id         uint64
+	peer       protocol.NodeID
+	partitions []*partition
+	// reply is nil until it has arrived.
+	reply *protocol.TransferReply
+}
+
+func (c *copyRequest) isUnanswered() bool { return c.reply == nil }
+
+func (c *copyRange) isAnswered() bool {
+	return !slices.ContainsFunc(c.requests, (*copyRequest).isUnanswered)
+}
+
+// needsCopy reports whether p has a gap that the feed cannot fill.
+func (p *partition) needsCopy() bool { return p.trimmed > p.listed && p.damage == nil }
+
+func (p *partition) getCopyEnd() uint64 { return max(p.trimmed, p.copy.end) }
+
+// isCopying reports whether the next commits of p come from a copy instead of the feed.
+func (p *partition) isCopying() bool { return p.listed < p.getCopyEnd() && p.damage == nil }
+
+func (p *partition) isIsolated() bool { return p.transfer.failureCount >= isolationFailureCount }
+
+// canExtendCopy excludes a partition that cannot apply more, which would stop the other members of its ranges.
+func (r *Replica) canExtendCopy(p *partition) bool {
+	return r.findPartition(p.id) == p && p.damage == nil && !p.isMissingRecord()
+}
+
+// advanceCopy stores at most one range, so that other steps wait for no more, and requests further ones.
+func (r *Replica) advanceCopy() {
+	if len(r.copy.ranges) == 0 && !slices.ContainsFunc(r.hosted, (*partition).isCopying) {
+		r.copy.extraWindow = 0
+		return
+	}
+	r.expireCopyRanges()
+	r.updateCopyCursors()
+	if r.isDiskFull() || r.isLogBacklogged() {
+		return
+	}
+	if index := slices.IndexFunc(r.copy.ranges, r.canStoreRange); index >= 0 {
+		stored := r.copy.ranges[index]
+		r.copy.ranges = slices.Delete(r.copy.ranges, index, index+1)
+		r.storeRange(stored)
+		r.updateCopyCursors()
+		r.requestFlush()
+	}
+	for r.requestIsolatedRange() || r.requestSharedRange() {
+		r.updateCopyCursors()
+	}
+}
+
+// updateCopyCursors also classifies the ranges, and removes those that cannot be stored.
+func (r *Replica) updateCopyCursors() {
+	for _, p := range r.hosted {
+		p.copy.cursor = p.listed
+	}
+	inactiveCount := 0
+	r.copy.ranges = slices.DeleteFunc(r.copy.ranges, func(c *copyRange) bool {
+		reachedCount, isNeeded := 0, false
+		for _, p := range c.members {
+			if !r.canExtendCopy(p) {
+				return true
+			}
+			if isNeeded = isNeeded || p.listed < c.through; p.copy.cursor >= c.after {
+				reachedCount++
+			}
+		}
+		// Members that have separated would wait for each other.
+		if !isNeeded || 0 < reachedCount && reachedCount < len(c.members) {
+			return true
+		}
+		if c.isActive = reachedCount > 0 && (!c.isAbandoned || c.isAnswered()); !c.isActive {
+			inactiveCount++
+			return inactiveCount > maxCopyWindow
+		}
+		for _, p := range c.members {
+			p.copy.cursor = max(p.copy.cursor, c.through)
+		}
+		return false
+	})
+}
+
+func (r *Replica) needsCopyRange(p *partition) bool {
+	return p.copy.cursor < p.getCopyEnd() && r.now >= p.copy.retryAt && r.canExtendCopy(p)
+}
+
+// requestIsolatedRange tests whether the next peer of a failing partition can supply it.
+func (r *Replica) requestIsolatedRange() (isRequested bool) {
+	var members []*partition
+	var peer protocol.NodeID
+	for _, p := range r.hosted {
+		if !p.isIsolated() || p.copy.cursor != p.listed || !r.needsCopyRange(p) {
+			continue
+		}
+		if peers := r.listCopyPeers(p); members == nil {
+			members, peer = []*partition{p}, r.rotatePeers(peers)
+		} else if p.listed == members[0].listed && slices.Contains(peers, peer) {
+			members = append(members, p)
+		}
+	}
+	if members != nil {
+		after := members[0].listed
+		r.sendRange(&copyRange{after: after, through: after + 1, members: members, isIsolated: true,
+			requests: []*copyRequest{{peer: peer, partitions: members}}}, 0)
+	}
+	return members != nil
+}
+
+// requestSharedRange requests the next range of the partitions at one cursor, if the window and the pacing allow it.
+func (r *Replica) requestSharedRange() (isRequested bool) {
+	activeCount := 0
+	for _, c := range r.copy.ranges {
+		if c.isActive && !c.isIsolated {
+			activeCount++
+		}
+	}
+	if activeCount > r.copy.extraWindow || !r.pacer.canCopy(r.now) {
+		return false
+	}
+	candidates := slices.DeleteFunc(slices.Clone(r.hosted), func(p *partition) bool { return p.isIsolated() || !r.needsCopyRange(p) })
+	if len(candidates) == 0 {
+		return false
+	}
+	next := &copyRange{after: chooseCopyCursor(candidates, r.feed.head)}
+	next.through = next.after + r.copy.density.getSpan(r.config.MaxTransferBytes)
+	var end uint64
+	for _, p := range candidates {
+		if p.copy.cursor == next.after {
+			next.members, end = append(next.members, p), max(end, p.getCopyEnd())
+		} else if p.copy.cursor > next.after {
+			// From there on p is a member.
+			next.through = min(next.through, p.copy.cursor)
+		}
+	}
+	next.through = min(next.through, end)
+	for _, c := range r.copy.ranges {
+		if c.after > next.after && !c.isAbandoned {
+			next.through = min(next.through, c.after)
+		}
+	}
+	next.requests = r.assignPeers(next.members)
+	r.pacer.recordCopy(next.through-next.after, r.now)
+	r.sendRange(next, (activeCount+1)*r.config.MaxTransferBytes)
+	return true
+}
+
+// chooseCopyCursor returns the lowest cursor, so that partitions meet and share
+// their records. It skips those that are more than twice as far from head as the
+// nearest, so that a short gap does not wait for a rebuild or a move.
+func chooseCopyCursor(candidates []*partition, head uint64) uint64 {
+	var highest uint64
+	for _, p := range candidates {
+		highest = max(highest, p.copy.cursor)
+	}
+	lowest, minLag := uint64(math.MaxUint64), max(head, highest)-highest
+	for _, p := range candidates {
+		if highest-p.copy.cursor <= minLag {
+			lowest = min(lowest, p.copy.cursor)
+		}
+	}
+	return lowest
+}
+
+// assignPeers gives each peer all remaining members that it can supply, which keeps the requests few.
+func (r *Replica) assignPeers(members []*partition) (requests []*copyRequest) {
+	for _, p := range members {
+		peers := r.listCopyPeers(p)
+		index := slices.IndexFunc(requests, func(request *copyRequest) bool { return slices.Contains(peers, request.peer) })
+		if index < 0 {
+			index, requests = len(requests), append(requests, &copyRequest{peer: r.rotatePeers(peers)})
+		}
+		requests[index].partitions = append(requests[index].partitions, p)
+	}
+	return requests
+}
+
+// rotatePeers spreads consecutive ranges over peers. It returns "" if there is none, and the request then times out.
+func (r *Replica) rotatePeers(peers []protocol.NodeID) protocol.NodeID {
+	if len(peers) == 0 {
+		return ""
+	}
+	return peers[r.copy.rangeCount%len(peers)]
+}
+
+// listCopyPeers returns the peers of p that have not failed, without the learner unless only it remains.
+func (r *Replica) listCopyPeers(p *partition) []protocol.NodeID {
+	peers := slices.DeleteFunc(r.listPeers(p), func(id protocol.NodeID) bool { return slices.Contains(p.copy.failedPeers, id) })
+	if len(peers) == 0 {
+		peers, p.copy.failedPeers = r.listPeers(p), nil
+	}
+	if last := len(peers) - 1; last > 0 && peers[last] == r.view.Map.Partitions[p.id].Learner {
+		return peers[:last]
+	}
+	return peers
+}
+
+// sendRange sends the requests of c, whose replies queue behind outstandingBytes.
+func (r *Replica) sendRange(c *copyRange, outstandingBytes int) {
+	r.env.Probe("replica.copy_requested")
+	var omitted protocol.PartitionSet
+	for _, request := range c.requests {
+		request.id = r.newRequestID()
+		message := &protocol.CopyRequest{ID: request.id, After: c.after, Through: c.through, Omitted: slices.Clone(omitted)}
+		for _, p := range request.partitions {
+			message.Partitions = append(message.Partitions, p.id)
+			omitted.Add(p.id)
+			c.deadline = max(c.deadline, r.now+p.transfer.getTimeout(outstandingBytes))
+		}
+		if request.peer != "" {
+			r.env.Send(protocol.Address{Node: request.peer, Actor: protocol.ActorReplica}, message)
+		}
+	}
+	index := len(r.copy.ranges)
+	for index > 0 && r.copy.ranges[index-1].after > c.after {
+		index--
+	}
+	r.copy.ranges = slices.Insert(r.copy.ranges, index, c)
+	r.copy.rangeCount++
+}
+
+// densityEstimate holds the positions and the bytes of the recently stored ranges.
+type densityEstimate struct{ positionCount, byteCount float64 }
+
+const (
+	// densityRangeCount is the number of full ranges that a densityEstimate covers.
+	densityRangeCount = 4
+	// initialCopySpan is the length of a range before any has been stored.
+	initialCopySpan = 64
+	// maxCopySpan bounds the length of a range, and of the part of one that a peer serves.
+	maxCopySpan = 1 << 32
+)
+
+func (d *densityEstimate) recordRange(positionCount uint64, byteCount, targetBytes int) {
+	d.positionCount, d.byteCount = d.positionCount+float64(positionCount), d.byteCount+float64(byteCount)
+	if excess := d.byteCount / float64(densityRangeCount*targetBytes); excess > 1 {
+		d.positionCount, d.byteCount = d.positionCount/excess, d.byteCount/excess
+	}
+}
+
+// getSpan returns the number of positions that hold about targetBytes. It
+// extrapolates to at most the number of positions that it has seen.
+func (d *densityEstimate) getSpan(targetBytes int) uint64 {
+	if d.positionCount == 0 {
+		return initialCopySpan
+	}
+	return uint64(min(max(d.positionCount*float64(targetBytes)/max(d.byteCount, float64(targetBytes)), 1), maxCopySpan))
+}
