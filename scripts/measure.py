@@ -21,6 +21,7 @@ import ssl
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import urllib.request
 from pathlib import Path
@@ -28,6 +29,8 @@ from pathlib import Path
 ALL_ROLES = "gateway,sequencer,storage"
 FAULT_SECOND = 5
 READY_TIMEOUT_SECONDS = 300
+# A node is current once it is ready and has applied the head of this long ago.
+MAX_LAG_SECONDS = 0.25
 
 
 def find_free_addresses(count):
@@ -63,6 +66,10 @@ class Node:
     def wait_until_ready(self, tls_context=None):
         url = f"{'https' if tls_context else 'http'}://{self.http_address}/readyz"
         self.retry_connection(lambda: urllib.request.urlopen(url, timeout=1, context=tls_context))
+
+    def get_metric(self, name):
+        with urllib.request.urlopen(f"http://{self.http_address}/metrics") as response:
+            return float(re.search(rf"^tagstore_{name} (.+)$", response.read().decode(), re.MULTILINE)[1])
 
     def retry_connection(self, open_connection):
         deadline = time.monotonic() + READY_TIMEOUT_SECONDS
@@ -187,6 +194,35 @@ def measure_fault(exit_stack, options):
     print(f" longest hot pause from the fault on {measure_longest_pause(cluster, hot_tag, fault_time):.0f} ms")
 
 
+def measure_catch_up(exit_stack, options):
+    """Kill a node that is not the leader at FAULT_SECOND, restart it after the outage, and time its return to the head."""
+    cluster = Cluster(exit_stack, options.binary, [ALL_ROLES] * 3 + ["storage"] * options.extra_storage_nodes)
+    leader = cluster.find_node("leader")
+    target = next(node for node in cluster.nodes if node is not leader)
+
+    def run_outage():
+        target.kill_process()
+        time.sleep(options.outage_seconds)
+        start, lags = time.monotonic(), []
+        target.start_process()
+        while time.monotonic() < start + READY_TIMEOUT_SECONDS:
+            head = leader.get_metric("sequencer_head_position")
+            time.sleep(MAX_LAG_SECONDS)
+            lags.append(head - target.get_metric("replica_applied_position"))
+            if lags[-1] <= 0 and target.get_metric("ready"):
+                break
+        print(f"current after {time.monotonic() - start:.1f} s; lag in millions:", *(f"{lag / 1e6:.1f}" for lag in lags[::4]))
+
+    outage = threading.Thread(target=run_outage, daemon=True)
+    report = run_bench(
+        options.binary, options.arguments + cluster.client_flags,
+        lambda line, _: line.split()[:2] == [str(FAULT_SECOND), "s"] and outage.start(),
+    )
+    outage.join()
+    print(" k/s:", *(sample["commitCount"] // 1000 for sample in report["series"]))
+    print(" p99:", *(format_milliseconds(sample["p99Ms"]) for sample in report["series"]))
+
+
 def measure_large_store(exit_stack, options):
     """Alternate between an empty and a filled store, then time a restart and a rebuild."""
     cluster = Cluster(exit_stack, options.binary, [ALL_ROLES] * 3)
@@ -218,6 +254,7 @@ def measure_tls(exit_stack, options):
 SCENARIOS = {
     "plain": lambda _, options: run_bench(options.binary, options.arguments),
     "tls": measure_tls,
+    "catch-up": measure_catch_up,
     "large-store": measure_large_store,
     **dict.fromkeys(["stop-storage", "stop-gateway", "stop-leader", "kill-owner"], measure_fault),
 }
@@ -227,6 +264,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--binary", default="bin/tagstore", help="the tagstore executable")
     parser.add_argument("--extra-storage-nodes", type=int, default=0, help="storage nodes beyond three in a fault scenario")
+    parser.add_argument("--outage-seconds", type=float, default=20, help="how long the node of catch-up is down")
     parser.add_argument("scenario", choices=SCENARIOS)
     parser.add_argument("arguments", nargs=argparse.REMAINDER)
     options = parser.parse_args()
