@@ -196,6 +196,9 @@ func (c *Client) handleFailure(failed *call, failure *dcb.Error, completed *comp
 func (c *Client) expireUnsentCall(unsent *call, now time.Time, completed *completions) bool {
 	if cause := c.getCancellation(unsent); cause != nil {
 		c.abortCall(unsent, cause, completed)
+	} else if c.connectionRefusal != nil {
+		unsent.recordFailure(c.connectionRefusal)
+		c.finishCall(unsent, nil, unsent.getFinalError(), completed)
 	} else if now.After(unsent.deadline) {
 		c.abortCall(unsent, errRetryTimeout, completed)
 	}

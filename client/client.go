@@ -40,6 +40,9 @@ type Config struct {
 	TLS *tls.Config
 	// Token is the bearer token, if the cluster requires one.
 	Token string
+	// ClusterID, when not empty, is the Client.ClusterID that was stored with the
+	// application's cursors. Another cluster fails with dcb.CodeClusterChanged.
+	ClusterID string
 	// DisableDiscovery restricts the client to Endpoints, tried in order.
 	DisableDiscovery bool
 	// DisableRetries sends each call at most once. Subscriptions still resume.
@@ -56,6 +59,8 @@ type Client struct {
 	rankingSeed maphash.Seed
 	pageReader  paging.Reader
 	lastCallID  atomic.Uint64
+	// clusterID is set once, to the cluster from which all of the client's positions come.
+	clusterID atomic.Pointer[string]
 	// seenPosition is a committed position from a recent result.
 	seenPosition   atomic.Uint64
 	openBatchCount atomic.Int32
@@ -73,7 +78,6 @@ type Client struct {
 	queue []*call
 	// outstandingBytes is the cost of all unfinished calls.
 	outstandingBytes int
-	clusterID        string
 	gateways         []string
 	failureTimes     map[string]time.Time
 	ranges           rangeRouter
@@ -81,6 +85,9 @@ type Client struct {
 	moveTimes map[string]time.Time
 	// connectionError is the reason why current is nil.
 	connectionError error
+	// connectionRefusal is set while current is nil and an endpoint refuses the
+	// client's cluster ID or token. Calls and subscriptions then fail with it.
+	connectionRefusal *dcb.Error
 }
 
 // Connect returns a client as soon as one endpoint answers, or an error when
@@ -93,7 +100,6 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
 	c := &Client{
 		config:       config,
-		connections:  newConnectionPool(config),
 		rankingSeed:  maphash.MakeSeed(),
 		sessions:     map[*session]struct{}{},
 		gateways:     slices.Compact(slices.Sorted(slices.Values(config.Endpoints))),
@@ -101,6 +107,8 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		moveTimes:    map[string]time.Time{},
 		ranges:       rangeRouter{failureTimes: map[string]time.Time{}},
 	}
+	c.pinClusterID(config.ClusterID)
+	c.connections = newConnectionPool(config, c.ClusterID)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	first, err := c.connectToAny(ctx, config.Endpoints, false)
 	if err != nil {
@@ -130,12 +138,20 @@ func (c *Client) Close() error {
 	return c.connections.closeAll()
 }
 
-// ClusterID returns the ID of the cluster, or "" until a ready gateway has
-// answered. From then on the client sends its calls to no other cluster.
+// ClusterID returns the ID of the cluster, or "" until a node that has joined one
+// has answered. From then on no other cluster executes the client's calls. If
+// one takes over the endpoints, calls fail with dcb.CodeClusterChanged.
 func (c *Client) ClusterID() string {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.clusterID
+	if clusterID := c.clusterID.Load(); clusterID != nil {
+		return *clusterID
+	}
+	return ""
+}
+
+func (c *Client) pinClusterID(clusterID string) {
+	if clusterID != "" {
+		c.clusterID.CompareAndSwap(nil, &clusterID)
+	}
 }
 
 // Gateways returns the sorted gRPC addresses of the live preferred gateways,

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/runtime/compression"
 	"github.com/wildgate/tagstore/internal/runtime/tcp"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -73,15 +74,23 @@ func (s *monitoredSocket) Read(buffer []byte) (int, error) {
 	return byteCount, err
 }
 
-// bearerToken implements credentials.PerRPCCredentials.
-type bearerToken string
+// callMetadata implements credentials.PerRPCCredentials. Every call names the
+// cluster, because gRPC reconnects by itself to whichever node has the address.
+type callMetadata struct {
+	token        string
+	getClusterID func() string
+}
 
-func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return map[string]string{"authorization": "Bearer " + string(t)}, nil
+func (m callMetadata) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	headers := map[string]string{dcb.ClusterIDHeader: m.getClusterID()}
+	if m.token != "" {
+		headers["authorization"] = "Bearer " + m.token
+	}
+	return headers, nil
 }
 
 // RequireTransportSecurity is false because the server decides where it accepts plaintext.
-func (bearerToken) RequireTransportSecurity() bool { return false }
+func (callMetadata) RequireTransportSecurity() bool { return false }
 
 // connectionPool holds one lazily established connection per address.
 type connectionPool struct {
@@ -97,7 +106,7 @@ type connectionPool struct {
 	byAddress map[string]*connection
 }
 
-func newConnectionPool(config Config) *connectionPool {
+func newConnectionPool(config Config, getClusterID func() string) *connectionPool {
 	transport := insecure.NewCredentials()
 	if config.TLS != nil {
 		transport = credentials.NewTLS(config.TLS)
@@ -114,9 +123,7 @@ func newConnectionPool(config Config) *connectionPool {
 			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxRetryDelay},
 			MinConnectTimeout: connectTimeout,
 		}),
-	}
-	if config.Token != "" {
-		options = append(options, grpc.WithPerRPCCredentials(bearerToken(config.Token)))
+		grpc.WithPerRPCCredentials(callMetadata{config.Token, getClusterID}),
 	}
 	return &connectionPool{
 		options: options, usesTLS: config.TLS != nil, byAddress: map[string]*connection{},

@@ -35,9 +35,7 @@ const (
 // applyGatewayInfo pins the cluster ID, so that a discovered address, such as
 // one on loopback behind a port forward, never leads to another cluster.
 func (c *Client) applyGatewayInfo(info *tagstorev1.GatewayInfo) {
-	if info.GetReady() {
-		c.clusterID = info.ClusterId
-	}
+	c.pinClusterID(info.GetClusterId())
 	if !c.config.DisableDiscovery && len(info.GetGateways()) > 0 {
 		c.gateways = info.Gateways
 	}
@@ -101,7 +99,10 @@ func (c *Client) superviseSessions(current *session) {
 			continue
 		}
 		c.mutex.Lock()
-		c.connectionError = err
+		c.connectionError, c.connectionRefusal = err, nil
+		if !dcb.GetCode(err).IsTransient() {
+			c.connectionRefusal = dcb.ConvertError(err)
+		}
 		c.mutex.Unlock()
 		waitForTick(c.ctx)
 	}
@@ -123,11 +124,15 @@ func (c *Client) improveGateway(ctx context.Context, current *session) *session 
 	}
 	ctx, cancel := context.WithTimeout(ctx, switchTimeout)
 	defer cancel()
-	if replacement, err := c.connectToAny(ctx, alternatives, true); err == nil {
+	replacement, err := c.connectToAny(ctx, alternatives, true)
+	if err == nil {
 		return replacement
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if dcb.GetCode(err) == dcb.CodeClusterChanged && !current.info.GetReady() {
+		current.cancel(errReplaced)
+	}
 	for _, address := range alternatives {
 		c.failureTimes[address] = time.Now()
 	}
@@ -180,8 +185,14 @@ func (c *Client) connectToAny(ctx context.Context, addresses []string, mustBeRea
 			candidate.cancel(errReplaced)
 		}
 	}
+	err := combineConnectionErrors(failures)
 	if selected == nil {
-		return nil, combineConnectionErrors(failures)
+		return nil, err
+	}
+	// A node that outlived its cluster never becomes ready again.
+	if dcb.GetCode(err) == dcb.CodeClusterChanged && !selected.info.GetReady() {
+		selected.cancel(errReplaced)
+		return nil, err
 	}
 	c.installSession(selected)
 	return selected, nil

@@ -11,7 +11,7 @@ import (
 func TestAvoidedGatewayRanksLast(t *testing.T) {
 	gateways := []string{"a:1", "b:1", "c:1", "d:1"}
 	c := &Client{config: Config{Endpoints: gateways}, gateways: gateways[:3], rankingSeed: maphash.MakeSeed(), moveTimes: map[string]time.Time{}}
-	c.connections = newConnectionPool(c.config)
+	c.connections = newConnectionPool(c.config, c.ClusterID)
 	now := time.Now()
 	c.avoidGateway("a:1", now)
 	require.Equal(t, "a:1", c.rankAddresses()[0], "3 gateways are too few")

@@ -48,3 +48,10 @@ func SetResolver(t *testing.T, resolve func() []string) {
 	resolveName = func(context.Context, string) ([]string, error) { return resolve(), nil }
 	t.Cleanup(func() { resolveName = original })
 }
+
+// SetHeartbeatTimeout applies to the subscriptions that start before t ends.
+func SetHeartbeatTimeout(t *testing.T, timeout time.Duration) {
+	original := initialHeartbeatTimeout
+	initialHeartbeatTimeout = timeout
+	t.Cleanup(func() { initialHeartbeatTimeout = original })
+}

@@ -136,7 +136,7 @@ func (c *Client) readPageFrom(ctx context.Context, address string, request *dcb.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go watchForSilence(ctx, gateway, timeout, onSilence)
-	message := &tagstorev1.ReadPageRequest{Read: tagstorev1.FromReadRequest(request), ClusterId: c.ClusterID()}
+	message := &tagstorev1.ReadPageRequest{Read: tagstorev1.FromReadRequest(request)}
 	stream, err := tagstorev1.NewEventStoreClient(gateway).ReadPage(ctx, message)
 	if err != nil {
 		return dcb.ReadPage{}, err

@@ -67,7 +67,12 @@ func (c *Client) openSession(ctx context.Context, address string) (*session, err
 	}
 	if err != nil {
 		s.cancel(err)
-		return nil, fmt.Errorf("%s: %w", address, tagstorev1.FromGRPCError(err))
+		name, _ := splitAddress(address)
+		if err = tagstorev1.FromGRPCError(err); !slices.Contains(c.config.Endpoints, name) {
+			// A discovered address may lead to an unrelated cluster, whose refusal means nothing.
+			err = errors.New(err.Error())
+		}
+		return nil, fmt.Errorf("%s: %w", address, err)
 	}
 	return s, nil
 }
@@ -87,19 +92,14 @@ func (c *Client) performHandshake(s *session) (err error) {
 		return c.performHandshake(s)
 	}
 	s.info = response.Gateway
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.clusterID != "" && s.info.GetClusterId() != c.clusterID {
-		return fmt.Errorf("the node has cluster ID %q; expected %q", s.info.GetClusterId(), c.clusterID)
-	}
-	return nil
+	return dcb.CheckClusterID(c.ClusterID(), s.info.GetClusterId())
 }
 
 // installSession makes s the current session.
 func (c *Client) installSession(s *session) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.current, c.connectionError = s, nil
+	c.current, c.connectionError, c.connectionRefusal = s, nil, nil
 	c.sessions[s] = struct{}{}
 	c.applyGatewayInfo(s.info)
 	c.notifySender()
@@ -107,10 +107,11 @@ func (c *Client) installSession(s *session) {
 	go c.receiveResults(s)
 }
 
-func (c *Client) getCurrentSession() *session {
+// getCurrentSession returns neither a session nor a refusal while no gateway is reachable.
+func (c *Client) getCurrentSession() (current *session, refusal *dcb.Error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.current
+	return c.current, c.connectionRefusal
 }
 
 func (c *Client) notifySender() {

@@ -10,17 +10,23 @@ import (
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
+// initialHeartbeatTimeout is the wait for a message after which a stream is
+// replaced. A gateway sends one at least every 3 s. It is modified only by tests.
+var initialHeartbeatTimeout = 10 * time.Second
+
 // SubscribeRequest selects the events of a subscription.
 type SubscribeRequest = dcb.SubscribeRequest
 
 // Subscribe yields the stored events that match request and then live ones, in
 // position order. After a failure it resumes without gap or repetition, for as
 // long as ctx lasts. With FromNow, the first update gives the starting position.
-// The sequence ends only when the caller stops it or with an error.
+// The sequence ends only when the caller stops it or with an error, which is
+// dcb.CodeClusterChanged if another cluster takes over the endpoints.
 func (c *Client) Subscribe(ctx context.Context, request SubscribeRequest) iter.Seq2[dcb.Update, error] {
 	return func(yield func(dcb.Update, error) bool) {
 		err := request.Validate()
-		for s := (&subscription{request: request, reportedPosition: request.After, yield: yield}); err == nil && !s.isStopped; s.rate = (rateMeter{}) {
+		s := &subscription{request: request, reportedPosition: request.After, yield: yield, heartbeatTimeout: initialHeartbeatTimeout}
+		for ; err == nil && !s.isStopped; s.rate = (rateMeter{}) {
 			if err = c.retryOnGateway(ctx, s.receiveUpdates); err == nil && !s.isStopped {
 				c.followWithRanges(ctx, s)
 			}
@@ -39,13 +45,15 @@ type subscription struct {
 	isCaughtUp, isStopped bool
 	yield                 func(dcb.Update, error) bool
 	rate                  rateMeter
+	// heartbeatTimeout doubles at each expiry, so that a large update passes a slow link. A checkpoint resets it.
+	heartbeatTimeout time.Duration
 }
 
 // deliverUpdate reports whether the caller continues the subscription.
 func (s *subscription) deliverUpdate(update dcb.Update) bool {
 	update.CaughtUp = update.CaughtUp && !s.isCaughtUp
 	if !update.CaughtUp && update.Position == s.reportedPosition {
-		return true // A resumed stream repeats the caught-up marker.
+		return true // A heartbeat, or the caught-up marker of a resumed stream.
 	}
 	s.isCaughtUp = s.isCaughtUp || update.CaughtUp
 	s.request.After, s.request.FromNow, s.reportedPosition = update.Position, false, update.Position
@@ -55,19 +63,31 @@ func (s *subscription) deliverUpdate(update dcb.Update) bool {
 
 // receiveUpdates returns nil when the subscription is stopped or has become fast.
 func (s *subscription) receiveUpdates(ctx context.Context, store tagstorev1.EventStoreClient) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	heartbeatTimer := time.AfterFunc(s.heartbeatTimeout, cancel)
+	defer heartbeatTimer.Stop()
 	stream, err := store.Subscribe(ctx, tagstorev1.FromSubscribeRequest(s.request))
 	if err != nil {
 		return err
 	}
 	for {
 		response, err := stream.Recv()
+		if !heartbeatTimer.Stop() {
+			s.heartbeatTimeout *= 2
+			return dcb.Errorf(dcb.CodeUnavailable, "the subscription received no heartbeat for %v", s.heartbeatTimeout/2)
+		}
 		if err != nil {
 			return err
 		}
 		update := response.ToDCB()
+		if !update.CaughtUp && len(update.Events) == 0 {
+			s.heartbeatTimeout = initialHeartbeatTimeout
+		}
 		if s.rate.recordEvents(update.Events); !s.deliverUpdate(update) || s.rate.isFast {
 			return nil
 		}
+		heartbeatTimer.Reset(s.heartbeatTimeout)
 	}
 }
 
@@ -76,11 +96,17 @@ func (s *subscription) receiveUpdates(ctx context.Context, store tagstorev1.Even
 func (c *Client) retryOnGateway(ctx context.Context, operation func(context.Context, tagstorev1.EventStoreClient) error) error {
 	lastError := dcb.Errorf(dcb.CodeUnavailable, "no gateway is reachable")
 	for {
-		if current := c.getCurrentSession(); current != nil {
+		current, refusal := c.getCurrentSession()
+		if refusal != nil {
+			return refusal
+		}
+		if current != nil {
 			attemptContext, cancel := mergeContexts(ctx, current.ctx)
 			err := operation(attemptContext, tagstorev1.NewEventStoreClient(current.connection))
 			cancel()
-			if err = tagstorev1.FromGRPCError(err); !dcb.GetCode(err).IsTransient() {
+			err = tagstorev1.FromGRPCError(err)
+			// After cluster_changed the session ends too, and the client's own cluster may have other gateways.
+			if code := dcb.GetCode(err); !code.IsTransient() && code != dcb.CodeClusterChanged {
 				return err
 			}
 			lastError.Message = dcb.ConvertError(err).Message

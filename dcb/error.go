@@ -22,6 +22,9 @@ const (
 	CodeUnauthenticated      Code = "unauthenticated"
 	CodePermissionDenied     Code = "permission_denied"
 	CodeOutcomeUnknown       Code = "outcome_unknown"
+	// CodeClusterChanged means that the node belongs to another cluster than the
+	// caller's positions do, for example after a restore from a backup.
+	CodeClusterChanged Code = "cluster_changed"
 )
 
 // Error is a failure reported by the store.

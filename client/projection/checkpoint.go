@@ -39,6 +39,10 @@ func readCheckpoint(ctx context.Context, store *client.Client, name string) (han
 	if latest := page.Events[0]; json.Unmarshal(latest.Data, &checkpoint) != nil || checkpoint.Position == 0 {
 		return 0, 0, dcb.Errorf(dcb.CodeInvalidArgument, "the checkpoint at position %d has invalid data %.60q", latest.Position, latest.Data)
 	}
+	// An import that omits events moves a checkpoint before the position that it names.
+	if ownPosition := page.Events[0].Position; checkpoint.Position >= ownPosition {
+		return 0, 0, dcb.Errorf(dcb.CodeInvalidArgument, "the checkpoint at position %d names position %d, so it comes from another history", ownPosition, checkpoint.Position)
+	}
 	return checkpoint.Position, page.Position, nil
 }
 

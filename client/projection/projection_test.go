@@ -118,6 +118,10 @@ func TestPermanentErrorsEndRun(t *testing.T) {
 	require.ErrorContains(t, projection.Run(t.Context(), store, definition), "do not fit in one append")
 	require.ErrorContains(t, projection.Run(t.Context(), store, projection.Projection{Handle: definition.Handle}), "name has 0 bytes")
 	require.ErrorContains(t, projection.Run(t.Context(), store, projection.Projection{Name: "a"}), "no Handle function")
+	imported := dcb.Event{Type: projection.CheckpointType, Tags: []string{"tagstore.projection:imported"}, Data: []byte(`{"position":3}`)}
+	_, err := store.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{imported, {Type: "T"}, {Type: "T"}}})
+	require.NoError(t, err)
+	require.ErrorContains(t, projection.Run(t.Context(), store, projection.Projection{Name: "imported", Handle: definition.Handle}), "another history")
 	require.NoError(t, store.Close())
 	require.ErrorIs(t, projection.Run(t.Context(), store, definition), client.ErrClosed)
 }

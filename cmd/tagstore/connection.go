@@ -22,6 +22,7 @@ const defaultEndpoint = "127.0.0.1:7401"
 type connectionFlags struct {
 	endpoints []string
 	token     string
+	clusterID string
 	useTLS    bool
 	caFile    string
 	// disableDiscovery is set by commands that address one particular node.
@@ -30,6 +31,7 @@ type connectionFlags struct {
 
 func (f *connectionFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringSliceVar(&f.endpoints, "endpoints", nil, "gRPC addresses, as `HOST:PORT,...` (default $TAGSTORE_ENDPOINTS, or "+defaultEndpoint+")")
+	command.Flags().StringVar(&f.clusterID, "cluster-id", "", "refuse a cluster with another `ID` than the one from which the positions come (default $TAGSTORE_CLUSTER_ID)")
 	f.registerCredentials(command)
 }
 
@@ -44,6 +46,7 @@ func (f *connectionFlags) buildConfig() (client.Config, error) {
 	endpoints := cmp.Or(strings.Join(f.endpoints, ","), os.Getenv("TAGSTORE_ENDPOINTS"), defaultEndpoint)
 	config := client.Config{
 		Endpoints: strings.Fields(strings.ReplaceAll(endpoints, ",", " ")),
+		ClusterID: strings.TrimSpace(cmp.Or(f.clusterID, os.Getenv("TAGSTORE_CLUSTER_ID"))),
 		Token:     strings.TrimSpace(cmp.Or(f.token, os.Getenv("TAGSTORE_TOKEN"))),
 	}
 	caFile := cmp.Or(f.caFile, os.Getenv("TAGSTORE_TLS_CA"))

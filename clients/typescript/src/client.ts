@@ -26,6 +26,14 @@ export class Client<E extends Event = Event> {
     this.#transport = new Transport(resolveOptions(options));
   }
 
+  /**
+   * The ID of the cluster, or "" before its first answer. Store it with cursors. If another cluster takes
+   * over the endpoints, every call fails with `cluster_changed`.
+   */
+  get clusterId(): string {
+    return this.#transport.clusterId;
+  }
+
   /** Commits the events at most once. Any error except `outcome_unknown` means that they never commit. */
   append(request: AppendRequest<E>, { signal }: CallOptions = {}): Promise<AppendResult> {
     return appendEvents(this.#transport, request, signal);

@@ -7,6 +7,7 @@ const CODES = [
   "limit_exceeded",
   "idempotency_key_reused",
   "invalid_argument",
+  "cluster_changed",
   "unauthenticated",
   "permission_denied",
 ] as const;

@@ -9,12 +9,10 @@ export function resolveOptions(options: ClientOptions): Required<ClientOptions> 
   if (!Array.isArray(options.endpoints) || options.endpoints.length === 0) {
     throw new TagstoreError("invalid_argument", "endpoints must be an array of at least one URL");
   }
-  const token = options.token?.trim() ?? "";
-  if (/[^ -~]/.test(token))
-    throw new TagstoreError("invalid_argument", "token must consist of printable ASCII characters");
   return {
     endpoints: options.endpoints.map(parseEndpoint),
-    token,
+    token: parseHeaderValue("token", options.token),
+    clusterId: parseHeaderValue("clusterId", options.clusterId),
     attemptTimeoutMs: checkTimeout("attemptTimeoutMs", options.attemptTimeoutMs ?? 3_000, 1),
     retryTimeoutMs: checkTimeout("retryTimeoutMs", options.retryTimeoutMs ?? 10_000, 0),
     subscriptionIdleTimeoutMs: checkTimeout(
@@ -25,6 +23,12 @@ export function resolveOptions(options: ClientOptions): Required<ClientOptions> 
     // Browsers refuse a call of fetch as a method of another object.
     fetch: (input, init) => (options.fetch ?? fetch)(input, init),
   };
+}
+
+function parseHeaderValue(name: string, value?: string): string {
+  const trimmed = value?.trim() ?? "";
+  if (!/[^ -~]/.test(trimmed)) return trimmed;
+  throw new TagstoreError("invalid_argument", `${name} must consist of printable ASCII characters`);
 }
 
 function parseEndpoint(endpoint: string): string {

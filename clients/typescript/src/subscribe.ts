@@ -9,8 +9,8 @@ import type { Event, Query, Update } from "./types.js";
 const MAX_ENCODED_QUERY_LENGTH = 1_000_000;
 
 /**
- * Implements Client.subscribe. It has its own endpoint index, because an idle stream cannot be told
- * from a stalled one, and its reconnections should not move other calls.
+ * Implements Client.subscribe. It has its own endpoint index, so that its reconnections do not move
+ * other calls. A stream without heartbeats ends at the idle timeout.
  */
 export async function* subscribeToEvents<E extends Event>(
   transport: Transport,

@@ -2,6 +2,7 @@ import { waitForRetry } from "./backoff.js";
 import { isTransient, parseError, TagstoreError } from "./error.js";
 import type { CallOptions, ClientOptions } from "./types.js";
 
+const CLUSTER_ID_HEADER = "Tagstore-Cluster-Id";
 const MAX_QUOTED_BODY_LENGTH = 200;
 /** The system calls whose failure, in Node.js, proves that no request byte was sent. */
 const CONNECT_SYSTEM_CALLS: unknown[] = ["connect", "getaddrinfo"];
@@ -20,8 +21,12 @@ export interface Call extends CallOptions {
 export class Transport {
   /** The endpoint that new calls use. */
   endpointIndex = 0;
+  /** The cluster from which all of the client's positions come, or "" before the first answer. */
+  clusterId: string;
 
-  constructor(readonly options: Required<ClientOptions>) {}
+  constructor(readonly options: Required<ClientOptions>) {
+    this.clusterId = options.clusterId;
+  }
 
   /** Returns the index of the endpoint that replaces the one at `index`. */
   getNextIndex(index: number): number {
@@ -73,6 +78,7 @@ export class Transport {
     let isComplete = false;
     try {
       const response = await applyTimeout(this.#sendRequest(index, call, controller.signal));
+      this.#pinClusterId(response);
       if (!response.ok || !response.body) {
         const body = await applyTimeout(response.text());
         throw parseError(body) ?? new Error(`HTTP status ${response.status}: ${body.slice(0, MAX_QUOTED_BODY_LENGTH)}`);
@@ -93,11 +99,20 @@ export class Transport {
     }
   }
 
+  /** Fails only for a request that was sent before the first answer, since the server checks later ones. */
+  #pinClusterId({ ok, headers }: Response): void {
+    const actual = headers.get(CLUSTER_ID_HEADER);
+    this.clusterId ||= actual ?? "";
+    if (ok && actual && actual !== this.clusterId)
+      throw new Error(`cluster "${actual}" executed the request; expected cluster "${this.clusterId}"`);
+  }
+
   #sendRequest(index: number, { path, body }: Call, signal: AbortSignal): Promise<Response> {
     const { endpoints, token } = this.options;
     const headers = {
       ...(body && { "Content-Type": "application/json" }),
       ...(token && { Authorization: `Bearer ${token}` }),
+      ...(this.clusterId && { [CLUSTER_ID_HEADER]: this.clusterId }),
     };
     return this.options.fetch(endpoints[index] + path, {
       method: body ? "POST" : "GET",

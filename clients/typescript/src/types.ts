@@ -118,11 +118,13 @@ export interface ClientOptions {
   endpoints: readonly string[];
   /** The bearer token. */
   token?: string;
+  /** The `clusterId` that was stored with the application's cursors. By default, that of the first answer. */
+  clusterId?: string;
   /** Time without response bytes after which one send fails. Default 3,000. */
   attemptTimeoutMs?: number;
   /** Time after which a call is no longer resent; 0 disables resends. Default 10,000. */
   retryTimeoutMs?: number;
-  /** Time without response bytes after which a subscription reconnects. Default 10,000. */
+  /** Time without response bytes after which a subscription reconnects. Default 10,000; heartbeats come every 3,000. */
   subscriptionIdleTimeoutMs?: number;
   /** Replaces the global `fetch`, for example to add tracing or a certificate authority. */
   fetch?: typeof fetch;

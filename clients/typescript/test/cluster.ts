@@ -24,7 +24,7 @@ export async function waitUntil(description: string, isSatisfied: () => boolean 
   }
 }
 
-/** A three-node `tagstore dev` cluster with tokens. TAGSTORE_BINARY names a binary that is already built. */
+/** A `tagstore dev` cluster with tokens. TAGSTORE_BINARY names a binary that is already built. */
 export class Cluster {
   nodes: { pid: number; httpAddress: string }[] = [];
   readonly #directory = mkdtempSync(join(tmpdir(), "tagstore-test-"));
@@ -34,7 +34,7 @@ export class Cluster {
     return this.nodes.map((node) => `http://${node.httpAddress}`);
   }
 
-  async start(): Promise<void> {
+  async start(nodeCount = 3): Promise<void> {
     const { TAGSTORE_BINARY: binary = this.#buildBinary(), ...env } = process.env;
     const tokensPath = join(this.#directory, "tokens.yaml");
     writeFileSync(
@@ -43,7 +43,7 @@ export class Cluster {
     );
     const dataDirectory = join(this.#directory, "data");
     const flags = ["--data-dir", dataDirectory, "--base-port", "0", "--partitions", "8", "--token", TOKENS.admin];
-    const supervisor = spawn(binary, ["dev", ...flags, "--", "--tokens-file", tokensPath], {
+    const supervisor = spawn(binary, ["dev", "--nodes", `${nodeCount}`, ...flags, "--", "--tokens-file", tokensPath], {
       env,
       stdio: ["ignore", "ignore", "inherit"],
     });

@@ -34,8 +34,12 @@ func newCountOperation(hasher protocol.Hasher, call backend.CountCall) *countOpe
 func (c *countOperation) startOperation(g *Gateway) { g.requestHead(c) }
 
 func (c *countOperation) handleHead(g *Gateway, head uint64) {
-	c.head = head
-	if after := c.call.Request.After; after < head {
+	after := c.call.Request.After
+	if after > head {
+		c.failOperation(g, newBeyondHeadError("after", after, head))
+		return
+	}
+	if c.head = head; after < head {
 		for index, item := range c.items {
 			request := protocol.Lookup{Kind: protocol.LookupTotal, Item: item, After: after, Through: head, MinApplied: head}
 			g.createItemScans(c, index, request, g.startLookup)

@@ -99,17 +99,34 @@ func (r *readOperation) mergeTypeOnlyItem(item readItem) bool {
 }
 
 func (r *readOperation) startOperation(g *Gateway) {
-	if head := r.call.Request.Head; head != 0 && head <= g.head {
-		r.handleHead(g, head)
+	if head := r.call.Request.Head; head != 0 && r.checkPositions(g.head) == nil {
+		r.handleHead(g, g.head)
 	} else {
 		g.requestHead(r)
 	}
 }
 
-func (r *readOperation) handleHead(g *Gateway, head uint64) {
+// checkPositions refuses a position beyond head, which cannot come from this history.
+func (r *readOperation) checkPositions(head uint64) *dcb.Error {
 	request := r.call.Request
 	if request.Head > head {
-		r.failOperation(g, newBeyondHeadError("head", request.Head, head))
+		return newBeyondHeadError("head", request.Head, head)
+	}
+	if request.After > head {
+		return newBeyondHeadError("after", request.After, head)
+	}
+	for _, after := range request.ItemAfter {
+		if after > head {
+			return newBeyondHeadError("itemAfter", after, head)
+		}
+	}
+	return nil
+}
+
+func (r *readOperation) handleHead(g *Gateway, head uint64) {
+	request := r.call.Request
+	if err := r.checkPositions(head); err != nil {
+		r.failOperation(g, err)
 		return
 	}
 	if r.head = cmp.Or(request.Head, head); g.runningReads.joinRead(r) {

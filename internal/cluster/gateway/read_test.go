@@ -16,13 +16,31 @@ import (
 
 func TestReadDoesNotShareEarlierHeadRequest(t *testing.T) {
 	h := newHarness(t)
-	first := h.submitRead(dcb.ReadRequest{After: 5000})
-	second := h.submitRead(dcb.ReadRequest{After: 5000})
+	first := h.submitRead(dcb.ReadRequest{After: 1001})
+	second := h.submitRead(dcb.ReadRequest{After: 1002})
 	h.answerHeads(1001)
 	require.Equal(t, uint64(1001), first.result.Position)
 	require.False(t, second.done)
 	h.answerHeads(1002)
 	require.Equal(t, uint64(1002), second.result.Position)
+}
+
+func TestPositionsBeyondTheHeadAreRefused(t *testing.T) {
+	query := dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"x"}}}}
+	for _, request := range []dcb.ReadRequest{
+		{After: 1002}, {After: 1002, Backwards: true}, {After: 1002, Head: 5}, {Head: 1002}, {Query: query, ItemAfter: []uint64{1002}},
+	} {
+		h := newHarness(t)
+		result := h.submitRead(request)
+		require.False(t, result.done, "only a fresh head justifies a refusal")
+		h.answerHeads(1001)
+		require.ErrorContains(t, result.err, "position 1002 is beyond the head, 1001")
+	}
+	h, count := newHarness(t), new(outcome[dcb.CountResult])
+	h.backend.SubmitCounts([]backend.CountCall{{Request: &dcb.CountRequest{Items: query.Items, After: 1002}, Done: count.recordResult}})
+	h.gateway.Flush()
+	h.answerHeads(1001)
+	require.ErrorContains(t, count.err, "invalid_argument: after: position 1002 is beyond the head, 1001")
 }
 
 func TestItemWithSeveralTagsMovesToRareTag(t *testing.T) {

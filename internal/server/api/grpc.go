@@ -55,10 +55,8 @@ func (e *eventStoreService) Read(message *tagstorev1.ReadRequest, stream tagstor
 
 func (e *eventStoreService) ReadPage(message *tagstorev1.ReadPageRequest, stream tagstorev1.EventStore_ReadPageServer) error {
 	offerCompression(stream)
-	if expected := message.ClusterId; expected != "" && expected != e.server.info.latest.Load().GetClusterId() {
-		if actual := e.server.info.getFresh().ClusterId; actual != expected {
-			return tagstorev1.ToGRPCError(dcb.Errorf(dcb.CodeUnavailable, "clusterId is %.40q, but this node belongs to cluster %q", expected, actual))
-		}
+	if expected, actual := message.ClusterId, e.server.config.GetClusterID(); expected != "" && expected != actual {
+		return tagstorev1.ToGRPCError(dcb.Errorf(dcb.CodeUnavailable, "clusterId is %.40q, but this node belongs to cluster %q", expected, actual))
 	}
 	ctx := stream.Context()
 	request := cmp.Or(message.Read, new(tagstorev1.ReadRequest)).ToDCB()

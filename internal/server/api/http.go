@@ -21,6 +21,7 @@ var httpStatuses = map[dcb.Code]int{
 	dcb.CodeLimitExceeded:        http.StatusConflict,
 	dcb.CodeDependencyFailed:     http.StatusConflict,
 	dcb.CodeIdempotencyKeyReused: http.StatusUnprocessableEntity,
+	dcb.CodeClusterChanged:       http.StatusPreconditionFailed,
 	dcb.CodeInvalidArgument:      http.StatusBadRequest,
 	dcb.CodeOverloaded:           http.StatusTooManyRequests,
 	dcb.CodeUnavailable:          http.StatusServiceUnavailable,
@@ -81,6 +82,9 @@ func (routingErrorWriter) Write(text []byte) (int, error) { return len(text), ni
 func (s *Server) Handle(pattern string, right Right, handler http.Handler) {
 	s.mux.Handle(pattern, fallibleHandler(func(writer http.ResponseWriter, request *http.Request) error {
 		ctx, err := s.authenticator.authorizeCaller(request.Context(), request.Header.Get("Authorization"), right)
+		if err == nil && right != RightNone {
+			err = s.exchangeClusterID(writer, request)
+		}
 		if err == nil {
 			handler.ServeHTTP(writer, request.WithContext(ctx))
 		}

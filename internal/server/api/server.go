@@ -36,6 +36,8 @@ type Config struct {
 	Lanes     []backend.Backend
 	GetStatus func() dcb.Status
 	IsReady   func() bool
+	// GetClusterID, if set, returns the ClusterID of the status without blocking.
+	GetClusterID func() string
 	// Archive serves the Backup service. It is set whenever Lanes is not empty.
 	Archive backend.Archive
 	// OnConflict, if set, receives the query of each append that conflicts and
@@ -79,6 +81,9 @@ type Server struct {
 func New(config Config) *Server {
 	if config.Registry == nil {
 		config.Registry = prometheus.NewRegistry()
+	}
+	if config.GetClusterID == nil {
+		config.GetClusterID = func() string { return "" }
 	}
 	s := &Server{
 		config:        config,

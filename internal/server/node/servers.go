@@ -39,6 +39,7 @@ func (n *Node) startServers() error {
 	config := api.Config{
 		OnConflict:   dispatcher.ReportConflict,
 		GetStatus:    n.GetStatus,
+		GetClusterID: n.getClusterID,
 		IsReady:      n.IsReady,
 		Tokens:       n.credentials.tokens,
 		TLS:          n.credentials.clientTLS,

@@ -25,6 +25,8 @@ import (
 const (
 	// checkpointInterval is the minimum time between updates without events.
 	checkpointInterval = time.Second
+	// heartbeatInterval is the maximum time between updates. A heartbeat repeats the last position.
+	heartbeatInterval = 3 * checkpointInterval
 	// minSharingSubscribers is the number of caught-up subscribers from which they share the tail.
 	minSharingSubscribers = 16
 	// maxConcurrentCalls bounds the backend calls of all subscribers together.
@@ -51,8 +53,9 @@ func NewHub(lanes []backend.Backend) *Hub {
 }
 
 // Subscribe calls deliver with consecutive updates until ctx ends or an error
-// occurs. deliver may block, and must not modify the events. The subscriber's own
-// reads are charged to account.
+// occurs, as it does when the node cannot reach the cluster for retryTimeout.
+// deliver may block, and must not modify the events. The subscriber's own reads
+// are charged to account.
 func (h *Hub) Subscribe(ctx context.Context, account *readbudget.Account, request dcb.SubscribeRequest, deliver func(dcb.Update) error) error {
 	if err := request.Validate(); err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -172,4 +173,40 @@ func TestFailureOfSharedReadDoesNotStopFilteredSubscribers(t *testing.T) {
 			f.appendEvents(apitest.NewAppend(1, strconv.Itoa(i)))
 		}
 	})
+}
+
+func TestIdleSubscribersReceiveHeartbeatsUntilTheHeadIsUnavailable(t *testing.T) {
+	for _, subscriberCount := range []int{1, 20} {
+		runScenario(t, func(f *fixture) {
+			var isIsolated atomic.Bool
+			f.lane.Count = func(request *dcb.CountRequest) (dcb.CountResult, error) {
+				if isIsolated.Load() {
+					return dcb.CountResult{}, dcb.Errorf(dcb.CodeUnavailable, "no sequencer")
+				}
+				return f.store.Count(request)
+			}
+			errs := make(chan error, subscriberCount)
+			var updateCount atomic.Int64
+			for range subscriberCount {
+				go func() {
+					errs <- f.hub.Subscribe(f.ctx, f.budget.OpenAccount(func() {}), dcb.SubscribeRequest{}, func(dcb.Update) error {
+						updateCount.Add(1)
+						return nil
+					})
+				}()
+			}
+			time.Sleep(time.Minute)
+			require.GreaterOrEqual(f.t, updateCount.Load(), int64(20*subscriberCount))
+			isIsolated.Store(true)
+			time.Sleep(3 * time.Second)
+			isIsolated.Store(false)
+			time.Sleep(time.Minute)
+			require.Empty(f.t, errs, "an election ended a subscription")
+
+			isIsolated.Store(true)
+			time.Sleep(7 * time.Second)
+			require.Len(f.t, errs, subscriberCount)
+			require.EqualError(f.t, <-errs, "unavailable: no sequencer")
+		})
+	}
 }

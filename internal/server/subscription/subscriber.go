@@ -30,11 +30,15 @@ type subscriber struct {
 	queueStartBytes int
 }
 
-// deliverUpdate advances the cursor, and omits checkpoints that are redundant or too frequent.
+// deliverUpdate advances the cursor, and omits checkpoints that are too frequent.
 func (s *subscriber) deliverUpdate(update dcb.Update) error {
 	s.cursor = update.Position
-	isCheckpoint := len(update.Events) == 0 && !update.CaughtUp
-	if isCheckpoint && (s.cursor == s.reportedPosition || time.Since(s.reportTime) < checkpointInterval) {
+	minInterval := checkpointInterval
+	if s.cursor == s.reportedPosition {
+		// Idle subscribers wake once per checkpointInterval.
+		minInterval = heartbeatInterval - checkpointInterval
+	}
+	if len(update.Events) == 0 && !update.CaughtUp && time.Since(s.reportTime) < minInterval {
 		return nil
 	}
 	s.reportedPosition, s.reportTime = s.cursor, time.Now()
@@ -62,6 +66,9 @@ func (s *subscriber) followHead(ctx context.Context, shared *tail) error {
 		if err := s.followTail(ctx, shared); err != nil {
 			return err
 		}
+		if err := shared.poller.CheckHead(); err != nil {
+			return err
+		}
 		waitContext, cancel := context.WithTimeout(ctx, checkpointInterval)
 		head, err := shared.poller.WaitForHead(waitContext, s.cursor)
 		cancel()
@@ -76,7 +83,7 @@ func (s *subscriber) followHead(ctx context.Context, shared *tail) error {
 	}
 }
 
-// followTail returns nil when the tail refuses or detaches the subscriber.
+// followTail returns nil when the tail refuses or detaches the subscriber, or the head is stale.
 func (s *subscriber) followTail(ctx context.Context, shared *tail) error {
 	start, isAttached := shared.attachSubscriber(s)
 	if !isAttached {
@@ -91,7 +98,7 @@ func (s *subscriber) followTail(ctx context.Context, shared *tail) error {
 			return ctx.Err()
 		}
 		queue, position, isAttached := shared.takeQueue(s)
-		if !isAttached {
+		if !isAttached || shared.poller.CheckHead() != nil {
 			return nil
 		}
 		// The tail may be behind the cursor at attachment.

@@ -14,6 +14,7 @@ var grpcCodes = map[dcb.Code]codes.Code{
 	dcb.CodeConflict:             codes.Aborted,
 	dcb.CodeDependencyFailed:     codes.Aborted,
 	dcb.CodeLimitExceeded:        codes.FailedPrecondition,
+	dcb.CodeClusterChanged:       codes.FailedPrecondition,
 	dcb.CodeIdempotencyKeyReused: codes.AlreadyExists,
 	dcb.CodeInvalidArgument:      codes.InvalidArgument,
 	dcb.CodeOverloaded:           codes.ResourceExhausted,

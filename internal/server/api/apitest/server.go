@@ -28,6 +28,7 @@ func StartServer(t testing.TB, lane backend.Backend, config api.Config) *Server 
 	if config.GetStatus == nil {
 		config.GetStatus = func() dcb.Status { return dcb.Status{} }
 	}
+	config.GetClusterID = func() string { return config.GetStatus().ClusterID }
 	if config.IsReady == nil {
 		config.IsReady = func() bool { return true }
 	}

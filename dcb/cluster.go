@@ -1,0 +1,18 @@
+package dcb
+
+// ClusterIDHeader is the HTTP header, and in lower case the gRPC metadata key, by
+// which a request names the cluster from which its positions come.
+const ClusterIDHeader = "Tagstore-Cluster-Id"
+
+// CheckClusterID returns nil if a caller that expects the cluster expectedID may
+// use a node of the cluster actualID. An empty expectedID accepts every node. An
+// empty actualID, that of a node that has not joined yet, is a transient error.
+func CheckClusterID(expectedID, actualID string) error {
+	switch {
+	case expectedID == "" || expectedID == actualID:
+		return nil
+	case actualID == "":
+		return Errorf(CodeUnavailable, "the node has not joined a cluster yet; expected cluster %.40q", expectedID)
+	}
+	return Errorf(CodeClusterChanged, "the node belongs to cluster %q; expected cluster %.40q, whose positions may name other events here", actualID, expectedID)
+}
