@@ -23,6 +23,10 @@ func (t *Transport) dialPeer(key linkKey) (*outboundConnection, error) {
 	// A slow handshake indicates a busy peer, so later attempts do not add another.
 	var addressesInHandshake sync.Map
 	dialAddress := func(ctx context.Context, address string) (*outboundConnection, error) {
+		if _, isInHandshake := addressesInHandshake.Load(address); isInHandshake {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		}
 		socket, err := tcp.Dial(ctx, address)
 		if err != nil {
 			return nil, err
