@@ -5,7 +5,8 @@ type AppendRequest struct {
 	Events    []Event
 	Condition *AppendCondition
 	Limits    []Limit
-	// IdempotencyKey makes resends safe. One is generated when it is empty.
+	// IdempotencyKey makes resends safe. One is generated when it is empty. A
+	// resend is a duplicate if its events differ at most in their metadata.
 	IdempotencyKey string
 	// KeyCreatedAfter is an optional position that the caller had seen before it
 	// generated IdempotencyKey, and must not be raised for a resend. The key is
@@ -14,6 +15,10 @@ type AppendRequest struct {
 	KeyCreatedAfter uint64
 	// ReturnMissedEvents asks that a conflict error carry Error.Missed.
 	ReturnMissedEvents bool
+	// Receipt is optional. That of a duplicate is not stored.
+	Receipt Receipt
+	// FenceToken is optional. It lets KeyRequest.Fence stop the append.
+	FenceToken FenceToken
 }
 
 // AppendCondition refuses an append if an event that matches

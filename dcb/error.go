@@ -16,6 +16,7 @@ const (
 	CodeLimitExceeded        Code = "limit_exceeded"
 	CodeDependencyFailed     Code = "dependency_failed"
 	CodeIdempotencyKeyReused Code = "idempotency_key_reused"
+	CodeFenced               Code = "fenced"
 	CodeInvalidArgument      Code = "invalid_argument"
 	CodeOverloaded           Code = "overloaded"
 	CodeUnavailable          Code = "unavailable"
@@ -32,8 +33,11 @@ type Error struct {
 	Code    Code
 	Message string
 	// Position is a conflicting event's position for CodeConflict, and the
-	// original append's first position for CodeIdempotencyKeyReused.
-	Position uint64
+	// original append's first position for CodeIdempotencyKeyReused, which
+	// also sets LastPosition.
+	Position, LastPosition uint64
+	// FenceToken is the earliest token that passes the fence, for CodeFenced.
+	FenceToken FenceToken
 	// RetryAfter is the suggested delay for CodeOverloaded and CodeConflict.
 	RetryAfter time.Duration
 	// LimitIndex and Total describe CodeLimitExceeded. Total includes the

@@ -20,6 +20,8 @@ const (
 	// MaxMetadataEntries and MaxMetadataBytes bound the metadata of one event.
 	MaxMetadataEntries = 256
 	MaxMetadataBytes   = 64 << 10
+	// MaxResultBytes bounds Receipt.Result.
+	MaxResultBytes = 64 << 10
 	// MaxChainDistance bounds how far back a chain member's dependency may be.
 	MaxChainDistance = 1 << 16
 )

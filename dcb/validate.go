@@ -26,6 +26,17 @@ func (r *AppendRequest) Validate() error {
 	if err := validateLimits(r.Limits); err != nil {
 		return prependPath(err, "limits")
 	}
+	if err := validateSize(len(r.Receipt.Result), MaxResultBytes); err != nil {
+		return prependPath(err, "result")
+	}
+	return nil
+}
+
+// Validate returns a CodeInvalidArgument error that names the first invalid field.
+func (r *KeyRequest) Validate() error {
+	if err := validateName(r.IdempotencyKey); err != nil {
+		return prependPath(err, "idempotencyKey")
+	}
 	return nil
 }
 

@@ -24,6 +24,8 @@ type (
 	// CountCall computes totals at a linearizable head. Without items it
 	// returns only that head.
 	CountCall = Call[*dcb.CountRequest, dcb.CountResult]
+	// KeyCall looks up an idempotency key at a linearizable head.
+	KeyCall = Call[*dcb.KeyRequest, dcb.KeyStatus]
 )
 
 // Backend is one gateway lane. It is safe for concurrent use and never blocks
@@ -33,4 +35,5 @@ type Backend interface {
 	SubmitAppends(calls []AppendCall)
 	SubmitReads(calls []ReadCall)
 	SubmitCounts(calls []CountCall)
+	SubmitKeyLookups(calls []KeyCall)
 }

@@ -26,6 +26,12 @@ type appendOperation struct {
 	requiredCheckEnd uint64
 	// restoredTimestamp is 0 except in a restore.
 	restoredTimestamp int64
+	// isRestore makes metadata count when the key has committed.
+	isRestore bool
+	// keyStatus receives the answer of a fence, and is nil for an append; see key_lookup.go.
+	keyStatus *dcb.KeyStatus
+	// isKeyUsed is set while the record that holds the key is looked up; see used_key.go.
+	isKeyUsed bool
 
 	// skipsWrite is set while a refusal is expected. A commit request then
 	// only resolves the idempotency key and confirms the refusal.
@@ -101,7 +107,7 @@ func (g *Gateway) advanceAppends() {
 
 // advanceAppend takes whichever step a is ready for. It is idempotent.
 func (g *Gateway) advanceAppend(a *appendOperation) {
-	if a.finished || a.isParked || a.commitBatch != nil || g.session.lease == 0 {
+	if a.finished || a.isParked || a.isKeyUsed || a.commitBatch != nil || g.session.lease == 0 {
 		return
 	}
 	if a.isRefusedLocally() {
@@ -176,7 +182,7 @@ func (g *Gateway) explainTimeout(a *appendOperation) *dcb.Error {
 }
 
 func (a *appendOperation) failOperation(g *Gateway, err *dcb.Error) {
-	if a.commitBatch != nil || a.isUncertain {
+	if (a.commitBatch != nil || a.isUncertain) && !a.commit.IsFence {
 		g.env.Probe("gateway.outcome_unknown")
 		err = dcb.Errorf(dcb.CodeOutcomeUnknown, "%s; resend with the same idempotency key", err.Message)
 	}
@@ -205,11 +211,4 @@ func (g *Gateway) acknowledgeAppend(a *appendOperation, position uint64, keyExis
 		// Only this call's own earlier attempt can hold a generated key.
 		Duplicate: keyExisted && !a.hasGeneratedKey,
 	}, nil)
-}
-
-func (g *Gateway) refuseReusedKey(a *appendOperation, position uint64) {
-	err := dcb.Errorf(dcb.CodeIdempotencyKeyReused,
-		"idempotency key %q was used for other events at position %d", a.call.Request.IdempotencyKey, position)
-	err.Position = position
-	g.finishAppend(a, dcb.AppendResult{}, err)
 }

@@ -50,7 +50,7 @@ func (l lane) newRestoreOperation(hasher protocol.Hasher, call backend.RestoreCa
 	if restore.Position != 0 {
 		a.commit.Guards = []protocol.Guard{{Checked: restore.Position - 1}}
 	}
-	a.restoredTimestamp = restore.Timestamp
+	a.restoredTimestamp, a.isRestore = restore.Timestamp, true
 	return a
 }
 

@@ -31,6 +31,10 @@ func (l lane) SubmitCounts(calls []backend.CountCall) {
 	submitCalls(l, &l.gateway.readQuota, calls, newCountOperation)
 }
 
+func (l lane) SubmitKeyLookups(calls []backend.KeyCall) {
+	submitCalls(l, &l.gateway.appendQuota, calls, newKeyOperation)
+}
+
 // continuesChain reports whether request depends on an earlier chain member. It
 // may use the withheld part of the quota: a refusal would fail every member
 // behind it, so an overloaded lane would starve its hottest tag.

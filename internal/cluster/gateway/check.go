@@ -30,7 +30,7 @@ func (g *Gateway) startChecks(a *appendOperation) {
 	if a.isKeyUnused() {
 		a.commit.KeyChecked = g.head
 	} else if a.commit.KeyChecked < recent && !a.isRefusedLocally() {
-		g.checkKey(a, recent)
+		g.checkKey(a, a.commit.Key, recent)
 	}
 	if !a.isRefusalCertain() {
 		for index := range a.commit.Guards {
@@ -40,11 +40,11 @@ func (g *Gateway) startChecks(a *appendOperation) {
 	g.scheduleAppend(a)
 }
 
-// checkKey searches the history up to at least minApplied for the key of a.
-func (g *Gateway) checkKey(a *appendOperation, minApplied uint64) {
-	g.startLookup(&scan{owner: a, request: protocol.Lookup{
-		Kind: protocol.LookupKey, Key: a.commit.Key, MinApplied: minApplied,
-		Partition: g.topology.clusterMap.Hasher.GetPartition(a.commit.Key),
+// checkKey searches the history up to at least minApplied for key.
+func (g *Gateway) checkKey(owner coordinator, key protocol.Fingerprint, minApplied uint64) {
+	g.startLookup(&scan{owner: owner, request: protocol.Lookup{
+		Kind: protocol.LookupKey, Key: key, MinApplied: minApplied,
+		Partition: g.topology.clusterMap.Hasher.GetPartition(key),
 	}})
 }
 
@@ -96,6 +96,8 @@ func isNarrowerItem(item, wider protocol.Item) bool {
 
 func (a *appendOperation) handleScanResult(g *Gateway, s *scan, result *protocol.LookupResult) {
 	switch {
+	case s.request.Summarizes:
+		a.handleSummary(g, s, result.Summary)
 	case s.request.Kind == protocol.LookupTotal:
 		a.addGuardResult(s.index, result)
 		if result.Status == protocol.LookupPartial && !a.isRefusalCertain() {
@@ -104,10 +106,8 @@ func (a *appendOperation) handleScanResult(g *Gateway, s *scan, result *protocol
 		}
 	case result.Position == 0:
 		a.commit.KeyChecked = result.Covered
-	case result.Digest == a.commit.Digest:
-		g.acknowledgeAppend(a, result.Position, true)
 	default:
-		g.refuseReusedKey(a, result.Position)
+		g.handleUsedKey(a, result.Position, result.Digest == a.commit.Digest)
 	}
 	if a.pendingScans == 0 {
 		g.scheduleAppend(a)

@@ -23,7 +23,7 @@ func (g *Gateway) advanceRefusal(a *appendOperation) {
 		a.isAwaitingHead = true
 		g.requestHead(a)
 	default:
-		g.checkKey(a, a.refusalHead)
+		g.checkKey(a, a.commit.Key, a.refusalHead)
 	}
 }
 

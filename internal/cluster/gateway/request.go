@@ -18,17 +18,18 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 	if a.hasGeneratedKey {
 		key = l.gateway.keys.generateKey()
 	}
-	a.record = protocol.EncodeRecord(key, request.Events)
+	a.record = protocol.EncodeRecordWithReceipt(key, request.Events, request.Receipt)
 	reader, err := a.record.Open()
 	if err != nil {
 		panic("gateway: an append without events passed validation")
 	}
 	names := fingerprinter{hasher: hasher, buffer: a.inline.names[:0]}
 	a.commit = protocol.CommitRequest{
-		Key:    hasher.HashKey(key),
-		Digest: reader.ComputeDigest(hasher),
-		Events: summarizeEvents(a.inline.events[:0], &names, request.Events),
-		Guards: buildGuards(&names, request),
+		Key:        hasher.HashKey(key),
+		Digest:     reader.ComputeDigest(hasher),
+		FenceToken: request.FenceToken,
+		Events:     summarizeEvents(a.inline.events[:0], &names, request.Events),
+		Guards:     buildGuards(&names, request),
 	}
 	if !a.hasGeneratedKey {
 		// It may exceed the head that this gateway knows. The sequencer validates it.

@@ -42,10 +42,10 @@ func (g *Gateway) applyVerdict(a *appendOperation, verdict *protocol.Verdict) {
 		g.appendQuota.recordSuccess(g.now - a.startedAt)
 		g.hotTags.recordCommit(a.call.Request.Events)
 		g.acknowledgeAppend(a, verdict.Position, false)
-	case protocol.VerdictDuplicate:
-		g.acknowledgeAppend(a, verdict.Position, true)
-	case protocol.VerdictKeyReused:
-		g.refuseReusedKey(a, verdict.Position)
+	case protocol.VerdictDuplicate, protocol.VerdictKeyReused:
+		g.handleUsedKey(a, verdict.Position, verdict.Code == protocol.VerdictDuplicate)
+	case protocol.VerdictKeyFenced:
+		g.handleFenceVerdict(a, verdict)
 	case protocol.VerdictRetry:
 		a.requiredCheckEnd = min(verdict.Position, g.head)
 		g.retryAppend(a)
@@ -78,7 +78,7 @@ func (g *Gateway) retryAppend(a *appendOperation) {
 	if s := &g.session; a.getChainLink() != nil && a.commitBatch.number >= s.retryBarrier {
 		s.retryBarrier = s.batches.getEnd()
 	}
-	a.skipsWrite = a.isRefusalCertain()
+	a.skipsWrite = a.isRefusalCertain() || a.commit.IsFence
 	if _, isMissing := g.findMissingQuorum(a); isMissing {
 		a.prepareCount = 0
 	}

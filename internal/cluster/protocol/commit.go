@@ -1,5 +1,7 @@
 package protocol
 
+import "github.com/wildgate/tagstore/dcb"
+
 // This file holds the messages between a gateway and the sequencer.
 
 // NotLeader answers a request that reached a node that does not lead.
@@ -52,10 +54,14 @@ type CommitRequest struct {
 	// it passes every check, its verdict is VerdictRetry.
 	Partitions []PartitionID
 	Key        Fingerprint
-	// Digest identifies the events, to tell a duplicate from a reused key.
+	// Digest identifies the events with their metadata.
 	Digest uint64
 	// KeyChecked is the position up to which a partition did not find Key.
 	KeyChecked uint64
+	// FenceToken is that of the append, or zero.
+	FenceToken dcb.FenceToken
+	// IsFence marks a request without events. If Key is unused, it is fenced, and the verdict is VerdictKeyFenced.
+	IsFence bool
 	// DependsOn lists sequences of the same lease that must have committed.
 	DependsOn []uint64
 	Events    []EventSummary
@@ -107,7 +113,8 @@ const (
 	// VerdictFenced: Sequence is below the lease's watermark.
 	VerdictFenced
 	// VerdictDuplicate and VerdictKeyReused: Position is the first position of
-	// the append that holds the key.
+	// the append that holds the key. After VerdictKeyReused the digests differ,
+	// possibly only because of metadata.
 	VerdictDuplicate
 	VerdictKeyReused
 	// VerdictDependencyFailed: a sequence in DependsOn is not known to have committed.
@@ -117,6 +124,8 @@ const (
 	VerdictGuardFailed
 	// VerdictBeyondHead: KeyChecked, or else Checked of guard GuardIndex, exceeds the head, Position.
 	VerdictBeyondHead
+	// VerdictKeyFenced: Key is unused, and is fenced for the tokens before (Position, LogIndex).
+	VerdictKeyFenced
 )
 
 // Verdict is a decision with the details that its code defines.
@@ -125,6 +134,7 @@ type Verdict struct {
 	Position   uint64
 	GuardIndex uint32
 	Total      Total
+	LogIndex   uint64
 }
 
 // VerdictBatch answers a CommitBatch after its log entry has committed.

@@ -66,6 +66,11 @@ func (r *CommitRequest) Code(c *Codec) {
 	r.Key.codeLiteral(c)
 	c.Fixed64(&r.Digest)
 	c.Position(&r.KeyChecked)
+	hasToken := !r.FenceToken.IsZero()
+	if c.Bool(&hasToken, &r.IsFence); hasToken {
+		c.Position(&r.FenceToken.Position)
+		c.Uvarint(&r.FenceToken.LogIndex)
+	}
 	codeSlabSlice(c, &r.DependsOn, &c.slabs.sequences, func(sequence *uint64, c *Codec) { c.ID(sequence) })
 	codeSlabSlice(c, &r.Events, &c.slabs.events, (*EventSummary).Code)
 	codeSlabSlice(c, &r.Guards, &c.slabs.guards, (*Guard).Code)
@@ -150,7 +155,11 @@ func getGuardDefaults(isLimit bool) guardDefaults {
 func CodeVerdict(v *Verdict, c *Codec) {
 	CodeUint(c, &v.Code)
 	hasPosition, hasGuard := v.Position != 0, v.GuardIndex != 0 || v.Total != Total{}
-	c.Bool(&hasPosition, &hasGuard)
+	hasLogIndex := v.LogIndex != 0
+	c.Bool(&hasPosition, &hasGuard, &hasLogIndex)
+	if hasLogIndex {
+		c.Uvarint(&v.LogIndex)
+	}
 	if hasPosition {
 		c.Position(&v.Position)
 	}

@@ -13,8 +13,12 @@ import (
 // Record is the immutable, canonical encoding of one append. The same bytes
 // travel from the gateway to the log of every node that stores them:
 //
-//	record   = bytes(key) uvarint(event count) bytes(event)...
-//	bytes(x) = uvarint(len(x)) x
+//	record    = bytes(key) [extension] uvarint(event count) bytes(event)...
+//	extension = 0x00 version(0x01) fixed64(command hash) bytes(result)
+//	bytes(x)  = uvarint(len(x)) x
+//
+// The event count is never 0, so the extension is unambiguous. It holds the
+// receipt. No digest or index covers it, so it can be erased or removed.
 type Record []byte
 
 // EncodedEvent is one event of a Record. It has its own checksum, so it can be
@@ -29,13 +33,23 @@ type EncodedEvent []byte
 // ErrCorruptRecord reports a malformed encoding or a checksum mismatch.
 var ErrCorruptRecord = errors.New("record is malformed or fails its checksum")
 
-const checksumBytes = 4
+const (
+	checksumBytes    = 4
+	extensionVersion = 1
+	// maxExtensionBytes excludes the result.
+	maxExtensionBytes = 2 + 8 + binary.MaxVarintLen32
+)
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
-// EncodeRecord encodes an append.
+// EncodeRecord encodes an append without a receipt.
 func EncodeRecord(key string, events []dcb.Event) Record {
-	capacity := len(key) + 8
+	return EncodeRecordWithReceipt(key, events, dcb.Receipt{})
+}
+
+// EncodeRecordWithReceipt encodes an append.
+func EncodeRecordWithReceipt(key string, events []dcb.Event, receipt dcb.Receipt) Record {
+	capacity := len(key) + 8 + maxExtensionBytes + len(receipt.Result)
 	for index := range events {
 		event := &events[index]
 		capacity += 16 + len(event.Type) + len(event.Data)
@@ -44,6 +58,10 @@ func EncodeRecord(key string, events []dcb.Event) Record {
 		}
 	}
 	record := appendString(make([]byte, 0, capacity), key)
+	if !receipt.IsZero() {
+		record = binary.LittleEndian.AppendUint64(append(record, 0, extensionVersion), receipt.CommandHash)
+		record = appendString(record, viewString(receipt.Result))
+	}
 	record = binary.AppendUvarint(record, uint64(len(events)))
 	for index := range events {
 		start := len(record)
@@ -83,8 +101,9 @@ func appendEvent(buffer []byte, event *dcb.Event) []byte {
 
 // RecordReader iterates over a Record without allocating.
 type RecordReader struct {
-	// Key aliases the record.
+	// Key and Receipt alias the record.
 	Key        string
+	Receipt    dcb.Receipt
 	EventCount int
 	fields     fieldReader
 	size       int
@@ -95,6 +114,13 @@ type RecordReader struct {
 func (r Record) Open() (RecordReader, error) {
 	reader := RecordReader{fields: fieldReader{data: r}, size: len(r)}
 	reader.Key = viewString(reader.fields.readBytes())
+	if rest := reader.fields.getRest(); len(rest) > 1 && rest[0] == 0 && rest[1] == extensionVersion {
+		reader.fields.offset += 2
+		reader.Receipt.CommandHash = reader.fields.readFixed64()
+		if result := reader.fields.readBytes(); len(result) > 0 {
+			reader.Receipt.Result = result
+		}
+	}
 	reader.events = reader.fields.getRest()
 	reader.EventCount = reader.fields.readLength()
 	if reader.EventCount == 0 {
@@ -103,7 +129,8 @@ func (r Record) Open() (RecordReader, error) {
 	return reader, nil
 }
 
-// ComputeDigest returns the keyed hash of all events of the record.
+// ComputeDigest returns the keyed hash of all events of the record, with their
+// metadata. Indexes on disk hold it.
 func (r *RecordReader) ComputeDigest(hasher Hasher) uint64 {
 	return hasher.hashValue(domainDigest, r.events).Low
 }

@@ -99,6 +99,8 @@ type Lookup struct {
 	// StrictMaxBytes stops LookupForward and LookupBackward before the event that
 	// would exceed MaxBytes instead, even if the lookup then makes no progress.
 	StrictMaxBytes bool
+	// Summarizes makes LookupRecords return the summary of its last record, and no events.
+	Summarizes bool
 	// MaxPostings, when not 0, applies to an item with several tags: if
 	// Tags[0] has more postings in the range, the answer is LookupTooCommon.
 	MaxPostings uint32
@@ -144,6 +146,8 @@ type LookupResult struct {
 	NextEventBytes uint32
 	// Events are in the direction of the read.
 	Events []StoredEvent
+	// Summary answers Lookup.Summarizes.
+	Summary *RecordSummary
 }
 
 // StoredEvent is a committed event in its stored encoding.

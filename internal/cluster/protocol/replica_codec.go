@@ -41,7 +41,7 @@ func (l *Lookup) Code(c *Codec) {
 	c.Position(&l.MinApplied)
 	CodeUint(c, &l.MaxEvents)
 	CodeUint(c, &l.MaxBytes)
-	c.Bool(&l.StrictMaxBytes)
+	c.Bool(&l.StrictMaxBytes, &l.Summarizes)
 	CodeUint(c, &l.MaxPostings)
 }
 
@@ -61,6 +61,7 @@ func (r *LookupResult) Code(c *Codec) {
 	c.Uvarint(&r.PostingCount)
 	CodeUint(c, &r.NextEventBytes)
 	codeSlabSlice(c, &r.Events, &c.slabs.storedEvents, (*StoredEvent).Code)
+	CodeOptional(c, &r.Summary, (*RecordSummary).Code)
 }
 
 // Code implements Codable.

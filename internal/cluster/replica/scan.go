@@ -47,7 +47,7 @@ type queuedScan struct {
 // run in parallel, and do not delay its commits.
 func isLongLookup(request *protocol.Lookup) bool {
 	isIntersection := len(request.Item.Tags) > 1 && request.MaxPostings == 0 && request.Through >= request.After+longLookupCount
-	return request.Kind == protocol.LookupRecords || isIntersection && (request.MaxEvents == 0 || request.MaxEvents >= longLookupCount)
+	return request.Kind == protocol.LookupRecords && !request.Summarizes || isIntersection && (request.MaxEvents == 0 || request.MaxEvents >= longLookupCount)
 }
 
 // startScans queues the scans that the partitions' tasks planned, and starts the oldest ones.

@@ -104,6 +104,9 @@ func (l *leader) decideRequest(request *protocol.CommitRequest, tracked *leaderL
 		l.env.Probe("sequencer_map_outdated")
 		return protocol.Verdict{Code: protocol.VerdictRetry}
 	}
+	if l.isFenceInvolved(request) {
+		return l.decideFence(request)
+	}
 	verdict := l.window.Decide(request, tracked.committed.containsAll(request.DependsOn))
 	if verdict.Code == protocol.VerdictRetry && verdict.Position != 0 {
 		l.env.Probe("sequencer_scan_abandoned")

@@ -40,6 +40,7 @@ type leader struct {
 	term   uint64
 
 	window     *window.Window
+	fences     keyFences
 	leases     map[protocol.LeaseID]*leaderLease
 	leaseIDs   map[uint64]protocol.LeaseID // by nonce
 	clusterMap *protocol.ClusterMap
@@ -90,6 +91,10 @@ func newLeader(m *member) *leader {
 		}, s.clusterMap),
 	}
 	l.window.ScanLimit = config.ScanLimit
+	// Only the first leader of a cluster knows that no key has been fenced.
+	if s.head > 0 || l.term > bootstrapEntry.Term+1 {
+		l.fences.floor = l.getCurrentToken()
+	}
 	for index := range s.leases {
 		l.trackLease(&s.leases[index])
 	}

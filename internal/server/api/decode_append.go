@@ -59,6 +59,12 @@ func decodeSmallAppend(encoded []byte) (callID uint64, request *dcb.AppendReques
 	returnMissedEvents, _ := d.readVarint(5)
 	request.ReturnMissedEvents = returnMissedEvents != 0
 	request.KeyCreatedAfter, _ = d.readVarint(6)
+	request.Receipt.Result, _ = d.readBytes(7)
+	request.Receipt.CommandHash = d.readFixed64(8)
+	d.readMessage(9, func() {
+		request.FenceToken.Position, _ = d.readVarint(1)
+		request.FenceToken.LogIndex, _ = d.readVarint(2)
+	})
 	if d.hasFailed || len(d.rest) > 0 {
 		return 0, nil
 	}

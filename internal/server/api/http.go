@@ -33,6 +33,7 @@ var httpStatuses = map[dcb.Code]int{
 func (s *Server) registerRoutes() {
 	s.Handle("POST /v1/append", RightAppend, s.limitBody(newJSONHandler(jsonapi.DecodeAppendRequest, s.appendEvents)))
 	s.Handle("POST /v1/count", RightRead, s.limitBody(newJSONHandler(jsonapi.DecodeCountRequest, s.countEvents)))
+	s.Handle("POST /v1/key", RightRead, s.limitBody(newJSONHandler(jsonapi.DecodeKeyRequest, s.lookupKeyAsJSON)))
 	s.Handle("POST /v1/read", RightRead, s.limitBody(s.handleRead))
 	s.Handle("GET /v1/head", RightRead, fallibleHandler(s.handleHead))
 	s.Handle("GET /v1/subscribe", RightRead, fallibleHandler(s.handleSubscribe))

@@ -10,8 +10,8 @@ import (
 )
 
 type metrics struct {
-	appends, reads, counts *operationMetrics
-	subscriptions          prometheus.Gauge
+	appends, reads, counts, keyLookups *operationMetrics
+	subscriptions                      prometheus.Gauge
 }
 
 // operationMetrics holds resolved series, so a success needs no label lookup.
@@ -35,7 +35,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		return &operationMetrics{successes: byCode.WithLabelValues("ok"), byCode: byCode, duration: durations.WithLabelValues(name)}
 	}
 	return &metrics{
-		appends: newOperation("append"), reads: newOperation("read"), counts: newOperation("count"),
+		appends: newOperation("append"), reads: newOperation("read"), counts: newOperation("count"), keyLookups: newOperation("key"),
 		subscriptions: factory.NewGauge(prometheus.GaugeOpts{Name: "tagstore_subscriptions", Help: "Open subscriptions."}),
 	}
 }

@@ -27,6 +27,8 @@ const (
 	maxInFlightCost = 64 << 20
 	plainCallCost   = 2 << 10
 	pageCallCost    = 32 << 10
+	// keyCallCost allows 8,192 key lookups, whose results are rarely near their limit.
+	keyCallCost = 8 << 10
 )
 
 // pipeline serves one Pipeline stream. One goroutine receives calls and submits
@@ -43,10 +45,11 @@ type pipeline struct {
 	lane        backend.Backend
 	submitReads func([]backend.ReadCall)
 	// The receiver decodes into message, and collects the admitted calls.
-	message tagstorev1.PipelineCall
-	appends []backend.AppendCall
-	reads   []backend.ReadCall
-	counts  []backend.CountCall
+	message    tagstorev1.PipelineCall
+	appends    []backend.AppendCall
+	reads      []backend.ReadCall
+	counts     []backend.CountCall
+	keyLookups []backend.KeyCall
 
 	mutex    sync.Mutex
 	finished []*pipelineCall

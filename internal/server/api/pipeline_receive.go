@@ -74,6 +74,7 @@ type decodedCall struct {
 	append *dcb.AppendRequest
 	read   *dcb.ReadRequest
 	count  *dcb.CountRequest
+	key    *dcb.KeyRequest
 }
 
 func (d decodedCall) getResultCost() int {
@@ -82,6 +83,8 @@ func (d decodedCall) getResultCost() int {
 		return max(pageCallCost, readbudget.GetSmallPageBytes(d.read.Query))
 	case d.append != nil && d.append.ReturnMissedEvents && d.append.Condition != nil:
 		return max(pageCallCost, readbudget.GetSmallPageBytes(d.append.Condition.FailIfEventsMatch))
+	case d.key != nil:
+		return keyCallCost
 	default:
 		return plainCallCost
 	}
@@ -99,18 +102,29 @@ func (p *pipeline) decodeCall(call *pipelineCall, encoded []byte) (decoded decod
 		return decoded, err
 	}
 	call.result.Id = message.Id
-	switch hasAppend, hasRead, hasCount := message.Append != nil, message.Read != nil, message.Count != nil; {
-	case hasAppend && !hasRead && !hasCount:
+	switch {
+	case countSetFields(message.Append != nil, message.Read != nil, message.Count != nil, message.LookupKey != nil) != 1:
+		err = dcb.Errorf(dcb.CodeInvalidArgument, "call %d must have exactly one of append, read, count and lookupKey", message.Id)
+	case message.Append != nil:
 		call.metrics = metrics.appends
 		decoded.append, err = message.Append.ToDCB()
-	case hasRead && !hasAppend && !hasCount:
+	case message.Read != nil:
 		call.metrics, decoded.read = metrics.reads, message.Read.ToDCB()
-	case hasCount && !hasAppend && !hasRead:
+	case message.Count != nil:
 		call.metrics, decoded.count = metrics.counts, message.Count.ToDCB()
 	default:
-		err = dcb.Errorf(dcb.CodeInvalidArgument, "call %d must have exactly one of append, read and count", message.Id)
+		call.metrics, decoded.key = metrics.keyLookups, message.LookupKey.ToDCB()
 	}
 	return decoded, err
+}
+
+func countSetFields(areSet ...bool) (count int) {
+	for _, isSet := range areSet {
+		if isSet {
+			count++
+		}
+	}
+	return count
 }
 
 func (p *pipeline) admitCall(call *pipelineCall, decoded decodedCall) error {
@@ -120,6 +134,8 @@ func (p *pipeline) admitCall(call *pipelineCall, decoded decodedCall) error {
 		return collectCall(p, &p.appends, RightAppend, decoded.append, call.finishAppend)
 	case decoded.read != nil:
 		return collectCall(p, &p.reads, RightRead, decoded.read, call.finishRead)
+	case decoded.key != nil:
+		return collectCall(p, &p.keyLookups, getKeyLookupRight(decoded.key), decoded.key, call.finishKeyLookup)
 	default:
 		return collectCall(p, &p.counts, RightRead, decoded.count, call.finishCount)
 	}
@@ -140,6 +156,7 @@ func (p *pipeline) submitCalls() {
 		flushCalls(&p.appends, p.lane.SubmitAppends)
 		flushCalls(&p.reads, p.submitReads)
 		flushCalls(&p.counts, p.lane.SubmitCounts)
+		flushCalls(&p.keyLookups, p.lane.SubmitKeyLookups)
 	}
 }
 

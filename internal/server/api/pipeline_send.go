@@ -117,5 +117,5 @@ func (p *pipeline) sendResponse(response *tagstorev1.PipelineResponse) error {
 // releaseResult frees the page of a sent call, while the sender still refers to the call.
 func (c *pipelineCall) releaseResult() {
 	c.pipeline.account.ReleasePage(c.page)
-	c.page, c.err, c.result.Read, c.result.Error = nil, nil, nil, nil
+	c.page, c.err, c.result.Read, c.result.LookupKey, c.result.Error = nil, nil, nil, nil, nil
 }

@@ -15,6 +15,7 @@ type errorBody struct {
 	Code                   dcb.Code    `json:"code"`
 	Message                string      `json:"message"`
 	Position               uint64      `json:"position,omitzero"`
+	LastPosition           uint64      `json:"lastPosition,omitzero"`
 	RetryAfterMilliseconds float64     `json:"retryAfterMs,omitzero"`
 	LimitIndex             *int        `json:"limitIndex,omitzero"`
 	Total                  *dcb.Total  `json:"total,omitzero"`
@@ -30,7 +31,7 @@ type missedPage struct {
 // FromError converts failure to its JSON form.
 func FromError(failure *dcb.Error) ErrorResponse {
 	body := errorBody{
-		Code: failure.Code, Message: failure.Message, Position: failure.Position,
+		Code: failure.Code, Message: failure.Message, Position: failure.Position, LastPosition: failure.LastPosition,
 		RetryAfterMilliseconds: float64(failure.RetryAfter) / float64(time.Millisecond),
 	}
 	if failure.Code == dcb.CodeLimitExceeded {

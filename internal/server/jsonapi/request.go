@@ -11,6 +11,7 @@ type appendRequest struct {
 	Limits             []dcb.Limit `json:"limits"`
 	IdempotencyKey     string      `json:"idempotencyKey"`
 	ReturnMissedEvents bool        `json:"returnMissedEvents"`
+	Receipt
 }
 
 // DecodeAppendRequest parses the body of POST /v1/append. The caller validates the result.
@@ -19,16 +20,19 @@ func DecodeAppendRequest(document []byte) (*dcb.AppendRequest, error) {
 	if err := Decode(document, &body); err != nil {
 		return nil, err
 	}
+	receipt, err := body.ToReceipt()
+	if err != nil {
+		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "%v", err)
+	}
 	request := &dcb.AppendRequest{
 		Events: make([]dcb.Event, len(body.Events)), Limits: body.Limits,
-		IdempotencyKey: body.IdempotencyKey, ReturnMissedEvents: body.ReturnMissedEvents,
+		IdempotencyKey: body.IdempotencyKey, ReturnMissedEvents: body.ReturnMissedEvents, Receipt: receipt,
 	}
 	for i := range body.Events {
 		// Without whitespace between tokens, a reformatted resend has the same events.
 		if data := &body.Events[i].Data; *data != nil {
 			_ = data.Compact() // Decode has validated it.
 		}
-		var err error
 		if request.Events[i], err = body.Events[i].ToDCB(); err != nil {
 			return nil, dcb.Errorf(dcb.CodeInvalidArgument, "events[%d]: %v", i, err)
 		}

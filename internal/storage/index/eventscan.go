@@ -31,7 +31,7 @@ type eventScan struct {
 	hasher  protocol.Hasher
 	// otherTags are the item's tags after the first.
 	otherTags                                  []protocol.Fingerprint
-	isTotal, readsRecords                      bool
+	isTotal, readsRecords, summarizes          bool
 	isStrict, isBackward                       bool
 	maxReadCount, maxMatchCount, maxMatchBytes int
 
@@ -48,6 +48,7 @@ func (x *Index) newEventScan(lookup *protocol.Lookup) eventScan {
 		otherTags:     lookup.Item.Tags[min(1, len(lookup.Item.Tags)):],
 		isTotal:       lookup.Kind == protocol.LookupTotal,
 		readsRecords:  lookup.Kind == protocol.LookupRecords,
+		summarizes:    lookup.Summarizes,
 		isStrict:      lookup.StrictMaxBytes,
 		isBackward:    lookup.Kind == protocol.LookupBackward,
 		maxReadCount:  x.config.MaxScanPostings,
@@ -111,7 +112,9 @@ func (s *eventScan) examineEvent(posting *row, read LogReader, result *protocol.
 	}
 	event := protocol.EncodedEvent(s.scratch.arena[:length:length])
 	isMatch, err := false, read(location.Address, event)
-	if err == nil {
+	if err == nil && s.summarizes {
+		result.Summary, err = protocol.Record(event).Summarize(s.hasher)
+	} else if err == nil {
 		isMatch, err = s.matchTags(event)
 	}
 	switch {

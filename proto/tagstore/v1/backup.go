@@ -10,7 +10,10 @@ func FromEvents(events []dcb.Event) []*Event { return buildMessages(events, fill
 
 // ToDCB returns the unconditional request that commits the append.
 func (m *StoredAppend) ToDCB() dcb.AppendRequest {
-	return dcb.AppendRequest{IdempotencyKey: m.GetIdempotencyKey(), Events: buildValues(m.GetEvents(), (*Event).ToDCB)}
+	return dcb.AppendRequest{
+		IdempotencyKey: m.GetIdempotencyKey(), Events: buildValues(m.GetEvents(), (*Event).ToDCB),
+		Receipt: dcb.Receipt{Result: m.GetResult(), CommandHash: m.GetCommandHash()},
+	}
 }
 
 // GetLastPosition returns the position of the append's last event.

@@ -31,8 +31,11 @@ type StoredAppend struct {
 	// there or not at all. With 0 the store assigns the position and timestamp.
 	Position            uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	TimestampUnixMicros int64  `protobuf:"varint,4,opt,name=timestamp_unix_micros,json=timestampUnixMicros,proto3" json:"timestamp_unix_micros,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As in AppendRequest.
+	Result        []byte `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
+	CommandHash   uint64 `protobuf:"fixed64,6,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredAppend) Reset() {
@@ -89,6 +92,20 @@ func (x *StoredAppend) GetPosition() uint64 {
 func (x *StoredAppend) GetTimestampUnixMicros() int64 {
 	if x != nil {
 		return x.TimestampUnixMicros
+	}
+	return 0
+}
+
+func (x *StoredAppend) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *StoredAppend) GetCommandHash() uint64 {
+	if x != nil {
+		return x.CommandHash
 	}
 	return 0
 }
@@ -302,12 +319,14 @@ var File_tagstore_v1_backup_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18tagstore/v1/backup.proto\x12\vtagstore.v1\x1a\x1dtagstore/v1/event_store.proto\"\xb3\x01\n" +
+	"\x18tagstore/v1/backup.proto\x12\vtagstore.v1\x1a\x1dtagstore/v1/event_store.proto\"\xee\x01\n" +
 	"\fStoredAppend\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12*\n" +
 	"\x06events\x18\x02 \x03(\v2\x12.tagstore.v1.EventR\x06events\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x122\n" +
-	"\x15timestamp_unix_micros\x18\x04 \x01(\x03R\x13timestampUnixMicros\"B\n" +
+	"\x15timestamp_unix_micros\x18\x04 \x01(\x03R\x13timestampUnixMicros\x12\x16\n" +
+	"\x06result\x18\x05 \x01(\fR\x06result\x12!\n" +
+	"\fcommand_hash\x18\x06 \x01(\x06R\vcommandHash\"B\n" +
 	"\vAppendBatch\x123\n" +
 	"\aappends\x18\x01 \x03(\v2\x19.tagstore.v1.StoredAppendR\aappends\"D\n" +
 	"\x12ReadAppendsRequest\x12\x14\n" +

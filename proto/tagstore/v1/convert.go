@@ -106,12 +106,13 @@ func FromAppendRequest(request *dcb.AppendRequest) *AppendRequest {
 
 // AppendBuffer converts appends without allocating. The zero value is ready to use.
 type AppendBuffer struct {
-	message   AppendRequest
-	condition AppendCondition
-	query     Query
-	chain     ChainLink
-	events    messageList[Event]
-	items     messageList[QueryItem]
+	message    AppendRequest
+	condition  AppendCondition
+	query      Query
+	chain      ChainLink
+	fenceToken FenceToken
+	events     messageList[Event]
+	items      messageList[QueryItem]
 }
 
 // Convert returns request as a message, which is valid until the next call.
@@ -122,6 +123,9 @@ func (b *AppendBuffer) Convert(request *dcb.AppendRequest) *AppendRequest {
 		IdempotencyKey:     request.IdempotencyKey,
 		KeyCreatedAfter:    request.KeyCreatedAfter,
 		ReturnMissedEvents: request.ReturnMissedEvents,
+		Result:             request.Receipt.Result,
+		CommandHash:        request.Receipt.CommandHash,
+		FenceToken:         b.fenceToken.SetToken(request.FenceToken),
 	}
 	if condition := request.Condition; condition != nil {
 		b.query.Items = fillMessages(&b.items, condition.FailIfEventsMatch.Items, fillQueryItem)
@@ -144,6 +148,8 @@ func (m *AppendRequest) ToDCB() (*dcb.AppendRequest, error) {
 		IdempotencyKey:     m.IdempotencyKey,
 		KeyCreatedAfter:    m.KeyCreatedAfter,
 		ReturnMissedEvents: m.ReturnMissedEvents,
+		Receipt:            dcb.Receipt{Result: m.Result, CommandHash: m.CommandHash},
+		FenceToken:         m.FenceToken.ToDCB(),
 	}
 	if condition := m.Condition; condition != nil {
 		if condition.FailIfEventsMatch == nil {

@@ -546,8 +546,14 @@ type AppendRequest struct {
 	// A position that the caller had seen before it generated idempotency_key.
 	// The key is searched for only after it, which saves a lookup.
 	KeyCreatedAfter uint64 `protobuf:"varint,6,opt,name=key_created_after,json=keyCreatedAfter,proto3" json:"key_created_after,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The receipt, which is stored with the events and returned by LookupKey: at
+	// most 64 KiB for the writer's own caller, and a hash of the command.
+	Result      []byte `protobuf:"bytes,7,opt,name=result,proto3" json:"result,omitempty"`
+	CommandHash uint64 `protobuf:"fixed64,8,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
+	// Lets LookupKeyRequest.fence stop the append.
+	FenceToken    *FenceToken `protobuf:"bytes,9,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -622,6 +628,212 @@ func (x *AppendRequest) GetKeyCreatedAfter() uint64 {
 	return 0
 }
 
+func (x *AppendRequest) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *AppendRequest) GetCommandHash() uint64 {
+	if x != nil {
+		return x.CommandHash
+	}
+	return 0
+}
+
+func (x *AppendRequest) GetFenceToken() *FenceToken {
+	if x != nil {
+		return x.FenceToken
+	}
+	return nil
+}
+
+// FenceToken is a moment in the sequencer's history: a committed position with
+// log_index 1, or the token of a "fenced" error.
+type FenceToken struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	LogIndex      uint64                 `protobuf:"varint,2,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceToken) Reset() {
+	*x = FenceToken{}
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceToken) ProtoMessage() {}
+
+func (x *FenceToken) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceToken.ProtoReflect.Descriptor instead.
+func (*FenceToken) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FenceToken) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *FenceToken) GetLogIndex() uint64 {
+	if x != nil {
+		return x.LogIndex
+	}
+	return 0
+}
+
+type LookupKeyRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	IdempotencyKey string                 `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// If the key has not committed, every append with the key whose fence_token
+	// was obtained before this call fails with "fenced". Also requires the append right.
+	Fence         bool `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupKeyRequest) Reset() {
+	*x = LookupKeyRequest{}
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupKeyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupKeyRequest) ProtoMessage() {}
+
+func (x *LookupKeyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupKeyRequest.ProtoReflect.Descriptor instead.
+func (*LookupKeyRequest) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LookupKeyRequest) GetIdempotencyKey() string {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return ""
+}
+
+func (x *LookupKeyRequest) GetFence() bool {
+	if x != nil {
+		return x.Fence
+	}
+	return false
+}
+
+// LookupKeyResponse is empty unless the key has committed.
+type LookupKeyResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Committed     bool                   `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"`
+	FirstPosition uint64                 `protobuf:"varint,2,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	LastPosition  uint64                 `protobuf:"varint,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	Result        []byte                 `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	CommandHash   uint64                 `protobuf:"fixed64,5,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LookupKeyResponse) Reset() {
+	*x = LookupKeyResponse{}
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LookupKeyResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LookupKeyResponse) ProtoMessage() {}
+
+func (x *LookupKeyResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LookupKeyResponse.ProtoReflect.Descriptor instead.
+func (*LookupKeyResponse) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LookupKeyResponse) GetCommitted() bool {
+	if x != nil {
+		return x.Committed
+	}
+	return false
+}
+
+func (x *LookupKeyResponse) GetFirstPosition() uint64 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
+func (x *LookupKeyResponse) GetLastPosition() uint64 {
+	if x != nil {
+		return x.LastPosition
+	}
+	return 0
+}
+
+func (x *LookupKeyResponse) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *LookupKeyResponse) GetCommandHash() uint64 {
+	if x != nil {
+		return x.CommandHash
+	}
+	return 0
+}
+
 type AppendResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstPosition uint64                 `protobuf:"varint,1,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
@@ -634,7 +846,7 @@ type AppendResponse struct {
 
 func (x *AppendResponse) Reset() {
 	*x = AppendResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[9]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +858,7 @@ func (x *AppendResponse) String() string {
 func (*AppendResponse) ProtoMessage() {}
 
 func (x *AppendResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[9]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +871,7 @@ func (x *AppendResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendResponse.ProtoReflect.Descriptor instead.
 func (*AppendResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{9}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AppendResponse) GetFirstPosition() uint64 {
@@ -703,7 +915,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[10]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +927,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[10]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +940,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{10}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadRequest) GetQuery() *Query {
@@ -791,7 +1003,7 @@ type ReadPageRequest struct {
 
 func (x *ReadPageRequest) Reset() {
 	*x = ReadPageRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[11]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +1015,7 @@ func (x *ReadPageRequest) String() string {
 func (*ReadPageRequest) ProtoMessage() {}
 
 func (x *ReadPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[11]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +1028,7 @@ func (x *ReadPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPageRequest.ProtoReflect.Descriptor instead.
 func (*ReadPageRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{11}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadPageRequest) GetRead() *ReadRequest {
@@ -849,7 +1061,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[12]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1073,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[12]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1086,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{12}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadResponse) GetEvents() []*SequencedEvent {
@@ -913,7 +1125,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1137,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1150,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{13}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{16}
 }
 
 type HeadResponse struct {
@@ -950,7 +1162,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1174,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1187,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{14}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HeadResponse) GetPosition() uint64 {
@@ -995,7 +1207,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1219,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1232,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{15}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CountRequest) GetItems() []*QueryItem {
@@ -1047,7 +1259,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1271,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1284,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{16}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CountResponse) GetTotals() []*Total {
@@ -1101,7 +1313,7 @@ type SubscribeRequest struct {
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1325,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1338,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{17}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SubscribeRequest) GetQuery() *Query {
@@ -1164,7 +1376,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1388,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1401,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{18}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SubscribeResponse) GetEvents() []*SequencedEvent {
@@ -1228,14 +1440,18 @@ type Error struct {
 	// Marks an "invalid_argument" caused by a byte size limit.
 	TooLarge bool `protobuf:"varint,7,opt,name=too_large,json=tooLarge,proto3" json:"too_large,omitempty"`
 	// The first page of the events that a conflicting condition matches.
-	Missed        *ReadResponse `protobuf:"bytes,8,opt,name=missed,proto3" json:"missed,omitempty"`
+	Missed *ReadResponse `protobuf:"bytes,8,opt,name=missed,proto3" json:"missed,omitempty"`
+	// The last position of the original append of a reused idempotency key.
+	LastPosition uint64 `protobuf:"varint,9,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	// With "fenced": the earliest token that passes.
+	FenceToken    *FenceToken `protobuf:"bytes,10,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1463,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1476,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{19}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Error) GetCode() string {
@@ -1319,6 +1535,20 @@ func (x *Error) GetMissed() *ReadResponse {
 	return nil
 }
 
+func (x *Error) GetLastPosition() uint64 {
+	if x != nil {
+		return x.LastPosition
+	}
+	return 0
+}
+
+func (x *Error) GetFenceToken() *FenceToken {
+	if x != nil {
+		return x.FenceToken
+	}
+	return nil
+}
+
 type PipelineRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Calls         []*PipelineCall        `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
@@ -1328,7 +1558,7 @@ type PipelineRequest struct {
 
 func (x *PipelineRequest) Reset() {
 	*x = PipelineRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1570,7 @@ func (x *PipelineRequest) String() string {
 func (*PipelineRequest) ProtoMessage() {}
 
 func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1583,7 @@ func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineRequest.ProtoReflect.Descriptor instead.
 func (*PipelineRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{20}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PipelineRequest) GetCalls() []*PipelineCall {
@@ -1363,7 +1593,7 @@ func (x *PipelineRequest) GetCalls() []*PipelineCall {
 	return nil
 }
 
-// PipelineCall has exactly one of append, read and count. They are not a oneof,
+// PipelineCall has exactly one request. They are not a oneof,
 // which would cost one more allocation per call.
 type PipelineCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1371,15 +1601,16 @@ type PipelineCall struct {
 	Id     uint64         `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Append *AppendRequest `protobuf:"bytes,2,opt,name=append,proto3" json:"append,omitempty"`
 	// Reads one page.
-	Read          *ReadRequest  `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
-	Count         *CountRequest `protobuf:"bytes,4,opt,name=count,proto3" json:"count,omitempty"`
+	Read          *ReadRequest      `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
+	Count         *CountRequest     `protobuf:"bytes,4,opt,name=count,proto3" json:"count,omitempty"`
+	LookupKey     *LookupKeyRequest `protobuf:"bytes,5,opt,name=lookup_key,json=lookupKey,proto3" json:"lookup_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PipelineCall) Reset() {
 	*x = PipelineCall{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1622,7 @@ func (x *PipelineCall) String() string {
 func (*PipelineCall) ProtoMessage() {}
 
 func (x *PipelineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1635,7 @@ func (x *PipelineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineCall.ProtoReflect.Descriptor instead.
 func (*PipelineCall) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{21}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PipelineCall) GetId() uint64 {
@@ -1435,6 +1666,13 @@ func (x *PipelineCall) GetCount() *CountRequest {
 	return nil
 }
 
+func (x *PipelineCall) GetLookupKey() *LookupKeyRequest {
+	if x != nil {
+		return x.LookupKey
+	}
+	return nil
+}
+
 type PipelineResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*PipelineResult      `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -1448,7 +1686,7 @@ type PipelineResponse struct {
 
 func (x *PipelineResponse) Reset() {
 	*x = PipelineResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1698,7 @@ func (x *PipelineResponse) String() string {
 func (*PipelineResponse) ProtoMessage() {}
 
 func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1711,7 @@ func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResponse.ProtoReflect.Descriptor instead.
 func (*PipelineResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{22}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PipelineResponse) GetResults() []*PipelineResult {
@@ -1505,13 +1743,14 @@ type PipelineResult struct {
 	Read          *ReadResponse          `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
 	Count         *CountResponse         `protobuf:"bytes,4,opt,name=count,proto3" json:"count,omitempty"`
 	Error         *Error                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	LookupKey     *LookupKeyResponse     `protobuf:"bytes,6,opt,name=lookup_key,json=lookupKey,proto3" json:"lookup_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PipelineResult) Reset() {
 	*x = PipelineResult{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1762,7 @@ func (x *PipelineResult) String() string {
 func (*PipelineResult) ProtoMessage() {}
 
 func (x *PipelineResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1775,7 @@ func (x *PipelineResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResult.ProtoReflect.Descriptor instead.
 func (*PipelineResult) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{23}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PipelineResult) GetId() uint64 {
@@ -1574,6 +1813,13 @@ func (x *PipelineResult) GetError() *Error {
 	return nil
 }
 
+func (x *PipelineResult) GetLookupKey() *LookupKeyResponse {
+	if x != nil {
+		return x.LookupKey
+	}
+	return nil
+}
+
 // GatewayInfo lets a client choose its gateway.
 type GatewayInfo struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1588,7 +1834,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1846,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1859,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{24}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GatewayInfo) GetClusterId() string {
@@ -1686,14 +1932,31 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\r_min_quantity\"9\n" +
 	"\x05Total\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x1a\n" +
-	"\bquantity\x18\x02 \x01(\x12R\bquantity\"\xaa\x02\n" +
+	"\bquantity\x18\x02 \x01(\x12R\bquantity\"\x9f\x03\n" +
 	"\rAppendRequest\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.tagstore.v1.EventR\x06events\x12:\n" +
 	"\tcondition\x18\x02 \x01(\v2\x1c.tagstore.v1.AppendConditionR\tcondition\x12*\n" +
 	"\x06limits\x18\x03 \x03(\v2\x12.tagstore.v1.LimitR\x06limits\x12'\n" +
 	"\x0fidempotency_key\x18\x04 \x01(\tR\x0eidempotencyKey\x120\n" +
 	"\x14return_missed_events\x18\x05 \x01(\bR\x12returnMissedEvents\x12*\n" +
-	"\x11key_created_after\x18\x06 \x01(\x04R\x0fkeyCreatedAfter\"z\n" +
+	"\x11key_created_after\x18\x06 \x01(\x04R\x0fkeyCreatedAfter\x12\x16\n" +
+	"\x06result\x18\a \x01(\fR\x06result\x12!\n" +
+	"\fcommand_hash\x18\b \x01(\x06R\vcommandHash\x128\n" +
+	"\vfence_token\x18\t \x01(\v2\x17.tagstore.v1.FenceTokenR\n" +
+	"fenceToken\"E\n" +
+	"\n" +
+	"FenceToken\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1b\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"Q\n" +
+	"\x10LookupKeyRequest\x12'\n" +
+	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x14\n" +
+	"\x05fence\x18\x02 \x01(\bR\x05fence\"\xb8\x01\n" +
+	"\x11LookupKeyResponse\x12\x1c\n" +
+	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12%\n" +
+	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12#\n" +
+	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\x12\x16\n" +
+	"\x06result\x18\x04 \x01(\fR\x06result\x12!\n" +
+	"\fcommand_hash\x18\x05 \x01(\x06R\vcommandHash\"z\n" +
 	"\x0eAppendResponse\x12%\n" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12\x1c\n" +
@@ -1732,7 +1995,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x11SubscribeResponse\x123\n" +
 	"\x06events\x18\x01 \x03(\v2\x1b.tagstore.v1.SequencedEventR\x06events\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
-	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\"\x9a\x02\n" +
+	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\"\xf9\x02\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1a\n" +
@@ -1742,37 +2005,46 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"limitIndex\x12(\n" +
 	"\x05total\x18\x06 \x01(\v2\x12.tagstore.v1.TotalR\x05total\x12\x1b\n" +
 	"\ttoo_large\x18\a \x01(\bR\btooLarge\x121\n" +
-	"\x06missed\x18\b \x01(\v2\x19.tagstore.v1.ReadResponseR\x06missed\"B\n" +
+	"\x06missed\x18\b \x01(\v2\x19.tagstore.v1.ReadResponseR\x06missed\x12#\n" +
+	"\rlast_position\x18\t \x01(\x04R\flastPosition\x128\n" +
+	"\vfence_token\x18\n" +
+	" \x01(\v2\x17.tagstore.v1.FenceTokenR\n" +
+	"fenceToken\"B\n" +
 	"\x0fPipelineRequest\x12/\n" +
-	"\x05calls\x18\x01 \x03(\v2\x19.tagstore.v1.PipelineCallR\x05calls\"\xb1\x01\n" +
+	"\x05calls\x18\x01 \x03(\v2\x19.tagstore.v1.PipelineCallR\x05calls\"\xef\x01\n" +
 	"\fPipelineCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06append\x18\x02 \x01(\v2\x1a.tagstore.v1.AppendRequestR\x06append\x12,\n" +
 	"\x04read\x18\x03 \x01(\v2\x18.tagstore.v1.ReadRequestR\x04read\x12/\n" +
-	"\x05count\x18\x04 \x01(\v2\x19.tagstore.v1.CountRequestR\x05count\"\x9e\x01\n" +
+	"\x05count\x18\x04 \x01(\v2\x19.tagstore.v1.CountRequestR\x05count\x12<\n" +
+	"\n" +
+	"lookup_key\x18\x05 \x01(\v2\x1d.tagstore.v1.LookupKeyRequestR\tlookupKey\"\x9e\x01\n" +
 	"\x10PipelineResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.tagstore.v1.PipelineResultR\aresults\x122\n" +
 	"\agateway\x18\x02 \x01(\v2\x18.tagstore.v1.GatewayInfoR\agateway\x12\x1f\n" +
 	"\vshould_move\x18\x03 \x01(\bR\n" +
-	"shouldMove\"\xe0\x01\n" +
+	"shouldMove\"\x9f\x02\n" +
 	"\x0ePipelineResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06append\x18\x02 \x01(\v2\x1b.tagstore.v1.AppendResponseR\x06append\x12-\n" +
 	"\x04read\x18\x03 \x01(\v2\x19.tagstore.v1.ReadResponseR\x04read\x120\n" +
 	"\x05count\x18\x04 \x01(\v2\x1a.tagstore.v1.CountResponseR\x05count\x12(\n" +
-	"\x05error\x18\x05 \x01(\v2\x12.tagstore.v1.ErrorR\x05error\"^\n" +
+	"\x05error\x18\x05 \x01(\v2\x12.tagstore.v1.ErrorR\x05error\x12=\n" +
+	"\n" +
+	"lookup_key\x18\x06 \x01(\v2\x1e.tagstore.v1.LookupKeyResponseR\tlookupKey\"^\n" +
 	"\vGatewayInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x1a\n" +
-	"\bgateways\x18\x03 \x03(\tR\bgateways2\xb0\x04\n" +
+	"\bgateways\x18\x03 \x03(\tR\bgateways2\xfc\x04\n" +
 	"\n" +
 	"EventStore\x12A\n" +
 	"\x06Append\x12\x1a.tagstore.v1.AppendRequest\x1a\x1b.tagstore.v1.AppendResponse\x12=\n" +
 	"\x04Read\x12\x18.tagstore.v1.ReadRequest\x1a\x19.tagstore.v1.ReadResponse0\x01\x12E\n" +
 	"\bReadPage\x12\x1c.tagstore.v1.ReadPageRequest\x1a\x19.tagstore.v1.ReadResponse0\x01\x12;\n" +
 	"\x04Head\x12\x18.tagstore.v1.HeadRequest\x1a\x19.tagstore.v1.HeadResponse\x12>\n" +
-	"\x05Count\x12\x19.tagstore.v1.CountRequest\x1a\x1a.tagstore.v1.CountResponse\x12L\n" +
+	"\x05Count\x12\x19.tagstore.v1.CountRequest\x1a\x1a.tagstore.v1.CountResponse\x12J\n" +
+	"\tLookupKey\x12\x1d.tagstore.v1.LookupKeyRequest\x1a\x1e.tagstore.v1.LookupKeyResponse\x12L\n" +
 	"\tSubscribe\x12\x1d.tagstore.v1.SubscribeRequest\x1a\x1e.tagstore.v1.SubscribeResponse0\x01\x12A\n" +
 	"\x06Status\x12\x1a.tagstore.v1.StatusRequest\x1a\x1b.tagstore.v1.StatusResponse\x12K\n" +
 	"\bPipeline\x12\x1c.tagstore.v1.PipelineRequest\x1a\x1d.tagstore.v1.PipelineResponse(\x010\x01B;Z9github.com/wildgate/tagstore/proto/tagstore/v1;tagstorev1b\x06proto3"
@@ -1789,7 +2061,7 @@ func file_tagstore_v1_event_store_proto_rawDescGZIP() []byte {
 	return file_tagstore_v1_event_store_proto_rawDescData
 }
 
-var file_tagstore_v1_event_store_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_tagstore_v1_event_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_tagstore_v1_event_store_proto_goTypes = []any{
 	(*Event)(nil),             // 0: tagstore.v1.Event
 	(*SequencedEvent)(nil),    // 1: tagstore.v1.SequencedEvent
@@ -1800,28 +2072,31 @@ var file_tagstore_v1_event_store_proto_goTypes = []any{
 	(*Limit)(nil),             // 6: tagstore.v1.Limit
 	(*Total)(nil),             // 7: tagstore.v1.Total
 	(*AppendRequest)(nil),     // 8: tagstore.v1.AppendRequest
-	(*AppendResponse)(nil),    // 9: tagstore.v1.AppendResponse
-	(*ReadRequest)(nil),       // 10: tagstore.v1.ReadRequest
-	(*ReadPageRequest)(nil),   // 11: tagstore.v1.ReadPageRequest
-	(*ReadResponse)(nil),      // 12: tagstore.v1.ReadResponse
-	(*HeadRequest)(nil),       // 13: tagstore.v1.HeadRequest
-	(*HeadResponse)(nil),      // 14: tagstore.v1.HeadResponse
-	(*CountRequest)(nil),      // 15: tagstore.v1.CountRequest
-	(*CountResponse)(nil),     // 16: tagstore.v1.CountResponse
-	(*SubscribeRequest)(nil),  // 17: tagstore.v1.SubscribeRequest
-	(*SubscribeResponse)(nil), // 18: tagstore.v1.SubscribeResponse
-	(*Error)(nil),             // 19: tagstore.v1.Error
-	(*PipelineRequest)(nil),   // 20: tagstore.v1.PipelineRequest
-	(*PipelineCall)(nil),      // 21: tagstore.v1.PipelineCall
-	(*PipelineResponse)(nil),  // 22: tagstore.v1.PipelineResponse
-	(*PipelineResult)(nil),    // 23: tagstore.v1.PipelineResult
-	(*GatewayInfo)(nil),       // 24: tagstore.v1.GatewayInfo
-	nil,                       // 25: tagstore.v1.Event.MetadataEntry
-	(*StatusRequest)(nil),     // 26: tagstore.v1.StatusRequest
-	(*StatusResponse)(nil),    // 27: tagstore.v1.StatusResponse
+	(*FenceToken)(nil),        // 9: tagstore.v1.FenceToken
+	(*LookupKeyRequest)(nil),  // 10: tagstore.v1.LookupKeyRequest
+	(*LookupKeyResponse)(nil), // 11: tagstore.v1.LookupKeyResponse
+	(*AppendResponse)(nil),    // 12: tagstore.v1.AppendResponse
+	(*ReadRequest)(nil),       // 13: tagstore.v1.ReadRequest
+	(*ReadPageRequest)(nil),   // 14: tagstore.v1.ReadPageRequest
+	(*ReadResponse)(nil),      // 15: tagstore.v1.ReadResponse
+	(*HeadRequest)(nil),       // 16: tagstore.v1.HeadRequest
+	(*HeadResponse)(nil),      // 17: tagstore.v1.HeadResponse
+	(*CountRequest)(nil),      // 18: tagstore.v1.CountRequest
+	(*CountResponse)(nil),     // 19: tagstore.v1.CountResponse
+	(*SubscribeRequest)(nil),  // 20: tagstore.v1.SubscribeRequest
+	(*SubscribeResponse)(nil), // 21: tagstore.v1.SubscribeResponse
+	(*Error)(nil),             // 22: tagstore.v1.Error
+	(*PipelineRequest)(nil),   // 23: tagstore.v1.PipelineRequest
+	(*PipelineCall)(nil),      // 24: tagstore.v1.PipelineCall
+	(*PipelineResponse)(nil),  // 25: tagstore.v1.PipelineResponse
+	(*PipelineResult)(nil),    // 26: tagstore.v1.PipelineResult
+	(*GatewayInfo)(nil),       // 27: tagstore.v1.GatewayInfo
+	nil,                       // 28: tagstore.v1.Event.MetadataEntry
+	(*StatusRequest)(nil),     // 29: tagstore.v1.StatusRequest
+	(*StatusResponse)(nil),    // 30: tagstore.v1.StatusResponse
 }
 var file_tagstore_v1_event_store_proto_depIdxs = []int32{
-	25, // 0: tagstore.v1.Event.metadata:type_name -> tagstore.v1.Event.MetadataEntry
+	28, // 0: tagstore.v1.Event.metadata:type_name -> tagstore.v1.Event.MetadataEntry
 	0,  // 1: tagstore.v1.SequencedEvent.event:type_name -> tagstore.v1.Event
 	2,  // 2: tagstore.v1.Query.items:type_name -> tagstore.v1.QueryItem
 	3,  // 3: tagstore.v1.AppendCondition.fail_if_events_match:type_name -> tagstore.v1.Query
@@ -1830,46 +2105,52 @@ var file_tagstore_v1_event_store_proto_depIdxs = []int32{
 	0,  // 6: tagstore.v1.AppendRequest.events:type_name -> tagstore.v1.Event
 	4,  // 7: tagstore.v1.AppendRequest.condition:type_name -> tagstore.v1.AppendCondition
 	6,  // 8: tagstore.v1.AppendRequest.limits:type_name -> tagstore.v1.Limit
-	3,  // 9: tagstore.v1.ReadRequest.query:type_name -> tagstore.v1.Query
-	10, // 10: tagstore.v1.ReadPageRequest.read:type_name -> tagstore.v1.ReadRequest
-	1,  // 11: tagstore.v1.ReadResponse.events:type_name -> tagstore.v1.SequencedEvent
-	2,  // 12: tagstore.v1.CountRequest.items:type_name -> tagstore.v1.QueryItem
-	7,  // 13: tagstore.v1.CountResponse.totals:type_name -> tagstore.v1.Total
-	3,  // 14: tagstore.v1.SubscribeRequest.query:type_name -> tagstore.v1.Query
-	1,  // 15: tagstore.v1.SubscribeResponse.events:type_name -> tagstore.v1.SequencedEvent
-	7,  // 16: tagstore.v1.Error.total:type_name -> tagstore.v1.Total
-	12, // 17: tagstore.v1.Error.missed:type_name -> tagstore.v1.ReadResponse
-	21, // 18: tagstore.v1.PipelineRequest.calls:type_name -> tagstore.v1.PipelineCall
-	8,  // 19: tagstore.v1.PipelineCall.append:type_name -> tagstore.v1.AppendRequest
-	10, // 20: tagstore.v1.PipelineCall.read:type_name -> tagstore.v1.ReadRequest
-	15, // 21: tagstore.v1.PipelineCall.count:type_name -> tagstore.v1.CountRequest
-	23, // 22: tagstore.v1.PipelineResponse.results:type_name -> tagstore.v1.PipelineResult
-	24, // 23: tagstore.v1.PipelineResponse.gateway:type_name -> tagstore.v1.GatewayInfo
-	9,  // 24: tagstore.v1.PipelineResult.append:type_name -> tagstore.v1.AppendResponse
-	12, // 25: tagstore.v1.PipelineResult.read:type_name -> tagstore.v1.ReadResponse
-	16, // 26: tagstore.v1.PipelineResult.count:type_name -> tagstore.v1.CountResponse
-	19, // 27: tagstore.v1.PipelineResult.error:type_name -> tagstore.v1.Error
-	8,  // 28: tagstore.v1.EventStore.Append:input_type -> tagstore.v1.AppendRequest
-	10, // 29: tagstore.v1.EventStore.Read:input_type -> tagstore.v1.ReadRequest
-	11, // 30: tagstore.v1.EventStore.ReadPage:input_type -> tagstore.v1.ReadPageRequest
-	13, // 31: tagstore.v1.EventStore.Head:input_type -> tagstore.v1.HeadRequest
-	15, // 32: tagstore.v1.EventStore.Count:input_type -> tagstore.v1.CountRequest
-	17, // 33: tagstore.v1.EventStore.Subscribe:input_type -> tagstore.v1.SubscribeRequest
-	26, // 34: tagstore.v1.EventStore.Status:input_type -> tagstore.v1.StatusRequest
-	20, // 35: tagstore.v1.EventStore.Pipeline:input_type -> tagstore.v1.PipelineRequest
-	9,  // 36: tagstore.v1.EventStore.Append:output_type -> tagstore.v1.AppendResponse
-	12, // 37: tagstore.v1.EventStore.Read:output_type -> tagstore.v1.ReadResponse
-	12, // 38: tagstore.v1.EventStore.ReadPage:output_type -> tagstore.v1.ReadResponse
-	14, // 39: tagstore.v1.EventStore.Head:output_type -> tagstore.v1.HeadResponse
-	16, // 40: tagstore.v1.EventStore.Count:output_type -> tagstore.v1.CountResponse
-	18, // 41: tagstore.v1.EventStore.Subscribe:output_type -> tagstore.v1.SubscribeResponse
-	27, // 42: tagstore.v1.EventStore.Status:output_type -> tagstore.v1.StatusResponse
-	22, // 43: tagstore.v1.EventStore.Pipeline:output_type -> tagstore.v1.PipelineResponse
-	36, // [36:44] is the sub-list for method output_type
-	28, // [28:36] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	9,  // 9: tagstore.v1.AppendRequest.fence_token:type_name -> tagstore.v1.FenceToken
+	3,  // 10: tagstore.v1.ReadRequest.query:type_name -> tagstore.v1.Query
+	13, // 11: tagstore.v1.ReadPageRequest.read:type_name -> tagstore.v1.ReadRequest
+	1,  // 12: tagstore.v1.ReadResponse.events:type_name -> tagstore.v1.SequencedEvent
+	2,  // 13: tagstore.v1.CountRequest.items:type_name -> tagstore.v1.QueryItem
+	7,  // 14: tagstore.v1.CountResponse.totals:type_name -> tagstore.v1.Total
+	3,  // 15: tagstore.v1.SubscribeRequest.query:type_name -> tagstore.v1.Query
+	1,  // 16: tagstore.v1.SubscribeResponse.events:type_name -> tagstore.v1.SequencedEvent
+	7,  // 17: tagstore.v1.Error.total:type_name -> tagstore.v1.Total
+	15, // 18: tagstore.v1.Error.missed:type_name -> tagstore.v1.ReadResponse
+	9,  // 19: tagstore.v1.Error.fence_token:type_name -> tagstore.v1.FenceToken
+	24, // 20: tagstore.v1.PipelineRequest.calls:type_name -> tagstore.v1.PipelineCall
+	8,  // 21: tagstore.v1.PipelineCall.append:type_name -> tagstore.v1.AppendRequest
+	13, // 22: tagstore.v1.PipelineCall.read:type_name -> tagstore.v1.ReadRequest
+	18, // 23: tagstore.v1.PipelineCall.count:type_name -> tagstore.v1.CountRequest
+	10, // 24: tagstore.v1.PipelineCall.lookup_key:type_name -> tagstore.v1.LookupKeyRequest
+	26, // 25: tagstore.v1.PipelineResponse.results:type_name -> tagstore.v1.PipelineResult
+	27, // 26: tagstore.v1.PipelineResponse.gateway:type_name -> tagstore.v1.GatewayInfo
+	12, // 27: tagstore.v1.PipelineResult.append:type_name -> tagstore.v1.AppendResponse
+	15, // 28: tagstore.v1.PipelineResult.read:type_name -> tagstore.v1.ReadResponse
+	19, // 29: tagstore.v1.PipelineResult.count:type_name -> tagstore.v1.CountResponse
+	22, // 30: tagstore.v1.PipelineResult.error:type_name -> tagstore.v1.Error
+	11, // 31: tagstore.v1.PipelineResult.lookup_key:type_name -> tagstore.v1.LookupKeyResponse
+	8,  // 32: tagstore.v1.EventStore.Append:input_type -> tagstore.v1.AppendRequest
+	13, // 33: tagstore.v1.EventStore.Read:input_type -> tagstore.v1.ReadRequest
+	14, // 34: tagstore.v1.EventStore.ReadPage:input_type -> tagstore.v1.ReadPageRequest
+	16, // 35: tagstore.v1.EventStore.Head:input_type -> tagstore.v1.HeadRequest
+	18, // 36: tagstore.v1.EventStore.Count:input_type -> tagstore.v1.CountRequest
+	10, // 37: tagstore.v1.EventStore.LookupKey:input_type -> tagstore.v1.LookupKeyRequest
+	20, // 38: tagstore.v1.EventStore.Subscribe:input_type -> tagstore.v1.SubscribeRequest
+	29, // 39: tagstore.v1.EventStore.Status:input_type -> tagstore.v1.StatusRequest
+	23, // 40: tagstore.v1.EventStore.Pipeline:input_type -> tagstore.v1.PipelineRequest
+	12, // 41: tagstore.v1.EventStore.Append:output_type -> tagstore.v1.AppendResponse
+	15, // 42: tagstore.v1.EventStore.Read:output_type -> tagstore.v1.ReadResponse
+	15, // 43: tagstore.v1.EventStore.ReadPage:output_type -> tagstore.v1.ReadResponse
+	17, // 44: tagstore.v1.EventStore.Head:output_type -> tagstore.v1.HeadResponse
+	19, // 45: tagstore.v1.EventStore.Count:output_type -> tagstore.v1.CountResponse
+	11, // 46: tagstore.v1.EventStore.LookupKey:output_type -> tagstore.v1.LookupKeyResponse
+	21, // 47: tagstore.v1.EventStore.Subscribe:output_type -> tagstore.v1.SubscribeResponse
+	30, // 48: tagstore.v1.EventStore.Status:output_type -> tagstore.v1.StatusResponse
+	25, // 49: tagstore.v1.EventStore.Pipeline:output_type -> tagstore.v1.PipelineResponse
+	41, // [41:50] is the sub-list for method output_type
+	32, // [32:41] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_event_store_proto_init() }
@@ -1886,7 +2167,7 @@ func file_tagstore_v1_event_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_event_store_proto_rawDesc), len(file_tagstore_v1_event_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -24,6 +24,7 @@ const (
 	EventStore_ReadPage_FullMethodName  = "/tagstore.v1.EventStore/ReadPage"
 	EventStore_Head_FullMethodName      = "/tagstore.v1.EventStore/Head"
 	EventStore_Count_FullMethodName     = "/tagstore.v1.EventStore/Count"
+	EventStore_LookupKey_FullMethodName = "/tagstore.v1.EventStore/LookupKey"
 	EventStore_Subscribe_FullMethodName = "/tagstore.v1.EventStore/Subscribe"
 	EventStore_Status_FullMethodName    = "/tagstore.v1.EventStore/Status"
 	EventStore_Pipeline_FullMethodName  = "/tagstore.v1.EventStore/Pipeline"
@@ -51,6 +52,8 @@ type EventStoreClient interface {
 	Head(ctx context.Context, in *HeadRequest, opts ...grpc.CallOption) (*HeadResponse, error)
 	// Count returns the totals of query items at one position.
 	Count(ctx context.Context, in *CountRequest, opts ...grpc.CallOption) (*CountResponse, error)
+	// LookupKey returns whether an idempotency key has committed, where, and its receipt.
+	LookupKey(ctx context.Context, in *LookupKeyRequest, opts ...grpc.CallOption) (*LookupKeyResponse, error)
 	// Subscribe streams stored events and then live ones, in position order.
 	Subscribe(ctx context.Context, in *SubscribeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SubscribeResponse], error)
 	// Status describes the cluster as the answering node sees it.
@@ -137,6 +140,16 @@ func (c *eventStoreClient) Count(ctx context.Context, in *CountRequest, opts ...
 	return out, nil
 }
 
+func (c *eventStoreClient) LookupKey(ctx context.Context, in *LookupKeyRequest, opts ...grpc.CallOption) (*LookupKeyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LookupKeyResponse)
+	err := c.cc.Invoke(ctx, EventStore_LookupKey_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *eventStoreClient) Subscribe(ctx context.Context, in *SubscribeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SubscribeResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &EventStore_ServiceDesc.Streams[2], EventStore_Subscribe_FullMethodName, cOpts...)
@@ -201,6 +214,8 @@ type EventStoreServer interface {
 	Head(context.Context, *HeadRequest) (*HeadResponse, error)
 	// Count returns the totals of query items at one position.
 	Count(context.Context, *CountRequest) (*CountResponse, error)
+	// LookupKey returns whether an idempotency key has committed, where, and its receipt.
+	LookupKey(context.Context, *LookupKeyRequest) (*LookupKeyResponse, error)
 	// Subscribe streams stored events and then live ones, in position order.
 	Subscribe(*SubscribeRequest, grpc.ServerStreamingServer[SubscribeResponse]) error
 	// Status describes the cluster as the answering node sees it.
@@ -233,6 +248,9 @@ func (UnimplementedEventStoreServer) Head(context.Context, *HeadRequest) (*HeadR
 }
 func (UnimplementedEventStoreServer) Count(context.Context, *CountRequest) (*CountResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Count not implemented")
+}
+func (UnimplementedEventStoreServer) LookupKey(context.Context, *LookupKeyRequest) (*LookupKeyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LookupKey not implemented")
 }
 func (UnimplementedEventStoreServer) Subscribe(*SubscribeRequest, grpc.ServerStreamingServer[SubscribeResponse]) error {
 	return status.Error(codes.Unimplemented, "method Subscribe not implemented")
@@ -340,6 +358,24 @@ func _EventStore_Count_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _EventStore_LookupKey_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LookupKeyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(EventStoreServer).LookupKey(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: EventStore_LookupKey_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(EventStoreServer).LookupKey(ctx, req.(*LookupKeyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _EventStore_Subscribe_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(SubscribeRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -394,6 +430,10 @@ var EventStore_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Count",
 			Handler:    _EventStore_Count_Handler,
+		},
+		{
+			MethodName: "LookupKey",
+			Handler:    _EventStore_LookupKey_Handler,
 		},
 		{
 			MethodName: "Status",

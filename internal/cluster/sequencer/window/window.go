@@ -74,18 +74,8 @@ func (w *Window) Head() uint64 { return w.boundaries.end - 1 }
 func (w *Window) Decide(request *protocol.CommitRequest, dependenciesCommitted bool) protocol.Verdict {
 	// The key comes first: any refusal would be wrong for an append that has
 	// already committed, and a guard could fail on that append's own events.
-	if request.KeyChecked < w.Start() {
-		return protocol.Verdict{Code: protocol.VerdictRetry}
-	}
-	if original := w.keys.findLatest(request.Key); original != nil {
-		if uint64(original.value) != request.Digest {
-			return protocol.Verdict{Code: protocol.VerdictKeyReused, Position: original.position}
-		}
-		return protocol.Verdict{Code: protocol.VerdictDuplicate, Position: original.position}
-	}
-	// A key that committed at or before KeyChecked would be hidden from its resends.
-	if request.KeyChecked > w.Head() {
-		return protocol.Verdict{Code: protocol.VerdictBeyondHead, Position: w.Head()}
+	if verdict, isUnused := w.CheckKey(request); !isUnused {
+		return verdict
 	}
 	if !dependenciesCommitted {
 		return protocol.Verdict{Code: protocol.VerdictDependencyFailed}
@@ -100,6 +90,25 @@ func (w *Window) Decide(request *protocol.CommitRequest, dependenciesCommitted b
 	w.insertAppend(request)
 	w.evictEvents()
 	return protocol.Verdict{Code: protocol.VerdictCommitted, Position: firstPosition}
+}
+
+// CheckKey reports whether the key of request is certainly unused at the head,
+// and otherwise returns the verdict.
+func (w *Window) CheckKey(request *protocol.CommitRequest) (verdict protocol.Verdict, isUnused bool) {
+	if request.KeyChecked < w.Start() {
+		return protocol.Verdict{Code: protocol.VerdictRetry}, false
+	}
+	if original := w.keys.findLatest(request.Key); original != nil {
+		if uint64(original.value) != request.Digest {
+			return protocol.Verdict{Code: protocol.VerdictKeyReused, Position: original.position}, false
+		}
+		return protocol.Verdict{Code: protocol.VerdictDuplicate, Position: original.position}, false
+	}
+	// A key that committed at or before KeyChecked would be hidden from its resends.
+	if request.KeyChecked > w.Head() {
+		return protocol.Verdict{Code: protocol.VerdictBeyondHead, Position: w.Head()}, false
+	}
+	return protocol.Verdict{}, true
 }
 
 func (w *Window) checkGuards(request *protocol.CommitRequest) (refusal protocol.Verdict, passed bool) {

@@ -22,9 +22,10 @@ type Store struct {
 	// ReadCount is the number of pages read so far.
 	ReadCount atomic.Int64
 
-	mutex   sync.Mutex
-	events  []dcb.SequencedEvent
-	results map[string]dcb.AppendResult
+	mutex    sync.Mutex
+	events   []dcb.SequencedEvent
+	results  map[string]dcb.AppendResult
+	receipts map[string]dcb.Receipt
 }
 
 // GetEvents returns all committed events.
@@ -41,7 +42,7 @@ func (s *Store) Append(request *dcb.AppendRequest) (dcb.AppendResult, error) {
 	if result, ok := s.results[request.IdempotencyKey]; ok && request.IdempotencyKey != "" {
 		isEqual := func(stored dcb.SequencedEvent, event dcb.Event) bool { return reflect.DeepEqual(stored.Event, event) }
 		if !slices.EqualFunc(s.events[result.FirstPosition-1:result.LastPosition], request.Events, isEqual) {
-			return dcb.AppendResult{}, dcb.Errorf(dcb.CodeIdempotencyKeyReused, "the key has other events")
+			return dcb.AppendResult{}, dcb.NewKeyReusedError(request.IdempotencyKey, result.FirstPosition, result.LastPosition)
 		}
 		result.Duplicate = true
 		return result, nil
@@ -56,10 +57,18 @@ func (s *Store) Append(request *dcb.AppendRequest) (dcb.AppendResult, error) {
 		s.events = append(s.events, dcb.SequencedEvent{Event: event, Position: result.FirstPosition + uint64(i), Timestamp: time.Now().UTC()})
 	}
 	if s.results == nil {
-		s.results = map[string]dcb.AppendResult{}
+		s.results, s.receipts = map[string]dcb.AppendResult{}, map[string]dcb.Receipt{}
 	}
-	s.results[request.IdempotencyKey] = result
+	s.results[request.IdempotencyKey], s.receipts[request.IdempotencyKey] = result, request.Receipt
 	return result, nil
+}
+
+// LookupKey ignores request.Fence.
+func (s *Store) LookupKey(request *dcb.KeyRequest) (dcb.KeyStatus, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	result, found := s.results[request.IdempotencyKey]
+	return dcb.KeyStatus{Committed: found, FirstPosition: result.FirstPosition, LastPosition: result.LastPosition, Receipt: s.receipts[request.IdempotencyKey]}, nil
 }
 
 // Read reads one page.
@@ -110,13 +119,16 @@ func (s *Store) Count(request *dcb.CountRequest) (dcb.CountResult, error) {
 
 // Lane is a synchronous backend.Backend. Tests replace its functions to inject failures.
 type Lane struct {
-	Append func(*dcb.AppendRequest) (dcb.AppendResult, error)
-	Read   func(*dcb.ReadRequest) (dcb.ReadPage, error)
-	Count  func(*dcb.CountRequest) (dcb.CountResult, error)
+	Append    func(*dcb.AppendRequest) (dcb.AppendResult, error)
+	Read      func(*dcb.ReadRequest) (dcb.ReadPage, error)
+	Count     func(*dcb.CountRequest) (dcb.CountResult, error)
+	LookupKey func(*dcb.KeyRequest) (dcb.KeyStatus, error)
 }
 
 // NewLane returns a lane that executes calls on the store.
-func (s *Store) NewLane() *Lane { return &Lane{Append: s.Append, Read: s.Read, Count: s.Count} }
+func (s *Store) NewLane() *Lane {
+	return &Lane{Append: s.Append, Read: s.Read, Count: s.Count, LookupKey: s.LookupKey}
+}
 
 // SubmitAppends implements backend.Backend.
 func (l *Lane) SubmitAppends(calls []backend.AppendCall) { executeCalls(calls, l.Append) }
@@ -126,6 +138,9 @@ func (l *Lane) SubmitReads(calls []backend.ReadCall) { executeCalls(calls, l.Rea
 
 // SubmitCounts implements backend.Backend.
 func (l *Lane) SubmitCounts(calls []backend.CountCall) { executeCalls(calls, l.Count) }
+
+// SubmitKeyLookups implements backend.Backend.
+func (l *Lane) SubmitKeyLookups(calls []backend.KeyCall) { executeCalls(calls, l.LookupKey) }
 
 func executeCalls[Request, Result any](calls []backend.Call[Request, Result], execute func(Request) (Result, error)) {
 	for _, call := range calls {

@@ -1,0 +1,57 @@
+package dcb
+
+// Receipt is stored with an append and returned by a lookup of its idempotency
+// key. The store does not interpret it, reads do not return it, and it has no
+// part in telling a duplicate from a reused key.
+type Receipt struct {
+	// Result is the writer's answer to its own caller, at most MaxResultBytes.
+	Result []byte
+	// CommandHash identifies the command that caused the append, or is 0.
+	CommandHash uint64
+}
+
+// IsZero reports whether r has nothing to store.
+func (r Receipt) IsZero() bool { return len(r.Result) == 0 && r.CommandHash == 0 }
+
+// KeyRequest asks whether an append with IdempotencyKey has committed.
+type KeyRequest struct {
+	IdempotencyKey string `json:"idempotencyKey"`
+	// Fence makes the answer "not committed" final for every append with the key
+	// whose FenceToken was obtained before this call began.
+	Fence bool `json:"-"`
+}
+
+// KeyStatus is the state of an idempotency key at some moment during a lookup.
+// All fields are zero unless Committed is set.
+type KeyStatus struct {
+	Committed                   bool
+	FirstPosition, LastPosition uint64
+	Receipt                     Receipt
+}
+
+// FenceToken is a moment in the sequencer's history. An append that carries one
+// fails with CodeFenced if its key was fenced after that moment, or if the
+// sequencer can no longer tell. Fences ignore an append with the zero token.
+type FenceToken struct {
+	// Position is the head at that moment, and LogIndex orders the moments with one head.
+	Position, LogIndex uint64
+}
+
+// NewFenceToken returns the moment at which position, which must have committed, became the head.
+func NewFenceToken(position uint64) FenceToken { return FenceToken{Position: position, LogIndex: 1} }
+
+// IsZero reports whether t is the zero token.
+func (t FenceToken) IsZero() bool { return t == FenceToken{} }
+
+// Precedes reports whether t is an earlier moment than other.
+func (t FenceToken) Precedes(other FenceToken) bool {
+	return t.Position < other.Position || t.Position == other.Position && t.LogIndex < other.LogIndex
+}
+
+// NewKeyReusedError returns the error for a key that committed another append, at the given positions.
+func NewKeyReusedError(key string, firstPosition, lastPosition uint64) *Error {
+	err := Errorf(CodeIdempotencyKeyReused, "idempotency key %q has already committed, with other events, at positions %d to %d",
+		key, firstPosition, lastPosition)
+	err.Position, err.LastPosition = firstPosition, lastPosition
+	return err
+}

@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+func newKeyOperation(hasher protocol.Hasher, call backend.KeyCall) startable {
+	key := hasher.HashKey(call.Request.IdempotencyKey)
+	if call.Request.Fence {
+		return newFenceOperation(hasher, key, call)
+	}
+	return &keyOperation{operation: operation{weight: operationBytes}, call: call, key: key}
+}
+
+// keyOperation looks up an idempotency key on its partition, at a fresh head.
+type keyOperation struct {
+	operation
+	call backend.KeyCall
+	key  protocol.Fingerprint
+}
+
+func (k *keyOperation) startOperation(g *Gateway) { g.requestHead(k) }
+
+func (k *keyOperation) handleHead(g *Gateway, head uint64) { g.checkKey(k, k.key, head) }
+
+func (k *keyOperation) handleScanResult(g *Gateway, s *scan, result *protocol.LookupResult) {
+	var status dcb.KeyStatus
+	var err *dcb.Error
+	if s.request.Summarizes {
+		status, err = convertSummary(s, result.Summary)
+	} else if result.Position != 0 {
+		g.requestSummary(k, k.key, result.Position)
+		return
+	}
+	if err != nil {
+		k.failOperation(g, err)
+		return
+	}
+	k.closeOperation(&g.appendQuota)
+	k.call.Done(status, nil)
+}
+
+func (k *keyOperation) failOperation(g *Gateway, err *dcb.Error) {
+	k.closeOperation(&g.appendQuota)
+	k.call.Done(dcb.KeyStatus{}, err)
+}
+
+// newFenceOperation returns an append without events. The sequencer checks its
+// key in order with all commits, and fences the key if it is unused.
+func newFenceOperation(hasher protocol.Hasher, key protocol.Fingerprint, call backend.KeyCall) *appendOperation {
+	status := new(dcb.KeyStatus)
+	return &appendOperation{
+		operation: operation{weight: operationBytes}, keyStatus: status, skipsWrite: true,
+		commit: protocol.CommitRequest{Key: key, IsFence: true}, participants: []protocol.PartitionID{hasher.GetPartition(key)},
+		call: backend.AppendCall{Request: &dcb.AppendRequest{}, Done: func(_ dcb.AppendResult, err error) { call.Done(*status, err) }},
+	}
+}
+
+func (g *Gateway) handleFenceVerdict(a *appendOperation, verdict *protocol.Verdict) {
+	if a.commit.IsFence {
+		g.finishAppend(a, dcb.AppendResult{}, nil)
+		return
+	}
+	g.finishAppend(a, dcb.AppendResult{}, &dcb.Error{
+		Code: dcb.CodeFenced, Message: "fenceToken precedes a fence of the idempotency key, or the fences that the sequencer remembers",
+		FenceToken: dcb.FenceToken{Position: verdict.Position, LogIndex: verdict.LogIndex},
+	})
+}

@@ -1,0 +1,57 @@
+package jsonapi
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// Receipt is the JSON form of dcb.Receipt. A result that is not compact JSON uses ResultBase64.
+type Receipt struct {
+	Result       jsontext.Value `json:"result,omitzero"`
+	ResultBase64 []byte         `json:"resultBase64,omitempty"`
+	// CommandHash is a decimal string, because many JSON parsers round 64-bit numbers.
+	CommandHash uint64 `json:"commandHash,omitzero,string"`
+}
+
+// FromReceipt converts receipt to a form whose encoding keeps every byte.
+func FromReceipt(receipt dcb.Receipt) Receipt {
+	if compact := jsontext.Value(bytes.Clone(receipt.Result)); isEmbeddable(compact) && compact.Compact() == nil && bytes.Equal(compact, receipt.Result) {
+		return Receipt{Result: compact, CommandHash: receipt.CommandHash}
+	}
+	return Receipt{ResultBase64: receipt.Result, CommandHash: receipt.CommandHash}
+}
+
+// ToReceipt converts the receipt. It removes the whitespace between the tokens of Result.
+func (r *Receipt) ToReceipt() (dcb.Receipt, error) {
+	switch {
+	case r.Result == nil:
+		return dcb.Receipt{Result: r.ResultBase64, CommandHash: r.CommandHash}, nil
+	case r.ResultBase64 != nil:
+		return dcb.Receipt{}, errors.New("both result and resultBase64 are set; expected at most one")
+	}
+	err := r.Result.Compact()
+	return dcb.Receipt{Result: r.Result, CommandHash: r.CommandHash}, err
+}
+
+// KeyStatus is the JSON form of dcb.KeyStatus.
+type KeyStatus struct {
+	Committed     bool   `json:"committed"`
+	FirstPosition uint64 `json:"firstPosition,omitzero"`
+	LastPosition  uint64 `json:"lastPosition,omitzero"`
+	Receipt
+}
+
+// FromKeyStatus converts status to its JSON form.
+func FromKeyStatus(status dcb.KeyStatus) KeyStatus {
+	return KeyStatus{Committed: status.Committed, FirstPosition: status.FirstPosition, LastPosition: status.LastPosition, Receipt: FromReceipt(status.Receipt)}
+}
+
+// DecodeKeyRequest parses the body of POST /v1/key. The caller validates the result.
+func DecodeKeyRequest(document []byte) (*dcb.KeyRequest, error) {
+	request := new(dcb.KeyRequest)
+	return request, Decode(document, request)
+}
