@@ -59,8 +59,8 @@ func TestHTTPOperations(t *testing.T) {
 		{"/v1/append", first, 200, `{"firstPosition":1,"lastPosition":1,"duplicate":false}`},
 		{"/v1/append", "\ufeff" + first + "\r\n", 200, `{"firstPosition":1,"lastPosition":1,"duplicate":true}`},
 		{"/v1/append", strings.Replace(first, `{"x": 1}`, "{\r\n\t\"x\" :1 }", 1), 200, `{"firstPosition":1,"lastPosition":1,"duplicate":true}`},
-		{"/v1/append", strings.Replace(first, `"x"`, `"x "`, 1), 422, `{"error":{"code":"idempotency_key_reused","message":"the key has other events"}}`},
-		{"/v1/append", `{"events":[{"type":"U"}],"idempotencyKey":"k"}`, 422, `{"error":{"code":"idempotency_key_reused","message":"the key has other events"}}`},
+		{"/v1/append", strings.Replace(first, `"x"`, `"x "`, 1), 422, `{"error":{"code":"idempotency_key_reused","position":1,"lastPosition":1,"message":"idempotency key \"k\" has already committed, with other events, at positions 1 to 1"}}`},
+		{"/v1/append", `{"events":[{"type":"U"}],"idempotencyKey":"k"}`, 422, `{"error":{"code":"idempotency_key_reused","position":1,"lastPosition":1,"message":"idempotency key \"k\" has already committed, with other events, at positions 1 to 1"}}`},
 		{"/v1/append", `{"events":[{"type":"B","dataBase64":"AP8="},{"type":"N","data":null},{"type":"E"}]}`, 200, `{"firstPosition":2,"lastPosition":4,"duplicate":false}`},
 		{"/v1/read", `{"limit":3}`, 200, `{"position":3,"events":[
 			{"position":1,"type":"T","tags":["a"],"data":{"x":1},"quantity":0,"metadata":{"k":"v"}},
