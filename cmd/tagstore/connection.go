@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
@@ -20,6 +21,7 @@ const defaultEndpoint = "127.0.0.1:7401"
 
 // connectionFlags holds the flags of every command that acts as a client.
 type connectionFlags struct {
+	flags     *pflag.FlagSet
 	endpoints []string
 	token     string
 	clusterID string
@@ -40,16 +42,37 @@ func (f *connectionFlags) registerCredentials(command *cobra.Command) {
 	flags.StringVar(&f.token, "token", "", "bearer token (default $TAGSTORE_TOKEN)")
 	flags.BoolVar(&f.useTLS, "tls", false, "use TLS with the system's certificate authorities")
 	flags.StringVar(&f.caFile, "tls-ca", "", "use TLS with the certificate authority in this PEM `file` (default $TAGSTORE_TLS_CA)")
+	setFlagRule(flags, allowEmpty, "token")
+	f.flags = flags
+}
+
+// applyEnvironment fills the flags that the command line omits, without marking them as
+// given: bench uses an existing cluster only with an explicit --endpoints.
+func (f *connectionFlags) applyEnvironment() error {
+	for _, name := range []string{"endpoints", "cluster-id", "token", "tls-ca"} {
+		if flag := f.flags.Lookup(name); flag != nil && !flag.Changed {
+			if err := applyVariable(f.flags, flag); err != nil {
+				return err
+			}
+			flag.Changed = false
+		}
+	}
+	return nil
 }
 
 func (f *connectionFlags) buildConfig() (client.Config, error) {
-	endpoints := cmp.Or(strings.Join(f.endpoints, ","), os.Getenv("TAGSTORE_ENDPOINTS"), defaultEndpoint)
-	config := client.Config{
-		Endpoints: strings.Fields(strings.ReplaceAll(endpoints, ",", " ")),
-		ClusterID: strings.TrimSpace(cmp.Or(f.clusterID, os.Getenv("TAGSTORE_CLUSTER_ID"))),
-		Token:     strings.TrimSpace(cmp.Or(f.token, os.Getenv("TAGSTORE_TOKEN"))),
+	if err := f.applyEnvironment(); err != nil {
+		return client.Config{}, err
 	}
-	caFile := cmp.Or(f.caFile, os.Getenv("TAGSTORE_TLS_CA"))
+	config := client.Config{
+		Endpoints: strings.Fields(cmp.Or(strings.Join(f.endpoints, " "), defaultEndpoint)),
+		ClusterID: strings.TrimSpace(f.clusterID),
+		Token:     strings.TrimSpace(f.token),
+	}
+	caFile := f.caFile
+	if caFile != "" && f.flags.Changed("tls") && !f.useTLS {
+		return config, errors.New("--tls=false contradicts --tls-ca or TAGSTORE_TLS_CA")
+	}
 	if f.useTLS || caFile != "" {
 		config.TLS = &tls.Config{MinVersion: tls.VersionTLS12}
 	}

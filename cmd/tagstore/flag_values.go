@@ -49,9 +49,6 @@ func hasFlagRule(flag *pflag.Flag, rule flagRule) bool {
 // addInputChecks makes command and its subcommands refuse empty arguments, and check their flags.
 func addInputChecks(command *cobra.Command) {
 	addFlagChecks(command.Flags())
-	if command.Flags().Lookup("token") != nil {
-		setFlagRule(command.Flags(), allowEmpty, "token")
-	}
 	if validateCount := command.Args; validateCount != nil {
 		command.Args = cobra.MatchAll(validateCount, func(_ *cobra.Command, arguments []string) error {
 			if index := slices.Index(arguments, ""); index >= 0 {

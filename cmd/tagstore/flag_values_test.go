@@ -98,3 +98,30 @@ func TestAmbiguousCommandLineIsRefused(t *testing.T) {
 		require.ErrorContains(t, err, test.expected, test.arguments)
 	}
 }
+
+func TestConnectionVariablesApplyOnlyWithoutFlags(t *testing.T) {
+	parseConnection := func(arguments ...string) *connectionFlags {
+		var connection connectionFlags
+		command := &cobra.Command{}
+		connection.registerFlags(command)
+		addInputChecks(command)
+		require.NoError(t, command.ParseFlags(arguments))
+		return &connection
+	}
+	t.Setenv("TAGSTORE_ENDPOINTS", "a:1 b:2,\nc:3")
+	t.Setenv("TAGSTORE_TOKEN", "secret")
+	connection := parseConnection("--token=")
+	config, err := connection.buildConfig()
+	require.NoError(t, err)
+	require.Equal(t, []string{"a:1", "b:2", "c:3"}, config.Endpoints)
+	require.Empty(t, config.Token)
+	require.False(t, connection.flags.Changed("endpoints"))
+
+	_, err = parseConnection("--tls=false", "--tls-ca=ca.crt").buildConfig()
+	require.ErrorContains(t, err, "contradicts")
+	for _, variable := range []string{"TAGSTORE_TLS_CA", "TAGSTORE_ENDPOINTS"} {
+		t.Setenv(variable, "")
+		_, err = parseConnection().buildConfig()
+		require.ErrorContains(t, err, variable)
+	}
+}

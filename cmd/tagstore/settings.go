@@ -71,8 +71,12 @@ func applyVariable(flags *pflag.FlagSet, flag *pflag.Flag) error {
 // applyConfigFile reads a YAML mapping whose keys are flag names.
 func applyConfigFile(flags *pflag.FlagSet, path string) error {
 	root, err := yamlfile.Read(path)
-	if err != nil || root == nil {
+	if err != nil {
 		return err
+	}
+	if root == nil {
+		// A file that lost its content would start a node without tokens.
+		return errors.New("the file has no settings; write {} to use the defaults")
 	}
 	settings, err := yamlfile.ListFields(root)
 	if err != nil {

@@ -38,6 +38,7 @@ func TestSettingErrorsNameTheirSource(t *testing.T) {
 		"tokens-file: a\nTokens_File: b": "also defined at line 2",
 		"zone: a\n---\ntokens-file: a":   "line 2: a second YAML document",
 		"zone: a\n...\ntokens-file: a":   "document start",
+		"# tokens-file: a\n":             "has no settings",
 		"tokens-file:":                   "the value is empty",
 		"tokens-file: null":              "the value is empty",
 		"tls-ca: ''":                     "the value is empty",
@@ -56,7 +57,7 @@ func TestSettingErrorsNameTheirSource(t *testing.T) {
 	} {
 		t.Run(variable, func(t *testing.T) {
 			t.Setenv(variable, value)
-			require.ErrorContains(t, applySettings(parseServeFlags(t, "")), variable)
+			require.ErrorContains(t, applySettings(parseServeFlags(t, "{}")), variable)
 		})
 	}
 }
