@@ -42,3 +42,23 @@ first pass, which also validates every line before any write. The pass is single
 
 The shared JSON encoder compacts `data`. After an export and import, a resend with the original key would
 then count as other events, so the export splices in the stored bytes.
+
+### Validation before the first write
+
+An export cut after a line inside an append imported as a shorter append under the original key, so the complete file was
+then refused. A trailer line would detect every cut, but breaks tools that expect one event per line, and refuses a file that
+was split on purpose. Each line carries `eventIndex` and `eventCount` instead, which also detects a cut at the start and a
+repeated line. Files of earlier versions have neither, and only their positions can be checked.
+
+A key that the store holds for other events was found when the write reached it. Scanning the store's keys costs the size of
+the store, and a lookup call would add an operation to the gateway. The import instead sends each keyed append with a limit that
+cannot hold, since the store tests the key first. For 500,000 single-event appends on three local nodes (one run, load average 34),
+an import took 3.3 s into an empty store, where the check is skipped, and 6.7 s into one with 500,000 events. The checks count as
+`limit_exceeded` in the request metrics. A batched key lookup would remove most of that time.
+
+## Extending a backup
+
+A run compared only the last segment with the store, and so reported success for a backup that could not be restored. It now
+checks the SHA-256 of every segment, past the page cache. It does not decode them: file names and the manifest's contiguity pin the
+inner boundaries, and the last segment is decoded anyway. Refetching a damaged segment from the store was rejected, because it would
+hide a failing backup disk.

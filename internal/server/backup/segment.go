@@ -75,14 +75,15 @@ func (w *segmentWriter) finishFile() error {
 	return err
 }
 
-// openSegment returns the file at offset 0, if it has the expected checksum.
-func openSegment(path string, expected segment) (*os.File, error) {
-	file, err := os.Open(path)
+// openSegment returns the file if it has the expected checksum. It reads the
+// device, because the page cache hides damage until it is too late to repeat the backup.
+func openSegment(path string, expected segment) (vfs.File, error) {
+	file, err := durablefs.DeviceFS{FS: vfs.Default}.Open(path)
 	if err != nil {
 		return nil, fmt.Errorf("the segment with positions %d to %d is unreadable: %w", expected.After+1, expected.Through, err)
 	}
 	checksum := sha256.New()
-	_, err = io.Copy(checksum, io.NewSectionReader(file, 0, math.MaxInt64))
+	_, err = io.Copy(checksum, newFileReader(file))
 	if actual := hex.EncodeToString(checksum.Sum(nil)); err == nil && actual != expected.SHA256 {
 		err = fmt.Errorf("%s is damaged: its SHA-256 checksum is %s; the manifest has %s", path, actual, expected.SHA256)
 	}
@@ -92,6 +93,10 @@ func openSegment(path string, expected segment) (*os.File, error) {
 	return file, nil
 }
 
+func newFileReader(file io.ReaderAt) io.Reader {
+	return bufio.NewReaderSize(io.NewSectionReader(file, 0, math.MaxInt64), readBufferBytes)
+}
+
 // readSegment verifies the checksum of the file before it passes any append to visit.
 func readSegment(path string, expected segment, visit func(*storedAppend) error) error {
 	file, err := openSegment(path, expected)
@@ -99,7 +104,7 @@ func readSegment(path string, expected segment, visit func(*storedAppend) error)
 		return err
 	}
 	defer file.Close()
-	decompressor, err := zstd.NewReader(file)
+	decompressor, err := zstd.NewReader(newFileReader(file))
 	if err != nil {
 		return err
 	}
