@@ -34,8 +34,8 @@ func newAppendCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "append",
 		Short: "Append one event given by flags, or a JSON request",
-		Example: `  tagstore append --type SeatSold --tag show:1 --tag seat:A1 --data '{"price":30}' --fail-if-tag seat:A1
-  tagstore append --type Sold --tag show:1 --quantity 2 --limit '{"item":{"tags":["show:1"]},"maxQuantity":500}'
+		Example: `  tagstore append --type SeatSold --tag show:1 --tag seat:A1 --data '{"price":30}' --fail-if-type SeatSold --fail-if-tag show:1 --fail-if-tag seat:A1
+  tagstore append --type Sold --tag show:1 --quantity 2 --limit '{"item":{"types":["Sold"],"tags":["show:1"]},"maxQuantity":500}'
   tagstore append --file request.json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -107,6 +107,6 @@ Sell a seat unless it is sold already (a second call gets a conflict), then read
 
   curl %[1]s/v1/append -d '{
     "events": [{"type": "SeatSold", "tags": ["seat:A1"], "data": {"buyer": "ada"}}],
-    "condition": {"failIfEventsMatch": {"items": [{"tags": ["seat:A1"]}]}}}'
-  curl %[1]s/v1/read -d '{"query": {"items": [{"tags": ["seat:A1"]}]}}'
+    "condition": {"failIfEventsMatch": {"items": [{"types": ["SeatSold"], "tags": ["seat:A1"]}]}}}'
+  curl %[1]s/v1/read -d '{"query": {"items": [{"types": ["SeatSold"], "tags": ["seat:A1"]}]}}'
 `

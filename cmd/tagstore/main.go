@@ -25,7 +25,7 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "tagstore",
 		Short:         "A partitioned, replicated event store with dynamic consistency boundaries",
-		Example:       "  tagstore dev\n  tagstore append --type NameClaimed --tag name:ada --fail-if-tag name:ada\n  tagstore read --tag name:ada",
+		Example:       "  tagstore dev\n  tagstore append --type NameClaimed --tag name:ada --fail-if-type NameClaimed --fail-if-tag name:ada\n  tagstore read --tag name:ada",
 		Version:       getVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
