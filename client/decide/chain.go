@@ -20,11 +20,13 @@ type member struct {
 	positions dcb.AppendResult
 	err       error
 
-	decision *decision
-	index    uint64
-	stamp    uint64
-	sentAt   time.Time
-	result   any
+	decision   *decision
+	index      uint64
+	stamp      uint64
+	sentAt     time.Time
+	result     any
+	receipt    dcb.Receipt
+	fenceToken dcb.FenceToken
 	// effects has one element per entry of the decision.
 	effects         []effect
 	events          []dcb.Event
@@ -64,6 +66,10 @@ func (e *engine) runDecider(d *decision, getState func(i int) any) ([]dcb.Event,
 
 // executeDecision runs d on committed and tentative events and sends its append.
 func (e *engine) executeDecision(d *decision) {
+	e.seenPosition = max(e.seenPosition, d.route.position)
+	if !e.renewFenceToken(d) {
+		return
+	}
 	events, result, err := e.runDecider(d, func(i int) any { return d.entries[i].getLatestVersion().state })
 	if d.route.wasRefused = err != nil || len(events) == 0; d.route.wasRefused {
 		e.startRefusal(d, result, err)
@@ -84,6 +90,7 @@ func (e *engine) executeDecision(d *decision) {
 		e.routeDecision(d)
 		return
 	}
+	m.receipt, m.fenceToken = e.buildReceipt(d, result), d.fenceToken
 	e.enqueueMember(m)
 	e.releaseUnwrittenTurns(m)
 }
@@ -98,7 +105,7 @@ func (e *engine) computeEffects(m *member) (err error) {
 		})
 	}
 	for j := range m.events {
-		event := normalizeEvent(&m.events[j])
+		event := &m.events[j]
 		for i, item := range m.decision.entries {
 			if !item.toQueryItem().Matches(event) {
 				continue
@@ -113,21 +120,6 @@ func (e *engine) computeEffects(m *member) (err error) {
 		}
 	}
 	return nil
-}
-
-// normalizeEvent returns event as a read will, so that a fold cannot tell a tentative event from a stored one.
-func normalizeEvent(event *dcb.Event) *dcb.Event {
-	stored := &struct {
-		dcb.Event
-		inlineTags [3]string
-	}{Event: *event}
-	stored.Tags = append(stored.inlineTags[:0], event.Tags...) //nolint:gocritic // inlineTags is only the memory of Tags.
-	slices.Sort(stored.Tags)
-	stored.Tags = slices.Compact(stored.Tags)
-	if event.GetQuantity() == 1 {
-		stored.Quantity = nil
-	}
-	return &stored.Event
 }
 
 // fillCondition writes the condition of m into buffer.
@@ -167,6 +159,7 @@ func (m *member) sendRequest(e *engine, buffer *appendBuffer) {
 	m.fillCondition(buffer, e.chain.id, true)
 	buffer.request = dcb.AppendRequest{
 		Events: m.events, Condition: &buffer.condition, IdempotencyKey: m.decision.key, KeyCreatedAfter: m.decision.keyCreatedAfter,
+		Receipt: m.receipt, FenceToken: m.fenceToken,
 	}
 	e.client.AppendAsync(e.lifetime, &buffer.request, m.postReply)
 }

@@ -37,7 +37,9 @@ func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
 		d.route.conflictCount = 0
 		// An owner whose chain never drains makes no read that would reset this.
 		d.route.hasOtherWriters = d.route.hasOtherWriters && (!d.isOwned || len(m.dependsOn) == 0)
-		e.finishDecision(d, newCommitAnswer(m.result, result), nil)
+		a := newCommitAnswer(m.result, result.FirstPosition, result.LastPosition)
+		a.encodedResult = m.receipt.Result
+		e.finishDecision(d, a, nil)
 		return
 	}
 	hadSuccessors := len(d.route.tentative) > 1
@@ -50,29 +52,29 @@ func (e *engine) completeMember(m *member, result dcb.AppendResult, err error) {
 	if dcb.GetCode(err) == dcb.CodeOverloaded {
 		e.halveCapacity(&e.admission, m, minEngineCapacity)
 	}
-	if position, isUsed := getKeyPosition(result, err); isUsed {
+	switch dcb.GetCode(err) {
+	case "", dcb.CodeIdempotencyKeyReused:
 		// After a lease expiry, a duplicate may be this very append.
-		d.mayHaveCommitted = d.mayHaveCommitted || result.Duplicate
+		d.keyMayBeUsed, d.needsProbe, d.mayHaveCommitted = true, true, true
 		if hadSuccessors {
 			e.probesUntil = e.now.Add(probingDuration)
 		}
-		e.replayDecision(d, position)
-		return
-	}
-	if dcb.GetCode(err) == dcb.CodeOutcomeUnknown {
-		// Without dependencies the append can commit only on the states that it saw. A later
-		// refusal saw other states, and so proves that the append's condition has failed for good.
-		d.keyMayBeUsed, d.needsProbe, d.mayHaveCommitted, d.inDoubt = true, true, true, d.inDoubt || len(m.dependsOn) > 0
-	}
-	if dcb.GetCode(err) == dcb.CodeConflict {
+		e.routeDecision(d)
+	case dcb.CodeFenced:
+		e.raiseMinFenceToken(dcb.ConvertError(err).FenceToken)
+		e.routeDecision(d)
+	case dcb.CodeConflict:
 		e.handleConflict(m, dcb.ConvertError(err).Position)
-	} else {
+	case dcb.CodeOutcomeUnknown:
+		d.keyMayBeUsed, d.needsProbe, d.mayHaveCommitted = true, true, true
+		e.retryAfterError(d, err)
+	default:
 		e.retryAfterError(d, err)
 	}
 }
 
-func newCommitAnswer(result any, positions dcb.AppendResult) answer {
-	return answer{result: result, decidedAt: positions.FirstPosition - 1, eventCount: int(positions.LastPosition-positions.FirstPosition) + 1}
+func newCommitAnswer(result any, firstPosition, lastPosition uint64) answer {
+	return answer{result: result, decidedAt: firstPosition - 1, eventCount: int(lastPosition-firstPosition) + 1}
 }
 
 func (e *engine) handleConflict(m *member, position uint64) {
@@ -87,10 +89,6 @@ func (e *engine) handleConflict(m *member, position uint64) {
 	m.decision.route.conflictCount++
 	e.reserveLostItems(m.decision)
 	e.halveCapacity(&m.decision.route.admission, m, minRouteCapacity)
-	// The first member of a chain more likely met the previous owner of its route.
-	if len(m.decision.heldTurns) > 0 && len(m.dependsOn) > 0 {
-		e.turns.verifiesUntil = e.now.Add(verificationDuration)
-	}
 	e.recordSharedItem()
 	e.routeDecision(m.decision)
 }
@@ -142,7 +140,6 @@ func (e *engine) applyCommit(m *member, result dcb.AppendResult) {
 			e.cutMember(item.tentative[0].member)
 		}
 		e.storeNarrowVersion(m, i)
-		e.publishSnapshot(m.decision, i)
 		e.notifyWaiters(item)
 	}
 }

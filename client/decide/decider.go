@@ -8,24 +8,23 @@ package decide
 import "github.com/wildgate/tagstore/dcb"
 
 // Decider holds the rules for one command type. Query and Decide must be pure
-// and fast: they may run several times per command, in any process that
-// registered the same Name and Version. Put time and randomness in the command.
+// and fast: they may run several times per command, in any process with the
+// same executable that registered the same Name and Version. Put time and
+// randomness in the command.
 type Decider[Command, Result any] struct {
 	Name string
-	// Version must change whenever the rules, folds or codecs do.
+	// Version must change with any configuration that the rules, folds or codecs read.
 	Version string
 	// Query returns the items that the decision depends on.
 	Query func(command Command) []Item
 	// Decide receives one state per item of Query, in order. Returning no
 	// events refuses the command, which writes nothing.
 	Decide func(command Command, states []State) ([]dcb.Event, Result, error)
-	// RefusalsAreFinal declares that no later event can make a refused command
-	// acceptable. Without it, a command that is refused while an earlier run of
-	// it is unanswered fails with dcb.CodeOutcomeUnknown, because that run
-	// could still commit.
+	// RefusalsAreFinal has no effect: a refusal always stops the earlier runs of its command.
 	RefusalsAreFinal bool
 	// CommandCodec and ResultCodec serialize forwarded commands and their
-	// results. The default is JSON.
+	// results. ResultCodec also decodes the results that earlier deploys stored
+	// with idempotency keys. The default is JSON.
 	CommandCodec Codec[Command]
 	ResultCodec  Codec[Result]
 }
@@ -33,7 +32,8 @@ type Decider[Command, Result any] struct {
 // Outcome is the final answer to a command.
 type Outcome[Result any] struct {
 	Result Result
-	// Committed is false for a refusal.
+	// Committed is false for a refusal. With an error, it is true if the
+	// idempotency key is known to have committed, at the positions below.
 	Committed bool
 	// FirstPosition and LastPosition delimit the committed events.
 	FirstPosition, LastPosition uint64

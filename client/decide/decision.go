@@ -15,7 +15,10 @@ type decision struct {
 	command         any
 	key             string
 	keyCreatedAfter uint64
-	items           []Item
+	// commandHash is 0 unless the caller chose the key.
+	commandHash uint64
+	fenceToken  dcb.FenceToken
+	items       []Item
 	// routeIndex is the index of the item whose owner runs the command.
 	routeIndex int
 	// backlogBucket counts the decision, if it is local.
@@ -41,15 +44,15 @@ type decision struct {
 	heldTurns []*turn
 	// refusal is the last execution's verdict while it awaits confirmation.
 	refusal *refusal
-	// committedAt is the first position of an earlier run, once it is known to have committed.
-	committedAt uint64
+	// original is the append that holds the key, once it is known.
+	original *dcb.KeyStatus
 
 	// index is the decision's index in engine.decisions.
 	index                                                       int
 	executionCount, conflictCount, failureCount, admissionCount int
-	// keyMayBeUsed: an earlier run may have committed. inDoubt: one may yet commit.
-	keyMayBeUsed, inDoubt bool
-	needsProbe            bool
+	// keyMayBeUsed: an earlier run may have committed, or may yet.
+	keyMayBeUsed bool
+	needsProbe   bool
 	// mayHaveCommitted: that run is part of this call, so no error may claim that nothing committed.
 	mayHaveCommitted bool
 	// isOwned: this process owns the route item. staysLocal: never forward again.
@@ -64,7 +67,9 @@ type decision struct {
 
 // answer is an Outcome without type parameters.
 type answer struct {
-	result         any
+	result any
+	// encodedResult is nil unless the result has been encoded already.
+	encodedResult  []byte
 	decidedAt      uint64
 	eventCount     int
 	executionCount int
@@ -145,7 +150,7 @@ func (e *engine) runDecision(d *decision) {
 	d.refusal = nil
 	if d.needsProbe {
 		// A duplicate inside a chain would fail every member behind it.
-		e.probeKey(d, func() {
+		e.lookupKey(d, false, func() {
 			d.needsProbe = false
 			e.routeDecision(d)
 		})
@@ -189,7 +194,7 @@ func (e *engine) advanceDecision(d *decision) {
 	switch {
 	case blocker != nil:
 		blocker.waiters = append(blocker.waiters, d)
-	case d.committedAt != 0:
+	case d.original != nil:
 		e.loadReplayStates(d)
 	case d.refusal != nil:
 		e.confirmRefusal(d)
@@ -207,8 +212,8 @@ func (e *engine) isEntryReady(d *decision, i int) bool {
 	item := d.entries[i]
 	isFresh := item.refreshedAt > d.freshAfter
 	switch {
-	case d.committedAt != 0:
-		return item.position >= d.committedAt
+	case d.original != nil:
+		return item.position >= d.original.FirstPosition
 	case item.isStale():
 		return false
 	case d.refusal != nil:
@@ -217,7 +222,7 @@ func (e *engine) isEntryReady(d *decision, i int) bool {
 		return !e.options.DisableChains && e.chain.canExtend(item)
 	}
 	isSoleWriter := i == d.routeIndex && !item.hasOtherWriters && (d.isOwned || !e.group.hasPeers()) && !d.holdsTurn(item.key)
-	return isFresh || isSoleWriter || !d.needsHead && (item.loadedAt > d.freshAfter || d.receivedWithTurn(item))
+	return isFresh || isSoleWriter || !d.needsHead && item.loadedAt > d.freshAfter
 }
 
 // notifyWaiters schedules the waiters of item for the end of the pass, so that
@@ -258,13 +263,17 @@ func (e *engine) retryDecision(d *decision, delay time.Duration) {
 
 // failDecision finishes d with an error that is not the decider's verdict.
 func (e *engine) failDecision(d *decision, err error) {
+	var a answer
+	if d.original != nil {
+		a, d.mayHaveCommitted = newCommitAnswer(nil, d.original.FirstPosition, d.original.LastPosition), true
+	}
 	if d.mayHaveCommitted && dcb.GetCode(err) != dcb.CodeOutcomeUnknown {
 		err = dcb.Errorf(dcb.CodeOutcomeUnknown, "an earlier run with idempotency key %q may have committed, and the last one failed: %v", d.key, err)
 	}
 	if e.lifetime.Err() != nil {
 		err = ErrClosed
 	}
-	e.finishDecision(d, answer{}, err)
+	e.finishDecision(d, a, err)
 }
 
 func (e *engine) finishDecision(d *decision, a answer, err error) {

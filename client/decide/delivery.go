@@ -3,6 +3,7 @@ package decide
 import (
 	"slices"
 
+	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -12,7 +13,6 @@ type delivery struct {
 	batch    tagstorev1.PeerBatch
 	// decisions has one element per command. One that could not be decoded has no items.
 	decisions []*decision
-	snapshots []snapshot
 }
 
 // decodeEnvelopes runs on a session's goroutine, to shorten the serial work of a hot tag's owner.
@@ -24,26 +24,26 @@ func (e *engine) decodeEnvelopes(envelopes []*tagstorev1.Envelope) ([]delivery, 
 			return nil, err
 		}
 		received.senderID, received.decisions = envelope.SessionId, make([]*decision, len(received.batch.Commands))
-		received.snapshots = e.decodeSnapshots(received.batch.Snapshots)
 		for j, forwarded := range received.batch.Commands {
 			d := &decision{
 				key: string(forwarded.IdempotencyKey), keyMayBeUsed: forwarded.KeyMayBeUsed, keyCreatedAfter: forwarded.KeyCreatedAfter,
 				needsProbe: forwarded.NeedsProbe, routeIndex: int(forwarded.RouteIndex), originID: forwarded.Id, isOwned: true, staysLocal: true,
+				commandHash: forwarded.CommandHash, fenceToken: dcb.FenceToken{Position: forwarded.FencePosition, LogIndex: forwarded.FenceLogIndex},
 			}
-			d.command, d.items = e.decodeCommand(forwarded.Command, forwarded.RouteIndex)
+			d.command, d.items = e.decodeCommand(forwarded)
 			received.decisions[j] = d
 		}
 	}
 	return deliveries, nil
 }
 
-// decodeCommand returns a peer's command and its items, or no items unless itemIndex is one of them.
-func (e *engine) decodeCommand(data []byte, itemIndex uint32) (command any, items []Item) {
-	command, err := e.rules.commandCodec.Decode(data)
+// decodeCommand returns a peer's command and its items, or no items if they differ from the peer's.
+func (e *engine) decodeCommand(forwarded *tagstorev1.ForwardedCommand) (command any, items []Item) {
+	command, err := e.rules.commandCodec.Decode(forwarded.Command)
 	if err == nil {
 		items, err = e.rules.query(command)
 	}
-	if err != nil || uint64(itemIndex) >= uint64(len(items)) {
+	if err != nil || uint64(forwarded.RouteIndex) >= uint64(len(items)) || hashFolds(items) != forwarded.FoldsHash {
 		return nil, nil
 	}
 	return command, items
@@ -56,10 +56,6 @@ func (e *engine) handleDeliveries(s *session, deliveries []delivery) {
 		received, sender := &deliveries[i], s.peers[deliveries[i].senderID]
 		if sender == nil {
 			continue
-		}
-		for j := range received.snapshots {
-			item, _ := e.installSnapshot(&received.snapshots[j])
-			e.cache.unpinEntry(item)
 		}
 		for _, d := range received.decisions {
 			d.origin = sender

@@ -47,7 +47,9 @@ type engine struct {
 	clock     uint64
 	keyPrefix string
 	// seenPosition is the highest head that an answer or the group has reported.
-	seenPosition              uint64
+	seenPosition uint64
+	// minFenceToken is the latest token of a fenced error. After a change of leader, earlier ones fail with any key.
+	minFenceToken             dcb.FenceToken
 	decisions                 []*decision
 	sweepIndex                int
 	admission                 admission

@@ -25,8 +25,6 @@ type entry struct {
 	waiters                        []*decision
 	lastOrigin                     *peer
 	admission
-	// publishedCount is eventCount at the last snapshot sent or received.
-	publishedCount uint64
 
 	// trackingID is 0 unless the tag filter has been given every event of the item.
 	trackingID uint64

@@ -1,6 +1,7 @@
 package decide_test
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -20,6 +21,7 @@ func TestFaults(t *testing.T) {
 		"OwnerPaused":              testOwnerPaused,
 		"OwnerSlow":                testOwnerSlow,
 		"RefusalBehindPausedOwner": testRefusalBehindPausedOwner,
+		"OwnerClosedWhileSoldOut":  testOwnerClosedWhileSoldOut,
 		"EachGatewayKilled":        testGatewayKilled,
 	})
 }
@@ -31,9 +33,6 @@ func testOwnerKilled(t *testing.T, cluster *localcluster.Cluster) {
 	owner := s.waitForOwner()
 	s.appendHotEvents(historyEventCount)
 	s.waitForCommits(500)
-	successor := s.processes[1-slices.Index(s.processes, owner)]
-	successor.foldCount.Store(0)
-	successor.executionCount.Store(0)
 	// Close sends no replies, so the other process observes a crash with appends in flight.
 	owner.handle.Close()
 	s.waitForCommits(500)
@@ -44,8 +43,6 @@ func testOwnerKilled(t *testing.T, cluster *localcluster.Cluster) {
 			require.ErrorIs(t, c.err, decide.ErrClosed, "only the owner's own callers may fail")
 		}
 	}
-	readCount := successor.foldCount.Load() - successor.executionCount.Load()
-	require.Less(t, readCount, int64(historyEventCount), "the successor must start from a snapshot")
 }
 
 // pauseProcess blocks the engine of p in its next execution, and with it its heartbeats.
@@ -86,19 +83,53 @@ func testOwnerSlow(t *testing.T, cluster *localcluster.Cluster) {
 	s.checkCalls()
 }
 
-// The paused owner holds a command that it may commit once capacity is freed, so no refusal of it is final.
+// The owner pauses while it accepts a command. The call ends, and another process refuses the same key.
 func testRefusalBehindPausedOwner(t *testing.T, cluster *localcluster.Cluster) {
 	s := newScenario(t, cluster, 2, decide.Options{})
 	stop := s.startLoad(s.processes, s.newHotCommand)
 	owner := s.waitForOwner()
 	other := s.processes[1-slices.Index(s.processes, owner)]
 	stop()
-	resume := pauseProcess(t, owner)
-	refused := s.runCommand(other, "", s.newCommand(1, s.commitCount.Load(), "hot"))
-	require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(refused.err))
-	require.ErrorContains(t, refused.err, "may still commit")
+	command, key := s.newCommand(1, s.commitCount.Load()+1, "hot"), t.Name()
+	ctx, cancel := context.WithCancel(s.ctx)
+	resumed, resume := context.WithCancel(s.ctx)
+	defer resume()
+	owner.beforeDecide.Store(new(func(reservation) error {
+		cancel()
+		<-resumed.Done()
+		return nil
+	}))
+	_, err := other.handle.DecideWithKey(ctx, key, command)
+	require.ErrorIs(t, err, context.Canceled)
+
+	// Its rule is stricter and it is in no group, so nothing but the fence can stop the paused run.
+	deployed := s.addProcess(decide.Options{}, func(d *decide.Decider[reservation, receipt]) {
+		d.Decide = func(reservation, []decide.State) ([]dcb.Event, receipt, error) { return nil, receipt{}, nil }
+	})
+	outcome, err := deployed.handle.DecideWithKey(s.ctx, key, command)
+	require.NoError(t, err)
+	require.False(t, outcome.Committed)
 	resume()
-	s.checkCalls(dcb.CodeOutcomeUnknown)
+	require.True(t, s.runCommand(owner, "", s.newHotCommand()).outcome.Committed)
+	status, err := s.observer.LookupKey(s.ctx, dcb.KeyRequest{IdempotencyKey: key})
+	require.NoError(t, err)
+	require.False(t, status.Committed, "the paused run committed after the refusal")
+	s.checkCalls()
+}
+
+// The commands that the owner holds when it closes are refused elsewhere, and those refusals are final.
+func testOwnerClosedWhileSoldOut(t *testing.T, cluster *localcluster.Cluster) {
+	s := newScenario(t, cluster, 2, decide.Options{})
+	stop := s.startLoad(s.processes, s.newHotCommand)
+	owner := s.waitForOwner()
+	stop()
+	other := s.processes[1-slices.Index(s.processes, owner)]
+	owner.executionCount.Store(0)
+	stop = s.startLoad([]*process{other}, func() reservation { return s.newCommand(1, 1, "hot") })
+	require.Eventually(t, func() bool { return owner.executionCount.Load() > 100 }, testTimeout, time.Millisecond)
+	owner.handle.Close()
+	stop()
+	s.checkCalls()
 }
 
 func testGatewayKilled(t *testing.T, cluster *localcluster.Cluster) {

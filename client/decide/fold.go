@@ -1,8 +1,12 @@
 package decide
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -13,11 +17,11 @@ import (
 type Fold[S any] struct{ untyped untypedFold }
 
 type untypedFold struct {
-	id      uint64
-	types   []string
-	initial any
-	apply   func(state any, event *dcb.Event) any
-	codec   Codec[any]
+	id       uint64
+	types    []string
+	initial  any
+	apply    func(state any, event *dcb.Event) any
+	codeHash uint64
 	// isInternable: equal states may replace each other.
 	isInternable bool
 }
@@ -29,11 +33,11 @@ type untypedFold struct {
 func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *Fold[S] {
 	var initial S
 	return &Fold[S]{untypedFold{
-		id:      rand.Uint64(),
-		types:   types,
-		initial: initial,
-		apply:   func(state any, event *dcb.Event) any { return apply(castValue[S](state), event) },
-		codec:   eraseCodec(Codec[S]{}),
+		id:       rand.Uint64(),
+		types:    slices.Clone(types),
+		initial:  initial,
+		apply:    func(state any, event *dcb.Event) any { return apply(castValue[S](state), event) },
+		codeHash: xxhash.Sum64String(fmt.Sprintf("%s %q", describeFunction(apply), types)),
 
 		isInternable: hasExactEquality(reflect.TypeFor[S]()),
 	}}

@@ -16,13 +16,14 @@ const (
 	contentionSignalCount = 8
 	contentionWindow      = time.Second
 	contentionDuration    = 10 * time.Second
-	// maxPayloadBytes bounds a serialized command, result or state. Larger ones are not sent.
+	// maxPayloadBytes bounds a serialized command or result. Larger ones are not sent.
 	maxPayloadBytes = 256 << 10
 )
 
 var (
-	errUndecodable = errors.New("the forwarded command cannot be decoded")
-	errNotOwner    = errors.New("another process owns the route item of the forwarded command")
+	errUndecodable   = errors.New("the forwarded command cannot be decoded")
+	errNotOwner      = errors.New("another process owns the route item of the forwarded command")
+	errTokenOutdated = errors.New("the fence token of the forwarded command is outdated")
 )
 
 type forwarding struct {
@@ -95,6 +96,9 @@ func (e *engine) forwardDecision(d *decision) bool {
 		d.staysLocal = true
 		return false
 	}
+	if !e.renewFenceToken(d) {
+		return true
+	}
 	if key, exists := d.predictFirstTurn(); exists && !e.options.DisableTurns && e.group.reserveHomeBytes(len(command)) {
 		owner.turnKeys = append(owner.turnKeys, key)
 	} else {
@@ -105,6 +109,7 @@ func (e *engine) forwardDecision(d *decision) bool {
 	owner.enqueueBatch(&tagstorev1.PeerBatch{Commands: []*tagstorev1.ForwardedCommand{{
 		Id: e.forwarding.addDecision(d), Command: command, RouteIndex: uint32(d.routeIndex),
 		IdempotencyKey: []byte(d.key), KeyMayBeUsed: d.keyMayBeUsed, KeyCreatedAfter: d.keyCreatedAfter, NeedsProbe: d.needsProbe,
+		CommandHash: d.commandHash, FencePosition: d.fenceToken.Position, FenceLogIndex: d.fenceToken.LogIndex, FoldsHash: hashFolds(d.items),
 	}}})
 	return true
 }
@@ -118,7 +123,7 @@ func (e *engine) resendLostCommands() {
 	}
 	slices.SortFunc(lost, func(a, b *decision) int { return cmp.Compare(a.arrivedAt, b.arrivedAt) })
 	for _, d := range lost {
-		d.keyMayBeUsed, d.needsProbe, d.mayHaveCommitted, d.inDoubt = true, true, true, true
+		d.keyMayBeUsed, d.needsProbe, d.mayHaveCommitted = true, true, true
 		e.routeDecision(d)
 	}
 }
@@ -127,16 +132,21 @@ func (e *engine) resendLostCommands() {
 // the caller's process can give the caller that error with its type.
 func (e *engine) sendReply(d *decision, a answer, err error) {
 	if d.origin.hasLeft || e.lifetime.Err() != nil {
-		// The origin learns that the session ended, and treats the command as in doubt.
+		// The origin learns that the session ended, and resends the command.
 		return
 	}
 	reply := &tagstorev1.ForwardedReply{
 		Id: d.originID, EventCount: uint32(a.eventCount), DecidedAt: a.decidedAt,
-		ExecutionCount: uint32(a.executionCount), Shared: d.isShared, InDoubt: d.inDoubt, MayHaveCommitted: d.mayHaveCommitted,
-		Declined: true, Redirected: errors.Is(err, errNotOwner),
+		ExecutionCount: uint32(a.executionCount), Shared: d.isShared, MayHaveCommitted: d.mayHaveCommitted,
+		Declined: true, Redirected: errors.Is(err, errNotOwner) || errors.Is(err, errTokenOutdated),
 	}
-	if storeError, ok := err.(*dcb.Error); ok && storeError.Code.IsTransient() { //nolint:errorlint // A wrapper would be lost.
+	if reply.Redirected {
+		reply.FencePosition, reply.FenceLogIndex = e.minFenceToken.Position, e.minFenceToken.LogIndex
+	}
+	if storeError, ok := err.(*dcb.Error); ok && storeError.Code.IsTransient() && d.original == nil { //nolint:errorlint // A wrapper would be lost.
 		reply.Declined, reply.ErrorCode, reply.ErrorMessage = false, string(storeError.Code), []byte(storeError.Message)
+	} else if a.encodedResult != nil {
+		reply.Declined, reply.Result = false, a.encodedResult
 	} else if err == nil {
 		if result, ok := encodePayload(e.rules.resultCodec, a.result); ok {
 			reply.Declined, reply.Result = false, result
@@ -148,7 +158,7 @@ func (e *engine) sendReply(d *decision, a answer, err error) {
 func (e *engine) handleReply(d *decision, reply *tagstorev1.ForwardedReply) {
 	e.group.relay.byteCount += len(reply.Result)
 	d.executionCount += int(reply.ExecutionCount)
-	d.inDoubt = d.inDoubt || reply.InDoubt
+	e.raiseMinFenceToken(dcb.FenceToken{Position: reply.FencePosition, LogIndex: reply.FenceLogIndex})
 	if reply.Shared {
 		e.recordSharedItem()
 	}
@@ -161,14 +171,11 @@ func (e *engine) handleReply(d *decision, reply *tagstorev1.ForwardedReply) {
 	if !reply.Declined {
 		a.result, err = e.rules.resultCodec.Decode(reply.Result)
 	}
-	switch {
-	case reply.Declined || err != nil:
+	if reply.Declined || err != nil {
 		d.mayHaveCommitted = d.mayHaveCommitted || reply.MayHaveCommitted || a.eventCount > 0
 		d.staysLocal, d.needsProbe, d.keyMayBeUsed = !reply.Redirected, d.mayHaveCommitted, d.keyMayBeUsed || d.mayHaveCommitted
 		e.routeDecision(d)
-	case a.eventCount == 0:
-		e.finishRefusal(d, a, nil)
-	default:
+	} else {
 		e.finishDecision(d, a, nil)
 	}
 }

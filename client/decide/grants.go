@@ -4,14 +4,11 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // openGrants serves the waiters of the turns that a response grants, and keeps
 // the turns open for its commands. The senders of those requested most of them.
-func (e *engine) openGrants(s *session, grantedKeys []uint64, states []turnState) {
-	e.turns.openedAt = e.takeStamp()
+func (e *engine) openGrants(s *session, grantedKeys []uint64) {
 	for _, key := range grantedKeys {
 		switch t := e.turns.byKey[key]; {
 		case t == nil:
@@ -23,11 +20,6 @@ func (e *engine) openGrants(s *session, grantedKeys []uint64, states []turnState
 			request.ReleasedKeys = append(request.ReleasedKeys, key)
 		case t.userCount == 0:
 			e.openTurn(t)
-		}
-	}
-	for i := range states {
-		if t := e.turns.byKey[states[i].key]; t != nil && t.isOpen {
-			e.installTurnState(t, &states[i])
 		}
 	}
 	e.serveWaiters()
@@ -55,10 +47,7 @@ func (e *engine) closeGrants() {
 		t.isOpen = false
 		e.releaseTurn(t)
 	}
-	for _, item := range e.turns.pinnedEntries {
-		e.cache.unpinEntry(item)
-	}
-	e.turns.open, e.turns.pinnedEntries, e.turns.openedAt = e.turns.open[:0], e.turns.pinnedEntries[:0], 0
+	e.turns.open = e.turns.open[:0]
 }
 
 // releaseUnwrittenTurns gives up the turns of m before its commit, if it writes to none of their items.
@@ -80,9 +69,6 @@ func (e *engine) releaseTurns(d *decision) {
 	held := d.heldTurns
 	d.heldTurns = nil
 	for _, t := range held {
-		if t.userCount == 1 {
-			t.state = e.encodeTurnState(t, d)
-		}
 		e.releaseTurn(t)
 	}
 }
@@ -93,9 +79,6 @@ func (e *engine) releaseTurn(t *turn) {
 	}
 	request := t.session.editRequest()
 	request.ReleasedKeys = append(request.ReleasedKeys, t.key)
-	if len(t.state) > 0 {
-		request.TurnStates = append(request.TurnStates, &tagstorev1.TurnState{Key: t.key, Payload: t.state})
-	}
 	e.requeueWaiters(t)
 }
 

@@ -26,6 +26,6 @@ func TestTurnRequestMovesToNewHomeGateway(t *testing.T) {
 	require.True(t, d.isAwaitingTurn, "the decision must not run before a gateway grants its turn")
 	require.Equal(t, []uint64{key}, e.group.home.request.AcquiredKeys)
 
-	e.handleResponse(e.group.home, &tagstorev1.JoinResponse{GrantedKeys: []uint64{key}}, nil, nil)
+	e.handleResponse(e.group.home, &tagstorev1.JoinResponse{GrantedKeys: []uint64{key}}, nil)
 	require.True(t, d.holdsTurn(key))
 }

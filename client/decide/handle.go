@@ -13,7 +13,10 @@ import (
 var ErrClosed = errors.New("the decider is closed")
 
 // Handle runs the commands of one registered decider. It is safe for concurrent use.
-type Handle[Command, Result any] struct{ engine *engine }
+type Handle[Command, Result any] struct {
+	engine       *engine
+	cloneCommand func(Command) Command
+}
 
 // Register starts decider on c. From then until Close, the process may also
 // run commands that other processes received.
@@ -30,18 +33,20 @@ func Register[Command, Result any](c *client.Client, decider Decider[Command, Re
 	}
 	e := newEngine(c, eraseDecider(decider), options)
 	go e.runPasses()
-	return &Handle[Command, Result]{e}, nil
+	return &Handle[Command, Result]{e, newCloner[Command]()}, nil
 }
 
 // Decide runs command until it commits or is refused. An error of the decider
 // is returned unchanged and, like a refusal, follows from committed events. A
-// command whose ctx ends first may still commit, and must not be modified.
+// command whose ctx ends first may still commit. The command is copied.
 func (h *Handle[Command, Result]) Decide(ctx context.Context, command Command) (Outcome[Result], error) {
 	return h.DecideWithKey(ctx, "", command)
 }
 
-// DecideWithKey is Decide with an idempotency key. If the command has already
-// committed with that key, it returns the outcome of that run.
+// DecideWithKey is Decide with an idempotency key. If the key has committed, the
+// outcome has Committed set, and the positions and result of that run, also after
+// a deploy. If that run had another command and other events, the error then has
+// dcb.CodeIdempotencyKeyReused. After a refusal, no earlier call with the key can commit.
 func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string, command Command) (Outcome[Result], error) {
 	var outcome Outcome[Result]
 	done := make(chan error, 1)
@@ -61,7 +66,11 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 // done runs exactly once and must not block. It runs within the call if Query
 // fails or the handle is closed or overloaded, and soon after the end of ctx.
 func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, command Command, done func(Outcome[Result], error)) {
-	h.engine.submitDecision(&decision{ctx: ctx, caller: outcomeCallback[Result](done), command: command, key: key, keyMayBeUsed: key != ""})
+	d := &decision{ctx: ctx, caller: outcomeCallback[Result](done), command: h.cloneCommand(command), key: key, keyMayBeUsed: key != ""}
+	if key != "" {
+		d.commandHash = hashCommand(h.engine.rules.name, command)
+	}
+	h.engine.submitDecision(d)
 }
 
 type outcomeCallback[Result any] func(Outcome[Result], error)
@@ -87,22 +96,27 @@ type rules struct {
 	name, version             string
 	query                     func(command any) ([]Item, error)
 	decide                    func(command any, states []State) ([]dcb.Event, any, error)
-	refusalsAreFinal          bool
+	codeHash                  uint64
+	decodeStoredResult        func(data []byte) (any, error)
 	commandCodec, resultCodec Codec[any]
 }
 
 func eraseDecider[Command, Result any](decider Decider[Command, Result]) rules {
+	cloneResult := newCloner[Result]()
 	return rules{
-		name: decider.Name, version: decider.Version, refusalsAreFinal: decider.RefusalsAreFinal,
-		commandCodec: eraseCodec(decider.CommandCodec), resultCodec: eraseCodec(decider.ResultCodec),
+		name: decider.Name, version: decider.Version, codeHash: hashDecider(&decider),
+		commandCodec:       eraseCodec(decider.CommandCodec, Codec[Command]{encodeJSON[Command], decodeJSON[Command]}),
+		resultCodec:        eraseCodec(decider.ResultCodec, Codec[Result]{encodeResultJSON[Result], decodeJSON[Result]}),
+		decodeStoredResult: eraseCodec(decider.ResultCodec, Codec[Result]{Decode: decodeStoredJSON[Result]}).Decode,
 		query: func(command any) (items []Item, err error) {
 			defer recoverPanic(&err)
 			items = decider.Query(castValue[Command](command))
 			return items, validateItems(items)
 		},
-		decide: func(command any, states []State) (events []dcb.Event, result any, err error) {
+		decide: func(command any, states []State) (_ []dcb.Event, _ any, err error) {
 			defer recoverPanic(&err)
-			return decider.Decide(castValue[Command](command), states)
+			events, result, err := decider.Decide(castValue[Command](command), states)
+			return cloneEvents(events), cloneResult(result), err
 		},
 	}
 }

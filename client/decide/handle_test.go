@@ -33,9 +33,12 @@ func testRepeatedKey(t *testing.T, cluster *localcluster.Cluster) {
 		for _, p := range s.processes {
 			require.Equal(t, original.LastPosition, s.runCommand(p, key, command).outcome.LastPosition)
 		}
-		require.Equal(t, dcb.CodeIdempotencyKeyReused, dcb.GetCode(s.runCommand(s.processes[0], key, s.newHotCommand()).err))
+		reused, err := s.processes[0].handle.DecideWithKey(s.ctx, key, s.newHotCommand())
+		require.Equal(t, dcb.NewKeyReusedError(key, original.FirstPosition, original.LastPosition), err)
+		reused.ExecutionCount = original.ExecutionCount
+		require.Equal(t, original, reused)
 	}
-	s.checkCalls(dcb.CodeIdempotencyKeyReused)
+	s.checkCalls()
 }
 
 func testOldKey(t *testing.T, cluster *localcluster.Cluster) {
@@ -47,7 +50,7 @@ func testOldKey(t *testing.T, cluster *localcluster.Cluster) {
 	require.True(t, s.runCommand(p, "", s.newHotCommand()).outcome.Committed)
 	p.foldCount.Store(0)
 	require.Equal(t, []int64{5000}, s.runCommand(p, "old key", command).outcome.Result.Totals)
-	require.Less(t, p.foldCount.Load(), int64(1000), "the replay must start from a checkpoint")
+	require.Less(t, p.foldCount.Load(), int64(1000), "the history must not be folded again")
 }
 
 func testOutdatedCache(t *testing.T, cluster *localcluster.Cluster) {

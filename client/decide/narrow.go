@@ -42,7 +42,7 @@ func (f *tagFilter) findVersion(route *entry, item Item) (known version, isKnown
 // deriveFromRoute reports whether item is as current as the route of d, and so needs no read.
 func (e *engine) deriveFromRoute(d *decision, item *entry) bool {
 	route := d.route
-	if item == route || d.committedAt != 0 || item.staleAt > 0 || len(item.tentative) > 0 {
+	if item == route || d.original != nil || item.staleAt > 0 || len(item.tentative) > 0 {
 		return false
 	}
 	known, isKnown := e.filter.findVersion(route, item.Item)

@@ -1,13 +1,6 @@
 package decide
 
-import (
-	"math"
-
-	"github.com/wildgate/tagstore/dcb"
-)
-
-// probeEventType is the type of an event that never commits.
-const probeEventType = "tagstore.key-probe"
+import "math"
 
 // refusal is a verdict without events: a result, or an error of the decider.
 // The store never sees it, so the engine proves that it held at one position
@@ -45,11 +38,12 @@ func (e *engine) confirmRefusal(d *decision) {
 		e.routeDecision(d)
 		return
 	}
+	a, err := answer{result: d.refusal.result, decidedAt: position}, d.refusal.err
 	if d.keyMayBeUsed {
-		// The command must not be refused because of its own events.
-		e.probeKey(d, func() { e.finishRefusal(d, answer{result: d.refusal.result, decidedAt: position}, d.refusal.err) })
+		// An earlier run may have committed, which can be the reason for the refusal, or may be about to.
+		e.lookupKey(d, true, func() { e.finishDecision(d, a, err) })
 	} else {
-		e.finishRefusal(d, answer{result: d.refusal.result, decidedAt: position}, d.refusal.err)
+		e.finishDecision(d, a, err)
 	}
 }
 
@@ -74,35 +68,4 @@ func (e *engine) findStates(d *decision, position uint64) (states []any, missing
 		}
 	}
 	return states, missingIndexes
-}
-
-// probeKey replays d if its key has committed, and otherwise calls onUnused. It
-// sends a member of another chain that depends on an index that is never sent.
-// The store checks the key of such an append and writes nothing.
-func (e *engine) probeKey(d *decision, onUnused func()) {
-	link := dcb.ChainLink{ID: e.chain.id ^ 2, Index: 2, DependsOn: []uint64{1}}
-	request := dcb.AppendRequest{
-		Events:         []dcb.Event{{Type: probeEventType}},
-		Condition:      &dcb.AppendCondition{FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{d.route.toQueryItem()}}, Chain: &link},
-		IdempotencyKey: d.key,
-	}
-	e.client.AppendAsync(e.lifetime, &request, func(result dcb.AppendResult, err error) {
-		e.postFunc(func() {
-			if firstPosition, isUsed := getKeyPosition(result, err); isUsed {
-				e.replayDecision(d, firstPosition)
-			} else if dcb.GetCode(err) == dcb.CodeDependencyFailed {
-				onUnused()
-			} else {
-				e.retryAfterError(d, err)
-			}
-		})
-	})
-}
-
-func (e *engine) finishRefusal(d *decision, a answer, err error) {
-	if d.inDoubt && (err != nil || !e.rules.refusalsAreFinal) {
-		a, err = answer{}, dcb.Errorf(dcb.CodeOutcomeUnknown,
-			"the command was not accepted at position %d, but an unanswered run with idempotency key %q may still commit", a.decidedAt, d.key)
-	}
-	e.finishDecision(d, a, err)
 }

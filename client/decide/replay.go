@@ -1,42 +1,31 @@
 package decide
 
-import (
-	"errors"
-
-	"github.com/wildgate/tagstore/dcb"
-)
+import "github.com/wildgate/tagstore/dcb"
 
 // maxReplayReads bounds the concurrent reads of replays. Further ones wait.
 const maxReplayReads = 64
 
-// getKeyPosition returns the first position of the earlier append that used the key of this one.
-func getKeyPosition(result dcb.AppendResult, err error) (position uint64, isUsed bool) {
-	if storeError, ok := errors.AsType[*dcb.Error](err); ok {
-		return storeError.Position, storeError.Code == dcb.CodeIdempotencyKeyReused
-	}
-	return result.FirstPosition, err == nil && result.Duplicate
-}
-
-// replayDecision recomputes the result of the run of d that committed at
-// firstPosition. That run saw exactly the log before it, and deciders are pure.
-func (e *engine) replayDecision(d *decision, firstPosition uint64) {
+// replayDecision finds out whether d is the command of original, by running it
+// on the log that precedes that append and comparing the events.
+func (e *engine) replayDecision(d *decision, original *dcb.KeyStatus) {
 	e.releaseTurns(d)
-	d.refusal, d.committedAt, d.needsHead = nil, firstPosition, true
+	d.refusal, d.original, d.needsHead = nil, original, true
 	e.advanceDecision(d)
 }
 
-// loadReplayStates requires that every entry of d has reached d.committedAt.
+// loadReplayStates requires that every entry of d has reached d.original.FirstPosition.
 // It folds an item again if its state at that time has left the history.
 func (e *engine) loadReplayStates(d *decision) {
-	states, missingIndexes := e.findStates(d, d.committedAt-1)
+	before := d.original.FirstPosition
+	states, missingIndexes := e.findStates(d, before-1)
 	starts := make([]checkpoint, len(states))
 	for _, i := range missingIndexes {
-		starts[i] = d.entries[i].findCheckpoint(d.committedAt)
+		starts[i] = d.entries[i].findCheckpoint(before)
 	}
 	go func() {
 		var err error
 		for _, i := range missingIndexes {
-			if states[i], err = e.foldBefore(d.entries[i].Item, starts[i], d.committedAt); err != nil {
+			if states[i], err = e.foldBefore(d.entries[i].Item, starts[i], before); err != nil {
 				e.postFunc(func() { e.failDecision(d, err) })
 				return
 			}
@@ -70,17 +59,18 @@ func (e *engine) verifyReplay(d *decision, states []any) {
 	}
 	events, result, err := e.runDecider(d, func(i int) any { return states[i] })
 	if err != nil || len(events) == 0 {
-		reused := dcb.Errorf(dcb.CodeIdempotencyKeyReused, "idempotency key %q committed another command", d.key)
-		reused.Position = d.committedAt
-		e.failDecision(d, reused)
+		e.finishReusedKey(d)
 		return
 	}
-	e.client.AppendAsync(e.lifetime, &dcb.AppendRequest{Events: events, IdempotencyKey: d.key}, func(positions dcb.AppendResult, err error) {
+	e.client.AppendAsync(e.lifetime, &dcb.AppendRequest{Events: events, IdempotencyKey: d.key}, func(_ dcb.AppendResult, err error) {
 		e.postFunc(func() {
-			if err != nil {
+			switch {
+			case err == nil:
+				e.finishDuplicate(d, result)
+			case dcb.GetCode(err) == dcb.CodeIdempotencyKeyReused:
+				e.finishReusedKey(d)
+			default:
 				e.failDecision(d, err)
-			} else {
-				e.finishDecision(d, newCommitAnswer(result, positions), nil)
 			}
 		})
 	})

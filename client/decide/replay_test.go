@@ -30,7 +30,8 @@ func TestFailedReplayOfOwnCommitIsNoDefiniteRefusal(t *testing.T) {
 	require.NoError(t, err)
 	defer handle.Close()
 
-	_, err = handle.Decide(t.Context(), reservation{ID: "1", Tags: []string{"a"}, Amount: 1, Capacity: 1})
+	outcome, err := handle.Decide(t.Context(), reservation{ID: "1", Tags: []string{"a"}, Amount: 1, Capacity: 1})
 	require.Len(t, store.GetEvents(), 1)
 	require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(err), err)
+	require.True(t, outcome.Committed)
 }

@@ -3,6 +3,7 @@ package decide
 import (
 	"context"
 	"slices"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,8 +18,6 @@ const (
 	maxResponseBytes = 32 << 20
 	// maxQueuedFrames bounds each direction of a session.
 	maxQueuedFrames = 64
-	// scopeSuffix separates versions of this package that would disagree on owners or payloads.
-	scopeSuffix = "/2"
 )
 
 // session is a Dispatch stream to one gateway.
@@ -55,7 +54,8 @@ func (e *engine) openSession(address string) {
 	ctx, cancel := context.WithCancel(e.lifetime)
 	s := &session{address: address, cancel: cancel, frames: make(chan *tagstorev1.JoinRequest, maxQueuedFrames)}
 	s.frames <- &tagstorev1.JoinRequest{
-		Scope: e.client.ClusterID() + scopeSuffix, Decider: e.rules.name, Version: e.rules.version, ProcessId: e.group.processID, Claim: e.buildClaim(),
+		Scope:   e.client.ClusterID() + "/" + strconv.FormatUint(e.rules.codeHash, 16),
+		Decider: e.rules.name, Version: e.rules.version, ProcessId: e.group.processID, Claim: e.buildClaim(),
 	}
 	e.group.sessions[address] = s
 	if e.group.home != nil {
@@ -88,7 +88,6 @@ func (e *engine) runStream(ctx context.Context, s *session) error {
 		if err != nil {
 			return err
 		}
-		states := e.decodeTurnStates(response.TurnStates)
 		select {
 		case unhandled <- struct{}{}:
 		case <-ctx.Done():
@@ -96,7 +95,7 @@ func (e *engine) runStream(ctx context.Context, s *session) error {
 		}
 		handle := stepFunc(func() {
 			<-unhandled
-			e.handleResponse(s, response, deliveries, states)
+			e.handleResponse(s, response, deliveries)
 		})
 		e.postStep(handle, len(deliveries)+len(response.GrantedKeys) > 0)
 	}
@@ -153,7 +152,7 @@ func (s *session) takeFrame() *tagstorev1.JoinRequest {
 	return frame
 }
 
-func (e *engine) handleResponse(s *session, response *tagstorev1.JoinResponse, deliveries []delivery, states []turnState) {
+func (e *engine) handleResponse(s *session, response *tagstorev1.JoinResponse, deliveries []delivery) {
 	if s.hasEnded {
 		return
 	}
@@ -171,7 +170,7 @@ func (e *engine) handleResponse(s *session, response *tagstorev1.JoinResponse, d
 	for _, key := range response.StarvedKeys {
 		e.requestGap(key)
 	}
-	e.openGrants(s, response.GrantedKeys, states)
+	e.openGrants(s, response.GrantedKeys)
 	e.handleDeliveries(s, deliveries)
 	e.closeGrants()
 }

@@ -14,21 +14,14 @@ const (
 	// After demandConflictCount conflicts a decision asks the owners of its items to take turns for demandDuration.
 	demandConflictCount = 4
 	demandDuration      = 2 * time.Second
-	// A conflict despite a turn reveals a writer that takes none. For
-	// verificationDuration, states that come with turns are then checked by a read.
-	verificationDuration = 2 * time.Second
 )
 
 type turns struct {
 	byKey map[uint64]*turn
 	// demandedUntil has the keys on which even the owner takes turns.
 	demandedUntil map[uint64]time.Time
-	verifiesUntil time.Time
-	// open has the turns of the response that is being handled, and openedAt is its stamp, or 0.
-	open     []*turn
-	openedAt uint64
-	// pinnedEntries keep the states of the open turns cached for the response's commands.
-	pinnedEntries []*entry
+	// open has the turns of the response that is being handled.
+	open []*turn
 }
 
 // turn is this process's claim on a key: requested if userCount is 0, else
@@ -40,15 +33,7 @@ type turn struct {
 	requestedAt time.Time
 	waiters     []*decision
 	userCount   int
-	// currentEntries have the previous holder's states, and need no read.
-	currentEntries []*entry
-	// state is what the next holder receives.
-	state  []byte
-	isOpen bool
-}
-
-func (d *decision) receivedWithTurn(item *entry) bool {
-	return slices.ContainsFunc(d.heldTurns, func(t *turn) bool { return slices.Contains(t.currentEntries, item) })
+	isOpen      bool
 }
 
 func (d *decision) holdsTurn(key uint64) bool {
@@ -128,8 +113,7 @@ func (e *engine) demandTurns(key uint64) {
 func (e *engine) acquireNextTurn(d *decision) {
 	e.setAwaitingTurn(d, false)
 	if len(d.turnKeys) == 0 || e.group.home == nil {
-		// With openedAt, a read-only item can use the state of a turn that d does not hold.
-		d.freshAfter = cmp.Or(e.turns.openedAt, e.takeStamp())
+		d.freshAfter = e.takeStamp()
 		e.advanceDecision(d)
 		return
 	}
@@ -152,6 +136,6 @@ func (e *engine) acquireNextTurn(d *decision) {
 
 func (e *engine) joinTurn(t *turn, d *decision) {
 	t.userCount++
-	t.state, d.heldTurns = nil, append(d.heldTurns, t)
+	d.heldTurns = append(d.heldTurns, t)
 	e.acquireNextTurn(d)
 }

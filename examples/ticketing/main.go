@@ -28,7 +28,6 @@ var soldTickets = decide.NewFold(func(total int64, event *dcb.Event) int64 { ret
 
 var purchaseRules = decide.Decider[purchase, string]{
 	Name: "purchase", Version: "1",
-	RefusalsAreFinal: true, // Tickets are never returned.
 	Query: func(p purchase) []decide.Item {
 		return []decide.Item{soldTickets.Select("show:" + p.Show), soldTickets.Select("customer:"+p.Customer, "show:"+p.Show)}
 	},

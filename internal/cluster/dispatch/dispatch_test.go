@@ -94,25 +94,6 @@ func TestConflictIsAnnouncedOnce(t *testing.T) {
 	require.Empty(t, s.response.StarvedKeys)
 }
 
-func TestTurnStateReachesOnlyTheNextHolderInTheGroup(t *testing.T) {
-	d, keys := newDispatcher(), []uint64{7}
-	states := []*tagstorev1.TurnState{{Key: 7, Payload: []byte("state")}}
-	for i, step := range []struct {
-		version                   string
-		expectsState, leavesState bool
-	}{{"1", false, true}, {"1", true, false}, {"1", false, true}, {"2", false, false}, {"1", false, false}} {
-		s, _ := joinGroup(t, d, "", step.version)
-		d.applyRequest(s, &tagstorev1.JoinRequest{AcquiredKeys: keys, TurnStates: states})
-		require.Equal(t, step.expectsState, len(s.response.TurnStates) == 1, "holder %d", i)
-		release := &tagstorev1.JoinRequest{ReleasedKeys: keys}
-		if step.leavesState {
-			release.TurnStates = states
-		}
-		d.applyRequest(s, release)
-	}
-	require.Zero(t, d.turns.stateBytes)
-}
-
 func TestEnvelopeQueuesItsRecipientForTurns(t *testing.T) {
 	const freeKey, heldKey = 7, 8
 	d := newDispatcher()

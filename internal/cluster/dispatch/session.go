@@ -110,9 +110,6 @@ func (d *Dispatcher) applyRequest(s *session, request *tagstorev1.JoinRequest) {
 	for _, envelope := range request.Envelopes {
 		d.relayEnvelope(s, envelope)
 	}
-	for _, state := range request.TurnStates {
-		d.turns.storeState(state, s)
-	}
 	for _, key := range request.ReleasedKeys {
 		d.turns.releaseTurn(key, s)
 	}
@@ -149,10 +146,6 @@ func (d *Dispatcher) updateMember(s *session, request *tagstorev1.JoinRequest) {
 	}
 	if request.IsHome != nil {
 		s.isHome = *request.IsHome
-	}
-	if request.GetIsHome() {
-		// The process may have held turns at another gateway since these states were left.
-		d.turns.clearStates()
 	}
 	if request.Claim != nil || request.IsHome != nil {
 		d.setMembers(s.group, d.groups[s.group])

@@ -1,11 +1,5 @@
 package dispatch
 
-import (
-	"unique"
-
-	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
-)
-
 const (
 	// maxHeldHeartbeats is the age (about 2 s) at which a turn that another
 	// session waits for is taken from its live holder. It must exceed the commit
@@ -13,17 +7,11 @@ const (
 	maxHeldHeartbeats = 20
 	// maxTurnsPerSession bounds the table. Further turns are granted without exclusion.
 	maxTurnsPerSession = 1 << 16
-	// maxStateBytes bounds the states that wait for a holder. Beyond it, random ones are dropped.
-	maxStateBytes      = 32 << 20
-	stateOverheadBytes = 128
 )
 
 type turnTable struct {
 	// queues has the FIFO queue of each key that has a holder.
 	queues map[uint64]*turnQueue
-	// states has what the last holder of a key left for the next.
-	states     map[uint64]turnState
-	stateBytes int
 }
 
 type turnQueue struct {
@@ -32,13 +20,8 @@ type turnQueue struct {
 	heldHeartbeats int
 }
 
-type turnState struct {
-	group   unique.Handle[groupName]
-	payload []byte
-}
-
 func newTurnTable() turnTable {
-	return turnTable{queues: map[uint64]*turnQueue{}, states: map[uint64]turnState{}}
+	return turnTable{queues: map[uint64]*turnQueue{}}
 }
 
 func (t *turnTable) acquireTurn(key uint64, s *session) {
@@ -83,39 +66,7 @@ func (t *turnTable) expireHolders() {
 	}
 }
 
-// grantTurn removes the state, so that a holder never gets one that misses its predecessor's appends.
 func (t *turnTable) grantTurn(key uint64, s *session) {
 	response := s.editResponse()
 	response.GrantedKeys = append(response.GrantedKeys, key)
-	if state, exists := t.takeState(key); exists && state.group.Value() == s.group {
-		response.TurnStates = append(response.TurnStates, &tagstorev1.TurnState{Key: key, Payload: state.payload})
-	}
 }
-
-// storeState ignores a session that no longer holds the turn.
-func (t *turnTable) storeState(state *tagstorev1.TurnState, s *session) {
-	if queue := t.queues[state.Key]; queue == nil || queue.sessions[0] != s || len(state.Payload) > tagstorev1.MaxTurnStateBytes {
-		return
-	}
-	t.takeState(state.Key)
-	t.states[state.Key] = turnState{unique.Make(s.group), state.Payload}
-	if t.stateBytes += len(state.Payload) + stateOverheadBytes; t.stateBytes <= maxStateBytes {
-		return
-	}
-	for key := range t.states {
-		if t.takeState(key); t.stateBytes <= maxStateBytes {
-			return
-		}
-	}
-}
-
-func (t *turnTable) takeState(key uint64) (turnState, bool) {
-	state, exists := t.states[key]
-	if exists {
-		delete(t.states, key)
-		t.stateBytes -= len(state.payload) + stateOverheadBytes
-	}
-	return state, exists
-}
-
-func (t *turnTable) clearStates() { t.states, t.stateBytes = map[uint64]turnState{}, 0 }

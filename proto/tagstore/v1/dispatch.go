@@ -18,9 +18,6 @@ const (
 // MaxReservationDuration bounds the delay and the duration of a Reservation.
 const MaxReservationDuration = 250 * time.Millisecond
 
-// MaxTurnStateBytes bounds TurnState.Payload. Without a state, the next holder reads the events.
-const MaxTurnStateBytes = 1 << 10
-
 // HashTags returns the Dispatch key of a tag set, whatever its order.
 func HashTags(tags []string) uint64 {
 	var key uint64

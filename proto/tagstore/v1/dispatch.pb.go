@@ -40,10 +40,8 @@ type JoinRequest struct {
 	// The highest committed position that the process knows.
 	Position uint64 `protobuf:"varint,8,opt,name=position,proto3" json:"position,omitempty"`
 	// The ID of the cluster that the process appends to, which may not be this
-	// gateway's, and the version of the protocol between the processes.
+	// gateway's, and a hash of the code of the process.
 	Scope string `protobuf:"bytes,9,opt,name=scope,proto3" json:"scope,omitempty"`
-	// What the next holders of released_keys receive.
-	TurnStates []*TurnState `protobuf:"bytes,10,rep,name=turn_states,json=turnStates,proto3" json:"turn_states,omitempty"`
 	// When present, replaces the session's GroupMember.is_home.
 	IsHome *bool `protobuf:"varint,12,opt,name=is_home,json=isHome,proto3,oneof" json:"is_home,omitempty"`
 	// When not 0, the least time between the gateway's messages from now on.
@@ -148,13 +146,6 @@ func (x *JoinRequest) GetScope() string {
 		return x.Scope
 	}
 	return ""
-}
-
-func (x *JoinRequest) GetTurnStates() []*TurnState {
-	if x != nil {
-		return x.TurnStates
-	}
-	return nil
 }
 
 func (x *JoinRequest) GetIsHome() bool {
@@ -266,8 +257,6 @@ type JoinResponse struct {
 	// The highest position that a member has sent. It covers the appends of the
 	// earlier holders of a granted turn.
 	Position uint64 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
-	// What the previous holders of granted_keys left, if they were in this group.
-	TurnStates []*TurnState `protobuf:"bytes,7,rep,name=turn_states,json=turnStates,proto3" json:"turn_states,omitempty"`
 	// The sum of every decision_count that the group has sent to this gateway.
 	DecisionCount uint64 `protobuf:"varint,8,opt,name=decision_count,json=decisionCount,proto3" json:"decision_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -346,71 +335,11 @@ func (x *JoinResponse) GetPosition() uint64 {
 	return 0
 }
 
-func (x *JoinResponse) GetTurnStates() []*TurnState {
-	if x != nil {
-		return x.TurnStates
-	}
-	return nil
-}
-
 func (x *JoinResponse) GetDecisionCount() uint64 {
 	if x != nil {
 		return x.DecisionCount
 	}
 	return 0
-}
-
-type TurnState struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Key   uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
-	// A PeerBatch of snapshots. The gateway does not decode it.
-	Payload       []byte `protobuf:"bytes,2,opt,name=payload,proto3" json:"payload,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TurnState) Reset() {
-	*x = TurnState{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TurnState) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TurnState) ProtoMessage() {}
-
-func (x *TurnState) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TurnState.ProtoReflect.Descriptor instead.
-func (*TurnState) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *TurnState) GetKey() uint64 {
-	if x != nil {
-		return x.Key
-	}
-	return 0
-}
-
-func (x *TurnState) GetPayload() []byte {
-	if x != nil {
-		return x.Payload
-	}
-	return nil
 }
 
 type GroupMember struct {
@@ -426,7 +355,7 @@ type GroupMember struct {
 
 func (x *GroupMember) Reset() {
 	*x = GroupMember{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[4]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +367,7 @@ func (x *GroupMember) String() string {
 func (*GroupMember) ProtoMessage() {}
 
 func (x *GroupMember) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[4]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +380,7 @@ func (x *GroupMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMember.ProtoReflect.Descriptor instead.
 func (*GroupMember) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{4}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GroupMember) GetSessionId() uint64 {
@@ -497,7 +426,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[5]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +438,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[5]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +451,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{5}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Claim) GetOwnerCount() uint32 {
@@ -561,7 +490,7 @@ type Envelope struct {
 
 func (x *Envelope) Reset() {
 	*x = Envelope{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[6]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +502,7 @@ func (x *Envelope) String() string {
 func (*Envelope) ProtoMessage() {}
 
 func (x *Envelope) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[6]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +515,7 @@ func (x *Envelope) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Envelope.ProtoReflect.Descriptor instead.
 func (*Envelope) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{6}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Envelope) GetSessionId() uint64 {
@@ -614,14 +543,13 @@ type PeerBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Commands      []*ForwardedCommand    `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
 	Replies       []*ForwardedReply      `protobuf:"bytes,2,rep,name=replies,proto3" json:"replies,omitempty"`
-	Snapshots     []*FoldSnapshot        `protobuf:"bytes,3,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PeerBatch) Reset() {
 	*x = PeerBatch{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[7]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +561,7 @@ func (x *PeerBatch) String() string {
 func (*PeerBatch) ProtoMessage() {}
 
 func (x *PeerBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[7]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +574,7 @@ func (x *PeerBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerBatch.ProtoReflect.Descriptor instead.
 func (*PeerBatch) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{7}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PeerBatch) GetCommands() []*ForwardedCommand {
@@ -663,13 +591,6 @@ func (x *PeerBatch) GetReplies() []*ForwardedReply {
 	return nil
 }
 
-func (x *PeerBatch) GetSnapshots() []*FoldSnapshot {
-	if x != nil {
-		return x.Snapshots
-	}
-	return nil
-}
-
 type ForwardedCommand struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -681,14 +602,21 @@ type ForwardedCommand struct {
 	KeyMayBeUsed    bool   `protobuf:"varint,5,opt,name=key_may_be_used,json=keyMayBeUsed,proto3" json:"key_may_be_used,omitempty"`
 	KeyCreatedAfter uint64 `protobuf:"varint,6,opt,name=key_created_after,json=keyCreatedAfter,proto3" json:"key_created_after,omitempty"`
 	// That run was lost recently, so the key is checked before the command joins a chain.
-	NeedsProbe    bool `protobuf:"varint,7,opt,name=needs_probe,json=needsProbe,proto3" json:"needs_probe,omitempty"`
+	NeedsProbe bool `protobuf:"varint,7,opt,name=needs_probe,json=needsProbe,proto3" json:"needs_probe,omitempty"`
+	// Not 0 if the caller chose the key, which makes the append store a receipt.
+	CommandHash uint64 `protobuf:"fixed64,8,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
+	// The FenceToken of every append of this run. Only the sender may renew it.
+	FencePosition uint64 `protobuf:"varint,9,opt,name=fence_position,json=fencePosition,proto3" json:"fence_position,omitempty"`
+	FenceLogIndex uint64 `protobuf:"varint,10,opt,name=fence_log_index,json=fenceLogIndex,proto3" json:"fence_log_index,omitempty"`
+	// Identifies the folds of the command's items. An owner with others declines.
+	FoldsHash     uint64 `protobuf:"fixed64,11,opt,name=folds_hash,json=foldsHash,proto3" json:"folds_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForwardedCommand) Reset() {
 	*x = ForwardedCommand{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[8]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +628,7 @@ func (x *ForwardedCommand) String() string {
 func (*ForwardedCommand) ProtoMessage() {}
 
 func (x *ForwardedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[8]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +641,7 @@ func (x *ForwardedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedCommand.ProtoReflect.Descriptor instead.
 func (*ForwardedCommand) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{8}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ForwardedCommand) GetId() uint64 {
@@ -765,6 +693,34 @@ func (x *ForwardedCommand) GetNeedsProbe() bool {
 	return false
 }
 
+func (x *ForwardedCommand) GetCommandHash() uint64 {
+	if x != nil {
+		return x.CommandHash
+	}
+	return 0
+}
+
+func (x *ForwardedCommand) GetFencePosition() uint64 {
+	if x != nil {
+		return x.FencePosition
+	}
+	return 0
+}
+
+func (x *ForwardedCommand) GetFenceLogIndex() uint64 {
+	if x != nil {
+		return x.FenceLogIndex
+	}
+	return 0
+}
+
+func (x *ForwardedCommand) GetFoldsHash() uint64 {
+	if x != nil {
+		return x.FoldsHash
+	}
+	return 0
+}
+
 type ForwardedReply struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -776,22 +732,24 @@ type ForwardedReply struct {
 	// The previous command on the route item came from another process.
 	Shared bool `protobuf:"varint,6,opt,name=shared,proto3" json:"shared,omitempty"`
 	// The owner has no answer that it can serialize; the sender runs the command.
-	Declined bool `protobuf:"varint,7,opt,name=declined,proto3" json:"declined,omitempty"`
-	// An append of this run may still commit.
-	InDoubt      bool   `protobuf:"varint,8,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	Declined     bool   `protobuf:"varint,7,opt,name=declined,proto3" json:"declined,omitempty"`
 	ErrorCode    string `protobuf:"bytes,9,opt,name=error_code,json=errorCode,proto3" json:"error_code,omitempty"`
 	ErrorMessage []byte `protobuf:"bytes,10,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	// An append of this run was not answered.
 	MayHaveCommitted bool `protobuf:"varint,11,opt,name=may_have_committed,json=mayHaveCommitted,proto3" json:"may_have_committed,omitempty"`
-	// With declined: another process owns the route item now, and the sender forwards again.
-	Redirected    bool `protobuf:"varint,12,opt,name=redirected,proto3" json:"redirected,omitempty"`
+	// With declined: the sender forwards again, because another process owns the
+	// route item now or the fence token is outdated.
+	Redirected bool `protobuf:"varint,12,opt,name=redirected,proto3" json:"redirected,omitempty"`
+	// With redirected: the FenceToken of the owner's latest "fenced" error.
+	FencePosition uint64 `protobuf:"varint,13,opt,name=fence_position,json=fencePosition,proto3" json:"fence_position,omitempty"`
+	FenceLogIndex uint64 `protobuf:"varint,14,opt,name=fence_log_index,json=fenceLogIndex,proto3" json:"fence_log_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForwardedReply) Reset() {
 	*x = ForwardedReply{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[9]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +761,7 @@ func (x *ForwardedReply) String() string {
 func (*ForwardedReply) ProtoMessage() {}
 
 func (x *ForwardedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[9]
+	mi := &file_tagstore_v1_dispatch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +774,7 @@ func (x *ForwardedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardedReply.ProtoReflect.Descriptor instead.
 func (*ForwardedReply) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{9}
+	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ForwardedReply) GetId() uint64 {
@@ -868,13 +826,6 @@ func (x *ForwardedReply) GetDeclined() bool {
 	return false
 }
 
-func (x *ForwardedReply) GetInDoubt() bool {
-	if x != nil {
-		return x.InDoubt
-	}
-	return false
-}
-
 func (x *ForwardedReply) GetErrorCode() string {
 	if x != nil {
 		return x.ErrorCode
@@ -903,88 +854,25 @@ func (x *ForwardedReply) GetRedirected() bool {
 	return false
 }
 
-// The committed state of item item_index of the query of command.
-type FoldSnapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Command       []byte                 `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
-	ItemIndex     uint32                 `protobuf:"varint,2,opt,name=item_index,json=itemIndex,proto3" json:"item_index,omitempty"`
-	Position      uint64                 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	EventCount    uint64                 `protobuf:"varint,4,opt,name=event_count,json=eventCount,proto3" json:"event_count,omitempty"`
-	State         []byte                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FoldSnapshot) Reset() {
-	*x = FoldSnapshot{}
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FoldSnapshot) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FoldSnapshot) ProtoMessage() {}
-
-func (x *FoldSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_dispatch_proto_msgTypes[10]
+func (x *ForwardedReply) GetFencePosition() uint64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FoldSnapshot.ProtoReflect.Descriptor instead.
-func (*FoldSnapshot) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_dispatch_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *FoldSnapshot) GetCommand() []byte {
-	if x != nil {
-		return x.Command
-	}
-	return nil
-}
-
-func (x *FoldSnapshot) GetItemIndex() uint32 {
-	if x != nil {
-		return x.ItemIndex
+		return x.FencePosition
 	}
 	return 0
 }
 
-func (x *FoldSnapshot) GetPosition() uint64 {
+func (x *ForwardedReply) GetFenceLogIndex() uint64 {
 	if x != nil {
-		return x.Position
+		return x.FenceLogIndex
 	}
 	return 0
-}
-
-func (x *FoldSnapshot) GetEventCount() uint64 {
-	if x != nil {
-		return x.EventCount
-	}
-	return 0
-}
-
-func (x *FoldSnapshot) GetState() []byte {
-	if x != nil {
-		return x.State
-	}
-	return nil
 }
 
 var File_tagstore_v1_dispatch_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
-	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\xee\x04\n" +
+	"\x1atagstore/v1/dispatch.proto\x12\vtagstore.v1\"\xbb\x04\n" +
 	"\vJoinRequest\x12\x18\n" +
 	"\adecider\x18\x01 \x01(\tR\adecider\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\tR\aversion\x12\x1d\n" +
@@ -995,34 +883,27 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\racquired_keys\x18\x06 \x03(\x06R\facquiredKeys\x12#\n" +
 	"\rdemanded_keys\x18\a \x03(\x06R\fdemandedKeys\x12\x1a\n" +
 	"\bposition\x18\b \x01(\x04R\bposition\x12\x14\n" +
-	"\x05scope\x18\t \x01(\tR\x05scope\x127\n" +
-	"\vturn_states\x18\n" +
-	" \x03(\v2\x16.tagstore.v1.TurnStateR\n" +
-	"turnStates\x12\x1c\n" +
+	"\x05scope\x18\t \x01(\tR\x05scope\x12\x1c\n" +
 	"\ais_home\x18\f \x01(\bH\x00R\x06isHome\x88\x01\x01\x12>\n" +
 	"\x1bframe_interval_microseconds\x18\r \x01(\rR\x19frameIntervalMicroseconds\x12(\n" +
 	"\x05claim\x18\x0e \x01(\v2\x12.tagstore.v1.ClaimR\x05claim\x12%\n" +
 	"\x0edecision_count\x18\x0f \x01(\x04R\rdecisionCount\x12<\n" +
 	"\freservations\x18\x10 \x03(\v2\x18.tagstore.v1.ReservationR\freservationsB\n" +
 	"\n" +
-	"\b_is_homeJ\x04\b\v\x10\f\"\x83\x01\n" +
+	"\b_is_homeJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\x83\x01\n" +
 	"\vReservation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12-\n" +
 	"\x12delay_microseconds\x18\x02 \x01(\rR\x11delayMicroseconds\x123\n" +
-	"\x15duration_microseconds\x18\x03 \x01(\rR\x14durationMicroseconds\"\xde\x02\n" +
+	"\x15duration_microseconds\x18\x03 \x01(\rR\x14durationMicroseconds\"\xab\x02\n" +
 	"\fJoinResponse\x122\n" +
 	"\amembers\x18\x01 \x03(\v2\x18.tagstore.v1.GroupMemberR\amembers\x123\n" +
 	"\tenvelopes\x18\x02 \x03(\v2\x15.tagstore.v1.EnvelopeR\tenvelopes\x12!\n" +
 	"\fgranted_keys\x18\x03 \x03(\x06R\vgrantedKeys\x12#\n" +
 	"\rdemanded_keys\x18\x04 \x03(\x06R\fdemandedKeys\x12!\n" +
 	"\fstarved_keys\x18\x05 \x03(\x06R\vstarvedKeys\x12\x1a\n" +
-	"\bposition\x18\x06 \x01(\x04R\bposition\x127\n" +
-	"\vturn_states\x18\a \x03(\v2\x16.tagstore.v1.TurnStateR\n" +
-	"turnStates\x12%\n" +
-	"\x0edecision_count\x18\b \x01(\x04R\rdecisionCount\"7\n" +
-	"\tTurnState\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\x94\x01\n" +
+	"\bposition\x18\x06 \x01(\x04R\bposition\x12%\n" +
+	"\x0edecision_count\x18\b \x01(\x04R\rdecisionCountJ\x04\b\a\x10\b\"\x94\x01\n" +
 	"\vGroupMember\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x1d\n" +
@@ -1039,11 +920,10 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x18\n" +
 	"\apayload\x18\x02 \x01(\fR\apayload\x12\x1b\n" +
-	"\tturn_keys\x18\x03 \x03(\x06R\bturnKeys\"\xb6\x01\n" +
+	"\tturn_keys\x18\x03 \x03(\x06R\bturnKeys\"\x83\x01\n" +
 	"\tPeerBatch\x129\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1d.tagstore.v1.ForwardedCommandR\bcommands\x125\n" +
-	"\areplies\x18\x02 \x03(\v2\x1b.tagstore.v1.ForwardedReplyR\areplies\x127\n" +
-	"\tsnapshots\x18\x03 \x03(\v2\x19.tagstore.v1.FoldSnapshotR\tsnapshots\"\xfa\x01\n" +
+	"\areplies\x18\x02 \x03(\v2\x1b.tagstore.v1.ForwardedReplyR\arepliesJ\x04\b\x03\x10\x04\"\x8b\x03\n" +
 	"\x10ForwardedCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12'\n" +
@@ -1053,7 +933,13 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\x0fkey_may_be_used\x18\x05 \x01(\bR\fkeyMayBeUsed\x12*\n" +
 	"\x11key_created_after\x18\x06 \x01(\x04R\x0fkeyCreatedAfter\x12\x1f\n" +
 	"\vneeds_probe\x18\a \x01(\bR\n" +
-	"needsProbe\"\x82\x03\n" +
+	"needsProbe\x12!\n" +
+	"\fcommand_hash\x18\b \x01(\x06R\vcommandHash\x12%\n" +
+	"\x0efence_position\x18\t \x01(\x04R\rfencePosition\x12&\n" +
+	"\x0ffence_log_index\x18\n" +
+	" \x01(\x04R\rfenceLogIndex\x12\x1d\n" +
+	"\n" +
+	"folds_hash\x18\v \x01(\x06R\tfoldsHash\"\xbc\x03\n" +
 	"\x0eForwardedReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06result\x18\x02 \x01(\fR\x06result\x12\x1f\n" +
@@ -1063,8 +949,7 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"decided_at\x18\x04 \x01(\x04R\tdecidedAt\x12'\n" +
 	"\x0fexecution_count\x18\x05 \x01(\rR\x0eexecutionCount\x12\x16\n" +
 	"\x06shared\x18\x06 \x01(\bR\x06shared\x12\x1a\n" +
-	"\bdeclined\x18\a \x01(\bR\bdeclined\x12\x19\n" +
-	"\bin_doubt\x18\b \x01(\bR\ainDoubt\x12\x1d\n" +
+	"\bdeclined\x18\a \x01(\bR\bdeclined\x12\x1d\n" +
 	"\n" +
 	"error_code\x18\t \x01(\tR\terrorCode\x12#\n" +
 	"\rerror_message\x18\n" +
@@ -1072,15 +957,9 @@ const file_tagstore_v1_dispatch_proto_rawDesc = "" +
 	"\x12may_have_committed\x18\v \x01(\bR\x10mayHaveCommitted\x12\x1e\n" +
 	"\n" +
 	"redirected\x18\f \x01(\bR\n" +
-	"redirected\"\x9a\x01\n" +
-	"\fFoldSnapshot\x12\x18\n" +
-	"\acommand\x18\x01 \x01(\fR\acommand\x12\x1d\n" +
-	"\n" +
-	"item_index\x18\x02 \x01(\rR\titemIndex\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x04R\bposition\x12\x1f\n" +
-	"\vevent_count\x18\x04 \x01(\x04R\n" +
-	"eventCount\x12\x14\n" +
-	"\x05state\x18\x05 \x01(\fR\x05state2K\n" +
+	"redirected\x12%\n" +
+	"\x0efence_position\x18\r \x01(\x04R\rfencePosition\x12&\n" +
+	"\x0ffence_log_index\x18\x0e \x01(\x04R\rfenceLogIndexJ\x04\b\b\x10\t2K\n" +
 	"\bDispatch\x12?\n" +
 	"\x04Join\x12\x18.tagstore.v1.JoinRequest\x1a\x19.tagstore.v1.JoinResponse(\x010\x01B;Z9github.com/wildgate/tagstore/proto/tagstore/v1;tagstorev1b\x06proto3"
 
@@ -1096,39 +975,34 @@ func file_tagstore_v1_dispatch_proto_rawDescGZIP() []byte {
 	return file_tagstore_v1_dispatch_proto_rawDescData
 }
 
-var file_tagstore_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_tagstore_v1_dispatch_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_tagstore_v1_dispatch_proto_goTypes = []any{
 	(*JoinRequest)(nil),      // 0: tagstore.v1.JoinRequest
 	(*Reservation)(nil),      // 1: tagstore.v1.Reservation
 	(*JoinResponse)(nil),     // 2: tagstore.v1.JoinResponse
-	(*TurnState)(nil),        // 3: tagstore.v1.TurnState
-	(*GroupMember)(nil),      // 4: tagstore.v1.GroupMember
-	(*Claim)(nil),            // 5: tagstore.v1.Claim
-	(*Envelope)(nil),         // 6: tagstore.v1.Envelope
-	(*PeerBatch)(nil),        // 7: tagstore.v1.PeerBatch
-	(*ForwardedCommand)(nil), // 8: tagstore.v1.ForwardedCommand
-	(*ForwardedReply)(nil),   // 9: tagstore.v1.ForwardedReply
-	(*FoldSnapshot)(nil),     // 10: tagstore.v1.FoldSnapshot
+	(*GroupMember)(nil),      // 3: tagstore.v1.GroupMember
+	(*Claim)(nil),            // 4: tagstore.v1.Claim
+	(*Envelope)(nil),         // 5: tagstore.v1.Envelope
+	(*PeerBatch)(nil),        // 6: tagstore.v1.PeerBatch
+	(*ForwardedCommand)(nil), // 7: tagstore.v1.ForwardedCommand
+	(*ForwardedReply)(nil),   // 8: tagstore.v1.ForwardedReply
 }
 var file_tagstore_v1_dispatch_proto_depIdxs = []int32{
-	6,  // 0: tagstore.v1.JoinRequest.envelopes:type_name -> tagstore.v1.Envelope
-	3,  // 1: tagstore.v1.JoinRequest.turn_states:type_name -> tagstore.v1.TurnState
-	5,  // 2: tagstore.v1.JoinRequest.claim:type_name -> tagstore.v1.Claim
-	1,  // 3: tagstore.v1.JoinRequest.reservations:type_name -> tagstore.v1.Reservation
-	4,  // 4: tagstore.v1.JoinResponse.members:type_name -> tagstore.v1.GroupMember
-	6,  // 5: tagstore.v1.JoinResponse.envelopes:type_name -> tagstore.v1.Envelope
-	3,  // 6: tagstore.v1.JoinResponse.turn_states:type_name -> tagstore.v1.TurnState
-	5,  // 7: tagstore.v1.GroupMember.claim:type_name -> tagstore.v1.Claim
-	8,  // 8: tagstore.v1.PeerBatch.commands:type_name -> tagstore.v1.ForwardedCommand
-	9,  // 9: tagstore.v1.PeerBatch.replies:type_name -> tagstore.v1.ForwardedReply
-	10, // 10: tagstore.v1.PeerBatch.snapshots:type_name -> tagstore.v1.FoldSnapshot
-	0,  // 11: tagstore.v1.Dispatch.Join:input_type -> tagstore.v1.JoinRequest
-	2,  // 12: tagstore.v1.Dispatch.Join:output_type -> tagstore.v1.JoinResponse
-	12, // [12:13] is the sub-list for method output_type
-	11, // [11:12] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	5, // 0: tagstore.v1.JoinRequest.envelopes:type_name -> tagstore.v1.Envelope
+	4, // 1: tagstore.v1.JoinRequest.claim:type_name -> tagstore.v1.Claim
+	1, // 2: tagstore.v1.JoinRequest.reservations:type_name -> tagstore.v1.Reservation
+	3, // 3: tagstore.v1.JoinResponse.members:type_name -> tagstore.v1.GroupMember
+	5, // 4: tagstore.v1.JoinResponse.envelopes:type_name -> tagstore.v1.Envelope
+	4, // 5: tagstore.v1.GroupMember.claim:type_name -> tagstore.v1.Claim
+	7, // 6: tagstore.v1.PeerBatch.commands:type_name -> tagstore.v1.ForwardedCommand
+	8, // 7: tagstore.v1.PeerBatch.replies:type_name -> tagstore.v1.ForwardedReply
+	0, // 8: tagstore.v1.Dispatch.Join:input_type -> tagstore.v1.JoinRequest
+	2, // 9: tagstore.v1.Dispatch.Join:output_type -> tagstore.v1.JoinResponse
+	9, // [9:10] is the sub-list for method output_type
+	8, // [8:9] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_dispatch_proto_init() }
@@ -1143,7 +1017,7 @@ func file_tagstore_v1_dispatch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_dispatch_proto_rawDesc), len(file_tagstore_v1_dispatch_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
