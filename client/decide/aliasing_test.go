@@ -1,6 +1,7 @@
 package decide_test
 
 import (
+	"errors"
 	"io"
 	"testing"
 
@@ -46,12 +47,12 @@ func TestCommandMayBeReusedAfterDecideAsync(t *testing.T) {
 	type command struct {
 		Events []dcb.Event
 		Self   *command
-		Cause  any
+		Cause  error
 	}
 	c, overwritten := tagstoretest.Start(t).Client, make(chan struct{})
 	handle := registerRule(t, c, lastEvent, func(received *command, _ dcb.Event) ([]dcb.Event, bool) {
 		<-overwritten
-		return received.Self.Events, received.Self == received && received.Cause == io.EOF
+		return received.Self.Events, received.Self == received && errors.Is(received.Cause, io.EOF)
 	})
 	sent, keepsIdentities := &command{Events: []dcb.Event{newFullEvent()}, Cause: io.EOF}, make(chan bool)
 	sent.Self = sent

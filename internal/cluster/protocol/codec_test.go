@@ -157,7 +157,7 @@ func TestEncodingIsStable(t *testing.T) {
 	batch := &CommitBatch{Lease: 3, Number: 4, Watermark: 5, Requests: []CommitRequest{{
 		Sequence: 6, KeyChecked: 7, Guards: []Guard{{Item: Item{Tags: []Fingerprint{tag, tag}}, Checked: 6, MaxCount: 9}},
 	}}}
-	expected := "05" + "0604000a00" + "01" + "0200" + hex.EncodeToString(make([]byte, 24)) + "0e0000" +
+	expected := "05" + "0604000a00" + "01" + "0200" + hex.EncodeToString(make([]byte, 24)) + "0e000000" +
 		"01" + "0000" + "0002" + "ff01000000000000000200000000000000" + "02" + "010409" + "00"
 	require.Equal(t, expected, hex.EncodeToString(AppendMessage(nil, batch)))
 }
