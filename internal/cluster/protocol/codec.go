@@ -71,6 +71,10 @@ func (c *Codec) releaseCodec() {
 	codecPool.Put(c)
 }
 
+// IsExhausted reports whether a decoder has consumed its input. A stored value
+// from an earlier format version ends before the fields that were added later.
+func (c *Codec) IsExhausted() bool { return c.decoding && len(c.input.getRest()) == 0 }
+
 // IsDecoding reports whether the codec writes to the fields that it is given.
 func (c *Codec) IsDecoding() bool { return c.decoding }
 

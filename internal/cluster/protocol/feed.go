@@ -12,6 +12,15 @@ type FeedRequest struct {
 	After         uint64
 	Partitions    PartitionSet
 	IncludeFences bool
+	// Reached is the latest point of the history that the replica has followed.
+	Reached HistoryPoint
+}
+
+// HistoryPoint states that the sequencer's timestamp was Timestamp at a time
+// when its head was at least Position.
+type HistoryPoint struct {
+	Position  uint64
+	Timestamp int64
 }
 
 // FeedFrame lists every commit in (From, To] of the requested partitions. To
@@ -22,6 +31,11 @@ type FeedFrame struct {
 	// Head is the sender's applied head. To is below it when the frame reached
 	// its size bound.
 	Head uint64
+	// Timestamp is that of the sender's applied state.
+	Timestamp int64
+	// IsDivergent reports that FeedRequest.Reached belongs to commits that the sequencer has lost.
+	// Of the other fields, only ID and Head are then set.
+	IsDivergent bool
 	// Leader is the sender's hint; the leader's feed has the lowest latency.
 	Leader NodeID
 	// Partitions omits those with no commits in the range and no gap.

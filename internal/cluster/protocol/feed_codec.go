@@ -6,6 +6,13 @@ func (m *FeedRequest) Code(c *Codec) {
 	c.Position(&m.After)
 	m.Partitions.Code(c)
 	c.Bool(&m.IncludeFences)
+	m.Reached.Code(c)
+}
+
+// Code implements Codable.
+func (p *HistoryPoint) Code(c *Codec) {
+	c.Position(&p.Position)
+	c.Timestamp(&p.Timestamp)
 }
 
 // Code implements Codable.
@@ -14,6 +21,8 @@ func (m *FeedFrame) Code(c *Codec) {
 	c.Position(&m.From)
 	c.Position(&m.To)
 	c.Position(&m.Head)
+	c.Timestamp(&m.Timestamp)
+	c.Bool(&m.IsDivergent)
 	m.Leader.Code(c)
 	CodeSlice(c, &m.Partitions, (*PartitionFeed).Code)
 	CodeOptional(c, &m.Fences, (*Fences).Code)

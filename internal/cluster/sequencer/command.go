@@ -7,7 +7,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-// encodingVersion starts every command and snapshot.
+// encodingVersion starts every command.
 const encodingVersion = 1
 
 // command is the content of a normal log entry. Its parts apply in field order.

@@ -36,7 +36,8 @@ func (s *Sequencer) handleFeedRequest(from protocol.Address, request *protocol.F
 		s.env.Send(from, &protocol.NotLeader{Leader: s.getLeaderHint()})
 	case request.After > s.state.head && s.leader != nil && len(s.roster.Voters) == 1:
 		// Only this voter can have published that position, so its disk is old.
-		s.env.Fail(fmt.Errorf("divergent history: %s has applied position %d, but the log of the only voter ends at %d", from.Node, request.After, s.state.head))
+		s.env.Fail(s.log.RecordDivergence(fmt.Errorf("%w: %s has applied position %d, but the log of the only voter ends at %d",
+			errDivergentHistory, from.Node, request.After, s.state.head)))
 	case len(s.polls.waiting) < maxFeedPolls:
 		s.polls.waiting = append(s.polls.waiting, feedPoll{from, request, s.env.Now() + feedPollTimeout})
 		s.polls.lowestAfter = min(s.polls.lowestAfter, request.After)
@@ -65,7 +66,10 @@ func (s *Sequencer) answerFeedPolls() {
 }
 
 func (s *state) buildFrame(request *protocol.FeedRequest, maxCommits int) *protocol.FeedFrame {
-	frame := &protocol.FeedFrame{ID: request.ID, From: request.After, To: s.chooseFrameEnd(request, maxCommits), Head: s.head}
+	frame := &protocol.FeedFrame{ID: request.ID, From: request.After, To: s.chooseFrameEnd(request, maxCommits), Head: s.head, Timestamp: s.timestamp}
+	if s.contradicts(request.Reached) {
+		return &protocol.FeedFrame{ID: request.ID, Head: s.head, IsDivergent: true}
+	}
 	for index := range s.feeds {
 		partition, feed := protocol.PartitionID(index), &s.feeds[index]
 		if !request.Partitions.Contains(partition) {

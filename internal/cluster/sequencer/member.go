@@ -150,6 +150,10 @@ func (m *member) receiveMessage(from protocol.NodeID, message *raftpb.Message) {
 	messageType := message.GetType()
 	isFromLeader := messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgSnap
 	if isFromLeader && message.GetTerm() >= m.log.GetHardState().Term {
+		if err := m.verifyAppliedEntries(message); err != nil {
+			m.env.Fail(m.log.RecordDivergence(err))
+			return
+		}
 		m.leaderContactTime = m.env.Now()
 		m.scheduleCampaign(m.config.ElectionTimeout)
 		switch messageType {

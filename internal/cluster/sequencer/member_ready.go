@@ -1,6 +1,8 @@
 package sequencer
 
 import (
+	"errors"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -80,7 +82,9 @@ func (m *member) saveToLog(request *raftpb.Message) error {
 func (m *member) applyEntries(request *raftpb.Message) error {
 	for _, entry := range request.Entries {
 		change, err := m.state.applyEntry(entry)
-		if err != nil {
+		if errors.Is(err, errDivergentHistory) {
+			return m.log.RecordDivergence(err)
+		} else if err != nil {
 			return err
 		}
 		if change != nil {

@@ -27,6 +27,8 @@ type state struct {
 	// leases is sorted by id.
 	leases []lease
 	feeds  []partitionFeed
+	// termStarts is sorted by position.
+	termStarts []termStart
 }
 
 // lease is a live gateway lease.
@@ -102,9 +104,10 @@ func (s *state) applyEntry(entry *raftpb.Entry) (*raftpb.ConfChange, error) {
 
 func (s *state) applyCommand(c *command) error {
 	if c.head != s.head {
-		return fmt.Errorf("divergent history: entry %d follows position %d, but the head is %d", s.applied.Index, c.head, s.head)
+		return fmt.Errorf("%w: entry %d follows position %d, but the head is %d", errDivergentHistory, s.applied.Index, c.head, s.head)
 	}
 	s.timestamp = max(s.timestamp, c.timestamp)
+	s.recordTermStart()
 	for index := range c.batches {
 		if err := s.applyBatch(&c.batches[index]); err != nil {
 			return err
@@ -131,7 +134,7 @@ func (s *state) applyCommand(c *command) error {
 func (s *state) applyBatch(batch *decidedBatch) error {
 	holder := s.findLease(batch.lease)
 	if holder == nil {
-		return fmt.Errorf("divergent history: entry %d uses lease %d, which is not live", s.applied.Index, batch.lease)
+		return fmt.Errorf("%w: entry %d uses lease %d, which is not live", errDivergentHistory, s.applied.Index, batch.lease)
 	}
 	if batch.number != 0 {
 		index, _ := holder.searchBatch(batch.number)
@@ -211,13 +214,21 @@ func (s *state) cloneState() *state {
 	return &frozen
 }
 
+// snapshotVersion starts every snapshot. Version 2 added termStarts.
+const snapshotVersion = 2
+
 func (s *state) Code(c *protocol.Codec) {
-	codeEncodingVersion(c)
+	version := uint64(snapshotVersion)
+	c.Uvarint(&version)
+	c.Require(1 <= version && version <= snapshotVersion)
 	c.Uvarint(&s.head)
 	c.Varint(&s.timestamp)
 	protocol.CodeOptional(c, &s.clusterMap, (*protocol.ClusterMap).Code)
 	protocol.CodeSlice(c, &s.leases, (*lease).Code)
 	protocol.CodeSlice(c, &s.feeds, (*partitionFeed).Code)
+	if version >= 2 {
+		protocol.CodeSlice(c, &s.termStarts, (*termStart).Code)
+	}
 	c.Require(s.clusterMap != nil && len(s.feeds) == len(s.clusterMap.Partitions))
 	for index := range s.feeds {
 		c.Require(s.feeds[index].getEndPosition() <= s.head)

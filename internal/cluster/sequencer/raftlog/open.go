@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wildgate/tagstore/internal/runtime/machine"
+	"github.com/wildgate/tagstore/internal/storage/divergence"
 )
 
 // Open loads the log in path, creating the directory if necessary. Damage is
@@ -17,13 +18,20 @@ import (
 // what Open read may include a frame that a failed fsync left only in the page cache.
 func Open(env machine.Environment, fs vfs.FS, path string) (*Log, error) {
 	l := &Log{MemoryStorage: raft.NewMemoryStorage(), env: env, directory: directory{fs, path}, needsRewrite: true}
-	for _, step := range []func() error{l.directory.createDirectory, l.loadSnapshot, l.loadEntries, l.verifyEnd} {
+	for _, step := range []func() error{l.directory.createDirectory, l.checkDivergence, l.loadSnapshot, l.loadEntries, l.verifyEnd} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("open sequencer log in %s: %w", path, err)
 		}
 	}
 	return l, nil
 }
+
+// RecordDivergence makes every later Open fail. It returns the error with which the node stops.
+func (l *Log) RecordDivergence(cause error) error {
+	return divergence.Record(l.directory.fs, l.directory.path, cause)
+}
+
+func (l *Log) checkDivergence() error { return divergence.Check(l.directory.fs, l.directory.path) }
 
 func (l *Log) loadSnapshot() error {
 	data, err := l.directory.readFile(snapshotFileName)

@@ -3,12 +3,16 @@ package disk
 import (
 	"bytes"
 	"io"
+	"math"
 	"math/rand/v2"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 // createSyncedFile returns a disk whose file "/a" durably holds "synced".
@@ -84,4 +88,55 @@ func TestFailedSyncIsReportedOnceToEachOpenDescriptor(t *testing.T) {
 	require.NoError(t, openedAfter.Sync())
 	require.ErrorIs(t, openedBefore.Sync(), syscall.EIO)
 	require.NoError(t, openedBefore.Sync())
+}
+
+// readBothWays returns the content of "/a" in the page cache and on the device.
+func readBothWays(t *testing.T, mount *Mount) (cached, stored string) {
+	cachedBytes, err := durablefs.ReadFile(mount, "/a", math.MaxInt)
+	require.NoError(t, err)
+	storedBytes, err := durablefs.ReadFile(durablefs.DeviceFS{FS: mount}, "/a", math.MaxInt)
+	require.NoError(t, err)
+	return string(cachedBytes), string(storedBytes)
+}
+
+func TestPagesOfAFailedWritebackStayReadableUntilTheyAreDropped(t *testing.T) {
+	lost, lostCount := strings.Repeat("x", 2*pageBytes), 0
+	for seed := range uint64(40) {
+		d, mount, created := createSyncedFile(t, seed)
+		_, err := created.Write([]byte(lost))
+		require.NoError(t, err)
+		mount.FailsNextSync = true
+		require.ErrorIs(t, created.Sync(), syscall.EIO)
+		mount.Detach()
+
+		mount = d.Mount(func(bool) {})
+		reopened, err := mount.Open("/a")
+		require.NoError(t, err)
+		require.NoError(t, reopened.Sync())
+		cached, stored := readBothWays(t, mount)
+		require.Equal(t, "synced"+lost, cached)
+		require.Equal(t, cached == stored, d.HoldsDurably([]byte(lost)))
+		if cached != stored {
+			lostCount++
+		}
+		if seed%2 == 0 {
+			d.EvictPages(100)
+		} else {
+			d.LosePower()
+		}
+		cached, _ = readBothWays(t, mount)
+		require.Equal(t, stored, cached)
+	}
+	require.Greater(t, lostCount, 20)
+}
+
+func TestPageCacheHidesDamageButNotFromDirectReads(t *testing.T) {
+	d, mount, _ := createSyncedFile(t, 1)
+	d.FlipBit("/")
+	cached, stored := readBothWays(t, mount)
+	require.Equal(t, "synced", cached)
+	require.NotEqual(t, "synced", stored)
+	d.EvictPages(100)
+	cached, _ = readBothWays(t, mount)
+	require.Equal(t, stored, cached)
 }

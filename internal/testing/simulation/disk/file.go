@@ -19,6 +19,7 @@ type file struct {
 	// failedSyncCount is that of inode at the previous sync, or at the open. As on
 	// Linux, each descriptor that is open during a failure reports it once.
 	failedSyncCount int
+	isDirect        bool
 }
 
 func (f *file) Read(buffer []byte) (int, error) {
@@ -28,7 +29,25 @@ func (f *file) Read(buffer []byte) (int, error) {
 }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
-	return bytes.NewReader(f.inode.data).ReadAt(buffer, offset)
+	if err := f.mount.disk.drawTransientError("read", f.name); err != nil {
+		return 0, err
+	}
+	if !f.isDirect {
+		return bytes.NewReader(f.inode.cached).ReadAt(buffer, offset)
+	}
+	if offset%pageBytes != 0 || len(buffer)%pageBytes != 0 {
+		return 0, &fs.PathError{Op: "read", Path: f.name, Err: syscall.EINVAL}
+	}
+	return bytes.NewReader(f.inode.readDevice(int(offset), len(buffer))).ReadAt(buffer, 0)
+}
+
+// EnableDirectIO implements durablefs.PageCacheController.
+func (f *file) EnableDirectIO() { f.isDirect = true }
+
+// EvictCleanPages implements durablefs.PageCacheController.
+func (f *file) EvictCleanPages() {
+	f.inode.evictPages(func() bool { return true })
+	f.inode.hasFailedWriteback = false
 }
 
 func (f *file) Write(data []byte) (int, error) {
@@ -43,8 +62,8 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	if err != nil || len(data) == 0 {
 		return 0, err
 	}
-	if f.mount.disk.Space == SpaceExhausted {
-		data, err = data[:f.mount.disk.random.IntN(len(data))], &fs.PathError{Op: "write", Path: f.name, Err: syscall.ENOSPC}
+	if err = f.mount.disk.getAllocationError("write", f.name); err != nil {
+		data = data[:f.mount.disk.random.IntN(len(data))]
 	}
 	f.inode.writeAt(data, int(offset))
 	return len(data), err
@@ -56,8 +75,7 @@ func (f *file) Sync() error {
 	}
 	if f.mount.FailsNextSync && strings.HasSuffix(f.name, f.mount.FailingSuffix) {
 		f.mount.FailsNextSync, f.mount.HasFailedSync = false, true
-		f.inode.tearChanges(f.mount.disk.random)
-		f.inode.failedSyncCount++
+		f.inode.failWriteback(f.mount.disk.random)
 	}
 	if f.failedSyncCount != f.inode.failedSyncCount {
 		f.failedSyncCount = f.inode.failedSyncCount
@@ -68,7 +86,7 @@ func (f *file) Sync() error {
 }
 
 func (f *file) Stat() (vfs.FileInfo, error) {
-	return fileInfo{name: path.Base(f.name), size: int64(len(f.inode.data))}, nil
+	return fileInfo{name: path.Base(f.name), size: int64(len(f.inode.cached))}, nil
 }
 
 func (f *file) SyncData() error              { return f.Sync() }

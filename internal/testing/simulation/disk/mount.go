@@ -23,7 +23,7 @@ type Mount struct {
 	// FS is nil, so a method that the product does not use yet panics.
 	vfs.FS
 	// FailsNextSync makes one sync of a path that ends with FailingSuffix return
-	// EIO and tear its unsynced changes.
+	// EIO and fail its writeback.
 	FailsNextSync bool
 	FailingSuffix string
 	// HasFailedSync is set once that has happened.
@@ -79,8 +79,8 @@ func (m *Mount) changeEntry(name string, change entryChange) error {
 		if change.target, err = m.findInode(name); err != nil {
 			return err
 		}
-	} else if m.disk.Space == SpaceExhausted {
-		return &fs.PathError{Op: "create", Path: name, Err: syscall.ENOSPC}
+	} else if err := m.disk.getAllocationError("create", name); err != nil {
+		return err
 	}
 	parent.changeEntry(change)
 	return nil
@@ -88,14 +88,24 @@ func (m *Mount) changeEntry(name string, change entryChange) error {
 
 // Create implements vfs.FS.
 func (m *Mount) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := m.disk.drawTransientError("open", name); err != nil {
+		return nil, err
+	}
 	if err := m.changeEntry(name, entryChange{addedName: path.Base(name), target: &inode{}}); err != nil {
 		return nil, err
 	}
-	return m.Open(name)
+	return m.openFile(name)
 }
 
 // Open implements vfs.FS.
 func (m *Mount) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
+	if err := m.disk.drawTransientError("open", name); err != nil {
+		return nil, err
+	}
+	return m.openFile(name)
+}
+
+func (m *Mount) openFile(name string) (vfs.File, error) {
 	found, err := m.findInode(name)
 	if err != nil {
 		return nil, err
@@ -105,8 +115,8 @@ func (m *Mount) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
 
 // OpenReadWrite implements vfs.FS.
 func (m *Mount) OpenReadWrite(name string, category vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
-	if opened, err := m.Open(name); err == nil {
-		return opened, nil
+	if opened, err := m.Open(name); !errors.Is(err, fs.ErrNotExist) {
+		return opened, err
 	}
 	return m.Create(name, category)
 }
@@ -124,6 +134,8 @@ func (m *Mount) RemoveAll(name string) error {
 	children, err := m.List(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
 	for _, child := range children {
 		if err := m.RemoveAll(path.Join(name, child)); err != nil {
@@ -154,6 +166,9 @@ func (m *Mount) MkdirAll(name string, mode fs.FileMode) error {
 
 // List implements vfs.FS. The order of the names is random.
 func (m *Mount) List(name string) ([]string, error) {
+	if err := m.disk.drawTransientError("open", name); err != nil {
+		return nil, err
+	}
 	directory, err := m.findInode(name)
 	if err != nil {
 		return nil, err
@@ -165,7 +180,7 @@ func (m *Mount) List(name string) ([]string, error) {
 
 // Stat implements vfs.FS.
 func (m *Mount) Stat(name string) (vfs.FileInfo, error) {
-	opened, err := m.Open(name)
+	opened, err := m.openFile(name)
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +189,7 @@ func (m *Mount) Stat(name string) (vfs.FileInfo, error) {
 
 // GetDiskUsage implements vfs.FS.
 func (m *Mount) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if m.disk.Space != SpaceAmple {
+	if m.disk.Space == SpaceLow || m.disk.Space == SpaceExhausted {
 		return vfs.DiskUsage{TotalBytes: capacityBytes, UsedBytes: capacityBytes}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: capacityBytes, AvailBytes: capacityBytes}, nil
