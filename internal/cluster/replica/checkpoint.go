@@ -47,7 +47,7 @@ func (r *Replica) logAppliedBatch() {
 	if batch == nil {
 		return
 	}
-	payload := protocol.Encode(r.maintenance.appliedBuffer[:0], &batch)
+	payload := protocol.Encode(r.maintenance.appliedBuffer[:0], &appliedEntry{batch, r.feed.reached})
 	r.maintenance.appliedBuffer = payload
 	address := r.log.Append(kindApplied, nil, payload)
 	// Compaction stays below the checkpoint, where no applied batch is needed.
@@ -101,7 +101,7 @@ func (r *Replica) startCheckpoint() {
 }
 
 func (r *Replica) buildCheckpoint(replayFrom uint64) *checkpoint {
-	built := &checkpoint{replayFrom: replayFrom, logEnd: r.log.GetEnd()}
+	built := &checkpoint{replayFrom: replayFrom, logEnd: r.log.GetEnd(), reached: r.feed.reached}
 	pinRecord := func(attempt protocol.AttemptID, stored location) {
 		if !stored.isMissing() && stored.address < replayFrom {
 			built.pinned = append(built.pinned, pinnedRecord{attempt: attempt, location: stored})

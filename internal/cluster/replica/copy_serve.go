@@ -61,7 +61,7 @@ func (r *Replica) startServedCopies() {
 		served.result.Covered = max(min(request.Through, request.After+maxCopySpan), request.After)
 		served.unlistedCount = len(request.Partitions) + 1
 		for slot, id := range request.Partitions {
-			if p := r.findPartition(id); p != nil {
+			if p := r.findPartition(id); p != nil && !p.isUnconfirmed {
 				p.runWhenIdle(func() {
 					r.listForCopy(served, slot, p)
 					r.finishListing(served)

@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -71,8 +70,7 @@ func (r *Replica) repairRecord(p *partition, record protocol.CommittedRecord) {
 	}
 	damaged := p.repairs[slot]
 	if int(damaged.Length) != len(record.Record) {
-		r.failNode(fmt.Errorf("history diverges: the record at position %d has %d bytes here and %d on a peer",
-			damaged.Position, damaged.Length, len(record.Record)))
+		r.stopDivergentNode("the record at position %d has %d bytes here and %d on a peer", damaged.Position, damaged.Length, len(record.Record))
 		return
 	}
 	address, _ := getLocation(damaged).getEntry()

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -28,6 +27,8 @@ type feedState struct {
 	cursor uint64
 	// head is the highest position known to be committed.
 	head uint64
+	// reached is the latest point of the history that a frame has covered.
+	reached protocol.HistoryPoint
 	// source is the voter that receives the next poll.
 	source protocol.NodeID
 	pacing feedPacing
@@ -59,7 +60,7 @@ func (r *Replica) pollMainFeed() {
 	feed := &r.feed
 	switch {
 	case feed.main.request == nil && (len(r.hosted) > 0 || r.prepared.pageCount > 0) && r.admitMainPoll():
-		feed.main.request = &protocol.FeedRequest{ID: r.newRequestID(), After: feed.cursor, IncludeFences: r.now >= feed.fencesDueAt}
+		feed.main.request = &protocol.FeedRequest{ID: r.newRequestID(), After: feed.cursor, IncludeFences: r.now >= feed.fencesDueAt, Reached: feed.reached}
 		for _, p := range r.hosted {
 			feed.main.request.Partitions.Add(p.id)
 		}
@@ -93,7 +94,7 @@ func (r *Replica) pollCatchUpFeed() {
 	}
 	if behind != nil {
 		r.env.Probe("replica.feed_catch_up")
-		poll.request = &protocol.FeedRequest{ID: r.newRequestID(), After: after, Partitions: behind}
+		poll.request = &protocol.FeedRequest{ID: r.newRequestID(), After: after, Partitions: behind, Reached: r.feed.reached}
 		r.sendPoll(poll)
 	}
 }
@@ -112,14 +113,6 @@ func (r *Replica) handleNotLeader(from protocol.NodeID) {
 	}
 }
 
-// handleHeadReply stops the node if the sequencer has lost commits that it has
-// applied. It would otherwise skip the commits that reuse their positions.
-func (r *Replica) handleHeadReply(reply *protocol.HeadReply) {
-	if polledAfter := reply.ID; reply.Head < min(polledAfter, r.feed.cursor) {
-		r.failNode(fmt.Errorf("history diverges: this node has applied position %d, but the sequencer's head is %d", polledAfter, reply.Head))
-	}
-}
-
 // followLeader moves the polls to the source for a newly announced leader.
 func (r *Replica) followLeader(leader protocol.NodeID) {
 	r.feed.source, r.feed.avoidedUntil = r.choosePreferredSource(leader), 0
@@ -131,7 +124,7 @@ func (r *Replica) followLeader(leader protocol.NodeID) {
 func (r *Replica) handleFeedFrame(from protocol.NodeID, frame *protocol.FeedFrame) {
 	feed := &r.feed
 	for _, poll := range []*feedPoll{&feed.main, &feed.catchUp} {
-		if poll.request == nil || poll.request.ID != frame.ID {
+		if poll.request == nil || poll.request.ID != frame.ID || !r.followHistory(poll.request, frame) {
 			continue
 		}
 		r.distributeFrame(frame, poll.request.Partitions, poll == &feed.main)

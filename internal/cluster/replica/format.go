@@ -16,7 +16,7 @@ const formatVersion = 1
 const (
 	// kindRecord is lease(8) sequence(8) record, whether prepared or transferred.
 	kindRecord recordlog.Kind = 1
-	// kindApplied is an appliedBatch.
+	// kindApplied is an appliedEntry.
 	kindApplied recordlog.Kind = 2
 )
 
@@ -101,6 +101,24 @@ type appliedBatch []appliedRange
 // Code implements protocol.Codable.
 func (b *appliedBatch) Code(c *protocol.Codec) { protocol.CodeSlice(c, b, (*appliedRange).Code) }
 
+type appliedEntry struct {
+	batch   appliedBatch
+	reached protocol.HistoryPoint
+}
+
+// Code implements protocol.Codable.
+func (e *appliedEntry) Code(c *protocol.Codec) {
+	e.batch.Code(c)
+	codeReached(&e.reached, c)
+}
+
+// codeReached codes the last field of an applied entry or a checkpoint, which data format 3 added.
+func codeReached(reached *protocol.HistoryPoint, c *protocol.Codec) {
+	if !c.IsExhausted() {
+		reached.Code(c)
+	}
+}
+
 // checkpoint holds what a restart needs from the log below replayFrom, beyond
 // what the indexes have flushed.
 type checkpoint struct {
@@ -110,7 +128,8 @@ type checkpoint struct {
 	applied appliedBatch
 	// pinned records are not applied yet. Listing them lets replayFrom advance
 	// past a stuck partition or a stalled gateway.
-	pinned []pinnedRecord
+	pinned  []pinnedRecord
+	reached protocol.HistoryPoint
 }
 
 type pinnedRecord struct {
@@ -128,4 +147,5 @@ func (k *checkpoint) Code(c *protocol.Codec) {
 		c.Uvarint(&record.location.address)
 		protocol.CodeUint(c, &record.location.length)
 	})
+	codeReached(&k.reached, c)
 }

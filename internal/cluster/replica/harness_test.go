@@ -47,9 +47,12 @@ type testCluster struct {
 
 	sequence uint64
 	head     uint64
-	commits  []*testAttempt
-	trimmed  [testPartitionCount]uint64
-	leases   []protocol.LeaseFence
+	// A head below maxHead has lost commits, and starts a new term there.
+	maxHead   uint64
+	termStart protocol.HistoryPoint
+	commits   []*testAttempt
+	trimmed   [testPartitionCount]uint64
+	leases    []protocol.LeaseFence
 	// silentVoter does not answer polls.
 	silentVoter protocol.NodeID
 	// frameLimit, unless 0, is the position at which frames end.
@@ -185,7 +188,10 @@ func (c *testCluster) countTransferredRecords(message protocol.Message) {
 }
 
 func (c *testCluster) buildFrame(request *protocol.FeedRequest) *protocol.FeedFrame {
-	frame := &protocol.FeedFrame{ID: request.ID, From: request.After, To: c.head, Head: c.head, Leader: "leader"}
+	if request.Reached.Position > c.termStart.Position && request.Reached.Timestamp < c.termStart.Timestamp {
+		return &protocol.FeedFrame{ID: request.ID, Head: c.head, IsDivergent: true}
+	}
+	frame := &protocol.FeedFrame{ID: request.ID, From: request.After, To: c.head, Head: c.head, Timestamp: int64(c.now), Leader: "leader"}
 	if c.frameLimit != 0 {
 		frame.To = c.frameLimit
 	} else if request.IncludeFences {
@@ -272,7 +278,11 @@ func (c *testCluster) commitAttempt(attempt *testAttempt, nodes ...*testNode) *t
 		require.Equal(c.t, protocol.PrepareStored, c.prepareAttempt(attempt, node).Status)
 	}
 	attempt.commit.Position, attempt.commit.Timestamp = c.head+1, int64(c.head)
+	if c.head < c.maxHead {
+		c.termStart = protocol.HistoryPoint{Position: c.head, Timestamp: int64(c.now)}
+	}
 	c.head += 2
+	c.maxHead = c.head
 	c.commits = append(c.commits, attempt)
 	return attempt
 }

@@ -33,6 +33,8 @@ type partition struct {
 
 	// isReplica is false for a learner and for an outgoing replica.
 	isReplica bool
+	// isUnconfirmed is set until the sequencer has accepted the history that a restart replayed.
+	isUnconfirmed bool
 	// required is the durable position at which the partition has caught up.
 	required uint64
 
@@ -115,7 +117,9 @@ func searchCommits(commits []locatedCommit, position uint64) (index int, found b
 }
 
 // canServe reports whether the partition has caught up since it started and is intact.
-func (p *partition) canServe() bool { return p.durable >= p.required && p.damage == nil }
+func (p *partition) canServe() bool {
+	return p.durable >= p.required && p.damage == nil && !p.isUnconfirmed
+}
 
 // isCurrent reports whether acknowledgments may count for p. Withdrawing them
 // from a partition that lags is what bounds its pending and retained commits.

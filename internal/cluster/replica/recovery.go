@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/divergence"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/index"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
@@ -26,6 +27,9 @@ const (
 // openStore recovers what the disk holds. Intact, old, torn and empty disks
 // take this one path; whatever is missing afterwards comes from the feed and from peers.
 func (r *Replica) openStore() error {
+	if err := divergence.Check(r.config.FS, r.config.Directory); err != nil {
+		return err
+	}
 	if err := r.claimDirectory(); err != nil {
 		return err
 	}
@@ -52,8 +56,8 @@ func (r *Replica) openStore() error {
 	if err := r.replayLog(stored); err != nil {
 		return err
 	}
-	if err := r.resumePartitions(); err != nil {
-		return err
+	if r.resumePartitions(); !r.resumeHistory() {
+		return nil
 	}
 	return r.destroyUnhostedIndexes()
 }
@@ -85,14 +89,16 @@ func (r *Replica) replayLog(stored *checkpoint) error {
 		r.prepared.reserveSlot(record.attempt).setLocation(record.location, r.now)
 	}
 	var readFailure error
+	r.feed.reached = stored.reached
 	err := r.log.Replay(stored.replayFrom, func(entry recordlog.Entry) {
 		switch {
 		case entry.Kind == kindRecord && len(entry.Payload) >= attemptBytes:
 			r.prepared.reserveSlot(decodeAttempt(entry.Payload)).setLocation(newLocation(entry.Address, len(entry.Payload)), r.now)
 		case entry.Kind == kindApplied && readFailure == nil:
-			var batch appliedBatch
-			if protocol.Decode(entry.Payload, &batch) == nil {
-				readFailure = r.replayBatch(batch, entry.Address)
+			var logged appliedEntry
+			if protocol.Decode(entry.Payload, &logged) == nil {
+				readFailure = r.replayBatch(logged.batch, entry.Address)
+				r.feed.reached = logged.reached
 			}
 			r.log.Discard(entry.Address, len(entry.Payload))
 		}
@@ -138,20 +144,14 @@ func (r *Replica) replayRange(p *partition, applied *appliedRange) error {
 }
 
 // resumePartitions derives the positions of the partitions and of the feed from what was replayed.
-func (r *Replica) resumePartitions() error {
-	startPosition := r.getStartPosition()
-	r.feed.cursor = startPosition
+func (r *Replica) resumePartitions() {
+	r.feed.cursor = r.getStartPosition()
 	for _, p := range r.hosted {
 		p.loggedLast = p.lastPosition
 		p.applied = max(p.applied, p.loggedLast)
-		if p.applied > startPosition {
-			return fmt.Errorf("history diverges: partition %d has applied position %d, but the sequencer's head is %d",
-				p.id, p.applied, startPosition)
-		}
 		p.listed, p.logged, p.durable = p.applied, p.applied, p.applied
 		// An earlier start may have acknowledged any replayed record.
 		p.acknowledgedEnd = r.writes.startAddress
 		r.feed.cursor = min(r.feed.cursor, p.applied)
 	}
-	return nil
 }

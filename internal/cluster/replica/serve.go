@@ -33,7 +33,7 @@ func newLocatedCommits(records []index.RecordLocation) []locatedCommit {
 func (r *Replica) serveFetch(peer protocol.Address, request *protocol.FetchRequest) {
 	p, reply := r.findPartition(request.Partition), &protocol.TransferReply{ID: request.ID, Partition: request.Partition}
 	switch {
-	case p == nil:
+	case p == nil || p.isUnconfirmed:
 		r.env.Send(peer, reply)
 		return
 	case r.servingCount >= maxServingCount:

@@ -215,7 +215,7 @@ func TestSingleVoterWithOldDiskStopsWhenReplicaIsAhead(t *testing.T) {
 	c.startNode(node, oldDisk)
 	c.waitUntilConverged()
 	node.Step(clientAddress, buildFeedRequest(5))
-	require.ErrorContains(t, node.env.Failure, "divergent history")
+	requireStaysStopped(t, node)
 }
 
 func TestEntryWithUnexpectedHeadIsDivergent(t *testing.T) {

@@ -8,13 +8,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/divergence"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 const (
 	// formatVersion identifies the layout of the data directory. Every version
 	// from oldestFormatVersion is read as it is. Version 2 changed the index runs and the log segments.
-	formatVersion       = 2
+	// Version 3 added the evidence of divergent history to the snapshot, the applied batches and the checkpoint.
+	formatVersion       = 3
 	oldestFormatVersion = 1
 	// maxKnownPeerCount bounds the remembered peers, besides the voters.
 	maxKnownPeerCount = 8
@@ -42,6 +44,10 @@ func (n *Node) openDataDirectory() error {
 	}
 	n.closers = append(n.closers, lock.Close)
 
+	// The replica checks this only after the node has registered, which would disturb the cluster at each restart.
+	if err := divergence.Check(vfs.Default, n.getPath("replica")); err != nil {
+		return fmt.Errorf("data-dir: %w", err)
+	}
 	n.identity = identity{FormatVersion: formatVersion, Node: n.info.ID}
 	exists, needsWrite, err := n.readIdentity()
 	switch {

@@ -2,13 +2,16 @@ package node
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/divergence"
 )
 
 var testIdentity = identity{FormatVersion: formatVersion, Node: "a:1", ClusterID: 7, KnownPeers: []protocol.NodeID{"b:1"}}
@@ -55,4 +58,13 @@ func TestUnwritableIdentityFailsOnlyAnUpgrade(t *testing.T) {
 	require.NoError(t, n.rewriteIdentity())
 	n.identity.FormatVersion = oldestFormatVersion
 	require.ErrorContains(t, n.rewriteIdentity(), "from format version 1")
+}
+
+func TestDivergentNodeDoesNotStart(t *testing.T) {
+	config := newTestConfig(t)
+	directory := filepath.Join(config.DataDirectory, "replica")
+	require.NoError(t, os.MkdirAll(directory, 0o750))
+	require.Error(t, divergence.Record(vfs.Default, directory, errors.New("history diverges at position 7")))
+	_, err := Start(config)
+	require.ErrorContains(t, err, "history diverges at position 7")
 }

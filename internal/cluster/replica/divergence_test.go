@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
+)
+
+// loseCommitThatOnlyNodeAApplied leaves all nodes stopped.
+func loseCommitThatOnlyNodeAApplied(t *testing.T, partitions ...protocol.PartitionID) *testCluster {
+	c := startCluster(t, Config{})
+	c.commitRecords(3, c.a, c.b, c.c)
+	head, commitCount := c.head, len(c.commits)
+	c.commitAttempt(c.newAttempt(partitions...), c.a, c.b)
+	c.crashNodes(c.b, c.c, c.d)
+	c.runFor(settleDuration)
+	c.crashNodes(c.a)
+	c.head, c.commits = head, c.commits[:commitCount]
+	return c
+}
+
+func TestDivergentNodeStaysStoppedUntilItsMarkerIsRemoved(t *testing.T) {
+	c := loseCommitThatOnlyNodeAApplied(t, 0, 1)
+	c.startNodes(c.a)
+	require.ErrorContains(t, c.a.env.Failure, "this node has applied position 8, but the sequencer's head is 6")
+
+	c.crashNodes(c.a)
+	c.head, c.termStart = c.maxHead, protocol.HistoryPoint{}
+	c.startNodes(c.a)
+	require.ErrorContains(t, c.a.env.Failure, "this node has applied position 8, but the sequencer's head is 6")
+	require.ErrorContains(t, c.a.env.Failure, "stays stopped while /data/replica/DIVERGED exists")
+
+	// The operator has put back the sequencer's current state.
+	require.NoError(t, c.a.disk.Remove("/data/replica/DIVERGED"))
+	c.startNodes(c.a)
+	c.runFor(settleDuration)
+	require.True(t, c.a.replica.Status().Ready)
+}
+
+func TestNodeThatReturnsAfterTheHeadPassedItsLostCommitsServesNothing(t *testing.T) {
+	for _, newCommitCount := range []int{1, 5} {
+		c := loseCommitThatOnlyNodeAApplied(t, 0)
+		c.startNodes(c.b, c.c)
+		c.commitRecords(newCommitCount, c.b, c.c)
+		c.trimFeed(c.head)
+		c.startNodes(c.a)
+
+		c.a.sendRead(0, c.head)
+		require.Equal(t, protocol.LookupUnavailable, machinetest.TakeMessages[*protocol.LookupReply](c.a.env)[0].Message.Results[0].Status)
+		c.a.replica.Step(gatewayAddress, &protocol.FetchRequest{Commits: []protocol.Commit{{Position: 7}}})
+		c.a.replica.Step(gatewayAddress, &protocol.CopyRequest{Partitions: []protocol.PartitionID{0}, Through: c.head})
+		c.a.env.CompleteTasks()
+		replies := machinetest.TakeMessages[*protocol.TransferReply](c.a.env)
+		require.Len(t, replies, 2)
+		for _, reply := range replies {
+			require.Empty(t, reply.Message.Records)
+		}
+
+		c.runNode(c.a)
+		require.ErrorContains(t, c.a.env.Failure, "followed commits up to position 8 that the sequencer no longer has")
+	}
+}
+
+func TestNodeThatAppliedNoLostCommitRejoins(t *testing.T) {
+	c := loseCommitThatOnlyNodeAApplied(t, 0, 1)
+	c.startNodes(c.b, c.c)
+	c.commitRecords(2, c.b, c.c)
+	c.crashNodes(c.b)
+	c.startNodes(c.b)
+	c.requireCaughtUp(c.b, c.c)
+}

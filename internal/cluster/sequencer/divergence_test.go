@@ -1,0 +1,74 @@
+package sequencer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+func requireStaysStopped(t *testing.T, node *testNode) {
+	require.ErrorContains(t, node.env.Failure, "divergent history")
+	_, err := New(node.env, Config{FS: node.copyDisk(), Directory: testDirectory})
+	require.ErrorContains(t, err, "divergent history")
+}
+
+func TestFeedRefusesLostHistoryAfterTheHeadHasPassedIt(t *testing.T) {
+	c := startCluster(t, 1, Config{SnapshotInterval: 3})
+	node := c.nodes[0]
+	pollFeed := func(reached protocol.HistoryPoint) *protocol.FeedFrame {
+		request := buildFeedRequest(0)
+		request.Reached = reached
+		return callNode[*protocol.FeedFrame](c, node, request)
+	}
+	getReached := func() protocol.HistoryPoint {
+		frame := pollFeed(protocol.HistoryPoint{})
+		return protocol.HistoryPoint{Position: frame.To, Timestamp: frame.Timestamp}
+	}
+	c.commitEvents(2)
+	kept, oldDisk := getReached(), node.copyDisk()
+	c.commitEvents(3)
+	lost := getReached()
+	c.runFor(time.Second)
+
+	c.startNode(node, oldDisk)
+	c.commitEvents(10)
+	// The evidence survives further terms, and snapshots.
+	c.startNode(node, node.copyDisk())
+	c.commitEvents(1)
+	require.True(t, pollFeed(lost).IsDivergent)
+	require.False(t, pollFeed(kept).IsDivergent)
+	require.False(t, pollFeed(getReached()).IsDivergent)
+}
+
+func TestVoterStaysStoppedOnceALeaderReplacesAnAppliedEntry(t *testing.T) {
+	for _, messageType := range []raftpb.MessageType{raftpb.MsgApp, raftpb.MsgHeartbeat} {
+		c := startCluster(t, 3, Config{})
+		c.commitEvents(5)
+		c.waitUntilConverged()
+		leader, followers := c.waitForLeader()
+		voter := followers[0]
+		applied, laterTerm := voter.state.applied, voter.state.applied.Term+1
+		payload, err := proto.Marshal(&raftpb.Message{
+			Type: messageType.Enum(), From: &leader.memberID, To: &voter.memberID, Term: &laterTerm,
+			Index: &applied.Index, Commit: &applied.Index, LogTerm: &laterTerm,
+		})
+		require.NoError(t, err)
+		voter.Step(leader.env.Address(), &protocol.RaftMessage{ClusterID: voter.roster.ClusterID, Payload: payload})
+		requireStaysStopped(t, voter)
+	}
+}
+
+func TestTermStartsAreBounded(t *testing.T) {
+	s := &state{}
+	for term := range uint64(3 * maxTermStarts) {
+		s.applied.Term, s.head, s.timestamp = term, term/2, int64(term)
+		s.recordTermStart()
+	}
+	require.Len(t, s.termStarts, maxTermStarts)
+	require.Equal(t, s.head-maxTermStarts+1, s.termStarts[0].Position)
+}
