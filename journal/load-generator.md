@@ -48,3 +48,5 @@ Workers now write to those pages before the start. The CPU time for it still cou
 | 48 MiB of ballast | 475; 285; 220 | 222; 125; 82 | 37–39 |
 | **96 MiB of ballast, 96 MiB mapped** | 207; 189; 247 | 68; 69; 102 | 38–40 |
 | The same with huge pages | 208; 160; 169 | 133; 91; 88 | 47–51 |
+
+The ballast, the mapped heap and the adaptive thread count were later deleted with the tuned client; see [ordinary-client.md](ordinary-client.md).
