@@ -37,9 +37,9 @@ Chains and forwarding are worth little apart. Turns remove the remaining conflic
   codes, collisions are spread over a long tail.
 - **A refusal is confirmed at one position** from a ring of recent states. A private read per refusal would fetch
   hundreds of the hot show's events each time.
-- **A refusal after an unanswered run is `outcome_unknown`**, unless the decider declares refusals final. A paused
-  owner can wake after a refund and commit the command, and no write-free way to fence its key exists.
-- **A key is probed with a chain member whose dependency was never sent.** A probe that exceeds its own limit was
+- **A refusal after an unanswered run was `outcome_unknown`**, unless the decider declared refusals final. A paused
+  owner can wake after a refund and commit the command. Fences replaced this; see [keys.md](keys.md).
+- **A key was probed with a chain member whose dependency was never sent**, until the store got a key lookup. A probe that exceeds its own limit was
   the first idea, but the gateway prepares such an append on disk.
 
 ## What failed

@@ -32,8 +32,11 @@ func TestStateAliasesNeitherEventsNorResults(t *testing.T) {
 		}
 		return nil, reply{state}
 	})
-	_, err := handle.Decide(t.Context(), true)
-	require.NoError(t, err)
+	// An item that has one event and was used once is not cached.
+	for range 2 {
+		_, err := handle.Decide(t.Context(), true)
+		require.NoError(t, err)
+	}
 	overwriteEvent(buffer)
 	for range 2 {
 		outcome, err := handle.Decide(t.Context(), false)

@@ -35,6 +35,7 @@ func TestClientCommands(t *testing.T) {
 		{arguments: "read --tag a,b", output: `{"position":1,"type":"T","tags":["a,b"],"data":{"x":1},"quantity":3,`},
 		{arguments: "read --backwards --limit 1", output: `"type":"V"`},
 		{arguments: `read --query {"tags":["a"]}`, failure: `unknown field "tags"`},
+		{arguments: "key unused", output: `{"committed":false}`},
 		{arguments: "count --type T", output: `{"totals":[{"count":2,"quantity":4}],"position":4}`},
 		{arguments: "subscribe --after 5", failure: "beyond the head 4"},
 		{arguments: `append --type M --quantity 010 --metadata a=1,b="2" --metadata c= --metadata d="e"`, output: `"firstPosition":5`},

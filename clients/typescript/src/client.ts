@@ -12,6 +12,7 @@ import type {
   CountRequest,
   CountResult,
   Event,
+  KeyStatus,
   ReadRequest,
   ReadResult,
   SubscribeRequest,
@@ -37,6 +38,11 @@ export class Client<E extends Event = Event> {
   /** Commits the events at most once. Any error except `outcome_unknown` means that they never commit. */
   append(request: AppendRequest<E>, { signal }: CallOptions = {}): Promise<AppendResult> {
     return appendEvents(this.#transport, request, signal);
+  }
+
+  /** Returns whether an append with the key has committed, where, and its `result`. One in flight may still commit. */
+  lookupKey(idempotencyKey: string, { signal }: CallOptions = {}): Promise<KeyStatus> {
+    return this.#transport.executeCall({ path: "/v1/key", body: encodeJSON({ idempotencyKey }), signal });
   }
 
   /** Returns all selected events in memory. A truncated response is read again, never returned. */

@@ -15,7 +15,10 @@ const CODES = [
 /** Every code except `outcome_unknown` guarantees that the call did not commit and never will. */
 export type ErrorCode = (typeof CODES)[number];
 
-type ErrorDetails = Pick<TagstoreError, "position" | "retryAfterMs" | "limitIndex" | "total" | "request"> & {
+type ErrorDetails = Pick<
+  TagstoreError,
+  "position" | "lastPosition" | "retryAfterMs" | "limitIndex" | "total" | "request"
+> & {
   cause?: unknown;
 };
 
@@ -24,6 +27,8 @@ export class TagstoreError extends Error {
   override readonly name = "TagstoreError";
   /** A matching event's position for `conflict`; the original append's for `idempotency_key_reused`. */
   declare readonly position?: number;
+  /** The last position of the original append, for `idempotency_key_reused`. */
+  declare readonly lastPosition?: number;
   /** The suggested delay for `overloaded` and `conflict`. */
   declare readonly retryAfterMs?: number;
   /** The index of the violated limit, for `limit_exceeded`. */

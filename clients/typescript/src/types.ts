@@ -47,7 +47,14 @@ export interface AppendRequest<E extends Event = Event> {
   limits?: readonly Limit[];
   /** Makes resends safe. One is generated when it is absent or empty. */
   idempotencyKey?: string;
+  /** A JSON value of at most 64 KiB, which is stored with the events and returned by `lookupKey`. */
+  result?: unknown;
 }
+
+/** The state of an idempotency key. A stored result that is not JSON arrives as `resultBase64`. */
+export type KeyStatus =
+  | { committed: false }
+  | { committed: true; firstPosition: number; lastPosition: number; result?: unknown; resultBase64?: string };
 
 /** The consecutive positions of a committed append. */
 export interface AppendResult {

@@ -60,6 +60,23 @@ test("conditions and idempotency keys give typed errors", async () => {
   });
 });
 
+test("a repeated key reports the original append and its result", async () => {
+  const client = createClient();
+  const idempotencyKey = "order-with-result";
+  const sell = (seat: string, trace: string) =>
+    client.append({
+      idempotencyKey,
+      events: [{ type: "Ordered", data: seat, metadata: { trace } }],
+      result: { trace },
+    });
+  assert.deepEqual(await client.lookupKey(idempotencyKey), { committed: false });
+  const { firstPosition, lastPosition } = await sell("A1", "first");
+  assert.deepEqual(await sell("A1", "second"), { firstPosition, lastPosition, duplicate: true });
+  await assert.rejects(sell("A2", "first"), { code: "idempotency_key_reused", position: firstPosition, lastPosition });
+  const expected = { committed: true, firstPosition, lastPosition, result: { trace: "first" } };
+  assert.deepEqual(await client.lookupKey(idempotencyKey), expected);
+});
+
 test("concurrent appends reach a limit exactly", async () => {
   const client = createClient();
   const item = { tags: ["limited"] };

@@ -72,6 +72,10 @@ func TestHTTPOperations(t *testing.T) {
 		{"/healthz", "", 200, `{"alive":true}`},
 		{"/v1/append", `{"events":[{"type":"B","dataBase64":"MQo="}]}`, 200, `{"firstPosition":5,"lastPosition":5,"duplicate":false}`},
 		{"/v1/read", `{"after":4}`, 200, `{"position":5,"events":[{"position":5,"type":"B","tags":[],"dataBase64":"MQo="}]}`},
+		{"/v1/append", `{"events":[{"type":"R"}],"idempotencyKey":"r","result":{"fee": 2},"commandHash":"7"}`, 200, `{"firstPosition":6,"lastPosition":6,"duplicate":false}`},
+		{"/v1/key", `{"idempotencyKey":"r"}`, 200, `{"committed":true,"firstPosition":6,"lastPosition":6,"result":{"fee":2},"commandHash":"7"}`},
+		{"/v1/key", `{"idempotencyKey":"unused"}`, 200, `{"committed":false}`},
+		{"/v1/key", `{}`, 400, `{"error":{"code":"invalid_argument","message":"idempotencyKey is \"\"; it must not be empty"}}`},
 	}
 	for _, step := range steps {
 		status, body := sendRequest(t, server.URL+step.path, step.body)

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -35,6 +37,9 @@ func populateStore(t *testing.T, store *client.Client, seed uint64, appendCount 
 	for index := range appends {
 		request := &appends[index].request
 		request.IdempotencyKey = fmt.Sprintf("key-%d-%d", seed, index)
+		if index%2 == 0 {
+			request.Receipt = dcb.Receipt{Result: []byte(sampleData[index/2%len(sampleData)]), CommandHash: uint64(index%3) * (1<<63 - 1)}
+		}
 		for range 1 + random.IntN(3) {
 			event := dcb.Event{Type: fmt.Sprint("Type", random.IntN(3)), Data: []byte(sampleData[random.IntN(len(sampleData))])}
 			for range random.IntN(4) {
@@ -62,7 +67,7 @@ func visitConcurrently(t *testing.T, appends []committedAppend, visit func(*comm
 	require.NoError(t, group.Wait())
 }
 
-// requireSameKeys checks that each append is a duplicate with its original positions.
+// requireSameKeys checks that each append is a duplicate with its original positions and receipt.
 func requireSameKeys(t *testing.T, store *client.Client, appends []committedAppend) {
 	visitConcurrently(t, appends, func(committed *committedAppend) error {
 		expected := committed.result
@@ -71,7 +76,11 @@ func requireSameKeys(t *testing.T, store *client.Client, appends []committedAppe
 		if err == nil && result != expected {
 			return fmt.Errorf("key %s gave %+v; expected %+v", committed.request.IdempotencyKey, result, expected)
 		}
-		return err
+		status, lookupError := store.LookupKey(t.Context(), dcb.KeyRequest{IdempotencyKey: committed.request.IdempotencyKey})
+		if receipt := committed.request.Receipt; !bytes.Equal(status.Receipt.Result, receipt.Result) || status.Receipt.CommandHash != receipt.CommandHash {
+			return fmt.Errorf("key %s has receipt %+v; expected %+v", committed.request.IdempotencyKey, status.Receipt, receipt)
+		}
+		return errors.Join(err, lookupError)
 	})
 }
 

@@ -33,6 +33,8 @@ type eventLine struct {
 	// detects a missing line. Earlier versions exported neither.
 	EventIndex uint64 `json:"eventIndex"`
 	EventCount uint64 `json:"eventCount"`
+	// Receipt is set only in the first line of an append.
+	jsonapi.Receipt
 	jsonapi.Event
 }
 
@@ -44,6 +46,9 @@ func appendLines(buffer []byte, stored *storedAppend) ([]byte, error) {
 			Position: stored.Position + uint64(index), Timestamp: timestamp, IdempotencyKey: stored.IdempotencyKey,
 			EventIndex: uint64(index), EventCount: uint64(len(stored.Events)),
 			Event: jsonapi.FromSequencedEvent(&dcb.SequencedEvent{Event: event.ToDCB()}).Event,
+		}
+		if index == 0 {
+			line.Receipt = jsonapi.FromReceipt(dcb.Receipt{Result: stored.Result, CommandHash: stored.CommandHash})
 		}
 		// An import must reproduce the bytes of data, or a resend with the same
 		// key would count as other events. The encoder would remove whitespace.
@@ -125,11 +130,14 @@ func (p *lineParser) addLine(text []byte) error {
 		return err
 	}
 	event, err := line.ToDCB()
-	request := dcb.AppendRequest{IdempotencyKey: line.IdempotencyKey, Events: []dcb.Event{event}}
-	if err := errors.Join(err, request.Validate()); err != nil {
+	receipt, receiptError := line.ToReceipt()
+	request := dcb.AppendRequest{IdempotencyKey: line.IdempotencyKey, Events: []dcb.Event{event}, Receipt: receipt}
+	if err := errors.Join(err, receiptError, request.Validate()); err != nil {
 		return err
 	}
-	stored := &storedAppend{IdempotencyKey: line.IdempotencyKey, Events: tagstorev1.FromEvents(request.Events)}
+	stored := &storedAppend{
+		IdempotencyKey: line.IdempotencyKey, Events: tagstorev1.FromEvents(request.Events), Result: receipt.Result, CommandHash: receipt.CommandHash,
+	}
 	if p.keepsPositions {
 		if err := p.setPosition(stored, &line); err != nil {
 			return err
@@ -146,6 +154,8 @@ func (p *lineParser) addLine(text []byte) error {
 	p.open.Events, p.openBytes = append(p.open.Events, stored.Events...), p.openBytes+event.GetSize()
 	p.openDataBytes += len(event.Data)
 	switch {
+	case !receipt.IsZero():
+		return errors.New("result, resultBase64 and commandHash are valid only in the first line of an append")
 	case stored.TimestampUnixMicros != p.open.TimestampUnixMicros:
 		return fmt.Errorf("timestamp %q differs from that of the previous line, which has the same idempotencyKey", line.Timestamp)
 	case len(p.open.Events) > dcb.MaxAppendEvents || p.openDataBytes > dcb.MaxAppendBytes || p.openBytes > dcb.MaxAppendTotalBytes:
