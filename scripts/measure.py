@@ -5,6 +5,7 @@ Arguments after the scenario go to `tagstore bench`. Needs Linux.
 
     scripts/measure.py plain onsale --rate 200000 --duration 15s
     scripts/measure.py stop-leader onsale --rate 200000 --duration 15s
+    scripts/measure.py contention --duration 15s
 """
 
 import argparse
@@ -143,9 +144,14 @@ def format_report(report):
         fields.append(f"p99 ratio {report['bystanderP99Ratio'] or float('inf'):.2f}")
     else:
         fields.append("PASS" if report["withinLatencyLimits"] else "MISS")
-    if report["seats"]:
+    if report["seats"] and report["workload"] == "onsale":
         fields.append(f"sold {report['hotSeatsSold']} arrivals {report['arrivalCount']} overtaking {report['overtakingCount']}")
-    for name, latency in report["latency"].items():
+    latencies = dict(report["latency"])
+    for writer in report.get("writers", []):
+        latencies[f"{writer['name']} {writer['commitsPerSecond']:.0f}/s x{writer['attemptsPerCommit']:.2f}"] = writer["latency"]
+    if "restarts" in report:
+        fields.append("restarts {restartCount} then {commitsPerSecond:.0f}/s worst {minCommitsPerSecond}/s".format(**report["restarts"]))
+    for name, latency in latencies.items():
         fields.append(f"{name} " + "/".join(format_milliseconds(latency[key]) for key in ("p50Ms", "p99Ms", "p999Ms", "maxMs")))
     if "followerLag" in report:
         fields.append(f"lag {format_milliseconds(report['followerLag']['p99Ms'])}")
@@ -251,9 +257,19 @@ def measure_tls(exit_stack, options):
     run_bench(options.binary, options.arguments + cluster.client_flags)
 
 
+def measure_contention(_, options):
+    """Run every scenario of `tagstore bench contention`, with Decide and with the plain loop."""
+    completions = subprocess.check_output([options.binary, "__completeNoDesc", "bench", "contention", ""], text=True, stderr=subprocess.DEVNULL)
+    for name in completions.split()[:-1]:
+        for style in ("decide", "naive"):
+            print(name, style, end=" ")
+            run_bench(options.binary, ["contention", name, "--style", style, *options.arguments])
+
+
 SCENARIOS = {
     "plain": lambda _, options: run_bench(options.binary, options.arguments),
     "tls": measure_tls,
+    "contention": measure_contention,
     "catch-up": measure_catch_up,
     "large-store": measure_large_store,
     **dict.fromkeys(["stop-storage", "stop-gateway", "stop-leader", "kill-owner"], measure_fault),

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -43,18 +44,34 @@ func newBenchCommand() *cobra.Command {
 		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	command.AddCommand(
-		newWorkloadCommand(workload.OnSale, "Sell tickets for one hot show and 200,000 others", 1000),
-		newWorkloadCommand(workload.Storm, "Send conflicting appends on one tag, beside uncontended ones", 50_000),
-		newWorkloadCommand(workload.Unique, "Send conditional appends on unique tags", 10_000),
+		newWorkloadCommand(workload.Parameters{Workload: workload.OnSale, Rate: 1000}, "Sell tickets for one hot show and 200,000 others"),
+		newWorkloadCommand(workload.Parameters{Workload: workload.Storm, Rate: 50_000}, "Send conflicting appends on one tag, beside uncontended ones"),
+		newWorkloadCommand(workload.Parameters{Workload: workload.Unique, Rate: 10_000}, "Send conditional appends on unique tags"),
+		newContentionCommand(),
 		newBreadthCommand(),
 	)
 	return command
 }
 
-func newWorkloadCommand(name workload.Name, description string, defaultRate float64) *cobra.Command {
-	o := &benchOptions{parameters: workload.Parameters{Workload: name}}
+func newContentionCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   string(name),
+		Use:   string(workload.Contention),
+		Short: "Run one shape of contention, and report each kind of writer",
+		Args:  cobra.NoArgs,
+		RunE:  func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	for _, scenario := range workload.Scenarios {
+		command.AddCommand(newWorkloadCommand(workload.Parameters{
+			Workload: workload.Contention, ScenarioName: scenario.Name, Rate: scenario.DefaultRate, HistoryCount: scenario.DefaultHistoryCount,
+		}, scenario.Description))
+	}
+	return command
+}
+
+func newWorkloadCommand(defaults workload.Parameters, description string) *cobra.Command {
+	o := &benchOptions{parameters: defaults}
+	command := &cobra.Command{
+		Use:   cmp.Or(defaults.ScenarioName, string(defaults.Workload)),
 		Short: description,
 		Long:  description + ".\nWithout --endpoints it starts a temporary cluster. A wrong answer makes it exit with status 1.",
 		Args:  cobra.NoArgs,
@@ -62,7 +79,7 @@ func newWorkloadCommand(name workload.Name, description string, defaultRate floa
 	}
 	o.registerClusterFlags(command)
 	flags := command.Flags()
-	flags.Float64Var(&o.parameters.Rate, "rate", defaultRate, "mean arrivals per second")
+	flags.Float64Var(&o.parameters.Rate, "rate", defaults.Rate, "mean arrivals per second")
 	flags.DurationVar(&o.parameters.Duration, "duration", 30*time.Second, "length of the run")
 	flags.IntVar(&o.parameters.ProcessCount, "processes", 0, "client processes, over all machines (default: 16, and one per 18,750/s above 300,000/s)")
 	flags.Uint64Var(&o.parameters.Seed, "seed", 0, "seed of the arrivals (default: a new one)")
@@ -70,9 +87,14 @@ func newWorkloadCommand(name workload.Name, description string, defaultRate floa
 	flags.StringVar(&o.worker.ProfileDirectory, "profile-dir", "", "directory that receives a CPU profile of each client process")
 	flags.BoolVar(&o.isWorker, workerFlagName, false, "run as a client process of another bench command")
 	flags.Lookup(workerFlagName).Hidden = true
-	if name == workload.OnSale {
+	switch defaults.Workload {
+	case workload.Contention:
+		// A scenario's load balancer and history belong to one machine.
+		o.registerScenarioFlags(command)
+		return command
+	case workload.OnSale:
 		o.registerOnSaleFlags(command)
-	} else {
+	default:
 		flags.IntVar(&o.parameters.Concurrency, "concurrency", 0, "run a closed loop with this many operations in flight per process")
 		command.MarkFlagsMutuallyExclusive("rate", "concurrency")
 	}
@@ -94,6 +116,19 @@ func (o *benchOptions) registerOnSaleFlags(command *cobra.Command) {
 	flags.Uint32Var(&o.parameters.Seats, "seats", 0, "seats of the hot show (default: they never run out)")
 	flags.Uint32Var(&o.parameters.Buyers, "buyers", 0, "distinct customers of the hot show (default: 2 million, or 40 million above 1.5 million hot arrivals)")
 	flags.Float64Var(&o.parameters.HotShare, "hot-share", 0, "fraction of arrivals for the hot show (default or 0: one sixth, at most 100,000/s)")
+	o.registerDecideFlags(command)
+}
+
+func (o *benchOptions) registerScenarioFlags(command *cobra.Command) {
+	flags := command.Flags()
+	flags.StringVar((*string)(&o.parameters.Style), "style", string(workload.StyleDecide), "client style: decide, or naive for a plain retry loop in its place")
+	flags.Uint32Var(&o.parameters.Seats, "seats", 0, "capacity of each contended item (default: it never runs out)")
+	flags.Uint32Var(&o.parameters.HistoryCount, "history", o.parameters.HistoryCount, "events that the hot show has before the run")
+	o.registerDecideFlags(command)
+}
+
+func (o *benchOptions) registerDecideFlags(command *cobra.Command) {
+	flags := command.Flags()
 	flags.BoolVar(&o.worker.Decide.DisableChains, "disable-chains", false, "decide style without chains")
 	flags.BoolVar(&o.worker.Decide.DisableForwarding, "disable-forwarding", false, "decide style without command forwarding")
 	flags.BoolVar(&o.worker.Decide.DisableTurns, "disable-turns", false, "decide style without turns")

@@ -68,7 +68,8 @@ func (o *benchOptions) provideCluster(command *cobra.Command, run func(*cobra.Co
 }
 
 func (o *benchOptions) runOnCluster(command *cobra.Command) error {
-	ctx := command.Context()
+	ctx, cancel := context.WithCancel(command.Context())
+	defer cancel()
 	cluster, err := bench.ConnectCluster(ctx, o.worker.Client)
 	if err != nil {
 		return err
@@ -76,7 +77,13 @@ func (o *benchOptions) runOnCluster(command *cobra.Command) error {
 	defer cluster.Close()
 	gateways := cluster.GetGateways()
 	benchmark := bench.Benchmark{Plan: workload.NewPlan(o.parameters), Target: cluster.GetTarget(), StartAt: o.startAt, Progress: command.ErrOrStderr()}
-	if benchmark.Generator, err = o.newGenerator(benchmark.Plan, gateways); err != nil {
+	endpoints := gateways
+	if benchmark.Plan.Scenario != nil {
+		if endpoints, err = prepareScenario(ctx, cluster, benchmark); err != nil {
+			return err
+		}
+	}
+	if benchmark.Generator, err = o.newGenerator(benchmark.Plan, endpoints); err != nil {
 		return err
 	}
 	if o.shareText != "" {
@@ -97,6 +104,21 @@ func (o *benchOptions) runOnCluster(command *cobra.Command) error {
 		err = report.WriteText(command.OutOrStdout())
 	}
 	return errors.Join(err, report.GetFailure())
+}
+
+// prepareScenario stores the scenario's history, and returns the endpoints for its workers.
+func prepareScenario(ctx context.Context, cluster *bench.Cluster, benchmark bench.Benchmark) ([]string, error) {
+	if plan := benchmark.Plan; plan.HistoryCount > 0 {
+		fmt.Fprintf(benchmark.Progress, "Appending %d events of history\n", plan.HistoryCount)
+		if err := cluster.AppendHistory(ctx, plan); err != nil {
+			return nil, fmt.Errorf("append the history: %w", err)
+		}
+	}
+	if !benchmark.Plan.Scenario.UsesLoadBalancer {
+		return cluster.GetGateways(), nil
+	}
+	address, err := bench.StartLoadBalancer(ctx, cluster.GetGateways())
+	return []string{address}, err
 }
 
 func (o *benchOptions) newGenerator(plan *workload.Plan, gateways []string) (bench.Generator, error) {

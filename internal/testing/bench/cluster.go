@@ -9,9 +9,12 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/testing/bench/measure"
+	"github.com/wildgate/tagstore/internal/testing/bench/workload"
 )
 
 const (
@@ -19,6 +22,8 @@ const (
 	maxLogReaders = 8
 	// maxReadAttempts keeps one unavailable gateway from discarding a long run.
 	maxReadAttempts = 5
+	// maxHistoryAppends bounds the appends in flight of AppendHistory.
+	maxHistoryAppends = 8
 )
 
 // Cluster holds the merging process's connections to a tagstore cluster.
@@ -80,6 +85,21 @@ func (c *Cluster) Close() (err error) {
 		err = errors.Join(err, reader.Close())
 	}
 	return err
+}
+
+// AppendHistory stores the events that the plan's hot tag has before the run.
+func (c *Cluster) AppendHistory(ctx context.Context, plan *workload.Plan) error {
+	events := slices.Repeat([]dcb.Event{plan.GetHistoryEvent()}, dcb.MaxAppendEvents)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxHistoryAppends)
+	for remaining := int(plan.HistoryCount); remaining > 0 && ctx.Err() == nil; remaining -= len(events) {
+		request := dcb.AppendRequest{Events: events[:min(remaining, len(events))]}
+		group.Go(func() error {
+			_, err := c.readers[0].Append(ctx, request)
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // GetTarget returns the cluster as the target of a Benchmark.

@@ -2,16 +2,20 @@ package bench_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/internal/testing/bench/workload"
 	"github.com/wildgate/tagstore/internal/testing/localcluster"
 	"github.com/wildgate/tagstore/internal/testing/localcluster/clustertest"
 )
@@ -34,11 +38,17 @@ func startBench(t *testing.T, flags string, arguments ...string) func() []byte {
 
 func requireCleanReport(t *testing.T, output []byte) {
 	t.Helper()
-	var report struct{ CommitCount, UnansweredCount, ViolationCount, Seats, HotSeatsSold int }
+	var report struct {
+		CommitCount, UnansweredCount, ViolationCount, Seats, HotSeatsSold int
+		PerCommit                                                         struct{ ClientNetworkBytes float64 }
+	}
 	require.NoError(t, json.Unmarshal(output, &report))
 	require.Positive(t, report.CommitCount, "%s", output)
 	require.Zero(t, report.UnansweredCount+report.ViolationCount, "%s", output)
 	require.Equal(t, report.Seats, report.HotSeatsSold)
+	if runtime.GOOS == "linux" {
+		require.Greater(t, report.PerCommit.ClientNetworkBytes, 100.0, "an event has 100 random bytes")
+	}
 }
 
 func TestCommandSellsOutOnATemporaryCluster(t *testing.T) {
@@ -47,11 +57,11 @@ func TestCommandSellsOutOnATemporaryCluster(t *testing.T) {
 
 func TestCommandsShareOneCluster(t *testing.T) {
 	flags := " --json --seed 1 --endpoints " + strings.Join(clustertest.Start(t, localcluster.Config{}).GRPCEndpoints(), ",")
-	for _, workload := range []string{
+	for _, arguments := range []string{
 		"onsale --rate 600 --seats 20 --buyers 10", "onsale --rate 600 --seats 20 --buyers 10 --style naive",
 		"onsale --rate 600 --seats 20 --buyers 10 --style limit", "storm --rate 500", "unique --concurrency 2",
 	} {
-		t.Run(workload, func(t *testing.T) { requireCleanReport(t, startBench(t, workload+flags)()) })
+		t.Run(arguments, func(t *testing.T) { requireCleanReport(t, startBench(t, arguments+flags)()) })
 	}
 	t.Run("two shares", func(t *testing.T) {
 		run := fmt.Sprint("onsale --rate 600 --seats 20 --start-at ", time.Now().Unix()+4, flags)
@@ -61,4 +71,39 @@ func TestCommandsShareOneCluster(t *testing.T) {
 		waitForFirst()
 		requireCleanReport(t, startBench(t, run, "--merge-files", strings.Join(paths, ","))())
 	})
+}
+
+// TestScenariosGiveRightAnswers requires no rate: a writer may get no answer, but never a wrong one.
+func TestScenariosGiveRightAnswers(t *testing.T) {
+	endpoints := strings.Join(clustertest.Start(t, localcluster.Config{}).GRPCEndpoints(), ",")
+	runScenario := func(scenario workload.Scenario, style workload.Style) {
+		t.Run(scenario.Name+"/"+string(style), func(t *testing.T) {
+			t.Parallel()
+			// With this seed and rate, the wide writer has an arrival.
+			rate := cmp.Or(map[string]int{"wide-decisions": 2000}[scenario.Name], 200)
+			flags := fmt.Sprintf("contention %s --style %s --rate %d --seats 350 --history 5000 --seed 1 --json", scenario.Name, style, rate)
+			output := startBench(t, flags, "--endpoints", endpoints)()
+			var report struct {
+				CommitCount, ViolationCount int
+				Writers                     []struct{ Latency struct{ Count int } }
+				Restarts                    struct{ RestartCount int }
+			}
+			require.NoError(t, json.Unmarshal(output, &report))
+			require.Zero(t, report.ViolationCount, "%s", output)
+			require.Positive(t, report.CommitCount, "%s", output)
+			require.Len(t, report.Writers, len(scenario.Mix)+len(scenario.Others))
+			if scenario.Name == "wide-decisions" {
+				require.Positive(t, report.Writers[1].Latency.Count)
+			}
+			if scenario.Restart == workload.RestartRolling || scenario.Restart == workload.RestartUpgrade {
+				require.Equal(t, 3, report.Restarts.RestartCount)
+			}
+		})
+	}
+	for _, scenario := range workload.Scenarios {
+		runScenario(scenario, workload.StyleDecide)
+		if slices.Contains([]string{"hot-promo", "untagged-item", "rolling-restart"}, scenario.Name) {
+			runScenario(scenario, workload.StyleNaive)
+		}
+	}
 }

@@ -19,8 +19,13 @@ type Report struct {
 	// OnSaleFigures and StormFigures are set for their workloads.
 	*OnSaleFigures
 	*StormFigures
-	CommitsPerSecond    float64 `json:"commitsPerSecond"`
-	WithinLatencyLimits bool    `json:"withinLatencyLimits"`
+	// Writers is set for a scenario, and Restarts if it restarts workers.
+	Writers             []measure.WriterFigures `json:"writers,omitempty"`
+	Restarts            *measure.RestartFigures `json:"restarts,omitempty"`
+	OvertakingCount     uint64                  `json:"overtakingCount"`
+	OvertakenBuyerCount uint64                  `json:"overtakenBuyerCount"`
+	CommitsPerSecond    float64                 `json:"commitsPerSecond"`
+	WithinLatencyLimits bool                    `json:"withinLatencyLimits"`
 	check.Violations
 	measure.Totals
 	Latency     map[measure.Class]measure.ClassLatency `json:"latency"`
@@ -40,8 +45,6 @@ type OnSaleFigures struct {
 	AttemptsPerPurchase     float64 `json:"attemptsPerPurchase"`
 	HotSeatsSold            int64   `json:"hotSeatsSold"`
 	SoldOut                 bool    `json:"soldOut"`
-	OvertakingCount         uint64  `json:"overtakingCount"`
-	OvertakenBuyerCount     uint64  `json:"overtakenBuyerCount"`
 }
 
 // StormFigures are the figures particular to the storm.
@@ -54,12 +57,13 @@ type StormFigures struct {
 
 // Costs are resources divided by the number of committed events.
 type Costs struct {
-	ServerCPUMicros  float64 `json:"serverCpuMicros"`
-	ClientCPUMicros  float64 `json:"clientCpuMicros"`
-	MergerCPUMicros  float64 `json:"mergerCpuMicros"`
-	DiskBytes        float64 `json:"diskBytes"`
-	DiskWrittenBytes float64 `json:"diskWrittenBytes"`
-	NetworkBytes     float64 `json:"networkBytes"`
+	ServerCPUMicros    float64 `json:"serverCpuMicros"`
+	ClientCPUMicros    float64 `json:"clientCpuMicros"`
+	MergerCPUMicros    float64 `json:"mergerCpuMicros"`
+	DiskBytes          float64 `json:"diskBytes"`
+	DiskWrittenBytes   float64 `json:"diskWrittenBytes"`
+	NetworkBytes       float64 `json:"networkBytes"`
+	ClientNetworkBytes float64 `json:"clientNetworkBytes"`
 }
 
 // ClientUsage sums the worker processes.
@@ -67,6 +71,8 @@ type ClientUsage struct {
 	CPUSeconds float64 `json:"cpuSeconds"`
 	// MergerCPUSeconds covers the follower and the merging of records.
 	MergerCPUSeconds float64 `json:"mergerCpuSeconds"`
+	// NetworkBytes is the traffic between the workers and the store, in both directions.
+	NetworkBytes uint64 `json:"networkBytes"`
 	// PeakMemoryBytes is the largest peak of one worker.
 	PeakMemoryBytes uint64                       `json:"peakMemoryBytes"`
 	LostWorkerCount int                          `json:"lostWorkerCount"`
@@ -92,6 +98,7 @@ func (r *Report) fillFigures(records *collector, result check.Result) {
 	for _, latency := range r.Latency {
 		r.WithinLatencyLimits = r.WithinLatencyLimits && latency.WithinLimits
 	}
+	r.OvertakingCount, r.OvertakenBuyerCount = result.OvertakingCount, result.OvertakenBuyerCount
 	r.fillUsage(records)
 	switch r.Workload {
 	case workload.OnSale:
@@ -100,8 +107,7 @@ func (r *Report) fillFigures(records *collector, result check.Result) {
 		r.OnSaleFigures = &OnSaleFigures{
 			PurchasesPerSecond: hot + other, HotPurchasesPerSecond: hot, OtherPurchasesPerSecond: other,
 			AttemptsPerPurchase: r.divideByCommits(float64(r.AttemptCount)),
-			OvertakingCount:     result.OvertakingCount, OvertakenBuyerCount: result.OvertakenBuyerCount,
-			HotSeatsSold: result.HotSeatsSold, SoldOut: result.HotSeatsSold == records.plan.GetCapacity(workload.HotShow),
+			HotSeatsSold:        result.HotSeatsSold, SoldOut: result.HotSeatsSold == records.plan.GetCapacity(workload.HotShow),
 		}
 	case workload.Storm:
 		r.CommitsPerSecond = timeline.GetCommitRate(measure.StormAttempts)
@@ -115,6 +121,25 @@ func (r *Report) fillFigures(records *collector, result check.Result) {
 		}
 	case workload.Unique:
 		r.CommitsPerSecond = timeline.GetCommitRate(measure.UniqueAppends)
+	case workload.Contention:
+		r.fillScenarioFigures(records)
+	}
+}
+
+func (r *Report) fillScenarioFigures(records *collector) {
+	r.Writers = records.timeline.SummarizeWriters()
+	for _, writer := range r.Writers {
+		r.CommitsPerSecond += writer.CommitsPerSecond
+		r.WithinLatencyLimits = r.WithinLatencyLimits && writer.Latency.WithinLimits
+	}
+	if records.plan.Scenario.Restart == workload.RestartNone {
+		return
+	}
+	r.Restarts = records.timeline.SummarizeRestarts()
+	for _, summary := range records.summaries {
+		if summary.HasRestarted {
+			r.Restarts.RestartCount++
+		}
 	}
 }
 
@@ -123,6 +148,7 @@ func (r *Report) fillUsage(records *collector) {
 	clients.LostWorkerCount, clients.Errors = len(records.plan.Sources)-len(records.summaries), map[string]record.ErrorCount{}
 	for _, summary := range records.summaries {
 		clients.CPUSeconds += summary.CPUTime.Seconds()
+		clients.NetworkBytes += summary.NetworkBytes
 		clients.PeakMemoryBytes = max(clients.PeakMemoryBytes, summary.PeakMemoryBytes)
 		for code, added := range summary.Errors {
 			sum := clients.Errors[code]
@@ -130,12 +156,13 @@ func (r *Report) fillUsage(records *collector) {
 		}
 	}
 	r.PerCommit = Costs{
-		ServerCPUMicros:  r.divideByCommits(r.Servers.CPUSeconds * 1e6),
-		ClientCPUMicros:  r.divideByCommits(clients.CPUSeconds * 1e6),
-		MergerCPUMicros:  r.divideByCommits(clients.MergerCPUSeconds * 1e6),
-		DiskBytes:        r.divideByCommits(r.Servers.DiskBytes),
-		DiskWrittenBytes: r.divideByCommits(r.Servers.DiskWrittenBytes),
-		NetworkBytes:     r.divideByCommits(r.Servers.NetworkBytes),
+		ServerCPUMicros:    r.divideByCommits(r.Servers.CPUSeconds * 1e6),
+		ClientCPUMicros:    r.divideByCommits(clients.CPUSeconds * 1e6),
+		MergerCPUMicros:    r.divideByCommits(clients.MergerCPUSeconds * 1e6),
+		DiskBytes:          r.divideByCommits(r.Servers.DiskBytes),
+		DiskWrittenBytes:   r.divideByCommits(r.Servers.DiskWrittenBytes),
+		NetworkBytes:       r.divideByCommits(r.Servers.NetworkBytes),
+		ClientNetworkBytes: r.divideByCommits(float64(clients.NetworkBytes)),
 	}
 }
 

@@ -51,6 +51,9 @@ func (t textReport) writeLine(format string, arguments ...any) {
 
 func (t textReport) writeSetup() {
 	name, load := string(t.Workload), t.printer.Sprintf("%.0f arrivals/s", t.Rate)
+	if t.ScenarioName != "" {
+		name += " " + t.ScenarioName
+	}
 	if t.Style != "" {
 		name += ", " + string(t.Style) + " style"
 	}
@@ -58,8 +61,8 @@ func (t textReport) writeSetup() {
 		load = t.printer.Sprintf("%d in flight per process", t.Concurrency)
 	}
 	t.writeLine("Workload\t%s, %s for %v, %d processes, seed %s", name, load, t.Duration, t.ProcessCount, fmt.Sprint(t.Seed))
-	t.writeLine("Hardware\t%s, %d cores, round trip %.2f ms, fsync %.2f ms",
-		t.Hardware.Processor, t.Hardware.CoreCount, float64(t.Hardware.RoundTrip), float64(t.Hardware.Fsync))
+	t.writeLine("Hardware\t%s, %d cores, %d GiB, round trip %.2f ms, fsync %.2f ms",
+		t.Hardware.Processor, t.Hardware.CoreCount, t.Hardware.MemoryBytes>>30, float64(t.Hardware.RoundTrip), float64(t.Hardware.Fsync))
 }
 
 func (t textReport) writeRates() {
@@ -67,7 +70,6 @@ func (t textReport) writeRates() {
 	case workload.OnSale:
 		t.writeLine("Purchases\t%.0f/s (hot show %.0f/s, other shows %.0f/s), %.3f attempts each",
 			t.PurchasesPerSecond, t.HotPurchasesPerSecond, t.OtherPurchasesPerSecond, t.AttemptsPerPurchase)
-		t.writeLine("Overtaking\t%d hot purchases passed a buyer who arrived over 1 s earlier (%d such buyers)", t.OvertakingCount, t.OvertakenBuyerCount)
 	case workload.Storm:
 		t.writeLine("Storm tag\t%.0f attempts/s, %.0f commits/s (lone writer %.0f/s)", t.AttemptsPerSecond, t.CommitsPerSecond, t.LoneWriterCommitsPerSecond)
 		if t.BystanderP99Ratio != nil {
@@ -75,10 +77,43 @@ func (t textReport) writeRates() {
 		}
 	case workload.Unique:
 		t.writeLine("Commits\t%.0f/s", t.CommitsPerSecond)
+	case workload.Contention:
+		t.writeWriterRates()
+	}
+	if t.Workload == workload.OnSale || t.Workload == workload.Contention {
+		t.writeLine("Overtaking\t%d hot purchases passed a buyer who arrived over 1 s earlier (%d such buyers)", t.OvertakingCount, t.OvertakenBuyerCount)
 	}
 	t.writeLine("Answers\t%d committed, %d refused, %d unanswered", t.CommitCount, t.RefusalCount, t.UnansweredCount)
 	for _, code := range slices.Sorted(maps.Keys(t.Clients.Errors)) {
 		t.writeLine("Errors\t%d like %q", t.Clients.Errors[code].Count, t.Clients.Errors[code].Example)
+	}
+}
+
+func (t textReport) writeWriterRates() {
+	for _, writer := range t.Writers {
+		offered := "in a closed loop"
+		if writer.OfferedPerSecond > 0 {
+			offered = t.printer.Sprintf("of %.0f offered", writer.OfferedPerSecond)
+		}
+		t.writeLine("%s\t%.0f commits/s %s, %.3f attempts each", writer.Name, writer.CommitsPerSecond, offered, writer.AttemptsPerCommit)
+	}
+	if restarts := t.Restarts; restarts != nil {
+		t.writeLine("Restarts\t%d from second %d on; since then %.0f commits/s, and %d in the worst second",
+			restarts.RestartCount, restarts.StartSecond, restarts.CommitsPerSecond, restarts.MinCommitsPerSecond)
+	}
+}
+
+// listLatencies yields the label and latency of each class and writer.
+func (t textReport) listLatencies(yield func(string, measure.ClassLatency) bool) {
+	for _, class := range slices.Sorted(maps.Keys(t.Latency)) {
+		if !yield(classLabels[class], t.Latency[class]) {
+			return
+		}
+	}
+	for _, writer := range t.Writers {
+		if !yield(writer.Name, writer.Latency) {
+			return
+		}
 	}
 }
 
@@ -87,8 +122,8 @@ func (t textReport) writeLatency() {
 	writeRow := func(label string, latency measure.Latency, worstWindow string) {
 		t.writeLine("%s\t%d\t%v\t%v\t%v\t%v\t%s", label, latency.Count, latency.P50, latency.P99, latency.P999, latency.Max, worstWindow)
 	}
-	for _, class := range slices.Sorted(maps.Keys(t.Latency)) {
-		writeRow(classLabels[class], t.Latency[class].Latency, t.Latency[class].WorstWindowP99.String())
+	for label, latency := range t.listLatencies {
+		writeRow(label, latency.Latency, latency.WorstWindowP99.String())
 	}
 	if t.FollowerLag != nil {
 		writeRow("follower lag", *t.FollowerLag, "")
@@ -101,8 +136,8 @@ func (t textReport) writeCosts() {
 	} else {
 		t.writeLine("Servers\t%.1f µs of CPU per commit; peak %.0f MiB per node (%d of %d nodes measured)",
 			t.PerCommit.ServerCPUMicros, t.Servers.PeakMemoryBytes/mebibyte, t.Servers.MeasuredCount, t.Servers.NodeCount)
-		t.writeLine("Per event\t%.0f bytes stored, %.0f written to disk, %.0f sent between nodes",
-			t.PerCommit.DiskBytes, t.PerCommit.DiskWrittenBytes, t.PerCommit.NetworkBytes)
+		t.writeLine("Per event\t%.0f bytes stored, %.0f written to disk, %.0f sent between nodes, %.0f between clients and nodes",
+			t.PerCommit.DiskBytes, t.PerCommit.DiskWrittenBytes, t.PerCommit.NetworkBytes, t.PerCommit.ClientNetworkBytes)
 	}
 	t.writeLine("Clients\t%.1f µs of CPU per commit, plus %.1f µs to follow and merge; peak %d MiB per process",
 		t.PerCommit.ClientCPUMicros, t.PerCommit.MergerCPUMicros, t.Clients.PeakMemoryBytes/mebibyte)
@@ -114,9 +149,9 @@ func (t textReport) writeVerdict() {
 	} else {
 		t.writeLine("Latency limits\tMISSED")
 	}
-	for _, class := range slices.Sorted(maps.Keys(t.Latency)) {
-		if windows := t.Latency[class].MissedWindows; len(windows) > 0 {
-			t.writeLine("\t%s, in the windows that start at second %s", classLabels[class], formatStartSeconds(windows))
+	for label, latency := range t.listLatencies {
+		if windows := latency.MissedWindows; len(windows) > 0 {
+			t.writeLine("\t%s, in the windows that start at second %s", label, formatStartSeconds(windows))
 		}
 	}
 	if t.ViolationCount == 0 {

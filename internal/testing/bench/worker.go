@@ -15,6 +15,7 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/internal/testing/bench/load"
+	"github.com/wildgate/tagstore/internal/testing/bench/measure"
 	"github.com/wildgate/tagstore/internal/testing/bench/record"
 	"github.com/wildgate/tagstore/internal/testing/bench/workload"
 )
@@ -38,25 +39,60 @@ func RunWorker(ctx context.Context, config WorkerConfig, input io.Reader, output
 		runtime.GOMAXPROCS(task.ThreadCount)
 	}
 	config.Client.Endpoints = rotateEndpoints(task.Endpoints, int(task.Worker))
-	connection, err := client.Connect(ctx, config.Client)
+	worker := &load.Worker{Plan: workload.NewPlan(task.Parameters), Index: task.Worker, Sink: newWorkerSink(output)}
+	disconnect, err := connectWorker(ctx, worker, config)
 	if err != nil {
 		return err
 	}
-	defer connection.Close()
-	worker := &load.Worker{Plan: workload.NewPlan(task.Parameters), Index: task.Worker, Sink: record.NewStreamSink(output)}
-	if worker.Plan.Style == workload.StyleDecide {
-		releaseDecider, err := worker.RegisterDecider(connection, config.Decide)
-		if err != nil {
-			return err
-		}
-		defer releaseDecider()
-	} else {
-		worker.Driver = load.NewPlainDriver(worker.Plan, connection)
-	}
+	defer disconnect()
 	if err := worker.Sink(&record.Message{Parameters: &task.Parameters}); err != nil {
 		return err
 	}
 	return runUntilInputEnds(ctx, worker, decoder, config.ProfileDirectory)
+}
+
+// connectWorker connects to the store and sets the worker's driver.
+func connectWorker(ctx context.Context, worker *load.Worker, config WorkerConfig) (disconnect func(), err error) {
+	if worker.Plan.Scenario != nil {
+		return worker.StartScenario(ctx, config.Client, config.Decide)
+	}
+	connection, err := client.Connect(ctx, config.Client)
+	if err != nil {
+		return nil, err
+	}
+	releaseDecider := func() {}
+	if worker.Plan.Style != workload.StyleDecide {
+		worker.Driver = load.NewPlainDriver(worker.Plan, connection)
+	} else if releaseDecider, err = worker.RegisterDecider(connection, config.Decide); err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return func() {
+		releaseDecider()
+		connection.Close()
+	}, nil
+}
+
+type countingWriter struct {
+	io.Writer
+	byteCount uint64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	w.byteCount += uint64(len(data))
+	return w.Writer.Write(data)
+}
+
+// newWorkerSink encodes messages to output, from one goroutine at a time. It sets the
+// summary's NetworkBytes to all that the process read and wrote apart from these messages.
+func newWorkerSink(output io.Writer) record.Sink {
+	stream := &countingWriter{Writer: output, byteCount: measure.GetTransferredBytes()}
+	sink := record.NewStreamSink(stream)
+	return func(message *record.Message) error {
+		if message.Summary != nil {
+			message.Summary.NetworkBytes = max(measure.GetTransferredBytes(), stream.byteCount) - stream.byteCount
+		}
+		return sink(message)
+	}
 }
 
 // runUntilInputEnds returns only when the parent closes the input: a worker

@@ -51,10 +51,14 @@ func VerifyRun(input Input, violations *Violations) Result {
 	}
 	var result Result
 	var passes sync.WaitGroup
-	passes.Go(func() { result.HotSeatsSold = c.replayShowsAndPromos() })
 	passes.Go(func() { result.OvertakingCount, result.OvertakenBuyerCount = c.countOvertaking() })
-	passes.Go(c.verifySoldOutRefusals)
-	passes.Go(c.verifyCustomers)
+	if c.Plan.Scenario != nil {
+		c.verifyScenario()
+	} else {
+		passes.Go(c.verifySoldOutRefusals)
+		passes.Go(c.verifyCustomers)
+		result.HotSeatsSold = c.replayShowsAndPromos()
+	}
 	passes.Wait()
 	return result
 }
@@ -134,14 +138,17 @@ func (c *checker) verifyConflict(answer *record.Record) {
 	operation := c.getOperation(answer)
 	// A position at or below Base wraps around and is out of range too.
 	index := answer.Position - c.Log.Base - 1
-	if index >= uint64(len(c.Log.Entries)) || matchItems(operation, c.Log.Entries[index])&answer.ItemMask == 0 {
+	if index >= uint64(len(c.Log.Entries)) || c.matchItems(operation, c.Log.Entries[index])&answer.ItemMask == 0 {
 		c.violations.Addf(FalseConflict, "%+v got a conflict with position %d, which its condition does not match", operation, answer.Position)
 	}
 }
 
 // matchItems returns the mask of the operation's query items that entry
 // matches. An operation's own event matches none.
-func matchItems(operation workload.Operation, entry Entry) (mask uint8) {
+func (c *checker) matchItems(operation workload.Operation, entry Entry) (mask uint8) {
+	if c.Plan.Scenario != nil {
+		return c.matchScenarioItems(operation, entry)
+	}
 	if entry.Kind == 0 || entry.Kind == workload.KindUnique || operation.Kind == workload.KindUnique || entry.Operation == operation {
 		return 0
 	}

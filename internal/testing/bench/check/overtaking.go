@@ -26,7 +26,7 @@ type delayedBuyer struct {
 // already had the maximum of tickets lost nothing by waiting, and is left out.
 func (c *checker) recordDelayedBuyer(answer *record.Record, index uint32, found bool) {
 	isLate := answer.Latency.ToDuration() > overtakingThreshold && (answer.Outcome == workload.Committed || answer.Outcome == workload.SoldOut)
-	if answer.Kind != workload.KindHotPurchase || !isLate && answer.Outcome != workload.NoAnswer {
+	if !answer.Kind.IsHot() || !isLate && answer.Outcome != workload.NoAnswer {
 		return
 	}
 	if !found {
@@ -40,7 +40,7 @@ func (c *checker) recordDelayedBuyer(answer *record.Record, index uint32, found 
 
 // getHotArrival returns the arrival of the entry at index, or 0 unless it is a confirmed hot purchase.
 func (c *checker) getHotArrival(index uint32) record.Micros {
-	if c.arrivals[index] == 0 || c.Log.Entries[index].Kind != workload.KindHotPurchase {
+	if c.arrivals[index] == 0 || !c.Log.Entries[index].Kind.IsHot() {
 		return 0
 	}
 	return c.arrivals[index] - 1

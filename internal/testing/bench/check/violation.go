@@ -15,6 +15,7 @@ const (
 	OversoldShow      Rule = "oversoldShow"
 	OversoldCustomer  Rule = "oversoldCustomer"
 	OversoldPromo     Rule = "oversoldPromo"
+	OversoldItem      Rule = "oversoldItem"
 	UnsoldSeats       Rule = "unsoldSeats"
 	LostCommit        Rule = "lostCommit"
 	WrongPosition     Rule = "wrongPosition"

@@ -15,17 +15,18 @@ import (
 // one goroutine with one blocking call per buyer. Do not tune it.
 
 var (
-	soldTickets = decide.NewFold(func(sum int64, event *dcb.Event) int64 { return sum + event.GetQuantity() }, workload.EventType)
+	soldTickets = decide.NewFold(addQuantity, workload.EventType)
 	promoUses   = decide.NewFold(func(count int64, _ *dcb.Event) int64 { return count + 1 }, workload.EventType)
 )
+
+func addQuantity(sum int64, event *dcb.Event) int64 { return sum + event.GetQuantity() }
 
 // RegisterDecider sets the worker's driver to the client's Decide, with the
 // on-sale's rules. The returned function releases the decider.
 func (w *Worker) RegisterDecider(connection *client.Client, options decide.Options) (func(), error) {
 	// The observer only feeds the check for false conflicts.
 	options.OnConflict = func(command any, condition *dcb.AppendCondition, position uint64) {
-		conflict := record.Record{Outcome: workload.RetriedConflict, Position: position, ItemMask: getItemMask(condition, position)}
-		w.recordOutcome(w.Plan.FindOperation(command.(workload.Purchase).ID), 0, conflict)
+		w.recordConflict(command.(workload.Purchase).ID, condition, position)
 	}
 	purchases, err := decide.Register(connection, newDecider(w.Plan), options)
 	if err != nil {
@@ -43,11 +44,11 @@ func (w *Worker) RegisterDecider(connection *client.Client, options decide.Optio
 
 // convertDecision returns the record of a Decide call, and counts its error.
 func (w *Worker) convertDecision(outcome decide.Outcome[workload.Outcome], err error) record.Record {
-	answer := record.Record{Outcome: outcome.Result, Position: outcome.DecidedAt, Attempts: uint32(outcome.ExecutionCount)}
 	if err != nil {
-		w.countError(err)
-		answer.Outcome, answer.Position = workload.NoAnswer, 0
-	} else if outcome.Committed {
+		return w.convertFailure(err)
+	}
+	answer := record.Record{Outcome: outcome.Result, Position: outcome.DecidedAt, Attempts: uint32(outcome.ExecutionCount)}
+	if outcome.Committed {
 		answer.Position = outcome.FirstPosition
 	}
 	return answer

@@ -53,6 +53,10 @@ type Worker struct {
 	Driver Driver
 	Sink   record.Sink
 
+	// disrupt, if set, runs beside the load.
+	disrupt      func()
+	hasRestarted atomic.Bool
+
 	// ctx and start are constant once Run has set them.
 	ctx          context.Context
 	start        time.Time
@@ -72,12 +76,10 @@ func (w *Worker) Run(ctx context.Context, start time.Time) error {
 	ctx, cancel := context.WithDeadline(ctx, start.Add(source.Until+AnswerTimeout))
 	defer cancel()
 	w.ctx, w.start, w.errors = ctx, start, map[string]record.ErrorCount{}
-	// The generator counts as in flight, so 0 means that all work is done.
-	w.inFlight.Add(1)
-	go func() {
-		defer w.inFlight.Add(-1)
-		w.generateLoad(source)
-	}()
+	w.startTask(func() { w.generateLoad(source) })
+	if w.disrupt != nil {
+		w.startTask(w.disrupt)
+	}
 	for done := false; !done; {
 		done = !sleepFor(ctx, flushInterval) || w.inFlight.Load() == 0
 		if err := w.Sink(w.takeMessage(done)); err != nil {
@@ -85,6 +87,15 @@ func (w *Worker) Run(ctx context.Context, start time.Time) error {
 		}
 	}
 	return nil
+}
+
+// startTask counts task as in flight, so that 0 means that all work is done.
+func (w *Worker) startTask(task func()) {
+	w.inFlight.Add(1)
+	go func() {
+		defer w.inFlight.Add(-1)
+		task()
+	}()
 }
 
 // sleepFor reports whether duration passed before ctx ended.
@@ -136,7 +147,7 @@ func (w *Worker) takeMessage(last bool) *record.Message {
 	message := &record.Message{Records: w.records}
 	w.records = make([]record.Record, 0, len(w.records)*9/8)
 	if last {
-		message.Summary = &record.Summary{Worker: w.Index, Errors: maps.Clone(w.errors)}
+		message.Summary = &record.Summary{Worker: w.Index, HasRestarted: w.hasRestarted.Load(), Errors: maps.Clone(w.errors)}
 		message.Summary.CPUTime, message.Summary.PeakMemoryBytes = measure.GetProcessUsage()
 	}
 	return message
@@ -177,8 +188,20 @@ func (w *Worker) recordOutcome(operation workload.Operation, arrival time.Durati
 // recordFailure finishes the call without an answer. The client has already
 // resent whatever it could.
 func (c *call) recordFailure(err error) {
-	c.worker.countError(err)
-	c.recordOutcome(workload.NoAnswer, 0, 0)
+	c.worker.recordOutcome(c.Operation, c.arrival, c.worker.convertFailure(err))
+}
+
+// convertFailure counts err, and returns the record of a call without an answer.
+func (w *Worker) convertFailure(err error) record.Record {
+	w.countError(err)
+	return record.Record{Outcome: workload.NoAnswer}
+}
+
+// recordConflict records a failed attempt of the operation with the given
+// idempotency key, which may belong to another worker.
+func (w *Worker) recordConflict(key string, condition *dcb.AppendCondition, position uint64) {
+	conflict := record.Record{Outcome: workload.RetriedConflict, Position: position, ItemMask: getItemMask(condition, position)}
+	w.recordOutcome(w.Plan.FindOperation(key), 0, conflict)
 }
 
 func (w *Worker) countError(err error) {
@@ -204,7 +227,7 @@ func findStoreError(err error, code dcb.Code) *dcb.Error {
 func getItemMask(condition *dcb.AppendCondition, position uint64) (mask uint8) {
 	for i := range condition.FailIfEventsMatch.Items {
 		if position > condition.After && (len(condition.ItemAfter) == 0 || position > condition.ItemAfter[i]) {
-			mask |= 1 << i
+			mask |= record.GetItemBit(i)
 		}
 	}
 	return mask

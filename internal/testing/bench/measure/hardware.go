@@ -9,6 +9,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 const (
@@ -22,6 +24,8 @@ var processorPattern = regexp.MustCompile(`(?m)^model name\s*:\s*(.*)$`)
 type Hardware struct {
 	Processor string `json:"processor"`
 	CoreCount int    `json:"coreCount"`
+	// MemoryBytes is 0 on systems other than Linux.
+	MemoryBytes uint64 `json:"memoryBytes"`
 	// RoundTrip is the median time of a TCP handshake with an endpoint.
 	RoundTrip Milliseconds `json:"roundTripMs"`
 	// Fsync is the median time to append and fsync 4 KiB in the temporary directory.
@@ -34,6 +38,11 @@ func ProbeHardware(ctx context.Context, endpoint string) (Hardware, error) {
 	if text, err := os.ReadFile("/proc/cpuinfo"); err == nil {
 		if match := processorPattern.FindSubmatch(text); match != nil {
 			hardware.Processor = string(match[1])
+		}
+	}
+	if filesystem, err := procfs.NewDefaultFS(); err == nil {
+		if memory, err := filesystem.Meminfo(); err == nil && memory.MemTotalBytes != nil {
+			hardware.MemoryBytes = *memory.MemTotalBytes
 		}
 	}
 	hardware.RoundTrip = measureMedian(func() error {
@@ -78,4 +87,18 @@ func GetProcessUsage() (cpuTime time.Duration, peakMemoryBytes uint64) {
 		peakMemoryBytes *= 1024
 	}
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), peakMemoryBytes
+}
+
+// GetTransferredBytes returns the bytes that this process has passed to read and
+// write system calls, or 0 on systems other than Linux.
+func GetTransferredBytes() uint64 {
+	process, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	counters, err := process.IO()
+	if err != nil {
+		return 0
+	}
+	return counters.RChar + counters.WChar
 }

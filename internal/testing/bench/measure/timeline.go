@@ -24,6 +24,7 @@ const (
 	UniqueAppends
 	// CalmUniqueAppends arrive before the storm starts.
 	CalmUniqueAppends
+	// ClassCount+i is the class of a scenario's Plan.Writers[i].
 	ClassCount
 )
 
@@ -53,22 +54,33 @@ type Totals struct {
 	AttemptCount int64 `json:"attemptCount"`
 }
 
+// classTotals counts the answers of one class.
+type classTotals struct {
+	commitCount, attemptCount int64
+	// timelyCommits and timelyAnswers count what was answered before arrivals
+	// ended, so that draining a backlog afterwards does not raise a rate.
+	timelyCommits, timelyAnswers int64
+}
+
 // Timeline accumulates the records of a run. It is not safe for concurrent use.
 type Timeline struct {
 	Totals
-	plan    *workload.Plan
-	seconds [][ClassCount]second
-	// timelyCommits and timelyAnswers count what was answered before arrivals
-	// ended, so that draining a backlog afterwards does not raise a rate.
-	timelyCommits, timelyAnswers [ClassCount]int64
+	plan *workload.Plan
+	// classes, and each element of seconds, have one element per class.
+	classes []classTotals
+	seconds [][]second
 }
 
 // NewTimeline returns an empty timeline for plan.
-func NewTimeline(plan *workload.Plan) *Timeline { return &Timeline{plan: plan} }
+func NewTimeline(plan *workload.Plan) *Timeline {
+	return &Timeline{plan: plan, classes: make([]classTotals, int(ClassCount)+len(plan.Writers))}
+}
 
 func (t *Timeline) classifyRecord(answer *record.Record) Class {
 	calm := answer.Arrival.ToDuration() < t.plan.CalmDuration
 	switch {
+	case answer.Kind >= workload.KindFirstWriter:
+		return getWriterClass(answer.Kind)
 	case answer.Kind == workload.KindOtherPurchase:
 		return OtherShows
 	case answer.Outcome == workload.SoldOut || answer.Outcome == workload.CustomerLimit:
@@ -86,12 +98,12 @@ func (t *Timeline) classifyRecord(answer *record.Record) Class {
 	}
 }
 
-func (t *Timeline) getSecond(offset time.Duration) *[ClassCount]second {
+func (t *Timeline) getSecond(offset time.Duration) []second {
 	index := int(offset / time.Second)
 	for len(t.seconds) <= index {
-		t.seconds = append(t.seconds, [ClassCount]second{})
+		t.seconds = append(t.seconds, make([]second, len(t.classes)))
 	}
-	return &t.seconds[index]
+	return t.seconds[index]
 }
 
 // AddRecord accounts for one record.
@@ -110,7 +122,7 @@ func (t *Timeline) AddRecord(answer *record.Record) {
 	latencies.AddLatency(answer.Latency.ToDuration())
 	timely := answer.GetAnswerOffset() < t.plan.Sources[answer.Worker].Until
 	if timely {
-		t.timelyAnswers[class]++
+		t.classes[class].timelyAnswers++
 	}
 	if answer.Outcome != workload.Committed {
 		t.RefusalCount++
@@ -118,9 +130,11 @@ func (t *Timeline) AddRecord(answer *record.Record) {
 	}
 	t.CommitCount++
 	t.AttemptCount += int64(answer.Attempts)
+	t.classes[class].commitCount++
+	t.classes[class].attemptCount += int64(answer.Attempts)
 	t.getSecond(answer.GetAnswerOffset())[class].commitCount++
 	if timely {
-		t.timelyCommits[class]++
+		t.classes[class].timelyCommits++
 	}
 }
 
@@ -133,12 +147,12 @@ func (t *Timeline) getPhaseSeconds(class Class) float64 {
 
 // GetCommitRate returns the class's commits per second while it had arrivals.
 func (t *Timeline) GetCommitRate(class Class) float64 {
-	return float64(t.timelyCommits[class]) / t.getPhaseSeconds(class)
+	return float64(t.classes[class].timelyCommits) / t.getPhaseSeconds(class)
 }
 
 // GetAnswerRate is GetCommitRate with refusals included.
 func (t *Timeline) GetAnswerRate(class Class) float64 {
-	return float64(t.timelyAnswers[class]) / t.getPhaseSeconds(class)
+	return float64(t.classes[class].timelyAnswers) / t.getPhaseSeconds(class)
 }
 
 func (t *Timeline) mergeSeconds(class Class, from, until int) *Distribution {
@@ -163,31 +177,36 @@ type Window struct {
 	Latency
 }
 
-// SummarizeClasses returns the latency of each class that had arrivals.
-// A window starts at every whole second.
+// SummarizeClasses returns the latency of each class that had arrivals, except a scenario's writers.
 func (t *Timeline) SummarizeClasses() map[Class]ClassLatency {
 	summaries := map[Class]ClassLatency{}
-	lastStart := max(int((t.plan.GetTotalDuration()-1)/time.Second)+1-windowSeconds, 0)
 	for class := range ClassCount {
-		summary := ClassLatency{Latency: t.mergeSeconds(class, 0, len(t.seconds)).Summarize()}
-		if summary.Count == 0 {
-			continue
+		if summary := t.summarizeClass(class); summary.Count > 0 {
+			summaries[class] = summary
 		}
-		for start := 0; start <= lastStart; start++ {
-			window := t.mergeSeconds(class, start, start+windowSeconds)
-			summary.WorstWindowP99 = max(summary.WorstWindowP99, window.GetP99())
-			if !t.meetsLimits(class, window) {
-				summary.MissedWindows = append(summary.MissedWindows, Window{StartSecond: start, Latency: window.Summarize()})
-			}
-		}
-		summary.WithinLimits = len(summary.MissedWindows) == 0
-		summaries[class] = summary
 	}
 	return summaries
 }
 
+// summarizeClass checks the window that starts at every whole second.
+func (t *Timeline) summarizeClass(class Class) ClassLatency {
+	summary := ClassLatency{Latency: t.mergeSeconds(class, 0, len(t.seconds)).Summarize()}
+	lastStart := max(int((t.plan.GetTotalDuration()-1)/time.Second)+1-windowSeconds, 0)
+	for start := 0; start <= lastStart; start++ {
+		window := t.mergeSeconds(class, start, start+windowSeconds)
+		summary.WorstWindowP99 = max(summary.WorstWindowP99, window.GetP99())
+		if !t.meetsLimits(class, window) {
+			summary.MissedWindows = append(summary.MissedWindows, Window{StartSecond: start, Latency: window.Summarize()})
+		}
+	}
+	summary.WithinLimits = len(summary.MissedWindows) == 0
+	return summary
+}
+
 func (t *Timeline) meetsLimits(class Class, window *Distribution) bool {
 	switch {
+	case class >= ClassCount:
+		return t.plan.Writers[class-ClassCount].Concurrency > 0 || window.GetP99() <= writerP99Limit
 	case class == StormAttempts:
 		return true
 	case t.plan.Style == workload.StyleNaive:
@@ -214,11 +233,11 @@ func (t *Timeline) GetSample(index int) Sample {
 		return sample
 	}
 	var all, hot Distribution
-	for class := range ClassCount {
+	for class := range Class(len(t.classes)) {
 		figures := &t.seconds[index][class]
 		all.Merge(&figures.latencies)
 		sample.CommitCount += figures.commitCount
-		if class == HotPurchases || class == StormAttempts || class == LoneWriter {
+		if class == HotPurchases || class == StormAttempts || class == LoneWriter || class == getWriterClass(workload.KindFirstWriter) {
 			hot.Merge(&figures.latencies)
 			sample.HotCommitCount += figures.commitCount
 		}

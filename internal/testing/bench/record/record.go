@@ -36,10 +36,13 @@ type Record struct {
 	Worker   uint16
 	Kind     workload.Kind
 	Outcome  workload.Outcome
-	// ItemMask, for a conflict, has bit i set if the condition covered
+	// ItemMask, for a conflict, has GetItemBit(i) set if the condition covered
 	// Position for query item i.
 	ItemMask uint8
 }
+
+// GetItemBit returns the bit of Record.ItemMask for a query item. The items from index 7 on share one.
+func GetItemBit(index int) uint8 { return 1 << min(index, 7) }
 
 // GetAnswerOffset returns the time of the answer from the start of the run.
 func (r *Record) GetAnswerOffset() time.Duration {
@@ -79,6 +82,9 @@ type Summary struct {
 	Worker          uint16
 	CPUTime         time.Duration
 	PeakMemoryBytes uint64
+	// NetworkBytes were sent to the store or received from it.
+	NetworkBytes uint64
+	HasRestarted bool
 	// Errors counts failed calls, other than conflicts and refusals, by code.
 	Errors map[string]ErrorCount
 }

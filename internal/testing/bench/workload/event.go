@@ -12,7 +12,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 )
 
-// EventType is the type of every event of a run.
+// EventType is the type of every event of a run, except in a scenario.
 const EventType = "TicketsPurchased"
 
 // The indexes of a purchase's query items. PromoItem is absent without a promo code.
@@ -192,19 +192,24 @@ func (p *Plan) ParseEvent(event *dcb.Event) (Operation, Facts, error) {
 		return Operation{}, Facts{}, ErrCorruptEvent
 	}
 	facts := Facts{SeatsSold: binary.BigEndian.Uint32(seen[:]), PromoUses: binary.BigEndian.Uint16(seen[4:]), CustomerTickets: seen[6]}
-	var draft Draft
-	p.InitDraft(&draft, p.GetOperation(worker, binary.BigEndian.Uint32(id[2:])))
-	if !draft.producesEvent(event, facts) {
+	operation := p.GetOperation(worker, binary.BigEndian.Uint32(id[2:]))
+	if !p.producesEvent(operation, facts, event) {
 		return Operation{}, Facts{}, ErrCorruptEvent
 	}
-	return draft.Operation, facts, nil
+	return operation, facts, nil
 }
 
-func (d *Draft) producesEvent(event *dcb.Event, facts Facts) bool {
-	tags := d.getEventTags(facts)
-	return len(event.Tags) == len(tags) && dcb.QueryItem{Types: eventTypes, Tags: tags}.Matches(event) &&
-		event.GetQuantity() == int64(d.Tickets) &&
-		bytes.Equal(event.Data, d.appendData(make([]byte, 0, dataBytes), facts))
+func (p *Plan) producesEvent(operation Operation, facts Facts, event *dcb.Event) bool {
+	var expected dcb.Event
+	if p.Scenario != nil {
+		expected = p.BuildCommandEvent(p.NewCommand(operation), facts)
+	} else {
+		var draft Draft
+		p.InitDraft(&draft, operation)
+		expected = draft.BuildEvents(new(EventBuffer), facts)[0]
+	}
+	return event.Type == expected.Type && len(event.Tags) == len(expected.Tags) && dcb.QueryItem{Tags: expected.Tags}.Matches(event) &&
+		event.GetQuantity() == expected.GetQuantity() && bytes.Equal(event.Data, expected.Data)
 }
 
 // GetIncrement returns what a matching event adds to the total of a query item.

@@ -47,7 +47,12 @@ const (
 	KindContended
 	// KindUnique is a conditional append on a tag of its own.
 	KindUnique
+	// KindFirstWriter+i is an operation of a scenario's Plan.Writers[i].
+	KindFirstWriter
 )
+
+// IsHot reports whether the kind buys the hot show, or is a scenario's first writer.
+func (k Kind) IsHot() bool { return k == KindHotPurchase || k == KindFirstWriter }
 
 // IsPurchase reports whether the on-sale's rules apply to the kind.
 func (k Kind) IsPurchase() bool { return k == KindHotPurchase || k == KindOtherPurchase }
@@ -64,7 +69,7 @@ type Operation struct {
 	Kind    Kind
 }
 
-// Facts are the totals of an operation's query items.
+// Facts are the totals of an operation's query items, or in a scenario their digest.
 type Facts struct {
 	SeatsSold       uint32
 	PromoUses       uint16
@@ -94,6 +99,9 @@ func (p *Plan) seedOperation(worker uint16, sequence uint32) splitMix {
 // GetOperation returns the worker's operation with the given sequence number.
 func (p *Plan) GetOperation(worker uint16, sequence uint32) Operation {
 	operation := Operation{Worker: worker, Sequence: sequence, Kind: p.Sources[worker].Kind, Tickets: 1}
+	if p.Scenario != nil {
+		return p.drawWriter(operation)
+	}
 	if !operation.Kind.IsPurchase() {
 		return operation
 	}

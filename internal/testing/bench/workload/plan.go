@@ -19,9 +19,11 @@ const (
 	OnSale Name = "onsale"
 	Storm  Name = "storm"
 	Unique Name = "unique"
+	// Contention runs the scenario that Parameters.ScenarioName selects.
+	Contention Name = "contention"
 )
 
-// Style is the way in which on-sale clients make a decision.
+// Style is the way in which clients make a decision.
 type Style string
 
 // The client styles.
@@ -42,8 +44,11 @@ const (
 
 // Parameters are the settings that all processes of a run share.
 type Parameters struct {
-	Workload Name  `json:"workload"`
-	Style    Style `json:"style,omitempty"`
+	Workload     Name   `json:"workload"`
+	Style        Style  `json:"style,omitempty"`
+	ScenarioName string `json:"scenario,omitempty"`
+	// HistoryCount is the number of events that a scenario's hot tag has before the run.
+	HistoryCount uint32 `json:"historyCount,omitempty"`
 	// RunID is part of every tag and key, which isolates the run from the data
 	// that the store already has.
 	RunID string `json:"runId"`
@@ -83,7 +88,7 @@ func (p Parameters) GetDefaultProcessCount() int {
 
 // Source is the load of one worker process between the offsets From and Until.
 type Source struct {
-	// Kind is KindOtherPurchase for the whole on-sale mix.
+	// Kind is KindOtherPurchase for the whole on-sale mix, and KindFirstWriter for a scenario's mix.
 	Kind        Kind
 	Rate        float64
 	Concurrency int
@@ -97,6 +102,11 @@ type Plan struct {
 	Sources []Source
 	// CalmDuration is the length of the phase before the main load starts.
 	CalmDuration time.Duration
+	// Scenario, Writers and ScenarioEventType are set for the Contention workload.
+	// The type includes the run ID, which isolates an item without tags.
+	Scenario          *Scenario
+	Writers           []Writer
+	ScenarioEventType string
 
 	shows, promos zipf
 	hotShare      float64
@@ -115,6 +125,9 @@ func NewPlan(parameters Parameters) *Plan {
 	case Storm:
 		kind = KindContended
 		p.CalmDuration = min(p.Duration/2, maxCalmDuration)
+	case Contention:
+		kind = KindFirstWriter
+		p.Scenario, p.ScenarioEventType = findScenario(p.ScenarioName), EventType+"-"+p.RunID
 	case Unique:
 	}
 	for range p.ProcessCount {
@@ -127,6 +140,9 @@ func NewPlan(parameters Parameters) *Plan {
 		loneWriter := Source{Kind: KindContended, Concurrency: 1, Until: p.CalmDuration}
 		bystanders := Source{Kind: KindUnique, Rate: bystanderRate, Until: p.GetTotalDuration()}
 		p.Sources = append(p.Sources, loneWriter, bystanders)
+	}
+	if p.Scenario != nil {
+		p.addWriters()
 	}
 	return p
 }

@@ -7,12 +7,13 @@ import (
 	"time"
 )
 
-// These limits keep worker indexes, sequence numbers and microsecond offsets
+// These limits keep worker indexes, sequence numbers, totals and microsecond offsets
 // within their fields.
 const (
 	maxProcessCount = 10_000
 	maxConcurrency  = 100_000
 	maxArrivalCount = 2e9
+	maxHistoryCount = 1_000_000_000
 	minDuration     = 100 * time.Millisecond
 	maxDuration     = time.Hour
 )
@@ -28,6 +29,12 @@ func (p Parameters) Validate() error {
 	switch {
 	case p.Workload == OnSale && !slices.Contains([]Style{StyleDecide, StyleNaive, StyleLimit}, p.Style):
 		return fmt.Errorf("style is %q, expected decide, naive or limit", p.Style)
+	case p.Workload == Contention && p.Style != StyleDecide && p.Style != StyleNaive:
+		return fmt.Errorf("style is %q, expected decide or naive", p.Style)
+	case p.Workload == Contention && findScenario(p.ScenarioName) == nil:
+		return fmt.Errorf("scenario %q does not exist", p.ScenarioName)
+	case p.HistoryCount > maxHistoryCount:
+		return fmt.Errorf("history is %d, expected at most %d", p.HistoryCount, maxHistoryCount)
 	case p.Duration < minDuration || p.Duration > maxDuration:
 		return fmt.Errorf("duration is %v, expected %v to %v", p.Duration, minDuration, maxDuration)
 	case p.Concurrency < 0 || p.Concurrency > maxConcurrency:
