@@ -1,0 +1,90 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/wildgate/tagstore/client/decide"
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// The event types. The quantity of a hold's event is the change in taken seats.
+const (
+	showScheduled    = "ShowScheduled"
+	capacityChanged  = "CapacityChanged"
+	seatsHeld        = "SeatsHeld"
+	holdConfirmed    = "HoldConfirmed"
+	holdExpired      = "HoldExpired"
+	purchaseRefunded = "PurchaseRefunded"
+)
+
+// seatEventTypes are the events that take seats or release them.
+var seatEventTypes = []string{seatsHeld, holdExpired, purchaseRefunded}
+
+func formatShowTag(show string) string           { return "show:" + show }
+func formatCustomerTag(customer string) string   { return "customer:" + customer }
+func formatHoldTag(holdID string) string         { return "hold:" + holdID }
+func formatSeatTag(show string, seat int) string { return fmt.Sprintf("seat:%s/%d", show, seat) }
+
+// venue is the data of ShowScheduled and CapacityChanged.
+type venue struct {
+	// Seats are numbered from 1 to SeatCount, which is 0 before the show is scheduled.
+	SeatCount int `json:"seatCount"`
+	// Capacity bounds the seats that are held or sold.
+	Capacity int `json:"capacity"`
+}
+
+// hold is the data of all other events.
+type hold struct {
+	ID        string    `json:"id"`
+	Show      string    `json:"show"`
+	Customer  string    `json:"customer"`
+	Seats     []int     `json:"seats"`
+	ExpiresAt time.Time `json:"expiresAt"`
+}
+
+func (v venue) buildEvents(eventType, show string) []dcb.Event {
+	return []dcb.Event{{Type: eventType, Tags: []string{formatShowTag(show)}, Data: encodeData(v)}}
+}
+
+func (h hold) buildEvents(eventType string, takenSeatChange int) []dcb.Event {
+	tags := []string{formatShowTag(h.Show), formatCustomerTag(h.Customer), formatHoldTag(h.ID)}
+	for _, seat := range h.Seats {
+		tags = append(tags, formatSeatTag(h.Show, seat))
+	}
+	return []dcb.Event{{Type: eventType, Tags: tags, Quantity: new(int64(takenSeatChange)), Data: encodeData(h)}}
+}
+
+// encodeData and decodeData panic on an error. In a decider or fold, that fails only the command.
+func encodeData(value any) []byte {
+	data, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+func decodeData[T any](event *dcb.Event) (value T) {
+	if err := json.Unmarshal(event.Data, &value); err != nil {
+		panic(fmt.Errorf("decode a %s event: %w", event.Type, err))
+	}
+	return value
+}
+
+// holdState is a hold and the type of its latest event, which is empty if there is none.
+type holdState struct {
+	Hold       hold
+	LatestType string
+}
+
+var (
+	venues = decide.NewFold(func(_ venue, event *dcb.Event) venue { return decodeData[venue](event) }, showScheduled, capacityChanged)
+	// takenSeats serves a show, and a customer within a show.
+	takenSeats = decide.NewFold(func(count int, event *dcb.Event) int { return count + int(event.GetQuantity()) }, seatEventTypes...)
+	// isSeatTaken serves one seat.
+	isSeatTaken = decide.NewFold(func(_ bool, event *dcb.Event) bool { return event.Type == seatsHeld }, seatEventTypes...)
+	holds       = decide.NewFold(func(_ holdState, event *dcb.Event) holdState {
+		return holdState{Hold: decodeData[hold](event), LatestType: event.Type}
+	}, seatsHeld, holdConfirmed, holdExpired, purchaseRefunded)
+)
