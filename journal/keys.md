@@ -1,0 +1,72 @@
+# Repeated keys, fences and foreign states
+
+## The problems
+
+1. `Decide` recomputed the result of a repeated key. After a deploy it returned another result, or `idempotency_key_reused` with
+   `Committed` false for a purchase that had committed. A new trace ID in the metadata did the same to plain appends.
+2. A paused owner could commit a command after another process had refused its key. A test that pauses the owner inside the
+   decider shows that late commit.
+3. A refusal after any lost run was `outcome_unknown`. `Handle.Close` sends no replies, so the normal exit of a peer caused it.
+4. A process took folded states from its peers. After a state field was renamed, 9,096 of 5,000 seats were sold.
+5. States kept the caller's buffers, and results could expose a cached state to the caller.
+
+## Receipts
+
+The record has an optional extension with a result and a command hash. Records without one keep their bytes. The extension comes
+before the events, because the summary cache requires the last event to end the record.
+
+| Option for ignoring metadata | Outcome |
+|---|---|
+| Remove metadata from the digest | Rejected. Indexes on disk hold the old digest, so old keys would need a second path anyway |
+| Send the stored record to the gateway when the digests differ | Rejected. A small request could fetch 9 MiB |
+| The key's partition summarizes the record when the digests differ | Chosen. No index changes, a first append pays nothing, and the summary also gives the last position and the receipt |
+
+A restore still compares metadata, since it must reproduce the history.
+
+The command hash is computed by reflection, not from the encoded command: JSON loses unexported fields and changes when a deploy
+adds one. If the hashes differ, the command is replayed on the original state and its events are compared. That recognizes a trace
+ID inside the command. Stored JSON is decoded strictly, because a renamed field would silently become zero. The price is that a
+removed field gives `ErrResultUnavailable`. A generated key stores no receipt, since no later call can repeat it.
+
+## Fences
+
+| Option | Outcome |
+|---|---|
+| A run may commit only on the state that its caller saw | Rejected. Every member of a chain sees later events |
+| A run may commit only while its origin's session lives | Rejected. A canceled call in a live process is not covered |
+| A durable record per refusal | Rejected. A sold-out show would write for every buyer |
+| A fence in the leader's memory, ordered by position | Fails on an idle store. It either admits the old run, which other code can accept on the same state, or blocks the key until some event commits |
+| The same, ordered by (head, Raft log index) | Chosen |
+
+None of the rejected options was built. A fence costs one commit request, as did the key probe that it replaces.
+
+Claim: if a fence for key K answers "not committed", no run commits whose token was taken before that lookup began.
+
+1. A token is a committed position with index 1, or comes from a verdict, which is released only after its entry has committed.
+2. The fence is decided later, in an uncommitted entry, and takes that entry's index and the leader's speculative head. Neither
+   decreases along the log, and the index is greater than any in a token. So the token precedes the fence.
+3. A run that is decided before the fence and commits is found by the fence's key check, which is that of every append.
+4. A run that is decided after it meets the fence, or a floor that does not precede it. A leader raises the floor when it drops
+   fences, and a new leader starts with its own first moment, which follows every committed fence.
+5. Only the caller's process takes a token for a command, and checks afterwards that the call has not ended. An owner cannot renew
+   it. So all runs of an ended call, and the lost runs of the present one, have tokens from before the lookup.
+
+Two calls that overlap are concurrent, and the later commit of one is linearizable. `recover-sequencer` is outside the claim.
+
+The floor costs the commands in flight at a change of leader one more round trip to their origin. That cost was not measured.
+
+## States
+
+A hash of the executable does not cover a fold that closes over configuration, and a wrong state outlives its sender. So states are
+no longer exchanged: snapshots and the states that came with turns are deleted (both exist in 6f562e1). A new owner reads the item's
+events, and the holder of a turn reads those that it lacks. Commands are forwarded only between equal executables, deciders and folds.
+
+## Cost
+
+On one core, for a purchase with 6 fields and 200 bytes of data: the command hash takes 655 ns on the caller's goroutine, and the copy
+of the event 284 ns on the engine's. Encoding the result takes 329 ns, which a forwarded command paid already. The receipt adds 12 bytes
+to the record.
+
+`bench onsale` at 60,000/s ran on a host with a load average of 20 to 220, too busy to compare latencies. The new code had the higher
+p99 in 7 of 8 pairs, and it usually ran at the higher load. No run had a violation. Network bytes per commit were 704 to 743 before and
+751 to 864 after. The time that a new owner needs for a long history was not measured.
