@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
@@ -31,7 +32,7 @@ func (u keyUses) addAppend(lineNumber int, stored *storedAppend, record []byte) 
 		return nil
 	}
 	digest := sha256.Sum256([]byte(stored.IdempotencyKey))
-	use := keyUse{lineNumber: lineNumber, recordHash: xxhash.Sum64(record)}
+	use := keyUse{lineNumber: lineNumber, recordHash: xxhash.Sum64(slices.Concat(record, stored.Result)) ^ stored.CommandHash}
 	switch first, exists := u[[16]byte(digest[:])]; {
 	case !exists:
 		u[[16]byte(digest[:])] = use

@@ -89,12 +89,13 @@ func TestImportWritesNothingUnlessEveryLineCanCommit(t *testing.T) {
 	const first = `{"type":"New","idempotencyKey":"new"}` + "\n"
 	utf16 := encodeUTF16(t, first+`{"type":"😀"}`)
 	for content, expected := range map[string]string{
-		first + `{"type":"B"}` + "\n" + `{"type":"C","idempotencyKey":"new"}`: `line 3: idempotencyKey "new" belongs to another append at line 1`,
-		first + `{"type":"Other","idempotencyKey":"b"}`:                       "line 2: idempotency_key_reused",
-		first + "{\"type\":\"caf\xe9\"}":                                      "line 2: the line is neither valid UTF-8",
-		first + `{"type":"\ud83d"}`:                                           "line 2: invalid JSON",
-		strings.Replace(utf16, "\x00\xde", "", 1):                             "line 2: the line is neither valid",
-		strings.Replace(utf16, "\x3d\xd8", "", 1):                             "line 2: the line is neither valid",
+		first + `{"type":"B"}` + "\n" + `{"type":"C","idempotencyKey":"new"}`:              `line 3: idempotencyKey "new" belongs to another append at line 1`,
+		first + `{"type":"B"}` + "\n" + `{"type":"New","idempotencyKey":"new","result":1}`: `line 3: idempotencyKey "new" belongs to another append`,
+		first + `{"type":"Other","idempotencyKey":"b"}`:                                    "line 2: idempotency_key_reused",
+		first + "{\"type\":\"caf\xe9\"}":                                                   "line 2: the line is neither valid UTF-8",
+		first + `{"type":"\ud83d"}`:                                                        "line 2: invalid JSON",
+		strings.Replace(utf16, "\x00\xde", "", 1):                                          "line 2: the line is neither valid",
+		strings.Replace(utf16, "\x3d\xd8", "", 1):                                          "line 2: the line is neither valid",
 		utf16 + "\n": "line 2: the line is neither valid",
 	} {
 		_, err := store.ImportLines(t.Context(), strings.NewReader(content), false)
