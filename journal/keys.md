@@ -68,5 +68,5 @@ of the event 284 ns on the engine's. Encoding the result takes 329 ns, which a f
 to the record.
 
 `bench onsale` at 60,000/s ran on a host with a load average of 20 to 220, too busy to compare latencies. The new code had the higher
-p99 in 7 of 8 pairs, and it usually ran at the higher load. No run had a violation. Network bytes per commit were 704 to 743 before and
+p99 in 7 of 8 pairs, and it usually ran at the higher load. No run had a violation. In the last 6 pairs, network bytes per commit were 704 to 743 before and
 751 to 864 after. The time that a new owner needs for a long history was not measured.
