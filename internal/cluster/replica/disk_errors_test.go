@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
 )
 
 func requireNoDamage(t *testing.T, nodes ...*testNode) {
@@ -147,4 +148,37 @@ func TestIndexThatIsDamagedAtStartIsKeptUntilPeerHoldsItsRecords(t *testing.T) {
 
 	c.startNodes(c.b)
 	c.requireCaughtUp(c.a)
+}
+
+func TestReclaimedDuplicateThatTheCheckpointListsIsNotDamage(t *testing.T) {
+	c := startCluster(t, Config{})
+	attempt := c.commitAttempt(c.newAttempt(0), c.b, c.c)
+	c.runFor(settleDuration)
+	// The prepare arrives after node a has fetched the record, and later ones fill the segment.
+	c.prepareAttempt(attempt, c.a)
+	for range 20 {
+		c.prepareAttempt(c.newAttempt(0), c.a)
+	}
+	c.a.injectFault = func(operation errorfs.Op) error {
+		if strings.HasSuffix(operation.Path, checkpointFileName+".tmp") && c.leases[0].Watermark > 0 {
+			return syscall.ENOSPC
+		}
+		return nil
+	}
+	c.a.replica.maintenance.isCompacting = true
+	c.runFor(2 * maxUnflushedAge)
+	c.fenceAttempts()
+	c.runFor(settleDuration)
+	c.a.replica.maintenance.isCompacting = false
+	c.runFor(settleDuration)
+	require.Equal(t, 1, c.countCopies(c.a, attempt))
+
+	c.crashNodes(c.a)
+	c.leases[0].Watermark = 0
+	c.startNodes(c.a)
+	c.runFor(settleDuration)
+	c.a.replica.Step(gatewayAddress, &protocol.FetchRequest{Commits: []protocol.Commit{attempt.commit}})
+	c.runFor(settleDuration)
+	require.Len(t, machinetest.TakeMessages[*protocol.TransferReply](c.a.env)[0].Message.Records, 1)
+	requireNoDamage(t, c.a)
 }

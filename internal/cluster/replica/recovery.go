@@ -86,7 +86,10 @@ func (r *Replica) getPath(name string) string { return r.config.FS.PathJoin(r.di
 
 func (r *Replica) replayLog(stored *checkpoint) error {
 	for _, record := range stored.pinned {
-		r.prepared.reserveSlot(record.attempt).setLocation(record.location, r.now)
+		// A fence may have dropped the record since. Reading it would look like damage.
+		if !r.log.IsReclaimed(record.location.getEntry()) {
+			r.prepared.reserveSlot(record.attempt).setLocation(record.location, r.now)
+		}
 	}
 	var readFailure error
 	r.feed.reached = stored.reached

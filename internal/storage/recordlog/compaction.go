@@ -26,6 +26,20 @@ func (l *Log) Discard(address uint64, payloadLength int) {
 	l.discardRange(address, address+uint64(HeaderBytes+payloadLength))
 }
 
+// IsReclaimed reports whether a compaction is known to have removed the entry at address.
+func (l *Log) IsReclaimed(address uint64, payloadLength int) bool {
+	if index := l.segments.findIndex(address); index < 0 || !l.segments.list[index].isCompacted() {
+		return false
+	}
+	reader, err := l.segments.acquireSegment(address)
+	if err != nil {
+		return false
+	}
+	defer reader.releaseFile()
+	_, err = reader.translateOffset(address-reader.base, HeaderBytes+payloadLength)
+	return err != nil
+}
+
 func (l *Log) discardRange(start, end uint64) {
 	index := l.segments.findIndex(start)
 	if index < l.compactionCursor || start == end {

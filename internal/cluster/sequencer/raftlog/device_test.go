@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"math/rand/v2"
 	"syscall"
 	"testing"
@@ -85,4 +86,12 @@ func TestShortageIsNeitherDamageNorFatal(t *testing.T) {
 		device.LosePower()
 		require.Equal(t, uint64(5), openLog(t, mount).GetSnapshot().Index)
 	}
+}
+
+func TestDivergenceSurvivesPowerLoss(t *testing.T) {
+	log, device, mount := openSimulatedLog(t, 1)
+	require.ErrorContains(t, log.RecordDivergence(errors.New("entry 2 was replaced")), "entry 2 was replaced")
+	device.LosePower()
+	_, err := Open(log.env, mount, testDirectory)
+	require.ErrorContains(t, err, "entry 2 was replaced")
 }
