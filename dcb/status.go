@@ -1,13 +1,43 @@
 package dcb
 
-// Status describes the cluster as one node sees it.
+// Health summarizes the state of the cluster or of a partition.
+type Health string
+
+// The values of Health.
+const (
+	// HealthHealthy: every node concerned has confirmed, during the request, that it is current.
+	HealthHealthy Health = "healthy"
+	// HealthDegraded: calls succeed, but there is a problem.
+	HealthDegraded Health = "degraded"
+	// HealthUnavailable: calls through the answering node fail for lack of a leader or a quorum.
+	HealthUnavailable Health = "unavailable"
+)
+
+// NodeState is the result of asking a node for its health.
+type NodeState string
+
+// The values of NodeState.
+const (
+	NodeReady    NodeState = "ready"
+	NodeNotReady NodeState = "not_ready"
+	// NodeUnknown did not answer. NodeDown has also stopped sending heartbeats.
+	NodeUnknown NodeState = "unknown"
+	NodeDown    NodeState = "down"
+)
+
+// Status describes the cluster as one node found it during the request.
 type Status struct {
 	ClusterID string `json:"clusterId"`
 	// Node is the peer address of the node that answered.
 	Node    string `json:"node"`
 	Version string `json:"version"`
+	Health  Health `json:"health"`
+	// Redundant is true if there are at least three voters, and three replicas of
+	// each partition. A healthy cluster then tolerates the loss of any one node.
+	Redundant bool `json:"redundant"`
 	// Ready is true when every role of the answering node has caught up.
-	Ready      bool              `json:"ready"`
+	Ready bool `json:"ready"`
+	// Leader committed a log entry during the request. It is empty if none did.
 	Leader     string            `json:"leader"`
 	Position   uint64            `json:"position"`
 	Nodes      []NodeStatus      `json:"nodes"`
@@ -22,24 +52,32 @@ type Status struct {
 
 // NodeStatus describes one member of the cluster.
 type NodeStatus struct {
-	PeerAddress string   `json:"peerAddress"`
-	GRPCAddress string   `json:"grpcAddress"`
-	HTTPAddress string   `json:"httpAddress"`
-	Zone        string   `json:"zone"`
-	Machine     string   `json:"machine"`
-	Roles       []string `json:"roles"`
-	Alive       bool     `json:"alive"`
-	Voter       bool     `json:"voter"`
-	Draining    bool     `json:"draining"`
+	PeerAddress string    `json:"peerAddress"`
+	GRPCAddress string    `json:"grpcAddress"`
+	HTTPAddress string    `json:"httpAddress"`
+	Zone        string    `json:"zone"`
+	Machine     string    `json:"machine"`
+	Roles       []string  `json:"roles"`
+	State       NodeState `json:"state"`
+	// Lag is the number of positions by which a node that is not ready is behind the head.
+	Lag uint64 `json:"lag"`
+	// Alive is true if the node answered.
+	Alive    bool `json:"alive"`
+	Voter    bool `json:"voter"`
+	Draining bool `json:"draining"`
 	// PreferredGateway marks the bounded set of gateways that clients use.
 	PreferredGateway bool `json:"preferredGateway"`
 }
 
 // PartitionStatus describes the replicas of one partition.
 type PartitionStatus struct {
-	Partition  int      `json:"partition"`
-	Replicas   []string `json:"replicas"`
-	AliveCount int      `json:"aliveCount"`
+	Partition int      `json:"partition"`
+	Replicas  []string `json:"replicas"`
+	Health    Health   `json:"health"`
+	// AliveCount counts the replicas that answered. CurrentCount counts those that
+	// accept appends, are intact, and durably hold every commit before the request.
+	AliveCount   int `json:"aliveCount"`
+	CurrentCount int `json:"currentCount"`
 	// Learner is the node that a replica is being moved to, if any.
 	Learner string `json:"learner,omitempty"`
 }
@@ -52,6 +90,8 @@ type HotTag struct {
 
 // Problem names a fault and the operator action that resolves it.
 type Problem struct {
+	// Node is the peer address of the node that has the problem, if it is one node.
+	Node        string `json:"node,omitempty"`
 	Description string `json:"description"`
 	Action      string `json:"action"`
 }

@@ -17,7 +17,7 @@ func TestClientCommands(t *testing.T) {
 		Tokens: []api.Token{{Name: "test", Secret: "secret", Rights: api.RightAdmin}},
 		GetStatus: func() dcb.Status {
 			return dcb.Status{
-				Partitions: []dcb.PartitionStatus{{Replicas: []string{"a", "b", "c"}, AliveCount: 1}},
+				Partitions: []dcb.PartitionStatus{{Replicas: []string{"a", "b", "c"}, AliveCount: 1, Health: dcb.HealthUnavailable}},
 				Problems:   []dcb.Problem{{Description: "node b is down", Action: "restart node b"}},
 			}
 		},

@@ -43,6 +43,7 @@ func newStatusCommand() *cobra.Command {
 func printStatus(output io.Writer, status dcb.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Cluster\t%s\n", cmp.Or(status.ClusterID, "not initialized"))
+	fmt.Fprintf(table, "Health\t%s\n", status.Health)
 	fmt.Fprintf(table, "Answered by\t%s (version %s, ready: %t)\n", status.Node, status.Version, status.Ready)
 	fmt.Fprintf(table, "Leader\t%s\n", cmp.Or(status.Leader, "none"))
 	fmt.Fprintf(table, "Position\t%d\n", status.Position)
@@ -57,6 +58,9 @@ func printStatus(output io.Writer, status dcb.Status) error {
 	}
 	if len(status.Problems) == 0 {
 		fmt.Fprintln(table, "\nNo problems.")
+		if !status.Redundant {
+			fmt.Fprintln(table, "The cluster has fewer than 3 voters or replicas, so stopping a node can interrupt it.")
+		}
 	}
 	for _, problem := range status.Problems {
 		fmt.Fprintf(table, "\nProblem: %s\nAction:  %s\n", problem.Description, problem.Action)
@@ -65,21 +69,15 @@ func printStatus(output io.Writer, status dcb.Status) error {
 }
 
 func summarizePartitions(partitions []dcb.PartitionStatus) string {
-	var healthyCount, degradedCount, unavailableCount, movingCount int
+	counts, movingCount := map[dcb.Health]int{}, 0
 	for _, partition := range partitions {
-		switch {
-		case partition.AliveCount <= len(partition.Replicas)/2:
-			unavailableCount++
-		case partition.AliveCount < len(partition.Replicas):
-			degradedCount++
-		default:
-			healthyCount++
-		}
+		counts[partition.Health]++
 		if partition.Learner != "" {
 			movingCount++
 		}
 	}
-	return fmt.Sprintf("%d healthy, %d degraded, %d without a quorum; %d moving", healthyCount, degradedCount, unavailableCount, movingCount)
+	return fmt.Sprintf("%d healthy, %d degraded, %d without a quorum; %d moving",
+		counts[dcb.HealthHealthy], counts[dcb.HealthDegraded], counts[dcb.HealthUnavailable], movingCount)
 }
 
 func printNodeTable(table io.Writer, status dcb.Status) {
@@ -89,10 +87,10 @@ func printNodeTable(table io.Writer, status dcb.Status) {
 			replicaCounts[replica]++
 		}
 	}
-	fmt.Fprintln(table, "\nNODE\tSTATE\tROLES\tREPLICAS\tGRPC\tHTTP\tZONE")
+	fmt.Fprintln(table, "\nNODE\tSTATE\tROLES\tREPLICAS\tGRPC\tHTTP\tZONE\tLAG")
 	for _, node := range status.Nodes {
-		state := "down"
-		if node.Alive {
+		state := string(node.State)
+		if node.State == dcb.NodeReady {
 			state = "up"
 		}
 		if node.Voter {
@@ -101,7 +99,11 @@ func printNodeTable(table io.Writer, status dcb.Status) {
 		if node.Draining {
 			state += ",draining"
 		}
-		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%s\n", node.PeerAddress, state, strings.Join(node.Roles, ","),
-			replicaCounts[node.PeerAddress], node.GRPCAddress, node.HTTPAddress, cmp.Or(node.Zone, "-"))
+		lag := "-"
+		if node.Alive {
+			lag = fmt.Sprint(node.Lag)
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%s\t%s\t%s\t%s\n", node.PeerAddress, state, strings.Join(node.Roles, ","),
+			replicaCounts[node.PeerAddress], node.GRPCAddress, node.HTTPAddress, cmp.Or(node.Zone, "-"), lag)
 	}
 }

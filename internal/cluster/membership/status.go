@@ -19,7 +19,8 @@ type Status struct {
 	// Removed is set once the node was drained, or another process registered its address.
 	Removed bool
 	// View is nil until the process has registered.
-	View     *protocol.View
+	View *protocol.View
+	// Problems do not name the node.
 	Problems []dcb.Problem
 }
 
@@ -37,16 +38,16 @@ func (a *Agent) Status() Status {
 	}
 	switch {
 	case status.Removed:
-		addProblem("this node was drained, or another process registered its peer address", "stop this process, or restart it to join again")
+		addProblem("it was drained, or another process registered its peer address", "stop its process, or restart it to join again")
 	case status.ClusterID == 0:
-		addProblem(fmt.Sprintf("this node has found no cluster through its seeds %v", a.config.Seeds),
+		addProblem(fmt.Sprintf("it has found no cluster through its seeds %v", a.config.Seeds),
 			"for a new cluster, run `tagstore init` once; otherwise check that a seed is running and reachable")
 	case !status.Connected:
-		addProblem("this node has no contact with a sequencer leader", "check that a majority of the voters is running and reachable")
+		addProblem("it has no contact with a sequencer leader", "check that a majority of the voters is running and reachable")
 	case !status.Registered && len(a.clusterMap.Nodes) >= placement.MaxNodeCount:
 		addProblem(fmt.Sprintf("the cluster has reached its limit of %d nodes", placement.MaxNodeCount), "drain a node")
 	case !status.Registered:
-		addProblem("the registration of this node has not committed yet", "wait; if it persists, check the status of the sequencer leader")
+		addProblem("its registration has not committed yet", "wait; if it persists, check the status of the sequencer leader")
 	}
 	if !status.Connected && a.discovery.foreignNode != "" {
 		addProblem(fmt.Sprintf("node %s belongs to another cluster", a.discovery.foreignNode), "check the seeds and the data directories of both nodes")

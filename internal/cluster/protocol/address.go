@@ -13,6 +13,7 @@ const (
 	ActorMembership Actor = iota
 	ActorSequencer
 	ActorReplica
+	ActorHealth
 	ActorGateway
 )
 

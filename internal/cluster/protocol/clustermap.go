@@ -15,6 +15,19 @@ const (
 	RoleStorage
 )
 
+// RoleNames is indexed by the bit number of a role.
+var RoleNames = []string{"gateway", "sequencer", "storage"}
+
+// ListNames returns the names of the roles in r.
+func (r Roles) ListNames() (names []string) {
+	for bit, name := range RoleNames {
+		if r&(1<<bit) != 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
 // NodeInfo is what a node states about itself when it registers.
 type NodeInfo struct {
 	ID          NodeID

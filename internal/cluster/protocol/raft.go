@@ -43,6 +43,8 @@ type RecoveryReply struct {
 	IsCandidate bool
 	IsLeader    bool
 	CommitIndex uint64
+	// HasLeader is set if the sender leads or follows a leader.
+	HasLeader bool
 }
 
 // SnapshotRequest asks the leader for the data of its snapshot at Index, from Offset.
@@ -86,7 +88,7 @@ func (m *RecoveryReply) Code(c *Codec) {
 	c.Uvarint(&m.Term)
 	c.Uvarint(&m.LastTerm)
 	c.Uvarint(&m.LastIndex)
-	c.Bool(&m.Intact, &m.IsCandidate, &m.IsLeader)
+	c.Bool(&m.Intact, &m.IsCandidate, &m.IsLeader, &m.HasLeader)
 	c.Uvarint(&m.CommitIndex)
 }
 

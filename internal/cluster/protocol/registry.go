@@ -32,6 +32,12 @@ var messageConstructors = [256]func() Codable{
 	17: newMessage[FeedFrame],
 	18: newMessage[ProgressReport],
 
+	24: newMessage[BarrierRequest],
+	25: newMessage[Barrier],
+	26: newMessage[HealthPing],
+	27: newMessage[HealthRequest],
+	28: newMessage[HealthReply],
+
 	32: newMessage[PrepareBatch],
 	33: newMessage[PrepareReply],
 	34: newMessage[LookupBatch],

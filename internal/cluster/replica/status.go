@@ -13,46 +13,85 @@ import (
 // a partition is reported as stuck.
 const stuckFailureCount = 8
 
+// Health is the part of Status whose cost does not depend on the load.
+type Health struct {
+	// Ready is true when the store is open and every partition, unless it is a learner, has caught up once.
+	Ready bool
+	// Partitions holds the partitions in whose quorum the node is.
+	Partitions map[protocol.PartitionID]PartitionHealth
+	// AppliedPosition is the lowest applied position among those partitions.
+	AppliedPosition uint64
+	// LogEnd and DurableLogEnd are addresses in the record log.
+	LogEnd, DurableLogEnd uint64
+	DiskFull              bool
+	// Problems and Warnings do not name the node. Despite Warnings it serves reads.
+	Problems, Warnings []dcb.Problem
+}
+
+// PartitionHealth describes one replica.
+type PartitionHealth struct {
+	// Durable is the position through which the replica is complete on disk.
+	Durable uint64
+	// IsAcknowledging is true if the node's acknowledgments count for the partition.
+	IsAcknowledging bool
+	IsDamaged       bool
+}
+
 // Status is a snapshot of a replica for operators.
 type Status struct {
-	// Ready is true when the store is open and every partition, unless it is a learner, has caught up.
-	Ready bool
-	// PartitionCount counts the partitions in whose quorum the node is, and
-	// ReadyPartitionCount those of them for which its acknowledgments count.
-	PartitionCount      int
-	ReadyPartitionCount int
+	Health
+	// PartitionCount counts Partitions, and ReadyPartitionCount those that are acknowledging.
+	PartitionCount, ReadyPartitionCount int
 	// InDoubtCount counts the prepared records that are neither committed nor
 	// fenced. OldestInDoubt is the age of the oldest.
 	InDoubtCount  int
 	OldestInDoubt time.Duration
-	// AppliedPosition is the lowest applied position among those partitions.
-	AppliedPosition uint64
-	DiskFull        bool
-	Problems        []dcb.Problem
+}
+
+// GetHealth must be called as a step of the machine.
+func (r *Replica) GetHealth() Health {
+	health := Health{
+		Ready:      r.view != nil && !r.failed && !slices.ContainsFunc(r.hosted, r.isCatchingUp),
+		Partitions: make(map[protocol.PartitionID]PartitionHealth, len(r.hosted)), AppliedPosition: r.feed.cursor,
+		DiskFull: r.isDiskFull(), Problems: r.listProblems(),
+	}
+	if health.DiskFull {
+		health.Warnings = []dcb.Problem{{
+			Description: fmt.Sprintf("the disk of %s is full, so it refuses appends", r.config.Directory),
+			Action:      fmt.Sprintf("free more than %d MiB; the node resumes by itself", r.config.MinFreeBytes>>20),
+		}}
+	}
+	if r.log != nil {
+		health.LogEnd, health.DurableLogEnd = r.log.GetEnd(), r.log.GetDurableEnd()
+	}
+	for _, p := range r.hosted {
+		if p.isReplica {
+			health.Partitions[p.id] = PartitionHealth{Durable: p.durable, IsAcknowledging: r.isCurrent(p), IsDamaged: p.hasDamage()}
+			health.AppliedPosition = min(health.AppliedPosition, p.applied)
+		}
+	}
+	return health
 }
 
 // Status must be called as a step of the machine.
 func (r *Replica) Status() Status {
-	status, now := Status{AppliedPosition: r.feed.cursor, DiskFull: r.isDiskFull()}, r.env.Now()
-	for _, p := range r.hosted {
-		if p.isReplica {
-			status.PartitionCount++
-			status.AppliedPosition = min(status.AppliedPosition, p.applied)
-			if r.isCurrent(p) {
-				status.ReadyPartitionCount++
-			}
+	status, now := Status{Health: r.GetHealth()}, r.env.Now()
+	for _, partition := range status.Partitions {
+		status.PartitionCount++
+		if partition.IsAcknowledging {
+			status.ReadyPartitionCount++
 		}
 	}
-	status.Ready = r.view != nil && !r.failed && !slices.ContainsFunc(r.hosted, r.isCatchingUp)
 	for _, record := range r.prepared.listRecords() {
 		if !record.isCommitted {
 			status.InDoubtCount++
 			status.OldestInDoubt = max(status.OldestInDoubt, now-record.preparedAt)
 		}
 	}
-	status.Problems = r.listProblems()
 	return status
 }
+
+func (p *partition) hasDamage() bool { return p.damage != nil || len(p.repairs) > 0 }
 
 // isCatchingUp includes an outgoing replica, which may have held one of only two
 // copies of a record. Until it has that record again, no other disk may be lost.
@@ -62,12 +101,6 @@ func (r *Replica) isCatchingUp(p *partition) bool {
 
 func (r *Replica) listProblems() []dcb.Problem {
 	var problems []dcb.Problem
-	if r.isDiskFull() {
-		problems = append(problems, dcb.Problem{
-			Description: fmt.Sprintf("the disk of %s is full, so this node refuses appends", r.config.Directory),
-			Action:      fmt.Sprintf("free more than %d MiB; the node resumes by itself", r.config.MinFreeBytes>>20),
-		})
-	}
 	addProblem := func(description, action string, isAffected func(*partition) bool) {
 		var affected []protocol.PartitionID
 		for _, p := range r.hosted {
@@ -79,12 +112,12 @@ func (r *Replica) listProblems() []dcb.Problem {
 			problems = append(problems, dcb.Problem{Description: fmt.Sprintf("partitions %v %s", affected, description), Action: action})
 		}
 	}
-	addProblem("have damaged data on this node", "keep their other replicas running until the repair ends, and check the disk",
-		func(p *partition) bool { return p.damage != nil || len(p.repairs) > 0 })
+	addProblem("have damaged data", "keep their other replicas running until the repair ends, and check the disk",
+		(*partition).hasDamage)
 	addProblem("need records that no reachable replica has", "start or reconnect their other replicas", func(p *partition) bool {
 		return p.transfer.failureCount >= stuckFailureCount && (p.isMissingRecord() || p.needsCopy())
 	})
-	addProblem("are catching up on this node", "wait, and keep their other replicas running",
+	addProblem("are catching up", "wait, and keep their other replicas running",
 		func(p *partition) bool { return p.damage == nil && r.isCatchingUp(p) })
 	return problems
 }

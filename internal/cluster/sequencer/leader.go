@@ -49,6 +49,8 @@ type leader struct {
 	open      command
 	openBytes int
 	nextIndex uint64
+	// barrierIndex is the entry that the latest barrier waits for. It is proposed even if it is empty.
+	barrierIndex uint64
 	// openCommits backs the commit lists of open. It and buffer are reused.
 	openCommits commitList
 	buffer      []byte
@@ -112,8 +114,19 @@ func (l *leader) handleRequest(from protocol.Address, message protocol.Message) 
 		l.handleLeaseRequest(from, message.Nonce)
 	case *protocol.HeadRequest:
 		l.heads.addRequest(from, message.ID)
+	case *protocol.BarrierRequest:
+		l.handleBarrierRequest(from, message.ID)
 	default:
 		l.controller.Step(from, message)
+	}
+}
+
+// handleBarrierRequest answers after a commit. A ReadIndex would also succeed
+// while the followers' disks are full or stalled.
+func (l *leader) handleBarrierRequest(from protocol.Address, id uint64) {
+	if !l.isOverloaded() {
+		l.replies = append(l.replies, pendingReply{index: l.nextIndex, to: from, message: &protocol.Barrier{ID: id, Leader: l.env.Address().Node}})
+		l.barrierIndex = l.nextIndex
 	}
 }
 
@@ -163,7 +176,7 @@ func (l *leader) trimFeeds() {
 }
 
 func (l *leader) proposeIfNotEmpty() {
-	if len(l.open.batches) > 0 || len(l.open.expired) > 0 || len(l.open.trims) > 0 {
+	if len(l.open.batches) > 0 || len(l.open.expired) > 0 || len(l.open.trims) > 0 || l.barrierIndex == l.nextIndex {
 		l.proposeCommand()
 	}
 }
@@ -199,6 +212,9 @@ func (l *leader) releaseReplies() {
 			l.releaseVerdicts(reply.to, message)
 		case *protocol.LeaseGrant:
 			message.Head = l.state.head
+			l.env.Send(reply.to, message)
+		case *protocol.Barrier:
+			message.Index, message.Head, message.MapVersion = reply.index, l.state.head, l.state.clusterMap.Version
 			l.env.Send(reply.to, message)
 		}
 	}

@@ -59,9 +59,11 @@ type recoveryRound struct {
 // voterReport merges one voter's replies in one round. Each is a sufficient bound,
 // so last is the lowest: a voter may since have lost an unsynced tail that nobody holds.
 type voterReport struct {
-	nonce       uint64
-	last        raftlog.EntryID
-	intact      bool
+	nonce  uint64
+	last   raftlog.EntryID
+	intact bool
+	// hasLeader and receiveTime describe the latest reply.
+	hasLeader   bool
 	receiveTime time.Duration
 }
 
@@ -217,7 +219,7 @@ func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protoc
 	}
 	if s.member != nil {
 		status := s.member.node.BasicStatus()
-		reply.Term, reply.CommitIndex = status.GetTerm(), status.GetCommit()
+		reply.Term, reply.CommitIndex, reply.HasLeader = status.GetTerm(), status.GetCommit(), status.Lead != raft.None
 		reply.IsCandidate, reply.IsLeader = status.RaftState == raft.StateCandidate, status.RaftState == raft.StateLeader
 	}
 	s.env.Send(from, reply)
@@ -247,7 +249,7 @@ func (s *Sequencer) recordReport(node protocol.NodeID, reply *protocol.RecoveryR
 	if previous := r.reports[node]; r.hasReported(node) && previous.intact && previous.last.Compare(report.last) < 0 {
 		report = previous
 	}
-	report.receiveTime = s.env.Now()
+	report.hasLeader, report.receiveTime = reply.HasLeader, s.env.Now()
 	r.reports[node], r.highestTerm = report, max(r.highestTerm, reply.Term)
 }
 

@@ -40,6 +40,7 @@ func TestVoterWithOldDiskWaitsForHolderOfCommits(t *testing.T) {
 	require.Equal(t, PhaseVerifying, status.Phase)
 	require.False(t, status.Ready)
 	require.Contains(t, status.Problems[0].Description, holder.id)
+	require.NotContains(t, status.Problems[0].Action, "recover-sequencer")
 	callNode[*protocol.NotLeader](c, loser, buildFeedRequest(0))
 
 	c.startNode(holder, holder.fs)
@@ -171,6 +172,7 @@ func TestTwoWipedVotersWaitForOperator(t *testing.T) {
 	}
 	c.requireNoLeaderFor(5 * time.Second)
 	for _, node := range wiped {
+		require.Contains(t, node.Status().Problems[0].Action, "can lose data")
 		require.True(t, node.ForceRecovery())
 	}
 	c.requireConvergedHead(5)

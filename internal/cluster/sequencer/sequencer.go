@@ -50,8 +50,9 @@ type Sequencer struct {
 	leader   *leader
 	fences   *peerFences
 
-	deferred []deferredRequest
-	polls    feedPolls
+	deferred   []deferredRequest
+	polls      feedPolls
+	durability durability
 }
 
 type deferredRequest struct {
@@ -94,7 +95,7 @@ func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
 			s.routes.recordRelayedRequest(relayed.Gateway, from.Node)
 			s.routeToLeader(relayed.Gateway, relayed.Message)
 		}
-	case *protocol.Register, *protocol.Heartbeat, *protocol.Drain:
+	case *protocol.Register, *protocol.Heartbeat, *protocol.Drain, *protocol.BarrierRequest:
 		s.routeToLeader(from, message)
 	case *protocol.FeedRequest:
 		s.handleFeedRequest(from, message)
@@ -135,6 +136,7 @@ func (s *Sequencer) Flush() {
 	s.routes.expireRoutesIfDue()
 	s.answerFeedPolls()
 	s.log.SetOnlyCopy(s.state.countVoters() == 1)
+	s.trackDurability()
 	s.log.Flush()
 }
 

@@ -1,9 +1,14 @@
 package sequencer
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 // Phase is a sequencer's relation to the Raft group.
@@ -29,11 +34,14 @@ type Status struct {
 	IsLeader     bool
 	Term         uint64
 	AppliedIndex uint64
+	// DurableIndex is an applied index through which the member's own log is synced.
+	DurableIndex uint64
 	Head         uint64
 	LeaseCount   int
 	// FeedCommitCount sums the untrimmed commits of all partitions.
 	FeedCommitCount int
-	Problems        []dcb.Problem
+	// Problems do not name the node.
+	Problems []dcb.Problem
 }
 
 // Status returns the current status. It must be called as a step of the machine.
@@ -41,7 +49,7 @@ func (s *Sequencer) Status() Status {
 	status := Status{
 		Phase: s.getPhase(), Ready: s.recovery == nil || !s.isInRoster(), IsLeader: s.leader != nil,
 		Term: s.log.GetHardState().Term, AppliedIndex: s.state.applied.Index, Head: s.state.head, LeaseCount: len(s.state.leases),
-		Problems: s.listProblems(),
+		DurableIndex: s.durability.index, Problems: s.listProblems(),
 	}
 	for index := range s.state.feeds {
 		status.FeedCommitCount += int(s.state.feeds[index].end - s.state.feeds[index].start)
@@ -64,29 +72,90 @@ func (s *Sequencer) getPhase() Phase {
 	}
 }
 
+// durability tracks Status.DurableIndex.
+type durability struct {
+	index          uint64
+	isAwaitingSync bool
+}
+
+func (s *Sequencer) trackDurability() {
+	if index := s.state.applied.Index; index > s.durability.index && !s.durability.isAwaitingSync {
+		s.durability.isAwaitingSync = true
+		s.log.AfterSync(func() { s.durability = durability{index: index} })
+	}
+}
+
+// listBlockingVoters returns the voters that keep a recovering member from
+// voting: those that it awaits, or whose reported log it cannot obtain.
+func (s *Sequencer) listBlockingVoters() []protocol.NodeID {
+	switch phase := s.getPhase(); {
+	case phase == PhaseVerifying:
+		if awaited, missingCount := s.listAwaitedVoters(); missingCount > 0 {
+			return awaited
+		}
+	case phase == PhaseCatchingUp && s.member.leaderID == 0:
+		return slices.DeleteFunc(s.listOtherVoters(), func(node protocol.NodeID) bool {
+			return s.recovery.reports[node].last.Compare(s.log.GetLastEntryID()) <= 0
+		})
+	}
+	return nil
+}
+
+// getUnresponsiveDuration returns for how long node has not answered the recovery.
+func (s *Sequencer) getUnresponsiveDuration(node protocol.NodeID) time.Duration {
+	return s.env.Now() - max(s.recovery.round.startTime, s.recovery.reports[node].receiveTime)
+}
+
+// needsForcedRecovery requires that waiting cannot help: each blocking voter
+// has lost its log, or has been absent for as long as makes a node dead.
+// ForceRecovery must also be necessary and able to help: a majority answers,
+// and none of it has a leader.
+func (s *Sequencer) needsForcedRecovery() bool {
+	blocking := s.listBlockingVoters()
+	if len(blocking) == 0 {
+		return false
+	}
+	voters, responsiveCount := s.listOtherVoters(), 1
+	for _, node := range voters {
+		duration := s.getUnresponsiveDuration(node)
+		isResponsive := s.recovery.hasReported(node) && duration < s.config.ElectionTimeout
+		if isResponsive && s.recovery.reports[node].hasLeader {
+			return false
+		}
+		if isResponsive {
+			responsiveCount++
+		}
+		isLost := isResponsive && !s.recovery.reports[node].intact || duration >= cmp.Or(s.config.DeadTimeout, placement.DefaultDeadTimeout)
+		if !isLost && slices.Contains(blocking, node) {
+			return false
+		}
+	}
+	return responsiveCount > (len(voters)+1)/2
+}
+
 func (s *Sequencer) listProblems() []dcb.Problem {
-	const forceAdvice = "If they are lost for good, run tagstore recover-sequencer against this node; commits that only they hold are then lost."
 	var problems []dcb.Problem
 	addProblem := func(description, action string) {
 		problems = append(problems, dcb.Problem{Description: description, Action: action})
 	}
 	if s.log.IsDamaged() {
-		addProblem("The sequencer log in "+s.config.Directory+" is damaged.", "Keep the other voters running: they repair it. If there are none, restore a backup.")
+		addProblem("the sequencer log in "+s.config.Directory+" is damaged", "keep the other voters running: they repair it. If there are none, restore a backup")
 	}
 	if s.log.IsDiskFull() {
-		addProblem("The disk of the sequencer log in "+s.config.Directory+" is full.", "Free disk space; the sequencer then resumes.")
+		addProblem("the disk of the sequencer log in "+s.config.Directory+" is full", "free disk space; the sequencer then resumes")
 	}
-	switch phase := s.getPhase(); {
-	case phase == PhaseVerifying:
-		if awaited, missingCount := s.listAwaitedVoters(); missingCount > 0 && len(awaited) > 0 {
-			addProblem(fmt.Sprintf("The sequencer must compare its log with %d more of the voters %v before it votes.", missingCount, awaited),
-				"Start or reconnect those voters. "+forceAdvice)
+	switch phase, blocking := s.getPhase(), s.listBlockingVoters(); {
+	case len(blocking) > 0:
+		action := "start or reconnect those voters, with their data directories intact"
+		if s.needsForcedRecovery() {
+			action += ". Only if that is impossible, restore a backup or run `tagstore recover-sequencer --accept-data-loss` against the waiting node. " +
+				"That can lose data: the confirmed commits that only those voters held"
 		}
-	case phase == PhaseCatchingUp:
-		addProblem(fmt.Sprintf("The sequencer is catching up from log index %d.", s.log.GetLastEntryID().Index),
-			"Keep the other voters running. "+forceAdvice)
+		addProblem(fmt.Sprintf("its sequencer may not vote until it has compared its log with an intact one from the voters %v", blocking), action)
+	case phase != PhaseDormant && s.recovery != nil:
+		addProblem(fmt.Sprintf("its sequencer is catching up from log index %d", s.log.GetLastEntryID().Index), "keep the other voters running")
 	case phase == PhaseFollowing && s.member.leaderID == 0:
-		addProblem("The sequencer has no leader.", fmt.Sprintf("Start or reconnect the voters %v. If they run, see their status.", s.listOtherVoters()))
+		addProblem("its sequencer has no leader", fmt.Sprintf("start or reconnect the voters %v", s.listOtherVoters()))
 	}
 	return problems
 }

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -48,9 +49,18 @@ func (c *gatewayInfoCache) refreshAndUnlock() {
 	c.buildTime = time.Now()
 }
 
-func (s *Server) buildGatewayInfo() *tagstorev1.GatewayInfo {
+func (s *Server) getRouting() dcb.Status {
+	if s.config.GetRouting != nil {
+		return s.config.GetRouting()
+	}
 	status := s.config.GetStatus()
-	info := &tagstorev1.GatewayInfo{ClusterId: status.ClusterID, Ready: s.isReady() && len(s.config.Lanes) > 0}
+	status.Ready = s.config.IsReady()
+	return status
+}
+
+func (s *Server) buildGatewayInfo() *tagstorev1.GatewayInfo {
+	status := s.getRouting()
+	info := &tagstorev1.GatewayInfo{ClusterId: status.ClusterID, Ready: status.Ready && s.lifetime.Err() == nil && len(s.config.Lanes) > 0}
 	for _, node := range status.Nodes {
 		if node.Alive && node.PreferredGateway {
 			info.Gateways = append(info.Gateways, node.GRPCAddress)

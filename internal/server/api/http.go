@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"strconv"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -40,7 +41,7 @@ func (s *Server) registerRoutes() {
 	s.Handle("GET /v1/status", RightMonitor, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		WriteJSON(writer, s.getVisibleStatus(request.Context()))
 	}))
-	s.Handle("GET /metrics", RightMonitor, promhttp.HandlerFor(s.config.Registry, promhttp.HandlerOpts{}))
+	s.Handle("GET /metrics", RightMonitor, promhttp.HandlerFor(prometheus.Gatherers{s.config.HealthMetrics, s.config.Registry}, promhttp.HandlerOpts{}))
 	s.Handle("GET /healthz", RightNone, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		WriteJSON(writer, map[string]bool{"alive": true})
 	}))

@@ -49,6 +49,11 @@ type Config struct {
 	TLS *tls.Config
 	// Registry, if set, receives the request metrics and is served at /metrics.
 	Registry *prometheus.Registry
+	// HealthMetrics, if set, is served at /metrics too.
+	HealthMetrics *prometheus.Registry
+	// GetRouting returns ClusterID, Nodes and Ready without asking other nodes.
+	// It is called several times a second. The default uses GetStatus and IsReady.
+	GetRouting func() dcb.Status
 	// AllowedHosts are the names, besides localhost and IP addresses, by which
 	// an HTTP listener on loopback without tokens or TLS may be addressed.
 	AllowedHosts []string
@@ -84,6 +89,9 @@ func New(config Config) *Server {
 	}
 	if config.GetClusterID == nil {
 		config.GetClusterID = func() string { return "" }
+	}
+	if config.HealthMetrics == nil {
+		config.HealthMetrics = prometheus.NewRegistry()
 	}
 	s := &Server{
 		config:        config,

@@ -29,7 +29,9 @@ var assets embed.FS
 // Config configures New. Its members must be safe for concurrent use.
 type Config struct {
 	GetStatus func() dcb.Status
-	Metrics   prometheus.Gatherer
+	// GetLocalFigures returns a status with only Node, the in-doubt figures and HotTags. It asks no other node.
+	GetLocalFigures func() dcb.Status
+	Metrics         prometheus.Gatherer
 	// PeerTLS verifies the HTTP listeners of other nodes. It is nil for plaintext.
 	PeerTLS *tls.Config
 }
@@ -58,7 +60,7 @@ func (c *Console) Register(server *api.Server) {
 		api.WriteJSON(writer, c.collectOverview(request.Context(), request.Header.Get("Authorization")))
 	}))
 	server.Handle("GET "+reportPath, api.RightRead, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
-		api.WriteJSON(writer, c.buildReport(new(c.config.GetStatus())))
+		api.WriteJSON(writer, c.buildReport(new(c.config.GetLocalFigures())))
 	}))
 }
 

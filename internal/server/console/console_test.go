@@ -20,6 +20,7 @@ func newHandler(t *testing.T, status dcb.Status, config Config) http.Handler {
 	t.Helper()
 	registry := prometheus.NewRegistry()
 	config.GetStatus, config.Metrics = func() dcb.Status { return status }, registry
+	config.GetLocalFigures = config.GetStatus
 	server := api.New(api.Config{Registry: registry, Tokens: []api.Token{{Name: "reader", Secret: readSecret, Rights: api.RightRead}}})
 	console := New(config)
 	console.Register(server)

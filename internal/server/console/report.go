@@ -15,17 +15,13 @@ type report struct {
 	// Error is set, and the fields below are zero, if the node gave no report.
 	Error string `json:"error,omitempty"`
 
-	SampleTimeSeconds    float64       `json:"sampleTimeSeconds"`
-	StartTimeSeconds     float64       `json:"startTimeSeconds"`
-	Ready                bool          `json:"ready"`
-	InDoubtCount         int           `json:"inDoubtCount"`
-	OldestInDoubtSeconds float64       `json:"oldestInDoubtSeconds"`
-	HotTags              []dcb.HotTag  `json:"hotTags,omitempty"`
-	Problems             []dcb.Problem `json:"problems,omitempty"`
-	PartitionCount       float64       `json:"partitionCount"`
-	ReadyPartitionCount  float64       `json:"readyPartitionCount"`
-	DiskBytes            float64       `json:"diskBytes"`
-	MemoryBytes          float64       `json:"memoryBytes"`
+	SampleTimeSeconds    float64      `json:"sampleTimeSeconds"`
+	StartTimeSeconds     float64      `json:"startTimeSeconds"`
+	InDoubtCount         int          `json:"inDoubtCount"`
+	OldestInDoubtSeconds float64      `json:"oldestInDoubtSeconds"`
+	HotTags              []dcb.HotTag `json:"hotTags,omitempty"`
+	DiskBytes            float64      `json:"diskBytes"`
+	MemoryBytes          float64      `json:"memoryBytes"`
 	// RequestCounts is keyed by "operation/code".
 	RequestCounts map[string]float64 `json:"requestCounts"`
 	// AppendCount also includes the appends slower than the last bucket.
@@ -47,11 +43,9 @@ func (c *Console) buildReport(status *dcb.Status) report {
 	built := report{
 		Node:                 status.Node,
 		SampleTimeSeconds:    float64(time.Now().UnixMilli()) / 1000,
-		Ready:                status.Ready,
 		InDoubtCount:         status.InDoubtCount,
 		OldestInDoubtSeconds: status.OldestInDoubtSeconds,
 		HotTags:              status.HotTags,
-		Problems:             status.Problems,
 		RequestCounts:        map[string]float64{},
 	}
 	for _, family := range families {
@@ -71,10 +65,6 @@ func (r *report) addMetric(name string, metric *dto.Metric) {
 		r.MemoryBytes = gauge
 	case "tagstore_disk_bytes":
 		r.DiskBytes = gauge
-	case "tagstore_replica_partitions":
-		r.PartitionCount = gauge
-	case "tagstore_replica_ready_partitions":
-		r.ReadyPartitionCount = gauge
 	case "tagstore_requests_total":
 		r.RequestCounts[getLabel(metric, "operation")+"/"+getLabel(metric, "code")] = metric.GetCounter().GetValue()
 	case "tagstore_request_duration_seconds":

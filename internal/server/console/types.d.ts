@@ -1,5 +1,7 @@
 // The JSON documents that the console receives, for the type check of its scripts.
 
+type Health = "healthy" | "degraded" | "unavailable";
+
 interface Problem {
   description: string;
   action: string;
@@ -15,6 +17,8 @@ interface NodeStatus {
   zone: string;
   machine: string;
   roles: string[];
+  state: "ready" | "not_ready" | "unknown" | "down";
+  lag: number;
   alive: boolean;
   voter: boolean;
   draining: boolean;
@@ -23,7 +27,8 @@ interface NodeStatus {
 interface PartitionStatus {
   partition: number;
   replicas: string[];
-  aliveCount: number;
+  health: Health;
+  currentCount: number;
   learner?: string;
 }
 
@@ -31,10 +36,12 @@ interface ClusterStatus {
   clusterId: string;
   node: string;
   version: string;
+  health: Health;
   leader: string;
   position: number;
   nodes: NodeStatus[];
   partitions: PartitionStatus[];
+  problems: Problem[];
 }
 
 interface LatencyBucket {
@@ -47,13 +54,9 @@ interface NodeReport {
   error?: string;
   sampleTimeSeconds: number;
   startTimeSeconds: number;
-  ready: boolean;
   inDoubtCount: number;
   oldestInDoubtSeconds: number;
   hotTags?: HotTag[];
-  problems?: Problem[];
-  partitionCount: number;
-  readyPartitionCount: number;
   diskBytes: number;
   memoryBytes: number;
   requestCounts: Record<string, number>;

@@ -26,9 +26,6 @@ const (
 	maxLaneCount        = 64
 )
 
-// roleNames is indexed by the bit number of a protocol.Roles value.
-var roleNames = []string{"gateway", "sequencer", "storage"}
-
 var hostNamePattern = regexp.MustCompile(`^[\w.-]*$`)
 
 // Config holds the settings of a node. Errors name a setting by its flag.
@@ -81,7 +78,7 @@ func NewDefaultConfig() Config {
 		HTTPAddress:   "127.0.0.1:7400",
 		GRPCAddress:   "127.0.0.1:7401",
 		PeerAddress:   "127.0.0.1:7402",
-		Roles:         slices.Clone(roleNames),
+		Roles:         slices.Clone(protocol.RoleNames),
 		Machine:       hostname,
 		LaneCount:     min(max(runtime.GOMAXPROCS(0)/coresPerLane, 1), maxDefaultLaneCount),
 		MemoryBytes:   defaultMemoryBytes,
@@ -141,9 +138,9 @@ func isValidHost(host string) bool {
 
 func parseRoles(names []string) (roles protocol.Roles, err error) {
 	for _, name := range names {
-		bit := slices.Index(roleNames, strings.ToLower(strings.TrimSpace(name)))
+		bit := slices.Index(protocol.RoleNames, strings.ToLower(strings.TrimSpace(name)))
 		if bit < 0 {
-			return 0, fmt.Errorf("roles: %q is not one of %s", name, strings.Join(roleNames, ", "))
+			return 0, fmt.Errorf("roles: %q is not one of %s", name, strings.Join(protocol.RoleNames, ", "))
 		}
 		roles |= 1 << bit
 	}
@@ -151,13 +148,4 @@ func parseRoles(names []string) (roles protocol.Roles, err error) {
 		return 0, errors.New("roles: the list must not be empty")
 	}
 	return roles, nil
-}
-
-func formatRoles(roles protocol.Roles) (names []string) {
-	for bit, name := range roleNames {
-		if roles&(1<<bit) != 0 {
-			names = append(names, name)
-		}
-	}
-	return names
 }

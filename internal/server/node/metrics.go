@@ -2,11 +2,18 @@ package node
 
 import (
 	"io/fs"
+	"math/bits"
 	"path/filepath"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/procfs"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/health"
+	"github.com/wildgate/tagstore/internal/cluster/replica"
+	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 )
 
 func newProbeCounter() *prometheus.CounterVec {
@@ -54,24 +61,60 @@ func (s metricSink) addFlag(name, help string, isSet bool) {
 	s.addGauge(name, help, value)
 }
 
-func (n *Node) collectRoleMetrics(sink metricSink) {
-	state := n.takeSnapshot()
-	sink.addFlag("ready", "1 if every role has caught up.", state.isReady)
-	sink.addGauge("problems", "Problems that status reports.", float64(len(state.problems)+len(listClusterProblems(state.membership.View))))
+// healthCollector exchanges messages with other nodes, so the console's reports leave it out.
+type healthCollector struct{ nodeCollector }
+
+func (n *Node) newHealthRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(healthCollector{nodeCollector{n}})
+	return registry
+}
+
+func (c healthCollector) Collect(sink chan<- prometheus.Metric) { c.node.collectHealthMetrics(sink) }
+
+func (n *Node) collectHealthMetrics(sink metricSink) {
+	// A survey by every node of a large cluster would cost the square of its size.
+	var survey sync.WaitGroup
+	defer survey.Wait()
+	if view := n.view.Load(); view == nil || view.Leader == n.info.ID || len(view.Map.Nodes) <= health.SmallClusterNodeCount {
+		survey.Go(func() {
+			status := n.surveyCluster()
+			sink.addGauge("problems", "Problems that status reports.", float64(len(status.Problems)))
+			sink.addFlag("available", "1 if a leader commits and every partition has a quorum.", status.Health != dcb.HealthUnavailable)
+		})
+	}
+	report := n.checkHealth()
+	sink.addFlag("ready", "1 if the node has no fault and has caught up.", report.IsReady)
+	if n.replica.loop != nil {
+		currentCount := 0
+		for _, word := range report.Current {
+			currentCount += bits.OnesCount64(word)
+		}
+		sink.addGauge("replica_ready_partitions", "Hosted partitions that have caught up.", float64(currentCount))
+	}
 	if n.sequencer.loop != nil {
-		sink.addFlag("sequencer_leader", "1 on the sequencer leader.", state.sequencer.IsLeader)
-		sink.addGauge("sequencer_term", "Raft term.", float64(state.sequencer.Term))
-		sink.addGauge("sequencer_head_position", "Highest position that the voter has applied.", float64(state.sequencer.Head))
-		sink.addGauge("sequencer_leases", "Live gateway leases.", float64(state.sequencer.LeaseCount))
-		sink.addGauge("sequencer_feed_commits", "Commits retained for replicas.", float64(state.sequencer.FeedCommitCount))
+		sink.addFlag("sequencer_leader", "1 on a sequencer leader that commits.", report.Leader == n.info.ID)
+	}
+}
+
+func (n *Node) collectRoleMetrics(sink metricSink) {
+	// The health metrics report the machines that do not answer.
+	ignored := &health.Snapshot{}
+	if n.sequencer.loop != nil {
+		status := queryActor(ignored, n.sequencer, (*sequencer.Sequencer).Status)
+		sink.addGauge("sequencer_term", "Raft term.", float64(status.Term))
+		sink.addGauge("sequencer_head_position", "Highest position that the voter has applied.", float64(status.Head))
+		sink.addGauge("sequencer_leases", "Live gateway leases.", float64(status.LeaseCount))
+		sink.addGauge("sequencer_feed_commits", "Commits retained for replicas.", float64(status.FeedCommitCount))
 	}
 	if n.replica.loop != nil {
-		sink.addGauge("in_doubt_records", "Prepared records that are neither committed nor dropped.", float64(state.replica.InDoubtCount))
-		sink.addGauge("oldest_in_doubt_seconds", "Age of the oldest in-doubt record.", state.replica.OldestInDoubt.Seconds())
-		sink.addGauge("replica_applied_position", "Position that the hosted partitions have applied.", float64(state.replica.AppliedPosition))
-		sink.addGauge("replica_partitions", "Hosted partitions.", float64(state.replica.PartitionCount))
-		sink.addGauge("replica_ready_partitions", "Hosted partitions that have caught up.", float64(state.replica.ReadyPartitionCount))
-		sink.addFlag("disk_full", "1 while appends are refused for lack of disk space.", state.replica.DiskFull)
+		status := queryActor(ignored, n.replica, (*replica.Replica).Status)
+		sink.addGauge("in_doubt_records", "Prepared records that are neither committed nor dropped.", float64(status.InDoubtCount))
+		sink.addGauge("oldest_in_doubt_seconds", "Age of the oldest in-doubt record.", status.OldestInDoubt.Seconds())
+		sink.addGauge("replica_applied_position", "Position that the hosted partitions have applied.", float64(status.AppliedPosition))
+		sink.addGauge("replica_partitions", "Hosted partitions.", float64(status.PartitionCount))
+		sink.addGauge("replica_acknowledging_partitions", "Hosted partitions in whose quorums the node counts.", float64(status.ReadyPartitionCount))
+		sink.addFlag("disk_full", "1 while appends are refused for lack of disk space.", status.DiskFull)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/wildgate/tagstore/internal/cluster/gateway"
+	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/replica"
@@ -33,6 +34,7 @@ type Node struct {
 	membership actor[*membership.Agent]
 	sequencer  actor[*sequencer.Sequencer]
 	replica    actor[*replica.Replica]
+	health     actor[*health.Checker]
 	lanes      []actor[*gateway.Gateway]
 	// view is nil until the node has registered.
 	view atomic.Pointer[protocol.View]
@@ -67,7 +69,7 @@ func Start(config Config) (*Node, error) {
 		}
 	}
 	config.Logger.Info("node started", "node", n.info.ID, "http", n.info.HTTPAddress, "grpc", n.info.GRPCAddress,
-		"roles", formatRoles(roles), "version", config.Version)
+		"roles", roles.ListNames(), "version", config.Version)
 	return n, nil
 }
 

@@ -122,7 +122,7 @@ func TestNodeIsReadyOnlyAfterItsSingleInitialization(t *testing.T) {
 func TestClusterOfSingleRoleNodesCommits(t *testing.T) {
 	var nodes []*Node
 	var seeds []string
-	for _, role := range roleNames {
+	for _, role := range protocol.RoleNames {
 		config := newTestConfig(t)
 		config.Roles, config.Seeds = []string{role}, seeds
 		node, _ := startTestNode(t, config)
@@ -144,18 +144,4 @@ func TestClusterOfSingleRoleNodesCommits(t *testing.T) {
 	}
 	statusCode, _ := fetchPath(t, nodes[1], "/v1/head")
 	require.Equal(t, http.StatusServiceUnavailable, statusCode)
-}
-
-func TestClusterProblemsNameDownNodesAndPartitionsWithoutQuorum(t *testing.T) {
-	clusterMap := &protocol.ClusterMap{Partitions: []protocol.Partition{
-		{Replicas: []protocol.NodeID{"a", "b", "c"}},
-		{Replicas: []protocol.NodeID{"b", "c", "d"}},
-	}}
-	for _, id := range []protocol.NodeID{"a", "b", "c", "d"} {
-		clusterMap.Nodes = append(clusterMap.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id}, Down: id >= "c"})
-	}
-	problems := listClusterProblems(&protocol.View{Map: clusterMap})
-	require.Len(t, problems, 2)
-	require.Contains(t, problems[0].Description, "Partitions [1] have no quorum")
-	require.Contains(t, problems[1].Description, "Nodes [c d]")
 }

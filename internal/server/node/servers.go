@@ -37,14 +37,16 @@ func (n *Node) startServers() error {
 	}
 	dispatcher := dispatch.New()
 	config := api.Config{
-		OnConflict:   dispatcher.ReportConflict,
-		GetStatus:    n.GetStatus,
-		GetClusterID: n.getClusterID,
-		IsReady:      n.IsReady,
-		Tokens:       n.credentials.tokens,
-		TLS:          n.credentials.clientTLS,
-		Registry:     n.newRegistry(),
-		AllowedHosts: []string{advertisedHost},
+		OnConflict:    dispatcher.ReportConflict,
+		GetStatus:     n.GetStatus,
+		GetClusterID:  n.getClusterID,
+		IsReady:       n.IsReady,
+		Tokens:        n.credentials.tokens,
+		TLS:           n.credentials.clientTLS,
+		Registry:      n.newRegistry(),
+		GetRouting:    n.getRouting,
+		HealthMetrics: n.newHealthRegistry(),
+		AllowedHosts:  []string{advertisedHost},
 	}
 	for _, lane := range n.lanes {
 		config.Lanes = append(config.Lanes, dispatcher.WrapLane(newBackend(lane)))
@@ -55,7 +57,7 @@ func (n *Node) startServers() error {
 	server := api.New(config)
 	dispatcher.Register(server.Registrar(api.RightAppend))
 	n.registerAdminHandlers(server)
-	webConsole := console.New(console.Config{GetStatus: n.GetStatus, Metrics: config.Registry, PeerTLS: n.credentials.peerTLS})
+	webConsole := console.New(console.Config{GetStatus: n.GetStatus, GetLocalFigures: n.getLocalFigures, Metrics: config.Registry, PeerTLS: n.credentials.peerTLS})
 	webConsole.Register(server)
 	n.addCleanup(webConsole.Close)
 	if n.config.EnablePprof {

@@ -33,7 +33,7 @@ func StartStandalone(ctx context.Context, config Config) (*Node, error) {
 	if errors.Is(err, admin.ErrAlreadyInitialized) {
 		err = nil
 	}
-	for err == nil && !n.IsReady() {
+	for err == nil && !n.isServing() {
 		select {
 		case <-time.After(standalonePollInterval):
 		case err = <-n.Failures():

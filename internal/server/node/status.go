@@ -8,9 +8,10 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/gateway"
+	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/replica"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 	"github.com/wildgate/tagstore/internal/runtime/eventloop"
@@ -20,37 +21,31 @@ import (
 const (
 	// loopStatusTimeout bounds the wait for one machine's status.
 	loopStatusTimeout = time.Second
-	// headTimeout is short, because status matters most while there is no leader.
-	headTimeout    = 200 * time.Millisecond
+	// healthTimeout ends the wait for a checker that has stopped. A running one answers sooner.
+	healthTimeout  = 10 * time.Second
 	maxHotTagCount = 10
 )
 
-// snapshot is the state of a node's machines. A role that it lacks has a zero status.
-type snapshot struct {
-	membership membership.Status
-	sequencer  sequencer.Status
-	replica    replica.Status
-	lanes      []gateway.Status
-	problems   []dcb.Problem
-	isReady    bool
-}
-
-func (n *Node) takeSnapshot() *snapshot {
-	s := &snapshot{problems: []dcb.Problem{}}
-	s.membership = queryActor(s, n.membership, (*membership.Agent).Status)
-	s.sequencer = queryActor(s, n.sequencer, (*sequencer.Sequencer).Status)
-	s.replica = queryActor(s, n.replica, (*replica.Replica).Status)
-	s.isReady = !n.stopping.Load() && s.membership.Registered && s.membership.Connected && !s.membership.Removed &&
-		(n.sequencer.loop == nil || s.sequencer.Ready) && (n.replica.loop == nil || s.replica.Ready)
+// takeSnapshot returns the state of the node's machines.
+func (n *Node) takeSnapshot() *health.Snapshot {
+	s := &health.Snapshot{}
+	s.Membership = queryActor(s, n.membership, (*membership.Agent).Status)
+	s.Sequencer = queryActor(s, n.sequencer, (*sequencer.Sequencer).Status)
+	s.Replica = queryActor(s, n.replica, (*replica.Replica).GetHealth)
 	for _, lane := range n.lanes {
-		status := queryActor(s, lane, (*gateway.Gateway).Status)
-		s.lanes, s.isReady = append(s.lanes, status), s.isReady && status.Ready
+		if !queryActor(s, lane, (*gateway.Gateway).Status).Ready && s.Membership.Registered && len(s.Faults) == 0 {
+			s.Faults = append(s.Faults, dcb.Problem{Description: "its gateway does not have the cluster map yet", Action: "wait"})
+		}
 	}
-	s.problems = append(s.problems, slices.Concat(s.membership.Problems, s.sequencer.Problems, s.replica.Problems)...)
+	if n.stopping.Load() {
+		s.Faults = append(s.Faults, dcb.Problem{Description: "it is shutting down", Action: "keep the other nodes running until it is back"})
+	}
 	return s
 }
 
-func queryActor[Machine machine.Machine, Status any](s *snapshot, target actor[Machine], getStatus func(Machine) Status) (status Status) {
+// queryActor returns a zero status if the node lacks the role or the machine
+// does not answer. It adds the latter to the faults of s.
+func queryActor[Machine machine.Machine, Status any](s *health.Snapshot, target actor[Machine], getStatus func(Machine) Status) (status Status) {
 	if target.loop == nil {
 		return status
 	}
@@ -58,60 +53,84 @@ func queryActor[Machine machine.Machine, Status any](s *snapshot, target actor[M
 	defer cancel()
 	status, err := eventloop.Call(ctx, target.loop, func() Status { return getStatus(target.machine) })
 	if err != nil {
-		s.problems = append(s.problems, dcb.Problem{
-			Description: fmt.Sprintf("The %s loop did not answer within %s: %v.", getActorName(target.loop.Address().Actor), loopStatusTimeout, err),
-			Action:      "Check this machine's processor and disk load. Restart the node if the problem persists.",
+		s.Faults = append(s.Faults, dcb.Problem{
+			Description: fmt.Sprintf("its %s loop did not answer within %s: %v", getActorName(target.loop.Address().Actor), loopStatusTimeout, err),
+			Action:      "check its processor and disk load, and restart it if the problem persists",
 		})
 	}
 	return status
 }
 
-// IsReady reports whether every role of the node has caught up.
-func (n *Node) IsReady() bool { return n.takeSnapshot().isReady }
+// awaitChecker returns the result that start passes to its callback, or fallback.
+func awaitChecker[Result any](n *Node, start func(done func(Result)), fallback Result) Result {
+	if n.stopping.Load() {
+		return fallback
+	}
+	results := make(chan Result, 1)
+	n.health.loop.Post(func() { start(func(result Result) { results <- result }) })
+	select {
+	case result := <-results:
+		return result
+	case <-time.After(healthTimeout):
+		return fallback
+	}
+}
 
-// GetStatus describes the cluster as this node sees it, with or without a leader.
-func (n *Node) GetStatus() dcb.Status {
+func (n *Node) checkHealth() *protocol.HealthReport {
+	return awaitChecker(n, n.health.machine.CheckNode, &protocol.HealthReport{})
+}
+
+// IsReady reports whether the node has no fault, and holds every commit that preceded the call.
+func (n *Node) IsReady() bool { return n.checkHealth().IsReady }
+
+// isServing reports whether the node has joined and recovered. It sends no
+// message, and so does not tell how far the node is behind.
+func (n *Node) isServing() bool {
 	s := n.takeSnapshot()
-	view := s.membership.View
-	status := dcb.Status{
-		Node:                 string(n.info.ID),
-		Version:              n.config.Version,
-		Ready:                s.isReady,
-		Position:             max(s.sequencer.Head, s.replica.AppliedPosition, n.fetchHead()),
-		Nodes:                []dcb.NodeStatus{},
-		Partitions:           []dcb.PartitionStatus{},
-		InDoubtCount:         s.replica.InDoubtCount,
-		OldestInDoubtSeconds: s.replica.OldestInDoubt.Seconds(),
-		HotTags:              mergeHotTags(s.lanes),
-		Problems:             append(s.problems, listClusterProblems(view)...),
-	}
-	if view != nil {
-		status.ClusterID, status.Leader = fmt.Sprintf("%016x", view.Map.ClusterID), string(view.Leader)
-		status.Nodes, status.Partitions = describeNodes(view.Map, view.Leader), describePartitions(view.Map)
-	}
-	if s.membership.Removed {
+	return len(s.Faults) == 0 && s.Membership.Registered && s.Membership.Connected &&
+		(n.sequencer.loop == nil || s.Sequencer.Ready) && (n.replica.loop == nil || s.Replica.Ready)
+}
+
+func (n *Node) surveyCluster() dcb.Status {
+	return awaitChecker(n, n.health.machine.SurveyCluster, health.BuildStatus(n.info.ID, nil, nil))
+}
+
+// GetStatus asks every node for its health, with or without a leader.
+func (n *Node) GetStatus() dcb.Status {
+	status := n.surveyCluster()
+	n.addLocalFigures(&status)
+	if queryActor(&health.Snapshot{}, n.membership, (*membership.Agent).Status).Removed {
 		// The last view of a removed node still lists it.
-		status.Nodes = slices.DeleteFunc(status.Nodes, func(node dcb.NodeStatus) bool { return node.PeerAddress == status.Node })
+		status.Nodes = slices.DeleteFunc(slices.Clone(status.Nodes), func(node dcb.NodeStatus) bool { return node.PeerAddress == status.Node })
 	}
 	return status
 }
 
-// fetchHead returns the leader's head, or 0 if the node is no gateway or the leader is slow.
-func (n *Node) fetchHead() uint64 {
-	if len(n.lanes) == 0 {
-		return 0
+// getRouting returns what clients need to choose a gateway: ClusterID, Nodes, and isServing as Ready.
+func (n *Node) getRouting() dcb.Status {
+	status := dcb.Status{Ready: n.isServing()}
+	if view := n.view.Load(); view != nil {
+		status.ClusterID, status.Nodes = health.FormatClusterID(view), health.DescribeNodes(view)
 	}
-	heads := make(chan uint64, 1)
-	newBackend(n.lanes[0]).SubmitCounts([]backend.CountCall{{
-		Request: &dcb.CountRequest{},
-		Done:    func(result dcb.CountResult, _ error) { heads <- result.Position },
-	}})
-	select {
-	case head := <-heads:
-		return head
-	case <-time.After(headTimeout):
-		return 0
+	return status
+}
+
+// getLocalFigures returns the fields of a status that describe only this node.
+func (n *Node) getLocalFigures() (status dcb.Status) {
+	n.addLocalFigures(&status)
+	return status
+}
+
+func (n *Node) addLocalFigures(status *dcb.Status) {
+	// A survey reports the machines that do not answer.
+	ignored := &health.Snapshot{}
+	stored := queryActor(ignored, n.replica, (*replica.Replica).Status)
+	lanes := make([]gateway.Status, len(n.lanes))
+	for index, lane := range n.lanes {
+		lanes[index] = queryActor(ignored, lane, (*gateway.Gateway).Status)
 	}
+	status.Node, status.Version, status.HotTags = string(n.info.ID), n.config.Version, mergeHotTags(lanes)
+	status.InDoubtCount, status.OldestInDoubtSeconds = stored.InDoubtCount, stored.OldestInDoubt.Seconds()
 }
 
 func mergeHotTags(lanes []gateway.Status) []dcb.HotTag {

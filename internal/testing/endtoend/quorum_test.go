@@ -1,6 +1,9 @@
 package endtoend
 
 import (
+	"encoding/json"
+	"errors"
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -91,9 +94,20 @@ func (s *quorumScenario) buildSpanningAppend(t *testing.T) dcb.AppendRequest {
 }
 
 // countNodesInDoubt counts the running nodes that hold a prepared, undecided record.
+// countNodesInDoubt reads the console's reports, which unlike a status wait for no absent node.
 func (s *quorumScenario) countNodesInDoubt(t *testing.T) (count int) {
-	for node := range s.Nodes() {
-		if s.IsRunning(node) && getStatus(t, s.Cluster, node).InDoubtCount > 0 {
+	for index, node := range s.Nodes() {
+		if !s.IsRunning(index) {
+			continue
+		}
+		response, err := http.Get("http://" + node.HTTPAddress + "/v1/console/report")
+		requireNoError(t, err)
+		var report struct{ InDoubtCount int }
+		requireNoError(t, errors.Join(json.NewDecoder(response.Body).Decode(&report), response.Body.Close()))
+		if response.StatusCode != http.StatusOK {
+			t.Fatalf("the report of node %d has status %s", index, response.Status)
+		}
+		if report.InDoubtCount > 0 {
 			count++
 		}
 	}

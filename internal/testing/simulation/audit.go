@@ -46,6 +46,7 @@ func (c *cluster) auditCluster() {
 	c.waitUntil(max(0, c.network.lastLeaseRenewal-c.now)+inDoubtTimeout, func() error { return c.checkProcesses((*process).checkNothingInDoubt) })
 	c.waitUntil(recoveryTimeout, func() error { return c.checkProcesses((*process).checkFeedTrimmed) })
 	c.waitUntil(recoveryTimeout, c.checkReplicaContents)
+	c.waitUntil(recoveryTimeout, c.checkHealthRestored)
 	c.waitUntil(recoveryTimeout, c.recordFinalLog)
 	if c.err != nil {
 		return

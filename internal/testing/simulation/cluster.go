@@ -31,7 +31,8 @@ type cluster struct {
 	observer       observer
 	clients        clients
 	// faultEnds undo the faults that were started. Each may be called repeatedly.
-	faultEnds []func()
+	faultEnds     []func()
+	faultEndCount int
 	// hasStoppedInitializing leaves further initialization requests to a script.
 	hasStoppedInitializing bool
 

@@ -131,9 +131,12 @@ func (c *cluster) drawTarget() *node {
 
 // scheduleFaultEnd calls end once: after a random duration, or in endFaults.
 func (c *cluster) scheduleFaultEnd(end func()) {
-	end = sync.OnceFunc(end)
-	c.faultEnds = append(c.faultEnds, end)
-	c.scheduleAction(c.drawDuration(c.settings.minFaultDuration, maxFaultDuration), end)
+	endOnce := sync.OnceFunc(func() {
+		c.faultEndCount++
+		end()
+	})
+	c.faultEnds = append(c.faultEnds, endOnce)
+	c.scheduleAction(c.drawDuration(c.settings.minFaultDuration, maxFaultDuration), endOnce)
 }
 
 // endFaults ends every fault except the loss of permanently dead nodes.

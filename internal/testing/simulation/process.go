@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/gateway"
+	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/replica"
@@ -35,6 +36,7 @@ type process struct {
 	agent        *membership.Agent
 	sequencer    *sequencer.Sequencer
 	replica      *replica.Replica
+	checker      *health.Checker
 	lanes        []*gatewayLane
 	// view is the latest one that all machines have received.
 	view *protocol.View
@@ -93,6 +95,8 @@ func (p *process) createMachines() (err error) {
 		created := gateway.New(env, settings.gateway)
 		env.machine, p.lanes = created, append(p.lanes, &gatewayLane{Backend: gateway.NewBackend(created, env.postStep)})
 	}
+	p.checker = health.New(p.addEnvironment(protocol.ActorHealth), p.takeSnapshot)
+	p.environments[protocol.ActorHealth].machine = p.checker
 	env := p.addEnvironment(protocol.ActorMembership)
 	p.agent = membership.New(env, membership.Config{Info: p.node.info, Seeds: p.cluster.listSeeds(), OnView: p.publishView})
 	env.machine = p.agent
@@ -183,7 +187,7 @@ func (p *process) handleFailure(err error) {
 	}
 }
 
-// checkReadiness returns nil if the node's readiness endpoint would report success.
+// checkReadiness returns nil if every role has recovered. The readiness endpoint demands more.
 func (p *process) checkReadiness() error {
 	if status := p.agent.Status(); p.view == nil || !status.Connected {
 		return fmt.Errorf("%s has not joined: %+v", p.node.info.ID, status.Problems)

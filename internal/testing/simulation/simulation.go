@@ -38,6 +38,7 @@ func Run(seed uint64, trace io.Writer) Result {
 			c.waitUntilReady()
 		}
 		c.startClients()
+		c.requestHealthReports(nil)
 		c.injectFaults(faultPhaseDuration)
 	})
 }

@@ -82,6 +82,7 @@ func (i *injector) wipeAcknowledger(ctx context.Context, node int, duration time
 // corruptNode flips bits in the files of a stopped or of a running node.
 func (i *injector) corruptNode(ctx context.Context, node int, duration time.Duration) error {
 	damaged := map[string][]byte{}
+	i.hasCorruptedFiles = true
 	corrupt := func(directory string) error { return i.corruptFiles(directory, damaged) }
 	if i.random.IntN(2) == 0 {
 		return i.restartWithChangedData(ctx, node, 0, corrupt)

@@ -9,9 +9,8 @@ import (
 const combinedRoundCount = 6
 
 func (i *injector) healLinksAfter(ctx context.Context, duration time.Duration) error {
-	sleepFor(ctx, duration)
-	i.cluster.HealLinks()
-	return ctx.Err()
+	defer i.cluster.HealLinks()
+	return errors.Join(i.watchOutage(ctx, nil, duration), ctx.Err())
 }
 
 func (i *injector) cutLinks(senders, receivers []int) {

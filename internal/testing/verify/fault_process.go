@@ -19,9 +19,8 @@ const (
 
 // holdOutage waits while node is out of service, and requires the others to serve without it.
 func (i *injector) holdOutage(ctx context.Context, node int, duration time.Duration) error {
-	sleepFor(ctx, duration)
-	if duration < minAvailabilityCheckDuration {
-		return nil
+	if err := i.watchOutage(ctx, []int{node}, duration); err != nil || duration < minAvailabilityCheckDuration {
+		return err
 	}
 	if err := i.waitForProgress(ctx, i.cluster.Nodes()[node].GRPCAddress); err != nil {
 		return fmt.Errorf("during the outage: %w\n%s", err, i.describeMembers(ctx))
@@ -73,9 +72,8 @@ func (i *injector) pauseAllNodes(ctx context.Context, node int, duration time.Du
 }
 
 func (i *injector) healInTurn(ctx context.Context, nodes []int, duration time.Duration, heal func(node int) error) error {
-	sleepFor(ctx, duration)
-	return applyToNodes(nodes, func(node int) error {
+	return errors.Join(i.watchOutage(ctx, nodes, duration), applyToNodes(nodes, func(node int) error {
 		i.sleepUpTo(ctx, maxStepInterval)
 		return heal(node)
-	})
+	}))
 }

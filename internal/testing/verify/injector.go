@@ -23,7 +23,8 @@ type injector struct {
 	cluster *localcluster.Cluster
 	random  *rand.Rand
 	// members holds the indexes of the nodes that were not drained.
-	members []int
+	members           []int
+	hasCorruptedFiles bool
 	// exitError describes the first process that failed by itself.
 	exitError atomic.Pointer[error]
 }
@@ -96,7 +97,7 @@ func (i *injector) sleepUpTo(ctx context.Context, maximum time.Duration) {
 func (i *injector) waitForRecovery(ctx context.Context) error {
 	readyContext, cancel := context.WithTimeout(ctx, i.config.RecoveryTimeout)
 	defer cancel()
-	if err := i.cluster.WaitUntilReady(readyContext, i.members...); err != nil {
+	if err := i.waitUntilReady(readyContext); err != nil {
 		return err
 	}
 	if err := i.exitError.Load(); err != nil {
@@ -123,10 +124,12 @@ func (i *injector) waitForStatus(ctx context.Context, node int, condition string
 	})
 }
 
-// waitForSettlement requires that an idle cluster commits or drops every prepared record.
+// waitForSettlement requires that an idle cluster commits or drops every prepared record, and is healthy.
 func (i *injector) waitForSettlement(ctx context.Context) error {
 	return applyToNodes(i.members, func(node int) error {
-		return i.waitForStatus(ctx, node, "no record is in doubt", func(status *dcb.Status) bool { return status.InDoubtCount == 0 })
+		return i.waitForStatus(ctx, node, "no record is in doubt and there is no problem", func(status *dcb.Status) bool {
+			return status.InDoubtCount == 0 && status.Health == dcb.HealthHealthy
+		})
 	})
 }
 

@@ -7,70 +7,43 @@ export const PARTITION_STATES = {
   unavailable: { label: "without quorum", color: "critical" },
 };
 
+const CLUSTER_STATES = {
+  healthy: { label: "Healthy", color: "healthy" },
+  degraded: { label: "Degraded", color: "warning" },
+  unavailable: { label: "Unavailable", color: "critical" },
+};
+
+const NODE_STATES = {
+  ready: { label: "ready", color: "healthy" },
+  not_ready: { label: "not ready", color: "warning" },
+  unknown: { label: "unknown", color: "critical" },
+  down: { label: "down", color: "critical" },
+};
+
 /** @param {PartitionStatus} partition */
-export function getPartitionState({ aliveCount, replicas, learner }) {
-  if (aliveCount <= replicas.length / 2) return PARTITION_STATES.unavailable;
-  if (aliveCount < replicas.length) return PARTITION_STATES.degraded;
-  return learner ? PARTITION_STATES.moving : PARTITION_STATES.healthy;
-}
-
-/**
- * Returns the addresses of the live nodes whose report did not fail. The cluster map alone is
- * not enough: without a sequencer quorum it cannot record that a node is down.
- * @param {Overview} overview
- */
-export function findReachableNodes({ status, reports }) {
-  const reachable = new Set(status.nodes.filter((node) => node.alive).map((node) => node.peerAddress));
-  for (const report of reports) if (report.error) reachable.delete(report.node);
-  return reachable;
-}
-
-/** @param {Overview} overview */
-export function listPartitions(overview) {
-  const reachable = findReachableNodes(overview);
-  return overview.status.partitions.map((partition) => ({
-    ...partition,
-    aliveCount: partition.replicas.filter((address) => reachable.has(address)).length,
-  }));
+export function getPartitionState({ health, learner }) {
+  return health === "healthy" && learner ? PARTITION_STATES.moving : PARTITION_STATES[health];
 }
 
 /** @param {Overview} overview @param {string} address */
-export function getNodeState({ status, reports }, address) {
+export function getNodeState({ status }, address) {
   const node = status.nodes.find(({ peerAddress }) => peerAddress === address);
-  const report = reports.find((report) => report.node === address);
-  if (!node?.alive) return { label: "down", color: "critical" };
-  if (report?.error) return { label: "unreachable", color: "critical" };
-  if (node.draining) return { label: "draining", color: "accent" };
-  if (!report) return { label: "alive", color: "healthy" };
-  return report.ready ? { label: "ready", color: "healthy" } : { label: "not ready", color: "warning" };
+  if (node?.state === "ready" && node.draining) return { label: "draining", color: "accent" };
+  return NODE_STATES[node?.state ?? "unknown"];
 }
 
-/**
- * Returns each distinct problem once, with the nodes that report it.
- * @param {Overview} overview
- */
+/** @param {Overview} overview @returns {Problem[]} */
 export function listProblems({ status, reports }) {
-  /** @type {Map<string, Problem & {nodes: string[]}>} */
-  const problems = new Map();
-  for (const report of reports) {
-    for (const problem of report.problems ?? []) {
-      const nodes = problems.get(problem.description)?.nodes ?? [];
-      problems.set(problem.description, { ...problem, nodes: [...nodes, report.node] });
-    }
-    if (report.error) {
-      const description = `Node ${report.node} gave no report: ${report.error}.`;
-      const action =
-        "Check that it runs, that the other nodes can reach its HTTP address, and that it has the same tokens.";
-      problems.set(description, { description, action, nodes: [status.node] });
-    }
-  }
-  return [...problems.values()];
+  const action = "Check that it runs, that the other nodes can reach its HTTP address, and that it has the same tokens.";
+  const failed = reports.filter((report) => report.error);
+  return [
+    ...status.problems,
+    ...failed.map(({ node, error }) => ({ description: `Node ${node} gave no report: ${error}.`, action })),
+  ];
 }
 
 /** @param {Overview} overview */
 export function getClusterState(overview) {
-  const lacksQuorum = listPartitions(overview).map(getPartitionState).includes(PARTITION_STATES.unavailable);
-  if (!overview.status.leader || lacksQuorum) return { label: "Unavailable", color: "critical" };
-  const isHealthy = listProblems(overview).length === 0 && overview.reports.every((report) => report.ready);
-  return isHealthy ? { label: "Healthy", color: "healthy" } : { label: "Degraded", color: "warning" };
+  const { health } = overview.status;
+  return CLUSTER_STATES[health === "healthy" && listProblems(overview).length > 0 ? "degraded" : health];
 }

@@ -2,13 +2,12 @@ import { fetchJSON } from "./api.js";
 import { CHART_DURATION_MS, renderChart } from "./chart.js";
 import { createBadge, createCodeSpans, createElement, getElement, renderChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatOptional, NO_VALUE } from "./format.js";
-import { findReachableNodes, getClusterState, getNodeState, listProblems } from "./health.js";
+import { getClusterState, getNodeState, listProblems } from "./health.js";
 import { renderPartitions } from "./partitions.js";
 import { createTagLink } from "./query.js";
 import { computeRates } from "./rates.js";
 
 const MAX_HOT_TAG_COUNT = 10;
-const MAX_LISTED_NODE_COUNT = 3;
 
 /** @type {import("./chart.js").Sample[]} */
 let samples = [];
@@ -24,7 +23,7 @@ export async function refreshOverview() {
     getElement("overview-view").classList.add("stale");
     const description = `The node at ${location.host} does not answer (${error}).`;
     const action = "The figures below are stale. Restart the node, or open the console of another node.";
-    renderHealth({ label: "Disconnected", color: "critical" }, [{ description, action, nodes: [] }]);
+    renderHealth({ label: "Disconnected", color: "critical" }, [{ description, action }]);
   }
 }
 
@@ -55,18 +54,16 @@ function renderOverview(overview) {
   previousReports = reports;
 }
 
-/** @param {{label: string, color: string}} state @param {(Problem & {nodes: string[]})[]} problems */
+/** @param {{label: string, color: string}} state @param {Problem[]} problems */
 function renderHealth(state, problems) {
-  const panels = problems.map(({ description, action, nodes }) => {
-    const source = nodes.length > MAX_LISTED_NODE_COUNT ? `${nodes.length} nodes` : nodes.join(", ");
-    return createElement(
+  const panels = problems.map(({ description, action }) =>
+    createElement(
       "div",
       `problem ${state.color}`,
       createElement("strong", "", description),
-      createElement("span", "muted", source && ` Reported by ${source}.`),
       createElement("p", "", ...createCodeSpans(action)),
-    );
-  });
+    ),
+  );
   renderChildren("health", [createBadge(state)]);
   renderChildren("problems", panels);
 }
@@ -76,7 +73,7 @@ function renderSummary(overview, rates) {
   const { status, reports } = overview;
   const inDoubtCount = reports.reduce((sum, report) => sum + report.inDoubtCount, 0);
   const oldestSeconds = Math.max(0, ...reports.map((report) => report.oldestInDoubtSeconds));
-  const aliveCount = findReachableNodes(overview).size;
+  const aliveCount = status.nodes.filter((node) => node.alive).length;
   const figures = [
     ["Head position", formatCount(status.position), "committed events"],
     [
@@ -144,7 +141,8 @@ function createNodeRow(overview, node, report) {
     [node.zone, node.machine].filter(Boolean).join(" / "),
   ];
   const figures = [
-    report ? `${report.readyPartitionCount} of ${report.partitionCount}` : NO_VALUE,
+    formatCount(overview.status.partitions.filter(({ replicas }) => replicas.includes(node.peerAddress)).length),
+    node.alive ? formatCount(node.lag) : NO_VALUE,
     formatOptional(report && computeRates(previousReports, [report]).appends, formatCount),
     formatOptional(report?.inDoubtCount, formatCount),
     report?.inDoubtCount ? formatDuration(report.oldestInDoubtSeconds) : NO_VALUE,

@@ -1,11 +1,11 @@
 import { createBadge, createElement, getElement, renderChildren } from "./dom.js";
-import { getNodeState, getPartitionState, listPartitions, PARTITION_STATES } from "./health.js";
+import { getNodeState, getPartitionState, PARTITION_STATES } from "./health.js";
 
 let selectedIndex = 0;
 
 /** @param {Overview} overview */
 export function renderPartitions(overview) {
-  const partitions = listPartitions(overview);
+  const { partitions } = overview.status;
   const counts = Object.values(PARTITION_STATES).map((state) => {
     const count = partitions.filter((partition) => getPartitionState(partition) === state).length;
     return createBadge({ label: `${count} ${state.label}`, color: count > 0 ? state.color : "" });
@@ -24,7 +24,7 @@ export function renderPartitions(overview) {
 function createPartitionButton(partition) {
   const { label, color } = getPartitionState(partition);
   const button = createElement("button", `partition ${color}`, String(partition.partition));
-  button.title = `${label}: ${partition.aliveCount} of ${partition.replicas.length} replicas alive`;
+  button.title = `${label}: ${partition.currentCount} of ${partition.replicas.length} replicas current`;
   button.ariaPressed = String(partition.partition === selectedIndex);
   return button;
 }

@@ -75,6 +75,11 @@ var mutations = []mutation{
 	{"fsync of the record log directory", "storage/recordlog/write.go", "return durablefs.SyncFile(directory)", "_ = durablefs.SyncFile; return nil"},
 	disableCondition("checksum of a log entry", "storage/recordlog/entry.go", "binary.LittleEndian.Uint32(data) != c.computeChecksum(address, data[:size])"),
 
+	disableCondition("ready replica has reached the barrier", "cluster/health/report.go", "partition.Durable < report.Head"),
+	disableCondition("ready voter has stored the barrier", "cluster/health/report.go", "s.Sequencer.DurableIndex < e.barrier.Index"),
+	disableCondition("stalled replica is not writable", "cluster/health/report.go", "state.DurableLogEnd < e.logEnd"),
+	disableCondition("node without a report is a problem", "cluster/health/problems.go", "len(unknown) > 0"),
+
 	disableCondition("dead learner is not a desired voter", "cluster/placement/voters.go", "candidate.membership == membershipLearner && node.Dead"),
 	forceCondition("delayed registration", "cluster/placement/apply.go", "node.Incarnation <= registration.MapVersion"),
 	forceCondition("registration predates a removal", "cluster/placement/controller.go", "registration.MapVersion >= c.removalVersion"),

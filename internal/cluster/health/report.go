@@ -1,0 +1,141 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/membership"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/replica"
+	"github.com/wildgate/tagstore/internal/cluster/sequencer"
+)
+
+// Snapshot is the state of a node's other machines. A role that it lacks has a zero status.
+type Snapshot struct {
+	Membership membership.Status
+	Sequencer  sequencer.Status
+	Replica    replica.Health
+	// Faults and Warnings are the problems that no machine knows of. Like a
+	// problem of a machine, a fault makes the node not ready.
+	Faults, Warnings []dcb.Problem
+}
+
+// listFaults returns the problems that make the node not ready.
+func (s *Snapshot) listFaults() []dcb.Problem {
+	return slices.Concat(s.Faults, s.Membership.Problems, s.Sequencer.Problems, s.Replica.Problems)
+}
+
+// evidence is what a check has learned. The pointers are nil until they arrive.
+type evidence struct {
+	barrier *protocol.Barrier
+	// snapshot is the latest one. logEnd is the end of the record log in the first.
+	snapshot         *Snapshot
+	logEnd           uint64
+	unreachablePeers []protocol.NodeID
+}
+
+func (e *evidence) recordSnapshot(snapshot *Snapshot) {
+	if e.snapshot == nil {
+		e.logEnd = snapshot.Replica.LogEnd
+	}
+	e.snapshot = snapshot
+}
+
+// buildReport judges node id as if its check, which may last for timeout, ended now.
+func (e *evidence) buildReport(id protocol.NodeID, timeout time.Duration) *protocol.HealthReport {
+	report := &protocol.HealthReport{Node: id, UnreachablePeers: slices.Clone(e.unreachablePeers)}
+	if e.barrier != nil {
+		report.Leader, report.Head = e.barrier.Leader, e.barrier.Head
+	}
+	s := e.snapshot
+	if s == nil {
+		addProblem(report, fmt.Sprintf("its state machines did not answer within %v", timeout),
+			"check its processor and disk load, and restart it if the problem persists")
+		return report
+	}
+	if e.barrier == nil {
+		report.Head = max(s.Sequencer.Head, s.Replica.AppliedPosition)
+	}
+	for _, fault := range s.listFaults() {
+		report.Problems = append(report.Problems, protocol.NewHealthProblem(fault))
+	}
+	if view := s.Membership.View; view != nil {
+		report.Incarnation = view.Incarnation
+		e.judgeReplica(report, view.Map, timeout)
+		e.judgeBarrier(report, view.Map, timeout)
+	}
+	report.IsReady = e.barrier != nil && report.Incarnation != 0 && len(report.Problems) == 0
+	for _, warning := range slices.Concat(s.Replica.Warnings, s.Warnings) {
+		report.Problems = append(report.Problems, protocol.NewHealthProblem(warning))
+	}
+	return report
+}
+
+func addProblem(report *protocol.HealthReport, description, action string) {
+	report.Problems = append(report.Problems, protocol.HealthProblem{Description: description, Action: action})
+}
+
+func (e *evidence) judgeBarrier(report *protocol.HealthReport, clusterMap *protocol.ClusterMap, timeout time.Duration) {
+	s := e.snapshot
+	switch {
+	case e.barrier == nil && len(s.Membership.Problems)+len(s.Sequencer.Problems) > 0:
+		// Those problems state the cause.
+	case e.barrier == nil:
+		addProblem(report, fmt.Sprintf("no sequencer leader committed its request within %v", timeout),
+			fmt.Sprintf("check that a majority of the voters %v is running, reachable and has free disk space", listVoters(clusterMap)))
+	case clusterMap.Version < e.barrier.MapVersion:
+		addProblem(report, fmt.Sprintf("it has version %d of the cluster map, and the leader has %d", clusterMap.Version, e.barrier.MapVersion),
+			"wait; if it persists, check its connection to the leader")
+	case isVoter(clusterMap, report.Node) && s.Sequencer.DurableIndex < e.barrier.Index:
+		addProblem(report, fmt.Sprintf("its sequencer log is %d entries behind the leader's", e.barrier.Index-s.Sequencer.DurableIndex),
+			"keep the other voters running; if it persists, check its disk and its connection to the leader")
+	}
+}
+
+// judgeReplica takes the hosted partitions from clusterMap, so that one which
+// the replica has not opened yet counts as behind.
+func (e *evidence) judgeReplica(report *protocol.HealthReport, clusterMap *protocol.ClusterMap, timeout time.Duration) {
+	state := &e.snapshot.Replica
+	isStalled := state.DurableLogEnd < e.logEnd
+	behindCount := 0
+	for index := range clusterMap.Partitions {
+		if !slices.Contains(clusterMap.Partitions[index].Replicas, report.Node) {
+			continue
+		}
+		id := protocol.PartitionID(index)
+		partition := state.Partitions[id]
+		isWritable := partition.IsAcknowledging && !state.DiskFull && !isStalled
+		if isWritable {
+			report.Writable.Add(id)
+		}
+		if partition.Durable < report.Head || !partition.IsAcknowledging {
+			behindCount++
+			report.Lag = max(report.Lag, report.Head-min(partition.Durable, report.Head))
+		} else if isWritable && !partition.IsDamaged && e.barrier != nil {
+			report.Current.Add(id)
+		}
+	}
+	if isStalled && !state.DiskFull {
+		addProblem(report, fmt.Sprintf("a write to its record log has not completed within %v", timeout), "check its disk")
+	}
+	if behindCount > 0 && (report.Lag > 0 || len(state.Problems) == 0) {
+		addProblem(report, fmt.Sprintf("%d of its partitions are up to %d events behind", behindCount, report.Lag),
+			"keep their other replicas running until it has caught up")
+	}
+}
+
+func isVoter(clusterMap *protocol.ClusterMap, id protocol.NodeID) bool {
+	return slices.ContainsFunc(clusterMap.Voters, func(voter protocol.Voter) bool { return voter.Node == id && !voter.Learner })
+}
+
+// listVoters omits the learners.
+func listVoters(clusterMap *protocol.ClusterMap) (voters []protocol.NodeID) {
+	for _, voter := range clusterMap.Voters {
+		if !voter.Learner {
+			voters = append(voters, voter.Node)
+		}
+	}
+	return voters
+}

@@ -1,0 +1,133 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// minRedundantCount is the smallest group that keeps a majority without one member.
+const minRedundantCount = 3
+
+// reportTable holds the usable reports of a survey, by node.
+type reportTable map[protocol.NodeID]*protocol.HealthReport
+
+// BuildStatus describes the cluster from the reports that node self has
+// collected. It claims nothing for a node without a report. view may be nil.
+func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol.NodeID]*protocol.HealthReport) dcb.Status {
+	status := dcb.Status{Node: string(self), Health: dcb.HealthUnavailable, Nodes: []dcb.NodeStatus{}, Partitions: []dcb.PartitionStatus{}}
+	if own := reports[self]; own != nil {
+		status.Ready, status.Leader, status.Position = own.IsReady, string(own.Leader), own.Head
+	}
+	if view == nil {
+		status.Problems = listNodeProblems([]protocol.NodeID{self}, reports)
+		return status
+	}
+	status.ClusterID, status.Nodes, status.Redundant = FormatClusterID(view), DescribeNodes(view), isRedundant(view.Map)
+	// usable omits the report of a process that a later start has replaced.
+	usable, reporters := reportTable{self: reports[self]}, []protocol.NodeID{self}
+	for index := range view.Map.Nodes {
+		node := &view.Map.Nodes[index]
+		if report := reports[node.ID]; node.ID != self && report != nil && (report.Incarnation == 0 || report.Incarnation >= node.Incarnation) {
+			usable[node.ID], reporters = report, append(reporters, node.ID)
+		}
+		applyReport(&status.Nodes[index], node, usable[node.ID])
+	}
+	status.Partitions = describePartitions(view.Map, usable)
+	status.Problems = slices.Concat([]dcb.Problem{}, listClusterProblems(view.Map, &status), listNodeProblems(reporters, usable))
+	switch {
+	case status.Leader == "" || len(listPartitions(&status, dcb.HealthUnavailable)) > 0:
+	case len(status.Problems) > 0:
+		status.Health = dcb.HealthDegraded
+	default:
+		status.Health = dcb.HealthHealthy
+	}
+	return status
+}
+
+// FormatClusterID returns dcb.Status.ClusterID.
+func FormatClusterID(view *protocol.View) string { return fmt.Sprintf("%016x", view.Map.ClusterID) }
+
+// DescribeNodes returns what the map says of each node. That may be seconds
+// old, so no node is described as ready.
+func DescribeNodes(view *protocol.View) []dcb.NodeStatus {
+	preferred := placement.ChoosePreferredGateways(view.Map, view.Leader)
+	nodes := make([]dcb.NodeStatus, len(view.Map.Nodes))
+	for index, node := range view.Map.Nodes {
+		nodes[index] = dcb.NodeStatus{
+			PeerAddress:      string(node.ID),
+			GRPCAddress:      node.GRPCAddress,
+			HTTPAddress:      node.HTTPAddress,
+			Zone:             node.Zone,
+			Machine:          node.Machine,
+			Roles:            node.Roles.ListNames(),
+			State:            dcb.NodeUnknown,
+			Alive:            !node.Down,
+			Voter:            isVoter(view.Map, node.ID),
+			Draining:         node.Draining,
+			PreferredGateway: slices.Contains(preferred, node.ID),
+		}
+	}
+	return nodes
+}
+
+// applyReport completes described. report is nil if node gave none.
+func applyReport(described *dcb.NodeStatus, node *protocol.Node, report *protocol.HealthReport) {
+	described.Alive = report != nil
+	switch {
+	case report == nil && node.Down:
+		described.State = dcb.NodeDown
+	case report == nil:
+		described.State = dcb.NodeUnknown
+	case report.IsReady && !node.Down:
+		described.State = dcb.NodeReady
+	default:
+		described.State, described.Lag = dcb.NodeNotReady, report.Lag
+	}
+}
+
+func describePartitions(clusterMap *protocol.ClusterMap, reports reportTable) []dcb.PartitionStatus {
+	partitions := make([]dcb.PartitionStatus, len(clusterMap.Partitions))
+	for index, partition := range clusterMap.Partitions {
+		status := dcb.PartitionStatus{Partition: index, Learner: string(partition.Learner), Health: dcb.HealthHealthy}
+		writableCount := 0
+		for _, id := range partition.Replicas {
+			status.Replicas = append(status.Replicas, string(id))
+			report := reports[id]
+			if report == nil {
+				continue
+			}
+			status.AliveCount++
+			if report.Writable.Contains(protocol.PartitionID(index)) {
+				writableCount++
+			}
+			if report.Current.Contains(protocol.PartitionID(index)) {
+				status.CurrentCount++
+			}
+		}
+		if writableCount <= len(partition.Replicas)/2 {
+			status.Health = dcb.HealthUnavailable
+		} else if status.CurrentCount < len(partition.Replicas) {
+			status.Health = dcb.HealthDegraded
+		}
+		partitions[index] = status
+	}
+	return partitions
+}
+
+func listPartitions(status *dcb.Status, health dcb.Health) (partitions []int) {
+	for _, partition := range status.Partitions {
+		if partition.Health == health {
+			partitions = append(partitions, partition.Partition)
+		}
+	}
+	return partitions
+}
+
+func isRedundant(clusterMap *protocol.ClusterMap) bool {
+	return len(listVoters(clusterMap)) >= minRedundantCount &&
+		!slices.ContainsFunc(clusterMap.Partitions, func(partition protocol.Partition) bool { return len(partition.Replicas) < minRedundantCount })
+}
