@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/wildgate/tagstore/internal/testing/race"
 )
 
 func TestHeapGrowsIntoMappedPagesAndKeepsItsContents(t *testing.T) {
@@ -18,6 +20,9 @@ func TestHeapGrowsIntoMappedPagesAndKeepsItsContents(t *testing.T) {
 	MapHeap(4 * blockBytes)
 	require.Equal(t, blockBytes, bytes.Count(existing, []byte{7}))
 
+	if race.IsEnabled {
+		t.Skip("the race detector's shadow memory causes page faults of its own")
+	}
 	// Filling an unmapped block would take one fault per page.
 	var before, after unix.Rusage
 	require.NoError(t, unix.Getrusage(unix.RUSAGE_SELF, &before))

@@ -14,20 +14,31 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"github.com/wildgate/tagstore/internal/testing/race"
 )
 
 const (
 	fixedSeedCount = 300
+	// raceSeedCount is lower, because a simulation has one thread and is ten times slower with the race detector.
+	raceSeedCount = 20
 	// garbageCollectionPercent is high because the live heap is a few megabytes.
 	garbageCollectionPercent = 800
 )
 
 var (
 	firstSeed   = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount   = flag.Uint64("seed-count", fixedSeedCount, "number of consecutive seeds of TestSeeds")
+	seedCount   = flag.Uint64("seed-count", getDefaultSeedCount(), "number of consecutive seeds of TestSeeds")
 	maxFailures = flag.Int("max-failures", 20, "number of failed seeds after which TestSeeds starts no more")
 	isTracing   = flag.Bool("print-trace", false, "print every message, fault and log line; use with one seed or one scenario")
 )
+
+func getDefaultSeedCount() uint64 {
+	if race.IsEnabled {
+		return raceSeedCount
+	}
+	return fixedSeedCount
+}
 
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(garbageCollectionPercent)

@@ -7,15 +7,22 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/testing/localcluster"
+	"github.com/wildgate/tagstore/internal/testing/race"
 )
 
-const startTimeout = 90 * time.Second
+const (
+	startTimeout = 90 * time.Second
+	// minRaceCoreCount is the number of cores from which clusters of nodes with
+	// the race detector keep their production timeouts.
+	minRaceCoreCount = 8
+)
 
 // buildOnce writes to the module's bin directory, under a name per test
 // package, so that runs leave no temporary files and reuse the linked binary.
@@ -26,7 +33,15 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	}
 	root := filepath.Dir(strings.TrimSpace(string(moduleFile)))
 	binary := filepath.Join(root, "bin", "test", filepath.Base(os.Args[0]), "tagstore")
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "./cmd/tagstore")
+	detectsRaces := race.IsEnabled && runtime.NumCPU() >= minRaceCoreCount
+	if detectsRaces {
+		binary += "-race"
+		// A node then fails at its first race, instead of at an exit that a test's kill prevents.
+		if err := os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0"); err != nil {
+			return "", err
+		}
+	}
+	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprint("-race=", detectsRaces), "-o", binary, "./cmd/tagstore")
 	build.Dir = root
 	if output, err := build.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("build tagstore: %w\n%s", err, output)
@@ -61,6 +76,11 @@ func Start(t testing.TB, config localcluster.Config) *localcluster.Cluster {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
+		for index := range cluster.Nodes() {
+			if content, _ := os.ReadFile(cluster.Nodes()[index].LogPath); strings.Contains(string(content), "WARNING: DATA RACE") {
+				t.Errorf("node %d has a data race:\n%s", index, content)
+			}
+		}
 		if t.Failed() {
 			for index := range cluster.Nodes() {
 				t.Logf("log of node %d:\n%s", index, cluster.ReadLogTail(index))
