@@ -35,7 +35,8 @@ A seed costs 0.09 to 0.13 CPU-seconds on a shared machine. A quarter is allocati
 | 12 | 1 of 110,000 | **Permanent outage.** After a change from two voters to one, a crash lost the commit index of the removal. Raft needed the vote of a member that the roster no longer listed. | The only voter commits through the roster's version. Members of the applied map stay addressable. |
 | 13 | 1 of 100,000 | Of two concurrent `init` calls, the loser's `Bootstrap` was delayed by 5 s and claimed a voter that had just been wiped. | `Bootstrap` must repeat a nonce of the voter's current process start. |
 | 14 | 1 of 40,000 | **No cluster formed.** A voter crashed before it stored the first map, and an overlapping `init` claimed it. The second voter abandoned the first cluster. The third had won an election and so left recovery, where alone that decision was made. A scenario for the next step showed that an agent that had received the first map stayed bound to it. | A leaderless voter also yields on the reply to a fence query, as it would after a restart. An agent discards the first map when the leader falls silent. Never yielding after a vote was rejected: the candidate may yield before that vote arrives. |
-| 15 | 5 of 20,000, all with overlapping `init` calls and 1 s of faults | **No cluster formed.** Voters abandoned their cluster for one whose only voter had not synced its map. That voter crashed and then joined the abandoned cluster. | Voters yield only to a durable map. Losing that voter's disk at this moment still requires a new `init`. |
+| 15 | 5 of 20,000, all with overlapping `init` calls and 1 s of faults | **No cluster formed.** Voters abandoned their cluster for one whose only voter had not synced its map. That voter crashed and then joined the abandoned cluster. | Voters yield only to a durable map. |
+| 16 | 58 of 4,000 with overlapping `init` calls and one disk lost within 2 s | **No cluster formed.** Voters adopted the first roster without the map, which only the lost disk held. Or a voter kept refusing the cluster that it had abandoned for one that then vanished. | An empty voter fetches and stores the first map before it adopts that roster. An abandoned cluster is refused for three election timeouts. 6 of 12,000 runs still fail. In the three examined, a second voter had not joined yet when a leader was elected, which is the state of two empty voters. |
 
 ## Where the test was wrong
 

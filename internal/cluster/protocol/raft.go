@@ -45,6 +45,8 @@ type RecoveryReply struct {
 	CommitIndex uint64
 	// HasLeader is set if the sender leads or follows a leader.
 	HasLeader bool
+	// InitialMap is set if the requester has no roster, and the cluster has not formed yet.
+	InitialMap *ClusterMap
 }
 
 // SnapshotRequest asks the leader for the data of its snapshot at Index, from Offset.
@@ -90,6 +92,7 @@ func (m *RecoveryReply) Code(c *Codec) {
 	c.Uvarint(&m.LastIndex)
 	c.Bool(&m.Intact, &m.IsCandidate, &m.IsLeader, &m.HasLeader)
 	c.Uvarint(&m.CommitIndex)
+	CodeOptional(c, &m.InitialMap, (*ClusterMap).Code)
 }
 
 // Code implements Codable.

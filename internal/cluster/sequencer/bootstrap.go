@@ -22,20 +22,34 @@ func (s *Sequencer) handleBootstrap(from protocol.Address, request *protocol.Boo
 	if clusterMap == nil || findMemberID(clusterMap.Voters, s.env.Address().Node) == 0 {
 		return
 	}
-	isEmpty := s.state.clusterMap == nil && s.member == nil && !s.log.IsDamaged()
-	if isEmpty && request.Nonce == s.startNonce && s.mayJoin(&protocol.Roster{ClusterID: clusterMap.ClusterID}) {
-		*s.state = state{applied: bootstrapEntry, clusterMap: clusterMap, feeds: make([]partitionFeed, len(clusterMap.Partitions))}
-		snapshot := raftlog.Snapshot{Index: bootstrapEntry.Index, Term: bootstrapEntry.Term, Data: protocol.Encode(nil, s.state)}
-		if err := s.log.InstallSnapshot(snapshot); err != nil {
-			s.env.Fail(err)
-			return
-		}
-		// Recovery spreads the roster. If a crash then lost the snapshot, the other
-		// voters would belong to a cluster whose map nobody has.
-		s.roster.ClusterID = clusterMap.ClusterID
-		s.log.AfterSync(func() { s.adoptMap(clusterMap) })
+	if request.Nonce == s.startNonce {
+		s.storeInitialMap(clusterMap)
 	}
 	s.sendBootstrapReply(from)
+}
+
+// storeInitialMap does nothing unless the node is empty and a voter of clusterMap.
+func (s *Sequencer) storeInitialMap(clusterMap *protocol.ClusterMap) {
+	isEmpty := s.state.clusterMap == nil && s.member == nil && !s.log.IsDamaged()
+	if !isEmpty || findMemberID(clusterMap.Voters, s.env.Address().Node) == 0 || !s.mayJoin(&protocol.Roster{ClusterID: clusterMap.ClusterID}) {
+		return
+	}
+	*s.state = state{applied: bootstrapEntry, clusterMap: clusterMap, feeds: make([]partitionFeed, len(clusterMap.Partitions))}
+	snapshot := raftlog.Snapshot{Index: bootstrapEntry.Index, Term: bootstrapEntry.Term, Data: protocol.Encode(nil, s.state)}
+	if err := s.log.InstallSnapshot(snapshot); err != nil {
+		s.env.Fail(err)
+		return
+	}
+	// Recovery spreads the roster, and other voters may yield to it, so it waits for the sync.
+	s.roster.ClusterID = clusterMap.ClusterID
+	s.log.AfterSync(func() { s.adoptMap(clusterMap) })
+}
+
+// needsInitialMap reports whether the node must store the first map before it
+// adopts roster. Otherwise the loss of one disk could leave the voters in a
+// cluster whose map nobody has.
+func (s *Sequencer) needsInitialMap(roster *protocol.Roster) bool {
+	return roster.Version == bootstrapEntry.Index && s.roster.Version == 0 && !s.log.IsDamaged() && s.mayJoin(roster)
 }
 
 // sendBootstrapReply names the node's cluster once the bootstrap snapshot is durable.
@@ -69,7 +83,8 @@ func (s *Sequencer) yieldToCluster(voter protocol.NodeID, reply *protocol.Recove
 	}
 	s.env.Probe("sequencer_bootstrap_abandoned")
 	s.env.Logger().Warn("abandoned a cluster that cannot form, because another initialization has claimed a voter", "voter", voter)
-	s.abandonedClusterID = s.roster.ClusterID
+	// The other cluster may vanish with one disk, and this one must then be able to form after all.
+	s.abandonedClusterID, s.abandonedUntil = s.roster.ClusterID, s.env.Now()+recoveryRoundTimeouts*s.config.ElectionTimeout
 	*s.state, s.roster, s.fences = state{}, protocol.Roster{}, newPeerFences(s.env, &s.roster)
 	s.memberID, s.member, s.leader, s.recovery = 0, nil, nil, nil
 }

@@ -207,6 +207,10 @@ func (s *Sequencer) hasLostCommitOfLastRemoval() bool {
 }
 
 func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protocol.RecoveryRequest) {
+	if s.needsInitialMap(&request.Roster) {
+		s.env.Send(from, &protocol.RecoveryRequest{Roster: protocol.Roster{ClusterID: request.Roster.ClusterID}})
+		return
+	}
 	if !s.adoptRoster(request.Roster) {
 		s.env.Send(from, &protocol.RecoveryReply{Nonce: request.Nonce, Roster: s.roster})
 		return
@@ -217,6 +221,9 @@ func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protoc
 		Nonce: request.Nonce, Roster: s.roster, Intact: s.isLogIntact(),
 		Term: max(s.log.GetHardState().Term, last.Term), LastTerm: last.Term, LastIndex: last.Index,
 	}
+	if clusterMap := s.state.clusterMap; request.Roster.Version == 0 && clusterMap != nil && !hasFormed(&s.roster) {
+		reply.InitialMap = clusterMap
+	}
 	if s.member != nil {
 		status := s.member.node.BasicStatus()
 		reply.Term, reply.CommitIndex, reply.HasLeader = status.GetTerm(), status.GetCommit(), status.Lead != raft.None
@@ -226,6 +233,12 @@ func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protoc
 }
 
 func (s *Sequencer) handleRecoveryReply(from protocol.Address, reply *protocol.RecoveryReply) {
+	if s.needsInitialMap(&reply.Roster) {
+		if reply.InitialMap != nil {
+			s.storeInitialMap(reply.InitialMap)
+		}
+		return
+	}
 	if !s.adoptRoster(reply.Roster) {
 		s.yieldToCluster(from.Node, reply)
 		return

@@ -43,7 +43,7 @@ func (s *Sequencer) mayJoin(roster *protocol.Roster) bool {
 	if s.roster.ClusterID != 0 {
 		return roster.ClusterID == s.roster.ClusterID
 	}
-	return roster.ClusterID != s.abandonedClusterID || hasFormed(roster)
+	return roster.ClusterID != s.abandonedClusterID || hasFormed(roster) || s.env.Now() >= s.abandonedUntil
 }
 
 // adoptRoster keeps roster if it is newer, and starts recovery if it gives

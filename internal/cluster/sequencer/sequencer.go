@@ -37,8 +37,9 @@ type Sequencer struct {
 	roster protocol.Roster
 	// startNonce identifies this process start to an initialization.
 	startNonce uint64
-	// abandonedClusterID is set by yieldToCluster.
+	// abandonedClusterID is set by yieldToCluster, and refused until abandonedUntil.
 	abandonedClusterID uint64
+	abandonedUntil     time.Duration
 	// viewLeader is the leader according to the node's membership agent.
 	viewLeader protocol.NodeID
 

@@ -1,0 +1,68 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
+)
+
+// runWithoutInitializer runs script on nodes that no call of Initialize can bootstrap.
+func runWithoutInitializer(t *testing.T, nodeCount int, script func(s scenario)) {
+	runBootstrapScenario(t, repeatRoles(allRoles, nodeCount), func(s scenario) {
+		s.hasStoppedInitializing = true
+		for _, n := range s.nodes {
+			s.killProcess(n)
+			s.startProcess(n)
+		}
+		script(s)
+	})
+}
+
+// claimFirstVoter acts as an initializer of the cluster clusterID that crashes once voters[0] has stored the map.
+func (s scenario) claimFirstVoter(clusterID uint64, voters ...*node) {
+	var infos []protocol.NodeInfo
+	for _, voter := range voters {
+		infos = append(infos, voter.info)
+	}
+	initialMap, err := placement.NewInitialMap(clusterID, protocol.Hasher{PartitionCount: uint16(s.settings.partitionCount)}, infos)
+	s.NoError(err)
+	replies := interceptMessages(s, func(to protocol.NodeID, _ *protocol.BootstrapReply) bool { return to == auditorAddress.Node })
+	first := protocol.Address{Node: voters[0].info.ID, Actor: protocol.ActorSequencer}
+	s.deliverMessage(envelope{auditorAddress, first, &protocol.ClusterQuery{}})
+	s.deliverMessage(envelope{auditorAddress, first, &protocol.Bootstrap{Map: initialMap, Nonce: (*replies)[0].message.(*protocol.BootstrapReply).Nonce}})
+	s.network.intercept = nil
+	s.advanceTime(100 * time.Millisecond)
+}
+
+func (s scenario) restartOnEmptyDisk(n *node) {
+	s.replaceDisk(n, disk.New(s.random))
+	s.startProcess(n)
+}
+
+func TestClusterFormsAfterItsFirstVoterLosesItsDisk(t *testing.T) {
+	runWithoutInitializer(t, 3, func(s scenario) {
+		reconnect := s.isolateNodes(s.nodes[2])
+		s.claimFirstVoter(1, s.nodes...)
+		s.restartOnEmptyDisk(s.nodes[0])
+		reconnect()
+		s.waitUntilConverged()
+	})
+}
+
+func TestAbandonedClusterFormsAfterItsRivalLosesItsOnlyDisk(t *testing.T) {
+	runWithoutInitializer(t, 4, func(s scenario) {
+		yielding, remaining, rival := s.nodes[0], s.nodes[1], s.nodes[2]
+		reconnect := s.isolateNodes(rival)
+		s.claimFirstVoter(1, yielding, remaining, rival)
+		s.claimFirstVoter(2, rival, remaining, s.nodes[3])
+		reconnect()
+		reconnect = s.cutLinks(func(from, to *node) bool { return from == rival && to != yielding })
+		s.waitForCounter("sequencer_bootstrap_abandoned", 1)
+		s.restartOnEmptyDisk(rival)
+		reconnect()
+		s.waitUntilConverged()
+	})
+}
