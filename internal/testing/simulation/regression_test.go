@@ -352,7 +352,7 @@ func TestFirstMapDoesNotBindAgentToAbandonedCluster(t *testing.T) {
 // holds. A second cluster then claims one of its voters, and all nodes must join that one.
 func (s scenario) replaceUnformedCluster(isLastMessage func(protocol.Message) bool) {
 	s.hasStoppedInitializing = true
-	// This voter answers recovery requests, but never stores the first map.
+	// This voter answers recovery requests, and then loses the first map with its disk.
 	claimed := s.nodes[1]
 	var firstClusterID uint64
 	var isStalled bool
@@ -361,14 +361,13 @@ func (s scenario) replaceUnformedCluster(isLastMessage func(protocol.Message) bo
 		switch message := sent.message.(type) {
 		case *protocol.Bootstrap:
 			firstClusterID = cmp.Or(firstClusterID, message.Map.ClusterID)
-			return message.Map.ClusterID == firstClusterID && sent.to.Node == claimed.info.ID
 		case *protocol.RaftMessage:
 			return message.ClusterID == firstClusterID && (isStalled || sent.to.Node == claimed.info.ID)
 		}
 		return false
 	}
 	s.waitForCondition("the first cluster has stalled", func() bool { return isStalled })
-	s.killProcess(claimed)
+	s.replaceDisk(claimed, disk.New(s.random))
 	s.addNode(allRoles)
 	initializer := s.addNode(allRoles)
 	reconnect := s.isolateNodes(s.nodes[0], s.nodes[2])

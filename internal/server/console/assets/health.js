@@ -34,7 +34,8 @@ export function getNodeState({ status }, address) {
 
 /** @param {Overview} overview @returns {Problem[]} */
 export function listProblems({ status, reports }) {
-  const action = "Check that it runs, that the other nodes can reach its HTTP address, and that it has the same tokens.";
+  const action =
+    "Check that it runs, that the other nodes can reach its HTTP address, and that it has the same tokens.";
   const failed = reports.filter((report) => report.error);
   return [
     ...status.problems,
