@@ -43,7 +43,7 @@ const (
 	maxRemoteWaiterCount = 4096
 )
 
-// Checker is the health machine of one process. It has no durable state.
+// Checker is the health machine of one process, and the companion of its membership agent. It has no durable state.
 // Its methods must be called as steps of the machine.
 type Checker struct {
 	env          machine.Environment
@@ -113,7 +113,7 @@ func (c *Checker) GetIdleDuration() time.Duration {
 func (c *Checker) getNodeID() protocol.NodeID { return c.env.Address().Node }
 
 func getCheckerAddress(id protocol.NodeID) protocol.Address {
-	return protocol.Address{Node: id, Actor: protocol.ActorHealth}
+	return protocol.Address{Node: id, Actor: protocol.ActorMembership}
 }
 
 func (c *Checker) scaleTimeout(base time.Duration) time.Duration {

@@ -13,7 +13,6 @@ const (
 	ActorMembership Actor = iota
 	ActorSequencer
 	ActorReplica
-	ActorHealth
 	ActorGateway
 )
 

@@ -34,7 +34,7 @@ type Node struct {
 	membership actor[*membership.Agent]
 	sequencer  actor[*sequencer.Sequencer]
 	replica    actor[*replica.Replica]
-	health     actor[*health.Checker]
+	checker    *health.Checker
 	lanes      []actor[*gateway.Gateway]
 	// view is nil until the node has registered.
 	view atomic.Pointer[protocol.View]
@@ -63,7 +63,7 @@ func Start(config Config) (*Node, error) {
 		probes:   newProbeCounter(),
 		failures: make(chan error, 1),
 	}
-	for _, runPhase := range []func() error{n.loadCredentials, n.openListeners, n.openDataDirectory, n.startMachines, n.startServers} {
+	for _, runPhase := range []func() error{n.loadCredentials, n.openListeners, n.openDataDirectory, n.startMachines, n.startChecker, n.startServers} {
 		if err := runPhase(); err != nil {
 			return nil, errors.Join(err, n.Stop())
 		}

@@ -26,6 +26,13 @@ const (
 	maxHotTagCount = 10
 )
 
+// startChecker follows startMachines, because the checker reads every machine.
+func (n *Node) startChecker() error {
+	n.checker = health.New(n.membership.loop, n.takeSnapshot)
+	n.membership.loop.Post(func() { n.membership.machine.AttachCompanion(n.checker) })
+	return nil
+}
+
 // takeSnapshot returns the state of the node's machines.
 func (n *Node) takeSnapshot() *health.Snapshot {
 	s := &health.Snapshot{}
@@ -67,7 +74,7 @@ func awaitChecker[Result any](n *Node, start func(done func(Result)), fallback R
 		return fallback
 	}
 	results := make(chan Result, 1)
-	n.health.loop.Post(func() { start(func(result Result) { results <- result }) })
+	n.membership.loop.Post(func() { start(func(result Result) { results <- result }) })
 	select {
 	case result := <-results:
 		return result
@@ -77,7 +84,7 @@ func awaitChecker[Result any](n *Node, start func(done func(Result)), fallback R
 }
 
 func (n *Node) checkHealth() *protocol.HealthReport {
-	return awaitChecker(n, n.health.machine.CheckNode, &protocol.HealthReport{})
+	return awaitChecker(n, n.checker.CheckNode, &protocol.HealthReport{})
 }
 
 // IsReady reports whether the node has no fault, and holds every commit that preceded the call.
@@ -92,7 +99,7 @@ func (n *Node) isServing() bool {
 }
 
 func (n *Node) surveyCluster() dcb.Status {
-	return awaitChecker(n, n.health.machine.SurveyCluster, health.BuildStatus(n.info.ID, nil, nil))
+	return awaitChecker(n, n.checker.SurveyCluster, health.BuildStatus(n.info.ID, nil, nil))
 }
 
 // GetStatus asks every node for its health, with or without a leader.

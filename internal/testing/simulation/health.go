@@ -101,7 +101,7 @@ func (c *cluster) requestHealthReports(previous *truth) {
 
 func (c *cluster) requestReadiness(p *process, start *truth) *outcome[bool] {
 	answer := &outcome[bool]{err: errUnanswered}
-	p.environments[protocol.ActorHealth].postStep(func() {
+	p.environments[protocol.ActorMembership].postStep(func() {
 		p.checker.CheckNode(func(report *protocol.HealthReport) {
 			answer.result, answer.err = report.IsReady, nil
 			c.counters[fmt.Sprint("health.ready_", report.IsReady)]++
@@ -118,7 +118,7 @@ func (c *cluster) requestReadiness(p *process, start *truth) *outcome[bool] {
 
 func (c *cluster) requestStatus(p *process, start *truth) *outcome[dcb.Status] {
 	answer := &outcome[dcb.Status]{err: errUnanswered}
-	p.environments[protocol.ActorHealth].postStep(func() {
+	p.environments[protocol.ActorMembership].postStep(func() {
 		p.checker.SurveyCluster(func(status dcb.Status) {
 			answer.result, answer.err = status, nil
 			c.counters["health."+string(status.Health)]++

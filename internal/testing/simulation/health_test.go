@@ -171,14 +171,15 @@ func TestSurveyOfALargeClusterUsesTheRelays(t *testing.T) {
 		requester := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return tree.GetRelays(n.info.ID) != nil })]
 		requestCount, receivers, leaderPeers := 0, map[protocol.NodeID]bool{}, map[protocol.NodeID]bool{}
 		s.network.intercept = func(sent envelope) bool {
-			if _, isRequest := sent.message.(*protocol.BarrierRequest); isRequest && sent.to.Actor == protocol.ActorSequencer {
-				leaderPeers[sent.from.Node] = true
-			}
-			if sent.from.Actor == protocol.ActorHealth {
+			switch sent.message.(type) {
+			case *protocol.BarrierRequest, *protocol.Barrier, *protocol.HealthPing, *protocol.HealthRequest, *protocol.HealthReply:
 				requestCount++
-			}
-			if sent.from == requester.process.environments[protocol.ActorHealth].Address() {
-				receivers[sent.to.Node] = true
+				if sent.to.Actor == protocol.ActorSequencer {
+					leaderPeers[sent.from.Node] = true
+				}
+				if sent.from.Node == requester.info.ID {
+					receivers[sent.to.Node] = true
+				}
 			}
 			return false
 		}

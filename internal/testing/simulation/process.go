@@ -95,11 +95,10 @@ func (p *process) createMachines() (err error) {
 		created := gateway.New(env, settings.gateway)
 		env.machine, p.lanes = created, append(p.lanes, &gatewayLane{Backend: gateway.NewBackend(created, env.postStep)})
 	}
-	p.checker = health.New(p.addEnvironment(protocol.ActorHealth), p.takeSnapshot)
-	p.environments[protocol.ActorHealth].machine = p.checker
 	env := p.addEnvironment(protocol.ActorMembership)
 	p.agent = membership.New(env, membership.Config{Info: p.node.info, Seeds: p.cluster.listSeeds(), OnView: p.publishView})
-	env.machine = p.agent
+	env.machine, p.checker = p.agent, health.New(env, p.takeSnapshot)
+	p.agent.AttachCompanion(p.checker)
 	return nil
 }
 
