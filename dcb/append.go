@@ -51,6 +51,11 @@ type ChainLink struct {
 	DependsOn []uint64
 	// SeenCounts is empty (all zero) or has one count per query item.
 	SeenCounts []uint64
+	// HandoffIDs is empty or has one element per query item: 0, or a
+	// LockNote.HandoffID that this chain received in the last 5 s. The item is
+	// then checked after the last event of the append that the ID names. The
+	// member fails with CodeDependencyFailed unless that append commits first.
+	HandoffIDs []uint64
 }
 
 // Limit bounds the total of the events that match Item after After, the
