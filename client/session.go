@@ -68,7 +68,12 @@ func (c *Client) openSession(ctx context.Context, address string) (*session, err
 	if err != nil {
 		s.cancel(err)
 		name, _ := splitAddress(address)
-		if err = tagstorev1.FromGRPCError(err); !slices.Contains(c.config.Endpoints, name) {
+		err = tagstorev1.FromGRPCError(err)
+		// A stale address leads to another cluster. Only a new connection resolves the name again.
+		if code := dcb.GetCode(err); code == dcb.CodeClusterChanged || code == dcb.CodeUnauthenticated {
+			c.connections.discardConnection(shared)
+		}
+		if !slices.Contains(c.config.Endpoints, name) {
 			// A discovered address may lead to an unrelated cluster, whose refusal means nothing.
 			err = errors.New(err.Error())
 		}
