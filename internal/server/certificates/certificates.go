@@ -1,4 +1,4 @@
-// Package certificates creates a cluster's certificate authority and node certificates.
+// Package certificates creates, renews and loads a cluster's certificate authority and node certificates.
 package certificates
 
 import (
@@ -22,14 +22,18 @@ import (
 
 // A certificate called name is stored as name.crt and name.key.
 const (
-	AuthorityName     = "ca"
-	certificateSuffix = ".crt"
-	keySuffix         = ".key"
+	AuthorityName        = "ca"
+	certificateSuffix    = ".crt"
+	keySuffix            = ".key"
+	certificateMode      = 0o644
+	keyMode              = 0o600
+	certificateBlockType = "CERTIFICATE"
 )
 
 const (
-	authorityLifetime = 10 * 365 * 24 * time.Hour
-	nodeLifetime      = 2 * 365 * 24 * time.Hour
+	authorityCommonName = "tagstore authority"
+	authorityLifetime   = 10 * 365 * 24 * time.Hour
+	nodeLifetime        = 2 * 365 * 24 * time.Hour
 	// maxClockSkew backdates certificates for machines whose clocks are behind.
 	maxClockSkew = time.Hour
 )
@@ -40,6 +44,8 @@ var hostNamePattern = regexp.MustCompile(`^\w[\w.-]*$`)
 type Authority struct {
 	directory string
 	keyPair   tls.Certificate
+	// bundle is the content of the certificate file: keyPair.Leaf, and during a rotation its predecessors.
+	bundle []*x509.Certificate
 }
 
 // OpenAuthority loads the authority in directory, or creates one if there is none.
@@ -49,17 +55,36 @@ func OpenAuthority(directory string) (*Authority, error) {
 	}
 	path := filepath.Join(directory, AuthorityName)
 	if _, err := os.Stat(path + certificateSuffix); errors.Is(err, fs.ErrNotExist) {
-		template := newTemplate("tagstore authority", authorityLifetime)
-		template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
-		if err := writeKeyPair(path, template, nil); err != nil {
+		if err := writeKeyPair(path, newAuthorityTemplate(), nil); err != nil {
 			return nil, err
 		}
 	}
-	keyPair, err := tls.LoadX509KeyPair(path+certificateSuffix, path+keySuffix)
-	if err != nil {
-		return nil, fmt.Errorf("load the authority in %s: %w", directory, err)
+	return LoadAuthority(directory)
+}
+
+// LoadAuthority loads the authority in directory.
+func LoadAuthority(directory string) (*Authority, error) {
+	a := &Authority{directory: directory}
+	key, err := os.ReadFile(a.getPath(keySuffix))
+	if err == nil {
+		a.bundle, err = readCertificates(a.getPath(certificateSuffix))
 	}
-	return &Authority{directory: directory, keyPair: keyPair}, nil
+	for _, certificate := range a.bundle {
+		if a.keyPair, err = tls.X509KeyPair(encodeCertificates(certificate), key); err == nil {
+			return a, nil
+		}
+	}
+	return nil, fmt.Errorf("load the authority in %s: %w", directory, err)
+}
+
+func (a *Authority) getPath(suffix string) string {
+	return filepath.Join(a.directory, AuthorityName+suffix)
+}
+
+func newAuthorityTemplate() *x509.Certificate {
+	template := newTemplate(authorityCommonName, authorityLifetime)
+	template.IsCA, template.MaxPathLenZero, template.KeyUsage = true, true, x509.KeyUsageCertSign
+	return template
 }
 
 // IssueNodeCertificate writes a certificate for hosts, which are DNS names or
@@ -87,27 +112,43 @@ func newTemplate(name string, lifetime time.Duration) *x509.Certificate {
 	return &x509.Certificate{Subject: pkix.Name{CommonName: name}, NotBefore: now.Add(-maxClockSkew), NotAfter: now.Add(lifetime), BasicConstraintsValid: true}
 }
 
-// writeKeyPair self-signs template if signer is nil.
 func writeKeyPair(path string, template *x509.Certificate, signer *tls.Certificate) error {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	certificate, key, err := generateKeyPair(template, signer)
 	if err != nil {
 		return err
+	}
+	if err := CreateFile(path+keySuffix, key, keyMode); err != nil {
+		return err
+	}
+	return CreateFile(path+certificateSuffix, certificate, certificateMode)
+}
+
+// generateKeyPair returns PEM. It self-signs template if signer is nil.
+func generateKeyPair(template *x509.Certificate, signer *tls.Certificate) (certificate, encodedKey []byte, err error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
 	}
 	if signer == nil {
 		signer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, key.Public(), signer.PrivateKey)
-	if err != nil {
-		return err
+	if certificate, err = signCertificate(template, key.Public(), signer); err != nil {
+		return nil, nil, err
 	}
-	encodedKey, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return err
+	encodedKey, err = x509.MarshalPKCS8PrivateKey(key)
+	return certificate, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), err
+}
+
+func signCertificate(template *x509.Certificate, publicKey any, signer *tls.Certificate) ([]byte, error) {
+	raw, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, publicKey, signer.PrivateKey)
+	return encodeCertificates(&x509.Certificate{Raw: raw}), err
+}
+
+func encodeCertificates(certificates ...*x509.Certificate) (encoded []byte) {
+	for _, certificate := range certificates {
+		encoded = append(encoded, pem.EncodeToMemory(&pem.Block{Type: certificateBlockType, Bytes: certificate.Raw})...)
 	}
-	if err := CreateFile(path+keySuffix, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: encodedKey}), 0o600); err != nil {
-		return err
-	}
-	return CreateFile(path+certificateSuffix, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate}), 0o644)
+	return encoded
 }
 
 // CreateFile writes a new file. It never overwrites one, which may hold a secret in use.
