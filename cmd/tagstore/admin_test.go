@@ -83,14 +83,9 @@ func TestCertsKeepsExistingFilesAndRefusesInvalidHosts(t *testing.T) {
 }
 
 func TestSecuredClusterRequiresTokensAndPeerCertificates(t *testing.T) {
-	directory := t.TempDir()
-	own, foreign := createTestCredentials(t, directory), createTestCredentials(t, t.TempDir())
-	clientTLS := &tls.Config{RootCAs: own.authorities}
+	cluster, foreign := startSecuredCluster(t, 3), createTestCredentials(t, t.TempDir())
+	own, directory, clientTLS := cluster.testCredentials, cluster.directory, cluster.clientTLS
 	operatorToken, applicationToken := own.tokens[0].Secret, own.tokens[1].Secret
-	cluster := clustertest.Start(t, localcluster.Config{PartitionCount: 4, TLS: clientTLS, Token: operatorToken, ServeArguments: []string{
-		"--tls-ca", directory + "/ca.crt", "--tls-cert", directory + "/localhost.crt", "--tls-key", directory + "/localhost.key",
-		"--tokens-file", directory + "/tokens.yaml",
-	}})
 	require.Equal(t, 1, appendAndCountEvents(t, client.Config{Endpoints: cluster.GRPCEndpoints(), TLS: clientTLS, Token: applicationToken}))
 
 	target := cluster.Nodes()[0]

@@ -68,6 +68,7 @@ func validateDevConfig(config localcluster.Config) error {
 }
 
 func runDevCluster(ctx context.Context, output io.Writer, config localcluster.Config) error {
+	hangups := notifyHangups()
 	manifestPath := filepath.Join(config.Directory, localcluster.ManifestName)
 	config.OnExit = func(index int, node localcluster.Node, err error) {
 		reason := "exit status 0"
@@ -98,8 +99,16 @@ func runDevCluster(ctx context.Context, output io.Writer, config localcluster.Co
 		fmt.Fprintf(output, devExample, baseURL)
 	}
 	fmt.Fprintf(output, "\nThe web console is at %s/\nCtrl-C stops the cluster and keeps its data.\n", baseURL)
-	<-ctx.Done()
-	return nil
+	for {
+		select {
+		case <-hangups:
+			for index := range nodes {
+				_ = cluster.ReloadNode(index) // Fails only for a node that has ended.
+			}
+		case <-ctx.Done():
+			return nil
+		}
+	}
 }
 
 const devExample = `

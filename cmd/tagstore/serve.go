@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
+	"os/signal"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -22,16 +25,17 @@ func newServeCommand() *cobra.Command {
 		Use:   "serve",
 		Short: "Run one node",
 		Long: "Run one node. It joins the cluster of its seeds; `tagstore init` creates a new cluster.\n\n" +
-			"A setting comes from its flag, else from the environment (TAGSTORE_DATA_DIR for --data-dir),\nelse from the --config file.",
+			"A setting comes from its flag, else from the environment (TAGSTORE_DATA_DIR for --data-dir),\nelse from the --config file. SIGHUP reloads the certificates and the tokens.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
+			hangups := notifyHangups()
 			if err := applySettings(command.Flags()); err != nil {
 				return err
 			}
 			if config.Logger, err = newLogger(command.ErrOrStderr(), logFormat, logLevel); err != nil {
 				return err
 			}
-			return runNode(command, config)
+			return runNode(command, config, hangups)
 		},
 	}
 	flags := command.Flags()
@@ -92,19 +96,31 @@ func newLogger(output io.Writer, format string, level slog.Level) (*slog.Logger,
 	return nil, fmt.Errorf("log-format: %q is neither text nor json", format)
 }
 
-func runNode(command *cobra.Command, config node.Config) error {
+// notifyHangups keeps SIGHUP from ending the process, until it exits. One that
+// arrives during a start or a reload stays in the channel.
+func notifyHangups() <-chan os.Signal {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	return hangups
+}
+
+func runNode(command *cobra.Command, config node.Config, hangups <-chan os.Signal) error {
 	node.TuneGarbageCollector(config.MemoryBytes, config.PreallocateMemory)
 	running, err := node.Start(config)
 	if err != nil {
 		return err
 	}
-	select {
-	case err := <-running.Failures():
-		// After a failed fsync or a broken invariant nothing more may be
-		// written, so the process ends as in a crash.
-		return err
-	case <-command.Context().Done():
-		config.Logger.Info("node is shutting down")
-		return running.Stop()
+	for {
+		select {
+		case <-hangups:
+			running.ReloadCredentials()
+		case err := <-running.Failures():
+			// After a failed fsync or a broken invariant nothing more may be
+			// written, so the process ends as in a crash.
+			return err
+		case <-command.Context().Done():
+			config.Logger.Info("node is shutting down")
+			return running.Stop()
+		}
 	}
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"net"
 	"sync"
 	"time"
@@ -30,10 +31,10 @@ func (t *Transport) openConnection(dialContext context.Context, socket net.Conn,
 	defer context.AfterFunc(dialContext, cancel)()
 	connection := &outboundConnection{Conn: socket, ctx: ctx, cancel: cancel, isCompressed: compression.ShouldCompress(socket, t.config.TLS != nil)}
 	if t.config.TLS != nil {
-		config := t.config.TLS.Clone()
+		config := t.getTLSConfig(ctx, cancel).Clone()
 		config.ServerName, _, _ = net.SplitHostPort(string(key.peer)) // Resolve has parsed it.
 		if key.class == classSeed {
-			acceptAnyCertificateName(config)
+			AcceptAnyPeer(config, func() *x509.CertPool { return config.RootCAs })
 		}
 		connection.Conn = tls.Client(socket, config)
 	}

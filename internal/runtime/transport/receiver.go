@@ -7,8 +7,10 @@ import (
 	"errors"
 	"io"
 	"net"
+	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/connlimit"
 )
 
 // readBufferBytes lets one system call fetch a small frame with its header.
@@ -30,15 +32,17 @@ func (t *Transport) acceptConnections() {
 }
 
 func (t *Transport) serveConnection(socket net.Conn) {
+	limited := connlimit.Find(socket)
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = socket.Close() })
 	connection := socket
 	if t.config.TLS != nil {
-		connection = tls.Server(socket, t.config.TLS)
+		connection = tls.Server(socket, t.getTLSConfig(ctx, cancel))
 	}
 	hello, err := t.exchangeHello(connection)
 	if err == nil {
+		limited.Exempt()
 		reader := notifyingReader{Reader: connection, received: make(chan struct{}, 1)}
 		t.goroutines.Go(func() { t.sendKeepalives(connection, reader.received) })
 		defer close(reader.received)
@@ -66,9 +70,13 @@ func (r notifyingReader) Read(buffer []byte) (int, error) {
 }
 
 // sendKeepalives answers received data, so an idle connection costs nothing.
-// TCP's own keepalive detects a sender that vanished.
+// A sender closes an idle link within twice idleTimeout, so one that stays
+// silent for longer has vanished or leaked the connection.
 func (t *Transport) sendKeepalives(connection net.Conn, received <-chan struct{}) {
+	extendDeadline := func() { _ = connection.SetReadDeadline(time.Now().Add(3 * idleTimeout)) } // Read reports a closed socket.
+	extendDeadline()
 	for range received {
+		extendDeadline()
 		if _, err := connection.Write([]byte{0}); err != nil || !t.sleepUnlessClosed(keepaliveInterval) {
 			return
 		}

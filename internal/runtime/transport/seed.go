@@ -7,8 +7,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"math/rand/v2"
 )
 
@@ -30,19 +28,5 @@ func (l *link) forwardToSeedAddresses(pending []envelope) {
 		for _, next := range pending {
 			t.sendEnvelope(linkKey{peer: l.peer, class: classSeed, seedAddress: addresses[index]}, next, messageBytes)
 		}
-	}
-}
-
-// acceptAnyCertificateName makes config verify the authority but not the host
-// name, as the accepting end of every peer connection does.
-func acceptAnyCertificateName(config *tls.Config) {
-	config.InsecureSkipVerify = true
-	config.VerifyConnection = func(state tls.ConnectionState) error {
-		options := x509.VerifyOptions{Roots: config.RootCAs, Intermediates: x509.NewCertPool()}
-		for _, intermediate := range state.PeerCertificates[1:] {
-			options.Intermediates.AddCert(intermediate)
-		}
-		_, err := state.PeerCertificates[0].Verify(options)
-		return err
 	}
 }

@@ -57,8 +57,9 @@ type Config struct {
 	Seeds []string
 	// Resolve returns at least one IP address with port for a "host:port". It defaults to tcp.Resolve.
 	Resolve func(ctx context.Context, name string) ([]string, error)
-	// TLS, if set, is used for both dialing and accepting.
-	TLS    *tls.Config
+	// TLS, if set, returns the current configuration for both dialing and
+	// accepting. A connection is closed when the trust that it started with ends.
+	TLS    func() (config *tls.Config, trust context.Context)
 	Logger *slog.Logger
 	// Deliver receives each message with its approximate size in bytes. It is
 	// called concurrently and must not block.

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"crypto/sha256"
 	"fmt"
 	"strings"
 
@@ -81,38 +80,7 @@ func (t *Token) requireRight(required Right) error {
 	return dcb.Errorf(dcb.CodePermissionDenied, "token %q does not have the %s right", t.Name, strings.Join(names, " and "))
 }
 
-// authenticator is keyed by digest, so lookup time reveals nothing about a secret.
-type authenticator map[[sha256.Size]byte]*Token
-
-func newAuthenticator(tokens []Token) authenticator {
-	byDigest := authenticator{}
-	for _, token := range tokens {
-		token.Rights = expandRights(token.Rights)
-		byDigest[sha256.Sum256([]byte(token.Secret))] = &token
-	}
-	return byDigest
-}
-
 type callerKey struct{}
-
-// authorizeCaller checks an Authorization header and adds its token to ctx.
-func (a authenticator) authorizeCaller(ctx context.Context, header string, required Right) (context.Context, error) {
-	if len(a) == 0 {
-		return context.WithValue(ctx, callerKey{}, &Token{Rights: allRights}), nil
-	}
-	if required == RightNone {
-		return ctx, nil
-	}
-	scheme, secret, _ := strings.Cut(header, " ")
-	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
-		return ctx, dcb.Errorf(dcb.CodeUnauthenticated, `a token is required in the header "Authorization: Bearer TOKEN"`)
-	}
-	caller := a[sha256.Sum256([]byte(secret))]
-	if caller == nil {
-		return ctx, dcb.Errorf(dcb.CodeUnauthenticated, "the bearer token is not valid")
-	}
-	return context.WithValue(ctx, callerKey{}, caller), caller.requireRight(required)
-}
 
 // getCaller returns the token of a request, or one without rights.
 func getCaller(ctx context.Context) *Token {

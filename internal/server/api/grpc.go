@@ -3,10 +3,8 @@ package api
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -93,34 +91,4 @@ func (e *eventStoreService) Status(ctx context.Context, _ *tagstorev1.StatusRequ
 func (e *eventStoreService) Pipeline(stream tagstorev1.EventStore_PipelineServer) error {
 	offerCompression(stream)
 	return e.server.servePipeline(stream)
-}
-
-// healthService reports the readiness of the node for every service name.
-type healthService struct {
-	grpc_health_v1.UnimplementedHealthServer
-	server *Server
-}
-
-func (h *healthService) buildResponse() *grpc_health_v1.HealthCheckResponse {
-	if h.server.isReady() {
-		return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_SERVING}
-	}
-	return &grpc_health_v1.HealthCheckResponse{Status: grpc_health_v1.HealthCheckResponse_NOT_SERVING}
-}
-
-func (h *healthService) Check(context.Context, *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
-	return h.buildResponse(), nil
-}
-
-func (h *healthService) Watch(_ *grpc_health_v1.HealthCheckRequest, stream grpc_health_v1.Health_WatchServer) error {
-	reported := grpc_health_v1.HealthCheckResponse_UNKNOWN
-	for ticks := time.Tick(gatewayInfoMaxAge); stream.Context().Err() == nil && h.server.lifetime.Err() == nil; <-ticks {
-		if response := h.buildResponse(); response.Status != reported {
-			if err := stream.Send(response); err != nil {
-				return err
-			}
-			reported = response.Status
-		}
-	}
-	return tagstorev1.ToGRPCError(newShutdownError())
 }

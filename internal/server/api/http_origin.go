@@ -30,7 +30,7 @@ func checkOrigin(request *http.Request) error {
 // prevent that already, and the names of other interfaces are not known here.
 func (s *Server) checkHost(request *http.Request) error {
 	local, _ := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-	if len(s.authenticator) > 0 || request.TLS != nil || (local != nil && !local.IP.IsLoopback()) {
+	if s.authenticator.isEnabled || request.TLS != nil || (local != nil && !local.IP.IsLoopback()) {
 		return nil
 	}
 	host := (&url.URL{Host: request.Host}).Hostname()

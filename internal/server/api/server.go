@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
-	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
 
@@ -45,7 +44,7 @@ type Config struct {
 	OnConflict func(dcb.Query)
 	// Tokens are the accepted credentials. Without any, every caller has all rights.
 	Tokens []Token
-	// TLS secures the gRPC server. The caller secures the HTTP listener.
+	// TLS secures the gRPC server, and is the TLSConfig of NewHTTPServer.
 	TLS *tls.Config
 	// Registry, if set, receives the request metrics and is served at /metrics.
 	Registry *prometheus.Registry
@@ -62,7 +61,7 @@ type Config struct {
 // Server implements the public API. Register further services and routes before serving.
 type Server struct {
 	config        Config
-	authenticator authenticator
+	authenticator *authenticator
 	metrics       *metrics
 	hub           *subscription.Hub
 	readBudget    *readbudget.Budget
@@ -113,7 +112,7 @@ func New(config Config) *Server {
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.grpcServer = grpc.NewServer(s.buildGRPCOptions()...)
 	tagstorev1.RegisterEventStoreServer(s.Registrar(RightRead), &eventStoreService{server: s})
-	grpc_health_v1.RegisterHealthServer(s.Registrar(RightNone), &healthService{server: s})
+	s.registerHealthService()
 	tagstorev1.RegisterBackupServer(s.Registrar(RightAdmin), &backupService{server: s})
 	reflection.Register(s.grpcServer)
 	s.registerRoutes()
@@ -121,9 +120,9 @@ func New(config Config) *Server {
 }
 
 func (s *Server) buildGRPCOptions() []grpc.ServerOption {
-	security := insecure.NewCredentials()
+	security, readBufferBytes := insecure.NewCredentials(), tagstorev1.SocketBufferBytes
 	if s.config.TLS != nil {
-		security = credentials.NewTLS(s.config.TLS)
+		security, readBufferBytes = credentials.NewTLS(s.config.TLS), tlsRecordBytes
 	}
 	return []grpc.ServerOption{
 		grpc.Creds(connectionCredentials{security}),
@@ -132,12 +131,14 @@ func (s *Server) buildGRPCOptions() []grpc.ServerOption {
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
 		grpc.StaticStreamWindowSize(tagstorev1.StreamWindowBytes),
 		grpc.StaticConnWindowSize(tagstorev1.ConnectionWindowBytes),
-		grpc.ReadBufferSize(tagstorev1.SocketBufferBytes),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.MaxHeaderListSize(maxGRPCHeaderBytes),
+		grpc.ReadBufferSize(readBufferBytes),
 		grpc.WriteBufferSize(tagstorev1.SocketBufferBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.NumStreamWorkers(streamWorkerCount),
-		grpc.InTapHandle(s.authorizeMethod),
+		grpc.InTapHandle(s.admitCall),
 	}
 }
 

@@ -8,10 +8,14 @@ import (
 	"strings"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/connlimit"
 	"github.com/wildgate/tagstore/internal/runtime/tcp"
 )
 
-type listeners struct{ http, grpc, peer net.Listener }
+type listeners struct {
+	http, grpc, peer net.Listener
+	clientLimiter    *connlimit.Limiter
+}
 
 // openListeners binds the three ports and derives the node's advertised addresses.
 func (n *Node) openListeners() (err error) {
@@ -24,6 +28,7 @@ func (n *Node) openListeners() (err error) {
 	if n.listeners.peer, err = n.openListener("peer-address", n.config.PeerAddress); err != nil {
 		return err
 	}
+	n.limitConnections()
 	host, port, err := net.SplitHostPort(cmp.Or(n.config.AdvertiseAddress, n.config.PeerAddress))
 	if err != nil {
 		host, port = strings.Trim(n.config.AdvertiseAddress, "[]"), "0"
@@ -47,7 +52,7 @@ func (n *Node) openListener(setting, address string) (net.Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", setting, err)
 	}
-	isSecured := n.credentials.peerTLS != nil && len(n.credentials.tokens) > 0
+	isSecured := n.usesTLS() && len(n.credentials.initialTokens) > 0
 	if !resolved.IP.IsLoopback() && !isSecured && !n.config.Insecure {
 		return nil, fmt.Errorf("%s: %q is beyond loopback, which requires tls-cert, tls-key, tls-ca and tokens-file "+
 			"(`tagstore certs` creates them), or --insecure on a trusted network", setting, address)

@@ -44,7 +44,7 @@ func (n *Node) startMachines() error {
 		Listener:  n.listeners.peer,
 		ClusterID: n.identity.ClusterID,
 		Seeds:     n.config.Seeds,
-		TLS:       n.credentials.peerTLS,
+		TLS:       n.newPeerTLS(),
 		Logger:    n.config.Logger,
 		Deliver:   n.deliverMessage,
 	})

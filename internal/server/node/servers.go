@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
 	"github.com/wildgate/tagstore/internal/cluster/backend"
@@ -19,12 +20,8 @@ import (
 	"github.com/wildgate/tagstore/internal/server/console"
 )
 
-const (
-	// shutdownTimeout bounds the wait for calls in flight.
-	shutdownTimeout   = 5 * time.Second
-	readHeaderTimeout = 10 * time.Second
-	httpIdleTimeout   = 2 * time.Minute
-)
+// shutdownTimeout bounds the wait for calls in flight.
+const shutdownTimeout = 5 * time.Second
 
 func newBackend(lane actor[*gateway.Gateway]) backend.Backend {
 	return gateway.NewBackend(lane.machine, lane.loop.Post)
@@ -41,8 +38,8 @@ func (n *Node) startServers() error {
 		GetStatus:     n.GetStatus,
 		GetClusterID:  n.getClusterID,
 		IsReady:       n.IsReady,
-		Tokens:        n.credentials.tokens,
-		TLS:           n.credentials.clientTLS,
+		Tokens:        n.credentials.initialTokens,
+		TLS:           n.newClientTLS(),
 		Registry:      n.newRegistry(),
 		GetRouting:    n.getRouting,
 		HealthMetrics: n.newHealthRegistry(),
@@ -55,9 +52,15 @@ func (n *Node) startServers() error {
 		config.Archive = gateway.NewArchive(n.lanes[0].machine, n.lanes[0].loop.Post)
 	}
 	server := api.New(config)
+	n.credentials.replaceTokens = server.ReplaceTokens
+	n.watchCertificates()
+	config.Registry.MustRegister(prometheus.CollectorFunc(func(sink chan<- prometheus.Metric) {
+		n.collectCertificateMetrics(sink)
+		n.collectConnectionMetrics(sink)
+	}))
 	dispatcher.Register(server.Registrar(api.RightAppend))
 	n.registerAdminHandlers(server)
-	webConsole := console.New(console.Config{GetStatus: n.GetStatus, GetLocalFigures: n.getLocalFigures, Metrics: config.Registry, PeerTLS: n.credentials.peerTLS})
+	webConsole := console.New(console.Config{GetStatus: n.GetStatus, GetLocalFigures: n.getLocalFigures, Metrics: config.Registry, PeerTLS: n.newConsoleTLS()})
 	webConsole.Register(server)
 	n.addCleanup(webConsole.Close)
 	if n.config.EnablePprof {
@@ -66,7 +69,8 @@ func (n *Node) startServers() error {
 		server.Handle("GET /debug/pprof/trace", api.RightAdmin, http.HandlerFunc(pprof.Trace))
 	}
 
-	httpServer := n.startHTTPServer(server.HTTPHandler())
+	httpServer := server.NewHTTPServer()
+	n.startHTTPServer(httpServer)
 	go func() { n.reportServerExit("gRPC", server.GRPCServer().Serve(n.listeners.grpc)) }()
 	n.addCleanup(func() {
 		dispatcher.Close()
@@ -76,20 +80,13 @@ func (n *Node) startServers() error {
 	return nil
 }
 
-func (n *Node) startHTTPServer(handler http.Handler) *http.Server {
-	server := &http.Server{
-		Handler:           handler,
-		TLSConfig:         n.credentials.clientTLS.Clone(),
-		ReadHeaderTimeout: readHeaderTimeout,
-		IdleTimeout:       httpIdleTimeout,
-		ErrorLog:          slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
-	}
+func (n *Node) startHTTPServer(server *http.Server) {
+	server.ErrorLog = slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug)
 	serve := server.Serve
 	if server.TLSConfig != nil {
 		serve = func(listener net.Listener) error { return server.ServeTLS(listener, "", "") }
 	}
 	go func() { n.reportServerExit("HTTP", serve(n.listeners.http)) }()
-	return server
 }
 
 func (n *Node) reportServerExit(name string, err error) {

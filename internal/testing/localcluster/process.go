@@ -125,6 +125,9 @@ func (c *Cluster) PauseNode(index int) error { return c.signalNode(index, syscal
 // ResumeNode continues a paused node.
 func (c *Cluster) ResumeNode(index int) error { return c.signalNode(index, syscall.SIGCONT) }
 
+// ReloadNode makes the node read its certificates and tokens again.
+func (c *Cluster) ReloadNode(index int) error { return c.signalNode(index, syscall.SIGHUP) }
+
 // RestartNode kills the node if it is running, and starts it with its usual
 // command. It does not wait for readiness.
 func (c *Cluster) RestartNode(index int) error {

@@ -1,0 +1,256 @@
+// Package connlimit bounds the descriptors of accepted connections, and the
+// memory of those that have not authenticated.
+//
+// A connection is anonymous until its first authenticated request. Anonymous
+// connections share a memory budget, and are charged for an upper estimate of
+// what they make a server allocate. When the budget or the descriptors run out,
+// the oldest is closed, but only after a grace period. Until then, accepting and
+// reading wait, so that a burst of real clients is slowed and not dropped.
+// An anonymous connection never displaces an authenticated one.
+package connlimit
+
+import (
+	"container/list"
+	"context"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// The grace period is the time that a connection has for its handshakes and first request under
+	// pressure. It is graceFactor times what real clients have recently needed, within these bounds.
+	minGracePeriod = time.Second
+	maxGracePeriod = 10 * time.Second
+	graceFactor    = 8
+	pollInterval   = 10 * time.Millisecond
+	// Authenticated connections leave 1/anonymousCountDivisor of Config.MaxCount to new ones and to health probes.
+	anonymousCountDivisor = 8
+	// minSilence is how long a connection with an open request must have sent nothing before it can be displaced.
+	minSilence = 10 * time.Second
+	// maxCandidateCount bounds the search for a connection to displace.
+	maxCandidateCount = 1024
+
+	// Accepting stops at a part of the budget, and connections that cost more than
+	// largeCost stop at a smaller one. The rest lets accepted clients finish their handshakes.
+	acceptBudgetDivisor = 2
+	largeBudgetDivisor  = 4
+	largeCost           = 256 << 10
+	// plainCost and tlsCost cover the goroutines and buffers of an idle connection.
+	plainCost = 24 << 10
+	tlsCost   = 64 << 10
+	// costPerByte covers the worst expansion, that of short headers into a map.
+	costPerByte = 16
+)
+
+// Config configures a Limiter.
+type Config struct {
+	// MaxCount bounds all connections together.
+	MaxCount int
+	// AnonymousBytes is the memory budget of anonymous connections.
+	AnonymousBytes int64
+	// UsesTLS is set if a TLS server wraps the connections.
+	UsesTLS bool
+}
+
+// Statistics is a snapshot of a Limiter.
+type Statistics struct {
+	AnonymousCount, AuthenticatedCount, MaxAuthenticatedCount int
+	// EvictedCount is the number of connections that were closed to keep a limit.
+	EvictedCount uint64
+}
+
+// Limiter applies one Config to the connections of any number of listeners.
+type Limiter struct {
+	config                Config
+	baseCost              int64
+	maxAuthenticatedCount int
+	startTime             time.Time
+
+	// mutex guards the fields below, and the accounting fields of each Connection.
+	mutex sync.Mutex
+	// anonymous holds *Connection, oldest first. totalCost is the sum of their costs.
+	anonymous     list.List
+	totalCost     int64
+	authenticated map[*Connection]struct{}
+	evictedCount  uint64
+	// extendedGrace replaces minGracePeriod until extensionEnd.
+	extendedGrace, extensionEnd time.Duration
+}
+
+// New returns a Limiter without listeners; see WrapListener.
+func New(config Config) *Limiter {
+	l := &Limiter{
+		config: config, baseCost: plainCost, startTime: time.Now(), authenticated: map[*Connection]struct{}{},
+		maxAuthenticatedCount: config.MaxCount - max(config.MaxCount/anonymousCountDivisor, 1),
+	}
+	if config.UsesTLS {
+		l.baseCost = tlsCost
+	}
+	return l
+}
+
+// GetStatistics returns the current counts.
+func (l *Limiter) GetStatistics() Statistics {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return Statistics{l.anonymous.Len(), len(l.authenticated), l.maxAuthenticatedCount, l.evictedCount}
+}
+
+// WrapListener returns a listener whose connections have type *Connection.
+func (l *Limiter) WrapListener(inner net.Listener) net.Listener { return listener{inner, l} }
+
+type listener struct {
+	net.Listener
+	limiter *Limiter
+}
+
+// Accept waits for at most one grace period per listener that shares the limiter.
+func (l listener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	accepted := &Connection{Conn: socket, limiter: l.limiter, credentials: map[context.Context]func() bool{}}
+	for !l.limiter.admitConnection(accepted) {
+		time.Sleep(pollInterval)
+	}
+	return accepted, nil
+}
+
+func (l *Limiter) getTime() time.Duration { return time.Since(l.startTime) }
+
+func (l *Limiter) admitConnection(c *Connection) bool {
+	var evicted evictions
+	defer evicted.closeSockets()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for l.anonymous.Len()+len(l.authenticated) >= l.config.MaxCount || l.totalCost+l.baseCost > l.config.AnonymousBytes/acceptBudgetDivisor {
+		if !l.evictOldest(&evicted) {
+			return false
+		}
+	}
+	c.acceptTime, c.element = l.getTime(), l.anonymous.PushBack(c)
+	l.setCost(c, l.baseCost)
+	return true
+}
+
+// chargeConnection reports whether c may allocate cost now. It fails once c is closed.
+func (l *Limiter) chargeConnection(c *Connection, cost int64) (bool, error) {
+	var evicted evictions
+	defer evicted.closeSockets()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	budget := l.config.AnonymousBytes
+	if c.cost+cost > largeCost {
+		budget /= largeBudgetDivisor
+	}
+	for c.element != nil && l.totalCost+cost > budget {
+		if !l.evictOldest(&evicted) {
+			return false, nil
+		}
+	}
+	if c.isClosed {
+		return false, net.ErrClosed
+	}
+	if c.element != nil {
+		l.setCost(c, c.cost+cost)
+	}
+	return true, nil
+}
+
+// authenticateConnection reports whether c has, or got, a share of maxAuthenticatedCount.
+func (l *Limiter) authenticateConnection(c *Connection) bool {
+	var evicted evictions
+	defer evicted.closeSockets()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if c.element == nil {
+		return true
+	}
+	if len(l.authenticated) >= l.maxAuthenticatedCount {
+		unused := l.findUnusedConnection()
+		if unused == nil {
+			return false
+		}
+		l.evictConnection(unused, &evicted)
+	}
+	l.recordAuthentication(c)
+	l.authenticated[c] = struct{}{}
+	return true
+}
+
+// recordAuthentication ends the anonymous state of c. Handshakes slow down in a
+// burst of real clients, and only clients with a credential extend the grace period.
+func (l *Limiter) recordAuthentication(c *Connection) {
+	now := l.getTime()
+	if duration := now - c.acceptTime; duration < maxGracePeriod && graceFactor*duration >= l.getGracePeriod() {
+		l.extendedGrace = min(graceFactor*duration, maxGracePeriod)
+		l.extensionEnd = now + l.extendedGrace
+	}
+	l.removeConnection(c)
+}
+
+func (l *Limiter) getGracePeriod() time.Duration {
+	if l.getTime() < l.extensionEnd {
+		return l.extendedGrace
+	}
+	return minGracePeriod
+}
+
+// findUnusedConnection returns the authenticated connection that has been silent
+// for longest, or nil. It prefers one without a request. Leaked clients keep
+// streams open, so those are candidates too; a live client resumes them.
+func (l *Limiter) findUnusedConnection() (found *Connection) {
+	var foundIsIdle bool
+	var foundSilence time.Duration
+	now, remaining := l.getTime(), maxCandidateCount
+	for candidate := range l.authenticated {
+		isIdle, silence := candidate.requestCount.Load() == 0, now-time.Duration(candidate.lastReadTime.Load())
+		if isIdle && !foundIsIdle || isIdle == foundIsIdle && silence > foundSilence && (isIdle || silence >= minSilence) {
+			found, foundIsIdle, foundSilence = candidate, isIdle, silence
+		}
+		if remaining--; remaining == 0 {
+			break
+		}
+	}
+	return found
+}
+
+// evictions defers closing until the mutex is released, since Close waits for a read in progress.
+type evictions []*Connection
+
+func (e *evictions) closeSockets() {
+	for _, evicted := range *e {
+		_ = evicted.Conn.Close() // Its server reports the next read, and calls Close.
+	}
+}
+
+// evictOldest reports whether an anonymous connection had exceeded the grace period.
+func (l *Limiter) evictOldest(evicted *evictions) bool {
+	if oldest := l.anonymous.Front(); oldest != nil && l.getTime()-oldest.Value.(*Connection).acceptTime >= l.getGracePeriod() {
+		l.evictConnection(oldest.Value.(*Connection), evicted)
+		return true
+	}
+	return false
+}
+
+func (l *Limiter) evictConnection(c *Connection, evicted *evictions) {
+	l.removeConnection(c)
+	l.evictedCount++
+	c.isClosed, *evicted = true, append(*evicted, c)
+}
+
+func (l *Limiter) removeConnection(c *Connection) {
+	if c.element != nil {
+		l.anonymous.Remove(c.element)
+		l.setCost(c, 0)
+		c.element = nil
+	}
+	delete(l.authenticated, c)
+}
+
+func (l *Limiter) setCost(c *Connection, cost int64) {
+	l.totalCost += cost - c.cost
+	c.cost = cost
+}

@@ -1,0 +1,101 @@
+package api
+
+// This file reports requests to package connlimit, if it accepted their connection.
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"time"
+
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/tap"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/connlimit"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	// handshakeTimeout bounds the TLS and HTTP/2 handshakes, and the headers of an HTTP request.
+	handshakeTimeout = 10 * time.Second
+	httpIdleTimeout  = 2 * time.Minute
+	// maxFrameBytes is the HTTP/2 default. A receiver allocates a frame when its header arrives.
+	maxFrameBytes = 16 << 10
+	// tlsRecordBytes is the most that one read of a TLS connection returns.
+	tlsRecordBytes     = 16 << 10
+	maxGRPCHeaderBytes = 64 << 10
+	// streamCost and headerCost approximate the memory of an HTTP/2 stream with its goroutine, and of one header value.
+	streamCost           = 16 << 10
+	headerCost           = 64
+	connectionRetryDelay = time.Second
+)
+
+type connectionKey struct{}
+
+// getConnection returns the connection of an HTTP request or gRPC call, or nil.
+func getConnection(ctx context.Context) *connlimit.Connection {
+	if client, isGRPC := peer.FromContext(ctx); isGRPC {
+		return connlimit.Find(client.AuthInfo.(connectionInfo).connection)
+	}
+	found, _ := ctx.Value(connectionKey{}).(*connlimit.Connection)
+	return found
+}
+
+// estimateStreamCost counts decoded headers, of which HPACK can encode each in one byte.
+func estimateStreamCost(header map[string][]string) int64 {
+	cost := streamCost
+	for _, values := range header {
+		for _, value := range values {
+			cost += headerCost + len(value)
+		}
+	}
+	return int64(cost)
+}
+
+// admitCall runs when the headers of a gRPC call arrive.
+func (s *Server) admitCall(ctx context.Context, info *tap.Info) (context.Context, error) {
+	connection := getConnection(ctx)
+	// Counting the call first keeps its connection from being displaced as idle.
+	connection.BeginRequest()
+	context.AfterFunc(ctx, func() {
+		connection.EndRequest()
+		connection.RefundCharges()
+	})
+	ctx, err := s.authorizeMethod(ctx, info)
+	if err == nil && !connection.ChargeRequest(estimateStreamCost(info.Header)) {
+		err = tagstorev1.ToGRPCError(dcb.Errorf(dcb.CodeOverloaded, "too many calls without a token are open"))
+	}
+	return ctx, err
+}
+
+// NewHTTPServer returns a server of all HTTP routes, for the caller to serve and stop.
+func (s *Server) NewHTTPServer() *http.Server {
+	handler := s.HTTPHandler()
+	return &http.Server{
+		Handler: http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			connection := getConnection(request.Context())
+			connection.BeginRequest()
+			defer connection.EndRequest()
+			// An HTTP/1 connection has one request at a time, which its own cost covers.
+			if request.ProtoMajor > 1 {
+				if _, err := s.authenticator.findGrant(request.Header.Get("Authorization")); err != nil && !connection.ChargeRequest(estimateStreamCost(request.Header)) {
+					return
+				}
+			}
+			handler.ServeHTTP(writer, request)
+		}),
+		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, connlimit.Find(socket))
+		},
+		ConnState: func(socket net.Conn, state http.ConnState) {
+			if state == http.StateIdle {
+				connlimit.Find(socket).RefundCharges()
+			}
+		},
+		TLSConfig:         s.config.TLS.Clone(),
+		HTTP2:             &http.HTTP2Config{MaxReadFrameSize: maxFrameBytes},
+		ReadHeaderTimeout: handshakeTimeout,
+		IdleTimeout:       httpIdleTimeout,
+	}
+}

@@ -1,0 +1,94 @@
+package api
+
+import (
+	"context"
+	"crypto/sha256"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// grant is a token for as long as its secret, name and rights stay the same.
+type grant struct {
+	Token
+	lifetime context.Context
+	revoke   context.CancelFunc
+}
+
+// unrestrictedGrant belongs to every caller of a server without tokens.
+var unrestrictedGrant = &grant{Token: Token{Rights: allRights}, lifetime: context.Background()}
+
+// authenticator holds the current tokens.
+type authenticator struct {
+	// isEnabled never changes, so no replacement of tokens turns authentication off.
+	isEnabled bool
+	// grants is keyed by digest, so lookup time reveals nothing about a secret.
+	grants atomic.Pointer[map[[sha256.Size]byte]*grant]
+	// mutex serializes replacements.
+	mutex sync.Mutex
+}
+
+func newAuthenticator(tokens []Token) *authenticator {
+	a := &authenticator{isEnabled: len(tokens) > 0}
+	a.grants.Store(&map[[sha256.Size]byte]*grant{})
+	a.replaceTokens(tokens)
+	return a
+}
+
+// ReplaceTokens closes the connections that have used a token which tokens omits
+// or changes. It has no effect on a server that was created without tokens.
+func (s *Server) ReplaceTokens(tokens []Token) { s.authenticator.replaceTokens(tokens) }
+
+func (a *authenticator) replaceTokens(tokens []Token) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	former, next := *a.grants.Load(), map[[sha256.Size]byte]*grant{}
+	for _, token := range tokens {
+		token.Rights = expandRights(token.Rights)
+		digest := sha256.Sum256([]byte(token.Secret))
+		granted := former[digest]
+		if granted == nil || granted.Token != token {
+			granted = &grant{Token: token}
+			granted.lifetime, granted.revoke = context.WithCancel(context.Background())
+		}
+		next[digest] = granted
+	}
+	a.grants.Store(&next)
+	for digest, granted := range former {
+		if next[digest] != granted {
+			granted.revoke()
+		}
+	}
+}
+
+// findGrant checks an Authorization header.
+func (a *authenticator) findGrant(header string) (*grant, error) {
+	if !a.isEnabled {
+		return unrestrictedGrant, nil
+	}
+	scheme, secret, _ := strings.Cut(header, " ")
+	if secret = strings.TrimSpace(secret); !strings.EqualFold(scheme, "Bearer") || secret == "" {
+		return nil, dcb.Errorf(dcb.CodeUnauthenticated, `a token is required in the header "Authorization: Bearer TOKEN"`)
+	}
+	if found := (*a.grants.Load())[sha256.Sum256([]byte(secret))]; found != nil {
+		return found, nil
+	}
+	return nil, dcb.Errorf(dcb.CodeUnauthenticated, "the bearer token is not valid")
+}
+
+// authorizeCaller checks an Authorization header and adds its token to ctx.
+func (a *authenticator) authorizeCaller(ctx context.Context, header string, required Right) (context.Context, error) {
+	if required == RightNone {
+		return ctx, nil
+	}
+	caller, err := a.findGrant(header)
+	if err != nil {
+		return ctx, err
+	}
+	if err := getConnection(ctx).Authenticate(caller.lifetime); err != nil {
+		return ctx, &dcb.Error{Code: dcb.CodeOverloaded, RetryAfter: connectionRetryDelay, Message: err.Error()}
+	}
+	return context.WithValue(ctx, callerKey{}, &caller.Token), caller.requireRight(required)
+}

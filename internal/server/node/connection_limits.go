@@ -1,0 +1,37 @@
+package node
+
+import (
+	"github.com/wildgate/tagstore/internal/runtime/connlimit"
+)
+
+const (
+	// Storage and peers keep 1/reservedDescriptorDivisor of the descriptor limit, and
+	// at least minReservedDescriptorCount unless that is more than half of the limit.
+	reservedDescriptorDivisor  = 4
+	minReservedDescriptorCount = 4096
+	// Unfinished peer handshakes get 1/peerHandshakeDivisor of those descriptors, and of the clients' memory budget.
+	peerHandshakeDivisor = 4
+	// anonymousMemoryDivisor gives the share of Config.MemoryBytes for connections without a token.
+	anonymousMemoryDivisor = 4
+)
+
+// limitConnections gives peers a limiter of their own, so that no number of clients delays them.
+func (n *Node) limitConnections() {
+	descriptorLimit := connlimit.GetDescriptorLimit()
+	reservedCount := min(max(descriptorLimit/reservedDescriptorDivisor, minReservedDescriptorCount), descriptorLimit/2)
+	anonymousBytes := n.config.MemoryBytes / anonymousMemoryDivisor
+	l := &n.listeners
+	l.clientLimiter = connlimit.New(connlimit.Config{MaxCount: descriptorLimit - reservedCount, AnonymousBytes: anonymousBytes, UsesTLS: n.usesTLS()})
+	peerLimiter := connlimit.New(connlimit.Config{
+		MaxCount: reservedCount / peerHandshakeDivisor, AnonymousBytes: anonymousBytes / peerHandshakeDivisor, UsesTLS: n.usesTLS(),
+	})
+	l.http, l.grpc, l.peer = l.clientLimiter.WrapListener(l.http), l.clientLimiter.WrapListener(l.grpc), peerLimiter.WrapListener(l.peer)
+}
+
+func (n *Node) collectConnectionMetrics(sink metricSink) {
+	statistics := n.listeners.clientLimiter.GetStatistics()
+	sink.addGauge("client_connections", "Client connections that have authenticated.", float64(statistics.AuthenticatedCount))
+	sink.addGauge("client_connections_limit", "Limit of client_connections.", float64(statistics.MaxAuthenticatedCount))
+	sink.addGauge("anonymous_connections", "Client connections that have not authenticated.", float64(statistics.AnonymousCount))
+	sink.addCounter("evicted_connections_total", "Client connections closed to keep a limit.", statistics.EvictedCount)
+}
