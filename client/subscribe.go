@@ -84,7 +84,7 @@ func (s *subscription) receiveUpdates(ctx context.Context, store tagstorev1.Even
 		if !update.CaughtUp && len(update.Events) == 0 {
 			s.heartbeatTimeout = initialHeartbeatTimeout
 		}
-		if s.rate.recordEvents(update.Events); !s.deliverUpdate(update) || s.rate.isFast {
+		if s.rate.recordEvents(update.Events, s.request.Group); !s.deliverUpdate(update) || s.rate.isFast {
 			return nil
 		}
 		heartbeatTimer.Reset(s.heartbeatTimeout)

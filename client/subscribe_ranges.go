@@ -17,6 +17,8 @@ const (
 	// fastSampleDuration (32 MiB/s), and until that takes slowSampleDuration.
 	fastSampleDuration = 250 * time.Millisecond
 	slowSampleDuration = time.Second
+	// maxGroupWeight keeps the members of a large group on their streams below 4 MiB/s each.
+	maxGroupWeight = 8
 )
 
 // rateSampleBytes is modified only by tests.
@@ -32,8 +34,10 @@ type rateMeter struct {
 	isFast         bool
 }
 
-func (m *rateMeter) recordEvents(events []dcb.SequencedEvent) {
-	m.sampleBytes += paging.EstimateMemory(events)
+// recordEvents counts the events of a group member several times. Otherwise a
+// group whose members are each just below the threshold could overload one gateway.
+func (m *rateMeter) recordEvents(events []dcb.SequencedEvent, group *dcb.Group) {
+	m.sampleBytes += paging.EstimateMemory(events) * min(group.GetMemberCount(), maxGroupWeight)
 	elapsed, timestamp := time.Since(m.sampleStart), m.startTimestamp
 	if len(events) > 0 {
 		timestamp = events[len(events)-1].Timestamp
@@ -74,9 +78,9 @@ func (c *Client) followWithRanges(ctx context.Context, s *subscription) {
 // deliverRanges reports whether s has reached head and is still fast.
 func (c *Client) deliverRanges(s *subscription, head uint64, source paging.Source) bool {
 	source.Depth = c.getRangeDepth()
-	for page, err := range c.pageReader.IteratePages(dcb.ReadRequest{Query: s.request.Query, After: s.request.After, Head: head}, source) {
+	for page, err := range c.pageReader.IteratePages(dcb.ReadRequest{Query: s.request.Query, Group: s.request.Group, After: s.request.After, Head: head}, source) {
 		// Once delivered, the events belong to the caller.
-		s.rate.recordEvents(page.Events)
+		s.rate.recordEvents(page.Events, s.request.Group)
 		if err != nil || len(page.Events) > 0 && !s.deliverUpdate(dcb.Update{Events: page.Events, Position: page.Position}) {
 			return false
 		}

@@ -19,7 +19,7 @@ func TestSubscriptionIsFastByDeliveryRateOrCommitRate(t *testing.T) {
 			for range 8 {
 				time.Sleep(intervals.delivery)
 				events[0].Timestamp = events[0].Timestamp.Add(intervals.commit)
-				meter.recordEvents(events)
+				meter.recordEvents(events, nil)
 			}
 			require.Equal(t, min(intervals.delivery, intervals.commit) == short, meter.isFast, intervals)
 		})

@@ -15,6 +15,9 @@ type ReadRequest struct {
 	// Head, when not 0, is the ReadPage.Head of the read that this request
 	// continues. When 0, the read takes a fresh, linearizable head.
 	Head uint64
+	// Group, when not nil, keeps only the events of one member. Position is then
+	// not safe as the After of a condition on Query.
+	Group *Group
 }
 
 // ReadPage is a size-bounded part of a read.
@@ -72,6 +75,8 @@ type SubscribeRequest struct {
 	After uint64
 	// FromNow starts at the current head. After must be 0.
 	FromNow bool
+	// Group, when not nil, keeps only the events of one member.
+	Group *Group
 }
 
 // Update is one delivery of a subscription. Without events it is a checkpoint.

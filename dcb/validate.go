@@ -48,7 +48,7 @@ func (r *ReadRequest) Validate() error {
 	if err := validateItemValues(r.ItemAfter, r.Query); err != nil {
 		return prependPath(err, "itemAfter")
 	}
-	return nil
+	return r.Group.Validate()
 }
 
 // Validate returns a CodeInvalidArgument error that names the first invalid field.
@@ -64,7 +64,7 @@ func (r *SubscribeRequest) Validate() error {
 	if r.FromNow && r.After != 0 {
 		return newInvalidError("after is %d; it cannot be combined with fromNow", r.After)
 	}
-	return (&ReadRequest{Query: r.Query}).Validate()
+	return (&ReadRequest{Query: r.Query, Group: r.Group}).Validate()
 }
 
 // NewMissingQueryError returns the error of a decoder for a condition that has

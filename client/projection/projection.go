@@ -33,6 +33,10 @@ type Projection struct {
 	// Name identifies the checkpoint. A new name starts from position 1.
 	Name  string
 	Query dcb.Query
+	// Group, when not nil, makes this one of several members that share the events,
+	// each with its own checkpoint. It may be added to an existing projection, but
+	// its TagPrefix and MemberCount can never change under the same Name.
+	Group *dcb.Group
 	// Handle returns the events to append for event, if any. It receives events
 	// in position order, and never a checkpoint. It may run several times for one
 	// event, but the result of exactly one run is committed, so it must not carry
@@ -63,9 +67,8 @@ func Run(ctx context.Context, store *client.Client, projection Projection) error
 // pass runs a projection from one stored checkpoint until the first error.
 type pass struct {
 	Projection
-	store *client.Client
-	// A checkpoint after conditionPosition was written by another pass.
-	conditionPosition uint64
+	store     *client.Client
+	committed checkpoint
 	// derived results from the handledCount events up to handledPosition that
 	// no checkpoint covers yet.
 	derived                    []dcb.Event
@@ -74,10 +77,10 @@ type pass struct {
 }
 
 func (p *pass) followQuery(ctx context.Context) (err error) {
-	if p.handledPosition, p.conditionPosition, err = readCheckpoint(ctx, p.store, p.Name); err != nil {
+	if p.committed, err = loadCheckpoint(ctx, p.store, p.Projection); err != nil {
 		return classifyStoreError(err)
 	}
-	for update, err := range p.store.Subscribe(ctx, client.SubscribeRequest{Query: p.Query, After: p.handledPosition}) {
+	for update, err := range p.store.Subscribe(ctx, client.SubscribeRequest{Query: p.Query, Group: p.Group, After: p.committed.Position}) {
 		if err != nil {
 			return classifyStoreError(err)
 		}
@@ -138,14 +141,10 @@ func (p *pass) commitBatch(ctx context.Context) error {
 	if p.handledCount == 0 {
 		return nil
 	}
-	result, err := p.store.Append(ctx, dcb.AppendRequest{
-		Events:    append(p.derived, newCheckpointEvent(p.Name, p.handledPosition)),
-		Condition: &dcb.AppendCondition{FailIfEventsMatch: newCheckpointQuery(p.Name), After: p.conditionPosition},
-	})
-	if err != nil {
+	if err := p.committed.commitSuccessor(ctx, p.store, checkpointData{Position: p.handledPosition}, p.derived); err != nil {
 		return classifyStoreError(err)
 	}
-	p.conditionPosition, p.derived, p.derivedBytes, p.handledCount = result.LastPosition, nil, 0, 0
+	p.derived, p.derivedBytes, p.handledCount = nil, 0, 0
 	return nil
 }
 

@@ -125,3 +125,49 @@ func TestPermanentErrorsEndRun(t *testing.T) {
 	require.NoError(t, store.Close())
 	require.ErrorIs(t, projection.Run(t.Context(), store, definition), client.ErrClosed)
 }
+
+func TestGroupTakesOverAProjectionAndKeepsItsDivision(t *testing.T) {
+	const memberCount = 3
+	store, ctx := tagstoretest.Start(t).Client, t.Context()
+	newMember := func(index, count uint32) projection.Projection {
+		definition := newCopier(1, acceptEvent)
+		definition.Group = &dcb.Group{TagPrefix: "show:", MemberCount: count, MemberIndex: index}
+		return definition
+	}
+	ungroupedError := make(chan error, 1)
+	go func() { ungroupedError <- projection.Run(ctx, store, newCopier(1, acceptEvent)) }()
+	waitForCheckpoint(t, store, appendInputs(t, store, 5))
+
+	for index := range uint32(2 * memberCount) {
+		startInstance(t, store, newMember(index%memberCount, memberCount))
+	}
+	require.Eventually(t, func() bool {
+		_, err := projection.GetCheckpoint(ctx, store, "copier")
+		return dcb.GetCode(err) == dcb.CodeInvalidArgument
+	}, time.Minute, time.Millisecond)
+	lastPositions := map[uint32]uint64{}
+	for index := range 60 {
+		event := dcb.Event{Type: "Input", Tags: []string{fmt.Sprint("show:", index%20)}}
+		result, err := store.Append(ctx, dcb.AppendRequest{Events: []dcb.Event{event}})
+		require.NoError(t, err)
+		lastPositions[newMember(0, memberCount).Group.FindMember(event.Tags)] = result.LastPosition
+	}
+	require.Len(t, lastPositions, memberCount)
+	for index, expected := range lastPositions {
+		require.Eventually(t, func() bool {
+			position, err := projection.GetMemberCheckpoint(ctx, store, "copier", newMember(index, memberCount).Group)
+			return err == nil && position == expected
+		}, time.Minute, time.Millisecond)
+	}
+	require.ErrorContains(t, <-ungroupedError, "memberCount 3")
+	require.ErrorContains(t, projection.Run(ctx, store, newMember(0, memberCount+1)), "another division")
+
+	outputs, err := store.Read(ctx, dcb.ReadRequest{Query: selectType("Output")})
+	require.NoError(t, err)
+	copied := map[string]bool{}
+	for _, output := range outputs.Events {
+		copied[string(output.Data)] = true
+	}
+	require.Len(t, outputs.Events, 65)
+	require.Len(t, copied, 65)
+}

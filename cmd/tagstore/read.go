@@ -20,8 +20,9 @@ func newReadCommand() *cobra.Command {
 		Long:    "Print the matching events as JSON Lines. The read position, for `append --after`, goes to standard error.",
 		Example: "  tagstore read --tag show:1 --backwards --limit 10",
 	}
+	getGroup := registerGroupFlags(command)
 	configureQueryCommand(command, func(ctx context.Context, store *client.Client, query dcb.Query) error {
-		request.Query = query
+		request.Query, request.Group = query, getGroup()
 		for page, err := range store.ReadPages(ctx, request) {
 			if err == nil {
 				err = printEvents(command.OutOrStdout(), page.Events)

@@ -12,12 +12,14 @@ import (
 func newSubscribeCommand() *cobra.Command {
 	var request client.SubscribeRequest
 	command := &cobra.Command{
-		Use:     "subscribe",
-		Short:   "Print stored and then live events as JSON Lines, until interrupted",
-		Example: "  tagstore subscribe --type TicketsPurchased --from-now",
+		Use:   "subscribe",
+		Short: "Print stored and then live events as JSON Lines, until interrupted",
+		Example: "  tagstore subscribe --type TicketsPurchased --from-now\n" +
+			"  tagstore subscribe --group-tag-prefix show: --member-count 4 --member-index 0",
 	}
+	getGroup := registerGroupFlags(command)
 	configureQueryCommand(command, func(ctx context.Context, store *client.Client, query dcb.Query) error {
-		request.Query = query
+		request.Query, request.Group = query, getGroup()
 		for update, err := range store.Subscribe(ctx, request) {
 			if err == nil {
 				err = printEvents(command.OutOrStdout(), update.Events)

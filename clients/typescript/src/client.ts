@@ -68,13 +68,13 @@ export class Client<E extends Event = Event> {
 
   /** Yields stored and then live events, resuming without gap or repetition until `signal` aborts. */
   async *subscribe(
-    { query = { items: [] }, after = 0 }: SubscribeRequest = {},
+    { query = { items: [] }, group, after = 0 }: SubscribeRequest = {},
     { signal }: CallOptions = {},
   ): AsyncGenerator<Update<E>, void> {
     try {
       // A fixed position, unlike the server's fromNow, survives the loss of the first connection.
       const position = after === "now" ? await this.head({ signal }) : after;
-      yield* subscribeToEvents<E>(this.#transport, query, position, signal);
+      yield* subscribeToEvents<E>(this.#transport, { query, group }, position, signal);
     } catch (error) {
       if (!signal?.aborted) throw error;
     }

@@ -3,7 +3,7 @@ import { decodeEvent, encodeJSON } from "./codec.js";
 import { isTransient, parseError, TagstoreError } from "./error.js";
 import { MessageParser, type Message } from "./sse.js";
 import type { Transport } from "./transport.js";
-import type { Event, Query, Update } from "./types.js";
+import type { Event, Group, Query, Update } from "./types.js";
 
 /** The server refuses, without an error code, a request line and headers above 1 MiB. */
 const MAX_ENCODED_QUERY_LENGTH = 1_000_000;
@@ -14,17 +14,17 @@ const MAX_ENCODED_QUERY_LENGTH = 1_000_000;
  */
 export async function* subscribeToEvents<E extends Event>(
   transport: Transport,
-  query: Query,
+  { query, group }: { query: Query; group?: Group },
   after: number,
   signal?: AbortSignal,
 ): AsyncGenerator<Update<E>, void> {
-  const encodedQuery = encodeQuery(query);
+  const selection = `query=${encodeQuery(query)}` + (group ? `&group=${encodeURIComponent(encodeJSON(group))}` : "");
   let hasCaughtUp = false;
   let failureCount = 0;
   // The deadline applies until the first update, so that a wrong endpoint or certificate is reported.
   let deadline = performance.now() + transport.options.retryTimeoutMs;
   for (let index = transport.endpointIndex; !signal?.aborted; index = transport.getNextIndex(index)) {
-    const call = { path: `/v1/subscribe?query=${encodedQuery}&after=${encodeURIComponent(after)}`, signal };
+    const call = { path: `/v1/subscribe?${selection}&after=${encodeURIComponent(after)}`, signal };
     let retryAfterMs: number | undefined;
     try {
       for await (const update of parseUpdates<E>(

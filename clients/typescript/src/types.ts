@@ -64,6 +64,15 @@ export interface AppendResult {
   duplicate: boolean;
 }
 
+/** The part of a query that one of `memberCount` subscribers receives. Each event belongs to exactly one member. */
+export interface Group {
+  /** Events whose first tag with this prefix is the same belong to the same member. */
+  tagPrefix: string;
+  memberCount: number;
+  /** From 0. */
+  memberIndex: number;
+}
+
 /** Selects the events that match `query` with `after` < position < `before`. 0 means no bound or limit. */
 export interface ReadRequest {
   query?: Query;
@@ -71,6 +80,8 @@ export interface ReadRequest {
   before?: number;
   backwards?: boolean;
   limit?: number;
+  /** Keeps only the events of one member. `position` is then not safe as the `after` of a condition. */
+  group?: Group;
 }
 
 /** A complete read. */
@@ -103,6 +114,8 @@ export interface SubscribeRequest {
   query?: Query;
   /** An exclusive position (default 0), or "now" for the head at the start of the iteration. */
   after?: number | "now";
+  /** Keeps only the events of one member. */
+  group?: Group;
 }
 
 /** One delivery of a subscription. Without events it is a checkpoint. */

@@ -45,6 +45,27 @@ test("events round-trip through read and subscribe", async () => {
   assert.deepEqual(delivered, result.events);
 });
 
+test("the members of a group share a query", async () => {
+  const client = createClient();
+  const query = selectTag("shared");
+  // The CRC-32 of "show:4" is even. Those of "show:1" and "shared" are odd.
+  const events = [["show:1"], ["show:4"], []].map((tags) => ({ type: "Sold", tags: ["shared", ...tags] }));
+  const { firstPosition } = await client.append({ events });
+  for (const [memberIndex, expected] of [[1], [0, 2]].entries()) {
+    const request = { query, group: { tagPrefix: "show:", memberCount: 2, memberIndex } };
+    const delivered = [];
+    for await (const update of client.subscribe(request)) {
+      delivered.push(...update.events);
+      if (update.caughtUp) break;
+    }
+    assert.deepEqual(
+      delivered.map(({ position }) => position - firstPosition),
+      expected,
+    );
+    assert.deepEqual((await client.read(request)).events, delivered);
+  }
+});
+
 test("conditions and idempotency keys give typed errors", async () => {
   const client = createClient();
   const request = { events: [{ type: "Sold", tags: ["seat"] }], condition: { failIfEventsMatch: selectTag("seat") } };

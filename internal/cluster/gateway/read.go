@@ -133,7 +133,7 @@ func (r *readOperation) handleHead(g *Gateway, head uint64) {
 		return
 	}
 	r.after, r.through = request.After, r.getUpperBound()
-	lookup := protocol.Lookup{Kind: protocol.LookupForward, Through: r.through, MinApplied: r.through}
+	lookup := protocol.Lookup{Kind: protocol.LookupForward, Through: r.through, MinApplied: r.through, Group: request.Group}
 	if request.Backwards {
 		lookup.Kind = protocol.LookupBackward
 	} else if r.records != nil {
@@ -141,7 +141,7 @@ func (r *readOperation) handleHead(g *Gateway, head uint64) {
 	}
 	r.partial = make([]partialScan, 0, len(r.items))
 	if len(request.Query.Items) == 0 && request.Limit == 0 && r.after < r.through {
-		r.events = make([]protocol.StoredEvent, 0, min(r.through-r.after, uint64(r.maxBytes/minEventBytes)))
+		r.events = make([]protocol.StoredEvent, 0, min((r.through-r.after)/uint64(request.Group.GetMemberCount()), uint64(r.maxBytes/minEventBytes)))
 	}
 	for index, item := range r.items {
 		lookup.Item, lookup.After = item.Item, item.after

@@ -40,6 +40,7 @@ func isSameRead(first, second *readOperation) bool {
 	a, b := first.call.Request, second.call.Request
 	return first.head == second.head && first.call.MaxResultBytes == second.call.MaxResultBytes && first.records == second.records &&
 		a.After == b.After && a.Before == b.Before && a.Backwards == b.Backwards && a.Limit == b.Limit &&
+		(a.Group == b.Group || a.Group != nil && b.Group != nil && *a.Group == *b.Group) &&
 		slices.EqualFunc(first.items, second.items, func(a, b readItem) bool {
 			return a.after == b.after && slices.Equal(a.Tags, b.Tags) && slices.Equal(a.Types, b.Types)
 		})

@@ -26,6 +26,7 @@ func TestOnlyIdenticalReadsShareALookup(t *testing.T) {
 		"before":    func(r *dcb.ReadRequest) { r.Before = 600 },
 		"backwards": func(r *dcb.ReadRequest) { r.Backwards = true },
 		"limit":     func(r *dcb.ReadRequest) { r.Limit = 5 },
+		"group":     func(r *dcb.ReadRequest) { r.Group = &dcb.Group{TagPrefix: "x", MemberCount: 2} },
 		"types":     func(r *dcb.ReadRequest) { r.Query.Items = []dcb.QueryItem{{Types: []string{"T"}, Tags: []string{"x"}}} },
 	} {
 		h := newHarness(t)

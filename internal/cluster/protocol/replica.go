@@ -1,5 +1,7 @@
 package protocol
 
+import "github.com/wildgate/tagstore/dcb"
+
 // This file holds the messages between a gateway and a replica.
 
 // PrepareBatch asks a node to store Records durably. It may be empty, when
@@ -104,6 +106,8 @@ type Lookup struct {
 	// MaxPostings, when not 0, applies to an item with several tags: if
 	// Tags[0] has more postings in the range, the answer is LookupTooCommon.
 	MaxPostings uint32
+	// Group, when not nil, restricts LookupForward and LookupBackward to the events of one member.
+	Group *dcb.Group
 }
 
 // LookupBatch carries independent lookups. Their results may arrive in

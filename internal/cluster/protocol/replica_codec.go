@@ -1,5 +1,7 @@
 package protocol
 
+import "github.com/wildgate/tagstore/dcb"
+
 // Code implements Codable.
 func (m *PrepareBatch) Code(c *Codec) {
 	c.Fixed64(&m.ID)
@@ -43,6 +45,13 @@ func (l *Lookup) Code(c *Codec) {
 	CodeUint(c, &l.MaxBytes)
 	c.Bool(&l.StrictMaxBytes, &l.Summarizes)
 	CodeUint(c, &l.MaxPostings)
+	CodeOptional(c, &l.Group, codeGroup)
+}
+
+func codeGroup(group *dcb.Group, c *Codec) {
+	CodeString(c, &group.TagPrefix)
+	CodeUint(c, &group.MemberCount)
+	CodeUint(c, &group.MemberIndex)
 }
 
 // Code implements Codable.

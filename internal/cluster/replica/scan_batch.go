@@ -50,11 +50,11 @@ func (s *queuedScan) getPrefixBytes() int {
 	return 0
 }
 
-// countCertainReads excludes the candidates that a scan with several tags reads
-// only if earlier ones do not match.
+// countCertainReads excludes the candidates that a scan with several tags or
+// a group reads only if earlier ones do not match.
 func (s *queuedScan) countCertainReads() int {
-	if len(s.request.Item.Tags) > 1 && s.request.MaxEvents != 0 {
-		return min(s.scan.GetReadCount(), int(s.request.MaxEvents))
+	if (len(s.request.Item.Tags) > 1 || s.request.Group != nil) && s.request.MaxEvents != 0 {
+		return min(s.scan.GetReadCount(), int(s.request.MaxEvents)*s.request.Group.GetMemberCount())
 	}
 	return s.scan.GetReadCount()
 }

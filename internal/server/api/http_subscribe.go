@@ -133,6 +133,9 @@ func (p *subscribeParameters) setParameter(name, value string) (err error) {
 	switch name {
 	case "query":
 		return jsonapi.Decode([]byte(value), &p.Query)
+	case "group":
+		p.Group, err = jsonapi.DecodeGroup([]byte(value))
+		return err
 	case "after":
 		value, p.clusterID, _ = strings.Cut(value, cursorSeparator)
 		if p.After, err = strconv.ParseUint(value, 10, 64); err != nil {
@@ -143,7 +146,7 @@ func (p *subscribeParameters) setParameter(name, value string) (err error) {
 			return errors.New("expected true or false")
 		}
 	default:
-		return errors.New("the known parameters are query, after and fromNow")
+		return errors.New("the known parameters are query, group, after and fromNow")
 	}
 	return nil
 }

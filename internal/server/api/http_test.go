@@ -135,6 +135,10 @@ func TestInvalidInputNamesTheField(t *testing.T) {
 		{"count", `[]`, "the document is []; expected an object"},
 		{"subscribe?after=x", "", `parameter "after" is "x"`},
 		{"subscribe?after=9", "", "after is 9, which is beyond the head 0"},
+		{"read", `{"group":{"tagPrefix":"a","memberCount":2}}`, "group.memberIndex is missing"},
+		{"read", `{"group":{"memberCount":2,"memberIndex":0}}`, `group.tagPrefix is ""`},
+		{`subscribe?group={"tagPrefix":"a","memberIndex":0}`, "", "group.memberCount is 0"},
+		{"subscribe?group=null", "", "group.memberIndex is missing"},
 		{"subscribe?tag=a", "", `parameter "tag"`},
 	}
 	for _, test := range tests {

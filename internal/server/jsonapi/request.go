@@ -54,9 +54,39 @@ func DecodeReadRequest(document []byte) (*dcb.ReadRequest, error) {
 		Before    uint64    `json:"before"`
 		Backwards bool      `json:"backwards"`
 		Limit     uint64    `json:"limit"`
+		Group     *group    `json:"group"`
 	}
-	err := Decode(document, &body)
-	return &dcb.ReadRequest{Query: body.Query, After: body.After, Before: body.Before, Backwards: body.Backwards, Limit: body.Limit}, err
+	if err := Decode(document, &body); err != nil {
+		return nil, err
+	}
+	selected, err := body.Group.toDCB()
+	return &dcb.ReadRequest{Query: body.Query, After: body.After, Before: body.Before, Backwards: body.Backwards, Limit: body.Limit, Group: selected}, err
+}
+
+// group requires memberIndex: by default, all members would receive the same part.
+type group struct {
+	TagPrefix   string  `json:"tagPrefix"`
+	MemberCount uint32  `json:"memberCount"`
+	MemberIndex *uint32 `json:"memberIndex"`
+}
+
+func (g *group) toDCB() (*dcb.Group, error) {
+	if g == nil {
+		return nil, nil
+	}
+	if g.MemberIndex == nil {
+		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "group.memberIndex is missing")
+	}
+	return &dcb.Group{TagPrefix: g.TagPrefix, MemberCount: g.MemberCount, MemberIndex: *g.MemberIndex}, nil
+}
+
+// DecodeGroup parses the group parameter of GET /v1/subscribe. The caller validates the result.
+func DecodeGroup(document []byte) (*dcb.Group, error) {
+	var decoded group
+	if err := Decode(document, &decoded); err != nil {
+		return nil, err
+	}
+	return decoded.toDCB()
 }
 
 // DecodeCountRequest parses the body of POST /v1/count. The caller validates the result.

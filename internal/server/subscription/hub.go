@@ -61,7 +61,7 @@ func (h *Hub) Subscribe(ctx context.Context, account *readbudget.Account, reques
 		return err
 	}
 	s := &subscriber{
-		hub: h, account: account, query: request.Query, cursor: request.After,
+		hub: h, account: account, query: request.Query, group: request.Group, cursor: request.After,
 		deliver: deliver, signal: make(chan struct{}, 1),
 	}
 	head, err := callWithRetries(ctx, h, h.selectLane().SubmitCounts, &dcb.CountRequest{})

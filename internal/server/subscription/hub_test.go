@@ -101,7 +101,7 @@ func (f *fixture) requireComplete(recorders []*recorder) {
 	for _, r := range recorders {
 		var expected []uint64
 		for _, event := range events[r.request.After:] {
-			if r.request.Query.Matches(&event.Event) {
+			if r.request.Query.Matches(&event.Event) && r.request.Group.Includes(event.Tags) {
 				expected = append(expected, event.Position)
 			}
 		}
@@ -126,6 +126,9 @@ func TestRandomQueriesReceiveExactlyTheirEvents(t *testing.T) {
 				for range random.IntN(4) {
 					tagCount := random.IntN(3)
 					request.Query.Items = append(request.Query.Items, dcb.QueryItem{Tags: drawNames(tagCount), Types: drawNames(2 - tagCount)})
+				}
+				if memberCount := random.Uint32N(4); memberCount > 0 {
+					request.Group = &dcb.Group{TagPrefix: drawNames(1)[0], MemberCount: memberCount, MemberIndex: random.Uint32N(memberCount)}
 				}
 				f.startSubscriber(request, time.Duration(random.IntN(3))*20*time.Millisecond)
 				for range 5 {

@@ -14,6 +14,7 @@ type subscriber struct {
 	hub     *Hub
 	account *readbudget.Account
 	query   dcb.Query
+	group   *dcb.Group
 	deliver func(dcb.Update) error
 	// cursor: every matching event up to it was delivered, and none after it.
 	cursor uint64
@@ -54,7 +55,7 @@ func (s *subscriber) readUpTo(ctx context.Context, head uint64, getHead func() u
 	source := paging.Source{GetHead: getHead, ReadPage: func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
 		return callWithRetries(ctx, s.hub, s.account.BindLane(s.hub.selectLane()), request)
 	}}
-	return s.account.DeliverPages(dcb.ReadRequest{Query: s.query, After: s.cursor, Head: head}, source, func(page dcb.ReadPage) error {
+	return s.account.DeliverPages(dcb.ReadRequest{Query: s.query, Group: s.group, After: s.cursor, Head: head}, source, func(page dcb.ReadPage) error {
 		return s.deliverUpdate(dcb.Update{Events: page.Events, Position: page.Position})
 	})
 }

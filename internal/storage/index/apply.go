@@ -45,7 +45,7 @@ func (x *Index) applyParsed(location RecordLocation, parsed *parsedRecord, tags 
 			active.addPosting(tags[0].fingerprint, event.eventType, &posting)
 		}
 		if isHome {
-			posting.signature = 0
+			posting.signature = uint32(event.slots)
 			active.addHomePosting(posting)
 			active.addPosting(typedHomeTag, event.eventType, &posting)
 		}
@@ -93,6 +93,7 @@ type parsedEvent struct {
 	eventType      protocol.Fingerprint
 	quantity       int64
 	offset, length int
+	slots          groupSlots
 }
 
 func (p *recordParser) parseRecord(config *Config, record protocol.Record) error {
@@ -135,7 +136,7 @@ func (p *recordParser) parseEvent(config *Config, reader *protocol.RecordReader)
 	}
 	p.events = append(p.events, parsedEvent{
 		eventType: p.typeFingerprint, quantity: p.header.Quantity,
-		offset: offset, length: len(event),
+		offset: offset, length: len(event), slots: computeGroupSlots(p.header.Tags),
 	})
 	// The header's strings would keep the record's whole network frame alive.
 	p.header.Type = ""

@@ -26,7 +26,7 @@ func (x *Index) PlanScan(lookup *protocol.Lookup, applied uint64) (*DetachedScan
 		x.visitCandidates(&bounds, lookup, positions, &planned.result, func(posting *row) bool {
 			planned.postings = append(planned.postings, *posting)
 			// A posting counts as a match only if it is certain to be one.
-			if length := bounds.countRead(posting); len(bounds.otherTags) == 0 {
+			if length := bounds.countRead(posting); !bounds.filtersEvents() {
 				bounds.countMatch(length)
 			}
 			return true

@@ -29,6 +29,7 @@ const (
 type eventScan struct {
 	scratch *lookupScratch
 	hasher  protocol.Hasher
+	group   *dcb.Group
 	// otherTags are the item's tags after the first.
 	otherTags                                  []protocol.Fingerprint
 	isTotal, readsRecords, summarizes          bool
@@ -45,6 +46,7 @@ func (x *Index) newEventScan(lookup *protocol.Lookup) eventScan {
 	return eventScan{
 		scratch:       &x.scratch,
 		hasher:        x.config.Hasher,
+		group:         lookup.Group,
 		otherTags:     lookup.Item.Tags[min(1, len(lookup.Item.Tags)):],
 		isTotal:       lookup.Kind == protocol.LookupTotal,
 		readsRecords:  lookup.Kind == protocol.LookupRecords,
@@ -61,12 +63,21 @@ func (x *Index) newEventScan(lookup *protocol.Lookup) eventScan {
 // result as partial. It accepts the first position, so a lookup always progresses.
 func (s *eventScan) advanceTo(position uint64, result *protocol.LookupResult) bool {
 	if s.readCount+s.skipCount/skipsPerRead >= s.maxReadCount || s.readBytes >= maxScanBytes ||
-		s.matchCount >= s.maxMatchCount || s.matchBytes >= s.maxMatchBytes {
+		s.matchCount >= s.maxMatchCount || s.getChargedBytes() >= s.maxMatchBytes {
 		result.Status, result.Covered, result.NextEventBytes = protocol.LookupPartial, s.lastPosition, 0
 		return false
 	}
 	s.lastPosition = position
 	return true
+}
+
+// getChargedBytes includes the events of other members, so that the lookups of one
+// page read no more of the log at a time for a member than for the whole query.
+func (s *eventScan) getChargedBytes() int {
+	if s.group != nil {
+		return s.readBytes
+	}
+	return s.matchBytes
 }
 
 // hasRoomFor reports whether a strict scan may read the event of posting, and
@@ -134,18 +145,24 @@ func (s *eventScan) examineEvent(posting *row, read LogReader, result *protocol.
 	return nil
 }
 
-// matchTags verifies event, and reports whether it has all of otherTags.
-// If there are any, it leaves the event's header in scratch.
+// filtersEvents reports whether only the event can tell if a posting is a match.
+func (s *eventScan) filtersEvents() bool { return len(s.otherTags) > 0 || s.group != nil }
+
+// matchTags verifies event, and reports whether it has all of otherTags and
+// belongs to group. If the scan filters events, it leaves the event's header in scratch.
 func (s *eventScan) matchTags(event protocol.EncodedEvent) (bool, error) {
 	if s.readsRecords {
 		return true, nil
 	}
-	if len(s.otherTags) == 0 {
+	if !s.filtersEvents() {
 		return true, event.VerifyChecksum()
 	}
 	scratch := s.scratch
 	if err := event.DecodeHeader(&scratch.header); err != nil {
 		return false, err
+	}
+	if isIncluded := s.group.Includes(scratch.header.Tags); !isIncluded || len(s.otherTags) == 0 {
+		return isIncluded, nil
 	}
 	scratch.tags = hashTags(scratch.tags, s.hasher, scratch.header.Tags)
 	for _, tag := range s.otherTags {

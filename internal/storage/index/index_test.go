@@ -268,3 +268,28 @@ func TestMappingsStayWithinTheirLimit(t *testing.T) {
 		require.NoError(t, f.checkAll())
 	}
 }
+
+func TestGroupReadsEachEventAtMostOncePerTag(t *testing.T) {
+	const eventCount, memberCount = 300, 32
+	f := newMemoryFixture(t)
+	for number := range eventCount {
+		f.appendRecord(0, dcb.Event{Type: "A", Tags: []string{fmt.Sprint("customer:", number), fmt.Sprint("show:", number%40)}})
+		require.NoError(t, runJobs(f.index, false))
+	}
+	for _, item := range []dcb.QueryItem{{}, {Types: []string{"A"}}} {
+		readCount, matchCount := 0, 0
+		for index := range uint32(memberCount) {
+			lookup := protocol.Lookup{Kind: protocol.LookupForward, Item: hashItem(item), Group: &dcb.Group{TagPrefix: "show:", MemberCount: memberCount, MemberIndex: index}}
+			for lookup.After < f.head {
+				result, err := f.index.ExecuteLookup(&lookup, f.head, func(address uint64, buffer []byte) error {
+					readCount++
+					return f.readLog(address, buffer)
+				})
+				require.NoError(t, err)
+				lookup.After, matchCount = result.Covered, matchCount+len(result.Events)
+			}
+		}
+		require.Len(t, f.computeExpected(protocol.LookupForward, item, nil, 0, 0).events, matchCount)
+		require.LessOrEqual(t, readCount, 2*matchCount)
+	}
+}

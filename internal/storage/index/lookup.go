@@ -96,11 +96,12 @@ func (x *Index) visitCandidates(scan *eventScan, lookup *protocol.Lookup, positi
 		result.Total, result.Position = x.sumPostings(&selected)
 		return
 	}
+	checksSlots := lookup.Group != nil && len(lookup.Item.Tags) == 0
 	x.visitPostings(&selected, lookup.Kind == protocol.LookupBackward, func(posting *row) bool {
 		if !scan.advanceTo(posting[postingPosition], result) {
 			return false
 		}
-		if selected.signature&^posting[postingSignature] != 0 {
+		if signature := posting[postingSignature]; selected.signature&^signature != 0 || checksSlots && groupSlots(signature).excludesMember(lookup.Group) {
 			scan.skipCount++
 			return true
 		}

@@ -180,13 +180,13 @@ type answer struct {
 	latest uint64
 }
 
-func (f *fixture) computeExpected(kind protocol.LookupKind, item dcb.QueryItem, after, through uint64) (expected answer) {
+func (f *fixture) computeExpected(kind protocol.LookupKind, item dcb.QueryItem, group *dcb.Group, after, through uint64) (expected answer) {
 	for _, record := range f.records {
 		for index, stored := range record.stored {
 			event := &record.events[index]
 			switch {
 			case stored.Position <= after || stored.Position > cmp.Or(through, f.head):
-			case !item.Matches(event) || (len(item.Tags) == 0 && !record.isHome()):
+			case !item.Matches(event) || !group.Includes(event.Tags) || (len(item.Tags) == 0 && !record.isHome()):
 			case kind == protocol.LookupTotal:
 				expected.total, expected.latest = expected.total.Add(protocol.NewTotal(event.GetQuantity())), stored.Position
 			default:
@@ -211,7 +211,7 @@ func (f *fixture) executeDetached(lookup *protocol.Lookup) (protocol.LookupResul
 // checkItem continues lookup as a gateway does, and compares the joined answer
 // with the model's. At each step, a detached scan must give the same result.
 func (f *fixture) checkItem(item dcb.QueryItem, lookup protocol.Lookup) error {
-	expected := f.computeExpected(lookup.Kind, item, lookup.After, lookup.Through)
+	expected := f.computeExpected(lookup.Kind, item, lookup.Group, lookup.After, lookup.Through)
 	lookup.Item = hashItem(item)
 	var actual answer
 	for isStrict := lookup.StrictMaxBytes; ; {

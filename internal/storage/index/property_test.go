@@ -99,14 +99,18 @@ func (m *indexMachine) checkInvariants(t *rapid.T) {
 		first := rapid.SampledFrom(localTags).Draw(t, "tag")
 		item.Tags = append([]string{first}, slices.DeleteFunc(drawSubset(t, allTags, 2), func(tag string) bool { return tag == first })...)
 	}
-	require.NoError(t, m.checkItem(item, protocol.Lookup{
+	lookup := protocol.Lookup{
 		ID:    7,
 		Kind:  rapid.SampledFrom([]protocol.LookupKind{protocol.LookupTotal, protocol.LookupForward, protocol.LookupBackward}).Draw(t, "kind"),
 		After: m.drawPosition(t), Through: m.drawPosition(t),
 		MaxEvents:      rapid.Uint32Range(0, 5).Draw(t, "max events"),
 		MaxBytes:       rapid.SampledFrom([]uint32{0, 1, 100}).Draw(t, "max bytes"),
 		StrictMaxBytes: rapid.Bool().Draw(t, "strict"),
-	}))
+	}
+	if lookup.Kind != protocol.LookupTotal && rapid.Bool().Draw(t, "has group") {
+		lookup.Group = &dcb.Group{TagPrefix: rapid.SampledFrom(allTags).Draw(t, "prefix"), MemberCount: 3, MemberIndex: rapid.Uint32Range(0, 2).Draw(t, "member")}
+	}
+	require.NoError(t, m.checkItem(item, lookup))
 	through := rapid.SampledFrom([]uint64{m.drawPosition(t), math.MaxUint64}).Draw(t, "through")
 	require.NoError(t, m.checkRecords(m.drawPosition(t), through, rapid.IntRange(0, 20).Draw(t, "max count")))
 }

@@ -20,11 +20,12 @@ type recordSummary struct {
 	digest         uint64
 	quantity       int64
 	tags           [maxSummaryTags]protocol.Fingerprint
-	signatures     [maxSummaryTags]uint32
-	partitions     [maxSummaryTags]protocol.PartitionID
-	home           protocol.PartitionID
-	eventOffset    uint16
-	tagCount       uint8
+	// signatures holds one byte of the event's groupSlots above each signature.
+	signatures  [maxSummaryTags]uint32
+	partitions  [maxSummaryTags]protocol.PartitionID
+	home        protocol.PartitionID
+	eventOffset uint16
+	tagCount    uint8
 }
 
 // SummaryCache holds the summaries of the latest small records in a ring. A
@@ -131,7 +132,7 @@ func (j *SummaryJob) summarizeRecord(queued queuedRecord) {
 		home: parser.home, eventOffset: uint16(event.offset), tagCount: uint8(len(parser.tags)),
 	}
 	for index, tag := range parser.tags {
-		summary.tags[index], summary.signatures[index] = tag.fingerprint, uint32(tag.signature)
+		summary.tags[index], summary.signatures[index] = tag.fingerprint, uint32(tag.signature)|uint32(event.slots)>>(8*index)<<signatureWidth
 		summary.partitions[index] = j.config.Hasher.GetPartition(tag.fingerprint)
 	}
 }
@@ -175,8 +176,9 @@ func (x *Index) ApplySummary(view *SummaryView, slot uint32, location RecordLoca
 	}}}
 	tags := make([]parsedTag, 0, maxSummaryTags)
 	for index, partition := range summary.partitions[:summary.tagCount] {
+		parsed.events[0].slots |= groupSlots(summary.signatures[index] >> signatureWidth << (8 * index))
 		if partition == x.config.Partition {
-			tags = append(tags, parsedTag{fingerprint: summary.tags[index], signature: uint64(summary.signatures[index])})
+			tags = append(tags, parsedTag{fingerprint: summary.tags[index], signature: uint64(summary.signatures[index] & (1<<signatureWidth - 1))})
 		}
 	}
 	x.applyParsed(location, &parsed, tags)

@@ -179,11 +179,26 @@ func (m *AppendResponse) ToDCB() dcb.AppendResult {
 	return dcb.AppendResult{FirstPosition: m.GetFirstPosition(), LastPosition: m.GetLastPosition(), Duplicate: m.GetDuplicate()}
 }
 
+func fromGroup(group *dcb.Group) *Group {
+	if group == nil {
+		return nil
+	}
+	return &Group{TagPrefix: group.TagPrefix, MemberCount: group.MemberCount, MemberIndex: group.MemberIndex}
+}
+
+// ToDCB converts the message, which may be nil.
+func (m *Group) ToDCB() *dcb.Group {
+	if m == nil {
+		return nil
+	}
+	return &dcb.Group{TagPrefix: m.TagPrefix, MemberCount: m.MemberCount, MemberIndex: m.MemberIndex}
+}
+
 // FromReadRequest converts request to a message.
 func FromReadRequest(request *dcb.ReadRequest) *ReadRequest {
 	return &ReadRequest{
 		Query: FromQuery(request.Query), After: request.After, ItemAfter: request.ItemAfter,
-		Before: request.Before, Backwards: request.Backwards, Limit: request.Limit, Head: request.Head,
+		Before: request.Before, Backwards: request.Backwards, Limit: request.Limit, Head: request.Head, Group: fromGroup(request.Group),
 	}
 }
 
@@ -191,7 +206,7 @@ func FromReadRequest(request *dcb.ReadRequest) *ReadRequest {
 func (m *ReadRequest) ToDCB() *dcb.ReadRequest {
 	return &dcb.ReadRequest{
 		Query: m.Query.ToDCB(), After: m.After, ItemAfter: m.ItemAfter,
-		Before: m.Before, Backwards: m.Backwards, Limit: m.Limit, Head: m.Head,
+		Before: m.Before, Backwards: m.Backwards, Limit: m.Limit, Head: m.Head, Group: m.Group.ToDCB(),
 	}
 }
 
@@ -232,12 +247,12 @@ func (m *CountResponse) ToDCB() dcb.CountResult {
 
 // FromSubscribeRequest converts request to a message.
 func FromSubscribeRequest(request dcb.SubscribeRequest) *SubscribeRequest {
-	return &SubscribeRequest{Query: FromQuery(request.Query), After: request.After, FromNow: request.FromNow}
+	return &SubscribeRequest{Query: FromQuery(request.Query), After: request.After, FromNow: request.FromNow, Group: fromGroup(request.Group)}
 }
 
 // ToDCB converts the message.
 func (m *SubscribeRequest) ToDCB() dcb.SubscribeRequest {
-	return dcb.SubscribeRequest{Query: m.Query.ToDCB(), After: m.After, FromNow: m.FromNow}
+	return dcb.SubscribeRequest{Query: m.Query.ToDCB(), After: m.After, FromNow: m.FromNow, Group: m.Group.ToDCB()}
 }
 
 // ToDCB converts the message.

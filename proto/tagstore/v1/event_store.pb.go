@@ -895,6 +895,71 @@ func (x *AppendResponse) GetDuplicate() bool {
 	return false
 }
 
+// Group selects the part of a query that one of member_count subscribers receives.
+// An event's group tag is the first, in byte order, of its tags with tag_prefix, or
+// else of all its tags, or else empty. Its member is the low byte of the CRC-32
+// (IEEE) of the whole group tag, modulo member_count.
+type Group struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	TagPrefix   string                 `protobuf:"bytes,1,opt,name=tag_prefix,json=tagPrefix,proto3" json:"tag_prefix,omitempty"`
+	MemberCount uint32                 `protobuf:"varint,2,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
+	// From 0.
+	MemberIndex   uint32 `protobuf:"varint,3,opt,name=member_index,json=memberIndex,proto3" json:"member_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Group) Reset() {
+	*x = Group{}
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Group) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Group) ProtoMessage() {}
+
+func (x *Group) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Group.ProtoReflect.Descriptor instead.
+func (*Group) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Group) GetTagPrefix() string {
+	if x != nil {
+		return x.TagPrefix
+	}
+	return ""
+}
+
+func (x *Group) GetMemberCount() uint32 {
+	if x != nil {
+		return x.MemberCount
+	}
+	return 0
+}
+
+func (x *Group) GetMemberIndex() uint32 {
+	if x != nil {
+		return x.MemberIndex
+	}
+	return 0
+}
+
 // ReadRequest selects the matching events with after < position < before.
 type ReadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -908,14 +973,16 @@ type ReadRequest struct {
 	// Empty, or one position per item: item i selects after max(after, item_after[i]).
 	ItemAfter []uint64 `protobuf:"varint,6,rep,packed,name=item_after,json=itemAfter,proto3" json:"item_after,omitempty"`
 	// The head of the read that this request continues, or 0 for a fresh head.
-	Head          uint64 `protobuf:"varint,7,opt,name=head,proto3" json:"head,omitempty"`
+	Head uint64 `protobuf:"varint,7,opt,name=head,proto3" json:"head,omitempty"`
+	// When set, only the events of one member are selected.
+	Group         *Group `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +994,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[13]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1007,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{13}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadRequest) GetQuery() *Query {
@@ -992,6 +1059,13 @@ func (x *ReadRequest) GetHead() uint64 {
 	return 0
 }
 
+func (x *ReadRequest) GetGroup() *Group {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
 type ReadPageRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Read  *ReadRequest           `protobuf:"bytes,1,opt,name=read,proto3" json:"read,omitempty"`
@@ -1003,7 +1077,7 @@ type ReadPageRequest struct {
 
 func (x *ReadPageRequest) Reset() {
 	*x = ReadPageRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1089,7 @@ func (x *ReadPageRequest) String() string {
 func (*ReadPageRequest) ProtoMessage() {}
 
 func (x *ReadPageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[14]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1102,7 @@ func (x *ReadPageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPageRequest.ProtoReflect.Descriptor instead.
 func (*ReadPageRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{14}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadPageRequest) GetRead() *ReadRequest {
@@ -1061,7 +1135,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1147,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[15]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1160,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{15}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadResponse) GetEvents() []*SequencedEvent {
@@ -1125,7 +1199,7 @@ type HeadRequest struct {
 
 func (x *HeadRequest) Reset() {
 	*x = HeadRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1211,7 @@ func (x *HeadRequest) String() string {
 func (*HeadRequest) ProtoMessage() {}
 
 func (x *HeadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[16]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1224,7 @@ func (x *HeadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadRequest.ProtoReflect.Descriptor instead.
 func (*HeadRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{16}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{17}
 }
 
 type HeadResponse struct {
@@ -1162,7 +1236,7 @@ type HeadResponse struct {
 
 func (x *HeadResponse) Reset() {
 	*x = HeadResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1248,7 @@ func (x *HeadResponse) String() string {
 func (*HeadResponse) ProtoMessage() {}
 
 func (x *HeadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[17]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1261,7 @@ func (x *HeadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeadResponse.ProtoReflect.Descriptor instead.
 func (*HeadResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{17}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HeadResponse) GetPosition() uint64 {
@@ -1207,7 +1281,7 @@ type CountRequest struct {
 
 func (x *CountRequest) Reset() {
 	*x = CountRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1293,7 @@ func (x *CountRequest) String() string {
 func (*CountRequest) ProtoMessage() {}
 
 func (x *CountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[18]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1306,7 @@ func (x *CountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountRequest.ProtoReflect.Descriptor instead.
 func (*CountRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{18}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CountRequest) GetItems() []*QueryItem {
@@ -1259,7 +1333,7 @@ type CountResponse struct {
 
 func (x *CountResponse) Reset() {
 	*x = CountResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1345,7 @@ func (x *CountResponse) String() string {
 func (*CountResponse) ProtoMessage() {}
 
 func (x *CountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[19]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1358,7 @@ func (x *CountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CountResponse.ProtoReflect.Descriptor instead.
 func (*CountResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{19}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CountResponse) GetTotals() []*Total {
@@ -1306,14 +1380,16 @@ type SubscribeRequest struct {
 	Query *Query                 `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
 	After uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Starts at the current head; after must be 0.
-	FromNow       bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
+	FromNow bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
+	// When set, only the events of one member are delivered.
+	Group         *Group `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubscribeRequest) Reset() {
 	*x = SubscribeRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1401,7 @@ func (x *SubscribeRequest) String() string {
 func (*SubscribeRequest) ProtoMessage() {}
 
 func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[20]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1414,7 @@ func (x *SubscribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeRequest.ProtoReflect.Descriptor instead.
 func (*SubscribeRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{20}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SubscribeRequest) GetQuery() *Query {
@@ -1362,7 +1438,15 @@ func (x *SubscribeRequest) GetFromNow() bool {
 	return false
 }
 
-// SubscribeResponse is one delivery. Without events it is a checkpoint.
+func (x *SubscribeRequest) GetGroup() *Group {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+// SubscribeResponse is one delivery. Without events it is a checkpoint, which
+// an idle subscription repeats at least every 3 s as a heartbeat.
 type SubscribeResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*SequencedEvent      `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
@@ -1376,7 +1460,7 @@ type SubscribeResponse struct {
 
 func (x *SubscribeResponse) Reset() {
 	*x = SubscribeResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1472,7 @@ func (x *SubscribeResponse) String() string {
 func (*SubscribeResponse) ProtoMessage() {}
 
 func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[21]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1485,7 @@ func (x *SubscribeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubscribeResponse.ProtoReflect.Descriptor instead.
 func (*SubscribeResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{21}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SubscribeResponse) GetEvents() []*SequencedEvent {
@@ -1451,7 +1535,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1547,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[22]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1560,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{22}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Error) GetCode() string {
@@ -1558,7 +1642,7 @@ type PipelineRequest struct {
 
 func (x *PipelineRequest) Reset() {
 	*x = PipelineRequest{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1654,7 @@ func (x *PipelineRequest) String() string {
 func (*PipelineRequest) ProtoMessage() {}
 
 func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[23]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1667,7 @@ func (x *PipelineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineRequest.ProtoReflect.Descriptor instead.
 func (*PipelineRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{23}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PipelineRequest) GetCalls() []*PipelineCall {
@@ -1610,7 +1694,7 @@ type PipelineCall struct {
 
 func (x *PipelineCall) Reset() {
 	*x = PipelineCall{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1706,7 @@ func (x *PipelineCall) String() string {
 func (*PipelineCall) ProtoMessage() {}
 
 func (x *PipelineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[24]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1719,7 @@ func (x *PipelineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineCall.ProtoReflect.Descriptor instead.
 func (*PipelineCall) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{24}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PipelineCall) GetId() uint64 {
@@ -1686,7 +1770,7 @@ type PipelineResponse struct {
 
 func (x *PipelineResponse) Reset() {
 	*x = PipelineResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1698,7 +1782,7 @@ func (x *PipelineResponse) String() string {
 func (*PipelineResponse) ProtoMessage() {}
 
 func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[25]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1711,7 +1795,7 @@ func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResponse.ProtoReflect.Descriptor instead.
 func (*PipelineResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{25}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PipelineResponse) GetResults() []*PipelineResult {
@@ -1750,7 +1834,7 @@ type PipelineResult struct {
 
 func (x *PipelineResult) Reset() {
 	*x = PipelineResult{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1846,7 @@ func (x *PipelineResult) String() string {
 func (*PipelineResult) ProtoMessage() {}
 
 func (x *PipelineResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1859,7 @@ func (x *PipelineResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResult.ProtoReflect.Descriptor instead.
 func (*PipelineResult) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{26}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PipelineResult) GetId() uint64 {
@@ -1834,7 +1918,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1930,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +1943,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{27}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GatewayInfo) GetClusterId() string {
@@ -1960,7 +2044,12 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x0eAppendResponse\x12%\n" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12\x1c\n" +
-	"\tduplicate\x18\x03 \x01(\bR\tduplicate\"\xcc\x01\n" +
+	"\tduplicate\x18\x03 \x01(\bR\tduplicate\"l\n" +
+	"\x05Group\x12\x1d\n" +
+	"\n" +
+	"tag_prefix\x18\x01 \x01(\tR\ttagPrefix\x12!\n" +
+	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x12!\n" +
+	"\fmember_index\x18\x03 \x01(\rR\vmemberIndex\"\xf6\x01\n" +
 	"\vReadRequest\x12(\n" +
 	"\x05query\x18\x01 \x01(\v2\x12.tagstore.v1.QueryR\x05query\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x16\n" +
@@ -1969,7 +2058,8 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x05limit\x18\x05 \x01(\x04R\x05limit\x12\x1d\n" +
 	"\n" +
 	"item_after\x18\x06 \x03(\x04R\titemAfter\x12\x12\n" +
-	"\x04head\x18\a \x01(\x04R\x04head\"^\n" +
+	"\x04head\x18\a \x01(\x04R\x04head\x12(\n" +
+	"\x05group\x18\b \x01(\v2\x12.tagstore.v1.GroupR\x05group\"^\n" +
 	"\x0fReadPageRequest\x12,\n" +
 	"\x04read\x18\x01 \x01(\v2\x18.tagstore.v1.ReadRequestR\x04read\x12\x1d\n" +
 	"\n" +
@@ -1987,11 +2077,12 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"W\n" +
 	"\rCountResponse\x12*\n" +
 	"\x06totals\x18\x01 \x03(\v2\x12.tagstore.v1.TotalR\x06totals\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"m\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\x97\x01\n" +
 	"\x10SubscribeRequest\x12(\n" +
 	"\x05query\x18\x01 \x01(\v2\x12.tagstore.v1.QueryR\x05query\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x19\n" +
-	"\bfrom_now\x18\x03 \x01(\bR\afromNow\"\x81\x01\n" +
+	"\bfrom_now\x18\x03 \x01(\bR\afromNow\x12(\n" +
+	"\x05group\x18\x04 \x01(\v2\x12.tagstore.v1.GroupR\x05group\"\x81\x01\n" +
 	"\x11SubscribeResponse\x123\n" +
 	"\x06events\x18\x01 \x03(\v2\x1b.tagstore.v1.SequencedEventR\x06events\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
@@ -2061,7 +2152,7 @@ func file_tagstore_v1_event_store_proto_rawDescGZIP() []byte {
 	return file_tagstore_v1_event_store_proto_rawDescData
 }
 
-var file_tagstore_v1_event_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_tagstore_v1_event_store_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_tagstore_v1_event_store_proto_goTypes = []any{
 	(*Event)(nil),             // 0: tagstore.v1.Event
 	(*SequencedEvent)(nil),    // 1: tagstore.v1.SequencedEvent
@@ -2076,27 +2167,28 @@ var file_tagstore_v1_event_store_proto_goTypes = []any{
 	(*LookupKeyRequest)(nil),  // 10: tagstore.v1.LookupKeyRequest
 	(*LookupKeyResponse)(nil), // 11: tagstore.v1.LookupKeyResponse
 	(*AppendResponse)(nil),    // 12: tagstore.v1.AppendResponse
-	(*ReadRequest)(nil),       // 13: tagstore.v1.ReadRequest
-	(*ReadPageRequest)(nil),   // 14: tagstore.v1.ReadPageRequest
-	(*ReadResponse)(nil),      // 15: tagstore.v1.ReadResponse
-	(*HeadRequest)(nil),       // 16: tagstore.v1.HeadRequest
-	(*HeadResponse)(nil),      // 17: tagstore.v1.HeadResponse
-	(*CountRequest)(nil),      // 18: tagstore.v1.CountRequest
-	(*CountResponse)(nil),     // 19: tagstore.v1.CountResponse
-	(*SubscribeRequest)(nil),  // 20: tagstore.v1.SubscribeRequest
-	(*SubscribeResponse)(nil), // 21: tagstore.v1.SubscribeResponse
-	(*Error)(nil),             // 22: tagstore.v1.Error
-	(*PipelineRequest)(nil),   // 23: tagstore.v1.PipelineRequest
-	(*PipelineCall)(nil),      // 24: tagstore.v1.PipelineCall
-	(*PipelineResponse)(nil),  // 25: tagstore.v1.PipelineResponse
-	(*PipelineResult)(nil),    // 26: tagstore.v1.PipelineResult
-	(*GatewayInfo)(nil),       // 27: tagstore.v1.GatewayInfo
-	nil,                       // 28: tagstore.v1.Event.MetadataEntry
-	(*StatusRequest)(nil),     // 29: tagstore.v1.StatusRequest
-	(*StatusResponse)(nil),    // 30: tagstore.v1.StatusResponse
+	(*Group)(nil),             // 13: tagstore.v1.Group
+	(*ReadRequest)(nil),       // 14: tagstore.v1.ReadRequest
+	(*ReadPageRequest)(nil),   // 15: tagstore.v1.ReadPageRequest
+	(*ReadResponse)(nil),      // 16: tagstore.v1.ReadResponse
+	(*HeadRequest)(nil),       // 17: tagstore.v1.HeadRequest
+	(*HeadResponse)(nil),      // 18: tagstore.v1.HeadResponse
+	(*CountRequest)(nil),      // 19: tagstore.v1.CountRequest
+	(*CountResponse)(nil),     // 20: tagstore.v1.CountResponse
+	(*SubscribeRequest)(nil),  // 21: tagstore.v1.SubscribeRequest
+	(*SubscribeResponse)(nil), // 22: tagstore.v1.SubscribeResponse
+	(*Error)(nil),             // 23: tagstore.v1.Error
+	(*PipelineRequest)(nil),   // 24: tagstore.v1.PipelineRequest
+	(*PipelineCall)(nil),      // 25: tagstore.v1.PipelineCall
+	(*PipelineResponse)(nil),  // 26: tagstore.v1.PipelineResponse
+	(*PipelineResult)(nil),    // 27: tagstore.v1.PipelineResult
+	(*GatewayInfo)(nil),       // 28: tagstore.v1.GatewayInfo
+	nil,                       // 29: tagstore.v1.Event.MetadataEntry
+	(*StatusRequest)(nil),     // 30: tagstore.v1.StatusRequest
+	(*StatusResponse)(nil),    // 31: tagstore.v1.StatusResponse
 }
 var file_tagstore_v1_event_store_proto_depIdxs = []int32{
-	28, // 0: tagstore.v1.Event.metadata:type_name -> tagstore.v1.Event.MetadataEntry
+	29, // 0: tagstore.v1.Event.metadata:type_name -> tagstore.v1.Event.MetadataEntry
 	0,  // 1: tagstore.v1.SequencedEvent.event:type_name -> tagstore.v1.Event
 	2,  // 2: tagstore.v1.Query.items:type_name -> tagstore.v1.QueryItem
 	3,  // 3: tagstore.v1.AppendCondition.fail_if_events_match:type_name -> tagstore.v1.Query
@@ -2107,50 +2199,52 @@ var file_tagstore_v1_event_store_proto_depIdxs = []int32{
 	6,  // 8: tagstore.v1.AppendRequest.limits:type_name -> tagstore.v1.Limit
 	9,  // 9: tagstore.v1.AppendRequest.fence_token:type_name -> tagstore.v1.FenceToken
 	3,  // 10: tagstore.v1.ReadRequest.query:type_name -> tagstore.v1.Query
-	13, // 11: tagstore.v1.ReadPageRequest.read:type_name -> tagstore.v1.ReadRequest
-	1,  // 12: tagstore.v1.ReadResponse.events:type_name -> tagstore.v1.SequencedEvent
-	2,  // 13: tagstore.v1.CountRequest.items:type_name -> tagstore.v1.QueryItem
-	7,  // 14: tagstore.v1.CountResponse.totals:type_name -> tagstore.v1.Total
-	3,  // 15: tagstore.v1.SubscribeRequest.query:type_name -> tagstore.v1.Query
-	1,  // 16: tagstore.v1.SubscribeResponse.events:type_name -> tagstore.v1.SequencedEvent
-	7,  // 17: tagstore.v1.Error.total:type_name -> tagstore.v1.Total
-	15, // 18: tagstore.v1.Error.missed:type_name -> tagstore.v1.ReadResponse
-	9,  // 19: tagstore.v1.Error.fence_token:type_name -> tagstore.v1.FenceToken
-	24, // 20: tagstore.v1.PipelineRequest.calls:type_name -> tagstore.v1.PipelineCall
-	8,  // 21: tagstore.v1.PipelineCall.append:type_name -> tagstore.v1.AppendRequest
-	13, // 22: tagstore.v1.PipelineCall.read:type_name -> tagstore.v1.ReadRequest
-	18, // 23: tagstore.v1.PipelineCall.count:type_name -> tagstore.v1.CountRequest
-	10, // 24: tagstore.v1.PipelineCall.lookup_key:type_name -> tagstore.v1.LookupKeyRequest
-	26, // 25: tagstore.v1.PipelineResponse.results:type_name -> tagstore.v1.PipelineResult
-	27, // 26: tagstore.v1.PipelineResponse.gateway:type_name -> tagstore.v1.GatewayInfo
-	12, // 27: tagstore.v1.PipelineResult.append:type_name -> tagstore.v1.AppendResponse
-	15, // 28: tagstore.v1.PipelineResult.read:type_name -> tagstore.v1.ReadResponse
-	19, // 29: tagstore.v1.PipelineResult.count:type_name -> tagstore.v1.CountResponse
-	22, // 30: tagstore.v1.PipelineResult.error:type_name -> tagstore.v1.Error
-	11, // 31: tagstore.v1.PipelineResult.lookup_key:type_name -> tagstore.v1.LookupKeyResponse
-	8,  // 32: tagstore.v1.EventStore.Append:input_type -> tagstore.v1.AppendRequest
-	13, // 33: tagstore.v1.EventStore.Read:input_type -> tagstore.v1.ReadRequest
-	14, // 34: tagstore.v1.EventStore.ReadPage:input_type -> tagstore.v1.ReadPageRequest
-	16, // 35: tagstore.v1.EventStore.Head:input_type -> tagstore.v1.HeadRequest
-	18, // 36: tagstore.v1.EventStore.Count:input_type -> tagstore.v1.CountRequest
-	10, // 37: tagstore.v1.EventStore.LookupKey:input_type -> tagstore.v1.LookupKeyRequest
-	20, // 38: tagstore.v1.EventStore.Subscribe:input_type -> tagstore.v1.SubscribeRequest
-	29, // 39: tagstore.v1.EventStore.Status:input_type -> tagstore.v1.StatusRequest
-	23, // 40: tagstore.v1.EventStore.Pipeline:input_type -> tagstore.v1.PipelineRequest
-	12, // 41: tagstore.v1.EventStore.Append:output_type -> tagstore.v1.AppendResponse
-	15, // 42: tagstore.v1.EventStore.Read:output_type -> tagstore.v1.ReadResponse
-	15, // 43: tagstore.v1.EventStore.ReadPage:output_type -> tagstore.v1.ReadResponse
-	17, // 44: tagstore.v1.EventStore.Head:output_type -> tagstore.v1.HeadResponse
-	19, // 45: tagstore.v1.EventStore.Count:output_type -> tagstore.v1.CountResponse
-	11, // 46: tagstore.v1.EventStore.LookupKey:output_type -> tagstore.v1.LookupKeyResponse
-	21, // 47: tagstore.v1.EventStore.Subscribe:output_type -> tagstore.v1.SubscribeResponse
-	30, // 48: tagstore.v1.EventStore.Status:output_type -> tagstore.v1.StatusResponse
-	25, // 49: tagstore.v1.EventStore.Pipeline:output_type -> tagstore.v1.PipelineResponse
-	41, // [41:50] is the sub-list for method output_type
-	32, // [32:41] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	13, // 11: tagstore.v1.ReadRequest.group:type_name -> tagstore.v1.Group
+	14, // 12: tagstore.v1.ReadPageRequest.read:type_name -> tagstore.v1.ReadRequest
+	1,  // 13: tagstore.v1.ReadResponse.events:type_name -> tagstore.v1.SequencedEvent
+	2,  // 14: tagstore.v1.CountRequest.items:type_name -> tagstore.v1.QueryItem
+	7,  // 15: tagstore.v1.CountResponse.totals:type_name -> tagstore.v1.Total
+	3,  // 16: tagstore.v1.SubscribeRequest.query:type_name -> tagstore.v1.Query
+	13, // 17: tagstore.v1.SubscribeRequest.group:type_name -> tagstore.v1.Group
+	1,  // 18: tagstore.v1.SubscribeResponse.events:type_name -> tagstore.v1.SequencedEvent
+	7,  // 19: tagstore.v1.Error.total:type_name -> tagstore.v1.Total
+	16, // 20: tagstore.v1.Error.missed:type_name -> tagstore.v1.ReadResponse
+	9,  // 21: tagstore.v1.Error.fence_token:type_name -> tagstore.v1.FenceToken
+	25, // 22: tagstore.v1.PipelineRequest.calls:type_name -> tagstore.v1.PipelineCall
+	8,  // 23: tagstore.v1.PipelineCall.append:type_name -> tagstore.v1.AppendRequest
+	14, // 24: tagstore.v1.PipelineCall.read:type_name -> tagstore.v1.ReadRequest
+	19, // 25: tagstore.v1.PipelineCall.count:type_name -> tagstore.v1.CountRequest
+	10, // 26: tagstore.v1.PipelineCall.lookup_key:type_name -> tagstore.v1.LookupKeyRequest
+	27, // 27: tagstore.v1.PipelineResponse.results:type_name -> tagstore.v1.PipelineResult
+	28, // 28: tagstore.v1.PipelineResponse.gateway:type_name -> tagstore.v1.GatewayInfo
+	12, // 29: tagstore.v1.PipelineResult.append:type_name -> tagstore.v1.AppendResponse
+	16, // 30: tagstore.v1.PipelineResult.read:type_name -> tagstore.v1.ReadResponse
+	20, // 31: tagstore.v1.PipelineResult.count:type_name -> tagstore.v1.CountResponse
+	23, // 32: tagstore.v1.PipelineResult.error:type_name -> tagstore.v1.Error
+	11, // 33: tagstore.v1.PipelineResult.lookup_key:type_name -> tagstore.v1.LookupKeyResponse
+	8,  // 34: tagstore.v1.EventStore.Append:input_type -> tagstore.v1.AppendRequest
+	14, // 35: tagstore.v1.EventStore.Read:input_type -> tagstore.v1.ReadRequest
+	15, // 36: tagstore.v1.EventStore.ReadPage:input_type -> tagstore.v1.ReadPageRequest
+	17, // 37: tagstore.v1.EventStore.Head:input_type -> tagstore.v1.HeadRequest
+	19, // 38: tagstore.v1.EventStore.Count:input_type -> tagstore.v1.CountRequest
+	10, // 39: tagstore.v1.EventStore.LookupKey:input_type -> tagstore.v1.LookupKeyRequest
+	21, // 40: tagstore.v1.EventStore.Subscribe:input_type -> tagstore.v1.SubscribeRequest
+	30, // 41: tagstore.v1.EventStore.Status:input_type -> tagstore.v1.StatusRequest
+	24, // 42: tagstore.v1.EventStore.Pipeline:input_type -> tagstore.v1.PipelineRequest
+	12, // 43: tagstore.v1.EventStore.Append:output_type -> tagstore.v1.AppendResponse
+	16, // 44: tagstore.v1.EventStore.Read:output_type -> tagstore.v1.ReadResponse
+	16, // 45: tagstore.v1.EventStore.ReadPage:output_type -> tagstore.v1.ReadResponse
+	18, // 46: tagstore.v1.EventStore.Head:output_type -> tagstore.v1.HeadResponse
+	20, // 47: tagstore.v1.EventStore.Count:output_type -> tagstore.v1.CountResponse
+	11, // 48: tagstore.v1.EventStore.LookupKey:output_type -> tagstore.v1.LookupKeyResponse
+	22, // 49: tagstore.v1.EventStore.Subscribe:output_type -> tagstore.v1.SubscribeResponse
+	31, // 50: tagstore.v1.EventStore.Status:output_type -> tagstore.v1.StatusResponse
+	26, // 51: tagstore.v1.EventStore.Pipeline:output_type -> tagstore.v1.PipelineResponse
+	43, // [43:52] is the sub-list for method output_type
+	34, // [34:43] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_event_store_proto_init() }
@@ -2167,7 +2261,7 @@ func file_tagstore_v1_event_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_event_store_proto_rawDesc), len(file_tagstore_v1_event_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

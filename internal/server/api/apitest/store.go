@@ -87,7 +87,7 @@ func readPage(events []dcb.SequencedEvent, request *dcb.ReadRequest) dcb.ReadPag
 		candidates = slices.Backward(selected)
 	}
 	for _, event := range candidates {
-		if !request.Query.Matches(&event.Event) {
+		if !request.Query.Matches(&event.Event) || !request.Group.Includes(event.Tags) {
 			continue
 		}
 		page.Events = append(page.Events, event)
