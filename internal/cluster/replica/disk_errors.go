@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
@@ -19,7 +20,15 @@ const (
 	deviceFailureTimeout = time.Minute
 	// diskErrorLogInterval is the least time between two log lines of reportDiskError.
 	diskErrorLogInterval = 10 * time.Second
+	// diskErrorReportDuration keeps an error in the status until the next attempt.
+	diskErrorReportDuration = 2 * time.Second
 )
+
+// diskErrorState tells the operator of the failed operations that are repeated.
+type diskErrorState struct {
+	latest                  error
+	reportedUntil, logDueAt time.Duration
+}
 
 // deviceFailure tracks the attempts of one read that is repeated until it succeeds.
 type deviceFailure struct {
@@ -44,9 +53,22 @@ func (f *deviceFailure) escalateError(err error, now time.Duration) error {
 // reportDiskError notes a failed operation that will be repeated.
 func (r *Replica) reportDiskError(err error) {
 	r.env.Probe("replica.disk_operation_repeated")
-	if r.isDue(&r.maintenance.diskErrorLogDueAt, diskErrorLogInterval) {
+	state := &r.maintenance.diskErrors
+	state.latest, state.reportedUntil = err, r.now+diskErrorReportDuration
+	if r.isDue(&state.logDueAt, diskErrorLogInterval) {
 		r.env.Logger().Warn("a disk operation failed and will be repeated", "error", err)
 	}
+}
+
+func (r *Replica) listDiskErrorProblems() []dcb.Problem {
+	state := &r.maintenance.diskErrors
+	if r.env.Now() >= state.reportedUntil {
+		return nil
+	}
+	return []dcb.Problem{{
+		Description: fmt.Sprintf("disk operations fail and are being repeated: %v", state.latest),
+		Action:      "check the limit on open files, the memory, the permissions and the disk",
+	}}
 }
 
 // handleWriteError takes the error of a write to the log, a patch or the checkpoint.

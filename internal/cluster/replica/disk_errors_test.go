@@ -40,11 +40,13 @@ func TestFailedReadsOnAllReplicasAreNotDamage(t *testing.T) {
 			c.d.injectFault = nil
 			c.runFor(settleDuration)
 			require.Positive(t, c.a.env.Probes["replica.disk_operation_repeated"])
+			require.Contains(t, c.a.replica.Status().Problems[0].Description, injected.Error())
 
 			for _, node := range c.nodes {
 				node.injectFault = nil
 			}
 			c.requireCaughtUp(c.nodes...)
+			require.Empty(t, c.a.replica.Status().Problems)
 			requireNoDamage(t, c.nodes...)
 		})
 	}

@@ -30,7 +30,7 @@ type maintenanceState struct {
 
 	isLoggingApplied, isCheckpointing, isCompacting, isDestroying bool
 	sweep                                                         sweepState
-	diskErrorLogDueAt                                             time.Duration
+	diskErrors                                                    diskErrorState
 	// replayFrom is that of the durable checkpoint.
 	replayFrom uint64
 	// appliedBuffer is reused to encode applied batches.

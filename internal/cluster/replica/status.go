@@ -100,7 +100,7 @@ func (r *Replica) isCatchingUp(p *partition) bool {
 }
 
 func (r *Replica) listProblems() []dcb.Problem {
-	var problems []dcb.Problem
+	problems := r.listDiskErrorProblems()
 	addProblem := func(description, action string, isAffected func(*partition) bool) {
 		var affected []protocol.PartitionID
 		for _, p := range r.hosted {

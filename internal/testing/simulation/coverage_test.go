@@ -21,7 +21,7 @@ var requiredCounters = map[uint64][]string{
 		"sequencer_log_damaged", "sequencer_log_tail_discarded", "sequencer_map_outdated", "sequencer_request_deferred",
 		"sequencer_response_fenced", "sequencer_silent_voter_fenced", "sequencer_slow_leader_disk",
 		"health.degraded", "health.healthy", "health.ready_false", "health.ready_true", "health.unavailable",
-		"gateway.forward_timeout", "gateway.prepare_forwarded",
+		"replica.disk_operation_repeated", "sequencer_write_repeated", "gateway.forward_timeout", "gateway.prepare_forwarded",
 		"gateway.relay_switched", "sequencer_gateway_redirected", "sequencer_scan_abandoned",
 		"sequencer_snapshot_installed", "sequencer_vote_below_floor", "sequencer_voter_change", "stop after a disk error",
 	},

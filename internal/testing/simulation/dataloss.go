@@ -102,6 +102,7 @@ func (c *cluster) rollBackDisk(target *node) {
 }
 
 // flipBits often restarts target, because most files are read only at a start.
+// Until an eviction or a power loss, only the scrubs can see the damage.
 func (c *cluster) flipBits(target *node) {
 	if !c.mayLoseData(target) {
 		return
@@ -110,6 +111,9 @@ func (c *cluster) flipBits(target *node) {
 	for range 1 + c.random.IntN(maxFlippedBits) {
 		path := target.disk.FlipBit(drawElement(c.random, sequencerDirectory, replicaDirectory, replicaDirectory, replicaDirectory))
 		c.writeTrace("%s has a flipped bit in %q", target.info.ID, path)
+	}
+	if !c.drawOneIn(3) {
+		target.disk.EvictPages(100)
 	}
 	if c.drawOneIn(2) {
 		c.restartNode(target, false)

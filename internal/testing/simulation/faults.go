@@ -30,8 +30,10 @@ var faultKinds = map[string]func(c *cluster, target *node){
 	"clock jump":            requireProcess((*cluster).shiftClocks),
 	"leader handover":       requireProcess((*cluster).startHandover),
 
-	"failed fsync": requireProcess(func(_ *cluster, p *process) { p.mount.FailsNextSync = true }),
-	"full disk":    (*cluster).fillDisk,
+	"failed fsync":     requireProcess((*cluster).failNextSync),
+	"evicted pages":    (*cluster).evictPages,
+	"transient errors": (*cluster).failReadsAndOpens,
+	"full disk":        (*cluster).fillDisk,
 	"slow disk": func(c *cluster, target *node) {
 		addTemporarily(c, &target.extraSyncLatency, c.drawDuration(20*time.Millisecond, 2*time.Second))
 	},
@@ -74,6 +76,7 @@ var (
 	}
 	storageFaults = []string{
 		"bit flip", "full disk", "failed fsync", "crash during a write", "crash during recovery", "total power loss", "selective loss", "old disk",
+		"evicted pages", "transient errors",
 	}
 )
 
@@ -172,6 +175,7 @@ func (c *cluster) crashDuringRecovery(target *node) {
 // shiftClocks sets the wall clock anywhere, and advances the monotonic clock.
 func (c *cluster) shiftClocks(p *process) {
 	p.node.wallClockOffset = c.drawDuration(time.Millisecond, 1000*time.Hour) * drawElement[time.Duration](c.random, -1, 1)
+	p.hasClockJumped = true
 	p.clockOffset += c.drawDuration(50*time.Millisecond, 5*time.Minute)
 }
 
@@ -183,7 +187,7 @@ func (c *cluster) startHandover(p *process) {
 
 func (c *cluster) fillDisk(target *node) {
 	filled := target.disk
-	filled.Space = drawElement(c.random, disk.SpaceLow, disk.SpaceExhausted, disk.SpaceExhausted)
+	filled.Space = drawElement(c.random, disk.SpaceLow, disk.SpaceExhausted, disk.SpaceOverQuota)
 	c.scheduleFaultEnd(func() { filled.Space = disk.SpaceAmple })
 }
 

@@ -58,6 +58,8 @@ func (c *cluster) observeMessage(sent envelope) {
 		c.observePrepares(message.GetGateway(sent.from), message)
 	case *protocol.PrepareReply:
 		c.observeAcknowledgments(sent, message)
+	case *protocol.ProgressReport:
+		c.checkReportedDurability(c.findNode(sent.from.Node), message)
 	case *protocol.CommitBatch:
 		c.observeCommitBatch(message)
 	case *protocol.VerdictBatch:

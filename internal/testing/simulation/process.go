@@ -1,10 +1,8 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
-	"syscall"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/gateway"
@@ -44,8 +42,9 @@ type process struct {
 	tasks       []*task
 	runningTask *task
 
-	clockOffset time.Duration
-	hasEnded    bool
+	clockOffset    time.Duration
+	hasClockJumped bool
+	hasEnded       bool
 	// suspendedWork accumulates while pauseCount is positive.
 	pauseCount    int
 	suspendedWork []func()
@@ -77,7 +76,7 @@ func (p *process) createMachines() (err error) {
 	if roles&protocol.RoleSequencer != 0 {
 		env, config := p.addEnvironment(protocol.ActorSequencer), settings.sequencer
 		config.FS, config.Directory = p.mount, sequencerDirectory
-		if p.sequencer, err = sequencer.New(env, config); err != nil {
+		if p.sequencer, err = sequencer.New(damageAuditor{env}, config); err != nil {
 			return err
 		}
 		env.machine = p.sequencer
@@ -85,7 +84,7 @@ func (p *process) createMachines() (err error) {
 	if roles&protocol.RoleStorage != 0 {
 		env, config := p.addEnvironment(protocol.ActorReplica), settings.replica
 		config.FS, config.Directory = p.mount, replicaDirectory
-		if p.replica, err = replica.New(env, config); err != nil {
+		if p.replica, err = replica.New(damageAuditor{env}, config); err != nil {
 			return err
 		}
 		env.machine = p.replica
@@ -160,8 +159,7 @@ func (p *process) pauseProcess() (resume func()) {
 func (p *process) interceptFileOperation(isSync bool) {
 	c := p.cluster
 	if p.changesUntilCrash--; p.changesUntilCrash == 0 {
-		c.counters["crash at a file operation"]++
-		c.restartNode(p.node, c.drawOneIn(2))
+		c.crashAtFileOperation(p.node)
 		return
 	}
 	latency := c.settings.syncLatency + p.node.extraSyncLatency
@@ -174,11 +172,10 @@ func (p *process) interceptFileOperation(isSync bool) {
 }
 
 // handleFailure restarts a process that stopped itself, as a supervisor would.
-// The only valid causes are a failed sync, and a start on a new disk without space.
 func (p *process) handleFailure(err error) {
 	switch {
 	case p.hasEnded:
-	case p.mount.HasFailedSync && errors.Is(err, syscall.EIO), p.view == nil && p.node.isRecovering && errors.Is(err, syscall.ENOSPC):
+	case p.isInjectedDiskError(err):
 		p.cluster.counters["stop after a disk error"]++
 		p.cluster.restartNode(p.node, false)
 	default:

@@ -89,13 +89,6 @@ func (d *Disk) getAllocationError(operation, name string) error {
 	}
 }
 
-func (d *Disk) drawTransientError(operation, name string) error {
-	if d.TransientError == 0 || d.TransientError == syscall.EIO && operation != "read" || d.random.IntN(100) >= d.TransientErrorPercent {
-		return nil
-	}
-	return &fs.PathError{Op: operation, Path: name, Err: d.TransientError}
-}
-
 // FlipBit inverts one bit of a random durable byte in a file whose path starts
 // with prefix. It skips zero bytes, most of which are padding. It returns the
 // file's path, or "" if it changed nothing. The page cache hides the damage.

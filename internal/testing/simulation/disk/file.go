@@ -29,7 +29,7 @@ func (f *file) Read(buffer []byte) (int, error) {
 }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
-	if err := f.mount.disk.drawTransientError("read", f.name); err != nil {
+	if err := f.mount.drawTransientError("read", f.name); err != nil {
 		return 0, err
 	}
 	if !f.isDirect {

@@ -28,6 +28,8 @@ type Mount struct {
 	FailingSuffix string
 	// HasFailedSync is set once that has happened.
 	HasFailedSync bool
+	// HasTransientError is set once an operation has returned Disk.TransientError.
+	HasTransientError bool
 
 	disk         *Disk
 	beforeChange func(isSync bool)
@@ -51,6 +53,15 @@ func (m *Mount) beginChange(isSync bool) error {
 		return ErrDetached
 	}
 	return nil
+}
+
+func (m *Mount) drawTransientError(operation, name string) error {
+	d := m.disk
+	if d.TransientError == 0 || d.TransientError == syscall.EIO && operation != "read" || d.random.IntN(100) >= d.TransientErrorPercent {
+		return nil
+	}
+	m.HasTransientError = true
+	return &fs.PathError{Op: operation, Path: name, Err: d.TransientError}
 }
 
 func (m *Mount) findInode(name string) (*inode, error) {
@@ -88,7 +99,7 @@ func (m *Mount) changeEntry(name string, change entryChange) error {
 
 // Create implements vfs.FS.
 func (m *Mount) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := m.disk.drawTransientError("open", name); err != nil {
+	if err := m.drawTransientError("open", name); err != nil {
 		return nil, err
 	}
 	if err := m.changeEntry(name, entryChange{addedName: path.Base(name), target: &inode{}}); err != nil {
@@ -99,7 +110,7 @@ func (m *Mount) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
 
 // Open implements vfs.FS.
 func (m *Mount) Open(name string, _ ...vfs.OpenOption) (vfs.File, error) {
-	if err := m.disk.drawTransientError("open", name); err != nil {
+	if err := m.drawTransientError("open", name); err != nil {
 		return nil, err
 	}
 	return m.openFile(name)
@@ -166,7 +177,7 @@ func (m *Mount) MkdirAll(name string, mode fs.FileMode) error {
 
 // List implements vfs.FS. The order of the names is random.
 func (m *Mount) List(name string) ([]string, error) {
-	if err := m.disk.drawTransientError("open", name); err != nil {
+	if err := m.drawTransientError("open", name); err != nil {
 		return nil, err
 	}
 	directory, err := m.findInode(name)

@@ -1,0 +1,92 @@
+package simulation
+
+import (
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
+)
+
+// restartAfterFailedLogSync lets the only storage node restart on an append that its page cache holds.
+func restartAfterFailedLogSync(s scenario, space disk.Space) {
+	storage := s.listReplicas(0)[0]
+	for stopCount := 1; stopCount <= 5; stopCount++ {
+		s.requireCommit(s.buildAppend("a"))
+		s.advanceTime(time.Second)
+		storage.process.mount.FailsNextSync, storage.process.mount.FailingSuffix = true, ".frames"
+		s.submitAppend(s.getGateway().lanes[0], s.buildAppend("a"))
+		s.waitForCondition("the storage node stops", func() bool { return storage.process == nil })
+		storage.disk.Space = space
+		s.startProcess(storage)
+		for storage.process.view == nil && s.err == nil {
+			s.advanceTime(100 * time.Microsecond)
+		}
+		storage.disk.Space = disk.SpaceAmple
+		s.waitUntilConverged()
+		s.advanceTime(time.Second)
+		s.restartNode(storage, true)
+		s.startProcess(storage)
+		s.waitUntilConverged()
+	}
+}
+
+func TestRestartAfterFailedSyncAcknowledgesNothingFromThePageCache(t *testing.T) {
+	runScenario(t, listSeparateRoles(1, 1, 1), func(s scenario) { restartAfterFailedLogSync(s, disk.SpaceAmple) })
+}
+
+func TestRestartOnFullDiskAcknowledgesNothingFromThePageCache(t *testing.T) {
+	runScenario(t, listSeparateRoles(1, 1, 1), func(s scenario) { restartAfterFailedLogSync(s, disk.SpaceExhausted) })
+}
+
+func TestScrubsFindDamageBelowThePageCache(t *testing.T) {
+	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
+		for range 30 {
+			s.requireCommit(s.buildAppend("a"))
+		}
+		// The indexes of quiet partitions are flushed after a minute.
+		s.advanceTime(65 * time.Second)
+		damaged := s.nodes[0]
+		damaged.hasFlippedBits = true
+		store := fmt.Sprintf("%s/cluster-%016x-v1/", replicaDirectory, s.observer.latestMap.ClusterID)
+		for _, scrubbed := range []struct{ prefix, probe string }{
+			{sequencerDirectory, "sequencer_log_repaired"}, {store + "log", "replica.record_repaired"}, {store + "partition", "replica.partition_rebuilt"},
+		} {
+			// Many bytes of the record log are garbage.
+			for flipCount := 0; flipCount < 30 && s.counters[scrubbed.probe] == 0; flipCount++ {
+				s.NotEmpty(damaged.disk.FlipBit(scrubbed.prefix))
+				s.advanceTime(2 * time.Second)
+			}
+			s.Positive(s.counters[scrubbed.probe], scrubbed.probe)
+		}
+	})
+}
+
+func TestRunningNodesOutlastAShortageOfFileDescriptors(t *testing.T) {
+	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
+		s.startClients()
+		s.advanceTime(2 * time.Second)
+		for _, n := range s.nodes {
+			n.disk.TransientError, n.disk.TransientErrorPercent = syscall.EMFILE, 100
+		}
+		s.advanceTime(10 * time.Second)
+		for _, n := range s.nodes {
+			n.disk.TransientError = 0
+		}
+		s.Positive(s.counters["replica.disk_operation_repeated"])
+		s.Zero(s.counters["stop after a disk error"])
+	})
+}
+
+func TestExhaustedQuotaStopsNoNode(t *testing.T) {
+	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
+		s.startClients()
+		full := s.findLeader().disk
+		full.Space = disk.SpaceOverQuota
+		s.waitForCounter("sequencer_disk_full", 1)
+		s.waitForCounter("replica.write_out_of_space", 1)
+		full.Space = disk.SpaceAmple
+		s.Zero(s.counters["stop after a disk error"])
+	})
+}
