@@ -5,19 +5,33 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/testing/bench/workload"
 )
 
-const etcdMemberCount = 3
+const (
+	etcdMemberCount = 3
+	// etcdBatchSize is the server's bound on the operations of a transaction.
+	etcdBatchSize = 256
+	etcdPageSize  = 100_000
+)
 
-// etcdStore serves the unique workload only. An event is a key named after
-// its tag, and its position is the revision that created the key.
-type etcdStore struct{ *clientv3.Client }
+// etcdStore serves the unique workload only. An event is a key named after its
+// tag. The keys of one transaction share a revision, so each revision stands for
+// etcdBatchSize positions, and a value starts with its index among them.
+type etcdStore struct {
+	*clientv3.Client
+	// loadEvents reads all keys once, since etcd has no index by revision.
+	loadEvents func() (map[uint64]dcb.SequencedEvent, error)
+}
+
+func getEtcdPosition(revision int64, index int) uint64 {
+	return uint64(revision-1)*etcdBatchSize + uint64(index) + 1
+}
 
 func startEtcd(ctx context.Context, s *servers, _ int) (peerStore, error) {
 	ports, err := findFreePorts(2 * etcdMemberCount)
@@ -36,7 +50,7 @@ func startEtcd(ctx context.Context, s *servers, _ int) (peerStore, error) {
 		if err := s.startProcess("etcd", fmt.Sprint("--name=member", i), "--initial-cluster="+strings.Join(members, ","),
 			"--listen-client-urls="+clientURLs[i], "--advertise-client-urls="+clientURLs[i],
 			"--listen-peer-urls="+peerURLs[i], "--initial-advertise-peer-urls="+peerURLs[i],
-			"--quota-backend-bytes=8589934592", "--logger=zap", "--log-level=error"); err != nil {
+			fmt.Sprint("--max-txn-ops=", etcdBatchSize), "--quota-backend-bytes=8589934592", "--logger=zap", "--log-level=error"); err != nil {
 			return nil, err
 		}
 	}
@@ -44,7 +58,8 @@ func startEtcd(ctx context.Context, s *servers, _ int) (peerStore, error) {
 	if err != nil {
 		return nil, err
 	}
-	store := etcdStore{connection}
+	store := &etcdStore{Client: connection}
+	store.loadEvents = sync.OnceValues(func() (map[uint64]dcb.SequencedEvent, error) { return store.readAllKeys(ctx) })
 	if err := s.waitUntilReady(ctx, func(ctx context.Context) error {
 		_, err := store.getHead(ctx)
 		return err
@@ -54,43 +69,59 @@ func startEtcd(ctx context.Context, s *servers, _ int) (peerStore, error) {
 	return store, nil
 }
 
-func (e etcdStore) appendEvent(ctx context.Context, request *dcb.AppendRequest) (uint64, error) {
-	key := request.Events[0].Tags[0]
-	response, err := e.Txn(ctx).
-		If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
-		Then(clientv3.OpPut(key, string(request.Events[0].Data))).
-		Else(clientv3.OpGet(key)).Commit()
-	switch {
-	case err != nil:
-		return 0, err
-	case !response.Succeeded:
-		return 0, &dcb.Error{Code: dcb.CodeConflict, Position: uint64(response.Responses[0].GetResponseRange().Kvs[0].CreateRevision)}
-	default:
-		return uint64(response.Header.Revision), nil
+// appendBatch is one transaction. A used tag is an error, since the workload has none.
+func (e *etcdStore) appendBatch(ctx context.Context, batch []pendingAppend) error {
+	conditions, puts := make([]clientv3.Cmp, len(batch)), make([]clientv3.Op, len(batch))
+	for i, a := range batch {
+		key := a.Events[0].Tags[0]
+		conditions[i] = clientv3.Compare(clientv3.CreateRevision(key), "=", 0)
+		puts[i] = clientv3.OpPut(key, string([]byte{byte(i)})+string(a.Events[0].Data))
 	}
-}
-
-func (etcdStore) readEvents(context.Context, *dcb.ReadRequest) ([]dcb.SequencedEvent, error) {
-	return nil, fmt.Errorf("etcd keeps one event per tag and has no queries: %w", errors.ErrUnsupported)
-}
-
-func (e etcdStore) readRange(ctx context.Context, after, last uint64) (events []dcb.SequencedEvent, err error) {
-	response, err := e.Get(ctx, "", clientv3.WithPrefix(), clientv3.WithSort(clientv3.SortByModRevision, clientv3.SortAscend),
-		clientv3.WithMinModRev(int64(after+1)), clientv3.WithMaxModRev(int64(last)))
+	response, err := e.Txn(ctx).If(conditions...).Then(puts...).Commit()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	for _, pair := range response.Kvs {
-		event := dcb.Event{Type: workload.EventType, Tags: []string{string(pair.Key)}, Data: pair.Value}
-		events = append(events, dcb.SequencedEvent{Event: event, Position: uint64(pair.ModRevision)})
+	if !response.Succeeded {
+		return errors.New("a tag of the batch is in use")
 	}
-	return events, nil
+	for i := range batch {
+		batch[i].position = getEtcdPosition(response.Header.Revision, i)
+	}
+	return nil
 }
 
-func (e etcdStore) getHead(ctx context.Context) (uint64, error) {
+func (e *etcdStore) readAllKeys(ctx context.Context) (map[uint64]dcb.SequencedEvent, error) {
+	events := map[uint64]dcb.SequencedEvent{}
+	for start := "\x00"; ; {
+		response, err := e.Get(ctx, start, clientv3.WithFromKey(), clientv3.WithLimit(etcdPageSize))
+		if err != nil {
+			return nil, err
+		}
+		for _, pair := range response.Kvs {
+			position := getEtcdPosition(pair.ModRevision, int(pair.Value[0]))
+			events[position], start = newUniqueEvent(position, string(pair.Key), pair.Value[1:]), string(pair.Key)+"\x00"
+		}
+		if !response.More {
+			return events, nil
+		}
+	}
+}
+
+// readRange fills an unused position with an empty event, which the checks ignore.
+func (e *etcdStore) readRange(_ context.Context, after, last uint64) ([]dcb.SequencedEvent, error) {
+	stored, err := e.loadEvents()
+	events := make([]dcb.SequencedEvent, last-after)
+	for i := range events {
+		position := after + uint64(i) + 1
+		events[i] = dcb.SequencedEvent{Event: stored[position].Event, Position: position}
+	}
+	return events, err
+}
+
+func (e *etcdStore) getHead(ctx context.Context) (uint64, error) {
 	response, err := e.Get(ctx, "head")
 	if err != nil {
 		return 0, err
 	}
-	return uint64(response.Header.Revision), nil
+	return getEtcdPosition(response.Header.Revision, etcdBatchSize-1), nil
 }

@@ -14,7 +14,7 @@ const (
 	maxSearchRate = 2_000_000
 	// searchPrecision is the ratio of the lowest failing rate to the highest
 	// passing one at which the search ends.
-	searchPrecision = 1.5
+	searchPrecision = 1.2
 )
 
 // result holds the figures of one run, under the names of tagstore's report.

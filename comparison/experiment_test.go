@@ -8,7 +8,7 @@ import (
 )
 
 func TestSearchFindsTheHighestPassingRate(t *testing.T) {
-	for capacity, expected := range map[float64]float64{50: 0, 300: 250, 1000: 1000, 7000: 6000, 1e9: 1_024_000} {
+	for capacity, expected := range map[float64]float64{50: 0, 260: 250, 1000: 1000, 6500: 6000, 1e9: 1_024_000} {
 		search := experiment{
 			parameters: workload.Parameters{Workload: workload.OnSale, Rate: 1000},
 			runWorkload: func(_ context.Context, parameters workload.Parameters) (result, error) {

@@ -1,5 +1,6 @@
 // Command comparison runs tagstore's benchmarks, with their answer checks, on
-// tagstore, PostgreSQL and etcd in turn. See docs/benchmarks.md.
+// tagstore, PostgreSQL, Valkey, etcd and NATS JetStream in turn.
+// See docs/benchmarks.md.
 package main
 
 import (
@@ -22,29 +23,29 @@ import (
 const (
 	processCount     = 16
 	stormClientCount = 2000
-	// The rates at which the on-sale's search starts.
-	postgresFirstRate = 2000
-	tagstoreFirstRate = 100_000
+	// firstSearchRate is the rate at which the on-sale's search starts.
+	firstSearchRate = 100_000
 )
 
 type options struct {
 	tagstore, prefix, filter string
 	duration                 time.Duration
 	roundCount               int
-	// The calls in flight that saturate each system.
-	postgresCalls, etcdCalls, tagstoreCalls int
+	callCount                int
+	// laneCount and maxBatchSize, if not 0, replace those of every peer.
+	laneCount, maxBatchSize int
 }
 
 func main() {
 	var o options
 	flag.StringVar(&o.tagstore, "tagstore", "tagstore", "the tagstore executable")
-	flag.StringVar(&o.prefix, "prefix", ".peers", "directory in which PostgreSQL and etcd are installed")
+	flag.StringVar(&o.prefix, "prefix", ".peers", "directory in which the other systems are installed")
 	flag.StringVar(&o.filter, "run", "", "regular expression that selects experiments by WORKLOAD/SYSTEM")
 	flag.DurationVar(&o.duration, "duration", 10*time.Second, "length of one run")
 	flag.IntVar(&o.roundCount, "rounds", 3, "measurements per experiment, taken alternately")
-	flag.IntVar(&o.postgresCalls, "postgresql-calls", 64, "connections to PostgreSQL")
-	flag.IntVar(&o.etcdCalls, "etcd-calls", 1024, "appends in flight on etcd")
-	flag.IntVar(&o.tagstoreCalls, "tagstore-calls", 8192, "appends on unique tags in flight on tagstore")
+	flag.IntVar(&o.callCount, "calls", 8192, "appends on unique tags in flight, on every system")
+	flag.IntVar(&o.laneCount, "lanes", 0, "batches in flight on a peer (default: the best known for each)")
+	flag.IntVar(&o.maxBatchSize, "batch", 0, "appends per batch on a peer (default: the best known for each)")
 	flag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := o.runComparison(ctx)
@@ -57,32 +58,40 @@ func main() {
 
 func (o options) listExperiments() []experiment {
 	tagstore := tagstoreBinary(o.tagstore).runWorkload
-	postgres := peer{prefix: o.prefix, callCount: o.postgresCalls, startStore: startPostgres}.runWorkload
-	etcd := peer{prefix: o.prefix, callCount: o.etcdCalls, startStore: startEtcd}.runWorkload
+	// journal/peer-comparison.md gives the other numbers of lanes and batch sizes that were tried.
+	newPeer := func(startStore startFunction, laneCount, maxBatchSize int) func(context.Context, workload.Parameters) (result, error) {
+		return peer{o.prefix, cmp.Or(o.laneCount, laneCount), cmp.Or(o.maxBatchSize, maxBatchSize), startStore}.runWorkload
+	}
 	newClosedLoop := func(name workload.Name, callCount int) workload.Parameters {
 		return workload.Parameters{Workload: name, Concurrency: callCount / processCount, Duration: o.duration, ProcessCount: processCount}
 	}
-	newOnSale := func(style workload.Style, rate float64) workload.Parameters {
-		return workload.Parameters{
-			Workload: workload.OnSale, Style: style, Rate: rate, Duration: o.duration, ProcessCount: processCount, Buyers: workload.DefaultBuyers,
-		}
+	newOnSale := func(style workload.Style) workload.Parameters {
+		return workload.Parameters{Workload: workload.OnSale, Style: style, Rate: firstSearchRate, Duration: o.duration, ProcessCount: processCount}
 	}
+	unique, storm := newClosedLoop(workload.Unique, o.callCount), newClosedLoop(workload.Storm, stormClientCount)
 	return []experiment{
-		{"postgresql", newClosedLoop(workload.Unique, o.postgresCalls), postgres},
-		{"etcd", newClosedLoop(workload.Unique, o.etcdCalls), etcd},
-		{"tagstore", newClosedLoop(workload.Unique, o.tagstoreCalls), tagstore},
-		{"postgresql", newClosedLoop(workload.Storm, stormClientCount), postgres},
-		{"tagstore", newClosedLoop(workload.Storm, stormClientCount), tagstore},
-		{"postgresql", newOnSale(workload.StyleNaive, postgresFirstRate), postgres},
-		{"tagstore", newOnSale(workload.StyleDecide, tagstoreFirstRate), tagstore},
+		{"postgresql", unique, newPeer(startPostgres, 4, 2048)},
+		{"valkey", unique, newPeer(startValkey, 4, 512)},
+		{"etcd", unique, newPeer(startEtcd, 32, etcdBatchSize)},
+		{"nats", unique, newPeer(startNATS, 8, 1000)},
+		{"tagstore", unique, tagstore},
+		{"postgresql", storm, newPeer(startPostgres, 64, 1)},
+		{"tagstore", storm, tagstore},
+		{"postgresql", newOnSale(workload.StyleLimit), newPeer(startPostgres, 16, 512)},
+		{"valkey", newOnSale(workload.StyleLimit), newPeer(startValkey, 2, 512)},
+		{"tagstore-limit", newOnSale(workload.StyleLimit), tagstore},
+		{"tagstore-decide", newOnSale(workload.StyleDecide), tagstore},
 	}
 }
 
 func (e experiment) String() string { return string(e.parameters.Workload) + "/" + e.system }
 
 func (o options) runComparison(ctx context.Context) error {
-	if o.roundCount < 1 || o.duration < time.Second || min(o.postgresCalls, o.etcdCalls, o.tagstoreCalls) < processCount {
-		return fmt.Errorf("expected -rounds of at least 1, -duration of at least 1s and at least %d calls per system", processCount)
+	if o.roundCount < 1 || o.duration < time.Second || o.callCount < processCount {
+		return fmt.Errorf("expected -rounds of at least 1, -duration of at least 1s and -calls of at least %d", processCount)
+	}
+	if o.laneCount < 0 || o.maxBatchSize < 0 {
+		return fmt.Errorf("-lanes is %d and -batch is %d, expected at least 0", o.laneCount, o.maxBatchSize)
 	}
 	filter, err := regexp.Compile(o.filter)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"hash/maphash"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/jackc/pgx/v5"
@@ -18,6 +19,8 @@ import (
 // nobodyID is the user and group that run PostgreSQL, which refuses root.
 const nobodyID = 65534
 
+const eventColumns = "position, type, tags, quantity, data"
+
 //go:embed schema.sql
 var postgresSchema string
 
@@ -27,7 +30,7 @@ var postgresSettings = []string{
 	"--listen_addresses=127.0.0.1", "--unix_socket_directories=",
 	"--fsync=on", "--synchronous_commit=on", "--wal_level=minimal", "--max_wal_senders=0",
 	"--shared_buffers=4GB", "--wal_buffers=64MB", "--max_wal_size=16GB", "--checkpoint_timeout=1h",
-	"--jit=off", "--plan_cache_mode=force_generic_plan", "--enable_seqscan=off", "--enable_bitmapscan=off",
+	"--max_locks_per_transaction=2048", "--jit=off", "--plan_cache_mode=force_generic_plan", "--enable_seqscan=off", "--enable_bitmapscan=off",
 }
 
 type postgresStore struct {
@@ -130,13 +133,39 @@ func (p *postgresStore) appendEvent(ctx context.Context, request *dcb.AppendRequ
 	return uint64(position), nil
 }
 
+// appendBatch is one call of a stored function, and one transaction.
+func (p *postgresStore) appendBatch(ctx context.Context, batch []pendingAppend) error {
+	count := len(batch)
+	keys, tags, quantities, data := make([]string, count), make([]string, count), make([]int64, count), make([][]byte, count)
+	var locks []int64
+	for i, a := range batch {
+		event := &a.Events[0]
+		keys[i], tags[i], quantities[i], data[i] = a.IdempotencyKey, strings.Join(event.Tags, " "), event.GetQuantity(), event.Data
+		for _, limit := range a.Limits {
+			// The last tag of customer AND show is the show, whose lock covers both.
+			locks = append(locks, int64(maphash.String(p.lockSeed, limit.Item.Tags[len(limit.Item.Tags)-1])))
+		}
+	}
+	statement, arguments := "SELECT append_unique($1, $2, $3, $4, $5)", []any{batch[0].Events[0].Type, keys, tags, quantities, data}
+	if len(locks) > 0 {
+		slices.Sort(locks)
+		c := newCounterBatch(batch)
+		statement = "SELECT append_purchases($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11)"
+		arguments = append(arguments, slices.Compact(locks), c.names, c.ruleEnds, c.counters, c.increments, c.maxima)
+	}
+	var verdicts []int64
+	err := p.pool.QueryRow(ctx, statement, arguments...).Scan(&verdicts)
+	setVerdicts(batch, verdicts)
+	return err
+}
+
 func (p *postgresStore) readEvents(ctx context.Context, request *dcb.ReadRequest) ([]dcb.SequencedEvent, error) {
-	return p.queryEvents(ctx, "SELECT DISTINCT ON (position) * FROM match_events($1, $2, $3, $4) ORDER BY position",
+	return p.queryEvents(ctx, "SELECT DISTINCT ON (position) "+eventColumns+" FROM match_events($1, $2, $3, $4) ORDER BY position",
 		encodeQuery(request.Query, request.After, request.ItemAfter)...)
 }
 
 func (p *postgresStore) readRange(ctx context.Context, after, last uint64) ([]dcb.SequencedEvent, error) {
-	return p.queryEvents(ctx, "SELECT * FROM events WHERE position > $1 AND position <= $2 ORDER BY position", after, last)
+	return p.queryEvents(ctx, "SELECT "+eventColumns+" FROM events WHERE position > $1 AND position <= $2 ORDER BY position", after, last)
 }
 
 func (p *postgresStore) queryEvents(ctx context.Context, statement string, arguments ...any) ([]dcb.SequencedEvent, error) {

@@ -1,13 +1,22 @@
 -- A DCB store with per-tag advisory locks. It does less than tagstore, which
--- favours PostgreSQL: one unreplicated node, no index of idempotency keys or
--- types, and positions that follow commit order only within a tag.
+-- favours PostgreSQL: one unreplicated node, no index of types, and positions
+-- that follow commit order only within a tag. Only append_event indexes tags,
+-- and only the functions for batches store idempotency keys.
 CREATE TABLE events (
     position bigserial PRIMARY KEY,
     type     text      NOT NULL,
     tags     text[]    NOT NULL,
     quantity bigint    NOT NULL,
-    data     bytea     NOT NULL
+    data     bytea     NOT NULL,
+    key      text      COLLATE "C"
 );
+
+CREATE UNIQUE INDEX ON events (key) WHERE key IS NOT NULL;
+
+CREATE TABLE totals (
+    name  text   COLLATE "C" PRIMARY KEY,
+    total bigint NOT NULL
+) WITH (fillfactor = 80);
 
 CREATE TABLE event_tags (
     tag      text COLLATE "C",
@@ -54,5 +63,57 @@ BEGIN
         RETURNING position INTO result;
     INSERT INTO event_tags SELECT unnest(new_tags), result;
     RETURN result;
+END
+$$;
+
+-- append_unique returns the positions of a batch of events, whose tags are their
+-- keys. A used key is an error, since the workload has none.
+CREATE FUNCTION append_unique(new_type text, keys text[], tag_lists text[], quantities bigint[], payloads bytea[])
+RETURNS bigint[] LANGUAGE sql AS $$
+    WITH inserted AS (
+        INSERT INTO events (type, key, tags, quantity, data)
+        SELECT new_type, key, ARRAY[tag], quantity, data FROM unnest(keys, tag_lists, quantities, payloads) AS event(key, tag, quantity, data)
+        RETURNING position
+    )
+    SELECT array_agg(position ORDER BY position) FROM inserted
+$$;
+
+-- append_purchases applies the rules (see counters.go) to a batch. It returns each
+-- purchase's position, or the negated number of its first violated rule. A used
+-- idempotency key returns its position.
+CREATE FUNCTION append_purchases(
+    new_type text, keys text[], tag_lists text[], quantities bigint[], payloads bytea[],
+    sorted_locks bigint[], names text[], rule_ends int[], counters int[], increments bigint[], maxima bigint[]
+) RETURNS bigint[] LANGUAGE plpgsql AS $$
+DECLARE
+    sums       bigint[];
+    verdicts   bigint[];
+    positions  bigint[] := array_fill(NULL::bigint, ARRAY[cardinality(keys)]);
+    first_rule int := 1;
+BEGIN
+    PERFORM pg_advisory_xact_lock(lock_key) FROM unnest(sorted_locks) AS lock_key;
+    sums := ARRAY(SELECT coalesce((SELECT total FROM totals WHERE name = counter), 0) FROM unnest(names) AS counter);
+    verdicts := ARRAY(SELECT (SELECT position FROM events WHERE key = new_key) FROM unnest(keys) AS new_key);
+    FOR i IN 1..cardinality(keys) LOOP
+        FOR rule IN first_rule..rule_ends[i] LOOP
+            IF verdicts[i] IS NULL AND sums[counters[rule]] + increments[rule] > maxima[rule] THEN
+                verdicts[i] := first_rule - rule - 1;
+            END IF;
+        END LOOP;
+        IF verdicts[i] IS NULL THEN
+            FOR rule IN first_rule..rule_ends[i] LOOP
+                sums[counters[rule]] := sums[counters[rule]] + increments[rule];
+            END LOOP;
+            positions[i] := nextval('events_position_seq');
+            verdicts[i] := positions[i];
+        END IF;
+        first_rule := rule_ends[i] + 1;
+    END LOOP;
+    INSERT INTO totals SELECT * FROM unnest(names, sums) ON CONFLICT (name) DO UPDATE SET total = excluded.total;
+    INSERT INTO events (position, type, key, tags, quantity, data)
+        SELECT position, new_type, key, string_to_array(tag_list, ' '), quantity, data
+        FROM unnest(positions, keys, tag_lists, quantities, payloads) AS event(position, key, tag_list, quantity, data)
+        WHERE position IS NOT NULL;
+    RETURN verdicts;
 END
 $$;

@@ -18,24 +18,34 @@ const (
 	pollInterval = 100 * time.Millisecond
 )
 
-// installPeers installs PostgreSQL from conda-forge and builds etcd, unless
-// prefix/bin already has them. conda-forge has no current etcd, so the module in
-// the directory etcd pins its server with that release's own dependencies.
+// installPeers installs the servers that prefix/bin lacks. PostgreSQL and Valkey come
+// from conda-forge. etcd and NATS are built from the Go modules in the directories of
+// those names, which pin each server with that release's own dependencies.
 func installPeers(ctx context.Context, prefix string) error {
-	if _, err := os.Stat(filepath.Join(prefix, "bin", "postgres")); err != nil {
-		// "micromamba create --yes" would replace an existing environment.
-		if _, err := os.Stat(prefix); err == nil {
-			return fmt.Errorf("%s exists but lacks bin/postgres: remove it or choose another -prefix", prefix)
+	// "micromamba create --yes" would replace an existing environment.
+	action := "install"
+	if _, err := os.Stat(prefix); err != nil {
+		action = "create"
+	}
+	condaCommand := []string{"micromamba", action, "--yes", "--prefix", prefix, "--channel", "conda-forge", "postgresql", "valkey-server"}
+	binaries := filepath.Join(prefix, "bin")
+	for _, server := range []struct {
+		program string
+		command []string
+	}{
+		{"postgres", condaCommand},
+		{"valkey-server", condaCommand},
+		{"etcd", []string{"go", "build", "-C", "etcd", "-o", filepath.Join(binaries, "etcd"), "go.etcd.io/etcd/server/v3"}},
+		{"nats-server", []string{"go", "build", "-C", "nats", "-o", filepath.Join(binaries, "nats-server"), "github.com/nats-io/nats-server/v2"}},
+	} {
+		if _, err := os.Stat(filepath.Join(binaries, server.program)); err == nil {
+			continue
 		}
-		if err := runInstaller(ctx, "micromamba", "create", "--yes", "--prefix", prefix, "--channel", "conda-forge", "postgresql"); err != nil {
+		if err := runInstaller(ctx, server.command[0], server.command[1:]...); err != nil {
 			return err
 		}
 	}
-	etcdPath := filepath.Join(prefix, "bin", "etcd")
-	if _, err := os.Stat(etcdPath); err == nil {
-		return nil
-	}
-	return runInstaller(ctx, "go", "build", "-C", "etcd", "-o", etcdPath, "go.etcd.io/etcd/server/v3")
+	return nil
 }
 
 func runInstaller(ctx context.Context, program string, arguments ...string) error {

@@ -16,14 +16,11 @@ type tagstoreBinary string
 
 // runWorkload runs "tagstore bench" on its temporary cluster of three nodes.
 func (b tagstoreBinary) runWorkload(ctx context.Context, parameters workload.Parameters) (figures result, err error) {
-	arguments := []string{
-		"bench", string(parameters.Workload), "--json",
-		fmt.Sprint("--duration=", parameters.Duration), fmt.Sprint("--processes=", parameters.ProcessCount),
-	}
+	arguments := []string{"bench", string(parameters.Workload), "--json", fmt.Sprint("--duration=", parameters.Duration)}
 	if parameters.Workload == workload.OnSale {
 		arguments = append(arguments, fmt.Sprint("--rate=", parameters.Rate), "--style="+string(parameters.Style))
 	} else {
-		arguments = append(arguments, fmt.Sprint("--concurrency=", parameters.Concurrency))
+		arguments = append(arguments, fmt.Sprint("--concurrency=", parameters.Concurrency), fmt.Sprint("--processes=", parameters.ProcessCount))
 	}
 	var diagnostics bytes.Buffer
 	command := exec.CommandContext(ctx, string(b), arguments...)
