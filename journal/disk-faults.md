@@ -54,7 +54,8 @@ as empty and was overwritten, an unreadable checkpoint counted as absent, and an
 the repair of bad sectors, so it becomes damage when every attempt of one read has failed for a minute.
 
 The simulation now fails if a node with an intact disk reports damage. That found an old fault: the checkpoint could list
-a duplicate record that a fence and a compaction had since removed.
+a duplicate record that a fence and a compaction had since removed. It also found a loop that the direct scrub introduced: a rebuild
+reused transferred records from a segment that only the cache could still read, and the scrub then started the next rebuild.
 
 ## Divergent history
 

@@ -91,6 +91,8 @@ func (r *Replica) repairRecord(p *partition, record protocol.CommittedRecord) {
 func (r *Replica) rebuildPartition(p *partition) error {
 	r.env.Probe("replica.partition_rebuilt")
 	p.index.Close()
+	// A transferred record may lie in a file that only the page cache or an open descriptor can still read.
+	r.transferred.minAddress = r.log.GetEnd()
 	config := r.getIndexConfig(p.id)
 	if err := index.Destroy(config.FS, config.Directory); err != nil {
 		return err

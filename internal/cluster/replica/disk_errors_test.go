@@ -184,3 +184,20 @@ func TestReclaimedDuplicateThatTheCheckpointListsIsNotDamage(t *testing.T) {
 	require.Len(t, machinetest.TakeMessages[*protocol.TransferReply](c.a.env)[0].Message.Records, 1)
 	requireNoDamage(t, c.a)
 }
+
+func TestRebuildDoesNotReuseTransferredRecordsOfALostSegment(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.commitRecords(20, c.b, c.c)
+	c.requireCaughtUp(c.a)
+	for path := range c.readFiles(c.a, "log") {
+		require.NoError(t, c.a.disk.Remove(path))
+	}
+	// These start a new segment.
+	c.commitRecords(20, c.b, c.c)
+	c.requireCaughtUp(c.a)
+	rebuildCount := c.a.env.Probes["replica.partition_rebuilt"]
+	require.Positive(t, rebuildCount)
+	c.requireCaughtUp(c.a)
+	require.Equal(t, rebuildCount, c.a.env.Probes["replica.partition_rebuilt"])
+	require.Positive(t, c.countCopies(c.a, c.commits[len(c.commits)/2-1]))
+}

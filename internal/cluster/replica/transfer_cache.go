@@ -20,7 +20,7 @@ type transferCache struct {
 	pages [transferCacheSlots / transferCachePageSlots]*[transferCachePageSlots]transferCacheSlot
 	// lastPosition spares newer commits a cache miss in pages.
 	lastPosition uint64
-	// minAddress hides the records that a sweep may have dropped.
+	// minAddress hides the records that a sweep may have dropped, or that precede a rebuild.
 	minAddress uint64
 }
 

@@ -82,6 +82,7 @@ var mutations = []mutation{
 	disableCondition("failed read of a checkpoint is not damage", "storage/recordlog/checkpoint.go", "err != nil && !durablefs.IsMissingData(err)"),
 	disableCondition("failed read keeps an unapplied record", "cluster/replica/partition.go", "errors.Is(err, durablefs.ErrReadFailed)"),
 	forceCondition("restart skips reclaimed records", "cluster/replica/recovery.go", "!r.log.IsReclaimed(record.location.getEntry())"),
+	{"rebuild forgets transferred records", "cluster/replica/damage.go", "r.transferred.minAddress = r.log.GetEnd()", ""},
 	{"exhausted quota is a full disk", "storage/durablefs/errors.go", "syscall.ENOSPC, syscall.EDQUOT", "syscall.ENOSPC"},
 	{"divergent replica stays stopped", "cluster/replica/recovery.go", "divergence.Check(r.config.FS, r.config.Directory); err != nil", "divergence.Check(r.config.FS, r.config.Directory); false"},
 	{"divergent voter stays stopped", "cluster/sequencer/raftlog/open.go", "l.checkDivergence, ", ""},
