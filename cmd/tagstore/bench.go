@@ -115,6 +115,7 @@ func (o *benchOptions) registerOnSaleFlags(command *cobra.Command) {
 	flags.StringVar((*string)(&o.parameters.Style), "style", string(workload.StyleDecide), "client style: decide, naive or limit")
 	flags.Uint32Var(&o.parameters.Seats, "seats", 0, "seats of the hot show (default: they never run out)")
 	flags.Uint32Var(&o.parameters.Buyers, "buyers", 0, "distinct customers of the hot show (default: 2 million, or 40 million above 1.5 million hot arrivals)")
+	flags.IntVar(&o.parameters.FollowerCount, "followers", 0, "subscribers that share the log (default: 1, or one per 100,000/s above 300,000/s)")
 	flags.Float64Var(&o.parameters.HotShare, "hot-share", 0, "fraction of arrivals for the hot show (default or 0: one sixth, at most 100,000/s)")
 	o.registerDecideFlags(command)
 }
@@ -166,6 +167,9 @@ func (o *benchOptions) resolveFlags(command *cobra.Command) error {
 	}
 	if o.parameters.Workload == workload.OnSale && !command.Flags().Changed("buyers") {
 		o.parameters.Buyers = o.parameters.GetDefaultBuyers()
+	}
+	if o.parameters.Workload == workload.OnSale && !command.Flags().Changed("followers") {
+		o.parameters.FollowerCount = o.parameters.GetDefaultFollowerCount()
 	}
 	o.parameters.RunID = workload.NewRunID(runNumber)
 	o.parameters.Style = workload.Style(strings.ToLower(string(o.parameters.Style)))

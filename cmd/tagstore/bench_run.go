@@ -77,6 +77,7 @@ func (o *benchOptions) runOnCluster(command *cobra.Command) error {
 	defer cluster.Close()
 	gateways := cluster.GetGateways()
 	benchmark := bench.Benchmark{Plan: workload.NewPlan(o.parameters), Target: cluster.GetTarget(), StartAt: o.startAt, Progress: command.ErrOrStderr()}
+	benchmark.HasRemoteShares = o.listenAddress != "" || len(o.readPaths) > 0
 	endpoints := gateways
 	if benchmark.Plan.Scenario != nil {
 		if endpoints, err = prepareScenario(ctx, cluster, benchmark); err != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/wildgate/tagstore/internal/testing/bench/check"
 	"github.com/wildgate/tagstore/internal/testing/bench/measure"
 	"github.com/wildgate/tagstore/internal/testing/bench/record"
 	"github.com/wildgate/tagstore/internal/testing/bench/workload"
@@ -23,12 +24,16 @@ type collector struct {
 	batches   [][]record.Record
 	summaries map[uint16]*record.Summary
 	logParts  map[record.Range]*record.LogPart
+	// deliveries holds each follower's updates, whose lags have moved to followerLag.
+	deliveries  [][]*record.Delivery
+	followerLag measure.Distribution
 }
 
 func newCollector(plan *workload.Plan, base uint64) *collector {
 	return &collector{
 		plan: plan, workersFinished: make(chan struct{}), base: base, timeline: measure.NewTimeline(plan),
 		summaries: map[uint16]*record.Summary{}, logParts: map[record.Range]*record.LogPart{},
+		deliveries: make([][]*record.Delivery, plan.FollowerCount),
 	}
 }
 
@@ -51,6 +56,13 @@ func (c *collector) addMessage(message *record.Message) error {
 			close(c.workersFinished)
 		}
 	}
+	if delivery := message.Delivery; delivery != nil {
+		for _, lag := range delivery.Lags {
+			c.followerLag.AddLatency(lag.ToDuration())
+		}
+		delivery.Lags = nil
+		c.deliveries[delivery.Member] = append(c.deliveries[delivery.Member], delivery)
+	}
 	if part := message.LogPart; part != nil {
 		c.logParts[part.Range] = part
 	}
@@ -60,6 +72,9 @@ func (c *collector) addMessage(message *record.Message) error {
 func (c *collector) validateMessage(message *record.Message) error {
 	if message.Parameters != nil && *message.Parameters != c.plan.Parameters {
 		return fmt.Errorf("records have parameters %+v, expected %+v", *message.Parameters, c.plan.Parameters)
+	}
+	if delivery := message.Delivery; delivery != nil && uint(delivery.Member) >= uint(c.plan.FollowerCount) {
+		return fmt.Errorf("a delivery names follower %d, but the run has %d", delivery.Member, c.plan.FollowerCount)
 	}
 	for _, answer := range message.Records {
 		if int(answer.Worker) >= len(c.plan.Sources) {
@@ -76,6 +91,14 @@ func (c *collector) addRecords(records []record.Record) {
 	if len(records) > 0 {
 		c.batches = append(c.batches, records)
 	}
+}
+
+// checkFollowers returns the followers' lag, which is infinite for the events up to head that none received.
+func (c *collector) checkFollowers(head uint64, violations *check.Violations) *measure.Latency {
+	for range check.VerifyDeliveries(c.deliveries, record.Range{After: c.base, Last: head}, violations) {
+		c.followerLag.AddUnanswered()
+	}
+	return new(c.followerLag.Summarize())
 }
 
 // addMissingAnswers replays the schedule and records every arrival without an

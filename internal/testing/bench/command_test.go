@@ -39,13 +39,21 @@ func startBench(t *testing.T, flags string, arguments ...string) func() []byte {
 func requireCleanReport(t *testing.T, output []byte) {
 	t.Helper()
 	var report struct {
-		CommitCount, UnansweredCount, ViolationCount, Seats, HotSeatsSold int
-		PerCommit                                                         struct{ ClientNetworkBytes float64 }
+		CommitCount, UnansweredCount, ViolationCount, Seats, HotSeatsSold, FollowerCount int
+		FollowerLag                                                                      struct {
+			Count int
+			MaxMs *float64
+		}
+		PerCommit struct{ ClientNetworkBytes float64 }
 	}
 	require.NoError(t, json.Unmarshal(output, &report))
 	require.Positive(t, report.CommitCount, "%s", output)
 	require.Zero(t, report.UnansweredCount+report.ViolationCount, "%s", output)
 	require.Equal(t, report.Seats, report.HotSeatsSold)
+	if report.FollowerCount > 0 {
+		require.Equal(t, report.CommitCount, report.FollowerLag.Count)
+		require.NotNil(t, report.FollowerLag.MaxMs, "an event reached no follower")
+	}
 	if runtime.GOOS == "linux" {
 		require.Greater(t, report.PerCommit.ClientNetworkBytes, 100.0, "an event has 100 random bytes")
 	}
@@ -58,13 +66,13 @@ func TestCommandSellsOutOnATemporaryCluster(t *testing.T) {
 func TestCommandsShareOneCluster(t *testing.T) {
 	flags := " --json --seed 1 --endpoints " + strings.Join(clustertest.Start(t, localcluster.Config{}).GRPCEndpoints(), ",")
 	for _, arguments := range []string{
-		"onsale --rate 600 --seats 20 --buyers 10", "onsale --rate 600 --seats 20 --buyers 10 --style naive",
+		"onsale --rate 600 --seats 20 --buyers 10 --followers 3", "onsale --rate 600 --seats 20 --buyers 10 --style naive",
 		"onsale --rate 600 --seats 20 --buyers 10 --style limit", "storm --rate 500", "unique --concurrency 2",
 	} {
 		t.Run(arguments, func(t *testing.T) { requireCleanReport(t, startBench(t, arguments+flags)()) })
 	}
 	t.Run("two shares", func(t *testing.T) {
-		run := fmt.Sprint("onsale --rate 600 --seats 20 --start-at ", time.Now().Unix()+4, flags)
+		run := fmt.Sprint("onsale --rate 600 --seats 20 --followers 3 --start-at ", time.Now().Unix()+4, flags)
 		paths := []string{filepath.Join(t.TempDir(), "0"), filepath.Join(t.TempDir(), "1")}
 		waitForFirst := startBench(t, run, "--share", "0/2", "--write-records", paths[0])
 		startBench(t, run, "--share", "1/2", "--write-records", paths[1])()

@@ -4,22 +4,15 @@ import (
 	"context"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/testing/bench/check"
 	"github.com/wildgate/tagstore/internal/testing/bench/measure"
-	"github.com/wildgate/tagstore/internal/testing/bench/workload"
 )
 
 const (
 	// progressDelay lets the records of a second arrive before it is printed.
 	progressDelay = 400 * time.Millisecond
-	// followerTimeout is how long the follower may take to reach the final
-	// head. The events that it still lacks then have infinite lag.
-	followerTimeout = 5 * time.Second
-	pollInterval    = 20 * time.Millisecond
+	pollInterval  = 20 * time.Millisecond
 )
 
 // observer does what the merging process can do only while the load runs:
@@ -33,19 +26,18 @@ type observer struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 
+	// base is the head before the run.
+	base          uint64
 	started       bool
-	following     bool
 	serversBefore measure.ServerSample
 	cpuBefore     time.Duration
-	// followerLag belongs to the follower until the tasks have stopped.
-	followerLag      measure.Distribution
-	followerPosition atomic.Uint64
+	// followers is nil if none runs in this process.
+	followers *followers
 }
 
 func newObserver(ctx context.Context, benchmark Benchmark, records *collector, report *Report) *observer {
-	o := &observer{Benchmark: benchmark, records: records, report: report}
+	o := &observer{Benchmark: benchmark, records: records, report: report, base: records.base}
 	o.ctx, o.cancel = context.WithCancel(ctx)
-	o.followerPosition.Store(records.base)
 	return o
 }
 
@@ -55,8 +47,8 @@ func (o *observer) beginRun() time.Time {
 		o.serversBefore = o.Target.ScrapeServers(o.ctx)
 	}
 	o.cpuBefore, _ = measure.GetProcessUsage()
-	if o.following = o.Plan.Workload == workload.OnSale && o.Target.FollowLog != nil; o.following {
-		o.tasks.Go(o.followLog)
+	if count := o.getFollowerCount(); count == 1 || count > 1 && !o.HasRemoteShares {
+		o.followers = o.startFollowers(o.ctx, WholeRun, o.base, o.records.addMessage)
 	}
 	start := o.StartAt
 	if start.IsZero() {
@@ -75,49 +67,29 @@ func (o *observer) endRun() error {
 	}
 	cpuTime, _ := measure.GetProcessUsage()
 	o.report.Clients.MergerCPUSeconds = (cpuTime - o.cpuBefore).Seconds()
-	if !o.following {
+	if o.followers == nil {
 		return nil
 	}
 	head, err := o.Target.GetHead(o.ctx)
 	if err != nil {
 		return fmt.Errorf("get the head for the follower: %w", err)
 	}
-	waitUntil(o.ctx, time.Now().Add(followerTimeout), func() bool { return o.followerPosition.Load() >= head })
-	o.stopTasks()
-	for position := o.followerPosition.Load(); position < head; position++ {
-		o.followerLag.AddUnanswered()
-	}
-	o.report.FollowerLag = new(o.followerLag.Summarize())
+	o.followers.waitForPosition(o.ctx, head)
 	return nil
 }
 
 func (o *observer) stopTasks() {
 	o.cancel()
 	o.tasks.Wait()
+	if o.followers != nil {
+		o.followers.stopTasks()
+	}
 }
 
 // waitUntil returns when condition holds, deadline has passed or ctx has ended.
 func waitUntil(ctx context.Context, deadline time.Time, condition func() bool) {
 	for !condition() && ctx.Err() == nil && time.Now().Before(deadline) {
 		time.Sleep(pollInterval)
-	}
-}
-
-func (o *observer) followLog() {
-	position := o.followerPosition.Load()
-	err := o.Target.FollowLog(o.ctx, position, func(events []dcb.SequencedEvent) {
-		now := time.Now().UnixNano()
-		for i := range events {
-			if events[i].Position != position+1 {
-				o.report.Addf(check.PositionGap, "the follower got position %d after %d", events[i].Position, position)
-			}
-			position = events[i].Position
-			o.followerLag.AddLatency(time.Duration(now - events[i].Timestamp.UnixNano()))
-		}
-		o.followerPosition.Store(position)
-	})
-	if o.ctx.Err() == nil {
-		fmt.Fprintf(o.Progress, "The follower stopped at position %d: %v\n", position, err)
 	}
 }
 

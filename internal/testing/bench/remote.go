@@ -38,6 +38,11 @@ func (b Benchmark) RunShare(ctx context.Context, share Share, output io.Writer) 
 	if err := sink(&record.Message{FirstPosition: base + 1, Parameters: &b.Plan.Parameters}); err != nil {
 		return err
 	}
+	group := &followers{cancel: func() {}}
+	if b.getFollowerCount() > 1 {
+		group = b.startFollowers(ctx, share, base, sink)
+	}
+	defer group.stopTasks()
 	err = b.Generator(ctx, sink, func() time.Time {
 		fmt.Fprintf(b.Progress, "The workers are connected; the run starts in %v\n", time.Until(b.StartAt).Round(time.Millisecond))
 		return b.StartAt
@@ -49,6 +54,8 @@ func (b Benchmark) RunShare(ctx context.Context, share Share, output io.Writer) 
 	if err != nil {
 		return fmt.Errorf("get the head after the run: %w", err)
 	}
+	group.waitForPosition(ctx, head)
+	group.stopTasks()
 	fmt.Fprintf(b.Progress, "Reading 1/%d of %d events\n", share.Count, head-base)
 	return b.newLogReader(base, head).SendShare(ctx, share.Index, share.Count, sink)
 }

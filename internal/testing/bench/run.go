@@ -31,8 +31,8 @@ const (
 type Target struct {
 	GetHead   func(ctx context.Context) (uint64, error)
 	ReadRange check.RangeReader
-	// FollowLog, if set, delivers all events after a position until ctx ends.
-	FollowLog func(ctx context.Context, after uint64, deliver func([]dcb.SequencedEvent)) error
+	// FollowLog, if set, delivers the updates of a subscription until ctx ends or deliver fails.
+	FollowLog func(ctx context.Context, request dcb.SubscribeRequest, deliver func(dcb.Update) error) error
 	// ScrapeServers, if set, samples the servers' metrics.
 	ScrapeServers func(ctx context.Context) measure.ServerSample
 }
@@ -50,6 +50,8 @@ type Benchmark struct {
 	// StartAt is the start time that several machines agreed on. If it is
 	// zero, the run starts as soon as the generator is ready.
 	StartAt time.Time
+	// HasRemoteShares is set if Generator only receives records, from machines that call RunShare.
+	HasRemoteShares bool
 	// Progress receives one line per second.
 	Progress io.Writer
 }
@@ -63,7 +65,8 @@ func (b Benchmark) Run(ctx context.Context) (*Report, error) {
 	}
 	records := newCollector(b.Plan, base)
 	report := &Report{Parameters: b.Plan.Parameters}
-	if err := b.collectRecords(ctx, records, report); err != nil {
+	observer := newObserver(ctx, b, records, report)
+	if err := b.collectRecords(ctx, records, observer); err != nil {
 		return nil, err
 	}
 	records.addMissingAnswers()
@@ -76,8 +79,12 @@ func (b Benchmark) Run(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the final log: %w", err)
 	}
+	// A lone follower does not exist in a run that is merged afterwards.
+	if b.getFollowerCount() > 1 || observer.followers != nil {
+		report.FollowerLag = records.checkFollowers(head, &report.Violations)
+	}
 	// The checker's tables reuse the memory of the log parts.
-	records.logParts = nil
+	records.logParts, records.deliveries = nil, nil
 	debug.FreeOSMemory()
 	input := check.Input{Plan: b.Plan, Log: log, Batches: records.batches, ClockTolerance: localClockTolerance}
 	if !b.StartAt.IsZero() {
@@ -91,8 +98,7 @@ func (b Benchmark) newLogReader(base, head uint64) check.LogReader {
 	return check.LogReader{Plan: b.Plan, ReadRange: b.Target.ReadRange, Base: base, Head: head}
 }
 
-func (b Benchmark) collectRecords(ctx context.Context, records *collector, report *Report) error {
-	observer := newObserver(ctx, b, records, report)
+func (b Benchmark) collectRecords(ctx context.Context, records *collector, observer *observer) error {
 	var generatorErr, observerErr error
 	generatorEnded := make(chan struct{})
 	go func() {

@@ -125,13 +125,13 @@ func TestFaultyStoreVoidsTheRun(t *testing.T) {
 
 func TestFollowerGapVoidsTheRun(t *testing.T) {
 	benchmark := new(memoryStore).newBenchmark(workload.OnSale, 1)
-	benchmark.Target.FollowLog = func(_ context.Context, _ uint64, deliver func([]dcb.SequencedEvent)) error {
-		deliver([]dcb.SequencedEvent{{Position: 1_000_000, Timestamp: time.Now().Add(-time.Minute)}})
-		return nil
+	benchmark.Plan.FollowerCount = 1
+	benchmark.Target.FollowLog = func(_ context.Context, _ dcb.SubscribeRequest, deliver func(dcb.Update) error) error {
+		return deliver(dcb.Update{Events: []dcb.SequencedEvent{{Position: 2, Timestamp: time.Now()}}, Position: 1_000_000})
 	}
 	report, err := benchmark.Run(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, map[check.Rule]uint64{check.PositionGap: 1}, report.ByRule)
+	require.Equal(t, map[check.Rule]uint64{check.PositionGap: uint64(report.CommitCount - 1)}, report.ByRule)
 	require.False(t, report.WithinLatencyLimits)
 }
 

@@ -57,6 +57,8 @@ type Message struct {
 	// Parameters is set in a worker's first message, once it has connected.
 	Parameters *workload.Parameters
 	Records    []Record
+	// Delivery is set in the messages of a follower.
+	Delivery *Delivery
 	// Summary is set in a worker's last message.
 	Summary *Summary
 	// LogPart is set in the messages that follow all summaries of a machine.
@@ -65,6 +67,17 @@ type Message struct {
 
 // Range selects the positions in (After, Last].
 type Range struct{ After, Last uint64 }
+
+// Delivery is one update of a follower's subscription.
+type Delivery struct {
+	Member int
+	// Range runs from the follower's previous cursor to its new one.
+	Range Range
+	// PositionDeltas has one varint per event: its position minus the previous one, or minus Range.After.
+	PositionDeltas []byte
+	// Lags has one element per event, counted from its timestamp.
+	Lags []Micros
+}
 
 // LogPart is a range of the final log in the encoding of package check, which
 // is about 20 times smaller than the events.

@@ -31,6 +31,8 @@ const (
 	// A run has defaultProcessCount processes, and more where one would exceed maxProcessRate.
 	defaultProcessCount = 16
 	maxProcessRate      = 300_000 / defaultProcessCount
+	// Above maxLoneFollowerRate, a group follows the log, with one member per maxGroupMemberRate.
+	maxLoneFollowerRate, maxGroupMemberRate = 300_000, 100_000
 	// recentArrivalCount is how far back, per process, a repeat looks.
 	recentArrivalCount = 1024
 )

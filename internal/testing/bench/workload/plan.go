@@ -60,6 +60,8 @@ type Parameters struct {
 	Concurrency  int           `json:"concurrency,omitempty"`
 	Duration     time.Duration `json:"durationNanoseconds"`
 	ProcessCount int           `json:"processCount"`
+	// FollowerCount is the number of subscribers that share the log of an on-sale.
+	FollowerCount int `json:"followerCount,omitempty"`
 	// Seats is the capacity of the hot show; 0 means that it never runs out.
 	Seats uint32 `json:"seats"`
 	// Buyers is the number of distinct customers of the hot show.
@@ -79,6 +81,14 @@ func (p Parameters) GetDefaultBuyers() uint32 {
 		return customerCount
 	}
 	return DefaultBuyers
+}
+
+// GetDefaultFollowerCount returns the standard value of FollowerCount for the run's rate.
+func (p Parameters) GetDefaultFollowerCount() int {
+	if p.Rate <= maxLoneFollowerRate {
+		return 1
+	}
+	return int(min(math.Ceil(p.Rate/maxGroupMemberRate), maxFollowerCount))
 }
 
 // GetDefaultProcessCount returns the standard value of ProcessCount for the run's rate.

@@ -10,12 +10,13 @@ import (
 // These limits keep worker indexes, sequence numbers, totals and microsecond offsets
 // within their fields.
 const (
-	maxProcessCount = 10_000
-	maxConcurrency  = 100_000
-	maxArrivalCount = 2e9
-	maxHistoryCount = 1_000_000_000
-	minDuration     = 100 * time.Millisecond
-	maxDuration     = time.Hour
+	maxProcessCount  = 10_000
+	maxFollowerCount = 64
+	maxConcurrency   = 100_000
+	maxArrivalCount  = 2e9
+	maxHistoryCount  = 1_000_000_000
+	minDuration      = 100 * time.Millisecond
+	maxDuration      = time.Hour
 )
 
 // NewRunID derives a Parameters.RunID from number.
@@ -43,6 +44,8 @@ func (p Parameters) Validate() error {
 		return fmt.Errorf("rate is %g, expected a positive rate that gives at most %g arrivals", p.Rate, maxArrivalCount)
 	case p.ProcessCount < 1 || p.ProcessCount > maxProcessCount:
 		return fmt.Errorf("processes is %d, expected 1 to %d", p.ProcessCount, maxProcessCount)
+	case p.FollowerCount < 0 || p.FollowerCount > maxFollowerCount:
+		return fmt.Errorf("followers is %d, expected 0 to %d", p.FollowerCount, maxFollowerCount)
 	case p.Workload == OnSale && p.Buyers == 0:
 		return fmt.Errorf("buyers is %d, expected at least 1", p.Buyers)
 	case !(p.HotShare >= 0 && p.HotShare <= 1):

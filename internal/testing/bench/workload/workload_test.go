@@ -94,20 +94,21 @@ func TestHotShareSetsTheHotShowsFraction(t *testing.T) {
 
 func TestDefaultsFollowRateAndDuration(t *testing.T) {
 	for _, test := range []struct {
-		rate, hotShare, expectedHotRate float64
-		duration                        time.Duration
-		expectedBuyers                  uint32
-		expectedProcessCount            int
+		rate, hotShare, expectedHotRate             float64
+		duration                                    time.Duration
+		expectedBuyers                              uint32
+		expectedProcessCount, expectedFollowerCount int
 	}{
-		{300_000, 0, 50_000, 30 * time.Second, 2_000_000, 16},
-		{300_000, 0, 50_000, 31 * time.Second, 40_000_000, 16},
-		{1_000_000, 0, 100_000, 15 * time.Second, 2_000_000, 54},
-		{150_000, 1, 150_000, 15 * time.Second, 40_000_000, 16},
+		{300_000, 0, 50_000, 30 * time.Second, 2_000_000, 16, 1},
+		{300_000, 0, 50_000, 31 * time.Second, 40_000_000, 16, 1},
+		{1_000_000, 0, 100_000, 15 * time.Second, 2_000_000, 54, 10},
+		{150_000, 1, 150_000, 15 * time.Second, 40_000_000, 16, 1},
 	} {
 		parameters := Parameters{Workload: OnSale, Rate: test.rate, HotShare: test.hotShare, Duration: test.duration}
 		require.InEpsilon(t, test.expectedHotRate, NewPlan(parameters).hotShare*test.rate, 1e-9)
 		require.Equal(t, test.expectedBuyers, parameters.GetDefaultBuyers())
 		require.Equal(t, test.expectedProcessCount, parameters.GetDefaultProcessCount())
+		require.Equal(t, test.expectedFollowerCount, parameters.GetDefaultFollowerCount())
 	}
 }
 
