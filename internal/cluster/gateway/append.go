@@ -48,6 +48,9 @@ type appendOperation struct {
 	deliveries   []delivery
 	prepareCount int
 	preparedAt   time.Duration
+	// epochNumber is the epoch that waits for the append, or 0.
+	epochNumber uint64
+	stages      stageTimes
 
 	// commitBatch is set while a commit request is outstanding. Only then can
 	// the append commit, so at any other time a refusal is definite.
@@ -70,7 +73,7 @@ type appendOperation struct {
 
 	// inline backs the slices of a small append, which saves their allocations.
 	inline struct {
-		deliveries               [3]delivery
+		deliveries               [9]delivery
 		dependencies, dependents [1]*appendOperation
 		events                   [1]protocol.EventSummary
 		names                    [6]protocol.Fingerprint
@@ -125,6 +128,10 @@ func (g *Gateway) advanceAppend(a *appendOperation) {
 		if _, isMissing := g.findMissingQuorum(a); isMissing {
 			return
 		}
+	}
+	if a.epochNumber != 0 {
+		a.stages = stageTimes{epochNumber: a.epochNumber, readyAt: g.now}
+		g.leaveEpoch(a)
 	}
 	if g.waitForDependency(a) {
 		return
@@ -194,6 +201,7 @@ func (g *Gateway) finishAppend(a *appendOperation, result dcb.AppendResult, err 
 	a.closeOperation(&g.appendQuota)
 	a.committed = err == nil && !result.Duplicate
 	removeElement(&g.appends, a.serial)
+	g.leaveEpoch(a)
 	g.leaveCommitBatch(a)
 	g.leavePrepareBatches(a)
 	g.leaveChain(a)

@@ -6,14 +6,8 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-const (
-	// maxCommitBatchWeight ends a batch after the append whose weight reaches it.
-	maxCommitBatchWeight = 4 << 20
-	// While maxPipelinedBatches are unanswered, the next one grows for up to
-	// maxCommitDelay. Otherwise every prepare reply would cause a message to the leader.
-	maxPipelinedBatches = 3
-	maxCommitDelay      = 2 * time.Millisecond
-)
+// maxCommitBatchWeight ends a batch after the append whose weight reaches it.
+const maxCommitBatchWeight = 4 << 20
 
 // commitBatch is one numbered CommitBatch. Its requests and map version are
 // the same in every resend.
@@ -24,6 +18,8 @@ type commitBatch struct {
 	timestamps []int64
 	appends    []*appendOperation
 	weight     int64
+	// sentAt is the time of the first send.
+	sentAt time.Duration
 	// waiterCount counts the appends that still wait for the verdicts.
 	waiterCount int
 }
@@ -86,9 +82,6 @@ func (g *Gateway) sendCommitBatches() {
 	if first == s.batches.start {
 		s.resendAt = g.now + sessionResendDelay
 	}
-	if first-s.batches.start >= maxPipelinedBatches && g.now-s.sentAt < maxCommitDelay {
-		return
-	}
 	s.unsentNumber = s.batches.getEnd()
 	for number := first; number < s.unsentNumber; number++ {
 		if batch := s.batches.getElement(number); batch != nil {
@@ -100,7 +93,7 @@ func (g *Gateway) sendCommitBatches() {
 func (g *Gateway) sendCommitBatch(batch *commitBatch) {
 	s := &g.session
 	if batch.requests == nil {
-		batch.requests = make([]protocol.CommitRequest, len(batch.appends))
+		batch.requests, batch.sentAt = make([]protocol.CommitRequest, len(batch.appends)), g.now
 		sequences := make([]uint64, len(batch.appends))
 		for index, a := range batch.appends {
 			g.fillCommitRequest(&batch.requests[index], a, sequences[index:index:index+1])

@@ -7,192 +7,93 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-// This file reduces the bytes that a busy lane sends. It sends records to one
-// node of each replica set, which forwards them to the others. Each replica
+// This file reduces the bytes that a busy lane sends. If an epoch has the same
+// large batch for several nodes, one of them forwards it to the others. Each replica
 // still has its own batch ID and replies directly, so quorums are counted as usual.
 
 const (
-	defaultForwardingBytesPerSecond = 30_000_000
-	// defaultForwardingNodeCount is more than two replica sets.
-	defaultForwardingNodeCount = 7
-	// The prepare rate is measured over rateInterval. Forwarding ends when it
-	// has been below half of the threshold for forwardingHoldDuration.
-	rateInterval           = 100 * time.Millisecond
-	forwardingHoldDuration = time.Second
-	// A forwarded batch is resent directly after forwardLatencyFactor times the
-	// smoothed latency. maxForwardTimeout bounds the pause that a lost forwarder causes.
-	forwardLatencyFactor = 3
-	minForwardTimeout    = 25 * time.Millisecond
-	maxForwardTimeout    = 50 * time.Millisecond
-	// forwardLatencySmoothing is the inverse weight of a sample in forwardingState.latency.
-	forwardLatencySmoothing = 16
+	// defaultMinForwardedBytes is the size from which the copies of a batch cost the
+	// gateway more than the additional frames cost the storage nodes.
+	defaultMinForwardedBytes = 64 << 10
+	// forwardTimeout bounds the pause that a lost forwarder causes.
+	forwardTimeout = 50 * time.Millisecond
 )
-
-// forwardingState decides whether a lane forwards, and tracks what it forwarded.
-type forwardingState struct {
-	// byteCount is the record bytes addressed to other nodes since measuredAt.
-	byteCount   int
-	measuredAt  time.Duration
-	activeUntil time.Duration
-	// latency is the smoothed time from a send to the reply to a forwarded copy.
-	latency time.Duration
-	// pending holds the sets that the next Flush sends a batch to.
-	pending []*replicaSet
-	// outstanding holds the forwarded batches of at most the last maxForwardTimeout.
-	outstanding []forwardedBatch
-}
-
-// replicaSet is the peers of the partitions that have the same replicas.
-type replicaSet struct {
-	peers []*peer
-	// partition is one of those partitions.
-	partition protocol.PartitionID
-	// batches holds one open batch per peer, or is nil. All hold appends and records.
-	batches []*prepareBatch
-	appends []*appendOperation
-	records []protocol.PreparedRecord
-}
 
 // forwardedBatch holds what a direct resend needs.
 type forwardedBatch struct {
+	sentAt    time.Duration
 	forwarder *peer
 	// copies are the batches that forwarder was asked to deliver. There is at least one.
 	copies  []*prepareBatch
 	records []protocol.PreparedRecord
 }
 
-// groupReplicaSets returns the set of each partition, given its peers sorted by rank.
-func groupReplicaSets(replicas [][]*peer) []*replicaSet {
-	sets := make([]*replicaSet, len(replicas))
-	for index, peers := range replicas {
-		first := slices.IndexFunc(replicas, func(other []*peer) bool { return slices.Equal(other, peers) })
-		if first == index {
-			sets[first] = &replicaSet{peers: peers, partition: protocol.PartitionID(index)}
-		}
-		sets[index] = sets[first]
-	}
-	return sets
-}
-
-func (g *Gateway) isForwarding() bool {
-	return g.now < g.forwarding.activeUntil && len(g.topology.peers) >= g.config.ForwardingNodeCount
-}
-
-// measurePrepareRate starts or extends forwarding if the rate is high.
-func (g *Gateway) measurePrepareRate() {
-	f := &g.forwarding
-	elapsed := g.now - f.measuredAt
-	if elapsed < rateInterval {
+// forwardBatches sends the open batches that can be forwarded. A node that
+// stores forwards nothing, because that would only move the work between equals.
+func (g *Gateway) forwardBatches() {
+	if g.topology.peers[g.env.Address().Node] != nil {
 		return
 	}
-	threshold := float64(g.config.ForwardingBytesPerSecond) * elapsed.Seconds()
-	if g.isForwarding() {
-		threshold /= 2
-	}
-	if float64(f.byteCount) >= threshold {
-		f.activeUntil = g.now + forwardingHoldDuration
-	}
-	f.byteCount, f.measuredAt = 0, g.now
-}
-
-// addToReplicaSet adds the record of a to the open batches of the set of partition.
-func (g *Gateway) addToReplicaSet(partition protocol.PartitionID, a *appendOperation) {
-	if g.topology.sets == nil {
-		g.topology.sets = groupReplicaSets(g.topology.replicas)
-	}
-	set := g.topology.sets[partition]
-	switch {
-	case set.batches == nil:
-		g.forwarding.pending = append(g.forwarding.pending, set)
-	case set.appends[len(set.appends)-1] == a:
-		return
-	case set.batches[0].byteCount >= maxPrepareBatchBytes:
-		g.sendToReplicaSet(set)
-	}
-	if set.batches == nil {
-		set.batches = make([]*prepareBatch, len(set.peers))
-		for index, p := range set.peers {
-			set.batches[index] = g.newPrepareBatch(p)
+	for _, p := range g.topology.pending {
+		if p.prepare == nil || p.prepare.byteCount < g.config.MinForwardedBytes {
+			continue
+		}
+		var group []*peer
+		for _, other := range g.topology.pending {
+			if other == p || hasEqualBatch(p, other) {
+				group = append(group, other)
+			}
+		}
+		slices.SortFunc(group, comparePeers)
+		if index := slices.IndexFunc(group, g.canForward); index >= 0 && len(group) > 1 {
+			g.sendToForwarder(group[index], slices.Delete(slices.Clone(group), index, index+1))
 		}
 	}
-	set.appends, set.records = append(set.appends, a), append(set.records, g.getPreparedRecord(a))
-	for _, batch := range set.batches {
-		g.addDelivery(a, batch, true)
-	}
 }
 
-// canForward reports whether p is another node that is responsive, and that
-// recently acknowledged a batch as a current replica of partition.
-func (g *Gateway) canForward(p *peer, partition protocol.PartitionID) bool {
-	return !p.isLocal() && g.isPreferred(p) && g.now >= p.noForwardingUntil && g.now-p.answeredAt < avoidDuration &&
-		p.lastReply != nil && p.lastReply.Incarnation == p.incarnation && p.lastReply.Ready.Contains(partition)
+func hasEqualBatch(p, other *peer) bool {
+	return other.prepare != nil && other.prepare.byteCount == p.prepare.byteCount && other.prepare.lease == p.prepare.lease &&
+		slices.EqualFunc(p.records, other.records, func(a, b protocol.PreparedRecord) bool { return a.Sequence == b.Sequence })
 }
 
-// sendToReplicaSet sends the open batches of set, directly if no peer can forward.
-// Choosing by rank spreads the lanes over the peers, and shares frames with lookups.
-func (g *Gateway) sendToReplicaSet(set *replicaSet) {
-	batches, appends, records := set.batches, takeElements(&set.appends), takeElements(&set.records)
-	if set.batches = nil; batches[0].waiterCount == 0 {
-		return
-	}
-	forwarderIndex := slices.IndexFunc(set.peers, func(p *peer) bool { return g.canForward(p, set.partition) })
-	var copies []*prepareBatch
-	for index, batch := range batches {
-		batch.appends, g.prepares.batches[batch.id] = appends, batch
-		if forwarderIndex < 0 || batch.peer.isLocal() {
-			g.sendRecords(batch, records, nil)
-		} else if index != forwarderIndex {
-			copies = append(copies, batch)
-		}
-	}
-	if forwarderIndex >= 0 {
-		g.sendToForwarder(batches[forwarderIndex], copies, records)
-	}
+// canForward reports whether p is responsive and recently stored a batch.
+func (g *Gateway) canForward(p *peer) bool {
+	return g.isPreferred(p) && g.now >= p.noForwardingUntil && g.now-p.answeredAt < avoidDuration
 }
 
-// sendToForwarder sends batch, and asks its peer to deliver copies.
-func (g *Gateway) sendToForwarder(batch *prepareBatch, copies []*prepareBatch, records []protocol.PreparedRecord) {
-	targets := make([]protocol.ForwardTarget, len(copies))
-	for index, target := range copies {
-		targets[index] = protocol.ForwardTarget{Node: target.peer.address.Node, ID: target.id}
-		target.isForwarded, target.forwardedAt = true, g.now
-		// A silent target stays silent, but a lost forwarder must not make its targets appear so.
-		target.peer.requestedAt = g.now
+// sendToForwarder sends the open batch of forwarder, and asks it to deliver those of targets.
+func (g *Gateway) sendToForwarder(forwarder *peer, targets []*peer) {
+	g.env.Probe("gateway.prepare_forwarded")
+	sent := forwardedBatch{sentAt: g.now, forwarder: forwarder}
+	var forwardTo []protocol.ForwardTarget
+	for _, target := range targets {
+		batch := g.closePrepareBatch(target)
+		clearElements(&target.records)
+		// An unresponsive target stays so, but a lost forwarder must not make its targets appear so.
+		target.requestedAt = g.now
+		sent.copies, forwardTo = append(sent.copies, batch), append(forwardTo, protocol.ForwardTarget{Node: target.address.Node, ID: batch.id})
 	}
-	g.sendRecords(batch, records, targets)
-	if len(copies) > 0 {
-		g.env.Probe("gateway.prepare_forwarded")
-		g.forwarding.outstanding = append(g.forwarding.outstanding, forwardedBatch{batch.peer, copies, records})
-	}
+	sent.records = takeElements(&forwarder.records)
+	g.sendRecords(g.closePrepareBatch(forwarder), sent.records, forwardTo)
+	g.forwarded = append(g.forwarded, sent)
 }
 
-func (g *Gateway) flushForwarding() {
-	f := &g.forwarding
-	g.measurePrepareRate()
-	timeout := min(max(forwardLatencyFactor*f.latency, minForwardTimeout), maxForwardTimeout)
-	f.outstanding = slices.DeleteFunc(f.outstanding, func(sent forwardedBatch) bool {
+// resendForwarded sends the late copies that a quorum still needs, directly.
+func (g *Gateway) resendForwarded() {
+	g.forwarded = slices.DeleteFunc(g.forwarded, func(sent forwardedBatch) bool {
 		// One timeout also ends the wait for the later batches of the same forwarder.
-		isDue := g.now-sent.copies[0].forwardedAt >= timeout || g.now < sent.forwarder.noForwardingUntil
-		if isDue {
-			g.resendDirectly(sent)
+		if g.now-sent.sentAt < forwardTimeout && g.now >= sent.forwarder.noForwardingUntil {
+			return false
 		}
-		return isDue
+		for _, batch := range sent.copies {
+			if slices.ContainsFunc(batch.appends, func(a *appendOperation) bool { return g.needsAcknowledgment(a, batch.peer) }) {
+				g.env.Probe("gateway.forward_timeout")
+				sent.forwarder.noForwardingUntil = g.now + avoidDuration
+				g.sendRecords(batch, sent.records, nil)
+			}
+		}
+		return true
 	})
-	for _, set := range f.pending {
-		g.sendToReplicaSet(set)
-	}
-	f.pending = f.pending[:0]
-}
-
-// resendDirectly sends the unanswered copies of sent that a quorum still needs.
-func (g *Gateway) resendDirectly(sent forwardedBatch) {
-	for _, batch := range sent.copies {
-		if slices.ContainsFunc(batch.appends, func(a *appendOperation) bool { return g.needsAcknowledgment(a, batch.peer) }) {
-			g.env.Probe("gateway.forward_timeout")
-			sent.forwarder.noForwardingUntil = g.now + avoidDuration
-			g.sendRecords(batch, sent.records, nil)
-		}
-	}
 }
 
 // needsAcknowledgment reports whether a lacks the quorum of a participant that p hosts.

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,13 +10,11 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
 )
 
-// newForwardingHarness returns a lane that forwards, and its two remote peers in rank order.
-func newForwardingHarness(t *testing.T) (h *harness, forwarder, target *peer) {
-	h = newHarness(t)
-	h.gateway.config = Config{ForwardingBytesPerSecond: 1, ForwardingNodeCount: 3}
-	h.advanceTime(rateInterval)
-	peers := h.gateway.topology.replicas[0]
-	return h, peers[1], peers[2]
+// newForwardingHarness returns a lane that stores nothing and forwards every batch, and its peers in rank order.
+func newForwardingHarness(t *testing.T) (*harness, []*peer) {
+	h := newHarnessOn(t, "gateway")
+	h.gateway.config.MinForwardedBytes = 1
+	return h, h.gateway.topology.replicas[0]
 }
 
 // takePrepares returns the sent prepare batches by receiving node.
@@ -35,80 +32,63 @@ func (h *harness) acknowledgeBatch(node protocol.NodeID, id uint64) {
 }
 
 func TestForwardedCopyCountsTowardTheQuorum(t *testing.T) {
-	h, forwarder, target := newForwardingHarness(t)
+	h, peers := newForwardingHarness(t)
 	h.submitAppend(newRequest("", "x"))
 	sent := h.takePrepares()
-	require.Len(t, sent, 2)
-	require.Empty(t, sent["a"].ForwardTo, "the local node shares the gateway's network link")
-	targets := sent[forwarder.address.Node].ForwardTo
-	require.Len(t, targets, 1)
-	require.Equal(t, target.address.Node, targets[0].Node)
+	require.Len(t, sent, 1)
+	forwarded := sent[peers[0].address.Node]
+	require.Len(t, forwarded.ForwardTo, 2)
 
-	h.acknowledgeBatch(forwarder.address.Node, sent[forwarder.address.Node].ID)
+	h.acknowledgeBatch(peers[0].address.Node, forwarded.ID)
 	require.Empty(t, h.takeCommitBatches(), "the forwarder acknowledges only its own copy")
-	h.acknowledgeBatch(targets[0].Node, targets[0].ID)
+	h.acknowledgeBatch(forwarded.ForwardTo[1].Node, forwarded.ForwardTo[1].ID)
 	require.Len(t, h.takeCommitBatch().Requests, 1)
 }
 
 func TestForwardedCopyIsResentOnlyWithoutQuorum(t *testing.T) {
 	for _, hasQuorum := range []bool{false, true} {
-		h, forwarder, target := newForwardingHarness(t)
+		h, peers := newForwardingHarness(t)
+		forwarder := peers[0]
 		h.submitAppend(newRequest("key whose lookup stays unanswered", "x"))
-		sent := h.takePrepares()
-		forwarded := sent[forwarder.address.Node]
+		forwarded := h.takePrepares()[forwarder.address.Node]
 		h.acknowledgeBatch(forwarder.address.Node, forwarded.ID)
 		expected := map[protocol.NodeID]*protocol.PrepareBatch{}
-		if hasQuorum {
-			h.acknowledgeBatch("a", sent["a"].ID)
-		} else {
-			expected[target.address.Node] = &protocol.PrepareBatch{ID: forwarded.ForwardTo[0].ID, Lease: firstLease, Records: forwarded.Records}
+		for _, target := range forwarded.ForwardTo {
+			expected[target.Node] = &protocol.PrepareBatch{ID: target.ID, Lease: firstLease, Records: forwarded.Records}
 		}
-		h.advanceTime(minForwardTimeout + machine.TickInterval)
+		if hasQuorum {
+			h.acknowledgeBatch(forwarded.ForwardTo[0].Node, forwarded.ForwardTo[0].ID)
+			clear(expected)
+		}
+		h.advanceTime(forwardTimeout + machine.TickInterval)
 		require.Equal(t, expected, h.takePrepares())
-		require.Equal(t, hasQuorum, h.gateway.canForward(forwarder, 0))
-		require.Empty(t, h.gateway.forwarding.outstanding)
+		require.Equal(t, hasQuorum, h.env.Time >= forwarder.noForwardingUntil)
+		require.Empty(t, h.gateway.forwarded)
 	}
 }
 
 func TestUnhealthyPeerDoesNotForward(t *testing.T) {
 	for name, degradePeer := range map[string]func(*peer){
-		"down":        func(p *peer) { p.down = true },
-		"silent":      func(p *peer) { p.recordRequest(p.answeredAt) },
-		"slow":        func(p *peer) { p.answeredAt -= avoidDuration },
-		"restarted":   func(p *peer) { p.incarnation++ },
-		"not current": func(p *peer) { p.lastReply.Ready = nil },
+		"down":         func(p *peer) { p.down = true },
+		"unresponsive": func(p *peer) { p.recordRequest(-maxHedgeDelay / 2) },
+		"not storing":  func(p *peer) { p.answeredAt -= avoidDuration },
 	} {
 		t.Run(name, func(t *testing.T) {
-			h, first, second := newForwardingHarness(t)
-			degradePeer(first)
+			h, peers := newForwardingHarness(t)
+			degradePeer(peers[0])
 			h.submitAppend(newRequest("", "x"))
-			require.Equal(t, first.address.Node, h.takePrepares()[second.address.Node].ForwardTo[0].Node)
+			require.Len(t, h.takePrepares()[peers[1].address.Node].ForwardTo, 2)
 		})
 	}
 }
 
-func TestSetWithoutForwarderGetsDirectBatches(t *testing.T) {
-	h, _, _ := newForwardingHarness(t)
-	h.advanceTime(avoidDuration)
-	h.submitAppend(newRequest("", "x"))
-	require.True(t, h.gateway.isForwarding())
-	require.Len(t, h.takePrepares(), 3)
-}
-
-func TestForwardingFollowsRateAndNodeCount(t *testing.T) {
-	h := newHarness(t)
-	isForwardingAt := func(ratePercent int) bool {
-		for range 2 * forwardingHoldDuration / machine.TickInterval {
-			h.gateway.forwarding.byteCount += defaultForwardingBytesPerSecond / 100 * ratePercent / int(time.Second/machine.TickInterval)
-			h.advanceTime(machine.TickInterval)
-		}
-		return h.gateway.isForwarding()
+func TestBatchesAreSentDirectly(t *testing.T) {
+	withoutForwarder, _ := newForwardingHarness(t)
+	withoutForwarder.advanceTime(avoidDuration)
+	storing := newHarness(t)
+	storing.gateway.config.MinForwardedBytes = 1
+	for name, h := range map[string]*harness{"no peer can forward": withoutForwarder, "the node stores": storing, "the batch is small": newHarnessOn(t, "gateway")} {
+		h.submitAppend(newRequest("", "x"))
+		require.Len(t, h.takePrepares(), 3, name)
 	}
-	require.False(t, isForwardingAt(200), "three nodes never forward by default")
-	require.False(t, isForwardingAt(0))
-	h.gateway.config.ForwardingNodeCount = 3
-	require.False(t, isForwardingAt(90))
-	require.True(t, isForwardingAt(110))
-	require.True(t, isForwardingAt(60))
-	require.False(t, isForwardingAt(40))
 }

@@ -25,19 +25,20 @@ const (
 	maxRenewalCount = 4
 	// verdictTimeout bounds an append whose commit request is outstanding.
 	verdictTimeout = 4 * time.Second
-	// sweepInterval is the period of the scan for late appends.
+	// sweepInterval is the period of the scan for late appends, and of the ranking of peers.
 	sweepInterval = 50 * time.Millisecond
 	// expiryInterval is the period of the removal of idle soft state.
 	expiryInterval = time.Second
 )
 
-// Config holds the thresholds from which a lane has its prepares forwarded. A
-// zero field selects the default.
+// Config tunes how a lane batches.
 type Config struct {
-	// ForwardingBytesPerSecond is the rate of record bytes addressed to other nodes.
-	ForwardingBytesPerSecond int
-	// ForwardingNodeCount is the number of nodes that hold replicas.
-	ForwardingNodeCount int
+	// MinForwardedBytes is the size from which a prepare batch may be forwarded. 0 selects the default.
+	MinForwardedBytes int
+	// FrameInterval is the least mean time between two frames of a busy lane to storage nodes.
+	FrameInterval time.Duration
+	// MaxEpochWait bounds how long an incomplete epoch delays the next.
+	MaxEpochWait time.Duration
 }
 
 // Gateway is one gateway lane. It implements machine.Machine.
@@ -58,8 +59,11 @@ type Gateway struct {
 	heads    headQueue
 	lookups  lookupTable
 	prepares prepareTable
+	epoch    epoch
+	stages   stageRecorder
 
-	forwarding   forwardingState
+	// forwarded holds the forwarded batches of the last forwardTimeout.
+	forwarded    []forwardedBatch
 	runningReads runningReads
 
 	// head is the highest position known to be committed.
@@ -81,8 +85,7 @@ type Gateway struct {
 
 // New returns a gateway that refuses calls until it receives a protocol.View.
 func New(env machine.Environment, config Config) *Gateway {
-	config.ForwardingBytesPerSecond = cmp.Or(config.ForwardingBytesPerSecond, defaultForwardingBytesPerSecond)
-	config.ForwardingNodeCount = cmp.Or(config.ForwardingNodeCount, defaultForwardingNodeCount)
+	config.MinForwardedBytes = cmp.Or(config.MinForwardedBytes, defaultMinForwardedBytes)
 	g := &Gateway{
 		env:       env,
 		config:    config,
@@ -99,7 +102,7 @@ func New(env machine.Environment, config Config) *Gateway {
 	g.heads.sentID, g.heads.answeredID = firstID, firstID
 	g.prepares = prepareTable{lastID: firstID, batches: map[uint64]*prepareBatch{}}
 	g.appends.start = 1
-	g.expiredAt, g.forwarding.measuredAt = g.now, g.now
+	g.expiredAt = g.now
 	return g
 }
 
@@ -141,6 +144,7 @@ func (g *Gateway) Flush() {
 	if g.now-g.sweptAt >= sweepInterval {
 		g.sweptAt = g.now
 		g.sweepAppends()
+		g.rankPeers()
 		g.appendQuota.adjustLimit()
 		g.readQuota.adjustLimit()
 	}
@@ -152,10 +156,8 @@ func (g *Gateway) Flush() {
 	}
 	g.hedgeLookups()
 	g.advanceAppends()
-	g.flushSession()
-	g.flushHeads()
-	g.flushForwarding()
-	g.flushPeers()
+	g.resendForwarded()
+	g.flushEpoch()
 }
 
 // GetIdleDuration implements machine.Idler.
@@ -171,11 +173,13 @@ type Status struct {
 	// Ready is true once the lane knows the cluster map.
 	Ready   bool
 	HotTags []dcb.HotTag
+	// Stages is indexed by Stage.
+	Stages [stageCount]StageHistogram
 }
 
 // Status must be called as a step of the machine.
 func (g *Gateway) Status() Status {
-	return Status{Ready: g.topology.clusterMap != nil, HotTags: g.hotTags.published}
+	return Status{Ready: g.topology.clusterMap != nil, HotTags: g.hotTags.published, Stages: g.stages.histograms}
 }
 
 // operation is the state that appends, reads and counts share.

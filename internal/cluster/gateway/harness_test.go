@@ -42,8 +42,10 @@ func (o *outcome[Result]) recordResult(result Result, err error) {
 	*o = outcome[Result]{done: true, result: result, err: err}
 }
 
-func newHarness(t testing.TB) *harness {
-	env := machinetest.NewEnvironment(protocol.Address{Node: "a", Actor: protocol.ActorGateway}, 1)
+func newHarness(t testing.TB) *harness { return newHarnessOn(t, "a") }
+
+func newHarnessOn(t testing.TB, node protocol.NodeID) *harness {
+	env := machinetest.NewEnvironment(protocol.Address{Node: node, Actor: protocol.ActorGateway}, 1)
 	h := &harness{TB: t, env: env, gateway: New(env, Config{})}
 	h.backend = NewBackend(h.gateway, func(step func()) { step() })
 	nodes := []protocol.NodeID{"a", "b", "c"}

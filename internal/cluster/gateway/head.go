@@ -34,7 +34,8 @@ func (g *Gateway) requestHead(consumer headConsumer) {
 	g.heads.waiters.pushBack(headWaiter{consumer: consumer, minimumID: g.heads.sentID + 1})
 }
 
-func (g *Gateway) flushHeads() {
+// flushHeads fails the waiters that timed out, and requests a head if mayRequest is set.
+func (g *Gateway) flushHeads(mayRequest bool) {
 	h := &g.heads
 	for h.waiters.length > 0 {
 		consumer := h.waiters.getElement(h.waiters.start).consumer
@@ -48,7 +49,7 @@ func (g *Gateway) flushHeads() {
 	}
 	searching := g.isLeaderSuspect() && (h.waiters.length > 0 || g.appends.length > 0 || g.session.lease != 0)
 	isDue := g.now >= h.resendAt
-	if h.waiters.length > 0 && (isDue || h.answeredID == h.sentID) || searching && isDue {
+	if h.waiters.length > 0 && mayRequest && (isDue || h.answeredID == h.sentID) || searching && isDue {
 		g.sendHeadRequest(searching)
 	}
 }

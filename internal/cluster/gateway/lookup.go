@@ -26,6 +26,7 @@ type lookupTable struct {
 	latency      time.Duration
 	usualSilence time.Duration
 	frequencies  tagFrequencies
+	totals       knownTotals
 }
 
 // startLookup sends s.request to the preferred replica of its partition.

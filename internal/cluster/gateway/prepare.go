@@ -12,6 +12,8 @@ const (
 	prepareResendDelay = 250 * time.Millisecond
 	// maxPrepareBatchBytes ends a batch after the record that reaches it.
 	maxPrepareBatchBytes = 1 << 20
+	// latencySmoothing is the inverse weight of a sample in peer.latency.
+	latencySmoothing = 4
 )
 
 // prepareBatch is one PrepareBatch message and its reply.
@@ -25,9 +27,7 @@ type prepareBatch struct {
 	// waiterCount counts the appends that still refer to the batch.
 	waiterCount int
 	reply       *protocol.PrepareReply
-	// isForwarded is set if another peer was asked, at forwardedAt, to deliver the batch.
-	isForwarded bool
-	forwardedAt time.Duration
+	sentAt      time.Duration
 }
 
 // prepareTable holds the unanswered batches that an append still waits for.
@@ -51,20 +51,12 @@ func (g *Gateway) sendPrepares(a *appendOperation) {
 		a.failOperation(g, newNoQuorumError(partition, "are down"))
 		return
 	}
+	g.joinEpoch(a)
 	a.prepareCount++
 	a.preparedAt = g.now
-	isForwarded := a.prepareCount == 1 && g.isForwarding()
-	if isForwarded {
-		for _, partition := range a.participants[:len(a.commit.Partitions)] {
-			g.addToReplicaSet(partition, a)
-		}
-	}
 	// Storing partitions come first, so a peer that needs the record gets it.
 	for index, partition := range a.participants {
 		for _, p := range g.topology.replicas[partition] {
-			if isForwarded && slices.ContainsFunc(a.deliveries, func(d delivery) bool { return d.batch.peer == p }) {
-				continue
-			}
 			if !a.isAcknowledged(p, index) && !g.isQueuedAt(p, a) {
 				g.addToPrepareBatch(p, a, index < len(a.commit.Partitions))
 			}
@@ -92,33 +84,20 @@ func (g *Gateway) resendPrepares(a *appendOperation) {
 
 func (g *Gateway) addToPrepareBatch(p *peer, a *appendOperation, withRecord bool) {
 	batch := p.prepare
-	if batch != nil && p.appends[len(p.appends)-1] == a {
+	if batch != nil && p.appends[len(p.appends)-1] == a && slices.ContainsFunc(a.deliveries, func(d delivery) bool { return d.batch == batch }) {
 		return
 	}
-	if batch == nil || batch.byteCount >= maxPrepareBatchBytes {
+	// A batch stays open until the next epoch, so its lease may have expired.
+	if batch == nil || batch.lease != g.session.lease || batch.byteCount >= maxPrepareBatchBytes {
 		batch = g.openPrepareBatch(p)
 	}
 	p.appends = append(p.appends, a)
 	if withRecord {
-		p.records = append(p.records, g.getPreparedRecord(a))
+		p.records = append(p.records, protocol.PreparedRecord{Sequence: g.session.getSequence(a.serial), Record: a.record})
+		batch.byteCount += len(a.record)
 	}
-	g.addDelivery(a, batch, withRecord)
-}
-
-func (g *Gateway) getPreparedRecord(a *appendOperation) protocol.PreparedRecord {
-	return protocol.PreparedRecord{Sequence: g.session.getSequence(a.serial), Record: a.record}
-}
-
-// addDelivery makes a wait for the reply to batch.
-func (g *Gateway) addDelivery(a *appendOperation, batch *prepareBatch, withRecord bool) {
 	batch.waiterCount++
 	a.deliveries = append(a.deliveries, delivery{batch: batch, hasRecord: withRecord})
-	if withRecord {
-		batch.byteCount += len(a.record)
-		if !batch.peer.isLocal() {
-			g.forwarding.byteCount += len(a.record)
-		}
-	}
 }
 
 // openPrepareBatch starts a new batch for p, after sending its full one, if any.
@@ -127,20 +106,23 @@ func (g *Gateway) openPrepareBatch(p *peer) *prepareBatch {
 	if p.prepare != nil {
 		g.sendPrepareBatch(p)
 	}
-	p.prepare = g.newPrepareBatch(p)
+	g.prepares.lastID++
+	p.prepare = &prepareBatch{id: g.prepares.lastID, lease: g.session.lease, peer: p}
 	return p.prepare
 }
 
-func (g *Gateway) newPrepareBatch(p *peer) *prepareBatch {
-	g.prepares.lastID++
-	return &prepareBatch{id: g.prepares.lastID, lease: g.session.lease, peer: p}
+// closePrepareBatch ends the open batch of p, and awaits its reply unless all its appends have finished.
+func (g *Gateway) closePrepareBatch(p *peer) *prepareBatch {
+	batch := p.prepare
+	p.prepare, batch.appends, batch.sentAt = nil, takeElements(&p.appends), g.now
+	if batch.waiterCount > 0 {
+		g.prepares.batches[batch.id] = batch
+	}
+	return batch
 }
 
 func (g *Gateway) sendPrepareBatch(p *peer) {
-	batch := p.prepare
-	p.prepare, batch.appends = nil, takeElements(&p.appends)
-	if records := takeElements(&p.records); batch.waiterCount > 0 {
-		g.prepares.batches[batch.id] = batch
+	if batch, records := g.closePrepareBatch(p), takeElements(&p.records); batch.waiterCount > 0 {
 		g.sendRecords(batch, records, nil)
 	}
 }
@@ -153,9 +135,13 @@ func (g *Gateway) sendRecords(batch *prepareBatch, records []protocol.PreparedRe
 // takeElements returns a copy of buffer, and empties it for reuse.
 func takeElements[T any](buffer *[]T) []T {
 	elements := slices.Clone(*buffer)
+	clearElements(buffer)
+	return elements
+}
+
+func clearElements[T any](buffer *[]T) {
 	clear(*buffer)
 	*buffer = (*buffer)[:0]
-	return elements
 }
 
 func (g *Gateway) handlePrepareReply(reply *protocol.PrepareReply) {
@@ -164,12 +150,10 @@ func (g *Gateway) handlePrepareReply(reply *protocol.PrepareReply) {
 		return
 	}
 	delete(g.prepares.batches, reply.ID)
-	batch.reply, batch.peer.lastReply = reply, reply
-	if batch.isForwarded {
-		g.forwarding.latency += (g.now - batch.forwardedAt - g.forwarding.latency) / forwardLatencySmoothing
-	}
+	batch.reply = reply
 	if p := batch.peer; reply.Status == protocol.PrepareStored {
 		p.answeredID, p.answeredAt = max(p.answeredID, reply.ID), g.now
+		p.latency += (g.now - batch.sentAt - p.latency) / latencySmoothing
 	}
 	for _, a := range batch.appends {
 		switch {

@@ -36,14 +36,15 @@ type session struct {
 
 func (s *session) getSequence(serial uint64) uint64 { return serial - s.serialOffset }
 
-func (g *Gateway) flushSession() {
+// flushSession maintains the lease, and sends commit batches if mayCommit is set.
+func (g *Gateway) flushSession(mayCommit bool) {
 	s := &g.session
 	switch {
 	case s.lease == 0:
 		g.requestLease()
 	case g.appends.length == 0 && g.now-s.usedAt >= leaseIdleTimeout:
 		*s = session{}
-	default:
+	case mayCommit:
 		g.sendCommitBatches()
 		if g.now-s.sentAt >= heartbeatInterval {
 			g.sendCommitBatch(&commitBatch{mapVersion: g.topology.clusterMap.Version})

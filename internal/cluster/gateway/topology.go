@@ -14,14 +14,17 @@ type peer struct {
 	// incarnation and down are copied from the current map.
 	incarnation uint64
 	down        bool
-	// rank orders replicas for lookups: 0 for the local node, else random. A
-	// fixed order sends a lane's lookups to few peers, in large batches.
+	// rank orders replicas for lookups and forwarding, lowest first. It is 0 for the local node.
 	rank uint64
 	// avoidUntil is set when a hedge was answered before the peer's lookup.
 	avoidUntil time.Duration
 	peerActivity
+	// latency is the smoothed time from a prepare batch to its acknowledgment.
+	latency time.Duration
 
-	lookups []protocol.Lookup
+	// isPending is set while the peer is in topology.pending.
+	isPending bool
+	lookups   []protocol.Lookup
 	// prepare is the open batch. It holds appends and records.
 	prepare *prepareBatch
 	appends []*appendOperation
@@ -29,10 +32,23 @@ type peer struct {
 	// answeredID is the latest prepare batch that the peer stored, at answeredAt.
 	answeredID uint64
 	answeredAt time.Duration
-	// lastReply is the latest reply to a prepare batch that an append waited for, or nil.
-	lastReply *protocol.PrepareReply
 	// noForwardingUntil is set when a batch that the peer was to forward timed out.
 	noForwardingUntil time.Duration
+}
+
+func comparePeers(a, b *peer) int { return cmp.Compare(a.rank, b.rank) }
+
+// rankPeers orders each partition's replicas by their recent latency. The random factor
+// keeps all lanes from choosing the same one among about equal replicas.
+func (g *Gateway) rankPeers() {
+	for _, p := range g.topology.sortedPeers {
+		if !p.isLocal() {
+			p.rank = uint64(float64(p.latency+time.Millisecond) * (1 + g.env.Random().Float64()/2))
+		}
+	}
+	for _, replicas := range g.topology.replicas {
+		slices.SortStableFunc(replicas, comparePeers)
+	}
 }
 
 func (p *peer) isLocal() bool { return p.rank == 0 }
@@ -41,10 +57,10 @@ func (p *peer) isLocal() bool { return p.rank == 0 }
 type topology struct {
 	clusterMap *protocol.ClusterMap
 	peers      map[protocol.NodeID]*peer
+	// sortedPeers holds the values of peers in a deterministic order.
+	sortedPeers []*peer
 	// replicas holds each partition's peers, sorted by rank.
 	replicas [][]*peer
-	// sets holds each partition's replica set. It is nil until the lane forwards under this map.
-	sets []*replicaSet
 	// pending holds the peers that have lookups or a prepare batch to send.
 	pending []*peer
 }
@@ -64,18 +80,19 @@ func (g *Gateway) installMap(clusterMap *protocol.ClusterMap) {
 		return
 	}
 	previous := t.peers
-	t.clusterMap, t.sets = clusterMap, nil
-	t.peers = map[protocol.NodeID]*peer{}
+	t.clusterMap = clusterMap
+	t.peers, t.sortedPeers = map[protocol.NodeID]*peer{}, nil
 	t.replicas = make([][]*peer, len(clusterMap.Partitions))
 	for index, partition := range clusterMap.Partitions {
 		for _, id := range partition.Replicas {
 			if t.peers[id] == nil {
 				t.peers[id] = g.refreshPeer(id, previous[id])
+				t.sortedPeers = append(t.sortedPeers, t.peers[id])
 			}
 			t.replicas[index] = append(t.replicas[index], t.peers[id])
 		}
-		slices.SortFunc(t.replicas[index], func(a, b *peer) int { return cmp.Compare(a.rank, b.rank) })
 	}
+	g.rankPeers()
 	g.hasher.Store(&clusterMap.Hasher)
 }
 
@@ -84,7 +101,7 @@ func (g *Gateway) refreshPeer(id protocol.NodeID, p *peer) *peer {
 	if p == nil {
 		p = &peer{address: protocol.Address{Node: id, Actor: protocol.ActorReplica}}
 		if id != g.env.Address().Node {
-			p.rank = g.env.Random().Uint64() | 1
+			p.rank = 1
 		}
 	}
 	p.incarnation, p.down = 0, true
@@ -96,18 +113,25 @@ func (g *Gateway) refreshPeer(id protocol.NodeID, p *peer) *peer {
 
 // markPending must be called before work is added to p.
 func (t *topology) markPending(p *peer) {
-	if len(p.lookups) == 0 && p.prepare == nil {
-		t.pending = append(t.pending, p)
+	if !p.isPending {
+		p.isPending, t.pending = true, append(t.pending, p)
 	}
 }
 
-func (g *Gateway) flushPeers() {
+// flushPeers sends the pending work, and returns the number of other nodes that receive some.
+func (g *Gateway) flushPeers() (frameCount int) {
 	for _, p := range g.topology.pending {
-		p.recordRequest(g.now)
+		if !p.isLocal() {
+			frameCount++
+		}
+		if p.isPending = false; len(p.lookups) > 0 {
+			p.recordRequest(g.now)
+		}
 		if p.prepare != nil {
 			g.sendPrepareBatch(p)
 		}
 		g.sendLookupBatches(p)
 	}
 	g.topology.pending = g.topology.pending[:0]
+	return frameCount
 }

@@ -40,6 +40,7 @@ func (g *Gateway) applyVerdict(a *appendOperation, verdict *protocol.Verdict) {
 	switch verdict.Code {
 	case protocol.VerdictCommitted:
 		g.appendQuota.recordSuccess(g.now - a.startedAt)
+		g.stages.recordCommit(a, g.now)
 		g.hotTags.recordCommit(a.call.Request.Events)
 		g.acknowledgeAppend(a, verdict.Position, false)
 	case protocol.VerdictDuplicate, protocol.VerdictKeyReused:

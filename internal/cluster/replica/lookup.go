@@ -17,34 +17,32 @@ const (
 	maxPartitionLookups = 32 << 10
 	// lookupTimeout is how long a lookup waits for its MinApplied or for its turn.
 	lookupTimeout = time.Second
-	// maxReplyBytes ends a reply after the result that reaches it.
-	maxReplyBytes = 2 << 20
 )
-
-// lookupReplyBuilder collects the results for one LookupBatch.
-type lookupReplyBuilder struct {
-	gateway         protocol.Address
-	deadline        time.Duration
-	unansweredCount int
-	results         []protocol.LookupResult
-	eventBytes      int
-}
 
 type waitingLookup struct {
 	request *protocol.Lookup
-	reply   *lookupReplyBuilder
+	reply   *replyBuilder
 	// position is the applied position that request needs.
 	position uint64
+	// isAwaited is set while the lookup counts in reply.awaitedCount.
+	isAwaited bool
+}
+
+func (l *waitingLookup) stopAwaiting() {
+	if l.isAwaited {
+		l.isAwaited = false
+		l.reply.awaitedCount--
+	}
 }
 
 type finishedLookup struct {
 	result     protocol.LookupResult
 	eventBytes int
-	reply      *lookupReplyBuilder
+	waitingLookup
 }
 
 func (l waitingLookup) attachResult(result protocol.LookupResult) finishedLookup {
-	finished := finishedLookup{result: result, reply: l.reply}
+	finished := finishedLookup{result: result, waitingLookup: l}
 	for index := range result.Events {
 		finished.eventBytes += len(result.Events[index].Event)
 	}
@@ -56,14 +54,17 @@ func (l waitingLookup) buildRefusal() finishedLookup {
 }
 
 func (r *Replica) handleLookupBatch(from protocol.Address, batch *protocol.LookupBatch) {
-	reply := &lookupReplyBuilder{gateway: from, deadline: r.now + lookupTimeout, unansweredCount: len(batch.Lookups)}
+	reply := r.openReply(from, len(batch.Lookups))
 	for index := range batch.Lookups {
 		request := &batch.Lookups[index]
 		lookup := waitingLookup{request: request, reply: reply, position: max(request.MinApplied, request.Through)}
 		p := r.findPartition(request.Partition)
 		if p == nil || !p.canServe() || len(p.lookups) >= maxPartitionLookups || r.waitingLookupCount >= maxWaitingLookups {
-			reply.results = append(reply.results, lookup.buildRefusal().result)
+			r.addResult(reply, new(lookup.buildRefusal().result), 0)
 			continue
+		}
+		if lookup.isAwaited = lookup.position <= r.feed.cursor; lookup.isAwaited {
+			reply.awaitedCount++
 		}
 		p.lookups, p.minLookupPosition = append(p.lookups, lookup), min(p.minLookupPosition, lookup.position)
 		r.waitingLookupCount++
@@ -71,7 +72,6 @@ func (r *Replica) handleLookupBatch(from protocol.Address, batch *protocol.Looku
 			p.expectedEventCount += int(min(uint64(request.MaxEvents), (request.Through-request.After)/uint64(len(r.partitions))))
 		}
 	}
-	r.sendLookupReply(reply)
 }
 
 // refuseLookups answers the lookups of p that have timed out or never will be executed.
@@ -81,7 +81,7 @@ func (r *Replica) refuseLookups(p *partition) {
 	}
 	p.lookups = slices.DeleteFunc(p.lookups, func(lookup waitingLookup) bool {
 		// A trimmed feed proves that other replicas are further on, and a copy takes long.
-		isRefused := !p.canServe() || r.now >= lookup.reply.deadline || p.needsCopy() && p.listed < lookup.position
+		isRefused := !p.canServe() || r.now >= lookup.reply.receivedAt+lookupTimeout || p.needsCopy() && p.listed < lookup.position
 		if isRefused {
 			r.env.Probe("replica.lookup_abandoned")
 			r.collectResults([]finishedLookup{lookup.buildRefusal()})
@@ -116,6 +116,7 @@ func (r *Replica) finishLookups(p *partition) {
 	p.lookups = slices.Insert(p.lookups, 0, work.lookups...)
 	for _, planned := range work.scans {
 		planned.partition = p
+		planned.stopAwaiting()
 		p.scans = append(p.scans, planned)
 	}
 	for _, err := range work.lookupErrors {
@@ -126,34 +127,12 @@ func (r *Replica) finishLookups(p *partition) {
 	work.results, work.lookups, work.scans, work.lookupErrors = work.results[:0], work.lookups[:0], nil, nil
 }
 
-// collectResults adds results to the replies of their batches, which sendLookupReplies sends.
+// collectResults adds results to the replies of their batches.
 func (r *Replica) collectResults(results []finishedLookup) {
 	for index := range results {
-		reply := results[index].reply
-		if reply.results == nil {
-			reply.results = make([]protocol.LookupResult, 0, reply.unansweredCount)
-			r.unsentReplies = append(r.unsentReplies, reply)
-		}
-		reply.results = append(reply.results, results[index].result)
-		if reply.eventBytes += results[index].eventBytes; reply.eventBytes >= maxReplyBytes {
-			r.sendLookupReply(reply)
-		}
+		finished := &results[index]
+		finished.stopAwaiting()
+		r.addResult(finished.reply, &finished.result, finished.eventBytes)
 	}
 	r.waitingLookupCount -= len(results)
-}
-
-func (r *Replica) sendLookupReplies() {
-	for _, reply := range r.unsentReplies {
-		r.sendLookupReply(reply)
-	}
-	clear(r.unsentReplies)
-	r.unsentReplies = r.unsentReplies[:0]
-}
-
-func (r *Replica) sendLookupReply(reply *lookupReplyBuilder) {
-	if len(reply.results) > 0 {
-		r.env.Send(reply.gateway, &protocol.LookupReply{Results: reply.results})
-		reply.unansweredCount -= len(reply.results)
-		reply.results, reply.eventBytes = nil, 0
-	}
 }

@@ -38,6 +38,8 @@ type waitingPrepare struct {
 	logEnd  uint64
 	gateway protocol.Address
 	id      uint64
+	// reply, if set, takes the acknowledgment.
+	reply *replyBuilder
 }
 
 type durabilityCallback struct {
@@ -127,7 +129,7 @@ func (r *Replica) acknowledgePrepares(prepares []waitingPrepare) {
 		r.ready = slices.Clone(ready)
 	}
 	for _, prepare := range prepares {
-		r.env.Send(prepare.gateway, &protocol.PrepareReply{ID: prepare.id, Incarnation: r.view.Incarnation, Ready: r.ready})
+		r.addAcknowledgment(prepare, &protocol.PrepareReply{ID: prepare.id, Incarnation: r.view.Incarnation, Ready: r.ready})
 	}
 }
 

@@ -57,7 +57,7 @@ type Replica struct {
 	scans       scanState
 	// waitingLookupCount counts the accepted lookups that have no result yet.
 	waitingLookupCount int
-	unsentReplies      []*lookupReplyBuilder
+	unsentReplies      []*replyBuilder
 	// servingCount is the number of fetch replies being read from disk.
 	servingCount int
 	// unresponsivePeer is the latest peer whose fetch timed out, until it replies.
@@ -114,7 +114,7 @@ func (r *Replica) Flush() {
 	r.startSummaries(summaryBatchCount)
 	r.startTasks()
 	r.startScans()
-	r.sendLookupReplies()
+	r.sendReplies()
 	r.applyFences()
 	r.pollCatchUpFeed()
 	r.startFetches()

@@ -71,7 +71,7 @@ func (r *Replica) startScans() {
 	for len(state.queue) > 0 && state.taskCount < maxScanTaskCount {
 		var task []queuedScan
 		for taskBytes := 0; len(state.queue) > 0 && state.queue[0].canJoinTask(task, taskBytes); {
-			if next := state.popScan(); r.now < next.reply.deadline {
+			if next := state.popScan(); r.now < next.reply.receivedAt+lookupTimeout {
 				task, taskBytes = append(task, next), taskBytes+next.scan.GetReadBytes()
 			} else {
 				refused = append(refused, next.buildRefusal())

@@ -16,6 +16,8 @@ const (
 
 // headRequests answers HeadRequests through Raft's ReadIndex. A request only
 // joins a round that starts after its arrival, which makes the head linearizable.
+// A busy leader needs no round: an entry that it proposes after the arrival proves
+// the same by committing. If that entry stalls, the resent request gets a round.
 type headRequests struct {
 	waiting []headRequest
 	rounds  []headRound
@@ -38,13 +40,20 @@ func (h *headRequests) addRequest(from protocol.Address, id uint64) {
 	}
 }
 
+// takeWaiting removes the requests that no round has taken.
+func (h *headRequests) takeWaiting() []headRequest {
+	waiting := h.waiting
+	h.waiting = nil
+	return waiting
+}
+
 func (h *headRequests) startRound(m *member) {
 	h.answerConfirmed(m)
 	if len(h.waiting) == 0 || len(h.rounds) >= maxHeadRounds {
 		return
 	}
-	round := headRound{nonce: m.env.Random().Uint64(), requests: h.waiting}
-	h.rounds, h.waiting = append(h.rounds, round), nil
+	round := headRound{nonce: m.env.Random().Uint64(), requests: h.takeWaiting()}
+	h.rounds = append(h.rounds, round)
 	m.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, round.nonce))
 }
 

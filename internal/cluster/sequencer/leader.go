@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// maxPipelinedEntries bounds the uncommitted entries before the leader
-	// lets the open command grow instead, so entries get larger with load.
-	maxPipelinedEntries = 4
+	// maxPipelinedEntries bounds the uncommitted entries before the leader lets the open command grow
+	// instead. With one, an entry shares its frames with the announcement that the previous one committed.
+	maxPipelinedEntries = 1
 	// maxCommandBytes closes the open command regardless of the pipeline.
 	maxCommandBytes = 128 << 10
 	// batchHeaderBytes estimates the size of a batch without verdicts and commits.
@@ -51,6 +51,8 @@ type leader struct {
 	nextIndex uint64
 	// barrierIndex is the entry that the latest barrier waits for. It is proposed even if it is empty.
 	barrierIndex uint64
+	// proposedAt is the time of the latest proposal.
+	proposedAt time.Duration
 	// openCommits backs the commit lists of open. It and buffer are reused.
 	openCommits commitList
 	buffer      []byte
@@ -149,7 +151,10 @@ func (l *leader) submitPendingWork() {
 	if l.countUncommittedEntries() < maxPipelinedEntries {
 		l.proposeIfNotEmpty()
 	}
-	l.heads.startRound(l.member)
+	// While entries flow, the next one confirms the leadership for head requests too.
+	if len(l.open.batches) == 0 || l.env.Now()-l.proposedAt >= machine.TickInterval {
+		l.heads.startRound(l.member)
+	}
 	l.window.GrowIfDue(l.env.RunInBackground)
 }
 
@@ -183,7 +188,12 @@ func (l *leader) proposeIfNotEmpty() {
 
 // proposeCommand proposes the open command and opens the next one.
 func (l *leader) proposeCommand() {
-	l.open.timestamp = l.env.WallTime().UnixMicro()
+	l.open.timestamp, l.proposedAt = l.env.WallTime().UnixMicro(), l.env.Now()
+	if len(l.open.batches) > 0 {
+		for _, request := range l.heads.takeWaiting() {
+			l.replies = append(l.replies, pendingReply{l.nextIndex, request.from, &protocol.HeadReply{ID: request.id}})
+		}
+	}
 	// Raft copies the data, so the buffer is reusable.
 	l.buffer = protocol.Encode(l.buffer[:0], &l.open)
 	l.proposeEntry(func() error { return l.member.node.Propose(l.buffer) })
@@ -210,6 +220,9 @@ func (l *leader) releaseReplies() {
 		switch message := reply.message.(type) {
 		case *protocol.VerdictBatch:
 			l.releaseVerdicts(reply.to, message)
+		case *protocol.HeadReply:
+			message.Head = l.state.head
+			l.env.Send(reply.to, message)
 		case *protocol.LeaseGrant:
 			message.Head = l.state.head
 			l.env.Send(reply.to, message)

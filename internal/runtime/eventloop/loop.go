@@ -7,6 +7,7 @@ import (
 	cryptorand "crypto/rand"
 	"errors"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -45,11 +46,20 @@ type Loop struct {
 	random  *rand.Rand
 	// now is refreshed between steps, so that Now costs no clock read.
 	now time.Duration
+	// flushAt is the earliest time that the latest Flush passed to ScheduleFlush.
+	flushAt time.Duration
+	// outbox holds the messages of the current group, so that those to one peer share a frame.
+	outbox []outgoingMessage
 
 	stopping   atomic.Bool
 	stopped    chan struct{}
 	goroutines sync.WaitGroup
 	busyTime   atomic.Int64
+}
+
+type outgoingMessage struct {
+	to      protocol.Address
+	message protocol.Message
 }
 
 var _ machine.Environment = (*Loop)(nil)
@@ -87,20 +97,21 @@ func (l *Loop) requestStop() {
 }
 
 func (l *Loop) runLoop() {
-	ticker := time.NewTicker(machine.TickInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	var steps []step
-	interval := machine.TickInterval
+	var timerAt time.Duration
 	for !l.stopping.Load() {
 		steps = l.inbox.swapSteps(steps)
 		l.runSteps(steps)
-		if next := l.getTickInterval(); next != interval {
-			interval = next
-			ticker.Reset(interval)
+		// A timer that fires early only causes another Flush, so most groups leave it alone.
+		if flushAt := min(l.now+l.getTickInterval(), l.flushAt); flushAt < timerAt || timerAt <= l.now {
+			timerAt = flushAt
+			timer.Reset(flushAt - l.now)
 		}
 		select {
 		case <-l.inbox.wakeup:
-		case <-ticker.C:
+		case <-timer.C:
 		}
 	}
 }
@@ -132,8 +143,14 @@ func (l *Loop) runSteps(steps []step) {
 
 func (l *Loop) finishGroup(groupStart time.Duration) {
 	if !l.stopping.Load() {
+		l.flushAt = math.MaxInt64
 		l.machine.Flush()
 	}
+	for _, next := range l.outbox {
+		l.config.Send(l.config.Address.Actor, next.to, next.message)
+	}
+	clear(l.outbox)
+	l.outbox = l.outbox[:0]
 	l.now = time.Since(l.origin)
 	l.busyTime.Add(int64(l.now - groupStart))
 }
@@ -191,9 +208,12 @@ func (l *Loop) Logger() *slog.Logger { return l.config.Logger }
 // Send implements machine.Environment.
 func (l *Loop) Send(to protocol.Address, message protocol.Message) {
 	if !l.stopping.Load() {
-		l.config.Send(l.config.Address.Actor, to, message)
+		l.outbox = append(l.outbox, outgoingMessage{to, message})
 	}
 }
+
+// ScheduleFlush implements machine.Environment.
+func (l *Loop) ScheduleFlush(at time.Duration) { l.flushAt = min(l.flushAt, at) }
 
 // RunInBackground implements machine.Environment.
 func (l *Loop) RunInBackground(work, done func()) {

@@ -48,6 +48,9 @@ type Environment interface {
 	// Send never blocks. The caller must not modify message, or any memory
 	// that it references, afterwards.
 	Send(to protocol.Address, message protocol.Message)
+	// ScheduleFlush requests a Flush at the time at, or soon after. Every Flush
+	// cancels the request, so a machine repeats it for as long as it applies.
+	ScheduleFlush(at time.Duration)
 	// RunInBackground runs work, typically disk I/O, concurrently with the
 	// machine and with other work. It then runs done as a step of the machine.
 	RunInBackground(work, done func())

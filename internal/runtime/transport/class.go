@@ -20,7 +20,7 @@ const (
 const (
 	// payloadThresholdBytes is the size from which a message is worth a frame
 	// of its own. Smaller ones share the control connection's frames.
-	payloadThresholdBytes = 64 << 10
+	payloadThresholdBytes = 256 << 10
 	// messageBytes and elementBytes approximate the memory of a message, and of
 	// one request, lookup or result in it, without payloads.
 	messageBytes = 512

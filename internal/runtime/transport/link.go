@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -15,10 +14,6 @@ const (
 	maxRedialDelay = 160 * time.Millisecond
 	// writeTimeout bounds the write of one frame to a peer that still sends keepalives.
 	writeTimeout = 30 * time.Second
-	// maxFrameDelay bounds the latency that the frame budget adds. A node has
-	// few links to sequencers, and every operation waits for them, so they wait less.
-	maxFrameDelay          = 50 * time.Millisecond
-	maxSequencerFrameDelay = 8 * time.Millisecond
 )
 
 type linkKey struct {
@@ -55,7 +50,6 @@ func (l *link) runSender() {
 		select {
 		case <-l.wakeup:
 			isIdle = false
-			l.waitForFrameBudget()
 			pending = l.swapQueue(pending)
 			l.sendMessages(pending)
 			clear(pending)
@@ -68,25 +62,6 @@ func (l *link) runSender() {
 			return
 		}
 	}
-}
-
-// waitForFrameBudget delays a frame only while the whole node exceeds its
-// budget. Busy links then take turns, so their frames grow with their number.
-func (l *link) waitForFrameBudget() {
-	now, delay := time.Now(), maxFrameDelay
-	if l.transport.frameBudget.TokensAt(now.Add(maxFrameDelay)) >= 1 {
-		delay = l.transport.frameBudget.ReserveN(now, 1).DelayFrom(now)
-	}
-	if delay > maxSequencerFrameDelay && l.hasMessageForSequencer() {
-		delay = maxSequencerFrameDelay
-	}
-	time.Sleep(delay)
-}
-
-func (l *link) hasMessageForSequencer() bool {
-	l.transport.mutex.Lock()
-	defer l.transport.mutex.Unlock()
-	return slices.ContainsFunc(l.queue, func(queued envelope) bool { return queued.to == protocol.ActorSequencer })
 }
 
 func (l *link) swapQueue(sent []envelope) []envelope {

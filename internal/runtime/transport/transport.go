@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,14 +34,6 @@ const (
 	keepaliveTimeout  = 2 * time.Second
 	// idleTimeout closes a link that has had nothing to send.
 	idleTimeout = 30 * time.Second
-	// framesPerCoreSecond and frameBurst are the node's frame budget. A small
-	// round trip costs about 75 µs on a small virtual machine, so frames take at
-	// most about a fifth of its processor.
-	framesPerCoreSecond = 2500
-	frameBurst          = 256
-	// firstCoreFramesPerSecond is lower, because a single core also runs the
-	// network stack and every state machine.
-	firstCoreFramesPerSecond = 800
 	// warningInterval limits the rate of log records about bad connections.
 	warningInterval = 5 * time.Second
 )
@@ -75,13 +66,12 @@ type Statistics struct {
 type Transport struct {
 	Statistics Statistics
 
-	config      Config
-	clusterID   atomic.Uint64
-	frameBudget *rate.Limiter
-	warnings    rate.Sometimes
-	ctx         context.Context
-	cancel      context.CancelFunc
-	goroutines  sync.WaitGroup
+	config     Config
+	clusterID  atomic.Uint64
+	warnings   rate.Sometimes
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
 
 	mutex sync.Mutex // guards links and their queues
 	links map[linkKey]*link
@@ -93,10 +83,9 @@ func Start(config Config) *Transport {
 		config.Resolve = tcp.Resolve
 	}
 	t := &Transport{
-		config:      config,
-		frameBudget: rate.NewLimiter(rate.Limit(firstCoreFramesPerSecond+framesPerCoreSecond*(runtime.GOMAXPROCS(0)-1)), frameBurst),
-		warnings:    rate.Sometimes{Interval: warningInterval},
-		links:       map[linkKey]*link{},
+		config:   config,
+		warnings: rate.Sometimes{Interval: warningInterval},
+		links:    map[linkKey]*link{},
 	}
 	t.clusterID.Store(config.ClusterID)
 	t.ctx, t.cancel = context.WithCancel(context.Background())

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,6 +15,13 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/eventloop"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 	"github.com/wildgate/tagstore/internal/runtime/transport"
+)
+
+const (
+	// frameProcessorTime is the processor time of the machine that passes per frame from its lanes to storage nodes.
+	// A frame and its reply take up to a quarter of that at each end. See journal/epochs.md.
+	frameProcessorTime = time.Millisecond
+	maxEpochWait       = 5 * time.Millisecond
 )
 
 // actor is a machine with the loop that owns it. loop is nil if the node lacks the role.
@@ -55,8 +63,12 @@ func (n *Node) startMachines() error {
 	if err := n.startReplica(n.loops[protocol.ActorReplica]); err != nil {
 		return fmt.Errorf("open the replica: %w", err)
 	}
+	laneConfig := gateway.Config{
+		FrameInterval: frameProcessorTime * time.Duration(n.config.LaneCount) / time.Duration(runtime.GOMAXPROCS(0)),
+		MaxEpochWait:  maxEpochWait,
+	}
 	for _, loop := range n.loops[protocol.ActorGateway:] {
-		n.lanes = append(n.lanes, startActor(n, loop, gateway.New(loop, gateway.Config{})))
+		n.lanes = append(n.lanes, startActor(n, loop, gateway.New(loop, laneConfig)))
 	}
 	loop := n.loops[protocol.ActorMembership]
 	agent := membership.New(loop, membership.Config{Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listSeeds(), OnView: n.publishView})

@@ -31,7 +31,7 @@ const (
 // available, so that idle nodes cannot exhaust a small or shared machine.
 // maxPreallocatedBytes bounds the delay of the start.
 const (
-	MinAvailableMemoryFactor = 6
+	MinAvailableMemoryFactor = 3
 	maxPreallocatedBytes     = 2<<30 - 1
 )
 

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/replica"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
@@ -100,6 +101,11 @@ func (n *Node) collectHealthMetrics(sink metricSink) {
 func (n *Node) collectRoleMetrics(sink metricSink) {
 	// The health metrics report the machines that do not answer.
 	ignored := &health.Snapshot{}
+	var lanes []gateway.Status
+	for _, lane := range n.lanes {
+		lanes = append(lanes, queryActor(ignored, lane, (*gateway.Gateway).Status))
+	}
+	sink.addStageHistograms(lanes)
 	if n.sequencer.loop != nil {
 		status := queryActor(ignored, n.sequencer, (*sequencer.Sequencer).Status)
 		sink.addGauge("sequencer_term", "Raft term.", float64(status.Term))

@@ -22,6 +22,8 @@ type environment struct {
 	isFlushScheduled bool
 	// idleUntil is the machine's time before which it needs no tick.
 	idleUntil time.Duration
+	// scheduledFlushAt is the machine's time of the earliest flush that it requested.
+	scheduledFlushAt time.Duration
 }
 
 // runStep runs step as a step of the machine. The steps that follow within the
@@ -66,6 +68,13 @@ func (e *environment) Logger() *slog.Logger { return e.logger }
 func (e *environment) Send(to protocol.Address, message protocol.Message) {
 	if !e.hasEnded {
 		e.cluster.sendMessage(e.process, envelope{e.Address(), to, message})
+	}
+}
+
+func (e *environment) ScheduleFlush(at time.Duration) {
+	if at < e.scheduledFlushAt || e.scheduledFlushAt <= e.Now() {
+		e.scheduledFlushAt = at
+		e.scheduleWork(max(at-e.Now(), 0), e.flushMachine)
 	}
 }
 

@@ -40,8 +40,8 @@ func runBootstrapScenario(t *testing.T, nodeRoles []protocol.Roles, script func(
 			s := scenario{newCluster(seed, openTrace(t)), require.New(t)}
 			s.settings = settings{
 				nodeRoles: nodeRoles, partitionCount: 4, laneCount: 1,
-				// Only clusters of the default ForwardingNodeCount or more forward.
-				gateway:        gateway.Config{ForwardingBytesPerSecond: 1},
+				// Only gateways that store nothing forward.
+				gateway:        gateway.Config{MinForwardedBytes: 1, FrameInterval: 100 * time.Microsecond, MaxEpochWait: time.Millisecond},
 				sequencer:      sequencer.Config{WindowCapacity: 64, SnapshotInterval: 100},
 				replica:        replica.Config{MemoryBytes: 1 << 20, SegmentBytes: 64 << 10},
 				networkLatency: time.Millisecond, syncLatency: 2 * time.Millisecond, flushDelay: 50 * time.Microsecond,

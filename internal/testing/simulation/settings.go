@@ -69,8 +69,10 @@ func drawSettings(s *scheduler) settings {
 	if s.drawOneIn(largeClusterRarity) {
 		drawn.nodeRoles = repeatRoles(allRoles, largeClusterNodeCount)
 	}
-	if s.drawOneIn(2) {
-		drawn.gateway = gateway.Config{ForwardingBytesPerSecond: drawElement(s.random, 1, 1, 5000), ForwardingNodeCount: 1}
+	drawn.gateway = gateway.Config{
+		MinForwardedBytes: drawElement(s.random, 1, 1, 200, 0),
+		FrameInterval:     drawElement(s.random, 0, 100*time.Microsecond, 3*time.Millisecond),
+		MaxEpochWait:      drawElement(s.random, 0, 5*time.Millisecond),
 	}
 	return drawn
 }

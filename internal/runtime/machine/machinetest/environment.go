@@ -26,6 +26,8 @@ type Environment struct {
 	Sent   []Envelope[protocol.Message]
 	Tasks  []Task
 	Probes map[string]int
+	// FlushAt is the latest argument of ScheduleFlush.
+	FlushAt time.Duration
 	// Failure is the first error passed to Fail.
 	Failure error
 
@@ -82,6 +84,9 @@ func (e *Environment) Send(to protocol.Address, message protocol.Message) {
 		e.Sent = append(e.Sent, Envelope[protocol.Message]{To: to, Message: message})
 	}
 }
+
+// ScheduleFlush implements machine.Environment.
+func (e *Environment) ScheduleFlush(at time.Duration) { e.FlushAt = at }
 
 // RunInBackground implements machine.Environment.
 func (e *Environment) RunInBackground(work, done func()) {

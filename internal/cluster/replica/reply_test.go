@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
+)
+
+func TestLookupResultsWaitForTheAcknowledgmentButNotForAStalledDisk(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.commitRecords(1, c.a, c.b, c.c)
+	countReplies := func() [2]int {
+		c.a.replica.Flush()
+		return [2]int{len(machinetest.TakeMessages[*protocol.PrepareReply](c.a.env)), len(machinetest.TakeMessages[*protocol.LookupReply](c.a.env))}
+	}
+
+	c.a.sendPrepare(c.newAttempt(0))
+	c.a.sendRead(0, c.head)
+	require.Equal(t, [2]int{0, 0}, countReplies())
+	c.a.env.CompleteTasks()
+	require.Equal(t, [2]int{1, 1}, countReplies())
+
+	c.a.sendPrepare(c.newAttempt(0))
+	c.a.sendRead(0, c.head)
+	require.Equal(t, [2]int{0, 0}, countReplies())
+	c.a.env.Time = c.a.env.FlushAt
+	require.Equal(t, [2]int{0, 1}, countReplies())
+	c.a.env.CompleteTasks()
+	require.Equal(t, [2]int{1, 0}, countReplies())
+}
+
+func TestAcknowledgmentDoesNotWaitForLookupThatIsAheadOfTheFeed(t *testing.T) {
+	c := startCluster(t, Config{})
+	c.commitRecords(1, c.a, c.b, c.c)
+	c.a.sendPrepare(c.newAttempt(0))
+	c.a.sendRead(0, c.head+1)
+	c.a.replica.Flush()
+	c.a.env.CompleteTasks()
+	c.a.replica.Flush()
+	require.Len(t, machinetest.TakeMessages[*protocol.PrepareReply](c.a.env), 1)
+}
