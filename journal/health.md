@@ -31,7 +31,10 @@ node requested `/readyz`, and one requested the status.
 
 | Load average | Failed probes | Probe latency: p50, p99, maximum | Healthy statuses |
 |---|--:|--:|--:|
-| 25 to 50: overloaded, half of the purchases were refused | 0 of 336 | 125, 582, 652 ms | 51 of 51 |
+| 25 to 50; 3.0 of 6 million purchases committed | 0 of 336 | 125, 582, 652 ms | 51 of 51 |
+| 46 to 89; 0.7 million committed | 0 of 524 | 61, 329, 708 ms | 70 of 70 |
+
+Both runs were short of processor time, so neither sustained the offered rate, and the slowest probes were near the timeout of 0.8 s.
 
 A survey of 150 simulated nodes takes fewer than 7 messages per node. An idle checker sends none, and heartbeats are unchanged.
 
