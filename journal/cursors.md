@@ -28,6 +28,10 @@ as an integer. A separate message with the qualified `id` after each batch keeps
 stream breaks inside a batch, which is the normal case for a crash under load. So ids are qualified only for requests with the two
 headers that the HTML standard makes an EventSource send.
 
+Checked once with Node's EventSource and nginx 1.22 at its defaults: events arrived within 10 ms of those on a direct connection, also after 69 idle
+seconds. With the node stopped, nginx's own 502 ended the EventSource, which no server can prevent. With the `error_page` rule of the API
+page it resumed after the restart, and stopped at the 412 of a replaced cluster.
+
 ## Heartbeats
 
 The head poller ignored errors, so an isolated node looked like an idle cluster. Now polls that fail for 5 s end the node's subscriptions.
