@@ -14,8 +14,10 @@ const (
 	copySizeFactor = 4
 	// recordOverheadBytes approximates the memory of a transferred record beyond its own bytes.
 	recordOverheadBytes = 96
-	// maxRunningCopyCount bounds the cores and the disk requests that the copies of all peers take.
-	maxRunningCopyCount = 2
+	// maxReadingCopyCount bounds the cores and the disk requests that the copies of all
+	// peers take. The requests that follow, up to maxStartedCopyCount in all, are listed meanwhile.
+	maxReadingCopyCount = 2
+	maxStartedCopyCount = 4
 	// maxQueuedCopyCount bounds the requests that wait. Further ones are dropped, and their senders try another peer.
 	maxQueuedCopyCount = 16 * maxCopyWindow
 )
@@ -24,74 +26,159 @@ func getTransferBytes(recordLength int) int { return recordLength + recordOverhe
 
 // copyServer executes the copy requests of peers in the order of their arrival.
 type copyServer struct {
+	// queue holds the requests that are not being read yet.
 	queue        []*servedCopy
-	runningCount int
+	readingCount int
 }
 
 // servedCopy belongs to the machine until all partitions are listed, and then to a background job.
 type servedCopy struct {
 	peer    protocol.Address
 	request *protocol.CopyRequest
-	// listings holds the records of each requested partition, at least up to result.Covered.
-	listings      [][]index.RecordLocation
-	unlistedCount int
-	result        protocol.CopyResult
-	records       []protocol.CommittedRecord
+	// listings has one element per requested partition. It is nil until the request starts.
+	listings []recordListing
+	// unassigned is indexed by partition, and holds the listings that wait for a task.
+	unassigned      []*recordListing
+	unfinishedCount int
+	result          protocol.CopyResult
+	records         []protocol.CommittedRecord
 	// unreadablePosition, unless 0, is that of the record that ended the reply.
 	// It is damaged unless readFailure is set.
 	unreadablePosition uint64
 	readFailure        error
 }
 
+// recordListing is the part of a servedCopy that needs one partition's index.
+type recordListing struct {
+	served   *servedCopy
+	maxBytes int
+	// records holds the partition's records in (after, through]. A task may lower through.
+	after, through uint64
+	records        []index.RecordLocation
+	err            error
+}
+
+// listRecords runs in a task.
+func (l *recordListing) listRecords(source *index.Index) {
+	// The last of that many records is beyond maxBytes.
+	l.records, l.err = source.ListRecords(l.after, l.through, l.maxBytes/recordOverheadBytes+2)
+	if count := countFittingRecords(l.records, l.maxBytes); count < len(l.records) {
+		l.through = l.records[count].Position - 1
+	}
+}
+
+func (r *Replica) canSupplyCopy(id protocol.PartitionID) bool {
+	p := r.findPartition(id)
+	return p != nil && !p.isUnconfirmed
+}
+
 func (r *Replica) queueCopyRequest(peer protocol.Address, request *protocol.CopyRequest) {
+	if refused := slices.DeleteFunc(slices.Clone(request.Partitions), r.canSupplyCopy); len(refused) > 0 {
+		r.env.Send(peer, &protocol.TransferReply{ID: request.ID, Copy: &protocol.CopyResult{Refused: refused}})
+		return
+	}
 	if len(r.copyServer.queue) >= maxQueuedCopyCount {
 		r.env.Probe("replica.transfer_dropped")
 		return
 	}
 	r.copyServer.queue = append(r.copyServer.queue, &servedCopy{peer: peer, request: request})
-	r.startServedCopies()
 }
 
-func (r *Replica) startServedCopies() {
-	for server := &r.copyServer; len(server.queue) > 0 && server.runningCount < maxRunningCopyCount; {
-		served := server.queue[0]
-		server.queue, server.runningCount = slices.Delete(server.queue, 0, 1), server.runningCount+1
-		request := served.request
-		served.listings = make([][]index.RecordLocation, len(request.Partitions))
-		served.result.Covered = max(min(request.Through, request.After+maxCopySpan), request.After)
-		served.unlistedCount = len(request.Partitions) + 1
-		for slot, id := range request.Partitions {
-			if p := r.findPartition(id); p != nil && !p.isUnconfirmed {
-				p.runWhenIdle(func() {
-					r.listForCopy(served, slot, p)
-					r.finishListing(served)
-				})
-			} else {
-				served.result.Refused = append(served.result.Refused, id)
-				served.unlistedCount--
-			}
+func (s *copyServer) listStarted() []*servedCopy {
+	return s.queue[:min(len(s.queue), maxStartedCopyCount-s.readingCount)]
+}
+
+// advanceServedCopies reads the copies that are listed, and offers the listings of the next ones to the tasks.
+func (r *Replica) advanceServedCopies() {
+	server := &r.copyServer
+	for _, served := range server.listStarted() {
+		if served.listings == nil {
+			r.startServedCopy(served)
 		}
-		r.finishListing(served)
+		r.finishListingsWithoutTask(served)
+	}
+	for server.readingCount < maxReadingCopyCount {
+		slot := slices.IndexFunc(server.listStarted(), func(served *servedCopy) bool { return served.listings != nil && served.unfinishedCount == 0 })
+		if slot < 0 {
+			return
+		}
+		served := server.queue[slot]
+		server.queue, server.readingCount = slices.Delete(server.queue, slot, slot+1), server.readingCount+1
+		log, hasher, maxBytes := r.log.NewSnapshot(), r.view.Map.Hasher, copySizeFactor*r.config.MaxTransferBytes
+		r.env.RunInBackground(func() { served.readRecords(log, hasher, maxBytes) }, func() {
+			server.readingCount--
+			r.sendServedCopy(served)
+		})
 	}
 }
 
-// listForCopy lists the records of the idle p, and shortens the reply to what p can cover.
-func (r *Replica) listForCopy(served *servedCopy, slot int, p *partition) {
-	result, after := &served.result, served.request.After
-	through, maxBytes := min(result.Covered, p.applied), copySizeFactor*r.config.MaxTransferBytes
-	// The last of that many records is beyond maxBytes.
-	listing, err := p.index.ListRecords(after, max(through, after), maxBytes/recordOverheadBytes+2)
-	if err != nil {
-		r.recordDamage(p, err)
+func (r *Replica) startServedCopy(served *servedCopy) {
+	request := served.request
+	served.listings, served.unassigned = make([]recordListing, len(request.Partitions)), make([]*recordListing, len(r.partitions))
+	served.result.Covered = max(min(request.Through, request.After+maxCopySpan), request.After)
+	for slot, id := range request.Partitions {
+		if !r.canSupplyCopy(id) || served.unassigned[id] != nil {
+			served.result.Refused = append(served.result.Refused, id)
+			continue
+		}
+		served.listings[slot] = recordListing{served: served, maxBytes: copySizeFactor * r.config.MaxTransferBytes, after: request.After}
+		served.unassigned[id] = &served.listings[slot]
+		served.unfinishedCount++
 	}
-	if err != nil || through <= after {
+}
+
+// finishListingsWithoutTask handles the partitions that get no task: retired and damaged ones.
+func (r *Replica) finishListingsWithoutTask(served *servedCopy) {
+	for number, listing := range served.unassigned {
+		switch p := r.partitions[number]; {
+		case listing == nil:
+		case p == nil:
+			served.unassigned[number], served.result.Refused = nil, append(served.result.Refused, protocol.PartitionID(number))
+			served.unfinishedCount--
+		case p.damage != nil:
+			served.takeListing(p).listRecords(p.index)
+			r.finishListing(p, listing)
+		}
+	}
+}
+
+// countListings returns the number of listings that wait for a task of p.
+func (s *copyServer) countListings(p *partition) (count int) {
+	for _, served := range s.listStarted() {
+		if served.listings != nil && served.unassigned[p.id] != nil {
+			count++
+		}
+	}
+	return count
+}
+
+// takeListings appends the listings that wait for a task of p to taken.
+func (s *copyServer) takeListings(taken []*recordListing, p *partition) []*recordListing {
+	for _, served := range s.listStarted() {
+		if served.listings != nil && served.unassigned[p.id] != nil {
+			taken = append(taken, served.takeListing(p))
+		}
+	}
+	return taken
+}
+
+func (s *servedCopy) takeListing(p *partition) *recordListing {
+	listing := s.unassigned[p.id]
+	s.unassigned[p.id], listing.through = nil, max(min(s.result.Covered, p.applied), listing.after)
+	return listing
+}
+
+// finishListing shortens the reply to what p can cover.
+func (r *Replica) finishListing(p *partition, listing *recordListing) {
+	if listing.err != nil {
+		r.recordDamage(p, listing.err)
+	}
+	if result := &listing.served.result; listing.err != nil || listing.through == listing.after {
 		result.Refused = append(result.Refused, p.id)
-		return
+	} else {
+		result.Covered = min(result.Covered, listing.through)
 	}
-	if count := countFittingRecords(listing, maxBytes); count < len(listing) {
-		through = listing[count].Position - 1
-	}
-	served.listings[slot], result.Covered = listing, through
+	listing.served.unfinishedCount--
 }
 
 // countFittingRecords counts records up to and including the one that reaches maxBytes.
@@ -102,40 +189,34 @@ func countFittingRecords(records []index.RecordLocation, maxBytes int) (count in
 	return count
 }
 
-// finishListing counts one listing, and reads the records after the last.
-func (r *Replica) finishListing(served *servedCopy) {
-	if served.unlistedCount--; served.unlistedCount > 0 {
-		return
-	}
-	if len(served.result.Refused) > 0 || len(served.listings) == 0 {
-		r.sendServedCopy(served)
-		return
-	}
-	log, hasher, maxBytes := r.log.NewSnapshot(), r.view.Map.Hasher, copySizeFactor*r.config.MaxTransferBytes
-	r.env.RunInBackground(func() { served.readRecords(log, hasher, maxBytes) }, func() { r.sendServedCopy(served) })
-}
-
 // mergeListings returns each listed record up to result.Covered once, in position order.
 func (s *servedCopy) mergeListings() []index.RecordLocation {
 	// A key is the offset of a position in the range, followed by an index into listed.
-	var keys []uint64
-	listed := slices.Concat(s.listings...)
-	for slot := range listed {
-		if position := listed[slot].Position; position <= s.result.Covered {
-			keys = append(slices.Grow(keys, len(listed)-slot), (position-s.request.After-1)*maxCopySpan+uint64(slot))
+	count := 0
+	for _, listing := range s.listings {
+		count += len(listing.records)
+	}
+	keys, listed := make([]uint64, 0, count), make([]*index.RecordLocation, 0, count)
+	for _, listing := range s.listings {
+		for slot := 0; slot < len(listing.records) && listing.records[slot].Position <= s.result.Covered; slot++ {
+			record := &listing.records[slot]
+			keys, listed = append(keys, (record.Position-listing.after-1)*maxCopySpan+uint64(len(listed))), append(listed, record)
 		}
 	}
 	slices.Sort(keys)
 	keys = slices.CompactFunc(keys, func(left, right uint64) bool { return left/maxCopySpan == right/maxCopySpan })
 	merged := make([]index.RecordLocation, len(keys))
 	for slot, key := range keys {
-		merged[slot] = listed[key%maxCopySpan]
+		merged[slot] = *listed[key%maxCopySpan]
 	}
 	return merged
 }
 
 // readRecords runs in the background.
 func (s *servedCopy) readRecords(log *recordlog.Reader, hasher protocol.Hasher, maxBytes int) {
+	if len(s.result.Refused) > 0 {
+		return
+	}
 	merged := s.mergeListings()
 	if count := countFittingRecords(merged, maxBytes); count < len(merged) {
 		merged, s.result.Covered = merged[:count], merged[count].Position-1
@@ -154,9 +235,9 @@ func (s *servedCopy) readRecords(log *recordlog.Reader, hasher protocol.Hasher, 
 	}
 	s.result.Positions = make([][]uint64, len(s.listings))
 	for slot, listing := range s.listings {
-		positions := make([]uint64, 0, len(listing))
-		for index := 0; index < len(listing) && listing[index].Position <= s.result.Covered; index++ {
-			positions = append(positions, listing[index].Position)
+		positions := make([]uint64, 0, len(listing.records))
+		for index := 0; index < len(listing.records) && listing.records[index].Position <= s.result.Covered; index++ {
+			positions = append(positions, listing.records[index].Position)
 		}
 		s.result.Positions[slot] = positions
 	}
@@ -169,7 +250,7 @@ func (r *Replica) sendServedCopy(served *servedCopy) {
 	}
 	for slot, id := range served.request.Partitions {
 		hasPosition := func(record index.RecordLocation) bool { return record.Position == served.unreadablePosition }
-		if served.unreadablePosition == 0 || !slices.ContainsFunc(served.listings[slot], hasPosition) {
+		if served.unreadablePosition == 0 || !slices.ContainsFunc(served.listings[slot].records, hasPosition) {
 			continue
 		}
 		if p := r.findPartition(id); p != nil && served.readFailure == nil {
@@ -183,6 +264,4 @@ func (r *Replica) sendServedCopy(served *servedCopy) {
 		result = protocol.CopyResult{Refused: result.Refused}
 	}
 	r.env.Send(served.peer, &protocol.TransferReply{ID: served.request.ID, Records: served.records, Copy: &result})
-	// Flush starts the next one.
-	r.copyServer.runningCount--
 }

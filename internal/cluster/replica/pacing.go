@@ -50,7 +50,7 @@ type backgroundPacer struct {
 	// remainingPauseCount is decremented by running merges.
 	remainingPauseCount atomic.Int64
 
-	// peerSlowUntil is slowUntil for the peers that supply a copy.
+	// peerSlowUntil is slowUntil for the peers that supply a copy, who may share the disk.
 	peerSlowUntil time.Duration
 	nextCopyAt    time.Duration
 	// overduePositions is how far a copy may advance without a pause, as of head.
@@ -60,11 +60,13 @@ type backgroundPacer struct {
 
 func (l *backgroundPacer) isLogSlow(now time.Duration) bool { return now < l.slowUntil }
 
-func (l *backgroundPacer) recordSlowPeer(now time.Duration) { l.peerSlowUntil = now + backgroundPause }
+func (l *backgroundPacer) recordSlowPeer(now time.Duration) {
+	l.peerSlowUntil = now + maxPauseCount*backgroundPause
+}
 
 // canCopy reports whether the node may request another range.
 func (l *backgroundPacer) canCopy(now time.Duration) bool {
-	return now >= max(l.slowUntil, l.peerSlowUntil) || now >= l.nextCopyAt || l.overduePositions > 0
+	return !l.isSlow || now >= l.nextCopyAt || l.overduePositions > 0
 }
 
 // recordCopy charges a range. Its advance beyond the overdue positions is forgotten at the next one.
@@ -98,7 +100,7 @@ func (r *Replica) updatePacer() {
 			r.env.Probe("replica.merges_deferred")
 		}
 	}
-	if load.isSlow = load.isLogSlow(r.now); load.isSlow {
+	if load.isSlow = r.now < max(load.slowUntil, load.peerSlowUntil); load.isSlow {
 		load.remainingPauseCount.Store(maxPauseCount)
 	} else {
 		load.remainingPauseCount.Store(0)

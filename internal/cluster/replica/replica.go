@@ -112,6 +112,7 @@ func (r *Replica) Flush() {
 	r.startWrite()
 	r.pollMainFeed()
 	r.startSummaries(summaryBatchCount)
+	r.advanceServedCopies()
 	r.startTasks()
 	r.startScans()
 	r.sendReplies()
@@ -119,7 +120,6 @@ func (r *Replica) Flush() {
 	r.pollCatchUpFeed()
 	r.startFetches()
 	r.advanceCopy()
-	r.startServedCopies()
 	r.runMaintenance()
 	r.startWrite()
 }

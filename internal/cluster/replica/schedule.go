@@ -17,6 +17,8 @@ const (
 	// and eventWork that of each event that it returns.
 	lookupWork = 8
 	eventWork  = 2
+	// listingWork is the mean of one partition's part of a copy for a peer.
+	listingWork = 64
 	// fullTaskWork, about 0.4 ms, justifies waking one more core.
 	fullTaskWork = 1024
 	// A smaller task waits for more work while another task runs that started
@@ -124,7 +126,7 @@ func (r *Replica) estimateWork(p *partition) (work int) {
 	if len(p.lookups) > 0 && (work > 0 || p.minLookupPosition <= p.applied) {
 		work += len(p.lookups)*lookupWork + p.expectedEventCount*eventWork
 	}
-	return work
+	return work + r.copyServer.countListings(p)*listingWork
 }
 
 // getCommitLimit returns the most commits that the next task of the idle p can apply.
@@ -165,6 +167,7 @@ func (r *Replica) planTask(partitions []*partition, log *recordlog.Reader) *reco
 		work := p.work
 		work.index, work.commits, work.applied = p.index, p.pending[:count], p.getPositionBefore(count)
 		work.lookups = p.takeLookups(work.lookups, work.applied)
+		work.listings = r.copyServer.takeListings(work.listings, p)
 		p.isBusy = true
 	}
 	return &recordSource{log: log, summaries: r.summaries.OpenView(), parseCache: &r.parseCache}
@@ -175,6 +178,9 @@ func runTask(partitions []*partition, source *recordSource) {
 	for _, p := range partitions {
 		p.work.applyCommits(source)
 		p.work.executeLookups(source)
+		for _, listing := range p.work.listings {
+			listing.listRecords(p.work.index)
+		}
 	}
 }
 
@@ -185,6 +191,10 @@ func (r *Replica) finishTask(partitions []*partition, source *recordSource) {
 		p.isBusy = false
 		r.finishCommits(p)
 		r.finishLookups(p)
+		for _, listing := range p.work.listings {
+			r.finishListing(p, listing)
+		}
+		p.work.listings = nil
 		deferred := p.deferred
 		p.deferred = nil
 		for _, run := range deferred {

@@ -46,6 +46,8 @@ type Status struct {
 	// fenced. OldestInDoubt is the age of the oldest.
 	InDoubtCount  int
 	OldestInDoubt time.Duration
+	// TransferredBytes sums the records that peers have sent since the start.
+	TransferredBytes uint64
 }
 
 // GetHealth must be called as a step of the machine.
@@ -75,7 +77,7 @@ func (r *Replica) GetHealth() Health {
 
 // Status must be called as a step of the machine.
 func (r *Replica) Status() Status {
-	status, now := Status{Health: r.GetHealth()}, r.env.Now()
+	status, now := Status{Health: r.GetHealth(), TransferredBytes: r.transferredBytes}, r.env.Now()
 	for _, partition := range status.Partitions {
 		status.PartitionCount++
 		if partition.IsAcknowledging {

@@ -32,6 +32,8 @@ type indexWork struct {
 	applied uint64
 	// lookups is left with those that the task did not execute.
 	lookups []waitingLookup
+	// listings belong to the copies of peers.
+	listings []*recordListing
 
 	// lastPosition is that of the index after commits.
 	lastPosition uint64

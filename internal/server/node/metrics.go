@@ -120,6 +120,7 @@ func (n *Node) collectRoleMetrics(sink metricSink) {
 		sink.addGauge("replica_applied_position", "Position that the hosted partitions have applied.", float64(status.AppliedPosition))
 		sink.addGauge("replica_partitions", "Hosted partitions.", float64(status.PartitionCount))
 		sink.addGauge("replica_acknowledging_partitions", "Hosted partitions in whose quorums the node counts.", float64(status.ReadyPartitionCount))
+		sink.addCounter("replica_transferred_bytes_total", "Uncompressed records received from other replicas.", status.TransferredBytes)
 		sink.addFlag("disk_full", "1 while appends are refused for lack of disk space.", status.DiskFull)
 	}
 }
