@@ -38,7 +38,9 @@ type call struct {
 	isAppend bool
 	// isChained calls are never resent: their link is valid on one stream only.
 	isChained bool
-	done      callback
+	// hasNoResult marks a call that is finished once it is sent.
+	hasNoResult bool
+	done        callback
 
 	// Client.mutex guards the fields below.
 	isFinished bool

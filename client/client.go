@@ -83,6 +83,8 @@ type Client struct {
 	ranges           rangeRouter
 	// moveTimes holds the gateways that the client has left on their advice.
 	moveTimes map[string]time.Time
+	// lockWatchers holds the arguments of WatchLocks by chain ID.
+	lockWatchers map[uint64]func(dcb.LockName)
 	// connectionError is the reason why current is nil.
 	connectionError error
 	// connectionRefusal is set while current is nil and an endpoint refuses the

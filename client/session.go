@@ -106,6 +106,7 @@ func (c *Client) installSession(s *session) {
 	defer c.mutex.Unlock()
 	c.current, c.connectionError, c.connectionRefusal = s, nil, nil
 	c.sessions[s] = struct{}{}
+	c.yieldAllLocks()
 	c.applyGatewayInfo(s.info)
 	c.notifySender()
 	go c.sendCalls(s)
@@ -160,8 +161,11 @@ func (c *Client) takeBatch(s *session, completed *completions) mem.BufferSlice {
 		if c.expireUnsentCall(next, now, completed) {
 			continue
 		}
-		next.isInFlight, next.sendTime = true, now
-		s.pending.addCall(next)
+		if next.isInFlight, next.sendTime = true, now; next.hasNoResult {
+			c.finishCall(next, nil, nil, completed)
+		} else {
+			s.pending.addCall(next)
+		}
 		encodings = append(encodings, &next.encoded)
 		batchBytes += len(next.encoded)
 	}
@@ -201,7 +205,13 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 			continue
 		}
 		code := dcb.Code(result.Error.GetCode())
-		s.isFailing = code == dcb.CodeUnavailable || code == dcb.CodeOutcomeUnknown
+		// A lock request fails in the same way when it is canceled.
+		if _, isLockRequest := answered.done.(lockCallback); !isLockRequest {
+			s.isFailing = code == dcb.CodeUnavailable || code == dcb.CodeOutcomeUnknown
+		}
+		if result.AcquireLock != nil && s != c.current {
+			result.AcquireLock.MustYield = true
+		}
 		if result.Error == nil {
 			position = max(position, result.Append.GetLastPosition(), result.Read.GetHead())
 			c.finishCall(answered, result, nil, completed)
@@ -210,6 +220,7 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		}
 	}
 	c.seenPosition.Store(position)
+	c.handleYieldNotices(response.YieldNotices, completed)
 }
 
 // removeSession returns the pending calls of an ended session to the front of the queue.

@@ -97,3 +97,41 @@ type LockRelease struct {
 	Note         []byte
 	NotePosition uint64
 }
+
+// Validate returns a CodeInvalidArgument error that names the first invalid field.
+func (r *LockRequest) Validate() error {
+	if err := validateLock(r.ChainID, r.Name); err != nil {
+		return err
+	}
+	if r.Name.Tag == "" && len(r.Types) > 0 {
+		return newInvalidError("types has %d entries; it is valid only with tag", len(r.Types))
+	}
+	if err := validateNames(r.Types, MaxItemTypes); err != nil {
+		return prependPath(err, "types")
+	}
+	return nil
+}
+
+// Validate returns a CodeInvalidArgument error that names the first invalid field.
+func (r *LockRelease) Validate() error {
+	if err := validateLock(r.ChainID, r.Name); err != nil {
+		return err
+	}
+	if err := validateSize(len(r.Note), MaxLockNoteBytes); err != nil {
+		return prependPath(err, "note")
+	}
+	return nil
+}
+
+func validateLock(chainID uint64, name LockName) *Error {
+	switch {
+	case chainID == 0:
+		return newInvalidError("chainId is 0; it must be greater than 0")
+	case (name.Tag == "") == (name.Type == ""):
+		return newInvalidError("tag is %.40q and type is %.40q; exactly one of them must be set", name.Tag, name.Type)
+	case name.Tag != "":
+		return prependPath(validateName(name.Tag), "tag")
+	default:
+		return prependPath(validateName(name.Type), "type")
+	}
+}

@@ -233,6 +233,9 @@ func validateChainLink(link *ChainLink, query Query) *Error {
 				i, dependency, link.Index, MaxChainDistance)
 		}
 	}
+	if err := validateItemValues(link.HandoffIDs, query); err != nil {
+		return prependPath(err, ".handoffIds")
+	}
 	return prependPath(validateItemValues(link.SeenCounts, query), ".seenCounts")
 }
 

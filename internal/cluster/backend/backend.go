@@ -13,6 +13,8 @@ type Call[Request, Result any] struct {
 	// MaxResultBytes, when not 0, is a strict bound on the events of a ReadCall's
 	// page. A page whose first event does not fit is empty and has HasMore set.
 	MaxResultBytes int
+	// Caller matters only for an AppendCall.
+	Caller Caller
 }
 
 // The calls of a Backend.
@@ -36,4 +38,5 @@ type Backend interface {
 	SubmitReads(calls []ReadCall)
 	SubmitCounts(calls []CountCall)
 	SubmitKeyLookups(calls []KeyCall)
+	SubmitLocks(calls []LockCall)
 }

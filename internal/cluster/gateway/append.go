@@ -58,13 +58,19 @@ type appendOperation struct {
 	// isUncertain is set when a commit request was outstanding as its lease
 	// expired. From then on only a key check gives a definite outcome.
 	isUncertain  bool
-	committed    bool
 	renewalCount uint8
+	// lastPosition is that of the last event once this call has committed it, and otherwise 0.
+	lastPosition uint64
 
 	// dependencies are the chain members that must commit first, and dependents
 	// wait for this append to be submitted.
 	dependencies, dependents []*appendOperation
 	hasFailedDependency      bool
+	undecidedHandoffCount    int32
+	// releases are sent once the leader has no commit request of the append; see claims.go.
+	releases []*lockClaim
+	// isWaiting is set from a VerdictWait to its notice, and mayResubmit if the notice came first.
+	isWaiting, mayResubmit bool
 
 	// isParked is set while the append waits behind a contender; see contention.go.
 	isParked   bool
@@ -110,7 +116,7 @@ func (g *Gateway) advanceAppends() {
 
 // advanceAppend takes whichever step a is ready for. It is idempotent.
 func (g *Gateway) advanceAppend(a *appendOperation) {
-	if a.finished || a.isParked || a.isKeyUsed || a.commitBatch != nil || g.session.lease == 0 {
+	if a.finished || a.isParked || a.isWaiting || a.isKeyUsed || a.commitBatch != nil || g.session.lease == 0 {
 		return
 	}
 	if a.isRefusedLocally() {
@@ -158,6 +164,8 @@ func (g *Gateway) sweepAppends() {
 			g.renewAttempt(a)
 		case age >= replicaTimeout:
 			a.failOperation(g, g.explainTimeout(a))
+		case a.isWaiting && age >= lockWaitTimeout:
+			g.ignoreLocks(a)
 		case a.prepareCount > 0:
 			g.resendPrepares(a)
 		}
@@ -199,12 +207,15 @@ func (a *appendOperation) failOperation(g *Gateway, err *dcb.Error) {
 // finishAppend answers the caller. The watermark may now fence the attempt.
 func (g *Gateway) finishAppend(a *appendOperation, result dcb.AppendResult, err error) {
 	a.closeOperation(&g.appendQuota)
-	a.committed = err == nil && !result.Duplicate
+	if err == nil && !result.Duplicate {
+		a.lastPosition = result.LastPosition
+	}
 	removeElement(&g.appends, a.serial)
 	g.leaveEpoch(a)
 	g.leaveCommitBatch(a)
 	g.leavePrepareBatches(a)
 	g.leaveChain(a)
+	g.leaveLocks(a)
 	g.releaseContendedItems(a, result.FirstPosition)
 	a.call.Done(result, err)
 	// Queued messages refer to a.inline, and must not keep the payload in memory.

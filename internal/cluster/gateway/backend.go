@@ -43,6 +43,10 @@ func continuesChain(request any) bool {
 	return isAppend && a.Condition != nil && a.Condition.Chain != nil && len(a.Condition.Chain.DependsOn) > 0
 }
 
+func newNotJoinedError() *dcb.Error {
+	return dcb.Errorf(dcb.CodeUnavailable, "this node has not joined a cluster yet")
+}
+
 type startable interface {
 	coordinator
 	startOperation(g *Gateway)
@@ -59,7 +63,7 @@ func submitCalls[Request, Result any, Operation startable](
 	for _, call := range calls {
 		switch {
 		case hasher == nil:
-			call.Done(noResult, dcb.Errorf(dcb.CodeUnavailable, "this node has not joined a cluster yet"))
+			call.Done(noResult, newNotJoinedError())
 		case limit.isExhausted() && (limit.used.Load() >= quotaBytes || !continuesChain(call.Request)):
 			call.Done(noResult, newOverloadedError("the gateway has too many requests in flight"))
 		default:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 const (
@@ -28,7 +29,8 @@ type chain struct {
 // chainMember is the zero value for a member that failed or never arrived.
 type chainMember struct {
 	unfinished *appendOperation
-	committed  bool
+	// lastPosition is not 0 if the member committed.
+	lastPosition uint64
 }
 
 func (a *appendOperation) getChainLink() *dcb.ChainLink {
@@ -44,24 +46,35 @@ func (g *Gateway) joinChain(a *appendOperation) bool {
 	if link == nil {
 		return true
 	}
-	c := g.chains[link.ID]
+	c := g.chains[a.commit.Writer]
 	if c == nil {
 		if len(g.chains) >= maxChainCount {
 			a.failOperation(g, newOverloadedError("the gateway tracks %d chains", maxChainCount))
 			return false
 		}
-		c = g.createChain(link)
+		c = g.createChain(a.commit.Writer, link.Index)
 	}
 	c.usedAt = g.now
 	for _, index := range link.DependsOn {
 		if member := c.members.getElement(index); member.unfinished != nil {
 			a.dependencies = append(a.dependencies, member.unfinished)
-		} else if !member.committed {
-			a.hasFailedDependency, a.skipsWrite = true, true
+		} else if member.lastPosition == 0 {
+			a.markFailedDependency()
 		}
 	}
+	g.joinHandoffs(a, link.HandoffIDs)
 	c.addMember(link.Index, a, g.getChainCapacity())
 	return true
+}
+
+func (a *appendOperation) markFailedDependency() { a.hasFailedDependency, a.skipsWrite = true, true }
+
+// findChainMember returns the zero value for a member that is unknown.
+func (g *Gateway) findChainMember(writer protocol.Writer, index uint64) chainMember {
+	if c := g.chains[writer]; c != nil {
+		return c.members.getElement(index)
+	}
+	return chainMember{}
 }
 
 // getChainCapacity returns each chain's share of maxChainSlotCount, a power of 2.
@@ -69,10 +82,10 @@ func (g *Gateway) getChainCapacity() uint64 {
 	return min(dcb.MaxChainDistance, uint64(maxChainSlotCount)>>bits.Len(uint(max(len(g.chains), 1)-1)))
 }
 
-func (g *Gateway) createChain(link *dcb.ChainLink) *chain {
+func (g *Gateway) createChain(writer protocol.Writer, firstIndex uint64) *chain {
 	previousCapacity := g.getChainCapacity()
-	created := &chain{members: ring[chainMember]{start: link.Index}}
-	g.chains[link.ID] = created
+	created := &chain{members: ring[chainMember]{start: firstIndex}}
+	g.chains[writer] = created
 	if capacity := g.getChainCapacity(); capacity < previousCapacity {
 		for _, c := range g.chains {
 			if uint64(len(c.members.slots)) > capacity {
@@ -108,6 +121,9 @@ func (g *Gateway) waitForDependency(a *appendOperation) bool {
 	if a.recordFailedDependencies(); a.hasFailedDependency {
 		return false
 	}
+	if a.undecidedHandoffCount > 0 {
+		return true
+	}
 	for _, dependency := range a.dependencies {
 		if !dependency.finished && (dependency.commitBatch == nil || dependency.commitBatch.number < g.session.retryBarrier) {
 			dependency.dependents = append(dependency.dependents, a)
@@ -119,8 +135,8 @@ func (g *Gateway) waitForDependency(a *appendOperation) bool {
 
 func (a *appendOperation) recordFailedDependencies() {
 	for _, dependency := range a.dependencies {
-		if dependency.finished && !dependency.committed {
-			a.hasFailedDependency, a.skipsWrite = true, true
+		if dependency.finished && dependency.lastPosition == 0 {
+			a.markFailedDependency()
 		}
 	}
 }
@@ -141,13 +157,13 @@ func (g *Gateway) leaveChain(a *appendOperation) {
 	// A remaining pointer would keep all earlier members in memory.
 	clear(a.inline.dependencies[:])
 	a.dependencies = nil
-	if c := g.chains[link.ID]; c != nil {
+	if c := g.chains[a.commit.Writer]; c != nil {
 		if member := c.members.findSlot(link.Index); member != nil && member.unfinished == a {
-			*member = chainMember{committed: a.committed}
+			*member = chainMember{lastPosition: a.lastPosition}
 		}
 	}
 }
 
 func (g *Gateway) expireChains() {
-	maps.DeleteFunc(g.chains, func(_ uint64, c *chain) bool { return g.now-c.usedAt >= chainIdleTimeout })
+	maps.DeleteFunc(g.chains, func(_ protocol.Writer, c *chain) bool { return g.now-c.usedAt >= chainIdleTimeout })
 }

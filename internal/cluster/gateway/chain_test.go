@@ -12,7 +12,8 @@ import (
 func TestChainsShareABoundedNumberOfSlots(t *testing.T) {
 	g := newHarness(t).gateway
 	commitMember := func(link dcb.ChainLink) *appendOperation {
-		a := &appendOperation{committed: true, call: backend.AppendCall{Request: &dcb.AppendRequest{Condition: &dcb.AppendCondition{Chain: &link}}}}
+		a := &appendOperation{lastPosition: 1, call: backend.AppendCall{Request: &dcb.AppendRequest{Condition: &dcb.AppendCondition{Chain: &link}}}}
+		a.commit.Writer.Chain = link.ID
 		require.True(t, g.joinChain(a))
 		g.leaveChain(a)
 		return a

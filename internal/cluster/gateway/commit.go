@@ -61,7 +61,7 @@ func (g *Gateway) fillCommitRequest(request *protocol.CommitRequest, a *appendOp
 		switch {
 		case !dependency.finished:
 			dependsOn = append(dependsOn, g.session.getSequence(dependency.serial))
-		case !dependency.committed:
+		case dependency.lastPosition == 0:
 			dependsOn = append(dependsOn, neverCommitted...)
 		}
 	}

@@ -37,6 +37,10 @@ type contendedItem struct {
 	// appendCount and weight cover the unfinished appends admitted by the item.
 	appendCount int64
 	weight      int64
+	// retryClaim is the unanswered request for the item's lock, and isLocked is set if the previous one had to wait.
+	retryClaim  *retryClaim
+	isLocked    bool
+	nextClaimAt time.Duration
 }
 
 // getContentionKey identifies a guard's item and kind.

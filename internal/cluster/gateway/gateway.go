@@ -76,9 +76,10 @@ type Gateway struct {
 	appends ring[*appendOperation]
 	// runnable holds the appends whose state changed since the last Flush.
 	runnable  []*appendOperation
-	chains    map[uint64]*chain
+	chains    map[protocol.Writer]*chain
 	contended map[protocol.Fingerprint]*contendedItem
 	hotTags   hotTagSampler
+	locks     lockLink
 
 	sweptAt, expiredAt time.Duration
 }
@@ -91,12 +92,13 @@ func New(env machine.Environment, config Config) *Gateway {
 		config:    config,
 		keys:      keyGenerator{prefix: drawKeyPrefix(env)},
 		now:       env.Now(),
-		chains:    map[uint64]*chain{},
+		chains:    map[protocol.Writer]*chain{},
 		contended: map[protocol.Fingerprint]*contendedItem{},
 	}
 	// Request IDs start at a random number, so that a reply addressed to an
 	// earlier process start matches nothing.
 	firstID := env.Random().Uint64()>>2 + 1
+	g.locks = newLockLink(firstID)
 	g.lookups.scans.start = firstID
 	g.lookups.hedgeCursor = firstID
 	g.heads.sentID, g.heads.answeredID = firstID, firstID
@@ -124,6 +126,8 @@ func (g *Gateway) Step(from protocol.Address, message protocol.Message) {
 		g.handleLeaseExpired(message)
 	case *protocol.VerdictBatch:
 		g.handleVerdicts(from.Node, message)
+	case *protocol.LockNotices:
+		g.handleLockNotices(message)
 	case *protocol.HeadReply:
 		g.handleHeadReply(from.Node, message)
 	case *protocol.PrepareReply:
@@ -143,6 +147,7 @@ func (g *Gateway) Flush() {
 	}
 	if g.now-g.sweptAt >= sweepInterval {
 		g.sweptAt = g.now
+		g.sweepLocks()
 		g.sweepAppends()
 		g.rankPeers()
 		g.appendQuota.adjustLimit()
@@ -154,6 +159,7 @@ func (g *Gateway) Flush() {
 		g.expireContendedItems()
 		g.hotTags.publishRates(elapsed)
 	}
+	g.sendLockOperations()
 	g.hedgeLookups()
 	g.advanceAppends()
 	g.resendForwarded()
@@ -162,7 +168,7 @@ func (g *Gateway) Flush() {
 
 // GetIdleDuration implements machine.Idler.
 func (g *Gateway) GetIdleDuration() time.Duration {
-	if g.session.lease != 0 || len(g.prepares.batches) > 0 || !g.appendQuota.isIdle() || !g.readQuota.isIdle() {
+	if g.session.lease != 0 || g.locks.needsLease() || len(g.prepares.batches) > 0 || !g.appendQuota.isIdle() || !g.readQuota.isIdle() {
 		return 0
 	}
 	return expiryInterval

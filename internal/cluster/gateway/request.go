@@ -28,8 +28,12 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 		Key:        hasher.HashKey(key),
 		Digest:     reader.ComputeDigest(hasher),
 		FenceToken: request.FenceToken,
+		Writer:     protocol.Writer{Token: call.Caller.ID},
 		Events:     summarizeEvents(a.inline.events[:0], &names, request.Events),
 		Guards:     buildGuards(&names, request),
+	}
+	if link := a.getChainLink(); link != nil {
+		a.commit.Writer.Chain = link.ID
 	}
 	if !a.hasGeneratedKey {
 		// It may exceed the head that this gateway knows. The sequencer validates it.

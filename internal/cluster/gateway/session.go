@@ -42,7 +42,7 @@ func (g *Gateway) flushSession(mayCommit bool) {
 	switch {
 	case s.lease == 0:
 		g.requestLease()
-	case g.appends.length == 0 && g.now-s.usedAt >= leaseIdleTimeout:
+	case g.appends.length == 0 && !g.locks.needsLease() && g.now-s.usedAt >= leaseIdleTimeout:
 		*s = session{}
 	case mayCommit:
 		g.sendCommitBatches()
@@ -54,7 +54,7 @@ func (g *Gateway) flushSession(mayCommit bool) {
 
 func (g *Gateway) requestLease() {
 	s := &g.session
-	if g.appends.length == 0 || s.nonce != 0 && g.now < s.resendAt {
+	if g.appends.length == 0 && !g.locks.needsLease() || s.nonce != 0 && g.now < s.resendAt {
 		return
 	}
 	if s.nonce == 0 {
@@ -75,6 +75,7 @@ func (g *Gateway) handleLeaseGrant(from protocol.NodeID, grant *protocol.LeaseGr
 		batches: ring[*commitBatch]{start: 1}, unsentNumber: 1, usedAt: g.now, sentAt: g.now,
 	}
 	g.visitAppends(g.scheduleAppend)
+	g.resetLocks()
 }
 
 // handleLeaseExpired restarts every unfinished append under the next lease. No
@@ -98,6 +99,7 @@ func (g *Gateway) handleLeaseExpired(expired *protocol.LeaseExpired) {
 // recheckAppend takes back the commit request of a and repeats outdated checks.
 func (g *Gateway) recheckAppend(a *appendOperation) {
 	g.leaveCommitBatch(a)
+	g.sendReleases(a)
 	a.commit.Guards = slices.Clone(a.commit.Guards)
 	g.startChecks(a)
 }

@@ -15,6 +15,7 @@ func (g *Gateway) handleVerdicts(from protocol.NodeID, reply *protocol.VerdictBa
 	if from == g.leader.node {
 		g.setLeader(from)
 	}
+	g.observeGeneration(reply.Generation)
 	g.head = max(g.head, reply.Head)
 	// The window also holds undecided appends, so it may start beyond the head.
 	g.windowStart = min(max(g.windowStart, reply.WindowStart), g.head)
@@ -50,6 +51,11 @@ func (g *Gateway) applyVerdict(a *appendOperation, verdict *protocol.Verdict) {
 	case protocol.VerdictRetry:
 		a.requiredCheckEnd = min(verdict.Position, g.head)
 		g.retryAppend(a)
+	case protocol.VerdictWait:
+		g.handleWaitVerdict(a, verdict.LogIndex)
+	case protocol.VerdictLeaderChanged:
+		a.markFailedDependency()
+		g.handleDependencyVerdict(a)
 	case protocol.VerdictDependencyFailed:
 		g.handleDependencyVerdict(a)
 	case protocol.VerdictGuardFailed:
@@ -76,6 +82,10 @@ func (a *appendOperation) explainBeyondHead(verdict *protocol.Verdict) error {
 // retryAppend submits a again. Acknowledgments that are still valid are kept.
 func (g *Gateway) retryAppend(a *appendOperation) {
 	g.env.Probe("gateway.append_retried")
+	g.resubmitAppend(a)
+}
+
+func (g *Gateway) resubmitAppend(a *appendOperation) {
 	if s := &g.session; a.getChainLink() != nil && a.commitBatch.number >= s.retryBarrier {
 		s.retryBarrier = s.batches.getEnd()
 	}
@@ -98,12 +108,15 @@ func (g *Gateway) handleDependencyVerdict(a *appendOperation) {
 }
 
 func (g *Gateway) refuseConflict(a *appendOperation, guardIndex int, position uint64) {
-	g.finishAppend(a, dcb.AppendResult{}, &dcb.Error{
-		Code:       dcb.CodeConflict,
-		Message:    "the condition matches the event at position " + strconv.FormatUint(position, 10),
-		Position:   position,
-		RetryAfter: g.recordRefusal(a, guardIndex, position),
-	})
+	conflict := &dcb.Error{
+		Code: dcb.CodeConflict, Message: "the condition matches the event at position " + strconv.FormatUint(position, 10), Position: position,
+	}
+	known := g.findContendedItem(a, guardIndex)
+	conflict.RetryAfter = g.recordRefusal(a, guardIndex, position)
+	if known != nil && a.call.Caller.MayRead {
+		g.claimForRetry(a, guardIndex, known, conflict)
+	}
+	g.finishAppend(a, dcb.AppendResult{}, conflict)
 }
 
 func (g *Gateway) refuseLimit(a *appendOperation, verdict *protocol.Verdict) {

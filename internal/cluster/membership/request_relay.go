@@ -43,9 +43,17 @@ func (r *requestRelay) addRequests(requests *protocol.RelayRequests) {
 	}
 }
 
+const fingerprintBytes = 16
+
 // measureWeight approximates the size of message, in fingerprints.
 func measureWeight(message protocol.Message) int {
 	weight := 1
+	if batch, isBatch := message.(*protocol.LockBatch); isBatch {
+		for index := range batch.Operations {
+			operation := &batch.Operations[index]
+			weight += 1 + len(operation.Item.Types) + len(operation.Item.Tags) + len(operation.Note)/fingerprintBytes
+		}
+	}
 	if batch, isBatch := message.(*protocol.CommitBatch); isBatch {
 		for index := range batch.Requests {
 			request := &batch.Requests[index]

@@ -36,7 +36,10 @@ type Codec struct {
 }
 
 // deltaBases holds the latest value of each delta-coded series.
-type deltaBases struct{ position, id, lease, timestamp uint64 }
+type deltaBases struct {
+	position, id, lease, timestamp uint64
+	writer                         Writer
+}
 
 // fingerprintSlotCount leaves one byte value to mark a literal fingerprint.
 const fingerprintSlotCount = 255

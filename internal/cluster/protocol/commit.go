@@ -62,6 +62,14 @@ type CommitRequest struct {
 	FenceToken dcb.FenceToken
 	// IsFence marks a request without events. If Key is unused, it is fenced, and the verdict is VerdictKeyFenced.
 	IsFence bool
+	// EndsHold is set if a LockRelease names this attempt.
+	EndsHold bool
+	// WaitCount is the number of times that the append got VerdictWait.
+	WaitCount uint8
+	Writer    Writer
+	// Generation, when not 0, is the only leader that may commit the request, because
+	// a guard starts at a position which that leader had assigned but not committed.
+	Generation uint64
 	// DependsOn lists sequences of the same lease that must have committed.
 	DependsOn []uint64
 	Events    []EventSummary
@@ -126,6 +134,11 @@ const (
 	VerdictBeyondHead
 	// VerdictKeyFenced: Key is unused, and is fenced for the tokens before (Position, LogIndex).
 	VerdictKeyFenced
+	// VerdictWait: the request passed every check, but another writer holds a lock. The leader with the
+	// generation in LogIndex will send a NoticeResubmit. The gateway may submit the same attempt at any time.
+	VerdictWait
+	// VerdictLeaderChanged: Key is unused, and Generation is not that of the leader.
+	VerdictLeaderChanged
 )
 
 // Verdict is a decision with the details that its code defines.
@@ -146,6 +159,8 @@ type VerdictBatch struct {
 	Head uint64
 	// WindowStart is the lowest checked position that the leader accepts now.
 	WindowStart uint64
+	// Generation grows with every new leader, which knows no locks.
+	Generation uint64
 	// Map is set when the batch's MapVersion caused a VerdictRetry.
 	Map *ClusterMap
 }

@@ -66,8 +66,15 @@ func (r *CommitRequest) Code(c *Codec) {
 	r.Key.codeLiteral(c)
 	c.Fixed64(&r.Digest)
 	c.Position(&r.KeyChecked)
-	hasToken := !r.FenceToken.IsZero()
-	if c.Bool(&hasToken, &r.IsFence); hasToken {
+	hasToken, hasLockState := !r.FenceToken.IsZero(), r.WaitCount != 0 || r.Generation != 0
+	hasNewWriter := !c.decoding && r.Writer != c.previous.writer
+	c.Bool(&hasToken, &r.IsFence, &r.EndsHold, &hasLockState, &hasNewWriter)
+	r.Writer.codeIfNew(c, hasNewWriter)
+	if hasLockState {
+		CodeUint(c, &r.WaitCount)
+		c.Uvarint(&r.Generation)
+	}
+	if hasToken {
 		c.Position(&r.FenceToken.Position)
 		c.Uvarint(&r.FenceToken.LogIndex)
 	}
@@ -124,6 +131,7 @@ func (m *VerdictBatch) Code(c *Codec) {
 	CodeSlice(c, &m.Verdicts, CodeVerdict)
 	c.Position(&m.Head)
 	c.Position(&m.WindowStart)
+	c.Uvarint(&m.Generation)
 	CodeOptional(c, &m.Map, (*ClusterMap).Code)
 }
 

@@ -10,19 +10,21 @@ import (
 const WireVersion = 8
 
 // maxRelayedKind is the last kind that a RelayedMessage may contain.
-const maxRelayedKind = 8
+const maxRelayedKind = 10
 
 // messageConstructors is indexed by kind, the first byte of an encoded
 // message. A kind is never renumbered or reused.
 var messageConstructors = [256]func() Codable{
-	1: newMessage[NotLeader],
-	2: newMessage[LeaseRequest],
-	3: newMessage[LeaseGrant],
-	4: newMessage[LeaseExpired],
-	5: newMessage[CommitBatch],
-	6: newMessage[VerdictBatch],
-	7: newMessage[HeadRequest],
-	8: newMessage[HeadReply],
+	1:  newMessage[NotLeader],
+	2:  newMessage[LeaseRequest],
+	3:  newMessage[LeaseGrant],
+	4:  newMessage[LeaseExpired],
+	5:  newMessage[CommitBatch],
+	6:  newMessage[VerdictBatch],
+	7:  newMessage[HeadRequest],
+	8:  newMessage[HeadReply],
+	9:  newMessage[LockBatch],
+	10: newMessage[LockNotices],
 
 	12: newMessage[UseRelay],
 	13: newMessage[RelayRequests],

@@ -9,7 +9,7 @@ type UseRelay struct{}
 // RelayedMessage is a request from, or a reply to, the lane Gateway.
 type RelayedMessage struct {
 	Gateway Address
-	// Message is one of those in commit.go.
+	// Message is one of those in commit.go and lock.go.
 	Message Message
 }
 

@@ -19,7 +19,7 @@ func (l *leader) handleCommitBatch(from protocol.Address, batch *protocol.Commit
 		}
 		return
 	}
-	tracked.silence = 0
+	tracked.silence, tracked.address = 0, from
 	_, isPending := tracked.pendingBatches[batch.Number]
 	switch {
 	case batch.Number == 0:
@@ -74,7 +74,8 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 	for index := range batch.Requests {
 		l.window.Prefetch(batch.Requests, index)
 		request := &batch.Requests[index]
-		verdicts[index] = l.decideRequest(request, tracked, batch.MapVersion)
+		verdicts[index] = l.decideRequest(request, tracked, batch)
+		l.locks.RecordVerdict(batch.Lease, request, &verdicts[index])
 		if verdicts[index].Code == protocol.VerdictCommitted {
 			tracked.committed.addSequence(request.Sequence)
 			if index < len(batch.Timestamps) && batch.Timestamps[index] != 0 {
@@ -95,23 +96,35 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 	})
 }
 
-func (l *leader) decideRequest(request *protocol.CommitRequest, tracked *leaderLease, mapVersion uint64) protocol.Verdict {
+func (l *leader) decideRequest(request *protocol.CommitRequest, tracked *leaderLease, batch *protocol.CommitBatch) protocol.Verdict {
 	if request.Sequence < tracked.watermarks.sequence {
 		l.env.Probe("sequencer_attempt_fenced")
 		return protocol.Verdict{Code: protocol.VerdictFenced}
 	}
-	if !l.areQuorumsValid(request.Partitions, mapVersion) {
+	if !l.areQuorumsValid(request.Partitions, batch.MapVersion) {
 		l.env.Probe("sequencer_map_outdated")
 		return protocol.Verdict{Code: protocol.VerdictRetry}
 	}
 	if l.isFenceInvolved(request) {
 		return l.decideFence(request)
 	}
-	verdict := l.window.Decide(request, tracked.committed.containsAll(request.DependsOn))
-	if verdict.Code == protocol.VerdictRetry && verdict.Position != 0 {
-		l.env.Probe("sequencer_scan_abandoned")
+	if request.Generation != 0 && request.Generation != l.generation {
+		l.env.Probe("sequencer_handoff_lost")
+		if verdict, isUnused := l.window.CheckKey(request); !isUnused {
+			return verdict
+		}
+		return protocol.Verdict{Code: protocol.VerdictLeaderChanged}
 	}
-	return verdict
+	if verdict, passed := l.window.Check(request, tracked.committed.containsAll(request.DependsOn)); !passed {
+		if verdict.Code == protocol.VerdictRetry && verdict.Position != 0 {
+			l.env.Probe("sequencer_scan_abandoned")
+		}
+		return verdict
+	}
+	if l.locks.MustWait(batch.Lease, request) {
+		return protocol.Verdict{Code: protocol.VerdictWait, LogIndex: l.generation}
+	}
+	return l.window.Commit(request)
 }
 
 // areQuorumsValid reports whether partitions are sorted and distinct, exist,
@@ -148,7 +161,7 @@ func (l *leader) releaseVerdicts(to protocol.Address, reply *protocol.VerdictBat
 }
 
 func (l *leader) sendVerdicts(to protocol.Address, reply *protocol.VerdictBatch, mapVersion uint64) {
-	reply.Head, reply.WindowStart = l.state.head, l.window.Start()
+	reply.Head, reply.WindowStart, reply.Generation = l.state.head, l.window.Start(), l.generation
 	isRetry := func(verdict protocol.Verdict) bool { return verdict.Code == protocol.VerdictRetry }
 	if mapVersion < l.state.clusterMap.Version && slices.ContainsFunc(reply.Verdicts, isRetry) {
 		reply.Map = l.state.clusterMap

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/cluster/contention"
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer/window"
@@ -44,6 +45,11 @@ type leader struct {
 	leases     map[protocol.LeaseID]*leaderLease
 	leaseIDs   map[uint64]protocol.LeaseID // by nonce
 	clusterMap *protocol.ClusterMap
+
+	generation uint64
+	locks      *contention.Table
+	// notifiedLeases have unsent lock notices.
+	notifiedLeases []protocol.LeaseID
 
 	// open accumulates the entry that will have nextIndex.
 	open      command
@@ -95,6 +101,7 @@ func newLeader(m *member) *leader {
 		}, s.clusterMap),
 	}
 	l.window.ScanLimit = config.ScanLimit
+	l.generation, l.locks = m.getNextGeneration(), contention.NewTable(lockHost{l})
 	// Only the first leader of a cluster knows that no key has been fenced.
 	if s.head > 0 || l.term > bootstrapEntry.Term+1 {
 		l.fences.floor = l.getCurrentToken()
@@ -112,6 +119,8 @@ func (l *leader) handleRequest(from protocol.Address, message protocol.Message) 
 	switch message := message.(type) {
 	case *protocol.CommitBatch:
 		l.handleCommitBatch(from, message)
+	case *protocol.LockBatch:
+		l.handleLockBatch(from, message)
 	case *protocol.LeaseRequest:
 		l.handleLeaseRequest(from, message.Nonce)
 	case *protocol.HeadRequest:

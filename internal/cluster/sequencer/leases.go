@@ -18,6 +18,9 @@ type leaderLease struct {
 	// pendingBatches holds the MapVersion of each batch that is decided but not applied.
 	pendingBatches map[uint64]uint64
 	committed      sequenceSet
+	// notices are sent to address, the sender of the latest batch, at the end of the flush.
+	address protocol.Address
+	notices []protocol.LockNotice
 }
 
 func (l *leader) trackLease(granted *lease) {

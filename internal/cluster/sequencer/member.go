@@ -36,6 +36,9 @@ const (
 // member drives this node's Raft instance: its timers, messages and storage,
 // and the application of committed entries to the state.
 type member struct {
+	// leaderCount counts the leaders that the member has had.
+	leaderCount uint32
+
 	env    machine.Environment
 	config *Config
 	log    *raftlog.Log

@@ -88,7 +88,7 @@ func (s *Sequencer) Close() error { return s.log.Close() }
 // Step implements machine.Machine.
 func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
 	switch message := message.(type) {
-	case *protocol.CommitBatch, *protocol.LeaseRequest, *protocol.HeadRequest:
+	case *protocol.CommitBatch, *protocol.LockBatch, *protocol.LeaseRequest, *protocol.HeadRequest:
 		s.routes.recordDirectRequest(from)
 		s.routeToLeader(from, message)
 	case *protocol.RelayRequests:
@@ -165,6 +165,7 @@ func (s *Sequencer) advanceMember() error {
 			return err
 		}
 		s.leader.releaseReplies()
+		s.leader.sendLockNotices()
 	}
 	s.adoptMap(s.state.clusterMap)
 	s.member.compactIfDue()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/contention"
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
@@ -40,6 +41,8 @@ type Status struct {
 	LeaseCount   int
 	// FeedCommitCount sums the untrimmed commits of all partitions.
 	FeedCommitCount int
+	// Locks is zero unless the node leads.
+	Locks contention.Statistics
 	// Problems do not name the node.
 	Problems []dcb.Problem
 }
@@ -50,6 +53,9 @@ func (s *Sequencer) Status() Status {
 		Phase: s.getPhase(), Ready: s.recovery == nil || !s.isInRoster(), IsLeader: s.leader != nil,
 		Term: s.log.GetHardState().Term, AppliedIndex: s.state.applied.Index, Head: s.state.head, LeaseCount: len(s.state.leases),
 		DurableIndex: s.durability.index, Problems: s.listProblems(),
+	}
+	if s.leader != nil {
+		status.Locks = s.leader.locks.GetStatistics()
 	}
 	for index := range s.state.feeds {
 		status.FeedCommitCount += int(s.state.feeds[index].end - s.state.feeds[index].start)

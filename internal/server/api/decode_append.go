@@ -97,6 +97,7 @@ func (d *appendDecoder) readCondition(memory *smallAppend) *dcb.AppendCondition 
 		chain.ID = d.readFixed64(1)
 		chain.Index, _ = d.readVarint(2)
 		chain.DependsOn, chain.SeenCounts = d.readPackedVarints(3), d.readPackedVarints(4)
+		chain.HandoffIDs = d.readPackedVarints(5)
 		condition.Chain = chain
 	})
 	return condition

@@ -10,8 +10,8 @@ import (
 )
 
 type metrics struct {
-	appends, reads, counts, keyLookups *operationMetrics
-	subscriptions                      prometheus.Gauge
+	appends, reads, counts, keyLookups, locks *operationMetrics
+	subscriptions                             prometheus.Gauge
 }
 
 // operationMetrics holds resolved series, so a success needs no label lookup.
@@ -36,6 +36,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}
 	return &metrics{
 		appends: newOperation("append"), reads: newOperation("read"), counts: newOperation("count"), keyLookups: newOperation("key"),
+		locks:         newOperation("lock"),
 		subscriptions: factory.NewGauge(prometheus.GaugeOpts{Name: "tagstore_subscriptions", Help: "Open subscriptions."}),
 	}
 }

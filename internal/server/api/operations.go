@@ -87,7 +87,10 @@ func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest) (
 	}
 	lane := s.config.Lanes[s.unaryAppendsInFlight.Add(1)/unaryAppendsPerLane%int64(len(s.config.Lanes))]
 	defer s.unaryAppendsInFlight.Add(-1)
-	result, err = backend.Await(ctx, lane.SubmitAppends, request, dcb.CodeOutcomeUnknown)
+	result, err = backend.Await(ctx, func(calls []backend.AppendCall) {
+		calls[0].Caller = caller.describeCaller()
+		lane.SubmitAppends(calls)
+	}, request, dcb.CodeOutcomeUnknown)
 	if missed := s.handleConflict(caller, request, err); missed != nil {
 		account := s.readBudget.OpenAccount(nil) // It never sends, so it cannot stall.
 		defer account.Close()

@@ -50,10 +50,15 @@ type pipeline struct {
 	reads      []backend.ReadCall
 	counts     []backend.CountCall
 	keyLookups []backend.KeyCall
+	locks      []backend.LockCall
+
+	lockClient        backend.LockClient
+	hasRequestedLocks bool
 
 	mutex    sync.Mutex
 	finished []*pipelineCall
-	// sendSignal wakes the sender when finished becomes non-empty.
+	notices  []*tagstorev1.YieldNotice
+	// sendSignal wakes the sender when finished or notices becomes non-empty.
 	sendSignal chan struct{}
 }
 
@@ -81,6 +86,7 @@ func (s *Server) servePipeline(stream tagstorev1.EventStore_PipelineServer) erro
 		capacity: semaphore.NewWeighted(maxInFlightCost), sendSignal: make(chan struct{}, 1),
 	}
 	defer p.account.Close()
+	p.lockClient = backend.LockClient{Caller: p.caller.describeCaller(), Yield: p.enqueueYieldNotice}
 	// Holding the whole capacity proves that all results were sent, and admits no further call.
 	drainAndEnd := func(cause error) {
 		_ = p.capacity.Acquire(ctx, maxInFlightCost) // Fails only if the stream has already ended.

@@ -22,6 +22,7 @@ const (
 // receiveCalls decodes a batch call by call, so that the stream's capacity also
 // bounds what has been decoded.
 func (p *pipeline) receiveCalls(ctx context.Context) error {
+	defer p.releaseAllLocks()
 	var batch mem.Buffer
 	for {
 		if err := p.stream.RecvMsg(&batch); err != nil {
@@ -71,10 +72,12 @@ func (p *pipeline) startCalls(ctx context.Context, batch []byte) error {
 
 // decodedCall has one request, or none if decoding failed.
 type decodedCall struct {
-	append *dcb.AppendRequest
-	read   *dcb.ReadRequest
-	count  *dcb.CountRequest
-	key    *dcb.KeyRequest
+	append  *dcb.AppendRequest
+	read    *dcb.ReadRequest
+	count   *dcb.CountRequest
+	key     *dcb.KeyRequest
+	lock    *dcb.LockRequest
+	release *dcb.LockRelease
 }
 
 func (d decodedCall) getResultCost() int {
@@ -83,7 +86,9 @@ func (d decodedCall) getResultCost() int {
 		return max(pageCallCost, readbudget.GetSmallPageBytes(d.read.Query))
 	case d.append != nil && d.append.ReturnMissedEvents && d.append.Condition != nil:
 		return max(pageCallCost, readbudget.GetSmallPageBytes(d.append.Condition.FailIfEventsMatch))
-	case d.key != nil:
+	case d.lock != nil && d.lock.ReturnMissedEvents:
+		return max(pageCallCost, readbudget.GetSmallPageBytes(dcb.Query{Items: []dcb.QueryItem{d.lock.GetItem()}}))
+	case d.key != nil, d.lock != nil:
 		return keyCallCost
 	default:
 		return plainCallCost
@@ -103,8 +108,9 @@ func (p *pipeline) decodeCall(call *pipelineCall, encoded []byte) (decoded decod
 	}
 	call.result.Id = message.Id
 	switch {
-	case countSetFields(message.Append != nil, message.Read != nil, message.Count != nil, message.LookupKey != nil) != 1:
-		err = dcb.Errorf(dcb.CodeInvalidArgument, "call %d must have exactly one of append, read, count and lookupKey", message.Id)
+	case countSetFields(message.Append != nil, message.Read != nil, message.Count != nil, message.LookupKey != nil,
+		message.AcquireLock != nil, message.ReleaseLock != nil) != 1:
+		err = dcb.Errorf(dcb.CodeInvalidArgument, "call %d must have exactly one of append, read, count, lookupKey, acquireLock and releaseLock", message.Id)
 	case message.Append != nil:
 		call.metrics = metrics.appends
 		decoded.append, err = message.Append.ToDCB()
@@ -112,6 +118,10 @@ func (p *pipeline) decodeCall(call *pipelineCall, encoded []byte) (decoded decod
 		call.metrics, decoded.read = metrics.reads, message.Read.ToDCB()
 	case message.Count != nil:
 		call.metrics, decoded.count = metrics.counts, message.Count.ToDCB()
+	case message.AcquireLock != nil:
+		call.metrics, decoded.lock = metrics.locks, message.AcquireLock.ToDCB()
+	case message.ReleaseLock != nil:
+		decoded.release = message.ReleaseLock.ToDCB()
 	default:
 		call.metrics, decoded.key = metrics.keyLookups, message.LookupKey.ToDCB()
 	}
@@ -134,6 +144,10 @@ func (p *pipeline) admitCall(call *pipelineCall, decoded decodedCall) error {
 		return collectCall(p, &p.appends, RightAppend, decoded.append, call.finishAppend)
 	case decoded.read != nil:
 		return collectCall(p, &p.reads, RightRead, decoded.read, call.finishRead)
+	case decoded.lock != nil:
+		return p.collectLockRequest(call, decoded.lock)
+	case decoded.release != nil:
+		return p.collectLockRelease(call, decoded.release)
 	case decoded.key != nil:
 		return collectCall(p, &p.keyLookups, getKeyLookupRight(decoded.key), decoded.key, call.finishKeyLookup)
 	default:
@@ -146,7 +160,7 @@ func collectCall[Request interface{ Validate() error }, Result any](
 ) error {
 	err := p.server.admitRequest(p.caller, right, request)
 	if err == nil {
-		*calls = append(*calls, backend.Call[Request, Result]{Request: request, Done: done})
+		*calls = append(*calls, backend.Call[Request, Result]{Request: request, Done: done, Caller: p.lockClient.Caller})
 	}
 	return err
 }
@@ -154,6 +168,7 @@ func collectCall[Request interface{ Validate() error }, Result any](
 func (p *pipeline) submitCalls() {
 	if p.lane != nil {
 		flushCalls(&p.appends, p.lane.SubmitAppends)
+		flushCalls(&p.locks, p.lane.SubmitLocks)
 		flushCalls(&p.reads, p.submitReads)
 		flushCalls(&p.counts, p.lane.SubmitCounts)
 		flushCalls(&p.keyLookups, p.lane.SubmitKeyLookups)

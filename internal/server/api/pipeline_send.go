@@ -45,10 +45,14 @@ func (c *pipelineCall) enqueueResult(err error) {
 	isFirst := len(p.finished) == 1
 	p.mutex.Unlock()
 	if isFirst {
-		select {
-		case p.sendSignal <- struct{}{}:
-		default:
-		}
+		p.wakeSender()
+	}
+}
+
+func (p *pipeline) wakeSender() {
+	select {
+	case p.sendSignal <- struct{}{}:
+	default:
 	}
 }
 
@@ -62,8 +66,12 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 		case <-p.sendSignal:
 			p.mutex.Lock()
 			calls, p.finished = p.finished, calls[:0]
+			notices := p.notices
+			p.notices = nil
 			p.mutex.Unlock()
-			err = p.sendResults(calls)
+			if err = p.sendResults(calls); err == nil && len(notices) > 0 {
+				err = p.sendResponse(&tagstorev1.PipelineResponse{YieldNotices: notices})
+			}
 			sample.callCount += len(calls)
 			clear(calls)
 		case <-heartbeats:
@@ -117,5 +125,5 @@ func (p *pipeline) sendResponse(response *tagstorev1.PipelineResponse) error {
 // releaseResult frees the page of a sent call, while the sender still refers to the call.
 func (c *pipelineCall) releaseResult() {
 	c.pipeline.account.ReleasePage(c.page)
-	c.page, c.err, c.result.Read, c.result.LookupKey, c.result.Error = nil, nil, nil, nil, nil
+	c.page, c.err, c.result.Read, c.result.LookupKey, c.result.AcquireLock, c.result.Error = nil, nil, nil, nil, nil, nil
 }

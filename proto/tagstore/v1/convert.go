@@ -132,7 +132,7 @@ func (b *AppendBuffer) Convert(request *dcb.AppendRequest) *AppendRequest {
 		b.condition = AppendCondition{FailIfEventsMatch: &b.query, After: condition.After, ItemAfter: condition.ItemAfter}
 		b.message.Condition = &b.condition
 		if chain := condition.Chain; chain != nil {
-			b.chain = ChainLink{Id: chain.ID, Index: chain.Index, DependsOn: chain.DependsOn, SeenCounts: chain.SeenCounts}
+			b.chain = ChainLink{Id: chain.ID, Index: chain.Index, DependsOn: chain.DependsOn, SeenCounts: chain.SeenCounts, HandoffIds: chain.HandoffIDs}
 			b.condition.Chain = &b.chain
 		}
 	}
@@ -157,7 +157,7 @@ func (m *AppendRequest) ToDCB() (*dcb.AppendRequest, error) {
 		}
 		request.Condition = &dcb.AppendCondition{FailIfEventsMatch: condition.FailIfEventsMatch.ToDCB(), After: condition.After, ItemAfter: condition.ItemAfter}
 		if chain := condition.Chain; chain != nil {
-			request.Condition.Chain = &dcb.ChainLink{ID: chain.Id, Index: chain.Index, DependsOn: chain.DependsOn, SeenCounts: chain.SeenCounts}
+			request.Condition.Chain = &dcb.ChainLink{ID: chain.Id, Index: chain.Index, DependsOn: chain.DependsOn, SeenCounts: chain.SeenCounts, HandoffIDs: chain.HandoffIds}
 		}
 	}
 	return request, nil

@@ -339,9 +339,12 @@ type ChainLink struct {
 	// Random and non-zero.
 	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// Increases by 1 with each member sent, from 1.
-	Index         uint64   `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	DependsOn     []uint64 `protobuf:"varint,3,rep,packed,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
-	SeenCounts    []uint64 `protobuf:"varint,4,rep,packed,name=seen_counts,json=seenCounts,proto3" json:"seen_counts,omitempty"`
+	Index      uint64   `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	DependsOn  []uint64 `protobuf:"varint,3,rep,packed,name=depends_on,json=dependsOn,proto3" json:"depends_on,omitempty"`
+	SeenCounts []uint64 `protobuf:"varint,4,rep,packed,name=seen_counts,json=seenCounts,proto3" json:"seen_counts,omitempty"`
+	// Empty, or per item 0 or an AcquireLockResponse.handoff_id. That item is
+	// checked after the append that the ID names, which must commit first.
+	HandoffIds    []uint64 `protobuf:"varint,5,rep,packed,name=handoff_ids,json=handoffIds,proto3" json:"handoff_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +403,13 @@ func (x *ChainLink) GetDependsOn() []uint64 {
 func (x *ChainLink) GetSeenCounts() []uint64 {
 	if x != nil {
 		return x.SeenCounts
+	}
+	return nil
+}
+
+func (x *ChainLink) GetHandoffIds() []uint64 {
+	if x != nil {
+		return x.HandoffIds
 	}
 	return nil
 }
@@ -1685,9 +1695,12 @@ type PipelineCall struct {
 	Id     uint64         `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Append *AppendRequest `protobuf:"bytes,2,opt,name=append,proto3" json:"append,omitempty"`
 	// Reads one page.
-	Read          *ReadRequest      `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
-	Count         *CountRequest     `protobuf:"bytes,4,opt,name=count,proto3" json:"count,omitempty"`
-	LookupKey     *LookupKeyRequest `protobuf:"bytes,5,opt,name=lookup_key,json=lookupKey,proto3" json:"lookup_key,omitempty"`
+	Read        *ReadRequest        `protobuf:"bytes,3,opt,name=read,proto3" json:"read,omitempty"`
+	Count       *CountRequest       `protobuf:"bytes,4,opt,name=count,proto3" json:"count,omitempty"`
+	LookupKey   *LookupKeyRequest   `protobuf:"bytes,5,opt,name=lookup_key,json=lookupKey,proto3" json:"lookup_key,omitempty"`
+	AcquireLock *AcquireLockRequest `protobuf:"bytes,6,opt,name=acquire_lock,json=acquireLock,proto3" json:"acquire_lock,omitempty"`
+	// Has no result unless it is invalid.
+	ReleaseLock   *ReleaseLockRequest `protobuf:"bytes,7,opt,name=release_lock,json=releaseLock,proto3" json:"release_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1757,20 +1770,379 @@ func (x *PipelineCall) GetLookupKey() *LookupKeyRequest {
 	return nil
 }
 
+func (x *PipelineCall) GetAcquireLock() *AcquireLockRequest {
+	if x != nil {
+		return x.AcquireLock
+	}
+	return nil
+}
+
+func (x *PipelineCall) GetReleaseLock() *ReleaseLockRequest {
+	if x != nil {
+		return x.ReleaseLock
+	}
+	return nil
+}
+
+// AcquireLockRequest queues a chain for the advisory lock of a tag or of a type.
+// It requires the read and append rights. The lock ends with the stream.
+type AcquireLockRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ChainId uint64                 `protobuf:"fixed64,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	// Exactly one of tag and type is set.
+	Tag  string `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	Type string `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
+	// Restricts the events that match the lock of a tag.
+	Types []string `protobuf:"bytes,4,rep,name=types,proto3" json:"types,omitempty"`
+	// The position through which the chain knows the matching events.
+	After uint64 `protobuf:"varint,5,opt,name=after,proto3" json:"after,omitempty"`
+	// Identifies the code that reads and writes notes. 0 declines notes.
+	NoteFormat uint64 `protobuf:"fixed64,6,opt,name=note_format,json=noteFormat,proto3" json:"note_format,omitempty"`
+	// Allows a grant with a handoff_id.
+	AcceptsHandoff bool `protobuf:"varint,7,opt,name=accepts_handoff,json=acceptsHandoff,proto3" json:"accepts_handoff,omitempty"`
+	// Asks for the first page of the events that the chain lacks, in PipelineResult.read.
+	ReturnMissedEvents bool `protobuf:"varint,8,opt,name=return_missed_events,json=returnMissedEvents,proto3" json:"return_missed_events,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *AcquireLockRequest) Reset() {
+	*x = AcquireLockRequest{}
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcquireLockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcquireLockRequest) ProtoMessage() {}
+
+func (x *AcquireLockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcquireLockRequest.ProtoReflect.Descriptor instead.
+func (*AcquireLockRequest) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *AcquireLockRequest) GetChainId() uint64 {
+	if x != nil {
+		return x.ChainId
+	}
+	return 0
+}
+
+func (x *AcquireLockRequest) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
+func (x *AcquireLockRequest) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *AcquireLockRequest) GetTypes() []string {
+	if x != nil {
+		return x.Types
+	}
+	return nil
+}
+
+func (x *AcquireLockRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *AcquireLockRequest) GetNoteFormat() uint64 {
+	if x != nil {
+		return x.NoteFormat
+	}
+	return 0
+}
+
+func (x *AcquireLockRequest) GetAcceptsHandoff() bool {
+	if x != nil {
+		return x.AcceptsHandoff
+	}
+	return false
+}
+
+func (x *AcquireLockRequest) GetReturnMissedEvents() bool {
+	if x != nil {
+		return x.ReturnMissedEvents
+	}
+	return false
+}
+
+type AcquireLockResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// No matching event lies in (changed_at, position]. Both have committed.
+	ChangedAt uint64 `protobuf:"varint,1,opt,name=changed_at,json=changedAt,proto3" json:"changed_at,omitempty"`
+	Position  uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// Another writer already waits. No YieldNotice follows.
+	MustYield bool `protobuf:"varint,3,opt,name=must_yield,json=mustYield,proto3" json:"must_yield,omitempty"`
+	// An earlier holder's state: at note_position, or else just after the
+	// uncommitted append that handoff_id names.
+	Note          []byte `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`
+	NotePosition  uint64 `protobuf:"varint,5,opt,name=note_position,json=notePosition,proto3" json:"note_position,omitempty"`
+	HandoffId     uint64 `protobuf:"varint,6,opt,name=handoff_id,json=handoffId,proto3" json:"handoff_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcquireLockResponse) Reset() {
+	*x = AcquireLockResponse{}
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcquireLockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcquireLockResponse) ProtoMessage() {}
+
+func (x *AcquireLockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcquireLockResponse.ProtoReflect.Descriptor instead.
+func (*AcquireLockResponse) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *AcquireLockResponse) GetChangedAt() uint64 {
+	if x != nil {
+		return x.ChangedAt
+	}
+	return 0
+}
+
+func (x *AcquireLockResponse) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *AcquireLockResponse) GetMustYield() bool {
+	if x != nil {
+		return x.MustYield
+	}
+	return false
+}
+
+func (x *AcquireLockResponse) GetNote() []byte {
+	if x != nil {
+		return x.Note
+	}
+	return nil
+}
+
+func (x *AcquireLockResponse) GetNotePosition() uint64 {
+	if x != nil {
+		return x.NotePosition
+	}
+	return 0
+}
+
+func (x *AcquireLockResponse) GetHandoffId() uint64 {
+	if x != nil {
+		return x.HandoffId
+	}
+	return 0
+}
+
+// ReleaseLockRequest gives up a lock, or cancels the request for it.
+type ReleaseLockRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ChainId uint64                 `protobuf:"fixed64,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	Tag     string                 `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	Type    string                 `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
+	// The last member that needs the lock, which may still be in flight, or 0.
+	LastIndex uint64 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// At most 64 KiB: the state just after last_index, or else at note_position.
+	Note          []byte `protobuf:"bytes,5,opt,name=note,proto3" json:"note,omitempty"`
+	NotePosition  uint64 `protobuf:"varint,6,opt,name=note_position,json=notePosition,proto3" json:"note_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseLockRequest) Reset() {
+	*x = ReleaseLockRequest{}
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseLockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseLockRequest) ProtoMessage() {}
+
+func (x *ReleaseLockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseLockRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseLockRequest) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ReleaseLockRequest) GetChainId() uint64 {
+	if x != nil {
+		return x.ChainId
+	}
+	return 0
+}
+
+func (x *ReleaseLockRequest) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
+func (x *ReleaseLockRequest) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *ReleaseLockRequest) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *ReleaseLockRequest) GetNote() []byte {
+	if x != nil {
+		return x.Note
+	}
+	return nil
+}
+
+func (x *ReleaseLockRequest) GetNotePosition() uint64 {
+	if x != nil {
+		return x.NotePosition
+	}
+	return 0
+}
+
+// YieldNotice asks a chain to release a lock, which is revoked 500 ms later.
+type YieldNotice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ChainId       uint64                 `protobuf:"fixed64,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
+	Tag           string                 `protobuf:"bytes,2,opt,name=tag,proto3" json:"tag,omitempty"`
+	Type          string                 `protobuf:"bytes,3,opt,name=type,proto3" json:"type,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *YieldNotice) Reset() {
+	*x = YieldNotice{}
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *YieldNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*YieldNotice) ProtoMessage() {}
+
+func (x *YieldNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use YieldNotice.ProtoReflect.Descriptor instead.
+func (*YieldNotice) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *YieldNotice) GetChainId() uint64 {
+	if x != nil {
+		return x.ChainId
+	}
+	return 0
+}
+
+func (x *YieldNotice) GetTag() string {
+	if x != nil {
+		return x.Tag
+	}
+	return ""
+}
+
+func (x *YieldNotice) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
 type PipelineResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*PipelineResult      `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// Set in the first response and whenever it changes.
 	Gateway *GatewayInfo `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	// Advises the client to use another gateway, because a much busier stream uses this one.
-	ShouldMove    bool `protobuf:"varint,3,opt,name=should_move,json=shouldMove,proto3" json:"should_move,omitempty"`
+	ShouldMove    bool           `protobuf:"varint,3,opt,name=should_move,json=shouldMove,proto3" json:"should_move,omitempty"`
+	YieldNotices  []*YieldNotice `protobuf:"bytes,4,rep,name=yield_notices,json=yieldNotices,proto3" json:"yield_notices,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PipelineResponse) Reset() {
 	*x = PipelineResponse{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +2154,7 @@ func (x *PipelineResponse) String() string {
 func (*PipelineResponse) ProtoMessage() {}
 
 func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[26]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +2167,7 @@ func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResponse.ProtoReflect.Descriptor instead.
 func (*PipelineResponse) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{26}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *PipelineResponse) GetResults() []*PipelineResult {
@@ -1819,6 +2191,13 @@ func (x *PipelineResponse) GetShouldMove() bool {
 	return false
 }
 
+func (x *PipelineResponse) GetYieldNotices() []*YieldNotice {
+	if x != nil {
+		return x.YieldNotices
+	}
+	return nil
+}
+
 // PipelineResult has either error or the field that corresponds to the call.
 type PipelineResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1828,13 +2207,14 @@ type PipelineResult struct {
 	Count         *CountResponse         `protobuf:"bytes,4,opt,name=count,proto3" json:"count,omitempty"`
 	Error         *Error                 `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	LookupKey     *LookupKeyResponse     `protobuf:"bytes,6,opt,name=lookup_key,json=lookupKey,proto3" json:"lookup_key,omitempty"`
+	AcquireLock   *AcquireLockResponse   `protobuf:"bytes,7,opt,name=acquire_lock,json=acquireLock,proto3" json:"acquire_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PipelineResult) Reset() {
 	*x = PipelineResult{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +2226,7 @@ func (x *PipelineResult) String() string {
 func (*PipelineResult) ProtoMessage() {}
 
 func (x *PipelineResult) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[27]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2239,7 @@ func (x *PipelineResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PipelineResult.ProtoReflect.Descriptor instead.
 func (*PipelineResult) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{27}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PipelineResult) GetId() uint64 {
@@ -1904,6 +2284,13 @@ func (x *PipelineResult) GetLookupKey() *LookupKeyResponse {
 	return nil
 }
 
+func (x *PipelineResult) GetAcquireLock() *AcquireLockResponse {
+	if x != nil {
+		return x.AcquireLock
+	}
+	return nil
+}
+
 // GatewayInfo lets a client choose its gateway.
 type GatewayInfo struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1918,7 +2305,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2317,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_event_store_proto_msgTypes[28]
+	mi := &file_tagstore_v1_event_store_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2330,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{28}
+	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GatewayInfo) GetClusterId() string {
@@ -1996,14 +2383,16 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
 	"item_after\x18\x03 \x03(\x04R\titemAfter\x12,\n" +
-	"\x05chain\x18\x04 \x01(\v2\x16.tagstore.v1.ChainLinkR\x05chain\"q\n" +
+	"\x05chain\x18\x04 \x01(\v2\x16.tagstore.v1.ChainLinkR\x05chain\"\x92\x01\n" +
 	"\tChainLink\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
 	"depends_on\x18\x03 \x03(\x04R\tdependsOn\x12\x1f\n" +
 	"\vseen_counts\x18\x04 \x03(\x04R\n" +
-	"seenCounts\"\xeb\x01\n" +
+	"seenCounts\x12\x1f\n" +
+	"\vhandoff_ids\x18\x05 \x03(\x04R\n" +
+	"handoffIds\"\xeb\x01\n" +
 	"\x05Limit\x12*\n" +
 	"\x04item\x18\x01 \x01(\v2\x16.tagstore.v1.QueryItemR\x04item\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12 \n" +
@@ -2102,19 +2491,54 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	" \x01(\v2\x17.tagstore.v1.FenceTokenR\n" +
 	"fenceToken\"B\n" +
 	"\x0fPipelineRequest\x12/\n" +
-	"\x05calls\x18\x01 \x03(\v2\x19.tagstore.v1.PipelineCallR\x05calls\"\xef\x01\n" +
+	"\x05calls\x18\x01 \x03(\v2\x19.tagstore.v1.PipelineCallR\x05calls\"\xf7\x02\n" +
 	"\fPipelineCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06append\x18\x02 \x01(\v2\x1a.tagstore.v1.AppendRequestR\x06append\x12,\n" +
 	"\x04read\x18\x03 \x01(\v2\x18.tagstore.v1.ReadRequestR\x04read\x12/\n" +
 	"\x05count\x18\x04 \x01(\v2\x19.tagstore.v1.CountRequestR\x05count\x12<\n" +
 	"\n" +
-	"lookup_key\x18\x05 \x01(\v2\x1d.tagstore.v1.LookupKeyRequestR\tlookupKey\"\x9e\x01\n" +
+	"lookup_key\x18\x05 \x01(\v2\x1d.tagstore.v1.LookupKeyRequestR\tlookupKey\x12B\n" +
+	"\facquire_lock\x18\x06 \x01(\v2\x1f.tagstore.v1.AcquireLockRequestR\vacquireLock\x12B\n" +
+	"\frelease_lock\x18\a \x01(\v2\x1f.tagstore.v1.ReleaseLockRequestR\vreleaseLock\"\xfd\x01\n" +
+	"\x12AcquireLockRequest\x12\x19\n" +
+	"\bchain_id\x18\x01 \x01(\x06R\achainId\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
+	"\x04type\x18\x03 \x01(\tR\x04type\x12\x14\n" +
+	"\x05types\x18\x04 \x03(\tR\x05types\x12\x14\n" +
+	"\x05after\x18\x05 \x01(\x04R\x05after\x12\x1f\n" +
+	"\vnote_format\x18\x06 \x01(\x06R\n" +
+	"noteFormat\x12'\n" +
+	"\x0faccepts_handoff\x18\a \x01(\bR\x0eacceptsHandoff\x120\n" +
+	"\x14return_missed_events\x18\b \x01(\bR\x12returnMissedEvents\"\xc7\x01\n" +
+	"\x13AcquireLockResponse\x12\x1d\n" +
+	"\n" +
+	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1d\n" +
+	"\n" +
+	"must_yield\x18\x03 \x01(\bR\tmustYield\x12\x12\n" +
+	"\x04note\x18\x04 \x01(\fR\x04note\x12#\n" +
+	"\rnote_position\x18\x05 \x01(\x04R\fnotePosition\x12\x1d\n" +
+	"\n" +
+	"handoff_id\x18\x06 \x01(\x04R\thandoffId\"\xad\x01\n" +
+	"\x12ReleaseLockRequest\x12\x19\n" +
+	"\bchain_id\x18\x01 \x01(\x06R\achainId\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
+	"\x04type\x18\x03 \x01(\tR\x04type\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12\x12\n" +
+	"\x04note\x18\x05 \x01(\fR\x04note\x12#\n" +
+	"\rnote_position\x18\x06 \x01(\x04R\fnotePosition\"N\n" +
+	"\vYieldNotice\x12\x19\n" +
+	"\bchain_id\x18\x01 \x01(\x06R\achainId\x12\x10\n" +
+	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
+	"\x04type\x18\x03 \x01(\tR\x04type\"\xdd\x01\n" +
 	"\x10PipelineResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.tagstore.v1.PipelineResultR\aresults\x122\n" +
 	"\agateway\x18\x02 \x01(\v2\x18.tagstore.v1.GatewayInfoR\agateway\x12\x1f\n" +
 	"\vshould_move\x18\x03 \x01(\bR\n" +
-	"shouldMove\"\x9f\x02\n" +
+	"shouldMove\x12=\n" +
+	"\ryield_notices\x18\x04 \x03(\v2\x18.tagstore.v1.YieldNoticeR\fyieldNotices\"\xe4\x02\n" +
 	"\x0ePipelineResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06append\x18\x02 \x01(\v2\x1b.tagstore.v1.AppendResponseR\x06append\x12-\n" +
@@ -2122,7 +2546,8 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x05count\x18\x04 \x01(\v2\x1a.tagstore.v1.CountResponseR\x05count\x12(\n" +
 	"\x05error\x18\x05 \x01(\v2\x12.tagstore.v1.ErrorR\x05error\x12=\n" +
 	"\n" +
-	"lookup_key\x18\x06 \x01(\v2\x1e.tagstore.v1.LookupKeyResponseR\tlookupKey\"^\n" +
+	"lookup_key\x18\x06 \x01(\v2\x1e.tagstore.v1.LookupKeyResponseR\tlookupKey\x12C\n" +
+	"\facquire_lock\x18\a \x01(\v2 .tagstore.v1.AcquireLockResponseR\vacquireLock\"^\n" +
 	"\vGatewayInfo\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
@@ -2152,43 +2577,47 @@ func file_tagstore_v1_event_store_proto_rawDescGZIP() []byte {
 	return file_tagstore_v1_event_store_proto_rawDescData
 }
 
-var file_tagstore_v1_event_store_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_tagstore_v1_event_store_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_tagstore_v1_event_store_proto_goTypes = []any{
-	(*Event)(nil),             // 0: tagstore.v1.Event
-	(*SequencedEvent)(nil),    // 1: tagstore.v1.SequencedEvent
-	(*QueryItem)(nil),         // 2: tagstore.v1.QueryItem
-	(*Query)(nil),             // 3: tagstore.v1.Query
-	(*AppendCondition)(nil),   // 4: tagstore.v1.AppendCondition
-	(*ChainLink)(nil),         // 5: tagstore.v1.ChainLink
-	(*Limit)(nil),             // 6: tagstore.v1.Limit
-	(*Total)(nil),             // 7: tagstore.v1.Total
-	(*AppendRequest)(nil),     // 8: tagstore.v1.AppendRequest
-	(*FenceToken)(nil),        // 9: tagstore.v1.FenceToken
-	(*LookupKeyRequest)(nil),  // 10: tagstore.v1.LookupKeyRequest
-	(*LookupKeyResponse)(nil), // 11: tagstore.v1.LookupKeyResponse
-	(*AppendResponse)(nil),    // 12: tagstore.v1.AppendResponse
-	(*Group)(nil),             // 13: tagstore.v1.Group
-	(*ReadRequest)(nil),       // 14: tagstore.v1.ReadRequest
-	(*ReadPageRequest)(nil),   // 15: tagstore.v1.ReadPageRequest
-	(*ReadResponse)(nil),      // 16: tagstore.v1.ReadResponse
-	(*HeadRequest)(nil),       // 17: tagstore.v1.HeadRequest
-	(*HeadResponse)(nil),      // 18: tagstore.v1.HeadResponse
-	(*CountRequest)(nil),      // 19: tagstore.v1.CountRequest
-	(*CountResponse)(nil),     // 20: tagstore.v1.CountResponse
-	(*SubscribeRequest)(nil),  // 21: tagstore.v1.SubscribeRequest
-	(*SubscribeResponse)(nil), // 22: tagstore.v1.SubscribeResponse
-	(*Error)(nil),             // 23: tagstore.v1.Error
-	(*PipelineRequest)(nil),   // 24: tagstore.v1.PipelineRequest
-	(*PipelineCall)(nil),      // 25: tagstore.v1.PipelineCall
-	(*PipelineResponse)(nil),  // 26: tagstore.v1.PipelineResponse
-	(*PipelineResult)(nil),    // 27: tagstore.v1.PipelineResult
-	(*GatewayInfo)(nil),       // 28: tagstore.v1.GatewayInfo
-	nil,                       // 29: tagstore.v1.Event.MetadataEntry
-	(*StatusRequest)(nil),     // 30: tagstore.v1.StatusRequest
-	(*StatusResponse)(nil),    // 31: tagstore.v1.StatusResponse
+	(*Event)(nil),               // 0: tagstore.v1.Event
+	(*SequencedEvent)(nil),      // 1: tagstore.v1.SequencedEvent
+	(*QueryItem)(nil),           // 2: tagstore.v1.QueryItem
+	(*Query)(nil),               // 3: tagstore.v1.Query
+	(*AppendCondition)(nil),     // 4: tagstore.v1.AppendCondition
+	(*ChainLink)(nil),           // 5: tagstore.v1.ChainLink
+	(*Limit)(nil),               // 6: tagstore.v1.Limit
+	(*Total)(nil),               // 7: tagstore.v1.Total
+	(*AppendRequest)(nil),       // 8: tagstore.v1.AppendRequest
+	(*FenceToken)(nil),          // 9: tagstore.v1.FenceToken
+	(*LookupKeyRequest)(nil),    // 10: tagstore.v1.LookupKeyRequest
+	(*LookupKeyResponse)(nil),   // 11: tagstore.v1.LookupKeyResponse
+	(*AppendResponse)(nil),      // 12: tagstore.v1.AppendResponse
+	(*Group)(nil),               // 13: tagstore.v1.Group
+	(*ReadRequest)(nil),         // 14: tagstore.v1.ReadRequest
+	(*ReadPageRequest)(nil),     // 15: tagstore.v1.ReadPageRequest
+	(*ReadResponse)(nil),        // 16: tagstore.v1.ReadResponse
+	(*HeadRequest)(nil),         // 17: tagstore.v1.HeadRequest
+	(*HeadResponse)(nil),        // 18: tagstore.v1.HeadResponse
+	(*CountRequest)(nil),        // 19: tagstore.v1.CountRequest
+	(*CountResponse)(nil),       // 20: tagstore.v1.CountResponse
+	(*SubscribeRequest)(nil),    // 21: tagstore.v1.SubscribeRequest
+	(*SubscribeResponse)(nil),   // 22: tagstore.v1.SubscribeResponse
+	(*Error)(nil),               // 23: tagstore.v1.Error
+	(*PipelineRequest)(nil),     // 24: tagstore.v1.PipelineRequest
+	(*PipelineCall)(nil),        // 25: tagstore.v1.PipelineCall
+	(*AcquireLockRequest)(nil),  // 26: tagstore.v1.AcquireLockRequest
+	(*AcquireLockResponse)(nil), // 27: tagstore.v1.AcquireLockResponse
+	(*ReleaseLockRequest)(nil),  // 28: tagstore.v1.ReleaseLockRequest
+	(*YieldNotice)(nil),         // 29: tagstore.v1.YieldNotice
+	(*PipelineResponse)(nil),    // 30: tagstore.v1.PipelineResponse
+	(*PipelineResult)(nil),      // 31: tagstore.v1.PipelineResult
+	(*GatewayInfo)(nil),         // 32: tagstore.v1.GatewayInfo
+	nil,                         // 33: tagstore.v1.Event.MetadataEntry
+	(*StatusRequest)(nil),       // 34: tagstore.v1.StatusRequest
+	(*StatusResponse)(nil),      // 35: tagstore.v1.StatusResponse
 }
 var file_tagstore_v1_event_store_proto_depIdxs = []int32{
-	29, // 0: tagstore.v1.Event.metadata:type_name -> tagstore.v1.Event.MetadataEntry
+	33, // 0: tagstore.v1.Event.metadata:type_name -> tagstore.v1.Event.MetadataEntry
 	0,  // 1: tagstore.v1.SequencedEvent.event:type_name -> tagstore.v1.Event
 	2,  // 2: tagstore.v1.Query.items:type_name -> tagstore.v1.QueryItem
 	3,  // 3: tagstore.v1.AppendCondition.fail_if_events_match:type_name -> tagstore.v1.Query
@@ -2215,36 +2644,40 @@ var file_tagstore_v1_event_store_proto_depIdxs = []int32{
 	14, // 24: tagstore.v1.PipelineCall.read:type_name -> tagstore.v1.ReadRequest
 	19, // 25: tagstore.v1.PipelineCall.count:type_name -> tagstore.v1.CountRequest
 	10, // 26: tagstore.v1.PipelineCall.lookup_key:type_name -> tagstore.v1.LookupKeyRequest
-	27, // 27: tagstore.v1.PipelineResponse.results:type_name -> tagstore.v1.PipelineResult
-	28, // 28: tagstore.v1.PipelineResponse.gateway:type_name -> tagstore.v1.GatewayInfo
-	12, // 29: tagstore.v1.PipelineResult.append:type_name -> tagstore.v1.AppendResponse
-	16, // 30: tagstore.v1.PipelineResult.read:type_name -> tagstore.v1.ReadResponse
-	20, // 31: tagstore.v1.PipelineResult.count:type_name -> tagstore.v1.CountResponse
-	23, // 32: tagstore.v1.PipelineResult.error:type_name -> tagstore.v1.Error
-	11, // 33: tagstore.v1.PipelineResult.lookup_key:type_name -> tagstore.v1.LookupKeyResponse
-	8,  // 34: tagstore.v1.EventStore.Append:input_type -> tagstore.v1.AppendRequest
-	14, // 35: tagstore.v1.EventStore.Read:input_type -> tagstore.v1.ReadRequest
-	15, // 36: tagstore.v1.EventStore.ReadPage:input_type -> tagstore.v1.ReadPageRequest
-	17, // 37: tagstore.v1.EventStore.Head:input_type -> tagstore.v1.HeadRequest
-	19, // 38: tagstore.v1.EventStore.Count:input_type -> tagstore.v1.CountRequest
-	10, // 39: tagstore.v1.EventStore.LookupKey:input_type -> tagstore.v1.LookupKeyRequest
-	21, // 40: tagstore.v1.EventStore.Subscribe:input_type -> tagstore.v1.SubscribeRequest
-	30, // 41: tagstore.v1.EventStore.Status:input_type -> tagstore.v1.StatusRequest
-	24, // 42: tagstore.v1.EventStore.Pipeline:input_type -> tagstore.v1.PipelineRequest
-	12, // 43: tagstore.v1.EventStore.Append:output_type -> tagstore.v1.AppendResponse
-	16, // 44: tagstore.v1.EventStore.Read:output_type -> tagstore.v1.ReadResponse
-	16, // 45: tagstore.v1.EventStore.ReadPage:output_type -> tagstore.v1.ReadResponse
-	18, // 46: tagstore.v1.EventStore.Head:output_type -> tagstore.v1.HeadResponse
-	20, // 47: tagstore.v1.EventStore.Count:output_type -> tagstore.v1.CountResponse
-	11, // 48: tagstore.v1.EventStore.LookupKey:output_type -> tagstore.v1.LookupKeyResponse
-	22, // 49: tagstore.v1.EventStore.Subscribe:output_type -> tagstore.v1.SubscribeResponse
-	31, // 50: tagstore.v1.EventStore.Status:output_type -> tagstore.v1.StatusResponse
-	26, // 51: tagstore.v1.EventStore.Pipeline:output_type -> tagstore.v1.PipelineResponse
-	43, // [43:52] is the sub-list for method output_type
-	34, // [34:43] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	26, // 27: tagstore.v1.PipelineCall.acquire_lock:type_name -> tagstore.v1.AcquireLockRequest
+	28, // 28: tagstore.v1.PipelineCall.release_lock:type_name -> tagstore.v1.ReleaseLockRequest
+	31, // 29: tagstore.v1.PipelineResponse.results:type_name -> tagstore.v1.PipelineResult
+	32, // 30: tagstore.v1.PipelineResponse.gateway:type_name -> tagstore.v1.GatewayInfo
+	29, // 31: tagstore.v1.PipelineResponse.yield_notices:type_name -> tagstore.v1.YieldNotice
+	12, // 32: tagstore.v1.PipelineResult.append:type_name -> tagstore.v1.AppendResponse
+	16, // 33: tagstore.v1.PipelineResult.read:type_name -> tagstore.v1.ReadResponse
+	20, // 34: tagstore.v1.PipelineResult.count:type_name -> tagstore.v1.CountResponse
+	23, // 35: tagstore.v1.PipelineResult.error:type_name -> tagstore.v1.Error
+	11, // 36: tagstore.v1.PipelineResult.lookup_key:type_name -> tagstore.v1.LookupKeyResponse
+	27, // 37: tagstore.v1.PipelineResult.acquire_lock:type_name -> tagstore.v1.AcquireLockResponse
+	8,  // 38: tagstore.v1.EventStore.Append:input_type -> tagstore.v1.AppendRequest
+	14, // 39: tagstore.v1.EventStore.Read:input_type -> tagstore.v1.ReadRequest
+	15, // 40: tagstore.v1.EventStore.ReadPage:input_type -> tagstore.v1.ReadPageRequest
+	17, // 41: tagstore.v1.EventStore.Head:input_type -> tagstore.v1.HeadRequest
+	19, // 42: tagstore.v1.EventStore.Count:input_type -> tagstore.v1.CountRequest
+	10, // 43: tagstore.v1.EventStore.LookupKey:input_type -> tagstore.v1.LookupKeyRequest
+	21, // 44: tagstore.v1.EventStore.Subscribe:input_type -> tagstore.v1.SubscribeRequest
+	34, // 45: tagstore.v1.EventStore.Status:input_type -> tagstore.v1.StatusRequest
+	24, // 46: tagstore.v1.EventStore.Pipeline:input_type -> tagstore.v1.PipelineRequest
+	12, // 47: tagstore.v1.EventStore.Append:output_type -> tagstore.v1.AppendResponse
+	16, // 48: tagstore.v1.EventStore.Read:output_type -> tagstore.v1.ReadResponse
+	16, // 49: tagstore.v1.EventStore.ReadPage:output_type -> tagstore.v1.ReadResponse
+	18, // 50: tagstore.v1.EventStore.Head:output_type -> tagstore.v1.HeadResponse
+	20, // 51: tagstore.v1.EventStore.Count:output_type -> tagstore.v1.CountResponse
+	11, // 52: tagstore.v1.EventStore.LookupKey:output_type -> tagstore.v1.LookupKeyResponse
+	22, // 53: tagstore.v1.EventStore.Subscribe:output_type -> tagstore.v1.SubscribeResponse
+	35, // 54: tagstore.v1.EventStore.Status:output_type -> tagstore.v1.StatusResponse
+	30, // 55: tagstore.v1.EventStore.Pipeline:output_type -> tagstore.v1.PipelineResponse
+	47, // [47:56] is the sub-list for method output_type
+	38, // [38:47] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_event_store_proto_init() }
@@ -2261,7 +2694,7 @@ func file_tagstore_v1_event_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_event_store_proto_rawDesc), len(file_tagstore_v1_event_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -44,7 +44,7 @@ func (t *postingTable) getEventType(index uint64) protocol.Fingerprint {
 	return t.getElement(index - uint64(t.getElement(index).eventType)).fingerprint
 }
 
-// findLatest returns the latest posting of fingerprint, or nil. It suits keys, whose chains are short.
+// findLatest returns the latest posting of fingerprint, or nil.
 func (t *postingTable) findLatest(fingerprint protocol.Fingerprint) *posting {
 	for index := t.findChain(fingerprint); index >= t.start; {
 		entry := t.getElement(index)

@@ -68,28 +68,41 @@ func (w *Window) Start() uint64 { return w.boundaries.start }
 // Head returns the position of the latest event.
 func (w *Window) Head() uint64 { return w.boundaries.end - 1 }
 
-// Decide returns the verdict on request and, if it commits, inserts its events
-// at the next positions. The request must respect the size limits of package
-// dcb, and no event may repeat a tag. The window does not retain request.
-func (w *Window) Decide(request *protocol.CommitRequest, dependenciesCommitted bool) protocol.Verdict {
+// Check reports whether request may commit at the head, and otherwise returns the
+// verdict. The request must respect the size limits of package dcb.
+func (w *Window) Check(request *protocol.CommitRequest, dependenciesCommitted bool) (verdict protocol.Verdict, passed bool) {
 	// The key comes first: any refusal would be wrong for an append that has
 	// already committed, and a guard could fail on that append's own events.
 	if verdict, isUnused := w.CheckKey(request); !isUnused {
-		return verdict
+		return verdict, false
 	}
 	if !dependenciesCommitted {
-		return protocol.Verdict{Code: protocol.VerdictDependencyFailed}
+		return protocol.Verdict{Code: protocol.VerdictDependencyFailed}, false
 	}
 	if refusal, passed := w.checkGuards(request); !passed {
-		return refusal
+		return refusal, false
 	}
 	if len(request.Partitions) == 0 || len(request.Events) == 0 {
-		return protocol.Verdict{Code: protocol.VerdictRetry}
+		return protocol.Verdict{Code: protocol.VerdictRetry}, false
 	}
+	return protocol.Verdict{}, true
+}
+
+// Commit inserts the events of request, which has just passed Check, at the next
+// positions. No event may repeat a tag. The window does not retain request.
+func (w *Window) Commit(request *protocol.CommitRequest) protocol.Verdict {
 	firstPosition := w.Head() + 1
 	w.insertAppend(request)
 	w.evictEvents()
 	return protocol.Verdict{Code: protocol.VerdictCommitted, Position: firstPosition}
+}
+
+// BoundLatestPosition returns a position, at most Head, that no event with the tag or type name follows.
+func (w *Window) BoundLatestPosition(name protocol.Fingerprint) uint64 {
+	if latest := w.postings.findLatest(name); latest != nil {
+		return latest.position
+	}
+	return w.Start()
 }
 
 // CheckKey reports whether the key of request is certainly unused at the head,

@@ -195,3 +195,11 @@ func TestAbandonedSumOfAHotTagResumesInTheNextRequest(t *testing.T) {
 	}
 	require.Zero(t, w.scanCost)
 }
+
+// Decide commits request if it passes its checks.
+func (w *Window) Decide(request *protocol.CommitRequest, dependenciesCommitted bool) protocol.Verdict {
+	if verdict, passed := w.Check(request, dependenciesCommitted); !passed {
+		return verdict
+	}
+	return w.Commit(request)
+}

@@ -142,6 +142,15 @@ func (l *Lane) SubmitCounts(calls []backend.CountCall) { executeCalls(calls, l.C
 // SubmitKeyLookups implements backend.Backend.
 func (l *Lane) SubmitKeyLookups(calls []backend.KeyCall) { executeCalls(calls, l.LookupKey) }
 
+// SubmitLocks implements backend.Backend. It grants every lock at once, and states nothing about its events.
+func (l *Lane) SubmitLocks(calls []backend.LockCall) {
+	for _, call := range calls {
+		if call.Request != nil {
+			call.Done(dcb.LockGrant{}, nil)
+		}
+	}
+}
+
 func executeCalls[Request, Result any](calls []backend.Call[Request, Result], execute func(Request) (Result, error)) {
 	for _, call := range calls {
 		call.Done(execute(call.Request))

@@ -1,0 +1,170 @@
+package contention
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// appendsHoldTimeout bounds how long a lock waits for the resubmission of a group.
+const appendsHoldTimeout = 100 * time.Millisecond
+
+// match states that the event at eventIndex of a request has the name of lock.
+type match struct {
+	lock       *lock
+	eventIndex int
+}
+
+// appendWait lists the groups of one attempt. An attempt that needs several
+// locks keeps the earlier ones while it waits for the next, so that it cannot
+// starve. Groups do not block appends, so they cannot deadlock each other.
+type appendWait struct {
+	chain  chainID
+	groups []appendGroup
+}
+
+type appendGroup struct {
+	lock  *lock
+	claim *claim
+}
+
+// MustWait reports whether request, which has passed all checks, has to wait for
+// a lock. It is then queued, and its gateway will get a protocol.NoticeResubmit.
+func (t *Table) MustWait(lease protocol.LeaseID, request *protocol.CommitRequest) bool {
+	if t.matches = t.matches[:0]; len(t.locks) == 0 {
+		return false
+	}
+	for index := range request.Events {
+		event := &request.Events[index]
+		if l := t.findLock(event.Type); l != nil {
+			t.matches = append(t.matches, match{l, index})
+		}
+		for _, tag := range event.Tags {
+			if l := t.findLock(tag); l != nil {
+				t.matches = append(t.matches, match{l, index})
+			}
+		}
+	}
+	chain := chainID{lease, request.Writer}
+	for _, m := range t.matches {
+		if !m.lock.blocksEvent(chain, request, request.Events[m.eventIndex].Type) {
+			continue
+		}
+		if request.WaitCount >= protocol.MaxWaitCount || t.isFull() {
+			t.host.Probe("lock_ignored")
+			return false
+		}
+		t.joinGroup(m.lock, chain, request.Sequence)
+		return true
+	}
+	return false
+}
+
+// blocksEvent reports whether an event of request, which has eventType and the name of l, must wait.
+func (l *lock) blocksEvent(chain chainID, request *protocol.CommitRequest, eventType protocol.Fingerprint) bool {
+	c := l.holder
+	switch {
+	case c != nil && (c.kind == ClaimAppends || c.kind == ClaimChain && c.owner == chain):
+		return false
+	case slices.ContainsFunc(l.draining, func(h *handoff) bool { return h.chain == chain }):
+		return false
+	case c == nil:
+		return len(l.draining) > 0 && matchesType(l.types, eventType)
+	default:
+		return matchesType(c.types, eventType) && (c.kind != ClaimRetry || !l.admitsRetry(chain.lease, request))
+	}
+}
+
+func (t *Table) joinGroup(l *lock, chain chainID, sequence uint64) {
+	t.host.Probe("lock_append_waited")
+	c := l.findQueuedClaim(ClaimAppends)
+	if c == nil {
+		c = l.enqueueClaim(ClaimAppends, chain)
+	}
+	attempt := protocol.AttemptID{Lease: chain.lease, Sequence: sequence}
+	wait := t.waits[attempt]
+	if wait == nil {
+		wait = &appendWait{chain: chain}
+		t.waits[attempt] = wait
+		t.waitingChains[chain]++
+	}
+	if group := (appendGroup{l, c}); !slices.Contains(wait.groups, group) {
+		wait.groups = append(wait.groups, group)
+		c.pendingCount++
+		t.addMember(c, chain.lease, sequence)
+	}
+	t.advanceLock(l)
+}
+
+func (t *Table) startAppendsHold(l *lock, c *claim) {
+	if c.pendingCount == 0 {
+		l.holder = nil
+		return
+	}
+	c.deadline = t.host.Now() + appendsHoldTimeout
+	for _, m := range c.members {
+		t.host.Notify(m.lease, protocol.LockNotice{Kind: protocol.NoticeResubmit, ID: m.id})
+	}
+}
+
+// dissolveGroup forgets the members of c that were not resubmitted in time.
+func (t *Table) dissolveGroup(c *claim) {
+	if c.pendingCount == 0 {
+		return
+	}
+	for _, m := range c.members {
+		attempt := protocol.AttemptID{Lease: m.lease, Sequence: m.id}
+		if wait := t.waits[attempt]; wait != nil {
+			if wait.groups = slices.DeleteFunc(wait.groups, func(group appendGroup) bool { return group.claim == c }); len(wait.groups) == 0 {
+				t.removeWait(attempt, wait)
+			}
+		}
+	}
+}
+
+func (t *Table) removeWait(attempt protocol.AttemptID, wait *appendWait) {
+	delete(t.waits, attempt)
+	if t.waitingChains[wait.chain]--; t.waitingChains[wait.chain] == 0 {
+		delete(t.waitingChains, wait.chain)
+	}
+}
+
+// RecordVerdict must follow every verdict. A commit must directly follow its call of MustWait.
+func (t *Table) RecordVerdict(lease protocol.LeaseID, request *protocol.CommitRequest, verdict *protocol.Verdict) {
+	if len(t.locks) == 0 {
+		return
+	}
+	attempt, lastPosition := protocol.AttemptID{Lease: lease, Sequence: request.Sequence}, uint64(0)
+	if verdict.Code == protocol.VerdictCommitted {
+		lastPosition = verdict.Position + uint64(len(request.Events)) - 1
+		for _, m := range t.matches {
+			l := m.lock
+			if l.touchedAt, l.wasUsed = verdict.Position+uint64(m.eventIndex), true; matchesType(l.types, request.Events[m.eventIndex].Type) {
+				l.changedAt = l.touchedAt
+			}
+		}
+		if t.retryHoldCount > 0 {
+			t.endRetryHolds(request)
+		}
+	}
+	if request.EndsHold {
+		t.finishHandoff(t.handoffs[attempt], lastPosition)
+	}
+	if request.WaitCount > 0 && verdict.Code != protocol.VerdictWait {
+		t.leaveGroups(attempt)
+	}
+}
+
+func (t *Table) leaveGroups(attempt protocol.AttemptID) {
+	wait := t.waits[attempt]
+	if wait == nil {
+		return
+	}
+	t.removeWait(attempt, wait)
+	for _, group := range wait.groups {
+		if group.claim.pendingCount--; group.claim.pendingCount == 0 && group.lock.holder == group.claim {
+			t.endHold(group.lock)
+		}
+	}
+}

@@ -1,0 +1,152 @@
+package contention
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// chainRequest is the part of a claim that only chains have.
+type chainRequest struct {
+	after, noteFormat uint64
+	acceptsHandoff    bool
+	// When the hold began, no matching event lay in (changedAt, decidedHead].
+	changedAt, decidedHead uint64
+	// isGranted is set once the grant has been sent.
+	isGranted bool
+}
+
+// note is the state that a holder left.
+type note struct {
+	data          []byte
+	token, format uint64
+	// data is the state at position, or after the attempt of handoff while that is undecided.
+	position uint64
+	handoff  *handoff
+}
+
+func (t *Table) setNote(l *lock, replacement note) {
+	t.noteBytes += len(replacement.data) - len(l.note.data)
+	l.note = replacement
+}
+
+// isReadableBy reports whether the chain c may receive n.
+func (n *note) isReadableBy(c *claim) bool {
+	return len(n.data) > 0 && n.token == c.owner.writer.Token && n.format == c.chain.noteFormat
+}
+
+func (c *claim) isChainClaim(lease protocol.LeaseID, id uint64) bool {
+	return c != nil && c.kind == ClaimChain && c.owner.lease == lease && c.members[0].id == id
+}
+
+func (l *lock) findChainClaim(lease protocol.LeaseID, id uint64) int {
+	return slices.IndexFunc(l.queue, func(c *claim) bool { return c.isChainClaim(lease, id) })
+}
+
+func (t *Table) acquireForChain(lease protocol.LeaseID, operation *protocol.LockOperation) {
+	if t.isFull() {
+		return
+	}
+	l := t.openLock(operation.Name)
+	if l.holder.isChainClaim(lease, operation.ID) {
+		if l.holder.chain.isGranted {
+			t.host.Probe("lock_grant_resent")
+			t.startChainHold(l, l.holder)
+		}
+		return
+	}
+	if l.findChainClaim(lease, operation.ID) >= 0 {
+		return
+	}
+	c := l.enqueueClaim(ClaimChain, chainID{lease, operation.Writer})
+	c.chain = chainRequest{after: operation.Position, noteFormat: operation.NoteFormat, acceptsHandoff: operation.AcceptsHandoff}
+	if c.types = l.types; !slices.Equal(c.types, operation.Item.Types) {
+		c.types = slices.Clone(operation.Item.Types)
+	}
+	t.addMember(c, lease, operation.ID)
+	t.advanceLock(l)
+}
+
+func (t *Table) startChainHold(l *lock, c *claim) {
+	if !slices.Equal(l.types, c.types) {
+		l.types, l.changedAt = c.types, l.touchedAt
+	}
+	committedHead, decidedHead := t.host.GetHeads()
+	c.chain.changedAt, c.chain.decidedHead, c.chain.isGranted = l.changedAt, decidedHead, false
+	switch {
+	case l.canHandOff(c) && (l.note.handoff != nil || l.note.position > committedHead):
+		t.handOff(l, c)
+	case !t.sendGrantIfCommitted(l, committedHead):
+		t.ungranted = append(t.ungranted, l)
+	}
+}
+
+func (t *Table) sendCommittedGrants() {
+	committedHead, _ := t.host.GetHeads()
+	t.ungranted = slices.DeleteFunc(t.ungranted, func(l *lock) bool {
+		c := l.holder
+		return c == nil || c.kind != ClaimChain || c.chain.isGranted || t.sendGrantIfCommitted(l, committedHead)
+	})
+}
+
+// sendGrantIfCommitted reports whether it sent the grant. A grant states only
+// committed facts, which hold under every later leader.
+func (t *Table) sendGrantIfCommitted(l *lock, committedHead uint64) bool {
+	c := l.holder
+	hasNote := l.note.isReadableBy(c) && l.note.position > c.chain.after
+	if committedHead < c.chain.changedAt || hasNote && committedHead < l.note.position {
+		return false
+	}
+	grant := protocol.LockNotice{Kind: protocol.NoticeGranted, ChangedAt: c.chain.changedAt, Position: min(committedHead, c.chain.decidedHead)}
+	if hasNote {
+		t.host.Probe("lock_note_delivered")
+		grant.Note, grant.NotePosition = l.note.data, l.note.position
+	}
+	t.sendGrant(l, grant)
+	return true
+}
+
+func (t *Table) sendGrant(l *lock, grant protocol.LockNotice) {
+	c := l.holder
+	if len(l.queue) > 0 && c.deadline == 0 {
+		t.startYieldTimeout(c)
+	}
+	c.chain.isGranted, grant.IsContended = true, c.deadline != 0
+	t.notifyHolder(l, grant)
+}
+
+func (t *Table) startYieldTimeout(c *claim) { c.deadline = t.host.Now() + dcb.LockYieldTimeout }
+
+// notifyHolder requires that a chain holds l.
+func (t *Table) notifyHolder(l *lock, notice protocol.LockNotice) {
+	notice.ID, notice.Name = l.holder.members[0].id, l.name
+	t.host.Notify(l.holder.owner.lease, notice)
+}
+
+func (t *Table) releaseForChain(lease protocol.LeaseID, operation *protocol.LockOperation) {
+	l := t.findLock(operation.Name)
+	if l == nil {
+		return
+	}
+	c := l.holder
+	if !c.isChainClaim(lease, operation.ID) {
+		if index := l.findChainClaim(lease, operation.ID); index >= 0 {
+			t.dequeueClaim(l, index)
+			t.advanceLock(l)
+		}
+		return
+	}
+	left := note{token: c.owner.writer.Token, format: c.chain.noteFormat}
+	if _, decidedHead := t.host.GetHeads(); operation.Sequence != 0 {
+		left.handoff = t.startHandoff(l, c.owner, operation.Sequence)
+	} else if operation.Position <= decidedHead {
+		left.position = operation.Position
+	}
+	if len(operation.Note) > 0 && left.format != 0 && (left.handoff != nil || left.position != 0) {
+		left.data = bytes.Clone(operation.Note)
+		t.setNote(l, left)
+	}
+	t.endHold(l)
+}

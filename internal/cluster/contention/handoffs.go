@@ -1,0 +1,103 @@
+package contention
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// handoff is the last attempt of a chain that has released locks.
+type handoff struct {
+	chain            chainID
+	sequence, number uint64
+	deadline         time.Duration
+	// locks drain until the attempt is decided. It is empty afterwards.
+	locks []*lock
+	// followers are the claims that received a note about the state after the attempt.
+	followers  []member
+	inlineLock [1]*lock
+}
+
+// startHandoff makes l drain until the attempt with sequence is decided. It returns nil beyond the limit.
+func (t *Table) startHandoff(l *lock, chain chainID, sequence uint64) *handoff {
+	attempt := protocol.AttemptID{Lease: chain.lease, Sequence: sequence}
+	h := t.handoffs[attempt]
+	if h == nil {
+		if len(t.handoffQueue) >= maxWaiterCount {
+			return nil
+		}
+		t.handoffCount++
+		h = &handoff{chain: chain, sequence: sequence, number: t.handoffCount, deadline: t.host.Now() + dcb.LockYieldTimeout}
+		h.locks = h.inlineLock[:0]
+		t.handoffs[attempt], t.handoffQueue = h, append(t.handoffQueue, h)
+	}
+	h.locks, l.draining = append(h.locks, l), append(l.draining, h)
+	return h
+}
+
+// isDrained ignores the attempts of a chain that itself waits for a lock, since they may be
+// queued behind the waiting member. Two chains could otherwise wait for each other.
+func (t *Table) isDrained(l *lock) bool {
+	for _, h := range l.draining {
+		if t.waitingChains[h.chain] == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// canHandOff reports whether c can continue from the note of l, because no known append follows that state.
+func (l *lock) canHandOff(c *claim) bool {
+	if c.kind != ClaimChain || !c.chain.acceptsHandoff || !l.note.isReadableBy(c) || !slices.Equal(l.types, c.types) {
+		return false
+	}
+	if len(l.draining) > 0 {
+		return l.note.handoff == l.draining[len(l.draining)-1]
+	}
+	return l.note.position >= l.changedAt
+}
+
+func (t *Table) handOff(l *lock, c *claim) {
+	t.host.Probe("lock_handed_off")
+	grant := protocol.LockNotice{Kind: protocol.NoticeHandedOff, Note: l.note.data, NotePosition: l.note.position}
+	if h := l.note.handoff; h != nil {
+		h.followers, grant.HandoffNumber = append(h.followers, c.members[0]), h.number
+	}
+	t.sendGrant(l, grant)
+}
+
+// finishHandoff records that the last event of the attempt has lastPosition, or 0 if it failed. h may be nil.
+func (t *Table) finishHandoff(h *handoff, lastPosition uint64) {
+	if h == nil || len(h.locks) == 0 {
+		return
+	}
+	delete(t.handoffs, protocol.AttemptID{Lease: h.chain.lease, Sequence: h.sequence})
+	for _, follower := range h.followers {
+		t.host.Notify(follower.lease, protocol.LockNotice{Kind: protocol.NoticeHandoffDecided, ID: follower.id, NotePosition: lastPosition, HandoffNumber: h.number})
+	}
+	for _, l := range h.locks {
+		l.draining = slices.DeleteFunc(l.draining, func(other *handoff) bool { return other == h })
+		if l.note.handoff == h {
+			if l.note.handoff, l.note.position = nil, lastPosition; lastPosition == 0 {
+				t.setNote(l, note{})
+			}
+		}
+		t.advanceLock(l)
+	}
+	h.locks, h.followers = nil, nil
+}
+
+func (t *Table) expireHandoffs(now time.Duration) {
+	for len(t.handoffQueue) > 0 {
+		if h := t.handoffQueue[0]; len(h.locks) > 0 {
+			if now < h.deadline {
+				return
+			}
+			t.host.Probe("lock_handoff_timeout")
+			t.finishHandoff(h, 0)
+		}
+		t.handoffQueue[0], t.handoffQueue = nil, t.handoffQueue[1:]
+	}
+}

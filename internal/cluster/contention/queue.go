@@ -1,0 +1,207 @@
+package contention
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// lock is the queue of one tag or type.
+type lock struct {
+	name protocol.Fingerprint
+	// types restricts the events that match the lock, as the latest chain requested.
+	types []protocol.Fingerprint
+	// No matching event follows changedAt, and no event with name follows
+	// touchedAt. Both positions are assigned, but may not have committed.
+	changedAt, touchedAt uint64
+
+	// holder is nil while the lock is free, or while queue[0] waits for it to drain.
+	holder *claim
+	// queue is sorted by round.
+	queue []*claim
+	// round is that of the latest holder.
+	round uint64
+	// draining holds the undecided last attempts of earlier holders, oldest first.
+	draining []*handoff
+	note     note
+	// retriesBlockedUntil follows a retry claim that timed out.
+	retriesBlockedUntil time.Duration
+
+	// wasUsed is set by any use since enqueuedAt. isWatched is set while Table.watched has the lock.
+	enqueuedAt         time.Duration
+	wasUsed, isWatched bool
+}
+
+// ClaimKind is the kind of writer that waits for a lock or holds it.
+type ClaimKind uint8
+
+// The kinds of claims.
+const (
+	ClaimChain ClaimKind = iota
+	ClaimAppends
+	ClaimRetry
+	claimKindCount
+)
+
+func (k ClaimKind) String() string { return [...]string{"chain", "append", "retry"}[k] }
+
+// chainID identifies a chain on one gateway lane.
+type chainID struct {
+	lease  protocol.LeaseID
+	writer protocol.Writer
+}
+
+// member is a recipient of a grant: a claim ID, or the sequence of an attempt.
+type member struct {
+	lease    protocol.LeaseID
+	id       uint64
+	queuedAt time.Duration
+}
+
+// claim is one entry of a queue.
+type claim struct {
+	kind ClaimKind
+	// owner is the chain, or the writer that created a shared claim.
+	owner chainID
+	// round is the number of the pass over all tokens in which the claim is served.
+	round uint64
+	// types restricts the events that the claim blocks while it holds the lock.
+	types []protocol.Fingerprint
+	// members has one element for a chain.
+	members []member
+	// deadline, when not 0, ends the hold.
+	deadline time.Duration
+
+	// chain is the request of a ClaimChain.
+	chain chainRequest
+	// pendingCount counts the members of a ClaimAppends that are undecided.
+	pendingCount int
+	// admitted is the latest attempt that a ClaimRetry was found to be for.
+	admitted protocol.AttemptID
+	// hasWaited is set if another writer delayed the claim.
+	hasWaited    bool
+	inlineMember [1]member
+}
+
+func matchesType(types []protocol.Fingerprint, eventType protocol.Fingerprint) bool {
+	return len(types) == 0 || slices.Contains(types, eventType)
+}
+
+// findQueuedClaim returns the claim of kind that later waiters share, or nil.
+func (l *lock) findQueuedClaim(kind ClaimKind) *claim {
+	for _, c := range l.queue {
+		if c.kind == kind {
+			return c
+		}
+	}
+	return nil
+}
+
+// enqueueClaim adds a claim to the first round in which its token has none. The
+// claims of one token are thus served in FIFO order, and tokens in rotation.
+func (l *lock) enqueueClaim(kind ClaimKind, owner chainID) *claim {
+	added := &claim{kind: kind, owner: owner, round: l.round + 1, hasWaited: l.holder != nil || len(l.draining) > 0}
+	added.members = added.inlineMember[:0]
+	for _, c := range slices.Backward(l.queue) {
+		if c.owner.writer.Token == owner.writer.Token {
+			added.round = c.round + 1
+			break
+		}
+	}
+	index := len(l.queue)
+	for index > 0 && l.queue[index-1].round > added.round {
+		index--
+	}
+	l.queue = slices.Insert(l.queue, index, added)
+	return added
+}
+
+func (t *Table) addMember(c *claim, lease protocol.LeaseID, id uint64) {
+	c.members = append(c.members, member{lease: lease, id: id, queuedAt: t.host.Now()})
+	t.statistics.Queues[c.kind].WaiterCount++
+}
+
+func (t *Table) isFull() bool {
+	queues := &t.statistics.Queues
+	return queues[ClaimChain].WaiterCount+queues[ClaimAppends].WaiterCount+queues[ClaimRetry].WaiterCount >= maxWaiterCount
+}
+
+// dequeueClaim removes the claim at index from the queue of l.
+func (t *Table) dequeueClaim(l *lock, index int) *claim {
+	c := l.queue[index]
+	l.queue = slices.Delete(l.queue, index, index+1)
+	t.statistics.Queues[c.kind].WaiterCount -= len(c.members)
+	return c
+}
+
+// advanceLock grants a free lock, and asks a chain that others wait for to yield. It is idempotent.
+func (t *Table) advanceLock(l *lock) {
+	for l.holder == nil && len(l.queue) > 0 && (t.isDrained(l) || l.canHandOff(l.queue[0])) {
+		if c := t.dequeueClaim(l, 0); c.kind != ClaimChain || t.host.HasLease(c.owner.lease) {
+			t.startHold(l, c)
+		}
+	}
+	if c := l.holder; c != nil && c.kind == ClaimChain && c.chain.isGranted && c.deadline == 0 && len(l.queue) > 0 {
+		t.startYieldTimeout(c)
+		t.notifyHolder(l, protocol.LockNotice{Kind: protocol.NoticeYield})
+	}
+	if !l.isWatched && l.needsTimeout() {
+		l.isWatched, t.watched = true, append(t.watched, l)
+	}
+}
+
+func (l *lock) needsTimeout() bool {
+	return len(l.queue) > 0 || l.holder != nil && l.holder.kind != ClaimChain
+}
+
+func (t *Table) startHold(l *lock, c *claim) {
+	l.holder, l.round = c, c.round
+	now, statistics := t.host.Now(), &t.statistics.Queues[c.kind]
+	for _, m := range c.members {
+		statistics.GrantCount++
+		statistics.WaitDuration += now - m.queuedAt
+	}
+	switch c.kind {
+	case ClaimChain:
+		t.startChainHold(l, c)
+	case ClaimAppends:
+		t.startAppendsHold(l, c)
+	default:
+		t.startRetryHold(c)
+	}
+}
+
+// endHold passes l to the next claim.
+func (t *Table) endHold(l *lock) {
+	switch c := l.holder; c.kind {
+	case ClaimAppends:
+		t.dissolveGroup(c)
+	case ClaimRetry:
+		t.retryHoldCount--
+	case ClaimChain:
+	}
+	l.holder = nil
+	t.advanceLock(l)
+}
+
+func (t *Table) expireHolders(now time.Duration) {
+	for _, l := range t.watched {
+		switch c := l.holder; {
+		case c == nil:
+			t.advanceLock(l)
+		case c.deadline != 0 && now >= c.deadline, c.kind == ClaimChain && !t.host.HasLease(c.owner.lease):
+			t.host.Probe(timeoutProbes[c.kind])
+			if c.kind == ClaimRetry {
+				l.retriesBlockedUntil = now + retryBlockDuration
+			}
+			t.endHold(l)
+		}
+	}
+	t.watched = slices.DeleteFunc(t.watched, func(l *lock) bool {
+		l.isWatched = l.needsTimeout()
+		return !l.isWatched
+	})
+}
+
+var timeoutProbes = [claimKindCount]string{"lock_revoked", "lock_appends_timeout", "lock_retry_timeout"}

@@ -1,0 +1,96 @@
+package contention
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	// retryHoldTimeout covers one read and one append of a plain writer.
+	retryHoldTimeout = 100 * time.Millisecond
+	// retryBlockDuration limits writers that conflict but never retry to a tenth of a lock's time.
+	retryBlockDuration = 9 * retryHoldTimeout
+)
+
+// getLockNames returns the names of the locks that can protect item.
+func getLockNames(item *protocol.Item) []protocol.Fingerprint {
+	if len(item.Tags) > 0 {
+		return item.Tags
+	}
+	return item.Types
+}
+
+// chooseRetryLock returns the lock of item that is in use, or else its only lock, or nil.
+func (t *Table) chooseRetryLock(item *protocol.Item) *lock {
+	names := getLockNames(item)
+	for _, name := range names {
+		if l := t.findLock(name); l != nil && (l.holder != nil || len(l.draining) > 0) {
+			return l
+		}
+	}
+	if len(names) == 1 {
+		return t.openLock(names[0])
+	}
+	return nil
+}
+
+func (t *Table) acquireForRetry(lease protocol.LeaseID, operation *protocol.LockOperation) {
+	notice := protocol.LockNotice{Kind: protocol.NoticeRetryGranted, ID: operation.ID}
+	l := t.chooseRetryLock(&operation.Item)
+	if l == nil || t.host.Now() < l.retriesBlockedUntil || t.isFull() {
+		t.host.Notify(lease, notice)
+		return
+	}
+	if c := l.holder; c != nil && c.kind == ClaimRetry {
+		notice.IsContended = c.hasWaited
+		t.host.Notify(lease, notice)
+		return
+	}
+	c := l.findQueuedClaim(ClaimRetry)
+	if c == nil {
+		c = l.enqueueClaim(ClaimRetry, chainID{lease, operation.Writer})
+		c.types = slices.Clone(operation.Item.Types)
+	} else if !slices.Equal(c.types, operation.Item.Types) {
+		c.types = nil
+	}
+	t.addMember(c, lease, operation.ID)
+	t.advanceLock(l)
+}
+
+func (t *Table) startRetryHold(c *claim) {
+	t.retryHoldCount++
+	c.deadline = t.host.Now() + retryHoldTimeout
+	for _, m := range c.members {
+		t.host.Notify(m.lease, protocol.LockNotice{Kind: protocol.NoticeRetryGranted, ID: m.id, IsContended: c.hasWaited})
+	}
+}
+
+// admitsRetry reports whether request is a plain append with a condition that l protects. It
+// requires that a retry claim holds l, and searches the guards once for all events of a request.
+func (l *lock) admitsRetry(lease protocol.LeaseID, request *protocol.CommitRequest) bool {
+	attempt := protocol.AttemptID{Lease: lease, Sequence: request.Sequence}
+	for index := 0; index < len(request.Guards) && request.Writer.Chain == 0 && l.holder.admitted != attempt; index++ {
+		if guard := &request.Guards[index]; !guard.IsLimit && slices.Contains(getLockNames(&guard.Item), l.name) {
+			l.holder.admitted = attempt
+		}
+	}
+	return l.holder.admitted == attempt
+}
+
+// endRetryHolds ends the retry claims that the committed request has used.
+func (t *Table) endRetryHolds(request *protocol.CommitRequest) {
+	if request.Writer.Chain != 0 {
+		return
+	}
+	for index := range request.Guards {
+		guard := &request.Guards[index]
+		for _, name := range getLockNames(&guard.Item) {
+			if l := t.findLock(name); l != nil && !guard.IsLimit && l.holder != nil && l.holder.kind == ClaimRetry {
+				t.host.Probe("lock_retry_committed")
+				t.endHold(l)
+			}
+		}
+	}
+}

@@ -1,0 +1,199 @@
+// Package contention is the lock queue for contended items. The sequencer leader
+// runs one Table as soft state, and a new leader starts with an empty one.
+//
+// A lock is named by a tag or a type. It has one queue for three kinds of claims:
+//
+//   - A chain acquires it explicitly, and keeps it until somebody else waits (chains.go).
+//   - Appends that met a held lock wait as one group, and are resubmitted together (appends.go).
+//   - Plain writers whose condition failed share one claim, during which they
+//     read and retry undisturbed (retries.go).
+//
+// A chain releases a lock without waiting for its appends. The lock then drains:
+// other writers wait until the chain's last attempt is decided, except a chain
+// that continues from the tentative state after that attempt (handoffs.go).
+//
+// Locks are advisory. Every hold that others wait for has a timeout, so a lost
+// message or a stopped client only delays them. Clients do rely on the facts in a
+// grant, which is why the table sees every commit.
+package contention
+
+import (
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	// Beyond maxLockCount locks or maxNoteBytes of notes, locks that nobody waits for are evicted.
+	maxLockCount = 1 << 17
+	maxNoteBytes = 64 << 20
+	// idleTimeout is the least time for which an unused lock is kept below those limits.
+	idleTimeout = 30 * time.Second
+	// maxEvictionSteps bounds the locks that one call of Advance or one new lock examines.
+	maxEvictionSteps = 64
+	// maxWaiterCount bounds the queued claims and their members, and separately the
+	// handoffs. Further appends ignore locks, and further requests are dropped.
+	maxWaiterCount = 1 << 17
+	// timerInterval separates the checks of timeouts.
+	timerInterval = 5 * time.Millisecond
+	// filterBits gives 5% of false positives at 50,000 locks, in 128 KiB.
+	filterBits = 1 << 20
+)
+
+// Host is the leader that runs a Table.
+type Host interface {
+	Now() time.Duration
+	Probe(name string)
+	// GetHeads returns the last committed position, and the last one that was assigned.
+	GetHeads() (committed, decided uint64)
+	// BoundLatestPosition returns an assigned position that no event with the tag or type name follows.
+	BoundLatestPosition(name protocol.Fingerprint) uint64
+	HasLease(lease protocol.LeaseID) bool
+	// Notify queues a notice for the gateway that holds lease.
+	Notify(lease protocol.LeaseID, notice protocol.LockNotice)
+}
+
+// Table holds all locks. It is not safe for concurrent use.
+type Table struct {
+	host  Host
+	locks map[protocol.Fingerprint]*lock
+	// filter has a bit set for every lock, and for evictedCount former ones.
+	filter       *[filterBits / 64]uint64
+	evictedCount int
+	// evictionQueue holds every lock once, in the order of enqueuedAt.
+	evictionQueue []*lock
+	noteBytes     int
+	// watched holds the locks that may need a timeout, and ungranted
+	// those whose holder's grant waits for a commit.
+	watched, ungranted []*lock
+	checkedAt          time.Duration
+
+	// matches is the result of the latest call of MustWait.
+	matches []match
+	// waits holds the appends that are members of a group, and waitingChains counts them by chain.
+	waits         map[protocol.AttemptID]*appendWait
+	waitingChains map[chainID]int
+	// retryHoldCount counts the locks that a retry claim holds.
+	retryHoldCount int
+
+	handoffs map[protocol.AttemptID]*handoff
+	// handoffQueue holds the handoffs by age, also finished ones behind an unfinished one.
+	handoffQueue []*handoff
+	handoffCount uint64
+
+	statistics Statistics
+}
+
+// Statistics describes a Table.
+type Statistics struct {
+	LockCount int
+	// Queues is indexed by ClaimKind.
+	Queues [claimKindCount]QueueStatistics
+}
+
+// QueueStatistics describes the waiters of one kind, for all locks together.
+type QueueStatistics struct {
+	// WaiterCount is the current number. The other fields sum the waits that have ended in a grant.
+	WaiterCount  int
+	GrantCount   uint64
+	WaitDuration time.Duration
+}
+
+// NewTable returns a table without locks.
+func NewTable(host Host) *Table {
+	return &Table{
+		host: host, locks: map[protocol.Fingerprint]*lock{}, filter: new([filterBits / 64]uint64),
+		waits: map[protocol.AttemptID]*appendWait{}, waitingChains: map[chainID]int{}, handoffs: map[protocol.AttemptID]*handoff{},
+	}
+}
+
+// GetStatistics returns the current statistics.
+func (t *Table) GetStatistics() Statistics {
+	t.statistics.LockCount = len(t.locks)
+	return t.statistics
+}
+
+// Apply executes an operation of the gateway that holds lease. It does not retain operation.
+func (t *Table) Apply(lease protocol.LeaseID, operation *protocol.LockOperation) {
+	switch operation.Kind {
+	case protocol.LockAcquire:
+		t.acquireForChain(lease, operation)
+	case protocol.LockAcquireForRetry:
+		t.acquireForRetry(lease, operation)
+	case protocol.LockRelease:
+		t.releaseForChain(lease, operation)
+	case protocol.LockAbandon:
+		t.finishHandoff(t.handoffs[protocol.AttemptID{Lease: lease, Sequence: operation.Sequence}], 0)
+	}
+}
+
+// Advance sends the grants whose positions have committed, and applies the timeouts.
+func (t *Table) Advance() {
+	if len(t.locks) == 0 {
+		return
+	}
+	t.sendCommittedGrants()
+	if now := t.host.Now(); now-t.checkedAt >= timerInterval {
+		t.checkedAt = now
+		t.expireHandoffs(now)
+		t.expireHolders(now)
+		t.evictLocks(now)
+	}
+}
+
+// findLock returns the lock with name, or nil. Most calls read only the filter.
+func (t *Table) findLock(name protocol.Fingerprint) *lock {
+	if bit := name.Low % filterBits; t.filter[bit/64]&(1<<(bit%64)) == 0 {
+		return nil
+	}
+	return t.locks[name]
+}
+
+func (t *Table) addToFilter(name protocol.Fingerprint) {
+	bit := name.Low % filterBits
+	t.filter[bit/64] |= 1 << (bit % 64)
+}
+
+// openLock returns the lock with name, which it creates if necessary.
+func (t *Table) openLock(name protocol.Fingerprint) *lock {
+	l := t.findLock(name)
+	if l == nil {
+		now, latest := t.host.Now(), t.host.BoundLatestPosition(name)
+		t.evictLocks(now)
+		l = &lock{name: name, changedAt: latest, touchedAt: latest, enqueuedAt: now}
+		t.locks[name], t.evictionQueue = l, append(t.evictionQueue, l)
+		t.addToFilter(name)
+	} else {
+		l.wasUsed = true
+	}
+	return l
+}
+
+// evictLocks removes unused locks, in second-chance order.
+func (t *Table) evictLocks(now time.Duration) {
+	for range min(maxEvictionSteps, len(t.evictionQueue)) {
+		l := t.evictionQueue[0]
+		if len(t.locks) < maxLockCount && t.noteBytes <= maxNoteBytes && now-l.enqueuedAt < idleTimeout {
+			break
+		}
+		t.evictionQueue[0], t.evictionQueue = nil, t.evictionQueue[1:]
+		if l.wasUsed || l.isWatched || len(l.draining) > 0 {
+			l.wasUsed, l.enqueuedAt, t.evictionQueue = false, now, append(t.evictionQueue, l)
+			continue
+		}
+		if l.holder != nil {
+			t.notifyHolder(l, protocol.LockNotice{Kind: protocol.NoticeYield})
+		}
+		t.setNote(l, note{})
+		l.holder = nil
+		delete(t.locks, l.name)
+		t.evictedCount++
+	}
+	if t.evictedCount > max(len(t.locks), maxEvictionSteps) {
+		t.evictedCount = 0
+		clear(t.filter[:])
+		for name := range t.locks {
+			t.addToFilter(name)
+		}
+	}
+}

@@ -1,0 +1,236 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	// maxClaimCount bounds the locks that the chains of a lane hold or wait for.
+	maxClaimCount      = 1 << 16
+	maxTokenClaimCount = maxClaimCount / 2
+	// claimTimeout bounds the wait for a grant.
+	claimTimeout = 3 * time.Second
+)
+
+type claimName struct {
+	writer protocol.Writer
+	lock   protocol.Fingerprint
+}
+
+// lockClaim is a chain's request for a lock, and then its hold.
+type lockClaim struct {
+	client *backend.LockClient
+	name   dcb.LockName
+	// operation is the request, and becomes the release.
+	operation protocol.LockOperation
+	// done is nil once the request has been answered.
+	done                func(dcb.LockGrant, error)
+	requestedAt, sentAt time.Duration
+	// isYielding is set once the client has been asked to release the lock, or has done so.
+	isYielding bool
+}
+
+func (c *lockClaim) getName() claimName { return claimName{c.operation.Writer, c.operation.Name} }
+
+// lockStep is a backend.LockCall with its fingerprints.
+type lockStep struct {
+	call  backend.LockCall
+	name  claimName
+	types []protocol.Fingerprint
+}
+
+func (l lane) SubmitLocks(calls []backend.LockCall) {
+	g := l.gateway
+	hasher := g.hasher.Load()
+	steps := make([]lockStep, 0, len(calls))
+	for _, call := range calls {
+		if hasher != nil {
+			steps = append(steps, newLockStep(*hasher, call))
+		} else if call.Request != nil {
+			call.Done(dcb.LockGrant{}, newNotJoinedError())
+		}
+	}
+	l.post(func() {
+		g.now = g.env.Now()
+		for index := range steps {
+			switch step := &steps[index]; {
+			case step.call.Request != nil:
+				g.acquireLock(step)
+			case step.call.Release != nil:
+				g.releaseLock(g.locks.claimsByName[step.name], step.call.Release)
+			default:
+				g.releaseClientLocks(step.call.Client)
+			}
+		}
+	})
+}
+
+func newLockStep(hasher protocol.Hasher, call backend.LockCall) lockStep {
+	step := lockStep{call: call, name: claimName{writer: protocol.Writer{Token: call.Client.Caller.ID}}}
+	var name dcb.LockName
+	if request := call.Request; request != nil {
+		names := fingerprinter{hasher: hasher}
+		name, step.name.writer.Chain, step.types = request.Name, request.ChainID, names.hashNames(typeName, request.Types...)
+	} else if call.Release != nil {
+		name, step.name.writer.Chain = call.Release.Name, call.Release.ChainID
+	}
+	if name.Tag != "" {
+		step.name.lock = hasher.HashTag(name.Tag)
+	} else {
+		step.name.lock = hasher.HashType(name.Type)
+	}
+	return step
+}
+
+func (g *Gateway) acquireLock(step *lockStep) {
+	l, request, token := &g.locks, step.call.Request, step.name.writer.Token
+	g.releaseLock(l.claimsByName[step.name], &dcb.LockRelease{})
+	if len(l.claims) >= maxClaimCount || l.claimCounts[token] >= maxTokenClaimCount {
+		step.call.Done(dcb.LockGrant{}, newOverloadedError("the gateway tracks %d locks, %d of them for this token", len(l.claims), l.claimCounts[token]))
+		return
+	}
+	c := &lockClaim{
+		client: step.call.Client, name: request.Name, done: step.call.Done, requestedAt: g.now,
+		operation: protocol.LockOperation{
+			Kind: protocol.LockAcquire, ID: l.takeID(), Name: step.name.lock, Item: protocol.Item{Types: step.types}, Writer: step.name.writer,
+			Position: request.After, NoteFormat: request.NoteFormat, AcceptsHandoff: request.AcceptsHandoff,
+		},
+	}
+	l.claims[c.operation.ID], l.claimsByName[step.name], l.ungranted = c, c, append(l.ungranted, c)
+	l.claimCounts[token]++
+	g.sendClaim(c)
+}
+
+func (g *Gateway) sendClaim(c *lockClaim) {
+	c.sentAt = g.now
+	g.queueLockOperation(c.operation)
+}
+
+func (c *lockClaim) answerRequest(grant dcb.LockGrant, err error) {
+	done := c.done
+	c.done = nil
+	done(grant, err)
+}
+
+func (c *lockClaim) askToYield() {
+	if !c.isYielding {
+		c.isYielding = true
+		c.client.Yield(c.operation.Writer.Chain, c.name)
+	}
+}
+
+func (g *Gateway) handleClaimNotice(notice *protocol.LockNotice) {
+	switch c := g.locks.claims[notice.ID]; {
+	case c == nil:
+		// The release was lost, or a delayed request followed it.
+		g.queueLockOperation(protocol.LockOperation{Kind: protocol.LockRelease, ID: notice.ID, Name: notice.Name})
+	case notice.Kind == protocol.NoticeYield:
+		// Before the grant, the resent request gets a grant that says the same.
+		if c.done == nil {
+			c.askToYield()
+		}
+	case c.done != nil:
+		c.isYielding = notice.IsContended
+		grant := dcb.LockGrant{
+			ChangedAt: notice.ChangedAt, Position: notice.Position, MustYield: notice.IsContended,
+			Note: dcb.LockNote{Data: notice.Note, Position: notice.NotePosition},
+		}
+		if notice.Kind == protocol.NoticeHandedOff {
+			grant.Note.Position, grant.Note.HandoffID = 0, g.receiveHandoff(c, notice)
+		}
+		g.head = max(g.head, notice.Position)
+		c.answerRequest(grant, nil)
+	}
+}
+
+// releaseLock ends c, which may be nil.
+func (g *Gateway) releaseLock(c *lockClaim, release *dcb.LockRelease) {
+	if c == nil {
+		return
+	}
+	delete(g.locks.claimsByName, c.getName())
+	if c.isYielding = true; c.done != nil {
+		c.answerRequest(dcb.LockGrant{}, dcb.Errorf(dcb.CodeUnavailable, "the lock request was canceled, replaced, or not granted within %v", claimTimeout))
+	}
+	c.operation.Kind, c.operation.Note, c.operation.Position = protocol.LockRelease, release.Note, release.NotePosition
+	if release.LastIndex != 0 {
+		member := g.findChainMember(c.operation.Writer, release.LastIndex)
+		if a := member.unfinished; a != nil {
+			// The note may alias a large message.
+			c.operation.Note, a.releases = bytes.Clone(release.Note), append(a.releases, c)
+			if a.commitBatch == nil || a.commitBatch.requests == nil {
+				g.sendReleases(a)
+			}
+			return
+		}
+		c.operation.Position = member.lastPosition
+	}
+	g.sendRelease(c)
+}
+
+// sendReleases sends the releases that name a. It requires that the leader has no
+// commit request of a, so that it sees the release first, or that a has finished.
+func (g *Gateway) sendReleases(a *appendOperation) {
+	for _, c := range a.releases {
+		c.operation.Position = a.lastPosition
+		if !a.finished && g.session.lease != 0 {
+			c.operation.Sequence, a.commit.EndsHold = g.session.getSequence(a.serial), true
+		}
+		g.sendRelease(c)
+	}
+	a.releases = nil
+}
+
+func (g *Gateway) sendRelease(c *lockClaim) {
+	l, o := &g.locks, &c.operation
+	delete(l.claims, o.ID)
+	if l.claimCounts[o.Writer.Token]--; l.claimCounts[o.Writer.Token] == 0 {
+		delete(l.claimCounts, o.Writer.Token)
+	}
+	g.queueLockOperation(protocol.LockOperation{Kind: protocol.LockRelease, ID: o.ID, Name: o.Name, Position: o.Position, Sequence: o.Sequence, Note: o.Note})
+}
+
+// leaveLocks tells the leader what the locks that wait for the finished append a need to know.
+func (g *Gateway) leaveLocks(a *appendOperation) {
+	if a.commit.EndsHold && a.lastPosition == 0 {
+		g.queueLockOperation(protocol.LockOperation{Kind: protocol.LockAbandon, Sequence: g.session.getSequence(a.serial)})
+	}
+	g.sendReleases(a)
+}
+
+func (g *Gateway) releaseClientLocks(client *backend.LockClient) {
+	for _, c := range listByID(g.locks.claims) {
+		if c.client == client && c.operation.Kind == protocol.LockAcquire {
+			g.releaseLock(c, &dcb.LockRelease{})
+		}
+	}
+}
+
+// resetClaim repeats a request, and reports a held lock as lost.
+func (g *Gateway) resetClaim(c *lockClaim) {
+	if c.done != nil {
+		g.sendClaim(c)
+	} else {
+		g.env.Probe("gateway.lock_lost")
+		c.askToYield()
+	}
+}
+
+func (g *Gateway) sweepClaims() {
+	g.locks.ungranted = slices.DeleteFunc(g.locks.ungranted, func(c *lockClaim) bool {
+		switch {
+		case c.done == nil:
+		case g.now-c.requestedAt >= claimTimeout:
+			g.releaseLock(c, &dcb.LockRelease{})
+		case g.now-c.sentAt >= sessionResendDelay:
+			g.sendClaim(c)
+		}
+		return c.done == nil
+	})
+}

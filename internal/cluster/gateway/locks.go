@@ -1,0 +1,137 @@
+package gateway
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// This file is a lane's link to the leader's lock table (package contention). The
+// lane holds the claims of its chains (claims.go), the tentative states that they
+// received (handoffs.go), and the appends and conflict replies that wait (waits.go).
+
+// lockLink holds state that is valid for one lease and one leader.
+type lockLink struct {
+	generation uint64
+	unsent     []protocol.LockOperation
+	// lastID is that of the latest claim of any kind.
+	lastID uint64
+
+	claims       map[uint64]*lockClaim
+	claimsByName map[claimName]*lockClaim
+	// claimCounts counts the claims by token.
+	claimCounts map[uint64]int
+	// ungranted holds the claims that may be waiting for a grant, oldest first.
+	ungranted []*lockClaim
+
+	handoffs map[uint64]*handoff
+	// handoffQueue holds the same handoffs, oldest first.
+	handoffQueue []*handoff
+
+	retryClaims       map[uint64]*retryClaim
+	delayedReplyCount int
+}
+
+func newLockLink(firstID uint64) lockLink {
+	return lockLink{
+		lastID: firstID, claims: map[uint64]*lockClaim{}, claimsByName: map[claimName]*lockClaim{}, claimCounts: map[uint64]int{},
+		handoffs: map[uint64]*handoff{}, retryClaims: map[uint64]*retryClaim{},
+	}
+}
+
+// needsLease reports whether the leader holds or must receive a claim of this lane.
+func (l *lockLink) needsLease() bool { return len(l.claims)+len(l.retryClaims) > 0 }
+
+func (l *lockLink) takeID() uint64 {
+	l.lastID++
+	return l.lastID
+}
+
+func (g *Gateway) queueLockOperation(operation protocol.LockOperation) {
+	if g.session.lease != 0 {
+		g.locks.unsent = append(g.locks.unsent, operation)
+	}
+}
+
+// sendLockOperations must precede the commit batches of the same flush, because
+// a release has to reach the leader before the attempt that it names.
+func (g *Gateway) sendLockOperations() {
+	if l := &g.locks; len(l.unsent) > 0 {
+		if g.leader.node != "" && g.session.lease != 0 {
+			g.sendToSequencer(g.leader.node, &protocol.LockBatch{Lease: g.session.lease, Operations: l.unsent})
+		}
+		l.unsent = nil
+	}
+}
+
+// observeGeneration reports whether generation is that of the latest known leader.
+func (g *Gateway) observeGeneration(generation uint64) bool {
+	if previous := g.locks.generation; generation > previous {
+		if g.locks.generation = generation; previous != 0 {
+			g.resetLocks()
+		}
+	}
+	return generation == g.locks.generation
+}
+
+// resetLocks follows a change of the lease or of the leader, after which the leader knows no claim of this lane.
+func (g *Gateway) resetLocks() {
+	g.locks.unsent = nil
+	for _, c := range listByID(g.locks.claims) {
+		g.resetClaim(c)
+	}
+	for _, h := range g.locks.handoffQueue {
+		g.decideHandoff(h, 0)
+	}
+	for _, c := range listByID(g.locks.retryClaims) {
+		g.finishRetryClaim(c, false)
+	}
+	g.visitAppends(g.endWait)
+}
+
+// listByID returns the values of byID in an order that a simulation can repeat.
+func listByID[Value any](byID map[uint64]Value) []Value {
+	values := make([]Value, 0, len(byID))
+	for _, id := range slices.SortedFunc(maps.Keys(byID), cmp.Compare) {
+		values = append(values, byID[id])
+	}
+	return values
+}
+
+func (g *Gateway) handleLockNotices(message *protocol.LockNotices) {
+	if g.session.lease == 0 || message.Lease != g.session.lease || !g.observeGeneration(message.Generation) {
+		return
+	}
+	for index := range message.Notices {
+		switch notice := &message.Notices[index]; notice.Kind {
+		case protocol.NoticeGranted, protocol.NoticeHandedOff, protocol.NoticeYield:
+			g.handleClaimNotice(notice)
+		case protocol.NoticeHandoffDecided:
+			g.handleHandoffNotice(notice)
+		case protocol.NoticeRetryGranted:
+			if c := g.locks.retryClaims[notice.ID]; c != nil {
+				g.finishRetryClaim(c, notice.IsContended)
+			}
+		case protocol.NoticeResubmit:
+			g.handleResubmitNotice(notice.ID)
+		}
+	}
+}
+
+// sweepLocks applies the timeouts that stand in for lost messages.
+func (g *Gateway) sweepLocks() {
+	g.sweepClaims()
+	g.sweepHandoffs()
+	for _, c := range listByID(g.locks.retryClaims) {
+		if g.now-c.requestedAt >= lockWaitTimeout {
+			g.finishRetryClaim(c, false)
+		}
+	}
+}
+
+// lockWaitTimeout bounds how long a lock delays an append or a conflict reply.
+// It exceeds dcb.LockYieldTimeout, so it expires only in a long queue or after a lost message.
+const lockWaitTimeout = time.Second

@@ -1,0 +1,155 @@
+package protocol
+
+// This file holds the messages of the lock queue; see package contention. Any of
+// them may be lost, repeated or reordered.
+
+// MaxWaitCount is the CommitRequest.WaitCount from which a request ignores locks.
+const MaxWaitCount = 4
+
+// Writer identifies the sender of an append or of a lock request.
+type Writer struct {
+	// Token is a hash of the name of the sender's token.
+	Token uint64
+	// Chain is the chain ID, or 0 outside a chain.
+	Chain uint64
+}
+
+// LockBatch carries the lock operations of one lease, in order.
+type LockBatch struct {
+	Lease      LeaseID
+	Operations []LockOperation
+}
+
+// LockOperationKind selects the meaning of a LockOperation.
+type LockOperationKind uint8
+
+// The kinds of lock operations.
+const (
+	// LockAcquire queues claim ID of the chain Writer for the lock Name, which Item.Types
+	// restricts. Position is the request's After. A repetition keeps its queue index.
+	LockAcquire LockOperationKind = iota
+	// LockAcquireForRetry queues claim ID for plain writers whose condition failed on Item.
+	LockAcquireForRetry
+	// LockRelease ends claim ID on the lock Name. If Sequence is not 0, that attempt is
+	// undecided, and Note is the state after it. Otherwise Note is the state at Position.
+	LockRelease
+	// LockAbandon states that the attempt with Sequence, which a release named, has failed.
+	LockAbandon
+)
+
+// LockOperation has the fields that its kind defines.
+type LockOperation struct {
+	Kind LockOperationKind
+	// ID identifies a claim within its lease.
+	ID             uint64
+	Name           Fingerprint
+	Item           Item
+	Writer         Writer
+	Position       uint64
+	Sequence       uint64
+	NoteFormat     uint64
+	Note           []byte
+	AcceptsHandoff bool
+}
+
+// LockNotices carries the notices for one lease. They do not wait for a log entry.
+type LockNotices struct {
+	Lease LeaseID
+	// Generation is that of VerdictBatch.
+	Generation uint64
+	Notices    []LockNotice
+}
+
+// LockNoticeKind selects the meaning of a LockNotice.
+type LockNoticeKind uint8
+
+// The kinds of lock notices.
+const (
+	// NoticeGranted gives the lock Name to claim ID. ChangedAt, Position, Note and
+	// NotePosition are committed facts, as in dcb.LockGrant.
+	NoticeGranted LockNoticeKind = iota
+	// NoticeHandedOff gives the lock Name to claim ID with a Note that describes the state
+	// after an uncommitted attempt. If NotePosition is 0, a NoticeHandoffDecided follows.
+	NoticeHandedOff
+	// NoticeHandoffDecided gives the NotePosition for claim ID, or 0 if the attempt failed.
+	// As in NoticeHandedOff, only a leader of the same generation may rely on it.
+	NoticeHandoffDecided
+	// NoticeYield asks claim ID to release the lock Name.
+	NoticeYield
+	// NoticeRetryGranted answers the LockAcquireForRetry with ID.
+	NoticeRetryGranted
+	// NoticeResubmit ends the wait of the attempt whose sequence is ID.
+	NoticeResubmit
+)
+
+// LockNotice has the fields that its kind defines.
+type LockNotice struct {
+	Kind                LockNoticeKind
+	ID                  uint64
+	Name                Fingerprint
+	ChangedAt, Position uint64
+	Note                []byte
+	NotePosition        uint64
+	// HandoffNumber connects a NoticeHandedOff and its NoticeHandoffDecided.
+	HandoffNumber uint64
+	// IsContended is set in a grant if another writer waits for the lock. In
+	// NoticeRetryGranted it is set if the claim had to wait for another writer.
+	IsContended bool
+}
+
+// Code implements Codable. A writer that equals the previous one takes one byte.
+func (w *Writer) Code(c *Codec) {
+	isNew := !c.decoding && *w != c.previous.writer
+	c.Bool(&isNew)
+	w.codeIfNew(c, isNew)
+}
+
+func (w *Writer) codeIfNew(c *Codec, isNew bool) {
+	if isNew {
+		c.Uvarint(&w.Token)
+		c.Uvarint(&w.Chain)
+		c.previous.writer = *w
+	} else if c.decoding {
+		*w = c.previous.writer
+	}
+}
+
+// Code implements Codable.
+func (m *LockBatch) Code(c *Codec) {
+	m.Lease.Code(c)
+	CodeSlice(c, &m.Operations, (*LockOperation).Code)
+}
+
+// Code implements Codable.
+func (o *LockOperation) Code(c *Codec) {
+	CodeUint(c, &o.Kind)
+	c.ID(&o.ID)
+	o.Name.Code(c)
+	o.Item.Code(c)
+	o.Writer.Code(c)
+	c.Uvarint(&o.Position)
+	c.Uvarint(&o.Sequence)
+	c.Uvarint(&o.NoteFormat)
+	CodeBytes(c, &o.Note)
+	c.Bool(&o.AcceptsHandoff)
+}
+
+// Code implements Codable.
+func (m *LockNotices) Code(c *Codec) {
+	m.Lease.Code(c)
+	c.Uvarint(&m.Generation)
+	CodeSlice(c, &m.Notices, (*LockNotice).Code)
+}
+
+// Code implements Codable.
+func (n *LockNotice) Code(c *Codec) {
+	CodeUint(c, &n.Kind)
+	c.ID(&n.ID)
+	n.Name.Code(c)
+	c.Position(&n.ChangedAt)
+	c.Position(&n.Position)
+	CodeBytes(c, &n.Note)
+	c.Position(&n.NotePosition)
+	c.Uvarint(&n.HandoffNumber)
+	c.Bool(&n.IsContended)
+}

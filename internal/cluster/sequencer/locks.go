@@ -1,0 +1,62 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// This file connects the lock table to the leader.
+
+// getNextGeneration returns a number that exceeds that of every earlier leader on
+// any node. A term is not enough: a member can discard its leader and create another.
+func (m *member) getNextGeneration() uint64 {
+	m.leaderCount++
+	return m.state.applied.Term<<32 | uint64(m.leaderCount)
+}
+
+func (l *leader) handleLockBatch(from protocol.Address, batch *protocol.LockBatch) {
+	if tracked := l.leases[batch.Lease]; tracked != nil {
+		tracked.address = from
+		for index := range batch.Operations {
+			l.locks.Apply(batch.Lease, &batch.Operations[index])
+		}
+	}
+}
+
+// sendLockNotices sends one message to each lane that has notices.
+func (l *leader) sendLockNotices() {
+	l.locks.Advance()
+	for _, id := range l.notifiedLeases {
+		if tracked := l.leases[id]; tracked != nil {
+			l.env.Send(tracked.address, &protocol.LockNotices{Lease: id, Generation: l.generation, Notices: tracked.notices})
+			tracked.notices = nil
+		}
+	}
+	l.notifiedLeases = l.notifiedLeases[:0]
+}
+
+// lockHost implements contention.Host.
+type lockHost struct{ leader *leader }
+
+func (h lockHost) Now() time.Duration { return h.leader.env.Now() }
+
+func (h lockHost) Probe(name string) { h.leader.env.Probe(name) }
+
+func (h lockHost) GetHeads() (committed, decided uint64) {
+	return h.leader.state.head, h.leader.window.Head()
+}
+
+func (h lockHost) BoundLatestPosition(name protocol.Fingerprint) uint64 {
+	return h.leader.window.BoundLatestPosition(name)
+}
+
+func (h lockHost) HasLease(id protocol.LeaseID) bool { return h.leader.leases[id] != nil }
+
+func (h lockHost) Notify(id protocol.LeaseID, notice protocol.LockNotice) {
+	if tracked := h.leader.leases[id]; tracked != nil {
+		if tracked.notices = append(tracked.notices, notice); len(tracked.notices) == 1 {
+			h.leader.notifiedLeases = append(h.leader.notifiedLeases, id)
+		}
+	}
+}
