@@ -30,7 +30,7 @@ func TestFailedReadsOnAllReplicasAreNotDamage(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, Config{})
 			c.commitRecords(60, c.a, c.b, c.c)
-			c.runFor(2 * maxUnflushedAge)
+			c.skipTime(maxUnflushedAge)
 			for _, node := range c.nodes {
 				node.injectFault = failOperations(injected, errorfs.OpOpen, errorfs.OpFileReadAt)
 			}
@@ -114,7 +114,7 @@ func TestFileThatTheDeviceCannotReadIsReplacedFromAPeer(t *testing.T) {
 	for _, directory := range []string{"log", getIndexName(0)} {
 		c := startCluster(t, Config{})
 		c.commitRecords(60, c.a, c.b, c.c)
-		c.runFor(2 * maxUnflushedAge)
+		c.skipTime(maxUnflushedAge)
 		c.trimFeed(c.head)
 		unreadablePath := slices.Min(slices.Collect(maps.Keys(c.readFiles(c.a, directory))))
 		c.a.injectFault = func(operation errorfs.Op) error {
@@ -125,9 +125,12 @@ func TestFileThatTheDeviceCannotReadIsReplacedFromAPeer(t *testing.T) {
 			}
 			return nil
 		}
-		c.runFor(deviceFailureTimeout - time.Second)
+		c.runFor(settleDuration)
+		c.skipTime(deviceFailureTimeout - 3*settleDuration)
 		requireNoDamage(t, c.a)
-		c.runFor(2 * deviceFailureTimeout)
+		for range 2 {
+			c.skipTime(deviceFailureTimeout)
+		}
 		require.Positive(t, c.a.env.Probes["replica.partition_rebuilt"]+c.a.env.Probes["replica.record_repaired"])
 		c.requireCaughtUp(c.a)
 	}
@@ -168,7 +171,7 @@ func TestReclaimedDuplicateThatTheCheckpointListsIsNotDamage(t *testing.T) {
 		return nil
 	}
 	c.a.replica.maintenance.isCompacting = true
-	c.runFor(2 * maxUnflushedAge)
+	c.skipTime(maxUnflushedAge)
 	c.fenceAttempts()
 	c.runFor(settleDuration)
 	c.a.replica.maintenance.isCompacting = false
@@ -200,4 +203,10 @@ func TestRebuildDoesNotReuseTransferredRecordsOfALostSegment(t *testing.T) {
 	c.requireCaughtUp(c.a)
 	require.Equal(t, rebuildCount, c.a.env.Probes["replica.partition_rebuilt"])
 	require.Positive(t, c.countCopies(c.a, c.commits[len(c.commits)/2-1]))
+}
+
+// skipTime advances the clock by duration without ticks, and then lets the nodes settle.
+func (c *testCluster) skipTime(duration time.Duration) {
+	c.now += duration
+	c.runFor(settleDuration)
 }

@@ -223,3 +223,14 @@ func TestSingleVoterWithOldDiskStopsWhenReplicaIsAhead(t *testing.T) {
 func TestEntryWithUnexpectedHeadIsDivergent(t *testing.T) {
 	require.ErrorContains(t, (&state{head: 4}).applyCommand(&command{head: 5}), "divergent history")
 }
+
+func TestDamagedLogOfAFormerVoterIsNoProblem(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.commitEvents(5)
+	c.waitUntilConverged()
+	node, next := c.nodes[0], *c.nodes[1].state.clusterMap
+	restartWithDamagedFile(c, node, "snapshot")
+	next.Version, next.Voters = next.Version+100, next.Voters[1:]
+	node.Step(clientAddress, &protocol.View{Map: &next})
+	require.Empty(t, node.Status().Problems)
+}

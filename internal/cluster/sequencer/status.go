@@ -144,7 +144,8 @@ func (s *Sequencer) listProblems() []dcb.Problem {
 	addProblem := func(description, action string) {
 		problems = append(problems, dcb.Problem{Description: description, Action: action})
 	}
-	if s.log.IsDamaged() {
+	// Nothing reads or repairs the log of a former voter.
+	if isFormerVoter := s.roster.Version != 0 && !s.isInRoster(); s.log.IsDamaged() && !isFormerVoter {
 		addProblem("the sequencer log in "+s.config.Directory+" is damaged", "keep the other voters running: they repair it. If there are none, restore a backup")
 	}
 	if s.log.IsDiskFull() {
