@@ -49,7 +49,6 @@ func TestNodeThatReturnsAfterTheHeadPassedItsLostCommitsServesNothing(t *testing
 		c.startNodes(c.a)
 
 		c.a.sendRead(0, c.head)
-		c.a.replica.Flush()
 		require.Equal(t, protocol.LookupUnavailable, machinetest.TakeMessages[*protocol.LookupReply](c.a.env)[0].Message.Results[0].Status)
 		c.a.replica.Step(gatewayAddress, &protocol.FetchRequest{Commits: []protocol.Commit{{Position: 7}}})
 		c.a.replica.Step(gatewayAddress, &protocol.CopyRequest{Partitions: []protocol.PartitionID{0}, Through: c.head})

@@ -72,6 +72,8 @@ func (r *Replica) handleLookupBatch(from protocol.Address, batch *protocol.Looku
 			p.expectedEventCount += int(min(uint64(request.MaxEvents), (request.Through-request.After)/uint64(len(r.partitions))))
 		}
 	}
+	// Refusals wait for nothing, so that the gateway can ask another replica.
+	r.sendReply(reply)
 }
 
 // refuseLookups answers the lookups of p that have timed out or never will be executed.

@@ -54,6 +54,7 @@ func TestLookupBacklogIsAnsweredInBoundedTasks(t *testing.T) {
 	c := startCluster(t, Config{})
 	c.runFor(time.Second)
 	c.a.replica.Step(gatewayAddress, &protocol.LookupBatch{Lookups: make([]protocol.Lookup, 2*taskLookupCount)})
+	c.a.env.Time += maxReplyDelay
 	c.a.replica.Flush()
 	for range 2 {
 		c.a.env.CompleteTasks()
