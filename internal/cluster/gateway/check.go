@@ -61,7 +61,8 @@ func (g *Gateway) checkGuard(a *appendOperation, index int, recent uint64) {
 		}
 		recent = max(recent, g.head-min(g.head, maxWindowScan))
 	}
-	if guard.Checked >= recent || hasKnownTotal(guard) && g.lookups.totals.advanceGuard(guard, recent) {
+	// An older total would save the partition's work at the sequencer's expense.
+	if guard.Checked >= recent || hasKnownTotal(guard) && g.lookups.totals.advanceGuard(guard, max(recent, g.head-min(g.head, maxWindowScan))) {
 		return
 	}
 	request := protocol.Lookup{Kind: protocol.LookupTotal, Item: guard.Item, After: guard.Checked, MinApplied: recent}

@@ -2,12 +2,12 @@ package gateway
 
 import "github.com/wildgate/tagstore/internal/cluster/protocol"
 
-// knownTotalCount exceeds the items that a lane meets twice while a total stays inside the conflict window.
-const knownTotalCount = 1 << 14
+// knownTotalCount exceeds the items that a lane meets twice while a total is recent.
+const knownTotalCount = 1 << 12
 
 // knownTotals is a direct-mapped table of the latest totals that partitions reported for limits.
-// Committed history never changes, so an entry stays true. While it reaches into the
-// conflict window it replaces a lookup, and a hot item costs its partition one per window.
+// Committed history never changes, so an entry stays true. While it is recent it replaces
+// a lookup, so a hot item costs its partition a few lookups per second.
 type knownTotals []knownTotal
 
 // knownTotal is the total of the events in (after, through] that match the item with the sum of names item.
