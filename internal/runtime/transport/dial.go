@@ -19,10 +19,10 @@ const (
 // dialPeer returns the first connection that completes its handshake. Each
 // attempt resolves the name again and tries all of its addresses, since any of
 // them may be dead or belong to another node by now.
-func (t *Transport) dialPeer(key linkKey) (*outboundConnection, error) {
+func (t *Transport) dialPeer(key linkKey) (*connection, error) {
 	// A slow handshake indicates a busy peer, so later attempts do not add another.
 	var addressesInHandshake sync.Map
-	dialAddress := func(ctx context.Context, address string) (*outboundConnection, error) {
+	dialAddress := func(ctx context.Context, address string) (*connection, error) {
 		if _, isInHandshake := addressesInHandshake.Load(address); isInHandshake {
 			<-ctx.Done()
 			return nil, ctx.Err()
@@ -39,7 +39,7 @@ func (t *Transport) dialPeer(key linkKey) (*outboundConnection, error) {
 		defer addressesInHandshake.Delete(address)
 		return t.openConnection(ctx, socket, key)
 	}
-	return dialWithOverlap(t.ctx, func(ctx context.Context) (*outboundConnection, error) {
+	return dialWithOverlap(t.ctx, func(ctx context.Context) (*connection, error) {
 		if key.seedAddress != "" {
 			return dialAddress(ctx, key.seedAddress)
 		}

@@ -87,8 +87,8 @@ func decompressBody(block []byte) ([]byte, error) {
 	return s2.Decode(nil, block)
 }
 
-// readFrame allocates each body, because decoded messages alias it.
-func readFrame(reader io.Reader) (clusterID uint64, body []byte, err error) {
+// readFrame reads a header from reader and its body from bodyReader. It allocates each body, because decoded messages alias it.
+func readFrame(reader, bodyReader io.Reader) (clusterID uint64, body []byte, err error) {
 	var header [frameHeaderBytes]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
 		return 0, nil, err
@@ -99,7 +99,7 @@ func readFrame(reader io.Reader) (clusterID uint64, body []byte, err error) {
 		return 0, nil, fmt.Errorf("%w: length %d exceeds %d", errCorruptFrame, length, maxFrameBytes)
 	}
 	body = make([]byte, length)
-	if _, err := io.ReadFull(reader, body); err != nil {
+	if _, err := io.ReadFull(bodyReader, body); err != nil {
 		return 0, nil, err
 	}
 	if crc32.Update(crc32.Checksum(header[4:], checksumTable), checksumTable, body) != binary.LittleEndian.Uint32(header[:]) {

@@ -26,7 +26,7 @@ func TestFrameIsCompressedOnlyIfItShrinks(t *testing.T) {
 		frame, _ := encodeFrame(nil, 7, []envelope{{message: &protocol.PrepareBatch{Records: []protocol.PreparedRecord{{Record: test.record}}}}})
 		sent := compressFrame(bytes.Clone(frame), &scratch)
 		require.Equal(t, test.isCompressed, len(sent) < len(frame), name)
-		clusterID, body, err := readFrame(bytes.NewReader(sent))
+		clusterID, body, err := parseFrame(sent)
 		require.NoError(t, err, name)
 		require.Equal(t, uint64(7), clusterID, name)
 		require.Equal(t, frame[frameHeaderBytes:], body, name)
@@ -36,6 +36,11 @@ func TestFrameIsCompressedOnlyIfItShrinks(t *testing.T) {
 func TestCompressedFrameAboveTheSizeLimitIsRefused(t *testing.T) {
 	frame := binary.AppendUvarint(make([]byte, frameHeaderBytes), maxFrameBytes+1)
 	sealFrame(frame, compressedFlag)
-	_, _, err := readFrame(bytes.NewReader(frame))
+	_, _, err := parseFrame(frame)
 	require.ErrorIs(t, err, errCorruptFrame)
+}
+
+func parseFrame(frame []byte) (clusterID uint64, body []byte, err error) {
+	reader := bytes.NewReader(frame)
+	return readFrame(reader, reader)
 }

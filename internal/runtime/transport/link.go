@@ -23,7 +23,7 @@ type linkKey struct {
 	seedAddress string
 }
 
-// link is the sending end of one connection.
+// link queues and sends the messages of one class to one peer.
 type link struct {
 	linkKey
 	transport *Transport
@@ -34,7 +34,8 @@ type link struct {
 	queuedBytes int
 
 	// The remaining fields belong to the link's goroutine.
-	connection  *outboundConnection
+	// dialed is the connection that the link opened, or nil.
+	dialed      *connection
 	redialDelay time.Duration
 	buffer      []byte
 	scratch     []byte
@@ -54,10 +55,14 @@ func (l *link) runSender() {
 			l.sendMessages(pending)
 			clear(pending)
 		case <-idleTicker.C:
-			if isIdle && l.unregisterLink() {
+			// The peer may be sending on the connection.
+			if l.dialed.isAlive() && l.dialed.hasReceived.Swap(false) {
+				isIdle = false
+			} else if isIdle && l.unregisterLink() {
 				return
+			} else {
+				isIdle = true
 			}
-			isIdle = true
 		case <-l.transport.ctx.Done():
 			return
 		}
@@ -88,16 +93,18 @@ func (l *link) sendMessages(pending []envelope) {
 		return
 	}
 	statistics := &l.transport.Statistics
-	for len(pending) > 0 && l.ensureConnection() {
+	for len(pending) > 0 {
+		c := l.getConnection()
+		if c == nil {
+			break
+		}
 		var messageCount int
 		l.buffer, messageCount = encodeFrame(l.buffer, l.transport.clusterID.Load(), pending)
-		if l.connection.isCompressed {
+		if c.isCompressed {
 			l.buffer = compressFrame(l.buffer, &l.scratch)
 		}
-		l.connection.setAwaitsKeepalive(true)
-		_ = l.connection.SetWriteDeadline(time.Now().Add(writeTimeout)) // Write reports a closed socket.
-		if _, err := l.connection.Write(l.buffer); err != nil {
-			l.closeConnection()
+		if err := c.sendFrame(l.buffer); err != nil {
+			c.cancel()
 			break
 		}
 		pending = pending[messageCount:]
@@ -111,25 +118,33 @@ func (l *link) sendMessages(pending []envelope) {
 	}
 }
 
-func (l *link) ensureConnection() bool {
-	if l.connection != nil && l.connection.ctx.Err() == nil {
-		return true
+// getConnection returns a live connection, or nil after a failed dial. Replies use the connection that the
+// peer dialed, so that TCP's acknowledgments ride on them and need no packets of their own.
+func (l *link) getConnection() *connection {
+	t := l.transport
+	if l.dialed.isAlive() {
+		return l.dialed
 	}
-	var err error
-	if l.connection, err = l.transport.dialPeer(l.linkKey); err != nil {
-		l.transport.config.Logger.Debug("cannot connect to peer", "peer", l.peer, "error", err)
+	if l.class == classControl {
+		if accepted, found := t.accepted.Load(l.peer); found && accepted.(*connection).isAlive() {
+			return accepted.(*connection)
+		}
+	}
+	dialed, err := t.dialPeer(l.linkKey)
+	if l.dialed = dialed; err != nil {
+		t.config.Logger.Debug("cannot connect to peer", "peer", l.peer, "error", err)
 		l.redialDelay = min(max(2*l.redialDelay, minRedialDelay), maxRedialDelay)
-		l.transport.sleepUnlessClosed(l.redialDelay)
-		return false
+		t.sleepUnlessClosed(l.redialDelay)
+		return nil
 	}
 	l.redialDelay = 0
-	l.transport.goroutines.Go(l.connection.watchKeepalives)
-	return true
+	// The next message finds the connection closed and dials again, so the cause does not matter.
+	t.goroutines.Go(func() { _ = dialed.receiveFrames() })
+	return dialed
 }
 
 func (l *link) closeConnection() {
-	if l.connection != nil {
-		l.connection.cancel()
-		l.connection = nil
+	if l.dialed != nil {
+		l.dialed.cancel()
 	}
 }

@@ -1,8 +1,8 @@
 // Package transport carries protocol messages between nodes over TCP.
 //
-// A link is an on-demand connection that carries one class of messages in one
-// direction. Its goroutine encodes everything pending into one checksummed
-// frame, so batches grow with load and an idle link sends at once. Delivery is
+// A link carries one class of messages to one peer, on a connection that is opened
+// on demand. Its goroutine encodes everything pending into one checksummed frame,
+// and never waits for more: the state machines decide when to send. Delivery is
 // best effort: a full queue or a broken connection drops messages.
 package transport
 
@@ -27,13 +27,16 @@ import (
 const (
 	// handshakeTimeout bounds the TLS and protocol handshakes.
 	handshakeTimeout = 3 * time.Second
-	// While data arrives, the receiving end writes one byte per keepaliveInterval.
-	// The sending end closes a connection if none arrives within keepaliveTimeout
+	// While data arrives, the receiving end writes at least one frame per keepaliveInterval.
+	// The sending end closes a connection if nothing arrives within keepaliveTimeout
 	// of a write, instead of waiting through TCP's exponential retransmission backoff.
 	keepaliveInterval = 500 * time.Millisecond
 	keepaliveTimeout  = 2 * time.Second
 	// idleTimeout closes a link that has had nothing to send.
 	idleTimeout = 30 * time.Second
+	// A link closes its connection within three times idleTimeout of the last frame,
+	// so a peer that is quiet for maxQuietDuration has vanished or leaked it.
+	maxQuietDuration = 4 * idleTimeout
 	// warningInterval limits the rate of log records about bad connections.
 	warningInterval = 5 * time.Second
 )
@@ -72,6 +75,9 @@ type Transport struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+
+	// accepted maps a protocol.NodeID to the latest control *connection that it dialed.
+	accepted sync.Map
 
 	mutex sync.Mutex // guards links and their queues
 	links map[linkKey]*link
@@ -152,11 +158,11 @@ func (t *Transport) Close() {
 }
 
 // exchangeHello runs the handshake, which is the same at both ends.
-func (t *Transport) exchangeHello(connection net.Conn) (hello handshake.Hello, err error) {
+func (t *Transport) exchangeHello(connection net.Conn, isShared bool) (hello handshake.Hello, err error) {
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return hello, err
 	}
-	if err := handshake.Write(connection, handshake.Hello{ClusterID: t.clusterID.Load(), Node: string(t.config.Node)}); err != nil {
+	if err := handshake.Write(connection, handshake.Hello{ClusterID: t.clusterID.Load(), Node: string(t.config.Node), IsShared: isShared}); err != nil {
 		return hello, err
 	}
 	if hello, err = handshake.Read(connection); err != nil {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -79,7 +80,7 @@ func acceptLink(t *testing.T, listener net.Listener) net.Conn {
 }
 
 func readFirstMessage(t *testing.T, connection net.Conn) protocol.Message {
-	_, body, err := readFrame(connection)
+	_, body, err := readFrame(connection, connection)
 	require.NoError(t, err)
 	var messages []protocol.Message
 	require.NoError(t, decodeMessages(body, func(received envelope, _ int) { messages = append(messages, received.message) }))
@@ -157,7 +158,7 @@ func TestEveryFlippedByteOfFrameIsDetected(t *testing.T) {
 	for index := range frame {
 		damaged := bytes.Clone(frame)
 		damaged[index] ^= 0x10
-		_, _, err := readFrame(bytes.NewReader(damaged))
+		_, _, err := parseFrame(damaged)
 		require.Error(t, err, "byte %d", index)
 	}
 }
@@ -189,4 +190,51 @@ func FuzzDecodeStream(f *testing.F) {
 			require.True(t, bytes.HasPrefix(data, encoded.Bytes()))
 		}
 	})
+}
+
+func TestReplyUsesTheConnectionOfItsRequest(t *testing.T) {
+	server := startTestNode(t, 1)
+	// Nothing listens at the client's address, so the server cannot dial it.
+	client := startTestNode(t, 1, func(config *Config) { config.Node = "127.0.0.1:1" })
+	client.Send(protocol.ActorGateway, server.address, &protocol.HeadRequest{ID: 1})
+	server.Send(protocol.ActorReplica, server.receiveDelivery(t).from, &protocol.HeadReply{ID: 1})
+	require.Equal(t, delivery{server.address, protocol.ActorGateway, &protocol.HeadReply{ID: 1}}, client.receiveDelivery(t))
+}
+
+func TestKeepalivesPreserveAConnectionWithoutReplies(t *testing.T) {
+	sender, receiver := startTestNode(t, 1), startTestNode(t, 1)
+	sender.Send(protocol.ActorGateway, receiver.address, &protocol.HeadRequest{ID: 1})
+	receiver.receiveDelivery(t)
+	accepted, _ := receiver.accepted.Load(sender.address.Node)
+	time.Sleep(keepaliveTimeout + keepaliveInterval)
+	require.True(t, accepted.(*connection).isAlive())
+	require.EqualValues(t, frameHeaderBytes, sender.Statistics.ReceivedBytes.Load(), "a keepalive is not confirmed in turn")
+}
+
+type countingConn struct {
+	net.Conn
+	writeSizes []int
+}
+
+func (c *countingConn) Write(data []byte) (int, error) {
+	c.writeSizes = append(c.writeSizes, len(data))
+	return len(data), nil
+}
+
+type splittingConn struct{ net.Conn }
+
+func (c splittingConn) Write(data []byte) (int, error) {
+	for record := range slices.Chunk(data, 16<<10) {
+		if _, err := c.Conn.Write(record); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+func TestRecordsOfAFrameShareOneWrite(t *testing.T) {
+	network := &countingConn{}
+	socket := &coalescingSocket{Conn: network}
+	require.NoError(t, socket.writeFrame(splittingConn{socket}, make([]byte, 40<<10)))
+	require.Equal(t, []int{40 << 10}, network.writeSizes)
 }

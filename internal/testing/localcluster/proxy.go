@@ -13,15 +13,15 @@ import (
 // link is one direction between two peer addresses.
 type link struct{ from, to string }
 
-// proxyNetwork forwards peer connections. Each connection carries messages in
-// one direction and names its sender in the handshake, so one proxy in front
-// of each node can cut any link.
+// proxyNetwork forwards peer connections. Each names its dialer in the handshake,
+// so one proxy in front of each node can cut either direction of any link.
 type proxyNetwork struct {
 	mutex       sync.Mutex
 	cutLinks    map[link]bool
 	connections map[*proxyConnection]struct{}
 }
 
+// proxyConnection is one direction of a connection.
 type proxyConnection struct {
 	link
 	source net.Conn
@@ -92,15 +92,32 @@ func (n *proxyNetwork) forwardConnection(source net.Conn, receiver, targetAddres
 	if err != nil {
 		return
 	}
-	connection := &proxyConnection{link: link{from: hello.Node, to: receiver}, source: source}
+	outward := n.addConnection(link{from: hello.Node, to: receiver}, source)
+	defer n.removeConnection(outward)
+	go func() {
+		// Only a cut of the dialer's direction stops the handshake, or one of the other would cut both.
+		if outward.discarding.Load() {
+			outward.copyBytes(source, target)
+		} else if _, err := handshake.Read(io.TeeReader(target, source)); err == nil {
+			back := n.addConnection(link{from: receiver, to: hello.Node}, source)
+			defer n.removeConnection(back)
+			back.copyBytes(source, target)
+		}
+		_ = source.Close()
+	}()
+	outward.copyBytes(target, io.MultiReader(&consumed, source))
+}
+
+func (n *proxyNetwork) addConnection(direction link, source net.Conn) *proxyConnection {
+	connection := &proxyConnection{link: direction, source: source}
 	n.mutex.Lock()
-	connection.discarding.Store(n.cutLinks[connection.link])
+	defer n.mutex.Unlock()
+	connection.discarding.Store(n.cutLinks[direction])
 	n.connections[connection] = struct{}{}
-	n.mutex.Unlock()
+	return connection
+}
 
-	go connection.copyBytes(source, target)
-	connection.copyBytes(target, io.MultiReader(&consumed, source))
-
+func (n *proxyNetwork) removeConnection(connection *proxyConnection) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	delete(n.connections, connection)

@@ -1,6 +1,6 @@
 // Package handshake encodes the first bytes that each end of a peer connection sends:
 //
-//	"TAGS" version:uint16 cluster:uint64 length:uint16 node
+//	"TAGS" version:uint16 cluster:uint64 length:uint16 shared:uint8 node
 //
 // Integers are little-endian.
 package handshake
@@ -15,7 +15,7 @@ import (
 
 const (
 	magic       = "TAGS"
-	headerBytes = 16
+	headerBytes = 17
 )
 
 // Hello identifies one end of a connection.
@@ -24,6 +24,8 @@ type Hello struct {
 	ClusterID uint64
 	// Node is the advertised peer address.
 	Node string
+	// IsShared invites the accepting end to send its control messages on this connection.
+	IsShared bool
 }
 
 // CheckNode fails unless the sender of h is expected. After nodes exchange IP
@@ -40,6 +42,9 @@ func Write(writer io.Writer, hello Hello) error {
 	buffer := binary.LittleEndian.AppendUint16([]byte(magic), protocol.WireVersion)
 	buffer = binary.LittleEndian.AppendUint64(buffer, hello.ClusterID)
 	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(hello.Node)))
+	if buffer = append(buffer, 0); hello.IsShared {
+		buffer[headerBytes-1] = 1
+	}
 	_, err := writer.Write(append(buffer, hello.Node...))
 	return err
 }
@@ -60,5 +65,5 @@ func Read(reader io.Reader) (Hello, error) {
 	if _, err := io.ReadFull(reader, node); err != nil {
 		return Hello{}, err
 	}
-	return Hello{ClusterID: binary.LittleEndian.Uint64(header[6:]), Node: string(node)}, nil
+	return Hello{ClusterID: binary.LittleEndian.Uint64(header[6:]), Node: string(node), IsShared: header[headerBytes-1] != 0}, nil
 }
