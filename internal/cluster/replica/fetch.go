@@ -145,6 +145,14 @@ func (r *Replica) markRequested(request *protocol.FetchRequest, until time.Durat
 	}
 }
 
+// endFetch forgets the outstanding fetch of p, if it has one.
+func (r *Replica) endFetch(p *partition) {
+	if p.transfer.request != nil {
+		r.markRequested(p.transfer.request, 0)
+		p.transfer.request = nil
+	}
+}
+
 func (r *Replica) isFetchedByOther(position uint64) bool {
 	return r.now < r.transferred.findSlot(position).requestedUntil
 }

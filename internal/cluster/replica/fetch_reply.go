@@ -30,8 +30,7 @@ func (r *Replica) handleFetchReply(reply *protocol.TransferReply) {
 	} else {
 		progressed = r.storeFetched(p, reply.Records)
 	}
-	r.markRequested(transfer.request, 0)
-	transfer.request = nil
+	r.endFetch(p)
 	if progressed {
 		transfer.dueAt, transfer.failureCount = r.now, 0
 	} else {

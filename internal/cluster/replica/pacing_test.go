@@ -60,3 +60,22 @@ func TestMergeThatFillsTheDiskReleasesItsInputs(t *testing.T) {
 	c.runFor(time.Second)
 	require.Nil(t, target.PlanMerge(nil), "the release of the inputs is still due")
 }
+
+func TestCopyYieldsToASlowLogButOvertakesTheHead(t *testing.T) {
+	const span = 3000
+	// measureAdvance offers one range per millisecond for ten seconds, and returns the positions per second.
+	measureAdvance := func(isSlow bool, commitsPerSecond uint64) (positionCount uint64) {
+		pacer := backgroundPacer{isSlow: isSlow}
+		for step := range uint64(10_000) {
+			now := time.Duration(step) * time.Millisecond
+			if pacer.recordHead(1+step*commitsPerSecond/1000, true); pacer.canCopy(now) {
+				pacer.recordCopy(span, now)
+				positionCount += span
+			}
+		}
+		return positionCount / 10
+	}
+	require.EqualValues(t, 1000*span, measureAdvance(false, 300_000))
+	require.InEpsilon(t, minCopySpeedFactor*300_000, measureAdvance(true, 300_000), 0.01)
+	require.InEpsilon(t, span*int(time.Second/backgroundPause), measureAdvance(true, 1000), 0.01)
+}

@@ -166,6 +166,7 @@ func (r *Replica) consumeFeedUpdate(p *partition, update feedUpdate) {
 func (r *Replica) unlistMissingCommits(p *partition) {
 	for index := range p.pending {
 		if r.lacksRecord(p, &p.pending[index]) {
+			r.endFetch(p)
 			p.listed = p.pending[index].Position - 1
 			p.pending, p.retained = p.pending[:index], append(r.listLocated(p, p.pending[index:]), p.retained...)
 			return

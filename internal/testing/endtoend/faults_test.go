@@ -34,6 +34,7 @@ func TestGuaranteesHoldUnderLoad(t *testing.T) {
 	t.Parallel()
 	for name, schedule := range map[string][]verify.Fault{
 		"kill each node, then all":     slices.Concat(buildFaults("kill", 0, 1, 2), buildFaults("kill-all", 0)),
+		"catch-up under load":          buildFaults("catch-up", 0),
 		"rolling restart":              buildFaults("restart", 0, 1, 2),
 		"each node on an empty disk":   buildFaults("wipe", 0, 1, 2),
 		"each node on an old copy":     buildFaults("old-copy", 0, 1, 2),

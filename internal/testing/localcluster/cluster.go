@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -74,6 +75,8 @@ type Node struct {
 type Cluster struct {
 	config  Config
 	network *proxyNetwork
+	// linkDelay is a time.Duration.
+	linkDelay atomic.Int64
 
 	mutex     sync.Mutex // guards the fields below
 	layout    layout

@@ -16,6 +16,7 @@ var requiredCounters = map[uint64][]string{
 		"replica.lookup_abandoned", "replica.partition_rebuilt", "replica.partition_retired", "replica.prepare_after_fence",
 		"replica.prepare_refused_disk_full", "replica.prepare_refused_feed_lag", "replica.prepare_refused_write_backlog",
 		"replica.record_damaged", "replica.record_repaired", "replica.segment_compacted", "replica.transfer_timeout",
+		"replica.copy_refused", "replica.prepare_refused_copying",
 		"replica.write_out_of_space", "sequencer_acknowledged_entries_lost", "sequencer_batch_below_watermark",
 		"sequencer_batch_resent", "sequencer_disk_full", "sequencer_fenced_leader_deposed", "sequencer_lease_expired",
 		"sequencer_log_damaged", "sequencer_log_tail_discarded", "sequencer_map_outdated", "sequencer_request_deferred",

@@ -73,6 +73,14 @@ func checkOutageStatus(status *dcb.Status, absent []string) error {
 	return nil
 }
 
+const appliedPositionMetric = "tagstore_replica_applied_position"
+
+// scrapeMetrics returns nil if node does not answer.
+func (i *injector) scrapeMetrics(ctx context.Context, node int) map[string]float64 {
+	url := "http://" + i.cluster.Nodes()[node].HTTPAddress + "/metrics"
+	return measure.ScrapeServers(ctx, http.DefaultClient, i.config.Cluster.Token, []string{url})[0]
+}
+
 // waitUntilReady waits for each member, and requires that it has by then
 // applied every append that was acknowledged before.
 func (i *injector) waitUntilReady(ctx context.Context) error {
@@ -81,11 +89,10 @@ func (i *injector) waitUntilReady(ctx context.Context) error {
 		if err := i.cluster.WaitUntilReady(ctx, node); err != nil {
 			return err
 		}
-		url := "http://" + i.cluster.Nodes()[node].HTTPAddress + "/metrics"
-		metrics := measure.ScrapeServers(ctx, http.DefaultClient, i.config.Cluster.Token, []string{url})[0]
+		metrics := i.scrapeMetrics(ctx, node)
 		// A replica that is being rebuilt or was just moved may have fallen back since its answer.
 		isSteady := metrics["tagstore_replica_partitions"] > 0 && !i.hasCorruptedFiles && len(i.cluster.Nodes()) == i.config.Cluster.NodeCount
-		if applied := uint64(metrics["tagstore_replica_applied_position"]); isSteady && applied < head {
+		if applied := uint64(metrics[appliedPositionMetric]); isSteady && applied < head {
 			return fmt.Errorf("false health report: node %d was ready at position %d, after position %d was acknowledged", node, applied, head)
 		}
 		return nil

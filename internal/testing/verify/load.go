@@ -44,6 +44,8 @@ type load struct {
 	gateways atomic.Pointer[[]gateway]
 	// probes generates the requests of that goroutine.
 	probes *workload.Generator
+	// bulkGeneratorCount gives each generator of bulk appends an ID above those of the workers.
+	bulkGeneratorCount int
 
 	goroutines        sync.WaitGroup
 	cancelTraffic     context.CancelFunc

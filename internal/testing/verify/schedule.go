@@ -32,6 +32,7 @@ type Fault struct {
 var faultKinds = map[string]func(i *injector, ctx context.Context, node int, duration time.Duration) error{
 	"kill":          (*injector).killNode,
 	"restart":       (*injector).restartNode,
+	"catch-up":      (*injector).killNodeUnderLoad,
 	"crash-loop":    (*injector).crashNodeRepeatedly,
 	"kill-majority": (*injector).killMajority,
 	"kill-all":      (*injector).killAllNodes,

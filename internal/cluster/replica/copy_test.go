@@ -1,0 +1,149 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
+)
+
+const missedRecordCount = 40
+
+// startClusterWithLaggingNode leaves c down, after it missed records that both partitions store.
+func startClusterWithLaggingNode(t *testing.T) *testCluster {
+	c := startCluster(t, Config{MaxTransferBytes: 1000, ScrubInterval: time.Hour})
+	c.crashNodes(c.c)
+	for index := range protocol.PartitionID(missedRecordCount) {
+		c.commitAttempt(c.newAttempt(index%2, 1-index%2), c.a, c.b)
+	}
+	c.requireCaughtUp(c.a, c.b)
+	return c
+}
+
+// separatePeers leaves c one peer per partition: a for 0, and b for 1.
+func (c *testCluster) separatePeers() {
+	c.changeMap(func(next *protocol.ClusterMap) {
+		next.Partitions[0].Replicas, next.Partitions[1].Replicas = []protocol.NodeID{"a", "c"}, []protocol.NodeID{"b", "c"}
+	})
+}
+
+// pauseNodes stops the steps of nodes, and loses the messages to them.
+func pauseNodes(nodes ...*testNode) (resume func()) {
+	replicas := make([]*Replica, len(nodes))
+	for index, node := range nodes {
+		replicas[index], node.replica = node.replica, nil
+	}
+	return func() {
+		for index, node := range nodes {
+			node.replica = replicas[index]
+		}
+	}
+}
+
+func TestCatchUpTransfersEachRecordOnce(t *testing.T) {
+	for name, prepare := range map[string]func(*testCluster){
+		"fetch": func(*testCluster) {},
+		"copy":  func(c *testCluster) { c.trimFeed(c.head) },
+		"copy from two peers": func(c *testCluster) {
+			c.trimFeed(c.head)
+			c.separatePeers()
+		},
+		"copy with a dead peer": func(c *testCluster) {
+			c.trimFeed(c.head)
+			c.crashNodes(c.a)
+		},
+		"copy of listed commits": func(c *testCluster) {
+			c.startNodes(c.c)
+			resumePeers := pauseNodes(c.a, c.b)
+			c.runFor(2 * machine.TickInterval)
+			resumePeers()
+			defer pauseNodes(c.c)()
+			c.commitRecords(1, c.a, c.b)
+			c.trimFeed(c.head)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startClusterWithLaggingNode(t)
+			if prepare(c); c.c.replica == nil {
+				c.startNodes(c.c)
+			}
+			c.requireCaughtUp(c.c)
+			require.LessOrEqual(t, c.transferredRecordCount, len(c.commits))
+			for _, attempt := range c.commits {
+				require.Equal(t, 1, c.countCopies(c.c, attempt))
+			}
+		})
+	}
+}
+
+func TestPartitionWithoutPeerStopsNoOtherCopy(t *testing.T) {
+	c := startClusterWithLaggingNode(t)
+	c.trimFeed(c.head)
+	c.separatePeers()
+	c.crashNodes(c.a)
+	c.startNodes(c.c)
+	c.runFor(settleDuration)
+	require.Equal(t, protocol.LookupUnavailable, c.readPartition(c.c, 0))
+	require.Equal(t, protocol.LookupComplete, c.readPartition(c.c, 1))
+	c.startNodes(c.a)
+	c.requireCaughtUp(c.c)
+}
+
+func TestCopyAcceptsRepliesAfterTheirTimeout(t *testing.T) {
+	c := startClusterWithLaggingNode(t)
+	c.trimFeed(c.head)
+	c.startNodes(c.c)
+	for round := 0; round < 30 && !c.c.replica.Status().Ready; round++ {
+		c.a.isDiskStalled, c.b.isDiskStalled = true, true
+		c.runFor(maxTransferTimeout + time.Second)
+		// Only the replies to earlier requests arrive.
+		c.a.isDiskStalled, c.b.isDiskStalled = false, false
+		for range 2 * maxCopyWindow {
+			c.runNode(c.a)
+			c.runNode(c.b)
+		}
+	}
+	require.Positive(t, c.c.env.Probes["replica.transfer_timeout"])
+	require.True(t, c.c.replica.Status().Ready)
+}
+
+func TestNodeWithGapsInAllPartitionsLogsNoPrepares(t *testing.T) {
+	c := startClusterWithLaggingNode(t)
+	c.trimFeed(c.head)
+	c.crashNodes(c.a, c.b)
+	c.startNodes(c.c)
+	c.runFor(time.Second)
+	attempt := c.newAttempt(0, 1)
+	require.Equal(t, protocol.PrepareNotReady, c.prepareAttempt(attempt, c.c).Status)
+	require.Zero(t, c.c.replica.Status().InDoubtCount)
+	c.startNodes(c.a, c.b)
+	c.requireCaughtUp(c.c)
+	require.Equal(t, protocol.PartitionSet{0b11}, c.prepareAttempt(attempt, c.c).Ready)
+}
+
+func TestCopyReplyIsBoundedAndComplete(t *testing.T) {
+	c := startClusterWithLaggingNode(t)
+	c.a.replica.Step(gatewayAddress, &protocol.CopyRequest{Partitions: []protocol.PartitionID{0, 1}, Through: c.head})
+	c.runFor(5 * machine.TickInterval)
+	reply := machinetest.TakeMessages[*protocol.TransferReply](c.a.env)[0].Message
+	recordCount := copySizeFactor*c.config.MaxTransferBytes/getTransferBytes(len(c.commits[0].record)) + 1
+	require.Len(t, reply.Records, recordCount)
+	require.Equal(t, c.commits[recordCount].commit.Position-1, reply.Copy.Covered)
+	require.Len(t, slices.Concat(reply.Copy.Positions...), 2*recordCount)
+}
+
+func TestShortGapDoesNotWaitForALongCopy(t *testing.T) {
+	const head = 1000
+	for expected, cursors := range map[uint64][]uint64{0: {0, 100, 400}, 980: {0, 980, 990}} {
+		var candidates []*partition
+		for _, cursor := range cursors {
+			candidates = append(candidates, &partition{copy: partitionCopy{cursor: cursor}})
+		}
+		require.Equal(t, expected, chooseCopyCursor(candidates, head))
+	}
+}
