@@ -78,7 +78,7 @@ func (o options) listExperiments() []experiment {
 		{"postgresql", storm, newPeer(startPostgres, 64, 1)},
 		{"tagstore", storm, tagstore},
 		{"postgresql", newOnSale(workload.StyleLimit), newPeer(startPostgres, 16, 512)},
-		{"valkey", newOnSale(workload.StyleLimit), newPeer(startValkey, 2, 512)},
+		{"valkey", newOnSale(workload.StyleLimit), newPeer(startValkey, 4, 800)},
 		{"tagstore-limit", newOnSale(workload.StyleLimit), tagstore},
 		{"tagstore-decide", newOnSale(workload.StyleDecide), tagstore},
 	}
