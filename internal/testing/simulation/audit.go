@@ -45,6 +45,7 @@ func (c *cluster) auditCluster() {
 	// A delayed heartbeat renews the lease of a dead gateway, so those must have arrived too.
 	c.waitUntil(max(0, c.network.lastLeaseRenewal-c.now)+inDoubtTimeout, func() error { return c.checkProcesses((*process).checkNothingInDoubt) })
 	c.waitUntil(recoveryTimeout, func() error { return c.checkProcesses((*process).checkFeedTrimmed) })
+	c.waitUntil(answerTimeout, func() error { return c.checkProcesses((*process).checkNoLockWaiters) })
 	c.waitUntil(recoveryTimeout, c.checkReplicaContents)
 	c.waitUntil(recoveryTimeout, c.checkHealthRestored)
 	c.waitUntil(recoveryTimeout, c.recordFinalLog)
@@ -226,6 +227,11 @@ func (c *cluster) recordFinalLog() error {
 	}
 	if !slices.IsSortedFunc(events, func(a, b dcb.SequencedEvent) int { return a.Timestamp.Compare(b.Timestamp) }) {
 		c.reportViolation("the timestamps of the final log decrease")
+	}
+	for _, check := range c.clients.logChecks {
+		if err := check(events); err != nil {
+			c.reportViolation("%w", err)
+		}
 	}
 	c.clients.history.RecordLog(events)
 	return nil

@@ -25,6 +25,8 @@ type clients struct {
 	isRunning bool
 	// head is the highest position that any answer has named.
 	head uint64
+	// logChecks cover the answers that the history does not.
+	logChecks []logCheck
 }
 
 // gatewayLane counts the calls that a lane still has to answer.
@@ -73,6 +75,9 @@ func (c *cluster) useLane(submit func(*gatewayLane)) {
 
 func (c *cluster) submitOperation() {
 	generator, head := c.clients.generator, c.clients.head
+	if c.drawOneIn(6) {
+		drawElement(c.random, c.submitLockedWriters, c.submitLockedWriters, c.submitWithKeyLookup)()
+	}
 	c.useLane(func(lane *gatewayLane) {
 		switch percentile := c.random.IntN(100); {
 		case percentile < 35:
@@ -163,8 +168,17 @@ func submitCall[Request interface{ Validate() error }, Result any](
 }
 
 func (c *cluster) submitAppend(lane *gatewayLane, request *dcb.AppendRequest) *outcome[dcb.AppendResult] {
-	finish := c.clients.history.BeginAppend(c.now, request)
-	return submitCall(c, lane, lane.SubmitAppends, request, func(result dcb.AppendResult, err error) {
+	return c.submitAppendAs(lane, backend.Caller{MayRead: true}, request, request)
+}
+
+// submitAppendAs adds recorded, which must be equivalent to request, to the history.
+func (c *cluster) submitAppendAs(lane *gatewayLane, caller backend.Caller, request, recorded *dcb.AppendRequest) *outcome[dcb.AppendResult] {
+	finish := c.clients.history.BeginAppend(c.now, recorded)
+	submit := func(calls []backend.AppendCall) {
+		calls[0].Caller = caller
+		lane.SubmitAppends(calls)
+	}
+	return submitCall(c, lane, submit, request, func(result dcb.AppendResult, err error) {
 		c.writeTrace("append %q: %+v %v", request.IdempotencyKey, result, err)
 		c.clients.head = max(c.clients.head, result.LastPosition)
 		finish(c.now, result, err)
