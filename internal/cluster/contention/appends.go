@@ -130,7 +130,8 @@ func (t *Table) removeWait(attempt protocol.AttemptID, wait *appendWait) {
 	}
 }
 
-// RecordVerdict must follow every verdict. A commit must directly follow its call of MustWait.
+// RecordVerdict must follow every verdict. A commit must be the subject of the latest
+// call of MustWait, and the host's decided head must include it.
 func (t *Table) RecordVerdict(lease protocol.LeaseID, request *protocol.CommitRequest, verdict *protocol.Verdict) {
 	if len(t.locks) == 0 {
 		return

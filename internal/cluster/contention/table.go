@@ -129,7 +129,7 @@ func (t *Table) Apply(lease protocol.LeaseID, operation *protocol.LockOperation)
 
 // Advance sends the grants whose positions have committed, and applies the timeouts.
 func (t *Table) Advance() {
-	if len(t.locks) == 0 {
+	if len(t.locks)+len(t.handoffQueue) == 0 {
 		return
 	}
 	t.sendCommittedGrants()

@@ -100,6 +100,7 @@ func (g *Gateway) sendCommitBatch(batch *commitBatch) {
 		}
 	}
 	s.sentAt = g.now
+	g.sendLockOperations()
 	g.sendToLeader(&protocol.CommitBatch{
 		Lease: s.lease, Number: batch.number, MapVersion: batch.mapVersion, Requests: batch.requests, Timestamps: batch.timestamps,
 		BatchWatermark: s.batches.start, Watermark: s.getSequence(g.appends.start),

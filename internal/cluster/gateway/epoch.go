@@ -22,6 +22,8 @@ type epoch struct {
 	number uint64
 	// nextAt is the earliest start of the next epoch of a busy lane.
 	nextAt time.Duration
+	// duration is the time from the start of this epoch to nextAt.
+	duration time.Duration
 	// incompleteCount counts the epoch's appends that are not ready to commit, and
 	// waitingCount the appends whose prepares wait for the next epoch.
 	incompleteCount, waitingCount int
@@ -73,9 +75,9 @@ func (g *Gateway) flushEpoch() {
 
 func (g *Gateway) startEpoch() {
 	g.forwardBatches()
-	frameCount := g.flushPeers()
+	duration := time.Duration(g.flushPeers()) * g.config.FrameInterval
 	g.epoch = epoch{
-		number: g.epoch.number + 1, nextAt: g.now + time.Duration(frameCount)*g.config.FrameInterval,
+		number: g.epoch.number + 1, nextAt: g.now + duration, duration: duration,
 		incompleteCount: g.epoch.waitingCount, firstWaitingLookup: g.lookups.scans.getEnd(),
 	}
 	g.stages.recordEpoch(g.epoch.number, g.now)

@@ -159,7 +159,6 @@ func (g *Gateway) Flush() {
 		g.expireContendedItems()
 		g.hotTags.publishRates(elapsed)
 	}
-	g.sendLockOperations()
 	g.hedgeLookups()
 	g.advanceAppends()
 	g.resendForwarded()

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -13,10 +12,15 @@ import (
 // lane holds the claims of its chains (claims.go), the tentative states that they
 // received (handoffs.go), and the appends and conflict replies that wait (waits.go).
 
+// lockWaitTimeout bounds how long a lock delays an append or a conflict reply.
+// It exceeds dcb.LockYieldTimeout, so it expires only in a long queue or after a lost message.
+const lockWaitTimeout = time.Second
+
 // lockLink holds state that is valid for one lease and one leader.
 type lockLink struct {
 	generation uint64
 	unsent     []protocol.LockOperation
+	sentAt     time.Duration
 	// lastID is that of the latest claim of any kind.
 	lastID uint64
 
@@ -56,15 +60,25 @@ func (g *Gateway) queueLockOperation(operation protocol.LockOperation) {
 	}
 }
 
-// sendLockOperations must precede the commit batches of the same flush, because
-// a release has to reach the leader before the attempt that it names.
-func (g *Gateway) sendLockOperations() {
-	if l := &g.locks; len(l.unsent) > 0 {
-		if g.leader.node != "" && g.session.lease != 0 {
-			g.sendToSequencer(g.leader.node, &protocol.LockBatch{Lease: g.session.lease, Operations: l.unsent})
-		}
-		l.unsent = nil
+// flushLockOperations sends the operations that no commit batch has taken along. They
+// get a frame of their own at most twice per epoch, and at once in an idle lane.
+func (g *Gateway) flushLockOperations() {
+	if dueAt := g.locks.sentAt + g.epoch.duration/2; g.now >= dueAt || !g.isAwaitingPeers() {
+		g.sendLockOperations()
+	} else if len(g.locks.unsent) > 0 {
+		g.env.ScheduleFlush(dueAt)
 	}
+}
+
+// sendLockOperations must precede every commit batch, because a release has to
+// reach the leader before the attempt that it names.
+func (g *Gateway) sendLockOperations() {
+	l := &g.locks
+	if len(l.unsent) > 0 && g.leader.node != "" {
+		l.sentAt = g.now
+		g.sendToSequencer(g.leader.node, &protocol.LockBatch{Lease: g.session.lease, Operations: l.unsent})
+	}
+	l.unsent = nil
 }
 
 // observeGeneration reports whether generation is that of the latest known leader.
@@ -95,7 +109,7 @@ func (g *Gateway) resetLocks() {
 // listByID returns the values of byID in an order that a simulation can repeat.
 func listByID[Value any](byID map[uint64]Value) []Value {
 	values := make([]Value, 0, len(byID))
-	for _, id := range slices.SortedFunc(maps.Keys(byID), cmp.Compare) {
+	for _, id := range slices.Sorted(maps.Keys(byID)) {
 		values = append(values, byID[id])
 	}
 	return values
@@ -131,7 +145,3 @@ func (g *Gateway) sweepLocks() {
 		}
 	}
 }
-
-// lockWaitTimeout bounds how long a lock delays an append or a conflict reply.
-// It exceeds dcb.LockYieldTimeout, so it expires only in a long queue or after a lost message.
-const lockWaitTimeout = time.Second

@@ -49,6 +49,9 @@ func (g *Gateway) flushSession(mayCommit bool) {
 		if g.now-s.sentAt >= heartbeatInterval {
 			g.sendCommitBatch(&commitBatch{mapVersion: g.topology.clusterMap.Version})
 		}
+		fallthrough
+	default:
+		g.flushLockOperations()
 	}
 }
 

@@ -54,8 +54,7 @@ func (g *Gateway) applyVerdict(a *appendOperation, verdict *protocol.Verdict) {
 	case protocol.VerdictWait:
 		g.handleWaitVerdict(a, verdict.LogIndex)
 	case protocol.VerdictLeaderChanged:
-		a.markFailedDependency()
-		g.handleDependencyVerdict(a)
+		g.refuseDependent(a)
 	case protocol.VerdictDependencyFailed:
 		g.handleDependencyVerdict(a)
 	case protocol.VerdictGuardFailed:
@@ -102,12 +101,21 @@ func (g *Gateway) handleDependencyVerdict(a *appendOperation) {
 		g.retryAppend(a)
 		return
 	}
+	g.refuseDependent(a)
+}
+
+func (g *Gateway) refuseDependent(a *appendOperation) {
 	g.finishAppend(a, dcb.AppendResult{}, &dcb.Error{
 		Code: dcb.CodeDependencyFailed, Message: "a chain member that this append depends on did not commit",
 	})
 }
 
 func (g *Gateway) refuseConflict(a *appendOperation, guardIndex int, position uint64) {
+	if a.commit.Generation != 0 && a.commit.Generation != g.locks.generation {
+		// The position of the handoff may never have committed.
+		g.refuseDependent(a)
+		return
+	}
 	conflict := &dcb.Error{
 		Code: dcb.CodeConflict, Message: "the condition matches the event at position " + strconv.FormatUint(position, 10), Position: position,
 	}

@@ -23,7 +23,11 @@ import (
 )
 
 // loadShape is the offered load: each generator keeps pipelineDepth batches outstanding.
-type loadShape struct{ generatorCount, pipelineDepth, batchSize int }
+type loadShape struct {
+	generatorCount, pipelineDepth, batchSize int
+	// locksPromos acquires and releases the lock of each promo code around its purchase.
+	locksPromos bool
+}
 
 var benchmarkHasher = protocol.Hasher{PartitionCount: 64}
 
@@ -125,12 +129,30 @@ func (g *loadGenerator) Flush() {
 		for index := range requests {
 			requests[index] = purchases[index].buildRequest(g.Random(), g.sentBatches*uint64(g.batchSize)+uint64(index)+1, g.head)
 		}
+		if g.locksPromos {
+			g.sendLockBatch(requests)
+		}
 		g.sentBatches++
 		g.Send(g.leader, &protocol.CommitBatch{
 			Lease: g.lease, Number: g.sentBatches, MapVersion: 1, Requests: requests,
 			BatchWatermark: g.decidedBatches + 1, Watermark: g.decidedBatches*uint64(g.batchSize) + 1,
 		})
 	}
+}
+
+func (g *loadGenerator) sendLockBatch(requests []protocol.CommitRequest) {
+	batch := &protocol.LockBatch{Lease: g.lease}
+	for index := range requests {
+		request := &requests[index]
+		if request.Writer.Chain = 1; len(request.Guards) == len(purchase{}.guards) {
+			name := request.Guards[2].Item.Tags[0]
+			request.EndsHold, request.WaitCount = true, protocol.MaxWaitCount
+			batch.Operations = append(batch.Operations,
+				protocol.LockOperation{ID: request.Sequence, Name: name, Item: protocol.Item{Types: request.Guards[2].Item.Types}, Writer: request.Writer, NoteFormat: 1, AcceptsHandoff: true},
+				protocol.LockOperation{Kind: protocol.LockRelease, ID: request.Sequence, Name: name, Sequence: request.Sequence, Note: make([]byte, 16)})
+		}
+	}
+	g.Send(g.leader, batch)
 }
 
 // purchase holds the slices of one request of the on-sale workload: an event
@@ -204,6 +226,9 @@ func BenchmarkCommit(b *testing.B) {
 			measureCommits(b, loadShape{generatorCount: 4, pipelineDepth: 8, batchSize: batchSize})
 		})
 	}
+	b.Run("batch=512,locks", func(b *testing.B) {
+		measureCommits(b, loadShape{generatorCount: 4, pipelineDepth: 8, batchSize: 512, locksPromos: true})
+	})
 	b.Run("idle", func(b *testing.B) { measureCommits(b, loadShape{generatorCount: 1, pipelineDepth: 1, batchSize: 1}) })
 }
 

@@ -129,6 +129,7 @@ func TestDroppedProposalLeavesNoWindowEntry(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	lease := c.grantLease()
 	leader, followers := c.waitForLeader()
+	generation := callLeader[*protocol.VerdictBatch](c, &protocol.CommitBatch{Lease: lease}).Generation
 	// Raft drops proposals during a transfer, which here never completes.
 	followers[0].isolated = true
 	leader.member.node.TransferLeader(followers[0].memberID)
@@ -143,6 +144,11 @@ func TestDroppedProposalLeavesNoWindowEntry(t *testing.T) {
 	require.Empty(t, takeReplies[*protocol.VerdictBatch](c))
 
 	require.EqualValues(t, 1, requireVerdict(c, buildBatch(lease, 1, 0), protocol.VerdictCommitted).Verdicts[0].Position)
+
+	// A handoff may have named the dropped position, although the term is the same.
+	dependent := buildBatch(lease, 2, 1)
+	dependent.Requests[0].Generation = generation
+	require.Equal(t, generation>>32, requireVerdict(c, dependent, protocol.VerdictLeaderChanged).Generation>>32)
 }
 
 func TestIsolatedLeaderReleasesNoVerdictOrHead(t *testing.T) {

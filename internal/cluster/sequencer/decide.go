@@ -166,5 +166,6 @@ func (l *leader) sendVerdicts(to protocol.Address, reply *protocol.VerdictBatch,
 	if mapVersion < l.state.clusterMap.Version && slices.ContainsFunc(reply.Verdicts, isRetry) {
 		reply.Map = l.state.clusterMap
 	}
+	l.sendLockNotices(reply.Lease)
 	l.env.Send(to, reply)
 }

@@ -48,8 +48,9 @@ type leader struct {
 
 	generation uint64
 	locks      *contention.Table
-	// notifiedLeases have unsent lock notices.
+	// notifiedLeases may have unsent lock notices, which are due at noticesDueAt.
 	notifiedLeases []protocol.LeaseID
+	noticesDueAt   time.Duration
 
 	// open accumulates the entry that will have nextIndex.
 	open      command

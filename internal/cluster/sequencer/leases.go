@@ -18,7 +18,7 @@ type leaderLease struct {
 	// pendingBatches holds the MapVersion of each batch that is decided but not applied.
 	pendingBatches map[uint64]uint64
 	committed      sequenceSet
-	// notices are sent to address, the sender of the latest batch, at the end of the flush.
+	// notices are sent to address, the sender of the latest batch.
 	address protocol.Address
 	notices []protocol.LockNotice
 }

@@ -8,6 +8,13 @@ import (
 
 // This file connects the lock table to the leader.
 
+const (
+	// noticeFrameInterval is the least mean time between two frames that carry only lock
+	// notices. Up to maxNoticeBurst of them leave at once, so a lone handover never waits.
+	noticeFrameInterval = 500 * time.Microsecond
+	maxNoticeBurst      = 8
+)
+
 // getNextGeneration returns a number that exceeds that of every earlier leader on
 // any node. A term is not enough: a member can discard its leader and create another.
 func (m *member) getNextGeneration() uint64 {
@@ -24,16 +31,34 @@ func (l *leader) handleLockBatch(from protocol.Address, batch *protocol.LockBatc
 	}
 }
 
-// sendLockNotices sends one message to each lane that has notices.
-func (l *leader) sendLockNotices() {
-	l.locks.Advance()
+// flushLockNotices sends the notices that no verdicts have taken along.
+func (l *leader) flushLockNotices() {
+	now := l.env.Now()
+	if len(l.notifiedLeases) == 0 {
+		return
+	}
+	if now < l.noticesDueAt {
+		l.env.ScheduleFlush(l.noticesDueAt)
+		return
+	}
+	l.noticesDueAt = max(l.noticesDueAt, now-maxNoticeBurst*noticeFrameInterval)
 	for _, id := range l.notifiedLeases {
-		if tracked := l.leases[id]; tracked != nil {
-			l.env.Send(tracked.address, &protocol.LockNotices{Lease: id, Generation: l.generation, Notices: tracked.notices})
-			tracked.notices = nil
+		if l.sendLockNotices(id) {
+			l.noticesDueAt += noticeFrameInterval
 		}
 	}
 	l.notifiedLeases = l.notifiedLeases[:0]
+}
+
+// sendLockNotices reports whether the lease id had any notices.
+func (l *leader) sendLockNotices(id protocol.LeaseID) bool {
+	tracked := l.leases[id]
+	if tracked == nil || len(tracked.notices) == 0 {
+		return false
+	}
+	l.env.Send(tracked.address, &protocol.LockNotices{Lease: id, Generation: l.generation, Notices: tracked.notices})
+	tracked.notices = nil
+	return true
 }
 
 // lockHost implements contention.Host.

@@ -164,8 +164,9 @@ func (s *Sequencer) advanceMember() error {
 		if err := s.member.processReady(); err != nil {
 			return err
 		}
+		s.leader.locks.Advance()
 		s.leader.releaseReplies()
-		s.leader.sendLockNotices()
+		s.leader.flushLockNotices()
 	}
 	s.adoptMap(s.state.clusterMap)
 	s.member.compactIfDue()

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/contention"
 	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/replica"
@@ -111,6 +112,7 @@ func (n *Node) collectRoleMetrics(sink metricSink) {
 		sink.addGauge("sequencer_term", "Raft term.", float64(status.Term))
 		sink.addGauge("sequencer_head_position", "Highest position that the voter has applied.", float64(status.Head))
 		sink.addGauge("sequencer_leases", "Live gateway leases.", float64(status.LeaseCount))
+		sink.addLockMetrics(status.Locks)
 		sink.addGauge("sequencer_feed_commits", "Commits retained for replicas.", float64(status.FeedCommitCount))
 	}
 	if n.replica.loop != nil {
@@ -122,6 +124,16 @@ func (n *Node) collectRoleMetrics(sink metricSink) {
 		sink.addGauge("replica_acknowledging_partitions", "Hosted partitions in whose quorums the node counts.", float64(status.ReadyPartitionCount))
 		sink.addCounter("replica_transferred_bytes_total", "Uncompressed records received from other replicas.", status.TransferredBytes)
 		sink.addFlag("disk_full", "1 while appends are refused for lack of disk space.", status.DiskFull)
+	}
+}
+
+func (s metricSink) addLockMetrics(statistics contention.Statistics) {
+	s.addGauge("locks", "Locks that the sequencer leader tracks, held or free.", float64(statistics.LockCount))
+	for kind, queue := range statistics.Queues {
+		labels := prometheus.Labels{"kind": contention.ClaimKind(kind).String()}
+		s.addMetric(prometheus.GaugeValue, "lock_waiters", "Writers that wait for a lock.", labels, float64(queue.WaiterCount))
+		s.addMetric(prometheus.CounterValue, "lock_grants_total", "Writers that got a lock from the current leader.", labels, float64(queue.GrantCount))
+		s.addMetric(prometheus.CounterValue, "lock_wait_seconds_total", "Time that those writers were queued.", labels, queue.WaitDuration.Seconds())
 	}
 }
 

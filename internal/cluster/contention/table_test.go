@@ -1,0 +1,280 @@
+package contention
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+func TestEveryKindOfWriterIsServedInArrivalOrder(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "show")
+	first, second := newAppend(2, "show"), newAppend(5, "show")
+	h.False(h.submitAttempt(first))
+	h.acquireForRetry(3, "show")
+	h.acquireLock(4, "show")
+	h.False(h.submitAttempt(second))
+	h.True(h.submitAttempt(newMember(1, "show")))
+	h.expectNotices("1: yield")
+	h.Equal([claimKindCount]QueueStatistics{{WaiterCount: 1, GrantCount: 1}, {WaiterCount: 2}, {WaiterCount: 1}}, h.GetStatistics().Queues)
+
+	h.releaseLock(1, "show", "", nil)
+	h.expectNotices("2: resubmit", "5: resubmit")
+	h.True(h.submitAttempt(second))
+	h.refuseAttempt(first)
+	h.expectNotices("3: retry, contended")
+	h.False(h.submitAttempt(newAppend(6, "show")))
+	h.True(h.submitAttempt(newConditionalAppend(3, "show")))
+	h.expectNotices()
+	h.commitAll()
+	h.expectNotices("4: granted, unchanged in (103, 103], contended")
+}
+
+func TestOnlyMatchingEventsWaitOrCountAsChanges(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "show")
+	audit := newAppend(2, "show")
+	audit.Events[0].Type = hasher.HashType("Audited")
+	h.True(h.submitAttempt(audit))
+	h.True(h.submitAttempt(newAppend(2, "other")))
+	h.commitAll()
+	h.releaseLock(1, "show", "", nil)
+	h.acquireLock(3, "show")
+	h.releaseLock(3, "show", "", nil)
+	h.acquireLock(4, "show", withAllTypes)
+	h.expectNotices("3: granted, unchanged in (50, 102]", "4: granted, unchanged in (101, 102]")
+}
+
+func TestLockOfATypeDelaysItsEvents(t *testing.T) {
+	h := newHarness(t)
+	h.acquireLock(1, "", withAllTypes, func(o *protocol.LockOperation) { o.Name = sold[0] })
+	h.False(h.submitAttempt(newAppend(2)))
+}
+
+func TestTokensAreServedInRotation(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "show")
+	for chain := uint64(2); chain <= 4; chain++ {
+		h.acquireLock(chain, "show")
+	}
+	h.acquireLock(5, "show", withOtherToken)
+	h.acquireLock(6, "show", withOtherToken)
+	for _, step := range [][2]uint64{{1, 2}, {2, 5}, {5, 3}, {3, 6}, {6, 4}} {
+		h.releaseLock(step[0], "show", "", nil)
+		h.EqualValues(step[1], h.locks[hasher.HashTag("show")].holder.owner.lease)
+	}
+}
+
+func TestNoteReachesOnlyTheSameTokenAndFormat(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "promo")
+	h.releaseLock(1, "promo", "seven", nil)
+	for chain, option := range []requestOption{withOtherToken, withOtherFormat, func(o *protocol.LockOperation) { o.Position = 100 }, withHandoff} {
+		h.acquireLock(uint64(chain+2), "promo", option)
+		h.releaseLock(uint64(chain+2), "promo", "", nil)
+	}
+	const granted = ": granted, unchanged in (50, 100]"
+	h.expectNotices("2"+granted, "3"+granted, "4"+granted, "5"+granted+", note seven at 100")
+}
+
+func TestDrainingHandoverWaitsForTheCommit(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "promo")
+	last := newMember(1, "promo")
+	h.releaseLock(1, "promo", "seven", last)
+	h.acquireLock(2, "promo")
+	h.False(h.submitAttempt(newAppend(3, "promo")))
+	h.True(h.submitAttempt(last))
+	h.Advance()
+	h.expectNotices()
+	h.commitAll()
+	h.expectNotices("2: granted, unchanged in (101, 101], note seven at 101, contended")
+}
+
+func TestGrantWaitsForTheCommitOfANoteThatChangedNothing(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "promo")
+	last := newMember(1, "show")
+	h.releaseLock(1, "promo", "seven", last)
+	h.True(h.submitAttempt(last))
+	h.acquireLock(2, "promo")
+	h.expectNotices()
+	h.commitAll()
+	h.expectNotices("2: granted, unchanged in (50, 101], note seven at 101")
+}
+
+func TestGrantSaysNothingAboutCommitsDuringTheHold(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "show")
+	h.True(h.submitAttempt(newMember(1, "show")))
+	h.releaseLock(1, "show", "", nil)
+	h.acquireLock(1, "show")
+	h.True(h.submitAttempt(newMember(1, "show")))
+	h.commitAll()
+	h.expectNotices("1: granted, unchanged in (101, 101]")
+}
+
+func TestHandoffsRunAheadOfTheirAttempts(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "promo")
+	first, second := newMember(1, "promo"), newMember(2, "promo")
+	h.releaseLock(1, "promo", "one", first)
+	h.acquireLock(2, "promo", withHandoff)
+	h.releaseLock(2, "promo", "two", second)
+	h.acquireLock(3, "promo", withHandoff)
+	h.acquireLock(4, "promo", withHandoff, withOtherToken)
+	h.expectNotices("2: handed off, note one at 0", "3: handed off, note two at 0", "3: yield")
+
+	h.True(h.submitAttempt(first))
+	h.releaseLock(3, "promo", "", nil)
+	h.expectNotices("2: handoff decided at 101")
+	h.refuseAttempt(second)
+	h.commitAll()
+	h.expectNotices("3: handoff decided at 0", "4: granted, unchanged in (101, 101]")
+	h.Zero(h.noteBytes)
+}
+
+func TestUnresponsiveWritersOnlyDelayOthers(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "show")
+	h.advanceTime(2 * dcb.LockYieldTimeout)
+	h.False(h.submitAttempt(newAppend(2, "show")))
+	h.acquireForRetry(3, "show")
+	for chain := uint64(4); chain <= 6; chain++ {
+		h.acquireLock(chain, "show")
+	}
+	h.expiredLease = 4
+	h.advanceTime(dcb.LockYieldTimeout - timerInterval)
+	h.expectNotices("1: yield")
+	h.advanceTime(timerInterval)
+	h.expectNotices("2: resubmit")
+	h.advanceTime(appendsHoldTimeout)
+	h.expectNotices("3: retry, contended")
+	h.advanceTime(retryHoldTimeout)
+	h.expectNotices("5: granted, unchanged in (50, 100], contended")
+	h.releaseLock(5, "show", "lost", newMember(5, "show"))
+	h.advanceTime(dcb.LockYieldTimeout)
+	h.expectNotices("6: granted, unchanged in (50, 100]")
+	h.Empty(h.waits)
+	h.Empty(h.waitingChains)
+	h.Empty(h.handoffs)
+}
+
+func TestWritersThatNeverRetryStopGettingTheLock(t *testing.T) {
+	h := newHarness(t)
+	h.acquireForRetry(1, "show")
+	h.advanceTime(retryHoldTimeout)
+	h.acquireForRetry(1, "show")
+	h.True(h.submitAttempt(newAppend(2, "show")))
+	h.advanceTime(retryBlockDuration)
+	h.acquireForRetry(1, "show")
+	h.False(h.submitAttempt(newAppend(2, "show")))
+}
+
+func TestRetryOnSeveralTagsQueuesForTheHeldOne(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "show")
+	h.acquireForRetry(2, "section", "show")
+	h.expectNotices("1: yield")
+}
+
+func TestAppendKeepsOneLockWhileItWaitsForAnother(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "source")
+	h.holdLock(2, "target")
+	transfer := newAppend(3, "source", "target")
+	h.False(h.submitAttempt(transfer))
+	h.releaseLock(1, "source", "", nil)
+	h.acquireLock(1, "source")
+	h.False(h.submitAttempt(transfer))
+	h.releaseLock(2, "target", "", nil)
+	h.expectNotices("1: yield", "3: resubmit", "2: yield", "3: resubmit")
+	h.True(h.submitAttempt(transfer))
+	h.commitAll()
+	h.expectNotices("1: granted, unchanged in (101, 101]")
+}
+
+func TestChainsThatWriteToEachOthersItemsDoNotDeadlock(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "a")
+	h.holdLock(2, "b")
+	h.False(h.submitAttempt(newMember(1, "a", "b")))
+	h.False(h.submitAttempt(newMember(2, "a", "b")))
+	for chain, tag := range []string{"a", "b"} {
+		dependent := newMember(uint64(chain+1), tag)
+		dependent.Sequence++
+		h.releaseLock(uint64(chain+1), tag, "", dependent)
+	}
+	h.expectNotices("2: yield", "1: yield", "2: resubmit", "1: resubmit")
+}
+
+func TestAppendWaitsABoundedNumberOfTimes(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "show")
+	a := newAppend(2, "show")
+	for range protocol.MaxWaitCount {
+		h.False(h.submitAttempt(a))
+	}
+	h.True(h.submitAttempt(a))
+}
+
+func TestRepeatedAndCanceledRequests(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "show")
+	for _, chain := range []uint64{2, 3, 2, 1} {
+		h.acquireLock(chain, "show")
+	}
+	h.releaseLock(2, "show", "not the holder", nil)
+	h.releaseLock(1, "show", "", nil)
+	h.expectNotices("1: yield", "1: granted, unchanged in (50, 100], contended", "3: granted, unchanged in (50, 100]")
+}
+
+func TestMemoryIsBounded(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "hot")
+	h.acquireLock(2, "hot")
+	largeNote := string(bytes.Repeat([]byte{1}, dcb.MaxLockNoteBytes))
+	for index := range 2*maxLockCount + 1000 {
+		tag, note := strconv.Itoa(index), ""
+		if index < 2*maxNoteBytes/dcb.MaxLockNoteBytes {
+			note = largeNote
+		}
+		h.Apply(3, &protocol.LockOperation{ID: 3, Name: hasher.HashTag(tag), NoteFormat: 1})
+		h.releaseLock(3, tag, note, nil)
+		if h.notices = nil; h.noteBytes > maxNoteBytes+len(note) || len(h.locks) > maxLockCount {
+			t.Fatalf("%d locks have %d bytes of notes", len(h.locks), h.noteBytes)
+		}
+	}
+	h.False(h.submitAttempt(newAppend(4, "hot")), "a lock with waiters is never evicted")
+	for range maxLockCount / maxEvictionSteps * 2 {
+		h.advanceTime(idleTimeout)
+	}
+	h.Empty(h.locks)
+}
+
+// quietHost drops all notices.
+type quietHost struct{ *harness }
+
+func (quietHost) Notify(protocol.LeaseID, protocol.LockNotice) {}
+
+// BenchmarkHandover measures one acquisition and release among 50,000 locks, with the append between them.
+func BenchmarkHandover(b *testing.B) {
+	h := newHarness(b)
+	h.Table = NewTable(quietHost{h})
+	member, note := newMember(1, "customer", "show", "promo"), make([]byte, 16)
+	member.EndsHold = true
+	for b.Loop() {
+		number := rand.Uint64N(50_000)
+		name := protocol.Fingerprint{High: number, Low: number * 0x9e3779b97f4a7c15}
+		member.Sequence, member.Events[0].Tags[2] = member.Sequence+1, name
+		h.Apply(1, &protocol.LockOperation{ID: 1, Name: name, Item: protocol.Item{Types: sold}, Writer: member.Writer, NoteFormat: 1})
+		h.Apply(1, &protocol.LockOperation{Kind: protocol.LockRelease, ID: 1, Name: name, Sequence: member.Sequence, Note: note})
+		h.submitAttempt(member)
+		h.now += timerInterval / 150
+		h.commitAll()
+	}
+}

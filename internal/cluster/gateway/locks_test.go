@@ -1,0 +1,231 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
+)
+
+const firstGeneration = 5
+
+// lockHarness adds one lock client, whose chain has the ID 1.
+type lockHarness struct {
+	*harness
+	client     backend.LockClient
+	yieldCount int
+}
+
+func newLockHarness(t *testing.T) *lockHarness {
+	h := &lockHarness{harness: newHarness(t)}
+	h.client.Yield = func(uint64, dcb.LockName) { h.yieldCount++ }
+	h.deliverNotices(firstGeneration)
+	return h
+}
+
+func (h *harness) deliverNotices(generation uint64, notices ...protocol.LockNotice) {
+	h.deliverMessage("a", &protocol.LockNotices{Lease: firstLease, Generation: generation, Notices: notices})
+}
+
+func (h *harness) takeLockOperations() (operations []protocol.LockOperation) {
+	for _, sent := range machinetest.TakeMessages[*protocol.LockBatch](h.env) {
+		operations = append(operations, sent.Message.Operations...)
+	}
+	return operations
+}
+
+func (h *harness) takeLockOperation(expected protocol.LockOperationKind) protocol.LockOperation {
+	h.Helper()
+	operations := h.takeLockOperations()
+	require.Len(h, operations, 1)
+	require.Equal(h, expected, operations[0].Kind)
+	return operations[0]
+}
+
+func (h *lockHarness) submitLockCall(call backend.LockCall) {
+	call.Client = &h.client
+	h.backend.SubmitLocks([]backend.LockCall{call})
+	h.gateway.Flush()
+}
+
+// requestLock returns the claim's ID.
+func (h *lockHarness) requestLock() (uint64, *outcome[dcb.LockGrant]) {
+	grant := &outcome[dcb.LockGrant]{}
+	h.submitLockCall(backend.LockCall{Request: &dcb.LockRequest{ChainID: 1, Name: dcb.LockName{Tag: "hot"}}, Done: grant.recordResult})
+	return h.takeLockOperation(protocol.LockAcquire).ID, grant
+}
+
+func (h *lockHarness) acquireLock(notice protocol.LockNotice) dcb.LockGrant {
+	var grant *outcome[dcb.LockGrant]
+	notice.ID, grant = h.requestLock()
+	h.deliverNotices(firstGeneration, notice)
+	require.True(h, grant.done)
+	return grant.result
+}
+
+func (h *lockHarness) releaseAfterMember() {
+	h.submitLockCall(backend.LockCall{Release: &dcb.LockRelease{ChainID: 1, Name: dcb.LockName{Tag: "hot"}, LastIndex: 1, Note: []byte("state")}})
+}
+
+func (h *lockHarness) submitMember(handoffID uint64) *outcome[dcb.AppendResult] {
+	request := newConditionalRequest("hot", 0)
+	request.Condition.Chain = &dcb.ChainLink{ID: 1, Index: 1, HandoffIDs: []uint64{handoffID}}
+	if handoffID == 0 {
+		request.Condition.After = initialHead
+	}
+	return h.submitAppend(request)
+}
+
+// newHandoffHarness returns a lane with a prepared member that depends on the undecided handoff number 9.
+func newHandoffHarness(t *testing.T) (h *lockHarness, handoffID uint64, member *outcome[dcb.AppendResult]) {
+	h = newLockHarness(t)
+	handoffID = h.acquireLock(protocol.LockNotice{Kind: protocol.NoticeHandedOff, Note: []byte("state"), HandoffNumber: 9}).Note.HandoffID
+	member = h.submitMember(handoffID)
+	require.Equal(t, 3, h.acknowledgePrepares("a", "b"))
+	require.Zero(t, h.answerLookups(findNothing))
+	require.Empty(t, h.takeCommitBatches())
+	return h, handoffID, member
+}
+
+func TestMemberIsCheckedAfterItsHandoff(t *testing.T) {
+	h, id, member := newHandoffHarness(t)
+	h.deliverNotices(firstGeneration, protocol.LockNotice{Kind: protocol.NoticeHandoffDecided, ID: id, HandoffNumber: 10, NotePosition: 1005})
+	h.deliverNotices(firstGeneration-1, protocol.LockNotice{Kind: protocol.NoticeHandoffDecided, ID: id, HandoffNumber: 9, NotePosition: 1006})
+	h.deliverNotices(firstGeneration, protocol.LockNotice{Kind: protocol.NoticeHandoffDecided, ID: id, HandoffNumber: 9, NotePosition: 1007})
+	batch := h.takeCommitBatch()
+	require.EqualValues(t, 1007, batch.Requests[0].Guards[0].Checked)
+	require.EqualValues(t, firstGeneration, batch.Requests[0].Generation)
+	h.decideBatch(batch, protocol.Verdict{Code: protocol.VerdictLeaderChanged})
+	require.Equal(t, dcb.CodeDependencyFailed, dcb.GetCode(member.err))
+}
+
+func TestMemberFailsWithoutItsHandoff(t *testing.T) {
+	for name, loseHandoff := range map[string]func(h *lockHarness, id uint64){
+		"failure": func(h *lockHarness, id uint64) {
+			h.deliverNotices(firstGeneration, protocol.LockNotice{Kind: protocol.NoticeHandoffDecided, ID: id, HandoffNumber: 9})
+		},
+		"new leader":  func(h *lockHarness, _ uint64) { h.deliverNotices(firstGeneration + 1) },
+		"lost notice": func(h *lockHarness, _ uint64) { h.advanceTime(lockWaitTimeout + sweepInterval) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h, id, _ := newHandoffHarness(t)
+			loseHandoff(h, id)
+			require.Equal(t, neverCommitted, h.takeCommitBatch().Requests[0].DependsOn)
+		})
+	}
+}
+
+func TestHandoffServesOnlyItsChain(t *testing.T) {
+	h := newLockHarness(t)
+	h.client.Caller.ID = 2
+	h.submitMember(h.acquireLock(protocol.LockNotice{Kind: protocol.NoticeHandedOff, Note: []byte("state"), NotePosition: initialHead}).Note.HandoffID)
+	require.Equal(t, neverCommitted, h.takeCommitBatch().Requests[0].DependsOn)
+}
+
+func TestReleaseNamesAnAttemptThatTheLeaderHasNotSeen(t *testing.T) {
+	h := newLockHarness(t)
+	h.acquireLock(protocol.LockNotice{})
+	h.submitMember(0)
+	h.releaseAfterMember()
+	release := h.takeLockOperation(protocol.LockRelease)
+	h.acknowledgePrepares("a", "b")
+	request := h.takeCommitBatch().Requests[0]
+	require.True(t, request.EndsHold)
+	require.Equal(t, request.Sequence, release.Sequence)
+}
+
+func TestReleaseWaitsForAnOutstandingVerdict(t *testing.T) {
+	for verdict, expectedPosition := range map[protocol.VerdictCode]uint64{protocol.VerdictCommitted: 1001, protocol.VerdictGuardFailed: 0} {
+		h := newLockHarness(t)
+		h.acquireLock(protocol.LockNotice{})
+		h.submitMember(0)
+		h.acknowledgePrepares("a", "b")
+		h.releaseAfterMember()
+		require.Empty(t, h.takeLockOperations())
+		h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: verdict, Position: 1001})
+		release := h.takeLockOperation(protocol.LockRelease)
+		require.Equal(t, expectedPosition, release.Position)
+		require.Zero(t, release.Sequence)
+	}
+}
+
+func TestClaimsOutlastLostMessagesAndLeaders(t *testing.T) {
+	h := newLockHarness(t)
+	id, grant := h.requestLock()
+	h.advanceTime(sessionResendDelay + sweepInterval)
+	require.Equal(t, id, h.takeLockOperation(protocol.LockAcquire).ID)
+	h.deliverNotices(firstGeneration + 1)
+	require.Equal(t, id, h.takeLockOperation(protocol.LockAcquire).ID)
+	h.deliverNotices(firstGeneration+1, protocol.LockNotice{ID: id, Position: initialHead})
+	require.EqualValues(t, initialHead, grant.result.Position)
+	h.deliverNotices(firstGeneration + 2)
+	require.Equal(t, 1, h.yieldCount)
+
+	h.submitLockCall(backend.LockCall{})
+	h.takeLockOperation(protocol.LockRelease)
+	h.deliverNotices(firstGeneration+2, protocol.LockNotice{Kind: protocol.NoticeYield, ID: id})
+	h.takeLockOperation(protocol.LockRelease)
+
+	_, grant = h.requestLock()
+	h.advanceTime(claimTimeout + sweepInterval)
+	require.Equal(t, dcb.CodeUnavailable, dcb.GetCode(grant.err))
+	require.False(t, h.gateway.locks.needsLease())
+}
+
+func TestWaitingAppendIsResubmittedWithoutAnotherWrite(t *testing.T) {
+	for name, endWait := range map[string]func(h *lockHarness, notice protocol.LockNotice){
+		"notice":     func(h *lockHarness, notice protocol.LockNotice) { h.deliverNotices(firstGeneration, notice) },
+		"new leader": func(h *lockHarness, _ protocol.LockNotice) { h.deliverNotices(firstGeneration + 1) },
+		"timeout":    func(h *lockHarness, _ protocol.LockNotice) { h.advanceTime(lockWaitTimeout + sweepInterval) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newLockHarness(t)
+			h.submitAppend(newRequest("", "hot"))
+			h.acknowledgePrepares("a", "b", "c")
+			batch := h.takeCommitBatch()
+			h.decideBatch(batch, protocol.Verdict{Code: protocol.VerdictWait, LogIndex: firstGeneration})
+			require.Empty(t, h.takeCommitBatches())
+			endWait(h, protocol.LockNotice{Kind: protocol.NoticeResubmit, ID: batch.Requests[0].Sequence})
+			require.Equal(t, name == "timeout", h.takeCommitBatch().Requests[0].WaitCount == protocol.MaxWaitCount)
+			require.Zero(t, h.acknowledgePrepares())
+		})
+	}
+}
+
+func TestResubmitNoticeMayOvertakeItsVerdict(t *testing.T) {
+	h := newLockHarness(t)
+	h.submitAppend(newRequest("", "hot"))
+	h.acknowledgePrepares("a", "b")
+	batch := h.takeCommitBatch()
+	h.deliverNotices(firstGeneration, protocol.LockNotice{Kind: protocol.NoticeResubmit, ID: batch.Requests[0].Sequence})
+	h.decideBatch(batch, protocol.Verdict{Code: protocol.VerdictWait, LogIndex: firstGeneration})
+	require.EqualValues(t, 1, h.takeCommitBatch().Requests[0].WaitCount)
+}
+
+func TestConflictReplyWaitsForTheLockOnlyIfTheCallerMayRead(t *testing.T) {
+	h := newContendedHarness(t)
+	submitStaleAppend := func(mayRead bool) *outcome[dcb.AppendResult] {
+		result := &outcome[dcb.AppendResult]{}
+		h.backend.SubmitAppends([]backend.AppendCall{{Request: newConditionalRequest("hot", 900), Done: result.recordResult, Caller: backend.Caller{MayRead: mayRead}}})
+		h.gateway.Flush()
+		h.gateway.Flush()
+		return result
+	}
+	grantRetry := func() {
+		h.deliverNotices(firstGeneration, protocol.LockNotice{Kind: protocol.NoticeRetryGranted, ID: h.takeLockOperation(protocol.LockAcquireForRetry).ID, IsContended: true})
+	}
+	require.True(t, submitStaleAppend(true).done, "no lock is known yet")
+	grantRetry()
+	require.True(t, submitStaleAppend(false).done)
+	require.Empty(t, h.takeLockOperations())
+
+	delayed := submitStaleAppend(true)
+	require.False(t, delayed.done)
+	grantRetry()
+	require.Equal(t, dcb.CodeConflict, dcb.GetCode(delayed.err))
+	require.Zero(t, dcb.ConvertError(delayed.err).RetryAfter)
+}
