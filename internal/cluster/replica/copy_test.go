@@ -32,17 +32,13 @@ func (c *testCluster) separatePeers() {
 	})
 }
 
-// pauseNodes stops the steps of nodes, and loses the messages to them.
-func pauseNodes(nodes ...*testNode) (resume func()) {
-	replicas := make([]*Replica, len(nodes))
-	for index, node := range nodes {
-		replicas[index], node.replica = node.replica, nil
+// runWithout stops the steps of paused for duration, and loses the messages to them.
+func (c *testCluster) runWithout(duration time.Duration, paused ...*testNode) {
+	for _, node := range paused {
+		defer func(replica *Replica) { node.replica = replica }(node.replica)
+		node.replica = nil
 	}
-	return func() {
-		for index, node := range nodes {
-			node.replica = replicas[index]
-		}
-	}
+	c.runFor(duration)
 }
 
 func TestCatchUpTransfersEachRecordOnce(t *testing.T) {
@@ -59,12 +55,11 @@ func TestCatchUpTransfersEachRecordOnce(t *testing.T) {
 		},
 		"copy of listed commits": func(c *testCluster) {
 			c.startNodes(c.c)
-			resumePeers := pauseNodes(c.a, c.b)
-			c.runFor(2 * machine.TickInterval)
-			resumePeers()
-			defer pauseNodes(c.c)()
-			c.commitRecords(1, c.a, c.b)
+			c.runWithout(2*machine.TickInterval, c.a, c.b)
+			c.commitAttempt(c.newAttempt(0, 1), c.a, c.b)
+			c.runWithout(time.Second, c.c)
 			c.trimFeed(c.head)
+			c.runWithout(5*machine.TickInterval, c.a, c.b)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
