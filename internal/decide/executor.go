@@ -1,2 +1,209 @@
 // Package decide is the decision engine: state machines without goroutines, clocks or sockets.
+//
+// The Executor turns commands into conditional appends. A read-decide-append loop
+// commits once per round trip on one item. The executor avoids that limit in four ways:
+//
+//   - It caches the folded state of each item (entry.go), and a commit advances that
+//     state without a read. An item inside another one needs no read either (narrow.go).
+//   - A decision sees the events of its predecessors that are still in flight, and its
+//     append depends on theirs (chain.go). When one fails, its dependents run again.
+//   - Before it writes to an item that others write, it takes that item's lock in the
+//     sequencer (lock.go). The previous holder's state comes with the lock (note.go).
+//   - It reaches the application's code in batches (batch.go, run.go).
+//
+// A decision is in exactly one state, in which it waits for one thing (decision.go):
+//
+//	queued -> locking -> loading -> running -> appending -> finished
+//	                                       \-> confirming -> finished
+//
+// A conflict, a failed dependency or an unproven refusal leads back to locking, and a
+// transient error does so through delayed. A key that may be used adds lookingUp (key.go).
+//
+// All of this only predicts that an append will succeed. Safety rests on three rules:
+//
+//  1. An entry's committed version is the fold of exactly the matching events through its position.
+//  2. An append's condition names that position and the in-flight events that the decision
+//     saw. So it commits only if the decision saw exactly the log before it.
+//  3. A refusal is answered only when the versions that it saw are known to have been
+//     exact at one position, which was the head during the call (refusal.go).
 package decide
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+const (
+	// MaxCommandCount bounds the unanswered commands. Further ones are refused as overloaded.
+	MaxCommandCount = 1 << 17
+	// maxRequestCount bounds the appends, lookups and item reads in flight. Further decisions stay queued.
+	maxRequestCount = 12288
+	// New commands are refused as overloaded while the oldest has been queued for maxQueueDelay.
+	maxQueueDelay = time.Second
+	// maxRunCount bounds a batch, so that requests flow while the executor works off a backlog.
+	maxRunCount = 256
+	// Every maintenanceInterval, unused locks are released and maxSweepCount calls are checked for their end.
+	maintenanceInterval = 100 * time.Millisecond
+	maxSweepCount       = 8192
+)
+
+// Never is the Output.FlushAt of an executor that waits only for input.
+const Never = time.Duration(math.MaxInt64)
+
+// ErrOverloaded answers a command that the executor has no room for.
+var ErrOverloaded = &dcb.Error{Code: dcb.CodeOverloaded, Message: "the decider has too many unanswered commands", RetryAfter: maintenanceInterval}
+
+// Config configures an Executor.
+type Config struct {
+	Random *rand.Rand
+	// CodeHash identifies the decider's name, version and code. It is not 0.
+	CodeHash uint64
+	// StateCodec serializes the states of portable folds.
+	StateCodec StateCodec
+	// CacheItemCount bounds the cached items that no decision uses. It is at least 1.
+	CacheItemCount int
+	// These switches measure what a mechanism gains; see journal/decision-engine.md.
+	DisableChains, DisableLocks, DisableHandoffs bool
+	// OnConflict, if set, observes each conflict, with the condition's items in query order.
+	OnConflict func(command any, condition *dcb.AppendCondition, position uint64)
+	// Probe, if set, counts one execution of the rare branch called name.
+	Probe func(name string)
+}
+
+// Output is the work that a Flush leaves to the host. It is valid until the next Flush.
+type Output struct {
+	// Requests must reach the store in this order, on one stream.
+	Requests []Request
+	Answered []*Command
+	// Batch, if not nil, must be evaluated before the next Flush. Other methods may be called meanwhile.
+	Batch *Batch
+	// FlushAt is the time of the next Flush, unless an input comes first.
+	FlushAt time.Duration
+}
+
+// Request is an *Append, *Read, *Lookup, *Acquisition or *Release. The host may send it
+// from another goroutine. It then sets the reply fields and calls Complete, except for a Release.
+type Request interface{ applyReply(e *Executor) }
+
+// Executor runs the commands of one decider. It has a single owner.
+type Executor struct {
+	config Config
+	now    time.Duration
+	// clock orders the arrivals of commands, the starts of requests and the creation of versions.
+	// A request with a later stamp than a command observes a head from within its call.
+	clock uint64
+	// seenPosition is the highest position that is known to have committed.
+	seenPosition uint64
+	// minFenceToken is the latest token of a fenced error. After a change of leader, earlier ones fail with any key.
+	minFenceToken dcb.FenceToken
+	hasPeers      bool
+	// Until checksKeysUntil, a key that may be used is looked up before its command joins a chain.
+	checksKeysUntil time.Duration
+
+	scheduler scheduler
+	cache     cache
+	filter    tagFilter
+	reader    reader
+	runner    runner
+	locker    locker
+	// A decision moves to the second chain after two conflicts. Its locks then also stop the appends of the first.
+	chains [2]chain
+
+	// output collects the work for the next Flush, which exchanges it with returned.
+	output, returned Output
+	maintenanceAt    time.Duration
+}
+
+// NewExecutor returns an executor with an empty cache.
+func NewExecutor(config Config) *Executor {
+	assert(config.CodeHash != 0 && config.CacheItemCount > 0, "Config.CodeHash or CacheItemCount is 0")
+	e := &Executor{config: config, cache: newCache(config.CacheItemCount), scheduler: scheduler{retryAt: Never}}
+	e.filter.secret = [2]uint64{config.Random.Uint64(), config.Random.Uint64()}
+	for i := range e.chains {
+		e.chains[i] = chain{id: config.Random.Uint64() | 1, locks: map[dcb.LockName]*lock{}}
+	}
+	return e
+}
+
+// GetChainIDs returns the chains whose yield notices the host must pass to Yield.
+func (e *Executor) GetChainIDs() []uint64 { return []uint64{e.chains[0].id, e.chains[1].id} }
+
+// SetPeerCount reports how many other processes run the decider.
+func (e *Executor) SetPeerCount(count int) { e.hasPeers = count > 0 }
+
+// ObservePosition reports a position that has committed.
+func (e *Executor) ObservePosition(position uint64) { e.seenPosition = max(e.seenPosition, position) }
+
+// GetPosition returns the highest position that is known to have committed.
+func (e *Executor) GetPosition() uint64 { return e.seenPosition }
+
+// Complete takes a request with its reply.
+func (e *Executor) Complete(request Request) { request.applyReply(e) }
+
+// Flush takes the results of the last batch, and advances the decisions that can.
+// now is monotonic time since any origin, and is not negative.
+func (e *Executor) Flush(now time.Duration) *Output {
+	assert(now >= e.now, "the time of a Flush precedes that of the last one")
+	e.now = now
+	e.completeBatch()
+	if now >= e.maintenanceAt {
+		e.maintenanceAt = now + maintenanceInterval
+		e.failAbandonedDecisions()
+		e.expireKeptLocks()
+	}
+	e.startFolds()
+	e.advanceDecisions()
+	e.updateLocks()
+	e.sendReads()
+
+	e.output.Batch, e.output.FlushAt = e.runner.getBatch(), e.getFlushTime()
+	clear(e.returned.Requests)
+	clear(e.returned.Answered)
+	e.returned, e.output = e.output, Output{Requests: e.returned.Requests[:0], Answered: e.returned.Answered[:0]}
+	return &e.returned
+}
+
+func (e *Executor) getFlushTime() time.Duration {
+	switch s := &e.scheduler; {
+	case e.output.Batch != nil || len(e.reader.folds) > 0 || s.canAdvance(0):
+		return e.now
+	case len(s.decisions) > 0 || len(e.locker.kept) > 0:
+		return min(e.maintenanceAt, s.retryAt)
+	}
+	return Never
+}
+
+// Close fails all commands with err. The next Flush returns them, and releases the locks.
+func (e *Executor) Close(err error) {
+	for _, d := range slices.Backward(e.scheduler.decisions) {
+		e.finishDecision(d, Answer{Err: err})
+	}
+	for _, id := range e.GetChainIDs() {
+		e.Yield(id, dcb.LockName{})
+	}
+}
+
+func (e *Executor) takeStamp() uint64 {
+	e.clock++
+	return e.clock
+}
+
+func (e *Executor) sendRequest(request Request) {
+	e.output.Requests = append(e.output.Requests, request)
+}
+
+func (e *Executor) recordProbe(name string) {
+	if e.config.Probe != nil {
+		e.config.Probe(name)
+	}
+}
+
+func assert(condition bool, violation string) {
+	if !condition {
+		panic("decide: " + violation)
+	}
+}

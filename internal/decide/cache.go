@@ -1,0 +1,106 @@
+package decide
+
+import "slices"
+
+const (
+	// minKeptEventCount is the size from which an entry is worth keeping after one use.
+	minKeptEventCount = 2
+	// A narrow item usually follows from its route, so keeping it saves little.
+	minKeptNarrowEventCount = 8
+)
+
+// cache holds the entries that are in use, and a bounded number of others. A second
+// entry for an item in use would be safe, but would conflict. Items that are used once and
+// cheap to read again are dropped at once, so that a stream of them does not evict long histories.
+type cache struct {
+	// Items with several tags are mostly short-lived. Their own map stays small enough for the CPU's cache.
+	entries, multiTagEntries map[cacheKey]*entry
+	// kept is a ring of at most capacity entries, evicted by the second-chance algorithm.
+	kept                  []*entry
+	capacity, oldestIndex int
+}
+
+type cacheKey struct {
+	fold *Fold
+	key  uint64
+}
+
+func newCache(capacity int) cache {
+	return cache{entries: map[cacheKey]*entry{}, multiTagEntries: map[cacheKey]*entry{}, capacity: capacity}
+}
+
+func (c *cache) selectMap(item *Item) map[cacheKey]*entry {
+	if len(item.Tags) > 1 {
+		return c.multiTagEntries
+	}
+	return c.entries
+}
+
+func (c *cache) findEntry(item Item) *entry {
+	cached := c.selectMap(&item)[cacheKey{item.Fold, item.Key}]
+	if cached != nil && (slices.Equal(cached.Tags, item.Tags) || containsAll(cached.Tags, item.Tags) && containsAll(item.Tags, cached.Tags)) {
+		return cached
+	}
+	return nil
+}
+
+// pinEntry returns the entry of item, which stays cached until unpinEntry.
+func (c *cache) pinEntry(item Item) *entry {
+	if cached := c.findEntry(item); cached != nil {
+		cached.isRecentlyUsed = true
+		cached.pinCount++
+		return cached
+	}
+	added := &entry{Item: item, committed: version{state: item.Fold.Initial}, pinCount: 1}
+	// The tags may be a slice of the command, which must not stay in memory.
+	added.Tags = append(added.inlineTags[:0], item.Tags...) //nolint:gocritic // inlineTags is only the memory of Tags.
+	c.selectMap(&item)[cacheKey{item.Fold, item.Key}] = added
+	return added
+}
+
+func (c *cache) unpinEntry(item *entry) {
+	item.pinCount--
+	assert(item.pinCount >= 0, "an entry was unpinned more often than pinned")
+	if !item.isKept && item.isWorthKeeping() {
+		c.keepEntry(item)
+	}
+	c.dropIfUnused(item)
+}
+
+func (item *entry) isWorthKeeping() bool {
+	switch {
+	case item.before != 0:
+		return false
+	case item.isNarrow:
+		return item.committed.eventCount >= minKeptNarrowEventCount
+	}
+	return item.isRecentlyUsed || item.isReadOnly || item.tracking != nil || item.committed.eventCount >= minKeptEventCount
+}
+
+func (c *cache) keepEntry(item *entry) {
+	item.isKept = true
+	if len(c.kept) < c.capacity {
+		c.kept = append(c.kept, item)
+		return
+	}
+	for {
+		slot := &c.kept[c.oldestIndex]
+		c.oldestIndex = (c.oldestIndex + 1) % c.capacity
+		oldest := *slot
+		if !oldest.isRecentlyUsed {
+			*slot, oldest.isKept = item, false
+			c.dropIfUnused(oldest)
+			return
+		}
+		oldest.isRecentlyUsed = false
+	}
+}
+
+func (c *cache) dropIfUnused(item *entry) {
+	if item.isKept || item.pinCount > 0 {
+		return
+	}
+	if entries, key := c.selectMap(&item.Item), (cacheKey{item.Fold, item.Key}); entries[key] == item {
+		delete(entries, key)
+	}
+}

@@ -1,0 +1,319 @@
+package decide
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// chain is a pipeline of appends, and the holder of locks.
+type chain struct {
+	id, lastIndex uint64
+	locks         map[dcb.LockName]*lock
+}
+
+// Append is a member of a chain or, for a replay, a resend with a used key.
+type Append struct {
+	// Result and Err are the reply.
+	Result dcb.AppendResult
+	Err    error
+
+	// The fields up to decision do not change after the request is output.
+	request dcb.AppendRequest
+	// chain is nil for a replay.
+	chain *chain
+	index uint64
+	// effects has one element per item.
+	effects         []effect
+	dependsOn       []uint64
+	inlineEffects   [3]effect
+	inlineDependsOn [1]uint64
+
+	decision *decision
+	result   any
+	// stamp is also the ID of the versions that the member creates.
+	stamp uint64
+	// isCut is set once the member's writes have been removed from its entries.
+	isCut, isAnswered bool
+}
+
+// effect is a member's condition on one item, and the item's version after the member.
+type effect struct {
+	entry                       *entry
+	after, seenCount, handoffID uint64
+	// seenID is the ID of the version that the decision saw.
+	seenID uint64
+	next   version
+	// isImplied is set for a narrow item if no event that the member saw on the route
+	// matches it. Any event that fails its condition then also fails the route's.
+	isImplied bool
+}
+
+func (f *effect) isWrite() bool { return f.next.id != f.seenID }
+
+// AppendBuffer is the reusable memory of an append's request.
+type AppendBuffer struct {
+	request   dcb.AppendRequest
+	condition dcb.AppendCondition
+	link      dcb.ChainLink
+}
+
+// BuildRequest returns the request, which is valid until buffer is used again.
+func (m *Append) BuildRequest(buffer *AppendBuffer) *dcb.AppendRequest {
+	if buffer.request = m.request; m.chain != nil {
+		buffer.request.Condition = m.buildCondition(buffer, true)
+	}
+	return &buffer.request
+}
+
+func (m *Append) buildCondition(buffer *AppendBuffer, omitsImplied bool) *dcb.AppendCondition {
+	condition, link := &buffer.condition, &buffer.link
+	query := &condition.FailIfEventsMatch
+	query.Items, condition.ItemAfter, condition.Chain = query.Items[:0], condition.ItemAfter[:0], link
+	*link = dcb.ChainLink{ID: m.chain.id, Index: m.index, DependsOn: m.dependsOn, SeenCounts: link.SeenCounts[:0], HandoffIDs: link.HandoffIDs[:0]}
+	hasHandoff := false
+	for i := range m.effects {
+		if f := &m.effects[i]; !omitsImplied || !f.isImplied {
+			query.Items, condition.ItemAfter = append(query.Items, f.entry.toQueryItem()), append(condition.ItemAfter, f.after)
+			link.SeenCounts, link.HandoffIDs = append(link.SeenCounts, f.seenCount), append(link.HandoffIDs, f.handoffID)
+			hasHandoff = hasHandoff || f.handoffID != 0
+		}
+	}
+	if !hasHandoff {
+		link.HandoffIDs = link.HandoffIDs[:0]
+	}
+	return condition
+}
+
+// canExtend reports whether the next member of c may depend on the tentative writes of item.
+func (c *chain) canExtend(item *entry) bool {
+	last := item.getLastWriter()
+	return last == nil || last.chain == c && c.lastIndex+1-last.index < dcb.MaxChainDistance
+}
+
+func countMatches(item *Item, events []dcb.Event) (count uint64) {
+	for i := range events {
+		if item.Matches(&events[i]) {
+			count++
+		}
+	}
+	return count
+}
+
+// startAppend sends the events of run, unless they match an item whose lock d needs and lacks.
+func (e *Executor) startAppend(d *decision, run *Run) {
+	m := &Append{decision: d, chain: d.chain, result: run.Result, stamp: e.takeStamp()}
+	m.effects, m.dependsOn = m.inlineEffects[:0], m.inlineDependsOn[:0]
+	lacksLock := false
+	for i := range d.inputs {
+		in := &d.inputs[i]
+		m.addEffect(in.entry, run.Inputs[i].State, run.Events)
+		f := &m.effects[i]
+		f.isImplied = in.isNarrow && in.entry.getLatestVersion().eventCount == 0 && e.filter.provesEmpty(d.route, in.entry)
+		in.entry.isReadOnly = !f.isWrite()
+		lacksLock = lacksLock || in.lock == nil && f.isWrite() && e.needsLockToWrite(d, in)
+	}
+	if lacksLock {
+		e.recordProbe("decide.unexpected_write")
+		e.discardRun(run)
+		d.lockPolicy = lockAll
+		e.restartDecision(d)
+		return
+	}
+	m.request = dcb.AppendRequest{
+		Events: run.Events, Limits: run.Limits, IdempotencyKey: d.command.Key, KeyCreatedAfter: d.command.KeyCreatedAfter,
+		Receipt: e.buildReceipt(d, run), FenceToken: d.fenceToken,
+	}
+	d.chain.lastIndex++
+	m.index = d.chain.lastIndex
+	for i := range m.effects {
+		// A query may name an item twice.
+		if f := &m.effects[i]; f.isWrite() && f.entry.getLastWriter() != m {
+			e.addTentativeWrite(m, f)
+			e.runner.slots[run.Inputs[i].SlotIndex].versionID = m.stamp
+		}
+	}
+	for _, l := range d.locks {
+		l.lastMember = m
+	}
+	e.leaveLocks(d)
+	e.sendAppend(m)
+}
+
+func (e *Executor) sendAppend(m *Append) {
+	m.decision.state = stateAppending
+	e.scheduler.requestCount++
+	e.sendRequest(m)
+}
+
+// addEffect takes the state of item after events.
+func (m *Append) addEffect(item *entry, state any, events []dcb.Event) {
+	seen := item.getLatestVersion()
+	f := effect{entry: item, after: item.position, seenCount: seen.eventCount - item.committed.eventCount, seenID: seen.id, next: seen}
+	if item.handoffID != 0 {
+		f.after, f.seenCount, f.handoffID = 0, seen.eventCount-item.tentative[0].eventCount, item.handoffID
+	}
+	if count := countMatches(&item.Item, events); count > 0 {
+		f.next = version{state, seen.eventCount + count, m.stamp}
+	}
+	if last := item.getLastWriter(); last != nil && !slices.Contains(m.dependsOn, last.index) {
+		m.dependsOn = append(m.dependsOn, last.index)
+	}
+	m.effects = append(m.effects, f)
+}
+
+func (e *Executor) addTentativeWrite(m *Append, f *effect) {
+	f.entry.tentative = append(f.entry.tentative, tentativeWrite{m, f.next})
+	if f.entry.tracking == nil {
+		return
+	}
+	for i := range m.request.Events {
+		if event := &m.request.Events[i]; f.entry.Matches(event) {
+			e.filter.addEvent(f.entry, event, m.stamp)
+		}
+	}
+}
+
+func (m *Append) applyReply(e *Executor) {
+	d := m.decision
+	assert(!m.isAnswered, "an append was completed twice")
+	m.isAnswered = true
+	e.scheduler.requestCount--
+	e.ObservePosition(m.Result.LastPosition)
+	hadSuccessors := len(d.route.tentative) > 1
+	switch {
+	case m.chain == nil:
+	case m.hasCommitted():
+		e.applyCommit(m)
+	default:
+		e.cutMember(m)
+	}
+	if d.state == stateFinished {
+		e.unpinInputs(d)
+		return
+	}
+	d.state = stateQueued
+	switch {
+	case m.chain == nil:
+		e.finishReplay(d, m)
+	case m.hasCommitted():
+		answer := newCommitAnswer(Committed, m.Result.FirstPosition, m.Result.LastPosition)
+		answer.Result, answer.EncodedResult = m.result, m.request.Receipt.Result
+		e.finishDecision(d, answer)
+	default:
+		e.handleFailure(m, hadSuccessors)
+	}
+}
+
+func (m *Append) hasCommitted() bool { return m.isAnswered && m.Err == nil && !m.Result.Duplicate }
+
+func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
+	d := m.decision
+	switch code := dcb.GetCode(m.Err); code {
+	case dcb.CodeDependencyFailed:
+		e.restartDecision(d)
+	case dcb.CodeConflict:
+		if e.config.OnConflict != nil {
+			e.config.OnConflict(d.command.Value, m.buildCondition(&AppendBuffer{}, false), dcb.ConvertError(m.Err).Position)
+		}
+		e.invalidateEntries(m)
+		e.restartAfterConflict(d)
+	case dcb.CodeFenced:
+		e.RaiseFenceToken(dcb.ConvertError(m.Err).FenceToken)
+		e.restartDecision(d)
+	case dcb.CodeLimitExceeded:
+		d.refusal = &refusal{answer: Answer{Verdict: Refused, Err: m.Err}}
+		e.answerRefusal(d)
+	case "", dcb.CodeIdempotencyKeyReused, dcb.CodeOutcomeUnknown:
+		// After a lease expiry, a duplicate may be this very append.
+		d.command.KeyMayBeUsed, d.command.MayHaveCommitted, d.needsLookup = true, true, true
+		e.invalidateEntries(m)
+		if code == dcb.CodeOutcomeUnknown {
+			e.retryAfterError(d, m.Err)
+			return
+		}
+		if hadSuccessors {
+			e.checksKeysUntil = e.now + keyCheckDuration
+		}
+		e.restartDecision(d)
+	default:
+		e.retryAfterError(d, m.Err)
+	}
+}
+
+// invalidateEntries forces a read of each entry of m, once its tentative writes are gone.
+func (e *Executor) invalidateEntries(m *Append) {
+	for i := range m.effects {
+		m.effects[i].entry.staleAt = e.clock
+	}
+}
+
+// applyCommit advances the entries of m without a read: the commit proves that
+// exactly the events that m saw precede it.
+func (e *Executor) applyCommit(m *Append) {
+	if m.isCut {
+		e.recordProbe("decide.cut_member_committed")
+		e.invalidateEntries(m)
+		return
+	}
+	for i := range m.effects {
+		f := &m.effects[i]
+		item := f.entry
+		if m.Result.LastPosition <= item.position {
+			continue
+		}
+		// Replies may be reordered, but m saw every earlier writer, so they all committed.
+		item.dropWritesThrough(f.next.id)
+		if f.seenID == item.committed.id {
+			item.position, item.refreshedAt = max(item.position, m.Result.FirstPosition-1), max(item.refreshedAt, m.stamp)
+		}
+		if f.next.eventCount != item.committed.eventCount {
+			item.replaceVersion(f.next, m.Result.LastPosition)
+		}
+		item.position, item.loadedAt, item.refreshedAt = m.Result.LastPosition, max(item.loadedAt, m.stamp), max(item.refreshedAt, m.stamp)
+		if len(item.tentative) > 0 && item.tentative[0].eventCount <= item.committed.eventCount {
+			// It missed a member that was cut for an unknown outcome but has committed.
+			e.cutWrites(item, 0)
+		}
+		if m.decision.inputs[i].isNarrow && f.isWrite() {
+			e.filter.storeVersion(m.decision.route, item)
+		}
+		e.wakeWaiters(item)
+	}
+}
+
+// cutMember removes the tentative writes of failed and of all members that
+// depend on it. Each of those runs again when its own reply arrives.
+func (e *Executor) cutMember(failed *Append) {
+	for pending := []*Append{failed}; len(pending) > 0; pending = pending[1:] {
+		m := pending[0]
+		if m.isCut {
+			continue
+		}
+		m.isCut = true
+		for i := range m.effects {
+			item := m.effects[i].entry
+			index, isWriter := slices.BinarySearchFunc(item.tentative, m.stamp, func(write tentativeWrite, id uint64) int { return cmp.Compare(write.id, id) })
+			if isWriter {
+				for _, write := range item.tentative[index+1:] {
+					pending = append(pending, write.member)
+				}
+				item.dropWritesFrom(index)
+				e.wakeWaiters(item)
+			}
+			e.dropUnusedHandoff(item)
+		}
+	}
+}
+
+// cutWrites removes the tentative writes of item from index on, and those that depend on them.
+func (e *Executor) cutWrites(item *entry, index int) {
+	writes := slices.Clone(item.tentative[index:])
+	item.dropWritesFrom(index)
+	for _, write := range writes {
+		if write.member != nil {
+			e.cutMember(write.member)
+		}
+	}
+}

@@ -1,0 +1,250 @@
+package decide
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+const (
+	// A decision fails after maxFailureCount transient errors, about 15 s of retries.
+	maxFailureCount = 36
+	minRetryDelay   = 5 * time.Millisecond
+	maxRetryDelay   = 500 * time.Millisecond
+)
+
+// decisionState names what a decision waits for. A decision whose wait has ended is in scheduler.resumed.
+type decisionState uint8
+
+const (
+	stateQueued     decisionState = iota // its first attempt, or the next one
+	stateDelayed                         // its retry time
+	stateLookingUp                       // a Lookup
+	stateLocking                         // a lock
+	stateLoading                         // an entry that is not ready
+	stateRunning                         // the batch
+	stateAppending                       // an Append
+	stateConfirming                      // an entry, to prove its refusal
+	stateFinished
+)
+
+// decision is a command on its way to an answer.
+type decision struct {
+	// command is nil once it has been answered.
+	command *Command
+	state   decisionState
+	// index is the decision's index in scheduler.decisions.
+	index             int
+	arrivedAt         uint64
+	queuedAt, retryAt time.Duration
+
+	// inputs has one element per item, from the first attempt on.
+	inputs       []input
+	inlineInputs [3]input
+	route        *entry
+	chain        *chain
+	fenceToken   dcb.FenceToken
+	// startedAt is the stamp of the attempt's start.
+	startedAt uint64
+	// locks is sorted. The decision uses the first usedLockCount, and waits for the next.
+	locks         []*lock
+	inlineLocks   [2]*lock
+	usedLockCount int
+
+	// refusal is the last run's verdict, until it is answered or disproved.
+	refusal *refusal
+	// original is set while the decision is replayed on the log before the append that holds its key.
+	original *dcb.KeyStatus
+
+	executionCount, conflictCount, failureCount int
+	needsLookup                                 bool
+	lockPolicy                                  lockPolicy
+}
+
+// input is an item of a decision.
+type input struct {
+	entry *entry
+	// lock is nil unless the attempt locks the item.
+	lock *lock
+	// isNarrow is set for an item that lies inside the route.
+	isNarrow bool
+}
+
+// Submit starts command.
+func (e *Executor) Submit(command *Command) {
+	assert(command.Key != "" && command.RouteIndex < len(command.Items), "a command has no Key or no route item")
+	d := &decision{command: command, arrivedAt: e.takeStamp(), queuedAt: Never, chain: &e.chains[0]}
+	// A duplicate inside a chain would fail every member behind it.
+	d.needsLookup = command.MayHaveCommitted || command.KeyMayBeUsed && e.now < e.checksKeysUntil
+	isOverloaded := e.scheduler.isOverloaded(e.now)
+	if e.scheduler.addDecision(d); isOverloaded {
+		e.failDecision(d, ErrOverloaded)
+	}
+}
+
+func (e *Executor) advanceDecisions() {
+	e.scheduler.setQueueTimes(e.now)
+	e.scheduler.resumeDelayedDecisions(e.now)
+	for e.scheduler.canAdvance(len(e.runner.batch.Runs)) {
+		switch d := e.scheduler.takeDecision(); d.state {
+		case stateQueued, stateDelayed:
+			e.startAttempt(d)
+		case stateLocking:
+			e.acquireLocks(d)
+		case stateLoading:
+			e.loadInputs(d)
+		case stateConfirming:
+			e.confirmRefusal(d)
+		default:
+			assert(d.state == stateFinished, "a decision was resumed while it waits for a request or a batch")
+		}
+	}
+}
+
+// restartDecision schedules another attempt of d, which is in no list of waiters.
+func (e *Executor) restartDecision(d *decision) {
+	e.leaveLocks(d)
+	d.dropRefusal()
+	d.state = stateQueued
+	e.scheduler.resumed.pushBack(d)
+}
+
+func (e *Executor) startAttempt(d *decision) {
+	if d.inputs == nil {
+		e.pinInputs(d)
+	}
+	if d.needsLookup {
+		e.lookupKey(d, false)
+		return
+	}
+	d.startedAt = e.takeStamp()
+	e.chooseLocks(d)
+	e.acquireLocks(d)
+}
+
+func (e *Executor) pinInputs(d *decision) {
+	d.inputs = d.inlineInputs[:0]
+	for _, item := range d.command.Items {
+		d.inputs = append(d.inputs, input{entry: e.cache.pinEntry(item)})
+	}
+	d.route = d.inputs[d.command.RouteIndex].entry
+	for i := range d.inputs {
+		in := &d.inputs[i]
+		in.isNarrow = in.entry.Key != d.route.Key && in.entry.IsSubsetOf(d.route.Item)
+		if in.entry.isNarrow = in.isNarrow; in.isNarrow && !d.route.isLoaded() {
+			e.filter.trackRoute(d.route)
+		}
+	}
+}
+
+func (e *Executor) unpinInputs(d *decision) {
+	for _, in := range d.inputs {
+		e.cache.unpinEntry(in.entry)
+	}
+}
+
+// loadInputs runs d, which has its locks, or makes it wait for the first entry that is not ready.
+func (e *Executor) loadInputs(d *decision) {
+	var blocker *entry
+	for i := range d.inputs {
+		in := &d.inputs[i]
+		if in.lock == nil && e.needsLock(d, in) {
+			// A read has revealed another writer.
+			e.restartDecision(d)
+			return
+		}
+		if !e.loadInput(d, in) && blocker == nil {
+			blocker = in.entry
+		}
+	}
+	if blocker == nil {
+		e.addRun(d)
+		return
+	}
+	if blocker.isLagging {
+		// Other writers must not wait for a long read.
+		e.leaveLocks(d)
+		d.state = stateQueued
+	} else {
+		d.state = stateLoading
+	}
+	blocker.waiters = append(blocker.waiters, d)
+}
+
+// loadInput reports whether an append that is based on the entry of in will probably
+// commit. Otherwise a request in flight will wake the entry's waiters.
+func (e *Executor) loadInput(d *decision, in *input) bool {
+	item := in.entry
+	if in.lock != nil && item.grantedAt < in.lock.grantedAt && !e.applyGrant(item, in.lock) {
+		return false
+	}
+	if len(item.tentative) > 0 {
+		return !item.isStale() && !e.config.DisableChains && d.chain.canExtend(item) && (item.handoffID == 0 || in.lock != nil)
+	}
+	if in.isNarrow && e.deriveFromRoute(d.route, item) {
+		return true
+	}
+	isSoleWriter := (d.command.IsOwned || !e.hasPeers) && e.now >= item.contendedUntil && d.lockPolicy != lockNone
+	if !item.isStale() && (in.lock != nil || isSoleWriter || item.loadedAt > d.startedAt || item.refreshedAt > d.arrivedAt) {
+		return true
+	}
+	// The position that an owner has seen covers its own appends, and a read there needs no round trip for the head.
+	e.requestRead(item, d.executionCount > 0 || item.staleAt > 0 || in.lock == nil && !d.command.IsOwned)
+	return false
+}
+
+// retryAfterError attempts d again after a growing delay, or fails it with err.
+func (e *Executor) retryAfterError(d *decision, err error) {
+	storeError := dcb.ConvertError(err)
+	if d.failureCount++; !storeError.Code.IsTransient() || d.failureCount > maxFailureCount {
+		e.failDecision(d, err)
+		return
+	}
+	d.dropRefusal()
+	e.scheduler.delayDecision(d, e.now+max(min(minRetryDelay<<(d.failureCount-1), maxRetryDelay), storeError.RetryAfter))
+}
+
+func (e *Executor) failAbandonedDecisions() {
+	for _, d := range slices.Backward(e.scheduler.takeSweep()) {
+		if err := d.command.Call.Err(); err != nil {
+			e.failDecision(d, err)
+		}
+	}
+}
+
+// failDecision finishes d with an error that is not the decider's verdict.
+func (e *Executor) failDecision(d *decision, err error) {
+	var answer Answer
+	if d.original != nil {
+		answer, d.command.MayHaveCommitted = newCommitAnswer(Failed, d.original.FirstPosition, d.original.LastPosition), true
+	}
+	if d.state == stateAppending {
+		d.command.KeyMayBeUsed, d.command.MayHaveCommitted = true, true
+	}
+	if answer.Err = err; d.command.MayHaveCommitted && dcb.GetCode(err) != dcb.CodeOutcomeUnknown {
+		answer.Err = dcb.Errorf(dcb.CodeOutcomeUnknown, "an earlier run with idempotency key %q may have committed, and the last one failed: %v", d.command.Key, err)
+	}
+	e.finishDecision(d, answer)
+}
+
+// finishDecision answers d in any state but stateFinished. The lists in which it waits skip it.
+func (e *Executor) finishDecision(d *decision, answer Answer) {
+	assert(d.state != stateFinished, "a decision was answered twice")
+	e.leaveLocks(d)
+	d.dropRefusal()
+	// The reply to an append in flight still needs the entries.
+	if d.state != stateAppending {
+		e.unpinInputs(d)
+	}
+	e.scheduler.removeDecision(d)
+	answer.ExecutionCount = d.executionCount
+	answer.IsContended = d.conflictCount > 0 || slices.ContainsFunc(d.inputs, func(in input) bool { return e.now < in.entry.sharedUntil })
+	d.command.Answer = answer
+	e.output.Answered = append(e.output.Answered, d.command)
+	d.state, d.command = stateFinished, nil
+}
+
+func newCommitAnswer(verdict Verdict, firstPosition, lastPosition uint64) Answer {
+	return Answer{Verdict: verdict, DecidedAt: firstPosition - 1, EventCount: int(lastPosition-firstPosition) + 1}
+}

@@ -1,0 +1,169 @@
+package decide
+
+import (
+	"slices"
+	"sort"
+	"time"
+)
+
+const (
+	// contentionDuration is how long an observation of another writer counts.
+	contentionDuration = 2 * time.Second
+	// An entry keeps a checkpoint every checkpointEventCount events. At maxCheckpointCount, it drops every other one of the older half.
+	checkpointEventCount = 1024
+	maxCheckpointCount   = 512
+)
+
+// version is a state and the number of events folded into it.
+type version struct {
+	state      any
+	eventCount uint64
+	// id is the stamp of the version's creation, or 0 for the initial state.
+	id uint64
+}
+
+// entry is the cached state of one item.
+type entry struct {
+	Item
+	inlineTags [2]string
+
+	// committed is the fold of all committed matching events, and is exact at
+	// every position from changedAt through position.
+	committed           version
+	changedAt, position uint64
+	// tentative has the appends in flight that write to the item, in order. Each depends on
+	// the one before it, and can commit only after position: reads are ignored while any
+	// exists, so no event is both folded into committed and counted as seen.
+	tentative []tentativeWrite
+	// handoffID, when not 0, names another writer's append, which is tentative[0].
+	handoffID uint64
+
+	// loadedAt is the stamp of the newest request that advanced position, and refreshedAt of
+	// the newest that advanced it to the head. No run uses the entry until loadedAt exceeds staleAt.
+	loadedAt, refreshedAt, staleAt uint64
+	// grantedAt is that of the last grant that was applied to the entry.
+	grantedAt uint64
+	// Another writer was seen shortly before sharedUntil, and repeatedly or in a conflict before contendedUntil.
+	sharedUntil, contendedUntil time.Duration
+
+	waiters []*decision
+	// observations are the refusals that saw committed or a tentative version, in the order of the versions.
+	observations []*observation
+	checkpoints  []checkpoint
+	// tracking is nil unless the entry is a route whose events the tag filter records.
+	tracking *tracking
+	// before is 0, except in the private entry of a replay, which reads only the events that precede it.
+	before uint64
+
+	// slotNumber is the entry's index in the open batch plus 1, or 0.
+	slotNumber int32
+	// pinCount counts the decisions and locks that use the entry, and lockCount the locks.
+	pinCount, lockCount int32
+	// isKept is set while the entry is in cache.kept.
+	isKept, isRecentlyUsed bool
+	// isReading is set from the request of a read until its events are folded.
+	isReading bool
+	// isLagging is set if the last read failed or was incomplete. The next one then delays no other entry.
+	isLagging bool
+	// isNarrow and isReadOnly describe the last decision with the item, and the last accepted one.
+	isNarrow, isReadOnly bool
+}
+
+type tentativeWrite struct {
+	// member is nil for a handoff.
+	member *Append
+	version
+}
+
+// checkpoint is a version that was exact at position.
+type checkpoint struct {
+	version
+	position uint64
+}
+
+func (item *entry) isLoaded() bool { return item.loadedAt > 0 }
+
+func (item *entry) isStale() bool { return item.loadedAt <= item.staleAt }
+
+// getLatestVersion includes the tentative events.
+func (item *entry) getLatestVersion() version {
+	if count := len(item.tentative); count > 0 {
+		return item.tentative[count-1].version
+	}
+	return item.committed
+}
+
+// getLastWriter returns the member that wrote the latest version, or nil if that is committed or a handoff.
+func (item *entry) getLastWriter() *Append {
+	if count := len(item.tentative); count > 0 {
+		return item.tentative[count-1].member
+	}
+	return nil
+}
+
+// replaceVersion makes next the committed version, which is exact at position.
+func (item *entry) replaceVersion(next version, position uint64) {
+	assert(next.eventCount > item.committed.eventCount && position > item.position, "a committed version does not follow its predecessor")
+	item.closeObservations(next.id)
+	if next.eventCount/checkpointEventCount > item.committed.eventCount/checkpointEventCount {
+		item.addCheckpoint(checkpoint{next, position})
+	}
+	item.committed, item.changedAt, item.position = next, position, position
+}
+
+// dropWritesThrough removes the tentative writes that a committed version with id includes.
+func (item *entry) dropWritesThrough(id uint64) {
+	for len(item.tentative) > 0 && item.tentative[0].id <= id {
+		item.tentative[0], item.handoffID = tentativeWrite{}, 0
+		item.tentative = item.tentative[1:]
+	}
+	if len(item.tentative) == 0 {
+		item.tentative = nil
+	}
+}
+
+// dropWritesFrom removes the tentative writes from index on, which will probably not commit.
+func (item *entry) dropWritesFrom(index int) {
+	item.failObservationsFrom(item.tentative[index].id)
+	item.tentative = slices.Delete(item.tentative, index, len(item.tentative))
+	if index == 0 {
+		item.handoffID = 0
+	}
+}
+
+// recordForeignWrite notes that the item has events that this executor did not append.
+func (item *entry) recordForeignWrite(now time.Duration) {
+	if now < item.sharedUntil {
+		item.contendedUntil = now + contentionDuration
+	}
+	item.sharedUntil = now + contentionDuration
+}
+
+func (item *entry) addCheckpoint(next checkpoint) {
+	if len(item.checkpoints) == maxCheckpointCount {
+		for i := range maxCheckpointCount / 4 {
+			item.checkpoints[i] = item.checkpoints[2*i]
+		}
+		item.checkpoints = slices.Delete(item.checkpoints, maxCheckpointCount/4, maxCheckpointCount/2)
+	}
+	item.checkpoints = append(item.checkpoints, next)
+}
+
+// findCheckpoint returns the latest known version that precedes position.
+func (item *entry) findCheckpoint(position uint64) checkpoint {
+	if item.changedAt < position {
+		return checkpoint{item.committed, min(item.position, position-1)}
+	}
+	count := sort.Search(len(item.checkpoints), func(i int) bool { return item.checkpoints[i].position >= position })
+	if count == 0 {
+		return checkpoint{version: version{state: item.Fold.Initial}}
+	}
+	return item.checkpoints[count-1]
+}
+
+func (e *Executor) wakeWaiters(item *entry) {
+	if len(item.waiters) > 0 {
+		e.scheduler.resumed.pushBack(item.waiters...)
+		item.waiters = nil
+	}
+}

@@ -1,0 +1,177 @@
+package decide
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// A note or snapshot spares another process the events behind a state. It is a sequence of
+// records, each with an item's identity, its event count and its state. Only processes with
+// the same Config.CodeHash exchange them, and only for portable folds.
+
+// StateCodec serializes states for processes with the same code.
+type StateCodec interface {
+	// EncodeState fails unless DecodeState would return an indistinguishable state.
+	EncodeState(fold *Fold, state any) ([]byte, error)
+	DecodeState(fold *Fold, data []byte) (any, error)
+}
+
+func appendField(data, field []byte) []byte {
+	return append(binary.AppendUvarint(data, uint64(len(field))), field...)
+}
+
+// cutField returns no rest if data is malformed.
+func cutField(data []byte) (field, rest []byte) {
+	length, size := binary.Uvarint(data)
+	if size <= 0 || length > uint64(len(data)-size) {
+		return nil, nil
+	}
+	return data[size:][:length], data[size:][length:]
+}
+
+func (e *Executor) encodeIdentity(item Item) []byte {
+	identity := binary.LittleEndian.AppendUint64(make([]byte, 0, 64), item.Fold.CodeHash)
+	identity = binary.LittleEndian.AppendUint64(identity, e.config.CodeHash)
+	for _, tag := range item.Tags {
+		identity = appendField(identity, []byte(tag))
+	}
+	return identity
+}
+
+// appendRecord adds nothing if the state cannot be exchanged.
+func (e *Executor) appendRecord(data []byte, item Item, v version) []byte {
+	if !item.Fold.IsPortable {
+		return data
+	}
+	state, err := e.config.StateCodec.EncodeState(item.Fold, v.state)
+	if err != nil {
+		return data
+	}
+	return appendField(appendField(data, e.encodeIdentity(item)), append(binary.AppendUvarint(nil, v.eventCount), state...))
+}
+
+// findRecord returns the version of item in data, with a new ID.
+func (e *Executor) findRecord(data []byte, item Item) (version, bool) {
+	if len(data) == 0 || !item.Fold.IsPortable {
+		return version{}, false
+	}
+	for expected := e.encodeIdentity(item); len(data) > 0; {
+		var identity, value []byte
+		identity, data = cutField(data)
+		value, data = cutField(data)
+		if eventCount, size := binary.Uvarint(value); size > 0 && bytes.Equal(identity, expected) {
+			state, err := e.config.StateCodec.DecodeState(item.Fold, value[size:])
+			return version{state, eventCount, e.takeStamp()}, err == nil
+		}
+	}
+	return version{}, false
+}
+
+// encodeNote returns the states of the entries of l just after m, whose condition covers them.
+func (e *Executor) encodeNote(l *lock, m *Append) (note []byte) {
+	if l.acquisition.Request.NoteFormat == 0 || m.isCut {
+		return nil
+	}
+	for i := range m.effects {
+		if f := &m.effects[i]; slices.Contains(l.entries, f.entry) {
+			note = e.appendRecord(note, f.entry.Item, f.next)
+		}
+	}
+	if len(note) > dcb.MaxLockNoteBytes {
+		e.recordProbe("decide.note_too_large")
+		return nil
+	}
+	return note
+}
+
+// adoptVersion advances item, which has no tentative writes, to a version that is exact at position.
+func (e *Executor) adoptVersion(item *entry, next version, position uint64) {
+	if position <= item.position {
+		return
+	}
+	if next.eventCount != item.committed.eventCount {
+		item.tracking.skipEvents(item.position, position)
+		item.replaceVersion(next, position)
+	}
+	item.position = position
+}
+
+// applyGrant gives item what the holders before l have written. It reports false
+// if the entry's waiters must first wait for a reply or a fold.
+func (e *Executor) applyGrant(item *entry, l *lock) bool {
+	if len(item.tentative) > 0 || item.isReading {
+		return false
+	}
+	a, knownCount := l.acquisition, item.committed.eventCount
+	grant := &a.Grant
+	item.grantedAt = l.grantedAt
+	noted, hasNote := e.findRecord(grant.Note.Data, item.Item)
+	if hasNote && noted.eventCount > knownCount && item.isLoaded() {
+		item.recordForeignWrite(e.now)
+	}
+	if hasNote && grant.Note.HandoffID == 0 {
+		e.adoptVersion(item, noted, grant.Note.Position)
+	}
+	lockedItem := a.Request.GetItem()
+	isCovered := a.Err == nil && item.IsSubsetOf(Item{Fold: &Fold{Types: lockedItem.Types}, Tags: lockedItem.Tags})
+	switch {
+	case hasNote && grant.Note.HandoffID != 0 && item.tracking == nil:
+		if noted.eventCount > knownCount {
+			e.recordProbe("decide.handoff")
+			item.tentative, item.handoffID = []tentativeWrite{{version: noted}}, grant.Note.HandoffID
+		}
+	case !isCovered || grant.Note.HandoffID != 0:
+		item.staleAt = e.clock
+		return true
+	case item.position >= grant.ChangedAt:
+		// The position stays: the condition then checks the lock's claim that nothing has changed.
+	case grant.Missed != nil && item.position >= max(a.Request.After, grant.Note.Position):
+		item.staleAt = e.clock
+		e.applyPage(item, grant.Missed, e.takeStamp(), false)
+		return true
+	default:
+		item.staleAt, item.isReading = e.clock, true
+		e.scheduler.requestCount++
+		e.sendRead([]*entry{item}, grant.Position)
+		return false
+	}
+	// A conflict since the request has shown that the grant is outdated.
+	item.loadedAt, item.isLagging = max(item.loadedAt, a.stamp), false
+	return true
+}
+
+// dropUnusedHandoff forgets a handoff that no member in flight builds on, since no reply would resolve it.
+func (e *Executor) dropUnusedHandoff(item *entry) {
+	if item.handoffID != 0 && len(item.tentative) == 1 {
+		item.dropWritesFrom(0)
+		item.staleAt = e.clock
+		e.wakeWaiters(item)
+	}
+}
+
+// ExportSnapshot returns the committed state of item, if it is cached and can be exchanged.
+func (e *Executor) ExportSnapshot(item Item) (Snapshot, bool) {
+	cached := e.cache.findEntry(item)
+	if cached == nil || cached.isStale() {
+		return Snapshot{}, false
+	}
+	data := e.appendRecord(nil, item, cached.committed)
+	return Snapshot{Data: data, Position: cached.position}, len(data) > 0
+}
+
+// ImportSnapshot advances item to snapshot. It ignores one that is older, or of another item or code.
+func (e *Executor) ImportSnapshot(item Item, snapshot Snapshot) {
+	imported, exists := e.findRecord(snapshot.Data, item)
+	if !exists {
+		return
+	}
+	cached := e.cache.pinEntry(item)
+	if len(cached.tentative) == 0 && snapshot.Position > cached.position {
+		e.adoptVersion(cached, imported, snapshot.Position)
+		cached.staleAt, cached.isLagging = e.clock, false
+	}
+	e.cache.unpinEntry(cached)
+}

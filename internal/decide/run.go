@@ -1,0 +1,134 @@
+package decide
+
+import "math"
+
+// discardedID is the version ID of a slot whose state includes events that will not be appended.
+const discardedID = math.MaxUint64
+
+// runner holds the open batch, and what each part of it belongs to.
+type runner struct {
+	batch Batch
+	// The first slots are those of folds. slots describes all of them, and decisions has one element per run.
+	folds     []pendingFold
+	slots     []slotSource
+	decisions []*decision
+	// inputs is the memory of each Run.Inputs.
+	inputs []Input
+}
+
+// slotSource says that a slot has the state of the version of entry with versionID. A run counts
+// only if that is still the entry's latest version, so entries may change while the host has the batch.
+type slotSource struct {
+	entry     *entry
+	versionID uint64
+}
+
+func (r *runner) getBatch() *Batch {
+	if len(r.batch.Slots) == 0 {
+		return nil
+	}
+	return &r.batch
+}
+
+func (r *runner) addSlot(item *entry, from version) *Slot {
+	r.slots = append(r.slots, slotSource{item, from.id})
+	r.batch.Slots = append(r.batch.Slots, Slot{Item: item.Item, State: from.state})
+	return &r.batch.Slots[len(r.batch.Slots)-1]
+}
+
+func (r *runner) reset() {
+	r.batch = Batch{Slots: truncate(r.batch.Slots), Runs: truncate(r.batch.Runs)}
+	r.folds, r.slots, r.decisions, r.inputs = truncate(r.folds), truncate(r.slots), truncate(r.decisions), truncate(r.inputs)
+}
+
+// truncate returns an empty slice with the memory of elements.
+func truncate[T any](elements []T) []T {
+	clear(elements)
+	return elements[:0]
+}
+
+// startFolds puts the events that reads have returned into the empty batch.
+func (e *Executor) startFolds() {
+	e.runner.folds, e.reader.folds = e.reader.folds, e.runner.folds
+	for _, fold := range e.runner.folds {
+		e.runner.addSlot(fold.entry, fold.entry.committed).Events = fold.events
+	}
+}
+
+// addRun puts d, whose entries are ready, into the batch.
+func (e *Executor) addRun(d *decision) {
+	if !e.takeFenceToken(d) {
+		return
+	}
+	r := &e.runner
+	start := len(r.inputs)
+	for _, in := range d.inputs {
+		if in.entry.slotNumber == 0 {
+			r.addSlot(in.entry, in.entry.getLatestVersion())
+			in.entry.slotNumber = int32(len(r.slots))
+		}
+		r.inputs = append(r.inputs, Input{SlotIndex: int(in.entry.slotNumber) - 1})
+	}
+	d.state = stateRunning
+	r.decisions = append(r.decisions, d)
+	r.batch.Runs = append(r.batch.Runs, Run{Command: d.command.Value, Inputs: r.inputs[start:len(r.inputs):len(r.inputs)]})
+}
+
+func (e *Executor) completeBatch() {
+	r := &e.runner
+	for i, d := range r.decisions {
+		e.completeRun(d, &r.batch.Runs[i])
+	}
+	for i := range r.folds {
+		if slot := &r.batch.Slots[i]; slot.Err == nil {
+			e.completeFold(&r.folds[i], slot.State)
+		} else {
+			r.folds[i].entry.staleAt = e.clock
+			e.failRead(r.folds[i].entry, slot.Err, true)
+		}
+	}
+	for _, source := range r.slots {
+		source.entry.slotNumber = 0
+	}
+	r.reset()
+}
+
+func (e *Executor) completeRun(d *decision, run *Run) {
+	assert(run.Err == nil || len(run.Events) == 0, "a run has both Err and Events")
+	d.executionCount++
+	switch {
+	case d.state == stateFinished:
+		e.discardRun(run)
+	case !e.isRunCurrent(d, run):
+		e.recordProbe("decide.run_outdated")
+		e.discardRun(run)
+		e.restartDecision(d)
+	case d.original != nil:
+		e.verifyReplay(d, run)
+	case len(run.Events) == 0:
+		e.startRefusal(d, run)
+	default:
+		e.startAppend(d, run)
+	}
+}
+
+// isRunCurrent reports whether run saw the latest version of each entry, and may depend on it.
+func (e *Executor) isRunCurrent(d *decision, run *Run) bool {
+	for _, in := range run.Inputs {
+		source := &e.runner.slots[in.SlotIndex]
+		if item := source.entry; item.getLatestVersion().id != source.versionID ||
+			len(item.tentative) > 0 && (e.config.DisableChains || !d.chain.canExtend(item)) {
+			return false
+		}
+	}
+	return true
+}
+
+// discardRun invalidates the later runs that saw the events of run.
+func (e *Executor) discardRun(run *Run) {
+	for _, in := range run.Inputs {
+		if source := &e.runner.slots[in.SlotIndex]; countMatches(&source.entry.Item, run.Events) > 0 {
+			source.versionID = discardedID
+		}
+	}
+}

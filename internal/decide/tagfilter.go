@@ -1,0 +1,154 @@
+package decide
+
+import (
+	"slices"
+
+	"github.com/dchest/siphash"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+const (
+	// The filter grows from 256 KiB to 64 MiB. Its shards grow one by one, so no Flush copies it all.
+	shardCount                           = 256
+	minShardWordCount, maxShardWordCount = 1 << 7, 1 << 15
+	filterGrowthFactor                   = 4
+	// The filter is emptied at maxShardTagCount tags in a shard, about 130 million in
+	// total, where a quarter of its answers are false positives.
+	maxShardTagCount = 16 * maxShardWordCount
+	// Only the narrow items of a route with largeRouteEventCount events make versionTable grow.
+	largeRouteEventCount = 1 << 14
+)
+
+// tagFilter is a Bloom filter of the tags on the events of routes. An executor
+// that has folded every event of show:S knows without a read that most
+// items (customer:C AND show:S) are empty. A false positive costs that read.
+type tagFilter struct {
+	secret [2]uint64
+	shards []filterShard
+	// The filter has the events of the routes whose tracking ID exceeds clearedID.
+	clearedID, lastID uint64
+	versions          *versionTable
+}
+
+type filterShard struct {
+	words []uint64
+	// tagCount is the number of tags added since words last grew.
+	tagCount int
+}
+
+// tagHash is a keyed hash of a route and a tag.
+type tagHash struct{ low, high uint64 }
+
+// trackRoute starts to record the events of route, which has no tentative writes.
+func (f *tagFilter) trackRoute(route *entry) {
+	if f.isTracking(route) || len(route.tentative) > 0 {
+		return
+	}
+	if f.shards == nil || f.shards[0].tagCount >= maxShardTagCount {
+		f.shards, f.versions, f.clearedID = make([]filterShard, shardCount), newVersionTable(), f.lastID
+		for i := range f.shards {
+			f.shards[i].words = make([]uint64, minShardWordCount)
+		}
+	}
+	f.lastID++
+	route.tracking = &tracking{id: f.lastID, gapThrough: route.changedAt}
+}
+
+func (f *tagFilter) isTracking(route *entry) bool {
+	return route.tracking != nil && route.tracking.id > f.clearedID
+}
+
+func (f *tagFilter) hashTag(route *entry, tag string) tagHash {
+	low, high := siphash.Hash128(f.secret[0], f.secret[1]+route.tracking.id, []byte(tag))
+	return tagHash{low, high}
+}
+
+// locateTag returns four bits of one word, so that a tag costs one cache miss.
+func (f *tagFilter) locateTag(hash uint64) (word *uint64, mask uint64) {
+	words := f.shards[hash%shardCount].words
+	return &words[hash/shardCount&uint64(len(words)-1)], 1<<(hash>>58) | 1<<(hash>>52&63) | 1<<(hash>>46&63) | 1<<(hash>>40&63)
+}
+
+// addEvent must be called for every event, committed or tentative, that is folded into item.
+func (f *tagFilter) addEvent(item *entry, event *dcb.Event, stamp uint64) {
+	if !f.isTracking(item) {
+		return
+	}
+	for _, tag := range event.Tags {
+		if !slices.Contains(item.Tags, tag) {
+			f.addTag(f.hashTag(item, tag), stamp)
+		}
+	}
+}
+
+func (f *tagFilter) addTag(hash tagHash, stamp uint64) {
+	word, mask := f.locateTag(hash.low)
+	if *word&mask == mask {
+		f.versions.removeVersion(hash, stamp)
+		return
+	}
+	*word |= mask
+	shard := &f.shards[hash.low%shardCount]
+	if shard.tagCount++; shard.tagCount >= getGrowthThreshold(len(shard.words), hash.low) && len(shard.words) < maxShardWordCount {
+		// A tag's new word is a copy of its old one.
+		*shard = filterShard{words: slices.Repeat(shard.words, filterGrowthFactor)}
+	}
+}
+
+// getGrowthThreshold returns between half and all of count. Shards fill equally fast, but so grow at different times.
+func getGrowthThreshold(count int, hash uint64) int {
+	return count * (shardCount + int(hash%shardCount)) / (2 * shardCount)
+}
+
+// provesEmpty reports whether no event that was folded into route matches the narrow item.
+func (f *tagFilter) provesEmpty(route, item *entry) bool {
+	if !f.isTracking(route) || route.tracking.hasGap() {
+		return false
+	}
+	for _, tag := range item.Tags {
+		if slices.Contains(route.Tags, tag) {
+			continue
+		}
+		if word, mask := f.locateTag(f.hashTag(route, tag).low); *word&mask != mask {
+			return true
+		}
+	}
+	return false
+}
+
+// hashNarrowItem reports false unless the table can hold item, which must have one tag beyond those of route.
+func (f *tagFilter) hashNarrowItem(route, item *entry) (hash tagHash, exists bool) {
+	if !item.Fold.HasExactEquality || !f.isTracking(route) || route.tracking.hasGap() {
+		return tagHash{}, false
+	}
+	for _, tag := range item.Tags {
+		if slices.Contains(route.Tags, tag) {
+			continue
+		}
+		if exists {
+			return tagHash{}, false
+		}
+		hash, exists = f.hashTag(route, tag), true
+	}
+	return hash, exists
+}
+
+// findVersion returns the version of the narrow item at the position of route, without an ID, if it is known.
+func (f *tagFilter) findVersion(route, item *entry) (known version, isKnown bool) {
+	if f.provesEmpty(route, item) {
+		return version{state: item.Fold.Initial}, true
+	}
+	if hash, exists := f.hashNarrowItem(route, item); exists {
+		return f.versions.findVersion(hash, item.Fold)
+	}
+	return version{}, false
+}
+
+// storeVersion takes a narrow item whose committed version a member with route has just created.
+func (f *tagFilter) storeVersion(route, item *entry) {
+	if hash, exists := f.hashNarrowItem(route, item); exists {
+		stored := storedVersion{item.Fold, item.committed.state, item.committed.eventCount}
+		f.versions.storeVersion(hash, stored, item.committed.id, route.committed.eventCount >= largeRouteEventCount)
+	}
+}

@@ -1,0 +1,139 @@
+package decide
+
+import "slices"
+
+const (
+	// The table grows from 512 KiB to 256 MiB, which holds 20 million items, shard by shard.
+	minShardBucketCount, maxShardBucketCount = 1 << 5, 1 << 14
+	// slotsPerBucket slots fill one cache line.
+	slotsPerBucket = 5
+	// versionNumberMask bounds the distinct versions. An item with a further one is not stored.
+	versionNumberMask = 1<<12 - 1
+	writeStampCount   = 1 << 16
+)
+
+// versionTable caches, in 13 bytes each, the versions of items that are a tracked route
+// plus one tag. Most such items have one of a few states, which are stored once. Items are
+// told apart by 92 bits of their keyed hash, so a lookup in a full table matches another
+// item with a probability of under 1 in 10^20.
+//
+// A stored version is exact at the route's position: every later event of the
+// route with that tag, committed or tentative, removes it.
+type versionTable struct {
+	shards   [shardCount]tableShard
+	versions []storedVersion
+	// versionNumbers has the index in versions, plus 1.
+	versionNumbers map[storedVersion]uint32
+	// writeStamps has the stamp of the last removal among the items that share an element.
+	writeStamps [writeStampCount]uint64
+}
+
+type storedVersion struct {
+	fold       *Fold
+	state      any
+	eventCount uint64
+}
+
+type tableShard struct {
+	buckets []tableBucket
+	// growthCount is the number of added items that the shard grows for.
+	growthCount int
+}
+
+// tableBucket has a free slot where values is 0.
+type tableBucket struct {
+	hashes [slotsPerBucket]uint64
+	// values combines tagHash.getCheck and a version number.
+	values [slotsPerBucket]uint32
+}
+
+func (h tagHash) getCheck() uint32 { return uint32(h.low) &^ versionNumberMask }
+
+func newVersionTable() *versionTable {
+	t := &versionTable{versionNumbers: map[storedVersion]uint32{}}
+	for i := range t.shards {
+		t.shards[i].buckets = make([]tableBucket, minShardBucketCount)
+	}
+	return t
+}
+
+// findSlot returns the index -1 if hash is absent.
+func (t *versionTable) findSlot(hash tagHash) (bucket *tableBucket, index int) {
+	buckets := t.shards[hash.low%shardCount].buckets
+	bucket = &buckets[hash.high&uint64(len(buckets)-1)]
+	for i, value := range &bucket.values {
+		if bucket.hashes[i] == hash.high && value != 0 && value&^versionNumberMask == hash.getCheck() {
+			return bucket, i
+		}
+	}
+	return bucket, -1
+}
+
+func (t *versionTable) findVersion(hash tagHash, fold *Fold) (stored version, exists bool) {
+	if bucket, index := t.findSlot(hash); index >= 0 {
+		found := &t.versions[bucket.values[index]&versionNumberMask-1]
+		return version{state: found.state, eventCount: found.eventCount}, found.fold == fold
+	}
+	return version{}, false
+}
+
+// removeVersion records an event with the tag of hash, folded into the route at stamp.
+func (t *versionTable) removeVersion(hash tagHash, stamp uint64) {
+	t.writeStamps[hash.high%writeStampCount] = stamp
+	if bucket, index := t.findSlot(hash); index >= 0 {
+		bucket.values[index] = 0
+	}
+}
+
+// storeVersion takes a committed version that covers the events that were folded into the
+// route through stamp. Without mayGrow, a new item is more likely to evict another.
+func (t *versionTable) storeVersion(hash tagHash, committed storedVersion, stamp uint64, mayGrow bool) {
+	number := t.internVersion(committed)
+	if number == 0 || t.writeStamps[hash.high%writeStampCount] > stamp {
+		return
+	}
+	bucket, index := t.findSlot(hash)
+	if index >= 0 {
+		bucket.values[index] = hash.getCheck() | number
+		return
+	}
+	bucket.addValue(hash.high, hash.getCheck()|number)
+	if mayGrow && committed.eventCount == 1 {
+		t.shards[hash.low%shardCount].countAddition(hash.low)
+	}
+}
+
+// internVersion returns 0 if no number is left.
+func (t *versionTable) internVersion(committed storedVersion) uint32 {
+	number := t.versionNumbers[committed]
+	if number == 0 && len(t.versions) < versionNumberMask {
+		t.versions = append(t.versions, committed)
+		number = uint32(len(t.versions))
+		t.versionNumbers[committed] = number
+	}
+	return number
+}
+
+func (b *tableBucket) addValue(hash uint64, value uint32) {
+	index := slices.Index(b.values[:], 0)
+	if index < 0 {
+		index = int(hash % slotsPerBucket)
+	}
+	b.hashes[index], b.values[index] = hash, value
+}
+
+func (s *tableShard) countAddition(shardHash uint64) {
+	s.growthCount++
+	if s.growthCount < getGrowthThreshold(len(s.buckets)*slotsPerBucket/2, shardHash) || len(s.buckets) == maxShardBucketCount {
+		return
+	}
+	grown := make([]tableBucket, 2*len(s.buckets))
+	for _, bucket := range s.buckets {
+		for i, hash := range bucket.hashes {
+			if value := bucket.values[i]; value != 0 {
+				grown[hash&uint64(len(grown)-1)].addValue(hash, value)
+			}
+		}
+	}
+	s.buckets = grown
+}
