@@ -214,6 +214,7 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 	case dcb.CodeDependencyFailed:
 		e.restartDecision(d)
 	case dcb.CodeConflict:
+		e.recordProbe(ProbeConflict)
 		if e.config.OnConflict != nil {
 			e.config.OnConflict(d.command.Value, m.buildCondition(&AppendBuffer{}, false), dcb.ConvertError(m.Err).Position)
 		}

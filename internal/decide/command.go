@@ -96,6 +96,7 @@ type Command struct {
 	// first, and no error claims that nothing committed. The executor sets both fields too.
 	MayHaveCommitted bool
 
+	// Answer.ExecutionCount starts with that of earlier runs.
 	Answer Answer
 }
 
@@ -113,8 +114,6 @@ type Answer struct {
 	DecidedAt      uint64
 	EventCount     int
 	ExecutionCount int
-	// IsContended is set if another writer has recently written to one of the items.
-	IsContended bool
 }
 
 // Verdict classifies an Answer.

@@ -57,9 +57,9 @@ type decision struct {
 	// original is set while the decision is replayed on the log before the append that holds its key.
 	original *dcb.KeyStatus
 
-	executionCount, conflictCount, failureCount int
-	needsLookup                                 bool
-	lockPolicy                                  lockPolicy
+	executionCount, failureCount int
+	needsLookup                  bool
+	lockPolicy                   lockPolicy
 }
 
 // input is an item of a decision.
@@ -74,7 +74,7 @@ type input struct {
 // Submit starts command.
 func (e *Executor) Submit(command *Command) {
 	assert(command.Key != "" && command.RouteIndex < len(command.Items), "a command has no Key or no route item")
-	d := &decision{command: command, arrivedAt: e.takeStamp(), queuedAt: Never, chain: &e.chains[0]}
+	d := &decision{command: command, arrivedAt: e.takeStamp(), queuedAt: Never, chain: &e.chains[0], executionCount: command.Answer.ExecutionCount}
 	// A duplicate inside a chain would fail every member behind it.
 	d.needsLookup = command.MayHaveCommitted || command.KeyMayBeUsed && e.now < e.checksKeysUntil
 	isOverloaded := e.scheduler.isOverloaded(e.now)
@@ -118,6 +118,13 @@ func (e *Executor) startAttempt(d *decision) {
 		e.lookupKey(d, false)
 		return
 	}
+	for _, in := range d.inputs {
+		if in.entry.isFarBehind() {
+			d.state, in.entry.waiters = stateQueued, append(in.entry.waiters, d)
+			e.requestRead(in.entry, true)
+			return
+		}
+	}
 	d.startedAt = e.takeStamp()
 	e.chooseLocks(d)
 	e.acquireLocks(d)
@@ -149,8 +156,8 @@ func (e *Executor) loadInputs(d *decision) {
 	var blocker *entry
 	for i := range d.inputs {
 		in := &d.inputs[i]
-		if in.lock == nil && e.needsLock(d, in) {
-			// A read has revealed another writer.
+		if in.entry.isFarBehind() || in.lock == nil && e.needsLock(d, in) {
+			// A read has revealed a long history, which other writers must not wait for, or another writer.
 			e.restartDecision(d)
 			return
 		}
@@ -160,16 +167,9 @@ func (e *Executor) loadInputs(d *decision) {
 	}
 	if blocker == nil {
 		e.addRun(d)
-		return
-	}
-	if blocker.isLagging {
-		// Other writers must not wait for a long read.
-		e.leaveLocks(d)
-		d.state = stateQueued
 	} else {
-		d.state = stateLoading
+		d.state, blocker.waiters = stateLoading, append(blocker.waiters, d)
 	}
-	blocker.waiters = append(blocker.waiters, d)
 }
 
 // loadInput reports whether an append that is based on the entry of in will probably
@@ -239,7 +239,6 @@ func (e *Executor) finishDecision(d *decision, answer Answer) {
 	}
 	e.scheduler.removeDecision(d)
 	answer.ExecutionCount = d.executionCount
-	answer.IsContended = d.conflictCount > 0 || slices.ContainsFunc(d.inputs, func(in input) bool { return e.now < in.entry.sharedUntil })
 	d.command.Answer = answer
 	e.output.Answered = append(e.output.Answered, d.command)
 	d.state, d.command = stateFinished, nil

@@ -9,6 +9,8 @@ import (
 const (
 	// contentionDuration is how long an observation of another writer counts.
 	contentionDuration = 2 * time.Second
+	// A decision holds no locks while it reads further than maxLockedPageCount pages.
+	maxLockedPageCount = 4
 	// An entry keeps a checkpoint every checkpointEventCount events. At maxCheckpointCount, it drops every other one of the older half.
 	checkpointEventCount = 1024
 	maxCheckpointCount   = 512
@@ -63,8 +65,8 @@ type entry struct {
 	isKept, isRecentlyUsed bool
 	// isReading is set from the request of a read until its events are folded.
 	isReading bool
-	// isLagging is set if the last read failed or was incomplete. The next one then delays no other entry.
-	isLagging bool
+	// incompleteReadCount counts the last reads that failed or had more pages. The next one then delays no other entry.
+	incompleteReadCount int32
 	// isNarrow and isReadOnly describe the last decision with the item, and the last accepted one.
 	isNarrow, isReadOnly bool
 }
@@ -84,6 +86,8 @@ type checkpoint struct {
 func (item *entry) isLoaded() bool { return item.loadedAt > 0 }
 
 func (item *entry) isStale() bool { return item.loadedAt <= item.staleAt }
+
+func (item *entry) isFarBehind() bool { return item.incompleteReadCount > maxLockedPageCount }
 
 // getLatestVersion includes the tentative events.
 func (item *entry) getLatestVersion() version {

@@ -54,6 +54,13 @@ const (
 // Never is the Output.FlushAt of an executor that waits only for input.
 const Never = time.Duration(math.MaxInt64)
 
+// The probes that an application can act on.
+const (
+	ProbeConflict       = "decide.conflict"
+	ProbeUnportableFold = "decide.unportable_fold"
+	ProbeOversizedNote  = "decide.oversized_note"
+)
+
 // ErrOverloaded answers a command that the executor has no room for.
 var ErrOverloaded = &dcb.Error{Code: dcb.CodeOverloaded, Message: "the decider has too many unanswered commands", RetryAfter: maintenanceInterval}
 

@@ -212,11 +212,10 @@ func (e *Executor) leaveLocks(d *decision) {
 
 // restartAfterConflict protects the next attempt of d more than the last.
 func (e *Executor) restartAfterConflict(d *decision) {
-	d.conflictCount++
 	for _, in := range d.inputs {
 		// The entry whose read then finds an event counts as contended.
 		in.entry.sharedUntil = e.now + contentionDuration
-		if in.entry.lockCount > 0 && len(in.entry.Tags) > 0 && d.conflictCount > 1 {
+		if in.entry.lockCount > 0 && len(in.entry.Tags) > 0 {
 			// The notice of the lock's loss may have been lost.
 			e.Yield(d.chain.id, dcb.LockName{Tag: in.entry.Tags[0]})
 		}

@@ -72,6 +72,9 @@ func (e *Executor) findRecord(data []byte, item Item) (version, bool) {
 
 // encodeNote returns the states of the entries of l just after m, whose condition covers them.
 func (e *Executor) encodeNote(l *lock, m *Append) (note []byte) {
+	if !l.entries[0].Fold.IsPortable {
+		e.recordProbe(ProbeUnportableFold)
+	}
 	if l.acquisition.Request.NoteFormat == 0 || m.isCut {
 		return nil
 	}
@@ -81,7 +84,7 @@ func (e *Executor) encodeNote(l *lock, m *Append) (note []byte) {
 		}
 	}
 	if len(note) > dcb.MaxLockNoteBytes {
-		e.recordProbe("decide.note_too_large")
+		e.recordProbe(ProbeOversizedNote)
 		return nil
 	}
 	return note
@@ -89,7 +92,7 @@ func (e *Executor) encodeNote(l *lock, m *Append) (note []byte) {
 
 // adoptVersion advances item, which has no tentative writes, to a version that is exact at position.
 func (e *Executor) adoptVersion(item *entry, next version, position uint64) {
-	if position <= item.position {
+	if position <= item.position || next.eventCount < item.committed.eventCount {
 		return
 	}
 	if next.eventCount != item.committed.eventCount {
@@ -139,7 +142,7 @@ func (e *Executor) applyGrant(item *entry, l *lock) bool {
 		return false
 	}
 	// A conflict since the request has shown that the grant is outdated.
-	item.loadedAt, item.isLagging = max(item.loadedAt, a.stamp), false
+	item.loadedAt = max(item.loadedAt, a.stamp)
 	return true
 }
 
@@ -171,7 +174,7 @@ func (e *Executor) ImportSnapshot(item Item, snapshot Snapshot) {
 	cached := e.cache.pinEntry(item)
 	if len(cached.tentative) == 0 && snapshot.Position > cached.position {
 		e.adoptVersion(cached, imported, snapshot.Position)
-		cached.staleAt, cached.isLagging = e.clock, false
+		cached.staleAt = e.clock
 	}
 	e.cache.unpinEntry(cached)
 }

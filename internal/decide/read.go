@@ -47,7 +47,7 @@ func (e *Executor) requestRead(item *entry, needsHead bool) {
 	item.isReading = true
 	e.scheduler.requestCount++
 	switch {
-	case item.isLagging || item.before != 0:
+	case item.incompleteReadCount > 0 || item.before != 0:
 		e.sendRead([]*entry{item}, 0)
 	case needsHead:
 		e.reader.atHead = append(e.reader.atHead, item)
@@ -95,7 +95,7 @@ func (r *Read) applyReply(e *Executor) {
 
 // failRead fails the waiters of item if err is known to concern that item. Otherwise they read it alone.
 func (e *Executor) failRead(item *entry, err error, concernsItem bool) {
-	item.isReading, item.isLagging = false, true
+	item.isReading, item.incompleteReadCount = false, max(item.incompleteReadCount, 1)
 	if concernsItem {
 		for _, d := range item.waiters {
 			if d.state != stateFinished {
@@ -140,12 +140,13 @@ func (e *Executor) completeFold(fold *pendingFold, state any) {
 		}
 		item.replaceVersion(next, fold.changedAt)
 	}
-	item.position, item.isLagging = max(item.position, fold.position), fold.hasMore
-	if fold.hasMore {
+	if item.position = max(item.position, fold.position); fold.hasMore {
 		// The position may lie inside an append, where no decision may observe the log.
 		item.staleAt, item.refreshedAt = e.clock, 0
+		item.incompleteReadCount++
 		return
 	}
+	item.incompleteReadCount = 0
 	if item.loadedAt = max(item.loadedAt, fold.stamp); fold.isAtHead {
 		item.refreshedAt = max(item.refreshedAt, fold.stamp)
 	}
