@@ -61,8 +61,7 @@ func (g *Gateway) checkGuard(a *appendOperation, index int, recent uint64) {
 		}
 		recent = max(recent, g.head-min(g.head, maxWindowScan))
 	}
-	// An older total would save the partition's work at the sequencer's expense.
-	if guard.Checked >= recent || hasKnownTotal(guard) && g.lookups.totals.advanceGuard(guard, max(recent, g.head-min(g.head, maxWindowScan))) {
+	if guard.Checked >= recent {
 		return
 	}
 	request := protocol.Lookup{Kind: protocol.LookupTotal, Item: guard.Item, After: guard.Checked, MinApplied: recent}
@@ -100,9 +99,6 @@ func (a *appendOperation) handleScanResult(g *Gateway, s *scan, result *protocol
 	case s.request.Summarizes:
 		a.handleSummary(g, s, result.Summary)
 	case s.request.Kind == protocol.LookupTotal:
-		if result.Status == protocol.LookupComplete && hasKnownTotal(&a.commit.Guards[s.index]) {
-			g.lookups.totals.recordTotal(&s.request, result)
-		}
 		a.addGuardResult(s.index, result)
 		if result.Status == protocol.LookupPartial && !a.isRefusalCertain() {
 			s.skipCovered(result)

@@ -26,7 +26,6 @@ type lookupTable struct {
 	latency      time.Duration
 	usualSilence time.Duration
 	frequencies  tagFrequencies
-	totals       knownTotals
 }
 
 // startLookup sends s.request to the preferred replica of its partition.

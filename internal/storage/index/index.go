@@ -117,6 +117,10 @@ type Index struct {
 	scrubPassCount uint64
 	writtenBytes   uint64
 
+	// prefixSumKeys holds the keys of prefixSums, oldest first.
+	prefixSums    map[prefixSumKey]prefixSum
+	prefixSumKeys []prefixSumKey
+
 	parser  recordParser
 	scratch lookupScratch
 }
@@ -131,7 +135,7 @@ func Open(config Config) (*Index, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open index %s: %w", config.Directory, err)
 	}
-	x := &Index{config: config, runs: runs, fanInFactor: 1}
+	x := &Index{config: config, runs: runs, fanInFactor: 1, prefixSums: map[prefixSumKey]prefixSum{}}
 	x.flushBytes = config.getFirstFlushBytes()
 	x.active = newMemtable(x.GetFlushedPosition())
 	x.assignMappings()

@@ -108,9 +108,9 @@ func clipList(source segment, list postingList, positions positionRange) posting
 	return list
 }
 
-// sumPostings returns the total and the latest position of the selected
+// sumSegments returns the total and the latest position of the selected
 // postings, from the running quantities at the two ends of each list.
-func (x *Index) sumPostings(selected *selection) (total protocol.Total, latest uint64) {
+func (x *Index) sumSegments(selected *selection) (total protocol.Total, latest uint64) {
 	for _, source := range x.findSegments(termTable, selected.tag, selected.signature, selected.positionRange) {
 		for _, whole := range x.findLists(source, selected) {
 			list := clipList(source, whole, selected.positionRange)

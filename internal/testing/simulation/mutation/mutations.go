@@ -20,7 +20,7 @@ var mutations = []mutation{
 	{"expired lease is unknown", "cluster/gateway/session.go", "a.isUncertain = true", ""},
 	{"refusal checks the key at a fresh head", "cluster/gateway/refusal.go", "a.isKeyUnused() || a.refusalHead != 0 &&", "a.isKeyUnused() ||"},
 	disableCondition("read shares no earlier head request", "cluster/gateway/head.go", "waiter.minimumID > reply.ID"),
-	disableCondition("known total of the same range", "cluster/gateway/totals.go", "known.after != guard.Checked"),
+	disableCondition("prefix sum inside the requested range", "storage/index/prefix_sums.go", "selected.through < flushed"),
 	disableCondition("partition totals at one position", "cluster/gateway/check.go", "len(guard.Item.Tags) == 0"),
 
 	disableCondition("key check reaches the window", "cluster/sequencer/window/window.go", "request.KeyChecked < w.Start()"),
