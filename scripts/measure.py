@@ -5,7 +5,7 @@ Arguments after the scenario go to `tagstore bench`. Needs Linux.
 
     scripts/measure.py plain onsale --rate 200000 --duration 15s
     scripts/measure.py stop-leader onsale --rate 200000 --duration 15s
-    scripts/measure.py contention --duration 15s
+    scripts/measure.py contention
 """
 
 import argparse

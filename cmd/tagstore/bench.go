@@ -62,7 +62,8 @@ func newContentionCommand() *cobra.Command {
 	}
 	for _, scenario := range workload.Scenarios {
 		command.AddCommand(newWorkloadCommand(workload.Parameters{
-			Workload: workload.Contention, ScenarioName: scenario.Name, Rate: scenario.DefaultRate, HistoryCount: scenario.DefaultHistoryCount,
+			Workload: workload.Contention, ScenarioName: scenario.Name, Rate: scenario.DefaultRate,
+			HistoryCount: scenario.DefaultHistoryCount, Duration: scenario.DefaultDuration,
 		}, scenario.Description))
 	}
 	return command
@@ -80,7 +81,7 @@ func newWorkloadCommand(defaults workload.Parameters, description string) *cobra
 	o.registerClusterFlags(command)
 	flags := command.Flags()
 	flags.Float64Var(&o.parameters.Rate, "rate", defaults.Rate, "mean arrivals per second")
-	flags.DurationVar(&o.parameters.Duration, "duration", 30*time.Second, "length of the run")
+	flags.DurationVar(&o.parameters.Duration, "duration", cmp.Or(defaults.Duration, 30*time.Second), "length of the run")
 	flags.IntVar(&o.parameters.ProcessCount, "processes", 0, "client processes, over all machines (default: 16, and one per 18,750/s above 300,000/s)")
 	flags.Uint64Var(&o.parameters.Seed, "seed", 0, "seed of the arrivals (default: a new one)")
 	flags.BoolVar(&o.printJSON, "json", false, "print the report as one JSON object")

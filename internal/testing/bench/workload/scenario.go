@@ -72,7 +72,8 @@ const (
 // Scenario is a workload of writers that contend for items.
 type Scenario struct {
 	Name, Description string
-	// DefaultRate and DefaultHistoryCount are the standard values of those Parameters.
+	// DefaultRate, DefaultHistoryCount and, if not 0, DefaultDuration are the standard values of those Parameters.
+	DefaultDuration     time.Duration
 	DefaultRate         float64
 	DefaultHistoryCount uint32
 	// Mix holds the writers of the application's processes. They share one
@@ -123,7 +124,8 @@ var Scenarios = []Scenario{
 	{Name: "rolling-upgrade", Description: "Sell one show while each process restarts with a new version", DefaultRate: hotScenarioRate, Mix: hotBuyers, Restart: RestartUpgrade},
 	{
 		Name: "owner-replaced", Description: "Sell one show with a long history while its owner restarts", DefaultRate: hotScenarioRate,
-		Mix: hotBuyers, Restart: RestartOwner, DefaultHistoryCount: 10_000_000,
+		// The first half must outlast the first read of the history.
+		Mix: hotBuyers, Restart: RestartOwner, DefaultHistoryCount: 10_000_000, DefaultDuration: time.Minute,
 	},
 	{Name: "write-only", Description: "Write one hot tag that no decision reads", DefaultRate: hotScenarioRate, Mix: []Writer{
 		{Name: "payments", Share: 1, Items: []Item{account, hotShow}, WriteOnlyCount: 1},
