@@ -33,8 +33,7 @@ var ErrClosed = errors.New("client is closed")
 // Config configures Connect.
 type Config struct {
 	// Endpoints are gRPC addresses (HOST:PORT) of any nodes of the cluster.
-	// With several, the client prefers the first if it is a preferred gateway.
-	// Otherwise clients spread randomly over the preferred gateways.
+	// The cluster then assigns the client to a gateway, and reassigns it by load.
 	Endpoints []string
 	// TLS enables transport security when it is not nil.
 	TLS *tls.Config
@@ -64,6 +63,8 @@ type Client struct {
 	// seenPosition is a committed position from a recent result.
 	seenPosition   atomic.Uint64
 	openBatchCount atomic.Int32
+	// moveSignal wakes superviseSessions when assignedGateway has changed.
+	moveSignal chan struct{}
 	// ctx ends with Close.
 	ctx    context.Context
 	cancel context.CancelCauseFunc
@@ -81,8 +82,9 @@ type Client struct {
 	gateways         []string
 	failureTimes     map[string]time.Time
 	ranges           rangeRouter
-	// moveTimes holds the gateways that the client has left on their advice.
-	moveTimes map[string]time.Time
+	// assignedGateway and then fallbackGateway rank before the other gateways. The first
+	// is where the cluster has sent the client, or where it went after a failure.
+	assignedGateway, fallbackGateway string
 	// lockWatchers holds the arguments of WatchLocks by chain ID.
 	lockWatchers map[uint64]func(dcb.LockName)
 	// connectionError is the reason why current is nil.
@@ -106,7 +108,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		sessions:     map[*session]struct{}{},
 		gateways:     slices.Compact(slices.Sorted(slices.Values(config.Endpoints))),
 		failureTimes: map[string]time.Time{},
-		moveTimes:    map[string]time.Time{},
+		moveSignal:   make(chan struct{}, 1),
 		ranges:       rangeRouter{failureTimes: map[string]time.Time{}},
 	}
 	c.pinClusterID(config.ClusterID)
@@ -117,7 +119,15 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		return nil, errors.Join(err, c.Close())
 	}
 	// Moving before the first call keeps the first calls in order.
-	go c.superviseSessions(c.improveGateway(ctx, first))
+	// The first preferred gateway that the client reaches may redirect it.
+	second := c.improveGateway(ctx, first)
+	if second != first {
+		second = c.improveGateway(ctx, second)
+	}
+	c.mutex.Lock()
+	c.assignedGateway = cmp.Or(c.assignedGateway, second.connection.address)
+	c.mutex.Unlock()
+	go c.superviseSessions(second)
 	go c.runTimeouts()
 	return c, nil
 }
@@ -156,8 +166,8 @@ func (c *Client) pinClusterID(clusterID string) {
 	}
 }
 
-// Gateways returns the sorted gRPC addresses of the live preferred gateways,
-// or of Config.Endpoints when discovery is disabled or has found none.
+// Gateways returns the sorted gRPC addresses of the live preferred gateways that are
+// not slow, or of Config.Endpoints when discovery is disabled or has found none.
 func (c *Client) Gateways() []string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

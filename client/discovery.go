@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -26,10 +28,6 @@ const (
 	// before it tries up to maxAlternatives others.
 	maxUnhealthyTicks = 3
 	maxAlternatives   = 3
-	// A client follows advice to move at most once per minMoveInterval. With
-	// fewer than minGatewaysForMove, the others would become busier than that one.
-	minMoveInterval    = time.Minute
-	minGatewaysForMove = 4
 )
 
 // applyGatewayInfo pins the cluster ID, so that a discovered address, such as
@@ -41,35 +39,48 @@ func (c *Client) applyGatewayInfo(info *tagstorev1.GatewayInfo) {
 	}
 }
 
-// avoidGateway ranks address behind the other gateways. That does not
-// expire, because a return would cut the client's chains again.
-func (c *Client) avoidGateway(address string, now time.Time) {
-	if len(c.gateways) < minGatewaysForMove {
-		return
-	}
-	for _, moveTime := range c.moveTimes {
-		if now.Sub(moveTime) < minMoveInterval {
-			return
+// applyAdvice records what the current gateway has said about other gateways.
+func (c *Client) applyAdvice(response *tagstorev1.PipelineResponse) {
+	c.fallbackGateway = cmp.Or(response.FallbackGateway, c.fallbackGateway)
+	if response.MoveTo != "" {
+		c.assignedGateway = response.MoveTo
+		select {
+		case c.moveSignal <- struct{}{}:
+		default:
 		}
 	}
-	maps.DeleteFunc(c.moveTimes, func(gateway string, _ time.Time) bool { return !slices.Contains(c.gateways, gateway) })
-	c.moveTimes[address] = now
 }
 
-// rankAddresses returns all known addresses, best first. Gateways are ordered
-// by a per-client hash (rendezvous hashing), so clients spread evenly and a
-// change of one gateway moves only the clients that rank it first.
+// declareBalancing adds the header that makes a gateway send advice.
+func (c *Client) declareBalancing(ctx context.Context) context.Context {
+	if c.config.DisableDiscovery {
+		return ctx
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	value := tagstorev1.BalancingAssigned
+	if c.assignedGateway == "" {
+		value = tagstorev1.BalancingUnassigned
+	}
+	return metadata.AppendToOutgoingContext(ctx, tagstorev1.BalancingHeader, value)
+}
+
+// rankAddresses returns all known addresses, best first. Without advice, gateways
+// are ordered by a per-client hash (rendezvous hashing), so that clients spread.
 func (c *Client) rankAddresses() []string {
 	var ranked []string
 	if !c.config.DisableDiscovery {
-		getRank := func(address string) uint64 {
-			if len(c.config.Endpoints) > 1 && address == c.config.Endpoints[0] {
-				return 0
-			}
-			return maphash.String(c.rankingSeed, address)
+		favorites := []string{c.assignedGateway, c.fallbackGateway}
+		if c.assignedGateway == "" {
+			favorites = nil
 		}
+		if len(c.config.Endpoints) > 1 {
+			favorites = append(favorites, c.config.Endpoints[0])
+		}
+		// The conversion ranks an address that is not a favorite last.
+		getRank := func(address string) uint { return uint(slices.Index(favorites, address)) }
 		ranked = slices.SortedFunc(slices.Values(c.gateways), func(a, b string) int {
-			return cmp.Or(c.moveTimes[a].Compare(c.moveTimes[b]), cmp.Compare(getRank(a), getRank(b)))
+			return cmp.Or(cmp.Compare(getRank(a), getRank(b)), cmp.Compare(maphash.String(c.rankingSeed, a), maphash.String(c.rankingSeed, b)))
 		})
 	}
 	ranked = c.connections.appendEndpoints(ranked)
@@ -81,7 +92,12 @@ func (c *Client) rankAddresses() []string {
 // superviseSessions maintains a session with the best gateway until Close.
 func (c *Client) superviseSessions(current *session) {
 	for c.ctx.Err() == nil {
-		if waitForTick(current.ctx); current.ctx.Err() == nil {
+		select {
+		case <-time.After(tickInterval):
+		case <-c.moveSignal:
+		case <-current.ctx.Done():
+		}
+		if current.ctx.Err() == nil {
 			current = c.improveGateway(current.ctx, current)
 			continue
 		}
@@ -136,6 +152,7 @@ func (c *Client) improveGateway(ctx context.Context, current *session) *session 
 	for _, address := range alternatives {
 		c.failureTimes[address] = time.Now()
 	}
+	c.assignedGateway = current.connection.address
 	return current
 }
 

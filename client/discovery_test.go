@@ -6,23 +6,24 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-func TestAvoidedGatewayRanksLast(t *testing.T) {
+func TestAdvisedGatewaysRankFirst(t *testing.T) {
 	gateways := []string{"a:1", "b:1", "c:1", "d:1"}
-	c := &Client{config: Config{Endpoints: gateways}, gateways: gateways[:3], rankingSeed: maphash.MakeSeed(), moveTimes: map[string]time.Time{}}
+	c := &Client{config: Config{Endpoints: gateways}, gateways: gateways, rankingSeed: maphash.MakeSeed(), failureTimes: map[string]time.Time{}}
 	c.connections = newConnectionPool(c.config, c.ClusterID)
-	now := time.Now()
-	c.avoidGateway("a:1", now)
-	require.Equal(t, "a:1", c.rankAddresses()[0], "3 gateways are too few")
+	c.applyAdvice(&tagstorev1.PipelineResponse{FallbackGateway: "d:1"})
+	require.Equal(t, "a:1", c.rankAddresses()[0], "a fallback is no reason to move")
 
-	c.gateways = gateways
-	c.avoidGateway("a:1", now)
-	ranked := c.rankAddresses()
-	require.Equal(t, "a:1", ranked[3])
+	c.applyAdvice(&tagstorev1.PipelineResponse{MoveTo: "c:1"})
+	require.Equal(t, []string{"c:1", "d:1", "a:1", "b:1"}, c.rankAddresses())
 
-	c.avoidGateway(ranked[0], now.Add(time.Second))
-	require.Equal(t, ranked, c.rankAddresses())
-	c.avoidGateway(ranked[0], now.Add(minMoveInterval))
-	require.Equal(t, []string{ranked[1], ranked[2], "a:1", ranked[0]}, c.rankAddresses())
+	c.failureTimes["c:1"] = time.Now()
+	require.Equal(t, "d:1", c.rankAddresses()[0], "the assigned gateway failed")
+
+	clear(c.failureTimes)
+	c.applyGatewayInfo(&tagstorev1.GatewayInfo{Gateways: []string{"a:1", "b:1", "d:1"}})
+	require.Equal(t, "d:1", c.rankAddresses()[0], "the assigned gateway is no longer advertised")
 }

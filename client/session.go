@@ -37,6 +37,8 @@ type session struct {
 	stream     tagstorev1.EventStore_PipelineClient
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
+	// firstResponse has the advice that applies once the session is installed.
+	firstResponse *tagstorev1.PipelineResponse
 	// sendSignal wakes the sender when Client.queue has calls.
 	sendSignal chan struct{}
 
@@ -84,7 +86,7 @@ func (c *Client) openSession(ctx context.Context, address string) (*session, err
 
 func (c *Client) performHandshake(s *session) (err error) {
 	wasCompressed := s.connection.isCompressed.Load()
-	if s.stream, err = tagstorev1.NewEventStoreClient(s.connection).Pipeline(s.ctx); err != nil {
+	if s.stream, err = tagstorev1.NewEventStoreClient(s.connection).Pipeline(c.declareBalancing(s.ctx)); err != nil {
 		return err
 	}
 	response, err := s.stream.Recv()
@@ -96,7 +98,7 @@ func (c *Client) performHandshake(s *session) (err error) {
 		_ = s.stream.CloseSend() // Always returns nil.
 		return c.performHandshake(s)
 	}
-	s.info = response.Gateway
+	s.info, s.firstResponse = response.Gateway, response
 	return dcb.CheckClusterID(c.ClusterID(), s.info.GetClusterId())
 }
 
@@ -108,6 +110,10 @@ func (c *Client) installSession(s *session) {
 	c.sessions[s] = struct{}{}
 	c.yieldAllLocks()
 	c.applyGatewayInfo(s.info)
+	if c.assignedGateway != "" {
+		c.assignedGateway = s.connection.address
+	}
+	c.applyAdvice(s.firstResponse)
 	c.notifySender()
 	go c.sendCalls(s)
 	go c.receiveResults(s)
@@ -194,8 +200,8 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		s.info = response.Gateway
 		c.applyGatewayInfo(s.info)
 	}
-	if response.ShouldMove && s == c.current {
-		c.avoidGateway(s.connection.address, time.Now())
+	if s == c.current {
+		c.applyAdvice(response)
 	}
 	*completed = slices.Grow(*completed, len(response.Results))
 	position := c.seenPosition.Load()

@@ -62,7 +62,7 @@ type Agent struct {
 	requestRelay   requestRelay
 	initialization *initialization
 	drains         []pendingDrain
-	companion      Companion
+	companions     companions
 }
 
 // New returns the agent of a process that has just started.
@@ -78,7 +78,6 @@ func New(env machine.Environment, config Config) *Agent {
 		upstream:          upstream{heardAt: distantPast, sentAt: distantPast},
 		relay:             newRelay(env),
 		requestRelay:      requestRelay{env: env},
-		companion:         absentCompanion{},
 	}
 }
 
@@ -95,7 +94,7 @@ func getSequencerAddress(id protocol.NodeID) protocol.Address {
 
 // Step implements machine.Machine.
 func (a *Agent) Step(from protocol.Address, message protocol.Message) {
-	a.companion.Step(from, message)
+	a.companions.Step(from, message)
 	if reply, ok := message.(*protocol.BootstrapReply); ok {
 		a.handleBootstrapReply(from.Node, reply)
 	}
@@ -128,7 +127,7 @@ func (a *Agent) Step(from protocol.Address, message protocol.Message) {
 
 // Flush implements machine.Machine.
 func (a *Agent) Flush() {
-	a.companion.Flush()
+	a.companions.Flush()
 	a.requestRelay.forwardRequestsIfDue()
 	a.flushDrains()
 	a.flushInitialization()
@@ -152,7 +151,7 @@ func (a *Agent) GetIdleDuration() time.Duration {
 	if a.clusterID != 0 {
 		dueAt = min(dueAt, a.upstream.sentAt+placement.HeartbeatInterval)
 	}
-	return min(dueAt-a.env.Now(), a.companion.GetIdleDuration())
+	return min(dueAt-a.env.Now(), a.companions.GetIdleDuration())
 }
 
 func (a *Agent) handleBootstrapReply(from protocol.NodeID, reply *protocol.BootstrapReply) {
@@ -264,7 +263,7 @@ func (a *Agent) updateView() {
 	view := protocol.View{Map: a.clusterMap, Leader: a.leader, Incarnation: self.Incarnation}
 	if a.view == nil || *a.view != view {
 		a.view = &view
-		a.companion.Step(a.env.Address(), a.view)
+		a.companions.Step(a.env.Address(), a.view)
 		a.config.OnView(a.view)
 	}
 }

@@ -14,17 +14,33 @@ type Companion interface {
 	machine.Idler
 }
 
-// AttachCompanion replaces the agent's companion, and gives it the current view.
+// AttachCompanion adds a companion, and gives it the current view.
 func (a *Agent) AttachCompanion(companion Companion) {
-	a.companion = companion
+	a.companions = append(a.companions, companion)
 	if a.view != nil {
 		companion.Step(a.env.Address(), a.view)
 	}
 }
 
-// absentCompanion does nothing.
-type absentCompanion struct{}
+// companions drives several machines as one.
+type companions []Companion
 
-func (absentCompanion) Step(protocol.Address, protocol.Message) {}
-func (absentCompanion) Flush()                                  {}
-func (absentCompanion) GetIdleDuration() time.Duration          { return machine.MaxIdleDuration }
+func (c companions) Step(from protocol.Address, message protocol.Message) {
+	for _, companion := range c {
+		companion.Step(from, message)
+	}
+}
+
+func (c companions) Flush() {
+	for _, companion := range c {
+		companion.Flush()
+	}
+}
+
+func (c companions) GetIdleDuration() time.Duration {
+	duration := machine.MaxIdleDuration
+	for _, companion := range c {
+		duration = min(duration, companion.GetIdleDuration())
+	}
+	return duration
+}

@@ -54,6 +54,9 @@ var messageConstructors = [256]func() Codable{
 	54: newMessage[ClusterQuery],
 	55: newMessage[Discover],
 	56: newMessage[DiscoverReply],
+	57: newMessage[LoadProbe],
+	58: newMessage[LoadReport],
+	59: newMessage[ClientMoves],
 
 	// Kinds 64 to 79 are for messages between sequencers.
 	64: newMessage[RaftMessage],

@@ -151,12 +151,15 @@ func (l *leader) proposeVoterChange(changeType raftpb.ConfChangeType, voter prot
 }
 
 // transferLeadership starts a transfer to a caught-up voter, and reports whether there is one.
-func (l *leader) transferLeadership() bool {
-	for _, voter := range l.listVoters() {
-		if voter.MemberID != l.member.id && l.isDesired(voter) && l.isCaughtUp(voter.MemberID) {
-			l.env.Logger().Info("transferring sequencer leadership", "successor", voter.Node)
+func (l *leader) transferLeadership() bool { return l.transferLeadershipTo(l.voters.desired) }
+
+func (l *leader) transferLeadershipTo(successors []protocol.NodeID) bool {
+	voters := l.listVoters()
+	for _, node := range successors {
+		if id := findMemberID(voters, node); id != 0 && id != l.member.id && slices.Contains(l.voters.desired, node) && l.isCaughtUp(id) {
+			l.env.Logger().Info("transferring sequencer leadership", "successor", node)
 			l.proposeIfNotEmpty()
-			l.member.node.TransferLeader(voter.MemberID)
+			l.member.node.TransferLeader(id)
 			return true
 		}
 	}

@@ -1,14 +1,17 @@
 package api
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/balance"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -66,6 +69,31 @@ func (s *Server) buildGatewayInfo() *tagstorev1.GatewayInfo {
 			info.Gateways = append(info.Gateways, node.GRPCAddress)
 		}
 	}
+	for _, gateway := range s.clients.GetGateways() {
+		if gateway.IsSlow {
+			info.Gateways = slices.DeleteFunc(info.Gateways, func(address string) bool { return address == gateway.Address })
+		}
+	}
 	slices.Sort(info.Gateways)
 	return info
+}
+
+// Clients returns the registry of the Pipeline streams, which also has the load of every preferred gateway.
+func (s *Server) Clients() *balance.Registry { return &s.clients }
+
+// AcceptsClients returns the readiness that clients were last told. It never waits.
+func (s *Server) AcceptsClients() bool {
+	s.info.startRefresh()
+	return s.info.latest.Load().GetReady()
+}
+
+func getMobility(ctx context.Context) balance.Mobility {
+	switch values := metadata.ValueFromIncomingContext(ctx, tagstorev1.BalancingHeader); {
+	case slices.Contains(values, tagstorev1.BalancingUnassigned):
+		return balance.Unassigned
+	case slices.Contains(values, tagstorev1.BalancingAssigned):
+		return balance.Assigned
+	default:
+		return balance.Pinned
+	}
 }

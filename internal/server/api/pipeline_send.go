@@ -58,9 +58,10 @@ func (p *pipeline) wakeSender() {
 
 func (p *pipeline) sendResponses(ctx context.Context) error {
 	sentInfo := p.server.info.getFresh()
-	err := p.stream.Send(&tagstorev1.PipelineResponse{Gateway: sentInfo})
+	client, redirect := p.server.clients.AddClient(getMobility(ctx))
+	defer client.Close()
+	err := p.stream.Send(&tagstorev1.PipelineResponse{Gateway: sentInfo, MoveTo: redirect, FallbackGateway: client.GetFallback()})
 	var calls []*pipelineCall
-	sample := rateSample{startTime: time.Now()}
 	for heartbeats := time.Tick(heartbeatInterval); err == nil; {
 		select {
 		case <-p.sendSignal:
@@ -72,10 +73,12 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 			if err = p.sendResults(calls); err == nil && len(notices) > 0 {
 				err = p.sendResponse(&tagstorev1.PipelineResponse{YieldNotices: notices})
 			}
-			sample.callCount += len(calls)
+			client.AddCalls(len(calls))
 			clear(calls)
+		case address := <-client.Moves:
+			err = p.sendResponse(&tagstorev1.PipelineResponse{MoveTo: address})
 		case <-heartbeats:
-			heartbeat := &tagstorev1.PipelineResponse{ShouldMove: p.server.imbalance.checkStream(&sample, time.Now())}
+			heartbeat := &tagstorev1.PipelineResponse{FallbackGateway: client.GetFallback()}
 			if info := p.server.info.latest.Load(); info != sentInfo {
 				heartbeat.Gateway, sentInfo = info, info
 			}

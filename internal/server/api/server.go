@@ -17,6 +17,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/balance"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 	"github.com/wildgate/tagstore/internal/server/subscription"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -66,7 +67,7 @@ type Server struct {
 	hub           *subscription.Hub
 	readBudget    *readbudget.Budget
 	info          gatewayInfoCache
-	imbalance     imbalanceDetector
+	clients       balance.Registry
 	grpcServer    *grpc.Server
 	// grpcRights is keyed by full method name or by service name.
 	grpcRights map[string]Right

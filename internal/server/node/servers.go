@@ -69,6 +69,7 @@ func (n *Node) startServers() error {
 		server.Handle("GET /debug/pprof/trace", api.RightAdmin, http.HandlerFunc(pprof.Trace))
 	}
 
+	n.startBalancer(server)
 	httpServer := server.NewHTTPServer()
 	n.startHTTPServer(httpServer)
 	go func() { n.reportServerExit("gRPC", server.GRPCServer().Serve(n.listeners.grpc)) }()

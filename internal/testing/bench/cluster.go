@@ -61,7 +61,7 @@ func ConnectCluster(ctx context.Context, config client.Config) (*Cluster, error)
 	gateways := first.Gateways()
 	// A random choice spreads the reads of several machines over all gateways.
 	for _, index := range rand.Perm(len(gateways))[:min(len(gateways), maxLogReaders)] {
-		config.Endpoints = rotateEndpoints(gateways, index)
+		config.Endpoints, config.DisableDiscovery = slices.Concat(gateways[index:], gateways[:index]), true
 		reader, err := client.Connect(ctx, config)
 		if err != nil {
 			return nil, errors.Join(err, c.Close())
@@ -71,13 +71,7 @@ func ConnectCluster(ctx context.Context, config client.Config) (*Cluster, error)
 	return c, nil
 }
 
-// rotateEndpoints spreads clients evenly, since a client prefers its first endpoint.
-func rotateEndpoints(endpoints []string, clientIndex int) []string {
-	first := clientIndex % len(endpoints)
-	return slices.Concat(endpoints[first:], endpoints[:first])
-}
-
-// GetGateways returns the gRPC addresses over which workers should spread.
+// GetGateways returns the gRPC addresses that workers use as their endpoints.
 func (c *Cluster) GetGateways() []string { return c.readers[0].Gateways() }
 
 // Close closes the connections.

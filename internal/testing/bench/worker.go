@@ -38,7 +38,7 @@ func RunWorker(ctx context.Context, config WorkerConfig, input io.Reader, output
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(task.ThreadCount)
 	}
-	config.Client.Endpoints = rotateEndpoints(task.Endpoints, int(task.Worker))
+	config.Client.Endpoints = task.Endpoints
 	worker := &load.Worker{Plan: workload.NewPlan(task.Parameters), Index: task.Worker, Sink: newWorkerSink(output)}
 	disconnect, err := connectWorker(ctx, worker, config)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/cluster/balance"
 	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
@@ -36,6 +37,9 @@ type process struct {
 	replica      *replica.Replica
 	checker      *health.Checker
 	lanes        []*gatewayLane
+	clients      balance.Registry
+	// processorTime advances only if a script adds to it.
+	processorTime time.Duration
 	// view is the latest one that all machines have received.
 	view *protocol.View
 
@@ -98,6 +102,14 @@ func (p *process) createMachines() (err error) {
 	p.agent = membership.New(env, membership.Config{Info: p.node.info, Seeds: p.cluster.listSeeds(), OnView: p.publishView})
 	env.machine, p.checker = p.agent, health.New(env, p.takeSnapshot)
 	p.agent.AttachCompanion(p.checker)
+	p.agent.AttachCompanion(balance.New(env, balance.Config{
+		Registry: &p.clients, CoreCount: 1,
+		GetProcessorTime: func() time.Duration { return p.processorTime },
+		IsReady:          func() bool { return len(p.lanes) > 0 },
+		HandOver: func(successors []protocol.NodeID) {
+			p.environments[protocol.ActorSequencer].postStep(func() { p.sequencer.StartHandoverTo(successors) })
+		},
+	}))
 	return nil
 }
 

@@ -2132,12 +2132,15 @@ type PipelineResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*PipelineResult      `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// Set in the first response and whenever it changes.
-	Gateway *GatewayInfo `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
-	// Advises the client to use another gateway, because a much busier stream uses this one.
-	ShouldMove    bool           `protobuf:"varint,3,opt,name=should_move,json=shouldMove,proto3" json:"should_move,omitempty"`
-	YieldNotices  []*YieldNotice `protobuf:"bytes,4,rep,name=yield_notices,json=yieldNotices,proto3" json:"yield_notices,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Gateway      *GatewayInfo   `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	YieldNotices []*YieldNotice `protobuf:"bytes,4,rep,name=yield_notices,json=yieldNotices,proto3" json:"yield_notices,omitempty"`
+	// The two fields below are gRPC addresses, sent only if the request has the header "tagstore-balancing".
+	// The client should send its further calls to this gateway.
+	MoveTo string `protobuf:"bytes,5,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
+	// The gateway to try first if this one fails, or drops out of GatewayInfo.gateways.
+	FallbackGateway string `protobuf:"bytes,6,opt,name=fallback_gateway,json=fallbackGateway,proto3" json:"fallback_gateway,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PipelineResponse) Reset() {
@@ -2184,18 +2187,25 @@ func (x *PipelineResponse) GetGateway() *GatewayInfo {
 	return nil
 }
 
-func (x *PipelineResponse) GetShouldMove() bool {
-	if x != nil {
-		return x.ShouldMove
-	}
-	return false
-}
-
 func (x *PipelineResponse) GetYieldNotices() []*YieldNotice {
 	if x != nil {
 		return x.YieldNotices
 	}
 	return nil
+}
+
+func (x *PipelineResponse) GetMoveTo() string {
+	if x != nil {
+		return x.MoveTo
+	}
+	return ""
+}
+
+func (x *PipelineResponse) GetFallbackGateway() string {
+	if x != nil {
+		return x.FallbackGateway
+	}
+	return ""
 }
 
 // PipelineResult has either error or the field that corresponds to the call.
@@ -2297,7 +2307,7 @@ type GatewayInfo struct {
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Whether the answering node is ready.
 	Ready bool `protobuf:"varint,2,opt,name=ready,proto3" json:"ready,omitempty"`
-	// The sorted gRPC addresses of the live preferred gateways.
+	// The sorted gRPC addresses of the live preferred gateways that are not slow.
 	Gateways      []string `protobuf:"bytes,3,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2532,13 +2542,13 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\vYieldNotice\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\x06R\achainId\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
-	"\x04type\x18\x03 \x01(\tR\x04type\"\xdd\x01\n" +
+	"\x04type\x18\x03 \x01(\tR\x04type\"\x93\x02\n" +
 	"\x10PipelineResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.tagstore.v1.PipelineResultR\aresults\x122\n" +
-	"\agateway\x18\x02 \x01(\v2\x18.tagstore.v1.GatewayInfoR\agateway\x12\x1f\n" +
-	"\vshould_move\x18\x03 \x01(\bR\n" +
-	"shouldMove\x12=\n" +
-	"\ryield_notices\x18\x04 \x03(\v2\x18.tagstore.v1.YieldNoticeR\fyieldNotices\"\xe4\x02\n" +
+	"\agateway\x18\x02 \x01(\v2\x18.tagstore.v1.GatewayInfoR\agateway\x12=\n" +
+	"\ryield_notices\x18\x04 \x03(\v2\x18.tagstore.v1.YieldNoticeR\fyieldNotices\x12\x17\n" +
+	"\amove_to\x18\x05 \x01(\tR\x06moveTo\x12)\n" +
+	"\x10fallback_gateway\x18\x06 \x01(\tR\x0ffallbackGatewayJ\x04\b\x03\x10\x04R\vshould_move\"\xe4\x02\n" +
 	"\x0ePipelineResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06append\x18\x02 \x01(\v2\x1b.tagstore.v1.AppendResponseR\x06append\x12-\n" +

@@ -1,0 +1,284 @@
+// Package balance assigns clients to gateways by measured load, and moves
+// clients and the leadership away from slow machines.
+//
+// The node of the sequencer leader works in rounds. Each round it sends a
+// LoadProbe to the preferred gateways, of which there is a bounded number, and
+// every voter sends one to the other voters. The reports give it, for one
+// period and on one clock:
+//
+//   - each gateway's processor utilization and clients, from which it plans moves (plan.go);
+//   - round trips, from which it finds slow gateways and a better leader (delay.go).
+//
+// One node plans all moves, so two gateways never choose the same idle target.
+// The next probe carries the resulting table, with which each gateway places new
+// clients and names a fallback for the others (registry.go). See journal/balancing.md.
+package balance
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
+)
+
+const (
+	// RoundInterval is the time between two probes of one peer.
+	RoundInterval = 200 * time.Millisecond
+	// reportTimeout is the age at which a peer's latest report no longer counts.
+	reportTimeout = 3 * RoundInterval
+	// tableTimeout is how long a gateway uses a table. It outlasts an election.
+	tableTimeout = placement.DefaultDownTimeout
+)
+
+// Config configures a Balancer. Its functions must not block.
+type Config struct {
+	Registry  *Registry
+	CoreCount int
+	// GetProcessorTime returns the processor time that the process has used.
+	GetProcessorTime func() time.Duration
+	// IsReady reports whether the node accepts clients.
+	IsReady func() bool
+	// HandOver asks the local sequencer to pass the leadership to one of successors, best first.
+	HandOver func(successors []protocol.NodeID)
+}
+
+// Balancer is the balancing machine of one process, and a companion of its
+// membership agent. It has no durable state.
+type Balancer struct {
+	env    machine.Environment
+	config Config
+	// view is nil until the process has registered.
+	view *protocol.View
+	// voters are the other voters if this node votes, and gateways the preferred gateways if it leads.
+	voters, gateways []protocol.NodeID
+	// peers has an entry for each of voters and gateways.
+	peers map[protocol.NodeID]*peer
+
+	roundStartedAt time.Duration
+	// isRoundOpen is set until the leader has acted on the reports of the round.
+	isRoundOpen bool
+	// table is what the leader's next probes carry.
+	table []protocol.GatewayLoad
+	// mayLeadAt follows this node's latest handover by slownessPenalty.
+	mayLeadAt time.Duration
+
+	meter utilizationMeter
+	// tableExpiresAt applies to the table in the registry, in which this node has isSlow.
+	tableExpiresAt time.Duration
+	isSlow         bool
+}
+
+// peer is what this node knows of a node that it probes.
+type peer struct {
+	// report is the one to the latest answered probe, or nil.
+	report     *protocol.LoadReport
+	reportedAt time.Duration
+	roundTrips delayWindow
+	// slowUntil is when a gateway stops counting as slow.
+	slowUntil time.Duration
+	// Until settledAt the reports do not yet reflect a move, and planned replaces them.
+	settledAt time.Duration
+	planned   protocol.GatewayLoad
+}
+
+// New returns a balancer that does nothing until it has a view.
+func New(env machine.Environment, config Config) *Balancer {
+	return &Balancer{env: env, config: config, peers: map[protocol.NodeID]*peer{}}
+}
+
+// Step implements machine.Machine.
+func (b *Balancer) Step(from protocol.Address, message protocol.Message) {
+	if view, isView := message.(*protocol.View); isView {
+		b.adoptView(view)
+	} else if b.view == nil {
+		return
+	}
+	switch message := message.(type) {
+	case *protocol.LoadProbe:
+		b.handleProbe(from, message)
+	case *protocol.LoadReport:
+		b.handleReport(from.Node, message)
+	case *protocol.ClientMoves:
+		for _, move := range message.Moves {
+			if target := b.view.Map.FindNode(move.Target); target != nil {
+				b.config.Registry.moveClient(move.ClientID, target.GRPCAddress, b.env.Now())
+			}
+		}
+	}
+}
+
+// Flush implements machine.Machine.
+func (b *Balancer) Flush() {
+	now := b.env.Now()
+	if b.tableExpiresAt != 0 && now >= b.tableExpiresAt {
+		b.tableExpiresAt, b.isSlow = 0, false
+		b.config.Registry.setGateways(nil)
+	}
+	isDue := len(b.peers) > 0 && now >= b.roundStartedAt+RoundInterval
+	if b.isRoundOpen && (isDue || b.hasAllReports()) {
+		b.isRoundOpen = false
+		b.markSlowGateways()
+		b.balanceGateways()
+		b.handOverIfSlow()
+	}
+	if isDue {
+		b.startRound()
+	}
+}
+
+// GetIdleDuration implements machine.Idler.
+func (b *Balancer) GetIdleDuration() time.Duration {
+	if len(b.peers) == 0 {
+		return machine.MaxIdleDuration
+	}
+	return b.roundStartedAt + RoundInterval - b.env.Now()
+}
+
+func (b *Balancer) getNodeID() protocol.NodeID { return b.env.Address().Node }
+
+func (b *Balancer) sendToNode(id protocol.NodeID, message protocol.Message) {
+	b.env.Send(protocol.Address{Node: id, Actor: protocol.ActorMembership}, message)
+}
+
+func (b *Balancer) adoptView(view *protocol.View) {
+	b.view, b.voters, b.gateways = view, nil, nil
+	isVoter := false
+	for _, voter := range view.Map.Voters {
+		if voter.Node == b.getNodeID() {
+			isVoter = !voter.Learner
+		} else if !voter.Learner {
+			b.voters = append(b.voters, voter.Node)
+		}
+	}
+	if !isVoter {
+		b.voters = nil
+	}
+	if view.Leader == b.getNodeID() && len(view.Map.Nodes) > 1 {
+		b.gateways = placement.ChoosePreferredGateways(view.Map, view.Leader)
+	} else {
+		b.table, b.isRoundOpen = nil, false
+	}
+	previous := b.peers
+	b.peers = map[protocol.NodeID]*peer{}
+	for _, id := range slices.Concat(b.voters, b.gateways) {
+		if b.peers[id] = previous[id]; previous[id] == nil {
+			b.peers[id] = &peer{}
+		}
+	}
+}
+
+func (b *Balancer) startRound() {
+	b.roundStartedAt, b.isRoundOpen = b.env.Now(), len(b.gateways) > 0
+	b.measureUtilization()
+	probe := &protocol.LoadProbe{SentAt: b.roundStartedAt, Gateways: b.table}
+	for _, id := range slices.Sorted(maps.Keys(b.peers)) {
+		b.sendToNode(id, probe)
+	}
+}
+
+// hasAllReports ignores the gateways that are slow or have stopped answering, so that they delay no move.
+func (b *Balancer) hasAllReports() bool {
+	return !slices.ContainsFunc(b.gateways, func(id protocol.NodeID) bool {
+		p := b.peers[id]
+		return b.isResponsive(p) && b.env.Now() >= p.slowUntil && p.report.ProbeSentAt != b.roundStartedAt
+	}) && slices.ContainsFunc(b.gateways, func(id protocol.NodeID) bool { return b.isResponsive(b.peers[id]) })
+}
+
+func (b *Balancer) isResponsive(p *peer) bool {
+	return p.report != nil && b.env.Now()-p.reportedAt < reportTimeout
+}
+
+func (b *Balancer) handleProbe(from protocol.Address, probe *protocol.LoadProbe) {
+	if len(probe.Gateways) > 0 {
+		b.adoptTable(probe.Gateways)
+	}
+	report := &protocol.LoadReport{ProbeSentAt: probe.SentAt, CoreCount: uint32(b.config.CoreCount)}
+	if from.Node == b.view.Leader {
+		report.Node, report.Utilization, report.IsSlow = b.getNodeID(), b.measureUtilization(), b.isSlow
+		report.IsReady = b.config.IsReady()
+		report.ClientCount, report.Clients = b.config.Registry.sampleClients(report.Utilization, b.env.Now())
+		report.QuorumDelay, report.CanLead = b.estimateQuorumDelay()
+		report.CanLead = report.CanLead && b.env.Now() >= b.mayLeadAt
+	}
+	b.env.Send(from, report)
+}
+
+func (b *Balancer) adoptTable(table []protocol.GatewayLoad) {
+	gateways := make([]Gateway, 0, len(table))
+	for _, load := range table {
+		isLocal := load.Node == b.getNodeID()
+		if isLocal {
+			b.isSlow = load.IsSlow
+		}
+		if node := b.view.Map.FindNode(load.Node); node != nil {
+			gateways = append(gateways, Gateway{GatewayLoad: load, Address: node.GRPCAddress, IsLocal: isLocal})
+		}
+	}
+	b.tableExpiresAt = b.env.Now() + tableTimeout
+	b.config.Registry.setGateways(gateways)
+}
+
+func (b *Balancer) handleReport(from protocol.NodeID, report *protocol.LoadReport) {
+	p, now := b.peers[from], b.env.Now()
+	// A report from the future answers an earlier process.
+	if p == nil || report.ProbeSentAt > now || b.isResponsive(p) && report.ProbeSentAt <= p.report.ProbeSentAt {
+		return
+	}
+	// The verdict of an earlier leader stands until this one has enough samples.
+	if report.IsSlow && p.slowUntil == 0 {
+		p.slowUntil = now + slownessPenalty
+	}
+	p.report, p.reportedAt = report, now
+	p.roundTrips.addSample(now-report.ProbeSentAt, b.roundStartedAt)
+}
+
+// balanceGateways plans and sends the moves of one round, and builds the table.
+func (b *Balancer) balanceGateways() {
+	now := b.env.Now()
+	var gateways []*plannedGateway
+	for _, id := range b.gateways {
+		p := b.peers[id]
+		isSlow := now < p.slowUntil
+		if !isSlow && (!b.isResponsive(p) || !p.report.IsReady) {
+			continue
+		}
+		gateway := &plannedGateway{GatewayLoad: p.planned, isSettling: true}
+		if now >= p.settledAt {
+			gateway = &plannedGateway{GatewayLoad: p.report.GatewayLoad, coreCount: p.report.CoreCount, clients: slices.Clone(p.report.Clients)}
+		}
+		gateway.Node, gateway.IsSlow = id, isSlow
+		gateways = append(gateways, gateway)
+	}
+	planMoves(gateways)
+	b.table = make([]protocol.GatewayLoad, len(gateways))
+	for index, gateway := range gateways {
+		b.table[index] = gateway.GatewayLoad
+		if p := b.peers[gateway.Node]; gateway.isTarget || len(gateway.moves) > 0 {
+			p.planned, p.settledAt = gateway.GatewayLoad, b.roundStartedAt+settlingTime
+		}
+		if len(gateway.moves) > 0 {
+			b.env.Probe("balance.clients_moved")
+			b.sendToNode(gateway.Node, &protocol.ClientMoves{Moves: gateway.moves})
+		}
+	}
+}
+
+// utilizationMeter smooths the processor use of the process over about two rounds.
+type utilizationMeter struct {
+	measuredAt, processorTime time.Duration
+	utilization               protocol.Utilization
+}
+
+func (b *Balancer) measureUtilization() protocol.Utilization {
+	m, now := &b.meter, b.env.Now()
+	if elapsed := now - m.measuredAt; elapsed >= RoundInterval/2 {
+		processorTime := b.config.GetProcessorTime()
+		share := float64(processorTime-m.processorTime) / float64(elapsed) / float64(b.config.CoreCount)
+		latest := protocol.Utilization(min(share, 1) * float64(protocol.FullUtilization))
+		*m = utilizationMeter{measuredAt: now, processorTime: processorTime, utilization: (m.utilization + latest) / 2}
+	}
+	return m.utilization
+}
