@@ -59,6 +59,8 @@ func (n *Node) startServers() error {
 		n.collectConnectionMetrics(sink)
 	}))
 	dispatcher.Register(server.Registrar(api.RightAppend))
+	routing := n.newRoutingService()
+	routing.Register(server.Registrar(api.RightAppend))
 	n.registerAdminHandlers(server)
 	webConsole := console.New(console.Config{GetStatus: n.GetStatus, GetLocalFigures: n.getLocalFigures, Metrics: config.Registry, PeerTLS: n.newConsoleTLS()})
 	webConsole.Register(server)
@@ -75,6 +77,7 @@ func (n *Node) startServers() error {
 	go func() { n.reportServerExit("gRPC", server.GRPCServer().Serve(n.listeners.grpc)) }()
 	n.addCleanup(func() {
 		dispatcher.Close()
+		routing.Close()
 		server.Close()
 		stopServers(httpServer, server.GRPCServer())
 	})

@@ -1,0 +1,226 @@
+// Package broker is a gateway's side of the Routing service, as a state machine
+// without goroutines, clocks or sockets. For each group it relays batches between
+// the members' sessions and, if it is the group's coordinator, maintains the routing table.
+//
+// Every gateway derives the coordinator from the cluster map. While their maps differ,
+// a group may have two coordinators and an item two owners. That costs time only:
+// the store checks every append.
+package broker
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+// maxSessionCount bounds the sessions of one gateway. A refused member runs its own commands.
+const maxSessionCount = 8192
+
+// ErrTooManySessions is returned by Open.
+var ErrTooManySessions = fmt.Errorf("the gateway has reached its limit of %d routing sessions", maxSessionCount)
+
+var (
+	errUnresponsive = errors.New("the member sent no heartbeat")
+	errReplaced     = errors.New("the member opened another session")
+)
+
+// Broker is the state of one gateway. It is not safe for concurrent use.
+type Broker struct {
+	id uint64
+	// gateways are the candidates for coordinator and relay.
+	gateways []*tagstorev1.GatewayAddress
+	// groups has the values of groupsByName, in a deterministic order.
+	groups        []*group
+	groupsByName  map[groupName]*group
+	sessionCount  int
+	lastSessionID uint64
+	// queuedBytes and snapshotBytes are the totals of all sessions and all coordinators.
+	queuedBytes, snapshotBytes int
+}
+
+type groupName struct{ scope, credentials, decider, version string }
+
+// group is the part of a group that has sessions with this gateway.
+type group struct {
+	name groupName
+	// seed omits the credentials, which must not influence what other tokens can observe.
+	seed string
+	// sessions is sorted by ID.
+	sessions []*Session
+	position uint64
+	// coordinatorAddress is nil without gateways. coordinator is set only if that is this gateway.
+	coordinatorAddress *tagstorev1.GatewayAddress
+	coordinator        *coordinator
+}
+
+// New returns the broker of the gateway with id.
+func New(id uint64) *Broker { return &Broker{id: id, groupsByName: map[groupName]*group{}} }
+
+// SetGateways replaces the live gateways that clients should use. The broker retains the slice.
+func (b *Broker) SetGateways(gateways []*tagstorev1.GatewayAddress) {
+	b.gateways = gateways
+	for _, g := range b.groups {
+		b.updateCoordinator(g)
+	}
+}
+
+// FindGateway returns the gateway with id, or nil.
+func (b *Broker) FindGateway(id uint64) *tagstorev1.GatewayAddress {
+	if index := indexOfGateway(b.gateways, id); index >= 0 {
+		return b.gateways[index]
+	}
+	return nil
+}
+
+func indexOfGateway(gateways []*tagstorev1.GatewayAddress, id uint64) int {
+	return slices.IndexFunc(gateways, func(gateway *tagstorev1.GatewayAddress) bool { return gateway.Id == id })
+}
+
+// FindCoordinator returns the coordinator of the group of request, or nil if there is no gateway.
+func (b *Broker) FindCoordinator(request *tagstorev1.SessionRequest) *tagstorev1.GatewayAddress {
+	return b.chooseCoordinator(getSeed(request))
+}
+
+func getSeed(request *tagstorev1.SessionRequest) string {
+	return request.Scope + "/" + request.Decider + "/" + request.Version + "/"
+}
+
+// rankGateway is the weight of rendezvous hashing.
+func rankGateway(seed string, gateway *tagstorev1.GatewayAddress) uint64 {
+	return xxhash.Sum64String(seed + strconv.FormatUint(gateway.Id, 16))
+}
+
+func (b *Broker) chooseCoordinator(seed string) *tagstorev1.GatewayAddress {
+	if len(b.gateways) == 0 {
+		return nil
+	}
+	return slices.MaxFunc(b.gateways, func(first, second *tagstorev1.GatewayAddress) int {
+		return cmp.Compare(rankGateway(seed, first), rankGateway(seed, second))
+	})
+}
+
+func (b *Broker) updateCoordinator(g *group) {
+	if g.coordinatorAddress = b.chooseCoordinator(g.seed); g.coordinatorAddress.GetId() != b.id {
+		g.dropCoordinator()
+	}
+}
+
+func (g *group) dropCoordinator() {
+	if g.coordinator != nil {
+		g.coordinator.snapshots.clearAll()
+		g.coordinator = nil
+	}
+}
+
+// ValidateRequest checks the first frame's request, which may be nil.
+func ValidateRequest(request *tagstorev1.SessionRequest) error {
+	if request.GetDecider() == "" || max(len(request.Decider), len(request.Version), len(request.Scope)) > dcb.MaxNameBytes {
+		return fmt.Errorf("request.decider has %d bytes, version %d and scope %d; expected at most %d each, and a decider",
+			len(request.GetDecider()), len(request.GetVersion()), len(request.GetScope()), dcb.MaxNameBytes)
+	}
+	if request.MemberId == 0 {
+		return errors.New("request.member_id is 0; expected a random number")
+	}
+	return nil
+}
+
+// Open starts a session for a valid request. The broker calls notify whenever TakeFrame
+// has something new for the session. notify must not block or call the broker.
+func (b *Broker) Open(request *tagstorev1.SessionRequest, credentials string, notify func()) (*Session, error) {
+	if b.sessionCount >= maxSessionCount {
+		return nil, ErrTooManySessions
+	}
+	name := groupName{request.Scope, credentials, request.Decider, request.Version}
+	g := b.groupsByName[name]
+	if g == nil {
+		g = &group{name: name, seed: getSeed(request)}
+		b.groupsByName[name], b.groups = g, append(b.groups, g)
+		b.updateCoordinator(g)
+	}
+	b.lastSessionID++
+	b.sessionCount++
+	s := &Session{id: b.lastSessionID, memberID: request.MemberId, group: g, notify: notify}
+	peers := slices.Clone(g.sessions)
+	g.sessions = append(g.sessions, s)
+	s.editFrame().Coordinator = g.coordinatorAddress
+	for _, peer := range peers {
+		if peer.memberID == s.memberID {
+			b.Close(peer, errReplaced)
+		} else {
+			s.announcePeer(peer)
+			peer.announcePeer(s)
+		}
+	}
+	return s, nil
+}
+
+// Close ends s with reason, which is not nil, unless it has ended.
+func (b *Broker) Close(s *Session, reason error) {
+	if s.err != nil {
+		return
+	}
+	b.sessionCount--
+	b.queuedBytes -= s.queuedBytes
+	s.err, s.frame, s.batches = reason, nil, nil
+	s.notify()
+	g := s.group
+	g.sessions = slices.DeleteFunc(g.sessions, func(other *Session) bool { return other == s })
+	for _, peer := range g.sessions {
+		frame := peer.editFrame()
+		frame.LeftSessionIds = append(frame.LeftSessionIds, s.id)
+	}
+	if len(g.sessions) == 0 {
+		g.dropCoordinator()
+		delete(b.groupsByName, g.name)
+		b.groups = slices.DeleteFunc(b.groups, func(other *group) bool { return other == g })
+	} else if g.coordinator != nil {
+		g.coordinator.removeSession(s)
+	}
+}
+
+// Receive handles a frame of s after its first, and retains it. An invalid frame ends s.
+func (b *Broker) Receive(s *Session, frame *tagstorev1.MemberFrame, now time.Duration) {
+	if s.err != nil {
+		return
+	}
+	g := s.group
+	s.missedHeartbeats, s.echo = 0, &tagstorev1.FrameEcho{SentAt: frame.SentAt, ReceivedAt: int64(now)}
+	g.position = max(g.position, frame.Position)
+	for _, batch := range frame.Batches {
+		b.relayBatch(s, batch)
+	}
+	if frame.Report == nil || s.err != nil || g.coordinatorAddress.GetId() != b.id {
+		return
+	}
+	if err := validateReport(frame.Report); err != nil {
+		b.Close(s, err)
+		return
+	}
+	if g.coordinator == nil {
+		g.coordinator = newCoordinator(b, g.seed)
+	}
+	g.coordinator.handleReport(s, frame.Report)
+}
+
+// Tick must be called every tagstorev1.RoutingHeartbeatInterval.
+func (b *Broker) Tick() {
+	for _, g := range slices.Clone(b.groups) {
+		for _, s := range slices.Clone(g.sessions) {
+			s.editFrame().Coordinator = g.coordinatorAddress
+			if s.missedHeartbeats++; s.missedHeartbeats > tagstorev1.MaxMissedHeartbeats {
+				b.Close(s, errUnresponsive)
+			}
+		}
+		if g.coordinator != nil {
+			g.coordinator.handleTick()
+		}
+	}
+}

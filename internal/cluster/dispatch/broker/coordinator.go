@@ -1,0 +1,268 @@
+package broker
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	// adoptionTicks is the time that a new coordinator gives the owners in an adopted table to report.
+	adoptionTicks = 5
+	// Rates are per second, and decay with a time constant of 1 s.
+	rateDecay = 0.9
+	// maxRoundTripCount covers the sessions of a member while its relays are replaced.
+	maxRoundTripCount = 4 * tagstorev1.MaxRelayCount
+)
+
+// coordinator maintains the routing table of one group. A change of coordinator moves
+// no item, because the members bring their table along.
+type coordinator struct {
+	broker *Broker
+	// members is in the order of their first reports.
+	members []*member
+	// table is immutable, since frames share it.
+	table *tagstorev1.RoutingTable
+	// remainingAdoptionTicks suspends changes of the table.
+	remainingAdoptionTicks int
+	// load is nil until the group has two members.
+	load      *routeLoad
+	relays    relayChooser
+	snapshots snapshotStore
+}
+
+type member struct {
+	session *Session
+	// rank is the lowest number that no other member had when this one joined.
+	rank            uint32
+	ownerCount      int
+	isLeaving       bool
+	appendAddress   string
+	roundTrips      []*tagstorev1.RoundTrip
+	missedReports   int
+	hasReachedRelay bool
+	latency         latencyMonitor
+}
+
+func newCoordinator(b *Broker, seed string) *coordinator {
+	return &coordinator{
+		broker: b, table: &tagstorev1.RoutingTable{IsRouting: true},
+		relays:    relayChooser{seed: seed, monitors: map[uint64]*latencyMonitor{}},
+		snapshots: snapshotStore{gatewayBytes: &b.snapshotBytes},
+	}
+}
+
+func validateReport(report *tagstorev1.MemberReport) error {
+	snapshotBytes := 0
+	for _, snapshot := range report.Snapshots {
+		snapshotBytes += len(snapshot.Data)
+	}
+	for _, limit := range []struct {
+		name        string
+		size, bound int
+	}{
+		{"samples", len(report.Samples), tagstorev1.MaxRouteSampleCount}, {"round_trips", len(report.RoundTrips), maxRoundTripCount},
+		{"append_address", len(report.AppendAddress), 4 * dcb.MaxNameBytes},
+		{"snapshots", len(report.Snapshots), maxSnapshotCount}, {"snapshots.data", snapshotBytes, tagstorev1.MaxSnapshotBytes},
+	} {
+		if limit.size > limit.bound {
+			return fmt.Errorf("report.%s has length %d; expected at most %d", limit.name, limit.size, limit.bound)
+		}
+	}
+	if report.Table != nil {
+		return report.Table.Validate()
+	}
+	return nil
+}
+
+func (c *coordinator) handleReport(s *Session, report *tagstorev1.MemberReport) {
+	if table := report.Table; table.GetVersion() > c.table.Version {
+		c.remainingAdoptionTicks = adoptionTicks
+		// The addresses of the relays come from the cluster map, never from a member.
+		adopted := &tagstorev1.RoutingTable{Version: table.Version, Owners: table.Owners, Slots: table.Slots, IsRouting: table.IsRouting}
+		adopted.Relays, adopted.ActiveRelayCount = c.relays.adoptRelays(c.broker.gateways, table)
+		c.publishTable(adopted)
+	}
+	index := slices.IndexFunc(c.members, func(m *member) bool { return m.session == s })
+	isNew := index < 0
+	if isNew {
+		index, c.members = len(c.members), append(c.members, &member{session: s, rank: c.findFreeRank()})
+	}
+	m := c.members[index]
+	startsLeaving := report.IsLeaving && !m.isLeaving
+	m.ownerCount, m.isLeaving, m.appendAddress = int(min(report.OwnerCount, tagstorev1.SlotCount)), report.IsLeaving, report.AppendAddress
+	m.roundTrips, m.missedReports = report.RoundTrips, 0
+	if c.load == nil && len(c.members) > 1 {
+		c.load = &routeLoad{}
+	}
+	if len(c.members) > 1 {
+		c.load.recordSamples(m.rank, report)
+	}
+	c.relays.recordBytes(report.ForwardedBytes)
+	for _, snapshot := range report.Snapshots {
+		c.snapshots.addSnapshot(snapshot)
+	}
+	if startsLeaving || len(c.table.Owners) == 0 {
+		c.updateTable(false)
+	}
+	if isNew || report.Table != nil {
+		c.sendTable(m)
+	}
+}
+
+func (c *coordinator) findFreeRank() uint32 {
+	isUsed := make([]bool, len(c.members)+1)
+	for _, m := range c.members {
+		if int(m.rank) < len(isUsed) {
+			isUsed[m.rank] = true
+		}
+	}
+	return uint32(slices.Index(isUsed, false))
+}
+
+func (c *coordinator) removeSession(s *Session) {
+	c.members = slices.DeleteFunc(c.members, func(m *member) bool { return m.session == s })
+	if slices.Contains(c.table.Owners, s.memberID) {
+		c.updateTable(false)
+	}
+}
+
+func (c *coordinator) handleTick() {
+	// A member that follows another coordinator may still use this gateway as a relay.
+	c.members = slices.DeleteFunc(c.members, func(m *member) bool {
+		m.missedReports++
+		return m.missedReports > tagstorev1.MaxMissedHeartbeats
+	})
+	c.monitorMembers()
+	c.relays.handleTick(c.table.Relays, c.members)
+	isImbalanced := false
+	if c.load != nil {
+		isImbalanced = c.load.handleTick(c.table)
+	}
+	c.remainingAdoptionTicks = max(c.remainingAdoptionTicks-1, 0)
+	c.updateTable(isImbalanced)
+	for _, m := range c.members {
+		m.session.editFrame().MemberCount = uint32(len(c.members))
+	}
+}
+
+// monitorMembers compares each member's best round trip to a relay with the median of the group.
+func (c *coordinator) monitorMembers() {
+	roundTrips := make([]int64, len(c.members))
+	for i, m := range c.members {
+		roundTrips[i] = unreachable
+		for _, relay := range c.table.Relays {
+			roundTrips[i] = min(roundTrips[i], m.getRoundTrip(relay.Id))
+		}
+	}
+	baseline := getLowerMedian(slices.Clone(roundTrips))
+	for i, m := range c.members {
+		m.hasReachedRelay = m.hasReachedRelay || roundTrips[i] != unreachable
+		m.latency.recordRoundTrip(roundTrips[i], baseline)
+	}
+}
+
+func (m *member) getRoundTrip(gatewayID uint64) int64 {
+	for _, roundTrip := range m.roundTrips {
+		if roundTrip.GatewayId == gatewayID {
+			return max(roundTrip.Nanoseconds, 0)
+		}
+	}
+	return unreachable
+}
+
+// chooseOwners keeps the current owners that are fit, and adds the newest other members,
+// which are the last that a rolling restart replaces. Unfit members serve only if no other can.
+func (c *coordinator) chooseOwners() []uint64 {
+	var fit, unfit []uint64
+	ownerCount := 1
+	for _, m := range slices.Backward(c.members) {
+		ownerCount = max(ownerCount, m.ownerCount)
+		switch id := m.session.memberID; {
+		case m.isLeaving:
+		case !m.latency.isSlow() && (m.hasReachedRelay || slices.Contains(c.table.Owners, id)):
+			fit = append(fit, id)
+		default:
+			unfit = append(unfit, id)
+		}
+	}
+	if len(fit) == 0 {
+		fit = unfit
+	}
+	owners := slices.DeleteFunc(slices.Clone(c.table.Owners), func(id uint64) bool { return !slices.Contains(fit, id) })
+	for _, id := range fit {
+		if len(owners) < ownerCount && !slices.Contains(owners, id) {
+			owners = append(owners, id)
+		}
+	}
+	return owners[:min(len(owners), ownerCount)]
+}
+
+// updateTable publishes a new version if anything has to change.
+func (c *coordinator) updateTable(isImbalanced bool) {
+	if c.remainingAdoptionTicks > 0 {
+		return
+	}
+	next := &tagstorev1.RoutingTable{Version: c.table.Version + 1, Owners: c.chooseOwners(), Slots: c.table.Slots, IsRouting: c.table.IsRouting}
+	if c.load != nil {
+		next.IsRouting = c.load.sharing.shouldRoute(c.table.IsRouting)
+	}
+	hasSameOwners := slices.Equal(next.Owners, c.table.Owners)
+	if !hasSameOwners || isImbalanced {
+		next.Slots = assignSlots(c.table, next.Owners, c.load, isImbalanced)
+	}
+	next.Relays, next.ActiveRelayCount = c.relays.chooseRelays(c.broker.gateways, c.table, c.sumAppendRates(next))
+	if !hasSameOwners || !slices.Equal(next.Slots, c.table.Slots) || next.IsRouting != c.table.IsRouting ||
+		next.ActiveRelayCount != c.table.ActiveRelayCount || !slices.EqualFunc(next.Relays, c.table.Relays, isSameGateway) {
+		c.publishTable(next)
+	}
+}
+
+func isSameGateway(a, b *tagstorev1.GatewayAddress) bool {
+	return a.Id == b.Id && a.Address == b.Address
+}
+
+// sumAppendRates returns, by gateway address, the commands per second of the owners that append there.
+func (c *coordinator) sumAppendRates(table *tagstorev1.RoutingTable) map[string]float64 {
+	if c.load == nil {
+		return nil
+	}
+	ownerRates := make([]float64, len(table.Owners))
+	for slot, owner := range table.Slots {
+		ownerRates[owner] += c.load.slots[slot].rate
+	}
+	rates := map[string]float64{}
+	for _, m := range c.members {
+		if owner := slices.Index(table.Owners, m.session.memberID); owner >= 0 {
+			rates[m.appendAddress] += ownerRates[owner]
+		}
+	}
+	return rates
+}
+
+func (c *coordinator) publishTable(table *tagstorev1.RoutingTable) {
+	previous := c.table
+	c.table = table
+	for _, m := range c.members {
+		c.sendTable(m)
+		frame, id := m.session.editFrame(), m.session.memberID
+		frame.Snapshots = c.snapshots.selectSnapshots(frame.Snapshots, func(key uint64) bool {
+			return findOwner(table, key) == id && findOwner(previous, key) != id
+		})
+	}
+}
+
+func (c *coordinator) sendTable(m *member) {
+	frame := m.session.editFrame()
+	frame.Table, frame.Rank, frame.MemberCount = c.table, m.rank, uint32(len(c.members))
+}
+
+// findOwner returns a member ID, or 0 if table has no owners.
+func findOwner(table *tagstorev1.RoutingTable, key uint64) uint64 {
+	if len(table.Slots) == 0 {
+		return 0
+	}
+	return table.Owners[table.Slots[key%tagstorev1.SlotCount]]
+}

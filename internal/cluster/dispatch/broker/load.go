@@ -1,0 +1,89 @@
+package broker
+
+import tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+
+const (
+	// imbalanceTicks is how long an imbalance must last, so that sampling noise moves no slot.
+	imbalanceTicks = 3
+	// A slot is linked once linkRatio of its commands, and minLinkRate per second, have a
+	// second hot item, and until it falls to half of that.
+	linkRatio   = 1.0 / 16
+	minLinkRate = 50
+
+	// recentKeyCount is the number of samples among which sharing is detected.
+	recentKeyCount = 1 << 14
+	// Routing starts when one sample in sharingDivisor has a key that another member used
+	// last. It stops at half of that, but only after sharingSampleCount samples.
+	sharingDivisor     = 32
+	sharingSampleCount = 2048
+)
+
+// routeLoad estimates the group's commands from the members' samples.
+type routeLoad struct {
+	slots           [tagstorev1.SlotCount]slotLoad
+	sharing         sharingEstimator
+	imbalancedTicks int
+}
+
+type slotLoad struct {
+	rate, linkRate float64
+	// isLinked is set if commands often need this slot and another hot one. All such slots have
+	// one owner, which keeps their locks: between two owners, each command would wait for a handover.
+	isLinked bool
+}
+
+func (l *routeLoad) recordSamples(rank uint32, report *tagstorev1.MemberReport) {
+	for _, sample := range report.Samples {
+		weight := float64(report.CommandCount) / float64(len(report.Samples))
+		slot := &l.slots[sample.Key%tagstorev1.SlotCount]
+		slot.rate += weight
+		if sample.LinkedKey != nil {
+			slot.linkRate += weight
+			l.slots[*sample.LinkedKey%tagstorev1.SlotCount].linkRate += weight
+		}
+		l.sharing.recordKey(sample.Key, rank)
+	}
+}
+
+// handleTick reports whether slots should move between the owners of table.
+func (l *routeLoad) handleTick(table *tagstorev1.RoutingTable) bool {
+	for i := range l.slots {
+		slot := &l.slots[i]
+		threshold := max(slot.rate*linkRatio, minLinkRate)
+		slot.isLinked = slot.linkRate > threshold || slot.isLinked && slot.linkRate > threshold/2
+		slot.rate, slot.linkRate = slot.rate*rateDecay, slot.linkRate*rateDecay
+	}
+	if l.imbalancedTicks++; len(table.Owners) < 2 || !newAssignment(table, table.Owners, l).isImbalanced() {
+		l.imbalancedTicks = 0
+	}
+	if l.imbalancedTicks < imbalanceTicks {
+		return false
+	}
+	l.imbalancedTicks = 0
+	return true
+}
+
+// sharingEstimator tells whether routing pays. If no other member uses a command's
+// route item, an owner has no state to offer, and forwarding only adds four hops.
+type sharingEstimator struct {
+	recent                   [recentKeyCount]struct{ fingerprint, rank uint16 }
+	sampleCount, sharedCount int
+}
+
+func (e *sharingEstimator) recordKey(key uint64, rank uint32) {
+	entry, fingerprint := &e.recent[key%recentKeyCount], uint16(key>>48)|1
+	if entry.fingerprint == fingerprint && entry.rank != uint16(rank) {
+		e.sharedCount++
+	}
+	entry.fingerprint, entry.rank = fingerprint, uint16(rank)
+	if e.sampleCount++; e.sampleCount == 2*sharingSampleCount {
+		e.sampleCount, e.sharedCount = sharingSampleCount, e.sharedCount/2
+	}
+}
+
+func (e *sharingEstimator) shouldRoute(isRouting bool) bool {
+	if isRouting {
+		return e.sampleCount < sharingSampleCount || 2*e.sharedCount*sharingDivisor >= e.sampleCount
+	}
+	return e.sharedCount*sharingDivisor > e.sampleCount
+}

@@ -1,0 +1,150 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/decide"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+// ownerWindowBytes is divided among the links of a relay. It bounds the unanswered commands of all
+// members at one owner, and so keeps a burst in the senders' queues instead of overflowing the relay's.
+const ownerWindowBytes = 32 << 20
+
+// forwardTable has the commands that await a reply, at the index that is their ID.
+type forwardTable struct {
+	entries      []forward
+	freeIDs      []uint64
+	lastSequence uint64
+}
+
+type forward struct {
+	// link is nil in a free entry. command is nil too if its call has ended.
+	link     *link
+	command  *decide.Command
+	size     int
+	sequence uint64
+}
+
+func (t *forwardTable) allocateID() (id uint64) {
+	if len(t.freeIDs) == 0 {
+		t.entries = append(t.entries, forward{})
+		return uint64(len(t.entries) - 1)
+	}
+	id, t.freeIDs = t.freeIDs[len(t.freeIDs)-1], t.freeIDs[:len(t.freeIDs)-1]
+	return id
+}
+
+func (t *forwardTable) takeEntry(id uint64) forward {
+	entry := t.entries[id]
+	t.entries[id], t.freeIDs = forward{}, append(t.freeIDs, id)
+	entry.link.unansweredBytes -= entry.size
+	return entry
+}
+
+// takeLostCommands returns the commands of the links that have ended, in the order in which they were sent.
+func (t *forwardTable) takeLostCommands() (commands []*decide.Command) {
+	var lost []forward
+	for id, entry := range t.entries {
+		if entry.link != nil && entry.link.hasEnded {
+			lost = append(lost, t.takeEntry(uint64(id)))
+		}
+	}
+	slices.SortFunc(lost, func(a, b forward) int { return cmp.Compare(a.sequence, b.sequence) })
+	for _, entry := range lost {
+		if entry.command != nil {
+			markPossiblyCommitted(entry.command)
+			commands = append(commands, entry.command)
+		}
+	}
+	return commands
+}
+
+func markPossiblyCommitted(command *decide.Command) {
+	command.KeyMayBeUsed, command.MayHaveCommitted = true, true
+}
+
+// hashFolds identifies the folds of items, in order.
+func hashFolds(items []decide.Item) (hash uint64) {
+	for _, item := range items {
+		hash = 31*hash + item.Fold.CodeHash
+	}
+	return hash
+}
+
+func (l *link) isWindowFull() bool { return l.unansweredBytes*len(l.session.links) >= ownerWindowBytes }
+
+func (r *Router) forwardCommand(command *decide.Command, target *link) {
+	if len(target.queue) > 0 || target.isWindowFull() {
+		r.unansweredCount++
+		target.queue = append(target.queue, command)
+	} else {
+		r.sendCommand(command, target)
+	}
+}
+
+func (r *Router) sendCommand(command *decide.Command, target *link) {
+	encoded, err := r.config.EncodeCommand(command.Value)
+	if err != nil || len(encoded) > MaxPayloadBytes {
+		r.executeCommand(command)
+		return
+	}
+	// The token must date from a moment at which the call was running.
+	token := r.config.Executor.GetFenceToken()
+	if err := command.Call.Err(); err != nil {
+		r.answerCommand(command, decide.Answer{Err: err})
+		return
+	}
+	id := r.forwards.allocateID()
+	r.encoder.command = tagstorev1.RoutedCommand{
+		Id: id, Command: encoded, IdempotencyKey: append(r.encoder.command.IdempotencyKey[:0], command.Key...),
+		KeyCreatedAfter: command.KeyCreatedAfter, CommandHash: command.Hash,
+		KeyMayBeUsed: command.KeyMayBeUsed, MayHaveCommitted: command.MayHaveCommitted,
+		FencePosition: token.Position, FenceLogIndex: token.LogIndex,
+		RouteIndex: uint32(command.RouteIndex), TableVersion: r.table.Version, FoldsHash: hashFolds(command.Items),
+	}
+	size := r.encoder.enqueueCommand(target)
+	r.forwards.lastSequence++
+	r.forwards.entries[id] = forward{link: target, command: command, size: size, sequence: r.forwards.lastSequence}
+	target.unansweredBytes += size
+	r.reporter.forwardedBytes += uint64(size)
+	r.unansweredCount++
+}
+
+func (r *Router) sendQueuedCommands(l *link) {
+	for len(l.queue) > 0 && !l.isWindowFull() {
+		command := l.queue[0]
+		l.queue[0], l.queue = nil, l.queue[1:]
+		r.unansweredCount--
+		r.sendCommand(command, l)
+	}
+}
+
+func (r *Router) handleReply(sender *link, reply *receivedReply) {
+	message := reply.message
+	if message.Id >= uint64(len(r.forwards.entries)) || r.forwards.entries[message.Id].link != sender {
+		return
+	}
+	command := r.forwards.takeEntry(message.Id).command
+	if command == nil {
+		return
+	}
+	r.unansweredCount--
+	r.reporter.forwardedBytes += uint64(len(message.Result))
+	command.Answer.ExecutionCount += int(message.ExecutionCount)
+	if reply.isAnswer {
+		r.answerCommand(command, reply.answer)
+		return
+	}
+	if message.MayHaveCommitted {
+		markPossiblyCommitted(command)
+	}
+	if message.Kind == tagstorev1.ReplyKind_REPLY_KIND_TOKEN_OUTDATED {
+		r.config.Executor.RaiseFenceToken(dcb.FenceToken{Position: message.FencePosition, LogIndex: message.FenceLogIndex})
+		r.routeCommand(command)
+	} else {
+		r.executeCommand(command)
+	}
+}

@@ -1,0 +1,99 @@
+package router
+
+import (
+	"maps"
+	"math/rand/v2"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/decide"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+// An item's state is reported again after snapshotInterval, plus that much per snapshotIntervalBytes
+// of its size. A new owner thus reads the events of about one second, however long the history is.
+const (
+	snapshotInterval      = 500 * time.Millisecond
+	snapshotIntervalBytes = 128 << 10
+)
+
+// reporter collects the next report to the coordinator.
+type reporter struct {
+	commandCount uint32
+	// samples is a reservoir sample of those commands.
+	samples        [tagstorev1.MaxRouteSampleCount]routeSample
+	forwardedBytes uint64
+	appendAddress  string
+	// lastOwnedItem is the route of the latest owned command, so each item is that in proportion to its load.
+	lastOwnedItem decide.Item
+	// snapshotTimes has the time of the next snapshot by key, until that time.
+	snapshotTimes map[uint64]time.Duration
+}
+
+type routeSample struct {
+	key, linkedKey uint64
+	isLinked       bool
+}
+
+// SetAppendAddress names the gateway that takes the appends of this process, which should not be a relay too.
+func (r *Router) SetAppendAddress(address string) { r.reporter.appendAddress = address }
+
+func (p *reporter) sampleCommand(command *decide.Command, linkedIndex int, random *rand.Rand) {
+	index := p.commandCount
+	if p.commandCount++; index >= tagstorev1.MaxRouteSampleCount {
+		if index = random.Uint32N(max(p.commandCount, 1)); index >= tagstorev1.MaxRouteSampleCount {
+			return
+		}
+	}
+	p.samples[index] = routeSample{key: command.Items[command.RouteIndex].Key}
+	if linkedIndex != noItem {
+		p.samples[index].linkedKey, p.samples[index].isLinked = command.Items[linkedIndex].Key, true
+	}
+}
+
+// requestReport makes the next frame to the coordinator due.
+func (r *Router) requestReport() {
+	if s := r.findCoordinatorSession(); s != nil {
+		s.heartbeatAt = 0
+	}
+}
+
+func (r *Router) takeReport(coordinator *session, now time.Duration) *tagstorev1.MemberReport {
+	p := &r.reporter
+	report := &tagstorev1.MemberReport{
+		OwnerCount: uint32(min(r.config.OwnerCount, tagstorev1.SlotCount)), IsLeaving: r.isLeaving, AppendAddress: p.appendAddress,
+		CommandCount: p.commandCount, ForwardedBytes: p.forwardedBytes, Snapshots: r.takeSnapshots(now),
+	}
+	if !coordinator.hasTable {
+		report.Table = r.table
+	}
+	for _, sample := range p.samples[:min(p.commandCount, tagstorev1.MaxRouteSampleCount)] {
+		message := &tagstorev1.RouteSample{Key: sample.key}
+		if sample.isLinked {
+			message.LinkedKey = new(sample.linkedKey)
+		}
+		report.Samples = append(report.Samples, message)
+	}
+	for _, s := range r.sessions {
+		if s.isLive() && s.roundTrip > 0 && r.isGatewayNeeded(s.gateway) {
+			report.RoundTrips = append(report.RoundTrips, &tagstorev1.RoundTrip{GatewayId: s.gateway.Id, Nanoseconds: int64(s.roundTrip)})
+		}
+	}
+	p.commandCount, p.forwardedBytes = 0, 0
+	return report
+}
+
+func (r *Router) takeSnapshots(now time.Duration) []*tagstorev1.StateSnapshot {
+	p := &r.reporter
+	maps.DeleteFunc(p.snapshotTimes, func(_ uint64, due time.Duration) bool { return due <= now })
+	item := p.lastOwnedItem
+	if _, isRecent := p.snapshotTimes[item.Key]; item.Fold == nil || isRecent && !r.isLeaving {
+		return nil
+	}
+	p.lastOwnedItem = decide.Item{}
+	snapshot, exists := r.config.Executor.ExportSnapshot(item)
+	p.snapshotTimes[item.Key] = now + snapshotInterval + snapshotInterval*time.Duration(len(snapshot.Data))/snapshotIntervalBytes
+	if !exists || len(snapshot.Data) > tagstorev1.MaxSnapshotBytes {
+		return nil
+	}
+	return []*tagstorev1.StateSnapshot{{Key: item.Key, Position: snapshot.Position, Data: snapshot.Data}}
+}

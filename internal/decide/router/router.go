@@ -1,0 +1,281 @@
+// Package router sends each command to the process that owns its route item. It is a
+// state machine without goroutines, clocks or sockets, in front of a decide.Executor.
+//
+// The processes that run one decider are the members of a group. A member asks any node
+// for the group's coordinator, a gateway, and reports a sample of its route items there
+// (report.go). The coordinator answers with a table of owners and relays (table.go). The
+// member keeps a session with each relay (session.go), and through it a link to each other
+// member, which carries commands (forward.go) and replies (inbound.go).
+//
+// A link either delivers in order or ends, and its commands are then routed again as
+// possible duplicates. No answer depends on the table: a member runs every command that
+// it receives, the store checks every append, and idempotency keys make a resend safe.
+package router
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/decide"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	// DefaultOwnerCount is small, because each further owner makes every batch smaller and the queue of a lock longer.
+	DefaultOwnerCount = 16
+	// MaxPayloadBytes bounds an encoded command or result. A command with a larger one runs where it was submitted.
+	MaxPayloadBytes = 256 << 10
+	// maxWaitTicks is how long commands wait for a link to their owner before they run here.
+	// Without the wait, every member would load the history of the hot items.
+	maxWaitTicks = 20
+)
+
+// Executor is the part of decide.Executor that the router uses.
+type Executor interface {
+	Submit(*decide.Command)
+	SetPeerCount(int)
+	ObservePosition(uint64)
+	GetPosition() uint64
+	GetFenceToken() dcb.FenceToken
+	RaiseFenceToken(dcb.FenceToken)
+	ExportSnapshot(decide.Item) (decide.Snapshot, bool)
+	ImportSnapshot(decide.Item, decide.Snapshot)
+}
+
+// Config configures a Router.
+type Config struct {
+	Executor Executor
+	Random   *rand.Rand
+	// OwnerCount bounds the members that own items. It is at least 1.
+	OwnerCount int
+	// DisableForwarding runs the commands of this process here. It still runs those of others.
+	DisableForwarding bool
+	// EncodeCommand and EncodeResult serialize Command.Value and Answer.Result. The
+	// router does not retain their result. After an error, the origin runs the command.
+	EncodeCommand, EncodeResult func(any) ([]byte, error)
+}
+
+// Output is the work that a Flush leaves to the host, in the order of its fields. It is valid until the next Flush.
+type Output struct {
+	Opened []Opening
+	Frames []OutgoingFrame
+	// Closed lists the sessions whose streams the host must cancel.
+	Closed []SessionID
+	// Answered has commands of Submit that did not go to the executor. An answer from
+	// another member has the Result of Decoder.DecodeResult.
+	Answered []*decide.Command
+	// FlushAt is the time of the next Flush, unless an input comes first.
+	FlushAt time.Duration
+}
+
+// SessionID identifies a stream of the Routing service.
+type SessionID uint64
+
+// Opening asks the host for a stream, whose first frame has a tagstorev1.SessionRequest with
+// these IDs. The host passes its frames to Receive, and calls EndSession when it ends or fails to open.
+type Opening struct {
+	ID       SessionID
+	MemberID uint64
+	// Gateway is nil for a query of the coordinator, which may go to any node.
+	Gateway *tagstorev1.GatewayAddress
+	// UsesProxy is set if Gateway.Address did not answer. The host then dials a node that does.
+	UsesProxy bool
+}
+
+// OutgoingFrame is a frame for the stream of a session. The host may retain it.
+type OutgoingFrame struct {
+	ID    SessionID
+	Frame *tagstorev1.MemberFrame
+}
+
+// Router routes the commands of one process. It has a single owner, which also owns the executor.
+type Router struct {
+	config   Config
+	memberID uint64
+	routes   routeChooser
+	reporter reporter
+
+	// sessions has at most one element per gateway.
+	sessions      []*session
+	lastSessionID SessionID
+	hasDirectPath bool
+	// coordinator is nil until a node has named it.
+	coordinator *tagstorev1.GatewayAddress
+	// table is nil until a coordinator has sent one, together with rank.
+	table *tagstorev1.RoutingTable
+	rank  uint32
+	// ownerLinks has an element for each owner of table. It is nil for this member, and for an owner without a link.
+	ownerLinks []*link
+	// snapshots are the states that earlier owners left, by key, until a command needs them.
+	snapshots map[uint64]decide.Snapshot
+
+	forwards forwardTable
+	// waiting has the commands without a link to their owner. waitTicks counts the ticks with such commands since all owners had links.
+	waiting   []*decide.Command
+	waitTicks int
+	// unansweredCount counts the commands in waiting, in forwards and in the queues of links.
+	unansweredCount int
+	inbound         inboundQueue
+
+	isLeaving        bool
+	output, returned Output
+	encoder          batchEncoder
+}
+
+// New returns a router, whose first Flush opens a session.
+func New(config Config) *Router {
+	r := &Router{config: config, memberID: config.Random.Uint64() | 1, snapshots: map[uint64]decide.Snapshot{}}
+	r.routes.folds, r.reporter.snapshotTimes = map[uint64]*foldFrequency{}, map[uint64]time.Duration{}
+	r.maintainSessions()
+	return r
+}
+
+// Submit takes a command of this process, with everything set except RouteIndex, IsOwned, IsForwarded and
+// FenceToken. It comes back in Output.Answered, or in that of the executor. Answer.ExecutionCount then counts its runs elsewhere.
+func (r *Router) Submit(command *decide.Command) {
+	var linkedIndex int
+	command.RouteIndex, linkedIndex = r.routes.chooseRoute(command.Items)
+	if r.config.DisableForwarding {
+		r.config.Executor.Submit(command)
+		return
+	}
+	r.reporter.sampleCommand(command, linkedIndex, r.config.Random)
+	if r.unansweredCount >= decide.MaxCommandCount {
+		r.answerCommand(command, decide.Answer{Err: decide.ErrOverloaded})
+		return
+	}
+	r.routeCommand(command)
+}
+
+// routeCommand submits command to the executor, forwards it, or makes it wait.
+func (r *Router) routeCommand(command *decide.Command) {
+	var target *link
+	command.IsOwned = false
+	if r.table != nil {
+		owner := r.findOwner(command.Items[command.RouteIndex].Key)
+		if command.IsOwned = owner != noOwner && r.table.Owners[owner] == r.memberID; owner == noOwner || command.IsOwned {
+			r.executeCommand(command)
+			return
+		}
+		target = r.ownerLinks[owner]
+	}
+	switch {
+	case target != nil:
+		r.forwardCommand(command, target)
+	case r.waitTicks < maxWaitTicks:
+		r.unansweredCount++
+		r.waiting = append(r.waiting, command)
+	default:
+		r.executeCommand(command)
+	}
+}
+
+// rerouteCommands takes commands that unansweredCount includes.
+func (r *Router) rerouteCommands(commands []*decide.Command) {
+	r.unansweredCount -= len(commands)
+	for _, command := range commands {
+		r.routeCommand(command)
+	}
+}
+
+func (r *Router) rerouteWaiting() {
+	waiting := r.waiting
+	r.waiting = nil
+	r.rerouteCommands(waiting)
+}
+
+func (r *Router) executeCommand(command *decide.Command) {
+	if len(r.snapshots) > 0 {
+		r.importSnapshot(command)
+	}
+	r.config.Executor.Submit(command)
+	if command.IsOwned {
+		r.reporter.lastOwnedItem = command.Items[command.RouteIndex]
+	}
+}
+
+func (r *Router) answerCommand(command *decide.Command, answer decide.Answer) {
+	answer.ExecutionCount += command.Answer.ExecutionCount
+	command.Answer = answer
+	r.output.Answered = append(r.output.Answered, command)
+}
+
+// Tick must be called every tagstorev1.RoutingHeartbeatInterval, in one queue with the calls of
+// Receive, so that a backlog in the host is not mistaken for an unresponsive gateway.
+func (r *Router) Tick() {
+	r.expireSessions()
+	r.maintainSessions()
+	r.submitHeldCommands(true)
+	r.dropCommands(func(command *decide.Command) error { return command.Call.Err() })
+	if len(r.waiting) > 0 {
+		if r.waitTicks++; r.waitTicks >= maxWaitTicks {
+			r.rerouteWaiting()
+		}
+	}
+}
+
+// dropCommands answers the commands that wait for another member, if getError returns an error for them.
+func (r *Router) dropCommands(getError func(*decide.Command) error) {
+	drop := func(command *decide.Command) bool {
+		err := getError(command)
+		if err != nil {
+			r.unansweredCount--
+			r.answerCommand(command, decide.Answer{Err: err})
+		}
+		return err != nil
+	}
+	r.waiting = slices.DeleteFunc(r.waiting, drop)
+	for _, l := range r.ownerLinks {
+		if l != nil {
+			l.queue = slices.DeleteFunc(l.queue, drop)
+		}
+	}
+	for id := range r.forwards.entries {
+		// The ID stays in use until the owner has replied.
+		if entry := &r.forwards.entries[id]; entry.command != nil && drop(entry.command) {
+			entry.command = nil
+		}
+	}
+}
+
+// Flush returns the frames that are due. It never calls Executor.Submit. now is the clock of
+// Frame.ReceivedAt. A member that is not flushed for 400 ms loses its sessions and its items.
+func (r *Router) Flush(now time.Duration) *Output {
+	r.output.FlushAt = decide.Never
+	for _, s := range r.sessions {
+		r.flushSession(s, now)
+	}
+	clear(r.returned.Answered)
+	clear(r.returned.Frames)
+	r.returned, r.output = r.output, Output{Frames: r.returned.Frames[:0], Answered: r.returned.Answered[:0]}
+	return &r.returned
+}
+
+// Leave asks the coordinator to assign the items of this process to others. The router keeps working.
+func (r *Router) Leave() {
+	r.isLeaving = true
+	r.requestReport()
+}
+
+// IsDrained reports, after Leave and a Flush, whether the process can end without making anybody resend.
+// Commands that were sent to it before the senders had the new table are the exception.
+func (r *Router) IsDrained() bool {
+	if r.unansweredCount > 0 || r.inbound.unansweredCount > 0 || slices.ContainsFunc(r.sessions, (*session).hasPayloads) {
+		return false
+	}
+	return r.findCoordinatorSession() == nil || !slices.Contains(r.table.GetOwners(), r.memberID)
+}
+
+// Close fails the commands that wait for other members with err, and ends all links, whose commands
+// their origins resend. Only HandleAnswer and one Flush may follow. The host ends the streams.
+func (r *Router) Close(err error) {
+	r.dropCommands(func(*decide.Command) error { return err })
+	for _, s := range r.sessions {
+		for _, l := range s.links {
+			l.hasEnded = true
+		}
+	}
+	r.sessions = nil
+}

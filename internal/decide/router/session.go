@@ -1,0 +1,242 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const (
+	// maxOpeningTicks is the time that a session has for its first frame.
+	maxOpeningTicks = 10
+	// maxUnusedTicks is how long a session with a former relay stays open for replies.
+	maxUnusedTicks = 20
+	// arrivalMargin is how long before the end of the relay's epoch a frame should arrive there. It
+	// covers the timer's resolution and the network's jitter: a frame that is late waits a whole epoch.
+	arrivalMargin = 1500 * time.Microsecond
+	// clockOffsetDrift is added to session.clockOffset per tick, so that it follows a longer delay.
+	clockOffsetDrift = 100 * time.Microsecond
+)
+
+// session is a stream to one gateway.
+type session struct {
+	id SessionID
+	// gateway is nil for a query of the coordinator.
+	gateway   *tagstorev1.GatewayAddress
+	usesProxy bool
+	// isEstablished is set by the first frame. A session that hasEnded stays listed until the next tick.
+	isEstablished, hasEnded bool
+	// hasTable is set once the gateway, as the current coordinator, has sent a table.
+	hasTable                      bool
+	missedHeartbeats, unusedTicks int
+
+	// links is sorted by the peers' session IDs. busyLinks are those with payloads.
+	links, busyLinks []*link
+
+	// roundTrip is 0 until it is measured.
+	roundTrip time.Duration
+	// A frame that is sent now arrives when the gateway's clock shows now+clockOffset, at the earliest.
+	clockOffset time.Duration
+	// nextFrameAt is the earliest time of the next frame, and heartbeatAt the latest.
+	nextFrameAt, heartbeatAt time.Duration
+}
+
+func (s *session) isLive() bool      { return s != nil && s.isEstablished && !s.hasEnded }
+func (s *session) hasPayloads() bool { return len(s.busyLinks) > 0 }
+
+func (r *Router) findSession(gateway *tagstorev1.GatewayAddress) *session {
+	for _, s := range r.sessions {
+		if s.gateway.GetId() == gateway.GetId() {
+			return s
+		}
+	}
+	return nil
+}
+
+// findCoordinatorSession returns nil unless that session is live.
+func (r *Router) findCoordinatorSession() *session {
+	if s := r.findSession(r.coordinator); r.coordinator != nil && s.isLive() {
+		return s
+	}
+	return nil
+}
+
+func (r *Router) findSessionByID(id SessionID) *session {
+	if index := slices.IndexFunc(r.sessions, func(s *session) bool { return s.id == id && !s.hasEnded }); index >= 0 {
+		return r.sessions[index]
+	}
+	return nil
+}
+
+func (r *Router) isGatewayNeeded(gateway *tagstorev1.GatewayAddress) bool {
+	if gateway == nil {
+		return r.findCoordinatorSession() == nil
+	}
+	hasSameID := func(other *tagstorev1.GatewayAddress) bool { return other.GetId() == gateway.Id }
+	return hasSameID(r.coordinator) || slices.ContainsFunc(r.table.GetRelays(), hasSameID)
+}
+
+// maintainSessions opens the missing sessions. One that has ended is not replaced before the next tick.
+func (r *Router) maintainSessions() {
+	for _, gateway := range slices.Concat(r.table.GetRelays(), []*tagstorev1.GatewayAddress{r.coordinator, nil}) {
+		if r.findSession(gateway) == nil && r.isGatewayNeeded(gateway) {
+			r.sessions = append(r.sessions, r.openSession(gateway, false))
+		}
+	}
+}
+
+func (r *Router) openSession(gateway *tagstorev1.GatewayAddress, usesProxy bool) *session {
+	r.lastSessionID++
+	r.output.Opened = append(r.output.Opened, Opening{ID: r.lastSessionID, MemberID: r.memberID, Gateway: gateway, UsesProxy: usesProxy})
+	return &session{id: r.lastSessionID, gateway: gateway, usesProxy: usesProxy}
+}
+
+func (r *Router) expireSessions() {
+	for _, s := range r.sessions {
+		limit := maxOpeningTicks
+		if s.isEstablished {
+			limit = tagstorev1.MaxMissedHeartbeats
+		}
+		s.clockOffset += clockOffsetDrift
+		if s.unusedTicks++; r.isGatewayNeeded(s.gateway) {
+			s.unusedTicks = 0
+		}
+		if s.missedHeartbeats++; s.missedHeartbeats > limit || s.unusedTicks > maxUnusedTicks {
+			r.EndSession(s.id)
+		}
+	}
+	for i, s := range r.sessions {
+		if s.hasEnded && s.gateway != nil && s.unusedTicks == 0 {
+			// Attempts alternate between the two paths, unless the advertised addresses are known to work.
+			r.sessions[i] = r.openSession(r.findCurrentAddress(s.gateway), !r.hasDirectPath && !s.usesProxy)
+		}
+	}
+	r.sessions = slices.DeleteFunc(r.sessions, func(s *session) bool { return s.hasEnded })
+}
+
+// findCurrentAddress takes a gateway that is needed. A node may restart with another address.
+func (r *Router) findCurrentAddress(gateway *tagstorev1.GatewayAddress) *tagstorev1.GatewayAddress {
+	for _, current := range slices.Concat([]*tagstorev1.GatewayAddress{r.coordinator}, r.table.GetRelays()) {
+		if current.GetId() == gateway.Id {
+			return current
+		}
+	}
+	return gateway
+}
+
+// EndSession reports that the stream of a session has ended.
+func (r *Router) EndSession(id SessionID) {
+	s := r.findSessionByID(id)
+	if s == nil {
+		return
+	}
+	s.hasEnded, s.busyLinks = true, nil
+	r.output.Closed = append(r.output.Closed, id)
+	if s.gateway == nil && r.coordinator == nil {
+		// No node offers routing, so no table is to be expected.
+		r.waitTicks = maxWaitTicks
+	}
+	r.endLinks(s, func(*link) bool { return true })
+}
+
+// Receive handles a frame of a session. It ignores sessions that have ended.
+func (r *Router) Receive(id SessionID, frame *Frame) {
+	s := r.findSessionByID(id)
+	if s == nil {
+		return
+	}
+	message, isFromCoordinator := frame.message, s.gateway != nil && s.gateway.Id == r.coordinator.GetId()
+	if message.Coordinator != nil && (isFromCoordinator || s.gateway == nil && r.findCoordinatorSession() == nil) {
+		r.followCoordinator(message.Coordinator)
+	}
+	if s.gateway == nil {
+		r.EndSession(id)
+		return
+	}
+	s.isEstablished, s.missedHeartbeats, r.hasDirectPath = true, 0, r.hasDirectPath || !s.usesProxy
+	s.measureDelays(frame)
+	r.config.Executor.ObservePosition(message.Position)
+	for _, peer := range message.Joined {
+		s.links = append(s.links, &link{session: s, peerSessionID: peer.SessionId, memberID: peer.MemberId})
+	}
+	if isFromCoordinator && message.MemberCount > 0 {
+		r.config.Executor.SetPeerCount(int(message.MemberCount) - 1)
+	}
+	if isFromCoordinator && message.Table != nil {
+		s.hasTable = true
+		r.applyTable(message)
+	} else if len(message.Joined) > 0 {
+		r.updateOwnerLinks(nil)
+	}
+	for i := range frame.batches {
+		r.handleBatch(s, &frame.batches[i])
+	}
+	if left := message.LeftSessionIds; len(left) > 0 {
+		r.endLinks(s, func(l *link) bool { return slices.Contains(left, l.peerSessionID) })
+	}
+}
+
+func (r *Router) followCoordinator(gateway *tagstorev1.GatewayAddress) {
+	isNew := gateway.Id != r.coordinator.GetId()
+	if r.coordinator = gateway; isNew {
+		for _, s := range r.sessions {
+			s.hasTable = false
+		}
+		r.maintainSessions()
+		r.requestReport()
+	}
+}
+
+// measureDelays uses the four timestamps of a frame and the frame that it echoes, as NTP does.
+func (s *session) measureDelays(frame *Frame) {
+	echo := frame.message.Echo
+	if echo == nil {
+		return
+	}
+	if offset := time.Duration(echo.ReceivedAt - echo.SentAt); s.roundTrip == 0 || offset < s.clockOffset {
+		s.clockOffset = offset
+	}
+	s.roundTrip = max(frame.ReceivedAt-time.Duration(echo.SentAt+frame.message.SentAt-echo.ReceivedAt), 1)
+}
+
+// flushSession sends at most once per epoch. A busy member sends just before the relay does,
+// so that a batch pauses here and hardly at all there.
+func (r *Router) flushSession(s *session, now time.Duration) {
+	if !s.isLive() || s.gateway == nil {
+		return
+	}
+	if now >= s.nextFrameAt && (s.hasPayloads() || now >= s.heartbeatAt) {
+		frame := r.addFrame(s, now)
+		if now >= s.heartbeatAt {
+			s.heartbeatAt = now + tagstorev1.RoutingHeartbeatInterval
+			if s.gateway.Id == r.coordinator.GetId() {
+				frame.Report = r.takeReport(s, now)
+			}
+		}
+		size := 0
+		for _, l := range s.busyLinks {
+			for _, payload := range l.takePayloads() {
+				if size >= tagstorev1.RoutingFrameBytes {
+					frame, size = r.addFrame(s, now), 0
+				}
+				frame.Batches, size = append(frame.Batches, &tagstorev1.RelayedBatch{SessionId: l.peerSessionID, Payload: payload}), size+len(payload)
+			}
+		}
+		s.busyLinks = s.busyLinks[:0]
+		offset := s.clockOffset + arrivalMargin
+		// The drift of the offset must not start the next epoch just after this frame.
+		s.nextFrameAt = tagstorev1.GetNextEpoch(now+offset+arrivalMargin/2) - offset
+	}
+	flushAt := s.nextFrameAt
+	if !s.hasPayloads() {
+		flushAt = max(flushAt, s.heartbeatAt)
+	}
+	r.output.FlushAt = min(r.output.FlushAt, flushAt)
+}
+
+func (r *Router) addFrame(s *session, now time.Duration) *tagstorev1.MemberFrame {
+	frame := &tagstorev1.MemberFrame{SentAt: int64(now), Position: r.config.Executor.GetPosition()}
+	r.output.Frames = append(r.output.Frames, OutgoingFrame{s.id, frame})
+	return frame
+}

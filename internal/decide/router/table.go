@@ -1,0 +1,87 @@
+package router
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/decide"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const noOwner = -1
+
+// findOwner requires a table. It returns an index in its owners, or noOwner if every member runs its own commands.
+func (r *Router) findOwner(key uint64) int {
+	if !r.table.IsRouting || len(r.table.Slots) == 0 {
+		return noOwner
+	}
+	return int(r.table.Slots[key%tagstorev1.SlotCount])
+}
+
+func (r *Router) isOwner(key uint64) bool {
+	if r.table == nil {
+		return false
+	}
+	owner := r.findOwner(key)
+	return owner != noOwner && r.table.Owners[owner] == r.memberID
+}
+
+func (r *Router) applyTable(frame *tagstorev1.GatewayFrame) {
+	r.table, r.rank = frame.Table, frame.Rank
+	for _, snapshot := range frame.Snapshots {
+		r.snapshots[snapshot.Key] = decide.Snapshot{Data: snapshot.Data, Position: snapshot.Position}
+	}
+	maps.DeleteFunc(r.snapshots, func(key uint64, _ decide.Snapshot) bool { return !r.isOwner(key) })
+	r.maintainSessions()
+	r.submitHeldCommands(false)
+	r.updateOwnerLinks(nil)
+}
+
+// updateOwnerLinks routes lost again, and then the commands that have not been sent.
+func (r *Router) updateOwnerLinks(lost []*decide.Command) {
+	unsent := lost
+	for _, l := range r.ownerLinks {
+		if l != nil {
+			unsent, l.queue = append(unsent, l.queue...), nil
+		}
+	}
+	r.ownerLinks = make([]*link, len(r.table.GetOwners()))
+	isComplete := r.table != nil
+	for i, memberID := range r.table.GetOwners() {
+		if memberID != r.memberID {
+			r.ownerLinks[i] = r.chooseLink(memberID)
+			isComplete = isComplete && r.ownerLinks[i] != nil
+		}
+	}
+	if isComplete {
+		r.waitTicks = 0
+	}
+	unsent, r.waiting = append(unsent, r.waiting...), nil
+	r.rerouteCommands(unsent)
+}
+
+// chooseLink prefers this member's relay, then the other active ones, then the standby. It may return nil.
+func (r *Router) chooseLink(memberID uint64) *link {
+	activeCount := r.table.ActiveRelayCount
+	for i := range uint32(len(r.table.Relays)) {
+		if i < activeCount {
+			i = (i + r.rank) % activeCount
+		}
+		if s := r.findSession(r.table.Relays[i]); s.isLive() {
+			for _, l := range slices.Backward(s.links) {
+				if l.memberID == memberID {
+					return l
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Router) importSnapshot(command *decide.Command) {
+	item := command.Items[command.RouteIndex]
+	if snapshot, exists := r.snapshots[item.Key]; exists {
+		r.config.Executor.ImportSnapshot(item, snapshot)
+		delete(r.snapshots, item.Key)
+	}
+}

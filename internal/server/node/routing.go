@@ -1,0 +1,28 @@
+package node
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wildgate/tagstore/internal/cluster/dispatch"
+	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+func getGatewayID(node protocol.NodeID) uint64 { return xxhash.Sum64String(string(node)) | 1 }
+
+func (n *Node) newRoutingService() *dispatch.Service {
+	// The service serializes the calls of GetGateways.
+	var cachedView *protocol.View
+	var gateways []*tagstorev1.GatewayAddress
+	getGateways := func() []*tagstorev1.GatewayAddress {
+		if view := n.view.Load(); view != cachedView {
+			cachedView, gateways = view, nil
+			for _, id := range placement.ChoosePreferredGateways(view.Map, view.Leader) {
+				gateways = append(gateways, &tagstorev1.GatewayAddress{Id: getGatewayID(id), Address: view.Map.FindNode(id).GRPCAddress})
+			}
+		}
+		return gateways
+	}
+	return dispatch.NewService(dispatch.Config{GatewayID: getGatewayID(n.info.ID), GetGateways: getGateways, PeerTLS: n.newConsoleTLS()})
+}
