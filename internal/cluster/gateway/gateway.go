@@ -132,6 +132,7 @@ func (g *Gateway) Step(from protocol.Address, message protocol.Message) {
 		g.handleHeadReply(from.Node, message)
 	case *protocol.PrepareReply:
 		g.recordReply(from.Node)
+		g.avoidLaggingPeer(from.Node, message)
 		g.handlePrepareReply(message)
 	case *protocol.LookupReply:
 		g.recordReply(from.Node)

@@ -25,7 +25,7 @@ const (
 	// reduces it by one part in silenceDecayDivisor, so it halves in about 2 s.
 	maxUsualSilence     = 40 * time.Millisecond
 	silenceDecayDivisor = 512
-	// avoidDuration is how long a peer that lost to a hedge, or that is silent
+	// avoidDuration is how long a peer that lost to a hedge, is catching up, or is silent
 	// and gets no requests, is not preferred.
 	avoidDuration = 250 * time.Millisecond
 	// Each lookup earns one credit and each hedge costs hedgeCost, which caps the
@@ -56,6 +56,15 @@ func (g *Gateway) recordReply(node protocol.NodeID) {
 	if p := g.topology.peers[node]; p != nil && p.isAwaited {
 		p.isAwaited = false
 		g.lookups.usualSilence = max(g.lookups.usualSilence, min(g.now-p.awaitedSince, maxUsualSilence))
+	}
+}
+
+// avoidLaggingPeer keeps lookups from a node that is current in no partition. It
+// would refuse them, but late, because catching up takes all its time.
+func (g *Gateway) avoidLaggingPeer(node protocol.NodeID, reply *protocol.PrepareReply) {
+	isLagging := reply.Status == protocol.PrepareNotReady || reply.Status == protocol.PrepareStored && len(reply.Ready) == 0
+	if p := g.topology.peers[node]; p != nil && isLagging {
+		p.avoidUntil = g.now + avoidDuration
 	}
 }
 

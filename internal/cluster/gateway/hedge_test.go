@@ -55,6 +55,21 @@ func TestAnsweringReplicaIsAvoidedOnlyAfterItLostToAHedge(t *testing.T) {
 	require.NotContains(t, h.takeLookupTargets(), protocol.NodeID("a"))
 }
 
+func TestReplicaThatIsCatchingUpGetsNoLookups(t *testing.T) {
+	for _, status := range []protocol.PrepareStatus{protocol.PrepareNotReady, protocol.PrepareStored} {
+		h := newHarness(t)
+		h.deliverMessage("a", &protocol.PrepareReply{Status: status})
+		h.advanceTime(avoidDuration)
+		require.True(t, h.gateway.isPreferred(h.gateway.topology.peers["a"]))
+
+		h.deliverMessage("a", &protocol.PrepareReply{Status: status})
+		h.submitAppend(newRequest("k", "x"))
+		targets := h.takeLookupTargets()
+		require.NotEmpty(t, targets)
+		require.NotContains(t, targets, protocol.NodeID("a"))
+	}
+}
+
 func TestUsualSilenceCausesNoHedge(t *testing.T) {
 	h := newHarness(t)
 	h.submitAppend(newRequest("", "x"))

@@ -78,12 +78,12 @@ func (r *Replica) handleLookupBatch(from protocol.Address, batch *protocol.Looku
 
 // refuseLookups answers the lookups of p that have timed out or never will be executed.
 func (r *Replica) refuseLookups(p *partition) {
-	if len(p.lookups) == 0 || p.canServe() && !p.needsCopy() && !r.isDue(&p.timeoutCheckDueAt, machine.TickInterval) {
+	if len(p.lookups) == 0 || p.canServe() && !p.isCopying() && !r.isDue(&p.timeoutCheckDueAt, machine.TickInterval) {
 		return
 	}
 	p.lookups = slices.DeleteFunc(p.lookups, func(lookup waitingLookup) bool {
 		// A trimmed feed proves that other replicas are further on, and a copy takes long.
-		isRefused := !p.canServe() || r.now >= lookup.reply.receivedAt+lookupTimeout || p.needsCopy() && p.listed < lookup.position
+		isRefused := !p.canServe() || r.now >= lookup.reply.receivedAt+lookupTimeout || p.isCopying() && p.listed < lookup.position
 		if isRefused {
 			r.env.Probe("replica.lookup_abandoned")
 			r.collectResults([]finishedLookup{lookup.buildRefusal()})

@@ -124,7 +124,7 @@ func (p *partition) canServe() bool {
 // isCurrent reports whether acknowledgments may count for p. Withdrawing them
 // from a partition that lags is what bounds its pending and retained commits.
 func (r *Replica) isCurrent(p *partition) bool {
-	return p.canServe() && !p.needsCopy() && len(p.pending)+len(p.retained) < r.config.MaxPendingCommits
+	return p.canServe() && !p.isCopying() && len(p.pending)+len(p.retained) < r.config.MaxPendingCommits
 }
 
 // getPositionBefore returns the applied position of p once it has applied count pending commits.

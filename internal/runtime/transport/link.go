@@ -100,7 +100,8 @@ func (l *link) sendMessages(pending []envelope) {
 		}
 		var messageCount int
 		l.buffer, messageCount = encodeFrame(l.buffer, l.transport.clusterID.Load(), pending)
-		if c.isCompressed {
+		// A copy is then about as large as the compressed log that it fills, on one host too.
+		if c.isCompressed || l.class == classBulk && l.transport.config.TLS == nil {
 			l.buffer = compressFrame(l.buffer, &l.scratch)
 		}
 		if err := c.sendFrame(l.buffer); err != nil {
