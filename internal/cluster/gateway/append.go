@@ -15,7 +15,7 @@ type appendOperation struct {
 	call backend.AppendCall
 	// serial is the index in Gateway.appends.
 	serial uint64
-	record protocol.Record
+	stored storedForms
 	// commit accumulates the results of checks. Its slices are shared with sent
 	// messages, so Guards is cloned before a second round of checks.
 	commit          protocol.CommitRequest
@@ -219,7 +219,7 @@ func (g *Gateway) finishAppend(a *appendOperation, result dcb.AppendResult, err 
 	g.releaseContendedItems(a, result.FirstPosition)
 	a.call.Done(result, err)
 	// Queued messages refer to a.inline, and must not keep the payload in memory.
-	a.call, a.record = backend.AppendCall{}, nil
+	a.call, a.stored = backend.AppendCall{}, storedForms{}
 }
 
 // acknowledgeAppend reports that the events of a are at position.

@@ -29,7 +29,7 @@ func newRecordReadOperation(hasher protocol.Hasher, call backend.RecordReadCall)
 			records := make([]protocol.CommittedRecord, len(stored))
 			for index, entry := range stored {
 				records[index].Commit = protocol.Commit{Position: entry.Position, Timestamp: entry.Timestamp}
-				records[index].Record = protocol.Record(entry.Event)
+				records[index].Record = protocol.Record(entry.Event).GetWhole()
 			}
 			call.Done(backend.RecordPage{Records: records, Covered: page.Position}, err)
 		},

@@ -53,7 +53,9 @@ func (g *Gateway) forwardBatches() {
 
 func hasEqualBatch(p, other *peer) bool {
 	return other.prepare != nil && other.prepare.byteCount == p.prepare.byteCount && other.prepare.lease == p.prepare.lease &&
-		slices.EqualFunc(p.records, other.records, func(a, b protocol.PreparedRecord) bool { return a.Sequence == b.Sequence })
+		slices.EqualFunc(p.records, other.records, func(a, b protocol.PreparedRecord) bool {
+			return a.Sequence == b.Sequence && a.Record.GetKind() == b.Record.GetKind()
+		})
 }
 
 // canForward reports whether p is responsive and recently stored a batch.

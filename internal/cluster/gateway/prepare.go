@@ -39,9 +39,9 @@ type prepareTable struct {
 // delivery is the membership of one append in one prepare batch.
 type delivery struct {
 	batch *prepareBatch
-	// hasRecord is false when the peer hosted only partitions of guards. Such an
-	// acknowledgment must not count for a storing partition moved to it later.
-	hasRecord bool
+	// parts is what the peer's partitions needed when the batch was built. The
+	// acknowledgment must not count for a partition, moved to it later, that needs more.
+	parts recordParts
 }
 
 // sendPrepares sends a to every replica of its participants whose
@@ -54,11 +54,13 @@ func (g *Gateway) sendPrepares(a *appendOperation) {
 	g.joinEpoch(a)
 	a.prepareCount++
 	a.preparedAt = g.now
-	// Storing partitions come first, so a peer that needs the record gets it.
+	if a.stored.record == nil {
+		g.chooseLayout(a)
+	}
 	for index, partition := range a.participants {
 		for _, p := range g.topology.replicas[partition] {
 			if !a.isAcknowledged(p, index) && !g.isQueuedAt(p, a) {
-				g.addToPrepareBatch(p, a, index < len(a.commit.Partitions))
+				g.addToPrepareBatch(p, a, g.getPartsForPeer(a, p, index))
 			}
 		}
 	}
@@ -82,7 +84,7 @@ func (g *Gateway) resendPrepares(a *appendOperation) {
 	}
 }
 
-func (g *Gateway) addToPrepareBatch(p *peer, a *appendOperation, withRecord bool) {
+func (g *Gateway) addToPrepareBatch(p *peer, a *appendOperation, parts recordParts) {
 	batch := p.prepare
 	if batch != nil && p.appends[len(p.appends)-1] == a && slices.ContainsFunc(a.deliveries, func(d delivery) bool { return d.batch == batch }) {
 		return
@@ -92,12 +94,20 @@ func (g *Gateway) addToPrepareBatch(p *peer, a *appendOperation, withRecord bool
 		batch = g.openPrepareBatch(p)
 	}
 	p.appends = append(p.appends, a)
-	if withRecord {
-		p.records = append(p.records, protocol.PreparedRecord{Sequence: g.session.getSequence(a.serial), Record: a.record})
-		batch.byteCount += len(a.record)
+	if parts&partRecord != 0 {
+		p.addRecord(g.session.getSequence(a.serial), a.stored.record)
+	}
+	if parts&partKeyEntry != 0 {
+		p.addRecord(g.session.getSequence(a.serial), a.stored.keyEntry)
 	}
 	batch.waiterCount++
-	a.deliveries = append(a.deliveries, delivery{batch: batch, hasRecord: withRecord})
+	a.deliveries = append(a.deliveries, delivery{batch: batch, parts: parts})
+}
+
+// addRecord adds record to the open batch of p.
+func (p *peer) addRecord(sequence uint64, record protocol.Record) {
+	p.records = append(p.records, protocol.PreparedRecord{Sequence: sequence, Record: record})
+	p.prepare.byteCount += len(record)
 }
 
 // openPrepareBatch starts a new batch for p, after sending its full one, if any.

@@ -11,7 +11,7 @@ func (a *appendOperation) isAcknowledged(p *peer, index int) bool {
 	for _, d := range a.deliveries {
 		if reply := d.batch.reply; d.batch.peer == p && reply != nil &&
 			reply.Status == protocol.PrepareStored && reply.Incarnation == p.incarnation &&
-			reply.Ready.Contains(a.participants[index]) && (d.hasRecord || index >= len(a.commit.Partitions)) {
+			reply.Ready.Contains(a.participants[index]) && a.getNeededPart(index)&^d.parts == 0 {
 			return true
 		}
 	}

@@ -18,8 +18,8 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 	if a.hasGeneratedKey {
 		key = l.gateway.keys.generateKey()
 	}
-	a.record = protocol.EncodeRecordWithReceipt(key, request.Events, request.Receipt)
-	reader, err := a.record.Open()
+	a.stored.encoded = protocol.EncodeSplittableRecord(key, request.Events, request.Receipt)
+	reader, err := a.stored.encoded.GetWhole().Open()
 	if err != nil {
 		panic("gateway: an append without events passed validation")
 	}
@@ -32,6 +32,10 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 		Events:     summarizeEvents(a.inline.events[:0], &names, request.Events),
 		Guards:     buildGuards(&names, request),
 	}
+	a.stored.contentDigest = a.commit.Digest
+	if slices.ContainsFunc(request.Events, func(event dcb.Event) bool { return len(event.Metadata) > 0 }) {
+		a.stored.contentDigest = protocol.ComputeContentDigest(hasher, request.Events)
+	}
 	if link := a.getChainLink(); link != nil {
 		a.commit.Writer.Chain = link.ID
 	}
@@ -39,7 +43,7 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 		// It may exceed the head that this gateway knows. The sequencer validates it.
 		a.commit.KeyChecked = request.KeyCreatedAfter
 	}
-	a.weight = operationBytes + 2*int64(len(a.record))
+	a.weight = operationBytes + 2*int64(len(a.stored.encoded))
 	for index := range a.commit.Guards {
 		a.weight += estimateScanBytes(hasher, a.commit.Guards[index].Item)
 	}
@@ -107,12 +111,14 @@ func (a *appendOperation) assignParticipants(hasher protocol.Hasher) {
 			partitions = append(partitions, partition)
 		}
 	}
-	add(hasher.GetPartition(a.commit.Key))
 	for _, event := range a.commit.Events {
 		for _, tag := range event.Tags {
 			add(hasher.GetPartition(tag))
 		}
 	}
+	tagPartitionCount := len(partitions)
+	add(hasher.GetPartition(a.commit.Key))
+	a.stored.hasTagOnKeyPartition = len(partitions) == tagPartitionCount
 	slices.Sort(partitions)
 	a.commit.Partitions = slices.Clip(partitions)
 	for index := range a.commit.Guards {

@@ -61,6 +61,8 @@ type topology struct {
 	sortedPeers []*peer
 	// replicas holds each partition's peers, sorted by rank.
 	replicas [][]*peer
+	// homeCounts holds, for each partition, the number of appends whose home this lane has made it.
+	homeCounts [protocol.MaxPartitionCount]uint64
 	// pending holds the peers that have lookups or a prepare batch to send.
 	pending []*peer
 }

@@ -10,7 +10,7 @@ import (
 // This file answers an append whose idempotency key has committed.
 //
 // The sequencer and the key's partition know only a digest that includes the
-// metadata. If it differs, the partition summarizes the stored record, which
+// metadata. If it differs, the partition summarizes its record or key entry, which
 // tells whether anything else differs, and where that append ends.
 
 // handleUsedKey takes the first position of the append that holds the key of a.
@@ -52,15 +52,9 @@ func (a *appendOperation) handleSummary(g *Gateway, s *scan, summary *protocol.R
 	case a.keyStatus != nil:
 		*a.keyStatus = status
 		g.finishAppend(a, dcb.AppendResult{}, nil)
-	case !a.isRestore && a.hasContent(g.topology.clusterMap.Hasher, summary):
+	case !a.isRestore && a.stored.contentDigest == summary.ContentDigest:
 		g.acknowledgeAppend(a, status.FirstPosition, true)
 	default:
 		g.finishAppend(a, dcb.AppendResult{}, dcb.NewKeyReusedError(a.call.Request.IdempotencyKey, status.FirstPosition, status.LastPosition))
 	}
-}
-
-// hasContent reports whether the events of a differ from those of stored at most in their metadata.
-func (a *appendOperation) hasContent(hasher protocol.Hasher, stored *protocol.RecordSummary) bool {
-	own, err := a.record.Summarize(hasher)
-	return err == nil && own.ContentDigest == stored.ContentDigest
 }

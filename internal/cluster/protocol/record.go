@@ -19,6 +19,7 @@ import (
 //
 // The event count is never 0, so the extension is unambiguous. It holds the
 // receipt. No digest or index covers it, so it can be erased or removed.
+// This is the whole record. record_split.go defines two other kinds.
 type Record []byte
 
 // EncodedEvent is one event of a Record. It has its own checksum, so it can be
@@ -49,7 +50,12 @@ func EncodeRecord(key string, events []dcb.Event) Record {
 
 // EncodeRecordWithReceipt encodes an append.
 func EncodeRecordWithReceipt(key string, events []dcb.Event, receipt dcb.Receipt) Record {
-	capacity := len(key) + 8 + maxExtensionBytes + len(receipt.Result)
+	return EncodeSplittableRecord(key, events, receipt).GetWhole()
+}
+
+// EncodeSplittableRecord encodes an append whose layout is chosen later.
+func EncodeSplittableRecord(key string, events []dcb.Event, receipt dcb.Receipt) SplittableRecord {
+	capacity := SplitPrefixBytes + len(key) + 8 + maxExtensionBytes + len(receipt.Result)
 	for index := range events {
 		event := &events[index]
 		capacity += 16 + len(event.Type) + len(event.Data)
@@ -57,10 +63,9 @@ func EncodeRecordWithReceipt(key string, events []dcb.Event, receipt dcb.Receipt
 			capacity += 2 + len(tag)
 		}
 	}
-	record := appendString(make([]byte, 0, capacity), key)
+	record := appendString(make([]byte, SplitPrefixBytes, capacity), key)
 	if !receipt.IsZero() {
-		record = binary.LittleEndian.AppendUint64(append(record, 0, extensionVersion), receipt.CommandHash)
-		record = appendString(record, viewString(receipt.Result))
+		record = appendReceipt(append(record, 0, extensionVersion), receipt)
 	}
 	record = binary.AppendUvarint(record, uint64(len(events)))
 	for index := range events {
@@ -70,6 +75,18 @@ func EncodeRecordWithReceipt(key string, events []dcb.Event, receipt dcb.Receipt
 		record = slices.Insert(record, start, binary.AppendUvarint(prefix[:0], uint64(len(record)-start))...)
 	}
 	return record
+}
+
+func appendReceipt(buffer []byte, receipt dcb.Receipt) []byte {
+	return appendString(binary.LittleEndian.AppendUint64(buffer, receipt.CommandHash), viewString(receipt.Result))
+}
+
+func (r *fieldReader) readReceipt() dcb.Receipt {
+	receipt := dcb.Receipt{CommandHash: r.readFixed64()}
+	if result := r.readBytes(); len(result) > 0 {
+		receipt.Result = result
+	}
+	return receipt
 }
 
 func appendString(buffer []byte, value string) []byte {
@@ -110,16 +127,13 @@ type RecordReader struct {
 	events     []byte
 }
 
-// Open parses the record's header.
+// Open parses the header of a whole or split record.
 func (r Record) Open() (RecordReader, error) {
-	reader := RecordReader{fields: fieldReader{data: r}, size: len(r)}
+	reader := RecordReader{fields: fieldReader{data: r.GetWhole()}, size: len(r)}
 	reader.Key = viewString(reader.fields.readBytes())
 	if rest := reader.fields.getRest(); len(rest) > 1 && rest[0] == 0 && rest[1] == extensionVersion {
 		reader.fields.offset += 2
-		reader.Receipt.CommandHash = reader.fields.readFixed64()
-		if result := reader.fields.readBytes(); len(result) > 0 {
-			reader.Receipt.Result = result
-		}
+		reader.Receipt = reader.fields.readReceipt()
 	}
 	reader.events = reader.fields.getRest()
 	reader.EventCount = reader.fields.readLength()

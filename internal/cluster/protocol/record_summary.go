@@ -2,7 +2,7 @@ package protocol
 
 import (
 	"bytes"
-	"encoding/binary"
+	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
 )
@@ -10,40 +10,52 @@ import (
 // RecordSummary is what a repeated idempotency key needs of the record that holds it.
 type RecordSummary struct {
 	EventCount uint32
-	// ContentDigest is the keyed hash of the events without their metadata.
+	// ContentDigest is the result of ComputeContentDigest. Key entries on disk hold it.
 	ContentDigest uint64
 	Receipt       dcb.Receipt
 }
 
-// Summarize verifies the events of r. The summary does not alias r.
+// Summarize verifies r, which may be of any kind. The summary does not alias r.
 func (r Record) Summarize(hasher Hasher) (*RecordSummary, error) {
-	reader, err := r.Open()
+	summary, err := r.readSummary(hasher)
 	if err != nil {
 		return nil, err
 	}
-	var header EventHeader
-	var hashes []byte
-	for range reader.EventCount {
-		event, _, err := reader.ReadEvent()
+	summary.Receipt.Result = bytes.Clone(summary.Receipt.Result)
+	return &summary, nil
+}
+
+func (r Record) readSummary(hasher Hasher) (RecordSummary, error) {
+	if r.GetKind() == KeyEntry {
+		entry, err := r.DecodeKeyEntry()
+		return entry.RecordSummary, err
+	}
+	reader, err := r.Open()
+	if err != nil {
+		return RecordSummary{}, err
+	}
+	var decoder EventDecoder
+	events := make([]dcb.Event, reader.EventCount)
+	for index := range events {
+		encoded, _, err := reader.ReadEvent()
+		if err == nil {
+			events[index], err = decoder.DecodeEvent(encoded)
+		}
 		if err != nil {
-			return nil, err
-		}
-		fields := event.readHeader(&header)
-		headerBytes := fields.offset
-		for range 2 * fields.readLength() {
-			fields.readBytes()
-		}
-		if fields.failed {
-			return nil, ErrCorruptRecord
-		}
-		for _, part := range [][]byte{fields.data[:headerBytes], fields.getRest()} {
-			hashes = binary.LittleEndian.AppendUint64(hashes, hasher.hashValue(domainDigest, part).Low)
+			return RecordSummary{}, err
 		}
 	}
-	return &RecordSummary{
-		EventCount: uint32(reader.EventCount), ContentDigest: hasher.hashValue(domainDigest, hashes).Low,
-		Receipt: dcb.Receipt{Result: bytes.Clone(reader.Receipt.Result), CommandHash: reader.Receipt.CommandHash},
-	}, nil
+	return RecordSummary{EventCount: uint32(len(events)), ContentDigest: ComputeContentDigest(hasher, events), Receipt: reader.Receipt}, nil
+}
+
+// ComputeContentDigest returns the digest that events would have without their metadata.
+func ComputeContentDigest(hasher Hasher, events []dcb.Event) uint64 {
+	events = slices.Clone(events)
+	for index := range events {
+		events[index].Metadata = nil
+	}
+	reader, _ := EncodeRecord("", events).Open() // It fails only without events.
+	return reader.ComputeDigest(hasher)
 }
 
 // Code implements Codable.

@@ -30,7 +30,7 @@ type ForwardTarget struct {
 	ID   uint64
 }
 
-// PreparedRecord is the record of one attempt.
+// PreparedRecord is the record of one attempt. A node may get both its split record and its key entry.
 type PreparedRecord struct {
 	Sequence uint64
 	Record   Record
@@ -101,7 +101,8 @@ type Lookup struct {
 	// StrictMaxBytes stops LookupForward and LookupBackward before the event that
 	// would exceed MaxBytes instead, even if the lookup then makes no progress.
 	StrictMaxBytes bool
-	// Summarizes makes LookupRecords return the summary of its last record, and no events.
+	// Summarizes makes LookupRecords return the summary of the last record or key entry
+	// that Partition stores in the range, whatever its home, and no events.
 	Summarizes bool
 	// MaxPostings, when not 0, applies to an item with several tags: if
 	// Tags[0] has more postings in the range, the answer is LookupTooCommon.

@@ -24,7 +24,8 @@ type CopyRequest struct {
 // TransferReply answers a FetchRequest or a CopyRequest, up to a size bound.
 type TransferReply struct {
 	ID uint64
-	// Records is sorted by position, and holds each record once.
+	// Records is sorted by position, and holds each record once. In a copy, a split
+	// record and its key entry may share a position. The key entry is the shorter one.
 	Records []CommittedRecord
 
 	// Partition is that of a FetchRequest. Durable is the sender's durable applied

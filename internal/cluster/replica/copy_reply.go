@@ -101,7 +101,7 @@ func (r *Replica) storeRange(c *copyRange) {
 	for _, record := range records {
 		if position := record.Commit.Position; position <= c.through {
 			if byteCount += getTransferBytes(len(record.Record)); position > listed {
-				commits = append(commits, locatedCommit{record.Commit, r.storeRecord(c.members[0], record)})
+				commits = append(commits, locatedCommit{record.Commit, r.storeRecord(c.chooseMember(record.Record, r.view.Map.Hasher), record)})
 			}
 		}
 	}
@@ -122,6 +122,12 @@ func (r *Replica) storeRange(c *copyRange) {
 		r.copy.density.recordRange(c.through-c.after, byteCount, r.config.MaxTransferBytes)
 		r.copy.extraWindow = min(r.copy.extraWindow+1, maxCopyWindow-1)
 	}
+}
+
+// chooseMember returns a member of c whose locations of the append have the kind of record.
+func (c *copyRange) chooseMember(record protocol.Record, hasher protocol.Hasher) *partition {
+	scope := record.GetScope(hasher)
+	return c.members[max(0, slices.IndexFunc(c.members, func(p *partition) bool { return scope.Includes(p.id) }))]
 }
 
 // cacheRetained lets every member of c find the records that one of them has retained.
@@ -161,6 +167,10 @@ func (p *partition) appendCopied(positions []uint64, commits []locatedCommit, th
 			continue
 		}
 		index = search.FindNear(index, len(commits), index+stride, func(index int) bool { return commits[index].Position >= position })
+		// A split record and its key entry are adjacent.
+		for index < len(commits) && commits[index].Position == position && !commits[index].location.servesPartition(p.id) {
+			index++
+		}
 		if index == len(commits) || commits[index].Position != position {
 			p.pending = p.pending[:pendingCount]
 			return false

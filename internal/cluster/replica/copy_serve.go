@@ -42,10 +42,10 @@ type servedCopy struct {
 	unfinishedCount int
 	result          protocol.CopyResult
 	records         []protocol.CommittedRecord
-	// unreadablePosition, unless 0, is that of the record that ended the reply.
+	// unreadable, unless zero, is the record that ended the reply.
 	// It is damaged unless readFailure is set.
-	unreadablePosition uint64
-	readFailure        error
+	unreadable  index.RecordLocation
+	readFailure error
 }
 
 // recordListing is the part of a servedCopy that needs one partition's index.
@@ -181,12 +181,17 @@ func (r *Replica) finishListing(p *partition, listing *recordListing) {
 	listing.served.unfinishedCount--
 }
 
-// countFittingRecords counts records up to and including the one that reaches maxBytes.
+// countFittingRecords counts records up to and including the position that reaches maxBytes.
 func countFittingRecords(records []index.RecordLocation, maxBytes int) (count int) {
-	for byteCount := 0; count < len(records) && byteCount < maxBytes; count++ {
+	for byteCount := 0; count < len(records) && (byteCount < maxBytes || records[count].Position == records[count-1].Position); count++ {
 		byteCount += getTransferBytes(int(records[count].Length))
 	}
 	return count
+}
+
+// isSameRecord holds for two copies in the log too. A key entry is shorter than its split record.
+func isSameRecord(left, right index.RecordLocation) bool {
+	return left.Position == right.Position && left.Length == right.Length
 }
 
 // mergeListings returns each listed record up to result.Covered once, in position order.
@@ -204,10 +209,13 @@ func (s *servedCopy) mergeListings() []index.RecordLocation {
 		}
 	}
 	slices.Sort(keys)
-	keys = slices.CompactFunc(keys, func(left, right uint64) bool { return left/maxCopySpan == right/maxCopySpan })
-	merged := make([]index.RecordLocation, len(keys))
-	for slot, key := range keys {
-		merged[slot] = *listed[key%maxCopySpan]
+	merged := make([]index.RecordLocation, 0, len(keys))
+	for _, key := range keys {
+		// A position has at most two different records.
+		record := *listed[key%maxCopySpan]
+		if !slices.ContainsFunc(merged[max(0, len(merged)-2):], func(other index.RecordLocation) bool { return isSameRecord(record, other) }) {
+			merged = append(merged, record)
+		}
 	}
 	return merged
 }
@@ -223,8 +231,8 @@ func (s *servedCopy) readRecords(log *recordlog.Reader, hasher protocol.Hasher, 
 	}
 	s.records, s.readFailure = readCommittedRecords(log, newLocatedCommits(merged))
 	if damaged := slices.IndexFunc(s.records, isUnreadable); damaged >= 0 {
-		s.unreadablePosition = s.records[damaged].Commit.Position
-		s.records, s.result.Covered = s.records[:damaged], s.unreadablePosition-1
+		s.unreadable = merged[damaged]
+		s.records, s.result.Covered = s.records[:damaged], s.unreadable.Position-1
 	}
 	if len(s.request.Omitted) > 0 {
 		isOmitted := newMembershipTest(hasher, s.request.Omitted)
@@ -249,12 +257,12 @@ func (r *Replica) sendServedCopy(served *servedCopy) {
 		r.reportDiskError(served.readFailure)
 	}
 	for slot, id := range served.request.Partitions {
-		hasPosition := func(record index.RecordLocation) bool { return record.Position == served.unreadablePosition }
-		if served.unreadablePosition == 0 || !slices.ContainsFunc(served.listings[slot].records, hasPosition) {
+		isUnreadableRecord := func(record index.RecordLocation) bool { return isSameRecord(record, served.unreadable) }
+		if served.unreadable.Position == 0 || !slices.ContainsFunc(served.listings[slot].records, isUnreadableRecord) {
 			continue
 		}
 		if p := r.findPartition(id); p != nil && served.readFailure == nil {
-			r.queueRepair(p, served.unreadablePosition)
+			r.queueRepair(p, served.unreadable.Position)
 		}
 		if result.Covered == served.request.After {
 			result.Refused = append(result.Refused, id)

@@ -14,7 +14,7 @@ const formatVersion = 1
 
 // The kinds of log entries.
 const (
-	// kindRecord is lease(8) sequence(8) record, whether prepared or transferred.
+	// kindRecord is lease(8) sequence(8) record, of any protocol.RecordKind, whether prepared or transferred.
 	kindRecord recordlog.Kind = 1
 	// kindApplied is an appliedEntry.
 	kindApplied recordlog.Kind = 2
@@ -32,17 +32,24 @@ type location struct {
 	length  uint32
 	// summarySlot is where Replica.summaries may hold the record's summary.
 	summarySlot uint32
+	// scope is unset in the location of an applied record.
+	scope protocol.RecordScope
 }
 
 func getLocation(record index.RecordLocation) location {
 	return location{address: record.Address, length: record.Length}
 }
 
-func newLocation(entryAddress uint64, payloadLength int) location {
-	return location{address: entryAddress + recordlog.HeaderBytes + attemptBytes, length: uint32(payloadLength - attemptBytes)}
+func newLocation(entryAddress uint64, record protocol.Record, hasher protocol.Hasher) location {
+	return location{address: entryAddress + recordlog.HeaderBytes + attemptBytes, length: uint32(len(record)), scope: record.GetScope(hasher)}
 }
 
 func (l location) isMissing() bool { return l.address == 0 }
+
+// servesPartition reports whether l holds what the partition id stores of the append.
+func (l location) servesPartition(id protocol.PartitionID) bool {
+	return !l.isMissing() && l.scope.Includes(id)
+}
 
 // getEntry returns the address and the payload length of the record's log entry.
 func (l location) getEntry() (address uint64, payloadLength int) {
@@ -65,7 +72,7 @@ func decodeAttempt(payload []byte) protocol.AttemptID {
 func (r *Replica) appendRecord(attempt protocol.AttemptID, record protocol.Record) location {
 	r.meanRecordBytes += (len(record) - r.meanRecordBytes) / meanRecordCount
 	prefix := encodeAttempt(attempt)
-	stored := newLocation(r.log.Append(kindRecord, prefix[:], record), attemptBytes+len(record))
+	stored := newLocation(r.log.Append(kindRecord, prefix[:], record), record, r.view.Map.Hasher)
 	stored.summarySlot = r.summaries.QueueRecord(stored.address, record)
 	return stored
 }
@@ -112,7 +119,7 @@ func (e *appliedEntry) Code(c *protocol.Codec) {
 	codeReached(&e.reached, c)
 }
 
-// codeReached codes the last field of an applied entry or a checkpoint, which data format 3 added.
+// codeReached codes a field of an applied entry or a checkpoint, which data format 3 added.
 func codeReached(reached *protocol.HistoryPoint, c *protocol.Codec) {
 	if !c.IsExhausted() {
 		reached.Code(c)
@@ -148,4 +155,10 @@ func (k *checkpoint) Code(c *protocol.Codec) {
 		protocol.CodeUint(c, &record.location.length)
 	})
 	codeReached(&k.reached, c)
+	// Before data format 3, all records were whole.
+	if !c.IsExhausted() {
+		for index := range k.pinned {
+			k.pinned[index].location.scope.Code(c)
+		}
+	}
 }

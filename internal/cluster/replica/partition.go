@@ -192,7 +192,7 @@ func (r *Replica) retainCommits(p *partition, commits []protocol.Commit) {
 			continue
 		}
 		isUseful := !p.needsCopy() && len(p.pending)+len(p.retained) < r.config.MaxPendingCommits
-		if record := r.prepared.findRecord(commit.Attempt); record != nil && (record.address < p.acknowledgedEnd || isUseful) {
+		if record := r.prepared.findRecord(commit.Attempt, p.id); record != nil && (record.address < p.acknowledgedEnd || isUseful) {
 			p.retained = append(p.retained, locatedCommit{commit, record.markCommitted()})
 		}
 	}
@@ -201,10 +201,10 @@ func (r *Replica) retainCommits(p *partition, commits []protocol.Commit) {
 // locateCommit finds the record of a commit that is neither pending nor applied in p.
 func (r *Replica) locateCommit(p *partition, commit protocol.Commit) location {
 	// A transferred record comes first, since it may replace a damaged one.
-	if found := r.transferred.findSlot(commit.Position).location; !found.isMissing() {
+	if found := r.transferred.findSlot(commit.Position).location; found.servesPartition(p.id) {
 		return found
 	}
-	if record := r.prepared.findRecord(commit.Attempt); record != nil {
+	if record := r.prepared.findRecord(commit.Attempt, p.id); record != nil {
 		return record.markCommitted()
 	}
 	if index, found := searchCommits(p.retained, commit.Position); found {

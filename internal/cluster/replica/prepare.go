@@ -70,7 +70,7 @@ func (r *Replica) handlePrepareBatch(from protocol.Address, batch *protocol.Prep
 			continue
 		}
 		attempt := protocol.AttemptID{Lease: batch.Lease, Sequence: record.Sequence}
-		if slot := r.prepared.reserveSlot(attempt); slot.address == 0 {
+		if slot := r.prepared.reserveSlot(attempt, record.Record.GetKind()); slot.isMissing() {
 			slot.setLocation(r.appendRecord(attempt, record.Record), r.now)
 		}
 	}

@@ -30,8 +30,23 @@ func (p *preparedRecord) markCommitted() location {
 }
 
 type preparedPage struct {
-	number  uint64
-	records *[pageRecordCount]preparedRecord
+	number uint64
+	// layers[0] holds the first record of each attempt. layers[1] is nil until the
+	// node has both the split record and the key entry of an attempt.
+	layers [2]*[pageRecordCount]preparedRecord
+}
+
+// listRecords yields the records of the first slotCount attempts, with their slot numbers.
+func (p *preparedPage) listRecords(slotCount uint64) iter.Seq2[uint64, *preparedRecord] {
+	return func(yield func(uint64, *preparedRecord) bool) {
+		for slot := range slotCount {
+			for _, layer := range p.layers {
+				if layer != nil && !layer[slot].isMissing() && !yield(slot, &layer[slot]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // preparedLease holds the records of one lease in pages sorted by number.
@@ -64,8 +79,8 @@ func (t *preparedTable) findLease(id protocol.LeaseID) (index int, found bool) {
 	return index, index < len(t.leases) && t.leases[index].id == id
 }
 
-// findRecord returns the record of attempt, or nil.
-func (t *preparedTable) findRecord(attempt protocol.AttemptID) *preparedRecord {
+// findRecord returns the record that partition stores of attempt, or nil.
+func (t *preparedTable) findRecord(attempt protocol.AttemptID, partition protocol.PartitionID) *preparedRecord {
 	index, found := t.findLease(attempt.Lease)
 	if !found {
 		return nil
@@ -74,24 +89,34 @@ func (t *preparedTable) findRecord(attempt protocol.AttemptID) *preparedRecord {
 	if index, found = lease.findPage(attempt.Sequence / pageRecordCount); !found {
 		return nil
 	}
-	if record := &lease.pages[index].records[attempt.Sequence%pageRecordCount]; record.address != 0 {
-		return record
+	for _, layer := range lease.pages[index].layers {
+		if slot := attempt.Sequence % pageRecordCount; layer != nil && layer[slot].servesPartition(partition) {
+			return &layer[slot]
+		}
 	}
 	return nil
 }
 
-// reserveSlot returns the slot of attempt, which may be empty.
-func (t *preparedTable) reserveSlot(attempt protocol.AttemptID) *preparedRecord {
+// reserveSlot returns the slot for the record of attempt with kind, which may be empty.
+func (t *preparedTable) reserveSlot(attempt protocol.AttemptID, kind protocol.RecordKind) *preparedRecord {
 	index, found := t.findLease(attempt.Lease)
 	if !found {
 		t.leases = slices.Insert(t.leases, index, preparedLease{id: attempt.Lease})
 	}
 	lease, number := &t.leases[index], attempt.Sequence/pageRecordCount
 	if index, found = lease.findPage(number); !found {
-		lease.pages = slices.Insert(lease.pages, index, preparedPage{number, new([pageRecordCount]preparedRecord)})
+		lease.pages = slices.Insert(lease.pages, index, preparedPage{number: number})
 		t.pageCount++
 	}
-	return &lease.pages[index].records[attempt.Sequence%pageRecordCount]
+	layers, slot := &lease.pages[index].layers, attempt.Sequence%pageRecordCount
+	layer := &layers[0]
+	if *layer != nil && !(*layer)[slot].isMissing() && (*layer)[slot].scope.Kind != kind {
+		layer = &layers[1]
+	}
+	if *layer == nil {
+		*layer = new([pageRecordCount]preparedRecord)
+	}
+	return &(*layer)[slot]
 }
 
 func (p *preparedRecord) setLocation(stored location, now time.Duration) {
@@ -124,14 +149,12 @@ func (t *preparedTable) removeFenced(fences *protocol.Fences, visit func(*prepar
 			if first >= watermark {
 				break
 			}
-			fenced := page.records[:min(watermark-first, pageRecordCount)]
-			for slot := range fenced {
-				if fenced[slot].address != 0 {
-					visit(&fenced[slot])
-				}
+			fencedCount := min(watermark-first, pageRecordCount)
+			for _, record := range page.listRecords(fencedCount) {
+				visit(record)
+				*record = preparedRecord{}
 			}
-			clear(fenced)
-			emptyCount += len(fenced) / pageRecordCount
+			emptyCount += int(fencedCount / pageRecordCount)
 		}
 		lease.pages = slices.Delete(lease.pages, 0, emptyCount)
 		t.pageCount -= emptyCount
@@ -144,9 +167,8 @@ func (t *preparedTable) listRecords() iter.Seq2[protocol.AttemptID, *preparedRec
 	return func(yield func(protocol.AttemptID, *preparedRecord) bool) {
 		for _, lease := range t.leases {
 			for _, page := range lease.pages {
-				for slot := range page.records {
-					attempt := protocol.AttemptID{Lease: lease.id, Sequence: page.number*pageRecordCount + uint64(slot)}
-					if record := &page.records[slot]; record.address != 0 && !yield(attempt, record) {
+				for slot, record := range page.listRecords(pageRecordCount) {
+					if !yield(protocol.AttemptID{Lease: lease.id, Sequence: page.number*pageRecordCount + slot}, record) {
 						return
 					}
 				}

@@ -12,11 +12,16 @@ func newMembershipTest(hasher protocol.Hasher, partitions protocol.PartitionSet)
 	var header protocol.EventHeader
 	isTagStored := func(tag string) bool { return partitions.Contains(hasher.GetPartition(hasher.HashTag(tag))) }
 	return func(record protocol.Record) (bool, error) {
+		kind := record.GetKind()
+		if kind == protocol.KeyEntry {
+			entry, err := record.DecodeKeyEntry()
+			return err == nil && partitions.Contains(hasher.GetPartition(entry.Key)), err
+		}
 		reader, err := record.Open()
 		if err != nil {
 			return false, err
 		}
-		isStored := partitions.Contains(hasher.GetPartition(hasher.HashKey(reader.Key)))
+		isStored := kind == protocol.WholeRecord && partitions.Contains(hasher.GetPartition(hasher.HashKey(reader.Key)))
 		for remainingCount := reader.EventCount; remainingCount > 0 && !isStored; remainingCount-- {
 			event, _, err := reader.ReadEvent()
 			if err == nil {

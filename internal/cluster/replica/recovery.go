@@ -88,7 +88,7 @@ func (r *Replica) replayLog(stored *checkpoint) error {
 	for _, record := range stored.pinned {
 		// A fence may have dropped the record since. Reading it would look like damage.
 		if !r.log.IsReclaimed(record.location.getEntry()) {
-			r.prepared.reserveSlot(record.attempt).setLocation(record.location, r.now)
+			r.prepared.reserveSlot(record.attempt, record.location.scope.Kind).setLocation(record.location, r.now)
 		}
 	}
 	var readFailure error
@@ -96,7 +96,8 @@ func (r *Replica) replayLog(stored *checkpoint) error {
 	err := r.log.Replay(stored.replayFrom, func(entry recordlog.Entry) {
 		switch {
 		case entry.Kind == kindRecord && len(entry.Payload) >= attemptBytes:
-			r.prepared.reserveSlot(decodeAttempt(entry.Payload)).setLocation(newLocation(entry.Address, len(entry.Payload)), r.now)
+			stored := newLocation(entry.Address, entry.Payload[attemptBytes:], r.view.Map.Hasher)
+			r.prepared.reserveSlot(decodeAttempt(entry.Payload), stored.scope.Kind).setLocation(stored, r.now)
 		case entry.Kind == kindApplied && readFailure == nil:
 			var logged appliedEntry
 			if protocol.Decode(entry.Payload, &logged) == nil {

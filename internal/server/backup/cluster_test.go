@@ -35,7 +35,7 @@ func killGatewayAtProgress(t *testing.T, cluster *localcluster.Cluster, store *S
 }
 
 func TestRoundTripBetweenClustersWithKills(t *testing.T) {
-	sourceCluster := clustertest.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 16})
+	sourceCluster := clustertest.Start(t, localcluster.Config{NodeCount: 5, PartitionCount: 16})
 	targetCluster := clustertest.Start(t, localcluster.Config{NodeCount: 4, PartitionCount: 7})
 	source := connectStore(t, client.Config{Endpoints: sourceCluster.GRPCEndpoints()})
 	target := connectStore(t, client.Config{Endpoints: targetCluster.GRPCEndpoints()})

@@ -28,7 +28,7 @@ func newRecordDamage(location RecordLocation, cause error) error {
 func (x *Index) applyParsed(location RecordLocation, parsed *parsedRecord, tags []parsedTag) {
 	active, isHome := x.active, parsed.home == x.config.Partition
 	active.records = append(active.records, location)
-	if isHome {
+	if parsed.keyPartition == x.config.Partition {
 		active.addKey(parsed.key, location.Position, parsed.digest)
 	}
 	for index := 0; index < len(parsed.events) && (isHome || len(tags) > 0); index++ {
@@ -50,18 +50,23 @@ func (x *Index) applyParsed(location RecordLocation, parsed *parsedRecord, tags 
 			active.addPosting(typedHomeTag, event.eventType, &posting)
 		}
 	}
-	active.through = location.Position + uint64(len(parsed.events)) - 1
+	active.through = location.Position + uint64(parsed.eventCount) - 1
 	active.reserveCapacity(x.config.MemtableBytes)
 }
 
 // parsedRecord is what a partition indexes of a record, besides its tags.
 type parsedRecord struct {
-	key  protocol.Fingerprint
-	home protocol.PartitionID
-	// digest is set only for the home partition.
-	digest uint64
+	// keyPartition is noPartition for a split record, and home for a key entry.
+	keyPartition, home protocol.PartitionID
+	// key and digest are set only for keyPartition.
+	key        protocol.Fingerprint
+	digest     uint64
+	eventCount int
+	// events is empty for a key entry.
 	events []parsedEvent
 }
+
+const noPartition protocol.PartitionID = protocol.MaxPartitionCount
 
 // recordParser extracts what one partition indexes of a record. Its buffers
 // are reused, so parsing does not allocate.
@@ -97,16 +102,27 @@ type parsedEvent struct {
 }
 
 func (p *recordParser) parseRecord(config *Config, record protocol.Record) error {
+	p.events, p.tags = p.events[:0], p.tags[:0]
+	kind := record.GetKind()
+	if kind == protocol.KeyEntry {
+		entry, err := record.DecodeKeyEntry()
+		p.keyPartition, p.home = config.Hasher.GetPartition(entry.Key), noPartition
+		p.key, p.digest, p.eventCount = entry.Key, entry.Digest, int(entry.EventCount)
+		return err
+	}
 	reader, err := record.Open()
 	if err != nil {
 		return err
 	}
-	p.key = config.Hasher.HashKey(reader.Key)
-	p.home = config.Hasher.GetPartition(p.key)
-	if p.isShared || p.home == config.Partition {
-		p.digest = reader.ComputeDigest(config.Hasher)
+	if p.eventCount = reader.EventCount; kind == protocol.SplitRecord {
+		p.keyPartition, p.home = noPartition, record.GetHome()
+	} else {
+		p.key = config.Hasher.HashKey(reader.Key)
+		p.keyPartition = config.Hasher.GetPartition(p.key)
+		if p.home = p.keyPartition; p.isShared || p.keyPartition == config.Partition {
+			p.digest = reader.ComputeDigest(config.Hasher)
+		}
 	}
-	p.events, p.tags = p.events[:0], p.tags[:0]
 	for range reader.EventCount {
 		if err := p.parseEvent(config, &reader); err != nil {
 			return err

@@ -77,6 +77,15 @@ func (x *Index) lookUpItem(lookup *protocol.Lookup, positions positionRange, rea
 func (x *Index) visitCandidates(scan *eventScan, lookup *protocol.Lookup, positions positionRange,
 	result *protocol.LookupResult, visit func(posting *row) bool,
 ) {
+	if lookup.Summarizes {
+		x.visitPostings(&selection{positionRange: positions, tag: recordsTag}, true, func(posting *row) bool {
+			if scan.advanceTo(posting[postingPosition], result) {
+				visit(posting)
+			}
+			return false
+		})
+		return
+	}
 	if lookup.Kind == protocol.LookupRecords {
 		x.visitHomeRecords(scan, positions, result, visit)
 		return

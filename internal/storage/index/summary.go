@@ -13,7 +13,7 @@ const (
 )
 
 // recordSummary is everything that any partition indexes of a record with one
-// event. The event extends from eventOffset to the end of the record.
+// event, or of its key entry. The event extends from eventOffset to the end of the record.
 type recordSummary struct {
 	address        uint64
 	key, eventType protocol.Fingerprint
@@ -26,6 +26,7 @@ type recordSummary struct {
 	home        protocol.PartitionID
 	eventOffset uint16
 	tagCount    uint8
+	kind        protocol.RecordKind
 }
 
 // SummaryCache holds the summaries of the latest small records in a ring. A
@@ -123,13 +124,20 @@ func (j *SummaryJob) summarizeRecord(queued queuedRecord) {
 	if parser.parseRecord(&j.config, queued.record) != nil {
 		return
 	}
-	event, summary := &parser.events[0], &j.summaries[queued.slot]
+	summary, kind := &j.summaries[queued.slot], queued.record.GetKind()
+	if kind == protocol.KeyEntry {
+		if parser.eventCount == 1 {
+			*summary = recordSummary{address: queued.address, key: parser.key, digest: parser.digest, home: noPartition, kind: kind}
+		}
+		return
+	}
+	event := &parser.events[0]
 	if len(parser.tags) > maxSummaryTags || event.offset+event.length != len(queued.record) {
 		return
 	}
 	*summary = recordSummary{
 		address: queued.address, key: parser.key, eventType: event.eventType, digest: parser.digest, quantity: event.quantity,
-		home: parser.home, eventOffset: uint16(event.offset), tagCount: uint8(len(parser.tags)),
+		home: parser.home, eventOffset: uint16(event.offset), tagCount: uint8(len(parser.tags)), kind: kind,
 	}
 	for index, tag := range parser.tags {
 		summary.tags[index], summary.signatures[index] = tag.fingerprint, uint32(tag.signature)|uint32(event.slots)>>(8*index)<<signatureWidth
@@ -170,10 +178,18 @@ func (x *Index) ApplySummary(view *SummaryView, slot uint32, location RecordLoca
 		return false
 	}
 	summary := &view.summaries[slot]
-	parsed := parsedRecord{key: summary.key, home: summary.home, digest: summary.digest, events: []parsedEvent{{
+	parsed := parsedRecord{key: summary.key, home: summary.home, digest: summary.digest, eventCount: 1, events: []parsedEvent{{
 		eventType: summary.eventType, quantity: summary.quantity,
 		offset: int(summary.eventOffset), length: int(location.Length) - int(summary.eventOffset),
 	}}}
+	switch summary.kind {
+	case protocol.WholeRecord:
+		parsed.keyPartition = summary.home
+	case protocol.SplitRecord:
+		parsed.keyPartition = noPartition
+	case protocol.KeyEntry:
+		parsed.keyPartition = x.config.Hasher.GetPartition(summary.key)
+	}
 	tags := make([]parsedTag, 0, maxSummaryTags)
 	for index, partition := range summary.partitions[:summary.tagCount] {
 		parsed.events[0].slots |= groupSlots(summary.signatures[index] >> signatureWidth << (8 * index))

@@ -186,7 +186,7 @@ func (c *cluster) checkReplicaContent(n *node, partition protocol.PartitionID, e
 			return fmt.Errorf("position %d is not served", expected[0].position)
 		}
 		for _, served := range reply.Records {
-			if served.Commit.Position != expected[0].position || !bytes.Equal(served.Record, expected[0].record) {
+			if served.Commit.Position != expected[0].position || !bytes.Equal(served.Record, expected[0].getRecord(partition)) {
 				c.reportViolation("%s served %+v for partition %d, expected %+v", n.info.ID, served, partition, expected[0])
 				return c.err
 			}

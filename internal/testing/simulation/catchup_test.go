@@ -117,12 +117,18 @@ func (s scenario) listHosted(n *node) (hosted []protocol.PartitionID) {
 	return hosted
 }
 
-// countStoredBytes sums the committed records that a partition of n stores.
+// countStoredBytes sums the committed records and key entries that a partition of n stores.
 func (s scenario) countStoredBytes(n *node) (byteCount int) {
 	hosted := s.listHosted(n)
 	for _, commit := range s.observer.listCommits() {
-		if slices.ContainsFunc(commit.partitions, func(id protocol.PartitionID) bool { return slices.Contains(hosted, id) }) {
-			byteCount += len(commit.record)
+		lengths := map[protocol.RecordKind]int{}
+		for _, id := range commit.partitions {
+			if record := commit.getRecord(id); slices.Contains(hosted, id) {
+				lengths[record.GetKind()] = len(record)
+			}
+		}
+		for _, length := range lengths {
+			byteCount += length
 		}
 	}
 	return byteCount

@@ -83,7 +83,7 @@ func (c *cluster) checkReportedDurability(n *node, report *protocol.ProgressRepo
 			return a.position > progress.Durable || !slices.Contains(a.partitions, progress.Partition)
 		})
 		for _, committed := range durable[max(0, len(durable)-maxAuditedCommitCount):] {
-			if !c.holdsDurably(n, committed.record) {
+			if !c.holdsDurably(n, committed.getRecord(progress.Partition)) {
 				c.reportViolation("%s reports position %d of partition %d as durable, but its device lacks the record at position %d",
 					n.info.ID, progress.Durable, progress.Partition, committed.position)
 			}

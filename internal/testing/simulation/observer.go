@@ -16,23 +16,39 @@ type observer struct {
 	// latestMap is empty until a node has registered.
 	latestMap *protocol.ClusterMap
 	attempts  map[protocol.AttemptID]*attempt
-	prepares  map[prepareID][]*attempt
+	prepares  map[prepareID][]preparedRecord
 	batches   map[batchID]*observedBatch
 	// commits holds each committed attempt by its first position.
 	commits map[uint64]*attempt
 }
 
 type attempt struct {
-	id              protocol.AttemptID
-	record          protocol.Record
-	preparedAt      time.Duration
-	acknowledgments []acknowledgment
+	id protocol.AttemptID
+	// keyEntry is nil unless record is split. keyPartition is set with partitions.
+	record, keyEntry protocol.Record
+	keyPartition     protocol.PartitionID
+	preparedAt       time.Duration
+	acknowledgments  []acknowledgment
 	// partitions is set by the first commit request that may commit.
 	partitions []protocol.PartitionID
 	// position is 0 until the attempt is known to have committed.
 	position uint64
 	// mapVersion is that of the batch that committed it, or 0 if no verdict was sent.
 	mapVersion uint64
+}
+
+// getRecord returns the bytes that partition must store.
+func (a *attempt) getRecord(partition protocol.PartitionID) protocol.Record {
+	if a.record.GetKind() != protocol.WholeRecord && partition == a.keyPartition {
+		return a.keyEntry
+	}
+	return a.record
+}
+
+// preparedRecord is one element of a prepare batch.
+type preparedRecord struct {
+	attempt *attempt
+	record  protocol.Record
 }
 
 type batchID struct {
@@ -47,7 +63,7 @@ type observedBatch struct {
 
 func newObserver() observer {
 	return observer{
-		maps: map[uint64]*protocol.ClusterMap{}, attempts: map[protocol.AttemptID]*attempt{}, prepares: map[prepareID][]*attempt{},
+		maps: map[uint64]*protocol.ClusterMap{}, attempts: map[protocol.AttemptID]*attempt{}, prepares: map[prepareID][]preparedRecord{},
 		batches: map[batchID]*observedBatch{}, commits: map[uint64]*attempt{}, latestMap: &protocol.ClusterMap{},
 	}
 }
@@ -105,19 +121,26 @@ func (c *cluster) observeMap(clusterMap *protocol.ClusterMap) {
 	}
 }
 
-// observePrepares checks that an attempt ID identifies one record.
+// observePrepares checks that an attempt ID identifies one record and one key entry.
 func (c *cluster) observePrepares(gateway protocol.Address, batch *protocol.PrepareBatch) {
-	var attempts []*attempt
+	var records []preparedRecord
 	for _, prepared := range batch.Records {
 		id := protocol.AttemptID{Lease: batch.Lease, Sequence: prepared.Sequence}
-		if known := c.observer.attempts[id]; known == nil {
-			c.observer.attempts[id] = &attempt{id: id, record: prepared.Record, preparedAt: c.now}
-		} else if !bytes.Equal(known.record, prepared.Record) {
+		known := c.observer.attempts[id]
+		if known == nil {
+			known = &attempt{id: id, preparedAt: c.now}
+			c.observer.attempts[id] = known
+		}
+		expected := &known.record
+		if prepared.Record.GetKind() == protocol.KeyEntry {
+			expected = &known.keyEntry
+		}
+		if *expected != nil && !bytes.Equal(*expected, prepared.Record) {
 			c.reportViolation("attempt %v has two different records", id)
 		}
-		attempts = append(attempts, c.observer.attempts[id])
+		*expected, records = prepared.Record, append(records, preparedRecord{known, prepared.Record})
 	}
-	c.observer.prepares[prepareID{gateway, batch.ID}] = attempts
+	c.observer.prepares[prepareID{gateway, batch.ID}] = records
 }
 
 func (c *cluster) observeCommitBatch(batch *protocol.CommitBatch) {
@@ -128,8 +151,29 @@ func (c *cluster) observeCommitBatch(batch *protocol.CommitBatch) {
 	c.observer.batches[id] = &observedBatch{request: batch}
 	for _, request := range batch.Requests {
 		if known := c.observer.attempts[protocol.AttemptID{Lease: batch.Lease, Sequence: request.Sequence}]; known != nil && len(request.Partitions) > 0 {
-			known.partitions = request.Partitions
+			known.partitions, known.keyPartition = request.Partitions, c.observer.latestMap.Hasher.GetPartition(request.Key)
+			c.checkLayout(known, &request)
 		}
+	}
+}
+
+// checkLayout verifies that a split record has its home on a tag's partition, no tag
+// on the key's partition, and a key entry that answers like the whole record.
+func (c *cluster) checkLayout(known *attempt, request *protocol.CommitRequest) {
+	if known.record.GetKind() == protocol.WholeRecord && known.keyEntry == nil {
+		return
+	}
+	hasher := c.observer.latestMap.Hasher
+	var tagPartitions protocol.PartitionSet
+	for _, event := range request.Events {
+		for _, tag := range event.Tags {
+			tagPartitions.Add(hasher.GetPartition(tag))
+		}
+	}
+	summary, err := known.record.Summarize(hasher)
+	if err != nil || known.record.GetKind() != protocol.SplitRecord || tagPartitions.Contains(known.keyPartition) || !tagPartitions.Contains(known.record.GetHome()) ||
+		!bytes.Equal(known.keyEntry, (&protocol.KeyEntryFields{Key: request.Key, Digest: request.Digest, RecordSummary: *summary}).Encode()) {
+		c.reportViolation("attempt %v has an invalid layout: record %x, key entry %x", known.id, known.record, known.keyEntry)
 	}
 }
 

@@ -24,34 +24,37 @@ type acknowledgment struct {
 	node        protocol.NodeID
 	incarnation uint64
 	partition   protocol.PartitionID
+	kind        protocol.RecordKind
 }
 
-// observeAcknowledgments records reply for each attempt of its batch.
+// observeAcknowledgments records reply for each record of its batch.
 func (c *cluster) observeAcknowledgments(sent envelope, reply *protocol.PrepareReply) {
 	for partition := range protocol.PartitionID(c.settings.partitionCount) {
 		if reply.Status != protocol.PrepareStored || !reply.Ready.Contains(partition) {
 			continue
 		}
 		for _, prepared := range c.observer.prepares[prepareID{sent.to, reply.ID}] {
-			prepared.acknowledgments = append(prepared.acknowledgments, acknowledgment{sent.from.Node, reply.Incarnation, partition})
+			prepared.attempt.acknowledgments = append(prepared.attempt.acknowledgments, acknowledgment{sent.from.Node, reply.Incarnation, partition, prepared.record.GetKind()})
 		}
 	}
 }
 
 // checkMajorityDurability requires, for each partition, a majority of replicas
-// that acknowledged the record in their current incarnation and have it in the
+// that acknowledged its record or key entry in their current incarnation and have it in the
 // synced bytes of their disk. Only an injected loss of data excuses the latter.
 func (c *cluster) checkMajorityDurability(committed *attempt) {
-	clusterMap, isHolder := c.observer.maps[committed.mapVersion], map[protocol.NodeID]bool{}
+	// isHolder saves searches of the disks.
+	clusterMap, isHolder := c.observer.maps[committed.mapVersion], map[acknowledgment]bool{}
 	for _, partition := range committed.partitions {
-		replicas := clusterMap.Partitions[partition].Replicas
+		replicas, record := clusterMap.Partitions[partition].Replicas, committed.getRecord(partition)
 		missingCount := len(replicas)/2 + 1
 		for _, id := range replicas {
-			if missingCount == 0 || !slices.Contains(committed.acknowledgments, acknowledgment{id, clusterMap.FindNode(id).Incarnation, partition}) {
+			if missingCount == 0 || !slices.Contains(committed.acknowledgments, acknowledgment{id, clusterMap.FindNode(id).Incarnation, partition, record.GetKind()}) {
 				continue
 			}
-			if n := c.findNode(id); isHolder[id] || n.mayHaveLostDataSince(committed.preparedAt) || c.holdsDurably(n, committed.record) {
-				isHolder[id] = true
+			holder := acknowledgment{node: id, kind: record.GetKind()}
+			if n := c.findNode(id); isHolder[holder] || n.mayHaveLostDataSince(committed.preparedAt) || c.holdsDurably(n, record) {
+				isHolder[holder] = true
 				missingCount--
 			}
 		}
