@@ -72,10 +72,9 @@ type appendOperation struct {
 	// isWaiting is set from a VerdictWait to its notice, and mayResubmit if the notice came first.
 	isWaiting, mayResubmit bool
 
-	// isParked is set while the append waits behind a contender; see contention.go.
-	isParked   bool
-	admittedBy *contendedItem
-	claims     []itemClaim
+	// admittedBy is the contended item of the guard at index admittedGuard, or nil; see contention.go.
+	admittedBy    *contendedItem
+	admittedGuard int
 
 	// inline backs the slices of a small append, which saves their allocations.
 	inline struct {
@@ -91,13 +90,7 @@ func (a *appendOperation) startOperation(g *Gateway) {
 	a.serial = g.appends.pushBack(a)
 	g.session.usedAt = g.now
 	if g.joinChain(a) && g.admitByItem(a) {
-		g.beginAttempt(a)
-	}
-}
-
-// beginAttempt starts the checks of a, unless it has to wait for a contender.
-func (g *Gateway) beginAttempt(a *appendOperation) {
-	if g.screenContention(a); !a.isParked {
+		g.screenContention(a)
 		g.startChecks(a)
 	}
 }
@@ -116,7 +109,7 @@ func (g *Gateway) advanceAppends() {
 
 // advanceAppend takes whichever step a is ready for. It is idempotent.
 func (g *Gateway) advanceAppend(a *appendOperation) {
-	if a.finished || a.isParked || a.isWaiting || a.isKeyUsed || a.commitBatch != nil || g.session.lease == 0 {
+	if a.finished || a.isWaiting || a.isKeyUsed || a.commitBatch != nil || g.session.lease == 0 {
 		return
 	}
 	if a.isRefusedLocally() {
@@ -216,7 +209,7 @@ func (g *Gateway) finishAppend(a *appendOperation, result dcb.AppendResult, err 
 	g.leavePrepareBatches(a)
 	g.leaveChain(a)
 	g.leaveLocks(a)
-	g.releaseContendedItems(a, result.FirstPosition)
+	g.leaveContendedItems(a, result.FirstPosition)
 	a.call.Done(result, err)
 	// Queued messages refer to a.inline, and must not keep the payload in memory.
 	a.call, a.stored = backend.AppendCall{}, storedForms{}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -29,11 +28,6 @@ type contendedItem struct {
 	refusedAt time.Duration
 	// lastMatch is the latest known committed event that matches the item.
 	lastMatch uint64
-	// holder is an append in flight whose commit would fail the parked ones.
-	holder *appendOperation
-	parked []*appendOperation
-	// holderChecked is the position after which a match fails the holder.
-	holderChecked uint64
 	// appendCount and weight cover the unfinished appends admitted by the item.
 	appendCount int64
 	weight      int64
@@ -67,7 +61,7 @@ func (g *Gateway) admitByItem(a *appendOperation) bool {
 	var busiest *contendedItem
 	for index := range a.commit.Guards {
 		if item := g.findContendedItem(a, index); item != nil && (busiest == nil || item.weight > busiest.weight) {
-			busiest = item
+			busiest, a.admittedGuard = item, index
 		}
 	}
 	if busiest == nil {
@@ -84,12 +78,8 @@ func (g *Gateway) admitByItem(a *appendOperation) bool {
 	return true
 }
 
-// screenContention marks a as certain to be refused, parks it behind a contender, or makes it the
-// holder of its contended items. A parked append holds nothing, so there is no
-// deadlock.
+// screenContention marks a if it is likely or certain to be refused.
 func (g *Gateway) screenContention(a *appendOperation) {
-	var blocker *contendedItem
-	var claims []itemClaim
 	for index := range a.commit.Guards {
 		switch item, guard := g.findContendedItem(a, index), &a.commit.Guards[index]; {
 		case item == nil:
@@ -98,89 +88,32 @@ func (g *Gateway) screenContention(a *appendOperation) {
 		case item.lastMatch > guard.Checked:
 			a.markConflict(index, item.lastMatch)
 			return
-		case item.holder != nil:
-			blocker = item
-		default:
-			if eventIndex := a.findOwnMatch(index); eventIndex >= 0 {
-				claims = append(claims, itemClaim{item: item, eventIndex: eventIndex, checked: guard.Checked})
-			}
 		}
 	}
-	if blocker != nil {
-		a.isParked = true
-		blocker.parked = append(blocker.parked, a)
+}
+
+// leaveContendedItems records the finished append a. firstPosition is 0 unless its events are committed.
+func (g *Gateway) leaveContendedItems(a *appendOperation, firstPosition uint64) {
+	item := a.admittedBy
+	if item == nil {
 		return
 	}
-	a.claims = claims
-	for _, claim := range claims {
-		claim.item.holder, claim.item.holderChecked = a, claim.checked
-	}
-}
-
-// itemClaim states that an append's event at eventIndex matches item.
-type itemClaim struct {
-	item       *contendedItem
-	eventIndex int
-	checked    uint64
-}
-
-// findOwnMatch returns the index of an event of a that matches the condition
-// item at itemIndex, or -1.
-func (a *appendOperation) findOwnMatch(itemIndex int) int {
-	request := a.call.Request
-	item := getQueryItems(request.Condition.FailIfEventsMatch)[itemIndex]
-	return slices.IndexFunc(request.Events, func(event dcb.Event) bool { return item.Matches(&event) })
-}
-
-// releaseContendedItems restarts the appends parked behind the finished append
-// a. firstPosition is 0 unless the events of a are committed.
-func (g *Gateway) releaseContendedItems(a *appendOperation, firstPosition uint64) {
-	if item := a.admittedBy; item != nil {
-		item.appendCount--
-		item.weight -= a.weight
-	}
-	var parked []*appendOperation
-	for _, claim := range a.claims {
-		item := claim.item
-		if firstPosition != 0 {
-			item.lastMatch = max(item.lastMatch, firstPosition+uint64(claim.eventIndex))
-		}
-		if item.holder == a {
-			parked = append(parked, item.releaseHolder()...)
-		}
-	}
-	g.restartParkedAppends(parked)
-}
-
-// releaseHolder returns the appends that were parked.
-func (c *contendedItem) releaseHolder() []*appendOperation {
-	parked := c.parked
-	c.holder, c.parked = nil, nil
-	return parked
-}
-
-func (g *Gateway) restartParkedAppends(parked []*appendOperation) {
-	for _, contender := range parked {
-		if !contender.finished {
-			contender.isParked = false
-			g.beginAttempt(contender)
+	item.appendCount--
+	item.weight -= a.weight
+	if guard := &a.commit.Guards[a.admittedGuard]; firstPosition != 0 {
+		if index := slices.IndexFunc(a.commit.Events, func(event protocol.EventSummary) bool { return matchesEvent(&guard.Item, &event) }); index >= 0 {
+			item.lastMatch = max(item.lastMatch, firstPosition+uint64(index))
 		}
 	}
 }
 
-// recordReadMatch learns the latest match of a contended item from a read. The
-// appends that follow the read then need not wait for a holder that has already lost.
+// recordReadMatch learns the latest match of a contended item from a read.
 func (g *Gateway) recordReadMatch(request *protocol.Lookup, events []protocol.StoredEvent) {
 	if len(g.contended) == 0 || len(events) == 0 || request.Kind != protocol.LookupForward {
 		return
 	}
-	item, position := g.contended[sumNames(request.Item)], events[len(events)-1].Position
-	if item == nil || position <= item.lastMatch {
-		return
-	}
-	item.lastMatch = position
-	if item.holder != nil && position > item.holderChecked {
-		g.restartParkedAppends(item.releaseHolder())
+	if item := g.contended[sumNames(request.Item)]; item != nil {
+		item.lastMatch = max(item.lastMatch, events[len(events)-1].Position)
 	}
 }
 
