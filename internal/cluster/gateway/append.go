@@ -75,6 +75,7 @@ type appendOperation struct {
 	// admittedBy is the contended item of the guard at index admittedGuard, or nil; see contention.go.
 	admittedBy    *contendedItem
 	admittedGuard int
+	isDeferred    bool
 
 	// inline backs the slices of a small append, which saves their allocations.
 	inline struct {
@@ -90,8 +91,7 @@ func (a *appendOperation) startOperation(g *Gateway) {
 	a.serial = g.appends.pushBack(a)
 	g.session.usedAt = g.now
 	if g.joinChain(a) && g.admitByItem(a) {
-		g.screenContention(a)
-		g.startChecks(a)
+		g.beginAttempt(a)
 	}
 }
 
@@ -109,7 +109,7 @@ func (g *Gateway) advanceAppends() {
 
 // advanceAppend takes whichever step a is ready for. It is idempotent.
 func (g *Gateway) advanceAppend(a *appendOperation) {
-	if a.finished || a.isWaiting || a.isKeyUsed || a.commitBatch != nil || g.session.lease == 0 {
+	if a.finished || a.isDeferred || a.isWaiting || a.isKeyUsed || a.commitBatch != nil || g.session.lease == 0 {
 		return
 	}
 	if a.isRefusedLocally() {
@@ -209,7 +209,7 @@ func (g *Gateway) finishAppend(a *appendOperation, result dcb.AppendResult, err 
 	g.leavePrepareBatches(a)
 	g.leaveChain(a)
 	g.leaveLocks(a)
-	g.leaveContendedItems(a, result.FirstPosition)
+	g.leaveContendedItem(a, result.FirstPosition)
 	a.call.Done(result, err)
 	// Queued messages refer to a.inline, and must not keep the payload in memory.
 	a.call, a.stored = backend.AppendCall{}, storedForms{}

@@ -28,6 +28,10 @@ type contendedItem struct {
 	refusedAt time.Duration
 	// lastMatch is the latest known committed event that matches the item.
 	lastMatch uint64
+	// candidate is an append in flight whose commit would fail the deferred ones, which
+	// are therefore not written yet. This decides no order between writers: the lock does.
+	candidate *appendOperation
+	deferred  []*appendOperation
 	// appendCount and weight cover the unfinished appends admitted by the item.
 	appendCount int64
 	weight      int64
@@ -78,31 +82,57 @@ func (g *Gateway) admitByItem(a *appendOperation) bool {
 	return true
 }
 
-// screenContention marks a if it is likely or certain to be refused.
-func (g *Gateway) screenContention(a *appendOperation) {
-	for index := range a.commit.Guards {
+// beginAttempt starts the checks of a, and marks it if it is likely or certain to be refused.
+func (g *Gateway) beginAttempt(a *appendOperation) {
+	for index := 0; index < len(a.commit.Guards) && a.conflictPosition == 0; index++ {
 		switch item, guard := g.findContendedItem(a, index), &a.commit.Guards[index]; {
 		case item == nil:
 		case guard.IsLimit:
 			a.skipsWrite = true
 		case item.lastMatch > guard.Checked:
 			a.markConflict(index, item.lastMatch)
+		}
+	}
+	if item := a.admittedBy; item != nil && a.conflictPosition == 0 && !a.commit.Guards[a.admittedGuard].IsLimit {
+		if a.isDeferred = item.candidate != nil; a.isDeferred {
+			item.deferred = append(item.deferred, a)
 			return
 		}
+		if a.findOwnMatch() >= 0 {
+			item.candidate = a
+		}
+	}
+	g.startChecks(a)
+}
+
+// findOwnMatch returns the index of an event of a that matches the item that admitted it, or -1.
+func (a *appendOperation) findOwnMatch() int {
+	item := &a.commit.Guards[a.admittedGuard].Item
+	return slices.IndexFunc(a.commit.Events, func(event protocol.EventSummary) bool { return matchesEvent(item, &event) })
+}
+
+// leaveContendedItem records the finished append a. firstPosition is 0 unless its events are committed.
+func (g *Gateway) leaveContendedItem(a *appendOperation, firstPosition uint64) {
+	if item := a.admittedBy; item != nil {
+		item.appendCount--
+		item.weight -= a.weight
+		if firstPosition != 0 && a.findOwnMatch() >= 0 {
+			item.lastMatch = max(item.lastMatch, firstPosition+uint64(a.findOwnMatch()))
+		}
+		g.replaceCandidate(item)
 	}
 }
 
-// leaveContendedItems records the finished append a. firstPosition is 0 unless its events are committed.
-func (g *Gateway) leaveContendedItems(a *appendOperation, firstPosition uint64) {
-	item := a.admittedBy
-	if item == nil {
+// replaceCandidate restarts the deferred appends if the candidate has finished or is known to lose.
+func (g *Gateway) replaceCandidate(item *contendedItem) {
+	if c := item.candidate; c == nil || !c.finished && item.lastMatch <= c.commit.Guards[c.admittedGuard].Checked {
 		return
 	}
-	item.appendCount--
-	item.weight -= a.weight
-	if guard := &a.commit.Guards[a.admittedGuard]; firstPosition != 0 {
-		if index := slices.IndexFunc(a.commit.Events, func(event protocol.EventSummary) bool { return matchesEvent(&guard.Item, &event) }); index >= 0 {
-			item.lastMatch = max(item.lastMatch, firstPosition+uint64(index))
+	deferred := item.deferred
+	item.candidate, item.deferred = nil, nil
+	for _, a := range deferred {
+		if a.isDeferred = false; !a.finished {
+			g.beginAttempt(a)
 		}
 	}
 }
@@ -114,6 +144,7 @@ func (g *Gateway) recordReadMatch(request *protocol.Lookup, events []protocol.St
 	}
 	if item := g.contended[sumNames(request.Item)]; item != nil {
 		item.lastMatch = max(item.lastMatch, events[len(events)-1].Position)
+		g.replaceCandidate(item)
 	}
 }
 

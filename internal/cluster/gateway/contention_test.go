@@ -63,7 +63,7 @@ func TestKnownConflictRefusesKeyCreatedBeyondTheHead(t *testing.T) {
 	require.Equal(t, dcb.CodeInvalidArgument, dcb.GetCode(refused.err))
 }
 
-func TestReadThatFailsTheHolderRestartsItsContenders(t *testing.T) {
+func TestReadThatFailsTheCandidateRestartsItsContenders(t *testing.T) {
 	h := newContendedHarness(t)
 	h.submitAppend(newConditionalRequest("hot", 950))
 	require.Equal(t, 3, h.acknowledgePrepares())
