@@ -78,3 +78,16 @@ func TestInvalidRequestNamesTheField(t *testing.T) {
 		assert.ErrorContains(t, err, expected)
 	}
 }
+
+func TestInvalidLockCallsNameTheField(t *testing.T) {
+	show := LockName{Tag: "show"}
+	for expected, call := range map[string]interface{ Validate() error }{
+		"chainId is 0":        &LockRequest{Name: show},
+		"exactly one of them": &LockRequest{ChainID: 1, Name: LockName{Tag: "show", Type: "Sold"}},
+		"valid only with tag": &LockRequest{ChainID: 1, Name: LockName{Type: "Sold"}, Types: []string{"Sold"}},
+		"types[0] is":         &LockRequest{ChainID: 1, Name: show, Types: []string{""}},
+		"note has":            &LockRelease{ChainID: 1, Name: show, Note: make([]byte, MaxLockNoteBytes+1)},
+	} {
+		require.ErrorContains(t, call.Validate(), expected)
+	}
+}

@@ -32,16 +32,16 @@ type appendGroup struct {
 // MustWait reports whether request, which has passed all checks, has to wait for
 // a lock. It is then queued, and its gateway will get a protocol.NoticeResubmit.
 func (t *Table) MustWait(lease protocol.LeaseID, request *protocol.CommitRequest) bool {
-	if t.matches = t.matches[:0]; len(t.locks) == 0 {
+	if t.matches = t.matches[:0]; t.locks.count == 0 {
 		return false
 	}
 	for index := range request.Events {
 		event := &request.Events[index]
-		if l := t.findLock(event.Type); l != nil {
+		if l := t.locks.findLock(event.Type); l != nil {
 			t.matches = append(t.matches, match{l, index})
 		}
 		for _, tag := range event.Tags {
-			if l := t.findLock(tag); l != nil {
+			if l := t.locks.findLock(tag); l != nil {
 				t.matches = append(t.matches, match{l, index})
 			}
 		}
@@ -80,7 +80,7 @@ func (t *Table) joinGroup(l *lock, chain chainID, sequence uint64) {
 	t.host.Probe("lock_append_waited")
 	c := l.findQueuedClaim(ClaimAppends)
 	if c == nil {
-		c = l.enqueueClaim(ClaimAppends, chain)
+		c = t.enqueueClaim(l, ClaimAppends, chain)
 	}
 	attempt := protocol.AttemptID{Lease: chain.lease, Sequence: sequence}
 	wait := t.waits[attempt]
@@ -133,7 +133,7 @@ func (t *Table) removeWait(attempt protocol.AttemptID, wait *appendWait) {
 // RecordVerdict must follow every verdict. A commit must be the subject of the latest
 // call of MustWait, and the host's decided head must include it.
 func (t *Table) RecordVerdict(lease protocol.LeaseID, request *protocol.CommitRequest, verdict *protocol.Verdict) {
-	if len(t.locks) == 0 {
+	if t.locks.count == 0 {
 		return
 	}
 	attempt, lastPosition := protocol.AttemptID{Lease: lease, Sequence: request.Sequence}, uint64(0)

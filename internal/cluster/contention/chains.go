@@ -60,11 +60,12 @@ func (t *Table) acquireForChain(lease protocol.LeaseID, operation *protocol.Lock
 	if l.findChainClaim(lease, operation.ID) >= 0 {
 		return
 	}
-	c := l.enqueueClaim(ClaimChain, chainID{lease, operation.Writer})
+	c := t.enqueueClaim(l, ClaimChain, chainID{lease, operation.Writer})
 	c.chain = chainRequest{after: operation.Position, noteFormat: operation.NoteFormat, acceptsHandoff: operation.AcceptsHandoff}
-	if c.types = l.types; !slices.Equal(c.types, operation.Item.Types) {
-		c.types = slices.Clone(operation.Item.Types)
+	if !slices.Equal(t.recentTypes, operation.Item.Types) {
+		t.recentTypes = slices.Clone(operation.Item.Types)
 	}
+	c.types = t.recentTypes
 	t.addMember(c, lease, operation.ID)
 	t.advanceLock(l)
 }
@@ -126,7 +127,7 @@ func (t *Table) notifyHolder(l *lock, notice protocol.LockNotice) {
 }
 
 func (t *Table) releaseForChain(lease protocol.LeaseID, operation *protocol.LockOperation) {
-	l := t.findLock(operation.Name)
+	l := t.locks.findLock(operation.Name)
 	if l == nil {
 		return
 	}

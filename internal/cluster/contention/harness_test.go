@@ -85,7 +85,7 @@ func (h *harness) acquireLock(chain uint64, tag string, options ...requestOption
 	for _, option := range options {
 		option(&operation)
 	}
-	h.Apply(protocol.LeaseID(chain), &operation)
+	h.applyOperation(protocol.LeaseID(chain), &operation)
 }
 
 // releaseLock leaves a note about the state after last, or at the committed head if last is nil.
@@ -94,11 +94,11 @@ func (h *harness) releaseLock(chain uint64, tag, note string, last *attempt) {
 	if last != nil {
 		operation.Sequence, last.EndsHold = last.Sequence, true
 	}
-	h.Apply(protocol.LeaseID(chain), &operation)
+	h.applyOperation(protocol.LeaseID(chain), &operation)
 }
 
 func (h *harness) acquireForRetry(lease protocol.LeaseID, tags ...string) {
-	h.Apply(lease, &protocol.LockOperation{Kind: protocol.LockAcquireForRetry, Item: protocol.Item{Tags: hashTags(tags)}})
+	h.applyOperation(lease, &protocol.LockOperation{Kind: protocol.LockAcquireForRetry, Item: protocol.Item{Tags: hashTags(tags)}})
 }
 
 func hashTags(tags []string) (hashed []protocol.Fingerprint) {

@@ -10,6 +10,8 @@ import (
 // lock is the queue of one tag or type.
 type lock struct {
 	name protocol.Fingerprint
+	// next continues the chain of lockIndex.
+	next *lock
 	// types restricts the events that match the lock, as the latest chain requested.
 	types []protocol.Fingerprint
 	// No matching event follows changedAt, and no event with name follows
@@ -31,6 +33,8 @@ type lock struct {
 	// wasUsed is set by any use since enqueuedAt. isWatched is set while Table.watched has the lock.
 	enqueuedAt         time.Duration
 	wasUsed, isWatched bool
+	inlineQueue        [1]*claim
+	inlineDraining     [1]*handoff
 }
 
 // ClaimKind is the kind of writer that waits for a lock or holds it.
@@ -100,8 +104,14 @@ func (l *lock) findQueuedClaim(kind ClaimKind) *claim {
 
 // enqueueClaim adds a claim to the first round in which its token has none. The
 // claims of one token are thus served in FIFO order, and tokens in rotation.
-func (l *lock) enqueueClaim(kind ClaimKind, owner chainID) *claim {
-	added := &claim{kind: kind, owner: owner, round: l.round + 1, hasWaited: l.holder != nil || len(l.draining) > 0}
+func (t *Table) enqueueClaim(l *lock, kind ClaimKind, owner chainID) *claim {
+	var added *claim
+	if last := len(t.spareClaims) - 1; last >= 0 {
+		added, t.spareClaims = t.spareClaims[last], t.spareClaims[:last]
+	} else {
+		added = new(claim)
+	}
+	*added = claim{kind: kind, owner: owner, round: l.round + 1, hasWaited: l.holder != nil || len(l.draining) > 0}
 	added.members = added.inlineMember[:0]
 	for _, c := range slices.Backward(l.queue) {
 		if c.owner.writer.Token == owner.writer.Token {
@@ -180,6 +190,9 @@ func (t *Table) endHold(l *lock) {
 	case ClaimRetry:
 		t.retryHoldCount--
 	case ClaimChain:
+		if len(t.spareClaims) < cap(t.spareClaims) {
+			t.spareClaims = append(t.spareClaims, c)
+		}
 	}
 	l.holder = nil
 	t.advanceLock(l)

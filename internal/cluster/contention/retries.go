@@ -26,7 +26,7 @@ func getLockNames(item *protocol.Item) []protocol.Fingerprint {
 func (t *Table) chooseRetryLock(item *protocol.Item) *lock {
 	names := getLockNames(item)
 	for _, name := range names {
-		if l := t.findLock(name); l != nil && (l.holder != nil || len(l.draining) > 0) {
+		if l := t.locks.findLock(name); l != nil && (l.holder != nil || len(l.draining) > 0) {
 			return l
 		}
 	}
@@ -50,7 +50,7 @@ func (t *Table) acquireForRetry(lease protocol.LeaseID, operation *protocol.Lock
 	}
 	c := l.findQueuedClaim(ClaimRetry)
 	if c == nil {
-		c = l.enqueueClaim(ClaimRetry, chainID{lease, operation.Writer})
+		c = t.enqueueClaim(l, ClaimRetry, chainID{lease, operation.Writer})
 		c.types = slices.Clone(operation.Item.Types)
 	} else if !slices.Equal(c.types, operation.Item.Types) {
 		c.types = nil
@@ -87,7 +87,7 @@ func (t *Table) endRetryHolds(request *protocol.CommitRequest) {
 	for index := range request.Guards {
 		guard := &request.Guards[index]
 		for _, name := range getLockNames(&guard.Item) {
-			if l := t.findLock(name); l != nil && !guard.IsLimit && l.holder != nil && l.holder.kind == ClaimRetry {
+			if l := t.locks.findLock(name); l != nil && !guard.IsLimit && l.holder != nil && l.holder.kind == ClaimRetry {
 				t.host.Probe("lock_retry_committed")
 				t.endHold(l)
 			}

@@ -18,6 +18,7 @@
 package contention
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -34,10 +35,9 @@ const (
 	// maxWaiterCount bounds the queued claims and their members, and separately the
 	// handoffs. Further appends ignore locks, and further requests are dropped.
 	maxWaiterCount = 1 << 17
+	maxSpareClaims = 256
 	// timerInterval separates the checks of timeouts.
 	timerInterval = 5 * time.Millisecond
-	// filterBits gives 5% of false positives at 50,000 locks, in 128 KiB.
-	filterBits = 1 << 20
 )
 
 // Host is the leader that runs a Table.
@@ -56,10 +56,7 @@ type Host interface {
 // Table holds all locks. It is not safe for concurrent use.
 type Table struct {
 	host  Host
-	locks map[protocol.Fingerprint]*lock
-	// filter has a bit set for every lock, and for evictedCount former ones.
-	filter       *[filterBits / 64]uint64
-	evictedCount int
+	locks lockIndex
 	// evictionQueue holds every lock once, in the order of enqueuedAt.
 	evictionQueue []*lock
 	noteBytes     int
@@ -80,6 +77,11 @@ type Table struct {
 	// handoffQueue holds the handoffs by age, also finished ones behind an unfinished one.
 	handoffQueue []*handoff
 	handoffCount uint64
+
+	// recentTypes is shared by the locks that have equal types, and spareClaims
+	// are reused. Both save cache misses.
+	recentTypes []protocol.Fingerprint
+	spareClaims []*claim
 
 	statistics Statistics
 }
@@ -102,19 +104,28 @@ type QueueStatistics struct {
 // NewTable returns a table without locks.
 func NewTable(host Host) *Table {
 	return &Table{
-		host: host, locks: map[protocol.Fingerprint]*lock{}, filter: new([filterBits / 64]uint64),
+		host: host, spareClaims: make([]*claim, 0, maxSpareClaims),
 		waits: map[protocol.AttemptID]*appendWait{}, waitingChains: map[chainID]int{}, handoffs: map[protocol.AttemptID]*handoff{},
 	}
 }
 
 // GetStatistics returns the current statistics.
 func (t *Table) GetStatistics() Statistics {
-	t.statistics.LockCount = len(t.locks)
+	t.statistics.LockCount = t.locks.count
 	return t.statistics
 }
 
-// Apply executes an operation of the gateway that holds lease. It does not retain operation.
-func (t *Table) Apply(lease protocol.LeaseID, operation *protocol.LockOperation) {
+// Apply executes the operations of batch. It does not retain them.
+func (t *Table) Apply(batch *protocol.LockBatch) {
+	for group := range slices.Chunk(batch.Operations, prefetchGroupLength) {
+		t.prefetchOperations(group)
+		for index := range group {
+			t.applyOperation(batch.Lease, &group[index])
+		}
+	}
+}
+
+func (t *Table) applyOperation(lease protocol.LeaseID, operation *protocol.LockOperation) {
 	switch operation.Kind {
 	case protocol.LockAcquire:
 		t.acquireForChain(lease, operation)
@@ -129,7 +140,7 @@ func (t *Table) Apply(lease protocol.LeaseID, operation *protocol.LockOperation)
 
 // Advance sends the grants whose positions have committed, and applies the timeouts.
 func (t *Table) Advance() {
-	if len(t.locks)+len(t.handoffQueue) == 0 {
+	if t.locks.count+len(t.handoffQueue) == 0 {
 		return
 	}
 	t.sendCommittedGrants()
@@ -141,28 +152,15 @@ func (t *Table) Advance() {
 	}
 }
 
-// findLock returns the lock with name, or nil. Most calls read only the filter.
-func (t *Table) findLock(name protocol.Fingerprint) *lock {
-	if bit := name.Low % filterBits; t.filter[bit/64]&(1<<(bit%64)) == 0 {
-		return nil
-	}
-	return t.locks[name]
-}
-
-func (t *Table) addToFilter(name protocol.Fingerprint) {
-	bit := name.Low % filterBits
-	t.filter[bit/64] |= 1 << (bit % 64)
-}
-
 // openLock returns the lock with name, which it creates if necessary.
 func (t *Table) openLock(name protocol.Fingerprint) *lock {
-	l := t.findLock(name)
+	l := t.locks.findLock(name)
 	if l == nil {
 		now, latest := t.host.Now(), t.host.BoundLatestPosition(name)
 		t.evictLocks(now)
 		l = &lock{name: name, changedAt: latest, touchedAt: latest, enqueuedAt: now}
-		t.locks[name], t.evictionQueue = l, append(t.evictionQueue, l)
-		t.addToFilter(name)
+		l.queue, l.draining, t.evictionQueue = l.inlineQueue[:0], l.inlineDraining[:0], append(t.evictionQueue, l)
+		t.locks.addLock(l)
 	} else {
 		l.wasUsed = true
 	}
@@ -173,7 +171,7 @@ func (t *Table) openLock(name protocol.Fingerprint) *lock {
 func (t *Table) evictLocks(now time.Duration) {
 	for range min(maxEvictionSteps, len(t.evictionQueue)) {
 		l := t.evictionQueue[0]
-		if len(t.locks) < maxLockCount && t.noteBytes <= maxNoteBytes && now-l.enqueuedAt < idleTimeout {
+		if t.locks.count < maxLockCount && t.noteBytes <= maxNoteBytes && now-l.enqueuedAt < idleTimeout {
 			break
 		}
 		t.evictionQueue[0], t.evictionQueue = nil, t.evictionQueue[1:]
@@ -186,14 +184,6 @@ func (t *Table) evictLocks(now time.Duration) {
 		}
 		t.setNote(l, note{})
 		l.holder = nil
-		delete(t.locks, l.name)
-		t.evictedCount++
-	}
-	if t.evictedCount > max(len(t.locks), maxEvictionSteps) {
-		t.evictedCount = 0
-		clear(t.filter[:])
-		for name := range t.locks {
-			t.addToFilter(name)
-		}
+		t.locks.removeLock(l)
 	}
 }

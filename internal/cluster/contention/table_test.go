@@ -2,7 +2,6 @@ package contention
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"strconv"
 	"testing"
 
@@ -65,7 +64,7 @@ func TestTokensAreServedInRotation(t *testing.T) {
 	h.acquireLock(6, "show", withOtherToken)
 	for _, step := range [][2]uint64{{1, 2}, {2, 5}, {5, 3}, {3, 6}, {6, 4}} {
 		h.releaseLock(step[0], "show", "", nil)
-		h.EqualValues(step[1], h.locks[hasher.HashTag("show")].holder.owner.lease)
+		h.EqualValues(step[1], h.locks.findLock(hasher.HashTag("show")).holder.owner.lease)
 	}
 }
 
@@ -243,38 +242,15 @@ func TestMemoryIsBounded(t *testing.T) {
 		if index < 2*maxNoteBytes/dcb.MaxLockNoteBytes {
 			note = largeNote
 		}
-		h.Apply(3, &protocol.LockOperation{ID: 3, Name: hasher.HashTag(tag), NoteFormat: 1})
+		h.applyOperation(3, &protocol.LockOperation{ID: 3, Name: hasher.HashTag(tag), NoteFormat: 1})
 		h.releaseLock(3, tag, note, nil)
-		if h.notices = nil; h.noteBytes > maxNoteBytes+len(note) || len(h.locks) > maxLockCount {
-			t.Fatalf("%d locks have %d bytes of notes", len(h.locks), h.noteBytes)
+		if h.notices = nil; h.noteBytes > maxNoteBytes+len(note) || h.locks.count > maxLockCount {
+			t.Fatalf("%d locks have %d bytes of notes", h.locks.count, h.noteBytes)
 		}
 	}
 	h.False(h.submitAttempt(newAppend(4, "hot")), "a lock with waiters is never evicted")
 	for range maxLockCount / maxEvictionSteps * 2 {
 		h.advanceTime(idleTimeout)
 	}
-	h.Empty(h.locks)
-}
-
-// quietHost drops all notices.
-type quietHost struct{ *harness }
-
-func (quietHost) Notify(protocol.LeaseID, protocol.LockNotice) {}
-
-// BenchmarkHandover measures one acquisition and release among 50,000 locks, with the append between them.
-func BenchmarkHandover(b *testing.B) {
-	h := newHarness(b)
-	h.Table = NewTable(quietHost{h})
-	member, note := newMember(1, "customer", "show", "promo"), make([]byte, 16)
-	member.EndsHold = true
-	for b.Loop() {
-		number := rand.Uint64N(50_000)
-		name := protocol.Fingerprint{High: number, Low: number * 0x9e3779b97f4a7c15}
-		member.Sequence, member.Events[0].Tags[2] = member.Sequence+1, name
-		h.Apply(1, &protocol.LockOperation{ID: 1, Name: name, Item: protocol.Item{Types: sold}, Writer: member.Writer, NoteFormat: 1})
-		h.Apply(1, &protocol.LockOperation{Kind: protocol.LockRelease, ID: 1, Name: name, Sequence: member.Sequence, Note: note})
-		h.submitAttempt(member)
-		h.now += timerInterval / 150
-		h.commitAll()
-	}
+	h.Zero(h.locks.count)
 }

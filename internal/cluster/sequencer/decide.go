@@ -73,6 +73,7 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 	commitsOffset, previousSequence := len(l.openCommits), uint64(0)
 	for index := range batch.Requests {
 		l.window.Prefetch(batch.Requests, index)
+		l.locks.Prefetch(batch.Requests, index)
 		request := &batch.Requests[index]
 		verdicts[index] = l.decideRequest(request, tracked, batch)
 		l.locks.RecordVerdict(batch.Lease, request, &verdicts[index])

@@ -25,9 +25,7 @@ func (m *member) getNextGeneration() uint64 {
 func (l *leader) handleLockBatch(from protocol.Address, batch *protocol.LockBatch) {
 	if tracked := l.leases[batch.Lease]; tracked != nil {
 		tracked.address = from
-		for index := range batch.Operations {
-			l.locks.Apply(batch.Lease, &batch.Operations[index])
-		}
+		l.locks.Apply(batch)
 	}
 }
 

@@ -33,7 +33,9 @@ type lockHolder struct {
 	// count matching events lie through position, or through the append that handoffID names.
 	count, position, handoffID uint64
 	sentCount                  uint64
-	isReleased                 bool
+	isReleased, omitsNote      bool
+	// useLock runs once the state is known.
+	useLock func()
 }
 
 func (c *cluster) drawLockedTag() string {
@@ -89,17 +91,23 @@ func (c *cluster) startLockHolder(lane *gatewayLane) {
 			c.scheduleAction(0, h.releaseLock)
 		}
 	}}
-	submitCall(c, lane, func(calls []backend.Call[*dcb.LockRequest, dcb.LockGrant]) {
-		lane.SubmitLocks([]backend.LockCall{{Client: &h.client, Request: calls[0].Request, Done: calls[0].Done}})
-	}, &h.request, func(grant dcb.LockGrant, err error) {
-		c.writeTrace("lock %+v: %+v %v", h.request, grant, err)
-		if c.checkQueryError(err) {
-			c.scheduleAction(c.addJitter(c.settings.networkLatency), func() { h.handleGrant(grant) })
-		}
-	})
+	h.useLock, h.omitsNote = h.sendMembers, c.drawOneIn(10)
+	h.requestLock(c.settings.networkLatency)
 	if c.drawOneIn(15) {
 		c.scheduleAction(c.addJitter(c.getAppendLatency()), func() { lane.SubmitLocks([]backend.LockCall{{Client: &h.client}}) })
 	}
+}
+
+// requestLock handles the grant after about clientDelay.
+func (h *lockHolder) requestLock(clientDelay time.Duration) {
+	submitCall(h.cluster, h.lane, func(calls []backend.Call[*dcb.LockRequest, dcb.LockGrant]) {
+		h.lane.SubmitLocks([]backend.LockCall{{Client: &h.client, Request: calls[0].Request, Done: calls[0].Done}})
+	}, &h.request, func(grant dcb.LockGrant, err error) {
+		h.writeTrace("lock %+v: %+v %v", h.request, grant, err)
+		if h.checkQueryError(err) {
+			h.scheduleAction(h.addJitter(clientDelay), func() { h.handleGrant(grant) })
+		}
+	})
 }
 
 func (h *lockHolder) countMatches(events []dcb.SequencedEvent) (count uint64) {
@@ -133,14 +141,14 @@ func (h *lockHolder) handleGrant(grant dcb.LockGrant) {
 	})
 	if note.HandoffID != 0 || note.Position >= grant.ChangedAt {
 		h.position, h.handoffID = max(note.Position, grant.Position), note.HandoffID
-		h.sendMembers()
+		h.useLock()
 		return
 	}
 	request := &dcb.CountRequest{Items: []dcb.QueryItem{h.request.GetItem()}}
 	submitCall(h.cluster, h.lane, h.lane.SubmitCounts, request, func(result dcb.CountResult, err error) {
 		if h.checkQueryError(err) {
 			h.count, h.position = result.Totals[0].Count, result.Position
-			h.scheduleAction(0, h.sendMembers)
+			h.scheduleAction(0, h.useLock)
 		}
 	})
 }
@@ -151,7 +159,12 @@ func (h *lockHolder) sendMembers() {
 		return
 	}
 	for range drawElement(h.random, 0, 1, 1, 1, 2, 3) {
-		h.sendMember()
+		if h.request.Name.Tag == "" || h.drawOneIn(8) {
+			// Two chains can then each need the lock that the other holds.
+			h.sendMember("locked:0", "locked:1")
+		} else {
+			h.sendMember(h.request.Name.Tag)
+		}
 	}
 	switch h.random.IntN(8) {
 	case 0:
@@ -162,12 +175,9 @@ func (h *lockHolder) sendMembers() {
 	}
 }
 
-func (h *lockHolder) sendMember() {
-	request := h.buildAppend(h.request.Name.Tag)
-	if event := &request.Events[0]; h.request.Name.Tag == "" || h.drawOneIn(8) {
-		// Two chains can then each need the lock that the other holds.
-		event.Tags = []string{"locked:0", "locked:1"}
-	}
+func (h *lockHolder) sendMember(tags ...string) *outcome[dcb.AppendResult] {
+	request := h.buildAppend(tags...)
+	request.KeyCreatedAfter = h.clients.head
 	request.Events[0].Type = lockedType
 	link := dcb.ChainLink{ID: h.request.ChainID, Index: h.sentCount + 1, SeenCounts: []uint64{h.sentCount}, HandoffIDs: []uint64{h.handoffID}}
 	if h.sentCount > 0 {
@@ -190,6 +200,7 @@ func (h *lockHolder) sendMember() {
 		}
 		return nil
 	})
+	return answer
 }
 
 func (h *lockHolder) releaseLock() {
@@ -198,7 +209,7 @@ func (h *lockHolder) releaseLock() {
 	}
 	h.isReleased = true
 	release := &dcb.LockRelease{ChainID: h.request.ChainID, Name: h.request.Name, LastIndex: h.sentCount, NotePosition: h.position}
-	if !h.drawOneIn(10) {
+	if !h.omitsNote {
 		release.Note = []byte(h.getNotePrefix() + strconv.FormatUint(h.count+h.sentCount, 10))
 	}
 	h.lane.SubmitLocks([]backend.LockCall{{Client: &h.client, Release: release}})

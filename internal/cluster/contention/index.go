@@ -1,0 +1,110 @@
+package contention
+
+import (
+	"runtime"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	bucketCount = maxLockCount / 2
+	// prefetchGroupLength is the number of requests or operations that are prefetched together.
+	prefetchGroupLength = 32
+)
+
+// lockIndex is a hash table of locks. The leader's loop misses the cache on nearly
+// every access to it, and unlike a map it lets a batch overlap those misses.
+type lockIndex struct {
+	// buckets is nil until the first lock is added.
+	buckets *[bucketCount]bucket
+	count   int
+}
+
+type bucket struct {
+	first *lock
+	// signatures has a bit for each lock in the chain, so an absent name rarely loads one.
+	signatures uint64
+}
+
+func getSignature(name protocol.Fingerprint) uint64 { return 1 << (name.Low >> 58) }
+
+// findChain returns a chain that holds the lock with name if there is one. It requires that count is not 0.
+func (x *lockIndex) findChain(name protocol.Fingerprint) *lock {
+	if b := &x.buckets[name.Low%bucketCount]; b.signatures&getSignature(name) != 0 {
+		return b.first
+	}
+	return nil
+}
+
+// findLock returns the lock with name, or nil.
+func (x *lockIndex) findLock(name protocol.Fingerprint) *lock {
+	if x.count == 0 {
+		return nil
+	}
+	l := x.findChain(name)
+	for l != nil && l.name != name {
+		l = l.next
+	}
+	return l
+}
+
+func (x *lockIndex) addLock(added *lock) {
+	if x.buckets == nil {
+		x.buckets = new([bucketCount]bucket)
+	}
+	b := &x.buckets[added.name.Low%bucketCount]
+	added.next, b.first, b.signatures = b.first, added, b.signatures|getSignature(added.name)
+	x.count++
+}
+
+func (x *lockIndex) removeLock(removed *lock) {
+	b := &x.buckets[removed.name.Low%bucketCount]
+	b.signatures = 0
+	for link := &b.first; *link != nil; {
+		if l := *link; l == removed {
+			*link = l.next
+		} else {
+			link, b.signatures = &l.next, b.signatures|getSignature(l.name)
+		}
+	}
+	x.count--
+}
+
+// prefetchNames loads the buckets of names, and then their first locks.
+func (x *lockIndex) prefetchNames(names []protocol.Fingerprint) {
+	var checksum uint64
+	for _, name := range names {
+		checksum += x.buckets[name.Low%bucketCount].signatures
+	}
+	for _, name := range names {
+		if l := x.findChain(name); l != nil {
+			checksum += l.name.Low + l.round + uint64(len(l.draining)) + l.note.position + uint64(l.enqueuedAt)
+		}
+	}
+	runtime.KeepAlive(checksum)
+}
+
+// Prefetch is a hint that batch[index] is the next request to be decided, and that the rest of batch follows.
+func (t *Table) Prefetch(batch []protocol.CommitRequest, index int) {
+	if t.locks.count == 0 || index%prefetchGroupLength != 0 {
+		return
+	}
+	names := make([]protocol.Fingerprint, 0, 4*prefetchGroupLength)
+	for end := min(index+prefetchGroupLength, len(batch)); index < end; index++ {
+		if events := batch[index].Events; len(events) > 0 && len(events[0].Tags) <= cap(names)-len(names) {
+			names = append(names, events[0].Tags...)
+		}
+	}
+	t.locks.prefetchNames(names)
+}
+
+func (t *Table) prefetchOperations(operations []protocol.LockOperation) {
+	if t.locks.count == 0 {
+		return
+	}
+	names := make([]protocol.Fingerprint, 0, prefetchGroupLength)
+	for index := range operations {
+		names = append(names, operations[index].Name)
+	}
+	t.locks.prefetchNames(names)
+}
