@@ -18,9 +18,10 @@ const lockWaitTimeout = time.Second
 
 // lockLink holds state that is valid for one lease and one leader.
 type lockLink struct {
-	generation uint64
-	unsent     []protocol.LockOperation
-	sentAt     time.Duration
+	generation  uint64
+	unsent      []protocol.LockOperation
+	unsentBytes int
+	sentAt      time.Duration
 	// lastID is that of the latest claim of any kind.
 	lastID uint64
 
@@ -55,8 +56,10 @@ func (l *lockLink) takeID() uint64 {
 }
 
 func (g *Gateway) queueLockOperation(operation protocol.LockOperation) {
-	if g.session.lease != 0 {
-		g.locks.unsent = append(g.locks.unsent, operation)
+	if l := &g.locks; g.session.lease != 0 {
+		if l.unsent, l.unsentBytes = append(l.unsent, operation), l.unsentBytes+operation.EstimateBytes(); l.unsentBytes >= protocol.MaxLockMessageBytes {
+			g.sendLockOperations()
+		}
 	}
 }
 
@@ -78,7 +81,7 @@ func (g *Gateway) sendLockOperations() {
 		l.sentAt = g.now
 		g.sendToSequencer(g.leader.node, &protocol.LockBatch{Lease: g.session.lease, Operations: l.unsent})
 	}
-	l.unsent = nil
+	l.unsent, l.unsentBytes = nil, 0
 }
 
 // observeGeneration reports whether generation is that of the latest known leader.
@@ -93,7 +96,7 @@ func (g *Gateway) observeGeneration(generation uint64) bool {
 
 // resetLocks follows a change of the lease or of the leader, after which the leader knows no claim of this lane.
 func (g *Gateway) resetLocks() {
-	g.locks.unsent = nil
+	g.locks.unsent, g.locks.unsentBytes = nil, 0
 	for _, c := range listByID(g.locks.claims) {
 		g.resetClaim(c)
 	}

@@ -229,3 +229,17 @@ func TestConflictReplyWaitsForTheLockOnlyIfTheCallerMayRead(t *testing.T) {
 	require.Equal(t, dcb.CodeConflict, dcb.GetCode(delayed.err))
 	require.Zero(t, dcb.ConvertError(delayed.err).RetryAfter)
 }
+
+func TestLargeNotesAreSentInSeveralMessages(t *testing.T) {
+	h := newLockHarness(t)
+	var calls []backend.LockCall
+	for chainID := uint64(1); chainID <= 2*protocol.MaxLockMessageBytes/dcb.MaxLockNoteBytes; chainID++ {
+		name := dcb.LockName{Tag: "hot"}
+		calls = append(calls,
+			backend.LockCall{Client: &h.client, Request: &dcb.LockRequest{ChainID: chainID, Name: name}, Done: func(dcb.LockGrant, error) {}},
+			backend.LockCall{Client: &h.client, Release: &dcb.LockRelease{ChainID: chainID, Name: name, Note: make([]byte, dcb.MaxLockNoteBytes)}})
+	}
+	h.backend.SubmitLocks(calls)
+	h.gateway.Flush()
+	require.Len(t, machinetest.TakeMessages[*protocol.LockBatch](h.env), 2)
+}

@@ -50,8 +50,7 @@ func measureWeight(message protocol.Message) int {
 	weight := 1
 	if batch, isBatch := message.(*protocol.LockBatch); isBatch {
 		for index := range batch.Operations {
-			operation := &batch.Operations[index]
-			weight += 1 + len(operation.Item.Types) + len(operation.Item.Tags) + len(operation.Note)/fingerprintBytes
+			weight += batch.Operations[index].EstimateBytes() / fingerprintBytes
 		}
 	}
 	if batch, isBatch := message.(*protocol.CommitBatch); isBatch {

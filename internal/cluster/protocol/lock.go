@@ -3,8 +3,14 @@ package protocol
 // This file holds the messages of the lock queue; see package contention. Any of
 // them may be lost, repeated or reordered.
 
-// MaxWaitCount is the CommitRequest.WaitCount from which a request ignores locks.
-const MaxWaitCount = 4
+const (
+	// MaxWaitCount is the CommitRequest.WaitCount from which a request ignores locks.
+	MaxWaitCount = 4
+	// MaxLockMessageBytes ends a LockBatch or LockNotices after the element that reaches it.
+	MaxLockMessageBytes = 1 << 20
+	// lockElementBytes and fingerprintBytes estimate an encoding.
+	lockElementBytes, fingerprintBytes = 64, 16
+)
 
 // Writer identifies the sender of an append or of a lock request.
 type Writer struct {
@@ -52,6 +58,11 @@ type LockOperation struct {
 	AcceptsHandoff bool
 }
 
+// EstimateBytes returns roughly the size of the encoding.
+func (o *LockOperation) EstimateBytes() int {
+	return lockElementBytes + fingerprintBytes*(len(o.Item.Types)+len(o.Item.Tags)) + len(o.Note)
+}
+
 // LockNotices carries the notices for one lease. They do not wait for a log entry.
 type LockNotices struct {
 	Lease LeaseID
@@ -96,6 +107,9 @@ type LockNotice struct {
 	// NoticeRetryGranted it is set if the claim had to wait for another writer.
 	IsContended bool
 }
+
+// EstimateBytes returns roughly the size of the encoding.
+func (n *LockNotice) EstimateBytes() int { return lockElementBytes + len(n.Note) }
 
 // Code implements Codable. A writer that equals the previous one takes one byte.
 func (w *Writer) Code(c *Codec) {

@@ -19,8 +19,9 @@ type leaderLease struct {
 	pendingBatches map[uint64]uint64
 	committed      sequenceSet
 	// notices are sent to address, the sender of the latest batch.
-	address protocol.Address
-	notices []protocol.LockNotice
+	address     protocol.Address
+	notices     []protocol.LockNotice
+	noticeBytes int
 }
 
 func (l *leader) trackLease(granted *lease) {

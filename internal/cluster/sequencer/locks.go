@@ -55,7 +55,7 @@ func (l *leader) sendLockNotices(id protocol.LeaseID) bool {
 		return false
 	}
 	l.env.Send(tracked.address, &protocol.LockNotices{Lease: id, Generation: l.generation, Notices: tracked.notices})
-	tracked.notices = nil
+	tracked.notices, tracked.noticeBytes = nil, 0
 	return true
 }
 
@@ -80,6 +80,9 @@ func (h lockHost) Notify(id protocol.LeaseID, notice protocol.LockNotice) {
 	if tracked := h.leader.leases[id]; tracked != nil {
 		if tracked.notices = append(tracked.notices, notice); len(tracked.notices) == 1 {
 			h.leader.notifiedLeases = append(h.leader.notifiedLeases, id)
+		}
+		if tracked.noticeBytes += notice.EstimateBytes(); tracked.noticeBytes >= protocol.MaxLockMessageBytes {
+			h.leader.sendLockNotices(id)
 		}
 	}
 }

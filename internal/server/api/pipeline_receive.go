@@ -86,9 +86,9 @@ func (d decodedCall) getResultCost() int {
 		return max(pageCallCost, readbudget.GetSmallPageBytes(d.read.Query))
 	case d.append != nil && d.append.ReturnMissedEvents && d.append.Condition != nil:
 		return max(pageCallCost, readbudget.GetSmallPageBytes(d.append.Condition.FailIfEventsMatch))
-	case d.lock != nil && d.lock.ReturnMissedEvents:
+	case d.lock != nil:
 		return max(pageCallCost, readbudget.GetSmallPageBytes(dcb.Query{Items: []dcb.QueryItem{d.lock.GetItem()}}))
-	case d.key != nil, d.lock != nil:
+	case d.key != nil:
 		return keyCallCost
 	default:
 		return plainCallCost
