@@ -41,7 +41,9 @@ type Config struct {
 	MinBackgroundWork int
 	// ScrubInterval is the pause between two steps of the background scrub.
 	ScrubInterval time.Duration
-	// Sleep blocks background work. If it is nil, a running merge does not pause for a slow log.
+	// JobPause follows each 256 KiB that a flush or merge writes, which takes 2 to 5 ms of a core.
+	JobPause time.Duration
+	// Sleep blocks background work. If it is nil, flushes and merges do not pause.
 	Sleep func(time.Duration)
 	// Index sizes each partition's index. The replica sets the other fields.
 	Index index.Config

@@ -105,9 +105,7 @@ func (r *Replica) startPartitionJobs(p *partition) {
 	if p.isAwaitingJobs = false; p.canRebuild {
 		return
 	}
-	if state.flushes.runningCount < maxFlushCount && r.now >= state.flushes.pausedUntil {
-		r.startIndexJob(p, p.index.PlanFlush(r.isHoldingCheckpoint(p)), &state.flushes)
-	}
+	r.startFlush(p)
 	// A release needs no free space, and does not wait for other partitions' merges.
 	r.startIndexJob(p, p.index.PlanRelease(), &state.merges)
 	if r.now >= state.merges.pausedUntil && p.damage == nil && !r.isDiskFull() {

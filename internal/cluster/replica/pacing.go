@@ -7,9 +7,10 @@ import (
 	"time"
 )
 
-// Merges and copies share the disk with the log. They run at full speed until
-// the writes that prepares wait for become slow. Each unit of their work is then
-// followed by backgroundPause, unless that work is overdue.
+// Flushes and merges share the processor with requests, so each of their writes is
+// followed by Config.JobPause. Merges and copies also share the disk with the log.
+// When the writes that prepares wait for become slow, each unit of their work is
+// followed by backgroundPause. Work that is overdue does not pause.
 //
 // Each level of merges writes the index once more. Under load they therefore
 // also take more runs at a time, which makes lookups probe more runs until the
@@ -47,7 +48,8 @@ type backgroundPacer struct {
 	minWriteDuration, meanWriteDuration time.Duration
 	slowUntil                           time.Duration
 	isSlow                              bool
-	// remainingPauseCount is decremented by running merges.
+	// Running jobs read isMergeSlowed, a copy of isSlow, and decrement remainingPauseCount.
+	isMergeSlowed       atomic.Bool
 	remainingPauseCount atomic.Int64
 
 	// peerSlowUntil is slowUntil for the peers that supply a copy, who may share the disk.
@@ -100,11 +102,9 @@ func (r *Replica) updatePacer() {
 			r.env.Probe("replica.merges_deferred")
 		}
 	}
-	if load.isSlow = r.now < max(load.slowUntil, load.peerSlowUntil); load.isSlow {
-		load.remainingPauseCount.Store(maxPauseCount)
-	} else {
-		load.remainingPauseCount.Store(0)
-	}
+	load.isSlow = r.now < max(load.slowUntil, load.peerSlowUntil)
+	load.isMergeSlowed.Store(load.isSlow)
+	load.remainingPauseCount.Store(maxPauseCount)
 }
 
 func (l *backgroundPacer) getFanInFactor() int {
@@ -115,6 +115,18 @@ func (l *backgroundPacer) getFanInFactor() int {
 		return busyFanInFactor
 	default:
 		return 1
+	}
+}
+
+// startFlush starts the flush that the idle p needs, and ends the pauses of an overdue one.
+func (r *Replica) startFlush(p *partition) {
+	p.isFlushOverdue.Store(p.index.IsFlushOverdue())
+	if flushes := &r.maintenance.flushes; flushes.runningCount < maxFlushCount && r.now >= flushes.pausedUntil {
+		r.startIndexJob(p, p.index.PlanFlush(r.isHoldingCheckpoint(p), func() {
+			if !p.isFlushOverdue.Load() {
+				r.pauseJob(r.config.JobPause)
+			}
+		}), flushes)
 	}
 }
 
@@ -133,7 +145,16 @@ func (r *Replica) startMerge(p *partition) {
 
 // throttleMerge runs in the background.
 func (r *Replica) throttleMerge() {
-	if r.pacer.remainingPauseCount.Add(-1) >= 0 && r.config.Sleep != nil {
-		r.config.Sleep(backgroundPause)
+	if r.pacer.isMergeSlowed.Load() {
+		r.pauseJob(backgroundPause)
+	} else {
+		r.pauseJob(r.config.JobPause)
+	}
+}
+
+// pauseJob runs in the background.
+func (r *Replica) pauseJob(pause time.Duration) {
+	if pause > 0 && r.config.Sleep != nil && r.pacer.remainingPauseCount.Add(-1) >= 0 {
+		r.config.Sleep(pause)
 	}
 }

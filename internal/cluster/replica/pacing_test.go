@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -78,4 +79,20 @@ func TestCopyYieldsToASlowLogButOvertakesTheHead(t *testing.T) {
 	require.EqualValues(t, 1000*span, measureAdvance(false, 300_000))
 	require.InEpsilon(t, minCopySpeedFactor*300_000, measureAdvance(true, 300_000), 0.01)
 	require.InEpsilon(t, span*int(time.Second/backgroundPause), measureAdvance(true, 1000), 0.01)
+}
+
+func TestFlushPausesUntilItIsOverdue(t *testing.T) {
+	var pauses []time.Duration
+	c := startCluster(t, Config{JobPause: time.Millisecond, Sleep: func(pause time.Duration) { pauses = append(pauses, pause) }})
+	c.commitRecords(20, c.a, c.b, c.c)
+	require.Equal(t, []time.Duration{time.Millisecond}, slices.Compact(pauses))
+
+	p := c.a.replica.partitions[0]
+	c.a.replica.maintenance.flushes.pausedUntil = time.Hour
+	c.commitRecords(1, c.a, c.b, c.c)
+	require.NotNil(t, p.index.PlanFlush(true, nil))
+	c.runFor(time.Second)
+	require.False(t, p.isFlushOverdue.Load())
+	c.commitRecords(20, c.a, c.b, c.c)
+	require.True(t, p.isFlushOverdue.Load())
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -30,6 +31,8 @@ type partition struct {
 	estimatedWork int
 	// isAwaitingJobs is set while deferred holds a call that starts index jobs.
 	isAwaitingJobs bool
+	// isFlushOverdue is read by the running flush.
+	isFlushOverdue atomic.Bool
 
 	// isReplica is false for a learner and for an outgoing replica.
 	isReplica bool

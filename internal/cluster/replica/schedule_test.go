@@ -69,7 +69,7 @@ func TestLookupWaitsForTheCommitsThatItsTaskCouldNotApply(t *testing.T) {
 	c.commitRecords(1, c.a, c.b)
 	// The uninstalled flush lets the next memtable fill up in the middle of a task.
 	target := c.a.replica.partitions[0].index
-	flush := target.PlanFlush(true)
+	flush := target.PlanFlush(true, nil)
 	c.frameLimit = c.head
 	c.commitRecords(20, c.a, c.b)
 	c.frameLimit = 0

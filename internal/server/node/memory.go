@@ -21,7 +21,8 @@ const (
 
 // Between two collections, the garbage grows to garbagePercent of the live heap
 // and the ballast. Most of the live heap has no pointers, so a collection costs
-// less than the page faults of more garbage would.
+// less than the page faults of more garbage would. A preallocated heap has no
+// faults, and gets the whole memory as ballast.
 const (
 	garbagePercent       = 30
 	ballastMemoryDivisor = 3
@@ -46,9 +47,14 @@ func TuneGarbageCollector(memoryBytes int64, shouldPreallocate bool) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	heapBallast = make([]byte, memoryBytes/ballastMemoryDivisor)
+	shouldPreallocate = shouldPreallocate && prefault.GetAvailableBytes() >= MinAvailableMemoryFactor*memoryBytes
+	ballastBytes := memoryBytes
+	if !shouldPreallocate {
+		ballastBytes /= ballastMemoryDivisor
+	}
+	heapBallast = make([]byte, ballastBytes)
 	runtimeBytes := memoryBytes - memoryBytes/mappedMemoryDivisor - memoryBytes/executableMemoryDivisor
-	if shouldPreallocate && prefault.GetAvailableBytes() >= MinAvailableMemoryFactor*memoryBytes {
+	if shouldPreallocate {
 		// A sixteenth of the runtime's memory lies outside the heap.
 		prefault.MapHeap(int(min(runtimeBytes-runtimeBytes/16, maxPreallocatedBytes)))
 	}

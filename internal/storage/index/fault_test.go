@@ -95,7 +95,7 @@ func newFlushedFixture(t require.TestingT, fs vfs.FS, directory string, runCount
 		for number := range 3 {
 			f.appendRecord(1, dcb.Event{Type: allTypes[number%2], Tags: localTags[number : number+2], Quantity: new(int64(number - 1))})
 		}
-		require.NoError(t, runJob(f.index, f.index.PlanFlush(true)))
+		require.NoError(t, runJob(f.index, f.index.PlanFlush(true, nil)))
 	}
 	return f
 }

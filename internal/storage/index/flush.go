@@ -14,8 +14,9 @@ const prefetchCount = 64
 // PlanFlush returns a job that writes a memtable as a run, or nil if a flush
 // is pending or none is due. With force, any unflushed record makes one due.
 // The caller runs the job only once the log bytes of every record applied so
-// far are durable, since the run refers to them.
-func (x *Index) PlanFlush(force bool) *Job {
+// far are durable, since the run refers to them. The job calls throttle, unless
+// it is nil, after each write.
+func (x *Index) PlanFlush(force bool, throttle func()) *Job {
 	if x.flushing {
 		return nil
 	}
@@ -28,7 +29,10 @@ func (x *Index) PlanFlush(force bool) *Job {
 		x.flushBytes = x.config.MemtableBytes
 	}
 	frozen := x.frozen
-	plan := runPlan{positionRange: frozen.positionRange, writeRows: frozen.writeRows}
+	plan := runPlan{positionRange: frozen.positionRange, writeRows: func(writer *runWriter) error {
+		writer.output.throttle = throttle
+		return frozen.writeRows(writer)
+	}}
 	return x.newWriteJob(&x.flushing, plan, nil, func(output *run) {
 		x.runs, x.frozen = append(x.runs, output), nil
 		freeMemtables.returnObject(frozen)

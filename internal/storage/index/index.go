@@ -192,6 +192,11 @@ func (x *Index) IsBacklogged() bool {
 	return x.frozen != nil && x.active.getSize() >= x.config.MemtableBytes
 }
 
+// IsFlushOverdue reports that the pending flush must finish soon to avoid a backlog.
+func (x *Index) IsFlushOverdue() bool {
+	return x.frozen != nil && x.active.getSize() >= x.config.MemtableBytes/2
+}
+
 // Statistics describes the resources of an index.
 type Statistics struct {
 	RunCount      int

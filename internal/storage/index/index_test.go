@@ -123,7 +123,7 @@ func TestMalformedRecordChangesNothing(t *testing.T) {
 func TestBacklogEndsWhenTheFlushIsInstalled(t *testing.T) {
 	f := newMemoryFixture(t)
 	f.appendRecord(0, dcb.Event{Type: "A"})
-	job := f.index.PlanFlush(true)
+	job := f.index.PlanFlush(true, nil)
 	for !f.index.IsBacklogged() {
 		f.appendRecord(0, dcb.Event{Type: "A"})
 		require.Less(t, f.index.GetStatistics().MemtableBytes, uint64(2*f.config.MemtableBytes))
@@ -149,7 +149,7 @@ func TestMergeBecomesOverdue(t *testing.T) {
 	for range f.config.MergeFanIn * 3 / 2 {
 		require.False(t, f.index.IsMergeOverdue(1))
 		f.appendRecord(0, dcb.Event{Type: "A"})
-		require.NoError(t, runJob(f.index, f.index.PlanFlush(true)))
+		require.NoError(t, runJob(f.index, f.index.PlanFlush(true, nil)))
 	}
 	require.True(t, f.index.IsMergeOverdue(1))
 	require.NoError(t, runJobs(f.index, false))
@@ -169,7 +169,7 @@ func TestJobsRunConcurrentlyWithLookups(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, newSmallConfig(vfs.Default, t.TempDir()))
 	for round := range 40 {
-		jobs := []*Job{f.index.PlanFlush(true), f.index.PlanMerge(nil), f.index.PlanScrub(1000)}
+		jobs := []*Job{f.index.PlanFlush(true, nil), f.index.PlanMerge(nil), f.index.PlanScrub(1000)}
 		jobs = slices.DeleteFunc(jobs, func(job *Job) bool { return job == nil })
 		var group sync.WaitGroup
 		for _, job := range jobs {
@@ -193,7 +193,7 @@ func TestCloseCancelsAMergeAndDestroyIsDurable(t *testing.T) {
 	f := newFixture(t, newSmallConfig(fs, "index"))
 	for range f.config.MergeFanIn {
 		f.appendRecord(0, dcb.Event{Type: "A"})
-		require.NoError(t, runJob(f.index, f.index.PlanFlush(true)))
+		require.NoError(t, runJob(f.index, f.index.PlanFlush(true, nil)))
 	}
 	merge := f.index.PlanMerge(nil)
 	f.index.Close()

@@ -128,7 +128,7 @@ func (f *fixture) appendRandomRecords(random *rand.Rand, count int) error {
 // runJobs runs flushes and merges until none is due.
 func runJobs(x *Index, force bool) error {
 	for {
-		job := x.PlanFlush(force)
+		job := x.PlanFlush(force, nil)
 		if job == nil {
 			job = x.PlanMerge(nil)
 		}

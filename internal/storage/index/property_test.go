@@ -48,7 +48,7 @@ func (m *indexMachine) appendRecords(t *rapid.T) {
 }
 
 func (m *indexMachine) planJobs(t *rapid.T) {
-	for _, job := range []*Job{m.index.PlanMerge(nil), m.index.PlanFlush(rapid.Bool().Draw(t, "force")), m.index.PlanScrub(500)} {
+	for _, job := range []*Job{m.index.PlanMerge(nil), m.index.PlanFlush(rapid.Bool().Draw(t, "force"), nil), m.index.PlanScrub(500)} {
 		if job != nil {
 			m.planned = append(m.planned, job)
 		}
