@@ -17,7 +17,14 @@ export async function appendEvents(
     isInDoubt ||= hasCode(error, "outcome_unknown");
   };
   try {
-    return await transport.executeCall({ path: "/v1/append", body, signal, isAppend: true, onFailure });
+    return await transport.executeCall({
+      path: "/v1/append",
+      operation: "append",
+      body,
+      signal,
+      isAppend: true,
+      onFailure,
+    });
   } catch (cause) {
     if (!isInDoubt || isRefusalPermanent(cause, maxCounts)) throw cause;
     const message = `the append with idempotencyKey "${request.idempotencyKey}" may commit; its last send failed with ${cause}`;

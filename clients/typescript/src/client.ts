@@ -47,14 +47,14 @@ export class Client<E extends Event = Event> {
 
   /** Returns all selected events in memory. A truncated response is read again, never returned. */
   async read(request: ReadRequest = {}, { signal }: CallOptions = {}): Promise<ReadResult<E>> {
-    const call = { path: "/v1/read", body: encodeJSON(request), signal };
+    const call = { path: "/v1/read", operation: "read", body: encodeJSON(request), signal } as const;
     const { events, position } = await this.#transport.executeCall<{ events: WireEvent[]; position: number }>(call);
     return { events: events.map(decodeEvent<E>), position };
   }
 
   /** Returns the total of each item without reading its events. */
   async count(request: CountRequest, { signal }: CallOptions = {}): Promise<CountResult> {
-    const call = { path: "/v1/count", body: encodeJSON(request), signal };
+    const call = { path: "/v1/count", operation: "count", body: encodeJSON(request), signal } as const;
     const result = await this.#transport.executeCall<CountResult>(call);
     result.totals.forEach(checkQuantity);
     return result;

@@ -10,7 +10,9 @@ const BASE64_CHUNK_BYTES = 8192;
 /** Serializes a request, or throws `invalid_argument`. */
 export function encodeJSON(request: object): string {
   try {
-    return JSON.stringify(request, refuseNonFiniteNumber);
+    // A replacer is slow, and has nothing to refuse unless a null was written.
+    const text = JSON.stringify(request);
+    return text.includes("null") ? JSON.stringify(request, refuseNonFiniteNumber) : text;
   } catch (cause) {
     throw new TagstoreError("invalid_argument", `the request is not serializable as JSON: ${cause}`, { cause });
   }

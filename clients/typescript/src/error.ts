@@ -63,9 +63,14 @@ export function isTransient(error: unknown): error is TagstoreError {
 /** Returns the error in a response body, or undefined if it has no known code, as in a proxy's error page. */
 export function parseError(body: string): TagstoreError | undefined {
   try {
-    const { code, message, ...details } = JSON.parse(body).error;
-    return CODES.includes(code) ? new TagstoreError(code, message, details) : undefined;
+    return convertError(JSON.parse(body).error);
   } catch {
     return undefined;
   }
+}
+
+/** Converts the `error` field of a response, unless it has no known code. */
+export function convertError(fields: { code?: ErrorCode; message?: string } = {}): TagstoreError | undefined {
+  const { code, message = "", ...details } = fields;
+  return code && CODES.includes(code) ? new TagstoreError(code, message, details) : undefined;
 }

@@ -1,4 +1,5 @@
 import { waitForRetry } from "./backoff.js";
+import { Batcher } from "./batcher.js";
 import { isTransient, parseError, TagstoreError } from "./error.js";
 import type { CallOptions, ClientOptions } from "./types.js";
 
@@ -11,6 +12,8 @@ const CONNECT_SYSTEM_CALLS: unknown[] = ["connect", "getaddrinfo"];
 export interface Call extends CallOptions {
   path: string;
   body?: string;
+  /** The name of the call in a batch, if it may be part of one. */
+  operation?: "append" | "read" | "count";
   /** True if a send without an answer may have committed. */
   isAppend?: boolean;
   /** Receives the error of every failed send. */
@@ -23,9 +26,19 @@ export class Transport {
   endpointIndex = 0;
   /** The cluster from which all of the client's positions come, or "" before the first answer. */
   clusterId: string;
+  /** Has one element per endpoint. */
+  readonly #batchers: Batcher[];
 
   constructor(readonly options: Required<ClientOptions>) {
     this.clusterId = options.clusterId;
+    this.#batchers = options.endpoints.map((_, index) => this.createBatcher(index, () => "/v1/batch"));
+  }
+
+  /** Returns a batcher for the endpoint at `index`. `getPath` runs at each send. */
+  createBatcher(index: number, getPath: () => string): Batcher {
+    return new Batcher((body, signal) =>
+      this.streamResponse(index, { path: getPath(), body, signal, isAppend: true }, this.options.attemptTimeoutMs),
+    );
   }
 
   /** Returns the index of the endpoint that replaces the one at `index`. */
@@ -34,13 +47,21 @@ export class Transport {
   }
 
   /** Resends `call` until a result, an error that is not transient, an abort, or the retry timeout. */
-  async executeCall<Result>(call: Call): Promise<Result> {
+  executeCall<Result>(call: Call): Promise<Result> {
+    return this.repeatSend(call, (index) => this.#sendCall(index, call)) as Promise<Result>;
+  }
+
+  /** Is executeCall with a function that sends once to the endpoint at `index`. */
+  async repeatSend<Result>(
+    call: Pick<Call, "signal" | "onFailure">,
+    send: (index: number) => Promise<Result>,
+  ): Promise<Result> {
     const deadline = performance.now() + this.options.retryTimeoutMs;
     for (let failureCount = 0; ; failureCount++) {
       call.signal?.throwIfAborted();
       const index = this.endpointIndex;
       try {
-        return await this.#fetchJSON(index, call);
+        return await send(index);
       } catch (error) {
         call.onFailure?.(error);
         if (!isTransient(error)) throw error;
@@ -53,7 +74,16 @@ export class Transport {
     }
   }
 
-  async #fetchJSON<Result>(index: number, call: Call): Promise<Result> {
+  #sendCall(index: number, call: Call): Promise<unknown> {
+    const { operation, body, signal, isAppend } = call;
+    const sendAlone = () => this.fetchJSON(index, call);
+    if (!operation) return sendAlone();
+    return this.#batchers[index]!.sendCall({ line: `{"${operation}":${body}}`, signal, isAppend, sendAlone });
+  }
+
+  /** Sends `call` once, in a request of its own. */
+  async fetchJSON<Result>(index: number, call: Call): Promise<Result> {
+    call.signal?.throwIfAborted();
     let body = "";
     for await (const chunk of this.streamResponse(index, call, this.options.attemptTimeoutMs)) body += chunk;
     try {

@@ -112,6 +112,40 @@ test("concurrent appends reach a limit exactly", async () => {
   });
 });
 
+test("concurrent calls share requests and keep their own outcomes", async () => {
+  const paths: string[] = [];
+  const client = createClient({
+    fetch: (url, init) => {
+      paths.push(new URL(String(url)).pathname);
+      return fetch(url, init);
+    },
+  });
+  const largeEvent = { type: "Large", tags: ["large"], data: "x".repeat(900_000) };
+  await client.append({ events: Array(6).fill(largeEvent) });
+  assert.deepEqual(paths.splice(0), ["/v1/append"]);
+
+  const tags = ["batched"];
+  const appends = Array.from({ length: 3000 }, (_, data) => client.append({ events: [{ type: "Sold", tags, data }] }));
+  const [positions, large, empty, { totals }] = await Promise.all([
+    Promise.all(appends),
+    client.read({ query: selectTag("large") }),
+    client.read({ query: selectTag("absent") }),
+    client.count(selectTag("large")),
+    assert.rejects(client.append({ events: [{ type: "Sold", tags: ["\ud800"] }] }), { code: "invalid_argument" }),
+    assert.rejects(
+      client.append({ events: [{ type: "Sold" }], condition: { failIfEventsMatch: selectTag("large") } }),
+      {
+        code: "conflict",
+      },
+    ),
+  ]);
+  assert.deepEqual([large.events.length, empty.events, totals], [6, [], [{ count: 6, quantity: 6 }]]);
+  assert.ok(paths.length < 100, `${paths.length} requests`);
+  const { events } = await client.read({ query: selectTag("batched") });
+  assert.equal(events.length, appends.length);
+  for (const { data, position } of events) assert.equal(positions[data as number]!.firstPosition, position);
+});
+
 test("concurrent decisions over several pages issue gapless numbers", async () => {
   const client = createClient<{ type: "Issued"; data: { number: number } }>();
   const query = { items: [{ types: ["Issued"] }] };

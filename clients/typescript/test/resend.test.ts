@@ -88,6 +88,53 @@ test("a refused connection is a definite failure", async (context) => {
   await assert.rejects(client.subscribe().next(), { code: "unavailable" });
 });
 
+const committed = { firstPosition: 1, lastPosition: 1, duplicate: false };
+
+function encodeAnswers(...answers: object[]): string {
+  return answers.map((answer) => JSON.stringify(answer) + "\n").join("");
+}
+
+test("a truncated batch leaves only its unanswered appends in doubt", async (context) => {
+  const answers = encodeAnswers({ index: 2, error: { code: "overloaded" } }, { index: 0, result: committed });
+  const { endpoints } = await startServer(context, [createResponder(200, answers + '{"index":1,"result":{"firstPo')]);
+  const client = new Client({ endpoints, retryTimeoutMs: 0 });
+  const calls = [client.append(request), client.append(request), client.append(request), client.read()];
+  assert.deepEqual(await Promise.all(calls.map((call) => call.catch(({ code }) => code))), [
+    committed,
+    "outcome_unknown",
+    "overloaded",
+    "unavailable",
+  ]);
+});
+
+test("an abort ends one call of a batch, and is definite before the send", async (context) => {
+  const [beforeSend, inFlight] = [new AbortController(), new AbortController()];
+  const { client, received } = await startServer(context, [
+    (response) => {
+      inFlight.abort();
+      response.end(encodeAnswers({ index: 0, result: committed }, { index: 1, result: committed }));
+    },
+  ]);
+  const outcomes = Promise.all([
+    assert.rejects(client.append(request, beforeSend), { name: "AbortError" }),
+    assert.rejects(client.append(request, inFlight), { code: "outcome_unknown" }),
+    client.append(request),
+  ]);
+  beforeSend.abort();
+  assert.deepEqual((await outcomes)[2], committed);
+  assert.equal(received[0]!.body.split("\n").length, 2);
+});
+
+test("calls are sent singly to a server without the batch route", async (context) => {
+  const respond = createResponder(200, JSON.stringify(committed));
+  const { client, received } = await startServer(context, [createRefusal("invalid_argument"), respond, respond]);
+  assert.deepEqual(await Promise.all([client.append(request), client.append(request)]), [committed, committed]);
+  assert.deepEqual(
+    received.map(({ url }) => url),
+    ["/v1/batch", "/v1/append", "/v1/append"],
+  );
+});
+
 test("a truncated read is repeated", async (context) => {
   const { client } = await startServer(context, [
     createResponder(200, '{"events":['),

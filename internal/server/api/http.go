@@ -36,6 +36,7 @@ func (s *Server) registerRoutes() {
 	s.Handle("POST /v1/count", RightRead, s.limitBody(newJSONHandler(jsonapi.DecodeCountRequest, s.countEvents)))
 	s.Handle("POST /v1/key", RightRead, s.limitBody(newJSONHandler(jsonapi.DecodeKeyRequest, s.lookupKeyAsJSON)))
 	s.Handle("POST /v1/read", RightRead, s.limitBody(s.handleRead))
+	s.HandleBody("POST /v1/batch", rightConnect, s.handleBatch) // Each call is checked.
 	s.Handle("GET /v1/head", RightRead, fallibleHandler(s.handleHead))
 	s.Handle("GET /v1/subscribe", RightRead, fallibleHandler(s.handleSubscribe))
 	s.Handle("GET /v1/status", RightMonitor, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {

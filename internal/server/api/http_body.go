@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -38,14 +39,23 @@ type meteredBody struct {
 
 func (b *meteredBody) Read(buffer []byte) (int, error) {
 	count, err := b.ReadCloser.Read(buffer)
-	b.readBytes += int64(count)
-	if b.totalBytes.Add(int64(count)) > maxTotalBodyBytes && b.readBytes > smallBodyBytes {
-		return count, errTooManyBodyBytes
-	}
-	return count, err
+	return count, cmp.Or(b.chargeBytes(count), err)
 }
 
-// limitBody applies the limits above to a handler that calls decodeBody.
+func (b *meteredBody) chargeBytes(count int) error {
+	b.readBytes += int64(count)
+	if b.totalBytes.Add(int64(count)) > maxTotalBodyBytes && b.readBytes > smallBodyBytes {
+		return errTooManyBodyBytes
+	}
+	return nil
+}
+
+// HandleBody is Handle for a handler that calls ReadBody or ReadBatch, and either writes a response or returns an error.
+func (s *Server) HandleBody(pattern string, right Right, handler func(http.ResponseWriter, *http.Request) error) {
+	s.Handle(pattern, right, s.limitBody(handler))
+}
+
+// limitBody applies the limits above to a handler that calls ReadBody.
 func (s *Server) limitBody(handler fallibleHandler) fallibleHandler {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		body := &meteredBody{ReadCloser: http.MaxBytesReader(writer, request.Body, maxBodyBytes), totalBytes: &s.totalBodyBytes}
@@ -55,9 +65,17 @@ func (s *Server) limitBody(handler fallibleHandler) fallibleHandler {
 	}
 }
 
-// decodeBody ignores Content-Type, so that plain `curl -d` works. checkOrigin
-// refuses the cross-origin form posts that this would otherwise allow.
 func decodeBody[Request any](writer http.ResponseWriter, request *http.Request, decode func([]byte) (*Request, error)) (*Request, error) {
+	body, err := ReadBody(writer, request)
+	if err != nil {
+		return nil, err
+	}
+	return decode(body)
+}
+
+// ReadBody ignores Content-Type, so that plain `curl -d` works. checkOrigin
+// refuses the cross-origin form posts that this would otherwise allow.
+func ReadBody(writer http.ResponseWriter, request *http.Request) ([]byte, error) {
 	// Setting a deadline fails only on a closed connection, which the read reports.
 	controller := http.NewResponseController(writer)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
@@ -71,5 +89,5 @@ func decodeBody[Request any](writer http.ResponseWriter, request *http.Request, 
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "reading the request body: %v", err)
 	}
 	_ = controller.SetReadDeadline(time.Time{})
-	return decode(body)
+	return body, nil
 }

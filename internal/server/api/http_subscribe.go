@@ -69,7 +69,11 @@ func (s *eventStream) openStream() {
 	s.isOpen = true
 	header := s.writer.Header()
 	header.Set("Content-Type", eventStreamType)
-	// By default a proxy may hold back messages until its buffer or its compression block is full.
+	disableProxyBuffering(header)
+}
+
+// By default a proxy may hold back messages until its buffer or its compression block is full.
+func disableProxyBuffering(header http.Header) {
 	header.Set("Cache-Control", "no-store, no-transform")
 	header.Set("X-Accel-Buffering", "no")
 }

@@ -49,6 +49,15 @@ func (s *Server) selectLane(counter *atomic.Uint64) backend.Backend {
 	return s.config.Lanes[counter.Add(1)%uint64(len(s.config.Lanes))]
 }
 
+// selectAppendLane adds callCount to unaryAppendsInFlight, which the caller must undo. Without lanes it returns nil.
+func (s *Server) selectAppendLane(callCount int64) backend.Backend {
+	inFlightCount := s.unaryAppendsInFlight.Add(callCount)
+	if len(s.config.Lanes) == 0 {
+		return nil
+	}
+	return s.config.Lanes[inFlightCount/unaryAppendsPerLane%int64(len(s.config.Lanes))]
+}
+
 // handleConflict reports err to OnConflict if it is a conflict, and returns the
 // read of the missed events if the caller asked for them and may read.
 func (s *Server) handleConflict(caller *Token, request *dcb.AppendRequest, err error) *dcb.ReadRequest {
@@ -85,7 +94,7 @@ func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest) (
 	if request.Condition != nil && request.Condition.Chain != nil {
 		return result, dcb.Errorf(dcb.CodeInvalidArgument, "condition.chain is valid only on the Pipeline stream")
 	}
-	lane := s.config.Lanes[s.unaryAppendsInFlight.Add(1)/unaryAppendsPerLane%int64(len(s.config.Lanes))]
+	lane := s.selectAppendLane(1)
 	defer s.unaryAppendsInFlight.Add(-1)
 	result, err = backend.Await(ctx, func(calls []backend.AppendCall) {
 		calls[0].Caller = caller.describeCaller()

@@ -31,7 +31,7 @@ const (
 	keyCallCost = 8 << 10
 )
 
-// pipeline serves one Pipeline stream. One goroutine receives calls and submits
+// pipeline serves one Pipeline stream, or one HTTP batch, for which stream is nil. One goroutine receives calls and submits
 // them, in order, to one lane. The lane's callbacks queue the outcomes. A second
 // goroutine converts and sends whatever has been queued since its last send.
 type pipeline struct {
@@ -78,15 +78,25 @@ type pipelineCall struct {
 	appendResponse tagstorev1.AppendResponse
 }
 
+func (s *Server) newPipeline(ctx context.Context, account *readbudget.Account) *pipeline {
+	p := &pipeline{
+		server: s, caller: getCaller(ctx), account: account,
+		capacity: semaphore.NewWeighted(maxInFlightCost), sendSignal: make(chan struct{}, 1),
+	}
+	p.lockClient = backend.LockClient{Caller: p.caller.describeCaller(), Yield: p.enqueueYieldNotice}
+	return p
+}
+
+func (p *pipeline) bindLane(lane backend.Backend) {
+	p.lane, p.submitReads = lane, p.account.BindLane(lane)
+}
+
 func (s *Server) servePipeline(stream tagstorev1.EventStore_PipelineServer) error {
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
-	p := &pipeline{
-		server: s, stream: stream, caller: getCaller(ctx), account: s.openStreamAccount(ctx),
-		capacity: semaphore.NewWeighted(maxInFlightCost), sendSignal: make(chan struct{}, 1),
-	}
+	p := s.newPipeline(ctx, s.openStreamAccount(ctx))
+	p.stream = stream
 	defer p.account.Close()
-	p.lockClient = backend.LockClient{Caller: p.caller.describeCaller(), Yield: p.enqueueYieldNotice}
 	// Holding the whole capacity proves that all results were sent, and admits no further call.
 	drainAndEnd := func(cause error) {
 		_ = p.capacity.Acquire(ctx, maxInFlightCost) // Fails only if the stream has already ended.

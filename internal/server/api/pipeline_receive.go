@@ -29,8 +29,7 @@ func (p *pipeline) receiveCalls(ctx context.Context) error {
 			return err
 		}
 		if p.lane == nil {
-			p.lane = p.server.selectLane(&p.server.pipelineCount)
-			p.submitReads = p.account.BindLane(p.lane)
+			p.bindLane(p.server.selectLane(&p.server.pipelineCount))
 		}
 		if err := p.startCalls(ctx, batch.ReadOnlyData()); err != nil {
 			return err
@@ -53,19 +52,27 @@ func (p *pipeline) startCalls(ctx context.Context, batch []byte) error {
 		}
 		call := &pipelineCall{pipeline: p, startTime: now}
 		decoded, err := p.decodeCall(call, encoded)
-		call.cost = int64(len(encoded) + decoded.getResultCost())
-		if !p.capacity.TryAcquire(call.cost) {
-			p.submitCalls()
-			if err := p.capacity.Acquire(ctx, call.cost); err != nil {
-				return err
-			}
+		if err := p.startCall(ctx, call, len(encoded), decoded, err); err != nil {
+			return err
 		}
-		if err == nil {
-			err = p.admitCall(call, decoded)
+	}
+	return nil
+}
+
+// startCall waits for capacity, and then collects call or answers it with failure. It fails only when ctx ends.
+func (p *pipeline) startCall(ctx context.Context, call *pipelineCall, size int, decoded decodedCall, failure error) error {
+	call.cost = int64(size + decoded.getResultCost())
+	if !p.capacity.TryAcquire(call.cost) {
+		p.submitCalls()
+		if err := p.capacity.Acquire(ctx, call.cost); err != nil {
+			return err
 		}
-		if err != nil {
-			call.enqueueResult(err)
-		}
+	}
+	if failure == nil {
+		failure = p.admitCall(call, decoded)
+	}
+	if failure != nil {
+		call.enqueueResult(failure)
 	}
 	return nil
 }

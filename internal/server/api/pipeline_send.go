@@ -56,6 +56,14 @@ func (p *pipeline) wakeSender() {
 	}
 }
 
+// takeFinished exchanges the queued calls for the memory of buffer.
+func (p *pipeline) takeFinished(buffer []*pipelineCall) (calls []*pipelineCall, notices []*tagstorev1.YieldNotice) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	calls, notices, p.finished, p.notices = p.finished, p.notices, buffer[:0], nil
+	return calls, notices
+}
+
 func (p *pipeline) sendResponses(ctx context.Context) error {
 	sentInfo := p.server.info.getFresh()
 	client, redirect := p.server.clients.AddClient(getMobility(ctx))
@@ -65,11 +73,8 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 	for heartbeats := time.Tick(heartbeatInterval); err == nil; {
 		select {
 		case <-p.sendSignal:
-			p.mutex.Lock()
-			calls, p.finished = p.finished, calls[:0]
-			notices := p.notices
-			p.notices = nil
-			p.mutex.Unlock()
+			var notices []*tagstorev1.YieldNotice
+			calls, notices = p.takeFinished(calls)
 			if err = p.sendResults(calls); err == nil && len(notices) > 0 {
 				err = p.sendResponse(&tagstorev1.PipelineResponse{YieldNotices: notices})
 			}
@@ -94,29 +99,24 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 func (p *pipeline) sendResults(calls []*pipelineCall) error {
 	now := time.Now()
 	results := make([]*tagstorev1.PipelineResult, 0, len(calls))
-	size, cost := 0, int64(0)
+	size := 0
 	for i, call := range calls {
 		if call.err != nil {
 			call.result.Error = tagstorev1.FromError(call.err)
 		} else if call.page != nil {
 			call.result.Read = tagstorev1.FromReadPage(*call.page)
 		}
-		if call.metrics != nil {
-			call.metrics.observeCall(now.Sub(call.startTime), call.err)
-		}
+		call.observeResult(now)
 		results = append(results, &call.result)
-		size, cost = size+call.result.SizeVT(), cost+call.cost
+		size += call.result.SizeVT()
 		if size < tagstorev1.MaxBatchBytes && i < len(calls)-1 {
 			continue
 		}
 		if err := p.sendResponse(&tagstorev1.PipelineResponse{Results: results}); err != nil {
 			return err
 		}
-		for _, sent := range calls[i+1-len(results) : i+1] {
-			sent.releaseResult()
-		}
-		p.capacity.Release(cost)
-		results, size, cost = results[len(results):], 0, 0
+		p.releaseCalls(calls[i+1-len(results) : i+1])
+		results, size = results[len(results):], 0
 	}
 	return nil
 }
@@ -125,8 +125,19 @@ func (p *pipeline) sendResponse(response *tagstorev1.PipelineResponse) error {
 	return p.account.Send(func() error { return p.stream.Send(response) })
 }
 
-// releaseResult frees the page of a sent call, while the sender still refers to the call.
-func (c *pipelineCall) releaseResult() {
-	c.pipeline.account.ReleasePage(c.page)
-	c.page, c.err, c.result.Read, c.result.LookupKey, c.result.AcquireLock, c.result.Error = nil, nil, nil, nil, nil, nil
+func (c *pipelineCall) observeResult(now time.Time) {
+	if c.metrics != nil {
+		c.metrics.observeCall(now.Sub(c.startTime), c.err)
+	}
+}
+
+// releaseCalls frees the capacity and the pages of sent calls, while the sender still refers to them.
+func (p *pipeline) releaseCalls(calls []*pipelineCall) {
+	var cost int64
+	for _, c := range calls {
+		cost += c.cost
+		p.account.ReleasePage(c.page)
+		c.page, c.err, c.result.Read, c.result.LookupKey, c.result.AcquireLock, c.result.Error = nil, nil, nil, nil, nil, nil
+	}
+	p.capacity.Release(cost)
 }
