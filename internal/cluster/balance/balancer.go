@@ -27,6 +27,8 @@ import (
 const (
 	// RoundInterval is the time between two probes of one peer.
 	RoundInterval = 200 * time.Millisecond
+	// maxRoundLateness keeps a process that was paused from starting several rounds at once.
+	maxRoundLateness = RoundInterval / 2
 	// reportTimeout is the age at which a peer's latest report no longer counts.
 	reportTimeout = 3 * RoundInterval
 	// tableTimeout is how long a gateway uses a table. It outlasts an election.
@@ -57,24 +59,24 @@ type Balancer struct {
 	// peers has an entry for each of voters and gateways.
 	peers map[protocol.NodeID]*peer
 
+	// roundStartedAt is when the round was due. Round trips count from then, since a
+	// starved process sends late, but often gets its answers within the same time slice.
 	roundStartedAt time.Duration
 	// isRoundOpen is set until the leader has acted on the reports of the round.
 	isRoundOpen bool
-	// table is what the leader's next probes carry.
-	table []protocol.GatewayLoad
+	// table is the latest one that this node has built or received. The leader's probes carry it.
+	table          []protocol.GatewayLoad
+	tableExpiresAt time.Duration
 	// mayLeadAt follows this node's latest handover by slownessPenalty.
 	mayLeadAt time.Duration
 
 	meter utilizationMeter
-	// tableExpiresAt applies to the table in the registry, in which this node has isSlow.
-	tableExpiresAt time.Duration
-	isSlow         bool
 }
 
 // peer is what this node knows of a node that it probes.
 type peer struct {
-	// report is the one to the latest answered probe, or nil.
-	report     *protocol.LoadReport
+	// report answers the latest answered probe. reportedAt is 0 until there is one.
+	report     protocol.LoadReport
 	reportedAt time.Duration
 	roundTrips delayWindow
 	// slowUntil is when a gateway stops counting as slow.
@@ -113,9 +115,8 @@ func (b *Balancer) Step(from protocol.Address, message protocol.Message) {
 // Flush implements machine.Machine.
 func (b *Balancer) Flush() {
 	now := b.env.Now()
-	if b.tableExpiresAt != 0 && now >= b.tableExpiresAt {
-		b.tableExpiresAt, b.isSlow = 0, false
-		b.config.Registry.setGateways(nil)
+	if b.table != nil && now >= b.tableExpiresAt {
+		b.adoptTable(nil)
 	}
 	isDue := len(b.peers) > 0 && now >= b.roundStartedAt+RoundInterval
 	if b.isRoundOpen && (isDue || b.hasAllReports()) {
@@ -127,15 +128,13 @@ func (b *Balancer) Flush() {
 	if isDue {
 		b.startRound()
 	}
+	if len(b.peers) > 0 {
+		b.env.ScheduleFlush(b.roundStartedAt + RoundInterval)
+	}
 }
 
 // GetIdleDuration implements machine.Idler.
-func (b *Balancer) GetIdleDuration() time.Duration {
-	if len(b.peers) == 0 {
-		return machine.MaxIdleDuration
-	}
-	return b.roundStartedAt + RoundInterval - b.env.Now()
-}
+func (b *Balancer) GetIdleDuration() time.Duration { return machine.MaxIdleDuration }
 
 func (b *Balancer) getNodeID() protocol.NodeID { return b.env.Address().Node }
 
@@ -144,6 +143,7 @@ func (b *Balancer) sendToNode(id protocol.NodeID, message protocol.Message) {
 }
 
 func (b *Balancer) adoptView(view *protocol.View) {
+	wasLeading := len(b.gateways) > 0
 	b.view, b.voters, b.gateways = view, nil, nil
 	isVoter := false
 	for _, voter := range view.Map.Voters {
@@ -159,7 +159,7 @@ func (b *Balancer) adoptView(view *protocol.View) {
 	if view.Leader == b.getNodeID() && len(view.Map.Nodes) > 1 {
 		b.gateways = placement.ChoosePreferredGateways(view.Map, view.Leader)
 	} else {
-		b.table, b.isRoundOpen = nil, false
+		b.isRoundOpen = false
 	}
 	previous := b.peers
 	b.peers = map[protocol.NodeID]*peer{}
@@ -168,12 +168,28 @@ func (b *Balancer) adoptView(view *protocol.View) {
 			b.peers[id] = &peer{}
 		}
 	}
+	if !wasLeading && len(b.gateways) > 0 {
+		b.inheritSlowGateways()
+	}
+}
+
+// inheritSlowGateways keeps the judgments of the previous leader.
+func (b *Balancer) inheritSlowGateways() {
+	for _, gateway := range b.table {
+		if p := b.peers[gateway.Node]; p != nil && gateway.IsSlow {
+			p.slowUntil = b.env.Now() + slownessPenalty
+		}
+	}
 }
 
 func (b *Balancer) startRound() {
-	b.roundStartedAt, b.isRoundOpen = b.env.Now(), len(b.gateways) > 0
+	b.roundStartedAt = max(b.roundStartedAt+RoundInterval, b.env.Now()-maxRoundLateness)
+	b.isRoundOpen = len(b.gateways) > 0
 	b.measureUtilization()
-	probe := &protocol.LoadProbe{SentAt: b.roundStartedAt, Gateways: b.table}
+	probe := &protocol.LoadProbe{SentAt: b.roundStartedAt}
+	if b.isRoundOpen {
+		probe.Gateways = b.table
+	}
 	for _, id := range slices.Sorted(maps.Keys(b.peers)) {
 		b.sendToNode(id, probe)
 	}
@@ -188,20 +204,19 @@ func (b *Balancer) hasAllReports() bool {
 }
 
 func (b *Balancer) isResponsive(p *peer) bool {
-	return p.report != nil && b.env.Now()-p.reportedAt < reportTimeout
+	return p.reportedAt != 0 && b.env.Now()-p.reportedAt < reportTimeout
 }
 
 func (b *Balancer) handleProbe(from protocol.Address, probe *protocol.LoadProbe) {
-	if len(probe.Gateways) > 0 {
+	if len(probe.Gateways) > 0 && len(b.gateways) == 0 {
 		b.adoptTable(probe.Gateways)
 	}
 	report := &protocol.LoadReport{ProbeSentAt: probe.SentAt, CoreCount: uint32(b.config.CoreCount)}
 	if from.Node == b.view.Leader {
-		report.Node, report.Utilization, report.IsSlow = b.getNodeID(), b.measureUtilization(), b.isSlow
-		report.IsReady = b.config.IsReady()
+		report.Utilization, report.IsReady = b.measureUtilization(), b.config.IsReady()
 		report.ClientCount, report.Clients = b.config.Registry.sampleClients(report.Utilization, b.env.Now())
-		report.QuorumDelay, report.CanLead = b.estimateQuorumDelay()
-		report.CanLead = report.CanLead && b.env.Now() >= b.mayLeadAt
+		quorumDelay, isKnown := b.estimateQuorumDelay()
+		report.QuorumDelay, report.CanLead = quorumDelay.high, isKnown && b.env.Now() >= b.mayLeadAt
 	}
 	b.env.Send(from, report)
 }
@@ -209,15 +224,11 @@ func (b *Balancer) handleProbe(from protocol.Address, probe *protocol.LoadProbe)
 func (b *Balancer) adoptTable(table []protocol.GatewayLoad) {
 	gateways := make([]Gateway, 0, len(table))
 	for _, load := range table {
-		isLocal := load.Node == b.getNodeID()
-		if isLocal {
-			b.isSlow = load.IsSlow
-		}
 		if node := b.view.Map.FindNode(load.Node); node != nil {
-			gateways = append(gateways, Gateway{GatewayLoad: load, Address: node.GRPCAddress, IsLocal: isLocal})
+			gateways = append(gateways, Gateway{GatewayLoad: load, Address: node.GRPCAddress, IsLocal: load.Node == b.getNodeID()})
 		}
 	}
-	b.tableExpiresAt = b.env.Now() + tableTimeout
+	b.table, b.tableExpiresAt = table, b.env.Now()+tableTimeout
 	b.config.Registry.setGateways(gateways)
 }
 
@@ -227,11 +238,7 @@ func (b *Balancer) handleReport(from protocol.NodeID, report *protocol.LoadRepor
 	if p == nil || report.ProbeSentAt > now || b.isResponsive(p) && report.ProbeSentAt <= p.report.ProbeSentAt {
 		return
 	}
-	// The verdict of an earlier leader stands until this one has enough samples.
-	if report.IsSlow && p.slowUntil == 0 {
-		p.slowUntil = now + slownessPenalty
-	}
-	p.report, p.reportedAt = report, now
+	p.report, p.reportedAt = *report, now
 	p.roundTrips.addSample(now-report.ProbeSentAt, b.roundStartedAt)
 }
 
@@ -247,15 +254,16 @@ func (b *Balancer) balanceGateways() {
 		}
 		gateway := &plannedGateway{GatewayLoad: p.planned, isSettling: true}
 		if now >= p.settledAt {
-			gateway = &plannedGateway{GatewayLoad: p.report.GatewayLoad, coreCount: p.report.CoreCount, clients: slices.Clone(p.report.Clients)}
+			gateway = &plannedGateway{coreCount: p.report.CoreCount, clients: slices.Clone(p.report.Clients)}
+			gateway.Utilization, gateway.ClientCount = p.report.Utilization, p.report.ClientCount
 		}
 		gateway.Node, gateway.IsSlow = id, isSlow
 		gateways = append(gateways, gateway)
 	}
 	planMoves(gateways)
-	b.table = make([]protocol.GatewayLoad, len(gateways))
+	table := make([]protocol.GatewayLoad, len(gateways))
 	for index, gateway := range gateways {
-		b.table[index] = gateway.GatewayLoad
+		table[index] = gateway.GatewayLoad
 		if p := b.peers[gateway.Node]; gateway.isTarget || len(gateway.moves) > 0 {
 			p.planned, p.settledAt = gateway.GatewayLoad, b.roundStartedAt+settlingTime
 		}
@@ -264,6 +272,7 @@ func (b *Balancer) balanceGateways() {
 			b.sendToNode(gateway.Node, &protocol.ClientMoves{Moves: gateway.moves})
 		}
 	}
+	b.adoptTable(table)
 }
 
 // utilizationMeter smooths the processor use of the process over about two rounds.

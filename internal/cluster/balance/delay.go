@@ -16,9 +16,8 @@ import (
 // the node's work, which would follow the work to any other node.
 
 const (
-	// A delay is the one that all but toleratedSampleCount of the latest delaySampleCount rounds reached.
-	delaySampleCount     = 8
-	toleratedSampleCount = 2
+	// delaySampleCount is the number of rounds that a judgment covers.
+	delaySampleCount = 8
 	// minDelayExcess keeps noise from making a node slow among peers with short round trips.
 	minDelayExcess = 25 * time.Millisecond
 	// slownessPenalty is how long a node that was slow gets neither clients nor
@@ -46,69 +45,73 @@ func (w *delayWindow) addSample(roundTrip, round time.Duration) {
 	w.sampleCount++
 }
 
-// estimateDelay tolerates no prompt sample if an end of the link has saturatedUtilization.
-func (w *delayWindow) estimateDelay(utilization protocol.Utilization) time.Duration {
-	sorted := w.samples
+// delayRange bounds most of the recent round trips to a peer. A node is judged
+// by its low end against the high end of others. A change that reaches all nodes
+// thus makes none slow, even though they observe it in different rounds.
+type delayRange struct{ low, high time.Duration }
+
+// estimateDelay takes the utilization of the node that is judged. The more of
+// its delays that can explain, the more rounds must be late for a high low end.
+func (w *delayWindow) estimateDelay(utilization protocol.Utilization) delayRange {
+	sorted, promptCount := w.samples, 0
 	slices.Sort(sorted[:])
-	if utilization >= saturatedUtilization {
-		return sorted[0]
+	if utilization < busyUtilization {
+		promptCount = delaySampleCount / 2
+	} else if utilization < saturatedUtilization {
+		promptCount = delaySampleCount / 4
 	}
-	return sorted[toleratedSampleCount]
+	return delayRange{low: sorted[promptCount], high: sorted[delaySampleCount-2]}
 }
 
 func isClearlySlower(delay, reference time.Duration) bool {
 	return delay > reference+reference/2+minDelayExcess
 }
 
-// estimatePeerDelay returns false for this node, and for a peer with too few recent reports.
-func (b *Balancer) estimatePeerDelay(id protocol.NodeID) (delay time.Duration, isKnown bool) {
-	p := b.peers[id]
-	if id == b.getNodeID() || !b.isResponsive(p) || p.roundTrips.sampleCount < delaySampleCount {
-		return 0, false
-	}
-	return p.roundTrips.estimateDelay(max(p.report.Utilization, b.meter.utilization)), true
+// isDelayKnown is false for this node, and for a peer with too few recent reports.
+func (b *Balancer) isDelayKnown(id protocol.NodeID) bool {
+	return id != b.getNodeID() && b.isResponsive(b.peers[id]) && b.peers[id].roundTrips.sampleCount >= delaySampleCount
 }
 
-// listDelays returns the known delays of ids, sorted.
-func (b *Balancer) listDelays(ids []protocol.NodeID) (delays []time.Duration) {
+// selectDelay returns the known delay of ids that has rank, counted from 1, or else false.
+func (b *Balancer) selectDelay(ids []protocol.NodeID, getRank func(knownCount int) int) (selected delayRange, isKnown bool) {
+	var lows, highs []time.Duration
 	for _, id := range ids {
-		if delay, isKnown := b.estimatePeerDelay(id); isKnown {
-			delays = append(delays, delay)
+		if b.isDelayKnown(id) {
+			delay := b.peers[id].roundTrips.estimateDelay(b.meter.utilization)
+			lows, highs = append(lows, delay.low), append(highs, delay.high)
 		}
 	}
-	slices.Sort(delays)
-	return delays
+	rank := getRank(len(lows))
+	if rank < 1 || rank > len(lows) {
+		return delayRange{}, false
+	}
+	slices.Sort(lows)
+	slices.Sort(highs)
+	return delayRange{low: lows[rank-1], high: highs[rank-1]}, true
 }
 
-// estimateGatewayDelay returns the lower median over the gateways.
-func (b *Balancer) estimateGatewayDelay() (delay time.Duration, isKnown bool) {
-	delays := b.listDelays(b.gateways)
-	if len(delays) == 0 {
-		return 0, false
-	}
-	return delays[(len(delays)-1)/2], true
+// estimateGatewayDelay returns the lower median over the gateways, or zero.
+func (b *Balancer) estimateGatewayDelay() delayRange {
+	delay, _ := b.selectDelay(b.gateways, func(knownCount int) int { return (knownCount + 1) / 2 })
+	return delay
 }
 
 // estimateQuorumDelay returns the round trip that a commit would take with this node as the leader.
-func (b *Balancer) estimateQuorumDelay() (delay time.Duration, isKnown bool) {
-	delays, requiredCount := b.listDelays(b.voters), (len(b.voters)+1)/2
-	if requiredCount == 0 || len(delays) < requiredCount {
-		return 0, false
-	}
-	return delays[requiredCount-1], true
+func (b *Balancer) estimateQuorumDelay() (delay delayRange, isKnown bool) {
+	return b.selectDelay(b.voters, func(int) int { return (len(b.voters) + 1) / 2 })
 }
 
 // markSlowGateways leaves at least half of the gateways unmarked.
 func (b *Balancer) markSlowGateways() {
 	now := b.env.Now()
-	typicalDelay, _ := b.estimateGatewayDelay()
+	typicalDelay := b.estimateGatewayDelay().high
 	var marked []*peer
 	for _, id := range b.gateways {
 		p := b.peers[id]
-		if delay, isKnown := b.estimatePeerDelay(id); isKnown && isClearlySlower(delay, typicalDelay) {
+		if delay := p.roundTrips.estimateDelay(p.report.Utilization); b.isDelayKnown(id) && isClearlySlower(delay.low, typicalDelay) {
 			if now >= p.slowUntil {
 				b.env.Probe("balance.slow_gateway")
-				b.env.Logger().Warn("directing clients away from a slow gateway", "gateway", id, "round_trip", delay, "typical_round_trip", typicalDelay)
+				b.env.Logger().Warn("directing clients away from a slow gateway", "gateway", id, "round_trip", delay.low, "typical_round_trip", typicalDelay)
 			}
 			p.slowUntil = now + slownessPenalty
 		}
@@ -126,10 +129,10 @@ func (b *Balancer) markSlowGateways() {
 // a successor would only exchange a long commit for a long path to the leader.
 func (b *Balancer) handOverIfSlow() {
 	quorumDelay, _ := b.estimateQuorumDelay()
-	gatewayDelay, _ := b.estimateGatewayDelay()
+	delay := min(quorumDelay.low, b.estimateGatewayDelay().low)
 	successors := slices.DeleteFunc(slices.Clone(b.voters), func(id protocol.NodeID) bool {
 		p := b.peers[id]
-		return !b.isResponsive(p) || !p.report.CanLead || !isClearlySlower(min(quorumDelay, gatewayDelay), p.report.QuorumDelay)
+		return !b.isResponsive(p) || !p.report.CanLead || !isClearlySlower(delay, p.report.QuorumDelay)
 	})
 	if len(successors) == 0 {
 		return
@@ -139,7 +142,7 @@ func (b *Balancer) handOverIfSlow() {
 	})
 	if b.env.Now() >= b.mayLeadAt {
 		b.env.Probe("balance.slow_leader")
-		b.env.Logger().Warn("this leader is slower than other voters", "round_trip", quorumDelay, "their_round_trip", b.peers[successors[0]].report.QuorumDelay)
+		b.env.Logger().Warn("this leader is slower than other voters", "round_trip", delay, "their_round_trip", b.peers[successors[0]].report.QuorumDelay)
 	}
 	b.mayLeadAt = b.env.Now() + slownessPenalty
 	b.config.HandOver(successors)

@@ -14,7 +14,7 @@ type Utilization int64
 // LoadProbe asks for a LoadReport. The leader sends it to the preferred
 // gateways, and each voter to the other voters.
 type LoadProbe struct {
-	// SentAt is a reading of the sender's clock.
+	// SentAt is when the probe was due, on the sender's clock.
 	SentAt time.Duration
 	// Gateways is set by the leader. It lists the preferred gateways that answer and are ready.
 	Gateways []GatewayLoad
@@ -32,11 +32,10 @@ type GatewayLoad struct {
 
 // LoadReport answers the LoadProbe that was sent at ProbeSentAt.
 type LoadReport struct {
-	ProbeSentAt time.Duration
-	// GatewayLoad repeats IsSlow from the latest probe, for a new leader.
-	GatewayLoad
-	CoreCount uint32
-	IsReady   bool
+	ProbeSentAt            time.Duration
+	Utilization            Utilization
+	CoreCount, ClientCount uint32
+	IsReady                bool
 	// Clients are some of the clients that may move, heaviest first.
 	Clients []ClientLoad
 	// QuorumDelay is the round trip within which a majority of the voters answers
@@ -79,7 +78,8 @@ func (g *GatewayLoad) Code(c *Codec) {
 // Code implements Codable.
 func (m *LoadReport) Code(c *Codec) {
 	c.Varint((*int64)(&m.ProbeSentAt))
-	m.GatewayLoad.Code(c)
+	c.Varint((*int64)(&m.Utilization))
+	CodeUint(c, &m.ClientCount)
 	CodeUint(c, &m.CoreCount)
 	c.Bool(&m.IsReady, &m.CanLead)
 	CodeSlice(c, &m.Clients, (*ClientLoad).Code)

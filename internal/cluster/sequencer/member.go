@@ -61,6 +61,7 @@ type member struct {
 	// deterministic, only a leader ticks, and these fields time elections.
 	leaderContactTime time.Duration
 	campaignTime      time.Duration
+	timersAdvancedAt  time.Duration
 	// campaignCount counts the campaigns since a leader was last known.
 	campaignCount int
 
@@ -76,7 +77,7 @@ type contact struct {
 
 func newMember(s *Sequencer) (*member, error) {
 	m := &member{env: s.env, config: &s.config, log: s.log, state: s.state, roster: &s.roster, fences: s.fences, id: s.memberID, contacts: map[uint64]contact{}}
-	m.nextProbeTimes = map[uint64]time.Duration{}
+	m.nextProbeTimes, m.timersAdvancedAt = map[uint64]time.Duration{}, s.env.Now()
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        m.id,
 		HeartbeatTick:             1,
@@ -126,8 +127,20 @@ func (m *member) scheduleCampaign(minDelay time.Duration) {
 	m.campaignTime = m.env.Now() + minDelay + time.Duration(m.env.Random().Int64N(int64(m.config.ElectionTimeout/2)))
 }
 
+// discountStall counts at most one heartbeat interval between two flushes as the
+// leader's silence. A member that did not run could not receive heartbeats, and
+// voters that share a host or start the same work stall together.
+func (m *member) discountStall(now time.Duration) {
+	stall := now - m.timersAdvancedAt - m.config.ElectionTimeout/heartbeatsPerElectionTimeout
+	if m.timersAdvancedAt = now; stall > 0 {
+		m.leaderContactTime = min(m.leaderContactTime+stall, now)
+		m.campaignTime = max(m.campaignTime, min(m.campaignTime+stall, now+m.config.ElectionTimeout*3/2))
+	}
+}
+
 func (m *member) advanceTimers(mayCampaign bool) {
 	now := m.env.Now()
+	m.discountStall(now)
 	m.expireSnapshotUploads()
 	if m.isRaftLeader() {
 		if m.nextHeartbeat.renewIfDue(now, m.config.ElectionTimeout/heartbeatsPerElectionTimeout) {

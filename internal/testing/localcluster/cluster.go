@@ -14,7 +14,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -75,8 +74,6 @@ type Node struct {
 type Cluster struct {
 	config  Config
 	network *proxyNetwork
-	// linkDelay is a time.Duration.
-	linkDelay atomic.Int64
 
 	mutex     sync.Mutex // guards the fields below
 	layout    layout

@@ -71,7 +71,7 @@ func (c *Cluster) openPeerAddress(address string) (advertised, listenAddress str
 		return "", "", err
 	}
 	c.resources = append(c.resources, listener)
-	go c.network.serveListener(delayingListener{listener, &c.linkDelay}, listenAddress)
+	go c.network.serveListener(listener, listenAddress)
 	return listener.Addr().String(), listenAddress, nil
 }
 

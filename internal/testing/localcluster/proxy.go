@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
 )
@@ -19,6 +20,8 @@ type proxyNetwork struct {
 	mutex       sync.Mutex
 	cutLinks    map[link]bool
 	connections map[*proxyConnection]struct{}
+	// roundTrips holds the added delays by peer address.
+	roundTrips map[string]time.Duration
 }
 
 // proxyConnection is one direction of a connection.
@@ -30,7 +33,7 @@ type proxyConnection struct {
 }
 
 func newProxyNetwork() *proxyNetwork {
-	return &proxyNetwork{cutLinks: map[link]bool{}, connections: map[*proxyConnection]struct{}{}}
+	return &proxyNetwork{cutLinks: map[link]bool{}, connections: map[*proxyConnection]struct{}{}, roundTrips: map[string]time.Duration{}}
 }
 
 // CutLink silently discards what node from sends to node to. The opposite
@@ -92,6 +95,7 @@ func (n *proxyNetwork) forwardConnection(source net.Conn, receiver, targetAddres
 	if err != nil {
 		return
 	}
+	target = n.delayConnection(target, link{from: hello.Node, to: receiver})
 	outward := n.addConnection(link{from: hello.Node, to: receiver}, source)
 	defer n.removeConnection(outward)
 	go func() {

@@ -1,0 +1,253 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/balance"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	slowMachineDelay = 100 * time.Millisecond
+	// warmUpTime fills the balancers' windows of round trips.
+	warmUpTime = 2 * time.Second
+	loadStep   = 10 * time.Millisecond
+)
+
+// modelClient stands for a stream that costs its gateway a percentage of its processor.
+type modelClient struct {
+	gateway     *process
+	registered  *balance.Client
+	loadPercent int
+	moveCount   int
+}
+
+func (s scenario) connectModelClient(gateway *node) *modelClient {
+	connected := &modelClient{gateway: gateway.process}
+	connected.registered, _ = gateway.process.clients.AddClient(balance.Assigned)
+	return connected
+}
+
+// runModelClients lets clients cause their load and follow advice for duration.
+func (s scenario) runModelClients(clients []*modelClient, duration time.Duration) {
+	for end := s.now + duration; s.now < end; s.advanceTime(loadStep) {
+		for _, client := range clients {
+			client.registered.AddCalls(client.loadPercent)
+			client.gateway.processorTime += loadStep * time.Duration(client.loadPercent) / 100
+			select {
+			case address := <-client.registered.Moves:
+				client.registered.Close()
+				client.gateway = s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return n.info.GRPCAddress == address })].process
+				client.registered, _ = client.gateway.clients.AddClient(balance.Assigned)
+				client.moveCount++
+			default:
+			}
+		}
+	}
+}
+
+func countUsedGateways(clients []*modelClient) int {
+	used := map[*process]bool{}
+	for _, client := range clients {
+		used[client.gateway] = true
+	}
+	return len(used)
+}
+
+// setMachineDelay delays everything that slow sends.
+func (s scenario) setMachineDelay(slow *node, delay time.Duration) {
+	for _, other := range s.nodes {
+		s.network.getLink(slow.info.ID, other.info.ID).extraLatency = delay
+	}
+}
+
+func (s scenario) listSlowGateways() (slow []protocol.NodeID) {
+	for _, gateway := range s.getGateway().clients.GetGateways() {
+		if gateway.IsSlow {
+			slow = append(slow, gateway.Node)
+		}
+	}
+	return slow
+}
+
+// measureAppendLatency returns the longest time that one of several appends takes.
+func (s scenario) measureAppendLatency() (longest time.Duration) {
+	for range 10 {
+		startTime := s.now
+		s.requireCommit(s.buildAppend())
+		longest = max(longest, s.now-startTime)
+	}
+	return longest
+}
+
+// requireStableFor fails if the term changes, or a node is judged slow, while disturb runs repeatedly for duration.
+func (s scenario) requireStableFor(duration time.Duration, disturb func()) {
+	leader := s.findLeader()
+	term := leader.process.sequencer.Status().Term
+	for end := s.now + duration; s.now < end; {
+		disturb()
+	}
+	s.Equal(term, leader.process.sequencer.Status().Term)
+	s.Zero(s.counters["balance.slow_leader"] + s.counters["balance.slow_gateway"])
+}
+
+func TestClientsSpreadBeforeAndUnderLoad(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 8), func(s scenario) {
+		gateways := s.nodes[6:]
+		var clients []*modelClient
+		for range 2 * len(gateways) {
+			clients = append(clients, s.connectModelClient(gateways[0]))
+		}
+		s.runModelClients(clients, time.Second)
+		s.Equal(len(gateways), countUsedGateways(clients))
+
+		// Both clients of three gateways become busy.
+		busy := slices.DeleteFunc(slices.Clone(clients), func(client *modelClient) bool { return !slices.Contains(gateways[:3], client.gateway.node) })
+		s.Len(busy, 6)
+		for _, client := range busy {
+			client.loadPercent, client.moveCount = 63, 0
+		}
+		s.runModelClients(clients, time.Second)
+		s.Equal(len(busy), countUsedGateways(busy))
+
+		s.runModelClients(clients, 2*time.Second)
+		planCount := s.counters["balance.clients_moved"]
+		s.runModelClients(clients, 15*time.Second)
+		s.Equal(planCount, s.counters["balance.clients_moved"])
+		for _, client := range busy {
+			s.LessOrEqual(client.moveCount, 1)
+		}
+	})
+}
+
+func TestSlowLeaderHandsOver(t *testing.T) {
+	for name, roles := range map[string][]protocol.Roles{"shared roles": repeatRoles(allRoles, 3), "separate roles": listSeparateRoles(5, 3, 3)} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, roles, func(s scenario) {
+				s.advanceTime(warmUpTime)
+				slow := s.findLeader()
+				s.setMachineDelay(slow, slowMachineDelay)
+				s.advanceTime(3 * time.Second)
+				successor := s.findLeader()
+				s.NotContains([]*node{nil, slow}, successor)
+				if s.getGateway().node != slow {
+					s.Less(s.measureAppendLatency(), slowMachineDelay)
+				}
+				s.advanceTime(10 * time.Second)
+				s.Same(successor, s.findLeader())
+				s.Equal(1, s.counters["balance.slow_leader"])
+				s.setMachineDelay(slow, 0)
+			})
+		})
+	}
+}
+
+func TestStarvedLeaderHandsOver(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 3), func(s scenario) {
+		s.advanceTime(warmUpTime)
+		starved := s.findLeader()
+		for end := s.now + 4*time.Second; s.now < end; s.advanceTime(20 * time.Millisecond) {
+			resume := starved.process.pauseProcess()
+			s.advanceTime(s.drawDuration(slowMachineDelay, slowMachineDelay*3/2))
+			resume()
+		}
+		s.NotContains([]*node{nil, starved}, s.findLeader())
+	})
+}
+
+// The followers' disks form the quorum.
+func TestSlowLeaderDiskDelaysNoAppend(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 1), func(s scenario) {
+		s.requireCommit(s.buildAppend())
+		slow := s.findLeader()
+		slow.extraSyncLatency = slowMachineDelay
+		s.Less(s.measureAppendLatency(), slowMachineDelay/2)
+		slow.extraSyncLatency = 0
+	})
+}
+
+func TestSlowGatewayStaysMarkedAcrossAChangeOfLeader(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 4), func(s scenario) {
+		s.advanceTime(warmUpTime)
+		slow := s.nodes[6]
+		client := s.connectModelClient(slow)
+		s.setMachineDelay(slow, slowMachineDelay)
+		s.advanceTime(2 * time.Second)
+		s.NotContains([]string{"", slow.info.GRPCAddress}, client.registered.GetFallback())
+		client.registered.Close()
+
+		others := []*modelClient{s.connectModelClient(s.nodes[7]), s.connectModelClient(s.nodes[7]), s.connectModelClient(s.nodes[7]), s.connectModelClient(s.nodes[7])}
+		s.startHandover(s.findLeader().process)
+		for range 100 {
+			s.runModelClients(others, 50*time.Millisecond)
+			s.Equal([]protocol.NodeID{slow.info.ID}, s.listSlowGateways())
+		}
+		s.False(slices.ContainsFunc(others, func(other *modelClient) bool { return other.gateway == slow.process }))
+
+		s.setMachineDelay(slow, 0)
+		s.advanceTime(35 * time.Second)
+		s.Empty(s.listSlowGateways())
+	})
+}
+
+func TestUniformDelayAndNoiseMoveNothing(t *testing.T) {
+	runScenario(t, listSeparateRoles(5, 3, 4), func(s scenario) {
+		s.advanceTime(warmUpTime)
+		for _, baseDelay := range []time.Duration{0, slowMachineDelay / 2, 0} {
+			s.requireStableFor(5*time.Second, func() {
+				for _, n := range s.nodes {
+					s.setMachineDelay(n, baseDelay+s.drawDuration(time.Microsecond, 15*time.Millisecond))
+				}
+				s.advanceTime(100 * time.Millisecond)
+			})
+		}
+	})
+}
+
+func TestPauseOfOneGatewayDoesNotMakeItSlow(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 4), func(s scenario) {
+		s.advanceTime(warmUpTime)
+		s.requireStableFor(5*time.Second, func() {
+			resume := s.nodes[6].process.pauseProcess()
+			s.advanceTime(2 * time.Second)
+			resume()
+			s.advanceTime(time.Second)
+		})
+	})
+}
+
+// Voters that share a host, or that start the same work at once, stall together.
+func TestSimultaneousStallsCauseNoElection(t *testing.T) {
+	runScenario(t, listSeparateRoles(5, 3, 1), func(s scenario) {
+		s.requireStableFor(10*time.Second, func() {
+			leader := s.findLeader()
+			s.NotNil(leader)
+			resumeLeader := leader.process.pauseProcess()
+			var resumes []func()
+			for _, voter := range s.nodes[:5] {
+				resumes = append(resumes, voter.process.pauseProcess())
+			}
+			s.advanceTime(600 * time.Millisecond)
+			for _, resume := range resumes {
+				resume()
+			}
+			s.advanceTime(100 * time.Millisecond)
+			resumeLeader()
+			s.advanceTime(time.Second)
+		})
+	})
+}
+
+func TestCommitsResumeWithinASecondOfALeaderLoss(t *testing.T) {
+	runScenario(t, listSeparateRoles(5, 3, 1), func(s scenario) {
+		for range 10 {
+			s.requireCommit(s.buildAppend())
+			reconnect := s.isolateNodes(s.findLeader())
+			s.Less(s.measureAppendLatency(), time.Second)
+			reconnect()
+			s.waitUntilConverged()
+		}
+	})
+}
