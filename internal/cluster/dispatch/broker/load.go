@@ -12,8 +12,8 @@ const (
 
 	// recentKeyCount is the number of samples among which sharing is detected.
 	recentKeyCount = 1 << 14
-	// Routing starts when one sample in sharingDivisor has a key that another member used
-	// last. It stops at half of that, but only after sharingSampleCount samples.
+	// Routing starts when one sample in sharingDivisor has a key that another member has
+	// used. It stops at half of that, but only after sharingSampleCount samples.
 	sharingDivisor     = 32
 	sharingSampleCount = 2048
 )
@@ -66,16 +66,28 @@ func (l *routeLoad) handleTick(table *tagstorev1.RoutingTable) bool {
 // sharingEstimator tells whether routing pays. If no other member uses a command's
 // route item, an owner has no state to offer, and forwarding only adds four hops.
 type sharingEstimator struct {
-	recent                   [recentKeyCount]struct{ fingerprint, rank uint16 }
+	recent                   [recentKeyCount]recentKey
 	sampleCount, sharedCount int
+}
+
+type recentKey struct {
+	fingerprint uint16
+	// rank is that of the last member, modulo 256. The key counts as shared for credit more
+	// samples, since those of one member arrive together.
+	rank, credit uint8
 }
 
 func (e *sharingEstimator) recordKey(key uint64, rank uint32) {
 	entry, fingerprint := &e.recent[key%recentKeyCount], uint16(key>>48)|1
-	if entry.fingerprint == fingerprint && entry.rank != uint16(rank) {
+	if entry.fingerprint != fingerprint {
+		*entry = recentKey{fingerprint: fingerprint, rank: uint8(rank)}
+	} else if entry.rank != uint8(rank) {
+		entry.rank, entry.credit = uint8(rank), tagstorev1.MaxRouteSampleCount
+	}
+	if entry.credit > 0 {
+		entry.credit--
 		e.sharedCount++
 	}
-	entry.fingerprint, entry.rank = fingerprint, uint16(rank)
 	if e.sampleCount++; e.sampleCount == 2*sharingSampleCount {
 		e.sampleCount, e.sharedCount = sharingSampleCount, e.sharedCount/2
 	}

@@ -1,0 +1,228 @@
+package broker_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startHotTag returns a settled group of six members, of which four are owners, and the owner of its only tag.
+func startHotTag(t *testing.T) (*network, *member) {
+	n := newNetwork(t, 5, 6, func() string { return "hot" })
+	n.run(4 * time.Second)
+	n.run(time.Second)
+	return n, n.getOwner("hot")
+}
+
+func TestNoMemberButTheOwnerEverRunsAHotItem(t *testing.T) {
+	n := newNetwork(t, 5, 6, func() string { return "hot" })
+	n.run(3 * time.Second)
+	n.getOwner("hot")
+	require.Less(t, n.maxLatency, 100*time.Millisecond)
+}
+
+func TestBusyStreamsSendOncePerEpochAndPauseOncePerDirection(t *testing.T) {
+	n, _ := startHotTag(t)
+	// Each member has one busy stream at 200 frames/s each way, and up to two with heartbeats only.
+	require.LessOrEqual(t, n.frameCount, 6*2*(200+2*10))
+	// Each direction takes two hops, on average half an epoch at the sender, and the arrival margin.
+	const forwardedLatency = commitDuration + 2*(2*oneWayDelay+2500*time.Microsecond+2*time.Millisecond)
+	require.Less(t, n.totalLatency/time.Duration(n.answerCount), (5*forwardedLatency+commitDuration)/6)
+}
+
+func TestIdleStreamsSendAtOnce(t *testing.T) {
+	n, _ := startHotTag(t)
+	n.arrivalInterval = 333 * time.Millisecond
+	n.run(time.Second)
+	n.run(5 * time.Second)
+	require.Less(t, n.totalLatency/time.Duration(n.answerCount), commitDuration+4*(oneWayDelay+stepDuration))
+}
+
+func TestLostOwnerIsReplacedFromASnapshot(t *testing.T) {
+	for name, loseOwner := range map[string]func(*network, *member){
+		"Killed": (*network).removeMember,
+		"Paused": func(_ *network, m *member) { m.isPaused = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, owner := startHotTag(t)
+			lostAt := n.now
+			loseOwner(n, owner)
+			n.run(time.Second)
+			successor := n.getOwner("hot")
+			require.Less(t, n.maxLatency, 700*time.Millisecond)
+			require.Positive(t, n.resentCount)
+			snapshot := successor.snapshots[buildItems("hot")[0].Key]
+			require.Equal(t, "hot", string(snapshot.Data))
+			require.Greater(t, time.Duration(snapshot.Position), lostAt-time.Second)
+
+			owner.isPaused = false
+			n.run(time.Second)
+			n.run(time.Second)
+			require.Same(t, successor, n.getOwner("hot"), "a hot item does not move back")
+		})
+	}
+}
+
+func TestAnyLostGatewayMovesNoItem(t *testing.T) {
+	for index := range 5 {
+		n, owner := startHotTag(t)
+		lost, table := n.gateways[index], owner.table
+		lost.isPaused = true
+		for range 2 {
+			n.run(3 * time.Second)
+			require.Same(t, owner, n.getOwner("hot"))
+			require.Less(t, n.maxLatency, 700*time.Millisecond)
+			// The cluster map marks the gateway as down.
+			n.publishGateways(slices.Delete(slices.Clone(n.gateways), index, index+1))
+		}
+		require.Equal(t, table.Slots, owner.table.Slots)
+		require.Len(t, owner.table.Relays, 2, "the group has a standby again")
+
+		n.removeMember(owner)
+		n.run(time.Second)
+		require.Contains(t, n.getOwner("hot").snapshots, buildItems("hot")[0].Key)
+	}
+}
+
+func TestCommandsRunLocallyWhileNoGatewayAnswers(t *testing.T) {
+	n, owner := startHotTag(t)
+	for _, g := range n.gateways {
+		g.extraDelay = time.Hour
+	}
+	n.run(4 * time.Second)
+	require.Len(t, n.executions["hot"], 6)
+	require.Less(t, n.maxLatency, 3*time.Second)
+	n.run(time.Second)
+	require.Equal(t, commitDuration, n.maxLatency)
+
+	for _, g := range n.gateways {
+		g.extraDelay = 0
+	}
+	n.run(3 * time.Second)
+	n.run(time.Second)
+	require.Same(t, owner, n.getOwner("hot"), "the members bring their table back")
+}
+
+func TestRollingRestartResendsNothingAndMovesTheHotItemOnce(t *testing.T) {
+	n, owner := startHotTag(t)
+	moveCount := 0
+	for _, old := range slices.Clone(n.members) {
+		n.addMember()
+		n.run(500 * time.Millisecond)
+		if successor := n.getOwner("hot"); successor != owner {
+			owner, moveCount = successor, moveCount+1
+		}
+		old.hasNoCallers = true
+		old.router.Leave()
+		for len(old.running) > 0 || !old.router.IsDrained() {
+			n.run(stepDuration)
+			require.Zero(t, n.resentCount)
+		}
+		n.removeMember(old)
+		n.run(100 * time.Millisecond)
+		require.Zero(t, n.resentCount)
+		require.Less(t, n.maxLatency, 2*commitDuration)
+	}
+	require.LessOrEqual(t, moveCount, 1)
+}
+
+func TestSlowOwnerLosesItsItems(t *testing.T) {
+	n, owner := startHotTag(t)
+	owner.extraDelay = 100 * time.Millisecond
+	n.run(4 * time.Second)
+	n.run(time.Second)
+	require.NotSame(t, owner, n.getOwner("hot"))
+}
+
+func TestSlowRelayLosesItsTrafficAndNoItemMoves(t *testing.T) {
+	n, owner := startHotTag(t)
+	relay := n.listUsedRelays()[0]
+	relay.extraDelay = 100 * time.Millisecond
+	n.run(4 * time.Second)
+	require.Zero(t, n.resentCount)
+	n.run(10 * time.Second)
+	require.NotContains(t, n.listUsedRelays(), relay)
+	require.Same(t, owner, n.getOwner("hot"))
+}
+
+func TestRelaysFollowTheBytesAndAvoidTheGatewayOfTheHotOwner(t *testing.T) {
+	n := newNetwork(t, 5, 7, func() string { return "hot" })
+	n.arrivalInterval = stepDuration
+	n.run(time.Second)
+	// The owner now appends through the relay.
+	ownerGateway := n.listUsedRelays()[0]
+	n.getOwner("hot").router.SetAppendAddress(ownerGateway.address.Address)
+	// Six members forward 2,000 commands/s each.
+	for _, step := range []struct{ paddingBytes, relayCount int }{{0, 1}, {7000, 3}, {0, 1}} {
+		n.paddingBytes = step.paddingBytes
+		n.run(2500 * time.Millisecond)
+		require.Zero(t, n.resentCount)
+		n.run(100 * time.Millisecond)
+		require.Len(t, n.listUsedRelays(), step.relayCount)
+		require.NotContains(t, n.listUsedRelays(), ownerGateway)
+	}
+}
+
+func TestHotOwnerGivesUpItsOtherItems(t *testing.T) {
+	var n *network
+	n = newNetwork(t, 3, 8, func() string {
+		if n.random.IntN(2) == 0 {
+			return "hot"
+		}
+		return fmt.Sprint("cold", n.random.IntN(2000))
+	})
+	n.arrivalInterval = stepDuration
+	n.run(3 * time.Second)
+	hotOwner, version := n.getOwner("hot"), n.members[0].table.Version
+	n.run(3 * time.Second)
+	require.Equal(t, version, n.members[0].table.Version, "a steady load moves nothing")
+	coldCounts := map[*member]int{}
+	for tag, counts := range n.executions {
+		if owner := n.getOwner(tag); tag != "hot" {
+			coldCounts[owner] += counts[owner]
+		}
+	}
+	const coldCount = 8 * 1000 * 3
+	require.Less(t, coldCounts[hotOwner], coldCount/50)
+	delete(coldCounts, hotOwner)
+	require.Len(t, coldCounts, 3)
+	for _, count := range coldCounts {
+		require.InEpsilon(t, coldCount/3, count, 0.25)
+	}
+}
+
+func TestItemsThatAreHotTogetherHaveOneOwner(t *testing.T) {
+	for commandWidth, expectedOwnerCount := range map[int]int{1: 4, 3: 1} {
+		var n *network
+		n = newNetwork(t, 3, 4, func() (tags string) {
+			for _, index := range n.random.Perm(8)[:commandWidth] {
+				tags += fmt.Sprint(" account", index)
+			}
+			return tags
+		})
+		n.arrivalInterval = stepDuration
+		n.run(2 * time.Second)
+		n.run(time.Second)
+		owners := map[*member]bool{}
+		for tag := range n.executions {
+			owners[n.getOwner(tag)] = true
+		}
+		require.Len(t, owners, expectedOwnerCount)
+	}
+}
+
+func TestRoutingIsOffWhileMembersShareNoItems(t *testing.T) {
+	var n *network
+	n = newNetwork(t, 3, 6, func() string { return fmt.Sprint("account", n.lastKey) })
+	n.run(2 * time.Second)
+	n.run(time.Second)
+	require.Empty(t, n.listUsedRelays())
+
+	n.newCommand = func() string { return "hot" }
+	n.run(300 * time.Millisecond)
+	n.run(time.Second)
+	n.getOwner("hot")
+}

@@ -1,0 +1,342 @@
+package router
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/decide"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const peerSessionID, peerMemberID = 7, 8
+
+var (
+	testFold    = &decide.Fold{CodeHash: 1}
+	testGateway = &tagstorev1.GatewayAddress{Id: 1, Address: "gateway"}
+)
+
+// fakeExecutor records its input.
+type fakeExecutor struct {
+	Executor
+	submitted []*decide.Command
+	token     dcb.FenceToken
+}
+
+func (e *fakeExecutor) Submit(command *decide.Command)       { e.submitted = append(e.submitted, command) }
+func (e *fakeExecutor) ObservePosition(uint64)               {}
+func (e *fakeExecutor) GetPosition() uint64                  { return 0 }
+func (e *fakeExecutor) GetFenceToken() dcb.FenceToken        { return e.token }
+func (e *fakeExecutor) RaiseFenceToken(token dcb.FenceToken) { e.token = token }
+
+// fixture plays the gateway of a router whose peer owns every item.
+type fixture struct {
+	*Router
+	t         *testing.T
+	executor  fakeExecutor
+	sessionID SessionID
+	now       time.Duration
+}
+
+// convertText is the codec of both directions.
+func convertText(text string) (string, error) {
+	if text == "invalid" {
+		return "", errors.New("invalid")
+	}
+	return text, nil
+}
+
+func encodeText(value any) ([]byte, error) {
+	text, err := convertText(value.(string))
+	return []byte(text), err
+}
+
+func newUnconnectedFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, executor: fakeExecutor{token: dcb.NewFenceToken(1)}}
+	f.Router = New(Config{Executor: &f.executor, Random: rand.New(rand.NewPCG(1, 2)), OwnerCount: 1, EncodeCommand: encodeText, EncodeResult: encodeText})
+	f.sessionID = f.flushEpoch().Opened[0].ID
+	return f
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := newUnconnectedFixture(t)
+	f.receiveFrame(&tagstorev1.GatewayFrame{Coordinator: testGateway})
+	f.sessionID = f.flushEpoch().Opened[0].ID
+	f.receiveFrame(&tagstorev1.GatewayFrame{
+		Joined: []*tagstorev1.PeerSession{{SessionId: peerSessionID, MemberId: peerMemberID}}, Table: newTable(1, peerMemberID),
+	})
+	return f
+}
+
+func newTable(version, owner uint64) *tagstorev1.RoutingTable {
+	return &tagstorev1.RoutingTable{
+		Version: version, Owners: []uint64{owner}, Slots: make([]uint32, tagstorev1.SlotCount), IsRouting: true,
+		Relays: []*tagstorev1.GatewayAddress{testGateway}, ActiveRelayCount: 1,
+	}
+}
+
+func newItems(tags ...string) (items []decide.Item) {
+	for _, tag := range tags {
+		items = append(items, decide.NewItem(testFold, []string{tag}))
+	}
+	return items
+}
+
+func (f *fixture) receiveFrame(message *tagstorev1.GatewayFrame) {
+	frame, err := Decoder{
+		DecodeResult: func(data []byte) (any, error) { return convertText(string(data)) },
+		DecodeCommand: func(data []byte) (any, []decide.Item, error) {
+			value, err := convertText(string(data))
+			return value, newItems("hot"), err
+		},
+	}.DecodeFrame(message, f.now)
+	require.NoError(f.t, err)
+	f.Receive(f.sessionID, frame)
+}
+
+func (f *fixture) receiveBatch(batch *tagstorev1.CommandBatch) {
+	payload, err := batch.MarshalVT()
+	require.NoError(f.t, err)
+	f.receiveFrame(&tagstorev1.GatewayFrame{Batches: []*tagstorev1.RelayedBatch{{SessionId: peerSessionID, Payload: payload}}})
+}
+
+func (f *fixture) receiveReply(reply *tagstorev1.RoutedReply) {
+	f.receiveBatch(&tagstorev1.CommandBatch{Replies: []*tagstorev1.RoutedReply{reply}})
+}
+
+func (f *fixture) flushEpoch() *Output {
+	f.now += 2 * tagstorev1.RoutingEpoch
+	return f.Flush(f.now)
+}
+
+// takeSent returns all that the router sends to its peer.
+func (f *fixture) takeSent() *tagstorev1.CommandBatch {
+	sent := &tagstorev1.CommandBatch{}
+	for _, outgoing := range f.flushEpoch().Frames {
+		for _, batch := range outgoing.Frame.Batches {
+			require.NoError(f.t, sent.UnmarshalVT(batch.Payload))
+		}
+	}
+	return sent
+}
+
+func (f *fixture) submitCommand(call decide.Call, value string) *decide.Command {
+	command := &decide.Command{Value: value, Items: newItems("hot"), Key: "key", Call: call}
+	f.Submit(command)
+	return command
+}
+
+func newRoutedCommand() *tagstorev1.RoutedCommand {
+	return &tagstorev1.RoutedCommand{Id: 3, Command: []byte("command"), IdempotencyKey: []byte("key"), FenceLogIndex: 1, FoldsHash: hashFolds(newItems("hot"))}
+}
+
+// Each answer goes through the owner's encoder and the origin's decoder.
+func TestAnswerReachesTheOriginOrMakesItRunTheCommand(t *testing.T) {
+	overloaded := &dcb.Error{Code: dcb.CodeOverloaded, Message: "full", RetryAfter: time.Second}
+	for name, test := range map[string]struct {
+		answer                        decide.Answer
+		runsAtOrigin, hasMaybeWritten bool
+	}{
+		"Committed":          {answer: decide.Answer{Verdict: decide.Committed, Result: "ok", EncodedResult: []byte("ok"), DecidedAt: 5, EventCount: 2}},
+		"Refused":            {answer: decide.Answer{Verdict: decide.Refused, Result: "no", EncodedResult: []byte("no"), DecidedAt: 5}},
+		"RepeatedEmpty":      {answer: decide.Answer{Verdict: decide.Repeated, EncodedResult: []byte{}, EventCount: 1}},
+		"RepeatedResultless": {answer: decide.Answer{Verdict: decide.Repeated, EventCount: 1}},
+		"KeyReused":          {answer: decide.Answer{Verdict: decide.KeyReused, EncodedResult: []byte("other"), EventCount: 1}},
+		"TransientError":     {answer: decide.Answer{Err: overloaded}},
+		"WrappedError":       {answer: decide.Answer{Err: fmt.Errorf("wrapped: %w", overloaded)}, runsAtOrigin: true},
+		"DeciderError":       {answer: decide.Answer{Verdict: decide.Refused, Result: "", Err: overloaded}, runsAtOrigin: true},
+		"UnencodableResult":  {decide.Answer{Verdict: decide.Committed, Result: "invalid", EventCount: 1}, true, true},
+		"UndecodableResult":  {decide.Answer{Verdict: decide.Committed, EncodedResult: []byte("invalid"), EventCount: 1}, true, true},
+		"OversizedResult":    {decide.Answer{Verdict: decide.Committed, Result: strings.Repeat("x", MaxPayloadBytes+1), EventCount: 1}, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			origin, owner := newFixture(t), newFixture(t)
+			command := origin.submitCommand(t.Context(), "command")
+			owner.receiveBatch(origin.takeSent())
+			run := owner.executor.submitted[0]
+			test.answer.ExecutionCount = 2
+			run.Answer = test.answer
+			owner.HandleAnswer(run)
+			origin.receiveBatch(owner.takeSent())
+			if answered := origin.flushEpoch().Answered; test.runsAtOrigin {
+				require.Empty(t, answered)
+				require.Equal(t, []*decide.Command{command}, origin.executor.submitted)
+				require.Equal(t, 2, command.Answer.ExecutionCount)
+				require.Equal(t, test.hasMaybeWritten, command.MayHaveCommitted)
+				require.Equal(t, test.hasMaybeWritten, command.KeyMayBeUsed)
+			} else {
+				require.Equal(t, []*decide.Command{command}, answered)
+				require.Equal(t, test.answer, command.Answer)
+			}
+		})
+	}
+}
+
+func TestOwnerGetsTheKeyAndTheTokenOfTheOrigin(t *testing.T) {
+	origin, owner := newFixture(t), newFixture(t)
+	sent := decide.Command{
+		Value: "command", Items: newItems("hot"), Call: t.Context(), Key: "key", KeyCreatedAfter: 4, Hash: 9, KeyMayBeUsed: true, MayHaveCommitted: true,
+	}
+	origin.Submit(new(sent))
+	owner.receiveBatch(origin.takeSent())
+	run := owner.executor.submitted[0]
+	sent.Call, sent.IsForwarded, sent.FenceToken = run.Call, true, origin.executor.token
+	require.Equal(t, sent, *run)
+
+	owner.executor.token, run.Answer = dcb.FenceToken{Position: 6, LogIndex: 7}, decide.Answer{Verdict: decide.TokenOutdated}
+	owner.HandleAnswer(run)
+	origin.receiveBatch(owner.takeSent())
+	owner.receiveBatch(origin.takeSent())
+	require.Equal(t, owner.executor.token, owner.executor.submitted[1].FenceToken)
+}
+
+func TestEndedCallGetsNoNewToken(t *testing.T) {
+	f := newFixture(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	command := f.submitCommand(ctx, "command")
+	id := f.takeSent().Commands[0].Id
+	cancel()
+	f.receiveReply(&tagstorev1.RoutedReply{Id: id, Kind: tagstorev1.ReplyKind_REPLY_KIND_TOKEN_OUTDATED, FencePosition: 9})
+	require.ErrorIs(t, command.Answer.Err, context.Canceled)
+	require.Empty(t, f.takeSent().Commands)
+}
+
+func TestLateReplyDoesNotAnswerAnotherCommand(t *testing.T) {
+	f := newFixture(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	abandoned := f.submitCommand(ctx, "abandoned")
+	id := f.takeSent().Commands[0].Id
+	cancel()
+	f.Tick()
+	require.Equal(t, []*decide.Command{abandoned}, f.flushEpoch().Answered)
+	require.ErrorIs(t, abandoned.Answer.Err, context.Canceled)
+	f.submitCommand(t.Context(), "next")
+	for _, id := range []uint64{id, id, 1 << 40} {
+		f.receiveReply(&tagstorev1.RoutedReply{Id: id, Kind: tagstorev1.ReplyKind_REPLY_KIND_COMMITTED})
+	}
+	require.Empty(t, f.flushEpoch().Answered)
+}
+
+func TestLostLinkResendsInOrderAndEndsTheCallsOfItsPeer(t *testing.T) {
+	f := newFixture(t)
+	f.submitCommand(t.Context(), "answered")
+	first := f.submitCommand(t.Context(), "first")
+	f.receiveReply(&tagstorev1.RoutedReply{Id: f.takeSent().Commands[0].Id, Kind: tagstorev1.ReplyKind_REPLY_KIND_REFUSED})
+	second := f.submitCommand(t.Context(), "second")
+	f.receiveBatch(&tagstorev1.CommandBatch{Commands: []*tagstorev1.RoutedCommand{newRoutedCommand()}})
+	inbound := f.executor.submitted[0]
+	f.receiveFrame(&tagstorev1.GatewayFrame{LeftSessionIds: []uint64{peerSessionID}})
+	require.Error(t, inbound.Call.Err())
+	unsent := f.submitCommand(t.Context(), "unsent")
+	f.receiveFrame(&tagstorev1.GatewayFrame{Table: newTable(2, f.memberID)})
+	require.Equal(t, []*decide.Command{inbound, first, second, unsent}, f.executor.submitted)
+	require.True(t, first.MayHaveCommitted && first.KeyMayBeUsed && first.IsOwned)
+	require.False(t, unsent.MayHaveCommitted)
+}
+
+func TestCommandThatCannotTravelRunsAtItsOrigin(t *testing.T) {
+	f := newFixture(t)
+	f.submitCommand(t.Context(), "invalid")
+	f.submitCommand(t.Context(), strings.Repeat("x", MaxPayloadBytes+1))
+	require.Len(t, f.executor.submitted, 2)
+	for _, corrupt := range []func(*tagstorev1.RoutedCommand){
+		func(c *tagstorev1.RoutedCommand) { c.Command = []byte("invalid") },
+		func(c *tagstorev1.RoutedCommand) { c.FoldsHash++ },
+		func(c *tagstorev1.RoutedCommand) { c.RouteIndex = 1 },
+		func(c *tagstorev1.RoutedCommand) { c.IdempotencyKey = nil },
+		func(c *tagstorev1.RoutedCommand) { c.FenceLogIndex = 0 },
+	} {
+		command := newRoutedCommand()
+		corrupt(command)
+		f.receiveBatch(&tagstorev1.CommandBatch{Commands: []*tagstorev1.RoutedCommand{command}})
+		require.Equal(t, tagstorev1.ReplyKind_REPLY_KIND_UNSPECIFIED, f.takeSent().Replies[0].Kind)
+	}
+	require.Len(t, f.executor.submitted, 2)
+}
+
+func TestCommandWaitsBrieflyForTheTableOfItsSender(t *testing.T) {
+	for expectedOwnership, release := range map[bool]func(*fixture){
+		true:  func(f *fixture) { f.receiveFrame(&tagstorev1.GatewayFrame{Table: newTable(2, f.memberID)}) },
+		false: (*fixture).Tick,
+	} {
+		f, command := newFixture(t), newRoutedCommand()
+		command.TableVersion = 2
+		f.receiveBatch(&tagstorev1.CommandBatch{Commands: []*tagstorev1.RoutedCommand{command}})
+		f.Tick()
+		require.Empty(t, f.executor.submitted)
+		release(f)
+		require.Equal(t, expectedOwnership, f.executor.submitted[0].IsOwned)
+	}
+}
+
+func TestBurstBeyondTheWindowWaitsAtItsOrigin(t *testing.T) {
+	const windowCount = ownerWindowBytes / MaxPayloadBytes
+	f, value := newFixture(t), strings.Repeat("x", MaxPayloadBytes)
+	for range windowCount + 2 {
+		f.submitCommand(t.Context(), value)
+	}
+	require.Len(t, f.takeSent().Commands, windowCount)
+	f.receiveReply(&tagstorev1.RoutedReply{Kind: tagstorev1.ReplyKind_REPLY_KIND_REFUSED})
+	require.Len(t, f.takeSent().Commands, 1)
+	f.Close(context.Canceled)
+	require.Len(t, f.flushEpoch().Answered, windowCount+1)
+}
+
+func TestCommandsDoNotWaitForAServerWithoutRouting(t *testing.T) {
+	f := newUnconnectedFixture(t)
+	f.submitCommand(t.Context(), "command")
+	require.Empty(t, f.executor.submitted)
+	f.EndSession(f.sessionID)
+	require.Len(t, f.executor.submitted, 1)
+}
+
+func TestProxyIsTriedOnlyUntilAnAdvertisedAddressHasWorked(t *testing.T) {
+	failSession := func(f *fixture) (usesProxy bool) {
+		f.EndSession(f.sessionID)
+		f.Tick()
+		opened := f.flushEpoch().Opened
+		opening := opened[slices.IndexFunc(opened, func(o Opening) bool { return o.Gateway != nil })]
+		f.sessionID = opening.ID
+		return opening.UsesProxy
+	}
+	require.False(t, failSession(newFixture(t)))
+	f := newUnconnectedFixture(t)
+	f.receiveFrame(&tagstorev1.GatewayFrame{Coordinator: testGateway})
+	f.sessionID = f.flushEpoch().Opened[0].ID
+	require.Equal(t, []bool{true, false, true}, []bool{failSession(f), failSession(f), failSession(f)})
+}
+
+func TestRouteIsTheHottestItemOfTheMostCommonFold(t *testing.T) {
+	promos := &decide.Fold{CodeHash: 2}
+	for name, test := range map[string]struct {
+		newItems                    func(unique string) []decide.Item
+		expectedRoute, expectedLink int
+	}{
+		"HotterItem":  {func(unique string) []decide.Item { return newItems(unique, "hot") }, 1, noItem},
+		"TwoHotItems": {func(string) []decide.Item { return newItems("hot", "other") }, 0, 1},
+		"HotNarrowItem": {func(string) []decide.Item {
+			return append(newItems("hot"), decide.NewItem(testFold, []string{"hot", "section"}))
+		}, 0, noItem},
+		"OptionalHotItem": {func(unique string) []decide.Item {
+			if !strings.HasSuffix(unique, "0") {
+				return newItems(unique)
+			}
+			return append([]decide.Item{decide.NewItem(promos, []string{"promo"})}, newItems(unique)...)
+		}, 1, noItem},
+	} {
+		chooser := routeChooser{folds: map[uint64]*foldFrequency{}}
+		var route, link int
+		for index := range 5001 {
+			route, link = chooser.chooseRoute(test.newItems(fmt.Sprint(index)))
+		}
+		require.Equal(t, [2]int{test.expectedRoute, test.expectedLink}, [2]int{route, link}, name)
+	}
+}
