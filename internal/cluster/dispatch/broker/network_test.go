@@ -135,10 +135,6 @@ func newRequest(memberID uint64) *tagstorev1.SessionRequest {
 	return &tagstorev1.SessionRequest{Decider: "test", MemberId: memberID}
 }
 
-func (n *network) getCoordinator() *gateway {
-	return n.gateways[n.gateways[0].broker.FindCoordinator(newRequest(1)).Id-1]
-}
-
 func (n *network) addMember() *member {
 	m := &member{host: n.newHost(), network: n, snapshots: map[uint64]decide.Snapshot{}}
 	m.router = router.New(router.Config{
