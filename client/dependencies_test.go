@@ -9,8 +9,8 @@ import (
 )
 
 func TestClientPackagesImportNoServerPackage(t *testing.T) {
-	const allowedImports = `^(github\.com/wildgate/tagstore/(client|dcb|proto|internal/runtime/(compression|paging|tcp))|` +
-		`google\.golang\.org|golang\.org/x|github\.com/(planetscale/vtprotobuf|cespare/xxhash|klauspost/compress))(/|$)`
+	const allowedImports = `^(github\.com/wildgate/tagstore/(client|dcb|proto|internal/decide|internal/runtime/(compression|paging|tcp))|` +
+		`google\.golang\.org|golang\.org/x|github\.com/(planetscale/vtprotobuf|cespare/xxhash|dchest/siphash|klauspost/compress))(/|$)`
 	output, err := exec.Command("go", "list", "-deps", "-f", "{{if not .Standard}}{{.ImportPath}}{{end}}", "./...").Output()
 	require.NoError(t, err)
 	importPaths := strings.Fields(string(output))

@@ -87,14 +87,17 @@ func listClonedFields(t reflect.Type) (indexes []int) {
 		return castValue[[]int](cached)
 	}
 	for i := range t.NumField() {
-		field := t.Field(i)
-		isHandle := !field.IsExported() && field.Type.Kind() == reflect.Pointer && field.Type.Elem().Kind() == reflect.Struct
-		if !isHandle && needsCloning(field.Type) {
+		if field := t.Field(i); !isHandle(field) && needsCloning(field.Type) {
 			indexes = append(indexes, i)
 		}
 	}
 	clonedFields.Store(t, indexes)
 	return indexes
+}
+
+// isHandle reports whether field points to a struct whose identity may matter.
+func isHandle(field reflect.StructField) bool {
+	return !field.IsExported() && field.Type.Kind() == reflect.Pointer && field.Type.Elem().Kind() == reflect.Struct
 }
 
 // accessField returns field i of an addressable struct, even if it is unexported.

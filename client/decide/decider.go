@@ -5,7 +5,11 @@
 // result depends on that coordination. See docs/contention.md.
 package decide
 
-import "github.com/wildgate/tagstore/dcb"
+import (
+	"log/slog"
+
+	"github.com/wildgate/tagstore/dcb"
+)
 
 // Decider holds the rules for one command type. Query and Decide must be pure
 // and fast: they may run several times per command, in any process with the
@@ -20,11 +24,14 @@ type Decider[Command, Result any] struct {
 	// Decide receives one state per item of Query, in order. Returning no
 	// events refuses the command, which writes nothing.
 	Decide func(command Command, states []State) ([]dcb.Event, Result, error)
+	// Limits is optional, and pure like Query. The store checks them with the command's events, as a
+	// second line of defense. A command that exceeds one fails with dcb.CodeLimitExceeded and writes nothing.
+	Limits func(command Command) []dcb.Limit
 	// RefusalsAreFinal has no effect: a refusal always stops the earlier runs of its command.
 	RefusalsAreFinal bool
 	// CommandCodec and ResultCodec serialize forwarded commands and their
 	// results. ResultCodec also decodes the results that earlier deploys stored
-	// with idempotency keys. The default is JSON.
+	// with idempotency keys. The defaults serve ordinary structs.
 	CommandCodec Codec[Command]
 	ResultCodec  Codec[Result]
 }
@@ -46,7 +53,7 @@ type Outcome[Result any] struct {
 }
 
 // Options tunes a registered decider. The zero value is the recommended one;
-// journal/decide.md gives what each mechanism gains. Set a Disable field only to
+// journal/decision-engine.md gives what each mechanism gains. Set a Disable field only to
 // measure that gain on another workload: answers are the same without the mechanism.
 type Options struct {
 	// CacheItemCount bounds the cached item states. The default is 131,072.
@@ -59,8 +66,12 @@ type Options struct {
 	DisableChains bool
 	// DisableForwarding runs every command in the process that received it.
 	DisableForwarding bool
-	// DisableTurns runs decisions without advisory turns on contended items.
+	// DisableTurns runs decisions without advisory locks on contended items.
 	DisableTurns bool
+	// DisableHandoffs takes a lock only once the previous holder's appends have committed.
+	DisableHandoffs bool
+	// Logger gets a warning when commands, results or states first leave the fast path. The default is slog.Default().
+	Logger *slog.Logger
 	// OnConflict, if set, observes each conflict of an append of this process:
 	// its condition, with the items in Query order, and the position of the
 	// conflicting event. It must not block.

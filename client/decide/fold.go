@@ -2,51 +2,51 @@ package decide
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"reflect"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/wildgate/tagstore/dcb"
-	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+	core "github.com/wildgate/tagstore/internal/decide"
 )
 
 // Fold reduces the events of a query item to a state of type S. States are
 // cached per Fold, so create each one once, not per command.
-type Fold[S any] struct{ untyped untypedFold }
+type Fold[S any] struct{ untyped core.Fold }
 
-type untypedFold struct {
-	id       uint64
-	types    []string
-	initial  any
-	apply    func(state any, event *dcb.Event) any
-	codeHash uint64
-	// isInternable: equal states may replace each other.
-	isInternable bool
+// foldFunctions is the core.Fold.Function of a Fold.
+type foldFunctions struct {
+	apply      func(state any, event *dcb.Event) any
+	stateCodec Codec[any]
 }
 
 // NewFold returns a fold over the events of the given types, or of all types
 // if none is given. It starts from the zero S. apply must be pure and must not
 // modify anything that state refers to: earlier states stay in use, so copy a
-// map or slice before changing it.
+// map or slice before changing it. If apply captures no variables, processes
+// pass the states of contended items to each other and save reading their events.
 func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *Fold[S] {
 	var initial S
-	return &Fold[S]{untypedFold{
-		id:       rand.Uint64(),
-		types:    slices.Clone(types),
-		initial:  initial,
-		apply:    func(state any, event *dcb.Event) any { return apply(castValue[S](state), event) },
-		codeHash: xxhash.Sum64String(fmt.Sprintf("%s %q", describeFunction(apply), types)),
-
-		isInternable: hasExactEquality(reflect.TypeFor[S]()),
+	offset := getFunctionOffset(apply)
+	isPortable := isInExecutable(offset)
+	if !isPortable {
+		offset = 0
+	}
+	return &Fold[S]{core.Fold{
+		Types: slices.Clone(types), Initial: initial,
+		CodeHash:   xxhash.Sum64String(fmt.Sprintf("%s %d %q", describeFunction(apply), offset, types)),
+		IsPortable: isPortable, HasExactEquality: hasExactEquality(reflect.TypeFor[S]()),
+		Function: &foldFunctions{
+			apply:      func(state any, event *dcb.Event) any { return apply(castValue[S](state), event) },
+			stateCodec: eraseCodec(Codec[S]{}, newBinaryCodec[S]()),
+		},
 	}}
 }
 
-// Select returns the item that folds the events that have all of tags.
-func (f *Fold[S]) Select(tags ...string) Item {
-	return Item{fold: &f.untyped, tags: tags, key: tagstorev1.HashTags(tags)}
-}
+// Select returns the item that folds the events that have all of tags. A
+// contended item is locked by its first tag, so put the most specific one first.
+func (f *Fold[S]) Select(tags ...string) Item { return Item{core.NewItem(&f.untyped, tags)} }
 
 // Get returns the value of state. It panics if state belongs to another fold.
 func (f *Fold[S]) Get(state State) S {
@@ -57,16 +57,11 @@ func (f *Fold[S]) Get(state State) S {
 }
 
 // Item is a query item together with its fold.
-type Item struct {
-	fold *untypedFold
-	tags []string
-	// key is the hash of tags.
-	key uint64
-}
+type Item struct{ item core.Item }
 
 // State is the folded value of an Item. Fold.Get unwraps it.
 type State struct {
-	fold  *untypedFold
+	fold  *core.Fold
 	value any
 }
 
@@ -76,11 +71,14 @@ func castValue[T any](value any) T {
 	return typed
 }
 
-func (item Item) toQueryItem() dcb.QueryItem {
-	return dcb.QueryItem{Types: item.fold.types, Tags: item.tags}
-}
-
-func (item Item) applyEvent(state any, event *dcb.Event) (next any, err error) {
-	defer recoverPanic(&err)
-	return item.fold.apply(state, event), nil
+// hasExactEquality reports whether values of t that are equal are indistinguishable.
+func hasExactEquality(t reflect.Type) bool {
+	switch kind := t.Kind(); kind {
+	case reflect.Array:
+		return hasExactEquality(t.Elem())
+	case reflect.Struct:
+		return !slices.ContainsFunc(slices.Collect(t.Fields()), func(field reflect.StructField) bool { return !hasExactEquality(field.Type) })
+	default:
+		return kind == reflect.String || kind >= reflect.Bool && kind <= reflect.Uintptr
+	}
 }

@@ -3,18 +3,24 @@ package decide
 import (
 	"context"
 	"errors"
+	"strconv"
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
+	core "github.com/wildgate/tagstore/internal/decide"
 )
 
-// ErrClosed is returned for commands that are unanswered when Handle.Close is
-// called, which may have committed, and for later ones.
+// ErrClosed is returned for commands after Handle.Close, and for those that
+// it could not answer in time, which may have committed.
 var ErrClosed = errors.New("the decider is closed")
+
+// ErrResultUnavailable is wrapped by the error for a repeated key whose original
+// result was not stored or cannot be decoded. The outcome has the original positions.
+var ErrResultUnavailable = errors.New("the original result is unavailable")
 
 // Handle runs the commands of one registered decider. It is safe for concurrent use.
 type Handle[Command, Result any] struct {
-	engine       *engine
+	driver       *driver
 	cloneCommand func(Command) Command
 }
 
@@ -31,9 +37,9 @@ func Register[Command, Result any](c *client.Client, decider Decider[Command, Re
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Options.CacheItemCount is %d and OwnerCount is %d; expected 0 or more",
 			options.CacheItemCount, options.OwnerCount)
 	}
-	e := newEngine(c, eraseDecider(decider), options)
-	go e.runPasses()
-	return &Handle[Command, Result]{e, newCloner[Command]()}, nil
+	d := newDriver(c, eraseDecider(decider, options), options)
+	go d.runLoop()
+	return &Handle[Command, Result]{d, newCloner[Command]()}, nil
 }
 
 // Decide runs command until it commits or is refused. An error of the decider
@@ -48,15 +54,11 @@ func (h *Handle[Command, Result]) Decide(ctx context.Context, command Command) (
 // a deploy. If that run had another command and other events, the error then has
 // dcb.CodeIdempotencyKeyReused. After a refusal, no earlier call with the key can commit.
 func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string, command Command) (Outcome[Result], error) {
-	var outcome Outcome[Result]
-	done := make(chan error, 1)
-	h.DecideAsync(ctx, key, command, func(final Outcome[Result], err error) {
-		outcome = final
-		done <- err
-	})
+	c := &call[Result]{Context: ctx, answered: make(chan struct{})}
+	h.startCall(c, key, command)
 	select {
-	case err := <-done:
-		return outcome, err
+	case <-c.answered:
+		return convertAnswer[Result](&c.command.Answer)
 	case <-ctx.Done():
 		return Outcome[Result]{}, ctx.Err()
 	}
@@ -66,70 +68,59 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 // done runs exactly once and must not block. It runs within the call if Query
 // fails or the handle is closed or overloaded, and soon after the end of ctx.
 func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, command Command, done func(Outcome[Result], error)) {
-	d := &decision{ctx: ctx, caller: outcomeCallback[Result](done), command: h.cloneCommand(command), key: key, keyMayBeUsed: key != ""}
+	h.startCall(&call[Result]{Context: ctx, done: done}, key, command)
+}
+
+func (h *Handle[Command, Result]) startCall(c *call[Result], key string, command Command) {
+	d := h.driver
+	c.command = core.Command{Value: h.cloneCommand(command), Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit}
 	if key != "" {
-		d.commandHash = hashCommand(h.engine.rules.name, command)
+		c.command.Hash = hashCommand(d.rules.name, command)
+	} else {
+		var buffer [2 * keyPrefixLength]byte
+		c.command.Key = string(strconv.AppendUint(append(buffer[:0], d.keyPrefix...), d.keyCount.Add(1), 36))
 	}
-	h.engine.submitDecision(d)
-}
-
-type outcomeCallback[Result any] func(Outcome[Result], error)
-
-func (done outcomeCallback[Result]) receiveAnswer(a answer, err error) {
-	outcome := Outcome[Result]{Result: castValue[Result](a.result), DecidedAt: a.decidedAt, ExecutionCount: a.executionCount}
-	if a.eventCount > 0 {
-		outcome.Committed, outcome.FirstPosition, outcome.LastPosition = true, a.decidedAt+1, a.decidedAt+uint64(a.eventCount)
+	var err error
+	c.command.Items, err = d.rules.query(c.command.Value)
+	if d.callCount.Add(1) > core.MaxCommandCount {
+		err = core.ErrOverloaded
+	} else if err == nil && (d.isClosing.Load() || !d.inbox.addInput(&c.command)) {
+		err = ErrClosed
 	}
-	done(outcome, err)
-}
-
-// Close fails the unanswered commands with ErrClosed and hands the tags that
-// this process owns to the others. It does not close the client, and must not
-// be called from a decider or a DecideAsync callback.
-func (h *Handle[Command, Result]) Close() {
-	h.engine.cancel()
-	<-h.engine.stopped
-}
-
-// rules is a Decider without type parameters, whose functions return panics as errors.
-type rules struct {
-	name, version             string
-	query                     func(command any) ([]Item, error)
-	decide                    func(command any, states []State) ([]dcb.Event, any, error)
-	codeHash                  uint64
-	decodeStoredResult        func(data []byte) (any, error)
-	commandCodec, resultCodec Codec[any]
-}
-
-func eraseDecider[Command, Result any](decider Decider[Command, Result]) rules {
-	cloneResult := newCloner[Result]()
-	return rules{
-		name: decider.Name, version: decider.Version, codeHash: hashDecider(&decider),
-		commandCodec:       eraseCodec(decider.CommandCodec, Codec[Command]{encodeJSON[Command], decodeJSON[Command]}),
-		resultCodec:        eraseCodec(decider.ResultCodec, Codec[Result]{encodeResultJSON[Result], decodeJSON[Result]}),
-		decodeStoredResult: eraseCodec(decider.ResultCodec, Codec[Result]{Decode: decodeStoredJSON[Result]}).Decode,
-		query: func(command any) (items []Item, err error) {
-			defer recoverPanic(&err)
-			items = decider.Query(castValue[Command](command))
-			return items, validateItems(items)
-		},
-		decide: func(command any, states []State) (_ []dcb.Event, _ any, err error) {
-			defer recoverPanic(&err)
-			events, result, err := decider.Decide(castValue[Command](command), states)
-			return cloneEvents(events), cloneResult(result), err
-		},
+	if err != nil {
+		c.command.Answer.Err = err
+		d.deliverAnswer(&c.command)
 	}
 }
 
-// validateItems checks what the engine relies on. The store validates tags and types.
-func validateItems(items []Item) error {
-	if len(items) == 0 || len(items) > dcb.MaxQueryItems {
-		return dcb.Errorf(dcb.CodeInvalidArgument, "Decider.Query returned %d items; expected 1 to %d", len(items), dcb.MaxQueryItems)
-	}
-	for i, item := range items {
-		if item.fold == nil {
-			return dcb.Errorf(dcb.CodeInvalidArgument, "item %d of Decider.Query was not made by Fold.Select", i)
-		}
-	}
-	return nil
+// call is the core.Call of a command of this process. It has either answered or done.
+type call[Result any] struct {
+	context.Context
+	command  core.Command
+	answered chan struct{}
+	done     func(Outcome[Result], error)
 }
+
+// answerReceiver is a call without its type parameter.
+type answerReceiver interface{ receiveAnswer(answer *core.Answer) }
+
+func (c *call[Result]) receiveAnswer(answer *core.Answer) {
+	if c.answered != nil {
+		close(c.answered)
+	} else {
+		c.done(convertAnswer[Result](answer))
+	}
+}
+
+func convertAnswer[Result any](answer *core.Answer) (Outcome[Result], error) {
+	outcome := Outcome[Result]{Result: castValue[Result](answer.Result), DecidedAt: answer.DecidedAt, ExecutionCount: answer.ExecutionCount}
+	if answer.EventCount > 0 {
+		outcome.Committed, outcome.FirstPosition, outcome.LastPosition = true, answer.DecidedAt+1, answer.DecidedAt+uint64(answer.EventCount)
+	}
+	return outcome, answer.Err
+}
+
+// Close hands the tags that this process owns to the others, and waits up to 2 s for the
+// unanswered commands. It fails the rest with ErrClosed. It does not close the
+// client, and must not be called from a decider or a DecideAsync callback.
+func (h *Handle[Command, Result]) Close() { h.driver.close() }

@@ -2,33 +2,25 @@ package decide
 
 import "sync"
 
-// step is work for the engine's goroutine.
-type step interface{ runStep(e *engine) }
-
-type stepFunc func()
-
-func (f stepFunc) runStep(*engine) { f() }
-
-// inbox holds the steps of the next pass. It is bounded by the requests in flight.
+// inbox holds the loop's next inputs: commands, requests with their replies, and
+// functions. The bounds on commands and on requests in flight bound it.
 type inbox struct {
 	wake chan struct{}
 
-	// mutex guards the fields below. Only the engine writes isClosed, so it may read it without.
-	mutex sync.Mutex
-	steps []step
-	// isBatching: only an urgent step wakes the engine.
-	isBatching, isClosed bool
+	// mutex guards the fields below.
+	mutex    sync.Mutex
+	inputs   []any
+	isClosed bool
 }
 
-// postStep schedules next on the engine's goroutine. It reports false after Close.
-func (e *engine) postStep(next step, isUrgent bool) bool {
-	b := &e.inbox
+// addInput reports false once the loop has taken its last inputs.
+func (b *inbox) addInput(input any) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.isClosed {
 		return false
 	}
-	if b.steps = append(b.steps, next); isUrgent || len(b.steps) == 1 && !b.isBatching {
+	if b.inputs = append(b.inputs, input); len(b.inputs) == 1 {
 		select {
 		case b.wake <- struct{}{}:
 		default:
@@ -37,18 +29,15 @@ func (e *engine) postStep(next step, isUrgent bool) bool {
 	return true
 }
 
-func (e *engine) postFunc(next func()) { e.postStep(stepFunc(next), false) }
-
-// takeSteps exchanges the posted steps for the empty slice buffer. Batching
-// starts only if there are any, so an engine without input sets no timer.
-func (b *inbox) takeSteps(buffer []step, startsBatching, closes bool) []step {
+// takeInputs exchanges the inputs for the empty slice buffer.
+func (b *inbox) takeInputs(buffer []any, closes bool) []any {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	select {
 	case <-b.wake:
 	default:
 	}
-	steps := b.steps
-	b.steps, b.isBatching, b.isClosed = buffer, startsBatching && len(steps) > 0, closes
-	return steps
+	inputs := b.inputs
+	b.inputs, b.isClosed = buffer, closes
+	return inputs
 }

@@ -8,10 +8,17 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	core "github.com/wildgate/tagstore/internal/decide"
 )
 
-// maxHashDepth ends the traversal of a cyclic value.
-const maxHashDepth = 100
+// maxValueDepth ends the traversal of a cyclic value.
+const maxValueDepth = 100
+
+// hashCommand returns the command hash of a receipt.
+func hashCommand[Command any](deciderName string, command Command) uint64 {
+	return combineHashes(xxhash.Sum64String(deciderName), hashValue(command)) | core.HasResultBit
+}
 
 // hashValue hashes the content of value, unexported fields included. Receipts
 // store it, so it must not change. It ignores the order of fields and those with
@@ -34,7 +41,7 @@ type valueHasher struct{ hasFailed bool }
 
 // hashValue requires an addressable value.
 func (h *valueHasher) hashValue(value reflect.Value, depth int) (hash uint64) {
-	h.hasFailed = h.hasFailed || depth > maxHashDepth
+	h.hasFailed = h.hasFailed || depth > maxValueDepth
 	switch kind := value.Kind(); {
 	case h.hasFailed || value.IsZero():
 	case kind == reflect.String:

@@ -38,6 +38,8 @@ type Run struct {
 // Input connects a run to a slot.
 type Input struct {
 	SlotIndex int
+	// Fold is that of the slot's item.
+	Fold *Fold
 	// The host sets State to the slot's state with the run's matching events folded in.
 	// Unless the run has Err, that becomes the slot's state for the following runs.
 	State any

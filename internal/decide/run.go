@@ -67,7 +67,7 @@ func (e *Executor) addRun(d *decision) {
 			r.addSlot(in.entry, in.entry.getLatestVersion())
 			in.entry.slotNumber = int32(len(r.slots))
 		}
-		r.inputs = append(r.inputs, Input{SlotIndex: int(in.entry.slotNumber) - 1})
+		r.inputs = append(r.inputs, Input{SlotIndex: int(in.entry.slotNumber) - 1, Fold: in.entry.Fold})
 	}
 	d.state = stateRunning
 	r.decisions = append(r.decisions, d)

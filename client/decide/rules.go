@@ -1,0 +1,145 @@
+package decide
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wildgate/tagstore/dcb"
+	core "github.com/wildgate/tagstore/internal/decide"
+)
+
+// maxCommandBytes bounds a serialized command. A larger one runs in the process that received it.
+const maxCommandBytes = 256 << 10
+
+// rules is a Decider without type parameters, whose functions return panics as errors.
+type rules struct {
+	name, version string
+	codeHash      uint64
+	query         func(command any) ([]core.Item, error)
+	decide        func(run *core.Run, states []State)
+	// commandCodec and resultCodec count their failures to encode.
+	commandCodec, resultCodec Codec[any]
+	decodeStoredResult        func(data []byte) (any, error)
+	counters                  counters
+	// states is the reused argument of decide.
+	states []State
+}
+
+func eraseDecider[Command, Result any](decider Decider[Command, Result], options Options) *rules {
+	cloneResult := newCloner[Result]()
+	r := &rules{
+		name: decider.Name, version: decider.Version, codeHash: hashDecider(&decider),
+		commandCodec:       eraseCodec(decider.CommandCodec, newBinaryCodec[Command]()),
+		resultCodec:        eraseCodec(decider.ResultCodec, newResultCodec[Result]()),
+		decodeStoredResult: eraseCodec(decider.ResultCodec, Codec[Result]{Decode: decodeStoredJSON[Result]}).Decode,
+		query: func(command any) (items []core.Item, err error) {
+			defer recoverPanic(&err)
+			return unwrapItems(decider.Query(castValue[Command](command)))
+		},
+		decide: func(run *core.Run, states []State) {
+			defer recoverPanic(&run.Err)
+			command := castValue[Command](run.Command)
+			events, result, err := decider.Decide(command, states)
+			run.Events, run.Result, run.Err = cloneEvents(events), cloneResult(result), err
+			if decider.Limits != nil && len(events) > 0 && err == nil {
+				run.Limits = cloneLimits(decider.Limits(command))
+			}
+		},
+	}
+	r.counters.initialize(options.Logger, decider.Name)
+	r.commandCodec.Encode = observeEncoder(r.commandCodec.Encode, maxCommandBytes, &r.counters.commands)
+	r.resultCodec.Encode = observeEncoder(r.resultCodec.Encode, dcb.MaxResultBytes, &r.counters.results)
+	return r
+}
+
+var cloneLimits = newCloner[[]dcb.Limit]()
+
+// observeEncoder returns an encoder that fails above maxBytes, records its failures, and never returns nil data otherwise.
+func observeEncoder(encode func(any) ([]byte, error), maxBytes int, failures *slowPath) func(any) ([]byte, error) {
+	return func(value any) ([]byte, error) {
+		data, err := encode(value)
+		if err == nil && len(data) > maxBytes {
+			err = fmt.Errorf("the encoding has %d bytes; the maximum is %d", len(data), maxBytes)
+		}
+		if err != nil {
+			failures.recordUse(err)
+			return nil, err
+		}
+		if data == nil {
+			data = []byte{}
+		}
+		return data, nil
+	}
+}
+
+// unwrapItems checks what the executor relies on. The store validates tags and types.
+func unwrapItems(items []Item) ([]core.Item, error) {
+	if len(items) == 0 || len(items) > dcb.MaxQueryItems {
+		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Decider.Query returned %d items; expected 1 to %d", len(items), dcb.MaxQueryItems)
+	}
+	unwrapped := make([]core.Item, len(items))
+	for i, item := range items {
+		if unwrapped[i] = item.item; item.item.Fold == nil {
+			return nil, dcb.Errorf(dcb.CodeInvalidArgument, "item %d of Decider.Query was not made by Fold.Select", i)
+		}
+	}
+	return unwrapped, nil
+}
+
+// hashIdentity is equal for the processes that may exchange states.
+func (r *rules) hashIdentity() uint64 {
+	return xxhash.Sum64String(fmt.Sprintf("%x %q %q", r.codeHash, r.name, r.version)) | 1
+}
+
+// ApplyEvent implements core.Rules.
+func (r *rules) ApplyEvent(fold *core.Fold, state any, event *dcb.Event) (next any, err error) {
+	defer recoverPanic(&err)
+	return fold.Function.(*foldFunctions).apply(state, event), nil
+}
+
+// Decide implements core.Rules.
+func (r *rules) Decide(run *core.Run) {
+	r.states = slices.Grow(r.states[:0], len(run.Inputs))
+	for _, input := range run.Inputs {
+		r.states = append(r.states, State{input.Fold, input.State})
+	}
+	if r.decide(run, r.states); len(run.Events) > 0 && run.Err == nil {
+		run.EncodedResult, _ = r.resultCodec.Encode(run.Result) // The receipt then has no result.
+	}
+}
+
+// EncodeState implements core.StateCodec.
+func (r *rules) EncodeState(fold *core.Fold, state any) ([]byte, error) {
+	data, err := fold.Function.(*foldFunctions).stateCodec.Encode(state)
+	if err != nil {
+		r.counters.states.recordUse(err)
+	}
+	return data, err
+}
+
+// DecodeState implements core.StateCodec.
+func (r *rules) DecodeState(fold *core.Fold, data []byte) (any, error) {
+	return fold.Function.(*foldFunctions).stateCodec.Decode(data)
+}
+
+// decodeStoredAnswer sets the result and the error of an answer from a receipt.
+func (r *rules) decodeStoredAnswer(key string, answer *core.Answer) {
+	err := errors.New("ResultCodec could not encode it within dcb.MaxResultBytes")
+	if answer.EncodedResult != nil {
+		if answer.Result, err = r.decodeStoredResult(answer.EncodedResult); err != nil {
+			answer.Result = nil
+		}
+	}
+	if answer.Verdict == core.Repeated && err == nil {
+		return
+	}
+	reused := dcb.NewKeyReusedError(key, answer.DecidedAt+1, answer.DecidedAt+uint64(answer.EventCount))
+	// The result of a reused key may be that of another decider, so it need not decode.
+	if answer.Err = reused; answer.Verdict == core.Repeated {
+		reused.Message = fmt.Sprintf("the command committed with idempotency key %q at positions %d to %d", key, reused.Position, reused.LastPosition)
+		answer.Err = fmt.Errorf("%w, but %w: %w", reused, ErrResultUnavailable, err)
+	}
+}

@@ -1,0 +1,70 @@
+package decide
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"sync/atomic"
+
+	core "github.com/wildgate/tagstore/internal/decide"
+)
+
+// Stats counts what has left the fast path in this process. Answers are the same there.
+// Options.Logger gets the first case of each kind with its cause, except for conflicts.
+type Stats struct {
+	// UnencodedCommandCount counts the commands that could not be forwarded to their owner.
+	UnencodedCommandCount uint64
+	// UnencodedResultCount counts the results that could not be stored or sent to another process.
+	UnencodedResultCount uint64
+	// UnsharedStateCount counts the states that the next writer of an item had to compute from its events.
+	UnsharedStateCount uint64
+	// ConflictCount counts the appends that met an event which their decision had not seen.
+	ConflictCount uint64
+}
+
+type counters struct {
+	commands, results, states slowPath
+	conflictCount             atomic.Uint64
+}
+
+// slowPath counts its uses, and logs the first.
+type slowPath struct {
+	count   atomic.Uint64
+	logger  *slog.Logger
+	message string
+}
+
+func (p *slowPath) recordUse(cause error) {
+	if p.count.Add(1) == 1 {
+		p.logger.Warn(p.message, "cause", cause)
+	}
+}
+
+func (c *counters) initialize(logger *slog.Logger, deciderName string) {
+	logger = cmp.Or(logger, slog.Default()).With("decider", deciderName)
+	c.commands.logger, c.commands.message = logger, "tagstore: a command cannot be serialized, so it runs in this process and may wait for locks"
+	c.results.logger, c.results.message = logger, "tagstore: a result cannot be serialized, so other processes and repeated keys must compute it again"
+	c.states.logger, c.states.message = logger, "tagstore: the state of a contended item cannot be shared, so each process reads the item's events"
+}
+
+var (
+	errCapturingFold = errors.New("the function of its fold captures variables or is a method value")
+	errOversizedNote = errors.New("its encoding exceeds dcb.MaxLockNoteBytes")
+)
+
+func (c *counters) recordProbe(name string) {
+	switch name {
+	case core.ProbeConflict:
+		c.conflictCount.Add(1)
+	case core.ProbeUnportableFold:
+		c.states.recordUse(errCapturingFold)
+	case core.ProbeOversizedNote:
+		c.states.recordUse(errOversizedNote)
+	}
+}
+
+// Stats returns the counts since Register.
+func (h *Handle[Command, Result]) Stats() Stats {
+	c := &h.driver.rules.counters
+	return Stats{c.commands.count.Load(), c.results.count.Load(), c.states.count.Load(), c.conflictCount.Load()}
+}
