@@ -1,6 +1,7 @@
 package decide_test
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,7 +27,11 @@ func TestFailedReplayOfOwnCommitIsNoDefiniteRefusal(t *testing.T) {
 	}
 	server := apitest.StartServer(t, lane, api.Config{})
 	connection := apitest.Connect(t, client.Config{DisableRetries: true}, server.GRPCAddress)
-	handle, err := decide.Register(connection, new(process).buildDecider(t.Name()), decide.Options{})
+	decider := new(process).buildDecider(t.Name())
+	// Without a stored result, the command is replayed.
+	decider.ResultCodec.Encode = func(receipt) ([]byte, error) { return nil, errors.ErrUnsupported }
+	decider.ResultCodec.Decode = func([]byte) (receipt, error) { return receipt{}, errors.ErrUnsupported }
+	handle, err := decide.Register(connection, decider, decide.Options{})
 	require.NoError(t, err)
 	defer handle.Close()
 

@@ -185,7 +185,7 @@ func (e *Executor) loadInput(d *decision, in *input) bool {
 	if in.isNarrow && e.deriveFromRoute(d.route, item) {
 		return true
 	}
-	isSoleWriter := (d.command.IsOwned || !e.hasPeers) && e.now >= item.contendedUntil && d.lockPolicy != lockNone
+	isSoleWriter := (d.command.IsOwned || !e.hasPeers) && e.now >= item.contendedUntil && d.lockPolicy != lockNone && !in.isNarrow
 	if !item.isStale() && (in.lock != nil || isSoleWriter || item.loadedAt > d.startedAt || item.refreshedAt > d.arrivedAt) {
 		return true
 	}

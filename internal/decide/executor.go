@@ -176,7 +176,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 
 func (e *Executor) getFlushTime() time.Duration {
 	switch s := &e.scheduler; {
-	case e.output.Batch != nil || len(e.reader.folds) > 0 || s.canAdvance(0):
+	case e.runner.getBatch() != nil || len(e.reader.folds) > 0 || s.canAdvance(0):
 		return e.now
 	case len(s.decisions) > 0 || len(e.locker.kept) > 0:
 		return min(e.maintenanceAt, s.retryAt)
