@@ -120,7 +120,8 @@ func (e *Executor) startAttempt(d *decision) {
 	}
 	for _, in := range d.inputs {
 		if in.entry.isFarBehind() {
-			d.state, in.entry.waiters = stateQueued, append(in.entry.waiters, d)
+			d.state = stateQueued
+			e.waitForEntry(d, in.entry)
 			e.requestRead(in.entry, true)
 			return
 		}
@@ -167,17 +168,32 @@ func (e *Executor) loadInputs(d *decision) {
 	}
 	if blocker == nil {
 		e.addRun(d)
-	} else {
-		d.state, blocker.waiters = stateLoading, append(blocker.waiters, d)
+		return
 	}
+	if d.state = stateLoading; e.waitForEntry(d, blocker) {
+		d.state = stateQueued
+	}
+}
+
+// waitForEntry resumes d at the next change of item. It reports whether d had to leave its locks for that.
+func (e *Executor) waitForEntry(d *decision, item *entry) bool {
+	item.waiters = append(item.waiters, d)
+	if len(d.locks) == 0 || len(item.tentative) == 0 || item.isReading {
+		return false
+	}
+	e.leaveLocks(d)
+	return true
 }
 
 // loadInput reports whether an append that is based on the entry of in will probably
 // commit. Otherwise a request in flight will wake the entry's waiters.
 func (e *Executor) loadInput(d *decision, in *input) bool {
 	item := in.entry
-	if in.lock != nil && item.grantedAt < in.lock.grantedAt && !e.applyGrant(item, in.lock) {
-		return false
+	if in.lock != nil && item.grantedAt < in.lock.grantedAt {
+		if item.isReading {
+			return false
+		}
+		e.applyGrant(item, in.lock)
 	}
 	if len(item.tentative) > 0 {
 		return !item.isStale() && !e.config.DisableChains && d.chain.canExtend(item) && (item.handoffID == 0 || in.lock != nil)

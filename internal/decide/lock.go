@@ -13,7 +13,8 @@ import (
 //     sent. A lock that no decision uses is released as soon as another writer waits.
 //   - Once another writer waits, no further decision starts to use the lock. So each grant
 //     serves the decisions that were waiting for it, and later ones queue again.
-//   - A release never waits for a reply. The sequencer orders it behind the last append.
+//   - Neither a release nor a user of a lock waits for the reply to an append, which may itself
+//     be waiting for a lock. The sequencer orders the release behind the last append.
 
 // lockPolicy selects the items that an attempt locks.
 type lockPolicy uint8
@@ -160,9 +161,6 @@ func (e *Executor) addLock(d *decision, in *input, name dcb.LockName) {
 // acquireLocks loads the inputs of d once it uses all its locks.
 func (e *Executor) acquireLocks(d *decision) {
 	d.state = stateLocking
-	if d.chain != &e.chains[0] && e.waitForUnlockedWrites(d) {
-		return
-	}
 	for ; d.usedLockCount < len(d.locks) && d.locks[d.usedLockCount].state == lockHeld; d.usedLockCount++ {
 		d.locks[d.usedLockCount].userCount++
 	}
@@ -179,18 +177,6 @@ func (e *Executor) acquireLocks(d *decision) {
 			e.requestLock(l)
 		}
 	}
-}
-
-// waitForUnlockedWrites reports whether d waits for a member of the first chain from before its attempt.
-// That member may hold no lock. It would then wait for the lock of d, while d waits for its reply.
-func (e *Executor) waitForUnlockedWrites(d *decision) bool {
-	for _, in := range d.inputs {
-		if item := in.entry; d.usedLockCount == 0 && len(item.tentative) > 0 && item.tentative[0].id < d.startedAt && !d.chain.canExtend(item) {
-			item.waiters = append(item.waiters, d)
-			return true
-		}
-	}
-	return false
 }
 
 // leaveLocks ends the interest of d in its locks.
@@ -239,8 +225,8 @@ func (e *Executor) requestLock(l *lock) {
 	for _, item := range l.entries {
 		request.After, request.Types = min(request.After, item.position), append(request.Types, item.Fold.Types...)
 		hasAllTypes = hasAllTypes || len(item.Fold.Types) == 0
-		// The lock's events may be far more than those of an item with further tags.
-		request.ReturnMissedEvents = request.ReturnMissedEvents && len(item.Tags) <= 1
+		// They would include the chain's own events in flight, or far more than those of an item with further tags.
+		request.ReturnMissedEvents = request.ReturnMissedEvents && len(item.tentative) == 0 && len(item.Tags) <= 1
 		// The tag filter needs the events that a note would skip.
 		if !item.Fold.IsPortable || item.tracking != nil && item.isLoaded() {
 			request.NoteFormat = 0

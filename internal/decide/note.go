@@ -102,48 +102,47 @@ func (e *Executor) adoptVersion(item *entry, next version, position uint64) {
 	item.position = position
 }
 
-// applyGrant gives item what the holders before l have written. It reports false
-// if the entry's waiters must first wait for a reply or a fold.
-func (e *Executor) applyGrant(item *entry, l *lock) bool {
-	if len(item.tentative) > 0 || item.isReading {
-		return false
-	}
-	a, knownCount := l.acquisition, item.committed.eventCount
-	grant := &a.Grant
+// applyGrant gives item what the holders before l have written, or requests it. item has no read in flight.
+func (e *Executor) applyGrant(item *entry, l *lock) {
+	a, grant := l.acquisition, &l.acquisition.Grant
 	item.grantedAt = l.grantedAt
 	noted, hasNote := e.findRecord(grant.Note.Data, item.Item)
-	if hasNote && noted.eventCount > knownCount && item.isLoaded() {
+	hasHandoff := hasNote && grant.Note.HandoffID != 0
+	isNoteNewer := hasNote && noted.eventCount > item.getLatestVersion().eventCount
+	lockedItem := a.Request.GetItem()
+	// isPredictive: the grant tells whether the item has changed.
+	isPredictive := a.Err == nil && grant.Note.HandoffID == 0 && item.IsSubsetOf(Item{Fold: &Fold{Types: lockedItem.Types}, Tags: lockedItem.Tags})
+	isUnchanged := hasHandoff && !isNoteNewer || isPredictive && item.position >= grant.ChangedAt
+	if len(item.tentative) > 0 && (!isUnchanged || !l.chain.canExtend(item)) {
+		// Each of them has been decided, and is among the changes, or it will conflict with those.
+		e.recordProbe("decide.writes_forgotten")
+		item.dropWritesFrom(0)
+		e.wakeWaiters(item)
+		isUnchanged = false
+	}
+	if isNoteNewer && item.isLoaded() {
 		item.recordForeignWrite(e.now)
 	}
-	if hasNote && grant.Note.HandoffID == 0 {
+	if hasNote && !hasHandoff && !isUnchanged {
 		e.adoptVersion(item, noted, grant.Note.Position)
 	}
-	lockedItem := a.Request.GetItem()
-	isCovered := a.Err == nil && item.IsSubsetOf(Item{Fold: &Fold{Types: lockedItem.Types}, Tags: lockedItem.Tags})
 	switch {
-	case hasNote && grant.Note.HandoffID != 0 && item.tracking == nil:
-		if noted.eventCount > knownCount {
-			e.recordProbe("decide.handoff")
-			item.tentative, item.handoffID = []tentativeWrite{{version: noted}}, grant.Note.HandoffID
-		}
-	case !isCovered || grant.Note.HandoffID != 0:
-		item.staleAt = e.clock
-		return true
-	case item.position >= grant.ChangedAt:
-		// The position stays: the condition then checks the lock's claim that nothing has changed.
-	case grant.Missed != nil && item.position >= max(a.Request.After, grant.Note.Position):
+	case isUnchanged || isPredictive && item.position >= grant.ChangedAt:
+		// The position stays, so the condition checks the lock's claim that nothing has changed.
+		// The entry stays stale if a conflict has followed the request.
+		item.loadedAt = max(item.loadedAt, a.stamp)
+	case hasHandoff && item.tracking == nil && noted.eventCount > item.committed.eventCount:
+		e.recordProbe("decide.handoff")
+		item.tentative, item.handoffID = []tentativeWrite{{version: noted}}, grant.Note.HandoffID
+		item.loadedAt = max(item.loadedAt, a.stamp)
+	case isPredictive && grant.Missed != nil && item.position >= max(a.Request.After, grant.Note.Position):
 		item.staleAt = e.clock
 		e.applyPage(item, grant.Missed, e.takeStamp(), false)
-		return true
 	default:
-		item.staleAt, item.isReading = e.clock, true
-		e.scheduler.requestCount++
-		e.sendRead([]*entry{item}, grant.Position)
-		return false
+		item.staleAt = e.clock
+		// The executor has seen the position of the grant.
+		e.requestRead(item, !isPredictive)
 	}
-	// A conflict since the request has shown that the grant is outdated.
-	item.loadedAt = max(item.loadedAt, a.stamp)
-	return true
 }
 
 // dropUnusedHandoff forgets a handoff that no member in flight builds on, since no reply would resolve it.

@@ -41,7 +41,7 @@ func (e *Executor) startRefusal(d *decision, run *Run) {
 			}
 			e.leaveLocks(d)
 			d.state, d.lockPolicy = stateQueued, lockAll
-			in.entry.waiters = append(in.entry.waiters, d)
+			e.waitForEntry(d, in.entry)
 			return
 		}
 	}
@@ -112,7 +112,7 @@ func (e *Executor) confirmRefusal(d *decision) {
 			o.validity = in.entry.getValidity()
 		default:
 			assert(len(in.entry.tentative) > 0, "an open observation has no version")
-			in.entry.waiters = append(in.entry.waiters, d)
+			e.waitForEntry(d, in.entry)
 			return
 		}
 		from = max(from, d.refusal.observations[i].validity.from)
@@ -137,7 +137,7 @@ func (e *Executor) confirmRefusal(d *decision) {
 		}
 	}
 	if blocker != nil {
-		blocker.waiters = append(blocker.waiters, d)
+		e.waitForEntry(d, blocker)
 		return
 	}
 	d.refusal.answer.DecidedAt = through
