@@ -40,27 +40,27 @@ func newEvents(data string, metadata map[string]string) []dcb.Event {
 	return []dcb.Event{{Type: "Changed", Tags: []string{"item"}, Data: []byte(data), Metadata: metadata}}
 }
 
-// The folds have the same type and code, and differ only in a captured value.
+// The folds have the same type and code, and differ only in a captured value. The commands
+// cannot be serialized, so each runs in its own process, and the two take the item's lock alternately.
 func TestStateOfOtherFoldIsNeverUsed(t *testing.T) {
 	const callerCount, commandsPerCaller = 50, 100
 	store := tagstoretest.Start(t)
-	reportCount := func(_ string, count int) ([]dcb.Event, int) { return newEvents("", nil), count }
+	reportCount := func(_ chan int, count int) ([]dcb.Event, int) { return newEvents("", nil), count }
 	previous := registerRule(t, store.Connect(t), newWeightedCount(2), reportCount)
 	next := registerRule(t, store.Connect(t), newWeightedCount(1), reportCount)
 	var callers sync.WaitGroup
 	for caller := range callerCount {
 		callers.Go(func() {
 			for range commandsPerCaller {
-				if _, err := []*decide.Handle[string, int]{previous, next}[caller%2].Decide(t.Context(), ""); err != nil {
+				if _, err := []*decide.Handle[chan int, int]{previous, next}[caller%2].Decide(t.Context(), make(chan int)); err != nil {
 					t.Error(err)
 				}
 			}
 		})
 	}
 	callers.Wait()
-	for weight, handle := range map[int]*decide.Handle[string, int]{1: next, 2: previous} {
-		// A command that cannot be serialized runs in its own process.
-		outcome, err := handle.Decide(t.Context(), "\xff")
+	for weight, handle := range map[int]*decide.Handle[chan int, int]{1: next, 2: previous} {
+		outcome, err := handle.Decide(t.Context(), make(chan int))
 		require.NoError(t, err)
 		require.Equal(t, weight*int(outcome.DecidedAt), outcome.Result)
 	}

@@ -85,7 +85,7 @@ func (d *driver) runLoop() {
 		inputs = d.handleInputs(d.inbox.takeInputs(inputs, false))
 		now := d.getTime()
 		flushAt := min(d.flush(now), d.drainDeadline)
-		if now >= d.drainDeadline || d.drainDeadline != core.Never && d.callCount.Load() == 0 && d.group.isDrained() {
+		if now >= d.drainDeadline || d.drainDeadline != core.Never && d.callCount.Load() == 0 && d.group.router.IsDrained() {
 			break
 		}
 		if flushAt <= now {
@@ -102,7 +102,7 @@ func (d *driver) runLoop() {
 		}
 	}
 	d.handleInputs(d.inbox.takeInputs(inputs, true))
-	d.group.abort(ErrClosed)
+	d.group.router.Close(ErrClosed)
 	d.executor.Close(ErrClosed)
 	d.flush(d.getTime())
 }
@@ -115,7 +115,7 @@ func (d *driver) handleInputs(inputs []any) []any {
 			if !input.KeyMayBeUsed {
 				input.KeyCreatedAfter = d.executor.GetPosition()
 			}
-			d.group.submitLocal(input)
+			d.group.router.Submit(input)
 		case func():
 			input()
 		case core.Request:
@@ -132,16 +132,16 @@ func (d *driver) flush(now time.Duration) time.Duration {
 	d.sender.sendRequests(output.Requests)
 	for _, command := range output.Answered {
 		if command.IsForwarded {
-			d.group.handleAnswer(command)
+			d.group.router.HandleAnswer(command)
 		} else {
 			d.deliverAnswer(command)
 		}
 	}
-	d.group.flush(now)
+	flushAt := min(output.FlushAt, d.group.flush(now))
 	if output.Batch != nil {
 		output.Batch.Evaluate(d.rules)
 	}
-	return output.FlushAt
+	return flushAt
 }
 
 // deliverAnswer ends the call of a command of this process.
@@ -158,7 +158,7 @@ func (d *driver) close() {
 	if !d.isClosing.Swap(true) {
 		d.post(func() {
 			d.drainDeadline = d.getTime() + drainTimeout
-			d.group.leave()
+			d.group.router.Leave()
 		})
 	}
 	<-d.stopped

@@ -33,14 +33,15 @@ func testOwnerKilled(t *testing.T, cluster *localcluster.Cluster) {
 	owner := s.waitForOwner()
 	s.appendHotEvents(historyEventCount)
 	s.waitForCommits(500)
-	// Close sends no replies, so the other process observes a crash with appends in flight.
+	// Without its client the owner sends no replies, so the other process observes a crash with appends in flight.
+	require.NoError(t, owner.client.Close())
 	owner.handle.Close()
 	s.waitForCommits(500)
 	stop()
-	s.checkCalls(dcb.CodeOutcomeUnknown)
+	s.checkCalls(dcb.CodeOutcomeUnknown, dcb.CodeUnavailable)
 	for _, c := range s.calls {
 		if c.err != nil {
-			require.ErrorIs(t, c.err, decide.ErrClosed, "only the owner's own callers may fail")
+			require.Same(t, owner, c.process, "only the owner's own callers may fail: %v", c.err)
 		}
 	}
 }

@@ -92,6 +92,7 @@ func (p *process) buildDecider(name string) decide.Decider[reservation, receipt]
 }
 
 type call struct {
+	process *process
 	command reservation
 	// minPosition is a position that was committed before the call began.
 	minPosition uint64
@@ -152,7 +153,7 @@ func (s *scenario) newCommand(amount, capacity int64, names ...string) reservati
 }
 
 func (s *scenario) runCommand(p *process, key string, command reservation) call {
-	c := call{command: command}
+	c := call{process: p, command: command}
 	// A repeated key is answered with the outcome of an earlier call.
 	if key == "" {
 		c.minPosition = s.knownPosition.Load()

@@ -26,7 +26,7 @@ func TestLimits(t *testing.T) {
 func testUnansweredCommandLimit(t *testing.T, cluster *localcluster.Cluster) {
 	const maxUnansweredCount = 131_072
 	s := newScenario(t, cluster, 1, decide.Options{})
-	p, command := s.processes[0], s.newHotCommand()
+	p, command := s.processes[0], s.newCommand(1, 0, "sold out")
 	resume := pauseProcess(t, p)
 	var answerCount atomic.Int64
 	for range maxUnansweredCount {

@@ -1,0 +1,103 @@
+package decide
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strconv"
+
+	"github.com/wildgate/tagstore/internal/decide/router"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+// maxQueuedFrames is 5 s of a busy stream. A gateway that takes none for so long is lost.
+const maxQueuedFrames = 1024
+
+var errNoCluster = errors.New("the client has not reached a node of a cluster yet")
+
+// stream carries one session of the router.
+type stream struct {
+	cancel context.CancelFunc
+	frames chan *tagstorev1.MemberFrame
+}
+
+func (s *stream) enqueueFrame(frame *tagstorev1.MemberFrame) {
+	select {
+	case s.frames <- frame:
+	default:
+		s.cancel()
+	}
+}
+
+func (g *group) openStream(opening router.Opening) *stream {
+	ctx, cancel := context.WithCancel(g.lifetime)
+	s := &stream{cancel: cancel, frames: make(chan *tagstorev1.MemberFrame, maxQueuedFrames)}
+	g.running.Go(func() {
+		// The cause does not matter: commands run without the session, and the router opens another.
+		_ = g.receiveFrames(ctx, opening, s.frames)
+		g.driver.post(func() { g.router.EndSession(opening.ID) })
+	})
+	return s
+}
+
+func (g *group) dialGateway(ctx context.Context, opening router.Opening) (tagstorev1.Routing_AttachClient, error) {
+	c, rules := g.driver.client, g.driver.rules
+	address := opening.Gateway.GetAddress()
+	if opening.Gateway == nil || opening.UsesProxy || !c.MayDial(address) {
+		address = cmp.Or(c.CurrentGateway(), c.Gateways()[0])
+	}
+	if c.ClusterID() == "" {
+		return nil, errNoCluster
+	}
+	connection, err := c.Connection(address)
+	if err != nil {
+		return nil, err
+	}
+	attached, err := tagstorev1.NewRoutingClient(connection).Attach(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return attached, attached.Send(&tagstorev1.MemberFrame{Request: &tagstorev1.SessionRequest{
+		Scope: c.ClusterID() + "/" + strconv.FormatUint(rules.codeHash, 16), Decider: rules.name, Version: rules.version,
+		MemberId: opening.MemberID, GatewayId: opening.Gateway.GetId(),
+	}})
+}
+
+// receiveFrames decodes on the stream's goroutine, to shorten the serial work of a hot item's owner. The
+// windows of the senders bound what waits for the loop, and a loop that stands still loses its sessions.
+func (g *group) receiveFrames(ctx context.Context, opening router.Opening, outgoing <-chan *tagstorev1.MemberFrame) error {
+	attached, err := g.dialGateway(ctx, opening)
+	if err != nil {
+		return err
+	}
+	go sendFrames(attached, outgoing)
+	for {
+		message, err := attached.Recv()
+		if err != nil {
+			return err
+		}
+		frame, err := g.decoder.DecodeFrame(message, g.driver.getTime())
+		if err != nil {
+			return err
+		}
+		g.driver.post(func() { g.router.Receive(opening.ID, frame) })
+	}
+}
+
+// sendFrames leaves a failure to be reported by the stream's Recv.
+func sendFrames(attached tagstorev1.Routing_AttachClient, frames <-chan *tagstorev1.MemberFrame) {
+	for {
+		select {
+		case <-attached.Context().Done():
+			return
+		case frame, isOpen := <-frames:
+			if !isOpen {
+				_ = attached.CloseSend() // It always returns nil.
+				return
+			}
+			if attached.Send(frame) != nil {
+				return
+			}
+		}
+	}
+}
