@@ -65,9 +65,8 @@ func testOwnerPaused(t *testing.T, cluster *localcluster.Cluster) {
 	resume := pauseProcess(t, owner)
 	s.waitForCommits(500)
 	resume()
-	for s.waitForOwner() != owner {
-		require.NoError(t, s.ctx.Err())
-	}
+	require.True(t, s.runCommand(owner, "", s.newHotCommand()).outcome.Committed)
+	s.waitForOwner()
 	stop()
 	s.checkCalls()
 }

@@ -212,6 +212,7 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 	d := m.decision
 	switch code := dcb.GetCode(m.Err); code {
 	case dcb.CodeDependencyFailed:
+		e.locker.declinesHandoffsUntil = e.now + dcb.LockYieldTimeout
 		e.restartDecision(d)
 	case dcb.CodeConflict:
 		e.recordProbe(ProbeConflict)

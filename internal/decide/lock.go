@@ -3,6 +3,7 @@ package decide
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 )
@@ -66,6 +67,9 @@ type locker struct {
 	// changed locks may need a release or a request at the end of the Flush.
 	changed []*lock
 	kept    []*lock
+	// After a cut, other chains may be passing on states that depend on it. Taking
+	// those would cut this chain again, and its own notes would continue the cascade.
+	declinesHandoffsUntil time.Duration
 }
 
 // Acquisition asks for a lock. After an error, the decisions run without it.
@@ -220,7 +224,7 @@ func (e *Executor) restartAfterConflict(d *decision) {
 
 func (e *Executor) requestLock(l *lock) {
 	request := dcb.LockRequest{ChainID: l.chain.id, Name: l.name, After: l.entries[0].position, NoteFormat: e.config.CodeHash, ReturnMissedEvents: true}
-	request.AcceptsHandoff = !l.needsCommittedNote && !e.config.DisableHandoffs && !e.config.DisableChains
+	request.AcceptsHandoff = !l.needsCommittedNote && e.now >= e.locker.declinesHandoffsUntil && !e.config.DisableHandoffs && !e.config.DisableChains
 	hasAllTypes := l.name.Tag == ""
 	for _, item := range l.entries {
 		request.After, request.Types = min(request.After, item.position), append(request.Types, item.Fold.Types...)
