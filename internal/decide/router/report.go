@@ -74,7 +74,7 @@ func (r *Router) takeReport(coordinator *session, now time.Duration) *tagstorev1
 		report.Samples = append(report.Samples, message)
 	}
 	for _, s := range r.sessions {
-		if s.isLive() && s.roundTrip > 0 && r.isGatewayNeeded(s.gateway) {
+		if s.isLive() && r.isGatewayNeeded(s.gateway) {
 			report.RoundTrips = append(report.RoundTrips, &tagstorev1.RoundTrip{GatewayId: s.gateway.Id, Nanoseconds: int64(s.roundTrip)})
 		}
 	}

@@ -154,6 +154,10 @@ func (r *Router) Receive(id SessionID, frame *Frame) {
 		r.EndSession(id)
 		return
 	}
+	if !s.isEstablished {
+		// The member can own items once the coordinator knows of a session with a relay.
+		r.requestReport()
+	}
 	s.isEstablished, s.missedHeartbeats, r.hasDirectPath = true, 0, r.hasDirectPath || !s.usesProxy
 	s.measureDelays(frame)
 	r.config.Executor.ObservePosition(message.Position)

@@ -427,9 +427,10 @@ func (x *RouteSample) GetLinkedKey() uint64 {
 }
 
 type RoundTrip struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GatewayId     uint64                 `protobuf:"fixed64,1,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
-	Nanoseconds   int64                  `protobuf:"varint,2,opt,name=nanoseconds,proto3" json:"nanoseconds,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	GatewayId uint64                 `protobuf:"fixed64,1,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
+	// 0 until it is measured.
+	Nanoseconds   int64 `protobuf:"varint,2,opt,name=nanoseconds,proto3" json:"nanoseconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -27,7 +27,7 @@ type coordinator struct {
 	table *tagstorev1.RoutingTable
 	// remainingAdoptionTicks suspends changes of the table.
 	remainingAdoptionTicks int
-	// load is nil until the group has two members.
+	// load is nil until the group has a command.
 	load      *routeLoad
 	relays    relayChooser
 	snapshots snapshotStore
@@ -94,17 +94,19 @@ func (c *coordinator) handleReport(s *Session, report *tagstorev1.MemberReport) 
 	startsLeaving := report.IsLeaving && !m.isLeaving
 	m.ownerCount, m.isLeaving, m.appendAddress = int(min(report.OwnerCount, tagstorev1.SlotCount)), report.IsLeaving, report.AppendAddress
 	m.roundTrips, m.missedReports = report.RoundTrips, 0
-	if c.load == nil && len(c.members) > 1 {
-		c.load = &routeLoad{}
-	}
-	if len(c.members) > 1 {
-		c.load.recordSamples(m.rank, report)
+	isNewCandidate := !m.hasReachedRelay && c.getBestRoundTrip(m) != unreachable
+	m.hasReachedRelay = m.hasReachedRelay || isNewCandidate
+	if len(report.Samples) > 0 {
+		if c.load == nil {
+			c.load = &routeLoad{}
+		}
+		c.load.recordSamples(m.rank, report, len(c.members) > 1)
 	}
 	c.relays.recordBytes(report.ForwardedBytes)
 	for _, snapshot := range report.Snapshots {
 		c.snapshots.addSnapshot(snapshot)
 	}
-	if startsLeaving || len(c.table.Owners) == 0 {
+	if startsLeaving || len(c.table.Owners) == 0 || isNewCandidate && len(c.table.Owners) < m.ownerCount {
 		c.updateTable(false)
 	}
 	if isNew || report.Table != nil {
@@ -152,16 +154,20 @@ func (c *coordinator) handleTick() {
 func (c *coordinator) monitorMembers() {
 	roundTrips := make([]int64, len(c.members))
 	for i, m := range c.members {
-		roundTrips[i] = unreachable
-		for _, relay := range c.table.Relays {
-			roundTrips[i] = min(roundTrips[i], m.getRoundTrip(relay.Id))
-		}
+		roundTrips[i] = c.getBestRoundTrip(m)
 	}
 	baseline := getLowerMedian(slices.Clone(roundTrips))
 	for i, m := range c.members {
-		m.hasReachedRelay = m.hasReachedRelay || roundTrips[i] != unreachable
 		m.latency.recordRoundTrip(roundTrips[i], baseline)
 	}
+}
+
+func (c *coordinator) getBestRoundTrip(m *member) int64 {
+	best := int64(unreachable)
+	for _, relay := range c.table.Relays {
+		best = min(best, m.getRoundTrip(relay.Id))
+	}
+	return best
 }
 
 func (m *member) getRoundTrip(gatewayID uint64) int64 {
@@ -211,7 +217,7 @@ func (c *coordinator) updateTable(isImbalanced bool) {
 	}
 	hasSameOwners := slices.Equal(next.Owners, c.table.Owners)
 	if !hasSameOwners || isImbalanced {
-		next.Slots = assignSlots(c.table, next.Owners, c.load, isImbalanced)
+		next.Slots = assignSlots(c.table, next.Owners, c.load)
 	}
 	next.Relays, next.ActiveRelayCount = c.relays.chooseRelays(c.broker.gateways, c.table, c.sumAppendRates(next))
 	if !hasSameOwners || !slices.Equal(next.Slots, c.table.Slots) || next.IsRouting != c.table.IsRouting ||

@@ -17,11 +17,24 @@ func startHotTag(t *testing.T) (*network, *member) {
 	return n, n.getOwner("hot")
 }
 
-func TestNoMemberButTheOwnerEverRunsAHotItem(t *testing.T) {
-	n := newNetwork(t, 5, 6, func() string { return "hot" })
-	n.run(3 * time.Second)
-	n.getOwner("hot")
-	require.Less(t, n.maxLatency, 100*time.Millisecond)
+func TestNewGroupHasAllItsOwnersWithinAFewRoundTrips(t *testing.T) {
+	var n *network
+	n = newNetwork(t, 5, 6, func() string { return fmt.Sprint("show", n.lastKey) })
+	n.run(50 * time.Millisecond)
+	table := n.members[0].table
+	require.Len(t, table.Owners, 4)
+	require.Equal(t, []uint32{0, 1, 2, 3}, slices.Compact(slices.Sorted(slices.Values(table.Slots))))
+}
+
+func TestJoiningMembersNeverRunAHotItem(t *testing.T) {
+	n := newNetwork(t, 5, 1, func() string { return "hot" })
+	n.run(time.Second)
+	for range 5 {
+		n.addMember()
+		n.run(time.Second)
+		require.Same(t, n.members[0], n.getOwner("hot"))
+		require.Less(t, n.maxLatency, 100*time.Millisecond)
+	}
 }
 
 func TestBusyStreamsSendOncePerEpochAndPauseOncePerDirection(t *testing.T) {

@@ -32,7 +32,7 @@ type slotLoad struct {
 	isLinked bool
 }
 
-func (l *routeLoad) recordSamples(rank uint32, report *tagstorev1.MemberReport) {
+func (l *routeLoad) recordSamples(rank uint32, report *tagstorev1.MemberReport, hasPeers bool) {
 	for _, sample := range report.Samples {
 		weight := float64(report.CommandCount) / float64(len(report.Samples))
 		slot := &l.slots[sample.Key%tagstorev1.SlotCount]
@@ -41,7 +41,9 @@ func (l *routeLoad) recordSamples(rank uint32, report *tagstorev1.MemberReport) 
 			slot.linkRate += weight
 			l.slots[*sample.LinkedKey%tagstorev1.SlotCount].linkRate += weight
 		}
-		l.sharing.recordKey(sample.Key, rank)
+		if hasPeers {
+			l.sharing.recordKey(sample.Key, rank)
+		}
 	}
 }
 

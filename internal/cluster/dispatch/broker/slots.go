@@ -39,8 +39,8 @@ func newAssignment(table *tagstorev1.RoutingTable, owners []uint64, load *routeL
 	return a
 }
 
-// assignSlots returns the slots for owners. It moves assigned slots only with mustBalance.
-func assignSlots(table *tagstorev1.RoutingTable, owners []uint64, load *routeLoad, mustBalance bool) []uint32 {
+// assignSlots returns the slots for owners. It moves assigned slots only to link them, or if the owners are imbalanced.
+func assignSlots(table *tagstorev1.RoutingTable, owners []uint64, load *routeLoad) []uint32 {
 	if len(owners) == 0 {
 		return nil
 	}
@@ -61,7 +61,7 @@ func assignSlots(table *tagstorev1.RoutingTable, owners []uint64, load *routeLoa
 			linkedOwner = a.owners[slot]
 		}
 	}
-	if mustBalance {
+	if a.isImbalanced() {
 		a.balanceSlots(order)
 	}
 	slots := make([]uint32, tagstorev1.SlotCount)
