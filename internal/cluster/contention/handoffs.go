@@ -79,14 +79,26 @@ func (t *Table) finishHandoff(h *handoff, lastPosition uint64) {
 	}
 	for _, l := range h.locks {
 		l.draining = slices.DeleteFunc(l.draining, func(other *handoff) bool { return other == h })
-		if l.note.handoff == h {
-			if l.note.handoff, l.note.position = nil, lastPosition; lastPosition == 0 {
-				t.setNote(l, note{})
-			}
+		if lastPosition == 0 {
+			t.dropTentativeNotes(l)
+		} else if l.note.handoff == h {
+			l.note.handoff, l.note.position = nil, lastPosition
 		}
 		t.advanceLock(l)
 	}
 	h.locks, h.followers = nil, nil
+}
+
+// dropTentativeNotes follows a failed attempt. The later states of l derive from it,
+// and in a long queue they would be handed on faster than their attempts fail.
+func (t *Table) dropTentativeNotes(l *lock) {
+	if l.note.handoff != nil {
+		t.setNote(l, note{})
+	}
+	if c := l.holder; c != nil && c.kind == ClaimChain {
+		t.host.Probe("lock_tentative_state_failed")
+		c.chain.noteFormat = 0
+	}
 }
 
 func (t *Table) expireHandoffs(now time.Duration) {

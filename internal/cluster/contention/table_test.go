@@ -137,6 +137,23 @@ func TestHandoffsRunAheadOfTheirAttempts(t *testing.T) {
 	h.Zero(h.noteBytes)
 }
 
+func TestFailedAttemptEndsTheHandoffsThatDeriveFromIt(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "promo")
+	members := []*attempt{newMember(1, "promo"), newMember(2, "promo"), newMember(3, "promo")}
+	h.releaseLock(1, "promo", "one", members[0])
+	h.acquireLock(2, "promo", withHandoff)
+	h.releaseLock(2, "promo", "two", members[1])
+	h.acquireLock(3, "promo", withHandoff)
+	h.refuseAttempt(members[0])
+	h.releaseLock(3, "promo", "three", members[2])
+	h.notices = nil
+	h.acquireLock(4, "promo", withHandoff)
+	h.refuseAttempt(members[1])
+	h.refuseAttempt(members[2])
+	h.expectNotices("3: handoff decided at 0", "4: granted, unchanged in (50, 100]")
+}
+
 func TestUnresponsiveWritersOnlyDelayOthers(t *testing.T) {
 	h := newHarness(t)
 	h.holdLock(1, "show")

@@ -58,17 +58,10 @@ func (s *Server) selectAppendLane(callCount int64) backend.Backend {
 	return s.config.Lanes[inFlightCount/unaryAppendsPerLane%int64(len(s.config.Lanes))]
 }
 
-// handleConflict reports err to OnConflict if it is a conflict, and returns the
-// read of the missed events if the caller asked for them and may read.
-func (s *Server) handleConflict(caller *Token, request *dcb.AppendRequest, err error) *dcb.ReadRequest {
+// getMissedRead returns the read of the missed events if err is a conflict, and the caller asked for them and may read.
+func getMissedRead(caller *Token, request *dcb.AppendRequest, err error) *dcb.ReadRequest {
 	condition := request.Condition
-	if condition == nil || dcb.GetCode(err) != dcb.CodeConflict {
-		return nil
-	}
-	if s.config.OnConflict != nil && condition.Chain == nil {
-		s.config.OnConflict(condition.FailIfEventsMatch)
-	}
-	if !request.ReturnMissedEvents || caller.requireRight(RightRead) != nil {
+	if condition == nil || dcb.GetCode(err) != dcb.CodeConflict || !request.ReturnMissedEvents || caller.requireRight(RightRead) != nil {
 		return nil
 	}
 	return &dcb.ReadRequest{Query: condition.FailIfEventsMatch, After: condition.After, ItemAfter: condition.ItemAfter, Limit: maxMissedEvents}
@@ -100,7 +93,7 @@ func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest) (
 		calls[0].Caller = caller.describeCaller()
 		lane.SubmitAppends(calls)
 	}, request, dcb.CodeOutcomeUnknown)
-	if missed := s.handleConflict(caller, request, err); missed != nil {
+	if missed := getMissedRead(caller, request, err); missed != nil {
 		account := s.readBudget.OpenAccount(nil) // It never sends, so it cannot stall.
 		defer account.Close()
 		page, readError := backend.Await(ctx, account.BindLane(lane), missed, dcb.CodeUnavailable)

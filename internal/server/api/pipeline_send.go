@@ -13,7 +13,7 @@ func (c *pipelineCall) finishAppend(result dcb.AppendResult, err error) {
 	p := c.pipeline
 	if err == nil {
 		c.result.Append = c.appendResponse.SetResult(result)
-	} else if missed := p.server.handleConflict(p.caller, c.request, err); missed != nil {
+	} else if missed := getMissedRead(p.caller, c.request, err); missed != nil {
 		// A lane's callback must not wait for that lane's input queue.
 		go p.submitReads([]backend.ReadCall{{Request: missed, Done: func(page dcb.ReadPage, readError error) {
 			c.page = &page

@@ -40,9 +40,6 @@ type Config struct {
 	GetClusterID func() string
 	// Archive serves the Backup service. It is set whenever Lanes is not empty.
 	Archive backend.Archive
-	// OnConflict, if set, receives the query of each append that conflicts and
-	// is not a chain member. It must not block.
-	OnConflict func(dcb.Query)
 	// Tokens are the accepted credentials. Without any, every caller has all rights.
 	Tokens []Token
 	// TLS secures the gRPC server, and is the TLSConfig of NewHTTPServer.

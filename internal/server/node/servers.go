@@ -34,7 +34,6 @@ func (n *Node) startServers() error {
 	}
 	dispatcher := dispatch.New()
 	config := api.Config{
-		OnConflict:    dispatcher.ReportConflict,
 		GetStatus:     n.GetStatus,
 		GetClusterID:  n.getClusterID,
 		IsReady:       n.IsReady,

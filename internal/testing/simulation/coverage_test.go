@@ -27,7 +27,7 @@ var requiredCounters = map[uint64][]string{
 		"sequencer_snapshot_installed", "sequencer_vote_below_floor", "sequencer_voter_change", "stop after a disk error",
 		"commit after a handoff", "gateway.conflict_delayed", "gateway.handoff_awaited", "gateway.lock_lost", "gateway.lock_wait_timeout",
 		"lock yield", "lock_append_waited", "lock_appends_timeout", "lock_grant_resent", "lock_handed_off", "lock_handoff_timeout",
-		"lock_ignored", "lock_note_delivered", "lock_retry_committed", "lock_retry_timeout", "lock_revoked",
+		"lock_ignored", "lock_note_delivered", "lock_retry_committed", "lock_retry_timeout", "lock_revoked", "lock_tentative_state_failed",
 		"append.fenced", "key.committed_false.fence_false", "key.committed_false.fence_true", "key.committed_true.fence_false", "key.committed_true.fence_true",
 	},
 	5_000: {
