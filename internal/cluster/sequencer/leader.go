@@ -13,8 +13,8 @@ import (
 
 const (
 	// maxPipelinedEntries bounds the uncommitted entries before the leader lets the open command grow
-	// instead. With one, an entry shares its frames with the announcement that the previous one committed.
-	maxPipelinedEntries = 1
+	// instead. Under load an entry then shares its frames with the announcement that an earlier one committed.
+	maxPipelinedEntries = 2
 	// maxCommandBytes closes the open command regardless of the pipeline.
 	maxCommandBytes = 128 << 10
 	// batchHeaderBytes estimates the size of a batch without verdicts and commits.
