@@ -28,8 +28,7 @@ const (
 
 // Cluster holds the merging process's connections to a tagstore cluster.
 type Cluster struct {
-	// readers[0] serves a lone follower. The others serve a group's members and read the final log,
-	// each through its own gateway.
+	// readers[0] is an ordinary client, and serves the followers. The others read the final log, each through its own gateway.
 	readers     []*client.Client
 	readCount   atomic.Uint64
 	httpClient  *http.Client
@@ -113,11 +112,7 @@ func (c *Cluster) readRange(ctx context.Context, after, last uint64) ([]dcb.Sequ
 }
 
 func (c *Cluster) followLog(ctx context.Context, request dcb.SubscribeRequest, deliver func(dcb.Update) error) error {
-	reader := c.readers[0]
-	if request.Group != nil {
-		reader = c.readers[1+int(request.Group.MemberIndex)%(len(c.readers)-1)]
-	}
-	for update, err := range reader.Subscribe(ctx, request) {
+	for update, err := range c.readers[0].Subscribe(ctx, request) {
 		if err == nil {
 			err = deliver(update)
 		}
