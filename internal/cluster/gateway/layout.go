@@ -42,7 +42,6 @@ func (g *Gateway) chooseLayout(a *appendOperation) {
 		}}).Encode()
 		// Replicas tell the two apart by their lengths.
 		if len(entry) < len(stored.record) {
-			g.env.Probe("gateway.record_split")
 			home = t.chooseHome(a.commit.Partitions, keyPartition)
 			stored.record, stored.keyEntry, stored.keyIndex = stored.encoded.Split(home), entry, slices.Index(a.participants, keyPartition)
 		}

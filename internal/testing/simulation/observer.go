@@ -163,6 +163,7 @@ func (c *cluster) checkLayout(known *attempt, request *protocol.CommitRequest) {
 	if known.record.GetKind() == protocol.WholeRecord && known.keyEntry == nil {
 		return
 	}
+	c.counters["record split"]++
 	hasher := c.observer.latestMap.Hasher
 	var tagPartitions protocol.PartitionSet
 	for _, event := range request.Events {

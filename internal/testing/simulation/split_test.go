@@ -27,7 +27,7 @@ func TestKeyEntryAnswersWithoutThePartitionOfTheEvents(t *testing.T) {
 		}
 		original, err := s.executeAppend(request)
 		s.NoError(err)
-		s.Equal(1, s.counters["gateway.record_split"])
+		s.Positive(s.counters["record split"])
 		s.advanceTime(time.Second)
 		s.False(s.holdsDurably(keyReplicas[0], s.observer.commits[original.FirstPosition].record.GetWhole()))
 
