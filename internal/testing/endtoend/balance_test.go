@@ -68,6 +68,27 @@ func listUsedGateways(t *testing.T, cluster *localcluster.Cluster, stores []*cli
 	return nodes
 }
 
+func TestLeaderSeparatesClientsThatShareAGateway(t *testing.T) {
+	cluster := clustertest.Start(t, localcluster.Config{PartitionCount: 4})
+	var pair []*client.Client
+	waitUntil(t, "two clients share a gateway", func() bool {
+		pair = append(pair, connectMovableClient(t, cluster))
+		for _, other := range pair[:len(pair)-1] {
+			if candidates := []*client.Client{other, pair[len(pair)-1]}; len(listUsedGateways(t, cluster, candidates)) == 1 {
+				for _, store := range pair {
+					if !slices.Contains(candidates, store) {
+						require.NoError(t, store.Close())
+					}
+				}
+				pair = candidates
+				return true
+			}
+		}
+		return false
+	})
+	waitUntil(t, "one of them has moved", func() bool { return len(listUsedGateways(t, cluster, pair)) == 2 })
+}
+
 func TestClientsSpreadAndLeaveSlowMachines(t *testing.T) {
 	const nodeCount = 3
 	cluster := clustertest.Start(t, localcluster.Config{NodeCount: nodeCount, PartitionCount: 4, ProxyPeers: true})
