@@ -32,8 +32,6 @@ type inbox struct {
 	messageBytes int
 }
 
-func newInbox() *inbox { return &inbox{wakeup: make(chan struct{}, 1)} }
-
 func (i *inbox) addStep(next step, size int) {
 	i.mutex.Lock()
 	if next.function == nil {

@@ -42,8 +42,11 @@ type Loop struct {
 	config  Config
 	machine machine.Machine
 	inbox   *inbox
-	origin  time.Time
-	random  *rand.Rand
+	// urgentInbox shares the wakeup of inbox, and is emptied at the start of each group.
+	urgentInbox *inbox
+	urgentSteps []step
+	origin      time.Time
+	random      *rand.Rand
 	// now is refreshed between steps, so that Now costs no clock read.
 	now time.Duration
 	// flushAt is the earliest time that the latest Flush passed to ScheduleFlush.
@@ -68,12 +71,14 @@ var _ machine.Environment = (*Loop)(nil)
 func New(config Config) *Loop {
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // It is documented never to fail.
+	wakeup := make(chan struct{}, 1)
 	return &Loop{
-		config:  config,
-		inbox:   newInbox(),
-		origin:  time.Now(),
-		random:  rand.New(rand.NewChaCha8(seed)),
-		stopped: make(chan struct{}),
+		config:      config,
+		inbox:       &inbox{wakeup: wakeup},
+		urgentInbox: &inbox{wakeup: wakeup},
+		origin:      time.Now(),
+		random:      rand.New(rand.NewChaCha8(seed)),
+		stopped:     make(chan struct{}),
 	}
 }
 
@@ -126,6 +131,7 @@ func (l *Loop) getTickInterval() time.Duration {
 func (l *Loop) runSteps(steps []step) {
 	l.now = time.Since(l.origin)
 	groupStart := l.now
+	l.runUrgentSteps()
 	for index := 0; index < len(steps) && !l.stopping.Load(); index++ {
 		if next := &steps[index]; next.function != nil {
 			next.function()
@@ -136,9 +142,17 @@ func (l *Loop) runSteps(steps []step) {
 		if l.now-groupStart >= maxGroupDuration && index+1 < len(steps) {
 			l.finishGroup(groupStart)
 			groupStart = l.now
+			l.runUrgentSteps()
 		}
 	}
 	l.finishGroup(groupStart)
+}
+
+func (l *Loop) runUrgentSteps() {
+	l.urgentSteps = l.urgentInbox.swapSteps(l.urgentSteps)
+	for index := 0; index < len(l.urgentSteps) && !l.stopping.Load(); index++ {
+		l.machine.Step(l.urgentSteps[index].from, l.urgentSteps[index].message)
+	}
 }
 
 func (l *Loop) finishGroup(groupStart time.Duration) {
@@ -158,6 +172,11 @@ func (l *Loop) finishGroup(groupStart time.Duration) {
 // Deliver queues a message of size bytes, or drops it if the inbox is full.
 func (l *Loop) Deliver(from protocol.Address, message protocol.Message, size int) {
 	l.inbox.addStep(step{from: from, message: message}, size)
+}
+
+// DeliverUrgently is like Deliver, but message overtakes a backlog of other steps.
+func (l *Loop) DeliverUrgently(from protocol.Address, message protocol.Message, size int) {
+	l.urgentInbox.addStep(step{from: from, message: message}, size)
 }
 
 // Post runs function as a step of the machine, in the order of the calls. It
@@ -188,7 +207,9 @@ func Call[Result any](ctx context.Context, loop *Loop, function func() Result) (
 func (l *Loop) BusyTime() time.Duration { return time.Duration(l.busyTime.Load()) }
 
 // DroppedCount is the number of messages that found the inbox full.
-func (l *Loop) DroppedCount() uint64 { return l.inbox.droppedCount.Load() }
+func (l *Loop) DroppedCount() uint64 {
+	return l.inbox.droppedCount.Load() + l.urgentInbox.droppedCount.Load()
+}
 
 // Address implements machine.Environment.
 func (l *Loop) Address() protocol.Address { return l.config.Address }

@@ -56,6 +56,21 @@ func TestFlushRunsOnTicksAndWithinBacklog(t *testing.T) {
 	})
 }
 
+func TestUrgentMessageOvertakesABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		loop, recorder := New(Config{}), &recordingMachine{}
+		loop.Post(func() {
+			loop.DeliverUrgently(protocol.Address{}, "urgent", 1)
+			time.Sleep(maxGroupDuration)
+		})
+		loop.Deliver(protocol.Address{}, "queued", 1)
+		loop.Start(recorder)
+		time.Sleep(machine.TickInterval)
+		loop.Stop()
+		require.Equal(t, []protocol.Message{"urgent", "queued"}, recorder.messages)
+	})
+}
+
 type idleMachine struct {
 	recordingMachine
 	idleDuration time.Duration

@@ -139,7 +139,13 @@ func (n *Node) startReplica(loop *eventloop.Loop) error {
 }
 
 func (n *Node) deliverMessage(from protocol.Address, to protocol.Actor, message protocol.Message, size int) {
-	if int(to) < len(n.loops) && n.loops[to] != nil {
+	if int(to) >= len(n.loops) || n.loops[to] == nil {
+		return
+	}
+	// Behind a backlog of requests, the followers' answers would miss the leader's quorum check.
+	if _, isRaft := message.(*protocol.RaftMessage); isRaft {
+		n.loops[to].DeliverUrgently(from, message, size)
+	} else {
 		n.loops[to].Deliver(from, message, size)
 	}
 }
