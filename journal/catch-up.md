@@ -2,72 +2,83 @@
 
 ## Problem
 
-A replica that fell behind at peak tripled the traffic between nodes and stayed behind. There were four causes.
+At `6f562e1` a node that was down at peak did not return to the head. After 20 s down at 250,000 purchases/s on one machine, its lag
+stayed between 7.9 and 8.6 million until the load ended. An empty node also received up to 19 times the data that it then held.
 
-| Cause | Change |
+| Cause | Effect |
 |---|---|
-| All 64 partitions asked at once. Their replies queued for longer than the fixed timeout of 100 ms, and were requested again. | At most 8 MiB is outstanding, the partition that is furthest behind goes first, and the timeout grows with the outstanding bytes. |
-| A record was sent once for each of its three partitions. | A copy omits the bytes of a record whose home partition is being copied too. A fetch skips records that another partition has asked for. |
-| A hot partition got 256 KiB, or 780 records, per round trip. At 50,000 commits/s that needs round trips under 15 ms. | Replies hold up to 1 MiB. |
-| A feed frame gave each partition an equal share of 2,048 commits, and a parallel phase applied as many. Cycles over 40 ms put the hot partition behind in the first place. | The frame's limit is a total, and a phase applies 8,192. |
+| Each partition had one request in flight, and the node eight | A round trip limited the rate, most of all for a hot partition |
+| A record's bytes travelled only with its home partition, but counted towards every reply's size | Two thirds of each reply were empty |
+| A partition that was ahead of a record's home fetched it again | Up to one transfer per partition for appends with many tags |
+| The node logged prepares, dropped them at their fence, and copied them later | Twice the writes |
+| Beyond 4 million positions of lag, copies gained only 32 MiB/s | 100,000 positions/s |
 
-The last two causes were calculated, not isolated by measurement.
+The first design (`01140b0`) had already bounded the outstanding bytes and made the timeout grow with them, which ended a storm of
+resends: 651 and 1,455 timeouts after a pause of 4 s became 0. Those two rules remain.
 
-## Rejected without building
+## Choice: ranges of positions, for all partitions at once
 
-- **Copy only the positions, and fetch all bytes.** The peer would not have to read its log for a copy. But
-  the attempt ID is in the log, and without it the receiver cannot keep a record that it acknowledged from its fence.
+A request names a range and a set of partitions. The peer merges their lists and sends each record once. With several peers, each omits the
+records of the partitions that come before it, and the receiver stores a range when all have answered. Ranges are independent, so 16 are in flight.
+The receiver's log is then in position order, and the peer reads its own nearly sequentially.
+
+Rejected without building:
+
+- **List first, then fetch the bytes.** It also sends each record once, but doubles the round trips, and the peer searches its index twice.
+- **Keep the prepares that arrive during the copy.** It halves the transfer. But their locations take about 40 bytes per commit and partition, 600 MB for 20 s
+  at peak, and each record would be read back from disk once per partition instead of coming from the summary cache.
+- **Discard the pipeline after a failed or short reply.** Simpler, but data whose density varies would waste a window at each change.
 - **A timeout from measured round trips.** Resent requests give no valid samples, and in a storm all are resent.
-- **Always relying on another partition's fetch.** After a peer's loss a partition could wait for two timeouts
-  in a row. It does so only with more than 256 pending commits.
 
-## Measurements
+## Bytes for an empty node
 
-One of three nodes is paused for 4 s under `bench unique --rate 150000 --duration 16s`, which leaves it about
-550,000 positions behind. The machine was shared (load average about 40), and the builds differ in other changes too.
+Bytes received from peers over the size of the data directory. One run each; payloads are random unless stated.
 
-| | Before (45f4b91) | After (01140b0) |
-|---|---|---|
-| Time to catch up, in samples at least 0.5 s apart | 7, 9 | 3, 5, 4 |
-| Transfer timeouts | 651, 1,455 | 0, 0 |
-| Bytes between nodes per event, whole run | 1,022, 1,124 | 890, 751 |
-| p99 in the second in which the node resumes | 610, 236 ms | 403, 37 ms |
-| p99 in the next second | 501, 109 ms | 56, 15 ms |
+| Appends | 3 nodes, before | after | 7 nodes, before | after |
+|---|--:|--:|--:|--:|
+| 1 event of 200 bytes, half zeros, 2 tags | 1.21 | 0.72 | 1.53 | 0.83 |
+| 100 events of 1 KB, 2 tags each | 18.3 | 0.98 | 16.5 | 0.99 |
+| 1,000 events of 20 bytes, 3 tags each | 1.51 | 0.50 | 14.3 | 0.90 |
+| 1 event of 1 MB | 1.16 | 1.00 | 1.23 | 1.00 |
+| 60 events of 100 KB, 4 tags each | 17.7 | 1.04 | 19.0 | 1.00 |
+| 50 bytes, with one in 200 of up to 1 MB | 1.37 | 0.98 | 1.27 | 0.99 |
+| 100 events of 1 KB of zeros | 273 | 0.62 | 313 | not measured |
 
-The first run after the change was cut short by the script's timeout, and gave only its catch-up time. In one
-on-sale pair, traffic fell from 2,284 to 999 bytes per event, against 750 without a fault; both runs missed the latency limits.
+The last row was 16 with ranges alone, and the first 1.13 and 1.37: the log is compressed, and transfers on one host were not. They now are, except under TLS.
+The counter of received bytes had counted frames after decompression.
 
-## Rebuilding without load
+## Time and latency
 
-One of three nodes is wiped, with 5.2 million purchases (2.4 GB uncompressed). One run each.
+`scripts/measure.py catch-up onsale --rate 262000`, three nodes on one machine with 32 cores and one disk, 20 s down. Each figure is one run.
 
-| Change | Setting | Before | After |
-|---|---|--:|--:|
-| Peers read extents, not single records | cold page cache | 9.9 s, 25 s of CPU per peer | 8.7 s, 17 s |
-| 24 MiB outstanding while the cluster is idle | cold page cache | 8.7 s | 9.1 s: **no gain** |
-| | warm, 16 ms round trips | 14.7 s | 9.0 s |
-| Prefetch the transfer cache's slots | warm; other commits lay between | 6.4 s | 5.1 s |
+| Build | Current after | p99 per second during the copy |
+|---|--:|--:|
+| `6f562e1`, on a busy host | not while the load ran | |
+| Ranges (`cfed4bb`) | 14.0, 13.7 s; 26.8 s on a busy host | 180–340, 160–210 ms |
+| The same on tmpfs | 10.0 s | 72–96 ms |
+| Peers list in tasks (`6ebdef2`) | 17.1, 13.5, 14.4, 12.1 s | 380–610, 200–630, 240–470, 115–170 ms |
+| The same on tmpfs | 10.2 s | 80–101 ms |
+| Gateways send the node no lookups (`4e9cd62`) | 12.5 s; 21.0 s on a busy host | 130–240 ms; 1.9 s |
 
-[Compression](compressed-segments.md) then made it 7.1 s. Each partition's copy decompresses its own blocks.
+Listing took 0.8 to 1.2 s of every 5 s in a peer's event loop. Moving it into tasks did **not** lower the p99, and neither measurably did the
+last change, although the returning node's loop is saturated and answers late. Other commits lay between the rows, and the runs vary more than the rows do.
+The disk is the likely cause: the copy raises its writes to about 430 MB/s, and tmpfs stays near the limit of 100 ms.
 
-## Rebalancing under load
+With three storage nodes on two cores each and 100,000 purchases/s, a node that was down for 30 s was current after 16.0 s, and all latency limits held.
+That is the record rate of a node with 8 of 64 partitions at 300,000/s. In virtual time with 40 ms round trips and 300,000/s, a lag of 600,000 ends within 2 s.
 
-`bench onsale --rate 100000` for 30 to 42 s on one machine, while a fourth node joins and a voter is then drained.
+## Pacing
 
-| Change | Worst p99 of any class in a 10 s window |
-|---|--:|
-| None; 5 million earlier events, which the later rows lack | 2,900 ms |
-| Copies gain only 32 MiB/s on the head; 64 learners per node in place of 8 | 158 ms |
-| Segment reads hold no lock that the machine needs; other commits lay between | 99 ms |
-| A sweep reads without read-ahead; compressed log | 103, 65, 143, 105 ms |
-| A sweep allocates with `make`, not `slices.Grow` (`36e33d1`) | 89, 48, 48 ms |
+Copies had their own signal (1,000 commits/s), rate (32 MiB/s), lag threshold and two window sizes. They now pause on the signal that merges use, a slow log,
+and peers report theirs. Only writes that a prepare waits for count, so a copy does not slow itself on a disk without foreground work. The floor of 3 times
+the head's advance makes every copy end. Floors of 2 and 2.5 were tried, but the host was so busy that the runs were void.
 
-Unpaced copies saturated the disk. With 8 learners the new node's log reached 6.9 GB for 2.7 GB of records, since each
-group received shared records again. Pacing adds the partitions' own growth to its rate, so that a move always ends.
-The last row's cause is inferred: clearing 64 MiB cannot be preempted, and so prolongs a collection's pause.
+Earlier measurements of a join and a drain at 100,000 purchases/s explain why there is pacing at all: unpaced copies gave a p99 of 2,900 ms, and paced ones 158 ms.
+It fell to 48–89 ms once segment reads held no lock that the machine needs, and a sweep read without read-ahead and allocated with `make` (`36e33d1`).
+With only 8 learners per node, the new node's log reached 6.9 GB for 2.7 GB of records, since each group received shared records again. Moves under load were not measured again.
 
 ## Left
 
-The paused node was also a gateway, so the pause itself costs about 500 ms at p99. The resumed node first works
-through the prepares in its sockets. Catch-up at 300,000/s was not measured: one machine has no CPU left for it.
-A peer still reads a record once per partition, and sends records that the receiver retained from its own prepares.
+- Gateways still send records to a node that refuses them.
+- A partition that is rebuilt or arrives later logs its records again, even if another partition of the node has them.
+- Each peer reads a record that it then omits.

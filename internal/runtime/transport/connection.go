@@ -97,11 +97,11 @@ func (c *connection) receiveFrames() error {
 	reader := bufio.NewReaderSize(c, readBufferBytes)
 	bodyReader := &notifyingReader{Reader: reader, received: c.received}
 	for {
-		clusterID, body, err := readFrame(reader, bodyReader)
+		clusterID, body, frameBytes, err := readFrame(reader, bodyReader)
 		if err != nil {
 			return err
 		}
-		t.Statistics.ReceivedBytes.Add(uint64(frameHeaderBytes + len(body)))
+		t.Statistics.ReceivedBytes.Add(uint64(frameBytes))
 		if err := t.checkClusterID(clusterID); err != nil {
 			return err
 		}

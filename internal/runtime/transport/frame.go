@@ -88,27 +88,28 @@ func decompressBody(block []byte) ([]byte, error) {
 }
 
 // readFrame reads a header from reader and its body from bodyReader. It allocates each body, because decoded messages alias it.
-func readFrame(reader, bodyReader io.Reader) (clusterID uint64, body []byte, err error) {
+// frameBytes is the size of the frame as it was sent.
+func readFrame(reader, bodyReader io.Reader) (clusterID uint64, body []byte, frameBytes int, err error) {
 	var header [frameHeaderBytes]byte
 	if _, err := io.ReadFull(reader, header[:]); err != nil {
-		return 0, nil, err
+		return 0, nil, 0, err
 	}
 	flaggedLength := binary.LittleEndian.Uint32(header[4:])
 	length := flaggedLength &^ compressedFlag
 	if length > maxFrameBytes {
-		return 0, nil, fmt.Errorf("%w: length %d exceeds %d", errCorruptFrame, length, maxFrameBytes)
+		return 0, nil, 0, fmt.Errorf("%w: length %d exceeds %d", errCorruptFrame, length, maxFrameBytes)
 	}
 	body = make([]byte, length)
 	if _, err := io.ReadFull(bodyReader, body); err != nil {
-		return 0, nil, err
+		return 0, nil, 0, err
 	}
 	if crc32.Update(crc32.Checksum(header[4:], checksumTable), checksumTable, body) != binary.LittleEndian.Uint32(header[:]) {
-		return 0, nil, errCorruptFrame
+		return 0, nil, 0, errCorruptFrame
 	}
 	if flaggedLength&compressedFlag != 0 {
 		body, err = decompressBody(body)
 	}
-	return binary.LittleEndian.Uint64(header[8:]), body, err
+	return binary.LittleEndian.Uint64(header[8:]), body, frameHeaderBytes + int(length), err
 }
 
 func decodeMessages(body []byte, deliver func(received envelope, size int)) error {

@@ -42,5 +42,14 @@ func TestCompressedFrameAboveTheSizeLimitIsRefused(t *testing.T) {
 
 func parseFrame(frame []byte) (clusterID uint64, body []byte, err error) {
 	reader := bytes.NewReader(frame)
-	return readFrame(reader, reader)
+	clusterID, body, _, err = readFrame(reader, reader)
+	return clusterID, body, err
+}
+
+func TestTransferOnOneHostIsCompressedAndCountedAsSent(t *testing.T) {
+	sender, receiver := startTestNode(t, 1), startTestNode(t, 1)
+	reply := &protocol.TransferReply{Records: []protocol.CommittedRecord{{Record: make([]byte, 1<<20)}}}
+	sender.Send(protocol.ActorReplica, receiver.address, reply)
+	require.Equal(t, reply, receiver.receiveDelivery(t).message)
+	require.Less(t, receiver.Statistics.ReceivedBytes.Load(), uint64(1<<10))
 }

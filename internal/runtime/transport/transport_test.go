@@ -80,7 +80,7 @@ func acceptLink(t *testing.T, listener net.Listener) net.Conn {
 }
 
 func readFirstMessage(t *testing.T, connection net.Conn) protocol.Message {
-	_, body, err := readFrame(connection, connection)
+	_, body, _, err := readFrame(connection, connection)
 	require.NoError(t, err)
 	var messages []protocol.Message
 	require.NoError(t, decodeMessages(body, func(received envelope, _ int) { messages = append(messages, received.message) }))
