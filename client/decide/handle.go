@@ -1,18 +1,29 @@
 package decide
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	core "github.com/wildgate/tagstore/internal/decide"
+	"github.com/wildgate/tagstore/internal/decide/driver"
+	"github.com/wildgate/tagstore/internal/decide/router"
+)
+
+const (
+	defaultCacheItemCount = 1 << 17
+	// keyPrefixLength base32 characters give generated keys 80 random bits.
+	keyPrefixLength = 16
 )
 
 // ErrClosed is returned for commands after Handle.Close, and for those that
 // it could not answer in time, which may have committed.
-var ErrClosed = errors.New("the decider is closed")
+var ErrClosed = driver.ErrClosed
 
 // ErrResultUnavailable is wrapped by the error for a repeated key whose original
 // result was not stored or cannot be decoded. The outcome has the original positions.
@@ -20,8 +31,11 @@ var ErrResultUnavailable = errors.New("the original result is unavailable")
 
 // Handle runs the commands of one registered decider. It is safe for concurrent use.
 type Handle[Command, Result any] struct {
-	driver       *driver
+	driver       *driver.Driver
+	rules        *rules
 	cloneCommand func(Command) Command
+	keyPrefix    string
+	keyCount     atomic.Uint64
 }
 
 // Register starts decider on c. From then until Close, the process may also
@@ -37,9 +51,31 @@ func Register[Command, Result any](c *client.Client, decider Decider[Command, Re
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Options.CacheItemCount is %d and OwnerCount is %d; expected 0 or more",
 			options.CacheItemCount, options.OwnerCount)
 	}
-	d := newDriver(c, eraseDecider(decider, options), options)
-	go d.runLoop()
-	return &Handle[Command, Result]{d, newCloner[Command]()}, nil
+	r := eraseDecider(decider, options)
+	return &Handle[Command, Result]{
+		driver: startDriver(c, r, options), rules: r, cloneCommand: newCloner[Command](), keyPrefix: rand.Text()[:keyPrefixLength],
+	}, nil
+}
+
+func startDriver(c *client.Client, r *rules, options Options) *driver.Driver {
+	return driver.Start(driver.Config{
+		Client: c, Name: r.name, Version: r.version, CodeHash: r.codeHash,
+		Executor: core.Config{
+			CodeHash: r.hashIdentity(), StateCodec: r, CacheItemCount: cmp.Or(options.CacheItemCount, defaultCacheItemCount),
+			DisableChains: options.DisableChains, DisableLocks: options.DisableTurns, DisableHandoffs: options.DisableHandoffs,
+			OnConflict: options.OnConflict, Probe: r.counters.recordProbe,
+		},
+		Router: router.Config{
+			OwnerCount: options.OwnerCount, DisableForwarding: options.DisableForwarding,
+			EncodeCommand: r.commandCodec.Encode, EncodeResult: r.resultCodec.Encode,
+		},
+		Decoder: router.Decoder{DecodeCommand: r.decodeCommand, DecodeResult: r.resultCodec.Decode},
+		Evaluate: func(batch *core.Batch) error {
+			batch.Evaluate(r)
+			return nil
+		},
+		DeliverAnswer: r.deliverAnswer,
+	})
 }
 
 // Decide runs command until it commits or is refused. An error of the decider
@@ -72,24 +108,20 @@ func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, c
 }
 
 func (h *Handle[Command, Result]) startCall(c *call[Result], key string, command Command) {
-	d := h.driver
 	c.command = core.Command{Value: h.cloneCommand(command), Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit}
 	if key != "" {
-		c.command.Hash = hashCommand(d.rules.name, command)
+		c.command.Hash = hashCommand(h.rules.name, command)
 	} else {
 		var buffer [2 * keyPrefixLength]byte
-		c.command.Key = string(strconv.AppendUint(append(buffer[:0], d.keyPrefix...), d.keyCount.Add(1), 36))
+		c.command.Key = string(strconv.AppendUint(append(buffer[:0], h.keyPrefix...), h.keyCount.Add(1), 36))
 	}
 	var err error
-	c.command.Items, err = d.rules.query(c.command.Value)
-	if d.callCount.Add(1) > core.MaxCommandCount {
-		err = core.ErrOverloaded
-	} else if err == nil && (d.isClosing.Load() || !d.inbox.addInput(&c.command)) {
-		err = ErrClosed
+	if c.command.Items, err = h.rules.query(c.command.Value); err == nil {
+		err = h.driver.Submit(&c.command)
 	}
 	if err != nil {
 		c.command.Answer.Err = err
-		d.deliverAnswer(&c.command)
+		c.receiveAnswer(&c.command.Answer)
 	}
 }
 
@@ -123,4 +155,4 @@ func convertAnswer[Result any](answer *core.Answer) (Outcome[Result], error) {
 // Close hands the tags that this process owns to the others, and waits up to 2 s for the
 // unanswered commands. It fails the rest with ErrClosed. It does not close the
 // client, and must not be called from a decider or a DecideAsync callback.
-func (h *Handle[Command, Result]) Close() { h.driver.close() }
+func (h *Handle[Command, Result]) Close() { h.driver.Close() }

@@ -125,6 +125,22 @@ func (r *rules) DecodeState(fold *core.Fold, data []byte) (any, error) {
 	return fold.Function.(*foldFunctions).stateCodec.Decode(data)
 }
 
+func (r *rules) decodeCommand(data []byte) (value any, items []core.Item, err error) {
+	if value, err = r.commandCodec.Decode(data); err == nil {
+		items, err = r.query(value)
+	}
+	return value, items, err
+}
+
+// deliverAnswer ends the call of a command of this process.
+func (r *rules) deliverAnswer(command *core.Command) {
+	answer := &command.Answer
+	if answer.Verdict == core.Repeated || answer.Verdict == core.KeyReused {
+		r.decodeStoredAnswer(command.Key, answer)
+	}
+	command.Call.(answerReceiver).receiveAnswer(answer)
+}
+
 // decodeStoredAnswer sets the result and the error of an answer from a receipt.
 func (r *rules) decodeStoredAnswer(key string, answer *core.Answer) {
 	err := errors.New("ResultCodec could not encode it within dcb.MaxResultBytes")

@@ -65,6 +65,6 @@ func (c *counters) recordProbe(name string) {
 
 // Stats returns the counts since Register.
 func (h *Handle[Command, Result]) Stats() Stats {
-	c := &h.driver.rules.counters
+	c := &h.rules.counters
 	return Stats{c.commands.count.Load(), c.results.count.Load(), c.states.count.Load(), c.conflictCount.Load()}
 }

@@ -66,6 +66,16 @@ func (b *Batch) Evaluate(rules Rules) {
 	}
 }
 
+// Fail replaces whatever the host has done on b with err.
+func (b *Batch) Fail(err error) {
+	for i := range b.Slots {
+		b.Slots[i].Err = err
+	}
+	for i := range b.Runs {
+		b.Runs[i].Events, b.Runs[i].Err = nil, err
+	}
+}
+
 func (b *Batch) evaluateRun(run *Run, rules Rules) {
 	for i := range run.Inputs {
 		run.Inputs[i].State = b.Slots[run.Inputs[i].SlotIndex].State

@@ -80,7 +80,7 @@ type Command struct {
 	RouteIndex int
 	// IsOwned is the hint that the other processes send the commands of that item to this one.
 	IsOwned bool
-	// IsForwarded is set if Call is in another process, which alone may renew FenceToken.
+	// IsForwarded is set if Call is in another member of the group.
 	IsForwarded bool
 
 	// Key and KeyCreatedAfter are as in dcb.AppendRequest. Key is not empty.
@@ -88,7 +88,7 @@ type Command struct {
 	KeyCreatedAfter uint64
 	// Hash identifies the command in the receipt of its append. It has HasResultBit.
 	Hash uint64
-	// FenceToken is required with IsForwarded. The origin took it while the call was running.
+	// FenceToken is set if the caller is in another process, which took it while the call was running, and alone may renew it.
 	FenceToken dcb.FenceToken
 	// KeyMayBeUsed is set if an earlier run with Key may have committed, or may yet.
 	KeyMayBeUsed bool
@@ -132,7 +132,7 @@ const (
 	Repeated
 	// KeyReused is like Repeated, but the key has committed another command.
 	KeyReused
-	// TokenOutdated asks the origin of a forwarded command to send it again, with at least Executor.GetFenceToken.
+	// TokenOutdated asks the origin of a command with a FenceToken to send it again, with at least Executor.GetFenceToken.
 	TokenOutdated
 )
 

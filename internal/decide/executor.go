@@ -29,6 +29,7 @@
 package decide
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -43,9 +44,8 @@ const (
 	// maxRequestCount bounds the appends, lookups and item reads in flight. Further decisions stay queued.
 	maxRequestCount = 12288
 	// New commands are refused as overloaded while the oldest has been queued for maxQueueDelay.
-	maxQueueDelay = time.Second
-	// maxRunCount bounds a batch, so that requests flow while the executor works off a backlog.
-	maxRunCount = 256
+	maxQueueDelay      = time.Second
+	defaultMaxRunCount = 256
 	// Every maintenanceInterval, unused locks are released and maxSweepCount calls are checked for their end.
 	maintenanceInterval = 100 * time.Millisecond
 	maxSweepCount       = 8192
@@ -73,6 +73,8 @@ type Config struct {
 	StateCodec StateCodec
 	// CacheItemCount bounds the cached items that no decision uses. It is at least 1.
 	CacheItemCount int
+	// MaxRunCount bounds a batch, so that requests flow while the executor works off a backlog. The default is 256.
+	MaxRunCount int
 	// These switches measure what a mechanism gains; see journal/decision-engine.md.
 	DisableChains, DisableLocks, DisableHandoffs bool
 	// OnConflict, if set, observes each conflict, with the condition's items in query order.
@@ -129,6 +131,7 @@ type Executor struct {
 func NewExecutor(config Config) *Executor {
 	assert(config.CodeHash != 0 && config.CacheItemCount > 0, "Config.CodeHash or CacheItemCount is 0")
 	e := &Executor{config: config, cache: newCache(config.CacheItemCount), scheduler: scheduler{retryAt: Never}}
+	e.scheduler.maxRunCount = cmp.Or(config.MaxRunCount, defaultMaxRunCount)
 	e.filter.secret = [2]uint64{config.Random.Uint64(), config.Random.Uint64()}
 	for i := range e.chains {
 		e.chains[i] = chain{id: config.Random.Uint64() | 1, locks: map[dcb.LockName]*lock{}}

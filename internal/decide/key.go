@@ -48,7 +48,7 @@ func (e *Executor) RaiseFenceToken(token dcb.FenceToken) {
 
 // takeFenceToken finishes d and reports false if its call has ended, or if its origin must renew the token.
 func (e *Executor) takeFenceToken(d *decision) bool {
-	if d.fenceToken = d.command.FenceToken; !d.command.IsForwarded {
+	if d.fenceToken = d.command.FenceToken; d.fenceToken.IsZero() {
 		d.fenceToken = e.GetFenceToken()
 	}
 	// A blocking call returns as soon as its context ends, so this check must follow the token.

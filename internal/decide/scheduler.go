@@ -7,8 +7,9 @@ import (
 
 // scheduler holds the unfinished decisions, and chooses the next one to advance.
 type scheduler struct {
-	decisions  []*decision
-	sweepIndex int
+	maxRunCount int
+	decisions   []*decision
+	sweepIndex  int
 	// queued decisions are new. They follow the resumed ones, whose wait has ended and which may hold locks.
 	queued, resumed decisionQueue
 	// retryAt is the earliest retry time among delayed.
@@ -88,7 +89,7 @@ func (s *scheduler) resumeDelayedDecisions(now time.Duration) {
 
 // canAdvance reports whether a decision is ready, and the store may get its request beside those of runCount runs.
 func (s *scheduler) canAdvance(runCount int) bool {
-	return s.requestCount+runCount < maxRequestCount && runCount < maxRunCount && (!s.resumed.isEmpty() || !s.queued.isEmpty())
+	return s.requestCount+runCount < maxRequestCount && runCount < s.maxRunCount && (!s.resumed.isEmpty() || !s.queued.isEmpty())
 }
 
 func (s *scheduler) takeDecision() *decision {

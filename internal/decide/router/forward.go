@@ -92,7 +92,10 @@ func (r *Router) sendCommand(command *decide.Command, target *link) {
 		return
 	}
 	// The token must date from a moment at which the call was running.
-	token := r.config.Executor.GetFenceToken()
+	token := command.FenceToken
+	if token.IsZero() {
+		token = r.config.Executor.GetFenceToken()
+	}
 	if err := command.Call.Err(); err != nil {
 		r.answerCommand(command, decide.Answer{Err: err})
 		return
@@ -143,7 +146,11 @@ func (r *Router) handleReply(sender *link, reply *receivedReply) {
 	}
 	if message.Kind == tagstorev1.ReplyKind_REPLY_KIND_TOKEN_OUTDATED {
 		r.config.Executor.RaiseFenceToken(dcb.FenceToken{Position: message.FencePosition, LogIndex: message.FenceLogIndex})
-		r.routeCommand(command)
+		if command.FenceToken.IsZero() {
+			r.routeCommand(command)
+		} else {
+			r.answerCommand(command, decide.Answer{Verdict: decide.TokenOutdated})
+		}
 	} else {
 		r.executeCommand(command)
 	}

@@ -132,8 +132,8 @@ func New(config Config) *Router {
 	return r
 }
 
-// Submit takes a command of this process, with everything set except RouteIndex, IsOwned, IsForwarded and
-// FenceToken. It comes back in Output.Answered, or in that of the executor. Answer.ExecutionCount then counts its runs elsewhere.
+// Submit takes a command of this process, with everything set except RouteIndex, IsOwned and
+// IsForwarded. It comes back in Output.Answered, or in that of the executor. Answer.ExecutionCount then counts its runs elsewhere.
 func (r *Router) Submit(command *decide.Command) {
 	var linkedIndex int
 	command.RouteIndex, linkedIndex = r.routes.chooseRoute(command.Items)

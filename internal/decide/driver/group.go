@@ -1,4 +1,4 @@
-package decide
+package driver
 
 import (
 	"cmp"
@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	core "github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/router"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -17,9 +16,8 @@ const lingerTimeout = 200 * time.Millisecond
 
 // group drives the router, which connects this process to the others of the decider. The loop owns it.
 type group struct {
-	driver  *driver
+	driver  *Driver
 	router  *router.Router
-	decoder router.Decoder
 	streams map[router.SessionID]*stream
 	// lifetime ends with close, and with it the ticker and all streams. running counts the streams.
 	lifetime context.Context
@@ -27,20 +25,13 @@ type group struct {
 	running  sync.WaitGroup
 }
 
-func newGroup(d *driver) *group {
+func newGroup(d *Driver) *group {
 	g := &group{driver: d, streams: map[router.SessionID]*stream{}}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
-	g.router = router.New(router.Config{
-		Executor: d.executor, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		OwnerCount: cmp.Or(d.options.OwnerCount, router.DefaultOwnerCount), DisableForwarding: d.options.DisableForwarding,
-		EncodeCommand: d.rules.commandCodec.Encode, EncodeResult: d.rules.resultCodec.Encode,
-	})
-	g.decoder = router.Decoder{DecodeResult: d.rules.resultCodec.Decode, DecodeCommand: func(data []byte) (value any, items []core.Item, err error) {
-		if value, err = d.rules.commandCodec.Decode(data); err == nil {
-			items, err = d.rules.query(value)
-		}
-		return value, items, err
-	}}
+	config := d.config.Router
+	config.Executor, config.Random = d.executor, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	config.OwnerCount = cmp.Or(config.OwnerCount, router.DefaultOwnerCount)
+	g.router = router.New(config)
 	go g.postTicks()
 	return g
 }

@@ -1,4 +1,4 @@
-package decide
+package driver
 
 import (
 	"errors"
@@ -19,7 +19,7 @@ const (
 
 // sender passes the executor's requests to the client, in order.
 type sender struct {
-	driver   *driver
+	driver   *Driver
 	handoffs chan []core.Request
 	// handoffCount counts the unsent handoffs. While it is 0 the loop may send, and use buffer.
 	handoffCount atomic.Int32
@@ -89,7 +89,7 @@ func (s *sender) submitRequest(request core.Request) {
 	}
 }
 
-func (d *driver) postReply(request core.Request, err error) {
+func (d *Driver) postReply(request core.Request, err error) {
 	if err != nil && errors.Is(err, client.ErrClosed) {
 		// No retry can succeed.
 		d.post(func() { d.executor.Close(err) })

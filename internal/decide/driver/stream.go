@@ -1,4 +1,4 @@
-package decide
+package driver
 
 import (
 	"cmp"
@@ -41,7 +41,7 @@ func (g *group) openStream(opening router.Opening) *stream {
 }
 
 func (g *group) dialGateway(ctx context.Context, opening router.Opening) (tagstorev1.Routing_AttachClient, error) {
-	c, rules := g.driver.client, g.driver.rules
+	c, config := g.driver.client, &g.driver.config
 	address := opening.Gateway.GetAddress()
 	if opening.Gateway == nil || opening.UsesProxy || !c.MayDial(address) {
 		address = cmp.Or(c.CurrentGateway(), c.Gateways()[0])
@@ -58,7 +58,7 @@ func (g *group) dialGateway(ctx context.Context, opening router.Opening) (tagsto
 		return nil, err
 	}
 	return attached, attached.Send(&tagstorev1.MemberFrame{Request: &tagstorev1.SessionRequest{
-		Scope: c.ClusterID() + "/" + strconv.FormatUint(rules.codeHash, 16), Decider: rules.name, Version: rules.version,
+		Scope: c.ClusterID() + "/" + strconv.FormatUint(config.CodeHash, 16), Decider: config.Name, Version: config.Version,
 		MemberId: opening.MemberID, GatewayId: opening.Gateway.GetId(),
 	}})
 }
@@ -76,7 +76,7 @@ func (g *group) receiveFrames(ctx context.Context, opening router.Opening, outgo
 		if err != nil {
 			return err
 		}
-		frame, err := g.decoder.DecodeFrame(message, g.driver.getTime())
+		frame, err := g.driver.config.Decoder.DecodeFrame(message, g.driver.getTime())
 		if err != nil {
 			return err
 		}
