@@ -90,6 +90,9 @@ func getCaller(ctx context.Context) *Token {
 	return &Token{}
 }
 
+// GetCallerName returns the name of the token of a request.
+func GetCallerName(ctx context.Context) string { return getCaller(ctx).Name }
+
 // getVisibleStatus omits the tag names for a caller that may not read events.
 func (s *Server) getVisibleStatus(ctx context.Context) dcb.Status {
 	status := s.config.GetStatus()

@@ -22,6 +22,7 @@ var httpStatuses = map[dcb.Code]int{
 	dcb.CodeLimitExceeded:        http.StatusConflict,
 	dcb.CodeDependencyFailed:     http.StatusConflict,
 	dcb.CodeIdempotencyKeyReused: http.StatusUnprocessableEntity,
+	jsonapi.CodeDeciderFailed:    http.StatusUnprocessableEntity,
 	dcb.CodeClusterChanged:       http.StatusPreconditionFailed,
 	dcb.CodeInvalidArgument:      http.StatusBadRequest,
 	dcb.CodeOverloaded:           http.StatusTooManyRequests,
@@ -37,8 +38,8 @@ func (s *Server) registerRoutes() {
 	s.Handle("POST /v1/key", RightRead, s.limitBody(newJSONHandler(jsonapi.DecodeKeyRequest, s.lookupKeyAsJSON)))
 	s.Handle("POST /v1/read", RightRead, s.limitBody(s.handleRead))
 	s.HandleBody("POST /v1/batch", rightConnect, s.handleBatch) // Each call is checked.
-	s.Handle("GET /v1/head", RightRead, fallibleHandler(s.handleHead))
-	s.Handle("GET /v1/subscribe", RightRead, fallibleHandler(s.handleSubscribe))
+	s.Handle("GET /v1/head", RightRead, FallibleHandler(s.handleHead))
+	s.Handle("GET /v1/subscribe", RightRead, FallibleHandler(s.handleSubscribe))
 	s.Handle("GET /v1/status", RightMonitor, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		WriteJSON(writer, s.getVisibleStatus(request.Context()))
 	}))
@@ -46,12 +47,12 @@ func (s *Server) registerRoutes() {
 	s.Handle("GET /healthz", RightNone, http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		WriteJSON(writer, map[string]bool{"alive": true})
 	}))
-	s.Handle("GET /readyz", RightNone, fallibleHandler(s.handleReadiness))
+	s.Handle("GET /readyz", RightNone, FallibleHandler(s.handleReadiness))
 }
 
 // HTTPHandler returns the handler of all HTTP routes.
 func (s *Server) HTTPHandler() http.Handler {
-	return fallibleHandler(func(writer http.ResponseWriter, request *http.Request) error {
+	return FallibleHandler(func(writer http.ResponseWriter, request *http.Request) error {
 		writer.Header().Set("X-Content-Type-Options", "nosniff")
 		if err := errors.Join(s.checkHost(request), checkOrigin(request)); err != nil {
 			return err
@@ -83,7 +84,7 @@ func (routingErrorWriter) Write(text []byte) (int, error) { return len(text), ni
 
 // Handle adds a route, in the syntax of http.ServeMux, that requires right.
 func (s *Server) Handle(pattern string, right Right, handler http.Handler) {
-	s.mux.Handle(pattern, fallibleHandler(func(writer http.ResponseWriter, request *http.Request) error {
+	s.mux.Handle(pattern, FallibleHandler(func(writer http.ResponseWriter, request *http.Request) error {
 		ctx, err := s.authenticator.authorizeCaller(request.Context(), request.Header.Get("Authorization"), right)
 		if err == nil && right != RightNone {
 			err = s.exchangeClusterID(writer, request)
@@ -95,10 +96,10 @@ func (s *Server) Handle(pattern string, right Right, handler http.Handler) {
 	}))
 }
 
-// fallibleHandler is a handler that either writes a response or returns an error.
-type fallibleHandler func(http.ResponseWriter, *http.Request) error
+// FallibleHandler is a handler that either writes a response or returns an error.
+type FallibleHandler func(http.ResponseWriter, *http.Request) error
 
-func (h fallibleHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+func (h FallibleHandler) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if err := h(writer, request); err != nil {
 		WriteError(writer, err)
 	}
@@ -130,7 +131,7 @@ func writeResponse(writer http.ResponseWriter, status int, value any) {
 
 func newJSONHandler[Request, Result any](
 	decode func([]byte) (*Request, error), execute func(context.Context, *Request) (Result, error),
-) fallibleHandler {
+) FallibleHandler {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		decoded, err := decodeBody(writer, request, decode)
 		if err != nil {

@@ -10,8 +10,8 @@ import (
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
 )
 
-// maxUnwrittenBytes is the size from which encoded answers are written before further ones are encoded.
-const maxUnwrittenBytes = 64 << 10
+// MaxUnwrittenBytes is the size from which encoded answers are written before further ones are encoded.
+const MaxUnwrittenBytes = 64 << 10
 
 // ReadBatch returns the calls in the body of a request to a route of HandleBody.
 // Until the handler returns, each counts against the node's bound on unanswered bodies.
@@ -114,7 +114,7 @@ func (p *pipeline) writeAnswers(writer http.ResponseWriter, calls []*pipelineCal
 	now, writtenCount := time.Now(), 0
 	for i, call := range calls {
 		call.observeResult(now)
-		if *buffer = call.appendAnswer(*buffer); len(*buffer) < maxUnwrittenBytes && i < len(calls)-1 {
+		if *buffer = call.appendAnswer(*buffer); len(*buffer) < MaxUnwrittenBytes && i < len(calls)-1 {
 			continue
 		}
 		if err := p.account.Send(func() error { return WriteLines(writer, *buffer) }); err != nil {
@@ -141,10 +141,7 @@ func (c *pipelineCall) appendAnswer(buffer []byte) []byte {
 	}
 	buffer = append(jsonapi.StartAnswer(buffer, index, "result"), `{"events":[`...)
 	for i := range c.page.Events {
-		if i > 0 {
-			buffer = append(buffer, ',')
-		}
-		buffer = jsonapi.AppendEvent(buffer, &c.page.Events[i])
+		buffer = jsonapi.AppendEvent(jsonapi.AppendSeparator(buffer), &c.page.Events[i])
 	}
 	return fmt.Appendf(buffer, "],\"position\":%d}}\n", c.page.Position)
 }

@@ -56,7 +56,7 @@ func (s *Server) HandleBody(pattern string, right Right, handler func(http.Respo
 }
 
 // limitBody applies the limits above to a handler that calls ReadBody.
-func (s *Server) limitBody(handler fallibleHandler) fallibleHandler {
+func (s *Server) limitBody(handler FallibleHandler) FallibleHandler {
 	return func(writer http.ResponseWriter, request *http.Request) error {
 		body := &meteredBody{ReadCloser: http.MaxBytesReader(writer, request.Body, maxBodyBytes), totalBytes: &s.totalBodyBytes}
 		defer func() { s.totalBodyBytes.Add(-body.readBytes) }()

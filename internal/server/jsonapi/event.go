@@ -86,14 +86,13 @@ func Encode(value any) ([]byte, error) {
 // avoids reflection, which is most of the cost of a long read.
 func AppendEvent(buffer []byte, event *dcb.SequencedEvent) []byte {
 	buffer = strconv.AppendUint(append(buffer, `{"position":`...), event.Position, 10)
-	buffer = append(appendString(append(buffer, `,"type":`...), event.Type), `,"tags":[`...)
-	for index, tag := range event.Tags {
-		if index > 0 {
-			buffer = append(buffer, ',')
-		}
-		buffer = appendString(buffer, tag)
-	}
-	buffer = appendData(append(buffer, ']'), event.Data)
+	buffer = AppendEventFields(append(buffer, ','), &event.Event)
+	return append(event.Timestamp.UTC().AppendFormat(append(buffer, `,"timestamp":"`...), time.RFC3339Nano), `"}`...)
+}
+
+// AppendEventFields appends the encoding of event without its braces.
+func AppendEventFields(buffer []byte, event *dcb.Event) []byte {
+	buffer = appendData(appendTags(appendString(append(buffer, `"type":`...), event.Type), event.Tags), event.Data)
 	if len(event.Metadata) > 0 {
 		metadata, _ := Encode(event.Metadata) // Every map of strings has an encoding.
 		buffer = append(append(buffer, `,"metadata":`...), metadata...)
@@ -101,7 +100,15 @@ func AppendEvent(buffer []byte, event *dcb.SequencedEvent) []byte {
 	if event.Quantity != nil {
 		buffer = strconv.AppendInt(append(buffer, `,"quantity":`...), *event.Quantity, 10)
 	}
-	return append(event.Timestamp.UTC().AppendFormat(append(buffer, `,"timestamp":"`...), time.RFC3339Nano), `"}`...)
+	return buffer
+}
+
+func appendTags(buffer []byte, tags []string) []byte {
+	buffer = append(buffer, `,"tags":[`...)
+	for _, tag := range tags {
+		buffer = appendString(AppendSeparator(buffer), tag)
+	}
+	return append(buffer, ']')
 }
 
 func appendString(buffer []byte, value string) []byte {

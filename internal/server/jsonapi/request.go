@@ -24,18 +24,9 @@ func DecodeAppendRequest(document []byte) (*dcb.AppendRequest, error) {
 	if err != nil {
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "%v", err)
 	}
-	request := &dcb.AppendRequest{
-		Events: make([]dcb.Event, len(body.Events)), Limits: body.Limits,
-		IdempotencyKey: body.IdempotencyKey, ReturnMissedEvents: body.ReturnMissedEvents, Receipt: receipt,
-	}
-	for i := range body.Events {
-		// Without whitespace between tokens, a reformatted resend has the same events.
-		if data := &body.Events[i].Data; *data != nil {
-			_ = data.Compact() // Decode has validated it.
-		}
-		if request.Events[i], err = body.Events[i].ToDCB(); err != nil {
-			return nil, dcb.Errorf(dcb.CodeInvalidArgument, "events[%d]: %v", i, err)
-		}
+	request := &dcb.AppendRequest{Limits: body.Limits, IdempotencyKey: body.IdempotencyKey, ReturnMissedEvents: body.ReturnMissedEvents, Receipt: receipt}
+	if request.Events, err = convertEvents(body.Events); err != nil {
+		return nil, err
 	}
 	if condition := body.Condition; condition != nil {
 		if condition.FailIfEventsMatch == nil {
@@ -44,6 +35,20 @@ func DecodeAppendRequest(document []byte) (*dcb.AppendRequest, error) {
 		request.Condition = &dcb.AppendCondition{FailIfEventsMatch: *condition.FailIfEventsMatch, After: condition.After}
 	}
 	return request, nil
+}
+
+func convertEvents(events []Event) (converted []dcb.Event, err error) {
+	converted = make([]dcb.Event, len(events))
+	for i := range events {
+		// Without whitespace between tokens, a reformatted resend has the same events.
+		if data := &events[i].Data; *data != nil {
+			_ = data.Compact() // Decode has validated it.
+		}
+		if converted[i], err = events[i].ToDCB(); err != nil {
+			return nil, dcb.Errorf(dcb.CodeInvalidArgument, "events[%d]: %v", i, err)
+		}
+	}
+	return converted, nil
 }
 
 // DecodeReadRequest parses the body of POST /v1/read. The caller validates the result.

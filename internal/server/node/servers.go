@@ -60,6 +60,8 @@ func (n *Node) startServers() error {
 	dispatcher.Register(server.Registrar(api.RightAppend))
 	routing := n.newRoutingService()
 	routing.Register(server.Registrar(api.RightAppend))
+	workers := n.newWorkerHost()
+	workers.Register(server)
 	n.registerAdminHandlers(server)
 	webConsole := console.New(console.Config{GetStatus: n.GetStatus, GetLocalFigures: n.getLocalFigures, Metrics: config.Registry, PeerTLS: n.newConsoleTLS()})
 	webConsole.Register(server)
@@ -76,6 +78,7 @@ func (n *Node) startServers() error {
 	go func() { n.reportServerExit("gRPC", server.GRPCServer().Serve(n.listeners.grpc)) }()
 	n.addCleanup(func() {
 		dispatcher.Close()
+		workers.Close()
 		routing.Close()
 		server.Close()
 		stopServers(httpServer, server.GRPCServer())

@@ -1,0 +1,187 @@
+package jsonapi
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// This file holds the messages of the worker protocol; see docs/workers.md.
+
+// CodeDeciderFailed is the code of an error in a worker's code. The command has not committed.
+const CodeDeciderFailed dcb.Code = "decider_failed"
+
+// maxFoldCount bounds the folds of a decider.
+const maxFoldCount = 256
+
+// Registration is the body of POST /v1/workers.
+type Registration struct {
+	Decider string `json:"decider"`
+	Version string `json:"version"`
+	// CodeID is equal only for workers with the same code. An empty one equals no other.
+	CodeID string `json:"codeId"`
+	Folds  map[string]struct {
+		Types []string `json:"types"`
+	} `json:"folds"`
+}
+
+// DecodeRegistration parses and validates a Registration.
+func DecodeRegistration(document []byte) (*Registration, error) {
+	r := new(Registration)
+	if err := Decode(document, r); err != nil {
+		return nil, err
+	}
+	if r.Decider == "" || max(len(r.Decider), len(r.Version), len(r.CodeID)) > dcb.MaxNameBytes {
+		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "decider, version and codeId have %d, %d and %d bytes; expected at most %d, and a decider",
+			len(r.Decider), len(r.Version), len(r.CodeID), dcb.MaxNameBytes)
+	}
+	if len(r.Folds) == 0 || len(r.Folds) > maxFoldCount {
+		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "folds has %d entries; expected 1 to %d", len(r.Folds), maxFoldCount)
+	}
+	for name, fold := range r.Folds {
+		// The rules for a tag also suit the name.
+		query := dcb.Query{Items: []dcb.QueryItem{{Types: fold.Types, Tags: []string{name}}}}
+		if err := (&dcb.ReadRequest{Query: query}).Validate(); err != nil {
+			return nil, dcb.Errorf(dcb.CodeInvalidArgument, "fold %.60q has an invalid name or type: %s", name, dcb.ConvertError(err).Message)
+		}
+	}
+	return r, nil
+}
+
+// FoldItem selects the events of a registered fold that have all of Tags.
+type FoldItem struct {
+	Fold string   `json:"fold"`
+	Tags []string `json:"tags"`
+}
+
+// Command is a line of POST /v1/workers/{id}/commands.
+type Command struct {
+	Value          jsontext.Value `json:"command"`
+	IdempotencyKey string         `json:"idempotencyKey"`
+	Items          []FoldItem     `json:"items"`
+	// IsNewKey is set for a key that was generated for this call. IsResend is set if an earlier send may commit.
+	IsNewKey bool `json:"isNewKey,omitzero"`
+	IsResend bool `json:"isResend,omitzero"`
+}
+
+// DecodeCommand parses a Command. The caller validates its key and items.
+func DecodeCommand(line []byte) (*Command, error) {
+	command := new(Command)
+	if err := Decode(line, command); err != nil {
+		return nil, err
+	}
+	return command, command.compactValue()
+}
+
+// DecodeClientCommand parses the body of POST /v1/deciders/{name}.
+func DecodeClientCommand(document []byte) (*Command, error) {
+	var body struct {
+		Value          jsontext.Value `json:"command"`
+		IdempotencyKey string         `json:"idempotencyKey"`
+	}
+	if err := Decode(document, &body); err != nil {
+		return nil, err
+	}
+	command := &Command{Value: body.Value, IdempotencyKey: body.IdempotencyKey}
+	return command, command.compactValue()
+}
+
+// compactValue makes the value fit into a line.
+func (c *Command) compactValue() error {
+	if c.Value == nil {
+		return dcb.Errorf(dcb.CodeInvalidArgument, "command is missing")
+	}
+	return c.Value.Compact()
+}
+
+// Hash identifies the command in a receipt, so it must not change. It ignores the order of fields.
+func (c *Command) Hash(decider string) uint64 {
+	ordered := c.Value.Clone()
+	_ = ordered.Compact(jsontext.ReorderRawObjects(true)) // Decode has validated it.
+	return xxhash.Sum64(ordered) + 31*xxhash.Sum64String(decider)
+}
+
+// Outcome is the answer to a command. Commit is nil for a refusal.
+type Outcome struct {
+	Receipt
+	Commit         *dcb.AppendResult `json:"commit,omitzero"`
+	DecidedAt      uint64            `json:"decidedAt"`
+	ExecutionCount int               `json:"executionCount"`
+}
+
+// StepReply is a line of a worker's reply to a task.
+type StepReply struct {
+	// Append has the events, limits and result of a run. Its tags are sorted and distinct.
+	Append dcb.AppendRequest
+	States []*string
+	Items  []FoldItem
+	// Error is the message of a step that failed in the worker, and Err the reason why the line is invalid.
+	Error *string
+	Err   error
+}
+
+// DecodeStepReply parses and validates a StepReply.
+func DecodeStepReply(line []byte) (reply StepReply) {
+	var body struct {
+		Events []Event        `json:"events"`
+		Limits []dcb.Limit    `json:"limits"`
+		Result jsontext.Value `json:"result"`
+		States []*string      `json:"states"`
+		Items  []FoldItem     `json:"items"`
+		Error  *string        `json:"error"`
+	}
+	if err := Decode(line, &body); err != nil {
+		return StepReply{Err: err}
+	}
+	reply = StepReply{States: body.States, Items: body.Items, Error: body.Error}
+	request := &reply.Append
+	request.Limits = body.Limits
+	request.Receipt, _ = (&Receipt{Result: body.Result}).ToReceipt() // Decode has validated it.
+	if size := len(request.Receipt.Result); size > dcb.MaxResultBytes {
+		return StepReply{Err: fmt.Errorf("the result has %d bytes; the maximum is %d", size, dcb.MaxResultBytes)}
+	}
+	if request.Events, reply.Err = convertEvents(body.Events); reply.Err == nil && len(request.Events) > 0 {
+		reply.Err = request.Validate()
+	}
+	for i := range request.Events {
+		slices.Sort(request.Events[i].Tags)
+		request.Events[i].Tags = slices.Compact(request.Events[i].Tags)
+	}
+	return reply
+}
+
+// AppendSlot appends a slot of a task. The initial state is empty, and is left out.
+func AppendSlot(buffer []byte, fold string, tags []string, state string) []byte {
+	buffer = appendTags(appendString(append(buffer, `{"fold":`...), fold), tags)
+	if state != "" {
+		buffer = appendString(append(buffer, `,"state":`...), state)
+	}
+	return append(buffer, '}')
+}
+
+// AppendSeparator appends the comma before an array's next element, unless that is the first.
+func AppendSeparator(buffer []byte) []byte {
+	if len(buffer) == 0 || buffer[len(buffer)-1] == '[' {
+		return buffer
+	}
+	return append(buffer, ',')
+}
+
+const fenceTokenFormat = "%d.%d"
+
+// FormatFenceToken returns the text that a worker repeats with its commands.
+func FormatFenceToken(token dcb.FenceToken) string {
+	return fmt.Sprintf(fenceTokenFormat, token.Position, token.LogIndex)
+}
+
+// ParseFenceToken is the inverse of FormatFenceToken. It refuses the zero token.
+func ParseFenceToken(text string) (token dcb.FenceToken, err error) {
+	if _, err := fmt.Sscanf(text, fenceTokenFormat, &token.Position, &token.LogIndex); err != nil || token.IsZero() {
+		return token, dcb.Errorf(dcb.CodeInvalidArgument, "parameter fenceToken is %.60q; expected that of the latest heartbeat", text)
+	}
+	return token, nil
+}

@@ -1,0 +1,26 @@
+package node
+
+import (
+	"strconv"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/server/worker"
+)
+
+func (n *Node) newWorkerHost() *worker.Host {
+	formatID := func(node protocol.NodeID) string { return strconv.FormatUint(getGatewayID(node), 36) }
+	getGateways := func() map[string]string {
+		addresses := map[string]string{}
+		if view := n.view.Load(); view != nil && view.Map != nil {
+			for _, node := range view.Map.Nodes {
+				if node.Roles&protocol.RoleGateway != 0 && !node.Down {
+					addresses[formatID(node.ID)] = node.HTTPAddress
+				}
+			}
+		}
+		return addresses
+	}
+	return worker.NewHost(worker.Config{
+		GatewayID: formatID(n.info.ID), GRPCAddress: n.listeners.grpc.Addr().String(), GetGateways: getGateways, PeerTLS: n.newConsoleTLS(),
+	})
+}

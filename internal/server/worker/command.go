@@ -1,0 +1,202 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"net/http"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/decide"
+	"github.com/wildgate/tagstore/internal/decide/driver"
+	"github.com/wildgate/tagstore/internal/server/api"
+	"github.com/wildgate/tagstore/internal/server/jsonapi"
+)
+
+// errorMarker starts a result that is an error message. No JSON value starts with it.
+const errorMarker = '!'
+
+// command is the decide.Command.Value of a worker's decider.
+type command struct {
+	// value is the application's JSON, and line a jsonapi.Command that also has the items.
+	value, line []byte
+}
+
+// result is the decide.Answer.Result of a worker's decider: JSON, nothing, or an error message.
+type result []byte
+
+func encodeCommand(value any) ([]byte, error) { return value.(*command).line, nil }
+func encodeResult(value any) ([]byte, error)  { return value.(result), nil }
+func decodeResult(data []byte) (any, error)   { return result(data), nil }
+
+func newDeciderError(message string) error {
+	return dcb.Errorf(jsonapi.CodeDeciderFailed, "%.1000s", message)
+}
+
+// call is a command of an HTTP request, whose context ends it.
+type call struct {
+	context.Context
+	command decide.Command
+	index   uint64
+	// answered has room for all calls of the request.
+	answered chan<- *call
+}
+
+func (s *session) convertItems(selected []jsonapi.FoldItem) ([]decide.Item, error) {
+	if len(selected) == 0 {
+		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "the command has no items; expected at least one")
+	}
+	items, query := make([]decide.Item, len(selected)), dcb.Query{Items: make([]dcb.QueryItem, len(selected))}
+	for i, item := range selected {
+		fold := s.folds[item.Fold]
+		if fold == nil {
+			return nil, dcb.Errorf(dcb.CodeInvalidArgument, "items[%d].fold is %.60q, which the worker has not registered", i, item.Fold)
+		}
+		items[i], query.Items[i] = decide.NewItem(fold, item.Tags), dcb.QueryItem{Types: fold.Types, Tags: item.Tags}
+	}
+	return items, (&dcb.ReadRequest{Query: query}).Validate()
+}
+
+func (s *session) decodeForwardedCommand(line []byte) (any, []decide.Item, error) {
+	decoded, err := jsonapi.DecodeCommand(line)
+	if err != nil {
+		return nil, nil, err
+	}
+	items, err := s.convertItems(decoded.Items)
+	return &command{decoded.Value, line}, items, err
+}
+
+// submitCall starts c, whose command is decoded from line. With a zero token, this node is the origin of the call.
+func (s *session) submitCall(c *call, decoded *jsonapi.Command, line []byte, token dcb.FenceToken) error {
+	items, err := s.convertItems(decoded.Items)
+	if err = cmp.Or(err, (&dcb.KeyRequest{IdempotencyKey: decoded.IdempotencyKey}).Validate()); err != nil {
+		return err
+	}
+	c.command = decide.Command{
+		Value: &command{decoded.Value, line}, Items: items, Call: c, FenceToken: token,
+		Key: decoded.IdempotencyKey, Hash: decoded.Hash(s.registration.Decider) | decide.HasResultBit,
+		KeyMayBeUsed: !decoded.IsNewKey || decoded.IsResend, MayHaveCommitted: decoded.IsResend,
+	}
+	if err = s.driver.Submit(&c.command); errors.Is(err, driver.ErrClosed) {
+		return dcb.Errorf(dcb.CodeUnavailable, "the worker has closed")
+	}
+	return err
+}
+
+func (s *session) deliverAnswer(answered *decide.Command) {
+	if answered.Answer.Verdict == decide.TokenOutdated {
+		select {
+		case s.messages <- nil:
+		default:
+		}
+	}
+	c := answered.Call.(*call)
+	c.answered <- c
+}
+
+// handleCommands runs the commands of the worker's own process, and streams each answer as soon as it exists.
+func (s *session) handleCommands(writer http.ResponseWriter, request *http.Request) error {
+	token, err := jsonapi.ParseFenceToken(request.URL.Query().Get("fenceToken"))
+	if err != nil {
+		return err
+	}
+	lines, err := api.ReadBatch(writer, request)
+	if err != nil {
+		return err
+	}
+	var buffer []byte
+	answered, unansweredCount := make(chan *call, len(lines)), 0
+	for index, line := range lines {
+		decoded, err := jsonapi.DecodeCommand(line)
+		if err == nil {
+			err = s.submitCall(&call{Context: request.Context(), index: uint64(index), answered: answered}, decoded, line, token)
+		}
+		if unansweredCount++; err != nil {
+			buffer, unansweredCount = jsonapi.AppendAnswer(buffer, uint64(index), nil, err), unansweredCount-1
+		}
+	}
+	for heartbeats := time.Tick(heartbeatInterval); len(buffer) > 0 || unansweredCount > 0; {
+		if len(buffer) > 0 && (len(answered) == 0 || len(buffer) >= api.MaxUnwrittenBytes) {
+			if api.WriteLines(writer, buffer) != nil {
+				break
+			}
+			buffer = buffer[:0]
+			continue
+		}
+		select {
+		case c := <-answered:
+			outcome, err := convertAnswer(&c.command)
+			buffer, unansweredCount = jsonapi.AppendAnswer(buffer, c.index, outcome, err), unansweredCount-1
+		case <-heartbeats:
+			buffer = append(buffer, '\n')
+		case <-request.Context().Done():
+			return nil
+		}
+	}
+	return nil
+}
+
+// handleCommand runs the command of a client that does not know the decider's query.
+func (s *session) handleCommand(writer http.ResponseWriter, request *http.Request) error {
+	body, err := api.ReadBody(writer, request)
+	if err != nil {
+		return err
+	}
+	decoded, err := jsonapi.DecodeClientCommand(body)
+	if err != nil {
+		return err
+	}
+	if decoded.IdempotencyKey == "" {
+		decoded.IdempotencyKey, decoded.IsNewKey = rand.Text(), true
+	}
+	if decoded.Items, err = s.resolveItems(request.Context(), decoded.Value); err != nil {
+		return err
+	}
+	line, err := jsonapi.Encode(decoded)
+	answered := make(chan *call, 1)
+	if err == nil {
+		err = s.submitCall(&call{Context: request.Context(), answered: answered}, decoded, line, dcb.FenceToken{})
+	}
+	if err != nil {
+		return err
+	}
+	// The driver answers every command, also soon after the end of its call.
+	outcome, err := convertAnswer(&(<-answered).command)
+	if err == nil {
+		api.WriteJSON(writer, outcome)
+	}
+	return err
+}
+
+func convertAnswer(answered *decide.Command) (*jsonapi.Outcome, error) {
+	answer := &answered.Answer
+	outcome := &jsonapi.Outcome{DecidedAt: answer.DecidedAt, ExecutionCount: answer.ExecutionCount}
+	if answer.EventCount > 0 {
+		outcome.Commit = &dcb.AppendResult{
+			FirstPosition: answer.DecidedAt + 1, LastPosition: answer.DecidedAt + uint64(answer.EventCount), Duplicate: answer.Verdict == decide.Repeated,
+		}
+	}
+	encoded, _ := answer.Result.(result)
+	switch {
+	case answer.Verdict == decide.KeyReused:
+		return nil, dcb.NewKeyReusedError(answered.Key, outcome.Commit.FirstPosition, outcome.Commit.LastPosition)
+	case answer.Verdict == decide.Repeated:
+		encoded = answer.EncodedResult
+	case answer.Verdict == decide.TokenOutdated && answered.MayHaveCommitted:
+		return nil, dcb.Errorf(dcb.CodeOutcomeUnknown, "the fence token is outdated, and an earlier run may have committed")
+	case answer.Verdict == decide.TokenOutdated:
+		return nil, dcb.Errorf(dcb.CodeUnavailable, "the fence token is outdated")
+	case answer.Err != nil:
+		// Any other error is that of a driver or a call that has ended, at any stage of the command.
+		if failure, isFinal := answer.Err.(*dcb.Error); isFinal { //nolint:errorlint // A wrapper adds such a cause.
+			return nil, failure
+		}
+		return nil, dcb.Errorf(dcb.CodeOutcomeUnknown, "the command with idempotency key %q may commit: %v", answered.Key, answer.Err)
+	case len(encoded) > 0 && encoded[0] == errorMarker:
+		return nil, newDeciderError(string(encoded[1:]))
+	}
+	outcome.Receipt = jsonapi.FromReceipt(dcb.Receipt{Result: encoded})
+	return outcome, nil
+}

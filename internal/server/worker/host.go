@@ -1,0 +1,170 @@
+// Package worker runs deciders for applications in other languages; see docs/workers.md.
+//
+// For each registered worker, the gateway runs what a Go process runs: a driver with an executor
+// and a router, on a client of this node that has the worker's token. Only the rules are
+// remote (task.go). So all safety logic stays in package decide, a worker can do nothing
+// that its token cannot, and a lost worker or gateway is, to the others, a lost Go process.
+package worker
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/server/api"
+	"github.com/wildgate/tagstore/internal/server/jsonapi"
+)
+
+const (
+	// maxSessionCount bounds the workers of a node.
+	maxSessionCount = 512
+	// workerRights are required because a decision reads and appends.
+	workerRights = api.RightRead | api.RightAppend
+	// idSeparator joins the parts of a worker ID: its gateway's ID and a random text.
+	idSeparator = "-"
+)
+
+// Config configures a Host.
+type Config struct {
+	// GatewayID identifies this node in worker IDs. It has only letters and digits.
+	GatewayID string
+	// GRPCAddress is where this process can dial its own gRPC listener.
+	GRPCAddress string
+	// GetGateways returns the HTTP addresses of the live gateways by ID. It is safe for concurrent use.
+	GetGateways func() map[string]string
+	// PeerTLS, if not nil, is used to dial this node and the others.
+	PeerTLS *tls.Config
+}
+
+// Host serves the worker protocol. It is safe for concurrent use.
+type Host struct {
+	config   Config
+	peers    *peers
+	states   stateMeter
+	lifetime context.Context
+	cancel   context.CancelCauseFunc
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// sessions has a nil element for each worker that is still registering.
+	sessions map[string]*session
+}
+
+// NewHost returns a host without workers. The caller must Close it.
+func NewHost(config Config) *Host {
+	h := &Host{config: config, peers: newPeers(config), sessions: map[string]*session{}, states: stateMeter{maxBytes: maxTotalStateBytes}}
+	h.lifetime, h.cancel = context.WithCancelCause(context.Background())
+	return h
+}
+
+// Register adds the routes of the worker protocol to server.
+func (h *Host) Register(server *api.Server) {
+	server.HandleBody("POST /v1/workers", workerRights, h.handleRegistration)
+	server.HandleBody("POST /v1/workers/{id}/commands", workerRights, h.routeToSession((*session).handleCommands))
+	server.HandleBody("DELETE /v1/workers/{id}", workerRights, h.routeToSession((*session).handleClose))
+	// A reply must not wait for the memory that the commands which depend on it hold.
+	server.Handle("POST /v1/workers/{id}/tasks/{task}", workerRights, api.FallibleHandler(h.routeToSession((*session).handleReply)))
+	server.HandleBody("POST /v1/deciders/{name}", workerRights, h.handleCommand)
+	server.HandleBody("GET /v1/deciders/{name}", workerRights, h.handleDecider)
+}
+
+// Close ends all sessions. Their workers register at another gateway.
+func (h *Host) Close() {
+	h.cancel(dcb.Errorf(dcb.CodeUnavailable, "this node is shutting down"))
+	h.peers.transport.CloseIdleConnections()
+}
+
+func (h *Host) handleRegistration(writer http.ResponseWriter, request *http.Request) error {
+	body, err := api.ReadBody(writer, request)
+	if err != nil {
+		return err
+	}
+	registration, err := jsonapi.DecodeRegistration(body)
+	if err != nil {
+		return err
+	}
+	id := h.config.GatewayID + idSeparator + rand.Text()
+	if !h.storeSession(id, nil) {
+		return &dcb.Error{Code: dcb.CodeOverloaded, RetryAfter: time.Second, Message: "this node has its maximum number of workers"}
+	}
+	defer h.removeSession(id)
+	s, err := h.startSession(request, id, registration)
+	if err != nil {
+		return err
+	}
+	defer s.stop()
+	h.storeSession(id, s)
+	s.streamMessages(writer)
+	return nil
+}
+
+// storeSession reports false if id is new and there is no room for it.
+func (h *Host) storeSession(id string, s *session) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if s == nil && len(h.sessions) >= maxSessionCount {
+		return false
+	}
+	h.sessions[id] = s
+	return true
+}
+
+func (h *Host) removeSession(id string) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	delete(h.sessions, id)
+}
+
+// routeToSession forwards a request that a load balancer has sent to another node than the worker's.
+func (h *Host) routeToSession(handle func(*session, http.ResponseWriter, *http.Request) error) func(http.ResponseWriter, *http.Request) error {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		id := request.PathValue("id")
+		h.mutex.Lock()
+		s := h.sessions[id]
+		h.mutex.Unlock()
+		if s != nil && s.tokenName == api.GetCallerName(request.Context()) {
+			return handle(s, writer, request)
+		}
+		if gatewayID, _, _ := strings.Cut(id, idSeparator); gatewayID != h.config.GatewayID && !isForwarded(request) {
+			if address, exists := h.config.GetGateways()[gatewayID]; exists {
+				return h.peers.forwardRequest(writer, request, address)
+			}
+		}
+		return dcb.Errorf(dcb.CodeUnavailable, "worker %.60q is not registered", id)
+	}
+}
+
+// findWorker returns the newest session of this node for the decider and the token of request, or nil.
+func (h *Host) findWorker(request *http.Request) (newest *session) {
+	name, tokenName := request.PathValue("name"), api.GetCallerName(request.Context())
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, s := range h.sessions {
+		if s != nil && s.registration.Decider == name && s.tokenName == tokenName && s.lifetime.Err() == nil && !s.isClosing.Load() &&
+			(newest == nil || s.startTime.After(newest.startTime)) {
+			newest = s
+		}
+	}
+	return newest
+}
+
+func (h *Host) handleCommand(writer http.ResponseWriter, request *http.Request) error {
+	if s := h.findWorker(request); s != nil {
+		return s.handleCommand(writer, request)
+	}
+	return h.peers.forwardToDecider(writer, request)
+}
+
+func (h *Host) handleDecider(writer http.ResponseWriter, request *http.Request) error {
+	s := h.findWorker(request)
+	if s == nil {
+		return h.peers.forwardToDecider(writer, request)
+	}
+	api.WriteJSON(writer, s.registration)
+	return nil
+}

@@ -1,0 +1,124 @@
+package worker
+
+import (
+	"context"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/server/api"
+)
+
+const (
+	// forwardedHeader marks a request from another node, which is never forwarded again.
+	forwardedHeader = "Tagstore-Forwarded"
+	// searchTimeout bounds the search for a decider, and searchResultLifetime the use of its result.
+	searchTimeout          = time.Second
+	searchResultLifetime   = time.Second
+	maxIdleConnectionCount = 64
+)
+
+// peers forwards requests to the gateways of other workers, with the caller's token.
+type peers struct {
+	config    Config
+	scheme    string
+	transport *http.Transport
+	// addresses maps a deciderKey to a gateway that has recently had such a worker.
+	addresses sync.Map
+}
+
+type deciderKey struct{ tokenName, decider string }
+
+func newPeers(config Config) *peers {
+	p := &peers{config: config, scheme: "http", transport: &http.Transport{
+		TLSClientConfig: config.PeerTLS, DialContext: (&net.Dialer{Timeout: searchTimeout}).DialContext, TLSHandshakeTimeout: taskTimeout,
+		MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: time.Minute,
+	}}
+	if config.PeerTLS != nil {
+		p.scheme = "https"
+	}
+	return p
+}
+
+func isForwarded(request *http.Request) bool { return request.Header.Get(forwardedHeader) != "" }
+
+func copyCredentials(request *http.Request) http.Header {
+	header := http.Header{forwardedHeader: {"true"}}
+	for _, name := range []string{"Authorization", dcb.ClusterIDHeader} {
+		header[http.CanonicalHeaderKey(name)] = request.Header.Values(name)
+	}
+	return header
+}
+
+func (p *peers) forwardRequest(writer http.ResponseWriter, request *http.Request, address string) (failure error) {
+	proxy := httputil.ReverseProxy{
+		Transport: p.transport, FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0),
+		Rewrite: func(proxied *httputil.ProxyRequest) {
+			proxied.SetURL(&url.URL{Scheme: p.scheme, Host: address})
+			proxied.Out.Header = copyCredentials(request)
+		},
+		ModifyResponse: func(*http.Response) error {
+			clear(writer.Header()) // The response has the same headers.
+			return nil
+		},
+		ErrorHandler: func(_ http.ResponseWriter, _ *http.Request, err error) {
+			failure = dcb.Errorf(dcb.CodeOutcomeUnknown, "the worker's gateway %s did not answer: %v", address, err)
+		},
+	}
+	proxy.ServeHTTP(writer, request)
+	return failure
+}
+
+// forwardToDecider forwards request to a gateway that has a worker of its decider.
+func (p *peers) forwardToDecider(writer http.ResponseWriter, request *http.Request) error {
+	key := deciderKey{api.GetCallerName(request.Context()), request.PathValue("name")}
+	if !isForwarded(request) {
+		if address, exists := p.addresses.Load(key); exists {
+			return p.forwardRequest(writer, request, address.(string))
+		}
+		if address := p.searchGateways(request); address != "" {
+			if _, exists := p.addresses.LoadOrStore(key, address); !exists {
+				time.AfterFunc(searchResultLifetime, func() { p.addresses.Delete(key) })
+			}
+			return p.forwardRequest(writer, request, address)
+		}
+	}
+	return dcb.Errorf(dcb.CodeUnavailable, "no worker has registered decider %.200q with this token", key.decider)
+}
+
+// searchGateways returns the first gateway that reports a worker for request, or "".
+func (p *peers) searchGateways(request *http.Request) string {
+	ctx, cancel := context.WithTimeout(request.Context(), searchTimeout)
+	defer cancel()
+	gateways := p.config.GetGateways()
+	found := make(chan string, len(gateways))
+	for _, address := range gateways {
+		probe := &http.Request{
+			Method: http.MethodGet, Header: copyCredentials(request),
+			URL: &url.URL{Scheme: p.scheme, Host: address, Path: request.URL.Path, RawPath: request.URL.RawPath},
+		}
+		go func() {
+			response, err := p.transport.RoundTrip(probe.WithContext(ctx))
+			if err == nil {
+				_, _ = io.Copy(io.Discard, response.Body) // It only allows the connection to be reused.
+				_ = response.Body.Close()
+			}
+			if err != nil || response.StatusCode != http.StatusOK {
+				address = ""
+			}
+			found <- address
+		}()
+	}
+	for range gateways {
+		if address := <-found; address != "" {
+			return address
+		}
+	}
+	return ""
+}
