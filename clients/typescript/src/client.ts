@@ -1,7 +1,9 @@
 import { appendEvents } from "./append.js";
 import { checkQuantity, decodeEvent, encodeJSON, type WireEvent } from "./codec.js";
 import { runDecision, type DecideOptions, type Decider, type Outcome } from "./decide.js";
+import { DeciderHandle, type RegisterOptions } from "./handle.js";
 import { resolveOptions } from "./options.js";
+import { Rules, type CommandDecider, type Fold, type FoldDefinition, type FoldItem } from "./rules.js";
 import { subscribeToEvents } from "./subscribe.js";
 import { Transport } from "./transport.js";
 import type {
@@ -83,5 +85,19 @@ export class Client<E extends Event = Event> {
   /** Reads, decides, and appends on the condition that nothing matching has committed since. Repeats after a conflict. */
   decide<State, Result>(decider: Decider<E, State, Result>, options: DecideOptions = {}): Promise<Outcome<Result>> {
     return runDecision(this, decider, options);
+  }
+
+  /** Returns a fold for the deciders of `register`. */
+  defineFold<State>(definition: FoldDefinition<E, State>): Fold<State> {
+    const fold: Fold<State> = { ...definition, select: (...tags) => ({ fold, tags }) };
+    return fold;
+  }
+
+  /** Makes this process a worker of `decider`. Until the handle is closed, it may also run the commands of others. */
+  async register<Command, const Items extends readonly FoldItem[], Result>(
+    decider: CommandDecider<E, Command, Items, Result>,
+    options: RegisterOptions = {},
+  ): Promise<DeciderHandle<Command, Result>> {
+    return DeciderHandle.register(this.#transport, new Rules(decider), options);
   }
 }

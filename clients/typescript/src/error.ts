@@ -6,6 +6,7 @@ const CODES = [
   "conflict",
   "limit_exceeded",
   "idempotency_key_reused",
+  "decider_failed",
   "invalid_argument",
   "cluster_changed",
   "unauthenticated",
@@ -17,7 +18,7 @@ export type ErrorCode = (typeof CODES)[number];
 
 type ErrorDetails = Pick<
   TagstoreError,
-  "position" | "lastPosition" | "retryAfterMs" | "limitIndex" | "total" | "request"
+  "position" | "lastPosition" | "retryAfterMs" | "limitIndex" | "total" | "request" | "idempotencyKey"
 > & {
   cause?: unknown;
 };
@@ -37,6 +38,8 @@ export class TagstoreError extends Error {
   declare readonly total?: Total;
   /** The append with its idempotency key, for `outcome_unknown`. Append it again to learn the outcome. */
   declare readonly request?: AppendRequest;
+  /** The key of a registered decider's command, for `outcome_unknown`. Repeat the command with it to learn the outcome. */
+  declare readonly idempotencyKey?: string;
 
   constructor(
     readonly code: ErrorCode,

@@ -8,10 +8,11 @@ const MAX_QUOTED_BODY_LENGTH = 200;
 /** The system calls whose failure, in Node.js, proves that no request byte was sent. */
 const CONNECT_SYSTEM_CALLS: unknown[] = ["connect", "getaddrinfo"];
 
-/** An HTTP request. It is a POST if it has a body. */
+/** An HTTP request. By default it is a POST if it has a body. */
 export interface Call extends CallOptions {
   path: string;
   body?: string;
+  method?: "DELETE";
   /** The name of the call in a batch, if it may be part of one. */
   operation?: "append" | "read" | "count";
   /** True if a send without an answer may have committed. */
@@ -137,7 +138,7 @@ export class Transport {
       throw new Error(`cluster "${actual}" executed the request; expected cluster "${this.clusterId}"`);
   }
 
-  #sendRequest(index: number, { path, body }: Call, signal: AbortSignal): Promise<Response> {
+  #sendRequest(index: number, { path, body, method }: Call, signal: AbortSignal): Promise<Response> {
     const { endpoints, token } = this.options;
     const headers = {
       ...(body && { "Content-Type": "application/json" }),
@@ -145,7 +146,7 @@ export class Transport {
       ...(this.clusterId && { [CLUSTER_ID_HEADER]: this.clusterId }),
     };
     return this.options.fetch(endpoints[index] + path, {
-      method: body ? "POST" : "GET",
+      method: method ?? (body ? "POST" : "GET"),
       headers,
       body,
       signal,

@@ -1,0 +1,41 @@
+// The source text of a decider's functions omits the helpers and constants that they use. So
+// code is identified as in the Go client, by the whole program: every module that is loaded.
+
+let programHash: Promise<string> | undefined;
+
+/** Returns a hash of the program and of `parts`, or "" if there is no `programId` and the modules are unknown. */
+export async function computeCodeId(programId: string | undefined, parts: unknown[]): Promise<string> {
+  programId ||= await (programHash ??= hashProgram().catch(() => ""));
+  return programId && hashValue([programId, parts]);
+}
+
+/** The variable hides the import from bundlers for other runtimes. */
+function importBuiltin(name: string): Promise<any> {
+  const specifier = `node:${name}`;
+  return import(/* webpackIgnore: true */ /* @vite-ignore */ specifier);
+}
+
+async function hashValue(value: unknown): Promise<string> {
+  const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(JSON.stringify(value)));
+  return btoa(String.fromCharCode(...new Uint8Array(digest)));
+}
+
+async function hashProgram(): Promise<string> {
+  const [{ Session }, { createRequire }, { readFileSync, statSync }, { createHash }, { execPath }] = await Promise.all(
+    ["inspector", "module", "fs", "crypto", "process"].map(importBuiltin),
+  );
+  const hashes: string[] = [];
+  // Enabling the debugger reports, synchronously, the hash of the text from which each module was compiled.
+  const session = new Session();
+  session.connect();
+  session.on("Debugger.scriptParsed", ({ params }: any) => params.isModule && hashes.push(params.hash));
+  session.post("Debugger.enable");
+  session.disconnect();
+  // V8 discards a CommonJS script that defines no function, and never sees a JSON module.
+  for (const path of Object.keys(createRequire(execPath).cache)) {
+    // A deploy may have replaced the file since it was loaded.
+    if (statSync(path).ctimeMs > performance.timeOrigin) return "";
+    hashes.push(createHash("sha256").update(readFileSync(path)).digest("hex"));
+  }
+  return hashes.length > 0 ? hashValue(hashes.sort()) : "";
+}

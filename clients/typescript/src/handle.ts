@@ -1,0 +1,118 @@
+import { waitForRetry } from "./backoff.js";
+import { computeCodeId } from "./code_id.js";
+import { encodeJSON } from "./codec.js";
+import type { Outcome } from "./decide.js";
+import { hasCode, TagstoreError } from "./error.js";
+import type { Rules } from "./rules.js";
+import { Session } from "./session.js";
+import { isPlainJSON } from "./state.js";
+import type { Transport } from "./transport.js";
+import type { CallOptions } from "./types.js";
+
+/** The options of Client.register. */
+export interface RegisterOptions {
+  /** Identifies the program's code, for example by its commit. The default is a hash of all loaded modules. */
+  codeId?: string;
+}
+
+/** The options of DeciderHandle.decide. */
+export interface CommandOptions extends CallOptions {
+  /** If it has committed, the outcome has the original positions and result. One is generated when it is absent or empty. */
+  idempotencyKey?: string;
+}
+
+/** Runs the commands of one registered decider. It keeps the process alive until it is closed. */
+export class DeciderHandle<Command, Result> {
+  #session!: Session;
+  readonly #closing = new AbortController();
+  #closed?: Promise<void>;
+  #callCount = 0;
+  #onIdle?: () => void;
+
+  private constructor(
+    private readonly transport: Transport,
+    private readonly rules: Rules,
+    private readonly registration: string,
+  ) {}
+
+  /** Implements Client.register. */
+  static async register<Command, Result>(transport: Transport, rules: Rules, options: RegisterOptions) {
+    const { name, version, folds, query, decide } = rules.decider;
+    const sources = [query, decide, ...Object.values(folds).map((fold) => fold.evolve)].map(String);
+    const codeId = await computeCodeId(options.codeId, [sources, [...rules.initialStates]]);
+    if (!codeId)
+      console.warn(`tagstore: the code of decider "${name}" cannot be identified, so it shares no work; set codeId`);
+    const types = Object.fromEntries(Object.entries(folds).map(([name, { types }]) => [name, { types }]));
+    const registration = encodeJSON({ decider: name, version, codeId, folds: types });
+    const handle = new DeciderHandle<Command, Result>(transport, rules, registration);
+    const index = await transport.repeatSend({}, (index) => handle.#openSession(index).then(() => index));
+    void handle.#replaceLostSessions(index);
+    return handle;
+  }
+
+  /**
+   * Runs `command` until it commits or is refused. It commits at most once, and any error except
+   * `outcome_unknown` means that this call never commits it.
+   */
+  async decide(command: Command, { idempotencyKey, signal }: CommandOptions = {}): Promise<Outcome<Result>> {
+    if (this.#closed) throw new TagstoreError("invalid_argument", "the decider is closed");
+    if (!isPlainJSON(command, false)) throw new TagstoreError("invalid_argument", "the command is not a JSON value");
+    const isNewKey = !idempotencyKey;
+    idempotencyKey ||= crypto.randomUUID();
+    const fields = encodeJSON({ command, items: this.rules.selectItems(command), idempotencyKey, isNewKey });
+    let isResend = false;
+    const onFailure = (error: unknown) => {
+      isResend ||= hasCode(error, "outcome_unknown");
+    };
+    const sendCommand = async () => {
+      const session = this.#session;
+      await session.opened;
+      signal?.throwIfAborted();
+      if (session.failure) throw session.failure;
+      const line = isResend ? `${fields.slice(0, -1)},"isResend":true}` : fields;
+      return session.batcher.sendCall({ line, signal, isAppend: true });
+    };
+    this.#callCount++;
+    try {
+      return (await this.transport.repeatSend({ signal, onFailure }, sendCommand)) as Outcome<Result>;
+    } catch (cause) {
+      // The gateway answers a resend with these codes only once no earlier send can commit.
+      if (!isResend || hasCode(cause, "decider_failed", "limit_exceeded", "idempotency_key_reused")) throw cause;
+      const message = `the command with idempotencyKey "${idempotencyKey}" may commit; its last send failed with ${cause}`;
+      throw new TagstoreError("outcome_unknown", message, { cause, idempotencyKey });
+    } finally {
+      if (--this.#callCount === 0) this.#onIdle?.();
+    }
+  }
+
+  /** Refuses new commands, waits for the running ones, and hands this worker's items to the others. */
+  close(): Promise<void> {
+    return (this.#closed ??= this.#drainAndClose());
+  }
+
+  async #drainAndClose(): Promise<void> {
+    if (this.#callCount > 0) await new Promise<void>((resolve) => (this.#onIdle = resolve));
+    this.#closing.abort();
+    await this.#session.close();
+  }
+
+  #openSession(index: number): Promise<void> {
+    this.#session = new Session(this.transport, index, this.rules, this.registration);
+    return this.#session.opened;
+  }
+
+  /** Registers again, indefinitely. Meanwhile each send fails with the last session's error. */
+  async #replaceLostSessions(index: number): Promise<void> {
+    const { signal } = this.#closing;
+    for (let failureCount = 0; ;) {
+      await this.#session.ended;
+      await waitForRetry(failureCount, 0, signal);
+      if (signal.aborted) return;
+      index = this.transport.getNextIndex(index);
+      failureCount = await this.#openSession(index).then(
+        () => 0,
+        () => failureCount + 1,
+      );
+    }
+  }
+}
