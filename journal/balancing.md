@@ -16,6 +16,7 @@ A delay of 100 ms on a gateway or on the leader broke the latency limits for as 
 | Load | Calls/s, or processor time | Processor time of the process, divided among streams by their calls. It includes subscriptions, relayed commands and other roles. |
 | Idle clients | One score for load and count, or two rules | Two rules. With one score, a gateway with four idle clients is no target for a saturated one. |
 | Where probes are answered | In the lanes and the sequencer, or in the membership loop | The membership loop. A queue that the work causes would follow the work to the next node. |
+| A faster voter for a busy leader | | Not built. Voters differ in speed by up to 1.5 times, but only the leader does the work that would show it, and a trial handover costs about 200 ms of commits. |
 | Light load on fewer gateways | | Not built. It contradicts an even spread before an on-sale starts, and epochs already bound the frame rate. |
 
 ## What failed
@@ -25,6 +26,7 @@ A delay of 100 ms on a gateway or on the leader broke the latency limits for as 
 | One percentile of the last 8 round trips for both sides of a comparison | In the simulation, 100 ms added to all links at once caused a handover: the followers' reports are one round older. | The judged node's low end against the others' high end |
 | A node is slow if 6 of 8 rounds are late | A gateway beside 12 busy loops was found after 3.6 s. | 4 of 8 for a process below 50% utilization, 6 below 85%, and 8 above. Found after 1.7 to 1.9 s. |
 | Round trips from the time of sending | A leader that was stopped for 100 of every 130 ms never handed over: it sent and received within one time slice. | From the time at which the probe was due |
+| A slow gateway is always avoided for 30 s | On 48 machines, one gateway was marked at 33 ms without an injected fault. With three spare gateways, a few such marks would overload the rest. | A prompt gateway returns early if a client has no other target. |
 | Gateways repeat their own slow mark to a new leader | The new leader's first table came before the slow gateway's report. | Voters receive the table, and the new leader starts from it. |
 
 ## Measurements

@@ -81,6 +81,8 @@ type peer struct {
 	roundTrips delayWindow
 	// slowUntil is when a gateway stops counting as slow.
 	slowUntil time.Duration
+	// mayReturnEarlyAt follows an early end of slowUntil by twice slownessPenalty.
+	mayReturnEarlyAt time.Duration
 	// Until settledAt the reports do not yet reflect a move, and planned replaces them.
 	settledAt time.Duration
 	planned   protocol.GatewayLoad
@@ -260,7 +262,9 @@ func (b *Balancer) balanceGateways() {
 		gateway.Node, gateway.IsSlow = id, isSlow
 		gateways = append(gateways, gateway)
 	}
-	planMoves(gateways)
+	if planMoves(gateways); lacksCapacity(gateways) {
+		b.readmitGateway()
+	}
 	table := make([]protocol.GatewayLoad, len(gateways))
 	for index, gateway := range gateways {
 		table[index] = gateway.GatewayLoad
@@ -275,6 +279,9 @@ func (b *Balancer) balanceGateways() {
 	b.adoptTable(table)
 }
 
+// maxSmoothedRise bounds the lag of a utilizationMeter, so that the start of a load shows in one round.
+const maxSmoothedRise = protocol.FullUtilization / 5
+
 // utilizationMeter smooths the processor use of the process over about two rounds.
 type utilizationMeter struct {
 	measuredAt, processorTime time.Duration
@@ -287,7 +294,7 @@ func (b *Balancer) measureUtilization() protocol.Utilization {
 		processorTime := b.config.GetProcessorTime()
 		share := float64(processorTime-m.processorTime) / float64(elapsed) / float64(b.config.CoreCount)
 		latest := protocol.Utilization(min(share, 1) * float64(protocol.FullUtilization))
-		*m = utilizationMeter{measuredAt: now, processorTime: processorTime, utilization: (m.utilization + latest) / 2}
+		*m = utilizationMeter{measuredAt: now, processorTime: processorTime, utilization: max((m.utilization+latest)/2, latest-maxSmoothedRise)}
 	}
 	return m.utilization
 }

@@ -125,6 +125,20 @@ func (b *Balancer) markSlowGateways() {
 	}
 }
 
+// readmitGateway ends the penalty of one gateway that is prompt again, since a
+// brief delay must not cost capacity that is needed. If the gateway is slow
+// again under load, it serves the whole penalty.
+func (b *Balancer) readmitGateway() {
+	now, typicalDelay := b.env.Now(), b.estimateGatewayDelay().high
+	for _, id := range b.gateways {
+		p := b.peers[id]
+		if now < p.slowUntil && now >= p.mayReturnEarlyAt && b.isDelayKnown(id) && !isClearlySlower(p.roundTrips.estimateDelay(0).high, typicalDelay) {
+			p.slowUntil, p.mayReturnEarlyAt = now, now+2*slownessPenalty
+			return
+		}
+	}
+}
+
 // handOverIfSlow requires the leader to be far from the gateways too. Otherwise
 // a successor would only exchange a long commit for a long path to the leader.
 func (b *Balancer) handOverIfSlow() {

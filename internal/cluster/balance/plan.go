@@ -18,9 +18,10 @@ import (
 
 const (
 	// busyUtilization is where queueing starts to add latency.
-	busyUtilization  = protocol.FullUtilization / 2
-	minGain          = protocol.FullUtilization * 15 / 100
-	utilizationNoise = protocol.FullUtilization * 5 / 100
+	busyUtilization     = protocol.FullUtilization / 2
+	overloadUtilization = protocol.FullUtilization * 3 / 4
+	minGain             = protocol.FullUtilization * 15 / 100
+	utilizationNoise    = protocol.FullUtilization * 5 / 100
 	// settlingTime is how long the reports of a source and a target take to reflect a move.
 	settlingTime = 3 * RoundInterval
 )
@@ -49,6 +50,14 @@ func planMoves(gateways []*plannedGateway) {
 	for planCountMove(gateways) {
 		continue
 	}
+}
+
+// lacksCapacity reports whether the plan leaves a client on an overloaded gateway for lack of a target.
+func lacksCapacity(gateways []*plannedGateway) bool {
+	isSettled := !slices.ContainsFunc(gateways, func(g *plannedGateway) bool { return g.isSettling })
+	return isSettled && slices.ContainsFunc(gateways, func(g *plannedGateway) bool {
+		return !g.IsSlow && g.Utilization >= overloadUtilization && len(g.clients) > 0 && g.clients[0].Utilization >= minGain
+	})
 }
 
 func compareUtilization(a, b *plannedGateway) int {

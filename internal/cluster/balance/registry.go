@@ -93,18 +93,20 @@ func (r *Registry) AddClient(mobility Mobility) (client *Client, redirect string
 
 // chooseRedirect returns "" unless a gateway has fewer clients than this one, and is not busier.
 func (r *Registry) chooseRedirect() (address string) {
-	localIndex := slices.IndexFunc(r.gateways, func(g Gateway) bool { return g.IsLocal })
+	// With a fixed order, clients that connect one after another get different gateways.
+	gateways := slices.SortedFunc(slices.Values(r.gateways), func(a, b Gateway) int { return cmp.Compare(a.Address, b.Address) })
+	localIndex := slices.IndexFunc(gateways, func(g Gateway) bool { return g.IsLocal })
 	if localIndex < 0 {
 		return ""
 	}
-	local, lowestCount := r.gateways[localIndex], uint32(0)
+	local, lowestCount := gateways[localIndex], uint32(0)
 	for _, client := range r.clients {
 		if r.isStaying(client) {
 			lowestCount++
 		}
 	}
 	// Starting after the local entry makes gateways that redirect at the same time choose differently.
-	for _, other := range slices.Concat(r.gateways[localIndex+1:], r.gateways[:localIndex]) {
+	for _, other := range slices.Concat(gateways[localIndex+1:], gateways[:localIndex]) {
 		count := other.ClientCount + r.redirectCounts[0][other.Address] + r.redirectCounts[1][other.Address]
 		if !other.IsSlow && count < lowestCount && other.Utilization <= local.Utilization+utilizationNoise {
 			address, lowestCount = other.Address, count

@@ -192,6 +192,23 @@ func TestSlowGatewayStaysMarkedAcrossAChangeOfLeader(t *testing.T) {
 	})
 }
 
+func TestRecoveredGatewayReturnsEarlyOnlyIfItIsNeeded(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 3), func(s scenario) {
+		s.setMachineDelay(s.nodes[6], slowMachineDelay)
+		s.waitForCounter("balance.slow_gateway", 1)
+		s.setMachineDelay(s.nodes[6], 0)
+		clients := []*modelClient{s.connectModelClient(s.nodes[7]), s.connectModelClient(s.nodes[7]), s.connectModelClient(s.nodes[8])}
+		s.runModelClients(clients, 5*time.Second)
+		s.Len(s.listSlowGateways(), 1)
+		for _, client := range clients {
+			client.loadPercent = 45
+		}
+		s.runModelClients(clients, 2*time.Second)
+		s.Empty(s.listSlowGateways())
+		s.Equal(len(clients), countUsedGateways(clients))
+	})
+}
+
 func TestUniformDelayAndNoiseMoveNothing(t *testing.T) {
 	runScenario(t, listSeparateRoles(5, 3, 4), func(s scenario) {
 		s.advanceTime(warmUpTime)
