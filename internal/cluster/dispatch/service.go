@@ -1,3 +1,5 @@
+// Package dispatch serves the Routing service of client/decide. It drives a broker.Broker with
+// gRPC streams and a clock, and proxies the streams that are meant for another gateway.
 package dispatch
 
 import (
@@ -45,8 +47,8 @@ type Service struct {
 	streamCount int
 }
 
-// NewService returns a running Service. The caller must Close it.
-func NewService(config Config) *Service {
+// New returns a running Service. The caller must Close it.
+func New(config Config) *Service {
 	s := &Service{config: config, origin: time.Now(), broker: broker.New(config.GatewayID)}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	go s.runTicks()

@@ -23,7 +23,7 @@ func startGateways(t *testing.T) (clients []tagstorev1.RoutingClient) {
 		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		gateways = append(gateways, &tagstorev1.GatewayAddress{Id: id + 1, Address: listener.Addr().String()})
-		service, server := dispatch.NewService(dispatch.Config{GatewayID: id + 1, GetGateways: func() []*tagstorev1.GatewayAddress { return gateways }}), grpc.NewServer()
+		service, server := dispatch.New(dispatch.Config{GatewayID: id + 1, GetGateways: func() []*tagstorev1.GatewayAddress { return gateways }}), grpc.NewServer()
 		service.Register(server)
 		defer func() { go func() { _ = server.Serve(listener) }() }()
 		connection, err := grpc.NewClient(listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()))

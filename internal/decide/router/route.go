@@ -13,7 +13,7 @@ const (
 	// An item displaces an earlier one as the route only if it is hotterRatio times
 	// as frequent, plus hotterMargin, so that noise does not make processes disagree.
 	hotterRatio  = 2
-	hotterMargin = 8
+	hotterMargin = 16
 	// An item is hot from this count, which is about one command in 200.
 	hotCount = 32
 	// Two folds are equally common if their command counts differ by at most one part in occurrenceDivisor.
@@ -23,10 +23,20 @@ const (
 
 // routeChooser estimates how often items occur in this process's commands.
 type routeChooser struct {
-	counters [counterCount]uint32
-	// folds is keyed by Fold.CodeHash.
-	folds        map[uint64]*foldFrequency
+	counters [counterCount]counter
+	folds        map[*decide.Fold]*foldFrequency
 	commandCount int
+}
+
+// counter is a majority vote (Boyer-Moore) among the keys that share it. It never overestimates: a cold
+// item that passed for a hot one would take its command to another owner, whose append then conflicts.
+type counter struct{ fingerprint, count uint32 }
+
+func (c *routeChooser) getCount(key uint64) uint64 {
+	if entry := c.counters[key%counterCount]; entry.fingerprint == uint32(key>>32) {
+		return uint64(entry.count)
+	}
+	return 0
 }
 
 type foldFrequency struct {
@@ -71,13 +81,19 @@ func (c *routeChooser) chooseRoute(items []decide.Item) (routeIndex, linkedIndex
 			hotItemCount++
 		}
 	}
+	// The owner of an item derives those inside it without a read or a lock, however cold it is.
+	for i := 0; i < len(items) && len(items[routeIndex].Tags) > 1; i++ {
+		if count := len(items[i].Tags); 0 < count && count < len(items[routeIndex].Tags) && items[routeIndex].IsSubsetOf(items[i]) {
+			routeIndex, routeFold = i, c.findFold(items[i].Fold)
+		}
+	}
 	if hotItemCount < 2 {
 		return routeIndex, noItem
 	}
 	// The search starts at a changing index, so that every pair is sampled.
 	for offset := range items {
 		i := (offset + c.commandCount) % len(items)
-		if item := items[i]; item.Key != items[routeIndex].Key && c.counters[item.Key%counterCount] > hotCount &&
+		if item := items[i]; item.Key != items[routeIndex].Key && c.getCount(item.Key) > hotCount &&
 			c.findFold(item.Fold).isEquallyCommon(routeFold) && !item.IsSubsetOf(items[routeIndex]) {
 			return routeIndex, i
 		}
@@ -86,10 +102,10 @@ func (c *routeChooser) chooseRoute(items []decide.Item) (routeIndex, linkedIndex
 }
 
 func (c *routeChooser) findFold(fold *decide.Fold) *foldFrequency {
-	frequency := c.folds[fold.CodeHash]
+	frequency := c.folds[fold]
 	if frequency == nil {
 		frequency = &foldFrequency{}
-		c.folds[fold.CodeHash] = frequency
+		c.folds[fold] = frequency
 	}
 	return frequency
 }
@@ -100,18 +116,21 @@ func (c *routeChooser) recordItem(item *decide.Item) (*foldFrequency, uint64) {
 	if fold.lastCommand != c.commandCount {
 		fold.commandCount, fold.lastCommand = fold.commandCount+1, c.commandCount
 	}
-	counter := &c.counters[item.Key%counterCount]
-	count := uint64(*counter)
-	*counter++
+	count := c.getCount(item.Key)
+	if entry := &c.counters[item.Key%counterCount]; count > 0 || entry.count == 0 {
+		*entry = counter{uint32(item.Key >> 32), uint32(count) + 1}
+	} else {
+		entry.count--
+	}
 	fold.score += count
 	return fold, count
 }
 
 func (c *routeChooser) halveCounts() {
 	for i := range c.counters {
-		c.counters[i] /= 2
+		c.counters[i].count /= 2
 	}
-	maps.DeleteFunc(c.folds, func(_ uint64, fold *foldFrequency) bool {
+	maps.DeleteFunc(c.folds, func(_ *decide.Fold, fold *foldFrequency) bool {
 		fold.commandCount, fold.score = fold.commandCount/2, fold.score/2
 		return fold.commandCount == 0
 	})

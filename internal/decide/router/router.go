@@ -127,7 +127,7 @@ type Router struct {
 // New returns a router, whose first Flush opens a session.
 func New(config Config) *Router {
 	r := &Router{config: config, memberID: config.Random.Uint64() | 1, snapshots: map[uint64]decide.Snapshot{}}
-	r.routes.folds, r.reporter.snapshotTimes = map[uint64]*foldFrequency{}, map[uint64]time.Duration{}
+	r.routes.folds, r.reporter.snapshotTimes = map[*decide.Fold]*foldFrequency{}, map[uint64]time.Duration{}
 	r.maintainSessions()
 	return r
 }

@@ -325,6 +325,9 @@ func TestRouteIsTheHottestItemOfTheMostCommonFold(t *testing.T) {
 		"HotNarrowItem": {func(string) []decide.Item {
 			return append(newItems("hot"), decide.NewItem(testFold, []string{"hot", "section"}))
 		}, 0, noItem},
+		"ColdEnclosingItem": {func(unique string) []decide.Item {
+			return append([]decide.Item{decide.NewItem(testFold, []string{"customer", unique})}, newItems(unique)...)
+		}, 1, noItem},
 		"OptionalHotItem": {func(unique string) []decide.Item {
 			if !strings.HasSuffix(unique, "0") {
 				return newItems(unique)
@@ -332,11 +335,20 @@ func TestRouteIsTheHottestItemOfTheMostCommonFold(t *testing.T) {
 			return append([]decide.Item{decide.NewItem(promos, []string{"promo"})}, newItems(unique)...)
 		}, 1, noItem},
 	} {
-		chooser := routeChooser{folds: map[uint64]*foldFrequency{}}
+		chooser := routeChooser{folds: map[*decide.Fold]*foldFrequency{}}
 		var route, link int
 		for index := range 5001 {
 			route, link = chooser.chooseRoute(test.newItems(fmt.Sprint(index)))
 		}
 		require.Equal(t, [2]int{test.expectedRoute, test.expectedLink}, [2]int{route, link}, name)
+	}
+}
+
+func TestUniqueItemNeverPassesForAHotOne(t *testing.T) {
+	chooser := routeChooser{folds: map[*decide.Fold]*foldFrequency{}}
+	for index := range 50_000 {
+		chooser.chooseRoute(newItems(fmt.Sprint("hot", index%50)))
+		route, _ := chooser.chooseRoute(newItems(fmt.Sprint("show", index), fmt.Sprint("customer", index)))
+		require.Zero(t, route)
 	}
 }

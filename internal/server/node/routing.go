@@ -24,5 +24,5 @@ func (n *Node) newRoutingService() *dispatch.Service {
 		}
 		return gateways
 	}
-	return dispatch.NewService(dispatch.Config{GatewayID: getGatewayID(n.info.ID), GetGateways: getGateways, PeerTLS: n.newConsoleTLS()})
+	return dispatch.New(dispatch.Config{GatewayID: getGatewayID(n.info.ID), GetGateways: getGateways, PeerTLS: n.newConsoleTLS()})
 }

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/wildgate/tagstore/internal/cluster/backend"
-	"github.com/wildgate/tagstore/internal/cluster/dispatch"
 	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/console"
@@ -32,7 +31,6 @@ func (n *Node) startServers() error {
 	if err != nil {
 		return err
 	}
-	dispatcher := dispatch.New()
 	config := api.Config{
 		GetStatus:     n.GetStatus,
 		GetClusterID:  n.getClusterID,
@@ -45,7 +43,7 @@ func (n *Node) startServers() error {
 		AllowedHosts:  []string{advertisedHost},
 	}
 	for _, lane := range n.lanes {
-		config.Lanes = append(config.Lanes, dispatcher.WrapLane(newBackend(lane)))
+		config.Lanes = append(config.Lanes, newBackend(lane))
 	}
 	if len(n.lanes) > 0 {
 		config.Archive = gateway.NewArchive(n.lanes[0].machine, n.lanes[0].loop.Post)
@@ -57,7 +55,6 @@ func (n *Node) startServers() error {
 		n.collectCertificateMetrics(sink)
 		n.collectConnectionMetrics(sink)
 	}))
-	dispatcher.Register(server.Registrar(api.RightAppend))
 	routing := n.newRoutingService()
 	routing.Register(server.Registrar(api.RightAppend))
 	workers := n.newWorkerHost()
@@ -77,7 +74,6 @@ func (n *Node) startServers() error {
 	n.startHTTPServer(httpServer)
 	go func() { n.reportServerExit("gRPC", server.GRPCServer().Serve(n.listeners.grpc)) }()
 	n.addCleanup(func() {
-		dispatcher.Close()
 		workers.Close()
 		routing.Close()
 		server.Close()

@@ -54,6 +54,18 @@ func TestAnotherTokenSeesAndReachesNothing(t *testing.T) {
 	require.Zero(t, frame.Position)
 }
 
+func TestAnotherClusterOrCodeFormsAnotherGroup(t *testing.T) {
+	f := newFixture(t)
+	f.openSession(1, "")
+	for _, request := range []*tagstorev1.SessionRequest{
+		{Decider: "test", Scope: "other", MemberId: 2}, {Decider: "test", Version: "other", MemberId: 2}, {Decider: "other", MemberId: 2},
+	} {
+		s, err := f.Open(request, "", func() {})
+		require.NoError(t, err)
+		require.Empty(t, f.takeNextFrame(s).Joined)
+	}
+}
+
 func TestDepartureFollowsTheLastBatchOfASession(t *testing.T) {
 	f := newFixture(t)
 	recipient, sender := f.openSession(1, ""), f.openSession(2, "")
