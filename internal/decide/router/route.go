@@ -23,7 +23,7 @@ const (
 
 // routeChooser estimates how often items occur in this process's commands.
 type routeChooser struct {
-	counters [counterCount]counter
+	counters     [counterCount]counter
 	folds        map[*decide.Fold]*foldFrequency
 	commandCount int
 }

@@ -139,12 +139,12 @@ func (c *coordinator) handleTick() {
 	})
 	c.monitorMembers()
 	c.relays.handleTick(c.table.Relays, c.members)
-	isImbalanced := false
+	shouldMoveSlots := false
 	if c.load != nil {
-		isImbalanced = c.load.handleTick(c.table)
+		shouldMoveSlots = c.load.handleTick(c.table)
 	}
 	c.remainingAdoptionTicks = max(c.remainingAdoptionTicks-1, 0)
-	c.updateTable(isImbalanced)
+	c.updateTable(shouldMoveSlots)
 	for _, m := range c.members {
 		m.session.editFrame().MemberCount = uint32(len(c.members))
 	}
@@ -207,7 +207,7 @@ func (c *coordinator) chooseOwners() []uint64 {
 }
 
 // updateTable publishes a new version if anything has to change.
-func (c *coordinator) updateTable(isImbalanced bool) {
+func (c *coordinator) updateTable(shouldMoveSlots bool) {
 	if c.remainingAdoptionTicks > 0 {
 		return
 	}
@@ -216,7 +216,7 @@ func (c *coordinator) updateTable(isImbalanced bool) {
 		next.IsRouting = c.load.sharing.shouldRoute(c.table.IsRouting)
 	}
 	hasSameOwners := slices.Equal(next.Owners, c.table.Owners)
-	if !hasSameOwners || isImbalanced {
+	if !hasSameOwners || shouldMoveSlots {
 		next.Slots = assignSlots(c.table, next.Owners, c.load)
 	}
 	next.Relays, next.ActiveRelayCount = c.relays.chooseRelays(c.broker.gateways, c.table, c.sumAppendRates(next))

@@ -55,10 +55,14 @@ func (l *routeLoad) handleTick(table *tagstorev1.RoutingTable) bool {
 		slot.isLinked = slot.linkRate > threshold || slot.isLinked && slot.linkRate > threshold/2
 		slot.rate, slot.linkRate = slot.rate*rateDecay, slot.linkRate*rateDecay
 	}
-	if l.imbalancedTicks++; len(table.Owners) < 2 || !newAssignment(table, table.Owners, l).isImbalanced() {
+	if len(table.Owners) < 2 {
+		return false
+	}
+	current := newAssignment(table, table.Owners, l)
+	if l.imbalancedTicks++; !current.isImbalanced() {
 		l.imbalancedTicks = 0
 	}
-	if l.imbalancedTicks < imbalanceTicks {
+	if l.imbalancedTicks < imbalanceTicks && !current.splitsLinkedSlots() {
 		return false
 	}
 	l.imbalancedTicks = 0

@@ -130,7 +130,7 @@ func (a *assignment) getTargetRate(fixedRates []float64) float64 {
 	return total / count
 }
 
-func (a *assignment) isImbalanced() bool {
+func (a *assignment) splitsLinkedSlots() bool {
 	linkedOwner := unassigned
 	for slot, owner := range a.owners {
 		if a.isLinked(slot) {
@@ -140,6 +140,10 @@ func (a *assignment) isImbalanced() bool {
 			linkedOwner = owner
 		}
 	}
+	return false
+}
+
+func (a *assignment) isImbalanced() bool {
 	_, fixedRates := a.findFixedSlots()
 	target := a.getTargetRate(fixedRates)
 	for owner, rate := range a.rates {
