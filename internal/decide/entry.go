@@ -67,6 +67,8 @@ type entry struct {
 	isReading bool
 	// incompleteReadCount counts the last reads that failed or had more pages. The next one then delays no other entry.
 	incompleteReadCount int32
+	// readEventCount counts the foreign events that were read since the last request for the lock.
+	readEventCount int
 	// isNarrow and isReadOnly describe the last decision with the item, and the last accepted one.
 	isNarrow, isReadOnly bool
 }

@@ -168,6 +168,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 	e.startFolds()
 	e.advanceDecisions()
 	e.updateLocks()
+	e.continueCatchUps()
 	e.sendReads()
 
 	e.output.Batch, e.output.FlushAt = e.runner.getBatch(), e.getFlushTime()

@@ -65,8 +65,9 @@ type lock struct {
 // locker lists the locks that need attention.
 type locker struct {
 	// changed locks may need a release or a request at the end of the Flush.
-	changed []*lock
-	kept    []*lock
+	changed    []*lock
+	kept       []*lock
+	catchingUp []*lock
 	// After a cut, other chains may be passing on states that depend on it. Taking
 	// those would cut this chain again, and its own notes would continue the cascade.
 	declinesHandoffsUntil time.Duration
@@ -223,7 +224,7 @@ func (e *Executor) restartAfterConflict(d *decision) {
 }
 
 func (e *Executor) requestLock(l *lock) {
-	request := dcb.LockRequest{ChainID: l.chain.id, Name: l.name, After: l.entries[0].position, NoteFormat: e.config.CodeHash, ReturnMissedEvents: true}
+	request := dcb.LockRequest{ChainID: l.chain.id, Name: l.name, After: l.entries[0].position, NoteFormat: e.config.CodeHash, ReturnMissedEvents: !e.startCatchUp(l)}
 	request.AcceptsHandoff = !l.needsCommittedNote && e.now >= e.locker.declinesHandoffsUntil && !e.config.DisableHandoffs && !e.config.DisableChains
 	hasAllTypes := l.name.Tag == ""
 	for _, item := range l.entries {
@@ -256,7 +257,7 @@ func (a *Acquisition) applyReply(e *Executor) {
 	count := len(l.waiters)
 	if l.state == lockYielding {
 		// A backlog must not keep the lock until it is revoked.
-		count = min(count, maxRequestCount/2)
+		count = min(count, maxRequestCount)
 	}
 	for _, d := range l.waiters[:count] {
 		if d.state != stateFinished {

@@ -137,6 +137,7 @@ func (e *Executor) completeFold(fold *pendingFold, state any) {
 		}
 		if item.isLoaded() {
 			item.recordForeignWrite(e.now)
+			item.readEventCount += len(fold.events)
 		}
 		item.replaceVersion(next, fold.changedAt)
 	}

@@ -146,7 +146,7 @@ func (t *Table) RecordVerdict(lease protocol.LeaseID, request *protocol.CommitRe
 			}
 		}
 		if t.retryHoldCount > 0 {
-			t.endRetryHolds(request)
+			t.endRetryHolds(request, verdict.Position)
 		}
 	}
 	if request.EndsHold {

@@ -83,6 +83,8 @@ type claim struct {
 	pendingCount int
 	// admitted is the latest attempt that a ClaimRetry was found to be for.
 	admitted protocol.AttemptID
+	// firstCommit is the position of the first append that used a ClaimRetry, or 0.
+	firstCommit uint64
 	// hasWaited is set if another writer delayed the claim.
 	hasWaited    bool
 	inlineMember [1]member
@@ -204,8 +206,10 @@ func (t *Table) expireHolders(now time.Duration) {
 		case c == nil:
 			t.advanceLock(l)
 		case c.deadline != 0 && now >= c.deadline, c.kind == ClaimChain && !t.host.HasLease(c.owner.lease):
-			t.host.Probe(timeoutProbes[c.kind])
-			if c.kind == ClaimRetry {
+			if c.firstCommit == 0 {
+				t.host.Probe(timeoutProbes[c.kind])
+			}
+			if c.kind == ClaimRetry && c.firstCommit == 0 {
 				l.retriesBlockedUntil = now + retryBlockDuration
 			}
 			t.endHold(l)

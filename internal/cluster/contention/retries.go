@@ -79,8 +79,8 @@ func (l *lock) admitsRetry(lease protocol.LeaseID, request *protocol.CommitReque
 	return l.holder.admitted == attempt
 }
 
-// endRetryHolds ends the retry claims that the committed request has used.
-func (t *Table) endRetryHolds(request *protocol.CommitRequest) {
+// endRetryHolds updates the retry claims that request, which committed at position, has used.
+func (t *Table) endRetryHolds(request *protocol.CommitRequest, position uint64) {
 	if request.Writer.Chain != 0 {
 		return
 	}
@@ -88,9 +88,22 @@ func (t *Table) endRetryHolds(request *protocol.CommitRequest) {
 		guard := &request.Guards[index]
 		for _, name := range getLockNames(&guard.Item) {
 			if l := t.locks.findLock(name); l != nil && !guard.IsLimit && l.holder != nil && l.holder.kind == ClaimRetry {
-				t.host.Probe("lock_retry_committed")
-				t.endHold(l)
+				t.recordRetryCommit(l, position)
 			}
 		}
+	}
+}
+
+// recordRetryCommit ends the hold, except that writers which had to queue get the same time again
+// for a second commit. They have caught up by then, so it costs far less than the first.
+func (t *Table) recordRetryCommit(l *lock, position uint64) {
+	t.host.Probe("lock_retry_committed")
+	switch c, now := l.holder, t.host.Now(); {
+	case c.firstCommit == position:
+	case c.hasWaited && c.firstCommit == 0:
+		startedAt := c.deadline - retryHoldTimeout
+		c.firstCommit, c.deadline = position, min(c.deadline, now+(now-startedAt))
+	default:
+		t.endHold(l)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -27,10 +28,14 @@ func TestEveryKindOfWriterIsServedInArrivalOrder(t *testing.T) {
 	h.refuseAttempt(first)
 	h.expectNotices("3: retry, contended")
 	h.False(h.submitAttempt(newAppend(6, "show")))
-	h.True(h.submitAttempt(newConditionalAppend(3, "show")))
-	h.expectNotices()
+	for range 2 {
+		h.commitAll()
+		h.expectNotices()
+		h.now += time.Millisecond
+		h.True(h.submitAttempt(newConditionalAppend(3, "show")))
+	}
 	h.commitAll()
-	h.expectNotices("4: granted, unchanged in (103, 103], contended")
+	h.expectNotices("4: granted, unchanged in (104, 104], contended")
 }
 
 func TestOnlyMatchingEventsWaitOrCountAsChanges(t *testing.T) {

@@ -160,6 +160,7 @@ func (g *Gateway) Flush() {
 		g.expireContendedItems()
 		g.hotTags.publishRates(elapsed)
 	}
+	g.sendOverdueReplies()
 	g.hedgeLookups()
 	g.advanceAppends()
 	g.resendForwarded()

@@ -12,7 +12,7 @@ import (
 // lane holds the claims of its chains (claims.go), the tentative states that they
 // received (handoffs.go), and the appends and conflict replies that wait (waits.go).
 
-// lockWaitTimeout bounds how long a lock delays an append or a conflict reply.
+// lockWaitTimeout bounds how long a lock delays an append, and the life of a retry claim.
 // It exceeds dcb.LockYieldTimeout, so it expires only in a long queue or after a lost message.
 const lockWaitTimeout = time.Second
 
@@ -38,6 +38,7 @@ type lockLink struct {
 
 	retryClaims       map[uint64]*retryClaim
 	delayedReplyCount int
+	repliesDueAt      time.Duration
 }
 
 func newLockLink(firstID uint64) lockLink {

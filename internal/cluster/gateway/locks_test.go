@@ -228,6 +228,11 @@ func TestConflictReplyWaitsForTheLockOnlyIfTheCallerMayRead(t *testing.T) {
 	grantRetry()
 	require.Equal(t, dcb.CodeConflict, dcb.GetCode(delayed.err))
 	require.Zero(t, dcb.ConvertError(delayed.err).RetryAfter)
+
+	delayed = submitStaleAppend(true)
+	require.False(t, delayed.done)
+	h.advanceTime(maxReplyDelay)
+	require.True(t, delayed.done)
 }
 
 func TestLargeNotesAreSentInSeveralMessages(t *testing.T) {

@@ -14,6 +14,9 @@ const (
 	maxDelayedReplyCount = 1 << 14
 	// retryClaimInterval separates the claims for an item whose latest claim did not have to wait.
 	retryClaimInterval = 25 * time.Millisecond
+	// maxReplyDelay lets a waiting writer keep up with the item's events. If it read them all
+	// after the grant, that would take most of its hold.
+	maxReplyDelay = 20 * time.Millisecond
 )
 
 // handleWaitVerdict keeps the prepared record of a until the leader asks for it again.
@@ -59,7 +62,7 @@ type delayedReply struct {
 }
 
 // claimForRetry queues the writer of a, which conflicted on the guard at guardIndex, for the item's lock.
-// If that takes a while, the reply waits for it, since an earlier retry would be in vain.
+// If that takes a while, the reply is delayed, since a retry before the grant is in vain.
 func (g *Gateway) claimForRetry(a *appendOperation, guardIndex int, item *contendedItem, conflict *dcb.Error) {
 	l := &g.locks
 	if item.retryClaim == nil {
@@ -72,7 +75,9 @@ func (g *Gateway) claimForRetry(a *appendOperation, guardIndex int, item *conten
 	}
 	if item.isLocked && l.delayedReplyCount < maxDelayedReplyCount {
 		g.env.Probe("gateway.conflict_delayed")
-		l.delayedReplyCount++
+		if l.delayedReplyCount++; l.delayedReplyCount == 1 {
+			l.repliesDueAt = g.now + maxReplyDelay
+		}
 		item.retryClaim.replies = append(item.retryClaim.replies, delayedReply{a.call.Done, conflict})
 		a.call.Done, conflict.RetryAfter = func(dcb.AppendResult, error) {}, 0
 	}
@@ -84,8 +89,21 @@ func (g *Gateway) finishRetryClaim(c *retryClaim, hasWaited bool) {
 	if c.item.retryClaim, c.item.isLocked = nil, hasWaited; !hasWaited {
 		c.item.nextClaimAt = g.now + retryClaimInterval
 	}
+	g.sendDelayedReplies(c)
+}
+
+func (g *Gateway) sendOverdueReplies() {
+	if g.locks.delayedReplyCount > 0 && g.now >= g.locks.repliesDueAt {
+		for _, c := range listByID(g.locks.retryClaims) {
+			g.sendDelayedReplies(c)
+		}
+	}
+}
+
+func (g *Gateway) sendDelayedReplies(c *retryClaim) {
 	g.locks.delayedReplyCount -= len(c.replies)
 	for _, reply := range c.replies {
 		reply.done(dcb.AppendResult{}, reply.conflict)
 	}
+	c.replies = nil
 }

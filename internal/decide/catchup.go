@@ -1,0 +1,29 @@
+package decide
+
+import "slices"
+
+// minCatchUpEventCount is the number of foreign events between two requests for a lock
+// from which reading them after the grant would take longer than the decisions do.
+const minCatchUpEventCount = 256
+
+// startCatchUp reports whether the entries of l, which is being requested, are read while it waits.
+func (e *Executor) startCatchUp(l *lock) bool {
+	eventCount := 0
+	for _, item := range l.entries {
+		eventCount, item.readEventCount = eventCount+item.readEventCount, 0
+	}
+	if eventCount >= minCatchUpEventCount && !slices.Contains(e.locker.catchingUp, l) {
+		e.locker.catchingUp = append(e.locker.catchingUp, l)
+	}
+	return eventCount >= minCatchUpEventCount
+}
+
+// continueCatchUps keeps one read in flight for each such entry, so that other writers do not wait for that work.
+func (e *Executor) continueCatchUps() {
+	e.locker.catchingUp = slices.DeleteFunc(e.locker.catchingUp, func(l *lock) bool { return l.state != lockRequested })
+	for _, l := range e.locker.catchingUp {
+		for _, item := range l.entries {
+			e.requestRead(item, true)
+		}
+	}
+}
