@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -35,6 +36,20 @@ func hashValue[T any](value T) uint64 {
 func combineHashes(first, second uint64) uint64 {
 	var buffer [16]byte
 	return xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer[:0], first), second))
+}
+
+// fieldNameHashes caches hashFieldNames by type.
+var fieldNameHashes sync.Map
+
+func hashFieldNames(t reflect.Type) (hashes []uint64) {
+	if cached, found := fieldNameHashes.Load(t); found {
+		return castValue[[]uint64](cached)
+	}
+	for field := range t.Fields() {
+		hashes = append(hashes, xxhash.Sum64String(field.Name))
+	}
+	fieldNameHashes.Store(t, hashes)
+	return hashes
 }
 
 type valueHasher struct{ hasFailed bool }
@@ -70,9 +85,9 @@ func (h *valueHasher) hashComposite(value reflect.Value, depth int) (hash uint64
 	case reflect.Interface:
 		return combineHashes(xxhash.Sum64String(value.Elem().Type().String()), h.hashValue(copyValue(value.Elem()), depth))
 	case reflect.Struct:
-		for i := range value.NumField() {
+		for i, nameHash := range hashFieldNames(value.Type()) {
 			if fieldHash := h.hashValue(accessField(value, i), depth); fieldHash != 0 {
-				hash += combineHashes(xxhash.Sum64String(value.Type().Field(i).Name), fieldHash)
+				hash += combineHashes(nameHash, fieldHash)
 			}
 		}
 	case reflect.Map:

@@ -14,6 +14,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	core "github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/router"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // drainTimeout bounds how long Close waits for the unanswered commands.
@@ -87,7 +88,7 @@ func Start(config Config) *Driver {
 func (d *Driver) Submit(command *core.Command) (err error) {
 	if d.callCount.Add(1) > core.MaxCommandCount {
 		err = core.ErrOverloaded
-	} else if d.isClosing.Load() || !d.inbox.addInput(command) {
+	} else if d.isClosing.Load() || !d.inbox.addInput(command, false) {
 		err = ErrClosed
 	}
 	if err != nil {
@@ -109,7 +110,7 @@ func (d *Driver) GetFenceToken() dcb.FenceToken {
 }
 
 // post runs step on the loop, unless that has stopped.
-func (d *Driver) post(step func()) { d.inbox.addInput(step) }
+func (d *Driver) post(step func()) { d.inbox.addInput(step, true) }
 
 // getTime returns the time for the state machines.
 func (d *Driver) getTime() time.Duration { return time.Since(d.startedAt) }
@@ -138,6 +139,9 @@ func (d *Driver) runLoop() {
 		if flushAt < timerAt {
 			timerAt = flushAt
 			timer.Reset(flushAt - now)
+		}
+		if d.group.frameAt <= now+tagstorev1.RoutingEpoch {
+			d.inbox.awaitFrame()
 		}
 		select {
 		case <-d.inbox.wake:

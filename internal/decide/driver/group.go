@@ -19,6 +19,8 @@ type group struct {
 	driver  *Driver
 	router  *router.Router
 	streams map[router.SessionID]*stream
+	// frameAt is the time of the router's next frame.
+	frameAt time.Duration
 	// lifetime ends with close, and with it the ticker and all streams. running counts the streams.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -69,6 +71,7 @@ func (g *group) flush(now time.Duration) time.Duration {
 	for _, command := range output.Answered {
 		g.driver.deliverAnswer(command)
 	}
+	g.frameAt = output.FlushAt
 	return output.FlushAt
 }
 

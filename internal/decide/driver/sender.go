@@ -94,5 +94,7 @@ func (d *Driver) postReply(request core.Request, err error) {
 		// No retry can succeed.
 		d.post(func() { d.executor.Close(err) })
 	}
-	d.inbox.addInput(request)
+	// Decisions, and the other writers of their items, wait for the replies to reads and acquisitions.
+	_, isAppend := request.(*core.Append)
+	d.inbox.addInput(request, !isAppend || err != nil)
 }
