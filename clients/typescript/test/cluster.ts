@@ -13,6 +13,7 @@ export const TOKENS = {
   admin: "admin-secret-for-tests",
   read: "read-secret-for-tests",
   append: "append-secret-for-tests",
+  "read,append": "worker-secret-for-tests",
 };
 
 /** Polls `isSatisfied` until it returns true. */
@@ -34,15 +35,26 @@ export class Cluster {
     return this.nodes.map((node) => `http://${node.httpAddress}`);
   }
 
-  async start(nodeCount = 3): Promise<void> {
+  async start(nodeCount = 3, partitionCount = 8): Promise<void> {
     const { TAGSTORE_BINARY: binary = this.#buildBinary(), ...env } = process.env;
     const tokensPath = join(this.#directory, "tokens.yaml");
     writeFileSync(
       tokensPath,
-      JSON.stringify(Object.entries(TOKENS).map(([name, secret]) => ({ name, secret, rights: name }))),
+      JSON.stringify(
+        Object.entries(TOKENS).map(([name, secret]) => ({ name: name.replace(",", "-"), secret, rights: name })),
+      ),
     );
     const dataDirectory = join(this.#directory, "data");
-    const flags = ["--data-dir", dataDirectory, "--base-port", "0", "--partitions", "8", "--token", TOKENS.admin];
+    const flags = [
+      "--data-dir",
+      dataDirectory,
+      "--base-port",
+      "0",
+      "--partitions",
+      `${partitionCount}`,
+      "--token",
+      TOKENS.admin,
+    ];
     const supervisor = spawn(binary, ["dev", "--nodes", `${nodeCount}`, ...flags, "--", "--tokens-file", tokensPath], {
       env,
       stdio: ["ignore", "ignore", "inherit"],

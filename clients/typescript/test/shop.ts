@@ -1,0 +1,45 @@
+// The application of the worker tests and of the benchmark.
+
+import type { Client } from "@wildgate/tagstore";
+
+export type Purchased = {
+  type: "TicketsPurchased";
+  tags: string[];
+  quantity: number;
+  data: { order: string; seatsBefore?: number; details: string };
+};
+
+export interface Purchase {
+  order: string;
+  show: string;
+  customer: string;
+  quantity: number;
+  capacity: number;
+  details: string;
+}
+
+export const MAX_CUSTOMER_TICKETS = 6;
+
+export function buildEvent({ order, show, customer, quantity, details }: Purchase, seatsBefore?: number): Purchased {
+  return { type: "TicketsPurchased", tags: [show, customer], quantity, data: { order, seatsBefore, details } };
+}
+
+/** Each event and result records the state that its decision saw, so that the log can confirm it. */
+export function registerShop(client: Client<Purchased>, name = "purchase") {
+  const tickets = client.defineFold({
+    types: ["TicketsPurchased"],
+    initialState: 0,
+    evolve: (total, event) => total + event.quantity,
+  });
+  return client.register({
+    name,
+    folds: { tickets },
+    query: ({ show, customer }: Purchase) => [tickets.select(show), tickets.select(show, customer)],
+    decide: (purchase, [seatsBefore, customerTickets]) => {
+      const result = { seatsBefore, customerTickets };
+      if (seatsBefore + purchase.quantity > purchase.capacity) return { result };
+      if (customerTickets + purchase.quantity > MAX_CUSTOMER_TICKETS) return { result };
+      return { events: [buildEvent(purchase, seatsBefore)], result };
+    },
+  });
+}
