@@ -14,6 +14,11 @@ import (
 // member's ID is this plus the index of the entry that added it, so none repeats.
 const firstJoinedMemberID = 100
 
+// diskStallTimeouts, in election timeouts, is how long a write of the leader may take
+// before it hands over. The followers' disks commit meanwhile, so there is no
+// urgency, and an overloaded leader sees its completions some 100 ms late.
+const diskStallTimeouts = 5
+
 // voterChanges is the leader's state for moving the Raft group toward
 // placement.ChooseVoters, one member at a time: add a learner, promote it once
 // it has caught up, then remove the voter that it replaces.
@@ -61,7 +66,7 @@ func (l *leader) maintainVoters() {
 	}
 	// A leader whose disk has stalled commits only while all of a majority of
 	// followers answer, and its unsynced entries accumulate.
-	if l.member.log.GetWriteDelay() > l.member.config.ElectionTimeout && !l.isCaughtUp(l.member.id) {
+	if l.member.log.GetWriteDelay() > diskStallTimeouts*l.member.config.ElectionTimeout && !l.isCaughtUp(l.member.id) {
 		l.env.Probe("sequencer_slow_leader_disk")
 		l.transferLeadership()
 	} else if v.pendingIndex <= l.state.applied.Index && len(v.desired) > 0 {

@@ -168,6 +168,20 @@ func TestSlowLeaderDiskDelaysNoAppend(t *testing.T) {
 	})
 }
 
+func TestLeaderHandsOverOnlyAfterALongDiskStall(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 1), func(s scenario) {
+		stalled := s.findLeader()
+		stalled.extraSyncLatency = 500 * time.Millisecond
+		s.requireStableFor(3*time.Second, func() { s.requireCommit(s.buildAppend()) })
+		stalled.extraSyncLatency = 5 * time.Second
+		for end := s.now + 3*time.Second; s.now < end; {
+			s.requireCommit(s.buildAppend())
+		}
+		s.NotSame(stalled, s.findLeader())
+		stalled.extraSyncLatency = 0
+	})
+}
+
 func TestSlowGatewayStaysMarkedAcrossAChangeOfLeader(t *testing.T) {
 	runScenario(t, listSeparateRoles(3, 3, 4), func(s scenario) {
 		s.advanceTime(warmUpTime)
