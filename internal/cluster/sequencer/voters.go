@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -14,10 +15,13 @@ import (
 // member's ID is this plus the index of the entry that added it, so none repeats.
 const firstJoinedMemberID = 100
 
-// diskStallTimeouts, in election timeouts, is how long a write of the leader may take
-// before it hands over. The followers' disks commit meanwhile, so there is no
-// urgency, and an overloaded leader sees its completions some 100 ms late.
-const diskStallTimeouts = 5
+// The leader hands over once a write has taken this many election timeouts. The
+// followers' disks commit meanwhile, so there is no urgency. The time includes
+// the wait of the completion in the loop's queue, and any snapshot in the write.
+const (
+	stalledWriteTimeouts    = 2
+	stalledSnapshotTimeouts = 10
+)
 
 // voterChanges is the leader's state for moving the Raft group toward
 // placement.ChooseVoters, one member at a time: add a learner, promote it once
@@ -66,13 +70,21 @@ func (l *leader) maintainVoters() {
 	}
 	// A leader whose disk has stalled commits only while all of a majority of
 	// followers answer, and its unsynced entries accumulate.
-	if l.member.log.GetWriteDelay() > diskStallTimeouts*l.member.config.ElectionTimeout && !l.isCaughtUp(l.member.id) {
+	if l.isDiskStalled() && !l.isCaughtUp(l.member.id) {
 		l.env.Probe("sequencer_slow_leader_disk")
 		l.transferLeadership()
 	} else if v.pendingIndex <= l.state.applied.Index && len(v.desired) > 0 {
 		_ = l.removeSurplusVoter() || l.resolveLearner() || l.addLearner()
 	}
 	v.caughtUpIndex = l.state.applied.Index
+}
+
+func (l *leader) isDiskStalled() bool {
+	timeoutCount := time.Duration(stalledWriteTimeouts)
+	if !l.member.log.CanCompact() {
+		timeoutCount = stalledSnapshotTimeouts
+	}
+	return l.member.log.GetWriteDelay() > timeoutCount*l.member.config.ElectionTimeout
 }
 
 func (l *leader) isCaughtUp(memberID uint64) bool {
