@@ -1,7 +1,7 @@
 # Scaling out, and what limits the design next
 
 The machines were virtual, with tunnelled networking that runs on their own cores, and up to 22% stolen time.
-Each figure is one run unless stated. [docs/scale.md](../docs/scale.md) has the current results.
+Each figure is one run unless stated. [runs-separate-machines.md](runs-separate-machines.md) has the results of this design.
 
 ## Overload in the gateway
 

@@ -1,16 +1,17 @@
 #!/usr/bin/env python3
-"""Draw docs/plots/NAME.svg for each plot in docs/plots/data.json.
+"""Draw DIRECTORY/NAME.svg for each plot in DIRECTORY/data.json.
 
 A series has one list of runs per x value. The line is their median, and the band their range.
 """
 
+import argparse
 import json
 import math
 import statistics
 from html import escape
 from pathlib import Path
 
-PLOT_DIRECTORY = Path(__file__).resolve().parent.parent / "docs" / "plots"
+DEFAULT_DIRECTORY = Path(__file__).resolve().parent.parent / "docs" / "plots"
 WIDTH, HEIGHT = 640, 280
 LEFT, RIGHT, TOP, BOTTOM = 80, 610, 35, 230
 COLORS = ["#0072b2", "#d55e00", "#009e73", "#cc79a7"]
@@ -61,8 +62,11 @@ def generate_elements(plot):
 
 
 def main():
-    for name, plot in json.loads((PLOT_DIRECTORY / "data.json").read_text()).items():
-        (PLOT_DIRECTORY / f"{name}.svg").write_text("\n".join(generate_elements(plot)) + "\n")
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("directory", nargs="?", type=Path, default=DEFAULT_DIRECTORY, help="default: docs/plots")
+    directory = parser.parse_args().directory
+    for name, plot in json.loads((directory / "data.json").read_text()).items():
+        (directory / f"{name}.svg").write_text("\n".join(generate_elements(plot)) + "\n")
 
 
 if __name__ == "__main__":

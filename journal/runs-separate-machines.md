@@ -1,0 +1,92 @@
+# Past runs on separate machines
+
+These runs precede `6f562e1`, and used the tuned client ([ordinary-client.md](ordinary-client.md)). [docs/scale.md](../docs/scale.md) has the
+current figures. `scripts/plot.py journal/plots` draws the plots.
+
+Figures from virtual machines with AMD EPYC cores, idle round trips of 2 to 5 ms, and fsyncs of 0.3 to 1.2 ms.
+Their network runs through tunnels on their own cores, and stalls a busy link for about 130 ms every half minute. Their processors
+differ by up to a factor of 2, and some lost a fifth of their CPU time to the host. **Each figure is one run.** No run had a violation.
+[benchmarks.md](../docs/benchmarks.md#several-machines) has the commands. Clients have their own machines.
+
+## On-sale
+
+Target: 300,000 purchases/s for ten minutes, 50,000/s on the hot show, at p99 100 ms in every 10 s window.
+**The rates are met on 126 cores. The latency limits are missed**, mostly by the hot show.
+
+    tagstore bench onsale --rate 310000 --duration 10m --buyers 400000000
+
+`--buyers` departs from the standard workload, whose 2 million hot buyers can make only about 5 million purchases. Every arrival was answered.
+
+| Server cores | Sequencer, storage, gateway machines (cores each) | Commit | Run | Purchases/s | Hot purchases/s | Hot p50 / p99 ms | Other p50 / p99 ms | Follower p99 ms | Sliding windows within all limits |
+|--:|---|---|--:|--:|--:|--:|--:|--:|--:|
+| **126** | 3 (4), 24 (3), 7 (6) | `a10e477` | 600 s | 305,125 | 51,264 | 52 / 152 | 46 / 85 | 266 | 409 of 591 |
+| 216 | 3 (8), 24 (4), 12 (8) | `7bfc064` | 655 s, with the faults below | 304,964 | 51,214 | 57 / 211 | 50 / 88 | 192 | 359 of the first 591 |
+| 128 | 16 (8) with default roles | `ab04e8a` | 120 s | 306,228 | 51,575 | 47 / 549 | 42 / 87 | 573 | 64 of 111 |
+| 80 | 3 (8), 3 (8), 4 (8) | `ab04e8a` | 30 s | 305,757 | 51,510 | 52 / 183 | 50 / 504 | 2,343 | |
+| 24 | 3 (8) with default roles | `ab04e8a` | 20 s | 303,456 | 50,967 | 122 / 395 | 102 / 451 | 1,434 | |
+
+Ten minutes store 183 million purchases of 2,112 bytes over all replicas. A machine had 24 GB of free disk, hence the 24 storage machines.
+No node exceeded 1,674 MiB of its 2,048.
+
+![p99 latency during ten minutes on 126 cores](plots/scale-latency.svg)
+
+## Losing machines
+
+After ten minutes of the run on 216 cores, three machines were cut off in turn, silently and permanently. No request failed, and the slowest answer took 1.6 s.
+
+| Lost | Thousand purchases in the worst second | Worst p99 of a second | p99 afterwards |
+|---|--:|--:|--:|
+| Storage machine | 300 | 86 ms | unchanged |
+| The hot owner's gateway | 263 | 807 ms | 88–124 ms after 3 s |
+| Sequencer leader's machine | 188 | 737 ms | 89–121 ms after 3 s |
+
+The limit of 100 ms therefore did **not** hold again within 5 s. Pauses shorter than a second were not measured.
+
+![Purchases per second](plots/scale-fault-rate.svg)
+![p99 latency per second](plots/scale-fault-latency.svg)
+
+## Scaling
+
+Default roles, runs of 10 to 20 s at `9c54195` (three 8-core machines: `ab04e8a`). These are rates at or near saturation, outside the latency limits.
+Target: 70% of linear until 300,000/s is passed.
+
+| Machines | 8 cores: purchases/s (offered) | 2 cores: purchases/s (offered) | 2 cores: `unique`, closed loop |
+|--:|--:|--:|--:|
+| 3 | 303,456 (310,000) | 57,298 (110,000) | 119,741 |
+| 12 | 489,658 (500,000) | 156,556 (250,000) | 353,888 |
+| 48 | 492,551 (500,000), at p99 114–162 ms | 245,504 (250,000); 113,003 (400,000) | 473,221 |
+
+Three 8-core machines already pass that rate. With 2 cores, unique appends pass it at 74% of linear, but purchases **miss** the target: 68% of linear at 12 machines,
+and 27% at 48, where the sequencer leader's loop is 86% busy and overload halves the goodput. Give the voters at least 4 cores.
+
+## Power loss
+
+`tagstore verify --endpoints ...` ran for 200 s against 5 machines at `a10e477`, during 14 power losses of all machines and 11 of one.
+A power loss drops unsynced writes. Its 226,822 operations had **no violation**.
+
+## 1,000 one-core machines
+
+982 server machines ran 3 nodes each, with `--memory 512MiB` and default roles; 18 ran clients. Commit `08b20f6`.
+With 64 partitions, 48 nodes store, 5 vote and at most 64 serve clients. The rest are spares, so this tests membership, not capacity.
+
+| | Result |
+|---|---|
+| Time to form | About 70 s: `init` on 300 nodes, then 2,646 more started over 45 s with 40 different seeds |
+| Starting all at once with 3 seeds | **Failed**: the seeds' machines became unreachable, and `init` timed out. Later commits pace discovery, which is tested at this size only in simulation |
+| Idle CPU | 1.1% of a core for the median of 390 sampled nodes; 11% and 198 frames/s for the leader |
+| Leader at 10,000 purchases/s | 26% of a core, 690 frames/s |
+| Highest rate tried | 47,542 purchases/s of 50,000 offered for 15 s, all answered; p99 1.7 to 1.8 s |
+| `tagstore verify` while a storage machine and the leader's lost power, and another was paused | 18,202 operations, no violation |
+
+## One billion events
+
+Four `go run ./scripts/fill -shared-tag` processes stored 1,000,000,000 events in 244 s, on 3 sequencer, 9 storage and 4 gateway machines of 8 cores, at `ab04e8a`.
+They are **small**: one of 200,000 tags and no data, 250 per append. A billion purchases would have far more distinct tags and keys.
+
+| | Result |
+|---|---|
+| `bench unique`, closed loop, 10 s | 798,125/s, against 792,355/s on a new, empty cluster |
+| Peak memory of a node | 1,596 MiB of the configured 2,048 |
+| Disk, all replicas | 60 bytes per event, including the 8 million appends of that run |
+| Restart after `SIGKILL`, until ready | 1.4 s, with the page cache intact |
+| Rebuilding a wiped node of 6.3 GiB, without client load | 68 s |
