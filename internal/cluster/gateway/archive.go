@@ -46,7 +46,7 @@ func newRecordReadOperation(hasher protocol.Hasher, call backend.RecordReadCall)
 func (l lane) newRestoreOperation(hasher protocol.Hasher, call backend.RestoreCall) *appendOperation {
 	restore, request := call.Request, call.Request.Append
 	a := l.newAppendOperation(hasher, backend.AppendCall{Request: &request, Done: call.Done})
-	request.Condition = &dcb.AppendCondition{Chain: &restore.Link}
+	request.Condition, a.commit.Writer.Chain = &dcb.AppendCondition{Chain: &restore.Link}, restore.Link.ID
 	if restore.Position != 0 {
 		a.commit.Guards = []protocol.Guard{{Checked: restore.Position - 1}}
 	}

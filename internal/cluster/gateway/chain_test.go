@@ -33,3 +33,18 @@ func TestChainsShareABoundedNumberOfSlots(t *testing.T) {
 		require.Equal(t, isForgotten, a.hasFailedDependency, "dependency %d", dependency)
 	}
 }
+
+func TestRestoreStreamsHaveSeparateChains(t *testing.T) {
+	g := newHarness(t).gateway
+	joinMember := func(link dcb.ChainLink) *appendOperation {
+		request := &backend.RestoreRequest{Append: dcb.AppendRequest{Events: []dcb.Event{{Type: "Restored"}}}, Link: link}
+		a := lane{gateway: g}.newRestoreOperation(*g.hasher.Load(), backend.RestoreCall{Request: request})
+		require.True(t, g.joinChain(a))
+		return a
+	}
+	joinMember(dcb.ChainLink{ID: 1, Index: 1})
+	first := joinMember(dcb.ChainLink{ID: 2, Index: 1})
+	second := joinMember(dcb.ChainLink{ID: 2, Index: 2, DependsOn: []uint64{1}})
+	require.Len(t, second.dependencies, 1)
+	require.Same(t, first, second.dependencies[0])
+}
