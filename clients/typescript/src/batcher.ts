@@ -6,7 +6,7 @@ const MAX_CALL_COUNT = 1024;
 /** A batch ends at this length. With a last line of at most MAX_LINE_LENGTH, its UTF-8 fits a proxy's usual limit of 1 MiB. */
 const FULL_BATCH_LENGTH = 256 << 10;
 const MAX_LINE_LENGTH = 64 << 10;
-/** Sends are 1 ms apart per unanswered batch, up to this interval. A request costs far more CPU than a call in it. */
+/** Sends are 2 ms apart per unanswered batch, up to this interval. A request costs far more CPU than a call in it. */
 const MAX_INTERVAL_MS = 10;
 
 /** One send of a call. */
@@ -51,7 +51,7 @@ export class Batcher {
     return new Promise((resolve, reject) => {
       if (call.line.length > MAX_LINE_LENGTH) return void this.#sendBatch([{ call, resolve, reject }]);
       if (this.#queue.push({ call, resolve, reject }) > 1) return;
-      const delayMs = this.#sendTime + Math.min(this.#unansweredCount, MAX_INTERVAL_MS) - performance.now();
+      const delayMs = this.#sendTime + Math.min(2 * this.#unansweredCount, MAX_INTERVAL_MS) - performance.now();
       if (delayMs > 0) setTimeout(() => this.#flushQueue(), delayMs);
       else queueMicrotask(() => this.#flushQueue());
     });

@@ -1,11 +1,9 @@
 // The source text of a decider's functions omits the helpers and constants that they use. So
-// code is identified as in the Go client, by the whole program: every module that is loaded.
-
-let programHash: Promise<string> | undefined;
+// code is identified as in the Go client, by the whole program: every module that is loaded at the registration.
 
 /** Returns a hash of the program and of `parts`, or "" if there is no `programId` and the modules are unknown. */
 export async function computeCodeId(programId: string | undefined, parts: unknown[]): Promise<string> {
-  programId ||= await (programHash ??= hashProgram().catch(() => ""));
+  programId ||= await hashProgram().catch(() => "");
   return programId && hashValue([programId, parts]);
 }
 
@@ -25,17 +23,19 @@ async function hashProgram(): Promise<string> {
     ["inspector", "module", "fs", "crypto", "process"].map(importBuiltin),
   );
   const hashes: string[] = [];
+  // The directory may differ between machines.
+  const addHash = (path: string, hash: string) => hashes.push(`${path.split(/[/\\]/).at(-1)} ${hash}`);
   // Enabling the debugger reports, synchronously, the hash of the text from which each module was compiled.
   const session = new Session();
   session.connect();
-  session.on("Debugger.scriptParsed", ({ params }: any) => params.isModule && hashes.push(params.hash));
+  session.on("Debugger.scriptParsed", ({ params }: any) => params.isModule && addHash(params.url, params.hash));
   session.post("Debugger.enable");
   session.disconnect();
   // V8 discards a CommonJS script that defines no function, and never sees a JSON module.
   for (const path of Object.keys(createRequire(execPath).cache)) {
     // A deploy may have replaced the file since it was loaded.
     if (statSync(path).ctimeMs > performance.timeOrigin) return "";
-    hashes.push(createHash("sha256").update(readFileSync(path)).digest("hex"));
+    addHash(path, createHash("sha256").update(readFileSync(path)).digest("hex"));
   }
   return hashes.length > 0 ? hashValue(hashes.sort()) : "";
 }

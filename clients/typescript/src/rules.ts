@@ -108,7 +108,7 @@ export class Rules {
     if ("query" in step) return encodeJSON({ items: this.selectItems(step.query) });
     const slots = step.slots.map((index) => taskSlots[index]!);
     const { events, fields } = "events" in step ? { ...step, fields: "" } : this.#runCommand(step.command, slots);
-    const states = slots.map((slot, index) => this.#foldEvents(slot, events, index < slots.length - 1));
+    const states = slots.map((slot) => this.#foldEvents(slot, events));
     const line = `{${fields}"states":${JSON.stringify(states)}}`;
     if (line.length > MAX_LINE_LENGTH)
       throw new RangeError(`the events and states have ${line.length} characters; the maximum is ${MAX_LINE_LENGTH}`);
@@ -128,12 +128,16 @@ export class Rules {
     }
     const { events = [], limits, result } = decision;
     if (result !== undefined && !isPlainJSON(result, false)) throw new TypeError("the result is not a JSON value");
-    const encoded = encodeJSON({ events: events.map(encodeEvent), limits, result });
-    return { events: JSON.parse(encoded).events, fields: encoded.slice(1, -1) + "," };
+    const wireEvents = events.map(encodeEvent);
+    const encoded = encodeJSON({ events: wireEvents, limits, result });
+    return {
+      events: isPlainJSON(wireEvents, true) ? wireEvents : JSON.parse(encoded).events,
+      fields: encoded.slice(1, -1) + ",",
+    };
   }
 
   /** Returns the state of `slot` after the matching `events`, or null if none matches. */
-  #foldEvents(slot: Slot, events: WireEvent[], areShared: boolean): string | null {
+  #foldEvents(slot: Slot, events: WireEvent[]): string | null {
     const fold = this.decider.folds[slot.fold]!;
     const matching = events.filter(
       ({ type, tags }) =>
@@ -141,14 +145,25 @@ export class Rules {
     );
     if (matching.length === 0) return null;
     let state = this.#copyState(slot);
-    // One fold must not see what another has changed in an event.
-    for (const event of matching) state = fold.evolve(state, normalizeEvent(areShared ? copyJSON(event) : event));
+    for (const event of matching) state = fold.evolve(state, normalizeEvent(event));
     return encodeState(state);
   }
 
   #copyState({ fold, state }: Slot): unknown {
     return decodeState(state ?? this.initialStates.get(fold)!);
   }
+}
+
+/** Returns the distinct tags in order. For the few tags of an event, insertion is faster than sort. */
+function sortTags(tags: readonly string[] = []): string[] {
+  const sorted: string[] = [];
+  for (const tag of tags) {
+    if (sorted.includes(tag)) continue;
+    let index = sorted.length;
+    for (; index > 0 && sorted[index - 1]! > tag; index--) sorted[index] = sorted[index - 1]!;
+    sorted[index] = tag;
+  }
+  return sorted;
 }
 
 function copyJSON<Value>(value: Value): Value {
@@ -159,15 +174,15 @@ function copyJSON<Value>(value: Value): Value {
   return copy;
 }
 
-/** Gives an event of a decision and the same event from the log one form. */
+/** Returns a copy, which a fold may change, in the one form that an event has from a decision and from the log. */
 function normalizeEvent(wireEvent: WireEvent): FoldedEvent {
   const { type, tags, metadata, quantity } = wireEvent;
-  const data = wireEvent.dataBase64 ? embedData(decodeEvent(wireEvent).data as Uint8Array) : wireEvent.data;
+  const data = wireEvent.dataBase64 ? embedData(decodeEvent(wireEvent).data as Uint8Array) : copyJSON(wireEvent.data);
   checkQuantity(wireEvent);
-  const event: FoldedEvent = { type, tags: [...new Set(tags)].sort(), quantity: quantity ?? 1 };
+  const event: FoldedEvent = { type, tags: sortTags(tags), quantity: quantity ?? 1 };
   if (data !== undefined) event.data = data;
-  const names = Object.keys(metadata ?? {}).sort();
-  if (names.length > 0) event.metadata = Object.fromEntries(names.map((name) => [name, metadata![name]!]));
+  const names = metadata && Object.keys(metadata).sort();
+  if (names?.length) event.metadata = Object.fromEntries(names.map((name) => [name, metadata![name]!]));
   return event;
 }
 

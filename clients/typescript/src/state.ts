@@ -27,10 +27,12 @@ export function isPlainJSON(value: unknown, isExact: boolean): boolean {
     for (const element of value as unknown[]) if (!isPlainJSON(element, isExact)) return false;
     return true;
   }
-  return (
-    (prototype === Object.prototype || (prototype === null && !isExact)) &&
-    Object.values(value).every((field) => (field === undefined ? !isExact : isPlainJSON(field, isExact)))
-  );
+  if (prototype !== Object.prototype && (prototype !== null || isExact)) return false;
+  for (const name in value) {
+    const field = (value as Record<string, unknown>)[name];
+    if (field === undefined ? isExact : !isPlainJSON(field, isExact)) return false;
+  }
+  return true;
 }
 
 function addTags(value: unknown): Tagged {

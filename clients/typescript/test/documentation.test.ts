@@ -8,10 +8,10 @@ import { Client } from "@wildgate/tagstore";
 
 import { Cluster, TOKENS } from "./cluster.js";
 
-/** Compiles the example of the package's README for `cluster`, and returns a function that runs it. */
-function compileExample(cluster: Cluster): () => string {
+/** Compiles an example of the package's README for `cluster`, and returns a function that runs it. */
+function compileExample(cluster: Cluster, index: number): () => string {
   const readme = readFileSync(new URL("../node_modules/@wildgate/tagstore/README.md", import.meta.url), "utf8");
-  const example = /```ts\n(.*?)```/s.exec(readme)![1]!;
+  const example = [...readme.matchAll(/```ts\n(.*?)```/gs)][index]![1]!;
   const configuration = `endpoints: ${JSON.stringify(cluster.endpoints)}, token: "${TOKENS.admin}"`;
   const source = example.replace(/endpoints: \[.*?\]/s, configuration);
   assert.notEqual(source, example);
@@ -28,7 +28,7 @@ test("the documented example ignores other event types with the same tags", asyn
   const cluster = new Cluster();
   context.after(() => cluster.stop());
   await cluster.start();
-  const runExample = compileExample(cluster);
+  const runExample = compileExample(cluster, 0);
   const store = new Client({ endpoints: cluster.endpoints, token: TOKENS.admin });
   const tags = ["show:1", "seat:A1"];
 
@@ -38,4 +38,12 @@ test("the documented example ignores other event types with the same tags", asyn
   assert.equal(runExample(), "already sold undefined\nada\n");
   await store.append({ events: [{ type: "Refunded", tags, quantity: -1 }] });
   assert.equal(runExample(), "sold 5\nada\nada\n");
+});
+
+test("the documented registered decider commits once, and lets its process end", async (context) => {
+  const cluster = new Cluster();
+  context.after(() => cluster.stop());
+  await cluster.start(1);
+  const runExample = compileExample(cluster, 1);
+  assert.deepEqual([runExample(), runExample()], ["bought false\n", "bought true\n"]);
 });

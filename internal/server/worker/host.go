@@ -88,6 +88,9 @@ func (h *Host) handleRegistration(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
+	if _, isGateway := h.config.GetGateways()[h.config.GatewayID]; !isGateway {
+		return dcb.Errorf(dcb.CodeUnavailable, "this node is not a live gateway of a cluster")
+	}
 	id := h.config.GatewayID + idSeparator + rand.Text()
 	if !h.storeSession(id, nil) {
 		return &dcb.Error{Code: dcb.CodeOverloaded, RetryAfter: time.Second, Message: "this node has its maximum number of workers"}

@@ -133,9 +133,16 @@ func (s *session) watchHead() {
 // streamMessages writes the response to the registration, until the session ends.
 func (s *session) streamMessages(writer http.ResponseWriter) {
 	// A worker that does not read must not delay the end.
-	defer context.AfterFunc(s.lifetime, func() {
+	deadlineSet := make(chan struct{})
+	stop := context.AfterFunc(s.lifetime, func() {
+		defer close(deadlineSet)
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(heartbeatInterval)) // Fails only on a closed connection.
-	})()
+	})
+	defer func() {
+		if !stop() {
+			<-deadlineSet // writer is invalid after the handler has returned.
+		}
+	}()
 	var message []byte
 	for heartbeats := time.Tick(heartbeatInterval); ; {
 		if message == nil {

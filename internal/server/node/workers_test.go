@@ -1,0 +1,151 @@
+package node
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/server/admin"
+	"github.com/wildgate/tagstore/internal/server/certificates"
+)
+
+const workerSecret, otherSecret = "secret-of-the-worker", "secret-of-another-token"
+
+// secureCluster has two nodes with TLS and tokens.
+type secureCluster struct {
+	t      *testing.T
+	nodes  []*Node
+	client *http.Client
+}
+
+func startSecureCluster(t *testing.T) *secureCluster {
+	directory := t.TempDir()
+	authority, err := certificates.OpenAuthority(directory)
+	require.NoError(t, err)
+	require.NoError(t, authority.IssueNodeCertificate([]string{"127.0.0.1"}))
+	bundle, err := os.ReadFile(filepath.Join(directory, "ca.crt"))
+	require.NoError(t, err)
+	roots := x509.NewCertPool()
+	require.True(t, roots.AppendCertsFromPEM(bundle))
+	c := &secureCluster{t: t, client: &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}}}
+	var seeds []string
+	for range 2 {
+		config := newTestConfig(t)
+		config.Seeds, config.TLSAuthorityFile = seeds, filepath.Join(directory, "ca.crt")
+		config.TLSCertificateFile, config.TLSKeyFile = filepath.Join(directory, "127.0.0.1.crt"), filepath.Join(directory, "127.0.0.1.key")
+		config.TokensFile = writeFile(t, directory, "tokens.yaml",
+			fmt.Sprintf("[{name: worker, secret: %s, rights: admin}, {name: other, secret: %s, rights: admin}]", workerSecret, otherSecret))
+		node, _ := startTestNode(t, config)
+		c.nodes, seeds = append(c.nodes, node), []string{string(node.Info().ID)}
+	}
+	t.Cleanup(c.client.CloseIdleConnections)
+	require.NoError(t, c.nodes[0].Initialize(t.Context(), admin.InitRequest{NodeCount: 2, PartitionCount: 2}))
+	for _, node := range c.nodes {
+		require.Eventually(t, node.IsReady, testTimeout, testPollInterval)
+	}
+	return c
+}
+
+func (c *secureCluster) openPost(nodeIndex int, secret, path, body string) io.ReadCloser {
+	request, _ := http.NewRequestWithContext(c.t.Context(), http.MethodPost, "https://"+c.nodes[nodeIndex].Info().HTTPAddress+path, strings.NewReader(body))
+	request.Header.Set("Authorization", "Bearer "+secret)
+	response, err := c.client.Do(request)
+	if err != nil {
+		return io.NopCloser(strings.NewReader(err.Error()))
+	}
+	return response.Body
+}
+
+func (c *secureCluster) sendPost(nodeIndex int, secret, path, body string) string {
+	response := c.openPost(nodeIndex, secret, path, body)
+	defer response.Close()
+	content, _ := io.ReadAll(response) // The caller checks the content.
+	return string(content)
+}
+
+// serveCounter is a worker that answers only the first step of each task, through the other node. Its
+// commands name faults of the reply. It closes ended after the last message of its session.
+func (c *secureCluster) serveCounter() (workerID string, ended chan struct{}) {
+	response := c.openPost(0, workerSecret, "/v1/workers", `{"decider":"count","folds":{"counter":{"types":["Counted"]}}}`)
+	messages, ended := json.NewDecoder(response), make(chan struct{})
+	var first struct{ WorkerID string }
+	require.NoError(c.t, messages.Decode(&first))
+	go func() {
+		defer close(ended)
+		defer response.Close()
+		for {
+			var task struct {
+				TaskID int
+				Slots  []struct{ State string }
+				Steps  []struct {
+					Query, Command string
+					Events         []any
+				}
+			}
+			if messages.Decode(&task) != nil {
+				return
+			}
+			if len(task.Steps) == 0 {
+				continue
+			}
+			reply := `{"items":[{"fold":"counter","tags":["a"]}]}`
+			if step := task.Steps[0]; step.Query == "" {
+				count, _ := strconv.Atoi(task.Slots[0].State) // The initial state is empty.
+				const events = `"events":[{"type":"Counted","tags":["a"]}]`
+				reply = map[string]string{
+					"":             fmt.Sprintf(`{"states":["%d"]}`, count+len(step.Events)),
+					"valid":        fmt.Sprintf(`{%s,"result":%d,"states":["%[2]d"]}`, events, count+1),
+					"missingState": `{` + events + `,"states":[null]}`,
+					"surplusState": `{"states":["7"]}`,
+					"noStates":     `{` + events + `}`,
+					"invalidJSON":  `{"states":`,
+					"twoLines":     "{}\n{}",
+				}[step.Command]
+			}
+			c.sendPost(1, workerSecret, fmt.Sprintf("/v1/workers/%s/tasks/%d", first.WorkerID, task.TaskID), reply)
+		}
+	}()
+	return first.WorkerID, ended
+}
+
+func TestWorkerProtocolWithTLSAndInvalidReplies(t *testing.T) {
+	c := startSecureCluster(t)
+	c.sendPost(0, workerSecret, "/v1/append", `{"events":[{"type":"Counted","tags":["a"]}]}`)
+	workerID, ended := c.serveCounter()
+	submitCommand := func(command string) string {
+		return c.sendPost(1, workerSecret, "/v1/deciders/count", `{"command":"`+command+`"}`)
+	}
+	var callers sync.WaitGroup
+	faults := []string{"missingState", "surplusState", "noStates", "invalidJSON"}
+	for _, fault := range faults {
+		callers.Go(func() { assert.Contains(t, submitCommand(fault), "decider_failed", fault) })
+		callers.Go(func() {
+			var outcome struct{ Result, DecidedAt int }
+			answer := submitCommand("valid")
+			assert.NoError(t, json.Unmarshal([]byte(answer), &outcome))
+			assert.Equal(t, outcome.DecidedAt+1, outcome.Result, answer)
+		})
+	}
+	callers.Wait()
+
+	const line = `{"command":"valid","idempotencyKey":"k","items":[{"fold":"counter","tags":["a"]}]}`
+	path := "/v1/workers/" + workerID + "/commands"
+	require.Contains(t, c.sendPost(0, otherSecret, path+"?fenceToken=1.1", line), "is not registered")
+	require.Contains(t, c.sendPost(0, workerSecret, path, line), "parameter fenceToken")
+	require.Contains(t, c.sendPost(0, workerSecret, path+"?fenceToken=1.1", strings.Replace(line, "counter", "absent", 1)), "has not registered")
+	require.Contains(t, submitCommand("twoLines"), "outcome_unknown")
+	<-ended
+	require.Contains(t, c.sendPost(0, workerSecret, "/v1/count", `{"items":[{"tags":["a"]}]}`), fmt.Sprintf(`"count":%d,`, 1+len(faults)))
+}
