@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -19,9 +20,6 @@ const (
 	// encoding plus callOverheadBytes. Further calls fail as overloaded.
 	maxOutstandingBytes = 256 << 20
 	callOverheadBytes   = 512
-
-	minRetryDelay = 5 * time.Millisecond
-	maxRetryDelay = 500 * time.Millisecond
 )
 
 var errRetryTimeout = errors.New("retry timeout exceeded")
@@ -35,21 +33,14 @@ type call struct {
 	// form a batch, and a resend is independent of the caller's memory.
 	encoded  mem.SliceBuffer
 	deadline time.Time
-	isAppend bool
-	// isChained calls are never resent: their link is valid on one stream only.
-	isChained bool
 	// hasNoResult marks a call that is finished once it is sent.
 	hasNoResult bool
 	done        callback
 
 	// Client.mutex guards the fields below.
 	isFinished bool
-	isInFlight bool
-	// isInDoubt is set once a send of an append had an unknown outcome.
-	isInDoubt  bool
+	sends      resend.Call
 	sendTime   time.Time
-	retryDelay time.Duration
-	lastError  *dcb.Error
 }
 
 // callback converts a result, which it must not retain, for the caller's
@@ -171,12 +162,7 @@ func (c *Client) abortCall(aborted *call, cause error, completed *completions) {
 	if aborted.isFinished {
 		return
 	}
-	switch {
-	case aborted.isInFlight:
-		aborted.recordFailure(aborted.buildUnansweredError("the gateway has not answered"))
-	case aborted.lastError == nil:
-		aborted.recordFailure(c.buildUnsentError())
-	}
+	aborted.sends.RecordAbort(c.buildUnsentError())
 	c.finishCall(aborted, nil, fmt.Errorf("%w (%w)", aborted.getFinalError(), cause), completed)
 }
 
@@ -186,8 +172,7 @@ func (c *Client) handleFailure(failed *call, failure *dcb.Error, completed *comp
 	if failed.isFinished {
 		return false
 	}
-	failed.recordFailure(failure)
-	if !failure.Code.IsTransient() || failed.isChained || c.config.DisableRetries {
+	if !failed.sends.RecordFailure(failure) || c.config.DisableRetries {
 		c.finishCall(failed, nil, failed.getFinalError(), completed)
 		return false
 	}
@@ -199,7 +184,7 @@ func (c *Client) expireUnsentCall(unsent *call, now time.Time, completed *comple
 	if cause := c.getCancellation(unsent); cause != nil {
 		c.abortCall(unsent, cause, completed)
 	} else if c.connectionRefusal != nil {
-		unsent.recordFailure(c.connectionRefusal)
+		unsent.sends.RecordFailure(c.connectionRefusal)
 		c.finishCall(unsent, nil, unsent.getFinalError(), completed)
 	} else if now.After(unsent.deadline) {
 		c.abortCall(unsent, errRetryTimeout, completed)
@@ -209,8 +194,8 @@ func (c *Client) expireUnsentCall(unsent *call, now time.Time, completed *comple
 
 // scheduleResend queues a call after the server's delay plus exponential jitter.
 func (c *Client) scheduleResend(failed *call) {
-	failed.retryDelay = min(max(2*failed.retryDelay, minRetryDelay), maxRetryDelay)
-	time.AfterFunc(failed.lastError.RetryAfter+rand.N(failed.retryDelay), func() {
+	delay, maxJitter := failed.sends.IncreaseDelay()
+	time.AfterFunc(delay+rand.N(maxJitter), func() {
 		c.updateCalls(func(completed *completions) {
 			if !c.expireUnsentCall(failed, time.Now(), completed) {
 				c.enqueueCall(failed)
@@ -219,43 +204,14 @@ func (c *Client) scheduleResend(failed *call) {
 	})
 }
 
-func (k *call) buildUnansweredError(message string) *dcb.Error {
-	if k.isAppend {
-		return &dcb.Error{Code: dcb.CodeOutcomeUnknown, Message: message}
-	}
-	return &dcb.Error{Code: dcb.CodeUnavailable, Message: message}
-}
-
-func (k *call) recordFailure(failure *dcb.Error) {
-	k.isInFlight, k.lastError = false, failure
-	k.isInDoubt = k.isInDoubt || (k.isAppend && failure.Code == dcb.CodeOutcomeUnknown)
-}
-
-// getFinalError returns lastError, unless that is a refusal which an earlier
-// send, still delayed somewhere, could contradict by committing.
 func (k *call) getFinalError() *dcb.Error {
-	if !k.isInDoubt || k.lastError.Code == dcb.CodeOutcomeUnknown || k.isRefusalPermanent() {
-		return k.lastError
-	}
-	return dcb.Errorf(dcb.CodeOutcomeUnknown, "an earlier send may still commit; the last resend failed with %v", k.lastError)
-}
-
-// isRefusalPermanent reports whether lastError also applies to the same append
-// at every later position. Events and keys are never removed, so conflicts and
-// counts only grow. A quantity total can return within its bounds.
-func (k *call) isRefusalPermanent() bool {
-	refusal := k.lastError
-	if refusal.Code != dcb.CodeLimitExceeded {
-		return refusal.Code == dcb.CodeConflict || refusal.Code == dcb.CodeIdempotencyKeyReused
-	}
-	var batch tagstorev1.PipelineRequest
-	if batch.UnmarshalVT(k.encoded) != nil {
-		return false
-	}
-	for i, limit := range batch.Calls[0].Append.Limits {
-		if i == refusal.LimitIndex {
-			return limit.MaxCount != nil && refusal.Total.Count > *limit.MaxCount
+	return k.sends.GetFinalError(func() (limits []dcb.Limit) {
+		var batch tagstorev1.PipelineRequest
+		if batch.UnmarshalVT(k.encoded) == nil {
+			for _, limit := range batch.Calls[0].Append.Limits {
+				limits = append(limits, limit.ToDCB())
+			}
 		}
-	}
-	return false
+		return limits
+	})
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/runtime/compression"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 	"github.com/wildgate/tagstore/internal/runtime/tcp"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -120,7 +121,7 @@ func newConnectionPool(config Config, getClusterID func() string) *connectionPoo
 		grpc.WithWriteBufferSize(tagstorev1.SocketBufferBytes),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 10 * time.Second, Timeout: connectTimeout}),
 		grpc.WithConnectParams(grpc.ConnectParams{
-			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: maxRetryDelay},
+			Backoff:           backoff.Config{BaseDelay: 50 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: resend.MaxRetryDelay},
 			MinConnectTimeout: connectTimeout,
 		}),
 		grpc.WithPerRPCCredentials(callMetadata{config.Token, getClusterID}),

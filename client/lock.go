@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -11,7 +12,7 @@ import (
 // for you. The call is never resent, and after an error the chain should release
 // the lock or request it again. Otherwise the rules of AppendAsync apply.
 func (c *Client) AcquireLockAsync(ctx context.Context, request *dcb.LockRequest, done func(dcb.LockGrant, error)) {
-	started := &call{ctx: ctx, isChained: true, done: lockCallback(done)}
+	started := &call{ctx: ctx, sends: resend.Call{IsChained: true}, done: lockCallback(done)}
 	c.submitCall(started, request, &tagstorev1.PipelineCall{AcquireLock: tagstorev1.FromLockRequest(request)})
 }
 
@@ -23,7 +24,7 @@ func (c *Client) ReleaseLock(release *dcb.LockRelease) {
 	if len(message.Note) > dcb.MaxLockNoteBytes {
 		message.Note = nil
 	}
-	_ = c.admitCall(&call{ctx: c.ctx, isChained: true, hasNoResult: true, done: noCallback{}}, &tagstorev1.PipelineCall{ReleaseLock: message})
+	_ = c.admitCall(&call{ctx: c.ctx, sends: resend.Call{IsChained: true}, hasNoResult: true, done: noCallback{}}, &tagstorev1.PipelineCall{ReleaseLock: message})
 }
 
 // WatchLocks calls yield when the chain should release a lock, because another

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/runtime/paging"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -42,7 +43,7 @@ func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, do
 			callerDone(result, err)
 		}
 	}
-	started := &call{ctx: ctx, isAppend: true, isChained: message.Condition.GetChain() != nil, done: appendCallback(done)}
+	started := &call{ctx: ctx, sends: resend.Call{IsAppend: true, IsChained: message.Condition.GetChain() != nil}, done: appendCallback(done)}
 	return c.submitCall(started, request, &tagstorev1.PipelineCall{Append: message})
 }
 

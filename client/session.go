@@ -167,7 +167,8 @@ func (c *Client) takeBatch(s *session, completed *completions) mem.BufferSlice {
 		if c.expireUnsentCall(next, now, completed) {
 			continue
 		}
-		if next.isInFlight, next.sendTime = true, now; next.hasNoResult {
+		next.sends.RecordSend()
+		if next.sendTime = now; next.hasNoResult {
 			c.finishCall(next, nil, nil, completed)
 		} else {
 			s.pending.addCall(next)
@@ -240,7 +241,7 @@ func (c *Client) removeSession(s *session, completed *completions) {
 	for unanswered := range s.pending.iterateCalls {
 		if c.ctx.Err() != nil {
 			c.abortCall(unanswered, ErrClosed, completed)
-		} else if c.handleFailure(unanswered, unanswered.buildUnansweredError(cause.Error()), completed) {
+		} else if c.handleFailure(unanswered, unanswered.sends.BuildUnansweredError(cause.Error()), completed) {
 			resends = append(resends, unanswered)
 		}
 	}

@@ -41,6 +41,7 @@ func (c *cluster) auditCluster() {
 	for _, p := range c.listProcesses() {
 		c.demandProgress(p)
 	}
+	c.auditApplications()
 	c.waitUntil(answerTimeout, func() error { return c.checkProcesses((*process).checkCallsAnswered) })
 	// A delayed heartbeat renews the lease of a dead gateway, so those must have arrived too.
 	c.waitUntil(max(0, c.network.lastLeaseRenewal-c.now)+inDoubtTimeout, func() error { return c.checkProcesses((*process).checkNothingInDoubt) })

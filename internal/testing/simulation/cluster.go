@@ -30,6 +30,7 @@ type cluster struct {
 	network        network
 	observer       observer
 	clients        clients
+	applications   applications
 	// faultEnds undo the faults that were started. Each may be called repeatedly.
 	faultEnds     []func()
 	faultEndCount int

@@ -98,11 +98,15 @@ func (c *cluster) startLockHolder(lane *gatewayLane) {
 	}
 }
 
+func (c *cluster) submitLockRequest(lane *gatewayLane, client *backend.LockClient, request *dcb.LockRequest, record func(dcb.LockGrant, error)) {
+	submitCall(c, lane, func(calls []backend.Call[*dcb.LockRequest, dcb.LockGrant]) {
+		lane.SubmitLocks([]backend.LockCall{{Client: client, Request: calls[0].Request, Done: calls[0].Done}})
+	}, request, record)
+}
+
 // requestLock handles the grant after about clientDelay.
 func (h *lockHolder) requestLock(clientDelay time.Duration) {
-	submitCall(h.cluster, h.lane, func(calls []backend.Call[*dcb.LockRequest, dcb.LockGrant]) {
-		h.lane.SubmitLocks([]backend.LockCall{{Client: &h.client, Request: calls[0].Request, Done: calls[0].Done}})
-	}, &h.request, func(grant dcb.LockGrant, err error) {
+	h.submitLockRequest(h.lane, &h.client, &h.request, func(grant dcb.LockGrant, err error) {
 		h.writeTrace("lock %+v: %+v %v", h.request, grant, err)
 		if h.checkQueryError(err) {
 			h.scheduleAction(h.addJitter(clientDelay), func() { h.handleGrant(grant) })

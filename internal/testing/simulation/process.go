@@ -25,6 +25,7 @@ const (
 
 // process is one start of a node. It wires the machines as package node does.
 type process struct {
+	suspender
 	cluster *cluster
 	node    *node
 	mount   *disk.Mount
@@ -38,6 +39,8 @@ type process struct {
 	checker      *health.Checker
 	lanes        []*gatewayLane
 	clients      balance.Registry
+	// routing is nil until an application uses the gateway.
+	routing *routingService
 	// processorTime advances only if a script adds to it.
 	processorTime time.Duration
 	// view is the latest one that all machines have received.
@@ -48,10 +51,6 @@ type process struct {
 
 	clockOffset    time.Duration
 	hasClockJumped bool
-	hasEnded       bool
-	// suspendedWork accumulates while pauseCount is positive.
-	pauseCount    int
-	suspendedWork []func()
 	// changesUntilCrash, unless 0, counts down the file operations before a crash.
 	changesUntilCrash int
 }
@@ -140,30 +139,6 @@ func (p *process) flushMachines() {
 
 func (p *process) scheduleWork(delay time.Duration, work func()) {
 	p.cluster.scheduleAction(delay, func() { p.runUnlessSuspended(work) })
-}
-
-// runUnlessSuspended defers work while the process is paused, and drops it once it has ended.
-func (p *process) runUnlessSuspended(work func()) {
-	switch {
-	case p.hasEnded:
-	case p.pauseCount > 0:
-		p.suspendedWork = append(p.suspendedWork, work)
-	default:
-		work()
-	}
-}
-
-// pauseProcess suspends p until the returned function is called.
-func (p *process) pauseProcess() (resume func()) {
-	p.pauseCount++
-	return func() {
-		p.pauseCount--
-		suspended := p.suspendedWork
-		p.suspendedWork = nil
-		for _, work := range suspended {
-			p.runUnlessSuspended(work)
-		}
-	}
 }
 
 // interceptFileOperation crashes the process when that is due, and otherwise

@@ -38,6 +38,10 @@ func Run(seed uint64, trace io.Writer) Result {
 			c.waitUntilReady()
 		}
 		c.startClients()
+		if c.drawOneIn(2) && len(c.nodes) < largeClusterNodeCount {
+			c.startApplications(drawApplicationSettings(&c.scheduler))
+			c.injectApplicationFaults(c.now + faultPhaseDuration)
+		}
 		c.requestHealthReports(nil)
 		c.injectFaults(faultPhaseDuration)
 	})

@@ -43,9 +43,13 @@ func describeMessage(message protocol.Message) string {
 		return fmt.Sprintf("%v term=%d logTerm=%d index=%d entryCount=%d commit=%d reject=%t",
 			m.GetType(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), len(m.Entries), m.GetCommit(), m.GetReject())
 	}
-	// Messages consist of types that always have a JSON encoding.
-	encoded, _ := json.Marshal(message)
-	return fmt.Sprintf("%T %s", message, encoded)
+	return describeValue(message)
+}
+
+func describeValue(value any) string {
+	// Messages and requests consist of types that always have a JSON encoding.
+	encoded, _ := json.Marshal(value)
+	return fmt.Sprintf("%T %s", value, encoded)
 }
 
 // decodeRaftMessage returns the content of a protocol.RaftMessage, and otherwise nil.

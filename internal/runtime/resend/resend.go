@@ -1,0 +1,85 @@
+// Package resend decides whether a client sends a call again, and what the failure of its last
+// send proves. It has no clock and performs no I/O, so the simulator runs it too.
+package resend
+
+import (
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+const (
+	minRetryDelay = 5 * time.Millisecond
+	// MaxRetryDelay bounds the jitter before a resend.
+	MaxRetryDelay = 500 * time.Millisecond
+)
+
+// Call is the history of the sends of one call.
+type Call struct {
+	IsAppend bool
+	// IsChained calls are never resent: their link is valid on one stream only.
+	IsChained bool
+
+	isInFlight bool
+	// isInDoubt is set once a send of an append had an unknown outcome.
+	isInDoubt  bool
+	retryDelay time.Duration
+	lastError  *dcb.Error
+}
+
+// RecordSend must precede each send.
+func (c *Call) RecordSend() { c.isInFlight = true }
+
+// RecordFailure takes the error of the last send, and reports whether the call may be sent again.
+func (c *Call) RecordFailure(failure *dcb.Error) (mayResend bool) {
+	c.isInFlight, c.lastError = false, failure
+	c.isInDoubt = c.isInDoubt || c.IsAppend && failure.Code == dcb.CodeOutcomeUnknown
+	return failure.Code.IsTransient() && !c.IsChained
+}
+
+// RecordAbort ends the call in any state. unsent is the error of a call that was never sent.
+func (c *Call) RecordAbort(unsent *dcb.Error) {
+	switch {
+	case c.isInFlight:
+		c.RecordFailure(c.BuildUnansweredError("the gateway has not answered"))
+	case c.lastError == nil:
+		c.RecordFailure(unsent)
+	}
+}
+
+// BuildUnansweredError returns the failure of a send whose result will not be received.
+func (c *Call) BuildUnansweredError(message string) *dcb.Error {
+	if c.IsAppend {
+		return &dcb.Error{Code: dcb.CodeOutcomeUnknown, Message: message}
+	}
+	return &dcb.Error{Code: dcb.CodeUnavailable, Message: message}
+}
+
+// IncreaseDelay returns the server's delay after a failure, and the exponential bound of the jitter to add.
+func (c *Call) IncreaseDelay() (delay, maxJitter time.Duration) {
+	c.retryDelay = min(max(2*c.retryDelay, minRetryDelay), MaxRetryDelay)
+	return c.lastError.RetryAfter, c.retryDelay
+}
+
+// GetFinalError returns the last failure, unless that is a refusal which an earlier send,
+// still delayed somewhere, could contradict by committing. getLimits returns the append's limits.
+func (c *Call) GetFinalError(getLimits func() []dcb.Limit) *dcb.Error {
+	if !c.isInDoubt || c.lastError.Code == dcb.CodeOutcomeUnknown || isPermanent(c.lastError, getLimits) {
+		return c.lastError
+	}
+	return dcb.Errorf(dcb.CodeOutcomeUnknown, "an earlier send may still commit; the last resend failed with %v", c.lastError)
+}
+
+// isPermanent reports whether refusal also applies to the same append at every later position. Events
+// and keys are never removed, so conflicts and counts only grow. A quantity total can return within its bounds.
+func isPermanent(refusal *dcb.Error, getLimits func() []dcb.Limit) bool {
+	if refusal.Code != dcb.CodeLimitExceeded {
+		return refusal.Code == dcb.CodeConflict || refusal.Code == dcb.CodeIdempotencyKeyReused
+	}
+	for index, limit := range getLimits() {
+		if index == refusal.LimitIndex {
+			return limit.MaxCount != nil && refusal.Total.Count > *limit.MaxCount
+		}
+	}
+	return false
+}

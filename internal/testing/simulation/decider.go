@@ -1,0 +1,178 @@
+package simulation
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/decide"
+)
+
+// This file holds the applications' code. A state is a hash of the folded events in their order, and each
+// event and result contains a hash of all states of its decision. So the log exposes any false state.
+
+const (
+	soldType     = "Sold"
+	refundedType = "Refunded"
+	changedType  = "Changed"
+	auditedType  = "Audited"
+	// callField is the metadata field with the ID of the call whose run wrote an event.
+	callField = "call"
+)
+
+type foldKind int
+
+const (
+	salesFold foldKind = iota
+	// customerFold has the types of salesFold, so its items are narrow ones.
+	customerFold
+	changesFold
+	allTypesFold
+	auditsFold
+	foldKindCount
+)
+
+var (
+	foldTypes = [foldKindCount][]string{
+		salesFold: {soldType, refundedType}, customerFold: {soldType, refundedType}, changesFold: {changedType}, auditsFold: {auditedType, changedType},
+	}
+	errRejected     = errors.New("the decider rejects the command")
+	errNotEncodable = errors.New("the value has no encoding")
+)
+
+// decider is one version of one decider. Its folds compute other states than those of any other version.
+type decider struct {
+	name, version string
+	codeHash      uint64
+	folds         [foldKindCount]decide.Fold
+}
+
+func (c *cluster) newDecider(name, version string) *decider {
+	d := &decider{name: name, version: version, codeHash: xxhash.Sum64String(name+version) | 1}
+	for kind := range d.folds {
+		// The versions of a fold have one source, and differ in a value that it captures.
+		d.folds[kind] = decide.Fold{
+			Types: foldTypes[kind], Initial: xxhash.Sum64String(fmt.Sprint(version, kind)), CodeHash: uint64(kind + 1),
+			IsPortable: !c.drawOneIn(8), HasExactEquality: !c.drawOneIn(4),
+		}
+	}
+	return d
+}
+
+// command is the input of a decider.
+type command struct {
+	key   string
+	items []commandItem
+	// events lack their data. Their tags are sorted.
+	events []dcb.Event
+	limits []dcb.Limit
+	// The command is refused in one of refusalRarity states, or never if that is 0.
+	refusalRarity                             uint64
+	refusesWithError, isLocal, hasLocalResult bool
+}
+
+type commandItem struct {
+	kind foldKind
+	tags []string
+}
+
+// decisionResult has no encoding if isLocal is set.
+type decisionResult struct {
+	hash    uint64
+	isLocal bool
+}
+
+func (d *decider) listItems(cmd *command) (items []decide.Item) {
+	for _, item := range cmd.items {
+		items = append(items, decide.NewItem(&d.folds[item.kind], item.tags))
+	}
+	return items
+}
+
+func combineHashes(first, second uint64) uint64 {
+	var buffer [16]byte
+	return xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer[:0], first), second))
+}
+
+func foldEvent(state uint64, event *dcb.Event) uint64 {
+	return combineHashes(state, xxhash.Sum64(event.Data))
+}
+
+// applyRule returns no events for a refusal.
+func (call *decisionCall) applyRule(states []uint64) (events []dcb.Event, result decisionResult, err error) {
+	result = decisionResult{xxhash.Sum64String(call.key), call.hasLocalResult}
+	for _, state := range states {
+		result.hash = combineHashes(result.hash, state)
+	}
+	if call.refusalRarity != 0 && result.hash%call.refusalRarity == 0 {
+		if call.refusesWithError {
+			err = errRejected
+		}
+		return nil, result, err
+	}
+	for index, event := range call.events {
+		event.Data = fmt.Appendf(nil, "%s %d %x", call.key, index, result.hash)
+		event.Metadata = map[string]string{callField: strconv.Itoa(call.id)}
+		events = append(events, event)
+	}
+	return events, result, nil
+}
+
+// ApplyEvent implements decide.Rules.
+func (*decider) ApplyEvent(_ *decide.Fold, state any, event *dcb.Event) (any, error) {
+	return foldEvent(state.(uint64), event), nil
+}
+
+// Decide implements decide.Rules.
+func (*decider) Decide(run *decide.Run) {
+	call, states := run.Command.(*decisionCall), make([]uint64, len(run.Inputs))
+	for index, input := range run.Inputs {
+		states[index] = input.State.(uint64)
+	}
+	if run.Events, run.Result, run.Err = call.applyRule(states); len(run.Events) > 0 {
+		run.Limits = call.limits
+		run.EncodedResult, _ = encodeResult(run.Result) // The receipt then has no result.
+	}
+}
+
+// EncodeState implements decide.StateCodec.
+func (*decider) EncodeState(_ *decide.Fold, state any) ([]byte, error) {
+	return strconv.AppendUint(nil, state.(uint64), 16), nil
+}
+
+// DecodeState implements decide.StateCodec.
+func (*decider) DecodeState(_ *decide.Fold, data []byte) (any, error) {
+	return strconv.ParseUint(string(data), 16, 64)
+}
+
+func encodeCommand(value any) ([]byte, error) {
+	if call := value.(*decisionCall); !call.isLocal {
+		return strconv.AppendInt(nil, int64(call.id), 10), nil
+	}
+	return nil, errNotEncodable
+}
+
+func (c *cluster) decodeCommand(data []byte) (any, []decide.Item, error) {
+	id, err := strconv.Atoi(string(data))
+	if err != nil {
+		return nil, nil, err
+	}
+	call := c.applications.calls[id]
+	return call, call.decider.listItems(call.command), nil
+}
+
+func encodeResult(value any) ([]byte, error) {
+	if result := value.(decisionResult); !result.isLocal {
+		return strconv.AppendUint(nil, result.hash, 16), nil
+	}
+	return nil, errNotEncodable
+}
+
+func decodeResult(data []byte) (any, error) {
+	hash, err := strconv.ParseUint(string(data), 16, 64)
+	return decisionResult{hash: hash}, err
+}

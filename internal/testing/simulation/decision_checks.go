@@ -1,0 +1,196 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"strconv"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/decide"
+)
+
+var verdictNames = map[decide.Verdict]string{
+	decide.Failed: "failed", decide.Committed: "committed", decide.Refused: "refused", decide.Repeated: "repeated", decide.KeyReused: "key_reused",
+}
+
+// recordAnswer ends a call of this application.
+func (a *application) recordAnswer(answered *decide.Command) {
+	call, answer := answered.Call.(*decisionCall), answered.Answer
+	if call.answer != nil {
+		a.reportViolation("%v was answered again with %+v", call, answer)
+	}
+	call.answer, call.endedAt = &answer, min(call.endedAt, a.now)
+	a.calls = slices.DeleteFunc(a.calls, func(other *decisionCall) bool { return other == call })
+	a.writeTrace("%s answers %v", a.name, call)
+	a.counters["decision."+verdictNames[answer.Verdict]]++
+	if code := dcb.GetCode(answer.Err); answer.Verdict == decide.Refused && code != dcb.CodeLimitExceeded {
+		// The history checks that this position was the head during the call.
+		a.clients.history.RecordCount(call.startedAt, a.now, &dcb.CountRequest{}, dcb.CountResult{Position: answer.DecidedAt})
+	} else if answer.Err != nil && !isInterruption(answer.Err) {
+		a.counters["decision."+string(code)]++
+	}
+}
+
+// isInterruption reports whether err says nothing about the outcome, without being a dcb.Error.
+func isInterruption(err error) bool {
+	return errors.Is(err, context.Canceled) || errors.Is(err, errClosed)
+}
+
+// recordDecisionAppend adds an executor's append to the history, which checks its key, its limits and
+// its order in real time. The history gets no condition: checkDecisions checks what that has to ensure.
+func (a *application) recordDecisionAppend(request *dcb.AppendRequest) func(dcb.AppendResult, error) {
+	finish := a.clients.history.BeginAppend(a.now, &dcb.AppendRequest{Events: request.Events, Limits: request.Limits, IdempotencyKey: request.IdempotencyKey})
+	return func(result dcb.AppendResult, err error) {
+		switch code := dcb.GetCode(err); {
+		case result.Duplicate || code == dcb.CodeIdempotencyKeyReused:
+			// The history tells events apart by their metadata, and the store does not.
+		case code == dcb.CodeConflict || code == dcb.CodeDependencyFailed:
+			finish(a.now, result, errUnsent)
+		default:
+			finish(a.now, result, err)
+		}
+	}
+}
+
+// decisionLog evaluates commands on the final log.
+type decisionLog struct {
+	events []dcb.SequencedEvent
+	// states caches the state of an item after each of its events.
+	states map[string][]loggedState
+	// commits is indexed by key.
+	commits map[string]decisionCommit
+}
+
+type loggedState struct{ position, state uint64 }
+
+// decisionCommit is the run of call whose events directly follow decidedAt.
+type decisionCommit struct {
+	call      *decisionCall
+	decidedAt uint64
+	result    decisionResult
+}
+
+func (l *decisionLog) getState(item decide.Item, head uint64) uint64 {
+	name := fmt.Sprint(item.Fold.Initial, item.Tags)
+	states := l.states[name]
+	if states == nil {
+		states = []loggedState{{0, item.Fold.Initial.(uint64)}}
+		for index := range l.events {
+			if event := &l.events[index]; item.Matches(&event.Event) {
+				states = append(states, loggedState{event.Position, foldEvent(states[len(states)-1].state, &event.Event)})
+			}
+		}
+		l.states[name] = states
+	}
+	return states[sort.Search(len(states), func(index int) bool { return states[index].position > head })-1].state
+}
+
+// applyRule runs the command of call on the log through head.
+func (l *decisionLog) applyRule(call *decisionCall, head uint64) ([]dcb.Event, decisionResult, error) {
+	var states []uint64
+	for _, item := range call.decider.listItems(call.command) {
+		states = append(states, l.getState(item, head))
+	}
+	return call.applyRule(states)
+}
+
+// hasEventsAfter compares as the store does for a repeated key, which ignores metadata.
+func (l *decisionLog) hasEventsAfter(head uint64, expected []dcb.Event) bool {
+	return len(expected) > 0 && slices.EqualFunc(l.events[head:min(int(head)+len(expected), len(l.events))], expected, func(stored dcb.SequencedEvent, event dcb.Event) bool {
+		return stored.Type == event.Type && slices.Equal(stored.Tags, event.Tags) && bytes.Equal(stored.Data, event.Data)
+	})
+}
+
+// checkDecisions requires that each committed decision is its rule applied to the log before it, and that each answer is true.
+func (c *cluster) checkDecisions(events []dcb.SequencedEvent) error {
+	l := &decisionLog{events: events, states: map[string][]loggedState{}, commits: map[string]decisionCommit{}}
+	for head := uint64(0); head < uint64(len(events)); head++ {
+		id, err := strconv.Atoi(events[head].Metadata[callField])
+		if err != nil {
+			continue
+		}
+		call := c.applications.calls[id]
+		expected, result, _ := l.applyRule(call, head)
+		if !l.hasEventsAfter(head, expected) {
+			return fmt.Errorf("%v committed %q at position %d, but its rule gives the result %x there", call, events[head].Data, head+1, result.hash)
+		}
+		if earlier, exists := l.commits[call.key]; exists {
+			return fmt.Errorf("key %q committed at positions %d and %d", call.key, earlier.decidedAt+1, head+1)
+		}
+		l.commits[call.key] = decisionCommit{call, head, result}
+		head += uint64(len(expected) - 1)
+	}
+	for _, call := range c.applications.calls {
+		if err := l.checkAnswer(call); err != nil {
+			return fmt.Errorf("%v: %w", call, err)
+		}
+	}
+	return nil
+}
+
+func (l *decisionLog) checkAnswer(call *decisionCall) error {
+	commit, answer := l.commits[call.key], call.answer
+	switch {
+	case answer == nil:
+		return nil
+	case answer.Verdict == decide.Refused:
+		return l.checkRefusal(call, commit)
+	case answer.Verdict == decide.Failed && answer.EventCount == 0:
+		return checkFailure(call, commit)
+	case commit.call == nil:
+		return errors.New("the key is not in the log")
+	case answer.DecidedAt != commit.decidedAt || answer.EventCount != len(commit.call.events):
+		return fmt.Errorf("the key committed %d events after position %d", len(commit.call.events), commit.decidedAt)
+	case answer.Verdict == decide.Failed:
+		return nil
+	}
+	return l.checkCommittedAnswer(call, commit)
+}
+
+func checkFailure(call *decisionCall, commit decisionCommit) error {
+	switch err := call.answer.Err; {
+	case isInterruption(err) || dcb.GetCode(err) == dcb.CodeOutcomeUnknown:
+		return nil
+	case !dcb.GetCode(err).IsTransient():
+		return errors.New("a valid command may fail only transiently")
+	case commit.call == call:
+		return fmt.Errorf("the error is definite, but a run committed at position %d", commit.decidedAt+1)
+	}
+	return nil
+}
+
+func (l *decisionLog) checkRefusal(call *decisionCall, commit decisionCommit) error {
+	answer := call.answer
+	if commit.call != nil && (commit.call == call || commit.call.endedAt < call.startedAt || commit.decidedAt < answer.DecidedAt) {
+		return fmt.Errorf("the command was refused, but %v committed at position %d", commit.call, commit.decidedAt+1)
+	}
+	// The history checks the total of a limit.
+	if dcb.GetCode(answer.Err) == dcb.CodeLimitExceeded {
+		return nil
+	}
+	if events, result, err := l.applyRule(call, answer.DecidedAt); len(events) > 0 || answer.Result != result || !errors.Is(answer.Err, err) {
+		return fmt.Errorf("the rule gives %d events, the result %+v and the error %w there", len(events), result, err)
+	}
+	return nil
+}
+
+// checkCommittedAnswer takes a call whose answer has the positions of commit.
+func (l *decisionLog) checkCommittedAnswer(call *decisionCall, commit decisionCommit) error {
+	answer := call.answer
+	events, _, _ := l.applyRule(call, commit.decidedAt)
+	// A receipt without a result identifies the command only together with the code.
+	isSameCommand := call.hash == commit.call.hash && !commit.result.isLocal ||
+		len(events) == answer.EventCount && l.hasEventsAfter(commit.decidedAt, events)
+	if isSameCommand == (answer.Verdict == decide.KeyReused) {
+		return fmt.Errorf("the key was committed by %v, and it is %t that the command is the same", commit.call, isSameCommand)
+	}
+	expected, _ := encodeResult(commit.result) // It is nil if none was stored.
+	if answer.Verdict == decide.Committed && answer.Result != commit.result || answer.Verdict != decide.Committed && !bytes.Equal(answer.EncodedResult, expected) {
+		return fmt.Errorf("the original result is %+v", commit.result)
+	}
+	return nil
+}

@@ -1,0 +1,228 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/decide"
+)
+
+// maxCallerCount bounds the unanswered calls of one application, and so the cost of a simulation with an outage.
+const maxCallerCount = 24
+
+// decisionCall is one call of a decider. Calls with one key usually share their command.
+type decisionCall struct {
+	*command
+	// id is the index in applications.calls.
+	id      int
+	decider *decider
+	// hash differs between calls whose commands differ, if only in metadata.
+	hash uint64
+	// endedAt is when the caller stopped waiting, for any reason. answer is nil unless it got one.
+	startedAt, endedAt time.Duration
+	cancellation       error
+	answer             *decide.Answer
+}
+
+// Err implements decide.Call.
+func (call *decisionCall) Err() error { return call.cancellation }
+
+func (call *decisionCall) String() string {
+	return fmt.Sprintf("call %d with key %q and items %v from %v, with the answer %+v", call.id, call.key, call.items, call.startedAt, call.answer)
+}
+
+// useApplication runs step in a random application that accepts calls, if the clients are running.
+func (c *cluster) useApplication(step func(*application)) {
+	if c.clients.isRunning && len(c.applications.running) > 0 {
+		a := drawElement(c.random, c.applications.running...)
+		a.runStep(func() {
+			if a.drainDeadline == decide.Never && len(a.calls) < maxCallerCount {
+				step(a)
+			}
+		})
+	}
+}
+
+func (c *cluster) submitApplicationBursts() {
+	if c.clients.isRunning {
+		c.submitApplicationBurst()
+		c.scheduleAction(c.addJitter(c.applications.burstInterval), c.submitApplicationBursts)
+	}
+}
+
+// submitApplicationBurst submits overlapping calls, which form chains and queue for locks.
+func (c *cluster) submitApplicationBurst() {
+	for range 1 + c.random.IntN(c.applications.maxBurstSize) {
+		c.scheduleAction(time.Duration(c.random.Int64N(int64(2*c.getAppendLatency()))), func() {
+			if c.drawPercent(c.applications.appendPercent) {
+				c.useApplication((*application).submitPlainAppend)
+			} else {
+				c.useApplication(func(a *application) { a.submitWithRepetitions(c.drawCommand(), c.drawOneIn(2)) })
+			}
+		})
+	}
+}
+
+func (c *cluster) drawTag(prefix string, count int) string {
+	return prefix + strconv.Itoa(c.random.IntN(count))
+}
+
+func (c *cluster) drawShowTag() string { return c.drawTag("show:", c.applications.showCount) }
+func (c *cluster) drawCustomerTag() string {
+	return c.drawTag("customer:", c.applications.customerCount)
+}
+func (c *cluster) drawPromotionTag() string { return c.drawTag("promotion:", 2) }
+
+func buildEvent(eventType string, tags ...string) dcb.Event {
+	event := dcb.Event{Type: eventType, Tags: slices.Compact(slices.Sorted(slices.Values(tags))), Quantity: new(int64(1))}
+	if eventType == refundedType {
+		event.Quantity = new(int64(-1))
+	}
+	return event
+}
+
+// drawSale returns a purchase or a refund, so that the quantity of a show stays near its limit.
+func (c *cluster) drawSale(tags ...string) dcb.Event {
+	return buildEvent(drawElement(c.random, soldType, refundedType), tags...)
+}
+
+func (c *cluster) drawSalesLimits(show string) []dcb.Limit {
+	limit := dcb.Limit{Item: dcb.QueryItem{Types: foldTypes[salesFold], Tags: []string{show}}}
+	if c.drawOneIn(4) {
+		limit.MaxCount = new(c.random.Uint64N(200))
+	} else {
+		limit.MaxQuantity = new(c.random.Int64N(6))
+	}
+	return []dcb.Limit{limit}
+}
+
+// commandShapes extend a purchase on one show. A simulation uses a subset.
+var commandShapes = []func(c *cluster, cmd *command, show string){
+	// A narrow item.
+	func(c *cluster, cmd *command, show string) {
+		customer := c.drawCustomerTag()
+		cmd.items, cmd.events[0] = append(cmd.items, commandItem{customerFold, []string{customer, show}}), c.drawSale(append(cmd.events[0].Tags, customer)...)
+	},
+	// An item that the owners of all shows write.
+	func(c *cluster, cmd *command, _ string) {
+		promotion := c.drawPromotionTag()
+		cmd.items, cmd.events[0] = append(cmd.items, commandItem{allTypesFold, []string{promotion}}), c.drawSale(append(cmd.events[0].Tags, promotion)...)
+	},
+	// A second show, which may be the same one.
+	func(c *cluster, cmd *command, _ string) {
+		other := c.drawShowTag()
+		if cmd.items = append(cmd.items, commandItem{salesFold, []string{other}}); c.drawOneIn(2) {
+			cmd.events = append(cmd.events, c.drawSale(other))
+		}
+	},
+	// A second fold on the tag of the show, which is mostly only read.
+	func(c *cluster, cmd *command, show string) {
+		if cmd.items = append(cmd.items, commandItem{changesFold, []string{show}}); c.drawOneIn(6) {
+			cmd.events = append(cmd.events, buildEvent(changedType, show))
+		}
+	},
+	// An item without tags.
+	func(c *cluster, cmd *command, _ string) {
+		if cmd.items = append(cmd.items, commandItem{kind: auditsFold}); c.drawOneIn(2) {
+			cmd.events = append(cmd.events, buildEvent(auditedType))
+		}
+	},
+	// Further events on the show, so that a page can end inside an append.
+	func(c *cluster, cmd *command, show string) {
+		for range 1 + c.random.IntN(3) {
+			cmd.events = append(cmd.events, c.drawSale(show, c.drawCustomerTag()))
+		}
+	},
+	// The show is written, but not read.
+	func(_ *cluster, cmd *command, _ string) { cmd.items = cmd.items[min(1, len(cmd.items)-1):] },
+	func(c *cluster, cmd *command, show string) { cmd.limits = c.drawSalesLimits(show) },
+}
+
+func (c *cluster) drawCommand() *command {
+	show := c.drawShowTag()
+	cmd := &command{
+		key: c.clients.generator.GenerateKey(), items: []commandItem{{salesFold, []string{show}}}, events: []dcb.Event{c.drawSale(show)},
+		refusalRarity: c.applications.refusalRarity, refusesWithError: c.drawOneIn(8), isLocal: c.drawOneIn(30), hasLocalResult: c.drawOneIn(20),
+	}
+	for index, extend := range commandShapes {
+		if c.drawPercent(c.applications.shapePercents[index]) {
+			extend(c, cmd, show)
+		}
+	}
+	return cmd
+}
+
+// submitWithRepetitions may cancel the call, and may use a caller's key again in any application:
+// during the call or after it, and usually for the same command.
+func (a *application) submitWithRepetitions(cmd *command, hasCallerKey bool) {
+	call := a.submitCommand(cmd, hasCallerKey)
+	delay := drawElement(a.random, a.addJitter(a.getAppendLatency()), a.drawDuration(time.Millisecond, maxResendDelay))
+	isCanceled := a.drawPercent(a.applications.cancellationPercent)
+	if isCanceled {
+		a.scheduleStep(delay, func() { call.cancellation, call.endedAt = context.Canceled, min(call.endedAt, a.now) })
+	}
+	if !hasCallerKey || !isCanceled && !a.drawPercent(a.applications.repetitionPercent) {
+		return
+	}
+	if a.drawOneIn(10) {
+		cmd = a.drawCommand()
+		cmd.key = call.key
+	}
+	a.scheduleAction(delay+time.Microsecond, func() {
+		a.useApplication(func(other *application) { other.submitWithRepetitions(cmd, true) })
+	})
+}
+
+func (a *application) submitCommand(cmd *command, hasCallerKey bool) *decisionCall {
+	call := &decisionCall{command: cmd, id: len(a.applications.calls), decider: a.decider, hash: decide.HasResultBit, startedAt: a.now, endedAt: decide.Never}
+	submitted := &decide.Command{Value: call, Items: a.decider.listItems(cmd), Call: call, Key: cmd.key, KeyMayBeUsed: hasCallerKey}
+	if hasCallerKey {
+		call.hash |= xxhash.Sum64String(fmt.Sprint(a.applications.getCommandID(cmd), a.drawOneIn(6)))
+	} else {
+		submitted.KeyCreatedAfter = a.executor.GetPosition()
+	}
+	submitted.Hash = call.hash
+	a.applications.calls, a.calls = append(a.applications.calls, call), append(a.calls, call)
+	a.writeTrace("%s submits %v", a.name, call)
+	a.router.Submit(submitted)
+	return call
+}
+
+// getCommandID numbers the distinct commands.
+func (all *applications) getCommandID(cmd *command) int {
+	if all.commandIDs[cmd] == 0 {
+		all.commandIDs[cmd] = len(all.commandIDs) + 1
+	}
+	return all.commandIDs[cmd]
+}
+
+// submitPlainAppend writes to the deciders' items or to any others, and resends as the Go client does.
+func (a *application) submitPlainAppend() {
+	request, show := a.clients.generator.GenerateAppend(a.clients.head), a.drawShowTag()
+	if !a.drawOneIn(4) {
+		request = a.buildAppend()
+		event := drawElement(a.random, a.drawSale(show), a.drawSale(show, a.drawCustomerTag()), a.drawSale(show, a.drawPromotionTag()), buildEvent(changedType, show))
+		event.Data = request.Events[0].Data
+		request.Events[0], request.KeyCreatedAfter = event, a.client.seenPosition
+		switch a.random.IntN(4) {
+		case 0, 1:
+			request.Limits = a.drawSalesLimits(show)
+		case 2:
+			request.Condition = buildCondition(show, a.client.seenPosition)
+		}
+	}
+	finish := a.clients.history.BeginAppend(a.now, request)
+	call := a.startAppend(request, func(result dcb.AppendResult, err error) {
+		a.writeTrace("%s append %q: %+v %v", a.name, request.IdempotencyKey, result, err)
+		finish(a.now, result, err)
+	})
+	if a.drawPercent(a.applications.cancellationPercent) {
+		a.scheduleStep(a.drawDuration(time.Millisecond, maxResendDelay), func() { a.abortCall(call) })
+	}
+}

@@ -1,0 +1,253 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
+)
+
+// This file takes the place of the sockets, goroutines and timers of package client and of the
+// Pipeline service. Package resend decides what is sent again and what a failure means.
+
+const (
+	// maxUnresponsiveDuration and responseTimeout end a session, as in package client.
+	maxUnresponsiveDuration = 400 * time.Millisecond
+	responseTimeout         = 20 * time.Second
+)
+
+var errUnsent = dcb.Errorf(dcb.CodeUnavailable, "the request was not sent")
+
+// pipelineClient is the client of one application.
+type pipelineClient struct {
+	// current is nil while there is no gateway. sessions also has the replaced ones with pending calls.
+	current  *pipelineSession
+	sessions []*pipelineSession
+	unsent   []*pipelineCall
+	// retryTimeout is the time after which a call is not sent again.
+	retryTimeout time.Duration
+	caller       backend.Caller
+	seenPosition uint64
+}
+
+type pipelineSession struct {
+	*stream
+	lane        *gatewayLane
+	lockClient  backend.LockClient
+	pending     []*pipelineCall
+	respondedAt time.Duration
+	isFailing   bool
+}
+
+type pipelineCall struct {
+	resend.Call
+	limits           []dcb.Limit
+	deadline, sentAt time.Duration
+	// submit runs in the gateway. It is the only field of a call without a result.
+	submit     func(*pipelineSession)
+	fail       func(error)
+	isFinished bool
+}
+
+// startCall queues call, for which submit runs in the gateway at each send. done runs once.
+func startCall[Result any](
+	a *application, call *pipelineCall, submit func(s *pipelineSession, reply func(Result, error)), done func(Result, error),
+) {
+	call.fail = func(err error) {
+		var zero Result
+		done(zero, err)
+	}
+	call.submit = func(s *pipelineSession) {
+		submit(s, func(result Result, err error) {
+			s.sendToApplication(func() {
+				s.pending = slices.DeleteFunc(s.pending, func(other *pipelineCall) bool { return other == call })
+				code := dcb.GetCode(err)
+				if s.isFailing = code == dcb.CodeUnavailable || code == dcb.CodeOutcomeUnknown; err != nil {
+					a.handleCallFailure(call, dcb.ConvertError(err))
+				} else if !call.isFinished {
+					call.isFinished = true
+					done(result, nil)
+				}
+			})
+		})
+	}
+	call.deadline = a.now + a.client.retryTimeout
+	a.sendCall(call)
+}
+
+func (a *application) sendCall(call *pipelineCall) {
+	switch s := a.client.current; {
+	case call.isFinished:
+	case call.fail != nil && a.now > call.deadline:
+		a.abortCall(call)
+	case s == nil:
+		a.client.unsent = append(a.client.unsent, call)
+	default:
+		call.RecordSend()
+		if call.sentAt = a.now; call.fail != nil {
+			s.pending = append(s.pending, call)
+		}
+		s.sendToGateway(func() { call.submit(s) })
+	}
+}
+
+func (a *application) handleCallFailure(call *pipelineCall, failure *dcb.Error) {
+	if call.isFinished {
+		return
+	}
+	if !call.RecordFailure(failure) {
+		a.failCall(call, failure)
+		return
+	}
+	a.counters["client.resent_after_"+string(failure.Code)]++
+	delay, maxJitter := call.IncreaseDelay()
+	a.scheduleStep(delay+time.Duration(a.random.Int64N(int64(maxJitter))), func() { a.sendCall(call) })
+}
+
+// abortCall ends call in any state, as the end of its context does.
+func (a *application) abortCall(call *pipelineCall) {
+	if !call.isFinished {
+		call.RecordAbort(errUnsent)
+		a.failCall(call, nil)
+	}
+}
+
+// failCall takes the error of the gateway, if that has ended the call.
+func (a *application) failCall(call *pipelineCall, refusal *dcb.Error) {
+	call.isFinished = true
+	err := call.GetFinalError(func() []dcb.Limit { return call.limits })
+	if refusal != nil && err != refusal {
+		a.counters["client.refusal_in_doubt"]++
+	}
+	call.fail(err)
+}
+
+// replaceSession moves the client to any gateway. The previous session stays open for its pending calls.
+func (a *application) replaceSession() {
+	gateways := slices.DeleteFunc(a.listProcesses(), func(p *process) bool { return len(p.lanes) == 0 || !p.isRunning() })
+	if len(gateways) == 0 || !a.uplink.isRunning() || !a.downlink.isRunning() {
+		return
+	}
+	s := &pipelineSession{stream: a.openStream(drawElement(a.random, gateways...)), respondedAt: a.now}
+	s.lane = drawElement(a.random, s.gateway.lanes...)
+	s.lockClient = backend.LockClient{Caller: a.client.caller, Yield: func(chainID uint64, name dcb.LockName) {
+		s.sendToApplication(func() { a.executor.Yield(chainID, name) })
+	}}
+	s.onGatewayEnd = func() { s.lane.SubmitLocks([]backend.LockCall{{Client: &s.lockClient}}) }
+	s.onApplicationEnd = func() { a.endSession(s) }
+	a.client.current, a.client.sessions = s, append(a.client.sessions, s)
+	for _, chainID := range a.executor.GetChainIDs() {
+		a.executor.Yield(chainID, dcb.LockName{})
+	}
+	a.sendUnsentCalls()
+}
+
+func (a *application) sendUnsentCalls() {
+	unsent := a.client.unsent
+	a.client.unsent = nil
+	for _, call := range unsent {
+		a.sendCall(call)
+	}
+}
+
+func (a *application) endSession(s *pipelineSession) {
+	s.closeStream()
+	a.client.sessions = slices.DeleteFunc(a.client.sessions, func(other *pipelineSession) bool { return other == s })
+	if a.client.current == s {
+		a.client.current = nil
+	}
+	pending := s.pending
+	s.pending = nil
+	for _, call := range pending {
+		a.handleCallFailure(call, call.BuildUnansweredError("the stream ended"))
+	}
+}
+
+// checkSessions runs at each tick.
+func (a *application) checkSessions() {
+	for _, s := range slices.Clone(a.client.sessions) {
+		if s.isResponsive() {
+			s.respondedAt = a.now
+		}
+		isOverdue := len(s.pending) > 0 && a.now-s.pending[0].sentAt > responseTimeout
+		if a.now-s.respondedAt > maxUnresponsiveDuration || isOverdue || s != a.client.current && len(s.pending) == 0 {
+			a.endSession(s)
+		}
+	}
+	if s := a.client.current; s == nil || s.isFailing && a.drawOneIn(10) {
+		a.replaceSession()
+	}
+	a.sendUnsentCalls()
+}
+
+func (a *application) startAppend(request *dcb.AppendRequest, done func(dcb.AppendResult, error)) *pipelineCall {
+	call := &pipelineCall{limits: request.Limits, Call: resend.Call{IsAppend: true, IsChained: request.Condition != nil && request.Condition.Chain != nil}}
+	startCall(a, call, func(s *pipelineSession, reply func(dcb.AppendResult, error)) {
+		submitCall(a.cluster, s.lane, func(calls []backend.AppendCall) {
+			calls[0].Caller = a.client.caller
+			s.lane.SubmitAppends(calls)
+		}, request, reply)
+	}, func(result dcb.AppendResult, err error) {
+		a.client.seenPosition = max(a.client.seenPosition, result.LastPosition)
+		done(result, err)
+	})
+	return call
+}
+
+// submitBoundedRead reads a page of at most maxBytes, as a gateway does that is short of memory.
+// It uses no bound if maxBytes is 0, or if the first event does not fit.
+func (c *cluster) submitBoundedRead(lane *gatewayLane, request *dcb.ReadRequest, maxBytes int, reply func(dcb.ReadPage, error)) {
+	submitCall(c, lane, func(calls []backend.ReadCall) {
+		calls[0].MaxResultBytes = maxBytes
+		lane.SubmitReads(calls)
+	}, request, func(page dcb.ReadPage, err error) {
+		if maxBytes != 0 && page.HasMore && len(page.Events) == 0 {
+			c.submitBoundedRead(lane, request, 0, reply)
+		} else {
+			reply(page, err)
+		}
+	})
+}
+
+func (a *application) startRead(request *dcb.ReadRequest, done func(dcb.ReadPage, error)) {
+	startCall(a, &pipelineCall{}, func(s *pipelineSession, reply func(dcb.ReadPage, error)) {
+		a.submitBoundedRead(s.lane, request, a.applications.maxPageBytes, reply)
+	}, done)
+}
+
+func (a *application) startKeyLookup(request *dcb.KeyRequest, done func(dcb.KeyStatus, error)) {
+	startCall(a, &pipelineCall{}, func(s *pipelineSession, reply func(dcb.KeyStatus, error)) {
+		submitCall(a.cluster, s.lane, s.lane.SubmitKeyLookups, request, reply)
+	}, done)
+}
+
+func (a *application) startLockRequest(request *dcb.LockRequest, done func(dcb.LockGrant, error)) {
+	var session *pipelineSession
+	startCall(a, &pipelineCall{Call: resend.Call{IsChained: true}}, func(s *pipelineSession, reply func(dcb.LockGrant, error)) {
+		session = s
+		a.submitLockRequest(s.lane, &s.lockClient, request, func(grant dcb.LockGrant, err error) {
+			missed := backend.GetMissedRead(request, &grant)
+			if err != nil || missed == nil || !request.ReturnMissedEvents {
+				reply(grant, err)
+				return
+			}
+			a.submitBoundedRead(s.lane, missed, a.applications.maxPageBytes, func(page dcb.ReadPage, err error) {
+				if err == nil {
+					grant.Missed = &page
+				}
+				reply(grant, nil)
+			})
+		})
+	}, func(grant dcb.LockGrant, err error) {
+		grant.MustYield = grant.MustYield || session != a.client.current
+		done(grant, err)
+	})
+}
+
+func (a *application) sendLockRelease(release *dcb.LockRelease) {
+	a.sendCall(&pipelineCall{submit: func(s *pipelineSession) {
+		s.lane.SubmitLocks([]backend.LockCall{{Client: &s.lockClient, Release: release}})
+	}})
+}
