@@ -87,7 +87,9 @@ func (t *Table) joinGroup(l *lock, chain chainID, sequence uint64) {
 	if wait == nil {
 		wait = &appendWait{chain: chain}
 		t.waits[attempt] = wait
-		t.waitingChains[chain]++
+		if chain.writer.Chain != 0 {
+			t.waitingChains[chain]++
+		}
 	}
 	if group := (appendGroup{l, c}); !slices.Contains(wait.groups, group) {
 		wait.groups = append(wait.groups, group)
@@ -125,7 +127,7 @@ func (t *Table) dissolveGroup(c *claim) {
 
 func (t *Table) removeWait(attempt protocol.AttemptID, wait *appendWait) {
 	delete(t.waits, attempt)
-	if t.waitingChains[wait.chain]--; t.waitingChains[wait.chain] == 0 {
+	if t.waitingChains[wait.chain]--; t.waitingChains[wait.chain] <= 0 {
 		delete(t.waitingChains, wait.chain)
 	}
 }

@@ -101,6 +101,16 @@ func (t *Table) dropTentativeNotes(l *lock) {
 	}
 }
 
+// failBlockedHandoffs fails the handoffs that may be queued behind a waiting member of
+// their chain. That member may wait for a lock which drains only after their followers.
+func (t *Table) failBlockedHandoffs() {
+	for index := 0; index < len(t.handoffQueue) && len(t.waitingChains) > 0; index++ {
+		if h := t.handoffQueue[index]; len(h.followers) > 0 && t.waitingChains[h.chain] > 0 {
+			t.finishHandoff(h, 0)
+		}
+	}
+}
+
 func (t *Table) expireHandoffs(now time.Duration) {
 	for len(t.handoffQueue) > 0 {
 		if h := t.handoffQueue[0]; len(h.locks) > 0 {

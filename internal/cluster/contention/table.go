@@ -146,6 +146,7 @@ func (t *Table) Advance() {
 	t.sendCommittedGrants()
 	if now := t.host.Now(); now-t.checkedAt >= timerInterval {
 		t.checkedAt = now
+		t.failBlockedHandoffs()
 		t.expireHandoffs(now)
 		t.expireHolders(now)
 		t.evictLocks(now)

@@ -233,6 +233,19 @@ func TestChainsThatWriteToEachOthersItemsDoNotDeadlock(t *testing.T) {
 	h.expectNotices("2: yield", "1: yield", "2: resubmit", "1: resubmit")
 }
 
+func TestHandoffBehindAWaitingMemberDoesNotDeadlock(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "promo")
+	h.holdLock(2, "show")
+	last := newMember(1, "promo")
+	last.Sequence++
+	h.releaseLock(1, "promo", "one", last)
+	h.acquireLock(2, "promo", withHandoff)
+	h.False(h.submitAttempt(newMember(1, "show")))
+	h.advanceTime(timerInterval)
+	h.expectNotices("2: handed off, note one at 0", "2: yield", "2: handoff decided at 0")
+}
+
 func TestAppendWaitsABoundedNumberOfTimes(t *testing.T) {
 	h := newHarness(t)
 	h.holdLock(1, "show")
