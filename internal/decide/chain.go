@@ -180,6 +180,7 @@ func (m *Append) applyReply(e *Executor) {
 	assert(!m.isAnswered, "an append was completed twice")
 	m.isAnswered = true
 	e.scheduler.requestCount--
+	e.scheduler.adjustLimit(dcb.GetCode(m.Err))
 	e.ObservePosition(m.Result.LastPosition)
 	hadSuccessors := len(d.route.tentative) > 1
 	switch {

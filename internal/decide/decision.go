@@ -86,8 +86,12 @@ func (e *Executor) Submit(command *Command) {
 func (e *Executor) advanceDecisions() {
 	e.scheduler.setQueueTimes(e.now)
 	e.scheduler.resumeDelayedDecisions(e.now)
-	for e.scheduler.canAdvance(len(e.runner.batch.Runs)) {
-		switch d := e.scheduler.takeDecision(); d.state {
+	for {
+		queue := e.scheduler.chooseQueue(len(e.runner.batch.Runs))
+		if queue == nil {
+			return
+		}
+		switch d := queue.popFront(); d.state {
 		case stateQueued, stateDelayed:
 			e.startAttempt(d)
 		case stateLocking:
@@ -107,7 +111,7 @@ func (e *Executor) restartDecision(d *decision) {
 	e.leaveLocks(d)
 	d.dropRefusal()
 	d.state = stateQueued
-	e.scheduler.resumed.pushBack(d)
+	e.scheduler.restarted.pushBack(d)
 }
 
 func (e *Executor) startAttempt(d *decision) {

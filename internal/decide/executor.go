@@ -40,11 +40,7 @@ import (
 
 const (
 	// MaxCommandCount bounds the unanswered commands. Further ones are refused as overloaded.
-	MaxCommandCount = 1 << 17
-	// maxRequestCount bounds the appends, lookups and item reads in flight. Further decisions stay queued.
-	maxRequestCount = 12288
-	// New commands are refused as overloaded while the oldest has been queued for maxQueueDelay.
-	maxQueueDelay      = time.Second
+	MaxCommandCount    = 1 << 17
 	defaultMaxRunCount = 256
 	// Every maintenanceInterval, unused locks are released and maxSweepCount calls are checked for their end.
 	maintenanceInterval = 100 * time.Millisecond
@@ -130,7 +126,7 @@ type Executor struct {
 // NewExecutor returns an executor with an empty cache.
 func NewExecutor(config Config) *Executor {
 	assert(config.CodeHash != 0 && config.CacheItemCount > 0, "Config.CodeHash or CacheItemCount is 0")
-	e := &Executor{config: config, cache: newCache(config.CacheItemCount), scheduler: scheduler{retryAt: Never}}
+	e := &Executor{config: config, cache: newCache(config.CacheItemCount), scheduler: scheduler{requestLimit: maxRequestLimit, retryAt: Never}}
 	e.scheduler.maxRunCount = cmp.Or(config.MaxRunCount, defaultMaxRunCount)
 	e.filter.secret = [2]uint64{config.Random.Uint64(), config.Random.Uint64()}
 	for i := range e.chains {
@@ -180,7 +176,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 
 func (e *Executor) getFlushTime() time.Duration {
 	switch s := &e.scheduler; {
-	case e.runner.getBatch() != nil || len(e.reader.folds) > 0 || s.canAdvance(0):
+	case e.runner.getBatch() != nil || len(e.reader.folds) > 0 || s.chooseQueue(0) != nil:
 		return e.now
 	case len(s.decisions) > 0 || len(e.locker.kept) > 0:
 		return min(e.maintenanceAt, s.retryAt)

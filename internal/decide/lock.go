@@ -206,7 +206,7 @@ func (e *Executor) restartAfterConflict(d *decision) {
 	for _, in := range d.inputs {
 		// The entry whose read then finds an event counts as contended.
 		in.entry.sharedUntil = e.now + contentionDuration
-		if in.entry.lockCount > 0 && len(in.entry.Tags) > 0 {
+		if d.lockPolicy == lockAll && len(in.entry.Tags) > 0 {
 			// The notice of the lock's loss may have been lost.
 			e.Yield(d.chain.id, dcb.LockName{Tag: in.entry.Tags[0]})
 		}
@@ -243,6 +243,7 @@ func (e *Executor) requestLock(l *lock) {
 		request.Types = nil
 	}
 	l.state, l.needsCommittedNote = lockRequested, false
+	e.scheduler.acquisitionCount++
 	l.acquisition = &Acquisition{Request: request, lock: l, stamp: e.takeStamp()}
 	e.sendRequest(l.acquisition)
 }
@@ -250,6 +251,7 @@ func (e *Executor) requestLock(l *lock) {
 func (a *Acquisition) applyReply(e *Executor) {
 	l := a.lock
 	assert(l.state == lockRequested && l.acquisition == a, "an acquisition was completed twice")
+	e.scheduler.acquisitionCount--
 	if l.state, l.grantedAt = lockHeld, e.takeStamp(); a.Err != nil || a.Grant.MustYield || a.isLost {
 		l.state = lockYielding
 	}
@@ -257,7 +259,7 @@ func (a *Acquisition) applyReply(e *Executor) {
 	count := len(l.waiters)
 	if l.state == lockYielding {
 		// A backlog must not keep the lock until it is revoked.
-		count = min(count, maxRequestCount)
+		count = min(count, maxRequestLimit)
 	}
 	for _, d := range l.waiters[:count] {
 		if d.state != stateFinished {

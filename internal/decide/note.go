@@ -105,7 +105,6 @@ func (e *Executor) adoptVersion(item *entry, next version, position uint64) {
 // applyGrant gives item what the holders before l have written, or requests it. item has no read in flight.
 func (e *Executor) applyGrant(item *entry, l *lock) {
 	a, grant := l.acquisition, &l.acquisition.Grant
-	item.grantedAt = l.grantedAt
 	noted, hasNote := e.findRecord(grant.Note.Data, item.Item)
 	hasHandoff := hasNote && grant.Note.HandoffID != 0
 	isNoteNewer := hasNote && noted.eventCount > item.getLatestVersion().eventCount
@@ -113,7 +112,11 @@ func (e *Executor) applyGrant(item *entry, l *lock) {
 	// isPredictive: the grant tells whether the item has changed.
 	isPredictive := a.Err == nil && grant.Note.HandoffID == 0 && item.IsSubsetOf(Item{Fold: &Fold{Types: lockedItem.Types}, Tags: lockedItem.Tags})
 	isUnchanged := hasHandoff && !isNoteNewer || isPredictive && item.position >= grant.ChangedAt
-	if len(item.tentative) > 0 && (!isUnchanged || !l.chain.canExtend(item)) {
+	if len(item.tentative) > 0 && !isUnchanged && !isNoteNewer && l.chain.canExtend(item) {
+		// The changes are probably the chain's own. The next decision looks again.
+		return
+	}
+	if item.grantedAt = l.grantedAt; len(item.tentative) > 0 && (isNoteNewer || !l.chain.canExtend(item)) {
 		// Each of them has been decided, and is among the changes, or it will conflict with those.
 		e.recordProbe("decide.writes_forgotten")
 		item.dropWritesFrom(0)

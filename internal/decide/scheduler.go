@@ -3,6 +3,17 @@ package decide
 import (
 	"slices"
 	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+const (
+	// The requests in flight are limited, and further decisions stay queued. A cut wastes the appends
+	// in flight, and a longer chain is cut more often, so failed appends lower the limit.
+	minRequestLimit, maxRequestLimit = 1024, 12288
+	limitGrowthPerCommit             = 0.125
+	// New commands are refused as overloaded while the oldest has been queued for maxQueueDelay.
+	maxQueueDelay = time.Second
 )
 
 // scheduler holds the unfinished decisions, and chooses the next one to advance.
@@ -10,13 +21,14 @@ type scheduler struct {
 	maxRunCount int
 	decisions   []*decision
 	sweepIndex  int
-	// queued decisions are new. They follow the resumed ones, whose wait has ended and which may hold locks.
-	queued, resumed decisionQueue
+	// The wait of resumed decisions has ended, and they may hold locks. They precede the restarted ones, and those the new ones.
+	resumed, restarted, queued decisionQueue
 	// retryAt is the earliest retry time among delayed.
 	delayed []*decision
 	retryAt time.Duration
 	// requestCount counts the appends, lookups and item reads in flight.
-	requestCount int
+	requestCount, acquisitionCount int
+	requestLimit                   float64
 }
 
 // decisionQueue is first in, first out.
@@ -79,7 +91,7 @@ func (s *scheduler) resumeDelayedDecisions(now time.Duration) {
 	s.retryAt = Never
 	s.delayed = slices.DeleteFunc(s.delayed, func(d *decision) bool {
 		if d.retryAt <= now {
-			s.resumed.pushBack(d)
+			s.restarted.pushBack(d)
 			return true
 		}
 		s.retryAt = min(s.retryAt, d.retryAt)
@@ -87,16 +99,34 @@ func (s *scheduler) resumeDelayedDecisions(now time.Duration) {
 	})
 }
 
-// canAdvance reports whether a decision is ready, and the store may get its request beside those of runCount runs.
-func (s *scheduler) canAdvance(runCount int) bool {
-	return s.requestCount+runCount < maxRequestCount && runCount < s.maxRunCount && (!s.resumed.isEmpty() || !s.queued.isEmpty())
+// chooseQueue returns the queue of the next decision, or nil if none is ready or if the
+// store may get no further request beside those of runCount runs.
+func (s *scheduler) chooseQueue(runCount int) *decisionQueue {
+	room := int(s.requestLimit) - s.requestCount - runCount
+	switch {
+	case room <= 0 || runCount >= s.maxRunCount:
+		return nil
+	case !s.resumed.isEmpty():
+		return &s.resumed
+	case room <= s.acquisitionCount:
+		// Acquisitions do not stop resumed decisions, since other writers may wait for their locks.
+		return nil
+	case !s.restarted.isEmpty():
+		return &s.restarted
+	case !s.queued.isEmpty():
+		return &s.queued
+	}
+	return nil
 }
 
-func (s *scheduler) takeDecision() *decision {
-	if !s.resumed.isEmpty() {
-		return s.resumed.popFront()
+// adjustLimit takes the outcome of an append. A cut of all appends in flight halves the limit.
+func (s *scheduler) adjustLimit(code dcb.Code) {
+	switch code {
+	case "":
+		s.requestLimit = min(s.requestLimit+limitGrowthPerCommit, maxRequestLimit)
+	case dcb.CodeDependencyFailed, dcb.CodeOverloaded:
+		s.requestLimit = max(s.requestLimit-0.5, minRequestLimit)
 	}
-	return s.queued.popFront()
 }
 
 // takeSweep returns the next part of the decisions. Removing them from the last to the first is safe.
