@@ -49,7 +49,7 @@ system call and a wake-up per request, inside the libraries. JSON decoding is 5%
 ## A gateway for the hot owner
 
 On 16 machines, the hot owner's gateway served 77,000 appends/s and others 16,000. Moving the owner would cut its chain and
-only move the load, so its gateway asks the lighter clients to leave (`internal/server/api/crowding.go`). That needs no load reports between nodes.
+only move the load, so its gateway asks the lighter clients to leave (since replaced: [balancing.md](balancing.md)). That needs no load reports between nodes.
 On 6 nodes of one machine at 230,000 arrivals/s, one run each, the busiest gateway's share of appends fell from 26% to 19%.
 The p99 of the second and third seconds, when clients move, was 77 and 94 ms against 70 and 56. An earlier pair, with 30% of arrivals
 hot, gave 34% and 32%; its run with the change fell behind to a p99 of 830 ms, probably because another load test overlapped it.

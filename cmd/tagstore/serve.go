@@ -70,7 +70,7 @@ func registerNodeFlags(flags *pflag.FlagSet, config *node.Config) {
 	flags.StringVar(&config.Zone, "zone", "", "failure domain above the machine")
 	flags.StringVar(&config.Machine, "machine", config.Machine, "failure domain of nodes that share hardware")
 	flags.Var((*byteSize)(&config.MemoryBytes), "memory", "memory for caches, queues and garbage collection")
-	flags.BoolVar(&config.PreallocateMemory, "preallocate-memory", true, "map the heap in huge pages at start, if 6 times --memory are available")
+	flags.BoolVar(&config.PreallocateMemory, "preallocate-memory", true, fmt.Sprintf("map the heap in huge pages at start, if %d times --memory are available", node.MinAvailableMemoryFactor))
 	flags.IntVar(&config.LaneCount, "gateway-lanes", config.LaneCount, "gateway state machines, each using up to one core")
 	flags.DurationVar(&config.DeadTimeout, "dead-timeout", placement.DefaultDeadTimeout, "downtime after which a node's replicas and vote move elsewhere")
 	flags.StringVar(&config.TLSCertificateFile, "tls-cert", "", "PEM certificate presented to clients and peers")
