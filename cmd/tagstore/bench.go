@@ -133,7 +133,7 @@ func (o *benchOptions) registerDecideFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.BoolVar(&o.worker.Decide.DisableChains, "disable-chains", false, "decide style without chains")
 	flags.BoolVar(&o.worker.Decide.DisableForwarding, "disable-forwarding", false, "decide style without command forwarding")
-	flags.BoolVar(&o.worker.Decide.DisableTurns, "disable-turns", false, "decide style without turns")
+	flags.BoolVar(&o.worker.Decide.DisableTurns, "disable-turns", false, "decide style without advisory locks")
 }
 
 func (o *benchOptions) registerMachineFlags(command *cobra.Command) {
