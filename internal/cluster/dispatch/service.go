@@ -100,7 +100,7 @@ func (s *Service) Attach(stream tagstorev1.Routing_AttachServer) error {
 	}
 	s.mutex.Lock()
 	s.refreshGateways()
-	coordinator, target := s.broker.FindCoordinator(request), s.broker.FindGateway(request.GatewayId)
+	coordinators, target := s.broker.FindCoordinators(request), s.broker.FindGateway(request.GatewayId)
 	s.mutex.Unlock()
 
 	// Both directions can block on a paused client. Returning cancels the stream, which ends them.
@@ -108,7 +108,7 @@ func (s *Service) Attach(stream tagstorev1.Routing_AttachServer) error {
 	defer end(nil)
 	switch {
 	case request.GatewayId == 0:
-		return stream.Send(&tagstorev1.GatewayFrame{Coordinator: coordinator})
+		return stream.Send(&tagstorev1.GatewayFrame{Coordinators: coordinators})
 	case request.GatewayId == s.config.GatewayID:
 		err = s.serveSession(ctx, end, stream, request)
 	case target == nil || request.IsProxied:

@@ -73,7 +73,7 @@ func TestProxiedMemberJoinsTheGroupOfItsTokenAndDeliversItsLastBatch(t *testing.
 func TestEveryNodeNamesTheSameCoordinator(t *testing.T) {
 	var addresses []string
 	for _, client := range startGateways(t) {
-		addresses = append(addresses, receiveFrame(t, attachMember(t, client, &tagstorev1.SessionRequest{Decider: "test", MemberId: 1})).Coordinator.Address)
+		addresses = append(addresses, receiveFrame(t, attachMember(t, client, &tagstorev1.SessionRequest{Decider: "test", MemberId: 1})).Coordinators[0].Address)
 	}
 	require.Equal(t, addresses[0], addresses[1])
 }

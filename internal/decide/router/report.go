@@ -3,6 +3,7 @@ package router
 import (
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/decide"
@@ -16,8 +17,9 @@ const (
 	snapshotIntervalBytes = 128 << 10
 )
 
-// reporter collects the next report to the coordinator.
+// reporter collects the next report to the coordinators.
 type reporter struct {
+	dueAt        time.Duration
 	commandCount uint32
 	// samples is a reservoir sample of those commands.
 	samples        [tagstorev1.MaxRouteSampleCount]routeSample
@@ -50,21 +52,37 @@ func (p *reporter) sampleCommand(command *decide.Command, linkedIndex int, rando
 	}
 }
 
-// requestReport makes the next frame to the coordinator due.
-func (r *Router) requestReport() {
-	if s := r.findCoordinatorSession(); s != nil {
-		s.heartbeatAt = 0
+func (r *Router) requestReport() { r.reporter.dueAt = 0 }
+
+// queueReports gives each coordinator a copy of the report, if that is due and the last one has left.
+func (r *Router) queueReports(now time.Duration) {
+	if now < r.reporter.dueAt {
+		r.output.FlushAt = r.reporter.dueAt
+		return
 	}
+	if slices.ContainsFunc(r.sessions, func(s *session) bool { return s.isLive() && s.report != nil }) {
+		r.output.FlushAt = now + tagstorev1.RoutingEpoch
+		return
+	}
+	r.reporter.dueAt = now + tagstorev1.RoutingHeartbeatInterval
+	r.output.FlushAt = r.reporter.dueAt
+	followed, snapshots := r.findCoordinatorSession(), r.takeSnapshots(now)
+	for _, gateway := range r.coordinators {
+		if s := r.findSession(gateway); s.isLive() {
+			s.report = r.buildReport()
+			if s.report.IsStandby, s.report.Snapshots = s != followed, snapshots; s.table != r.table {
+				s.report.Table, s.table = r.table, r.table
+			}
+		}
+	}
+	r.reporter.commandCount, r.reporter.forwardedBytes = 0, 0
 }
 
-func (r *Router) takeReport(coordinator *session, now time.Duration) *tagstorev1.MemberReport {
+func (r *Router) buildReport() *tagstorev1.MemberReport {
 	p := &r.reporter
 	report := &tagstorev1.MemberReport{
 		OwnerCount: uint32(min(r.config.OwnerCount, tagstorev1.SlotCount)), IsLeaving: r.isLeaving, AppendAddress: p.appendAddress,
-		CommandCount: p.commandCount, ForwardedBytes: p.forwardedBytes, Snapshots: r.takeSnapshots(now),
-	}
-	if !coordinator.hasTable {
-		report.Table = r.table
+		CommandCount: p.commandCount, ForwardedBytes: p.forwardedBytes, TableVersion: r.table.GetVersion(),
 	}
 	for _, sample := range p.samples[:min(p.commandCount, tagstorev1.MaxRouteSampleCount)] {
 		message := &tagstorev1.RouteSample{Key: sample.key}
@@ -78,7 +96,6 @@ func (r *Router) takeReport(coordinator *session, now time.Duration) *tagstorev1
 			report.RoundTrips = append(report.RoundTrips, &tagstorev1.RoundTrip{GatewayId: s.gateway.Id, Nanoseconds: int64(s.roundTrip)})
 		}
 	}
-	p.commandCount, p.forwardedBytes = 0, 0
 	return report
 }
 

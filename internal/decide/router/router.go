@@ -2,8 +2,8 @@
 // state machine without goroutines, clocks or sockets, in front of a decide.Executor.
 //
 // The processes that run one decider are the members of a group. A member asks any node
-// for the group's coordinator, a gateway, and reports a sample of its route items there
-// (report.go). The coordinator answers with a table of owners and relays (table.go). The
+// for the group's coordinator and its standby, two gateways, and reports a sample of its route
+// items to both (report.go). The coordinator answers with a table of owners and relays (table.go). The
 // member keeps a session with each relay (session.go), and through it a link to each other
 // member, which carries commands (forward.go) and replies (inbound.go).
 //
@@ -78,7 +78,7 @@ type SessionID uint64
 type Opening struct {
 	ID       SessionID
 	MemberID uint64
-	// Gateway is nil for a query of the coordinator, which may go to any node.
+	// Gateway is nil for a query of the coordinators, which may go to any node.
 	Gateway *tagstorev1.GatewayAddress
 	// UsesProxy is set if Gateway.Address did not answer. The host then dials a node that does.
 	UsesProxy bool
@@ -101,8 +101,10 @@ type Router struct {
 	sessions      []*session
 	lastSessionID SessionID
 	hasDirectPath bool
-	// coordinator is nil until a node has named it.
-	coordinator *tagstorev1.GatewayAddress
+	// coordinators is empty until a node has named them. The standby is second.
+	coordinators []*tagstorev1.GatewayAddress
+	// isCoordinatorLost is set from the end of a session with the first of them until the next is established.
+	isCoordinatorLost bool
 	// table is nil until a coordinator has sent one, together with rank.
 	table *tagstorev1.RoutingTable
 	rank  uint32
@@ -244,6 +246,7 @@ func (r *Router) dropCommands(getError func(*decide.Command) error) {
 // Frame.ReceivedAt. A member that is not flushed for 400 ms loses its sessions and its items.
 func (r *Router) Flush(now time.Duration) *Output {
 	r.output.FlushAt = decide.Never
+	r.queueReports(now)
 	for _, s := range r.sessions {
 		r.flushSession(s, now)
 	}

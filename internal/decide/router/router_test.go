@@ -68,7 +68,7 @@ func newUnconnectedFixture(t *testing.T) *fixture {
 
 func newFixture(t *testing.T) *fixture {
 	f := newUnconnectedFixture(t)
-	f.receiveFrame(&tagstorev1.GatewayFrame{Coordinator: testGateway})
+	f.receiveFrame(&tagstorev1.GatewayFrame{Coordinators: []*tagstorev1.GatewayAddress{testGateway}})
 	f.sessionID = f.flushEpoch().Opened[0].ID
 	f.receiveFrame(&tagstorev1.GatewayFrame{
 		Joined: []*tagstorev1.PeerSession{{SessionId: peerSessionID, MemberId: peerMemberID}}, Table: newTable(1, peerMemberID),
@@ -309,7 +309,7 @@ func TestProxyIsTriedOnlyUntilAnAdvertisedAddressHasWorked(t *testing.T) {
 	}
 	require.False(t, failSession(newFixture(t)))
 	f := newUnconnectedFixture(t)
-	f.receiveFrame(&tagstorev1.GatewayFrame{Coordinator: testGateway})
+	f.receiveFrame(&tagstorev1.GatewayFrame{Coordinators: []*tagstorev1.GatewayAddress{testGateway}})
 	f.sessionID = f.flushEpoch().Opened[0].ID
 	require.Equal(t, []bool{true, false, true}, []bool{failSession(f), failSession(f), failSession(f)})
 }

@@ -22,13 +22,14 @@ const (
 // session is a stream to one gateway.
 type session struct {
 	id SessionID
-	// gateway is nil for a query of the coordinator.
+	// gateway is nil for a query of the coordinators.
 	gateway   *tagstorev1.GatewayAddress
 	usesProxy bool
 	// isEstablished is set by the first frame. A session that hasEnded stays listed until the next tick.
 	isEstablished, hasEnded bool
-	// hasTable is set once the gateway, as the current coordinator, has sent a table.
-	hasTable                      bool
+	// table is the last one that was sent or received. report waits for the next frame.
+	table                         *tagstorev1.RoutingTable
+	report                        *tagstorev1.MemberReport
 	missedHeartbeats, unusedTicks int
 
 	// links is sorted by the peers' session IDs. busyLinks are those with payloads.
@@ -54,12 +55,29 @@ func (r *Router) findSession(gateway *tagstorev1.GatewayAddress) *session {
 	return nil
 }
 
-// findCoordinatorSession returns nil unless that session is live.
+// findCoordinatorSession returns the live session with the coordinator that this member follows, or nil.
 func (r *Router) findCoordinatorSession() *session {
-	if s := r.findSession(r.coordinator); r.coordinator != nil && s.isLive() {
-		return s
+	for _, gateway := range r.coordinators {
+		if s := r.findSession(gateway); s.isLive() {
+			return s
+		} else if !r.isCoordinatorLost {
+			break
+		}
 	}
 	return nil
+}
+
+// getCoordinatorIndex returns 0 for the coordinator's session, 1 for the standby's, and otherwise -1.
+func (r *Router) getCoordinatorIndex(s *session) int {
+	return indexOfGateway(r.coordinators, s.gateway)
+}
+
+func indexOfGateway(gateways []*tagstorev1.GatewayAddress, gateway *tagstorev1.GatewayAddress) int {
+	return slices.IndexFunc(gateways, func(other *tagstorev1.GatewayAddress) bool { return other.Id == gateway.GetId() })
+}
+
+func (r *Router) listGateways() []*tagstorev1.GatewayAddress {
+	return slices.Concat(r.coordinators, r.table.GetRelays())
 }
 
 func (r *Router) findSessionByID(id SessionID) *session {
@@ -73,13 +91,12 @@ func (r *Router) isGatewayNeeded(gateway *tagstorev1.GatewayAddress) bool {
 	if gateway == nil {
 		return r.findCoordinatorSession() == nil
 	}
-	hasSameID := func(other *tagstorev1.GatewayAddress) bool { return other.GetId() == gateway.Id }
-	return hasSameID(r.coordinator) || slices.ContainsFunc(r.table.GetRelays(), hasSameID)
+	return indexOfGateway(r.listGateways(), gateway) >= 0
 }
 
 // maintainSessions opens the missing sessions. One that has ended is not replaced before the next tick.
 func (r *Router) maintainSessions() {
-	for _, gateway := range slices.Concat(r.table.GetRelays(), []*tagstorev1.GatewayAddress{r.coordinator, nil}) {
+	for _, gateway := range append(r.listGateways(), nil) {
 		if r.findSession(gateway) == nil && r.isGatewayNeeded(gateway) {
 			r.sessions = append(r.sessions, r.openSession(gateway, false))
 		}
@@ -106,23 +123,15 @@ func (r *Router) expireSessions() {
 			r.EndSession(s.id)
 		}
 	}
+	// A node may have restarted with another address.
+	gateways := r.listGateways()
 	for i, s := range r.sessions {
-		if s.hasEnded && s.gateway != nil && s.unusedTicks == 0 {
+		if index := indexOfGateway(gateways, s.gateway); s.hasEnded && index >= 0 {
 			// Attempts alternate between the two paths, unless the advertised addresses are known to work.
-			r.sessions[i] = r.openSession(r.findCurrentAddress(s.gateway), !r.hasDirectPath && !s.usesProxy)
+			r.sessions[i] = r.openSession(gateways[index], !r.hasDirectPath && !s.usesProxy)
 		}
 	}
 	r.sessions = slices.DeleteFunc(r.sessions, func(s *session) bool { return s.hasEnded })
-}
-
-// findCurrentAddress takes a gateway that is needed. A node may restart with another address.
-func (r *Router) findCurrentAddress(gateway *tagstorev1.GatewayAddress) *tagstorev1.GatewayAddress {
-	for _, current := range slices.Concat([]*tagstorev1.GatewayAddress{r.coordinator}, r.table.GetRelays()) {
-		if current.GetId() == gateway.Id {
-			return current
-		}
-	}
-	return gateway
 }
 
 // EndSession reports that the stream of a session has ended.
@@ -133,7 +142,11 @@ func (r *Router) EndSession(id SessionID) {
 	}
 	s.hasEnded, s.busyLinks = true, nil
 	r.output.Closed = append(r.output.Closed, id)
-	if s.gateway == nil && r.coordinator == nil {
+	if r.getCoordinatorIndex(s) == 0 && !r.isCoordinatorLost {
+		r.isCoordinatorLost = true
+		r.requestReport()
+	}
+	if s.gateway == nil && len(r.coordinators) == 0 {
 		// No node offers routing, so no table is to be expected.
 		r.waitTicks = maxWaitTicks
 	}
@@ -146,9 +159,9 @@ func (r *Router) Receive(id SessionID, frame *Frame) {
 	if s == nil {
 		return
 	}
-	message, isFromCoordinator := frame.message, s.gateway != nil && s.gateway.Id == r.coordinator.GetId()
-	if message.Coordinator != nil && (isFromCoordinator || s.gateway == nil && r.findCoordinatorSession() == nil) {
-		r.followCoordinator(message.Coordinator)
+	message := frame.message
+	if followed := r.findCoordinatorSession(); len(message.Coordinators) > 0 && (s == followed || s.gateway == nil && followed == nil) {
+		r.followCoordinators(message.Coordinators)
 	}
 	if s.gateway == nil {
 		r.EndSession(id)
@@ -160,6 +173,8 @@ func (r *Router) Receive(id SessionID, frame *Frame) {
 	}
 	s.isEstablished, s.missedHeartbeats, r.hasDirectPath = true, 0, r.hasDirectPath || !s.usesProxy
 	s.measureDelays(frame)
+	r.isCoordinatorLost = r.isCoordinatorLost && r.getCoordinatorIndex(s) != 0
+	isFromCoordinator := r.acceptsTables(s)
 	r.config.Executor.ObservePosition(message.Position)
 	for _, peer := range message.Joined {
 		s.links = append(s.links, &link{session: s, peerSessionID: peer.SessionId, memberID: peer.MemberId})
@@ -168,7 +183,7 @@ func (r *Router) Receive(id SessionID, frame *Frame) {
 		r.config.Executor.SetPeerCount(int(message.MemberCount) - 1)
 	}
 	if isFromCoordinator && message.Table != nil {
-		s.hasTable = true
+		s.table = message.Table
 		r.applyTable(message)
 	} else if len(message.Joined) > 0 {
 		r.updateOwnerLinks(nil)
@@ -181,15 +196,29 @@ func (r *Router) Receive(id SessionID, frame *Frame) {
 	}
 }
 
-func (r *Router) followCoordinator(gateway *tagstorev1.GatewayAddress) {
-	isNew := gateway.Id != r.coordinator.GetId()
-	if r.coordinator = gateway; isNew {
-		for _, s := range r.sessions {
-			s.hasTable = false
-		}
-		r.maintainSessions()
-		r.requestReport()
+// acceptsTables trusts the standby before the coordinator's session has timed
+// out here, since the standby acts as soon as that has happened to most members.
+func (r *Router) acceptsTables(s *session) bool {
+	index := r.getCoordinatorIndex(s)
+	if index <= 0 {
+		return index == 0
 	}
+	first := r.findSession(r.coordinators[0])
+	return r.isCoordinatorLost || first != nil && first.missedHeartbeats > 1
+}
+
+func (r *Router) followCoordinators(gateways []*tagstorev1.GatewayAddress) {
+	previous := r.coordinators
+	r.coordinators = gateways
+	if slices.EqualFunc(previous, gateways, func(a, b *tagstorev1.GatewayAddress) bool { return a.Id == b.Id }) {
+		return
+	}
+	r.isCoordinatorLost = r.isCoordinatorLost && previous[0].Id == gateways[0].Id
+	for _, s := range r.sessions {
+		s.table = nil
+	}
+	r.maintainSessions()
+	r.requestReport()
 }
 
 // measureDelays uses the four timestamps of a frame and the frame that it echoes, as NTP does.
@@ -210,14 +239,9 @@ func (r *Router) flushSession(s *session, now time.Duration) {
 	if !s.isLive() || s.gateway == nil {
 		return
 	}
-	if now >= s.nextFrameAt && (s.hasPayloads() || now >= s.heartbeatAt) {
+	if now >= s.nextFrameAt && (s.hasPayloads() || s.report != nil || now >= s.heartbeatAt) {
 		frame := r.addFrame(s, now)
-		if now >= s.heartbeatAt {
-			s.heartbeatAt = now + tagstorev1.RoutingHeartbeatInterval
-			if s.gateway.Id == r.coordinator.GetId() {
-				frame.Report = r.takeReport(s, now)
-			}
-		}
+		frame.Report, s.report, s.heartbeatAt = s.report, nil, now+tagstorev1.RoutingHeartbeatInterval
 		size := 0
 		for _, l := range s.busyLinks {
 			for _, payload := range l.takePayloads() {
@@ -233,7 +257,7 @@ func (r *Router) flushSession(s *session, now time.Duration) {
 		s.nextFrameAt = tagstorev1.GetNextEpoch(now+offset+arrivalMargin/2) - offset
 	}
 	flushAt := s.nextFrameAt
-	if !s.hasPayloads() {
+	if !s.hasPayloads() && s.report == nil {
 		flushAt = max(flushAt, s.heartbeatAt)
 	}
 	r.output.FlushAt = min(r.output.FlushAt, flushAt)

@@ -85,7 +85,7 @@ func (a *application) openRoutingStream(opening router.Opening) *routingStream {
 	s.sendToGateway(func() {
 		service := target.getRoutingService()
 		if opening.Gateway == nil {
-			s.sendGatewayFrame(&tagstorev1.GatewayFrame{Coordinator: service.broker.FindCoordinator(request)})
+			s.sendGatewayFrame(&tagstorev1.GatewayFrame{Coordinators: service.broker.FindCoordinators(request)})
 			return
 		}
 		var err error

@@ -96,7 +96,7 @@ type MemberFrame struct {
 	Batches []*RelayedBatch `protobuf:"bytes,3,rep,name=batches,proto3" json:"batches,omitempty"`
 	// The highest committed position that the member knows.
 	Position uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
-	// Sent to the coordinator, every 100 ms.
+	// Sent to both coordinators, every 100 ms.
 	Report        *MemberReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -177,7 +177,7 @@ type SessionRequest struct {
 	// Random, not 0, and the same in all sessions of a member.
 	MemberId uint64 `protobuf:"fixed64,4,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
 	// The session's gateway. Any other node proxies the stream to it. With 0, the node
-	// answers with one frame that names the coordinator, and ends the stream.
+	// answers with one frame that names the coordinators, and ends the stream.
 	GatewayId uint64 `protobuf:"fixed64,5,opt,name=gateway_id,json=gatewayId,proto3" json:"gateway_id,omitempty"`
 	// Set by that proxy. A node does not proxy such a stream again.
 	IsProxied     bool `protobuf:"varint,6,opt,name=is_proxied,json=isProxied,proto3" json:"is_proxied,omitempty"`
@@ -259,7 +259,7 @@ func (x *SessionRequest) GetIsProxied() bool {
 
 type MemberReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The member's table, until this coordinator has sent one. A new coordinator continues from it.
+	// The member's table, unless it has passed through this session. A new coordinator continues from it.
 	Table *RoutingTable `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// The number of members that should own items. The largest in the group applies.
 	OwnerCount uint32 `protobuf:"varint,2,opt,name=owner_count,json=ownerCount,proto3" json:"owner_count,omitempty"`
@@ -273,8 +273,12 @@ type MemberReport struct {
 	// The size of the commands that it has forwarded since then, and of their replies.
 	ForwardedBytes uint64 `protobuf:"varint,7,opt,name=forwarded_bytes,json=forwardedBytes,proto3" json:"forwarded_bytes,omitempty"`
 	// One element for each of its established sessions.
-	RoundTrips    []*RoundTrip     `protobuf:"bytes,8,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
-	Snapshots     []*StateSnapshot `protobuf:"bytes,9,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	RoundTrips []*RoundTrip     `protobuf:"bytes,8,rep,name=round_trips,json=roundTrips,proto3" json:"round_trips,omitempty"`
+	Snapshots  []*StateSnapshot `protobuf:"bytes,9,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// The version of the member's table.
+	TableVersion uint64 `protobuf:"varint,10,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
+	// The member follows the other coordinator. A coordinator acts only while most members follow it.
+	IsStandby     bool `protobuf:"varint,11,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +374,20 @@ func (x *MemberReport) GetSnapshots() []*StateSnapshot {
 		return x.Snapshots
 	}
 	return nil
+}
+
+func (x *MemberReport) GetTableVersion() uint64 {
+	if x != nil {
+		return x.TableVersion
+	}
+	return 0
+}
+
+func (x *MemberReport) GetIsStandby() bool {
+	if x != nil {
+		return x.IsStandby
+	}
+	return false
 }
 
 // A key is a hash of the tags of an item.
@@ -552,9 +570,9 @@ type GatewayFrame struct {
 	LeftSessionIds []uint64        `protobuf:"varint,5,rep,packed,name=left_session_ids,json=leftSessionIds,proto3" json:"left_session_ids,omitempty"`
 	// The highest position that a member has sent.
 	Position uint64 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
-	// The coordinator according to this gateway's cluster map, every 100 ms.
-	Coordinator *GatewayAddress `protobuf:"bytes,7,opt,name=coordinator,proto3" json:"coordinator,omitempty"`
-	// The remaining fields come from the coordinator. member_count is 0 unless it is new.
+	// The coordinator and its standby according to this gateway's cluster map, every 100 ms.
+	Coordinators []*GatewayAddress `protobuf:"bytes,7,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	// The remaining fields come from an acting coordinator. member_count is set every 100 ms.
 	MemberCount uint32 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// Set when it has changed.
 	Table *RoutingTable `protobuf:"bytes,9,opt,name=table,proto3" json:"table,omitempty"`
@@ -638,9 +656,9 @@ func (x *GatewayFrame) GetPosition() uint64 {
 	return 0
 }
 
-func (x *GatewayFrame) GetCoordinator() *GatewayAddress {
+func (x *GatewayFrame) GetCoordinators() []*GatewayAddress {
 	if x != nil {
-		return x.Coordinator
+		return x.Coordinators
 	}
 	return nil
 }
@@ -1318,7 +1336,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\n" +
 	"gateway_id\x18\x05 \x01(\x06R\tgatewayId\x12\x1d\n" +
 	"\n" +
-	"is_proxied\x18\x06 \x01(\bR\tisProxied\"\x9b\x03\n" +
+	"is_proxied\x18\x06 \x01(\bR\tisProxied\"\xdf\x03\n" +
 	"\fMemberReport\x12/\n" +
 	"\x05table\x18\x01 \x01(\v2\x19.tagstore.v1.RoutingTableR\x05table\x12\x1f\n" +
 	"\vowner_count\x18\x02 \x01(\rR\n" +
@@ -1331,7 +1349,11 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\x0fforwarded_bytes\x18\a \x01(\x04R\x0eforwardedBytes\x127\n" +
 	"\vround_trips\x18\b \x03(\v2\x16.tagstore.v1.RoundTripR\n" +
 	"roundTrips\x128\n" +
-	"\tsnapshots\x18\t \x03(\v2\x1a.tagstore.v1.StateSnapshotR\tsnapshots\"R\n" +
+	"\tsnapshots\x18\t \x03(\v2\x1a.tagstore.v1.StateSnapshotR\tsnapshots\x12#\n" +
+	"\rtable_version\x18\n" +
+	" \x01(\x04R\ftableVersion\x12\x1d\n" +
+	"\n" +
+	"is_standby\x18\v \x01(\bR\tisStandby\"R\n" +
 	"\vRouteSample\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\"\n" +
 	"\n" +
@@ -1344,15 +1366,15 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\rStateSnapshot\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xe1\x03\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xe3\x03\n" +
 	"\fGatewayFrame\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12*\n" +
 	"\x04echo\x18\x02 \x01(\v2\x16.tagstore.v1.FrameEchoR\x04echo\x120\n" +
 	"\x06joined\x18\x03 \x03(\v2\x18.tagstore.v1.PeerSessionR\x06joined\x123\n" +
 	"\abatches\x18\x04 \x03(\v2\x19.tagstore.v1.RelayedBatchR\abatches\x12(\n" +
 	"\x10left_session_ids\x18\x05 \x03(\x04R\x0eleftSessionIds\x12\x1a\n" +
-	"\bposition\x18\x06 \x01(\x04R\bposition\x12=\n" +
-	"\vcoordinator\x18\a \x01(\v2\x1b.tagstore.v1.GatewayAddressR\vcoordinator\x12!\n" +
+	"\bposition\x18\x06 \x01(\x04R\bposition\x12?\n" +
+	"\fcoordinators\x18\a \x03(\v2\x1b.tagstore.v1.GatewayAddressR\fcoordinators\x12!\n" +
 	"\fmember_count\x18\b \x01(\rR\vmemberCount\x12/\n" +
 	"\x05table\x18\t \x01(\v2\x19.tagstore.v1.RoutingTableR\x05table\x12\x12\n" +
 	"\x04rank\x18\n" +
@@ -1472,7 +1494,7 @@ var file_tagstore_v1_routing_proto_depIdxs = []int32{
 	8,  // 7: tagstore.v1.GatewayFrame.echo:type_name -> tagstore.v1.FrameEcho
 	9,  // 8: tagstore.v1.GatewayFrame.joined:type_name -> tagstore.v1.PeerSession
 	12, // 9: tagstore.v1.GatewayFrame.batches:type_name -> tagstore.v1.RelayedBatch
-	10, // 10: tagstore.v1.GatewayFrame.coordinator:type_name -> tagstore.v1.GatewayAddress
+	10, // 10: tagstore.v1.GatewayFrame.coordinators:type_name -> tagstore.v1.GatewayAddress
 	11, // 11: tagstore.v1.GatewayFrame.table:type_name -> tagstore.v1.RoutingTable
 	6,  // 12: tagstore.v1.GatewayFrame.snapshots:type_name -> tagstore.v1.StateSnapshot
 	10, // 13: tagstore.v1.RoutingTable.relays:type_name -> tagstore.v1.GatewayAddress

@@ -27,8 +27,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // Routing connects the processes that run the same decider, the members of a group.
-// One gateway, the group's coordinator, assigns route items to owners, and a few
-// gateways relay commands to them. All of this state is advisory and in memory.
+// One gateway, the group's coordinator, assigns route items to owners, and a second is its
+// standby. A few gateways relay commands. All of this state is advisory and in memory.
 type RoutingClient interface {
 	// Attach opens a session. Each side sends a frame every 100 ms, and at most one per
 	// 5 ms. A batch is lost only if the session of its sender or recipient ends.
@@ -61,8 +61,8 @@ type Routing_AttachClient = grpc.BidiStreamingClient[MemberFrame, GatewayFrame]
 // for forward compatibility.
 //
 // Routing connects the processes that run the same decider, the members of a group.
-// One gateway, the group's coordinator, assigns route items to owners, and a few
-// gateways relay commands to them. All of this state is advisory and in memory.
+// One gateway, the group's coordinator, assigns route items to owners, and a second is its
+// standby. A few gateways relay commands. All of this state is advisory and in memory.
 type RoutingServer interface {
 	// Attach opens a session. Each side sends a frame every 100 ms, and at most one per
 	// 5 ms. A batch is lost only if the session of its sender or recipient ends.

@@ -2,9 +2,9 @@
 // without goroutines, clocks or sockets. For each group it relays batches between
 // the members' sessions and, if it is the group's coordinator, maintains the routing table.
 //
-// Every gateway derives the coordinator from the cluster map. While their maps differ,
-// a group may have two coordinators and an item two owners. That costs time only:
-// the store checks every append.
+// Every gateway derives the coordinator and its standby from the cluster map. While the
+// maps differ, or members disagree on whom they can reach, both may act and an item may
+// have two owners. That costs time only: the store checks every append.
 package broker
 
 import (
@@ -56,9 +56,9 @@ type group struct {
 	// sessions is sorted by ID.
 	sessions []*Session
 	position uint64
-	// coordinatorAddress is nil without gateways. coordinator is set only if that is this gateway.
-	coordinatorAddress *tagstorev1.GatewayAddress
-	coordinator        *coordinator
+	// coordinator is set only if this gateway is one of coordinators.
+	coordinators []*tagstorev1.GatewayAddress
+	coordinator  *coordinator
 }
 
 // New returns the broker of the gateway with id.
@@ -84,9 +84,9 @@ func indexOfGateway(gateways []*tagstorev1.GatewayAddress, id uint64) int {
 	return slices.IndexFunc(gateways, func(gateway *tagstorev1.GatewayAddress) bool { return gateway.Id == id })
 }
 
-// FindCoordinator returns the coordinator of the group of request, or nil if there is no gateway.
-func (b *Broker) FindCoordinator(request *tagstorev1.SessionRequest) *tagstorev1.GatewayAddress {
-	return b.chooseCoordinator(getSeed(request))
+// FindCoordinators returns the coordinator of the group of request and its standby, as far as there are gateways.
+func (b *Broker) FindCoordinators(request *tagstorev1.SessionRequest) []*tagstorev1.GatewayAddress {
+	return b.chooseCoordinators(getSeed(request))
 }
 
 func getSeed(request *tagstorev1.SessionRequest) string {
@@ -98,17 +98,15 @@ func rankGateway(seed string, gateway *tagstorev1.GatewayAddress) uint64 {
 	return xxhash.Sum64String(seed + strconv.FormatUint(gateway.Id, 16))
 }
 
-func (b *Broker) chooseCoordinator(seed string) *tagstorev1.GatewayAddress {
-	if len(b.gateways) == 0 {
-		return nil
-	}
-	return slices.MaxFunc(b.gateways, func(first, second *tagstorev1.GatewayAddress) int {
-		return cmp.Compare(rankGateway(seed, first), rankGateway(seed, second))
+func (b *Broker) chooseCoordinators(seed string) []*tagstorev1.GatewayAddress {
+	ranked := slices.SortedFunc(slices.Values(b.gateways), func(first, second *tagstorev1.GatewayAddress) int {
+		return cmp.Compare(rankGateway(seed, second), rankGateway(seed, first))
 	})
+	return ranked[:min(len(ranked), 2)]
 }
 
 func (b *Broker) updateCoordinator(g *group) {
-	if g.coordinatorAddress = b.chooseCoordinator(g.seed); g.coordinatorAddress.GetId() != b.id {
+	if g.coordinators = b.chooseCoordinators(g.seed); indexOfGateway(g.coordinators, b.id) < 0 {
 		g.dropCoordinator()
 	}
 }
@@ -150,7 +148,7 @@ func (b *Broker) Open(request *tagstorev1.SessionRequest, credentials string, no
 	s := &Session{id: b.lastSessionID, memberID: request.MemberId, group: g, notify: notify}
 	peers := slices.Clone(g.sessions)
 	g.sessions = append(g.sessions, s)
-	s.editFrame().Coordinator = g.coordinatorAddress
+	s.editFrame().Coordinators = g.coordinators
 	for _, peer := range peers {
 		if peer.memberID == s.memberID {
 			b.Close(peer, errReplaced)
@@ -197,7 +195,7 @@ func (b *Broker) Receive(s *Session, frame *tagstorev1.MemberFrame, now time.Dur
 	for _, batch := range frame.Batches {
 		b.relayBatch(s, batch)
 	}
-	if frame.Report == nil || s.err != nil || g.coordinatorAddress.GetId() != b.id {
+	if frame.Report == nil || s.err != nil || indexOfGateway(g.coordinators, b.id) < 0 {
 		return
 	}
 	if err := validateReport(frame.Report); err != nil {
@@ -214,7 +212,7 @@ func (b *Broker) Receive(s *Session, frame *tagstorev1.MemberFrame, now time.Dur
 func (b *Broker) Tick() {
 	for _, g := range slices.Clone(b.groups) {
 		for _, s := range slices.Clone(g.sessions) {
-			s.editFrame().Coordinator = g.coordinatorAddress
+			s.editFrame().Coordinators = g.coordinators
 			if s.missedHeartbeats++; s.missedHeartbeats > tagstorev1.MaxMissedHeartbeats {
 				b.Close(s, errUnresponsive)
 			}

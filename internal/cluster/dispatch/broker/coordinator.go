@@ -17,15 +17,18 @@ const (
 	maxRoundTripCount = 4 * tagstorev1.MaxRelayCount
 )
 
-// coordinator maintains the routing table of one group. A change of coordinator moves
-// no item, because the members bring their table along.
+// coordinator maintains the routing table of one group. A change of coordinator moves no item, because
+// the members bring their table along. A standby gets the same reports, so it knows the members, the load
+// and the snapshots when an owner is lost together with the coordinator.
 type coordinator struct {
 	broker *Broker
 	// members is in the order of their first reports.
 	members []*member
 	// table is immutable, since frames share it.
 	table *tagstorev1.RoutingTable
-	// remainingAdoptionTicks suspends changes of the table.
+	// confirmedVersion is the latest version that a member is known to have.
+	confirmedVersion uint64
+	// remainingAdoptionTicks suspends changes of the table while one of its owners is not a member.
 	remainingAdoptionTicks int
 	// load is nil until the group has a command.
 	load      *routeLoad
@@ -36,14 +39,14 @@ type coordinator struct {
 type member struct {
 	session *Session
 	// rank is the lowest number that no other member had when this one joined.
-	rank            uint32
-	ownerCount      int
-	isLeaving       bool
-	appendAddress   string
-	roundTrips      []*tagstorev1.RoundTrip
-	missedReports   int
-	hasReachedRelay bool
-	latency         latencyMonitor
+	rank                 uint32
+	ownerCount           int
+	isLeaving, isStandby bool
+	appendAddress        string
+	roundTrips           []*tagstorev1.RoundTrip
+	missedReports        int
+	hasReachedRelay      bool
+	latency              latencyMonitor
 }
 
 func newCoordinator(b *Broker, seed string) *coordinator {
@@ -78,22 +81,23 @@ func validateReport(report *tagstorev1.MemberReport) error {
 }
 
 func (c *coordinator) handleReport(s *Session, report *tagstorev1.MemberReport) {
-	if table := report.Table; table.GetVersion() > c.table.Version {
-		c.remainingAdoptionTicks = adoptionTicks
-		// The addresses of the relays come from the cluster map, never from a member.
-		adopted := &tagstorev1.RoutingTable{Version: table.Version, Owners: table.Owners, Slots: table.Slots, IsRouting: table.IsRouting}
-		adopted.Relays, adopted.ActiveRelayCount = c.relays.adoptRelays(c.broker.gateways, table)
-		c.publishTable(adopted)
-	}
+	wasActing := c.isActing()
 	index := slices.IndexFunc(c.members, func(m *member) bool { return m.session == s })
 	isNew := index < 0
 	if isNew {
 		index, c.members = len(c.members), append(c.members, &member{session: s, rank: c.findFreeRank()})
 	}
+	// A coordinator that was cut off has dismissed all owners meanwhile, in versions that reached nobody.
+	version := report.Table.GetVersion()
+	if version > c.table.Version || isNew && 0 < version && c.confirmedVersion <= version && c.confirmedVersion < c.table.Version {
+		c.adoptTable(report.Table)
+	} else if report.Table == nil {
+		c.confirmedVersion = max(c.confirmedVersion, min(report.TableVersion, c.table.Version))
+	}
 	m := c.members[index]
 	startsLeaving := report.IsLeaving && !m.isLeaving
 	m.ownerCount, m.isLeaving, m.appendAddress = int(min(report.OwnerCount, tagstorev1.SlotCount)), report.IsLeaving, report.AppendAddress
-	m.roundTrips, m.missedReports = report.RoundTrips, 0
+	m.roundTrips, m.missedReports, m.isStandby = report.RoundTrips, 0, report.IsStandby
 	isNewCandidate := !m.hasReachedRelay && c.getBestRoundTrip(m) != unreachable
 	m.hasReachedRelay = m.hasReachedRelay || isNewCandidate
 	if len(report.Samples) > 0 {
@@ -106,12 +110,45 @@ func (c *coordinator) handleReport(s *Session, report *tagstorev1.MemberReport) 
 	for _, snapshot := range report.Snapshots {
 		c.snapshots.addSnapshot(snapshot)
 	}
-	if startsLeaving || len(c.table.Owners) == 0 || isNewCandidate && len(c.table.Owners) < m.ownerCount {
+	if !c.isActing() {
+		return
+	}
+	if !wasActing || startsLeaving || len(c.table.Owners) == 0 || isNewCandidate && len(c.table.Owners) < m.ownerCount {
 		c.updateTable(false)
 	}
-	if isNew || report.Table != nil {
+	if isNew || report.Table != nil || report.TableVersion != c.table.Version {
 		c.sendTable(m)
 	}
+}
+
+// isActing reports whether most members follow this coordinator.
+func (c *coordinator) isActing() bool {
+	followerCount := 0
+	for _, m := range c.members {
+		if !m.isStandby {
+			followerCount++
+		}
+	}
+	return 2*followerCount > len(c.members)
+}
+
+// adoptTable takes the addresses of the relays from the cluster map, never from a member.
+func (c *coordinator) adoptTable(table *tagstorev1.RoutingTable) {
+	adopted := &tagstorev1.RoutingTable{Version: max(table.Version, c.table.Version+1), Owners: table.Owners, Slots: table.Slots, IsRouting: table.IsRouting}
+	for index, relay := range table.Relays {
+		if gateway := c.broker.FindGateway(relay.Id); gateway != nil {
+			if adopted.Relays = append(adopted.Relays, gateway); index < int(table.ActiveRelayCount) {
+				adopted.ActiveRelayCount++
+			}
+		}
+	}
+	c.table, c.confirmedVersion, c.remainingAdoptionTicks = adopted, adopted.Version, adoptionTicks
+}
+
+func (c *coordinator) hasAllOwners() bool {
+	return !slices.ContainsFunc(c.table.Owners, func(id uint64) bool {
+		return !slices.ContainsFunc(c.members, func(m *member) bool { return m.session.memberID == id })
+	})
 }
 
 func (c *coordinator) findFreeRank() uint32 {
@@ -144,9 +181,10 @@ func (c *coordinator) handleTick() {
 		shouldMoveSlots = c.load.handleTick(c.table)
 	}
 	c.remainingAdoptionTicks = max(c.remainingAdoptionTicks-1, 0)
-	c.updateTable(shouldMoveSlots)
-	for _, m := range c.members {
-		m.session.editFrame().MemberCount = uint32(len(c.members))
+	if c.updateTable(shouldMoveSlots); c.isActing() {
+		for _, m := range c.members {
+			m.session.editFrame().MemberCount = uint32(len(c.members))
+		}
 	}
 }
 
@@ -208,7 +246,10 @@ func (c *coordinator) chooseOwners() []uint64 {
 
 // updateTable publishes a new version if anything has to change.
 func (c *coordinator) updateTable(shouldMoveSlots bool) {
-	if c.remainingAdoptionTicks > 0 {
+	if c.remainingAdoptionTicks > 0 && c.hasAllOwners() {
+		c.remainingAdoptionTicks = 0
+	}
+	if c.remainingAdoptionTicks > 0 || !c.isActing() {
 		return
 	}
 	next := &tagstorev1.RoutingTable{Version: c.table.Version + 1, Owners: c.chooseOwners(), Slots: c.table.Slots, IsRouting: c.table.IsRouting}

@@ -39,8 +39,8 @@ func TestJoiningMembersNeverRunAHotItem(t *testing.T) {
 
 func TestBusyStreamsSendOncePerEpochAndPauseOncePerDirection(t *testing.T) {
 	n, _ := startHotTag(t)
-	// Each member has one busy stream at 200 frames/s each way, and up to two with heartbeats only.
-	require.LessOrEqual(t, n.frameCount, 6*2*(200+2*10))
+	// Each member has one busy stream at 200 frames/s each way, and up to three with heartbeats only.
+	require.LessOrEqual(t, n.frameCount, 6*2*(200+3*10))
 	// Each direction takes two hops, on average half an epoch at the sender, and the arrival margin.
 	const forwardedLatency = commitDuration + 2*(2*oneWayDelay+2500*time.Microsecond+2*time.Millisecond)
 	require.Less(t, n.totalLatency/time.Duration(n.answerCount), (5*forwardedLatency+commitDuration)/6)
@@ -97,6 +97,31 @@ func TestAnyLostGatewayMovesNoItem(t *testing.T) {
 		n.removeMember(owner)
 		n.run(time.Second)
 		require.Contains(t, n.getOwner("hot").snapshots, buildItems("hot")[0].Key)
+	}
+}
+
+func TestOwnerThatIsLostWithAnyGatewayIsReplacedFromASnapshot(t *testing.T) {
+	for _, lost := range []int{0, 1, 2, 3, 4} {
+		n, owner := startHotTag(t)
+		owner.isPaused, n.gateways[lost].isPaused = true, true
+		n.run(2 * time.Second)
+		require.Contains(t, n.getOwner("hot").snapshots, buildItems("hot")[0].Key)
+		require.Less(t, n.maxLatency, 700*time.Millisecond)
+	}
+}
+
+func TestGatewayThatResumesMovesNoItem(t *testing.T) {
+	for index := range 5 {
+		for _, pause := range []time.Duration{450 * time.Millisecond, 2 * time.Second} {
+			n, owner := startHotTag(t)
+			slots := owner.table.Slots
+			n.gateways[index].isPaused = true
+			n.run(pause)
+			n.gateways[index].isPaused = false
+			n.run(2 * time.Second)
+			require.Same(t, owner, n.getOwner("hot"), "gateway %d after %v", index, pause)
+			require.True(t, slices.Equal(slots, owner.table.Slots), "gateway %d after %v", index, pause)
+		}
 	}
 }
 

@@ -212,7 +212,7 @@ func (n *network) stepGatewaySide(m *member, s *stream) {
 	}
 	for _, frame := range takeDue(&s.upward, n.now) {
 		if frame.GetRequest() != nil && frame.Request.GatewayId == 0 {
-			reply := &tagstorev1.GatewayFrame{Coordinator: g.broker.FindCoordinator(frame.Request)}
+			reply := &tagstorev1.GatewayFrame{Coordinators: g.broker.FindCoordinators(frame.Request)}
 			s.downward = append(s.downward, delayed[*tagstorev1.GatewayFrame]{reply, n.getArrivalTime(m, s)})
 		} else {
 			n.deliverUpward(s, frame)

@@ -55,12 +55,6 @@ func (r *relayChooser) handleTick(relays []*tagstorev1.GatewayAddress, members [
 	}
 }
 
-// adoptRelays continues from the table of another coordinator.
-func (r *relayChooser) adoptRelays(gateways []*tagstorev1.GatewayAddress, table *tagstorev1.RoutingTable) ([]*tagstorev1.GatewayAddress, uint32) {
-	r.byteRate = max(float64(table.ActiveRelayCount)-0.5, 0) * relayByteRate
-	return r.chooseRelays(gateways, table, nil)
-}
-
 // chooseRelays returns the active relays, followed by one standby if a gateway is left.
 // Members that lose a relay move to another at once, without the coordinator.
 func (r *relayChooser) chooseRelays(
