@@ -17,6 +17,13 @@ import (
 //   - Neither a release nor a user of a lock waits for the reply to an append, which may itself
 //     be waiting for a lock. The sequencer orders the release behind the last append.
 
+// Two decisions with minWideLockCount locks nearly always share one, and each would take the
+// other's unused locks again and again. So they first queue for a lock that matches no event.
+const minWideLockCount = 64
+
+// wideLockName precedes the names of items.
+var wideLockName = dcb.LockName{Type: "\x00wide"}
+
 // lockPolicy selects the items that an attempt locks.
 type lockPolicy uint8
 
@@ -136,21 +143,42 @@ func (e *Executor) chooseLocks(d *decision) {
 			}
 		}
 	}
+	if len(d.locks) >= minWideLockCount {
+		if d.lockPolicy != lockAll {
+			// A second attempt would cost all other writers as much again.
+			d.lockPolicy = lockAll
+			e.chooseLocks(d)
+			return
+		}
+		d.locks = append(d.locks, d.chain.openLock(wideLockName))
+	}
 	if len(d.locks) > 1 {
 		slices.SortFunc(d.locks, func(a, b *lock) int { return a.name.Compare(b.name) })
 		d.locks = slices.Compact(d.locks)
 	}
+	transientCount := 0
 	for _, l := range d.locks {
-		l.interestCount++
+		if l.interestCount++; !l.isKept {
+			transientCount++
+		}
+	}
+	for _, l := range d.locks {
+		// The sequencer does not see that a member waits for a handoff, so it cannot resolve a cycle through two locks.
+		l.needsCommittedNote = l.needsCommittedNote || transientCount > 1 || d.lockPolicy == lockAll
 	}
 }
 
-func (e *Executor) addLock(d *decision, in *input, name dcb.LockName) {
-	l := d.chain.locks[name]
+func (c *chain) openLock(name dcb.LockName) *lock {
+	l := c.locks[name]
 	if l == nil {
-		l = &lock{name: name, chain: d.chain}
-		d.chain.locks[name] = l
+		l = &lock{name: name, chain: c}
+		c.locks[name] = l
 	}
+	return l
+}
+
+func (e *Executor) addLock(d *decision, in *input, name dcb.LockName) {
+	l := d.chain.openLock(name)
 	if !slices.Contains(l.entries, in.entry) {
 		l.entries = append(l.entries, in.entry)
 		in.entry.pinCount++
@@ -159,7 +187,7 @@ func (e *Executor) addLock(d *decision, in *input, name dcb.LockName) {
 	if !l.isKept && in.entry == d.route && d.chain == &e.chains[0] && (d.command.IsOwned || !e.hasPeers) {
 		l.isKept, e.locker.kept = true, append(e.locker.kept, l)
 	}
-	l.wasUsed, l.needsCommittedNote = true, l.needsCommittedNote || d.lockPolicy == lockAll
+	l.wasUsed = true
 	in.lock, d.locks = l, append(d.locks, l)
 }
 
@@ -178,7 +206,7 @@ func (e *Executor) acquireLocks(d *decision) {
 	// Requesting the later locks now saves a wide decision a round trip for each. Those that
 	// other decisions need too are probably contended, and would be lost before their use.
 	for _, l := range d.locks[d.usedLockCount:] {
-		if l.state == lockIdle && (l == next || l.interestCount == 1) {
+		if l.state == lockIdle && (l == next || next.name != wideLockName && (l.interestCount == 1 || d.locks[0].name == wideLockName)) {
 			e.requestLock(l)
 		}
 	}
@@ -224,11 +252,15 @@ func (e *Executor) restartAfterConflict(d *decision) {
 }
 
 func (e *Executor) requestLock(l *lock) {
-	request := dcb.LockRequest{ChainID: l.chain.id, Name: l.name, After: l.entries[0].position, NoteFormat: e.config.CodeHash, ReturnMissedEvents: !e.startCatchUp(l)}
+	request := dcb.LockRequest{ChainID: l.chain.id, Name: l.name, NoteFormat: e.config.CodeHash, ReturnMissedEvents: !e.startCatchUp(l)}
 	request.AcceptsHandoff = !l.needsCommittedNote && e.now >= e.locker.declinesHandoffsUntil && !e.config.DisableHandoffs && !e.config.DisableChains
+	// The items of a wide decision share their reads.
+	request.ReturnMissedEvents = request.ReturnMissedEvents && l.chain.locks[wideLockName] == nil
 	hasAllTypes := l.name.Tag == ""
-	for _, item := range l.entries {
-		request.After, request.Types = min(request.After, item.position), append(request.Types, item.Fold.Types...)
+	for i, item := range l.entries {
+		if request.Types = append(request.Types, item.Fold.Types...); i == 0 || item.position < request.After {
+			request.After = item.position
+		}
 		hasAllTypes = hasAllTypes || len(item.Fold.Types) == 0
 		// They would include the chain's own events in flight, or far more than those of an item with further tags.
 		request.ReturnMissedEvents = request.ReturnMissedEvents && len(item.tentative) == 0 && len(item.Tags) <= 1

@@ -72,7 +72,7 @@ func (e *Executor) findRecord(data []byte, item Item) (version, bool) {
 
 // encodeNote returns the states of the entries of l just after m, whose condition covers them.
 func (e *Executor) encodeNote(l *lock, m *Append) (note []byte) {
-	if !l.entries[0].Fold.IsPortable {
+	if len(l.entries) > 0 && !l.entries[0].Fold.IsPortable {
 		e.recordProbe(ProbeUnportableFold)
 	}
 	if l.acquisition.Request.NoteFormat == 0 || m.isCut {
