@@ -201,6 +201,11 @@ func (m *Append) applyReply(e *Executor) {
 	case m.hasCommitted():
 		answer := newCommitAnswer(Committed, m.Result.FirstPosition, m.Result.LastPosition)
 		answer.Result, answer.EncodedResult = m.result, m.request.Receipt.Result
+		for i := range m.effects {
+			if !m.effects[i].isWrite() {
+				answer.UnwrittenItems |= 1 << i
+			}
+		}
 		e.finishDecision(d, answer)
 	default:
 		e.handleFailure(m, hadSuccessors)

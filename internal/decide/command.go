@@ -114,6 +114,8 @@ type Answer struct {
 	DecidedAt      uint64
 	EventCount     int
 	ExecutionCount int
+	// Bit i of UnwrittenItems is set if the command committed, and is known not to have written item i.
+	UnwrittenItems uint64
 }
 
 // Verdict classifies an Answer.

@@ -188,6 +188,7 @@ func (d *Driver) flush(now time.Duration) time.Duration {
 		if command.IsForwarded {
 			d.group.router.HandleAnswer(command)
 		} else {
+			d.group.router.RecordAnswer(command)
 			d.deliverAnswer(command)
 		}
 	}

@@ -88,7 +88,7 @@ func (d Decoder) decodeReply(message *tagstorev1.RoutedReply) receivedReply {
 	switch message.Kind {
 	case tagstorev1.ReplyKind_REPLY_KIND_COMMITTED, tagstorev1.ReplyKind_REPLY_KIND_REFUSED:
 		if answer.Verdict = decide.Refused; message.Kind == tagstorev1.ReplyKind_REPLY_KIND_COMMITTED {
-			answer.Verdict = decide.Committed
+			answer.Verdict, answer.UnwrittenItems = decide.Committed, message.UnwrittenItems
 		}
 		var err error
 		answer.Result, err = d.DecodeResult(message.Result)

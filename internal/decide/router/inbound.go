@@ -88,7 +88,7 @@ func (r *Router) HandleAnswer(command *decide.Command) {
 	answer, reply := &command.Answer, &r.encoder.reply
 	*reply = tagstorev1.RoutedReply{
 		Id: call.id, DecidedAt: answer.DecidedAt, EventCount: uint32(answer.EventCount), ExecutionCount: uint32(answer.ExecutionCount),
-		MayHaveCommitted: command.MayHaveCommitted || answer.EventCount > 0,
+		MayHaveCommitted: command.MayHaveCommitted || answer.EventCount > 0, UnwrittenItems: answer.UnwrittenItems,
 	}
 	r.describeAnswer(answer, reply)
 	r.encoder.enqueueReply(call.origin)

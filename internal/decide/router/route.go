@@ -18,7 +18,10 @@ const (
 	hotCount = 32
 	// Two folds are equally common if their command counts differ by at most one part in occurrenceDivisor.
 	occurrenceDivisor = 16
-	noItem            = -1
+	// A fold is read-only after minCommitCount commits, if under one in readOnlyDivisor wrote to it.
+	minCommitCount  = 32
+	readOnlyDivisor = 1024
+	noItem          = -1
 )
 
 // routeChooser estimates how often items occur in this process's commands.
@@ -42,9 +45,15 @@ func (c *routeChooser) getCount(key uint64) uint64 {
 type foldFrequency struct {
 	// commandCount is the number of commands with an item of the fold, and lastCommand the latest of them.
 	commandCount, lastCommand int
+	// commitCount is the number of its items in commands that committed, and writeCount that of those that they wrote.
+	commitCount, writeCount int
 	// score sums the counts of the fold's items, so it grows with the
 	// probability that two commands collide on one of them.
 	score uint64
+}
+
+func (f *foldFrequency) isReadOnly() bool {
+	return f.commitCount >= minCommitCount && f.writeCount*readOnlyDivisor < f.commitCount
 }
 
 func (f *foldFrequency) isEquallyCommon(other *foldFrequency) bool {
@@ -52,10 +61,13 @@ func (f *foldFrequency) isEquallyCommon(other *foldFrequency) bool {
 	return max(difference, -difference) <= max(f.commandCount, other.commandCount)/occurrenceDivisor
 }
 
-// hasPriorityOver prefers the fold that more commands have, and then the more contended
-// one. Routing some commands by an optional item, however hot, would make its
-// owner write the items that the remaining commands are routed by.
+// hasPriorityOver prefers a fold that is written, since every process can cache the others, then
+// the one that more commands have, and then the more contended one. Routing some commands by an optional
+// item, however hot, would make its owner write the items that the remaining commands are routed by.
 func (f *foldFrequency) hasPriorityOver(other *foldFrequency) bool {
+	if f.isReadOnly() != other.isReadOnly() {
+		return other.isReadOnly()
+	}
 	if !f.isEquallyCommon(other) {
 		return f.commandCount > other.commandCount
 	}
@@ -93,8 +105,11 @@ func (c *routeChooser) chooseRoute(items []decide.Item) (routeIndex, linkedIndex
 	// The search starts at a changing index, so that every pair is sampled.
 	for offset := range items {
 		i := (offset + c.commandCount) % len(items)
-		if item := items[i]; item.Key != items[routeIndex].Key && c.getCount(item.Key) > hotCount &&
-			c.findFold(item.Fold).isEquallyCommon(routeFold) && !item.IsSubsetOf(items[routeIndex]) {
+		item := items[i]
+		if item.Key == items[routeIndex].Key || c.getCount(item.Key) <= hotCount || item.IsSubsetOf(items[routeIndex]) {
+			continue
+		}
+		if fold := c.findFold(item.Fold); fold.isEquallyCommon(routeFold) && !fold.isReadOnly() {
 			return routeIndex, i
 		}
 	}
@@ -132,6 +147,21 @@ func (c *routeChooser) halveCounts() {
 	}
 	maps.DeleteFunc(c.folds, func(_ *decide.Fold, fold *foldFrequency) bool {
 		fold.commandCount, fold.score = fold.commandCount/2, fold.score/2
+		if fold.commitCount >= 2*readOnlyDivisor {
+			fold.commitCount, fold.writeCount = fold.commitCount/2, fold.writeCount/2
+		}
 		return fold.commandCount == 0
 	})
+}
+
+// RecordAnswer takes a command of Submit that the executor has answered, and learns which folds are written.
+func (r *Router) RecordAnswer(command *decide.Command) {
+	if command.Answer.Verdict != decide.Committed || len(r.routes.folds) < 2 {
+		return
+	}
+	for i, item := range command.Items[:min(len(command.Items), 64)] {
+		fold := r.routes.findFold(item.Fold)
+		fold.commitCount++
+		fold.writeCount += int(^command.Answer.UnwrittenItems >> i & 1)
+	}
 }

@@ -352,3 +352,22 @@ func TestUniqueItemNeverPassesForAHotOne(t *testing.T) {
 		require.Zero(t, route)
 	}
 }
+
+func TestItemThatEveryCommandOnlyReadsStopsBeingTheRoute(t *testing.T) {
+	origin, owner, settings := newFixture(t), newFixture(t), &decide.Fold{CodeHash: 2}
+	var routes []int
+	for index := range 2 * minCommitCount {
+		items := append([]decide.Item{decide.NewItem(settings, []string{"settings"})}, newItems(fmt.Sprint("show", index))...)
+		command := &decide.Command{Value: "command", Items: items, Key: "key", Call: t.Context()}
+		origin.Submit(command)
+		routes = append(routes, command.RouteIndex)
+		routed := newRoutedCommand()
+		routed.Id = origin.takeSent().Commands[0].Id
+		owner.receiveBatch(&tagstorev1.CommandBatch{Commands: []*tagstorev1.RoutedCommand{routed}})
+		run := owner.executor.submitted[index]
+		run.Answer = decide.Answer{Verdict: decide.Committed, Result: "ok", EventCount: 1, UnwrittenItems: 1}
+		owner.HandleAnswer(run)
+		origin.receiveBatch(owner.takeSent())
+	}
+	require.Equal(t, []int{0, 1}, slices.Compact(routes))
+}

@@ -1199,8 +1199,10 @@ type RoutedReply struct {
 	// With REPLY_KIND_TOKEN_OUTDATED.
 	FencePosition uint64 `protobuf:"varint,11,opt,name=fence_position,json=fencePosition,proto3" json:"fence_position,omitempty"`
 	FenceLogIndex uint64 `protobuf:"varint,12,opt,name=fence_log_index,json=fenceLogIndex,proto3" json:"fence_log_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With REPLY_KIND_COMMITTED: bit i is set if no event matched item i.
+	UnwrittenItems uint64 `protobuf:"varint,13,opt,name=unwritten_items,json=unwrittenItems,proto3" json:"unwritten_items,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RoutedReply) Reset() {
@@ -1317,6 +1319,13 @@ func (x *RoutedReply) GetFenceLogIndex() uint64 {
 	return 0
 }
 
+func (x *RoutedReply) GetUnwrittenItems() uint64 {
+	if x != nil {
+		return x.UnwrittenItems
+	}
+	return 0
+}
+
 var File_tagstore_v1_routing_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_routing_proto_rawDesc = "" +
@@ -1421,7 +1430,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"routeIndex\x12#\n" +
 	"\rtable_version\x18\v \x01(\x04R\ftableVersion\x12\x1d\n" +
 	"\n" +
-	"folds_hash\x18\f \x01(\x06R\tfoldsHash\"\xd3\x03\n" +
+	"folds_hash\x18\f \x01(\x06R\tfoldsHash\"\xfc\x03\n" +
 	"\vRoutedReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.tagstore.v1.ReplyKindR\x04kind\x12\x1b\n" +
@@ -1438,7 +1447,8 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\x17retry_after_nanoseconds\x18\n" +
 	" \x01(\x03R\x15retryAfterNanoseconds\x12%\n" +
 	"\x0efence_position\x18\v \x01(\x04R\rfencePosition\x12&\n" +
-	"\x0ffence_log_index\x18\f \x01(\x04R\rfenceLogIndexB\t\n" +
+	"\x0ffence_log_index\x18\f \x01(\x04R\rfenceLogIndex\x12'\n" +
+	"\x0funwritten_items\x18\r \x01(\x04R\x0eunwrittenItemsB\t\n" +
 	"\a_result*\xc3\x01\n" +
 	"\tReplyKind\x12\x1a\n" +
 	"\x16REPLY_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +

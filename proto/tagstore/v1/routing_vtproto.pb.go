@@ -1045,6 +1045,11 @@ func (m *RoutedReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnwrittenItems != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnwrittenItems))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.FenceLogIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceLogIndex))
 		i--
@@ -1562,6 +1567,9 @@ func (m *RoutedReply) SizeVT() (n int) {
 	}
 	if m.FenceLogIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceLogIndex))
+	}
+	if m.UnwrittenItems != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnwrittenItems))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4309,6 +4317,25 @@ func (m *RoutedReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FenceLogIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnwrittenItems", wireType)
+			}
+			m.UnwrittenItems = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnwrittenItems |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
