@@ -61,27 +61,35 @@ func (r *Replica) addRepair(p *partition, position uint64) {
 	}
 }
 
-// repairRecord restores a damaged record at its address, which repairs it for every
-// partition that shares it.
-func (r *Replica) repairRecord(p *partition, record protocol.CommittedRecord) {
-	slot, found := p.searchRepairs(record.Commit.Position)
-	if !found {
-		return
+// repairRecords restores the damaged ones among records at their addresses, which repairs
+// them for every partition that shares them. The log syncs once per segment, not per record.
+func (r *Replica) repairRecords(p *partition, records []protocol.CommittedRecord) {
+	var entries []recordlog.Entry
+	var positions []uint64
+	for _, record := range records {
+		slot, found := p.searchRepairs(record.Commit.Position)
+		if !found {
+			continue
+		}
+		damaged := p.repairs[slot]
+		if int(damaged.Length) != len(record.Record) {
+			r.stopDivergentNode("the record at position %d has %d bytes here and %d on a peer", damaged.Position, damaged.Length, len(record.Record))
+			return
+		}
+		address, _ := getLocation(damaged).getEntry()
+		prefix := encodeAttempt(record.Commit.Attempt)
+		entries = append(entries, recordlog.Entry{Address: address, Kind: kindRecord, Payload: slices.Concat(prefix[:], record.Record)})
+		positions = append(positions, damaged.Position)
 	}
-	damaged := p.repairs[slot]
-	if int(damaged.Length) != len(record.Record) {
-		r.stopDivergentNode("the record at position %d has %d bytes here and %d on a peer", damaged.Position, damaged.Length, len(record.Record))
-		return
-	}
-	address, _ := getLocation(damaged).getEntry()
-	prefix := encodeAttempt(record.Commit.Attempt)
-	switch err := r.log.Repair(address, kindRecord, prefix[:], record.Record); {
-	case err == nil:
+	repairedCount, err := r.log.Repair(entries...)
+	for _, position := range positions[:repairedCount] {
 		r.env.Probe("replica.record_repaired")
-		p.repairs, p.repairFailure = slices.Delete(p.repairs, slot, slot+1), deviceFailure{}
-	case errors.Is(err, recordlog.ErrDamaged) || errors.Is(err, durablefs.ErrReadFailed):
+		p.repairs = slices.DeleteFunc(p.repairs, func(record index.RecordLocation) bool { return record.Position == position })
+		p.repairFailure = deviceFailure{}
+	}
+	if errors.Is(err, recordlog.ErrDamaged) || errors.Is(err, durablefs.ErrReadFailed) {
 		r.recordDamage(p, p.repairFailure.escalateError(err, r.now))
-	default:
+	} else if err != nil {
 		r.handleWriteError(err)
 	}
 }

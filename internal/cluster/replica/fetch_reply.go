@@ -43,12 +43,11 @@ func (r *Replica) handleFetchReply(reply *protocol.TransferReply) {
 // so that a peer that has only later records is not asked for ever.
 func (r *Replica) storeFetched(p *partition, records []protocol.CommittedRecord) (progressed bool) {
 	for _, record := range records {
-		if index, found := searchCommits(p.pending, record.Commit.Position); !found {
-			r.repairRecord(p, record)
-		} else if p.pending[index].location.isMissing() {
+		if index, found := searchCommits(p.pending, record.Commit.Position); found && p.pending[index].location.isMissing() {
 			p.pending[index].location = r.storeRecord(p, record)
 		}
 	}
+	r.repairRecords(p, records)
 	return len(records) > 0 && !p.isMissingRecord()
 }
 

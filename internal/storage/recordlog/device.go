@@ -65,13 +65,17 @@ func (s *segmentSet) isCurrentReader(acquired acquiredSegment) bool {
 	return s.list[s.findIndex(acquired.base)].reader == acquired.segmentFile
 }
 
-// verifyOffsetOnDevice returns nil if a restart would find the file offset of length bytes at address.
-func (s *segmentSet) verifyOffsetOnDevice(address uint64, length int) error {
+// verifyOffsetsOnDevice returns nil if a restart would find the file offsets of patches, in the segment with address.
+func (s *segmentSet) verifyOffsetsOnDevice(address uint64, patches []patch) error {
 	opened, err := s.openOnDevice(address)
 	if err != nil {
 		return err
 	}
 	defer opened.releaseFile()
-	_, err = opened.translateOffset(address-opened.base, length)
-	return err
+	for _, repaired := range patches {
+		if _, err := opened.translateOffset(repaired.offset, len(repaired.entry)); err != nil {
+			return err
+		}
+	}
+	return nil
 }

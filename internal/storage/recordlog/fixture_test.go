@@ -68,3 +68,9 @@ func TestUncompactedFilesOfEveryFormatAreReplayed(t *testing.T) {
 		require.NoError(t, log.Close())
 	}
 }
+
+func requireRepaired(t require.TestingT, log *Log, entries ...Entry) {
+	repairedCount, err := log.Repair(entries...)
+	require.NoError(t, err)
+	require.Len(t, entries, repairedCount)
+}

@@ -178,7 +178,7 @@ func (m *logModel) sweepLog(t *rapid.T) {
 		compaction.Run()
 		for _, entry := range m.entries {
 			if entry.Address < end {
-				require.NoError(t, m.log.Repair(entry.Address, entry.Kind, nil, entry.Payload))
+				requireRepaired(t, m.log, entry)
 			}
 		}
 		requireReadable(t, m.log, m.entries)
@@ -250,7 +250,7 @@ func TestEveryDamagedByteIsDetectedAndRepairable(t *testing.T) {
 		require.Equal(t, []Entry{intact}, replayLog(t, log, 0))
 		_, err = log.ReadEntry(damaged.Address, payloadLength)
 		require.ErrorIs(t, err, ErrDamaged)
-		require.NoError(t, log.Repair(damaged.Address, damaged.Kind, nil, damaged.Payload))
+		requireRepaired(t, log, damaged)
 		requireReadable(t, log, []Entry{damaged, intact})
 	}
 }
@@ -284,7 +284,7 @@ func TestDamageInCompressedBlocksIsDetectedAndRepairable(t *testing.T) {
 		for _, entry := range entries {
 			if _, err := log.ReadEntry(entry.Address, len(entry.Payload)); err != nil {
 				require.ErrorIs(t, err, ErrDamaged)
-				require.NoError(t, log.Repair(entry.Address, entry.Kind, nil, entry.Payload))
+				requireRepaired(t, log, entry)
 			}
 		}
 		requireReadable(t, log, entries)

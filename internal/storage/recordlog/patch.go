@@ -53,15 +53,17 @@ func (f *segmentFile) readPatched(buffer []byte, offset uint64) bool {
 	return false
 }
 
-// addPatch durably adds a patch to target.
-func (s *segmentSet) addPatch(target *segment, reader *segmentFile, added patch) error {
+// addPatches durably adds patches to target.
+func (s *segmentSet) addPatches(target *segment, reader *segmentFile, added []patch) error {
 	defer s.closeReader(target)
-	patches := slices.DeleteFunc(slices.Clone(reader.patches), func(existing patch) bool { return existing.offset == added.offset })
-	if len(patches) >= maxPatchCount {
+	patches := slices.DeleteFunc(slices.Clone(reader.patches), func(existing patch) bool {
+		return slices.ContainsFunc(added, func(replacement patch) bool { return replacement.offset == existing.offset })
+	})
+	if patches = append(patches, added...); len(patches) > maxPatchCount {
 		return fmt.Errorf("%w: the segment at address %d has more than %d damaged entries", ErrDamaged, target.base, maxPatchCount)
 	}
 	var encoded []byte
-	for _, repaired := range append(patches, added) {
+	for _, repaired := range patches {
 		encoded = append(binary.LittleEndian.AppendUint32(encoded, uint32(repaired.offset)), repaired.entry...)
 	}
 	return WriteCheckpoint(s.fs, s.getPath(target.base, patchSuffix), encoded)

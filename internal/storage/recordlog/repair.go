@@ -5,23 +5,42 @@ import (
 	"slices"
 )
 
-// Repair synchronously restores the durable entry at address, given the
-// arguments of the Append that created it. The error wraps ErrDamaged if the
-// device lacks the entry's file or offset, and durablefs.ErrReadFailed if that is unknown.
-func (l *Log) Repair(address uint64, kind Kind, prefix, body []byte) error {
-	encoded := l.codec.appendEntry(nil, address, kind, prefix, body)
-	reader, err := l.segments.acquireSegment(address)
-	if err == nil {
-		defer reader.releaseFile()
-		err = l.segments.verifyOffsetOnDevice(address, len(encoded))
+// Repair synchronously restores durable entries, and returns how many of the first ones it has restored.
+// Each payload is the prefix and body of the original Append. Consecutive entries of one segment share
+// one rewrite of its patch file. The error wraps ErrDamaged if the device lacks an entry's file or
+// offset, and durablefs.ErrReadFailed if that is unknown.
+func (l *Log) Repair(entries ...Entry) (repairedCount int, err error) {
+	for repairedCount < len(entries) {
+		count, err := l.repairSegment(entries[repairedCount:])
+		if err != nil {
+			return repairedCount, fmt.Errorf("repair address %d: %w", entries[repairedCount].Address, err)
+		}
+		repairedCount += count
 	}
+	return repairedCount, nil
+}
+
+// repairSegment restores the leading entries that lie in the segment of the first, and returns their count.
+func (l *Log) repairSegment(entries []Entry) (int, error) {
+	reader, err := l.segments.acquireSegment(entries[0].Address)
 	if err != nil {
-		return fmt.Errorf("repair address %d: %w", address, classifyReadError(err))
+		return 0, classifyReadError(err)
 	}
-	target := l.segments.list[l.segments.findIndex(address)]
+	defer reader.releaseFile()
+	index := l.segments.findIndex(entries[0].Address)
+	var added []patch
+	for _, entry := range entries {
+		if l.segments.findIndex(entry.Address) != index {
+			break
+		}
+		added = append(added, patch{entry.Address - reader.base, l.codec.appendEntry(nil, entry.Address, entry.Kind, nil, entry.Payload)})
+	}
+	if err := l.segments.verifyOffsetsOnDevice(entries[0].Address, added); err != nil {
+		return 0, classifyReadError(err)
+	}
 	// Replay may have loaded the damaged bytes into the tail.
-	l.evictSegment(target.base)
-	return l.segments.addPatch(target, reader.segmentFile, patch{address - target.base, encoded})
+	l.evictSegment(reader.base)
+	return len(added), l.segments.addPatches(l.segments.list[index], reader.segmentFile, added)
 }
 
 // evictSegment removes the durable chunks of the segment base from the tail, unless it is active.
