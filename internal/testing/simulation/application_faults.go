@@ -43,8 +43,8 @@ func drawApplicationSettings(s *scheduler) applicationSettings {
 	drawn := applicationSettings{
 		processCount: drawElement(s.random, 1, 2, 3, 3, 4, 5), deciderCount: drawElement(s.random, 1, 1, 2, 3), ownerCount: drawElement(s.random, 1, 2, 16),
 		executor: decide.Config{
-			CacheItemCount: drawElement(s.random, 1, 4, 1000),
-			DisableChains:  s.drawOneIn(20), DisableLocks: s.drawOneIn(10), DisableHandoffs: s.drawOneIn(10),
+			CacheItemCount: drawElement(s.random, 1, 4, 1000), MaxRunCount: drawElement(s.random, 2, 0, 0),
+			DisableChains: s.drawOneIn(20), DisableLocks: s.drawOneIn(10), DisableHandoffs: s.drawOneIn(10),
 		},
 		usesLoadBalancer: s.drawOneIn(6), maxPageBytes: drawElement(s.random, 400, 2000, 0),
 		retryTimeout: drawElement(s.random, 300*time.Millisecond, 2*time.Second, 30*time.Second),
@@ -54,7 +54,7 @@ func drawApplicationSettings(s *scheduler) applicationSettings {
 		unroutedPercent: drawElement(s.random, 0, 0, 30, 100), appendPercent: drawElement(s.random, 0, 3, 15, 40),
 		repetitionPercent: drawElement(s.random, 0, 5, 40), cancellationPercent: drawElement(s.random, 0, 3, 20),
 
-		faultInterval: s.drawDuration(100*time.Millisecond, 3*time.Second), evaluationDelay: s.drawDuration(100*time.Microsecond, 10*time.Millisecond),
+		faultInterval: s.drawDuration(100*time.Millisecond, 2*time.Second), evaluationDelay: s.drawDuration(100*time.Microsecond, 10*time.Millisecond),
 	}
 	drawn.burstInterval = time.Duration(drawn.maxBurstSize) * s.drawDuration(8*time.Millisecond, 30*time.Millisecond)
 	for range commandShapes {
@@ -155,7 +155,7 @@ func (c *cluster) auditApplications() {
 	for _, a := range slices.Clone(c.applications.running) {
 		var call *decisionCall
 		c.waitUntil(answerTimeout, func() error {
-			if a.drainDeadline != decide.Never || call != nil && call.answer != nil && call.answer.Verdict != decide.Failed {
+			if a.drainDeadline != decide.Never || call != nil && call.answer != nil && call.answer.Verdict != decide.Failed && call.answer.Verdict != decide.TokenOutdated {
 				return nil
 			}
 			if len(a.calls) == 0 {

@@ -62,6 +62,8 @@ type node struct {
 	dataLoss
 	// decodedFiles is the cache of holdsDurably, by file name.
 	decodedFiles map[string]decodedFile
+	// lastRecordFile is the file that holdsDurably searches first.
+	lastRecordFile string
 }
 
 func newCluster(seed uint64, trace io.Writer) *cluster {

@@ -15,6 +15,7 @@ import (
 
 var verdictNames = map[decide.Verdict]string{
 	decide.Failed: "failed", decide.Committed: "committed", decide.Refused: "refused", decide.Repeated: "repeated", decide.KeyReused: "key_reused",
+	decide.TokenOutdated: "token_outdated",
 }
 
 // recordAnswer ends a call of this application.
@@ -135,7 +136,7 @@ func (c *cluster) checkDecisions(events []dcb.SequencedEvent) error {
 func (l *decisionLog) checkAnswer(call *decisionCall) error {
 	commit, answer := l.commits[call.key], call.answer
 	switch {
-	case answer == nil:
+	case answer == nil || answer.Verdict == decide.TokenOutdated && call.isRemote:
 		return nil
 	case answer.Verdict == decide.Refused:
 		return l.checkRefusal(call, commit)

@@ -24,6 +24,8 @@ type decisionCall struct {
 	decider *decider
 	// hash differs between calls whose commands differ, if only in metadata.
 	hash uint64
+	// A remote caller brings its own fence token, and the application does not learn of its cancellation.
+	isRemote bool
 	// endedAt is when the caller stopped waiting, for any reason. answer is nil unless it got one.
 	startedAt, endedAt time.Duration
 	cancellation       error
@@ -165,7 +167,11 @@ func (a *application) submitWithRepetitions(cmd *command, hasCallerKey bool) {
 	delay := drawElement(a.random, a.addJitter(a.getAppendLatency()), a.drawDuration(time.Millisecond, maxResendDelay))
 	isCanceled := a.drawPercent(a.applications.cancellationPercent)
 	if isCanceled {
-		a.scheduleStep(delay, func() { call.cancellation, call.endedAt = context.Canceled, min(call.endedAt, a.now) })
+		a.scheduleStep(delay, func() {
+			if call.endedAt = min(call.endedAt, a.now); !call.isRemote {
+				call.cancellation = context.Canceled
+			}
+		})
 	}
 	if !hasCallerKey || !isCanceled && !a.drawPercent(a.applications.repetitionPercent) {
 		return
@@ -187,7 +193,9 @@ func (a *application) submitCommand(cmd *command, hasCallerKey bool) *decisionCa
 	} else {
 		submitted.KeyCreatedAfter = a.executor.GetPosition()
 	}
-	submitted.Hash = call.hash
+	if submitted.Hash = call.hash; hasCallerKey && a.drawOneIn(8) {
+		call.isRemote, submitted.FenceToken = true, a.executor.GetFenceToken()
+	}
 	a.applications.calls, a.calls = append(a.applications.calls, call), append(a.calls, call)
 	a.writeTrace("%s submits %v", a.name, call)
 	a.router.Submit(submitted)

@@ -67,7 +67,10 @@ func (c *cluster) checkMajorityDurability(committed *attempt) {
 
 // holdsDurably reports whether the synced bytes of n's disk contain record, compressed or not.
 func (c *cluster) holdsDurably(n *node, record protocol.Record) bool {
-	return n.disk.HoldsDurably(record) || n.disk.HasDurableFile(func(name string, stored []byte) bool {
+	hasRecord := func(name string, stored []byte) bool {
+		if bytes.Contains(stored, record) {
+			return true
+		}
 		if cached := n.decodedFiles[name]; !bytes.Equal(cached.stored, stored) {
 			// A copy keeps the disk's faults out of the check. MemFS does not fail.
 			config := recordlog.Config{FS: vfs.NewMem(), Salt: replica.GetLogSalt(c.observer.latestMap.Hasher)}
@@ -80,7 +83,12 @@ func (c *cluster) holdsDurably(n *node, record protocol.Record) bool {
 			n.decodedFiles[name] = decodedFile{bytes.Clone(stored), segment}
 		}
 		return bytes.Contains(n.decodedFiles[name].segment, record)
-	})
+	}
+	return n.disk.HasDurableFile(func(name string, stored []byte) bool { return name == n.lastRecordFile && hasRecord(name, stored) }) ||
+		n.disk.HasDurableFile(func(name string, stored []byte) bool {
+			n.lastRecordFile = name
+			return hasRecord(name, stored)
+		})
 }
 
 // decodedFile caches the segment that a file with the bytes stored holds.

@@ -77,6 +77,13 @@ func drawSettings(s *scheduler) settings {
 	return drawn
 }
 
+// simplifyCluster spends a simulation on the applications, which then commit most of the time.
+func (drawn *settings) simplifyCluster(s *scheduler) {
+	drawn.nodeRoles, drawn.partitionCount = repeatRoles(allRoles, drawElement(s.random, 1, 1, 3)), min(drawn.partitionCount, 2)
+	drawn.replica = replica.Config{MemoryBytes: 1 << 20, SegmentBytes: 16 << 10}
+	drawn.operationInterval, drawn.faultInterval = faultPhaseDuration/4, faultPhaseDuration/3
+}
+
 func drawSequencerConfig(s *scheduler) sequencer.Config {
 	return sequencer.Config{
 		WindowCapacity:     drawElement(s.random, 1, 4, 16, 64, 1024),

@@ -10,8 +10,12 @@ import (
 	"time"
 )
 
-// faultPhaseDuration is the simulated time during which faults are injected.
-const faultPhaseDuration = 8 * time.Second
+const (
+	// faultPhaseDuration is the simulated time during which faults are injected.
+	faultPhaseDuration = 8 * time.Second
+	// A multiple of applicationSeedStep runs applications on a simple cluster, and the next seed on any cluster.
+	applicationSeedStep = 4
+)
 
 // Result describes one simulation.
 type Result struct {
@@ -29,6 +33,9 @@ type Result struct {
 // message, fault and log line. Concurrent calls do not affect each other.
 func Run(seed uint64, trace io.Writer) Result {
 	c := newCluster(seed, trace)
+	if seed%applicationSeedStep == 0 {
+		c.settings.simplifyCluster(&c.scheduler)
+	}
 	return c.runScript(func() {
 		// Some runs also inject faults into the initialization.
 		if c.drawOneIn(10) {
@@ -38,7 +45,7 @@ func Run(seed uint64, trace io.Writer) Result {
 			c.waitUntilReady()
 		}
 		c.startClients()
-		if c.drawOneIn(2) && len(c.nodes) < largeClusterNodeCount {
+		if seed%applicationSeedStep <= 1 && len(c.nodes) < largeClusterNodeCount {
 			c.startApplications(drawApplicationSettings(&c.scheduler))
 			c.injectApplicationFaults(c.now + faultPhaseDuration)
 		}

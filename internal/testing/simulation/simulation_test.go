@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	fixedSeedCount = 300
+	fixedSeedCount = 400
 	// raceSeedCount is lower, because a simulation has one thread and is ten times slower with the race detector.
 	raceSeedCount = 20
 	// garbageCollectionPercent is high because the live heap is a few megabytes.
@@ -28,7 +28,8 @@ const (
 
 var (
 	firstSeed   = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
-	seedCount   = flag.Uint64("seed-count", getDefaultSeedCount(), "number of consecutive seeds of TestSeeds")
+	seedCount   = flag.Uint64("seed-count", getDefaultSeedCount(), "number of seeds of TestSeeds")
+	seedStep    = flag.Uint64("seed-step", 1, "distance between the seeds of TestSeeds; only multiples of 4 concentrate on applications")
 	maxFailures = flag.Int("max-failures", 20, "number of failed seeds after which TestSeeds starts no more")
 	isTracing   = flag.Bool("print-trace", false, "print every message, fault and log line; use with one seed or one scenario")
 )
@@ -73,7 +74,7 @@ func (c *campaign) takeSeed() (seed uint64, ok bool) {
 		return 0, false
 	}
 	c.startedCount++
-	return *firstSeed + c.startedCount - 1, true
+	return *firstSeed + (c.startedCount-1)**seedStep, true
 }
 
 func (c *campaign) runSeed(t *testing.T, seed uint64) {
@@ -109,7 +110,7 @@ func TestSeeds(t *testing.T) {
 	t.Logf("%d of %d seeds from %d failed; %v simulated", c.failureCount, c.startedCount, *firstSeed, c.simulatedTime.Round(time.Second))
 	for minSeedCount, names := range requiredCounters {
 		for _, name := range names {
-			if c.startedCount >= minSeedCount && c.seedCounts[name] == 0 {
+			if *seedStep == 1 && c.startedCount >= minSeedCount && c.seedCounts[name] == 0 {
 				t.Errorf("none of %d seeds reached %q", c.startedCount, name)
 			}
 		}

@@ -1,5 +1,7 @@
 package main
 
+import "slices"
+
 // disableCondition and forceCondition keep the original expression in the
 // mutant, so that none of its variables becomes unused.
 func disableCondition(guard, file, condition string) mutation {
@@ -10,7 +12,9 @@ func forceCondition(guard, file, condition string) mutation {
 	return mutation{guard, file, condition, "(true || " + condition + ")"}
 }
 
-var mutations = []mutation{
+var mutations = slices.Concat(clusterMutations, decideMutations)
+
+var clusterMutations = []mutation{
 	disableCondition("dialer checks the peer's ID", "runtime/transport/handshake/handshake.go", "h.Node != string(expected)"),
 	{"majority of acknowledgments", "cluster/gateway/quorum.go", "count > len(replicas)/2", "count > 0"},
 	forceCondition("acknowledgment of the current incarnation", "cluster/gateway/quorum.go", "reply.Incarnation == p.incarnation"),
