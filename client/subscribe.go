@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -25,7 +26,7 @@ type SubscribeRequest = dcb.SubscribeRequest
 func (c *Client) Subscribe(ctx context.Context, request SubscribeRequest) iter.Seq2[dcb.Update, error] {
 	return func(yield func(dcb.Update, error) bool) {
 		err := request.Validate()
-		s := &subscription{request: request, reportedPosition: request.After, yield: yield, heartbeatTimeout: initialHeartbeatTimeout}
+		s := &subscription{Subscription: resend.NewSubscription(request), yield: yield, heartbeatTimeout: initialHeartbeatTimeout}
 		for ; err == nil && !s.isStopped; s.rate = (rateMeter{}) {
 			if err = c.retryOnGateway(ctx, s.receiveUpdates); err == nil && !s.isStopped {
 				c.followWithRanges(ctx, s)
@@ -39,25 +40,19 @@ func (c *Client) Subscribe(ctx context.Context, request SubscribeRequest) iter.S
 
 // subscription is the state that survives the failure of a stream.
 type subscription struct {
-	// request.After is the cursor, and reportedPosition that of the latest yielded update.
-	request               SubscribeRequest
-	reportedPosition      uint64
-	isCaughtUp, isStopped bool
-	yield                 func(dcb.Update, error) bool
-	rate                  rateMeter
+	resend.Subscription
+	isStopped bool
+	yield     func(dcb.Update, error) bool
+	rate      rateMeter
 	// heartbeatTimeout doubles at each expiry, so that a large update passes a slow link. A checkpoint resets it.
 	heartbeatTimeout time.Duration
 }
 
 // deliverUpdate reports whether the caller continues the subscription.
 func (s *subscription) deliverUpdate(update dcb.Update) bool {
-	update.CaughtUp = update.CaughtUp && !s.isCaughtUp
-	if !update.CaughtUp && update.Position == s.reportedPosition {
-		return true // A heartbeat, or the caught-up marker of a resumed stream.
+	if s.AcceptUpdate(&update) {
+		s.isStopped = !s.yield(update, nil)
 	}
-	s.isCaughtUp = s.isCaughtUp || update.CaughtUp
-	s.request.After, s.request.FromNow, s.reportedPosition = update.Position, false, update.Position
-	s.isStopped = !s.yield(update, nil)
 	return !s.isStopped
 }
 
@@ -67,7 +62,7 @@ func (s *subscription) receiveUpdates(ctx context.Context, store tagstorev1.Even
 	defer cancel()
 	heartbeatTimer := time.AfterFunc(s.heartbeatTimeout, cancel)
 	defer heartbeatTimer.Stop()
-	stream, err := store.Subscribe(ctx, tagstorev1.FromSubscribeRequest(s.request))
+	stream, err := store.Subscribe(ctx, tagstorev1.FromSubscribeRequest(s.Request))
 	if err != nil {
 		return err
 	}
@@ -84,7 +79,7 @@ func (s *subscription) receiveUpdates(ctx context.Context, store tagstorev1.Even
 		if !update.CaughtUp && len(update.Events) == 0 {
 			s.heartbeatTimeout = initialHeartbeatTimeout
 		}
-		if s.rate.recordEvents(update.Events, s.request.Group); !s.deliverUpdate(update) || s.rate.isFast {
+		if s.rate.recordEvents(update.Events, s.Request.Group); !s.deliverUpdate(update) || s.rate.isFast {
 			return nil
 		}
 		heartbeatTimer.Reset(s.heartbeatTimeout)

@@ -67,7 +67,7 @@ func (c *Client) followWithRanges(ctx context.Context, s *subscription) {
 	source.GetHead = poller.GetHead
 	for {
 		waitContext, cancelWait := context.WithTimeout(ctx, slowSampleDuration)
-		head, err := poller.WaitForHead(waitContext, s.request.After)
+		head, err := poller.WaitForHead(waitContext, s.Request.After)
 		cancelWait()
 		if err != nil || !c.deliverRanges(s, head, source) {
 			return
@@ -78,13 +78,13 @@ func (c *Client) followWithRanges(ctx context.Context, s *subscription) {
 // deliverRanges reports whether s has reached head and is still fast.
 func (c *Client) deliverRanges(s *subscription, head uint64, source paging.Source) bool {
 	source.Depth = c.getRangeDepth()
-	for page, err := range c.pageReader.IteratePages(dcb.ReadRequest{Query: s.request.Query, Group: s.request.Group, After: s.request.After, Head: head}, source) {
+	for page, err := range c.pageReader.IteratePages(dcb.ReadRequest{Query: s.Request.Query, Group: s.Request.Group, After: s.Request.After, Head: head}, source) {
 		// Once delivered, the events belong to the caller.
-		s.rate.recordEvents(page.Events, s.request.Group)
+		s.rate.recordEvents(page.Events, s.Request.Group)
 		if err != nil || len(page.Events) > 0 && !s.deliverUpdate(dcb.Update{Events: page.Events, Position: page.Position}) {
 			return false
 		}
-		s.request.After = page.Position
+		s.Request.After = page.Position
 		// One slow sample, as after a leader change, must not discard the ranges of a backlog.
 		if hasBacklog := page.HasMore && len(page.Events) > 0; !s.rate.isFast && !hasBacklog {
 			return false

@@ -1,5 +1,5 @@
-// Package resend decides whether a client sends a call again, and what the failure of its last
-// send proves. It has no clock and performs no I/O, so the simulator runs it too.
+// Package resend decides whether a client sends a call again, what the failure of its last send
+// proves, and where a subscription resumes. It has no clock and performs no I/O, so the simulator runs it too.
 package resend
 
 import (

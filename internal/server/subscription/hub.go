@@ -7,6 +7,9 @@
 // against their queries through an index. The tail is only an optimization: it
 // detaches a subscriber that is slow, or all of them when it fails or lags, and
 // they continue from their cursors with their own reads.
+//
+// Follower and Fanout decide what each update contains. The rest of the package drives them
+// with goroutines, and the simulator drives them without.
 package subscription
 
 import (
@@ -60,19 +63,13 @@ func (h *Hub) Subscribe(ctx context.Context, account *readbudget.Account, reques
 	if err := request.Validate(); err != nil {
 		return err
 	}
-	s := &subscriber{
-		hub: h, account: account, query: request.Query, group: request.Group, cursor: request.After,
-		deliver: deliver, signal: make(chan struct{}, 1),
-	}
 	head, err := callWithRetries(ctx, h, h.selectLane().SubmitCounts, &dcb.CountRequest{})
 	if err != nil {
 		return err
 	}
-	if request.After > head.Position {
-		return dcb.Errorf(dcb.CodeInvalidArgument, "after is %d, which is beyond the head %d", request.After, head.Position)
-	}
-	if request.FromNow {
-		s.cursor = head.Position
+	s := &subscriber{hub: h, account: account, deliver: deliver, signal: make(chan struct{}, 1)}
+	if s.Follower, err = NewFollower(request, head.Position, s.sendSignal); err != nil {
+		return err
 	}
 	if err := s.readUpTo(ctx, head.Position, nil); err != nil {
 		return err

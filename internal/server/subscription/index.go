@@ -17,18 +17,18 @@ type indexKey struct {
 // queryIndex finds the subscribers whose queries match an event. Each query
 // item is stored under one of its tags, or under each type if it has no tag.
 type queryIndex struct {
-	items map[indexKey]map[*subscriber][]dcb.QueryItem
-	keys  map[*subscriber][]indexKey
+	items map[indexKey]map[*Follower][]dcb.QueryItem
+	keys  map[*Follower][]indexKey
 	// groups counts the subscribers of each group, with MemberIndex 0. An event is
 	// hashed once per group, whatever the number of members.
 	groups map[dcb.Group]int
 }
 
 func newQueryIndex() queryIndex {
-	return queryIndex{items: map[indexKey]map[*subscriber][]dcb.QueryItem{}, keys: map[*subscriber][]indexKey{}, groups: map[dcb.Group]int{}}
+	return queryIndex{items: map[indexKey]map[*Follower][]dcb.QueryItem{}, keys: map[*Follower][]indexKey{}, groups: map[dcb.Group]int{}}
 }
 
-func (x queryIndex) addSubscriber(s *subscriber) {
+func (x queryIndex) addSubscriber(s *Follower) {
 	x.countMember(s.group, 1)
 	if len(s.query.Items) == 0 {
 		x.addItem(indexKey{}, s, dcb.QueryItem{})
@@ -46,7 +46,7 @@ func (x queryIndex) addSubscriber(s *subscriber) {
 
 // selectLeastUsedTag keeps items of the form "common AND specific" from all
 // being tested against each event of the common tag.
-func (x queryIndex) selectLeastUsedTag(tags []string, s *subscriber) string {
+func (x queryIndex) selectLeastUsedTag(tags []string, s *Follower) string {
 	countUses := func(tag string) int { return len(x.items[indexKey{tag: tag}.withGroup(s.group)]) }
 	return slices.MinFunc(tags, func(a, b string) int { return cmp.Compare(countUses(a), countUses(b)) })
 }
@@ -68,15 +68,15 @@ func (x queryIndex) countMember(member *dcb.Group, increment int) {
 	}
 }
 
-func (x queryIndex) addItem(key indexKey, s *subscriber, item dcb.QueryItem) {
+func (x queryIndex) addItem(key indexKey, s *Follower, item dcb.QueryItem) {
 	if key = key.withGroup(s.group); x.items[key] == nil {
-		x.items[key] = map[*subscriber][]dcb.QueryItem{}
+		x.items[key] = map[*Follower][]dcb.QueryItem{}
 	}
 	x.items[key][s] = append(x.items[key][s], item)
 	x.keys[s] = append(x.keys[s], key)
 }
 
-func (x queryIndex) removeSubscriber(s *subscriber) {
+func (x queryIndex) removeSubscriber(s *Follower) {
 	if x.keys[s] != nil {
 		x.countMember(s.group, -1)
 	}
@@ -89,7 +89,7 @@ func (x queryIndex) removeSubscriber(s *subscriber) {
 }
 
 // visitMatches calls visit at least once for each subscriber that event matches.
-func (x queryIndex) visitMatches(event *dcb.SequencedEvent, visit func(*subscriber, *dcb.SequencedEvent)) {
+func (x queryIndex) visitMatches(event *dcb.SequencedEvent, visit func(*Follower, *dcb.SequencedEvent)) {
 	x.visitMemberMatches(dcb.Group{}, event, visit)
 	for group := range x.groups {
 		group.MemberIndex = group.FindMember(event.Tags)
@@ -97,7 +97,7 @@ func (x queryIndex) visitMatches(event *dcb.SequencedEvent, visit func(*subscrib
 	}
 }
 
-func (x queryIndex) visitMemberMatches(member dcb.Group, event *dcb.SequencedEvent, visit func(*subscriber, *dcb.SequencedEvent)) {
+func (x queryIndex) visitMemberMatches(member dcb.Group, event *dcb.SequencedEvent, visit func(*Follower, *dcb.SequencedEvent)) {
 	visitKey := func(key indexKey) {
 		key.group = member
 		for s, items := range x.items[key] {

@@ -9,40 +9,20 @@ import (
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 )
 
-// subscriber is one subscription. Its methods run on the goroutine of Hub.Subscribe.
+// subscriber drives a Follower. Its methods run on the goroutine of Hub.Subscribe.
 type subscriber struct {
+	*Follower
 	hub     *Hub
 	account *readbudget.Account
-	query   dcb.Query
-	group   *dcb.Group
 	deliver func(dcb.Update) error
-	// cursor: every matching event up to it was delivered, and none after it.
-	cursor uint64
-	// reportedPosition and reportTime describe the last delivered update.
-	reportedPosition uint64
-	reportTime       time.Time
 	// signal wakes the subscriber when the tail has something for it.
 	signal chan struct{}
-
-	// tail.mutex guards the fields below.
-	// queue holds the matching events that the tail has read since attachment.
-	queue []*dcb.SequencedEvent
-	// queueStartBytes is tail.readBytes at the first event of queue.
-	queueStartBytes int
 }
 
-// deliverUpdate advances the cursor, and omits checkpoints that are too frequent.
 func (s *subscriber) deliverUpdate(update dcb.Update) error {
-	s.cursor = update.Position
-	minInterval := checkpointInterval
-	if s.cursor == s.reportedPosition {
-		// Idle subscribers wake once per checkpointInterval.
-		minInterval = heartbeatInterval - checkpointInterval
-	}
-	if len(update.Events) == 0 && !update.CaughtUp && time.Since(s.reportTime) < minInterval {
+	if !s.AdvanceCursor(&update, time.Now()) {
 		return nil
 	}
-	s.reportedPosition, s.reportTime = s.cursor, time.Now()
 	return s.deliver(update)
 }
 
@@ -55,7 +35,7 @@ func (s *subscriber) readUpTo(ctx context.Context, head uint64, getHead func() u
 	source := paging.Source{GetHead: getHead, ReadPage: func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
 		return callWithRetries(ctx, s.hub, s.account.BindLane(s.hub.selectLane()), request)
 	}}
-	return s.account.DeliverPages(dcb.ReadRequest{Query: s.query, Group: s.group, After: s.cursor, Head: head}, source, func(page dcb.ReadPage) error {
+	return s.account.DeliverPages(s.BuildRead(head), source, func(page dcb.ReadPage) error {
 		return s.deliverUpdate(dcb.Update{Events: page.Events, Position: page.Position})
 	})
 }
@@ -86,11 +66,11 @@ func (s *subscriber) followHead(ctx context.Context, shared *tail) error {
 
 // followTail returns nil when the tail refuses or detaches the subscriber, or the head is stale.
 func (s *subscriber) followTail(ctx context.Context, shared *tail) error {
-	start, isAttached := shared.attachSubscriber(s)
+	start, isAttached := shared.attachFollower(s.Follower)
 	if !isAttached {
 		return nil
 	}
-	defer shared.detachSubscriber(s)
+	defer shared.detachFollower(s.Follower)
 	err := s.readUpTo(ctx, start, nil)
 	for err == nil {
 		select {
@@ -98,18 +78,11 @@ func (s *subscriber) followTail(ctx context.Context, shared *tail) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		queue, position, isAttached := shared.takeQueue(s)
+		queue, position, isAttached := shared.takeQueue(s.Follower)
 		if !isAttached || shared.poller.CheckHead() != nil {
 			return nil
 		}
-		// The tail may be behind the cursor at attachment.
-		update := dcb.Update{Events: make([]dcb.SequencedEvent, 0, len(queue)), Position: max(position, s.cursor)}
-		for _, event := range queue {
-			if event.Position > s.cursor {
-				update.Events = append(update.Events, *event)
-			}
-		}
-		err = s.deliverUpdate(update)
+		err = s.deliverUpdate(s.BuildUpdate(queue, position))
 	}
 	return err
 }

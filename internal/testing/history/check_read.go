@@ -1,6 +1,9 @@
 package history
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 func (c *checker) checkRead(call *readCall) {
 	c.report.OperationCounts["read"]++
@@ -99,7 +102,10 @@ func (c *checker) checkSubscription(call *subscription) {
 func (c *checker) checkUpdate(call *subscription, operation delivery, cursor uint64) bool {
 	current := operation.Update
 	items := listBoundedItems(call.Request.Query, cursor, nil)
-	switch expected := c.summarizePositions(c.listMatches(items, current.Position, false, noBound)); {
+	positions := slices.DeleteFunc(c.listMatches(items, current.Position, false, noBound), func(position uint64) bool {
+		return !call.Request.Group.Includes(c.getEvent(position).Tags)
+	})
+	switch expected := c.summarizePositions(positions); {
 	case current.Position > max(c.head, call.Request.After):
 		c.addViolation(KindDurability, operation, "position %d was delivered, but the log ends at %d", current.Position, c.head)
 	case current.Position < cursor:

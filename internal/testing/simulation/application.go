@@ -41,7 +41,8 @@ type application struct {
 	// drainDeadline is decide.Never until the application closes.
 	drainDeadline time.Duration
 	// calls are the unanswered ones.
-	calls []*decisionCall
+	calls         []*decisionCall
+	subscriptions []*clientSubscription
 }
 
 func (c *cluster) startApplication(rules *decider) *application {
@@ -96,6 +97,7 @@ func (a *application) runTicks() {
 		a.router.SetAppendAddress(string(a.client.current.gateway.node.info.ID))
 	}
 	a.router.Tick()
+	a.maintainSubscriptions()
 	a.scheduleStep(tagstorev1.RoutingHeartbeatInterval, a.runTicks)
 }
 

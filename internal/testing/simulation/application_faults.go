@@ -7,17 +7,19 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/decide"
+	"github.com/wildgate/tagstore/internal/server/subscription"
 )
 
 // applications are the processes of users, and the record of their decisions.
 type applications struct {
 	applicationSettings
-	deciders   []*decider
-	running    []*application
-	startCount int
-	calls      []*decisionCall
-	commandIDs map[*command]int
-	areClosed  bool
+	deciders      []*decider
+	running       []*application
+	startCount    int
+	calls         []*decisionCall
+	commandIDs    map[*command]int
+	limitRefusals []limitRefusal
+	areClosed     bool
 }
 
 // applicationSettings are fixed for one simulation.
@@ -28,6 +30,11 @@ type applicationSettings struct {
 	// maxPageBytes is 0 for full pages.
 	maxPageBytes int
 	retryTimeout time.Duration
+	// callFaultPercent of the calls are refused, abandoned or delayed by their gateway.
+	callFaultPercent int
+	// subscriptionCount is the number of subscriptions of each application.
+	subscriptionCount int
+	queueLimits       subscription.QueueLimits
 
 	showCount, customerCount, maxBurstSize int
 	refusalRarity                          uint64
@@ -47,7 +54,11 @@ func drawApplicationSettings(s *scheduler) applicationSettings {
 			DisableChains: s.drawOneIn(20), DisableLocks: s.drawOneIn(10), DisableHandoffs: s.drawOneIn(10),
 		},
 		usesLoadBalancer: s.drawOneIn(6), maxPageBytes: drawElement(s.random, 400, 2000, 0),
-		retryTimeout: drawElement(s.random, 300*time.Millisecond, 2*time.Second, 30*time.Second),
+		retryTimeout:     drawElement(s.random, 300*time.Millisecond, 2*time.Second, 30*time.Second),
+		callFaultPercent: drawElement(s.random, 0, 2, 10, 30), subscriptionCount: drawElement(s.random, 0, 0, 1, 3),
+		queueLimits: subscription.QueueLimits{
+			MaxSpanBytes: drawElement(s.random, 2000, 1<<20), MaxLength: drawElement(s.random, 3, 1000), MaxUpdateBytes: drawElement(s.random, 200, 1<<20),
+		},
 
 		showCount: drawElement(s.random, 1, 2, 4), customerCount: drawElement(s.random, 3, 20, 1000), maxBurstSize: drawElement(s.random, 3, 8, 16),
 		refusalRarity:   drawElement[uint64](s.random, 2, 4, 16),
@@ -141,7 +152,8 @@ func (c *cluster) injectApplicationFaults(end time.Duration) {
 	}
 }
 
-// auditApplications demands an answer to every command and a verdict on a new one, and closes the applications.
+// auditApplications demands an answer to every command and a verdict on a new one,
+// and that every subscription reaches the head. It then closes the applications.
 func (c *cluster) auditApplications() {
 	checkAnswered := func() error {
 		for _, a := range c.applications.running {
@@ -164,6 +176,8 @@ func (c *cluster) auditApplications() {
 			return fmt.Errorf("%s has no verdict on %v", a.name, call)
 		})
 	}
+	head := c.clients.head
+	c.waitUntil(answerTimeout, func() error { return c.checkSubscriptionsReached(head) })
 	for _, a := range slices.Clone(c.applications.running) {
 		a.closeApplication()
 	}

@@ -51,10 +51,19 @@ func (a *application) recordDecisionAppend(request *dcb.AppendRequest) func(dcb.
 			// The history tells events apart by their metadata, and the store does not.
 		case code == dcb.CodeConflict || code == dcb.CodeDependencyFailed:
 			finish(a.now, result, errUnsent)
+		case code == dcb.CodeLimitExceeded:
+			finish(a.now, result, err)
+			a.applications.limitRefusals = append(a.applications.limitRefusals, limitRefusal{request, dcb.ConvertError(err)})
 		default:
 			finish(a.now, result, err)
 		}
 	}
+}
+
+// limitRefusal is an executor's append that exceeded a limit.
+type limitRefusal struct {
+	request *dcb.AppendRequest
+	err     *dcb.Error
 }
 
 // decisionLog evaluates commands on the final log.
@@ -130,7 +139,35 @@ func (c *cluster) checkDecisions(events []dcb.SequencedEvent) error {
 			return fmt.Errorf("%v: %w", call, err)
 		}
 	}
+	for _, refusal := range c.applications.limitRefusals {
+		id, _ := strconv.Atoi(refusal.request.Events[0].Metadata[callField]) // Every run sets the field.
+		if call := c.applications.calls[id]; !l.confirmsLimitRefusal(call, refusal) {
+			return fmt.Errorf("%v was refused with %w, but its rule gives other events wherever the limit has that total", call, refusal.err)
+		}
+	}
 	return nil
+}
+
+// confirmsLimitRefusal reports whether the refused events follow from the log at a head with the reported count.
+func (l *decisionLog) confirmsLimitRefusal(call *decisionCall, refusal limitRefusal) bool {
+	item, refused := refusal.request.Limits[refusal.err.LimitIndex].Item, refusal.request.Events
+	var count uint64
+	for index := range refused {
+		if item.Matches(&refused[index]) {
+			count++
+		}
+	}
+	for head := 0; head <= len(l.events); head++ {
+		if head > 0 && item.Matches(&l.events[head-1].Event) {
+			count++
+		}
+		if count == refusal.err.Total.Count {
+			if events, _, _ := l.applyRule(call, uint64(head)); len(events) > 0 && bytes.Equal(events[0].Data, refused[0].Data) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (l *decisionLog) checkAnswer(call *decisionCall) error {
@@ -169,7 +206,7 @@ func (l *decisionLog) checkRefusal(call *decisionCall, commit decisionCommit) er
 	if commit.call != nil && (commit.call == call || commit.call.endedAt < call.startedAt || commit.decidedAt < answer.DecidedAt) {
 		return fmt.Errorf("the command was refused, but %v committed at position %d", commit.call, commit.decidedAt+1)
 	}
-	// The history checks the total of a limit.
+	// The append that exceeded the limit is checked by itself.
 	if dcb.GetCode(answer.Err) == dcb.CodeLimitExceeded {
 		return nil
 	}

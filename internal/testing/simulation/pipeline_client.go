@@ -60,7 +60,7 @@ func startCall[Result any](
 		done(zero, err)
 	}
 	call.submit = func(s *pipelineSession) {
-		submit(s, func(result Result, err error) {
+		serveCall(s, call, submit, func(result Result, err error) {
 			s.sendToApplication(func() {
 				s.pending = slices.DeleteFunc(s.pending, func(other *pipelineCall) bool { return other == call })
 				code := dcb.GetCode(err)
@@ -75,6 +75,29 @@ func startCall[Result any](
 	}
 	call.deadline = a.now + a.client.retryTimeout
 	a.sendCall(call)
+}
+
+// serveCall sometimes does what a gateway may do at any time, but rarely does: it refuses
+// a call, gives up on one that continues, or lets later calls and results overtake it.
+func serveCall[Result any](s *pipelineSession, call *pipelineCall, submit func(*pipelineSession, func(Result, error)), reply func(Result, error)) {
+	a := s.application
+	if !a.clients.isRunning || !a.drawPercent(a.applications.callFaultPercent) {
+		submit(s, reply)
+		return
+	}
+	var zero Result
+	delay := a.addJitter(drawElement[time.Duration](a.random, 1, 1, 4) * a.getAppendLatency())
+	switch fault := a.random.IntN(5); {
+	case fault == 0:
+		reply(zero, dcb.Errorf(dcb.CodeOverloaded, "the gateway has refused the call"))
+	case fault == 1:
+		submit(s, func(Result, error) {})
+		s.gateway.scheduleWork(drawElement(a.random, 0, delay), func() { reply(zero, call.BuildUnansweredError("the gateway has given up")) })
+	case fault == 2 && !call.IsChained:
+		s.gateway.scheduleWork(delay, func() { submit(s, reply) })
+	default:
+		submit(s, func(result Result, err error) { s.gateway.scheduleWork(delay, func() { reply(result, err) }) })
+	}
 }
 
 func (a *application) sendCall(call *pipelineCall) {

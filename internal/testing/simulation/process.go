@@ -41,6 +41,8 @@ type process struct {
 	clients      balance.Registry
 	// routing is nil until an application uses the gateway.
 	routing *routingService
+	// tail is nil while the gateway has no subscriber that has caught up.
+	tail *subscriptionTail
 	// processorTime advances only if a script adds to it.
 	processorTime time.Duration
 	// view is the latest one that all machines have received.

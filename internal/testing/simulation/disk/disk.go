@@ -11,7 +11,6 @@
 package disk
 
 import (
-	"bytes"
 	"io/fs"
 	"math/rand/v2"
 	"strings"
@@ -119,11 +118,6 @@ func (d *Disk) MeasureBytes(prefix string) (byteCount int) {
 		}
 	})
 	return byteCount
-}
-
-// HoldsDurably reports whether the device holds content, in a file with a synced path.
-func (d *Disk) HoldsDurably(content []byte) bool {
-	return d.HasDurableFile(func(_ string, synced []byte) bool { return bytes.Contains(synced, content) })
 }
 
 // HasDurableFile reports whether isMatch holds for the base name and the device's content of a file with a synced path.

@@ -24,11 +24,11 @@ func createSyncedFile(t *testing.T, seed uint64) (*Disk, *Mount, vfs.File) {
 	_, err = created.Write([]byte("synced"))
 	require.NoError(t, err)
 	require.NoError(t, created.Sync())
-	require.False(t, d.HoldsDurably([]byte("synced")), "the directory is not synced yet")
+	require.False(t, holdsDurably(d, []byte("synced")), "the directory is not synced yet")
 	directory, err := mount.OpenDir("/")
 	require.NoError(t, err)
 	require.NoError(t, directory.Sync())
-	require.True(t, d.HoldsDurably([]byte("synced")))
+	require.True(t, holdsDurably(d, []byte("synced")))
 	return d, mount, created
 }
 
@@ -39,7 +39,7 @@ func TestPowerLossKeepsSyncedDataAndAnyPartOfTheRest(t *testing.T) {
 		_, err := created.Write(unsynced)
 		require.NoError(t, err)
 		require.NoError(t, mount.Rename("/a", "/b"))
-		require.False(t, d.HoldsDurably(unsynced))
+		require.False(t, holdsDurably(d, unsynced))
 		d.LosePower()
 
 		names, err := mount.List("/")
@@ -62,7 +62,7 @@ func TestPowerLossKeepsSyncedDataAndAnyPartOfTheRest(t *testing.T) {
 func TestInjectedFaultsReachTheCaller(t *testing.T) {
 	d, mount, created := createSyncedFile(t, 1)
 	require.Equal(t, "/a", d.FlipBit("/"))
-	require.False(t, d.HoldsDurably([]byte("synced")))
+	require.False(t, holdsDurably(d, []byte("synced")))
 
 	mount.FailsNextSync = true
 	require.ErrorIs(t, created.Sync(), syscall.EIO)
@@ -115,7 +115,7 @@ func TestPagesOfAFailedWritebackStayReadableUntilTheyAreDropped(t *testing.T) {
 		require.NoError(t, reopened.Sync())
 		cached, stored := readBothWays(t, mount)
 		require.Equal(t, "synced"+lost, cached)
-		require.Equal(t, cached == stored, d.HoldsDurably([]byte(lost)))
+		require.Equal(t, cached == stored, holdsDurably(d, []byte(lost)))
 		if cached != stored {
 			lostCount++
 		}
@@ -139,4 +139,8 @@ func TestPageCacheHidesDamageButNotFromDirectReads(t *testing.T) {
 	d.EvictPages(100)
 	cached, _ = readBothWays(t, mount)
 	require.Equal(t, stored, cached)
+}
+
+func holdsDurably(d *Disk, content []byte) bool {
+	return d.HasDurableFile(func(_ string, synced []byte) bool { return bytes.Contains(synced, content) })
 }

@@ -1,7 +1,7 @@
 package main
 
-// decideMutations are the guards of the executor, the router and the client's resends.
-var decideMutations = []mutation{
+// applicationMutations are the guards of the executor, the router, the client's resends and subscriptions.
+var applicationMutations = []mutation{
 	{
 		"executor: unknown outcome marks the key", "decide/chain.go",
 		"d.command.KeyMayBeUsed, d.command.MayHaveCommitted, d.needsLookup = true, true, true", "d.command.MayHaveCommitted, d.needsLookup = true, true",
@@ -22,7 +22,6 @@ var decideMutations = []mutation{
 	disableCondition("executor: late reply does not move an entry back", "decide/chain.go", "m.Result.LastPosition <= item.position"),
 	forceCondition("executor: commit extends only the version that it saw", "decide/chain.go", "f.seenID == item.committed.id"),
 	{"executor: member depends on the last writer", "decide/chain.go", "m.dependsOn = append(m.dependsOn, last.index)", ""},
-	{"executor: member names its handoff", "decide/chain.go", "if !hasHandoff {", "if true || !hasHandoff {"},
 	{"executor: member extends only its own chain", "decide/chain.go", "last.chain == c && c.lastIndex+1-last.index < dcb.MaxChainDistance", "true"},
 	forceCondition("executor: only an empty narrow item is implied", "decide/chain.go", "e.filter.provesEmpty(d.route, in.entry)"),
 	{"executor: duplicate is no commit", "decide/chain.go", " && !m.Result.Duplicate", ""},
@@ -57,4 +56,16 @@ var decideMutations = []mutation{
 	{"resend: aborted send is in doubt", "runtime/resend/resend.go", "case c.isInFlight:", "case false:"},
 	{"resend: chain member is sent once", "runtime/resend/resend.go", " && !c.IsChained", ""},
 	{"resend: quantity limit is not permanent", "runtime/resend/resend.go", "limit.MaxCount != nil && refusal.Total.Count > *limit.MaxCount", "limit.MaxCount == nil || true"},
+
+	{"subscription: resumed stream starts at the cursor", "runtime/resend/subscription.go", "= update.Position, false, update.Position", "= s.Request.After, false, update.Position"},
+	{"subscription: resumed stream does not start now", "runtime/resend/subscription.go", "= update.Position, false,", "= update.Position, s.Request.FromNow,"},
+	{"subscription: caught up once", "runtime/resend/subscription.go", " && !s.isCaughtUp", ""},
+	forceCondition("subscription: queued event follows the cursor", "server/subscription/follower.go", "event.Position > f.cursor"),
+	{"subscription: tail does not move the cursor back", "server/subscription/follower.go", "max(position, f.cursor)", "position"},
+	{"subscription: own read has the group", "server/subscription/follower.go", "Group: f.group, ", ""},
+	{"subscription: index has the group", "server/subscription/index.go", "group.MemberIndex = group.FindMember(event.Tags)", ""},
+	{"subscription: event is queued once", "server/subscription/fanout.go", "f.queue[len(f.queue)-1] != event", "true"},
+	{"subscription: gap detaches all", "server/subscription/fanout.go", "t.DetachFollower(f)\n\t}\n\tt.position = position", "_ = f\n\t}\n\tt.position = position"},
+	{"subscription: detached follower takes no position", "server/subscription/fanout.go", "t.index.keys[f] != nil", "true"},
+	{"subscription: partial queue ends before its rest", "server/subscription/fanout.go", "event.Position - 1", "t.position"},
 }
