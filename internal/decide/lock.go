@@ -143,6 +143,12 @@ func (e *Executor) chooseLocks(d *decision) {
 			}
 		}
 	}
+	contendedCount := 0
+	for _, in := range d.inputs {
+		if in.lock != nil && !in.lock.isKept && e.now < in.entry.sharedUntil {
+			contendedCount++
+		}
+	}
 	if len(d.locks) >= minWideLockCount {
 		if d.lockPolicy != lockAll {
 			// A second attempt would cost all other writers as much again.
@@ -156,15 +162,10 @@ func (e *Executor) chooseLocks(d *decision) {
 		slices.SortFunc(d.locks, func(a, b *lock) int { return a.name.Compare(b.name) })
 		d.locks = slices.Compact(d.locks)
 	}
-	transientCount := 0
 	for _, l := range d.locks {
-		if l.interestCount++; !l.isKept {
-			transientCount++
-		}
-	}
-	for _, l := range d.locks {
-		// The sequencer does not see that a member waits for a handoff, so it cannot resolve a cycle through two locks.
-		l.needsCommittedNote = l.needsCommittedNote || transientCount > 1 || d.lockPolicy == lockAll
+		l.interestCount++
+		// The sequencer does not see that a member waits for a handoff, so it cannot resolve a cycle through two contended locks.
+		l.needsCommittedNote = l.needsCommittedNote || contendedCount > 1 || d.lockPolicy == lockAll
 	}
 }
 

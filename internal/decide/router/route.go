@@ -26,6 +26,8 @@ const (
 
 // routeChooser estimates how often items occur in this process's commands.
 type routeChooser struct {
+	// indexCounts has the number of commands with an item at each of the first indexes.
+	indexCounts  [8]int
 	counters     [counterCount]counter
 	folds        map[*decide.Fold]*foldFrequency
 	commandCount int
@@ -82,11 +84,14 @@ func (c *routeChooser) chooseRoute(items []decide.Item) (routeIndex, linkedIndex
 	if c.commandCount++; c.commandCount%countHalfLife == 0 {
 		c.halveCounts()
 	}
+	for i := range min(len(items), len(c.indexCounts)) {
+		c.indexCounts[i]++
+	}
 	var routeFold *foldFrequency
 	routeCount, hotItemCount := uint64(0), 0
 	for i := range items {
 		fold, count := c.recordItem(&items[i])
-		if i == 0 || fold == routeFold && isHotter(count, routeCount) || fold.hasPriorityOver(routeFold) {
+		if i == 0 || fold == routeFold && isHotter(count, routeCount) && !c.isOptional(i) || fold.hasPriorityOver(routeFold) {
 			routeIndex, routeCount, routeFold = i, count, fold
 		}
 		if count >= hotCount {
@@ -116,6 +121,11 @@ func (c *routeChooser) chooseRoute(items []decide.Item) (routeIndex, linkedIndex
 	return routeIndex, noItem
 }
 
+// isOptional reports whether most commands have no item at index. That tells an optional item from the others of its fold.
+func (c *routeChooser) isOptional(index int) bool {
+	return 2*c.indexCounts[min(index, len(c.indexCounts)-1)] < c.indexCounts[0]
+}
+
 func (c *routeChooser) findFold(fold *decide.Fold) *foldFrequency {
 	frequency := c.folds[fold]
 	if frequency == nil {
@@ -142,6 +152,9 @@ func (c *routeChooser) recordItem(item *decide.Item) (*foldFrequency, uint64) {
 }
 
 func (c *routeChooser) halveCounts() {
+	for i := range c.indexCounts {
+		c.indexCounts[i] /= 2
+	}
 	for i := range c.counters {
 		c.counters[i].count /= 2
 	}

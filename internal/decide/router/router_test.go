@@ -328,6 +328,12 @@ func TestRouteIsTheHottestItemOfTheMostCommonFold(t *testing.T) {
 		"ColdEnclosingItem": {func(unique string) []decide.Item {
 			return append([]decide.Item{decide.NewItem(testFold, []string{"customer", unique})}, newItems(unique)...)
 		}, 1, noItem},
+		"OptionalHotItemOfTheSameFold": {func(unique string) []decide.Item {
+			if !strings.HasSuffix(unique, "0") {
+				return newItems(unique)
+			}
+			return newItems(unique, "promo")
+		}, 0, noItem},
 		"OptionalHotItem": {func(unique string) []decide.Item {
 			if !strings.HasSuffix(unique, "0") {
 				return newItems(unique)
