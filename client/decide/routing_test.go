@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -17,6 +19,7 @@ import (
 func TestRouting(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *localcluster.Cluster){
 		"ReadOnlyItemDoesNotMakeOneOwner": testReadOnlyItem,
+		"BusyOwnerKeepsItsItem":           testBusyOwner,
 		"EveryOwnerClosesUnderLoad":       testOwnersClose,
 	})
 }
@@ -42,6 +45,21 @@ func testReadOnlyItem(t *testing.T, cluster *localcluster.Cluster) {
 			s.waitForCommits(100)
 		}
 	}
+	stop()
+	s.checkCalls()
+}
+
+func testBusyOwner(t *testing.T, cluster *localcluster.Cluster) {
+	s := newScenario(t, cluster, 2, decide.Options{})
+	stop := s.startLoad(s.processes, s.newHotCommand)
+	owner := s.waitForOwner()
+	var once sync.Once
+	owner.beforeDecide.Store(new(func(reservation) error {
+		once.Do(func() { time.Sleep(time.Second) })
+		return nil
+	}))
+	s.waitForCommits(300)
+	require.Same(t, owner, s.waitForOwner())
 	stop()
 	s.checkCalls()
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/decide/router"
@@ -21,6 +22,8 @@ type group struct {
 	streams map[router.SessionID]*stream
 	// frameAt is the time of the router's next frame.
 	frameAt time.Duration
+	// flushedAt is the time of the last flush. The streams read it.
+	flushedAt atomic.Int64
 	// lifetime ends with close, and with it the ticker and all streams. running counts the streams.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -57,6 +60,7 @@ func (g *group) postTicks() {
 
 // flush does the work of one Flush of the router, and returns the time of the next.
 func (g *group) flush(now time.Duration) time.Duration {
+	g.flushedAt.Store(int64(now))
 	output := g.router.Flush(now)
 	for _, opening := range output.Opened {
 		g.streams[opening.ID] = g.openStream(opening)

@@ -5,13 +5,18 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"time"
 
 	"github.com/wildgate/tagstore/internal/decide/router"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// maxQueuedFrames is 5 s of a busy stream. A gateway that takes none for so long is lost.
-const maxQueuedFrames = 1024
+const (
+	// maxQueuedFrames is 5 s of a busy stream. A gateway that takes none for so long is lost.
+	maxQueuedFrames = 1024
+	// maxFlushInterval is the time after which a loop counts as blocked, and its streams stop their heartbeats.
+	maxFlushInterval = 2 * time.Second
+)
 
 var errNoCluster = errors.New("the client has not reached a node of a cluster yet")
 
@@ -70,7 +75,7 @@ func (g *group) receiveFrames(ctx context.Context, opening router.Opening, outgo
 	if err != nil {
 		return err
 	}
-	go sendFrames(attached, outgoing)
+	go g.sendFrames(attached, outgoing)
 	for {
 		message, err := attached.Recv()
 		if err != nil {
@@ -84,20 +89,30 @@ func (g *group) receiveFrames(ctx context.Context, opening router.Opening, outgo
 	}
 }
 
-// sendFrames leaves a failure to be reported by the stream's Recv.
-func sendFrames(attached tagstorev1.Routing_AttachClient, frames <-chan *tagstorev1.MemberFrame) {
-	for {
+// sendFrames leaves a failure to be reported by the stream's Recv. It adds heartbeats while the loop
+// is late: a process that is merely busy must keep its items, since moving them makes every process busier.
+func (g *group) sendFrames(attached tagstorev1.Routing_AttachClient, frames <-chan *tagstorev1.MemberFrame) {
+	const maxInterval = tagstorev1.RoutingHeartbeatInterval * 5 / 4
+	heartbeat := time.NewTimer(maxInterval)
+	defer heartbeat.Stop()
+	for isOpen := true; isOpen; heartbeat.Reset(maxInterval) {
+		var frame *tagstorev1.MemberFrame
 		select {
 		case <-attached.Context().Done():
 			return
-		case frame, isOpen := <-frames:
-			if !isOpen {
-				_ = attached.CloseSend() // It always returns nil.
-				return
+		case frame, isOpen = <-frames:
+		case <-heartbeat.C:
+			if g.driver.getTime()-time.Duration(g.flushedAt.Load()) < maxFlushInterval {
+				frame = &tagstorev1.MemberFrame{}
 			}
+		}
+		if frame != nil {
+			// The loop's own time would add its backlog to the round trip.
+			frame.SentAt = int64(g.driver.getTime())
 			if attached.Send(frame) != nil {
 				return
 			}
 		}
 	}
+	_ = attached.CloseSend() // It always returns nil.
 }

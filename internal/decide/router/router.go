@@ -101,6 +101,7 @@ type Router struct {
 	sessions      []*session
 	lastSessionID SessionID
 	hasDirectPath bool
+	detector      tagstorev1.FailureDetector
 	// coordinators is empty until a node has named them. The standby is second.
 	coordinators []*tagstorev1.GatewayAddress
 	// isCoordinatorLost is set from the end of a session with the first of them until the next is established.
@@ -243,7 +244,7 @@ func (r *Router) dropCommands(getError func(*decide.Command) error) {
 }
 
 // Flush returns the frames that are due. It never calls Executor.Submit. now is the clock of
-// Frame.ReceivedAt. A member that is not flushed for 400 ms loses its sessions and its items.
+// Frame.ReceivedAt. A member whose host sends no frame for 400 ms loses its sessions and its items.
 func (r *Router) Flush(now time.Duration) *Output {
 	r.output.FlushAt = decide.Never
 	r.queueReports(now)

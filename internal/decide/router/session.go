@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// maxOpeningTicks is the time that a session has for its first frame.
-	maxOpeningTicks = 10
+	// openingTicks is the extra time that a session has for its first frame.
+	openingTicks = 6
 	// maxUnusedTicks is how long a session with a former relay stays open for replies.
 	maxUnusedTicks = 20
 	// arrivalMargin is how long before the end of the relay's epoch a frame should arrive there. It
@@ -110,16 +110,20 @@ func (r *Router) openSession(gateway *tagstorev1.GatewayAddress, usesProxy bool)
 }
 
 func (r *Router) expireSessions() {
+	heartbeatLimit := r.detector.Tick()
 	for _, s := range r.sessions {
-		limit := maxOpeningTicks
-		if s.isEstablished {
-			limit = tagstorev1.MaxMissedHeartbeats
+		limit := heartbeatLimit
+		if !s.isEstablished {
+			limit += openingTicks
 		}
 		s.clockOffset += clockOffsetDrift
 		if s.unusedTicks++; r.isGatewayNeeded(s.gateway) {
 			s.unusedTicks = 0
 		}
 		if s.missedHeartbeats++; s.missedHeartbeats > limit || s.unusedTicks > maxUnusedTicks {
+			if s.isLive() {
+				r.detector.RecordDelay(s.missedHeartbeats)
+			}
 			r.EndSession(s.id)
 		}
 	}
@@ -167,7 +171,9 @@ func (r *Router) Receive(id SessionID, frame *Frame) {
 		r.EndSession(id)
 		return
 	}
-	if !s.isEstablished {
+	if s.isEstablished {
+		r.detector.RecordDelay(s.missedHeartbeats)
+	} else {
 		// The member can own items once the coordinator knows of a session with a relay.
 		r.requestReport()
 	}

@@ -56,6 +56,7 @@ type group struct {
 	// sessions is sorted by ID.
 	sessions []*Session
 	position uint64
+	detector tagstorev1.FailureDetector
 	// coordinator is set only if this gateway is one of coordinators.
 	coordinators []*tagstorev1.GatewayAddress
 	coordinator  *coordinator
@@ -190,6 +191,7 @@ func (b *Broker) Receive(s *Session, frame *tagstorev1.MemberFrame, now time.Dur
 		return
 	}
 	g := s.group
+	g.detector.RecordDelay(s.missedHeartbeats)
 	s.missedHeartbeats, s.echo = 0, &tagstorev1.FrameEcho{SentAt: frame.SentAt, ReceivedAt: int64(now)}
 	g.position = max(g.position, frame.Position)
 	for _, batch := range frame.Batches {
@@ -211,9 +213,11 @@ func (b *Broker) Receive(s *Session, frame *tagstorev1.MemberFrame, now time.Dur
 // Tick must be called every tagstorev1.RoutingHeartbeatInterval.
 func (b *Broker) Tick() {
 	for _, g := range slices.Clone(b.groups) {
+		limit := g.detector.Tick()
 		for _, s := range slices.Clone(g.sessions) {
 			s.editFrame().Coordinators = g.coordinators
-			if s.missedHeartbeats++; s.missedHeartbeats > tagstorev1.MaxMissedHeartbeats {
+			if s.missedHeartbeats++; s.missedHeartbeats > limit {
+				g.detector.RecordDelay(s.missedHeartbeats)
 				b.Close(s, errUnresponsive)
 			}
 		}

@@ -11,6 +11,8 @@ import (
 const (
 	// adoptionTicks is the time that a new coordinator gives the owners in an adopted table to report.
 	adoptionTicks = 5
+	// maxMissedReports ends the membership of a live session, which a member that follows other coordinators may keep as a relay.
+	maxMissedReports = 50
 	// Rates are per second, and decay with a time constant of 1 s.
 	rateDecay = 0.9
 	// maxRoundTripCount covers the sessions of a member while its relays are replaced.
@@ -169,10 +171,9 @@ func (c *coordinator) removeSession(s *Session) {
 }
 
 func (c *coordinator) handleTick() {
-	// A member that follows another coordinator may still use this gateway as a relay.
 	c.members = slices.DeleteFunc(c.members, func(m *member) bool {
 		m.missedReports++
-		return m.missedReports > tagstorev1.MaxMissedHeartbeats
+		return m.missedReports > maxMissedReports
 	})
 	c.monitorMembers()
 	c.relays.handleTick(c.table.Relays, c.members)

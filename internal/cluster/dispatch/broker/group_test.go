@@ -125,6 +125,30 @@ func TestGatewayThatResumesMovesNoItem(t *testing.T) {
 	}
 }
 
+// All processes stand still again and again, for longer each time, as on a machine that is running out of processor time.
+func TestGrowingDelaysEndNoSession(t *testing.T) {
+	n, owner := startHotTag(t)
+	for pause := 300 * time.Millisecond; pause < time.Second; pause += 50 * time.Millisecond {
+		for _, isPaused := range []bool{true, false} {
+			for _, m := range n.members {
+				m.isPaused = isPaused
+			}
+			if isPaused {
+				n.run(pause)
+			} else {
+				n.run(50 * time.Millisecond)
+			}
+			require.Zero(t, n.resentCount, "after a pause of %v", pause)
+		}
+	}
+	n.run(10 * time.Second)
+	require.Same(t, owner, n.getOwner("hot"))
+	owner.isPaused = true
+	n.run(time.Second)
+	require.Less(t, n.maxLatency, 700*time.Millisecond, "the timeout is short again")
+	require.Positive(t, n.resentCount)
+}
+
 func TestCommandsRunLocallyWhileNoGatewayAnswers(t *testing.T) {
 	n, owner := startHotTag(t)
 	for _, g := range n.gateways {
@@ -213,10 +237,13 @@ func TestHotOwnerGivesUpItsOtherItems(t *testing.T) {
 		return fmt.Sprint("cold", n.random.IntN(2000))
 	})
 	n.arrivalInterval = stepDuration
+	n.run(time.Second)
+	hotOwner, slots := n.getOwner("hot"), n.members[0].table.Slots
+	n.arrivalInterval = time.Hour
+	n.run(10 * time.Second)
+	n.arrivalInterval = stepDuration
 	n.run(3 * time.Second)
-	hotOwner, version := n.getOwner("hot"), n.members[0].table.Version
-	n.run(3 * time.Second)
-	require.Equal(t, version, n.members[0].table.Version, "a steady load moves nothing")
+	require.True(t, slices.Equal(slots, n.members[0].table.Slots), "neither a pause of the load nor a steady load moves a slot")
 	coldCounts := map[*member]int{}
 	for tag, counts := range n.executions {
 		if owner := n.getOwner(tag); tag != "hot" {

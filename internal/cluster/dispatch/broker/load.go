@@ -3,8 +3,8 @@ package broker
 import tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 
 const (
-	// imbalanceTicks is how long an imbalance must last, so that sampling noise moves no slot.
-	imbalanceTicks = 3
+	// overloadTicks is how long an overload must last, so that sampling noise moves no slot.
+	overloadTicks = 3
 	// A slot is linked once linkRatio of its commands, and minLinkRate per second, have a
 	// second hot item, and until it falls to half of that.
 	linkRatio   = 1.0 / 16
@@ -22,7 +22,7 @@ const (
 type routeLoad struct {
 	slots           [tagstorev1.SlotCount]slotLoad
 	sharing         sharingEstimator
-	imbalancedTicks int
+	overloadedTicks int
 }
 
 type slotLoad struct {
@@ -59,13 +59,14 @@ func (l *routeLoad) handleTick(table *tagstorev1.RoutingTable) bool {
 		return false
 	}
 	current := newAssignment(table, table.Owners, l)
-	if l.imbalancedTicks++; !current.isImbalanced() {
-		l.imbalancedTicks = 0
+	l.overloadedTicks++
+	if isOverloaded, _ := current.classifyOwners(); !isOverloaded {
+		l.overloadedTicks = 0
 	}
-	if l.imbalancedTicks < imbalanceTicks && !current.splitsLinkedSlots() {
+	if l.overloadedTicks < overloadTicks && !current.splitsLinkedSlots() {
 		return false
 	}
-	l.imbalancedTicks = 0
+	l.overloadedTicks = 0
 	return true
 }
 

@@ -10,9 +10,13 @@ import (
 const (
 	// idleSlotRate is added to the rate of every slot, so that idle owners get equally many.
 	idleSlotRate = 2
-	// Slots move if an owner exceeds the target by the fraction loadTolerance, or lacks twice that.
-	loadTolerance = 0.25
-	unassigned    = -1
+	// An owner is overloaded if it exceeds the target by the fraction loadTolerance, and by minExcessRate.
+	// It is underloaded if it lacks that fraction, which matters only when the owners change.
+	loadTolerance = 0.5
+	minExcessRate = 1000
+	// An owner that gets a heavy slot gives up its others in the next pass.
+	maxPassCount = 3
+	unassigned   = -1
 )
 
 // assignment is a routing table under construction. A slot that moves loses its cached states, so few
@@ -61,8 +65,10 @@ func assignSlots(table *tagstorev1.RoutingTable, owners []uint64, load *routeLoa
 			linkedOwner = a.owners[slot]
 		}
 	}
-	if a.isImbalanced() {
-		a.balanceSlots(order)
+	if isOverloaded, isUnderloaded := a.classifyOwners(); isOverloaded || isUnderloaded {
+		for range maxPassCount {
+			a.balanceSlots(order)
+		}
 	}
 	slots := make([]uint32, tagstorev1.SlotCount)
 	for slot, owner := range a.owners {
@@ -143,15 +149,15 @@ func (a *assignment) splitsLinkedSlots() bool {
 	return false
 }
 
-func (a *assignment) isImbalanced() bool {
+// classifyOwners reports whether any owner is overloaded, and whether any is underloaded.
+func (a *assignment) classifyOwners() (isOverloaded, isUnderloaded bool) {
 	_, fixedRates := a.findFixedSlots()
 	target := a.getTargetRate(fixedRates)
 	for owner, rate := range a.rates {
-		if rate-max(target, fixedRates[owner]) > loadTolerance*target || target-rate > 2*loadTolerance*target {
-			return true
-		}
+		isOverloaded = isOverloaded || rate-max(target, fixedRates[owner]) > max(loadTolerance*target, minExcessRate)
+		isUnderloaded = isUnderloaded || target-rate > loadTolerance*target
 	}
-	return false
+	return isOverloaded, isUnderloaded
 }
 
 // balanceSlots takes the slots by descending rate.
@@ -163,7 +169,6 @@ func (a *assignment) balanceSlots(order []int) {
 		if isFixed[slot] || a.rates[owner]-target <= rate/2 {
 			continue
 		}
-		// The recipient keeps a slot that exceeds the target, and gives up its others later.
 		if recipient := a.findLeastLoaded(); a.rates[recipient]+rate < a.rates[owner] || rate > target && recipient != owner {
 			a.moveSlot(slot, recipient)
 		}
