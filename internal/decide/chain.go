@@ -258,12 +258,10 @@ func (e *Executor) invalidateEntries(m *Append) {
 }
 
 // applyCommit advances the entries of m without a read: the commit proves that
-// exactly the events that m saw precede it.
+// exactly the events that m saw precede it. That also holds if m was cut.
 func (e *Executor) applyCommit(m *Append) {
 	if m.isCut {
 		e.recordProbe("decide.cut_member_committed")
-		e.invalidateEntries(m)
-		return
 	}
 	for i := range m.effects {
 		f := &m.effects[i]
@@ -282,6 +280,7 @@ func (e *Executor) applyCommit(m *Append) {
 		item.position, item.loadedAt, item.refreshedAt = m.Result.LastPosition, max(item.loadedAt, m.stamp), max(item.refreshedAt, m.stamp)
 		if len(item.tentative) > 0 && item.tentative[0].eventCount <= item.committed.eventCount {
 			// It missed a member that was cut for an unknown outcome but has committed.
+			e.recordProbe("decide.commit_missed")
 			e.cutWrites(item, 0)
 		}
 		if m.decision.inputs[i].isNarrow && f.isWrite() {

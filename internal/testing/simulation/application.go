@@ -143,6 +143,7 @@ func (a *application) flushMachines() time.Duration {
 			a.counters["decision.forwarded"]++
 			a.router.HandleAnswer(command)
 		} else {
+			a.router.RecordAnswer(command)
 			a.recordAnswer(command)
 		}
 	}

@@ -22,6 +22,8 @@ const (
 	auditedType  = "Audited"
 	// callField is the metadata field with the ID of the call whose run wrote an event.
 	callField = "call"
+	// resultField is the metadata field with the hash of that run's states.
+	resultField = "result"
 )
 
 type foldKind int
@@ -71,8 +73,12 @@ type command struct {
 	events []dcb.Event
 	limits []dcb.Limit
 	// The command is refused in one of refusalRarity states, or never if that is 0.
-	refusalRarity                             uint64
-	refusesWithError, isLocal, hasLocalResult bool
+	refusalRarity    uint64
+	refusesWithError bool
+	// isLocal and hasLocalResult make the command or its result fail to encode.
+	isLocal, hasLocalResult bool
+	// With hasConstantData, the store takes a run on other states for a duplicate.
+	hasConstantData bool
 }
 
 type commandItem struct {
@@ -115,8 +121,10 @@ func (call *decisionCall) applyRule(states []uint64) (events []dcb.Event, result
 		return nil, result, err
 	}
 	for index, event := range call.events {
-		event.Data = fmt.Appendf(nil, "%s %d %x", call.key, index, result.hash)
-		event.Metadata = map[string]string{callField: strconv.Itoa(call.id)}
+		event.Metadata = map[string]string{callField: strconv.Itoa(call.id), resultField: strconv.FormatUint(result.hash, 16)}
+		if event.Data = fmt.Appendf(nil, "%s %d ", call.key, index); !call.hasConstantData {
+			event.Data = append(event.Data, event.Metadata[resultField]...)
+		}
 		events = append(events, event)
 	}
 	return events, result, nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"strconv"
@@ -125,8 +126,8 @@ func (c *cluster) checkDecisions(events []dcb.SequencedEvent) error {
 		}
 		call := c.applications.calls[id]
 		expected, result, _ := l.applyRule(call, head)
-		if !l.hasEventsAfter(head, expected) {
-			return fmt.Errorf("%v committed %q at position %d, but its rule gives the result %x there", call, events[head].Data, head+1, result.hash)
+		if !l.hasEventsAfter(head, expected) || !maps.Equal(events[head].Metadata, expected[0].Metadata) {
+			return fmt.Errorf("%v committed %v at position %d, but its rule gives the result %x there", call, events[head].Metadata, head+1, result.hash)
 		}
 		if earlier, exists := l.commits[call.key]; exists {
 			return fmt.Errorf("key %q committed at positions %d and %d", call.key, earlier.decidedAt+1, head+1)
@@ -162,7 +163,7 @@ func (l *decisionLog) confirmsLimitRefusal(call *decisionCall, refusal limitRefu
 			count++
 		}
 		if count == refusal.err.Total.Count {
-			if events, _, _ := l.applyRule(call, uint64(head)); len(events) > 0 && bytes.Equal(events[0].Data, refused[0].Data) {
+			if events, _, _ := l.applyRule(call, uint64(head)); len(events) > 0 && maps.Equal(events[0].Metadata, refused[0].Metadata) {
 				return true
 			}
 		}

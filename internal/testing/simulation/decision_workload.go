@@ -13,8 +13,12 @@ import (
 	"github.com/wildgate/tagstore/internal/decide"
 )
 
-// maxCallerCount bounds the unanswered calls of one application, and so the cost of a simulation with an outage.
-const maxCallerCount = 24
+const (
+	// maxCallerCount bounds the unanswered calls of one application, and so the cost of a simulation with an outage.
+	maxCallerCount    = 24
+	wideItemCount     = 64
+	wideCommandRarity = 60
+)
 
 // decisionCall is one call of a decider. Calls with one key usually share their command.
 type decisionCall struct {
@@ -141,6 +145,18 @@ var commandShapes = []func(c *cluster, cmd *command, show string){
 			cmd.events = append(cmd.events, c.drawSale(show, c.drawCustomerTag()))
 		}
 	},
+	// Sometimes so many items that the executor takes the lock of wide decisions.
+	func(c *cluster, cmd *command, _ string) {
+		if !c.drawOneIn(wideCommandRarity) {
+			return
+		}
+		var tags []string
+		for _, seat := range c.random.Perm(2 * wideItemCount)[:wideItemCount] {
+			tags = append(tags, "seat:"+strconv.Itoa(seat))
+			cmd.items = append(cmd.items, commandItem{changesFold, []string{tags[len(tags)-1]}})
+		}
+		cmd.events = append(cmd.events, buildEvent(changedType, tags[:wideItemCount/2]...))
+	},
 	// The show is written, but not read.
 	func(_ *cluster, cmd *command, _ string) { cmd.items = cmd.items[min(1, len(cmd.items)-1):] },
 	func(c *cluster, cmd *command, show string) { cmd.limits = c.drawSalesLimits(show) },
@@ -151,6 +167,7 @@ func (c *cluster) drawCommand() *command {
 	cmd := &command{
 		key: c.clients.generator.GenerateKey(), items: []commandItem{{salesFold, []string{show}}}, events: []dcb.Event{c.drawSale(show)},
 		refusalRarity: c.applications.refusalRarity, refusesWithError: c.drawOneIn(8), isLocal: c.drawOneIn(30), hasLocalResult: c.drawOneIn(20),
+		hasConstantData: c.drawOneIn(3),
 	}
 	for index, extend := range commandShapes {
 		if c.drawPercent(c.applications.shapePercents[index]) {

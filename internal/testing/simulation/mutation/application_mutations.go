@@ -10,7 +10,7 @@ var applicationMutations = []mutation{
 		"executor: unknown outcome forbids a definite error", "decide/chain.go",
 		"d.command.KeyMayBeUsed, d.command.MayHaveCommitted, d.needsLookup = true, true, true", "d.command.KeyMayBeUsed, d.needsLookup = true, true",
 	},
-	{"executor: commit of a cut member advances nothing", "decide/chain.go", "if m.isCut {\n\t\te.recordProbe", "if false {\n\t\te.recordProbe"},
+	{"executor: late commit keeps the later writes", "decide/chain.go", "item.dropWritesThrough(f.next.id)", "item.dropWritesThrough(e.clock)"},
 	disableCondition("executor: commit cuts the writes that missed it", "decide/chain.go", "item.tentative[0].eventCount <= item.committed.eventCount"),
 	{"executor: read is ignored beside tentative writes", "decide/read.go", "len(item.tentative) > 0 || item.committed.id", "item.committed.id"},
 	{"executor: partial page is not used", "decide/read.go", "item.staleAt, item.refreshedAt = e.clock, 0", ""},
