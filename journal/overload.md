@@ -29,3 +29,22 @@ Single runs on a shared machine. The first two rows are minutes apart, and the s
 
 Shedding needs a backlog of 2 s, so the first seconds of an overload still queue. A slight overload reaches that late: at
 420,000 offered, the hot show's median was 2 s, and the rate fell from 410,000 to 289,000/s within ten seconds.
+
+## Streams pause instead of being refused
+
+On 48 machines of 2 cores at 310,000/s in the `limit` style, the loss of the leader left a backlog of one second, and the
+cluster never recovered. A lane refused what exceeded its quota, clients resent it 50 ms later, and a gateway spent 42% of its
+processor time on decoding calls, most of which it refused. The admitted appends waited long enough to cause resends, hedges and expired checks.
+
+A stream now stops being read at half of the lane's limit, so flow control keeps the backlog in the client.
+The limit shrinks when the fastest append waits 100 ms longer than it does without a backlog. Single runs, 420,000/s offered:
+
+| Version | Purchases/s |
+|---|--:|
+| Refusals; the limit shrinks above 400 ms | 251,317 (profiled) |
+| Pauses; above 400 ms | 291,796 |
+| Pauses; above a fixed 120 ms, which would throttle a cluster with long round trips | 353,561 |
+| Pauses; 100 ms above the base latency (kept) | 327,283 (profiled) |
+
+After the loss of the leader, p99 now returns to its former level in 7 s. A send window in the Go client was the alternative. It was not
+built, because every other client would need the same.

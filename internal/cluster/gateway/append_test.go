@@ -241,6 +241,38 @@ func TestQuotaShrinksWhileAllOperationsAreSlow(t *testing.T) {
 	require.False(t, limit.isExhausted())
 }
 
+func TestQuotaKeepsItsLimitAtTheBaseLatency(t *testing.T) {
+	var limit quota
+	for _, used := range []int64{1, quotaBytes / 4} {
+		limit.used.Store(used)
+		limit.recordSuccess(2 * maxQueueDelay)
+		limit.adjustLimit()
+		require.Zero(t, limit.withheld.Load())
+	}
+}
+
+func TestStreamsPauseBeforeAppendsAreRefused(t *testing.T) {
+	h := newHarness(t)
+	request := newRequest("", "x")
+	request.Events[0].Data = make([]byte, dcb.MaxEventDataBytes)
+	for h.backend.GetResumption() == nil {
+		require.NoError(t, h.submitAppend(request).err)
+	}
+	resumption := h.backend.GetResumption()
+	require.NoError(t, h.submitAppend(request).err)
+	select {
+	case <-resumption:
+		require.Fail(t, "the streams resumed during the backlog")
+	default:
+	}
+	h.advanceTime(replicaTimeout)
+	select {
+	case <-resumption:
+	default:
+		require.Fail(t, "the streams did not resume after the backlog")
+	}
+}
+
 func TestOnlyARecentlyCreatedKeySkipsItsLookup(t *testing.T) {
 	for createdAfter, expectedLookupCount := range map[uint64]int{0: 1, 1: 1, initialHead: 0} {
 		h := newHarness(t)

@@ -23,6 +23,8 @@ func (l lane) SubmitAppends(calls []backend.AppendCall) {
 	submitCalls(l, &l.gateway.appendQuota, calls, l.newAppendOperation)
 }
 
+func (l lane) GetResumption() <-chan struct{} { return l.gateway.appendQuota.getResumption() }
+
 func (l lane) SubmitReads(calls []backend.ReadCall) {
 	submitCalls(l, &l.gateway.readQuota, calls, newReadOperation)
 }

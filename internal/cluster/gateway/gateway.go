@@ -165,6 +165,7 @@ func (g *Gateway) Flush() {
 	g.advanceAppends()
 	g.resendForwarded()
 	g.flushEpoch()
+	g.appendQuota.resumeStreams()
 }
 
 // GetIdleDuration implements machine.Idler.

@@ -86,6 +86,37 @@ func (l *delayedLane) SubmitReads(calls []backend.ReadCall) {
 	}
 }
 
+// congestedLane has a backlog until resumption is closed.
+type congestedLane struct {
+	backend.Backend
+	resumption chan struct{}
+}
+
+func (l congestedLane) GetResumption() <-chan struct{} { return l.resumption }
+
+func TestPipelineSubmitsNoAppendDuringABacklog(t *testing.T) {
+	lane := congestedLane{new(apitest.Store).NewLane(), make(chan struct{})}
+	stream, err := tagstorev1.NewEventStoreClient(dialLane(t, lane)).Pipeline(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(&tagstorev1.PipelineRequest{Calls: []*tagstorev1.PipelineCall{
+		{Id: 1, Read: &tagstorev1.ReadRequest{}},
+		{Id: 2, Append: &tagstorev1.AppendRequest{Events: []*tagstorev1.Event{{Type: "T"}}}},
+	}}))
+	receiveResult := func() *tagstorev1.PipelineResult {
+		for {
+			response, err := stream.Recv()
+			require.NoError(t, err)
+			if len(response.Results) > 0 {
+				require.Len(t, response.Results, 1)
+				return response.Results[0]
+			}
+		}
+	}
+	require.Zero(t, receiveResult().Read.Head)
+	close(lane.resumption)
+	require.EqualValues(t, 1, receiveResult().Append.LastPosition)
+}
+
 func TestPipelineBoundsCallsAndAnswersAllBeforeEnding(t *testing.T) {
 	stream, err := tagstorev1.NewEventStoreClient(dialLane(t, new(delayedLane))).Pipeline(t.Context())
 	require.NoError(t, err)

@@ -19,6 +19,9 @@ const (
 	callIDFieldNumber = 1
 )
 
+// maxSubmittedAppends bounds the appends that a stream submits between two checks of its lane's backlog.
+const maxSubmittedAppends = 512
+
 // receiveCalls decodes a batch call by call, so that the stream's capacity also
 // bounds what has been decoded.
 func (p *pipeline) receiveCalls(ctx context.Context) error {
@@ -68,11 +71,33 @@ func (p *pipeline) startCall(ctx context.Context, call *pipelineCall, size int, 
 			return err
 		}
 	}
+	if decoded.append != nil && len(p.appends)%maxSubmittedAppends == 0 {
+		if err := p.awaitLane(ctx); err != nil {
+			return err
+		}
+	}
 	if failure == nil {
 		failure = p.admitCall(call, decoded)
 	}
 	if failure != nil {
 		call.enqueueResult(failure)
+	}
+	return nil
+}
+
+// awaitLane pauses the stream while its lane has a backlog. Flow control then keeps further
+// calls in the client, whereas each refusal would cost a decoding and return as a resend.
+func (p *pipeline) awaitLane(ctx context.Context) error {
+	if len(p.appends) > 0 {
+		p.submitCalls()
+	}
+	if resumption := p.lane.GetResumption(); resumption != nil {
+		p.submitCalls()
+		select {
+		case <-resumption:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	return nil
 }
