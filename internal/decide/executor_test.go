@@ -1,0 +1,205 @@
+package decide
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+const unlimited = 1 << 30
+
+func TestChainNeedsNoReadAndOmitsEmptyNarrowItems(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	for _, customer := range []string{"a", "b", "first"} {
+		h.submitSale(unlimited, "show", customer+"+show")
+	}
+	members := takeRequests[*Append](h)
+	require.Empty(t, h.requests)
+	require.Equal(t, []uint64{10}, getCondition(members[1]).ItemAfter)
+	returning := getCondition(members[2])
+	require.Equal(t, []uint64{10, 10}, returning.ItemAfter)
+	require.Equal(t, []uint64{2, 0}, returning.Chain.SeenCounts)
+	require.Equal(t, []uint64{members[1].index}, returning.Chain.DependsOn)
+}
+
+func TestRefusalIsProvenByTheCommitsAroundIt(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show")
+	refused := h.submitSale(2, "show", "a+show")
+	h.submitSale(unlimited, "show")
+	members := takeRequests[*Append](h)
+	h.commitAppend(members[0], 12)
+	require.NotContains(t, h.answered, refused, "position 12 may precede the call")
+	h.commitAppend(members[1], 15)
+	require.Equal(t, Answer{Verdict: Refused, Result: 2, DecidedAt: 14, ExecutionCount: 1}, refused.Answer)
+	require.Empty(t, h.requests)
+}
+
+func TestRefusalBehindAFailedMemberRunsAgain(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show")
+	command := h.submitSale(2, "show")
+	h.failAppend(takeRequest[*Append](h), dcb.CodeInvalidArgument)
+	h.commitAppend(takeRequest[*Append](h), 11)
+	require.Equal(t, Committed, command.Answer.Verdict)
+}
+
+func TestCachedStateRefusesOnlyAtAFreshHead(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	command := h.submitSale(1, "show")
+	require.Zero(t, h.requests[0].(*Read).Request.Head)
+	h.answerRead(20, newEvent(15, "show"))
+	require.Equal(t, Answer{Verdict: Refused, Result: 2, DecidedAt: 20, ExecutionCount: 2}, command.Answer)
+}
+
+func TestRunIsDiscardedIfItsStateIsCutDuringTheBatch(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show")
+	failed, command := takeRequest[*Append](h), h.newSale(unlimited, "show")
+	h.Submit(command)
+	h.Flush(0).Batch.Evaluate(h)
+	h.failAppend(failed, dcb.CodeInvalidArgument)
+	h.commitAppend(takeRequest[*Append](h), 11)
+	require.Equal(t, 1, command.Answer.Result)
+}
+
+func TestHandoffReplacesAReadAndIsPassedOn(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show", "promo")
+	require.True(t, h.grantLock(dcb.LockGrant{Note: dcb.LockNote{Data: h.encodeCount("promo", 7), HandoffID: 5}}).Request.AcceptsHandoff)
+	require.IsType(t, &Append{}, h.requests[0], "the release must follow the append")
+	m, release := takeRequest[*Append](h), takeRequest[*Release](h).Request
+	require.Equal(t, []uint64{0, 5}, getCondition(m).Chain.HandoffIDs)
+	require.Equal(t, m.index, release.LastIndex)
+	require.Equal(t, h.encodeCount("promo", 8), release.Note)
+
+	h.failAppend(m, dcb.CodeDependencyFailed)
+	require.False(t, takeRequest[*Acquisition](h).Request.AcceptsHandoff, "the next handoff may depend on the same failure")
+}
+
+func TestHandoffNeverRefuses(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	command := h.newSale(7, "promo", "show")
+	command.RouteIndex = 1
+	h.Submit(command)
+	h.flushAll()
+	h.grantLock(dcb.LockGrant{Note: dcb.LockNote{Data: h.encodeCount("promo", 7), HandoffID: 5}})
+	require.Empty(t, h.answered)
+	require.False(t, takeRequests[*Acquisition](h)[0].Request.AcceptsHandoff)
+}
+
+func TestNoteOfAnotherItemIsIgnored(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show", "promo")
+	h.grantLock(dcb.LockGrant{ChangedAt: 9, Position: 12, Note: dcb.LockNote{Data: h.encodeCount("promo+other", 7), Position: 9}})
+	require.Equal(t, []uint64{0}, takeRequest[*Read](h).Request.ItemAfter)
+}
+
+// The grant reports a change that is the chain's own, while the chain's next member is still in flight.
+func TestGrantKeepsTheWritesInFlight(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show")
+	h.submitSale(unlimited, "show")
+	inFlight := takeRequests[*Append](h)
+	h.cache.findEntry(newItem("show")).contendedUntil = contentionDuration
+	h.submitSale(unlimited, "show")
+	h.grantLock(dcb.LockGrant{ChangedAt: 11, Position: 11})
+	require.Equal(t, []uint64{inFlight[1].index}, getCondition(takeRequest[*Append](h)).Chain.DependsOn)
+}
+
+func TestYieldServesTheWaitersAndQueuesLaterDecisions(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.cache.findEntry(newItem("show")).contendedUntil = contentionDuration
+	h.submitSale(unlimited, "show")
+	a := h.grantLock(dcb.LockGrant{ChangedAt: 10, Position: 10})
+	h.submitSale(unlimited, "show")
+	members := takeRequests[*Append](h)
+	require.Len(t, members, 2)
+	require.Empty(t, h.requests, "the lock of a route is kept while nobody waits")
+
+	h.Yield(a.Request.ChainID, a.Request.Name)
+	h.submitSale(unlimited, "show")
+	require.Equal(t, members[1].index, takeRequest[*Release](h).Request.LastIndex)
+	takeRequest[*Acquisition](h)
+	require.Empty(t, h.requests)
+}
+
+// The member in flight may be waiting for a lock whose holder waits for the promo code.
+func TestLockIsReleasedWhileADecisionWaitsForAReply(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show")
+	takeRequest[*Append](h)
+	h.cache.findEntry(newItem("show")).staleAt = h.clock
+	h.submitSale(unlimited, "show", "promo")
+	h.grantLock(dcb.LockGrant{MustYield: true})
+	takeRequest[*Release](h)
+	require.Empty(t, h.requests)
+}
+
+func TestWideDecisionQueuesBeforeItRequestsAllLocksAtOnce(t *testing.T) {
+	h := newHarness(t)
+	items := []string{"route"}
+	for i := range minWideLockCount {
+		items = append(items, fmt.Sprint(i))
+	}
+	h.submitSale(unlimited, items...)
+	require.Equal(t, wideLockName, h.grantLock(dcb.LockGrant{}).Request.Name)
+	require.Len(t, takeRequests[*Acquisition](h), len(items))
+}
+
+func TestSnapshotSavesTheHistoryAndTheFilterIsRebuilt(t *testing.T) {
+	previous, h := newHarness(t), newHarness(t)
+	previous.loadShow()
+	snapshot, exists := previous.ExportSnapshot(newItem("show"))
+	require.True(t, exists)
+	h.submitSale(unlimited, "other")
+	takeRequest[*Read](h)
+	h.ImportSnapshot(newItem("show"), Snapshot{Data: h.encodeCount("show", minKeptEventCount), Position: snapshot.Position})
+	h.submitSale(unlimited, "show", "first+show")
+	reads := takeRequests[*Read](h)
+	require.Len(t, reads, 3, "the filter's gap, the show, and the customer of whom the filter knows nothing yet")
+	require.Equal(t, []uint64{10}, reads[1].Request.ItemAfter)
+	for _, read := range slices.Backward(reads) {
+		read.Page = dcb.ReadPage{Events: []dcb.SequencedEvent{newEvent(10, "first", "show")}, Head: 10, Position: 10}
+		h.completeRequest(read)
+	}
+	h.submitSale(unlimited, "show", "second+show")
+	require.Len(t, takeRequests[*Append](h), 2)
+	require.Empty(t, h.requests)
+}
+
+func TestQueueDelayRefusesNewCommands(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	for range maxRequestLimit + 1 {
+		h.Submit(h.newSale(unlimited, "show"))
+	}
+	h.flushAll()
+	members := takeRequests[*Append](h)
+	require.Len(t, members, maxRequestLimit)
+	h.time = maxQueueDelay + 1
+	h.flushAll()
+	require.Equal(t, ErrOverloaded, h.submitSale(unlimited, "show").Answer.Err)
+
+	for _, m := range members {
+		m.Err = &dcb.Error{Code: dcb.CodeDependencyFailed}
+		h.Complete(m)
+	}
+	h.flushAll()
+	require.Len(t, takeRequests[*Append](h), maxRequestLimit/2)
+}
