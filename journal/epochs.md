@@ -55,6 +55,8 @@ In the order in which they were made. Latencies are p50 / p99 in ms.
 | Prefix sums over flushed index runs | 310,000/s | collapse in second 11; 183,000/s over 100 s | 305,822/s for 50 s at 59 / 142 |
 | Paced flushes and merges, measured together with key entries | 310,000/s | p99 of the check stage about 100 | 32 |
 | Two Raft entries in flight, against one | 310,000/s | commit stage p50 23 | 15 |
+| Streams pause in a backlog ([overload.md](overload.md)) | 420,000/s | 251,317/s | 327,283/s |
+| One scan for the equal limits of an epoch | 420,000/s | 327,283/s; the hot tag's replicas abandon lookups | 408,726/s at 94 / 430 |
 
 Forwarding through a replica still pays when one gateway would exceed its bandwidth. It is kept for that
 case alone: a gateway that stores nothing forwards a batch of at least 64 KiB that is identical for a whole set.

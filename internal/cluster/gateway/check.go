@@ -72,7 +72,9 @@ func (g *Gateway) checkGuard(a *appendOperation, index int, recent uint64) {
 		// The totals of several partitions add up only at a common position.
 		request.Through, request.MinApplied = g.head, g.head
 	}
-	g.createItemScans(a, index, request, g.startLookup)
+	if !g.shareTotal(a, index, request) {
+		g.createItemScans(a, index, request, g.startLookup)
+	}
 }
 
 // isGuardImplied reports whether every event that would fail the condition item

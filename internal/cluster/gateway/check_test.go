@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -31,4 +32,29 @@ func requireGuardMovesToPartition(t *testing.T, tags ...string) {
 	guard := h.takeCommitBatch().Requests[0].Guards[0]
 	require.Equal(t, protocol.Total{Count: 2, QuantityLow: 7}, guard.Base)
 	require.Equal(t, uint64(initialHead), guard.Checked)
+}
+
+func TestEqualLimitsOfAnEpochShareAScan(t *testing.T) {
+	h := newHarness(t)
+	calls := make([]backend.AppendCall, 5)
+	for index := range calls {
+		request := newRequest("", "x")
+		request.Limits = []dcb.Limit{{Item: dcb.QueryItem{Tags: []string{"x"}}, MaxCount: new(uint64(99))}}
+		calls[index] = backend.AppendCall{Request: request, Done: func(dcb.AppendResult, error) {}}
+	}
+	h.backend.SubmitAppends(calls)
+	h.gateway.Flush()
+	h.acknowledgePrepares("a", "b")
+	for _, result := range []protocol.LookupResult{
+		{Status: protocol.LookupPartial, Covered: 1, Total: protocol.NewTotal(2)},
+		{Covered: initialHead, Total: protocol.NewTotal(3)},
+	} {
+		require.Equal(t, 2, h.answerLookups(func(protocol.Lookup) protocol.LookupResult { return result }))
+	}
+	requests := h.takeCommitBatch().Requests
+	require.Len(t, requests, len(calls))
+	for _, request := range requests {
+		require.Equal(t, protocol.Total{Count: 3, QuantityLow: 6}, request.Guards[0].Base)
+		require.Equal(t, uint64(initialHead), request.Guards[0].Checked)
+	}
 }

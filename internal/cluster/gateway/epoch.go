@@ -75,6 +75,7 @@ func (g *Gateway) flushEpoch() {
 
 func (g *Gateway) startEpoch() {
 	g.forwardBatches()
+	clear(g.lookups.sharedTotals)
 	duration := time.Duration(g.flushPeers()) * g.config.FrameInterval
 	g.epoch = epoch{
 		number: g.epoch.number + 1, nextAt: g.now + duration, duration: duration,

@@ -101,6 +101,7 @@ func New(env machine.Environment, config Config) *Gateway {
 	g.locks = newLockLink(firstID)
 	g.lookups.scans.start = firstID
 	g.lookups.hedgeCursor = firstID
+	g.lookups.sharedTotals = map[protocol.Fingerprint]*sharedTotal{}
 	g.heads.sentID, g.heads.answeredID = firstID, firstID
 	g.prepares = prepareTable{lastID: firstID, batches: map[uint64]*prepareBatch{}}
 	g.appends.start = 1

@@ -26,6 +26,8 @@ type lookupTable struct {
 	latency      time.Duration
 	usualSilence time.Duration
 	frequencies  tagFrequencies
+	// sharedTotals has the items of the limits that wait for the next epoch, so a shared scan has no result yet.
+	sharedTotals map[protocol.Fingerprint]*sharedTotal
 }
 
 // startLookup sends s.request to the preferred replica of its partition.

@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// sharedTotal is one scan for the equal limits of one epoch. Without it, one
+// replica would sum a hot tag once for each of that tag's appends.
+type sharedTotal struct {
+	operation
+	waiters []totalWaiter
+}
+
+type totalWaiter struct {
+	append     *appendOperation
+	guardIndex int
+}
+
+// shareTotal reports whether the guard of a at guardIndex receives the result of a shared scan.
+// The first request of an epoch for an item is not shared, since most items have no second.
+func (g *Gateway) shareTotal(a *appendOperation, guardIndex int, request protocol.Lookup) bool {
+	if !a.commit.Guards[guardIndex].IsLimit || len(request.Item.Tags) != 1 || request.After != 0 || a.requiredCheckEnd != 0 {
+		return false
+	}
+	name := sumNames(request.Item)
+	shared, isRepeated := g.lookups.sharedTotals[name]
+	if !isRepeated {
+		g.lookups.sharedTotals[name] = nil
+		return false
+	}
+	if shared == nil {
+		g.env.Probe("gateway.total_shared")
+		shared = &sharedTotal{}
+		g.lookups.sharedTotals[name] = shared
+		g.createItemScans(shared, 0, request, g.startLookup)
+	}
+	shared.waiters = append(shared.waiters, totalWaiter{a, guardIndex})
+	a.pendingScans++
+	return true
+}
+
+func (t *sharedTotal) handleScanResult(g *Gateway, s *scan, result *protocol.LookupResult) {
+	isPartial, hasWaiter := result.Status == protocol.LookupPartial, false
+	for _, waiter := range t.waiters {
+		a := waiter.append
+		if a.finished {
+			continue
+		}
+		hasWaiter, a.answeredAt = true, g.now
+		a.addGuardResult(waiter.guardIndex, result)
+		if !isPartial {
+			a.pendingScans--
+			g.scheduleAppend(a)
+		}
+	}
+	if isPartial && hasWaiter {
+		s.skipCovered(result)
+		g.startLookup(s)
+	}
+}
+
+func (t *sharedTotal) failOperation(g *Gateway, err *dcb.Error) {
+	for _, waiter := range t.waiters {
+		if !waiter.append.finished {
+			waiter.append.failOperation(g, err)
+		}
+	}
+}
