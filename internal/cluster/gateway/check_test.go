@@ -51,7 +51,10 @@ func TestEqualLimitsOfAnEpochShareAScan(t *testing.T) {
 	} {
 		require.Equal(t, 2, h.answerLookups(func(protocol.Lookup) protocol.LookupResult { return result }))
 	}
-	requests := h.takeCommitBatch().Requests
+	var requests []protocol.CommitRequest
+	for _, sent := range h.takeCommitBatches() {
+		requests = append(requests, sent.Message.Requests...)
+	}
 	require.Len(t, requests, len(calls))
 	for _, request := range requests {
 		require.Equal(t, protocol.Total{Count: 3, QuantityLow: 6}, request.Guards[0].Base)
