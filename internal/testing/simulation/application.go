@@ -52,7 +52,7 @@ func (c *cluster) startApplication(rules *decider) *application {
 		cluster: c, name: fmt.Sprintf("a%d", all.startCount), decider: rules, routingStreams: map[router.SessionID]*routingStream{},
 		flushAt: decide.Never, startedAt: c.now, drainDeadline: decide.Never,
 		evaluationDelay: drawElement(c.random, 0, 0, all.evaluationDelay),
-		client:          pipelineClient{retryTimeout: all.retryTimeout, caller: backend.Caller{MayRead: true}},
+		client:          pipelineClient{retryTimeout: all.retryTimeout, caller: backend.Caller{ID: drawElement[uint64](c.random, 0, 0, 0, 0, 0, 0, 0, 1), MayRead: true}},
 	}
 	c.writeTrace("%s starts with decider %s %s", a.name, rules.name, rules.version)
 	config := all.executor
@@ -149,15 +149,25 @@ func (a *application) flushMachines() time.Duration {
 	}
 	flushAt := min(output.FlushAt, a.flushRouter())
 	if batch := output.Batch; batch != nil && a.evaluationDelay == 0 {
-		batch.Evaluate(a.decider)
+		a.evaluateBatch(batch)
 	} else if batch != nil {
 		a.isEvaluating = true
 		a.scheduleStep(a.addJitter(a.evaluationDelay), func() {
-			batch.Evaluate(a.decider)
+			a.evaluateBatch(batch)
 			a.isEvaluating = false
 		})
 	}
 	return flushAt
+}
+
+// evaluateBatch rarely fails to fold the events of a read.
+func (a *application) evaluateBatch(batch *decide.Batch) {
+	batch.Evaluate(a.decider)
+	for index := range batch.Slots {
+		if slot := &batch.Slots[index]; len(slot.Events) > 0 && a.clients.isRunning && a.drawPercent(a.applications.foldErrorPercent) {
+			slot.State, slot.Err = nil, errFoldFailed
+		}
+	}
 }
 
 func (a *application) flushRouter() time.Duration {

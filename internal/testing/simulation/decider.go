@@ -43,6 +43,7 @@ var (
 		salesFold: {soldType, refundedType}, customerFold: {soldType, refundedType}, changesFold: {changedType}, auditsFold: {auditedType, changedType},
 	}
 	errRejected     = errors.New("the decider rejects the command")
+	errFoldFailed   = errors.New("the fold has failed")
 	errNotEncodable = errors.New("the value has no encoding")
 )
 

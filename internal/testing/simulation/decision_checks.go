@@ -194,7 +194,7 @@ func checkFailure(call *decisionCall, commit decisionCommit) error {
 	switch err := call.answer.Err; {
 	case isInterruption(err) || dcb.GetCode(err) == dcb.CodeOutcomeUnknown:
 		return nil
-	case !dcb.GetCode(err).IsTransient():
+	case !dcb.GetCode(err).IsTransient() && !errors.Is(err, errFoldFailed):
 		return errors.New("a valid command may fail only transiently")
 	case commit.call == call:
 		return fmt.Errorf("the error is definite, but a run committed at position %d", commit.decidedAt+1)

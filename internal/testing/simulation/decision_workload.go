@@ -15,7 +15,9 @@ import (
 
 const (
 	// maxCallerCount bounds the unanswered calls of one application, and so the cost of a simulation with an outage.
-	maxCallerCount    = 24
+	maxCallerCount = 24
+	// bulkEventCount events make an executor read while it waits for a lock, and a few such appends make it keep a checkpoint.
+	bulkEventCount    = 300
 	wideItemCount     = 64
 	wideCommandRarity = 60
 )
@@ -225,6 +227,16 @@ func (all *applications) getCommandID(cmd *command) int {
 		all.commandIDs[cmd] = len(all.commandIDs) + 1
 	}
 	return all.commandIDs[cmd]
+}
+
+func (c *cluster) submitBulkAppend(lane *gatewayLane) {
+	request, show := &dcb.AppendRequest{}, c.drawShowTag()
+	for index := range bulkEventCount {
+		event := buildEvent([]string{soldType, refundedType}[index%2], show)
+		event.Data = []byte(c.clients.generator.GenerateKey())
+		request.Events = append(request.Events, event)
+	}
+	c.submitAppend(lane, request)
 }
 
 // submitPlainAppend writes to the deciders' items or to any others, and resends as the Go client does.

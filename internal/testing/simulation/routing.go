@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"io"
+	"strconv"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -89,7 +90,7 @@ func (a *application) openRoutingStream(opening router.Opening) *routingStream {
 			return
 		}
 		var err error
-		if s.session, err = service.broker.Open(request, "", func() { s.scheduleSend(0) }); err != nil {
+		if s.session, err = service.broker.Open(request, strconv.FormatUint(a.client.caller.ID, 10), func() { s.scheduleSend(0) }); err != nil {
 			a.reportViolation("open a routing session: %w", err)
 		}
 	})
