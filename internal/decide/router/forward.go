@@ -139,7 +139,7 @@ func (r *Router) handleReply(sender *link, reply *receivedReply) {
 	command.Answer.ExecutionCount += int(message.ExecutionCount)
 	if reply.isAnswer {
 		r.answerCommand(command, reply.answer)
-		r.RecordAnswer(command)
+		r.routes.recordWrites(command)
 		return
 	}
 	if message.MayHaveCommitted {

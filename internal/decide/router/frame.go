@@ -26,7 +26,7 @@ type Frame struct {
 }
 
 type receivedBatch struct {
-	senderID uint64
+	senderID, releasedVersion uint64
 	// A call without items could not be decoded.
 	calls   []*inboundCall
 	replies []receivedReply
@@ -53,7 +53,7 @@ func (d Decoder) DecodeFrame(message *tagstorev1.GatewayFrame, receivedAt time.D
 		if err := batch.UnmarshalVT(relayed.Payload); err != nil {
 			return nil, fmt.Errorf("decode the batch of session %d: %w", relayed.SessionId, err)
 		}
-		decoded := receivedBatch{relayed.SessionId, make([]*inboundCall, len(batch.Commands)), make([]receivedReply, len(batch.Replies))}
+		decoded := receivedBatch{relayed.SessionId, batch.ReleasedVersion, make([]*inboundCall, len(batch.Commands)), make([]receivedReply, len(batch.Replies))}
 		for j, command := range batch.Commands {
 			decoded.calls[j] = d.decodeCall(command)
 		}

@@ -52,13 +52,17 @@ func (r *Router) handleBatch(s *session, batch *receivedBatch) {
 		r.handleReply(sender, &batch.replies[i])
 	}
 	r.sendQueuedCommands(sender)
+	if batch.releasedVersion > 0 {
+		r.handover.releasedVersions[sender.memberID] = batch.releasedVersion
+		r.resumeReleasedSlots()
+	}
 }
 
 func (c *inboundCall) getRouteKey() uint64 { return c.command.Items[c.command.RouteIndex].Key }
 
 func (r *Router) submitInbound(call *inboundCall) {
 	if call.command.Items == nil {
-		r.HandleAnswer(&call.command)
+		r.sendReply(call)
 		return
 	}
 	call.command.IsOwned = r.isOwner(call.getRouteKey())
@@ -80,7 +84,12 @@ func (r *Router) submitHeldCommands(isTick bool) {
 
 // HandleAnswer takes a command with IsForwarded that the executor has answered.
 func (r *Router) HandleAnswer(command *decide.Command) {
-	call := command.Call.(*inboundCall)
+	r.handover.runningCounts[getSlot(command)]--
+	r.sendReply(command.Call.(*inboundCall))
+}
+
+func (r *Router) sendReply(call *inboundCall) {
+	command := &call.command
 	r.inbound.unansweredCount--
 	if call.origin.hasEnded {
 		return

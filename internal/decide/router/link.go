@@ -73,6 +73,12 @@ func (e *batchEncoder) enqueueReply(l *link) {
 	e.enqueueBatch(l)
 }
 
+func (e *batchEncoder) enqueueRelease(l *link, tableVersion uint64) {
+	e.batch.Commands, e.batch.Replies, e.batch.ReleasedVersion = nil, nil, tableVersion
+	e.enqueueBatch(l)
+	e.batch.ReleasedVersion = 0
+}
+
 func (e *batchEncoder) enqueueBatch(l *link) int {
 	if len(l.payloads) == 0 {
 		l.session.busyLinks = append(l.session.busyLinks, l)

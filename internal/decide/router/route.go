@@ -167,13 +167,13 @@ func (c *routeChooser) halveCounts() {
 	})
 }
 
-// RecordAnswer takes a command of Submit that the executor has answered, and learns which folds are written.
-func (r *Router) RecordAnswer(command *decide.Command) {
-	if command.Answer.Verdict != decide.Committed || len(r.routes.folds) < 2 {
+// recordWrites takes an answered command of this process.
+func (c *routeChooser) recordWrites(command *decide.Command) {
+	if command.Answer.Verdict != decide.Committed || len(c.folds) < 2 {
 		return
 	}
 	for i, item := range command.Items[:min(len(command.Items), 64)] {
-		fold := r.routes.findFold(item.Fold)
+		fold := c.findFold(item.Fold)
 		fold.commitCount++
 		fold.writeCount += int(^command.Answer.UnwrittenItems >> i & 1)
 	}

@@ -8,8 +8,9 @@
 // member, which carries commands (forward.go) and replies (inbound.go).
 //
 // A link either delivers in order or ends, and its commands are then routed again as
-// possible duplicates. No answer depends on the table: a member runs every command that
-// it receives, the store checks every append, and idempotency keys make a resend safe.
+// possible duplicates. An item changes its owner between two chains (handover.go). No answer depends on the table:
+// a member runs every command that it receives, the store checks every append, and
+// idempotency keys make a resend safe.
 package router
 
 import (
@@ -121,6 +122,7 @@ type Router struct {
 	// unansweredCount counts the commands in waiting, in forwards and in the queues of links.
 	unansweredCount int
 	inbound         inboundQueue
+	handover        handover
 
 	isLeaving        bool
 	output, returned Output
@@ -131,6 +133,7 @@ type Router struct {
 func New(config Config) *Router {
 	r := &Router{config: config, memberID: config.Random.Uint64() | 1, snapshots: map[uint64]decide.Snapshot{}}
 	r.routes.folds, r.reporter.snapshotTimes = map[*decide.Fold]*foldFrequency{}, map[uint64]time.Duration{}
+	r.handover.previousOwners, r.handover.releasedVersions = map[uint64]release{}, map[uint64]uint64{}
 	r.maintainSessions()
 	return r
 }
@@ -141,7 +144,7 @@ func (r *Router) Submit(command *decide.Command) {
 	var linkedIndex int
 	command.RouteIndex, linkedIndex = r.routes.chooseRoute(command.Items)
 	if r.config.DisableForwarding {
-		r.config.Executor.Submit(command)
+		r.executeCommand(command)
 		return
 	}
 	r.reporter.sampleCommand(command, linkedIndex, r.config.Random)
@@ -189,14 +192,10 @@ func (r *Router) rerouteWaiting() {
 	r.rerouteCommands(waiting)
 }
 
-func (r *Router) executeCommand(command *decide.Command) {
-	if len(r.snapshots) > 0 {
-		r.importSnapshot(command)
-	}
-	r.config.Executor.Submit(command)
-	if command.IsOwned {
-		r.reporter.lastOwnedItem = command.Items[command.RouteIndex]
-	}
+// RecordAnswer takes a command of Submit that the executor has answered.
+func (r *Router) RecordAnswer(command *decide.Command) {
+	r.handover.runningCounts[getSlot(command)]--
+	r.routes.recordWrites(command)
 }
 
 func (r *Router) answerCommand(command *decide.Command, answer decide.Answer) {
@@ -211,6 +210,7 @@ func (r *Router) Tick() {
 	r.expireSessions()
 	r.maintainSessions()
 	r.submitHeldCommands(true)
+	r.expireHandover()
 	r.dropCommands(func(command *decide.Command) error { return command.Call.Err() })
 	if len(r.waiting) > 0 {
 		if r.waitTicks++; r.waitTicks >= maxWaitTicks {
@@ -248,6 +248,7 @@ func (r *Router) dropCommands(getError func(*decide.Command) error) {
 func (r *Router) Flush(now time.Duration) *Output {
 	r.output.FlushAt = decide.Never
 	r.queueReports(now)
+	r.releaseLostSlots(now)
 	for _, s := range r.sessions {
 		r.flushSession(s, now)
 	}
@@ -273,7 +274,7 @@ func (r *Router) IsDrained() bool {
 }
 
 // Close fails the commands that wait for other members with err, and ends all links, whose commands
-// their origins resend. Only HandleAnswer and one Flush may follow. The host ends the streams.
+// their origins resend. The executor's answers and one Flush may follow. The host ends the streams.
 func (r *Router) Close(err error) {
 	r.dropCommands(func(*decide.Command) error { return err })
 	for _, s := range r.sessions {
@@ -282,4 +283,5 @@ func (r *Router) Close(err error) {
 		}
 	}
 	r.sessions = nil
+	r.resumeReleasedSlots()
 }

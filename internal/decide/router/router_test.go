@@ -264,7 +264,10 @@ func TestCommandThatCannotTravelRunsAtItsOrigin(t *testing.T) {
 
 func TestCommandWaitsBrieflyForTheTableOfItsSender(t *testing.T) {
 	for expectedOwnership, release := range map[bool]func(*fixture){
-		true:  func(f *fixture) { f.receiveFrame(&tagstorev1.GatewayFrame{Table: newTable(2, f.memberID)}) },
+		true: func(f *fixture) {
+			f.receiveBatch(&tagstorev1.CommandBatch{ReleasedVersion: 2})
+			f.receiveFrame(&tagstorev1.GatewayFrame{Table: newTable(2, f.memberID)})
+		},
 		false: (*fixture).Tick,
 	} {
 		f, command := newFixture(t), newRoutedCommand()
@@ -376,4 +379,24 @@ func TestItemThatEveryCommandOnlyReadsStopsBeingTheRoute(t *testing.T) {
 		origin.receiveBatch(owner.takeSent())
 	}
 	require.Equal(t, []int{0, 1}, slices.Compact(routes))
+}
+
+func TestNewOwnerWaitsForThePreviousOneButNotForEver(t *testing.T) {
+	for name, release := range map[string]func(*fixture){
+		"Released": func(f *fixture) { f.receiveBatch(&tagstorev1.CommandBatch{ReleasedVersion: 2}) },
+		"Left":     func(f *fixture) { f.receiveFrame(&tagstorev1.GatewayFrame{LeftSessionIds: []uint64{peerSessionID}}) },
+		"TimedOut": (*fixture).Tick,
+		"Closed":   func(f *fixture) { f.Close(context.Canceled) },
+	} {
+		f := newFixture(t)
+		f.receiveFrame(&tagstorev1.GatewayFrame{Table: newTable(2, f.memberID)})
+		f.submitCommand(t.Context(), "command")
+		for range maxHandoverTicks - 1 {
+			f.Tick()
+			f.receiveBatch(&tagstorev1.CommandBatch{ReleasedVersion: 1})
+		}
+		require.Empty(t, f.executor.submitted, name)
+		release(f)
+		require.Len(t, f.executor.submitted, 1, name)
+	}
 }

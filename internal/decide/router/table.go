@@ -27,7 +27,9 @@ func (r *Router) isOwner(key uint64) bool {
 }
 
 func (r *Router) applyTable(frame *tagstorev1.GatewayFrame) {
+	previous := r.table
 	r.table, r.rank = frame.Table, frame.Rank
+	r.startHandover(previous)
 	for _, snapshot := range frame.Snapshots {
 		r.snapshots[snapshot.Key] = decide.Snapshot{Data: snapshot.Data, Position: snapshot.Position}
 	}
@@ -39,6 +41,7 @@ func (r *Router) applyTable(frame *tagstorev1.GatewayFrame) {
 
 // updateOwnerLinks routes lost again, and then the commands that have not been sent.
 func (r *Router) updateOwnerLinks(lost []*decide.Command) {
+	r.resumeReleasedSlots()
 	unsent := lost
 	for _, l := range r.ownerLinks {
 		if l != nil {

@@ -144,6 +144,7 @@ func (a *application) flushMachines() time.Duration {
 			a.router.HandleAnswer(command)
 		} else {
 			a.router.RecordAnswer(command)
+			a.router.RecordAnswer(command)
 			a.recordAnswer(command)
 		}
 	}

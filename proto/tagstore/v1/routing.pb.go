@@ -991,11 +991,13 @@ func (x *RelayedBatch) GetPayload() []byte {
 
 // Concatenated encodings form one batch.
 type CommandBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Commands      []*RoutedCommand       `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
-	Replies       []*RoutedReply         `protobuf:"bytes,2,rep,name=replies,proto3" json:"replies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Commands []*RoutedCommand       `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	Replies  []*RoutedReply         `protobuf:"bytes,2,rep,name=replies,proto3" json:"replies,omitempty"`
+	// When not 0: the sender has answered all commands of the slots that it lost through this table version.
+	ReleasedVersion uint64 `protobuf:"varint,3,opt,name=released_version,json=releasedVersion,proto3" json:"released_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CommandBatch) Reset() {
@@ -1040,6 +1042,13 @@ func (x *CommandBatch) GetReplies() []*RoutedReply {
 		return x.Replies
 	}
 	return nil
+}
+
+func (x *CommandBatch) GetReleasedVersion() uint64 {
+	if x != nil {
+		return x.ReleasedVersion
+	}
+	return 0
 }
 
 type RoutedCommand struct {
@@ -1411,10 +1420,11 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\fRelayedBatch\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"z\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\xa5\x01\n" +
 	"\fCommandBatch\x126\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1a.tagstore.v1.RoutedCommandR\bcommands\x122\n" +
-	"\areplies\x18\x02 \x03(\v2\x18.tagstore.v1.RoutedReplyR\areplies\"\xba\x03\n" +
+	"\areplies\x18\x02 \x03(\v2\x18.tagstore.v1.RoutedReplyR\areplies\x12)\n" +
+	"\x10released_version\x18\x03 \x01(\x04R\x0freleasedVersion\"\xba\x03\n" +
 	"\rRoutedCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12'\n" +

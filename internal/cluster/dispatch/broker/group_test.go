@@ -181,12 +181,12 @@ func TestRollingRestartResendsNothingAndMovesTheHotItemOnce(t *testing.T) {
 		old.router.Leave()
 		for len(old.running) > 0 || !old.router.IsDrained() {
 			n.run(stepDuration)
-			require.Zero(t, n.resentCount)
+			require.Zero(t, n.resentCount+n.overlapCount)
 		}
 		n.removeMember(old)
 		n.run(100 * time.Millisecond)
-		require.Zero(t, n.resentCount)
-		require.Less(t, n.maxLatency, 2*commitDuration)
+		require.Zero(t, n.resentCount+n.overlapCount)
+		require.Less(t, n.maxLatency, 4*commitDuration)
 	}
 	require.LessOrEqual(t, moveCount, 1)
 }
@@ -238,6 +238,7 @@ func TestHotOwnerGivesUpItsOtherItems(t *testing.T) {
 	})
 	n.arrivalInterval = stepDuration
 	n.run(time.Second)
+	require.Zero(t, n.overlapCount)
 	hotOwner, slots := n.getOwner("hot"), n.members[0].table.Slots
 	n.arrivalInterval = time.Hour
 	n.run(10 * time.Second)

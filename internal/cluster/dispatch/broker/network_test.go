@@ -39,6 +39,7 @@ type network struct {
 	newCommand      func() string
 	arrivalInterval time.Duration
 	paddingBytes    int
+	lastRuns        map[string]delayed[*member]
 	lastKey         int
 	figures
 }
@@ -46,7 +47,9 @@ type network struct {
 // figures cover the last call of run.
 type figures struct {
 	answerCount, resentCount, frameCount int
-	maxLatency, totalLatency             time.Duration
+	// overlapCount counts the runs that began while another member ran a command of their route.
+	overlapCount             int
+	maxLatency, totalLatency time.Duration
 	// executions counts the runs by route tag and member.
 	executions map[string]map[*member]int
 }
@@ -106,6 +109,7 @@ type call struct {
 
 func newNetwork(t *testing.T, gatewayCount, memberCount int, newCommand func() string) *network {
 	n := &network{t: t, random: rand.New(rand.NewPCG(1, 2)), newCommand: newCommand, arrivalInterval: 2 * time.Millisecond}
+	n.lastRuns = map[string]delayed[*member]{}
 	for id := range uint64(gatewayCount) {
 		address := &tagstorev1.GatewayAddress{Id: id + 1, Address: fmt.Sprint("gateway", id+1)}
 		n.gateways = append(n.gateways, &gateway{host: n.newHost(), address: address, broker: broker.New(address.Id)})
@@ -273,6 +277,7 @@ func (n *network) stepMember(m *member) {
 		if command.Answer = (decide.Answer{Verdict: decide.Committed, Result: command.Key, EventCount: 1}); command.IsForwarded {
 			m.router.HandleAnswer(command)
 		} else {
+			m.router.RecordAnswer(command)
 			n.recordAnswer(command)
 		}
 	}
@@ -337,6 +342,10 @@ func (m *member) Submit(command *decide.Command) {
 		n.executions[tag] = map[*member]int{}
 	}
 	n.executions[tag][m]++
+	if last := n.lastRuns[tag]; last.value != m && last.dueAt > n.now {
+		n.overlapCount++
+	}
+	n.lastRuns[tag] = delayed[*member]{m, n.now + commitDuration}
 	if command.MayHaveCommitted {
 		n.resentCount++
 	}
