@@ -13,7 +13,7 @@ import (
 // of a slot until the previous one has answered its last, has left, or has taken maxHandoverTicks.
 
 const (
-	maxHandoverTicks = 4
+	maxHandoverTicks = 10
 	// releaseDelay lets the commands arrive that were sent under the previous table.
 	releaseDelay = 4 * tagstorev1.RoutingEpoch
 )
