@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -243,7 +244,13 @@ func (e *Executor) failDecision(d *decision, err error) {
 		d.command.KeyMayBeUsed, d.command.MayHaveCommitted = true, true
 	}
 	if answer.Err = err; d.command.MayHaveCommitted && dcb.GetCode(err) != dcb.CodeOutcomeUnknown {
-		answer.Err = dcb.Errorf(dcb.CodeOutcomeUnknown, "an earlier run with idempotency key %q may have committed, and the last one failed: %v", d.command.Key, err)
+		unknown := dcb.Errorf(dcb.CodeOutcomeUnknown, "a run with idempotency key %q may have committed", d.command.Key)
+		if _, isUnwrapped := err.(*dcb.Error); isUnwrapped { //nolint:errorlint // Only such an error reaches the origin of a forwarded command.
+			unknown.Message, answer.Err = fmt.Sprintf("%s, and the last one failed: %v", unknown.Message, err), unknown
+		} else {
+			// The code is that of the first error, and callers can still test for the cause.
+			answer.Err = fmt.Errorf("%w (%w)", unknown, err)
+		}
 	}
 	e.finishDecision(d, answer)
 }

@@ -184,10 +184,11 @@ func (e *Executor) getFlushTime() time.Duration {
 	return Never
 }
 
-// Close fails all commands with err. The next Flush returns them, and releases the locks.
+// Close fails all commands with err, or with an unknown outcome that wraps it.
+// The next Flush returns them, and releases the locks.
 func (e *Executor) Close(err error) {
 	for _, d := range slices.Backward(e.scheduler.decisions) {
-		e.finishDecision(d, Answer{Err: err})
+		e.failDecision(d, err)
 	}
 	for _, id := range e.GetChainIDs() {
 		e.Yield(id, dcb.LockName{})

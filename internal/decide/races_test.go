@@ -2,6 +2,7 @@ package decide_test
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -150,6 +151,17 @@ func TestErrorAfterAnUnknownOutcomeIsNotDefinite(t *testing.T) {
 	lookup.Err = &dcb.Error{Code: dcb.CodeUnauthenticated}
 	r.deliverReply(lookup)
 	require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(command.Answer.Err))
+}
+
+func TestCloseReportsAnAppendInFlightAsUnknown(t *testing.T) {
+	r := newRace(t, 1)
+	appending, refusing := r.submitCommand(t.Context(), "b"), r.submitCommand(t.Context(), "")
+	// This is the form of the error of a read that a closed client has not sent.
+	r.Close(fmt.Errorf("%w (%w)", &dcb.Error{Code: dcb.CodeUnavailable}, context.Canceled))
+	require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(appending.Answer.Err))
+	require.ErrorIs(t, appending.Answer.Err, context.Canceled)
+	require.True(t, appending.MayHaveCommitted, "the origin of a forwarded command must fence the key before it refuses")
+	require.Equal(t, dcb.CodeUnavailable, dcb.GetCode(refusing.Answer.Err))
 }
 
 func TestRefusalAfterAnUnknownOutcomeFencesTheKey(t *testing.T) {

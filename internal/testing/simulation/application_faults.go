@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -14,6 +15,12 @@ var applicationFaults = map[string]func(a *application){
 		a.scheduleFaultEnd(a.startAnyApplication)
 	},
 	"rolling deploy": func(a *application) {
+		a.closeApplication()
+		a.startAnyApplication()
+	},
+	// The driver then gives the error of any failed call to the executor, while the router continues.
+	"closed client": func(a *application) {
+		a.runStep(func() { a.executor.Close(fmt.Errorf("%w (the client is closed)", errUnsent)) })
 		a.closeApplication()
 		a.startAnyApplication()
 	},

@@ -43,7 +43,7 @@ var (
 		salesFold: {soldType, refundedType}, customerFold: {soldType, refundedType}, changesFold: {changedType}, auditsFold: {auditedType, changedType},
 	}
 	errRejected     = errors.New("the decider rejects the command")
-	errFoldFailed   = errors.New("the fold has failed")
+	errFoldFailed   = dcb.Errorf("fold_failed", "a remote worker reports this error as definite")
 	errNotEncodable = errors.New("the value has no encoding")
 )
 

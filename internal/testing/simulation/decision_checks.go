@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -25,21 +24,16 @@ func (a *application) recordAnswer(answered *decide.Command) {
 	if call.answer != nil {
 		a.reportViolation("%v was answered again with %+v", call, answer)
 	}
-	call.answer, call.endedAt = &answer, min(call.endedAt, a.now)
+	call.answer, call.endedAt, call.mayHaveCommitted = &answer, min(call.endedAt, a.now), answered.MayHaveCommitted
 	a.calls = slices.DeleteFunc(a.calls, func(other *decisionCall) bool { return other == call })
 	a.writeTrace("%s answers %v", a.name, call)
 	a.counters["decision."+verdictNames[answer.Verdict]]++
 	if code := dcb.GetCode(answer.Err); answer.Verdict == decide.Refused && code != dcb.CodeLimitExceeded {
 		// The history checks that this position was the head during the call.
 		a.clients.history.RecordCount(call.startedAt, a.now, &dcb.CountRequest{}, dcb.CountResult{Position: answer.DecidedAt})
-	} else if answer.Err != nil && !isInterruption(answer.Err) {
+	} else if _, isStoreError := errors.AsType[*dcb.Error](answer.Err); isStoreError {
 		a.counters["decision."+string(code)]++
 	}
-}
-
-// isInterruption reports whether err says nothing about the outcome, without being a dcb.Error.
-func isInterruption(err error) bool {
-	return errors.Is(err, context.Canceled) || errors.Is(err, errClosed)
 }
 
 // recordDecisionAppend adds an executor's append to the history, which checks its key, its limits and
@@ -174,7 +168,12 @@ func (l *decisionLog) confirmsLimitRefusal(call *decisionCall, refusal limitRefu
 func (l *decisionLog) checkAnswer(call *decisionCall) error {
 	commit, answer := l.commits[call.key], call.answer
 	switch {
-	case answer == nil || answer.Verdict == decide.TokenOutdated && call.isRemote:
+	case answer == nil:
+		return nil
+	case answer.Verdict == decide.TokenOutdated:
+		if !call.isRemote || commit.call == call && !call.mayHaveCommitted {
+			return errors.New("the caller cannot renew the token, or was not told that a run may commit")
+		}
 		return nil
 	case answer.Verdict == decide.Refused:
 		return l.checkRefusal(call, commit)
@@ -192,7 +191,7 @@ func (l *decisionLog) checkAnswer(call *decisionCall) error {
 
 func checkFailure(call *decisionCall, commit decisionCommit) error {
 	switch err := call.answer.Err; {
-	case isInterruption(err) || dcb.GetCode(err) == dcb.CodeOutcomeUnknown:
+	case dcb.GetCode(err) == dcb.CodeOutcomeUnknown:
 		return nil
 	case !dcb.GetCode(err).IsTransient() && !errors.Is(err, errFoldFailed):
 		return errors.New("a valid command may fail only transiently")

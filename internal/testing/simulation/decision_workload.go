@@ -36,6 +36,7 @@ type decisionCall struct {
 	startedAt, endedAt time.Duration
 	cancellation       error
 	answer             *decide.Answer
+	mayHaveCommitted   bool
 }
 
 // Err implements decide.Call.
