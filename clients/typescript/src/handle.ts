@@ -4,10 +4,17 @@ import { encodeJSON } from "./codec.js";
 import type { Outcome } from "./decide.js";
 import { hasCode, TagstoreError } from "./error.js";
 import type { Rules } from "./rules.js";
+import { Semaphore } from "./semaphore.js";
 import { Session } from "./session.js";
 import { isPlainJSON } from "./state.js";
 import type { Transport } from "./transport.js";
 import type { CallOptions } from "./types.js";
+
+/**
+ * Further commands wait in the process. Otherwise the refusals and resends of an overload would
+ * use up the thread that also runs the decider, and the overload would sustain itself.
+ */
+const MAX_RUNNING_COMMAND_COUNT = 2048;
 
 /** The options of Client.register. */
 export interface RegisterOptions {
@@ -26,14 +33,16 @@ export class DeciderHandle<Command, Result> {
   #session!: Session;
   readonly #closing = new AbortController();
   #closed?: Promise<void>;
-  #callCount = 0;
-  #onIdle?: () => void;
+  readonly #calls: Semaphore;
 
   private constructor(
     private readonly transport: Transport,
     private readonly rules: Rules,
     private readonly registration: string,
-  ) {}
+  ) {
+    const { attemptTimeoutMs, retryTimeoutMs } = transport.options;
+    this.#calls = new Semaphore(MAX_RUNNING_COMMAND_COUNT, Math.max(attemptTimeoutMs, retryTimeoutMs));
+  }
 
   /** Implements Client.register. */
   static async register<Command, Result>(transport: Transport, rules: Rules, options: RegisterOptions) {
@@ -72,7 +81,8 @@ export class DeciderHandle<Command, Result> {
       const line = isResend ? `${fields.slice(0, -1)},"isResend":true}` : fields;
       return session.batcher.sendCall({ line, signal, isAppend: true });
     };
-    this.#callCount++;
+    const permit = this.#calls.acquire(signal);
+    if (permit) await permit;
     try {
       return (await this.transport.repeatSend({ signal, onFailure }, sendCommand)) as Outcome<Result>;
     } catch (cause) {
@@ -81,7 +91,7 @@ export class DeciderHandle<Command, Result> {
       const message = `the command with idempotencyKey "${idempotencyKey}" may commit; its last send failed with ${cause}`;
       throw new TagstoreError("outcome_unknown", message, { cause, idempotencyKey });
     } finally {
-      if (--this.#callCount === 0) this.#onIdle?.();
+      this.#calls.release();
     }
   }
 
@@ -91,7 +101,7 @@ export class DeciderHandle<Command, Result> {
   }
 
   async #drainAndClose(): Promise<void> {
-    if (this.#callCount > 0) await new Promise<void>((resolve) => (this.#onIdle = resolve));
+    await this.#calls.waitUntilIdle();
     this.#closing.abort();
     await this.#session.close();
   }

@@ -41,6 +41,7 @@ interface Report {
   latenciesMs: number[];
   /** The purchases that were confirmed during the measured time. */
   purchaseCount: number;
+  overloadedCount: number;
   executionCount: number;
   cpuSeconds: number;
 }
@@ -63,7 +64,14 @@ async function buyWithLimits(client: Client<Purchased>, purchase: Purchase): Pro
 async function runBuyers(endpoints: string[], show: string): Promise<Report> {
   const client = new Client<Purchased>({ endpoints, token: flags.token });
   const shop = flags.style === "decide" ? await registerShop(client) : undefined;
-  const report: Report = { answers: [], latenciesMs: [], purchaseCount: 0, executionCount: 0, cpuSeconds: 0 };
+  const report: Report = {
+    answers: [],
+    latenciesMs: [],
+    purchaseCount: 0,
+    overloadedCount: 0,
+    executionCount: 0,
+    cpuSeconds: 0,
+  };
   const buyWithDecider = async (purchase: Purchase): Promise<Partial<Answer>> => {
     const outcome = await shop!.decide(purchase, { idempotencyKey: purchase.order });
     report.executionCount += outcome.executionCount;
@@ -84,16 +92,19 @@ async function runBuyers(endpoints: string[], show: string): Promise<Report> {
     const buyer = { order: randomUUID(), customer, quantity: 1 + chooseInteger(4) };
     const purchase = { order: buyer.order, show, customer, quantity: buyer.quantity, capacity, details };
     unansweredCount++;
-    const answer = await (shop ? buyWithDecider(purchase) : buyWithLimits(client, purchase));
+    const answer = await (shop ? buyWithDecider(purchase) : buyWithLimits(client, purchase)).catch((error) => {
+      if (error.code !== "overloaded") throw error;
+      report.overloadedCount++;
+    });
     unansweredCount--;
     const now = performance.now();
-    report.answers.push(Object.assign(buyer, answer));
-    if (arrivalTime >= startTime) report.latenciesMs.push(now - arrivalTime);
-    if (answer.position && now >= startTime && now < endTime) report.purchaseCount++;
+    if (answer) report.answers.push(Object.assign(buyer, answer));
+    if (arrivalTime >= startTime) report.latenciesMs.push(answer ? now - arrivalTime : Number.MAX_VALUE);
+    if (answer?.position && now >= startTime && now < endTime) report.purchaseCount++;
   };
   for (let arrivalTime = performance.now(); arrivalTime < endTime || unansweredCount > 0; await setTimeout(1)) {
     for (const now = Math.min(performance.now(), endTime); arrivalTime < now;) {
-      void buyTickets(arrivalTime); // A failure ends the process, and with it the run.
+      void buyTickets(arrivalTime); // Any failure but overloaded ends the process, and with it the run.
       arrivalTime -= (1000 * processCount * Math.log(1 - Math.random())) / rate;
     }
   }
@@ -132,12 +143,13 @@ async function runBenchmark(endpoints: string[]): Promise<void> {
   const [p50Ms, p99Ms, p999Ms] = [0.5, 0.99, 0.999].map((rank) =>
     Number(latenciesMs[Math.floor(rank * latenciesMs.length)]?.toFixed(1)),
   );
-  const sumField = (name: "purchaseCount" | "executionCount" | "cpuSeconds") =>
+  const sumField = (name: "purchaseCount" | "overloadedCount" | "executionCount" | "cpuSeconds") =>
     reports.reduce((total, report) => total + report[name], 0);
   const summary = {
     ...{ style: flags.style, processCount, offeredPerSecond: rate, soldSeats, checkedAnswerCount: answers.length },
     purchasesPerSecond: Math.round(sumField("purchaseCount") / seconds),
     ...{ p50Ms, p99Ms, p999Ms, isWithinLimits: p99Ms! <= MAX_P99_MS && p999Ms! <= MAX_P999_MS },
+    overloadedCount: sumField("overloadedCount"),
     executionsPerCommand: Number((sumField("executionCount") / answers.length).toFixed(3)),
     clientCpuMicrosecondsPerCall: Math.round((1e6 * sumField("cpuSeconds")) / answers.length),
   };

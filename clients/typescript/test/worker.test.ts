@@ -204,6 +204,33 @@ test("a send that is delayed past its call's refusal never commits", async (cont
   assert.deepEqual((await client.count({ items: [{ tags: [purchase.show] }] })).totals, [{ count: 2, quantity: 0 }]);
 });
 
+test("commands beyond the running ones wait in the process, and close waits for them", async () => {
+  let sentCount = 0;
+  let resumeSends!: () => void;
+  const resumed = new Promise<void>((resolve) => (resumeSends = resolve));
+  const holdCommands: typeof fetch = async (url, init) => {
+    if (String(url).includes("/commands")) {
+      sentCount += String(init!.body).split("\n").length;
+      await resumed;
+    }
+    return fetch(url, init);
+  };
+  const shop = await registerShop(createClient(0, { fetch: holdCommands, attemptTimeoutMs: 60_000 }), "queued");
+  const buyTickets = (signal?: AbortSignal) => shop.decide(buildPurchase("show:queued", 1e9), { signal });
+  const controller = new AbortController();
+  const outcomes = Promise.all(Array.from({ length: 3000 }, () => buyTickets()));
+  const aborted = buyTickets(controller.signal);
+  await waitUntil("commands are sent", () => sentCount > 0);
+  assert.equal(sentCount, 2048);
+  controller.abort();
+  await assert.rejects(aborted, { name: "AbortError" });
+  resumeSends();
+  await shop.close();
+  const { totals } = await createClient().count({ items: [{ tags: ["show:queued"] }] });
+  assert.equal(totals[0]!.count, (await outcomes).filter(({ commit }) => commit).length);
+  await assert.rejects(buyTickets(), { message: /closed/ });
+});
+
 test("lost requests and answers behind a load balancer cost only time", async (context) => {
   const { endpoints } = cluster;
   let requestCount = 0;
