@@ -12,6 +12,8 @@ import { buildEvent, MAX_CUSTOMER_TICKETS, registerShop, type Purchase, type Pur
 
 const CUSTOMER_COUNT = 2_000_000;
 const REPEAT_PROBABILITY = 0.05;
+/** Stands for an infinite latency, which JSON cannot carry. */
+const NO_ANSWER_MS = 1e9;
 const MAX_P99_MS = 100;
 const MAX_P999_MS = 1000;
 
@@ -99,7 +101,7 @@ async function runBuyers(endpoints: string[], show: string): Promise<Report> {
     unansweredCount--;
     const now = performance.now();
     if (answer) report.answers.push(Object.assign(buyer, answer));
-    if (arrivalTime >= startTime) report.latenciesMs.push(answer ? now - arrivalTime : Number.MAX_VALUE);
+    if (arrivalTime >= startTime) report.latenciesMs.push(answer ? now - arrivalTime : NO_ANSWER_MS);
     if (answer?.position && now >= startTime && now < endTime) report.purchaseCount++;
   };
   for (let arrivalTime = performance.now(); arrivalTime < endTime || unansweredCount > 0; await setTimeout(1)) {
