@@ -62,9 +62,6 @@ type Driver struct {
 
 	// callCount counts the unanswered commands of this process's callers.
 	callCount atomic.Int64
-	// callLimit is the last limit of backlog.
-	callLimit atomic.Int64
-	backlog   core.Backlog
 	// fenceMutex guards fenceToken, which is the executor's as of the last Flush.
 	fenceMutex sync.Mutex
 	fenceToken dcb.FenceToken
@@ -82,7 +79,6 @@ func Start(config Config) *Driver {
 	d.executor = core.NewExecutor(config.Executor)
 	d.executor.ObservePosition(config.Position)
 	d.fenceToken = d.executor.GetFenceToken()
-	d.callLimit.Store(core.MaxCommandCount)
 	d.group = newGroup(d)
 	go d.runLoop()
 	return d
@@ -90,7 +86,7 @@ func Start(config Config) *Driver {
 
 // Submit starts command, which then reaches Config.DeliverAnswer exactly once, unless Submit fails.
 func (d *Driver) Submit(command *core.Command) (err error) {
-	if d.callCount.Add(1) > d.callLimit.Load() {
+	if d.callCount.Add(1) > core.MaxCommandCount {
 		err = core.ErrOverloaded
 	} else if d.isClosing.Load() || !d.inbox.addInput(command, false) {
 		err = ErrClosed
@@ -187,7 +183,6 @@ func (d *Driver) flush(now time.Duration) time.Duration {
 	d.fenceMutex.Lock()
 	d.fenceToken = d.executor.GetFenceToken()
 	d.fenceMutex.Unlock()
-	d.callLimit.Store(int64(d.backlog.UpdateLimit(now, int(d.callCount.Load()))))
 	d.sender.sendRequests(output.Requests)
 	for _, command := range output.Answered {
 		if command.IsForwarded {
@@ -210,9 +205,6 @@ func (d *Driver) flush(now time.Duration) time.Duration {
 // deliverAnswer ends the call of a command of this process.
 func (d *Driver) deliverAnswer(command *core.Command) {
 	d.callCount.Add(-1)
-	if command.Answer.Verdict != core.Failed {
-		d.backlog.RecordAnswer()
-	}
 	d.config.DeliverAnswer(command)
 }
 
