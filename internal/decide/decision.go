@@ -59,7 +59,7 @@ type decision struct {
 	original *dcb.KeyStatus
 
 	executionCount, failureCount int
-	needsLookup                  bool
+	needsLookup, isAdmitted      bool
 	lockPolicy                   lockPolicy
 }
 
@@ -111,13 +111,17 @@ func (e *Executor) advanceDecisions() {
 func (e *Executor) restartDecision(d *decision) {
 	e.leaveLocks(d)
 	d.dropRefusal()
-	d.state = stateQueued
-	e.scheduler.restarted.pushBack(d)
+	if d.state = stateQueued; !e.deferRestart(d) {
+		e.scheduler.restarted.pushBack(d)
+	}
 }
 
 func (e *Executor) startAttempt(d *decision) {
 	if d.inputs == nil {
 		e.pinInputs(d)
+	}
+	if !e.admitDecision(d) {
+		return
 	}
 	if d.needsLookup {
 		e.lookupKey(d, false)
@@ -259,6 +263,7 @@ func (e *Executor) failDecision(d *decision, err error) {
 func (e *Executor) finishDecision(d *decision, answer Answer) {
 	assert(d.state != stateFinished, "a decision was answered twice")
 	e.leaveLocks(d)
+	e.leaveRoute(d)
 	d.dropRefusal()
 	// The reply to an append in flight still needs the entries.
 	if d.state != stateAppending {

@@ -49,6 +49,9 @@ type entry struct {
 	sharedUntil, contendedUntil time.Duration
 
 	waiters []*decision
+	// admittedCount counts the admitted decisions with this route. backlog is nil unless others wait.
+	admittedCount int
+	backlog       *routeBacklog
 	// observations are the refusals that saw committed or a tentative version, in the order of the versions.
 	observations []*observation
 	checkpoints  []checkpoint

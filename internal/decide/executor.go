@@ -9,7 +9,8 @@
 //     append depends on theirs (chain.go). When one fails, its dependents run again.
 //   - Before it writes to an item that others write, it takes that item's lock in the
 //     sequencer (lock.go). The previous holder's state comes with the lock (note.go).
-//   - It reaches the application's code in batches (batch.go, run.go).
+//   - It reaches the application's code in batches (batch.go, run.go), and bounds its work in
+//     flight (scheduler.go, admission.go).
 //
 // A decision is in exactly one state, in which it waits for one thing (decision.go):
 //

@@ -203,3 +203,21 @@ func TestQueueDelayRefusesNewCommands(t *testing.T) {
 	h.flushAll()
 	require.Len(t, takeRequests[*Append](h), maxRequestLimit/2)
 }
+
+func TestBacklogOfOneRouteTakesNoLocksAndDelaysNoOtherRoute(t *testing.T) {
+	h := newHarness(t)
+	for range maxRequestLimit {
+		h.Submit(h.newSale(unlimited, "loading"))
+	}
+	deferred := h.submitSale(unlimited, "loading", "promo")
+	require.Empty(t, takeRequests[*Acquisition](h))
+	load := takeRequest[*Read](h)
+	h.time = maxQueueDelay + 1
+	require.Equal(t, ErrOverloaded, h.submitSale(unlimited, "loading").Answer.Err)
+	h.loadShow()
+
+	h.completeRequest(load)
+	require.Empty(t, takeRequests[*Acquisition](h))
+	h.commitAppend(takeRequests[*Append](h)[0], 11)
+	require.Equal(t, deferred.Items[1].Tags[0], takeRequest[*Acquisition](h).Request.Name.Tag)
+}

@@ -112,6 +112,7 @@ func newStoredAnswer(verdict Verdict, original *dcb.KeyStatus) Answer {
 func (e *Executor) startReplay(d *decision, original *dcb.KeyStatus) {
 	e.recordProbe("decide.replay")
 	d.dropRefusal()
+	e.leaveRoute(d)
 	for i, in := range d.inputs {
 		start := in.entry.findCheckpoint(original.FirstPosition)
 		d.inputs[i] = input{entry: &entry{

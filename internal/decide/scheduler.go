@@ -12,7 +12,7 @@ const (
 	// in flight, and a longer chain is cut more often, so failed appends lower the limit.
 	minRequestLimit, maxRequestLimit = 1024, 12288
 	limitGrowthPerCommit             = 0.125
-	// New commands are refused as overloaded while the oldest has been queued for maxQueueDelay.
+	// New commands are refused as overloaded while the oldest, of all or of their route, has been queued for maxQueueDelay.
 	maxQueueDelay = time.Second
 )
 
@@ -39,6 +39,10 @@ type decisionQueue struct {
 
 func (q *decisionQueue) isEmpty() bool { return q.start == len(q.elements) }
 
+func (q *decisionQueue) isDelayed(now time.Duration) bool {
+	return !q.isEmpty() && now-q.elements[q.start].queuedAt > maxQueueDelay
+}
+
 func (q *decisionQueue) pushBack(decisions ...*decision) {
 	q.elements = append(q.elements, decisions...)
 }
@@ -52,7 +56,7 @@ func (q *decisionQueue) popFront() *decision {
 }
 
 func (s *scheduler) isOverloaded(now time.Duration) bool {
-	return len(s.decisions) >= MaxCommandCount || !s.queued.isEmpty() && now-s.queued.elements[s.queued.start].queuedAt > maxQueueDelay
+	return len(s.decisions) >= MaxCommandCount || s.queued.isDelayed(now)
 }
 
 func (s *scheduler) addDecision(d *decision) {
