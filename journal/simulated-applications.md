@@ -19,7 +19,7 @@ at a time, six failed no test. Subscriptions and the client's resends were teste
 
 | Change | Reason | Effect |
 |---|---|---|
-| Gateways refuse, abandon and reorder single calls | A lost stream fails all appends in flight together, and replies otherwise keep their order | A cut member committed in 114 of 400 application seeds, against 1 of about 150. Five more mutants failed a seed |
+| Gateways refuse, abandon and reorder single calls | A lost stream fails all appends in flight together, and replies otherwise keep their order | A cut member committed in 114 of 400 application seeds, against 1 of about 150. Four more mutants failed within 120 seeds |
 | A third of the commands write constant data | With the state's hash in the data, a second run was never a duplicate | The mutant that takes a duplicate for a commit failed the first seed, instead of none of 200 |
 | At most 24 calls per process | A backlog of hundreds, whose limits kept cutting the chain, was not worked off in 60 s | This is a real limit: each refusal by a limit makes the members behind it run again |
 
