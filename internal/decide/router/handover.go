@@ -42,9 +42,12 @@ func getSlot(command *decide.Command) uint64 {
 	return command.Items[command.RouteIndex].Key % tagstorev1.SlotCount
 }
 
-// startHandover compares the current table with previous.
+// startHandover compares the current table with previous. Members skip different versions, so any
+// owner may take this one for the previous owner of a slot. Each table is therefore released to all.
 func (r *Router) startHandover(previous *tagstorev1.RoutingTable) {
 	h := &r.handover
+	h.successors = slices.DeleteFunc(slices.Clone(r.table.Owners), func(memberID uint64) bool { return memberID == r.memberID })
+	h.releaseAt, h.remainingTicks = 0, maxHandoverTicks
 	if !previous.GetIsRouting() || !r.table.IsRouting || len(previous.Slots) == 0 || len(r.table.Slots) == 0 {
 		return
 	}
@@ -52,12 +55,9 @@ func (r *Router) startHandover(previous *tagstorev1.RoutingTable) {
 		switch from, to := previous.Owners[previous.Slots[slot]], r.table.Owners[r.table.Slots[slot]]; {
 		case from == to:
 		case to == r.memberID:
-			h.previousOwners[slot], h.remainingTicks = release{from, r.table.Version}, maxHandoverTicks
+			h.previousOwners[slot] = release{from, r.table.Version}
 		case from == r.memberID:
-			h.lostSlots, h.releaseAt, h.remainingTicks = append(h.lostSlots, slot), 0, maxHandoverTicks
-			if !slices.Contains(h.successors, to) {
-				h.successors = append(h.successors, to)
-			}
+			h.lostSlots = append(h.lostSlots, slot)
 		}
 	}
 }

@@ -37,6 +37,10 @@ func (e *fakeExecutor) GetPosition() uint64                  { return 0 }
 func (e *fakeExecutor) GetFenceToken() dcb.FenceToken        { return e.token }
 func (e *fakeExecutor) RaiseFenceToken(token dcb.FenceToken) { e.token = token }
 
+func (e *fakeExecutor) ExportSnapshot(decide.Item) (decide.Snapshot, bool) {
+	return decide.Snapshot{}, false
+}
+
 // fixture plays the gateway of a router whose peer owns every item.
 type fixture struct {
 	*Router
@@ -399,4 +403,21 @@ func TestNewOwnerWaitsForThePreviousOneButNotForEver(t *testing.T) {
 		release(f)
 		require.Len(t, f.executor.submitted, 1, name)
 	}
+}
+
+func TestEveryTableIsReleasedOnceTheLostSlotsAreIdle(t *testing.T) {
+	f := newFixture(t)
+	getReleasedVersion := func() uint64 {
+		f.flushEpoch()
+		f.now += releaseDelay
+		return f.takeSent().ReleasedVersion
+	}
+	require.EqualValues(t, 1, getReleasedVersion(), "the peer may have seen a version in which this member owned its slots")
+	f.receiveBatch(&tagstorev1.CommandBatch{ReleasedVersion: 2})
+	f.receiveFrame(&tagstorev1.GatewayFrame{Table: newTable(2, f.memberID)})
+	command := f.submitCommand(t.Context(), "command")
+	f.receiveFrame(&tagstorev1.GatewayFrame{Table: newTable(3, peerMemberID)})
+	require.Zero(t, getReleasedVersion())
+	f.RecordAnswer(command)
+	require.EqualValues(t, 3, getReleasedVersion())
 }
