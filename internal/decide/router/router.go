@@ -2,15 +2,15 @@
 // state machine without goroutines, clocks or sockets, in front of a decide.Executor.
 //
 // The processes that run one decider are the members of a group. A member asks any node
-// for the group's coordinator and its standby, two gateways, and reports a sample of its route
-// items to both (report.go). The coordinator answers with a table of owners and relays (table.go). The
-// member keeps a session with each relay (session.go), and through it a link to each other
-// member, which carries commands (forward.go) and replies (inbound.go).
+// for the group's coordinator and its standby, two gateways, and reports a sample of its
+// route items to both (report.go). The coordinator answers with a table of owners and relays
+// (table.go). The member keeps a session with each relay (session.go), and through it a link
+// to each other member, which carries commands (forward.go) and replies (inbound.go). A new
+// owner waits for the previous one to finish (handover.go).
 //
 // A link either delivers in order or ends, and its commands are then routed again as
-// possible duplicates. An item changes its owner between two chains (handover.go). No answer depends on the table:
-// a member runs every command that it receives, the store checks every append, and
-// idempotency keys make a resend safe.
+// possible duplicates. No answer depends on the table: a member runs every command that
+// it receives, the store checks every append, and idempotency keys make a resend safe.
 package router
 
 import (

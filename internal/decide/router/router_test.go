@@ -408,9 +408,9 @@ func TestNewOwnerWaitsForThePreviousOneButNotForEver(t *testing.T) {
 func TestEveryTableIsReleasedOnceTheLostSlotsAreIdle(t *testing.T) {
 	f := newFixture(t)
 	getReleasedVersion := func() uint64 {
-		f.flushEpoch()
+		version := f.takeSent().ReleasedVersion
 		f.now += releaseDelay
-		return f.takeSent().ReleasedVersion
+		return max(version, f.takeSent().ReleasedVersion)
 	}
 	require.EqualValues(t, 1, getReleasedVersion(), "the peer may have seen a version in which this member owned its slots")
 	f.receiveBatch(&tagstorev1.CommandBatch{ReleasedVersion: 2})
