@@ -7,8 +7,8 @@ a majority vote for the gateway that relays, rendezvous hashing for owners, clai
 That needed every gateway's address, so the hot rate fell from 11,900 to 5,200/s behind a load balancer. Forwarding began only after
 conflicts, a lost gateway took 0.8 s to notice, `Close` looked like a crash, and none of it could run in the simulator.
 
-Figures are single runs with 3 nodes and 16 processes on one 32-core machine that other jobs loaded (load average 30 to 130). Equal runs differed
-up to fivefold in p99, so only rates, counts and large factors compare. "Simulated" is the network of `broker/network_test.go`: real routers and
+Figures are single runs with 3 nodes and 16 processes on one 32-core machine that other jobs loaded (load average 20 to 150). Equal runs differed
+up to fivefold in p99, so only rates, counts and large factors compare. The executor was being tuned between the runs, except in the alternating runs of the handover. "Simulated" is the network of `broker/network_test.go`: real routers and
 brokers, 1 ms per hop, and a fake executor with 20 ms per commit. No run reported a wrong answer.
 
 ## Design
