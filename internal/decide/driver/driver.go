@@ -62,6 +62,7 @@ type Driver struct {
 
 	// callCount counts the unanswered commands of this process's callers.
 	callCount atomic.Int64
+	backlog   core.Backlog
 	// fenceMutex guards fenceToken, which is the executor's as of the last Flush.
 	fenceMutex sync.Mutex
 	fenceToken dcb.FenceToken
@@ -79,6 +80,7 @@ func Start(config Config) *Driver {
 	d.executor = core.NewExecutor(config.Executor)
 	d.executor.ObservePosition(config.Position)
 	d.fenceToken = d.executor.GetFenceToken()
+	d.config.Router.Backlog = &d.backlog
 	d.group = newGroup(d)
 	go d.runLoop()
 	return d
@@ -183,6 +185,7 @@ func (d *Driver) flush(now time.Duration) time.Duration {
 	d.fenceMutex.Lock()
 	d.fenceToken = d.executor.GetFenceToken()
 	d.fenceMutex.Unlock()
+	d.backlog.UpdateLimit(now)
 	d.sender.sendRequests(output.Requests)
 	for _, command := range output.Answered {
 		if command.IsForwarded {
@@ -205,6 +208,7 @@ func (d *Driver) flush(now time.Duration) time.Duration {
 // deliverAnswer ends the call of a command of this process.
 func (d *Driver) deliverAnswer(command *core.Command) {
 	d.callCount.Add(-1)
+	d.backlog.RemoveCommand(command)
 	d.config.DeliverAnswer(command)
 }
 

@@ -49,6 +49,8 @@ type Executor interface {
 type Config struct {
 	Executor Executor
 	Random   *rand.Rand
+	// Backlog, if set, is given each command of Submit. The host removes the answered ones.
+	Backlog *decide.Backlog
 	// OwnerCount bounds the members that own items. It is at least 1.
 	OwnerCount int
 	// DisableForwarding runs the commands of this process here. It still runs those of others.
@@ -143,6 +145,10 @@ func New(config Config) *Router {
 func (r *Router) Submit(command *decide.Command) {
 	var linkedIndex int
 	command.RouteIndex, linkedIndex = r.routes.chooseRoute(command.Items)
+	if r.config.Backlog != nil && !r.config.Backlog.AddCommand(command) {
+		r.answerCommand(command, decide.Answer{Err: decide.ErrOverloaded})
+		return
+	}
 	if r.config.DisableForwarding {
 		r.executeCommand(command)
 		return
