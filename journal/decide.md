@@ -1,5 +1,7 @@
 # Decide: chains, forwarding and turns
 
+This is the first engine, up to be8a467. [decision-engine.md](decision-engine.md) has its successor.
+
 ## Problem
 
 A read-then-append loop commits once per round trip on one tag. The on-sale needs 50,000 purchases/s on one show,
