@@ -42,8 +42,14 @@ cycle. That timeout occurred in 6 of the 7 slowest of 240 runs without faults; o
 | The commit of a cut member advances nothing | Deleted. It survived 320 seeds, because such a commit proves its states like any other. A mutant now drops the later writes at a commit | Seeds |
 | A commit cuts the writes that missed it | `applyCommit` | A script |
 | A read is ignored beside tentative writes | `completeFold` | Seeds and a script |
-| A partial page is not used | `completeFold` | Seeds and a script |
+| A partial page is not used | `completeFold` | A script, and rarely a seed |
 | A snapshot is ignored beside tentative writes | `ImportSnapshot` | A script |
 
-All 57 mutants of the executor, the router, resends and subscriptions fail a test. 52 fail within 250 application seeds,
-and the other five fail a scripted test. One more left the list: an append that omits its handoff only conflicts.
+All 57 mutants of the executor, the router, resends and subscriptions fail a test. 49 fail within 250 application seeds,
+and the other eight fail a scripted test. One more left the list: an append that omits its handoff only conflicts.
+
+## Campaigns
+
+32,000 fresh seeds passed on five commits, about 28,000 of them with applications. 8,000 of those seeds ran after the fix of
+`Close`. No simulated executor reaches its limit of 1,024 or more requests in flight, so 2,000 further seeds ran on a build
+with limits of 2 to 6, through `go test -overlay`. They passed too.
