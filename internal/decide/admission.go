@@ -11,7 +11,7 @@ type routeBacklog struct{ restarted, queued decisionQueue }
 func (e *Executor) admitDecision(d *decision) bool {
 	route := d.route
 	switch {
-	case d.isAdmitted || d.original != nil:
+	case d.isAdmitted || d.isDetached():
 		return true
 	case route.backlog == nil && float64(route.admittedCount) < e.scheduler.requestLimit:
 		d.isAdmitted = true

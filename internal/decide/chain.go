@@ -3,6 +3,7 @@ package decide
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 )
@@ -33,7 +34,8 @@ type Append struct {
 	decision *decision
 	result   any
 	// stamp is also the ID of the versions that the member creates.
-	stamp uint64
+	stamp     uint64
+	startedAt time.Duration
 	// isCut is set once the member's writes have been removed from its entries.
 	isCut, isAnswered bool
 }
@@ -144,6 +146,7 @@ func (e *Executor) startAppend(d *decision, run *Run) {
 func (e *Executor) sendAppend(m *Append) {
 	m.decision.state = stateAppending
 	e.scheduler.requestCount++
+	m.startedAt = e.now
 	e.sendRequest(m)
 }
 
@@ -180,7 +183,7 @@ func (m *Append) applyReply(e *Executor) {
 	assert(!m.isAnswered, "an append was completed twice")
 	m.isAnswered = true
 	e.scheduler.requestCount--
-	e.scheduler.adjustLimit(dcb.GetCode(m.Err))
+	e.scheduler.adjustLimit(dcb.GetCode(m.Err), e.now-m.startedAt)
 	e.ObservePosition(m.Result.LastPosition)
 	hadSuccessors := len(d.route.tentative) > 1
 	switch {

@@ -57,9 +57,12 @@ type decision struct {
 	refusal *refusal
 	// original is set while the decision is replayed on the log before the append that holds its key.
 	original *dcb.KeyStatus
+	// snapshotEnd is not 0 while an unproven refusal runs on the log before that position.
+	snapshotEnd uint64
 
 	executionCount, failureCount int
 	needsLookup, isAdmitted      bool
+	declinesHandoffs             bool
 	lockPolicy                   lockPolicy
 }
 
@@ -154,6 +157,20 @@ func (e *Executor) pinInputs(d *decision) {
 		}
 	}
 }
+
+// detachInputs gives d private entries, which fold the events between a checkpoint and the position before.
+func (e *Executor) detachInputs(d *decision, before uint64) {
+	d.dropRefusal()
+	e.leaveRoute(d)
+	for i, in := range d.inputs {
+		start := in.entry.findCheckpoint(before)
+		d.inputs[i] = input{entry: &entry{Item: in.entry.Item, committed: start.version, position: start.position, before: before, pinCount: 1}}
+		e.cache.unpinEntry(in.entry)
+	}
+	d.route = d.inputs[d.command.RouteIndex].entry
+}
+
+func (d *decision) isDetached() bool { return d.route.before != 0 }
 
 func (e *Executor) unpinInputs(d *decision) {
 	for _, in := range d.inputs {

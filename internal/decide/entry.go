@@ -57,7 +57,7 @@ type entry struct {
 	checkpoints  []checkpoint
 	// tracking is nil unless the entry is a route whose events the tag filter records.
 	tracking *tracking
-	// before is 0, except in the private entry of a replay, which reads only the events that precede it.
+	// before is 0, except in the private entry of a replay or a snapshot run, which reads only the events that precede it.
 	before uint64
 
 	// slotNumber is the entry's index in the open batch plus 1, or 0.
@@ -171,8 +171,8 @@ func (item *entry) findCheckpoint(position uint64) checkpoint {
 }
 
 func (e *Executor) wakeWaiters(item *entry) {
-	if len(item.waiters) > 0 {
-		e.scheduler.resumed.pushBack(item.waiters...)
-		item.waiters = nil
+	for _, d := range item.waiters {
+		e.scheduler.resumeDecision(d)
 	}
+	item.waiters = nil
 }

@@ -39,7 +39,10 @@ func (e *Executor) GetFenceToken() dcb.FenceToken {
 	return e.minFenceToken
 }
 
-// RaiseFenceToken takes the token of a fenced error, or one from GetFenceToken of another process.
+// GetMinFenceToken returns the earliest token that is not outdated. Only fenced errors advance it.
+func (e *Executor) GetMinFenceToken() dcb.FenceToken { return e.minFenceToken }
+
+// RaiseFenceToken takes the token of a fenced error, or one from GetMinFenceToken of another process.
 func (e *Executor) RaiseFenceToken(token dcb.FenceToken) {
 	if e.minFenceToken.Precedes(token) {
 		e.minFenceToken = token
@@ -108,19 +111,11 @@ func newStoredAnswer(verdict Verdict, original *dcb.KeyStatus) Answer {
 	return answer
 }
 
-// startReplay gives d private entries, which fold the events between a checkpoint and original.
+// startReplay runs d on the log before original.
 func (e *Executor) startReplay(d *decision, original *dcb.KeyStatus) {
 	e.recordProbe("decide.replay")
-	d.dropRefusal()
-	e.leaveRoute(d)
-	for i, in := range d.inputs {
-		start := in.entry.findCheckpoint(original.FirstPosition)
-		d.inputs[i] = input{entry: &entry{
-			Item: in.entry.Item, committed: start.version, position: start.position, before: original.FirstPosition, pinCount: 1,
-		}}
-		e.cache.unpinEntry(in.entry)
-	}
-	d.route, d.original, d.needsLookup = d.inputs[d.command.RouteIndex].entry, original, false
+	e.detachInputs(d, original.FirstPosition)
+	d.original, d.needsLookup = original, false
 	e.restartDecision(d)
 }
 

@@ -111,7 +111,7 @@ func (e *Executor) needsLock(d *decision, in *input) bool {
 
 // canLock is false for a narrow item, since the lock of its route covers it.
 func (e *Executor) canLock(d *decision, in *input) bool {
-	return !in.isNarrow && !e.config.DisableLocks && d.original == nil
+	return !in.isNarrow && !e.config.DisableLocks && !d.isDetached()
 }
 
 func (e *Executor) needsLockToWrite(d *decision, in *input) bool {
@@ -125,7 +125,7 @@ func (e *Executor) needsLockToWrite(d *decision, in *input) bool {
 		return item.lockCount > 0
 	default:
 		// Other owners write the item too, and a conflict would cut the route's chain.
-		return d.command.IsOwned && e.hasPeers && !containsAll(item.Tags, d.route.Tags)
+		return (d.command.IsOwned || d.command.IsForwarded) && e.hasPeers && !containsAll(item.Tags, d.route.Tags)
 	}
 }
 
@@ -165,7 +165,7 @@ func (e *Executor) chooseLocks(d *decision) {
 	for _, l := range d.locks {
 		l.interestCount++
 		// The sequencer does not see that a member waits for a handoff, so it cannot resolve a cycle through two contended locks.
-		l.needsCommittedNote = l.needsCommittedNote || contendedCount > 1 || d.lockPolicy == lockAll
+		l.needsCommittedNote = l.needsCommittedNote || contendedCount > 1 || d.lockPolicy == lockAll || d.declinesHandoffs
 	}
 }
 
@@ -298,7 +298,7 @@ func (a *Acquisition) applyReply(e *Executor) {
 		if d.state != stateFinished {
 			d.usedLockCount++
 			l.userCount++
-			e.scheduler.resumed.pushBack(d)
+			e.scheduler.resumeDecision(d)
 		}
 	}
 	l.waiters = slices.Delete(l.waiters, 0, count)

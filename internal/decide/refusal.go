@@ -5,6 +5,9 @@ import (
 	"slices"
 )
 
+// maxSnapshotRunCount bounds the runs after which a refusal that remains unproven takes locks instead.
+const maxSnapshotRunCount = 8
+
 // refusal is a verdict without events: a result, or an error of the decider. The store
 // never sees it, so the executor proves it. Each version that the run saw is exact during
 // some range of positions. The refusal holds if these ranges share a position, and if each
@@ -40,7 +43,7 @@ func (e *Executor) startRefusal(d *decision, run *Run) {
 				e.yieldLock(in.lock)
 			}
 			e.leaveLocks(d)
-			d.state, d.lockPolicy = stateQueued, lockAll
+			d.state, d.declinesHandoffs = stateQueued, true
 			e.waitForEntry(d, in.entry)
 			return
 		}
@@ -144,18 +147,48 @@ func (e *Executor) confirmRefusal(d *decision) {
 	e.answerRefusal(d)
 }
 
-// restartRefusal runs d again, first on the states that its reads have just refreshed.
+// restartRefusal runs d again: on a snapshot, or on the states that its reads have just refreshed, or under locks.
 func (e *Executor) restartRefusal(d *decision, sawCutMember bool) {
 	e.recordProbe("decide.refusal_unproven")
 	switch {
 	case sawCutMember:
 		e.restartDecision(d)
+	case d.route.refreshedAt > d.arrivedAt && d.executionCount < maxSnapshotRunCount:
+		e.startSnapshotRun(d)
 	case d.lockPolicy == lockWritten:
 		d.lockPolicy = lockNone
 		e.restartDecision(d)
 	default:
 		e.restartAfterConflict(d)
 	}
+}
+
+// startSnapshotRun runs d on the log through the position of its route, which was the head during
+// the call. A refusal there needs no further proof, and unlike a lock it pauses no chain.
+func (e *Executor) startSnapshotRun(d *decision) {
+	e.recordProbe("decide.snapshot_run")
+	e.leaveLocks(d)
+	d.snapshotEnd = d.route.position + 1
+	e.detachInputs(d, d.snapshotEnd)
+	for _, in := range d.inputs {
+		if in.entry.position+1 == d.snapshotEnd {
+			in.entry.loadedAt, in.entry.refreshedAt = e.takeStamp(), e.clock
+		}
+	}
+	e.restartDecision(d)
+}
+
+// finishSnapshotRun answers a refusal. Events are discarded, since the snapshot is outdated.
+func (e *Executor) finishSnapshotRun(d *decision, run *Run) {
+	decidedAt := d.snapshotEnd - 1
+	d.snapshotEnd = 0
+	e.unpinInputs(d)
+	if e.pinInputs(d); len(run.Events) > 0 {
+		e.restartDecision(d)
+		return
+	}
+	d.refusal = &refusal{answer: Answer{Verdict: Refused, Result: run.Result, Err: run.Err, DecidedAt: decidedAt}}
+	e.answerRefusal(d)
 }
 
 // answerRefusal takes a decision whose refusal is proven.

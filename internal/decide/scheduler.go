@@ -10,8 +10,10 @@ import (
 const (
 	// The requests in flight are limited, and further decisions stay queued. A cut wastes the appends
 	// in flight, and a longer chain is cut more often, so failed appends lower the limit.
-	minRequestLimit, maxRequestLimit = 1024, 12288
-	limitGrowthPerCommit             = 0.125
+	minRequestLimit, maxRequestLimit = 2048, 12288
+	limitGrowthPerCommit             = 0.25
+	// Slower appends lower the limit too. Their locks would otherwise time out in a saturated store, and cause conflicts.
+	maxAppendLatency = dcb.LockYieldTimeout * 3 / 5
 	// New commands are refused as overloaded while the oldest, of all or of their route, has been queued for maxQueueDelay.
 	maxQueueDelay = time.Second
 )
@@ -21,8 +23,10 @@ type scheduler struct {
 	maxRunCount int
 	decisions   []*decision
 	sweepIndex  int
-	// The wait of resumed decisions has ended, and they may hold locks. They precede the restarted ones, and those the new ones.
-	resumed, restarted, queued decisionQueue
+	// The wait of resumed decisions has ended. They precede the restarted ones, and those the new ones.
+	// urgent has the resumed ones that use a lock which other writers will need. The request limit
+	// does not apply to them: in a backlog their locks would be revoked, and each would then cut the chain.
+	urgent, resumed, restarted, queued decisionQueue
 	// retryAt is the earliest retry time among delayed.
 	delayed []*decision
 	retryAt time.Duration
@@ -63,6 +67,15 @@ func (s *scheduler) addDecision(d *decision) {
 	d.index = len(s.decisions)
 	s.decisions = append(s.decisions, d)
 	s.queued.pushBack(d)
+}
+
+// resumeDecision ends the wait of d.
+func (s *scheduler) resumeDecision(d *decision) {
+	if slices.ContainsFunc(d.locks[:d.usedLockCount], func(l *lock) bool { return !l.isKept }) {
+		s.urgent.pushBack(d)
+	} else {
+		s.resumed.pushBack(d)
+	}
 }
 
 // setQueueTimes dates the decisions that have arrived since the last Flush.
@@ -108,7 +121,11 @@ func (s *scheduler) resumeDelayedDecisions(now time.Duration) {
 func (s *scheduler) chooseQueue(runCount int) *decisionQueue {
 	room := int(s.requestLimit) - s.requestCount - runCount
 	switch {
-	case room <= 0 || runCount >= s.maxRunCount:
+	case runCount >= s.maxRunCount:
+		return nil
+	case !s.urgent.isEmpty():
+		return &s.urgent
+	case room <= 0:
 		return nil
 	case !s.resumed.isEmpty():
 		return &s.resumed
@@ -124,11 +141,13 @@ func (s *scheduler) chooseQueue(runCount int) *decisionQueue {
 }
 
 // adjustLimit takes the outcome of an append. A cut of all appends in flight halves the limit.
-func (s *scheduler) adjustLimit(code dcb.Code) {
-	switch code {
-	case "":
+func (s *scheduler) adjustLimit(code dcb.Code, latency time.Duration) {
+	switch {
+	case code == "" && latency > maxAppendLatency:
+		s.requestLimit = max(s.requestLimit-limitGrowthPerCommit, minRequestLimit)
+	case code == "":
 		s.requestLimit = min(s.requestLimit+limitGrowthPerCommit, maxRequestLimit)
-	case dcb.CodeDependencyFailed, dcb.CodeOverloaded:
+	case code == dcb.CodeDependencyFailed, code == dcb.CodeOverloaded:
 		s.requestLimit = max(s.requestLimit-0.5, minRequestLimit)
 	}
 }

@@ -24,6 +24,12 @@ type appendWait struct {
 	groups []appendGroup
 }
 
+// chainWait exists while members of a chain wait.
+type chainWait struct {
+	memberCount int
+	startedAt   time.Duration
+}
+
 type appendGroup struct {
 	lock  *lock
 	claim *claim
@@ -88,7 +94,10 @@ func (t *Table) joinGroup(l *lock, chain chainID, sequence uint64) {
 		wait = &appendWait{chain: chain}
 		t.waits[attempt] = wait
 		if chain.writer.Chain != 0 {
-			t.waitingChains[chain]++
+			if t.waitingChains[chain] == nil {
+				t.waitingChains[chain] = &chainWait{startedAt: t.host.Now()}
+			}
+			t.waitingChains[chain].memberCount++
 		}
 	}
 	if group := (appendGroup{l, c}); !slices.Contains(wait.groups, group) {
@@ -127,8 +136,10 @@ func (t *Table) dissolveGroup(c *claim) {
 
 func (t *Table) removeWait(attempt protocol.AttemptID, wait *appendWait) {
 	delete(t.waits, attempt)
-	if t.waitingChains[wait.chain]--; t.waitingChains[wait.chain] <= 0 {
-		delete(t.waitingChains, wait.chain)
+	if waiting := t.waitingChains[wait.chain]; waiting != nil {
+		if waiting.memberCount--; waiting.memberCount == 0 {
+			delete(t.waitingChains, wait.chain)
+		}
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
+const deadlockTimeout = 150 * time.Millisecond
+
 // handoff is the last attempt of a chain that has released locks.
 type handoff struct {
 	chain            chainID
@@ -37,11 +39,18 @@ func (t *Table) startHandoff(l *lock, chain chainID, sequence uint64) *handoff {
 	return h
 }
 
-// isDrained ignores the attempts of a chain that itself waits for a lock, since they may be
-// queued behind the waiting member. Two chains could otherwise wait for each other.
+// mayBeDeadlocked reports whether members of chain have waited for locks for longer than a holder needs to yield.
+// Acting on every wait would pass on all its draining locks early, and each next holder would conflict.
+func (t *Table) mayBeDeadlocked(chain chainID) bool {
+	wait, isWaiting := t.waitingChains[chain]
+	return isWaiting && t.host.Now()-wait.startedAt >= deadlockTimeout
+}
+
+// isDrained ignores the attempts of a chain that may be deadlocked, since they may be
+// queued behind its waiting member. Two chains could otherwise wait for each other.
 func (t *Table) isDrained(l *lock) bool {
 	for _, h := range l.draining {
-		if t.waitingChains[h.chain] == 0 {
+		if !t.mayBeDeadlocked(h.chain) {
 			return false
 		}
 	}
@@ -105,7 +114,7 @@ func (t *Table) dropTentativeNotes(l *lock) {
 // their chain. That member may wait for a lock which drains only after their followers.
 func (t *Table) failBlockedHandoffs() {
 	for index := 0; index < len(t.handoffQueue) && len(t.waitingChains) > 0; index++ {
-		if h := t.handoffQueue[index]; len(h.followers) > 0 && t.waitingChains[h.chain] > 0 {
+		if h := t.handoffQueue[index]; len(h.followers) > 0 && t.mayBeDeadlocked(h.chain) {
 			t.finishHandoff(h, 0)
 		}
 	}

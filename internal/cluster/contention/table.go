@@ -69,7 +69,7 @@ type Table struct {
 	matches []match
 	// waits holds the appends that are members of a group, and waitingChains counts them by chain.
 	waits         map[protocol.AttemptID]*appendWait
-	waitingChains map[chainID]int
+	waitingChains map[chainID]*chainWait
 	// retryHoldCount counts the locks that a retry claim holds.
 	retryHoldCount int
 
@@ -105,7 +105,7 @@ type QueueStatistics struct {
 func NewTable(host Host) *Table {
 	return &Table{
 		host: host, spareClaims: make([]*claim, 0, maxSpareClaims),
-		waits: map[protocol.AttemptID]*appendWait{}, waitingChains: map[chainID]int{}, handoffs: map[protocol.AttemptID]*handoff{},
+		waits: map[protocol.AttemptID]*appendWait{}, waitingChains: map[chainID]*chainWait{}, handoffs: map[protocol.AttemptID]*handoff{},
 	}
 }
 

@@ -230,7 +230,9 @@ func TestChainsThatWriteToEachOthersItemsDoNotDeadlock(t *testing.T) {
 		dependent.Sequence++
 		h.releaseLock(uint64(chain+1), tag, "", dependent)
 	}
-	h.expectNotices("2: yield", "1: yield", "2: resubmit", "1: resubmit")
+	h.expectNotices("2: yield", "1: yield")
+	h.advanceTime(deadlockTimeout)
+	h.expectNotices("1: resubmit", "2: resubmit")
 }
 
 func TestHandoffBehindAWaitingMemberDoesNotDeadlock(t *testing.T) {
@@ -243,7 +245,9 @@ func TestHandoffBehindAWaitingMemberDoesNotDeadlock(t *testing.T) {
 	h.acquireLock(2, "promo", withHandoff)
 	h.False(h.submitAttempt(newMember(1, "show")))
 	h.advanceTime(timerInterval)
-	h.expectNotices("2: handed off, note one at 0", "2: yield", "2: handoff decided at 0")
+	h.expectNotices("2: handed off, note one at 0", "2: yield")
+	h.advanceTime(deadlockTimeout)
+	h.expectNotices("2: handoff decided at 0")
 }
 
 func TestAppendWaitsABoundedNumberOfTimes(t *testing.T) {

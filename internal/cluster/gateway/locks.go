@@ -65,9 +65,9 @@ func (g *Gateway) queueLockOperation(operation protocol.LockOperation) {
 }
 
 // flushLockOperations sends the operations that no commit batch has taken along. They
-// get a frame of their own at most twice per epoch, and at once in an idle lane.
+// get a frame of their own at most once per epoch, and at once in an idle lane.
 func (g *Gateway) flushLockOperations() {
-	if dueAt := g.locks.sentAt + g.epoch.duration/2; g.now >= dueAt || !g.isAwaitingPeers() {
+	if dueAt := g.locks.sentAt + g.epoch.duration; g.now >= dueAt || !g.isAwaitingPeers() {
 		g.sendLockOperations()
 	} else if len(g.locks.unsent) > 0 {
 		g.env.ScheduleFlush(dueAt)

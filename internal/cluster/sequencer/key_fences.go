@@ -17,11 +17,23 @@ type keyFences struct {
 	current, previous map[protocol.Fingerprint]dcb.FenceToken
 	// previousEnd is the latest moment in previous.
 	previousEnd dcb.FenceToken
+	// latestPositions has, by a hash of the key, the position of the latest fence.
+	// It stays in the processor's cache, and spares nearly all appends the maps.
+	latestPositions [1 << 12]uint64
+}
+
+func (f *keyFences) findLatestPosition(key protocol.Fingerprint) *uint64 {
+	return &f.latestPositions[key.Low%uint64(len(f.latestPositions))]
+}
+
+// isFenced reports whether token precedes the minimum of key.
+func (f *keyFences) isFenced(key protocol.Fingerprint, token dcb.FenceToken) bool {
+	return token.Position <= max(f.floor.Position, *f.findLatestPosition(key)) && token.Precedes(f.getMinimumToken(key))
 }
 
 // addFence requires that now precedes no earlier argument, nor floor.
 func (f *keyFences) addFence(key protocol.Fingerprint, now dcb.FenceToken) {
-	if f.current == nil {
+	if *f.findLatestPosition(key) = now.Position; f.current == nil {
 		f.current = map[protocol.Fingerprint]dcb.FenceToken{}
 	}
 	if f.current[key] = now; len(f.current) < maxGenerationFences {
@@ -52,7 +64,7 @@ func (l *leader) getCurrentToken() dcb.FenceToken {
 
 // isFenceInvolved reports whether request sets a fence or is stopped by one.
 func (l *leader) isFenceInvolved(request *protocol.CommitRequest) bool {
-	return request.IsFence || !request.FenceToken.IsZero() && request.FenceToken.Precedes(l.fences.getMinimumToken(request.Key))
+	return request.IsFence || !request.FenceToken.IsZero() && l.fences.isFenced(request.Key, request.FenceToken)
 }
 
 // decideFence decides a request for which isFenceInvolved holds. A key that has committed takes precedence.

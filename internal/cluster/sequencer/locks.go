@@ -11,7 +11,7 @@ import (
 const (
 	// noticeFrameInterval is the least mean time between two frames that carry only lock
 	// notices. Up to maxNoticeBurst of them leave at once, so a lone handover never waits.
-	noticeFrameInterval = 500 * time.Microsecond
+	noticeFrameInterval = 2 * time.Millisecond
 	maxNoticeBurst      = 8
 )
 

@@ -122,7 +122,8 @@ func (r *Router) describeAnswer(answer *decide.Answer, reply *tagstorev1.RoutedR
 	case decide.KeyReused:
 		reply.Kind, reply.Result = tagstorev1.ReplyKind_REPLY_KIND_KEY_REUSED, answer.EncodedResult
 	case decide.TokenOutdated:
-		token := r.config.Executor.GetFenceToken()
+		// A later token would raise the origin's minimum above that of this owner, and the two would outdate each other for ever.
+		token := r.config.Executor.GetMinFenceToken()
 		reply.Kind, reply.FencePosition, reply.FenceLogIndex = tagstorev1.ReplyKind_REPLY_KIND_TOKEN_OUTDATED, token.Position, token.LogIndex
 	case decide.Failed:
 		if failure, ok := answer.Err.(*dcb.Error); ok && failure.Code.IsTransient() { //nolint:errorlint // A wrapper would be lost.

@@ -40,6 +40,7 @@ type Executor interface {
 	ObservePosition(uint64)
 	GetPosition() uint64
 	GetFenceToken() dcb.FenceToken
+	GetMinFenceToken() dcb.FenceToken
 	RaiseFenceToken(dcb.FenceToken)
 	ExportSnapshot(decide.Item) (decide.Snapshot, bool)
 	ImportSnapshot(decide.Item, decide.Snapshot)

@@ -28,13 +28,15 @@ var (
 type fakeExecutor struct {
 	Executor
 	submitted []*decide.Command
-	token     dcb.FenceToken
+	// token is the current one, and minToken the earliest that is not outdated.
+	token, minToken dcb.FenceToken
 }
 
 func (e *fakeExecutor) Submit(command *decide.Command)       { e.submitted = append(e.submitted, command) }
 func (e *fakeExecutor) ObservePosition(uint64)               {}
 func (e *fakeExecutor) GetPosition() uint64                  { return 0 }
 func (e *fakeExecutor) GetFenceToken() dcb.FenceToken        { return e.token }
+func (e *fakeExecutor) GetMinFenceToken() dcb.FenceToken     { return e.minToken }
 func (e *fakeExecutor) RaiseFenceToken(token dcb.FenceToken) { e.token = token }
 
 func (e *fakeExecutor) ExportSnapshot(decide.Item) (decide.Snapshot, bool) {
@@ -195,11 +197,13 @@ func TestOwnerGetsTheKeyAndTheTokenOfTheOrigin(t *testing.T) {
 	sent.Call, sent.IsForwarded, sent.FenceToken = run.Call, true, origin.executor.token
 	require.Equal(t, sent, *run)
 
-	owner.executor.token, run.Answer = dcb.FenceToken{Position: 6, LogIndex: 7}, decide.Answer{Verdict: decide.TokenOutdated}
+	// The owner's current token would make the origin's minimum exceed the owner's.
+	owner.executor.token = dcb.FenceToken{Position: 8}
+	owner.executor.minToken, run.Answer = dcb.FenceToken{Position: 6, LogIndex: 7}, decide.Answer{Verdict: decide.TokenOutdated}
 	owner.HandleAnswer(run)
 	origin.receiveBatch(owner.takeSent())
 	owner.receiveBatch(origin.takeSent())
-	require.Equal(t, owner.executor.token, owner.executor.submitted[1].FenceToken)
+	require.Equal(t, owner.executor.minToken, owner.executor.submitted[1].FenceToken)
 }
 
 func TestEndedCallGetsNoNewToken(t *testing.T) {

@@ -31,7 +31,7 @@ var requiredCounters = map[uint64][]string{
 		"append.fenced", "key.committed_false.fence_false", "key.committed_false.fence_true", "key.committed_true.fence_false", "key.committed_true.fence_true",
 		"client.refusal_in_doubt", "client.resent_after_outcome_unknown", "client.resent_after_overloaded", "client.resent_after_unavailable",
 		"decide.commit_missed", "decide.conflict", "decide.cut_member_committed", "decide.handoff", "decide.refusal_on_handoff", "decide.refusal_unproven", "decide.replay", "decide.run_outdated",
-		"decide.second_chain", "decide.unexpected_write", "decide.unportable_fold", "decide.writes_forgotten",
+		"decide.second_chain", "decide.snapshot_run", "decide.unexpected_write", "decide.unportable_fold", "decide.writes_forgotten",
 		"decision.committed", "decision.forwarded", "decision.key_reused", "decision.limit_exceeded", "decision.outcome_unknown",
 		"decision.refused", "decision.repeated", "decision.token_outdated", "decision.unavailable",
 		"subscription.detached", "subscription.group_update", "subscription.resumed", "subscription.shared_update",
