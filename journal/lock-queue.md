@@ -23,8 +23,8 @@ All figures come from a 32-core machine that other jobs loaded (load average 20 
 - Chains acquire in the order of lock names, and a release never waits for a reply.
 - An append keeps its earlier groups while it waits for the next lock, but a group blocks no append.
 - A member of a chain can wait for a lock while its chain's last attempt, behind it, keeps another lock draining. Two chains can do that to each other.
-  So a lock does not drain for a chain that has a waiting member.
-- For the same reason, a handoff fails when its chain has a waiting member: a follower could hold the lock that the member waits for.
+  So a lock does not drain for a chain whose members have waited for 150 ms ([hot-chain.md](hot-chain.md)).
+- For the same reason, a handoff fails when its chain has waited that long: a follower could hold the lock that the member waits for.
 - Letting the members of any lock holder ignore locks would have been simpler. But a busy process always holds some lock, so it would cut the hot chain at will.
 - Every hold that others wait for has a timeout, and an append ignores locks after 4 waits or 1 s.
 

@@ -17,6 +17,8 @@ var applicationMutations = []mutation{
 	{"executor: snapshot is ignored beside tentative writes", "decide/note.go", "len(cached.tentative) == 0 && ", ""},
 
 	disableCondition("executor: read is ignored after a change", "decide/read.go", "item.committed.id != fold.baseID"),
+	forceCondition("executor: snapshot run starts at a head of the call", "decide/refusal.go", "d.route.refreshedAt > d.arrivedAt"),
+	forceCondition("executor: snapshot run reads the entries that lag", "decide/refusal.go", "in.entry.position+1 == d.snapshotEnd"),
 	forceCondition("executor: page is folded once", "decide/read.go", "event.Position > item.position"),
 	{"executor: read at a seen position is not fresh", "decide/read.go", "r.Request.Head == 0", "true"},
 	disableCondition("executor: late reply does not move an entry back", "decide/chain.go", "m.Result.LastPosition <= item.position"),

@@ -91,7 +91,7 @@ var clusterMutations = []mutation{
 	disableCondition("lock: failed handoff fails its dependents", "cluster/gateway/handoffs.go", "h.position == 0"),
 	forceCondition("lock: notices of earlier leaders are ignored", "cluster/gateway/locks.go", "generation == g.locks.generation"),
 	{"lock: note of a failed member is dropped", "cluster/gateway/claims.go", "c.operation.Position = a.lastPosition", ""},
-	disableCondition("fence stops earlier tokens", "cluster/sequencer/key_fences.go", "request.FenceToken.Precedes(l.fences.getMinimumToken(request.Key))"),
+	disableCondition("fence stops earlier tokens", "cluster/sequencer/key_fences.go", "l.fences.isFenced(request.Key, request.FenceToken)"),
 	{"new leader fences every key", "cluster/sequencer/leader.go", "l.fences.floor = l.getCurrentToken()", ""},
 
 	forceCondition("acknowledgment waits for fsync", "cluster/replica/prepare.go", "writes.prepares[count].logEnd <= durableEnd"),
