@@ -106,9 +106,6 @@ func (p *Plan) InitDraft(draft *Draft, operation Operation) {
 	draft.customerTags = [...]string{draft.tags[CustomerItem], draft.tags[ShowItem]}
 }
 
-// GetItemCount returns the number of items in the operation's query.
-func (d *Draft) GetItemCount() int { return d.tagCount }
-
 // GetItemTags returns the tags of a query item, the most selective one first.
 func (d *Draft) GetItemTags(item int) []string {
 	if item == CustomerItem {
