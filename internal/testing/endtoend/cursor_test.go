@@ -103,14 +103,15 @@ func TestPositionsOfAReplacedClusterAreRefused(t *testing.T) {
 	})
 	_, errs["decide with a cached state"] = purchases.Decide(ctx, "seat")
 	_, errs["connect with a stored ID"] = client.Connect(ctx, client.Config{Endpoints: endpoints, ClusterID: clusterID})
-	connection, err := store.Connection(endpoints[0])
-	require.NoError(t, err)
 	waitUntil(t, "gRPC has reconnected", func() bool {
+		// The client closes the shared connection after each refused handshake.
+		connection, err := store.Connection(endpoints[0])
+		require.NoError(t, err)
 		_, err = tagstorev1.NewEventStoreClient(connection).Head(ctx, &tagstorev1.HeadRequest{})
 		errs["reconnected gRPC channel"] = tagstorev1.FromGRPCError(err)
 		return !dcb.GetCode(errs["reconnected gRPC channel"]).IsTransient()
 	})
-	connection, err = replacement.Connection(endpoints[0])
+	connection, err := replacement.Connection(endpoints[0])
 	require.NoError(t, err)
 	_, err = tagstorev1.NewEventStoreClient(connection).Head(metadata.AppendToOutgoingContext(ctx, "tagstore-cluster-id", clusterID), &tagstorev1.HeadRequest{})
 	errs["gRPC metadata"] = tagstorev1.FromGRPCError(err)
