@@ -53,6 +53,10 @@ type decision struct {
 	inlineLocks   [2]*lock
 	usedLockCount int
 
+	// heldKey is not empty while other decisions with that key must wait. keySuccessor is the next of those.
+	heldKey      string
+	keySuccessor *decision
+
 	// refusal is the last run's verdict, until it is answered or disproved.
 	refusal *refusal
 	// original is set while the decision is replayed on the log before the append that holds its key.
@@ -84,6 +88,8 @@ func (e *Executor) Submit(command *Command) {
 	isOverloaded := e.scheduler.isOverloaded(e.now)
 	if e.scheduler.addDecision(d); isOverloaded {
 		e.failDecision(d, ErrOverloaded)
+	} else if e.acquireKey(d) {
+		e.scheduler.queued.pushBack(d)
 	}
 }
 
@@ -172,9 +178,13 @@ func (e *Executor) detachInputs(d *decision, before uint64) {
 
 func (d *decision) isDetached() bool { return d.route.before != 0 }
 
+// unpinInputs also releases the key of a finished decision, which by then has no append in flight.
 func (e *Executor) unpinInputs(d *decision) {
 	for _, in := range d.inputs {
 		e.cache.unpinEntry(in.entry)
+	}
+	if d.state == stateFinished {
+		e.releaseKey(d)
 	}
 }
 
@@ -283,14 +293,15 @@ func (e *Executor) finishDecision(d *decision, answer Answer) {
 	e.leaveRoute(d)
 	d.dropRefusal()
 	// The reply to an append in flight still needs the entries.
-	if d.state != stateAppending {
+	isAppending := d.state == stateAppending
+	if d.state = stateFinished; !isAppending {
 		e.unpinInputs(d)
 	}
 	e.scheduler.removeDecision(d)
 	answer.ExecutionCount = d.executionCount
 	d.command.Answer = answer
 	e.output.Answered = append(e.output.Answered, d.command)
-	d.state, d.command = stateFinished, nil
+	d.command = nil
 }
 
 func newCommitAnswer(verdict Verdict, firstPosition, lastPosition uint64) Answer {

@@ -109,6 +109,8 @@ type Executor struct {
 	hasPeers      bool
 	// Until checksKeysUntil, a key that may be used is looked up before its command joins a chain.
 	checksKeysUntil time.Duration
+	// lastKeyUsers has the last decision in the queue of each held key.
+	lastKeyUsers map[string]*decision
 
 	scheduler scheduler
 	cache     cache
@@ -128,6 +130,7 @@ type Executor struct {
 func NewExecutor(config Config) *Executor {
 	assert(config.CodeHash != 0 && config.CacheItemCount > 0, "Config.CodeHash or CacheItemCount is 0")
 	e := &Executor{config: config, cache: newCache(config.CacheItemCount), scheduler: scheduler{requestLimit: maxRequestLimit, retryAt: Never}}
+	e.lastKeyUsers = map[string]*decision{}
 	e.scheduler.maxRunCount = cmp.Or(config.MaxRunCount, defaultMaxRunCount)
 	e.filter.secret = [2]uint64{config.Random.Uint64(), config.Random.Uint64()}
 	for i := range e.chains {

@@ -76,6 +76,39 @@ func (e *Executor) buildReceipt(d *decision, run *Run) dcb.Receipt {
 	return dcb.Receipt{Result: run.EncodedResult, CommandHash: d.command.Hash}
 }
 
+// acquireKey reports whether d may start, or else queues it behind the decisions with its key. A caller that
+// times out repeats its key while the first run is in flight, where no lookup finds it. Two members with one key
+// would cut the chain, and the delay would make more callers time out.
+func (e *Executor) acquireKey(d *decision) bool {
+	if !d.command.KeyMayBeUsed {
+		return true
+	}
+	last := e.lastKeyUsers[d.command.Key]
+	if e.lastKeyUsers[d.command.Key] = d; last == nil {
+		d.heldKey = d.command.Key
+	} else {
+		last.keySuccessor = d
+	}
+	return last == nil
+}
+
+// releaseKey starts the next unfinished decision with the key that d holds.
+func (e *Executor) releaseKey(d *decision) {
+	if d.heldKey == "" {
+		return
+	}
+	next := d.keySuccessor
+	for next != nil && next.state == stateFinished {
+		next = next.keySuccessor
+	}
+	if next == nil {
+		delete(e.lastKeyUsers, d.heldKey)
+		return
+	}
+	next.heldKey, next.needsLookup, next.queuedAt, d.keySuccessor = d.heldKey, true, e.now, nil
+	e.scheduler.restarted.pushBack(next)
+}
+
 // lookupKey fences the key if d has a proven refusal.
 func (e *Executor) lookupKey(d *decision, fences bool) {
 	d.state = stateLookingUp

@@ -66,7 +66,6 @@ func (s *scheduler) isOverloaded(now time.Duration) bool {
 func (s *scheduler) addDecision(d *decision) {
 	d.index = len(s.decisions)
 	s.decisions = append(s.decisions, d)
-	s.queued.pushBack(d)
 }
 
 // resumeDecision ends the wait of d.

@@ -1,0 +1,57 @@
+package decide
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+func (h *harness) submitKeyedSale(call Call) *Command {
+	command := h.newSale(unlimited, "show")
+	command.Key, command.KeyMayBeUsed, command.Call = "order", true, call
+	h.Submit(command)
+	h.flushAll()
+	return command
+}
+
+func TestRepeatedKeyWaitsForTheAppendInFlight(t *testing.T) {
+	for name, status := range map[string]dcb.KeyStatus{
+		"committed": {Committed: true, FirstPosition: 11, LastPosition: 11, Receipt: dcb.Receipt{CommandHash: HasResultBit}},
+		"failed":    {},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			h.loadShow()
+			canceledCall, cancel := context.WithCancel(t.Context())
+			first := h.submitKeyedSale(canceledCall)
+			member := takeRequest[*Append](h)
+			second := h.submitKeyedSale(canceledCall)
+			third := h.submitKeyedSale(t.Context())
+			cancel()
+			h.time += maintenanceInterval
+			h.flushAll()
+			require.ElementsMatch(t, []*Command{first, second}, h.answered)
+			require.Empty(t, h.requests, "a second member with the key would cut the chain")
+
+			if status.Committed {
+				h.commitAppend(member, 11)
+			} else {
+				h.failAppend(member, dcb.CodeUnavailable)
+			}
+			lookup := takeRequest[*Lookup](h)
+			lookup.Status = status
+			h.completeRequest(lookup)
+			expectedVerdict := Repeated
+			if !status.Committed {
+				h.commitAppend(takeRequest[*Append](h), 11)
+				expectedVerdict = Committed
+			}
+			require.Equal(t, expectedVerdict, third.Answer.Verdict)
+			require.EqualValues(t, 10, third.Answer.DecidedAt)
+			require.Empty(t, h.lastKeyUsers)
+		})
+	}
+}
