@@ -37,6 +37,7 @@ Figures are single runs of 4 to 8 s. No run had a wrong answer.
 | Three of eight hot items, without forwarding: 662 of 3,000/s (busy) | Probably cycles of handoffs through two locks, which the sequencer cannot see | No handoff for a decision with two contended locks: 2,422/s. An earlier run without the change had 2,086/s, so the gain is uncertain |
 | One promo code for 30% of buyers: 2,900 of 30,000/s (quiet) | The code became the route, and its owner locked every show | An optional item is never the route: 19,900/s, and 29,100/s with the later changes |
 | 2% of the callers time out within 20 ms, 5% after 0.5 s, and half of those repeat their key: about 2,500 of 12,000/s, without recovery (busy) | The first run was in flight, so the lookup missed it, and the second member with the key cut the chain. Each cut made more callers time out | Commands with one key queue in the executor: 12,000/s, and 2 cuts in 12 s |
+| Beside 100 appends/s with limits and 25 conditional appends/s on 20 hot buyers: 26 conflicts in 12 s, and once 10% of 12,000/s for 2.5 s (busy) | A narrow item counted as fresh if it had been refreshed during the call, even before another writer held the route's lock | It is read again if the grant reports a later change: 2 conflicts |
 
 Both handover designs, with their numbers, are in [lock-queue.md](lock-queue.md#handover).
 

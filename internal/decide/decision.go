@@ -238,12 +238,18 @@ func (e *Executor) loadInput(d *decision, in *input) bool {
 		return true
 	}
 	isSoleWriter := (d.command.IsOwned || !e.hasPeers) && e.now >= item.contendedUntil && d.lockPolicy != lockNone && !in.isNarrow
-	if !item.isStale() && (in.lock != nil || isSoleWriter || item.loadedAt > d.startedAt || item.refreshedAt > d.arrivedAt) {
+	if !item.isStale() && !d.mayLackForeignEvents(in) && (in.lock != nil || isSoleWriter || item.loadedAt > d.startedAt || item.refreshedAt > d.arrivedAt) {
 		return true
 	}
 	// The position that an owner has seen covers its own appends, and a read there needs no round trip for the head.
 	e.requestRead(item, d.executionCount > 0 || item.staleAt > 0 || in.lock == nil && !d.command.IsOwned)
 	return false
+}
+
+// mayLackForeignEvents reports whether in is narrow, and older than what the holders before d have written to its route.
+func (d *decision) mayLackForeignEvents(in *input) bool {
+	l := d.inputs[d.command.RouteIndex].lock
+	return in.isNarrow && l != nil && in.entry.loadedAt < l.grantedAt && in.entry.position < l.acquisition.Grant.ChangedAt
 }
 
 // retryAfterError attempts d again after a growing delay, or fails it with err.

@@ -221,3 +221,30 @@ func TestBacklogOfOneRouteTakesNoLocksAndDelaysNoOtherRoute(t *testing.T) {
 	h.commitAppend(takeRequests[*Append](h)[0], 11)
 	require.Equal(t, deferred.Items[1].Tags[0], takeRequest[*Acquisition](h).Request.Name.Tag)
 }
+
+func TestNarrowItemIsReadAgainAfterAnotherWriterHeldItsRoute(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show", "first+show")
+	member := takeRequest[*Append](h)
+	h.submitSale(unlimited, "show", "first+show")
+	conflicting := takeRequest[*Append](h)
+	h.commitAppend(member, 11)
+	h.failAppend(conflicting, dcb.CodeConflict)
+	h.grantLock(dcb.LockGrant{ChangedAt: 12, Position: 12, MustYield: true})
+	// This command waits for the next grant.
+	h.submitSale(unlimited, "show", "first+show")
+	for _, read := range takeRequests[*Read](h) {
+		read.Page = dcb.ReadPage{Events: []dcb.SequencedEvent{newEvent(12, "first", "show")}, Head: 12, Position: 12}
+		h.completeRequest(read)
+	}
+	member = takeRequest[*Append](h)
+
+	// The commit refreshes both items during its call. Only then does the other writer append.
+	h.commitAppend(member, 13)
+	foreign := newEvent(14, "first", "show")
+	h.grantLock(dcb.LockGrant{ChangedAt: 14, Position: 14, Missed: &dcb.ReadPage{Events: []dcb.SequencedEvent{foreign}, Head: 14, Position: 14}})
+	require.Empty(t, takeRequests[*Append](h), "an append on the narrow state at position 13 would conflict")
+	h.answerRead(14, foreign)
+	require.Equal(t, []uint64{14, 14}, getCondition(takeRequest[*Append](h)).ItemAfter)
+}
