@@ -2,9 +2,11 @@ package decide_test
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -26,13 +28,35 @@ func TestFaults(t *testing.T) {
 	})
 }
 
+// portableTotal captures no variables, so its states travel in snapshots. Only testOwnerKilled uses it.
+var (
+	portableFoldCount atomic.Int64
+	portableTotal     = decide.NewFold(func(sum int64, event *dcb.Event) int64 {
+		portableFoldCount.Add(1)
+		return sum + event.GetQuantity()
+	}, "Reserved")
+)
+
 func testOwnerKilled(t *testing.T, cluster *localcluster.Cluster) {
 	const historyEventCount = 5 * dcb.MaxAppendEvents
-	s := newScenario(t, cluster, 2, decide.Options{})
+	s := newScenario(t, cluster, 0, decide.Options{})
+	s.sharedFold = portableTotal
+	for range 2 {
+		s.addProcess(decide.Options{}, func(*decide.Decider[reservation, receipt]) {})
+	}
 	stop := s.startLoad(s.processes, s.newHotCommand)
 	owner := s.waitForOwner()
 	s.appendHotEvents(historyEventCount)
 	s.waitForCommits(500)
+	// The owner reports a snapshot every 500 ms.
+	for range 30 {
+		time.Sleep(50 * time.Millisecond)
+		s.waitForCommits(10)
+	}
+	countReadEvents := func() int64 {
+		return portableFoldCount.Load() - s.processes[0].executionCount.Load() - s.processes[1].executionCount.Load()
+	}
+	initialReadCount := countReadEvents()
 	// Without its client the owner sends no replies, so the other process observes a crash with appends in flight.
 	require.NoError(t, owner.client.Close())
 	owner.handle.Close()
@@ -44,6 +68,7 @@ func testOwnerKilled(t *testing.T, cluster *localcluster.Cluster) {
 			require.Same(t, owner, c.process, "only the owner's own callers may fail: %v", c.err)
 		}
 	}
+	require.Less(t, countReadEvents()-initialReadCount, int64(historyEventCount), "the successor must start from a snapshot")
 }
 
 // pauseProcess blocks the engine of p in its next execution, and with it its heartbeats.
@@ -67,6 +92,14 @@ func testOwnerPaused(t *testing.T, cluster *localcluster.Cluster) {
 	resume()
 	require.True(t, s.runCommand(owner, "", s.newHotCommand()).outcome.Committed)
 	s.waitForOwner()
+	stop()
+
+	// The hot item stays with its new owner, but the resumed process gets other slots.
+	others := slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return p == owner })
+	stop = s.startLoad(others, func() reservation { return s.newCommand(1, unlimited, fmt.Sprint("show", rand.N(100))) })
+	for owner.executionCount.Store(0); owner.executionCount.Load() < 100; {
+		s.waitForCommits(100)
+	}
 	stop()
 	s.checkCalls()
 }

@@ -50,19 +50,21 @@ func (r reservation) toEvent() dcb.Event {
 type process struct {
 	client *client.Client
 	handle *decide.Handle[reservation, receipt]
+	// sharedFold, if set, replaces the fold that counts in foldCount.
+	sharedFold *decide.Fold[int64]
 	// beforeDecide, if set, runs at the start of each execution.
 	beforeDecide              atomic.Pointer[func(reservation) error]
 	executionCount, foldCount atomic.Int64
 }
 
 func (p *process) buildDecider(name string) decide.Decider[reservation, receipt] {
-	total := decide.NewFold(func(sum int64, event *dcb.Event) int64 {
+	total := cmp.Or(p.sharedFold, decide.NewFold(func(sum int64, event *dcb.Event) int64 {
 		p.foldCount.Add(1)
 		if len(event.Data) == 0 {
 			panic("the event has no command ID")
 		}
 		return sum + event.GetQuantity()
-	}, "Reserved")
+	}, "Reserved"))
 	return decide.Decider[reservation, receipt]{
 		Name: name,
 		Query: func(command reservation) (items []decide.Item) {
@@ -107,6 +109,8 @@ type scenario struct {
 	cluster   *localcluster.Cluster
 	observer  *client.Client
 	processes []*process
+	// sharedFold is that of the processes that are added next.
+	sharedFold *decide.Fold[int64]
 
 	lastID, commitCount atomic.Int64
 	knownPosition       atomic.Uint64
@@ -133,7 +137,7 @@ func (s *scenario) connectClient() *client.Client {
 }
 
 func (s *scenario) addProcess(options decide.Options, configure func(*decide.Decider[reservation, receipt])) *process {
-	p := &process{client: s.connectClient()}
+	p := &process{client: s.connectClient(), sharedFold: s.sharedFold}
 	decider := p.buildDecider(s.t.Name())
 	configure(&decider)
 	var err error
