@@ -219,6 +219,9 @@ func TestAppendKeepsOneLockWhileItWaitsForAnother(t *testing.T) {
 	h.expectNotices("1: granted, unchanged in (101, 101]")
 }
 
+// maxDeadlockDuration is shorter than the timeout of a handoff, which would cause the same notices.
+const maxDeadlockDuration = dcb.LockYieldTimeout / 3
+
 func TestChainsThatWriteToEachOthersItemsDoNotDeadlock(t *testing.T) {
 	h := newHarness(t)
 	h.holdLock(1, "a")
@@ -231,7 +234,7 @@ func TestChainsThatWriteToEachOthersItemsDoNotDeadlock(t *testing.T) {
 		h.releaseLock(uint64(chain+1), tag, "", dependent)
 	}
 	h.expectNotices("2: yield", "1: yield")
-	h.advanceTime(deadlockTimeout)
+	h.advanceTime(maxDeadlockDuration)
 	h.expectNotices("1: resubmit", "2: resubmit")
 }
 
@@ -246,7 +249,7 @@ func TestHandoffBehindAWaitingMemberDoesNotDeadlock(t *testing.T) {
 	h.False(h.submitAttempt(newMember(1, "show")))
 	h.advanceTime(timerInterval)
 	h.expectNotices("2: handed off, note one at 0", "2: yield")
-	h.advanceTime(deadlockTimeout)
+	h.advanceTime(maxDeadlockDuration)
 	h.expectNotices("2: handoff decided at 0")
 }
 
