@@ -42,7 +42,8 @@ func testOwnerKilled(t *testing.T, cluster *localcluster.Cluster) {
 	s := newScenario(t, cluster, 0, decide.Options{})
 	s.sharedFold = portableTotal
 	for range 2 {
-		s.addProcess(decide.Options{}, func(*decide.Decider[reservation, receipt]) {})
+		// A lock's note would also bring the state.
+		s.addProcess(decide.Options{DisableTurns: true}, func(*decide.Decider[reservation, receipt]) {})
 	}
 	stop := s.startLoad(s.processes, s.newHotCommand)
 	owner := s.waitForOwner()

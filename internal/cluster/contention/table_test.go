@@ -219,7 +219,7 @@ func TestAppendKeepsOneLockWhileItWaitsForAnother(t *testing.T) {
 	h.expectNotices("1: granted, unchanged in (101, 101]")
 }
 
-// maxDeadlockDuration is shorter than the timeout of a handoff, which would cause the same notices.
+// maxDeadlockDuration bounds deadlockTimeout: a deadlock must end long before its locks are revoked.
 const maxDeadlockDuration = dcb.LockYieldTimeout / 3
 
 func TestChainsThatWriteToEachOthersItemsDoNotDeadlock(t *testing.T) {
