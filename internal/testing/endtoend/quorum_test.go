@@ -1,17 +1,24 @@
 package endtoend
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/testing/localcluster"
 	"github.com/wildgate/tagstore/internal/testing/localcluster/clustertest"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 const (
@@ -27,9 +34,10 @@ type quorumScenario struct {
 	// majority is two replicas of one partition. It excludes the leader and has at most one voter.
 	majority []int
 	// gateway is neither a voter nor in majority. Its client does not resend.
-	gateway       int
-	gatewayClient *client.Client
-	leaderClient  *client.Client
+	gateway        int
+	gatewayClient  *client.Client
+	leaderClient   *client.Client
+	gatewayService tagstorev1.EventStoreClient
 }
 
 func startQuorumScenario(t *testing.T) *quorumScenario {
@@ -46,7 +54,21 @@ func startQuorumScenario(t *testing.T) *quorumScenario {
 	s.gateway = nonVoters[slices.IndexFunc(nonVoters, func(node int) bool { return !slices.Contains(s.majority, node) })]
 	s.gatewayClient = connectClient(t, client.Config{Endpoints: []string{s.Nodes()[s.gateway].GRPCAddress}, DisableRetries: true})
 	s.leaderClient = connectToNode(t, s.Cluster, findNode(s.Cluster, status.Leader))
+	connection, err := grpc.NewClient(s.Nodes()[s.gateway].GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = connection.Close() })
+	s.gatewayService = tagstorev1.NewEventStoreClient(connection)
 	return s
+}
+
+// sendUnaryAppend returns the gateway's own answer. gatewayClient would replace it with
+// outcome_unknown if a busy machine delayed the gateway's heartbeats by 0.4 s.
+func (s *quorumScenario) sendUnaryAppend(ctx context.Context, request *dcb.AppendRequest) error {
+	// The timeout equals the one that the client applies to a gateway with heartbeats.
+	ctx, cancel := context.WithTimeout(ctx, 20*time.Second)
+	defer cancel()
+	_, err := s.gatewayService.Append(ctx, tagstorev1.FromAppendRequest(request))
+	return tagstorev1.FromGRPCError(err)
 }
 
 func (s *quorumScenario) findMajority(t *testing.T, status *dcb.Status, nonVoters []int) []int {
@@ -65,11 +87,13 @@ func (s *quorumScenario) findMajority(t *testing.T, status *dcb.Status, nonVoter
 // returns the tags of appends that committed, and one append that was refused.
 func (s *quorumScenario) classifyTags(t *testing.T) (availableTags []string, refused dcb.AppendRequest) {
 	t.Helper()
-	requests := make([]dcb.AppendRequest, probeCount)
+	requests, errs := make([]dcb.AppendRequest, probeCount), make([]error, probeCount)
+	var group sync.WaitGroup
 	for index := range requests {
 		requests[index] = newAppend(formatName("key", index), formatName("tag", index))
+		group.Go(func() { errs[index] = s.sendUnaryAppend(t.Context(), &requests[index]) })
 	}
-	_, errs := sendConcurrently(t.Context(), []*client.Client{s.gatewayClient}, requests)
+	group.Wait()
 	for index, err := range errs {
 		switch {
 		case err == nil:
@@ -94,7 +118,7 @@ func (s *quorumScenario) buildSpanningAppend(t *testing.T) dcb.AppendRequest {
 }
 
 // countNodesInDoubt counts the running nodes that hold a prepared, undecided record.
-// countNodesInDoubt reads the console's reports, which unlike a status wait for no absent node.
+// It reads the console's reports, which unlike a status wait for no absent node.
 func (s *quorumScenario) countNodesInDoubt(t *testing.T) (count int) {
 	for index, node := range s.Nodes() {
 		if !s.IsRunning(index) {
@@ -121,7 +145,7 @@ func TestPartitionWithoutQuorumRefusesOnlyItsAppends(t *testing.T) {
 		requireNoError(t, s.KillNode(node))
 	}
 	request := s.buildSpanningAppend(t)
-	if _, err := s.gatewayClient.Append(t.Context(), request); dcb.GetCode(err) != dcb.CodeUnavailable {
+	if err := s.sendUnaryAppend(t.Context(), &request); dcb.GetCode(err) != dcb.CodeUnavailable {
 		t.Fatalf("the append returned %v; expected unavailable", err)
 	}
 	requireCopyCount(t, s.leaderClient, request, 0)
