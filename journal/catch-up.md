@@ -77,6 +77,17 @@ Earlier measurements of a join and a drain at 100,000 purchases/s explain why th
 It fell to 48–89 ms once segment reads held no lock that the machine needs, and a sweep read without read-ahead and allocated with `make` (`36e33d1`).
 With only 8 learners per node, the new node's log reached 6.9 GB for 2.7 GB of records, since each group received shared records again. Moves under load were not measured again.
 
+### Peers yield to their lookups
+
+On 48 machines of 2 cores at 310,000/s in the `limit` style, a returning node stopped its whole cluster from keeping up. Its two peers served the
+copy at full speed, their lookups queued for over a second, and appends that waited for them filled every gateway. Single runs:
+
+| A peer serves | Down for | Purchases/s during the copy | Lag in millions |
+|---|--:|---|---|
+| At full speed | 60 s | 100,000 to 260,000; 5.5 million unanswered | 18.9, and 5.0 at the last sample |
+| One range per 40 ms while its applied position lags | 40 s | 3.5 million unanswered: that is nearly full speed | 12.8, and 4.5 |
+| One range per 320 ms while a lookup has waited 25 ms (kept) | 35 s | All answered; p99 190 to 720 ms | 11.3, and 1.8; not current when the load ended after 42 s |
+
 ## Left
 
 - Gateways still send records to a node that refuses them.

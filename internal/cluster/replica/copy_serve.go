@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/index"
@@ -20,6 +21,8 @@ const (
 	maxStartedCopyCount = 4
 	// maxQueuedCopyCount bounds the requests that wait. Further ones are dropped, and their senders try another peer.
 	maxQueuedCopyCount = 16 * maxCopyWindow
+	// maxLookupDelay is the wait of a lookup from which copies yield.
+	maxLookupDelay = 25 * time.Millisecond
 )
 
 func getTransferBytes(recordLength int) int { return recordLength + recordOverheadBytes }
@@ -29,6 +32,8 @@ type copyServer struct {
 	// queue holds the requests that are not being read yet.
 	queue        []*servedCopy
 	readingCount int
+	// nextReadAt paces the requests during a backlog of lookups.
+	nextReadAt time.Duration
 }
 
 // servedCopy belongs to the machine until all partitions are listed, and then to a background job.
@@ -99,7 +104,7 @@ func (r *Replica) advanceServedCopies() {
 	}
 	for server.readingCount < maxReadingCopyCount {
 		slot := slices.IndexFunc(server.listStarted(), func(served *servedCopy) bool { return served.listings != nil && served.unfinishedCount == 0 })
-		if slot < 0 {
+		if slot < 0 || r.hasLookupBacklog() && !r.isDue(&server.nextReadAt, maxPauseCount*backgroundPause) {
 			return
 		}
 		served := server.queue[slot]
@@ -110,6 +115,14 @@ func (r *Replica) advanceServedCopies() {
 			r.sendServedCopy(served)
 		})
 	}
+}
+
+// hasLookupBacklog reports whether the checks of appends wait for this node. They come before any copy,
+// since one saturated replica set fills the quota of every gateway.
+func (r *Replica) hasLookupBacklog() bool {
+	return slices.ContainsFunc(r.hosted, func(p *partition) bool {
+		return len(p.lookups) > 0 && r.now-p.lookups[0].reply.receivedAt > maxLookupDelay
+	})
 }
 
 func (r *Replica) startServedCopy(served *servedCopy) {

@@ -142,3 +142,20 @@ func TestShortGapDoesNotWaitForALongCopy(t *testing.T) {
 		require.Equal(t, expected, chooseCopyCursor(candidates, head))
 	}
 }
+
+func TestServedCopiesYieldToWaitingLookups(t *testing.T) {
+	c := startClusterWithLaggingNode(t)
+	countReplies := func() int {
+		for range 4 {
+			c.a.replica.Step(gatewayAddress, &protocol.CopyRequest{Partitions: []protocol.PartitionID{0, 1}, Through: c.head})
+		}
+		c.runFor(10 * machine.TickInterval)
+		return len(machinetest.TakeMessages[*protocol.TransferReply](c.a.env))
+	}
+	require.Equal(t, 4, countReplies())
+	c.a.sendRead(0, c.head+1)
+	c.runFor(2 * maxLookupDelay)
+	require.Equal(t, 1, countReplies())
+	c.runFor(lookupTimeout)
+	require.Len(t, machinetest.TakeMessages[*protocol.TransferReply](c.a.env), 3)
+}
