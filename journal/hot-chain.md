@@ -25,3 +25,21 @@ and printed the executor's queues. Runs were single, of 7 to 14 s, at 250,000 to
 | Conflicts after timeouts of draining locks | In a saturated store, 12,288 requests per process take longer than 500 ms. | Appends slower than 300 ms lower the limit. |
 
 The last change first used 200 ms and cut the limit to the requests then in flight. That ended all timeouts, but held the hot owner at 1,300 to 4,000 requests, or 12,000 to 30,000/s.
+
+## Result
+
+| Offered, 48 machines | At the switch to the new engine (`49bc544`) | After these changes |
+|--:|---|---|
+| 150,000/s | 95,700/s | 146,523 and 147,054/s; hot p99 266 and 186 ms |
+| 310,000/s | 74,000/s | 150,895 and 273,626/s; 221,764/s without handoffs |
+
+The best run was slow for 8 s and then held the full rate at a p99 of about 300 ms. In the run without handoffs, the hot owner's machine lost
+30% of its processor time to the host. The engine of 6f562e1, on the same servers, made 143,643 of 150,000/s at a p99 of 1 to 4 s.
+Handoffs won both comparisons at 150,000 and 230,000/s, and lost the one at 310,000/s, so they stay on. Epochs of 20 ms instead of 12 raised the median from 91 to 138 ms.
+
+## Open
+
+- One conflict still cuts the whole hot chain, and a backlog drains only at the owner's spare capacity of about 10%.
+  An append that fails on a promo code could commit as an empty placeholder, so that only the members that read its events would run again.
+- The coordinator does not move a hot item away from a process with a slow processor.
+- The leader sends 2,500 to 3,500 frames/s at any load, and longer epochs hardly change that. Raft's rounds are probably most of the rest; they were not counted by type.
