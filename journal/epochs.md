@@ -64,6 +64,13 @@ case alone: a gateway that stores nothing forwards a batch of at least 64 KiB th
 The collapse in second 11 was a total: each limit on the hot show summed all of its postings. It also
 occurs at 6f562e1 on one machine, after 4 to 5 million events.
 
+## Ten minutes
+
+In the `limit` style at 310,000/s, the cluster answered 302,000 to 306,000/s for 240 s, and then 230,000 to 293,000/s until the end. The leader was not the cause: its loop was 65% busy.
+The storage node with the most traffic abandoned 8.8 million lookups, and deferred its merges in 565 of the 600 seconds. The likely cause is that lookups slow down as
+unmerged runs accumulate and the data outgrows memory; no profile was taken. A lane's quota does not shrink while its appends on other
+partitions are fast, so one saturated replica set fills every gateway. Next: profile that node after four minutes, and bound the lookups in flight per peer.
+
 ## What failed
 
 | Idea | Result |
