@@ -1,12 +1,15 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
+	"strconv"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/cursor"
 	"github.com/wildgate/tagstore/internal/runtime/resend"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -21,14 +24,19 @@ type SubscribeRequest = dcb.SubscribeRequest
 // Subscribe yields the stored events that match request and then live ones, in
 // position order. After a failure it resumes without gap or repetition, for as
 // long as ctx lasts. With FromNow, the first update gives the starting position.
+// Store Update.Cursor, and pass it as request.Cursor to resume in another process.
 // The sequence ends only when the caller stops it or with an error, which is
-// dcb.CodeClusterChanged if another cluster takes over the endpoints.
+// dcb.CodeClusterChanged if the cursor or the client belongs to another history.
 func (c *Client) Subscribe(ctx context.Context, request SubscribeRequest) iter.Seq2[dcb.Update, error] {
 	return func(yield func(dcb.Update, error) bool) {
-		err := request.Validate()
 		s := &subscription{Subscription: resend.NewSubscription(request), yield: yield, heartbeatTimeout: initialHeartbeatTimeout}
+		err := request.Validate()
+		if request.After > 0 && c.config.ClusterID == "" {
+			// The cluster ID that the client sends does not tell where this position comes from.
+			s.Request.Cursor = strconv.FormatUint(request.After, 10)
+		}
 		for ; err == nil && !s.isStopped; s.rate = (rateMeter{}) {
-			if err = c.retryOnGateway(ctx, s.receiveUpdates); err == nil && !s.isStopped {
+			if err = c.followWithStreams(ctx, s); err == nil && !s.isStopped {
 				c.followWithRanges(ctx, s)
 			}
 		}
@@ -36,6 +44,12 @@ func (c *Client) Subscribe(ctx context.Context, request SubscribeRequest) iter.S
 			yield(dcb.Update{}, err)
 		}
 	}
+}
+
+// NewCursor returns the cursor of a subscriber that has every matching event through
+// position, which must come from this client, for example from a read without a group.
+func (c *Client) NewCursor(position uint64) string {
+	return cursor.Cursor{ClusterID: c.ClusterID(), Marks: []cursor.Mark{{Position: position}}}.String()
 }
 
 // subscription is the state that survives the failure of a stream.
@@ -51,9 +65,25 @@ type subscription struct {
 // deliverUpdate reports whether the caller continues the subscription.
 func (s *subscription) deliverUpdate(update dcb.Update) bool {
 	if s.AcceptUpdate(&update) {
+		s.Request.Cursor = update.Cursor
 		s.isStopped = !s.yield(update, nil)
 	}
 	return !s.isStopped
+}
+
+// followWithStreams returns nil when s is stopped or has become fast.
+func (c *Client) followWithStreams(ctx context.Context, s *subscription) (refusal error) {
+	err := c.retryOnGateway(ctx, func(ctx context.Context, store tagstorev1.EventStoreClient) error {
+		err := tagstorev1.FromGRPCError(s.receiveUpdates(ctx, store))
+		// No other gateway of the client's cluster would accept a cursor of another one.
+		if dcb.GetCode(err) == dcb.CodeClusterChanged {
+			if start, parseError := cursor.Parse(s.Request.Cursor); parseError == nil && start.ClusterID != c.ClusterID() {
+				refusal, err = err, nil
+			}
+		}
+		return err
+	})
+	return cmp.Or(refusal, err)
 }
 
 // receiveUpdates returns nil when the subscription is stopped or has become fast.
@@ -62,7 +92,11 @@ func (s *subscription) receiveUpdates(ctx context.Context, store tagstorev1.Even
 	defer cancel()
 	heartbeatTimer := time.AfterFunc(s.heartbeatTimeout, cancel)
 	defer heartbeatTimer.Stop()
-	stream, err := store.Subscribe(ctx, tagstorev1.FromSubscribeRequest(s.Request))
+	request := tagstorev1.FromSubscribeRequest(s.Request)
+	if request.Cursor != "" {
+		request.After = 0
+	}
+	stream, err := store.Subscribe(ctx, request)
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/cursor"
 	"github.com/wildgate/tagstore/internal/runtime/paging"
 )
 
@@ -55,8 +56,20 @@ func (c *Client) followWithRanges(ctx context.Context, s *subscription) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	source := paging.Source{ReadPage: func(request *dcb.ReadRequest) (dcb.ReadPage, error) { return c.readRange(ctx, request) }}
+	// A subscription becomes fast only after an update, so the server has written this cursor.
+	reached, err := cursor.Parse(s.Request.Cursor)
+	if err != nil {
+		return
+	}
+	start, err := cursor.Resume(reached.Marks, s.Request.Group)
+	if err != nil {
+		return
+	}
+	deliver := func(update dcb.Update) bool { return s.deliverUpdate(start.CompleteUpdate(update, reached.ClusterID)) }
+	// Ranges without events advance only After.
+	defer func() { s.Request.Cursor = start.FormatCursor(s.Request.After, reached.ClusterID) }()
 	head, err := c.Head(ctx)
-	if err != nil || !c.deliverRanges(s, head, source) || !s.deliverUpdate(dcb.Update{Position: head, CaughtUp: true}) {
+	if err != nil || !c.deliverRanges(s, head, source, deliver) || !deliver(dcb.Update{Position: head, CaughtUp: true}) {
 		return
 	}
 	poller := paging.StartHeadPoller(ctx, head, func(ctx context.Context) (uint64, error) {
@@ -69,19 +82,19 @@ func (c *Client) followWithRanges(ctx context.Context, s *subscription) {
 		waitContext, cancelWait := context.WithTimeout(ctx, slowSampleDuration)
 		head, err := poller.WaitForHead(waitContext, s.Request.After)
 		cancelWait()
-		if err != nil || !c.deliverRanges(s, head, source) {
+		if err != nil || !c.deliverRanges(s, head, source, deliver) {
 			return
 		}
 	}
 }
 
 // deliverRanges reports whether s has reached head and is still fast.
-func (c *Client) deliverRanges(s *subscription, head uint64, source paging.Source) bool {
+func (c *Client) deliverRanges(s *subscription, head uint64, source paging.Source, deliver func(dcb.Update) bool) bool {
 	source.Depth = c.getRangeDepth()
 	for page, err := range c.pageReader.IteratePages(dcb.ReadRequest{Query: s.Request.Query, Group: s.Request.Group, After: s.Request.After, Head: head}, source) {
 		// Once delivered, the events belong to the caller.
 		s.rate.recordEvents(page.Events, s.Request.Group)
-		if err != nil || len(page.Events) > 0 && !s.deliverUpdate(dcb.Update{Events: page.Events, Position: page.Position}) {
+		if err != nil || len(page.Events) > 0 && !deliver(dcb.Update{Events: page.Events, Position: page.Position}) {
 			return false
 		}
 		s.Request.After = page.Position

@@ -69,11 +69,16 @@ type CountResult struct {
 }
 
 // SubscribeRequest selects the stored and future events that match Query and
-// have a position greater than After.
+// follow its start. At most one of Cursor, After and FromNow may be set.
 type SubscribeRequest struct {
 	Query Query
+	// Cursor is a stored Update.Cursor. After a change of Group, it is the cursors
+	// of all previous members, joined by commas.
+	Cursor string
+	// After is an exclusive position. It is refused where it is ambiguous: with a
+	// Group, and if a restore or recovery has assigned it again.
 	After uint64
-	// FromNow starts at the current head. After must be 0.
+	// FromNow starts at the current head.
 	FromNow bool
 	// Group, when not nil, keeps only the events of one member.
 	Group *Group
@@ -82,8 +87,10 @@ type SubscribeRequest struct {
 // Update is one delivery of a subscription. Without events it is a checkpoint.
 type Update struct {
 	Events []SequencedEvent
-	// Position is the resume cursor: every matching event up to it was delivered.
+	// Position is the position up to which every matching event was delivered.
 	Position uint64
+	// Cursor is the value to store. It names Position, its history and the group member.
+	Cursor string
 	// CaughtUp marks the update with which the subscription first reached the head.
 	CaughtUp bool
 }

@@ -61,6 +61,9 @@ func (r *CountRequest) Validate() error {
 
 // Validate returns a CodeInvalidArgument error that names the first invalid field.
 func (r *SubscribeRequest) Validate() error {
+	if r.Cursor != "" && (r.FromNow || r.After != 0) {
+		return newInvalidError("cursor is %.60q; it cannot be combined with a position or with fromNow", r.Cursor)
+	}
 	if r.FromNow && r.After != 0 {
 		return newInvalidError("after is %d; it cannot be combined with fromNow", r.After)
 	}

@@ -80,7 +80,7 @@ func (p *pass) followQuery(ctx context.Context) (err error) {
 	if p.committed, err = loadCheckpoint(ctx, p.store, p.Projection); err != nil {
 		return classifyStoreError(err)
 	}
-	for update, err := range p.store.Subscribe(ctx, client.SubscribeRequest{Query: p.Query, Group: p.Group, After: p.committed.Position}) {
+	for update, err := range p.store.Subscribe(ctx, client.SubscribeRequest{Query: p.Query, Group: p.Group, Cursor: p.store.NewCursor(p.committed.Position)}) {
 		if err != nil {
 			return classifyStoreError(err)
 		}

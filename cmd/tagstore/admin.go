@@ -141,7 +141,8 @@ func newRecoverSequencerCommand() *cobra.Command {
 		if err := client.RecoverSequencer(ctx); err != nil {
 			return err
 		}
-		_, err := fmt.Fprintln(output, "The voter now trusts its log. Repeat this on each voter that still waits.")
+		_, err := fmt.Fprintln(output, "The voter now trusts its log. Repeat this on each voter that still waits.\n"+
+			"The cluster resumes under a new ID: running clients and stored cursors get cluster_changed.")
 		return err
 	})
 	command.Flags().BoolVar(&acceptsDataLoss, "accept-data-loss", false, "confirm that commits held only by the lost voters may be lost")

@@ -114,6 +114,11 @@ func runNode(command *cobra.Command, config node.Config, hangups <-chan os.Signa
 		select {
 		case <-hangups:
 			running.ReloadCredentials()
+		case cause := <-running.HistoryChanges():
+			config.Logger.Warn("restarting the node", "cause", cause)
+			if running, err = running.Restart(); err != nil {
+				return err
+			}
 		case err := <-running.Failures():
 			// After a failed fsync or a broken invariant nothing more may be
 			// written, so the process ends as in a crash.

@@ -30,7 +30,7 @@ export class Client<E extends Event = Event> {
   }
 
   /**
-   * The ID of the cluster, or "" before its first answer. Store it with cursors. If another cluster takes
+   * The ID of the cluster, or "" before its first answer. Store it with positions. If another cluster takes
    * over the endpoints, every call fails with `cluster_changed`.
    */
   get clusterId(): string {
@@ -75,8 +75,8 @@ export class Client<E extends Event = Event> {
   ): AsyncGenerator<Update<E>, void> {
     try {
       // A fixed position, unlike the server's fromNow, survives the loss of the first connection.
-      const position = after === "now" ? await this.head({ signal }) : after;
-      yield* subscribeToEvents<E>(this.#transport, { query, group }, position, signal);
+      const start = after === "now" ? `${await this.head({ signal })}@${this.clusterId}` : after;
+      yield* subscribeToEvents<E>(this.#transport, { query, group }, start, signal);
     } catch (error) {
       if (!signal?.aborted) throw error;
     }

@@ -15,16 +15,19 @@ const MAX_ENCODED_QUERY_LENGTH = 1_000_000;
 export async function* subscribeToEvents<E extends Event>(
   transport: Transport,
   { query, group }: { query: Query; group?: Group },
-  after: number,
+  after: string | number,
   signal?: AbortSignal,
 ): AsyncGenerator<Update<E>, void> {
   const selection = `query=${encodeQuery(query)}` + (group ? `&group=${encodeURIComponent(encodeJSON(group))}` : "");
+  let position = 0;
   let hasCaughtUp = false;
   let failureCount = 0;
   // The deadline applies until the first update, so that a wrong endpoint or certificate is reported.
   let deadline = performance.now() + transport.options.retryTimeoutMs;
   for (let index = transport.endpointIndex; !signal?.aborted; index = transport.getNextIndex(index)) {
-    const call = { path: `/v1/subscribe?${selection}&after=${encodeURIComponent(after)}`, signal };
+    // Only a cluster ID from the application tells where a bare position comes from.
+    const omitsClusterId = after !== 0 && !String(after).includes("@") && !transport.options.clusterId;
+    const call = { path: `/v1/subscribe?${selection}&after=${encodeURIComponent(after)}`, signal, omitsClusterId };
     let retryAfterMs: number | undefined;
     try {
       for await (const update of parseUpdates<E>(
@@ -34,9 +37,9 @@ export async function* subscribeToEvents<E extends Event>(
         failureCount = 0;
         deadline = Infinity;
         update.caughtUp &&= !hasCaughtUp;
-        if (update.position <= after && !update.caughtUp) continue;
+        if (update.position <= position && !update.caughtUp) continue;
         hasCaughtUp ||= update.caughtUp;
-        after = update.position;
+        ({ cursor: after, position } = update);
         yield update;
       }
     } catch (error) {
@@ -70,7 +73,7 @@ async function* parseUpdates<E extends Event>(chunks: AsyncIterable<string>): As
       const event = decodeEvent<E>(JSON.parse(message.data));
       events.push(event);
       if (messages[index + 1]?.name !== "") {
-        yield { events, position: event.position, caughtUp: false };
+        yield { events, position: event.position, cursor: message.id, caughtUp: false };
         events = [];
       }
     }
@@ -78,9 +81,9 @@ async function* parseUpdates<E extends Event>(chunks: AsyncIterable<string>): As
 }
 
 /** Ignores unknown names, which a later server version may add. */
-function parseNamedMessage<E extends Event>({ name, data }: Message): Update<E>[] {
+function parseNamedMessage<E extends Event>({ name, id, data }: Message): Update<E>[] {
   if (name === "error")
     throw parseError(data) ?? new TagstoreError("unavailable", `the subscription ended with ${data}`);
   if (name !== "caught-up" && name !== "checkpoint") return [];
-  return [{ events: [], position: JSON.parse(data).position, caughtUp: name === "caught-up" }];
+  return [{ events: [], position: JSON.parse(data).position, cursor: id, caughtUp: name === "caught-up" }];
 }

@@ -17,6 +17,8 @@ export interface Call extends CallOptions {
   operation?: "append" | "read" | "count";
   /** True if a send without an answer may have committed. */
   isAppend?: boolean;
+  /** True if the call's position may come from another cluster than the client's. */
+  omitsClusterId?: boolean;
   /** Receives the error of every failed send. */
   onFailure?: (error: unknown) => void;
 }
@@ -109,7 +111,7 @@ export class Transport {
     let isComplete = false;
     try {
       const response = await applyTimeout(this.#sendRequest(index, call, controller.signal));
-      this.#pinClusterId(response);
+      this.#pinClusterId(response, call);
       if (!response.ok || !response.body) {
         const body = await applyTimeout(response.text());
         throw parseError(body) ?? new Error(`HTTP status ${response.status}: ${body.slice(0, MAX_QUOTED_BODY_LENGTH)}`);
@@ -130,20 +132,21 @@ export class Transport {
     }
   }
 
-  /** Fails only for a request that was sent before the first answer, since the server checks later ones. */
-  #pinClusterId({ ok, headers }: Response): void {
+  /** Fails only for a request without the cluster ID, since the server checks the others. */
+  #pinClusterId({ ok, headers }: Response, { omitsClusterId }: Call): void {
     const actual = headers.get(CLUSTER_ID_HEADER);
     this.clusterId ||= actual ?? "";
-    if (ok && actual && actual !== this.clusterId)
-      throw new Error(`cluster "${actual}" executed the request; expected cluster "${this.clusterId}"`);
+    if (!ok || !actual || actual === this.clusterId) return;
+    const message = `cluster "${actual}" executed the request; expected cluster "${this.clusterId}"`;
+    throw omitsClusterId ? new TagstoreError("cluster_changed", message) : new Error(message);
   }
 
-  #sendRequest(index: number, { path, body, method }: Call, signal: AbortSignal): Promise<Response> {
+  #sendRequest(index: number, { path, body, method, omitsClusterId }: Call, signal: AbortSignal): Promise<Response> {
     const { endpoints, token } = this.options;
     const headers = {
       ...(body && { "Content-Type": "application/json" }),
       ...(token && { Authorization: `Bearer ${token}` }),
-      ...(this.clusterId && { [CLUSTER_ID_HEADER]: this.clusterId }),
+      ...(this.clusterId && !omitsClusterId && { [CLUSTER_ID_HEADER]: this.clusterId }),
     };
     return this.options.fetch(endpoints[index] + path, {
       method: method ?? (body ? "POST" : "GET"),

@@ -112,8 +112,12 @@ export interface CountResult {
 /** Selects the stored and future events that match `query`. */
 export interface SubscribeRequest {
   query?: Query;
-  /** An exclusive position (default 0), or "now" for the head at the start of the iteration. */
-  after?: number | "now";
+  /**
+   * A stored `Update.cursor`; the cursors of all members of a previous group, joined by commas; or "now" for the
+   * head at the start of the iteration. A bare position (default 0) is refused with a group, and if a restore or
+   * recovery has assigned it again.
+   */
+  after?: string | number;
   /** Keeps only the events of one member. */
   group?: Group;
 }
@@ -121,8 +125,10 @@ export interface SubscribeRequest {
 /** One delivery of a subscription. Without events it is a checkpoint. */
 export interface Update<E extends Event = Event> {
   events: SequencedEvent<E>[];
-  /** The resume cursor: every matching event up to it was delivered. */
+  /** Every matching event up to this position was delivered. */
   position: number;
+  /** The value to store and pass as `after`. It names `position`, its history and the group member. */
+  cursor: string;
   /** Marks the update with which the subscription first reached the head. */
   caughtUp: boolean;
 }
@@ -138,7 +144,7 @@ export interface ClientOptions {
   endpoints: readonly string[];
   /** The bearer token. */
   token?: string;
-  /** The `clusterId` that was stored with the application's cursors. By default, that of the first answer. */
+  /** The `clusterId` that was stored with the application's positions. By default, that of the first answer. */
   clusterId?: string;
   /** Time without response bytes after which one send fails. Default 3,000. */
   attemptTimeoutMs?: number;

@@ -27,13 +27,16 @@ test("positions of a replaced cluster are refused, also after the new history ha
   });
   const { lastPosition: cursor } = await client.append({ events });
   const updates = client.subscribe({ after: cursor });
-  assert.ok((await updates.next()).value?.caughtUp);
+  const stored = (await updates.next()).value;
+  assert.ok(stored?.caughtUp);
   backend = replacement.endpoints[0]!;
   connections.abort();
 
   const expected = { code: "cluster_changed" };
   await assert.rejects(updates.next(), expected);
+  await assert.rejects(writer.subscribe({ after: stored.cursor }).next(), expected);
   for (const stale of [client, new Client({ ...options, clusterId: client.clusterId })]) {
+    await assert.rejects(stale.subscribe({ after: cursor }).next(), expected);
     await assert.rejects(stale.read({ after: cursor }), expected);
     await assert.rejects(stale.count({ items: [{ tags: ["seat"] }], after: cursor }), expected);
     const condition = { failIfEventsMatch: { items: [{ tags: ["other"] }] }, after: cursor };
@@ -41,4 +44,30 @@ test("positions of a replaced cluster are refused, also after the new history ha
   }
   assert.equal(await writer.head(), 3);
   await assert.rejects(writer.read({ after: 4 }), { code: "invalid_argument" });
+});
+
+test("a resized group continues only from the cursors of all members, and receives each event once", async () => {
+  const client = new Client({ endpoints: original.endpoints, token: TOKENS.admin });
+  const orders = Array.from({ length: 50 }, (_, number) => ({ type: "Ordered", tags: [`customer:${number}`] }));
+  const positions: number[] = [];
+  const runMember = async (memberCount: number, memberIndex: number, after: string | number) => {
+    for await (const update of client.subscribe({
+      after,
+      group: { tagPrefix: "customer:", memberCount, memberIndex },
+    })) {
+      positions.push(...update.events.map(({ position }) => position));
+      if (update.caughtUp) return update.cursor;
+    }
+    assert.fail("the subscription ended");
+  };
+  const cursors = [await runMember(2, 0, "now"), await runMember(2, 1, "now")];
+  const { firstPosition } = await client.append({ events: orders });
+  cursors[0] = await runMember(2, 0, cursors[0]!);
+  await assert.rejects(runMember(3, 0, cursors[0]), /cursors of all its members/);
+  await assert.rejects(runMember(3, 0, firstPosition), /bare position/);
+  for (const memberIndex of [0, 1, 2]) await runMember(3, memberIndex, cursors.join(","));
+  assert.deepEqual(
+    positions.sort((a, b) => a - b),
+    orders.map((_, index) => firstPosition + index),
+  );
 });

@@ -145,10 +145,13 @@ test("a truncated read is repeated", async (context) => {
 
 test("a subscription resumes after its last complete message and reports caughtUp once", async (context) => {
   const { client, received } = await startServer(context, [
-    createResponder(200, 'data: {"position":1}\n\nevent: caught-up\ndata: {"position":2}\n\ndata: {"position":3}\n'),
     createResponder(
       200,
-      'data: {"position":3}\n\nevent: caught-up\ndata: {"position":3}\n\nevent: checkpoint\ndata: {"position":9}\n\n',
+      'id: 1@c\ndata: {"position":1}\n\nevent: caught-up\nid: 2@c\ndata: {"position":2}\n\nid: 3@c\ndata: {"position":3}\n',
+    ),
+    createResponder(
+      200,
+      'id: 3@c\ndata: {"position":3}\n\nevent: caught-up\nid: 3@c\ndata: {"position":3}\n\nevent: checkpoint\nid: 9@c\ndata: {"position":9}\n\n',
     ),
     createResponder(200, 'event: error\ndata: {"error":{"code":"unavailable","message":"shutdown"}}\n\n'),
     createRefusal("unauthenticated"),
@@ -167,6 +170,6 @@ test("a subscription resumes after its last complete message and reports caughtU
   ]);
   assert.deepEqual(
     received.map(({ url }) => new URLSearchParams(url).get("after")),
-    ["0", "2", "9", "9"],
+    ["0", "2@c", "9@c", "9@c"],
   );
 });

@@ -49,7 +49,9 @@ func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol
 }
 
 // FormatClusterID returns dcb.Status.ClusterID.
-func FormatClusterID(view *protocol.View) string { return fmt.Sprintf("%016x", view.Map.ClusterID) }
+func FormatClusterID(view *protocol.View) string {
+	return fmt.Sprintf("%016x", view.Map.GetHistoryID())
+}
 
 // DescribeNodes returns what the map says of each node. That may be seconds
 // old, so no node is described as ready.

@@ -214,7 +214,7 @@ func (a *Agent) getMapVersion() uint64 {
 func (a *Agent) handleMapUpdate(from protocol.Address, update *protocol.MapUpdate) {
 	// A deposed leader answers heartbeats until it notices, so its updates are
 	// ignored while a later term's leader answers.
-	if !a.acceptCluster(from.Node, update.ClusterID) || update.Term < a.term && a.isUpstreamResponsive() {
+	if !a.acceptCluster(from.Node, update.ClusterID) || !a.acceptHistory(update.Recoveries) || update.Term < a.term && a.isUpstreamResponsive() {
 		return
 	}
 	changed := update.Leader != a.leader || update.Term != a.term

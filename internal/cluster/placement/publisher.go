@@ -81,7 +81,7 @@ func (p *Publisher) buildUpdate(baseVersion uint64) *protocol.MapUpdate {
 	if cached := p.updates[baseVersion]; cached != nil {
 		return cached
 	}
-	update := &protocol.MapUpdate{ClusterID: p.clusterMap.ClusterID, Leader: p.leader, Term: p.term}
+	update := &protocol.MapUpdate{ClusterID: p.clusterMap.ClusterID, Recoveries: p.clusterMap.History.Recoveries, Leader: p.leader, Term: p.term}
 	if index := slices.IndexFunc(p.history, func(m *protocol.ClusterMap) bool { return m.Version == baseVersion }); index >= 0 {
 		update.Delta = computeDelta(p.history[index], p.clusterMap)
 		p.updates[baseVersion] = update

@@ -91,6 +91,7 @@ type ClusterMap struct {
 	Nodes      []Node
 	Partitions []Partition
 	Voters     []Voter
+	History    History
 }
 
 // FindNode returns the node with id, or nil.

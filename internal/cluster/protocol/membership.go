@@ -35,7 +35,9 @@ type NodeProgress struct {
 // MapUpdate answers a Heartbeat, and is pushed when the map or the leader changes.
 type MapUpdate struct {
 	ClusterID uint64
-	Leader    NodeID
+	// Recoveries names the sender's history. Terms and map versions are comparable only within one.
+	Recoveries Recoveries
+	Leader     NodeID
 	// Term is the Raft term of Leader.
 	Term uint64
 	// At most one of Map and Delta is set; neither if the receiver is up to date.

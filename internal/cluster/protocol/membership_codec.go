@@ -60,6 +60,12 @@ func (v *Voter) Code(c *Codec) {
 
 // Code implements Codable.
 func (m *ClusterMap) Code(c *Codec) {
+	m.CodePlacement(c)
+	m.History.Code(c)
+}
+
+// CodePlacement codes the fields that every version of a sequencer snapshot has.
+func (m *ClusterMap) CodePlacement(c *Codec) {
 	c.Fixed64(&m.ClusterID)
 	c.Fixed64(&m.Hasher.Secret[0])
 	c.Fixed64(&m.Hasher.Secret[1])
@@ -94,6 +100,7 @@ func (p *NodeProgress) Code(c *Codec) {
 // Code implements Codable.
 func (m *MapUpdate) Code(c *Codec) {
 	c.Fixed64(&m.ClusterID)
+	m.Recoveries.Code(c)
 	m.Leader.Code(c)
 	c.Uvarint(&m.Term)
 	CodeOptional(c, &m.Map, (*ClusterMap).Code)

@@ -7,6 +7,8 @@ package protocol
 type RaftMessage struct {
 	ClusterID uint64
 	Payload   []byte
+	// PendingRecoveries are the forced recoveries that the sender knows of, and that its map lacks.
+	PendingRecoveries Recoveries
 }
 
 // Roster is the membership of the Raft group in the map with Version.
@@ -47,6 +49,8 @@ type RecoveryReply struct {
 	HasLeader bool
 	// InitialMap is set if the requester has no roster, and the cluster has not formed yet.
 	InitialMap *ClusterMap
+	// PendingRecoveries is as in RaftMessage.
+	PendingRecoveries Recoveries
 }
 
 // SnapshotRequest asks the leader for the data of its snapshot at Index, from Offset.
@@ -67,6 +71,7 @@ type SnapshotChunk struct {
 func (m *RaftMessage) Code(c *Codec) {
 	c.Fixed64(&m.ClusterID)
 	CodeBytes(c, &m.Payload)
+	m.PendingRecoveries.Code(c)
 }
 
 // Code implements Codable.
@@ -93,6 +98,7 @@ func (m *RecoveryReply) Code(c *Codec) {
 	c.Bool(&m.Intact, &m.IsCandidate, &m.IsLeader, &m.HasLeader)
 	c.Uvarint(&m.CommitIndex)
 	CodeOptional(c, &m.InitialMap, (*ClusterMap).Code)
+	m.PendingRecoveries.Code(c)
 }
 
 // Code implements Codable.

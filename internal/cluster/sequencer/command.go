@@ -23,6 +23,8 @@ type command struct {
 	grantNonce *uint64
 	mapChange  *protocol.MapChange
 	trims      []protocol.PartitionProgress
+	// recoveries, if not empty, start a new history.
+	recoveries protocol.Recoveries
 }
 
 // decidedBatch is the outcome of a CommitBatch. With number 0 it only moves watermarks.
@@ -104,6 +106,9 @@ func (m *command) Code(c *protocol.Codec) {
 	protocol.CodeOptional(c, &m.grantNonce, func(nonce *uint64, c *protocol.Codec) { c.Fixed64(nonce) })
 	protocol.CodeOptional(c, &m.mapChange, (*protocol.MapChange).Code)
 	protocol.CodeSlice(c, &m.trims, (*protocol.PartitionProgress).Code)
+	if !c.IsExhausted() {
+		m.recoveries.Code(c)
+	}
 }
 
 func (b *decidedBatch) Code(c *protocol.Codec) {

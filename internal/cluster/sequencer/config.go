@@ -18,6 +18,9 @@ type Config struct {
 	FS vfs.FS
 	// Directory holds the Raft log and its snapshot.
 	Directory string
+	// IsLogCurrent is the Sequencer.IsLogCurrent of a predecessor that this process has just closed. The
+	// directory then cannot be an old copy, so the member does not wait for the other voters' reports.
+	IsLogCurrent bool
 	// WindowCapacity is the event capacity of the leader's conflict window.
 	WindowCapacity int
 	// ScanLimit is the window's limit on the work for one request.

@@ -114,7 +114,7 @@ func newLeader(m *member) *leader {
 }
 
 func (l *leader) handleRequest(from protocol.Address, message protocol.Message) {
-	if l.proposalDropped {
+	if l.proposalDropped || l.isFromEarlierHistory(from) {
 		return
 	}
 	switch message := message.(type) {

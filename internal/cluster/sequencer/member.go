@@ -45,6 +45,8 @@ type member struct {
 	state  *state
 	roster *protocol.Roster
 	fences *peerFences
+	// pendingRecoveries belongs to the Sequencer.
+	pendingRecoveries *protocol.Recoveries
 
 	id       uint64
 	node     *raft.RawNode
@@ -77,7 +79,7 @@ type contact struct {
 
 func newMember(s *Sequencer) (*member, error) {
 	m := &member{env: s.env, config: &s.config, log: s.log, state: s.state, roster: &s.roster, fences: s.fences, id: s.memberID, contacts: map[uint64]contact{}}
-	m.nextProbeTimes, m.timersAdvancedAt = map[uint64]time.Duration{}, s.env.Now()
+	m.pendingRecoveries, m.nextProbeTimes, m.timersAdvancedAt = &s.pendingRecoveries, map[uint64]time.Duration{}, s.env.Now()
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        m.id,
 		HeartbeatTick:             1,
@@ -270,5 +272,5 @@ func (m *member) sendMessage(message *raftpb.Message) {
 		m.env.Fail(fmt.Errorf("encode Raft message %s: %w", message.GetType(), err))
 		return
 	}
-	m.env.Send(getSequencerAddress(node), &protocol.RaftMessage{ClusterID: m.roster.ClusterID, Payload: payload})
+	m.env.Send(getSequencerAddress(node), &protocol.RaftMessage{ClusterID: m.roster.ClusterID, Payload: payload, PendingRecoveries: *m.pendingRecoveries})
 }

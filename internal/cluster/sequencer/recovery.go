@@ -41,7 +41,7 @@ type recovery struct {
 	highestTerm uint64
 	// leaderLast is the last entry in the first report of a leader after step 2, or nil.
 	leaderLast *raftlog.EntryID
-	// forced skips step 1 on the operator's command.
+	// forced skips step 1 on the operator's command, or with Config.IsLogCurrent.
 	forced bool
 	// syncing is set once the log is complete in memory.
 	syncing bool
@@ -218,7 +218,7 @@ func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protoc
 	s.fences.applyRequest(from.Node, request)
 	last := s.log.GetLastEntryID()
 	reply := &protocol.RecoveryReply{
-		Nonce: request.Nonce, Roster: s.roster, Intact: s.isLogIntact(),
+		Nonce: request.Nonce, Roster: s.roster, Intact: s.isLogIntact(), PendingRecoveries: s.pendingRecoveries,
 		Term: max(s.log.GetHardState().Term, last.Term), LastTerm: last.Term, LastIndex: last.Index,
 	}
 	if clusterMap := s.state.clusterMap; request.Roster.Version == 0 && clusterMap != nil && !hasFormed(&s.roster) {
@@ -241,6 +241,9 @@ func (s *Sequencer) handleRecoveryReply(from protocol.Address, reply *protocol.R
 	}
 	if !s.adoptRoster(reply.Roster) {
 		s.yieldToCluster(from.Node, reply)
+		return
+	}
+	if !s.recordRecoveries(reply.PendingRecoveries) {
 		return
 	}
 	// A leader that cannot commit without this member never lifts its fence in this term.
@@ -269,7 +272,8 @@ func (s *Sequencer) recordReport(node protocol.NodeID, reply *protocol.RecoveryR
 // handleRaftMessage passes to Raft the messages that recovery permits.
 func (s *Sequencer) handleRaftMessage(from protocol.Address, envelope *protocol.RaftMessage) {
 	message := &raftpb.Message{}
-	if !s.adoptRoster(protocol.Roster{ClusterID: envelope.ClusterID}) || proto.Unmarshal(envelope.Payload, message) != nil {
+	if !s.adoptRoster(protocol.Roster{ClusterID: envelope.ClusterID}) || proto.Unmarshal(envelope.Payload, message) != nil ||
+		!s.recordRecoveries(envelope.PendingRecoveries) {
 		return
 	}
 	if message.GetTo() > s.memberID {
@@ -294,13 +298,18 @@ func (s *Sequencer) handleRaftMessage(from protocol.Address, envelope *protocol.
 }
 
 // ForceRecovery makes a recovering member proceed with the voters that still
-// answer. Commits that only the others hold are lost. It returns false, and
-// does nothing, unless the member is recovering.
+// answer. Commits that only the others hold are lost, so the cluster starts a new
+// history. It returns false, and does nothing, unless the member is recovering.
 func (s *Sequencer) ForceRecovery() bool {
 	if s.recovery == nil {
 		return false
 	}
 	s.env.Logger().Warn("operator forced sequencer recovery")
+	// A member that already follows a leader only waits for its entries.
+	hasLeader := s.member != nil && s.member.leaderID != raft.None
+	if !hasLeader && !s.recordRecoveries(protocol.Recoveries{generateNonce(s.env)}) {
+		return false
+	}
 	s.recovery.forced = true
 	for node, report := range s.recovery.reports {
 		if s.env.Now()-report.receiveTime > s.config.ElectionTimeout {
@@ -308,4 +317,9 @@ func (s *Sequencer) ForceRecovery() bool {
 		}
 	}
 	return true
+}
+
+// IsLogCurrent reports whether the member relies on its own log. See Config.IsLogCurrent.
+func (s *Sequencer) IsLogCurrent() bool {
+	return s.member != nil && (s.recovery == nil || s.recovery.forced)
 }

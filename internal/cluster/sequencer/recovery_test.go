@@ -175,6 +175,7 @@ func TestTwoWipedVotersWaitForOperator(t *testing.T) {
 		require.Contains(t, node.Status().Problems[0].Action, "can lose data")
 		require.True(t, node.ForceRecovery())
 	}
+	c.registerClient()
 	c.requireConvergedHead(5)
 }
 

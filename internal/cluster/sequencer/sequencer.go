@@ -50,6 +50,8 @@ type Sequencer struct {
 	member   *member
 	leader   *leader
 	fences   *peerFences
+	// pendingRecoveries are the known forced recoveries that the applied map lacks. Sent messages share its elements.
+	pendingRecoveries protocol.Recoveries
 
 	deferred   []deferredRequest
 	polls      feedPolls
@@ -74,11 +76,19 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 	if err := s.state.loadLog(log); err != nil {
 		return nil, fmt.Errorf("load sequencer state from %s: %w", config.Directory, err)
 	}
+	recoveries, err := loadRecoveries(&config)
+	if err != nil {
+		return nil, fmt.Errorf("list the forced recoveries in %s: %w", config.Directory, err)
+	}
+	s.pendingRecoveries = recoveries.Subtract(s.state.getRecoveries())
 	if log.IsDamaged() {
 		env.Probe("sequencer_log_damaged")
 		env.Logger().Warn("sequencer log is damaged; recovering it from the other voters", "directory", config.Directory)
 	}
 	s.adoptMap(s.state.clusterMap)
+	if s.recovery != nil {
+		s.recovery.forced = config.IsLogCurrent && s.isLogIntact()
+	}
 	return s, nil
 }
 
@@ -179,11 +189,18 @@ func (s *Sequencer) advanceMember() error {
 func (s *Sequencer) updateLeadership() {
 	status := s.member.node.BasicStatus()
 	mayLead := s.member.isRaftLeader() && status.LeadTransferee == 0
+	isApplied := s.state.applied == s.log.GetLastEntryID()
+	if s.pendingRecoveries = s.pendingRecoveries.Subtract(s.state.getRecoveries()); len(s.pendingRecoveries) > 0 {
+		if mayLead && isApplied {
+			s.proposeHistory()
+		}
+		mayLead = false
+	}
 	if previous := s.leader; previous != nil && (!mayLead || previous.term != status.GetTerm() || previous.proposalDropped) {
 		s.leader = nil
 		previous.redirectClients(s.getLeaderHint())
 	}
-	if s.leader == nil && mayLead && s.state.applied == s.log.GetLastEntryID() {
+	if s.leader == nil && mayLead && isApplied {
 		s.leader = newLeader(s.member)
 		s.env.Logger().Info("leading the sequencer", "term", s.leader.term, "head", s.state.head)
 	}

@@ -128,6 +128,9 @@ func (s *state) applyCommand(c *command) error {
 		}
 		s.feeds[trim.Partition].trimThrough(trim.Durable)
 	}
+	if len(c.recoveries) > 0 {
+		s.startHistory(c.recoveries)
+	}
 	return nil
 }
 
@@ -214,8 +217,8 @@ func (s *state) cloneState() *state {
 	return &frozen
 }
 
-// snapshotVersion starts every snapshot. Version 2 added termStarts.
-const snapshotVersion = 2
+// snapshotVersion starts every snapshot. Version 2 added termStarts, and version 3 the map's history.
+const snapshotVersion = 3
 
 func (s *state) Code(c *protocol.Codec) {
 	version := uint64(snapshotVersion)
@@ -223,11 +226,14 @@ func (s *state) Code(c *protocol.Codec) {
 	c.Require(1 <= version && version <= snapshotVersion)
 	c.Uvarint(&s.head)
 	c.Varint(&s.timestamp)
-	protocol.CodeOptional(c, &s.clusterMap, (*protocol.ClusterMap).Code)
+	protocol.CodeOptional(c, &s.clusterMap, (*protocol.ClusterMap).CodePlacement)
 	protocol.CodeSlice(c, &s.leases, (*lease).Code)
 	protocol.CodeSlice(c, &s.feeds, (*partitionFeed).Code)
 	if version >= 2 {
 		protocol.CodeSlice(c, &s.termStarts, (*termStart).Code)
+	}
+	if version >= 3 && s.clusterMap != nil {
+		s.clusterMap.History.Code(c)
 	}
 	c.Require(s.clusterMap != nil && len(s.feeds) == len(s.clusterMap.Partitions))
 	for index := range s.feeds {

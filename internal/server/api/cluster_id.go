@@ -6,10 +6,10 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 )
 
-// A restored or new cluster assigns the positions of its predecessor again, so a
+// A restored, recovered or new cluster assigns the positions of its predecessor again, so a
 // position alone does not identify an event. Callers therefore send the ID of the
-// cluster from which they have their positions. A node keeps its cluster ID until
-// it exits, so one check at the start of a call covers a stream too.
+// cluster from which they have their positions. A Server keeps its cluster ID until
+// it closes, so one check at the start of a call covers a stream too.
 
 // checkClusterIDs checks the values of a request's dcb.ClusterIDHeader.
 func (s *Server) checkClusterIDs(expectedIDs []string) error {

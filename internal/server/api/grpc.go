@@ -5,6 +5,7 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -78,9 +79,13 @@ func (e *eventStoreService) Count(ctx context.Context, message *tagstorev1.Count
 }
 
 func (e *eventStoreService) Subscribe(message *tagstorev1.SubscribeRequest, stream tagstorev1.EventStore_SubscribeServer) error {
-	ctx := stream.Context()
-	return tagstorev1.ToGRPCError(e.server.subscribeToEvents(ctx, e.server.openStreamAccount(ctx), message.ToDCB(), func(update dcb.Update) error {
-		return sendEvents(stream, update.Events, &tagstorev1.SubscribeResponse{Position: update.Position, CaughtUp: update.CaughtUp})
+	ctx, request := stream.Context(), message.ToDCB()
+	start, err := e.server.resolveStart(ctx, &request, cmp.Or(metadata.ValueFromIncomingContext(ctx, dcb.ClusterIDHeader)...) != "")
+	if err != nil {
+		return tagstorev1.ToGRPCError(err)
+	}
+	return tagstorev1.ToGRPCError(e.server.subscribeToEvents(ctx, e.server.openStreamAccount(ctx), request, start, func(update dcb.Update) error {
+		return sendEvents(stream, update.Events, &tagstorev1.SubscribeResponse{Position: update.Position, Cursor: update.Cursor, CaughtUp: update.CaughtUp})
 	}))
 }
 

@@ -5,37 +5,34 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/cursor"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
 )
 
 const (
 	eventStreamType = "text/event-stream"
-	// cursorSeparator joins a position and a cluster ID in a message's id.
-	cursorSeparator = "@"
+	// maxEncodedIDBytes bounds the ids in memory. The cursor of a resized group can be far longer than an event.
+	maxEncodedIDBytes = 1 << 20
 )
 
 // handleSubscribe serves server-sent events. Stored events are unnamed
 // messages; caught-up, checkpoint and error are named ones.
 func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Request) error {
+	stream := eventStream{writer: writer, getClusterID: s.config.GetClusterID}
 	parsed, err := parseSubscribeRequest(request)
 	if err == nil {
-		err = dcb.CheckClusterID(parsed.clusterID, s.config.GetClusterID())
+		stream.start, err = s.resolveStart(request.Context(), &parsed, request.Header.Get(dcb.ClusterIDHeader) != "")
 	}
-	stream := eventStream{writer: writer}
 	if err == nil {
-		err = s.subscribeToEvents(request.Context(), s.openResponseAccount(writer), parsed.SubscribeRequest, func(update dcb.Update) error {
-			if !stream.isOpen && isEventSource(request) {
-				stream.idSuffix = cursorSeparator + s.config.GetClusterID()
-			}
-			return stream.writeUpdate(update)
-		})
+		err = s.subscribeToEvents(request.Context(), s.openResponseAccount(writer), parsed, stream.start, stream.writeUpdate)
 	}
 	// Any status but 200 ends an EventSource permanently, while it reconnects after the end of a stream.
-	reconnects := acceptsEventStream(request) || request.Header.Get("Last-Event-ID") != ""
+	reconnects := strings.Contains(request.Header.Get("Accept"), eventStreamType) || request.Header.Get("Last-Event-ID") != ""
 	if stream.isOpen || reconnects && dcb.GetCode(err).IsTransient() {
 		stream.writeError(err)
 		return nil
@@ -43,21 +40,12 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 	return err
 }
 
-func acceptsEventStream(request *http.Request) bool {
-	return strings.Contains(request.Header.Get("Accept"), eventStreamType)
-}
-
-// isEventSource reports whether request has the headers that the HTML standard
-// prescribes for an EventSource. It cannot send dcb.ClusterIDHeader, so the ids
-// that it repeats must name the cluster. Other clients get plain positions.
-func isEventSource(request *http.Request) bool {
-	return acceptsEventStream(request) && request.Header.Get("Cache-Control") == "no-cache"
-}
-
 // eventStream writes the response of one subscription.
 type eventStream struct {
-	writer http.ResponseWriter
-	// idSuffix follows the position in each id.
+	writer       http.ResponseWriter
+	start        *cursor.Resumption
+	getClusterID func() string
+	// idSuffix follows the position in the id of each event of the current update.
 	idSuffix string
 	isOpen   bool
 }
@@ -84,16 +72,24 @@ func (s *eventStream) appendEvent(buffer []byte, event *dcb.SequencedEvent) []by
 }
 
 func (s *eventStream) writeUpdate(update dcb.Update) error {
-	const markerFormat = "event: %s\nid: %[2]d%s\ndata: {\"position\":%[2]d}\n\n"
 	s.openStream()
-	marker := ""
-	if update.CaughtUp {
-		marker = fmt.Sprintf(markerFormat, "caught-up", update.Position, s.idSuffix)
-	} else if len(update.Events) == 0 {
-		marker = fmt.Sprintf(markerFormat, "checkpoint", update.Position, s.idSuffix)
+	if len(update.Events) > 0 {
+		// The further marks of the first event's cursor remain true for the later events.
+		s.idSuffix = strings.TrimLeft(s.start.FormatCursor(update.Events[0].Position, s.getClusterID()), "0123456789")
+		for events := range slices.Chunk(update.Events, maxEncodedIDBytes/len(s.idSuffix)) {
+			if err := writeEvents(s.writer, events, s.appendEvent, ""); err != nil {
+				return err
+			}
+		}
 	}
-	if err := writeEvents(s.writer, update.Events, s.appendEvent, marker); err != nil {
-		return err
+	if update.CaughtUp || len(update.Events) == 0 {
+		name := "checkpoint"
+		if update.CaughtUp {
+			name = "caught-up"
+		}
+		if _, err := fmt.Fprintf(s.writer, "event: %s\nid: %s\ndata: {\"position\":%d}\n\n", name, update.Cursor, update.Position); err != nil {
+			return err
+		}
 	}
 	return http.NewResponseController(s.writer).Flush()
 }
@@ -105,35 +101,28 @@ func (s *eventStream) writeError(failure error) {
 	}
 }
 
-// subscribeParameters are the parameters of GET /v1/subscribe.
-type subscribeParameters struct {
-	dcb.SubscribeRequest
-	// clusterID is empty unless the cursor names its cluster.
-	clusterID string
-}
-
-func parseSubscribeRequest(request *http.Request) (parsed subscribeParameters, err error) {
+func parseSubscribeRequest(request *http.Request) (parsed dcb.SubscribeRequest, err error) {
 	parameters, err := url.ParseQuery(request.URL.RawQuery)
 	if err != nil {
 		return parsed, dcb.Errorf(dcb.CodeInvalidArgument, "invalid URL parameters: %v", err)
 	}
 	// A reconnecting EventSource repeats its URL and adds its cursor in this header.
-	if cursor := request.Header.Get("Last-Event-ID"); cursor != "" {
-		parameters.Set("after", cursor)
+	if lastID := request.Header.Get("Last-Event-ID"); lastID != "" {
+		parameters.Set("after", lastID)
 		parameters.Del("fromNow")
 	}
 	for name, values := range parameters {
 		if len(values) > 1 {
 			return parsed, dcb.Errorf(dcb.CodeInvalidArgument, "parameter %q occurs %d times; expected once", name, len(values))
 		}
-		if err := parsed.setParameter(name, values[0]); err != nil {
+		if err := setSubscribeParameter(&parsed, name, values[0]); err != nil {
 			return parsed, dcb.Errorf(dcb.CodeInvalidArgument, "parameter %.60q is %.60q: %s", name, values[0], dcb.ConvertError(err).Message)
 		}
 	}
 	return parsed, nil
 }
 
-func (p *subscribeParameters) setParameter(name, value string) (err error) {
+func setSubscribeParameter(p *dcb.SubscribeRequest, name, value string) (err error) {
 	switch name {
 	case "query":
 		return jsonapi.Decode([]byte(value), &p.Query)
@@ -141,8 +130,9 @@ func (p *subscribeParameters) setParameter(name, value string) (err error) {
 		p.Group, err = jsonapi.DecodeGroup([]byte(value))
 		return err
 	case "after":
-		value, p.clusterID, _ = strings.Cut(value, cursorSeparator)
-		if p.After, err = strconv.ParseUint(value, 10, 64); err != nil {
+		if position, isBare := cursor.ParsePosition(value); isBare {
+			p.After = position
+		} else if p.Cursor = value; !strings.Contains(value, "@") {
 			return errors.New("expected a non-negative integer or the id of a message")
 		}
 	case "fromNow":

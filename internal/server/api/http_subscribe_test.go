@@ -30,7 +30,7 @@ func TestEventSourceResumesOnlyInItsOwnCluster(t *testing.T) {
 		return line
 	}
 	require.Equal(t, "id: 1@own\n", readFirstLine("", headers...))
-	require.Equal(t, "id: 2\n", readFirstLine("?after=1@own", headers[:2]...))
+	require.Equal(t, "id: 2@own\n", readFirstLine("?after=1@own"))
 	headers = append(headers, "Last-Event-ID", "1@own")
 	require.Equal(t, "id: 2@own\n", readFirstLine("", headers...))
 

@@ -167,7 +167,7 @@ func TestInterruptedReadIsAnError(t *testing.T) {
 }
 
 func TestServerSentEventsResumeFromLastEventID(t *testing.T) {
-	server := apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{})
+	server := startClusterServer(t, "own")
 	sendRequest(t, server.URL+"/v1/append", "{\"events\":[{\"type\":\"T\"},{\"type\":\"T\",\"data\":[1,\n\n2]},{\"type\":\"U\"}]}")
 	_, stream := openRequest(t, server.URL+"/v1/subscribe?fromNow=true&query="+url.QueryEscape(`{"items":[{"types":["T"]}]}`), "", "Last-Event-ID", "1")
 	lines := bufio.NewScanner(stream)
@@ -177,11 +177,11 @@ func TestServerSentEventsResumeFromLastEventID(t *testing.T) {
 			require.Equal(t, line, timestampField.ReplaceAllString(lines.Text(), ""))
 		}
 	}
-	requireLines("id: 2", `data: {"position":2,"type":"T","tags":[],"data":[1,2]}`, "", "event: caught-up", "id: 3", `data: {"position":3}`, "")
+	requireLines("id: 2@own", `data: {"position":2,"type":"T","tags":[],"data":[1,2]}`, "", "event: caught-up", "id: 3@own", `data: {"position":3}`, "")
 	sendRequest(t, server.URL+"/v1/append", minimalAppend)
-	requireLines("id: 4", `data: {"position":4,"type":"T","tags":[]}`, "")
+	requireLines("id: 4@own", `data: {"position":4,"type":"T","tags":[]}`, "")
 	sendRequest(t, server.URL+"/v1/append", `{"events":[{"type":"U"}]}`)
-	requireLines("event: checkpoint", "id: 5", `data: {"position":5}`, "")
+	requireLines("event: checkpoint", "id: 5@own", `data: {"position":5}`, "")
 	_, metrics := sendRequest(t, server.URL+"/metrics", "")
 	require.Contains(t, metrics, "tagstore_subscriptions 1")
 	server.Close()

@@ -139,20 +139,3 @@ func (s *Server) countEvents(ctx context.Context, request *dcb.CountRequest) (re
 	}
 	return backend.Await(ctx, s.selectLane(&s.unaryCallCount).SubmitCounts, request, dcb.CodeUnavailable)
 }
-
-func (s *Server) subscribeToEvents(ctx context.Context, account *readbudget.Account, request dcb.SubscribeRequest, deliver func(dcb.Update) error) error {
-	defer account.Close()
-	if err := s.admitRequest(getCaller(ctx), RightRead, &request); err != nil {
-		return err
-	}
-	s.metrics.subscriptions.Inc()
-	defer s.metrics.subscriptions.Dec()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(s.lifetime, cancel)()
-	err := s.hub.Subscribe(ctx, account, request, deliver)
-	if s.lifetime.Err() != nil {
-		return newShutdownError()
-	}
-	return err
-}

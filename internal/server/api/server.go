@@ -4,6 +4,7 @@ package api
 import (
 	"context"
 	"crypto/tls"
+	"math"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,8 @@ type Config struct {
 	IsReady   func() bool
 	// GetClusterID, if set, returns the ClusterID of the status without blocking.
 	GetClusterID func() string
+	// GetSharedPosition, if set, returns the position beyond which an earlier history may have had other events.
+	GetSharedPosition func() (uint64, error)
 	// Archive serves the Backup service. It is set whenever Lanes is not empty.
 	Archive backend.Archive
 	// Tokens are the accepted credentials. Without any, every caller has all rights.
@@ -86,6 +89,9 @@ func New(config Config) *Server {
 	}
 	if config.GetClusterID == nil {
 		config.GetClusterID = func() string { return "" }
+	}
+	if config.GetSharedPosition == nil {
+		config.GetSharedPosition = func() (uint64, error) { return math.MaxUint64, nil }
 	}
 	if config.HealthMetrics == nil {
 		config.HealthMetrics = prometheus.NewRegistry()

@@ -68,6 +68,8 @@ type Config struct {
 
 	// memtableBytes is 0 except in tests that need index files from few events.
 	memtableBytes int
+	// isSequencerLogCurrent is set only by Restart.
+	isSequencerLogCurrent bool
 }
 
 // NewDefaultConfig returns the settings of a node with all roles on loopback.

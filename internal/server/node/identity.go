@@ -16,7 +16,8 @@ const (
 	// formatVersion identifies the layout of the data directory. Every version
 	// from oldestFormatVersion is read as it is. Version 2 changed the index runs and the log segments.
 	// Version 3 added the evidence of divergent history to the snapshot, the applied batches and the checkpoint.
-	formatVersion       = 3
+	// Version 4 added the history to the sequencer's entries and snapshot.
+	formatVersion       = 4
 	oldestFormatVersion = 1
 	// maxKnownPeerCount bounds the remembered peers, besides the voters.
 	maxKnownPeerCount = 8

@@ -115,6 +115,7 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 		Directory:      n.getPath("sequencer"),
 		WindowCapacity: int(n.config.MemoryBytes / windowMemoryDivisor / windowEventBytes),
 		DeadTimeout:    n.config.DeadTimeout,
+		IsLogCurrent:   n.config.isSequencerLogCurrent,
 	})
 	if err == nil {
 		n.closers = append(n.closers, opened.Close)

@@ -44,8 +44,10 @@ type Node struct {
 	isWritingIdentity bool
 
 	failures chan error
-	stopping atomic.Bool
-	stopOnce sync.Once
+	// historyChanges is separate from failures, so that it never displaces a fatal error.
+	historyChanges chan error
+	stopping       atomic.Bool
+	stopOnce       sync.Once
 	// closers run in reverse order.
 	closers []func() error
 }
@@ -58,10 +60,11 @@ func Start(config Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		config:   config,
-		info:     protocol.NodeInfo{Zone: config.Zone, Machine: config.Machine, Roles: roles},
-		probes:   newProbeCounter(),
-		failures: make(chan error, 1),
+		config:         config,
+		info:           protocol.NodeInfo{Zone: config.Zone, Machine: config.Machine, Roles: roles},
+		probes:         newProbeCounter(),
+		failures:       make(chan error, 1),
+		historyChanges: make(chan error, 1),
 	}
 	for _, runPhase := range []func() error{n.loadCredentials, n.openListeners, n.openDataDirectory, n.startMachines, n.startChecker, n.startServers} {
 		if err := runPhase(); err != nil {
@@ -80,8 +83,12 @@ func (n *Node) Info() protocol.NodeInfo { return n.info }
 func (n *Node) Failures() <-chan error { return n.failures }
 
 func (n *Node) reportFailure(err error) {
+	receiver := n.failures
+	if errors.Is(err, membership.ErrNewHistory) {
+		receiver = n.historyChanges
+	}
 	select {
-	case n.failures <- err:
+	case receiver <- err:
 	default:
 	}
 }

@@ -32,15 +32,16 @@ func (n *Node) startServers() error {
 		return err
 	}
 	config := api.Config{
-		GetStatus:     n.GetStatus,
-		GetClusterID:  n.getClusterID,
-		IsReady:       n.IsReady,
-		Tokens:        n.credentials.initialTokens,
-		TLS:           n.newClientTLS(),
-		Registry:      n.newRegistry(),
-		GetRouting:    n.getRouting,
-		HealthMetrics: n.newHealthRegistry(),
-		AllowedHosts:  []string{advertisedHost},
+		GetStatus:         n.GetStatus,
+		GetClusterID:      n.getClusterID,
+		GetSharedPosition: n.getSharedPosition,
+		IsReady:           n.IsReady,
+		Tokens:            n.credentials.initialTokens,
+		TLS:               n.newClientTLS(),
+		Registry:          n.newRegistry(),
+		GetRouting:        n.getRouting,
+		HealthMetrics:     n.newHealthRegistry(),
+		AllowedHosts:      []string{advertisedHost},
 	}
 	for _, lane := range n.lanes {
 		config.Lanes = append(config.Lanes, newBackend(lane))

@@ -112,6 +112,7 @@ func (c *Cluster) readRange(ctx context.Context, after, last uint64) ([]dcb.Sequ
 }
 
 func (c *Cluster) followLog(ctx context.Context, request dcb.SubscribeRequest, deliver func(dcb.Update) error) error {
+	request.Cursor, request.After = c.readers[0].NewCursor(request.After), 0
 	for update, err := range c.readers[0].Subscribe(ctx, request) {
 		if err == nil {
 			err = deliver(update)

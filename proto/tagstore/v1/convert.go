@@ -247,17 +247,17 @@ func (m *CountResponse) ToDCB() dcb.CountResult {
 
 // FromSubscribeRequest converts request to a message.
 func FromSubscribeRequest(request dcb.SubscribeRequest) *SubscribeRequest {
-	return &SubscribeRequest{Query: FromQuery(request.Query), After: request.After, FromNow: request.FromNow, Group: fromGroup(request.Group)}
+	return &SubscribeRequest{Query: FromQuery(request.Query), Cursor: request.Cursor, After: request.After, FromNow: request.FromNow, Group: fromGroup(request.Group)}
 }
 
 // ToDCB converts the message.
 func (m *SubscribeRequest) ToDCB() dcb.SubscribeRequest {
-	return dcb.SubscribeRequest{Query: m.Query.ToDCB(), After: m.After, FromNow: m.FromNow, Group: m.Group.ToDCB()}
+	return dcb.SubscribeRequest{Query: m.Query.ToDCB(), Cursor: m.Cursor, After: m.After, FromNow: m.FromNow, Group: m.Group.ToDCB()}
 }
 
 // ToDCB converts the message.
 func (m *SubscribeResponse) ToDCB() dcb.Update {
-	return dcb.Update{Events: ToSequencedEvents(m.Events), Position: m.Position, CaughtUp: m.CaughtUp}
+	return dcb.Update{Events: ToSequencedEvents(m.Events), Position: m.Position, Cursor: m.Cursor, CaughtUp: m.CaughtUp}
 }
 
 // FromStatus converts status to a message.

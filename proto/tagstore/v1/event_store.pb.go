@@ -1388,11 +1388,16 @@ func (x *CountResponse) GetPosition() uint64 {
 type SubscribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Query *Query                 `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
-	After uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	// Starts at the current head; after must be 0.
+	// An exclusive position. It is refused with a group, and without the metadata
+	// tagstore-cluster-id if a restore or recovery has assigned it again.
+	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	// Starts at the current head.
 	FromNow bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
 	// When set, only the events of one member are delivered.
-	Group         *Group `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
+	Group *Group `protobuf:"bytes,4,opt,name=group,proto3" json:"group,omitempty"`
+	// A stored SubscribeResponse.cursor, or those of all members of a previous
+	// group, joined by commas. At most one of cursor, after and from_now is set.
+	Cursor        string `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1455,15 +1460,24 @@ func (x *SubscribeRequest) GetGroup() *Group {
 	return nil
 }
 
+func (x *SubscribeRequest) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
+}
+
 // SubscribeResponse is one delivery. Without events it is a checkpoint, which
 // an idle subscription repeats at least every 3 s as a heartbeat.
 type SubscribeResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*SequencedEvent      `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
-	// The resume cursor: every matching event up to it was delivered.
+	// Every matching event up to this position was delivered.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// Marks the delivery with which the subscription first reached the head.
-	CaughtUp      bool `protobuf:"varint,3,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	CaughtUp bool `protobuf:"varint,3,opt,name=caught_up,json=caughtUp,proto3" json:"caught_up,omitempty"`
+	// The value to store. It names position, its history and the group member.
+	Cursor        string `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1517,6 +1531,13 @@ func (x *SubscribeResponse) GetCaughtUp() bool {
 		return x.CaughtUp
 	}
 	return false
+}
+
+func (x *SubscribeResponse) GetCursor() string {
+	if x != nil {
+		return x.Cursor
+	}
+	return ""
 }
 
 // Error is a failure reported by the store.
@@ -2476,16 +2497,18 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"W\n" +
 	"\rCountResponse\x12*\n" +
 	"\x06totals\x18\x01 \x03(\v2\x12.tagstore.v1.TotalR\x06totals\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition\"\x97\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\"\xaf\x01\n" +
 	"\x10SubscribeRequest\x12(\n" +
 	"\x05query\x18\x01 \x01(\v2\x12.tagstore.v1.QueryR\x05query\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x19\n" +
 	"\bfrom_now\x18\x03 \x01(\bR\afromNow\x12(\n" +
-	"\x05group\x18\x04 \x01(\v2\x12.tagstore.v1.GroupR\x05group\"\x81\x01\n" +
+	"\x05group\x18\x04 \x01(\v2\x12.tagstore.v1.GroupR\x05group\x12\x16\n" +
+	"\x06cursor\x18\x05 \x01(\tR\x06cursor\"\x99\x01\n" +
 	"\x11SubscribeResponse\x123\n" +
 	"\x06events\x18\x01 \x03(\v2\x1b.tagstore.v1.SequencedEventR\x06events\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
-	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\"\xf9\x02\n" +
+	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xf9\x02\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1a\n" +

@@ -1,0 +1,48 @@
+package protocol
+
+import "slices"
+
+// History tells apart the event sequences that a cluster has had. A forced
+// recovery of the sequencer may lose commits and assign their positions again, so
+// each one starts a new history. The zero value is the cluster's first history.
+type History struct {
+	Recoveries Recoveries
+	// Version is that of the first map of this history.
+	Version uint64
+	// SharedPosition is the position through which all histories of the cluster are equal.
+	SharedPosition uint64
+}
+
+// Recoveries is a set of forced recoveries, each named by a random ID.
+type Recoveries []uint64
+
+// Subtract returns the elements of r that other lacks.
+func (r Recoveries) Subtract(other Recoveries) (difference Recoveries) {
+	for _, id := range r {
+		if !slices.Contains(other, id) {
+			difference = append(difference, id)
+		}
+	}
+	return difference
+}
+
+// GetHistoryID returns what clients know as the cluster ID. It equals ClusterID in the first history.
+func (m *ClusterMap) GetHistoryID() uint64 {
+	historyID := m.ClusterID
+	for _, id := range m.History.Recoveries {
+		historyID ^= id
+	}
+	return historyID
+}
+
+// Code implements Codable.
+func (r *Recoveries) Code(c *Codec) {
+	CodeSlice(c, r, func(id *uint64, c *Codec) { c.Fixed64(id) })
+}
+
+// Code implements Codable.
+func (h *History) Code(c *Codec) {
+	h.Recoveries.Code(c)
+	c.Uvarint(&h.Version)
+	c.Uvarint(&h.SharedPosition)
+}

@@ -1,0 +1,97 @@
+package sequencer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
+)
+
+// After a forced recovery, a leader may lack commits and assign their positions
+// again. It must first start a new history, which has another ID for clients.
+//
+// That leader need not be the forced voter, nor have its vote: a third voter can
+// recover from the forced one's report. So the ID of the recovery travels with
+// every report and Raft message, and each receiver stores it before it uses the
+// message. It is pending until the voter's map lists it, and a voter with a pending
+// recovery answers no request.
+
+// recoveryFileFormat names an empty file. It stays, since the applied state is not durable.
+const recoveryFileFormat = "forced-recovery-%016x"
+
+// loadRecoveries returns the recoveries that storeRecovery has stored.
+func loadRecoveries(config *Config) (recoveries protocol.Recoveries, err error) {
+	names, err := config.FS.List(config.Directory)
+	slices.Sort(names)
+	for _, name := range names {
+		var id uint64
+		if _, err := fmt.Sscanf(name, recoveryFileFormat, &id); err == nil {
+			recoveries = append(recoveries, id)
+		}
+	}
+	return recoveries, err
+}
+
+func storeRecovery(config *Config, id uint64) error {
+	file, err := config.FS.Create(config.FS.PathJoin(config.Directory, fmt.Sprintf(recoveryFileFormat, id)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), durablefs.SyncDirectory(config.FS, config.Directory))
+}
+
+// recordRecoveries makes the unknown ones among recoveries pending. It returns false after it has stopped the node.
+func (s *Sequencer) recordRecoveries(recoveries protocol.Recoveries) bool {
+	for _, id := range recoveries.Subtract(s.state.getRecoveries()).Subtract(s.pendingRecoveries) {
+		if err := storeRecovery(&s.config, id); err != nil {
+			s.env.Fail(fmt.Errorf("store forced recovery %016x: %w", id, err))
+			return false
+		}
+		s.pendingRecoveries = append(s.pendingRecoveries, id)
+	}
+	return true
+}
+
+// proposeHistory requires that the member leads Raft and has applied its whole log.
+// The expiry of all leases ends the appends whose conditions belong to the previous history.
+func (s *Sequencer) proposeHistory() {
+	start := command{head: s.state.head, timestamp: s.env.WallTime().UnixMicro(), recoveries: s.pendingRecoveries}
+	for index := range s.state.leases {
+		start.expired = append(start.expired, s.state.leases[index].id)
+	}
+	// The next flush repeats a dropped proposal.
+	if s.member.node.Propose(protocol.Encode(nil, &start)) == nil {
+		s.env.Logger().Warn("starting a new history after a forced recovery; positions beyond the head are assigned again", "head", s.state.head)
+	}
+}
+
+func (s *state) getRecoveries() protocol.Recoveries {
+	if s.clusterMap == nil {
+		return nil
+	}
+	return s.clusterMap.History.Recoveries
+}
+
+func (s *state) startHistory(recoveries protocol.Recoveries) {
+	next, previous := *s.clusterMap, s.clusterMap.History
+	next.Version = s.applied.Index
+	next.History = protocol.History{Recoveries: slices.Concat(previous.Recoveries, recoveries), Version: next.Version, SharedPosition: s.head}
+	if previous.Version != 0 {
+		next.History.SharedPosition = previous.SharedPosition
+	}
+	s.clusterMap = &next
+}
+
+// isFromEarlierHistory reports whether sender is a gateway that has not registered
+// in this history. It still admits clients by the previous ID.
+func (l *leader) isFromEarlierHistory(sender protocol.Address) bool {
+	if l.clusterMap.History.Version == 0 || sender.Actor < protocol.ActorGateway {
+		return false
+	}
+	node := l.clusterMap.FindNode(sender.Node)
+	return node == nil || node.Incarnation < l.clusterMap.History.Version
+}

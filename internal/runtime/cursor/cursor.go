@@ -1,0 +1,102 @@
+// Package cursor defines the text that a subscriber stores to resume.
+//
+// A position alone is ambiguous: another history assigns it to another event, and
+// a member of a group has received only its own part of the events before it. So
+// a cursor is a comma-separated list of marks, each of which names both:
+//
+//	POSITION@CLUSTER_ID
+//	POSITION@CLUSTER_ID.MEMBER_INDEX.MEMBER_COUNT.BASE64URL(TAG_PREFIX)
+//
+// Each mark is a true statement on its own. The cursors of all members of a group,
+// joined by commas, are therefore the cursor from which any other group continues.
+package cursor
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// maxCursorBytes has room for the marks of the largest group with the longest prefix.
+const maxCursorBytes = 128 << 10
+
+// Mark states that every event of Member through Position was delivered.
+type Mark struct {
+	Position uint64 `json:"position"`
+	// Member is nil for a subscriber without a group.
+	Member *dcb.Group `json:"member,omitzero"`
+}
+
+// Cursor is the progress of one or more subscribers in one history.
+type Cursor struct {
+	ClusterID string
+	Marks     []Mark
+}
+
+// String returns the text that Parse reads.
+func (c Cursor) String() string {
+	var text []byte
+	for index, mark := range c.Marks {
+		if index > 0 {
+			text = append(text, ',')
+		}
+		text = append(append(strconv.AppendUint(text, mark.Position, 10), '@'), c.ClusterID...)
+		if member := mark.Member; member != nil {
+			text = fmt.Appendf(text, ".%d.%d.", member.MemberIndex, member.MemberCount)
+			text = base64.RawURLEncoding.AppendEncode(text, []byte(member.TagPrefix))
+		}
+	}
+	return string(text)
+}
+
+// ParsePosition reports whether text is a bare position.
+func ParsePosition(text string) (position uint64, isBare bool) {
+	position, err := strconv.ParseUint(strings.TrimSpace(text), 10, 64)
+	return position, err == nil
+}
+
+// Parse ignores white space around marks, such as the line end of a file.
+func Parse(text string) (parsed Cursor, err error) {
+	if len(text) > maxCursorBytes {
+		return Cursor{}, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor has %d bytes; the maximum is %d", len(text), maxCursorBytes)
+	}
+	for part := range strings.SplitSeq(text, ",") {
+		mark, clusterID, isValid := parseMark(strings.TrimSpace(part))
+		if !isValid {
+			return Cursor{}, dcb.Errorf(dcb.CodeInvalidArgument, "%.60q is not the cursor of a subscription", part)
+		}
+		if len(parsed.Marks) > 0 && clusterID != parsed.ClusterID {
+			return Cursor{}, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor joins cursors of the clusters %.40q and %.40q", parsed.ClusterID, clusterID)
+		}
+		parsed = Cursor{ClusterID: clusterID, Marks: append(parsed.Marks, mark)}
+	}
+	return parsed, nil
+}
+
+func parseMark(text string) (mark Mark, clusterID string, isValid bool) {
+	position, origin, hasOrigin := strings.Cut(text, "@")
+	if mark.Position, isValid = ParsePosition(position); !isValid || !hasOrigin {
+		return mark, "", false
+	}
+	fields := strings.Split(origin, ".")
+	if len(fields) != 4 {
+		return mark, fields[0], len(fields) == 1
+	}
+	index, indexError := strconv.ParseUint(fields[1], 10, 32)
+	count, countError := strconv.ParseUint(fields[2], 10, 32)
+	prefix, prefixError := base64.RawURLEncoding.DecodeString(fields[3])
+	mark.Member = &dcb.Group{TagPrefix: string(prefix), MemberCount: uint32(count), MemberIndex: uint32(index)}
+	return mark, fields[0], errors.Join(indexError, countError, prefixError, mark.Member.Validate()) == nil
+}
+
+// CheckCluster returns an error unless c belongs to the cluster clusterID.
+func (c Cursor) CheckCluster(clusterID string) error {
+	if c.ClusterID == "" && clusterID != "" {
+		return dcb.Errorf(dcb.CodeInvalidArgument, "the cursor %.60q has an empty cluster ID", c)
+	}
+	return dcb.CheckClusterID(c.ClusterID, clusterID)
+}

@@ -1,0 +1,124 @@
+package cursor
+
+import (
+	"math"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// maxTagPrefixes bounds the hashes that IsDelivered computes per event.
+const maxTagPrefixes = 8
+
+// Resumption continues one subscriber from marks, which may come from another
+// division of the events. It is immutable.
+type Resumption struct {
+	// Start is the position through which all of the subscriber's events were delivered.
+	Start  uint64
+	member *dcb.Group
+	// overlapping holds the marks that may cover events of member.
+	overlapping []Mark
+	// end is the highest position in overlapping, or 0.
+	end    uint64
+	tables []*slotTable
+}
+
+// slotTable holds the highest mark of each slot under one tag prefix.
+type slotTable struct {
+	division  dcb.Group
+	positions [dcb.MaxGroupMembers]uint64
+	isMarked  [dcb.MaxGroupMembers]bool
+}
+
+// ownsSlot reports whether member, which may be nil, can have events in slot of tagPrefix.
+func ownsSlot(member *dcb.Group, tagPrefix string, slot int) bool {
+	return member == nil || member.TagPrefix != tagPrefix || member.GetSlotMember(uint8(slot)) == member.MemberIndex
+}
+
+// Resume fails unless marks tell, for every event of member, whether it was delivered. member is valid or nil.
+func Resume(marks []Mark, member *dcb.Group) (*Resumption, error) {
+	r, isCovered := &Resumption{member: member}, false
+	for _, mark := range marks {
+		if mark.Member == nil {
+			r.Start, isCovered = max(r.Start, mark.Position), true
+		} else if r.addMark(mark); len(r.tables) > maxTagPrefixes {
+			return nil, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor has more than %d different tag prefixes", maxTagPrefixes)
+		}
+	}
+	for _, table := range r.tables {
+		if start, isComplete := table.findStart(member); isComplete {
+			r.Start, isCovered = max(r.Start, start), true
+		}
+	}
+	if !isCovered && len(marks) > 0 {
+		source := marks[0].Member
+		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor comes from memberIndex %d of a group with tagPrefix %q and memberCount %d, "+
+			"and does not cover all events of this subscriber; to change a group, pass the cursors of all its members, joined by commas",
+			source.MemberIndex, source.TagPrefix, source.MemberCount)
+	}
+	return r, nil
+}
+
+func (r *Resumption) addMark(mark Mark) {
+	prefix := mark.Member.TagPrefix
+	index := slices.IndexFunc(r.tables, func(table *slotTable) bool { return table.division.TagPrefix == prefix })
+	if index < 0 {
+		index, r.tables = len(r.tables), append(r.tables, &slotTable{division: dcb.Group{TagPrefix: prefix, MemberCount: dcb.MaxGroupMembers}})
+	}
+	table, isRelevant := r.tables[index], false
+	for slot := range table.positions {
+		if ownsSlot(mark.Member, prefix, slot) {
+			isRelevant = isRelevant || mark.Position > table.positions[slot] && ownsSlot(r.member, prefix, slot)
+			table.positions[slot], table.isMarked[slot] = max(table.positions[slot], mark.Position), true
+		}
+	}
+	if isRelevant {
+		r.overlapping, r.end = append(r.overlapping, mark), max(r.end, mark.Position)
+	}
+}
+
+func (t *slotTable) findStart(member *dcb.Group) (start uint64, isComplete bool) {
+	start = math.MaxUint64
+	for slot, position := range t.positions {
+		if !ownsSlot(member, t.division.TagPrefix, slot) {
+			continue
+		}
+		if !t.isMarked[slot] {
+			return 0, false
+		}
+		start = min(start, position)
+	}
+	return start, true
+}
+
+// IsDelivered reports whether the marks cover event, which follows Start.
+func (r *Resumption) IsDelivered(event dcb.SequencedEvent) bool {
+	return event.Position <= r.end && slices.ContainsFunc(r.tables, func(table *slotTable) bool {
+		return event.Position <= table.positions[table.division.FindMember(event.Tags)]
+	})
+}
+
+// GetMarks returns the subscriber's progress once it has reached position. The first mark is its own.
+func (r *Resumption) GetMarks(position uint64) []Mark {
+	marks := []Mark{{Position: position, Member: r.member}}
+	for _, mark := range r.overlapping {
+		if mark.Position > position {
+			marks = append(marks, mark)
+		}
+	}
+	return marks
+}
+
+// CompleteUpdate removes the events that were delivered before, and sets the cursor. It does not modify the elements of update.Events.
+func (r *Resumption) CompleteUpdate(update dcb.Update, clusterID string) dcb.Update {
+	if len(update.Events) > 0 && update.Events[0].Position <= r.end {
+		update.Events = slices.DeleteFunc(slices.Clone(update.Events), r.IsDelivered)
+	}
+	update.Cursor = r.FormatCursor(update.Position, clusterID)
+	return update
+}
+
+// FormatCursor returns the text of GetMarks.
+func (r *Resumption) FormatCursor(position uint64, clusterID string) string {
+	return Cursor{ClusterID: clusterID, Marks: r.GetMarks(position)}.String()
+}

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"context"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/cursor"
+	"github.com/wildgate/tagstore/internal/server/readbudget"
+)
+
+// resolveStart admits request and returns where it starts. namesCluster tells whether its call has dcb.ClusterIDHeader.
+func (s *Server) resolveStart(ctx context.Context, request *dcb.SubscribeRequest, namesCluster bool) (*cursor.Resumption, error) {
+	if err := s.admitRequest(getCaller(ctx), RightRead, request); err != nil {
+		return nil, err
+	}
+	if request.Cursor == "" {
+		return s.resolvePosition(request.After, request.Group, namesCluster)
+	}
+	// A client library sends the header by itself, so it passes a position of unknown origin as a cursor.
+	if position, isBare := cursor.ParsePosition(request.Cursor); isBare {
+		return s.resolvePosition(position, request.Group, false)
+	}
+	parsed, err := cursor.Parse(request.Cursor)
+	if err == nil {
+		err = parsed.CheckCluster(s.config.GetClusterID())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return cursor.Resume(parsed.Marks, request.Group)
+}
+
+// resolvePosition refuses a bare position that may come from another group or history.
+func (s *Server) resolvePosition(position uint64, group *dcb.Group, namesCluster bool) (*cursor.Resumption, error) {
+	if position > 0 && group.GetMemberCount() > 1 {
+		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "after is the bare position %d, which does not tell for which group it is valid; pass the member's cursor, "+
+			"or %[1]d@CLUSTER_ID if all of this member's events through it were handled", position)
+	}
+	if position > 0 && !namesCluster {
+		shared, err := s.config.GetSharedPosition()
+		if err != nil {
+			return nil, err
+		}
+		if position > shared {
+			return nil, dcb.Errorf(dcb.CodeInvalidArgument, "after is the bare position %d, but a restore or recovery has assigned the positions beyond %d again; "+
+				"pass the subscription's cursor, or %[1]d@CLUSTER_ID with the ID of the cluster that returned the position", position, shared)
+		}
+	}
+	return cursor.Resume([]cursor.Mark{{Position: position}}, group)
+}
+
+// subscribeToEvents serves a request that resolveStart has accepted.
+func (s *Server) subscribeToEvents(
+	ctx context.Context, account *readbudget.Account, request dcb.SubscribeRequest, start *cursor.Resumption, deliver func(dcb.Update) error,
+) error {
+	defer account.Close()
+	s.metrics.subscriptions.Inc()
+	defer s.metrics.subscriptions.Dec()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.lifetime, cancel)()
+	request.After, request.Cursor = start.Start, ""
+	err := s.hub.Subscribe(ctx, account, request, func(update dcb.Update) error {
+		return deliver(start.CompleteUpdate(update, s.config.GetClusterID()))
+	})
+	if s.lifetime.Err() != nil {
+		return newShutdownError()
+	}
+	return err
+}
