@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/testing/bench/load"
 )
 
 // maxQueuedAppends is shared equally among the lanes. It holds over a second of the fastest run.
@@ -45,6 +46,10 @@ func startBatcher(ctx context.Context, store peerStore, laneCount, maxBatchSize 
 		go b.runLane(ctx, lane, maxBatchSize)
 	}
 	return b
+}
+
+func (b *batcher) Append(ctx context.Context, request dcb.AppendRequest) (dcb.AppendResult, error) {
+	return load.AwaitAppend(ctx, b, &request)
 }
 
 func (b *batcher) AppendAsync(ctx context.Context, request *dcb.AppendRequest, done func(dcb.AppendResult, error)) {

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/testing/bench/load"
 )
 
 // asyncStore sends each read and append of the storm to PostgreSQL as a call of its own.
@@ -29,6 +30,10 @@ func startCall[T any](ctx context.Context, a *asyncStore, done func(T, error), c
 		}
 		done(value, err)
 	}()
+}
+
+func (a *asyncStore) Append(ctx context.Context, request dcb.AppendRequest) (dcb.AppendResult, error) {
+	return load.AwaitAppend(ctx, a, &request)
 }
 
 func (a *asyncStore) AppendAsync(ctx context.Context, request *dcb.AppendRequest, done func(dcb.AppendResult, error)) {

@@ -19,6 +19,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/testing/bench/check"
+	"github.com/wildgate/tagstore/internal/testing/bench/load"
 	"github.com/wildgate/tagstore/internal/testing/bench/measure"
 	"github.com/wildgate/tagstore/internal/testing/bench/record"
 	"github.com/wildgate/tagstore/internal/testing/bench/workload"
@@ -39,6 +40,10 @@ func (s *memoryStore) findEvents(query dcb.Query, after uint64) (matches []dcb.S
 		}
 	}
 	return matches
+}
+
+func (s *memoryStore) Append(ctx context.Context, request dcb.AppendRequest) (dcb.AppendResult, error) {
+	return load.AwaitAppend(ctx, s, &request)
 }
 
 func (s *memoryStore) AppendAsync(_ context.Context, request *dcb.AppendRequest, done func(dcb.AppendResult, error)) {

@@ -1,74 +1,58 @@
 package load
 
 import (
-	"sync/atomic"
+	"context"
+	"sync"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/testing/bench/record"
 	"github.com/wildgate/tagstore/internal/testing/bench/workload"
 )
 
-// The bounds that all limit conditions point to. They are never modified.
-var (
-	maxCustomerTickets int64  = workload.MaxCustomerTickets
-	maxPromoUses       uint64 = workload.MaxPromoUses
-)
-
+// limitClient reads nothing: it states each rule as a limit condition. Like
+// decide.go, it is what a user writes from the manual. Do not tune it.
 type limitClient struct {
 	store Store
 	// usedUpPromos saves an attempt: a promo code never becomes valid again.
-	usedUpPromos []atomic.Bool
-}
-
-// limitCall reads nothing: it states each rule as a limit condition.
-type limitCall struct {
-	call
-	client   *limitClient
-	request  dcb.AppendRequest
-	limits   [workload.MaxItemCount]dcb.Limit
-	buffer   workload.EventBuffer
-	capacity int64
+	usedUpPromos sync.Map
 }
 
 func newLimitDriver(store Store) Driver {
-	client := &limitClient{store: store, usedUpPromos: make([]atomic.Bool, workload.PromoCount+1)}
+	client := &limitClient{store: store}
 	return func(worker *Worker, operation workload.Operation, arrival time.Duration) {
-		c := &limitCall{client: client, capacity: worker.Plan.GetCapacity(operation.Show)}
-		c.initCall(worker, operation, arrival)
-		for i, item := range c.BuildQuery(new([workload.MaxItemCount]dcb.QueryItem)).Items {
-			c.limits[i].Item = item
+		go func() {
+			answer, err := client.buyTickets(worker.ctx, worker.Plan.NewPurchase(operation), worker.Plan.GetCapacity(operation.Show))
+			if err != nil {
+				answer = worker.convertFailure(err)
+			}
+			worker.recordOutcome(operation, arrival, answer)
+		}()
+	}
+}
+
+func (c *limitClient) buyTickets(ctx context.Context, p workload.Purchase, seatCount int64) (record.Record, error) {
+	types := []string{workload.EventType}
+	for attemptCount := uint32(1); ; attemptCount++ {
+		limits := []dcb.Limit{
+			workload.ShowItem:     {Item: dcb.QueryItem{Types: types, Tags: []string{p.Show}}, MaxQuantity: &seatCount},
+			workload.CustomerItem: {Item: dcb.QueryItem{Types: types, Tags: []string{p.Customer, p.Show}}, MaxQuantity: new(int64(workload.MaxCustomerTickets))},
 		}
-		c.limits[workload.ShowItem].MaxQuantity = &c.capacity
-		c.limits[workload.CustomerItem].MaxQuantity = &maxCustomerTickets
-		c.limits[workload.PromoItem].MaxCount = &maxPromoUses
-		c.sendAppend()
-	}
-}
-
-func (c *limitCall) sendAppend() {
-	var facts workload.Facts
-	if c.client.usedUpPromos[c.Promo].Load() {
-		facts.PromoUses = workload.MaxPromoUses
-	}
-	c.attempts++
-	events := c.BuildEvents(&c.buffer, facts)
-	// Each tag of the event has one rule.
-	c.request = dcb.AppendRequest{Events: events, Limits: c.limits[:len(events[0].Tags)], IdempotencyKey: c.Key}
-	c.client.store.AppendAsync(c.worker.ctx, &c.request, c.handleVerdict)
-}
-
-func (c *limitCall) handleVerdict(result dcb.AppendResult, err error) {
-	switch exceeded := findStoreError(err, dcb.CodeLimitExceeded); {
-	case err == nil:
-		c.recordOutcome(workload.Committed, result.FirstPosition, 0)
-	case exceeded == nil:
-		c.recordFailure(err)
-	case exceeded.LimitIndex == workload.ShowItem:
-		c.recordOutcome(workload.SoldOut, 0, 0)
-	case exceeded.LimitIndex == workload.CustomerItem:
-		c.recordOutcome(workload.CustomerLimit, 0, 0)
-	default:
-		c.client.usedUpPromos[c.Promo].Store(true)
-		c.sendAppend()
+		var facts workload.Facts
+		if _, isUsedUp := c.usedUpPromos.Load(p.Promo); isUsedUp {
+			facts.PromoUses = workload.MaxPromoUses
+		} else if p.Promo != "" {
+			limits = append(limits, dcb.Limit{Item: dcb.QueryItem{Types: types, Tags: []string{p.Promo}}, MaxCount: new(uint64(workload.MaxPromoUses))})
+		}
+		result, err := c.store.Append(ctx, dcb.AppendRequest{Events: []dcb.Event{p.BuildEvent(facts)}, Limits: limits, IdempotencyKey: p.ID})
+		switch exceeded := findStoreError(err, dcb.CodeLimitExceeded); {
+		case exceeded == nil:
+			return record.Record{Outcome: workload.Committed, Position: result.FirstPosition, Attempts: attemptCount}, err
+		case exceeded.LimitIndex == workload.ShowItem:
+			return record.Record{Outcome: workload.SoldOut, Attempts: attemptCount}, nil
+		case exceeded.LimitIndex == workload.CustomerItem:
+			return record.Record{Outcome: workload.CustomerLimit, Attempts: attemptCount}, nil
+		}
+		c.usedUpPromos.Store(p.Promo, true)
 	}
 }

@@ -31,8 +31,20 @@ const (
 // Store is the part of the client that the plain styles use. A callback must
 // not run inside the call that submits it.
 type Store interface {
+	Append(ctx context.Context, request dcb.AppendRequest) (dcb.AppendResult, error)
 	AppendAsync(ctx context.Context, request *dcb.AppendRequest, done func(dcb.AppendResult, error))
 	ReadPageAsync(ctx context.Context, request *dcb.ReadRequest, done func(dcb.ReadPage, error))
+}
+
+// AwaitAppend implements Store.Append with the AppendAsync of store.
+func AwaitAppend(ctx context.Context, store Store, request *dcb.AppendRequest) (result dcb.AppendResult, err error) {
+	answered := make(chan struct{})
+	store.AppendAsync(ctx, request, func(appendResult dcb.AppendResult, appendErr error) {
+		result, err = appendResult, appendErr
+		close(answered)
+	})
+	<-answered
+	return result, err
 }
 
 // Driver starts an operation without blocking, and later finishes its call once.
