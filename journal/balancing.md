@@ -56,5 +56,5 @@ Eight benchmark processes with equal endpoints on 9 nodes, at 30,000/s in the `l
   A new leader receives such a burst from the resends. Raft messages now overtake the queue. This follows from the code, and was not reproduced with processes.
 - **The leader's disk.** Both changes of leader in one overloaded run on 48 machines were transfers by the rule that a write may take 300 ms.
   That time includes the wait of the completion in the loop's queue and the writing of a snapshot; which of them was long is not known.
-  The rule applies only while the followers commit anyway, so it now allows 600 ms, and 3 s during a snapshot.
+  The rule applies only while the followers commit anyway, so it now allows 900 ms, and 3 s during a snapshot.
 - The first election after `init` sometimes ends in term 3 instead of 2. No leader precedes it, so it only delays the start.

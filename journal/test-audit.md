@@ -18,6 +18,17 @@ them compared those edits with their predecessors.
 One new test was itself too weak: it passed with an item's share of the quota doubled, because an append
 weighs twice its size. It now measures the used quota.
 
+## Edits in the third release
+
+Three more commits had changed tests without a review. A model that had not written them reviewed them afterwards.
+
+| Commit and edit | Finding | Change |
+|---|---|---|
+| `ab547ba`: a leader's disk stalls for 300 ms and 10 s, instead of 500 ms and 5 s | Weaker in both directions. The original failed only because the new bound of 600 ms was chosen to fit another test. | The original is restored. A bound of 900 ms passes both tests. |
+| `f3951ab`: two deadlock tests wait for the product's own timeout | Weaker: any timeout would have passed. | None: `3ab57f3` had given them a bound of their own. The commit's other edits only add assertions. |
+| `c792fa6`: only the end-to-end tests' nodes have the race detector | Broader than its reason, which concerned the benchmark. | Restored for all tests but the benchmark's. |
+| `c792fa6`: a voter loses the first map with its disk, instead of never receiving it | As strict. Since `efd3e26` a voter stores that map before it adopts a roster, so the old setup cannot reach the state. | None. Each of the two scenarios still detects its mutant. |
+
 ## Earlier fault campaigns
 
 A build with `-race` passed 20 faults without a report. Commit `f3cb007` passed 100 faults with 808,321 operations,

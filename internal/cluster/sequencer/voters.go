@@ -19,7 +19,7 @@ const firstJoinedMemberID = 100
 // followers' disks commit meanwhile, so there is no urgency. The time includes
 // the wait of the completion in the loop's queue, and any snapshot in the write.
 const (
-	stalledWriteTimeouts    = 2
+	stalledWriteTimeouts    = 3
 	stalledSnapshotTimeouts = 10
 )
 

@@ -20,6 +20,11 @@ import (
 	"github.com/wildgate/tagstore/internal/testing/localcluster/clustertest"
 )
 
+func TestMain(m *testing.M) {
+	clustertest.OmitsRaceDetector = true
+	m.Run()
+}
+
 // startBench starts "tagstore bench". The returned function requires that it
 // succeeds, and returns its standard output.
 func startBench(t *testing.T, flags string, arguments ...string) func() []byte {

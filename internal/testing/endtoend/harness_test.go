@@ -11,16 +11,10 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/testing/localcluster"
-	"github.com/wildgate/tagstore/internal/testing/localcluster/clustertest"
 )
 
 // waitTimeout only ends a test that would otherwise hang.
 const waitTimeout = time.Minute
-
-func TestMain(m *testing.M) {
-	clustertest.IncludesRaceDetector = true
-	m.Run()
-}
 
 func connectClient(t *testing.T, config client.Config) *client.Client {
 	t.Helper()

@@ -171,11 +171,10 @@ func TestSlowLeaderDiskDelaysNoAppend(t *testing.T) {
 func TestLeaderHandsOverOnlyAfterALongDiskStall(t *testing.T) {
 	runScenario(t, listSeparateRoles(3, 3, 1), func(s scenario) {
 		stalled := s.findLeader()
-		// With jitter, a sync takes up to 450 ms.
-		stalled.extraSyncLatency = 300 * time.Millisecond
+		stalled.extraSyncLatency = 500 * time.Millisecond
 		s.requireStableFor(3*time.Second, func() { s.requireCommit(s.buildAppend()) })
-		stalled.extraSyncLatency = 10 * time.Second
-		for end := s.now + 5*time.Second; s.now < end; {
+		stalled.extraSyncLatency = 5 * time.Second
+		for end := s.now + 3*time.Second; s.now < end; {
 			s.requireCommit(s.buildAppend())
 		}
 		s.NotSame(stalled, s.findLeader())

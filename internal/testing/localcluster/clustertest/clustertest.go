@@ -24,9 +24,9 @@ const (
 	minRaceCoreCount = 8
 )
 
-// IncludesRaceDetector, if TestMain sets it, gives the nodes of a -race run the race
-// detector too. It suits only tests that tolerate nodes ten times slower.
-var IncludesRaceDetector bool
+// OmitsRaceDetector, if TestMain sets it, builds the nodes of a -race run without
+// the race detector, for tests that need them at full speed.
+var OmitsRaceDetector bool
 
 // buildOnce writes to the module's bin directory, under a name per test
 // package, so that runs leave no temporary files and reuse the linked binary.
@@ -37,7 +37,7 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 	}
 	root := filepath.Dir(strings.TrimSpace(string(moduleFile)))
 	binary := filepath.Join(root, "bin", "test", filepath.Base(os.Args[0]), "tagstore")
-	detectsRaces := IncludesRaceDetector && race.IsEnabled && runtime.NumCPU() >= minRaceCoreCount
+	detectsRaces := !OmitsRaceDetector && race.IsEnabled && runtime.NumCPU() >= minRaceCoreCount
 	if detectsRaces {
 		binary += "-race"
 		// A node then fails at its first race, instead of at an exit that a test's kill prevents.
