@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
@@ -23,17 +24,18 @@ const (
 
 // checkpointData is the data of a checkpoint event. It has one of its fields.
 type checkpointData struct {
-	// Position is that of the last handled event.
+	// Position is the position through which all events were handled.
 	Position uint64 `json:"position,omitzero"`
-	// Split is set in the last checkpoint under a projection's own tag, once a group has taken over.
+	// Split is set in each checkpoint under a projection's own tag, once a group has taken over.
 	Split *groupSplit `json:"split,omitzero"`
 }
 
 // checkpoint is the latest checkpoint event with a tag, or zero data if there is none.
 type checkpoint struct {
 	checkpointData
-	tag string
-	// readPosition: a later event with tag was written by another pass.
+	name, tag     string
+	eventPosition uint64
+	// readPosition: a later checkpoint with tag, or with the projection's own tag, was written by another pass.
 	readPosition uint64
 }
 
@@ -46,13 +48,21 @@ func GetCheckpoint(ctx context.Context, store *client.Client, name string) (uint
 // GetMemberCheckpoint is GetCheckpoint for one member of a group.
 func GetMemberCheckpoint(ctx context.Context, store *client.Client, name string, member *dcb.Group) (uint64, error) {
 	latest, err := readProjectionCheckpoint(ctx, store, name, member)
-	if err == nil && latest.Split != nil {
-		latest, err = readMemberCheckpoint(ctx, store, name, member, latest.Split)
+	if err != nil {
+		return 0, err
 	}
-	return latest.Position, err
+	// The lowest checkpoint of a group stays behind for as long as one member is idle.
+	if member == nil && !latest.Split.hasMember(nil) {
+		return 0, latest.Split.newMismatchError()
+	}
+	stored, err := readProgress(ctx, store, latest, member)
+	if err != nil {
+		return 0, err
+	}
+	return stored.start.Start, nil
 }
 
-// readProjectionCheckpoint refuses a group, which may be nil, that contradicts the stored split.
+// readProjectionCheckpoint validates name and group, and returns the latest checkpoint under the projection's own tag.
 func readProjectionCheckpoint(ctx context.Context, store *client.Client, name string, group *dcb.Group) (checkpoint, error) {
 	if name == "" || len(name) > maxNameBytes {
 		return checkpoint{}, dcb.Errorf(dcb.CodeInvalidArgument, "the projection name has %d bytes; expected 1 to %d", len(name), maxNameBytes)
@@ -60,21 +70,19 @@ func readProjectionCheckpoint(ctx context.Context, store *client.Client, name st
 	if err := group.Validate(); err != nil {
 		return checkpoint{}, err
 	}
-	latest, err := readCheckpoint(ctx, store, checkpointTagPrefix+name)
-	if err == nil && latest.Split != nil {
-		err = latest.Split.checkGroup(group)
-	}
-	return latest, err
+	return readCheckpoint(ctx, store, name, checkpointTagPrefix+name, 0, 0)
 }
 
-func readCheckpoint(ctx context.Context, store *client.Client, tag string) (checkpoint, error) {
-	latest := checkpoint{tag: tag}
-	page, err := store.Read(ctx, dcb.ReadRequest{Query: latest.buildQuery(), Backwards: true, Limit: 1})
+// readCheckpoint has the bounds of a dcb.ReadRequest.
+func readCheckpoint(ctx context.Context, store *client.Client, name, tag string, after, before uint64) (checkpoint, error) {
+	latest := checkpoint{name: name, tag: tag}
+	page, err := store.Read(ctx, dcb.ReadRequest{Query: selectCheckpoints(tag), After: after, Before: before, Backwards: true, Limit: 1})
 	if latest.readPosition = page.Position; err != nil || len(page.Events) == 0 {
 		return latest, err
 	}
 	event := page.Events[0]
-	if json.Unmarshal(event.Data, &latest.checkpointData) != nil || (latest.Position == 0) == (latest.Split == nil) {
+	latest.eventPosition = event.Position
+	if json.Unmarshal(event.Data, &latest.checkpointData) != nil || (latest.Position == 0) == (latest.Split == nil) || !latest.Split.isValid() {
 		return checkpoint{}, dcb.Errorf(dcb.CodeInvalidArgument, "the checkpoint at position %d has invalid data %.60q", event.Position, event.Data)
 	}
 	// An import that omits events moves a checkpoint before the position that it names.
@@ -84,11 +92,14 @@ func readCheckpoint(ctx context.Context, store *client.Client, tag string) (chec
 	return latest, nil
 }
 
-func (c *checkpoint) buildQuery() dcb.Query {
-	return dcb.Query{Items: []dcb.QueryItem{{Types: []string{CheckpointType}, Tags: []string{c.tag}}}}
+func selectCheckpoints(tags ...string) (query dcb.Query) {
+	for _, tag := range slices.Compact(tags) {
+		query.Items = append(query.Items, dcb.QueryItem{Types: []string{CheckpointType}, Tags: []string{tag}})
+	}
+	return query
 }
 
-// commitSuccessor appends derived and the next checkpoint, unless another pass has replaced c.
+// commitSuccessor appends derived and the next checkpoint, unless another pass has replaced c or split the projection.
 func (c *checkpoint) commitSuccessor(ctx context.Context, store *client.Client, data checkpointData, derived []dcb.Event) error {
 	encoded, err := json.Marshal(data)
 	if err != nil {
@@ -96,10 +107,10 @@ func (c *checkpoint) commitSuccessor(ctx context.Context, store *client.Client, 
 	}
 	result, err := store.Append(ctx, dcb.AppendRequest{
 		Events:    append(derived, dcb.Event{Type: CheckpointType, Tags: []string{c.tag}, Data: encoded}),
-		Condition: &dcb.AppendCondition{FailIfEventsMatch: c.buildQuery(), After: c.readPosition},
+		Condition: &dcb.AppendCondition{FailIfEventsMatch: selectCheckpoints(c.tag, checkpointTagPrefix+c.name), After: c.readPosition},
 	})
 	if err == nil {
-		c.checkpointData, c.readPosition = data, result.LastPosition
+		c.checkpointData, c.eventPosition, c.readPosition = data, result.LastPosition, result.LastPosition
 	}
 	return err
 }

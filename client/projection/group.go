@@ -6,17 +6,24 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/cursor"
 )
 
-// Each member of a group has its own checkpoints. They are valid only for one
-// division of the events, so the first member records that division as the
-// projection's final checkpoint. That append also fences instances without a group.
+// Each member of a group has its own checkpoints, which are valid only for one
+// division of the events. A split is a checkpoint under the projection's own tag
+// that starts a division. Every commit has that tag in its condition, so a split
+// fences all instances of the previous division, and their checkpoints are final.
+//
+// A member continues from those checkpoints: it starts at the lowest that concerns
+// it, and omits the events that the others cover. The split itself copies none of
+// them, so busy members cannot make it conflict.
 
 // groupSplit is the division of a projection among the members of a group.
 type groupSplit struct {
+	// TagPrefix is empty if the projection has returned to running without a group.
 	TagPrefix   string `json:"tagPrefix"`
 	MemberCount uint32 `json:"memberCount"`
-	// After is the position up to which the projection had run without a group.
+	// After is the position up to which the projection had run before its first split.
 	After uint64 `json:"after"`
 }
 
@@ -27,32 +34,93 @@ func (s *groupSplit) getStart() uint64 {
 	return s.After
 }
 
-func (s *groupSplit) checkGroup(group *dcb.Group) error {
-	if group != nil && group.TagPrefix == s.TagPrefix && group.MemberCount == s.MemberCount {
+// hasMember reports whether member, which may be nil, belongs to this division. A nil split has no group.
+func (s *groupSplit) hasMember(member *dcb.Group) bool {
+	if member == nil {
+		return s == nil || s.TagPrefix == ""
+	}
+	return s != nil && member.TagPrefix == s.TagPrefix && member.MemberCount == s.MemberCount
+}
+
+func (s *groupSplit) getMember(index uint32) *dcb.Group {
+	if s.TagPrefix == "" {
 		return nil
 	}
-	return dcb.Errorf(dcb.CodeInvalidArgument,
-		"the stored checkpoints belong to a group with tagPrefix %q and memberCount %d; another division would skip or repeat events", s.TagPrefix, s.MemberCount)
+	return &dcb.Group{TagPrefix: s.TagPrefix, MemberCount: s.MemberCount, MemberIndex: index}
 }
 
-// loadCheckpoint returns the checkpoint from which projection continues. It splits a projection that has no group yet.
-func loadCheckpoint(ctx context.Context, store *client.Client, projection Projection) (checkpoint, error) {
-	group := projection.Group
-	latest, err := readProjectionCheckpoint(ctx, store, projection.Name, group)
-	if err != nil || group == nil {
-		return latest, err
+func (s *groupSplit) isValid() bool {
+	return s == nil || s.getMember(0).Validate() == nil && s.getMember(0).GetMemberCount() == int(s.MemberCount)
+}
+
+func (s *groupSplit) newMismatchError() error {
+	if s.hasMember(nil) {
+		return dcb.Errorf(dcb.CodeInvalidArgument, "the projection now runs without a group")
 	}
+	return dcb.Errorf(dcb.CodeInvalidArgument, "the projection now runs as a group with tagPrefix %q and memberCount %d", s.TagPrefix, s.MemberCount)
+}
+
+// commitSplit starts the division of member. latest is the checkpoint under the projection's own tag.
+func commitSplit(ctx context.Context, store *client.Client, latest *checkpoint, member *dcb.Group) error {
+	split := &groupSplit{MemberCount: 1, After: max(latest.Position, latest.Split.getStart())}
+	if member != nil {
+		split.TagPrefix, split.MemberCount = member.TagPrefix, member.MemberCount
+	}
+	return latest.commitSuccessor(ctx, store, checkpointData{Split: split}, nil)
+}
+
+// progress is the stored state of one member, or of a projection without a group.
+type progress struct {
+	// committed is the checkpoint that the next commit replaces.
+	committed checkpoint
+	start     *cursor.Resumption
+}
+
+// readProgress reads at the position of latest, the checkpoint under the projection's own tag.
+// The result's committed is set only if member belongs to the current division.
+func readProgress(ctx context.Context, store *client.Client, latest checkpoint, member *dcb.Group) (result progress, err error) {
+	marks := []cursor.Mark{{Position: max(latest.Position, latest.Split.getStart())}}
 	if latest.Split == nil {
-		split := &groupSplit{TagPrefix: group.TagPrefix, MemberCount: group.MemberCount, After: latest.Position}
-		if err := latest.commitSuccessor(ctx, store, checkpointData{Split: split}, nil); err != nil {
-			return latest, err
+		result.committed = latest
+	} else if latest.Split.hasMember(member) {
+		if result.committed, err = readMemberCheckpoint(ctx, store, latest, member); err != nil {
+			return result, err
+		}
+		marks = append(marks, cursor.Mark{Position: result.committed.Position, Member: member})
+	}
+	for split, isOwn := latest, latest.Split.hasMember(member); ; isOwn = false {
+		if split.Split != nil && !isOwn {
+			if marks, err = appendMemberMarks(ctx, store, marks, split); err != nil {
+				return result, err
+			}
+		}
+		// The checkpoints before a split name only positions before it.
+		if result.start, err = cursor.Resume(marks, member); err != nil || split.Split == nil || result.start.Start >= split.eventPosition {
+			return result, err
+		}
+		if split, err = readCheckpoint(ctx, store, split.name, split.tag, 0, split.eventPosition); err != nil {
+			return result, err
 		}
 	}
-	return readMemberCheckpoint(ctx, store, projection.Name, group, latest.Split)
 }
 
-func readMemberCheckpoint(ctx context.Context, store *client.Client, name string, member *dcb.Group, split *groupSplit) (checkpoint, error) {
-	latest, err := readCheckpoint(ctx, store, fmt.Sprintf(memberTagFormat, member.MemberIndex, name))
-	latest.Position = max(latest.Position, split.After)
-	return latest, err
+func appendMemberMarks(ctx context.Context, store *client.Client, marks []cursor.Mark, split checkpoint) ([]cursor.Mark, error) {
+	for index := range split.Split.MemberCount {
+		member := split.Split.getMember(index)
+		last, err := readMemberCheckpoint(ctx, store, split, member)
+		if err != nil {
+			return nil, err
+		}
+		marks = append(marks, cursor.Mark{Position: last.Position, Member: member})
+	}
+	return marks, nil
+}
+
+// readMemberCheckpoint returns the last checkpoint of member in the division that split has started.
+func readMemberCheckpoint(ctx context.Context, store *client.Client, split checkpoint, member *dcb.Group) (checkpoint, error) {
+	var index uint32
+	if member != nil {
+		index = member.MemberIndex
+	}
+	return readCheckpoint(ctx, store, split.name, fmt.Sprintf(memberTagFormat, index, split.name), split.eventPosition, split.readPosition+1)
 }

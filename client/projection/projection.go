@@ -7,9 +7,12 @@
 package projection
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/client"
@@ -17,16 +20,19 @@ import (
 )
 
 const (
-	// maxBatchEvents bounds the handled events per checkpoint, and so the work
-	// that a crash or a lost race repeats.
-	maxBatchEvents = 1024
+	// maxBatchEvents and maxBatchDuration bound the handled events per checkpoint,
+	// and so the work that a crash or a lost race repeats.
+	maxBatchEvents   = 1024
+	maxBatchDuration = time.Second
+	// finalCommitTimeout is the time that commits have after the end of Run's context.
+	finalCommitTimeout = 2 * time.Second
 	// restartDelay follows a lost race or a transient error. It lets the winning
 	// instance continue without competition.
 	restartDelay = 250 * time.Millisecond
 )
 
 // errRestart ends a pass whose checkpoint may be outdated.
-var errRestart = errors.New("restart from the stored checkpoint")
+var errRestart = errors.New("the checkpoint may be outdated")
 
 // Projection derives events from the events that match a query.
 type Projection struct {
@@ -34,8 +40,9 @@ type Projection struct {
 	Name  string
 	Query dcb.Query
 	// Group, when not nil, makes this one of several members that share the events,
-	// each with its own checkpoint. It may be added to an existing projection, but
-	// its TagPrefix and MemberCount can never change under the same Name.
+	// each with its own checkpoint. A Run that starts with another TagPrefix or
+	// MemberCount than the stored ones continues from the previous members'
+	// checkpoints, and the Run of each of those ends with an error.
 	Group *dcb.Group
 	// Handle returns the events to append for event, if any. It receives events
 	// in position order, and never a checkpoint. It may run several times for one
@@ -46,18 +53,29 @@ type Projection struct {
 
 // Run follows the query from the stored checkpoint until ctx ends, Handle fails
 // or the store refuses a request permanently. It always returns an error. Any
-// number of processes may run the same projection.
+// number of processes may run the same projection. When ctx ends, Run starts no
+// further call of Handle, and takes up to 2 s to commit the finished ones.
 func Run(ctx context.Context, store *client.Client, projection Projection) error {
 	if projection.Handle == nil {
 		return dcb.Errorf(dcb.CodeInvalidArgument, "projection %q has no Handle function", projection.Name)
 	}
-	for {
-		err := (&pass{store: store, Projection: projection}).followQuery(ctx)
+	commitContext, cancelCommits := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelCommits()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(finalCommitTimeout, cancelCommits) })()
+	for maySplit := true; ; {
+		current := &pass{store: store, Projection: projection, commitContext: commitContext}
+		err := classifyStoreError(current.loadProgress(ctx, maySplit))
+		if err == nil {
+			maySplit, err = false, current.followQuery(ctx)
+		}
 		if ctx.Err() == nil && !errors.Is(err, errRestart) {
 			return fmt.Errorf("projection %q: %w", projection.Name, err)
 		}
 		select {
 		case <-ctx.Done():
+			if current.handledCount > 0 && dcb.GetCode(err) != dcb.CodeConflict {
+				return fmt.Errorf("projection %q: %w, and the next run may repeat %d handled events: %w", projection.Name, ctx.Err(), current.handledCount, err)
+			}
 			return ctx.Err()
 		case <-time.After(restartDelay):
 		}
@@ -67,29 +85,57 @@ func Run(ctx context.Context, store *client.Client, projection Projection) error
 // pass runs a projection from one stored checkpoint until the first error.
 type pass struct {
 	Projection
-	store     *client.Client
-	committed checkpoint
-	// derived results from the handledCount events up to handledPosition that
-	// no checkpoint covers yet.
-	derived                    []dcb.Event
-	derivedBytes, handledCount int
-	handledPosition            uint64
+	progress
+	store *client.Client
+	// commitContext ends finalCommitTimeout after the context of Run.
+	commitContext context.Context
+	batch
 }
 
-func (p *pass) followQuery(ctx context.Context) (err error) {
-	if p.committed, err = loadCheckpoint(ctx, p.store, p.Projection); err != nil {
-		return classifyStoreError(err)
+// batch is the work that no checkpoint covers yet.
+type batch struct {
+	derived                    []dcb.Event
+	derivedBytes, handledCount int
+	// handledPosition is 0 if there is nothing to commit.
+	handledPosition uint64
+	// handleDuration is the total duration of the calls of Handle.
+	handleDuration time.Duration
+}
+
+// loadProgress replaces another division only if maySplit is set, so that running instances of two divisions do not alternate.
+func (p *pass) loadProgress(ctx context.Context, maySplit bool) error {
+	latest, err := readProjectionCheckpoint(ctx, p.store, p.Name, p.Group)
+	if err == nil && !latest.Split.hasMember(p.Group) {
+		if !maySplit {
+			return latest.Split.newMismatchError()
+		}
+		err = commitSplit(ctx, p.store, &latest, p.Group)
 	}
-	for update, err := range p.store.Subscribe(ctx, client.SubscribeRequest{Query: p.Query, Group: p.Group, Cursor: p.store.NewCursor(p.committed.Position)}) {
+	if err == nil {
+		p.progress, err = readProgress(ctx, p.store, latest, p.Group)
+	}
+	return err
+}
+
+func (p *pass) followQuery(ctx context.Context) error {
+	start := p.start.FormatCursor(p.start.Start, p.store.ClusterID())
+	for update, err := range p.store.Subscribe(ctx, client.SubscribeRequest{Query: p.Query, Group: p.Group, Cursor: start}) {
 		if err != nil {
 			return classifyStoreError(err)
 		}
 		for _, event := range update.Events {
+			if ctx.Err() != nil {
+				return cmp.Or(p.commitBatch(), ctx.Err())
+			}
 			if err := p.handleEvent(ctx, event); err != nil {
 				return err
 			}
 		}
-		if err := p.commitBatch(ctx); err != nil {
+		// The checkpoint also passes the events that previous members have handled, since callers may wait for it.
+		if len(p.start.GetMarks(max(p.committed.Position, p.start.Start))) > 1 {
+			p.handledPosition = update.Position
+		}
+		if err := p.commitBatch(); err != nil {
 			return err
 		}
 	}
@@ -101,22 +147,38 @@ func (p *pass) handleEvent(ctx context.Context, event dcb.SequencedEvent) error 
 	if event.Type == CheckpointType {
 		return nil
 	}
+	startTime := time.Now()
 	derived, err := p.Handle(ctx, event)
-	byteCount := 0
+	duration, byteCount := time.Since(startTime), 0
 	if err == nil {
 		byteCount, err = validateDerived(derived)
 	}
-	if err != nil || p.handledCount == maxBatchEvents || !fitsInAppend(len(p.derived)+len(derived), p.derivedBytes+byteCount) {
-		if err := p.commitBatch(ctx); err != nil {
+	if err != nil || !fitsInAppend(len(p.derived)+len(derived), p.derivedBytes+byteCount) {
+		if err := p.commitBatch(); err != nil {
 			return err
 		}
 	}
 	if err != nil {
 		return fmt.Errorf("handle the event at position %d: %w", event.Position, err)
 	}
-	p.derived, p.derivedBytes = append(p.derived, derived...), p.derivedBytes+byteCount
+	for _, result := range derived {
+		p.derived = append(p.derived, cloneEvent(result))
+	}
+	p.derivedBytes, p.handleDuration = p.derivedBytes+byteCount, p.handleDuration+duration
 	p.handledCount, p.handledPosition = p.handledCount+1, event.Position
+	if p.handledCount == maxBatchEvents || p.handleDuration >= maxBatchDuration {
+		return p.commitBatch()
+	}
 	return nil
+}
+
+// cloneEvent lets Handle reuse its buffers before the batch is committed.
+func cloneEvent(event dcb.Event) dcb.Event {
+	event.Tags, event.Data, event.Metadata = slices.Clone(event.Tags), slices.Clone(event.Data), maps.Clone(event.Metadata)
+	if event.Quantity != nil {
+		event.Quantity = new(*event.Quantity)
+	}
+	return event
 }
 
 // fitsInAppend reports whether derived events leave room for a checkpoint.
@@ -129,6 +191,9 @@ func validateDerived(events []dcb.Event) (byteCount int, err error) {
 		return 0, nil
 	}
 	for index := range events {
+		if events[index].Type == CheckpointType {
+			return 0, dcb.Errorf(dcb.CodeInvalidArgument, "events[%d].type is %q, which is reserved for checkpoints", index, CheckpointType)
+		}
 		byteCount += events[index].GetSize()
 	}
 	if !fitsInAppend(len(events), byteCount) {
@@ -137,23 +202,23 @@ func validateDerived(events []dcb.Event) (byteCount int, err error) {
 	return byteCount, (&dcb.AppendRequest{Events: events}).Validate()
 }
 
-func (p *pass) commitBatch(ctx context.Context) error {
-	if p.handledCount == 0 {
+func (p *pass) commitBatch() error {
+	if p.handledPosition == 0 {
 		return nil
 	}
-	if err := p.committed.commitSuccessor(ctx, p.store, checkpointData{Position: p.handledPosition}, p.derived); err != nil {
+	if err := p.committed.commitSuccessor(p.commitContext, p.store, checkpointData{Position: p.handledPosition}, p.derived); err != nil {
 		return classifyStoreError(err)
 	}
-	p.derived, p.derivedBytes, p.handledCount = nil, 0, 0
+	p.batch = batch{}
 	return nil
 }
 
-// classifyStoreError returns errRestart if a new pass can succeed. That is safe
+// classifyStoreError adds errRestart if a new pass can succeed. That is safe
 // after an unknown outcome too: the old and the new append have the same
 // condition, so at most one of them commits.
 func classifyStoreError(err error) error {
 	if code := dcb.GetCode(err); (code == dcb.CodeConflict || code.IsTransient()) && !errors.Is(err, client.ErrClosed) {
-		return errRestart
+		return fmt.Errorf("%w: %w", errRestart, err)
 	}
 	return err
 }

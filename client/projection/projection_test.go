@@ -126,7 +126,7 @@ func TestPermanentErrorsEndRun(t *testing.T) {
 	require.ErrorIs(t, projection.Run(t.Context(), store, definition), client.ErrClosed)
 }
 
-func TestGroupTakesOverAProjectionAndKeepsItsDivision(t *testing.T) {
+func TestGroupTakesOverAProjection(t *testing.T) {
 	const memberCount = 3
 	store, ctx := tagstoretest.Start(t).Client, t.Context()
 	newMember := func(index, count uint32) projection.Projection {
@@ -160,7 +160,6 @@ func TestGroupTakesOverAProjectionAndKeepsItsDivision(t *testing.T) {
 		}, time.Minute, time.Millisecond)
 	}
 	require.ErrorContains(t, <-ungroupedError, "memberCount 3")
-	require.ErrorContains(t, projection.Run(ctx, store, newMember(0, memberCount+1)), "another division")
 
 	outputs, err := store.Read(ctx, dcb.ReadRequest{Query: selectType("Output")})
 	require.NoError(t, err)
@@ -170,4 +169,40 @@ func TestGroupTakesOverAProjectionAndKeepsItsDivision(t *testing.T) {
 	}
 	require.Len(t, outputs.Events, 65)
 	require.Len(t, copied, 65)
+}
+
+func TestCancellationCommitsTheFinishedCallsAndStartsNoOther(t *testing.T) {
+	store := tagstoretest.Start(t).Client
+	lastPosition := appendInputs(t, store, 20)
+	for _, testCase := range []struct {
+		lastCall, expectedCheckpoint uint64
+		result                       error
+	}{{5, 5, nil}, {10, 9, context.Canceled}, {lastPosition, lastPosition, nil}} {
+		ctx, cancel := context.WithCancel(t.Context())
+		err := projection.Run(ctx, store, newCopier(1, func(event dcb.SequencedEvent) error {
+			require.NoError(t, ctx.Err())
+			if event.Position < testCase.lastCall {
+				return nil
+			}
+			cancel()
+			return testCase.result
+		}))
+		require.Equal(t, context.Canceled, err)
+		checkpoint, err := projection.GetCheckpoint(t.Context(), store, "copier")
+		require.NoError(t, err)
+		require.Equal(t, testCase.expectedCheckpoint, checkpoint)
+	}
+	requireCopies(t, store, 1)
+}
+
+func TestHandleMayReuseItsBuffer(t *testing.T) {
+	store := tagstoretest.Start(t).Client
+	lastPosition, definition, buffer := appendInputs(t, store, 5), newCopier(1, acceptEvent), []byte(nil)
+	definition.Handle = func(_ context.Context, event dcb.SequencedEvent) ([]dcb.Event, error) {
+		buffer = fmt.Append(buffer[:0], event.Position)
+		return []dcb.Event{{Type: "Output", Data: buffer}}, nil
+	}
+	startInstance(t, store, definition)
+	waitForCheckpoint(t, store, lastPosition)
+	requireCopies(t, store, 1)
 }

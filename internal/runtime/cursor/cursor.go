@@ -21,14 +21,18 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 )
 
-// maxCursorBytes has room for the marks of the largest group with the longest prefix.
-const maxCursorBytes = 128 << 10
+const (
+	// maxCursorBytes has room for the marks of the largest group with the longest prefix.
+	maxCursorBytes = 128 << 10
+	// maxTagPrefixes bounds the hashes that a subscription computes per event.
+	maxTagPrefixes = 8
+)
 
 // Mark states that every event of Member through Position was delivered.
 type Mark struct {
-	Position uint64 `json:"position"`
+	Position uint64
 	// Member is nil for a subscriber without a group.
-	Member *dcb.Group `json:"member,omitzero"`
+	Member *dcb.Group
 }
 
 // Cursor is the progress of one or more subscribers in one history.
@@ -64,6 +68,7 @@ func Parse(text string) (parsed Cursor, err error) {
 	if len(text) > maxCursorBytes {
 		return Cursor{}, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor has %d bytes; the maximum is %d", len(text), maxCursorBytes)
 	}
+	tagPrefixes := map[string]bool{}
 	for part := range strings.SplitSeq(text, ",") {
 		mark, clusterID, isValid := parseMark(strings.TrimSpace(part))
 		if !isValid {
@@ -73,6 +78,12 @@ func Parse(text string) (parsed Cursor, err error) {
 			return Cursor{}, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor joins cursors of the clusters %.40q and %.40q", parsed.ClusterID, clusterID)
 		}
 		parsed = Cursor{ClusterID: clusterID, Marks: append(parsed.Marks, mark)}
+		if mark.Member != nil {
+			tagPrefixes[mark.Member.TagPrefix] = true
+		}
+	}
+	if len(tagPrefixes) > maxTagPrefixes {
+		return Cursor{}, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor has %d different tag prefixes; the maximum is %d", len(tagPrefixes), maxTagPrefixes)
 	}
 	return parsed, nil
 }

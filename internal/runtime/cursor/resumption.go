@@ -7,9 +7,6 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 )
 
-// maxTagPrefixes bounds the hashes that IsDelivered computes per event.
-const maxTagPrefixes = 8
-
 // Resumption continues one subscriber from marks, which may come from another
 // division of the events. It is immutable.
 type Resumption struct {
@@ -41,8 +38,8 @@ func Resume(marks []Mark, member *dcb.Group) (*Resumption, error) {
 	for _, mark := range marks {
 		if mark.Member == nil {
 			r.Start, isCovered = max(r.Start, mark.Position), true
-		} else if r.addMark(mark); len(r.tables) > maxTagPrefixes {
-			return nil, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor has more than %d different tag prefixes", maxTagPrefixes)
+		} else {
+			r.addMark(mark)
 		}
 	}
 	for _, table := range r.tables {
@@ -91,8 +88,8 @@ func (t *slotTable) findStart(member *dcb.Group) (start uint64, isComplete bool)
 	return start, true
 }
 
-// IsDelivered reports whether the marks cover event, which follows Start.
-func (r *Resumption) IsDelivered(event dcb.SequencedEvent) bool {
+// isDelivered reports whether the marks cover event, which follows Start.
+func (r *Resumption) isDelivered(event dcb.SequencedEvent) bool {
 	return event.Position <= r.end && slices.ContainsFunc(r.tables, func(table *slotTable) bool {
 		return event.Position <= table.positions[table.division.FindMember(event.Tags)]
 	})
@@ -112,7 +109,7 @@ func (r *Resumption) GetMarks(position uint64) []Mark {
 // CompleteUpdate removes the events that were delivered before, and sets the cursor. It does not modify the elements of update.Events.
 func (r *Resumption) CompleteUpdate(update dcb.Update, clusterID string) dcb.Update {
 	if len(update.Events) > 0 && update.Events[0].Position <= r.end {
-		update.Events = slices.DeleteFunc(slices.Clone(update.Events), r.IsDelivered)
+		update.Events = slices.DeleteFunc(slices.Clone(update.Events), r.isDelivered)
 	}
 	update.Cursor = r.FormatCursor(update.Position, clusterID)
 	return update
