@@ -42,6 +42,8 @@ func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, do
 			result.Duplicate = false
 			callerDone(result, err)
 		}
+	} else if !resend.TrustsKeyOrigins(ctx) {
+		message.KeyCreatedAfter = 0
 	}
 	started := &call{ctx: ctx, sends: resend.Call{IsAppend: true, IsChained: message.Condition.GetChain() != nil}, done: appendCallback(done)}
 	return c.submitCall(started, request, &tagstorev1.PipelineCall{Append: message})

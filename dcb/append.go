@@ -8,10 +8,9 @@ type AppendRequest struct {
 	// IdempotencyKey makes resends safe. One is generated when it is empty. A
 	// resend is a duplicate if its events differ at most in their metadata.
 	IdempotencyKey string
-	// KeyCreatedAfter is an optional position that the caller had seen before it
-	// generated IdempotencyKey, and must not be raised for a resend. The key is
-	// searched for only after it, so a recent one saves a partition lookup.
-	// A position beyond the head is refused with CodeInvalidArgument.
+	// KeyCreatedAfter is a position that had committed before IdempotencyKey was
+	// generated. The key is searched for only after it, which saves a lookup. The Go
+	// client sets it for the keys that it generates, and ignores an application's value.
 	KeyCreatedAfter uint64
 	// ReturnMissedEvents asks that a conflict error carry Error.Missed.
 	ReturnMissedEvents bool

@@ -14,6 +14,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	core "github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/router"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -74,7 +75,7 @@ func Start(config Config) *Driver {
 		client: config.Client, config: config, inbox: inbox{wake: make(chan struct{}, 1)},
 		stopped: make(chan struct{}), startedAt: time.Now(), drainDeadline: core.Never,
 	}
-	d.lifetime, d.cancel = context.WithCancel(context.Background())
+	d.lifetime, d.cancel = context.WithCancel(resend.TrustKeyOrigins(context.Background()))
 	d.sender = sender{driver: d, handoffs: make(chan []core.Request, maxHandoffCount)}
 	config.Executor.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	d.executor = core.NewExecutor(config.Executor)

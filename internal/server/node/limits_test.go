@@ -2,28 +2,49 @@ package node_test
 
 import (
 	"bytes"
+	"errors"
+	"log/slog"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
+	"github.com/wildgate/tagstore/internal/server/api/apitest"
+	"github.com/wildgate/tagstore/internal/server/node"
 	"github.com/wildgate/tagstore/tagstoretest"
 )
 
 func TestKeyCreatedAfterBeyondTheHeadIsRefused(t *testing.T) {
-	store := tagstoretest.Start(t).Client
+	store, ctx := tagstoretest.Start(t).Client, resend.TrustKeyOrigins(t.Context())
 	request := dcb.AppendRequest{Events: []dcb.Event{{Type: "T"}}, IdempotencyKey: "key", KeyCreatedAfter: 1}
-	_, err := store.Append(t.Context(), request)
+	_, err := store.Append(ctx, request)
 	require.Equal(t, dcb.CodeInvalidArgument, dcb.GetCode(err))
 	require.ErrorContains(t, err, "keyCreatedAfter")
 
 	_, err = store.Append(t.Context(), dcb.AppendRequest{Events: request.Events})
 	require.NoError(t, err)
 	for _, isDuplicate := range []bool{false, true} {
-		result, err := store.Append(t.Context(), request)
+		result, err := store.Append(ctx, request)
 		require.NoError(t, err)
 		require.Equal(t, dcb.AppendResult{FirstPosition: 2, LastPosition: 2, Duplicate: isDuplicate}, result)
+	}
+}
+
+func TestResendWithARaisedKeyCreatedAfterIsADuplicate(t *testing.T) {
+	config := node.NewStandaloneConfig(t.TempDir())
+	config.Logger = slog.New(slog.DiscardHandler)
+	// A restart empties the conflict window, which would otherwise find the key.
+	for createdAfter, isDuplicate := range []bool{false, true} {
+		started, err := node.StartStandalone(t.Context(), config)
+		require.NoError(t, err)
+		config.AdvertiseAddress = string(started.Info().ID)
+		request := dcb.AppendRequest{Events: []dcb.Event{{Type: "T"}}, IdempotencyKey: "key", KeyCreatedAfter: uint64(createdAfter)}
+		result, err := apitest.Connect(t, client.Config{}, started.Info().GRPCAddress).Append(t.Context(), request)
+		require.NoError(t, errors.Join(err, started.Stop()))
+		require.Equal(t, dcb.AppendResult{FirstPosition: 1, LastPosition: 1, Duplicate: isDuplicate}, result)
 	}
 }
 
