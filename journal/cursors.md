@@ -19,14 +19,45 @@ The Go client reports a refusal only from a configured endpoint, and only while 
 behind a port forward can lead to an unrelated cluster, which must not end a subscription. The same path ends a subscription whose
 token the replacement refuses, which used to hang too.
 
-Not covered: a cluster that keeps its ID and loses commits (`recover-sequencer`, or disk snapshots of a majority).
+## One value to store
+
+The ID beside the request was a wrong guess for stored positions. A subscriber that stored only the position, as the manual's own table said,
+skipped events after a restore: its new process pinned the new cluster's ID. And a group resized from 2 to 3 with its old positions
+skipped 3% of the events. So subscriptions now have a cursor, and conditions keep their numbers.
+
+| Question | Options | Choice |
+|---|---|---|
+| Bare positions | Refuse all; accept all; refuse the ambiguous ones | The last. Refusing all breaks every read followed by a subscription. A cluster knows where a restore or recovery forked, and a group's position is always ambiguous. An empty replacement knows no predecessor, so only a cursor detects it |
+| Bare positions in reads and conditions | The same rule | Not applied. Paging and read-decide-append over plain HTTP would stop at the first restore, for good |
+| Resize | Restart from the lowest cursor; group state in the server; a list of marks | The list. The lowest cursor repeats events, which a read model counts twice. Marks are true statements on their own, so joining strings merges them in any language, and a second resize during the first needs no further rule |
+| The query in the cursor | Refuse another query | No. Adding an event type is the usual deploy, and its events are all new |
+
+A projection's split could have copied the members' positions. Its condition would then cover their tags, and busy members could starve it.
+It is only a fence instead, and new members read the final checkpoints before it, one read per previous member.
+
+## A forced recovery is a new history
+
+`recover-sequencer` assigned positions again under the same ID, and 32 of 20 seats were sold from cached folds.
+
+| Option | Verdict |
+|---|---|
+| Change the real cluster ID | It is in every frame, identity file and replica path, and the voters must talk before they agree. Clients get the XOR of that ID and the recoveries' IDs instead |
+| The forced voter starts the history when it leads or votes | Not enough: with two empty voters, the second recovers from the forced one's report, and elects the survivor alone. The ID travels with reports too |
+| Name a recovery by its term | An empty voter without reports has term 1, below an earlier recovery's |
+| Keep it in memory | A restart between the command and the election leaves an intact log and no trace. One empty file per recovery cannot be torn |
+| Clear each cache of a running node | Lanes, the subscription tail, workers and routing all hold positions, and the next cache would be forgotten. The node restarts inside its process |
+
+A restarted voter waits for 3 of 3, so with one voter lost, each recovery would make the other survivor wait, and need another recovery. The process
+knows that its directory is no old copy, and skips that wait.
+
+Not covered: disk snapshots of a majority, where no operator command tells the cluster of the loss.
 
 ## EventSource
 
-It repeats the last `id` and nothing else, so the ID has to be in there. Doing that for all clients would break those that parse `id`
-as an integer. A separate message with the qualified `id` after each batch keeps the integers, but leaves a plain cursor whenever a
-stream breaks inside a batch, which is the normal case for a crash under load. So ids are qualified only for requests with the two
-headers that the HTML standard makes an EventSource send.
+It repeats the last `id` and nothing else, so the ID has to be in there. A separate message with the qualified `id` after each batch would keep
+integers, but leaves a plain cursor whenever a stream breaks inside a batch, which is the normal case for a crash under load. At first ids were
+qualified only for requests with an EventSource's headers, so that other clients could parse them as integers. That left those clients
+without a cursor, and now every `id` is one.
 
 Checked once with Node's EventSource and nginx 1.22 at its defaults: events arrived within 10 ms of those on a direct connection, also after 69 idle
 seconds. With the node stopped, nginx's own 502 ended the EventSource, which no server can prevent. With the `error_page` rule of the API
