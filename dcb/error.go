@@ -36,6 +36,8 @@ type Error struct {
 	// original append's first position for CodeIdempotencyKeyReused, which
 	// also sets LastPosition.
 	Position, LastPosition uint64
+	// Receipt is that of the original append, for CodeIdempotencyKeyReused in the answer to a worker's command.
+	Receipt *Receipt
 	// FenceToken is the earliest token that passes the fence, for CodeFenced.
 	FenceToken FenceToken
 	// RetryAfter is the suggested delay for CodeOverloaded and CodeConflict.

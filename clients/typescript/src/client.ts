@@ -1,9 +1,10 @@
 import { appendEvents } from "./append.js";
 import { checkQuantity, decodeEvent, encodeJSON, type WireEvent } from "./codec.js";
 import { runDecision, type DecideOptions, type Decider, type Outcome } from "./decide.js";
+import { checkFold, type Fold, type FoldDefinition, type FoldItem } from "./fold.js";
 import { DeciderHandle, type RegisterOptions } from "./handle.js";
 import { resolveOptions } from "./options.js";
-import { Rules, type CommandDecider, type Fold, type FoldDefinition, type FoldItem } from "./rules.js";
+import { Rules, type CommandDecider } from "./rules.js";
 import { subscribeToEvents } from "./subscribe.js";
 import { Transport } from "./transport.js";
 import type {
@@ -20,6 +21,7 @@ import type {
   SubscribeRequest,
   Update,
 } from "./types.js";
+import { checkDefinition, checkFields, getSignal } from "./validation.js";
 
 /** A client of one cluster. E is the application's union of events. Calls may be concurrent. */
 export class Client<E extends Event = Event> {
@@ -38,41 +40,58 @@ export class Client<E extends Event = Event> {
   }
 
   /** Commits the events at most once. Any error except `outcome_unknown` means that they never commit. */
-  append(request: AppendRequest<E>, { signal }: CallOptions = {}): Promise<AppendResult> {
-    return appendEvents(this.#transport, request, signal);
+  async append(request: AppendRequest<E>, options: CallOptions = {}): Promise<AppendResult> {
+    return appendEvents(this.#transport, request, getSignal(options));
   }
 
   /** Returns whether an append with the key has committed, where, and its `result`. One in flight may still commit. */
-  lookupKey(idempotencyKey: string, { signal }: CallOptions = {}): Promise<KeyStatus> {
-    return this.#transport.executeCall({ path: "/v1/key", body: encodeJSON({ idempotencyKey }), signal });
+  async lookupKey(idempotencyKey: string, options: CallOptions = {}): Promise<KeyStatus> {
+    return this.#transport.executeCall({
+      path: "/v1/key",
+      body: encodeJSON({ idempotencyKey }),
+      signal: getSignal(options),
+    });
   }
 
   /** Returns all selected events in memory. A truncated response is read again, never returned. */
-  async read(request: ReadRequest = {}, { signal }: CallOptions = {}): Promise<ReadResult<E>> {
-    const call = { path: "/v1/read", operation: "read", body: encodeJSON(request), signal } as const;
+  async read(request: ReadRequest = {}, options: CallOptions = {}): Promise<ReadResult<E>> {
+    const call = {
+      path: "/v1/read",
+      operation: "read",
+      body: encodeJSON(request),
+      signal: getSignal(options),
+    } as const;
     const { events, position } = await this.#transport.executeCall<{ events: WireEvent[]; position: number }>(call);
     return { events: events.map(decodeEvent<E>), position };
   }
 
   /** Returns the total of each item without reading its events. */
-  async count(request: CountRequest, { signal }: CallOptions = {}): Promise<CountResult> {
-    const call = { path: "/v1/count", operation: "count", body: encodeJSON(request), signal } as const;
+  async count(request: CountRequest, options: CallOptions = {}): Promise<CountResult> {
+    const call = {
+      path: "/v1/count",
+      operation: "count",
+      body: encodeJSON(request),
+      signal: getSignal(options),
+    } as const;
     const result = await this.#transport.executeCall<CountResult>(call);
     result.totals.forEach(checkQuantity);
     return result;
   }
 
   /** Returns the position of the last committed event. */
-  async head({ signal }: CallOptions = {}): Promise<number> {
-    const { position } = await this.#transport.executeCall<{ position: number }>({ path: "/v1/head", signal });
+  async head(options: CallOptions = {}): Promise<number> {
+    const { position } = await this.#transport.executeCall<{ position: number }>({
+      path: "/v1/head",
+      signal: getSignal(options),
+    });
     return position;
   }
 
   /** Yields stored and then live events, resuming without gap or repetition until `signal` aborts. */
-  async *subscribe(
-    { query = { items: [] }, group, after = 0 }: SubscribeRequest = {},
-    { signal }: CallOptions = {},
-  ): AsyncGenerator<Update<E>, void> {
+  async *subscribe(request: SubscribeRequest = {}, options: CallOptions = {}): AsyncGenerator<Update<E>, void> {
+    checkFields("the request", request, { query: true, group: true, after: true });
+    const { query = { items: [] }, group, after = 0 } = request;
+    const signal = getSignal(options);
     try {
       // A fixed position, unlike the server's fromNow, survives the loss of the first connection.
       const start = after === "now" ? `${await this.head({ signal })}@${this.clusterId}` : after;
@@ -89,6 +108,7 @@ export class Client<E extends Event = Event> {
 
   /** Returns a fold for the deciders of `register`. */
   defineFold<State>(definition: FoldDefinition<E, State>): Fold<State> {
+    checkFold("the fold", definition as Fold);
     const fold: Fold<State> = { ...definition, select: (...tags) => ({ fold, tags }) };
     return fold;
   }
@@ -98,6 +118,9 @@ export class Client<E extends Event = Event> {
     decider: CommandDecider<E, Command, Items, Result>,
     options: RegisterOptions = {},
   ): Promise<DeciderHandle<Command, Result>> {
+    checkFields("the options", options, { codeId: true });
+    checkDefinition("the decider", decider, { name: true, version: true, folds: true, query: true, decide: true });
+    for (const [name, fold] of Object.entries(decider.folds)) checkFold(`fold "${name}"`, fold);
     return DeciderHandle.register(this.#transport, new Rules(decider), options);
   }
 }

@@ -7,21 +7,25 @@ export type WireEvent = SequencedEvent & { dataBase64?: string };
 /** Bounds the argument count of String.fromCharCode. */
 const BASE64_CHUNK_BYTES = 8192;
 
+const LOSSY_CLASSES = [Map, Set, RegExp, Promise, ArrayBuffer];
+
 /** Serializes a request, or throws `invalid_argument`. */
 export function encodeJSON(request: object): string {
   try {
-    // A replacer is slow, and has nothing to refuse unless a null was written.
+    // A replacer is slow, and has nothing to refuse unless a null, an empty object or an object with indexes was written.
     const text = JSON.stringify(request);
-    return text.includes("null") ? JSON.stringify(request, refuseNonFiniteNumber) : text;
+    return /null|{}|{"0":/.test(text) ? JSON.stringify(request, refuseLossyValue) : text;
   } catch (cause) {
     throw new TagstoreError("invalid_argument", `the request is not serializable as JSON: ${cause}`, { cause });
   }
 }
 
-/** JSON.stringify would write null, which changes event data and turns a limit's bound off. */
-function refuseNonFiniteNumber(key: string, value: unknown): unknown {
+/** JSON.stringify would write null or {}, which changes event data and turns a limit's bound off. */
+function refuseLossyValue(key: string, value: unknown): unknown {
   if (typeof value === "number" && !Number.isFinite(value))
     throw new RangeError(`"${key}" is ${value}; expected a finite number`);
+  if (LOSSY_CLASSES.some((type) => value instanceof type) || ArrayBuffer.isView(value))
+    throw new TypeError(`"${key}" is a ${value!.constructor.name}; expected a JSON value`);
   return value;
 }
 

@@ -1,6 +1,8 @@
 import { waitForRetry } from "./backoff.js";
 import type { Client } from "./client.js";
-import { hasCode } from "./error.js";
+import { hasCode, TagstoreError } from "./error.js";
+import { takeSnapshots } from "./graph.js";
+import { checkDefinition, checkFields, refusePromise } from "./validation.js";
 import type { AppendResult, CallOptions, Event, Limit, Query, SequencedEvent } from "./types.js";
 
 /** Keeps a page of maximum-size events below the maximum string length of V8. */
@@ -14,13 +16,23 @@ export interface Decision<E extends Event, Result> {
   result: Result;
 }
 
+/** Returns `decision`, or throws `invalid_argument` for one whose events or limits would be ignored. */
+export function checkDecision<Value extends Decision<Event, unknown>>(decision: Value): Value {
+  checkFields<Decision<Event, unknown>>("the decision", decision, { events: true, limits: true, result: true });
+  for (const name of ["events", "limits"] as const) {
+    if (!Array.isArray(decision[name] ?? []))
+      throw new TagstoreError("invalid_argument", `the field "${name}" of the decision is not an array`);
+  }
+  return decision;
+}
+
 /** A decision over the state folded from the events that match `query`. */
 export interface Decider<E extends Event, State, Result> {
   query: Query;
   initialState: State;
   /** Is called once per event, in position order. */
   evolve(state: State, event: SequencedEvent<E>): State;
-  /** Is called again after each conflict, so it must not change `state` or have side effects. */
+  /** Is called again after each conflict, so it must not have side effects. Its changes to `state` are undone. */
   decide(state: State): Decision<E, Result> | Promise<Decision<E, Result>>;
 }
 
@@ -40,23 +52,50 @@ export interface Outcome<Result> {
   executionCount: number;
 }
 
+/** Has the call that has changed each part of an initialState. */
+const changingCalls = new WeakMap<object, object>();
+
+/** Returns a function that records this call's changes to `initialState`, and throws if another call has made any. */
+function watchInitialState(initialState: unknown): () => void {
+  const snapshots = takeSnapshots(initialState);
+  const call = {};
+  return () => {
+    for (const [node, snapshot] of snapshots) {
+      if (!changingCalls.has(node) && snapshot.hasChanged()) changingCalls.set(node, call);
+      if ((changingCalls.get(node) ?? call) !== call)
+        throw new TagstoreError(
+          "invalid_argument",
+          "another call has changed initialState; expected a new one per call",
+        );
+    }
+  };
+}
+
 /** Implements Client.decide. After a conflict it reads only the events that it has not folded yet. */
 export async function runDecision<E extends Event, State, Result>(
   client: Client<E>,
   decider: Decider<E, State, Result>,
-  { signal, maxExecutionCount = DEFAULT_MAX_EXECUTION_COUNT }: DecideOptions,
+  options: DecideOptions,
 ): Promise<Outcome<Result>> {
+  checkFields("the options", options, { signal: true, maxExecutionCount: true });
+  checkDefinition("the decider", decider, { query: true, initialState: true, evolve: true, decide: true });
+  const { signal, maxExecutionCount = DEFAULT_MAX_EXECUTION_COUNT } = options;
   const { query } = decider;
+  const checkInitialState = watchInitialState(decider.initialState);
   let state = decider.initialState;
   let after = 0;
   for (let executionCount = 1; ; executionCount++) {
     for (let hasMore = true; hasMore;) {
       const page = await client.read({ query, after, limit: PAGE_SIZE }, { signal });
-      for (const event of page.events) state = decider.evolve(state, event);
+      checkInitialState();
+      for (const event of page.events) state = refusePromise("evolve", decider.evolve(state, event));
+      checkInitialState();
       after = page.position;
       hasMore = page.events.length === PAGE_SIZE;
     }
-    const { events, limits, result } = await decider.decide(state);
+    const snapshots = takeSnapshots(state);
+    const { events, limits, result } = checkDecision(await decider.decide(state));
+    checkInitialState();
     const outcome = { result, decidedAt: after, executionCount };
     if (!events?.length) return outcome;
     try {
@@ -67,6 +106,7 @@ export async function runDecision<E extends Event, State, Result>(
       return { ...outcome, commit };
     } catch (error) {
       if (!(hasCode(error, "conflict") && executionCount < maxExecutionCount)) throw error;
+      for (const snapshot of snapshots.values()) snapshot.restoreNode();
       await waitForRetry(executionCount - 1, error.retryAfterMs, signal);
     }
   }

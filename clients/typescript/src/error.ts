@@ -18,7 +18,7 @@ export type ErrorCode = (typeof CODES)[number];
 
 type ErrorDetails = Pick<
   TagstoreError,
-  "position" | "lastPosition" | "retryAfterMs" | "limitIndex" | "total" | "request" | "idempotencyKey"
+  "position" | "lastPosition" | "result" | "retryAfterMs" | "limitIndex" | "total" | "request" | "idempotencyKey"
 > & {
   cause?: unknown;
 };
@@ -30,6 +30,8 @@ export class TagstoreError extends Error {
   declare readonly position?: number;
   /** The last position of the original append, for `idempotency_key_reused`. */
   declare readonly lastPosition?: number;
+  /** The stored result of the command that has committed, for `idempotency_key_reused` from a registered decider. */
+  declare readonly result?: unknown;
   /** The suggested delay for `overloaded` and `conflict`. */
   declare readonly retryAfterMs?: number;
   /** The index of the violated limit, for `limit_exceeded`. */

@@ -3,12 +3,14 @@ import { computeCodeId } from "./code_id.js";
 import { encodeJSON } from "./codec.js";
 import type { Outcome } from "./decide.js";
 import { hasCode, TagstoreError } from "./error.js";
-import type { Rules } from "./rules.js";
+import { classifyJSON } from "./json.js";
+import { copyCommand, type Rules } from "./rules.js";
 import { Semaphore } from "./semaphore.js";
 import { Session } from "./session.js";
-import { isPlainJSON } from "./state.js";
+import { encodeState, LOCAL_STATE_PREFIX } from "./state.js";
 import type { Transport } from "./transport.js";
 import type { CallOptions } from "./types.js";
+import { checkFields } from "./validation.js";
 
 /**
  * Further commands wait in the process. Otherwise the refusals and resends of an overload would
@@ -48,11 +50,18 @@ export class DeciderHandle<Command, Result> {
   static async register<Command, Result>(transport: Transport, rules: Rules, options: RegisterOptions) {
     const { name, version, folds, query, decide } = rules.decider;
     const sources = [query, decide, ...Object.values(folds).map((fold) => fold.evolve)].map(String);
-    const codeId = await computeCodeId(options.codeId, [sources, [...rules.initialStates]]);
+    const initialStates = Object.values(folds).map((fold) => encodeState(fold.initialState));
+    const codeId = await computeCodeId(options.codeId, [sources, initialStates]);
     if (!codeId)
       console.warn(`tagstore: the code of decider "${name}" cannot be identified, so it shares no work; set codeId`);
     const types = Object.fromEntries(Object.entries(folds).map(([name, { types }]) => [name, { types }]));
-    const registration = encodeJSON({ decider: name, version, codeId, folds: types });
+    const registration = encodeJSON({
+      decider: name,
+      version,
+      codeId,
+      folds: types,
+      localStatePrefix: LOCAL_STATE_PREFIX,
+    });
     const handle = new DeciderHandle<Command, Result>(transport, rules, registration);
     const index = await transport.repeatSend({}, (index) => handle.#openSession(index).then(() => index));
     void handle.#replaceLostSessions(index);
@@ -63,12 +72,17 @@ export class DeciderHandle<Command, Result> {
    * Runs `command` until it commits or is refused. It commits at most once, and any error except
    * `outcome_unknown` means that this call never commits it.
    */
-  async decide(command: Command, { idempotencyKey, signal }: CommandOptions = {}): Promise<Outcome<Result>> {
+  async decide(command: Command, options: CommandOptions = {}): Promise<Outcome<Result>> {
+    checkFields("the options", options, { idempotencyKey: true, signal: true });
+    let { idempotencyKey, signal } = options;
     if (this.#closed) throw new TagstoreError("invalid_argument", "the decider is closed");
-    if (!isPlainJSON(command, false)) throw new TagstoreError("invalid_argument", "the command is not a JSON value");
+    const fidelity = classifyJSON(command);
+    if (fidelity === "invalid") throw new TagstoreError("invalid_argument", "the command is not a JSON value");
     const isNewKey = !idempotencyKey;
     idempotencyKey ||= crypto.randomUUID();
-    const fields = encodeJSON({ command, items: this.rules.selectItems(command), idempotencyKey, isNewKey });
+    const attachment = fidelity === "exact" ? undefined : encodeState(command);
+    const items = this.rules.selectItems(copyCommand({ command, attachment }));
+    const fields = encodeJSON({ command, attachment, items, idempotencyKey, isNewKey });
     let isResend = false;
     const onFailure = (error: unknown) => {
       isResend ||= hasCode(error, "outcome_unknown");

@@ -1,11 +1,21 @@
 import { TagstoreError } from "./error.js";
 import type { ClientOptions } from "./types.js";
+import { checkFields } from "./validation.js";
 
 /** setTimeout treats a longer delay as 1 ms. */
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 
 /** Validates `options` and applies the defaults. */
 export function resolveOptions(options: ClientOptions): Required<ClientOptions> {
+  checkFields("the client's options", options, {
+    endpoints: true,
+    token: true,
+    clusterId: true,
+    attemptTimeoutMs: true,
+    retryTimeoutMs: true,
+    subscriptionIdleTimeoutMs: true,
+    fetch: true,
+  });
   if (!Array.isArray(options.endpoints) || options.endpoints.length === 0) {
     throw new TagstoreError("invalid_argument", "endpoints must be an array of at least one URL");
   }

@@ -1,69 +1,67 @@
-// A gateway stores states as text. A state must come back indistinguishable, or a decision
-// would depend on where its state had been. So what JSON would change is tagged or refused.
+// A gateway stores states as text. A state must come back indistinguishable, or a decision would depend
+// on where its state had been. So the encoding keeps types, shared references, cycles and the identity
+// of constants, and refuses what it cannot keep.
 
-/** Starts the encoding of a state that is not plain JSON. */
-const TAGGED_MARKER = "~";
+import type { Constants } from "./constants.js";
+import { checkCopyable, getKind, isNode, KINDS } from "./graph.js";
 
-/** The first element of an array is its tag. */
-type Tagged = string | boolean | null | Tagged[];
+/** Starts a state that has a meaning only in this process. The gateway does not pass it on. */
+export const LOCAL_STATE_PREFIX = "@";
 
-/** Returns the text of `state`. Throws for a function, a symbol, a cycle or an instance of an application's class. */
-export function encodeState(state: unknown): string {
-  return isPlainJSON(state, true) ? JSON.stringify(state) : TAGGED_MARKER + JSON.stringify(addTags(state));
+/** The first element of an array is its tag: an index into KINDS, or a name. */
+type Tagged = string | number | boolean | null | Tagged[];
+
+/** Returns the text of `state`. Throws for a function, an accessor or a class instance. */
+export function encodeState(state: unknown, constants?: Constants): string {
+  const nodeIndexes = new Map<unknown, number>();
+  const buffers = new Set<ArrayBufferLike>();
+  let prefix = "";
+  const addTags = (value: unknown): Tagged => {
+    if (!isNode(value) && typeof value !== "symbol") return tagPrimitive(value);
+    // A symbol has no contents, so nothing can change it.
+    if (typeof value === "symbol") constants?.addValue(value);
+    const constantIndex = constants?.findIndex(value);
+    if (constantIndex !== undefined) {
+      if (constantIndex >= constants!.initialCount) prefix = LOCAL_STATE_PREFIX;
+      return ["constant", constantIndex];
+    }
+    if (typeof value === "symbol") return String(value);
+    if (nodeIndexes.has(value)) return ["node", nodeIndexes.get(value)!];
+    nodeIndexes.set(value, nodeIndexes.size);
+    const kind = getKind(value);
+    checkCopyable(value, kind, buffers);
+    return [KINDS.indexOf(kind), ...kind.readContents(value).map(addTags)];
+  };
+  const text = JSON.stringify(addTags(state));
+  return prefix + text;
+}
+
+function tagPrimitive(value: unknown): Tagged {
+  if (value === undefined) return ["undefined"];
+  if (typeof value === "bigint") return ["bigint", `${value}`];
+  if (Object.is(value, -0)) return ["number", "-0"];
+  return typeof value === "number" && !Number.isFinite(value) ? ["number", `${value}`] : (value as Tagged);
 }
 
 /** Returns a new copy of the state that `text` encodes. */
-export function decodeState(text: string): unknown {
-  return text.startsWith(TAGGED_MARKER) ? removeTags(JSON.parse(text.slice(1))) : JSON.parse(text);
-}
-
-/** Reports whether JSON preserves `value`. Unless `isExact`, it may drop undefined fields and the sign of 0. */
-export function isPlainJSON(value: unknown, isExact: boolean): boolean {
-  if (typeof value === "number") return Number.isFinite(value) && !(isExact && Object.is(value, -0));
-  if (typeof value !== "object" || value === null)
-    return typeof value === "string" || typeof value === "boolean" || value === null;
-  const prototype = Object.getPrototypeOf(value);
-  if (prototype === Array.prototype) {
-    for (const element of value as unknown[]) if (!isPlainJSON(element, isExact)) return false;
-    return true;
-  }
-  if (prototype !== Object.prototype && (prototype !== null || isExact)) return false;
-  for (const name in value) {
-    const field = (value as Record<string, unknown>)[name];
-    if (field === undefined ? isExact : !isPlainJSON(field, isExact)) return false;
-  }
-  return true;
-}
-
-function addTags(value: unknown): Tagged {
-  if (typeof value === "string" || typeof value === "boolean" || value === null) return value;
-  if (value === undefined) return ["undefined"];
-  if (typeof value === "number") return ["number", Object.is(value, -0) ? "-0" : `${value}`];
-  if (typeof value === "bigint") return ["bigint", `${value}`];
-  const prototype = Object.getPrototypeOf(value);
-  if (prototype === Date.prototype) return ["Date", addTags(+value)];
-  if (prototype === Object.prototype || prototype === null)
-    return [prototype ? "Object" : "Dictionary", ...Object.entries(value).map(addTags)];
-  const type = [Array, Map, Set, Uint8Array].find((type) => type.prototype === prototype);
-  if (type) return [type.name, ...Array.from(value as Iterable<unknown>, addTags)];
-  throw new TypeError(
-    `a state contains a ${prototype.constructor?.name}; expected plain data, Map, Set, Date, bigint or Uint8Array`,
-  );
-}
-
-const CONSTRUCTORS: Record<string, (contents: any[]) => unknown> = {
-  undefined: () => undefined,
-  number: ([text]) => Number(text),
-  bigint: ([text]) => BigInt(text),
-  Date: ([time]) => new Date(time),
-  Object: (entries) => Object.fromEntries(entries),
-  Dictionary: (entries) => Object.setPrototypeOf(Object.fromEntries(entries), null),
-  Array: (elements) => elements,
-  Map: (entries) => new Map(entries),
-  Set: (elements) => new Set(elements),
-  Uint8Array: (bytes) => Uint8Array.from(bytes),
-};
-
-function removeTags(value: Tagged): unknown {
-  return Array.isArray(value) ? CONSTRUCTORS[value[0] as string]!(value.slice(1).map(removeTags)) : value;
+export function decodeState(text: string, constants?: Constants): unknown {
+  const root: Tagged = JSON.parse(text.startsWith(LOCAL_STATE_PREFIX) ? text.slice(1) : text);
+  if (!Array.isArray(root)) return root;
+  const nodes: object[] = [];
+  const copies = new Map<unknown, object>();
+  const removeTags = (value: Tagged): unknown => {
+    if (!Array.isArray(value)) return value;
+    const [tag, argument] = value as [string | number, any];
+    if (tag === "undefined") return undefined;
+    if (tag === "bigint") return BigInt(argument);
+    if (tag === "number") return Number(argument);
+    if (tag === "node") return nodes[argument];
+    if (tag === "constant") return constants!.getValue(argument, copies);
+    const kind = KINDS[tag as number]!;
+    const node = kind.createEmpty(value.length - 1);
+    nodes.push(node);
+    kind.writeContents(node, value.slice(1).map(removeTags));
+    return node;
+  };
+  return removeTags(root);
 }

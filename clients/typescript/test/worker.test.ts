@@ -3,29 +3,15 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { writeFileSync } from "node:fs";
 import { createInterface } from "node:readline";
-import { after, before, test, type TestContext } from "node:test";
+import { test, type TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
-import { Client, TagstoreError, type ClientOptions, type Event } from "@wildgate/tagstore";
+import { TagstoreError, type Event } from "@wildgate/tagstore";
 import { auditShow, type Answer } from "./audit.js";
-import { Cluster, TOKENS, waitUntil } from "./cluster.js";
-import { registerShop, type Purchase, type Purchased } from "./shop.js";
-
-const cluster = new Cluster();
-before(() => cluster.start());
-after(() => cluster.stop());
+import { TOKENS, waitUntil } from "./cluster.js";
+import { registerShop, type Purchase } from "./shop.js";
+import { closeAfter, cluster, createClient } from "./workers.js";
 
 type Shop = Awaited<ReturnType<typeof registerShop>>;
-
-function createClient<E extends Event = Purchased>(gatewayIndex = 0, options: Partial<ClientOptions> = {}) {
-  const endpoints = cluster.endpoints.map((_, offset, all) => all[(gatewayIndex + offset) % all.length]!);
-  return new Client<E>({ endpoints, token: TOKENS.admin, retryTimeoutMs: 60_000, ...options });
-}
-
-async function closeAfter<Handle extends { close(): Promise<void> }>(context: TestContext, pending: Promise<Handle>) {
-  const handle = await pending;
-  context.after(() => handle.close());
-  return handle;
-}
 
 function buildPurchase(show: string, capacity: number, customerCount = 100_000): Purchase {
   const [customer, quantity] = [Math.floor(Math.random() * customerCount), 1 + Math.floor(Math.random() * 4)];

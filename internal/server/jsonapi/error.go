@@ -20,6 +20,7 @@ type errorBody struct {
 	LimitIndex             *int        `json:"limitIndex,omitzero"`
 	Total                  *dcb.Total  `json:"total,omitzero"`
 	Missed                 *missedPage `json:"missed,omitzero"`
+	Receipt
 }
 
 type missedPage struct {
@@ -36,6 +37,9 @@ func FromError(failure *dcb.Error) ErrorResponse {
 	}
 	if failure.Code == dcb.CodeLimitExceeded {
 		body.LimitIndex, body.Total = &failure.LimitIndex, &failure.Total
+	}
+	if failure.Receipt != nil {
+		body.Receipt = FromReceipt(*failure.Receipt)
 	}
 	if page := failure.Missed; page != nil {
 		body.Missed = &missedPage{Position: page.Position, HasMore: page.HasMore}

@@ -27,6 +27,8 @@ type Registration struct {
 	Folds  map[string]struct {
 		Types []string `json:"types"`
 	} `json:"folds"`
+	// LocalStatePrefix, unless it is empty, starts the states that no other worker may receive.
+	LocalStatePrefix string `json:"localStatePrefix,omitzero"`
 }
 
 // DecodeRegistration parses and validates a Registration.
@@ -63,6 +65,8 @@ type Command struct {
 	Value          jsontext.Value `json:"command"`
 	IdempotencyKey string         `json:"idempotencyKey"`
 	Items          []FoldItem     `json:"items"`
+	// Attachment is opaque. The worker that runs the command receives it.
+	Attachment string `json:"attachment,omitzero"`
 	// IsNewKey is set for a key that was generated for this call. IsResend is set if an earlier send may commit.
 	IsNewKey bool `json:"isNewKey,omitzero"`
 	IsResend bool `json:"isResend,omitzero"`
@@ -122,22 +126,25 @@ type StepReply struct {
 	// Error is the message of a step that failed in the worker, and Err the reason why the line is invalid.
 	Error *string
 	Err   error
+	// IsMismatch is set with Error if the worker computes other items for the command.
+	IsMismatch bool
 }
 
 // DecodeStepReply parses and validates a StepReply.
 func DecodeStepReply(line []byte) (reply StepReply) {
 	var body struct {
-		Events []Event        `json:"events"`
-		Limits []dcb.Limit    `json:"limits"`
-		Result jsontext.Value `json:"result"`
-		States []*string      `json:"states"`
-		Items  []FoldItem     `json:"items"`
-		Error  *string        `json:"error"`
+		Events     []Event        `json:"events"`
+		Limits     []dcb.Limit    `json:"limits"`
+		Result     jsontext.Value `json:"result"`
+		States     []*string      `json:"states"`
+		Items      []FoldItem     `json:"items"`
+		Error      *string        `json:"error"`
+		IsMismatch bool           `json:"isMismatch"`
 	}
 	if err := Decode(line, &body); err != nil {
 		return StepReply{Err: err}
 	}
-	reply = StepReply{States: body.States, Items: body.Items, Error: body.Error}
+	reply = StepReply{States: body.States, Items: body.Items, Error: body.Error, IsMismatch: body.IsMismatch}
 	request := &reply.Append
 	request.Limits = body.Limits
 	request.Receipt, _ = (&Receipt{Result: body.Result}).ToReceipt() // Decode has validated it.
@@ -161,6 +168,15 @@ func AppendSlot(buffer []byte, fold string, tags []string, state string) []byte 
 		buffer = appendString(append(buffer, `,"state":`...), state)
 	}
 	return append(buffer, '}')
+}
+
+// AppendFields appends the fields that c has in a step.
+func (c *Command) AppendFields(buffer []byte) []byte {
+	buffer = append(append(buffer, `"command":`...), c.Value...)
+	if c.Attachment != "" {
+		buffer = appendString(append(buffer, `,"attachment":`...), c.Attachment)
+	}
+	return buffer
 }
 
 // AppendSeparator appends the comma before an array's next element, unless that is the first.

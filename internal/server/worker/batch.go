@@ -53,7 +53,7 @@ func encodeSteps(batch *decide.Batch, steps []step) (fields []byte, stepCount in
 			for _, input := range run.Inputs {
 				fields = slots.appendIndex(fields, input.SlotIndex)
 			}
-			fields = append(append(append(fields, `],"command":`...), run.Command.(*command).value...), '}')
+			fields = append(run.Command.(*command).AppendFields(append(fields, "],"...)), '}')
 			continue
 		}
 		slotIndex := steps[stepCount].slotIndex
@@ -137,10 +137,14 @@ func checkReply(batch *decide.Batch, run *decide.Run, reply *jsonapi.StepReply) 
 }
 
 // applyRun makes an error of the decider a result, which the router can return from another gateway.
+// A mismatch is an Err instead, for which the router returns a forwarded command to its origin.
 func (s *session) applyRun(batch *decide.Batch, run *decide.Run, reply *jsonapi.StepReply) {
-	if reply.Error != nil {
+	switch {
+	case reply.Error != nil && reply.IsMismatch:
+		run.Err = newDeciderError(*reply.Error)
+	case reply.Error != nil:
 		run.Result = result(string(errorMarker) + *reply.Error)
-	} else {
+	default:
 		run.Events, run.Limits, run.EncodedResult = reply.Append.Events, reply.Append.Limits, append([]byte{}, reply.Append.Receipt.Result...)
 		run.Result = result(run.EncodedResult)
 	}

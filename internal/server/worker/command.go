@@ -20,8 +20,9 @@ const errorMarker = '!'
 
 // command is the decide.Command.Value of a worker's decider.
 type command struct {
-	// value is the application's JSON, and line a jsonapi.Command that also has the items.
-	value, line []byte
+	*jsonapi.Command
+	// line is the encoded Command.
+	line []byte
 }
 
 // result is the decide.Answer.Result of a worker's decider: JSON, nothing, or an error message.
@@ -65,7 +66,7 @@ func (s *session) decodeForwardedCommand(line []byte) (any, []decide.Item, error
 		return nil, nil, err
 	}
 	items, err := s.convertItems(decoded.Items)
-	return &command{decoded.Value, line}, items, err
+	return &command{decoded, line}, items, err
 }
 
 // submitCall starts c, whose command is decoded from line. With a zero token, this node is the origin of the call.
@@ -75,7 +76,7 @@ func (s *session) submitCall(c *call, decoded *jsonapi.Command, line []byte, tok
 		return err
 	}
 	c.command = decide.Command{
-		Value: &command{decoded.Value, line}, Items: items, Call: c, FenceToken: token,
+		Value: &command{decoded, line}, Items: items, Call: c, FenceToken: token,
 		Key: decoded.IdempotencyKey, Hash: decoded.Hash(s.registration.Decider) | decide.HasResultBit,
 		KeyMayBeUsed: !decoded.IsNewKey || decoded.IsResend, MayHaveCommitted: decoded.IsResend,
 	}
@@ -181,7 +182,9 @@ func convertAnswer(answered *decide.Command) (*jsonapi.Outcome, error) {
 	encoded, _ := answer.Result.(result)
 	switch {
 	case answer.Verdict == decide.KeyReused:
-		return nil, dcb.NewKeyReusedError(answered.Key, outcome.Commit.FirstPosition, outcome.Commit.LastPosition)
+		failure := dcb.NewKeyReusedError(answered.Key, outcome.Commit.FirstPosition, outcome.Commit.LastPosition)
+		failure.Receipt = &dcb.Receipt{Result: answer.EncodedResult}
+		return nil, failure
 	case answer.Verdict == decide.Repeated:
 		encoded = answer.EncodedResult
 	case answer.Verdict == decide.TokenOutdated && answered.MayHaveCommitted:

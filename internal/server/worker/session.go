@@ -3,6 +3,7 @@ package worker
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -31,6 +32,8 @@ const (
 	// cacheItemCount is below the Go client's default, since a gateway has many workers.
 	cacheItemCount = 1 << 15
 )
+
+var errLocalState = errors.New("the state has a meaning only in its worker")
 
 // session is one registration of a worker. It lasts as long as the response to that request.
 type session struct {
@@ -164,6 +167,9 @@ func (s *session) streamMessages(writer http.ResponseWriter) {
 
 // EncodeState implements decide.StateCodec. A state is the worker's own encoding.
 func (s *session) EncodeState(_ *decide.Fold, state any) ([]byte, error) {
+	if prefix := s.registration.LocalStatePrefix; prefix != "" && strings.HasPrefix(state.(string), prefix) {
+		return nil, errLocalState
+	}
 	return []byte(state.(string)), nil
 }
 

@@ -1,0 +1,170 @@
+// Mistakes of an application give a clear error, and never a wrong answer.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Client, type Event } from "@wildgate/tagstore";
+import { waitUntil } from "./cluster.js";
+import { closeAfter, cluster, createClient } from "./workers.js";
+
+/** Registers a decider that counts the events with the tag `name`. `fold` and `decider` replace its fields. */
+function registerCounter(name: string, fold: object = {}, decider: object = {}, gatewayIndex = 0) {
+  const client = createClient<Event>(gatewayIndex);
+  const counter = client.defineFold({ initialState: 0, evolve: (count) => count + 1, ...fold });
+  return client.register({
+    name,
+    folds: { counter },
+    query: (_command: any) => [counter.select(name)],
+    decide: (data, [count]) => ({ events: [{ type: "Counted", tags: [name], data }], result: count }),
+    ...decider,
+  });
+}
+
+test("an unknown field in any input is refused, and nothing is written", async (context) => {
+  const client: any = createClient<Event>();
+  const events = [{ type: "Misspelled", tags: ["misspelled"] }];
+  const query = { items: [{ tags: ["misspelled"] }] };
+  const decider = { query, initialState: 0, evolve: () => 0, decide: () => ({ events }) };
+  const handle: any = await closeAfter(
+    context,
+    registerCounter("misspelled", {}, { decide: (decision: any) => decision }),
+  );
+  const head = await client.head();
+  const unknown = { unknown: 1 };
+  const calls = [
+    () => new Client({ endpoints: cluster.endpoints, ...unknown }),
+    () => client.append({ events, ...unknown }),
+    () => client.append({ events: [{ ...events[0], ...unknown }] }),
+    () => client.append({ events, limits: [{ item: query.items[0], ...unknown }] }),
+    () => client.append({ events }, unknown),
+    () => client.read(unknown),
+    () => client.read({}, unknown),
+    () => client.count({ ...query, ...unknown }),
+    () => client.count(query, unknown),
+    () => client.head(unknown),
+    () => client.lookupKey("key", unknown),
+    () => client.subscribe(unknown).next(),
+    () => client.subscribe({}, unknown).next(),
+    () => client.decide({ ...decider, ...unknown }),
+    () => client.decide(decider, unknown),
+    () => client.decide({ ...decider, decide: () => ({ events, ...unknown }) }),
+    () => client.register({}, unknown),
+    () => registerCounter("fold", unknown),
+    () => registerCounter("decider", {}, unknown),
+    () => handle.decide({ events }, unknown),
+    () => handle.decide({ events, ...unknown }),
+  ];
+  for (const call of calls) await assert.rejects(async () => call(), /unknown field ".*unknown"/, String(call));
+  for (const decision of [events, "sold", null, { events: events[0] }, { events, limits: { maxCount: 0 } }]) {
+    await assert.rejects(client.decide({ ...decider, decide: () => decision }), /the decision/);
+    await assert.rejects(handle.decide(decision), /decider_failed.*the decision/);
+  }
+  for (const data of [new Set([1]), { seats: new Map([[1, 2]]) }, { bytes: new Uint8Array(1) }])
+    await assert.rejects(client.append({ events: [{ ...events[0], data }] }), /expected a JSON value/);
+  assert.equal(await client.head(), head);
+});
+
+test("a state that cannot be copied is refused with its cause", async (context) => {
+  const sharedLines: number[] = [];
+  const folds: [() => unknown, RegExp][] = [
+    [() => new (class Account {})(), /an instance of Account/],
+    [() => ({ getTotal: () => 1 }), /a function/],
+    [
+      () => ({
+        get total() {
+          return 1;
+        },
+      }),
+      /the accessor "total"/,
+    ],
+    [() => Object.assign(new Map(), { total: 1 }), /a Map with the property "total"/],
+    [(bytes = new Uint8Array(2)) => [bytes, bytes.subarray(1)], /two views of one buffer/],
+    [async () => 1, /evolve returned a promise/],
+    [() => (sharedLines.push(1), { sharedLines }), /changes an object outside its state/],
+  ];
+  for (const [index, [createState, message]] of folds.entries()) {
+    const handle = await closeAfter(context, registerCounter(`uncopyable-${index}`, { evolve: () => createState() }));
+    await assert.rejects(handle.decide(null), { code: "decider_failed", message });
+  }
+});
+
+test("changes to initialState reach no other item or call", async (context) => {
+  const client = createClient<Event>();
+  const initialState = { account: { balance: 0 } };
+  const evolve = (state: typeof initialState, { type }: Event) =>
+    type === "Closed" ? { ...initialState } : (state.account.balance++, state);
+  const account = client.defineFold({ initialState, evolve });
+  const registration = client.register({
+    name: "transfer",
+    folds: { account },
+    query: (tags: string[]) => tags.map((tag) => account.select(tag)),
+    decide: (_tags, states) => ({ result: states.map(({ account }) => (account.balance += 10)) }),
+  });
+  const handle = await closeAfter(context, registration);
+  assert.deepEqual((await handle.decide(["account:1", "account:2"])).result, [10, 10]);
+  await client.append({ events: ["Paid", "Closed", "Paid", "Paid"].map((type) => ({ type, tags: ["account:3"] })) });
+  assert.deepEqual((await handle.decide(["account:3", "account:4"])).result, [12, 10]);
+  assert.deepEqual(initialState, { account: { balance: 0 } });
+
+  const query = { items: [{ types: ["Paid"], tags: ["account:3"] }] };
+  const getBalance = () =>
+    client.decide({ query, initialState, evolve, decide: ({ account }) => ({ result: account.balance }) });
+  assert.equal((await getBalance()).result, 3);
+  await assert.rejects(getBalance(), /another call has changed initialState/);
+});
+
+test("a conflict undoes the changes of Client.decide's decision to its state", async () => {
+  const client = createClient<Event>();
+  const events = [{ type: "Reserved", tags: ["undone"] }];
+  let hasConflict = false;
+  const { result } = await client.decide({
+    query: { items: [{ tags: ["undone"] }] },
+    initialState: { seats: new Set<number>() },
+    evolve: (state, { position }) => (state.seats.add(position), state),
+    async decide({ seats }) {
+      seats.add(-seats.size);
+      if (!hasConflict) await client.append({ events });
+      hasConflict = true;
+      return { events, result: seats.size };
+    },
+  });
+  assert.equal(result, 2);
+});
+
+test("a retry with a new timestamp gets the stored result with its error", async (context) => {
+  const handle = await closeAfter(context, registerCounter("timestamped"));
+  const options = { idempotencyKey: "timestamped" };
+  const { result, commit } = await handle.decide({ time: 1 }, options);
+  await assert.rejects(handle.decide({ time: 2 }, options), {
+    code: "idempotency_key_reused",
+    position: commit!.firstPosition,
+    result,
+  });
+});
+
+test("registrations that capture different tenants write only their own tags", async (context) => {
+  let hasForwarded = false;
+  const registerTenant = (tenant: string, gatewayIndex: number) => {
+    const client = createClient<Event>(gatewayIndex);
+    const counter = client.defineFold({ initialState: 0, evolve: (count) => count + 1 });
+    const registration = client.register({
+      name: "tenants",
+      folds: { counter },
+      query(origin: string) {
+        hasForwarded ||= origin !== tenant;
+        return [counter.select("tenants"), counter.select(tenant)];
+      },
+      decide: (origin) => ({ events: [{ type: "Counted", tags: ["tenants", tenant], data: origin }], result: tenant }),
+    });
+    return closeAfter(context, registration);
+  };
+  const tenants = ["tenant:a", "tenant:b"];
+  const handles = await Promise.all(tenants.map(registerTenant));
+  const sendCommands = async (index: number) => {
+    for (let count = 0; count < 10; count++)
+      assert.equal((await handles[index]!.decide(tenants[index]!)).result, tenants[index]);
+  };
+  await waitUntil("a command reaches the other tenant's worker", async () => {
+    await Promise.all(Array.from({ length: 64 }, (_, index) => sendCommands(index % 2)));
+    return hasForwarded;
+  });
+});
