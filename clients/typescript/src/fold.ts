@@ -1,7 +1,7 @@
 import { checkQuantity, decodeEvent, type WireEvent } from "./codec.js";
 import { Constants } from "./constants.js";
 import { isNode, takeSnapshots } from "./graph.js";
-import { copyJSON } from "./json.js";
+import { copyJSON, parseJSON } from "./json.js";
 import { decodeState, encodeState } from "./state.js";
 import type { Event } from "./types.js";
 import { checkDefinition, refusePromise } from "./validation.js";
@@ -112,7 +112,7 @@ function normalizeEvent(wireEvent: WireEvent): FoldedEvent {
 function embedData(bytes: Uint8Array): unknown {
   try {
     const text = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true }).decode(bytes);
-    const data = JSON.parse(text);
+    const data = parseJSON(text);
     return (typeof data === "object" && data !== null) || text === text.trim() ? data : bytes;
   } catch {
     return bytes;

@@ -41,3 +41,16 @@ export function copyJSON<Value>(value: Value): Value {
   for (const name in copy) copy[name] = copyJSON(copy[name]);
   return copy;
 }
+
+/** Is JSON.parse, except that an integer which a number would round, such as a 64-bit ID, becomes a bigint. */
+export function parseJSON(text: string): any {
+  const value = JSON.parse(text);
+  if (!/(?:^|[\s:,[-])\d{16}/.test(text)) return value;
+  const marker = crypto.randomUUID();
+  const marked = text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|[-+.\deE]+/g, (token) =>
+    /^-?\d{16,}$/.test(token) && `${Number(token)}` !== token ? `"${marker}${token}"` : token,
+  );
+  return JSON.parse(marked, (_key, field) =>
+    typeof field === "string" && field.startsWith(marker) ? BigInt(field.slice(marker.length)) : field,
+  );
+}

@@ -1,6 +1,7 @@
 import { waitForRetry } from "./backoff.js";
 import { decodeEvent, encodeJSON } from "./codec.js";
 import { isTransient, parseError, TagstoreError } from "./error.js";
+import { parseJSON } from "./json.js";
 import { MessageParser, type Message } from "./sse.js";
 import type { Transport } from "./transport.js";
 import type { Event, Group, Query, Update } from "./types.js";
@@ -70,7 +71,7 @@ async function* parseUpdates<E extends Event>(chunks: AsyncIterable<string>): As
         yield* parseNamedMessage<E>(message);
         continue;
       }
-      const event = decodeEvent<E>(JSON.parse(message.data));
+      const event = decodeEvent<E>(parseJSON(message.data));
       events.push(event);
       if (messages[index + 1]?.name !== "") {
         yield { events, position: event.position, cursor: message.id, caughtUp: false };

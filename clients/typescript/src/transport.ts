@@ -1,6 +1,7 @@
 import { waitForRetry } from "./backoff.js";
 import { Batcher } from "./batcher.js";
 import { isTransient, parseError, TagstoreError } from "./error.js";
+import { parseJSON } from "./json.js";
 import type { CallOptions, ClientOptions } from "./types.js";
 
 const CLUSTER_ID_HEADER = "Tagstore-Cluster-Id";
@@ -90,7 +91,7 @@ export class Transport {
     let body = "";
     for await (const chunk of this.streamResponse(index, call, this.options.attemptTimeoutMs)) body += chunk;
     try {
-      return JSON.parse(body);
+      return parseJSON(body);
     } catch (error) {
       throw this.#convertFailure(index, call, error);
     }

@@ -168,3 +168,12 @@ test("registrations that capture different tenants write only their own tags", a
     return hasForwarded;
   });
 });
+
+test("an integer that a number would round is read as a bigint", async () => {
+  const client = createClient<Event>();
+  const text = '{"ids": [9007199254740993, -9007199254740993, 9007199254740992, 1e30], "note": "\\" 9007199254740993"}';
+  await client.append({ events: [{ type: "Identified", data: new TextEncoder().encode(text) }] });
+  const { events } = await client.read({ query: { items: [{ types: ["Identified"] }] } });
+  const ids = [9007199254740993n, -9007199254740993n, 2 ** 53, 1e30];
+  assert.deepEqual(events[0]!.data, { ids, note: '" 9007199254740993' });
+});
