@@ -163,7 +163,7 @@ func (c *Client) abortCall(aborted *call, cause error, completed *completions) {
 		return
 	}
 	aborted.sends.RecordAbort(c.buildUnsentError())
-	c.finishCall(aborted, nil, fmt.Errorf("%w (%w)", aborted.getFinalError(), cause), completed)
+	c.finishCall(aborted, nil, fmt.Errorf("%w (%w)", aborted.sends.GetFinalError(), cause), completed)
 }
 
 // handleFailure records the failure of one send and reports whether the call
@@ -172,8 +172,14 @@ func (c *Client) handleFailure(failed *call, failure *dcb.Error, completed *comp
 	if failed.isFinished {
 		return false
 	}
-	if !failed.sends.RecordFailure(failure) || c.config.DisableRetries {
-		c.finishCall(failed, nil, failed.getFinalError(), completed)
+	mustResend = failed.sends.RecordFailure(failure) && !c.config.DisableRetries
+	if failed.sends.Fence.RecordFailure(failure, c.config.RetryTimeout-time.Until(failed.deadline)) {
+		c.outstandingBytes -= len(failed.encoded)
+		mustResend = failed.encodeFenceToken() == nil
+		c.outstandingBytes += len(failed.encoded)
+	}
+	if !mustResend {
+		c.finishCall(failed, nil, failed.sends.GetFinalError(), completed)
 		return false
 	}
 	return !c.expireUnsentCall(failed, time.Now(), completed)
@@ -185,7 +191,7 @@ func (c *Client) expireUnsentCall(unsent *call, now time.Time, completed *comple
 		c.abortCall(unsent, cause, completed)
 	} else if c.connectionRefusal != nil {
 		unsent.sends.RecordFailure(c.connectionRefusal)
-		c.finishCall(unsent, nil, unsent.getFinalError(), completed)
+		c.finishCall(unsent, nil, unsent.sends.GetFinalError(), completed)
 	} else if now.After(unsent.deadline) {
 		c.abortCall(unsent, errRetryTimeout, completed)
 	}
@@ -204,14 +210,12 @@ func (c *Client) scheduleResend(failed *call) {
 	})
 }
 
-func (k *call) getFinalError() *dcb.Error {
-	return k.sends.GetFinalError(func() (limits []dcb.Limit) {
-		var batch tagstorev1.PipelineRequest
-		if batch.UnmarshalVT(k.encoded) == nil {
-			for _, limit := range batch.Calls[0].Append.Limits {
-				limits = append(limits, limit.ToDCB())
-			}
-		}
-		return limits
-	})
+// encodeFenceToken puts the renewed token into the encoding of an append.
+func (k *call) encodeFenceToken() (err error) {
+	var batch tagstorev1.PipelineRequest
+	if err = batch.UnmarshalVT(k.encoded); err == nil {
+		batch.Calls[0].Append.FenceToken.SetToken(k.sends.Fence.Token)
+		k.encoded, err = batch.MarshalVT()
+	}
+	return err
 }

@@ -61,7 +61,9 @@ type Client struct {
 	// clusterID is set once, to the cluster from which all of the client's positions come.
 	clusterID atomic.Pointer[string]
 	// seenPosition is a committed position from a recent result.
-	seenPosition   atomic.Uint64
+	seenPosition atomic.Uint64
+	// refusalToken is the latest fence token of an error, or nil.
+	refusalToken   atomic.Pointer[dcb.FenceToken]
 	openBatchCount atomic.Int32
 	// moveSignal wakes superviseSessions when assignedGateway has changed.
 	moveSignal chan struct{}

@@ -29,3 +29,12 @@ type keyCallback func(dcb.KeyStatus, error)
 func (done keyCallback) deliverResult(result *tagstorev1.PipelineResult, err error) {
 	done(result.GetLookupKey().ToDCB(), err)
 }
+
+// getFenceToken returns the latest token that the client knows. It passes the fences of the client's refused appends.
+func (c *Client) getFenceToken() dcb.FenceToken {
+	token := dcb.NewFenceToken(c.seenPosition.Load())
+	if refusalToken := c.refusalToken.Load(); refusalToken != nil {
+		return token.Max(*refusalToken)
+	}
+	return token
+}

@@ -17,7 +17,8 @@ var appendBuffers = sync.Pool{New: func() any { return new(tagstorev1.AppendBuff
 // Append commits the events of request atomically if its condition and limits
 // hold. Every error code except dcb.CodeOutcomeUnknown guarantees that the call
 // did not commit and never will. To resolve an unknown outcome, set
-// request.IdempotencyKey and repeat the call.
+// request.IdempotencyKey and repeat the call. After a conflict or an exceeded
+// limit, no earlier call with the key can commit.
 func (c *Client) Append(ctx context.Context, request dcb.AppendRequest) (dcb.AppendResult, error) {
 	return awaitCall(ctx, c, &request, c.startAppend)
 }
@@ -35,7 +36,7 @@ func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, do
 	defer appendBuffers.Put(buffer)
 	message := buffer.Convert(request)
 	if message.IdempotencyKey == "" {
-		message.IdempotencyKey, message.KeyCreatedAfter = rand.Text(), c.seenPosition.Load()
+		message.IdempotencyKey, message.KeyCreatedAfter, message.IsNewKey = rand.Text(), c.seenPosition.Load(), true
 		callerDone := done
 		done = func(result dcb.AppendResult, err error) {
 			// Only this call knows a generated key, so no earlier call used it.
@@ -46,6 +47,10 @@ func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, do
 		message.KeyCreatedAfter = 0
 	}
 	started := &call{ctx: ctx, sends: resend.Call{IsAppend: true, IsChained: message.Condition.GetChain() != nil}, done: appendCallback(done)}
+	if request.FenceToken.IsZero() && request.NeedsFence() {
+		started.sends.Fence = resend.Fence{Token: c.getFenceToken(), IsNewKey: message.IsNewKey}
+		buffer.SetFenceToken(started.sends.Fence.Token)
+	}
 	return c.submitCall(started, request, &tagstorev1.PipelineCall{Append: message})
 }
 

@@ -24,7 +24,7 @@ func TestRefusalAfterResend(t *testing.T) {
 		"conflict is permanent":        {first: unknown, later: dcb.Error{Code: dcb.CodeConflict}, expected: dcb.CodeConflict},
 		"reused key is permanent":      {first: unknown, later: dcb.Error{Code: dcb.CodeIdempotencyKeyReused}, expected: dcb.CodeIdempotencyKeyReused},
 		"count limit is permanent":     {first: unknown, later: dcb.Error{Code: limitExceeded, Total: dcb.Total{Count: 6}}, expected: limitExceeded},
-		"quantity can decrease":        {first: unknown, later: dcb.Error{Code: limitExceeded, Total: dcb.Total{Count: 5, Quantity: 6}}, expected: unknown},
+		"quantity can decrease":        {first: unknown, later: dcb.Error{Code: limitExceeded, Total: dcb.Total{Count: 5, Quantity: 6}}, expected: limitExceeded},
 		"unavailable resolves nothing": {first: unknown, later: dcb.Error{Code: dcb.CodeUnavailable}, expected: unknown},
 		"invalid resolves nothing":     {first: unknown, later: dcb.Error{Code: dcb.CodeInvalidArgument}, expected: unknown},
 		"never in doubt":               {first: dcb.CodeOverloaded, later: dcb.Error{Code: limitExceeded}, expected: limitExceeded},

@@ -219,6 +219,9 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		if result.AcquireLock != nil && s != c.current {
 			result.AcquireLock.MustYield = true
 		}
+		if token := result.Error.GetFenceToken(); token != nil {
+			c.refusalToken.Store(new(token.ToDCB().Max(c.getFenceToken())))
+		}
 		if result.Error == nil {
 			position = max(position, result.Append.GetLastPosition(), result.Read.GetHead())
 			c.finishCall(answered, result, nil, completed)

@@ -16,8 +16,19 @@ type AppendRequest struct {
 	ReturnMissedEvents bool
 	// Receipt is optional. That of a duplicate is not stored.
 	Receipt Receipt
-	// FenceToken is optional. It lets KeyRequest.Fence stop the append.
+	// FenceToken is the latest token that the caller knew when the call began. If
+	// it is zero, the client or else the gateway supplies one, and renews it.
 	FenceToken FenceToken
+	// IsNewKey states that no other call has or will have IdempotencyKey, which
+	// makes a conflict cheaper. The client sets it when it generates the key.
+	IsNewKey bool
+}
+
+// NeedsFence reports whether a conflict or an exceeded limit must fence the key, so that no earlier
+// send commits afterwards. A conflict applies to all sends of one call anyway. The writer
+// of a chain sends a refused decision again, and fences its key only when it gives up.
+func (r *AppendRequest) NeedsFence() bool {
+	return (r.Condition == nil || r.Condition.Chain == nil) && (len(r.Limits) > 0 || r.IdempotencyKey != "" && !r.IsNewKey)
 }
 
 // AppendCondition refuses an append if an event that matches

@@ -38,8 +38,10 @@ type Error struct {
 	Position, LastPosition uint64
 	// Receipt is that of the original append, for CodeIdempotencyKeyReused in the answer to a worker's command.
 	Receipt *Receipt
-	// FenceToken is the earliest token that passes the fence, for CodeFenced.
+	// FenceToken lets a later call use the key, for CodeConflict, CodeLimitExceeded and CodeFenced.
 	FenceToken FenceToken
+	// FenceAge is a lower bound of the time since the key was fenced, for CodeFenced.
+	FenceAge time.Duration
 	// RetryAfter is the suggested delay for CodeOverloaded and CodeConflict.
 	RetryAfter time.Duration
 	// LimitIndex and Total describe CodeLimitExceeded. Total includes the

@@ -1,5 +1,7 @@
 package dcb
 
+import "time"
+
 // Receipt is stored with an append and returned by a lookup of its idempotency
 // key. The store does not interpret it, reads do not return it, and it has no
 // part in telling a duplicate from a reused key.
@@ -16,8 +18,7 @@ func (r Receipt) IsZero() bool { return len(r.Result) == 0 && r.CommandHash == 0
 // KeyRequest asks whether an append with IdempotencyKey has committed.
 type KeyRequest struct {
 	IdempotencyKey string `json:"idempotencyKey"`
-	// Fence makes the answer "not committed" final for every append with the key
-	// whose FenceToken was obtained before this call began.
+	// Fence makes the answer "not committed" final for every earlier call with the key.
 	Fence bool `json:"-"`
 }
 
@@ -31,7 +32,7 @@ type KeyStatus struct {
 
 // FenceToken is a moment in the sequencer's history. An append that carries one
 // fails with CodeFenced if its key was fenced after that moment, or if the
-// sequencer can no longer tell. Fences ignore an append with the zero token.
+// sequencer can no longer tell.
 type FenceToken struct {
 	// Position is the head at that moment, and LogIndex orders the moments with one head.
 	Position, LogIndex uint64
@@ -46,6 +47,22 @@ func (t FenceToken) IsZero() bool { return t == FenceToken{} }
 // Precedes reports whether t is an earlier moment than other.
 func (t FenceToken) Precedes(other FenceToken) bool {
 	return t.Position < other.Position || t.Position == other.Position && t.LogIndex < other.LogIndex
+}
+
+// Max returns the later of t and other.
+func (t FenceToken) Max(other FenceToken) FenceToken {
+	if t.Precedes(other) {
+		return other
+	}
+	return t
+}
+
+// NewFencedError returns the error for a fence that token passes, and that is at least age old.
+func NewFencedError(token FenceToken, age time.Duration) *Error {
+	return &Error{
+		Code: CodeFenced, FenceToken: token, FenceAge: age,
+		Message: "the idempotency key may have been refused since this call began; it is unused, and a new call may use it",
+	}
 }
 
 // NewKeyReusedError returns the error for a key that committed another append, at the given positions.

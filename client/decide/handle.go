@@ -101,8 +101,8 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 }
 
 // DecideAsync is DecideWithKey without waiting; an empty key is generated.
-// done runs exactly once and must not block. It runs within the call if Query
-// fails or the handle is closed or overloaded, and soon after the end of ctx.
+// done runs exactly once and must not block. It runs within the call if Query fails
+// without a key, or the handle is closed or overloaded, and soon after the end of ctx.
 func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, command Command, done func(Outcome[Result], error)) {
 	h.startCall(&call[Result]{Context: ctx, done: done}, key, command)
 }
@@ -110,13 +110,15 @@ func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, c
 func (h *Handle[Command, Result]) startCall(c *call[Result], key string, command Command) {
 	c.command = core.Command{Value: h.cloneCommand(command), Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit}
 	if key != "" {
+		h.driver.BeginCall(&c.command)
 		c.command.Hash = hashCommand(h.rules.name, command)
 	} else {
 		var buffer [2 * keyPrefixLength]byte
 		c.command.Key = string(strconv.AppendUint(append(buffer[:0], h.keyPrefix...), h.keyCount.Add(1), 36))
 	}
-	var err error
-	if c.command.Items, err = h.rules.query(c.command.Value); err == nil {
+	c.command.Items, c.command.QueryError = h.rules.query(c.command.Value)
+	err := c.command.QueryError
+	if err == nil || key != "" {
 		err = h.driver.Submit(&c.command)
 	}
 	if err != nil {

@@ -231,8 +231,7 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 		e.invalidateEntries(m)
 		e.restartAfterConflict(d)
 	case dcb.CodeFenced:
-		e.RaiseFenceToken(dcb.ConvertError(m.Err).FenceToken)
-		e.restartDecision(d)
+		e.handleFencedAppend(d, dcb.ConvertError(m.Err))
 	case dcb.CodeLimitExceeded:
 		d.refusal = &refusal{answer: Answer{Verdict: Refused, Err: m.Err}}
 		e.answerRefusal(d)

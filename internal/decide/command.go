@@ -2,10 +2,12 @@ package decide
 
 import (
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
 // Fold describes a function that reduces events to a state. Its address is its identity within a process.
@@ -88,8 +90,13 @@ type Command struct {
 	KeyCreatedAfter uint64
 	// Hash identifies the command in the receipt of its append. It has HasResultBit.
 	Hash uint64
-	// FenceToken is set if the caller is in another process, which took it while the call was running, and alone may renew it.
+	// FenceToken is zero only for a generated key in the caller's process, where each run takes the latest token.
 	FenceToken dcb.FenceToken
+	// fence and startedAt are set by BeginCall.
+	fence     resend.Fence
+	startedAt time.Duration
+	// QueryError is set instead of Items. It is the answer unless Key has committed.
+	QueryError error
 	// KeyMayBeUsed is set if an earlier run with Key may have committed, or may yet.
 	KeyMayBeUsed bool
 	// MayHaveCommitted is set if that run is part of this call. The key is then looked up
@@ -134,7 +141,7 @@ const (
 	Repeated
 	// KeyReused is like Repeated, but the key has committed another command.
 	KeyReused
-	// TokenOutdated asks the origin of a command with a FenceToken to send it again, with at least Executor.GetFenceToken.
+	// TokenOutdated has an Err with dcb.CodeFenced. The host passes it to Command.RenewFenceToken.
 	TokenOutdated
 )
 

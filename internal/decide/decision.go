@@ -81,7 +81,7 @@ type input struct {
 
 // Submit starts command.
 func (e *Executor) Submit(command *Command) {
-	assert(command.Key != "" && command.RouteIndex < len(command.Items), "a command has no Key or no route item")
+	assert(command.Key != "" && (command.RouteIndex < len(command.Items) || command.QueryError != nil), "a command has no Key or no route item")
 	d := &decision{command: command, arrivedAt: e.takeStamp(), queuedAt: Never, chain: &e.chains[0], executionCount: command.Answer.ExecutionCount}
 	// A duplicate inside a chain would fail every member behind it.
 	d.needsLookup = command.MayHaveCommitted || command.KeyMayBeUsed && e.now < e.checksKeysUntil
@@ -126,6 +126,10 @@ func (e *Executor) restartDecision(d *decision) {
 }
 
 func (e *Executor) startAttempt(d *decision) {
+	if d.command.QueryError != nil {
+		e.rejectDecision(d, d.command.QueryError)
+		return
+	}
 	if d.inputs == nil {
 		e.pinInputs(d)
 	}
@@ -170,7 +174,7 @@ func (e *Executor) detachInputs(d *decision, before uint64) {
 	e.leaveRoute(d)
 	for i, in := range d.inputs {
 		start := in.entry.findCheckpoint(before)
-		d.inputs[i] = input{entry: &entry{Item: in.entry.Item, committed: start.version, position: start.position, before: before, pinCount: 1}}
+		d.inputs[i] = input{entry: &entry{Item: in.entry.Item, committed: start.version, changedAt: start.position, position: start.position, before: before, pinCount: 1}}
 		e.cache.unpinEntry(in.entry)
 	}
 	d.route = d.inputs[d.command.RouteIndex].entry

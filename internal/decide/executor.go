@@ -104,9 +104,9 @@ type Executor struct {
 	clock uint64
 	// seenPosition is the highest position that is known to have committed.
 	seenPosition uint64
-	// minFenceToken is the latest token of a fenced error. After a change of leader, earlier ones fail with any key.
-	minFenceToken dcb.FenceToken
-	hasPeers      bool
+	// errorToken is the latest token of a fenced error.
+	errorToken dcb.FenceToken
+	hasPeers   bool
 	// Until checksKeysUntil, a key that may be used is looked up before its command joins a chain.
 	checksKeysUntil time.Duration
 	// lastKeyUsers has the last decision in the queue of each held key.

@@ -2,21 +2,23 @@ package decide
 
 import (
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
 // Every append stores a receipt, from which a repetition of its key is answered. If the receipt
 // has another command hash or no result, the command is replayed: it runs on the log before
 // that append, and its events are resent with the used key, so that the store compares them.
 //
-// Every append also carries a fence token that the caller's process took while the
-// call was running. A command whose key an earlier run may hold is refused only
-// after a fence for that key, which follows all tokens of ended calls and of
-// this call's lost runs. So none of those runs can commit after the refusal.
+// Every append also carries a fence token. With a caller's key it dates from the start of the
+// call, and otherwise from any moment at which the call was running. A command whose key an earlier
+// run may hold is refused only after a fence for that key, which follows the tokens of all
+// earlier calls and of this call's lost runs. So none of those can commit after the refusal.
 
 // keyCheckDuration is how long callers' keys are looked up first, after a duplicate has cut a chain.
 const keyCheckDuration = 10 * time.Second
@@ -31,25 +33,29 @@ type Lookup struct {
 	decision *decision
 }
 
-// GetFenceToken returns the token for a command of this process. Its call must still be running afterwards.
+// BeginCall takes the latest token and the time at the start of a call with a caller's key.
+func (c *Command) BeginCall(token dcb.FenceToken, now time.Duration) {
+	c.FenceToken, c.fence, c.startedAt = token, resend.Fence{Token: token}, now
+}
+
+// RenewFenceToken reports whether the answered command must run again, because its call may have begun after the fence.
+func (c *Command) RenewFenceToken(now time.Duration) bool {
+	if c.Answer.Verdict != TokenOutdated || !c.fence.RecordFailure(dcb.ConvertError(c.Answer.Err), now-c.startedAt) {
+		return false
+	}
+	c.FenceToken = c.fence.Token
+	return true
+}
+
+// GetFenceToken returns the latest token that this process knows.
 func (e *Executor) GetFenceToken() dcb.FenceToken {
-	if token := dcb.NewFenceToken(e.seenPosition); !token.Precedes(e.minFenceToken) {
-		return token
-	}
-	return e.minFenceToken
+	return e.errorToken.Max(dcb.NewFenceToken(e.seenPosition))
 }
 
-// GetMinFenceToken returns the earliest token that is not outdated. Only fenced errors advance it.
-func (e *Executor) GetMinFenceToken() dcb.FenceToken { return e.minFenceToken }
+// RaiseFenceToken takes the token of a fenced error.
+func (e *Executor) RaiseFenceToken(token dcb.FenceToken) { e.errorToken = e.errorToken.Max(token) }
 
-// RaiseFenceToken takes the token of a fenced error, or one from GetMinFenceToken of another process.
-func (e *Executor) RaiseFenceToken(token dcb.FenceToken) {
-	if e.minFenceToken.Precedes(token) {
-		e.minFenceToken = token
-	}
-}
-
-// takeFenceToken finishes d and reports false if its call has ended, or if its origin must renew the token.
+// takeFenceToken finishes d and reports false if its call has ended.
 func (e *Executor) takeFenceToken(d *decision) bool {
 	if d.fenceToken = d.command.FenceToken; d.fenceToken.IsZero() {
 		d.fenceToken = e.GetFenceToken()
@@ -57,10 +63,27 @@ func (e *Executor) takeFenceToken(d *decision) bool {
 	// A blocking call returns as soon as its context ends, so this check must follow the token.
 	if err := d.command.Call.Err(); err != nil {
 		e.failDecision(d, err)
-	} else if d.fenceToken.Precedes(e.minFenceToken) {
-		e.finishDecision(d, Answer{Verdict: TokenOutdated})
 	}
 	return d.state != stateFinished
+}
+
+func (e *Executor) handleFencedAppend(d *decision, failure *dcb.Error) {
+	if e.RaiseFenceToken(failure.FenceToken); d.command.FenceToken.IsZero() {
+		e.restartDecision(d)
+	} else {
+		e.finishDecision(d, Answer{Verdict: TokenOutdated, Err: failure})
+	}
+}
+
+// rejectDecision answers d with an error of its query or of a fold, unless its key has committed.
+func (e *Executor) rejectDecision(d *decision, err error) {
+	if failure, isStoreError := errors.AsType[*dcb.Error](err); isStoreError && failure.Code.IsTransient() || !d.command.KeyMayBeUsed || d.original != nil {
+		e.failDecision(d, err)
+		return
+	}
+	d.dropRefusal()
+	d.refusal = &refusal{answer: Answer{Err: err}}
+	e.answerRefusal(d)
 }
 
 // getResultlessHash returns the command hash of a receipt without a result. It
@@ -128,8 +151,10 @@ func (l *Lookup) applyReply(e *Executor) {
 	case !l.Status.Committed:
 		d.needsLookup = false
 		e.restartDecision(d)
-	case l.Status.Receipt.CommandHash == d.command.Hash:
+	case l.Status.Receipt.CommandHash == d.command.Hash || d.command.QueryError != nil && l.Status.Receipt.CommandHash&HasResultBit == 0:
 		e.finishDecision(d, newStoredAnswer(Repeated, &l.Status))
+	case d.command.QueryError != nil:
+		e.finishDecision(d, newStoredAnswer(KeyReused, &l.Status))
 	default:
 		// The command may differ only in what becomes metadata.
 		e.startReplay(d, &l.Status)

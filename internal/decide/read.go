@@ -97,9 +97,11 @@ func (r *Read) applyReply(e *Executor) {
 func (e *Executor) failRead(item *entry, err error, concernsItem bool) {
 	item.isReading, item.incompleteReadCount = false, max(item.incompleteReadCount, 1)
 	if concernsItem {
-		for _, d := range item.waiters {
+		waiters := item.waiters
+		item.waiters = nil
+		for _, d := range waiters {
 			if d.state != stateFinished {
-				e.failDecision(d, err)
+				e.rejectDecision(d, err)
 			}
 		}
 	}

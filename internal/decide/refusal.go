@@ -193,7 +193,8 @@ func (e *Executor) finishSnapshotRun(d *decision, run *Run) {
 
 // answerRefusal takes a decision whose refusal is proven.
 func (e *Executor) answerRefusal(d *decision) {
-	if d.command.KeyMayBeUsed {
+	// No error but a transient one reaches the origin of a forwarded command, which then runs it again.
+	if d.command.KeyMayBeUsed && (!d.command.IsForwarded || d.refusal.answer.Err == nil) {
 		// An earlier run may have committed, which can be the reason for the refusal, or may be about to.
 		e.leaveLocks(d)
 		e.lookupKey(d, true)

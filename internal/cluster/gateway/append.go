@@ -6,6 +6,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
 // appendOperation coordinates one append. Its prepares and checks run at the
@@ -32,6 +33,9 @@ type appendOperation struct {
 	keyStatus *dcb.KeyStatus
 	// isKeyUsed is set while the record that holds the key is looked up; see used_key.go.
 	isKeyUsed bool
+	// fence has a token if the caller sent none, and the call thus began at this gateway, at arrivedAt.
+	fence     resend.Fence
+	arrivedAt time.Duration
 
 	// skipsWrite is set while a refusal is expected. A commit request then
 	// only resolves the idempotency key and confirms the refusal.
@@ -90,6 +94,10 @@ type appendOperation struct {
 func (a *appendOperation) startOperation(g *Gateway) {
 	a.serial = g.appends.pushBack(a)
 	g.session.usedAt = g.now
+	if a.commit.FencesRefusal && a.commit.FenceToken.IsZero() {
+		a.fence.Token, a.arrivedAt = g.getFenceToken(), g.now
+		a.commit.FenceToken = a.fence.Token
+	}
 	if g.joinChain(a) && g.admitByItem(a) {
 		g.beginAttempt(a)
 	}

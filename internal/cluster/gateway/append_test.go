@@ -105,7 +105,7 @@ func TestBatchIsResentUnchangedToNewLeader(t *testing.T) {
 func TestKeyTakesPrecedenceOverConflictFoundByPartition(t *testing.T) {
 	h := newHarness(t)
 	request := newConditionalRequest("x", 0)
-	request.IdempotencyKey = "k"
+	request.IdempotencyKey, request.IsNewKey = "k", true
 	result := h.submitAppend(request)
 	h.answerLookups(func(lookup protocol.Lookup) protocol.LookupResult {
 		if lookup.Kind == protocol.LookupKey {

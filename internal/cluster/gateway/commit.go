@@ -57,6 +57,10 @@ func (g *Gateway) fillCommitRequest(request *protocol.CommitRequest, a *appendOp
 		request.Guards, request.DependsOn = nil, neverCommitted
 		return
 	}
+	if a.conflictPosition != 0 && a.commit.FencesRefusal {
+		request.IsFence, request.Events, request.Guards = true, nil, nil
+		return
+	}
 	for _, dependency := range a.dependencies {
 		switch {
 		case !dependency.finished:

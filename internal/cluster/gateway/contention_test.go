@@ -42,7 +42,7 @@ func TestContendersOfContendedItemSendNothing(t *testing.T) {
 func TestKnownConflictWaitsForAKeyLookupAtAFreshHead(t *testing.T) {
 	h := newContendedHarness(t)
 	request := newConditionalRequest("hot", 900)
-	request.IdempotencyKey = "key"
+	request.IdempotencyKey, request.IsNewKey = "key", true
 	refused := h.submitAppend(request)
 	require.Zero(t, h.answerLookups(findNothing))
 	h.answerHeads(initialHead)
@@ -54,10 +54,24 @@ func TestKnownConflictWaitsForAKeyLookupAtAFreshHead(t *testing.T) {
 	require.Empty(t, h.takeCommitBatches())
 }
 
+func TestKnownConflictFencesACallersKey(t *testing.T) {
+	h := newContendedHarness(t)
+	request := newConditionalRequest("hot", 900)
+	request.IdempotencyKey = "key"
+	refused := h.submitAppend(request)
+	h.answerLookups(findNothing)
+	batch := h.takeCommitBatch()
+	require.True(t, batch.Requests[0].IsFence)
+	require.False(t, refused.done)
+	h.decideBatch(batch, protocol.Verdict{Code: protocol.VerdictKeyFenced})
+	requireConflict(t, refused.err, 950)
+	require.Zero(t, h.acknowledgePrepares())
+}
+
 func TestKnownConflictRefusesKeyCreatedBeyondTheHead(t *testing.T) {
 	h := newContendedHarness(t)
 	request := newConditionalRequest("hot", 900)
-	request.IdempotencyKey, request.KeyCreatedAfter = "key", initialHead+1
+	request.IdempotencyKey, request.IsNewKey, request.KeyCreatedAfter = "key", true, initialHead+1
 	refused := h.submitAppend(request)
 	h.answerHeads(initialHead)
 	require.Equal(t, dcb.CodeInvalidArgument, dcb.GetCode(refused.err))

@@ -68,6 +68,8 @@ type Gateway struct {
 
 	// head is the highest position known to be committed.
 	head uint64
+	// verdictToken is the moment of the latest verdicts.
+	verdictToken dcb.FenceToken
 	// windowStart is the leader's last reported conflict window start.
 	windowStart uint64
 

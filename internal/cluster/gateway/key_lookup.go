@@ -58,13 +58,25 @@ func newFenceOperation(hasher protocol.Hasher, key protocol.Fingerprint, call ba
 	}
 }
 
+// getFenceToken returns the latest token that the gateway knows. It passes the fences of all its answers.
+func (g *Gateway) getFenceToken() dcb.FenceToken {
+	return g.verdictToken.Max(dcb.NewFenceToken(g.head))
+}
+
 func (g *Gateway) handleFenceVerdict(a *appendOperation, verdict *protocol.Verdict) {
 	if a.commit.IsFence {
 		g.finishAppend(a, dcb.AppendResult{}, nil)
 		return
 	}
-	g.finishAppend(a, dcb.AppendResult{}, &dcb.Error{
-		Code: dcb.CodeFenced, Message: "fenceToken precedes a fence of the idempotency key, or the fences that the sequencer remembers",
-		FenceToken: dcb.FenceToken{Position: verdict.Position, LogIndex: verdict.LogIndex},
-	})
+	if verdict.LogIndex == 0 {
+		g.refuseConflict(a, a.conflictGuard, a.conflictPosition)
+		return
+	}
+	failure := dcb.NewFencedError(dcb.FenceToken{Position: verdict.Position, LogIndex: verdict.LogIndex}, verdict.FenceAge)
+	if !a.fence.RecordFailure(failure, g.env.Now()-a.arrivedAt) {
+		g.finishAppend(a, dcb.AppendResult{}, failure)
+		return
+	}
+	a.commit.FenceToken = a.fence.Token
+	g.resubmitAppend(a)
 }

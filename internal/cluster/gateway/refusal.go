@@ -6,11 +6,12 @@ package gateway
 // change the answer. If the key is unused at a head that was taken during the
 // call and that includes the conflict, the refusal is linearizable at that head.
 // An earlier send with the same condition cannot commit after the conflict.
+// An earlier call may have another condition, so a key that is not new is fenced instead.
 
 // isRefusedLocally reports whether a needs no commit request. The dependents of a
 // failed chain member still send one, which usually checks their keys without a lookup.
 func (a *appendOperation) isRefusedLocally() bool {
-	return a.conflictPosition != 0 && !a.hasFailedDependency
+	return a.conflictPosition != 0 && !a.hasFailedDependency && !a.commit.FencesRefusal
 }
 
 // advanceRefusal takes whichever step the conflicting append a is ready for. It is idempotent.

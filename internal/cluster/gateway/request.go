@@ -42,6 +42,7 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 	if !a.hasGeneratedKey {
 		// It may exceed the head that this gateway knows. The sequencer validates it.
 		a.commit.KeyChecked = request.KeyCreatedAfter
+		a.commit.FencesRefusal = request.NeedsFence()
 	}
 	a.weight = operationBytes + 2*int64(len(a.stored.encoded))
 	for index := range a.commit.Guards {

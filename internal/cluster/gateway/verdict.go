@@ -17,6 +17,7 @@ func (g *Gateway) handleVerdicts(from protocol.NodeID, reply *protocol.VerdictBa
 	}
 	g.observeGeneration(reply.Generation)
 	g.head = max(g.head, reply.Head)
+	g.verdictToken = g.verdictToken.Max(dcb.FenceToken{Position: reply.Head, LogIndex: reply.LogIndex})
 	// The window also holds undecided appends, so it may start beyond the head.
 	g.windowStart = min(max(g.windowStart, reply.WindowStart), g.head)
 	if reply.Map != nil {
@@ -118,6 +119,7 @@ func (g *Gateway) refuseConflict(a *appendOperation, guardIndex int, position ui
 	}
 	conflict := &dcb.Error{
 		Code: dcb.CodeConflict, Message: "the condition matches the event at position " + strconv.FormatUint(position, 10), Position: position,
+		FenceToken: g.getFenceToken(),
 	}
 	known := g.findContendedItem(a, guardIndex)
 	conflict.RetryAfter = g.recordRefusal(a, guardIndex, position)
@@ -136,7 +138,7 @@ func (g *Gateway) refuseLimit(a *appendOperation, verdict *protocol.Verdict) {
 		total.Quantity = 0
 		err.Message = fmt.Sprintf("limits[%d]: the sum of quantities would overflow 64 bits", limitIndex)
 	}
-	err.LimitIndex, err.Total = limitIndex, total
+	err.LimitIndex, err.Total, err.FenceToken = limitIndex, total, g.getFenceToken()
 	g.finishAppend(a, dcb.AppendResult{}, err)
 }
 

@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/wildgate/tagstore/dcb"
+import (
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+)
 
 // This file holds the messages between a gateway and the sequencer.
 
@@ -62,6 +66,8 @@ type CommitRequest struct {
 	FenceToken dcb.FenceToken
 	// IsFence marks a request without events. If Key is unused, it is fenced, and the verdict is VerdictKeyFenced.
 	IsFence bool
+	// FencesRefusal fences Key if the verdict is VerdictGuardFailed.
+	FencesRefusal bool
 	// EndsHold is set if a LockRelease names this attempt.
 	EndsHold bool
 	// WaitCount is the number of times that the append got VerdictWait.
@@ -132,7 +138,8 @@ const (
 	VerdictGuardFailed
 	// VerdictBeyondHead: KeyChecked, or else Checked of guard GuardIndex, exceeds the head, Position.
 	VerdictBeyondHead
-	// VerdictKeyFenced: Key is unused, and is fenced for the tokens before (Position, LogIndex).
+	// VerdictKeyFenced: Key is unused and fenced. Unless the request has IsFence, it passed every other
+	// check, the token (Position, LogIndex) passes the fence, and the fence is at least FenceAge old.
 	VerdictKeyFenced
 	// VerdictWait: the request passed every check, but another writer holds a lock. The leader with the
 	// generation in LogIndex will send a NoticeResubmit. The gateway may submit the same attempt at any time.
@@ -148,6 +155,7 @@ type Verdict struct {
 	GuardIndex uint32
 	Total      Total
 	LogIndex   uint64
+	FenceAge   time.Duration
 }
 
 // VerdictBatch answers a CommitBatch after its log entry has committed.
@@ -155,8 +163,8 @@ type VerdictBatch struct {
 	Lease    LeaseID
 	Number   uint64
 	Verdicts []Verdict
-	// Head is a committed position.
-	Head uint64
+	// Head is a committed position, and LogIndex a committed entry with that head.
+	Head, LogIndex uint64
 	// WindowStart is the lowest checked position that the leader accepts now.
 	WindowStart uint64
 	// Generation grows with every new leader, which knows no locks.

@@ -1,6 +1,10 @@
 package protocol
 
-import "math"
+import (
+	"math"
+
+	"github.com/wildgate/tagstore/dcb"
+)
 
 // Code implements Codable.
 func (id *LeaseID) Code(c *Codec) {
@@ -68,15 +72,14 @@ func (r *CommitRequest) Code(c *Codec) {
 	c.Position(&r.KeyChecked)
 	hasToken, hasLockState := !r.FenceToken.IsZero(), r.WaitCount != 0 || r.Generation != 0
 	hasNewWriter := !c.decoding && r.Writer != c.previous.writer
-	c.Bool(&hasToken, &r.IsFence, &r.EndsHold, &hasLockState, &hasNewWriter)
+	c.Bool(&hasToken, &r.IsFence, &r.EndsHold, &hasLockState, &hasNewWriter, &r.FencesRefusal)
 	r.Writer.codeIfNew(c, hasNewWriter)
 	if hasLockState {
 		CodeUint(c, &r.WaitCount)
 		c.Uvarint(&r.Generation)
 	}
 	if hasToken {
-		c.Position(&r.FenceToken.Position)
-		c.Uvarint(&r.FenceToken.LogIndex)
+		CodeFenceToken(&r.FenceToken, c)
 	}
 	codeSlabSlice(c, &r.DependsOn, &c.slabs.sequences, func(sequence *uint64, c *Codec) { c.ID(sequence) })
 	codeSlabSlice(c, &r.Events, &c.slabs.events, (*EventSummary).Code)
@@ -130,6 +133,7 @@ func (m *VerdictBatch) Code(c *Codec) {
 	c.Uvarint(&m.Number)
 	CodeSlice(c, &m.Verdicts, CodeVerdict)
 	c.Position(&m.Head)
+	c.Uvarint(&m.LogIndex)
 	c.Position(&m.WindowStart)
 	c.Uvarint(&m.Generation)
 	CodeOptional(c, &m.Map, (*ClusterMap).Code)
@@ -163,8 +167,11 @@ func getGuardDefaults(isLimit bool) guardDefaults {
 func CodeVerdict(v *Verdict, c *Codec) {
 	CodeUint(c, &v.Code)
 	hasPosition, hasGuard := v.Position != 0, v.GuardIndex != 0 || v.Total != Total{}
-	hasLogIndex := v.LogIndex != 0
-	c.Bool(&hasPosition, &hasGuard, &hasLogIndex)
+	hasLogIndex, hasFenceAge := v.LogIndex != 0, v.FenceAge != 0
+	c.Bool(&hasPosition, &hasGuard, &hasLogIndex, &hasFenceAge)
+	if hasFenceAge {
+		c.Varint((*int64)(&v.FenceAge))
+	}
 	if hasLogIndex {
 		c.Uvarint(&v.LogIndex)
 	}
@@ -175,4 +182,10 @@ func CodeVerdict(v *Verdict, c *Codec) {
 		CodeUint(c, &v.GuardIndex)
 		v.Total.Code(c)
 	}
+}
+
+// CodeFenceToken codes token.
+func CodeFenceToken(token *dcb.FenceToken, c *Codec) {
+	c.Position(&token.Position)
+	c.Uvarint(&token.LogIndex)
 }

@@ -34,7 +34,7 @@ func (s *Sequencer) storeInitialMap(clusterMap *protocol.ClusterMap) {
 	if !isEmpty || findMemberID(clusterMap.Voters, s.env.Address().Node) == 0 || !s.mayJoin(&protocol.Roster{ClusterID: clusterMap.ClusterID}) {
 		return
 	}
-	*s.state = state{applied: bootstrapEntry, clusterMap: clusterMap, feeds: make([]partitionFeed, len(clusterMap.Partitions))}
+	*s.state = state{getTime: s.env.Now, applied: bootstrapEntry, clusterMap: clusterMap, feeds: make([]partitionFeed, len(clusterMap.Partitions))}
 	snapshot := raftlog.Snapshot{Index: bootstrapEntry.Index, Term: bootstrapEntry.Term, Data: protocol.Encode(nil, s.state)}
 	if err := s.log.InstallSnapshot(snapshot); err != nil {
 		s.env.Fail(err)
@@ -85,6 +85,6 @@ func (s *Sequencer) yieldToCluster(voter protocol.NodeID, reply *protocol.Recove
 	s.env.Logger().Warn("abandoned a cluster that cannot form, because another initialization has claimed a voter", "voter", voter)
 	// The other cluster may vanish with one disk, and this one must then be able to form after all.
 	s.abandonedClusterID, s.abandonedUntil = s.roster.ClusterID, s.env.Now()+recoveryRoundTimeouts*s.config.ElectionTimeout
-	*s.state, s.roster, s.fences = state{}, protocol.Roster{}, newPeerFences(s.env, &s.roster)
+	*s.state, s.roster, s.fences = state{getTime: s.env.Now}, protocol.Roster{}, newPeerFences(s.env, &s.roster)
 	s.memberID, s.member, s.leader, s.recovery = 0, nil, nil, nil
 }

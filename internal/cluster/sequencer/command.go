@@ -25,6 +25,8 @@ type command struct {
 	trims      []protocol.PartitionProgress
 	// recoveries, if not empty, start a new history.
 	recoveries protocol.Recoveries
+	// fencedKeyHashes are the idempotency keys whose refusals in batches are final.
+	fencedKeyHashes []uint64
 }
 
 // decidedBatch is the outcome of a CommitBatch. With number 0 it only moves watermarks.
@@ -108,6 +110,7 @@ func (m *command) Code(c *protocol.Codec) {
 	protocol.CodeSlice(c, &m.trims, (*protocol.PartitionProgress).Code)
 	if !c.IsExhausted() {
 		m.recoveries.Code(c)
+		codeKeyHashes(&m.fencedKeyHashes, c)
 	}
 }
 

@@ -57,6 +57,9 @@ func (l *leader) resendVerdicts(to protocol.Address, batch *protocol.CommitBatch
 		l.env.Fail(fmt.Errorf("decode verdicts of batch %d of lease %d: %w", batch.Number, batch.Lease, err))
 		return true
 	}
+	for index := range verdicts {
+		verdicts[index].FenceAge = 0 // It may refer to the clock of another node.
+	}
 	l.sendVerdicts(to, &protocol.VerdictBatch{Lease: batch.Lease, Number: batch.Number, Verdicts: verdicts}, batch.MapVersion)
 	// An earlier leader may have decided the batch. Its commits can still serve as dependencies.
 	for index := range min(len(verdicts), len(batch.Requests)) {
@@ -106,8 +109,12 @@ func (l *leader) decideRequest(request *protocol.CommitRequest, tracked *leaderL
 		l.env.Probe("sequencer_map_outdated")
 		return protocol.Verdict{Code: protocol.VerdictRetry}
 	}
-	if l.isFenceInvolved(request) {
-		return l.decideFence(request)
+	if request.IsFence {
+		if verdict, isUnused := l.window.CheckKey(request); !isUnused {
+			return verdict
+		}
+		l.fenceKey(request.Key)
+		return protocol.Verdict{Code: protocol.VerdictKeyFenced}
 	}
 	if request.Generation != 0 && request.Generation != l.generation {
 		l.env.Probe("sequencer_handoff_lost")
@@ -119,8 +126,13 @@ func (l *leader) decideRequest(request *protocol.CommitRequest, tracked *leaderL
 	if verdict, passed := l.window.Check(request, tracked.committed.containsAll(request.DependsOn)); !passed {
 		if verdict.Code == protocol.VerdictRetry && verdict.Position != 0 {
 			l.env.Probe("sequencer_scan_abandoned")
+		} else if verdict.Code == protocol.VerdictGuardFailed && request.FencesRefusal {
+			l.fenceKey(request.Key)
 		}
 		return verdict
+	}
+	if fence := l.fences.findFence(request.Key.Low, request.FenceToken); fence != nil {
+		return l.refuseAsFenced(fence)
 	}
 	if l.locks.MustWait(batch.Lease, request) {
 		return protocol.Verdict{Code: protocol.VerdictWait, LogIndex: l.generation}
@@ -153,6 +165,11 @@ func (l *leader) addBatch(batch decidedBatch) {
 // releaseVerdicts sends the reply to a batch whose entry has been applied.
 func (l *leader) releaseVerdicts(to protocol.Address, reply *protocol.VerdictBatch) {
 	l.pendingVerdictCount -= len(reply.Verdicts)
+	for index := range reply.Verdicts {
+		if verdict := &reply.Verdicts[index]; verdict.Code == protocol.VerdictKeyFenced && verdict.LogIndex != 0 {
+			verdict.FenceAge += l.env.Now()
+		}
+	}
 	var mapVersion uint64
 	if tracked := l.leases[reply.Lease]; tracked != nil {
 		mapVersion = tracked.pendingBatches[reply.Number]
@@ -162,7 +179,7 @@ func (l *leader) releaseVerdicts(to protocol.Address, reply *protocol.VerdictBat
 }
 
 func (l *leader) sendVerdicts(to protocol.Address, reply *protocol.VerdictBatch, mapVersion uint64) {
-	reply.Head, reply.WindowStart, reply.Generation = l.state.head, l.window.Start(), l.generation
+	reply.Head, reply.LogIndex, reply.WindowStart, reply.Generation = l.state.head, l.state.applied.Index, l.window.Start(), l.generation
 	isRetry := func(verdict protocol.Verdict) bool { return verdict.Code == protocol.VerdictRetry }
 	if mapVersion < l.state.clusterMap.Version && slices.ContainsFunc(reply.Verdicts, isRetry) {
 		reply.Map = l.state.clusterMap

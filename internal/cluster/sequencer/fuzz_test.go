@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,14 +24,14 @@ func buildFuzzCommand(head uint64) *command {
 func buildFuzzSnapshot(f *testing.F) raftlog.Snapshot {
 	clusterMap, err := placement.NewInitialMap(testClusterID, protocol.Hasher{PartitionCount: testPartitionCount}, []protocol.NodeInfo{buildNodeInfo("node0")})
 	require.NoError(f, err)
-	initial := &state{clusterMap: clusterMap, leases: []lease{{id: fuzzLease}}, feeds: make([]partitionFeed, testPartitionCount)}
+	initial := &state{getTime: getZeroTime, clusterMap: clusterMap, leases: []lease{{id: fuzzLease}}, feeds: make([]partitionFeed, testPartitionCount)}
 	require.NoError(f, initial.applyCommand(buildFuzzCommand(0)))
 	return raftlog.Snapshot{Index: 3, Term: 1, Data: protocol.Encode(nil, initial)}
 }
 
 // requireUsableState checks that s survives a snapshot, and serves each feed in position order.
 func requireUsableState(t *testing.T, s *state) {
-	var restored state
+	restored := state{getTime: s.getTime}
 	encoded := protocol.Encode(nil, s)
 	require.NoError(t, restored.restoreSnapshot(raftlog.Snapshot{Index: s.applied.Index, Data: encoded}))
 	require.Equal(t, encoded, protocol.Encode(nil, &restored))
@@ -59,7 +60,7 @@ func FuzzApplyEntry(f *testing.F) {
 	require.NoError(f, err)
 	f.Add(true, change)
 	f.Fuzz(func(t *testing.T, isVoterChange bool, data []byte) {
-		var s state
+		s := state{getTime: getZeroTime}
 		require.NoError(t, s.restoreSnapshot(snapshot))
 		entry := &raftpb.Entry{Index: new(snapshot.Index + 1), Data: data}
 		if isVoterChange {
@@ -75,9 +76,11 @@ func FuzzRestoreSnapshot(f *testing.F) {
 	snapshot := buildFuzzSnapshot(f)
 	f.Add(snapshot.Data)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var s state
+		s := state{getTime: getZeroTime}
 		if s.restoreSnapshot(raftlog.Snapshot{Index: snapshot.Index, Data: data}) == nil {
 			requireUsableState(t, &s)
 		}
 	})
 }
+
+func getZeroTime() time.Duration { return 0 }

@@ -9,7 +9,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-// No event commits in this test, so only the log index orders the tokens.
+// No event commits before the fences, so only the log index orders the tokens.
 func TestKeyFenceOutlastsItsLeader(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	lease, number := c.grantLease(), uint64(0)
@@ -18,7 +18,7 @@ func TestKeyFenceOutlastsItsLeader(t *testing.T) {
 		number++
 		batch := buildBatch(lease, number, 0)
 		sent := &batch.Requests[0]
-		sent.Key, sent.IsFence, sent.FenceToken = protocol.Fingerprint{Low: 1}, request.IsFence, request.FenceToken
+		sent.Key, sent.IsFence, sent.FenceToken = protocol.Fingerprint{Low: 1 + request.Key.Low}, request.IsFence, request.FenceToken
 		verdict := requireVerdict(c, batch, expected).Verdicts[0]
 		return dcb.FenceToken{Position: verdict.Position, LogIndex: verdict.LogIndex}
 	}
@@ -31,19 +31,28 @@ func TestKeyFenceOutlastsItsLeader(t *testing.T) {
 	token = decide(protocol.CommitRequest{FenceToken: token}, protocol.VerdictKeyFenced)
 	decide(protocol.CommitRequest{FenceToken: token}, protocol.VerdictCommitted)
 	decide(protocol.CommitRequest{FenceToken: dcb.NewFenceToken(0)}, protocol.VerdictDuplicate)
+	// The change of leader has fenced no other key.
+	decide(protocol.CommitRequest{Key: protocol.Fingerprint{Low: 1}, FenceToken: dcb.NewFenceToken(0)}, protocol.VerdictCommitted)
 }
 
 func TestDroppedKeyFencesRaiseTheFloor(t *testing.T) {
-	const fenceCount = 3*maxGenerationFences + 10
-	var fences keyFences
-	for position := range uint64(fenceCount) {
-		fences.addFence(protocol.Fingerprint{Low: position}, dcb.NewFenceToken(position))
-	}
-	for position := range uint64(fenceCount) {
-		if token := fences.getMinimumToken(protocol.Fingerprint{Low: position}); token.Position < position {
-			t.Fatalf("the key fenced at position %d admits token %v", position, token)
+	const fenceCount, groupSize = 3*minFenceCount + 100, 100
+	getToken := func(keyHash uint64) dcb.FenceToken { return dcb.NewFenceToken(keyHash / groupSize) }
+	index := newFenceIndex(keyFences{})
+	for keyHash := range uint64(fenceCount) {
+		if index.addFence(keyHash, getToken(keyHash+groupSize), 0); (keyHash+1)%groupSize == 0 || keyHash == fenceCount-1 {
+			index.closeGroup()
 		}
 	}
-	require.Less(t, len(fences.current)+len(fences.previous), 2*maxGenerationFences)
-	require.Less(t, fences.floor.Position, uint64(fenceCount-maxGenerationFences), "recent tokens must pass for other keys")
+	var snapshot keyFences
+	require.NoError(t, protocol.Decode(protocol.Encode(nil, &index.keyFences), &snapshot))
+	for _, fences := range []*fenceIndex{index, newFenceIndex(snapshot)} {
+		for keyHash := range uint64(fenceCount) {
+			if fences.findFence(keyHash, getToken(keyHash)) == nil {
+				t.Fatalf("key %d admits token %v, which precedes its fence", keyHash, getToken(keyHash))
+			}
+		}
+		require.Less(t, len(fences.latestGroups), 2*minFenceCount)
+		require.Nil(t, fences.findFence(fenceCount, getToken(fenceCount-minFenceCount)), "recent tokens must pass for other keys")
+	}
 }

@@ -41,7 +41,7 @@ type leader struct {
 	term   uint64
 
 	window     *window.Window
-	fences     keyFences
+	fences     *fenceIndex
 	leases     map[protocol.LeaseID]*leaderLease
 	leaseIDs   map[uint64]protocol.LeaseID // by nonce
 	clusterMap *protocol.ClusterMap
@@ -92,6 +92,7 @@ func newLeader(m *member) *leader {
 	l := &leader{
 		env: m.env, member: m, state: s, term: s.applied.Term,
 		window:     window.New(s.head, config.WindowCapacity),
+		fences:     newFenceIndex(s.keyFences),
 		leases:     map[protocol.LeaseID]*leaderLease{},
 		leaseIDs:   map[uint64]protocol.LeaseID{},
 		clusterMap: s.clusterMap,
@@ -103,10 +104,6 @@ func newLeader(m *member) *leader {
 	}
 	l.window.ScanLimit = config.ScanLimit
 	l.generation, l.locks = m.getNextGeneration(), contention.NewTable(lockHost{l})
-	// Only the first leader of a cluster knows that no key has been fenced.
-	if s.head > 0 || l.term > bootstrapEntry.Term+1 {
-		l.fences.floor = l.getCurrentToken()
-	}
 	for index := range s.leases {
 		l.trackLease(&s.leases[index])
 	}
@@ -199,6 +196,7 @@ func (l *leader) proposeIfNotEmpty() {
 // proposeCommand proposes the open command and opens the next one.
 func (l *leader) proposeCommand() {
 	l.open.timestamp, l.proposedAt = l.env.WallTime().UnixMicro(), l.env.Now()
+	l.open.fencedKeyHashes = l.fences.closeGroup()
 	if len(l.open.batches) > 0 {
 		for _, request := range l.heads.takeWaiting() {
 			l.replies = append(l.replies, pendingReply{l.nextIndex, request.from, &protocol.HeadReply{ID: request.id}})

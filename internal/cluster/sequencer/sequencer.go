@@ -71,7 +71,7 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 	}
 	config = config.applyDefaults()
 	routes := newGatewayRoutes(env, config.MaxDirectGateways)
-	s := &Sequencer{startNonce: generateNonce(env), env: routes, routes: routes, config: config, log: log, state: &state{}}
+	s := &Sequencer{startNonce: generateNonce(env), env: routes, routes: routes, config: config, log: log, state: &state{getTime: env.Now}}
 	s.baseElectionTimeout, s.fences = s.config.ElectionTimeout, newPeerFences(env, &s.roster)
 	if err := s.state.loadLog(log); err != nil {
 		return nil, fmt.Errorf("load sequencer state from %s: %w", config.Directory, err)

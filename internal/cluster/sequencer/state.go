@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer/raftlog"
@@ -16,7 +18,10 @@ import (
 
 // state is the replicated state: a function of the log up to applied.
 type state struct {
-	applied raftlog.EntryID
+	// getTime is the local clock, which only dates keyFences.
+	getTime   func() time.Duration
+	keyFences keyFences
+	applied   raftlog.EntryID
 	// voterChangeIndex is the latest voter change applied since the last restore, or 0.
 	voterChangeIndex uint64
 	head             uint64
@@ -74,10 +79,11 @@ func (s *state) loadLog(log *raftlog.Log) error {
 }
 
 func (s *state) restoreSnapshot(snapshot raftlog.Snapshot) error {
-	*s = state{applied: raftlog.EntryID{Term: snapshot.Term, Index: snapshot.Index}}
+	*s = state{getTime: s.getTime, applied: raftlog.EntryID{Term: snapshot.Term, Index: snapshot.Index}}
 	if err := protocol.Decode(snapshot.Data, s); err != nil {
 		return fmt.Errorf("decode snapshot at index %d: %w", snapshot.Index, err)
 	}
+	s.keyFences.setKnownAt(s.getTime())
 	return nil
 }
 
@@ -108,6 +114,9 @@ func (s *state) applyCommand(c *command) error {
 	}
 	s.timestamp = max(s.timestamp, c.timestamp)
 	s.recordTermStart()
+	if len(c.fencedKeyHashes) > 0 {
+		s.keyFences.addGroup(&fenceGroup{dcb.FenceToken{Position: s.head, LogIndex: s.applied.Index}, c.fencedKeyHashes, s.getTime()})
+	}
 	for index := range c.batches {
 		if err := s.applyBatch(&c.batches[index]); err != nil {
 			return err
@@ -217,7 +226,7 @@ func (s *state) cloneState() *state {
 	return &frozen
 }
 
-// snapshotVersion starts every snapshot. Version 2 added termStarts, and version 3 the map's history.
+// snapshotVersion starts every snapshot. Version 2 added termStarts, and version 3 the map's history and keyFences.
 const snapshotVersion = 3
 
 func (s *state) Code(c *protocol.Codec) {
@@ -234,6 +243,7 @@ func (s *state) Code(c *protocol.Codec) {
 	}
 	if version >= 3 && s.clusterMap != nil {
 		s.clusterMap.History.Code(c)
+		s.keyFences.Code(c)
 	}
 	c.Require(s.clusterMap != nil && len(s.feeds) == len(s.clusterMap.Partitions))
 	for index := range s.feeds {

@@ -112,6 +112,12 @@ func (d *Driver) GetFenceToken() dcb.FenceToken {
 	return d.fenceToken
 }
 
+// BeginCall marks the start of a call with a caller's key. A refusal of the key from then on ends the call.
+func (d *Driver) BeginCall(command *core.Command) {
+	now := d.getTime()
+	command.BeginCall(d.GetFenceToken(), now)
+}
+
 // post runs step on the loop, unless that has stopped.
 func (d *Driver) post(step func()) { d.inbox.addInput(step, true) }
 
@@ -208,8 +214,13 @@ func (d *Driver) flush(now time.Duration) time.Duration {
 
 // deliverAnswer ends the call of a command of this process.
 func (d *Driver) deliverAnswer(command *core.Command) {
+	if command.QueryError == nil {
+		d.backlog.RemoveCommand(command)
+	}
+	if command.Answer.Verdict == core.TokenOutdated && command.RenewFenceToken(d.getTime()) && d.inbox.addInput(command, true) {
+		return
+	}
 	d.callCount.Add(-1)
-	d.backlog.RemoveCommand(command)
 	d.config.DeliverAnswer(command)
 }
 

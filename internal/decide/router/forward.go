@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/decide"
@@ -146,11 +147,12 @@ func (r *Router) handleReply(sender *link, reply *receivedReply) {
 		markPossiblyCommitted(command)
 	}
 	if message.Kind == tagstorev1.ReplyKind_REPLY_KIND_TOKEN_OUTDATED {
-		r.config.Executor.RaiseFenceToken(dcb.FenceToken{Position: message.FencePosition, LogIndex: message.FenceLogIndex})
+		token := dcb.FenceToken{Position: message.FencePosition, LogIndex: message.FenceLogIndex}
+		r.config.Executor.RaiseFenceToken(token)
 		if command.FenceToken.IsZero() {
 			r.routeCommand(command)
 		} else {
-			r.answerCommand(command, decide.Answer{Verdict: decide.TokenOutdated})
+			r.answerCommand(command, decide.Answer{Verdict: decide.TokenOutdated, Err: dcb.NewFencedError(token, time.Duration(message.FenceAgeNanoseconds))})
 		}
 	} else {
 		r.executeCommand(command)

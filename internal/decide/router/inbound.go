@@ -122,9 +122,9 @@ func (r *Router) describeAnswer(answer *decide.Answer, reply *tagstorev1.RoutedR
 	case decide.KeyReused:
 		reply.Kind, reply.Result = tagstorev1.ReplyKind_REPLY_KIND_KEY_REUSED, answer.EncodedResult
 	case decide.TokenOutdated:
-		// A later token would raise the origin's minimum above that of this owner, and the two would outdate each other for ever.
-		token := r.config.Executor.GetMinFenceToken()
-		reply.Kind, reply.FencePosition, reply.FenceLogIndex = tagstorev1.ReplyKind_REPLY_KIND_TOKEN_OUTDATED, token.Position, token.LogIndex
+		failure := dcb.ConvertError(answer.Err)
+		reply.Kind, reply.FenceAgeNanoseconds = tagstorev1.ReplyKind_REPLY_KIND_TOKEN_OUTDATED, int64(failure.FenceAge)
+		reply.FencePosition, reply.FenceLogIndex = failure.FenceToken.Position, failure.FenceToken.LogIndex
 	case decide.Failed:
 		if failure, ok := answer.Err.(*dcb.Error); ok && failure.Code.IsTransient() { //nolint:errorlint // A wrapper would be lost.
 			reply.Kind, reply.ErrorCode = tagstorev1.ReplyKind_REPLY_KIND_FAILED, string(failure.Code)

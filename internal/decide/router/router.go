@@ -40,7 +40,6 @@ type Executor interface {
 	ObservePosition(uint64)
 	GetPosition() uint64
 	GetFenceToken() dcb.FenceToken
-	GetMinFenceToken() dcb.FenceToken
 	RaiseFenceToken(dcb.FenceToken)
 	ExportSnapshot(decide.Item) (decide.Snapshot, bool)
 	ImportSnapshot(decide.Item, decide.Snapshot)
@@ -144,6 +143,10 @@ func New(config Config) *Router {
 // Submit takes a command of this process, with everything set except RouteIndex, IsOwned and
 // IsForwarded. It comes back in Output.Answered, or in that of the executor. Answer.ExecutionCount then counts its runs elsewhere.
 func (r *Router) Submit(command *decide.Command) {
+	if command.QueryError != nil {
+		r.config.Executor.Submit(command)
+		return
+	}
 	var linkedIndex int
 	command.RouteIndex, linkedIndex = r.routes.chooseRoute(command.Items)
 	if r.config.Backlog != nil && !r.config.Backlog.AddCommand(command) {
@@ -201,6 +204,9 @@ func (r *Router) rerouteWaiting() {
 
 // RecordAnswer takes a command of Submit that the executor has answered.
 func (r *Router) RecordAnswer(command *decide.Command) {
+	if command.QueryError != nil {
+		return
+	}
 	r.handover.runningCounts[getSlot(command)]--
 	r.routes.recordWrites(command)
 }

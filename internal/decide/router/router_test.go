@@ -29,14 +29,13 @@ type fakeExecutor struct {
 	Executor
 	submitted []*decide.Command
 	// token is the current one, and minToken the earliest that is not outdated.
-	token, minToken dcb.FenceToken
+	token dcb.FenceToken
 }
 
 func (e *fakeExecutor) Submit(command *decide.Command)       { e.submitted = append(e.submitted, command) }
 func (e *fakeExecutor) ObservePosition(uint64)               {}
 func (e *fakeExecutor) GetPosition() uint64                  { return 0 }
 func (e *fakeExecutor) GetFenceToken() dcb.FenceToken        { return e.token }
-func (e *fakeExecutor) GetMinFenceToken() dcb.FenceToken     { return e.minToken }
 func (e *fakeExecutor) RaiseFenceToken(token dcb.FenceToken) { e.token = token }
 
 func (e *fakeExecutor) ExportSnapshot(decide.Item) (decide.Snapshot, bool) {
@@ -197,13 +196,14 @@ func TestOwnerGetsTheKeyAndTheTokenOfTheOrigin(t *testing.T) {
 	sent.Call, sent.IsForwarded, sent.FenceToken = run.Call, true, origin.executor.token
 	require.Equal(t, sent, *run)
 
-	// The owner's current token would make the origin's minimum exceed the owner's.
+	// The owner's current token may pass a later fence.
 	owner.executor.token = dcb.FenceToken{Position: 8}
-	owner.executor.minToken, run.Answer = dcb.FenceToken{Position: 6, LogIndex: 7}, decide.Answer{Verdict: decide.TokenOutdated}
+	renewed := dcb.FenceToken{Position: 6, LogIndex: 7}
+	run.Answer = decide.Answer{Verdict: decide.TokenOutdated, Err: dcb.NewFencedError(renewed, 0)}
 	owner.HandleAnswer(run)
 	origin.receiveBatch(owner.takeSent())
 	owner.receiveBatch(origin.takeSent())
-	require.Equal(t, owner.executor.minToken, owner.executor.submitted[1].FenceToken)
+	require.Equal(t, renewed, owner.executor.submitted[1].FenceToken)
 }
 
 func TestEndedCallGetsNoNewToken(t *testing.T) {

@@ -19,6 +19,8 @@ type Call struct {
 	IsAppend bool
 	// IsChained calls are never resent: their link is valid on one stream only.
 	IsChained bool
+	// Fence has a token if the client, and not its caller, has supplied that of the append.
+	Fence Fence
 
 	isInFlight bool
 	// isInDoubt is set once a send of an append had an unknown outcome.
@@ -62,24 +64,16 @@ func (c *Call) IncreaseDelay() (delay, maxJitter time.Duration) {
 }
 
 // GetFinalError returns the last failure, unless that is a refusal which an earlier send,
-// still delayed somewhere, could contradict by committing. getLimits returns the append's limits.
-func (c *Call) GetFinalError(getLimits func() []dcb.Limit) *dcb.Error {
-	if !c.isInDoubt || c.lastError.Code == dcb.CodeOutcomeUnknown || isPermanent(c.lastError, getLimits) {
+// still delayed somewhere, could contradict by committing.
+func (c *Call) GetFinalError() *dcb.Error {
+	if !c.isInDoubt || c.lastError.Code == dcb.CodeOutcomeUnknown || isFinal(c.lastError.Code) {
 		return c.lastError
 	}
 	return dcb.Errorf(dcb.CodeOutcomeUnknown, "an earlier send may still commit; the last resend failed with %v", c.lastError)
 }
 
-// isPermanent reports whether refusal also applies to the same append at every later position. Events
-// and keys are never removed, so conflicts and counts only grow. A quantity total can return within its bounds.
-func isPermanent(refusal *dcb.Error, getLimits func() []dcb.Limit) bool {
-	if refusal.Code != dcb.CodeLimitExceeded {
-		return refusal.Code == dcb.CodeConflict || refusal.Code == dcb.CodeIdempotencyKeyReused
-	}
-	for index, limit := range getLimits() {
-		if index == refusal.LimitIndex {
-			return limit.MaxCount != nil && refusal.Total.Count > *limit.MaxCount
-		}
-	}
-	return false
+// isFinal reports whether a refusal with code also applies to the earlier sends of the append.
+// Events, keys and fences are never removed, and an exceeded limit fences the key.
+func isFinal(code dcb.Code) bool {
+	return code == dcb.CodeConflict || code == dcb.CodeIdempotencyKeyReused || code == dcb.CodeLimitExceeded || code == dcb.CodeFenced
 }

@@ -2,32 +2,48 @@ package resend
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
 )
 
-func TestOnlyAPermanentRefusalResolvesAnUnknownOutcome(t *testing.T) {
-	getLimits := func() []dcb.Limit { return []dcb.Limit{{MaxCount: new(uint64(5)), MaxQuantity: new(int64(5))}} }
+func TestOnlyAFinalRefusalResolvesAnUnknownOutcome(t *testing.T) {
 	for _, test := range []struct {
 		refusal  dcb.Error
 		expected dcb.Code
 	}{
 		{dcb.Error{Code: dcb.CodeConflict}, dcb.CodeConflict},
 		{dcb.Error{Code: dcb.CodeLimitExceeded, Total: dcb.Total{Count: 6}}, dcb.CodeLimitExceeded},
-		{dcb.Error{Code: dcb.CodeLimitExceeded, Total: dcb.Total{Count: 5, Quantity: 6}}, dcb.CodeOutcomeUnknown},
-		{dcb.Error{Code: dcb.CodeFenced}, dcb.CodeOutcomeUnknown},
+		{dcb.Error{Code: dcb.CodeLimitExceeded, Total: dcb.Total{Count: 5, Quantity: 6}}, dcb.CodeLimitExceeded},
+		{dcb.Error{Code: dcb.CodeFenced}, dcb.CodeFenced},
+		{dcb.Error{Code: dcb.CodePermissionDenied}, dcb.CodeOutcomeUnknown},
 	} {
 		call := Call{IsAppend: true}
 		require.True(t, call.RecordFailure(call.BuildUnansweredError("the stream ended")))
 		require.True(t, call.RecordFailure(&dcb.Error{Code: dcb.CodeOverloaded}))
 		require.False(t, call.RecordFailure(&test.refusal))
-		require.Equal(t, test.expected, call.GetFinalError(getLimits).Code, "refusal %+v", test.refusal)
+		require.Equal(t, test.expected, call.GetFinalError().Code, "refusal %+v", test.refusal)
 	}
 }
 
 func TestChainedCallIsSentOnce(t *testing.T) {
 	call := Call{IsAppend: true, IsChained: true}
 	require.False(t, call.RecordFailure(&dcb.Error{Code: dcb.CodeOverloaded}))
+}
+
+func TestTokenIsRenewedOnlyForACallThatFollowsTheFence(t *testing.T) {
+	initial, renewed := dcb.NewFenceToken(1), dcb.NewFenceToken(2)
+	failure := dcb.NewFencedError(renewed, time.Second)
+	earlier := Fence{Token: initial}
+	for count := 1; count <= maxFencedCount; count++ {
+		require.Equal(t, count < maxFencedCount, earlier.RecordFailure(failure, time.Second))
+		require.Equal(t, initial, earlier.Token)
+	}
+	later, private := Fence{Token: initial}, Fence{Token: initial, IsNewKey: true}
+	require.True(t, later.RecordFailure(failure, time.Second-1))
+	require.True(t, private.RecordFailure(failure, time.Hour))
+	require.Equal(t, []dcb.FenceToken{renewed, renewed}, []dcb.FenceToken{later.Token, private.Token})
+	require.False(t, new(Fence).RecordFailure(failure, 0), "the caller has supplied the token")
 }

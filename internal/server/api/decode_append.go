@@ -65,6 +65,8 @@ func decodeSmallAppend(encoded []byte) (callID uint64, request *dcb.AppendReques
 		request.FenceToken.Position, _ = d.readVarint(1)
 		request.FenceToken.LogIndex, _ = d.readVarint(2)
 	})
+	isNewKey, _ := d.readVarint(10)
+	request.IsNewKey = isNewKey != 0
 	if d.hasFailed || len(d.rest) > 0 {
 		return 0, nil
 	}

@@ -20,6 +20,7 @@ import (
 var httpStatuses = map[dcb.Code]int{
 	dcb.CodeConflict:             http.StatusConflict,
 	dcb.CodeLimitExceeded:        http.StatusConflict,
+	dcb.CodeFenced:               http.StatusConflict,
 	dcb.CodeDependencyFailed:     http.StatusConflict,
 	dcb.CodeIdempotencyKeyReused: http.StatusUnprocessableEntity,
 	jsonapi.CodeDeciderFailed:    http.StatusUnprocessableEntity,

@@ -24,6 +24,7 @@ type checker struct {
 	commands map[string]*command
 	// keyPositions holds the first position committed with each idempotency key.
 	keyPositions map[string]uint64
+	stoppedCalls map[callID]bool
 	chainMembers map[chainMember][]*appendCall
 	// isBoundary[p] is false if p is inside an append, and so never a head.
 	isBoundary   []bool
@@ -47,7 +48,7 @@ func (h *History) Check(rule Rule) Report {
 	c := &checker{
 		logIndex: newLogIndex(h.log), head: uint64(len(h.log)),
 		report:          Report{EventCount: len(h.log), OperationCounts: map[string]int{}},
-		violationCounts: map[Kind]int{}, keyPositions: map[string]uint64{},
+		violationCounts: map[Kind]int{}, keyPositions: map[string]uint64{}, stoppedCalls: h.findStoppedCalls(),
 	}
 	if !c.checkLogOrder() {
 		return c.report // Every other check addresses the log by position.

@@ -73,9 +73,9 @@ func (c *checker) checkCommit(group *write) {
 		candidates = candidates[index : index+1]
 	}
 	start, suspect := noEnd, candidates[0]
-	violation := &Violation{KindRefusedCommit, "every call was refused"}
+	violation := &Violation{KindRefusedCommit, "every call was refused, or preceded a refusal of the key"}
 	for _, call := range candidates {
-		if !mayHaveCommitted(call.Code) {
+		if !mayHaveCommitted(call.Code) || c.stoppedCalls[callID{call.Key, call.Start}] {
 			continue
 		}
 		if broken := c.findBrokenGuard(call, group.firstPosition-1); broken != nil {

@@ -81,12 +81,15 @@ func (c *checker) attributeCommand(group *command, first uint64, rule Rule) uint
 	group.outcome = outcome
 	start := noEnd
 	for _, candidate := range group.calls {
+		if c.stoppedCalls[callID{candidate.Key, candidate.Start}] {
+			continue
+		}
 		if candidate.Code == dcb.CodeOutcomeUnknown || candidate.Code == "" && candidate.Outcome.Committed {
 			start = min(start, candidate.Start)
 		}
 	}
 	if start == noEnd {
-		c.addViolation(KindRefusedCommit, call, "the command committed at position %d, but every call was refused", first)
+		c.addViolation(KindRefusedCommit, call, "the command committed at position %d, but every call was refused, or preceded a refusal of the key", first)
 	} else {
 		c.addObservation(call, span{start, noEnd}, 0, first-1)
 	}
@@ -97,7 +100,7 @@ func (c *checker) checkDecision(call *decisionCall, rule Rule) {
 	switch {
 	case call.Code != "":
 		c.report.OperationCounts["decision."+string(call.Code)]++
-		if !call.Code.IsTransient() {
+		if !call.Code.IsTransient() && (call.Code != dcb.CodeFenced || len(c.commands[call.Key].calls) == 1) {
 			c.addViolation(KindFalseRefusal, call, "a valid command failed with code %s", call.Code)
 		}
 	case call.Outcome.Committed:

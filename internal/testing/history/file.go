@@ -11,6 +11,7 @@ import (
 type line struct {
 	Append       *appendCall   `json:",omitempty"`
 	Decision     *decisionCall `json:",omitempty"`
+	Submission   *submission   `json:",omitempty"`
 	Read         *readCall     `json:",omitempty"`
 	Count        *countCall    `json:",omitempty"`
 	Subscription *subscription `json:",omitempty"`
@@ -25,6 +26,7 @@ func (h *History) Encode(output io.Writer) error {
 	return errors.Join(
 		encodeLines(encoder, h.appends, func(call *appendCall) line { return line{Append: call} }),
 		encodeLines(encoder, h.decisions, func(call *decisionCall) line { return line{Decision: call} }),
+		encodeLines(encoder, h.submissions, func(call *submission) line { return line{Submission: call} }),
 		encodeLines(encoder, h.reads, func(call *readCall) line { return line{Read: call} }),
 		encodeLines(encoder, h.counts, func(call *countCall) line { return line{Count: call} }),
 		encodeLines(encoder, h.subscriptions, func(call *subscription) line { return line{Subscription: call} }),
@@ -56,6 +58,8 @@ func Decode(input io.Reader) (*History, error) {
 			h.appends = append(h.appends, next.Append)
 		case next.Decision != nil:
 			h.decisions = append(h.decisions, next.Decision)
+		case next.Submission != nil:
+			h.submissions = append(h.submissions, next.Submission)
 		case next.Read != nil:
 			h.reads = append(h.reads, next.Read)
 		case next.Count != nil:

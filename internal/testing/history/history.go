@@ -23,6 +23,9 @@ import (
 // History is the record of one run against a store that started empty. The zero
 // value is ready for use. Its methods are safe for concurrent use.
 type History struct {
+	// HasClockJumped is set if the monotonic clock of a node or client has. A running call may then count as a later one.
+	HasClockJumped bool
+
 	mutex         sync.Mutex // guards the fields below and the operations in them
 	log           []logEvent
 	appends       []*appendCall
@@ -30,6 +33,7 @@ type History struct {
 	counts        []*countCall
 	subscriptions []*subscription
 	decisions     []*decisionCall
+	submissions   []*submission
 }
 
 // span is the real-time interval of a call.

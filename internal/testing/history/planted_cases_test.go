@@ -46,6 +46,14 @@ var commitCases = []plantedCase{
 	{"commit of a definite refusal", KindRefusedCommit, func(s *script, isFaulty bool) {
 		s.storeEvents(s.refuseAppend(s.newAppend("a"), chooseValue(isFaulty, unknownOutcome, dcb.Error{Code: dcb.CodeUnavailable})).Events)
 	}},
+	{"commit of a call that precedes a refusal of its key", KindRefusedCommit, func(s *script, isFaulty bool) {
+		refused := s.newLimitedAppend(dcb.Limit{After: 3, MaxCount: new(uint64(0))})
+		earlier, start := dcb.AppendRequest{Events: refused.Events, IdempotencyKey: refused.IdempotencyKey}, s.advanceTime()
+		finish := s.BeginAppend(start, &earlier)
+		s.refuseAppend(refused, newLimitRefusal(1, 1))
+		s.RecordSubmission(start, chooseValue(isFaulty, s.advanceTime(), start), earlier.IdempotencyKey)
+		finish(s.advanceTime(), s.storeEvents(earlier.Events), nil)
+	}},
 	{"resend committed again", KindIdempotency, func(s *script, isFaulty bool) {
 		request := s.refuseAppend(s.commitAppend(s.newAppend("a")), unknownOutcome)
 		s.storeEvents(chooseValue(isFaulty, nil, request.Events))

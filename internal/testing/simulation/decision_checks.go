@@ -20,11 +20,17 @@ var verdictNames = map[decide.Verdict]string{
 
 // recordAnswer ends a call of this application.
 func (a *application) recordAnswer(answered *decide.Command) {
+	if a.drainDeadline == decide.Never && answered.RenewFenceToken(a.getTime()) {
+		a.counters["decision.token_renewed"]++
+		a.router.Submit(answered)
+		a.scheduleStep(0, func() {})
+		return
+	}
 	call, answer := answered.Call.(*decisionCall), answered.Answer
 	if call.answer != nil {
 		a.reportViolation("%v was answered again with %+v", call, answer)
 	}
-	call.answer, call.endedAt, call.mayHaveCommitted = &answer, min(call.endedAt, a.now), answered.MayHaveCommitted
+	call.answer, call.endedAt = &answer, min(call.endedAt, a.now)
 	a.calls = slices.DeleteFunc(a.calls, func(other *decisionCall) bool { return other == call })
 	a.writeTrace("%s answers %v", a.name, call)
 	a.counters["decision."+verdictNames[answer.Verdict]]++
@@ -67,7 +73,8 @@ type decisionLog struct {
 	// states caches the state of an item after each of its events.
 	states map[string][]loggedState
 	// commits is indexed by key.
-	commits map[string]decisionCommit
+	commits        map[string]decisionCommit
+	hasClockJumped bool
 }
 
 type loggedState struct{ position, state uint64 }
@@ -112,7 +119,7 @@ func (l *decisionLog) hasEventsAfter(head uint64, expected []dcb.Event) bool {
 
 // checkDecisions requires that each committed decision is its rule applied to the log before it, and that each answer is true.
 func (c *cluster) checkDecisions(events []dcb.SequencedEvent) error {
-	l := &decisionLog{events: events, states: map[string][]loggedState{}, commits: map[string]decisionCommit{}}
+	l := &decisionLog{events: events, states: map[string][]loggedState{}, commits: map[string]decisionCommit{}, hasClockJumped: c.clients.history.HasClockJumped}
 	for head := uint64(0); head < uint64(len(events)); head++ {
 		id, err := strconv.Atoi(events[head].Metadata[callField])
 		if err != nil {
@@ -171,8 +178,8 @@ func (l *decisionLog) checkAnswer(call *decisionCall) error {
 	case answer == nil:
 		return nil
 	case answer.Verdict == decide.TokenOutdated:
-		if !call.isRemote || commit.call == call && !call.mayHaveCommitted {
-			return errors.New("the caller cannot renew the token, or was not told that a run may commit")
+		if commit.call == call {
+			return fmt.Errorf("the call was fenced, but a run committed at position %d", commit.decidedAt+1)
 		}
 		return nil
 	case answer.Verdict == decide.Refused:
@@ -201,9 +208,14 @@ func checkFailure(call *decisionCall, commit decisionCommit) error {
 	return nil
 }
 
+// isEarlierCall reports whether a refusal of call must stop other. A clock that jumps can make a running call seem later.
+func (l *decisionLog) isEarlierCall(other, call *decisionCall) bool {
+	return other.endedAt < call.startedAt || other.startedAt < call.startedAt && !l.hasClockJumped
+}
+
 func (l *decisionLog) checkRefusal(call *decisionCall, commit decisionCommit) error {
 	answer := call.answer
-	if commit.call != nil && (commit.call == call || commit.call.endedAt < call.startedAt || commit.decidedAt < answer.DecidedAt) {
+	if commit.call != nil && (commit.call == call || l.isEarlierCall(commit.call, call) || commit.decidedAt < answer.DecidedAt) {
 		return fmt.Errorf("the command was refused, but %v committed at position %d", commit.call, commit.decidedAt+1)
 	}
 	// The append that exceeded the limit is checked by itself.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/decide"
+	"github.com/wildgate/tagstore/internal/testing/verify/workload"
 )
 
 const (
@@ -36,7 +37,6 @@ type decisionCall struct {
 	startedAt, endedAt time.Duration
 	cancellation       error
 	answer             *decide.Answer
-	mayHaveCommitted   bool
 }
 
 // Err implements decide.Call.
@@ -215,6 +215,8 @@ func (a *application) submitCommand(cmd *command, hasCallerKey bool) *decisionCa
 	}
 	if submitted.Hash = call.hash; hasCallerKey && a.drawOneIn(8) {
 		call.isRemote, submitted.FenceToken = true, a.executor.GetFenceToken()
+	} else if hasCallerKey {
+		submitted.BeginCall(a.executor.GetFenceToken(), a.getTime())
 	}
 	a.applications.calls, a.calls = append(a.applications.calls, call), append(a.calls, call)
 	a.writeTrace("%s submits %v", a.name, call)
@@ -255,7 +257,21 @@ func (a *application) submitPlainAppend() {
 			request.Condition = buildCondition(show, a.client.seenPosition)
 		}
 	}
+	a.sendPlainAppend(request)
+	if request.IdempotencyKey == "" || len(request.Events) == 0 || !a.drawOneIn(8) {
+		return
+	}
+	// Another application has the key refused, and then a third repeats the call.
+	for index, repeated := range []*dcb.AppendRequest{workload.AddExceededLimit(*request), request}[:1+a.random.IntN(2)] {
+		a.scheduleAction(time.Microsecond+time.Duration(index)*a.drawDuration(time.Millisecond, maxResendDelay), func() {
+			a.useApplication(func(other *application) { other.sendPlainAppend(repeated) })
+		})
+	}
+}
+
+func (a *application) sendPlainAppend(request *dcb.AppendRequest) {
 	finish := a.clients.history.BeginAppend(a.now, request)
+	a.clients.history.RecordSubmission(a.now, a.now, request.IdempotencyKey)
 	call := a.startAppend(request, func(result dcb.AppendResult, err error) {
 		a.writeTrace("%s append %q: %+v %v", a.name, request.IdempotencyKey, result, err)
 		finish(a.now, result, err)

@@ -185,7 +185,10 @@ func (c *cluster) observeVerdicts(reply *protocol.VerdictBatch) {
 		return
 	}
 	if batch.verdicts != nil {
-		if !slices.Equal(batch.verdicts, reply.Verdicts) {
+		if !slices.EqualFunc(batch.verdicts, reply.Verdicts, func(first, resent protocol.Verdict) bool {
+			first.FenceAge = resent.FenceAge // It describes the reply, and is no part of the decision.
+			return first == resent
+		}) {
 			c.reportViolation("batch %d of lease %d has the verdicts %+v and %+v", reply.Number, reply.Lease, batch.verdicts, reply.Verdicts)
 		}
 		return

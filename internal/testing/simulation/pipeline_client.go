@@ -43,7 +43,7 @@ type pipelineSession struct {
 
 type pipelineCall struct {
 	resend.Call
-	limits           []dcb.Limit
+	startedAt        time.Duration
 	deadline, sentAt time.Duration
 	// submit runs in the gateway. It is the only field of a call without a result.
 	submit     func(*pipelineSession)
@@ -120,7 +120,7 @@ func (a *application) handleCallFailure(call *pipelineCall, failure *dcb.Error) 
 	if call.isFinished {
 		return
 	}
-	if !call.RecordFailure(failure) {
+	if !call.RecordFailure(failure) && !call.Fence.RecordFailure(failure, a.now-call.startedAt) {
 		a.failCall(call, failure)
 		return
 	}
@@ -140,7 +140,7 @@ func (a *application) abortCall(call *pipelineCall) {
 // failCall takes the error of the gateway, if that has ended the call.
 func (a *application) failCall(call *pipelineCall, refusal *dcb.Error) {
 	call.isFinished = true
-	err := call.GetFinalError(func() []dcb.Limit { return call.limits })
+	err := call.GetFinalError()
 	if refusal != nil && err != refusal {
 		a.counters["client.refusal_in_doubt"]++
 	}
@@ -206,8 +206,13 @@ func (a *application) checkSessions() {
 }
 
 func (a *application) startAppend(request *dcb.AppendRequest, done func(dcb.AppendResult, error)) *pipelineCall {
-	call := &pipelineCall{limits: request.Limits, Call: resend.Call{IsAppend: true, IsChained: request.Condition != nil && request.Condition.Chain != nil}}
+	call := &pipelineCall{startedAt: a.now, Call: resend.Call{IsAppend: true, IsChained: request.Condition != nil && request.Condition.Chain != nil}}
+	if request.FenceToken.IsZero() && request.NeedsFence() {
+		call.Fence.Token = dcb.NewFenceToken(a.client.seenPosition)
+	}
 	startCall(a, call, func(s *pipelineSession, reply func(dcb.AppendResult, error)) {
+		request := new(*request)
+		request.FenceToken = request.FenceToken.Max(call.Fence.Token)
 		submitCall(a.cluster, s.lane, func(calls []backend.AppendCall) {
 			calls[0].Caller = a.client.caller
 			s.lane.SubmitAppends(calls)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/client"
+	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/testing/history"
 )
@@ -43,6 +44,9 @@ func (r *recorder) sendAppends(ctx context.Context, store *client.Client, reques
 				r.recordMissedEvents(start, request.Condition, dcb.ConvertError(err).Missed)
 			}
 		})
+		if request.NeedsFence() {
+			r.history.RecordSubmission(start, r.getTime(), request.IdempotencyKey)
+		}
 	}
 	answers.Wait()
 	return errs
@@ -78,13 +82,17 @@ func (r *recorder) sendCount(ctx context.Context, store *client.Client, request 
 // sendCommand runs command with idempotencyKey, which is key or, to have the
 // client generate one, empty.
 func (r *recorder) sendCommand(ctx context.Context, app *application, key, idempotencyKey, command string) error {
-	finish := r.history.BeginDecision(r.getTime(), key, command)
-	outcome, err := app.decider.DecideWithKey(ctx, idempotencyKey, command)
-	finish(r.getTime(), history.Outcome{
-		Result: outcome.Result, Committed: outcome.Committed,
-		FirstPosition: outcome.FirstPosition, LastPosition: outcome.LastPosition, DecidedAt: outcome.DecidedAt,
-	}, err)
-	return err
+	start, answered := r.getTime(), make(chan error, 1)
+	finish := r.history.BeginDecision(start, key, command)
+	app.decider.DecideAsync(ctx, idempotencyKey, command, func(outcome decide.Outcome[string], err error) {
+		finish(r.getTime(), history.Outcome{
+			Result: outcome.Result, Committed: outcome.Committed,
+			FirstPosition: outcome.FirstPosition, LastPosition: outcome.LastPosition, DecidedAt: outcome.DecidedAt,
+		}, err)
+		answered <- err
+	})
+	r.history.RecordSubmission(start, r.getTime(), idempotencyKey)
+	return <-answered
 }
 
 // receiveUpdates records a subscription until it ends, and publishes its cursor.

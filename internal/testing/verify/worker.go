@@ -142,16 +142,19 @@ func (w *worker) repeatAppend(ctx context.Context, store *client.Client) error {
 }
 
 // raceAppends sends two appends at once through two clients. They are identical,
-// share only a key, or conflict with each other.
+// share only a key, conflict with each other, or differ in a limit that refuses their key.
 func (w *worker) raceAppends(ctx context.Context, store *client.Client) error {
 	head := w.head.Load()
 	query := w.GenerateQuery(head)
 	first, second := w.generateGuardedAppend(query, head), w.generateGuardedAppend(query, head)
-	switch w.IntN(3) {
+	switch w.IntN(4) {
 	case 0:
 		second = first
 	case 1:
 		second.IdempotencyKey = first.IdempotencyKey
+	case 2:
+		first = w.GenerateAppend(head)
+		second = workload.AddExceededLimit(*first)
 	}
 	var group sync.WaitGroup
 	defer group.Wait()

@@ -126,6 +126,7 @@ func (b *AppendBuffer) Convert(request *dcb.AppendRequest) *AppendRequest {
 		Result:             request.Receipt.Result,
 		CommandHash:        request.Receipt.CommandHash,
 		FenceToken:         b.fenceToken.SetToken(request.FenceToken),
+		IsNewKey:           request.IsNewKey,
 	}
 	if condition := request.Condition; condition != nil {
 		b.query.Items = fillMessages(&b.items, condition.FailIfEventsMatch.Items, fillQueryItem)
@@ -139,6 +140,11 @@ func (b *AppendBuffer) Convert(request *dcb.AppendRequest) *AppendRequest {
 	return &b.message
 }
 
+// SetFenceToken replaces the token of the last message.
+func (b *AppendBuffer) SetFenceToken(token dcb.FenceToken) {
+	b.message.FenceToken = b.fenceToken.SetToken(token)
+}
+
 // ToDCB converts the message. It fails for a condition without a query, which
 // package dcb cannot represent.
 func (m *AppendRequest) ToDCB() (*dcb.AppendRequest, error) {
@@ -150,6 +156,7 @@ func (m *AppendRequest) ToDCB() (*dcb.AppendRequest, error) {
 		ReturnMissedEvents: m.ReturnMissedEvents,
 		Receipt:            dcb.Receipt{Result: m.Result, CommandHash: m.CommandHash},
 		FenceToken:         m.FenceToken.ToDCB(),
+		IsNewKey:           m.IsNewKey,
 	}
 	if condition := m.Condition; condition != nil {
 		if condition.FailIfEventsMatch == nil {

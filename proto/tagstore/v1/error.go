@@ -31,7 +31,7 @@ func FromError(err error) *Error {
 	m := &Error{
 		Code: string(failure.Code), Message: strings.ToValidUTF8(failure.Message, "?"), Position: failure.Position,
 		RetryAfterMicros: failure.RetryAfter.Microseconds(), LimitIndex: int32(failure.LimitIndex), TooLarge: failure.TooLarge,
-		LastPosition: failure.LastPosition, FenceToken: new(FenceToken).SetToken(failure.FenceToken),
+		LastPosition: failure.LastPosition, FenceToken: new(FenceToken).SetToken(failure.FenceToken), FenceAgeMicros: failure.FenceAge.Microseconds(),
 	}
 	if failure.Code == dcb.CodeLimitExceeded {
 		m.Total = new(Total)
@@ -49,7 +49,7 @@ func (m *Error) ToDCB() *dcb.Error {
 		Code: dcb.Code(m.Code), Message: m.Message, Position: m.Position,
 		RetryAfter: time.Duration(m.RetryAfterMicros) * time.Microsecond,
 		LimitIndex: int(m.LimitIndex), Total: m.Total.ToDCB(), TooLarge: m.TooLarge,
-		LastPosition: m.LastPosition, FenceToken: m.FenceToken.ToDCB(),
+		LastPosition: m.LastPosition, FenceToken: m.FenceToken.ToDCB(), FenceAge: time.Duration(m.FenceAgeMicros) * time.Microsecond,
 	}
 	if m.Missed != nil {
 		failure.Missed = new(m.Missed.ToDCB())

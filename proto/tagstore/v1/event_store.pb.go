@@ -560,8 +560,11 @@ type AppendRequest struct {
 	// most 64 KiB for the writer's own caller, and a hash of the command.
 	Result      []byte `protobuf:"bytes,7,opt,name=result,proto3" json:"result,omitempty"`
 	CommandHash uint64 `protobuf:"fixed64,8,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
-	// Lets LookupKeyRequest.fence stop the append.
-	FenceToken    *FenceToken `protobuf:"bytes,9,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
+	// The latest token that the caller knew when the call began. A later refusal of the key
+	// stops the append. Without a token, the call begins when the gateway receives it.
+	FenceToken *FenceToken `protobuf:"bytes,9,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
+	// No other call has or will have idempotency_key, which makes a conflict cheaper.
+	IsNewKey      bool `protobuf:"varint,10,opt,name=is_new_key,json=isNewKey,proto3" json:"is_new_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -659,8 +662,15 @@ func (x *AppendRequest) GetFenceToken() *FenceToken {
 	return nil
 }
 
+func (x *AppendRequest) GetIsNewKey() bool {
+	if x != nil {
+		return x.IsNewKey
+	}
+	return false
+}
+
 // FenceToken is a moment in the sequencer's history: a committed position with
-// log_index 1, or the token of a "fenced" error.
+// log_index 1, or the token of an error.
 type FenceToken struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -1559,9 +1569,11 @@ type Error struct {
 	// The last position of the original append of a reused idempotency key.
 	LastPosition uint64 `protobuf:"varint,9,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
 	// With "fenced": the earliest token that passes.
-	FenceToken    *FenceToken `protobuf:"bytes,10,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FenceToken *FenceToken `protobuf:"bytes,10,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
+	// With "fenced": a call that is younger than this began after the fence, and may continue with fence_token.
+	FenceAgeMicros int64 `protobuf:"varint,15,opt,name=fence_age_micros,json=fenceAgeMicros,proto3" json:"fence_age_micros,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -1662,6 +1674,13 @@ func (x *Error) GetFenceToken() *FenceToken {
 		return x.FenceToken
 	}
 	return nil
+}
+
+func (x *Error) GetFenceAgeMicros() int64 {
+	if x != nil {
+		return x.FenceAgeMicros
+	}
+	return 0
 }
 
 type PipelineRequest struct {
@@ -2436,7 +2455,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\r_min_quantity\"9\n" +
 	"\x05Total\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x1a\n" +
-	"\bquantity\x18\x02 \x01(\x12R\bquantity\"\x9f\x03\n" +
+	"\bquantity\x18\x02 \x01(\x12R\bquantity\"\xbd\x03\n" +
 	"\rAppendRequest\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.tagstore.v1.EventR\x06events\x12:\n" +
 	"\tcondition\x18\x02 \x01(\v2\x1c.tagstore.v1.AppendConditionR\tcondition\x12*\n" +
@@ -2447,7 +2466,10 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x06result\x18\a \x01(\fR\x06result\x12!\n" +
 	"\fcommand_hash\x18\b \x01(\x06R\vcommandHash\x128\n" +
 	"\vfence_token\x18\t \x01(\v2\x17.tagstore.v1.FenceTokenR\n" +
-	"fenceToken\"E\n" +
+	"fenceToken\x12\x1c\n" +
+	"\n" +
+	"is_new_key\x18\n" +
+	" \x01(\bR\bisNewKey\"E\n" +
 	"\n" +
 	"FenceToken\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1b\n" +
@@ -2508,7 +2530,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x1b.tagstore.v1.SequencedEventR\x06events\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xf9\x02\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xa3\x03\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1a\n" +
@@ -2522,7 +2544,8 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\rlast_position\x18\t \x01(\x04R\flastPosition\x128\n" +
 	"\vfence_token\x18\n" +
 	" \x01(\v2\x17.tagstore.v1.FenceTokenR\n" +
-	"fenceToken\"B\n" +
+	"fenceToken\x12(\n" +
+	"\x10fence_age_micros\x18\x0f \x01(\x03R\x0efenceAgeMicros\"B\n" +
 	"\x0fPipelineRequest\x12/\n" +
 	"\x05calls\x18\x01 \x03(\v2\x19.tagstore.v1.PipelineCallR\x05calls\"\xf7\x02\n" +
 	"\fPipelineCall\x12\x0e\n" +

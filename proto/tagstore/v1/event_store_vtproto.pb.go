@@ -567,6 +567,16 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsNewKey {
+		i--
+		if m.IsNewKey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.FenceToken != nil {
 		size, err := m.FenceToken.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1471,6 +1481,11 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FenceAgeMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceAgeMicros))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.FenceToken != nil {
 		size, err := m.FenceToken.MarshalToSizedBufferVT(dAtA[:i])
@@ -2459,6 +2474,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 		l = m.FenceToken.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsNewKey {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2799,6 +2817,9 @@ func (m *Error) SizeVT() (n int) {
 	if m.FenceToken != nil {
 		l = m.FenceToken.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FenceAgeMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceAgeMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4756,6 +4777,26 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsNewKey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsNewKey = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6886,6 +6927,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceAgeMicros", wireType)
+			}
+			m.FenceAgeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceAgeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

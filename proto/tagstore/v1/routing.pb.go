@@ -34,7 +34,7 @@ const (
 	ReplyKind_REPLY_KIND_KEY_REUSED ReplyKind = 4
 	// A transient error of the store.
 	ReplyKind_REPLY_KIND_FAILED ReplyKind = 5
-	// The sender forwards the command again, with at least the given FenceToken.
+	// The key is fenced. The sender may forward the command again, with the given FenceToken.
 	ReplyKind_REPLY_KIND_TOKEN_OUTDATED ReplyKind = 6
 )
 
@@ -1206,8 +1206,9 @@ type RoutedReply struct {
 	ErrorMessage          []byte `protobuf:"bytes,9,opt,name=error_message,json=errorMessage,proto3" json:"error_message,omitempty"`
 	RetryAfterNanoseconds int64  `protobuf:"varint,10,opt,name=retry_after_nanoseconds,json=retryAfterNanoseconds,proto3" json:"retry_after_nanoseconds,omitempty"`
 	// With REPLY_KIND_TOKEN_OUTDATED.
-	FencePosition uint64 `protobuf:"varint,11,opt,name=fence_position,json=fencePosition,proto3" json:"fence_position,omitempty"`
-	FenceLogIndex uint64 `protobuf:"varint,12,opt,name=fence_log_index,json=fenceLogIndex,proto3" json:"fence_log_index,omitempty"`
+	FencePosition       uint64 `protobuf:"varint,11,opt,name=fence_position,json=fencePosition,proto3" json:"fence_position,omitempty"`
+	FenceLogIndex       uint64 `protobuf:"varint,12,opt,name=fence_log_index,json=fenceLogIndex,proto3" json:"fence_log_index,omitempty"`
+	FenceAgeNanoseconds int64  `protobuf:"varint,15,opt,name=fence_age_nanoseconds,json=fenceAgeNanoseconds,proto3" json:"fence_age_nanoseconds,omitempty"`
 	// With REPLY_KIND_COMMITTED: bit i is set if no event matched item i.
 	UnwrittenItems uint64 `protobuf:"varint,13,opt,name=unwritten_items,json=unwrittenItems,proto3" json:"unwritten_items,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1328,6 +1329,13 @@ func (x *RoutedReply) GetFenceLogIndex() uint64 {
 	return 0
 }
 
+func (x *RoutedReply) GetFenceAgeNanoseconds() int64 {
+	if x != nil {
+		return x.FenceAgeNanoseconds
+	}
+	return 0
+}
+
 func (x *RoutedReply) GetUnwrittenItems() uint64 {
 	if x != nil {
 		return x.UnwrittenItems
@@ -1440,7 +1448,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"routeIndex\x12#\n" +
 	"\rtable_version\x18\v \x01(\x04R\ftableVersion\x12\x1d\n" +
 	"\n" +
-	"folds_hash\x18\f \x01(\x06R\tfoldsHash\"\xfc\x03\n" +
+	"folds_hash\x18\f \x01(\x06R\tfoldsHash\"\xb0\x04\n" +
 	"\vRoutedReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.tagstore.v1.ReplyKindR\x04kind\x12\x1b\n" +
@@ -1457,7 +1465,8 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\x17retry_after_nanoseconds\x18\n" +
 	" \x01(\x03R\x15retryAfterNanoseconds\x12%\n" +
 	"\x0efence_position\x18\v \x01(\x04R\rfencePosition\x12&\n" +
-	"\x0ffence_log_index\x18\f \x01(\x04R\rfenceLogIndex\x12'\n" +
+	"\x0ffence_log_index\x18\f \x01(\x04R\rfenceLogIndex\x122\n" +
+	"\x15fence_age_nanoseconds\x18\x0f \x01(\x03R\x13fenceAgeNanoseconds\x12'\n" +
 	"\x0funwritten_items\x18\r \x01(\x04R\x0eunwrittenItemsB\t\n" +
 	"\a_result*\xc3\x01\n" +
 	"\tReplyKind\x12\x1a\n" +

@@ -1050,6 +1050,11 @@ func (m *RoutedReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FenceAgeNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceAgeNanoseconds))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.UnwrittenItems != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnwrittenItems))
 		i--
@@ -1578,6 +1583,9 @@ func (m *RoutedReply) SizeVT() (n int) {
 	}
 	if m.UnwrittenItems != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnwrittenItems))
+	}
+	if m.FenceAgeNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceAgeNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4363,6 +4371,25 @@ func (m *RoutedReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnwrittenItems |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceAgeNanoseconds", wireType)
+			}
+			m.FenceAgeNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FenceAgeNanoseconds |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

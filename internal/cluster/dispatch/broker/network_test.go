@@ -364,9 +364,8 @@ func (m *member) ImportSnapshot(item decide.Item, snapshot decide.Snapshot) {
 	m.snapshots[item.Key] = snapshot
 }
 
-func (m *member) SetPeerCount(int)                 {}
-func (m *member) ObservePosition(uint64)           {}
-func (m *member) GetPosition() uint64              { return 0 }
-func (m *member) GetFenceToken() dcb.FenceToken    { return dcb.NewFenceToken(0) }
-func (m *member) GetMinFenceToken() dcb.FenceToken { return dcb.FenceToken{} }
-func (m *member) RaiseFenceToken(dcb.FenceToken)   {}
+func (m *member) SetPeerCount(int)               {}
+func (m *member) ObservePosition(uint64)         {}
+func (m *member) GetPosition() uint64            { return 0 }
+func (m *member) GetFenceToken() dcb.FenceToken  { return dcb.NewFenceToken(0) }
+func (m *member) RaiseFenceToken(dcb.FenceToken) {}

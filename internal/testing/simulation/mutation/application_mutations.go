@@ -40,7 +40,7 @@ var applicationMutations = []mutation{
 	forceCondition("executor: refusal is fresh", "decide/refusal.go", "o.validity.refreshedAt > d.arrivedAt"),
 	forceCondition("executor: refusal holds at one position", "decide/refusal.go", "o.validity.through >= from"),
 	{"executor: refusal waits for a tentative version", "decide/refusal.go", "case o.versionID == in.entry.committed.id:", "case true:"},
-	{"executor: refusal looks up its key", "decide/refusal.go", "if d.command.KeyMayBeUsed {", "if false {"},
+	{"executor: refusal looks up its key", "decide/refusal.go", "if d.command.KeyMayBeUsed &&", "if false &&"},
 	{"executor: ended call takes no token", "decide/key.go", "err := d.command.Call.Err(); err != nil", "err := d.command.Call.Err(); false"},
 	{"executor: remote caller's token is not renewed", "decide/key.go", "; d.fenceToken.IsZero() {", "; true {"},
 	{"executor: closing leaves an append in doubt", "decide/executor.go", "e.failDecision(d, err)", "e.finishDecision(d, Answer{Err: err})"},
@@ -58,7 +58,7 @@ var applicationMutations = []mutation{
 	{"resend: unanswered append is in doubt", "runtime/resend/resend.go", "if c.IsAppend {", "if false {"},
 	{"resend: aborted send is in doubt", "runtime/resend/resend.go", "case c.isInFlight:", "case false:"},
 	{"resend: chain member is sent once", "runtime/resend/resend.go", " && !c.IsChained", ""},
-	{"resend: quantity limit is not permanent", "runtime/resend/resend.go", "limit.MaxCount != nil && refusal.Total.Count > *limit.MaxCount", "limit.MaxCount == nil || true"},
+	{"resend: earlier call keeps its token", "runtime/resend/fence.go", "callAge < failure.FenceAge", "true"},
 
 	{"subscription: resumed stream starts at the cursor", "runtime/resend/subscription.go", "= update.Position, false, update.Position", "= s.Request.After, false, update.Position"},
 	{"subscription: resumed stream does not start now", "runtime/resend/subscription.go", "= update.Position, false,", "= update.Position, s.Request.FromNow,"},

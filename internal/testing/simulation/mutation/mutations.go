@@ -91,8 +91,9 @@ var clusterMutations = []mutation{
 	disableCondition("lock: failed handoff fails its dependents", "cluster/gateway/handoffs.go", "h.position == 0"),
 	forceCondition("lock: notices of earlier leaders are ignored", "cluster/gateway/locks.go", "generation == g.locks.generation"),
 	{"lock: note of a failed member is dropped", "cluster/gateway/claims.go", "c.operation.Position = a.lastPosition", ""},
-	disableCondition("fence stops earlier tokens", "cluster/sequencer/key_fences.go", "l.fences.isFenced(request.Key, request.FenceToken)"),
-	{"new leader fences every key", "cluster/sequencer/leader.go", "l.fences.floor = l.getCurrentToken()", ""},
+	disableCondition("fence stops earlier tokens", "cluster/sequencer/key_fences.go", "token.Precedes(latest.token)"),
+	{"new leader knows the fences", "cluster/sequencer/leader.go", "newFenceIndex(s.keyFences)", "newFenceIndex(keyFences{})"},
+	{"failed guard fences its key", "cluster/sequencer/decide.go", "&& request.FencesRefusal", "&& false"},
 
 	forceCondition("acknowledgment waits for fsync", "cluster/replica/prepare.go", "writes.prepares[count].logEnd <= durableEnd"),
 	disableCondition("prepare after its fence", "cluster/replica/prepare.go", "record.Sequence < watermark"),

@@ -130,3 +130,10 @@ func (g *Generator) GenerateSubscription(head uint64) *dcb.SubscribeRequest {
 	}
 	return request
 }
+
+// AddExceededLimit returns request with only a limit that its own events exceed.
+func AddExceededLimit(request dcb.AppendRequest) *dcb.AppendRequest {
+	request.Condition, request.ReturnMissedEvents = nil, false
+	request.Limits = []dcb.Limit{{Item: dcb.QueryItem{Types: []string{request.Events[0].Type}, Tags: request.Events[0].Tags}, MaxCount: new(uint64(0))}}
+	return &request
+}
