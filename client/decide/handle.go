@@ -34,6 +34,7 @@ type Handle[Command, Result any] struct {
 	driver       *driver.Driver
 	rules        *rules
 	cloneCommand func(Command) Command
+	unregister   func()
 	keyPrefix    string
 	keyCount     atomic.Uint64
 }
@@ -52,8 +53,9 @@ func Register[Command, Result any](c *client.Client, decider Decider[Command, Re
 			options.CacheItemCount, options.OwnerCount)
 	}
 	r := eraseDecider(decider, options)
+	unregister := recordRegistration(c, r, options.Logger, listClosures(&decider))
 	return &Handle[Command, Result]{
-		driver: startDriver(c, r, options), rules: r, cloneCommand: newCloner[Command](), keyPrefix: rand.Text()[:keyPrefixLength],
+		driver: startDriver(c, r, options), rules: r, unregister: unregister, cloneCommand: newCloner[Command](), keyPrefix: rand.Text()[:keyPrefixLength],
 	}, nil
 }
 
@@ -157,4 +159,7 @@ func convertAnswer[Result any](answer *core.Answer) (Outcome[Result], error) {
 // Close hands the tags that this process owns to the others, and waits up to 2 s for the
 // unanswered commands. It fails the rest with ErrClosed. It does not close the
 // client, and must not be called from a decider or a DecideAsync callback.
-func (h *Handle[Command, Result]) Close() { h.driver.Close() }
+func (h *Handle[Command, Result]) Close() {
+	h.driver.Close()
+	h.unregister()
+}

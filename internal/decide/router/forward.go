@@ -67,10 +67,11 @@ func markPossiblyCommitted(command *decide.Command) {
 	command.KeyMayBeUsed, command.MayHaveCommitted = true, true
 }
 
-// hashFolds identifies the folds of items, in order.
-func hashFolds(items []decide.Item) (hash uint64) {
+// hashItems identifies the folds and tags of items, in order. Equal code does not imply equal
+// rules, so an owner runs a command only if its own Query gives the items that the origin's gave.
+func hashItems(items []decide.Item) (hash uint64) {
 	for _, item := range items {
-		hash = 31*hash + item.Fold.CodeHash
+		hash = 31*(31*hash+item.Fold.CodeHash) + item.Key
 	}
 	return hash
 }
@@ -107,7 +108,7 @@ func (r *Router) sendCommand(command *decide.Command, target *link) {
 		KeyCreatedAfter: command.KeyCreatedAfter, CommandHash: command.Hash,
 		KeyMayBeUsed: command.KeyMayBeUsed, MayHaveCommitted: command.MayHaveCommitted,
 		FencePosition: token.Position, FenceLogIndex: token.LogIndex,
-		RouteIndex: uint32(command.RouteIndex), TableVersion: r.table.Version, FoldsHash: hashFolds(command.Items),
+		RouteIndex: uint32(command.RouteIndex), TableVersion: r.table.Version, FoldsHash: hashItems(command.Items),
 	}
 	size := r.encoder.enqueueCommand(target)
 	r.forwards.lastSequence++

@@ -74,7 +74,7 @@ func (d Decoder) decodeCall(routed *tagstorev1.RoutedCommand) *inboundCall {
 		KeyMayBeUsed: routed.KeyMayBeUsed, MayHaveCommitted: routed.MayHaveCommitted,
 	}
 	value, items, err := d.DecodeCommand(routed.Command)
-	if err == nil && uint64(routed.RouteIndex) < uint64(len(items)) && hashFolds(items) == routed.FoldsHash &&
+	if err == nil && uint64(routed.RouteIndex) < uint64(len(items)) && hashItems(items) == routed.FoldsHash &&
 		call.command.Key != "" && !call.command.FenceToken.IsZero() {
 		call.command.Value, call.command.Items = value, items
 	}

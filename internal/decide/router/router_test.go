@@ -140,7 +140,7 @@ func (f *fixture) submitCommand(call decide.Call, value string) *decide.Command 
 }
 
 func newRoutedCommand() *tagstorev1.RoutedCommand {
-	return &tagstorev1.RoutedCommand{Id: 3, Command: []byte("command"), IdempotencyKey: []byte("key"), FenceLogIndex: 1, FoldsHash: hashFolds(newItems("hot"))}
+	return &tagstorev1.RoutedCommand{Id: 3, Command: []byte("command"), IdempotencyKey: []byte("key"), FenceLogIndex: 1, FoldsHash: hashItems(newItems("hot"))}
 }
 
 // Each answer goes through the owner's encoder and the origin's decoder.

@@ -1069,7 +1069,7 @@ type RoutedCommand struct {
 	// The index of the query item that selected the owner, and the version of the table that did.
 	RouteIndex   uint32 `protobuf:"varint,10,opt,name=route_index,json=routeIndex,proto3" json:"route_index,omitempty"`
 	TableVersion uint64 `protobuf:"varint,11,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
-	// Identifies the folds of the command's items. An owner with others declines.
+	// Identifies the folds and tags of the command's items. An owner with others declines.
 	FoldsHash     uint64 `protobuf:"fixed64,12,opt,name=folds_hash,json=foldsHash,proto3" json:"folds_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
