@@ -55,6 +55,33 @@ Two calls that overlap are concurrent, and the later commit of one is linearizab
 
 The floor costs the commands in flight at a change of leader one more round trip to their origin. That cost was not measured.
 
+## Refusals that are final for running calls
+
+The claim above covers ended calls only. A call that was still running took a new token and committed after another call had been told
+"sold out". And only `Decide` fenced: after `limit_exceeded`, a delayed first send could commit once a refund had made room.
+
+No protocol without clocks can both stop every earlier call and admit every later one. Take an idle process whose messages are
+delayed. Whether its call began before or after the refusal, it and the cluster see the same messages.
+
+| Option | Outcome |
+|---|---|
+| A refused key stays refused for ever | Rejected. It writes for every buyer of a sold-out show, and breaks the documented loop that reuses its key after a conflict |
+| Any token before the fence fails the call | Rejected. A repetition on another process would fail, however late it comes |
+| Order calls by wall-clock timestamps | Rejected. It needs synchronized clocks |
+| The token dates from the start of the call, and is renewed only if the call is younger than the fence | Chosen. It compares two durations, and only for running calls. A wrong clock gives the old, linearizable behaviour |
+
+None of the rejected options was built. The choice has two consequences:
+
+- Fences moved into the Raft log, at 8 bytes each. A new leader's floor is younger than every call in flight, so it would have failed them all.
+  A change of leader now outdates no token, and the executors' minimum token is gone.
+- A conflict with a caller's key takes a commit request instead of a head request and a lookup, since an earlier call may have another condition.
+
+The fence is checked last. Checked first, it would answer `fenced` to the resend of a call whose `limit_exceeded` was lost.
+An owner does not fence an error that the origin must compute again, because the call would then stop itself.
+
+A failing query or fold now ends with a fencing lookup too. That made a decision replay from a snapshot run for the first time, and the
+simulation found that such an entry had no `changedAt`, so the replay started from a later state.
+
 ## States
 
 A hash of the executable does not cover a fold that closes over configuration, and a wrong state outlives its sender. So states are

@@ -11,6 +11,8 @@ type appendRequest struct {
 	Limits             []dcb.Limit `json:"limits"`
 	IdempotencyKey     string      `json:"idempotencyKey"`
 	ReturnMissedEvents bool        `json:"returnMissedEvents"`
+	IsNewKey           bool        `json:"isNewKey"`
+	FenceToken         FenceToken  `json:"fenceToken"`
 	Receipt
 }
 
@@ -24,7 +26,10 @@ func DecodeAppendRequest(document []byte) (*dcb.AppendRequest, error) {
 	if err != nil {
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "%v", err)
 	}
-	request := &dcb.AppendRequest{Limits: body.Limits, IdempotencyKey: body.IdempotencyKey, ReturnMissedEvents: body.ReturnMissedEvents, Receipt: receipt}
+	request := &dcb.AppendRequest{
+		Limits: body.Limits, IdempotencyKey: body.IdempotencyKey, ReturnMissedEvents: body.ReturnMissedEvents, Receipt: receipt,
+		IsNewKey: body.IsNewKey, FenceToken: dcb.FenceToken(body.FenceToken),
+	}
 	if request.Events, err = convertEvents(body.Events); err != nil {
 		return nil, err
 	}

@@ -70,6 +70,8 @@ type Command struct {
 	// IsNewKey is set for a key that was generated for this call. IsResend is set if an earlier send may commit.
 	IsNewKey bool `json:"isNewKey,omitzero"`
 	IsResend bool `json:"isResend,omitzero"`
+	// FenceToken, if not zero, dates from the start of the call and replaces that of the request.
+	FenceToken FenceToken `json:"fenceToken,omitzero"`
 }
 
 // DecodeCommand parses a Command. The caller validates its key and items.
@@ -197,7 +199,22 @@ func FormatFenceToken(token dcb.FenceToken) string {
 // ParseFenceToken is the inverse of FormatFenceToken. It refuses the zero token.
 func ParseFenceToken(text string) (token dcb.FenceToken, err error) {
 	if _, err := fmt.Sscanf(text, fenceTokenFormat, &token.Position, &token.LogIndex); err != nil || token.IsZero() {
-		return token, dcb.Errorf(dcb.CodeInvalidArgument, "parameter fenceToken is %.60q; expected that of the latest heartbeat", text)
+		return token, dcb.Errorf(dcb.CodeInvalidArgument, "parameter fenceToken is %.60q; expected POSITION.INDEX, as in a heartbeat or an error", text)
 	}
 	return token, nil
+}
+
+// FenceToken is a dcb.FenceToken as a JSON string.
+type FenceToken dcb.FenceToken
+
+// MarshalText implements encoding.TextMarshaler.
+func (t FenceToken) MarshalText() ([]byte, error) {
+	return []byte(FormatFenceToken(dcb.FenceToken(t))), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *FenceToken) UnmarshalText(text []byte) error {
+	token, err := ParseFenceToken(string(text))
+	*t = FenceToken(token)
+	return err
 }

@@ -41,6 +41,8 @@ type call struct {
 	context.Context
 	command decide.Command
 	index   uint64
+	// hasTokenOfSend is set if the worker gives each send its latest fence token, so that a resend passes the fence.
+	hasTokenOfSend bool
 	// answered has room for all calls of the request.
 	answered chan<- *call
 }
@@ -69,17 +71,17 @@ func (s *session) decodeForwardedCommand(line []byte) (any, []decide.Item, error
 	return &command{decoded, line}, items, err
 }
 
-// submitCall starts c, whose command is decoded from line. With a zero token, this node is the origin of the call.
+// submitCall starts c, whose command is decoded from line.
 func (s *session) submitCall(c *call, decoded *jsonapi.Command, line []byte, token dcb.FenceToken) error {
-	items, err := s.convertItems(decoded.Items)
-	if err = cmp.Or(err, (&dcb.KeyRequest{IdempotencyKey: decoded.IdempotencyKey}).Validate()); err != nil {
+	err := (&dcb.KeyRequest{IdempotencyKey: decoded.IdempotencyKey}).Validate()
+	if err != nil {
 		return err
 	}
-	c.command = decide.Command{
-		Value: &command{decoded, line}, Items: items, Call: c, FenceToken: token,
-		Key: decoded.IdempotencyKey, Hash: decoded.Hash(s.registration.Decider) | decide.HasResultBit,
-		KeyMayBeUsed: !decoded.IsNewKey || decoded.IsResend, MayHaveCommitted: decoded.IsResend,
-	}
+	run := &c.command
+	run.Items, run.QueryError = s.convertItems(decoded.Items)
+	run.Value, run.Call, run.FenceToken = &command{decoded, line}, c, cmp.Or(dcb.FenceToken(decoded.FenceToken), token)
+	run.Key, run.Hash = decoded.IdempotencyKey, decoded.Hash(s.registration.Decider)|decide.HasResultBit
+	run.KeyMayBeUsed, run.MayHaveCommitted = !decoded.IsNewKey || decoded.IsResend, decoded.IsResend
 	if err = s.driver.Submit(&c.command); errors.Is(err, driver.ErrClosed) {
 		return dcb.Errorf(dcb.CodeUnavailable, "the worker has closed")
 	}
@@ -112,7 +114,8 @@ func (s *session) handleCommands(writer http.ResponseWriter, request *http.Reque
 	for index, line := range lines {
 		decoded, err := jsonapi.DecodeCommand(line)
 		if err == nil {
-			err = s.submitCall(&call{Context: request.Context(), index: uint64(index), answered: answered}, decoded, line, token)
+			c := &call{Context: request.Context(), index: uint64(index), hasTokenOfSend: decoded.FenceToken == jsonapi.FenceToken{}, answered: answered}
+			err = s.submitCall(c, decoded, line, token)
 		}
 		if unansweredCount++; err != nil {
 			buffer, unansweredCount = jsonapi.AppendAnswer(buffer, uint64(index), nil, err), unansweredCount-1
@@ -149,16 +152,19 @@ func (s *session) handleCommand(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
+	answered := make(chan *call, 1)
+	c := &call{Context: request.Context(), answered: answered}
 	if decoded.IdempotencyKey == "" {
 		decoded.IdempotencyKey, decoded.IsNewKey = rand.Text(), true
+	} else {
+		s.driver.BeginCall(&c.command)
 	}
 	if decoded.Items, err = s.resolveItems(request.Context(), decoded.Value); err != nil {
 		return err
 	}
 	line, err := jsonapi.Encode(decoded)
-	answered := make(chan *call, 1)
 	if err == nil {
-		err = s.submitCall(&call{Context: request.Context(), answered: answered}, decoded, line, dcb.FenceToken{})
+		err = s.submitCall(c, decoded, line, c.command.FenceToken)
 	}
 	if err != nil {
 		return err
@@ -187,6 +193,8 @@ func convertAnswer(answered *decide.Command) (*jsonapi.Outcome, error) {
 		return nil, failure
 	case answer.Verdict == decide.Repeated:
 		encoded = answer.EncodedResult
+	case answer.Verdict == decide.TokenOutdated && !answered.Call.(*call).hasTokenOfSend:
+		return nil, answer.Err
 	case answer.Verdict == decide.TokenOutdated && answered.MayHaveCommitted:
 		return nil, dcb.Errorf(dcb.CodeOutcomeUnknown, "the fence token is outdated, and an earlier run may have committed")
 	case answer.Verdict == decide.TokenOutdated:
