@@ -42,8 +42,7 @@ export class DeciderHandle<Command, Result> {
     private readonly rules: Rules,
     private readonly registration: string,
   ) {
-    const { attemptTimeoutMs, retryTimeoutMs } = transport.options;
-    this.#calls = new Semaphore(MAX_RUNNING_COMMAND_COUNT, Math.max(attemptTimeoutMs, retryTimeoutMs));
+    this.#calls = new Semaphore(MAX_RUNNING_COMMAND_COUNT, transport.options);
   }
 
   /** Implements Client.register. */

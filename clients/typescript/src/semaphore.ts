@@ -1,49 +1,62 @@
 import { TagstoreError } from "./error.js";
+import type { ClientOptions } from "./types.js";
 
 interface Waiter {
-  /** Reports false if the waiter no longer takes a permit. */
-  grantPermit(): boolean;
+  permitCount: number;
+  /** Reports false if the waiter no longer takes its permits. */
+  grantPermits(): boolean;
   next?: Waiter;
 }
 
-/** Bounds the number of running calls. Further ones wait in order. */
+/** Bounds the running calls. Further ones wait in order. A call starts as soon as any permit is free. */
 export class Semaphore {
   #usedCount = 0;
   #first?: Waiter;
   #last?: Waiter;
   #onIdle?: () => void;
+  /** All late waiters of one release share it. A stack trace for each would block the thread until the running calls time out. */
+  #timeoutError?: TagstoreError;
 
   constructor(
-    private readonly permitCount: number,
-    private readonly timeoutMs: number,
+    private readonly maxPermitCount: number,
+    private readonly options: Pick<Required<ClientOptions>, "attemptTimeoutMs" | "retryTimeoutMs">,
   ) {}
 
-  /** Takes a permit, at once if it returns nothing. A permit that comes after the timeout gives `overloaded`. */
-  acquire(signal?: AbortSignal): Promise<void> | undefined {
+  /** Takes permits, at once if it returns nothing. Permits that come after both timeouts give `overloaded`. */
+  acquire(signal?: AbortSignal, permitCount = 1): Promise<void> | undefined {
     signal?.throwIfAborted();
-    if (this.#usedCount < this.permitCount) return void this.#usedCount++;
-    const deadline = performance.now() + this.timeoutMs;
+    if (this.#usedCount < this.maxPermitCount) return void (this.#usedCount += permitCount);
+    const timeoutMs = Math.max(this.options.attemptTimeoutMs, this.options.retryTimeoutMs);
+    const deadline = performance.now() + timeoutMs;
     return new Promise((resolve, reject) => {
       const abortWait = () => reject(signal?.reason);
       signal?.addEventListener("abort", abortWait);
-      const grantPermit = () => {
+      const grantPermits = () => {
         signal?.removeEventListener("abort", abortWait);
         const isLate = performance.now() > deadline;
-        if (isLate) reject(new TagstoreError("overloaded", `${this.permitCount} earlier commands were unanswered`));
-        else resolve();
+        if (!isLate) resolve();
+        else
+          reject(
+            (this.#timeoutError ??= new TagstoreError(
+              "overloaded",
+              `the call was not sent within ${timeoutMs} ms, because earlier ones were unanswered`,
+            )),
+          );
         return !isLate && !signal?.aborted;
       };
-      const waiter = { grantPermit };
+      const waiter = { permitCount, grantPermits };
       this.#last = this.#first ? (this.#last!.next = waiter) : (this.#first = waiter);
     });
   }
 
-  release(): void {
-    for (let waiter = this.#first; waiter; waiter = this.#first) {
+  release(permitCount = 1): void {
+    this.#usedCount -= permitCount;
+    for (let waiter = this.#first; waiter && this.#usedCount < this.maxPermitCount; waiter = this.#first) {
       this.#first = waiter.next;
-      if (waiter.grantPermit()) return;
+      if (waiter.grantPermits()) this.#usedCount += waiter.permitCount;
     }
-    if (--this.#usedCount === 0) this.#onIdle?.();
+    this.#timeoutError = undefined;
+    if (this.#usedCount === 0) this.#onIdle?.();
   }
 
   /** Resolves when no call runs or waits. It has one caller. */

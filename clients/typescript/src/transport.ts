@@ -2,10 +2,17 @@ import { waitForRetry } from "./backoff.js";
 import { Batcher } from "./batcher.js";
 import { isTransient, parseError, TagstoreError } from "./error.js";
 import { parseJSON } from "./json.js";
+import { Semaphore } from "./semaphore.js";
 import type { CallOptions, ClientOptions } from "./types.js";
 
 const CLUSTER_ID_HEADER = "Tagstore-Cluster-Id";
 const MAX_QUOTED_BODY_LENGTH = 200;
+/**
+ * A running call has a permit per PERMIT_LENGTH of its body. The rest of a burst waits in the process,
+ * where a failure is definite. Sent at once, it would time out in the sockets' queues with unknown outcomes.
+ */
+const MAX_PERMIT_COUNT = 4096;
+const PERMIT_LENGTH = 4096;
 /** The system calls whose failure, in Node.js, proves that no request byte was sent. */
 const CONNECT_SYSTEM_CALLS: unknown[] = ["connect", "getaddrinfo"];
 
@@ -32,9 +39,13 @@ export class Transport {
   clusterId: string;
   /** Has one element per endpoint. */
   readonly #batchers: Batcher[];
+  readonly #appends: Semaphore;
+  readonly #reads: Semaphore;
 
   constructor(readonly options: Required<ClientOptions>) {
     this.clusterId = options.clusterId;
+    this.#appends = new Semaphore(MAX_PERMIT_COUNT, options);
+    this.#reads = new Semaphore(MAX_PERMIT_COUNT, options);
     this.#batchers = options.endpoints.map((_, index) => this.createBatcher(index, () => "/v1/batch"));
   }
 
@@ -51,8 +62,16 @@ export class Transport {
   }
 
   /** Resends `call` until a result, an error that is not transient, an abort, or the retry timeout. */
-  executeCall<Result>(call: Call): Promise<Result> {
-    return this.repeatSend(call, (index) => this.#sendCall(index, call)) as Promise<Result>;
+  async executeCall<Result>(call: Call): Promise<Result> {
+    const calls = call.isAppend ? this.#appends : this.#reads;
+    const permitCount = Math.ceil((call.body?.length ?? 1) / PERMIT_LENGTH);
+    const permits = calls.acquire(call.signal, permitCount);
+    if (permits) await permits;
+    try {
+      return (await this.repeatSend(call, (index) => this.#sendCall(index, call))) as Result;
+    } finally {
+      calls.release(permitCount);
+    }
   }
 
   /** Is executeCall with a function that sends once to the endpoint at `index`. */

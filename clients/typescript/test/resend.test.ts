@@ -173,3 +173,19 @@ test("a subscription resumes after its last complete message and reports caughtU
     ["0", "2@c", "9@c", "9@c"],
   );
 });
+
+test("the part of a burst that cannot be sent in time is refused without being sent", async () => {
+  let sentCount = 0;
+  const answerNothing: typeof fetch = async (_url, init) => {
+    sentCount += String(init!.body).split("\n").length;
+    await once(init!.signal!, "abort");
+    await new Promise((resolve) => setTimeout(resolve, 10));
+    throw init!.signal!.reason;
+  };
+  const options = { fetch: answerNothing, attemptTimeoutMs: 10, retryTimeoutMs: 0 };
+  const client = new Client({ endpoints: ["http://unused.invalid"], ...options });
+  const appends = Array.from({ length: 5000 }, () => client.append(request).catch((error) => error.code));
+  const codes = await Promise.all(appends);
+  assert.equal(sentCount, 4096);
+  assert.deepEqual(new Set(codes.slice(sentCount)), new Set(["overloaded"]));
+});

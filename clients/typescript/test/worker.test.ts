@@ -288,6 +288,15 @@ for (const moduleName of ["field.mjs", "field.cjs"]) {
   });
 }
 
+test("a command that is forwarded to a paused gateway ends with an error", async (context) => {
+  await closeAfter(context, registerShop(createClient(2), "forwarded"));
+  const sendCommand = () => postCommand(1, "forwarded", JSON.stringify({ command: buildPurchase("show:forwarded", 10) }));
+  await waitUntil("node 1 finds the worker", async () => (await sendCommand()).status === 200);
+  cluster.signalNode(2, "SIGSTOP");
+  const answer = await sendCommand().finally(() => cluster.signalNode(2, "SIGCONT"));
+  assert.match(answer.error.code, /outcome_unknown|unavailable/);
+});
+
 for (const signal of ["SIGSTOP", "SIGKILL"] as const) {
   test(`commands continue after ${signal} of a gateway`, async (context) => {
     const shops = await Promise.all(

@@ -23,6 +23,8 @@ import (
 const (
 	// maxSessionCount bounds the workers of a node.
 	maxSessionCount = 512
+	// commandTimeout bounds a request to /v1/deciders, whose response has no heartbeats.
+	commandTimeout = 15 * time.Second
 	// workerRights are required because a decision reads and appends.
 	workerRights = api.RightRead | api.RightAppend
 	// idSeparator joins the parts of a worker ID: its gateway's ID and a random text.
@@ -158,7 +160,9 @@ func (h *Host) findWorker(request *http.Request) (newest *session) {
 
 func (h *Host) handleCommand(writer http.ResponseWriter, request *http.Request) error {
 	if s := h.findWorker(request); s != nil {
-		return s.handleCommand(writer, request)
+		ctx, cancel := context.WithTimeout(request.Context(), commandTimeout)
+		defer cancel()
+		return s.handleCommand(writer, request.WithContext(ctx))
 	}
 	return h.peers.forwardToDecider(writer, request)
 }

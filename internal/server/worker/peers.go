@@ -2,12 +2,15 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log"
+	"maps"
 	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,7 +41,7 @@ type deciderKey struct{ tokenName, decider string }
 func newPeers(config Config) *peers {
 	p := &peers{config: config, scheme: "http", transport: &http.Transport{
 		TLSClientConfig: config.PeerTLS, DialContext: (&net.Dialer{Timeout: searchTimeout}).DialContext, TLSHandshakeTimeout: taskTimeout,
-		MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: time.Minute,
+		MaxIdleConnsPerHost: maxIdleConnectionCount, IdleConnTimeout: time.Minute, ResponseHeaderTimeout: commandTimeout + searchTimeout,
 	}}
 	if config.PeerTLS != nil {
 		p.scheme = "https"
@@ -56,7 +59,11 @@ func copyCredentials(request *http.Request) http.Header {
 	return header
 }
 
+// forwardRequest ends when the cluster marks the gateway as down, also within a body.
 func (p *peers) forwardRequest(writer http.ResponseWriter, request *http.Request, address string) (failure error) {
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	defer time.AfterFunc(searchTimeout, func() { cancel(p.waitUntilDown(ctx, address)) }).Stop()
 	proxy := httputil.ReverseProxy{
 		Transport: p.transport, FlushInterval: -1, ErrorLog: log.New(io.Discard, "", 0),
 		Rewrite: func(proxied *httputil.ProxyRequest) {
@@ -71,8 +78,19 @@ func (p *peers) forwardRequest(writer http.ResponseWriter, request *http.Request
 			failure = dcb.Errorf(dcb.CodeOutcomeUnknown, "the worker's gateway %s did not answer: %v", address, err)
 		},
 	}
-	proxy.ServeHTTP(writer, request)
+	proxy.ServeHTTP(writer, request.WithContext(ctx))
 	return failure
+}
+
+func (p *peers) waitUntilDown(ctx context.Context, address string) error {
+	for ticks := time.Tick(searchTimeout); slices.Contains(slices.Collect(maps.Values(p.config.GetGateways())), address); {
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return errors.New("the cluster has marked it as down")
 }
 
 // forwardToDecider forwards request to a gateway that has a worker of its decider.
