@@ -3,21 +3,22 @@ import { hasCode, TagstoreError } from "./error.js";
 import type { Transport } from "./transport.js";
 import type { AppendRequest, AppendResult } from "./types.js";
 
-/** Implements Client.append. The body is encoded once, so every resend has the same key and bytes. */
+/** Implements Client.append. The request is encoded once, so every resend has the same key and events. */
 export async function appendEvents(
   transport: Transport,
   original: AppendRequest,
   signal?: AbortSignal,
 ): Promise<AppendResult> {
   const request = { ...original, idempotencyKey: original.idempotencyKey || crypto.randomUUID() };
-  const body = encodeJSON({ ...request, events: request.events.map(encodeEvent) });
-  const maxCounts = request.limits?.map((limit) => limit.maxCount) ?? [];
+  const isNewKey = !original.idempotencyKey || undefined;
+  const fields = encodeJSON({ ...request, events: request.events.map(encodeEvent), isNewKey }).slice(0, -1);
   let isInDoubt = false;
   const onFailure = (error: unknown) => {
     isInDoubt ||= hasCode(error, "outcome_unknown");
   };
-  try {
-    return await transport.executeCall({
+  const sendAppend = (token: string) => {
+    const body = `${fields},"fenceToken":"${token}"}`;
+    return transport.executeCall<AppendResult>({
       path: "/v1/append",
       operation: "append",
       body,
@@ -25,19 +26,15 @@ export async function appendEvents(
       isAppend: true,
       onFailure,
     });
+  };
+  try {
+    const result = await transport.fenceTokens.runCall(isNewKey ?? false, sendAppend);
+    transport.fenceTokens.recordPosition(result.lastPosition);
+    return result;
   } catch (cause) {
-    if (!isInDoubt || isRefusalPermanent(cause, maxCounts)) throw cause;
+    // These refusals also apply to an earlier send that is still delayed somewhere.
+    if (!isInDoubt || hasCode(cause, "conflict", "limit_exceeded", "fenced", "idempotency_key_reused")) throw cause;
     const message = `the append with idempotencyKey "${request.idempotencyKey}" may commit; its last send failed with ${cause}`;
     throw new TagstoreError("outcome_unknown", message, { cause, request });
   }
-}
-
-/**
- * Reports whether `error` also applies to an earlier send that is still delayed somewhere. Events
- * and keys are never removed, so conflicts and counts only grow. A quantity can return within its bounds.
- */
-function isRefusalPermanent(error: unknown, maxCounts: (number | undefined)[]): boolean {
-  if (!hasCode(error, "limit_exceeded")) return hasCode(error, "conflict", "idempotency_key_reused");
-  const { limitIndex, total } = error;
-  return limitIndex !== undefined && total !== undefined && total.count > (maxCounts[limitIndex] ?? Infinity);
 }

@@ -5,6 +5,7 @@ const CODES = [
   ...TRANSIENT_CODES,
   "conflict",
   "limit_exceeded",
+  "fenced",
   "idempotency_key_reused",
   "decider_failed",
   "invalid_argument",
@@ -18,7 +19,16 @@ export type ErrorCode = (typeof CODES)[number];
 
 type ErrorDetails = Pick<
   TagstoreError,
-  "position" | "lastPosition" | "result" | "retryAfterMs" | "limitIndex" | "total" | "request" | "idempotencyKey"
+  | "position"
+  | "lastPosition"
+  | "fenceToken"
+  | "fenceAgeMs"
+  | "result"
+  | "retryAfterMs"
+  | "limitIndex"
+  | "total"
+  | "request"
+  | "idempotencyKey"
 > & {
   cause?: unknown;
 };
@@ -34,6 +44,9 @@ export class TagstoreError extends Error {
   declare readonly result?: unknown;
   /** The suggested delay for `overloaded` and `conflict`. */
   declare readonly retryAfterMs?: number;
+  /** The fence of the key, for `conflict`, `limit_exceeded` and `fenced`. The client uses them itself. */
+  declare readonly fenceToken?: string;
+  declare readonly fenceAgeMs?: number;
   /** The index of the violated limit, for `limit_exceeded`. */
   declare readonly limitIndex?: number;
   /** The total including the refused events, for `limit_exceeded`. */

@@ -80,27 +80,40 @@ export class DeciderHandle<Command, Result> {
     const isNewKey = !idempotencyKey;
     idempotencyKey ||= crypto.randomUUID();
     const attachment = fidelity === "exact" ? undefined : encodeState(command);
-    const items = this.rules.selectItems(copyCommand({ command, attachment }));
+    let items: object[] | undefined;
+    let queryError: unknown;
+    try {
+      items = this.rules.selectItems(copyCommand({ command, attachment }));
+    } catch (error) {
+      // An earlier release may have committed the command. Without items, the gateway only looks its key up.
+      if (isNewKey) throw error;
+      queryError = error;
+    }
     const fields = encodeJSON({ command, attachment, items, idempotencyKey, isNewKey });
     let isResend = false;
     const onFailure = (error: unknown) => {
       isResend ||= hasCode(error, "outcome_unknown");
     };
-    const sendCommand = async () => {
+    const sendCommand = async (token: string) => {
       const session = this.#session;
       await session.opened;
       signal?.throwIfAborted();
       if (session.failure) throw session.failure;
-      const line = isResend ? `${fields.slice(0, -1)},"isResend":true}` : fields;
+      const line = `${fields.slice(0, -1)},"fenceToken":"${token}"${isResend ? ',"isResend":true' : ""}}`;
       return session.batcher.sendCall({ line, signal, isAppend: true });
     };
+    const { transport } = this;
+    const start = transport.fenceTokens.startCall();
     const permit = this.#calls.acquire(signal);
     if (permit) await permit;
     try {
-      return (await this.transport.repeatSend({ signal, onFailure }, sendCommand)) as Outcome<Result>;
+      const sendRepeatedly = (token: string) => transport.repeatSend({ signal, onFailure }, () => sendCommand(token));
+      return (await transport.fenceTokens.runCall(isNewKey, sendRepeatedly, start)) as Outcome<Result>;
     } catch (cause) {
+      if (!items && hasCode(cause, "invalid_argument")) throw queryError;
       // The gateway answers a resend with these codes only once no earlier send can commit.
-      if (!isResend || hasCode(cause, "decider_failed", "limit_exceeded", "idempotency_key_reused")) throw cause;
+      if (!isResend || hasCode(cause, "decider_failed", "limit_exceeded", "fenced", "idempotency_key_reused"))
+        throw cause;
       const message = `the command with idempotencyKey "${idempotencyKey}" may commit; its last send failed with ${cause}`;
       throw new TagstoreError("outcome_unknown", message, { cause, idempotencyKey });
     } finally {

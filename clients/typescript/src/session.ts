@@ -11,13 +11,12 @@ export class Session {
   /** Settles with the first heartbeat, or with the failure before it. */
   readonly opened: Promise<void>;
   readonly ended: Promise<void>;
-  /** Sends commands, with the fence token of the moment of sending. */
+  /** Sends commands. */
   readonly batcher: Batcher;
   /** The reason why the session has ended. */
   failure?: unknown;
   readonly #connection = new AbortController();
   #path = "";
-  #fenceToken = "";
 
   constructor(
     private readonly transport: Transport,
@@ -27,7 +26,7 @@ export class Session {
   ) {
     this.batcher = transport.createBatcher(
       endpointIndex,
-      () => `${this.#path}/commands?fenceToken=${this.#fenceToken}`,
+      () => `${this.#path}/commands?fenceToken=${transport.fenceTokens.latestToken}`,
     );
     let onOpen: () => void;
     const firstHeartbeat = new Promise<void>((resolve) => (onOpen = resolve));
@@ -60,7 +59,7 @@ export class Session {
           transport.fetchJSON(endpointIndex, reply).catch((error) => this.#abort(`replying to a task: ${error}`));
         } else if ("workerId" in message) {
           this.#path = `/v1/workers/${message.workerId}`;
-          this.#fenceToken = message.fenceToken;
+          transport.fenceTokens.recordToken(message.fenceToken);
           onHeartbeat();
         } else if ("error" in message) {
           throw convertError(message.error);

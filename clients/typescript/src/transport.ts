@@ -1,6 +1,7 @@
 import { waitForRetry } from "./backoff.js";
 import { Batcher } from "./batcher.js";
 import { isTransient, parseError, TagstoreError } from "./error.js";
+import { FenceTokens } from "./fence.js";
 import { parseJSON } from "./json.js";
 import { Semaphore } from "./semaphore.js";
 import type { CallOptions, ClientOptions } from "./types.js";
@@ -37,6 +38,7 @@ export class Transport {
   endpointIndex = 0;
   /** The cluster from which all of the client's positions come, or "" before the first answer. */
   clusterId: string;
+  readonly fenceTokens = new FenceTokens();
   /** Has one element per endpoint. */
   readonly #batchers: Batcher[];
   readonly #appends: Semaphore;

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Client, type Event } from "@wildgate/tagstore";
 import { waitUntil } from "./cluster.js";
-import { closeAfter, cluster, createClient } from "./workers.js";
+import { closeAfter, cluster, createClient, postCommand } from "./workers.js";
 
 /** Registers a decider that counts the events with the tag `name`. `fold` and `decider` replace its fields. */
 function registerCounter(name: string, fold: object = {}, decider: object = {}, gatewayIndex = 0) {
@@ -139,6 +139,19 @@ test("a retry with a new timestamp gets the stored result with its error", async
     position: commit!.firstPosition,
     result,
   });
+});
+
+test("a committed key keeps its answer when a new release rejects its command", async (context) => {
+  const options = { idempotencyKey: "released" };
+  const { result, commit } = await (await closeAfter(context, registerCounter("released"))).decide(1, options);
+  const throwError = () => assert.fail("the command is outdated");
+  for (const [fold, decider] of [[{}, { query: throwError }], [{}, { decide: throwError }], [{ evolve: throwError }]]) {
+    const handle = await closeAfter(context, registerCounter("released", fold, decider));
+    const repeated = await handle.decide(1, options);
+    assert.deepEqual([repeated.result, repeated.commit], [result, { ...commit, duplicate: true }]);
+    assert.equal((await postCommand(0, "released", JSON.stringify({ command: 1, ...options }))).result, result);
+    await assert.rejects(handle.decide(1, { idempotencyKey: "unused" }), /the command is outdated/);
+  }
 });
 
 test("registrations that capture different tenants write only their own tags", async (context) => {

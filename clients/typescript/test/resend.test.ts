@@ -47,7 +47,7 @@ const finalRefusals: [code: string, details: object, isPermanent: boolean][] = [
   ["conflict", {}, true],
   ["idempotency_key_reused", {}, true],
   ["limit_exceeded", { limitIndex: 0, total: { count: 6, quantity: 1 } }, true],
-  ["limit_exceeded", { limitIndex: 0, total: { count: 5, quantity: 6 } }, false],
+  ["limit_exceeded", { limitIndex: 0, total: { count: 5, quantity: 6 } }, true],
   ["invalid_argument", {}, false],
   ["unauthenticated", {}, false],
   ["overloaded", { retryAfterMs: 60_000 }, false],
@@ -77,7 +77,24 @@ test("an abort in flight is an unknown outcome that carries the request to resen
   assert.ok(error instanceof TagstoreError && error.request?.idempotencyKey);
   assert.equal(error.code, "outcome_unknown");
   assert.deepEqual(await client.append(error.request), result);
-  assert.deepEqual(received[1], received[0]);
+  assert.deepEqual({ ...JSON.parse(received[1]!.body), isNewKey: true }, JSON.parse(received[0]!.body));
+});
+
+test("a call passes a fence only if that is older", async (context) => {
+  const createFence = (fenceAgeMs: number) => createRefusal("fenced", { fenceToken: "7.3", fenceAgeMs });
+  const responders = [
+    dropConnection,
+    ...Array(3).fill(createFence(0)),
+    createFence(60_000),
+    createResponder(200, "{}"),
+  ];
+  const { client, endpoints, received } = await startServer(context, responders);
+  await assert.rejects(client.append({ ...request, idempotencyKey: "key" }), { code: "fenced" });
+  await new Client({ endpoints }).append({ ...request, idempotencyKey: "key" });
+  assert.deepEqual(
+    received.map(({ body }) => JSON.parse(body).fenceToken),
+    [...Array(5).fill("0.1"), "7.3"],
+  );
 });
 
 test("a refused connection is a definite failure", async (context) => {

@@ -9,7 +9,7 @@ import { TagstoreError, type Event } from "@wildgate/tagstore";
 import { auditShow, type Answer } from "./audit.js";
 import { TOKENS, waitUntil } from "./cluster.js";
 import { registerShop, type Purchase } from "./shop.js";
-import { closeAfter, cluster, createClient } from "./workers.js";
+import { closeAfter, cluster, createClient, postCommand } from "./workers.js";
 
 type Shop = Awaited<ReturnType<typeof registerShop>>;
 
@@ -30,12 +30,6 @@ async function runBuyers(shops: Shop[], getPurchase: () => Purchase, isDone: (an
   };
   await Promise.all(shops.flatMap((shop) => Array.from({ length: 16 }, (_, index) => buyTickets(shop, index % 2 > 0))));
   return answers;
-}
-
-async function postCommand(gatewayIndex: number, decider: string, body: string, token = TOKENS.admin) {
-  const url = `${cluster.endpoints[gatewayIndex]}/v1/deciders/${encodeURIComponent(decider)}`;
-  const response = await fetch(url, { method: "POST", body, headers: { Authorization: `Bearer ${token}` } });
-  return { status: response.status, ...((await response.json()) as { result?: any; error?: any; commit?: any }) };
 }
 
 test("workers at three gateways sell a show out, and its commands meet in one of them", async (context) => {
@@ -186,7 +180,7 @@ test("a send that is delayed past its call's refusal never commits", async (cont
   await changeSeats(10);
   assert.equal((await shop.decide(purchase)).commit, undefined);
   await changeSeats(-10);
-  assert.match(await (await deliverSend!()).text(), /fence token is outdated/);
+  assert.match(await (await deliverSend!()).text(), /"code":"fenced"/);
   assert.deepEqual((await client.count({ items: [{ tags: [purchase.show] }] })).totals, [{ count: 2, quantity: 0 }]);
 });
 
@@ -290,7 +284,8 @@ for (const moduleName of ["field.mjs", "field.cjs"]) {
 
 test("a command that is forwarded to a paused gateway ends with an error", async (context) => {
   await closeAfter(context, registerShop(createClient(2), "forwarded"));
-  const sendCommand = () => postCommand(1, "forwarded", JSON.stringify({ command: buildPurchase("show:forwarded", 10) }));
+  const sendCommand = () =>
+    postCommand(1, "forwarded", JSON.stringify({ command: buildPurchase("show:forwarded", 10) }));
   await waitUntil("node 1 finds the worker", async () => (await sendCommand()).status === 200);
   cluster.signalNode(2, "SIGSTOP");
   const answer = await sendCommand().finally(() => cluster.signalNode(2, "SIGCONT"));

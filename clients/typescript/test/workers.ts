@@ -22,3 +22,9 @@ export async function closeAfter<Handle extends { close(): Promise<void> }>(
   context.after(() => handle.close());
   return handle;
 }
+
+export async function postCommand(gatewayIndex: number, decider: string, body: string, token = TOKENS.admin) {
+  const url = `${cluster.endpoints[gatewayIndex]}/v1/deciders/${encodeURIComponent(decider)}`;
+  const response = await fetch(url, { method: "POST", body, headers: { Authorization: `Bearer ${token}` } });
+  return { status: response.status, ...((await response.json()) as { result?: any; error?: any; commit?: any }) };
+}

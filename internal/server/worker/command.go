@@ -78,7 +78,9 @@ func (s *session) submitCall(c *call, decoded *jsonapi.Command, line []byte, tok
 		return err
 	}
 	run := &c.command
-	run.Items, run.QueryError = s.convertItems(decoded.Items)
+	if run.QueryError == nil {
+		run.Items, run.QueryError = s.convertItems(decoded.Items)
+	}
 	run.Value, run.Call, run.FenceToken = &command{decoded, line}, c, cmp.Or(dcb.FenceToken(decoded.FenceToken), token)
 	run.Key, run.Hash = decoded.IdempotencyKey, decoded.Hash(s.registration.Decider)|decide.HasResultBit
 	run.KeyMayBeUsed, run.MayHaveCommitted = !decoded.IsNewKey || decoded.IsResend, decoded.IsResend
@@ -159,7 +161,9 @@ func (s *session) handleCommand(writer http.ResponseWriter, request *http.Reques
 	} else {
 		s.driver.BeginCall(&c.command)
 	}
-	if decoded.Items, err = s.resolveItems(request.Context(), decoded.Value); err != nil {
+	if decoded.Items, err = s.resolveItems(request.Context(), decoded.Value); dcb.GetCode(err) == jsonapi.CodeDeciderFailed {
+		c.command.QueryError = err
+	} else if err != nil {
 		return err
 	}
 	line, err := jsonapi.Encode(decoded)
