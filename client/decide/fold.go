@@ -17,14 +17,17 @@ type Fold[S any] struct{ untyped core.Fold }
 
 // foldFunctions is the core.Fold.Function of a Fold.
 type foldFunctions struct {
-	apply      func(state any, event *dcb.Event) any
+	name       string
+	applyEvent func(state any, event *dcb.Event) (any, error)
+	copyState  func(state any) (copied any, isExact bool)
 	stateCodec Codec[any]
 }
 
+func getFunctions(fold *core.Fold) *foldFunctions { return fold.Function.(*foldFunctions) }
+
 // NewFold returns a fold over the events of the given types, or of all types
-// if none is given. It starts from the zero S. apply must be pure and must not
-// modify anything that state refers to: earlier states stay in use, so copy a
-// map or slice before changing it. If apply captures no variables, processes
+// if none is given. It starts from the zero S. apply may modify state in place, but
+// nothing else, and must depend only on its arguments. If apply captures no variables, processes
 // pass the states of contended items to each other and save reading their events.
 func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *Fold[S] {
 	var initial S
@@ -33,12 +36,25 @@ func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *F
 	if !isPortable {
 		offset = 0
 	}
+	var isStateMutable func(any) bool
+	if isMutable(reflect.TypeFor[S]()) {
+		isStateMutable = func(any) bool { return true }
+	}
 	return &Fold[S]{core.Fold{
-		Types: slices.Clone(types), Initial: initial,
+		Types: slices.Clone(types), Initial: initial, IsMutable: isStateMutable,
 		CodeHash:   xxhash.Sum64String(fmt.Sprintf("%s %d %q", describeFunction(apply), offset, types)),
 		IsPortable: isPortable, HasExactEquality: hasExactEquality(reflect.TypeFor[S]()),
 		Function: &foldFunctions{
-			apply:      func(state any, event *dcb.Event) any { return apply(castValue[S](state), event) },
+			name: describeFunction(apply),
+			applyEvent: func(state any, event *dcb.Event) (next any, err error) {
+				defer recoverPanic(&err)
+				if isStateMutable != nil {
+					// The state may keep the event's memory, and modify it later.
+					event = &cloneEvents([]dcb.Event{*event})[0]
+				}
+				return apply(castValue[S](state), event), nil
+			},
+			copyState:  func(state any) (any, bool) { return copyState(castValue[S](state)) },
 			stateCodec: eraseCodec(Codec[S]{}, newBinaryCodec[S]()),
 		},
 	}}

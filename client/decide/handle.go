@@ -71,11 +71,8 @@ func startDriver(c *client.Client, r *rules, options Options) *driver.Driver {
 			OwnerCount: options.OwnerCount, DisableForwarding: options.DisableForwarding,
 			EncodeCommand: r.commandCodec.Encode, EncodeResult: r.resultCodec.Encode,
 		},
-		Decoder: router.Decoder{DecodeCommand: r.decodeCommand, DecodeResult: r.resultCodec.Decode},
-		Evaluate: func(batch *core.Batch) error {
-			batch.Evaluate(r)
-			return nil
-		},
+		Decoder:       router.Decoder{DecodeCommand: r.decodeCommand, DecodeResult: r.resultCodec.Decode},
+		Evaluate:      r.evaluateBatch,
 		DeliverAnswer: r.deliverAnswer,
 	})
 }

@@ -24,6 +24,7 @@ type rules struct {
 	commandCodec, resultCodec Codec[any]
 	decodeStoredResult        func(data []byte) (any, error)
 	counters                  counters
+	guard                     stateGuard
 	// states is the reused argument of decide.
 	states []State
 }
@@ -49,6 +50,7 @@ func eraseDecider[Command, Result any](decider Decider[Command, Result], options
 			}
 		},
 	}
+	r.guard.canaries = map[*core.Fold]*canary{}
 	r.counters.initialize(options.Logger, decider.Name)
 	r.commandCodec.Encode = observeEncoder(r.commandCodec.Encode, maxCommandBytes, &r.counters.commands)
 	r.resultCodec.Encode = observeEncoder(r.resultCodec.Encode, dcb.MaxResultBytes, &r.counters.results)
@@ -94,10 +96,27 @@ func (r *rules) hashIdentity() uint64 {
 	return xxhash.Sum64String(fmt.Sprintf("%x %q %q", r.codeHash, r.name, r.version)) | 1
 }
 
+func (r *rules) evaluateBatch(batch *core.Batch) error {
+	batch.Evaluate(r)
+	if err := r.guard.checkCanaries(); err != nil {
+		batch.Fail(err)
+	}
+	return nil
+}
+
+// CopyState implements core.Rules.
+func (r *rules) CopyState(fold *core.Fold, state any) (copied any, isExact bool) {
+	return getFunctions(fold).copyState(state)
+}
+
 // ApplyEvent implements core.Rules.
-func (r *rules) ApplyEvent(fold *core.Fold, state any, event *dcb.Event) (next any, err error) {
-	defer recoverPanic(&err)
-	return fold.Function.(*foldFunctions).apply(state, event), nil
+func (r *rules) ApplyEvent(fold *core.Fold, state any, event *dcb.Event) (any, error) {
+	if fold.IsMutable != nil {
+		if err := r.guard.watchFold(fold, event); err != nil {
+			return nil, err
+		}
+	}
+	return getFunctions(fold).applyEvent(state, event)
 }
 
 // Decide implements core.Rules.
@@ -106,7 +125,12 @@ func (r *rules) Decide(run *core.Run) {
 	for _, input := range run.Inputs {
 		r.states = append(r.states, State{input.Fold, input.State})
 	}
-	if r.decide(run, r.states); len(run.Events) > 0 && run.Err == nil {
+	r.guard.scanInputs(run)
+	r.decide(run, r.states)
+	if cause := r.guard.dropTaintedInputs(run); cause != nil {
+		r.counters.rebuilds.recordUse(cause)
+	}
+	if len(run.Events) > 0 && run.Err == nil {
 		run.EncodedResult, _ = r.resultCodec.Encode(run.Result) // The receipt then has no result.
 	}
 }

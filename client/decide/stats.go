@@ -20,11 +20,13 @@ type Stats struct {
 	UnsharedStateCount uint64
 	// ConflictCount counts the appends that met an event which their decision had not seen.
 	ConflictCount uint64
+	// RebuiltStateCount counts the states that were refolded because they have no exact copy, or replaced because Decide modified or returned them.
+	RebuiltStateCount uint64
 }
 
 type counters struct {
-	commands, results, states slowPath
-	conflictCount             atomic.Uint64
+	commands, results, states, rebuilds slowPath
+	conflictCount                       atomic.Uint64
 }
 
 // slowPath counts its uses, and logs the first.
@@ -45,6 +47,7 @@ func (c *counters) initialize(logger *slog.Logger, deciderName string) {
 	c.commands.logger, c.commands.message = logger, "tagstore: a command cannot be serialized, so it runs in this process and may wait for locks"
 	c.results.logger, c.results.message = logger, "tagstore: a result cannot be serialized, so other processes and repeated keys must compute it again"
 	c.states.logger, c.states.message = logger, "tagstore: the state of a contended item cannot be shared, so each process reads the item's events"
+	c.rebuilds.logger, c.rebuilds.message = logger, "tagstore: the state of an item had to be computed again"
 }
 
 var (
@@ -58,6 +61,8 @@ func (c *counters) recordProbe(name string) {
 		c.conflictCount.Add(1)
 	case core.ProbeUnportableFold:
 		c.states.recordUse(errCapturingFold)
+	case core.ProbeRefold:
+		c.rebuilds.recordUse(errUncopiedState)
 	case core.ProbeOversizedNote:
 		c.states.recordUse(errOversizedNote)
 	}
@@ -66,5 +71,5 @@ func (c *counters) recordProbe(name string) {
 // Stats returns the counts since Register.
 func (h *Handle[Command, Result]) Stats() Stats {
 	c := &h.rules.counters
-	return Stats{c.commands.count.Load(), c.results.count.Load(), c.states.count.Load(), c.conflictCount.Load()}
+	return Stats{c.commands.count.Load(), c.results.count.Load(), c.states.count.Load(), c.conflictCount.Load(), c.rebuilds.count.Load()}
 }

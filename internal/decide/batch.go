@@ -1,6 +1,10 @@
 package decide
 
-import "github.com/wildgate/tagstore/dcb"
+import (
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+)
 
 // Batch is the only way in which the executor reaches the application's code. The
 // host first folds the events of each slot, and then evaluates the runs in order.
@@ -9,10 +13,18 @@ type Batch struct {
 	Runs  []Run
 }
 
+// NoState replaces a state that is not available.
+var NoState any = noState{}
+
+type noState struct{}
+
 // Slot is the state of one item.
 type Slot struct {
-	Item  Item
+	Item Item
+	// The host may modify a mutable State. It sets NoState once State is no longer the fold of the slot's events.
 	State any
+	// PreservesState makes the host start from an exact copy of State. It clears the field unless the original stays intact.
+	PreservesState bool
 	// Events all match Item. The host folds them into State, or sets Err.
 	Events []*dcb.Event
 	Err    error
@@ -33,6 +45,8 @@ type Run struct {
 	// EncodedResult is the stored form of Result, or nil if it has none. A refusal needs none.
 	EncodedResult []byte
 	Err           error
+	// IsSkipped is set instead of all these if a slot of the run has Err or NoState.
+	IsSkipped bool
 }
 
 // Input connects a run to a slot.
@@ -47,9 +61,12 @@ type Input struct {
 
 // Rules are the application's functions, for a host that can call them directly.
 type Rules interface {
-	// ApplyEvent must not modify state.
+	// CopyState returns an independent copy of a mutable state, unless that could differ from state.
+	CopyState(fold *Fold, state any) (copied any, isExact bool)
+	// ApplyEvent may modify state only if it is mutable.
 	ApplyEvent(fold *Fold, state any, event *dcb.Event) (any, error)
 	// Decide sets the results of run, except Input.State, which holds the state of each item.
+	// It sets that to NoState if it has modified the state, or has handed it to the application.
 	Decide(run *Run)
 }
 
@@ -57,6 +74,12 @@ type Rules interface {
 func (b *Batch) Evaluate(rules Rules) {
 	for i := range b.Slots {
 		slot := &b.Slots[i]
+		if slot.PreservesState {
+			var copied any
+			if copied, slot.PreservesState = rules.CopyState(slot.Item.Fold, slot.State); slot.PreservesState {
+				slot.State = copied
+			}
+		}
 		for j := 0; j < len(slot.Events) && slot.Err == nil; j++ {
 			slot.State, slot.Err = rules.ApplyEvent(slot.Item.Fold, slot.State, slot.Events[j])
 		}
@@ -72,29 +95,55 @@ func (b *Batch) Fail(err error) {
 		b.Slots[i].Err = err
 	}
 	for i := range b.Runs {
-		b.Runs[i].Events, b.Runs[i].Err = nil, err
+		b.Runs[i].Events, b.Runs[i].IsSkipped = nil, true
 	}
 }
 
 func (b *Batch) evaluateRun(run *Run, rules Rules) {
 	for i := range run.Inputs {
-		run.Inputs[i].State = b.Slots[run.Inputs[i].SlotIndex].State
+		slot := &b.Slots[run.Inputs[i].SlotIndex]
+		if run.Inputs[i].State = slot.State; slot.Err != nil || !hasState(slot.State) {
+			run.IsSkipped = true
+			return
+		}
 	}
 	rules.Decide(run)
-	for i := range run.Inputs {
-		input := &run.Inputs[i]
-		item := &b.Slots[input.SlotIndex].Item
-		for j := 0; j < len(run.Events) && run.Err == nil; j++ {
-			if item.Matches(&run.Events[j]) {
-				input.State, run.Err = rules.ApplyEvent(item.Fold, input.State, &run.Events[j])
-			}
+	for _, input := range run.Inputs {
+		if !hasState(input.State) {
+			b.Slots[input.SlotIndex].State = NoState
 		}
+	}
+	if run.Err == nil {
+		b.applyRun(run, rules)
 	}
 	if run.Err != nil {
 		run.Events = nil
-		return
+	}
+}
+
+// applyRun folds the events of run into its slots.
+func (b *Batch) applyRun(run *Run, rules Rules) {
+	for i := range run.Inputs {
+		input := &run.Inputs[i]
+		// A query may name an item twice.
+		if first := slices.IndexFunc(run.Inputs[:i], func(other Input) bool { return other.SlotIndex == input.SlotIndex }); first >= 0 {
+			input.State = run.Inputs[first].State
+			continue
+		}
+		slot := &b.Slots[input.SlotIndex]
+		input.State = slot.State
+		for j := 0; j < len(run.Events) && run.Err == nil && hasState(input.State); j++ {
+			if slot.Item.Matches(&run.Events[j]) {
+				input.State, run.Err = rules.ApplyEvent(input.Fold, input.State, &run.Events[j])
+			}
+		}
 	}
 	for _, input := range run.Inputs {
-		b.Slots[input.SlotIndex].State = input.State
+		if slot := &b.Slots[input.SlotIndex]; run.Err == nil {
+			slot.State = input.State
+		} else {
+			// A mutable state may have some of the events.
+			slot.State = input.Fold.toVersionState(slot.State)
+		}
 	}
 }

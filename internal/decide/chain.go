@@ -1,7 +1,6 @@
 package decide
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -158,7 +157,7 @@ func (m *Append) addEffect(item *entry, state any, events []dcb.Event) {
 		f.after, f.seenCount, f.handoffID = 0, seen.eventCount-item.tentative[0].eventCount, item.handoffID
 	}
 	if count := countMatches(&item.Item, events); count > 0 {
-		f.next = version{state, seen.eventCount + count, m.stamp}
+		f.next = version{item.Fold.toVersionState(state), seen.eventCount + count, m.stamp}
 	}
 	if last := item.getLastWriter(); last != nil && !slices.Contains(m.dependsOn, last.index) {
 		m.dependsOn = append(m.dependsOn, last.index)
@@ -272,6 +271,9 @@ func (e *Executor) applyCommit(m *Append) {
 			continue
 		}
 		// Replies may be reordered, but m saw every earlier writer, so they all committed.
+		if f.next.eventCount != item.committed.eventCount {
+			e.runner.commitCopy(item, f.next)
+		}
 		item.dropWritesThrough(f.next.id)
 		if f.seenID == item.committed.id {
 			item.position, item.refreshedAt = max(item.position, m.Result.FirstPosition-1), max(item.refreshedAt, m.stamp)
@@ -303,7 +305,7 @@ func (e *Executor) cutMember(failed *Append) {
 		m.isCut = true
 		for i := range m.effects {
 			item := m.effects[i].entry
-			index, isWriter := slices.BinarySearchFunc(item.tentative, m.stamp, func(write tentativeWrite, id uint64) int { return cmp.Compare(write.id, id) })
+			index, isWriter := item.findWrite(m.stamp)
 			if isWriter {
 				for _, write := range item.tentative[index+1:] {
 					pending = append(pending, write.member)

@@ -13,7 +13,7 @@ import (
 // Fold describes a function that reduces events to a state. Its address is its identity within a process.
 type Fold struct {
 	Types []string
-	// Initial is the state of an item without events.
+	// Initial is the state of an item without events. The host never modifies it.
 	Initial any
 	// CodeHash is equal for the folds of two processes only if they have the same source.
 	CodeHash uint64
@@ -21,6 +21,8 @@ type Fold struct {
 	IsPortable bool
 	// HasExactEquality is set if states are comparable, and equal ones may replace each other.
 	HasExactEquality bool
+	// IsMutable reports whether the host may modify state in place (state.go). It is nil if the host never does.
+	IsMutable func(state any) bool
 	// Function belongs to the host, which evaluates a Batch with it.
 	Function any
 }

@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -173,8 +174,7 @@ func (e *Executor) detachInputs(d *decision, before uint64) {
 	d.dropRefusal()
 	e.leaveRoute(d)
 	for i, in := range d.inputs {
-		start := in.entry.findCheckpoint(before)
-		d.inputs[i] = input{entry: &entry{Item: in.entry.Item, committed: start.version, changedAt: start.position, position: start.position, before: before, pinCount: 1}}
+		d.inputs[i] = input{entry: newPrivateEntry(in.entry.Item, in.entry.findCheckpoint(before), before)}
 		e.cache.unpinEntry(in.entry)
 	}
 	d.route = d.inputs[d.command.RouteIndex].entry
@@ -202,8 +202,10 @@ func (e *Executor) loadInputs(d *decision) {
 			e.restartDecision(d)
 			return
 		}
-		if !e.loadInput(d, in) && blocker == nil {
-			blocker = in.entry
+		if e.loadInput(d, in) {
+			blocker = cmp.Or(blocker, e.loadState(in.entry))
+		} else {
+			blocker = cmp.Or(blocker, in.entry)
 		}
 	}
 	if blocker == nil {

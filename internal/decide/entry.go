@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"time"
@@ -39,6 +40,8 @@ type entry struct {
 	tentative []tentativeWrite
 	// handoffID, when not 0, names another writer's append, which is tentative[0].
 	handoffID uint64
+	// copies is nil unless a version has had NoState.
+	copies *stateCopies
 
 	// loadedAt is the stamp of the newest request that advanced position, and refreshedAt of
 	// the newest that advanced it to the head. No run uses the entry until loadedAt exceeds staleAt.
@@ -88,6 +91,11 @@ type checkpoint struct {
 	position uint64
 }
 
+// newPrivateEntry returns an entry outside the cache, which folds the events between start and the position before.
+func newPrivateEntry(item Item, start checkpoint, before uint64) *entry {
+	return &entry{Item: item, committed: start.version, changedAt: start.position, position: start.position, before: before, pinCount: 1}
+}
+
 func (item *entry) isLoaded() bool { return item.loadedAt > 0 }
 
 func (item *entry) isStale() bool { return item.loadedAt <= item.staleAt }
@@ -110,12 +118,20 @@ func (item *entry) getLastWriter() *Append {
 	return nil
 }
 
+// findWrite returns the index of the tentative write with id.
+func (item *entry) findWrite(id uint64) (index int, exists bool) {
+	return slices.BinarySearchFunc(item.tentative, id, func(write tentativeWrite, id uint64) int { return cmp.Compare(write.id, id) })
+}
+
 // replaceVersion makes next the committed version, which is exact at position.
 func (item *entry) replaceVersion(next version, position uint64) {
 	assert(next.eventCount > item.committed.eventCount && position > item.position, "a committed version does not follow its predecessor")
 	item.closeObservations(next.id)
-	if next.eventCount/checkpointEventCount > item.committed.eventCount/checkpointEventCount {
+	if hasState(next.state) && next.eventCount/checkpointEventCount > item.committed.eventCount/checkpointEventCount {
 		item.addCheckpoint(checkpoint{next, position})
+	}
+	if hasState(next.state) && item.copies != nil {
+		item.copies.committed = nil
 	}
 	item.committed, item.changedAt, item.position = next, position, position
 }
@@ -160,7 +176,7 @@ func (item *entry) addCheckpoint(next checkpoint) {
 
 // findCheckpoint returns the latest known version that precedes position.
 func (item *entry) findCheckpoint(position uint64) checkpoint {
-	if item.changedAt < position {
+	if item.changedAt < position && hasState(item.committed.state) {
 		return checkpoint{item.committed, min(item.position, position-1)}
 	}
 	count := sort.Search(len(item.checkpoints), func(i int) bool { return item.checkpoints[i].position >= position })

@@ -56,6 +56,7 @@ const (
 	ProbeConflict       = "decide.conflict"
 	ProbeUnportableFold = "decide.unportable_fold"
 	ProbeOversizedNote  = "decide.oversized_note"
+	ProbeRefold         = "decide.refold"
 )
 
 // ErrOverloaded answers a command that the executor has no room for.
@@ -170,6 +171,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 	e.updateLocks()
 	e.continueCatchUps()
 	e.sendReads()
+	e.runner.addCopySlots()
 
 	e.output.Batch, e.output.FlushAt = e.runner.getBatch(), e.getFlushTime()
 	clear(e.returned.Requests)

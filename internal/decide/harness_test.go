@@ -45,6 +45,8 @@ func (*harness) EncodeState(_ *Fold, state any) ([]byte, error) {
 
 func (*harness) DecodeState(_ *Fold, data []byte) (any, error) { return strconv.Atoi(string(data)) }
 
+func (*harness) CopyState(_ *Fold, state any) (any, bool) { return state, true }
+
 func (*harness) ApplyEvent(_ *Fold, state any, _ *dcb.Event) (any, error) {
 	return state.(int) + 1, nil
 }

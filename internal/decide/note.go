@@ -43,7 +43,7 @@ func (e *Executor) encodeIdentity(item Item) []byte {
 
 // appendRecord adds nothing if the state cannot be exchanged.
 func (e *Executor) appendRecord(data []byte, item Item, v version) []byte {
-	if !item.Fold.IsPortable {
+	if !item.Fold.IsPortable || !hasState(v.state) {
 		return data
 	}
 	state, err := e.config.StateCodec.EncodeState(item.Fold, v.state)
@@ -80,7 +80,7 @@ func (e *Executor) encodeNote(l *lock, m *Append) (note []byte) {
 	}
 	for i := range m.effects {
 		if f := &m.effects[i]; slices.Contains(l.entries, f.entry) {
-			note = e.appendRecord(note, f.entry.Item, f.next)
+			note = e.appendRecord(note, f.entry.Item, version{state: f.entry.findState(f.next), eventCount: f.next.eventCount})
 		}
 	}
 	if len(note) > dcb.MaxLockNoteBytes {
@@ -97,6 +97,12 @@ func (e *Executor) adoptVersion(item *entry, next version, position uint64) {
 	}
 	if next.eventCount != item.committed.eventCount {
 		item.tracking.skipEvents(item.position, position)
+		if item.copies != nil {
+			item.copies.committed = nil
+		}
+		if item.Fold.isMutable(next.state) {
+			item.openCopies().committed, next.state = &stateCopy{state: next.state}, NoState
+		}
 		item.replaceVersion(next, position)
 	}
 	item.position = position
@@ -136,6 +142,9 @@ func (e *Executor) applyGrant(item *entry, l *lock) {
 		item.loadedAt = max(item.loadedAt, a.stamp)
 	case hasHandoff && item.tracking == nil && noted.eventCount > item.committed.eventCount:
 		e.recordProbe("decide.handoff")
+		if item.Fold.isMutable(noted.state) {
+			item.openCopies().handoffState, noted.state = noted.state, NoState
+		}
 		item.tentative, item.handoffID = []tentativeWrite{{version: noted}}, grant.Note.HandoffID
 		item.loadedAt = max(item.loadedAt, a.stamp)
 	case isPredictive && grant.Missed != nil && item.position >= max(a.Request.After, grant.Note.Position):
@@ -163,8 +172,9 @@ func (e *Executor) ExportSnapshot(item Item) (Snapshot, bool) {
 	if cached == nil || cached.isStale() {
 		return Snapshot{}, false
 	}
-	data := e.appendRecord(nil, item, cached.committed)
-	return Snapshot{Data: data, Position: cached.position}, len(data) > 0
+	committed := cached.findCommittedState()
+	data := e.appendRecord(nil, item, committed.version)
+	return Snapshot{Data: data, Position: committed.position}, len(data) > 0
 }
 
 // ImportSnapshot advances item to snapshot. It ignores one that is older, or of another item or code.

@@ -44,6 +44,8 @@ func newRace(t *testing.T, codeHash uint64) *race {
 	return r
 }
 
+func (*race) CopyState(_ *decide.Fold, state any) (any, bool) { return state, true }
+
 func (r *race) ApplyEvent(_ *decide.Fold, state any, event *dcb.Event) (any, error) {
 	return state.(string) + event.Type, nil
 }

@@ -28,10 +28,11 @@ type reader struct {
 	folds                  []pendingFold
 }
 
-// pendingFold is what one page adds to the version of an entry with baseID.
+// pendingFold is what one page adds to the version of an entry with baseID and state.
 type pendingFold struct {
 	entry  *entry
 	baseID uint64
+	state  any
 	events []*dcb.Event
 	// The page is complete through position. stamp is that of its request.
 	position, changedAt, stamp uint64
@@ -97,34 +98,38 @@ func (r *Read) applyReply(e *Executor) {
 func (e *Executor) failRead(item *entry, err error, concernsItem bool) {
 	item.isReading, item.incompleteReadCount = false, max(item.incompleteReadCount, 1)
 	if concernsItem {
-		waiters := item.waiters
-		item.waiters = nil
-		for _, d := range waiters {
-			if d.state != stateFinished {
-				e.rejectDecision(d, err)
-			}
-		}
+		e.failWaiters(item, err)
 	}
 	e.wakeWaiters(item)
 }
 
+func (e *Executor) failWaiters(item *entry, err error) {
+	waiters := item.waiters
+	item.waiters = nil
+	for _, d := range waiters {
+		if d.state != stateFinished {
+			e.rejectDecision(d, err)
+		}
+	}
+}
+
 // applyPage takes a page that starts at or before the position of item.
 func (e *Executor) applyPage(item *entry, page *dcb.ReadPage, stamp uint64, isAtHead bool) {
-	fold := pendingFold{entry: item, baseID: item.committed.id, position: page.Position, stamp: stamp, isAtHead: isAtHead, hasMore: page.HasMore}
+	fold := pendingFold{entry: item, baseID: item.committed.id, state: item.committed.state, position: page.Position, stamp: stamp, isAtHead: isAtHead, hasMore: page.HasMore}
 	for i := range page.Events {
 		if event := &page.Events[i]; event.Position > item.position && item.Matches(&event.Event) {
 			fold.events, fold.changedAt = append(fold.events, &event.Event), event.Position
 		}
 	}
-	if len(fold.events) == 0 {
-		e.completeFold(&fold, nil)
+	if len(fold.events) == 0 || !hasState(item.committed.state) {
+		e.completeFold(&fold, NoState)
 		return
 	}
 	item.isReading = true
 	e.reader.folds = append(e.reader.folds, fold)
 }
 
-// completeFold applies fold, whose events lead to state. The waiters request another read if they need one.
+// completeFold applies fold, whose events lead to state, or are left to the entry's copies. The waiters request another read if they need one.
 func (e *Executor) completeFold(fold *pendingFold, state any) {
 	item := fold.entry
 	item.isReading = false
@@ -133,7 +138,12 @@ func (e *Executor) completeFold(fold *pendingFold, state any) {
 		return
 	}
 	if len(fold.events) > 0 {
-		next := version{state, item.committed.eventCount + uint64(len(fold.events)), e.takeStamp()}
+		next := version{item.Fold.toVersionState(state), item.committed.eventCount + uint64(len(fold.events)), e.takeStamp()}
+		if !hasState(item.committed.state) {
+			e.runner.extendCopies(item, fold.events, next.id)
+		} else if item.Fold.isMutable(state) {
+			item.openCopies().committed = &stateCopy{state: state}
+		}
 		for _, event := range fold.events {
 			e.filter.addEvent(item, event, next.id)
 		}

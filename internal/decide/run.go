@@ -14,6 +14,8 @@ type runner struct {
 	decisions []*decision
 	// inputs is the memory of each Run.Inputs.
 	inputs []Input
+	// unfolded has the entries whose copies have new events.
+	unfolded []*entry
 }
 
 // slotSource says that a slot has the state of the version of entry with versionID. A run counts
@@ -21,6 +23,9 @@ type runner struct {
 type slotSource struct {
 	entry     *entry
 	versionID uint64
+	// source is the copy that the host copies or, with isCopyUpdate, folds events into.
+	source       *stateCopy
+	isCopyUpdate bool
 }
 
 func (r *runner) getBatch() *Batch {
@@ -30,10 +35,9 @@ func (r *runner) getBatch() *Batch {
 	return &r.batch
 }
 
-func (r *runner) addSlot(item *entry, from version) *Slot {
-	r.slots = append(r.slots, slotSource{item, from.id})
-	r.batch.Slots = append(r.batch.Slots, Slot{Item: item.Item, State: from.state})
-	return &r.batch.Slots[len(r.batch.Slots)-1]
+func (r *runner) addSlot(source slotSource, slot Slot) {
+	slot.Item = source.entry.Item
+	r.slots, r.batch.Slots = append(r.slots, source), append(r.batch.Slots, slot)
 }
 
 func (r *runner) reset() {
@@ -51,7 +55,7 @@ func truncate[T any](elements []T) []T {
 func (e *Executor) startFolds() {
 	e.runner.folds, e.reader.folds = e.reader.folds, e.runner.folds
 	for _, fold := range e.runner.folds {
-		e.runner.addSlot(fold.entry, fold.entry.committed).Events = fold.events
+		e.runner.addSlot(slotSource{entry: fold.entry, versionID: discardedID}, Slot{State: fold.state, Events: fold.events})
 	}
 }
 
@@ -64,8 +68,7 @@ func (e *Executor) addRun(d *decision) {
 	start := len(r.inputs)
 	for _, in := range d.inputs {
 		if in.entry.slotNumber == 0 {
-			r.addSlot(in.entry, in.entry.getLatestVersion())
-			in.entry.slotNumber = int32(len(r.slots))
+			r.addRunSlot(in.entry)
 		}
 		r.inputs = append(r.inputs, Input{SlotIndex: int(in.entry.slotNumber) - 1, Fold: in.entry.Fold})
 	}
@@ -87,18 +90,23 @@ func (e *Executor) completeBatch() {
 			e.failRead(r.folds[i].entry, slot.Err, true)
 		}
 	}
-	for _, source := range r.slots {
-		source.entry.slotNumber = 0
+	for i := range r.slots {
+		r.slots[i].entry.slotNumber = 0
+		e.returnCopies(&r.slots[i], &r.batch.Slots[i])
 	}
 	r.reset()
 }
 
 func (e *Executor) completeRun(d *decision, run *Run) {
 	assert(run.Err == nil || len(run.Events) == 0, "a run has both Err and Events")
-	d.executionCount++
+	if !run.IsSkipped {
+		d.executionCount++
+	}
 	switch {
 	case d.state == stateFinished:
 		e.discardRun(run)
+	case run.IsSkipped:
+		e.restartSkippedRun(d, run)
 	case !e.isRunCurrent(d, run):
 		e.recordProbe("decide.run_outdated")
 		e.discardRun(run)
@@ -112,6 +120,17 @@ func (e *Executor) completeRun(d *decision, run *Run) {
 	default:
 		e.startAppend(d, run)
 	}
+}
+
+// restartSkippedRun fails d instead if the events of one of its slots cannot be folded.
+func (e *Executor) restartSkippedRun(d *decision, run *Run) {
+	for _, in := range run.Inputs {
+		if err := e.runner.batch.Slots[in.SlotIndex].Err; err != nil {
+			e.rejectDecision(d, err)
+			return
+		}
+	}
+	e.restartDecision(d)
 }
 
 // isRunCurrent reports whether run saw the latest version of each entry, and may depend on it.

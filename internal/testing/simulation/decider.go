@@ -62,8 +62,32 @@ func (c *cluster) newDecider(name, version string) *decider {
 			Types: foldTypes[kind], Initial: xxhash.Sum64String(fmt.Sprint(version, kind)), CodeHash: uint64(kind + 1),
 			IsPortable: !c.drawOneIn(8), HasExactEquality: !c.drawOneIn(4),
 		}
+		if !d.folds[kind].HasExactEquality {
+			d.folds[kind].IsMutable = isMutableState
+		}
 	}
 	return d
+}
+
+// A state is a uint64, or a *uint64 that its fold modifies in place.
+func isMutableState(state any) bool {
+	_, isPointer := state.(*uint64)
+	return isPointer
+}
+
+func getStateHash(state any) uint64 {
+	if isMutableState(state) {
+		return *state.(*uint64)
+	}
+	return state.(uint64)
+}
+
+// newState makes most states of a fold with IsMutable mutable, as a worker does with the large ones.
+func newState(fold *decide.Fold, hash uint64) any {
+	if fold.IsMutable != nil && hash%8 != 0 {
+		return &hash
+	}
+	return hash
 }
 
 // command is the input of a decider.
@@ -131,31 +155,44 @@ func (call *decisionCall) applyRule(states []uint64) (events []dcb.Event, result
 	return events, result, nil
 }
 
-// ApplyEvent implements decide.Rules.
-func (*decider) ApplyEvent(_ *decide.Fold, state any, event *dcb.Event) (any, error) {
-	return foldEvent(state.(uint64), event), nil
+// CopyState implements decide.Rules. One state in five has no exact copy.
+func (*decider) CopyState(_ *decide.Fold, state any) (copied any, isExact bool) {
+	return new(getStateHash(state)), getStateHash(state)%5 != 0
 }
 
-// Decide implements decide.Rules.
+// ApplyEvent implements decide.Rules.
+func (*decider) ApplyEvent(fold *decide.Fold, state any, event *dcb.Event) (any, error) {
+	hash := foldEvent(getStateHash(state), event)
+	if isMutableState(state) {
+		*state.(*uint64) = hash
+	}
+	return newState(fold, hash), nil
+}
+
+// Decide implements decide.Rules. It rarely modifies a state.
 func (*decider) Decide(run *decide.Run) {
 	call, states := run.Command.(*decisionCall), make([]uint64, len(run.Inputs))
 	for index, input := range run.Inputs {
-		states[index] = input.State.(uint64)
+		states[index] = getStateHash(input.State)
 	}
 	if run.Events, run.Result, run.Err = call.applyRule(states); len(run.Events) > 0 {
 		run.Limits = call.limits
 		run.EncodedResult, _ = encodeResult(run.Result) // The receipt then has no result.
 	}
+	if input := &run.Inputs[0]; isMutableState(input.State) && run.Result.(decisionResult).hash%31 == 0 {
+		*input.State.(*uint64), input.State = 0, decide.NoState
+	}
 }
 
 // EncodeState implements decide.StateCodec.
 func (*decider) EncodeState(_ *decide.Fold, state any) ([]byte, error) {
-	return strconv.AppendUint(nil, state.(uint64), 16), nil
+	return strconv.AppendUint(nil, getStateHash(state), 16), nil
 }
 
 // DecodeState implements decide.StateCodec.
-func (*decider) DecodeState(_ *decide.Fold, data []byte) (any, error) {
-	return strconv.ParseUint(string(data), 16, 64)
+func (*decider) DecodeState(fold *decide.Fold, data []byte) (any, error) {
+	hash, err := strconv.ParseUint(string(data), 16, 64)
+	return newState(fold, hash), err
 }
 
 func encodeCommand(value any) ([]byte, error) {
