@@ -62,3 +62,17 @@ A run compared only the last segment with the store, and so reported success for
 checks the SHA-256 of every segment, past the page cache. It does not decode them: file names and the manifest's contiguity pin the
 inner boundaries, and the last segment is decoded anyway. Refetching a damaged segment from the store was rejected, because it would
 hide a failing backup disk.
+
+## An incomplete copy must not pass for a complete one
+
+A cluster was ready during a restore: a seat sold again, and the restore could not resume. A tenth of an interrupted export imported with status 0.
+
+| Option | Verdict |
+|---|---|
+| Gateways refuse by their copy of the map | A gateway with an old map answers from partial data |
+| The state in the sequencer's log; the leader refuses appends, and each head reply carries the state | Chosen. It is linearizable, and a change fences the previous writer |
+| A header and a trailer line in exports | Breaks programs that read one event per line, and `tail` removes the header |
+| The export's range in every line | Chosen, for about 40 bytes per line. All 63 proper subsets of a 6-line export are refused |
+
+A restore compares the histories before it takes the cluster offline, so that a wrong endpoint causes no outage.
+Exports of earlier releases state no end, so a cut between two of their appends cannot be detected.

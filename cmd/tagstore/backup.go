@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"time"
@@ -81,13 +82,39 @@ func newRestoreCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "restore DIRECTORY",
 		Short: "Restore a backup into an empty cluster of any size",
-		Long:  "Restore a backup with its positions, timestamps and idempotency keys. No other client may append meanwhile. Repeat the command to resume.",
+		Long:  "Restore a backup with its positions, timestamps and idempotency keys. The cluster refuses clients until that has finished. Repeat the command to resume.",
 	}
-	through := command.Flags().Uint64("through", 0, "restore only the appends that end at or before this `position`")
+	var options backup.RestoreOptions
+	command.Flags().BoolVar(&options.StaysOffline, "stay-offline", false, "keep refusing clients, because a later restore will add more events")
+	command.Flags().Uint64Var(&options.Through, "through", 0, "restore only the appends that end at or before this `position`")
 	setFlagRule(command.Flags(), refuseZero, "through")
 	return newCopyCommand(command, "Restored", func(ctx context.Context, store *backup.Store, path string) (backup.Summary, error) {
-		return store.RestoreBackup(ctx, path, *through)
+		return store.RestoreBackup(ctx, path, options)
 	})
+}
+
+func newCancelRestoreCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cancel-restore",
+		Short: "Let a cluster serve the part of a restore or import that it has",
+		Args:  cobra.NoArgs,
+	}
+	var connection connectionFlags
+	connection.registerFlags(command)
+	acceptsDataLoss := command.Flags().Bool("accept-data-loss", false, "confirm that clients may use an incomplete history")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if !*acceptsDataLoss {
+			return errors.New("clients would read and decide on an incomplete history; repeat the restore or import instead, or confirm with --accept-data-loss")
+		}
+		return connection.runWithClient(command.Context(), func(ctx context.Context, connected *client.Client) error {
+			head, err := (&backup.Store{Client: connected}).CancelRestore(ctx)
+			if err == nil {
+				command.PrintErrf("The cluster serves clients again, from position %d.\n", head)
+			}
+			return err
+		})
+	}
+	return command
 }
 
 func newExportCommand() *cobra.Command {
@@ -109,16 +136,21 @@ func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import FILE",
 		Short: "Append the events of a JSON Lines file",
-		Long:  "Validate FILE, or standard input for -, and append its events in order. Repeating the command appends only what is missing.",
+		Long: "Validate FILE, or standard input for -, and append its events in order. The cluster refuses clients until that has finished. " +
+			"Repeating the command appends only what is missing.",
 	}
-	keepsPositions := command.Flags().Bool("keep-positions", false, "give each event the position and timestamp of its line")
+	var options backup.ImportOptions
+	command.Flags().BoolVar(&options.KeepsPositions, "keep-positions", false, "give each event the position and timestamp of its line")
+	command.Flags().BoolVar(&options.AllowsPartial, "allow-partial", false, "accept an export that was filtered, split or cut on purpose")
+	command.Flags().BoolVar(&options.IsOnline, "online", false, "keep serving clients, which then see the events of FILE arrive one append at a time")
+	command.MarkFlagsMutuallyExclusive("keep-positions", "online")
 	return newCopyCommand(command, "Imported", func(ctx context.Context, store *backup.Store, path string) (backup.Summary, error) {
 		file, err := openSeekableInput(path, command.InOrStdin())
 		if err != nil {
 			return backup.Summary{}, err
 		}
 		defer file.Close()
-		return store.ImportLines(ctx, file, *keepsPositions)
+		return store.ImportLines(ctx, file, options)
 	})
 }
 

@@ -33,6 +33,14 @@ type RestoreRequest struct {
 	// Timestamp, when not 0, replaces the sequencer's. It is in microseconds
 	// since the Unix epoch.
 	Timestamp int64
+	// RestoreVersion is the version of the restore in progress, or 0 for an import that runs beside other clients.
+	RestoreVersion uint64
+}
+
+// RestoreState is the state of the latest restore at a linearizable head.
+type RestoreState struct {
+	protocol.Restore
+	Head uint64
 }
 
 // Validate returns a dcb.CodeInvalidArgument error that names the first invalid field.
@@ -52,6 +60,8 @@ type (
 	RecordReadCall = Call[RecordRange, RecordPage]
 	// RestoreCall commits one append of a restore or an import.
 	RestoreCall = Call[*RestoreRequest, dcb.AppendResult]
+	// RestoreChangeCall applies its change, unless that is nil or void, and returns the state afterwards.
+	RestoreChangeCall = Call[*protocol.RestoreChange, RestoreState]
 )
 
 // Archive is the part of a gateway lane that serves backup and restore. The
@@ -59,4 +69,5 @@ type (
 type Archive interface {
 	SubmitRecordReads(calls []RecordReadCall)
 	SubmitRestores(calls []RestoreCall)
+	SubmitRestoreChanges(calls []RestoreChangeCall)
 }

@@ -25,8 +25,8 @@ type appendOperation struct {
 	// requiredCheckEnd is the position up to which partitions must check the
 	// guards, because the sequencer found them too expensive.
 	requiredCheckEnd uint64
-	// restoredTimestamp is 0 except in a restore.
-	restoredTimestamp int64
+	// restored is zero except in a restore.
+	restored protocol.RestoredAppend
 	// isRestore makes metadata count when the key has committed.
 	isRestore bool
 	// keyStatus receives the answer of a fence, and is nil for an append; see key_lookup.go.

@@ -34,7 +34,7 @@ func newRecordReadOperation(hasher protocol.Hasher, call backend.RecordReadCall)
 			call.Done(backend.RecordPage{Records: records, Covered: page.Position}, err)
 		},
 	})
-	r.records = &stored
+	r.records, r.runsDuringRestore = &stored, true
 	return r
 }
 
@@ -50,13 +50,57 @@ func (l lane) newRestoreOperation(hasher protocol.Hasher, call backend.RestoreCa
 	if restore.Position != 0 {
 		a.commit.Guards = []protocol.Guard{{Checked: restore.Position - 1}}
 	}
-	a.restoredTimestamp, a.isRestore = restore.Timestamp, true
+	a.restored, a.isRestore = protocol.RestoredAppend{Version: restore.RestoreVersion, Timestamp: restore.Timestamp}, true
 	return a
 }
 
-// setTimestamp sets the timestamp of the request at index, which must follow
-// every request that has one.
-func (b *commitBatch) setTimestamp(index int, timestamp int64) {
-	b.timestamps = append(b.timestamps, make([]int64, index+1-len(b.timestamps))...)
-	b.timestamps[index] = timestamp
+// setRestored extends the request at index, which must follow every extended one.
+func (b *commitBatch) setRestored(index int, restored protocol.RestoredAppend) {
+	b.restored = append(b.restored, make([]protocol.RestoredAppend, index+1-len(b.restored))...)
+	b.restored[index] = restored
+}
+
+func (l lane) SubmitRestoreChanges(calls []backend.RestoreChangeCall) {
+	submitCalls(l, &l.gateway.readQuota, calls, func(_ protocol.Hasher, call backend.RestoreChangeCall) *restoreChangeOperation {
+		return &restoreChangeOperation{operation: operation{weight: operationBytes, runsDuringRestore: true}, call: call}
+	})
+}
+
+// restoreChangeOperation requests heads until one shows that its change has taken effect or is void.
+type restoreChangeOperation struct {
+	operation
+	call backend.RestoreChangeCall
+}
+
+func (r *restoreChangeOperation) startOperation(g *Gateway) { g.requestHead(r) }
+
+func (r *restoreChangeOperation) handleHead(g *Gateway, head uint64) {
+	if change := r.call.Request; change != nil && g.heads.restore.AdmitsChange(change, head) {
+		g.sendToSequencer(g.leader.node, change)
+		g.requestHead(r)
+		return
+	}
+	r.closeOperation(&g.readQuota)
+	r.call.Done(backend.RestoreState{Restore: g.heads.restore, Head: head}, nil)
+}
+
+// handleScanResult is never called, because the operation starts no scan.
+func (*restoreChangeOperation) handleScanResult(*Gateway, *scan, *protocol.LookupResult) {}
+
+func (r *restoreChangeOperation) failOperation(g *Gateway, err *dcb.Error) {
+	r.closeOperation(&g.readQuota)
+	r.call.Done(backend.RestoreState{}, err)
+}
+
+func (g *Gateway) handleRestoreMismatch(a *appendOperation) {
+	err := newRestoreInProgressError()
+	if a.isRestore {
+		err = dcb.Errorf(dcb.CodeFenced, "another command has started, taken over or ended a restore or import on this cluster")
+	}
+	g.leaveCommitBatch(a)
+	a.failOperation(g, err)
+}
+
+func newRestoreInProgressError() *dcb.Error {
+	return dcb.Errorf(dcb.CodeUnavailable, "the cluster's history is incomplete, because a restore or import has not finished")
 }

@@ -15,7 +15,7 @@ type commitBatch struct {
 	number     uint64
 	mapVersion uint64
 	requests   []protocol.CommitRequest
-	timestamps []int64
+	restored   []protocol.RestoredAppend
 	appends    []*appendOperation
 	weight     int64
 	// sentAt is the time of the first send.
@@ -33,8 +33,8 @@ func (g *Gateway) submitCommit(a *appendOperation) {
 		batch = &commitBatch{mapVersion: g.topology.clusterMap.Version}
 		batch.number = s.batches.pushBack(batch)
 	}
-	if a.restoredTimestamp != 0 {
-		batch.setTimestamp(len(batch.appends), a.restoredTimestamp)
+	if a.isRestore {
+		batch.setRestored(len(batch.appends), a.restored)
 	}
 	batch.appends = append(batch.appends, a)
 	batch.weight += a.weight
@@ -106,7 +106,7 @@ func (g *Gateway) sendCommitBatch(batch *commitBatch) {
 	s.sentAt = g.now
 	g.sendLockOperations()
 	g.sendToLeader(&protocol.CommitBatch{
-		Lease: s.lease, Number: batch.number, MapVersion: batch.mapVersion, Requests: batch.requests, Timestamps: batch.timestamps,
+		Lease: s.lease, Number: batch.number, MapVersion: batch.mapVersion, Requests: batch.requests, Restored: batch.restored,
 		BatchWatermark: s.batches.start, Watermark: s.getSequence(g.appends.start),
 	})
 }

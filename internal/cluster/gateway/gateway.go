@@ -199,6 +199,8 @@ type operation struct {
 	// answeredAt is the time of the latest lookup result.
 	answeredAt time.Duration
 	finished   bool
+	// runsDuringRestore marks the operations of the Backup service, which alone may see an incomplete history.
+	runsDuringRestore bool
 	// weight is the operation's share of its quota.
 	weight int64
 	// pendingScans counts the scans that have not delivered their last result.

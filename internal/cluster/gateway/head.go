@@ -28,6 +28,8 @@ type headQueue struct {
 	waiters            ring[headWaiter]
 	sentID, answeredID uint64
 	resendAt           time.Duration
+	// restore is the state at the latest head.
+	restore protocol.Restore
 }
 
 func (g *Gateway) requestHead(consumer headConsumer) {
@@ -74,7 +76,7 @@ func (g *Gateway) handleHeadReply(from protocol.NodeID, reply *protocol.HeadRepl
 	if reply.ID <= h.answeredID || reply.ID > h.sentID {
 		return
 	}
-	h.answeredID = reply.ID
+	h.answeredID, h.restore = reply.ID, reply.Restore
 	g.setLeader(from)
 	g.head = max(g.head, reply.Head)
 	for h.waiters.length > 0 {
@@ -83,7 +85,11 @@ func (g *Gateway) handleHeadReply(from protocol.NodeID, reply *protocol.HeadRepl
 			break
 		}
 		h.waiters.popFront()
-		if !waiter.consumer.getOperation().finished {
+		switch waiting := waiter.consumer.getOperation(); {
+		case waiting.finished:
+		case reply.Restore.IsInProgress() && !waiting.runsDuringRestore:
+			waiter.consumer.failOperation(g, newRestoreInProgressError())
+		default:
 			waiter.consumer.handleHead(g, reply.Head)
 		}
 	}

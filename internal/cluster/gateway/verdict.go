@@ -64,6 +64,8 @@ func (g *Gateway) applyVerdict(a *appendOperation, verdict *protocol.Verdict) {
 		} else {
 			g.refuseConflict(a, int(verdict.GuardIndex), verdict.Position)
 		}
+	case protocol.VerdictRestoreMismatch:
+		g.handleRestoreMismatch(a)
 	case protocol.VerdictBeyondHead:
 		g.finishAppend(a, dcb.AppendResult{}, a.explainBeyondHead(verdict))
 	default:

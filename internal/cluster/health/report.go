@@ -12,6 +12,9 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 )
 
+// RestoreProblem describes each node of a cluster that is being restored.
+const RestoreProblem = "it refuses clients, because a restore or import has not finished"
+
 // Snapshot is the state of a node's other machines. A role that it lacks has a zero status.
 type Snapshot struct {
 	Membership membership.Status
@@ -65,6 +68,10 @@ func (e *evidence) buildReport(id protocol.NodeID, timeout time.Duration) *proto
 		report.Incarnation = view.Incarnation
 		e.judgeReplica(report, view.Map, timeout)
 		e.judgeBarrier(report, view.Map, timeout)
+		if view.Map.Restore.IsInProgress() {
+			addProblem(report, RestoreProblem,
+				"wait for it, or repeat its command if it was interrupted. `tagstore cancel-restore` accepts the incomplete history instead")
+		}
 	}
 	report.IsReady = e.barrier != nil && report.Incarnation != 0 && len(report.Problems) == 0
 	for _, warning := range slices.Concat(s.Replica.Warnings, s.Warnings) {

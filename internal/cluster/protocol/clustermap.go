@@ -92,6 +92,7 @@ type ClusterMap struct {
 	Partitions []Partition
 	Voters     []Voter
 	History    History
+	Restore    Restore
 }
 
 // FindNode returns the node with id, or nil.

@@ -45,9 +45,8 @@ type CommitBatch struct {
 	// MapVersion is the map under which the gateway counted the quorums.
 	MapVersion uint64
 	Requests   []CommitRequest
-	// Timestamps is empty except in a restore. An element that is not 0 is the
-	// original timestamp of the request at the same index.
-	Timestamps []int64
+	// Restored extends the requests at the same indexes. It is empty except in a restore.
+	Restored []RestoredAppend
 }
 
 // CommitRequest describes one attempt, without payloads.
@@ -146,6 +145,8 @@ const (
 	VerdictWait
 	// VerdictLeaderChanged: Key is unused, and Generation is not that of the leader.
 	VerdictLeaderChanged
+	// VerdictRestoreMismatch: ClusterMap.Restore does not admit the request.
+	VerdictRestoreMismatch
 )
 
 // Verdict is a decision with the details that its code defines.
@@ -180,4 +181,6 @@ type HeadRequest struct{ ID uint64 }
 type HeadReply struct {
 	ID   uint64
 	Head uint64
+	// Restore is the state at Head.
+	Restore Restore
 }

@@ -60,7 +60,7 @@ func (m *CommitBatch) Code(c *Codec) {
 	c.ID(&m.Watermark)
 	c.Uvarint(&m.MapVersion)
 	CodeSlice(c, &m.Requests, (*CommitRequest).Code)
-	CodeSlice(c, &m.Timestamps, func(timestamp *int64, c *Codec) { c.Timestamp(timestamp) })
+	CodeSlice(c, &m.Restored, (*RestoredAppend).Code)
 }
 
 // Code implements Codable.
@@ -148,6 +148,7 @@ func (m *HeadRequest) Code(c *Codec) {
 func (m *HeadReply) Code(c *Codec) {
 	c.ID(&m.ID)
 	c.Position(&m.Head)
+	m.Restore.Code(c)
 }
 
 // guardDefaults are the bounds that a guard's encoding omits.

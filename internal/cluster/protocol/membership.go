@@ -54,6 +54,7 @@ type MapDelta struct {
 	Removed    []NodeID
 	Partitions []ChangedPartition
 	Voters     []Voter
+	Restore    Restore
 }
 
 // ChangedPartition is the new placement of partition ID.

@@ -62,6 +62,7 @@ func (v *Voter) Code(c *Codec) {
 func (m *ClusterMap) Code(c *Codec) {
 	m.CodePlacement(c)
 	m.History.Code(c)
+	m.Restore.Code(c)
 }
 
 // CodePlacement codes the fields that every version of a sequencer snapshot has.
@@ -115,6 +116,7 @@ func (d *MapDelta) Code(c *Codec) {
 	CodeSlice(c, &d.Removed, (*NodeID).Code)
 	CodeSlice(c, &d.Partitions, (*ChangedPartition).Code)
 	CodeSlice(c, &d.Voters, (*Voter).Code)
+	d.Restore.Code(c)
 }
 
 // Code implements Codable.

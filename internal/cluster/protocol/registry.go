@@ -57,6 +57,7 @@ var messageConstructors = [256]func() Codable{
 	57: newMessage[LoadProbe],
 	58: newMessage[LoadReport],
 	59: newMessage[ClientMoves],
+	60: newMessage[RestoreChange],
 
 	// Kinds 64 to 79 are for messages between sequencers.
 	64: newMessage[RaftMessage],

@@ -27,6 +27,7 @@ type command struct {
 	recoveries protocol.Recoveries
 	// fencedKeyHashes are the idempotency keys whose refusals in batches are final.
 	fencedKeyHashes []uint64
+	restoreChange   *protocol.RestoreChange
 }
 
 // decidedBatch is the outcome of a CommitBatch. With number 0 it only moves watermarks.
@@ -111,6 +112,7 @@ func (m *command) Code(c *protocol.Codec) {
 	if !c.IsExhausted() {
 		m.recoveries.Code(c)
 		codeKeyHashes(&m.fencedKeyHashes, c)
+		protocol.CodeOptional(c, &m.restoreChange, (*protocol.RestoreChange).Code)
 	}
 }
 

@@ -78,12 +78,19 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 		l.window.Prefetch(batch.Requests, index)
 		l.locks.Prefetch(batch.Requests, index)
 		request := &batch.Requests[index]
-		verdicts[index] = l.decideRequest(request, tracked, batch)
+		var restored protocol.RestoredAppend
+		if index < len(batch.Restored) {
+			restored = batch.Restored[index]
+		}
+		verdicts[index].Code = protocol.VerdictRestoreMismatch
+		if l.clusterMap.Restore.AdmitsAppend(restored.Version) {
+			verdicts[index] = l.decideRequest(request, tracked, batch)
+		}
 		l.locks.RecordVerdict(batch.Lease, request, &verdicts[index])
 		if verdicts[index].Code == protocol.VerdictCommitted {
 			tracked.committed.addSequence(request.Sequence)
-			if index < len(batch.Timestamps) && batch.Timestamps[index] != 0 {
-				l.openCommits = l.openCommits.appendTimestamp(batch.Timestamps[index])
+			if restored.Timestamp != 0 {
+				l.openCommits = l.openCommits.appendTimestamp(restored.Timestamp)
 			}
 			l.openCommits, previousSequence = l.openCommits.appendCommit(request, previousSequence), request.Sequence
 		}

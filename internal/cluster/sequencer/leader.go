@@ -125,6 +125,8 @@ func (l *leader) handleRequest(from protocol.Address, message protocol.Message) 
 		l.heads.addRequest(from, message.ID)
 	case *protocol.BarrierRequest:
 		l.handleBarrierRequest(from, message.ID)
+	case *protocol.RestoreChange:
+		l.proposeRestoreChange(message)
 	default:
 		l.controller.Step(from, message)
 	}
@@ -169,6 +171,14 @@ func (l *leader) proposeMapChange(change protocol.MapChange) {
 	changed := placement.Apply(l.clusterMap, change, l.nextIndex, l.window.Head())
 	if changed != l.clusterMap && !l.isOverloaded() {
 		l.clusterMap, l.open.mapChange = changed, &change
+		l.proposeCommand()
+	}
+}
+
+func (l *leader) proposeRestoreChange(change *protocol.RestoreChange) {
+	changed := l.clusterMap.ApplyRestoreChange(change, l.nextIndex, l.window.Head())
+	if changed != l.clusterMap && !l.isOverloaded() {
+		l.clusterMap, l.open.restoreChange = changed, change
 		l.proposeCommand()
 	}
 }
@@ -229,7 +239,7 @@ func (l *leader) releaseReplies() {
 		case *protocol.VerdictBatch:
 			l.releaseVerdicts(reply.to, message)
 		case *protocol.HeadReply:
-			message.Head = l.state.head
+			message.Head, message.Restore = l.state.head, l.state.clusterMap.Restore
 			l.env.Send(reply.to, message)
 		case *protocol.LeaseGrant:
 			message.Head = l.state.head

@@ -106,7 +106,7 @@ func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
 			s.routes.recordRelayedRequest(relayed.Gateway, from.Node)
 			s.routeToLeader(relayed.Gateway, relayed.Message)
 		}
-	case *protocol.Register, *protocol.Heartbeat, *protocol.Drain, *protocol.BarrierRequest:
+	case *protocol.Register, *protocol.Heartbeat, *protocol.Drain, *protocol.BarrierRequest, *protocol.RestoreChange:
 		s.routeToLeader(from, message)
 	case *protocol.FeedRequest:
 		s.handleFeedRequest(from, message)

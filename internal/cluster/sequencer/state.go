@@ -140,6 +140,9 @@ func (s *state) applyCommand(c *command) error {
 	if len(c.recoveries) > 0 {
 		s.startHistory(c.recoveries)
 	}
+	if c.restoreChange != nil {
+		s.clusterMap = s.clusterMap.ApplyRestoreChange(c.restoreChange, s.applied.Index, s.head)
+	}
 	return nil
 }
 
@@ -244,6 +247,7 @@ func (s *state) Code(c *protocol.Codec) {
 	if version >= 3 && s.clusterMap != nil {
 		s.clusterMap.History.Code(c)
 		s.keyFences.Code(c)
+		s.clusterMap.Restore.Code(c)
 	}
 	c.Require(s.clusterMap != nil && len(s.feeds) == len(s.clusterMap.Partitions))
 	for index := range s.feeds {

@@ -66,6 +66,32 @@ func decodeRecord(record protocol.CommittedRecord) (*tagstorev1.StoredAppend, er
 	}, nil
 }
 
+func (b *backupService) GetRestoreState(ctx context.Context, _ *tagstorev1.GetRestoreStateRequest) (*tagstorev1.RestoreState, error) {
+	return b.submitRestoreChange(ctx, nil)
+}
+
+func (b *backupService) ChangeRestoreState(ctx context.Context, request *tagstorev1.ChangeRestoreStateRequest) (*tagstorev1.RestoreState, error) {
+	return b.submitRestoreChange(ctx, &protocol.RestoreChange{
+		ExpectedVersion: request.ExpectedVersion, SourceID: request.SourceId, InheritsPositions: request.InheritsPositions,
+	})
+}
+
+// validRequest stands for a request that has no invalid values.
+type validRequest struct{}
+
+func (validRequest) Validate() error { return nil }
+
+func (b *backupService) submitRestoreChange(ctx context.Context, change *protocol.RestoreChange) (*tagstorev1.RestoreState, error) {
+	if err := b.server.admitRequest(getCaller(ctx), RightAdmin, validRequest{}); err != nil {
+		return nil, tagstorev1.ToGRPCError(err)
+	}
+	state, err := backend.Await(ctx, b.server.config.Archive.SubmitRestoreChanges, change, dcb.CodeOutcomeUnknown)
+	if err != nil {
+		return nil, tagstorev1.ToGRPCError(err)
+	}
+	return &tagstorev1.RestoreState{Version: state.Version, SourceId: state.SourceID, ChangePosition: state.Position, Head: state.Head}, nil
+}
+
 // pendingBatch collects the results of one AppendBatch.
 type pendingBatch struct {
 	requests []backend.RestoreRequest
@@ -111,7 +137,7 @@ func (b *backupService) receiveBatches(stream tagstorev1.Backup_WriteAppendsServ
 		if err != nil {
 			return err
 		}
-		batch, err := b.submitBatch(getCaller(ctx), message.Appends, &link)
+		batch, err := b.submitBatch(getCaller(ctx), message, &link)
 		if err != nil {
 			return tagstorev1.ToGRPCError(err)
 		}
@@ -123,17 +149,19 @@ func (b *backupService) receiveBatches(stream tagstorev1.Backup_WriteAppendsServ
 	}
 }
 
-// submitBatch gives link to the first of appends, and advances it past the last.
-func (b *backupService) submitBatch(caller *Token, appends []*tagstorev1.StoredAppend, link *dcb.ChainLink) (*pendingBatch, error) {
-	count := len(appends)
+// submitBatch gives link to the first append of message, and advances it past the last.
+func (b *backupService) submitBatch(caller *Token, message *tagstorev1.AppendBatch, link *dcb.ChainLink) (*pendingBatch, error) {
+	count := len(message.Appends)
 	if count == 0 || count > tagstorev1.MaxBatchAppends {
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "appends has %d entries; expected 1 to %d", count, tagstorev1.MaxBatchAppends)
 	}
 	batch := &pendingBatch{requests: make([]backend.RestoreRequest, count), results: make([]dcb.AppendResult, count), errs: make([]error, count)}
 	calls := make([]backend.RestoreCall, count)
-	for index, stored := range appends {
+	for index, stored := range message.Appends {
 		request := &batch.requests[index]
-		*request = backend.RestoreRequest{Append: stored.ToDCB(), Link: *link, Position: stored.Position, Timestamp: stored.TimestampUnixMicros}
+		*request = backend.RestoreRequest{
+			Append: stored.ToDCB(), Link: *link, Position: stored.Position, Timestamp: stored.TimestampUnixMicros, RestoreVersion: message.RestoreVersion,
+		}
 		if err := b.server.admitRequest(caller, RightAdmin, request); err != nil {
 			return nil, err
 		}

@@ -38,7 +38,7 @@ func TestIncrementalBackupKeepsLargestAppends(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, Summary{EventCount: 4104, SkippedCount: first.Position, Position: first.Position + 4104}, summary)
 
-	_, err = target.RestoreBackup(t.Context(), path, 0)
+	_, err = target.RestoreBackup(t.Context(), path, RestoreOptions{})
 	require.NoError(t, err)
 	requireSameEvents(t, source.Client, target.Client)
 	requireSameKeys(t, target.Client, appends)
@@ -58,7 +58,7 @@ func TestInterruptedBackupResumes(t *testing.T) {
 	populateStore(t, source.Client, 1, 10_000)
 	_, err := source.WriteBackup(cancelAtProgress(t, source, 2000), path)
 	require.ErrorIs(t, err, context.Canceled)
-	_, err = target.RestoreBackup(t.Context(), path, 0)
+	_, err = target.RestoreBackup(t.Context(), path, RestoreOptions{})
 	require.ErrorContains(t, err, "the backup was interrupted")
 
 	d, _, err := loadDirectory(path)
@@ -67,7 +67,7 @@ func TestInterruptedBackupResumes(t *testing.T) {
 	summary, err := source.WriteBackup(t.Context(), path)
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, summary.SkippedCount, uint64(2000))
-	_, err = target.RestoreBackup(t.Context(), path, 0)
+	_, err = target.RestoreBackup(t.Context(), path, RestoreOptions{})
 	require.NoError(t, err)
 	requireSameEvents(t, source.Client, target.Client)
 }
@@ -79,33 +79,16 @@ func TestRestoreThroughPositionNeverSplitsAnAppend(t *testing.T) {
 		require.NoError(t, err)
 	}
 	writeTestBackup(t, source, path)
-	summary, err := target.RestoreBackup(t.Context(), path, 3)
+	summary, err := target.RestoreBackup(t.Context(), path, RestoreOptions{Through: 3})
 	require.NoError(t, err)
 	require.Equal(t, Summary{EventCount: 2, Position: 2}, summary)
 	require.Equal(t, readEvents(t, source.Client)[:2], readEvents(t, target.Client))
 
 	_, err = target.Client.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "Foreign"}}})
 	require.NoError(t, err)
-	_, err = target.RestoreBackup(t.Context(), path, 0)
+	_, err = target.RestoreBackup(t.Context(), path, RestoreOptions{})
 	require.ErrorContains(t, err, "differ at position 3; restore into an empty cluster")
 	require.Len(t, readEvents(t, target.Client), 3)
-}
-
-func TestRestoreStopsAtForeignAppend(t *testing.T) {
-	source, target, path := startStore(t), startStore(t), t.TempDir()
-	populateStore(t, source.Client, 1, (maxUnacknowledgedBatches+1)*maxBatchAppends)
-	writeTestBackup(t, source, path)
-	var foreign dcb.AppendResult
-	var foreignError error
-	runAtProgress(target, 1, func() {
-		foreign, foreignError = target.Client.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "Foreign"}}})
-	})
-	_, err := target.RestoreBackup(t.Context(), path, 0)
-	require.NoError(t, foreignError)
-	require.ErrorContains(t, err, "another client appended")
-	original, events := readEvents(t, source.Client), readEvents(t, target.Client)
-	require.Equal(t, int(foreign.LastPosition), len(events), "no event may commit at a shifted position")
-	require.True(t, events[len(events)-1].Timestamp.After(original[len(original)-1].Timestamp), "the foreign append must not get a restored timestamp")
 }
 
 func TestDamageInAnySegmentStopsBackupAndRestoreBeforeTheyWrite(t *testing.T) {
@@ -129,7 +112,7 @@ func TestDamageInAnySegmentStopsBackupAndRestoreBeforeTheyWrite(t *testing.T) {
 			require.NoError(t, damage())
 			_, err = source.WriteBackup(t.Context(), path)
 			require.ErrorContains(t, err, segmentPath)
-			_, err = target.RestoreBackup(t.Context(), path, 0)
+			_, err = target.RestoreBackup(t.Context(), path, RestoreOptions{})
 			require.ErrorContains(t, err, segmentPath)
 			require.Empty(t, readEvents(t, target.Client))
 		}
@@ -157,7 +140,7 @@ func TestDamagedBackupIsRefused(t *testing.T) {
 		require.NoError(t, damage(d))
 		_, err := VerifyDirectory(t.Context(), d.path, func(_, _ uint64) {})
 		require.ErrorContains(t, err, expected)
-		_, err = target.RestoreBackup(t.Context(), d.path, 0)
+		_, err = target.RestoreBackup(t.Context(), d.path, RestoreOptions{})
 		require.ErrorContains(t, err, expected)
 	}
 	require.Empty(t, readEvents(t, target.Client))

@@ -46,14 +46,14 @@ func TestRoundTripBetweenClustersWithKills(t *testing.T) {
 	restore := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "restore", path, "--endpoints", strings.Join(targetCluster.GRPCEndpoints(), ","))
 	require.NoError(t, restore.Start())
 	require.Eventually(t, func() bool {
-		head, err := target.Client.Head(t.Context())
-		return err == nil && head > 0
+		write, err := target.newExclusiveWrite(t.Context())
+		return err == nil && write.state.Head > 0
 	}, retryTimeout, retryDelay/100)
 	require.NoError(t, restore.Process.Kill())
 	t.Log("first restore:", restore.Wait())
 
 	killGatewayAtProgress(t, targetCluster, target)
-	summary, err := target.RestoreBackup(t.Context(), path, 0)
+	summary, err := target.RestoreBackup(t.Context(), path, RestoreOptions{})
 	require.NoError(t, err)
 	t.Logf("second restore: %+v", summary)
 	requireSameEvents(t, source.Client, target.Client)
@@ -90,7 +90,7 @@ func TestReadingRequiresBackupRightAndWritingRequiresAdminRight(t *testing.T) {
 	_, err = archive.ExportFile(t.Context(), filepath.Join(t.TempDir(), "events.jsonl"), 0)
 	require.NoError(t, err)
 	for _, store := range []*Store{application, archive} {
-		_, err = store.ImportLines(t.Context(), strings.NewReader(`{"type":"A"}`), false)
+		_, err = store.ImportLines(t.Context(), strings.NewReader(`{"type":"A"}`), ImportOptions{})
 		require.ErrorContains(t, err, "does not have the admin right")
 	}
 }

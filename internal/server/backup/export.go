@@ -34,13 +34,14 @@ type exportCheckpoint struct {
 
 // ExportLines writes the events between after and the current head as JSON Lines.
 func (s *Store) ExportLines(ctx context.Context, output io.Writer, after uint64) (Summary, error) {
-	return s.exportPages(ctx, after, func(lines []byte, _ uint64) error {
+	return s.exportPages(ctx, after, after, func(lines []byte, _ uint64) error {
 		_, err := output.Write(lines)
 		return err
 	})
 }
 
-func (s *Store) exportPages(ctx context.Context, after uint64, write func(lines []byte, lastPosition uint64) error) (Summary, error) {
+// exportPages continues, from resumeAfter, the export of the events that follow after.
+func (s *Store) exportPages(ctx context.Context, after, resumeAfter uint64, write func(lines []byte, lastPosition uint64) error) (Summary, error) {
 	head, err := s.Client.Head(ctx)
 	if err != nil {
 		return Summary{}, err
@@ -48,8 +49,12 @@ func (s *Store) exportPages(ctx context.Context, after uint64, write func(lines 
 	if after > head {
 		return Summary{}, fmt.Errorf("--after is %d, but the store ends at position %d", after, head)
 	}
-	return Summary{EventCount: head - after, Position: head}, s.readAppends(ctx, after, head, func(page []*storedAppend) error {
-		lines, err := encodePage(page)
+	if after == head {
+		// A blank line distinguishes an export without events from one that failed at once.
+		return Summary{Position: head}, write([]byte("\n"), head)
+	}
+	return Summary{EventCount: head - resumeAfter, Position: head}, s.readAppends(ctx, resumeAfter, head, func(page []*storedAppend) error {
+		lines, err := encodePage(page, exportRange{After: after, Through: head})
 		if err != nil {
 			return err
 		}
@@ -57,13 +62,13 @@ func (s *Store) exportPages(ctx context.Context, after uint64, write func(lines 
 	})
 }
 
-func encodePage(page []*storedAppend) ([]byte, error) {
+func encodePage(page []*storedAppend, exported exportRange) ([]byte, error) {
 	var group errgroup.Group
 	var parts [encoderCount][]byte
 	for index := range parts {
 		group.Go(func() (err error) {
 			for _, stored := range page[len(page)*index/encoderCount : len(page)*(index+1)/encoderCount] {
-				if parts[index], err = appendLines(parts[index], stored); err != nil {
+				if parts[index], err = appendLines(parts[index], stored, exported); err != nil {
 					return err
 				}
 			}
@@ -107,7 +112,7 @@ func (s *Store) completeFile(ctx context.Context, file *os.File, checkpointPath 
 		return Summary{}, err
 	}
 	skippedCount, byteCount := checkpoint.Position-after, checkpoint.ByteCount
-	summary, err := s.exportPages(ctx, checkpoint.Position, func(lines []byte, lastPosition uint64) error {
+	summary, err := s.exportPages(ctx, after, checkpoint.Position, func(lines []byte, lastPosition uint64) error {
 		byteCount += int64(len(lines))
 		if _, err := io.MultiWriter(file, checksum).Write(lines); err != nil || byteCount-checkpoint.ByteCount < s.getCheckpointBytes() {
 			return err

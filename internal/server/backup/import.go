@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -17,8 +19,8 @@ import (
 type importPlan struct {
 	input io.ReadSeeker
 	// inputBytes keeps a later pass from reading lines that were added after validation.
-	inputBytes     int64
-	keepsPositions bool
+	inputBytes int64
+	options    ImportOptions
 
 	first      *storedAppend
 	eventCount uint64
@@ -26,44 +28,90 @@ type importPlan struct {
 	// keyPrefix is derived from all events and keys of the file, and not from
 	// its formatting. It starts the key of each line that has none.
 	keyPrefix string
+	// sourceID is derived from the same digest.
+	sourceID uint64
+}
+
+// ImportOptions configures ImportLines.
+type ImportOptions struct {
+	// KeepsPositions gives each event the position and timestamp of its line.
+	KeepsPositions bool
+	// AllowsPartial accepts an export that lacks lines.
+	AllowsPartial bool
+	// IsOnline lets other clients use the store, and see a prefix of the file, during the import.
+	IsOnline bool
 }
 
 // ImportLines appends the events of a JSON Lines file, in order, if all lines
-// are valid. Repeating it appends only what is missing. With keepsPositions,
-// each event gets the position and timestamp of its line.
-func (s *Store) ImportLines(ctx context.Context, input io.ReadSeeker, keepsPositions bool) (Summary, error) {
-	plan := &importPlan{input: input, keepsPositions: keepsPositions}
-	if err := s.validateImport(ctx, plan); err != nil {
+// are valid. Repeating it appends only what is missing.
+func (s *Store) ImportLines(ctx context.Context, input io.ReadSeeker, options ImportOptions) (Summary, error) {
+	plan := &importPlan{input: input, options: options}
+	write, err := s.validateImport(ctx, plan)
+	if err != nil {
 		return Summary{}, fmt.Errorf("%w; nothing was imported", err)
 	}
-	summary, err := s.writeAppends(ctx, plan.eventCount, plan.emitAppends)
-	if code := dcb.GetCode(err); code == dcb.CodeConflict || code == dcb.CodeIdempotencyKeyReused {
-		return summary, plan.explainRefusal(summary.EventCount+summary.SkippedCount, err)
+	if options.IsOnline || plan.eventCount == 0 {
+		summary, err := s.writeLines(ctx, plan, 0)
+		if err == nil {
+			summary.Position, err = s.Client.Head(ctx)
+		}
+		return summary, err
 	}
-	if err == nil {
-		summary.Position, err = s.Client.Head(ctx)
+	if err := write.beginWrite(ctx, plan.sourceID); err != nil {
+		return Summary{}, err
+	}
+	summary, err := s.writeLines(ctx, plan, write.state.Version)
+	switch {
+	case isLineRefused(err) && summary == Summary{}:
+		return summary, errors.Join(err, write.endWrite(ctx, false))
+	case err != nil:
+		return summary, explainInterruption(err)
+	}
+	// A repetition of a finished import inherits no positions.
+	err = write.endWrite(ctx, options.KeepsPositions && plan.first.Position+plan.eventCount-1 > write.state.ChangePosition)
+	summary.Position = write.state.Head
+	return summary, err
+}
+
+func isLineRefused(err error) bool {
+	code := dcb.GetCode(err)
+	return code == dcb.CodeConflict || code == dcb.CodeIdempotencyKeyReused
+}
+
+func (s *Store) writeLines(ctx context.Context, plan *importPlan, restoreVersion uint64) (Summary, error) {
+	summary, err := s.writeAppends(ctx, restoreVersion, plan.eventCount, plan.emitAppends)
+	if isLineRefused(err) {
+		err = plan.explainRefusal(summary.EventCount+summary.SkippedCount, err)
 	}
 	return summary, err
 }
 
-func (s *Store) validateImport(ctx context.Context, plan *importPlan) (err error) {
+// validateImport returns a write that has not begun, unless an earlier run began it.
+func (s *Store) validateImport(ctx context.Context, plan *importPlan) (write *exclusiveWrite, err error) {
 	if plan.inputBytes, err = plan.input.Seek(0, io.SeekEnd); err != nil {
-		return err
+		return nil, err
+	}
+	if plan.inputBytes == 0 && !plan.options.AllowsPartial {
+		return nil, errors.New("the input has 0 bytes, which a successful export never has; " + partialExportAdvice)
 	}
 	if err := plan.validateInput(ctx, s.reportProgress); err != nil {
-		return err
+		return nil, err
+	}
+	// The remaining checks need a store that serves clients. The run that began the write made them.
+	if write, err = s.newExclusiveWrite(ctx); err != nil || write.isInProgress() {
+		return write, err
 	}
 	if err := s.checkPredecessor(ctx, plan.first); err != nil {
-		return err
+		return nil, err
 	}
-	return s.checkStoredKeys(ctx, plan)
+	return write, s.checkStoredKeys(ctx, plan)
 }
 
 func (p *importPlan) parseInput(visit func(lineNumber int, stored *storedAppend) error) error {
 	if _, err := p.input.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	return parseLines(io.LimitReader(p.input, p.inputBytes), p.keepsPositions, visit)
+	return parseLines(io.LimitReader(p.input, p.inputBytes), p.options, visit)
 }
 
 func (p *importPlan) validateInput(ctx context.Context, onProgress func(doneCount, totalCount uint64)) error {
@@ -80,6 +128,10 @@ func (p *importPlan) validateInput(ctx context.Context, onProgress func(doneCoun
 	})
 	p.hasKeys = len(keys) > 0
 	p.keyPrefix = "import:" + hex.EncodeToString(digest.Sum(nil)[:16]) + ":"
+	// The second bit distinguishes the ID from 0 and from backupSourceID.
+	if p.sourceID = binary.BigEndian.Uint64(digest.Sum(nil))<<2 | 2; p.options.KeepsPositions {
+		p.sourceID |= 1
+	}
 	return err
 }
 

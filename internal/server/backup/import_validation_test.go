@@ -22,7 +22,7 @@ const keyedLines = `{"type":"A","idempotencyKey":"a","tags":["😀"]}
 
 func exportKeyedLines(t *testing.T) string {
 	store := startStore(t)
-	_, err := store.ImportLines(t.Context(), strings.NewReader(keyedLines), false)
+	_, err := store.ImportLines(t.Context(), strings.NewReader(keyedLines), ImportOptions{})
 	require.NoError(t, err)
 	var exported bytes.Buffer
 	_, err = store.ExportLines(t.Context(), &exported, 0)
@@ -52,7 +52,7 @@ func TestDamagedExportNeverYieldsPartOfAnAppend(t *testing.T) {
 	expectedCounts, appendCount := map[string]int{"a": 3, "b": 1, "c": 2}, 0
 	for _, content := range damaged {
 		// Only the appends that the parser yields matter, whether or not it fails later.
-		_ = parseLines(strings.NewReader(content), false, func(_ int, stored *storedAppend) error {
+		_ = parseLines(strings.NewReader(content), ImportOptions{AllowsPartial: true}, func(_ int, stored *storedAppend) error {
 			require.Len(t, stored.Events, expectedCounts[stored.IdempotencyKey], "%q", content)
 			appendCount++
 			return nil
@@ -61,30 +61,30 @@ func TestDamagedExportNeverYieldsPartOfAnAppend(t *testing.T) {
 	require.Positive(t, appendCount)
 
 	store := startStore(t)
-	_, err := store.ImportLines(t.Context(), strings.NewReader(strings.Join(lines[:5], "")), false)
+	_, err := store.ImportLines(t.Context(), strings.NewReader(strings.Join(lines[:5], "")), ImportOptions{})
 	require.ErrorContains(t, err, "line 5: the file ends after 1 of the 2 events")
 	require.Empty(t, readEvents(t, store.Client))
 }
 
 func TestExportWithoutEventCountsImports(t *testing.T) {
 	exported := exportKeyedLines(t)
-	earlierFormat := regexp.MustCompile(`"eventIndex":\d,"eventCount":\d,`).ReplaceAllString(exported, "")
+	earlierFormat := regexp.MustCompile(`"eventIndex":\d,"eventCount":\d,"export":{.*?},`).ReplaceAllString(exported, "")
 	require.NotContains(t, earlierFormat, "eventCount")
 	store := startStore(t)
 	lines := slices.Collect(strings.Lines(earlierFormat))
-	_, err := store.ImportLines(t.Context(), strings.NewReader(lines[0]+lines[2]), false)
+	_, err := store.ImportLines(t.Context(), strings.NewReader(lines[0]+lines[2]), ImportOptions{})
 	require.ErrorContains(t, err, "line 2: position is 3; expected 2")
 
-	_, err = store.ImportLines(t.Context(), strings.NewReader(earlierFormat), true)
+	_, err = store.ImportLines(t.Context(), strings.NewReader(earlierFormat), ImportOptions{KeepsPositions: true})
 	require.NoError(t, err)
-	summary, err := store.ImportLines(t.Context(), strings.NewReader(exported+earlierFormat), false)
+	summary, err := store.ImportLines(t.Context(), strings.NewReader(exported+earlierFormat), ImportOptions{})
 	require.NoError(t, err)
 	require.Equal(t, Summary{SkippedCount: 12, Position: 6}, summary)
 }
 
 func TestImportWritesNothingUnlessEveryLineCanCommit(t *testing.T) {
 	store := startStore(t)
-	_, err := store.ImportLines(t.Context(), strings.NewReader(keyedLines), false)
+	_, err := store.ImportLines(t.Context(), strings.NewReader(keyedLines), ImportOptions{})
 	require.NoError(t, err)
 	const first = `{"type":"New","idempotencyKey":"new"}` + "\n"
 	utf16 := encodeUTF16(t, first+`{"type":"😀"}`)
@@ -98,7 +98,7 @@ func TestImportWritesNothingUnlessEveryLineCanCommit(t *testing.T) {
 		strings.Replace(utf16, "\x3d\xd8", "", 1):                                          "line 2: the line is neither valid",
 		utf16 + "\n": "line 2: the line is neither valid",
 	} {
-		_, err := store.ImportLines(t.Context(), strings.NewReader(content), false)
+		_, err := store.ImportLines(t.Context(), strings.NewReader(content), ImportOptions{})
 		require.ErrorContains(t, err, expected, "%q", content)
 	}
 	events := readEvents(t, store.Client)
@@ -106,10 +106,10 @@ func TestImportWritesNothingUnlessEveryLineCanCommit(t *testing.T) {
 
 	timestamp := `"timestamp":"` + events[5].Timestamp.UTC().Format("2006-01-02T15:04:05.999999Z") + `"`
 	movedKey := `{"type":"New","position":7,` + timestamp + "}\n" + `{"type":"B","idempotencyKey":"b","position":8,` + timestamp + "}"
-	_, err = store.ImportLines(t.Context(), strings.NewReader(movedKey), true)
+	_, err = store.ImportLines(t.Context(), strings.NewReader(movedKey), ImportOptions{KeepsPositions: true})
 	require.ErrorContains(t, err, `line 2: the store has idempotencyKey "b" at position 4; expected position 8`)
 
-	summary, err := store.ImportLines(t.Context(), strings.NewReader(keyedLines+first), false)
+	summary, err := store.ImportLines(t.Context(), strings.NewReader(keyedLines+first), ImportOptions{})
 	require.NoError(t, err)
 	require.Equal(t, Summary{EventCount: 1, SkippedCount: 6, Position: 7}, summary)
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -33,18 +34,20 @@ type eventLine struct {
 	// detects a missing line. Earlier versions exported neither.
 	EventIndex uint64 `json:"eventIndex"`
 	EventCount uint64 `json:"eventCount"`
+	// Export is zero in a line that another program or an earlier version wrote.
+	Export exportRange `json:"export"`
 	// Receipt is set only in the first line of an append.
 	jsonapi.Receipt
 	jsonapi.Event
 }
 
 // appendLines appends one line per event of stored to buffer.
-func appendLines(buffer []byte, stored *storedAppend) ([]byte, error) {
+func appendLines(buffer []byte, stored *storedAppend, exported exportRange) ([]byte, error) {
 	timestamp := time.UnixMicro(stored.TimestampUnixMicros).UTC().Format(time.RFC3339Nano)
 	for index, event := range stored.Events {
 		line := eventLine{
 			Position: stored.Position + uint64(index), Timestamp: timestamp, IdempotencyKey: stored.IdempotencyKey,
-			EventIndex: uint64(index), EventCount: uint64(len(stored.Events)),
+			EventIndex: uint64(index), EventCount: uint64(len(stored.Events)), Export: exported,
 			Event: jsonapi.FromSequencedEvent(&dcb.SequencedEvent{Event: event.ToDCB()}).Event,
 		}
 		if index == 0 {
@@ -72,7 +75,8 @@ func appendLines(buffer []byte, stored *storedAppend) ([]byte, error) {
 
 // lineParser validates lines and groups them into appends.
 type lineParser struct {
-	keepsPositions bool
+	options ImportOptions
+	exports exportChecker
 	// open is the append of the latest line. openBytes is the size of its
 	// events, and openDataBytes that of their data.
 	open                     *storedAppend
@@ -82,11 +86,11 @@ type lineParser struct {
 }
 
 // parseLines passes each append of input, with the number of its first line, to
-// visit. Positions and timestamps are 0 unless keepsPositions is set.
-func parseLines(input io.Reader, keepsPositions bool, visit func(lineNumber int, stored *storedAppend) error) error {
+// visit. Positions and timestamps are 0 unless options.KeepsPositions is set.
+func parseLines(input io.Reader, options ImportOptions, visit func(lineNumber int, stored *storedAppend) error) error {
 	scanner := bufio.NewScanner(newTextReader(input))
 	scanner.Buffer(nil, maxLineBytes)
-	parser := lineParser{keepsPositions: keepsPositions}
+	parser := lineParser{options: options}
 	lineNumber, openLineNumber := 1, 0
 	for ; scanner.Scan(); lineNumber++ {
 		previous := parser.open
@@ -112,7 +116,7 @@ func parseLines(input io.Reader, keepsPositions bool, visit func(lineNumber int,
 		return fmt.Errorf("line %d: the file ends after %d of the %d events of the append that starts here",
 			openLineNumber, len(parser.open.Events), parser.previous.EventCount)
 	default:
-		return visit(openLineNumber, parser.open)
+		return cmp.Or(parser.exports.checkEnd(), visit(openLineNumber, parser.open))
 	}
 }
 
@@ -138,12 +142,15 @@ func (p *lineParser) addLine(text []byte) error {
 	stored := &storedAppend{
 		IdempotencyKey: line.IdempotencyKey, Events: tagstorev1.FromEvents(request.Events), Result: receipt.Result, CommandHash: receipt.CommandHash,
 	}
-	if p.keepsPositions {
+	if p.options.KeepsPositions {
 		if err := p.setPosition(stored, &line); err != nil {
 			return err
 		}
 	}
 	continuesAppend, err := p.checkGrouping(&line)
+	if err == nil && !p.options.AllowsPartial {
+		err = p.exports.addLine(&line)
+	}
 	if err != nil {
 		return err
 	}

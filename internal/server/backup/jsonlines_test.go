@@ -35,7 +35,7 @@ func TestInterruptedExportResumesAndImportsExactly(t *testing.T) {
 
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
-	_, err = target.ImportLines(t.Context(), bytes.NewReader(content), true)
+	_, err = target.ImportLines(t.Context(), bytes.NewReader(content), ImportOptions{KeepsPositions: true})
 	require.NoError(t, err)
 	requireSameEvents(t, source.Client, target.Client)
 	requireSameKeys(t, target.Client, appends)
@@ -67,9 +67,9 @@ func TestInterruptedImportResumesInOrder(t *testing.T) {
 	for index := range lineCount {
 		content = fmt.Appendf(content, "{\"type\":\"T\",\"data\":%d}\n", index/2)
 	}
-	_, err := store.ImportLines(cancelAtProgress(t, store, 1), bytes.NewReader(content), false)
+	_, err := store.ImportLines(cancelAtProgress(t, store, 1), bytes.NewReader(content), ImportOptions{})
 	require.ErrorIs(t, err, context.Canceled)
-	summary, err := store.ImportLines(t.Context(), bytes.NewReader(content), false)
+	summary, err := store.ImportLines(t.Context(), bytes.NewReader(content), ImportOptions{})
 	require.NoError(t, err)
 	require.Positive(t, summary.SkippedCount)
 	events := readEvents(t, store.Client)
@@ -90,7 +90,7 @@ func TestImportIgnoresFileFormatting(t *testing.T) {
 		clean, utf16, bigEndian, "\ufeff" + clean, "\ufeff\r\n" + clean, strings.TrimSpace(clean),
 		strings.ReplaceAll(clean, "\n", "\r\n"), strings.ReplaceAll(clean, "\n", " \n\n\t\n"),
 	} {
-		summary, err := store.ImportLines(t.Context(), strings.NewReader(variant), false)
+		summary, err := store.ImportLines(t.Context(), strings.NewReader(variant), ImportOptions{})
 		require.NoError(t, err, "%q", variant)
 		require.EqualValues(t, 2, summary.EventCount+summary.SkippedCount, "%q", variant)
 		require.EqualValues(t, 2, summary.Position, "%q", variant)
@@ -113,7 +113,7 @@ func TestImportErrorsNameTheLine(t *testing.T) {
 		{`{"type":"A","position":2,"timestamp":"2020-01-01T00:00:00Z"}`, `timestamp "2020-01-01T00:00:00Z" precedes`},
 		{`{"type":"A","position":2,"timestamp":"2020-01-03T00:00:00Z","idempotencyKey":"k"}`, `timestamp "2020-01-03T00:00:00Z" differs`},
 	} {
-		_, err := store.ImportLines(t.Context(), strings.NewReader(firstLines+test.line), true)
+		_, err := store.ImportLines(t.Context(), strings.NewReader(firstLines+test.line), ImportOptions{KeepsPositions: true})
 		require.ErrorContains(t, err, "line 3: "+test.expected)
 	}
 	require.Empty(t, readEvents(t, store.Client))
@@ -122,7 +122,7 @@ func TestImportErrorsNameTheLine(t *testing.T) {
 func TestExportRefusesToSplitAnAppend(t *testing.T) {
 	store := startStore(t)
 	content := strings.Repeat(`{"type":"A","idempotencyKey":"k"}`+"\n", 2) + `{"type":"B"}`
-	_, err := store.ImportLines(t.Context(), strings.NewReader(content), false)
+	_, err := store.ImportLines(t.Context(), strings.NewReader(content), ImportOptions{})
 	require.NoError(t, err)
 	_, err = store.ExportLines(t.Context(), io.Discard, 1)
 	require.ErrorContains(t, err, "no append starts at position 2")

@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -10,29 +11,31 @@ import (
 
 const restoreAdvice = "restore into an empty cluster"
 
-// RestoreBackup commits the appends of the backup in path that end at or before
-// through, or all of them if through is 0. The store must hold a prefix of the
-// backup, which may be empty.
-func (s *Store) RestoreBackup(ctx context.Context, path string, through uint64) (Summary, error) {
-	d, err := openBackup(path, through)
+// RestoreOptions configures RestoreBackup.
+type RestoreOptions struct {
+	// Through, unless 0, selects the appends that end at or before it.
+	Through uint64
+	// StaysOffline leaves the restore unfinished, for a later run with an extended backup.
+	StaysOffline bool
+}
+
+// RestoreBackup commits the appends of the backup in path. The store must hold a prefix of
+// the backup, which may be empty. It refuses other clients until a run has succeeded.
+func (s *Store) RestoreBackup(ctx context.Context, path string, options RestoreOptions) (Summary, error) {
+	d, err := openBackup(path, options.Through)
 	if err != nil {
 		return Summary{}, err
 	}
-	through = cmp.Or(through, d.Position)
-	head, err := s.Client.Head(ctx)
+	through := cmp.Or(options.Through, d.Position)
+	write, err := s.newExclusiveWrite(ctx)
 	if err != nil {
 		return Summary{}, err
 	}
-	if head > through {
-		return Summary{}, fmt.Errorf("the store has %d events, more than the %d to restore; %s", head, through, restoreAdvice)
-	}
-	if err := s.compareHistory(ctx, d, head, restoreAdvice); err != nil {
+	head := write.state.Head
+	if err := s.beginRestore(ctx, write, d, through); err != nil {
 		return Summary{}, err
 	}
-	if err := d.verifyChecksums(ctx, head, through); err != nil {
-		return Summary{}, fmt.Errorf("%w; nothing was restored", err)
-	}
-	summary, err := s.writeAppends(ctx, through-head, func(emit func(*storedAppend) error) error {
+	summary, err := s.writeAppends(ctx, write.state.Version, through-head, func(emit func(*storedAppend) error) error {
 		return d.readAppends(head, through, func(stored *storedAppend) error {
 			if stored.GetLastPosition() > through {
 				return nil
@@ -43,7 +46,33 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, through uint64) 
 	summary.SkippedCount += head
 	summary.Position = summary.SkippedCount + summary.EventCount
 	if dcb.GetCode(err) == dcb.CodeConflict {
-		return summary, fmt.Errorf("another client appended at position %d; stop all writers and %s", summary.Position+1, restoreAdvice)
+		err = fmt.Errorf("position %d holds an event of another backup; %s", summary.Position+1, restoreAdvice)
 	}
-	return summary, err
+	if err != nil || options.StaysOffline {
+		return summary, explainInterruption(err)
+	}
+	return summary, write.endWrite(ctx, true)
+}
+
+// beginRestore compares the histories before it begins write, so that a wrong endpoint causes no outage.
+// It verifies the checksums afterwards, since that takes long and clients must not use the store meanwhile.
+func (s *Store) beginRestore(ctx context.Context, write *exclusiveWrite, d *directory, through uint64) error {
+	head, isResumed := write.state.Head, write.isInProgress()
+	if head > through {
+		return fmt.Errorf("the store has %d events, more than the %d to restore; %s", head, through, restoreAdvice)
+	}
+	if err := s.compareHistory(ctx, d, head, restoreAdvice); err != nil {
+		return err
+	}
+	if err := write.beginWrite(ctx, backupSourceID); err != nil {
+		return err
+	}
+	err := fmt.Errorf("another client appended at position %d; %s", head+1, restoreAdvice)
+	if isResumed || write.state.ChangePosition == head {
+		err = d.verifyChecksums(ctx, head, through)
+	}
+	if err == nil || isResumed || ctx.Err() != nil {
+		return explainInterruption(err)
+	}
+	return errors.Join(fmt.Errorf("%w; nothing was restored", err), write.endWrite(ctx, false))
 }

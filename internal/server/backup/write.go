@@ -28,7 +28,8 @@ type batch struct {
 
 // batchWriter is the state of a bulk write that survives the failure of a stream.
 type batchWriter struct {
-	queue <-chan batch
+	restoreVersion uint64
+	queue          <-chan batch
 	// unacknowledged is sent first on each new stream.
 	unacknowledged []batch
 	summary        Summary
@@ -37,10 +38,10 @@ type batchWriter struct {
 
 // writeAppends commits, in order, the appends that produce emits. totalCount is
 // their event count. A failure leaves a prefix of them committed.
-func (s *Store) writeAppends(ctx context.Context, totalCount uint64, produce func(emit func(*storedAppend) error) error) (Summary, error) {
+func (s *Store) writeAppends(ctx context.Context, restoreVersion, totalCount uint64, produce func(emit func(*storedAppend) error) error) (Summary, error) {
 	group, ctx := errgroup.WithContext(ctx)
 	queue := make(chan batch, maxQueuedBatches)
-	writer := &batchWriter{queue: queue, onProgress: func(doneCount uint64) { s.reportProgress(doneCount, totalCount) }}
+	writer := &batchWriter{restoreVersion: restoreVersion, queue: queue, onProgress: func(doneCount uint64) { s.reportProgress(doneCount, totalCount) }}
 	group.Go(func() error { return buildBatches(ctx, produce, queue) })
 	group.Go(func() error { return s.retryOnGateways(ctx, writer.runStream) })
 	err := group.Wait()
@@ -73,7 +74,8 @@ func (w *batchWriter) runStream(ctx context.Context, service tagstorev1.BackupCl
 	for sentCount := 0; ; {
 		for ; sentCount < len(w.unacknowledged) || w.dequeueBatch(); sentCount++ {
 			// After io.EOF, Recv returns the remaining responses and then the cause.
-			if err := stream.Send(&tagstorev1.AppendBatch{Appends: w.unacknowledged[sentCount].appends}); err != nil && !errors.Is(err, io.EOF) {
+			err := stream.Send(&tagstorev1.AppendBatch{Appends: w.unacknowledged[sentCount].appends, RestoreVersion: w.restoreVersion})
+			if err != nil && !errors.Is(err, io.EOF) {
 				return err
 			}
 		}

@@ -148,7 +148,7 @@ func TestStoredFormatsRemainReadable(t *testing.T) {
 			root := extractFixture(t, path)
 			_, reopened := startFixtureNode(t, filepath.Join(root, "data"))
 			_, restored := startFixtureNode(t, t.TempDir())
-			_, err := (&backup.Store{Client: restored}).RestoreBackup(t.Context(), filepath.Join(root, "backup"), 0)
+			_, err := (&backup.Store{Client: restored}).RestoreBackup(t.Context(), filepath.Join(root, "backup"), backup.RestoreOptions{})
 			require.NoError(t, err)
 			require.Equal(t, verifyFixtureContent(t, reopened), verifyFixtureContent(t, restored))
 		})

@@ -6,8 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
 	"time"
 
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/health"
 	"github.com/wildgate/tagstore/internal/server/admin"
 )
 
@@ -33,10 +37,25 @@ func (c *Cluster) formCluster(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := c.WaitUntilReady(ctx, indexes...); err != nil {
-		return err
+	for _, index := range indexes {
+		if err := c.pollNode(ctx, index, checkReadyOrRestoring); err != nil {
+			return err
+		}
 	}
 	return c.writeManifest()
+}
+
+// checkReadyOrRestoring accepts a node with an unfinished restore, which can resume only while the cluster runs.
+func checkReadyOrRestoring(client *admin.Client, ctx context.Context) error { //nolint:revive // The signature is that of a method expression.
+	err := client.CheckReadiness(ctx)
+	if err == nil {
+		return nil
+	}
+	status, _ := client.GetStatus(ctx) // After an error it has no problems, and err stands.
+	if slices.ContainsFunc(status.Problems, func(problem dcb.Problem) bool { return strings.Contains(problem.Description, health.RestoreProblem) }) {
+		return nil
+	}
+	return err
 }
 
 func (c *Cluster) initializeCluster(ctx context.Context) error {

@@ -111,10 +111,12 @@ func (x *StoredAppend) GetCommandHash() uint64 {
 }
 
 type AppendBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Appends       []*StoredAppend        `protobuf:"bytes,1,rep,name=appends,proto3" json:"appends,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Appends []*StoredAppend        `protobuf:"bytes,1,rep,name=appends,proto3" json:"appends,omitempty"`
+	// The version of the restore in progress, or 0 if there is none. With any other value the appends are refused as fenced.
+	RestoreVersion uint64 `protobuf:"varint,2,opt,name=restore_version,json=restoreVersion,proto3" json:"restore_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *AppendBatch) Reset() {
@@ -152,6 +154,13 @@ func (x *AppendBatch) GetAppends() []*StoredAppend {
 		return x.Appends
 	}
 	return nil
+}
+
+func (x *AppendBatch) GetRestoreVersion() uint64 {
+	if x != nil {
+		return x.RestoreVersion
+	}
+	return 0
 }
 
 // ReadAppendsRequest selects the appends with after < position <= through.
@@ -315,6 +324,176 @@ func (x *WriteAppendsResponse) GetDuplicateEventCount() uint64 {
 	return 0
 }
 
+type GetRestoreStateRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRestoreStateRequest) Reset() {
+	*x = GetRestoreStateRequest{}
+	mi := &file_tagstore_v1_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRestoreStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRestoreStateRequest) ProtoMessage() {}
+
+func (x *GetRestoreStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRestoreStateRequest.ProtoReflect.Descriptor instead.
+func (*GetRestoreStateRequest) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{5}
+}
+
+type ChangeRestoreStateRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The change has no effect unless the state has this version.
+	ExpectedVersion uint64 `protobuf:"varint,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	// The next source_id of the state. 0 ends the restore.
+	SourceId uint64 `protobuf:"fixed64,2,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	// Records that the positions through the head come from another cluster's history.
+	InheritsPositions bool `protobuf:"varint,3,opt,name=inherits_positions,json=inheritsPositions,proto3" json:"inherits_positions,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ChangeRestoreStateRequest) Reset() {
+	*x = ChangeRestoreStateRequest{}
+	mi := &file_tagstore_v1_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeRestoreStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeRestoreStateRequest) ProtoMessage() {}
+
+func (x *ChangeRestoreStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeRestoreStateRequest.ProtoReflect.Descriptor instead.
+func (*ChangeRestoreStateRequest) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ChangeRestoreStateRequest) GetExpectedVersion() uint64 {
+	if x != nil {
+		return x.ExpectedVersion
+	}
+	return 0
+}
+
+func (x *ChangeRestoreStateRequest) GetSourceId() uint64 {
+	if x != nil {
+		return x.SourceId
+	}
+	return 0
+}
+
+func (x *ChangeRestoreStateRequest) GetInheritsPositions() bool {
+	if x != nil {
+		return x.InheritsPositions
+	}
+	return false
+}
+
+type RestoreState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Increases with each change.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Identifies the data that is being restored. It is 0 unless a restore is in progress.
+	SourceId uint64 `protobuf:"fixed64,2,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	// The head at the latest change.
+	ChangePosition uint64 `protobuf:"varint,3,opt,name=change_position,json=changePosition,proto3" json:"change_position,omitempty"`
+	Head           uint64 `protobuf:"varint,4,opt,name=head,proto3" json:"head,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RestoreState) Reset() {
+	*x = RestoreState{}
+	mi := &file_tagstore_v1_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreState) ProtoMessage() {}
+
+func (x *RestoreState) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
+func (*RestoreState) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RestoreState) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RestoreState) GetSourceId() uint64 {
+	if x != nil {
+		return x.SourceId
+	}
+	return 0
+}
+
+func (x *RestoreState) GetChangePosition() uint64 {
+	if x != nil {
+		return x.ChangePosition
+	}
+	return 0
+}
+
+func (x *RestoreState) GetHead() uint64 {
+	if x != nil {
+		return x.Head
+	}
+	return 0
+}
+
 var File_tagstore_v1_backup_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_backup_proto_rawDesc = "" +
@@ -326,9 +505,10 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x122\n" +
 	"\x15timestamp_unix_micros\x18\x04 \x01(\x03R\x13timestampUnixMicros\x12\x16\n" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12!\n" +
-	"\fcommand_hash\x18\x06 \x01(\x06R\vcommandHash\"B\n" +
+	"\fcommand_hash\x18\x06 \x01(\x06R\vcommandHash\"k\n" +
 	"\vAppendBatch\x123\n" +
-	"\aappends\x18\x01 \x03(\v2\x19.tagstore.v1.StoredAppendR\aappends\"D\n" +
+	"\aappends\x18\x01 \x03(\v2\x19.tagstore.v1.StoredAppendR\aappends\x12'\n" +
+	"\x0frestore_version\x18\x02 \x01(\x04R\x0erestoreVersion\"D\n" +
 	"\x12ReadAppendsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\"d\n" +
@@ -337,10 +517,22 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\acovered\x18\x02 \x01(\x04R\acovered\"y\n" +
 	"\x14WriteAppendsResponse\x12-\n" +
 	"\x12acknowledged_count\x18\x01 \x01(\rR\x11acknowledgedCount\x122\n" +
-	"\x15duplicate_event_count\x18\x02 \x01(\x04R\x13duplicateEventCount2\xab\x01\n" +
+	"\x15duplicate_event_count\x18\x02 \x01(\x04R\x13duplicateEventCount\"\x18\n" +
+	"\x16GetRestoreStateRequest\"\x92\x01\n" +
+	"\x19ChangeRestoreStateRequest\x12)\n" +
+	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x1b\n" +
+	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x12-\n" +
+	"\x12inherits_positions\x18\x03 \x01(\bR\x11inheritsPositions\"\x82\x01\n" +
+	"\fRestoreState\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x12'\n" +
+	"\x0fchange_position\x18\x03 \x01(\x04R\x0echangePosition\x12\x12\n" +
+	"\x04head\x18\x04 \x01(\x04R\x04head2\xd7\x02\n" +
 	"\x06Backup\x12P\n" +
 	"\vReadAppends\x12\x1f.tagstore.v1.ReadAppendsRequest\x1a .tagstore.v1.ReadAppendsResponse\x12O\n" +
-	"\fWriteAppends\x12\x18.tagstore.v1.AppendBatch\x1a!.tagstore.v1.WriteAppendsResponse(\x010\x01B;Z9github.com/wildgate/tagstore/proto/tagstore/v1;tagstorev1b\x06proto3"
+	"\fWriteAppends\x12\x18.tagstore.v1.AppendBatch\x1a!.tagstore.v1.WriteAppendsResponse(\x010\x01\x12Q\n" +
+	"\x0fGetRestoreState\x12#.tagstore.v1.GetRestoreStateRequest\x1a\x19.tagstore.v1.RestoreState\x12W\n" +
+	"\x12ChangeRestoreState\x12&.tagstore.v1.ChangeRestoreStateRequest\x1a\x19.tagstore.v1.RestoreStateB;Z9github.com/wildgate/tagstore/proto/tagstore/v1;tagstorev1b\x06proto3"
 
 var (
 	file_tagstore_v1_backup_proto_rawDescOnce sync.Once
@@ -354,25 +546,32 @@ func file_tagstore_v1_backup_proto_rawDescGZIP() []byte {
 	return file_tagstore_v1_backup_proto_rawDescData
 }
 
-var file_tagstore_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_tagstore_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_tagstore_v1_backup_proto_goTypes = []any{
-	(*StoredAppend)(nil),         // 0: tagstore.v1.StoredAppend
-	(*AppendBatch)(nil),          // 1: tagstore.v1.AppendBatch
-	(*ReadAppendsRequest)(nil),   // 2: tagstore.v1.ReadAppendsRequest
-	(*ReadAppendsResponse)(nil),  // 3: tagstore.v1.ReadAppendsResponse
-	(*WriteAppendsResponse)(nil), // 4: tagstore.v1.WriteAppendsResponse
-	(*Event)(nil),                // 5: tagstore.v1.Event
+	(*StoredAppend)(nil),              // 0: tagstore.v1.StoredAppend
+	(*AppendBatch)(nil),               // 1: tagstore.v1.AppendBatch
+	(*ReadAppendsRequest)(nil),        // 2: tagstore.v1.ReadAppendsRequest
+	(*ReadAppendsResponse)(nil),       // 3: tagstore.v1.ReadAppendsResponse
+	(*WriteAppendsResponse)(nil),      // 4: tagstore.v1.WriteAppendsResponse
+	(*GetRestoreStateRequest)(nil),    // 5: tagstore.v1.GetRestoreStateRequest
+	(*ChangeRestoreStateRequest)(nil), // 6: tagstore.v1.ChangeRestoreStateRequest
+	(*RestoreState)(nil),              // 7: tagstore.v1.RestoreState
+	(*Event)(nil),                     // 8: tagstore.v1.Event
 }
 var file_tagstore_v1_backup_proto_depIdxs = []int32{
-	5, // 0: tagstore.v1.StoredAppend.events:type_name -> tagstore.v1.Event
+	8, // 0: tagstore.v1.StoredAppend.events:type_name -> tagstore.v1.Event
 	0, // 1: tagstore.v1.AppendBatch.appends:type_name -> tagstore.v1.StoredAppend
 	0, // 2: tagstore.v1.ReadAppendsResponse.appends:type_name -> tagstore.v1.StoredAppend
 	2, // 3: tagstore.v1.Backup.ReadAppends:input_type -> tagstore.v1.ReadAppendsRequest
 	1, // 4: tagstore.v1.Backup.WriteAppends:input_type -> tagstore.v1.AppendBatch
-	3, // 5: tagstore.v1.Backup.ReadAppends:output_type -> tagstore.v1.ReadAppendsResponse
-	4, // 6: tagstore.v1.Backup.WriteAppends:output_type -> tagstore.v1.WriteAppendsResponse
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
+	5, // 5: tagstore.v1.Backup.GetRestoreState:input_type -> tagstore.v1.GetRestoreStateRequest
+	6, // 6: tagstore.v1.Backup.ChangeRestoreState:input_type -> tagstore.v1.ChangeRestoreStateRequest
+	3, // 7: tagstore.v1.Backup.ReadAppends:output_type -> tagstore.v1.ReadAppendsResponse
+	4, // 8: tagstore.v1.Backup.WriteAppends:output_type -> tagstore.v1.WriteAppendsResponse
+	7, // 9: tagstore.v1.Backup.GetRestoreState:output_type -> tagstore.v1.RestoreState
+	7, // 10: tagstore.v1.Backup.ChangeRestoreState:output_type -> tagstore.v1.RestoreState
+	7, // [7:11] is the sub-list for method output_type
+	3, // [3:7] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
 	3, // [3:3] is the sub-list for extension extendee
 	0, // [0:3] is the sub-list for field type_name
@@ -390,7 +589,7 @@ func file_tagstore_v1_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_backup_proto_rawDesc), len(file_tagstore_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

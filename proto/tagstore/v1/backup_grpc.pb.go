@@ -19,8 +19,10 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Backup_ReadAppends_FullMethodName  = "/tagstore.v1.Backup/ReadAppends"
-	Backup_WriteAppends_FullMethodName = "/tagstore.v1.Backup/WriteAppends"
+	Backup_ReadAppends_FullMethodName        = "/tagstore.v1.Backup/ReadAppends"
+	Backup_WriteAppends_FullMethodName       = "/tagstore.v1.Backup/WriteAppends"
+	Backup_GetRestoreState_FullMethodName    = "/tagstore.v1.Backup/GetRestoreState"
+	Backup_ChangeRestoreState_FullMethodName = "/tagstore.v1.Backup/ChangeRestoreState"
 )
 
 // BackupClient is the client API for Backup service.
@@ -36,6 +38,11 @@ type BackupClient interface {
 	// error of the first append that fails. After a transient error or
 	// dependency_failed, resend the unacknowledged appends on a new stream.
 	WriteAppends(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AppendBatch, WriteAppendsResponse], error)
+	// GetRestoreState returns the current state, which is linearizable.
+	GetRestoreState(ctx context.Context, in *GetRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error)
+	// ChangeRestoreState starts, takes over or ends a restore, and returns the state
+	// afterwards. During a restore the cluster refuses all calls but this service's.
+	ChangeRestoreState(ctx context.Context, in *ChangeRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error)
 }
 
 type backupClient struct {
@@ -69,6 +76,26 @@ func (c *backupClient) WriteAppends(ctx context.Context, opts ...grpc.CallOption
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Backup_WriteAppendsClient = grpc.BidiStreamingClient[AppendBatch, WriteAppendsResponse]
 
+func (c *backupClient) GetRestoreState(ctx context.Context, in *GetRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestoreState)
+	err := c.cc.Invoke(ctx, Backup_GetRestoreState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *backupClient) ChangeRestoreState(ctx context.Context, in *ChangeRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestoreState)
+	err := c.cc.Invoke(ctx, Backup_ChangeRestoreState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BackupServer is the server API for Backup service.
 // All implementations must embed UnimplementedBackupServer
 // for forward compatibility.
@@ -82,6 +109,11 @@ type BackupServer interface {
 	// error of the first append that fails. After a transient error or
 	// dependency_failed, resend the unacknowledged appends on a new stream.
 	WriteAppends(grpc.BidiStreamingServer[AppendBatch, WriteAppendsResponse]) error
+	// GetRestoreState returns the current state, which is linearizable.
+	GetRestoreState(context.Context, *GetRestoreStateRequest) (*RestoreState, error)
+	// ChangeRestoreState starts, takes over or ends a restore, and returns the state
+	// afterwards. During a restore the cluster refuses all calls but this service's.
+	ChangeRestoreState(context.Context, *ChangeRestoreStateRequest) (*RestoreState, error)
 	mustEmbedUnimplementedBackupServer()
 }
 
@@ -97,6 +129,12 @@ func (UnimplementedBackupServer) ReadAppends(context.Context, *ReadAppendsReques
 }
 func (UnimplementedBackupServer) WriteAppends(grpc.BidiStreamingServer[AppendBatch, WriteAppendsResponse]) error {
 	return status.Error(codes.Unimplemented, "method WriteAppends not implemented")
+}
+func (UnimplementedBackupServer) GetRestoreState(context.Context, *GetRestoreStateRequest) (*RestoreState, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRestoreState not implemented")
+}
+func (UnimplementedBackupServer) ChangeRestoreState(context.Context, *ChangeRestoreStateRequest) (*RestoreState, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeRestoreState not implemented")
 }
 func (UnimplementedBackupServer) mustEmbedUnimplementedBackupServer() {}
 func (UnimplementedBackupServer) testEmbeddedByValue()                {}
@@ -144,6 +182,42 @@ func _Backup_WriteAppends_Handler(srv interface{}, stream grpc.ServerStream) err
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Backup_WriteAppendsServer = grpc.BidiStreamingServer[AppendBatch, WriteAppendsResponse]
 
+func _Backup_GetRestoreState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRestoreStateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).GetRestoreState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_GetRestoreState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).GetRestoreState(ctx, req.(*GetRestoreStateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Backup_ChangeRestoreState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangeRestoreStateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).ChangeRestoreState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_ChangeRestoreState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).ChangeRestoreState(ctx, req.(*ChangeRestoreStateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Backup_ServiceDesc is the grpc.ServiceDesc for Backup service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -154,6 +228,14 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadAppends",
 			Handler:    _Backup_ReadAppends_Handler,
+		},
+		{
+			MethodName: "GetRestoreState",
+			Handler:    _Backup_GetRestoreState_Handler,
+		},
+		{
+			MethodName: "ChangeRestoreState",
+			Handler:    _Backup_ChangeRestoreState_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

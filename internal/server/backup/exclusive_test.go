@@ -1,0 +1,162 @@
+package backup
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/client"
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/server/node"
+)
+
+// interruptibleCount exceeds the appends that a write has in flight.
+const interruptibleCount = (maxUnacknowledgedBatches + 2) * maxBatchAppends
+
+// restartableNode is a one-node cluster.
+type restartableNode struct {
+	*Store
+	t       *testing.T
+	config  node.Config
+	running *node.Node
+}
+
+func startRestartableNode(t *testing.T) *restartableNode {
+	n := &restartableNode{t: t, config: node.NewStandaloneConfig(t.TempDir())}
+	n.startNode()
+	t.Cleanup(func() { require.NoError(t, n.running.Stop()) })
+	return n
+}
+
+func (n *restartableNode) startNode() {
+	started, err := node.StartStandalone(n.t.Context(), n.config)
+	require.NoError(n.t, err)
+	n.config.PeerAddress = string(started.Info().ID)
+	n.running, n.Store = started, connectStore(n.t, client.Config{Endpoints: []string{started.Info().GRPCAddress}})
+}
+
+func (n *restartableNode) requireClientsRefused() {
+	require.False(n.t, n.running.IsReady())
+	for _, call := range [][2]string{
+		{"append", `{"events":[{"type":"A"}]}`},
+		{"append", `{"events":[{"type":"A"}],"condition":{"failIfEventsMatch":{"items":[{"tags":["seat:1"]}]}}}`},
+		{"read", `{}`},
+		{"count", `{"items":[{"tags":["seat:1"]}]}`},
+		{"key", `{"idempotencyKey":"k"}`},
+	} {
+		request, err := http.NewRequestWithContext(n.t.Context(), http.MethodPost, "http://"+n.running.Info().HTTPAddress+"/v1/"+call[0], strings.NewReader(call[1]))
+		require.NoError(n.t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(n.t, err)
+		body, err := io.ReadAll(response.Body)
+		require.NoError(n.t, err)
+		require.NoError(n.t, response.Body.Close())
+		require.Contains(n.t, string(body), "a restore or import has not finished", call)
+		require.Contains(n.t, string(body), dcb.CodeUnavailable, call)
+	}
+}
+
+func TestUnfinishedWriteRefusesClientsAcrossRestarts(t *testing.T) {
+	source, path := startStore(t), t.TempDir()
+	populateStore(t, source.Client, 1, interruptibleCount)
+	writeTestBackup(t, source, path)
+	var exported strings.Builder
+	_, err := source.ExportLines(t.Context(), &exported, 0)
+	require.NoError(t, err)
+	for name, write := range map[string]func(context.Context, *Store) (Summary, error){
+		"restore": func(ctx context.Context, s *Store) (Summary, error) {
+			return s.RestoreBackup(ctx, path, RestoreOptions{})
+		},
+		"import": func(ctx context.Context, s *Store) (Summary, error) {
+			return s.ImportLines(ctx, strings.NewReader(exported.String()), ImportOptions{KeepsPositions: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			target := startRestartableNode(t)
+			_, err := write(cancelAtProgress(t, target.Store, 1), target.Store)
+			require.ErrorIs(t, err, context.Canceled)
+			target.requireClientsRefused()
+			require.NoError(t, target.running.Stop())
+			target.startNode()
+			target.requireClientsRefused()
+			_, err = target.ImportLines(t.Context(), strings.NewReader(keyedLines), ImportOptions{})
+			require.ErrorContains(t, err, "unfinished restore or import of other data")
+			_, err = target.ImportLines(t.Context(), strings.NewReader(keyedLines), ImportOptions{IsOnline: true})
+			require.Equal(t, dcb.CodeFenced, dcb.GetCode(err))
+
+			_, err = write(t.Context(), target.Store)
+			require.NoError(t, err)
+			requireSameEvents(t, source.Client, target.Client)
+			require.Eventually(t, target.running.IsReady, retryTimeout, retryDelay)
+		})
+	}
+}
+
+func TestStagedRestoreStaysOfflineUntilItsLastRun(t *testing.T) {
+	source, target, path := startStore(t), startRestartableNode(t), t.TempDir()
+	populateStore(t, source.Client, 1, 100)
+	writeTestBackup(t, source, path)
+	_, err := target.RestoreBackup(t.Context(), path, RestoreOptions{StaysOffline: true})
+	require.NoError(t, err)
+	target.requireClientsRefused()
+
+	populateStore(t, source.Client, 2, 100)
+	writeTestBackup(t, source, path)
+	_, err = target.RestoreBackup(t.Context(), path, RestoreOptions{})
+	require.NoError(t, err)
+	requireSameEvents(t, source.Client, target.Client)
+}
+
+func TestCancellationFencesARunningImport(t *testing.T) {
+	store := startStore(t)
+	_, err := store.CancelRestore(t.Context())
+	require.ErrorContains(t, err, "no unfinished restore")
+	var head uint64
+	var cancelError error
+	runAtProgress(store, 1, func() { head, cancelError = (&Store{Client: store.Client}).CancelRestore(t.Context()) })
+	_, err = store.ImportLines(t.Context(), strings.NewReader(strings.Repeat(`{"type":"A"}`+"\n", interruptibleCount)), ImportOptions{})
+	require.NoError(t, cancelError)
+	require.Equal(t, dcb.CodeFenced, dcb.GetCode(err))
+	require.Len(t, readEvents(t, store.Client), int(head))
+}
+
+func TestOnlineImportKeepsServingClients(t *testing.T) {
+	store := startStore(t)
+	var appendError error
+	runAtProgress(store, 1, func() {
+		_, appendError = store.Client.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "A"}}})
+	})
+	summary, err := store.ImportLines(t.Context(), strings.NewReader(keyedLines), ImportOptions{IsOnline: true})
+	require.NoError(t, err)
+	require.NoError(t, appendError)
+	require.Equal(t, Summary{EventCount: 6, Position: 7}, summary)
+}
+
+func TestEveryIncompleteExportIsRefused(t *testing.T) {
+	lines, store := slices.Collect(strings.Lines(exportKeyedLines(t))), startStore(t)
+	for mask := range 1<<len(lines) - 1 {
+		var subset strings.Builder
+		for index, line := range lines {
+			if mask>>index&1 == 1 {
+				subset.WriteString(line)
+			}
+		}
+		_, err := store.ImportLines(t.Context(), strings.NewReader(subset.String()), ImportOptions{})
+		require.ErrorContains(t, err, "nothing was imported", subset.String())
+	}
+	summary, err := store.ImportLines(t.Context(), strings.NewReader(lines[3]), ImportOptions{AllowsPartial: true})
+	require.NoError(t, err)
+	require.Equal(t, Summary{EventCount: 1, Position: 1}, summary)
+
+	var empty strings.Builder
+	_, err = store.ExportLines(t.Context(), &empty, 1)
+	require.NoError(t, err)
+	summary, err = store.ImportLines(t.Context(), strings.NewReader(empty.String()), ImportOptions{})
+	require.NoError(t, err)
+	require.Equal(t, Summary{Position: 1}, summary)
+}

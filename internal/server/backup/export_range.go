@@ -1,0 +1,42 @@
+package backup
+
+import "fmt"
+
+const partialExportAdvice = "repeat the export, or pass --allow-partial to import a part of it on purpose"
+
+// exportRange states that an export has the events in (After, Through]. Every line
+// repeats it, so any part of an export shows what is missing, and each line is still an event.
+type exportRange struct {
+	After   uint64 `json:"after"`
+	Through uint64 `json:"through"`
+}
+
+// exportChecker verifies that a file has all lines of each export in it, in order.
+type exportChecker struct {
+	// current is the range of the latest exported line, and position is that line's.
+	// Through grows within an export that was resumed at a later head.
+	current  exportRange
+	position uint64
+}
+
+// addLine ignores a line that states no range.
+func (c *exportChecker) addLine(line *eventLine) error {
+	if line.Export == (exportRange{}) {
+		return nil
+	}
+	if isResumed := line.Export.After == c.current.After && line.Position == c.position+1; !isResumed && c.checkEnd() == nil {
+		c.position = line.Export.After
+	}
+	if line.Position != c.position+1 {
+		return fmt.Errorf("the export is incomplete: position is %d; expected %d; %s", line.Position, c.position+1, partialExportAdvice)
+	}
+	c.current, c.position = line.Export, line.Position
+	return nil
+}
+
+func (c *exportChecker) checkEnd() error {
+	if c.position < c.current.Through {
+		return fmt.Errorf("the export is truncated: it ends at position %d; expected %d; %s", c.position, c.current.Through, partialExportAdvice)
+	}
+	return nil
+}
