@@ -50,7 +50,8 @@ It is only a fence instead, and new members read the final checkpoints before it
 A restarted voter waits for 3 of 3, so with one voter lost, each recovery would make the other survivor wait, and need another recovery. The process
 knows that its directory is no old copy, and skips that wait.
 
-Not covered: disk snapshots of a majority, where no operator command tells the cluster of the loss.
+Not covered: disk snapshots of a majority, where no operator command tells the cluster of the loss. Also, lease IDs are log indexes, which a
+new history reuses. From the code, a replica could mistake a record in doubt from a lost lease for a new attempt with the same ID; no test has produced that.
 
 ## EventSource
 

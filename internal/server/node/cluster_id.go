@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -23,10 +24,11 @@ func (n *Node) getSharedPosition() (uint64, error) {
 	if view == nil {
 		return 0, dcb.Errorf(dcb.CodeUnavailable, "the node has not joined a cluster yet")
 	}
+	shared := cmp.Or(view.Map.Restore.InheritedPosition, math.MaxUint64)
 	if history := view.Map.History; history.Version != 0 {
-		return history.SharedPosition, nil
+		shared = min(shared, history.SharedPosition)
 	}
-	return math.MaxUint64, nil
+	return shared, nil
 }
 
 // HistoryChanges delivers a value when the cluster has started a new history. The receiver must call Restart.

@@ -87,3 +87,25 @@ func TestRunningNodeEntersANewHistoryWithoutTheLostVoter(t *testing.T) {
 	requireSingleCommit(t, store, newAppend("after", "seat"))
 	requireCopyCount(t, store, newAppend("before", "seat"), 1)
 }
+
+func TestBarePositionsBeyondARestoreAreRefused(t *testing.T) {
+	t.Parallel()
+	startStore := func() *client.Client {
+		return connectClient(t, client.Config{Endpoints: []string{startStandalone(t, newStandaloneConfig(t)).Info().GRPCAddress}})
+	}
+	old, restored, directory, ctx := startStore(), startStore(), t.TempDir(), t.Context()
+	requireSingleCommit(t, old, newAppend("kept", "seat"))
+	_, err := (&backup.Store{Client: old}).WriteBackup(ctx, directory)
+	require.NoError(t, err)
+	_, err = (&backup.Store{Client: restored}).RestoreBackup(ctx, directory, backup.RestoreOptions{})
+	require.NoError(t, err)
+	requireSingleCommit(t, restored, newAppend("new", "seat"))
+
+	_, err = getFirstUpdate(t, restored, client.SubscribeRequest{After: 2})
+	require.ErrorContains(t, err, "positions beyond 1 again")
+	update, err := getFirstUpdate(t, restored, client.SubscribeRequest{After: 1})
+	require.NoError(t, err)
+	require.Equal(t, restored.NewCursor(2), update.Cursor)
+	_, err = getFirstUpdate(t, restored, client.SubscribeRequest{Cursor: update.Cursor})
+	require.NoError(t, err)
+}
