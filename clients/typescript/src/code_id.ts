@@ -7,6 +7,20 @@ export async function computeCodeId(programId: string | undefined, parts: unknow
   return programId && hashValue([programId, parts]);
 }
 
+const variantsByClient = new WeakMap<object, Map<string, Function[][]>>();
+
+/**
+ * Numbers the different `functions` that one client has registered under `name`. Closures with the same source
+ * may capture different values, so only registrations with equal numbers run each other's commands.
+ */
+export function findVariantIndex(client: object, name: string, functions: Function[]): number {
+  const variantsByName = variantsByClient.get(client) ?? new Map<string, Function[][]>();
+  const variants = variantsByName.get(name) ?? [];
+  variantsByClient.set(client, variantsByName.set(name, variants));
+  const index = variants.findIndex((variant) => variant.every((element, index) => element === functions[index]));
+  return index >= 0 ? index : variants.push(functions) - 1;
+}
+
 /** The variable hides the import from bundlers for other runtimes. */
 function importBuiltin(name: string): Promise<any> {
   const specifier = `node:${name}`;

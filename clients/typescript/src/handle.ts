@@ -1,5 +1,5 @@
 import { waitForRetry } from "./backoff.js";
-import { computeCodeId } from "./code_id.js";
+import { computeCodeId, findVariantIndex } from "./code_id.js";
 import { encodeJSON } from "./codec.js";
 import type { Outcome } from "./decide.js";
 import { hasCode, TagstoreError } from "./error.js";
@@ -48,7 +48,8 @@ export class DeciderHandle<Command, Result> {
   /** Implements Client.register. */
   static async register<Command, Result>(transport: Transport, rules: Rules, options: RegisterOptions) {
     const { name, version, folds, query, decide } = rules.decider;
-    const sources = [query, decide, ...Object.values(folds).map((fold) => fold.evolve)].map(String);
+    const functions = [query, decide, ...Object.values(folds).map((fold) => fold.evolve)];
+    const sources = [functions.map(String), findVariantIndex(transport, JSON.stringify([name, version]), functions)];
     const initialStates = Object.values(folds).map((fold) => encodeState(fold.initialState));
     const codeId = await computeCodeId(options.codeId, [sources, initialStates]);
     if (!codeId)

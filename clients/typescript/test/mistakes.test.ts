@@ -174,7 +174,10 @@ test("registrations that capture different tenants write only their own tags", a
   const handles = await Promise.all(tenants.map(registerTenant));
   const sendCommands = async (index: number) => {
     for (let count = 0; count < 10; count++)
-      assert.equal((await handles[index]!.decide(tenants[index]!)).result, tenants[index]);
+      assert.equal(
+        (await handles[index]!.decide(tenants[index]!, { idempotencyKey: crypto.randomUUID() })).result,
+        tenants[index],
+      );
   };
   await waitUntil("a command reaches the other tenant's worker", async () => {
     await Promise.all(Array.from({ length: 64 }, (_, index) => sendCommands(index % 2)));
@@ -189,4 +192,22 @@ test("an integer that a number would round is read as a bigint", async () => {
   const { events } = await client.read({ query: { items: [{ types: ["Identified"] }] } });
   const ids = [9007199254740993n, -9007199254740993n, 2 ** 53, 1e30];
   assert.deepEqual(events[0]!.data, { ids, note: '" 9007199254740993' });
+});
+
+test("one client's registrations with different closures have different code IDs", async (context) => {
+  const codeIds: string[] = [];
+  const recordCodeId: typeof fetch = (url, init) => {
+    if (String(url).endsWith("/v1/workers")) codeIds.push(JSON.parse(String(init!.body)).codeId);
+    return fetch(url, init);
+  };
+  const client = createClient<Event>(0, { fetch: recordCodeId });
+  const folds = { counter: client.defineFold({ initialState: 0, evolve: (count) => count + 1 }) };
+  const deciders = [10, 20].map((price) => ({
+    name: "priced",
+    folds,
+    query: () => [],
+    decide: () => ({ result: price }),
+  }));
+  for (const decider of [...deciders, ...deciders]) await closeAfter(context, client.register(decider));
+  assert.equal(new Set(codeIds).size, 2);
 });
