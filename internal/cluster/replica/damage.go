@@ -30,9 +30,19 @@ func (r *Replica) recordDamage(p *partition, err error) {
 		if p.damage == nil {
 			r.env.Probe("replica.index_damaged")
 			r.env.Logger().Error("partition is damaged and will be rebuilt from a peer", "partition", p.id, "error", err)
+			if !slices.ContainsFunc(r.hosted, func(other *partition) bool { return other.damage != nil }) {
+				r.scrub.startInspection(r.hosted, p.getFirstRepairPosition(), r.now)
+			}
 			p.damage = err
 		}
 	})
+}
+
+func (p *partition) getFirstRepairPosition() uint64 {
+	if len(p.repairs) == 0 {
+		return 0
+	}
+	return p.repairs[0].Position
 }
 
 func (p *partition) searchRepairs(position uint64) (slot int, found bool) {

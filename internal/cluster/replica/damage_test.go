@@ -124,3 +124,15 @@ func TestDamagedIndexIsKeptUntilPeerHoldsItsRecords(t *testing.T) {
 	c.requireCaughtUp(c.a)
 	require.Equal(t, 1, c.a.env.Probes["replica.partition_rebuilt"])
 }
+
+func TestPartitionsOfALostSegmentAreRebuiltWithOneCopy(t *testing.T) {
+	c := startCluster(t, Config{ScrubInterval: time.Hour})
+	c.commitRecords(60, c.a, c.b, c.c)
+	c.trimFeed(c.head)
+	require.NoError(t, c.a.disk.Remove(slices.Min(slices.Collect(maps.Keys(c.readFiles(c.a, "log"))))))
+	c.readPartition(c.a, 0)
+	c.requireCaughtUp(c.a)
+	require.Equal(t, testPartitionCount, c.a.env.Probes["replica.partition_rebuilt"])
+	// The records of the segment were also fetched for a repair.
+	require.Less(t, c.transferredRecordCount, len(c.commits)*3/2)
+}

@@ -132,7 +132,7 @@ func (r *Replica) retirePartition(p *partition) {
 // partition, once no job uses their files.
 func (r *Replica) replacePartitions() error {
 	for _, p := range r.hosted {
-		if p.canRebuild && p.index.GetJobCount() == 0 {
+		if p.canRebuild && p.index.GetJobCount() == 0 && r.scrub.canStartRebuilds(r.hosted, r.now) {
 			if err := r.rebuildPartition(p); err != nil {
 				return err
 			}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
@@ -13,6 +14,8 @@ const (
 	scrubRecordCount = 512
 	scrubRecordBytes = 2 << 20
 	scrubIndexBytes  = 1 << 20
+	// maxRebuildDelay bounds the wait of a damaged partition for the inspection of the others.
+	maxRebuildDelay = 2 * time.Second
 )
 
 // scrubState cycles through the partitions, verifying their records and indexes
@@ -21,13 +24,34 @@ type scrubState struct {
 	dueAt     time.Duration
 	isRunning bool
 	cursor    int
+	// urgentStepCount steps follow each other without a pause. Rebuilds wait for them, but not beyond rebuildDueAt.
+	urgentStepCount int
+	rebuildDueAt    time.Duration
+}
+
+// startInspection scrubs every partition at once, from position unless that is 0. One fault, such as
+// a lost segment, usually damages many partitions, and only those that are rebuilt together share their copies.
+func (s *scrubState) startInspection(partitions []*partition, position uint64, now time.Duration) {
+	s.urgentStepCount, s.rebuildDueAt = len(partitions), now+maxRebuildDelay
+	for _, p := range partitions {
+		if position != 0 {
+			p.scrubbed = position - 1
+		}
+	}
+}
+
+// canStartRebuilds is false while further partitions may turn out to need a rebuild.
+func (s *scrubState) canStartRebuilds(partitions []*partition, now time.Duration) bool {
+	isUndecided := func(p *partition) bool { return p.hasDamage() && !p.canRebuild }
+	return now >= s.rebuildDueAt || s.urgentStepCount == 0 && !s.isRunning && !slices.ContainsFunc(partitions, isUndecided)
 }
 
 func (r *Replica) startScrubStep() {
 	scrub := &r.scrub
-	if scrub.isRunning || len(r.hosted) == 0 || !r.isDue(&scrub.dueAt, r.config.ScrubInterval) {
+	if scrub.isRunning || len(r.hosted) == 0 || scrub.urgentStepCount == 0 && !r.isDue(&scrub.dueAt, r.config.ScrubInterval) {
 		return
 	}
+	scrub.urgentStepCount = max(scrub.urgentStepCount-1, 0)
 	scrub.cursor = (scrub.cursor + 1) % len(r.hosted)
 	p := r.hosted[scrub.cursor]
 	scrub.isRunning = true

@@ -69,12 +69,13 @@ type Statistics struct {
 type Transport struct {
 	Statistics Statistics
 
-	config     Config
-	clusterID  atomic.Uint64
-	warnings   rate.Sometimes
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	config      Config
+	clusterID   atomic.Uint64
+	foreignPeer atomic.Pointer[handshake.Hello]
+	warnings    rate.Sometimes
+	ctx         context.Context
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
 
 	// accepted maps a protocol.NodeID to the latest control *connection that it dialed.
 	accepted sync.Map
@@ -169,10 +170,14 @@ func (t *Transport) exchangeHello(connection net.Conn, isShared bool) (hello han
 		return hello, err
 	}
 	if err := t.checkClusterID(hello.ClusterID); err != nil {
+		t.foreignPeer.Store(new(hello))
 		return hello, err
 	}
 	return hello, connection.SetDeadline(time.Time{})
 }
+
+// GetForeignPeer returns the latest peer that was refused because it belongs to another cluster, or nil.
+func (t *Transport) GetForeignPeer() *handshake.Hello { return t.foreignPeer.Load() }
 
 func (t *Transport) checkClusterID(remote uint64) error {
 	if local := t.clusterID.Load(); local != 0 && remote != 0 && local != remote {

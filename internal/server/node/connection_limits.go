@@ -1,7 +1,10 @@
 package node
 
 import (
+	"time"
+
 	"github.com/wildgate/tagstore/internal/runtime/connlimit"
+	"github.com/wildgate/tagstore/internal/runtime/tcp"
 )
 
 const (
@@ -13,6 +16,8 @@ const (
 	peerHandshakeDivisor = 4
 	// anonymousMemoryDivisor gives the share of Config.MemoryBytes for connections without a token.
 	anonymousMemoryDivisor = 4
+	// grpcUserTimeout is the TCP_USER_TIMEOUT that gRPC would set if the limiter did not hide the *net.TCPConn.
+	grpcUserTimeout = 20 * time.Second
 )
 
 // limitConnections gives peers a limiter of their own, so that no number of clients delays them.
@@ -25,6 +30,7 @@ func (n *Node) limitConnections() {
 	peerLimiter := connlimit.New(connlimit.Config{
 		MaxCount: reservedCount / peerHandshakeDivisor, AnonymousBytes: anonymousBytes / peerHandshakeDivisor, UsesTLS: n.usesTLS(),
 	})
+	l.grpc = tcp.WithUserTimeout(l.grpc, grpcUserTimeout)
 	l.http, l.grpc, l.peer = l.clientLimiter.WrapListener(l.http), l.clientLimiter.WrapListener(l.grpc), peerLimiter.WrapListener(l.peer)
 }
 

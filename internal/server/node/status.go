@@ -39,6 +39,13 @@ func (n *Node) takeSnapshot() *health.Snapshot {
 	s.Membership = queryActor(s, n.membership, (*membership.Agent).Status)
 	s.Sequencer = queryActor(s, n.sequencer, (*sequencer.Sequencer).Status)
 	s.Replica = queryActor(s, n.replica, (*replica.Replica).GetHealth)
+	if foreign := n.transport.GetForeignPeer(); foreign != nil && !s.Membership.Registered && !s.Membership.Connected {
+		// The machines see only silence, and would advise to reconnect the voters.
+		s.Sequencer.Problems, s.Membership.Problems = nil, []dcb.Problem{{
+			Description: fmt.Sprintf("its data belongs to cluster %016x, but node %s belongs to cluster %016x", s.Membership.ClusterID, foreign.Node, foreign.ClusterID),
+			Action:      "correct data-dir or join on whichever of the two nodes is wrong",
+		}}
+	}
 	for _, lane := range n.lanes {
 		if !queryActor(s, lane, (*gateway.Gateway).Status).Ready && s.Membership.Registered && len(s.Faults) == 0 {
 			s.Faults = append(s.Faults, dcb.Problem{Description: "its gateway does not have the cluster map yet", Action: "wait"})

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -58,8 +59,10 @@ func CreateRootDirectory(fs vfs.FS, path string) error {
 		return err
 	}
 	for ; fs.PathDir(path) != path; path = fs.PathDir(path) {
-		// An ancestor that this process cannot read was not created by it.
-		if err := SyncParentDirectory(fs, path); err != nil && !errors.Is(err, os.ErrPermission) {
+		// This process has created nothing in a directory that it cannot read, or on a
+		// read-only file system such as squashfs, for which fsync(2) returns EINVAL or EROFS.
+		err := SyncParentDirectory(fs, path)
+		if err != nil && !errors.Is(err, os.ErrPermission) && !errors.Is(err, syscall.EINVAL) && !errors.Is(err, syscall.EROFS) {
 			return err
 		}
 	}
