@@ -40,23 +40,28 @@ func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *F
 	if isMutable(reflect.TypeFor[S]()) {
 		isStateMutable = func(any) bool { return true }
 	}
+	functions := &foldFunctions{
+		name: describeFunction(apply),
+		applyEvent: func(state any, event *dcb.Event) (next any, err error) {
+			defer recoverPanic(&err)
+			if isStateMutable != nil {
+				// The state may keep the event's memory, and modify it later.
+				event = &cloneEvents([]dcb.Event{*event})[0]
+			}
+			return apply(castValue[S](state), event), nil
+		},
+		copyState:  func(state any) (any, bool) { return copyState(castValue[S](state)) },
+		stateCodec: eraseCodec(Codec[S]{}, newBinaryCodec[S]()),
+	}
+	isComparable := hasExactEquality(reflect.TypeFor[S]())
+	if isPortable {
+		sampler := &foldSampler{initial: initial, hasExactEquality: isComparable, apply: functions.applyEvent, codec: functions.stateCodec}
+		functions.applyEvent, functions.stateCodec = sampler.applyEvent, Codec[any]{sampler.encodeState, sampler.decodeState}
+	}
 	return &Fold[S]{core.Fold{
 		Types: slices.Clone(types), Initial: initial, IsMutable: isStateMutable,
 		CodeHash:   xxhash.Sum64String(fmt.Sprintf("%s %d %q", describeFunction(apply), offset, types)),
-		IsPortable: isPortable, HasExactEquality: hasExactEquality(reflect.TypeFor[S]()),
-		Function: &foldFunctions{
-			name: describeFunction(apply),
-			applyEvent: func(state any, event *dcb.Event) (next any, err error) {
-				defer recoverPanic(&err)
-				if isStateMutable != nil {
-					// The state may keep the event's memory, and modify it later.
-					event = &cloneEvents([]dcb.Event{*event})[0]
-				}
-				return apply(castValue[S](state), event), nil
-			},
-			copyState:  func(state any) (any, bool) { return copyState(castValue[S](state)) },
-			stateCodec: eraseCodec(Codec[S]{}, newBinaryCodec[S]()),
-		},
+		IsPortable: isPortable, HasExactEquality: isComparable, Function: functions,
 	}}
 }
 

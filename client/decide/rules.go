@@ -146,7 +146,11 @@ func (r *rules) EncodeState(fold *core.Fold, state any) ([]byte, error) {
 
 // DecodeState implements core.StateCodec.
 func (r *rules) DecodeState(fold *core.Fold, data []byte) (any, error) {
-	return fold.Function.(*foldFunctions).stateCodec.Decode(data)
+	state, err := fold.Function.(*foldFunctions).stateCodec.Decode(data)
+	if err != nil {
+		r.counters.states.recordUse(err)
+	}
+	return state, err
 }
 
 func (r *rules) decodeCommand(data []byte) (value any, items []core.Item, err error) {

@@ -1,0 +1,57 @@
+package decide
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// skipsEvent stands for a setting that a fold reads without capturing it.
+var skipsEvent func(*dcb.Event) bool
+
+// startFoldProcess returns the fold of a new process that has the setting.
+func startFoldProcess(setting func(*dcb.Event) bool) *foldFunctions {
+	skipsEvent = setting
+	return getFunctions(&NewFold(func(sum int64, event *dcb.Event) int64 {
+		if skipsEvent(event) {
+			return sum
+		}
+		return sum + event.GetQuantity()
+	}).untyped)
+}
+
+func TestStatesPassOnlyBetweenFoldsWithEqualResults(t *testing.T) {
+	sold := dcb.Event{Type: "Sold", Tags: []string{"show"}, Data: []byte("paid")}
+	for name, test := range map[string]struct {
+		event   dcb.Event
+		setting func(*dcb.Event) bool
+	}{
+		"Type": {dcb.Event{Type: "Invited", Tags: sold.Tags}, func(event *dcb.Event) bool { return event.Type == "Invited" }},
+		"Data": {dcb.Event{Type: "Sold", Tags: sold.Tags, Data: []byte("free")}, func(event *dcb.Event) bool { return string(event.Data) == "free" }},
+		"Tag":  {dcb.Event{Type: "Sold", Tags: []string{"press", "show"}}, func(event *dcb.Event) bool { return len(event.Tags) == 2 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			first := startFoldProcess(test.setting)
+			var state any = int64(0)
+			for _, event := range []dcb.Event{sold, test.event, sold} {
+				state, _ = first.applyEvent(state, &event)
+			}
+			data, err := first.stateCodec.Encode(state)
+			require.NoError(t, err)
+
+			// The second process never reads the skipped event.
+			second := startFoldProcess(test.setting)
+			state, err = second.stateCodec.Decode(data)
+			require.NoError(t, err)
+			state, _ = second.applyEvent(state, &sold)
+			require.Equal(t, int64(3), state)
+			data, err = second.stateCodec.Encode(state)
+			require.NoError(t, err)
+
+			_, err = startFoldProcess(func(*dcb.Event) bool { return false }).stateCodec.Decode(data)
+			require.ErrorIs(t, err, errDifferentFold)
+		})
+	}
+}
