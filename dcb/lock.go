@@ -16,7 +16,7 @@ const (
 // without tags, that of an event type. Exactly one field is set.
 type LockName struct{ Tag, Type string }
 
-// Compare defines the order in which a writer acquires locks that it needs together.
+// Compare orders names by Tag, and then by Type.
 func (n LockName) Compare(other LockName) int {
 	return cmp.Or(cmp.Compare(n.Tag, other.Tag), cmp.Compare(n.Type, other.Type))
 }
@@ -41,6 +41,9 @@ type LockRequest struct {
 	AcceptsHandoff bool
 	// ReturnMissedEvents asks for LockGrant.Missed.
 	ReturnMissedEvents bool
+	// ContinuesSet puts the chain's next request into one set with this one. A set enters all its queues
+	// at once, so chains that keep its locks only while they wait for the rest of it cannot deadlock.
+	ContinuesSet bool
 }
 
 // GetItem returns the query item of the events that match the lock.

@@ -12,16 +12,16 @@ func (e *Executor) startCatchUp(l *lock) bool {
 	for _, item := range l.entries {
 		eventCount, item.readEventCount = eventCount+item.readEventCount, 0
 	}
-	if eventCount >= minCatchUpEventCount && !slices.Contains(e.locker.catchingUp, l) {
-		e.locker.catchingUp = append(e.locker.catchingUp, l)
+	if eventCount >= minCatchUpEventCount && !slices.Contains(e.catchingUp, l) {
+		e.catchingUp = append(e.catchingUp, l)
 	}
 	return eventCount >= minCatchUpEventCount
 }
 
 // continueCatchUps keeps one read in flight for each such entry, so that other writers do not wait for that work.
 func (e *Executor) continueCatchUps() {
-	e.locker.catchingUp = slices.DeleteFunc(e.locker.catchingUp, func(l *lock) bool { return l.state != lockRequested })
-	for _, l := range e.locker.catchingUp {
+	e.catchingUp = slices.DeleteFunc(e.catchingUp, func(l *lock) bool { return l.state != lockRequested })
+	for _, l := range e.catchingUp {
 		for _, item := range l.entries {
 			e.requestRead(item, true)
 		}

@@ -21,7 +21,7 @@ func TestEntryIsReadWhileItsLockIsRequestedOnlyAfterManyForeignEvents(t *testing
 		item := e.cache.pinEntry(Item{Fold: &Fold{}, Tags: []string{"show"}})
 		item.readEventCount = eventCount
 		l := &lock{chain: &e.chains[0], entries: []*entry{item}, interestCount: 1}
-		e.requestLock(l)
+		l.chain.locker.requestLock(l, false)
 		reads := takeReads()
 		require.Len(t, reads, expectedReadCount)
 		require.Equal(t, expectedReadCount == 0, l.acquisition.Request.ReturnMissedEvents)

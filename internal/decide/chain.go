@@ -10,7 +10,7 @@ import (
 // chain is a pipeline of appends, and the holder of locks.
 type chain struct {
 	id, lastIndex uint64
-	locks         map[dcb.LockName]*lock
+	locker        *locker
 }
 
 // Append is a member of a chain or, for a replay, a resend with a used key.
@@ -220,7 +220,7 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 	d := m.decision
 	switch code := dcb.GetCode(m.Err); code {
 	case dcb.CodeDependencyFailed:
-		e.locker.declinesHandoffsUntil = e.now + dcb.LockYieldTimeout
+		e.declinesHandoffsUntil = e.now + dcb.LockYieldTimeout
 		e.restartDecision(d)
 	case dcb.CodeConflict:
 		e.recordProbe(ProbeConflict)

@@ -118,7 +118,11 @@ type Executor struct {
 	filter    tagFilter
 	reader    reader
 	runner    runner
-	locker    locker
+	// catchingUp has the requested locks whose entries are read meanwhile.
+	catchingUp []*lock
+	// After a cut, other chains may be passing on states that depend on it. Taking
+	// those would cut this chain again, and its own notes would continue the cascade.
+	declinesHandoffsUntil time.Duration
 	// A decision moves to the second chain after two conflicts. Its locks then also stop the appends of the first.
 	chains [2]chain
 
@@ -135,7 +139,7 @@ func NewExecutor(config Config) *Executor {
 	e.scheduler.maxRunCount = cmp.Or(config.MaxRunCount, defaultMaxRunCount)
 	e.filter.secret = [2]uint64{config.Random.Uint64(), config.Random.Uint64()}
 	for i := range e.chains {
-		e.chains[i] = chain{id: config.Random.Uint64() | 1, locks: map[dcb.LockName]*lock{}}
+		e.chains[i] = chain{id: config.Random.Uint64() | 1, locker: newLocker(e, &e.chains[i])}
 	}
 	return e
 }
@@ -164,11 +168,13 @@ func (e *Executor) Flush(now time.Duration) *Output {
 	if now >= e.maintenanceAt {
 		e.maintenanceAt = now + maintenanceInterval
 		e.failAbandonedDecisions()
-		e.expireKeptLocks()
+		e.chains[0].locker.expireKeptLocks()
 	}
 	e.startFolds()
 	e.advanceDecisions()
-	e.updateLocks()
+	for i := range e.chains {
+		e.chains[i].locker.updateLocks()
+	}
 	e.continueCatchUps()
 	e.sendReads()
 	e.runner.addCopySlots()
@@ -184,7 +190,7 @@ func (e *Executor) getFlushTime() time.Duration {
 	switch s := &e.scheduler; {
 	case e.runner.getBatch() != nil || len(e.reader.folds) > 0 || s.chooseQueue(0) != nil:
 		return e.now
-	case len(s.decisions) > 0 || len(e.locker.kept) > 0:
+	case len(s.decisions) > 0 || len(e.chains[0].locker.kept) > 0:
 		return min(e.maintenanceAt, s.retryAt)
 	}
 	return Never

@@ -1,7 +1,6 @@
 package decide
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
@@ -149,17 +148,6 @@ func TestLockIsReleasedWhileADecisionWaitsForAReply(t *testing.T) {
 	h.grantLock(dcb.LockGrant{MustYield: true})
 	takeRequest[*Release](h)
 	require.Empty(t, h.requests)
-}
-
-func TestWideDecisionQueuesBeforeItRequestsAllLocksAtOnce(t *testing.T) {
-	h := newHarness(t)
-	items := []string{"route"}
-	for i := range minWideLockCount {
-		items = append(items, fmt.Sprint(i))
-	}
-	h.submitSale(unlimited, items...)
-	require.Equal(t, wideLockName, h.grantLock(dcb.LockGrant{}).Request.Name)
-	require.Len(t, takeRequests[*Acquisition](h), len(items))
 }
 
 func TestSnapshotSavesTheHistoryAndTheFilterIsRebuilt(t *testing.T) {

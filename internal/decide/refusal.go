@@ -40,7 +40,7 @@ func (e *Executor) startRefusal(d *decision, run *Run) {
 			// No reply tells the position of another writer's append.
 			e.recordProbe("decide.refusal_on_handoff")
 			if in.lock != nil {
-				e.yieldLock(in.lock)
+				d.chain.locker.yieldLock(in.lock)
 			}
 			e.leaveLocks(d)
 			d.state, d.declinesHandoffs = stateQueued, true

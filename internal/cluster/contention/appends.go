@@ -86,7 +86,7 @@ func (t *Table) joinGroup(l *lock, chain chainID, sequence uint64) {
 	t.host.Probe("lock_append_waited")
 	c := l.findQueuedClaim(ClaimAppends)
 	if c == nil {
-		c = t.enqueueClaim(l, ClaimAppends, chain)
+		c = t.enqueueClaim(l, ClaimAppends, chain, false)
 	}
 	attempt := protocol.AttemptID{Lease: chain.lease, Sequence: sequence}
 	wait := t.waits[attempt]

@@ -60,7 +60,7 @@ func (t *Table) acquireForChain(lease protocol.LeaseID, operation *protocol.Lock
 	if l.findChainClaim(lease, operation.ID) >= 0 {
 		return
 	}
-	c := t.enqueueClaim(l, ClaimChain, chainID{lease, operation.Writer})
+	c := t.enqueueClaim(l, ClaimChain, chainID{lease, operation.Writer}, operation.IsInSet)
 	c.chain = chainRequest{after: operation.Position, noteFormat: operation.NoteFormat, acceptsHandoff: operation.AcceptsHandoff}
 	if !slices.Equal(t.recentTypes, operation.Item.Types) {
 		t.recentTypes = slices.Clone(operation.Item.Types)

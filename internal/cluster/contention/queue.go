@@ -105,8 +105,8 @@ func (l *lock) findQueuedClaim(kind ClaimKind) *claim {
 }
 
 // enqueueClaim adds a claim to the first round in which its token has none. The
-// claims of one token are thus served in FIFO order, and tokens in rotation.
-func (t *Table) enqueueClaim(l *lock, kind ClaimKind, owner chainID) *claim {
+// claims of one token are thus served in FIFO order, and tokens in rotation. A claim of a set goes last.
+func (t *Table) enqueueClaim(l *lock, kind ClaimKind, owner chainID, isInSet bool) *claim {
 	var added *claim
 	if last := len(t.spareClaims) - 1; last >= 0 {
 		added, t.spareClaims = t.spareClaims[last], t.spareClaims[:last]
@@ -116,7 +116,7 @@ func (t *Table) enqueueClaim(l *lock, kind ClaimKind, owner chainID) *claim {
 	*added = claim{kind: kind, owner: owner, round: l.round + 1, hasWaited: l.holder != nil || len(l.draining) > 0}
 	added.members = added.inlineMember[:0]
 	for _, c := range slices.Backward(l.queue) {
-		if c.owner.writer.Token == owner.writer.Token {
+		if isInSet || c.owner.writer.Token == owner.writer.Token {
 			added.round = c.round + 1
 			break
 		}

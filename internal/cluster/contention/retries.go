@@ -50,7 +50,7 @@ func (t *Table) acquireForRetry(lease protocol.LeaseID, operation *protocol.Lock
 	}
 	c := l.findQueuedClaim(ClaimRetry)
 	if c == nil {
-		c = t.enqueueClaim(l, ClaimRetry, chainID{lease, operation.Writer})
+		c = t.enqueueClaim(l, ClaimRetry, chainID{lease, operation.Writer}, false)
 		c.types = slices.Clone(operation.Item.Types)
 	} else if !slices.Equal(c.types, operation.Item.Types) {
 		c.types = nil

@@ -96,7 +96,7 @@ func (g *Gateway) acquireLock(step *lockStep) {
 		return
 	}
 	c := &lockClaim{
-		client: step.call.Client, name: request.Name, done: step.call.Done, requestedAt: g.now,
+		client: step.call.Client, name: request.Name, done: step.call.Done, requestedAt: g.now, sentAt: g.now,
 		operation: protocol.LockOperation{
 			Kind: protocol.LockAcquire, ID: l.takeID(), Name: step.name.lock, Item: protocol.Item{Types: step.types}, Writer: step.name.writer,
 			Position: request.After, NoteFormat: request.NoteFormat, AcceptsHandoff: request.AcceptsHandoff,
@@ -104,7 +104,20 @@ func (g *Gateway) acquireLock(step *lockStep) {
 	}
 	l.claims[c.operation.ID], l.claimsByName[step.name], l.ungranted = c, c, append(l.ungranted, c)
 	l.claimCounts[token]++
-	g.sendClaim(c)
+	writer := step.name.writer
+	if c.operation.IsInSet = request.ContinuesSet || l.openSets[writer] != nil; !c.operation.IsInSet {
+		g.sendClaim(c)
+	} else if l.openSets[writer] = append(l.openSets[writer], c); !request.ContinuesSet {
+		g.sendSet(writer)
+	}
+}
+
+// sendSet ends the open set of writer, if there is one. Its requests are adjacent, so the leader applies nothing between them.
+func (g *Gateway) sendSet(writer protocol.Writer) {
+	for _, c := range g.locks.openSets[writer] {
+		g.sendClaim(c)
+	}
+	delete(g.locks.openSets, writer)
 }
 
 func (g *Gateway) sendClaim(c *lockClaim) {
@@ -153,6 +166,9 @@ func (g *Gateway) handleClaimNotice(notice *protocol.LockNotice) {
 func (g *Gateway) releaseLock(c *lockClaim, release *dcb.LockRelease) {
 	if c == nil {
 		return
+	}
+	if c.operation.IsInSet && slices.Contains(g.locks.openSets[c.operation.Writer], c) {
+		g.sendSet(c.operation.Writer)
 	}
 	delete(g.locks.claimsByName, c.getName())
 	if c.isYielding = true; c.done != nil {

@@ -31,6 +31,8 @@ type lockLink struct {
 	claimCounts map[uint64]int
 	// ungranted holds the claims that may be waiting for a grant, oldest first.
 	ungranted []*lockClaim
+	// openSets holds the claims that wait for the last request of their set. None of them has been released.
+	openSets map[protocol.Writer][]*lockClaim
 
 	handoffs map[uint64]*handoff
 	// handoffQueue holds the same handoffs, oldest first.
@@ -44,7 +46,7 @@ type lockLink struct {
 func newLockLink(firstID uint64) lockLink {
 	return lockLink{
 		lastID: firstID, claims: map[uint64]*lockClaim{}, claimsByName: map[claimName]*lockClaim{}, claimCounts: map[uint64]int{},
-		handoffs: map[uint64]*handoff{}, retryClaims: map[uint64]*retryClaim{},
+		openSets: map[protocol.Writer][]*lockClaim{}, handoffs: map[uint64]*handoff{}, retryClaims: map[uint64]*retryClaim{},
 	}
 }
 

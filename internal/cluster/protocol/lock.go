@@ -56,6 +56,8 @@ type LockOperation struct {
 	NoteFormat     uint64
 	Note           []byte
 	AcceptsHandoff bool
+	// IsInSet keeps the claim from overtaking any other, so that sets have the same order in all queues.
+	IsInSet bool
 }
 
 // EstimateBytes returns roughly the size of the encoding.
@@ -146,6 +148,7 @@ func (o *LockOperation) Code(c *Codec) {
 	c.Uvarint(&o.NoteFormat)
 	CodeBytes(c, &o.Note)
 	c.Bool(&o.AcceptsHandoff)
+	c.Bool(&o.IsInSet)
 }
 
 // Code implements Codable.

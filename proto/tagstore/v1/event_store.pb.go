@@ -1842,8 +1842,10 @@ type AcquireLockRequest struct {
 	AcceptsHandoff bool `protobuf:"varint,7,opt,name=accepts_handoff,json=acceptsHandoff,proto3" json:"accepts_handoff,omitempty"`
 	// Asks for the first page of the events that the chain lacks, in PipelineResult.read.
 	ReturnMissedEvents bool `protobuf:"varint,8,opt,name=return_missed_events,json=returnMissedEvents,proto3" json:"return_missed_events,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The chain's next request belongs to the same set. A set enters all its queues at once.
+	ContinuesSet  bool `protobuf:"varint,9,opt,name=continues_set,json=continuesSet,proto3" json:"continues_set,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AcquireLockRequest) Reset() {
@@ -1928,6 +1930,13 @@ func (x *AcquireLockRequest) GetAcceptsHandoff() bool {
 func (x *AcquireLockRequest) GetReturnMissedEvents() bool {
 	if x != nil {
 		return x.ReturnMissedEvents
+	}
+	return false
+}
+
+func (x *AcquireLockRequest) GetContinuesSet() bool {
+	if x != nil {
+		return x.ContinuesSet
 	}
 	return false
 }
@@ -2556,7 +2565,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\n" +
 	"lookup_key\x18\x05 \x01(\v2\x1d.tagstore.v1.LookupKeyRequestR\tlookupKey\x12B\n" +
 	"\facquire_lock\x18\x06 \x01(\v2\x1f.tagstore.v1.AcquireLockRequestR\vacquireLock\x12B\n" +
-	"\frelease_lock\x18\a \x01(\v2\x1f.tagstore.v1.ReleaseLockRequestR\vreleaseLock\"\xfd\x01\n" +
+	"\frelease_lock\x18\a \x01(\v2\x1f.tagstore.v1.ReleaseLockRequestR\vreleaseLock\"\xa2\x02\n" +
 	"\x12AcquireLockRequest\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\x06R\achainId\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
@@ -2566,7 +2575,8 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\vnote_format\x18\x06 \x01(\x06R\n" +
 	"noteFormat\x12'\n" +
 	"\x0faccepts_handoff\x18\a \x01(\bR\x0eacceptsHandoff\x120\n" +
-	"\x14return_missed_events\x18\b \x01(\bR\x12returnMissedEvents\"\xc7\x01\n" +
+	"\x14return_missed_events\x18\b \x01(\bR\x12returnMissedEvents\x12#\n" +
+	"\rcontinues_set\x18\t \x01(\bR\fcontinuesSet\"\xc7\x01\n" +
 	"\x13AcquireLockResponse\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x1a\n" +

@@ -1737,6 +1737,16 @@ func (m *AcquireLockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ContinuesSet {
+		i--
+		if m.ContinuesSet {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.ReturnMissedEvents {
 		i--
 		if m.ReturnMissedEvents {
@@ -2911,6 +2921,9 @@ func (m *AcquireLockRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.ReturnMissedEvents {
+		n += 2
+	}
+	if m.ContinuesSet {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7543,6 +7556,26 @@ func (m *AcquireLockRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReturnMissedEvents = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContinuesSet", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ContinuesSet = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

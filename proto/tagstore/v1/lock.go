@@ -6,7 +6,7 @@ import "github.com/wildgate/tagstore/dcb"
 func FromLockRequest(request *dcb.LockRequest) *AcquireLockRequest {
 	return &AcquireLockRequest{
 		ChainId: request.ChainID, Tag: request.Name.Tag, Type: request.Name.Type, Types: request.Types, After: request.After,
-		NoteFormat: request.NoteFormat, AcceptsHandoff: request.AcceptsHandoff, ReturnMissedEvents: request.ReturnMissedEvents,
+		NoteFormat: request.NoteFormat, AcceptsHandoff: request.AcceptsHandoff, ReturnMissedEvents: request.ReturnMissedEvents, ContinuesSet: request.ContinuesSet,
 	}
 }
 
@@ -14,7 +14,7 @@ func FromLockRequest(request *dcb.LockRequest) *AcquireLockRequest {
 func (m *AcquireLockRequest) ToDCB() *dcb.LockRequest {
 	return &dcb.LockRequest{
 		ChainID: m.ChainId, Name: dcb.LockName{Tag: m.Tag, Type: m.Type}, Types: m.Types, After: m.After,
-		NoteFormat: m.NoteFormat, AcceptsHandoff: m.AcceptsHandoff, ReturnMissedEvents: m.ReturnMissedEvents,
+		NoteFormat: m.NoteFormat, AcceptsHandoff: m.AcceptsHandoff, ReturnMissedEvents: m.ReturnMissedEvents, ContinuesSet: m.ContinuesSet,
 	}
 }
 

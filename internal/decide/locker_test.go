@@ -1,0 +1,73 @@
+package decide
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// takeLockRequests compares the requested tags, of which those that continue a set end with "+".
+func (h *harness) takeLockRequests(expected ...string) []*Acquisition {
+	h.t.Helper()
+	var actual []string
+	taken := takeRequests[*Acquisition](h)
+	for _, a := range taken {
+		actual = append(actual, a.Request.Name.Tag+map[bool]string{true: "+"}[a.Request.ContinuesSet])
+	}
+	require.Equal(h.t, expected, actual)
+	return taken
+}
+
+func (h *harness) grantContended(acquisitions ...*Acquisition) {
+	for _, a := range acquisitions {
+		a.Grant.MustYield = true
+		h.completeRequest(a)
+	}
+}
+
+func TestUncontendedLocksAreRequestedTogether(t *testing.T) {
+	h := newHarness(t)
+	items := []string{"route"}
+	for i := range 100 {
+		items = append(items, fmt.Sprintf("%02d", i))
+	}
+	h.submitSale(unlimited, items...)
+	h.takeLockRequests(items[1:]...)
+}
+
+func TestDecisionsWithSeveralContendedLocksShareOneSet(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show", "a", "b")
+	singles := h.takeLockRequests("a", "b")
+	h.grantContended(singles[0])
+	require.Equal(t, "a", takeRequest[*Release](h).Request.Name.Tag, "outside a set, a waiting decision keeps no contended lock")
+	h.grantContended(singles[1])
+	takeRequest[*Release](h)
+
+	set := h.takeLockRequests("a+", "b")
+	h.grantContended(set[0])
+	h.submitSale(unlimited, "show", "b", "a")
+	h.submitSale(unlimited, "show", "a", "b", "c")
+	h.submitSale(unlimited, "show", "a", "b", "d")
+	require.Empty(t, h.requests, "a set keeps its locks, and only one is in flight")
+
+	h.grantContended(set[1])
+	require.Len(t, takeRequests[*Append](h), 2, "the decisions that the set covers")
+	require.Len(t, takeRequests[*Release](h), 2)
+	h.takeLockRequests("a+", "b+", "c+", "d")
+}
+
+func TestKeptLockIsReleasedWhileItsDecisionWaitsForAnother(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.cache.findEntry(newItem("show")).contendedUntil = contentionDuration
+	h.submitSale(unlimited, "show", "promo")
+	requested := h.takeLockRequests("promo", "show")
+	h.grantContended(requested[1])
+	require.Equal(t, "show", takeRequest[*Release](h).Request.Name.Tag)
+	h.completeRequest(requested[0])
+	h.grantContended(h.takeLockRequests("show")...)
+	takeRequest[*Append](h)
+}
