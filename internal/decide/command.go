@@ -79,6 +79,9 @@ type Command struct {
 	// Items is the command's query, with 1 to dcb.MaxQueryItems elements.
 	Items []Item
 	Call  Call
+	// The call ends at Deadline, unless that is 0. The command reached this process at ArrivedAt, and
+	// its router at RoutedAt. All three are on the clock of Executor.Flush.
+	Deadline, ArrivedAt, RoutedAt time.Duration
 
 	// RouteIndex is the index of the item by which commands are assigned to processes.
 	RouteIndex int

@@ -4,7 +4,6 @@ package driver
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -17,12 +16,6 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/resend"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
-
-// drainTimeout bounds how long Close waits for the unanswered commands.
-const drainTimeout = 2 * time.Second
-
-// ErrClosed fails the commands after Close, and those that it could not answer in time, which may have committed.
-var ErrClosed = errors.New("the decider is closed")
 
 // Config configures a Driver.
 type Config struct {
@@ -43,52 +36,55 @@ type Config struct {
 }
 
 // Driver connects the executor of one decider to the client, the group and the application's code.
-// One goroutine, the loop, owns the executor and the group. Others post their input to it.
+// One goroutine, the loop, owns the machine and the group. Others post their input to it.
 type Driver struct {
-	client   *client.Client
-	config   Config
-	executor *core.Executor
-	group    *group
-	inbox    inbox
-	sender   sender
+	client  *client.Client
+	config  Config
+	machine *Machine
+	group   *group
+	inbox   inbox
+	sender  sender
 
 	// lifetime ends, and stopped is closed, after the loop has answered every command.
 	lifetime  context.Context
 	cancel    context.CancelFunc
 	stopped   chan struct{}
 	startedAt time.Time
-	// drainDeadline is core.Never until Close.
-	drainDeadline time.Duration
-	isClosing     atomic.Bool
+	isClosing atomic.Bool
 
 	// callCount counts the unanswered commands of this process's callers.
 	callCount atomic.Int64
-	backlog   core.Backlog
-	// fenceMutex guards fenceToken, which is the executor's as of the last Flush.
-	fenceMutex sync.Mutex
+	// mutex guards the fields below, which are the machine's as of the last Flush.
+	mutex      sync.Mutex
 	fenceToken dcb.FenceToken
+	timers     router.Timers
 }
 
 // Start returns a running driver. The caller must Close it.
 func Start(config Config) *Driver {
 	d := &Driver{
 		client: config.Client, config: config, inbox: inbox{wake: make(chan struct{}, 1)},
-		stopped: make(chan struct{}), startedAt: time.Now(), drainDeadline: core.Never,
+		stopped: make(chan struct{}), startedAt: time.Now(),
 	}
 	d.lifetime, d.cancel = context.WithCancel(resend.TrustKeyOrigins(context.Background()))
 	d.sender = sender{driver: d, handoffs: make(chan []core.Request, maxHandoffCount)}
 	config.Executor.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	d.executor = core.NewExecutor(config.Executor)
-	d.executor.ObservePosition(config.Position)
-	d.fenceToken = d.executor.GetFenceToken()
-	d.config.Router.Backlog = &d.backlog
 	d.group = newGroup(d)
+	d.machine = NewMachine(Host{SendRequests: d.sendRequests, ApplyRouting: d.group.applyOutput, DeliverAnswer: d.deliverAnswer}, config.Executor, config.Router)
+	d.machine.Executor.ObservePosition(config.Position)
+	d.fenceToken = d.machine.Executor.GetFenceToken()
 	go d.runLoop()
 	return d
 }
 
 // Submit starts command, which then reaches Config.DeliverAnswer exactly once, unless Submit fails.
 func (d *Driver) Submit(command *core.Command) (err error) {
+	command.ArrivedAt = d.getTime()
+	if ctx, isContext := command.Call.(context.Context); isContext {
+		if deadline, exists := ctx.Deadline(); exists {
+			command.Deadline = max(deadline.Sub(d.startedAt), 1)
+		}
+	}
 	if d.callCount.Add(1) > core.MaxCommandCount {
 		err = core.ErrOverloaded
 	} else if d.isClosing.Load() || !d.inbox.addInput(command, false) {
@@ -102,14 +98,21 @@ func (d *Driver) Submit(command *core.Command) (err error) {
 
 // ObservePosition reports a position that has committed.
 func (d *Driver) ObservePosition(position uint64) {
-	d.post(func() { d.executor.ObservePosition(position) })
+	d.post(func() { d.machine.Executor.ObservePosition(position) })
 }
 
 // GetFenceToken returns a recent token for Command.FenceToken. It is current with respect to all delivered answers.
 func (d *Driver) GetFenceToken() dcb.FenceToken {
-	d.fenceMutex.Lock()
-	defer d.fenceMutex.Unlock()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	return d.fenceToken
+}
+
+// GetTimers returns the stage times since Start.
+func (d *Driver) GetTimers() router.Timers {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.timers
 }
 
 // BeginCall marks the start of a call with a caller's key. A refusal of the key from then on ends the call.
@@ -129,8 +132,8 @@ func (d *Driver) runLoop() {
 	defer d.cancel()
 	defer d.group.close()
 	defer d.sender.start()()
-	for _, chainID := range d.executor.GetChainIDs() {
-		defer d.client.WatchLocks(chainID, func(name dcb.LockName) { d.post(func() { d.executor.Yield(chainID, name) }) })()
+	for _, chainID := range d.machine.Executor.GetChainIDs() {
+		defer d.client.WatchLocks(chainID, func(name dcb.LockName) { d.post(func() { d.machine.Executor.Yield(chainID, name) }) })()
 	}
 	timer := time.NewTimer(core.Never)
 	defer timer.Stop()
@@ -138,8 +141,8 @@ func (d *Driver) runLoop() {
 	for timerAt := core.Never; ; {
 		inputs = d.handleInputs(d.inbox.takeInputs(inputs, false))
 		now := d.getTime()
-		flushAt := min(d.flush(now), d.drainDeadline)
-		if now >= d.drainDeadline || d.drainDeadline != core.Never && d.callCount.Load() == 0 && d.group.router.IsDrained() {
+		flushAt := d.flush(now)
+		if d.machine.IsStopped() {
 			break
 		}
 		if flushAt <= now {
@@ -158,68 +161,52 @@ func (d *Driver) runLoop() {
 			timerAt = core.Never
 		}
 	}
-	d.handleInputs(d.inbox.takeInputs(inputs, true))
-	d.group.router.Close(ErrClosed)
-	d.executor.Close(ErrClosed)
-	d.flush(d.getTime())
+	for _, input := range d.inbox.takeInputs(inputs, true) {
+		if command, isCommand := input.(*core.Command); isCommand {
+			command.Answer.Err = ErrClosed
+			d.deliverAnswer(command)
+		}
+	}
 }
 
 // handleInputs returns the memory of inputs.
 func (d *Driver) handleInputs(inputs []any) []any {
+	d.machine.Router.SetTime(d.getTime())
 	for _, input := range inputs {
 		switch input := input.(type) {
 		case *core.Command:
-			if !input.KeyMayBeUsed && input.FenceToken.IsZero() {
-				input.KeyCreatedAfter = d.executor.GetPosition()
-			} else if !input.KeyMayBeUsed {
-				// A remote caller may have committed a resend while this send was delayed.
-				input.KeyCreatedAfter = input.FenceToken.Position
-			}
-			d.group.router.Submit(input)
+			d.machine.Submit(input)
 		case func():
 			input()
 		case core.Request:
-			d.executor.Complete(input)
+			d.machine.Executor.Complete(input)
 		}
 	}
 	clear(inputs)
 	return inputs[:0]
 }
 
-// flush does the work of one Flush of the executor, and returns the time of the next.
+// flush does the work of one Flush of the machine, and returns the time of the next.
 func (d *Driver) flush(now time.Duration) time.Duration {
-	output := d.executor.Flush(now)
-	d.fenceMutex.Lock()
-	d.fenceToken = d.executor.GetFenceToken()
-	d.fenceMutex.Unlock()
-	d.backlog.UpdateLimit(now)
-	d.sender.sendRequests(output.Requests)
-	for _, command := range output.Answered {
-		if command.IsForwarded {
-			d.group.router.HandleAnswer(command)
-		} else {
-			d.group.router.RecordAnswer(command)
-			d.deliverAnswer(command)
-		}
-	}
-	flushAt := min(output.FlushAt, d.group.flush(now))
-	if output.Batch != nil {
-		if err := d.config.Evaluate(output.Batch); err != nil {
-			output.Batch.Fail(err)
-			d.drainDeadline = now
+	batch, flushAt := d.machine.Flush(now)
+	if batch != nil {
+		if err := d.config.Evaluate(batch); err != nil {
+			batch.Fail(err)
+			d.machine.Stop()
 		}
 	}
 	return flushAt
 }
 
-// deliverAnswer ends the call of a command of this process.
+// sendRequests precedes the answers of each Flush.
+func (d *Driver) sendRequests(requests []core.Request) {
+	d.mutex.Lock()
+	d.fenceToken, d.timers = d.machine.Executor.GetFenceToken(), d.machine.Router.GetTimers()
+	d.mutex.Unlock()
+	d.sender.sendRequests(requests)
+}
+
 func (d *Driver) deliverAnswer(command *core.Command) {
-	if command.QueryError == nil {
-		d.backlog.RemoveCommand(command)
-	}
-	if command.Answer.Verdict == core.TokenOutdated && command.RenewFenceToken(d.getTime()) && d.inbox.addInput(command, true) {
-		return
-	}
 	d.callCount.Add(-1)
 	d.config.DeliverAnswer(command)
 }
@@ -227,10 +214,7 @@ func (d *Driver) deliverAnswer(command *core.Command) {
 // Close hands this driver's items to the others, and waits up to drainTimeout for the unanswered commands.
 func (d *Driver) Close() {
 	if !d.isClosing.Swap(true) {
-		d.post(func() {
-			d.drainDeadline = min(d.drainDeadline, d.getTime()+drainTimeout)
-			d.group.router.Leave()
-		})
+		d.post(func() { d.machine.Drain(d.getTime()) })
 	}
 	<-d.stopped
 }

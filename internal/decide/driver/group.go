@@ -1,9 +1,7 @@
 package driver
 
 import (
-	"cmp"
 	"context"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,10 +13,9 @@ import (
 // lingerTimeout bounds how long Close waits for the gateways to take the last replies.
 const lingerTimeout = 200 * time.Millisecond
 
-// group drives the router, which connects this process to the others of the decider. The loop owns it.
+// group has the streams of the router, which connect this process to the others of the decider. The loop owns it.
 type group struct {
 	driver  *Driver
-	router  *router.Router
 	streams map[router.SessionID]*stream
 	// frameAt is the time of the router's next frame.
 	frameAt time.Duration
@@ -33,10 +30,6 @@ type group struct {
 func newGroup(d *Driver) *group {
 	g := &group{driver: d, streams: map[router.SessionID]*stream{}}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
-	config := d.config.Router
-	config.Executor, config.Random = d.executor, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	config.OwnerCount = cmp.Or(config.OwnerCount, router.DefaultOwnerCount)
-	g.router = router.New(config)
 	go g.postTicks()
 	return g
 }
@@ -51,17 +44,15 @@ func (g *group) postTicks() {
 		case <-ticker.C:
 			address := g.driver.client.CurrentGateway()
 			g.driver.post(func() {
-				g.router.SetAppendAddress(address)
-				g.router.Tick()
+				g.driver.machine.Router.SetAppendAddress(address)
+				g.driver.machine.Router.Tick()
 			})
 		}
 	}
 }
 
-// flush does the work of one Flush of the router, and returns the time of the next.
-func (g *group) flush(now time.Duration) time.Duration {
-	g.flushedAt.Store(int64(now))
-	output := g.router.Flush(now)
+func (g *group) applyOutput(output *router.Output) {
+	g.flushedAt.Store(int64(g.driver.getTime()))
 	for _, opening := range output.Opened {
 		g.streams[opening.ID] = g.openStream(opening)
 	}
@@ -72,11 +63,15 @@ func (g *group) flush(now time.Duration) time.Duration {
 		g.streams[id].cancel()
 		delete(g.streams, id)
 	}
-	for _, command := range output.Answered {
-		g.driver.deliverAnswer(command)
+	if output.NeedsProbe {
+		go g.probeStore()
 	}
 	g.frameAt = output.FlushAt
-	return output.FlushAt
+}
+
+func (g *group) probeStore() {
+	_, err := g.driver.client.Head(g.lifetime)
+	g.driver.post(func() { g.driver.machine.Router.CompleteProbe(err) })
 }
 
 // close ends the streams after their queued frames.

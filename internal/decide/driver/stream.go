@@ -38,9 +38,9 @@ func (g *group) openStream(opening router.Opening) *stream {
 	ctx, cancel := context.WithCancel(g.lifetime)
 	s := &stream{cancel: cancel, frames: make(chan *tagstorev1.MemberFrame, maxQueuedFrames)}
 	g.running.Go(func() {
-		// The cause does not matter: commands run without the session, and the router opens another.
+		// The cause does not matter: the router opens another session.
 		_ = g.receiveFrames(ctx, opening, s.frames)
-		g.driver.post(func() { g.router.EndSession(opening.ID) })
+		g.driver.post(func() { g.driver.machine.Router.EndSession(opening.ID) })
 	})
 	return s
 }
@@ -85,7 +85,7 @@ func (g *group) receiveFrames(ctx context.Context, opening router.Opening, outgo
 		if err != nil {
 			return err
 		}
-		g.driver.post(func() { g.router.Receive(opening.ID, frame) })
+		g.driver.post(func() { g.driver.machine.Router.Receive(opening.ID, frame) })
 	}
 }
 

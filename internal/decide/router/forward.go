@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -110,6 +111,9 @@ func (r *Router) sendCommand(command *decide.Command, target *link) {
 		FencePosition: token.Position, FenceLogIndex: token.LogIndex,
 		RouteIndex: uint32(command.RouteIndex), TableVersion: r.table.Version, FoldsHash: hashItems(command.Items),
 	}
+	if command.Deadline != 0 {
+		r.encoder.command.TimeoutMilliseconds = uint32(min(max(command.Deadline-r.now, 0).Milliseconds()+1, math.MaxUint32))
+	}
 	size := r.encoder.enqueueCommand(target)
 	r.forwards.lastSequence++
 	r.forwards.entries[id] = forward{link: target, command: command, size: size, sequence: r.forwards.lastSequence}
@@ -138,6 +142,7 @@ func (r *Router) handleReply(sender *link, reply *receivedReply) {
 	}
 	r.unansweredCount--
 	r.reporter.forwardedBytes += uint64(len(message.Result))
+	r.timers.Transit.recordDuration(r.now - command.RoutedAt - time.Duration(message.OwnerMicroseconds)*time.Microsecond)
 	command.Answer.ExecutionCount += int(message.ExecutionCount)
 	if reply.isAnswer {
 		r.answerCommand(command, reply.answer)
@@ -155,6 +160,8 @@ func (r *Router) handleReply(sender *link, reply *receivedReply) {
 		} else {
 			r.answerCommand(command, decide.Answer{Verdict: decide.TokenOutdated, Err: dcb.NewFencedError(token, time.Duration(message.FenceAgeNanoseconds))})
 		}
+	} else if err := command.Call.Err(); err != nil {
+		r.answerCommand(command, decide.Answer{Err: err})
 	} else {
 		r.executeCommand(command)
 	}

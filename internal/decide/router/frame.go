@@ -55,7 +55,7 @@ func (d Decoder) DecodeFrame(message *tagstorev1.GatewayFrame, receivedAt time.D
 		}
 		decoded := receivedBatch{relayed.SessionId, batch.ReleasedVersion, make([]*inboundCall, len(batch.Commands)), make([]receivedReply, len(batch.Replies))}
 		for j, command := range batch.Commands {
-			decoded.calls[j] = d.decodeCall(command)
+			decoded.calls[j] = d.decodeCall(command, receivedAt)
 		}
 		for j, reply := range batch.Replies {
 			decoded.replies[j] = d.decodeReply(reply)
@@ -65,13 +65,16 @@ func (d Decoder) DecodeFrame(message *tagstorev1.GatewayFrame, receivedAt time.D
 	return frame, nil
 }
 
-func (d Decoder) decodeCall(routed *tagstorev1.RoutedCommand) *inboundCall {
+func (d Decoder) decodeCall(routed *tagstorev1.RoutedCommand, receivedAt time.Duration) *inboundCall {
 	call := &inboundCall{id: routed.Id, tableVersion: routed.TableVersion}
 	call.command = decide.Command{
-		Call: call, RouteIndex: int(routed.RouteIndex), IsForwarded: true,
+		Call: call, RouteIndex: int(routed.RouteIndex), IsForwarded: true, ArrivedAt: receivedAt,
 		Key: string(routed.IdempotencyKey), KeyCreatedAfter: routed.KeyCreatedAfter, Hash: routed.CommandHash,
 		FenceToken:   dcb.FenceToken{Position: routed.FencePosition, LogIndex: routed.FenceLogIndex},
 		KeyMayBeUsed: routed.KeyMayBeUsed, MayHaveCommitted: routed.MayHaveCommitted,
+	}
+	if routed.TimeoutMilliseconds != 0 {
+		call.command.Deadline = receivedAt + time.Duration(routed.TimeoutMilliseconds)*time.Millisecond
 	}
 	value, items, err := d.DecodeCommand(routed.Command)
 	if err == nil && uint64(routed.RouteIndex) < uint64(len(items)) && hashItems(items) == routed.FoldsHash &&

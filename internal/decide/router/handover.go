@@ -79,6 +79,12 @@ func (r *Router) executeCommand(command *decide.Command) {
 	}
 }
 
+// finishExecution takes each command of executeCommand that the executor has answered.
+func (r *Router) finishExecution(command *decide.Command) {
+	r.handover.runningCounts[getSlot(command)]--
+	r.timers.Execution.recordDuration(r.now - command.RoutedAt)
+}
+
 // resumeReleasedSlots runs after a release, and after a change of the table or the links.
 func (r *Router) resumeReleasedSlots() {
 	h := &r.handover

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -14,6 +15,7 @@ const maxHoldTicks = 2
 // inboundCall is a command of another member. It is the Call of its own command.
 type inboundCall struct {
 	command          decide.Command
+	router           *Router
 	origin           *link
 	id, tableVersion uint64
 	heldTicks        int
@@ -23,6 +25,9 @@ type inboundCall struct {
 func (c *inboundCall) Err() error {
 	if c.origin.hasEnded {
 		return errOriginLeft
+	}
+	if c.command.Deadline != 0 && c.router.now >= c.command.Deadline {
+		return context.DeadlineExceeded
 	}
 	return nil
 }
@@ -40,7 +45,8 @@ func (r *Router) handleBatch(s *session, batch *receivedBatch) {
 		return
 	}
 	for _, call := range batch.calls {
-		call.origin = sender
+		call.router, call.origin = r, sender
+		r.recordIntake(&call.command)
 		r.inbound.unansweredCount++
 		if call.tableVersion > r.table.GetVersion() && call.command.Items != nil && !r.isOwner(call.getRouteKey()) {
 			r.inbound.held = append(r.inbound.held, call)
@@ -84,7 +90,7 @@ func (r *Router) submitHeldCommands(isTick bool) {
 
 // HandleAnswer takes a command with IsForwarded that the executor has answered.
 func (r *Router) HandleAnswer(command *decide.Command) {
-	r.handover.runningCounts[getSlot(command)]--
+	r.finishExecution(command)
 	r.sendReply(command.Call.(*inboundCall))
 }
 
@@ -98,6 +104,7 @@ func (r *Router) sendReply(call *inboundCall) {
 	*reply = tagstorev1.RoutedReply{
 		Id: call.id, DecidedAt: answer.DecidedAt, EventCount: uint32(answer.EventCount), ExecutionCount: uint32(answer.ExecutionCount),
 		MayHaveCommitted: command.MayHaveCommitted || answer.EventCount > 0, UnwrittenItems: answer.UnwrittenItems,
+		OwnerMicroseconds: uint32(max(r.now-command.ArrivedAt, 0).Microseconds()),
 	}
 	r.describeAnswer(answer, reply)
 	r.encoder.enqueueReply(call.origin)

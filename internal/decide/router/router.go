@@ -6,7 +6,7 @@
 // route items to both (report.go). The coordinator answers with a table of owners and relays
 // (table.go). The member keeps a session with each relay (session.go), and through it a link
 // to each other member, which carries commands (forward.go) and replies (inbound.go). A new
-// owner waits for the previous one to finish (handover.go).
+// owner waits for the previous one to finish (handover.go), and a command for a link (wait.go).
 //
 // A link either delivers in order or ends, and its commands are then routed again as
 // possible duplicates. No answer depends on the table: a member runs every command that
@@ -28,9 +28,6 @@ const (
 	DefaultOwnerCount = 16
 	// MaxPayloadBytes bounds an encoded command or result. A command with a larger one runs where it was submitted.
 	MaxPayloadBytes = 256 << 10
-	// maxWaitTicks is how long commands wait for a link to their owner before they run here.
-	// Without the wait, every member would load the history of the hot items.
-	maxWaitTicks = 20
 )
 
 // Executor is the part of decide.Executor that the router uses.
@@ -66,6 +63,8 @@ type Output struct {
 	Frames []OutgoingFrame
 	// Closed lists the sessions whose streams the host must cancel.
 	Closed []SessionID
+	// NeedsProbe asks the host to read the head of the log, with its usual retries, and to call CompleteProbe.
+	NeedsProbe bool
 	// Answered has commands of Submit that did not go to the executor. An answer from
 	// another member has the Result of Decoder.DecodeResult.
 	Answered []*decide.Command
@@ -99,6 +98,9 @@ type Router struct {
 	memberID uint64
 	routes   routeChooser
 	reporter reporter
+	// now is the time of the last SetTime or Flush.
+	now    time.Duration
+	timers Timers
 
 	// sessions has at most one element per gateway.
 	sessions      []*session
@@ -118,9 +120,7 @@ type Router struct {
 	snapshots map[uint64]decide.Snapshot
 
 	forwards forwardTable
-	// waiting has the commands without a link to their owner. waitTicks counts the ticks with such commands since all owners had links.
-	waiting   []*decide.Command
-	waitTicks int
+	waiting  waitQueue
 	// unansweredCount counts the commands in waiting, in forwards and in the queues of links.
 	unansweredCount int
 	inbound         inboundQueue
@@ -140,13 +140,17 @@ func New(config Config) *Router {
 	return r
 }
 
-// Submit takes a command of this process, with everything set except RouteIndex, IsOwned and
+// SetTime dates the inputs that follow.
+func (r *Router) SetTime(now time.Duration) { r.now = now }
+
+// Submit takes a command of this process, with everything set except RoutedAt, RouteIndex, IsOwned and
 // IsForwarded. It comes back in Output.Answered, or in that of the executor. Answer.ExecutionCount then counts its runs elsewhere.
 func (r *Router) Submit(command *decide.Command) {
 	if command.QueryError != nil {
 		r.config.Executor.Submit(command)
 		return
 	}
+	r.recordIntake(command)
 	var linkedIndex int
 	command.RouteIndex, linkedIndex = r.routes.chooseRoute(command.Items)
 	if r.config.Backlog != nil && !r.config.Backlog.AddCommand(command) {
@@ -180,9 +184,9 @@ func (r *Router) routeCommand(command *decide.Command) {
 	switch {
 	case target != nil:
 		r.forwardCommand(command, target)
-	case r.waitTicks < maxWaitTicks:
+	case !r.waiting.isRoutingImpossible():
 		r.unansweredCount++
-		r.waiting = append(r.waiting, command)
+		r.waiting.commands = append(r.waiting.commands, command)
 	default:
 		r.executeCommand(command)
 	}
@@ -196,18 +200,12 @@ func (r *Router) rerouteCommands(commands []*decide.Command) {
 	}
 }
 
-func (r *Router) rerouteWaiting() {
-	waiting := r.waiting
-	r.waiting = nil
-	r.rerouteCommands(waiting)
-}
-
 // RecordAnswer takes a command of Submit that the executor has answered.
 func (r *Router) RecordAnswer(command *decide.Command) {
 	if command.QueryError != nil {
 		return
 	}
-	r.handover.runningCounts[getSlot(command)]--
+	r.finishExecution(command)
 	r.routes.recordWrites(command)
 }
 
@@ -225,24 +223,22 @@ func (r *Router) Tick() {
 	r.submitHeldCommands(true)
 	r.expireHandover()
 	r.dropCommands(func(command *decide.Command) error { return command.Call.Err() })
-	if len(r.waiting) > 0 {
-		if r.waitTicks++; r.waitTicks >= maxWaitTicks {
-			r.rerouteWaiting()
-		}
+	r.output.NeedsProbe = r.output.NeedsProbe || r.waiting.startProbe()
+}
+
+// dropCommand answers a command that unansweredCount includes, and reports true, unless err is nil.
+func (r *Router) dropCommand(command *decide.Command, err error) bool {
+	if err != nil {
+		r.unansweredCount--
+		r.answerCommand(command, decide.Answer{Err: err})
 	}
+	return err != nil
 }
 
 // dropCommands answers the commands that wait for another member, if getError returns an error for them.
 func (r *Router) dropCommands(getError func(*decide.Command) error) {
-	drop := func(command *decide.Command) bool {
-		err := getError(command)
-		if err != nil {
-			r.unansweredCount--
-			r.answerCommand(command, decide.Answer{Err: err})
-		}
-		return err != nil
-	}
-	r.waiting = slices.DeleteFunc(r.waiting, drop)
+	drop := func(command *decide.Command) bool { return r.dropCommand(command, getError(command)) }
+	r.waiting.commands = slices.DeleteFunc(r.waiting.commands, drop)
 	for _, l := range r.ownerLinks {
 		if l != nil {
 			l.queue = slices.DeleteFunc(l.queue, drop)
@@ -259,7 +255,7 @@ func (r *Router) dropCommands(getError func(*decide.Command) error) {
 // Flush returns the frames that are due. It never calls Executor.Submit. now is the clock of
 // Frame.ReceivedAt. A member whose host sends no frame for 400 ms loses its sessions and its items.
 func (r *Router) Flush(now time.Duration) *Output {
-	r.output.FlushAt = decide.Never
+	r.now, r.output.FlushAt = now, decide.Never
 	r.queueReports(now)
 	r.releaseLostSlots(now)
 	for _, s := range r.sessions {

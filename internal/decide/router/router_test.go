@@ -194,6 +194,7 @@ func TestOwnerGetsTheKeyAndTheTokenOfTheOrigin(t *testing.T) {
 	owner.receiveBatch(origin.takeSent())
 	run := owner.executor.submitted[0]
 	sent.Call, sent.IsForwarded, sent.FenceToken = run.Call, true, origin.executor.token
+	sent.ArrivedAt, sent.RoutedAt = owner.now, owner.now
 	require.Equal(t, sent, *run)
 
 	// The owner's current token may pass a later fence.
@@ -301,12 +302,44 @@ func TestBurstBeyondTheWindowWaitsAtItsOrigin(t *testing.T) {
 	require.Len(t, f.flushEpoch().Answered, windowCount+1)
 }
 
-func TestCommandsDoNotWaitForAServerWithoutRouting(t *testing.T) {
+func TestCommandWithoutAnOwnerRunsHereOnlyIfTheStoreAnswers(t *testing.T) {
 	f := newUnconnectedFixture(t)
 	f.submitCommand(t.Context(), "command")
-	require.Empty(t, f.executor.submitted)
 	f.EndSession(f.sessionID)
-	require.Len(t, f.executor.submitted, 1)
+	for tick := range 10 * maxProbeCount {
+		f.Tick()
+		require.Equal(t, tick == 0, f.flushEpoch().NeedsProbe)
+	}
+	for range maxProbeCount {
+		require.Empty(t, f.executor.submitted)
+		f.CompleteProbe(nil)
+		f.Tick()
+	}
+	f.submitCommand(t.Context(), "command")
+	require.Len(t, f.executor.submitted, 2)
+}
+
+func TestWaitingCommandsFailOnceTheClientGivesUpOnTheStore(t *testing.T) {
+	f := newFixture(t)
+	sent := f.submitCommand(t.Context(), "sent")
+	f.EndSession(f.sessionID)
+	unsent := f.submitCommand(t.Context(), "unsent")
+	f.CompleteProbe(dcb.Errorf(dcb.CodeUnavailable, "no gateway"))
+	require.Equal(t, []*decide.Command{sent, unsent}, f.flushEpoch().Answered)
+	require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(sent.Answer.Err))
+	require.Equal(t, dcb.CodeUnavailable, dcb.GetCode(unsent.Answer.Err))
+}
+
+func TestDeadlineEndsTheCallAtTheOwner(t *testing.T) {
+	origin, owner := newFixture(t), newFixture(t)
+	owner.now = time.Hour
+	origin.Submit(&decide.Command{Value: "command", Items: newItems("hot"), Key: "key", Call: t.Context(), Deadline: origin.now + time.Second})
+	owner.receiveBatch(origin.takeSent())
+	call := owner.executor.submitted[0].Call
+	owner.SetTime(time.Hour + time.Second)
+	require.NoError(t, call.Err())
+	owner.SetTime(time.Hour + time.Second + time.Millisecond)
+	require.ErrorIs(t, call.Err(), context.DeadlineExceeded)
 }
 
 func TestProxyIsTriedOnlyUntilAnAdvertisedAddressHasWorked(t *testing.T) {

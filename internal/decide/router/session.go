@@ -150,10 +150,6 @@ func (r *Router) EndSession(id SessionID) {
 		r.isCoordinatorLost = true
 		r.requestReport()
 	}
-	if s.gateway == nil && len(r.coordinators) == 0 {
-		// No node offers routing, so no table is to be expected.
-		r.waitTicks = maxWaitTicks
-	}
 	r.endLinks(s, func(*link) bool { return true })
 }
 

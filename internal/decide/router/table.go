@@ -57,9 +57,9 @@ func (r *Router) updateOwnerLinks(lost []*decide.Command) {
 		}
 	}
 	if isComplete {
-		r.waitTicks = 0
+		r.waiting.probeCount = 0
 	}
-	unsent, r.waiting = append(unsent, r.waiting...), nil
+	unsent, r.waiting.commands = append(unsent, r.waiting.commands...), nil
 	r.rerouteCommands(unsent)
 }
 

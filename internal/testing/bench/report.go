@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/internal/testing/bench/check"
 	"github.com/wildgate/tagstore/internal/testing/bench/measure"
 	"github.com/wildgate/tagstore/internal/testing/bench/record"
@@ -69,6 +70,8 @@ type Costs struct {
 // ClientUsage sums the worker processes.
 type ClientUsage struct {
 	CPUSeconds float64 `json:"cpuSeconds"`
+	// DecideStages has the stage times of each worker's decider, by worker index.
+	DecideStages map[uint16]*decide.Stages `json:"decideStages,omitempty"`
 	// MergerCPUSeconds covers the follower and the merging of records.
 	MergerCPUSeconds float64 `json:"mergerCpuSeconds"`
 	// NetworkBytes is the traffic between the workers and the store, in both directions.
@@ -146,7 +149,11 @@ func (r *Report) fillScenarioFigures(records *collector) {
 func (r *Report) fillUsage(records *collector) {
 	clients := &r.Clients
 	clients.LostWorkerCount, clients.Errors = len(records.plan.Sources)-len(records.summaries), map[string]record.ErrorCount{}
+	clients.DecideStages = map[uint16]*decide.Stages{}
 	for _, summary := range records.summaries {
+		if summary.DecideStages != nil {
+			clients.DecideStages[summary.Worker] = summary.DecideStages
+		}
 		clients.CPUSeconds += summary.CPUTime.Seconds()
 		clients.NetworkBytes += summary.NetworkBytes
 		clients.PeakMemoryBytes = max(clients.PeakMemoryBytes, summary.PeakMemoryBytes)

@@ -1,24 +1,20 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/decide"
+	"github.com/wildgate/tagstore/internal/decide/driver"
 	"github.com/wildgate/tagstore/internal/decide/router"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// drainTimeout bounds how long a closing application waits for its commands.
-const drainTimeout = 2 * time.Second
-
-var errClosed = errors.New("the decider is closed")
-
-// application is one process of a user. It hosts the production executor and router, as package driver does.
+// application is one process of a user. It hosts the production machine, as a driver.Driver does.
 type application struct {
 	*cluster
 	suspender
@@ -29,6 +25,8 @@ type application struct {
 	streams          []*stream
 	client           pipelineClient
 
+	machine *driver.Machine
+	// executor and router are those of machine.
 	executor       *decide.Executor
 	router         *router.Router
 	decoder        router.Decoder
@@ -38,8 +36,8 @@ type application struct {
 	isEvaluating    bool
 	// flushAt is the earliest flush that is scheduled, in the cluster's time.
 	flushAt, startedAt time.Duration
-	// drainDeadline is decide.Never until the application closes.
-	drainDeadline time.Duration
+	// Each run and each folded event occupies the process for its cost, until busyUntil.
+	runCost, eventCost, busyUntil, processorTime time.Duration
 	// calls are the unanswered ones.
 	calls         []*decisionCall
 	subscriptions []*clientSubscription
@@ -50,9 +48,15 @@ func (c *cluster) startApplication(rules *decider) *application {
 	all.startCount++
 	a := &application{
 		cluster: c, name: fmt.Sprintf("a%d", all.startCount), decider: rules, routingStreams: map[router.SessionID]*routingStream{},
-		flushAt: decide.Never, startedAt: c.now, drainDeadline: decide.Never,
+		flushAt: decide.Never, startedAt: c.now, runCost: all.runCost, eventCost: all.eventCost,
 		evaluationDelay: drawElement(c.random, 0, 0, all.evaluationDelay),
 		client:          pipelineClient{retryTimeout: all.retryTimeout, caller: backend.Caller{ID: drawElement[uint64](c.random, 0, 0, 0, 0, 0, 0, 0, 1), MayRead: true}},
+	}
+	if all.isUniform {
+		a.client.caller.ID = 0
+		for kind := range rules.folds {
+			rules.folds[kind].IsPortable = true
+		}
 	}
 	c.writeTrace("%s starts with decider %s %s", a.name, rules.name, rules.version)
 	config := all.executor
@@ -61,12 +65,15 @@ func (c *cluster) startApplication(rules *decider) *application {
 		c.counters[name]++
 		c.writeTrace("%s probe %s", a.name, name)
 	}
-	a.executor = decide.NewExecutor(config)
-	a.router = router.New(router.Config{
-		Executor: a.executor, Random: c.random, OwnerCount: all.ownerCount, DisableForwarding: c.drawPercent(all.unroutedPercent),
+	a.machine = driver.NewMachine(driver.Host{SendRequests: a.sendRequests, ApplyRouting: a.applyRouting, DeliverAnswer: a.recordAnswer}, config, router.Config{
+		OwnerCount: all.ownerCount, DisableForwarding: c.drawPercent(all.unroutedPercent),
 		EncodeCommand: encodeCommand, EncodeResult: encodeResult,
 	})
-	a.decoder = router.Decoder{DecodeCommand: c.decodeCommand, DecodeResult: decodeResult}
+	a.executor, a.router = a.machine.Executor, a.machine.Router
+	a.decoder = router.Decoder{DecodeResult: decodeResult, DecodeCommand: func(data []byte) (any, []decide.Item, error) {
+		c.counters["decision.forwarded"]++
+		return c.decodeCommand(data)
+	}}
 	all.running = append(all.running, a)
 	a.runStep(a.runTicks)
 	return a
@@ -77,6 +84,7 @@ func (a *application) getTime() time.Duration { return a.now - a.startedAt }
 // runStep runs step as an input. The steps that follow within the cluster's flush delay share one flush.
 func (a *application) runStep(step func()) {
 	a.runUnlessSuspended(func() {
+		a.router.SetTime(a.getTime())
 		step()
 		a.scheduleFlush(a.now + a.addJitter(a.settings.flushDelay))
 	})
@@ -97,12 +105,18 @@ func (a *application) runTicks() {
 		a.router.SetAppendAddress(string(a.client.current.gateway.node.info.ID))
 	}
 	a.router.Tick()
+	if a.busyUntil > a.now {
+		// The goroutines of a driver's streams send these heartbeats.
+		for _, id := range slices.Sorted(maps.Keys(a.routingStreams)) {
+			a.routingStreams[id].sendMemberFrame(&tagstorev1.MemberFrame{SentAt: int64(a.getTime())})
+		}
+	}
 	a.maintainSubscriptions()
 	a.scheduleStep(tagstorev1.RoutingHeartbeatInterval, a.runTicks)
 }
 
 func (a *application) scheduleFlush(at time.Duration) {
-	if at >= a.flushAt {
+	if at = max(at, a.busyUntil); at >= a.flushAt {
 		return
 	}
 	a.flushAt = at
@@ -119,50 +133,39 @@ func (a *application) scheduleFlush(at time.Duration) {
 }
 
 func (a *application) runLoopIteration() {
-	flushAt := min(a.flushMachines(), a.drainDeadline)
-	if !a.isEvaluating && a.drainDeadline != decide.Never && (a.getTime() >= a.drainDeadline || len(a.calls) == 0 && a.router.IsDrained()) {
-		a.router.Close(errClosed)
-		a.executor.Close(errClosed)
-		if a.flushMachines(); len(a.calls) > 0 {
+	a.router.SetTime(a.getTime())
+	batch, flushAt := a.machine.Flush(a.getTime())
+	switch {
+	case a.machine.IsStopped():
+		if len(a.calls) > 0 {
 			a.reportViolation("%s has closed without answering %v", a.name, a.calls[0])
 		}
 		a.endApplication(true)
-	} else if flushAt != decide.Never {
-		a.scheduleFlush(max(a.now, a.startedAt+flushAt))
-	}
-}
-
-// flushMachines returns the application's time of the next flush.
-func (a *application) flushMachines() time.Duration {
-	output := a.executor.Flush(a.getTime())
-	for _, request := range output.Requests {
-		a.sendRequest(request)
-	}
-	for _, command := range output.Answered {
-		if command.IsForwarded {
-			a.counters["decision.forwarded"]++
-			a.router.HandleAnswer(command)
-		} else {
-			a.router.RecordAnswer(command)
-			a.router.RecordAnswer(command)
-			a.recordAnswer(command)
-		}
-	}
-	flushAt := min(output.FlushAt, a.flushRouter())
-	if batch := output.Batch; batch != nil && a.evaluationDelay == 0 {
+	case batch != nil && a.evaluationDelay == 0:
 		a.evaluateBatch(batch)
-	} else if batch != nil {
+	case batch != nil:
 		a.isEvaluating = true
 		a.scheduleStep(a.addJitter(a.evaluationDelay), func() {
 			a.evaluateBatch(batch)
 			a.isEvaluating = false
 		})
 	}
-	return flushAt
+	if flushAt != decide.Never {
+		a.scheduleFlush(max(a.now, a.startedAt+flushAt))
+	}
+}
+
+func (a *application) chargeProcessor(batch *decide.Batch) {
+	cost := time.Duration(len(batch.Runs)) * a.runCost
+	for _, slot := range batch.Slots {
+		cost += time.Duration(len(slot.Events)) * a.eventCost
+	}
+	a.busyUntil, a.processorTime = a.now+cost, a.processorTime+cost
 }
 
 // evaluateBatch rarely fails to fold the events of a read.
 func (a *application) evaluateBatch(batch *decide.Batch) {
+	a.chargeProcessor(batch)
 	batch.Evaluate(a.decider)
 	for index := range batch.Slots {
 		if slot := &batch.Slots[index]; len(slot.Events) > 0 && a.clients.isRunning && a.drawPercent(a.applications.foldErrorPercent) {
@@ -171,8 +174,7 @@ func (a *application) evaluateBatch(batch *decide.Batch) {
 	}
 }
 
-func (a *application) flushRouter() time.Duration {
-	output := a.router.Flush(a.getTime())
+func (a *application) applyRouting(output *router.Output) {
 	for _, opening := range output.Opened {
 		if s := a.openRoutingStream(opening); s != nil {
 			a.routingStreams[opening.ID] = s
@@ -189,10 +191,17 @@ func (a *application) flushRouter() time.Duration {
 			delete(a.routingStreams, id)
 		}
 	}
-	for _, command := range output.Answered {
-		a.recordAnswer(command)
+	if output.NeedsProbe {
+		startCall(a, &pipelineCall{}, func(s *pipelineSession, reply func(dcb.CountResult, error)) {
+			submitCall(a.cluster, s.lane, s.lane.SubmitCounts, &dcb.CountRequest{}, reply)
+		}, func(_ dcb.CountResult, err error) { a.router.CompleteProbe(err) })
 	}
-	return output.FlushAt
+}
+
+func (a *application) sendRequests(requests []decide.Request) {
+	for _, request := range requests {
+		a.sendRequest(request)
+	}
 }
 
 func (a *application) sendRequest(request decide.Request) {
@@ -241,12 +250,7 @@ func (a *application) traceValue(action string, value any) {
 
 // closeApplication starts a graceful end.
 func (a *application) closeApplication() {
-	a.runStep(func() {
-		if a.drainDeadline == decide.Never {
-			a.drainDeadline = a.getTime() + drainTimeout
-			a.router.Leave()
-		}
-	})
+	a.runStep(func() { a.machine.Drain(a.getTime()) })
 }
 
 // endApplication ends the process at once. The loss of its machine closes no stream.

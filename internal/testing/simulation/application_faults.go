@@ -5,8 +5,6 @@ import (
 	"maps"
 	"slices"
 	"time"
-
-	"github.com/wildgate/tagstore/internal/decide"
 )
 
 var applicationFaults = map[string]func(a *application){
@@ -62,7 +60,7 @@ func (c *cluster) injectApplicationFaults(end time.Duration) {
 	enabled = enabled[:drawElement(c.random, 1, 3, len(enabled))]
 	for at := c.now + c.addJitter(c.applications.faultInterval); at < end; at += c.addJitter(c.applications.faultInterval) {
 		c.scheduleAction(at-c.now, func() {
-			open := slices.DeleteFunc(slices.Clone(c.applications.running), func(a *application) bool { return a.drainDeadline != decide.Never })
+			open := slices.DeleteFunc(slices.Clone(c.applications.running), func(a *application) bool { return a.machine.IsDraining() })
 			if len(open) == 0 {
 				return
 			}

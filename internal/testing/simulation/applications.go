@@ -26,6 +26,8 @@ type applicationSettings struct {
 	processCount, deciderCount, ownerCount int
 	executor                               decide.Config
 	usesLoadBalancer                       bool
+	// isUniform gives all processes one token, and portable folds.
+	isUniform bool
 	// maxPageBytes is 0 for full pages.
 	maxPageBytes int
 	retryTimeout time.Duration
@@ -43,6 +45,9 @@ type applicationSettings struct {
 	// shapePercents has one element per element of commandShapes.
 	shapePercents                                                          []int
 	unroutedPercent, appendPercent, repetitionPercent, cancellationPercent int
+
+	// runCost and eventCost are the processor time of one run and of one folded event.
+	runCost, eventCost time.Duration
 
 	// The remaining fields are means.
 	burstInterval, faultInterval, evaluationDelay time.Duration
@@ -80,8 +85,7 @@ func drawApplicationSettings(s *scheduler) applicationSettings {
 	return drawn
 }
 
-// startApplications starts the processes and their workload, which runs as long as the other clients.
-func (c *cluster) startApplications(settings applicationSettings) {
+func (c *cluster) startProcesses(settings applicationSettings) {
 	c.writeTrace("application settings %+v", settings)
 	deciders := []*decider{c.newDecider("sales", "1"), c.newDecider("sales", "2"), c.newDecider("refunds", "1")}
 	c.applications = applications{applicationSettings: settings, deciders: deciders[:settings.deciderCount], commandIDs: map[*command]int{}}
@@ -89,6 +93,11 @@ func (c *cluster) startApplications(settings applicationSettings) {
 	for range settings.processCount {
 		c.startAnyApplication()
 	}
+}
+
+// startApplications starts the processes and their workload, which runs as long as the other clients.
+func (c *cluster) startApplications(settings applicationSettings) {
+	c.startProcesses(settings)
 	c.submitApplicationBursts()
 	for range settings.bulkAppendCount {
 		c.scheduleAction(c.addJitter(faultPhaseDuration/3), func() { c.useLane(c.submitBulkAppend) })
@@ -114,7 +123,7 @@ func (c *cluster) auditApplications() {
 	for _, a := range slices.Clone(c.applications.running) {
 		var call *decisionCall
 		c.waitUntil(answerTimeout, func() error {
-			if a.drainDeadline != decide.Never || call != nil && call.answer != nil && call.answer.Verdict != decide.Failed && call.answer.Verdict != decide.TokenOutdated {
+			if a.machine.IsDraining() || call != nil && call.answer != nil && call.answer.Verdict != decide.Failed && call.answer.Verdict != decide.TokenOutdated {
 				return nil
 			}
 			if len(a.calls) == 0 {

@@ -20,12 +20,6 @@ var verdictNames = map[decide.Verdict]string{
 
 // recordAnswer ends a call of this application.
 func (a *application) recordAnswer(answered *decide.Command) {
-	if a.drainDeadline == decide.Never && answered.RenewFenceToken(a.getTime()) {
-		a.counters["decision.token_renewed"]++
-		a.router.Submit(answered)
-		a.scheduleStep(0, func() {})
-		return
-	}
 	call, answer := answered.Call.(*decisionCall), answered.Answer
 	if call.answer != nil {
 		a.reportViolation("%v was answered again with %+v", call, answer)

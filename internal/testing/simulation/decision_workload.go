@@ -51,7 +51,7 @@ func (c *cluster) useApplication(step func(*application)) {
 	if c.clients.isRunning && len(c.applications.running) > 0 {
 		a := drawElement(c.random, c.applications.running...)
 		a.runStep(func() {
-			if a.drainDeadline == decide.Never && len(a.calls) < maxCallerCount {
+			if !a.machine.IsDraining() && len(a.calls) < maxCallerCount {
 				step(a)
 			}
 		})
@@ -207,11 +207,9 @@ func (a *application) submitWithRepetitions(cmd *command, hasCallerKey bool) {
 
 func (a *application) submitCommand(cmd *command, hasCallerKey bool) *decisionCall {
 	call := &decisionCall{command: cmd, id: len(a.applications.calls), decider: a.decider, hash: decide.HasResultBit, startedAt: a.now, endedAt: decide.Never}
-	submitted := &decide.Command{Value: call, Items: a.decider.listItems(cmd), Call: call, Key: cmd.key, KeyMayBeUsed: hasCallerKey}
+	submitted := &decide.Command{Value: call, Items: a.decider.listItems(cmd), Call: call, Key: cmd.key, KeyMayBeUsed: hasCallerKey, ArrivedAt: a.getTime()}
 	if hasCallerKey {
 		call.hash |= xxhash.Sum64String(fmt.Sprint(a.applications.getCommandID(cmd), a.drawOneIn(6)))
-	} else {
-		submitted.KeyCreatedAfter = a.executor.GetPosition()
 	}
 	if submitted.Hash = call.hash; hasCallerKey && a.drawOneIn(8) {
 		call.isRemote, submitted.FenceToken = true, a.executor.GetFenceToken()
@@ -220,7 +218,7 @@ func (a *application) submitCommand(cmd *command, hasCallerKey bool) *decisionCa
 	}
 	a.applications.calls, a.calls = append(a.applications.calls, call), append(a.calls, call)
 	a.writeTrace("%s submits %v", a.name, call)
-	a.router.Submit(submitted)
+	a.machine.Submit(submitted)
 	return call
 }
 

@@ -121,6 +121,9 @@ func (s *routingStream) scheduleSend(delay time.Duration) {
 func (s *routingStream) sendGatewayFrame(message *tagstorev1.GatewayFrame) {
 	a, message := s.application, copyFrame(s.application.cluster, message)
 	s.sendToApplication(func() {
+		if table := message.Table; table != nil {
+			a.writeTrace("%s gets table %d with owners %x from %s", a.name, table.Version, table.Owners, s.gateway.node.info.ID)
+		}
 		if frame, err := a.decoder.DecodeFrame(message, a.getTime()); err != nil {
 			a.reportViolation("%s sent an invalid routing frame: %w", s.gateway.node.info.ID, err)
 		} else {

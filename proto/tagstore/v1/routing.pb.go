@@ -1070,9 +1070,11 @@ type RoutedCommand struct {
 	RouteIndex   uint32 `protobuf:"varint,10,opt,name=route_index,json=routeIndex,proto3" json:"route_index,omitempty"`
 	TableVersion uint64 `protobuf:"varint,11,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
 	// Identifies the folds and tags of the command's items. An owner with others declines.
-	FoldsHash     uint64 `protobuf:"fixed64,12,opt,name=folds_hash,json=foldsHash,proto3" json:"folds_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FoldsHash uint64 `protobuf:"fixed64,12,opt,name=folds_hash,json=foldsHash,proto3" json:"folds_hash,omitempty"`
+	// The time until the deadline of the call, rounded up, or 0 if it has none.
+	TimeoutMilliseconds uint32 `protobuf:"varint,13,opt,name=timeout_milliseconds,json=timeoutMilliseconds,proto3" json:"timeout_milliseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RoutedCommand) Reset() {
@@ -1189,6 +1191,13 @@ func (x *RoutedCommand) GetFoldsHash() uint64 {
 	return 0
 }
 
+func (x *RoutedCommand) GetTimeoutMilliseconds() uint32 {
+	if x != nil {
+		return x.TimeoutMilliseconds
+	}
+	return 0
+}
+
 type RoutedReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1211,8 +1220,10 @@ type RoutedReply struct {
 	FenceAgeNanoseconds int64  `protobuf:"varint,15,opt,name=fence_age_nanoseconds,json=fenceAgeNanoseconds,proto3" json:"fence_age_nanoseconds,omitempty"`
 	// With REPLY_KIND_COMMITTED: bit i is set if no event matched item i.
 	UnwrittenItems uint64 `protobuf:"varint,13,opt,name=unwritten_items,json=unwrittenItems,proto3" json:"unwritten_items,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The time from the arrival of the command to this reply.
+	OwnerMicroseconds uint32 `protobuf:"varint,14,opt,name=owner_microseconds,json=ownerMicroseconds,proto3" json:"owner_microseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RoutedReply) Reset() {
@@ -1343,6 +1354,13 @@ func (x *RoutedReply) GetUnwrittenItems() uint64 {
 	return 0
 }
 
+func (x *RoutedReply) GetOwnerMicroseconds() uint32 {
+	if x != nil {
+		return x.OwnerMicroseconds
+	}
+	return 0
+}
+
 var File_tagstore_v1_routing_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_routing_proto_rawDesc = "" +
@@ -1432,7 +1450,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\fCommandBatch\x126\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1a.tagstore.v1.RoutedCommandR\bcommands\x122\n" +
 	"\areplies\x18\x02 \x03(\v2\x18.tagstore.v1.RoutedReplyR\areplies\x12)\n" +
-	"\x10released_version\x18\x03 \x01(\x04R\x0freleasedVersion\"\xba\x03\n" +
+	"\x10released_version\x18\x03 \x01(\x04R\x0freleasedVersion\"\xed\x03\n" +
 	"\rRoutedCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12'\n" +
@@ -1448,7 +1466,8 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"routeIndex\x12#\n" +
 	"\rtable_version\x18\v \x01(\x04R\ftableVersion\x12\x1d\n" +
 	"\n" +
-	"folds_hash\x18\f \x01(\x06R\tfoldsHash\"\xb0\x04\n" +
+	"folds_hash\x18\f \x01(\x06R\tfoldsHash\x121\n" +
+	"\x14timeout_milliseconds\x18\r \x01(\rR\x13timeoutMilliseconds\"\xdf\x04\n" +
 	"\vRoutedReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.tagstore.v1.ReplyKindR\x04kind\x12\x1b\n" +
@@ -1467,7 +1486,8 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\x0efence_position\x18\v \x01(\x04R\rfencePosition\x12&\n" +
 	"\x0ffence_log_index\x18\f \x01(\x04R\rfenceLogIndex\x122\n" +
 	"\x15fence_age_nanoseconds\x18\x0f \x01(\x03R\x13fenceAgeNanoseconds\x12'\n" +
-	"\x0funwritten_items\x18\r \x01(\x04R\x0eunwrittenItemsB\t\n" +
+	"\x0funwritten_items\x18\r \x01(\x04R\x0eunwrittenItems\x12-\n" +
+	"\x12owner_microseconds\x18\x0e \x01(\rR\x11ownerMicrosecondsB\t\n" +
 	"\a_result*\xc3\x01\n" +
 	"\tReplyKind\x12\x1a\n" +
 	"\x16REPLY_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +

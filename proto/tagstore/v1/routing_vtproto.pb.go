@@ -941,6 +941,11 @@ func (m *RoutedCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TimeoutMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMilliseconds))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.FoldsHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FoldsHash))
@@ -1054,6 +1059,11 @@ func (m *RoutedReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceAgeNanoseconds))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.OwnerMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OwnerMicroseconds))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.UnwrittenItems != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnwrittenItems))
@@ -1532,6 +1542,9 @@ func (m *RoutedCommand) SizeVT() (n int) {
 	if m.FoldsHash != 0 {
 		n += 9
 	}
+	if m.TimeoutMilliseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMilliseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1583,6 +1596,9 @@ func (m *RoutedReply) SizeVT() (n int) {
 	}
 	if m.UnwrittenItems != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnwrittenItems))
+	}
+	if m.OwnerMicroseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OwnerMicroseconds))
 	}
 	if m.FenceAgeNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceAgeNanoseconds))
@@ -4033,6 +4049,25 @@ func (m *RoutedCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FoldsHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeoutMilliseconds", wireType)
+			}
+			m.TimeoutMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeoutMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4371,6 +4406,25 @@ func (m *RoutedReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnwrittenItems |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnerMicroseconds", wireType)
+			}
+			m.OwnerMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OwnerMicroseconds |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -197,13 +197,17 @@ func (b *Broker) Receive(s *Session, frame *tagstorev1.MemberFrame, now time.Dur
 	for _, batch := range frame.Batches {
 		b.relayBatch(s, batch)
 	}
-	if frame.Report == nil || s.err != nil || indexOfGateway(g.coordinators, b.id) < 0 {
+	if frame.Report == nil || s.err != nil {
 		return
 	}
 	if err := validateReport(frame.Report); err != nil {
 		b.Close(s, err)
 		return
 	}
+	if s.reportedTable = cmp.Or(frame.Report.Table, s.reportedTable); indexOfGateway(g.coordinators, b.id) < 0 {
+		return
+	}
+	frame.Report.Table, s.reportedTable = s.reportedTable, nil
 	if g.coordinator == nil {
 		g.coordinator = newCoordinator(b, g.seed)
 	}

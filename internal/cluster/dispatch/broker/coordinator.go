@@ -10,7 +10,8 @@ import (
 
 const (
 	// adoptionTicks is the time that a new coordinator gives the owners in an adopted table to report.
-	adoptionTicks = 5
+	// After an outage, members reconnect within their longest retry delay.
+	adoptionTicks = 15
 	// maxMissedReports ends the membership of a live session, which a member that follows other coordinators may keep as a relay.
 	maxMissedReports = 50
 	// Rates are per second, and decay with a time constant of 1 s.

@@ -35,6 +35,8 @@ type Session struct {
 	nextFrameAt      time.Duration
 	echo             *tagstorev1.FrameEcho
 	missedHeartbeats int
+	// reportedTable awaits a coordinator. A member sends its table once, and a restarted gateway has no cluster map yet.
+	reportedTable *tagstorev1.RoutingTable
 }
 
 // Err returns the reason why s has ended, or nil.

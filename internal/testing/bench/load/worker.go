@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/testing/bench/measure"
 	"github.com/wildgate/tagstore/internal/testing/bench/record"
@@ -65,6 +66,8 @@ type Worker struct {
 	Driver Driver
 	Sink   record.Sink
 
+	// getDecideStats is nil without a decider.
+	getDecideStats func() decide.Stats
 	// disrupt, if set, runs beside the load.
 	disrupt      func()
 	hasRestarted atomic.Bool
@@ -161,6 +164,9 @@ func (w *Worker) takeMessage(last bool) *record.Message {
 	if last {
 		message.Summary = &record.Summary{Worker: w.Index, HasRestarted: w.hasRestarted.Load(), Errors: maps.Clone(w.errors)}
 		message.Summary.CPUTime, message.Summary.PeakMemoryBytes = measure.GetProcessUsage()
+		if w.getDecideStats != nil {
+			message.Summary.DecideStages = new(w.getDecideStats().Stages)
+		}
 	}
 	return message
 }

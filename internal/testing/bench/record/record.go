@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/internal/testing/bench/workload"
 )
 
@@ -98,6 +99,8 @@ type Summary struct {
 	// NetworkBytes were sent to the store or received from it.
 	NetworkBytes uint64
 	HasRestarted bool
+	// DecideStages is nil without a decider.
+	DecideStages *decide.Stages
 	// Errors counts failed calls, other than conflicts and refusals, by code.
 	Errors map[string]ErrorCount
 }

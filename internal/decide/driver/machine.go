@@ -1,0 +1,131 @@
+package driver
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	core "github.com/wildgate/tagstore/internal/decide"
+	"github.com/wildgate/tagstore/internal/decide/router"
+)
+
+// drainTimeout bounds how long a machine that drains waits for the unanswered commands.
+const drainTimeout = 2 * time.Second
+
+// ErrClosed fails the commands after Close, and those that it could not answer in time, which may have committed.
+var ErrClosed = errors.New("the decider is closed")
+
+// Host performs the output of a Machine. Its functions must not call Machine.Flush or retain a slice.
+type Host struct {
+	SendRequests func([]core.Request)
+	// ApplyRouting performs all of the output except Answered and FlushAt.
+	ApplyRouting  func(*router.Output)
+	DeliverAnswer func(*core.Command)
+}
+
+// Machine joins the executor and the router of one decider. It has no goroutines, clocks or
+// sockets, so the Driver and the simulator both run it. They pass replies and frames to its parts.
+type Machine struct {
+	Executor *core.Executor
+	Router   *router.Router
+
+	host    Host
+	backlog core.Backlog
+	// callCount counts the unanswered commands of Submit. renewed has those that must run again with a new token.
+	callCount int
+	renewed   []*core.Command
+	// drainDeadline is core.Never until Drain or Stop.
+	drainDeadline time.Duration
+	isStopped     bool
+}
+
+// NewMachine sets the Executor, Random and Backlog of routing.
+func NewMachine(host Host, executor core.Config, routing router.Config) *Machine {
+	m := &Machine{Executor: core.NewExecutor(executor), host: host, drainDeadline: core.Never}
+	routing.Executor, routing.Random, routing.Backlog = m.Executor, executor.Random, &m.backlog
+	routing.OwnerCount = cmp.Or(routing.OwnerCount, router.DefaultOwnerCount)
+	m.Router = router.New(routing)
+	return m
+}
+
+// Submit starts a command of this process, which then reaches Host.DeliverAnswer exactly once.
+func (m *Machine) Submit(command *core.Command) {
+	if !command.KeyMayBeUsed && command.FenceToken.IsZero() {
+		command.KeyCreatedAfter = m.Executor.GetPosition()
+	} else if !command.KeyMayBeUsed {
+		// A remote caller may have committed a resend while this send was delayed.
+		command.KeyCreatedAfter = command.FenceToken.Position
+	}
+	m.callCount++
+	m.Router.Submit(command)
+}
+
+// Flush performs the output of both parts. The host must evaluate batch, unless that is
+// nil, and call Flush again at flushAt or after an input, unless the machine has stopped.
+func (m *Machine) Flush(now time.Duration) (batch *core.Batch, flushAt time.Duration) {
+	if now < m.drainDeadline {
+		batch, flushAt = m.flushParts(now)
+		if !m.IsDraining() || batch != nil || m.callCount > 0 || !m.Router.IsDrained() {
+			return batch, min(flushAt, m.drainDeadline)
+		}
+	}
+	m.isStopped = true
+	m.Router.Close(ErrClosed)
+	m.Executor.Close(ErrClosed)
+	m.flushParts(now)
+	return nil, core.Never
+}
+
+func (m *Machine) flushParts(now time.Duration) (*core.Batch, time.Duration) {
+	output := m.Executor.Flush(now)
+	m.backlog.UpdateLimit(now)
+	m.host.SendRequests(output.Requests)
+	for _, command := range output.Answered {
+		if command.IsForwarded {
+			m.Router.HandleAnswer(command)
+		} else {
+			m.Router.RecordAnswer(command)
+			m.deliverAnswer(command, now)
+		}
+	}
+	routing := m.Router.Flush(now)
+	m.host.ApplyRouting(routing)
+	for _, command := range routing.Answered {
+		m.deliverAnswer(command, now)
+	}
+	if len(m.renewed) == 0 {
+		return output.Batch, min(output.FlushAt, routing.FlushAt)
+	}
+	for _, command := range m.renewed {
+		m.Router.Submit(command)
+	}
+	m.renewed = nil
+	return output.Batch, now
+}
+
+func (m *Machine) deliverAnswer(command *core.Command, now time.Duration) {
+	if command.QueryError == nil {
+		m.backlog.RemoveCommand(command)
+	}
+	if command.Answer.Verdict == core.TokenOutdated && !m.isStopped && command.RenewFenceToken(now) {
+		command.ArrivedAt, m.renewed = now, append(m.renewed, command)
+		return
+	}
+	m.callCount--
+	m.host.DeliverAnswer(command)
+}
+
+// Drain hands the items of this process to the others. The machine stops once it has answered all commands, or after drainTimeout.
+func (m *Machine) Drain(now time.Duration) {
+	m.drainDeadline = min(m.drainDeadline, now+drainTimeout)
+	m.Router.Leave()
+}
+
+// Stop makes the next Flush fail all commands with ErrClosed.
+func (m *Machine) Stop() { m.drainDeadline = 0 }
+
+// IsDraining reports whether Drain or Stop has been called.
+func (m *Machine) IsDraining() bool { return m.drainDeadline != core.Never }
+
+// IsStopped reports whether a Flush has answered the last command.
+func (m *Machine) IsStopped() bool { return m.isStopped }

@@ -1,0 +1,157 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/decide"
+)
+
+// The random simulations demand that work ends once the load does. Here the load continues: an open loop of
+// buyers, on processes with a processor budget, so that wasted work competes with useful work.
+
+const (
+	saleArrivalInterval = 2 * time.Millisecond
+	// The hot show has half of the arrivals, which take 50% of one process.
+	saleRunCost = 2 * time.Millisecond
+	// Within maxRecoverySeconds, a period of steadySeconds must start in which each second meets the limits.
+	maxRecoverySeconds, steadySeconds = 10, 2
+	maxSteadyLatency                  = 250 * time.Millisecond
+	// maxRepeatedRunCount bounds the cuts of chains by their cost: the arrivals of one second.
+	maxRepeatedRunCount = int(time.Second / saleArrivalInterval)
+)
+
+// sale is the load.
+type sale struct {
+	scenario
+	// hasBaskets gives one purchase in four a second show.
+	hasBaskets bool
+}
+
+func (s *sale) startSale() {
+	s.clients.isRunning = true
+	s.startProcesses(applicationSettings{
+		processCount: 4, deciderCount: 1, ownerCount: 16, showCount: 8, executor: decide.Config{CacheItemCount: 1000, MaxRunCount: 16},
+		retryTimeout: 10 * time.Second, runCost: saleRunCost, eventCost: saleRunCost / 4, isUniform: true, shapePercents: make([]int, len(commandShapes)),
+	})
+	s.submitArrivals()
+}
+
+func (s *sale) submitArrivals() {
+	if !s.clients.isRunning {
+		return
+	}
+	s.scheduleAction(s.addJitter(saleArrivalInterval), s.submitArrivals)
+	open := slices.DeleteFunc(slices.Clone(s.applications.running), func(a *application) bool { return a.machine.IsDraining() })
+	s.submitPurchase(drawElement(s.random, open...))
+}
+
+func (s *sale) submitPurchase(a *application) {
+	cmd := &command{key: s.clients.generator.GenerateKey()}
+	shows := []string{drawElement(s.random, "show:hot", s.drawShowTag())}
+	if s.hasBaskets && s.drawOneIn(4) {
+		shows = append(shows, s.drawShowTag())
+	}
+	for _, show := range shows {
+		cmd.items, cmd.events = append(cmd.items, commandItem{salesFold, []string{show}}), append(cmd.events, buildEvent(soldType, show))
+	}
+	a.runStep(func() {
+		if !a.machine.IsDraining() {
+			a.submitCommand(cmd, false)
+		}
+	})
+}
+
+// measureGoodput runs for a second. It returns the purchases that met maxSteadyLatency, in percent of the arrival rate.
+func (s *sale) measureGoodput() int {
+	start, count := s.now, 0
+	s.advanceTime(time.Second)
+	s.NoError(s.err)
+	for _, call := range s.applications.calls {
+		if call.answer != nil && call.answer.EventCount > 0 && call.endedAt > start && call.endedAt-call.startedAt <= maxSteadyLatency {
+			count++
+		}
+	}
+	return 100 * count / int(time.Second/saleArrivalInterval)
+}
+
+func (s *sale) requireRecovery(t *testing.T) {
+	var percents []int
+	for len(percents) < steadySeconds || slices.Min(percents[len(percents)-steadySeconds:]) < 90 {
+		s.Less(len(percents), maxRecoverySeconds+steadySeconds, "goodput in percent, by second: %v", percents)
+		percents = append(percents, s.measureGoodput())
+	}
+	t.Log("goodput in percent, by second:", percents, "repeated runs:", s.countRepeatedRuns())
+}
+
+func (s *sale) countRepeatedRuns() (count int) {
+	for _, call := range s.applications.calls {
+		if call.answer != nil {
+			count += max(call.answer.ExecutionCount-1, 0)
+		}
+	}
+	return count
+}
+
+// findHotOwner returns the process that has used the most processor time.
+func (s *sale) findHotOwner() *application {
+	return slices.MaxFunc(s.applications.running, func(a, b *application) int { return int(a.processorTime - b.processorTime) })
+}
+
+func (s *sale) stopAllNodes(duration time.Duration) {
+	for _, n := range s.nodes {
+		s.killProcess(n)
+	}
+	s.advanceTime(duration)
+	for _, n := range s.nodes {
+		s.startProcess(n)
+	}
+}
+
+func (s *sale) replaceProcesses(successor *decider) {
+	for _, a := range slices.Clone(s.applications.running) {
+		s.startApplication(successor)
+		a.closeApplication()
+		s.advanceTime(500 * time.Millisecond)
+	}
+}
+
+func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
+	for name, test := range map[string]struct {
+		disturb    func(s *sale)
+		hasBaskets bool
+	}{
+		"Outage":     {disturb: func(s *sale) { s.stopAllNodes(3 * time.Second) }},
+		"OwnerCrash": {disturb: func(s *sale) { s.findHotOwner().endApplication(false) }},
+		"OwnerPause": {disturb: func(s *sale) {
+			defer s.findHotOwner().pauseProcess()()
+			s.advanceTime(2 * time.Second)
+		}},
+		"GatewayPause": {disturb: func(s *sale) {
+			defer s.findHotOwner().client.current.gateway.pauseProcess()()
+			s.advanceTime(2 * time.Second)
+		}},
+		"Burst": {disturb: func(s *sale) {
+			for range time.Second / saleArrivalInterval * 2 {
+				s.submitPurchase(drawElement(s.random, s.applications.running...))
+			}
+		}},
+		"Restart":           {disturb: func(s *sale) { s.replaceProcesses(s.applications.deciders[0]) }},
+		"Deploy":            {disturb: func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) }},
+		"DeployWithBaskets": {disturb: func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) }, hasBaskets: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {
+				s := &sale{cluster, test.hasBaskets}
+				s.startSale()
+				s.advanceTime(time.Second)
+				s.GreaterOrEqual(s.measureGoodput(), 90, "goodput in percent before the disturbance")
+				test.disturb(s)
+				s.requireRecovery(t)
+				s.LessOrEqual(s.countRepeatedRuns(), maxRepeatedRunCount)
+				s.clients.isRunning = false
+			})
+		})
+	}
+}
