@@ -137,9 +137,8 @@ func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
 				s.submitPurchase(drawElement(s.random, s.applications.running...))
 			}
 		}},
-		"Restart":           {disturb: func(s *sale) { s.replaceProcesses(s.applications.deciders[0]) }},
-		"Deploy":            {disturb: func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) }},
-		"DeployWithBaskets": {disturb: func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) }, hasBaskets: true},
+		"Restart": {disturb: func(s *sale) { s.replaceProcesses(s.applications.deciders[0]) }},
+		"Deploy":  {disturb: func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {

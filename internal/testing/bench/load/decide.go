@@ -32,7 +32,7 @@ func (w *Worker) RegisterDecider(connection *client.Client, options decide.Optio
 	if err != nil {
 		return nil, err
 	}
-	w.getDecideStats = purchases.Stats
+	w.getDecideStages = purchases.Stages
 	w.Driver = func(worker *Worker, operation workload.Operation, arrival time.Duration) {
 		go func() {
 			purchase := worker.Plan.NewPurchase(operation)

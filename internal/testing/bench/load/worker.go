@@ -66,8 +66,8 @@ type Worker struct {
 	Driver Driver
 	Sink   record.Sink
 
-	// getDecideStats is nil without a decider.
-	getDecideStats func() decide.Stats
+	// getDecideStages is nil without a decider.
+	getDecideStages func() decide.Stages
 	// disrupt, if set, runs beside the load.
 	disrupt      func()
 	hasRestarted atomic.Bool
@@ -164,8 +164,8 @@ func (w *Worker) takeMessage(last bool) *record.Message {
 	if last {
 		message.Summary = &record.Summary{Worker: w.Index, HasRestarted: w.hasRestarted.Load(), Errors: maps.Clone(w.errors)}
 		message.Summary.CPUTime, message.Summary.PeakMemoryBytes = measure.GetProcessUsage()
-		if w.getDecideStats != nil {
-			message.Summary.DecideStages = new(w.getDecideStats().Stages)
+		if w.getDecideStages != nil {
+			message.Summary.DecideStages = new(w.getDecideStages())
 		}
 	}
 	return message
