@@ -306,6 +306,9 @@ func (n *network) applyOutput(m *member, output *router.Output) {
 	for _, id := range output.Closed {
 		send(id, nil)
 	}
+	if output.NeedsProbe {
+		m.router.CompleteProbe(nil)
+	}
 	for _, command := range output.Answered {
 		n.recordAnswer(command)
 	}
