@@ -1,6 +1,9 @@
 package dcb
 
 // AppendRequest commits Events atomically if Condition and all Limits hold.
+//
+// Only a chain member may have no events. Such a check writes nothing: its result has the head at which its
+// condition held as LastPosition. It also fences its IdempotencyKey, if it has one, and fails if that has committed.
 type AppendRequest struct {
 	Events    []Event
 	Condition *AppendCondition
@@ -66,6 +69,8 @@ type ChainLink struct {
 	// then checked after the last event of the append that the ID names. The
 	// member fails with CodeDependencyFailed unless that append commits first.
 	HandoffIDs []uint64
+	// Follows is 0, or the index of a member that is sequenced before this one, and need not commit.
+	Follows uint64
 }
 
 // Limit bounds the total of the events that match Item after After, the

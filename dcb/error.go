@@ -44,6 +44,8 @@ type Error struct {
 	FenceAge time.Duration
 	// RetryAfter is the suggested delay for CodeOverloaded and CodeConflict.
 	RetryAfter time.Duration
+	// ItemIndex is an item of the condition that the event at Position matches, for CodeConflict.
+	ItemIndex int
 	// LimitIndex and Total describe CodeLimitExceeded. Total includes the
 	// refused append's own events.
 	LimitIndex int

@@ -20,6 +20,9 @@ type KeyRequest struct {
 	IdempotencyKey string `json:"idempotencyKey"`
 	// Fence makes the answer "not committed" final for every earlier call with the key.
 	Fence bool `json:"-"`
+	// RequiredTags makes a lookup without Fence fail with CodeUnavailable while the gateway
+	// knows that an append with the key and these tags would lack a quorum.
+	RequiredTags []string `json:"-"`
 }
 
 // KeyStatus is the state of an idempotency key at some moment during a lookup.

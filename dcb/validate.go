@@ -10,8 +10,10 @@ import (
 
 // Validate returns a CodeInvalidArgument error that names the first invalid field.
 func (r *AppendRequest) Validate() error {
-	if err := validateEvents(r.Events); err != nil {
-		return prependPath(err, "events")
+	if isCheck := len(r.Events) == 0 && r.Condition != nil && r.Condition.Chain != nil; !isCheck {
+		if err := validateEvents(r.Events); err != nil {
+			return prependPath(err, "events")
+		}
 	}
 	if r.IdempotencyKey != "" {
 		if err := validateName(r.IdempotencyKey); err != nil {
@@ -36,6 +38,9 @@ func (r *AppendRequest) Validate() error {
 func (r *KeyRequest) Validate() error {
 	if err := validateName(r.IdempotencyKey); err != nil {
 		return prependPath(err, "idempotencyKey")
+	}
+	if err := validateNames(r.RequiredTags, MaxQueryItems); err != nil {
+		return prependPath(err, "requiredTags")
 	}
 	return nil
 }

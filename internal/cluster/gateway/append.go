@@ -71,6 +71,8 @@ type appendOperation struct {
 	dependencies, dependents []*appendOperation
 	hasFailedDependency      bool
 	undecidedHandoffCount    int32
+	// predecessor is the member that dcb.ChainLink.Follows names, if it was unfinished.
+	predecessor *appendOperation
 	// releases are sent once the leader has no commit request of the append; see claims.go.
 	releases []*lockClaim
 	// isWaiting is set from a VerdictWait to its notice, and mayResubmit if the notice came first.
@@ -198,7 +200,7 @@ func (g *Gateway) explainTimeout(a *appendOperation) *dcb.Error {
 }
 
 func (a *appendOperation) failOperation(g *Gateway, err *dcb.Error) {
-	if (a.commitBatch != nil || a.isUncertain) && !a.commit.IsFence {
+	if (a.commitBatch != nil || a.isUncertain) && len(a.commit.Events) > 0 {
 		g.env.Probe("gateway.outcome_unknown")
 		err = dcb.Errorf(dcb.CodeOutcomeUnknown, "%s; resend with the same idempotency key", err.Message)
 	}

@@ -62,6 +62,7 @@ func (g *Gateway) joinChain(a *appendOperation) bool {
 			a.markFailedDependency()
 		}
 	}
+	a.predecessor = c.members.getElement(link.Follows).unfinished
 	g.joinHandoffs(a, link.HandoffIDs)
 	c.addMember(link.Index, a, g.getChainCapacity())
 	return true
@@ -125,12 +126,19 @@ func (g *Gateway) waitForDependency(a *appendOperation) bool {
 		return true
 	}
 	for _, dependency := range a.dependencies {
-		if !dependency.finished && (dependency.commitBatch == nil || dependency.commitBatch.number < g.session.retryBarrier) {
-			dependency.dependents = append(dependency.dependents, a)
+		if g.waitForSubmission(a, dependency) {
 			return true
 		}
 	}
-	return false
+	return a.predecessor != nil && g.waitForSubmission(a, a.predecessor)
+}
+
+func (g *Gateway) waitForSubmission(a, earlier *appendOperation) bool {
+	if earlier.finished || earlier.commitBatch != nil && earlier.commitBatch.number >= g.session.retryBarrier {
+		return false
+	}
+	earlier.dependents = append(earlier.dependents, a)
+	return true
 }
 
 func (a *appendOperation) recordFailedDependencies() {
@@ -156,7 +164,7 @@ func (g *Gateway) leaveChain(a *appendOperation) {
 	g.scheduleDependents(a)
 	// A remaining pointer would keep all earlier members in memory.
 	clear(a.inline.dependencies[:])
-	a.dependencies = nil
+	a.dependencies, a.predecessor = nil, nil
 	if c := g.chains[a.commit.Writer]; c != nil {
 		if member := c.members.findSlot(link.Index); member != nil && member.unfinished == a {
 			*member = chainMember{lastPosition: a.lastPosition}

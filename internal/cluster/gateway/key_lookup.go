@@ -11,7 +11,14 @@ func newKeyOperation(hasher protocol.Hasher, call backend.KeyCall) startable {
 	if call.Request.Fence {
 		return newFenceOperation(hasher, key, call)
 	}
-	return &keyOperation{operation: operation{weight: operationBytes}, call: call, key: key}
+	k := &keyOperation{operation: operation{weight: operationBytes}, call: call, key: key}
+	for _, tag := range (&fingerprinter{hasher: hasher}).hashNames(tagName, call.Request.RequiredTags...) {
+		k.requiredPartitions = append(k.requiredPartitions, hasher.GetPartition(tag))
+	}
+	if k.requiredPartitions != nil {
+		k.requiredPartitions = append(k.requiredPartitions, hasher.GetPartition(key))
+	}
+	return k
 }
 
 // keyOperation looks up an idempotency key on its partition, at a fresh head.
@@ -19,9 +26,17 @@ type keyOperation struct {
 	operation
 	call backend.KeyCall
 	key  protocol.Fingerprint
+	// requiredPartitions must not be known to lack a quorum.
+	requiredPartitions []protocol.PartitionID
 }
 
-func (k *keyOperation) startOperation(g *Gateway) { g.requestHead(k) }
+func (k *keyOperation) startOperation(g *Gateway) {
+	if err := g.checkQuorums(k.requiredPartitions); err != nil {
+		k.failOperation(g, err)
+		return
+	}
+	g.requestHead(k)
+}
 
 func (k *keyOperation) handleHead(g *Gateway, head uint64) { g.checkKey(k, k.key, head) }
 

@@ -47,8 +47,8 @@ type delivery struct {
 // sendPrepares sends a to every replica of its participants whose
 // acknowledgment it lacks.
 func (g *Gateway) sendPrepares(a *appendOperation) {
-	if partition, found := g.findBlockedPartition(a, func(p *peer) bool { return p.down }); found {
-		a.failOperation(g, newNoQuorumError(partition, "are down"))
+	if err := g.checkQuorums(a.participants); err != nil {
+		a.failOperation(g, err)
 		return
 	}
 	g.joinEpoch(a)
@@ -179,7 +179,7 @@ func (g *Gateway) handlePrepareReply(reply *protocol.PrepareReply) {
 
 // handlePrepareRefusal fails a at once if a partition cannot reach a quorum.
 func (g *Gateway) handlePrepareRefusal(a *appendOperation, status protocol.PrepareStatus) {
-	partition, found := g.findBlockedPartition(a, func(p *peer) bool {
+	partition, found := g.findBlockedPartition(a.participants, func(p *peer) bool {
 		return p.down || slices.ContainsFunc(a.deliveries, func(d delivery) bool {
 			return d.batch.peer == p && d.batch.reply != nil && d.batch.reply.Status == status
 		})

@@ -35,13 +35,21 @@ func (g *Gateway) findMissingQuorum(a *appendOperation) (protocol.PartitionID, b
 
 // findBlockedPartition returns a participant that has no majority without the
 // peers for which isBlocked holds.
-func (g *Gateway) findBlockedPartition(a *appendOperation, isBlocked func(*peer) bool) (protocol.PartitionID, bool) {
-	for _, partition := range a.participants {
+func (g *Gateway) findBlockedPartition(participants []protocol.PartitionID, isBlocked func(*peer) bool) (protocol.PartitionID, bool) {
+	for _, partition := range participants {
 		if !hasMajority(g.topology.replicas[partition], func(p *peer) bool { return !isBlocked(p) }) {
 			return partition, true
 		}
 	}
 	return 0, false
+}
+
+// checkQuorums fails if a majority of the replicas of a participant is known to be down.
+func (g *Gateway) checkQuorums(participants []protocol.PartitionID) *dcb.Error {
+	if partition, found := g.findBlockedPartition(participants, func(p *peer) bool { return p.down }); found {
+		return newNoQuorumError(partition, "are down")
+	}
+	return nil
 }
 
 func hasMajority(replicas []*peer, isCounted func(*peer) bool) bool {

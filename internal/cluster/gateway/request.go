@@ -18,23 +18,18 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 	if a.hasGeneratedKey {
 		key = l.gateway.keys.generateKey()
 	}
-	a.stored.encoded = protocol.EncodeSplittableRecord(key, request.Events, request.Receipt)
-	reader, err := a.stored.encoded.GetWhole().Open()
-	if err != nil {
-		panic("gateway: an append without events passed validation")
-	}
 	names := fingerprinter{hasher: hasher, buffer: a.inline.names[:0]}
 	a.commit = protocol.CommitRequest{
 		Key:        hasher.HashKey(key),
-		Digest:     reader.ComputeDigest(hasher),
 		FenceToken: request.FenceToken,
 		Writer:     protocol.Writer{Token: call.Caller.ID},
 		Events:     summarizeEvents(a.inline.events[:0], &names, request.Events),
 		Guards:     buildGuards(&names, request),
 	}
-	a.stored.contentDigest = a.commit.Digest
-	if slices.ContainsFunc(request.Events, func(event dcb.Event) bool { return len(event.Metadata) > 0 }) {
-		a.stored.contentDigest = protocol.ComputeContentDigest(hasher, request.Events)
+	if a.skipsWrite = len(request.Events) == 0; a.skipsWrite {
+		a.commit.IsFence = !a.hasGeneratedKey
+	} else {
+		a.encodeRecord(hasher, key)
 	}
 	if link := a.getChainLink(); link != nil {
 		a.commit.Writer.Chain = link.ID
@@ -53,6 +48,20 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 	a.assignParticipants(hasher)
 	a.deliveries, a.dependencies, a.dependents = a.inline.deliveries[:0], a.inline.dependencies[:0], a.inline.dependents[:0]
 	return a
+}
+
+func (a *appendOperation) encodeRecord(hasher protocol.Hasher, key string) {
+	request := a.call.Request
+	a.stored.encoded = protocol.EncodeSplittableRecord(key, request.Events, request.Receipt)
+	reader, err := a.stored.encoded.GetWhole().Open()
+	if err != nil {
+		panic("gateway: a record cannot be opened after its encoding")
+	}
+	a.commit.Digest = reader.ComputeDigest(hasher)
+	a.stored.contentDigest = a.commit.Digest
+	if slices.ContainsFunc(request.Events, func(event dcb.Event) bool { return len(event.Metadata) > 0 }) {
+		a.stored.contentDigest = protocol.ComputeContentDigest(hasher, request.Events)
+	}
 }
 
 func summarizeEvents(buffer []protocol.EventSummary, names *fingerprinter, events []dcb.Event) []protocol.EventSummary {

@@ -15,7 +15,7 @@ import (
 
 // handleUsedKey takes the first position of the append that holds the key of a.
 func (g *Gateway) handleUsedKey(a *appendOperation, position uint64, hasEqualDigest bool) {
-	if hasEqualDigest && a.keyStatus == nil {
+	if hasEqualDigest && len(a.commit.Events) > 0 {
 		g.acknowledgeAppend(a, position, true)
 		return
 	}

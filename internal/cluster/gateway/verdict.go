@@ -42,8 +42,10 @@ func (g *Gateway) applyVerdict(a *appendOperation, verdict *protocol.Verdict) {
 	switch verdict.Code {
 	case protocol.VerdictCommitted:
 		g.appendQuota.recordSuccess(g.now - a.startedAt)
-		g.stages.recordCommit(a, g.now)
-		g.hotTags.recordCommit(a.call.Request.Events)
+		if len(a.commit.Events) > 0 {
+			g.stages.recordCommit(a, g.now)
+			g.hotTags.recordCommit(a.call.Request.Events)
+		}
 		g.acknowledgeAppend(a, verdict.Position, false)
 	case protocol.VerdictDuplicate, protocol.VerdictKeyReused:
 		g.handleUsedKey(a, verdict.Position, verdict.Code == protocol.VerdictDuplicate)
@@ -91,7 +93,7 @@ func (g *Gateway) resubmitAppend(a *appendOperation) {
 	if s := &g.session; a.getChainLink() != nil && a.commitBatch.number >= s.retryBarrier {
 		s.retryBarrier = s.batches.getEnd()
 	}
-	a.skipsWrite = a.isRefusalCertain() || a.commit.IsFence
+	a.skipsWrite = a.isRefusalCertain() || len(a.commit.Events) == 0
 	if _, isMissing := g.findMissingQuorum(a); isMissing {
 		a.prepareCount = 0
 	}
@@ -121,7 +123,7 @@ func (g *Gateway) refuseConflict(a *appendOperation, guardIndex int, position ui
 	}
 	conflict := &dcb.Error{
 		Code: dcb.CodeConflict, Message: "the condition matches the event at position " + strconv.FormatUint(position, 10), Position: position,
-		FenceToken: g.getFenceToken(),
+		ItemIndex: guardIndex, FenceToken: g.getFenceToken(),
 	}
 	known := g.findContendedItem(a, guardIndex)
 	conflict.RetryAfter = g.recordRefusal(a, guardIndex, position)

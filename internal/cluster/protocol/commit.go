@@ -64,6 +64,7 @@ type CommitRequest struct {
 	// FenceToken is that of the append, or zero.
 	FenceToken dcb.FenceToken
 	// IsFence marks a request without events. If Key is unused, it is fenced, and the verdict is VerdictKeyFenced.
+	// A chain member is fenced only if it also passes the checks of an append, and then gets VerdictCommitted.
 	IsFence bool
 	// FencesRefusal fences Key if the verdict is VerdictGuardFailed.
 	FencesRefusal bool
@@ -117,7 +118,7 @@ type VerdictCode uint8
 
 // The verdict codes.
 const (
-	// VerdictCommitted: Position is the first event's.
+	// VerdictCommitted: Position is the first event's. For a request without events it is the head plus 1.
 	VerdictCommitted VerdictCode = iota
 	// VerdictRetry: the map is outdated or a check ends before the window. The
 	// gateway may submit the same attempt in a new batch. If Position is not 0,

@@ -89,6 +89,9 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 		l.locks.RecordVerdict(batch.Lease, request, &verdicts[index])
 		if verdicts[index].Code == protocol.VerdictCommitted {
 			tracked.committed.addSequence(request.Sequence)
+			if len(request.Events) == 0 {
+				continue
+			}
 			if restored.Timestamp != 0 {
 				l.openCommits = l.openCommits.appendTimestamp(restored.Timestamp)
 			}
@@ -116,7 +119,7 @@ func (l *leader) decideRequest(request *protocol.CommitRequest, tracked *leaderL
 		l.env.Probe("sequencer_map_outdated")
 		return protocol.Verdict{Code: protocol.VerdictRetry}
 	}
-	if request.IsFence {
+	if request.IsFence && request.Writer.Chain == 0 {
 		if verdict, isUnused := l.window.CheckKey(request); !isUnused {
 			return verdict
 		}
@@ -138,7 +141,9 @@ func (l *leader) decideRequest(request *protocol.CommitRequest, tracked *leaderL
 		}
 		return verdict
 	}
-	if fence := l.fences.findFence(request.Key.Low, request.FenceToken); fence != nil {
+	if request.IsFence {
+		l.fenceKey(request.Key)
+	} else if fence := l.fences.findFence(request.Key.Low, request.FenceToken); fence != nil {
 		return l.refuseAsFenced(fence)
 	}
 	if l.locks.MustWait(batch.Lease, request) {

@@ -100,6 +100,7 @@ func (d *appendDecoder) readCondition(memory *smallAppend) *dcb.AppendCondition 
 		chain.Index, _ = d.readVarint(2)
 		chain.DependsOn, chain.SeenCounts = d.readPackedVarints(3), d.readPackedVarints(4)
 		chain.HandoffIDs = d.readPackedVarints(5)
+		chain.Follows, _ = d.readVarint(6)
 		condition.Chain = chain
 	})
 	return condition

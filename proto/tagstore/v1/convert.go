@@ -133,7 +133,7 @@ func (b *AppendBuffer) Convert(request *dcb.AppendRequest) *AppendRequest {
 		b.condition = AppendCondition{FailIfEventsMatch: &b.query, After: condition.After, ItemAfter: condition.ItemAfter}
 		b.message.Condition = &b.condition
 		if chain := condition.Chain; chain != nil {
-			b.chain = ChainLink{Id: chain.ID, Index: chain.Index, DependsOn: chain.DependsOn, SeenCounts: chain.SeenCounts, HandoffIds: chain.HandoffIDs}
+			b.chain = ChainLink{Id: chain.ID, Index: chain.Index, DependsOn: chain.DependsOn, SeenCounts: chain.SeenCounts, HandoffIds: chain.HandoffIDs, Follows: chain.Follows}
 			b.condition.Chain = &b.chain
 		}
 	}
@@ -164,7 +164,9 @@ func (m *AppendRequest) ToDCB() (*dcb.AppendRequest, error) {
 		}
 		request.Condition = &dcb.AppendCondition{FailIfEventsMatch: condition.FailIfEventsMatch.ToDCB(), After: condition.After, ItemAfter: condition.ItemAfter}
 		if chain := condition.Chain; chain != nil {
-			request.Condition.Chain = &dcb.ChainLink{ID: chain.Id, Index: chain.Index, DependsOn: chain.DependsOn, SeenCounts: chain.SeenCounts, HandoffIDs: chain.HandoffIds}
+			request.Condition.Chain = &dcb.ChainLink{
+				ID: chain.Id, Index: chain.Index, DependsOn: chain.DependsOn, SeenCounts: chain.SeenCounts, HandoffIDs: chain.HandoffIds, Follows: chain.Follows,
+			}
 		}
 	}
 	return request, nil

@@ -29,7 +29,7 @@ var grpcCodes = map[dcb.Code]codes.Code{
 func FromError(err error) *Error {
 	failure := dcb.ConvertError(err)
 	m := &Error{
-		Code: string(failure.Code), Message: strings.ToValidUTF8(failure.Message, "?"), Position: failure.Position,
+		Code: string(failure.Code), Message: strings.ToValidUTF8(failure.Message, "?"), Position: failure.Position, ItemIndex: int32(failure.ItemIndex),
 		RetryAfterMicros: failure.RetryAfter.Microseconds(), LimitIndex: int32(failure.LimitIndex), TooLarge: failure.TooLarge,
 		LastPosition: failure.LastPosition, FenceToken: new(FenceToken).SetToken(failure.FenceToken), FenceAgeMicros: failure.FenceAge.Microseconds(),
 	}
@@ -46,7 +46,7 @@ func FromError(err error) *Error {
 // ToDCB converts the message, which must not be nil.
 func (m *Error) ToDCB() *dcb.Error {
 	failure := &dcb.Error{
-		Code: dcb.Code(m.Code), Message: m.Message, Position: m.Position,
+		Code: dcb.Code(m.Code), Message: m.Message, Position: m.Position, ItemIndex: int(m.ItemIndex),
 		RetryAfter: time.Duration(m.RetryAfterMicros) * time.Microsecond,
 		LimitIndex: int(m.LimitIndex), Total: m.Total.ToDCB(), TooLarge: m.TooLarge,
 		LastPosition: m.LastPosition, FenceToken: m.FenceToken.ToDCB(), FenceAge: time.Duration(m.FenceAgeMicros) * time.Microsecond,

@@ -344,7 +344,9 @@ type ChainLink struct {
 	SeenCounts []uint64 `protobuf:"varint,4,rep,packed,name=seen_counts,json=seenCounts,proto3" json:"seen_counts,omitempty"`
 	// Empty, or per item 0 or an AcquireLockResponse.handoff_id. That item is
 	// checked after the append that the ID names, which must commit first.
-	HandoffIds    []uint64 `protobuf:"varint,5,rep,packed,name=handoff_ids,json=handoffIds,proto3" json:"handoff_ids,omitempty"`
+	HandoffIds []uint64 `protobuf:"varint,5,rep,packed,name=handoff_ids,json=handoffIds,proto3" json:"handoff_ids,omitempty"`
+	// 0, or the index of a member that is sequenced before this one, and need not commit.
+	Follows       uint64 `protobuf:"varint,6,opt,name=follows,proto3" json:"follows,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +414,13 @@ func (x *ChainLink) GetHandoffIds() []uint64 {
 		return x.HandoffIds
 	}
 	return nil
+}
+
+func (x *ChainLink) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
 }
 
 // Limit bounds the total of the events that match item after a position, the
@@ -728,7 +737,10 @@ type LookupKeyRequest struct {
 	IdempotencyKey string                 `protobuf:"bytes,1,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// If the key has not committed, every append with the key whose fence_token
 	// was obtained before this call fails with "fenced". Also requires the append right.
-	Fence         bool `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	Fence bool `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
+	// Without fence: fail with "unavailable" while the gateway knows that an
+	// append with the key and these tags would lack a quorum.
+	RequiredTags  []string `protobuf:"bytes,3,rep,name=required_tags,json=requiredTags,proto3" json:"required_tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +787,13 @@ func (x *LookupKeyRequest) GetFence() bool {
 		return x.Fence
 	}
 	return false
+}
+
+func (x *LookupKeyRequest) GetRequiredTags() []string {
+	if x != nil {
+		return x.RequiredTags
+	}
+	return nil
 }
 
 // LookupKeyResponse is empty unless the key has committed.
@@ -1572,8 +1591,10 @@ type Error struct {
 	FenceToken *FenceToken `protobuf:"bytes,10,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
 	// With "fenced": a call that is younger than this began after the fence, and may continue with fence_token.
 	FenceAgeMicros int64 `protobuf:"varint,15,opt,name=fence_age_micros,json=fenceAgeMicros,proto3" json:"fence_age_micros,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With "conflict": an item of the condition that the event at position matches.
+	ItemIndex     int32 `protobuf:"varint,16,opt,name=item_index,json=itemIndex,proto3" json:"item_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -1679,6 +1700,13 @@ func (x *Error) GetFenceToken() *FenceToken {
 func (x *Error) GetFenceAgeMicros() int64 {
 	if x != nil {
 		return x.FenceAgeMicros
+	}
+	return 0
+}
+
+func (x *Error) GetItemIndex() int32 {
+	if x != nil {
+		return x.ItemIndex
 	}
 	return 0
 }
@@ -2442,7 +2470,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
 	"item_after\x18\x03 \x03(\x04R\titemAfter\x12,\n" +
-	"\x05chain\x18\x04 \x01(\v2\x16.tagstore.v1.ChainLinkR\x05chain\"\x92\x01\n" +
+	"\x05chain\x18\x04 \x01(\v2\x16.tagstore.v1.ChainLinkR\x05chain\"\xac\x01\n" +
 	"\tChainLink\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1d\n" +
@@ -2451,7 +2479,8 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\vseen_counts\x18\x04 \x03(\x04R\n" +
 	"seenCounts\x12\x1f\n" +
 	"\vhandoff_ids\x18\x05 \x03(\x04R\n" +
-	"handoffIds\"\xeb\x01\n" +
+	"handoffIds\x12\x18\n" +
+	"\afollows\x18\x06 \x01(\x04R\afollows\"\xeb\x01\n" +
 	"\x05Limit\x12*\n" +
 	"\x04item\x18\x01 \x01(\v2\x16.tagstore.v1.QueryItemR\x04item\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12 \n" +
@@ -2482,10 +2511,11 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\n" +
 	"FenceToken\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"Q\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"v\n" +
 	"\x10LookupKeyRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x14\n" +
-	"\x05fence\x18\x02 \x01(\bR\x05fence\"\xb8\x01\n" +
+	"\x05fence\x18\x02 \x01(\bR\x05fence\x12#\n" +
+	"\rrequired_tags\x18\x03 \x03(\tR\frequiredTags\"\xb8\x01\n" +
 	"\x11LookupKeyResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12%\n" +
 	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12#\n" +
@@ -2539,7 +2569,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x1b.tagstore.v1.SequencedEventR\x06events\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xa3\x03\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xc2\x03\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1a\n" +
@@ -2554,7 +2584,9 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\vfence_token\x18\n" +
 	" \x01(\v2\x17.tagstore.v1.FenceTokenR\n" +
 	"fenceToken\x12(\n" +
-	"\x10fence_age_micros\x18\x0f \x01(\x03R\x0efenceAgeMicros\"B\n" +
+	"\x10fence_age_micros\x18\x0f \x01(\x03R\x0efenceAgeMicros\x12\x1d\n" +
+	"\n" +
+	"item_index\x18\x10 \x01(\x05R\titemIndex\"B\n" +
 	"\x0fPipelineRequest\x12/\n" +
 	"\x05calls\x18\x01 \x03(\v2\x19.tagstore.v1.PipelineCallR\x05calls\"\xf7\x02\n" +
 	"\fPipelineCall\x12\x0e\n" +

@@ -357,6 +357,11 @@ func (m *ChainLink) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Follows != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Follows))
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.HandoffIds) > 0 {
 		var pksize2 int
 		for _, num := range m.HandoffIds {
@@ -731,6 +736,15 @@ func (m *LookupKeyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RequiredTags) > 0 {
+		for iNdEx := len(m.RequiredTags) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RequiredTags[iNdEx])
+			copy(dAtA[i:], m.RequiredTags[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RequiredTags[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
 	}
 	if m.Fence {
 		i--
@@ -1481,6 +1495,13 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ItemIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ItemIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.FenceAgeMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceAgeMicros))
@@ -2395,6 +2416,9 @@ func (m *ChainLink) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
+	if m.Follows != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Follows))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2519,6 +2543,12 @@ func (m *LookupKeyRequest) SizeVT() (n int) {
 	}
 	if m.Fence {
 		n += 2
+	}
+	if len(m.RequiredTags) > 0 {
+		for _, s := range m.RequiredTags {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2830,6 +2860,9 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.FenceAgeMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceAgeMicros))
+	}
+	if m.ItemIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ItemIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4223,6 +4256,25 @@ func (m *ChainLink) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field HandoffIds", wireType)
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Follows", wireType)
+			}
+			m.Follows = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Follows |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5002,6 +5054,38 @@ func (m *LookupKeyRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Fence = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiredTags", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequiredTags = append(m.RequiredTags, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6955,6 +7039,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FenceAgeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ItemIndex", wireType)
+			}
+			m.ItemIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ItemIndex |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -82,7 +82,7 @@ func (w *Window) Check(request *protocol.CommitRequest, dependenciesCommitted bo
 	if refusal, passed := w.checkGuards(request); !passed {
 		return refusal, false
 	}
-	if len(request.Partitions) == 0 || len(request.Events) == 0 {
+	if len(request.Partitions) == 0 && len(request.Events) > 0 {
 		return protocol.Verdict{Code: protocol.VerdictRetry}, false
 	}
 	return protocol.Verdict{}, true
