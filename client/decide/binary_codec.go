@@ -1,49 +1,55 @@
 package decide
 
 import (
+	"bytes"
 	"encoding"
 	"encoding/binary"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 )
 
 // Commands and states travel only between processes with the same executable, so their
 // encoding needs no field names. It has the fields in order, unexported ones included.
-// A value that it cannot reproduce, such as one in an interface, is sent as JSON if that can.
+// It fails for a value that it cannot reproduce exactly. That includes every pointer, because
+// the application may compare it with one of its own, and another process has other addresses.
 
-// The first byte of an encoding.
-const (
-	formatBinary = iota
-	formatJSON
+var (
+	errMalformedValue = errors.New("the encoded value is malformed")
+	errSharedMemory   = errors.New("two parts of the value share a map, slice or number")
 )
 
-var errMalformedValue = errors.New("the encoded value is malformed")
+// newBinaryCodec is for commands and results, whose parts may share memory because nothing modifies them.
+func newBinaryCodec[T any]() Codec[T] { return compileCodec[T](false) }
 
-func newBinaryCodec[T any]() Codec[T] {
+// newStateCodec also refuses parts that share memory: a fold that modifies one would no longer modify the other.
+func newStateCodec[T any]() Codec[T] { return compileCodec[T](isMutable(reflect.TypeFor[T]())) }
+
+func compileCodec[T any](refusesSharing bool) Codec[T] {
 	coder := compileCoder(reflect.TypeFor[T](), map[reflect.Type]*coder{})
 	return Codec[T]{
 		Encode: func(value T) ([]byte, error) {
 			w := writers.Get().(*valueWriter)
 			defer writers.Put(w)
-			*w = valueWriter{data: append(w.data[:0], formatBinary)}
-			if coder.encode(w, reflect.ValueOf(&value).Elem()); w.err == nil {
-				return append([]byte(nil), w.data...), nil
+			if *w = (valueWriter{data: w.data[:0]}); refusesSharing {
+				w.visited.ranges = map[uintptr]uintptr{}
 			}
-			if data, err := encodeJSON(value); err == nil {
-				return append([]byte{formatJSON}, data...), nil
+			if coder.encode(w, reflect.ValueOf(&value).Elem()); w.err != nil {
+				return nil, w.err
 			}
-			return nil, w.err
+			if refusesSharing && w.visited.hasOverlap() {
+				return nil, errSharedMemory
+			}
+			return bytes.Clone(w.data), nil
 		},
 		Decode: func(data []byte) (value T, err error) {
-			if len(data) > 0 && data[0] == formatJSON {
-				return decodeJSON[T](data[1:])
-			}
 			r := &valueReader{data: data}
-			r.takeBytes(1)
 			if coder.decode(r, reflect.ValueOf(&value).Elem()); r.isMalformed || len(r.data) > 0 {
 				err = errMalformedValue
 			}
@@ -58,6 +64,8 @@ type valueWriter struct {
 	data  []byte
 	depth int
 	err   error
+	// visited has no ranges if parts may share memory.
+	visited stateCopier
 }
 
 func (w *valueWriter) writeNumber(number uint64) { w.data = binary.AppendUvarint(w.data, number) }
@@ -75,6 +83,8 @@ func (w *valueWriter) writeReference(value reflect.Value, length int, writeEleme
 		w.writeNumber(0)
 	case w.depth == maxValueDepth || len(w.data) > maxCommandBytes:
 		w.err = fmt.Errorf("a value of type %s has a cycle, over %d levels or over %d bytes", value.Type(), maxValueDepth, maxCommandBytes)
+	case w.visited.ranges != nil && !w.visited.addRange(value):
+		w.err = errSharedMemory
 	default:
 		w.writeNumber(uint64(length) + 1)
 		w.depth++
@@ -141,6 +151,8 @@ func compileCoder(t reflect.Type, compiled map[reflect.Type]*coder) *coder {
 		*c = coder{func(w *valueWriter, _ reflect.Value) { w.writeNumber(0) }, func(r *valueReader, _ reflect.Value) { r.readNumber() }}
 	case t == timeType:
 		*c = coder{encodeTime, decodeTime}
+	case t == reflect.TypeFor[netip.Addr]():
+		*c = coder{encodeMarshaler, decodeMarshaler}
 	case kind == reflect.Struct:
 		*c = compileStructCoder(t, compiled)
 	case kind == reflect.Array:
@@ -149,8 +161,8 @@ func compileCoder(t reflect.Type, compiled map[reflect.Type]*coder) *coder {
 		*c = compileSliceCoder(t, compileArrayCoder(compileCoder(t.Elem(), compiled)))
 	case kind == reflect.Map:
 		*c = compileMapCoder(t, compileCoder(t.Key(), compiled), compileCoder(t.Elem(), compiled))
-	case kind == reflect.Pointer && needsCloning(t):
-		*c = compilePointerCoder(t, compileCoder(t.Elem(), compiled))
+	case kind == reflect.Interface && t.NumMethod() == 0:
+		*c = compileInterfaceCoder(compiled)
 	default:
 		*c = compileScalarCoder(t)
 	}
@@ -167,6 +179,16 @@ func compileScalarCoder(t reflect.Type) coder {
 		return coder{func(w *valueWriter, v reflect.Value) { w.writeNumber(uint64(v.Int())) }, func(r *valueReader, v reflect.Value) { v.SetInt(int64(r.readNumber())) }}
 	case zero.CanUint():
 		return coder{func(w *valueWriter, v reflect.Value) { w.writeNumber(v.Uint()) }, func(r *valueReader, v reflect.Value) { v.SetUint(r.readNumber()) }}
+	case zero.CanComplex():
+		return coder{
+			func(w *valueWriter, v reflect.Value) {
+				w.writeNumber(math.Float64bits(real(v.Complex())))
+				w.writeNumber(math.Float64bits(imag(v.Complex())))
+			},
+			func(r *valueReader, v reflect.Value) {
+				v.SetComplex(complex(math.Float64frombits(r.readNumber()), math.Float64frombits(r.readNumber())))
+			},
+		}
 	case zero.CanFloat():
 		return coder{
 			func(w *valueWriter, v reflect.Value) { w.writeNumber(math.Float64bits(v.Float())) },
@@ -184,7 +206,7 @@ func encodeBool(w *valueWriter, value reflect.Value) {
 
 // newZeroCoder is for a type whose other values have an identity or a dynamic type.
 func newZeroCoder(t reflect.Type) coder {
-	err := fmt.Errorf("a value of type %s is not zero, and a JSON round trip would change the whole", t)
+	err := fmt.Errorf("a value of type %s has an identity or a dynamic type that another process cannot reproduce", t)
 	return coder{
 		func(w *valueWriter, value reflect.Value) {
 			if w.writeNumber(0); !value.IsZero() {
@@ -201,18 +223,13 @@ type binaryValue interface {
 }
 
 func compileStructCoder(t reflect.Type, compiled map[reflect.Type]*coder) coder {
-	fields, hasHandle := make([]*coder, t.NumField()), false
+	fields := make([]*coder, t.NumField())
 	for i := range fields {
-		if field := t.Field(i); isHandle(field) {
-			fields[i], hasHandle = new(newZeroCoder(field.Type)), true
+		if field := t.Field(i); isPrivateNumber(t, field) {
+			fields[i] = new(compilePointerCoder(field.Type, compileCoder(field.Type.Elem(), compiled)))
 		} else {
 			fields[i] = compileCoder(field.Type, compiled)
 		}
-		// A netip.Addr has its handle in an unexported struct.
-		hasHandle = hasHandle || !t.Field(i).IsExported() && t.Field(i).Type.PkgPath() == "unique"
-	}
-	if hasHandle && reflect.PointerTo(t).Implements(reflect.TypeFor[binaryValue]()) && !hasEmbeddedField(t) {
-		return coder{encodeMarshaler, decodeMarshaler}
 	}
 	return coder{
 		func(w *valueWriter, value reflect.Value) {
@@ -228,14 +245,44 @@ func compileStructCoder(t reflect.Type, compiled map[reflect.Type]*coder) coder 
 	}
 }
 
-// hasEmbeddedField reports whether the methods of t may be those of one of its fields.
-func hasEmbeddedField(t reflect.Type) bool {
-	for field := range t.Fields() {
-		if field.Anonymous {
-			return true
-		}
+// isPrivateNumber recognizes the digits of a decimal type. Its owner is serializable, and hides the address.
+func isPrivateNumber(owner reflect.Type, field reflect.StructField) bool {
+	return !field.IsExported() && field.Type.Kind() == reflect.Pointer && field.Type.Elem().PkgPath() == "math/big" &&
+		reflect.PointerTo(owner).Implements(reflect.TypeFor[binaryValue]())
+}
+
+// dynamicTypes are the types that an encoded interface may hold. The first is that of the nil interface.
+var dynamicTypes = func() (types []reflect.Type) {
+	for _, value := range []any{nil, false, "", 0, int32(0), int64(0), uint(0), uint32(0), uint64(0), 0.0, time.Time{}, json.Number(""), []byte{}, []string{}, []any{}, map[string]any{}} {
+		types = append(types, reflect.TypeOf(value))
 	}
-	return false
+	return types
+}()
+
+func compileInterfaceCoder(compiled map[reflect.Type]*coder) coder {
+	coders := make([]*coder, len(dynamicTypes))
+	for i := 1; i < len(coders); i++ {
+		coders[i] = compileCoder(dynamicTypes[i], compiled)
+	}
+	return coder{
+		func(w *valueWriter, value reflect.Value) {
+			index := slices.Index(dynamicTypes, reflect.TypeOf(value.Interface()))
+			if w.writeNumber(uint64(index)); index < 0 {
+				w.err = fmt.Errorf("an interface holds a value of type %s, which another process cannot reproduce", value.Elem().Type())
+			} else if index > 0 {
+				coders[index].encode(w, copyValue(value.Elem()))
+			}
+		},
+		func(r *valueReader, value reflect.Value) {
+			if index := r.readNumber(); index >= uint64(len(coders)) {
+				r.data, r.isMalformed = nil, true
+			} else if index > 0 {
+				element := reflect.New(dynamicTypes[index]).Elem()
+				coders[index].decode(r, element)
+				value.Set(element)
+			}
+		},
+	}
 }
 
 func encodeMarshaler(w *valueWriter, value reflect.Value) {
@@ -324,37 +371,4 @@ func compilePointerCoder(t reflect.Type, element *coder) coder {
 			})
 		},
 	}
-}
-
-// encodeTime keeps the instant and the location, but not the monotonic clock reading.
-func encodeTime(w *valueWriter, value reflect.Value) {
-	instant := castValue[*time.Time](value.Addr().Interface())
-	zoneName, offset := instant.Zone()
-	w.writeNumber(uint64(instant.Unix()))
-	w.writeNumber(uint64(instant.Nanosecond()))
-	w.writeString(instant.Location().String())
-	w.writeString(zoneName)
-	w.writeNumber(uint64(offset))
-}
-
-// locations caches the results of time.LoadLocation that were not errors.
-var locations sync.Map
-
-// decodeTime uses a fixed zone if this process lacks the location, or if that has another zone at the instant.
-func decodeTime(r *valueReader, value reflect.Value) {
-	instant := time.Unix(int64(r.readNumber()), int64(r.readNumber()))
-	locationName, zoneName, offset := r.readString(), r.readString(), int(r.readNumber())
-	location, isCached := locations.Load(locationName)
-	if !isCached && locationName != zoneName || locationName == "UTC" {
-		if loaded, err := time.LoadLocation(locationName); err == nil {
-			location, _ = locations.LoadOrStore(locationName, loaded)
-		}
-	}
-	if location != nil {
-		instant = instant.In(castValue[*time.Location](location))
-	}
-	if actualName, actualOffset := instant.Zone(); location == nil || actualName != zoneName || actualOffset != offset {
-		instant = instant.In(time.FixedZone(zoneName, offset))
-	}
-	*castValue[*time.Time](value.Addr().Interface()) = instant
 }

@@ -49,17 +49,37 @@ func cloneEvents(events []dcb.Event) []dcb.Event {
 	return clones
 }
 
-// newCloner returns a function that copies a T with its slices, maps and pointers.
-// It shares what has an identity: errors, contexts, functions, channels, and the
-// structs that unexported fields point to, such as the location of a time.Time.
-func newCloner[T any]() func(T) T {
+// pointerPolicy selects the pointers whose targets a cloner copies. It never copies a package-level variable.
+type pointerPolicy func(t reflect.Type) bool
+
+func copyNoPointers(reflect.Type) bool { return false }
+
+func copyAllPointers(reflect.Type) bool { return true }
+
+// copyArgumentPointers selects a T that is itself a pointer, and optional numbers and strings such as dcb.Event.Quantity.
+func copyArgumentPointers[T any](t reflect.Type) bool {
+	target := t.Elem()
+	return t == reflect.TypeFor[T]() || target.Name() != "" && (target.PkgPath() == "" || target.PkgPath() == "math/big" || target == timeType)
+}
+
+// newCloner returns a function that copies a T with its slices and maps. It shares what has
+// an identity: errors, contexts, functions, channels, and the pointers that policy does not select.
+func newCloner[T any](policy pointerPolicy) func(T) T {
 	if !needsCloning(reflect.TypeFor[T]()) {
 		return func(value T) T { return value }
 	}
 	return func(value T) T {
-		cloner{}.detachValue(reflect.ValueOf(&value).Elem())
-		return value
+		clone, c := value, cloner{policy: policy, copies: map[reference]reflect.Value{}}
+		if c.detachValue(reflect.ValueOf(&clone).Elem()); c.sharesCopiedMemory() {
+			return value
+		}
+		return clone
 	}
+}
+
+// isPackageLevel reports whether the linker allocated the target of pointer.
+func isPackageLevel(pointer reflect.Value) bool {
+	return isInExecutable(int64(pointer.Pointer()) - int64(reflect.ValueOf(&clonedFields).Pointer()))
 }
 
 var (
@@ -116,8 +136,26 @@ func copyValue(value reflect.Value) reflect.Value {
 	return copied
 }
 
-// cloner holds the copy of each reference that it has followed, so that cycles end.
-type cloner map[reference]reflect.Value
+type cloner struct {
+	policy pointerPolicy
+	// copies has the copy of each reference that was followed, so that cycles end.
+	copies map[reference]reflect.Value
+	// shared has the pointers that were not followed.
+	shared             []uintptr
+	sharesPackageLevel bool
+}
+
+// sharesCopiedMemory reports whether a shared pointer refers to an element or field of which the clone has a copy.
+func (c *cloner) sharesCopiedMemory() bool {
+	slices.Sort(c.shared)
+	for original := range c.copies {
+		start := uintptr(original.address)
+		if index, _ := slices.BinarySearch(c.shared, start); index < len(c.shared) && c.shared[index] < start+uintptr(original.length)*original.valueType.Elem().Size() {
+			return true
+		}
+	}
+	return false
+}
 
 type reference struct {
 	valueType reflect.Type
@@ -126,7 +164,7 @@ type reference struct {
 }
 
 // detachValue replaces every reference in the addressable value by one to a copy.
-func (c cloner) detachValue(value reflect.Value) {
+func (c *cloner) detachValue(value reflect.Value) {
 	switch kind := value.Kind(); {
 	case !needsCloning(value.Type()):
 	case kind == reflect.Struct:
@@ -138,12 +176,14 @@ func (c cloner) detachValue(value reflect.Value) {
 	case value.IsNil():
 	case kind == reflect.Interface:
 		value.Set(c.cloneValue(value.Elem()))
+	case kind == reflect.Pointer && (!c.policy(value.Type()) || isPackageLevel(value)):
+		c.shared, c.sharesPackageLevel = append(c.shared, value.Pointer()), c.sharesPackageLevel || isPackageLevel(value)
 	default:
 		value.Set(c.cloneReference(value))
 	}
 }
 
-func (c cloner) detachElements(list reflect.Value) {
+func (c *cloner) detachElements(list reflect.Value) {
 	if needsCloning(list.Type().Elem()) {
 		for i := range list.Len() {
 			c.detachValue(list.Index(i))
@@ -151,34 +191,36 @@ func (c cloner) detachElements(list reflect.Value) {
 	}
 }
 
-func (c cloner) cloneValue(value reflect.Value) reflect.Value {
+func (c *cloner) cloneValue(value reflect.Value) reflect.Value {
 	clone := copyValue(value)
 	c.detachValue(clone)
 	return clone
 }
 
 // cloneReference takes a pointer, slice or map that is not nil.
-func (c cloner) cloneReference(value reflect.Value) reflect.Value {
+func (c *cloner) cloneReference(value reflect.Value) reflect.Value {
 	key := reference{valueType: value.Type(), address: value.UnsafePointer()}
 	if value.Kind() == reflect.Slice {
 		key.length = value.Len()
+	} else if value.Kind() == reflect.Pointer {
+		key.length = 1
 	}
-	if clone, found := c[key]; found {
+	if clone, found := c.copies[key]; found {
 		return clone
 	}
 	switch value.Kind() {
 	case reflect.Pointer:
-		c[key] = copyValue(value.Elem()).Addr()
-		c.detachValue(c[key].Elem())
+		c.copies[key] = copyValue(value.Elem()).Addr()
+		c.detachValue(c.copies[key].Elem())
 	case reflect.Slice:
-		c[key] = reflect.MakeSlice(key.valueType, key.length, key.length)
-		reflect.Copy(c[key], value)
-		c.detachElements(c[key])
+		c.copies[key] = reflect.MakeSlice(key.valueType, key.length, key.length)
+		reflect.Copy(c.copies[key], value)
+		c.detachElements(c.copies[key])
 	default:
-		c[key] = reflect.MakeMapWithSize(key.valueType, value.Len())
+		c.copies[key] = reflect.MakeMapWithSize(key.valueType, value.Len())
 		for name, element := range value.Seq2() {
-			c[key].SetMapIndex(name, c.cloneValue(element))
+			c.copies[key].SetMapIndex(name, c.cloneValue(element))
 		}
 	}
-	return c[key]
+	return c.copies[key]
 }

@@ -75,6 +75,6 @@ func describeFunction(function any) string {
 }
 
 func hashDecider[Command, Result any](decider *Decider[Command, Result]) uint64 {
-	return xxhash.Sum64String(fmt.Sprintln(hashExecutable(), describeFunction(decider.Query), describeFunction(decider.Decide), describeFunction(decider.Limits),
+	return xxhash.Sum64String(fmt.Sprintln(hashExecutable(), hashLocalZone(), describeFunction(decider.Query), describeFunction(decider.Decide), describeFunction(decider.Limits),
 		describeFunction(decider.CommandCodec.Encode), describeFunction(decider.ResultCodec.Encode)))
 }

@@ -22,11 +22,13 @@ type Codec[T any] struct {
 	Decode func(data []byte) (T, error)
 }
 
+func (c Codec[T]) isComplete() bool { return c.Encode != nil && c.Decode != nil }
+
 // eraseCodec returns codec, or fallback if codec is incomplete. Its functions
 // return panics as errors, and values that do not alias the memory of codec.
 func eraseCodec[T any](codec, fallback Codec[T]) Codec[any] {
-	cloneData, cloneValue := bytes.Clone, newCloner[T]()
-	if codec.Encode == nil || codec.Decode == nil {
+	cloneData, cloneValue := bytes.Clone, newCloner[T](copyNoPointers)
+	if !codec.isComplete() {
 		codec, cloneData, cloneValue = fallback, func(data []byte) []byte { return data }, func(value T) T { return value }
 	}
 	return Codec[any]{
@@ -43,13 +45,31 @@ func eraseCodec[T any](codec, fallback Codec[T]) Codec[any] {
 	}
 }
 
-// encodeJSON verifies the round trip, because JSON silently drops unexported
-// fields, and another process would then decide a different command.
-func encodeJSON[T any](value T) ([]byte, error) {
-	return encodeVerifiedJSON(value, func(decoded T) bool { return reflect.DeepEqual(decoded, value) })
+// hasJSONPointer reports whether JSON would decode a pointer in a value of t.
+func hasJSONPointer(t reflect.Type, visited map[reflect.Type]bool) bool {
+	if visited[t] {
+		return false
+	}
+	visited[t] = true
+	switch t.Kind() {
+	case reflect.Slice, reflect.Array, reflect.Map:
+		return hasJSONPointer(t.Elem(), visited)
+	case reflect.Struct:
+		return slices.ContainsFunc(slices.Collect(t.Fields()), func(field reflect.StructField) bool {
+			return (field.IsExported() || field.Anonymous) && hasJSONPointer(field.Type, visited)
+		})
+	default:
+		return t.Kind() == reflect.Pointer
+	}
 }
 
-// newResultCodec returns JSON, which later releases can read. It also accepts
+func pointsToPackageLevel[T any](value T) bool {
+	c := cloner{policy: copyAllPointers, copies: map[reference]reflect.Value{}}
+	c.detachValue(reflect.ValueOf(&value).Elem())
+	return c.sharesPackageLevel
+}
+
+// newResultCodec is for stored results. It returns JSON, which later releases can read. It also accepts
 // a round trip that changes only the representation of a time.Time.
 func newResultCodec[T any]() Codec[T] {
 	isPlain := isPlainJSON(reflect.TypeFor[T](), 0)
@@ -61,7 +81,7 @@ func newResultCodec[T any]() Codec[T] {
 			}
 		}
 		return encodeVerifiedJSON(value, func(decoded T) bool {
-			return reflect.DeepEqual(decoded, value) || hashValue(decoded) == hashValue(value)
+			return (reflect.DeepEqual(decoded, value) || hashValue(decoded) == hashValue(value)) && !pointsToPackageLevel(value)
 		})
 	}}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 type treeNode struct {
-	Children []*treeNode
+	Children []treeNode
 	labels   map[string][2]int8
 }
 
@@ -26,49 +26,91 @@ type richCommand struct {
 	Data, Empty    []byte
 	ID             [4]byte
 	At, Zoned, UTC time.Time
-	Tree           *treeNode
-	Amount         *big.Int
+	Tree           treeNode
+	Amount         big.Int
+	Pointer        *treeNode
 	Address        netip.Addr
 	Marks          map[uint16]struct{}
 	Missing        any
 }
 
 func newRichCommand() richCommand {
-	now := time.Now().Round(0)
+	now := time.Now()
 	return richCommand{
-		"\xff", true, 0.1, -7, []byte{1}, []byte{}, [4]byte{1, 2, 3, 4}, now, now.In(time.FixedZone("X", -3600)), now.UTC(),
-		&treeNode{Children: []*treeNode{nil, {labels: map[string][2]int8{"a": {-1, 1}}}}},
-		big.NewInt(-1 << 60), netip.MustParseAddr("127.0.0.1"), map[uint16]struct{}{3: {}}, nil,
+		"\xff", true, 0.1, -7, []byte{1}, []byte{}, [4]byte{1, 2, 3, 4}, now, now.In(time.FixedZone("", -3600)), now.UTC(),
+		treeNode{Children: []treeNode{{}, {labels: map[string][2]int8{"a": {-1, 1}}}}},
+		*big.NewInt(-1 << 60), nil, netip.MustParseAddr("127.0.0.1"), map[uint16]struct{}{3: {}}, nil,
 	}
 }
 
-func requireRoundTrip[T any](t *testing.T, value T, expectedFormat byte) {
+func requireRoundTrip[T any](t *testing.T, value T) {
 	t.Helper()
 	codec := newBinaryCodec[T]()
 	data, err := codec.Encode(value)
 	require.NoError(t, err)
-	require.Equal(t, expectedFormat, data[0])
 	decoded, err := codec.Decode(data)
 	require.NoError(t, err)
 	require.Equal(t, value, decoded)
 }
 
 func TestBinaryCodecReproducesOrdinaryValues(t *testing.T) {
-	requireRoundTrip(t, newRichCommand(), formatBinary)
-	requireRoundTrip(t, richCommand{}, formatBinary)
-	requireRoundTrip(t, map[string]any{"a": 1.5}, formatJSON)
+	requireRoundTrip(t, newRichCommand())
+	requireRoundTrip(t, richCommand{})
+	requireRoundTrip(t, map[string]any{"a": 1.5, "b": []any{1, nil, "c"}})
+	requireRoundTrip(t, complex(1, -2))
 }
 
 func TestBinaryCodecRefusesWhatItWouldChange(t *testing.T) {
-	cycle := &treeNode{}
-	cycle.Children = []*treeNode{cycle, cycle}
-	for name, command := range map[string]richCommand{"cycle": {Tree: cycle}, "error": {Missing: io.EOF}, "dynamic type": {Missing: int8(1)}} {
+	cycle := treeNode{Children: make([]treeNode, 1)}
+	cycle.Children[0] = cycle
+	for name, command := range map[string]richCommand{
+		"cycle": {Tree: cycle}, "error": {Missing: io.EOF}, "dynamic type": {Missing: time.March},
+		"pointer": {Pointer: &treeNode{}}, "location": {At: time.Now().In(time.FixedZone("X", 60))},
+	} {
 		_, err := newBinaryCodec[richCommand]().Encode(command)
 		require.Error(t, err, name)
 	}
-	type handle struct{ node *treeNode }
-	_, err := newBinaryCodec[handle]().Encode(handle{&treeNode{}})
-	require.ErrorContains(t, err, "*decide.treeNode")
+}
+
+func TestDecodedTimesAreTheSameMapKeys(t *testing.T) {
+	now, codec := time.Now(), newBinaryCodec[time.Time]()
+	for _, instant := range []time.Time{{}, now, now.Round(0), now.UTC(), now.In(time.FixedZone("", 7200))} {
+		data, err := codec.Encode(instant)
+		require.NoError(t, err)
+		decoded, err := codec.Decode(data)
+		require.NoError(t, err)
+		require.True(t, map[time.Time]bool{instant: true}[decoded], "%v", instant)
+	}
+}
+
+func TestStateCodecRefusesSharedMemory(t *testing.T) {
+	seats, list := map[string]any{}, []byte{1, 2, 3}
+	for _, state := range [][2]any{{seats, seats}, {list, list[1:]}} {
+		_, err := newStateCodec[[2]any]().Encode(state)
+		require.ErrorIs(t, err, errSharedMemory)
+	}
+	_, err := newStateCodec[[2]any]().Encode([2]any{seats, list})
+	require.NoError(t, err)
+}
+
+var packageLevelCount = 1
+
+func TestClonesKeepPointerIdentity(t *testing.T) {
+	type command struct {
+		Node  *treeNode
+		Count *int
+		Nodes []treeNode
+	}
+	clone := newCloner[command](copyArgumentPointers[command])
+	original := command{&treeNode{}, &packageLevelCount, make([]treeNode, 2)}
+	cloned := clone(original)
+	require.Same(t, original.Node, cloned.Node)
+	require.Same(t, original.Count, cloned.Count)
+	require.NotSame(t, &original.Nodes[0], &cloned.Nodes[0])
+	original.Node = &original.Nodes[1]
+	cloned = clone(original)
+	require.Same(t, &cloned.Nodes[1], cloned.Node)
+	requireResultRefused(t, &packageLevelCount)
 }
 
 func TestBinaryCodecRejectsTruncatedData(t *testing.T) {

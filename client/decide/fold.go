@@ -51,7 +51,7 @@ func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *F
 			return apply(castValue[S](state), event), nil
 		},
 		copyState:  func(state any) (any, bool) { return copyState(castValue[S](state)) },
-		stateCodec: eraseCodec(Codec[S]{}, newBinaryCodec[S]()),
+		stateCodec: eraseCodec(Codec[S]{}, newStateCodec[S]()),
 	}
 	isComparable := hasExactEquality(reflect.TypeFor[S]())
 	if isPortable {

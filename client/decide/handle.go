@@ -31,12 +31,13 @@ var ErrResultUnavailable = errors.New("the original result is unavailable")
 
 // Handle runs the commands of one registered decider. It is safe for concurrent use.
 type Handle[Command, Result any] struct {
-	driver       *driver.Driver
-	rules        *rules
-	cloneCommand func(Command) Command
-	unregister   func()
-	keyPrefix    string
-	keyCount     atomic.Uint64
+	driver *driver.Driver
+	rules  *rules
+	// cloneAsyncCommand copies more, because the caller of DecideAsync continues at once.
+	cloneCommand, cloneAsyncCommand func(Command) Command
+	unregister                      func()
+	keyPrefix                       string
+	keyCount                        atomic.Uint64
 }
 
 // Register starts decider on c. From then until Close, the process may also
@@ -55,7 +56,8 @@ func Register[Command, Result any](c *client.Client, decider Decider[Command, Re
 	r := eraseDecider(decider, options)
 	unregister := recordRegistration(c, r, options.Logger, listClosures(&decider))
 	return &Handle[Command, Result]{
-		driver: startDriver(c, r, options), rules: r, unregister: unregister, cloneCommand: newCloner[Command](), keyPrefix: rand.Text()[:keyPrefixLength],
+		driver: startDriver(c, r, options), rules: r, unregister: unregister, keyPrefix: rand.Text()[:keyPrefixLength],
+		cloneCommand: newCloner[Command](copyNoPointers), cloneAsyncCommand: newCloner[Command](copyArgumentPointers[Command]),
 	}, nil
 }
 
@@ -79,7 +81,7 @@ func startDriver(c *client.Client, r *rules, options Options) *driver.Driver {
 
 // Decide runs command until it commits or is refused. An error of the decider
 // is returned unchanged and, like a refusal, follows from committed events. A
-// command whose ctx ends first may still commit. The command is copied.
+// command whose ctx ends first may still commit. The slices and maps of command are copied.
 func (h *Handle[Command, Result]) Decide(ctx context.Context, command Command) (Outcome[Result], error) {
 	return h.DecideWithKey(ctx, "", command)
 }
@@ -90,7 +92,7 @@ func (h *Handle[Command, Result]) Decide(ctx context.Context, command Command) (
 // dcb.CodeIdempotencyKeyReused. After a refusal, no earlier call with the key can commit.
 func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string, command Command) (Outcome[Result], error) {
 	c := &call[Result]{Context: ctx, answered: make(chan struct{})}
-	h.startCall(c, key, command)
+	h.startCall(c, key, h.cloneCommand(command))
 	select {
 	case <-c.answered:
 		return convertAnswer[Result](&c.command.Answer)
@@ -103,11 +105,11 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 // done runs exactly once and must not block. It runs within the call if Query fails
 // without a key, or the handle is closed or overloaded, and soon after the end of ctx.
 func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, command Command, done func(Outcome[Result], error)) {
-	h.startCall(&call[Result]{Context: ctx, done: done}, key, command)
+	h.startCall(&call[Result]{Context: ctx, done: done}, key, h.cloneAsyncCommand(command))
 }
 
 func (h *Handle[Command, Result]) startCall(c *call[Result], key string, command Command) {
-	c.command = core.Command{Value: h.cloneCommand(command), Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit}
+	c.command = core.Command{Value: command, Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit}
 	if key != "" {
 		h.driver.BeginCall(&c.command)
 		c.command.Hash = hashCommand(h.rules.name, command)

@@ -3,6 +3,7 @@ package decide
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -22,19 +23,22 @@ type rules struct {
 	decide        func(run *core.Run, states []State)
 	// commandCodec and resultCodec count their failures to encode.
 	commandCodec, resultCodec Codec[any]
-	decodeStoredResult        func(data []byte) (any, error)
-	counters                  counters
-	guard                     stateGuard
+	// replyCodec carries the result of a forwarded command, which resultCodec stores.
+	replyCodec         Codec[any]
+	decodeStoredResult func(data []byte) (any, error)
+	counters           counters
+	guard              stateGuard
 	// states is the reused argument of decide.
 	states []State
 }
 
 func eraseDecider[Command, Result any](decider Decider[Command, Result], options Options) *rules {
-	cloneResult := newCloner[Result]()
+	cloneResult := newCloner[Result](copyNoPointers)
 	r := &rules{
 		name: decider.Name, version: decider.Version, codeHash: hashDecider(&decider),
 		commandCodec:       eraseCodec(decider.CommandCodec, newBinaryCodec[Command]()),
 		resultCodec:        eraseCodec(decider.ResultCodec, newResultCodec[Result]()),
+		replyCodec:         eraseCodec(decider.ResultCodec, newBinaryCodec[Result]()),
 		decodeStoredResult: eraseCodec(decider.ResultCodec, Codec[Result]{Decode: decodeStoredJSON[Result]}).Decode,
 		query: func(command any) (items []core.Item, err error) {
 			defer recoverPanic(&err)
@@ -52,12 +56,18 @@ func eraseDecider[Command, Result any](decider Decider[Command, Result], options
 	}
 	r.guard.canaries = map[*core.Fold]*canary{}
 	r.counters.initialize(options.Logger, decider.Name)
+	if resultType := reflect.TypeFor[Result](); !decider.ResultCodec.isComplete() && hasJSONPointer(resultType, map[reflect.Type]bool{}) {
+		// The caller would get the stored result, whose pointers are not those that Decide returned.
+		err := fmt.Errorf("the result type %s has a pointer, which another process cannot return without a ResultCodec", resultType)
+		r.commandCodec.Encode = func(any) ([]byte, error) { return nil, err }
+	}
+	r.replyCodec.Encode = observeEncoder(r.replyCodec.Encode, dcb.MaxResultBytes, &r.counters.results)
 	r.commandCodec.Encode = observeEncoder(r.commandCodec.Encode, maxCommandBytes, &r.counters.commands)
 	r.resultCodec.Encode = observeEncoder(r.resultCodec.Encode, dcb.MaxResultBytes, &r.counters.results)
 	return r
 }
 
-var cloneLimits = newCloner[[]dcb.Limit]()
+var cloneLimits = newCloner[[]dcb.Limit](copyAllPointers)
 
 // observeEncoder returns an encoder that fails above maxBytes, records its failures, and never returns nil data otherwise.
 func observeEncoder(encode func(any) ([]byte, error), maxBytes int, failures *slowPath) func(any) ([]byte, error) {
