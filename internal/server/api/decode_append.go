@@ -39,7 +39,7 @@ type appendDecoder struct {
 }
 
 // decodeSmallAppend decodes a PipelineCall. It returns a nil request unless the
-// call is an append without limits or metadata. It does not retain encoded.
+// call is an append without metadata. It does not retain encoded.
 func decodeSmallAppend(encoded []byte) (callID uint64, request *dcb.AppendRequest) {
 	d := appendDecoder{rest: encoded}
 	callID, _ = d.readVarint(1)
@@ -55,6 +55,7 @@ func decodeSmallAppend(encoded []byte) (callID uint64, request *dcb.AppendReques
 		request.Events = events
 	}
 	d.readMessage(2, func() { request.Condition = d.readCondition(memory) })
+	request.Limits = d.readLimits()
 	request.IdempotencyKey, _ = d.readString(4)
 	returnMissedEvents, _ := d.readVarint(5)
 	request.ReturnMissedEvents = returnMissedEvents != 0
@@ -77,17 +78,56 @@ func (d *appendDecoder) readEvent() (event dcb.Event) {
 	event.Type, _ = d.readString(1)
 	event.Tags = d.readStrings(2)
 	event.Data, _ = d.readBytes(3)
-	if quantity, found := d.readVarint(5); found {
-		d.quantities = append(d.quantities, protowire.DecodeZigZag(quantity))
-		event.Quantity = &d.quantities[len(d.quantities)-1]
-	}
+	event.Quantity = d.readQuantity(5)
 	return event
+}
+
+func (d *appendDecoder) readItem() dcb.QueryItem {
+	return dcb.QueryItem{Types: d.readStrings(1), Tags: d.readStrings(2)}
+}
+
+// smallLimits has room for the usual number of limits.
+type smallLimits struct {
+	limits [3]dcb.Limit
+	bounds [4]int64
+}
+
+func (d *appendDecoder) readLimits() (limits []dcb.Limit) {
+	readLimit := func() {
+		if limits == nil {
+			memory := new(smallLimits)
+			limits, d.quantities = memory.limits[:0], memory.bounds[:0]
+		}
+		var limit dcb.Limit
+		hasItem := d.readMessage(1, func() { limit.Item = d.readItem() })
+		d.hasFailed = d.hasFailed || !hasItem
+		limit.After, _ = d.readVarint(2)
+		if maxCount, found := d.readVarint(3); found {
+			d.integers = append(d.integers, maxCount)
+			limit.MaxCount = &d.integers[len(d.integers)-1]
+		}
+		limit.MaxQuantity, limit.MinQuantity = d.readQuantity(4), d.readQuantity(5)
+		limits = append(limits, limit)
+	}
+	for d.readMessage(3, readLimit) {
+		continue
+	}
+	return limits
+}
+
+func (d *appendDecoder) readQuantity(number protowire.Number) *int64 {
+	quantity, found := d.readVarint(number)
+	if !found {
+		return nil
+	}
+	d.quantities = append(d.quantities, protowire.DecodeZigZag(quantity))
+	return &d.quantities[len(d.quantities)-1]
 }
 
 func (d *appendDecoder) readCondition(memory *smallAppend) *dcb.AppendCondition {
 	condition, items := &memory.condition, memory.items[:0]
 	hasQuery := d.readMessage(1, func() {
-		for d.readMessage(1, func() { items = append(items, dcb.QueryItem{Types: d.readStrings(1), Tags: d.readStrings(2)}) }) {
+		for d.readMessage(1, func() { items = append(items, d.readItem()) }) {
 			condition.FailIfEventsMatch.Items = items
 		}
 	})

@@ -19,6 +19,10 @@ func encodeChainedAppend(t testing.TB) []byte {
 			After:             7, ItemAfter: []uint64{1000, 0, 9},
 			Chain: &dcb.ChainLink{ID: 5, Index: 6, DependsOn: []uint64{4, 5}, SeenCounts: []uint64{3, 0, 1}},
 		},
+		Limits: []dcb.Limit{
+			{Item: dcb.QueryItem{Tags: tags[:1]}, MinQuantity: new(int64(-1)), MaxQuantity: new(int64(9))},
+			{Item: dcb.QueryItem{Types: types[:1]}, After: 3, MaxCount: new(uint64(0))},
+		},
 		IdempotencyKey: "key", ReturnMissedEvents: true, KeyCreatedAfter: 8,
 	})}).MarshalVT()
 	require.NoError(t, err)
