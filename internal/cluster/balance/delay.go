@@ -53,14 +53,14 @@ type delayRange struct{ low, high time.Duration }
 // estimateDelay takes the utilization of the node that is judged. The more of
 // its delays that can explain, the more rounds must be late for a high low end.
 func (w *delayWindow) estimateDelay(utilization protocol.Utilization) delayRange {
-	sorted, promptCount := w.samples, 0
+	sorted, lowIndex := w.samples, 0
 	slices.Sort(sorted[:])
 	if utilization < busyUtilization {
-		promptCount = delaySampleCount / 2
+		lowIndex = delaySampleCount / 2
 	} else if utilization < saturatedUtilization {
-		promptCount = delaySampleCount / 4
+		lowIndex = delaySampleCount / 4
 	}
-	return delayRange{low: sorted[promptCount], high: sorted[delaySampleCount-2]}
+	return delayRange{low: sorted[lowIndex], high: sorted[delaySampleCount-2]}
 }
 
 func isClearlySlower(delay, reference time.Duration) bool {
@@ -125,7 +125,7 @@ func (b *Balancer) markSlowGateways() {
 	}
 }
 
-// readmitGateway ends the penalty of one gateway that is prompt again, since a
+// readmitGateway ends the penalty of one gateway that answers quickly again, since a
 // brief delay must not cost capacity that is needed. If the gateway is slow
 // again under load, it serves the whole penalty.
 func (b *Balancer) readmitGateway() {

@@ -100,7 +100,7 @@ func (a *appendOperation) startOperation(g *Gateway) {
 		a.fence.Token, a.arrivedAt = g.getFenceToken(), g.now
 		a.commit.FenceToken = a.fence.Token
 	}
-	if g.joinChain(a) && g.admitByItem(a) {
+	if g.joinChain(a) && g.admitByPartition(a) && g.admitByItem(a) {
 		g.beginAttempt(a)
 	}
 }
@@ -149,30 +149,46 @@ func (g *Gateway) advanceAppend(a *appendOperation) {
 	g.scheduleDependents(a)
 }
 
-// sweepAppends repeats unanswered prepares and fails appends that timed out.
+// sweepAppends checks the late appends that are due.
 func (g *Gateway) sweepAppends() {
-	for serial := g.appends.start; serial < g.appends.getEnd(); serial++ {
-		a := g.appends.getElement(serial)
-		if a == nil {
-			continue
-		}
-		switch age := g.now - a.startedAt; {
-		case age < prepareResendDelay:
-			return
-		case a.commitBatch != nil:
-			if age >= verdictTimeout {
-				a.failOperation(g, newSequencerUnavailableError())
-			}
-		case age >= replicaTimeout && g.isCheckAdvancing(a) && a.renewalCount < maxRenewalCount:
-			g.renewAttempt(a)
-		case age >= replicaTimeout:
-			a.failOperation(g, g.explainTimeout(a))
-		case a.isWaiting && age >= lockWaitTimeout:
-			g.ignoreLocks(a)
-		case a.prepareCount > 0:
-			g.resendPrepares(a)
-		}
+	for _, serial := range g.appendDeadlines.takeDue(g.now) {
+		g.checkLateAppend(serial)
 	}
+	for g.sweepCursor = max(g.sweepCursor, g.appends.start); g.sweepCursor < g.appends.getEnd(); g.sweepCursor++ {
+		if a := g.appends.getElement(g.sweepCursor); a != nil && g.now-a.startedAt < prepareResendDelay {
+			return
+		}
+		g.checkLateAppend(g.sweepCursor)
+	}
+}
+
+// checkLateAppend repeats unanswered prepares or fails an append that timed out, and schedules the next check.
+func (g *Gateway) checkLateAppend(serial uint64) {
+	a := g.appends.getElement(serial)
+	if a == nil {
+		return
+	}
+	age := g.now - a.startedAt
+	// Every timeout is a multiple of prepareResendDelay.
+	nextAt := g.now + prepareResendDelay - age%prepareResendDelay
+	switch {
+	case a.commitBatch != nil:
+		if age >= verdictTimeout {
+			a.failOperation(g, newSequencerUnavailableError())
+		}
+	case age >= replicaTimeout && g.isCheckAdvancing(a) && a.renewalCount < maxRenewalCount:
+		g.renewAttempt(a)
+	case age >= replicaTimeout:
+		a.failOperation(g, g.explainTimeout(a))
+	case a.isWaiting && age >= lockWaitTimeout:
+		g.ignoreLocks(a)
+	case a.prepareCount > 0:
+		g.resendPrepares(a)
+	}
+	if resendAt := a.getResendTime(); resendAt > g.now {
+		nextAt = min(nextAt, resendAt)
+	}
+	g.appendDeadlines.addID(serial, nextAt)
 }
 
 func (g *Gateway) isCheckAdvancing(a *appendOperation) bool {

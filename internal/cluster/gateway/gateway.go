@@ -25,7 +25,7 @@ const (
 	maxRenewalCount = 4
 	// verdictTimeout bounds an append whose commit request is outstanding.
 	verdictTimeout = 4 * time.Second
-	// sweepInterval is the period of the scan for late appends, and of the ranking of peers.
+	// sweepInterval is the period of the checks of late appends, and of the ranking of peers.
 	sweepInterval = 50 * time.Millisecond
 	// expiryInterval is the period of the removal of idle soft state.
 	expiryInterval = time.Second
@@ -76,6 +76,10 @@ type Gateway struct {
 	// appends holds the unfinished appends by serial number, with nil for a
 	// finished one. Its start is therefore the fence watermark.
 	appends ring[*appendOperation]
+	// sweepCursor is the first serial number that is younger than prepareResendDelay. appendDeadlines holds the earlier ones.
+	sweepCursor     uint64
+	appendDeadlines deadlineQueue
+	latePartitions  latePartitions
 	// runnable holds the appends whose state changed since the last Flush.
 	runnable  []*appendOperation
 	chains    map[protocol.Writer]*chain
@@ -134,8 +138,9 @@ func (g *Gateway) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.HeadReply:
 		g.handleHeadReply(from.Node, message)
 	case *protocol.PrepareReply:
-		g.recordReply(from.Node)
-		g.avoidLaggingPeer(from.Node, message)
+		if p := g.recordReply(from.Node); p != nil {
+			p.avoidIfLagging(message, g.now)
+		}
 		g.handlePrepareReply(message)
 	case *protocol.LookupReply:
 		g.recordReply(from.Node)

@@ -70,14 +70,14 @@ func TestReplicaThatIsCatchingUpGetsNoLookups(t *testing.T) {
 	}
 }
 
-func TestUsualSilenceCausesNoHedge(t *testing.T) {
+func TestPeakSilenceCausesNoHedge(t *testing.T) {
 	h := newHarness(t)
 	h.submitAppend(newRequest("", "x"))
-	h.advanceTime(maxUsualSilence)
+	h.advanceTime(maxPeakSilence)
 	h.acknowledgePrepares("a", "b", "c")
 
 	h.submitAppend(newRequest("k", "x"))
-	h.advanceTime(maxUsualSilence)
+	h.advanceTime(maxPeakSilence)
 	require.Len(t, h.takeLookupTargets(), 1)
 	h.advanceTime(silenceMargin)
 	require.Len(t, h.takeLookupTargets(), 1)

@@ -17,14 +17,14 @@ type lookupTable struct {
 	// scans holds the scan of each outstanding lookup by ID.
 	scans ring[*scan]
 	// hedgeCursor is the first ID that has not been outstanding for the silence
-	// timeout. late holds the earlier IDs that may still be outstanding.
+	// timeout. deadlines holds the earlier IDs that may still be outstanding.
 	hedgeCursor uint64
-	late        []uint64
+	deadlines   deadlineQueue
 	hedgedAt    time.Duration
 	// spentCredits is the amount by which the hedge balance is below its maximum.
 	spentCredits int
 	latency      time.Duration
-	usualSilence time.Duration
+	peakSilence  time.Duration
 	frequencies  tagFrequencies
 	// sharedTotals has the items of the limits that wait for the next epoch, so a shared scan has no result yet.
 	sharedTotals map[protocol.Fingerprint]*sharedTotal

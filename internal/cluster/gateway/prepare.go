@@ -12,8 +12,6 @@ const (
 	prepareResendDelay = 250 * time.Millisecond
 	// maxPrepareBatchBytes ends a batch after the record that reaches it.
 	maxPrepareBatchBytes = 1 << 20
-	// latencySmoothing is the inverse weight of a sample in peer.latency.
-	latencySmoothing = 4
 )
 
 // prepareBatch is one PrepareBatch message and its reply.
@@ -74,11 +72,17 @@ func (g *Gateway) isQueuedAt(p *peer, a *appendOperation) bool {
 	})
 }
 
+func (a *appendOperation) getResendTime() time.Duration {
+	return a.preparedAt + prepareResendDelay*time.Duration(a.prepareCount)
+}
+
 func (g *Gateway) resendPrepares(a *appendOperation) {
-	if a.skipsWrite || g.now-a.preparedAt < prepareResendDelay*time.Duration(a.prepareCount) {
+	partition, isMissing := g.findMissingQuorum(a)
+	if a.skipsWrite || !isMissing {
 		return
 	}
-	if _, isMissing := g.findMissingQuorum(a); isMissing {
+	g.latePartitions.markLate(partition, g.now)
+	if g.now >= a.getResendTime() {
 		g.env.Probe("gateway.prepare_resent")
 		g.sendPrepares(a)
 	}
@@ -163,7 +167,7 @@ func (g *Gateway) handlePrepareReply(reply *protocol.PrepareReply) {
 	batch.reply = reply
 	if p := batch.peer; reply.Status == protocol.PrepareStored {
 		p.answeredID, p.answeredAt = max(p.answeredID, reply.ID), g.now
-		p.latency += (g.now - batch.sentAt - p.latency) / latencySmoothing
+		p.recordLatency(g.now - batch.sentAt)
 	}
 	for _, a := range batch.appends {
 		switch {

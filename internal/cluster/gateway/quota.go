@@ -45,6 +45,8 @@ func (q *quota) isExhausted() bool { return q.used.Load() >= quotaBytes-q.withhe
 // isCongested reports whether streams must pause. They leave half of the limit to callers that cannot.
 func (q *quota) isCongested() bool { return 2*q.used.Load() >= quotaBytes-q.withheld.Load() }
 
+func (q *quota) isHalfCongested() bool { return 4*q.used.Load() >= quotaBytes-q.withheld.Load() }
+
 // getResumption implements backend.Backend.GetResumption.
 func (q *quota) getResumption() <-chan struct{} {
 	for q.isCongested() {

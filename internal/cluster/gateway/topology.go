@@ -11,16 +11,13 @@ import (
 // peer is a storage node, with the work that the next Flush sends to it.
 type peer struct {
 	address protocol.Address
-	// incarnation and down are copied from the current map.
+	peerHealth
+	// incarnation is copied from the current map.
 	incarnation uint64
-	down        bool
 	// rank orders replicas for lookups and forwarding, lowest first. It is 0 for the local node.
 	rank uint64
-	// avoidUntil is set when a hedge was answered before the peer's lookup.
-	avoidUntil time.Duration
-	peerActivity
-	// latency is the smoothed time from a prepare batch to its acknowledgment.
-	latency time.Duration
+	// lateLookups holds the IDs of the lookups that are hedged as soon as the peer is silent.
+	lateLookups ring[uint64]
 
 	// isPending is set while the peer is in topology.pending.
 	isPending bool
@@ -29,9 +26,6 @@ type peer struct {
 	prepare *prepareBatch
 	appends []*appendOperation
 	records []protocol.PreparedRecord
-	// answeredID is the latest prepare batch that the peer stored, at answeredAt.
-	answeredID uint64
-	answeredAt time.Duration
 	// noForwardingUntil is set when a batch that the peer was to forward timed out.
 	noForwardingUntil time.Duration
 }
