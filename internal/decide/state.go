@@ -135,7 +135,7 @@ func (r *runner) addCopySlots() {
 	for _, item := range r.unfolded {
 		item.copies.isQueued = false
 		for _, target := range [...]*stateCopy{item.copies.committed, item.copies.working} {
-			if target != nil && target.refold == nil && len(target.events) > min(len(item.tentative), 1)*copyUpdateEventCount {
+			if target.isReadable() && len(target.events) > min(len(item.tentative), 1)*copyUpdateEventCount {
 				r.addSlot(slotSource{entry: item, source: target, isCopyUpdate: true}, Slot{State: target.state, Events: target.events})
 				target.events, target.isInBatch = nil, true
 			}

@@ -1,0 +1,35 @@
+# Equal code, different rules
+
+## Problem
+
+Processes with one executable exchanged commands and states. But a closure can capture a tenant, and a fold can read a flag.
+Two registrations wrote each other's tags, and a state from before a rolling restart oversold a show by 1,000 seats.
+
+## Commands
+
+| Option | Result |
+|---|---|
+| The owner compares the items of its own `Query` with the origin's | Chosen. It costs one multiplication per item, since the owner calls `Query` anyway. |
+| A second registration on one client, with other closures, gets a group of its own | Chosen. It covers equal items with different events. |
+| Never forward for a closure | Rejected: most deciders capture something, and would lose their owners. |
+| Run `Decide` on empty states in both processes, and compare | Not built. It triples the executions, and misses a threshold such as a capacity. |
+
+## States
+
+| Option | Result |
+|---|---|
+| Send the last event and the state before it | Not built: the flag in the oversold show concerned one old event. |
+| Send one sample per class of event, and a hash of the states that they give | Chosen (`client/decide/fold_samples.go`). A class is a type, the numbers of tags and metadata entries, and whether the fold ignored the event. A receiver adopts the samples, so they outlive their first reader. |
+| Hash the command line and the environment | Rejected: they differ between the processes of one deployment. |
+| Pass events instead of states | Exact, but each of 16 owners would read every use of a promo code, and a new owner millions of events. |
+
+A sample of a fold that only counts or sums is reduced to its type and quantity, because every note of a lock carries the samples.
+
+Both checks test results, so they cannot prove equality. A setting that changes only a threshold of `Decide`, or only a fold's
+treatment of some values within a class, still belongs in `Version`.
+
+## The differential test
+
+`TestDifferential` runs 16 state types and 8 command types through forwarding, handovers and cuts, against a plain fold of the log.
+15 of its first 16 seeds failed at `ead39c6`. After the fixes it found one more wrong answer, which the fixes' own tests had missed:
+when a state had no exact copy, one batch folded the pending events into it twice, once for a run and once for the committed copy.
