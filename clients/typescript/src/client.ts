@@ -1,9 +1,11 @@
 import { appendEvents } from "./append.js";
 import { checkQuantity, decodeEvent, encodeJSON, type WireEvent } from "./codec.js";
 import { runDecision, type DecideOptions, type Decider, type Outcome } from "./decide.js";
+import { TagstoreError } from "./error.js";
 import { checkFold, type Fold, type FoldDefinition, type FoldItem } from "./fold.js";
 import { DeciderHandle, type RegisterOptions } from "./handle.js";
 import { resolveOptions } from "./options.js";
+import { ResidentStates } from "./resident.js";
 import { Rules, type CommandDecider } from "./rules.js";
 import { subscribeToEvents } from "./subscribe.js";
 import { Transport } from "./transport.js";
@@ -118,9 +120,12 @@ export class Client<E extends Event = Event> {
     decider: CommandDecider<E, Command, Items, Result>,
     options: RegisterOptions = {},
   ): Promise<DeciderHandle<Command, Result>> {
-    checkFields("the options", options, { codeId: true });
+    checkFields("the options", options, { codeId: true, maxStateBytes: true });
     checkDefinition("the decider", decider, { name: true, version: true, folds: true, query: true, decide: true });
     for (const [name, fold] of Object.entries(decider.folds)) checkFold(`fold "${name}"`, fold);
-    return DeciderHandle.register(this.#transport, new Rules(decider), options);
+    const { maxStateBytes = 256 << 20 } = options;
+    if (!(maxStateBytes >= 0))
+      throw new TagstoreError("invalid_argument", `maxStateBytes is ${maxStateBytes}; expected 0 or more`);
+    return DeciderHandle.register(this.#transport, new Rules(decider, new ResidentStates(maxStateBytes)), options);
   }
 }

@@ -1,10 +1,11 @@
 import { checkQuantity, decodeEvent, type WireEvent } from "./codec.js";
-import { Constants } from "./constants.js";
-import { isNode, takeSnapshots } from "./graph.js";
+import type { Constants } from "./constants.js";
 import { copyJSON, parseJSON } from "./json.js";
-import { decodeState, encodeState } from "./state.js";
+import { copyPair, type ResidentStates, type StatePair } from "./resident.js";
+import { decodeState, encodeState, hasSymbol } from "./state.js";
 import type { Event } from "./types.js";
 import { checkDefinition, refusePromise } from "./validation.js";
+import type { Views } from "./view.js";
 
 /** An event as a fold receives it. It may be in flight, so it has no position or timestamp. */
 export type FoldedEvent<E extends Event = Event> = E & { tags: readonly string[]; quantity: number };
@@ -14,7 +15,7 @@ export interface FoldDefinition<E extends Event, State> {
   /** The types to fold. Without any, it folds all. */
   types?: readonly E["type"][];
   initialState: State;
-  /** Receives a private copy of `state`, which it may change and return. */
+  /** May change `state` and return it. */
   evolve(state: State, event: FoldedEvent<E>): State;
 }
 
@@ -35,48 +36,88 @@ export function checkFold(subject: string, fold: Fold): void {
   checkDefinition(subject, fold, { types: true, initialState: true, evolve: true, select: true });
 }
 
-/** Runs one fold of a registered decider on encoded states. */
+/** A longer state becomes resident. Encoding it for every decision would cost more than the decision. */
+const MAX_ENCODED_LENGTH = 128;
+/** A larger resident state is not passed to other workers, which fold it from the log. */
+const MAX_EXPORTED_BYTES = 256 << 10;
+
+/** The state of one item in a task. `state` is an encoding, the name of a resident state, or absent for the initial one. */
+export interface Slot {
+  fold: string;
+  tags: readonly string[];
+  state?: string;
+}
+
+/** Runs one fold of a registered decider. No slot that it receives has a lost state. */
 export class FoldRunner {
-  readonly constants: Constants;
-
   constructor(
-    readonly name: string,
-    readonly fold: Fold,
-  ) {
-    this.constants = new Constants(fold.initialState);
+    private readonly name: string,
+    private readonly fold: Fold,
+    private readonly constants: Constants,
+    private readonly residents: ResidentStates,
+  ) {}
+
+  /** Returns the state of `slot`: a view if it is resident and there are `views`, and else a private copy. */
+  readState({ state }: Slot, views?: Views): unknown {
+    if (state === undefined) return this.constants.copyTemplates(this.fold.initialState);
+    const pair = this.residents.findState(state)?.pair;
+    if (!pair) return decodeState(state, this.constants);
+    return views ? views.getView(pair[0], pair[1]) : copyPair(pair)[0];
   }
 
-  /** Returns a private copy of the state that `text` encodes, or of the initial state. */
-  decodeState(text?: string): unknown {
-    return text === undefined ? this.constants.createInitialState() : decodeState(text, this.constants);
+  /** Returns the name of a copy of the resident state of `slot`. */
+  copyState(slot: Slot): string {
+    const { itemKey, pair } = this.residents.findState(slot.state)!;
+    return this.residents.addState(itemKey, copyPair(pair));
   }
 
-  /** Returns the encoded state after those of `events` that match `tags`, or null if none does. */
-  foldEvents(text: string | undefined, tags: readonly string[], events: readonly WireEvent[]): string | null {
+  /** Returns the encoding of the resident state of `slot`, or null if no other worker can use it. */
+  exportState(slot: Slot): string | null {
+    const { pair, byteCount } = this.residents.findState(slot.state)!;
+    return byteCount > MAX_EXPORTED_BYTES ? null : this.#encodePair(pair[0], () => pair[1]).text;
+  }
+
+  selectEvents({ tags }: Slot, events: readonly WireEvent[]): WireEvent[] {
     const { types } = this.fold;
-    const matching = events.filter(
+    return events.filter(
       (event) => (!types?.length || types.includes(event.type)) && tags.every((tag) => event.tags?.includes(tag)),
     );
-    if (matching.length === 0) return null;
-    const computeState = () => this.constants.foldEvents(this.decodeState(text), matching, this.#applyEvent);
-    const state = computeState();
-    if (isNode(state)) this.#findConstants(state, computeState);
-    return encodeState(state, this.constants);
   }
 
-  /** An object that two independent runs both return exists outside the state. */
-  #findConstants(state: object, computeState: () => unknown): void {
-    const isConstant = (node: object) => this.constants.findIndex(node) !== undefined;
-    const snapshots = takeSnapshots(state, isConstant);
-    const shared = [...takeSnapshots(computeState(), isConstant).keys()].filter((node) => snapshots.has(node));
-    if (shared.some((node) => snapshots.get(node)!.hasChanged()))
+  /** Returns the state of `slot` after `events`. A resident state changes, also if this throws. */
+  foldEvents(slot: Slot, events: readonly WireEvent[]): string {
+    const resident = this.residents.findState(slot.state);
+    if (resident) {
+      const [state, twin] = resident.pair;
+      resident.pair = [events.reduce(this.#applyEvent, state), events.reduce(this.#applyEvent, twin)];
+      this.residents.recordEvents(slot.state!, events.length);
+      return slot.state!;
+    }
+    const state = events.reduce(this.#applyEvent, this.readState(slot));
+    if (typeof state === "number" || typeof state === "boolean") return encodeState(state);
+    const { text, pair } = this.#encodePair(state, () => events.reduce(this.#applyEvent, this.readState(slot)));
+    if (text !== null && text.length <= MAX_ENCODED_LENGTH) return text;
+    return this.residents.addState(JSON.stringify([slot.fold, slot.tags]), pair);
+  }
+
+  /** `text` is null if the state has an identity that an encoding cannot keep. */
+  #encodePair(state: unknown, computeTwin: () => unknown): { text: string | null; pair: StatePair } {
+    const { constants } = this;
+    const [nodes, twinNodes] = [new Map<object, number>(), new Map<object, number>()];
+    const text = encodeState(state, constants, nodes);
+    const twin = nodes.size > 0 ? computeTwin() : state;
+    if (nodes.size > 1) encodeState(twin, constants, twinNodes);
+    const shared = [...nodes.keys()].filter((node) => node === twin || twinNodes.has(node));
+    if (shared.length > 0 && encodeState(state, constants) !== text)
       throw new TypeError(`evolve of fold "${this.name}" changes an object outside its state; expected a copy of it`);
-    for (const node of shared) this.constants.addValue(node);
+    for (const node of shared) constants.watchNode(node);
+    return { text: shared.length > 0 || hasSymbol(text) ? null : text, pair: [state, twin] };
   }
 
   readonly #applyEvent = (state: unknown, event: WireEvent): unknown => {
     try {
-      return refusePromise("evolve", this.fold.evolve(state, normalizeEvent(event)));
+      const next = refusePromise("evolve", this.fold.evolve(state, normalizeEvent(event)));
+      return next === state ? state : this.constants.detachState(next);
     } catch (cause) {
       const subject = `an event of type "${event.type}" with the tags ${JSON.stringify(event.tags ?? [])}`;
       throw new Error(`evolve of fold "${this.name}" failed with ${cause}, on ${subject}`, { cause });

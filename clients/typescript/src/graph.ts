@@ -7,28 +7,26 @@ export interface Kind<Node extends object = any> {
   writeContents(node: Node, contents: any[]): void;
 }
 
-function readProperties(node: any): unknown[] {
-  const contents: unknown[] = [];
-  for (const key of Reflect.ownKeys(node)) contents.push(key, Object.getOwnPropertyDescriptor(node, key)!.value);
-  return contents;
-}
-
-/** Keeps the attributes of the properties that stay, and so also getters. */
-function writeProperties(node: any, contents: any[]): void {
-  const keys = Reflect.ownKeys(node);
-  const keptCount = keys.findIndex((key, index) => key !== contents[2 * index]);
-  if (keptCount >= 0) for (const key of keys.slice(keptCount)) Reflect.deleteProperty(node, key);
-  for (let index = 0; index < contents.length; index += 2) {
-    const [key, value] = [contents[index], contents[index + 1]];
-    const existing = Object.getOwnPropertyDescriptor(node, key);
-    if (existing ? !Object.is(existing.value, value) : key !== "__proto__") node[key] = value;
-    else if (!existing)
-      Object.defineProperty(node, key, { value, writable: true, enumerable: true, configurable: true });
-  }
-}
-
+/** Its objects have only enumerable data properties with string keys, or else checkCopyable refuses them. */
 function defineRecordKind(createEmpty: () => object): Kind {
-  return { createEmpty, readContents: readProperties, writeContents: writeProperties };
+  return {
+    createEmpty,
+    readContents(node) {
+      const contents: unknown[] = [];
+      for (const key in node) contents.push(key, node[key]);
+      if (Array.isArray(node)) contents.push("length", node.length);
+      return contents;
+    },
+    writeContents(node, contents) {
+      for (const key in node) delete node[key];
+      for (let index = 0; index < contents.length; index += 2) setProperty(node, contents[index], contents[index + 1]);
+    },
+  };
+}
+
+function setProperty(node: any, key: PropertyKey, value: unknown): void {
+  if (key !== "__proto__") node[key] = value;
+  else Object.defineProperty(node, key, { value, writable: true, enumerable: true, configurable: true });
 }
 
 const DENSE_ARRAY: Kind<unknown[]> = {
@@ -96,10 +94,24 @@ const KINDS_BY_PROTOTYPE = new Map<object | null, Kind>([
 /** The kinds whose objects can be copied. */
 export const KINDS: readonly Kind[] = [...KINDS_BY_PROTOTYPE.values(), SPARSE_ARRAY];
 
-/** A function, or an instance of another class. It may have contents that cannot be read, such as private fields. */
-const OPAQUE = defineRecordKind(() => {
-  throw new TypeError("an instance of a class cannot be copied");
-});
+/** Any object, as its own properties without calling a getter. It may have more contents, such as private fields. */
+const OPAQUE: Kind = {
+  createEmpty() {
+    throw new TypeError("an instance of a class cannot be copied");
+  },
+  readContents: (node) =>
+    Reflect.ownKeys(node).flatMap((key) => [key, Object.getOwnPropertyDescriptor(node, key)!.value]),
+  writeContents(node, contents) {
+    const keys = Reflect.ownKeys(node);
+    const keptCount = keys.findIndex((key, index) => key !== contents[2 * index]);
+    if (keptCount >= 0) for (const key of keys.slice(keptCount)) Reflect.deleteProperty(node, key);
+    for (let index = 0; index < contents.length; index += 2) {
+      const existing = Object.getOwnPropertyDescriptor(node, contents[index]);
+      if (!existing || !Object.is(existing.value, contents[index + 1]))
+        setProperty(node, contents[index], contents[index + 1]);
+    }
+  },
+};
 
 /** Reports whether `value` has an identity and properties. */
 export function isNode(value: unknown): value is object {
@@ -107,31 +119,42 @@ export function isNode(value: unknown): value is object {
 }
 
 export function getKind(node: object): Kind {
-  const kind = KINDS_BY_PROTOTYPE.get(Object.getPrototypeOf(node)) ?? OPAQUE;
+  const prototype = Object.getPrototypeOf(node);
+  const kind = KINDS_BY_PROTOTYPE.get(prototype) ?? OPAQUE;
+  if (prototype === Object.prototype || prototype === null) return findSpecialProperty(node) ? OPAQUE : kind;
   if (kind !== DENSE_ARRAY) return kind;
-  const keys = Reflect.ownKeys(node);
-  return keys.length === (node as unknown[]).length + 1 && keys.at(-1) === "length" ? kind : SPARSE_ARRAY;
+  // Unlike Object.keys, these need no string per element. Both skip holes.
+  const array = node as unknown[];
+  const isDense =
+    Object.values(array).length === array.length && array.reduce((count: number) => count + 1, 0) === array.length;
+  return isDense ? kind : SPARSE_ARRAY;
+}
+
+function findSpecialProperty(node: object): string | undefined {
+  for (const key of Object.getOwnPropertyNames(node)) {
+    const { enumerable, get, set } = Object.getOwnPropertyDescriptor(node, key)!;
+    if (get || set) return `the accessor "${key}"`;
+    if (!enumerable) return `the non-enumerable property "${key}"`;
+  }
+  return Object.getOwnPropertySymbols(node).length > 0 ? "a symbol as a key" : undefined;
 }
 
 /** Throws if a copy of the contents of `node` would lose something. `buffers` has those of the state's other objects. */
 export function checkCopyable(node: object, kind: Kind, buffers: Set<ArrayBufferLike>): void {
-  const isAliased = ArrayBuffer.isView(node) && buffers.size === buffers.add(node.buffer).size;
-  const part = isAliased ? "two views of one buffer" : findUncopyablePart(node, kind);
+  const part = findUncopyablePart(node, kind, buffers);
   if (part)
     throw new TypeError(`a state contains ${part}; expected plain data, Map, Set, Date, bigint or typed arrays`);
 }
 
-function findUncopyablePart(node: object, kind: Kind): string | undefined {
-  if (kind === OPAQUE) return typeof node === "function" ? "a function" : `an instance of ${node.constructor?.name}`;
-  if (ArrayBuffer.isView(node) || kind === DENSE_ARRAY) return undefined;
-  for (const key of Reflect.ownKeys(node)) {
-    const { enumerable, get, set } = Object.getOwnPropertyDescriptor(node, key)!;
-    if (kind.readContents !== readProperties) return `a ${node.constructor.name} with the property "${String(key)}"`;
-    if (get || set) return `the accessor "${String(key)}"`;
-    if (!enumerable && !(kind === SPARSE_ARRAY && key === "length"))
-      return `the non-enumerable property "${String(key)}"`;
-  }
-  return undefined;
+function findUncopyablePart(node: object, kind: Kind, buffers: Set<ArrayBufferLike>): string | false | undefined {
+  if (typeof node === "function") return "a function";
+  if (kind === OPAQUE)
+    return KINDS_BY_PROTOTYPE.has(Object.getPrototypeOf(node))
+      ? findSpecialProperty(node)
+      : `an instance of ${node.constructor?.name}`;
+  if (ArrayBuffer.isView(node)) return buffers.size === buffers.add(node.buffer).size && "two views of one buffer";
+  const key = (kind === MAP || kind === SET || kind === DATE) && Object.keys(node)[0];
+  return key && `a ${node.constructor.name} with the property "${key}"`;
 }
 
 /** The contents of one object at one moment. */

@@ -4,10 +4,11 @@ import { encodeJSON } from "./codec.js";
 import type { Outcome } from "./decide.js";
 import { hasCode, TagstoreError } from "./error.js";
 import { classifyJSON } from "./json.js";
+import { RESIDENT_PREFIX } from "./resident.js";
 import { copyCommand, type Rules } from "./rules.js";
 import { Semaphore } from "./semaphore.js";
 import { Session } from "./session.js";
-import { encodeState, LOCAL_STATE_PREFIX } from "./state.js";
+import { encodeState } from "./state.js";
 import type { Transport } from "./transport.js";
 import type { CallOptions } from "./types.js";
 import { checkFields } from "./validation.js";
@@ -22,6 +23,8 @@ const MAX_RUNNING_COMMAND_COUNT = 2048;
 export interface RegisterOptions {
   /** Identifies the program's code, for example by its commit. The default is a hash of all loaded modules. */
   codeId?: string;
+  /** The estimated memory of large states beyond which idle ones are dropped. Default 256 MiB. */
+  maxStateBytes?: number;
 }
 
 /** The options of DeciderHandle.decide. */
@@ -60,7 +63,7 @@ export class DeciderHandle<Command, Result> {
       version,
       codeId,
       folds: types,
-      localStatePrefix: LOCAL_STATE_PREFIX,
+      residentPrefix: RESIDENT_PREFIX,
     });
     const handle = new DeciderHandle<Command, Result>(transport, rules, registration);
     const index = await transport.repeatSend({}, (index) => handle.#openSession(index).then(() => index));
@@ -143,6 +146,7 @@ export class DeciderHandle<Command, Result> {
     const { signal } = this.#closing;
     for (let failureCount = 0; ;) {
       await this.#session.ended;
+      this.rules.residents.dropAllStates();
       await waitForRetry(failureCount, 0, signal);
       if (signal.aborted) return;
       index = this.transport.getNextIndex(index);

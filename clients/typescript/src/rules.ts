@@ -2,11 +2,13 @@ import { encodeEvent, encodeJSON, type WireEvent } from "./codec.js";
 import { Constants } from "./constants.js";
 import { checkDecision, type Decision } from "./decide.js";
 import { TagstoreError } from "./error.js";
-import { FoldRunner, type Fold, type FoldItem } from "./fold.js";
+import { FoldRunner, type Fold, type FoldItem, type Slot } from "./fold.js";
 import { classifyJSON, copyJSON } from "./json.js";
+import { RESIDENT_PREFIX, type ResidentStates } from "./resident.js";
 import { decodeState } from "./state.js";
-import { refusePromise } from "./validation.js";
 import type { Event } from "./types.js";
+import { refusePromise } from "./validation.js";
+import { Views } from "./view.js";
 
 /** A reply ends at this length or after this time, and the gateway sends the remaining steps again. */
 const FULL_REPLY_LENGTH = 2 << 20;
@@ -38,8 +40,13 @@ export interface CommandDecider<E extends Event, Command, Items extends readonly
 /** The work that a gateway sends; see docs/workers.md. */
 export interface Task {
   slots: Slot[];
-  steps: ({ query: unknown } | { slots: number[]; events: WireEvent[] } | RunStep)[];
+  steps: Step[];
 }
+
+type Step =
+  | { query: unknown }
+  | ({ slots: number[] } & ({ events: WireEvent[] } | { copies: true } | { exports: true }))
+  | RunStep;
 
 interface RunStep {
   slots: number[];
@@ -49,24 +56,28 @@ interface RunStep {
 }
 
 /** An item in the form of the protocol. */
-interface WireItem {
-  fold: string;
-  tags: readonly string[];
+type WireItem = Omit<Slot, "state">;
+
+/** A decision as fields of a reply, and its events in the form in which a gateway will send them. */
+interface EncodedDecision {
+  fields: string;
+  events: WireEvent[];
 }
 
-interface Slot extends WireItem {
-  state?: string;
-}
-
-/** Runs the functions of a decider. It keeps nothing between tasks. */
+/** Runs the functions of a decider. */
 export class Rules {
   readonly #foldNames = new Map<Fold, string>();
   readonly #runners = new Map<string, FoldRunner>();
+  readonly #constants: Constants;
 
-  constructor(readonly decider: CommandDecider<Event, unknown, readonly FoldItem[], unknown>) {
+  constructor(
+    readonly decider: CommandDecider<Event, unknown, readonly FoldItem[], unknown>,
+    readonly residents: ResidentStates,
+  ) {
+    this.#constants = new Constants(Object.values(decider.folds).map((fold) => fold.initialState));
     for (const [name, fold] of Object.entries(decider.folds)) {
       this.#foldNames.set(fold, name);
-      this.#runners.set(name, new FoldRunner(name, fold));
+      this.#runners.set(name, new FoldRunner(name, fold, this.#constants, residents));
     }
   }
 
@@ -79,67 +90,107 @@ export class Rules {
     });
   }
 
-  /** Returns the reply to the first steps of `task`, one line for each. A step that fails changes no slot. */
+  /** Returns the reply to the first steps of `task`, one line for each. */
   runTask({ slots, steps }: Task): string {
+    for (const { state } of slots) this.residents.markUsed(state);
+    this.residents.evictStates();
+    for (let stepCount = steps.length; ;) {
+      const reply = this.#runSteps(
+        steps.slice(0, stepCount),
+        slots.map((slot) => ({ ...slot })),
+      );
+      const changes = this.#constants.undoChanges();
+      if (changes === "none") return reply;
+      // Any of them may have seen the change, or contain what is now a template.
+      this.residents.dropAllStates();
+      if (changes === "repeatable") continue;
+      if (stepCount === 1) return JSON.stringify({ error: "a function changes an object outside its arguments" });
+      stepCount = Math.ceil(stepCount / 2);
+    }
+  }
+
+  #runSteps(steps: Step[], taskSlots: Slot[]): string {
     const deadline = performance.now() + MAX_TASK_DURATION_MS;
     let reply = "";
     for (const step of steps) {
+      const slots = "slots" in step ? step.slots.map((index) => taskSlots[index]!) : [];
+      let error: string | undefined;
       try {
-        reply += this.#runStep(step, slots) + "\n";
-      } catch (error) {
-        reply += JSON.stringify({ error: `${error}` }) + "\n";
+        if (!slots.some(this.#isLost)) reply += this.#runStep(step, slots) + "\n";
+      } catch (cause) {
+        error = `${cause}`;
       }
+      if (slots.some(this.#isLost)) reply += JSON.stringify({ error, lost: slots.map(this.#isLost) }) + "\n";
+      else if (error !== undefined) reply += JSON.stringify({ error }) + "\n";
       if (reply.length >= FULL_REPLY_LENGTH || performance.now() >= deadline) break;
     }
     return reply;
   }
 
-  #runStep(step: Task["steps"][number], taskSlots: Slot[]): string {
+  readonly #isLost = ({ state }: Slot) => state?.[0] === RESIDENT_PREFIX && !this.residents.findState(state);
+
+  #runStep(step: Step, slots: Slot[]): string {
     if ("query" in step) return encodeJSON({ items: this.selectItems(step.query) });
-    const slots = step.slots.map((index) => taskSlots[index]!);
     if ("command" in step) {
       // Equal code does not imply equal rules, since the functions may capture configuration.
       const items = this.selectItems(copyCommand(step));
-      if (!hasSameItems(items, slots)) {
-        const error = `query returned ${JSON.stringify(items)}, and other items for the same command before`;
-        return JSON.stringify({ error, isMismatch: true });
-      }
+      if (hasSameItems(items, slots)) return this.#foldEvents(this.#runCommand(step, slots), slots);
+      const error = `query returned ${JSON.stringify(items)}, and other items for the same command before`;
+      return JSON.stringify({ error, isMismatch: true });
     }
-    const { events, fields } = "events" in step ? { ...step, fields: "" } : this.#runCommand(step, slots);
-    const states = slots.map(({ fold, state, tags }) => this.#runners.get(fold)!.foldEvents(state, tags, events));
-    const line = `{${fields}"states":${JSON.stringify(states)}}`;
-    if (line.length > MAX_LINE_LENGTH)
-      throw new RangeError(`the events and states have ${line.length} characters; the maximum is ${MAX_LINE_LENGTH}`);
-    slots.forEach((slot, index) => (slot.state = states[index] ?? slot.state));
-    return line;
+    const [slot] = slots as [Slot];
+    const runner = this.#runners.get(slot.fold)!;
+    if ("exports" in step) return JSON.stringify({ states: [runner.exportState(slot)] });
+    if ("copies" in step) return JSON.stringify({ states: [(slot.state = runner.copyState(slot))] });
+    return this.#foldEvents({ events: step.events, fields: "" }, slots);
   }
 
-  /** Returns the decision as fields of a reply, and its events in the form in which a gateway will send them. */
-  #runCommand(step: RunStep, slots: Slot[]): { events: WireEvent[]; fields: string } {
-    const { events = [], limits, result } = checkDecision(refusePromise("decide", this.#callDecide(step, slots)));
+  /** Returns the line of a step. If it throws, each slot has its previous state or a lost one. */
+  #foldEvents({ events, fields }: EncodedDecision, slots: Slot[]): string {
+    const states: (string | null)[] = [];
+    try {
+      for (const slot of slots) {
+        const runner = this.#runners.get(slot.fold)!;
+        const matching = runner.selectEvents(slot, events);
+        // A query may name an item twice.
+        states.push(matching.length > 0 ? (states[slots.indexOf(slot)] ?? runner.foldEvents(slot, matching)) : null);
+      }
+    } catch (error) {
+      for (const [index, { state }] of slots.entries())
+        if (states[index] || index === states.length) this.residents.dropState(state);
+      throw error;
+    }
+    slots.forEach((slot, index) => (slot.state = states[index] ?? slot.state));
+    return `{${fields}"states":${JSON.stringify(states)}}`;
+  }
+
+  #runCommand(step: RunStep, slots: Slot[]): EncodedDecision {
+    const views = slots.some(({ state }) => state?.[0] === RESIDENT_PREFIX) ? new Views() : undefined;
+    try {
+      const decision = this.#callDecide(step, slots, views);
+      if (!views?.needsCopy) return decision;
+    } catch (error) {
+      // Built-in functions refuse a proxy with these.
+      if (!views || !(views.needsCopy || error instanceof TypeError || error instanceof DOMException)) throw error;
+    }
+    return this.#callDecide(step, slots);
+  }
+
+  #callDecide(step: RunStep, slots: Slot[], views?: Views): EncodedDecision {
+    const states = slots.map((slot) => this.#runners.get(slot.fold)!.readState(slot, views));
+    const { events, limits, result } = checkDecision(
+      refusePromise("decide", this.decider.decide(copyCommand(step), states)),
+    );
     if (result !== undefined && classifyJSON(result) === "invalid")
       throw new TypeError("the result is not a JSON value");
-    const wireEvents = events.map(encodeEvent);
+    const wireEvents = events?.map(encodeEvent) ?? [];
     const encoded = encodeJSON({ events: wireEvents, limits, result });
-    return {
-      events: classifyJSON(wireEvents) === "exact" ? wireEvents : JSON.parse(encoded).events,
-      fields: encoded.slice(1, -1) + ",",
-    };
-  }
-
-  /** Repeats a call that has changed a constant, since its states may have shared that. They then have copies. */
-  #callDecide(step: RunStep, slots: Slot[]): Decision<Event, unknown> {
-    const runners = slots.map(({ fold }) => this.#runners.get(fold)!);
-    const undoChanges = () => Constants.undoChanges(runners.map(({ constants }) => constants));
-    for (;;) {
-      const states = slots.map(({ state }, index) => runners[index]!.decodeState(state));
-      try {
-        const decision = this.decider.decide(copyCommand(step), states);
-        if (!undoChanges()) return decision;
-      } catch (error) {
-        if (!undoChanges()) throw error;
-      }
-    }
+    if (encoded.length > MAX_LINE_LENGTH)
+      throw new RangeError(`the decision has ${encoded.length} characters; the maximum is ${MAX_LINE_LENGTH}`);
+    const fields = encoded.slice(1, -1) + ",";
+    if (classifyJSON(wireEvents) !== "exact") return { fields, events: JSON.parse(encoded).events };
+    // The events may contain views of the states into which they are folded.
+    return { fields, events: (views ? copyJSON(wireEvents) : wireEvents) as WireEvent[] };
   }
 }
 

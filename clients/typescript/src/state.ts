@@ -1,51 +1,50 @@
-// A gateway stores states as text. A state must come back indistinguishable, or a decision would depend
+// A gateway stores small states as text. A state must come back indistinguishable, or a decision would depend
 // on where its state had been. So the encoding keeps types, shared references, cycles and the identity
 // of constants, and refuses what it cannot keep.
 
 import type { Constants } from "./constants.js";
 import { checkCopyable, getKind, isNode, KINDS } from "./graph.js";
 
-/** Starts a state that has a meaning only in this process. The gateway does not pass it on. */
-export const LOCAL_STATE_PREFIX = "@";
-
 /** The first element of an array is its tag: an index into KINDS, or a name. */
 type Tagged = string | number | boolean | null | Tagged[];
 
-/** Returns the text of `state`. Throws for a function, an accessor or a class instance. */
-export function encodeState(state: unknown, constants?: Constants): string {
-  const nodeIndexes = new Map<unknown, number>();
+/**
+ * Returns the text of `state`. Throws for a function, an accessor or a class instance. A symbol becomes its name.
+ * It adds the encoded objects to `nodeIndexes`.
+ */
+export function encodeState(state: unknown, constants?: Constants, nodeIndexes?: Map<unknown, number>): string {
+  if (!isNode(state)) return JSON.stringify(tagPrimitive(state));
+  nodeIndexes ??= new Map();
   const buffers = new Set<ArrayBufferLike>();
-  let prefix = "";
   const addTags = (value: unknown): Tagged => {
-    if (!isNode(value) && typeof value !== "symbol") return tagPrimitive(value);
-    // A symbol has no contents, so nothing can change it.
-    if (typeof value === "symbol") constants?.addValue(value);
+    if (!isNode(value)) return tagPrimitive(value);
     const constantIndex = constants?.findIndex(value);
-    if (constantIndex !== undefined) {
-      if (constantIndex >= constants!.initialCount) prefix = LOCAL_STATE_PREFIX;
-      return ["constant", constantIndex];
-    }
-    if (typeof value === "symbol") return String(value);
+    if (constantIndex !== undefined) return ["constant", constantIndex];
     if (nodeIndexes.has(value)) return ["node", nodeIndexes.get(value)!];
     nodeIndexes.set(value, nodeIndexes.size);
     const kind = getKind(value);
     checkCopyable(value, kind, buffers);
     return [KINDS.indexOf(kind), ...kind.readContents(value).map(addTags)];
   };
-  const text = JSON.stringify(addTags(state));
-  return prefix + text;
+  return JSON.stringify(addTags(state));
 }
 
 function tagPrimitive(value: unknown): Tagged {
   if (value === undefined) return ["undefined"];
+  if (typeof value === "symbol") return ["symbol", String(value)];
   if (typeof value === "bigint") return ["bigint", `${value}`];
   if (Object.is(value, -0)) return ["number", "-0"];
   return typeof value === "number" && !Number.isFinite(value) ? ["number", `${value}`] : (value as Tagged);
 }
 
+/** Reports whether the state that `text` encodes may have a symbol, which cannot be decoded. */
+export function hasSymbol(text: string): boolean {
+  return text.includes('["symbol"');
+}
+
 /** Returns a new copy of the state that `text` encodes. */
 export function decodeState(text: string, constants?: Constants): unknown {
-  const root: Tagged = JSON.parse(text.startsWith(LOCAL_STATE_PREFIX) ? text.slice(1) : text);
+  const root: Tagged = JSON.parse(text);
   if (!Array.isArray(root)) return root;
   const nodes: object[] = [];
   const copies = new Map<unknown, object>();

@@ -25,6 +25,7 @@ const { values: flags } = parseArgs({
     warmup: { type: "string", default: "3" },
     processes: { type: "string", default: "4" },
     seats: { type: "string", default: "1000000000" },
+    "seat-map": { type: "string", default: "0" },
     endpoints: { type: "string" },
     token: { type: "string", default: TOKENS.admin },
   },
@@ -65,7 +66,7 @@ async function buyWithLimits(client: Client<Purchased>, purchase: Purchase): Pro
 
 async function runBuyers(endpoints: string[], show: string): Promise<Report> {
   const client = new Client<Purchased>({ endpoints, token: flags.token });
-  const shop = flags.style === "decide" ? await registerShop(client) : undefined;
+  const shop = flags.style === "decide" ? await registerShop(client, "purchase", Number(flags["seat-map"])) : undefined;
   const report: Report = {
     answers: [],
     latenciesMs: [],

@@ -24,18 +24,33 @@ export function buildEvent({ order, show, customer, quantity, details }: Purchas
   return { type: "TicketsPurchased", tags: [show, customer], quantity, data: { order, seatsBefore, details } };
 }
 
-/** Each event and result records the state that its decision saw, so that the log can confirm it. */
-export function registerShop(client: Client<Purchased>, name = "purchase") {
+/**
+ * Each event and result records the state that its decision saw, so that the log can confirm it.
+ * With `seatCount`, the show's state also has the latest order of each seat, and purchases take the seats in turn.
+ */
+export function registerShop(client: Client<Purchased>, name = "purchase", seatCount = 0) {
   const tickets = client.defineFold({
     types: ["TicketsPurchased"],
     initialState: 0,
     evolve: (total, event) => total + event.quantity,
   });
+  const seatMap = client.defineFold({
+    types: ["TicketsPurchased"],
+    initialState: { total: 0, orders: new Map(Array.from({ length: seatCount }, (_, seat) => [seat, ""])) },
+    evolve(state, { quantity, data }) {
+      for (let count = 0; count < quantity; count++) state.orders.set(state.total++ % seatCount, data.order);
+      return state;
+    },
+  });
   return client.register({
     name,
-    folds: { tickets },
-    query: ({ show, customer }: Purchase) => [tickets.select(show), tickets.select(show, customer)],
-    decide: (purchase, [seatsBefore, customerTickets]) => {
+    folds: { tickets, seatMap },
+    query: ({ show, customer }: Purchase) => [
+      (seatCount > 0 ? seatMap : tickets).select(show),
+      tickets.select(show, customer),
+    ],
+    decide: (purchase, [seats, customerTickets]) => {
+      const seatsBefore = typeof seats === "number" ? seats : seats.total;
       const result = { seatsBefore, customerTickets };
       if (seatsBefore + purchase.quantity > purchase.capacity) return { result };
       if (customerTickets + purchase.quantity > MAX_CUSTOMER_TICKETS) return { result };

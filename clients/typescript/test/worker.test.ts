@@ -150,7 +150,11 @@ test("a fold sees one form of an event, and its state keeps its types", async (c
       name,
       folds: { history },
       query: (_isWrite: boolean) => [history.select("forms")],
-      decide: (isWrite, [state]) => (seen.push(state), { events: isWrite ? events : [], result: undefined }),
+      // Freezing is a change, so the state is a copy and not a view.
+      decide: (isWrite, [state]) => (
+        seen.push(Object.freeze(state)),
+        { events: isWrite ? events : [], result: undefined }
+      ),
     });
   const writer = await closeAfter(context, registerRecorder("writer"));
   assert.equal((await writer.decide(true)).result, undefined);

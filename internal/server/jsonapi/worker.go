@@ -27,8 +27,8 @@ type Registration struct {
 	Folds  map[string]struct {
 		Types []string `json:"types"`
 	} `json:"folds"`
-	// LocalStatePrefix, unless it is empty, starts the states that no other worker may receive.
-	LocalStatePrefix string `json:"localStatePrefix,omitzero"`
+	// ResidentPrefix, unless it is empty, starts the names of the states that stay in the worker.
+	ResidentPrefix string `json:"residentPrefix,omitzero"`
 }
 
 // DecodeRegistration parses and validates a Registration.
@@ -130,6 +130,8 @@ type StepReply struct {
 	Err   error
 	// IsMismatch is set with Error if the worker computes other items for the command.
 	IsMismatch bool
+	// Lost tells for each slot of the step whether the worker lacks its resident state.
+	Lost []bool
 }
 
 // DecodeStepReply parses and validates a StepReply.
@@ -142,11 +144,12 @@ func DecodeStepReply(line []byte) (reply StepReply) {
 		Items      []FoldItem     `json:"items"`
 		Error      *string        `json:"error"`
 		IsMismatch bool           `json:"isMismatch"`
+		Lost       []bool         `json:"lost"`
 	}
 	if err := Decode(line, &body); err != nil {
 		return StepReply{Err: err}
 	}
-	reply = StepReply{States: body.States, Items: body.Items, Error: body.Error, IsMismatch: body.IsMismatch}
+	reply = StepReply{States: body.States, Items: body.Items, Error: body.Error, IsMismatch: body.IsMismatch, Lost: body.Lost}
 	request := &reply.Append
 	request.Limits = body.Limits
 	request.Receipt, _ = (&Receipt{Result: body.Result}).ToReceipt() // Decode has validated it.

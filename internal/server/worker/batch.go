@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -10,28 +11,43 @@ import (
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
 )
 
-// maxRunCount exceeds the Go client's, since a batch also costs a round trip to the worker.
-const maxRunCount = 1024
+const (
+	// maxRunCount exceeds the Go client's, since a batch also costs a round trip to the worker.
+	maxRunCount = 1024
+	// maxStepEventCount lets a worker with a slow fold stop early, and so reply within taskTimeout.
+	maxStepEventCount = 64
+)
 
-// step folds the events of a slot if run is nil.
+// step is a run, or else folds events into a slot, or else copies the slot's resident state.
 type step struct {
-	slotIndex int
 	run       *decide.Run
+	slotIndex int
+	events    []*dcb.Event
 }
 
-// evaluateBatch does the work of decide.Batch.Evaluate through the worker. It blocks the driver, as a
-// Go decider does, so an unresponsive worker loses its items. The worker keeps nothing between tasks.
+func (s *step) isCopy() bool { return s.run == nil && s.events == nil }
+
+func (s *step) getSlotCount() int {
+	if s.run == nil {
+		return 1
+	}
+	return len(s.run.Inputs)
+}
+
+func (s *step) getSlotIndex(index int) int {
+	if s.run == nil {
+		return s.slotIndex
+	}
+	return s.run.Inputs[index].SlotIndex
+}
+
+// evaluateBatch does the work of decide.Batch.Evaluate through the worker. It
+// blocks the driver, as a Go decider does, so an unresponsive worker loses its items.
 func (s *session) evaluateBatch(batch *decide.Batch) error {
-	steps := make([]step, 0, len(batch.Runs))
-	for i := range batch.Slots {
-		if len(batch.Slots[i].Events) > 0 {
-			steps = append(steps, step{slotIndex: i})
+	for steps, maxCount := listSteps(batch), maxStepCount; ; {
+		if steps = dropImpossibleSteps(batch, steps); len(steps) == 0 {
+			return nil
 		}
-	}
-	for i := range batch.Runs {
-		steps = append(steps, step{run: &batch.Runs[i]})
-	}
-	for maxCount := maxStepCount; len(steps) > 0; {
 		replies, err := s.runTask(encodeSteps(batch, steps[:min(maxCount, len(steps), maxStepCount)]))
 		if err != nil {
 			return err
@@ -40,7 +56,37 @@ func (s *session) evaluateBatch(batch *decide.Batch) error {
 		// Steps that were sent in vain are at most twice those that advanced.
 		steps, maxCount = steps[count:], 2*count
 	}
-	return nil
+}
+
+func listSteps(batch *decide.Batch) []step {
+	steps := make([]step, 0, len(batch.Runs))
+	for i := range batch.Slots {
+		if batch.Slots[i].PreservesState {
+			steps = append(steps, step{slotIndex: i})
+		}
+		for events := range slices.Chunk(batch.Slots[i].Events, maxStepEventCount) {
+			steps = append(steps, step{slotIndex: i, events: events})
+		}
+	}
+	for i := range batch.Runs {
+		steps = append(steps, step{run: &batch.Runs[i]})
+	}
+	return steps
+}
+
+// dropImpossibleSteps removes the steps that need a slot without a state.
+func dropImpossibleSteps(batch *decide.Batch, steps []step) []step {
+	return slices.DeleteFunc(steps, func(s step) bool {
+		for i := range s.getSlotCount() {
+			if slot := &batch.Slots[s.getSlotIndex(i)]; slot.Err != nil || slot.State == decide.NoState {
+				if s.run != nil {
+					s.run.IsSkipped = true
+				}
+				return true
+			}
+		}
+		return false
+	})
 }
 
 // encodeSteps returns the fields of a task with the first stepCount steps and their slots.
@@ -48,20 +94,24 @@ func encodeSteps(batch *decide.Batch, steps []step) (fields []byte, stepCount in
 	slots := slotEncoder{batch: batch, numbers: make([]int, len(batch.Slots))}
 	fields = append(make([]byte, 0, 256*len(steps)), `"steps":[`...)
 	for ; stepCount < len(steps) && len(fields)+len(slots.encoded) < fullTaskBytes; stepCount++ {
+		step := &steps[stepCount]
 		fields = append(jsonapi.AppendSeparator(fields), `{"slots":[`...)
-		if run := steps[stepCount].run; run != nil {
-			for _, input := range run.Inputs {
-				fields = slots.appendIndex(fields, input.SlotIndex)
+		for i := range step.getSlotCount() {
+			fields = slots.appendIndex(fields, step.getSlotIndex(i))
+		}
+		switch {
+		case step.run != nil:
+			fields = step.run.Command.(*command).AppendFields(append(fields, "],"...))
+		case step.isCopy():
+			fields = append(fields, `],"copies":true`...)
+		default:
+			fields = append(fields, `],"events":[`...)
+			for _, event := range step.events {
+				fields = append(jsonapi.AppendEventFields(append(jsonapi.AppendSeparator(fields), '{'), event), '}')
 			}
-			fields = append(run.Command.(*command).AppendFields(append(fields, "],"...)), '}')
-			continue
+			fields = append(fields, ']')
 		}
-		slotIndex := steps[stepCount].slotIndex
-		fields = append(slots.appendIndex(fields, slotIndex), `],"events":[`...)
-		for _, event := range batch.Slots[slotIndex].Events {
-			fields = append(jsonapi.AppendEventFields(append(jsonapi.AppendSeparator(fields), '{'), event), '}')
-		}
-		fields = append(fields, "]}"...)
+		fields = append(fields, '}')
 	}
 	return append(append(append(fields, `],"slots":[`...), slots.encoded...), ']'), stepCount
 }
@@ -81,83 +131,100 @@ func (e *slotEncoder) appendIndex(fields []byte, slotIndex int) []byte {
 		e.count++
 		e.numbers[slotIndex] = e.count
 		slot := &e.batch.Slots[slotIndex]
-		e.encoded = jsonapi.AppendSlot(jsonapi.AppendSeparator(e.encoded), slot.Item.Fold.Function.(string), slot.Item.Tags, slot.State.(string))
+		e.encoded = jsonapi.AppendSlot(jsonapi.AppendSeparator(e.encoded), slot.Item.Fold.Function.(string), slot.Item.Tags, formatState(slot.State))
 	}
 	return strconv.AppendInt(jsonapi.AppendSeparator(fields), int64(e.numbers[slotIndex]-1), 10)
 }
 
-// applyReplies returns the number of steps that are done. It stops after an invalid reply,
-// since the worker has evaluated the later steps on states that include its events.
+// applyReplies returns the number of steps that are done. It stops after an invalid reply or
+// a failed fold, since the worker has evaluated the later steps on states that do not count.
 func (s *session) applyReplies(batch *decide.Batch, steps []step, replies []jsonapi.StepReply) int {
 	for i := range replies {
-		reply, run := &replies[i], steps[i].run
-		err := checkReply(batch, run, reply)
-		if err != nil {
-			*reply = jsonapi.StepReply{Error: new(dcb.ConvertError(err).Message)}
+		step, reply := &steps[i], &replies[i]
+		if err := checkReply(batch, step, reply); err != nil {
+			discardSteps(batch, steps[i:len(replies)])
+			s.applyReply(batch, step, &jsonapi.StepReply{Error: new(dcb.ConvertError(err).Message)})
+			return i + 1
 		}
-		switch slot := &batch.Slots[steps[i].slotIndex]; {
-		case run != nil:
-			s.applyRun(batch, run, reply)
-		case reply.Error != nil:
-			slot.Err = newDeciderError(*reply.Error)
-		default:
-			s.setState(slot, *reply.States[0])
-		}
-		if err != nil {
+		if s.applyReply(batch, step, reply); step.run == nil && reply.Error != nil {
+			discardSteps(batch, steps[i+1:len(replies)])
 			return i + 1
 		}
 	}
 	return len(replies)
 }
 
-// checkReply verifies that reply has a new state for exactly the slots that its step changes. run is nil for a fold.
-func checkReply(batch *decide.Batch, run *decide.Run, reply *jsonapi.StepReply) error {
-	if reply.Err != nil || reply.Error != nil {
+// discardSteps gives up the resident states that the worker may have changed in steps.
+func discardSteps(batch *decide.Batch, steps []step) {
+	// The steps after a discarded copy have changed only that copy.
+	isIntact := make([]bool, len(batch.Slots))
+	for _, step := range steps {
+		for i := range step.getSlotCount() {
+			index := step.getSlotIndex(i)
+			if isIntact[index] = isIntact[index] || step.isCopy(); !isIntact[index] && isResident(batch.Slots[index].State) {
+				batch.Slots[index].State = decide.NoState
+			}
+		}
+	}
+}
+
+// checkReply verifies that reply has a new state for exactly the slots that its step changes.
+func checkReply(batch *decide.Batch, step *step, reply *jsonapi.StepReply) error {
+	for i, isLost := range reply.Lost {
+		if i >= step.getSlotCount() {
+			return fmt.Errorf("lost has %d elements; expected %d", len(reply.Lost), step.getSlotCount())
+		} else if _, isEncoded := batch.Slots[step.getSlotIndex(i)].State.(string); isLost && isEncoded {
+			return fmt.Errorf("lost[%d] is true for a state that is not resident", i)
+		}
+	}
+	if reply.Err != nil || reply.Error != nil || slices.Contains(reply.Lost, true) {
 		return reply.Err
 	}
-	expectedCount := 1
-	if run != nil {
-		expectedCount = len(run.Inputs)
-	}
-	if len(reply.States) != expectedCount {
-		return fmt.Errorf("the reply has %d states; expected %d", len(reply.States), expectedCount)
+	if len(reply.States) != step.getSlotCount() {
+		return fmt.Errorf("the reply has %d states; expected %d", len(reply.States), step.getSlotCount())
 	}
 	for i, state := range reply.States {
-		isChanged := run == nil || slices.ContainsFunc(reply.Append.Events, func(event dcb.Event) bool {
-			return batch.Slots[run.Inputs[i].SlotIndex].Item.Matches(&event)
-		})
-		if isChanged != (state != nil) {
+		slot := &batch.Slots[step.getSlotIndex(i)]
+		isChanged := step.run == nil || slices.ContainsFunc(reply.Append.Events, func(event dcb.Event) bool { return slot.Item.Matches(&event) })
+		switch {
+		case isChanged != (state != nil):
 			return fmt.Errorf("states[%d] must be a string if an event matches its item, and else null", i)
-		}
-		if isChanged && (len(*state) == 0 || len(*state) > maxStateBytes) {
+		case isChanged && (len(*state) == 0 || len(*state) > maxStateBytes):
 			return fmt.Errorf("states[%d] has %d bytes; expected 1 to %d", i, len(*state), maxStateBytes)
+		case step.isCopy() && slot.State != decide.NoState && *state == formatState(slot.State):
+			return errors.New("the copy has the name of its original; expected another")
 		}
 	}
 	return nil
 }
 
-// applyRun makes an error of the decider a result, which the router can return from another gateway.
-// A mismatch is an Err instead, for which the router returns a forwarded command to its origin.
-func (s *session) applyRun(batch *decide.Batch, run *decide.Run, reply *jsonapi.StepReply) {
-	switch {
-	case reply.Error != nil && reply.IsMismatch:
-		run.Err = newDeciderError(*reply.Error)
-	case reply.Error != nil:
-		run.Result = result(string(errorMarker) + *reply.Error)
-	default:
+func (s *session) applyReply(batch *decide.Batch, step *step, reply *jsonapi.StepReply) {
+	isDone := reply.Error == nil && !slices.Contains(reply.Lost, true)
+	for i := range step.getSlotCount() {
+		slot := &batch.Slots[step.getSlotIndex(i)]
+		if isDone && reply.States[i] != nil {
+			slot.State = s.parseState(slot.State, *reply.States[i])
+		} else if i < len(reply.Lost) && reply.Lost[i] {
+			slot.State, slot.PreservesState = decide.NoState, slot.PreservesState && !step.isCopy()
+		}
+		if step.run != nil {
+			step.run.Inputs[i].State = slot.State
+		} else if reply.Error != nil {
+			slot.Err = newDeciderError(*reply.Error)
+		}
+	}
+	switch run := step.run; {
+	case run == nil:
+	case isDone:
 		run.Events, run.Limits, run.EncodedResult = reply.Append.Events, reply.Append.Limits, append([]byte{}, reply.Append.Receipt.Result...)
 		run.Result = result(run.EncodedResult)
+	case reply.Error == nil:
+		run.IsSkipped = true
+	case reply.IsMismatch:
+		// The router returns a forwarded command with Err to its origin.
+		run.Err = newDeciderError(*reply.Error)
+	default:
+		// As a result, the error is also the answer at another gateway.
+		run.Result = result(string(errorMarker) + *reply.Error)
 	}
-	for i := range run.Inputs {
-		slot := &batch.Slots[run.Inputs[i].SlotIndex]
-		if reply.Error == nil && reply.States[i] != nil {
-			s.setState(slot, *reply.States[i])
-		}
-		run.Inputs[i].State = slot.State
-	}
-}
-
-func (s *session) setState(slot *decide.Slot, state string) {
-	slot.State = state
-	s.states.addState(s, state)
 }

@@ -3,7 +3,6 @@ package worker
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -32,8 +31,6 @@ const (
 	// cacheItemCount is below the Go client's default, since a gateway has many workers.
 	cacheItemCount = 1 << 15
 )
-
-var errLocalState = errors.New("the state has a meaning only in its worker")
 
 // session is one registration of a worker. It lasts as long as the response to that request.
 type session struct {
@@ -93,7 +90,7 @@ func (s *session) startDriver(head uint64) {
 	for name, fold := range identity.Folds {
 		s.folds[name] = &decide.Fold{
 			Types: fold.Types, Initial: "", CodeHash: xxhash.Sum64String(fmt.Sprint(codeHash, " ", name)),
-			IsPortable: true, HasExactEquality: true, Function: name,
+			IsPortable: true, HasExactEquality: true, IsMutable: isResident, Function: name,
 		}
 	}
 	s.driver = driver.Start(driver.Config{
@@ -163,19 +160,4 @@ func (s *session) streamMessages(writer http.ResponseWriter) {
 			return
 		}
 	}
-}
-
-// EncodeState implements decide.StateCodec. A state is the worker's own encoding.
-func (s *session) EncodeState(_ *decide.Fold, state any) ([]byte, error) {
-	if prefix := s.registration.LocalStatePrefix; prefix != "" && strings.HasPrefix(state.(string), prefix) {
-		return nil, errLocalState
-	}
-	return []byte(state.(string)), nil
-}
-
-// DecodeState implements decide.StateCodec.
-func (s *session) DecodeState(_ *decide.Fold, data []byte) (any, error) {
-	state := string(data)
-	s.states.addState(s, state)
-	return state, nil
 }
