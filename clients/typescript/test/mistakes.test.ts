@@ -211,3 +211,49 @@ test("one client's registrations with different closures have different code IDs
   for (const decider of [...deciders, ...deciders]) await closeAfter(context, client.register(decider));
   assert.equal(new Set(codeIds).size, 2);
 });
+
+for (const padding of ["", "resident".repeat(50)]) {
+  test(`a successor takes a state of ${padding.length} extra bytes only if its fold has the same setting`, async (context) => {
+    const name = `weighted-${padding.length}`;
+    const startWorker = async (weight: number, gatewayIndex: number) => {
+      const worker = { foldedCount: 0, hasForeignCommand: false };
+      const evolve = ({ total }: any, { data }: any) => (
+        data < historyLength && worker.foldedCount++,
+        { total: total + weight, padding }
+      );
+      const decide = (origin: number, [{ total }]: any) => {
+        worker.hasForeignCommand ||= origin !== gatewayIndex;
+        return { events: [{ type: "Counted", tags: [name], data: total / weight }] };
+      };
+      const registration = registerCounter(name, { initialState: { total: 0 }, evolve }, { decide }, gatewayIndex);
+      return Object.assign(worker, { gatewayIndex, handle: await closeAfter(context, registration) });
+    };
+    type Worker = Awaited<ReturnType<typeof startWorker>>;
+    const runUntilForwarded = (workers: Worker[]) =>
+      waitUntil("the item has an owner", async () => {
+        await Promise.all(
+          workers.flatMap(({ handle, gatewayIndex }) => Array.from({ length: 50 }, () => handle.decide(gatewayIndex))),
+        );
+        return workers.some((worker) => worker.hasForeignCommand);
+      });
+    const client = createClient<Event>();
+    const historyLength = 4000;
+    for (let data = 0; data < historyLength;)
+      await client.append({
+        events: Array.from({ length: 4000 }, () => ({ type: "Counted", tags: [name], data: data++ })),
+      });
+    let workers: Worker[] = [];
+    const replaceWorkers = async (weight: number) => {
+      const successors = await Promise.all([0, 1].map((index) => startWorker(weight, index)));
+      await Promise.all(workers.map(({ handle }) => handle.close()));
+      workers = successors;
+      // The owner publishes its state with its next report.
+      for (const endTime = performance.now() + 1000; performance.now() < endTime;) await runUntilForwarded(workers);
+      return workers.every((worker) => worker.foldedCount < historyLength);
+    };
+    await waitUntil("successors start from their predecessor's state", () => replaceWorkers(1));
+    assert.equal(await replaceWorkers(2), false);
+    const { events } = await client.read({ query: { items: [{ tags: [name] }] } });
+    events.forEach(({ data }, index) => assert.equal(data, index));
+  });
+}

@@ -131,7 +131,7 @@ func (e *slotEncoder) appendIndex(fields []byte, slotIndex int) []byte {
 		e.count++
 		e.numbers[slotIndex] = e.count
 		slot := &e.batch.Slots[slotIndex]
-		e.encoded = jsonapi.AppendSlot(jsonapi.AppendSeparator(e.encoded), slot.Item.Fold.Function.(string), slot.Item.Tags, formatState(slot.State))
+		e.encoded = jsonapi.AppendSlot(jsonapi.AppendSeparator(e.encoded), getSampler(slot.Item.Fold).name, slot.Item.Tags, formatState(slot.State))
 	}
 	return strconv.AppendInt(jsonapi.AppendSeparator(fields), int64(e.numbers[slotIndex]-1), 10)
 }
@@ -203,6 +203,7 @@ func (s *session) applyReply(batch *decide.Batch, step *step, reply *jsonapi.Ste
 	for i := range step.getSlotCount() {
 		slot := &batch.Slots[step.getSlotIndex(i)]
 		if isDone && reply.States[i] != nil {
+			recordSamples(slot, step.events, reply.Append.Events, slot.State == *reply.States[i])
 			slot.State = s.parseState(slot.State, *reply.States[i])
 		} else if i < len(reply.Lost) && reply.Lost[i] {
 			slot.State, slot.PreservesState = decide.NoState, slot.PreservesState && !step.isCopy()

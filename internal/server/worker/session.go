@@ -90,7 +90,7 @@ func (s *session) startDriver(head uint64) {
 	for name, fold := range identity.Folds {
 		s.folds[name] = &decide.Fold{
 			Types: fold.Types, Initial: "", CodeHash: xxhash.Sum64String(fmt.Sprint(codeHash, " ", name)),
-			IsPortable: true, HasExactEquality: true, IsMutable: isResident, Function: name,
+			IsPortable: true, HasExactEquality: true, IsMutable: isResident, Function: newFoldSampler(name),
 		}
 	}
 	s.driver = driver.Start(driver.Config{

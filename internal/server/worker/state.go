@@ -46,27 +46,21 @@ func (s *session) parseState(previous any, text string) any {
 	return text
 }
 
-// EncodeState implements decide.StateCodec.
-func (s *session) EncodeState(fold *decide.Fold, state any) ([]byte, error) {
-	resident, ok := state.(*residentState)
-	if !ok {
-		return []byte(state.(string)), nil
+// exportState returns the worker's encoding of state.
+func (s *session) exportState(fold *decide.Fold, state any) (string, error) {
+	if text, ok := state.(string); ok {
+		return text, nil
 	}
-	if !resident.isUnexportable {
-		fields := jsonapi.AppendSlot([]byte(`"steps":[{"slots":[0],"exports":true}],"slots":[`), fold.Function.(string), nil, resident.name)
+	if resident, ok := state.(*residentState); ok && !resident.isUnexportable {
+		fields := jsonapi.AppendSlot([]byte(`"steps":[{"slots":[0],"exports":true}],"slots":[`), getSampler(fold).name, nil, resident.name)
 		replies, err := s.runTask(append(fields, ']'), 1)
 		if err != nil {
-			return nil, err
+			return "", err
 		}
 		if states := replies[0].States; len(states) == 1 && states[0] != nil && *states[0] != "" && !s.isResidentName(*states[0]) {
-			return []byte(*states[0]), nil
+			return *states[0], nil
 		}
+		resident.isUnexportable = true
 	}
-	resident.isUnexportable = true
-	return nil, errUnexportableState
-}
-
-// DecodeState implements decide.StateCodec.
-func (s *session) DecodeState(_ *decide.Fold, data []byte) (any, error) {
-	return s.parseState(nil, string(data)), nil
+	return "", errUnexportableState
 }
