@@ -50,8 +50,19 @@ It is only a fence instead, and new members read the final checkpoints before it
 A restarted voter waits for 3 of 3, so with one voter lost, each recovery would make the other survivor wait, and need another recovery. The process
 knows that its directory is no old copy, and skips that wait.
 
-Not covered: disk snapshots of a majority, where no operator command tells the cluster of the loss. Also, lease IDs are log indexes, which a
-new history reuses. From the code, a replica could mistake a record in doubt from a lost lease for a new attempt with the same ID; no test has produced that.
+Not covered: disk snapshots of a majority, where no operator command tells the cluster of the loss.
+
+### IDs that derive from log indexes
+
+A new history also reuses log indexes, and a lease ID was one. In `forced_recovery_test.go` the replicas hold records in doubt from lost leases.
+They acknowledged new attempts with the same IDs as resends: 21 and 20 of 24 confirmed appends were stored with another append's events.
+
+| ID | Where it outlives the recovery | Treatment |
+|---|---|---|
+| Lease | Record logs | Offset per history. Dropping the records in doubt instead would lose those that committed before the fork; a history in each attempt ID changes the log format |
+| Incarnation, map version | A process that has not learned of the history | All incarnations become 0. Before, such replicas answered lookups and formed quorums, while their fences from the lost log could make them skip a prepare |
+| Raft member ID | The log of a learner that a lost entry added | None: it has applied lost entries, and stops as divergent |
+| Fence token | Clients | None: it contains a position, and the cluster ID protects it like the position in a condition |
 
 ## EventSource
 

@@ -75,13 +75,14 @@ func (g *Gateway) closeLookup(s *scan) bool {
 }
 
 func (g *Gateway) handleLookupReply(from protocol.NodeID, reply *protocol.LookupReply) {
+	mayHoldLostCommits := g.topology.clusterMap != nil && g.topology.clusterMap.IsInEarlierHistory(from)
 	for index := range reply.Results {
 		result := &reply.Results[index]
 		s := g.lookups.scans.getElement(result.ID)
 		if s == nil {
 			continue
 		}
-		if result.Status == protocol.LookupUnavailable {
+		if result.Status == protocol.LookupUnavailable || mayHoldLostCommits {
 			if from == s.peer.address.Node && s.sendCount < len(g.topology.replicas[s.request.Partition]) {
 				g.sendLookup(s)
 			}

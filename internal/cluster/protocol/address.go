@@ -47,7 +47,7 @@ func (s *PartitionSet) Add(partition PartitionID) {
 	(*s)[partition/64] |= 1 << (partition % 64)
 }
 
-// LeaseID is the index of the log entry that granted a gateway lease.
+// LeaseID is the index of the log entry that granted a gateway lease, plus History.LeaseOffset.
 type LeaseID uint64
 
 // AttemptID identifies one prepared record. Sequence counts from 1 per lease.

@@ -43,7 +43,7 @@ type Node struct {
 	NodeInfo
 	// Nonce identifies the process start that registered Incarnation.
 	Nonce uint64
-	// Incarnation is the index of the log entry that registered the latest start.
+	// Incarnation is the index of the log entry that registered the latest start in this history, or 0.
 	Incarnation uint64
 	// StartPosition is the head at that entry.
 	StartPosition uint64

@@ -65,7 +65,7 @@ type Commit struct {
 // Fences is the lease table at the frame's To: a fenced attempt either
 // committed at or before To, or never commits.
 type Fences struct {
-	// Index is the applied log index. A lease at or below it that is absent
+	// Index is the applied log index plus History.LeaseOffset. A lease at or below it that is absent
 	// from Leases has expired.
 	Index uint64
 	// MapVersion is the map at Index. A replica with an older map delays

@@ -11,6 +11,8 @@ type History struct {
 	Version uint64
 	// SharedPosition is the position through which all histories of the cluster are equal.
 	SharedPosition uint64
+	// LeaseOffset exceeds the lease IDs of all earlier histories, whose records replicas may still hold in doubt.
+	LeaseOffset uint64
 }
 
 // Recoveries is a set of forced recoveries, each named by a random ID.
@@ -35,6 +37,15 @@ func (m *ClusterMap) GetHistoryID() uint64 {
 	return historyID
 }
 
+// IsInEarlierHistory reports whether node id may still run with the state of a history before that of m.
+func (m *ClusterMap) IsInEarlierHistory(id NodeID) bool {
+	if m.History.Version == 0 {
+		return false
+	}
+	node := m.FindNode(id)
+	return node == nil || node.Incarnation == 0
+}
+
 // Code implements Codable.
 func (r *Recoveries) Code(c *Codec) {
 	CodeSlice(c, r, func(id *uint64, c *Codec) { c.Fixed64(id) })
@@ -45,4 +56,5 @@ func (h *History) Code(c *Codec) {
 	h.Recoveries.Code(c)
 	c.Uvarint(&h.Version)
 	c.Uvarint(&h.SharedPosition)
+	c.Uvarint(&h.LeaseOffset)
 }

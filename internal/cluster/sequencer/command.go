@@ -19,7 +19,7 @@ type command struct {
 	timestamp int64
 	batches   []decidedBatch
 	expired   []protocol.LeaseID
-	// grantNonce, if set, grants a lease whose ID is the entry's index.
+	// grantNonce, if set, grants a lease whose ID follows from the entry's index.
 	grantNonce *uint64
 	mapChange  *protocol.MapChange
 	trims      []protocol.PartitionProgress

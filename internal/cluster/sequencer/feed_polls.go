@@ -121,7 +121,7 @@ func (s *state) chooseFrameEnd(request *protocol.FeedRequest, maxCommits int) ui
 }
 
 func (s *state) buildFences() *protocol.Fences {
-	fences := &protocol.Fences{Index: s.applied.Index, MapVersion: s.clusterMap.Version, Leases: make([]protocol.LeaseFence, len(s.leases))}
+	fences := &protocol.Fences{Index: uint64(s.getLeaseID(s.applied.Index)), MapVersion: s.clusterMap.Version, Leases: make([]protocol.LeaseFence, len(s.leases))}
 	for index := range s.leases {
 		fences.Leases[index] = protocol.LeaseFence{Lease: s.leases[index].id, Watermark: s.leases[index].watermarks.sequence}
 	}

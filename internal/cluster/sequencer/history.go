@@ -20,6 +20,9 @@ import (
 // message. It is pending until the voter's map lists it, and a voter with a pending
 // recovery answers no request.
 
+// maxLostEntryCount exceeds the entries that a recovery can lose: it is 3 years of 10,000 a second.
+const maxLostEntryCount = 1 << 40
+
 // recoveryFileFormat names an empty file. It stays, since the applied state is not durable.
 const recoveryFileFormat = "forced-recovery-%016x"
 
@@ -76,12 +79,23 @@ func (s *state) getRecoveries() protocol.Recoveries {
 	return s.clusterMap.History.Recoveries
 }
 
-func (s *state) startHistory(recoveries protocol.Recoveries) {
+// startHistory separates the IDs that derive from log indexes, which the new history uses again.
+// Lease IDs are stored with records, so they skip the lost ones. Incarnations and map versions
+// end with a node's process, so it suffices that no process of the previous history stays registered.
+//
+// timestamp, in microseconds, grows faster than any log. It matters only if the
+// lost entries had started a history themselves, of which no voter knows.
+func (s *state) startHistory(recoveries protocol.Recoveries, timestamp int64) {
 	next, previous := *s.clusterMap, s.clusterMap.History
 	next.Version = s.applied.Index
 	next.History = protocol.History{Recoveries: slices.Concat(previous.Recoveries, recoveries), Version: next.Version, SharedPosition: s.head}
 	if previous.Version != 0 {
 		next.History.SharedPosition = previous.SharedPosition
+	}
+	next.History.LeaseOffset = max(previous.LeaseOffset+maxLostEntryCount, uint64(max(timestamp, 0)))
+	next.Nodes = slices.Clone(next.Nodes)
+	for index := range next.Nodes {
+		next.Nodes[index].Incarnation = 0
 	}
 	s.clusterMap = &next
 }
@@ -89,9 +103,5 @@ func (s *state) startHistory(recoveries protocol.Recoveries) {
 // isFromEarlierHistory reports whether sender is a gateway that has not registered
 // in this history. It still admits clients by the previous ID.
 func (l *leader) isFromEarlierHistory(sender protocol.Address) bool {
-	if l.clusterMap.History.Version == 0 || sender.Actor < protocol.ActorGateway {
-		return false
-	}
-	node := l.clusterMap.FindNode(sender.Node)
-	return node == nil || node.Incarnation < l.clusterMap.History.Version
+	return sender.Actor >= protocol.ActorGateway && l.clusterMap.IsInEarlierHistory(sender.Node)
 }

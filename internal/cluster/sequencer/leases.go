@@ -32,7 +32,7 @@ func (l *leader) trackLease(granted *lease) {
 func (l *leader) handleLeaseRequest(from protocol.Address, nonce uint64) {
 	if id, found := l.leaseIDs[nonce]; found {
 		l.leases[id].silence = 0
-		if uint64(id) <= l.state.applied.Index {
+		if id <= l.state.getLeaseID(l.state.applied.Index) {
 			l.env.Send(from, &protocol.LeaseGrant{Nonce: nonce, Lease: id, Head: l.state.head})
 		}
 		return
@@ -41,7 +41,7 @@ func (l *leader) handleLeaseRequest(from protocol.Address, nonce uint64) {
 		l.env.Probe("sequencer_overloaded")
 		return
 	}
-	id := protocol.LeaseID(l.nextIndex)
+	id := l.state.getLeaseID(l.nextIndex)
 	l.trackLease(&lease{id: id, nonce: nonce})
 	l.replies = append(l.replies, pendingReply{l.nextIndex, from, &protocol.LeaseGrant{Nonce: nonce, Lease: id}})
 	l.open.grantNonce = &nonce
@@ -67,5 +67,10 @@ func (l *leader) expireLeases() {
 
 // hasExpired reports whether the expiry of lease id has been applied.
 func (s *state) hasExpired(id protocol.LeaseID) bool {
-	return uint64(id) <= s.applied.Index && s.findLease(id) == nil
+	return id <= s.getLeaseID(s.applied.Index) && s.findLease(id) == nil
+}
+
+// getLeaseID returns the ID of the lease that the entry at index grants.
+func (s *state) getLeaseID(index uint64) protocol.LeaseID {
+	return protocol.LeaseID(s.clusterMap.History.LeaseOffset + index)
 }

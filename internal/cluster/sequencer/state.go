@@ -126,7 +126,7 @@ func (s *state) applyCommand(c *command) error {
 		s.leases = slices.DeleteFunc(s.leases, func(l lease) bool { return slices.Contains(c.expired, l.id) })
 	}
 	if c.grantNonce != nil {
-		s.leases = append(s.leases, lease{id: protocol.LeaseID(s.applied.Index), nonce: *c.grantNonce})
+		s.leases = append(s.leases, lease{id: s.getLeaseID(s.applied.Index), nonce: *c.grantNonce})
 	}
 	if c.mapChange != nil {
 		s.clusterMap = placement.Apply(s.clusterMap, *c.mapChange, s.applied.Index, s.head)
@@ -138,7 +138,7 @@ func (s *state) applyCommand(c *command) error {
 		s.feeds[trim.Partition].trimThrough(trim.Durable)
 	}
 	if len(c.recoveries) > 0 {
-		s.startHistory(c.recoveries)
+		s.startHistory(c.recoveries, c.timestamp)
 	}
 	if c.restoreChange != nil {
 		s.clusterMap = s.clusterMap.ApplyRestoreChange(c.restoreChange, s.applied.Index, s.head)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -164,6 +165,9 @@ func (p *process) interceptFileOperation(isSync bool) {
 func (p *process) handleFailure(err error) {
 	switch {
 	case p.hasEnded:
+	case errors.Is(err, membership.ErrNewHistory):
+		p.cluster.killProcess(p.node)
+		p.cluster.scheduleAction(0, func() { p.cluster.startProcess(p.node) })
 	case p.isInjectedDiskError(err):
 		p.cluster.counters["stop after a disk error"]++
 		p.cluster.restartNode(p.node, false)
