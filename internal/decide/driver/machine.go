@@ -29,8 +29,7 @@ type Machine struct {
 	Executor *core.Executor
 	Router   *router.Router
 
-	host    Host
-	backlog core.Backlog
+	host Host
 	// callCount counts the unanswered commands of Submit. renewed has those that must run again with a new token.
 	callCount int
 	renewed   []*core.Command
@@ -39,10 +38,10 @@ type Machine struct {
 	isStopped     bool
 }
 
-// NewMachine sets the Executor, Random and Backlog of routing.
+// NewMachine sets the Executor and Random of routing.
 func NewMachine(host Host, executor core.Config, routing router.Config) *Machine {
 	m := &Machine{Executor: core.NewExecutor(executor), host: host, drainDeadline: core.Never}
-	routing.Executor, routing.Random, routing.Backlog = m.Executor, executor.Random, &m.backlog
+	routing.Executor, routing.Random = m.Executor, executor.Random
 	routing.OwnerCount = cmp.Or(routing.OwnerCount, router.DefaultOwnerCount)
 	m.Router = router.New(routing)
 	return m
@@ -78,7 +77,6 @@ func (m *Machine) Flush(now time.Duration) (batch *core.Batch, flushAt time.Dura
 
 func (m *Machine) flushParts(now time.Duration) (*core.Batch, time.Duration) {
 	output := m.Executor.Flush(now)
-	m.backlog.UpdateLimit(now)
 	m.host.SendRequests(output.Requests)
 	for _, command := range output.Answered {
 		if command.IsForwarded {
@@ -104,9 +102,6 @@ func (m *Machine) flushParts(now time.Duration) (*core.Batch, time.Duration) {
 }
 
 func (m *Machine) deliverAnswer(command *core.Command, now time.Duration) {
-	if command.QueryError == nil {
-		m.backlog.RemoveCommand(command)
-	}
 	if command.Answer.Verdict == core.TokenOutdated && !m.isStopped && command.RenewFenceToken(now) {
 		command.ArrivedAt, m.renewed = now, append(m.renewed, command)
 		return

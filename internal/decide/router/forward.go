@@ -109,7 +109,7 @@ func (r *Router) sendCommand(command *decide.Command, target *link) {
 		KeyCreatedAfter: command.KeyCreatedAfter, CommandHash: command.Hash,
 		KeyMayBeUsed: command.KeyMayBeUsed, MayHaveCommitted: command.MayHaveCommitted,
 		FencePosition: token.Position, FenceLogIndex: token.LogIndex,
-		RouteIndex: uint32(command.RouteIndex), TableVersion: r.table.Version, FoldsHash: hashItems(command.Items),
+		RouteIndex: uint32(command.RouteIndex), TableVersion: max(r.table.Version, target.movedVersion), FoldsHash: hashItems(command.Items),
 	}
 	if command.Deadline != 0 {
 		r.encoder.command.TimeoutMilliseconds = uint32(min(max(command.Deadline-r.now, 0).Milliseconds()+1, math.MaxUint32))
@@ -147,6 +147,11 @@ func (r *Router) handleReply(sender *link, reply *receivedReply) {
 	if reply.isAnswer {
 		r.answerCommand(command, reply.answer)
 		r.routes.recordWrites(command)
+		return
+	}
+	if message.Kind == tagstorev1.ReplyKind_REPLY_KIND_MOVED {
+		sender.movedVersion = message.TableVersion
+		r.routeCommand(command)
 		return
 	}
 	if message.MayHaveCommitted {

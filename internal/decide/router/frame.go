@@ -26,7 +26,8 @@ type Frame struct {
 }
 
 type receivedBatch struct {
-	senderID, releasedVersion uint64
+	senderID uint64
+	message  *tagstorev1.CommandBatch
 	// A call without items could not be decoded.
 	calls   []*inboundCall
 	replies []receivedReply
@@ -53,7 +54,7 @@ func (d Decoder) DecodeFrame(message *tagstorev1.GatewayFrame, receivedAt time.D
 		if err := batch.UnmarshalVT(relayed.Payload); err != nil {
 			return nil, fmt.Errorf("decode the batch of session %d: %w", relayed.SessionId, err)
 		}
-		decoded := receivedBatch{relayed.SessionId, batch.ReleasedVersion, make([]*inboundCall, len(batch.Commands)), make([]receivedReply, len(batch.Replies))}
+		decoded := receivedBatch{relayed.SessionId, &batch, make([]*inboundCall, len(batch.Commands)), make([]receivedReply, len(batch.Replies))}
 		for j, command := range batch.Commands {
 			decoded.calls[j] = d.decodeCall(command, receivedAt)
 		}

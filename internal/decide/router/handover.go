@@ -3,24 +3,22 @@ package router
 import (
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/wildgate/tagstore/internal/decide"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // While two owners append to an item, each conflict cuts a chain. So a new owner holds the commands
-// of a slot until the previous one has answered its last, has left, or has taken maxHandoverTicks.
+// of a slot until the previous one has answered its last, has left, or has answered none for maxHandoverTicks.
+// The release carries the final states, so the new owner has no events to read.
 
-const (
-	maxHandoverTicks = 10
-	// releaseDelay lets the commands arrive that were sent under the previous table.
-	releaseDelay = 4 * tagstorev1.RoutingEpoch
-)
+const maxHandoverTicks = 10
 
 type handover struct {
 	// runningCounts counts the commands in the executor by slot.
 	runningCounts [tagstorev1.SlotCount]int32
+	// lastItems has the route of the last owned command of each slot, which is probably its hottest item.
+	lastItems [tagstorev1.SlotCount]decide.Item
 
 	// previousOwners has, for each slot that is held, the member that must release it.
 	previousOwners map[uint64]release
@@ -28,9 +26,10 @@ type handover struct {
 	// releasedVersions has the latest releases by member, since they may overtake the table.
 	releasedVersions map[uint64]uint64
 
-	// lostSlots are released to successors at releaseAt, or later once they are idle. releaseAt is 0 until the next Flush.
+	// lostSlots are released to successors once they are idle. Later commands for them return to their origins.
 	lostSlots, successors []uint64
-	releaseAt             time.Duration
+	// drainingCount is the number of commands in lostSlots at the last tick.
+	drainingCount int32
 
 	// remainingTicks ends both directions.
 	remainingTicks int
@@ -47,7 +46,7 @@ func getSlot(command *decide.Command) uint64 {
 func (r *Router) startHandover(previous *tagstorev1.RoutingTable) {
 	h := &r.handover
 	h.successors = slices.DeleteFunc(slices.Clone(r.table.Owners), func(memberID uint64) bool { return memberID == r.memberID })
-	h.releaseAt, h.remainingTicks = 0, maxHandoverTicks
+	h.remainingTicks = maxHandoverTicks
 	if !previous.GetIsRouting() || !r.table.IsRouting || len(previous.Slots) == 0 || len(r.table.Slots) == 0 {
 		return
 	}
@@ -75,7 +74,8 @@ func (r *Router) executeCommand(command *decide.Command) {
 	h.runningCounts[slot]++
 	r.config.Executor.Submit(command)
 	if command.IsOwned {
-		r.reporter.lastOwnedItem = command.Items[command.RouteIndex]
+		h.lastItems[slot] = command.Items[command.RouteIndex]
+		r.reporter.lastOwnedItem = h.lastItems[slot]
 	}
 }
 
@@ -97,12 +97,49 @@ func (r *Router) resumeReleasedSlots() {
 	held := h.held
 	h.held = nil
 	for _, command := range held {
-		r.executeCommand(command)
+		// The slot may have moved again.
+		switch {
+		case !command.IsOwned || r.isOwner(getSlot(command)) || r.sessions == nil:
+			r.executeCommand(command)
+		case command.IsForwarded:
+			r.submitInbound(command.Call.(*inboundCall))
+		default:
+			r.routeCommand(command)
+		}
 	}
+}
+
+func (r *Router) handleRelease(sender *link, batch *tagstorev1.CommandBatch) {
+	if batch.IsDraining {
+		r.handover.remainingTicks = maxHandoverTicks
+	}
+	if batch.ReleasedVersion > 0 {
+		r.handover.releasedVersions[sender.memberID] = batch.ReleasedVersion
+		r.storeSnapshots(batch.Snapshots)
+		r.resumeReleasedSlots()
+	}
+}
+
+// extendHandover keeps the successors waiting while this member works off a backlog.
+func (r *Router) extendHandover() {
+	h, count := &r.handover, int32(0)
+	for _, slot := range h.lostSlots {
+		count += h.runningCounts[slot]
+	}
+	if 0 < count && count < h.drainingCount {
+		h.remainingTicks = maxHandoverTicks
+		for _, memberID := range h.successors {
+			if l := r.chooseLink(memberID); l != nil {
+				r.encoder.enqueueHandover(l, 0, nil)
+			}
+		}
+	}
+	h.drainingCount = count
 }
 
 func (r *Router) expireHandover() {
 	h := &r.handover
+	r.extendHandover()
 	if h.remainingTicks = max(h.remainingTicks-1, 0); h.remainingTicks == 0 {
 		r.resumeReleasedSlots()
 		clear(h.releasedVersions)
@@ -111,26 +148,41 @@ func (r *Router) expireHandover() {
 }
 
 // releaseLostSlots runs in each Flush.
-func (r *Router) releaseLostSlots(now time.Duration) {
+func (r *Router) releaseLostSlots() {
 	h := &r.handover
 	if len(h.successors) == 0 {
 		return
 	}
-	if h.releaseAt == 0 {
-		h.releaseAt = now + releaseDelay
-	}
-	if now < h.releaseAt {
-		r.output.FlushAt = min(r.output.FlushAt, h.releaseAt)
-		return
-	}
-	if h.lostSlots = slices.DeleteFunc(h.lostSlots, func(slot uint64) bool { return h.runningCounts[slot] == 0 }); len(h.lostSlots) > 0 {
+	if slices.ContainsFunc(h.lostSlots, func(slot uint64) bool {
+		_, isHeld := h.previousOwners[slot]
+		return (isHeld || h.runningCounts[slot] > 0) && !r.isOwner(slot)
+	}) {
 		return
 	}
 	h.successors = slices.DeleteFunc(h.successors, func(memberID uint64) bool {
 		l := r.chooseLink(memberID)
 		if l != nil {
-			r.encoder.enqueueRelease(l, r.table.Version)
+			r.encoder.enqueueHandover(l, r.table.Version, r.takeFinalSnapshots(memberID))
 		}
 		return l != nil
 	})
+}
+
+// takeFinalSnapshots removes the slots of a successor from lostSlots, and returns their states.
+func (r *Router) takeFinalSnapshots(successorID uint64) (snapshots []*tagstorev1.StateSnapshot) {
+	h, byteCount := &r.handover, 0
+	h.lostSlots = slices.DeleteFunc(h.lostSlots, func(slot uint64) bool {
+		if owner := r.findOwner(slot); owner == noOwner || r.table.Owners[owner] != successorID {
+			return false
+		}
+		if item := h.lastItems[slot]; item.Fold != nil && byteCount < tagstorev1.MaxSnapshotBytes {
+			snapshot := r.exportSnapshot(item)
+			if byteCount += len(snapshot.GetData()); snapshot != nil && len(snapshot.Data) <= tagstorev1.MaxSnapshotBytes {
+				snapshots = append(snapshots, snapshot)
+			}
+		}
+		h.lastItems[slot] = decide.Item{}
+		return true
+	})
+	return snapshots
 }

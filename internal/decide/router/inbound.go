@@ -58,10 +58,7 @@ func (r *Router) handleBatch(s *session, batch *receivedBatch) {
 		r.handleReply(sender, &batch.replies[i])
 	}
 	r.sendQueuedCommands(sender)
-	if batch.releasedVersion > 0 {
-		r.handover.releasedVersions[sender.memberID] = batch.releasedVersion
-		r.resumeReleasedSlots()
-	}
+	r.handleRelease(sender, batch.message)
 }
 
 func (c *inboundCall) getRouteKey() uint64 { return c.command.Items[c.command.RouteIndex].Key }
@@ -72,7 +69,12 @@ func (r *Router) submitInbound(call *inboundCall) {
 		return
 	}
 	call.command.IsOwned = r.isOwner(call.getRouteKey())
-	r.executeCommand(&call.command)
+	if call.command.IsOwned || call.tableVersion >= r.table.GetVersion() {
+		r.executeCommand(&call.command)
+	} else if r.inbound.unansweredCount--; !call.origin.hasEnded {
+		r.encoder.reply = tagstorev1.RoutedReply{Id: call.id, Kind: tagstorev1.ReplyKind_REPLY_KIND_MOVED, TableVersion: r.table.Version}
+		r.encoder.enqueueReply(call.origin)
+	}
 }
 
 func (r *Router) submitHeldCommands(isTick bool) {

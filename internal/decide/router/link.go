@@ -19,6 +19,8 @@ type link struct {
 	session                 *session
 	peerSessionID, memberID uint64
 	hasEnded                bool
+	// movedVersion is the table version of the last REPLY_KIND_MOVED. Commands carry at least that, so none is returned twice for it.
+	movedVersion uint64
 	// payloads are encoded CommandBatch messages for the next frame.
 	payloads [][]byte
 	// lastPayloadBytes predicts the size of the next payload.
@@ -73,13 +75,15 @@ func (e *batchEncoder) enqueueReply(l *link) {
 	e.enqueueBatch(l)
 }
 
-func (e *batchEncoder) enqueueRelease(l *link, tableVersion uint64) {
-	e.batch.Commands, e.batch.Replies, e.batch.ReleasedVersion = nil, nil, tableVersion
+// enqueueHandover announces a release or, with a releasedVersion of 0, that one will follow.
+func (e *batchEncoder) enqueueHandover(l *link, releasedVersion uint64, snapshots []*tagstorev1.StateSnapshot) {
+	e.batch = tagstorev1.CommandBatch{ReleasedVersion: releasedVersion, Snapshots: snapshots, IsDraining: releasedVersion == 0}
 	e.enqueueBatch(l)
-	e.batch.ReleasedVersion = 0
+	e.batch = tagstorev1.CommandBatch{}
 }
 
 func (e *batchEncoder) enqueueBatch(l *link) int {
+	l.session.messageCount++
 	if len(l.payloads) == 0 {
 		l.session.busyLinks = append(l.session.busyLinks, l)
 	}

@@ -107,10 +107,10 @@ func (r *Router) takeSnapshots(now time.Duration) []*tagstorev1.StateSnapshot {
 		return nil
 	}
 	p.lastOwnedItem = decide.Item{}
-	snapshot, exists := r.config.Executor.ExportSnapshot(item)
-	p.snapshotTimes[item.Key] = now + snapshotInterval + snapshotInterval*time.Duration(len(snapshot.Data))/snapshotIntervalBytes
-	if !exists || len(snapshot.Data) > tagstorev1.MaxSnapshotBytes {
+	snapshot := r.exportSnapshot(item)
+	p.snapshotTimes[item.Key] = now + snapshotInterval + snapshotInterval*time.Duration(len(snapshot.GetData()))/snapshotIntervalBytes
+	if snapshot == nil || len(snapshot.Data) > tagstorev1.MaxSnapshotBytes {
 		return nil
 	}
-	return []*tagstorev1.StateSnapshot{{Key: item.Key, Position: snapshot.Position, Data: snapshot.Data}}
+	return []*tagstorev1.StateSnapshot{snapshot}
 }

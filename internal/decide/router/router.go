@@ -9,8 +9,8 @@
 // owner waits for the previous one to finish (handover.go), and a command for a link (wait.go).
 //
 // A link either delivers in order or ends, and its commands are then routed again as
-// possible duplicates. No answer depends on the table: a member runs every command that
-// it receives, the store checks every append, and idempotency keys make a resend safe.
+// possible duplicates. No answer depends on the table: any member may run any
+// command, the store checks every append, and idempotency keys make a resend safe.
 package router
 
 import (
@@ -46,8 +46,6 @@ type Executor interface {
 type Config struct {
 	Executor Executor
 	Random   *rand.Rand
-	// Backlog, if set, is given each command of Submit. The host removes the answered ones.
-	Backlog *decide.Backlog
 	// OwnerCount bounds the members that own items. It is at least 1.
 	OwnerCount int
 	// DisableForwarding runs the commands of this process here. It still runs those of others.
@@ -153,10 +151,6 @@ func (r *Router) Submit(command *decide.Command) {
 	r.recordIntake(command)
 	var linkedIndex int
 	command.RouteIndex, linkedIndex = r.routes.chooseRoute(command.Items)
-	if r.config.Backlog != nil && !r.config.Backlog.AddCommand(command) {
-		r.answerCommand(command, decide.Answer{Err: decide.ErrOverloaded})
-		return
-	}
 	if r.config.DisableForwarding {
 		r.executeCommand(command)
 		return
@@ -257,7 +251,7 @@ func (r *Router) dropCommands(getError func(*decide.Command) error) {
 func (r *Router) Flush(now time.Duration) *Output {
 	r.now, r.output.FlushAt = now, decide.Never
 	r.queueReports(now)
-	r.releaseLostSlots(now)
+	r.releaseLostSlots()
 	for _, s := range r.sessions {
 		r.flushSession(s, now)
 	}

@@ -28,6 +28,7 @@ var (
 type fakeExecutor struct {
 	Executor
 	submitted []*decide.Command
+	snapshot  decide.Snapshot
 	// token is the current one, and minToken the earliest that is not outdated.
 	token dcb.FenceToken
 }
@@ -38,8 +39,10 @@ func (e *fakeExecutor) GetPosition() uint64                  { return 0 }
 func (e *fakeExecutor) GetFenceToken() dcb.FenceToken        { return e.token }
 func (e *fakeExecutor) RaiseFenceToken(token dcb.FenceToken) { e.token = token }
 
+func (e *fakeExecutor) ImportSnapshot(_ decide.Item, snapshot decide.Snapshot) { e.snapshot = snapshot }
+
 func (e *fakeExecutor) ExportSnapshot(decide.Item) (decide.Snapshot, bool) {
-	return decide.Snapshot{}, false
+	return e.snapshot, e.snapshot.Data != nil
 }
 
 // fixture plays the gateway of a router whose peer owns every item.
@@ -140,7 +143,7 @@ func (f *fixture) submitCommand(call decide.Call, value string) *decide.Command 
 }
 
 func newRoutedCommand() *tagstorev1.RoutedCommand {
-	return &tagstorev1.RoutedCommand{Id: 3, Command: []byte("command"), IdempotencyKey: []byte("key"), FenceLogIndex: 1, FoldsHash: hashItems(newItems("hot"))}
+	return &tagstorev1.RoutedCommand{Id: 3, Command: []byte("command"), IdempotencyKey: []byte("key"), FenceLogIndex: 1, TableVersion: 1, FoldsHash: hashItems(newItems("hot"))}
 }
 
 // Each answer goes through the owner's encoder and the origin's decoder.
@@ -444,11 +447,7 @@ func TestNewOwnerWaitsForThePreviousOneButNotForEver(t *testing.T) {
 
 func TestEveryTableIsReleasedOnceTheLostSlotsAreIdle(t *testing.T) {
 	f := newFixture(t)
-	getReleasedVersion := func() uint64 {
-		version := f.takeSent().ReleasedVersion
-		f.now += releaseDelay
-		return max(version, f.takeSent().ReleasedVersion)
-	}
+	getReleasedVersion := func() uint64 { return f.takeSent().ReleasedVersion }
 	require.EqualValues(t, 1, getReleasedVersion(), "the peer may have seen a version in which this member owned its slots")
 	f.receiveBatch(&tagstorev1.CommandBatch{ReleasedVersion: 2})
 	f.receiveFrame(&tagstorev1.GatewayFrame{Table: newTable(2, f.memberID)})
@@ -457,4 +456,38 @@ func TestEveryTableIsReleasedOnceTheLostSlotsAreIdle(t *testing.T) {
 	require.Zero(t, getReleasedVersion())
 	f.RecordAnswer(command)
 	require.EqualValues(t, 3, getReleasedVersion())
+}
+
+func TestSuccessorWaitsForABacklogAndGetsTheFinalState(t *testing.T) {
+	previous, successor := newFixture(t), newFixture(t)
+	previous.receiveBatch(&tagstorev1.CommandBatch{ReleasedVersion: 2})
+	previous.receiveFrame(&tagstorev1.GatewayFrame{Table: newTable(2, previous.memberID)})
+	for range 3 * maxHandoverTicks {
+		previous.submitCommand(t.Context(), "command")
+	}
+	previous.receiveFrame(&tagstorev1.GatewayFrame{Table: newTable(3, peerMemberID)})
+	successor.receiveFrame(&tagstorev1.GatewayFrame{Table: newTable(3, successor.memberID)})
+	successor.submitCommand(t.Context(), "command")
+	for position, command := range previous.executor.submitted {
+		require.Empty(t, successor.executor.submitted)
+		previous.executor.snapshot = decide.Snapshot{Data: []byte("state"), Position: uint64(position)}
+		previous.RecordAnswer(command)
+		previous.Tick()
+		successor.Tick()
+		previous.receiveFrame(&tagstorev1.GatewayFrame{})
+		successor.receiveBatch(previous.takeSent())
+	}
+	require.Len(t, successor.executor.submitted, 1)
+	require.Equal(t, previous.executor.snapshot, successor.executor.snapshot)
+}
+
+func TestFormerOwnerReturnsACommandOnlyOnce(t *testing.T) {
+	origin, former := newFixture(t), newFixture(t)
+	former.receiveFrame(&tagstorev1.GatewayFrame{Table: newTable(2, peerMemberID)})
+	origin.submitCommand(t.Context(), "command")
+	former.receiveBatch(origin.takeSent())
+	require.Empty(t, former.executor.submitted)
+	origin.receiveBatch(former.takeSent())
+	former.receiveBatch(origin.takeSent())
+	require.False(t, former.executor.submitted[0].MayHaveCommitted)
 }

@@ -39,8 +39,10 @@ type session struct {
 	roundTrip time.Duration
 	// A frame that is sent now arrives when the gateway's clock shows now+clockOffset, at the earliest.
 	clockOffset time.Duration
-	// nextFrameAt is the earliest time of the next frame, and heartbeatAt the latest.
-	nextFrameAt, heartbeatAt time.Duration
+	// pacer has the earliest time of the next frame, and heartbeatAt is the latest. messageCount counts its messages.
+	pacer        tagstorev1.FramePacer
+	heartbeatAt  time.Duration
+	messageCount int
 }
 
 func (s *session) isLive() bool      { return s != nil && s.isEstablished && !s.hasEnded }
@@ -235,13 +237,13 @@ func (s *session) measureDelays(frame *Frame) {
 	s.roundTrip = max(frame.ReceivedAt-time.Duration(echo.SentAt+frame.message.SentAt-echo.ReceivedAt), 1)
 }
 
-// flushSession sends at most once per epoch. A busy member sends just before the relay does,
+// flushSession sends the frames that are due. A busy member sends just before the relay does,
 // so that a batch pauses here and hardly at all there.
 func (r *Router) flushSession(s *session, now time.Duration) {
 	if !s.isLive() || s.gateway == nil {
 		return
 	}
-	if now >= s.nextFrameAt && (s.hasPayloads() || s.report != nil || now >= s.heartbeatAt) {
+	if now >= s.pacer.GetNextFrameTime() && (s.hasPayloads() || s.report != nil || now >= s.heartbeatAt) {
 		frame := r.addFrame(s, now)
 		frame.Report, s.report, s.heartbeatAt = s.report, nil, now+tagstorev1.RoutingHeartbeatInterval
 		size := 0
@@ -256,9 +258,10 @@ func (r *Router) flushSession(s *session, now time.Duration) {
 		s.busyLinks = s.busyLinks[:0]
 		offset := s.clockOffset + arrivalMargin
 		// The drift of the offset must not start the next epoch just after this frame.
-		s.nextFrameAt = tagstorev1.GetNextEpoch(now+offset+arrivalMargin/2) - offset
+		s.pacer.RecordFrame(now, tagstorev1.GetNextEpoch(now+offset+arrivalMargin/2)-offset, s.messageCount)
+		s.messageCount = 0
 	}
-	flushAt := s.nextFrameAt
+	flushAt := s.pacer.GetNextFrameTime()
 	if !s.hasPayloads() && s.report == nil {
 		flushAt = max(flushAt, s.heartbeatAt)
 	}

@@ -30,9 +30,7 @@ func (r *Router) applyTable(frame *tagstorev1.GatewayFrame) {
 	previous := r.table
 	r.table, r.rank = frame.Table, frame.Rank
 	r.startHandover(previous)
-	for _, snapshot := range frame.Snapshots {
-		r.snapshots[snapshot.Key] = decide.Snapshot{Data: snapshot.Data, Position: snapshot.Position}
-	}
+	r.storeSnapshots(frame.Snapshots)
 	maps.DeleteFunc(r.snapshots, func(key uint64, _ decide.Snapshot) bool { return !r.isOwner(key) })
 	r.maintainSessions()
 	r.submitHeldCommands(false)
@@ -41,7 +39,6 @@ func (r *Router) applyTable(frame *tagstorev1.GatewayFrame) {
 
 // updateOwnerLinks routes lost again, and then the commands that have not been sent.
 func (r *Router) updateOwnerLinks(lost []*decide.Command) {
-	r.resumeReleasedSlots()
 	unsent := lost
 	for _, l := range r.ownerLinks {
 		if l != nil {
@@ -60,6 +57,7 @@ func (r *Router) updateOwnerLinks(lost []*decide.Command) {
 		r.waiting.probeCount = 0
 	}
 	unsent, r.waiting.commands = append(unsent, r.waiting.commands...), nil
+	r.resumeReleasedSlots()
 	r.rerouteCommands(unsent)
 }
 
@@ -77,6 +75,22 @@ func (r *Router) chooseLink(memberID uint64) *link {
 				}
 			}
 		}
+	}
+	return nil
+}
+
+func (r *Router) storeSnapshots(snapshots []*tagstorev1.StateSnapshot) {
+	for _, snapshot := range snapshots {
+		if snapshot.Position >= r.snapshots[snapshot.Key].Position {
+			r.snapshots[snapshot.Key] = decide.Snapshot{Data: snapshot.Data, Position: snapshot.Position}
+		}
+	}
+}
+
+// exportSnapshot returns nil if item has no state that another member can use.
+func (r *Router) exportSnapshot(item decide.Item) *tagstorev1.StateSnapshot {
+	if snapshot, exists := r.config.Executor.ExportSnapshot(item); exists {
+		return &tagstorev1.StateSnapshot{Key: item.Key, Position: snapshot.Position, Data: snapshot.Data}
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package tagstorev1
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -9,8 +10,7 @@ import (
 // The timing of a Routing session, on both of its sides.
 const (
 	RoutingHeartbeatInterval = 100 * time.Millisecond
-	// RoutingEpoch divides the gateway's clock. Each side sends at once if it has
-	// sent nothing in the current epoch, and otherwise at the start of the next.
+	// RoutingEpoch divides the gateway's clock. A busy session sends one frame per epoch.
 	RoutingEpoch = 5 * time.Millisecond
 )
 
@@ -31,6 +31,32 @@ const (
 // GetNextEpoch returns the start of the epoch after that of clock.
 func GetNextEpoch(clock time.Duration) time.Duration {
 	return clock - (clock%RoutingEpoch+RoutingEpoch)%RoutingEpoch + RoutingEpoch
+}
+
+// busyMessageCount commands, replies or batches in one epoch make a session busy.
+const busyMessageCount = 2
+
+// FramePacer lets one side of a session send at once, unless the session is busy. Its next frame then
+// waits for the next epoch. Frames cost processor time, and waiting saves some only if they fill up.
+type FramePacer struct {
+	epochEnd     time.Duration
+	messageCount int
+}
+
+// GetNextFrameTime returns the earliest time of the next frame.
+func (p *FramePacer) GetNextFrameTime() time.Duration {
+	if p.messageCount < busyMessageCount {
+		return math.MinInt64
+	}
+	return p.epochEnd
+}
+
+// RecordFrame takes a frame that was sent at now, in the epoch that ends at epochEnd.
+func (p *FramePacer) RecordFrame(now, epochEnd time.Duration, messageCount int) {
+	if now >= p.epochEnd {
+		*p = FramePacer{epochEnd: epochEnd}
+	}
+	p.messageCount += messageCount
 }
 
 // Validate reports whether every index in t is in range.

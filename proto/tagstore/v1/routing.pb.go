@@ -36,6 +36,8 @@ const (
 	ReplyKind_REPLY_KIND_FAILED ReplyKind = 5
 	// The key is fenced. The sender may forward the command again, with the given FenceToken.
 	ReplyKind_REPLY_KIND_TOKEN_OUTDATED ReplyKind = 6
+	// A newer table names another owner, and the command has not run.
+	ReplyKind_REPLY_KIND_MOVED ReplyKind = 7
 )
 
 // Enum value maps for ReplyKind.
@@ -48,6 +50,7 @@ var (
 		4: "REPLY_KIND_KEY_REUSED",
 		5: "REPLY_KIND_FAILED",
 		6: "REPLY_KIND_TOKEN_OUTDATED",
+		7: "REPLY_KIND_MOVED",
 	}
 	ReplyKind_value = map[string]int32{
 		"REPLY_KIND_UNSPECIFIED":    0,
@@ -57,6 +60,7 @@ var (
 		"REPLY_KIND_KEY_REUSED":     4,
 		"REPLY_KIND_FAILED":         5,
 		"REPLY_KIND_TOKEN_OUTDATED": 6,
+		"REPLY_KIND_MOVED":          7,
 	}
 )
 
@@ -278,9 +282,11 @@ type MemberReport struct {
 	// The version of the member's table.
 	TableVersion uint64 `protobuf:"varint,10,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
 	// The member follows the other coordinator. A coordinator acts only while most members follow it.
-	IsStandby     bool `protobuf:"varint,11,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStandby bool `protobuf:"varint,11,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
+	// How long commands wait in the member before they start.
+	QueueDelayNanoseconds int64 `protobuf:"varint,12,opt,name=queue_delay_nanoseconds,json=queueDelayNanoseconds,proto3" json:"queue_delay_nanoseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
@@ -388,6 +394,13 @@ func (x *MemberReport) GetIsStandby() bool {
 		return x.IsStandby
 	}
 	return false
+}
+
+func (x *MemberReport) GetQueueDelayNanoseconds() int64 {
+	if x != nil {
+		return x.QueueDelayNanoseconds
+	}
+	return 0
 }
 
 // A key is a hash of the tags of an item.
@@ -996,8 +1009,12 @@ type CommandBatch struct {
 	Replies  []*RoutedReply         `protobuf:"bytes,2,rep,name=replies,proto3" json:"replies,omitempty"`
 	// When not 0: the sender has answered all commands of the slots that it lost through this table version.
 	ReleasedVersion uint64 `protobuf:"varint,3,opt,name=released_version,json=releasedVersion,proto3" json:"released_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With released_version: the final states of the recipient's new items.
+	Snapshots []*StateSnapshot `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// The sender is still answering commands of the slots that it lost.
+	IsDraining    bool `protobuf:"varint,5,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommandBatch) Reset() {
@@ -1049,6 +1066,20 @@ func (x *CommandBatch) GetReleasedVersion() uint64 {
 		return x.ReleasedVersion
 	}
 	return 0
+}
+
+func (x *CommandBatch) GetSnapshots() []*StateSnapshot {
+	if x != nil {
+		return x.Snapshots
+	}
+	return nil
+}
+
+func (x *CommandBatch) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
 }
 
 type RoutedCommand struct {
@@ -1222,8 +1253,10 @@ type RoutedReply struct {
 	UnwrittenItems uint64 `protobuf:"varint,13,opt,name=unwritten_items,json=unwrittenItems,proto3" json:"unwritten_items,omitempty"`
 	// The time from the arrival of the command to this reply.
 	OwnerMicroseconds uint32 `protobuf:"varint,14,opt,name=owner_microseconds,json=ownerMicroseconds,proto3" json:"owner_microseconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With REPLY_KIND_MOVED: the version of that table. The member runs every command with at least this table_version.
+	TableVersion  uint64 `protobuf:"varint,16,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoutedReply) Reset() {
@@ -1361,6 +1394,13 @@ func (x *RoutedReply) GetOwnerMicroseconds() uint32 {
 	return 0
 }
 
+func (x *RoutedReply) GetTableVersion() uint64 {
+	if x != nil {
+		return x.TableVersion
+	}
+	return 0
+}
+
 var File_tagstore_v1_routing_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_routing_proto_rawDesc = "" +
@@ -1380,7 +1420,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\n" +
 	"gateway_id\x18\x05 \x01(\x06R\tgatewayId\x12\x1d\n" +
 	"\n" +
-	"is_proxied\x18\x06 \x01(\bR\tisProxied\"\xdf\x03\n" +
+	"is_proxied\x18\x06 \x01(\bR\tisProxied\"\x97\x04\n" +
 	"\fMemberReport\x12/\n" +
 	"\x05table\x18\x01 \x01(\v2\x19.tagstore.v1.RoutingTableR\x05table\x12\x1f\n" +
 	"\vowner_count\x18\x02 \x01(\rR\n" +
@@ -1397,7 +1437,8 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\rtable_version\x18\n" +
 	" \x01(\x04R\ftableVersion\x12\x1d\n" +
 	"\n" +
-	"is_standby\x18\v \x01(\bR\tisStandby\"R\n" +
+	"is_standby\x18\v \x01(\bR\tisStandby\x126\n" +
+	"\x17queue_delay_nanoseconds\x18\f \x01(\x03R\x15queueDelayNanoseconds\"R\n" +
 	"\vRouteSample\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\"\n" +
 	"\n" +
@@ -1446,11 +1487,14 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\fRelayedBatch\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\xa5\x01\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\x80\x02\n" +
 	"\fCommandBatch\x126\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1a.tagstore.v1.RoutedCommandR\bcommands\x122\n" +
 	"\areplies\x18\x02 \x03(\v2\x18.tagstore.v1.RoutedReplyR\areplies\x12)\n" +
-	"\x10released_version\x18\x03 \x01(\x04R\x0freleasedVersion\"\xed\x03\n" +
+	"\x10released_version\x18\x03 \x01(\x04R\x0freleasedVersion\x128\n" +
+	"\tsnapshots\x18\x04 \x03(\v2\x1a.tagstore.v1.StateSnapshotR\tsnapshots\x12\x1f\n" +
+	"\vis_draining\x18\x05 \x01(\bR\n" +
+	"isDraining\"\xed\x03\n" +
 	"\rRoutedCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12'\n" +
@@ -1467,7 +1511,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\rtable_version\x18\v \x01(\x04R\ftableVersion\x12\x1d\n" +
 	"\n" +
 	"folds_hash\x18\f \x01(\x06R\tfoldsHash\x121\n" +
-	"\x14timeout_milliseconds\x18\r \x01(\rR\x13timeoutMilliseconds\"\xdf\x04\n" +
+	"\x14timeout_milliseconds\x18\r \x01(\rR\x13timeoutMilliseconds\"\x84\x05\n" +
 	"\vRoutedReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.tagstore.v1.ReplyKindR\x04kind\x12\x1b\n" +
@@ -1487,8 +1531,9 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\x0ffence_log_index\x18\f \x01(\x04R\rfenceLogIndex\x122\n" +
 	"\x15fence_age_nanoseconds\x18\x0f \x01(\x03R\x13fenceAgeNanoseconds\x12'\n" +
 	"\x0funwritten_items\x18\r \x01(\x04R\x0eunwrittenItems\x12-\n" +
-	"\x12owner_microseconds\x18\x0e \x01(\rR\x11ownerMicrosecondsB\t\n" +
-	"\a_result*\xc3\x01\n" +
+	"\x12owner_microseconds\x18\x0e \x01(\rR\x11ownerMicroseconds\x12#\n" +
+	"\rtable_version\x18\x10 \x01(\x04R\ftableVersionB\t\n" +
+	"\a_result*\xd9\x01\n" +
 	"\tReplyKind\x12\x1a\n" +
 	"\x16REPLY_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14REPLY_KIND_COMMITTED\x10\x01\x12\x16\n" +
@@ -1496,7 +1541,8 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\x13REPLY_KIND_REPEATED\x10\x03\x12\x19\n" +
 	"\x15REPLY_KIND_KEY_REUSED\x10\x04\x12\x15\n" +
 	"\x11REPLY_KIND_FAILED\x10\x05\x12\x1d\n" +
-	"\x19REPLY_KIND_TOKEN_OUTDATED\x10\x062L\n" +
+	"\x19REPLY_KIND_TOKEN_OUTDATED\x10\x06\x12\x14\n" +
+	"\x10REPLY_KIND_MOVED\x10\a2L\n" +
 	"\aRouting\x12A\n" +
 	"\x06Attach\x12\x18.tagstore.v1.MemberFrame\x1a\x19.tagstore.v1.GatewayFrame(\x010\x01B;Z9github.com/wildgate/tagstore/proto/tagstore/v1;tagstorev1b\x06proto3"
 
@@ -1549,14 +1595,15 @@ var file_tagstore_v1_routing_proto_depIdxs = []int32{
 	10, // 13: tagstore.v1.RoutingTable.relays:type_name -> tagstore.v1.GatewayAddress
 	14, // 14: tagstore.v1.CommandBatch.commands:type_name -> tagstore.v1.RoutedCommand
 	15, // 15: tagstore.v1.CommandBatch.replies:type_name -> tagstore.v1.RoutedReply
-	0,  // 16: tagstore.v1.RoutedReply.kind:type_name -> tagstore.v1.ReplyKind
-	1,  // 17: tagstore.v1.Routing.Attach:input_type -> tagstore.v1.MemberFrame
-	7,  // 18: tagstore.v1.Routing.Attach:output_type -> tagstore.v1.GatewayFrame
-	18, // [18:19] is the sub-list for method output_type
-	17, // [17:18] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	6,  // 16: tagstore.v1.CommandBatch.snapshots:type_name -> tagstore.v1.StateSnapshot
+	0,  // 17: tagstore.v1.RoutedReply.kind:type_name -> tagstore.v1.ReplyKind
+	1,  // 18: tagstore.v1.Routing.Attach:input_type -> tagstore.v1.MemberFrame
+	7,  // 19: tagstore.v1.Routing.Attach:output_type -> tagstore.v1.GatewayFrame
+	19, // [19:20] is the sub-list for method output_type
+	18, // [18:19] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_routing_proto_init() }

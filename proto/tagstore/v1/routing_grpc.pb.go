@@ -30,8 +30,8 @@ const (
 // One gateway, the group's coordinator, assigns route items to owners, and a second is its
 // standby. A few gateways relay commands. All of this state is advisory and in memory.
 type RoutingClient interface {
-	// Attach opens a session. Each side sends a frame every 100 ms, and at most one per
-	// 5 ms. A batch is lost only if the session of its sender or recipient ends.
+	// Attach opens a session. Each side sends a frame every 100 ms, and a busy one
+	// every 5 ms. A batch is lost only if the session of its sender or recipient ends.
 	Attach(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[MemberFrame, GatewayFrame], error)
 }
 
@@ -64,8 +64,8 @@ type Routing_AttachClient = grpc.BidiStreamingClient[MemberFrame, GatewayFrame]
 // One gateway, the group's coordinator, assigns route items to owners, and a second is its
 // standby. A few gateways relay commands. All of this state is advisory and in memory.
 type RoutingServer interface {
-	// Attach opens a session. Each side sends a frame every 100 ms, and at most one per
-	// 5 ms. A batch is lost only if the session of its sender or recipient ends.
+	// Attach opens a session. Each side sends a frame every 100 ms, and a busy one
+	// every 5 ms. A batch is lost only if the session of its sender or recipient ends.
 	Attach(grpc.BidiStreamingServer[MemberFrame, GatewayFrame]) error
 	mustEmbedUnimplementedRoutingServer()
 }

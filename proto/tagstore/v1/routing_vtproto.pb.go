@@ -200,6 +200,11 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.QueueDelayNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayNanoseconds))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.IsStandby {
 		i--
 		if m.IsStandby {
@@ -879,6 +884,28 @@ func (m *CommandBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDraining {
+		i--
+		if m.IsDraining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.Snapshots) > 0 {
+		for iNdEx := len(m.Snapshots) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Snapshots[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if m.ReleasedVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedVersion))
 		i--
@@ -1054,6 +1081,13 @@ func (m *RoutedReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TableVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TableVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.FenceAgeNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FenceAgeNanoseconds))
@@ -1254,6 +1288,9 @@ func (m *MemberReport) SizeVT() (n int) {
 	}
 	if m.IsStandby {
 		n += 2
+	}
+	if m.QueueDelayNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueDelayNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1494,6 +1531,15 @@ func (m *CommandBatch) SizeVT() (n int) {
 	if m.ReleasedVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedVersion))
 	}
+	if len(m.Snapshots) > 0 {
+		for _, e := range m.Snapshots {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsDraining {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1602,6 +1648,9 @@ func (m *RoutedReply) SizeVT() (n int) {
 	}
 	if m.FenceAgeNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FenceAgeNanoseconds))
+	}
+	if m.TableVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TableVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2304,6 +2353,25 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsStandby = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayNanoseconds", wireType)
+			}
+			m.QueueDelayNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDelayNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3756,6 +3824,60 @@ func (m *CommandBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Snapshots", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Snapshots = append(m.Snapshots, &StateSnapshot{})
+			if err := m.Snapshots[len(m.Snapshots)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDraining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDraining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4444,6 +4566,25 @@ func (m *RoutedReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FenceAgeNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TableVersion", wireType)
+			}
+			m.TableVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TableVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

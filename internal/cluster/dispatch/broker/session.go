@@ -28,11 +28,10 @@ type Session struct {
 	// err is set once the session has ended.
 	err error
 	// frame is the next frame without batches. It is nil if there is nothing to send.
-	frame       *tagstorev1.GatewayFrame
-	batches     []*tagstorev1.RelayedBatch
-	queuedBytes int
-	// nextFrameAt is the end of the epoch of the last frame.
-	nextFrameAt      time.Duration
+	frame            *tagstorev1.GatewayFrame
+	batches          []*tagstorev1.RelayedBatch
+	queuedBytes      int
+	pacer            tagstorev1.FramePacer
 	echo             *tagstorev1.FrameEcho
 	missedHeartbeats int
 	// reportedTable awaits a coordinator. A member sends its table once, and a restarted gateway has no cluster map yet.
@@ -79,8 +78,8 @@ func (b *Broker) TakeFrame(s *Session, now time.Duration) (frame *tagstorev1.Gat
 	if s.frame == nil {
 		return nil, 0
 	}
-	if now < s.nextFrameAt {
-		return nil, s.nextFrameAt - now
+	if frameAt := s.pacer.GetNextFrameTime(); now < frameAt {
+		return nil, frameAt - now
 	}
 	count, size := 0, 0
 	for ; count < len(s.batches) && size < tagstorev1.RoutingFrameBytes; count++ {
@@ -94,7 +93,8 @@ func (b *Broker) TakeFrame(s *Session, now time.Duration) (frame *tagstorev1.Gat
 		// A departure must follow the last batch of that session.
 		s.frame, s.batches, frame.LeftSessionIds = &tagstorev1.GatewayFrame{LeftSessionIds: frame.LeftSessionIds}, s.batches[count:], nil
 	} else {
-		s.frame, s.batches, s.nextFrameAt = nil, nil, tagstorev1.GetNextEpoch(now)
+		s.frame, s.batches = nil, nil
+		s.pacer.RecordFrame(now, tagstorev1.GetNextEpoch(now), count)
 	}
 	return frame, 0
 }
