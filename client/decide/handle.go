@@ -71,9 +71,9 @@ func startDriver(c *client.Client, r *rules, options Options) *driver.Driver {
 		},
 		Router: router.Config{
 			OwnerCount: options.OwnerCount, DisableForwarding: options.DisableForwarding,
-			EncodeCommand: r.commandCodec.Encode, EncodeResult: r.resultCodec.Encode,
+			EncodeCommand: r.commandCodec.Encode, EncodeResult: r.replyCodec.Encode, HasReplyFormat: true,
 		},
-		Decoder:       router.Decoder{DecodeCommand: r.decodeCommand, DecodeResult: r.resultCodec.Decode},
+		Decoder:       router.Decoder{DecodeCommand: r.decodeCommand, DecodeResult: r.replyCodec.Decode},
 		Evaluate:      r.evaluateBatch,
 		DeliverAnswer: r.deliverAnswer,
 	})

@@ -118,7 +118,7 @@ func (r *Router) describeAnswer(answer *decide.Answer, reply *tagstorev1.RoutedR
 	switch answer.Verdict {
 	case decide.Committed, decide.Refused:
 		result, err := answer.EncodedResult, answer.Err
-		if result == nil && err == nil {
+		if (result == nil || r.config.HasReplyFormat) && err == nil {
 			result, err = r.config.EncodeResult(answer.Result)
 		}
 		if err == nil && len(result) <= MaxPayloadBytes {

@@ -53,6 +53,8 @@ type Config struct {
 	// EncodeCommand and EncodeResult serialize Command.Value and Answer.Result. The
 	// router does not retain their result. After an error, the origin runs the command.
 	EncodeCommand, EncodeResult func(any) ([]byte, error)
+	// HasReplyFormat is set if the encoding of EncodeResult differs from Answer.EncodedResult.
+	HasReplyFormat bool
 }
 
 // Output is the work that a Flush leaves to the host, in the order of its fields. It is valid until the next Flush.
