@@ -1,7 +1,6 @@
 package router
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/decide"
@@ -20,8 +19,10 @@ type handover struct {
 	// lastItems has the route of the last owned command of each slot, which is probably its hottest item.
 	lastItems [tagstorev1.SlotCount]decide.Item
 
-	// previousOwners has, for each slot that is held, the member that must release it.
-	previousOwners map[uint64]release
+	// The commands of heldSlots are held until each of awaitedMembers has released awaitedVersion.
+	heldSlots      map[uint64]bool
+	awaitedMembers []uint64
+	awaitedVersion uint64
 	held           []*decide.Command
 	// releasedVersions has the latest releases by member, since they may overtake the table.
 	releasedVersions map[uint64]uint64
@@ -35,36 +36,36 @@ type handover struct {
 	remainingTicks int
 }
 
-type release struct{ memberID, tableVersion uint64 }
-
 func getSlot(command *decide.Command) uint64 {
 	return command.Items[command.RouteIndex].Key % tagstorev1.SlotCount
 }
 
-// startHandover compares the current table with previous. Members skip different versions, so any
-// owner may take this one for the previous owner of a slot. Each table is therefore released to all.
+// startHandover compares the current table with previous. Members skip different versions, so none
+// knows who has last run a slot. Each table is therefore released to all owners, and a new owner waits for all.
 func (r *Router) startHandover(previous *tagstorev1.RoutingTable) {
 	h := &r.handover
 	h.successors = slices.DeleteFunc(slices.Clone(r.table.Owners), func(memberID uint64) bool { return memberID == r.memberID })
 	h.remainingTicks = maxHandoverTicks
-	if !previous.GetIsRouting() || !r.table.IsRouting || len(previous.Slots) == 0 || len(r.table.Slots) == 0 {
-		return
-	}
+	hasGained := false
 	for slot := range uint64(tagstorev1.SlotCount) {
-		switch from, to := previous.Owners[previous.Slots[slot]], r.table.Owners[r.table.Slots[slot]]; {
-		case from == to:
-		case to == r.memberID:
-			h.previousOwners[slot] = release{from, r.table.Version}
-		case from == r.memberID:
+		switch wasOwner := isOwnerIn(previous, r.memberID, slot); {
+		case wasOwner == r.isOwner(slot):
+		case wasOwner:
 			h.lostSlots = append(h.lostSlots, slot)
+			delete(h.heldSlots, slot)
+		default:
+			h.heldSlots[slot], hasGained = true, true
 		}
+	}
+	if hasGained {
+		h.awaitedMembers, h.awaitedVersion = slices.Concat(h.awaitedMembers, h.successors, previous.GetOwners()), r.table.Version
 	}
 }
 
 // executeCommand is the only path to the executor.
 func (r *Router) executeCommand(command *decide.Command) {
 	h, slot := &r.handover, getSlot(command)
-	if _, isHeld := h.previousOwners[slot]; isHeld {
+	if h.heldSlots[slot] {
 		h.held = append(h.held, command)
 		return
 	}
@@ -88,12 +89,13 @@ func (r *Router) finishExecution(command *decide.Command) {
 // resumeReleasedSlots runs after a release, and after a change of the table or the links.
 func (r *Router) resumeReleasedSlots() {
 	h := &r.handover
-	if len(h.previousOwners) == 0 {
+	h.awaitedMembers = slices.DeleteFunc(h.awaitedMembers, func(memberID uint64) bool {
+		return h.remainingTicks == 0 || h.releasedVersions[memberID] >= h.awaitedVersion || r.chooseLink(memberID) == nil
+	})
+	if len(h.awaitedMembers) > 0 {
 		return
 	}
-	maps.DeleteFunc(h.previousOwners, func(_ uint64, awaited release) bool {
-		return h.remainingTicks == 0 || h.releasedVersions[awaited.memberID] >= awaited.tableVersion || r.chooseLink(awaited.memberID) == nil
-	})
+	clear(h.heldSlots)
 	held := h.held
 	h.held = nil
 	for _, command := range held {
@@ -110,7 +112,7 @@ func (r *Router) resumeReleasedSlots() {
 }
 
 func (r *Router) handleRelease(sender *link, batch *tagstorev1.CommandBatch) {
-	if batch.IsDraining {
+	if batch.IsDraining || batch.ReleasedVersion > 0 && r.handover.remainingTicks == 0 {
 		r.handover.remainingTicks = maxHandoverTicks
 	}
 	if batch.ReleasedVersion > 0 {
@@ -153,10 +155,7 @@ func (r *Router) releaseLostSlots() {
 	if len(h.successors) == 0 {
 		return
 	}
-	if slices.ContainsFunc(h.lostSlots, func(slot uint64) bool {
-		_, isHeld := h.previousOwners[slot]
-		return (isHeld || h.runningCounts[slot] > 0) && !r.isOwner(slot)
-	}) {
+	if slices.ContainsFunc(h.lostSlots, func(slot uint64) bool { return h.runningCounts[slot] > 0 && !r.isOwner(slot) }) {
 		return
 	}
 	h.successors = slices.DeleteFunc(h.successors, func(memberID uint64) bool {

@@ -135,7 +135,7 @@ type Router struct {
 func New(config Config) *Router {
 	r := &Router{config: config, memberID: config.Random.Uint64() | 1, snapshots: map[uint64]decide.Snapshot{}}
 	r.routes.folds, r.reporter.snapshotTimes = map[*decide.Fold]*foldFrequency{}, map[uint64]time.Duration{}
-	r.handover.previousOwners, r.handover.releasedVersions = map[uint64]release{}, map[uint64]uint64{}
+	r.handover.heldSlots, r.handover.releasedVersions = map[uint64]bool{}, map[uint64]uint64{}
 	r.maintainSessions()
 	return r
 }

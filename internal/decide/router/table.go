@@ -18,13 +18,12 @@ func (r *Router) findOwner(key uint64) int {
 	return int(r.table.Slots[key%tagstorev1.SlotCount])
 }
 
-func (r *Router) isOwner(key uint64) bool {
-	if r.table == nil {
-		return false
-	}
-	owner := r.findOwner(key)
-	return owner != noOwner && r.table.Owners[owner] == r.memberID
+// isOwnerIn accepts a nil table.
+func isOwnerIn(table *tagstorev1.RoutingTable, memberID, key uint64) bool {
+	return table.GetIsRouting() && len(table.Slots) > 0 && table.Owners[table.Slots[key%tagstorev1.SlotCount]] == memberID
 }
+
+func (r *Router) isOwner(key uint64) bool { return isOwnerIn(r.table, r.memberID, key) }
 
 func (r *Router) applyTable(frame *tagstorev1.GatewayFrame) {
 	previous := r.table

@@ -108,7 +108,9 @@ func (a *application) runTicks() {
 	if a.busyUntil > a.now {
 		// The goroutines of a driver's streams send these heartbeats.
 		for _, id := range slices.Sorted(maps.Keys(a.routingStreams)) {
-			a.routingStreams[id].sendMemberFrame(&tagstorev1.MemberFrame{SentAt: int64(a.getTime())})
+			if s := a.routingStreams[id]; s.session != nil {
+				s.sendMemberFrame(&tagstorev1.MemberFrame{SentAt: int64(a.getTime())})
+			}
 		}
 	}
 	a.maintainSubscriptions()
