@@ -167,6 +167,13 @@ func (r *Router) releaseLostSlots() {
 	})
 }
 
+// repeatRelease runs when a link to a member has ended, which may have lost the release.
+func (h *handover) repeatRelease(memberID uint64) {
+	if h.remainingTicks > 0 && !slices.Contains(h.successors, memberID) {
+		h.successors = append(h.successors, memberID)
+	}
+}
+
 // takeFinalSnapshots removes the slots of a successor from lostSlots, and returns their states.
 func (r *Router) takeFinalSnapshots(successorID uint64) (snapshots []*tagstorev1.StateSnapshot) {
 	h, byteCount := &r.handover, 0

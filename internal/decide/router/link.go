@@ -41,7 +41,9 @@ func (s *session) findLink(peerSessionID uint64) *link {
 // endLinks ends the links of s that isEnded accepts, and routes their commands again.
 func (r *Router) endLinks(s *session, isEnded func(*link) bool) {
 	s.links = slices.DeleteFunc(s.links, func(l *link) bool {
-		l.hasEnded = isEnded(l)
+		if l.hasEnded = isEnded(l); l.hasEnded {
+			r.handover.repeatRelease(l.memberID)
+		}
 		return l.hasEnded
 	})
 	s.busyLinks = slices.DeleteFunc(s.busyLinks, func(l *link) bool { return l.hasEnded })
