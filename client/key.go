@@ -21,6 +21,8 @@ func (c *Client) LookupKeyAsync(ctx context.Context, request *dcb.KeyRequest, do
 
 func (c *Client) startKeyLookup(ctx context.Context, request *dcb.KeyRequest, done func(dcb.KeyStatus, error)) *call {
 	started := &call{ctx: ctx, done: keyCallback(done)}
+	// Such a lookup stands in for a chain member, whose writer handles the failure.
+	started.sends.IsChained = request.RequiredTags != nil
 	return c.submitCall(started, request, &tagstorev1.PipelineCall{LookupKey: tagstorev1.FromKeyRequest(request)})
 }
 

@@ -1,66 +1,86 @@
 package decide
 
-// A route admits at most scheduler.requestLimit decisions at a time, and the others hold no locks.
+import (
+	"slices"
+	"time"
+)
+
+// A route admits one window of decisions at a time, and the others hold no locks.
 // Otherwise a backlog behind one stale entry would take all its locks at once, and keep them until
 // they are revoked. Each revocation cuts the chain, which makes the entry stale again.
 
 // routeBacklog has the decisions that wait for admission to one route. Those that have had it before come first.
 type routeBacklog struct{ restarted, queued decisionQueue }
 
-// admitDecision reports whether d may start an attempt. Otherwise it defers or fails d.
-func (e *Executor) admitDecision(d *decision) bool {
-	route := d.route
-	switch {
+// isRouteOverloaded reports whether d would join a backlog that is already too old.
+func (d *decision) isRouteOverloaded(now time.Duration) bool {
+	return !d.isAdmitted && d.route.backlog != nil && d.route.backlog.queued.getDelay(now) > maxQueueDelay
+}
+
+// admitDecision reports whether d may start an attempt. Otherwise it defers d.
+func (s *scheduler) admitDecision(d *decision) bool {
+	switch route := d.route; {
 	case d.isAdmitted || d.isDetached():
-		return true
-	case route.backlog == nil && float64(route.admittedCount) < e.scheduler.requestLimit:
+	case route.backlog == nil && route.admittedCount < s.window.getSize():
 		d.isAdmitted = true
 		route.admittedCount++
-		return true
-	case route.backlog != nil && route.backlog.queued.isDelayed(e.now):
-		e.failDecision(d, ErrOverloaded)
+	case d.failureCount > 0:
+		s.openBacklog(route).restarted.pushBack(d)
+		return false
 	default:
-		route.openBacklog().queued.pushBack(d)
+		s.openBacklog(route).queued.pushBack(d)
+		return false
 	}
-	return false
+	return true
 }
 
-func (item *entry) openBacklog() *routeBacklog {
-	if item.backlog == nil {
-		item.backlog = &routeBacklog{}
+func (s *scheduler) openBacklog(route *entry) *routeBacklog {
+	if route.backlog == nil {
+		route.backlog = &routeBacklog{}
+		s.backlogs = append(s.backlogs, route.backlog)
 	}
-	return item.backlog
+	return route.backlog
 }
 
-// deferRestart reports whether d must wait for admission again, because the limit has fallen.
-func (e *Executor) deferRestart(d *decision) bool {
-	if !d.isAdmitted || float64(d.route.admittedCount) <= e.scheduler.requestLimit {
+// getQueueDelay returns the age of the oldest decision that has not started.
+func (s *scheduler) getQueueDelay(now time.Duration) time.Duration {
+	delay := s.queued.getDelay(now)
+	for _, backlog := range s.backlogs {
+		delay = max(delay, backlog.queued.getDelay(now))
+	}
+	return delay
+}
+
+// deferRestart reports whether d must wait for admission again, because the window has shrunk.
+func (s *scheduler) deferRestart(d *decision) bool {
+	if !d.isAdmitted || d.route.admittedCount <= s.window.getSize() {
 		return false
 	}
 	d.isAdmitted = false
 	d.route.admittedCount--
-	d.route.openBacklog().restarted.pushBack(d)
+	s.openBacklog(d.route).restarted.pushBack(d)
 	return true
 }
 
 // leaveRoute admits the decisions that can replace d.
-func (e *Executor) leaveRoute(d *decision) {
+func (s *scheduler) leaveRoute(d *decision) {
 	if !d.isAdmitted {
 		return
 	}
 	route := d.route
 	d.isAdmitted = false
-	for route.admittedCount--; route.backlog != nil && float64(route.admittedCount) < e.scheduler.requestLimit; {
+	for route.admittedCount--; route.backlog != nil && route.admittedCount < s.window.getSize(); {
 		queue := &route.backlog.restarted
 		if queue.isEmpty() {
 			queue = &route.backlog.queued
 		}
 		if queue.isEmpty() {
+			s.backlogs = slices.DeleteFunc(s.backlogs, func(backlog *routeBacklog) bool { return backlog == route.backlog })
 			route.backlog = nil
 		} else if next := queue.popFront(); next.state != stateFinished {
 			next.isAdmitted = true
 			route.admittedCount++
-			e.scheduler.restarted.pushBack(next)
+			s.restarted.pushBack(next)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package decide
 
 import (
 	"slices"
-	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 )
@@ -27,14 +26,16 @@ type Append struct {
 	// effects has one element per item.
 	effects         []effect
 	dependsOn       []uint64
+	follows         uint64
 	inlineEffects   [3]effect
 	inlineDependsOn [1]uint64
 
 	decision *decision
-	result   any
+	// result and refusalError are those of the run.
+	result       any
+	refusalError error
 	// stamp is also the ID of the versions that the member creates.
-	stamp     uint64
-	startedAt time.Duration
+	stamp uint64
 	// isCut is set once the member's writes have been removed from its entries.
 	isCut, isAnswered bool
 }
@@ -72,7 +73,7 @@ func (m *Append) buildCondition(buffer *AppendBuffer, omitsImplied bool) *dcb.Ap
 	condition, link := &buffer.condition, &buffer.link
 	query := &condition.FailIfEventsMatch
 	query.Items, condition.ItemAfter, condition.Chain = query.Items[:0], condition.ItemAfter[:0], link
-	*link = dcb.ChainLink{ID: m.chain.id, Index: m.index, DependsOn: m.dependsOn, SeenCounts: link.SeenCounts[:0], HandoffIDs: link.HandoffIDs[:0]}
+	*link = dcb.ChainLink{ID: m.chain.id, Index: m.index, DependsOn: m.dependsOn, Follows: m.follows, SeenCounts: link.SeenCounts[:0], HandoffIDs: link.HandoffIDs[:0]}
 	hasHandoff := false
 	for i := range m.effects {
 		if f := &m.effects[i]; !omitsImplied || !f.isImplied {
@@ -102,9 +103,9 @@ func countMatches(item *Item, events []dcb.Event) (count uint64) {
 	return count
 }
 
-// startAppend sends the events of run, unless they match an item whose lock d needs and lacks.
+// startAppend sends the member for run, unless its events need a lock or a lookup that d lacks.
 func (e *Executor) startAppend(d *decision, run *Run) {
-	m := &Append{decision: d, chain: d.chain, result: run.Result, stamp: e.takeStamp()}
+	m := &Append{decision: d, chain: d.chain, result: run.Result, refusalError: run.Err, stamp: e.takeStamp()}
 	m.effects, m.dependsOn = m.inlineEffects[:0], m.inlineDependsOn[:0]
 	lacksLock := false
 	for i := range d.inputs {
@@ -112,22 +113,33 @@ func (e *Executor) startAppend(d *decision, run *Run) {
 		m.addEffect(in.entry, run.Inputs[i].State, run.Events)
 		f := &m.effects[i]
 		f.isImplied = in.isNarrow && in.entry.getLatestVersion().eventCount == 0 && e.filter.provesEmpty(d.route, in.entry)
-		in.entry.isReadOnly = !f.isWrite()
+		if len(run.Events) > 0 {
+			in.entry.isReadOnly = !f.isWrite()
+		}
 		lacksLock = lacksLock || in.lock == nil && f.isWrite() && e.needsLockToWrite(d, in)
 	}
 	if lacksLock {
 		e.recordProbe("decide.unexpected_write")
-		e.discardRun(run)
 		d.lockPolicy = lockAll
+	}
+	if e.screening.screenTags(d, run.Events, e.now); lacksLock || d.needsLookup {
+		e.discardRun(run)
 		e.restartDecision(d)
 		return
 	}
-	m.request = dcb.AppendRequest{
-		Events: run.Events, Limits: run.Limits, IdempotencyKey: d.command.Key, KeyCreatedAfter: d.command.KeyCreatedAfter,
-		Receipt: e.buildReceipt(d, run), FenceToken: d.fenceToken,
+	if len(run.Events) > 0 {
+		m.request = dcb.AppendRequest{Events: run.Events, Limits: run.Limits, Receipt: e.buildReceipt(d, run), FenceToken: d.fenceToken}
+	}
+	if len(run.Events) > 0 || d.command.needsFence(run.Err) {
+		m.request.IdempotencyKey, m.request.KeyCreatedAfter = d.command.Key, d.command.KeyCreatedAfter
 	}
 	d.chain.lastIndex++
 	m.index = d.chain.lastIndex
+	if d.chain == &e.chains[0] {
+		if m.follows, d.route.lastCheckIndex = d.route.lastCheckIndex, 0; m.isCheck() {
+			d.route.lastCheckIndex = m.index
+		}
+	}
 	for i := range m.effects {
 		// A query may name an item twice.
 		if f := &m.effects[i]; f.isWrite() && f.entry.getLastWriter() != m {
@@ -143,9 +155,10 @@ func (e *Executor) startAppend(d *decision, run *Run) {
 }
 
 func (e *Executor) sendAppend(m *Append) {
-	m.decision.state = stateAppending
+	if m.decision.state = stateAppending; m.isCheck() {
+		m.decision.state = stateConfirming
+	}
 	e.scheduler.requestCount++
-	m.startedAt = e.now
 	e.sendRequest(m)
 }
 
@@ -182,12 +195,12 @@ func (m *Append) applyReply(e *Executor) {
 	assert(!m.isAnswered, "an append was completed twice")
 	m.isAnswered = true
 	e.scheduler.requestCount--
-	e.scheduler.adjustLimit(dcb.GetCode(m.Err), e.now-m.startedAt)
 	e.ObservePosition(m.Result.LastPosition)
 	hadSuccessors := len(d.route.tentative) > 1
 	switch {
 	case m.chain == nil:
 	case m.hasCommitted():
+		e.scheduler.window.recordSuccess()
 		e.applyCommit(m)
 	default:
 		e.cutMember(m)
@@ -200,6 +213,8 @@ func (m *Append) applyReply(e *Executor) {
 	switch {
 	case m.chain == nil:
 		e.finishReplay(d, m)
+	case m.hasCommitted() && m.isCheck():
+		e.finishDecision(d, Answer{Verdict: Refused, Result: m.result, Err: m.refusalError, DecidedAt: m.Result.LastPosition})
 	case m.hasCommitted():
 		answer := newCommitAnswer(Committed, m.Result.FirstPosition, m.Result.LastPosition)
 		answer.Result, answer.EncodedResult = m.result, m.request.Receipt.Result
@@ -218,6 +233,10 @@ func (m *Append) hasCommitted() bool { return m.isAnswered && m.Err == nil && !m
 
 func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 	d := m.decision
+	if m.isCheck() && dcb.GetCode(m.Err) == dcb.CodeOutcomeUnknown {
+		e.retryAfterError(d, dcb.Errorf(dcb.CodeUnavailable, "the refusal was not confirmed: %s", dcb.ConvertError(m.Err).Message))
+		return
+	}
 	switch code := dcb.GetCode(m.Err); code {
 	case dcb.CodeDependencyFailed:
 		e.declinesHandoffsUntil = e.now + dcb.LockYieldTimeout
@@ -227,35 +246,45 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 		if e.config.OnConflict != nil {
 			e.config.OnConflict(d.command.Value, m.buildCondition(&AppendBuffer{}, false), dcb.ConvertError(m.Err).Position)
 		}
-		e.invalidateEntries(m)
-		e.restartAfterConflict(d)
+		e.restartAfterConflict(d, m.findConflictingInput())
 	case dcb.CodeFenced:
 		e.handleFencedAppend(d, dcb.ConvertError(m.Err))
 	case dcb.CodeLimitExceeded:
-		d.refusal = &refusal{answer: Answer{Verdict: Refused, Err: m.Err}}
-		e.answerRefusal(d)
+		e.refuseDecision(d, Answer{Verdict: Refused, Err: m.Err})
 	case "", dcb.CodeIdempotencyKeyReused, dcb.CodeOutcomeUnknown:
 		// After a lease expiry, a duplicate may be this very append.
 		d.command.KeyMayBeUsed, d.command.MayHaveCommitted, d.needsLookup = true, true, true
-		e.invalidateEntries(m)
+		for _, in := range d.inputs {
+			in.entry.staleAt = e.clock
+		}
 		if code == dcb.CodeOutcomeUnknown {
 			e.retryAfterError(d, m.Err)
 			return
 		}
 		if hadSuccessors {
-			e.checksKeysUntil = e.now + keyCheckDuration
+			e.screening.keysUntil = e.now + keyScreeningDuration
 		}
 		e.restartDecision(d)
 	default:
+		e.screening.recordFailure(m.Err, e.now)
+		d.requiredTags = nil
+		e.screening.screenTags(d, m.request.Events, e.now)
 		e.retryAfterError(d, m.Err)
 	}
 }
 
-// invalidateEntries forces a read of each entry of m, once its tentative writes are gone.
-func (e *Executor) invalidateEntries(m *Append) {
+// findConflictingInput returns the input that the conflict of m names. The request has omitted the implied ones.
+func (m *Append) findConflictingInput() *input {
+	index := dcb.ConvertError(m.Err).ItemIndex
 	for i := range m.effects {
-		m.effects[i].entry.staleAt = e.clock
+		if m.effects[i].isImplied {
+			continue
+		}
+		if index--; index < 0 {
+			return &m.decision.inputs[i]
+		}
 	}
+	return &m.decision.inputs[m.decision.command.RouteIndex]
 }
 
 // applyCommit advances the entries of m without a read: the commit proves that
@@ -275,13 +304,10 @@ func (e *Executor) applyCommit(m *Append) {
 			e.runner.commitCopy(item, f.next)
 		}
 		item.dropWritesThrough(f.next.id)
-		if f.seenID == item.committed.id {
-			item.position, item.refreshedAt = max(item.position, m.Result.FirstPosition-1), max(item.refreshedAt, m.stamp)
-		}
 		if f.next.eventCount != item.committed.eventCount {
 			item.replaceVersion(f.next, m.Result.LastPosition)
 		}
-		item.position, item.loadedAt, item.refreshedAt = m.Result.LastPosition, max(item.loadedAt, m.stamp), max(item.refreshedAt, m.stamp)
+		item.position, item.loadedAt = m.Result.LastPosition, max(item.loadedAt, m.stamp)
 		if len(item.tentative) > 0 && item.tentative[0].eventCount <= item.committed.eventCount {
 			// It missed a member that was cut for an unknown outcome but has committed.
 			e.recordProbe("decide.commit_missed")
@@ -290,7 +316,9 @@ func (e *Executor) applyCommit(m *Append) {
 		if m.decision.inputs[i].isNarrow && f.isWrite() {
 			e.filter.storeVersion(m.decision.route, item)
 		}
-		e.wakeWaiters(item)
+		if len(item.tentative) == 0 || !item.isStale() {
+			e.wakeWaiters(item)
+		}
 	}
 }
 

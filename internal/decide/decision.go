@@ -14,6 +14,8 @@ const (
 	maxFailureCount = 36
 	minRetryDelay   = 5 * time.Millisecond
 	maxRetryDelay   = 500 * time.Millisecond
+	// slowRetryFailureCount failures raise the delay to 320 ms.
+	slowRetryFailureCount = 6
 )
 
 // decisionState names what a decision waits for. A decision whose wait has ended is in scheduler.resumed.
@@ -27,7 +29,7 @@ const (
 	stateLoading                         // an entry that is not ready
 	stateRunning                         // the batch
 	stateAppending                       // an Append
-	stateConfirming                      // an entry, to prove its refusal
+	stateConfirming                      // an Append without events
 	stateFinished
 )
 
@@ -58,16 +60,13 @@ type decision struct {
 	heldKey      string
 	keySuccessor *decision
 
-	// refusal is the last run's verdict, until it is answered or disproved.
-	refusal *refusal
+	// requiredTags are those of the decision's lookups (screening.go).
+	requiredTags []string
 	// original is set while the decision is replayed on the log before the append that holds its key.
 	original *dcb.KeyStatus
-	// snapshotEnd is not 0 while an unproven refusal runs on the log before that position.
-	snapshotEnd uint64
 
 	executionCount, failureCount int
 	needsLookup, isAdmitted      bool
-	declinesHandoffs             bool
 	lockPolicy                   lockPolicy
 }
 
@@ -84,8 +83,7 @@ type input struct {
 func (e *Executor) Submit(command *Command) {
 	assert(command.Key != "" && (command.RouteIndex < len(command.Items) || command.QueryError != nil), "a command has no Key or no route item")
 	d := &decision{command: command, arrivedAt: e.takeStamp(), queuedAt: Never, chain: &e.chains[0], executionCount: command.Answer.ExecutionCount}
-	// A duplicate inside a chain would fail every member behind it.
-	d.needsLookup = command.MayHaveCommitted || command.KeyMayBeUsed && e.now < e.checksKeysUntil
+	e.screening.screenCommand(d, e.now)
 	isOverloaded := e.scheduler.isOverloaded(e.now)
 	if e.scheduler.addDecision(d); isOverloaded {
 		e.failDecision(d, ErrOverloaded)
@@ -109,8 +107,6 @@ func (e *Executor) advanceDecisions() {
 			e.acquireLocks(d)
 		case stateLoading:
 			e.loadInputs(d)
-		case stateConfirming:
-			e.confirmRefusal(d)
 		default:
 			assert(d.state == stateFinished, "a decision was resumed while it waits for a request or a batch")
 		}
@@ -120,8 +116,7 @@ func (e *Executor) advanceDecisions() {
 // restartDecision schedules another attempt of d, which is in no list of waiters.
 func (e *Executor) restartDecision(d *decision) {
 	e.leaveLocks(d)
-	d.dropRefusal()
-	if d.state = stateQueued; !e.deferRestart(d) {
+	if d.state = stateQueued; !e.scheduler.deferRestart(d) {
 		e.scheduler.restarted.pushBack(d)
 	}
 }
@@ -134,11 +129,15 @@ func (e *Executor) startAttempt(d *decision) {
 	if d.inputs == nil {
 		e.pinInputs(d)
 	}
-	if !e.admitDecision(d) {
+	if d.isRouteOverloaded(e.now) {
+		e.failDecision(d, ErrOverloaded)
 		return
 	}
-	if d.needsLookup {
-		e.lookupKey(d, false)
+	if !e.scheduler.admitDecision(d) {
+		return
+	}
+	if e.screening.screenTags(d, nil, e.now); d.needsLookup {
+		e.sendLookup(&Lookup{Request: dcb.KeyRequest{IdempotencyKey: d.command.Key, RequiredTags: d.requiredTags}, decision: d})
 		return
 	}
 	for _, in := range d.inputs {
@@ -171,8 +170,7 @@ func (e *Executor) pinInputs(d *decision) {
 
 // detachInputs gives d private entries, which fold the events between a checkpoint and the position before.
 func (e *Executor) detachInputs(d *decision, before uint64) {
-	d.dropRefusal()
-	e.leaveRoute(d)
+	e.scheduler.leaveRoute(d)
 	for i, in := range d.inputs {
 		d.inputs[i] = input{entry: newPrivateEntry(in.entry.Item, in.entry.findCheckpoint(before), before)}
 		e.cache.unpinEntry(in.entry)
@@ -243,8 +241,8 @@ func (e *Executor) loadInput(d *decision, in *input) bool {
 	if in.isNarrow && e.deriveFromRoute(d.route, item) {
 		return true
 	}
-	isSoleWriter := (d.command.IsOwned || !e.hasPeers) && e.now >= item.contendedUntil && d.lockPolicy != lockNone && !in.isNarrow
-	if !item.isStale() && !d.mayLackForeignEvents(in) && (in.lock != nil || isSoleWriter || item.loadedAt > d.startedAt || item.refreshedAt > d.arrivedAt) {
+	isSoleWriter := (d.command.IsOwned || !e.hasPeers) && e.now >= item.contendedUntil && !in.isNarrow
+	if !item.isStale() && !d.mayLackForeignEvents(in) && (in.lock != nil || isSoleWriter || item.loadedAt > d.arrivedAt) {
 		return true
 	}
 	// The position that an owner has seen covers its own appends, and a read there needs no round trip for the head.
@@ -265,7 +263,7 @@ func (e *Executor) retryAfterError(d *decision, err error) {
 		e.failDecision(d, err)
 		return
 	}
-	d.dropRefusal()
+	e.scheduler.leaveRoute(d)
 	e.scheduler.delayDecision(d, e.now+max(min(minRetryDelay<<(d.failureCount-1), maxRetryDelay), storeError.RetryAfter))
 }
 
@@ -302,10 +300,9 @@ func (e *Executor) failDecision(d *decision, err error) {
 func (e *Executor) finishDecision(d *decision, answer Answer) {
 	assert(d.state != stateFinished, "a decision was answered twice")
 	e.leaveLocks(d)
-	e.leaveRoute(d)
-	d.dropRefusal()
+	e.scheduler.leaveRoute(d)
 	// The reply to an append in flight still needs the entries.
-	isAppending := d.state == stateAppending
+	isAppending := d.state == stateAppending || d.state == stateConfirming
 	if d.state = stateFinished; !isAppending {
 		e.unpinInputs(d)
 	}

@@ -43,9 +43,8 @@ type entry struct {
 	// copies is nil unless a version has had NoState.
 	copies *stateCopies
 
-	// loadedAt is the stamp of the newest request that advanced position, and refreshedAt of
-	// the newest that advanced it to the head. No run uses the entry until loadedAt exceeds staleAt.
-	loadedAt, refreshedAt, staleAt uint64
+	// loadedAt is the stamp of the newest request that advanced position. No run uses the entry until loadedAt exceeds staleAt.
+	loadedAt, staleAt uint64
 	// grantedAt is that of the last grant that was applied to the entry.
 	grantedAt uint64
 	// Another writer was seen shortly before sharedUntil, and repeatedly or in a conflict before contendedUntil.
@@ -55,12 +54,12 @@ type entry struct {
 	// admittedCount counts the admitted decisions with this route. backlog is nil unless others wait.
 	admittedCount int
 	backlog       *routeBacklog
-	// observations are the refusals that saw committed or a tentative version, in the order of the versions.
-	observations []*observation
-	checkpoints  []checkpoint
+	// lastCheckIndex is not 0 if the first chain's last member with this route is a check.
+	lastCheckIndex uint64
+	checkpoints    []checkpoint
 	// tracking is nil unless the entry is a route whose events the tag filter records.
 	tracking *tracking
-	// before is 0, except in the private entry of a replay or a snapshot run, which reads only the events that precede it.
+	// before is 0, except in the private entry of a replay or a refold, which reads only the events that precede it.
 	before uint64
 
 	// slotNumber is the entry's index in the open batch plus 1, or 0.
@@ -126,7 +125,6 @@ func (item *entry) findWrite(id uint64) (index int, exists bool) {
 // replaceVersion makes next the committed version, which is exact at position.
 func (item *entry) replaceVersion(next version, position uint64) {
 	assert(next.eventCount > item.committed.eventCount && position > item.position, "a committed version does not follow its predecessor")
-	item.closeObservations(next.id)
 	if hasState(next.state) && next.eventCount/checkpointEventCount > item.committed.eventCount/checkpointEventCount {
 		item.addCheckpoint(checkpoint{next, position})
 	}
@@ -149,7 +147,6 @@ func (item *entry) dropWritesThrough(id uint64) {
 
 // dropWritesFrom removes the tentative writes from index on, which will probably not commit.
 func (item *entry) dropWritesFrom(index int) {
-	item.failObservationsFrom(item.tentative[index].id)
 	item.tentative = slices.Delete(item.tentative, index, len(item.tentative))
 	if index == 0 {
 		item.handoffID = 0

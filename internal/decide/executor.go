@@ -10,14 +10,14 @@
 //   - Before it writes to an item that others write, it takes that item's lock in the
 //     sequencer (lock.go). The previous holder's state comes with the lock (note.go).
 //   - It reaches the application's code in batches (batch.go, run.go), and bounds its work in
-//     flight (scheduler.go, admission.go).
+//     flight (scheduler.go, window.go).
 //
 // A decision is in exactly one state, in which it waits for one thing (decision.go):
 //
 //	queued -> locking -> loading -> running -> appending -> finished
 //	                                       \-> confirming -> finished
 //
-// A conflict, a failed dependency or an unproven refusal leads back to locking, and a
+// A conflict or a failed dependency leads back to locking, and a
 // transient error does so through delayed. A key that may be used adds lookingUp (key.go).
 //
 // All of this only predicts that an append will succeed. Safety rests on three rules:
@@ -25,8 +25,7 @@
 //  1. An entry's committed version is the fold of exactly the matching events through its position.
 //  2. An append's condition names that position and the in-flight events that the decision
 //     saw. So it commits only if the decision saw exactly the log before it.
-//  3. A refusal is answered only when the versions that it saw are known to have been
-//     exact at one position, which was the head during the call (refusal.go).
+//  3. A refusal is answered only after the sequencer has checked the same condition (refusal.go).
 package decide
 
 import (
@@ -108,8 +107,7 @@ type Executor struct {
 	// errorToken is the latest token of a fenced error.
 	errorToken dcb.FenceToken
 	hasPeers   bool
-	// Until checksKeysUntil, a key that may be used is looked up before its command joins a chain.
-	checksKeysUntil time.Duration
+	screening  screening
 	// lastKeyUsers has the last decision in the queue of each held key.
 	lastKeyUsers map[string]*decision
 
@@ -134,7 +132,7 @@ type Executor struct {
 // NewExecutor returns an executor with an empty cache.
 func NewExecutor(config Config) *Executor {
 	assert(config.CodeHash != 0 && config.CacheItemCount > 0, "Config.CodeHash or CacheItemCount is 0")
-	e := &Executor{config: config, cache: newCache(config.CacheItemCount), scheduler: scheduler{requestLimit: maxRequestLimit, retryAt: Never}}
+	e := &Executor{config: config, cache: newCache(config.CacheItemCount)}
 	e.lastKeyUsers = map[string]*decision{}
 	e.scheduler.maxRunCount = cmp.Or(config.MaxRunCount, defaultMaxRunCount)
 	e.filter.secret = [2]uint64{config.Random.Uint64(), config.Random.Uint64()}
@@ -156,6 +154,9 @@ func (e *Executor) ObservePosition(position uint64) { e.seenPosition = max(e.see
 // GetPosition returns the highest position that is known to have committed.
 func (e *Executor) GetPosition() uint64 { return e.seenPosition }
 
+// GetQueueDelay returns the age, at the last Flush, of the oldest command that has not started.
+func (e *Executor) GetQueueDelay() time.Duration { return e.scheduler.getQueueDelay(e.now) }
+
 // Complete takes a request with its reply.
 func (e *Executor) Complete(request Request) { request.applyReply(e) }
 
@@ -164,6 +165,7 @@ func (e *Executor) Complete(request Request) { request.applyReply(e) }
 func (e *Executor) Flush(now time.Duration) *Output {
 	assert(now >= e.now, "the time of a Flush precedes that of the last one")
 	e.now = now
+	e.scheduler.window.advanceTime(now)
 	e.completeBatch()
 	if now >= e.maintenanceAt {
 		e.maintenanceAt = now + maintenanceInterval
@@ -191,7 +193,7 @@ func (e *Executor) getFlushTime() time.Duration {
 	case e.runner.getBatch() != nil || len(e.reader.folds) > 0 || s.chooseQueue(0) != nil:
 		return e.now
 	case len(s.decisions) > 0 || len(e.chains[0].locker.kept) > 0:
-		return min(e.maintenanceAt, s.retryAt)
+		return min(e.maintenanceAt, s.getRetryTime())
 	}
 	return Never
 }

@@ -3,6 +3,7 @@ package decide
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -26,16 +27,27 @@ func TestChainNeedsNoReadAndOmitsEmptyNarrowItems(t *testing.T) {
 	require.Equal(t, []uint64{members[1].index}, returning.Chain.DependsOn)
 }
 
-func TestRefusalIsProvenByTheCommitsAroundIt(t *testing.T) {
+// passCheck answers a member without events at head.
+func (h *harness) passCheck(m *Append, head uint64) {
+	require.True(h.t, m.isCheck())
+	m.Result = dcb.AppendResult{FirstPosition: head + 1, LastPosition: head}
+	h.completeRequest(m)
+}
+
+func TestRefusalIsAMemberOnWhichNothingDepends(t *testing.T) {
 	h := newHarness(t)
 	h.loadShow()
 	h.submitSale(unlimited, "show")
 	refused := h.submitSale(2, "show", "a+show")
 	h.submitSale(unlimited, "show")
 	members := takeRequests[*Append](h)
+	check, next := getCondition(members[1]).Chain, getCondition(members[2]).Chain
+	require.Equal(t, []uint64{members[0].index}, check.DependsOn)
+	require.Equal(t, check.DependsOn, next.DependsOn)
+	require.Equal(t, check.Index, next.Follows)
 	h.commitAppend(members[0], 12)
-	require.NotContains(t, h.answered, refused, "position 12 may precede the call")
-	h.commitAppend(members[1], 15)
+	require.NotContains(t, h.answered, refused)
+	h.passCheck(members[1], 14)
 	require.Equal(t, Answer{Verdict: Refused, Result: 2, DecidedAt: 14, ExecutionCount: 1}, refused.Answer)
 	require.Empty(t, h.requests)
 }
@@ -45,18 +57,76 @@ func TestRefusalBehindAFailedMemberRunsAgain(t *testing.T) {
 	h.loadShow()
 	h.submitSale(unlimited, "show")
 	command := h.submitSale(2, "show")
-	h.failAppend(takeRequest[*Append](h), dcb.CodeInvalidArgument)
+	members := takeRequests[*Append](h)
+	h.failAppend(members[0], dcb.CodeInvalidArgument)
+	h.failAppend(members[1], dcb.CodeDependencyFailed)
 	h.commitAppend(takeRequest[*Append](h), 11)
 	require.Equal(t, Committed, command.Answer.Verdict)
 }
 
-func TestCachedStateRefusesOnlyAtAFreshHead(t *testing.T) {
+func TestRefusalFencesOnlyAKeyThatMayBeUsed(t *testing.T) {
+	for keyMayBeUsed, expectedKey := range map[bool]string{false: "", true: "2"} {
+		h := newHarness(t)
+		h.loadShow()
+		command := h.newSale(1, "show")
+		command.KeyMayBeUsed = keyMayBeUsed
+		h.Submit(command)
+		h.flushAll()
+		check := takeRequest[*Append](h)
+		require.Equal(t, expectedKey, check.request.IdempotencyKey)
+		h.passCheck(check, 20)
+		require.Equal(t, Answer{Verdict: Refused, Result: 1, DecidedAt: 20, ExecutionCount: 1}, command.Answer)
+		require.Empty(t, h.requests)
+	}
+}
+
+func TestConflictOutsideTheRouteNeitherLocksNorReadsIt(t *testing.T) {
 	h := newHarness(t)
 	h.loadShow()
-	command := h.submitSale(1, "show")
-	require.Zero(t, h.requests[0].(*Read).Request.Head)
-	h.answerRead(20, newEvent(15, "show"))
-	require.Equal(t, Answer{Verdict: Refused, Result: 2, DecidedAt: 20, ExecutionCount: 2}, command.Answer)
+	h.submitSale(unlimited, "show", "a+show", "promo")
+	h.grantLock(dcb.LockGrant{Position: 10})
+	conflicting := takeRequest[*Append](h)
+	takeRequest[*Release](h)
+	conflicting.Err = &dcb.Error{Code: dcb.CodeConflict, ItemIndex: 1}
+	h.completeRequest(conflicting)
+	require.Equal(t, "promo", takeRequest[*Acquisition](h).Request.Name.Tag)
+	h.submitSale(unlimited, "show")
+	takeRequest[*Append](h)
+	require.Empty(t, h.requests)
+}
+
+func TestCommandWithoutAQuorumStaysOutsideTheChain(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show", "down+show")
+	h.failAppend(takeRequest[*Append](h), dcb.CodeUnavailable)
+	h.time += minRetryDelay
+	h.flushAll()
+	failing := takeRequest[*Lookup](h)
+	require.ElementsMatch(t, []string{"show", "down"}, failing.Request.RequiredTags)
+	failing.Err = &dcb.Error{Code: dcb.CodeUnavailable}
+	h.completeRequest(failing)
+
+	command := h.newSale(unlimited, "show")
+	command.Value = sale{[]string{"order", "show"}, unlimited}
+	h.Submit(command)
+	h.flushAll()
+	h.completeRequest(takeRequest[*Lookup](h))
+	second := takeRequest[*Lookup](h)
+	require.Contains(t, second.Request.RequiredTags, "order", "only the run reveals this tag")
+	h.completeRequest(second)
+	require.Empty(t, getCondition(takeRequest[*Append](h)).Chain.DependsOn)
+}
+
+func TestWindowFollowsTheRateOfSuccesses(t *testing.T) {
+	var w window
+	for now := time.Duration(0); now < time.Second; now += 20 * time.Microsecond {
+		w.advanceTime(now)
+		w.recordSuccess()
+	}
+	require.InDelta(t, 50_000*targetLatency.Seconds(), w.getSize(), 1)
+	w.advanceTime(time.Minute)
+	require.Equal(t, minWindowSize, w.getSize())
 }
 
 func TestRunIsDiscardedIfItsStateIsCutDuringTheBatch(t *testing.T) {
@@ -86,7 +156,7 @@ func TestHandoffReplacesAReadAndIsPassedOn(t *testing.T) {
 	require.False(t, takeRequest[*Acquisition](h).Request.AcceptsHandoff, "the next handoff may depend on the same failure")
 }
 
-func TestHandoffNeverRefuses(t *testing.T) {
+func TestRefusalDependsOnItsHandoff(t *testing.T) {
 	h := newHarness(t)
 	h.loadShow()
 	command := h.newSale(7, "promo", "show")
@@ -95,7 +165,7 @@ func TestHandoffNeverRefuses(t *testing.T) {
 	h.flushAll()
 	h.grantLock(dcb.LockGrant{Note: dcb.LockNote{Data: h.encodeCount("promo", 7), HandoffID: 5}})
 	require.Empty(t, h.answered)
-	require.False(t, takeRequests[*Acquisition](h)[0].Request.AcceptsHandoff)
+	require.Equal(t, []uint64{5, 0}, getCondition(takeRequest[*Append](h)).Chain.HandoffIDs)
 }
 
 func TestNoteOfAnotherItemIsIgnored(t *testing.T) {
@@ -174,12 +244,12 @@ func TestSnapshotSavesTheHistoryAndTheFilterIsRebuilt(t *testing.T) {
 func TestQueueDelayRefusesNewCommands(t *testing.T) {
 	h := newHarness(t)
 	h.loadShow()
-	for range maxRequestLimit + 1 {
+	for range minWindowSize + 1 {
 		h.Submit(h.newSale(unlimited, "show"))
 	}
 	h.flushAll()
 	members := takeRequests[*Append](h)
-	require.Len(t, members, maxRequestLimit)
+	require.Len(t, members, minWindowSize)
 	h.time = maxQueueDelay + 1
 	h.flushAll()
 	require.Equal(t, ErrOverloaded, h.submitSale(unlimited, "show").Answer.Err)
@@ -189,12 +259,12 @@ func TestQueueDelayRefusesNewCommands(t *testing.T) {
 		h.Complete(m)
 	}
 	h.flushAll()
-	require.Len(t, takeRequests[*Append](h), maxRequestLimit/2)
+	require.Len(t, takeRequests[*Append](h), minWindowSize)
 }
 
 func TestBacklogOfOneRouteTakesNoLocksAndDelaysNoOtherRoute(t *testing.T) {
 	h := newHarness(t)
-	for range maxRequestLimit {
+	for range minWindowSize {
 		h.Submit(h.newSale(unlimited, "loading"))
 	}
 	deferred := h.submitSale(unlimited, "loading", "promo")

@@ -20,9 +20,6 @@ import (
 // run may hold is refused only after a fence for that key, which follows the tokens of all
 // earlier calls and of this call's lost runs. So none of those can commit after the refusal.
 
-// keyCheckDuration is how long callers' keys are looked up first, after a duplicate has cut a chain.
-const keyCheckDuration = 10 * time.Second
-
 // Lookup asks for the state of an idempotency key.
 type Lookup struct {
 	Request dcb.KeyRequest
@@ -31,6 +28,8 @@ type Lookup struct {
 	Err    error
 
 	decision *decision
+	// refusal is the answer if Request.Fence succeeds.
+	refusal Answer
 }
 
 // BeginCall takes the latest token and the time at the start of a call with a caller's key.
@@ -81,9 +80,7 @@ func (e *Executor) rejectDecision(d *decision, err error) {
 		e.failDecision(d, err)
 		return
 	}
-	d.dropRefusal()
-	d.refusal = &refusal{answer: Answer{Err: err}}
-	e.answerRefusal(d)
+	e.refuseDecision(d, Answer{Err: err})
 }
 
 // getResultlessHash returns the command hash of a receipt without a result. It
@@ -132,11 +129,10 @@ func (e *Executor) releaseKey(d *decision) {
 	e.scheduler.restarted.pushBack(next)
 }
 
-// lookupKey fences the key if d has a proven refusal.
-func (e *Executor) lookupKey(d *decision, fences bool) {
-	d.state = stateLookingUp
+func (e *Executor) sendLookup(l *Lookup) {
+	l.decision.state = stateLookingUp
 	e.scheduler.requestCount++
-	e.sendRequest(&Lookup{Request: dcb.KeyRequest{IdempotencyKey: d.command.Key, Fence: fences}, decision: d})
+	e.sendRequest(l)
 }
 
 func (l *Lookup) applyReply(e *Executor) {
@@ -144,10 +140,17 @@ func (l *Lookup) applyReply(e *Executor) {
 	e.ObservePosition(l.Status.LastPosition)
 	switch d := l.decision; {
 	case d.state == stateFinished:
+	case l.Request.RequiredTags != nil && dcb.GetCode(l.Err) == dcb.CodeUnavailable:
+		// The commands that wait for a quorum must leave room for the others.
+		if e.screening.recordFailure(l.Err, e.now); len(e.scheduler.delayed) >= minWindowSize {
+			d.failureCount = maxFailureCount
+		}
+		d.failureCount = max(d.failureCount, slowRetryFailureCount)
+		e.retryAfterError(d, l.Err)
 	case l.Err != nil:
 		e.retryAfterError(d, l.Err)
 	case !l.Status.Committed && l.Request.Fence:
-		e.finishDecision(d, d.refusal.answer)
+		e.finishDecision(d, l.refusal)
 	case !l.Status.Committed:
 		d.needsLookup = false
 		e.restartDecision(d)

@@ -14,9 +14,9 @@ type lockPolicy uint8
 const (
 	// lockWritten locks the items that the decision will probably write, and that others may write.
 	lockWritten lockPolicy = iota
-	// lockNone is for a decision that will probably be refused.
-	lockNone
-	// lockAll also protects what the decision only reads, and a refusal until it is confirmed.
+	// lockOutsideRoute also locks all items but the route, whose chain a lock would pause.
+	lockOutsideRoute
+	// lockAll locks every item.
 	lockAll
 )
 
@@ -41,9 +41,9 @@ func (*Release) applyReply(*Executor) {}
 // needsLock reports whether d should lock in before it runs.
 func (e *Executor) needsLock(d *decision, in *input) bool {
 	switch {
-	case d.lockPolicy == lockAll:
+	case d.lockPolicy == lockAll || d.lockPolicy == lockOutsideRoute && in.entry != d.route:
 		return e.canLock(d, in)
-	case d.lockPolicy == lockNone || in.entry.isReadOnly && (in.entry != d.route || in.entry.lockCount == 0):
+	case in.entry.isReadOnly && (in.entry != d.route || in.entry.lockCount == 0):
 		return false
 	}
 	return e.needsLockToWrite(d, in)
@@ -96,7 +96,7 @@ func (e *Executor) addLock(d *decision, in *input, name dcb.LockName) {
 	if in.entry == d.route && d.chain == &e.chains[0] && (d.command.IsOwned || !e.hasPeers) {
 		d.chain.locker.keepLock(l)
 	}
-	l.needsCommittedNote = l.needsCommittedNote || d.lockPolicy == lockAll || d.declinesHandoffs
+	l.needsCommittedNote = l.needsCommittedNote || d.lockPolicy != lockWritten
 	in.lock, d.locks = l, append(d.locks, l)
 }
 
@@ -122,10 +122,14 @@ func (e *Executor) leaveLocks(d *decision) {
 }
 
 // restartAfterConflict protects the next attempt of d more than the last.
-func (e *Executor) restartAfterConflict(d *decision) {
+func (e *Executor) restartAfterConflict(d *decision, conflicting *input) {
+	sparesRoute := d.lockPolicy == lockWritten && conflicting.entry != d.route && !conflicting.isNarrow
 	for _, in := range d.inputs {
+		if sparesRoute && (in.entry == d.route || in.isNarrow) {
+			continue
+		}
 		// The entry whose read then finds an event counts as contended.
-		in.entry.sharedUntil = e.now + contentionDuration
+		in.entry.staleAt, in.entry.sharedUntil = e.clock, e.now+contentionDuration
 		if d.lockPolicy == lockAll && len(in.entry.Tags) > 0 {
 			// The notice of the lock's loss may have been lost.
 			e.Yield(d.chain.id, dcb.LockName{Tag: in.entry.Tags[0]})
@@ -139,7 +143,9 @@ func (e *Executor) restartAfterConflict(d *decision) {
 			in.entry.contendedUntil = in.entry.sharedUntil
 		}
 	}
-	d.lockPolicy = lockAll
+	if d.lockPolicy = lockAll; sparesRoute {
+		d.lockPolicy = lockOutsideRoute
+	}
 	e.restartDecision(d)
 }
 

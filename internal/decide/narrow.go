@@ -44,7 +44,7 @@ func (e *Executor) deriveFromRoute(route, item *entry) bool {
 		known.id = e.takeStamp()
 	}
 	e.adoptVersion(item, known, route.position)
-	item.loadedAt, item.refreshedAt = max(item.loadedAt, route.loadedAt), max(item.refreshedAt, route.refreshedAt)
+	item.loadedAt = max(item.loadedAt, route.loadedAt)
 	return true
 }
 

@@ -149,7 +149,7 @@ func (e *Executor) applyGrant(item *entry, l *lock) {
 		item.loadedAt = max(item.loadedAt, a.stamp)
 	case isPredictive && grant.Missed != nil && item.position >= max(a.Request.After, grant.Note.Position):
 		item.staleAt = e.clock
-		e.applyPage(item, grant.Missed, e.takeStamp(), false)
+		e.applyPage(item, grant.Missed, e.takeStamp())
 	default:
 		item.staleAt = e.clock
 		// The executor has seen the position of the grant.

@@ -195,10 +195,17 @@ func TestCutMemberThatCommitsCutsTheWritesThatMissedIt(t *testing.T) {
 	r.requireResult(refused, "abcd")
 }
 
+// startRead submits a refused command that does not trust the cache, because another process may write the item.
+func (r *race) startRead() *decide.Read {
+	r.SetPeerCount(1)
+	defer r.SetPeerCount(0)
+	r.submitCommand(r.t.Context(), "")
+	return takeRequest[*decide.Read](r)
+}
+
 func TestReadThatIncludesAnAppendInFlightIsIgnored(t *testing.T) {
 	r := newRace(t, 1)
-	r.submitCommand(t.Context(), "")
-	read := takeRequest[*decide.Read](r)
+	read := r.startRead()
 	r.submitCommand(t.Context(), "b")
 	committed := r.serveRequest(takeRequest[*decide.Append](r))
 	r.deliverReply(r.serveRequest(read))
@@ -209,8 +216,7 @@ func TestReadThatIncludesAnAppendInFlightIsIgnored(t *testing.T) {
 func TestNoRunSeesAPartOfAnAppend(t *testing.T) {
 	r := newRace(t, 1)
 	r.appendEvents(buildRaceEvents("bc"))
-	r.submitCommand(t.Context(), "")
-	read := takeRequest[*decide.Read](r)
+	read := r.startRead()
 	read.Page = dcb.ReadPage{Events: r.log[1:2], Head: 3, Position: 2, HasMore: true}
 	r.deliverReply(read)
 	r.requireResult(r.submitCommand(t.Context(), "d"), "abc")

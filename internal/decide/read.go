@@ -36,7 +36,7 @@ type pendingFold struct {
 	events []*dcb.Event
 	// The page is complete through position. stamp is that of its request.
 	position, changedAt, stamp uint64
-	isAtHead, hasMore          bool
+	hasMore                    bool
 }
 
 // requestRead reads item at a fresh head, or else at seenPosition. While the entry
@@ -87,7 +87,7 @@ func (r *Read) applyReply(e *Executor) {
 	e.ObservePosition(r.Page.Head)
 	for _, item := range r.entries {
 		if r.Err == nil {
-			e.applyPage(item, &r.Page, r.stamp, r.Request.Head == 0)
+			e.applyPage(item, &r.Page, r.stamp)
 		} else {
 			e.failRead(item, r.Err, len(r.entries) == 1)
 		}
@@ -114,8 +114,8 @@ func (e *Executor) failWaiters(item *entry, err error) {
 }
 
 // applyPage takes a page that starts at or before the position of item.
-func (e *Executor) applyPage(item *entry, page *dcb.ReadPage, stamp uint64, isAtHead bool) {
-	fold := pendingFold{entry: item, baseID: item.committed.id, state: item.committed.state, position: page.Position, stamp: stamp, isAtHead: isAtHead, hasMore: page.HasMore}
+func (e *Executor) applyPage(item *entry, page *dcb.ReadPage, stamp uint64) {
+	fold := pendingFold{entry: item, baseID: item.committed.id, state: item.committed.state, position: page.Position, stamp: stamp, hasMore: page.HasMore}
 	for i := range page.Events {
 		if event := &page.Events[i]; event.Position > item.position && item.Matches(&event.Event) {
 			fold.events, fold.changedAt = append(fold.events, &event.Event), event.Position
@@ -155,12 +155,10 @@ func (e *Executor) completeFold(fold *pendingFold, state any) {
 	}
 	if item.position = max(item.position, fold.position); fold.hasMore {
 		// The position may lie inside an append, where no decision may observe the log.
-		item.staleAt, item.refreshedAt = e.clock, 0
+		item.staleAt = e.clock
 		item.incompleteReadCount++
 		return
 	}
 	item.incompleteReadCount = 0
-	if item.loadedAt = max(item.loadedAt, fold.stamp); fold.isAtHead {
-		item.refreshedAt = max(item.refreshedAt, fold.stamp)
-	}
+	item.loadedAt = max(item.loadedAt, fold.stamp)
 }

@@ -113,10 +113,6 @@ func (e *Executor) completeRun(d *decision, run *Run) {
 		e.restartDecision(d)
 	case d.original != nil:
 		e.verifyReplay(d, run)
-	case d.snapshotEnd != 0:
-		e.finishSnapshotRun(d, run)
-	case len(run.Events) == 0:
-		e.startRefusal(d, run)
 	default:
 		e.startAppend(d, run)
 	}

@@ -1,19 +1,12 @@
 package decide
 
 import (
+	"container/heap"
 	"slices"
 	"time"
-
-	"github.com/wildgate/tagstore/dcb"
 )
 
 const (
-	// The requests in flight are limited, and further decisions stay queued. A cut wastes the appends
-	// in flight, and a longer chain is cut more often, so failed appends lower the limit.
-	minRequestLimit, maxRequestLimit = 2048, 12288
-	limitGrowthPerCommit             = 0.25
-	// Slower appends lower the limit too. Their locks would otherwise time out in a saturated store, and cause conflicts.
-	maxAppendLatency = dcb.LockYieldTimeout * 3 / 5
 	// New commands are refused as overloaded while the oldest, of all or of their route, has been queued for maxQueueDelay.
 	maxQueueDelay = time.Second
 )
@@ -24,15 +17,15 @@ type scheduler struct {
 	decisions   []*decision
 	sweepIndex  int
 	// The wait of resumed decisions has ended. They precede the restarted ones, and those the new ones.
-	// urgent has the resumed ones that use a lock which other writers will need. The request limit
+	// urgent has the resumed ones that use a lock which other writers will need. The window
 	// does not apply to them: in a backlog their locks would be revoked, and each would then cut the chain.
 	urgent, resumed, restarted, queued decisionQueue
-	// retryAt is the earliest retry time among delayed.
-	delayed []*decision
-	retryAt time.Duration
+	delayed                            retryHeap
+	// backlogs are those of the routes, each of which has a full window of decisions.
+	backlogs []*routeBacklog
 	// requestCount counts the appends, lookups and item reads in flight.
 	requestCount, acquisitionCount int
-	requestLimit                   float64
+	window                         window
 }
 
 // decisionQueue is first in, first out.
@@ -43,8 +36,11 @@ type decisionQueue struct {
 
 func (q *decisionQueue) isEmpty() bool { return q.start == len(q.elements) }
 
-func (q *decisionQueue) isDelayed(now time.Duration) bool {
-	return !q.isEmpty() && now-q.elements[q.start].queuedAt > maxQueueDelay
+func (q *decisionQueue) getDelay(now time.Duration) time.Duration {
+	if q.isEmpty() {
+		return 0
+	}
+	return max(now-q.elements[q.start].queuedAt, 0)
 }
 
 func (q *decisionQueue) pushBack(decisions ...*decision) {
@@ -59,8 +55,22 @@ func (q *decisionQueue) popFront() *decision {
 	return d
 }
 
+// retryHeap implements heap.Interface, by retry time.
+type retryHeap []*decision
+
+func (h *retryHeap) Len() int           { return len(*h) }
+func (h *retryHeap) Less(i, j int) bool { return (*h)[i].retryAt < (*h)[j].retryAt }
+func (h *retryHeap) Swap(i, j int)      { (*h)[i], (*h)[j] = (*h)[j], (*h)[i] }
+func (h *retryHeap) Push(d any)         { *h = append(*h, d.(*decision)) }
+
+func (h *retryHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return last
+}
+
 func (s *scheduler) isOverloaded(now time.Duration) bool {
-	return len(s.decisions) >= MaxCommandCount || s.queued.isDelayed(now)
+	return len(s.decisions) >= MaxCommandCount || s.queued.getDelay(now) > maxQueueDelay
 }
 
 func (s *scheduler) addDecision(d *decision) {
@@ -97,28 +107,26 @@ func (s *scheduler) removeDecision(d *decision) {
 
 func (s *scheduler) delayDecision(d *decision, retryAt time.Duration) {
 	d.state, d.retryAt = stateDelayed, retryAt
-	s.delayed, s.retryAt = append(s.delayed, d), min(s.retryAt, retryAt)
+	heap.Push(&s.delayed, d)
+}
+
+func (s *scheduler) getRetryTime() time.Duration {
+	if len(s.delayed) == 0 {
+		return Never
+	}
+	return s.delayed[0].retryAt
 }
 
 func (s *scheduler) resumeDelayedDecisions(now time.Duration) {
-	if now < s.retryAt {
-		return
+	for s.getRetryTime() <= now {
+		s.restarted.pushBack(heap.Pop(&s.delayed).(*decision))
 	}
-	s.retryAt = Never
-	s.delayed = slices.DeleteFunc(s.delayed, func(d *decision) bool {
-		if d.retryAt <= now {
-			s.restarted.pushBack(d)
-			return true
-		}
-		s.retryAt = min(s.retryAt, d.retryAt)
-		return false
-	})
 }
 
 // chooseQueue returns the queue of the next decision, or nil if none is ready or if the
 // store may get no further request beside those of runCount runs.
 func (s *scheduler) chooseQueue(runCount int) *decisionQueue {
-	room := int(s.requestLimit) - s.requestCount - runCount
+	room := s.window.getSize() - s.requestCount - runCount
 	switch {
 	case runCount >= s.maxRunCount:
 		return nil
@@ -137,18 +145,6 @@ func (s *scheduler) chooseQueue(runCount int) *decisionQueue {
 		return &s.queued
 	}
 	return nil
-}
-
-// adjustLimit takes the outcome of an append. A cut of all appends in flight halves the limit.
-func (s *scheduler) adjustLimit(code dcb.Code, latency time.Duration) {
-	switch {
-	case code == "" && latency > maxAppendLatency:
-		s.requestLimit = max(s.requestLimit-limitGrowthPerCommit, minRequestLimit)
-	case code == "":
-		s.requestLimit = min(s.requestLimit+limitGrowthPerCommit, maxRequestLimit)
-	case code == dcb.CodeDependencyFailed, code == dcb.CodeOverloaded:
-		s.requestLimit = max(s.requestLimit-0.5, minRequestLimit)
-	}
 }
 
 // takeSweep returns the next part of the decisions. Removing them from the last to the first is safe.

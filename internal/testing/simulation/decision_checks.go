@@ -39,6 +39,10 @@ func (a *application) recordAnswer(answered *decide.Command) {
 // recordDecisionAppend adds an executor's append to the history, which checks its key, its limits and
 // its order in real time. The history gets no condition: checkDecisions checks what that has to ensure.
 func (a *application) recordDecisionAppend(request *dcb.AppendRequest) func(dcb.AppendResult, error) {
+	if len(request.Events) == 0 {
+		// The answer of its decision is checked.
+		return func(dcb.AppendResult, error) {}
+	}
 	finish := a.clients.history.BeginAppend(a.now, &dcb.AppendRequest{Events: request.Events, Limits: request.Limits, IdempotencyKey: request.IdempotencyKey})
 	return func(result dcb.AppendResult, err error) {
 		switch code := dcb.GetCode(err); {

@@ -195,7 +195,7 @@ func (c *cluster) observeVerdicts(reply *protocol.VerdictBatch) {
 	}
 	batch.verdicts = reply.Verdicts
 	for index, verdict := range reply.Verdicts {
-		if verdict.Code != protocol.VerdictCommitted {
+		if verdict.Code != protocol.VerdictCommitted || len(batch.request.Requests[index].Events) == 0 {
 			continue
 		}
 		id := protocol.AttemptID{Lease: reply.Lease, Sequence: batch.request.Requests[index].Sequence}

@@ -246,7 +246,7 @@ func (a *application) startRead(request *dcb.ReadRequest, done func(dcb.ReadPage
 }
 
 func (a *application) startKeyLookup(request *dcb.KeyRequest, done func(dcb.KeyStatus, error)) {
-	startCall(a, &pipelineCall{}, func(s *pipelineSession, reply func(dcb.KeyStatus, error)) {
+	startCall(a, &pipelineCall{Call: resend.Call{IsChained: request.RequiredTags != nil}}, func(s *pipelineSession, reply func(dcb.KeyStatus, error)) {
 		submitCall(a.cluster, s.lane, s.lane.SubmitKeyLookups, request, reply)
 	}, done)
 }

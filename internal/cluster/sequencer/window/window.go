@@ -92,8 +92,10 @@ func (w *Window) Check(request *protocol.CommitRequest, dependenciesCommitted bo
 // positions. No event may repeat a tag. The window does not retain request.
 func (w *Window) Commit(request *protocol.CommitRequest) protocol.Verdict {
 	firstPosition := w.Head() + 1
-	w.insertAppend(request)
-	w.evictEvents()
+	if len(request.Events) > 0 {
+		w.insertAppend(request)
+		w.evictEvents()
+	}
 	return protocol.Verdict{Code: protocol.VerdictCommitted, Position: firstPosition}
 }
 
