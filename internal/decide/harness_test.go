@@ -25,14 +25,14 @@ type sale struct {
 // harness is the host of one executor. A test plays the store.
 type harness struct {
 	*Executor
-	t        *testing.T
+	t        testing.TB
 	time     time.Duration
 	requests []Request
 	answered []*Command
 	keyCount int
 }
 
-func newHarness(t *testing.T) *harness {
+func newHarness(t testing.TB) *harness {
 	h := &harness{t: t}
 	h.Executor = NewExecutor(Config{Random: rand.New(rand.NewPCG(1, 2)), CodeHash: 1, StateCodec: h, CacheItemCount: 1000})
 	h.SetPeerCount(1)
