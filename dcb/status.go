@@ -48,6 +48,8 @@ type Status struct {
 	OldestInDoubtSeconds float64   `json:"oldestInDoubtSeconds"`
 	HotTags              []HotTag  `json:"hotTags"`
 	Problems             []Problem `json:"problems"`
+	// Deciders has at most 64 elements: the stalled deciders, then the busiest.
+	Deciders []DeciderStatus `json:"deciders"`
 }
 
 // NodeStatus describes one member of the cluster.
@@ -91,7 +93,9 @@ type HotTag struct {
 // Problem names a fault and the operator action that resolves it.
 type Problem struct {
 	// Node is the peer address of the node that has the problem, if it is one node.
-	Node        string `json:"node,omitempty"`
+	Node string `json:"node,omitempty"`
+	// Decider is set for a stalled decider. Such a problem does not affect Status.Health.
+	Decider     string `json:"decider,omitempty"`
 	Description string `json:"description"`
 	Action      string `json:"action"`
 }

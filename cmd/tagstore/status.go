@@ -56,6 +56,7 @@ func printStatus(output io.Writer, status dcb.Status) error {
 	for _, hot := range status.HotTags {
 		fmt.Fprintf(table, "%q\t%.0f\n", hot.Tag, hot.AppendsPerSecond)
 	}
+	printDeciders(table, status.Deciders)
 	if len(status.Problems) == 0 {
 		fmt.Fprintln(table, "\nNo problems.")
 		if !status.Redundant {

@@ -46,6 +46,9 @@ const (
 // Checker is the health machine of one process, and the companion of its membership agent. It has no durable state.
 // Its methods must be called as steps of the machine.
 type Checker struct {
+	// ListDeciders, if set, returns a new slice with the deciders that report to this node.
+	ListDeciders func() []protocol.DeciderReport
+
 	env          machine.Environment
 	takeSnapshot func() *Snapshot
 	// view is nil until the process has registered. tree is nil until it is needed under view.

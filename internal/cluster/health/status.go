@@ -18,7 +18,9 @@ type reportTable map[protocol.NodeID]*protocol.HealthReport
 // BuildStatus describes the cluster from the reports that node self has
 // collected. It claims nothing for a node without a report. view may be nil.
 func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol.NodeID]*protocol.HealthReport) dcb.Status {
-	status := dcb.Status{Node: string(self), Health: dcb.HealthUnavailable, Nodes: []dcb.NodeStatus{}, Partitions: []dcb.PartitionStatus{}}
+	status := dcb.Status{
+		Node: string(self), Health: dcb.HealthUnavailable, Nodes: []dcb.NodeStatus{}, Partitions: []dcb.PartitionStatus{}, Deciders: []dcb.DeciderStatus{},
+	}
 	if own := reports[self]; own != nil {
 		status.Ready, status.Leader, status.Position = own.IsReady, string(own.Leader), own.Head
 	}
@@ -45,6 +47,7 @@ func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol
 	default:
 		status.Health = dcb.HealthHealthy
 	}
+	addDeciders(&status, usable)
 	return status
 }
 

@@ -28,7 +28,11 @@ func (c *Checker) handleHealthRequest(from protocol.Address, request *protocol.H
 			continue
 		}
 		c.addRemoteWaiter(waiter{stagePeers, func(finished *check) {
-			c.env.Send(from, &protocol.HealthReply{ID: request.ID, Origin: request.Origin, Report: *c.buildReport(finished)})
+			report := c.buildReport(finished)
+			if c.ListDeciders != nil {
+				report.Deciders = selectDeciders(c.ListDeciders())
+			}
+			c.env.Send(from, &protocol.HealthReply{ID: request.ID, Origin: request.Origin, Report: *report})
 		}})
 	}
 }

@@ -59,6 +59,8 @@ type HealthReport struct {
 	UnreachablePeers []NodeID
 	// Problems do not name the node.
 	Problems []HealthProblem
+	// Deciders covers the members that report to this node. Only a HealthReply has it.
+	Deciders []DeciderReport
 }
 
 // HealthProblem is a fault of the reporting node.
@@ -116,4 +118,5 @@ func (r *HealthReport) Code(c *Codec) {
 		CodeString(c, &problem.Description)
 		CodeString(c, &problem.Action)
 	})
+	CodeSlice(c, &r.Deciders, (*DeciderReport).Code)
 }

@@ -23,6 +23,8 @@ type Config struct {
 	// The drivers with equal Name, Version, CodeHash and token run each other's commands.
 	Name, Version string
 	CodeHash      uint64
+	// WorkerAddress names a remote worker in status. It is empty if the decider's code runs in this process.
+	WorkerAddress string
 	// Position has committed, or is 0.
 	Position uint64
 	// The driver sets Random in both machines' configurations, and Router.Executor.
@@ -44,8 +46,9 @@ type Driver struct {
 	group   *group
 	inbox   inbox
 	sender  sender
+	monitor monitor
 
-	// lifetime ends, and stopped is closed, after the loop has answered every command.
+	// lifetime ends after the loop has answered every command. stopped is closed after the last report.
 	lifetime  context.Context
 	cancel    context.CancelFunc
 	stopped   chan struct{}
@@ -74,6 +77,7 @@ func Start(config Config) *Driver {
 	d.machine.Executor.ObservePosition(config.Position)
 	d.fenceToken = d.machine.Executor.GetFenceToken()
 	go d.runLoop()
+	go d.sendReports()
 	return d
 }
 
@@ -85,6 +89,7 @@ func (d *Driver) Submit(command *core.Command) (err error) {
 			command.Deadline = max(deadline.Sub(d.startedAt), 1)
 		}
 	}
+	d.monitor.recordCall(command)
 	if d.callCount.Add(1) > core.MaxCommandCount {
 		err = core.ErrOverloaded
 	} else if d.isClosing.Load() || !d.inbox.addInput(command, false) {
@@ -92,6 +97,7 @@ func (d *Driver) Submit(command *core.Command) (err error) {
 	}
 	if err != nil {
 		d.callCount.Add(-1)
+		d.monitor.recordAnswer(command, core.Failed, err)
 	}
 	return err
 }
@@ -128,7 +134,6 @@ func (d *Driver) post(step func()) { d.inbox.addInput(step, true) }
 func (d *Driver) getTime() time.Duration { return time.Since(d.startedAt) }
 
 func (d *Driver) runLoop() {
-	defer close(d.stopped)
 	defer d.cancel()
 	defer d.group.close()
 	defer d.sender.start()()
@@ -191,6 +196,7 @@ func (d *Driver) flush(now time.Duration) time.Duration {
 	batch, flushAt := d.machine.Flush(now)
 	if batch != nil {
 		if err := d.config.Evaluate(batch); err != nil {
+			d.monitor.recordError(err)
 			batch.Fail(err)
 			d.machine.Stop()
 		}
@@ -203,11 +209,13 @@ func (d *Driver) sendRequests(requests []core.Request) {
 	d.mutex.Lock()
 	d.fenceToken, d.timers = d.machine.Executor.GetFenceToken(), d.machine.Router.GetTimers()
 	d.mutex.Unlock()
+	d.monitor.isOwner.Store(d.machine.Router.HasItems())
 	d.sender.sendRequests(requests)
 }
 
 func (d *Driver) deliverAnswer(command *core.Command) {
 	d.callCount.Add(-1)
+	d.monitor.recordAnswer(command, command.Answer.Verdict, command.Answer.Err)
 	d.config.DeliverAnswer(command)
 }
 

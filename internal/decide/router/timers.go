@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/decide"
@@ -22,6 +23,9 @@ type Timers struct{ Intake, Transit, Execution Timer }
 
 // GetTimers returns the sums since New.
 func (r *Router) GetTimers() Timers { return r.timers }
+
+// HasItems reports whether the routing table names this member as an owner.
+func (r *Router) HasItems() bool { return slices.Contains(r.table.GetOwners(), r.memberID) }
 
 func (r *Router) recordIntake(command *decide.Command) {
 	command.RoutedAt = r.now

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -93,11 +94,17 @@ func getCaller(ctx context.Context) *Token {
 // GetCallerName returns the name of the token of a request.
 func GetCallerName(ctx context.Context) string { return getCaller(ctx).Name }
 
-// getVisibleStatus omits the tag names for a caller that may not read events.
+// getVisibleStatus omits the tag names for a caller that may not read events, and the deciders' errors for one that may not read keys.
 func (s *Server) getVisibleStatus(ctx context.Context) dcb.Status {
 	status := s.config.GetStatus()
 	if getCaller(ctx).requireRight(RightRead) != nil {
 		status.HotTags = []dcb.HotTag{}
+	}
+	if getCaller(ctx).requireRight(RightBackup) != nil {
+		status.Deciders = slices.Clone(status.Deciders)
+		for index := range status.Deciders {
+			status.Deciders[index].LastError = ""
+		}
 	}
 	return status
 }

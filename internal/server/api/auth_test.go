@@ -24,7 +24,7 @@ func startServerWithTokens(t *testing.T) *apitest.Server {
 		tokens = append(tokens, api.Token{Name: name + "-holder", Secret: name, Rights: rights})
 	}
 	return apitest.StartServer(t, new(apitest.Store).NewLane(), api.Config{Tokens: tokens, GetStatus: func() dcb.Status {
-		return dcb.Status{Ready: true, HotTags: []dcb.HotTag{{Tag: "email:ada"}}}
+		return dcb.Status{Ready: true, HotTags: []dcb.HotTag{{Tag: "email:ada"}}, Deciders: []dcb.DeciderStatus{{LastError: "key k"}}}
 	}})
 }
 
@@ -64,6 +64,15 @@ func TestMonitorRightRevealsNoEventsOrTags(t *testing.T) {
 		require.Equal(t, canRead, len(status.HotTags) > 0, secret)
 		_, err = store.Read(t.Context(), dcb.ReadRequest{})
 		require.Equal(t, canRead, dcb.GetCode(err) != dcb.CodePermissionDenied, secret)
+	}
+}
+
+func TestDeciderErrorsRequireTheBackupRight(t *testing.T) {
+	server := startServerWithTokens(t)
+	for secret, expected := range map[string]string{"monitor": "", "read": "", "backup": "key k"} {
+		status, err := apitest.Connect(t, client.Config{Token: secret}, server.GRPCAddress).Status(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expected, status.Deciders[0].LastError, secret)
 	}
 }
 

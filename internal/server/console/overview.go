@@ -33,6 +33,7 @@ type overview struct {
 // would refuse as cross-origin. Each peer checks the caller's authorization.
 func (c *Console) collectOverview(ctx context.Context, authorization string) overview {
 	status := c.config.GetStatus()
+	status.Deciders = nil // Their errors need a right that the console does not.
 	peers := selectPeers(&status)
 	reports := make([]report, 1+len(peers))
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)

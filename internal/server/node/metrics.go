@@ -37,6 +37,7 @@ func (nodeCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c nodeCollector) Collect(sink chan<- prometheus.Metric) {
 	c.node.collectRoleMetrics(sink)
+	c.node.collectDeciderMetrics(sink)
 	c.node.collectTrafficMetrics(sink)
 	c.node.collectResourceMetrics(sink)
 }

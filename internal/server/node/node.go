@@ -18,6 +18,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/sequencer"
 	"github.com/wildgate/tagstore/internal/runtime/eventloop"
 	"github.com/wildgate/tagstore/internal/runtime/transport"
+	"github.com/wildgate/tagstore/internal/server/monitoring"
 )
 
 // Node is a running node.
@@ -28,6 +29,7 @@ type Node struct {
 	listeners   listeners
 	transport   *transport.Transport
 	probes      *prometheus.CounterVec
+	deciders    *monitoring.Registry
 
 	// loops is indexed by actor, with nil for a role that the node lacks.
 	loops      []*eventloop.Loop
@@ -63,6 +65,7 @@ func Start(config Config) (*Node, error) {
 		config:         config,
 		info:           protocol.NodeInfo{Zone: config.Zone, Machine: config.Machine, Roles: roles},
 		probes:         newProbeCounter(),
+		deciders:       monitoring.NewRegistry(),
 		failures:       make(chan error, 1),
 		historyChanges: make(chan error, 1),
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/console"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // shutdownTimeout bounds the wait for calls in flight.
@@ -58,6 +59,7 @@ func (n *Node) startServers() error {
 	}))
 	routing := n.newRoutingService()
 	routing.Register(server.Registrar(api.RightAppend))
+	tagstorev1.RegisterMonitoringServer(server.Registrar(api.RightAppend), n.deciders)
 	workers := n.newWorkerHost()
 	workers.Register(server)
 	n.registerAdminHandlers(server)

@@ -29,6 +29,7 @@ const (
 // startChecker follows startMachines, because the checker reads every machine.
 func (n *Node) startChecker() error {
 	n.checker = health.New(n.membership.loop, n.takeSnapshot)
+	n.checker.ListDeciders = n.deciders.ListDeciders
 	n.membership.loop.Post(func() { n.membership.machine.AttachCompanion(n.checker) })
 	return nil
 }

@@ -74,14 +74,14 @@ func (h *Host) startSession(request *http.Request, id string, registration *json
 	}
 	s.lifetime, s.end = context.WithCancelCause(h.lifetime)
 	context.AfterFunc(request.Context(), func() { s.end(dcb.Errorf(dcb.CodeUnavailable, "the worker has disconnected")) })
-	s.startDriver(head)
+	s.startDriver(head, request.RemoteAddr)
 	go s.watchHead()
 	go s.resolveQueries()
 	return s, nil
 }
 
 // startDriver gives equal code hashes only to equal registrations with a code ID. Only those exchange commands and states.
-func (s *session) startDriver(head uint64) {
+func (s *session) startDriver(head uint64, workerAddress string) {
 	identity := *s.registration
 	identity.CodeID = cmp.Or(identity.CodeID, s.id)
 	encoded, _ := jsonapi.Encode(identity) // It consists of strings.
@@ -94,7 +94,7 @@ func (s *session) startDriver(head uint64) {
 		}
 	}
 	s.driver = driver.Start(driver.Config{
-		Client: s.client, Name: identity.Decider, Version: identity.Version, CodeHash: codeHash, Position: head,
+		Client: s.client, Name: identity.Decider, Version: identity.Version, CodeHash: codeHash, Position: head, WorkerAddress: workerAddress,
 		Executor: decide.Config{CodeHash: codeHash, StateCodec: s, CacheItemCount: cacheItemCount, MaxRunCount: maxRunCount},
 		Router:   router.Config{EncodeCommand: encodeCommand, EncodeResult: encodeResult},
 		Decoder:  router.Decoder{DecodeCommand: s.decodeForwardedCommand, DecodeResult: decodeResult},
