@@ -21,7 +21,7 @@ type AppendRequest struct {
 	Receipt Receipt
 	// FenceToken is the latest token that the caller knew when the call began. If
 	// it is zero, the client or else the gateway supplies one, and renews it.
-	FenceToken FenceToken
+	FenceToken FenceToken `json:",omitzero"`
 	// IsNewKey states that no other call has or will have IdempotencyKey, which
 	// makes a conflict cheaper. The client sets it when it generates the key.
 	IsNewKey bool

@@ -39,7 +39,7 @@ type Error struct {
 	// Receipt is that of the original append, for CodeIdempotencyKeyReused in the answer to a worker's command.
 	Receipt *Receipt
 	// FenceToken lets a later call use the key, for CodeConflict, CodeLimitExceeded and CodeFenced.
-	FenceToken FenceToken
+	FenceToken FenceToken `json:",omitzero"`
 	// FenceAge is a lower bound of the time since the key was fenced, for CodeFenced.
 	FenceAge time.Duration
 	// RetryAfter is the suggested delay for CodeOverloaded and CodeConflict.

@@ -1,6 +1,9 @@
 package dcb
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // Receipt is stored with an append and returned by a lookup of its idempotency
 // key. The store does not interpret it, reads do not return it, and it has no
@@ -58,6 +61,22 @@ func (t FenceToken) Max(other FenceToken) FenceToken {
 		return other
 	}
 	return t
+}
+
+const fenceTokenFormat = "%d.%d"
+
+// String returns the form that the HTTP interface uses.
+func (t FenceToken) String() string { return fmt.Sprintf(fenceTokenFormat, t.Position, t.LogIndex) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (t FenceToken) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler. It refuses the zero token.
+func (t *FenceToken) UnmarshalText(text []byte) error {
+	if _, err := fmt.Sscanf(string(text), fenceTokenFormat, &t.Position, &t.LogIndex); err != nil || t.IsZero() {
+		return Errorf(CodeInvalidArgument, "parameter fenceToken is %.60q; expected POSITION.INDEX, as in a heartbeat or an error", text)
+	}
+	return nil
 }
 
 // NewFencedError returns the error for a fence that token passes, and that is at least age old.

@@ -12,16 +12,16 @@ type ErrorResponse struct {
 }
 
 type errorBody struct {
-	Code                   dcb.Code    `json:"code"`
-	Message                string      `json:"message"`
-	Position               uint64      `json:"position,omitzero"`
-	LastPosition           uint64      `json:"lastPosition,omitzero"`
-	RetryAfterMilliseconds float64     `json:"retryAfterMs,omitzero"`
-	FenceToken             FenceToken  `json:"fenceToken,omitzero"`
-	FenceAgeMilliseconds   float64     `json:"fenceAgeMs,omitzero"`
-	LimitIndex             *int        `json:"limitIndex,omitzero"`
-	Total                  *dcb.Total  `json:"total,omitzero"`
-	Missed                 *missedPage `json:"missed,omitzero"`
+	Code                   dcb.Code       `json:"code"`
+	Message                string         `json:"message"`
+	Position               uint64         `json:"position,omitzero"`
+	LastPosition           uint64         `json:"lastPosition,omitzero"`
+	RetryAfterMilliseconds float64        `json:"retryAfterMs,omitzero"`
+	FenceToken             dcb.FenceToken `json:"fenceToken,omitzero"`
+	FenceAgeMilliseconds   float64        `json:"fenceAgeMs,omitzero"`
+	LimitIndex             *int           `json:"limitIndex,omitzero"`
+	Total                  *dcb.Total     `json:"total,omitzero"`
+	Missed                 *missedPage    `json:"missed,omitzero"`
 	Receipt
 }
 
@@ -36,7 +36,7 @@ func FromError(failure *dcb.Error) ErrorResponse {
 	body := errorBody{
 		Code: failure.Code, Message: failure.Message, Position: failure.Position, LastPosition: failure.LastPosition,
 		RetryAfterMilliseconds: float64(failure.RetryAfter) / float64(time.Millisecond),
-		FenceToken:             FenceToken(failure.FenceToken), FenceAgeMilliseconds: float64(failure.FenceAge) / float64(time.Millisecond),
+		FenceToken:             failure.FenceToken, FenceAgeMilliseconds: float64(failure.FenceAge) / float64(time.Millisecond),
 	}
 	if failure.Code == dcb.CodeLimitExceeded {
 		body.LimitIndex, body.Total = &failure.LimitIndex, &failure.Total

@@ -8,11 +8,11 @@ type appendRequest struct {
 		FailIfEventsMatch *dcb.Query `json:"failIfEventsMatch"`
 		After             uint64     `json:"after"`
 	} `json:"condition"`
-	Limits             []dcb.Limit `json:"limits"`
-	IdempotencyKey     string      `json:"idempotencyKey"`
-	ReturnMissedEvents bool        `json:"returnMissedEvents"`
-	IsNewKey           bool        `json:"isNewKey"`
-	FenceToken         FenceToken  `json:"fenceToken"`
+	Limits             []dcb.Limit    `json:"limits"`
+	IdempotencyKey     string         `json:"idempotencyKey"`
+	ReturnMissedEvents bool           `json:"returnMissedEvents"`
+	IsNewKey           bool           `json:"isNewKey"`
+	FenceToken         dcb.FenceToken `json:"fenceToken"`
 	Receipt
 }
 
@@ -28,7 +28,7 @@ func DecodeAppendRequest(document []byte) (*dcb.AppendRequest, error) {
 	}
 	request := &dcb.AppendRequest{
 		Limits: body.Limits, IdempotencyKey: body.IdempotencyKey, ReturnMissedEvents: body.ReturnMissedEvents, Receipt: receipt,
-		IsNewKey: body.IsNewKey, FenceToken: dcb.FenceToken(body.FenceToken),
+		IsNewKey: body.IsNewKey, FenceToken: body.FenceToken,
 	}
 	if request.Events, err = convertEvents(body.Events); err != nil {
 		return nil, err

@@ -71,7 +71,7 @@ type Command struct {
 	IsNewKey bool `json:"isNewKey,omitzero"`
 	IsResend bool `json:"isResend,omitzero"`
 	// FenceToken, if not zero, dates from the start of the call and replaces that of the request.
-	FenceToken FenceToken `json:"fenceToken,omitzero"`
+	FenceToken dcb.FenceToken `json:"fenceToken,omitzero"`
 }
 
 // DecodeCommand parses a Command. The caller validates its key and items.
@@ -190,34 +190,4 @@ func AppendSeparator(buffer []byte) []byte {
 		return buffer
 	}
 	return append(buffer, ',')
-}
-
-const fenceTokenFormat = "%d.%d"
-
-// FormatFenceToken returns the text that a worker repeats with its commands.
-func FormatFenceToken(token dcb.FenceToken) string {
-	return fmt.Sprintf(fenceTokenFormat, token.Position, token.LogIndex)
-}
-
-// ParseFenceToken is the inverse of FormatFenceToken. It refuses the zero token.
-func ParseFenceToken(text string) (token dcb.FenceToken, err error) {
-	if _, err := fmt.Sscanf(text, fenceTokenFormat, &token.Position, &token.LogIndex); err != nil || token.IsZero() {
-		return token, dcb.Errorf(dcb.CodeInvalidArgument, "parameter fenceToken is %.60q; expected POSITION.INDEX, as in a heartbeat or an error", text)
-	}
-	return token, nil
-}
-
-// FenceToken is a dcb.FenceToken as a JSON string.
-type FenceToken dcb.FenceToken
-
-// MarshalText implements encoding.TextMarshaler.
-func (t FenceToken) MarshalText() ([]byte, error) {
-	return []byte(FormatFenceToken(dcb.FenceToken(t))), nil
-}
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (t *FenceToken) UnmarshalText(text []byte) error {
-	token, err := ParseFenceToken(string(text))
-	*t = FenceToken(token)
-	return err
 }

@@ -81,7 +81,7 @@ func (s *session) submitCall(c *call, decoded *jsonapi.Command, line []byte, tok
 	if run.QueryError == nil {
 		run.Items, run.QueryError = s.convertItems(decoded.Items)
 	}
-	run.Value, run.Call, run.FenceToken = &command{decoded, line}, c, cmp.Or(dcb.FenceToken(decoded.FenceToken), token)
+	run.Value, run.Call, run.FenceToken = &command{decoded, line}, c, cmp.Or(decoded.FenceToken, token)
 	run.Key, run.Hash = decoded.IdempotencyKey, decoded.Hash(s.registration.Decider)|decide.HasResultBit
 	run.KeyMayBeUsed, run.MayHaveCommitted = !decoded.IsNewKey || decoded.IsResend, decoded.IsResend
 	if err = s.driver.Submit(&c.command); errors.Is(err, driver.ErrClosed) {
@@ -103,7 +103,8 @@ func (s *session) deliverAnswer(answered *decide.Command) {
 
 // handleCommands runs the commands of the worker's own process, and streams each answer as soon as it exists.
 func (s *session) handleCommands(writer http.ResponseWriter, request *http.Request) error {
-	token, err := jsonapi.ParseFenceToken(request.URL.Query().Get("fenceToken"))
+	var token dcb.FenceToken
+	err := token.UnmarshalText([]byte(request.URL.Query().Get("fenceToken")))
 	if err != nil {
 		return err
 	}
@@ -116,7 +117,7 @@ func (s *session) handleCommands(writer http.ResponseWriter, request *http.Reque
 	for index, line := range lines {
 		decoded, err := jsonapi.DecodeCommand(line)
 		if err == nil {
-			c := &call{Context: request.Context(), index: uint64(index), hasTokenOfSend: decoded.FenceToken == jsonapi.FenceToken{}, answered: answered}
+			c := &call{Context: request.Context(), index: uint64(index), hasTokenOfSend: decoded.FenceToken.IsZero(), answered: answered}
 			err = s.submitCall(c, decoded, line, token)
 		}
 		if unansweredCount++; err != nil {

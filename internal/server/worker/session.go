@@ -146,7 +146,7 @@ func (s *session) streamMessages(writer http.ResponseWriter) {
 	var message []byte
 	for heartbeats := time.Tick(heartbeatInterval); ; {
 		if message == nil {
-			message = fmt.Appendf(nil, "{\"workerId\":%q,\"fenceToken\":%q}\n", s.id, jsonapi.FormatFenceToken(s.driver.GetFenceToken()))
+			message = fmt.Appendf(nil, "{\"workerId\":%q,\"fenceToken\":%q}\n", s.id, s.driver.GetFenceToken())
 		}
 		if api.WriteLines(writer, message) != nil {
 			return
