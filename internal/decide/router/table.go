@@ -62,8 +62,8 @@ func (r *Router) updateOwnerLinks(lost []*decide.Command) {
 
 // chooseLink prefers this member's relay, then the other active ones, then the standby. It may return nil.
 func (r *Router) chooseLink(memberID uint64) *link {
-	activeCount := r.table.ActiveRelayCount
-	for i := range uint32(len(r.table.Relays)) {
+	activeCount := r.table.GetActiveRelayCount()
+	for i := range uint32(len(r.table.GetRelays())) {
 		if i < activeCount {
 			i = (i + r.rank) % activeCount
 		}
