@@ -84,13 +84,13 @@ func (x *lockIndex) prefetchNames(names []protocol.Fingerprint) {
 	runtime.KeepAlive(checksum)
 }
 
-// Prefetch is a hint that batch[index] is the next request to be decided, and that the rest of batch follows.
-func (t *Table) Prefetch(batch []protocol.CommitRequest, index int) {
-	if t.locks.count == 0 || index%prefetchGroupLength != 0 {
+// Prefetch is a hint that the requests of batch are decided next.
+func (t *Table) Prefetch(batch []protocol.CommitRequest) {
+	if t.locks.count == 0 {
 		return
 	}
 	names := make([]protocol.Fingerprint, 0, 4*prefetchGroupLength)
-	for end := min(index+prefetchGroupLength, len(batch)); index < end; index++ {
+	for index := range batch {
 		if events := batch[index].Events; len(events) > 0 && len(events[0].Tags) <= cap(names)-len(names) {
 			names = append(names, events[0].Tags...)
 		}

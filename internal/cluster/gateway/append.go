@@ -17,8 +17,7 @@ type appendOperation struct {
 	// serial is the index in Gateway.appends.
 	serial uint64
 	stored storedForms
-	// commit accumulates the results of checks. Its slices are shared with sent
-	// messages, so Guards is cloned before a second round of checks.
+	// commit accumulates the results of checks.
 	commit          protocol.CommitRequest
 	participants    []protocol.PartitionID
 	hasGeneratedKey bool

@@ -99,7 +99,7 @@ func TestBatchIsResentUnchangedToNewLeader(t *testing.T) {
 	resent := h.takeCommitBatches()
 	require.Len(t, resent, 1)
 	require.Equal(t, protocol.NodeID("c"), resent[0].To.Node)
-	require.Equal(t, original, resent[0].Message)
+	require.Equal(t, original.CommitBatch, resent[0].Message)
 }
 
 func TestKeyTakesPrecedenceOverConflictFoundByPartition(t *testing.T) {

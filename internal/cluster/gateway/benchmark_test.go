@@ -48,7 +48,7 @@ func BenchmarkChainedAppend(b *testing.B) {
 		h.backend.SubmitAppends(batch)
 		h.gateway.Flush()
 		h.acknowledgePrepares("a", "b", "c")
-		h.decideBatch(h.takeCommitBatches()[0].Message, verdicts[:len(batch)]...)
+		h.decideBatch(decodedBatch{CommitBatch: h.takeCommitBatches()[0].Message}, verdicts[:len(batch)]...)
 	}
 	require.Equal(b, b.N, committedCount)
 }

@@ -53,7 +53,7 @@ func TestEqualLimitsOfAnEpochShareAScan(t *testing.T) {
 	}
 	var requests []protocol.CommitRequest
 	for _, sent := range h.takeCommitBatches() {
-		requests = append(requests, sent.Message.Requests...)
+		requests = append(requests, sent.Message.Requests.Decode()...)
 	}
 	require.Len(t, requests, len(calls))
 	for _, request := range requests {

@@ -180,7 +180,7 @@ func (g *Gateway) releaseLock(c *lockClaim, release *dcb.LockRelease) {
 		if a := member.unfinished; a != nil {
 			// The note may alias a large message.
 			c.operation.Note, a.releases = bytes.Clone(release.Note), append(a.releases, c)
-			if a.commitBatch == nil || a.commitBatch.requests == nil {
+			if a.commitBatch == nil || a.commitBatch.requests.Count == 0 {
 				g.sendReleases(a)
 			}
 			return

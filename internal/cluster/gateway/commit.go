@@ -14,7 +14,7 @@ const maxCommitBatchWeight = 4 << 20
 type commitBatch struct {
 	number     uint64
 	mapVersion uint64
-	requests   []protocol.CommitRequest
+	requests   protocol.RequestList
 	restored   []protocol.RestoredAppend
 	appends    []*appendOperation
 	weight     int64
@@ -96,12 +96,13 @@ func (g *Gateway) sendCommitBatches() {
 
 func (g *Gateway) sendCommitBatch(batch *commitBatch) {
 	s := &g.session
-	if batch.requests == nil {
-		batch.requests, batch.sentAt = make([]protocol.CommitRequest, len(batch.appends)), g.now
-		sequences := make([]uint64, len(batch.appends))
-		for index, a := range batch.appends {
-			g.fillCommitRequest(&batch.requests[index], a, sequences[index:index:index+1])
+	if len(batch.appends) > int(batch.requests.Count) {
+		var request protocol.CommitRequest
+		for _, a := range batch.appends {
+			g.fillCommitRequest(&request, a, g.leader.dependencyBuffer[:0])
+			g.leader.requests.AddRequest(&request)
 		}
+		batch.requests, batch.sentAt = g.leader.requests.TakeList(), g.now
 	}
 	s.sentAt = g.now
 	g.sendLockOperations()

@@ -150,14 +150,24 @@ func (h *harness) takeCommitBatches() []machinetest.Envelope[*protocol.CommitBat
 		func(sent machinetest.Envelope[*protocol.CommitBatch]) bool { return sent.Message.Number == 0 })
 }
 
-func (h *harness) takeCommitBatch() *protocol.CommitBatch {
+// decodedBatch is a commit batch with its requests decoded.
+type decodedBatch struct {
+	*protocol.CommitBatch
+	Requests []protocol.CommitRequest
+}
+
+func decodeBatch(batch *protocol.CommitBatch) decodedBatch {
+	return decodedBatch{batch, batch.Requests.Decode()}
+}
+
+func (h *harness) takeCommitBatch() decodedBatch {
 	h.Helper()
 	batches := h.takeCommitBatches()
 	require.Len(h, batches, 1)
-	return batches[0].Message
+	return decodeBatch(batches[0].Message)
 }
 
-func (h *harness) decideBatch(batch *protocol.CommitBatch, verdicts ...protocol.Verdict) {
+func (h *harness) decideBatch(batch decodedBatch, verdicts ...protocol.Verdict) {
 	head := uint64(initialHead)
 	for _, verdict := range verdicts {
 		head = max(head, verdict.Position)

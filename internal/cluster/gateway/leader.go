@@ -21,6 +21,9 @@ type leaderLink struct {
 	awaitingReply bool
 	suspectAt     time.Duration
 	route         relayRoute
+	// requests and dependencyBuffer are reused for each commit batch.
+	requests         protocol.RequestWriter
+	dependencyBuffer [4]uint64
 }
 
 func (g *Gateway) sendToLeader(message protocol.Message) {

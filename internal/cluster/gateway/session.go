@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -103,7 +102,6 @@ func (g *Gateway) handleLeaseExpired(expired *protocol.LeaseExpired) {
 func (g *Gateway) recheckAppend(a *appendOperation) {
 	g.leaveCommitBatch(a)
 	g.sendReleases(a)
-	a.commit.Guards = slices.Clone(a.commit.Guards)
 	g.startChecks(a)
 }
 

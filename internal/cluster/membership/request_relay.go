@@ -54,17 +54,7 @@ func measureWeight(message protocol.Message) int {
 		}
 	}
 	if batch, isBatch := message.(*protocol.CommitBatch); isBatch {
-		for index := range batch.Requests {
-			request := &batch.Requests[index]
-			weight += len(request.DependsOn)
-			for _, event := range request.Events {
-				weight += 1 + len(event.Tags)
-			}
-			for guardIndex := range request.Guards {
-				item := &request.Guards[guardIndex].Item
-				weight += 1 + len(item.Types) + len(item.Tags)
-			}
-		}
+		weight += len(batch.Requests.Encoded) / fingerprintBytes
 	}
 	return weight
 }

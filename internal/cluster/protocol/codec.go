@@ -25,9 +25,6 @@ type Codec struct {
 	input    fieldReader
 	previous deltaBases
 	slabs    slabs
-	// recentItem holds the types of the latest item and the tags of the latest
-	// event summary, which the next item usually repeats.
-	recentItem Item
 	// fingerprints is a direct-mapped cache that the encoder and the decoder
 	// update identically. It is cleared on first use, since most values have
 	// no fingerprint.
@@ -70,7 +67,7 @@ func Decode(data []byte, value Codable) error {
 
 func (c *Codec) releaseCodec() {
 	c.decoding, c.output, c.input = false, nil, fieldReader{}
-	c.previous, c.slabs, c.recentItem, c.fingerprintsCleared = deltaBases{}, slabs{}, Item{}, false
+	c.previous, c.slabs, c.fingerprintsCleared = deltaBases{}, slabs{}, false
 	codecPool.Put(c)
 }
 

@@ -10,17 +10,11 @@ const (
 	// inputBytesPerSlabElement scales slabs to the remaining input, so a small
 	// message allocates small slabs.
 	inputBytesPerSlabElement = 16
-	// maxRangeLength lets codeFingerprints store a length in one byte.
-	maxRangeLength = 256
 )
 
 // slabs hold the unused tails of the arrays from which short decoded slices are cut.
 type slabs struct {
 	fingerprints []Fingerprint
-	partitions   []PartitionID
-	sequences    []uint64
-	events       []EventSummary
-	guards       []Guard
 	storedEvents []StoredEvent
 }
 
@@ -64,41 +58,6 @@ func codeSlabElements[T any](c *Codec, slice, slab *[]T, length int, codeElement
 		*slice, *slab = (*slab)[:length:length], (*slab)[length:]
 	}
 	codeElements(c, slice, length, codeElement)
-}
-
-// codeFingerprints codes list. If list is a range of base, it takes two bytes and decodes as that range.
-func codeFingerprints(c *Codec, list *[]Fingerprint, base []Fingerprint) {
-	// start is 0, or 1 more than the index of the range.
-	var start uint64
-	if c.decoding {
-		start = c.input.readUvarint()
-	} else {
-		start = uint64(findRange(base, *list) + 1)
-		c.appendUvarint(start)
-	}
-	switch {
-	case start == 0:
-		codeSlabSlice(c, list, &c.slabs.fingerprints, (*Fingerprint).Code)
-	case c.decoding:
-		end := start + uint64(c.input.readByte())
-		if c.Require(start <= end && end <= uint64(len(base))); !c.input.failed {
-			*list = base[start-1 : end : end]
-		}
-	default:
-		c.output = append(c.output, byte(len(*list)-1))
-	}
-}
-
-// findRange returns the index from which base repeats list, or -1.
-func findRange(base, list []Fingerprint) int {
-	if len(list) == 0 || len(list) > maxRangeLength {
-		return -1
-	}
-	index := slices.Index(base, list[0])
-	if index < 0 || index+len(list) > len(base) || !slices.Equal(base[index:index+len(list)], list) {
-		return -1
-	}
-	return index
 }
 
 // codeElements extends slice to length elements as the input proves to hold them.

@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"encoding/hex"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -20,6 +19,8 @@ func fillRandomly(random *rand.Rand, value reflect.Value) {
 	switch kind := value.Kind(); {
 	case value.Type() == reflect.TypeFor[PartitionID]():
 		value.SetUint(number % MaxPartitionCount)
+	case value.Type() == reflect.TypeFor[RequestList]():
+		value.Set(reflect.ValueOf(EncodeRequests(generateRequests(random)...)))
 	case value.CanUint():
 		value.SetUint(number)
 	case value.CanInt():
@@ -80,28 +81,12 @@ func TestEveryMessageRoundTrips(t *testing.T) {
 
 func TestSlicesBeyondTheAllocationBoundsRoundTrip(t *testing.T) {
 	for _, length := range []int{maxSlabElements, maxSlabElements + 1, 3*maxPreallocatedElements + 1} {
-		sequences := make([]uint64, length)
-		for index := range sequences {
-			sequences[index] = uint64(index)
+		names := make([]Fingerprint, length)
+		for index := range names {
+			names[index].Low = uint64(index)
 		}
-		requireRoundTrip(t, &CommitBatch{Requests: []CommitRequest{{DependsOn: sequences[:1]}, {DependsOn: sequences}}})
+		requireRoundTrip(t, &LookupBatch{Lookups: []Lookup{{Item: Item{Tags: names[:1]}}, {Item: Item{Tags: names}}}})
 	}
-}
-
-func TestItemsThatRepeatEarlierListsRoundTrip(t *testing.T) {
-	names := make([]Fingerprint, maxRangeLength+2)
-	for index := range names {
-		names[index].Low = uint64(index)
-	}
-	lists := [][]Fingerprint{nil, names[:1], names[1:3], names[2:], names[1:], {names[1], names[0]}, {names[len(names)-1], names[0]}}
-	request := CommitRequest{Events: []EventSummary{{Tags: names}}}
-	for _, previous := range lists {
-		for _, list := range lists {
-			request.Guards = append(request.Guards, Guard{Item: Item{Types: previous}}, Guard{Item: Item{Types: list, Tags: list}})
-		}
-	}
-	requireRoundTrip(t, &CommitBatch{Requests: []CommitRequest{request}})
-	require.ErrorIs(t, Decode([]byte{1, 0, 0, 0}, new(Item)), ErrMalformedEncoding, "range of an empty list")
 }
 
 func TestTruncatedAndPaddedMessagesAreRejected(t *testing.T) {
@@ -144,51 +129,11 @@ func TestConcurrentEncodingsAreIdentical(t *testing.T) {
 }
 
 func TestAppendingToADecodedSliceLeavesItsSlabIntact(t *testing.T) {
-	batch := buildPurchaseBatch(4)
-	var decoded CommitBatch
-	require.NoError(t, Decode(Encode(nil, batch), &decoded))
-	_ = append(decoded.Requests[0].Partitions, 999)
-	require.Equal(t, batch, &decoded)
-}
-
-// A change needs a new WireVersion. The sequencer's log uses the same integer and slice encodings.
-func TestEncodingIsStable(t *testing.T) {
-	tag := Fingerprint{High: 1, Low: 2}
-	batch := &CommitBatch{Lease: 3, Number: 4, Watermark: 5, Requests: []CommitRequest{{
-		Sequence: 6, KeyChecked: 7, Guards: []Guard{{Item: Item{Tags: []Fingerprint{tag, tag}}, Checked: 6, MaxCount: 9}},
-	}}}
-	expected := "05" + "0604000a00" + "01" + "0200" + hex.EncodeToString(make([]byte, 24)) + "0e000000" +
-		"01" + "0000" + "0002" + "ff01000000000000000200000000000000" + "02" + "010409" + "00"
-	require.Equal(t, expected, hex.EncodeToString(AppendMessage(nil, batch)))
-}
-
-// buildPurchaseBatch returns requests that share only their types, the worst case for size.
-func buildPurchaseBatch(requestCount int) *CommitBatch {
-	hasher := Hasher{PartitionCount: 64}
-	random := rand.New(rand.NewPCG(1, 2))
-	types := []Fingerprint{hasher.HashType("Sold"), hasher.HashType("Refunded")}
-	batch := &CommitBatch{Lease: 1000, Number: 1 << 20, Watermark: 1 << 30}
-	for index := range requestCount {
-		show, customer := hasher.HashTag(fmt.Sprint("show:", index)), hasher.HashTag(fmt.Sprint("customer:", index))
-		batch.Requests = append(batch.Requests, CommitRequest{
-			Sequence: batch.Watermark + uint64(index), Partitions: []PartitionID{3, 30, 60},
-			Key: hasher.HashKey(fmt.Sprint(index)), Digest: random.Uint64(), KeyChecked: 1<<32 + random.Uint64N(5000),
-			Events: []EventSummary{{Type: types[0], Tags: []Fingerprint{customer, show}, Quantity: 2}},
-			Guards: []Guard{
-				{Item: Item{Types: types, Tags: []Fingerprint{show}}, Checked: 1<<32 + random.Uint64N(5000), MaxCount: 5},
-				{Item: Item{Types: types, Tags: []Fingerprint{customer, show}}, Checked: 1<<32 + random.Uint64N(5000)},
-			},
-		})
-	}
-	return batch
-}
-
-func TestPurchaseRequestIsCompact(t *testing.T) {
-	const requestCount = 128
-	data := AppendMessage(nil, buildPurchaseBatch(requestCount))
-	require.Less(t, len(data), 100*requestCount)
-	// Each request has eight slices, which must not be allocated one by one.
-	require.Less(t, testing.AllocsPerRun(10, func() { _, _ = DecodeMessage(data) }), float64(requestCount/4))
+	item := Item{Types: []Fingerprint{{1, 2}}, Tags: []Fingerprint{{3, 4}}}
+	var decoded Item
+	require.NoError(t, Decode(Encode(nil, &item), &decoded))
+	_ = append(decoded.Types, Fingerprint{})
+	require.Equal(t, item, decoded)
 }
 
 func FuzzDecodeMessage(f *testing.F) {
@@ -220,22 +165,4 @@ func FuzzDecodeMapChange(f *testing.F) {
 			require.Equal(t, first, second)
 		}
 	})
-}
-
-func BenchmarkCommitBatch(b *testing.B) {
-	const requestCount = 128
-	batch := buildPurchaseBatch(requestCount)
-	data := AppendMessage(nil, batch)
-	measure := func(name string, operation func()) {
-		b.Run(name, func(b *testing.B) {
-			b.ReportAllocs()
-			for b.Loop() {
-				operation()
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*requestCount), "ns/request")
-			b.ReportMetric(float64(len(data))/requestCount, "bytes/request")
-		})
-	}
-	measure("encode", func() { data = AppendMessage(data[:0], batch) })
-	measure("decode", func() { _, _ = DecodeMessage(data) })
 }

@@ -44,7 +44,7 @@ type CommitBatch struct {
 	Watermark uint64
 	// MapVersion is the map under which the gateway counted the quorums.
 	MapVersion uint64
-	Requests   []CommitRequest
+	Requests   RequestList
 	// Restored extends the requests at the same indexes. It is empty except in a restore.
 	Restored []RestoredAppend
 }

@@ -1,8 +1,6 @@
 package protocol
 
 import (
-	"math"
-
 	"github.com/wildgate/tagstore/dcb"
 )
 
@@ -59,79 +57,21 @@ func (m *CommitBatch) Code(c *Codec) {
 	c.Uvarint(&m.BatchWatermark)
 	c.ID(&m.Watermark)
 	c.Uvarint(&m.MapVersion)
-	CodeSlice(c, &m.Requests, (*CommitRequest).Code)
+	m.Requests.Code(c)
 	CodeSlice(c, &m.Restored, (*RestoredAppend).Code)
 }
 
 // Code implements Codable.
-func (r *CommitRequest) Code(c *Codec) {
-	c.ID(&r.Sequence)
-	codeSlabSlice(c, &r.Partitions, &c.slabs.partitions, (*PartitionID).Code)
-	r.Key.codeLiteral(c)
-	c.Fixed64(&r.Digest)
-	c.Position(&r.KeyChecked)
-	hasToken, hasLockState := !r.FenceToken.IsZero(), r.WaitCount != 0 || r.Generation != 0
-	hasNewWriter := !c.decoding && r.Writer != c.previous.writer
-	c.Bool(&hasToken, &r.IsFence, &r.EndsHold, &hasLockState, &hasNewWriter, &r.FencesRefusal)
-	r.Writer.codeIfNew(c, hasNewWriter)
-	if hasLockState {
-		CodeUint(c, &r.WaitCount)
-		c.Uvarint(&r.Generation)
-	}
-	if hasToken {
-		CodeFenceToken(&r.FenceToken, c)
-	}
-	codeSlabSlice(c, &r.DependsOn, &c.slabs.sequences, func(sequence *uint64, c *Codec) { c.ID(sequence) })
-	codeSlabSlice(c, &r.Events, &c.slabs.events, (*EventSummary).Code)
-	codeSlabSlice(c, &r.Guards, &c.slabs.guards, (*Guard).Code)
-}
-
-// Code implements Codable.
-func (e *EventSummary) Code(c *Codec) {
-	e.Type.Code(c)
-	codeSlabSlice(c, &e.Tags, &c.slabs.fingerprints, (*Fingerprint).Code)
-	c.Varint(&e.Quantity)
-	c.recentItem.Tags = e.Tags
-}
-
-// Code implements Codable.
 func (item *Item) Code(c *Codec) {
-	codeFingerprints(c, &item.Types, c.recentItem.Types)
-	codeFingerprints(c, &item.Tags, c.recentItem.Tags)
-	c.recentItem.Types = item.Types
-}
-
-// Code implements Codable.
-func (g *Guard) Code(c *Codec) {
-	g.Item.Code(c)
-	c.Position(&g.Checked)
-	defaults := getGuardDefaults(g.IsLimit)
-	hasBase, hasMaxCount := g.Base != Total{}, g.MaxCount != defaults.maxCount
-	hasMinimum, hasMaximum := g.MinQuantity != defaults.minQuantity, g.MaxQuantity != defaults.maxQuantity
-	c.Bool(&g.IsLimit, &hasBase, &hasMaxCount, &hasMinimum, &hasMaximum)
-	if c.decoding {
-		defaults = getGuardDefaults(g.IsLimit)
-		g.MaxCount, g.MinQuantity, g.MaxQuantity = defaults.maxCount, defaults.minQuantity, defaults.maxQuantity
-	}
-	if hasBase {
-		g.Base.Code(c)
-	}
-	if hasMaxCount {
-		c.Uvarint(&g.MaxCount)
-	}
-	if hasMinimum {
-		c.Varint(&g.MinQuantity)
-	}
-	if hasMaximum {
-		c.Varint(&g.MaxQuantity)
-	}
+	codeSlabSlice(c, &item.Types, &c.slabs.fingerprints, (*Fingerprint).Code)
+	codeSlabSlice(c, &item.Tags, &c.slabs.fingerprints, (*Fingerprint).Code)
 }
 
 // Code implements Codable.
 func (m *VerdictBatch) Code(c *Codec) {
 	m.Lease.Code(c)
 	c.Uvarint(&m.Number)
-	CodeSlice(c, &m.Verdicts, CodeVerdict)
+	CodeVerdicts(&m.Verdicts, c)
 	c.Position(&m.Head)
 	c.Uvarint(&m.LogIndex)
 	c.Position(&m.WindowStart)
@@ -151,21 +91,40 @@ func (m *HeadReply) Code(c *Codec) {
 	m.Restore.Code(c)
 }
 
-// guardDefaults are the bounds that a guard's encoding omits.
-type guardDefaults struct {
-	maxCount                 uint64
-	minQuantity, maxQuantity int64
-}
+// maxVerdictRun keeps the length of a run in one byte, and bounds the memory that a short input claims.
+const maxVerdictRun = 127
 
-func getGuardDefaults(isLimit bool) guardDefaults {
-	if isLimit {
-		return guardDefaults{maxCount: math.MaxUint64, minQuantity: math.MinInt64, maxQuantity: math.MaxInt64}
+// CodeVerdicts codes each verdict after the length of the run before it, in which each position follows the previous one.
+func CodeVerdicts(list *[]Verdict, c *Codec) {
+	count := uint64(len(*list))
+	if c.Uvarint(&count); c.decoding && count > 0 {
+		if c.Require(count <= uint64(len(c.input.getRest()))*maxVerdictRun); c.input.failed {
+			return
+		}
+		*list = make([]Verdict, count)
 	}
-	return guardDefaults{}
+	verdicts, position := *list, uint64(0)
+	for len(verdicts) > 0 {
+		run, maxRun := uint64(0), uint64(min(len(verdicts), maxVerdictRun))
+		for !c.decoding && run < maxRun && verdicts[run] == (Verdict{Position: position + run + 1}) {
+			run++
+		}
+		if c.Uvarint(&run); run > maxRun {
+			c.Require(false)
+			return
+		}
+		for offset := uint64(0); c.decoding && offset < run; offset++ {
+			verdicts[offset].Position = position + offset + 1
+		}
+		if verdicts = verdicts[run:]; len(verdicts) > 0 {
+			codeVerdict(&verdicts[0], c)
+			position, verdicts = verdicts[0].Position, verdicts[1:]
+		}
+	}
 }
 
-// CodeVerdict codes v. It is not a method because Verdict has a field named Code.
-func CodeVerdict(v *Verdict, c *Codec) {
+// codeVerdict codes v. It is not a method because Verdict has a field named Code.
+func codeVerdict(v *Verdict, c *Codec) {
 	CodeUint(c, &v.Code)
 	hasPosition, hasGuard := v.Position != 0, v.GuardIndex != 0 || v.Total != Total{}
 	hasLogIndex, hasFenceAge := v.LogIndex != 0, v.FenceAge != 0

@@ -134,7 +134,7 @@ func (g *loadGenerator) Flush() {
 		}
 		g.sentBatches++
 		g.Send(g.leader, &protocol.CommitBatch{
-			Lease: g.lease, Number: g.sentBatches, MapVersion: 1, Requests: requests,
+			Lease: g.lease, Number: g.sentBatches, MapVersion: 1, Requests: protocol.EncodeRequests(requests...),
 			BatchWatermark: g.decidedBatches + 1, Watermark: g.decidedBatches*uint64(g.batchSize) + 1,
 		})
 	}

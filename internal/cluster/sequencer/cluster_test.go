@@ -228,11 +228,18 @@ func (c *testCluster) grantLease() protocol.LeaseID {
 // buildBatch returns batch number with one unconditional request of one event
 // on partition 0, whose sequence is number and whose key was checked up to head.
 func buildBatch(lease protocol.LeaseID, number, head uint64) *protocol.CommitBatch {
-	return &protocol.CommitBatch{Lease: lease, Number: number, MapVersion: 1, Requests: []protocol.CommitRequest{{
+	return &protocol.CommitBatch{Lease: lease, Number: number, MapVersion: 1, Requests: protocol.EncodeRequests(protocol.CommitRequest{
 		Sequence: number, Partitions: []protocol.PartitionID{0},
 		Key: protocol.Fingerprint{High: uint64(lease), Low: number}, KeyChecked: head,
 		Events: []protocol.EventSummary{{Type: protocol.Fingerprint{High: 1 << 60, Low: 1}, Quantity: 1}},
-	}}}
+	})}
+}
+
+// changeRequest applies change to the only request of batch.
+func changeRequest(batch *protocol.CommitBatch, change func(*protocol.CommitRequest)) {
+	requests := batch.Requests.Decode()
+	change(&requests[0])
+	batch.Requests = protocol.EncodeRequests(requests...)
 }
 
 // commitEvents commits count events, each in its own entry, under a new lease.

@@ -133,4 +133,4 @@ func (b *recordedBatch) Code(c *protocol.Codec) {
 	protocol.CodeBytes(c, &b.verdicts)
 }
 
-func (v *verdictList) Code(c *protocol.Codec) { protocol.CodeSlice(c, v, protocol.CodeVerdict) }
+func (v *verdictList) Code(c *protocol.Codec) { protocol.CodeVerdicts((*[]protocol.Verdict)(v), c) }

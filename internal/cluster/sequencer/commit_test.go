@@ -30,7 +30,7 @@ func TestResendToNewLeaderReturnsRecordedVerdicts(t *testing.T) {
 	require.EqualValues(t, 1, c.readHead())
 
 	dependent := buildBatch(batch.Lease, 2, 1)
-	dependent.Requests[0].DependsOn = []uint64{1}
+	changeRequest(dependent, func(r *protocol.CommitRequest) { r.DependsOn = []uint64{1} })
 	requireVerdict(c, dependent, protocol.VerdictCommitted)
 }
 
@@ -48,13 +48,13 @@ func TestDependencyOnRefusedAttemptFails(t *testing.T) {
 	c := startCluster(t, 1, Config{})
 	lease := c.grantLease()
 	unwritten := buildBatch(lease, 1, 0)
-	unwritten.Requests[0].Partitions = nil
+	changeRequest(unwritten, func(r *protocol.CommitRequest) { r.Partitions = nil })
 	requireVerdict(c, unwritten, protocol.VerdictRetry)
 	requireVerdict(c, buildBatch(lease, 2, 0), protocol.VerdictCommitted)
 
 	for index, dependencies := range [][]uint64{{2, 1}, {0}, {2 + 64*sequenceSetWords}} {
 		dependent := buildBatch(lease, uint64(3+index), 1)
-		dependent.Requests[0].DependsOn = dependencies
+		changeRequest(dependent, func(r *protocol.CommitRequest) { r.DependsOn = dependencies })
 		requireVerdict(c, dependent, protocol.VerdictDependencyFailed)
 	}
 }
@@ -147,7 +147,7 @@ func TestDroppedProposalLeavesNoWindowEntry(t *testing.T) {
 
 	// A handoff may have named the dropped position, although the term is the same.
 	dependent := buildBatch(lease, 2, 1)
-	dependent.Requests[0].Generation = generation
+	changeRequest(dependent, func(r *protocol.CommitRequest) { r.Generation = generation })
 	require.Equal(t, generation>>32, requireVerdict(c, dependent, protocol.VerdictLeaderChanged).Generation>>32)
 }
 
@@ -187,7 +187,7 @@ func TestInvalidPartitionsNeverCommit(t *testing.T) {
 	lease := c.grantLease()
 	for index, partitions := range [][]protocol.PartitionID{{testPartitionCount}, {1, 1}, {2, 1}} {
 		batch := buildBatch(lease, uint64(index+1), 0)
-		batch.Requests[0].Partitions = partitions
+		changeRequest(batch, func(r *protocol.CommitRequest) { r.Partitions = partitions })
 		requireVerdict(c, batch, protocol.VerdictRetry)
 	}
 }

@@ -10,6 +10,9 @@ import (
 
 // This file turns commit batches into verdicts.
 
+// requestGroupLength requests are decoded together, and their cache misses overlap.
+const requestGroupLength = 32
+
 func (l *leader) handleCommitBatch(from protocol.Address, batch *protocol.CommitBatch) {
 	tracked := l.leases[batch.Lease]
 	if tracked == nil {
@@ -62,9 +65,10 @@ func (l *leader) resendVerdicts(to protocol.Address, batch *protocol.CommitBatch
 	}
 	l.sendVerdicts(to, &protocol.VerdictBatch{Lease: batch.Lease, Number: batch.Number, Verdicts: verdicts}, batch.MapVersion)
 	// An earlier leader may have decided the batch. Its commits can still serve as dependencies.
-	for index := range min(len(verdicts), len(batch.Requests)) {
+	requests := batch.Requests.Decode()
+	for index := range min(len(verdicts), len(requests)) {
 		if verdicts[index].Code == protocol.VerdictCommitted {
-			l.leases[batch.Lease].committed.addSequence(batch.Requests[index].Sequence)
+			l.leases[batch.Lease].committed.addSequence(requests[index].Sequence)
 		}
 	}
 	return true
@@ -72,12 +76,21 @@ func (l *leader) resendVerdicts(to protocol.Address, batch *protocol.CommitBatch
 
 func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch, tracked *leaderLease) {
 	tracked.watermarks.advanceWatermarks(getWatermarks(batch))
-	verdicts := make(verdictList, len(batch.Requests))
+	verdicts := make(verdictList, batch.Requests.Count)
 	commitsOffset, previousSequence := len(l.openCommits), uint64(0)
-	for index := range batch.Requests {
-		l.window.Prefetch(batch.Requests, index)
-		l.locks.Prefetch(batch.Requests, index)
-		request := &batch.Requests[index]
+	l.requests.Reset(batch.Requests)
+	var group []protocol.CommitRequest
+	for index := range verdicts {
+		if len(group) == 0 {
+			if group = l.requests.ReadGroup(requestGroupLength); len(group) == 0 {
+				verdicts[index].Code = protocol.VerdictRetry // The request is malformed.
+				continue
+			}
+			l.window.Prefetch(group)
+			l.locks.Prefetch(group)
+		}
+		request := &group[0]
+		group = group[1:]
 		var restored protocol.RestoredAppend
 		if index < len(batch.Restored) {
 			restored = batch.Restored[index]

@@ -16,7 +16,7 @@ import (
 const fuzzLease = 2
 
 func buildFuzzCommand(head uint64) *command {
-	commits := commitList(nil).appendTimestamp(7).appendCommit(&buildBatch(fuzzLease, head+1, head).Requests[0], 0)
+	commits := commitList(nil).appendTimestamp(7).appendCommit(&buildBatch(fuzzLease, head+1, head).Requests.Decode()[0], 0)
 	return &command{head: head, batches: []decidedBatch{{lease: fuzzLease, recordedBatch: recordedBatch{number: head + 1}, commits: commits}}}
 }
 

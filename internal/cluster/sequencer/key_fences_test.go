@@ -17,8 +17,9 @@ func TestKeyFenceOutlastsItsLeader(t *testing.T) {
 		t.Helper()
 		number++
 		batch := buildBatch(lease, number, 0)
-		sent := &batch.Requests[0]
-		sent.Key, sent.IsFence, sent.FenceToken = protocol.Fingerprint{Low: 1 + request.Key.Low}, request.IsFence, request.FenceToken
+		changeRequest(batch, func(sent *protocol.CommitRequest) {
+			sent.Key, sent.IsFence, sent.FenceToken = protocol.Fingerprint{Low: 1 + request.Key.Low}, request.IsFence, request.FenceToken
+		})
 		verdict := requireVerdict(c, batch, expected).Verdicts[0]
 		return dcb.FenceToken{Position: verdict.Position, LogIndex: verdict.LogIndex}
 	}

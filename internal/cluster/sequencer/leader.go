@@ -60,7 +60,8 @@ type leader struct {
 	barrierIndex uint64
 	// proposedAt is the time of the latest proposal.
 	proposedAt time.Duration
-	// openCommits backs the commit lists of open. It and buffer are reused.
+	// openCommits backs the commit lists of open. It, requests and buffer are reused.
+	requests    protocol.RequestReader
 	openCommits commitList
 	buffer      []byte
 	// proposalDropped means that the speculative state is wrong. The leader

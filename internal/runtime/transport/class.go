@@ -57,9 +57,7 @@ func estimateContentBytes(message protocol.Message) int {
 	case *protocol.LookupBatch:
 		return elementBytes * len(message.Lookups)
 	case *protocol.CommitBatch:
-		return sumSizes(message.Requests, func(request *protocol.CommitRequest) int {
-			return elementBytes * (len(request.Events) + len(request.Guards))
-		})
+		return len(message.Requests.Encoded)
 	case *protocol.VerdictBatch:
 		return elementBytes * len(message.Verdicts)
 	case *protocol.RelayRequests:

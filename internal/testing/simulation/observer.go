@@ -57,8 +57,9 @@ type batchID struct {
 }
 
 type observedBatch struct {
-	request  *protocol.CommitBatch
-	verdicts []protocol.Verdict
+	mapVersion uint64
+	requests   []protocol.CommitRequest
+	verdicts   []protocol.Verdict
 }
 
 func newObserver() observer {
@@ -148,8 +149,8 @@ func (c *cluster) observeCommitBatch(batch *protocol.CommitBatch) {
 	if batch.Number == 0 || c.observer.batches[id] != nil {
 		return
 	}
-	c.observer.batches[id] = &observedBatch{request: batch}
-	for _, request := range batch.Requests {
+	c.observer.batches[id] = &observedBatch{mapVersion: batch.MapVersion, requests: batch.Requests.Decode()}
+	for _, request := range c.observer.batches[id].requests {
 		if known := c.observer.attempts[protocol.AttemptID{Lease: batch.Lease, Sequence: request.Sequence}]; known != nil && len(request.Partitions) > 0 {
 			known.partitions, known.keyPartition = request.Partitions, c.observer.latestMap.Hasher.GetPartition(request.Key)
 			c.checkLayout(known, &request)
@@ -198,9 +199,9 @@ func (c *cluster) observeVerdicts(reply *protocol.VerdictBatch) {
 		if verdict.Code != protocol.VerdictCommitted || len(batch.request.Requests[index].Events) == 0 {
 			continue
 		}
-		id := protocol.AttemptID{Lease: reply.Lease, Sequence: batch.request.Requests[index].Sequence}
+		id := protocol.AttemptID{Lease: reply.Lease, Sequence: batch.requests[index].Sequence}
 		if committed := c.observeCommit(id, verdict.Position); committed != nil {
-			committed.mapVersion = batch.request.MapVersion
+			committed.mapVersion = batch.mapVersion
 			c.checkMajorityDurability(committed)
 		}
 	}

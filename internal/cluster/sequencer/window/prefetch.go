@@ -6,29 +6,17 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-const (
-	// prefetchGroupLength is the number of requests prefetched together.
-	prefetchGroupLength = 32
-	// maxPrefetchCount bounds the cache lines that a group loads at once, to stay within the L1 cache.
-	maxPrefetchCount = 256
-)
+// maxPrefetchCount bounds the cache lines that a group loads at once, to stay within the L1 cache.
+const maxPrefetchCount = 256
 
-// Prefetch is a hint that batch[index] is the next request to be decided, and
-// that the rest of batch follows. It changes no verdict.
+// Prefetch is a hint that requests are decided next. It loads the buckets that they would extend,
+// since their guards usually name the same tags, and the boundaries that they would read or evict.
 //
 // A decision is dominated by cache and TLB misses. They cost a tenth as much
 // when a short loop of independent loads lets the processor overlap them.
-func (w *Window) Prefetch(batch []protocol.CommitRequest, index int) {
-	if index%prefetchGroupLength == 0 {
-		w.prefetchGroup(batch[index:min(index+prefetchGroupLength, len(batch))])
-	}
-}
-
-// prefetchGroup loads the buckets that requests would extend, since their guards
-// usually name the same tags, and the boundaries that they would read or evict.
-func (w *Window) prefetchGroup(requests []protocol.CommitRequest) {
+func (w *Window) Prefetch(requests []protocol.CommitRequest) {
 	start, head := w.Start(), w.Head()
-	checksum := prefetchRequests(requests) + prefetchFingerprints(requests)
+	var checksum uint64
 	words := make([]*uint64, 0, maxPrefetchCount)
 	for index := range requests {
 		words = append(words, &w.keys.getBucket(requests[index].Key).overflowHead, &w.boundaries.getElement(min(start+uint64(index)+1, head)).keyIndex)
@@ -49,42 +37,4 @@ func (w *Window) prefetchGroup(requests []protocol.CommitRequest) {
 		checksum += *word
 	}
 	runtime.KeepAlive(checksum)
-}
-
-// prefetchRequests loads the requests themselves, which another core has written.
-func prefetchRequests(requests []protocol.CommitRequest) (checksum uint64) {
-	for index := range requests {
-		request := &requests[index]
-		checksum += request.Sequence + request.KeyChecked + uint64(len(request.Guards))
-	}
-	for index := range requests {
-		request := &requests[index]
-		if len(request.Partitions) > 0 && len(request.Events) > 0 {
-			checksum += uint64(request.Partitions[0]) + request.Events[0].Type.High + uint64(request.Events[0].Quantity)
-		}
-		for guardIndex := range request.Guards {
-			guard := &request.Guards[guardIndex]
-			checksum += uint64(len(guard.Item.Types)) + guard.MaxCount
-		}
-	}
-	return checksum
-}
-
-// prefetchFingerprints loads the lists of the requests' first events and of their guards.
-func prefetchFingerprints(requests []protocol.CommitRequest) (checksum uint64) {
-	loadList := func(list []protocol.Fingerprint) {
-		if len(list) > 0 {
-			checksum += list[0].Low + list[len(list)-1].Low
-		}
-	}
-	for index := range requests {
-		request := &requests[index]
-		if len(request.Events) > 0 {
-			loadList(request.Events[0].Tags)
-		}
-		for guardIndex := range request.Guards {
-			loadList(request.Guards[guardIndex].Item.Tags)
-		}
-	}
-	return checksum
 }

@@ -65,7 +65,7 @@ func TestLargestAppendCommitsAtAnyCapacity(t *testing.T) {
 			for len(request.Events) < dcb.MaxAppendEvents {
 				request.Events = append(request.Events, request.Events[0])
 			}
-			w.Prefetch([]protocol.CommitRequest{*request}, 0)
+			w.Prefetch([]protocol.CommitRequest{*request})
 			require.Equal(t, protocol.Verdict{Position: round*dcb.MaxAppendEvents + 1}, w.Decide(request, true))
 			require.Equal(t, w.Head()-w.Start(), w.matchItem(&protocol.Item{Tags: hashTags("0", "63")}, w.Start()).total.Count)
 		}
@@ -134,7 +134,9 @@ func commitPurchases(b *testing.B, w *Window, random *rand.PCG, batch []protocol
 		request.KeyChecked, request.Guards[0].Checked, request.Guards[1].Checked = checked, checked, checked
 	}
 	for index := range batch {
-		w.Prefetch(batch, index)
+		if index%32 == 0 {
+			w.Prefetch(batch[index:min(index+32, len(batch))])
+		}
 		if verdict := w.Decide(&batch[index], true); verdict.Code != protocol.VerdictCommitted {
 			b.Fatalf("verdict %+v, expected a commit", verdict)
 		}

@@ -1,0 +1,136 @@
+package protocol
+
+import (
+	"encoding/hex"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func generateRequests(random *rand.Rand) (requests []CommitRequest) {
+	fillRandomly(random, reflect.ValueOf(&requests).Elem())
+	return requests
+}
+
+// One writer and one reader serve all lists, so a field that either fails to overwrite shows.
+func TestRequestsRoundTripInGroups(t *testing.T) {
+	var writer RequestWriter
+	var reader RequestReader
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 500 {
+		requests := append(generateRequests(random), generateRequests(random)...)
+		requests = append(requests, requests...)
+		for index := range requests {
+			writer.AddRequest(&requests[index])
+		}
+		for reader.Reset(writer.TakeList()); len(requests) > 0; {
+			count := 1 + random.IntN(len(requests))
+			require.Equal(t, requests[:count], reader.ReadGroup(count))
+			requests = requests[count:]
+		}
+		require.Empty(t, reader.ReadGroup(1))
+	}
+}
+
+func TestGuardsThatRepeatEarlierListsRoundTrip(t *testing.T) {
+	names := make([]Fingerprint, tagRangeBase+1)
+	for index := range names {
+		names[index].Low = uint64(index)
+	}
+	lists := [][]Fingerprint{nil, names[:1], names[1:3], names[2:], names[1:], names[tagRangeBase:], {names[1], names[0]}, {names[len(names)-1], names[0]}}
+	var requests []CommitRequest
+	for _, previous := range lists {
+		for _, list := range lists {
+			for _, item := range []Item{{Types: previous}, {Types: list, Tags: list}} {
+				requests = append(requests, CommitRequest{Events: []EventSummary{{Tags: names}}, Guards: []Guard{{Item: item}}})
+			}
+		}
+	}
+	require.Equal(t, requests, EncodeRequests(requests...).Decode())
+}
+
+func FuzzDecodeRequests(f *testing.F) {
+	list := EncodeRequests(buildPurchases(2)...)
+	for length := range list.Encoded {
+		require.Less(f, len(RequestList{list.Count, list.Encoded[:length]}.Decode()), 2)
+	}
+	f.Add(list.Encoded)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if requests := (RequestList{list.Count, data}).Decode(); len(requests) > 0 {
+			reencoded := EncodeRequests(requests...)
+			require.Equal(t, reencoded, EncodeRequests(reencoded.Decode()...))
+		}
+	})
+}
+
+func readAllGroups(reader *RequestReader, list RequestList) (requestCount int) {
+	reader.Reset(list)
+	for requestCount < int(list.Count) {
+		requestCount += len(reader.ReadGroup(32))
+	}
+	return requestCount
+}
+
+// A change needs a new WireVersion. The sequencer's log uses the same integer and slice encodings.
+func TestEncodingIsStable(t *testing.T) {
+	tag := Fingerprint{High: 1, Low: 2}
+	batch := &CommitBatch{Lease: 3, Number: 4, Watermark: 5, Requests: EncodeRequests(CommitRequest{
+		Sequence: 6, KeyChecked: 7, Guards: []Guard{{Item: Item{Tags: []Fingerprint{tag, tag}}, Checked: 6, MaxCount: 9}},
+	})}
+	expected := "05" + "0604000a00" + "0134" + "240c0e" + hex.EncodeToString(make([]byte, 24)) + "0000" +
+		"01" + "10" + "02" + "ff01000000000000000200000000000000" + "02" + "0c12" + "00"
+	require.Equal(t, expected, hex.EncodeToString(AppendMessage(nil, batch)))
+}
+
+// buildPurchases returns requests that share only their types, the worst case for size.
+func buildPurchases(requestCount int) (requests []CommitRequest) {
+	hasher := Hasher{PartitionCount: 64}
+	random := rand.New(rand.NewPCG(1, 2))
+	types := []Fingerprint{hasher.HashType("Sold"), hasher.HashType("Refunded")}
+	for index := range requestCount {
+		show, customer := hasher.HashTag(fmt.Sprint("show:", index)), hasher.HashTag(fmt.Sprint("customer:", index))
+		requests = append(requests, CommitRequest{
+			Sequence: 1<<30 + uint64(index), Partitions: []PartitionID{3, 30, 60},
+			Key: hasher.HashKey(fmt.Sprint(index)), Digest: random.Uint64(), KeyChecked: 1<<32 + random.Uint64N(5000),
+			Events: []EventSummary{{Type: types[0], Tags: []Fingerprint{customer, show}, Quantity: 2}},
+			Guards: []Guard{
+				{Item: Item{Types: types, Tags: []Fingerprint{show}}, Checked: 1<<32 + random.Uint64N(5000), MaxCount: 5},
+				{Item: Item{Types: types, Tags: []Fingerprint{customer, show}}, Checked: 1<<32 + random.Uint64N(5000)},
+			},
+		})
+	}
+	return requests
+}
+
+func TestPurchaseRequestIsCompact(t *testing.T) {
+	const requestCount = 128
+	list, reader := EncodeRequests(buildPurchases(requestCount)...), new(RequestReader)
+	require.Less(t, len(list.Encoded), 80*requestCount)
+	require.Zero(t, testing.AllocsPerRun(10, func() { readAllGroups(reader, list) }))
+}
+
+func BenchmarkCommitBatch(b *testing.B) {
+	const requestCount = 128
+	requests := buildPurchases(requestCount)
+	list, writer, reader := EncodeRequests(requests...), new(RequestWriter), new(RequestReader)
+	measure := func(name string, operation func()) {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				operation()
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*requestCount), "ns/request")
+			b.ReportMetric(float64(len(list.Encoded))/requestCount, "bytes/request")
+		})
+	}
+	measure("encode", func() {
+		for index := range requests {
+			writer.AddRequest(&requests[index])
+		}
+		list = writer.TakeList()
+	})
+	measure("decode", func() { readAllGroups(reader, list) })
+}
