@@ -162,7 +162,7 @@ func (l *leader) submitPendingWork() {
 		l.proposeIfNotEmpty()
 	}
 	// While entries flow, the next one confirms the leadership for head requests too.
-	if len(l.open.batches) == 0 || l.env.Now()-l.proposedAt >= machine.TickInterval {
+	if len(l.open.batches) == 0 && l.countUncommittedEntries() == 0 || l.env.Now()-l.proposedAt >= machine.TickInterval {
 		l.heads.startRound(l.member)
 	}
 	l.window.GrowIfDue(l.env.RunInBackground)

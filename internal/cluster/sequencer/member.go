@@ -56,6 +56,11 @@ type member struct {
 	// confirmedReads are the results of ReadIndex that the leader has not consumed.
 	confirmedReads []raft.ReadState
 
+	// announcements, acknowledged and hasReceivedAnnouncement belong to announcements.go. processReady clears the last.
+	announcements           []*raftpb.Message
+	acknowledged            raftlog.EntryID
+	hasReceivedAnnouncement bool
+
 	nextHeartbeat deadline
 	// nextProbeTimes holds, per follower, when a heartbeat response may next repeat a probe.
 	nextProbeTimes map[uint64]time.Duration
@@ -147,6 +152,7 @@ func (m *member) advanceTimers(mayCampaign bool) {
 	if m.isRaftLeader() {
 		if m.nextHeartbeat.renewIfDue(now, m.config.ElectionTimeout/heartbeatsPerElectionTimeout) {
 			m.node.Tick()
+			m.sendAnnouncements()
 			m.scheduleCampaign(m.config.ElectionTimeout)
 		}
 		return
@@ -191,6 +197,7 @@ func (m *member) receiveMessage(from protocol.NodeID, message *raftpb.Message) {
 	if messageType == raftpb.MsgHeartbeatResp && !m.admitHeartbeatResponse(message.GetFrom()) {
 		return
 	}
+	m.hasReceivedAnnouncement = m.hasReceivedAnnouncement || m.isAnnouncement(message)
 	m.stepRaft(message)
 }
 

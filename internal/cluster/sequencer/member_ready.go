@@ -23,6 +23,7 @@ func (m *member) processReady() error {
 			return err
 		}
 	}
+	m.hasReceivedAnnouncement = false
 	return nil
 }
 
@@ -37,6 +38,7 @@ func (m *member) dispatchMessages(messages []*raftpb.Message) error {
 			err = m.applyEntries(message)
 		case message.GetType() == raftpb.MsgVote:
 			voteRequests = append(voteRequests, message)
+		case message.GetType() == raftpb.MsgApp && m.holdAnnouncement(message):
 		default:
 			m.sendMessage(message)
 		}
@@ -71,7 +73,7 @@ func (m *member) saveToLog(request *raftpb.Message) error {
 	for _, response := range request.Responses {
 		if response.GetType() == raftpb.MsgStorageAppendResp {
 			m.stepRaft(response)
-		} else if response.GetTo() == m.id || m.log.GetCallbackCount() < maxSyncCallbacks {
+		} else if response.GetTo() == m.id || m.log.GetCallbackCount() < maxSyncCallbacks && !m.isAcknowledgmentRedundant(response) {
 			m.log.AfterSync(func() { m.sendMessage(response) })
 		}
 	}

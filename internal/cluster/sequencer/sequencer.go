@@ -178,6 +178,9 @@ func (s *Sequencer) advanceMember() error {
 		s.leader.releaseReplies()
 		s.leader.flushLockNotices()
 	}
+	if s.state.applied.Index == s.log.GetLastEntryID().Index {
+		s.member.sendAnnouncements()
+	}
 	s.adoptMap(s.state.clusterMap)
 	s.member.compactIfDue()
 	return nil
