@@ -36,7 +36,7 @@ type Config struct {
 	// MaxDirectGateways bounds the gateway nodes that reach the leader without a relay.
 	MaxDirectGateways int
 	// ElectionTimeout is the silence after which a follower abandons its leader.
-	// It campaigns after a random delay of up to half as much again. In a large
+	// It campaigns after a delay of up to half as much again. In a large
 	// cluster placement.ScaleTimeout extends it.
 	ElectionTimeout time.Duration
 	// LeaseTimeout is the silence after which a gateway's lease expires.

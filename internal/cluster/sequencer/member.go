@@ -134,6 +134,21 @@ func (m *member) scheduleCampaign(minDelay time.Duration) {
 	m.campaignTime = m.env.Now() + minDelay + time.Duration(m.env.Random().Int64N(int64(m.config.ElectionTimeout/2)))
 }
 
+// getSuccessionDelay returns the silence of leaderID after which this member first campaigns. The followers
+// go in roster order, since random delays often split the vote. The first waits until all have abandoned the leader.
+func (m *member) getSuccessionDelay(leaderID uint64) time.Duration {
+	delay := m.config.ElectionTimeout + m.config.ElectionTimeout/16
+	for _, voter := range m.roster.Voters {
+		if voter.MemberID == m.id {
+			break
+		}
+		if voter.MemberID != leaderID && !voter.Learner {
+			delay += m.config.ElectionTimeout / 8
+		}
+	}
+	return delay
+}
+
 // discountStall counts at most one heartbeat interval between two flushes as the
 // leader's silence. A member that did not run could not receive heartbeats, and
 // voters that share a host or start the same work stall together.
@@ -179,7 +194,7 @@ func (m *member) receiveMessage(from protocol.NodeID, message *raftpb.Message) {
 			return
 		}
 		m.leaderContactTime = m.env.Now()
-		m.scheduleCampaign(m.config.ElectionTimeout)
+		m.campaignTime = m.env.Now() + m.getSuccessionDelay(message.GetFrom())
 		switch messageType {
 		case raftpb.MsgHeartbeat:
 			m.verifyHeartbeat(message)
