@@ -41,7 +41,7 @@ func TestNewHistoryDoesNotCommitTheRecordsOfLostLeases(t *testing.T) {
 			s.killProcess(gateway)
 			s.startProcess(gateway)
 			s.waitForCondition("the gateway has joined", gateway.isReady)
-			withheld := interceptMessages(s, func(_ protocol.NodeID, batch *protocol.CommitBatch) bool { return len(batch.Requests) > 0 })
+			withheld := interceptMessages(s, func(_ protocol.NodeID, batch *protocol.CommitBatch) bool { return int(batch.Requests.Count) > 0 })
 			for _, lane := range s.getGateway().lanes {
 				s.submitAppend(lane, s.buildAppend("in-doubt"))
 			}
