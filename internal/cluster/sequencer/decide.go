@@ -88,6 +88,7 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 			}
 			l.window.Prefetch(group)
 			l.locks.Prefetch(group)
+			l.fences.prefetchKeys(group)
 		}
 		request := &group[0]
 		group = group[1:]

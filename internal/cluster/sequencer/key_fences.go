@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"runtime"
 	"slices"
 	"time"
 
@@ -82,9 +83,8 @@ type fenceIndex struct {
 	// open belongs to the open command, or is nil.
 	open         *fenceGroup
 	latestGroups map[uint64]*fenceGroup
-	// latestPositions has, by a hash of the key, the position of the latest fence.
-	// It stays in the processor's cache, and spares nearly all appends the map.
-	latestPositions [1 << 12]uint64
+	// latestPositions has, by a hash of the key, the position of the latest fence. It spares nearly all appends the map.
+	latestPositions [1 << 16]uint64
 }
 
 func newFenceIndex(applied keyFences) *fenceIndex {
@@ -100,6 +100,15 @@ func newFenceIndex(applied keyFences) *fenceIndex {
 
 func (f *fenceIndex) findLatestPosition(keyHash uint64) *uint64 {
 	return &f.latestPositions[keyHash%uint64(len(f.latestPositions))]
+}
+
+// prefetchKeys overlaps the cache misses of findFence.
+func (f *fenceIndex) prefetchKeys(requests []protocol.CommitRequest) {
+	var checksum uint64
+	for index := range requests {
+		checksum += *f.findLatestPosition(requests[index].Key.Low)
+	}
+	runtime.KeepAlive(checksum)
 }
 
 func (f *fenceIndex) indexKey(keyHash uint64, group *fenceGroup) {

@@ -13,6 +13,8 @@ const (
 	// postingsPerEvent is the budget per event of capacity. An event takes one
 	// posting for its type and one per tag.
 	postingsPerEvent = 7
+	// maxSummedMagnitude keeps the sum over a window within 63 bits.
+	maxSummedMagnitude = 1 << 34
 	// maxAppendPostings is the number of postings of the largest legal append.
 	maxAppendPostings = dcb.MaxAppendEvents * (1 + dcb.MaxEventTags)
 )
@@ -23,6 +25,8 @@ type boundary struct {
 	postingIndex, keyIndex uint64
 	// total covers all events since the window was created.
 	total protocol.Total
+	// magnitude sums the absolute quantities of those events, except the ones above maxSummedMagnitude. It may wrap.
+	magnitude uint64
 }
 
 // Window indexes the events in (Start, Head]. It is not safe for concurrent use.
@@ -35,6 +39,8 @@ type Window struct {
 	// postings holds types and tags. Keys are separate, so that none shares the chain of a hot tag.
 	postings, keys postingTable
 	caches         listCaches
+	// unsummedPosition is the latest event that boundary.magnitude lacks.
+	unsummedPosition uint64
 	// scanCost measures the work on the current request. Beyond ScanLimit, its verdict is VerdictRetry.
 	scanCost  uint64
 	ScanLimit uint64
@@ -42,7 +48,7 @@ type Window struct {
 
 // New returns an empty window at position head. It retains the latest capacity
 // events, or fewer before GrowIfDue has completed or if they average more than
-// six tags. When full it takes 205 bytes per event of capacity and 40 per tag,
+// six tags. When full it takes 213 bytes per event of capacity and 40 per tag,
 // and about 100 more for each tag or type whose totals are cached.
 func New(head uint64, capacity int) *Window {
 	capacity = min(max(capacity, 1), maxCapacity)
@@ -58,7 +64,7 @@ func New(head uint64, capacity int) *Window {
 	}
 	tables := allocateHashTables(w.capacity)
 	w.postings.buckets, w.keys.buckets = tables.postings, tables.keys
-	w.pushBoundary(protocol.Total{})
+	*w.boundaries.pushElement() = boundary{postingIndex: w.postings.end, keyIndex: w.keys.end}
 	return w
 }
 
@@ -141,6 +147,9 @@ func (w *Window) checkGuards(request *protocol.CommitRequest) (refusal protocol.
 	w.scanCost = 0
 	for index := range request.Guards {
 		guard := &request.Guards[index]
+		if guard.IsLimit && w.hasRoomForAllEvents(guard) {
+			continue
+		}
 		recent := w.matchItem(&guard.Item, guard.Checked)
 		if w.scanCost > w.ScanLimit {
 			return protocol.Verdict{Code: protocol.VerdictRetry, Position: w.Head()}, false
@@ -153,6 +162,18 @@ func (w *Window) checkGuards(request *protocol.CommitRequest) (refusal protocol.
 	return protocol.Verdict{}, true
 }
 
+// hasRoomForAllEvents reports whether a limit holds whichever of the recent events match it.
+// That needs no posting, and is true of most limits until they are nearly reached.
+func (w *Window) hasRoomForAllEvents(limit *protocol.Guard) bool {
+	base, fits := limit.Base.Narrow()
+	if !fits || limit.Checked < w.unsummedPosition || base.Count > limit.MaxCount || w.Head()-limit.Checked > limit.MaxCount-base.Count ||
+		base.Quantity < limit.MinQuantity || base.Quantity > limit.MaxQuantity {
+		return false
+	}
+	magnitude := w.boundaries.getElement(w.Head()).magnitude - w.boundaries.getElement(limit.Checked).magnitude
+	return magnitude <= min(uint64(limit.MaxQuantity-base.Quantity), uint64(base.Quantity-limit.MinQuantity))
+}
+
 func isWithinBounds(guard *protocol.Guard, total protocol.Total) bool {
 	narrow, fits := total.Narrow()
 	return total.Count <= guard.MaxCount &&
@@ -161,17 +182,17 @@ func isWithinBounds(guard *protocol.Guard, total protocol.Total) bool {
 
 func (w *Window) insertAppend(request *protocol.CommitRequest) {
 	w.keys.insertPosting(request.Key, w.Head()+1, int64(request.Digest), 0)
-	total := w.boundaries.getElement(w.Head()).total
 	for index := range request.Events {
-		event := &request.Events[index]
+		event, previous := &request.Events[index], w.boundaries.getElement(w.Head())
 		w.postings.insertEvent(event, w.Head()+1)
-		total = total.Add(protocol.NewTotal(event.Quantity))
-		w.pushBoundary(total)
+		magnitude := uint64(max(event.Quantity, -event.Quantity))
+		if magnitude > maxSummedMagnitude {
+			magnitude, w.unsummedPosition = 0, w.Head()+1
+		}
+		next := w.boundaries.pushElement()
+		next.postingIndex, next.keyIndex = w.postings.end, w.keys.end
+		next.total, next.magnitude = previous.total.Add(protocol.NewTotal(event.Quantity)), previous.magnitude+magnitude
 	}
-}
-
-func (w *Window) pushBoundary(total protocol.Total) {
-	*w.boundaries.pushElement() = boundary{postingIndex: w.postings.end, keyIndex: w.keys.end, total: total}
 }
 
 func (w *Window) evictEvents() {
