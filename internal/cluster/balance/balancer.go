@@ -41,6 +41,8 @@ type Config struct {
 	CoreCount int
 	// GetProcessorTime returns the processor time that the process has used.
 	GetProcessorTime func() time.Duration
+	// MeasureProcessor and GetSequencerBusyTime are both nil if the speed of voters is ignored; see speed.go.
+	MeasureProcessor, GetSequencerBusyTime func() time.Duration
 	// IsReady reports whether the node accepts clients.
 	IsReady func() bool
 	// HandOver asks the local sequencer to pass the leadership to one of successors, best first.
@@ -71,6 +73,7 @@ type Balancer struct {
 	mayLeadAt time.Duration
 
 	meter utilizationMeter
+	speed speedMeter
 }
 
 // peer is what this node knows of a node that it probes.
@@ -188,6 +191,7 @@ func (b *Balancer) startRound() {
 	b.roundStartedAt = max(b.roundStartedAt+RoundInterval, b.env.Now()-maxRoundLateness)
 	b.isRoundOpen = len(b.gateways) > 0
 	b.measureUtilization()
+	b.measureSpeed()
 	probe := &protocol.LoadProbe{SentAt: b.roundStartedAt}
 	if b.isRoundOpen {
 		probe.Gateways = b.table
@@ -219,6 +223,7 @@ func (b *Balancer) handleProbe(from protocol.Address, probe *protocol.LoadProbe)
 		report.ClientCount, report.Clients = b.config.Registry.sampleClients(report.Utilization, b.env.Now())
 		quorumDelay, isKnown := b.estimateQuorumDelay()
 		report.QuorumDelay, report.CanLead = quorumDelay.high, isKnown && b.env.Now() >= b.mayLeadAt
+		report.BenchmarkTime = b.speed.getBenchmarkTime()
 	}
 	b.env.Send(from, report)
 }

@@ -144,20 +144,26 @@ func (b *Balancer) readmitGateway() {
 func (b *Balancer) handOverIfSlow() {
 	quorumDelay, _ := b.estimateQuorumDelay()
 	delay := min(quorumDelay.low, b.estimateGatewayDelay().low)
-	successors := slices.DeleteFunc(slices.Clone(b.voters), func(id protocol.NodeID) bool {
-		p := b.peers[id]
-		return !b.isResponsive(p) || !p.report.CanLead || !isClearlySlower(delay, p.report.QuorumDelay)
-	})
-	if len(successors) == 0 {
-		return
-	}
+	successors := slices.DeleteFunc(b.listSuccessors(), func(id protocol.NodeID) bool { return !isClearlySlower(delay, b.peers[id].report.QuorumDelay) })
 	slices.SortStableFunc(successors, func(x, y protocol.NodeID) int {
 		return cmp.Compare(b.peers[x].report.QuorumDelay, b.peers[y].report.QuorumDelay)
 	})
-	if b.env.Now() >= b.mayLeadAt {
+	if len(successors) == 0 {
+		successors = slices.DeleteFunc(b.findFasterVoters(), func(id protocol.NodeID) bool { return isClearlySlower(b.peers[id].report.QuorumDelay, delay) })
+	}
+	if len(successors) == 0 {
+		return
+	}
+	if report := &b.peers[successors[0]].report; b.env.Now() >= b.mayLeadAt {
 		b.env.Probe("balance.slow_leader")
-		b.env.Logger().Warn("this leader is slower than other voters", "round_trip", delay, "their_round_trip", b.peers[successors[0]].report.QuorumDelay)
+		b.env.Logger().Warn("this leader is slower than other voters", "round_trip", delay, "their_round_trip", report.QuorumDelay,
+			"benchmark_time", b.speed.getBenchmarkTime(), "their_benchmark_time", report.BenchmarkTime)
 	}
 	b.mayLeadAt = b.env.Now() + slownessPenalty
 	b.config.HandOver(successors)
+}
+
+// listSuccessors returns the voters that are willing to lead.
+func (b *Balancer) listSuccessors() []protocol.NodeID {
+	return slices.DeleteFunc(slices.Clone(b.voters), func(id protocol.NodeID) bool { return !b.isResponsive(b.peers[id]) || !b.peers[id].report.CanLead })
 }

@@ -42,6 +42,8 @@ type LoadReport struct {
 	// the sender. It is meaningful only if CanLead is set.
 	QuorumDelay time.Duration
 	CanLead     bool
+	// BenchmarkTime is how long a fixed computation takes on a voter, or 0 if that is unknown.
+	BenchmarkTime time.Duration
 }
 
 // ClientLoad is the part of a gateway's utilization that one client causes.
@@ -84,6 +86,7 @@ func (m *LoadReport) Code(c *Codec) {
 	c.Bool(&m.IsReady, &m.CanLead)
 	CodeSlice(c, &m.Clients, (*ClientLoad).Code)
 	c.Varint((*int64)(&m.QuorumDelay))
+	c.Varint((*int64)(&m.BenchmarkTime))
 }
 
 // Code implements Codable.

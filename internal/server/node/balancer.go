@@ -16,7 +16,14 @@ func (n *Node) startBalancer(server *api.Server) {
 		Registry:         server.Clients(),
 		CoreCount:        runtime.GOMAXPROCS(0),
 		GetProcessorTime: getProcessorTime,
-		IsReady:          server.AcceptsClients,
+		MeasureProcessor: balance.MeasureProcessor,
+		GetSequencerBusyTime: func() time.Duration {
+			if n.sequencer.loop == nil {
+				return 0
+			}
+			return n.sequencer.loop.BusyTime()
+		},
+		IsReady: server.AcceptsClients,
 		HandOver: func(successors []protocol.NodeID) {
 			if n.sequencer.loop != nil {
 				n.sequencer.loop.Post(func() { n.sequencer.machine.StartHandoverTo(successors) })

@@ -196,7 +196,7 @@ func (c *cluster) observeVerdicts(reply *protocol.VerdictBatch) {
 	}
 	batch.verdicts = reply.Verdicts
 	for index, verdict := range reply.Verdicts {
-		if verdict.Code != protocol.VerdictCommitted || len(batch.request.Requests[index].Events) == 0 {
+		if verdict.Code != protocol.VerdictCommitted || len(batch.requests[index].Events) == 0 {
 			continue
 		}
 		id := protocol.AttemptID{Lease: reply.Lease, Sequence: batch.requests[index].Sequence}
