@@ -41,8 +41,8 @@ type Config struct {
 	MinBackgroundWork int
 	// ScrubInterval is the pause between two steps of the background scrub.
 	ScrubInterval time.Duration
-	// JobPause follows each 256 KiB that a flush or merge writes, which takes 2 to 5 ms of a core.
-	JobPause time.Duration
+	// CoreCount sizes the tasks and the budget for background work.
+	CoreCount int
 	// Sleep blocks background work. If it is nil, flushes and merges do not pause.
 	Sleep func(time.Duration)
 	// Index sizes each partition's index. The replica sets the other fields.
@@ -61,5 +61,6 @@ func (c *Config) applyDefaults() {
 	c.MaxFeedLag = cmp.Or(c.MaxFeedLag, 256<<10)
 	c.MaxTransferBytes = cmp.Or(c.MaxTransferBytes, 1<<20)
 	c.MinBackgroundWork = cmp.Or(c.MinBackgroundWork, 64)
+	c.CoreCount = cmp.Or(c.CoreCount, 8)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, 250*time.Millisecond)
 }

@@ -102,7 +102,8 @@ func (r *Replica) canExtendCopy(p *partition) bool {
 
 // advanceCopy stores at most one range, so that other steps wait for no more, and requests further ones.
 func (r *Replica) advanceCopy() {
-	if len(r.copy.ranges) == 0 && !slices.ContainsFunc(r.hosted, (*partition).isCopying) {
+	isCopying := slices.ContainsFunc(r.hosted, (*partition).isCopying)
+	if r.budget.recordHead(r.feed.head, isCopying); len(r.copy.ranges) == 0 && !isCopying {
 		r.copy.extraWindow = 0
 		return
 	}
@@ -188,7 +189,7 @@ func (r *Replica) requestSharedRange() (isRequested bool) {
 			activeCount++
 		}
 	}
-	if activeCount > r.copy.extraWindow || !r.pacer.canCopy(r.now) {
+	if activeCount > r.copy.extraWindow || !r.budget.canCopy(r.now) {
 		return false
 	}
 	candidates := slices.DeleteFunc(slices.Clone(r.hosted), func(p *partition) bool { return p.isIsolated() || !r.needsCopyRange(p) })
@@ -213,7 +214,7 @@ func (r *Replica) requestSharedRange() (isRequested bool) {
 		}
 	}
 	next.requests = r.assignPeers(next.members)
-	r.pacer.recordCopy(next.through-next.after, r.now)
+	r.budget.recordCopy(next.through-next.after, r.now)
 	r.sendRange(next, (activeCount+1)*r.config.MaxTransferBytes)
 	return true
 }

@@ -21,7 +21,7 @@ func (r *Replica) handleCopyReply(reply *protocol.TransferReply) {
 		request, result := c.requests[index], reply.Copy
 		if len(result.Refused) == 0 && result.Covered > c.after && len(result.Positions) == len(request.partitions) {
 			if request.reply, c.through = reply, min(c.through, result.Covered); result.IsLogSlow {
-				r.pacer.recordSlowPeer(r.now)
+				r.budget.recordSlowPeer(r.now)
 			}
 			return
 		}

@@ -22,7 +22,8 @@ const (
 	// maxQueuedCopyCount bounds the requests that wait. Further ones are dropped, and their senders try another peer.
 	maxQueuedCopyCount = 16 * maxCopyWindow
 	// maxLookupDelay is the wait of a lookup from which copies yield.
-	maxLookupDelay = 25 * time.Millisecond
+	maxLookupDelay      = 25 * time.Millisecond
+	backloggedCopyPause = 320 * time.Millisecond
 )
 
 func getTransferBytes(recordLength int) int { return recordLength + recordOverheadBytes }
@@ -104,7 +105,7 @@ func (r *Replica) advanceServedCopies() {
 	}
 	for server.readingCount < maxReadingCopyCount {
 		slot := slices.IndexFunc(server.listStarted(), func(served *servedCopy) bool { return served.listings != nil && served.unfinishedCount == 0 })
-		if slot < 0 || r.hasLookupBacklog() && !r.isDue(&server.nextReadAt, maxPauseCount*backgroundPause) {
+		if slot < 0 || r.hasLookupBacklog() && !r.isDue(&server.nextReadAt, backloggedCopyPause) {
 			return
 		}
 		served := server.queue[slot]
@@ -121,7 +122,7 @@ func (r *Replica) advanceServedCopies() {
 // since one saturated replica set fills the quota of every gateway.
 func (r *Replica) hasLookupBacklog() bool {
 	return slices.ContainsFunc(r.hosted, func(p *partition) bool {
-		return len(p.lookups) > 0 && r.now-p.lookups[0].reply.receivedAt > maxLookupDelay
+		return p.lookups.getDelay(r.now) > maxLookupDelay
 	})
 }
 
@@ -281,7 +282,7 @@ func (r *Replica) sendServedCopy(served *servedCopy) {
 			result.Refused = append(result.Refused, id)
 		}
 	}
-	if result.IsLogSlow = r.pacer.isLogSlow(r.now); len(result.Refused) > 0 {
+	if result.IsLogSlow = r.budget.isLogSlow(r.now); len(result.Refused) > 0 {
 		result = protocol.CopyResult{Refused: result.Refused}
 	}
 	r.env.Send(served.peer, &protocol.TransferReply{ID: served.request.ID, Records: served.records, Copy: &result})

@@ -80,9 +80,7 @@ func (r *Replica) admitMainPoll() bool {
 }
 
 func (r *Replica) isLookupAheadOfFeed() bool {
-	return slices.ContainsFunc(r.hosted, func(p *partition) bool {
-		return slices.ContainsFunc(p.lookups, func(lookup waitingLookup) bool { return lookup.position > r.feed.cursor })
-	})
+	return slices.ContainsFunc(r.hosted, func(p *partition) bool { return p.lookups.maxPosition > r.feed.cursor })
 }
 
 // choosePreferredSource returns leader, or this node's share of its followers.

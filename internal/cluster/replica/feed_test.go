@@ -25,7 +25,7 @@ func TestLookupWaitsForMinAppliedUntilTimeout(t *testing.T) {
 	require.Len(t, replies, 2)
 	require.Equal(t, protocol.LookupComplete, replies[0].Message.Results[0].Status)
 	require.Equal(t, protocol.LookupUnavailable, replies[1].Message.Results[0].Status)
-	require.Zero(t, c.a.replica.waitingLookupCount)
+	require.Zero(t, c.a.replica.replies.unansweredCount)
 }
 
 func TestFeedLeavesSilentLeaderAndReturns(t *testing.T) {

@@ -73,7 +73,9 @@ func (r *Replica) appendRecord(attempt protocol.AttemptID, record protocol.Recor
 	r.meanRecordBytes += (len(record) - r.meanRecordBytes) / meanRecordCount
 	prefix := encodeAttempt(attempt)
 	stored := newLocation(r.log.Append(kindRecord, prefix[:], record), record, r.view.Map.Hasher)
-	stored.summarySlot = r.summaries.QueueRecord(stored.address, record)
+	if r.tasks.usesSummaries {
+		stored.summarySlot = r.summaries.QueueRecord(stored.address, record)
+	}
 	return stored
 }
 

@@ -14,7 +14,7 @@ import (
 const (
 	// A memtable's share of Config.MemoryBytes is clamped to this range.
 	minMemtableBytes = 64 << 10
-	maxMemtableBytes = 8 << 20
+	maxMemtableBytes = 16 << 20
 )
 
 func (r *Replica) handleView(view *protocol.View) {
@@ -117,10 +117,10 @@ func (r *Replica) retirePartition(p *partition) {
 	r.env.Probe("replica.partition_retired")
 	p.runWhenIdle(func() {
 		for _, planned := range p.scans {
-			p.lookups = append(p.lookups, planned.waitingLookup)
+			r.replies.addResults(planned.buildRefusal())
 		}
-		for _, lookup := range p.lookups {
-			r.collectResults([]finishedLookup{lookup.buildRefusal()})
+		for _, lookup := range p.lookups.removeLookups(func(waitingLookup) bool { return true }) {
+			r.replies.addResults(lookup.buildRefusal())
 		}
 		p.index.Close()
 	})

@@ -1,12 +1,9 @@
 package replica
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
 const (
@@ -17,6 +14,8 @@ const (
 	maxPartitionLookups = 32 << 10
 	// lookupTimeout is how long a lookup waits for its MinApplied or for its turn.
 	lookupTimeout = time.Second
+	// timeoutCheckInterval bounds the number of times that a waiting lookup is visited.
+	timeoutCheckInterval = lookupTimeout / 4
 )
 
 type waitingLookup struct {
@@ -54,68 +53,51 @@ func (l waitingLookup) buildRefusal() finishedLookup {
 }
 
 func (r *Replica) handleLookupBatch(from protocol.Address, batch *protocol.LookupBatch) {
-	reply := r.openReply(from, len(batch.Lookups))
+	reply := r.replies.openReply(from, len(batch.Lookups), r.writes.prepares)
 	for index := range batch.Lookups {
 		request := &batch.Lookups[index]
 		lookup := waitingLookup{request: request, reply: reply, position: max(request.MinApplied, request.Through)}
 		p := r.findPartition(request.Partition)
-		if p == nil || !p.canServe() || len(p.lookups) >= maxPartitionLookups || r.waitingLookupCount >= maxWaitingLookups {
-			r.addResult(reply, new(lookup.buildRefusal().result), 0)
+		if p == nil || !p.canAnswer(lookup.position) || p.lookups.getLength() >= maxPartitionLookups || r.replies.unansweredCount > maxWaitingLookups {
+			r.replies.addResults(lookup.buildRefusal())
 			continue
 		}
 		if lookup.isAwaited = lookup.position <= r.feed.cursor; lookup.isAwaited {
 			reply.awaitedCount++
 		}
-		p.lookups, p.minLookupPosition = append(p.lookups, lookup), min(p.minLookupPosition, lookup.position)
-		r.waitingLookupCount++
+		p.lookups.addLookup(lookup, p.applied)
 		if request.MaxBytes != 0 && len(request.Item.Tags) == 0 {
 			p.expectedEventCount += int(min(uint64(request.MaxEvents), (request.Through-request.After)/uint64(len(r.partitions))))
 		}
 	}
 	// Refusals wait for nothing, so that the gateway can ask another replica.
-	r.sendReply(reply)
+	r.replies.sendReply(reply)
 }
 
-// refuseLookups answers the lookups of p that have timed out or never will be executed.
-func (r *Replica) refuseLookups(p *partition) {
-	if len(p.lookups) == 0 || p.canServe() && !p.isCopying() && !r.isDue(&p.timeoutCheckDueAt, machine.TickInterval) {
+// canAnswer is false for a position beyond a gap: a trimmed feed proves that
+// other replicas are further on, and a copy takes long.
+func (p *partition) canAnswer(position uint64) bool {
+	return p.canServe() && (position <= p.listed || !p.isCopying())
+}
+
+// abandonLookups answers the lookups of p that have timed out or never will be executed.
+func (r *Replica) abandonLookups(p *partition) {
+	if p.lookups.getLength() == 0 || p.canAnswer(p.lookups.maxPosition) && !r.isDue(&p.timeoutCheckDueAt, timeoutCheckInterval) {
 		return
 	}
-	p.lookups = slices.DeleteFunc(p.lookups, func(lookup waitingLookup) bool {
-		// A trimmed feed proves that other replicas are further on, and a copy takes long.
-		isRefused := !p.canServe() || r.now >= lookup.reply.receivedAt+lookupTimeout || p.isCopying() && p.listed < lookup.position
-		if isRefused {
-			r.env.Probe("replica.lookup_abandoned")
-			r.collectResults([]finishedLookup{lookup.buildRefusal()})
-		}
-		return isRefused
-	})
-}
-
-// takeLookups moves the oldest lookups that need at most applied from p to
-// taken, as many as one task can execute.
-func (p *partition) takeLookups(taken []waitingLookup, applied uint64) []waitingLookup {
-	p.minLookupPosition = math.MaxUint64
-	p.lookups = slices.DeleteFunc(p.lookups, func(lookup waitingLookup) bool {
-		if lookup.position <= applied && len(taken) < maxLookupCost/lookupBaseCost {
-			taken = append(taken, lookup)
-			return true
-		}
-		p.minLookupPosition = min(p.minLookupPosition, lookup.position)
-		return false
-	})
-	p.expectedEventCount = 0
-	return taken
+	for _, lookup := range p.lookups.removeLookups(func(lookup waitingLookup) bool {
+		return !p.canAnswer(lookup.position) || r.now >= lookup.reply.receivedAt+lookupTimeout
+	}) {
+		r.env.Probe("replica.lookup_abandoned")
+		r.replies.addResults(lookup.buildRefusal())
+	}
 }
 
 // finishLookups takes over the outcomes of a task's lookups, and those that it did not execute.
 func (r *Replica) finishLookups(p *partition) {
 	work := p.work
-	r.collectResults(work.results)
-	for _, lookup := range work.lookups {
-		p.minLookupPosition = min(p.minLookupPosition, lookup.position)
-	}
-	p.lookups = slices.Insert(p.lookups, 0, work.lookups...)
+	r.replies.addResults(work.results...)
+	p.lookups.returnLookups(work.lookups, p.applied)
 	for _, planned := range work.scans {
 		planned.partition = p
 		planned.stopAwaiting()
@@ -127,14 +109,4 @@ func (r *Replica) finishLookups(p *partition) {
 	clear(work.results)
 	clear(work.lookups)
 	work.results, work.lookups, work.scans, work.lookupErrors = work.results[:0], work.lookups[:0], nil, nil
-}
-
-// collectResults adds results to the replies of their batches.
-func (r *Replica) collectResults(results []finishedLookup) {
-	for index := range results {
-		finished := &results[index]
-		finished.stopAwaiting()
-		r.addResult(finished.reply, &finished.result, finished.eventBytes)
-	}
-	r.waitingLookupCount -= len(results)
 }

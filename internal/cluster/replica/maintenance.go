@@ -24,7 +24,6 @@ const (
 // maintenanceState schedules the work that no request waits for.
 type maintenanceState struct {
 	dueAt, progressDueAt, diskUsageDueAt, appliedDueAt, checkpointDueAt time.Duration
-	flushes, merges                                                     jobGroup
 	// jobCursor rotates the partition that is first offered a job slot.
 	jobCursor int
 
@@ -35,13 +34,6 @@ type maintenanceState struct {
 	replayFrom uint64
 	// appliedBuffer is reused to encode applied batches.
 	appliedBuffer []byte
-}
-
-// jobGroup limits the index jobs of one kind.
-type jobGroup struct {
-	runningCount int
-	// pausedUntil follows a job that found no space.
-	pausedUntil time.Duration
 }
 
 func (r *Replica) runMaintenance() {
@@ -58,7 +50,7 @@ func (r *Replica) runMaintenance() {
 	if allocation := r.log.StartAllocation(); allocation != nil {
 		r.env.RunInBackground(allocation.Run, func() { r.log.FinishAllocation(allocation) })
 	}
-	r.updatePacer()
+	r.tasks.usesSummaries = r.shouldSummarize()
 	r.startIndexJobs()
 	r.startCompaction()
 	r.startScrubStep()
@@ -90,6 +82,7 @@ func (r *Replica) reportProgress() {
 
 func (r *Replica) startIndexJobs() {
 	state := &r.maintenance
+	r.budget.updatePauses(r.hosted, r.now)
 	state.jobCursor++
 	for offset := range r.hosted {
 		p := r.hosted[(state.jobCursor+offset)%len(r.hosted)]
@@ -101,15 +94,19 @@ func (r *Replica) startIndexJobs() {
 }
 
 func (r *Replica) startPartitionJobs(p *partition) {
-	state := &r.maintenance
+	flushes, merges := &r.budget.flushes, &r.budget.merges
 	if p.isAwaitingJobs = false; p.canRebuild {
 		return
 	}
-	r.startFlush(p)
+	p.flushUrgency, p.mergeUrgency = p.index.GetFlushUrgency(), p.index.GetMergeUrgency()
+	if flushes.runningCount < maxFlushCount && r.now >= flushes.pausedUntil {
+		r.startIndexJob(p, p.index.PlanFlush(r.isHoldingCheckpoint(p), r.budget.pauseFlush), flushes)
+	}
 	// A release needs no free space, and does not wait for other partitions' merges.
-	r.startIndexJob(p, p.index.PlanRelease(), &state.merges)
-	if r.now >= state.merges.pausedUntil && p.damage == nil && !r.isDiskFull() {
-		r.startMerge(p)
+	r.startIndexJob(p, p.index.PlanRelease(), merges)
+	// A partition that fills fast must not wait for the long merge of another.
+	if merges.runningCount < min(1+p.mergeUrgency, maxMergeCount) && r.now >= merges.pausedUntil && p.damage == nil && !r.isDiskFull() {
+		r.startIndexJob(p, p.index.PlanMerge(r.budget.pauseMerge), merges)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -31,8 +30,8 @@ type partition struct {
 	estimatedWork int
 	// isAwaitingJobs is set while deferred holds a call that starts index jobs.
 	isAwaitingJobs bool
-	// isFlushOverdue is read by the running flush.
-	isFlushOverdue atomic.Bool
+	// flushUrgency and mergeUrgency are those of index when it was last idle.
+	flushUrgency, mergeUrgency int
 
 	// isReplica is false for a learner and for an outgoing replica.
 	isReplica bool
@@ -73,9 +72,7 @@ type partition struct {
 	// unflushed lists the applied batches that a restart would have to replay.
 	unflushed []unflushedBatch
 
-	// None of lookups needs a position below minLookupPosition.
-	lookups           []waitingLookup
-	minLookupPosition uint64
+	lookups           lookupQueue
 	timeoutCheckDueAt time.Duration
 	// expectedEventCount estimates the results of the new reads without tags.
 	expectedEventCount int

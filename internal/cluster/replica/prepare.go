@@ -129,7 +129,7 @@ func (r *Replica) acknowledgePrepares(prepares []waitingPrepare) {
 		r.ready = slices.Clone(ready)
 	}
 	for _, prepare := range prepares {
-		r.addAcknowledgment(prepare, &protocol.PrepareReply{ID: prepare.id, Incarnation: r.view.Incarnation, Ready: r.ready})
+		r.replies.addAcknowledgment(prepare, &protocol.PrepareReply{ID: prepare.id, Incarnation: r.view.Incarnation, Ready: r.ready})
 	}
 }
 
@@ -142,7 +142,7 @@ func (r *Replica) startWrite() {
 		startedAt := r.now
 		r.env.RunInBackground(write.Run, func() {
 			if len(r.writes.prepares) > 0 {
-				r.pacer.recordWrite(r.env.Now()-startedAt, r.env.Now())
+				r.budget.recordWrite(r.env.Now()-startedAt, r.env.Now())
 			}
 			r.finishWrite(write)
 		})

@@ -51,13 +51,11 @@ type Replica struct {
 	ready       protocol.PartitionSet
 	feed        feedState
 	writes      writeState
-	pacer       backgroundPacer
+	budget      backgroundBudget
 	maintenance maintenanceState
 	scrub       scrubState
 	scans       scanState
-	// waitingLookupCount counts the accepted lookups that have no result yet.
-	waitingLookupCount int
-	unsentReplies      []*replyBuilder
+	replies     replyQueue
 	// servingCount is the number of fetch replies being read from disk.
 	servingCount int
 	// unresponsivePeer is the latest peer whose fetch timed out, until it replies.
@@ -74,7 +72,10 @@ func New(env machine.Environment, config Config) (*Replica, error) {
 	if err := durablefs.CreateDirectory(config.FS, config.Directory); err != nil {
 		return nil, fmt.Errorf("create storage directory %s: %w", config.Directory, err)
 	}
-	return &Replica{env: env, config: config, writes: writeState{freeBytes: math.MaxUint64}}, nil
+	return &Replica{
+		env: env, config: config, writes: writeState{freeBytes: math.MaxUint64}, replies: replyQueue{env: env},
+		budget: backgroundBudget{basePause: jobProcessorTime / time.Duration(config.CoreCount), sleep: config.Sleep},
+	}, nil
 }
 
 // Step implements machine.Machine.
@@ -115,7 +116,7 @@ func (r *Replica) Flush() {
 	r.advanceServedCopies()
 	r.startTasks()
 	r.startScans()
-	r.sendReplies()
+	r.replies.sendReplies()
 	r.applyFences()
 	r.pollCatchUpFeed()
 	r.startFetches()
@@ -128,7 +129,7 @@ func (r *Replica) Flush() {
 func (r *Replica) GetIdleDuration() time.Duration {
 	isBusy := func(p *partition) bool { return !p.canServe() || p.durable < r.feed.head }
 	switch poll := &r.feed.main; {
-	case r.waitingLookupCount > 0 || len(r.retired) > 0 || len(r.copyServer.queue) > 0 || slices.ContainsFunc(r.hosted, isBusy):
+	case r.replies.unansweredCount > 0 || len(r.retired) > 0 || len(r.copyServer.queue) > 0 || slices.ContainsFunc(r.hosted, isBusy):
 		return 0
 	case poll.request != nil:
 		return min(diskUsageInterval, poll.resendAt-r.now)

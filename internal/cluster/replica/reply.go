@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
 // This file answers a gateway's frame with one frame. The acknowledgment of its
@@ -32,64 +33,80 @@ type replyBuilder struct {
 	eventBytes     int
 }
 
-// openReply returns the reply to lookupCount lookups, joined to the prepare batch that preceded them, if any.
-func (r *Replica) openReply(gateway protocol.Address, lookupCount int) *replyBuilder {
-	reply := &replyBuilder{gateway: gateway, receivedAt: r.now, unansweredCount: lookupCount}
-	if count := len(r.writes.prepares); count > 0 {
-		if prepare := &r.writes.prepares[count-1]; prepare.gateway == gateway && prepare.reply == nil {
+// replyQueue owns the replies that are being built.
+type replyQueue struct {
+	env machine.Environment
+	// unsent holds the replies that have content.
+	unsent []*replyBuilder
+	// unansweredCount counts the lookups that have no result yet.
+	unansweredCount int
+}
+
+// openReply returns the reply to lookupCount lookups. It is joined to the last of prepares if that preceded them in their frame.
+func (q *replyQueue) openReply(gateway protocol.Address, lookupCount int, prepares []waitingPrepare) *replyBuilder {
+	reply := &replyBuilder{gateway: gateway, receivedAt: q.env.Now(), unansweredCount: lookupCount}
+	q.unansweredCount += lookupCount
+	if count := len(prepares); count > 0 {
+		if prepare := &prepares[count-1]; prepare.gateway == gateway && prepare.reply == nil {
 			prepare.reply, reply.awaitedCount = reply, 1
 		}
 	}
 	return reply
 }
 
-func (r *Replica) queueReply(reply *replyBuilder) {
+func (q *replyQueue) queueReply(reply *replyBuilder) {
 	if !reply.isQueued {
-		reply.isQueued, r.unsentReplies = true, append(r.unsentReplies, reply)
+		reply.isQueued, q.unsent = true, append(q.unsent, reply)
 	}
 }
 
-func (r *Replica) addAcknowledgment(prepare waitingPrepare, acknowledgment *protocol.PrepareReply) {
+func (q *replyQueue) addAcknowledgment(prepare waitingPrepare, acknowledgment *protocol.PrepareReply) {
 	if prepare.reply == nil {
-		r.env.Send(prepare.gateway, acknowledgment)
+		q.env.Send(prepare.gateway, acknowledgment)
 		return
 	}
 	prepare.reply.acknowledgment = acknowledgment
 	prepare.reply.awaitedCount--
-	r.queueReply(prepare.reply)
+	q.queueReply(prepare.reply)
 }
 
-func (r *Replica) addResult(reply *replyBuilder, result *protocol.LookupResult, eventBytes int) {
-	if reply.results == nil {
-		reply.results = make([]protocol.LookupResult, 0, reply.unansweredCount)
+// addResults adds results to the replies of their batches.
+func (q *replyQueue) addResults(results ...finishedLookup) {
+	q.unansweredCount -= len(results)
+	for index := range results {
+		finished, reply := &results[index], results[index].reply
+		finished.stopAwaiting()
+		if reply.results == nil {
+			reply.results = make([]protocol.LookupResult, 0, reply.unansweredCount)
+		}
+		reply.results = append(reply.results, finished.result)
+		reply.unansweredCount--
+		if reply.eventBytes += finished.eventBytes; reply.eventBytes >= maxReplyBytes {
+			q.sendReply(reply)
+		}
+		q.queueReply(reply)
 	}
-	reply.results = append(reply.results, *result)
-	reply.unansweredCount--
-	if reply.eventBytes += eventBytes; reply.eventBytes >= maxReplyBytes {
-		r.sendReply(reply)
-	}
-	r.queueReply(reply)
 }
 
 // sendReplies sends the replies that are complete or have waited long enough.
-func (r *Replica) sendReplies() {
-	r.unsentReplies = slices.DeleteFunc(r.unsentReplies, func(reply *replyBuilder) bool {
-		if sendAt := reply.receivedAt + maxReplyDelay; reply.awaitedCount > 0 && r.now < sendAt {
-			r.env.ScheduleFlush(sendAt)
+func (q *replyQueue) sendReplies() {
+	q.unsent = slices.DeleteFunc(q.unsent, func(reply *replyBuilder) bool {
+		if sendAt := reply.receivedAt + maxReplyDelay; reply.awaitedCount > 0 && q.env.Now() < sendAt {
+			q.env.ScheduleFlush(sendAt)
 			return false
 		}
 		reply.isQueued = false
-		r.sendReply(reply)
+		q.sendReply(reply)
 		return true
 	})
 }
 
-func (r *Replica) sendReply(reply *replyBuilder) {
+func (q *replyQueue) sendReply(reply *replyBuilder) {
 	if reply.acknowledgment != nil {
-		r.env.Send(reply.gateway, reply.acknowledgment)
+		q.env.Send(reply.gateway, reply.acknowledgment)
 	}
 	if len(reply.results) > 0 {
-		r.env.Send(reply.gateway, &protocol.LookupReply{Results: reply.results})
+		q.env.Send(reply.gateway, &protocol.LookupReply{Results: reply.results})
 	}
 	reply.acknowledgment, reply.results, reply.eventBytes = nil, nil, 0
 }

@@ -84,7 +84,7 @@ func (r *Replica) startScans() {
 	}
 	if refused != nil {
 		r.env.Probe("replica.scan_refused")
-		r.collectResults(refused)
+		r.replies.addResults(refused...)
 	}
 }
 
@@ -124,7 +124,7 @@ func (r *Replica) runScans(task []queuedScan, log *recordlog.Reader) {
 			if errs[index] != nil && slices.Contains(r.hosted, queued.partition) {
 				r.recordDamage(queued.partition, errs[index])
 			}
-			r.collectResults([]finishedLookup{queued.attachResult(results[index])})
+			r.replies.addResults(queued.attachResult(results[index]))
 		}
 	})
 }

@@ -24,10 +24,16 @@ const (
 	// A smaller task waits for more work while another task runs that started
 	// less than maxTaskDelay ago.
 	maxTaskDelay = 300 * time.Microsecond
+	// Go has no priorities, and polls the network only on an idle core. Tasks therefore leave one core to
+	// the prepares, unless none has started for stalledTaskDelay: the running ones may then wait for the disk.
+	stalledTaskDelay = 2 * time.Millisecond
 	// maxTaskCount bounds the running tasks.
 	maxTaskCount = 16
 	// maxCommitsPerTask bounds how long a partition's commits delay its lookups.
 	maxCommitsPerTask = 8 << 10
+	maxLookupsPerTask = maxLookupCost / lookupBaseCost
+	// A node with at most 1/summarizedShareDivisor of the partitions indexes most records only once.
+	summarizedShareDivisor = 4
 	// summaryBatchCount records are summarized without waiting for the log's next write.
 	summaryBatchCount = 512
 	// maxDeferredRequests bounds the requests of peers that wait for a partition's task.
@@ -42,6 +48,8 @@ type taskScheduler struct {
 	// runnable is scratch space for the partitions that have work.
 	runnable      []*partition
 	isSummarizing bool
+	// usesSummaries is the latest result of shouldSummarize.
+	usesSummaries bool
 }
 
 // runWhenIdle calls run as soon as no task owns the index of p, in the order of
@@ -61,6 +69,16 @@ func (r *Replica) serveWhenIdle(p *partition, serve func()) {
 	} else if len(p.deferred) < maxDeferredRequests {
 		p.runWhenIdle(serve)
 	}
+}
+
+// shouldSummarize reports whether the summary of a new record saves work. That needs several hosted
+// partitions per record, and a backlog so short that the summary is not evicted before its commit is applied.
+func (r *Replica) shouldSummarize() bool {
+	backlog := int(r.feed.head - min(r.feed.cursor, r.feed.head))
+	for _, p := range r.hosted {
+		backlog += len(p.pending)
+	}
+	return len(r.hosted)*summarizedShareDivisor > len(r.partitions) && backlog < r.summaries.GetSlotCount()/2
 }
 
 // startSummaries parses the newly logged records once there are minCount of them.
@@ -95,16 +113,22 @@ func (r *Replica) startTasks() {
 		if slices.ContainsFunc(runnable, func(p *partition) bool { return r.estimateWork(p) > 0 }) {
 			r.requestFlush()
 		}
+	case tasks.runningCount >= r.getTaskCoreCount() && r.now < tasks.lastStartedAt+stalledTaskDelay:
+		r.env.ScheduleFlush(tasks.lastStartedAt + stalledTaskDelay)
 	case totalWork >= fullTaskWork || tasks.runningCount == 0 || r.now >= tasks.lastStartedAt+maxTaskDelay:
 		r.splitIntoTasks(slices.Clone(runnable), totalWork)
 	}
+}
+
+func (r *Replica) getTaskCoreCount() int {
+	return min(max(r.config.CoreCount-1, 1), maxTaskCount)
 }
 
 // listRunnable returns the idle partitions that have work. The result is valid until the next call.
 func (r *Replica) listRunnable() (runnable []*partition, totalWork int) {
 	runnable = r.tasks.runnable[:0]
 	for _, p := range r.hosted {
-		r.refuseLookups(p)
+		r.abandonLookups(p)
 		if p.isBusy {
 			continue
 		}
@@ -123,8 +147,8 @@ func (r *Replica) estimateWork(p *partition) (work int) {
 	}
 	p.applied = p.getPositionBefore(0)
 	work = r.getCommitLimit(p)
-	if len(p.lookups) > 0 && (work > 0 || p.minLookupPosition <= p.applied) {
-		work += len(p.lookups)*lookupWork + p.expectedEventCount*eventWork
+	if p.lookups.hasRunnable(p.getPositionBefore(work)) {
+		work += min(p.lookups.getLength(), maxLookupsPerTask)*lookupWork + p.expectedEventCount*eventWork
 	}
 	return work + r.copyServer.countListings(p)*listingWork
 }
@@ -139,7 +163,7 @@ func (r *Replica) getCommitLimit(p *partition) int {
 
 // splitIntoTasks starts tasks with about equal shares of totalWork.
 func (r *Replica) splitIntoTasks(partitions []*partition, totalWork int) {
-	taskCount := min(max(totalWork/fullTaskWork, 1), maxTaskCount-r.tasks.runningCount)
+	taskCount := max(min(totalWork/fullTaskWork, r.getTaskCoreCount()-r.tasks.runningCount), 1)
 	log := r.log.NewSnapshot()
 	for ; len(partitions) > 0; taskCount-- {
 		count, work := 0, 0
@@ -166,7 +190,7 @@ func (r *Replica) planTask(partitions []*partition, log *recordlog.Reader) *reco
 		}
 		work := p.work
 		work.index, work.commits, work.applied = p.index, p.pending[:count], p.getPositionBefore(count)
-		work.lookups = p.takeLookups(work.lookups, work.applied)
+		work.lookups, p.expectedEventCount = p.lookups.takeLookups(work.lookups, work.applied, maxLookupsPerTask), 0
 		work.listings = r.copyServer.takeListings(work.listings, p)
 		p.isBusy = true
 	}

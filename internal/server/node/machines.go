@@ -22,8 +22,6 @@ const (
 	// A frame and its reply take up to a quarter of that at each end. See journal/epochs.md.
 	frameProcessorTime = time.Millisecond
 	maxEpochWait       = 5 * time.Millisecond
-	// jobProcessorTime is the processor time of the machine that passes between two writes of a flush or merge.
-	jobProcessorTime = 16 * time.Millisecond
 )
 
 // actor is a machine with the loop that owns it. loop is nil if the node lacks the role.
@@ -129,7 +127,7 @@ func (n *Node) startReplica(loop *eventloop.Loop) error {
 		return nil
 	}
 	config := replica.Config{FS: vfs.Default, Directory: n.getPath("replica"), MemoryBytes: n.config.MemoryBytes / replicaMemoryDivisor}
-	config.Sleep, config.JobPause = time.Sleep, jobProcessorTime/time.Duration(runtime.GOMAXPROCS(0))
+	config.Sleep, config.CoreCount = time.Sleep, runtime.GOMAXPROCS(0)
 	config.MappedBytes, config.Index.MemtableBytes = n.config.MemoryBytes/mappedMemoryDivisor, n.config.memtableBytes
 	opened, err := replica.New(loop, config)
 	if err == nil {

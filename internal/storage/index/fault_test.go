@@ -71,7 +71,7 @@ func TestFailedJobsAreRepeatedWithoutLoss(t *testing.T) {
 		return nil
 	}
 	for range 250 {
-		f.index.SetFanInFactor(1 + random.IntN(2))
+		f.index.config.MergeFanIn, f.index.mergeChecked = f.config.MergeFanIn*(1+random.IntN(2)), false
 		if err := f.appendRandomRecords(random, 1); err != nil {
 			require.ErrorIs(t, err, syscall.ENOSPC)
 			failureCount++

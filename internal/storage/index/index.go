@@ -34,6 +34,8 @@ const (
 // staggerCount is the number of distinct times at which partitions flush.
 const staggerCount = 64
 
+const maxFlushUrgency = 12
+
 // Config describes one partition's index. A size of 0 selects its default.
 // Sizes may differ from those under which existing runs were written.
 type Config struct {
@@ -109,7 +111,6 @@ type Index struct {
 	flushing, maintaining bool
 	// mergeChecked is set while runs is known to need no merge.
 	mergeChecked bool
-	fanInFactor  int
 	// closed also cancels a running merge.
 	closed atomic.Bool
 
@@ -135,7 +136,7 @@ func Open(config Config) (*Index, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open index %s: %w", config.Directory, err)
 	}
-	x := &Index{config: config, runs: runs, fanInFactor: 1, prefixSums: map[prefixSumKey]prefixSum{}}
+	x := &Index{config: config, runs: runs, prefixSums: map[prefixSumKey]prefixSum{}}
 	x.flushBytes = config.getFirstFlushBytes()
 	x.active = newMemtable(x.GetFlushedPosition())
 	x.assignMappings()
@@ -155,7 +156,7 @@ func OpenPlaceholder(config Config) (*Index, error) {
 			lastPosition = max(lastPosition, positions.through)
 		}
 	}
-	return &Index{config: config, fanInFactor: 1, flushBytes: config.MemtableBytes, active: newMemtable(lastPosition)}, nil
+	return &Index{config: config, flushBytes: config.MemtableBytes, active: newMemtable(lastPosition)}, nil
 }
 
 // Close releases the index without flushing it. Jobs may still be running;
@@ -192,9 +193,12 @@ func (x *Index) IsBacklogged() bool {
 	return x.frozen != nil && x.active.getSize() >= x.config.MemtableBytes
 }
 
-// IsFlushOverdue reports that the pending flush must finish soon to avoid a backlog.
-func (x *Index) IsFlushOverdue() bool {
-	return x.frozen != nil && x.active.getSize() >= x.config.MemtableBytes/2
+// GetFlushUrgency grows from 0 to maxFlushUrgency as the pending flush approaches a backlog.
+func (x *Index) GetFlushUrgency() int {
+	if x.frozen == nil {
+		return 0
+	}
+	return min(maxFlushUrgency*x.active.getSize()/x.config.MemtableBytes, maxFlushUrgency)
 }
 
 // Statistics describes the resources of an index.

@@ -146,14 +146,14 @@ func TestPartitionsFlushAtDifferentSizes(t *testing.T) {
 
 func TestMergeBecomesOverdue(t *testing.T) {
 	f := newMemoryFixture(t)
-	for range f.config.MergeFanIn * 3 / 2 {
-		require.False(t, f.index.IsMergeOverdue(1))
+	for range f.index.getFanIn() + f.config.MergeFanIn {
+		require.Zero(t, f.index.GetMergeUrgency())
 		f.appendRecord(0, dcb.Event{Type: "A"})
 		require.NoError(t, runJob(f.index, f.index.PlanFlush(true, nil)))
 	}
-	require.True(t, f.index.IsMergeOverdue(1))
+	require.Equal(t, 1, f.index.GetMergeUrgency())
 	require.NoError(t, runJobs(f.index, false))
-	require.False(t, f.index.IsMergeOverdue(1))
+	require.Zero(t, f.index.GetMergeUrgency())
 }
 
 func TestMergesKeepFilesLogarithmic(t *testing.T) {

@@ -3,6 +3,7 @@ package index
 import (
 	"errors"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -54,21 +55,16 @@ func (x *Index) PlanMerge(throttle func()) *Job {
 	})
 }
 
-// SetFanInFactor multiplies the number of runs that start a merge by factor.
-func (x *Index) SetFanInFactor(factor int) {
-	if factor != x.fanInFactor {
-		x.fanInFactor, x.mergeChecked = factor, false
-	}
-}
-
+// getFanIn differs between consecutive partitions, and between every eighth one, as a node of a large cluster hosts them.
 func (x *Index) getFanIn() int {
-	return x.config.MergeFanIn + x.config.getStagger()%x.config.MergeFanIn
+	stagger := x.config.getStagger()
+	return x.config.MergeFanIn + (stagger+stagger/DefaultMergeFanIn)%x.config.MergeFanIn
 }
 
-// IsMergeOverdue reports whether the unmerged runs are 1.5 times those that start a merge under fanInFactor.
-func (x *Index) IsMergeOverdue(fanInFactor int) bool {
-	first := len(x.runs) - x.getFanIn()*fanInFactor*3/2
-	return first >= 0 && x.runs[first].footer.Level == 0
+// GetMergeUrgency is 0 while merges keep up, and grows by 1 with each MergeFanIn unmerged runs beyond those that start a merge.
+func (x *Index) GetMergeUrgency() int {
+	mergedCount := sort.Search(len(x.runs), func(index int) bool { return x.runs[index].footer.Level == 0 })
+	return max(len(x.runs)-mergedCount-x.getFanIn(), 0) / x.config.MergeFanIn
 }
 
 // selectMergeInputs returns the oldest range of runs that is due for a merge,
@@ -76,7 +72,7 @@ func (x *Index) IsMergeOverdue(fanInFactor int) bool {
 // on disk. Choosing the oldest range makes the next merge contain that run, so
 // two runs never overlap in part.
 func (x *Index) selectMergeInputs() (start, end int) {
-	fanIn := x.getFanIn() * x.fanInFactor
+	fanIn := x.getFanIn()
 	for ; start+fanIn <= len(x.runs); start++ {
 		group := x.runs[start:]
 		if other := slices.IndexFunc(group, func(r *run) bool { return r.footer.Level != group[0].footer.Level }); other >= 0 {

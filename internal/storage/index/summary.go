@@ -75,6 +75,9 @@ func (c *SummaryCache) QueueRecord(address uint64, record protocol.Record) (slot
 	return slot
 }
 
+// GetSlotCount returns the capacity of the cache.
+func (c *SummaryCache) GetSlotCount() int { return len(c.summaries) }
+
 // GetQueuedCount returns the number of records that wait for a job.
 func (c *SummaryCache) GetQueuedCount() int { return len(c.queued) }
 

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	writeBufferBytes = 256 << 10
+	// writeBufferBytes take about 1 ms to build, for which a job occupies its core.
+	writeBufferBytes = 64 << 10
 	// writebackBytes bounds the dirty pages of a run, so that its final fsync
 	// does not stall the fsyncs of the record log.
 	writebackBytes = 1 << 20
