@@ -112,6 +112,7 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 		FS:             vfs.Default,
 		Directory:      n.getPath("sequencer"),
 		WindowCapacity: int(n.config.MemoryBytes / windowMemoryDivisor / windowEventBytes),
+		SnapshotBytes:  int(min(n.config.MemoryBytes, defaultMemoryBytes) / sequencerLogMemoryDivisor),
 		DeadTimeout:    n.config.DeadTimeout,
 		IsLogCurrent:   n.config.isSequencerLogCurrent,
 	})
@@ -126,9 +127,9 @@ func (n *Node) startReplica(loop *eventloop.Loop) error {
 	if loop == nil {
 		return nil
 	}
-	config := replica.Config{FS: vfs.Default, Directory: n.getPath("replica"), MemoryBytes: n.config.MemoryBytes / replicaMemoryDivisor}
+	config := replica.Config{FS: vfs.Default, Directory: n.getPath("replica"), MemoryBytes: getReplicaBytes(n.config.MemoryBytes)}
 	config.Sleep, config.CoreCount = time.Sleep, runtime.GOMAXPROCS(0)
-	config.MappedBytes, config.Index.MemtableBytes = n.config.MemoryBytes/mappedMemoryDivisor, n.config.memtableBytes
+	config.MappedBytes, config.Index.MemtableBytes = getMappedBytes(n.config.MemoryBytes), n.config.memtableBytes
 	opened, err := replica.New(loop, config)
 	if err == nil {
 		n.closers = append(n.closers, opened.Close)

@@ -7,14 +7,17 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/prefault"
 )
 
-// Each consumer gets Config.MemoryBytes divided by its divisor. The rest is
-// left for requests in flight.
+// The shares of Config.MemoryBytes. The rest is left for requests in flight and for garbage.
 const (
+	// fixedMemoryBytes do not shrink with the setting: the executable, the sequencer's log and feed, and buffers.
+	fixedMemoryBytes = 128 << 20
+	executableBytes  = 32 << 20
+	// The replica's heap and its mapped index files share what the fixed part leaves.
 	replicaMemoryDivisor = 3
+	mappedMemoryDivisor  = 5
 	windowMemoryDivisor  = 8
-	// The Go runtime counts neither the mapped index files nor the executable.
-	mappedMemoryDivisor     = 5
-	executableMemoryDivisor = 25
+	// The sequencer keeps its log in memory until the next snapshot.
+	sequencerLogMemoryDivisor = 64
 	// windowEventBytes is the conflict window's memory per event with two tags.
 	windowEventBytes = 512
 )
@@ -36,6 +39,24 @@ const (
 	maxPreallocatedBytes     = 2<<30 - 1
 )
 
+func getVariableBytes(memoryBytes int64) int64 {
+	return max(memoryBytes-fixedMemoryBytes, memoryBytes/2)
+}
+
+func getReplicaBytes(memoryBytes int64) int64 {
+	return getVariableBytes(memoryBytes) / replicaMemoryDivisor
+}
+
+func getMappedBytes(memoryBytes int64) int64 {
+	return getVariableBytes(memoryBytes) / mappedMemoryDivisor
+}
+
+// getRuntimeBytes excludes what the Go runtime does not count. The kernel maps up
+// to a quarter more of the index files than is read, around each page fault.
+func getRuntimeBytes(memoryBytes int64) int64 {
+	return memoryBytes - getMappedBytes(memoryBytes)*5/4 - executableBytes
+}
+
 // heapBallast is never written, so it occupies no physical memory. The
 // collector counts it as live, and therefore collects a small heap less often.
 var heapBallast []byte
@@ -53,7 +74,7 @@ func TuneGarbageCollector(memoryBytes int64, shouldPreallocate bool) {
 		ballastBytes /= ballastMemoryDivisor
 	}
 	heapBallast = make([]byte, ballastBytes)
-	runtimeBytes := memoryBytes - memoryBytes/mappedMemoryDivisor - memoryBytes/executableMemoryDivisor
+	runtimeBytes := getRuntimeBytes(memoryBytes)
 	if shouldPreallocate {
 		// A sixteenth of the runtime's memory lies outside the heap.
 		prefault.MapHeap(int(min(runtimeBytes-runtimeBytes/16, maxPreallocatedBytes)))

@@ -54,7 +54,7 @@ func classifyReadError(path string, err error) error {
 // explainMappingFault returns the damage of a truncated run, or else fault.
 func (x *Index) explainMappingFault(fault error) error {
 	for _, r := range x.runs {
-		if _, err := r.reader.ReadAt(make([]byte, 1), int64(len(r.data)-1)); err != nil {
+		if _, err := r.reader.ReadAt(make([]byte, 1), int64(r.size-1)); err != nil {
 			return classifyReadError(r.path, err)
 		}
 	}

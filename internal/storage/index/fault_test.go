@@ -147,7 +147,7 @@ func TestDamageUnderALiveMappingIsReported(t *testing.T) {
 			f := newFlushedFixture(t, vfs.Default, t.TempDir(), 3)
 			defer f.index.Close()
 			require.NoError(t, f.checkAll())
-			require.NoError(t, damageFile(f.index.runs[0].path, len(f.index.runs[0].data)))
+			require.NoError(t, damageFile(f.index.runs[0].path, f.index.runs[0].size))
 			requireIndexDamage(t, f.checkAll())
 			requireIndexDamage(t, runJobs(f.index, false))
 			requireIndexDamage(t, finishScrubPass(f.index, 1<<20))

@@ -224,7 +224,7 @@ func (x *Index) GetStatistics() Statistics {
 		statistics.MemtableBytes += uint64(x.frozen.getSize())
 	}
 	for _, r := range x.runs {
-		statistics.DiskBytes += uint64(len(r.data))
+		statistics.DiskBytes += uint64(r.size)
 	}
 	return statistics
 }

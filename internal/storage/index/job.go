@@ -65,7 +65,7 @@ func (x *Index) newWriteJob(pending *bool, plan runPlan, replaced []*run, commit
 		}
 		return nil
 	}, func() {
-		x.writtenBytes += uint64(len(output.data))
+		x.writtenBytes += uint64(output.size)
 		x.mergeChecked = false
 		commit(output)
 		x.assignMappings()

@@ -44,7 +44,7 @@ func (a *unitArray) loadWindow(start int) {
 
 func (a *unitArray) setMapped(isMapped bool) {
 	if isMapped {
-		a.mapped = a.file.data[a.offset:][:a.getByteCount()]
+		a.mapped = a.file.data[a.offset-a.file.dataOffset:][:a.getByteCount()]
 	} else if a.mapped != nil {
 		a.mapped = nil
 		a.file.dropPages()

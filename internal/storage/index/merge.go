@@ -88,7 +88,7 @@ func (x *Index) selectMergeInputs() (start, end int) {
 // countRunsWithin returns the length of the longest prefix of runs that fits in maxBytes.
 func countRunsWithin(runs []*run, maxBytes int) int {
 	for count, r := range runs {
-		if maxBytes -= len(r.data); maxBytes < 0 {
+		if maxBytes -= r.size; maxBytes < 0 {
 			return count
 		}
 	}

@@ -68,7 +68,10 @@ func openRun(config *Config, positions positionRange) (*run, error) {
 		return nil, err
 	}
 	r := &run{positionRange: positions, runFile: file}
-	if err := catchDamage(func() error { return r.readFooter(computeOwner(config)) }); err != nil {
+	if err = catchDamage(func() error { return r.readFooter(computeOwner(config)) }); err == nil {
+		err = r.mapSuffix(r.getFirstArrayOffset())
+	}
+	if err != nil {
 		r.release()
 		return nil, err
 	}
@@ -85,7 +88,7 @@ func openRun(config *Config, positions positionRange) (*run, error) {
 
 func (r *run) readFooter(owner uint64) error {
 	footer := &r.footer
-	if _, err := binary.Decode(r.readUnit(nil, len(r.data)-footerBytes, footerBytes), binary.LittleEndian, footer); err != nil {
+	if _, err := binary.Decode(r.readUnit(nil, r.size-footerBytes, footerBytes), binary.LittleEndian, footer); err != nil {
 		return err
 	}
 	switch {
@@ -102,13 +105,21 @@ func (r *run) readFooter(owner uint64) error {
 		return newIndexDamage("%s: block shift is %d, expected at most %d", r.path, footer.BlockShift, maxBlockShift)
 	}
 	for table, layout := range footer.Tables {
-		if layout.RowCount>>footer.BlockShift > uint64(len(r.data)/directoryEntryBytes) || layout.FilterLineCount == 0 && table != postingTable {
-			return newIndexDamage("%s: layout %v of table %d is invalid for the file size %d", r.path, layout, table, len(r.data))
+		if layout.RowCount>>footer.BlockShift > uint64(r.size/directoryEntryBytes) || layout.FilterLineCount == 0 && table != postingTable {
+			return newIndexDamage("%s: layout %v of table %d is invalid for the file size %d", r.path, layout, table, r.size)
 		}
 		r.verifyBounds(int(layout.DirectoryOffset), r.getBlockCount(table)*directoryEntryBytes)
 		r.verifyBounds(int(layout.FilterOffset), int(layout.FilterLineCount)*filterLineBytes)
 	}
 	return nil
+}
+
+func (r *run) getFirstArrayOffset() int {
+	offset := r.size - footerBytes
+	for _, layout := range r.footer.Tables {
+		offset = min(offset, int(layout.DirectoryOffset), int(layout.FilterOffset))
+	}
+	return offset
 }
 
 func (r *run) getBlockCount(table int) int {

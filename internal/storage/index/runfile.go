@@ -16,13 +16,13 @@ import (
 // memory mapping data. Blocks are read with system calls, which keeps over nine
 // tenths of the file out of the process's resident set.
 type runFile struct {
-	data   []byte
-	path   string
-	reader io.ReaderAt
-	// dropPages removes the pages of data from the resident set. They return on use.
-	dropPages func()
-	// release invalidates data and reader.
-	release func()
+	// data holds the file from dataOffset on.
+	data             []byte
+	dataOffset, size int
+	path             string
+	reader           io.ReaderAt
+	// file is nil if data is a copy instead of a mapping.
+	file vfs.File
 }
 
 func openRunFile(fs vfs.FS, path string) (runFile, error) {
@@ -39,19 +39,36 @@ func openRunFile(fs vfs.FS, path string) (runFile, error) {
 		defer closeReadOnly(file)
 		data := make([]byte, info.Size())
 		_, err = io.ReadFull(file, data)
-		return runFile{data: data, path: path, reader: bytes.NewReader(data), dropPages: func() {}, release: func() {}}, err
+		return runFile{data: data, size: len(data), path: path, reader: bytes.NewReader(data)}, err
 	}
-	data, err := unix.Mmap(int(file.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
-	if err != nil {
-		closeReadOnly(file)
-		return runFile{}, fmt.Errorf("mmap %s: %w", path, err)
+	return runFile{size: int(info.Size()), path: path, reader: file, file: file}, nil
+}
+
+// mapSuffix maps the file from offset on. A page fault also maps the cached pages around it, so blocks must stay outside.
+func (f *runFile) mapSuffix(offset int) (err error) {
+	if f.file == nil {
+		return nil
 	}
-	dropPages := func() { _ = unix.Madvise(data, unix.MADV_DONTNEED) } // It is only a hint.
-	return runFile{data: data, path: path, reader: file, dropPages: dropPages, release: func() {
-		// Munmap fails only for a range that is not a mapping.
-		_ = unix.Munmap(data)
-		closeReadOnly(file)
-	}}, nil
+	f.dataOffset = offset - offset%unix.Getpagesize()
+	if f.data, err = unix.Mmap(int(f.file.Fd()), int64(f.dataOffset), f.size-f.dataOffset, unix.PROT_READ, unix.MAP_SHARED); err != nil {
+		return fmt.Errorf("mmap %s: %w", f.path, err)
+	}
+	return nil
+}
+
+// dropPages removes the pages of data from the resident set. They return on use.
+func (f *runFile) dropPages() {
+	if f.file != nil {
+		_ = unix.Madvise(f.data, unix.MADV_DONTNEED) // It is only a hint.
+	}
+}
+
+// release invalidates data and reader.
+func (f *runFile) release() {
+	if f.file != nil {
+		_ = unix.Munmap(f.data) // It fails only if mapSuffix has not succeeded.
+		closeReadOnly(f.file)
+	}
 }
 
 // closeReadOnly closes a file that was not written, so an error loses nothing.
@@ -72,8 +89,8 @@ func (f *runFile) readBytes(buffer []byte, offset, length int) []byte {
 }
 
 func (f *runFile) verifyBounds(offset, length int) {
-	if offset < 0 || length < 0 || offset > len(f.data)-length {
-		panic(newIndexDamage("%s: %d bytes at offset %d are outside the file size %d", f.path, length, offset, len(f.data)))
+	if offset < 0 || length < 0 || offset > f.size-length {
+		panic(newIndexDamage("%s: %d bytes at offset %d are outside the file size %d", f.path, length, offset, f.size))
 	}
 }
 

@@ -42,7 +42,7 @@ func newTableScanners(runs []*run, table int) []*tableScanner {
 	scanners := make([]*tableScanner, len(runs))
 	for input, r := range runs {
 		scanners[input] = &tableScanner{reader: r.newReader(table), input: input, rows: make([]row, 0, 1<<r.footer.BlockShift)}
-		scanners[input].reader.file.reader = &readAheadBuffer{source: r.reader, data: make([]byte, 0, min(readAheadBytes, len(r.data)))}
+		scanners[input].reader.file.reader = &readAheadBuffer{source: r.reader, data: make([]byte, 0, min(readAheadBytes, r.size))}
 	}
 	return scanners
 }

@@ -38,7 +38,7 @@ func (x *Index) PlanScrub(maxBytes int) *Job {
 	}
 	return newJob(&x.maintaining, func() error { return cursor.verifyNext(x.config.FS, target, maxBytes) }, func() {
 		switch {
-		case cursor.offset < len(target.data)-footerBytes:
+		case cursor.offset < target.size-footerBytes:
 			x.scrub = cursor
 		case target.through < x.GetFlushedPosition():
 			x.scrub = scrubCursor{positionRange: positionRange{after: target.through}}
@@ -57,7 +57,7 @@ func (c *scrubCursor) verifyNext(fs vfs.FS, target *run, maxBytes int) error {
 		return classifyReadError(target.path, err)
 	}
 	defer closeReadOnly(file)
-	bodyBytes := len(target.data) - footerBytes
+	bodyBytes := target.size - footerBytes
 	end := c.offset + min(max(maxBytes, 1), bodyBytes-c.offset)
 	buffer := make([]byte, min(scrubBufferBytes, end-c.offset))
 	for c.offset < end {
