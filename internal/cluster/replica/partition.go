@@ -147,7 +147,10 @@ func (r *Replica) consumeFeedUpdate(p *partition, update feedUpdate) {
 		}
 	}
 	if max(update.from, update.trimmed) <= p.listed && len(p.pending) < r.config.MaxPendingCommits {
-		for _, commit := range update.commits {
+		for index, commit := range update.commits {
+			if index%prefetchCount == 0 {
+				r.prepared.prefetchRecords(update.commits[index:])
+			}
 			if commit.Position > p.listed {
 				p.pending = append(p.pending, locatedCommit{commit, r.locateCommit(p, commit)})
 			}

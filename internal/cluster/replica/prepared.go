@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"math"
+	"runtime"
 	"slices"
 	"sort"
 	"time"
@@ -79,17 +80,35 @@ func (t *preparedTable) findLease(id protocol.LeaseID) (index int, found bool) {
 	return index, index < len(t.leases) && t.leases[index].id == id
 }
 
+// findLayers returns those of the page of attempt. Both are nil if there is none.
+func (t *preparedTable) findLayers(attempt protocol.AttemptID) (layers [2]*[pageRecordCount]preparedRecord) {
+	if index, found := t.findLease(attempt.Lease); found {
+		lease := &t.leases[index]
+		if index, found = lease.findPage(attempt.Sequence / pageRecordCount); found {
+			return lease.pages[index].layers
+		}
+	}
+	return layers
+}
+
+// prefetchRecords overlaps the cache misses of findRecord for up to prefetchCount commits.
+func (t *preparedTable) prefetchRecords(commits []protocol.Commit) {
+	records := make([]*preparedRecord, 0, prefetchCount)
+	for _, commit := range commits[:min(len(commits), prefetchCount)] {
+		if layer := t.findLayers(commit.Attempt)[0]; layer != nil {
+			records = append(records, &layer[commit.Attempt.Sequence%pageRecordCount])
+		}
+	}
+	var loaded uint64
+	for _, record := range records {
+		loaded += record.address + uint64(record.preparedAt)
+	}
+	runtime.KeepAlive(loaded)
+}
+
 // findRecord returns the record that partition stores of attempt, or nil.
 func (t *preparedTable) findRecord(attempt protocol.AttemptID, partition protocol.PartitionID) *preparedRecord {
-	index, found := t.findLease(attempt.Lease)
-	if !found {
-		return nil
-	}
-	lease := &t.leases[index]
-	if index, found = lease.findPage(attempt.Sequence / pageRecordCount); !found {
-		return nil
-	}
-	for _, layer := range lease.pages[index].layers {
+	for _, layer := range t.findLayers(attempt) {
 		if slot := attempt.Sequence % pageRecordCount; layer != nil && layer[slot].servesPartition(partition) {
 			return &layer[slot]
 		}

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"runtime"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/index"
@@ -15,6 +16,9 @@ import (
 const (
 	// prefetchCount is the number of commits whose cache misses overlap.
 	prefetchCount = 32
+	// The processor prefetches a record by itself beyond maxPrefetchBytes.
+	maxPrefetchBytes = 512
+	cacheLineBytes   = 64
 	// maxLookupCost defers a partition's remaining lookups to its next task, so
 	// that a backlog of them cannot starve its commits. The unit of cost is one
 	// byte of a returned event.
@@ -54,7 +58,7 @@ type recordSource struct {
 func (w *indexWork) applyCommits(source *recordSource) {
 	for count := range w.commits {
 		if count%prefetchCount == 0 {
-			source.prefetchSummaries(w.commits[count:])
+			source.prefetchRecords(w.commits[count:])
 		}
 		record := w.commits[count].getRecordLocation()
 		if w.index.IsBacklogged() || !w.applyRecord(source, w.commits[count].location.summarySlot, record) {
@@ -108,12 +112,25 @@ func (w *indexWork) executeLookup(source *recordSource, lookup waitingLookup) (c
 	return finished.eventBytes + postingCost*int(min(result.PostingCount, uint64(cmp.Or(lookup.request.MaxPostings, maxLookupCost))))
 }
 
-func (s *recordSource) prefetchSummaries(commits []locatedCommit) {
-	slots := make([]uint32, 0, prefetchCount)
+// prefetchRecords overlaps the cache misses of the next commits: those of their summaries, or else of their log entries.
+func (s *recordSource) prefetchRecords(commits []locatedCommit) {
+	slots, entries := make([]uint32, 0, prefetchCount), make([][]byte, 0, prefetchCount)
 	for index := range min(len(commits), prefetchCount) {
-		slots = append(slots, commits[index].location.summarySlot)
+		if stored := commits[index].location; stored.summarySlot != 0 {
+			slots = append(slots, stored.summarySlot)
+		} else {
+			address, payloadLength := stored.getEntry()
+			entries = append(entries, s.log.FindInTail(address, min(recordlog.HeaderBytes+payloadLength, maxPrefetchBytes)))
+		}
 	}
 	s.summaries.PrefetchSlots(slots)
+	var loaded byte
+	for _, entry := range entries {
+		for offset := 0; offset < len(entry); offset += cacheLineBytes {
+			loaded += entry[offset] + entry[len(entry)-1]
+		}
+	}
+	runtime.KeepAlive(loaded)
 }
 
 // indexRecord applies record to target from the log.

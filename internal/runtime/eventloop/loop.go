@@ -22,6 +22,9 @@ import (
 // does not delay the output of the steps that have already run.
 const maxGroupDuration = 2 * time.Millisecond
 
+// maxIdleWorkerCount bounds the goroutines that wait for background work.
+const maxIdleWorkerCount = 4
+
 // ErrStopped reports that the loop no longer runs steps.
 var ErrStopped = errors.New("the event loop has stopped")
 
@@ -54,11 +57,17 @@ type Loop struct {
 	// outbox holds the messages of the current group, so that those to one peer share a frame.
 	outbox []outgoingMessage
 
+	// backgroundJobs has no buffer, so a job never waits for a worker.
+	backgroundJobs  chan backgroundJob
+	idleWorkerCount atomic.Int32
+
 	stopping   atomic.Bool
 	stopped    chan struct{}
 	goroutines sync.WaitGroup
 	busyTime   atomic.Int64
 }
+
+type backgroundJob struct{ work, done func() }
 
 type outgoingMessage struct {
 	to      protocol.Address
@@ -79,6 +88,8 @@ func New(config Config) *Loop {
 		origin:      time.Now(),
 		random:      rand.New(rand.NewChaCha8(seed)),
 		stopped:     make(chan struct{}),
+
+		backgroundJobs: make(chan backgroundJob),
 	}
 }
 
@@ -238,10 +249,26 @@ func (l *Loop) ScheduleFlush(at time.Duration) { l.flushAt = min(l.flushAt, at) 
 
 // RunInBackground implements machine.Environment.
 func (l *Loop) RunInBackground(work, done func()) {
-	l.goroutines.Go(func() {
-		work()
-		l.Post(done)
-	})
+	select {
+	case l.backgroundJobs <- backgroundJob{work, done}:
+	default:
+		l.goroutines.Go(func() { l.runWorker(backgroundJob{work, done}) })
+	}
+}
+
+// runWorker waits for further jobs after job, since a new goroutine would have to grow its stack again.
+func (l *Loop) runWorker(job backgroundJob) {
+	for job.work != nil {
+		job.work()
+		l.Post(job.done)
+		if job = (backgroundJob{}); l.idleWorkerCount.Add(1) <= maxIdleWorkerCount {
+			select {
+			case job = <-l.backgroundJobs:
+			case <-l.stopped:
+			}
+		}
+		l.idleWorkerCount.Add(-1)
+	}
 }
 
 // RunInParallel implements machine.Environment.

@@ -150,10 +150,11 @@ func (p *recordParser) parseEvent(config *Config, reader *protocol.RecordReader)
 			p.tags = append(p.tags, parsedTag{fingerprint: tag, signature: signature, eventIndex: len(p.events)})
 		}
 	}
-	p.events = append(p.events, parsedEvent{
-		eventType: p.typeFingerprint, quantity: p.header.Quantity,
-		offset: offset, length: len(event), slots: computeGroupSlots(p.header.Tags),
-	})
+	parsed := parsedEvent{eventType: p.typeFingerprint, quantity: p.header.Quantity, offset: offset, length: len(event)}
+	if p.isShared || p.home == config.Partition {
+		parsed.slots = computeGroupSlots(p.header.Tags)
+	}
+	p.events = append(p.events, parsed)
 	// The header's strings would keep the record's whole network frame alive.
 	p.header.Type = ""
 	clear(p.header.Tags)
