@@ -2,7 +2,7 @@ import { checkQuantity, decodeEvent, type WireEvent } from "./codec.js";
 import type { Constants } from "./constants.js";
 import { copyJSON, parseJSON } from "./json.js";
 import { copyPair, type ResidentStates, type StatePair } from "./resident.js";
-import { decodeState, encodeState, hasSymbol } from "./state.js";
+import { decodeState, encodeState, hasSymbol, Traversal } from "./state.js";
 import type { Event } from "./types.js";
 import { checkDefinition, refusePromise } from "./validation.js";
 import type { Views } from "./view.js";
@@ -39,7 +39,7 @@ export function checkFold(subject: string, fold: Fold): void {
 /** A longer state becomes resident. Encoding it for every decision would cost more than the decision. */
 const MAX_ENCODED_LENGTH = 128;
 /** A larger resident state is not passed to other workers, which fold it from the log. */
-const MAX_EXPORTED_BYTES = 256 << 10;
+const MAX_ENCODED_VALUE_COUNT = 8192;
 
 /** The state of one item in a task. `state` is an encoding, the name of a resident state, or absent for the initial one. */
 export interface Slot {
@@ -73,8 +73,8 @@ export class FoldRunner {
 
   /** Returns the encoding of the resident state of `slot`, or null if no other worker can use it. */
   exportState(slot: Slot): string | null {
-    const { pair, byteCount } = this.residents.findState(slot.state)!;
-    return byteCount > MAX_EXPORTED_BYTES ? null : this.#encodePair(pair[0], () => pair[1]).text;
+    const { pair } = this.residents.findState(slot.state)!;
+    return this.#encodePair(pair[0], () => pair[1]).text;
   }
 
   selectEvents({ tags }: Slot, events: readonly WireEvent[]): WireEvent[] {
@@ -100,14 +100,17 @@ export class FoldRunner {
     return this.residents.addState(JSON.stringify([slot.fold, slot.tags]), pair);
   }
 
-  /** `text` is null if the state has an identity that an encoding cannot keep. */
+  /** `text` is null if the state is too large, or has an identity that an encoding cannot keep. */
   #encodePair(state: unknown, computeTwin: () => unknown): { text: string | null; pair: StatePair } {
     const { constants } = this;
-    const [nodes, twinNodes] = [new Map<object, number>(), new Map<object, number>()];
-    const text = encodeState(state, constants, nodes);
-    const twin = nodes.size > 0 ? computeTwin() : state;
-    if (nodes.size > 1) encodeState(twin, constants, twinNodes);
-    const shared = [...nodes.keys()].filter((node) => node === twin || twinNodes.has(node));
+    const traversal = new Traversal(MAX_ENCODED_VALUE_COUNT);
+    const text = encodeState(state, constants, traversal);
+    const nodes = [...traversal.nodeIndexes.keys()];
+    const twin = nodes.length > 0 ? computeTwin() : state;
+    if (traversal.remainingCount < 0) return { text: null, pair: [state, twin] };
+    const twinTraversal = nodes.length > 1 ? new Traversal() : undefined;
+    if (twinTraversal) encodeState(twin, constants, twinTraversal);
+    const shared = nodes.filter((node) => node === twin || twinTraversal?.nodeIndexes.has(node));
     if (shared.length > 0 && encodeState(state, constants) !== text)
       throw new TypeError(`evolve of fold "${this.name}" changes an object outside its state; expected a copy of it`);
     for (const node of shared) constants.watchNode(node);

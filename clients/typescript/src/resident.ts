@@ -2,7 +2,7 @@
 // The gateway holds only its name. It is kept twice, and each event is folded into both copies:
 // an object that both contain is the application's own, so copies and views must keep its identity.
 
-import { checkCopyable, getKind, isNode, takeSnapshots, type Kind } from "./graph.js";
+import { checkCopyable, getKind, isNode, type Kind } from "./graph.js";
 
 /** Starts the name of a resident state. No encoded state starts with it. */
 export const RESIDENT_PREFIX = "@";
@@ -33,9 +33,16 @@ export class ResidentState {
     if ((this.#unmeasuredEventCount += count) * 8 * NODE_BYTES < this.byteCount) return 0;
     const previous = this.byteCount;
     this.byteCount = this.#unmeasuredEventCount = 0;
-    for (const { node, contents } of takeSnapshots([this.pair[0]]).values()) {
-      this.byteCount += 2 * (NODE_BYTES + (ArrayBuffer.isView(node) ? node.byteLength : VALUE_BYTES * contents.length));
-      for (const value of contents) if (typeof value === "string") this.byteCount += value.length;
+    const nodes = new Set<object>([[this.pair[0]]]);
+    const countValue = (value: unknown) => {
+      this.byteCount += 2 * VALUE_BYTES + (typeof value === "string" ? value.length : 0);
+      if (isNode(value)) nodes.add(value);
+    };
+    for (const node of nodes) {
+      this.byteCount += 2 * NODE_BYTES;
+      if (ArrayBuffer.isView(node)) this.byteCount += 2 * node.byteLength;
+      else if (node instanceof Map) node.forEach((value, key) => (countValue(key), countValue(value)));
+      else (node instanceof Set ? node : Object.values(node)).forEach(countValue);
     }
     return this.byteCount - previous;
   }

@@ -8,23 +8,33 @@ import { checkCopyable, getKind, isNode, KINDS } from "./graph.js";
 /** The first element of an array is its tag: an index into KINDS, or a name. */
 type Tagged = string | number | boolean | null | Tagged[];
 
-/**
- * Returns the text of `state`. Throws for a function, an accessor or a class instance. A symbol becomes its name.
- * It adds the encoded objects to `nodeIndexes`.
- */
-export function encodeState(state: unknown, constants?: Constants, nodeIndexes?: Map<unknown, number>): string {
+/** Collects what encodeState meets. */
+export class Traversal {
+  readonly nodeIndexes = new Map<object, number>();
+
+  /** Once `remainingCount` values are encoded, it becomes negative, and the text is incomplete. */
+  constructor(public remainingCount = Infinity) {}
+}
+
+/** Returns the text of `state`. Throws for a function, an accessor or a class instance. A symbol becomes its name. */
+export function encodeState(state: unknown, constants?: Constants, traversal?: Traversal): string {
   if (!isNode(state)) return JSON.stringify(tagPrimitive(state));
-  nodeIndexes ??= new Map();
+  const { nodeIndexes } = (traversal ??= new Traversal());
   const buffers = new Set<ArrayBufferLike>();
   const addTags = (value: unknown): Tagged => {
     if (!isNode(value)) return tagPrimitive(value);
+    if (traversal.remainingCount < 0) return null;
     const constantIndex = constants?.findIndex(value);
     if (constantIndex !== undefined) return ["constant", constantIndex];
     if (nodeIndexes.has(value)) return ["node", nodeIndexes.get(value)!];
     nodeIndexes.set(value, nodeIndexes.size);
     const kind = getKind(value);
     checkCopyable(value, kind, buffers);
-    return [KINDS.indexOf(kind), ...kind.readContents(value).map(addTags)];
+    const contents = kind.readContents(value);
+    if ((traversal.remainingCount -= contents.length) < 0) return null;
+    const tagged: Tagged[] = [KINDS.indexOf(kind)];
+    for (const child of contents) tagged.push(addTags(child));
+    return tagged;
   };
   return JSON.stringify(addTags(state));
 }
