@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -10,52 +11,63 @@ import (
 )
 
 const (
-	// The first exactSampleCount commits of a period are all counted; after
-	// that, one in samplingStride is.
-	exactSampleCount = 256
-	samplingStride   = 61
-	maxSampledTags   = 4096
-	hotTagCount      = 10
+	// The first minSampleCount commits of a period are sampled, and after that one in samplingStride.
+	minSampleCount = 64
+	samplingStride = 61
+	maxSampledTags = 4096
+	candidateCount = 32
+	hotTagCount    = 10
 )
 
-// hotTagSampler estimates the most frequently appended tags, for operators.
+// hotTagSampler finds the most frequently appended tags, for operators. Samples
+// only choose the candidates of the next period, whose appends are counted exactly.
 type hotTagSampler struct {
-	commitCount int
-	counts      map[string]*int
-	published   []dcb.HotTag
+	commitCount         int
+	candidates, sampled map[string]*tagCounter
+	published           []dcb.HotTag
 }
 
-// recordCommit samples the tags of one event of a committed append.
+type tagCounter struct {
+	tag string
+	// lastCommit is the commitCount of the last append that appendCount includes.
+	appendCount, lastCommit int
+}
+
 func (s *hotTagSampler) recordCommit(events []dcb.Event) {
 	s.commitCount++
-	weight := 1
-	if s.commitCount > exactSampleCount {
-		if s.commitCount%samplingStride != 0 {
-			return
-		}
-		weight = samplingStride
-	}
-	if s.counts == nil {
-		s.counts = map[string]*int{}
-	}
-	for _, tag := range events[s.commitCount%len(events)].Tags {
-		if count := s.counts[tag]; count != nil {
-			*count += weight
-		} else if len(s.counts) < maxSampledTags {
-			// The tag may alias a large request buffer.
-			s.counts[strings.Clone(tag)] = new(weight)
+	isSampled := s.sampled != nil && (s.commitCount <= minSampleCount || s.commitCount%samplingStride == 0)
+	for i := range events {
+		for _, tag := range events[i].Tags {
+			counter := s.candidates[tag]
+			if counter == nil && isSampled {
+				if counter = s.sampled[tag]; counter == nil && len(s.sampled) < maxSampledTags {
+					// The tag may alias a large request buffer.
+					counter = &tagCounter{tag: strings.Clone(tag)}
+					s.sampled[counter.tag] = counter
+				}
+			}
+			if counter != nil && counter.lastCommit != s.commitCount {
+				counter.appendCount, counter.lastCommit = counter.appendCount+1, s.commitCount
+			}
 		}
 	}
 }
 
-// publishRates ends a sampling period that lasted for elapsed.
+// publishRates ends a period that lasted for elapsed. The published tags stay candidates.
 func (s *hotTagSampler) publishRates(elapsed time.Duration) {
-	tags := make([]dcb.HotTag, 0, len(s.counts))
-	for tag, count := range s.counts {
-		tags = append(tags, dcb.HotTag{Tag: tag, AppendsPerSecond: float64(*count) / elapsed.Seconds()})
+	kept := slices.DeleteFunc(selectMostFrequent(s.candidates, hotTagCount), func(counter *tagCounter) bool { return counter.appendCount == 0 })
+	added := selectMostFrequent(s.sampled, candidateCount-len(kept))
+	*s = hotTagSampler{candidates: map[string]*tagCounter{}, sampled: map[string]*tagCounter{}}
+	for _, counter := range kept {
+		s.published = append(s.published, dcb.HotTag{Tag: counter.tag, AppendsPerSecond: float64(counter.appendCount) / elapsed.Seconds()})
 	}
-	slices.SortFunc(tags, func(a, b dcb.HotTag) int {
-		return cmp.Or(cmp.Compare(b.AppendsPerSecond, a.AppendsPerSecond), cmp.Compare(a.Tag, b.Tag))
-	})
-	*s = hotTagSampler{published: tags[:min(len(tags), hotTagCount)]}
+	for _, counter := range slices.Concat(kept, added) {
+		s.candidates[counter.tag] = &tagCounter{tag: counter.tag}
+	}
+}
+
+func selectMostFrequent(counters map[string]*tagCounter, count int) []*tagCounter {
+	return slices.SortedFunc(maps.Values(counters), func(a, b *tagCounter) int {
+		return cmp.Or(cmp.Compare(b.appendCount, a.appendCount), cmp.Compare(a.lastCommit, b.lastCommit), cmp.Compare(a.tag, b.tag))
+	})[:min(len(counters), count)]
 }

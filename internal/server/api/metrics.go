@@ -1,6 +1,7 @@
 package api
 
 import (
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -28,7 +29,7 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	}, []string{"operation", "code"})
 	durations := factory.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "tagstore_request_duration_seconds", Help: "Time from the receipt of an API request to its result.",
-		Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
+		Buckets: slices.Sorted(slices.Values(slices.Concat(prometheus.ExponentialBuckets(0.00025, 2, 16), prometheus.ExponentialBuckets(0.0015, 2, 11)))),
 	}, []string{"operation"})
 	newOperation := func(name string) *operationMetrics {
 		byCode := requests.MustCurryWith(prometheus.Labels{"operation": name})

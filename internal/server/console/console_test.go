@@ -71,7 +71,7 @@ func TestOverviewCollectsReportsOverTLS(t *testing.T) {
 	require.Empty(t, result.Reports[1].Error)
 	require.Equal(t, 7, result.Reports[1].InDoubtCount)
 	require.Contains(t, result.Reports[1].RequestCounts, "append/ok")
-	require.NotEmpty(t, result.Reports[1].AppendBuckets)
+	require.NotEmpty(t, result.Reports[1].Latencies["append"].Buckets)
 	require.Contains(t, result.Reports[2].Error, "reaches node peer")
 	require.Contains(t, result.Reports[3].Error, "302")
 }

@@ -24,12 +24,17 @@ type report struct {
 	MemoryBytes          float64      `json:"memoryBytes"`
 	// RequestCounts is keyed by "operation/code".
 	RequestCounts map[string]float64 `json:"requestCounts"`
-	// AppendCount also includes the appends slower than the last bucket.
-	AppendCount   uint64          `json:"appendCount"`
-	AppendBuckets []latencyBucket `json:"appendBuckets"`
+	// Latencies is keyed by operation.
+	Latencies map[string]histogram `json:"latencies"`
 }
 
-// latencyBucket counts the appends that took at most UpperBoundSeconds.
+type histogram struct {
+	// Count also includes the requests slower than the last bucket.
+	Count   uint64          `json:"count"`
+	Buckets []latencyBucket `json:"buckets"`
+}
+
+// latencyBucket counts the requests that took at most UpperBoundSeconds.
 type latencyBucket struct {
 	UpperBoundSeconds float64 `json:"upperBoundSeconds"`
 	Count             uint64  `json:"count"`
@@ -47,6 +52,7 @@ func (c *Console) buildReport(status *dcb.Status) report {
 		OldestInDoubtSeconds: status.OldestInDoubtSeconds,
 		HotTags:              status.HotTags,
 		RequestCounts:        map[string]float64{},
+		Latencies:            map[string]histogram{},
 	}
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {
@@ -68,12 +74,11 @@ func (r *report) addMetric(name string, metric *dto.Metric) {
 	case "tagstore_requests_total":
 		r.RequestCounts[getLabel(metric, "operation")+"/"+getLabel(metric, "code")] = metric.GetCounter().GetValue()
 	case "tagstore_request_duration_seconds":
-		if getLabel(metric, "operation") == "append" {
-			r.AppendCount = metric.GetHistogram().GetSampleCount()
-			for _, bucket := range metric.GetHistogram().GetBucket() {
-				r.AppendBuckets = append(r.AppendBuckets, latencyBucket{bucket.GetUpperBound(), bucket.GetCumulativeCount()})
-			}
+		latency := histogram{Count: metric.GetHistogram().GetSampleCount()}
+		for _, bucket := range metric.GetHistogram().GetBucket() {
+			latency.Buckets = append(latency.Buckets, latencyBucket{bucket.GetUpperBound(), bucket.GetCumulativeCount()})
 		}
+		r.Latencies[getLabel(metric, "operation")] = latency
 	}
 }
 

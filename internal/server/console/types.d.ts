@@ -14,6 +14,7 @@ interface HotTag {
 
 interface NodeStatus {
   peerAddress: string;
+  httpAddress: string;
   zone: string;
   machine: string;
   roles: string[];
@@ -60,8 +61,7 @@ interface NodeReport {
   diskBytes: number;
   memoryBytes: number;
   requestCounts: Record<string, number>;
-  appendCount: number;
-  appendBuckets: LatencyBucket[];
+  latencies: Record<string, { count: number; buckets: LatencyBucket[] }>;
 }
 
 interface Overview {
@@ -79,8 +79,16 @@ interface StoredEvent {
   timestamp: string;
   type: string;
   tags: string[];
-  data?: unknown;
   dataBase64?: string;
+  /** The JSON text of the event, and of its data. */
+  source: string;
+  dataSource?: string;
+}
+
+/** The page directly before or after a position. With neither, it is the newest. */
+interface PageRange {
+  before?: number;
+  after?: number;
 }
 
 interface ReadResult {

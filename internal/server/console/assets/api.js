@@ -1,38 +1,32 @@
 import { getElement, getInput } from "./dom.js";
 
 const TOKEN_STORAGE_KEY = "tagstore-token";
-const REQUEST_TIMEOUT_MS = 15_000;
 
 /**
  * Sends a GET, or a POST if `body` is given. A refused token opens the sign-in form.
  * @param {string} path
+ * @param {number} timeoutMs
  * @param {object} [body]
  */
-export async function fetchJSON(path, body) {
+export async function fetchText(path, timeoutMs, body) {
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     body: JSON.stringify(body),
     headers: token ? { Authorization: `Bearer ${token}` } : {},
     cache: "no-store",
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
-  if (response.ok) return JSON.parse(await response.text(), preserveNumber);
+    signal: AbortSignal.timeout(timeoutMs),
+  }).catch((error) => throwNetworkError(error, timeoutMs));
+  if (response.ok) return response.text().catch((error) => throwNetworkError(error, timeoutMs));
   const failure = await response.json().catch(() => undefined);
   const message = failure?.error?.message ?? `HTTP status ${response.status}`;
   if (response.status === 401 || (response.status === 403 && token)) showSignIn(token ? message : "");
   throw new Error(message);
 }
 
-/**
- * Keeps the source text of a number that a double would change, so event data is shown as stored.
- * @param {string} _key
- * @param {unknown} value
- * @param {{source?: string}} [context]
- */
-function preserveNumber(_key, value, context) {
-  const isChanged = typeof value === "number" && context?.source && context.source !== String(value);
-  return isChanged ? /** @type {any} */ (JSON).rawJSON(context.source) : value;
+/** @param {Error} error @param {number} timeoutMs @returns {never} */
+function throwNetworkError(error, timeoutMs) {
+  throw new Error(error instanceof TypeError ? "the connection failed" : `no answer within ${timeoutMs / 1000} s`);
 }
 
 /** @param {string} message */

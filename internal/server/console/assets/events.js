@@ -1,14 +1,25 @@
-import { fetchJSON } from "./api.js";
+import { fetchText } from "./api.js";
 import { createElement, getElement, getInput } from "./dom.js";
 import { formatCount } from "./format.js";
-import { addQueryItem, createTagLink, encodeQueryForm, fillQueryForm, getQuery } from "./query.js";
+import {
+  addQueryItem,
+  createTagLink,
+  encodeQueryForm,
+  fillQueryForm,
+  getQuery,
+  getRange,
+  replaceRange,
+} from "./query.js";
+import { decodeText, indentJSON, parseReadResult } from "./source.js";
 
 const PAGE_SIZE = 50;
 const MAX_PREVIEW_LENGTH = 200;
+const READ_TIMEOUT_MS = 15_000;
 
 /**
  * `events` is newest first. `position` is the read position, from which the live tail continues.
- * @typedef {ReadResult & {hasNewer: boolean, hasOlder: boolean}} Page
+ * The live tail has skipped events directly before `skippedBefore`.
+ * @typedef {ReadResult & {hasNewer: boolean, hasOlder: boolean, skippedBefore?: number}} Page
  */
 
 /** @type {Page} */
@@ -24,59 +35,84 @@ const rowsByEvent = new WeakMap();
 
 /**
  * Reads one event more than a page holds, to learn whether another page follows.
- * @param {{after?: number, before?: number, backwards?: boolean}} range
- * @returns {Promise<ReadResult>}
+ * @param {PageRange & {backwards?: boolean}} range
  */
-function readEvents(range) {
-  return fetchJSON("v1/read", { query: getQuery(), limit: PAGE_SIZE + 1, ...range });
+async function readEvents(range) {
+  return parseReadResult(
+    await fetchText("v1/read", READ_TIMEOUT_MS, { query: getQuery(), limit: PAGE_SIZE + 1, ...range }),
+  );
 }
 
-/** @param {number} before 0 reads from the head. */
-async function readOlderPage(before) {
-  const { events, position } = await readEvents({ before, backwards: true });
-  return { events: events.slice(0, PAGE_SIZE), position, hasNewer: before > 0, hasOlder: events.length > PAGE_SIZE };
-}
-
-async function readNewerPage() {
-  const { events, position } = await readEvents({ after: page.events[0]?.position ?? page.position });
-  if (events.length <= PAGE_SIZE) return readOlderPage(0);
-  return { events: events.slice(0, PAGE_SIZE).reverse(), position, hasNewer: true, hasOlder: true };
+/** @param {PageRange} range @returns {Promise<Page>} */
+async function readPage({ after, before }) {
+  const { events, position } = await readEvents(after === undefined ? { before, backwards: true } : { after });
+  const hasMore = events.splice(PAGE_SIZE).length > 0;
+  if (after === undefined) return { events, position, hasNewer: Boolean(before), hasOlder: hasMore };
+  return { events: events.reverse(), position, hasNewer: hasMore, hasOlder: after > 0 };
 }
 
 /**
  * Polls backwards from the head. Unlike a subscription, this costs at most one page per poll and
  * never lags, whatever the append rate.
  * @param {Page} previous
+ * @returns {Promise<Page>}
  */
 async function readTailPage(previous) {
   const result = await readEvents({ after: previous.position, backwards: true });
   const events = [...result.events, ...previous.events];
-  const hasOlder = previous.hasOlder || events.length > PAGE_SIZE;
-  return { events: events.slice(0, PAGE_SIZE), position: result.position, hasNewer: false, hasOlder };
+  const hasOlder = events.splice(PAGE_SIZE).length > 0 || previous.hasOlder;
+  const skippedBefore = result.events.length > PAGE_SIZE ? events.at(-1)?.position : previous.skippedBefore;
+  return { events, position: result.position, hasNewer: false, hasOlder, skippedBefore };
 }
 
-/** @param {Promise<Page>} load */
-async function showPage(load) {
+/**
+ * After a failure, the page and the URL stay as they are.
+ * @param {Promise<Page>} load
+ * @param {string} [fragment] The URL fragment of the new page. A poll of the live tail has none.
+ */
+async function showPage(load, fragment) {
   pendingLoad = load;
+  if (fragment) setLoading(true);
   const [outcome] = await Promise.allSettled([load]);
   if (pendingLoad !== load) return;
   pendingLoad = undefined;
-  const isLoaded = outcome.status === "fulfilled";
-  page = isLoaded ? outcome.value : EMPTY_PAGE;
-  getElement("event-error").textContent = isLoaded ? "" : `The query failed: ${outcome.reason.message}`;
-  getElement("event-range").textContent = isLoaded ? describeRange(page.events) : "";
-  getElement("newer").toggleAttribute("disabled", !page.hasNewer);
-  getElement("older").toggleAttribute("disabled", !page.hasOlder);
-  renderRows(page.events.map((event) => rowsByEvent.get(event) ?? createEventRow(event)));
+  getElement("event-error").textContent =
+    outcome.status === "rejected" ? `The query failed: ${outcome.reason.message}` : "";
+  if (outcome.status === "fulfilled") {
+    if (fragment && !getElement("events-view").hidden) pushFragment(fragment);
+    renderPage(outcome.value, !fragment);
+  }
+  setLoading(false);
+}
+
+/** @param {boolean} isLoading */
+function setLoading(isLoading) {
+  getElement("event-rows").ariaBusy = String(isLoading);
+  getElement("event-range").textContent = isLoading
+    ? "loading…"
+    : page === EMPTY_PAGE
+      ? ""
+      : describeRange(page.events);
 }
 
 /**
  * Leaves retained rows attached, so they keep their focus and selection. New rows are always newer.
- * @param {Element[]} rows
+ * @param {Page} next
+ * @param {boolean} keepsOpenRows
  */
-function renderRows(rows) {
+function renderPage(next, keepsOpenRows) {
+  page = next;
+  getElement("newer").toggleAttribute("disabled", !page.hasNewer);
+  getElement("older").toggleAttribute("disabled", !page.hasOlder);
+  getElement("skipped").hidden = !page.skippedBefore;
+  getElement("skipped-link").setAttribute("href", replaceRange(location.hash, { before: page.skippedBefore }));
+  const rows = page.events.map((event) => rowsByEvent.get(event) ?? createEventRow(event));
   const list = getElement("event-rows");
-  for (const row of [...list.children]) if (!rows.includes(row)) row.remove();
+  for (const row of list.querySelectorAll("details")) {
+    if (rows.includes(row)) continue;
+    if (keepsOpenRows && row.open) row.classList.add("retained");
+    else row.remove();
+  }
   list.prepend(...rows.filter((row) => !row.isConnected));
 }
 
@@ -88,7 +124,8 @@ function describeRange(events) {
 
 /** @param {StoredEvent} event */
 function createEventRow(event) {
-  const preview = event.dataBase64 ? `base64 ${event.dataBase64}` : (JSON.stringify(event.data) ?? "");
+  const text = decodeText(event);
+  const preview = event.dataSource ?? text ?? (event.dataBase64 ? `base64 ${event.dataBase64}` : "");
   const summary = createElement(
     "summary",
     "event-columns",
@@ -99,19 +136,20 @@ function createEventRow(event) {
     createElement("code", "muted truncated", preview.slice(0, MAX_PREVIEW_LENGTH)),
   );
   const row = createElement("details", "", summary);
-  row.addEventListener("toggle", () => row.append(createElement("pre", "", JSON.stringify(event, null, 2))), {
-    once: true,
-  });
+  const addDetails = () =>
+    row.append(createElement("pre", "", indentJSON(event.source), text ? `\n\nThe data as text:\n${text}` : ""));
+  row.addEventListener("toggle", addDetails, { once: true });
   rowsByEvent.set(event, row);
   return row;
 }
 
-/** Shows the first page of the query in the URL fragment. */
+/** Shows the query and the page in the URL fragment. */
 export function openEventBrowser() {
   fillQueryForm();
-  const maxPosition = getInput("max-position").valueAsNumber;
-  if (maxPosition) getInput("live-tail").checked = false;
-  void showPage(readOlderPage(maxPosition ? maxPosition + 1 : 0));
+  const range = getRange();
+  if (Object.keys(range).length > 0) getInput("live-tail").checked = false;
+  renderPage(EMPTY_PAGE, false);
+  void showPage(readPage(range), location.hash);
 }
 
 export async function refreshLiveTail() {
@@ -120,15 +158,20 @@ export async function refreshLiveTail() {
 }
 
 /** @param {string} fragment */
-function runQuery(fragment) {
+function pushFragment(fragment) {
   if (fragment !== location.hash) history.pushState(null, "", fragment);
+}
+
+/** @param {string} fragment */
+function runQuery(fragment) {
+  pushFragment(fragment);
   openEventBrowser();
 }
 
-/** @param {Promise<Page>} load */
-function changePage(load) {
-  getInput("live-tail").checked = false;
-  void showPage(load);
+/** @param {PageRange} range */
+function changePage(range, isLive = false) {
+  getInput("live-tail").checked = isLive;
+  void showPage(readPage(range), replaceRange(location.hash, range));
 }
 
 export function clearMaxPosition() {
@@ -138,18 +181,18 @@ export function clearMaxPosition() {
 export function initializeEventBrowser() {
   getElement("query").addEventListener("submit", (event) => {
     event.preventDefault();
-    runQuery(encodeQueryForm());
+    runQuery(replaceRange(encodeQueryForm(), { before: getInput("max-position").valueAsNumber + 1 }));
   });
   getElement("add-item").addEventListener("click", () => addQueryItem());
   getElement("clear-query").addEventListener("click", () => {
     clearMaxPosition();
     runQuery("#events");
   });
-  getElement("newer").addEventListener("click", () => changePage(readNewerPage()));
-  getElement("older").addEventListener("click", () => changePage(readOlderPage(page.events.at(-1)?.position ?? 0)));
+  getElement("newer").addEventListener("click", () => changePage({ after: page.events[0]?.position ?? page.position }));
+  getElement("older").addEventListener("click", () => changePage({ before: page.events.at(-1)?.position }));
   getInput("live-tail").addEventListener("change", () => {
     if (!getInput("live-tail").checked) return;
     clearMaxPosition();
-    void showPage(readOlderPage(0));
+    changePage({}, true);
   });
 }

@@ -1,6 +1,7 @@
 export const NO_VALUE = "–";
 
 const integerFormat = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const durationFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
 const roundedFormat = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
 
 /** @param {number} value */
@@ -10,7 +11,7 @@ export function formatCount(value) {
 
 /** @param {number} seconds */
 export function formatDuration(seconds) {
-  return seconds < 1 ? `${roundedFormat.format(seconds * 1000)} ms` : `${roundedFormat.format(seconds)} s`;
+  return seconds < 1 ? `${durationFormat.format(seconds * 1000)} ms` : `${durationFormat.format(seconds)} s`;
 }
 
 /** @param {number} byteCount */

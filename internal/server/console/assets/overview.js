@@ -1,29 +1,37 @@
-import { fetchJSON } from "./api.js";
+import { fetchText } from "./api.js";
 import { CHART_DURATION_MS, renderChart } from "./chart.js";
 import { createBadge, createCodeSpans, createElement, getElement, renderChildren } from "./dom.js";
 import { formatBytes, formatCount, formatDuration, formatOptional, NO_VALUE } from "./format.js";
 import { getClusterState, getNodeState, listProblems } from "./health.js";
 import { renderPartitions } from "./partitions.js";
 import { createTagLink } from "./query.js";
-import { computeRates } from "./rates.js";
+import { computeLatencies, computeRates } from "./rates.js";
 
 const MAX_HOT_TAG_COUNT = 10;
+const MAX_CONSOLE_LINK_COUNT = 5;
+const LATENCY_WINDOW_MS = 10_000;
+/** Exceeds the time for which a node waits for a stalled peer. */
+const OVERVIEW_TIMEOUT_MS = 4000;
 
 /** @type {import("./chart.js").Sample[]} */
 let samples = [];
 /** @type {NodeReport[]} */
 let previousReports = [];
+/** @type {{timeMs: number, reports: NodeReport[]}[]} */
+let latencyWindow = [];
+/** @type {string[]} */
+let otherConsoleURLs = [];
 
 export async function refreshOverview() {
   try {
-    renderOverview(await fetchJSON("v1/console/overview"));
+    renderOverview(JSON.parse(await fetchText("v1/console/overview", OVERVIEW_TIMEOUT_MS)));
     getElement("overview-view").classList.remove("stale");
   } catch (error) {
     previousReports = [];
     getElement("overview-view").classList.add("stale");
-    const description = `The node at ${location.host} does not answer (${error}).`;
+    const description = `The node at ${location.host} gave no overview: ${/** @type {Error} */ (error).message}.`;
     const action = "The figures below are stale. Restart the node, or open the console of another node.";
-    renderHealth({ label: "Disconnected", color: "critical" }, [{ description, action }]);
+    renderHealth({ label: "Disconnected", color: "critical" }, [{ description, action }], otherConsoleURLs);
   }
 }
 
@@ -31,7 +39,15 @@ export async function refreshOverview() {
 function renderOverview(overview) {
   const { status } = overview;
   const reports = overview.reports.filter((report) => !report.error);
-  const rates = computeRates(previousReports, reports);
+  const timeMs = performance.now();
+  latencyWindow = [...latencyWindow.filter((entry) => timeMs - entry.timeMs <= LATENCY_WINDOW_MS), { timeMs, reports }];
+  const windowReports = latencyWindow.flatMap((entry) => entry.reports);
+  const rates = { ...computeRates(previousReports, reports), ...computeLatencies(windowReports, reports) };
+  otherConsoleURLs = status.nodes
+    .filter((node) => node.peerAddress !== status.node && node.httpAddress)
+    .sort((a, b) => Number(b.alive) - Number(a.alive))
+    .slice(0, MAX_CONSOLE_LINK_COUNT)
+    .map((node) => `${location.protocol}//${node.httpAddress}/`);
   renderChildren("identity", [new Text(`cluster ${status.clusterId || "not initialized"} · node ${status.node}`)]);
   getElement("identity").title = `Version ${status.version}`;
   getElement("coverage").textContent =
@@ -54,14 +70,15 @@ function renderOverview(overview) {
   previousReports = reports;
 }
 
-/** @param {{label: string, color: string}} state @param {Problem[]} problems */
-function renderHealth(state, problems) {
+/** @param {{label: string, color: string}} state @param {Problem[]} problems @param {string[]} urls */
+function renderHealth(state, problems, urls = []) {
   const panels = problems.map(({ description, action }) =>
     createElement(
       "div",
       `problem ${state.color}`,
       createElement("strong", "", description),
       createElement("p", "", ...createCodeSpans(action)),
+      createElement("p", "list", ...urls.map((href) => Object.assign(createElement("a", "", href), { href }))),
     ),
   );
   renderChildren("health", [createBadge(state)]);
@@ -82,9 +99,14 @@ function renderSummary(overview, rates) {
       `${formatOptional(rates.conflicts, formatCount)} conflicts per second`,
     ],
     [
-      "Append latency, p99",
+      "Append p99 in gateways",
       formatOptional(rates.p99, formatDuration),
-      `median ${formatOptional(rates.p50, formatDuration)}`,
+      `median ${formatOptional(rates.p50, formatDuration)}, last ${LATENCY_WINDOW_MS / 1000} s`,
+    ],
+    [
+      "Read p99 in gateways",
+      formatOptional(rates.readP99, formatDuration),
+      `median ${formatOptional(rates.readP50, formatDuration)}, last ${LATENCY_WINDOW_MS / 1000} s`,
     ],
     [
       "In-doubt appends",

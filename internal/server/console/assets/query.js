@@ -1,5 +1,5 @@
 // The query form, and its representation in the URL fragment: one `types` and one `tags` parameter
-// per item, each with one name per line.
+// per item, each with one name per line, and the page as `before` or `after`.
 
 import { createElement, getElement } from "./dom.js";
 
@@ -57,8 +57,29 @@ export function encodeQueryForm() {
   return `#events?${new URLSearchParams(fields.map(({ name, value }) => [name, value]))}`;
 }
 
+/** @param {string} fragment */
+function parseParameters(fragment) {
+  return new URLSearchParams(fragment.replace(/^[^?]*/, ""));
+}
+
+/** @returns {PageRange} */
+export function getRange() {
+  const entries = [...parseParameters(location.hash)].filter(([name]) => name === "before" || name === "after");
+  return Object.fromEntries(entries.map(([name, value]) => [name, Number(value)]));
+}
+
+/** @param {string} fragment @param {PageRange} range */
+export function replaceRange(fragment, { before, after }) {
+  const parameters = parseParameters(fragment);
+  for (const [name, position] of Object.entries({ before, after })) {
+    if (Number.isFinite(position)) parameters.set(name, String(position));
+    else parameters.delete(name);
+  }
+  return `#events?${parameters}`;
+}
+
 function decodeFragment() {
-  const parameters = new URLSearchParams(location.hash.replace(/^[^?]*/, ""));
+  const parameters = parseParameters(location.hash);
   const [types, tags] = [parameters.getAll("types"), parameters.getAll("tags")];
   return Array.from({ length: Math.max(1, types.length, tags.length) }, (_, index) => ({
     types: types[index] ?? "",

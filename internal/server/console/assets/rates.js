@@ -1,40 +1,53 @@
 /**
- * Per-second rates between two reports, and latency quantiles in seconds. A member is absent when it is unknown.
- * @typedef {Partial<Record<"appends" | "reads" | "conflicts" | "errors" | "p50" | "p99", number>>} Rates
+ * Per-second rates and latency quantiles in seconds. A member is absent when it is unknown.
+ * @typedef {Partial<Record<"appends" | "reads" | "conflicts" | "errors" | "p50" | "p99" | "readP50" | "readP99", number>>} Rates
  */
 
 /**
- * Sums the rates of the nodes that occur in both lists and did not restart between them.
- * @param {NodeReport[]} previousReports
+ * Returns the reports of the nodes that occur in both lists and did not restart between them.
+ * @param {NodeReport[]} earlierReports The first match of each node counts.
  * @param {NodeReport[]} reports
- * @returns {Rates}
  */
-export function computeRates(previousReports, reports) {
+function pairReports(earlierReports, reports) {
+  return reports.flatMap((report) => {
+    const earlier = earlierReports.find(
+      ({ node, startTimeSeconds }) => node === report.node && startTimeSeconds === report.startTimeSeconds,
+    );
+    return earlier && earlier.sampleTimeSeconds < report.sampleTimeSeconds ? [{ earlier, report }] : [];
+  });
+}
+
+/** @param {NodeReport[]} earlierReports @param {NodeReport[]} reports @returns {Rates} */
+export function computeRates(earlierReports, reports) {
   const rates = { appends: 0, reads: 0, conflicts: 0, errors: 0 };
-  /** @type {LatencyBucket[]} */
-  let buckets = [];
-  let appendCount = 0;
-  for (const report of reports) {
-    const previous = previousReports.find(({ node }) => node === report.node);
-    if (previous?.startTimeSeconds !== report.startTimeSeconds) continue;
-    const elapsedSeconds = report.sampleTimeSeconds - previous.sampleTimeSeconds;
-    if (elapsedSeconds <= 0) continue;
+  const pairs = pairReports(earlierReports, reports);
+  for (const { earlier, report } of pairs) {
+    const elapsedSeconds = report.sampleTimeSeconds - earlier.sampleTimeSeconds;
     for (const [key, count] of Object.entries(report.requestCounts)) {
-      rates[classifyRequest(key)] += (count - (previous.requestCounts[key] ?? 0)) / elapsedSeconds;
+      rates[classifyRequest(key)] += (count - (earlier.requestCounts[key] ?? 0)) / elapsedSeconds;
     }
-    appendCount += report.appendCount - previous.appendCount;
-    buckets = report.appendBuckets.map(({ upperBoundSeconds, count }, index) => ({
-      upperBoundSeconds,
-      count: (buckets[index]?.count ?? 0) + count - previous.appendBuckets[index].count,
-    }));
   }
-  if (buckets.length === 0) return {};
-  if (appendCount === 0) return rates;
-  return {
-    ...rates,
-    p50: estimateLatency(buckets, 0.5 * appendCount),
-    p99: estimateLatency(buckets, 0.99 * appendCount),
-  };
+  return pairs.length > 0 ? rates : {};
+}
+
+/** @param {NodeReport[]} earlierReports @param {NodeReport[]} reports @returns {Rates} */
+export function computeLatencies(earlierReports, reports) {
+  const pairs = pairReports(earlierReports, reports);
+  const [[p50, p99], [readP50, readP99]] = ["append", "read"].map((operation) => {
+    /** @type {LatencyBucket[]} */
+    let buckets = [];
+    let requestCount = 0;
+    for (const { earlier, report } of pairs) {
+      const [start, end] = [earlier.latencies[operation], report.latencies[operation]];
+      requestCount += end.count - start.count;
+      buckets = end.buckets.map(({ upperBoundSeconds, count }, index) => ({
+        upperBoundSeconds,
+        count: (buckets[index]?.count ?? 0) + count - start.buckets[index].count,
+      }));
+    }
+    return requestCount > 0 ? [0.5, 0.99].map((quantile) => estimateLatency(buckets, quantile * requestCount)) : [];
+  });
+  return { p50, p99, readP50, readP99 };
 }
 
 /** @param {string} key "operation/code" */

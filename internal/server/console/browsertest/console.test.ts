@@ -160,6 +160,72 @@ test("event text stays text, and large integers stay exact", async () => {
   );
 });
 
+test("a page repeats no event, and survives a reload and a failed request", async () => {
+  const types = await appendNumberedEvents("growing", 60);
+  await queryTags("growing");
+  await waitForTypes(types.slice(0, 50));
+  await clickButton("Older");
+  await waitForTypes(types.slice(50));
+  await page.reload();
+  await waitForTypes(types.slice(50));
+  await page.route("**/v1/read", (route) => waitForText("#event-range", "loading").then(() => route.abort()), {
+    times: 1,
+  });
+  await clickButton("Newer");
+  await waitForText("#event-error", "the connection failed");
+  await waitForTypes(types.slice(50));
+  const added = await appendNumberedEvents("growing", 3, "Added");
+  for (const expected of [types.slice(0, 50), added]) {
+    await clickButton("Newer");
+    await waitForTypes(expected);
+  }
+});
+
+test("the live tail keeps an open row, and leads to the events that it skipped", async () => {
+  await appendNumberedEvents("fast", 1, "Opened");
+  await queryTags("fast");
+  await page.getByLabel("Live tail").check();
+  await waitForText("#event-range", "1 shown");
+  await page.locator("#event-rows strong").click();
+  const types = await appendNumberedEvents("fast", 60);
+  await waitForTypes([...types.slice(0, 50), "Opened0"]);
+  await waitForText("#event-rows pre", "Opened0");
+  await page.getByRole("link", { name: "skipped events" }).click();
+  await waitForTypes([...types.slice(50), "Opened0"]);
+});
+
+test("data is shown as stored, also on a phone", async () => {
+  const texts = ['{"b":1,"2":{},"b":1.0}', "[".repeat(5000) + "]".repeat(5000), "plain text é"];
+  const events = texts.map((text) => ({
+    type: "Stored",
+    tags: ["as stored", "data"],
+    data: new TextEncoder().encode(text),
+  }));
+  await client.append({ events: events.reverse() });
+  await page.setViewportSize({ width: 360, height: 800 });
+  await queryTags("as stored");
+  for (const [index, text] of texts.entries()) {
+    await waitForText("#event-rows code", text.slice(0, 100));
+    await page.locator("#event-rows strong").nth(index).click();
+  }
+  for (const text of ['"b": 1, "2": {}, "b": 1.0', "]".repeat(4000), "plain text é"])
+    await waitForText("#event-rows pre", text);
+  for (const element of await page.locator("#event-rows :is(strong, .tag)").all()) {
+    const { x, width } = (await element.boundingBox())!;
+    assert.ok(x >= 0 && x + width <= 360);
+  }
+});
+
+test("a hung node is reported, with the other consoles if it is the page's own", async (context) => {
+  context.after(() => [0, 2].forEach((index) => cluster.signalNode(index, "SIGCONT")));
+  cluster.signalNode(2, "SIGSTOP");
+  await waitForText("#health", /Degraded|Unavailable/);
+  cluster.signalNode(2, "SIGCONT");
+  cluster.signalNode(0, "SIGSTOP");
+  await waitForText("#problems", "no answer within 4 s");
+  await waitForText("#problems a", cluster.endpoints[1]);
+});
+
 test("node failures are shown with their actions", async () => {
   cluster.signalNode(2, "SIGKILL");
   await waitForText("#problems", /no heartbeats.*Restart/);
