@@ -124,7 +124,10 @@ test("a slow fold is answered in parts", async (context) => {
   let foldedCount = 0;
   const client = createClient<Event>(0, { fetch: (url, init) => (repliedCounts.add(foldedCount), fetch(url, init)) });
   const blockThread = () => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1);
-  const counter = client.defineFold({ initialState: 0, evolve: (count) => (blockThread(), (foldedCount = count + 1)) });
+  const counter = client.defineFold({
+    initialState: 0,
+    evolve: (count) => (blockThread(), (foldedCount = Math.max(foldedCount, count + 1)), count + 1),
+  });
   const registration = client.register({
     name: "slow",
     folds: { counter },

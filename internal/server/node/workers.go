@@ -22,5 +22,6 @@ func (n *Node) newWorkerHost() *worker.Host {
 	}
 	return worker.NewHost(worker.Config{
 		GatewayID: formatID(n.info.ID), GRPCAddress: n.listeners.grpc.Addr().String(), GetGateways: getGateways, PeerTLS: n.newConsoleTLS(),
+		MemoryBytes: n.config.MemoryBytes,
 	})
 }

@@ -39,6 +39,8 @@ type Config struct {
 	GRPCAddress string
 	// GetGateways returns the HTTP addresses of the live gateways by ID. It is safe for concurrent use.
 	GetGateways func() map[string]string
+	// MemoryBytes is the memory of the node, which the bounds of states and caches follow.
+	MemoryBytes int64
 	// PeerTLS, if not nil, is used to dial this node and the others.
 	PeerTLS *tls.Config
 }
@@ -59,7 +61,7 @@ type Host struct {
 
 // NewHost returns a host without workers. The caller must Close it.
 func NewHost(config Config) *Host {
-	h := &Host{config: config, peers: newPeers(config), sessions: map[string]*session{}, states: stateMeter{maxBytes: maxTotalStateBytes}}
+	h := &Host{config: config, peers: newPeers(config), sessions: map[string]*session{}, states: stateMeter{maxBytes: int(config.MemoryBytes / stateMemoryDivisor)}}
 	h.lifetime, h.cancel = context.WithCancelCause(context.Background())
 	return h
 }

@@ -12,8 +12,8 @@ import (
 
 const (
 	maxStateBytes = 1 << 20
-	// maxTotalStateBytes bounds the states of all workers of a node, garbage included. Half of it may be in use.
-	maxTotalStateBytes = 512 << 20
+	// The states of all workers of a node, garbage included, get 1/stateMemoryDivisor of its memory. Half of that may be in use.
+	stateMemoryDivisor = 4
 	// A state below minMeteredBytes is smaller than its cache entry, and the number of those is bounded.
 	minMeteredBytes = 256
 )

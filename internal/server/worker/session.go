@@ -28,19 +28,20 @@ const (
 	// one, so that the worker leaves a gateway that is cut off from the cluster.
 	headInterval = time.Second
 	headTimeout  = 3 * time.Second
-	// cacheItemCount is below the Go client's default, since a gateway has many workers.
-	cacheItemCount = 1 << 15
+	// A worker may cache one item per memoryBytesPerItem of the node, since a gateway has many workers.
+	memoryBytesPerItem = 64 << 10
 )
 
 // session is one registration of a worker. It lasts as long as the response to that request.
 type session struct {
-	id, tokenName string
-	registration  *jsonapi.Registration
-	startTime     time.Time
-	folds         map[string]*decide.Fold
-	states        *stateMeter
-	client        *client.Client
-	driver        *driver.Driver
+	id, tokenName  string
+	registration   *jsonapi.Registration
+	startTime      time.Time
+	folds          map[string]*decide.Fold
+	states         *stateMeter
+	cacheItemCount int
+	client         *client.Client
+	driver         *driver.Driver
 
 	lifetime  context.Context
 	end       context.CancelCauseFunc
@@ -70,7 +71,8 @@ func (h *Host) startSession(request *http.Request, id string, registration *json
 	}
 	s := &session{
 		id: id, tokenName: api.GetCallerName(ctx), registration: registration, startTime: time.Now(), states: &h.states,
-		client: connected, messages: make(chan []byte, 4), queries: make(chan *query, jsonapi.MaxBatchCallCount),
+		cacheItemCount: int(h.config.MemoryBytes / memoryBytesPerItem),
+		client:         connected, messages: make(chan []byte, 4), queries: make(chan *query, jsonapi.MaxBatchCallCount),
 	}
 	s.lifetime, s.end = context.WithCancelCause(h.lifetime)
 	context.AfterFunc(request.Context(), func() { s.end(dcb.Errorf(dcb.CodeUnavailable, "the worker has disconnected")) })
@@ -95,7 +97,7 @@ func (s *session) startDriver(head uint64, workerAddress string) {
 	}
 	s.driver = driver.Start(driver.Config{
 		Client: s.client, Name: identity.Decider, Version: identity.Version, CodeHash: codeHash, Position: head, WorkerAddress: workerAddress,
-		Executor: decide.Config{CodeHash: codeHash, StateCodec: s, CacheItemCount: cacheItemCount, MaxRunCount: maxRunCount},
+		Executor: decide.Config{CodeHash: codeHash, StateCodec: s, CacheItemCount: s.cacheItemCount, MaxRunCount: maxRunCount},
 		Router:   router.Config{EncodeCommand: encodeCommand, EncodeResult: encodeResult},
 		Decoder:  router.Decoder{DecodeCommand: s.decodeForwardedCommand, DecodeResult: decodeResult},
 		Evaluate: s.evaluateBatch, DeliverAnswer: s.deliverAnswer,

@@ -99,12 +99,12 @@ function renderSummary(overview, rates) {
       `${formatOptional(rates.conflicts, formatCount)} conflicts per second`,
     ],
     [
-      "Append p99 in gateways",
+      "Gateway append p99",
       formatOptional(rates.p99, formatDuration),
       `median ${formatOptional(rates.p50, formatDuration)}, last ${LATENCY_WINDOW_MS / 1000} s`,
     ],
     [
-      "Read p99 in gateways",
+      "Gateway read p99",
       formatOptional(rates.readP99, formatDuration),
       `median ${formatOptional(rates.readP50, formatDuration)}, last ${LATENCY_WINDOW_MS / 1000} s`,
     ],
