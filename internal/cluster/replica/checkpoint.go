@@ -21,15 +21,30 @@ const (
 	checkpointFileName = "checkpoint"
 )
 
+// checkpointer writes the applied batches and the checkpoint.
+type checkpointer struct {
+	*nodeState
+	feed       *feedFollower
+	writes     *logWriter
+	diskErrors *diskErrorReporter
+	records    *recordStore
+
+	appliedDueAt, checkpointDueAt     time.Duration
+	isLoggingApplied, isCheckpointing bool
+	// replayFrom is that of the durable checkpoint.
+	replayFrom uint64
+	// appliedBuffer is reused to encode applied batches.
+	appliedBuffer []byte
+}
+
 // logProgress makes the applied positions durable, and checkpoints them when that is due.
-func (r *Replica) logProgress() {
-	state := &r.maintenance
-	if state.isLoggingApplied || !r.isDue(&state.appliedDueAt, appliedInterval) {
+func (k *checkpointer) logProgress() {
+	if k.isLoggingApplied || !k.isDue(&k.appliedDueAt, appliedInterval) {
 		return
 	}
-	r.logAppliedBatch()
-	if !state.isCheckpointing && r.isDue(&state.checkpointDueAt, checkpointInterval) {
-		r.startCheckpoint()
+	k.logAppliedBatch()
+	if !k.isCheckpointing && k.isDue(&k.checkpointDueAt, checkpointInterval) {
+		k.startCheckpoint()
 	}
 }
 
@@ -37,9 +52,9 @@ func (p *partition) getUnloggedRange() appliedRange {
 	return appliedRange{partition: p.id, previous: p.loggedLast, through: p.applied, records: p.unlogged}
 }
 
-func (r *Replica) logAppliedBatch() {
+func (k *checkpointer) logAppliedBatch() {
 	var batch appliedBatch
-	for _, p := range r.hosted {
+	for _, p := range k.hosted {
 		if p.applied > p.logged {
 			batch = append(batch, p.getUnloggedRange())
 		}
@@ -47,21 +62,21 @@ func (r *Replica) logAppliedBatch() {
 	if batch == nil {
 		return
 	}
-	payload := protocol.Encode(r.maintenance.appliedBuffer[:0], &appliedEntry{batch, r.feed.reached})
-	r.maintenance.appliedBuffer = payload
-	address := r.log.Append(kindApplied, nil, payload)
+	payload := protocol.Encode(k.appliedBuffer[:0], &appliedEntry{batch, k.feed.reached})
+	k.appliedBuffer = payload
+	address := k.log.Append(kindApplied, nil, payload)
 	// Compaction stays below the checkpoint, where no applied batch is needed.
-	r.log.Discard(address, len(payload))
-	for _, p := range r.hosted {
+	k.log.Discard(address, len(payload))
+	for _, p := range k.hosted {
 		if len(p.unlogged) > 0 {
-			p.addUnflushedBatch(address, r.now)
+			p.addUnflushedBatch(address, k.now)
 		}
 		p.logged, p.loggedLast, p.unlogged = p.applied, p.lastPosition, p.unlogged[:0]
 	}
-	r.maintenance.isLoggingApplied = true
-	r.runWhenDurable(func() {
-		r.maintenance.isLoggingApplied = false
-		for _, p := range r.hosted {
+	k.isLoggingApplied = true
+	k.writes.runWhenDurable(func() {
+		k.isLoggingApplied = false
+		for _, p := range k.hosted {
 			p.durable = p.logged
 		}
 	})
@@ -75,42 +90,42 @@ func (p *partition) addUnflushedBatch(address uint64, now time.Duration) {
 }
 
 // startCheckpoint requires that every applied record is in an applied batch.
-func (r *Replica) startCheckpoint() {
-	state, replayFrom := &r.maintenance, r.log.GetEnd()
-	for _, p := range r.hosted {
+func (k *checkpointer) startCheckpoint() {
+	replayFrom := k.log.GetEnd()
+	for _, p := range k.hosted {
 		if len(p.unflushed) > 0 {
 			replayFrom = min(replayFrom, p.unflushed[0].address)
 		}
 	}
-	if replayFrom <= state.replayFrom {
+	if replayFrom <= k.replayFrom {
 		return
 	}
-	state.isCheckpointing = true
-	payload, path := protocol.Encode(nil, r.buildCheckpoint(replayFrom)), r.getPath(checkpointFileName)
-	r.runWhenDurable(func() {
+	k.isCheckpointing = true
+	payload, path := protocol.Encode(nil, k.buildCheckpoint(replayFrom)), k.getPath(checkpointFileName)
+	k.writes.runWhenDurable(func() {
 		var err error
-		r.env.RunInBackground(func() { err = recordlog.WriteCheckpoint(r.config.FS, path, payload) }, func() {
-			state.isCheckpointing = false
+		k.env.RunInBackground(func() { err = recordlog.WriteCheckpoint(k.config.FS, path, payload) }, func() {
+			k.isCheckpointing = false
 			if err == nil {
-				state.replayFrom = replayFrom
+				k.replayFrom = replayFrom
 			} else {
-				r.handleWriteError(err)
+				k.diskErrors.handleWriteError(err)
 			}
 		})
 	})
 }
 
-func (r *Replica) buildCheckpoint(replayFrom uint64) *checkpoint {
-	built := &checkpoint{replayFrom: replayFrom, logEnd: r.log.GetEnd(), reached: r.feed.reached}
+func (k *checkpointer) buildCheckpoint(replayFrom uint64) *checkpoint {
+	built := &checkpoint{replayFrom: replayFrom, logEnd: k.log.GetEnd(), reached: k.feed.reached}
 	pinRecord := func(attempt protocol.AttemptID, stored location) {
 		if !stored.isMissing() && stored.address < replayFrom {
 			built.pinned = append(built.pinned, pinnedRecord{attempt: attempt, location: stored})
 		}
 	}
-	for attempt, record := range r.prepared.listRecords() {
+	for attempt, record := range k.records.prepared.listRecords() {
 		pinRecord(attempt, record.location)
 	}
-	for _, p := range r.hosted {
+	for _, p := range k.hosted {
 		built.applied = append(built.applied, p.getUnloggedRange())
 		for _, commit := range slices.Concat(p.pending, p.retained) {
 			pinRecord(commit.Attempt, commit.location)
@@ -121,15 +136,15 @@ func (r *Replica) buildCheckpoint(replayFrom uint64) *checkpoint {
 
 // readCheckpoint returns an empty checkpoint, which replays the whole log, if
 // the file is absent or damaged.
-func (r *Replica) readCheckpoint() (*checkpoint, error) {
-	payload, err := recordlog.ReadCheckpoint(r.config.FS, r.getPath(checkpointFileName))
+func (k *checkpointer) readCheckpoint() (*checkpoint, error) {
+	payload, err := recordlog.ReadCheckpoint(k.config.FS, k.getPath(checkpointFileName))
 	stored := new(checkpoint)
 	switch {
 	case err == nil:
 		return stored, protocol.Decode(payload, stored)
 	case errors.Is(err, recordlog.ErrDamaged):
-		r.env.Probe("replica.checkpoint_damaged")
-		r.env.Logger().Warn("checkpoint is damaged, replaying the whole log", "error", err)
+		k.env.Probe("replica.checkpoint_damaged")
+		k.env.Logger().Warn("checkpoint is damaged, replaying the whole log", "error", err)
 		return stored, nil
 	case errors.Is(err, fs.ErrNotExist):
 		return stored, nil

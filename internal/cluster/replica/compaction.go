@@ -6,35 +6,44 @@ import (
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
+// compactor reclaims the garbage of the log.
+type compactor struct {
+	*nodeState
+	checkpoints *checkpointer
+	records     *recordStore
+
+	isCompacting bool
+	sweep        sweepState
+}
+
 // startCompaction rewrites one log segment below the checkpoint.
-func (r *Replica) startCompaction() {
-	state := &r.maintenance
-	if state.isCompacting {
+func (k *compactor) startCompaction() {
+	if k.isCompacting {
 		return
 	}
-	compaction := r.log.StartCompaction(state.replayFrom)
+	compaction := k.log.StartCompaction(k.checkpoints.replayFrom)
 	if compaction == nil {
-		compaction = r.planSweepStep()
+		compaction = k.planSweepStep()
 	}
 	if compaction == nil {
 		return
 	}
-	state.isCompacting = true
+	k.isCompacting = true
 	var err error
 	finish := func() {
-		state.isCompacting = false
+		k.isCompacting = false
 		if errors.Is(err, durablefs.ErrSyncFailed) {
-			r.failNode(err)
+			k.failNode(err)
 		} else if err != nil {
-			r.env.Logger().Warn("log segment was not compacted", "error", err)
+			k.env.Logger().Warn("log segment was not compacted", "error", err)
 		}
 	}
-	r.env.RunInBackground(compaction.Run, func() {
-		if err = r.log.FinishCompaction(compaction); err != nil {
+	k.env.RunInBackground(compaction.Run, func() {
+		if err = k.log.FinishCompaction(compaction); err != nil {
 			finish()
 			return
 		}
-		r.env.Probe("replica.segment_compacted")
-		r.env.RunInBackground(func() { err = compaction.RemoveOriginal() }, finish)
+		k.env.Probe("replica.segment_compacted")
+		k.env.RunInBackground(func() { err = compaction.RemoveOriginal() }, finish)
 	})
 }

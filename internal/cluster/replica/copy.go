@@ -31,8 +31,14 @@ const (
 	isolationFailureCount = 2
 )
 
-// copyState is the node's copy of all partitions.
-type copyState struct {
+// copier is the node's copy of all partitions.
+type copier struct {
+	*nodeState
+	budget  *backgroundBudget
+	records *recordStore
+	feed    *feedFollower
+	writes  *logWriter
+
 	// ranges is sorted by after.
 	ranges []*copyRange
 	// extraWindow, plus 1, is the current bound on the active ranges. It grows
@@ -43,7 +49,7 @@ type copyState struct {
 	rangeCount int
 }
 
-// partitionCopy is a partition's part of copyState.
+// partitionCopy is a partition's part of copier.
 type partitionCopy struct {
 	// end is the feed's position when the partition last had a gap. The node may
 	// have refused the prepares before it, and a copy is cheaper than their fetches.
@@ -96,44 +102,44 @@ func (p *partition) isCopying() bool { return p.listed < p.getCopyEnd() && p.dam
 func (p *partition) isIsolated() bool { return p.transfer.failureCount >= isolationFailureCount }
 
 // canExtendCopy excludes a partition that cannot apply more, which would stop the other members of its ranges.
-func (r *Replica) canExtendCopy(p *partition) bool {
-	return r.findPartition(p.id) == p && p.damage == nil && !p.isMissingRecord()
+func (k *copier) canExtendCopy(p *partition) bool {
+	return k.findPartition(p.id) == p && p.damage == nil && !p.isMissingRecord()
 }
 
 // advanceCopy stores at most one range, so that other steps wait for no more, and requests further ones.
-func (r *Replica) advanceCopy() {
-	isCopying := slices.ContainsFunc(r.hosted, (*partition).isCopying)
-	if r.budget.recordHead(r.feed.head, isCopying); len(r.copy.ranges) == 0 && !isCopying {
-		r.copy.extraWindow = 0
+func (k *copier) advanceCopy() {
+	isCopying := slices.ContainsFunc(k.hosted, (*partition).isCopying)
+	if k.budget.recordHead(k.feed.head, isCopying); len(k.ranges) == 0 && !isCopying {
+		k.extraWindow = 0
 		return
 	}
-	r.expireCopyRanges()
-	r.updateCopyCursors()
-	if r.isDiskFull() || r.isLogBacklogged() {
+	k.expireCopyRanges()
+	k.updateCopyCursors()
+	if k.writes.isDiskFull() || k.writes.isLogBacklogged() {
 		return
 	}
-	if index := slices.IndexFunc(r.copy.ranges, r.canStoreRange); index >= 0 {
-		stored := r.copy.ranges[index]
-		r.copy.ranges = slices.Delete(r.copy.ranges, index, index+1)
-		r.storeRange(stored)
-		r.updateCopyCursors()
-		r.requestFlush()
+	if index := slices.IndexFunc(k.ranges, k.canStoreRange); index >= 0 {
+		stored := k.ranges[index]
+		k.ranges = slices.Delete(k.ranges, index, index+1)
+		k.storeRange(stored)
+		k.updateCopyCursors()
+		k.requestFlush()
 	}
-	for r.requestIsolatedRange() || r.requestSharedRange() {
-		r.updateCopyCursors()
+	for k.requestIsolatedRange() || k.requestSharedRange() {
+		k.updateCopyCursors()
 	}
 }
 
 // updateCopyCursors also classifies the ranges, and removes those that cannot be stored.
-func (r *Replica) updateCopyCursors() {
-	for _, p := range r.hosted {
+func (k *copier) updateCopyCursors() {
+	for _, p := range k.hosted {
 		p.copy.cursor = p.listed
 	}
 	inactiveCount := 0
-	r.copy.ranges = slices.DeleteFunc(r.copy.ranges, func(c *copyRange) bool {
+	k.ranges = slices.DeleteFunc(k.ranges, func(c *copyRange) bool {
 		reachedCount, isNeeded := 0, false
 		for _, p := range c.members {
-			if !r.canExtendCopy(p) {
+			if !k.canExtendCopy(p) {
 				return true
 			}
 			if isNeeded = isNeeded || p.listed < c.through; p.copy.cursor >= c.after {
@@ -155,49 +161,49 @@ func (r *Replica) updateCopyCursors() {
 	})
 }
 
-func (r *Replica) needsCopyRange(p *partition) bool {
-	return p.copy.cursor < p.getCopyEnd() && r.now >= p.copy.retryAt && r.canExtendCopy(p)
+func (k *copier) needsCopyRange(p *partition) bool {
+	return p.copy.cursor < p.getCopyEnd() && k.now >= p.copy.retryAt && k.canExtendCopy(p)
 }
 
 // requestIsolatedRange tests whether the next peer of a failing partition can supply it.
-func (r *Replica) requestIsolatedRange() (isRequested bool) {
+func (k *copier) requestIsolatedRange() (isRequested bool) {
 	var members []*partition
 	var peer protocol.NodeID
-	for _, p := range r.hosted {
-		if !p.isIsolated() || p.copy.cursor != p.listed || !r.needsCopyRange(p) {
+	for _, p := range k.hosted {
+		if !p.isIsolated() || p.copy.cursor != p.listed || !k.needsCopyRange(p) {
 			continue
 		}
-		if peers := r.listCopyPeers(p); members == nil {
-			members, peer = []*partition{p}, r.rotatePeers(peers)
+		if peers := k.listCopyPeers(p); members == nil {
+			members, peer = []*partition{p}, k.rotatePeers(peers)
 		} else if p.listed == members[0].listed && slices.Contains(peers, peer) {
 			members = append(members, p)
 		}
 	}
 	if members != nil {
 		after := members[0].listed
-		r.sendRange(&copyRange{after: after, through: after + 1, members: members, isIsolated: true,
+		k.sendRange(&copyRange{after: after, through: after + 1, members: members, isIsolated: true,
 			requests: []*copyRequest{{peer: peer, partitions: members}}}, 0)
 	}
 	return members != nil
 }
 
 // requestSharedRange requests the next range of the partitions at one cursor, if the window and the pacing allow it.
-func (r *Replica) requestSharedRange() (isRequested bool) {
+func (k *copier) requestSharedRange() (isRequested bool) {
 	activeCount := 0
-	for _, c := range r.copy.ranges {
+	for _, c := range k.ranges {
 		if c.isActive && !c.isIsolated {
 			activeCount++
 		}
 	}
-	if activeCount > r.copy.extraWindow || !r.budget.canCopy(r.now) {
+	if activeCount > k.extraWindow || !k.budget.canCopy(k.now) {
 		return false
 	}
-	candidates := slices.DeleteFunc(slices.Clone(r.hosted), func(p *partition) bool { return p.isIsolated() || !r.needsCopyRange(p) })
+	candidates := slices.DeleteFunc(slices.Clone(k.hosted), func(p *partition) bool { return p.isIsolated() || !k.needsCopyRange(p) })
 	if len(candidates) == 0 {
 		return false
 	}
-	next := &copyRange{after: chooseCopyCursor(candidates, r.feed.head)}
-	next.through = next.after + r.copy.density.getSpan(r.config.MaxTransferBytes)
+	next := &copyRange{after: chooseCopyCursor(candidates, k.feed.head)}
+	next.through = next.after + k.density.getSpan(k.config.MaxTransferBytes)
 	var end uint64
 	for _, p := range candidates {
 		if p.copy.cursor == next.after {
@@ -208,14 +214,14 @@ func (r *Replica) requestSharedRange() (isRequested bool) {
 		}
 	}
 	next.through = min(next.through, end)
-	for _, c := range r.copy.ranges {
+	for _, c := range k.ranges {
 		if c.after > next.after && !c.isAbandoned {
 			next.through = min(next.through, c.after)
 		}
 	}
-	next.requests = r.assignPeers(next.members)
-	r.budget.recordCopy(next.through-next.after, r.now)
-	r.sendRange(next, (activeCount+1)*r.config.MaxTransferBytes)
+	next.requests = k.assignPeers(next.members)
+	k.budget.recordCopy(next.through-next.after, k.now)
+	k.sendRange(next, (activeCount+1)*k.config.MaxTransferBytes)
 	return true
 }
 
@@ -237,12 +243,12 @@ func chooseCopyCursor(candidates []*partition, head uint64) uint64 {
 }
 
 // assignPeers gives each peer all remaining members that it can supply, which keeps the requests few.
-func (r *Replica) assignPeers(members []*partition) (requests []*copyRequest) {
+func (k *copier) assignPeers(members []*partition) (requests []*copyRequest) {
 	for _, p := range members {
-		peers := r.listCopyPeers(p)
+		peers := k.listCopyPeers(p)
 		index := slices.IndexFunc(requests, func(request *copyRequest) bool { return slices.Contains(peers, request.peer) })
 		if index < 0 {
-			index, requests = len(requests), append(requests, &copyRequest{peer: r.rotatePeers(peers)})
+			index, requests = len(requests), append(requests, &copyRequest{peer: k.rotatePeers(peers)})
 		}
 		requests[index].partitions = append(requests[index].partitions, p)
 	}
@@ -250,47 +256,47 @@ func (r *Replica) assignPeers(members []*partition) (requests []*copyRequest) {
 }
 
 // rotatePeers spreads consecutive ranges over peers. It returns "" if there is none, and the request then times out.
-func (r *Replica) rotatePeers(peers []protocol.NodeID) protocol.NodeID {
+func (k *copier) rotatePeers(peers []protocol.NodeID) protocol.NodeID {
 	if len(peers) == 0 {
 		return ""
 	}
-	return peers[r.copy.rangeCount%len(peers)]
+	return peers[k.rangeCount%len(peers)]
 }
 
 // listCopyPeers returns the peers of p that have not failed, without the learner unless only it remains.
-func (r *Replica) listCopyPeers(p *partition) []protocol.NodeID {
-	peers := slices.DeleteFunc(r.listPeers(p), func(id protocol.NodeID) bool { return slices.Contains(p.copy.failedPeers, id) })
+func (k *copier) listCopyPeers(p *partition) []protocol.NodeID {
+	peers := slices.DeleteFunc(k.listPeers(p), func(id protocol.NodeID) bool { return slices.Contains(p.copy.failedPeers, id) })
 	if len(peers) == 0 {
-		peers, p.copy.failedPeers = r.listPeers(p), nil
+		peers, p.copy.failedPeers = k.listPeers(p), nil
 	}
-	if last := len(peers) - 1; last > 0 && peers[last] == r.view.Map.Partitions[p.id].Learner {
+	if last := len(peers) - 1; last > 0 && peers[last] == k.view.Map.Partitions[p.id].Learner {
 		return peers[:last]
 	}
 	return peers
 }
 
 // sendRange sends the requests of c, whose replies queue behind outstandingBytes.
-func (r *Replica) sendRange(c *copyRange, outstandingBytes int) {
-	r.env.Probe("replica.copy_requested")
+func (k *copier) sendRange(c *copyRange, outstandingBytes int) {
+	k.env.Probe("replica.copy_requested")
 	var omitted protocol.PartitionSet
 	for _, request := range c.requests {
-		request.id = r.newRequestID()
+		request.id = k.newRequestID()
 		message := &protocol.CopyRequest{ID: request.id, After: c.after, Through: c.through, Omitted: slices.Clone(omitted)}
 		for _, p := range request.partitions {
 			message.Partitions = append(message.Partitions, p.id)
 			omitted.Add(p.id)
-			c.deadline = max(c.deadline, r.now+p.transfer.getTimeout(outstandingBytes))
+			c.deadline = max(c.deadline, k.now+p.transfer.getTimeout(outstandingBytes))
 		}
 		if request.peer != "" {
-			r.env.Send(protocol.Address{Node: request.peer, Actor: protocol.ActorReplica}, message)
+			k.env.Send(protocol.Address{Node: request.peer, Actor: protocol.ActorReplica}, message)
 		}
 	}
-	index := len(r.copy.ranges)
-	for index > 0 && r.copy.ranges[index-1].after > c.after {
+	index := len(k.ranges)
+	for index > 0 && k.ranges[index-1].after > c.after {
 		index--
 	}
-	r.copy.ranges = slices.Insert(r.copy.ranges, index, c)
-	r.copy.rangeCount++
+	k.ranges = slices.Insert(k.ranges, index, c)
+	k.rangeCount++
 }
 
 // densityEstimate holds the positions and the bytes of the recently stored ranges.

@@ -12,8 +12,8 @@ import (
 // of a copying partition. It keeps that record in the summary and parse caches.
 const maxUnappliedCopyBytes = 4 << 20
 
-func (r *Replica) handleCopyReply(reply *protocol.TransferReply) {
-	for rangeIndex, c := range r.copy.ranges {
+func (k *copier) handleCopyReply(reply *protocol.TransferReply) {
+	for rangeIndex, c := range k.ranges {
 		index := slices.IndexFunc(c.requests, func(request *copyRequest) bool { return request.id == reply.ID && request.isUnanswered() })
 		if index < 0 {
 			continue
@@ -21,33 +21,33 @@ func (r *Replica) handleCopyReply(reply *protocol.TransferReply) {
 		request, result := c.requests[index], reply.Copy
 		if len(result.Refused) == 0 && result.Covered > c.after && len(result.Positions) == len(request.partitions) {
 			if request.reply, c.through = reply, min(c.through, result.Covered); result.IsLogSlow {
-				r.budget.recordSlowPeer(r.now)
+				k.budget.recordSlowPeer(k.now)
 			}
 			return
 		}
-		if r.copy.ranges = slices.Delete(r.copy.ranges, rangeIndex, rangeIndex+1); !c.isAbandoned {
-			r.env.Probe("replica.copy_refused")
+		if k.ranges = slices.Delete(k.ranges, rangeIndex, rangeIndex+1); !c.isAbandoned {
+			k.env.Probe("replica.copy_refused")
 			refused := slices.DeleteFunc(slices.Clone(request.partitions), func(p *partition) bool { return !slices.Contains(result.Refused, p.id) })
-			r.failCopyRequest(c, request.peer, refused)
+			k.failCopyRequest(c, request.peer, refused)
 		}
 		return
 	}
 }
 
-func (r *Replica) expireCopyRanges() {
-	for _, c := range r.copy.ranges {
-		if c.isAbandoned || r.now < c.deadline || c.isAnswered() {
+func (k *copier) expireCopyRanges() {
+	for _, c := range k.ranges {
+		if c.isAbandoned || k.now < c.deadline || c.isAnswered() {
 			continue
 		}
-		r.env.Probe("replica.transfer_timeout")
+		k.env.Probe("replica.transfer_timeout")
 		c.isAbandoned = true
 		for _, request := range c.requests {
 			if !request.isUnanswered() {
 				continue
 			}
-			r.failCopyRequest(c, request.peer, request.partitions)
+			k.failCopyRequest(c, request.peer, request.partitions)
 			// Otherwise each partition that the peer hosts would wait for a timeout of its own.
-			for _, p := range r.hosted {
+			for _, p := range k.hosted {
 				if p.isCopying() {
 					p.copy.avoidPeer(request.peer)
 				}
@@ -63,8 +63,8 @@ func (c *partitionCopy) avoidPeer(peer protocol.NodeID) {
 }
 
 // failCopyRequest reacts to a peer that has not supplied the range failed for partitions.
-func (r *Replica) failCopyRequest(failed *copyRange, peer protocol.NodeID, partitions []*partition) {
-	r.copy.extraWindow = 0
+func (k *copier) failCopyRequest(failed *copyRange, peer protocol.NodeID, partitions []*partition) {
+	k.extraWindow = 0
 	for _, p := range partitions {
 		if failed.after >= p.trimmed {
 			// The peer need not have applied these positions yet, and the feed has them.
@@ -73,10 +73,10 @@ func (r *Replica) failCopyRequest(failed *copyRange, peer protocol.NodeID, parti
 		}
 		p.copy.avoidPeer(peer)
 		if p.transfer.failureCount++; p.isIsolated() {
-			p.copy.retryAt = r.now + p.transfer.getBackoff(minTransferRetryDelay)
+			p.copy.retryAt = k.now + p.transfer.getBackoff(minTransferRetryDelay)
 		}
 		// The later ranges of p at this peer would fail too, and must not count again.
-		for _, c := range r.copy.ranges {
+		for _, c := range k.ranges {
 			c.isAbandoned = c.isAbandoned || c.after >= failed.after && slices.ContainsFunc(c.requests, func(request *copyRequest) bool {
 				return request.peer == peer && request.isUnanswered() && slices.Contains(request.partitions, p)
 			})
@@ -84,24 +84,24 @@ func (r *Replica) failCopyRequest(failed *copyRange, peer protocol.NodeID, parti
 	}
 }
 
-func (r *Replica) canStoreRange(c *copyRange) bool {
+func (k *copier) canStoreRange(c *copyRange) bool {
 	return c.isAnswered() && !slices.ContainsFunc(c.members, func(p *partition) bool {
-		return p.listed < c.after || len(p.pending) > r.config.MaxPendingCommits/2 ||
-			len(p.pending) > 0 && r.log.GetEnd()-p.pending[0].location.address > maxUnappliedCopyBytes
+		return p.listed < c.after || len(p.pending) > k.config.MaxPendingCommits/2 ||
+			len(p.pending) > 0 && k.log.GetEnd()-p.pending[0].location.address > maxUnappliedCopyBytes
 	})
 }
 
 // storeRange logs the records of the answered range c in position order, and queues them
 // like commits from the feed. Nothing is replaced, so the prepares that this node acknowledged stay.
-func (r *Replica) storeRange(c *copyRange) {
+func (k *copier) storeRange(c *copyRange) {
 	listed := slices.MinFunc(c.members, func(left, right *partition) int { return cmp.Compare(left.listed, right.listed) }).listed
-	r.cacheRetained(c)
+	k.cacheRetained(c)
 	records := c.mergeRecords()
 	commits, byteCount := make([]locatedCommit, 0, len(records)), 0
 	for _, record := range records {
 		if position := record.Commit.Position; position <= c.through {
 			if byteCount += getTransferBytes(len(record.Record)); position > listed {
-				commits = append(commits, locatedCommit{record.Commit, r.storeRecord(c.chooseMember(record.Record, r.view.Map.Hasher), record)})
+				commits = append(commits, locatedCommit{record.Commit, k.records.storeRecord(c.chooseMember(record.Record, k.view.Map.Hasher), record)})
 			}
 		}
 	}
@@ -110,8 +110,8 @@ func (r *Replica) storeRange(c *copyRange) {
 			if p.appendCopied(request.reply.Copy.Positions[index], commits, c.through) {
 				p.transfer.failureCount = 0
 			} else {
-				r.env.Logger().Error("peers disagree about the records of a partition", "partition", p.id, "after", c.after, "through", c.through)
-				r.failCopyRequest(c, request.peer, []*partition{p})
+				k.env.Logger().Error("peers disagree about the records of a partition", "partition", p.id, "after", c.after, "through", c.through)
+				k.failCopyRequest(c, request.peer, []*partition{p})
 			}
 			if !p.isCopying() {
 				p.copy.failedPeers = nil
@@ -119,8 +119,8 @@ func (r *Replica) storeRange(c *copyRange) {
 		}
 	}
 	if !c.isIsolated {
-		r.copy.density.recordRange(c.through-c.after, byteCount, r.config.MaxTransferBytes)
-		r.copy.extraWindow = min(r.copy.extraWindow+1, maxCopyWindow-1)
+		k.density.recordRange(c.through-c.after, byteCount, k.config.MaxTransferBytes)
+		k.extraWindow = min(k.extraWindow+1, maxCopyWindow-1)
 	}
 }
 
@@ -131,12 +131,12 @@ func (c *copyRange) chooseMember(record protocol.Record, hasher protocol.Hasher)
 }
 
 // cacheRetained lets every member of c find the records that one of them has retained.
-func (r *Replica) cacheRetained(c *copyRange) {
+func (k *copier) cacheRetained(c *copyRange) {
 	for _, p := range c.members {
 		count, _ := searchCommits(p.retained, c.through+1)
 		for _, commit := range p.retained[:count] {
-			if r.transferred.findSlot(commit.Position).location.isMissing() {
-				r.transferred.setSlot(transferCacheSlot{position: commit.Position, location: commit.location})
+			if k.records.transferred.findSlot(commit.Position).location.isMissing() {
+				k.records.transferred.setSlot(transferCacheSlot{position: commit.Position, location: commit.location})
 			}
 		}
 	}

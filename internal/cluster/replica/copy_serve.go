@@ -30,6 +30,11 @@ func getTransferBytes(recordLength int) int { return recordLength + recordOverhe
 
 // copyServer executes the copy requests of peers in the order of their arrival.
 type copyServer struct {
+	*nodeState
+	scrub      *scrubber
+	diskErrors *diskErrorReporter
+	budget     *backgroundBudget
+
 	// queue holds the requests that are not being read yet.
 	queue        []*servedCopy
 	readingCount int
@@ -73,21 +78,21 @@ func (l *recordListing) listRecords(source *index.Index) {
 	}
 }
 
-func (r *Replica) canSupplyCopy(id protocol.PartitionID) bool {
-	p := r.findPartition(id)
+func (s *copyServer) canSupplyCopy(id protocol.PartitionID) bool {
+	p := s.findPartition(id)
 	return p != nil && !p.isUnconfirmed
 }
 
-func (r *Replica) queueCopyRequest(peer protocol.Address, request *protocol.CopyRequest) {
-	if refused := slices.DeleteFunc(slices.Clone(request.Partitions), r.canSupplyCopy); len(refused) > 0 {
-		r.env.Send(peer, &protocol.TransferReply{ID: request.ID, Copy: &protocol.CopyResult{Refused: refused}})
+func (s *copyServer) queueCopyRequest(peer protocol.Address, request *protocol.CopyRequest) {
+	if refused := slices.DeleteFunc(slices.Clone(request.Partitions), s.canSupplyCopy); len(refused) > 0 {
+		s.env.Send(peer, &protocol.TransferReply{ID: request.ID, Copy: &protocol.CopyResult{Refused: refused}})
 		return
 	}
-	if len(r.copyServer.queue) >= maxQueuedCopyCount {
-		r.env.Probe("replica.transfer_dropped")
+	if len(s.queue) >= maxQueuedCopyCount {
+		s.env.Probe("replica.transfer_dropped")
 		return
 	}
-	r.copyServer.queue = append(r.copyServer.queue, &servedCopy{peer: peer, request: request})
+	s.queue = append(s.queue, &servedCopy{peer: peer, request: request})
 }
 
 func (s *copyServer) listStarted() []*servedCopy {
@@ -95,63 +100,62 @@ func (s *copyServer) listStarted() []*servedCopy {
 }
 
 // advanceServedCopies reads the copies that are listed, and offers the listings of the next ones to the tasks.
-func (r *Replica) advanceServedCopies() {
-	server := &r.copyServer
-	for _, served := range server.listStarted() {
+func (s *copyServer) advanceServedCopies() {
+	for _, served := range s.listStarted() {
 		if served.listings == nil {
-			r.startServedCopy(served)
+			s.startServedCopy(served)
 		}
-		r.finishListingsWithoutTask(served)
+		s.finishListingsWithoutTask(served)
 	}
-	for server.readingCount < maxReadingCopyCount {
-		slot := slices.IndexFunc(server.listStarted(), func(served *servedCopy) bool { return served.listings != nil && served.unfinishedCount == 0 })
-		if slot < 0 || r.hasLookupBacklog() && !r.isDue(&server.nextReadAt, backloggedCopyPause) {
+	for s.readingCount < maxReadingCopyCount {
+		slot := slices.IndexFunc(s.listStarted(), func(served *servedCopy) bool { return served.listings != nil && served.unfinishedCount == 0 })
+		if slot < 0 || s.hasLookupBacklog() && !s.isDue(&s.nextReadAt, backloggedCopyPause) {
 			return
 		}
-		served := server.queue[slot]
-		server.queue, server.readingCount = slices.Delete(server.queue, slot, slot+1), server.readingCount+1
-		log, hasher, maxBytes := r.log.NewSnapshot(), r.view.Map.Hasher, copySizeFactor*r.config.MaxTransferBytes
-		r.env.RunInBackground(func() { served.readRecords(log, hasher, maxBytes) }, func() {
-			server.readingCount--
-			r.sendServedCopy(served)
+		served := s.queue[slot]
+		s.queue, s.readingCount = slices.Delete(s.queue, slot, slot+1), s.readingCount+1
+		log, hasher, maxBytes := s.log.NewSnapshot(), s.view.Map.Hasher, copySizeFactor*s.config.MaxTransferBytes
+		s.env.RunInBackground(func() { served.readRecords(log, hasher, maxBytes) }, func() {
+			s.readingCount--
+			s.sendServedCopy(served)
 		})
 	}
 }
 
 // hasLookupBacklog reports whether the checks of appends wait for this node. They come before any copy,
 // since one saturated replica set fills the quota of every gateway.
-func (r *Replica) hasLookupBacklog() bool {
-	return slices.ContainsFunc(r.hosted, func(p *partition) bool {
-		return p.lookups.getDelay(r.now) > maxLookupDelay
+func (s *copyServer) hasLookupBacklog() bool {
+	return slices.ContainsFunc(s.hosted, func(p *partition) bool {
+		return p.lookups.getDelay(s.now) > maxLookupDelay
 	})
 }
 
-func (r *Replica) startServedCopy(served *servedCopy) {
+func (s *copyServer) startServedCopy(served *servedCopy) {
 	request := served.request
-	served.listings, served.unassigned = make([]recordListing, len(request.Partitions)), make([]*recordListing, len(r.partitions))
+	served.listings, served.unassigned = make([]recordListing, len(request.Partitions)), make([]*recordListing, len(s.partitions))
 	served.result.Covered = max(min(request.Through, request.After+maxCopySpan), request.After)
 	for slot, id := range request.Partitions {
-		if !r.canSupplyCopy(id) || served.unassigned[id] != nil {
+		if !s.canSupplyCopy(id) || served.unassigned[id] != nil {
 			served.result.Refused = append(served.result.Refused, id)
 			continue
 		}
-		served.listings[slot] = recordListing{served: served, maxBytes: copySizeFactor * r.config.MaxTransferBytes, after: request.After}
+		served.listings[slot] = recordListing{served: served, maxBytes: copySizeFactor * s.config.MaxTransferBytes, after: request.After}
 		served.unassigned[id] = &served.listings[slot]
 		served.unfinishedCount++
 	}
 }
 
 // finishListingsWithoutTask handles the partitions that get no task: retired and damaged ones.
-func (r *Replica) finishListingsWithoutTask(served *servedCopy) {
+func (s *copyServer) finishListingsWithoutTask(served *servedCopy) {
 	for number, listing := range served.unassigned {
-		switch p := r.partitions[number]; {
+		switch p := s.partitions[number]; {
 		case listing == nil:
 		case p == nil:
 			served.unassigned[number], served.result.Refused = nil, append(served.result.Refused, protocol.PartitionID(number))
 			served.unfinishedCount--
 		case p.damage != nil:
 			served.takeListing(p).listRecords(p.index)
-			r.finishListing(p, listing)
+			s.finishListing(p, listing)
 		}
 	}
 }
@@ -183,9 +187,9 @@ func (s *servedCopy) takeListing(p *partition) *recordListing {
 }
 
 // finishListing shortens the reply to what p can cover.
-func (r *Replica) finishListing(p *partition, listing *recordListing) {
+func (s *copyServer) finishListing(p *partition, listing *recordListing) {
 	if listing.err != nil {
-		r.recordDamage(p, listing.err)
+		s.scrub.recordDamage(p, listing.err)
 	}
 	if result := &listing.served.result; listing.err != nil || listing.through == listing.after {
 		result.Refused = append(result.Refused, p.id)
@@ -265,25 +269,25 @@ func (s *servedCopy) readRecords(log *recordlog.Reader, hasher protocol.Hasher, 
 	}
 }
 
-func (r *Replica) sendServedCopy(served *servedCopy) {
+func (s *copyServer) sendServedCopy(served *servedCopy) {
 	result := served.result
 	if served.readFailure != nil {
-		r.reportDiskError(served.readFailure)
+		s.diskErrors.reportDiskError(served.readFailure)
 	}
 	for slot, id := range served.request.Partitions {
 		isUnreadableRecord := func(record index.RecordLocation) bool { return isSameRecord(record, served.unreadable) }
 		if served.unreadable.Position == 0 || !slices.ContainsFunc(served.listings[slot].records, isUnreadableRecord) {
 			continue
 		}
-		if p := r.findPartition(id); p != nil && served.readFailure == nil {
-			r.queueRepair(p, served.unreadable.Position)
+		if p := s.findPartition(id); p != nil && served.readFailure == nil {
+			s.scrub.queueRepair(p, served.unreadable.Position)
 		}
 		if result.Covered == served.request.After {
 			result.Refused = append(result.Refused, id)
 		}
 	}
-	if result.IsLogSlow = r.budget.isLogSlow(r.now); len(result.Refused) > 0 {
+	if result.IsLogSlow = s.budget.isLogSlow(s.now); len(result.Refused) > 0 {
 		result = protocol.CopyResult{Refused: result.Refused}
 	}
-	r.env.Send(served.peer, &protocol.TransferReply{ID: served.request.ID, Records: served.records, Copy: &result})
+	s.env.Send(served.peer, &protocol.TransferReply{ID: served.request.ID, Records: served.records, Copy: &result})
 }

@@ -17,21 +17,21 @@ const maxRepairs = 256
 
 // recordDamage reacts to an error of p's index: a damaged record is fetched again,
 // and a damaged index is rebuilt. A failed read is not damage, and changes nothing.
-func (r *Replica) recordDamage(p *partition, err error) {
+func (s *scrubber) recordDamage(p *partition, err error) {
 	if errors.Is(err, durablefs.ErrReadFailed) {
-		r.reportDiskError(err)
+		s.diskErrors.reportDiskError(err)
 		return
 	}
 	if damage, ok := errors.AsType[*index.DamageError](err); ok && damage.InLog {
-		r.queueRepair(p, damage.Position)
+		s.queueRepair(p, damage.Position)
 		return
 	}
 	p.runWhenIdle(func() {
 		if p.damage == nil {
-			r.env.Probe("replica.index_damaged")
-			r.env.Logger().Error("partition is damaged and will be rebuilt from a peer", "partition", p.id, "error", err)
-			if !slices.ContainsFunc(r.hosted, func(other *partition) bool { return other.damage != nil }) {
-				r.scrub.startInspection(r.hosted, p.getFirstRepairPosition(), r.now)
+			s.env.Probe("replica.index_damaged")
+			s.env.Logger().Error("partition is damaged and will be rebuilt from a peer", "partition", p.id, "error", err)
+			if !slices.ContainsFunc(s.hosted, func(other *partition) bool { return other.damage != nil }) {
+				s.startInspection(s.hosted, p.getFirstRepairPosition(), s.now)
 			}
 			p.damage = err
 		}
@@ -53,27 +53,27 @@ func (p *partition) searchRepairs(position uint64) (slot int, found bool) {
 
 // queueRepair schedules a fetch of the record that holds position. An
 // unapplied record is left to applyRecord, which verifies it.
-func (r *Replica) queueRepair(p *partition, position uint64) {
-	p.runWhenIdle(func() { r.addRepair(p, position) })
+func (s *scrubber) queueRepair(p *partition, position uint64) {
+	p.runWhenIdle(func() { s.addRepair(p, position) })
 }
 
-func (r *Replica) addRepair(p *partition, position uint64) {
+func (s *scrubber) addRepair(p *partition, position uint64) {
 	if position > p.applied || len(p.repairs) >= maxRepairs {
 		return
 	}
 	record, found, err := p.index.FindRecord(position)
 	if err != nil {
-		r.recordDamage(p, err)
+		s.recordDamage(p, err)
 	} else if slot, isQueued := p.searchRepairs(record.Position); found && !isQueued {
-		r.env.Probe("replica.record_damaged")
-		r.env.Logger().Warn("record is damaged and will be fetched from a peer", "partition", p.id, "position", record.Position)
+		s.env.Probe("replica.record_damaged")
+		s.env.Logger().Warn("record is damaged and will be fetched from a peer", "partition", p.id, "position", record.Position)
 		p.repairs = slices.Insert(p.repairs, slot, record)
 	}
 }
 
 // repairRecords restores the damaged ones among records at their addresses, which repairs
 // them for every partition that shares them. The log syncs once per segment, not per record.
-func (r *Replica) repairRecords(p *partition, records []protocol.CommittedRecord) {
+func (f *fetcher) repairRecords(p *partition, records []protocol.CommittedRecord) {
 	var entries []recordlog.Entry
 	var positions []uint64
 	for _, record := range records {
@@ -83,7 +83,7 @@ func (r *Replica) repairRecords(p *partition, records []protocol.CommittedRecord
 		}
 		damaged := p.repairs[slot]
 		if int(damaged.Length) != len(record.Record) {
-			r.stopDivergentNode("the record at position %d has %d bytes here and %d on a peer", damaged.Position, damaged.Length, len(record.Record))
+			f.stopDivergentNode("the record at position %d has %d bytes here and %d on a peer", damaged.Position, damaged.Length, len(record.Record))
 			return
 		}
 		address, _ := getLocation(damaged).getEntry()
@@ -91,16 +91,16 @@ func (r *Replica) repairRecords(p *partition, records []protocol.CommittedRecord
 		entries = append(entries, recordlog.Entry{Address: address, Kind: kindRecord, Payload: slices.Concat(prefix[:], record.Record)})
 		positions = append(positions, damaged.Position)
 	}
-	repairedCount, err := r.log.Repair(entries...)
+	repairedCount, err := f.log.Repair(entries...)
 	for _, position := range positions[:repairedCount] {
-		r.env.Probe("replica.record_repaired")
+		f.env.Probe("replica.record_repaired")
 		p.repairs = slices.DeleteFunc(p.repairs, func(record index.RecordLocation) bool { return record.Position == position })
 		p.repairFailure = deviceFailure{}
 	}
 	if errors.Is(err, recordlog.ErrDamaged) || errors.Is(err, durablefs.ErrReadFailed) {
-		r.recordDamage(p, p.repairFailure.escalateError(err, r.now))
+		f.scrub.recordDamage(p, p.repairFailure.escalateError(err, f.now))
 	} else if err != nil {
-		r.handleWriteError(err)
+		f.diskErrors.handleWriteError(err)
 	}
 }
 
@@ -110,7 +110,7 @@ func (r *Replica) rebuildPartition(p *partition) error {
 	r.env.Probe("replica.partition_rebuilt")
 	p.index.Close()
 	// A transferred record may lie in a file that only the page cache or an open descriptor can still read.
-	r.transferred.minAddress = r.log.GetEnd()
+	r.records.transferred.minAddress = r.log.GetEnd()
 	config := r.getIndexConfig(p.id)
 	if err := index.Destroy(config.FS, config.Directory); err != nil {
 		return err

@@ -24,8 +24,10 @@ const (
 	diskErrorReportDuration = 2 * time.Second
 )
 
-// diskErrorState tells the operator of the failed operations that are repeated.
-type diskErrorState struct {
+// diskErrorReporter tells the operator of the failed operations that are repeated.
+type diskErrorReporter struct {
+	*nodeState
+
 	latest                  error
 	reportedUntil, logDueAt time.Duration
 }
@@ -51,32 +53,30 @@ func (f *deviceFailure) escalateError(err error, now time.Duration) error {
 }
 
 // reportDiskError notes a failed operation that will be repeated.
-func (r *Replica) reportDiskError(err error) {
-	r.env.Probe("replica.disk_operation_repeated")
-	state := &r.maintenance.diskErrors
-	state.latest, state.reportedUntil = err, r.now+diskErrorReportDuration
-	if r.isDue(&state.logDueAt, diskErrorLogInterval) {
-		r.env.Logger().Warn("a disk operation failed and will be repeated", "error", err)
+func (d *diskErrorReporter) reportDiskError(err error) {
+	d.env.Probe("replica.disk_operation_repeated")
+	d.latest, d.reportedUntil = err, d.now+diskErrorReportDuration
+	if d.isDue(&d.logDueAt, diskErrorLogInterval) {
+		d.env.Logger().Warn("a disk operation failed and will be repeated", "error", err)
 	}
 }
 
-func (r *Replica) listDiskErrorProblems() []dcb.Problem {
-	state := &r.maintenance.diskErrors
-	if r.env.Now() >= state.reportedUntil {
+func (d *diskErrorReporter) listDiskErrorProblems() []dcb.Problem {
+	if d.env.Now() >= d.reportedUntil {
 		return nil
 	}
 	return []dcb.Problem{{
-		Description: fmt.Sprintf("disk operations fail and are being repeated: %v", state.latest),
+		Description: fmt.Sprintf("disk operations fail and are being repeated: %v", d.latest),
 		Action:      "check the limit on open files, the memory, the permissions and the disk",
 	}}
 }
 
 // handleWriteError takes the error of a write to the log, a patch or the checkpoint.
 // It stops the node unless the write may be repeated.
-func (r *Replica) handleWriteError(err error) {
+func (d *diskErrorReporter) handleWriteError(err error) {
 	if durablefs.IsOutOfResources(err) {
-		r.reportDiskError(err)
+		d.reportDiskError(err)
 	} else if !errors.Is(err, recordlog.ErrDiskFull) {
-		r.failNode(err)
+		d.failNode(err)
 	}
 }

@@ -170,11 +170,11 @@ func TestReclaimedDuplicateThatTheCheckpointListsIsNotDamage(t *testing.T) {
 		}
 		return nil
 	}
-	c.a.replica.maintenance.isCompacting = true
+	c.a.replica.compactor.isCompacting = true
 	c.skipTime(maxUnflushedAge)
 	c.fenceAttempts()
 	c.runFor(settleDuration)
-	c.a.replica.maintenance.isCompacting = false
+	c.a.replica.compactor.isCompacting = false
 	c.runFor(settleDuration)
 	require.Equal(t, 1, c.countCopies(c.a, attempt))
 

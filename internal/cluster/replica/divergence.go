@@ -14,56 +14,56 @@ import (
 // applied positions, and a restarted node serves nothing until it is accepted.
 
 // stopDivergentNode stops this and every later start of the node.
-func (r *Replica) stopDivergentNode(format string, arguments ...any) {
-	if r.failed {
+func (n *nodeState) stopDivergentNode(format string, arguments ...any) {
+	if n.failed {
 		return
 	}
-	r.env.Probe("replica.history_diverged")
+	n.env.Probe("replica.history_diverged")
 	// On a full disk the marker needs this space.
-	r.releaseReserve()
-	r.failNode(divergence.Record(r.config.FS, r.config.Directory, fmt.Errorf("history diverges: "+format, arguments...)))
+	_ = n.config.FS.Remove(n.getReservePath()) // It may be missing.
+	n.failNode(divergence.Record(n.config.FS, n.config.Directory, fmt.Errorf("history diverges: "+format, arguments...)))
 }
 
 // resumeHistory follows the replay. It reports whether the node may continue.
-func (r *Replica) resumeHistory() bool {
+func (f *feedFollower) resumeHistory() bool {
 	var applied uint64
-	for _, p := range r.hosted {
+	for _, p := range f.hosted {
 		applied = max(applied, p.applied)
 	}
-	if head := r.getStartPosition(); applied > head {
-		r.stopDivergentNode("this node has applied position %d, but the sequencer's head is %d", applied, head)
+	if head := f.getStartPosition(); applied > head {
+		f.stopDivergentNode("this node has applied position %d, but the sequencer's head is %d", applied, head)
 		return false
 	}
 	// Commits that were listed but not applied have left no trace.
-	r.feed.reached.Position = min(r.feed.reached.Position, applied)
-	for _, p := range r.hosted {
-		p.isUnconfirmed = r.feed.reached.Position > 0
+	f.reached.Position = min(f.reached.Position, applied)
+	for _, p := range f.hosted {
+		p.isUnconfirmed = f.reached.Position > 0
 	}
 	return true
 }
 
 // followHistory takes the answer to a poll, and reports whether it continues the node's history.
-func (r *Replica) followHistory(request *protocol.FeedRequest, frame *protocol.FeedFrame) bool {
+func (f *feedFollower) followHistory(request *protocol.FeedRequest, frame *protocol.FeedFrame) bool {
 	if frame.IsDivergent {
-		r.stopDivergentNode("this node followed commits up to position %d that the sequencer no longer has; its head is %d",
+		f.stopDivergentNode("this node followed commits up to position %d that the sequencer no longer has; its head is %d",
 			request.Reached.Position, frame.Head)
 		return false
 	}
 	// A voter that is further behind cannot know of a contradiction.
 	if frame.Head >= request.Reached.Position {
-		for _, p := range r.hosted {
+		for _, p := range f.hosted {
 			p.isUnconfirmed = false
 		}
 	}
-	if r.feed.reached.Position < frame.To && frame.To <= frame.Head {
-		r.feed.reached = protocol.HistoryPoint{Position: frame.To, Timestamp: frame.Timestamp}
+	if f.reached.Position < frame.To && frame.To <= frame.Head {
+		f.reached = protocol.HistoryPoint{Position: frame.To, Timestamp: frame.Timestamp}
 	}
 	return true
 }
 
 // handleHeadReply detects lost commits while the head is below them, whatever the clocks did.
-func (r *Replica) handleHeadReply(reply *protocol.HeadReply) {
-	if polledAfter := reply.ID; reply.Head < min(polledAfter, r.feed.cursor) {
-		r.stopDivergentNode("this node has applied position %d, but the sequencer's head is %d", polledAfter, reply.Head)
+func (f *feedFollower) handleHeadReply(reply *protocol.HeadReply) {
+	if polledAfter := reply.ID; reply.Head < min(polledAfter, f.cursor) {
+		f.stopDivergentNode("this node has applied position %d, but the sequencer's head is %d", polledAfter, reply.Head)
 	}
 }

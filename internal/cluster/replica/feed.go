@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -18,10 +19,15 @@ const (
 	fenceMapTimeout = time.Second
 )
 
-// feedState follows the commit feed with two polls. The main poll covers all
+// feedFollower follows the commit feed with two polls. The main poll covers all
 // hosted partitions and never waits for one, so fences keep arriving. The
 // catch-up poll lists the feed again for partitions that fell behind it.
-type feedState struct {
+type feedFollower struct {
+	*nodeState
+	records *recordStore
+	fetches *fetcher
+	writes  *logWriter
+
 	main, catchUp feedPoll
 	// cursor is the position up to which the main poll has come.
 	cursor uint64
@@ -56,102 +62,168 @@ type feedUpdate struct {
 	isMain            bool
 }
 
-func (r *Replica) pollMainFeed() {
-	feed := &r.feed
+func (f *feedFollower) pollMainFeed() {
 	switch {
-	case feed.main.request == nil && (len(r.hosted) > 0 || r.prepared.pageCount > 0) && r.admitMainPoll():
-		feed.main.request = &protocol.FeedRequest{ID: r.newRequestID(), After: feed.cursor, IncludeFences: r.now >= feed.fencesDueAt, Reached: feed.reached}
-		for _, p := range r.hosted {
-			feed.main.request.Partitions.Add(p.id)
+	case f.main.request == nil && (len(f.hosted) > 0 || f.records.prepared.pageCount > 0) && f.admitMainPoll():
+		f.main.request = &protocol.FeedRequest{ID: f.newRequestID(), After: f.cursor, IncludeFences: f.now >= f.fencesDueAt, Reached: f.reached}
+		for _, p := range f.hosted {
+			f.main.request.Partitions.Add(p.id)
 		}
-		r.sendPoll(&feed.main)
-	case feed.main.request != nil && r.now >= feed.main.resendAt:
-		r.env.Probe("replica.feed_source_switched")
-		if r.now >= feed.avoidedUntil {
-			feed.avoided, feed.avoidedUntil = feed.source, r.now+avoidDuration
+		f.sendPoll(&f.main)
+	case f.main.request != nil && f.now >= f.main.resendAt:
+		f.env.Probe("replica.feed_source_switched")
+		if f.now >= f.avoidedUntil {
+			f.avoided, f.avoidedUntil = f.source, f.now+avoidDuration
 		}
-		feed.pacing.timeoutCount++
-		feed.source = r.getNextVoter(feed.source)
-		r.sendPoll(&feed.main)
+		f.pacing.timeoutCount++
+		f.source = f.getNextVoter(f.source)
+		f.sendPoll(&f.main)
 	}
 }
 
-func (r *Replica) pollCatchUpFeed() {
-	poll := &r.feed.catchUp
+func (f *feedFollower) pollCatchUpFeed() {
+	poll := &f.catchUp
 	if poll.request != nil {
-		if r.now >= poll.resendAt {
-			r.sendPoll(poll)
+		if f.now >= poll.resendAt {
+			f.sendPoll(poll)
 		}
 		return
 	}
 	var behind protocol.PartitionSet
-	after := r.feed.cursor
-	for _, p := range r.hosted {
-		if p.listed < r.feed.cursor && p.listed >= p.getCopyEnd() && len(p.pending) <= r.config.MaxPendingCommits/2 {
+	after := f.cursor
+	for _, p := range f.hosted {
+		if p.listed < f.cursor && p.listed >= p.getCopyEnd() && len(p.pending) <= f.config.MaxPendingCommits/2 {
 			behind.Add(p.id)
 			after = min(after, p.listed)
 		}
 	}
 	if behind != nil {
-		r.env.Probe("replica.feed_catch_up")
-		poll.request = &protocol.FeedRequest{ID: r.newRequestID(), After: after, Partitions: behind, Reached: r.feed.reached}
-		r.sendPoll(poll)
+		f.env.Probe("replica.feed_catch_up")
+		poll.request = &protocol.FeedRequest{ID: f.newRequestID(), After: after, Partitions: behind, Reached: f.reached}
+		f.sendPoll(poll)
 	}
 }
 
-func (r *Replica) sendPoll(poll *feedPoll) {
-	poll.resendAt = r.now + r.feed.pacing.getTimeout()
-	r.env.Send(protocol.Address{Node: r.feed.source, Actor: protocol.ActorSequencer}, poll.request)
+func (f *feedFollower) sendPoll(poll *feedPoll) {
+	poll.resendAt = f.now + f.pacing.getTimeout()
+	f.env.Send(protocol.Address{Node: f.source, Actor: protocol.ActorSequencer}, poll.request)
 }
 
 // handleNotLeader leaves a source that cannot serve the feed after a delay,
 // which keeps the search from spinning while no voter can.
-func (r *Replica) handleNotLeader(from protocol.NodeID) {
-	if from == r.feed.source {
-		delay := max(machine.TickInterval, time.Duration(r.feed.pacing.hostCount)*pollIntervalPerHost)
-		r.feed.main.resendAt = min(r.feed.main.resendAt, r.now+delay)
+func (f *feedFollower) handleNotLeader(from protocol.NodeID) {
+	if from == f.source {
+		delay := max(machine.TickInterval, time.Duration(f.pacing.hostCount)*pollIntervalPerHost)
+		f.main.resendAt = min(f.main.resendAt, f.now+delay)
 	}
 }
 
 // followLeader moves the polls to the source for a newly announced leader.
-func (r *Replica) followLeader(leader protocol.NodeID) {
-	r.feed.source, r.feed.avoidedUntil = r.choosePreferredSource(leader), 0
-	if r.feed.main.request != nil {
-		r.sendPoll(&r.feed.main)
+func (f *feedFollower) followLeader(leader protocol.NodeID) {
+	f.source, f.avoidedUntil = f.choosePreferredSource(leader), 0
+	if f.main.request != nil {
+		f.sendPoll(&f.main)
 	}
 }
 
-func (r *Replica) handleFeedFrame(from protocol.NodeID, frame *protocol.FeedFrame) {
-	feed := &r.feed
-	for _, poll := range []*feedPoll{&feed.main, &feed.catchUp} {
-		if poll.request == nil || poll.request.ID != frame.ID || !r.followHistory(poll.request, frame) {
+func (f *feedFollower) handleFeedFrame(from protocol.NodeID, frame *protocol.FeedFrame) {
+	for _, poll := range []*feedPoll{&f.main, &f.catchUp} {
+		if poll.request == nil || poll.request.ID != frame.ID || !f.followHistory(poll.request, frame) {
 			continue
 		}
-		r.distributeFrame(frame, poll.request.Partitions, poll == &feed.main)
+		f.distributeFrame(frame, poll.request.Partitions, poll == &f.main)
 		poll.request = nil
-		feed.head = max(feed.head, frame.Head)
-		if poll == &feed.main {
-			feed.cursor = max(feed.cursor, frame.To)
-			feed.pacing.recordFrame(frame, r.now)
-			feed.source = r.chooseFeedSource(from, frame)
+		f.head = max(f.head, frame.Head)
+		if poll == &f.main {
+			f.cursor = max(f.cursor, frame.To)
+			f.pacing.recordFrame(frame, f.now)
+			f.source = f.chooseFeedSource(from, frame)
 			if frame.Fences != nil {
-				feed.fences, feed.fencesDueAt = frame.Fences, r.now+fenceInterval
+				f.fences, f.fencesDueAt = frame.Fences, f.now+fenceInterval
 			}
 		}
 	}
 }
 
-func (r *Replica) distributeFrame(frame *protocol.FeedFrame, requested protocol.PartitionSet, isMain bool) {
+func (f *feedFollower) distributeFrame(frame *protocol.FeedFrame, requested protocol.PartitionSet, isMain bool) {
 	updated := make(protocol.PartitionSet, 0, protocol.MaxPartitionCount/64)
 	for _, part := range frame.Partitions {
-		if p := r.findPartition(part.Partition); p != nil && requested.Contains(p.id) {
-			r.consumeFeedUpdate(p, feedUpdate{from: frame.From, to: frame.To, trimmed: part.Trimmed, commits: part.Commits, isMain: isMain})
+		if p := f.findPartition(part.Partition); p != nil && requested.Contains(p.id) {
+			f.consumeFeedUpdate(p, feedUpdate{from: frame.From, to: frame.To, trimmed: part.Trimmed, commits: part.Commits, isMain: isMain})
 			updated.Add(p.id)
 		}
 	}
-	for _, p := range r.hosted {
+	for _, p := range f.hosted {
 		if requested.Contains(p.id) && !updated.Contains(p.id) {
-			r.consumeFeedUpdate(p, feedUpdate{from: frame.From, to: frame.To, isMain: isMain})
+			f.consumeFeedUpdate(p, feedUpdate{from: frame.From, to: frame.To, isMain: isMain})
 		}
+	}
+}
+
+func (f *feedFollower) consumeFeedUpdate(p *partition, update feedUpdate) {
+	hadGap := p.needsCopy()
+	if p.trimmed = max(p.trimmed, update.trimmed); p.needsCopy() {
+		if p.copy.end = max(p.copy.end, update.to); !hadGap {
+			f.unlistMissingCommits(p)
+		}
+	}
+	if max(update.from, update.trimmed) <= p.listed && len(p.pending) < f.config.MaxPendingCommits {
+		for index, commit := range update.commits {
+			if index%prefetchCount == 0 {
+				f.records.prepared.prefetchRecords(update.commits[index:])
+			}
+			if commit.Position > p.listed {
+				p.pending = append(p.pending, locatedCommit{commit, f.records.locateCommit(p, commit)})
+			}
+		}
+		p.listed = max(p.listed, update.to)
+	} else if update.isMain {
+		f.records.retainCommits(p, update.commits)
+	}
+	if count, _ := searchCommits(p.retained, p.listed+1); count > 0 {
+		p.retained = slices.Delete(p.retained, 0, count)
+	}
+}
+
+// unlistMissingCommits moves the start of a new gap back to the first record that
+// p lacks, so that the copy brings all of them.
+func (f *feedFollower) unlistMissingCommits(p *partition) {
+	for index := range p.pending {
+		if f.records.lacksRecord(p, &p.pending[index]) {
+			f.fetches.endFetch(p)
+			p.listed = p.pending[index].Position - 1
+			p.pending, p.retained = p.pending[:index], append(f.records.listLocated(p, p.pending[index:]), p.retained...)
+			return
+		}
+	}
+}
+
+// applyFences settles the fenced attempts. It runs after the partitions have
+// consumed the frame that carried the fences, so each fenced record that a
+// partition needs is marked.
+func (f *feedFollower) applyFences() {
+	fences := f.fences
+	f.fences = nil
+	if fences == nil || fences.Index < f.records.prepared.fences.Index {
+		return
+	}
+	// A newer map may assign this node a partition that needs these records. The node has
+	// acknowledged nothing for that partition, so waiting only saves a fetch. The wait is
+	// bounded because followers serve fences, but only the leader publishes maps.
+	if fences.MapVersion <= f.view.Map.Version {
+		f.mapCurrentAt = f.now
+	} else if f.now-f.mapCurrentAt < fenceMapTimeout {
+		return
+	}
+	hasDropped := false
+	f.records.prepared.removeFenced(fences, func(record *preparedRecord) {
+		// An index may refer to a replayed record without having marked it.
+		if !record.isCommitted && record.address >= f.writes.startAddress {
+			f.log.Discard(record.getEntry())
+			hasDropped = true
+		}
+	})
+	if hasDropped {
+		f.env.Probe("replica.fence_dropped_records")
 	}
 }

@@ -71,43 +71,43 @@ func (p *feedPacing) recordFrame(frame *protocol.FeedFrame, now time.Duration) {
 }
 
 // admitMainPoll reports whether the next main poll may be sent now, and if so counts it.
-func (r *Replica) admitMainPoll() bool {
-	pacing := &r.feed.pacing
-	if !pacing.isActive() || r.now >= pacing.dueAt || r.feed.cursor < r.feed.head {
+func (f *feedFollower) admitMainPoll() bool {
+	pacing := &f.pacing
+	if !pacing.isActive() || f.now >= pacing.dueAt || f.cursor < f.head {
 		return true
 	}
-	return r.now >= pacing.urgentAt && r.isLookupAheadOfFeed() && r.isDue(&pacing.urgentAt, time.Duration(pacing.hostCount)*urgentPollIntervalPerHost)
+	return f.now >= pacing.urgentAt && f.isLookupAheadOfFeed() && f.isDue(&pacing.urgentAt, time.Duration(pacing.hostCount)*urgentPollIntervalPerHost)
 }
 
-func (r *Replica) isLookupAheadOfFeed() bool {
-	return slices.ContainsFunc(r.hosted, func(p *partition) bool { return p.lookups.maxPosition > r.feed.cursor })
+func (f *feedFollower) isLookupAheadOfFeed() bool {
+	return slices.ContainsFunc(f.hosted, func(p *partition) bool { return p.lookups.maxPosition > f.cursor })
 }
 
 // choosePreferredSource returns leader, or this node's share of its followers.
-func (r *Replica) choosePreferredSource(leader protocol.NodeID) protocol.NodeID {
-	if leader == "" || !r.feed.pacing.isActive() {
+func (f *feedFollower) choosePreferredSource(leader protocol.NodeID) protocol.NodeID {
+	if leader == "" || !f.pacing.isActive() {
 		return leader
 	}
-	followers := slices.DeleteFunc(slices.Clone(r.view.Map.Voters), func(voter protocol.Voter) bool {
-		node := r.view.Map.FindNode(voter.Node)
+	followers := slices.DeleteFunc(slices.Clone(f.view.Map.Voters), func(voter protocol.Voter) bool {
+		node := f.view.Map.FindNode(voter.Node)
 		return voter.Node == leader || voter.Learner || node != nil && node.Down
 	})
 	if len(followers) == 0 {
 		return leader
 	}
-	return followers[xxhash.Sum64String(string(r.env.Address().Node))%uint64(len(followers))].Node
+	return followers[xxhash.Sum64String(string(f.env.Address().Node))%uint64(len(followers))].Node
 }
 
 // chooseFeedSource returns the preferred source. If that is avoided, it leaves a
 // follower that has nothing new, because one that is cut off from the leader looks idle.
-func (r *Replica) chooseFeedSource(sender protocol.NodeID, frame *protocol.FeedFrame) protocol.NodeID {
-	preferred := r.choosePreferredSource(frame.Leader)
-	isAvoided := preferred == r.feed.avoided && r.now < r.feed.avoidedUntil
+func (f *feedFollower) chooseFeedSource(sender protocol.NodeID, frame *protocol.FeedFrame) protocol.NodeID {
+	preferred := f.choosePreferredSource(frame.Leader)
+	isAvoided := preferred == f.avoided && f.now < f.avoidedUntil
 	switch {
 	case preferred == sender || preferred != "" && !isAvoided:
 		return preferred
 	case frame.To == frame.From:
-		return r.getNextVoter(sender)
+		return f.getNextVoter(sender)
 	default:
 		return sender
 	}
@@ -115,10 +115,10 @@ func (r *Replica) chooseFeedSource(sender protocol.NodeID, frame *protocol.FeedF
 
 // getNextVoter returns the voter after current, in a cycle. Paced polls skip
 // the leader until each follower has timed out.
-func (r *Replica) getNextVoter(current protocol.NodeID) protocol.NodeID {
-	voters, pacing := r.view.Map.Voters, &r.feed.pacing
+func (f *feedFollower) getNextVoter(current protocol.NodeID) protocol.NodeID {
+	voters, pacing := f.view.Map.Voters, &f.pacing
 	index := slices.IndexFunc(voters, func(voter protocol.Voter) bool { return voter.Node == current }) + 1
-	if pacing.isActive() && pacing.timeoutCount < len(voters)-1 && voters[index%len(voters)].Node == r.view.Leader {
+	if pacing.isActive() && pacing.timeoutCount < len(voters)-1 && voters[index%len(voters)].Node == f.view.Leader {
 		index++
 	}
 	return voters[index%len(voters)].Node

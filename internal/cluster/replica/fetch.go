@@ -30,6 +30,18 @@ const (
 	maxFetchWindow = 8
 )
 
+// fetcher requests and stores single records.
+type fetcher struct {
+	*nodeState
+	writes     *logWriter
+	records    *recordStore
+	scrub      *scrubber
+	diskErrors *diskErrorReporter
+
+	// unresponsivePeer is the latest peer whose fetch timed out, until it replies.
+	unresponsivePeer protocol.NodeID
+}
+
 // fetchClass keeps a move or a rebuild from delaying the fetches that lookups wait for.
 type fetchClass int
 
@@ -88,14 +100,14 @@ func compareUrgency(left, right *partition) int {
 	return cmp.Or(cmp.Compare(left.transfer.failureCount/2, right.transfer.failureCount/2), cmp.Compare(left.applied, right.applied))
 }
 
-func (r *Replica) startFetches() {
-	if r.isLogBacklogged() || !r.canStoreTransfers() {
+func (f *fetcher) startFetches() {
+	if f.writes.isLogBacklogged() || !f.writes.canStoreTransfers() {
 		return
 	}
 	var outstandingBytes [fetchClassCount]int
 	var due []*partition
-	for _, p := range r.hosted {
-		if r.now >= p.transfer.dueAt && p.hasFetchWork() {
+	for _, p := range f.hosted {
+		if f.now >= p.transfer.dueAt && p.hasFetchWork() {
 			due = append(due, p)
 		} else if p.transfer.request != nil {
 			outstandingBytes[p.getFetchClass()] += p.transfer.expectedBytes
@@ -103,101 +115,90 @@ func (r *Replica) startFetches() {
 	}
 	slices.SortStableFunc(due, compareUrgency)
 	for _, p := range due {
-		if classBytes := &outstandingBytes[p.getFetchClass()]; *classBytes < maxFetchWindow*r.config.MaxTransferBytes {
-			*classBytes += r.sendFetch(p, *classBytes)
+		if classBytes := &outstandingBytes[p.getFetchClass()]; *classBytes < maxFetchWindow*f.config.MaxTransferBytes {
+			*classBytes += f.sendFetch(p, *classBytes)
 		}
 	}
 }
 
 // sendFetch sends or resends the request of p, if it has one, and returns the expected size of the reply.
-func (r *Replica) sendFetch(p *partition, outstandingBytes int) int {
+func (f *fetcher) sendFetch(p *partition, outstandingBytes int) int {
 	transfer := &p.transfer
 	isResend := transfer.request != nil
 	if isResend {
-		r.env.Probe("replica.transfer_timeout")
+		f.env.Probe("replica.transfer_timeout")
 		transfer.recordFailure()
-		r.unresponsivePeer = transfer.peer
-	} else if transfer.request = r.planFetch(p); transfer.request == nil {
+		f.unresponsivePeer = transfer.peer
+	} else if transfer.request = f.planFetch(p); transfer.request == nil {
 		return 0
 	}
-	transfer.expectedBytes = min(len(transfer.request.Commits)*r.meanRecordBytes, r.config.MaxTransferBytes)
-	transfer.dueAt = r.now + transfer.getTimeout(outstandingBytes+transfer.expectedBytes)
+	transfer.expectedBytes = min(len(transfer.request.Commits)*f.records.meanRecordBytes, f.config.MaxTransferBytes)
+	transfer.dueAt = f.now + transfer.getTimeout(outstandingBytes+transfer.expectedBytes)
 	if !isResend {
-		r.markRequested(transfer.request, transfer.dueAt)
+		f.markRequested(transfer.request, transfer.dueAt)
 	}
-	if peers := r.listPeers(p); len(peers) > 0 {
+	if peers := f.listPeers(p); len(peers) > 0 {
 		// p may have waited for another partition's fetch, and must not wait for the same peer again.
-		if transfer.failureCount == 0 && peers[transfer.peerCursor%len(peers)] == r.unresponsivePeer {
+		if transfer.failureCount == 0 && peers[transfer.peerCursor%len(peers)] == f.unresponsivePeer {
 			transfer.peerCursor++
 		}
 		transfer.peer = peers[transfer.peerCursor%len(peers)]
-		r.env.Send(protocol.Address{Node: transfer.peer, Actor: protocol.ActorReplica}, transfer.request)
+		f.env.Send(protocol.Address{Node: transfer.peer, Actor: protocol.ActorReplica}, transfer.request)
 	}
 	return transfer.expectedBytes
 }
 
 // markRequested tells other partitions until when they may rely on request.
-func (r *Replica) markRequested(request *protocol.FetchRequest, until time.Duration) {
+func (f *fetcher) markRequested(request *protocol.FetchRequest, until time.Duration) {
 	for _, commit := range request.Commits {
-		slot := r.transferred.findSlot(commit.Position)
+		slot := f.records.transferred.findSlot(commit.Position)
 		slot.position, slot.requestedUntil = commit.Position, until
-		r.transferred.setSlot(slot)
+		f.records.transferred.setSlot(slot)
 	}
 }
 
 // endFetch forgets the outstanding fetch of p, if it has one.
-func (r *Replica) endFetch(p *partition) {
+func (f *fetcher) endFetch(p *partition) {
 	if p.transfer.request != nil {
-		r.markRequested(p.transfer.request, 0)
+		f.markRequested(p.transfer.request, 0)
 		p.transfer.request = nil
 	}
 }
 
-func (r *Replica) isFetchedByOther(position uint64) bool {
-	return r.now < r.transferred.findSlot(position).requestedUntil
+func (f *fetcher) isFetchedByOther(position uint64) bool {
+	return f.now < f.records.transferred.findSlot(position).requestedUntil
 }
 
 // planFetch returns the request that p needs most, or nil.
-func (r *Replica) planFetch(p *partition) *protocol.FetchRequest {
+func (f *fetcher) planFetch(p *partition) *protocol.FetchRequest {
 	transfer := &p.transfer
-	isBlocked := len(p.pending) > 0 && r.lacksRecord(p, &p.pending[0]) && !r.isFetchedByOther(p.pending[0].Position)
+	isBlocked := len(p.pending) > 0 && f.records.lacksRecord(p, &p.pending[0]) && !f.isFetchedByOther(p.pending[0].Position)
 	switch {
 	case isBlocked && p.isReplica && transfer.delayedPosition < p.pending[0].Position:
-		transfer.delayedPosition, transfer.dueAt = p.listed, r.now+fetchDelay
+		transfer.delayedPosition, transfer.dueAt = p.listed, f.now+fetchDelay
 		return nil
 	case p.damage != nil && !p.canRebuild:
 		// The reply to an empty fetch carries the peer's durable position.
-		transfer.id = r.newRequestID()
+		transfer.id = f.newRequestID()
 		return &protocol.FetchRequest{ID: transfer.id, Partition: p.id}
 	case p.damage == nil && (isBlocked || len(p.repairs) > 0):
-		r.env.Probe("replica.fetch_requested")
-		transfer.id = r.newRequestID()
-		return &protocol.FetchRequest{ID: transfer.id, Partition: p.id, Commits: r.listMissingCommits(p)}
+		f.env.Probe("replica.fetch_requested")
+		transfer.id = f.newRequestID()
+		return &protocol.FetchRequest{ID: transfer.id, Partition: p.id, Commits: f.listMissingCommits(p)}
 	default:
 		return nil
 	}
 }
 
-func (r *Replica) listMissingCommits(p *partition) []protocol.Commit {
+func (f *fetcher) listMissingCommits(p *partition) []protocol.Commit {
 	var commits []protocol.Commit
 	for _, damaged := range p.repairs {
 		commits = append(commits, protocol.Commit{Position: damaged.Position})
 	}
 	for index := range min(len(p.pending), maxFetchRecords-len(commits)) {
-		if commit := &p.pending[index]; r.lacksRecord(p, commit) && !r.isFetchedByOther(commit.Position) {
+		if commit := &p.pending[index]; f.records.lacksRecord(p, commit) && !f.isFetchedByOther(commit.Position) {
 			commits = append(commits, commit.Commit)
 		}
 	}
 	return commits
-}
-
-// listPeers returns the other nodes that host p, with the learner last. Those that are
-// marked down are included only after repeated failures, since the mark is only a hint.
-func (r *Replica) listPeers(p *partition) []protocol.NodeID {
-	hosts := listHosts(&r.view.Map.Partitions[p.id])
-	skipsDown := p.transfer.failureCount < len(hosts)
-	return slices.DeleteFunc(hosts, func(id protocol.NodeID) bool {
-		node := r.view.Map.FindNode(id)
-		return id == r.env.Address().Node || node == nil || node.Down && skipsDown
-	})
 }

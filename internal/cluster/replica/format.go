@@ -22,7 +22,7 @@ const (
 
 const attemptBytes = 16
 
-// meanRecordCount is the number of recent records that dominate Replica.meanRecordBytes.
+// meanRecordCount is the number of recent records that dominate recordStore.meanRecordBytes.
 const meanRecordCount = 16
 
 // location is the address and length of a record's own bytes in the log. The
@@ -30,7 +30,7 @@ const meanRecordCount = 16
 type location struct {
 	address uint64
 	length  uint32
-	// summarySlot is where Replica.summaries may hold the record's summary.
+	// summarySlot is where recordStore.summaries may hold the record's summary.
 	summarySlot uint32
 	// scope is unset in the location of an applied record.
 	scope protocol.RecordScope
@@ -67,16 +67,6 @@ func decodeAttempt(payload []byte) protocol.AttemptID {
 		Lease:    protocol.LeaseID(binary.LittleEndian.Uint64(payload)),
 		Sequence: binary.LittleEndian.Uint64(payload[8:]),
 	}
-}
-
-func (r *Replica) appendRecord(attempt protocol.AttemptID, record protocol.Record) location {
-	r.meanRecordBytes += (len(record) - r.meanRecordBytes) / meanRecordCount
-	prefix := encodeAttempt(attempt)
-	stored := newLocation(r.log.Append(kindRecord, prefix[:], record), record, r.view.Map.Hasher)
-	if r.tasks.usesSummaries {
-		stored.summarySlot = r.summaries.QueueRecord(stored.address, record)
-	}
-	return stored
 }
 
 // appliedRange states that records are all of a partition's records in

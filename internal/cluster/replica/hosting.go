@@ -22,7 +22,7 @@ func (r *Replica) handleView(view *protocol.View) {
 	r.view, r.feed.pacing.hostCount = view, countHosts(view.Map)
 	var err error
 	if previous == nil {
-		r.feed.source = r.getNextVoter("")
+		r.feed.source = r.feed.getNextVoter("")
 		err = r.openStore()
 	} else if view.Map.Version != previous.Map.Version {
 		err = r.reconcilePartitions()
@@ -30,27 +30,14 @@ func (r *Replica) handleView(view *protocol.View) {
 	if err != nil {
 		r.failNode(err)
 	} else if view.Leader != "" && (previous == nil || view.Leader != previous.Leader) {
-		r.followLeader(view.Leader)
+		r.feed.followLeader(view.Leader)
 	}
-}
-
-// findPartition returns the hosted partition with id, or nil.
-func (r *Replica) findPartition(id protocol.PartitionID) *partition {
-	if int(id) >= len(r.partitions) {
-		return nil
-	}
-	return r.partitions[id]
 }
 
 // listHosts returns the nodes that hold data of a partition.
 func listHosts(placement *protocol.Partition) []protocol.NodeID {
 	hosts := slices.Concat(placement.Replicas, []protocol.NodeID{placement.Outgoing, placement.Learner})
 	return slices.DeleteFunc(hosts, func(id protocol.NodeID) bool { return id == "" })
-}
-
-// getStartPosition returns the head at the registration of this process start.
-func (r *Replica) getStartPosition() uint64 {
-	return r.view.Map.FindNode(r.env.Address().Node).StartPosition
 }
 
 // reconcilePartitions makes the hosted partitions those of the map.
@@ -146,7 +133,7 @@ func (r *Replica) replacePartitions() error {
 	var err error
 	r.env.RunInBackground(func() { err = destroyMovedIndex(config) }, func() {
 		r.maintenance.isDestroying, r.retired = false, slices.Delete(r.retired, 0, 1)
-		r.restartSweep()
+		r.compactor.restartSweep()
 		if err == nil {
 			// The map may have assigned the partition to this node again.
 			err = r.reconcilePartitions()
@@ -164,11 +151,11 @@ func (r *Replica) destroyUnhostedIndexes() error {
 	for id, p := range r.partitions {
 		if name := getIndexName(protocol.PartitionID(id)); err == nil && p == nil && slices.Contains(names, name) {
 			err = destroyMovedIndex(r.getIndexConfig(protocol.PartitionID(id)))
-			r.restartSweep()
+			r.compactor.restartSweep()
 		}
 	}
 	if slices.Contains(names, sweepMarkerName) {
-		r.restartSweep()
+		r.compactor.restartSweep()
 	}
 	return err
 }

@@ -81,22 +81,22 @@ func (p *partition) canAnswer(position uint64) bool {
 }
 
 // abandonLookups answers the lookups of p that have timed out or never will be executed.
-func (r *Replica) abandonLookups(p *partition) {
-	if p.lookups.getLength() == 0 || p.canAnswer(p.lookups.maxPosition) && !r.isDue(&p.timeoutCheckDueAt, timeoutCheckInterval) {
+func (t *taskScheduler) abandonLookups(p *partition) {
+	if p.lookups.getLength() == 0 || p.canAnswer(p.lookups.maxPosition) && !t.isDue(&p.timeoutCheckDueAt, timeoutCheckInterval) {
 		return
 	}
 	for _, lookup := range p.lookups.removeLookups(func(lookup waitingLookup) bool {
-		return !p.canAnswer(lookup.position) || r.now >= lookup.reply.receivedAt+lookupTimeout
+		return !p.canAnswer(lookup.position) || t.now >= lookup.reply.receivedAt+lookupTimeout
 	}) {
-		r.env.Probe("replica.lookup_abandoned")
-		r.replies.addResults(lookup.buildRefusal())
+		t.env.Probe("replica.lookup_abandoned")
+		t.replies.addResults(lookup.buildRefusal())
 	}
 }
 
 // finishLookups takes over the outcomes of a task's lookups, and those that it did not execute.
-func (r *Replica) finishLookups(p *partition) {
+func (t *taskScheduler) finishLookups(p *partition) {
 	work := p.work
-	r.replies.addResults(work.results...)
+	t.replies.addResults(work.results...)
 	p.lookups.returnLookups(work.lookups, p.applied)
 	for _, planned := range work.scans {
 		planned.partition = p
@@ -104,7 +104,7 @@ func (r *Replica) finishLookups(p *partition) {
 		p.scans = append(p.scans, planned)
 	}
 	for _, err := range work.lookupErrors {
-		r.recordDamage(p, err)
+		t.scrub.recordDamage(p, err)
 	}
 	clear(work.results)
 	clear(work.lookups)

@@ -23,17 +23,10 @@ const (
 
 // maintenanceState schedules the work that no request waits for.
 type maintenanceState struct {
-	dueAt, progressDueAt, diskUsageDueAt, appliedDueAt, checkpointDueAt time.Duration
+	dueAt, progressDueAt time.Duration
 	// jobCursor rotates the partition that is first offered a job slot.
-	jobCursor int
-
-	isLoggingApplied, isCheckpointing, isCompacting, isDestroying bool
-	sweep                                                         sweepState
-	diskErrors                                                    diskErrorState
-	// replayFrom is that of the durable checkpoint.
-	replayFrom uint64
-	// appliedBuffer is reused to encode applied batches.
-	appliedBuffer []byte
+	jobCursor    int
+	isDestroying bool
 }
 
 func (r *Replica) runMaintenance() {
@@ -46,21 +39,21 @@ func (r *Replica) runMaintenance() {
 		r.failNode(err)
 		return
 	}
-	r.logProgress()
+	r.checkpoints.logProgress()
 	if allocation := r.log.StartAllocation(); allocation != nil {
 		r.env.RunInBackground(allocation.Run, func() { r.log.FinishAllocation(allocation) })
 	}
-	r.tasks.usesSummaries = r.shouldSummarize()
+	r.records.usesSummaries = r.shouldSummarize()
 	r.startIndexJobs()
-	r.startCompaction()
-	r.startScrubStep()
+	r.compactor.startCompaction()
+	r.scrub.startScrubStep()
 	if r.isDue(&state.progressDueAt, progressInterval) {
 		r.reportProgress()
 	}
-	if r.isDue(&state.diskUsageDueAt, diskUsageInterval) {
+	if r.isDue(&r.writes.diskUsageDueAt, diskUsageInterval) {
 		// Without a measurement, a failed write still reveals a full disk.
 		if usage, err := r.config.FS.GetDiskUsage(r.directory); err == nil {
-			r.recordFreeSpace(usage.AvailBytes)
+			r.writes.recordFreeSpace(usage.AvailBytes)
 		}
 	}
 }
@@ -69,7 +62,7 @@ func (r *Replica) reportProgress() {
 	if len(r.hosted) == 0 {
 		return
 	}
-	report := &protocol.ProgressReport{Incarnation: r.view.Incarnation, MapVersion: r.view.Map.Version, DiskFull: r.isDiskFull()}
+	report := &protocol.ProgressReport{Incarnation: r.view.Incarnation, MapVersion: r.view.Map.Version, DiskFull: r.writes.isDiskFull()}
 	for _, p := range r.hosted {
 		progress := protocol.PartitionProgress{Partition: p.id}
 		if p.damage == nil {
@@ -105,7 +98,7 @@ func (r *Replica) startPartitionJobs(p *partition) {
 	// A release needs no free space, and does not wait for other partitions' merges.
 	r.startIndexJob(p, p.index.PlanRelease(), merges)
 	// A partition that fills fast must not wait for the long merge of another.
-	if merges.runningCount < min(1+p.mergeUrgency, maxMergeCount) && r.now >= merges.pausedUntil && p.damage == nil && !r.isDiskFull() {
+	if merges.runningCount < min(1+p.mergeUrgency, maxMergeCount) && r.now >= merges.pausedUntil && p.damage == nil && !r.writes.isDiskFull() {
 		r.startIndexJob(p, p.index.PlanMerge(r.budget.pauseMerge), merges)
 	}
 }
@@ -122,7 +115,7 @@ func (r *Replica) startIndexJob(p *partition, job *index.Job, group *jobGroup) {
 		return
 	}
 	group.runningCount++
-	r.runWhenDurable(func() {
+	r.writes.runWhenDurable(func() {
 		r.env.RunInBackground(job.Run, func() { p.runWhenIdle(func() { r.finishIndexJob(p, job, group) }) })
 	})
 }
@@ -134,13 +127,13 @@ func (r *Replica) finishIndexJob(p *partition, job *index.Job, group *jobGroup) 
 		r.env.Probe("replica.index_out_of_space")
 		group.pausedUntil = r.env.Now() + diskFullRetryDelay
 	case errors.Is(err, durablefs.ErrReadFailed) || durablefs.IsOutOfResources(err):
-		r.reportDiskError(err)
+		r.diskErrors.reportDiskError(err)
 		group.pausedUntil = r.env.Now() + diskFullRetryDelay
 	case err != nil && !isIndexDamage(err):
 		r.failNode(err)
 	case r.findPartition(p.id) != p:
 	case err != nil:
-		r.recordDamage(p, err)
+		r.scrub.recordDamage(p, err)
 	default:
 		for len(p.unflushed) > 0 && p.unflushed[0].lastPosition <= p.index.GetFlushedPosition() {
 			p.unflushed = p.unflushed[1:]

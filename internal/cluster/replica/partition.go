@@ -2,12 +2,10 @@ package replica
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/index"
 )
 
@@ -123,8 +121,8 @@ func (p *partition) canServe() bool {
 
 // isCurrent reports whether acknowledgments may count for p. Withdrawing them
 // from a partition that lags is what bounds its pending and retained commits.
-func (r *Replica) isCurrent(p *partition) bool {
-	return p.canServe() && !p.isCopying() && len(p.pending)+len(p.retained) < r.config.MaxPendingCommits
+func (n *nodeState) isCurrent(p *partition) bool {
+	return p.canServe() && !p.isCopying() && len(p.pending)+len(p.retained) < n.config.MaxPendingCommits
 }
 
 // getPositionBefore returns the applied position of p once it has applied count pending commits.
@@ -137,130 +135,4 @@ func (p *partition) getPositionBefore(count int) uint64 {
 
 func (p *partition) isMissingRecord() bool {
 	return len(p.pending) > 0 && p.pending[0].location.isMissing()
-}
-
-func (r *Replica) consumeFeedUpdate(p *partition, update feedUpdate) {
-	hadGap := p.needsCopy()
-	if p.trimmed = max(p.trimmed, update.trimmed); p.needsCopy() {
-		if p.copy.end = max(p.copy.end, update.to); !hadGap {
-			r.unlistMissingCommits(p)
-		}
-	}
-	if max(update.from, update.trimmed) <= p.listed && len(p.pending) < r.config.MaxPendingCommits {
-		for index, commit := range update.commits {
-			if index%prefetchCount == 0 {
-				r.prepared.prefetchRecords(update.commits[index:])
-			}
-			if commit.Position > p.listed {
-				p.pending = append(p.pending, locatedCommit{commit, r.locateCommit(p, commit)})
-			}
-		}
-		p.listed = max(p.listed, update.to)
-	} else if update.isMain {
-		r.retainCommits(p, update.commits)
-	}
-	if count, _ := searchCommits(p.retained, p.listed+1); count > 0 {
-		p.retained = slices.Delete(p.retained, 0, count)
-	}
-}
-
-// unlistMissingCommits moves the start of a new gap back to the first record that
-// p lacks, so that the copy brings all of them.
-func (r *Replica) unlistMissingCommits(p *partition) {
-	for index := range p.pending {
-		if r.lacksRecord(p, &p.pending[index]) {
-			r.endFetch(p)
-			p.listed = p.pending[index].Position - 1
-			p.pending, p.retained = p.pending[:index], append(r.listLocated(p, p.pending[index:]), p.retained...)
-			return
-		}
-	}
-}
-
-func (r *Replica) listLocated(p *partition, commits []locatedCommit) (located []locatedCommit) {
-	for index := range commits {
-		if !r.lacksRecord(p, &commits[index]) {
-			located = append(located, commits[index])
-		}
-	}
-	return located
-}
-
-// retainCommits keeps the records of commits that p cannot list yet. It must keep
-// those that it acknowledged. Keeping the others saves their fetch once no gap precedes them.
-func (r *Replica) retainCommits(p *partition, commits []protocol.Commit) {
-	for _, commit := range commits {
-		// A rebuild may have retained commits that the main poll had not reached.
-		if last := len(p.retained) - 1; last >= 0 && commit.Position <= p.retained[last].Position {
-			continue
-		}
-		isUseful := !p.needsCopy() && len(p.pending)+len(p.retained) < r.config.MaxPendingCommits
-		if record := r.prepared.findRecord(commit.Attempt, p.id); record != nil && (record.address < p.acknowledgedEnd || isUseful) {
-			p.retained = append(p.retained, locatedCommit{commit, record.markCommitted()})
-		}
-	}
-}
-
-// locateCommit finds the record of a commit that is neither pending nor applied in p.
-func (r *Replica) locateCommit(p *partition, commit protocol.Commit) location {
-	// A transferred record comes first, since it may replace a damaged one.
-	if found := r.transferred.findSlot(commit.Position).location; found.servesPartition(p.id) {
-		return found
-	}
-	if record := r.prepared.findRecord(commit.Attempt, p.id); record != nil {
-		return record.markCommitted()
-	}
-	if index, found := searchCommits(p.retained, commit.Position); found {
-		return p.retained[index].location
-	}
-	return location{}
-}
-
-// ensureLocated reports whether the node has the record of commit, which may
-// have arrived after the commit.
-func (r *Replica) ensureLocated(p *partition, commit *locatedCommit) bool {
-	if commit.Position == p.unreadablePosition && r.now < p.unreadableUntil && (commit.location.isMissing() || r.log.FindInTail(commit.location.address, 1) == nil) {
-		return false
-	}
-	if commit.location.isMissing() {
-		commit.location = r.locateCommit(p, commit.Commit)
-	}
-	return !commit.location.isMissing()
-}
-
-// lacksRecord reports whether the record of commit has to come from a peer.
-func (r *Replica) lacksRecord(p *partition, commit *locatedCommit) bool {
-	return !r.ensureLocated(p, commit) && commit.location.isMissing()
-}
-
-// finishCommits moves the commits that a task has applied from p.pending to p.unlogged.
-func (r *Replica) finishCommits(p *partition) {
-	work := p.work
-	for index := range work.commits {
-		p.unlogged = append(p.unlogged, work.commits[index].getRecordLocation())
-	}
-	if len(p.unlogged) >= maxUnloggedRecords {
-		r.maintenance.appliedDueAt = 0
-	}
-	p.pending = slices.Delete(p.pending, 0, len(work.commits))
-	p.applied, p.lastPosition = work.applied, work.lastPosition
-	if len(work.commits) > 0 {
-		p.applyFailure = deviceFailure{}
-	}
-	if work.nextRecordError != nil {
-		r.delayUnreadableCommit(p, p.applyFailure.escalateError(work.nextRecordError, r.now))
-	}
-	work.commits, work.nextRecordError = nil, nil
-}
-
-// delayUnreadableCommit takes the error of the first pending commit's record.
-func (r *Replica) delayUnreadableCommit(p *partition, err error) {
-	p.unreadablePosition, p.unreadableUntil = p.pending[0].Position, r.now+unreadableRetryDelay
-	if errors.Is(err, durablefs.ErrReadFailed) {
-		// The location stays: after the attempt's fence, nothing else refers to the record.
-		r.reportDiskError(err)
-		return
-	}
-	r.env.Probe("replica.unapplied_record_damaged")
-	p.pending[0].location = location{}
 }

@@ -33,7 +33,7 @@ func (r *Replica) openStore() error {
 	if err := r.claimDirectory(); err != nil {
 		return err
 	}
-	stored, err := r.readCheckpoint()
+	stored, err := r.checkpoints.readCheckpoint()
 	if err != nil {
 		return err
 	}
@@ -47,8 +47,8 @@ func (r *Replica) openStore() error {
 	if err != nil {
 		return err
 	}
-	r.writes.startAddress, r.maintenance.replayFrom = r.log.GetEnd(), stored.replayFrom
-	r.summaries = index.NewSummaryCache(r.view.Map.Hasher, min(int(r.config.MemoryBytes/summaryMemoryDivisor), maxSummaryBytes)/index.SummaryBytes)
+	r.writes.startAddress, r.checkpoints.replayFrom = r.log.GetEnd(), stored.replayFrom
+	r.records.summaries = index.NewSummaryCache(r.view.Map.Hasher, min(int(r.config.MemoryBytes/summaryMemoryDivisor), maxSummaryBytes)/index.SummaryBytes)
 	r.partitions = make([]*partition, len(r.view.Map.Partitions))
 	if err := r.reconcilePartitions(); err != nil {
 		return err
@@ -56,7 +56,7 @@ func (r *Replica) openStore() error {
 	if err := r.replayLog(stored); err != nil {
 		return err
 	}
-	if r.resumePartitions(); !r.resumeHistory() {
+	if r.resumePartitions(); !r.feed.resumeHistory() {
 		return nil
 	}
 	return r.destroyUnhostedIndexes()
@@ -82,13 +82,11 @@ func (r *Replica) claimDirectory() error {
 	return durablefs.CreateDirectory(r.config.FS, r.directory)
 }
 
-func (r *Replica) getPath(name string) string { return r.config.FS.PathJoin(r.directory, name) }
-
 func (r *Replica) replayLog(stored *checkpoint) error {
 	for _, record := range stored.pinned {
 		// A fence may have dropped the record since. Reading it would look like damage.
 		if !r.log.IsReclaimed(record.location.getEntry()) {
-			r.prepared.reserveSlot(record.attempt, record.location.scope.Kind).setLocation(record.location, r.now)
+			r.records.prepared.reserveSlot(record.attempt, record.location.scope.Kind).setLocation(record.location, r.now)
 		}
 	}
 	var readFailure error
@@ -97,7 +95,7 @@ func (r *Replica) replayLog(stored *checkpoint) error {
 		switch {
 		case entry.Kind == kindRecord && len(entry.Payload) >= attemptBytes:
 			stored := newLocation(entry.Address, entry.Payload[attemptBytes:], r.view.Map.Hasher)
-			r.prepared.reserveSlot(decodeAttempt(entry.Payload), stored.scope.Kind).setLocation(stored, r.now)
+			r.records.prepared.reserveSlot(decodeAttempt(entry.Payload), stored.scope.Kind).setLocation(stored, r.now)
 		case entry.Kind == kindApplied && readFailure == nil:
 			var logged appliedEntry
 			if protocol.Decode(entry.Payload, &logged) == nil {
@@ -131,7 +129,7 @@ func (r *Replica) replayRange(p *partition, applied *appliedRange) error {
 		r.env.Probe("replica.replay_gap")
 		return nil
 	}
-	source := recordSource{log: &r.log.Reader, parseCache: &r.parseCache}
+	source := recordSource{log: &r.log.Reader, parseCache: &r.records.parseCache}
 	for _, record := range applied.records {
 		if record.Position <= p.index.GetLastPosition() {
 			continue

@@ -17,53 +17,31 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
-	"github.com/wildgate/tagstore/internal/storage/index"
-	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
-// Replica implements machine.Machine.
+// Replica implements machine.Machine. It passes messages to its parts, and opens and
+// closes partitions. A part refers only to the parts that are declared before it.
 type Replica struct {
-	env    machine.Environment
-	config Config
-	now    time.Duration
-	failed bool
-
-	// view and log are nil until the first View has opened the store.
-	view *protocol.View
-	log  *recordlog.Log
-	// directory holds the log, the checkpoint and the indexes.
-	directory string
-	// partitions is indexed by ID, and nil where the node hosts no replica.
-	partitions []*partition
-	hosted     []*partition
-	// retired partitions are closed, and are destroyed once their jobs end.
-	retired          []*partition
-	tasks            taskScheduler
-	isFlushRequested bool
-
-	prepared    preparedTable
-	transferred transferCache
-	copy        copyState
-	copyServer  copyServer
-	parseCache  index.ParseCache
-	summaries   *index.SummaryCache
-	// ready is the immutable set that the latest acknowledgment carried.
-	ready       protocol.PartitionSet
-	feed        feedState
-	writes      writeState
-	budget      backgroundBudget
-	maintenance maintenanceState
-	scrub       scrubState
-	scans       scanState
+	nodeState
 	replies     replyQueue
-	// servingCount is the number of fetch replies being read from disk.
-	servingCount int
-	// unresponsivePeer is the latest peer whose fetch timed out, until it replies.
-	unresponsivePeer protocol.NodeID
+	budget      backgroundBudget
+	diskErrors  diskErrorReporter
+	writes      logWriter
+	records     recordStore
+	scrub       scrubber
+	fetches     fetcher
+	feed        feedFollower
+	copy        copier
+	copyServer  copyServer
+	fetchServer fetchServer
+	scans       scanQueue
+	checkpoints checkpointer
+	compactor   compactor
+	tasks       taskScheduler
+
+	maintenance maintenanceState
 	// transferredBytes sums the records that peers have sent.
 	transferredBytes uint64
-	// meanRecordBytes is a moving average over the logged records.
-	meanRecordBytes int
 }
 
 // New returns a replica that opens its store when it receives its first View.
@@ -72,10 +50,23 @@ func New(env machine.Environment, config Config) (*Replica, error) {
 	if err := durablefs.CreateDirectory(config.FS, config.Directory); err != nil {
 		return nil, fmt.Errorf("create storage directory %s: %w", config.Directory, err)
 	}
-	return &Replica{
-		env: env, config: config, writes: writeState{freeBytes: math.MaxUint64}, replies: replyQueue{env: env},
-		budget: backgroundBudget{basePause: jobProcessorTime / time.Duration(config.CoreCount), sleep: config.Sleep},
-	}, nil
+	r := &Replica{nodeState: nodeState{env: env, config: config}, replies: replyQueue{env: env}}
+	node := &r.nodeState
+	r.budget = backgroundBudget{basePause: jobProcessorTime / time.Duration(config.CoreCount), sleep: config.Sleep}
+	r.diskErrors = diskErrorReporter{nodeState: node}
+	r.writes = logWriter{nodeState: node, replies: &r.replies, budget: &r.budget, diskErrors: &r.diskErrors, freeBytes: math.MaxUint64}
+	r.records = recordStore{nodeState: node}
+	r.scrub = scrubber{nodeState: node, diskErrors: &r.diskErrors}
+	r.fetches = fetcher{nodeState: node, writes: &r.writes, records: &r.records, scrub: &r.scrub, diskErrors: &r.diskErrors}
+	r.feed = feedFollower{nodeState: node, records: &r.records, fetches: &r.fetches, writes: &r.writes}
+	r.copy = copier{nodeState: node, budget: &r.budget, records: &r.records, feed: &r.feed, writes: &r.writes}
+	r.copyServer = copyServer{nodeState: node, scrub: &r.scrub, diskErrors: &r.diskErrors, budget: &r.budget}
+	r.fetchServer = fetchServer{nodeState: node, records: &r.records, scrub: &r.scrub, diskErrors: &r.diskErrors}
+	r.scans = scanQueue{nodeState: node, replies: &r.replies, scrub: &r.scrub}
+	r.checkpoints = checkpointer{nodeState: node, feed: &r.feed, writes: &r.writes, diskErrors: &r.diskErrors, records: &r.records}
+	r.compactor = compactor{nodeState: node, checkpoints: &r.checkpoints, records: &r.records}
+	r.tasks = taskScheduler{nodeState: node, checkpoints: &r.checkpoints, diskErrors: &r.diskErrors, copyServer: &r.copyServer, records: &r.records, replies: &r.replies, scrub: &r.scrub}
+	return r, nil
 }
 
 // Step implements machine.Machine.
@@ -89,15 +80,15 @@ func (r *Replica) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.LookupBatch:
 		r.handleLookupBatch(from, message)
 	case *protocol.FeedFrame:
-		r.handleFeedFrame(from.Node, message)
+		r.feed.handleFeedFrame(from.Node, message)
 	case *protocol.HeadReply:
-		r.handleHeadReply(message)
+		r.feed.handleHeadReply(message)
 	case *protocol.NotLeader:
-		r.handleNotLeader(from.Node)
+		r.feed.handleNotLeader(from.Node)
 	case *protocol.FetchRequest:
-		r.serveWhenIdle(r.findPartition(message.Partition), func() { r.serveFetch(from, message) })
+		r.serveWhenIdle(r.findPartition(message.Partition), func() { r.fetchServer.serveFetch(from, message) })
 	case *protocol.CopyRequest:
-		r.queueCopyRequest(from, message)
+		r.copyServer.queueCopyRequest(from, message)
 	case *protocol.TransferReply:
 		r.handleTransferReply(from.Node, message)
 	}
@@ -110,19 +101,25 @@ func (r *Replica) Flush() {
 	}
 	r.now = r.env.Now()
 	// The disk and the sequencer work while the partitions do.
-	r.startWrite()
-	r.pollMainFeed()
-	r.startSummaries(summaryBatchCount)
-	r.advanceServedCopies()
-	r.startTasks()
-	r.startScans()
+	r.writeLog()
+	r.feed.pollMainFeed()
+	r.records.startSummaries(summaryBatchCount)
+	r.copyServer.advanceServedCopies()
+	r.tasks.startTasks()
+	r.scans.startScans()
 	r.replies.sendReplies()
-	r.applyFences()
-	r.pollCatchUpFeed()
-	r.startFetches()
-	r.advanceCopy()
+	r.feed.applyFences()
+	r.feed.pollCatchUpFeed()
+	r.fetches.startFetches()
+	r.copy.advanceCopy()
 	r.runMaintenance()
-	r.startWrite()
+	r.writeLog()
+}
+
+func (r *Replica) writeLog() {
+	if r.writes.startWrite() {
+		r.records.startSummaries(1)
+	}
 }
 
 // GetIdleDuration implements machine.Idler.
@@ -140,14 +137,6 @@ func (r *Replica) GetIdleDuration() time.Duration {
 	}
 }
 
-// requestFlush causes another Flush before the next tick, since one follows every completion.
-func (r *Replica) requestFlush() {
-	if !r.isFlushRequested {
-		r.isFlushRequested = true
-		r.env.RunInBackground(func() {}, func() { r.isFlushRequested = false })
-	}
-}
-
 // Close releases the files. No background work may be running. It writes
 // nothing, so a clean stop and a crash recover by the same path.
 func (r *Replica) Close() error {
@@ -158,23 +147,4 @@ func (r *Replica) Close() error {
 		return nil
 	}
 	return r.log.Close()
-}
-
-func (r *Replica) failNode(err error) {
-	if !r.failed {
-		r.failed = true
-		r.env.Fail(fmt.Errorf("storage in %s: %w", r.config.Directory, err))
-	}
-}
-
-// newRequestID returns a non-zero ID that no earlier process start has used.
-func (r *Replica) newRequestID() uint64 { return r.env.Random().Uint64() | 1 }
-
-// isDue reports whether *deadline has passed, and if so moves it interval ahead.
-func (r *Replica) isDue(deadline *time.Duration, interval time.Duration) bool {
-	if r.now < *deadline {
-		return false
-	}
-	*deadline = r.now + interval
-	return true
 }

@@ -9,36 +9,36 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 const reserveFileName = "reserve"
 
-func (r *Replica) getReservePath() string {
-	return r.config.FS.PathJoin(r.config.Directory, reserveFileName)
+func (n *nodeState) getReservePath() string {
+	return n.config.FS.PathJoin(n.config.Directory, reserveFileName)
 }
 
-func (r *Replica) getReserveBytes() uint64 { return r.config.MinFreeBytes / 8 }
+func (w *logWriter) getReserveBytes() uint64 { return w.config.MinFreeBytes / 8 }
 
 // recordFreeSpace takes a measurement, and renews the reserve once there is space.
-func (r *Replica) recordFreeSpace(freeBytes uint64) {
-	if r.hasSpaceForTransfers() {
-		r.writes.transferEnd = r.log.GetEnd() + r.getReserveBytes()/2
+func (w *logWriter) recordFreeSpace(freeBytes uint64) {
+	if w.hasSpaceForTransfers() {
+		w.transferEnd = w.log.GetEnd() + w.getReserveBytes()/2
 	}
-	r.writes.freeBytes = freeBytes
-	if r.writes.hasReserve || r.isDiskFull() {
+	w.freeBytes = freeBytes
+	if w.hasReserve || w.isDiskFull() {
 		return
 	}
-	if file, err := r.config.FS.Create(r.getReservePath(), vfs.WriteCategoryUnspecified); err == nil {
+	if file, err := w.config.FS.Create(w.getReservePath(), vfs.WriteCategoryUnspecified); err == nil {
 		// A file system that cannot preallocate has no reserve.
-		_, _ = file.Preallocate(0, int64(r.getReserveBytes())), file.Close()
-		r.writes.hasReserve = true
+		_, _ = file.Preallocate(0, int64(w.getReserveBytes())), file.Close()
+		w.hasReserve = true
 	}
 }
 
 // releaseReserve also requests a measurement, so that prepares do not take the space.
-func (r *Replica) releaseReserve() {
-	_ = r.config.FS.Remove(r.getReservePath()) // An earlier call may have removed it.
-	r.writes.hasReserve, r.maintenance.diskUsageDueAt = false, 0
+func (w *logWriter) releaseReserve() {
+	_ = w.config.FS.Remove(w.getReservePath()) // An earlier call may have removed it.
+	w.hasReserve, w.diskUsageDueAt = false, 0
 }
 
-func (r *Replica) hasSpaceForTransfers() bool { return r.writes.freeBytes >= r.config.MinFreeBytes/2 }
+func (w *logWriter) hasSpaceForTransfers() bool { return w.freeBytes >= w.config.MinFreeBytes/2 }
 
-func (r *Replica) canStoreTransfers() bool {
-	return !r.writes.outOfSpace && (r.hasSpaceForTransfers() || r.log.GetEnd() < r.writes.transferEnd)
+func (w *logWriter) canStoreTransfers() bool {
+	return !w.outOfSpace && (w.hasSpaceForTransfers() || w.log.GetEnd() < w.transferEnd)
 }

@@ -30,7 +30,11 @@ const (
 
 var errNotInTail = errors.New("the bytes are not in the log's tail")
 
-type scanState struct {
+type scanQueue struct {
+	*nodeState
+	replies *replyQueue
+	scrub   *scrubber
+
 	queue       []queuedScan
 	queuedBytes int
 	taskCount   int
@@ -51,44 +55,43 @@ func isLongLookup(request *protocol.Lookup) bool {
 }
 
 // startScans queues the scans that the partitions' tasks planned, and starts the oldest ones.
-func (r *Replica) startScans() {
-	state := &r.scans
+func (s *scanQueue) startScans() {
 	var refused []finishedLookup
-	previousCount := len(state.queue)
-	for _, p := range r.hosted {
+	previousCount := len(s.queue)
+	for _, p := range s.hosted {
 		for _, planned := range p.scans {
-			if state.queuedBytes >= maxQueuedScanBytes {
+			if s.queuedBytes >= maxQueuedScanBytes {
 				refused = append(refused, planned.buildRefusal())
 				continue
 			}
-			state.queue = append(state.queue, planned)
-			state.queuedBytes += planned.scan.GetReadBytes()
+			s.queue = append(s.queue, planned)
+			s.queuedBytes += planned.scan.GetReadBytes()
 		}
 		p.scans = nil
 	}
-	slices.SortStableFunc(state.queue[previousCount:], func(a, b queuedScan) int { return cmp.Compare(a.getSharedRange(), b.getSharedRange()) })
+	slices.SortStableFunc(s.queue[previousCount:], func(a, b queuedScan) int { return cmp.Compare(a.getSharedRange(), b.getSharedRange()) })
 	var snapshot *recordlog.Reader
-	for len(state.queue) > 0 && state.taskCount < maxScanTaskCount {
+	for len(s.queue) > 0 && s.taskCount < maxScanTaskCount {
 		var task []queuedScan
-		for taskBytes := 0; len(state.queue) > 0 && state.queue[0].canJoinTask(task, taskBytes); {
-			if next := state.popScan(); r.now < next.reply.receivedAt+lookupTimeout {
+		for taskBytes := 0; len(s.queue) > 0 && s.queue[0].canJoinTask(task, taskBytes); {
+			if next := s.popScan(); s.now < next.reply.receivedAt+lookupTimeout {
 				task, taskBytes = append(task, next), taskBytes+next.scan.GetReadBytes()
 			} else {
 				refused = append(refused, next.buildRefusal())
 			}
 		}
 		if snapshot == nil {
-			snapshot = r.log.NewSnapshot()
+			snapshot = s.log.NewSnapshot()
 		}
-		r.runScans(task, snapshot)
+		s.runScans(task, snapshot)
 	}
 	if refused != nil {
-		r.env.Probe("replica.scan_refused")
-		r.replies.addResults(refused...)
+		s.env.Probe("replica.scan_refused")
+		s.replies.addResults(refused...)
 	}
 }
 
-func (s *scanState) popScan() queuedScan {
+func (s *scanQueue) popScan() queuedScan {
 	next := s.queue[0]
 	s.queue[0], s.queue = queuedScan{}, s.queue[1:]
 	s.queuedBytes -= next.scan.GetReadBytes()
@@ -109,22 +112,22 @@ func (s *queuedScan) canJoinTask(task []queuedScan, taskBytes int) bool {
 		taskBytes < sharedScanTaskBytes && s.getSharedRange() != 0 && s.getSharedRange() == task[len(task)-1].getSharedRange()
 }
 
-func (r *Replica) runScans(task []queuedScan, log *recordlog.Reader) {
+func (s *scanQueue) runScans(task []queuedScan, log *recordlog.Reader) {
 	results, errs := make([]protocol.LookupResult, len(task)), make([]error, len(task))
-	r.scans.taskCount++
-	r.env.RunInBackground(func() {
+	s.taskCount++
+	s.env.RunInBackground(func() {
 		batch := scanBatches.Get().(*scanBatch)
 		defer scanBatches.Put(batch)
 		for index, read := range batch.loadEvents(task, log) {
 			results[index], errs[index] = task[index].scan.Run(read)
 		}
 	}, func() {
-		r.scans.taskCount--
+		s.taskCount--
 		for index, queued := range task {
-			if errs[index] != nil && slices.Contains(r.hosted, queued.partition) {
-				r.recordDamage(queued.partition, errs[index])
+			if errs[index] != nil && slices.Contains(s.hosted, queued.partition) {
+				s.scrub.recordDamage(queued.partition, errs[index])
 			}
-			r.replies.addResults(queued.attachResult(results[index]))
+			s.replies.addResults(queued.attachResult(results[index]))
 		}
 	})
 }

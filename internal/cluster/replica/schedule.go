@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
 
@@ -42,14 +44,19 @@ const (
 
 // taskScheduler tracks the tasks that run in the background.
 type taskScheduler struct {
+	*nodeState
+	checkpoints *checkpointer
+	diskErrors  *diskErrorReporter
+	copyServer  *copyServer
+	records     *recordStore
+	replies     *replyQueue
+	scrub       *scrubber
+
 	runningCount int
 	// lastStartedAt is the start of the latest task.
 	lastStartedAt time.Duration
 	// runnable is scratch space for the partitions that have work.
-	runnable      []*partition
-	isSummarizing bool
-	// usesSummaries is the latest result of shouldSummarize.
-	usesSummaries bool
+	runnable []*partition
 }
 
 // runWhenIdle calls run as soon as no task owns the index of p, in the order of
@@ -78,93 +85,73 @@ func (r *Replica) shouldSummarize() bool {
 	for _, p := range r.hosted {
 		backlog += len(p.pending)
 	}
-	return len(r.hosted)*summarizedShareDivisor > len(r.partitions) && backlog < r.summaries.GetSlotCount()/2
-}
-
-// startSummaries parses the newly logged records once there are minCount of them.
-func (r *Replica) startSummaries(minCount int) {
-	count := r.summaries.GetQueuedCount()
-	if count < minCount || r.tasks.isSummarizing {
-		return
-	}
-	job := r.summaries.StartJob()
-	if count < r.config.MinBackgroundWork {
-		job.Run()
-		r.summaries.FinishJob(job)
-		return
-	}
-	r.tasks.isSummarizing = true
-	r.env.RunInBackground(job.Run, func() {
-		r.tasks.isSummarizing = false
-		r.summaries.FinishJob(job)
-	})
+	return len(r.hosted)*summarizedShareDivisor > len(r.partitions) && backlog < r.records.summaries.GetSlotCount()/2
 }
 
 // startTasks starts the work of the partitions that no task owns.
-func (r *Replica) startTasks() {
-	tasks := &r.tasks
-	runnable, totalWork := r.listRunnable()
+func (t *taskScheduler) startTasks() {
+	runnable, totalWork := t.listRunnable()
 	switch {
-	case len(runnable) == 0 || tasks.runningCount == maxTaskCount:
-	case totalWork < r.config.MinBackgroundWork && tasks.runningCount == 0:
-		source := r.planTask(runnable, &r.log.Reader)
+	case len(runnable) == 0 || t.runningCount == maxTaskCount:
+	case totalWork < t.config.MinBackgroundWork && t.runningCount == 0:
+		source := t.planTask(runnable, &t.log.Reader)
 		runTask(runnable, source)
-		r.finishTask(runnable, source)
-		if slices.ContainsFunc(runnable, func(p *partition) bool { return r.estimateWork(p) > 0 }) {
-			r.requestFlush()
+		t.finishTask(runnable, source)
+		if slices.ContainsFunc(runnable, func(p *partition) bool { return t.estimateWork(p) > 0 }) {
+			t.requestFlush()
 		}
-	case tasks.runningCount >= r.getTaskCoreCount() && r.now < tasks.lastStartedAt+stalledTaskDelay:
-		r.env.ScheduleFlush(tasks.lastStartedAt + stalledTaskDelay)
-	case totalWork >= fullTaskWork || tasks.runningCount == 0 || r.now >= tasks.lastStartedAt+maxTaskDelay:
-		r.splitIntoTasks(slices.Clone(runnable), totalWork)
+	case t.runningCount >= t.getTaskCoreCount() && t.now < t.lastStartedAt+stalledTaskDelay:
+		t.env.ScheduleFlush(t.lastStartedAt + stalledTaskDelay)
+	case totalWork >= fullTaskWork || t.runningCount == 0 || t.now >= t.lastStartedAt+maxTaskDelay:
+		t.splitIntoTasks(slices.Clone(runnable), totalWork)
 	}
 }
 
-func (r *Replica) getTaskCoreCount() int {
-	return min(max(r.config.CoreCount-1, 1), maxTaskCount)
+func (t *taskScheduler) getTaskCoreCount() int {
+	return min(max(t.config.CoreCount-1, 1), maxTaskCount)
 }
 
 // listRunnable returns the idle partitions that have work. The result is valid until the next call.
-func (r *Replica) listRunnable() (runnable []*partition, totalWork int) {
-	runnable = r.tasks.runnable[:0]
-	for _, p := range r.hosted {
-		r.abandonLookups(p)
+func (t *taskScheduler) listRunnable() (runnable []*partition, totalWork int) {
+	runnable = t.runnable[:0]
+	for _, p := range t.hosted {
+		t.abandonLookups(p)
 		if p.isBusy {
 			continue
 		}
-		if p.estimatedWork = r.estimateWork(p); p.estimatedWork > 0 {
+		if p.estimatedWork = t.estimateWork(p); p.estimatedWork > 0 {
 			runnable, totalWork = append(runnable, p), totalWork+p.estimatedWork
 		}
 	}
-	r.tasks.runnable = runnable
+	t.runnable = runnable
 	return runnable, totalWork
 }
 
 // estimateWork covers the commits and lookups of the idle p that wait for nothing but their turn.
-func (r *Replica) estimateWork(p *partition) (work int) {
+func (t *taskScheduler) estimateWork(p *partition) (work int) {
 	if p.damage != nil {
 		return 0
 	}
 	p.applied = p.getPositionBefore(0)
-	work = r.getCommitLimit(p)
+	work = t.getCommitLimit(p)
 	if p.lookups.hasRunnable(p.getPositionBefore(work)) {
 		work += min(p.lookups.getLength(), maxLookupsPerTask)*lookupWork + p.expectedEventCount*eventWork
 	}
-	return work + r.copyServer.countListings(p)*listingWork
+	return work + t.copyServer.countListings(p)*listingWork
 }
 
 // getCommitLimit returns the most commits that the next task of the idle p can apply.
-func (r *Replica) getCommitLimit(p *partition) int {
-	if len(p.pending) == 0 || !r.ensureLocated(p, &p.pending[0]) || p.index.IsBacklogged() {
+func (t *taskScheduler) getCommitLimit(p *partition) int {
+	if len(p.pending) == 0 || !t.records.ensureLocated(p, &p.pending[0]) || p.index.IsBacklogged() {
 		return 0
 	}
 	return min(len(p.pending), maxCommitsPerTask)
 }
 
 // splitIntoTasks starts tasks with about equal shares of totalWork.
-func (r *Replica) splitIntoTasks(partitions []*partition, totalWork int) {
-	taskCount := max(min(totalWork/fullTaskWork, r.getTaskCoreCount()-r.tasks.runningCount), 1)
-	log := r.log.NewSnapshot()
+func (t *taskScheduler) splitIntoTasks(partitions []*partition, totalWork int) {
+	taskCount := max(min(totalWork/fullTaskWork, t.getTaskCoreCount()-t.runningCount), 1)
+	log := t.log.NewSnapshot()
 	for ; len(partitions) > 0; taskCount-- {
 		count, work := 0, 0
 		for ; work*taskCount < totalWork; count++ {
@@ -172,29 +159,29 @@ func (r *Replica) splitIntoTasks(partitions []*partition, totalWork int) {
 		}
 		task := partitions[:count]
 		partitions, totalWork = partitions[count:], totalWork-work
-		source := r.planTask(task, log)
-		r.tasks.runningCount, r.tasks.lastStartedAt = r.tasks.runningCount+1, r.now
-		r.env.RunInBackground(func() { runTask(task, source) }, func() {
-			r.tasks.runningCount--
-			r.finishTask(task, source)
+		source := t.planTask(task, log)
+		t.runningCount, t.lastStartedAt = t.runningCount+1, t.now
+		t.env.RunInBackground(func() { runTask(task, source) }, func() {
+			t.runningCount--
+			t.finishTask(task, source)
 		})
 	}
 }
 
 // planTask hands the indexes of partitions over to a task.
-func (r *Replica) planTask(partitions []*partition, log *recordlog.Reader) *recordSource {
+func (t *taskScheduler) planTask(partitions []*partition, log *recordlog.Reader) *recordSource {
 	for _, p := range partitions {
-		count, limit := 0, r.getCommitLimit(p)
-		for count < limit && r.ensureLocated(p, &p.pending[count]) {
+		count, limit := 0, t.getCommitLimit(p)
+		for count < limit && t.records.ensureLocated(p, &p.pending[count]) {
 			count++
 		}
 		work := p.work
 		work.index, work.commits, work.applied = p.index, p.pending[:count], p.getPositionBefore(count)
 		work.lookups, p.expectedEventCount = p.lookups.takeLookups(work.lookups, work.applied, maxLookupsPerTask), 0
-		work.listings = r.copyServer.takeListings(work.listings, p)
+		work.listings = t.copyServer.takeListings(work.listings, p)
 		p.isBusy = true
 	}
-	return &recordSource{log: log, summaries: r.summaries.OpenView(), parseCache: &r.parseCache}
+	return &recordSource{log: log, summaries: t.records.summaries.OpenView(), parseCache: &t.records.parseCache}
 }
 
 // runTask uses no field of partitions but work.
@@ -208,15 +195,15 @@ func runTask(partitions []*partition, source *recordSource) {
 	}
 }
 
-func (r *Replica) finishTask(partitions []*partition, source *recordSource) {
-	r.now = r.env.Now()
-	r.summaries.CloseView(source.summaries)
+func (t *taskScheduler) finishTask(partitions []*partition, source *recordSource) {
+	t.now = t.env.Now()
+	t.records.summaries.CloseView(source.summaries)
 	for _, p := range partitions {
 		p.isBusy = false
-		r.finishCommits(p)
-		r.finishLookups(p)
+		t.finishCommits(p)
+		t.finishLookups(p)
 		for _, listing := range p.work.listings {
-			r.finishListing(p, listing)
+			t.copyServer.finishListing(p, listing)
 		}
 		p.work.listings = nil
 		deferred := p.deferred
@@ -225,4 +212,36 @@ func (r *Replica) finishTask(partitions []*partition, source *recordSource) {
 			run()
 		}
 	}
+}
+
+// finishCommits moves the commits that a task has applied from p.pending to p.unlogged.
+func (t *taskScheduler) finishCommits(p *partition) {
+	work := p.work
+	for index := range work.commits {
+		p.unlogged = append(p.unlogged, work.commits[index].getRecordLocation())
+	}
+	if len(p.unlogged) >= maxUnloggedRecords {
+		t.checkpoints.appliedDueAt = 0
+	}
+	p.pending = slices.Delete(p.pending, 0, len(work.commits))
+	p.applied, p.lastPosition = work.applied, work.lastPosition
+	if len(work.commits) > 0 {
+		p.applyFailure = deviceFailure{}
+	}
+	if work.nextRecordError != nil {
+		t.delayUnreadableCommit(p, p.applyFailure.escalateError(work.nextRecordError, t.now))
+	}
+	work.commits, work.nextRecordError = nil, nil
+}
+
+// delayUnreadableCommit takes the error of the first pending commit's record.
+func (t *taskScheduler) delayUnreadableCommit(p *partition, err error) {
+	p.unreadablePosition, p.unreadableUntil = p.pending[0].Position, t.now+unreadableRetryDelay
+	if errors.Is(err, durablefs.ErrReadFailed) {
+		// The location stays: after the attempt's fence, nothing else refers to the record.
+		t.diskErrors.reportDiskError(err)
+		return
+	}
+	t.env.Probe("replica.unapplied_record_damaged")
+	p.pending[0].location = location{}
 }

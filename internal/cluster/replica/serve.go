@@ -21,6 +21,17 @@ const (
 	fetchListCount = 32
 )
 
+// fetchServer answers the fetches of peers.
+type fetchServer struct {
+	*nodeState
+	records    *recordStore
+	scrub      *scrubber
+	diskErrors *diskErrorReporter
+
+	// servingCount is the number of replies being read from disk.
+	servingCount int
+}
+
 // newLocatedCommits returns the commits of records, without their attempts.
 func newLocatedCommits(records []index.RecordLocation) []locatedCommit {
 	commits := make([]locatedCommit, len(records))
@@ -30,44 +41,44 @@ func newLocatedCommits(records []index.RecordLocation) []locatedCommit {
 	return commits
 }
 
-func (r *Replica) serveFetch(peer protocol.Address, request *protocol.FetchRequest) {
-	p, reply := r.findPartition(request.Partition), &protocol.TransferReply{ID: request.ID, Partition: request.Partition}
+func (s *fetchServer) serveFetch(peer protocol.Address, request *protocol.FetchRequest) {
+	p, reply := s.findPartition(request.Partition), &protocol.TransferReply{ID: request.ID, Partition: request.Partition}
 	switch {
 	case p == nil || p.isUnconfirmed:
-		r.env.Send(peer, reply)
+		s.env.Send(peer, reply)
 		return
-	case r.servingCount >= maxServingCount:
-		r.env.Probe("replica.transfer_dropped")
+	case s.servingCount >= maxServingCount:
+		s.env.Probe("replica.transfer_dropped")
 		return
 	case p.damage == nil && len(p.repairs) == 0:
 		reply.Durable = p.durable
 	}
 	var commits, applied []locatedCommit
 	for _, commit := range request.Commits {
-		if found := r.locateForPeer(p, commit, &applied); !found.isMissing() {
+		if found := s.locateForPeer(p, commit, &applied); !found.isMissing() {
 			commits = append(commits, locatedCommit{commit, found})
 		}
 	}
-	r.readRecords(p, limitCommits(commits, maxFetchRecords, r.config.MaxTransferBytes), func(records []protocol.CommittedRecord) {
+	s.readRecords(p, limitCommits(commits, maxFetchRecords, s.config.MaxTransferBytes), func(records []protocol.CommittedRecord) {
 		reply.Records = slices.DeleteFunc(records, isUnreadable)
-		r.env.Send(peer, reply)
+		s.env.Send(peer, reply)
 	})
 }
 
 // locateForPeer keeps the result of its latest index search in applied, for the next commit.
-func (r *Replica) locateForPeer(p *partition, commit protocol.Commit, applied *[]locatedCommit) location {
+func (s *fetchServer) locateForPeer(p *partition, commit protocol.Commit, applied *[]locatedCommit) location {
 	if index, found := searchCommits(p.pending, commit.Position); found && !p.pending[index].location.isMissing() {
 		return p.pending[index].location
 	}
-	if found := r.locateCommit(p, commit); !found.isMissing() || commit.Position > p.applied {
+	if found := s.records.locateCommit(p, commit); !found.isMissing() || commit.Position > p.applied {
 		return found
 	}
 	index, found := searchCommits(*applied, commit.Position)
 	if !found {
-		*applied, _ = r.listApplied(p, commit.Position-1, p.applied, fetchListCount)
+		*applied, _ = s.scrub.listApplied(p, commit.Position-1, p.applied, fetchListCount)
 		if len(*applied) == 0 {
 			// The damage that ended the search may lie beyond commit.
-			*applied, _ = r.listApplied(p, commit.Position-1, commit.Position, 1)
+			*applied, _ = s.scrub.listApplied(p, commit.Position-1, commit.Position, 1)
 		}
 		if index, found = searchCommits(*applied, commit.Position); !found {
 			return location{}
@@ -78,13 +89,13 @@ func (r *Replica) locateForPeer(p *partition, commit protocol.Commit, applied *[
 
 // listApplied returns the first maxCount commits of p in (after, through],
 // without their attempts. ok is false if the index is damaged there.
-func (r *Replica) listApplied(p *partition, after, through uint64, maxCount int) (commits []locatedCommit, ok bool) {
+func (s *scrubber) listApplied(p *partition, after, through uint64, maxCount int) (commits []locatedCommit, ok bool) {
 	if after >= through {
 		return nil, true
 	}
 	records, err := p.index.ListRecords(after, through, maxCount)
 	if err != nil {
-		r.recordDamage(p, err)
+		s.recordDamage(p, err)
 		return nil, false
 	}
 	return newLocatedCommits(records), true
@@ -136,28 +147,28 @@ func readCommittedRecords(log *recordlog.Reader, commits []locatedCommit) (recor
 // readRecords passes the records of commits to done. An unreadable record is nil,
 // and a damaged one is queued for repair. Disk reads and long replies run in the background,
 // so that a peer's fetch does not delay this node's prepares and lookups.
-func (r *Replica) readRecords(p *partition, commits []locatedCommit, done func([]protocol.CommittedRecord)) {
+func (s *fetchServer) readRecords(p *partition, commits []locatedCommit, done func([]protocol.CommittedRecord)) {
 	var records []protocol.CommittedRecord
 	var readFailure error
 	readAll := func(log *recordlog.Reader) { records, readFailure = readCommittedRecords(log, commits) }
 	// Recent records skip the background, where a slow disk may hold up tasks.
-	needsDisk := func(commit locatedCommit) bool { return r.log.FindInTail(commit.location.address, 1) == nil }
+	needsDisk := func(commit locatedCommit) bool { return s.log.FindInTail(commit.location.address, 1) == nil }
 	if len(commits) <= maxInlineRecords && !slices.ContainsFunc(commits, needsDisk) {
-		if readAll(&r.log.Reader); !slices.ContainsFunc(records, isUnreadable) {
+		if readAll(&s.log.Reader); !slices.ContainsFunc(records, isUnreadable) {
 			done(records)
 			return
 		}
 	}
-	snapshot := r.log.NewSnapshot()
-	r.servingCount++
-	r.env.RunInBackground(func() { readAll(snapshot) }, func() {
-		r.servingCount--
+	snapshot := s.log.NewSnapshot()
+	s.servingCount++
+	s.env.RunInBackground(func() { readAll(snapshot) }, func() {
+		s.servingCount--
 		if readFailure != nil {
-			r.reportDiskError(readFailure)
+			s.diskErrors.reportDiskError(readFailure)
 		}
 		for _, record := range records {
-			if isUnreadable(record) && readFailure == nil && r.findPartition(p.id) == p {
-				r.queueRepair(p, record.Commit.Position)
+			if isUnreadable(record) && readFailure == nil && s.findPartition(p.id) == p {
+				s.scrub.queueRepair(p, record.Commit.Position)
 			}
 		}
 		done(records)

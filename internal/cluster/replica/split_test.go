@@ -140,7 +140,7 @@ func TestBothKindsSurviveRestartBelowTheCheckpoint(t *testing.T) {
 	c.prepareOnNodes(earlier.key, c.a)
 	c.commitAttempt(earlier.events, c.a)
 	c.runFor(maxUnflushedAge + settleDuration)
-	require.Greater(t, c.a.replica.maintenance.replayFrom, c.a.replica.prepared.findRecord(pinned.events.commit.Attempt, tagPartition).address)
+	require.Greater(t, c.a.replica.checkpoints.replayFrom, c.a.replica.records.prepared.findRecord(pinned.events.commit.Attempt, tagPartition).address)
 	c.crashNodes(c.a, c.b, c.c)
 	c.commitAttempt(pinned.events)
 	c.startNodes(c.a)

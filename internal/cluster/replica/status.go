@@ -55,7 +55,7 @@ func (r *Replica) GetHealth() Health {
 	health := Health{
 		Ready:      r.view != nil && !r.failed && !slices.ContainsFunc(r.hosted, r.isCatchingUp),
 		Partitions: make(map[protocol.PartitionID]PartitionHealth, len(r.hosted)), AppliedPosition: r.feed.cursor,
-		DiskFull: r.isDiskFull(), Problems: r.listProblems(),
+		DiskFull: r.writes.isDiskFull(), Problems: r.listProblems(),
 	}
 	if health.DiskFull {
 		health.Warnings = []dcb.Problem{{
@@ -84,7 +84,7 @@ func (r *Replica) Status() Status {
 			status.ReadyPartitionCount++
 		}
 	}
-	for _, record := range r.prepared.listRecords() {
+	for _, record := range r.records.prepared.listRecords() {
 		if !record.isCommitted {
 			status.InDoubtCount++
 			status.OldestInDoubt = max(status.OldestInDoubt, now-record.preparedAt)
@@ -102,7 +102,7 @@ func (r *Replica) isCatchingUp(p *partition) bool {
 }
 
 func (r *Replica) listProblems() []dcb.Problem {
-	problems := r.listDiskErrorProblems()
+	problems := r.diskErrors.listDiskErrorProblems()
 	addProblem := func(description, action string, isAffected func(*partition) bool) {
 		var affected []protocol.PartitionID
 		for _, p := range r.hosted {

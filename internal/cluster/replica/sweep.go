@@ -38,31 +38,31 @@ func destroyMovedIndex(config index.Config) error {
 	return index.Destroy(config.FS, config.Directory)
 }
 
-func (r *Replica) restartSweep() { r.maintenance.sweep = sweepState{end: r.log.GetEnd()} }
+func (k *compactor) restartSweep() { k.sweep = sweepState{end: k.log.GetEnd()} }
 
 // planSweepStep returns the job for the sweep's next segment, or nil.
-func (r *Replica) planSweepStep() (compaction *recordlog.Compaction) {
-	sweep := &r.maintenance.sweep
+func (k *compactor) planSweepStep() (compaction *recordlog.Compaction) {
+	sweep := &k.sweep
 	// After a crash, the index of a retired partition could be opened again.
-	if sweep.end == 0 || len(r.retired) > 0 || !r.isDue(&sweep.dueAt, sweepPauseFactor*r.config.ScrubInterval) {
+	if sweep.end == 0 || len(k.retired) > 0 || !k.isDue(&sweep.dueAt, sweepPauseFactor*k.config.ScrubInterval) {
 		return nil
 	}
 	if sweep.cursor >= sweep.end {
-		r.env.Probe("replica.sweep_finished")
+		k.env.Probe("replica.sweep_finished")
 		*sweep = sweepState{}
-		_ = r.config.FS.Remove(r.getPath(sweepMarkerName)) // A remaining marker only repeats the sweep.
+		_ = k.config.FS.Remove(k.getPath(sweepMarkerName)) // A remaining marker only repeats the sweep.
 		return nil
 	}
-	limit := r.log.GetEnd()
-	for _, record := range r.prepared.listRecords() {
+	limit := k.log.GetEnd()
+	for _, record := range k.records.prepared.listRecords() {
 		limit = min(limit, record.address)
 	}
 	var hosted protocol.PartitionSet
-	for _, p := range r.hosted {
+	for _, p := range k.hosted {
 		hosted.Add(p.id)
 	}
-	compaction, sweep.cursor = r.log.StartSweep(sweep.cursor, limit, newGarbageTest(r.view.Map.Hasher, hosted))
-	r.transferred.minAddress = max(r.transferred.minAddress, sweep.cursor)
+	compaction, sweep.cursor = k.log.StartSweep(sweep.cursor, limit, newGarbageTest(k.view.Map.Hasher, hosted))
+	k.records.transferred.minAddress = max(k.records.transferred.minAddress, sweep.cursor)
 	return compaction
 }
 
