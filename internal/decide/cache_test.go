@@ -46,7 +46,8 @@ func TestFilterKeepsItsTagsWhileGrowing(t *testing.T) {
 		f.addEvent(route, &dcb.Event{Tags: []string{"show", fmt.Sprint(i)}}, 1)
 	}
 	isEmpty := func(customer int) bool {
-		return f.provesEmpty(route, &entry{Item: newItem(fmt.Sprint("show+", customer))})
+		_, isKnown := f.findVersion(route, &entry{Item: newItem(fmt.Sprint("show+", customer))})
+		return isKnown
 	}
 	falsePositiveCount := 0
 	for i := range tagCount {
@@ -66,6 +67,7 @@ func TestNarrowVersionLastsUntilTheNextEventWithItsTag(t *testing.T) {
 	}
 	storeState := func(customer string, state int, stamp uint64) {
 		f.storeVersion(route, &entry{Item: newItem("show+" + customer), committed: version{state, 1, stamp}})
+		f.versions.storePending()
 	}
 	isKnown := func(item Item) bool {
 		_, exists := f.findVersion(route, &entry{Item: item})

@@ -47,8 +47,8 @@ type effect struct {
 	// seenID is the ID of the version that the decision saw.
 	seenID uint64
 	next   version
-	// isImplied is set for a narrow item if no event that the member saw on the route
-	// matches it. Any event that fails its condition then also fails the route's.
+	// isImplied is set for a narrow item whose events are exactly the matching ones that the member saw on the route.
+	// Any event that fails its condition then also fails the route's.
 	isImplied bool
 }
 
@@ -112,7 +112,10 @@ func (e *Executor) startAppend(d *decision, run *Run) {
 		in := &d.inputs[i]
 		m.addEffect(in.entry, run.Inputs[i].State, run.Events)
 		f := &m.effects[i]
-		f.isImplied = in.isNarrow && in.entry.getLatestVersion().eventCount == 0 && e.filter.provesEmpty(d.route, in.entry)
+		if in.isNarrow {
+			known, isKnown := e.filter.findVersion(d.route, in.entry)
+			f.isImplied = isKnown && known.eventCount == in.entry.getLatestVersion().eventCount && len(in.entry.tentative) == 0
+		}
 		if len(run.Events) > 0 {
 			in.entry.isReadOnly = !f.isWrite()
 		}
@@ -179,6 +182,9 @@ func (m *Append) addEffect(item *entry, state any, events []dcb.Event) {
 }
 
 func (e *Executor) addTentativeWrite(m *Append, f *effect) {
+	if f.entry.tentative == nil {
+		f.entry.tentative = f.entry.inlineWrite[:0]
+	}
 	f.entry.tentative = append(f.entry.tentative, tentativeWrite{m, f.next})
 	if f.entry.tracking == nil {
 		return
@@ -246,7 +252,12 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 		if e.config.OnConflict != nil {
 			e.config.OnConflict(d.command.Value, m.buildCondition(&AppendBuffer{}, false), dcb.ConvertError(m.Err).Position)
 		}
-		e.restartAfterConflict(d, m.findConflictingInput())
+		if in := m.findConflictingInput(); m.isCheck() && len(in.entry.tentative) > 0 && d.executionCount == 1 {
+			// Either a member has overtaken the check, or the members in flight will conflict too.
+			e.restartDecision(d)
+		} else {
+			e.restartAfterConflict(d, in)
+		}
 	case dcb.CodeFenced:
 		e.handleFencedAppend(d, dcb.ConvertError(m.Err))
 	case dcb.CodeLimitExceeded:

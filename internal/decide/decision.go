@@ -100,6 +100,9 @@ func (e *Executor) advanceDecisions() {
 		if queue == nil {
 			return
 		}
+		if queue == &e.scheduler.queued {
+			e.prepareDecisions(queue.elements[queue.start:])
+		}
 		switch d := queue.popFront(); d.state {
 		case stateQueued, stateDelayed:
 			e.startAttempt(d)
@@ -111,6 +114,20 @@ func (e *Executor) advanceDecisions() {
 			assert(d.state == stateFinished, "a decision was resumed while it waits for a request or a batch")
 		}
 	}
+}
+
+// prepareDecisions pins the inputs of the first few new decisions, unless the first has them.
+func (e *Executor) prepareDecisions(queued []*decision) {
+	if queued[0].inputs != nil || queued[0].state == stateFinished {
+		return
+	}
+	queued = queued[:min(len(queued), prefetchCount)]
+	for _, d := range queued {
+		if d.inputs == nil && d.state != stateFinished && d.command.QueryError == nil {
+			e.pinInputs(d)
+		}
+	}
+	e.filter.prefetchWords(queued)
 }
 
 // restartDecision schedules another attempt of d, which is in no list of waiters.

@@ -28,7 +28,8 @@ type version struct {
 // entry is the cached state of one item.
 type entry struct {
 	Item
-	inlineTags [2]string
+	inlineTags  [2]string
+	inlineWrite [1]tentativeWrite
 
 	// committed is the fold of all committed matching events, and is exact at
 	// every position from changedAt through position.
@@ -58,7 +59,8 @@ type entry struct {
 	lastCheckIndex uint64
 	checkpoints    []checkpoint
 	// tracking is nil unless the entry is a route whose events the tag filter records.
-	tracking *tracking
+	tracking  *tracking
+	narrowKey narrowKey
 	// before is 0, except in the private entry of a replay or a refold, which reads only the events that precede it.
 	before uint64
 
@@ -141,7 +143,7 @@ func (item *entry) dropWritesThrough(id uint64) {
 		item.tentative = item.tentative[1:]
 	}
 	if len(item.tentative) == 0 {
-		item.tentative = nil
+		item.tentative, item.inlineWrite[0] = nil, tentativeWrite{}
 	}
 }
 

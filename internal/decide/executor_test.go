@@ -12,10 +12,10 @@ import (
 
 const unlimited = 1 << 30
 
-func TestChainNeedsNoReadAndOmitsEmptyNarrowItems(t *testing.T) {
+func TestChainNeedsNoReadAndOmitsKnownNarrowItems(t *testing.T) {
 	h := newHarness(t)
 	h.loadShow()
-	for _, customer := range []string{"a", "b", "first"} {
+	for _, customer := range []string{"a", "first", "a"} {
 		h.submitSale(unlimited, "show", customer+"+show")
 	}
 	members := takeRequests[*Append](h)
@@ -23,8 +23,8 @@ func TestChainNeedsNoReadAndOmitsEmptyNarrowItems(t *testing.T) {
 	require.Equal(t, []uint64{10}, getCondition(members[1]).ItemAfter)
 	returning := getCondition(members[2])
 	require.Equal(t, []uint64{10, 10}, returning.ItemAfter)
-	require.Equal(t, []uint64{2, 0}, returning.Chain.SeenCounts)
-	require.Equal(t, []uint64{members[1].index}, returning.Chain.DependsOn)
+	require.Equal(t, []uint64{2, 1}, returning.Chain.SeenCounts)
+	require.Equal(t, []uint64{members[1].index, members[0].index}, returning.Chain.DependsOn)
 }
 
 // passCheck answers a member without events at head.

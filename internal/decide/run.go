@@ -78,6 +78,7 @@ func (e *Executor) addRun(d *decision) {
 }
 
 func (e *Executor) completeBatch() {
+	e.filter.versions.storePending()
 	r := &e.runner
 	for i, d := range r.decisions {
 		e.completeRun(d, &r.batch.Runs[i])

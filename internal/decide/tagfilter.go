@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"runtime"
 	"slices"
 
 	"github.com/dchest/siphash"
@@ -16,6 +17,8 @@ const (
 	// The filter is emptied at maxShardTagCount tags in a shard, about 130 million in
 	// total, where a quarter of its answers are false positives.
 	maxShardTagCount = 16 * maxShardWordCount
+	// prefetchCount new decisions are prepared together.
+	prefetchCount = 32
 	// Only the narrow items of a route with largeRouteEventCount events make versionTable grow.
 	largeRouteEventCount = 1 << 14
 )
@@ -101,54 +104,73 @@ func getGrowthThreshold(count int, hash uint64) int {
 	return count * (shardCount + int(hash%shardCount)) / (2 * shardCount)
 }
 
-// provesEmpty reports whether no event that was folded into route matches the narrow item.
-func (f *tagFilter) provesEmpty(route, item *entry) bool {
+// narrowKey identifies a narrow item by its first tag beyond those of the route with trackingID.
+type narrowKey struct {
+	tagHash
+	trackingID uint64
+	// extraTagCount is the number of such tags.
+	extraTagCount int
+}
+
+// getNarrowKey returns nil unless the filter has all events of route, and item has a further tag.
+func (f *tagFilter) getNarrowKey(route, item *entry) *narrowKey {
 	if !f.isTracking(route) || route.tracking.hasGap() {
-		return false
+		return nil
 	}
-	for _, tag := range item.Tags {
-		if slices.Contains(route.Tags, tag) {
-			continue
-		}
-		if word, mask := f.locateTag(f.hashTag(route, tag).low); *word&mask != mask {
-			return true
+	key := &item.narrowKey
+	if key.trackingID != route.tracking.id {
+		*key = narrowKey{trackingID: route.tracking.id}
+		for _, tag := range slices.Backward(item.Tags) {
+			if !slices.Contains(route.Tags, tag) {
+				key.tagHash = f.hashTag(route, tag)
+				key.extraTagCount++
+			}
 		}
 	}
-	return false
+	if key.extraTagCount == 0 {
+		return nil
+	}
+	return key
 }
 
-// hashNarrowItem reports false unless the table can hold item, which must have one tag beyond those of route.
-func (f *tagFilter) hashNarrowItem(route, item *entry) (hash tagHash, exists bool) {
-	if !item.Fold.HasExactEquality || !f.isTracking(route) || route.tracking.hasGap() {
-		return tagHash{}, false
-	}
-	for _, tag := range item.Tags {
-		if slices.Contains(route.Tags, tag) {
-			continue
+// prefetchWords loads the filter's words for the narrow items of decisions together, so that their cache misses overlap.
+func (f *tagFilter) prefetchWords(decisions []*decision) {
+	hashes := make([]uint64, 0, prefetchCount)
+	for _, d := range decisions {
+		for _, in := range d.inputs {
+			if in.isNarrow && f.getNarrowKey(d.route, in.entry) != nil {
+				hashes = append(hashes, in.entry.narrowKey.low)
+			}
 		}
-		if exists {
-			return tagHash{}, false
-		}
-		hash, exists = f.hashTag(route, tag), true
 	}
-	return hash, exists
+	var checksum uint64
+	for _, hash := range hashes {
+		word, _ := f.locateTag(hash)
+		checksum += *word
+	}
+	runtime.KeepAlive(checksum)
 }
 
-// findVersion returns the version of the narrow item at the position of route, without an ID, if it is known.
+// findVersion returns the version of the narrow item, without an ID, if it is known. It is the
+// fold of all matching events that were folded into route, and none of those is tentative.
 func (f *tagFilter) findVersion(route, item *entry) (known version, isKnown bool) {
-	if f.provesEmpty(route, item) {
+	key := f.getNarrowKey(route, item)
+	if key == nil {
+		return version{}, false
+	}
+	if word, mask := f.locateTag(key.low); *word&mask != mask {
 		return version{state: item.Fold.Initial}, true
 	}
-	if hash, exists := f.hashNarrowItem(route, item); exists {
-		return f.versions.findVersion(hash, item.Fold)
+	if key.extraTagCount > 1 {
+		return version{}, false
 	}
-	return version{}, false
+	return f.versions.findVersion(key.tagHash, item.Fold)
 }
 
 // storeVersion takes a narrow item whose committed version a member with route has just created.
 func (f *tagFilter) storeVersion(route, item *entry) {
-	if hash, exists := f.hashNarrowItem(route, item); exists {
+	if key := f.getNarrowKey(route, item); key != nil && key.extraTagCount == 1 && item.Fold.HasExactEquality && hasState(item.committed.state) {
 		stored := storedVersion{item.Fold, item.committed.state, item.committed.eventCount}
-		f.versions.storeVersion(hash, stored, item.committed.id, route.committed.eventCount >= largeRouteEventCount)
+		f.versions.pending = append(f.versions.pending, pendingVersion{key.tagHash, stored, item.committed.id, route.committed.eventCount >= largeRouteEventCount})
 	}
 }

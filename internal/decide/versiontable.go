@@ -1,6 +1,9 @@
 package decide
 
-import "slices"
+import (
+	"runtime"
+	"slices"
+)
 
 const (
 	// The table grows from 512 KiB to 256 MiB, which holds 20 million items, shard by shard.
@@ -26,6 +29,15 @@ type versionTable struct {
 	versionNumbers map[storedVersion]uint32
 	// writeStamps has the stamp of the last removal among the items that share an element.
 	writeStamps [writeStampCount]uint64
+	pending     []pendingVersion
+}
+
+// pendingVersion holds the arguments of storeVersion.
+type pendingVersion struct {
+	hash      tagHash
+	committed storedVersion
+	stamp     uint64
+	mayGrow   bool
 }
 
 type storedVersion struct {
@@ -57,10 +69,14 @@ func newVersionTable() *versionTable {
 	return t
 }
 
+func (t *versionTable) findBucket(hash tagHash) *tableBucket {
+	buckets := t.shards[hash.low%shardCount].buckets
+	return &buckets[hash.high&uint64(len(buckets)-1)]
+}
+
 // findSlot returns the index -1 if hash is absent.
 func (t *versionTable) findSlot(hash tagHash) (bucket *tableBucket, index int) {
-	buckets := t.shards[hash.low%shardCount].buckets
-	bucket = &buckets[hash.high&uint64(len(buckets)-1)]
+	bucket = t.findBucket(hash)
 	for i, value := range &bucket.values {
 		if bucket.hashes[i] == hash.high && value != 0 && value&^versionNumberMask == hash.getCheck() {
 			return bucket, i
@@ -83,6 +99,23 @@ func (t *versionTable) removeVersion(hash tagHash, stamp uint64) {
 	if bucket, index := t.findSlot(hash); index >= 0 {
 		bucket.values[index] = 0
 	}
+}
+
+// storePending first loads all buckets, so that their cache misses overlap. t may be nil.
+func (t *versionTable) storePending() {
+	if t == nil {
+		return
+	}
+	var checksum uint64
+	for i := range t.pending {
+		hash := t.pending[i].hash
+		checksum += t.findBucket(hash).hashes[0] + t.writeStamps[hash.high%writeStampCount]
+	}
+	runtime.KeepAlive(checksum)
+	for _, p := range t.pending {
+		t.storeVersion(p.hash, p.committed, p.stamp, p.mayGrow)
+	}
+	t.pending = truncate(t.pending)
 }
 
 // storeVersion takes a committed version that covers the events that were folded into the

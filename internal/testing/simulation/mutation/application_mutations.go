@@ -21,7 +21,7 @@ var applicationMutations = []mutation{
 	disableCondition("executor: late reply does not move an entry back", "decide/chain.go", "m.Result.LastPosition <= item.position"),
 	{"executor: member depends on the last writer", "decide/chain.go", "m.dependsOn = append(m.dependsOn, last.index)", ""},
 	{"executor: member extends only its own chain", "decide/chain.go", "last.chain == c && c.lastIndex+1-last.index < dcb.MaxChainDistance", "true"},
-	forceCondition("executor: only an empty narrow item is implied", "decide/chain.go", "e.filter.provesEmpty(d.route, in.entry)"),
+	forceCondition("executor: only a known narrow item is implied", "decide/chain.go", "isKnown && known.eventCount == in.entry.getLatestVersion().eventCount"),
 	{"executor: duplicate is no commit", "decide/chain.go", " && !m.Result.Duplicate", ""},
 	{"executor: append has a fence token", "decide/chain.go", ", FenceToken: d.fenceToken", ""},
 	{"executor: filter has the tentative events", "decide/chain.go", "e.filter.addEvent(f.entry, event, m.stamp)", ""},
