@@ -17,7 +17,7 @@ import (
 
 // registerRule registers a decider with one item, under the same name and version as every other.
 func registerRule[Command, State, Result any](
-	t *testing.T, c *client.Client, fold *decide.Fold[State], rule func(Command, State) ([]dcb.Event, Result),
+	t testing.TB, c *client.Client, fold *decide.Fold[State], rule func(Command, State) ([]dcb.Event, Result),
 ) *decide.Handle[Command, Result] {
 	handle, err := decide.Register(c, decide.Decider[Command, Result]{
 		Name: "rule", Version: "1",

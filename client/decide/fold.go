@@ -17,10 +17,12 @@ type Fold[S any] struct{ untyped core.Fold }
 
 // foldFunctions is the core.Fold.Function of a Fold.
 type foldFunctions struct {
-	name       string
-	applyEvent func(state any, event *dcb.Event) (any, error)
-	copyState  func(state any) (copied any, isExact bool)
-	stateCodec Codec[any]
+	name string
+	// hasReferences is set if a state can be modified in place.
+	hasReferences bool
+	applyEvent    func(state any, event *dcb.Event) (any, error)
+	copyState     func(state any) (copied any, isExact bool)
+	stateCodec    Codec[any]
 }
 
 func getFunctions(fold *core.Fold) *foldFunctions { return fold.Function.(*foldFunctions) }
@@ -36,15 +38,12 @@ func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *F
 	if !isPortable {
 		offset = 0
 	}
-	var isStateMutable func(any) bool
-	if isMutable(reflect.TypeFor[S]()) {
-		isStateMutable = func(any) bool { return true }
-	}
+	hasReferences := isMutable(reflect.TypeFor[S]())
 	functions := &foldFunctions{
-		name: describeFunction(apply),
+		name: describeFunction(apply), hasReferences: hasReferences,
 		applyEvent: func(state any, event *dcb.Event) (next any, err error) {
 			defer recoverPanic(&err)
-			if isStateMutable != nil {
+			if hasReferences {
 				// The state may keep the event's memory, and modify it later.
 				event = &cloneEvents([]dcb.Event{*event})[0]
 			}
@@ -59,7 +58,7 @@ func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *F
 		functions.applyEvent, functions.stateCodec = sampler.applyEvent, Codec[any]{sampler.encodeState, sampler.decodeState}
 	}
 	return &Fold[S]{core.Fold{
-		Types: slices.Clone(types), Initial: initial, IsMutable: isStateMutable,
+		Types: slices.Clone(types), Initial: initial, IsMutable: newMutabilityTest(reflect.TypeFor[S]()),
 		CodeHash:   xxhash.Sum64String(fmt.Sprintf("%s %d %q", describeFunction(apply), offset, types)),
 		IsPortable: isPortable, HasExactEquality: isComparable, Function: functions,
 	}}
@@ -84,6 +83,47 @@ type Item struct{ item core.Item }
 type State struct {
 	fold  *core.Fold
 	value any
+}
+
+// maxVersionedStateBytes bounds the states of which the engine keeps one per append in flight.
+const maxVersionedStateBytes = 2048
+
+// newMutabilityTest returns the core.Fold.IsMutable for states of type t. Large values count as mutable, so that an item has only two of them.
+func newMutabilityTest(t reflect.Type) func(state any) bool {
+	switch {
+	case isMutable(t) || t.Size() > maxVersionedStateBytes:
+		return func(any) bool { return true }
+	case hasString(t):
+		return func(state any) bool { return countStringBytes(reflect.ValueOf(state)) > maxVersionedStateBytes }
+	}
+	return nil
+}
+
+func hasString(t reflect.Type) bool {
+	switch t.Kind() {
+	case reflect.Array:
+		return hasString(t.Elem())
+	case reflect.Struct:
+		return slices.ContainsFunc(slices.Collect(t.Fields()), func(field reflect.StructField) bool { return hasString(field.Type) })
+	default:
+		return t.Kind() == reflect.String
+	}
+}
+
+func countStringBytes(value reflect.Value) (count int) {
+	switch value.Kind() {
+	case reflect.String:
+		return value.Len()
+	case reflect.Array:
+		for i := range value.Len() {
+			count += countStringBytes(value.Index(i))
+		}
+	case reflect.Struct:
+		for i := range value.NumField() {
+			count += countStringBytes(value.Field(i))
+		}
+	}
+	return count
 }
 
 // castValue is a type assertion that also accepts the nil of an interface type T.

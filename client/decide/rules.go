@@ -121,7 +121,7 @@ func (r *rules) CopyState(fold *core.Fold, state any) (copied any, isExact bool)
 
 // ApplyEvent implements core.Rules.
 func (r *rules) ApplyEvent(fold *core.Fold, state any, event *dcb.Event) (any, error) {
-	if fold.IsMutable != nil {
+	if getFunctions(fold).hasReferences {
 		if err := r.guard.watchFold(fold, event); err != nil {
 			return nil, err
 		}

@@ -38,7 +38,7 @@ func (g *stateGuard) scanInputs(run *core.Run) {
 	g.inputScans = g.inputScans[:0]
 	for _, input := range run.Inputs {
 		var scan memoryScan
-		if input.Fold.IsMutable != nil {
+		if getFunctions(input.Fold).hasReferences {
 			scan = g.scanner.scanWithinBudget(input.State)
 		}
 		g.inputScans = append(g.inputScans, scan)

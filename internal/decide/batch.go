@@ -138,9 +138,9 @@ func (b *Batch) applyRun(run *Run, rules Rules) {
 			}
 		}
 	}
-	for _, input := range run.Inputs {
+	for i, input := range run.Inputs {
 		if slot := &b.Slots[input.SlotIndex]; run.Err == nil {
-			slot.State = input.State
+			slot.State, run.Inputs[i].State = input.State, input.Fold.toVersionState(input.State)
 		} else {
 			// A mutable state may have some of the events.
 			slot.State = input.Fold.toVersionState(slot.State)

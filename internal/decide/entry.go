@@ -72,8 +72,12 @@ type entry struct {
 	isKept, isRecentlyUsed bool
 	// isReading is set from the request of a read until its events are folded.
 	isReading bool
+	// isReadingAhead is set while the entry has a readAhead.
+	isReadingAhead bool
 	// incompleteReadCount counts the last reads that failed or had more pages. The next one then delays no other entry.
 	incompleteReadCount int32
+	// oversizedEventCount is 0, or about the event count at which the entry's note was last too large.
+	oversizedEventCount uint64
 	// readEventCount counts the foreign events that were read since the last request for the lock.
 	readEventCount int
 	// isNarrow and isReadOnly describe the last decision with the item, and the last accepted one.

@@ -172,6 +172,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 		e.failAbandonedDecisions()
 		e.chains[0].locker.expireKeptLocks()
 	}
+	e.continueReadAheads()
 	e.startFolds()
 	e.advanceDecisions()
 	for i := range e.chains {
@@ -190,7 +191,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 
 func (e *Executor) getFlushTime() time.Duration {
 	switch s := &e.scheduler; {
-	case e.runner.getBatch() != nil || len(e.reader.folds) > 0 || s.chooseQueue(0) != nil:
+	case e.runner.getBatch() != nil || len(e.reader.folds) > 0 || slices.ContainsFunc(e.reader.aheads, (*readAhead).isReady) || s.chooseQueue(0) != nil:
 		return e.now
 	case len(s.decisions) > 0 || len(e.chains[0].locker.kept) > 0:
 		return min(e.maintenanceAt, s.getRetryTime())

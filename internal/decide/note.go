@@ -78,12 +78,18 @@ func (e *Executor) encodeNote(l *lock, m *Append) (note []byte) {
 	if l.acquisition.Request.NoteFormat == 0 || m.isCut {
 		return nil
 	}
+	// Encoding a large state at each release would cost more than the decisions.
+	if slices.ContainsFunc(l.entries, func(item *entry) bool { return item.committed.eventCount < 2*item.oversizedEventCount }) {
+		e.recordProbe(ProbeOversizedNote)
+		return nil
+	}
 	for i := range m.effects {
 		if f := &m.effects[i]; slices.Contains(l.entries, f.entry) {
 			note = e.appendRecord(note, f.entry.Item, version{state: f.entry.findState(f.next), eventCount: f.next.eventCount})
 		}
 	}
 	if len(note) > dcb.MaxLockNoteBytes {
+		l.entries[0].oversizedEventCount = l.entries[0].committed.eventCount + 1
 		e.recordProbe(ProbeOversizedNote)
 		return nil
 	}

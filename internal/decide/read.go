@@ -20,12 +20,15 @@ type Read struct {
 	stamp   uint64
 	// backfill is set if the events are only for the tag filter of the one entry.
 	backfill *tracking
+	// isRange is set for a part of a readAhead, which has no entries.
+	isRange, isAnswered bool
 }
 
 // reader collects the entries to read in this Flush, and the events that wait for a batch.
 type reader struct {
 	atHead, atSeenPosition []*entry
 	folds                  []pendingFold
+	aheads                 []*readAhead
 }
 
 // pendingFold is what one page adds to the version of an entry with baseID and state.
@@ -42,7 +45,7 @@ type pendingFold struct {
 // requestRead reads item at a fresh head, or else at seenPosition. While the entry
 // has tentative writes it does nothing, since their replies will advance it.
 func (e *Executor) requestRead(item *entry, needsHead bool) {
-	if item.isReading || len(item.tentative) > 0 {
+	if item.isReading || item.isReadingAhead || len(item.tentative) > 0 {
 		return
 	}
 	item.isReading = true
@@ -79,12 +82,19 @@ func (e *Executor) sendRead(entries []*entry, head uint64) {
 }
 
 func (r *Read) applyReply(e *Executor) {
+	if r.isAnswered = true; r.isRange {
+		return
+	}
 	if r.backfill != nil {
 		e.applyBackfill(r)
 		return
 	}
 	e.scheduler.requestCount -= len(r.entries)
 	e.ObservePosition(r.Page.Head)
+	if item := r.entries[0]; r.Page.HasMore && item.isFarBehind() && r.Page.Position > item.position && len(e.reader.aheads) < maxReadAheadCount {
+		item.pinCount++
+		item.isReadingAhead, e.reader.aheads = true, append(e.reader.aheads, newReadAhead(item, &r.Page))
+	}
 	for _, item := range r.entries {
 		if r.Err == nil {
 			e.applyPage(item, &r.Page, r.stamp)
@@ -132,8 +142,9 @@ func (e *Executor) applyPage(item *entry, page *dcb.ReadPage, stamp uint64) {
 // completeFold applies fold, whose events lead to state, or are left to the entry's copies. The waiters request another read if they need one.
 func (e *Executor) completeFold(fold *pendingFold, state any) {
 	item := fold.entry
-	item.isReading = false
-	e.wakeWaiters(item)
+	if item.isReading = false; !item.isReadingAhead {
+		e.wakeWaiters(item)
+	}
 	if len(item.tentative) > 0 || item.committed.id != fold.baseID {
 		return
 	}

@@ -1,0 +1,85 @@
+package decide_test
+
+import (
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/client"
+	"github.com/wildgate/tagstore/client/decide"
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/tagstoretest"
+)
+
+func appendSeats(b *testing.B, c *client.Client, count int) {
+	for first := 0; first < count; first += 2000 {
+		var events []dcb.Event
+		for seat := range 2000 {
+			events = append(events, newEvents(strconv.Itoa(first+seat), nil)...)
+		}
+		_, err := c.Append(b.Context(), dcb.AppendRequest{Events: events})
+		require.NoError(b, err)
+	}
+}
+
+// sellSeats makes b.N decisions, 2,000 at a time, on an item with seatCount earlier events.
+func sellSeats[S any](b *testing.B, seatCount int, apply func(S, *dcb.Event) S) {
+	c := tagstoretest.Start(b).Client
+	appendSeats(b, c, seatCount)
+	handle := registerRule(b, c, decide.NewFold(apply), func(seat int, _ S) ([]dcb.Event, bool) { return newEvents(strconv.Itoa(seat), nil), true })
+	_, err := handle.Decide(b.Context(), 0)
+	require.NoError(b, err)
+	b.ResetTimer()
+	var calls sync.WaitGroup
+	permits := make(chan struct{}, 2000)
+	for seat := range b.N {
+		permits <- struct{}{}
+		calls.Add(1)
+		handle.DecideAsync(b.Context(), "", seatCount+seat, func(_ decide.Outcome[bool], err error) {
+			assert.NoError(b, err)
+			<-permits
+			calls.Done()
+		})
+	}
+	calls.Wait()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapSys>>20), "peak-heap-MiB")
+}
+
+func BenchmarkCounter(b *testing.B) {
+	sellSeats(b, 80_000, func(count int, _ *dcb.Event) int { return count + 1 })
+}
+
+func BenchmarkSeatMap(b *testing.B) { sellSeats(b, 80_000, countSeat) }
+
+func BenchmarkCopiedMegabyte(b *testing.B) {
+	sellSeats(b, 0, func(state []byte, _ *dcb.Event) []byte {
+		return slices.Grow(slices.Clone(state), 1<<20-len(state))[:1<<20]
+	})
+}
+
+func BenchmarkMegabyteArray(b *testing.B) {
+	sellSeats(b, 0, func(state [1 << 20]byte, _ *dcb.Event) [1 << 20]byte {
+		state[0]++
+		return state
+	})
+}
+
+// BenchmarkColdItem measures the first decision on an item with four million events.
+func BenchmarkColdItem(b *testing.B) {
+	c := tagstoretest.Start(b).Client
+	appendSeats(b, c, 4_000_000)
+	for b.Loop() {
+		handle := registerRule(b, c, newWeightedCount(1), func(_ bool, count int) ([]dcb.Event, int) { return nil, count })
+		outcome, err := handle.Decide(b.Context(), true)
+		require.NoError(b, err)
+		require.Equal(b, 4_000_000, outcome.Result)
+		handle.Close()
+	}
+}
