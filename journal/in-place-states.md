@@ -1,0 +1,43 @@
+# Folds that modify their state in place
+
+## Problem
+
+The executor kept one state per append in flight, and trusted folds never to modify one. A fold that updated its map
+counted a deposit twice after one conflict, and an account went to −100. A fold that obeyed the rule copied its whole state per event, and a burst kept all copies.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Copy the state before each event | Safe only for copyable states, and costs the state's size per decision. Not built |
+| Copy every reference, pointers included | Wrong: rules compare pointers with package-level values, and a closure cannot be copied |
+| An occasional copy, and a read from its position after a cut | Adds a long read to each cut. Not built |
+| **A working and a committed copy** | Chosen. Each event is folded twice. Trees of maps and slices are copied after a cut; anything else is refolded from the log |
+
+A refold first looked like a reset of the entry to position 0. That breaks the table of narrow items, whose versions are exact at the
+route's position only because that never falls. So positions and event counts stay, and a private entry rebuilds only the state.
+
+Values of over 2 KiB are treated like mutable ones, because that bounds their number too.
+
+## Writes by Decide
+
+Go has no read-only map, so an exact check costs the state's size per call. The guard hashes a state's memory before and after
+`Decide`: always up to 64 steps, and beyond that within about 5% of a core. A finding discards the state, and makes the check exhaustive from then on.
+The run still counts, since it saw an exact state, so a false finding costs only time. **A `Decide` that modifies a large state on a rare path, at a high rate, can go unnoticed.**
+A write through a closure is never seen. A fold that starts from a package-level map is found through a state that is never passed to it.
+
+## Numbers
+
+`go test ./client/decide -bench .`, one run each, with an in-process store on a machine that eight other sessions loaded. Times vary twofold there; the memory does not.
+
+| Case | Before | After |
+|---|--:|--:|
+| Decision on a map of 80,000 seats, 200,000 decisions (a counter: 8.7 to 17 µs) | wrong answers | 9.9 µs |
+| Peak heap, 2,000 decisions on a copied slice of 1 MB (before: the batch kept each run's state) | 574 MiB | 106 MiB |
+| The same on an array of 1 MB | 1,037 MiB, 2.8 ms each | 181 MiB, 6.1 ms each |
+| First decision on 4 million events, with eight ranges read at a time | 6.0 s | 2.4 s |
+
+## Mistakes
+
+An edit dropped the test that a copy is not already in the batch, so an uncopyable state received events twice. The simulator, whose states are now
+partly mutable, passed with that bug; the differential test found it. The simulator did find a lost handoff state that became the committed copy.
