@@ -111,11 +111,12 @@ type Executor struct {
 	// lastKeyUsers has the last decision in the queue of each held key.
 	lastKeyUsers map[string]*decision
 
-	scheduler scheduler
-	cache     cache
-	filter    tagFilter
-	reader    reader
-	runner    runner
+	scheduler      scheduler
+	cache          cache
+	filter         tagFilter
+	reader         reader
+	runner         runner
+	foreignWriters foreignWriters
 	// catchingUp has the requested locks whose entries are read meanwhile.
 	catchingUp []*lock
 	// After a cut, other chains may be passing on states that depend on it. Taking
@@ -170,7 +171,9 @@ func (e *Executor) Flush(now time.Duration) *Output {
 	if now >= e.maintenanceAt {
 		e.maintenanceAt = now + maintenanceInterval
 		e.failAbandonedDecisions()
-		e.chains[0].locker.expireKeptLocks()
+		for i := range e.chains {
+			e.chains[i].locker.expireLocks()
+		}
 	}
 	e.continueReadAheads()
 	e.startFolds()
@@ -193,7 +196,7 @@ func (e *Executor) getFlushTime() time.Duration {
 	switch s := &e.scheduler; {
 	case e.runner.getBatch() != nil || len(e.reader.folds) > 0 || slices.ContainsFunc(e.reader.aheads, (*readAhead).isReady) || s.chooseQueue(0) != nil:
 		return e.now
-	case len(s.decisions) > 0 || len(e.chains[0].locker.kept) > 0:
+	case len(s.decisions) > 0 || len(e.chains[0].locker.retained) > 0:
 		return min(e.maintenanceAt, s.getRetryTime())
 	}
 	return Never

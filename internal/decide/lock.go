@@ -2,6 +2,7 @@ package decide
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 )
@@ -19,6 +20,24 @@ const (
 	// lockAll locks every item.
 	lockAll
 )
+
+// foreignWriters generalizes from the items that others have written to those not yet known to be stale. A cut reveals only
+// its first conflict, so a backlog with many stale items would otherwise advance by a few decisions per round trip.
+type foreignWriters struct {
+	// seenUntil is the latest sharedUntil of an input.
+	seenUntil time.Duration
+	// conflictAt is the stamp of the last conflict.
+	conflictAt uint64
+}
+
+func (w *foreignWriters) observeEntry(item *entry) { w.seenUntil = max(w.seenUntil, item.sharedUntil) }
+
+// invalidateInput makes a repeated attempt read the unlocked input in, unless that was loaded after the last conflict.
+func (w *foreignWriters) invalidateInput(d *decision, in *input) {
+	if d.executionCount > 0 && in.entry != d.route && !in.isNarrow && len(in.entry.tentative) == 0 && !d.isDetached() {
+		in.entry.staleAt = max(in.entry.staleAt, w.conflictAt)
+	}
+}
 
 // Acquisition asks for a lock. After an error, the decisions run without it.
 type Acquisition struct {
@@ -63,9 +82,14 @@ func (e *Executor) needsLockToWrite(d *decision, in *input) bool {
 	case item == d.route:
 		// A busy route keeps its lock, so that the next foreign append waits and does not cut its chain.
 		return item.lockCount > 0
-	default:
+	case containsAll(item.Tags, d.route.Tags):
+		return false
+	case e.hasPeers && (d.command.IsOwned || d.command.IsForwarded):
 		// Other owners write the item too, and a conflict would cut the route's chain.
-		return (d.command.IsOwned || d.command.IsForwarded) && e.hasPeers && !containsAll(item.Tags, d.route.Tags)
+		return true
+	default:
+		// So may another release or decider, which is in no group with this one.
+		return e.now < e.foreignWriters.seenUntil && (d.route.lockCount > 0 || len(d.route.tentative) > 0 || d.executionCount > 0)
 	}
 }
 
@@ -73,8 +97,10 @@ func (e *Executor) needsLockToWrite(d *decision, in *input) bool {
 func (e *Executor) chooseLocks(d *decision) {
 	d.locks = d.inlineLocks[:0]
 	for i := range d.inputs {
-		switch in := &d.inputs[i]; {
+		in := &d.inputs[i]
+		switch e.foreignWriters.observeEntry(in.entry); {
 		case !e.needsLock(d, in):
+			e.foreignWriters.invalidateInput(d, in)
 		case len(in.entry.Tags) > 0:
 			e.addLock(d, in, dcb.LockName{Tag: in.entry.Tags[0]})
 		default:
@@ -123,6 +149,7 @@ func (e *Executor) leaveLocks(d *decision) {
 
 // restartAfterConflict protects the next attempt of d more than the last.
 func (e *Executor) restartAfterConflict(d *decision, conflicting *input) {
+	e.foreignWriters.conflictAt = e.clock
 	sparesRoute := d.lockPolicy == lockWritten && conflicting.entry != d.route && !conflicting.isNarrow
 	for _, in := range d.inputs {
 		if sparesRoute && (in.entry == d.route || in.isNarrow) {
@@ -183,6 +210,9 @@ func (a *Acquisition) applyReply(e *Executor) {
 	e.ObservePosition(a.Grant.Position)
 	l.chain.locker.grantLock(l, a.Err != nil || a.Grant.MustYield || a.isLost)
 }
+
+// GetSetWaitCount returns how often a decision has waited for several contended locks. Such decisions are faster with fewer owners.
+func (e *Executor) GetSetWaitCount() uint64 { return e.chains[0].locker.setWaitCount }
 
 // Yield takes a notice that another writer waits for a lock of a chain, or
 // that the lock is lost. The zero name stands for all locks of the chain.

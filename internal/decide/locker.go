@@ -24,6 +24,8 @@ const (
 	maxSetLockCount = 4096
 	// maxYieldingUserCount keeps a backlog from using a lock until it is revoked.
 	maxYieldingUserCount = 12288
+	// retainedTickCount calls of expireLocks end the memory of a lock's contention.
+	retainedTickCount = 10
 )
 
 type lockState uint8
@@ -50,12 +52,16 @@ type lock struct {
 	// acquisition is the last request. grantedAt is the stamp of its reply.
 	acquisition *Acquisition
 	grantedAt   uint64
-	// yieldedAt is the stamp of the last change to lockYielding. The lock counts as contended unless it is 0.
+	// yieldedAt is the stamp of the last change to lockYielding.
 	yieldedAt uint64
+	// isContended is set once another writer has waited for the lock, until a hold ends with none waiting.
+	isContended bool
 	// lastMember is the last append that has used the grant.
 	lastMember *Append
-	// isKept is set for the lock of an owned route, which stays held without users. wasUsed delays its expiry.
-	isKept, wasUsed bool
+	// isKept is set for the lock of an owned route, which stays held without users.
+	isKept bool
+	// remainingTickCount is not 0 while the lock is in locker.retained.
+	remainingTickCount int
 	// needsCommittedNote declines a handoff in the next request.
 	needsCommittedNote bool
 	// isChanged and isInSet are set while the lock is in locker.changed and locker.set.
@@ -86,13 +92,17 @@ type locker struct {
 	chain *chain
 	locks map[dcb.LockName]*lock
 	// changed locks may need a release or a request at the end of the Flush.
-	changed, kept []*lock
+	changed []*lock
+	// retained locks are kept or contended, and exist without interested decisions.
+	retained []*lock
 
 	// set is requested once all its locks are idle. ungrantedCount is 0 until then.
 	set            []*lock
 	ungrantedCount int
 	// deferred are the decisions that wait for the next set. They may include finished ones.
 	deferred []*decision
+	// setWaitCount counts the decisions that have used several contended locks.
+	setWaitCount uint64
 }
 
 func newLocker(host lockHost, c *chain) *locker {
@@ -105,23 +115,31 @@ func (k *locker) openLock(name dcb.LockName) *lock {
 		l = &lock{name: name, chain: k.chain}
 		l.waiters, l.entries, k.locks[name] = l.inlineWaiters[:0], l.inlineEntries[:0], l
 	}
-	l.wasUsed = true
+	if l.remainingTickCount > 0 {
+		k.retainLock(l)
+	}
 	return l
 }
 
-func (k *locker) keepLock(l *lock) {
-	if !l.isKept {
-		l.isKept, k.kept = true, append(k.kept, l)
+func (k *locker) retainLock(l *lock) {
+	if l.remainingTickCount == 0 {
+		k.retained = append(k.retained, l)
 	}
+	l.remainingTickCount = retainedTickCount
 }
 
-// expireKeptLocks stops keeping the locks that no decision has needed since the last call.
-func (k *locker) expireKeptLocks() {
-	k.kept = slices.DeleteFunc(k.kept, func(l *lock) bool {
-		if l.isKept, l.wasUsed = l.wasUsed, false; !l.isKept {
-			k.markChanged(l)
-		}
-		return !l.isKept
+func (k *locker) keepLock(l *lock) {
+	l.isKept = true
+	k.retainLock(l)
+}
+
+// expireLocks stops keeping the locks that no decision has needed since the last call, and later forgets them.
+func (k *locker) expireLocks() {
+	k.retained = slices.DeleteFunc(k.retained, func(l *lock) bool {
+		l.isKept = l.isKept && l.remainingTickCount == retainedTickCount
+		l.remainingTickCount--
+		k.markChanged(l)
+		return l.remainingTickCount == 0
 	})
 }
 
@@ -156,7 +174,7 @@ func (k *locker) useLocks(d *decision) bool {
 		if !l.isUsableBy(d) {
 			missing = l
 		}
-		if l.yieldedAt != 0 {
+		if l.isContended || l.isInSet {
 			contendedCount++
 		}
 		isCoveredBySet = isCoveredBySet && l.isInSet
@@ -166,7 +184,9 @@ func (k *locker) useLocks(d *decision) bool {
 		for _, l := range d.locks {
 			l.userCount++
 		}
-		d.usedLockCount = len(d.locks)
+		if d.usedLockCount = len(d.locks); contendedCount > 1 {
+			k.setWaitCount++
+		}
 	case contendedCount > 1 && !isCoveredBySet:
 		k.deferred = append(k.deferred, d)
 	default:
@@ -202,9 +222,10 @@ func (k *locker) requestLock(l *lock, continuesSet bool) {
 
 // grantLock takes the reply to the request for l.
 func (k *locker) grantLock(l *lock, mustYield bool) {
-	isAwaitedBySet := l.isInSet && k.ungrantedCount == 0
-	if l.state, l.grantedAt = lockHeld, k.host.takeStamp(); mustYield || isAwaitedBySet {
+	if l.state, l.grantedAt = lockHeld, k.host.takeStamp(); mustYield {
 		k.yieldLock(l)
+	} else if l.isInSet && k.ungrantedCount == 0 {
+		k.endHold(l)
 	}
 	k.markChanged(l)
 	if l.isInSet && k.ungrantedCount > 0 {
@@ -221,9 +242,16 @@ func (k *locker) yieldLock(l *lock) {
 	case lockRequested:
 		l.acquisition.isLost = true
 	case lockHeld:
-		l.state, l.yieldedAt = lockYielding, k.host.takeStamp()
-		k.markChanged(l)
+		l.isContended = true
+		k.retainLock(l)
+		k.endHold(l)
 	}
+}
+
+// endHold releases l after its users.
+func (k *locker) endHold(l *lock) {
+	l.state, l.yieldedAt = lockYielding, k.host.takeStamp()
+	k.markChanged(l)
 }
 
 // yieldLocks takes the zero name for all locks.
@@ -257,7 +285,7 @@ func (k *locker) startSet() {
 				l.isInSet, k.set = true, append(k.set, l)
 			}
 			if l.state == lockHeld {
-				k.yieldLock(l)
+				k.endHold(l)
 			}
 		}
 	}
@@ -272,7 +300,7 @@ func (k *locker) endSet() {
 		if l.isInSet = false; l.state == lockYielding {
 			l.yieldedAt = stamp
 		} else if l.state == lockHeld {
-			l.yieldedAt = 0
+			l.isContended = false
 		}
 		k.markChanged(l)
 	}
@@ -306,10 +334,13 @@ func (k *locker) updateLock(l *lock) {
 	isUnneeded := l.interestCount == 0 && !l.isKept
 	if l.state == lockYielding || l.state == lockHeld && isUnneeded {
 		k.host.sendRelease(l)
+		l.isContended = l.isContended && l.state == lockYielding
 		l.state, l.acquisition, l.lastMember = lockIdle, nil, nil
 	}
 	switch {
 	case l.state != lockIdle || l.isInSet:
+	case isUnneeded && l.remainingTickCount > 0:
+		l.waiters = nil
 	case isUnneeded:
 		delete(k.locks, l.name)
 		k.host.unpinEntries(l)

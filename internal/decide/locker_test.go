@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
 )
 
 // takeLockRequests compares the requested tags, of which those that continue a set end with "+".
@@ -56,6 +58,7 @@ func TestDecisionsWithSeveralContendedLocksShareOneSet(t *testing.T) {
 	h.grantContended(set[1])
 	require.Len(t, takeRequests[*Append](h), 2, "the decisions that the set covers")
 	require.Len(t, takeRequests[*Release](h), 2)
+	require.EqualValues(t, 2, h.GetSetWaitCount())
 	h.takeLockRequests("a+", "b+", "c+", "d")
 }
 
@@ -70,4 +73,20 @@ func TestKeptLockIsReleasedWhileItsDecisionWaitsForAnother(t *testing.T) {
 	h.completeRequest(requested[0])
 	h.grantContended(h.takeLockRequests("show")...)
 	takeRequest[*Append](h)
+}
+
+func TestConflictOnOneItemMakesAChainWithoutPeersLockTheOthers(t *testing.T) {
+	h := newHarness(t)
+	h.SetPeerCount(0)
+	h.loadShow()
+	for _, card := range []string{"a", "b"} {
+		h.submitSale(unlimited, "show", card)
+		h.answerRead(10)
+	}
+	members := takeRequests[*Append](h)
+	require.Empty(t, h.requests)
+	h.failAppend(members[0], dcb.CodeConflict)
+	takeRequests[*Acquisition](h)
+	h.failAppend(members[1], dcb.CodeDependencyFailed)
+	h.takeLockRequests("b")
 }

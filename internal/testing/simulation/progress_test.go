@@ -137,8 +137,9 @@ func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
 				s.submitPurchase(drawElement(s.random, s.applications.running...))
 			}
 		}},
-		"Restart": {disturb: func(s *sale) { s.replaceProcesses(s.applications.deciders[0]) }},
-		"Deploy":  {disturb: func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) }},
+		"Restart":           {disturb: func(s *sale) { s.replaceProcesses(s.applications.deciders[0]) }},
+		"DeployWithBaskets": {disturb: func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) }, hasBaskets: true},
+		"Deploy":            {disturb: func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {
