@@ -39,6 +39,9 @@ type LockRequest struct {
 	// AcceptsHandoff allows a grant before the previous holder's appends have
 	// committed, if that holder left a note; see LockNote.HandoffID.
 	AcceptsHandoff bool
+	// AwaitsVerdict delays such a grant until the sequencer has accepted those appends. It
+	// suits a long chain, which would otherwise stall or fail whenever they do.
+	AwaitsVerdict bool
 	// ReturnMissedEvents asks for LockGrant.Missed.
 	ReturnMissedEvents bool
 	// ContinuesSet puts the chain's next request into one set with this one. A set enters all its queues

@@ -9,6 +9,10 @@ import (
 
 // This file chooses the locks of a decision, and builds their requests. The chain's locker decides when those are sent.
 
+// A member that relies on an undecided handoff waits for another gateway, and so do all members behind it.
+// From minLongChainLength appends in flight on a route, they would lose more time than the lock's other waiters gain.
+const minLongChainLength = 64
+
 // lockPolicy selects the items that an attempt locks.
 type lockPolicy uint8
 
@@ -123,6 +127,7 @@ func (e *Executor) addLock(d *decision, in *input, name dcb.LockName) {
 		d.chain.locker.keepLock(l)
 	}
 	l.needsCommittedNote = l.needsCommittedNote || d.lockPolicy != lockWritten
+	l.servesLongChain = l.servesLongChain || len(d.route.tentative) >= minLongChainLength
 	in.lock, d.locks = l, append(d.locks, l)
 }
 
@@ -197,7 +202,8 @@ func (e *Executor) sendAcquisition(l *lock, continuesSet bool) {
 	if request.Types = slices.Compact(request.Types); hasAllTypes || len(request.Types) > dcb.MaxItemTypes {
 		request.Types = nil
 	}
-	l.needsCommittedNote = false
+	request.AwaitsVerdict = l.servesLongChain && !l.isInSet
+	l.needsCommittedNote, l.servesLongChain = false, false
 	e.scheduler.acquisitionCount++
 	l.acquisition = &Acquisition{Request: request, lock: l, stamp: e.takeStamp()}
 	e.sendRequest(l.acquisition)

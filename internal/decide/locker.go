@@ -62,8 +62,8 @@ type lock struct {
 	isKept bool
 	// remainingTickCount is not 0 while the lock is in locker.retained.
 	remainingTickCount int
-	// needsCommittedNote declines a handoff in the next request.
-	needsCommittedNote bool
+	// needsCommittedNote declines a handoff in the next request, and servesLongChain an undecided one.
+	needsCommittedNote, servesLongChain bool
 	// isChanged and isInSet are set while the lock is in locker.changed and locker.set.
 	isChanged, isInSet bool
 

@@ -10,8 +10,8 @@ import (
 
 // chainRequest is the part of a claim that only chains have.
 type chainRequest struct {
-	after, noteFormat uint64
-	acceptsHandoff    bool
+	after, noteFormat             uint64
+	acceptsHandoff, awaitsVerdict bool
 	// When the hold began, no matching event lay in (changedAt, decidedHead].
 	changedAt, decidedHead uint64
 	// isGranted is set once the grant has been sent.
@@ -61,7 +61,7 @@ func (t *Table) acquireForChain(lease protocol.LeaseID, operation *protocol.Lock
 		return
 	}
 	c := t.enqueueClaim(l, ClaimChain, chainID{lease, operation.Writer}, operation.IsInSet)
-	c.chain = chainRequest{after: operation.Position, noteFormat: operation.NoteFormat, acceptsHandoff: operation.AcceptsHandoff}
+	c.chain = chainRequest{after: operation.Position, noteFormat: operation.NoteFormat, acceptsHandoff: operation.AcceptsHandoff, awaitsVerdict: operation.AwaitsVerdict}
 	if !slices.Equal(t.recentTypes, operation.Item.Types) {
 		t.recentTypes = slices.Clone(operation.Item.Types)
 	}

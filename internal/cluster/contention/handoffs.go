@@ -63,7 +63,7 @@ func (l *lock) canHandOff(c *claim) bool {
 		return false
 	}
 	if len(l.draining) > 0 {
-		return l.note.handoff == l.draining[len(l.draining)-1]
+		return !c.chain.awaitsVerdict && l.note.handoff == l.draining[len(l.draining)-1]
 	}
 	return l.note.position >= l.changedAt
 }

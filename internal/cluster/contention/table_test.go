@@ -296,3 +296,26 @@ func TestMemoryIsBounded(t *testing.T) {
 	}
 	h.Zero(h.locks.count)
 }
+
+func TestLongChainGetsAHandoffAtTheVerdict(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "promo")
+	last := newMember(1, "promo")
+	h.releaseLock(1, "promo", "one", last)
+	h.acquireLock(2, "promo", withHandoff, func(o *protocol.LockOperation) { o.AwaitsVerdict = true })
+	h.expectNotices()
+	h.True(h.submitAttempt(last))
+	h.expectNotices("2: handed off, note one at 101")
+}
+
+func TestSetOfAnotherTokenOvertakesNoClaim(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "account")
+	h.acquireLock(2, "account")
+	h.acquireLock(3, "account")
+	h.acquireLock(4, "account", withOtherToken, func(o *protocol.LockOperation) { o.IsInSet = true })
+	for chain := range uint64(3) {
+		h.releaseLock(chain+1, "account", "", nil)
+	}
+	h.expectNotices("1: yield", "2: granted, unchanged in (50, 100], contended", "3: granted, unchanged in (50, 100], contended", "4: granted, unchanged in (50, 100]")
+}

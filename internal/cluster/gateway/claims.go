@@ -99,7 +99,7 @@ func (g *Gateway) acquireLock(step *lockStep) {
 		client: step.call.Client, name: request.Name, done: step.call.Done, requestedAt: g.now, sentAt: g.now,
 		operation: protocol.LockOperation{
 			Kind: protocol.LockAcquire, ID: l.takeID(), Name: step.name.lock, Item: protocol.Item{Types: step.types}, Writer: step.name.writer,
-			Position: request.After, NoteFormat: request.NoteFormat, AcceptsHandoff: request.AcceptsHandoff,
+			Position: request.After, NoteFormat: request.NoteFormat, AcceptsHandoff: request.AcceptsHandoff, AwaitsVerdict: request.AwaitsVerdict,
 		},
 	}
 	l.claims[c.operation.ID], l.claimsByName[step.name], l.ungranted = c, c, append(l.ungranted, c)

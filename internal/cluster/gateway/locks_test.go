@@ -248,3 +248,21 @@ func TestLargeNotesAreSentInSeveralMessages(t *testing.T) {
 	h.gateway.Flush()
 	require.Len(t, machinetest.TakeMessages[*protocol.LockBatch](h.env), 2)
 }
+
+func TestLockSetIsSentOnlyWhenItIsComplete(t *testing.T) {
+	h := newLockHarness(t)
+	requestLock := func(tag string, continuesSet bool) {
+		request := &dcb.LockRequest{ChainID: 1, Name: dcb.LockName{Tag: tag}, ContinuesSet: continuesSet}
+		h.submitLockCall(backend.LockCall{Request: request, Done: func(dcb.LockGrant, error) {}})
+	}
+	requestLock("a", true)
+	require.Empty(t, h.takeLockOperations())
+	requestLock("b", false)
+	operations := h.takeLockOperations()
+	require.Len(t, operations, 2)
+	require.True(t, operations[0].IsInSet && operations[1].IsInSet)
+
+	requestLock("c", true)
+	h.submitLockCall(backend.LockCall{})
+	require.Empty(t, h.gateway.locks.openSets, "the end of a stream ends its incomplete set")
+}

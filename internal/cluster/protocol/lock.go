@@ -1,5 +1,7 @@
 package protocol
 
+import "slices"
+
 // This file holds the messages of the lock queue; see package contention. Any of
 // them may be lost, repeated or reordered.
 
@@ -47,15 +49,16 @@ const (
 type LockOperation struct {
 	Kind LockOperationKind
 	// ID identifies a claim within its lease.
-	ID             uint64
-	Name           Fingerprint
-	Item           Item
-	Writer         Writer
-	Position       uint64
-	Sequence       uint64
-	NoteFormat     uint64
-	Note           []byte
-	AcceptsHandoff bool
+	ID         uint64
+	Name       Fingerprint
+	Item       Item
+	Writer     Writer
+	Position   uint64
+	Sequence   uint64
+	NoteFormat uint64
+	Note       []byte
+	// AcceptsHandoff and AwaitsVerdict are as in dcb.LockRequest.
+	AcceptsHandoff, AwaitsVerdict bool
 	// IsInSet keeps the claim from overtaking any other, so that sets have the same order in all queues.
 	IsInSet bool
 }
@@ -133,22 +136,38 @@ func (w *Writer) codeIfNew(c *Codec, isNew bool) {
 // Code implements Codable.
 func (m *LockBatch) Code(c *Codec) {
 	m.Lease.Code(c)
-	CodeSlice(c, &m.Operations, (*LockOperation).Code)
+	lastRequest := new(LockOperation)
+	CodeSlice(c, &m.Operations, func(o *LockOperation, c *Codec) {
+		if o.codeAfter(c, lastRequest) {
+			lastRequest = o
+		}
+	})
 }
 
-// Code implements Codable.
-func (o *LockOperation) Code(c *Codec) {
+func (o *LockOperation) hasRequesterOf(other *LockOperation) bool {
+	return o.Writer == other.Writer && o.NoteFormat == other.NoteFormat && slices.Equal(o.Item.Types, other.Item.Types) && slices.Equal(o.Item.Tags, other.Item.Tags)
+}
+
+// codeAfter reports whether it coded Item, Writer and NoteFormat. It omits them if they
+// are zero, as in a release, or those of previous, as in the requests of one chain.
+func (o *LockOperation) codeAfter(c *Codec, previous *LockOperation) bool {
+	isRepeated := !c.decoding && o.hasRequesterOf(previous)
+	isNew := !c.decoding && !isRepeated && !o.hasRequesterOf(&LockOperation{})
+	c.Bool(&o.AcceptsHandoff, &o.AwaitsVerdict, &o.IsInSet, &isRepeated, &isNew)
 	CodeUint(c, &o.Kind)
 	c.ID(&o.ID)
 	o.Name.Code(c)
-	o.Item.Code(c)
-	o.Writer.Code(c)
 	c.Uvarint(&o.Position)
 	c.Uvarint(&o.Sequence)
-	c.Uvarint(&o.NoteFormat)
 	CodeBytes(c, &o.Note)
-	c.Bool(&o.AcceptsHandoff)
-	c.Bool(&o.IsInSet)
+	if isNew {
+		o.Item.Code(c)
+		o.Writer.Code(c)
+		c.Uvarint(&o.NoteFormat)
+	} else if isRepeated && c.decoding {
+		o.Item, o.Writer, o.NoteFormat = previous.Item, previous.Writer, previous.NoteFormat
+	}
+	return isNew
 }
 
 // Code implements Codable.

@@ -1871,7 +1871,9 @@ type AcquireLockRequest struct {
 	// Asks for the first page of the events that the chain lacks, in PipelineResult.read.
 	ReturnMissedEvents bool `protobuf:"varint,8,opt,name=return_missed_events,json=returnMissedEvents,proto3" json:"return_missed_events,omitempty"`
 	// The chain's next request belongs to the same set. A set enters all its queues at once.
-	ContinuesSet  bool `protobuf:"varint,9,opt,name=continues_set,json=continuesSet,proto3" json:"continues_set,omitempty"`
+	ContinuesSet bool `protobuf:"varint,9,opt,name=continues_set,json=continuesSet,proto3" json:"continues_set,omitempty"`
+	// Delays a grant with a handoff_id until the sequencer has accepted that append.
+	AwaitsVerdict bool `protobuf:"varint,10,opt,name=awaits_verdict,json=awaitsVerdict,proto3" json:"awaits_verdict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1965,6 +1967,13 @@ func (x *AcquireLockRequest) GetReturnMissedEvents() bool {
 func (x *AcquireLockRequest) GetContinuesSet() bool {
 	if x != nil {
 		return x.ContinuesSet
+	}
+	return false
+}
+
+func (x *AcquireLockRequest) GetAwaitsVerdict() bool {
+	if x != nil {
+		return x.AwaitsVerdict
 	}
 	return false
 }
@@ -2597,7 +2606,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\n" +
 	"lookup_key\x18\x05 \x01(\v2\x1d.tagstore.v1.LookupKeyRequestR\tlookupKey\x12B\n" +
 	"\facquire_lock\x18\x06 \x01(\v2\x1f.tagstore.v1.AcquireLockRequestR\vacquireLock\x12B\n" +
-	"\frelease_lock\x18\a \x01(\v2\x1f.tagstore.v1.ReleaseLockRequestR\vreleaseLock\"\xa2\x02\n" +
+	"\frelease_lock\x18\a \x01(\v2\x1f.tagstore.v1.ReleaseLockRequestR\vreleaseLock\"\xc9\x02\n" +
 	"\x12AcquireLockRequest\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\x06R\achainId\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
@@ -2608,7 +2617,9 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"noteFormat\x12'\n" +
 	"\x0faccepts_handoff\x18\a \x01(\bR\x0eacceptsHandoff\x120\n" +
 	"\x14return_missed_events\x18\b \x01(\bR\x12returnMissedEvents\x12#\n" +
-	"\rcontinues_set\x18\t \x01(\bR\fcontinuesSet\"\xc7\x01\n" +
+	"\rcontinues_set\x18\t \x01(\bR\fcontinuesSet\x12%\n" +
+	"\x0eawaits_verdict\x18\n" +
+	" \x01(\bR\rawaitsVerdict\"\xc7\x01\n" +
 	"\x13AcquireLockResponse\x12\x1d\n" +
 	"\n" +
 	"changed_at\x18\x01 \x01(\x04R\tchangedAt\x12\x1a\n" +

@@ -1758,6 +1758,16 @@ func (m *AcquireLockRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AwaitsVerdict {
+		i--
+		if m.AwaitsVerdict {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.ContinuesSet {
 		i--
 		if m.ContinuesSet {
@@ -2957,6 +2967,9 @@ func (m *AcquireLockRequest) SizeVT() (n int) {
 		n += 2
 	}
 	if m.ContinuesSet {
+		n += 2
+	}
+	if m.AwaitsVerdict {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7679,6 +7692,26 @@ func (m *AcquireLockRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ContinuesSet = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsVerdict", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AwaitsVerdict = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
