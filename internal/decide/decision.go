@@ -51,7 +51,7 @@ type decision struct {
 	fenceToken   dcb.FenceToken
 	// startedAt is the stamp of the attempt's start.
 	startedAt uint64
-	// locks is sorted. The decision uses the first usedLockCount, and waits for the next.
+	// locks is sorted. usedLockCount is 0 until the decision uses them all.
 	locks         []*lock
 	inlineLocks   [2]*lock
 	usedLockCount int
@@ -223,12 +223,15 @@ func (e *Executor) loadInputs(d *decision) {
 			blocker = cmp.Or(blocker, in.entry)
 		}
 	}
-	if blocker == nil {
+	switch {
+	case blocker != nil:
+		if d.state = stateLoading; e.waitForEntry(d, blocker) {
+			d.state = stateQueued
+		}
+	case d.chain.locker.admitRun(d, e.now):
 		e.addRun(d)
-		return
-	}
-	if d.state = stateLoading; e.waitForEntry(d, blocker) {
-		d.state = stateQueued
+	default:
+		e.restartDecision(d)
 	}
 }
 

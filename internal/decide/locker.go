@@ -3,6 +3,7 @@ package decide
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 )
@@ -22,8 +23,9 @@ import (
 const (
 	// A set takes no further decision once it has maxSetLockCount locks, so that it fits into one message to the sequencer.
 	maxSetLockCount = 4096
-	// maxYieldingUserCount keeps a backlog from using a lock until it is revoked.
-	maxYieldingUserCount = 12288
+	// After maxServiceDuration, the remaining users of a yielding lock queue again. A backlog
+	// would otherwise use it until it is revoked, and then conflict with the next holder.
+	maxServiceDuration = dcb.LockYieldTimeout / 4
 	// retainedTickCount calls of expireLocks end the memory of a lock's contention.
 	retainedTickCount = 10
 )
@@ -54,6 +56,8 @@ type lock struct {
 	grantedAt   uint64
 	// yieldedAt is the stamp of the last change to lockYielding.
 	yieldedAt uint64
+	// servesUntil is 0 until a decision runs while the lock is yielding.
+	servesUntil time.Duration
 	// isContended is set once another writer has waited for the lock, until a hold ends with none waiting.
 	isContended bool
 	// lastMember is the last append that has used the grant.
@@ -72,7 +76,19 @@ type lock struct {
 }
 
 func (l *lock) isUsableBy(d *decision) bool {
-	return l.state == lockHeld || l.state == lockYielding && d.startedAt < l.yieldedAt && l.userCount < maxYieldingUserCount
+	return l.state == lockHeld || l.state == lockYielding && d.startedAt < l.yieldedAt
+}
+
+// admitRun reports whether d, which uses its locks, may still run at now.
+func (*locker) admitRun(d *decision, now time.Duration) bool {
+	for _, l := range d.locks {
+		if l.state == lockYielding && l.servesUntil == 0 {
+			l.servesUntil = now + maxServiceDuration
+		} else if l.state == lockYielding && now > l.servesUntil {
+			return false
+		}
+	}
+	return true
 }
 
 // lockHost is what a locker needs from its executor.
@@ -298,7 +314,7 @@ func (k *locker) endSet() {
 	k.set, k.ungrantedCount = nil, 0
 	for _, l := range set {
 		if l.isInSet = false; l.state == lockYielding {
-			l.yieldedAt = stamp
+			l.yieldedAt, l.servesUntil = stamp, 0
 		} else if l.state == lockHeld {
 			l.isContended = false
 		}
@@ -335,7 +351,7 @@ func (k *locker) updateLock(l *lock) {
 	if l.state == lockYielding || l.state == lockHeld && isUnneeded {
 		k.host.sendRelease(l)
 		l.isContended = l.isContended && l.state == lockYielding
-		l.state, l.acquisition, l.lastMember = lockIdle, nil, nil
+		l.state, l.acquisition, l.lastMember, l.servesUntil = lockIdle, nil, nil, 0
 	}
 	switch {
 	case l.state != lockIdle || l.isInSet:
