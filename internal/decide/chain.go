@@ -136,6 +136,7 @@ func (e *Executor) startAppend(d *decision, run *Run) {
 	if len(run.Events) > 0 || d.command.needsFence(run.Err) {
 		m.request.IdempotencyKey, m.request.KeyCreatedAfter = d.command.Key, d.command.KeyCreatedAfter
 	}
+	e.foreignWriters.observeAppend(d, run.Events, e.now)
 	d.chain.lastIndex++
 	m.index = d.chain.lastIndex
 	if d.chain == &e.chains[0] {

@@ -157,13 +157,17 @@ func (e *Executor) startAttempt(d *decision) {
 		e.sendLookup(&Lookup{Request: dcb.KeyRequest{IdempotencyKey: d.command.Key, RequiredTags: d.requiredTags}, decision: d})
 		return
 	}
+	behind := e.prepareRareReader(d)
 	for _, in := range d.inputs {
-		if in.entry.isFarBehind() {
-			d.state = stateQueued
-			e.waitForEntry(d, in.entry)
-			e.requestRead(in.entry, true)
-			return
+		if behind == nil && in.entry.isFarBehind() {
+			behind = in.entry
 		}
+	}
+	if behind != nil {
+		d.state = stateQueued
+		e.waitForEntry(d, behind)
+		e.requestRead(behind, true)
+		return
 	}
 	d.startedAt = e.takeStamp()
 	e.chooseLocks(d)

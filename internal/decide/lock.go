@@ -2,7 +2,6 @@ package decide
 
 import (
 	"slices"
-	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 )
@@ -24,24 +23,6 @@ const (
 	// lockAll locks every item.
 	lockAll
 )
-
-// foreignWriters generalizes from the items that others have written to those not yet known to be stale. A cut reveals only
-// its first conflict, so a backlog with many stale items would otherwise advance by a few decisions per round trip.
-type foreignWriters struct {
-	// seenUntil is the latest sharedUntil of an input.
-	seenUntil time.Duration
-	// conflictAt is the stamp of the last conflict.
-	conflictAt uint64
-}
-
-func (w *foreignWriters) observeEntry(item *entry) { w.seenUntil = max(w.seenUntil, item.sharedUntil) }
-
-// invalidateInput makes a repeated attempt read the unlocked input in, unless that was loaded after the last conflict.
-func (w *foreignWriters) invalidateInput(d *decision, in *input) {
-	if d.executionCount > 0 && in.entry != d.route && !in.isNarrow && len(in.entry.tentative) == 0 && !d.isDetached() {
-		in.entry.staleAt = max(in.entry.staleAt, w.conflictAt)
-	}
-}
 
 // Acquisition asks for a lock. After an error, the decisions run without it.
 type Acquisition struct {
@@ -154,7 +135,7 @@ func (e *Executor) leaveLocks(d *decision) {
 
 // restartAfterConflict protects the next attempt of d more than the last.
 func (e *Executor) restartAfterConflict(d *decision, conflicting *input) {
-	e.foreignWriters.conflictAt = e.clock
+	e.foreignWriters.recordConflict(conflicting.entry, e.clock, e.now)
 	sparesRoute := d.lockPolicy == lockWritten && conflicting.entry != d.route && !conflicting.isNarrow
 	for _, in := range d.inputs {
 		if sparesRoute && (in.entry == d.route || in.isNarrow) {

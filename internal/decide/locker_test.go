@@ -90,3 +90,26 @@ func TestConflictOnOneItemMakesAChainWithoutPeersLockTheOthers(t *testing.T) {
 	h.failAppend(members[1], dcb.CodeDependencyFailed)
 	h.takeLockRequests("b")
 }
+
+func TestRareReaderOfABlindlyWrittenItemReadsFirstAndLocksOnce(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show")
+	h.failAppend(takeRequest[*Append](h), dcb.CodeConflict)
+	h.grantLock(dcb.LockGrant{ChangedAt: 11, Position: 11, MustYield: true})
+	h.answerRead(11, newEvent(11, "show"))
+	h.commitAppend(takeRequest[*Append](h), 12)
+	takeRequest[*Release](h)
+
+	payment := h.newSale(unlimited, "account")
+	payment.Value = sale{tags: []string{"account", "show"}, capacity: unlimited}
+	h.Submit(payment)
+	h.flushAll()
+	h.answerRead(12)
+	h.commitAppend(takeRequest[*Append](h), 13)
+
+	h.submitSale(unlimited, "show")
+	h.takeLockRequests()
+	h.answerRead(13, newEvent(13, "account", "show"))
+	require.Equal(t, h.GetChainIDs()[1], h.takeLockRequests("show")[0].Request.ChainID)
+}
