@@ -213,6 +213,11 @@ func (e *Executor) unpinInputs(d *decision) {
 
 // loadInputs runs d, which has its locks, or makes it wait for the first entry that is not ready.
 func (e *Executor) loadInputs(d *decision) {
+	// A run that is discarded for a missing lookup would invalidate the later runs of its batch.
+	if e.screening.screenTags(d, nil, e.now); d.needsLookup {
+		e.restartDecision(d)
+		return
+	}
 	var blocker *entry
 	for i := range d.inputs {
 		in := &d.inputs[i]
