@@ -114,17 +114,19 @@ export class Rules {
     let reply = "";
     for (const step of steps) {
       const slots = "slots" in step ? step.slots.map((index) => taskSlots[index]!) : [];
-      let error: string | undefined;
       try {
-        if (!slots.some(this.#isLost)) reply += this.#runStep(step, slots) + "\n";
-      } catch (cause) {
-        error = `${cause}`;
+        reply += slots.some(this.#isLost) ? this.#encodeFailure(slots) : this.#runStep(step, slots);
+      } catch (error) {
+        reply += this.#encodeFailure(slots, `${error}`);
       }
-      if (slots.some(this.#isLost)) reply += JSON.stringify({ error, lost: slots.map(this.#isLost) }) + "\n";
-      else if (error !== undefined) reply += JSON.stringify({ error }) + "\n";
+      reply += "\n";
       if (reply.length >= FULL_REPLY_LENGTH || performance.now() >= deadline) break;
     }
     return reply;
+  }
+
+  #encodeFailure(slots: Slot[], error?: string): string {
+    return JSON.stringify({ error, lost: slots.map(this.#isLost) });
   }
 
   readonly #isLost = ({ state }: Slot) => state?.[0] === RESIDENT_PREFIX && !this.residents.findState(state);

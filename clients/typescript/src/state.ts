@@ -18,6 +18,7 @@ export class Traversal {
 
 /** Returns the text of `state`. Throws for a function, an accessor or a class instance. A symbol becomes its name. */
 export function encodeState(state: unknown, constants?: Constants, traversal?: Traversal): string {
+  if (Number.isFinite(state) && state !== 0) return `${state}`;
   if (!isNode(state)) return JSON.stringify(tagPrimitive(state));
   const { nodeIndexes } = (traversal ??= new Traversal());
   const buffers = new Set<ArrayBufferLike>();

@@ -139,9 +139,12 @@ export class Transport {
         throw parseError(body) ?? new Error(`HTTP status ${response.status}: ${body.slice(0, MAX_QUOTED_BODY_LENGTH)}`);
       }
       const reader = response.body.getReader();
+      // Node.js 20 forgets the signal of a request that it has not cloned, once the headers have arrived.
+      controller.signal.addEventListener("abort", () => reader.cancel().catch(() => {}));
       const decoder = new TextDecoder();
       for (;;) {
         const { done, value } = await applyTimeout(reader.read());
+        controller.signal.throwIfAborted();
         isComplete = done;
         if (done) return;
         yield decoder.decode(value, { stream: true });
@@ -175,7 +178,9 @@ export class Transport {
       headers,
       body,
       signal,
-      redirect: "manual",
+      // With any other values, fetch clones the request, which doubles its CPU time.
+      redirect: "error",
+      window: null,
     });
   }
 

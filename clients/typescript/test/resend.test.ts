@@ -6,6 +6,8 @@ import { createServer, type ServerResponse } from "node:http";
 import type { AddressInfo } from "node:net";
 import { text } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import { Client, TagstoreError } from "@wildgate/tagstore";
 
 type Responder = (response: ServerResponse) => void;
@@ -205,4 +207,13 @@ test("the part of a burst that cannot be sent in time is refused without being s
   const codes = await Promise.all(appends);
   assert.equal(sentCount, 4096);
   assert.deepEqual(new Set(codes.slice(sentCount)), new Set(["overloaded"]));
+});
+
+test("a stalled response times out, also after garbage collections", async (context) => {
+  setFlagsFromString("--expose-gc");
+  const collections = setInterval(runInNewContext("() => gc()"), 20);
+  context.after(() => clearInterval(collections));
+  const { endpoints } = await startServer(context, [(response) => response.write("{")]);
+  const client = new Client({ endpoints, attemptTimeoutMs: 300, retryTimeoutMs: 0 });
+  await assert.rejects(client.append(request), { code: "outcome_unknown", message: /no response within 300 ms/ });
 });
