@@ -120,7 +120,7 @@ type registrar struct {
 func (r registrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
 	r.server.grpcRights[description.ServiceName] = r.right
 	if r.right != RightAdmin { // A restore sends many appends in one message.
-		description = addCountChecks(*description)
+		description = r.server.meterService(*description)
 	}
 	r.server.grpcServer.RegisterService(description, implementation)
 }

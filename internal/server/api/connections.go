@@ -29,6 +29,11 @@ const (
 	streamCost           = 16 << 10
 	headerCost           = 64
 	connectionRetryDelay = time.Second
+	// responseStreamCost and clientStreamCost add the goroutines and buffers of a read or subscription, and of a pipeline or routing session.
+	responseStreamCost = 24 << 10
+	clientStreamCost   = 48 << 10
+	// expansionFactor relates the memory of a decoded request to its encoding.
+	expansionFactor = 8
 )
 
 type connectionKey struct{}

@@ -1,12 +1,9 @@
 package api
 
 import (
-	"context"
 	"fmt"
-	"slices"
 	"sync"
 
-	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -142,49 +139,6 @@ func consumeField(encoded *[]byte) (number protowire.Number, content []byte, err
 		content, _ = protowire.ConsumeBytes(content)
 	}
 	return number, content, nil
-}
-
-// decoderFunc receives the bytes of a message from tagstorev1.Codec, and must not retain them.
-type decoderFunc func(encoded []byte)
-
-func (f decoderFunc) UnmarshalVT(encoded []byte) error {
-	f(encoded)
-	return nil
-}
-
-// receiveMessage keeps decoding errors from the codec, where gRPC would turn them into INTERNAL.
-func receiveMessage(receive func(any) error, message any) error {
-	generated, ok := message.(generatedMessage)
-	if !ok {
-		return receive(message)
-	}
-	var decodeError error
-	if err := receive(decoderFunc(func(encoded []byte) { decodeError = decodeMessage(encoded, generated) })); err != nil {
-		return err
-	}
-	return tagstorev1.ToGRPCError(decodeError)
-}
-
-type checkedStream struct{ grpc.ServerStream }
-
-func (s checkedStream) RecvMsg(message any) error {
-	return receiveMessage(s.ServerStream.RecvMsg, message)
-}
-
-// addCountChecks returns a copy of service whose requests are decoded by decodeMessage.
-func addCountChecks(service grpc.ServiceDesc) *grpc.ServiceDesc {
-	service.Methods, service.Streams = slices.Clone(service.Methods), slices.Clone(service.Streams)
-	for index, method := range service.Methods {
-		service.Methods[index].Handler = func(server any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
-			return method.Handler(server, ctx, func(message any) error { return receiveMessage(receive, message) }, interceptor)
-		}
-	}
-	for index, method := range service.Streams {
-		service.Streams[index].Handler = func(server any, stream grpc.ServerStream) error {
-			return method.Handler(server, checkedStream{stream})
-		}
-	}
-	return &service
 }
 
 // findCallID returns the ID of an encoded PipelineCall that decodeMessage refused, or 0.

@@ -14,7 +14,7 @@ import (
 const MaxUnwrittenBytes = 64 << 10
 
 // ReadBatch returns the calls in the body of a request to a route of HandleBody.
-// Until the handler returns, each counts against the node's bound on unanswered bodies.
+// Until the handler returns, each counts against the node's bound on unanswered requests.
 func ReadBatch(writer http.ResponseWriter, request *http.Request) ([][]byte, error) {
 	body, err := ReadBody(writer, request)
 	if err != nil {
@@ -24,7 +24,7 @@ func ReadBatch(writer http.ResponseWriter, request *http.Request) ([][]byte, err
 	if err != nil {
 		return nil, err
 	}
-	return lines, request.Body.(*meteredBody).chargeBytes(len(lines) * plainCallCost)
+	return lines, request.Body.(*meteredBody).account.Charge(len(lines) * plainCallCost)
 }
 
 // WriteLines sends a part of a newline-delimited response at once. A client that does not read loses its connection.

@@ -1,53 +1,43 @@
 package api
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"sync/atomic"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/server/requestbudget"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 const (
 	// maxBodyBytes allows the largest append with its data in base64.
 	maxBodyBytes = tagstorev1.MaxMessageBytes
-	// maxTotalBodyBytes bounds the bodies of a node's unanswered HTTP requests.
-	maxTotalBodyBytes = 4 * maxBodyBytes
-	// smallBodyBytes is about the size of a connection's own buffers. Such a body
-	// is never refused, so large requests cannot starve small ones.
-	smallBodyBytes = 8 << 10
 	// bodyTimeout bounds the time for which an incomplete body holds memory.
 	bodyTimeout = time.Minute
 )
 
-var errTooManyBodyBytes = &dcb.Error{
-	Code: dcb.CodeOverloaded, RetryAfter: 100 * time.Millisecond,
-	Message: fmt.Sprintf("the bodies of this node's unanswered HTTP requests exceed %d bytes", maxTotalBodyBytes),
-}
-
-// meteredBody counts bytes as they arrive, so Content-Length alone reserves nothing.
+// meteredBody has the memory of a request. Only readAll reserves any, since a proxied body is never held as a whole.
 type meteredBody struct {
 	io.ReadCloser
-	totalBytes *atomic.Int64
-	readBytes  int64
+	account *requestbudget.Account
+	message *requestbudget.Message
 }
 
-func (b *meteredBody) Read(buffer []byte) (int, error) {
-	count, err := b.ReadCloser.Read(buffer)
-	return count, cmp.Or(b.chargeBytes(count), err)
-}
-
-func (b *meteredBody) chargeBytes(count int) error {
-	b.readBytes += int64(count)
-	if b.totalBytes.Add(int64(count)) > maxTotalBodyBytes && b.readBytes > smallBodyBytes {
-		return errTooManyBodyBytes
+// readAll takes a negative size if that is unknown.
+func (b *meteredBody) readAll(ctx context.Context, size int64) ([]byte, error) {
+	if err := b.message.Reserve(ctx, min(size, maxBodyBytes), true); err != nil {
+		return nil, err
 	}
-	return nil
+	body, err := io.ReadAll(b.message.NewReader(ctx, b))
+	if err != nil {
+		return nil, err
+	}
+	b.message.FinishUpload(len(body))
+	return body, b.account.Charge(expansionFactor * min(len(body), requestbudget.SmallMessageBytes))
 }
 
 // HandleBody is Handle for a handler that calls ReadBody or ReadBatch, and either writes a response or returns an error.
@@ -55,12 +45,21 @@ func (s *Server) HandleBody(pattern string, right Right, handler func(http.Respo
 	s.Handle(pattern, right, s.limitBody(handler))
 }
 
-// limitBody applies the limits above to a handler that calls ReadBody.
+// limitBody applies the limits above and the request budget to a handler that calls ReadBody.
 func (s *Server) limitBody(handler FallibleHandler) FallibleHandler {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		body := &meteredBody{ReadCloser: http.MaxBytesReader(writer, request.Body, maxBodyBytes), totalBytes: &s.totalBodyBytes}
-		defer func() { s.totalBodyBytes.Add(-body.readBytes) }()
-		request.Body = body
+		account := s.requestBudget.Calls.NewAccount(GetCallerName(request.Context()))
+		defer account.Close()
+		if err := account.Charge(streamCost); err != nil {
+			return err
+		}
+		message := s.requestBudget.CallClass.NewMessage(func() {
+			controller := http.NewResponseController(writer)
+			// Both fail only on a closed connection. The second leaves time to write the refusal.
+			_, _ = controller.SetReadDeadline(time.Now()), controller.SetWriteDeadline(time.Now().Add(time.Second))
+		})
+		defer message.Release()
+		request.Body = &meteredBody{http.MaxBytesReader(writer, request.Body, maxBodyBytes), account, message}
 		return handler(writer, request)
 	}
 }
@@ -75,15 +74,21 @@ func decodeBody[Request any](writer http.ResponseWriter, request *http.Request, 
 
 // ReadBody ignores Content-Type, so that plain `curl -d` works. checkOrigin
 // refuses the cross-origin form posts that this would otherwise allow.
-func ReadBody(writer http.ResponseWriter, request *http.Request) ([]byte, error) {
+func ReadBody(writer http.ResponseWriter, request *http.Request) (body []byte, err error) {
 	// Setting a deadline fails only on a closed connection, which the read reports.
 	controller := http.NewResponseController(writer)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
-	body, err := io.ReadAll(request.Body)
+	if metered, isMetered := request.Body.(*meteredBody); isMetered {
+		body, err = metered.readAll(request.Context(), request.ContentLength)
+	} else {
+		body, err = io.ReadAll(request.Body)
+	}
 	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
 	case isTooLarge:
 		return nil, &dcb.Error{Code: dcb.CodeInvalidArgument, TooLarge: true, Message: fmt.Sprintf("the request body exceeds %d bytes", maxBodyBytes)}
-	case errors.Is(err, errTooManyBodyBytes):
+	case requestbudget.IsRefusal(err):
+		// Many clients read no response until they have sent the whole body.
+		_, _ = io.Copy(io.Discard, request.Body)
 		return nil, err
 	case err != nil:
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "reading the request body: %v", err)

@@ -25,6 +25,11 @@ const (
 func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Request) error {
 	stream := eventStream{writer: writer, getClusterID: s.config.GetClusterID}
 	parsed, err := parseSubscribeRequest(request)
+	account := s.requestBudget.Subscriptions.NewAccount(GetCallerName(request.Context()))
+	defer account.Close()
+	if err == nil {
+		err = account.Charge(responseStreamCost + expansionFactor*len(request.URL.RawQuery))
+	}
 	if err == nil {
 		stream.start, err = s.resolveStart(request.Context(), &parsed, request.Header.Get(dcb.ClusterIDHeader) != "")
 	}

@@ -2,6 +2,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"math"
@@ -20,6 +21,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/balance"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
+	"github.com/wildgate/tagstore/internal/server/requestbudget"
 	"github.com/wildgate/tagstore/internal/server/subscription"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -29,6 +31,10 @@ const (
 	// streamWorkerCount goroutines are reused for gRPC calls, so that their stacks
 	// need not grow each time. Further calls get new goroutines.
 	streamWorkerCount = 256
+	// DefaultMemoryBytes is the default of Config.MemoryBytes.
+	DefaultMemoryBytes = 2 << 30
+	// gRPC buffers a flow control window for each paused stream, so a small node grants a smaller one.
+	windowMemoryDivisor = DefaultMemoryBytes / tagstorev1.StreamWindowBytes
 )
 
 // Config configures New. Its functions must be safe for concurrent use.
@@ -37,6 +43,8 @@ type Config struct {
 	Lanes     []backend.Backend
 	GetStatus func() dcb.Status
 	IsReady   func() bool
+	// MemoryBytes is the memory of the node, of which requests get fixed shares. The default is DefaultMemoryBytes.
+	MemoryBytes int64
 	// GetClusterID, if set, returns the ClusterID of the status without blocking.
 	GetClusterID func() string
 	// GetSharedPosition, if set, returns the position beyond which an earlier history may have had other events.
@@ -66,6 +74,7 @@ type Server struct {
 	metrics       *metrics
 	hub           *subscription.Hub
 	readBudget    *readbudget.Budget
+	requestBudget *requestbudget.Budget
 	info          gatewayInfoCache
 	clients       balance.Registry
 	grpcServer    *grpc.Server
@@ -75,8 +84,6 @@ type Server struct {
 	// Streams are few and heavy, so they are spread over lanes separately from unary calls.
 	unaryCallCount, pipelineCount atomic.Uint64
 	unaryAppendsInFlight          atomic.Int64
-	// totalBodyBytes is the size of the bodies of unanswered HTTP requests.
-	totalBodyBytes atomic.Int64
 	// lifetime ends with Close.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
@@ -96,12 +103,14 @@ func New(config Config) *Server {
 	if config.HealthMetrics == nil {
 		config.HealthMetrics = prometheus.NewRegistry()
 	}
+	config.MemoryBytes = cmp.Or(config.MemoryBytes, DefaultMemoryBytes)
 	s := &Server{
 		config:        config,
 		authenticator: newAuthenticator(config.Tokens),
 		metrics:       newMetrics(config.Registry),
 		hub:           subscription.NewHub(config.Lanes),
 		readBudget:    readbudget.New(),
+		requestBudget: requestbudget.New(config.MemoryBytes, tagstorev1.MaxMessageBytes),
 		mux:           http.NewServeMux(),
 		grpcRights: map[string]Right{
 			tagstorev1.EventStore_Append_FullMethodName:   RightAppend,
@@ -133,7 +142,7 @@ func (s *Server) buildGRPCOptions() []grpc.ServerOption {
 		grpc.ForceServerCodecV2(tagstorev1.Codec{}),
 		grpc.MaxRecvMsgSize(tagstorev1.MaxMessageBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
-		grpc.StaticStreamWindowSize(tagstorev1.StreamWindowBytes),
+		grpc.StaticStreamWindowSize(int32(min(s.config.MemoryBytes/windowMemoryDivisor, tagstorev1.StreamWindowBytes))),
 		grpc.StaticConnWindowSize(tagstorev1.ConnectionWindowBytes),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxHeaderListSize(maxGRPCHeaderBytes),

@@ -23,9 +23,12 @@ const maxQueuedMessageBytes = 8 << 10
 // openStreamAccount disconnects a stalled client by closing its connection.
 // Ending only the stream would leave its queued messages in memory.
 func (s *Server) openStreamAccount(ctx context.Context) *readbudget.Account {
+	return s.readBudget.OpenAccount(func() { closeGRPCConnection(ctx) })
+}
+
+func closeGRPCConnection(ctx context.Context) {
 	client, _ := peer.FromContext(ctx)
-	connection := client.AuthInfo.(connectionInfo).connection
-	return s.readBudget.OpenAccount(func() { _ = connection.Close() }) // Fails only if it is closed already.
+	_ = client.AuthInfo.(connectionInfo).connection.Close() // Fails only if it is closed already.
 }
 
 func (s *Server) openResponseAccount(writer http.ResponseWriter) *readbudget.Account {

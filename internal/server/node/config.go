@@ -15,12 +15,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 const (
 	minMemoryBytes      = 128 << 20
-	defaultMemoryBytes  = 2 << 30
 	coresPerLane        = 8
 	maxDefaultLaneCount = 3
 	maxLaneCount        = 64
@@ -83,7 +84,7 @@ func NewDefaultConfig() Config {
 		Roles:         slices.Clone(protocol.RoleNames),
 		Machine:       hostname,
 		LaneCount:     min(max(runtime.GOMAXPROCS(0)/coresPerLane, 1), maxDefaultLaneCount),
-		MemoryBytes:   defaultMemoryBytes,
+		MemoryBytes:   getDefaultMemoryBytes(memlimit.FromCgroup),
 		Logger:        slog.Default(),
 	}
 }

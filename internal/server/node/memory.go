@@ -5,6 +5,7 @@ import (
 	"runtime/debug"
 
 	"github.com/wildgate/tagstore/internal/runtime/prefault"
+	"github.com/wildgate/tagstore/internal/server/api"
 )
 
 // The shares of Config.MemoryBytes. The rest is left for requests in flight and for garbage.
@@ -55,6 +56,15 @@ func getMappedBytes(memoryBytes int64) int64 {
 // to a quarter more of the index files than is read, around each page fault.
 func getRuntimeBytes(memoryBytes int64) int64 {
 	return memoryBytes - getMappedBytes(memoryBytes)*5/4 - executableBytes
+}
+
+// getDefaultMemoryBytes leaves a quarter of a control group's limit to the page cache and the socket buffers, which that limit includes.
+func getDefaultMemoryBytes(getContainerLimit func() (uint64, error)) int64 {
+	limit, err := getContainerLimit()
+	if err != nil {
+		return api.DefaultMemoryBytes
+	}
+	return int64(min(max((limit-limit/4)>>20<<20, minMemoryBytes), api.DefaultMemoryBytes))
 }
 
 // heapBallast is never written, so it occupies no physical memory. The

@@ -34,6 +34,7 @@ func (n *Node) startServers() error {
 	}
 	config := api.Config{
 		GetStatus:         n.GetStatus,
+		MemoryBytes:       n.config.MemoryBytes,
 		GetClusterID:      n.getClusterID,
 		GetSharedPosition: n.getSharedPosition,
 		IsReady:           n.IsReady,

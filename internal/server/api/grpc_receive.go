@@ -1,0 +1,223 @@
+package api
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+
+	"github.com/wildgate/tagstore/internal/server/requestbudget"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+// gRPC's RecvMsg buffers and decompresses a whole message before any hook learns its size. This file
+// reads messages from the transport instead, and reserves memory between the length prefix and the content.
+
+// readChunkBytes is the step in which the progress of an upload is recorded.
+const readChunkBytes = 128 << 10
+
+// transportStream is the part of gRPC's server stream that RecvMsg uses. Every gRPC test fails if an upgrade changes it.
+type transportStream interface {
+	ReadMessageHeader(header []byte) error
+	Read(byteCount int) (mem.BufferSlice, error)
+	RecvCompress() string
+}
+
+// receiver reads the messages of one call.
+type receiver struct {
+	ctx       context.Context
+	transport transportStream
+
+	// mutex guards the fields below, since a stream may still be receiving when it ends.
+	mutex sync.Mutex
+	// message has the latest message until the next one is requested.
+	message *requestbudget.Message
+	header  [5]byte
+	size    int
+}
+
+func newReceiver(ctx context.Context, class *requestbudget.Class) *receiver {
+	return &receiver{
+		ctx: ctx, transport: grpc.ServerTransportStreamFromContext(ctx).(transportStream),
+		message: class.NewMessage(func() { closeGRPCConnection(ctx) }),
+	}
+}
+
+func (r *receiver) releaseMessage() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.message.Release()
+}
+
+func (r *receiver) receiveMessage(message any) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.message.Release()
+	var data mem.BufferSlice
+	defer func() { data.Free() }()
+	if err := r.readMessage(&data); err != nil {
+		r.message.Release()
+		return err
+	}
+	r.size = data.Len()
+	r.message.FinishUpload(r.size)
+	if generated, isGenerated := message.(generatedMessage); isGenerated {
+		message = decoderFunc(func(encoded []byte) error { return decodeMessage(encoded, generated) })
+	}
+	return tagstorev1.ToGRPCError(tagstorev1.Codec{}.Unmarshal(data, message))
+}
+
+// readMessage returns io.EOF or a status error. The caller frees data in any case.
+func (r *receiver) readMessage(data *mem.BufferSlice) error {
+	if err := r.ctx.Err(); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	if err := r.transport.ReadMessageHeader(r.header[:]); err != nil {
+		return err
+	}
+	isCompressed, size := r.header[0] != 0, int64(binary.BigEndian.Uint32(r.header[1:]))
+	if err := checkMessageSize(size); err != nil {
+		return err
+	}
+	if err := r.message.Reserve(r.ctx, size, !isCompressed); err != nil {
+		return tagstorev1.ToGRPCError(err)
+	}
+	for remaining := int(size); remaining > 0; remaining -= readChunkBytes {
+		chunk, err := r.transport.Read(min(remaining, readChunkBytes))
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return status.Errorf(codes.Internal, "the stream ended within a message of %d bytes", size)
+		} else if err != nil {
+			return err
+		}
+		*data = append(*data, chunk...)
+		r.message.RecordProgress(readChunkBytes)
+	}
+	if isCompressed {
+		return r.decompressMessage(data)
+	}
+	return nil
+}
+
+func (r *receiver) decompressMessage(data *mem.BufferSlice) error {
+	compressor := encoding.GetCompressor(r.transport.RecvCompress())
+	if compressor == nil {
+		return status.Errorf(codes.Internal, "a message is compressed, but grpc-encoding is %q", r.transport.RecvCompress())
+	}
+	compressed := data.Reader()
+	defer compressed.Close()
+	source, err := compressor.Decompress(compressed)
+	if err == nil {
+		if closer, isCloser := source.(io.Closer); isCloser {
+			defer closer.Close()
+		}
+		data.Free()
+		*data, err = mem.ReadAll(r.message.NewReader(r.ctx, io.LimitReader(source, tagstorev1.MaxMessageBytes+1)), mem.DefaultBufferPool())
+	}
+	if requestbudget.IsRefusal(err) {
+		return tagstorev1.ToGRPCError(err)
+	} else if err != nil {
+		return status.Errorf(codes.Internal, "decompressing a message: %v", err)
+	}
+	return checkMessageSize(int64(data.Len()))
+}
+
+func checkMessageSize(size int64) error {
+	if size > tagstorev1.MaxMessageBytes {
+		return status.Errorf(codes.ResourceExhausted, "a message exceeds %d bytes", tagstorev1.MaxMessageBytes)
+	}
+	return nil
+}
+
+// decoderFunc receives the bytes of a message from tagstorev1.Codec, and must not retain them.
+type decoderFunc func(encoded []byte) error
+
+func (f decoderFunc) UnmarshalVT(encoded []byte) error { return f(encoded) }
+
+type meteredStream struct {
+	grpc.ServerStream
+	receive func(any) error
+}
+
+func (s meteredStream) RecvMsg(message any) error { return s.receive(message) }
+
+// meterService returns a copy of service whose calls are charged to the request budget, and decoded by decodeMessage.
+func (s *Server) meterService(service grpc.ServiceDesc) *grpc.ServiceDesc {
+	service.Methods, service.Streams = slices.Clone(service.Methods), slices.Clone(service.Streams)
+	for index, method := range service.Methods {
+		service.Methods[index].Handler = s.meterUnaryMethod(method.Handler)
+	}
+	for index, method := range service.Streams {
+		switch {
+		case method.ClientStreams:
+			service.Streams[index].Handler = s.meterClientStream(method.Handler)
+		case "/"+service.ServiceName+"/"+method.StreamName == tagstorev1.EventStore_Subscribe_FullMethodName:
+			service.Streams[index].Handler = s.meterServerStream(method.Handler, &s.requestBudget.Subscriptions)
+		default:
+			service.Streams[index].Handler = s.meterServerStream(method.Handler, &s.requestBudget.Calls)
+		}
+	}
+	return &service
+}
+
+func (s *Server) meterUnaryMethod(handle grpc.MethodHandler) grpc.MethodHandler {
+	return func(server any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+		account := s.requestBudget.Calls.NewAccount(GetCallerName(ctx))
+		defer account.Close()
+		if err := account.Charge(streamCost); err != nil {
+			return nil, tagstorev1.ToGRPCError(err)
+		}
+		r := newReceiver(ctx, s.requestBudget.CallClass)
+		defer r.releaseMessage()
+		return handle(server, ctx, func(message any) error {
+			if err := r.receiveMessage(message); err != nil {
+				return err
+			}
+			return tagstorev1.ToGRPCError(account.Charge(expansionFactor * min(r.size, requestbudget.SmallMessageBytes)))
+		}, interceptor)
+	}
+}
+
+// meterServerStream moves the request to pool, because the client decides how long the response takes.
+func (s *Server) meterServerStream(handle grpc.StreamHandler, pool *requestbudget.Pool) grpc.StreamHandler {
+	return func(server any, stream grpc.ServerStream) error {
+		account := pool.NewAccount(GetCallerName(stream.Context()))
+		defer account.Close()
+		if err := account.Charge(responseStreamCost); err != nil {
+			return tagstorev1.ToGRPCError(err)
+		}
+		return handle(server, meteredStream{stream, func(message any) error {
+			r := newReceiver(stream.Context(), s.requestBudget.CallClass)
+			defer r.releaseMessage()
+			if err := r.receiveMessage(message); err != nil {
+				return err
+			}
+			if err := r.transport.ReadMessageHeader(r.header[:]); !errors.Is(err, io.EOF) {
+				return status.Error(codes.Internal, "expected the end of the stream after one request message")
+			}
+			return tagstorev1.ToGRPCError(account.Charge(expansionFactor * r.size))
+		}})
+	}
+}
+
+// meterClientStream gives each method its own class, so that paused pipelines delay no routing frame.
+func (s *Server) meterClientStream(handle grpc.StreamHandler) grpc.StreamHandler {
+	class := s.requestBudget.NewStreamClass()
+	return func(server any, stream grpc.ServerStream) error {
+		account := s.requestBudget.Streams.NewAccount(GetCallerName(stream.Context()))
+		defer account.Close()
+		if err := account.Charge(clientStreamCost); err != nil {
+			return tagstorev1.ToGRPCError(err)
+		}
+		r := newReceiver(stream.Context(), class)
+		context.AfterFunc(stream.Context(), r.releaseMessage)
+		return handle(server, meteredStream{stream, r.receiveMessage})
+	}
+}
