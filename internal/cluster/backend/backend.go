@@ -35,9 +35,9 @@ type (
 // members of a chain must use the same lane. It does not retain the slices.
 type Backend interface {
 	SubmitAppends(calls []AppendCall)
-	// GetResumption returns nil unless the lane has a backlog of appends. Otherwise a
-	// stream should submit no more of them until the returned channel is closed.
-	GetResumption() <-chan struct{}
+	// GetResumption returns nil unless the lane has a backlog of appends in the size class of appendBytes.
+	// Otherwise a stream should submit no more of them until the returned channel is closed.
+	GetResumption(appendBytes int) <-chan struct{}
 	SubmitReads(calls []ReadCall)
 	SubmitCounts(calls []CountCall)
 	SubmitKeyLookups(calls []KeyCall)

@@ -38,6 +38,7 @@ type Service struct {
 	origin   time.Time
 	lifetime context.Context
 	cancel   context.CancelFunc
+	limits   sessionLimits
 
 	// mutex guards the fields below and the broker's sessions.
 	mutex    sync.Mutex
@@ -98,6 +99,11 @@ func (s *Service) Attach(stream tagstorev1.Routing_AttachServer) error {
 	if err := broker.ValidateRequest(request); err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
+	release, err := s.limits.admitSession(getCredentials(stream), request)
+	if err != nil {
+		return err
+	}
+	defer release()
 	s.mutex.Lock()
 	s.refreshGateways()
 	coordinators, target := s.broker.FindCoordinators(request), s.broker.FindGateway(request.GatewayId)
@@ -122,8 +128,11 @@ func (s *Service) Attach(stream tagstorev1.Routing_AttachServer) error {
 	return status.Errorf(codes.Unavailable, "the session ended: %v", err)
 }
 
+func getCredentials(stream grpc.ServerStream) string {
+	return strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "authorization"), ",")
+}
+
 func (s *Service) serveSession(ctx context.Context, end context.CancelCauseFunc, stream tagstorev1.Routing_AttachServer, request *tagstorev1.SessionRequest) error {
-	credentials := strings.Join(metadata.ValueFromIncomingContext(stream.Context(), "authorization"), ",")
 	wakeup := make(chan struct{}, 1)
 	var session *broker.Session
 	// The sender may be blocked, so the end of the session must not depend on it.
@@ -137,7 +146,7 @@ func (s *Service) serveSession(ctx context.Context, end context.CancelCauseFunc,
 		}
 	}
 	s.mutex.Lock()
-	session, err := s.broker.Open(request, credentials, notify)
+	session, err := s.broker.Open(request, getCredentials(stream), notify)
 	if err == nil {
 		s.streamCount++
 	}

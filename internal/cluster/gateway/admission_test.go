@@ -34,5 +34,20 @@ func TestLatePartitionCannotPauseStreams(t *testing.T) {
 		require.False(t, index == 0 && last.done, "a late partition gets a part of the quota")
 	}
 	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(last.err))
-	require.Nil(t, h.backend.GetResumption())
+	require.Nil(t, h.backend.GetResumption(0))
+}
+
+func TestLargeAppendsNeitherPauseNorRefuseSmallOnes(t *testing.T) {
+	h := newHarness(t)
+	large := newRequest("", "x")
+	large.Events[0].Data = make([]byte, dcb.MaxEventDataBytes)
+	for range quotaBytes / dcb.MaxEventDataBytes {
+		h.submitAppend(large)
+	}
+	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(h.submitAppend(large).err))
+	require.Nil(t, h.backend.GetResumption(100))
+	require.NoError(t, h.submitAppend(newRequest("", "y")).err)
+	h.advanceTime(2 * replicaTimeout)
+	require.Zero(t, h.gateway.appendQuota.used.Load())
+	require.Zero(t, h.gateway.appendQuota.large.used.Load())
 }

@@ -28,7 +28,7 @@ func TestAppendWithoutQuorumIsRefusedAndFenced(t *testing.T) {
 	}
 	require.Equal(t, uint64(3), batches[len(batches)-1].Message.Watermark)
 	require.Empty(t, h.gateway.prepares.batches)
-	require.Zero(t, h.gateway.appendQuota.used.Load())
+	require.Zero(t, h.gateway.appendQuota.getTotalWeight())
 }
 
 func TestUnansweredCommitRequestIsUnknown(t *testing.T) {
@@ -232,13 +232,13 @@ func TestQuotaShrinksWhileAllOperationsAreSlow(t *testing.T) {
 	limit.used.Store(quotaBytes / 2)
 	limit.recordSuccess(2 * maxQueueDelay)
 	limit.adjustLimit()
-	require.True(t, limit.isExhausted())
+	require.True(t, limit.isExhausted(&limit.quotaClass, nil))
 
 	for range 3 {
 		limit.recordSuccess(maxQueueDelay)
 		limit.adjustLimit()
 	}
-	require.False(t, limit.isExhausted())
+	require.False(t, limit.isExhausted(&limit.quotaClass, nil))
 }
 
 func TestQuotaKeepsItsLimitAtTheBaseLatency(t *testing.T) {
@@ -255,10 +255,10 @@ func TestStreamsPauseBeforeAppendsAreRefused(t *testing.T) {
 	h := newHarness(t)
 	request := newRequest("", "x")
 	request.Events[0].Data = make([]byte, dcb.MaxEventDataBytes)
-	for h.backend.GetResumption() == nil {
+	for h.backend.GetResumption(dcb.MaxEventDataBytes) == nil {
 		require.NoError(t, h.submitAppend(request).err)
 	}
-	resumption := h.backend.GetResumption()
+	resumption := h.backend.GetResumption(dcb.MaxEventDataBytes)
 	require.NoError(t, h.submitAppend(request).err)
 	select {
 	case <-resumption:

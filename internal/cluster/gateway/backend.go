@@ -23,7 +23,9 @@ func (l lane) SubmitAppends(calls []backend.AppendCall) {
 	submitCalls(l, &l.gateway.appendQuota, calls, l.newAppendOperation)
 }
 
-func (l lane) GetResumption() <-chan struct{} { return l.gateway.appendQuota.getResumption() }
+func (l lane) GetResumption(appendBytes int) <-chan struct{} {
+	return l.gateway.appendQuota.getResumption(operationBytes + 2*int64(appendBytes))
+}
 
 func (l lane) SubmitReads(calls []backend.ReadCall) {
 	submitCalls(l, &l.gateway.readQuota, calls, newReadOperation)
@@ -63,16 +65,21 @@ func submitCalls[Request, Result any, Operation startable](
 	admitted := make([]Operation, 0, len(calls))
 	var noResult Result
 	for _, call := range calls {
-		switch {
-		case hasher == nil:
+		if hasher == nil {
 			call.Done(noResult, newNotJoinedError())
-		case limit.isExhausted() && (limit.used.Load() >= quotaBytes || !continuesChain(call.Request)):
-			call.Done(noResult, newOverloadedError("the gateway has too many requests in flight"))
-		default:
-			created := newOperation(*hasher, call)
-			limit.used.Add(created.getOperation().weight)
-			admitted = append(admitted, created)
+			continue
 		}
+		// A flood of small requests is refused without encoding them.
+		if !limit.isExhausted(&limit.quotaClass, call.Request) {
+			created := newOperation(*hasher, call)
+			weight := created.getOperation().weight
+			if class := limit.selectClass(weight); !limit.isExhausted(class, call.Request) {
+				class.used.Add(weight)
+				admitted = append(admitted, created)
+				continue
+			}
+		}
+		call.Done(noResult, newOverloadedError("the gateway has too many requests in flight"))
 	}
 	if len(admitted) == 0 {
 		return

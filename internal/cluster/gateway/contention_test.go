@@ -101,12 +101,12 @@ func TestContendedItemGetsAQuarterOfTheQuota(t *testing.T) {
 		return h.submitAppend(request).err
 	}
 	require.NoError(t, submitLargeAppend("hot"))
-	appendWeight := h.gateway.appendQuota.used.Load()
+	appendWeight := h.gateway.appendQuota.getTotalWeight()
 	var err error
 	for err == nil {
 		err = submitLargeAppend("hot")
 	}
 	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(err))
-	require.InDelta(t, quotaBytes/4, h.gateway.appendQuota.used.Load(), float64(appendWeight))
+	require.InDelta(t, quotaBytes/4, h.gateway.appendQuota.getTotalWeight(), float64(appendWeight))
 	require.NoError(t, submitLargeAppend("other"))
 }

@@ -18,6 +18,8 @@ const (
 	maxQueueDelay = 100 * time.Millisecond
 	// maxBaseLatency keeps a sample from a stall from excusing a long queue.
 	maxBaseLatency = 300 * time.Millisecond
+	// minLargeWeight separates the two classes of operations.
+	minLargeWeight = 256 << 10
 	// operationBytes, scanBytes and nameBytes estimate memory for the quotas.
 	operationBytes = 1024
 	scanBytes      = 384
@@ -26,34 +28,52 @@ const (
 	overloadRetryDelay = 50 * time.Millisecond
 )
 
-// quota bounds the weight of unfinished operations.
+// quota bounds the weight of unfinished operations. The limit applies to small
+// and large ones separately, since a few of the latter would fill it alone.
 type quota struct {
-	used atomic.Int64
+	// The embedded class is that of small operations.
+	quotaClass
+	large quotaClass
 	// withheld is the part of quotaBytes that is currently not granted.
 	withheld atomic.Int64
-	// resumption, if not nil, is closed by the machine once the quota is not congested.
-	resumption atomic.Pointer[chan struct{}]
 	// The machine owns the rest. minLatency is that of the fastest success since the
 	// last adjustment, or 0. baseLatency is its latest value without a backlog.
 	minLatency, baseLatency time.Duration
 }
 
-// isExhausted ignores the weight of the next operation, so that small
-// operations cannot starve a large one, and a refusal needs no encoding.
-func (q *quota) isExhausted() bool { return q.used.Load() >= quotaBytes-q.withheld.Load() }
+type quotaClass struct {
+	used atomic.Int64
+	// resumption, if not nil, is closed by the machine once the class is not congested.
+	resumption atomic.Pointer[chan struct{}]
+}
+
+func (q *quota) selectClass(weight int64) *quotaClass {
+	if weight >= minLargeWeight {
+		return &q.large
+	}
+	return &q.quotaClass
+}
+
+func (q *quota) getLimit() int64 { return quotaBytes - q.withheld.Load() }
+
+// isExhausted ignores the weight of the next operation, so that lighter ones cannot starve it.
+func (q *quota) isExhausted(class *quotaClass, request any) bool {
+	used := class.used.Load()
+	return used >= q.getLimit() && (used >= quotaBytes || !continuesChain(request))
+}
 
 // isCongested reports whether streams must pause. They leave half of the limit to callers that cannot.
-func (q *quota) isCongested() bool { return 2*q.used.Load() >= quotaBytes-q.withheld.Load() }
+func (q *quota) isCongested(class *quotaClass) bool { return 2*class.used.Load() >= q.getLimit() }
 
-func (q *quota) isHalfCongested() bool { return 4*q.used.Load() >= quotaBytes-q.withheld.Load() }
+func (q *quota) isHalfCongested() bool { return 4*q.getTotalWeight() >= q.getLimit() }
 
 // getResumption implements backend.Backend.GetResumption.
-func (q *quota) getResumption() <-chan struct{} {
-	for q.isCongested() {
+func (q *quota) getResumption(weight int64) <-chan struct{} {
+	for class := q.selectClass(weight); q.isCongested(class); {
 		created := make(chan struct{})
-		q.resumption.CompareAndSwap(nil, &created)
+		class.resumption.CompareAndSwap(nil, &created)
 		// The second check proves that an unfinished operation will cause a later resumeStreams.
-		if current := q.resumption.Load(); current != nil && q.isCongested() {
+		if current := class.resumption.Load(); current != nil && q.isCongested(class) {
 			return *current
 		}
 	}
@@ -62,13 +82,17 @@ func (q *quota) getResumption() <-chan struct{} {
 
 // resumeStreams runs at every flush.
 func (q *quota) resumeStreams() {
-	if q.resumption.Load() != nil && !q.isCongested() {
-		close(*q.resumption.Swap(nil))
+	for _, class := range [...]*quotaClass{&q.quotaClass, &q.large} {
+		if class.resumption.Load() != nil && !q.isCongested(class) {
+			close(*class.resumption.Swap(nil))
+		}
 	}
 }
 
+func (q *quota) getTotalWeight() int64 { return q.used.Load() + q.large.used.Load() }
+
 // isIdle reports whether no operation is unfinished and the limit is at its maximum.
-func (q *quota) isIdle() bool { return q.used.Load() == 0 && q.withheld.Load() == 0 }
+func (q *quota) isIdle() bool { return q.getTotalWeight() == 0 && q.withheld.Load() == 0 }
 
 func (q *quota) recordSuccess(latency time.Duration) {
 	if q.minLatency == 0 || latency < q.minLatency {
@@ -78,7 +102,7 @@ func (q *quota) recordSuccess(latency time.Duration) {
 
 // adjustLimit runs every sweepInterval.
 func (q *quota) adjustLimit() {
-	limit, used, hasSuccess := quotaBytes-q.withheld.Load(), q.used.Load(), q.minLatency != 0
+	limit, used, hasSuccess := q.getLimit(), q.getTotalWeight(), q.minLatency != 0
 	if hasSuccess && 2*used < minQuotaBytes {
 		q.baseLatency = min(q.minLatency, maxBaseLatency)
 	}
@@ -95,7 +119,7 @@ func (q *quota) adjustLimit() {
 // closeOperation marks the operation finished and returns its weight to limit.
 func (o *operation) closeOperation(limit *quota) {
 	o.finished = true
-	limit.used.Add(-o.weight)
+	limit.selectClass(o.weight).used.Add(-o.weight)
 }
 
 func newOverloadedError(format string, arguments ...any) *dcb.Error {

@@ -49,6 +49,8 @@ type Config struct {
 	MaxCount int
 	// AnonymousBytes is the memory budget of anonymous connections.
 	AnonymousBytes int64
+	// AuthenticatedBytes, unless 0, bounds the authenticated connections by their memory when idle.
+	AuthenticatedBytes int64
 	// UsesTLS is set if a TLS server wraps the connections.
 	UsesTLS bool
 }
@@ -86,6 +88,9 @@ func New(config Config) *Limiter {
 	}
 	if config.UsesTLS {
 		l.baseCost = tlsCost
+	}
+	if config.AuthenticatedBytes != 0 {
+		l.maxAuthenticatedCount = min(l.maxAuthenticatedCount, int(config.AuthenticatedBytes/l.baseCost))
 	}
 	return l
 }

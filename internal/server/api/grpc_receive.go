@@ -35,6 +35,9 @@ type transportStream interface {
 type receiver struct {
 	ctx       context.Context
 	transport transportStream
+	// account is charged for up to windowBytes of a message, which gRPC buffers while the call waits.
+	account     *requestbudget.Account
+	windowBytes int64
 
 	// mutex guards the fields below, since a stream may still be receiving when it ends.
 	mutex sync.Mutex
@@ -44,10 +47,11 @@ type receiver struct {
 	size    int
 }
 
-func newReceiver(ctx context.Context, class *requestbudget.Class) *receiver {
+// newReceiver takes no account for a stream of many messages.
+func (s *Server) newReceiver(ctx context.Context, class *requestbudget.Class, account *requestbudget.Account) *receiver {
 	return &receiver{
 		ctx: ctx, transport: grpc.ServerTransportStreamFromContext(ctx).(transportStream),
-		message: class.NewMessage(func() { closeGRPCConnection(ctx) }),
+		message: class.NewMessage(func() { closeGRPCConnection(ctx) }), account: account, windowBytes: s.getWindowBytes(),
 	}
 }
 
@@ -87,7 +91,7 @@ func (r *receiver) readMessage(data *mem.BufferSlice) error {
 	if err := checkMessageSize(size); err != nil {
 		return err
 	}
-	if err := r.message.Reserve(r.ctx, size, !isCompressed); err != nil {
+	if err := r.reserveMemory(size, isCompressed); err != nil {
 		return tagstorev1.ToGRPCError(err)
 	}
 	for remaining := int(size); remaining > 0; remaining -= readChunkBytes {
@@ -104,6 +108,15 @@ func (r *receiver) readMessage(data *mem.BufferSlice) error {
 		return r.decompressMessage(data)
 	}
 	return nil
+}
+
+func (r *receiver) reserveMemory(size int64, isCompressed bool) error {
+	if r.account != nil && size > requestbudget.SmallMessageBytes {
+		if err := r.account.Charge(int(min(size, r.windowBytes))); err != nil {
+			return err
+		}
+	}
+	return r.message.Reserve(r.ctx, size, !isCompressed)
 }
 
 func (r *receiver) decompressMessage(data *mem.BufferSlice) error {
@@ -174,7 +187,7 @@ func (s *Server) meterUnaryMethod(handle grpc.MethodHandler) grpc.MethodHandler 
 		if err := account.Charge(streamCost); err != nil {
 			return nil, tagstorev1.ToGRPCError(err)
 		}
-		r := newReceiver(ctx, s.requestBudget.CallClass)
+		r := s.newReceiver(ctx, s.requestBudget.CallClass, account)
 		defer r.releaseMessage()
 		return handle(server, ctx, func(message any) error {
 			if err := r.receiveMessage(message); err != nil {
@@ -194,7 +207,7 @@ func (s *Server) meterServerStream(handle grpc.StreamHandler, pool *requestbudge
 			return tagstorev1.ToGRPCError(err)
 		}
 		return handle(server, meteredStream{stream, func(message any) error {
-			r := newReceiver(stream.Context(), s.requestBudget.CallClass)
+			r := s.newReceiver(stream.Context(), s.requestBudget.CallClass, account)
 			defer r.releaseMessage()
 			if err := r.receiveMessage(message); err != nil {
 				return err
@@ -216,7 +229,7 @@ func (s *Server) meterClientStream(handle grpc.StreamHandler) grpc.StreamHandler
 		if err := account.Charge(clientStreamCost); err != nil {
 			return tagstorev1.ToGRPCError(err)
 		}
-		r := newReceiver(stream.Context(), class)
+		r := s.newReceiver(stream.Context(), class, nil)
 		context.AfterFunc(stream.Context(), r.releaseMessage)
 		return handle(server, meteredStream{stream, r.receiveMessage})
 	}

@@ -92,7 +92,7 @@ type congestedLane struct {
 	resumption chan struct{}
 }
 
-func (l congestedLane) GetResumption() <-chan struct{} { return l.resumption }
+func (l congestedLane) GetResumption(int) <-chan struct{} { return l.resumption }
 
 func TestPipelineSubmitsNoAppendDuringABacklog(t *testing.T) {
 	lane := congestedLane{new(apitest.Store).NewLane(), make(chan struct{})}

@@ -20,7 +20,11 @@ const (
 )
 
 // maxSubmittedAppends bounds the appends that a stream submits between two checks of its lane's backlog.
-const maxSubmittedAppends = 512
+// An append above maxUncheckedAppendBytes always causes a check.
+const (
+	maxSubmittedAppends     = 512
+	maxUncheckedAppendBytes = 64 << 10
+)
 
 // receiveCalls decodes a batch call by call, so that the stream's capacity also
 // bounds what has been decoded.
@@ -71,8 +75,8 @@ func (p *pipeline) startCall(ctx context.Context, call *pipelineCall, size int, 
 			return err
 		}
 	}
-	if decoded.append != nil && len(p.appends)%maxSubmittedAppends == 0 {
-		if err := p.awaitLane(ctx); err != nil {
+	if decoded.append != nil && (len(p.appends)%maxSubmittedAppends == 0 || size > maxUncheckedAppendBytes) {
+		if err := p.awaitLane(ctx, size); err != nil {
 			return err
 		}
 	}
@@ -87,11 +91,11 @@ func (p *pipeline) startCall(ctx context.Context, call *pipelineCall, size int, 
 
 // awaitLane pauses the stream while its lane has a backlog. Flow control then keeps further
 // calls in the client, whereas each refusal would cost a decoding and return as a resend.
-func (p *pipeline) awaitLane(ctx context.Context) error {
+func (p *pipeline) awaitLane(ctx context.Context, appendBytes int) error {
 	if len(p.appends) > 0 {
 		p.submitCalls()
 	}
-	if resumption := p.lane.GetResumption(); resumption != nil {
+	if resumption := p.lane.GetResumption(appendBytes); resumption != nil {
 		p.submitCalls()
 		select {
 		case <-resumption:

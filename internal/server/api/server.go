@@ -142,7 +142,7 @@ func (s *Server) buildGRPCOptions() []grpc.ServerOption {
 		grpc.ForceServerCodecV2(tagstorev1.Codec{}),
 		grpc.MaxRecvMsgSize(tagstorev1.MaxMessageBytes),
 		grpc.MaxConcurrentStreams(maxStreamsPerConnection),
-		grpc.StaticStreamWindowSize(int32(min(s.config.MemoryBytes/windowMemoryDivisor, tagstorev1.StreamWindowBytes))),
+		grpc.StaticStreamWindowSize(int32(s.getWindowBytes())),
 		grpc.StaticConnWindowSize(tagstorev1.ConnectionWindowBytes),
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxHeaderListSize(maxGRPCHeaderBytes),
@@ -153,6 +153,10 @@ func (s *Server) buildGRPCOptions() []grpc.ServerOption {
 		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.InTapHandle(s.admitCall),
 	}
+}
+
+func (s *Server) getWindowBytes() int64 {
+	return min(s.config.MemoryBytes/windowMemoryDivisor, tagstorev1.StreamWindowBytes)
 }
 
 // GRPCServer returns the gRPC server, for the caller to serve and stop.

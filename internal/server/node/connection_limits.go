@@ -14,8 +14,9 @@ const (
 	minReservedDescriptorCount = 4096
 	// Unfinished peer handshakes get 1/peerHandshakeDivisor of those descriptors, and of the clients' memory budget.
 	peerHandshakeDivisor = 4
-	// anonymousMemoryDivisor gives the share of Config.MemoryBytes for connections without a token.
-	anonymousMemoryDivisor = 4
+	// These give the shares of Config.MemoryBytes for connections without and with a token.
+	anonymousMemoryDivisor     = 4
+	authenticatedMemoryDivisor = 2
 	// grpcUserTimeout is the TCP_USER_TIMEOUT that gRPC would set if the limiter did not hide the *net.TCPConn.
 	grpcUserTimeout = 20 * time.Second
 )
@@ -26,7 +27,9 @@ func (n *Node) limitConnections() {
 	reservedCount := min(max(descriptorLimit/reservedDescriptorDivisor, minReservedDescriptorCount), descriptorLimit/2)
 	anonymousBytes := n.config.MemoryBytes / anonymousMemoryDivisor
 	l := &n.listeners
-	l.clientLimiter = connlimit.New(connlimit.Config{MaxCount: descriptorLimit - reservedCount, AnonymousBytes: anonymousBytes, UsesTLS: n.usesTLS()})
+	l.clientLimiter = connlimit.New(connlimit.Config{
+		MaxCount: descriptorLimit - reservedCount, AnonymousBytes: anonymousBytes, AuthenticatedBytes: n.config.MemoryBytes / authenticatedMemoryDivisor, UsesTLS: n.usesTLS(),
+	})
 	peerLimiter := connlimit.New(connlimit.Config{
 		MaxCount: reservedCount / peerHandshakeDivisor, AnonymousBytes: anonymousBytes / peerHandshakeDivisor, UsesTLS: n.usesTLS(),
 	})

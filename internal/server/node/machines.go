@@ -15,6 +15,7 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/eventloop"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 	"github.com/wildgate/tagstore/internal/runtime/transport"
+	"github.com/wildgate/tagstore/internal/server/api"
 )
 
 const (
@@ -112,7 +113,7 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 		FS:             vfs.Default,
 		Directory:      n.getPath("sequencer"),
 		WindowCapacity: int(n.config.MemoryBytes / windowMemoryDivisor / windowEventBytes),
-		SnapshotBytes:  int(min(n.config.MemoryBytes, defaultMemoryBytes) / sequencerLogMemoryDivisor),
+		SnapshotBytes:  int(min(n.config.MemoryBytes, api.DefaultMemoryBytes) / sequencerLogMemoryDivisor),
 		DeadTimeout:    n.config.DeadTimeout,
 		IsLogCurrent:   n.config.isSequencerLogCurrent,
 	})

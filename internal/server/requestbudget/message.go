@@ -16,9 +16,8 @@ const (
 	SmallMessageBytes = 32 << 10
 	// mediumMessageBytes covers a full batch of calls, and one event of the largest size in base64.
 	mediumMessageBytes = 3 << 19
-	// A call waits for at most waitTimeout. gRPC buffers a flow control window for it meanwhile, so maxWaitingCallCount bounds them.
-	waitTimeout         = 3 * time.Second
-	maxWaitingCallCount = 32
+	// A call waits for at most waitTimeout.
+	waitTimeout = 3 * time.Second
 	// While a message waits, an upload loses its reservation if it has taken longer than
 	// uploadGracePeriod plus the time for its received bytes at minUploadBytesPerSecond,
 	// or has sent nothing for uploadGracePeriod.
@@ -35,7 +34,6 @@ var origin = time.Now()
 type messagePool struct {
 	capacity, maxMessageBytes int64
 	free                      *semaphore.Weighted
-	waitingCallCount          atomic.Int32
 
 	// mutex guards the fields below.
 	mutex      sync.Mutex
@@ -56,10 +54,6 @@ func (p *messagePool) acquireBytes(ctx context.Context, byteCount int64, isStrea
 	defer cancel()
 	if !isStream {
 		defer time.AfterFunc(waitTimeout, cancel).Stop()
-		defer p.waitingCallCount.Add(-1)
-		if p.waitingCallCount.Add(1) > maxWaitingCallCount {
-			cancel()
-		}
 	}
 	go func() {
 		for time.Sleep(retryDelay); ctx.Err() == nil; time.Sleep(retryDelay) {

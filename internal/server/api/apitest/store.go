@@ -158,4 +158,4 @@ func executeCalls[Request, Result any](calls []backend.Call[Request, Result], ex
 }
 
 // GetResumption implements backend.Backend. The lane never has a backlog.
-func (l *Lane) GetResumption() <-chan struct{} { return nil }
+func (l *Lane) GetResumption(int) <-chan struct{} { return nil }

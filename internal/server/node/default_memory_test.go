@@ -1,0 +1,16 @@
+package node
+
+import (
+	"math"
+	"testing"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/stretchr/testify/require"
+)
+
+func TestDefaultMemoryFitsTheContainer(t *testing.T) {
+	for limit, expected := range map[uint64]int64{64 << 20: 128 << 20, 1 << 30: 768 << 20, math.MaxUint64: 2 << 30} {
+		require.Equal(t, expected, getDefaultMemoryBytes(memlimit.Limit(limit)))
+	}
+	require.EqualValues(t, 2<<30, getDefaultMemoryBytes(func() (uint64, error) { return 0, memlimit.ErrNoLimit }))
+}
