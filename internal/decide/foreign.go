@@ -20,6 +20,8 @@ type foreignWriters struct {
 	seenUntil time.Duration
 	// conflictAt is the stamp of the last conflict.
 	conflictAt uint64
+	// Until routesUntil, other owners are expected to write the routes of this one.
+	routesUntil time.Duration
 	// suspects are the items of the latest conflicts.
 	suspects []suspect
 }
@@ -33,6 +35,13 @@ func (w *foreignWriters) invalidateInput(d *decision, in *input) {
 	}
 }
 
+// mayWriteRoute reports whether others probably write the route of d as a second item, as in a transfer between two accounts.
+func (w *foreignWriters) mayWriteRoute(d *decision, now time.Duration) bool {
+	return now < w.routesUntil && slices.ContainsFunc(d.inputs, func(in input) bool {
+		return in.entry != d.route && !in.isNarrow && in.entry.Fold == d.route.Fold
+	})
+}
+
 // suspect is an item that this executor may write blindly, in decisions that do not select it.
 type suspect struct {
 	entry *entry
@@ -41,8 +50,10 @@ type suspect struct {
 	isWrittenBlindly bool
 }
 
-func (w *foreignWriters) recordConflict(item *entry, stamp uint64, now time.Duration) {
-	w.conflictAt = stamp
+func (w *foreignWriters) recordConflict(d *decision, item *entry, stamp uint64, now time.Duration) {
+	if w.conflictAt = stamp; item == d.route {
+		w.routesUntil = now + contentionDuration
+	}
 	if len(w.suspects) < maxSuspectCount && !slices.ContainsFunc(w.suspects, func(s suspect) bool { return s.entry == item }) {
 		w.suspects = append(w.suspects, suspect{entry: item, expiresAt: now + contentionDuration})
 	}

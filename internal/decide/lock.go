@@ -66,7 +66,7 @@ func (e *Executor) needsLockToWrite(d *decision, in *input) bool {
 		return true
 	case item == d.route:
 		// A busy route keeps its lock, so that the next foreign append waits and does not cut its chain.
-		return item.lockCount > 0
+		return item.lockCount > 0 || len(item.tentative) == 0 && e.foreignWriters.mayWriteRoute(d, e.now)
 	case containsAll(item.Tags, d.route.Tags):
 		return false
 	case e.hasPeers && (d.command.IsOwned || d.command.IsForwarded):
@@ -135,7 +135,7 @@ func (e *Executor) leaveLocks(d *decision) {
 
 // restartAfterConflict protects the next attempt of d more than the last.
 func (e *Executor) restartAfterConflict(d *decision, conflicting *input) {
-	e.foreignWriters.recordConflict(conflicting.entry, e.clock, e.now)
+	e.foreignWriters.recordConflict(d, conflicting.entry, e.clock, e.now)
 	sparesRoute := d.lockPolicy == lockWritten && conflicting.entry != d.route && !conflicting.isNarrow
 	for _, in := range d.inputs {
 		if sparesRoute && (in.entry == d.route || in.isNarrow) {

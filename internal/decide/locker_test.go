@@ -113,3 +113,15 @@ func TestRareReaderOfABlindlyWrittenItemReadsFirstAndLocksOnce(t *testing.T) {
 	h.answerRead(13, newEvent(13, "account", "show"))
 	require.Equal(t, h.GetChainIDs()[1], h.takeLockRequests("show")[0].Request.ChainID)
 }
+
+func TestConflictOnARouteMakesTransfersLockTheirRoutes(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "a", "b")
+	h.takeLockRequests("b")
+	h.submitSale(unlimited, "show")
+	h.failAppend(takeRequest[*Append](h), dcb.CodeConflict)
+	h.submitSale(unlimited, "c", "d")
+	h.submitSale(unlimited, "e")
+	h.takeLockRequests("show", "c", "d")
+}

@@ -2,10 +2,17 @@ package contention
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+const (
+	demotionDuration    = 5 * time.Second
+	demotedYieldTimeout = dcb.LockYieldTimeout / 5
 )
 
 // chainRequest is the part of a claim that only chains have.
@@ -119,6 +126,37 @@ func (t *Table) sendGrant(l *lock, grant protocol.LockNotice) {
 }
 
 func (t *Table) startYieldTimeout(c *claim) { c.deadline = t.host.Now() + dcb.LockYieldTimeout }
+
+// getHoldDeadline requires a holder with a deadline.
+func (l *lock) getHoldDeadline(now time.Duration) time.Duration {
+	c := l.holder
+	if c.kind == ClaimChain && now < l.demotedUntil && c.owner.writer.Token == l.demotedToken && l.hasWaiterOfOtherToken(c) {
+		return c.deadline - dcb.LockYieldTimeout + demotedYieldTimeout
+	}
+	return c.deadline
+}
+
+func (l *lock) hasWaiterOfOtherToken(c *claim) bool {
+	return slices.ContainsFunc(l.queue, func(waiter *claim) bool { return waiter.owner.writer.Token != c.owner.writer.Token })
+}
+
+// demoteToken follows a revocation. It moves the claims of token behind all others, and shortens their holds while those wait.
+func (l *lock) demoteToken(token uint64, now time.Duration) {
+	// The shorter timeout must not prolong the demotion of a slow token.
+	if now >= l.demotedUntil {
+		l.demotedToken, l.demotedUntil = token, now+demotionDuration
+	}
+	if len(l.queue) == 0 {
+		return
+	}
+	nextRound := l.queue[len(l.queue)-1].round + 1
+	for _, c := range l.queue {
+		if c.owner.writer.Token == token {
+			c.round, nextRound = nextRound, nextRound+1
+		}
+	}
+	slices.SortStableFunc(l.queue, func(a, b *claim) int { return cmp.Compare(a.round, b.round) })
+}
 
 // notifyHolder requires that a chain holds l.
 func (t *Table) notifyHolder(l *lock, notice protocol.LockNotice) {

@@ -76,6 +76,7 @@ type requestOption func(*protocol.LockOperation)
 func withHandoff(o *protocol.LockOperation)     { o.AcceptsHandoff = true }
 func withOtherToken(o *protocol.LockOperation)  { o.Writer.Token = 1 }
 func withOtherFormat(o *protocol.LockOperation) { o.NoteFormat = 2 }
+func withSet(o *protocol.LockOperation)         { o.IsInSet = true }
 func withAllTypes(o *protocol.LockOperation)    { o.Item.Types = nil }
 
 func (h *harness) acquireLock(chain uint64, tag string, options ...requestOption) {

@@ -29,6 +29,9 @@ type lock struct {
 	note     note
 	// retriesBlockedUntil follows a retry claim that timed out.
 	retriesBlockedUntil time.Duration
+	// A chain of demotedToken failed to release the lock, demotionDuration before demotedUntil.
+	demotedToken uint64
+	demotedUntil time.Duration
 
 	// wasUsed is set by any use since enqueuedAt. isWatched is set while Table.watched has the lock.
 	enqueuedAt         time.Duration
@@ -85,6 +88,8 @@ type claim struct {
 	admitted protocol.AttemptID
 	// firstCommit is the position of the first append that used a ClaimRetry, or 0.
 	firstCommit uint64
+	// isInSet is that of protocol.LockOperation.
+	isInSet bool
 	// hasWaited is set if another writer delayed the claim.
 	hasWaited    bool
 	inlineMember [1]member
@@ -113,8 +118,10 @@ func (t *Table) enqueueClaim(l *lock, kind ClaimKind, owner chainID, isInSet boo
 	} else {
 		added = new(claim)
 	}
-	*added = claim{kind: kind, owner: owner, round: l.round + 1, hasWaited: l.holder != nil || len(l.draining) > 0}
-	added.members = added.inlineMember[:0]
+	*added = claim{kind: kind, owner: owner, isInSet: isInSet, round: l.round + 1, hasWaited: l.holder != nil || len(l.draining) > 0}
+	if added.members = added.inlineMember[:0]; isInSet {
+		t.queuedSetCounts[owner]++
+	}
 	for _, c := range slices.Backward(l.queue) {
 		if isInSet || c.owner.writer.Token == owner.writer.Token {
 			added.round = c.round + 1
@@ -144,6 +151,11 @@ func (t *Table) dequeueClaim(l *lock, index int) *claim {
 	c := l.queue[index]
 	l.queue = slices.Delete(l.queue, index, index+1)
 	t.statistics.Queues[c.kind].WaiterCount -= len(c.members)
+	if c.isInSet {
+		if t.queuedSetCounts[c.owner]--; t.queuedSetCounts[c.owner] == 0 {
+			delete(t.queuedSetCounts, c.owner)
+		}
+	}
 	return c
 }
 
@@ -205,12 +217,18 @@ func (t *Table) expireHolders(now time.Duration) {
 		switch c := l.holder; {
 		case c == nil:
 			t.advanceLock(l)
-		case c.deadline != 0 && now >= c.deadline, c.kind == ClaimChain && !t.host.HasLease(c.owner.lease):
+		case c.deadline != 0 && c.isInSet && t.queuedSetCounts[c.owner] > 0 && !l.hasWaiterOfOtherToken(c):
+			// The holder cannot use the lock before it has the rest of its set.
+			t.startYieldTimeout(c)
+		case c.deadline != 0 && now >= l.getHoldDeadline(now), c.kind == ClaimChain && !t.host.HasLease(c.owner.lease):
 			if c.firstCommit == 0 {
 				t.host.Probe(timeoutProbes[c.kind])
 			}
 			if c.kind == ClaimRetry && c.firstCommit == 0 {
 				l.retriesBlockedUntil = now + retryBlockDuration
+			}
+			if c.kind == ClaimChain {
+				l.demoteToken(c.owner.writer.Token, now)
 			}
 			t.endHold(l)
 		}

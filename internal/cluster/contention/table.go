@@ -70,6 +70,8 @@ type Table struct {
 	// waits holds the appends that are members of a group, and waitingChains counts them by chain.
 	waits         map[protocol.AttemptID]*appendWait
 	waitingChains map[chainID]*chainWait
+	// queuedSetCounts counts the queued claims of sets by chain.
+	queuedSetCounts map[chainID]int
 	// retryHoldCount counts the locks that a retry claim holds.
 	retryHoldCount int
 
@@ -104,7 +106,7 @@ type QueueStatistics struct {
 // NewTable returns a table without locks.
 func NewTable(host Host) *Table {
 	return &Table{
-		host: host, spareClaims: make([]*claim, 0, maxSpareClaims),
+		host: host, spareClaims: make([]*claim, 0, maxSpareClaims), queuedSetCounts: map[chainID]int{},
 		waits: map[protocol.AttemptID]*appendWait{}, waitingChains: map[chainID]*chainWait{}, handoffs: map[protocol.AttemptID]*handoff{},
 	}
 }

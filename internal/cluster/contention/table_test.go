@@ -313,9 +313,40 @@ func TestSetOfAnotherTokenOvertakesNoClaim(t *testing.T) {
 	h.holdLock(1, "account")
 	h.acquireLock(2, "account")
 	h.acquireLock(3, "account")
-	h.acquireLock(4, "account", withOtherToken, func(o *protocol.LockOperation) { o.IsInSet = true })
+	h.acquireLock(4, "account", withOtherToken, withSet)
 	for chain := range uint64(3) {
 		h.releaseLock(chain+1, "account", "", nil)
 	}
 	h.expectNotices("1: yield", "2: granted, unchanged in (50, 100], contended", "3: granted, unchanged in (50, 100], contended", "4: granted, unchanged in (50, 100]")
+}
+
+func TestLockOfAnIncompleteSetIsRevokedOnlyForAnotherToken(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "b")
+	h.acquireLock(2, "b")
+	h.acquireLock(3, "a", withSet)
+	h.acquireLock(3, "b", withSet)
+	h.acquireLock(4, "a")
+	h.notices = nil
+	h.advanceTime(dcb.LockYieldTimeout)
+	h.expectNotices("2: granted, unchanged in (50, 100], contended")
+	h.acquireLock(5, "a", withOtherToken)
+	h.advanceTime(dcb.LockYieldTimeout)
+	h.expectNotices("3: granted, unchanged in (50, 100]", "5: granted, unchanged in (50, 100], contended")
+	h.Empty(h.queuedSetCounts)
+}
+
+func TestTokenThatDoesNotReleaseDelaysASetOfAnotherOnlyOnce(t *testing.T) {
+	h := newHarness(t)
+	for chain := range uint64(5) {
+		h.acquireLock(chain+1, "account")
+	}
+	h.acquireLock(6, "account", withOtherToken, withSet)
+	h.notices = nil
+	h.advanceTime(dcb.LockYieldTimeout)
+	h.expectNotices("6: granted, unchanged in (50, 100], contended")
+	h.releaseLock(6, "account", "", nil)
+	h.acquireLock(7, "account", withOtherToken, withSet)
+	h.advanceTime(demotedYieldTimeout)
+	h.expectNotices("2: granted, unchanged in (50, 100], contended", "7: granted, unchanged in (50, 100], contended")
 }
