@@ -10,7 +10,8 @@ const maxRetainedElements = 1 << 12
 
 // RequestReader decodes a RequestList in groups, and reuses their memory. The zero value is ready to use.
 type RequestReader struct {
-	fieldReader
+	input       requestBytes
+	offset      int
 	unreadCount int
 	requestContext
 
@@ -36,7 +37,7 @@ func (r *RequestReader) Reset(list RequestList) {
 	if max(cap(r.sequences), cap(r.events), cap(r.guardSlab), cap(r.tags), cap(r.types)) > maxRetainedElements {
 		*r = RequestReader{}
 	}
-	r.fieldReader, r.unreadCount, r.requestContext, r.types = fieldReader{data: list.Encoded}, int(list.Count), requestContext{}, r.types[:0]
+	r.input, r.offset, r.unreadCount, r.requestContext, r.types = list.Encoded, 0, int(list.Count), requestContext{}, r.types[:0]
 }
 
 // ReadGroup returns the next requests, at most maxCount, which are valid until
@@ -47,7 +48,7 @@ func (r *RequestReader) ReadGroup(maxCount int) []CommitRequest {
 	group := extendSlab(&r.requests, min(maxCount, r.unreadCount))
 	r.unreadCount -= len(group)
 	for index := range group {
-		if r.readRequest(&group[index]); r.failed {
+		if r.offset = r.readRequest(&group[index], r.offset); r.offset > len(r.input) {
 			r.unreadCount = 0
 			return group[:index]
 		}
@@ -68,41 +69,85 @@ func extendSlab[T any](slab *[]T, count int) []T {
 	return (*slab)[start : start+count : start+count]
 }
 
-// readCount is readLength for lists that nearly always have fewer than 128 elements.
-func (r *RequestReader) readCount() int {
-	if offset := uint(r.offset); offset < uint(len(r.data)) && r.data[offset] < 0x80 {
-		r.offset++
-		return int(r.data[offset])
+// requestBytes is read at an offset that each call passes on, so that it stays in a
+// register, unlike that of a fieldReader. After a malformed field it is beyond the end.
+type requestBytes []byte
+
+func (b requestBytes) readByte(offset int) (byte, int) {
+	if uint(offset) < uint(len(b)) {
+		return b[offset], offset + 1
 	}
-	return r.readLength()
+	return 0, len(b) + 1
 }
 
-func (r *RequestReader) readDelta(base *uint64) { *base += uint64(r.readVarint()) }
+func (b requestBytes) readUvarint(offset int) (value uint64, _ int) {
+	for shift := 0; uint(offset) < uint(len(b)); shift += 7 {
+		part := b[offset]
+		offset++
+		if value |= uint64(part&0x7f) << (shift & 63); part < 0x80 {
+			return value, offset
+		}
+	}
+	return 0, len(b) + 1
+}
 
-func (r *RequestReader) readRequest(request *CommitRequest) {
-	r.readHeader(request)
-	request.Key, request.Digest = r.readLiteral(), r.readFixed64()
-	request.Partitions = extendSlab(&r.partitions, r.readCount())
+func (b requestBytes) readVarint(offset int) (int64, int) {
+	value, offset := b.readUvarint(offset)
+	return int64(value>>1) ^ -int64(value&1), offset
+}
+
+func (b requestBytes) readDelta(base *uint64, offset int) int {
+	value, offset := b.readUvarint(offset)
+	*base += value>>1 ^ -(value & 1)
+	return offset
+}
+
+// limitCount bounds the memory that a malformed count claims. Reading that many elements then fails.
+func (b requestBytes) limitCount(count uint64) int { return int(min(count, uint64(len(b)))) }
+
+func (b requestBytes) readFixed64(offset int) (uint64, int) {
+	if offset+8 > len(b) {
+		return 0, len(b) + 1
+	}
+	return binary.LittleEndian.Uint64(b[offset : offset+8]), offset + 8
+}
+
+func (r *RequestReader) readRequest(request *CommitRequest, offset int) int {
+	input := r.input
+	offset = r.readHeader(request, offset)
+	request.Key.High, offset = input.readFixed64(offset)
+	request.Key.Low, offset = input.readFixed64(offset)
+	request.Digest, offset = input.readFixed64(offset)
+	count, offset := input.readUvarint(offset)
+	request.Partitions = extendSlab(&r.partitions, input.limitCount(count))
 	for index := range request.Partitions {
-		request.Partitions[index] = PartitionID(min(r.readUvarint(), MaxPartitionCount))
+		var partition uint64
+		partition, offset = input.readUvarint(offset)
+		request.Partitions[index] = PartitionID(min(partition, MaxPartitionCount))
 	}
 	var lastTags []Fingerprint
-	request.Events = extendSlab(&r.events, r.readCount())
+	count, offset = input.readUvarint(offset)
+	request.Events = extendSlab(&r.events, input.limitCount(count))
 	for index := range request.Events {
 		event := &request.Events[index]
-		event.Type, lastTags = r.readName(), r.readNames(&r.tags)
-		event.Tags, event.Quantity = lastTags, r.readVarint()
+		offset = r.readName(&event.Type, offset)
+		lastTags, offset = r.readNames(&r.tags, offset)
+		event.Quantity, offset = input.readVarint(offset)
+		event.Tags = lastTags
 	}
-	request.Guards = extendSlab(&r.guardSlab, r.readCount())
+	count, offset = input.readUvarint(offset)
+	request.Guards = extendSlab(&r.guardSlab, input.limitCount(count))
 	for index := range request.Guards {
-		r.readGuard(&request.Guards[index], &r.guards[index%guardContextCount], lastTags)
+		offset = r.readGuard(&request.Guards[index], &r.guards[index%guardContextCount], lastTags, offset)
 	}
+	return offset
 }
 
-func (r *RequestReader) readHeader(request *CommitRequest) {
-	flags, previousSequence := r.readUvarint(), r.sequence
+func (r *RequestReader) readHeader(request *CommitRequest, offset int) int {
+	input, previousSequence := r.input, r.sequence
+	flags, offset := input.readUvarint(offset)
 	if flags&requestHasSequence != 0 {
-		r.readDelta(&r.sequence)
+		offset = input.readDelta(&r.sequence, offset)
 	} else {
 		r.sequence++
 	}
@@ -111,79 +156,87 @@ func (r *RequestReader) readHeader(request *CommitRequest) {
 		request.DependsOn = extendSlab(&r.sequences, 1)
 		request.DependsOn[0] = previousSequence
 	case flags&requestHasDependencies != 0:
-		request.DependsOn = extendSlab(&r.sequences, r.readCount())
+		var count uint64
+		count, offset = input.readUvarint(offset)
+		request.DependsOn = extendSlab(&r.sequences, input.limitCount(count))
 		for index := range request.DependsOn {
-			request.DependsOn[index] = r.sequence - uint64(r.readVarint())
+			var distance int64
+			distance, offset = input.readVarint(offset)
+			request.DependsOn[index] = r.sequence - uint64(distance)
 		}
 	}
 	if flags&requestHasKeyChecked != 0 {
-		r.readDelta(&r.keyChecked)
+		offset = input.readDelta(&r.keyChecked, offset)
 	}
 	if flags&requestHasFenceToken != 0 {
-		r.readDelta(&r.fenceToken.Position)
-		r.readDelta(&r.fenceToken.LogIndex)
+		offset = input.readDelta(&r.fenceToken.LogIndex, input.readDelta(&r.fenceToken.Position, offset))
 	}
 	if flags&requestHasWriter != 0 {
-		name := r.readName()
+		var name Fingerprint
+		offset = r.readName(&name, offset)
 		r.writer = Writer{Token: name.High ^ name.Low, Chain: name.High}
 	}
 	if request.WaitCount, request.Generation = 0, 0; flags&requestHasLockState != 0 {
-		request.WaitCount, request.Generation = r.readByte(), r.readUvarint()
+		request.WaitCount, offset = input.readByte(offset)
+		request.Generation, offset = input.readUvarint(offset)
 	}
 	request.Sequence, request.KeyChecked, request.FenceToken, request.Writer = r.sequence, r.keyChecked, r.fenceToken, r.writer
 	request.FencesRefusal, request.EndsHold, request.IsFence = flags&requestFencesRefusal != 0, flags&requestEndsHold != 0, flags&requestIsFence != 0
+	return offset
 }
 
-func (r *RequestReader) readGuard(g *Guard, previous *guardContext, eventTags []Fingerprint) {
-	flags := r.readByte()
+func (r *RequestReader) readGuard(g *Guard, previous *guardContext, eventTags []Fingerprint, offset int) int {
+	input := r.input
+	flags, offset := input.readByte(offset)
 	if flags&guardHasTypes != 0 {
-		previous.types = r.readNames(&r.types)
+		previous.types, offset = r.readNames(&r.types, offset)
 	}
+	var tagRange byte
 	if flags&guardHasTagRange == 0 {
-		g.Item.Tags = r.readNames(&r.tags)
-	} else if packed := int(r.readByte()); packed/tagRangeBase+packed%tagRangeBase <= len(eventTags) {
-		g.Item.Tags = eventTags[packed/tagRangeBase:][:packed%tagRangeBase]
+		g.Item.Tags, offset = r.readNames(&r.tags, offset)
+	} else if tagRange, offset = input.readByte(offset); int(tagRange/tagRangeBase+tagRange%tagRangeBase) <= len(eventTags) {
+		g.Item.Tags = eventTags[tagRange/tagRangeBase:][:tagRange%tagRangeBase]
 	} else {
-		r.markFailed()
+		return len(input) + 1
 	}
-	r.readDelta(&previous.checked)
+	offset = input.readDelta(&previous.checked, offset)
 	if g.Base = (Total{}); flags&guardHasBase != 0 {
-		count, quantity := r.readUvarint(), r.readVarint()
-		g.Base = Total{count, uint64(quantity), r.readVarint() + quantity>>63}
+		g.Base.Count, offset = input.readUvarint(offset)
+		g.Base.QuantityHigh, offset = input.readVarint(input.readDelta(&g.Base.QuantityLow, offset))
+		g.Base.QuantityHigh += int64(g.Base.QuantityLow) >> 63
 	}
 	if flags&guardHasMaxCount != 0 {
-		r.readDelta(&previous.maxCount)
+		offset = input.readDelta(&previous.maxCount, offset)
 	}
 	if flags&guardHasQuantities != 0 {
-		previous.minQuantity, previous.maxQuantity = decodeBound(r.readUvarint()), decodeBound(r.readUvarint())
+		var minimum, maximum uint64
+		minimum, offset = input.readUvarint(offset)
+		maximum, offset = input.readUvarint(offset)
+		previous.minQuantity, previous.maxQuantity = decodeBound(minimum), decodeBound(maximum)
 	}
 	g.Item.Types, g.Checked, g.MaxCount, g.IsLimit = previous.types, previous.checked, previous.maxCount, flags&guardIsLimit != 0
 	g.MinQuantity, g.MaxQuantity = previous.minQuantity, previous.maxQuantity
+	return offset
 }
 
-func (r *RequestReader) readLiteral() Fingerprint {
-	rest := r.getRest()
-	if len(rest) < fingerprintBytes {
-		r.markFailed()
-		return Fingerprint{}
+func (r *RequestReader) readName(name *Fingerprint, offset int) int {
+	slot, offset := r.input.readByte(offset)
+	if slot != fingerprintSlotCount {
+		*name = r.names[slot]
+		return offset
 	}
-	r.offset += fingerprintBytes
-	return Fingerprint{binary.LittleEndian.Uint64(rest), binary.LittleEndian.Uint64(rest[8:])}
+	high, offset := r.input.readFixed64(offset)
+	low, offset := r.input.readFixed64(offset)
+	literal := Fingerprint{high, low}
+	*name, r.names[getNameSlot(literal)] = literal, literal
+	return offset
 }
 
-func (r *RequestReader) readName() Fingerprint {
-	if slot := r.readByte(); slot != fingerprintSlotCount {
-		return r.names[slot]
-	}
-	name := r.readLiteral()
-	r.names[getNameSlot(name)] = name
-	return name
-}
-
-func (r *RequestReader) readNames(slab *[]Fingerprint) []Fingerprint {
-	names := extendSlab(slab, r.readCount())
+func (r *RequestReader) readNames(slab *[]Fingerprint, offset int) ([]Fingerprint, int) {
+	count, offset := r.input.readUvarint(offset)
+	names := extendSlab(slab, r.input.limitCount(count))
 	for index := range names {
-		names[index] = r.readName()
+		offset = r.readName(&names[index], offset)
 	}
-	return names
+	return names, offset
 }
