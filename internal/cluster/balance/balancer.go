@@ -41,7 +41,7 @@ type Config struct {
 	CoreCount int
 	// GetProcessorTime returns the processor time that the process has used.
 	GetProcessorTime func() time.Duration
-	// MeasureProcessor and GetSequencerBusyTime are both nil if the speed of voters is ignored; see speed.go.
+	// MeasureProcessor and GetSequencerBusyTime tell which voter should lead; see speed.go.
 	MeasureProcessor, GetSequencerBusyTime func() time.Duration
 	// IsReady reports whether the node accepts clients.
 	IsReady func() bool

@@ -28,21 +28,17 @@ type speedMeter struct {
 	// benchmarkTimes are results of MeasureProcessor, and busyTimes the time for which the sequencer's loop ran.
 	benchmarkTimes, busyTimes delayWindow
 	totalBusyTime             time.Duration
-	// leadingSince is the latest round in which this node did not lead.
-	leadingSince time.Duration
 }
 
 func (b *Balancer) measureSpeed() {
 	m := &b.speed
-	if len(b.voters) == 0 || b.config.MeasureProcessor == nil {
+	if len(b.voters) == 0 {
 		return
 	}
 	m.benchmarkTimes.addSample(min(b.config.MeasureProcessor(), b.config.MeasureProcessor()), b.roundStartedAt)
 	total := b.config.GetSequencerBusyTime()
 	m.busyTimes.addSample(total-m.totalBusyTime, b.roundStartedAt)
-	if m.totalBusyTime = total; len(b.gateways) == 0 {
-		m.leadingSince = b.roundStartedAt
-	}
+	m.totalBusyTime = total
 }
 
 // getBenchmarkTime returns the median, or 0 before there are enough samples.
@@ -56,17 +52,21 @@ func (m *speedMeter) getBenchmarkTime() time.Duration {
 // findFasterVoters returns the voters on other machines that should lead instead of this node, fastest first.
 //
 // Load slows the benchmark through shared cores, and a handover under load delays the appends in flight.
-// So speeds are compared only while the leader is nearly idle. A leader whose loop has become
-// saturated gives way to any voter that is about as fast. One that has been saturated from the start stays.
+// So small differences count only while the leader is nearly idle. A saturated leader gives way to a much
+// faster voter. One that is also starved, so that its loop mostly waits for a core, gives way to an equal one.
 func (b *Balancer) findFasterVoters() []protocol.NodeID {
 	maxTime := b.speed.getBenchmarkTime()
 	switch busyTime := b.speed.busyTimes.estimateDelay(saturatedUtilization); {
+	case b.speed.benchmarkTimes.sampleCount < delaySampleCount*3/2:
+		return nil // The fastest voter may have started a little later.
 	case busyTime.high < RoundInterval/8:
-		maxTime -= maxTime / 8
-	case busyTime.low > RoundInterval*9/10 && b.roundStartedAt-b.speed.leadingSince > 3*delaySampleCount*RoundInterval:
-		maxTime += maxTime / 8
-	default:
+		maxTime -= maxTime / 5
+	case busyTime.low < RoundInterval*9/10:
 		return nil
+	case b.meter.utilization*protocol.Utilization(b.config.CoreCount) < protocol.FullUtilization*3/5:
+		maxTime += maxTime / 4
+	default:
+		maxTime -= maxTime / 3
 	}
 	own := b.view.Map.FindNode(b.getNodeID())
 	faster := slices.DeleteFunc(b.listSuccessors(), func(id protocol.NodeID) bool {

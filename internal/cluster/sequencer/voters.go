@@ -20,7 +20,7 @@ const firstJoinedMemberID = 100
 // the wait of the completion in the loop's queue, and any snapshot in the write.
 const (
 	stalledWriteTimeouts    = 3
-	stalledSnapshotTimeouts = 7
+	stalledSnapshotTimeouts = 5
 )
 
 // voterChanges is the leader's state for moving the Raft group toward

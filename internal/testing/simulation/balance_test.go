@@ -282,3 +282,22 @@ func TestCommitsResumeWithinASecondOfALeaderLoss(t *testing.T) {
 		}
 	})
 }
+
+func TestFastestVoterLeadsUntilItIsStarved(t *testing.T) {
+	runScenario(t, listSeparateRoles(5, 3, 1), func(s scenario) {
+		followers := slices.DeleteFunc(slices.Clone(s.nodes[:5]), func(n *node) bool { return n == s.findLeader() })
+		for _, voter := range s.nodes[:5] {
+			voter.benchmarkTime = 80 * time.Microsecond
+		}
+		followers[2].benchmarkTime, followers[1].benchmarkTime = 40*time.Microsecond, 42*time.Microsecond
+		s.advanceTime(3 * time.Second)
+		s.Same(followers[2], s.findLeader())
+		s.advanceTime(5 * time.Second)
+		s.Equal(1, s.counters["balance.slow_leader"])
+		for range 30 {
+			followers[2].sequencerBusyTime += 100 * time.Millisecond
+			s.advanceTime(100 * time.Millisecond)
+		}
+		s.Same(followers[1], s.findLeader())
+	})
+}

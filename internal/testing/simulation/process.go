@@ -106,8 +106,10 @@ func (p *process) createMachines() (err error) {
 	p.agent.AttachCompanion(p.checker)
 	p.agent.AttachCompanion(balance.New(env, balance.Config{
 		Registry: &p.clients, CoreCount: 1,
-		GetProcessorTime: func() time.Duration { return p.processorTime },
-		IsReady:          func() bool { return len(p.lanes) > 0 },
+		GetProcessorTime:     func() time.Duration { return p.processorTime },
+		IsReady:              func() bool { return len(p.lanes) > 0 },
+		MeasureProcessor:     func() time.Duration { return p.node.benchmarkTime },
+		GetSequencerBusyTime: func() time.Duration { return p.node.sequencerBusyTime },
 		HandOver: func(successors []protocol.NodeID) {
 			p.environments[protocol.ActorSequencer].postStep(func() { p.sequencer.StartHandoverTo(successors) })
 		},
