@@ -30,7 +30,7 @@ func (w *foreignWriters) observeEntry(item *entry) { w.seenUntil = max(w.seenUnt
 
 // invalidateInput makes a repeated attempt read the unlocked input in, unless that was loaded after the last conflict.
 func (w *foreignWriters) invalidateInput(d *decision, in *input) {
-	if d.executionCount > 0 && in.entry != d.route && !in.isNarrow && len(in.entry.tentative) == 0 && !d.isDetached() {
+	if d.executionCount > 0 && in.entry != d.route && len(in.entry.tentative) == 0 && !d.isDetached() {
 		in.entry.staleAt = max(in.entry.staleAt, w.conflictAt)
 	}
 }

@@ -75,22 +75,6 @@ type lock struct {
 	inlineEntries [1]*entry
 }
 
-func (l *lock) isUsableBy(d *decision) bool {
-	return l.state == lockHeld || l.state == lockYielding && d.startedAt < l.yieldedAt
-}
-
-// admitRun reports whether d, which uses its locks, may still run at now.
-func (*locker) admitRun(d *decision, now time.Duration) bool {
-	for _, l := range d.locks {
-		if l.state == lockYielding && l.servesUntil == 0 {
-			l.servesUntil = now + maxServiceDuration
-		} else if l.state == lockYielding && now > l.servesUntil {
-			return false
-		}
-	}
-	return true
-}
-
 // lockHost is what a locker needs from its executor.
 type lockHost interface {
 	takeStamp() uint64
@@ -181,16 +165,37 @@ func (k *locker) leaveLocks(d *decision) {
 	d.locks, d.usedLockCount = nil, 0
 }
 
+// awaitsSet reports whether l stays unreleased until the other locks of its set are granted.
+func (k *locker) awaitsSet(l *lock) bool { return l.isInSet && k.ungrantedCount > 0 }
+
+func (k *locker) isUsable(l *lock, d *decision) bool {
+	return l.state == lockHeld || l.state == lockYielding && (d.startedAt < l.yieldedAt || k.awaitsSet(l))
+}
+
+// admitRun reports whether d, which uses its locks, may still run at now.
+func (k *locker) admitRun(d *decision, now time.Duration) bool {
+	for _, l := range d.locks {
+		switch {
+		case l.state != lockYielding || k.awaitsSet(l):
+		case l.servesUntil == 0:
+			l.servesUntil = now + maxServiceDuration
+		case now > l.servesUntil:
+			return false
+		}
+	}
+	return true
+}
+
 // useLocks reports whether d now uses all its locks. Otherwise it uses none, and waits for lockHost.resumeLockUser.
 func (k *locker) useLocks(d *decision) bool {
 	var missing *lock
 	contendedCount, isCoveredBySet := 0, true
 	for _, l := range d.locks {
 		// The last lock of a set is usually granted last.
-		if !l.isUsableBy(d) {
+		if !k.isUsable(l, d) {
 			missing = l
 		}
-		if l.isContended || l.isInSet {
+		if l.isContended && l.state != lockHeld || l.isInSet {
 			contendedCount++
 		}
 		isCoveredBySet = isCoveredBySet && l.isInSet
@@ -244,7 +249,7 @@ func (k *locker) grantLock(l *lock, mustYield bool) {
 		k.endHold(l)
 	}
 	k.markChanged(l)
-	if l.isInSet && k.ungrantedCount > 0 {
+	if k.awaitsSet(l) {
 		if k.ungrantedCount--; k.ungrantedCount == 0 {
 			k.endSet()
 			return
@@ -288,11 +293,17 @@ func (k *locker) markChanged(l *lock) {
 	}
 }
 
-// startSet merges the locks of the deferred decisions.
-func (k *locker) startSet() {
+func (k *locker) resumeDeferred() {
 	deferred := k.deferred
 	k.deferred = nil
-	for _, d := range deferred {
+	k.resumeDecisions(deferred)
+}
+
+// startSet merges the locks of the deferred decisions that still need a set. Otherwise a
+// busy lock would pass from each set to the next, long after its contention has ended.
+func (k *locker) startSet() {
+	k.resumeDeferred()
+	for _, d := range k.deferred {
 		if len(k.set) >= maxSetLockCount {
 			break
 		}
@@ -305,7 +316,7 @@ func (k *locker) startSet() {
 			}
 		}
 	}
-	k.resumeDecisions(deferred)
+	k.resumeDeferred()
 }
 
 // endSet serves all decisions that the set covers, also those that began after some of its grants.
@@ -344,7 +355,7 @@ func (k *locker) updateLocks() {
 
 func (k *locker) updateLock(l *lock) {
 	assert(0 <= l.userCount && l.userCount <= l.interestCount, "a lock has more users than interested decisions")
-	if l.isChanged = false; l.userCount > 0 || l.isInSet && k.ungrantedCount > 0 {
+	if l.isChanged = false; l.userCount > 0 || k.awaitsSet(l) {
 		return
 	}
 	isUnneeded := l.interestCount == 0 && !l.isKept

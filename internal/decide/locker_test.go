@@ -125,3 +125,33 @@ func TestConflictOnARouteMakesTransfersLockTheirRoutes(t *testing.T) {
 	h.submitSale(unlimited, "e")
 	h.takeLockRequests("show", "c", "d")
 }
+
+func TestBusyLockLeavesTheSetsOnceNobodyWaitsForIt(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show", "busy", "promo")
+	h.grantContended(h.takeLockRequests("busy", "promo")...)
+	set := h.takeLockRequests("busy+", "promo")
+	h.submitSale(unlimited, "show", "other", "busy")
+	h.grantContended(h.takeLockRequests("other")...)
+	h.completeRequest(set[0])
+	h.grantContended(set[1])
+	h.takeLockRequests("other")
+}
+
+func TestBacklogQueuesAgainBeforeItsLockIsRevoked(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	for range defaultMaxRunCount + 1 {
+		h.submitSale(unlimited, "show", "promo")
+	}
+	a := takeRequest[*Acquisition](h)
+	a.Grant.MustYield = true
+	h.Complete(a)
+	h.Flush(h.time).Batch.Evaluate(h)
+	h.time += maxServiceDuration + 1
+	h.flushAll()
+	require.Len(t, takeRequests[*Append](h), defaultMaxRunCount)
+	takeRequest[*Release](h)
+	h.takeLockRequests("promo")
+}
