@@ -23,7 +23,7 @@ func (e *Executor) continueCatchUps() {
 	e.catchingUp = slices.DeleteFunc(e.catchingUp, func(l *lock) bool { return l.state != lockRequested })
 	for _, l := range e.catchingUp {
 		for _, item := range l.entries {
-			e.requestRead(item, true)
+			e.items.requestRead(item, true)
 		}
 	}
 }

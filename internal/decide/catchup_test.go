@@ -18,7 +18,7 @@ func TestEntryIsReadWhileItsLockIsRequestedOnlyAfterManyForeignEvents(t *testing
 			}
 			return reads
 		}
-		item := e.cache.pinEntry(Item{Fold: &Fold{}, Tags: []string{"show"}})
+		item := e.items.cache.pinEntry(Item{Fold: &Fold{}, Tags: []string{"show"}})
 		item.readEventCount = eventCount
 		l := &lock{chain: &e.chains[0], entries: []*entry{item}, interestCount: 1}
 		l.chain.locker.requestLock(l, false)

@@ -87,7 +87,7 @@ func (e *Executor) Submit(command *Command) {
 	isOverloaded := e.scheduler.isOverloaded(e.now)
 	if e.scheduler.addDecision(d); isOverloaded {
 		e.failDecision(d, ErrOverloaded)
-	} else if e.acquireKey(d) {
+	} else if e.keys.acquireKey(d) {
 		e.scheduler.queued.pushBack(d)
 	}
 }
@@ -101,7 +101,7 @@ func (e *Executor) advanceDecisions() {
 			return
 		}
 		if queue == &e.scheduler.queued {
-			e.prepareDecisions(queue.elements[queue.start:])
+			e.items.prepareDecisions(queue.elements[queue.start:])
 		}
 		switch d := queue.popFront(); d.state {
 		case stateQueued, stateDelayed:
@@ -114,20 +114,6 @@ func (e *Executor) advanceDecisions() {
 			assert(d.state == stateFinished, "a decision was resumed while it waits for a request or a batch")
 		}
 	}
-}
-
-// prepareDecisions pins the inputs of the first few new decisions, unless the first has them.
-func (e *Executor) prepareDecisions(queued []*decision) {
-	if queued[0].inputs != nil || queued[0].state == stateFinished {
-		return
-	}
-	queued = queued[:min(len(queued), prefetchCount)]
-	for _, d := range queued {
-		if d.inputs == nil && d.state != stateFinished && d.command.QueryError == nil {
-			e.pinInputs(d)
-		}
-	}
-	e.filter.prefetchWords(queued)
 }
 
 // restartDecision schedules another attempt of d, which is in no list of waiters.
@@ -144,7 +130,7 @@ func (e *Executor) startAttempt(d *decision) {
 		return
 	}
 	if d.inputs == nil {
-		e.pinInputs(d)
+		e.items.pinInputs(d)
 	}
 	if d.isRouteOverloaded(e.now) {
 		e.failDecision(d, ErrOverloaded)
@@ -166,7 +152,7 @@ func (e *Executor) startAttempt(d *decision) {
 	if behind != nil {
 		d.state = stateQueued
 		e.waitForEntry(d, behind)
-		e.requestRead(behind, true)
+		e.items.requestRead(behind, true)
 		return
 	}
 	d.startedAt = e.takeStamp()
@@ -174,40 +160,26 @@ func (e *Executor) startAttempt(d *decision) {
 	e.acquireLocks(d)
 }
 
-func (e *Executor) pinInputs(d *decision) {
-	d.inputs = d.inlineInputs[:0]
-	for _, item := range d.command.Items {
-		d.inputs = append(d.inputs, input{entry: e.cache.pinEntry(item)})
-	}
-	d.route = d.inputs[d.command.RouteIndex].entry
-	for i := range d.inputs {
-		in := &d.inputs[i]
-		in.isNarrow = in.entry.Key != d.route.Key && in.entry.IsSubsetOf(d.route.Item)
-		if in.entry.isNarrow = in.isNarrow; in.isNarrow && !d.route.isLoaded() {
-			e.filter.trackRoute(d.route)
-		}
-	}
-}
-
 // detachInputs gives d private entries, which fold the events between a checkpoint and the position before.
 func (e *Executor) detachInputs(d *decision, before uint64) {
 	e.scheduler.leaveRoute(d)
 	for i, in := range d.inputs {
 		d.inputs[i] = input{entry: newPrivateEntry(in.entry.Item, in.entry.findCheckpoint(before), before)}
-		e.cache.unpinEntry(in.entry)
+		e.items.cache.unpinEntry(in.entry)
 	}
 	d.route = d.inputs[d.command.RouteIndex].entry
 }
 
 func (d *decision) isDetached() bool { return d.route.before != 0 }
 
-// unpinInputs also releases the key of a finished decision, which by then has no append in flight.
-func (e *Executor) unpinInputs(d *decision) {
+// releaseDecision frees the entries and the key of a finished decision that has no append in flight.
+func (e *Executor) releaseDecision(d *decision) {
 	for _, in := range d.inputs {
-		e.cache.unpinEntry(in.entry)
+		e.items.cache.unpinEntry(in.entry)
 	}
-	if d.state == stateFinished {
-		e.releaseKey(d)
+	if next := e.keys.releaseKey(d); next != nil {
+		next.queuedAt = e.now
+		e.scheduler.restarted.pushBack(next)
 	}
 }
 
@@ -227,7 +199,7 @@ func (e *Executor) loadInputs(d *decision) {
 			return
 		}
 		if e.loadInput(d, in) {
-			blocker = cmp.Or(blocker, e.loadState(in.entry))
+			blocker = cmp.Or(blocker, e.items.loadState(in.entry))
 		} else {
 			blocker = cmp.Or(blocker, in.entry)
 		}
@@ -262,12 +234,12 @@ func (e *Executor) loadInput(d *decision, in *input) bool {
 		if item.isReading {
 			return false
 		}
-		e.applyGrant(item, in.lock)
+		e.items.applyGrant(item, in.lock)
 	}
 	if len(item.tentative) > 0 {
 		return !item.isStale() && !e.config.DisableChains && d.chain.canExtend(item) && (item.handoffID == 0 || in.lock != nil)
 	}
-	if in.isNarrow && e.deriveFromRoute(d.route, item) {
+	if in.isNarrow && e.items.deriveFromRoute(d.route, item) {
 		return true
 	}
 	isSoleWriter := (d.command.IsOwned || !e.hasPeers) && e.now >= item.contendedUntil && !in.isNarrow
@@ -275,7 +247,7 @@ func (e *Executor) loadInput(d *decision, in *input) bool {
 		return true
 	}
 	// The position that an owner has seen covers its own appends, and a read there needs no round trip for the head.
-	e.requestRead(item, d.executionCount > 0 || item.staleAt > 0 || in.lock == nil && !d.command.IsOwned)
+	e.items.requestRead(item, d.executionCount > 0 || item.staleAt > 0 || in.lock == nil && !d.command.IsOwned)
 	return false
 }
 
@@ -333,7 +305,7 @@ func (e *Executor) finishDecision(d *decision, answer Answer) {
 	// The reply to an append in flight still needs the entries.
 	isAppending := d.state == stateAppending || d.state == stateConfirming
 	if d.state = stateFinished; !isAppending {
-		e.unpinInputs(d)
+		e.releaseDecision(d)
 	}
 	e.scheduler.removeDecision(d)
 	answer.ExecutionCount = d.executionCount

@@ -188,10 +188,3 @@ func (item *entry) findCheckpoint(position uint64) checkpoint {
 	}
 	return item.checkpoints[count-1]
 }
-
-func (e *Executor) wakeWaiters(item *entry) {
-	for _, d := range item.waiters {
-		e.scheduler.resumeDecision(d)
-	}
-	item.waiters = nil
-}

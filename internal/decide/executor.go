@@ -97,24 +97,15 @@ type Request interface{ applyReply(e *Executor) }
 
 // Executor runs the commands of one decider. It has a single owner.
 type Executor struct {
-	config Config
-	now    time.Duration
-	// clock orders the arrivals of commands, the starts of requests and the creation of versions.
-	// A request with a later stamp than a command observes a head from within its call.
-	clock uint64
-	// seenPosition is the highest position that is known to have committed.
-	seenPosition uint64
+	environment
 	// errorToken is the latest token of a fenced error.
 	errorToken dcb.FenceToken
 	hasPeers   bool
 	screening  screening
-	// lastKeyUsers has the last decision in the queue of each held key.
-	lastKeyUsers map[string]*decision
 
 	scheduler      scheduler
-	cache          cache
-	filter         tagFilter
-	reader         reader
+	keys           keyQueues
+	items          itemStore
 	runner         runner
 	foreignWriters foreignWriters
 	// catchingUp has the requested locks whose entries are read meanwhile.
@@ -125,18 +116,17 @@ type Executor struct {
 	// A decision moves to the second chain after two conflicts. Its locks then also stop the appends of the first.
 	chains [2]chain
 
-	// output collects the work for the next Flush, which exchanges it with returned.
-	output, returned Output
-	maintenanceAt    time.Duration
+	// returned is the result of the last Flush, whose memory the next one reuses.
+	returned      Output
+	maintenanceAt time.Duration
 }
 
 // NewExecutor returns an executor with an empty cache.
 func NewExecutor(config Config) *Executor {
 	assert(config.CodeHash != 0 && config.CacheItemCount > 0, "Config.CodeHash or CacheItemCount is 0")
-	e := &Executor{config: config, cache: newCache(config.CacheItemCount)}
-	e.lastKeyUsers = map[string]*decision{}
-	e.scheduler.maxRunCount = cmp.Or(config.MaxRunCount, defaultMaxRunCount)
-	e.filter.secret = [2]uint64{config.Random.Uint64(), config.Random.Uint64()}
+	e := &Executor{environment: environment{config: config}, keys: keyQueues{}}
+	e.items = newItemStore(&e.environment, e.scheduler.resumeDecision, e.rejectDecision)
+	e.scheduler = scheduler{environment: &e.environment, maxRunCount: cmp.Or(config.MaxRunCount, defaultMaxRunCount)}
 	for i := range e.chains {
 		e.chains[i] = chain{id: config.Random.Uint64() | 1, locker: newLocker(e, &e.chains[i])}
 	}
@@ -149,14 +139,16 @@ func (e *Executor) GetChainIDs() []uint64 { return []uint64{e.chains[0].id, e.ch
 // SetPeerCount reports how many other processes run the decider.
 func (e *Executor) SetPeerCount(count int) { e.hasPeers = count > 0 }
 
-// ObservePosition reports a position that has committed.
-func (e *Executor) ObservePosition(position uint64) { e.seenPosition = max(e.seenPosition, position) }
-
-// GetPosition returns the highest position that is known to have committed.
-func (e *Executor) GetPosition() uint64 { return e.seenPosition }
-
 // GetQueueDelay returns the age, at the last Flush, of the oldest command that has not started.
 func (e *Executor) GetQueueDelay() time.Duration { return e.scheduler.getQueueDelay(e.now) }
+
+// ExportSnapshot returns the committed state of item, if it is cached and can be exchanged.
+func (e *Executor) ExportSnapshot(item Item) (Snapshot, bool) { return e.items.exportSnapshot(item) }
+
+// ImportSnapshot advances item to snapshot. It ignores one that is older, or of another item or code.
+func (e *Executor) ImportSnapshot(item Item, snapshot Snapshot) {
+	e.items.importSnapshot(item, snapshot)
+}
 
 // Complete takes a request with its reply.
 func (e *Executor) Complete(request Request) { request.applyReply(e) }
@@ -175,15 +167,15 @@ func (e *Executor) Flush(now time.Duration) *Output {
 			e.chains[i].locker.expireLocks()
 		}
 	}
-	e.continueReadAheads()
+	e.items.continueReadAheads()
 	e.startFolds()
 	e.advanceDecisions()
 	for i := range e.chains {
 		e.chains[i].locker.updateLocks()
 	}
 	e.continueCatchUps()
-	e.sendReads()
-	e.runner.addCopySlots()
+	e.items.sendReads()
+	e.runner.addCopySlots(&e.items)
 
 	e.output.Batch, e.output.FlushAt = e.runner.getBatch(), e.getFlushTime()
 	clear(e.returned.Requests)
@@ -194,7 +186,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 
 func (e *Executor) getFlushTime() time.Duration {
 	switch s := &e.scheduler; {
-	case e.runner.getBatch() != nil || len(e.reader.folds) > 0 || slices.ContainsFunc(e.reader.aheads, (*readAhead).isReady) || s.chooseQueue(0) != nil:
+	case e.runner.getBatch() != nil || e.items.reader.hasWork() || s.chooseQueue(0) != nil:
 		return e.now
 	case len(s.decisions) > 0 || len(e.chains[0].locker.retained) > 0:
 		return min(e.maintenanceAt, s.getRetryTime())
@@ -210,21 +202,6 @@ func (e *Executor) Close(err error) {
 	}
 	for _, id := range e.GetChainIDs() {
 		e.Yield(id, dcb.LockName{})
-	}
-}
-
-func (e *Executor) takeStamp() uint64 {
-	e.clock++
-	return e.clock
-}
-
-func (e *Executor) sendRequest(request Request) {
-	e.output.Requests = append(e.output.Requests, request)
-}
-
-func (e *Executor) recordProbe(name string) {
-	if e.config.Probe != nil {
-		e.config.Probe(name)
 	}
 }
 

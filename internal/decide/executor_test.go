@@ -183,7 +183,7 @@ func TestGrantKeepsTheWritesInFlight(t *testing.T) {
 	h.submitSale(unlimited, "show")
 	h.submitSale(unlimited, "show")
 	inFlight := takeRequests[*Append](h)
-	h.cache.findEntry(newItem("show")).contendedUntil = contentionDuration
+	h.items.cache.findEntry(newItem("show")).contendedUntil = contentionDuration
 	h.submitSale(unlimited, "show")
 	h.grantLock(dcb.LockGrant{ChangedAt: 11, Position: 11})
 	require.Equal(t, []uint64{inFlight[1].index}, getCondition(takeRequest[*Append](h)).Chain.DependsOn)
@@ -192,7 +192,7 @@ func TestGrantKeepsTheWritesInFlight(t *testing.T) {
 func TestYieldServesTheWaitersAndQueuesLaterDecisions(t *testing.T) {
 	h := newHarness(t)
 	h.loadShow()
-	h.cache.findEntry(newItem("show")).contendedUntil = contentionDuration
+	h.items.cache.findEntry(newItem("show")).contendedUntil = contentionDuration
 	h.submitSale(unlimited, "show")
 	a := h.grantLock(dcb.LockGrant{ChangedAt: 10, Position: 10})
 	h.submitSale(unlimited, "show")
@@ -213,7 +213,7 @@ func TestLockIsReleasedWhileADecisionWaitsForAReply(t *testing.T) {
 	h.loadShow()
 	h.submitSale(unlimited, "show")
 	takeRequest[*Append](h)
-	h.cache.findEntry(newItem("show")).staleAt = h.clock
+	h.items.cache.findEntry(newItem("show")).staleAt = h.clock
 	h.submitSale(unlimited, "show", "promo")
 	h.grantLock(dcb.LockGrant{MustYield: true})
 	takeRequest[*Release](h)

@@ -156,7 +156,7 @@ func (h *harness) loadShow() {
 }
 
 func (h *harness) encodeCount(tags string, count int) []byte {
-	return h.appendRecord(nil, newItem(tags), version{state: count, eventCount: uint64(count)})
+	return h.items.notes.appendRecord(nil, newItem(tags), version{state: count, eventCount: uint64(count)})
 }
 
 func getCondition(m *Append) *dcb.AppendCondition { return m.BuildRequest(&AppendBuffer{}).Condition }

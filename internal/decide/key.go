@@ -96,15 +96,18 @@ func (e *Executor) buildReceipt(d *decision, run *Run) dcb.Receipt {
 	return dcb.Receipt{Result: run.EncodedResult, CommandHash: d.command.Hash}
 }
 
+// keyQueues has the last decision in the queue of each held key.
+type keyQueues map[string]*decision
+
 // acquireKey reports whether d may start, or else queues it behind the decisions with its key. A caller that
 // times out repeats its key while the first run is in flight, where no lookup finds it. Two members with one key
 // would cut the chain, and the delay would make more callers time out.
-func (e *Executor) acquireKey(d *decision) bool {
+func (q keyQueues) acquireKey(d *decision) bool {
 	if !d.command.KeyMayBeUsed {
 		return true
 	}
-	last := e.lastKeyUsers[d.command.Key]
-	if e.lastKeyUsers[d.command.Key] = d; last == nil {
+	last := q[d.command.Key]
+	if q[d.command.Key] = d; last == nil {
 		d.heldKey = d.command.Key
 	} else {
 		last.keySuccessor = d
@@ -112,31 +115,31 @@ func (e *Executor) acquireKey(d *decision) bool {
 	return last == nil
 }
 
-// releaseKey starts the next unfinished decision with the key that d holds.
-func (e *Executor) releaseKey(d *decision) {
+// releaseKey passes the key that d holds to the next unfinished decision, and returns that or nil.
+func (q keyQueues) releaseKey(d *decision) *decision {
 	if d.heldKey == "" {
-		return
+		return nil
 	}
 	next := d.keySuccessor
 	for next != nil && next.state == stateFinished {
 		next = next.keySuccessor
 	}
 	if next == nil {
-		delete(e.lastKeyUsers, d.heldKey)
-		return
+		delete(q, d.heldKey)
+		return nil
 	}
-	next.heldKey, next.needsLookup, next.queuedAt, d.keySuccessor = d.heldKey, true, e.now, nil
-	e.scheduler.restarted.pushBack(next)
+	next.heldKey, next.needsLookup, d.keySuccessor = d.heldKey, true, nil
+	return next
 }
 
 func (e *Executor) sendLookup(l *Lookup) {
 	l.decision.state = stateLookingUp
-	e.scheduler.requestCount++
+	e.requestCount++
 	e.sendRequest(l)
 }
 
 func (l *Lookup) applyReply(e *Executor) {
-	e.scheduler.requestCount--
+	e.requestCount--
 	e.ObservePosition(l.Status.LastPosition)
 	switch d := l.decision; {
 	case d.state == stateFinished:

@@ -185,7 +185,7 @@ func (e *Executor) sendAcquisition(l *lock, continuesSet bool) {
 	}
 	request.AwaitsVerdict = l.servesLongChain && !l.isInSet
 	l.needsCommittedNote, l.servesLongChain = false, false
-	e.scheduler.acquisitionCount++
+	e.acquisitionCount++
 	l.acquisition = &Acquisition{Request: request, lock: l, stamp: e.takeStamp()}
 	e.sendRequest(l.acquisition)
 }
@@ -193,7 +193,7 @@ func (e *Executor) sendAcquisition(l *lock, continuesSet bool) {
 func (a *Acquisition) applyReply(e *Executor) {
 	l := a.lock
 	assert(l.state == lockRequested && l.acquisition == a, "an acquisition was completed twice")
-	e.scheduler.acquisitionCount--
+	e.acquisitionCount--
 	e.ObservePosition(a.Grant.Position)
 	l.chain.locker.grantLock(l, a.Err != nil || a.Grant.MustYield || a.isLost)
 }
@@ -214,19 +214,19 @@ func (e *Executor) Yield(chainID uint64, name dcb.LockName) {
 func (e *Executor) sendRelease(l *lock) {
 	release := dcb.LockRelease{ChainID: l.chain.id, Name: l.name}
 	if m := l.lastMember; m != nil && !m.isAnswered {
-		release.LastIndex, release.Note = m.index, e.encodeNote(l, m)
+		release.LastIndex, release.Note = m.index, e.items.notes.encodeNote(l, m)
 	} else if m != nil && m.hasCommitted() {
-		release.NotePosition, release.Note = m.Result.LastPosition, e.encodeNote(l, m)
+		release.NotePosition, release.Note = m.Result.LastPosition, e.items.notes.encodeNote(l, m)
 	}
 	e.sendRequest(&Release{release})
 	for _, item := range l.entries {
-		e.dropUnusedHandoff(item)
+		e.items.dropUnusedHandoff(item)
 	}
 }
 
 func (e *Executor) unpinEntries(l *lock) {
 	for _, item := range l.entries {
 		item.lockCount--
-		e.cache.unpinEntry(item)
+		e.items.cache.unpinEntry(item)
 	}
 }

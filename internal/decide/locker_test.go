@@ -65,7 +65,7 @@ func TestDecisionsWithSeveralContendedLocksShareOneSet(t *testing.T) {
 func TestKeptLockIsReleasedWhileItsDecisionWaitsForAnother(t *testing.T) {
 	h := newHarness(t)
 	h.loadShow()
-	h.cache.findEntry(newItem("show")).contendedUntil = contentionDuration
+	h.items.cache.findEntry(newItem("show")).contendedUntil = contentionDuration
 	h.submitSale(unlimited, "show", "promo")
 	requested := h.takeLockRequests("promo", "show")
 	h.grantContended(requested[1])

@@ -28,35 +28,35 @@ func (t *tracking) skipEvents(after, through uint64) {
 }
 
 // deriveFromRoute reports whether item, which has no tentative writes, is as current as route.
-func (e *Executor) deriveFromRoute(route, item *entry) bool {
-	if t := route.tracking; e.filter.isTracking(route) && t.hasGap() && !t.isReading {
+func (s *itemStore) deriveFromRoute(route, item *entry) bool {
+	if t := route.tracking; s.filter.isTracking(route) && t.hasGap() && !t.isReading {
 		t.isReading = true
-		e.sendRequest(&Read{entries: []*entry{route}, backfill: t, Request: dcb.ReadRequest{
+		s.sendRequest(&Read{entries: []*entry{route}, backfill: t, Request: dcb.ReadRequest{
 			Query: dcb.Query{Items: []dcb.QueryItem{route.toQueryItem()}}, After: t.gapAfter, Head: t.gapThrough,
 		}})
 	}
-	known, isKnown := e.filter.findVersion(route, item)
+	known, isKnown := s.filter.findVersion(route, item)
 	// A decision waits for a stale route anyway, and asks again.
 	if !isKnown || route.isStale() {
 		return isKnown
 	}
 	if known.eventCount != item.committed.eventCount {
-		known.id = e.takeStamp()
+		known.id = s.takeStamp()
 	}
-	e.adoptVersion(item, known, route.position)
+	s.adoptVersion(item, known, route.position)
 	item.loadedAt = max(item.loadedAt, route.loadedAt)
 	return true
 }
 
 // applyBackfill narrows a gap. The next decision that needs the filter requests the next page.
-func (e *Executor) applyBackfill(r *Read) {
+func (s *itemStore) applyBackfill(r *Read) {
 	route, t := r.entries[0], r.backfill
 	if t.isReading = false; r.Err != nil || route.tracking != t {
 		return
 	}
-	stamp := e.takeStamp()
+	stamp := s.takeStamp()
 	for i := range r.Page.Events {
-		e.filter.addEvent(route, &r.Page.Events[i].Event, stamp)
+		s.filter.addEvent(route, &r.Page.Events[i].Event, stamp)
 	}
 	t.gapAfter = r.Page.Position
 }

@@ -19,6 +19,9 @@ type StateCodec interface {
 	DecodeState(fold *Fold, data []byte) (any, error)
 }
 
+// noteCodec writes and reads the records of notes and snapshots.
+type noteCodec struct{ *environment }
+
 func appendField(data, field []byte) []byte {
 	return append(binary.AppendUvarint(data, uint64(len(field))), field...)
 }
@@ -32,9 +35,9 @@ func cutField(data []byte) (field, rest []byte) {
 	return data[size:][:length], data[size:][length:]
 }
 
-func (e *Executor) encodeIdentity(item Item) []byte {
+func (c noteCodec) encodeIdentity(item Item) []byte {
 	identity := binary.LittleEndian.AppendUint64(make([]byte, 0, 64), item.Fold.CodeHash)
-	identity = binary.LittleEndian.AppendUint64(identity, e.config.CodeHash)
+	identity = binary.LittleEndian.AppendUint64(identity, c.config.CodeHash)
 	for _, tag := range item.Tags {
 		identity = appendField(identity, []byte(tag))
 	}
@@ -42,62 +45,62 @@ func (e *Executor) encodeIdentity(item Item) []byte {
 }
 
 // appendRecord adds nothing if the state cannot be exchanged.
-func (e *Executor) appendRecord(data []byte, item Item, v version) []byte {
+func (c noteCodec) appendRecord(data []byte, item Item, v version) []byte {
 	if !item.Fold.IsPortable || !hasState(v.state) {
 		return data
 	}
-	state, err := e.config.StateCodec.EncodeState(item.Fold, v.state)
+	state, err := c.config.StateCodec.EncodeState(item.Fold, v.state)
 	if err != nil {
 		return data
 	}
-	return appendField(appendField(data, e.encodeIdentity(item)), append(binary.AppendUvarint(nil, v.eventCount), state...))
+	return appendField(appendField(data, c.encodeIdentity(item)), append(binary.AppendUvarint(nil, v.eventCount), state...))
 }
 
 // findRecord returns the version of item in data, with a new ID.
-func (e *Executor) findRecord(data []byte, item Item) (version, bool) {
+func (c noteCodec) findRecord(data []byte, item Item) (version, bool) {
 	if len(data) == 0 || !item.Fold.IsPortable {
 		return version{}, false
 	}
-	for expected := e.encodeIdentity(item); len(data) > 0; {
+	for expected := c.encodeIdentity(item); len(data) > 0; {
 		var identity, value []byte
 		identity, data = cutField(data)
 		value, data = cutField(data)
 		if eventCount, size := binary.Uvarint(value); size > 0 && bytes.Equal(identity, expected) {
-			state, err := e.config.StateCodec.DecodeState(item.Fold, value[size:])
-			return version{state, eventCount, e.takeStamp()}, err == nil
+			state, err := c.config.StateCodec.DecodeState(item.Fold, value[size:])
+			return version{state, eventCount, c.takeStamp()}, err == nil
 		}
 	}
 	return version{}, false
 }
 
 // encodeNote returns the states of the entries of l just after m, whose condition covers them.
-func (e *Executor) encodeNote(l *lock, m *Append) (note []byte) {
+func (c noteCodec) encodeNote(l *lock, m *Append) (note []byte) {
 	if len(l.entries) > 0 && !l.entries[0].Fold.IsPortable {
-		e.recordProbe(ProbeUnportableFold)
+		c.recordProbe(ProbeUnportableFold)
 	}
 	if l.acquisition.Request.NoteFormat == 0 || m.isCut {
 		return nil
 	}
 	// Encoding a large state at each release would cost more than the decisions.
 	if slices.ContainsFunc(l.entries, func(item *entry) bool { return item.committed.eventCount < 2*item.oversizedEventCount }) {
-		e.recordProbe(ProbeOversizedNote)
+		c.recordProbe(ProbeOversizedNote)
 		return nil
 	}
 	for i := range m.effects {
 		if f := &m.effects[i]; slices.Contains(l.entries, f.entry) {
-			note = e.appendRecord(note, f.entry.Item, version{state: f.entry.findState(f.next), eventCount: f.next.eventCount})
+			note = c.appendRecord(note, f.entry.Item, version{state: f.entry.findState(f.next), eventCount: f.next.eventCount})
 		}
 	}
 	if len(note) > dcb.MaxLockNoteBytes {
 		l.entries[0].oversizedEventCount = l.entries[0].committed.eventCount + 1
-		e.recordProbe(ProbeOversizedNote)
+		c.recordProbe(ProbeOversizedNote)
 		return nil
 	}
 	return note
 }
 
 // adoptVersion advances item, which has no tentative writes, to a version that is exact at position.
-func (e *Executor) adoptVersion(item *entry, next version, position uint64) {
+func (s *itemStore) adoptVersion(item *entry, next version, position uint64) {
 	if position <= item.position || next.eventCount < item.committed.eventCount {
 		return
 	}
@@ -115,9 +118,9 @@ func (e *Executor) adoptVersion(item *entry, next version, position uint64) {
 }
 
 // applyGrant gives item what the holders before l have written, or requests it. item has no read in flight.
-func (e *Executor) applyGrant(item *entry, l *lock) {
+func (s *itemStore) applyGrant(item *entry, l *lock) {
 	a, grant := l.acquisition, &l.acquisition.Grant
-	noted, hasNote := e.findRecord(grant.Note.Data, item.Item)
+	noted, hasNote := s.notes.findRecord(grant.Note.Data, item.Item)
 	hasHandoff := hasNote && grant.Note.HandoffID != 0
 	isNoteNewer := hasNote && noted.eventCount > item.getLatestVersion().eventCount
 	lockedItem := a.Request.GetItem()
@@ -130,16 +133,16 @@ func (e *Executor) applyGrant(item *entry, l *lock) {
 	}
 	if item.grantedAt = l.grantedAt; len(item.tentative) > 0 && (isNoteNewer || !l.chain.canExtend(item)) {
 		// Each of them has been decided, and is among the changes, or it will conflict with those.
-		e.recordProbe("decide.writes_forgotten")
+		s.recordProbe("decide.writes_forgotten")
 		item.dropWritesFrom(0)
-		e.wakeWaiters(item)
+		s.wakeWaiters(item)
 		isUnchanged = false
 	}
 	if isNoteNewer && item.isLoaded() {
-		item.recordForeignWrite(e.now)
+		item.recordForeignWrite(s.now)
 	}
 	if hasNote && !hasHandoff && !isUnchanged {
-		e.adoptVersion(item, noted, grant.Note.Position)
+		s.adoptVersion(item, noted, grant.Note.Position)
 	}
 	switch {
 	case isUnchanged || isPredictive && item.position >= grant.ChangedAt:
@@ -147,52 +150,50 @@ func (e *Executor) applyGrant(item *entry, l *lock) {
 		// The entry stays stale if a conflict has followed the request.
 		item.loadedAt = max(item.loadedAt, a.stamp)
 	case hasHandoff && item.tracking == nil && noted.eventCount > item.committed.eventCount:
-		e.recordProbe("decide.handoff")
+		s.recordProbe("decide.handoff")
 		if item.Fold.isMutable(noted.state) {
 			item.openCopies().handoffState, noted.state = noted.state, NoState
 		}
 		item.tentative, item.handoffID = []tentativeWrite{{version: noted}}, grant.Note.HandoffID
 		item.loadedAt = max(item.loadedAt, a.stamp)
 	case isPredictive && grant.Missed != nil && item.position >= max(a.Request.After, grant.Note.Position):
-		item.staleAt = e.clock
-		e.applyPage(item, grant.Missed, e.takeStamp())
+		item.staleAt = s.clock
+		s.applyPage(item, grant.Missed, s.takeStamp())
 	default:
-		item.staleAt = e.clock
+		item.staleAt = s.clock
 		// The executor has seen the position of the grant.
-		e.requestRead(item, !isPredictive)
+		s.requestRead(item, !isPredictive)
 	}
 }
 
 // dropUnusedHandoff forgets a handoff that no member in flight builds on, since no reply would resolve it.
-func (e *Executor) dropUnusedHandoff(item *entry) {
+func (s *itemStore) dropUnusedHandoff(item *entry) {
 	if item.handoffID != 0 && len(item.tentative) == 1 {
 		item.dropWritesFrom(0)
-		item.staleAt = e.clock
-		e.wakeWaiters(item)
+		item.staleAt = s.clock
+		s.wakeWaiters(item)
 	}
 }
 
-// ExportSnapshot returns the committed state of item, if it is cached and can be exchanged.
-func (e *Executor) ExportSnapshot(item Item) (Snapshot, bool) {
-	cached := e.cache.findEntry(item)
+func (s *itemStore) exportSnapshot(item Item) (Snapshot, bool) {
+	cached := s.cache.findEntry(item)
 	if cached == nil || cached.isStale() {
 		return Snapshot{}, false
 	}
 	committed := cached.findCommittedState()
-	data := e.appendRecord(nil, item, committed.version)
+	data := s.notes.appendRecord(nil, item, committed.version)
 	return Snapshot{Data: data, Position: committed.position}, len(data) > 0
 }
 
-// ImportSnapshot advances item to snapshot. It ignores one that is older, or of another item or code.
-func (e *Executor) ImportSnapshot(item Item, snapshot Snapshot) {
-	imported, exists := e.findRecord(snapshot.Data, item)
+func (s *itemStore) importSnapshot(item Item, snapshot Snapshot) {
+	imported, exists := s.notes.findRecord(snapshot.Data, item)
 	if !exists {
 		return
 	}
-	cached := e.cache.pinEntry(item)
+	cached := s.cache.pinEntry(item)
 	if len(cached.tentative) == 0 && snapshot.Position > cached.position {
-		e.adoptVersion(cached, imported, snapshot.Position)
-		cached.staleAt = e.clock
+		s.adoptVersion(cached, imported, snapshot.Position)
+		cached.staleAt = s.clock
 	}
-	e.cache.unpinEntry(cached)
+	s.cache.unpinEntry(cached)
 }

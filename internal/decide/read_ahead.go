@@ -58,21 +58,21 @@ func (a *readAhead) takePage() *dcb.ReadPage {
 	return &r.Page
 }
 
-func (e *Executor) continueReadAheads() {
-	e.reader.aheads = slices.DeleteFunc(e.reader.aheads, func(a *readAhead) bool {
+func (s *itemStore) continueReadAheads() {
+	s.reader.aheads = slices.DeleteFunc(s.reader.aheads, func(a *readAhead) bool {
 		for r := a.startRange(); r != nil; r = a.startRange() {
-			e.sendRequest(r)
+			s.sendRequest(r)
 		}
 		if !a.isReady() {
 			return false
 		}
 		if page := a.takePage(); page != nil {
-			e.applyPage(a.entry, page, 0)
+			s.applyPage(a.entry, page, 0)
 			return false
 		}
 		a.entry.isReadingAhead = false
-		e.wakeWaiters(a.entry)
-		e.cache.unpinEntry(a.entry)
+		s.wakeWaiters(a.entry)
+		s.cache.unpinEntry(a.entry)
 		return true
 	})
 }

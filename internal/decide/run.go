@@ -14,8 +14,6 @@ type runner struct {
 	decisions []*decision
 	// inputs is the memory of each Run.Inputs.
 	inputs []Input
-	// unfolded has the entries whose copies have new events.
-	unfolded []*entry
 }
 
 // slotSource says that a slot has the state of the version of entry with versionID. A run counts
@@ -53,7 +51,7 @@ func truncate[T any](elements []T) []T {
 
 // startFolds puts the events that reads have returned into the empty batch.
 func (e *Executor) startFolds() {
-	e.runner.folds, e.reader.folds = e.reader.folds, e.runner.folds
+	e.runner.folds, e.items.reader.folds = e.items.reader.folds, e.runner.folds
 	for _, fold := range e.runner.folds {
 		e.runner.addSlot(slotSource{entry: fold.entry, versionID: discardedID}, Slot{State: fold.state, Events: fold.events})
 	}
@@ -78,22 +76,22 @@ func (e *Executor) addRun(d *decision) {
 }
 
 func (e *Executor) completeBatch() {
-	e.filter.versions.storePending()
+	e.items.filter.versions.storePending()
 	r := &e.runner
 	for i, d := range r.decisions {
 		e.completeRun(d, &r.batch.Runs[i])
 	}
 	for i := range r.folds {
 		if slot := &r.batch.Slots[i]; slot.Err == nil {
-			e.completeFold(&r.folds[i], slot.State)
+			e.items.completeFold(&r.folds[i], slot.State)
 		} else {
 			r.folds[i].entry.staleAt = e.clock
-			e.failRead(r.folds[i].entry, slot.Err, true)
+			e.items.failRead(r.folds[i].entry, slot.Err, true)
 		}
 	}
 	for i := range r.slots {
 		r.slots[i].entry.slotNumber = 0
-		e.returnCopies(&r.slots[i], &r.batch.Slots[i])
+		e.items.returnCopies(&r.slots[i], &r.batch.Slots[i])
 	}
 	r.reset()
 }
@@ -105,12 +103,12 @@ func (e *Executor) completeRun(d *decision, run *Run) {
 	}
 	switch {
 	case d.state == stateFinished:
-		e.discardRun(run)
+		e.runner.discardRun(run)
 	case run.IsSkipped:
 		e.restartSkippedRun(d, run)
 	case !e.isRunCurrent(d, run):
 		e.recordProbe("decide.run_outdated")
-		e.discardRun(run)
+		e.runner.discardRun(run)
 		e.restartDecision(d)
 	case d.original != nil:
 		e.verifyReplay(d, run)
@@ -143,9 +141,9 @@ func (e *Executor) isRunCurrent(d *decision, run *Run) bool {
 }
 
 // discardRun invalidates the later runs that saw the events of run.
-func (e *Executor) discardRun(run *Run) {
+func (r *runner) discardRun(run *Run) {
 	for _, in := range run.Inputs {
-		if source := &e.runner.slots[in.SlotIndex]; countMatches(&source.entry.Item, run.Events) > 0 {
+		if source := &r.slots[in.SlotIndex]; countMatches(&source.entry.Item, run.Events) > 0 {
 			source.versionID = discardedID
 		}
 	}

@@ -13,6 +13,7 @@ const (
 
 // scheduler holds the unfinished decisions, and chooses the next one to advance.
 type scheduler struct {
+	*environment
 	maxRunCount int
 	decisions   []*decision
 	sweepIndex  int
@@ -23,9 +24,7 @@ type scheduler struct {
 	delayed                            retryHeap
 	// backlogs are those of the routes, each of which has a full window of decisions.
 	backlogs []*routeBacklog
-	// requestCount counts the appends, lookups and item reads in flight.
-	requestCount, acquisitionCount int
-	window                         window
+	window   window
 }
 
 // decisionQueue is first in, first out.

@@ -94,7 +94,7 @@ func (item *entry) traceState(writeCount int) (base *stateCopy, events []*dcb.Ev
 }
 
 // commitCopy runs before next, which a commit has proven, becomes the committed version of item.
-func (r *runner) commitCopy(item *entry, next version) {
+func (s *itemStore) commitCopy(item *entry, next version) {
 	if hasState(next.state) {
 		return
 	}
@@ -104,20 +104,20 @@ func (r *runner) commitCopy(item *entry, next version) {
 		return
 	}
 	base, events := item.traceState(index + 1)
-	r.addEvents(item, base, events)
+	s.addEvents(item, base, events)
 	item.copies.committed = base
 }
 
 // extendCopies runs before the version with nextID, which adds events from a read, becomes the committed one.
-func (r *runner) extendCopies(item *entry, events []*dcb.Event, nextID uint64) {
-	r.addEvents(item, item.openCopies().committed, events)
+func (s *itemStore) extendCopies(item *entry, events []*dcb.Event, nextID uint64) {
+	s.addEvents(item, item.openCopies().committed, events)
 	if item.hasWorkingCopy() {
-		r.addEvents(item, item.copies.working, events)
+		s.addEvents(item, item.copies.working, events)
 		item.copies.workingID = nextID
 	}
 }
 
-func (r *runner) addEvents(item *entry, target *stateCopy, events []*dcb.Event) {
+func (s *itemStore) addEvents(item *entry, target *stateCopy, events []*dcb.Event) {
 	copies := item.openCopies()
 	if target == nil {
 		return
@@ -126,13 +126,13 @@ func (r *runner) addEvents(item *entry, target *stateCopy, events []*dcb.Event) 
 		target.position = item.position
 	}
 	if target.events = append(target.events, events...); !copies.isQueued {
-		copies.isQueued, r.unfolded = true, append(r.unfolded, item)
+		copies.isQueued, s.unfolded = true, append(s.unfolded, item)
 	}
 }
 
 // addCopySlots adds a slot for each copy with events that no run of the batch needs.
-func (r *runner) addCopySlots() {
-	for _, item := range r.unfolded {
+func (r *runner) addCopySlots(s *itemStore) {
+	for _, item := range s.unfolded {
 		item.copies.isQueued = false
 		for _, target := range [...]*stateCopy{item.copies.committed, item.copies.working} {
 			if target.isReadable() && len(target.events) > min(len(item.tentative), 1)*copyUpdateEventCount {
@@ -141,7 +141,7 @@ func (r *runner) addCopySlots() {
 			}
 		}
 	}
-	r.unfolded = truncate(r.unfolded)
+	s.unfolded = truncate(s.unfolded)
 }
 
 // addRunSlot adds a slot with the latest state of item, for which loadState has returned nil.
@@ -165,7 +165,7 @@ func (r *runner) addRunSlot(item *entry) {
 }
 
 // returnCopies takes the mutable states of an evaluated slot back, after its runs are complete.
-func (e *Executor) returnCopies(source *slotSource, slot *Slot) {
+func (s *itemStore) returnCopies(source *slotSource, slot *Slot) {
 	item, base := source.entry, source.source
 	isIntact := slot.Err == nil && hasState(slot.State)
 	if latest := item.getLatestVersion(); isIntact && !source.isCopyUpdate && latest.id == source.versionID && !hasState(latest.state) {
@@ -179,7 +179,7 @@ func (e *Executor) returnCopies(source *slotSource, slot *Slot) {
 	case source.isCopyUpdate && isIntact:
 		base.state = slot.State
 	case slot.PreservesState:
-		e.runner.addEvents(item, base, nil)
+		s.addEvents(item, base, nil)
 	case base == item.copies.working:
 		item.copies.working = nil
 	default:
@@ -187,12 +187,12 @@ func (e *Executor) returnCopies(source *slotSource, slot *Slot) {
 		item.copies.committed, item.copies.handoffState = nil, NoState
 	}
 	if source.isCopyUpdate && slot.Err != nil {
-		e.failWaiters(item, slot.Err)
+		s.failWaiters(item, slot.Err)
 	}
 }
 
 // loadState returns nil if a slot can have the latest state of item. Otherwise it returns the entry that refolds it.
-func (e *Executor) loadState(item *entry) *entry {
+func (s *itemStore) loadState(item *entry) *entry {
 	if hasState(item.getLatestVersion().state) || item.slotNumber != 0 || item.hasWorkingCopy() {
 		return nil
 	}
@@ -204,7 +204,7 @@ func (e *Executor) loadState(item *entry) *entry {
 	if base == nil {
 		base = &stateCopy{refold: newPrivateEntry(item.Item, checkpoint{version: version{state: item.Fold.Initial}}, item.position+1)}
 		item.copies.committed = base
-		e.recordProbe(ProbeRefold)
+		s.recordProbe(ProbeRefold)
 	}
 	refold := base.refold
 	if refold == nil {
@@ -213,9 +213,9 @@ func (e *Executor) loadState(item *entry) *entry {
 	switch folded, _ := refold.traceState(0); {
 	case folded == nil:
 		item.copies.committed = nil
-		return e.loadState(item)
+		return s.loadState(item)
 	case refold.isStale():
-		e.requestRead(refold, true)
+		s.requestRead(refold, true)
 		return refold
 	default:
 		*base = stateCopy{state: folded.state, events: slices.Concat(folded.events, base.events)}

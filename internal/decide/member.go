@@ -1,0 +1,168 @@
+package decide
+
+import "github.com/wildgate/tagstore/dcb"
+
+// This file takes a decision from its run to the reply to its member.
+
+// startAppend sends the member for run, unless its events need a lock or a lookup that d lacks.
+func (e *Executor) startAppend(d *decision, run *Run) {
+	m := &Append{decision: d, chain: d.chain, result: run.Result, refusalError: run.Err, stamp: e.takeStamp()}
+	m.effects, m.dependsOn = m.inlineEffects[:0], m.inlineDependsOn[:0]
+	lacksLock := false
+	for i := range d.inputs {
+		in := &d.inputs[i]
+		m.addEffect(in.entry, run.Inputs[i].State, run.Events)
+		f := &m.effects[i]
+		if in.isNarrow {
+			known, isKnown := e.items.filter.findVersion(d.route, in.entry)
+			f.isImplied = isKnown && known.eventCount == in.entry.getLatestVersion().eventCount && len(in.entry.tentative) == 0
+		}
+		if len(run.Events) > 0 {
+			in.entry.isReadOnly = !f.isWrite()
+		}
+		lacksLock = lacksLock || in.lock == nil && f.isWrite() && e.needsLockToWrite(d, in)
+	}
+	if lacksLock {
+		e.recordProbe("decide.unexpected_write")
+		d.lockPolicy = lockAll
+	}
+	if e.screening.screenTags(d, run.Events, e.now); lacksLock || d.needsLookup {
+		e.runner.discardRun(run)
+		e.restartDecision(d)
+		return
+	}
+	if len(run.Events) > 0 {
+		m.request = dcb.AppendRequest{Events: run.Events, Limits: run.Limits, Receipt: e.buildReceipt(d, run), FenceToken: d.fenceToken}
+	}
+	if len(run.Events) > 0 || d.command.needsFence(run.Err) {
+		m.request.IdempotencyKey, m.request.KeyCreatedAfter = d.command.Key, d.command.KeyCreatedAfter
+	}
+	e.foreignWriters.observeAppend(d, run.Events, e.now)
+	d.chain.lastIndex++
+	m.index = d.chain.lastIndex
+	if d.chain == &e.chains[0] {
+		if m.follows, d.route.lastCheckIndex = d.route.lastCheckIndex, 0; m.isCheck() {
+			d.route.lastCheckIndex = m.index
+		}
+	}
+	for i := range m.effects {
+		// A query may name an item twice.
+		if f := &m.effects[i]; f.isWrite() && f.entry.getLastWriter() != m {
+			e.items.addTentativeWrite(m, f)
+			e.runner.slots[run.Inputs[i].SlotIndex].versionID = m.stamp
+		}
+	}
+	for _, l := range d.locks {
+		l.lastMember = m
+	}
+	e.leaveLocks(d)
+	e.sendAppend(m)
+}
+
+func (e *Executor) sendAppend(m *Append) {
+	if m.decision.state = stateAppending; m.isCheck() {
+		m.decision.state = stateConfirming
+	}
+	e.requestCount++
+	e.sendRequest(m)
+}
+
+func (m *Append) applyReply(e *Executor) {
+	d := m.decision
+	assert(!m.isAnswered, "an append was completed twice")
+	m.isAnswered = true
+	e.requestCount--
+	e.ObservePosition(m.Result.LastPosition)
+	hadSuccessors := len(d.route.tentative) > 1
+	switch {
+	case m.chain == nil:
+	case m.hasCommitted():
+		e.scheduler.window.recordSuccess()
+		e.items.applyCommit(m)
+	default:
+		e.items.cutMember(m)
+	}
+	if d.state == stateFinished {
+		e.releaseDecision(d)
+		return
+	}
+	d.state = stateQueued
+	switch {
+	case m.chain == nil:
+		e.finishReplay(d, m)
+	case m.hasCommitted() && m.isCheck():
+		e.finishDecision(d, Answer{Verdict: Refused, Result: m.result, Err: m.refusalError, DecidedAt: m.Result.LastPosition})
+	case m.hasCommitted():
+		answer := newCommitAnswer(Committed, m.Result.FirstPosition, m.Result.LastPosition)
+		answer.Result, answer.EncodedResult = m.result, m.request.Receipt.Result
+		for i := range m.effects {
+			if !m.effects[i].isWrite() {
+				answer.UnwrittenItems |= 1 << i
+			}
+		}
+		e.finishDecision(d, answer)
+	default:
+		e.handleFailure(m, hadSuccessors)
+	}
+}
+
+func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
+	d := m.decision
+	if m.isCheck() && dcb.GetCode(m.Err) == dcb.CodeOutcomeUnknown {
+		e.retryAfterError(d, dcb.Errorf(dcb.CodeUnavailable, "the refusal was not confirmed: %s", dcb.ConvertError(m.Err).Message))
+		return
+	}
+	switch code := dcb.GetCode(m.Err); code {
+	case dcb.CodeDependencyFailed:
+		e.declinesHandoffsUntil = e.now + dcb.LockYieldTimeout
+		e.restartDecision(d)
+	case dcb.CodeConflict:
+		e.recordProbe(ProbeConflict)
+		if e.config.OnConflict != nil {
+			e.config.OnConflict(d.command.Value, m.buildCondition(&AppendBuffer{}, false), dcb.ConvertError(m.Err).Position)
+		}
+		if in := m.findConflictingInput(); m.isCheck() && len(in.entry.tentative) > 0 && d.executionCount == 1 {
+			// Either a member has overtaken the check, or the members in flight will conflict too.
+			e.restartDecision(d)
+		} else {
+			e.restartAfterConflict(d, in)
+		}
+	case dcb.CodeFenced:
+		e.handleFencedAppend(d, dcb.ConvertError(m.Err))
+	case dcb.CodeLimitExceeded:
+		e.refuseDecision(d, Answer{Verdict: Refused, Err: m.Err})
+	case "", dcb.CodeIdempotencyKeyReused, dcb.CodeOutcomeUnknown:
+		// After a lease expiry, a duplicate may be this very append.
+		d.command.KeyMayBeUsed, d.command.MayHaveCommitted, d.needsLookup = true, true, true
+		for _, in := range d.inputs {
+			in.entry.staleAt = e.clock
+		}
+		if code == dcb.CodeOutcomeUnknown {
+			e.retryAfterError(d, m.Err)
+			return
+		}
+		if hadSuccessors {
+			e.screening.keysUntil = e.now + keyScreeningDuration
+		}
+		e.restartDecision(d)
+	default:
+		e.screening.recordFailure(m.Err, e.now)
+		d.requiredTags = nil
+		e.screening.screenTags(d, m.request.Events, e.now)
+		e.retryAfterError(d, m.Err)
+	}
+}
+
+// findConflictingInput returns the input that the conflict of m names. The request has omitted the implied ones.
+func (m *Append) findConflictingInput() *input {
+	index := dcb.ConvertError(m.Err).ItemIndex
+	for i := range m.effects {
+		if m.effects[i].isImplied {
+			continue
+		}
+		if index--; index < 0 {
+			return &m.decision.inputs[i]
+		}
+	}
+	return &m.decision.inputs[m.decision.command.RouteIndex]
+}
