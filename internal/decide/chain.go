@@ -38,6 +38,8 @@ type Append struct {
 	stamp uint64
 	// isCut is set once the member's writes have been removed from its entries.
 	isCut, isAnswered bool
+	// hasLocks is set if a lock may refer to the member after its reply.
+	hasLocks bool
 }
 
 // effect is a member's condition on one item, and the item's version after the member.

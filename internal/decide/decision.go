@@ -82,7 +82,8 @@ type input struct {
 // Submit starts command.
 func (e *Executor) Submit(command *Command) {
 	assert(command.Key != "" && (command.RouteIndex < len(command.Items) || command.QueryError != nil), "a command has no Key or no route item")
-	d := &decision{command: command, arrivedAt: e.takeStamp(), queuedAt: Never, chain: &e.chains[0], executionCount: command.Answer.ExecutionCount}
+	d := e.freeDecisions.take()
+	d.command, d.arrivedAt, d.queuedAt, d.chain, d.executionCount = command, e.takeStamp(), Never, &e.chains[0], command.Answer.ExecutionCount
 	e.screening.screenCommand(d, e.now)
 	isOverloaded := e.scheduler.isOverloaded(e.now)
 	if e.scheduler.addDecision(d); isOverloaded {

@@ -116,6 +116,8 @@ type Executor struct {
 	// A decision moves to the second chain after two conflicts. Its locks then also stop the appends of the first.
 	chains [2]chain
 
+	freeDecisions freeList[decision]
+	freeMembers   freeList[Append]
 	// returned is the result of the last Flush, whose memory the next one reuses.
 	returned      Output
 	maintenanceAt time.Duration
@@ -150,7 +152,7 @@ func (e *Executor) ImportSnapshot(item Item, snapshot Snapshot) {
 	e.items.importSnapshot(item, snapshot)
 }
 
-// Complete takes a request with its reply.
+// Complete takes a request with its reply. The host must not use the request afterwards.
 func (e *Executor) Complete(request Request) { request.applyReply(e) }
 
 // Flush takes the results of the last batch, and advances the decisions that can.

@@ -6,7 +6,8 @@ import "github.com/wildgate/tagstore/dcb"
 
 // startAppend sends the member for run, unless its events need a lock or a lookup that d lacks.
 func (e *Executor) startAppend(d *decision, run *Run) {
-	m := &Append{decision: d, chain: d.chain, result: run.Result, refusalError: run.Err, stamp: e.takeStamp()}
+	m := e.freeMembers.take()
+	m.decision, m.chain, m.result, m.refusalError, m.stamp = d, d.chain, run.Result, run.Err, e.takeStamp()
 	m.effects, m.dependsOn = m.inlineEffects[:0], m.inlineDependsOn[:0]
 	lacksLock := false
 	for i := range d.inputs {
@@ -53,7 +54,7 @@ func (e *Executor) startAppend(d *decision, run *Run) {
 		}
 	}
 	for _, l := range d.locks {
-		l.lastMember = m
+		l.lastMember, m.hasLocks = m, true
 	}
 	e.leaveLocks(d)
 	e.sendAppend(m)
@@ -103,6 +104,13 @@ func (m *Append) applyReply(e *Executor) {
 		e.finishDecision(d, answer)
 	default:
 		e.handleFailure(m, hadSuccessors)
+	}
+	// A decision that was waiting for this reply is in no queue.
+	if m.chain != nil && m.hasCommitted() {
+		m.decision = nil
+		if e.freeDecisions.put(d); !m.hasLocks {
+			e.freeMembers.put(m)
+		}
 	}
 }
 
