@@ -17,7 +17,7 @@ const firstJoinedMemberID = 100
 
 // The leader hands over once a write has taken this many election timeouts. The
 // followers' disks commit meanwhile, so there is no urgency. The time includes
-// the wait of the completion in the loop's queue, and any snapshot in the write.
+// the wait of the completion in the loop's queue, and the further fsyncs of a snapshot.
 const (
 	stalledWriteTimeouts    = 3
 	stalledSnapshotTimeouts = 5
@@ -81,7 +81,7 @@ func (l *leader) maintainVoters() {
 
 func (l *leader) isDiskStalled() bool {
 	timeoutCount := time.Duration(stalledWriteTimeouts)
-	if !l.member.log.CanCompact() {
+	if l.member.log.IsReplacingFiles() {
 		timeoutCount = stalledSnapshotTimeouts
 	}
 	return l.member.log.GetWriteDelay() > timeoutCount*l.member.config.ElectionTimeout

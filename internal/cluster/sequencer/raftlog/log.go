@@ -66,6 +66,8 @@ type Log struct {
 	// them writes the snapshot file, which writingSnapshot records.
 	writing         bool
 	writingSnapshot bool
+	// isRewriting is set if the latest write replaces the log file.
+	isRewriting bool
 	// writeStart is the start of the oldest write that has not succeeded.
 	writeStart time.Duration
 	// writeError is the result of the latest write.
@@ -189,6 +191,7 @@ func (l *Log) Flush() {
 		l.writeStart = l.env.Now()
 	}
 	l.writing, l.dirty, l.needsRewrite, l.needsSnapshot, l.unwritten = true, false, false, false, nil
+	l.isRewriting = next.isRewrite
 	var err error
 	l.env.RunInBackground(func() { err = l.performWrite(&next) }, func() { l.finishWrite(&next, err) })
 }
@@ -284,6 +287,9 @@ func (l *Log) handleWriteError(err error) {
 	}
 	l.retryTime = l.env.Now() + diskFullRetryInterval
 }
+
+// IsReplacingFiles reports whether a snapshot, or the rewrite of the log that follows it, is unfinished.
+func (l *Log) IsReplacingFiles() bool { return l.writing && l.isRewriting || !l.CanCompact() }
 
 // CanCompact reports whether StartCompaction may be called.
 func (l *Log) CanCompact() bool {
