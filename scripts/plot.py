@@ -2,6 +2,7 @@
 """Draw DIRECTORY/NAME.svg for each plot in DIRECTORY/data.json.
 
 A series has one list of runs per x value. The line is their median, and the band their range.
+With "isOrdinal", the x values are evenly spaced.
 """
 
 import argparse
@@ -29,11 +30,12 @@ def format_text(x, y, text, attributes='text-anchor="middle"'):
 
 
 def generate_elements(plot):
-    x_ticks = choose_ticks(max(plot["x"]))
+    x_ticks = plot["x"] if plot.get("isOrdinal") else choose_ticks(max(plot["x"]))
     y_ticks = choose_ticks(max(max(map(max, runs)) for runs in plot["series"].values()))
 
     def scale_x(value):
-        return LEFT + (RIGHT - LEFT) * value / x_ticks[-1]
+        fraction = x_ticks.index(value) / (len(x_ticks) - 1) if plot.get("isOrdinal") else value / x_ticks[-1]
+        return LEFT + (RIGHT - LEFT) * fraction
 
     def scale_y(value):
         return BOTTOM - (BOTTOM - TOP) * value / y_ticks[-1]

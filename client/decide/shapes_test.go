@@ -187,7 +187,7 @@ func measureShape(b *testing.B, s shape, newTransfer func(*testing.B, *client.Cl
 	b.ReportMetric(0, "ns/op")
 }
 
-// BenchmarkShapes varies one parameter of a load of transfers at a time. scripts/plot.py draws its output.
+// BenchmarkShapes varies one parameter of a load of transfers at a time. docs/decision-engine.md has its results.
 func BenchmarkShapes(b *testing.B) {
 	var s shape
 	for _, axis := range []struct {
