@@ -19,6 +19,11 @@ that could never form. Reserving nodes during discovery would need durable promi
 Instead, a voter that finds one of its fellow voters in another cluster empties its log, provided that no node has registered
 and it knows no leader. Of two unformed clusters the lower ID yields. 18 of 3,000 simulated seeds took that path.
 
+Calls with too small a node count could choose no voter in common, and both succeed. Two calls that reach a common node now meet, since it names
+the earlier caller to the later one, which is refused if they share no voter. Refusing it always let a call with a dead first voter block all others for a minute.
+Calls that reach no common node cannot meet. For them a
+call needs more nodes than half of its seeds. It counts any nodes, because a seed may be a name for several of them.
+
 ## Discovery
 
 Every node asked all its seeds each second, and `init` queried all nodes at once. Redirecting clients to other nodes was rejected: it saves

@@ -34,7 +34,9 @@ type Config struct {
 type Agent struct {
 	env    machine.Environment
 	config Config
-	nonce  uint64
+	// seedCount includes this node, which config.Seeds omits.
+	seedCount int
+	nonce     uint64
 
 	// clusterID never changes if it is configured, or while the agent has a map.
 	clusterID uint64
@@ -67,9 +69,10 @@ type Agent struct {
 
 // New returns the agent of a process that has just started.
 func New(env machine.Environment, config Config) *Agent {
+	seedCount := len(slices.Compact(slices.Sorted(slices.Values(config.Seeds))))
 	config.Seeds = slices.DeleteFunc(slices.Clone(config.Seeds), func(id protocol.NodeID) bool { return id == config.Info.ID })
 	return &Agent{
-		env: env, config: config,
+		env: env, config: config, seedCount: seedCount,
 		nonce:             generateID(env),
 		clusterID:         config.ClusterID,
 		awaitingSequencer: config.Info.Roles&protocol.RoleSequencer != 0,

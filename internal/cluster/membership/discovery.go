@@ -56,6 +56,11 @@ func (a *Agent) handleDiscover(from protocol.Address, request *protocol.Discover
 	a.handleAdvertisement(&request.Advertisement)
 	reply := &protocol.DiscoverReply{Advertisement: a.buildAdvertisement(from.Node), RetryDelayMilliseconds: uint16(a.reserveSeedPoll().Milliseconds())}
 	if request.IncludePeers {
+		if a.isBootstrapping() {
+			for _, voter := range a.initialization.initialMap.Voters {
+				reply.InitialVoters = append(reply.InitialVoters, voter.Node)
+			}
+		}
 		reply.Peers = slices.Sorted(maps.Keys(a.discovery.peers))
 	}
 	a.env.Send(from, reply)

@@ -35,6 +35,8 @@ type initialization struct {
 	resendAt          time.Duration
 	// nodes have stated, during this call, that they know of no cluster.
 	nodes map[protocol.NodeID]protocol.NodeInfo
+	// rivalVoters has the latest DiscoverReply.InitialVoters of each of them.
+	rivalVoters map[protocol.NodeID][]protocol.NodeID
 	// unqueried are the remaining targets of the current round of queries.
 	unqueried []protocol.NodeID
 	// initialMap is nil during discovery.
@@ -60,7 +62,7 @@ func (a *Agent) Initialize(partitionCount, expectedNodeCount int, done func(clus
 	a.initialization = &initialization{
 		partitionCount: partitionCount, expectedNodeCount: expectedNodeCount, done: done,
 		startedAt: a.env.Now(), resendAt: distantPast, voterNonces: map[protocol.NodeID]uint64{},
-		nodes: map[protocol.NodeID]protocol.NodeInfo{a.config.Info.ID: a.config.Info},
+		nodes: map[protocol.NodeID]protocol.NodeInfo{a.config.Info.ID: a.config.Info}, rivalVoters: map[protocol.NodeID][]protocol.NodeID{},
 	}
 }
 
@@ -72,8 +74,12 @@ func (a *Agent) CancelInitialization() {
 	}
 }
 
+func (a *Agent) isBootstrapping() bool {
+	return a.initialization != nil && a.initialization.initialMap != nil
+}
+
 func (a *Agent) checkInitialize(partitionCount, expectedNodeCount int) error {
-	if a.clusterID != 0 || a.initialization != nil && a.initialization.initialMap != nil {
+	if a.clusterID != 0 || a.isBootstrapping() {
 		return ErrAlreadyInitialized
 	}
 	if expectedNodeCount < 1 || expectedNodeCount > placement.MaxNodeCount {
@@ -93,6 +99,7 @@ func (a *Agent) recordDiscoveredNode(reply *protocol.DiscoverReply) {
 	if call == nil || reply.ClusterID != 0 || len(call.nodes) >= placement.MaxNodeCount {
 		return
 	}
+	call.rivalVoters[reply.Info.ID] = reply.InitialVoters
 	call.nodes[reply.Info.ID] = reply.Info
 	for _, id := range reply.Peers {
 		a.addPeer(id)
@@ -167,12 +174,31 @@ func (a *Agent) bootstrapCluster() {
 	call, random := a.initialization, a.env.Random()
 	hasher := protocol.Hasher{Secret: [2]uint64{random.Uint64(), random.Uint64()}, PartitionCount: uint16(call.partitionCount)}
 	initialMap, err := placement.NewInitialMap(generateID(a.env), hasher, slices.Collect(maps.Values(call.nodes)))
+	if err == nil {
+		err = a.checkSingleCluster(initialMap.Voters)
+	}
 	if err != nil {
 		a.finishInitialization(0, err)
 		return
 	}
 	call.initialMap, call.pendingVoters = initialMap, slices.Clone(initialMap.Voters)
 	a.sendBootstrap()
+}
+
+// checkSingleCluster fails if another call could succeed too. With a voter in common, one of two clusters yields.
+func (a *Agent) checkSingleCluster(voters []protocol.Voter) error {
+	call := a.initialization
+	if 2*len(call.nodes) <= a.seedCount {
+		return fmt.Errorf("found %d nodes, which is no majority of the %d seeds, so the others could form a second cluster: "+
+			"start or reconnect them, or remove them from join", len(call.nodes), a.seedCount)
+	}
+	for _, id := range slices.Sorted(maps.Keys(call.rivalVoters)) {
+		rivals := call.rivalVoters[id]
+		if len(rivals) > 0 && !slices.ContainsFunc(voters, func(voter protocol.Voter) bool { return slices.Contains(rivals, voter.Node) }) {
+			return fmt.Errorf("node %s is creating a cluster with the voters %v: %w", id, rivals, ErrAlreadyInitialized)
+		}
+	}
+	return nil
 }
 
 // sendBootstrap asks the first voter alone until it confirms. Of two concurrent

@@ -114,6 +114,8 @@ type DiscoverReply struct {
 	Peers []NodeID
 	// RetryDelayMilliseconds is how long a receiver without a map should wait before it asks a seed again.
 	RetryDelayMilliseconds uint16
+	// InitialVoters, set with Peers, are those of a cluster that the sender is creating.
+	InitialVoters []NodeID
 }
 
 // MapChange is a batch of changes to the cluster map, stored in one log entry.

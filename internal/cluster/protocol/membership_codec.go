@@ -162,6 +162,7 @@ func (m *DiscoverReply) Code(c *Codec) {
 	m.Advertisement.Code(c)
 	CodeSlice(c, &m.Peers, (*NodeID).Code)
 	CodeUint(c, &m.RetryDelayMilliseconds)
+	CodeSlice(c, &m.InitialVoters, (*NodeID).Code)
 }
 
 // Code implements Codable.

@@ -66,3 +66,42 @@ func TestAbandonedClusterFormsAfterItsRivalLosesItsOnlyDisk(t *testing.T) {
 		s.waitUntilConverged()
 	})
 }
+
+// startInitialization returns the errors of the call, of which there is one once it has ended.
+func (s scenario) startInitialization(n *node, nodeCount int) *[]error {
+	results := new([]error)
+	n.process.environments[protocol.ActorMembership].postStep(func() {
+		n.process.agent.Initialize(s.settings.partitionCount, nodeCount, func(_ uint64, err error) { *results = append(*results, err) })
+	})
+	return results
+}
+
+func (s scenario) waitForInitialization(results *[]error) error {
+	s.waitForCondition("the initialization has ended", func() bool { return len(*results) > 0 })
+	return (*results)[0]
+}
+
+func TestMinorityOfTheSeedsCreatesNoCluster(t *testing.T) {
+	runWithoutInitializer(t, 3, func(s scenario) {
+		reconnect := s.isolateNodes(s.nodes[2])
+		minority, majority := s.startInitialization(s.nodes[2], 1), s.startInitialization(s.nodes[0], 1)
+		s.ErrorContains(s.waitForInitialization(minority), "no majority of the 3 seeds")
+		s.NoError(s.waitForInitialization(majority))
+		reconnect()
+		s.waitUntilConverged()
+	})
+}
+
+func TestInitializationsWithoutACommonVoterCreateOneCluster(t *testing.T) {
+	runWithoutInitializer(t, 7, func(s scenario) {
+		withheld := interceptMessages(s, func(protocol.NodeID, *protocol.Bootstrap) bool { return true })
+		reconnect := s.isolateNodes(s.nodes[:3]...)
+		first := s.startInitialization(s.nodes[6], 3)
+		s.waitForCondition("the first call has chosen its map", func() bool { return len(*withheld) > 0 })
+		reconnect()
+		s.ErrorContains(s.waitForInitialization(s.startInitialization(s.nodes[0], 3)), "node n6 is creating a cluster")
+		s.network.intercept = nil
+		s.NoError(s.waitForInitialization(first))
+		s.waitUntilConverged()
+	})
+}
