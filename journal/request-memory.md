@@ -34,9 +34,10 @@ The clients did not retry, so the refused calls are the price.
 | 20,000 subscriptions | 290 | 157 | 20,000 / 2,389 open |
 | 20,000 idle pipelines | 338 | 181 | |
 | 12,000 connections | 288 | 183 | 12,000 / 5,461 open |
-| 40 appends with 262,144 tags | 528 | 400 | 17 / 11 |
+| 40 appends with 262,144 tags | 528 | 243 and 312 | 17 / 10 and 9 |
 
-The last row is not solved: a node without clients reached 398 MiB too. A paused stream's flow control window is not charged either, since
+The last row is not solved. It was 400 until the lane's quota counted tags, whose fingerprints are 8 times their encoding; appends are still encoded before that quota refuses them.
+A paused stream's flow control window is not charged either, since
 charging 4 MiB to each would allow 100 clients. It shrinks with `memory` instead.
 
 ## Starvation

@@ -24,6 +24,8 @@ const (
 	operationBytes = 1024
 	scanBytes      = 384
 	nameBytes      = 16
+	// entryBytes covers a type, tag or metadata entry in the decoded request, as a fingerprint, and in commit batches.
+	entryBytes = 96
 	// overloadRetryDelay is the delay suggested with CodeOverloaded.
 	overloadRetryDelay = 50 * time.Millisecond
 )

@@ -39,7 +39,11 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 		a.commit.KeyChecked = request.KeyCreatedAfter
 		a.commit.FencesRefusal = request.NeedsFence()
 	}
-	a.weight = operationBytes + 2*int64(len(a.stored.encoded))
+	entryCount := 0
+	for index := range request.Events {
+		entryCount += 1 + len(request.Events[index].Tags) + len(request.Events[index].Metadata)
+	}
+	a.weight = int64(max(operationBytes, entryBytes*entryCount) + 2*len(a.stored.encoded))
 	for index := range a.commit.Guards {
 		a.weight += estimateScanBytes(hasher, a.commit.Guards[index].Item)
 	}

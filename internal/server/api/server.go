@@ -109,7 +109,7 @@ func New(config Config) *Server {
 		authenticator: newAuthenticator(config.Tokens),
 		metrics:       newMetrics(config.Registry),
 		hub:           subscription.NewHub(config.Lanes),
-		readBudget:    readbudget.New(),
+		readBudget:    readbudget.New(config.MemoryBytes),
 		requestBudget: requestbudget.New(config.MemoryBytes, tagstorev1.MaxMessageBytes),
 		mux:           http.NewServeMux(),
 		grpcRights: map[string]Right{

@@ -23,8 +23,9 @@ import (
 )
 
 const (
-	// maxSmallBytes bounds all small pages. Further reads are refused as overloaded.
-	maxSmallBytes = 160 << 20
+	// All small pages get 1/smallPageMemoryDivisor of the node's memory, up to maxSmallBytes. Further reads are refused as overloaded.
+	smallPageMemoryDivisor = 12
+	maxSmallBytes          = 160 << 20
 	// A small page has smallPageBytes, plus lookupBytes for each lookup that shares it.
 	smallPageBytes = 8 << 10
 	lookupBytes    = 2 << 10
@@ -47,9 +48,10 @@ const (
 
 // Budget is the read memory of one node. It is safe for concurrent use.
 type Budget struct {
-	smallBytes atomic.Int64
-	fullPages  slots
-	pageReader paging.Reader
+	maxSmallBytes int64
+	smallBytes    atomic.Int64
+	fullPages     slots
+	pageReader    paging.Reader
 
 	// mutex guards the fields below. It is taken before Account.mutex.
 	mutex          sync.Mutex
@@ -57,9 +59,9 @@ type Budget struct {
 	stallCheckTime time.Time
 }
 
-// New returns an unused budget.
-func New() *Budget {
-	return &Budget{fullPages: make(slots, maxFullPages), accounts: map[*Account]struct{}{}}
+// New returns an unused budget for a node with memoryBytes.
+func New(memoryBytes int64) *Budget {
+	return &Budget{maxSmallBytes: min(memoryBytes/smallPageMemoryDivisor, maxSmallBytes), fullPages: make(slots, maxFullPages), accounts: map[*Account]struct{}{}}
 }
 
 // GetSmallPageBytes returns the size of a small page of query.

@@ -69,7 +69,7 @@ func openStalledAccount(t *testing.T, budget *Budget) *Account {
 func TestUnsentPagesAreBoundedAndReleasedByClose(t *testing.T) {
 	for _, dataBytes := range []int{1 << 10, 1 << 20} {
 		synctest.Test(t, func(t *testing.T) {
-			budget, finished := New(), new(results)
+			budget, finished := New(2<<30), new(results)
 			var accounts []*Account
 			for range 20 {
 				accounts = append(accounts, budget.OpenAccount(nil))
@@ -89,7 +89,7 @@ func TestUnsentPagesAreBoundedAndReleasedByClose(t *testing.T) {
 
 func TestThousandsOfSmallReadsStayInFlight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		account, finished := New().OpenAccount(nil), new(results)
+		account, finished := New(2<<30).OpenAccount(nil), new(results)
 		finished.submitReads(account, endlessLane{}, 16_000)
 		require.Zero(t, finished.overloadedCount)
 		finished.submitReads(account, endlessLane{}, 1000)
@@ -100,7 +100,7 @@ func TestThousandsOfSmallReadsStayInFlight(t *testing.T) {
 func TestStalledClientsAreDisconnectedOnlyIfTheyBlockARead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const stalledCount = 2 * maxFullPages
-		budget, smallEvents := New(), endlessLane{data: make([]byte, 1<<10)}
+		budget, smallEvents := New(2<<30), endlessLane{data: make([]byte, 1<<10)}
 		for range stalledCount {
 			new(results).submitReads(openStalledAccount(t, budget), smallEvents, 1)
 		}
@@ -118,7 +118,7 @@ func TestStalledClientsAreDisconnectedOnlyIfTheyBlockARead(t *testing.T) {
 
 func TestLongRangeStartsWithAFullPageOnABusyNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := New()
+		budget := New(2 << 30)
 		for range maxFullPages {
 			new(results).submitReads(budget.OpenAccount(nil), endlessLane{}, 1)
 		}

@@ -21,7 +21,7 @@ func (c chargedLane) submitReads(calls []backend.ReadCall) {
 	reserved := make([]backend.ReadCall, 0, len(calls))
 	for _, call := range calls {
 		switch {
-		case budget.smallBytes.Load() >= maxSmallBytes:
+		case budget.smallBytes.Load() >= budget.maxSmallBytes:
 			budget.disconnectStalledClients()
 			call.Done(dcb.ReadPage{}, newOverloadedError())
 		case (c.canSpeculate() || exceedsSmallPage(call.Request)) && c.account.reserveFullPage(slots.tryAcquire):

@@ -45,7 +45,7 @@ func runScenario(t *testing.T, scenario func(*fixture)) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer time.Sleep(time.Hour) // Lets all goroutines observe the cancellation.
 		defer cancel()
-		f := &fixture{t: t, ctx: ctx, budget: readbudget.New()}
+		f := &fixture{t: t, ctx: ctx, budget: readbudget.New(2 << 30)}
 		f.lane = f.store.NewLane()
 		f.hub = subscription.NewHub([]backend.Backend{f.lane})
 		scenario(f)
