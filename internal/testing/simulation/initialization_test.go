@@ -93,9 +93,10 @@ func TestMinorityOfTheSeedsCreatesNoCluster(t *testing.T) {
 }
 
 func TestInitializationsWithoutACommonVoterCreateOneCluster(t *testing.T) {
-	runWithoutInitializer(t, 7, func(s scenario) {
+	runWithoutInitializer(t, 11, func(s scenario) {
 		withheld := interceptMessages(s, func(protocol.NodeID, *protocol.Bootstrap) bool { return true })
-		reconnect := s.isolateNodes(s.nodes[:3]...)
+		// These have the lowest IDs, and are the voters of the second call.
+		reconnect := s.isolateNodes(append(s.nodes[:4:4], s.nodes[10])...)
 		first := s.startInitialization(s.nodes[6], 3)
 		s.waitForCondition("the first call has chosen its map", func() bool { return len(*withheld) > 0 })
 		reconnect()
