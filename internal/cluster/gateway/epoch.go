@@ -74,7 +74,7 @@ func (g *Gateway) flushEpoch() {
 }
 
 func (g *Gateway) startEpoch() {
-	g.forwardBatches()
+	g.forwardEpoch()
 	clear(g.lookups.sharedTotals)
 	duration := time.Duration(g.flushPeers()) * g.config.FrameInterval
 	g.epoch = epoch{

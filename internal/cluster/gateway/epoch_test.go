@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
 )
 
 const (
@@ -110,4 +111,18 @@ func TestOpenBatchTakesNoRecordOfTheNextLease(t *testing.T) {
 	sent := h.takePrepares()["b"]
 	require.EqualValues(t, firstLease+1, sent.Lease)
 	require.Len(t, sent.Records, 2)
+}
+
+// takePrepares returns the sent prepare batches by receiving node.
+func (h *harness) takePrepares() map[protocol.NodeID]*protocol.PrepareBatch {
+	batches := map[protocol.NodeID]*protocol.PrepareBatch{}
+	for _, sent := range machinetest.TakeMessages[*protocol.PrepareBatch](h.env) {
+		require.NotContains(h, batches, sent.To.Node)
+		batches[sent.To.Node] = sent.Message
+	}
+	return batches
+}
+
+func (h *harness) acknowledgeBatch(node protocol.NodeID, id uint64) {
+	h.deliverMessage(node, &protocol.PrepareReply{ID: id, Incarnation: 1, Ready: protocol.PartitionSet{1}})
 }

@@ -1,112 +1,168 @@
 package gateway
 
 import (
+	"math/rand/v2"
+	"reflect"
 	"slices"
 	"time"
 
+	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-// This file reduces the bytes that a busy lane sends. If an epoch has the same
-// large batch for several nodes, one of them forwards it to the others. Each replica
-// still has its own batch ID and replies directly, so quorums are counted as usual.
+// This file spreads the work of a busy lane over other gateways.
+//
+// Most of that work is the exchange of frames with every storage node, and the copies of each record
+// in them. It needs no order. So a large epoch goes in one frame to another gateway, the forwarder,
+// which exchanges the frames and returns the replies together (forwarder.go). Each epoch chooses anew.
+// The lane still counts quorums and orders commits, so no safety property depends on a forwarder.
+// See journal/chain-gateways.md.
 
 const (
-	// defaultMinForwardedBytes is the size from which the copies of a batch cost the
-	// gateway more than the additional frames cost the storage nodes.
+	// defaultMinForwardedBytes is the size of the largest prepare batch from which an epoch is forwarded.
 	defaultMinForwardedBytes = 64 << 10
 	// forwardTimeout bounds the pause that a lost forwarder causes.
 	forwardTimeout = 50 * time.Millisecond
+	// forwarderPenalty is how long a forwarder that timed out or is busy is not chosen.
+	forwarderPenalty = 3 * time.Second
+	// maxForwarderCount bounds a gateway's connections to others.
+	maxForwarderCount = 12
+	// An epoch goes to the fastest of forwarderSampleCount random forwarders. That spreads
+	// the load, and keeps a chain from waiting for the slowest machines.
+	forwarderSampleCount = 3
 )
 
-// forwardedBatch holds what a direct resend needs.
-type forwardedBatch struct {
-	sentAt    time.Duration
-	forwarder *peer
-	// copies are the batches that forwarder was asked to deliver. There is at least one.
-	copies  []*prepareBatch
-	records []protocol.PreparedRecord
+// forwarder is another gateway.
+type forwarder struct {
+	peerHealth
+	node protocol.NodeID
 }
 
-// forwardBatches sends the open batches that can be forwarded. A node that
-// stores forwards nothing, because that would only move the work between equals.
-func (g *Gateway) forwardBatches() {
-	if g.topology.peers[g.env.Address().Node] != nil {
-		return
-	}
-	for _, p := range g.topology.pending {
-		if p.prepare == nil || p.prepare.byteCount < g.config.MinForwardedBytes {
+// forwardedEpoch is a request without any reply so far.
+type forwardedEpoch struct {
+	request   *protocol.ForwardRequest
+	forwarder *forwarder
+	sentAt    time.Duration
+}
+
+// forwardTable holds the forwarders of a lane, and its requests to them.
+type forwardTable struct {
+	forwarders []*forwarder
+	// unanswered is indexed by request ID.
+	unanswered ring[*forwardedEpoch]
+	// busyUntil follows the latest large epoch by avoidDuration.
+	busyUntil time.Duration
+}
+
+// setForwarders selects the preferred gateways that follow self. Nodes that
+// store take no part, because that would only move the work between equals.
+func (t *forwardTable) setForwarders(self, leader protocol.NodeID, topology *topology) {
+	previous := t.forwarders
+	t.forwarders = nil
+	gateways := placement.ChoosePreferredGateways(topology.clusterMap, leader)
+	start, _ := slices.BinarySearch(gateways, self)
+	for _, node := range slices.Concat(gateways[start:], gateways[:start]) {
+		if node == self || topology.peers[node] != nil || topology.peers[self] != nil || len(t.forwarders) == maxForwarderCount {
 			continue
 		}
-		var group []*peer
-		for _, other := range g.topology.pending {
-			if other == p || hasEqualBatch(p, other) {
-				group = append(group, other)
-			}
+		added := &forwarder{node: node}
+		if index := slices.IndexFunc(previous, func(f *forwarder) bool { return f.node == node }); index >= 0 {
+			added = previous[index]
 		}
-		slices.SortFunc(group, comparePeers)
-		if index := slices.IndexFunc(group, g.canForward); index >= 0 && len(group) > 1 {
-			g.sendToForwarder(group[index], slices.Delete(slices.Clone(group), index, index+1))
-		}
+		t.forwarders = append(t.forwarders, added)
 	}
 }
 
-func hasEqualBatch(p, other *peer) bool {
-	return other.prepare != nil && other.prepare.byteCount == p.prepare.byteCount && other.prepare.lease == p.prepare.lease &&
-		slices.EqualFunc(p.records, other.records, func(a, b protocol.PreparedRecord) bool {
-			return a.Sequence == b.Sequence && a.Record.GetKind() == b.Record.GetKind()
-		})
+// chooseForwarder returns nil if none is available.
+func (t *forwardTable) chooseForwarder(now time.Duration, random *rand.Rand) (fastest *forwarder) {
+	random.Shuffle(len(t.forwarders), reflect.Swapper(t.forwarders))
+	sampleCount := 0
+	for _, f := range t.forwarders {
+		if sampleCount < forwarderSampleCount && f.isPreferred(now, maxReplyHold) {
+			if sampleCount++; fastest == nil || f.latency < fastest.latency {
+				fastest = f
+			}
+		}
+	}
+	return fastest
 }
 
-// canForward reports whether p is responsive and recently stored a batch.
-func (g *Gateway) canForward(p *peer) bool {
-	return g.isPreferred(p) && g.now >= p.noForwardingUntil && g.now-p.answeredAt < avoidDuration
-}
-
-// sendToForwarder sends the open batch of forwarder, and asks it to deliver those of targets.
-func (g *Gateway) sendToForwarder(forwarder *peer, targets []*peer) {
+// forwardEpoch passes the pending work to a forwarder if it is large. Resent and bulk lookups stay pending.
+func (g *Gateway) forwardEpoch() {
+	t := &g.forwards
+	if !slices.ContainsFunc(g.topology.pending, func(p *peer) bool { return p.prepare != nil && p.prepare.byteCount >= g.config.MinForwardedBytes }) {
+		return
+	}
+	t.busyUntil = g.now + avoidDuration
+	chosen := t.chooseForwarder(g.now, g.env.Random())
+	if chosen == nil || g.prepares.hasSentEarly {
+		return
+	}
+	request := &protocol.ForwardRequest{Lease: g.session.lease, Records: slices.Clone(g.prepares.records)}
+	for _, p := range g.topology.pending {
+		frame := protocol.ForwardedFrame{Node: p.address.Node, Lookups: p.takeForwardedLookups(g.epoch.firstWaitingLookup)}
+		if p.prepare != nil && p.prepare.lease == request.Lease {
+			frame.PrepareID, frame.RecordIndexes = g.closePrepareBatch(p).id, takeElements(&p.recordIndexes)
+		}
+		if frame.PrepareID != 0 || len(frame.Lookups) > 0 {
+			request.Targets = append(request.Targets, frame)
+		}
+	}
+	request.ID = t.unanswered.pushBack(&forwardedEpoch{request, chosen, g.now})
+	chosen.recordRequest(g.now)
 	g.env.Probe("gateway.prepare_forwarded")
-	sent := forwardedBatch{sentAt: g.now, forwarder: forwarder}
-	var forwardTo []protocol.ForwardTarget
-	for _, target := range targets {
-		batch := g.closePrepareBatch(target)
-		clearElements(&target.records)
-		// An unresponsive target stays so, but a lost forwarder must not make its targets appear so.
-		target.requestedAt = g.now
-		sent.copies, forwardTo = append(sent.copies, batch), append(forwardTo, protocol.ForwardTarget{Node: target.address.Node, ID: batch.id})
-	}
-	sent.records = takeElements(&forwarder.records)
-	g.sendRecords(g.closePrepareBatch(forwarder), sent.records, forwardTo)
-	g.forwarded = append(g.forwarded, sent)
+	g.env.Send(protocol.Address{Node: chosen.node, Actor: protocol.ActorGateway}, request)
 }
 
-// resendForwarded sends the late copies that a quorum still needs, directly.
-func (g *Gateway) resendForwarded() {
-	g.forwarded = slices.DeleteFunc(g.forwarded, func(sent forwardedBatch) bool {
-		// One timeout also ends the wait for the later batches of the same forwarder.
-		if g.now-sent.sentAt < forwardTimeout && g.now >= sent.forwarder.noForwardingUntil {
-			return false
+// takeForwardedLookups removes the lookups from firstID on that name a key or a tag.
+func (p *peer) takeForwardedLookups(firstID uint64) []protocol.Lookup {
+	taken, kept := make([]protocol.Lookup, 0, len(p.lookups)), p.lookups[:0]
+	for index := range p.lookups {
+		if lookup := &p.lookups[index]; lookup.ID >= firstID && (lookup.Kind == protocol.LookupKey || len(lookup.Item.Tags) > 0) {
+			taken = append(taken, *lookup)
+		} else {
+			kept = append(kept, *lookup)
 		}
-		for _, batch := range sent.copies {
-			if slices.ContainsFunc(batch.appends, func(a *appendOperation) bool { return g.needsAcknowledgment(a, batch.peer) }) {
-				g.env.Probe("gateway.forward_timeout")
-				sent.forwarder.noForwardingUntil = g.now + avoidDuration
-				g.sendRecords(batch, sent.records, nil)
+	}
+	clear(p.lookups[len(kept):])
+	p.lookups = kept
+	return taken
+}
+
+func (g *Gateway) handleForwardReply(reply *protocol.ForwardReply) {
+	if sent := g.forwards.unanswered.getElement(reply.ID); sent != nil {
+		removeElement(&g.forwards.unanswered, reply.ID)
+		sent.forwarder.recordReply(g.now)
+		sent.forwarder.recordLatency(g.now - sent.sentAt)
+		if reply.IsBusy {
+			sent.forwarder.avoidUntil = g.now + forwarderPenalty
+		}
+		// A lost forwarder must not make its targets appear silent, so their requests count only now.
+		for index := range sent.request.Targets {
+			if p := g.topology.peers[sent.request.Targets[index].Node]; p != nil {
+				p.recordRequest(g.now)
 			}
 		}
-		return true
-	})
-}
-
-// needsAcknowledgment reports whether a lacks the quorum of a participant that p hosts.
-func (g *Gateway) needsAcknowledgment(a *appendOperation, p *peer) bool {
-	if a.finished || a.commitBatch != nil {
-		return false
 	}
-	for index, partition := range a.participants {
-		if slices.Contains(g.topology.replicas[partition], p) && !g.hasQuorum(a, index) {
-			return true
+	for _, forwarded := range reply.Replies {
+		if forwarded.Prepare != nil {
+			g.handlePrepareReply(forwarded.Node, forwarded.Prepare)
+		} else {
+			g.handleLookupResults(forwarded.Node, forwarded.Results)
 		}
 	}
-	return false
+}
+
+// resendForwarded sends the frames of a forwarder that has not answered, directly.
+func (g *Gateway) resendForwarded() {
+	for unanswered := &g.forwards.unanswered; unanswered.length > 0; removeElement(unanswered, unanswered.start) {
+		sent := unanswered.getElement(unanswered.start)
+		if g.now-sent.sentAt < forwardTimeout {
+			return
+		}
+		g.env.Probe("gateway.forward_timeout")
+		sent.forwarder.recordLatency(forwardTimeout)
+		sent.forwarder.avoidUntil = g.now + forwarderPenalty
+		sendFrames(g.env, sent.request)
+	}
 }

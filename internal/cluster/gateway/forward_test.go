@@ -10,85 +10,68 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
 )
 
-// newForwardingHarness returns a lane that stores nothing and forwards every batch, and its peers in rank order.
-func newForwardingHarness(t *testing.T) (*harness, []*peer) {
-	h := newHarnessOn(t, "gateway")
+// newForwardingHarness returns the lane of node, which is "origin" or "forwarder". It forwards every epoch to the other.
+func newForwardingHarness(t *testing.T, node protocol.NodeID) *harness {
+	h := newHarnessOn(t, node)
 	h.gateway.config.MinForwardedBytes = 1
-	return h, h.gateway.topology.replicas[0]
-}
-
-// takePrepares returns the sent prepare batches by receiving node.
-func (h *harness) takePrepares() map[protocol.NodeID]*protocol.PrepareBatch {
-	batches := map[protocol.NodeID]*protocol.PrepareBatch{}
-	for _, sent := range machinetest.TakeMessages[*protocol.PrepareBatch](h.env) {
-		require.NotContains(h, batches, sent.To.Node)
-		batches[sent.To.Node] = sent.Message
+	next := *h.clusterMap
+	next.Version++
+	for _, id := range []protocol.NodeID{"forwarder", "origin"} {
+		next.Nodes = append(next.Nodes, protocol.Node{NodeInfo: protocol.NodeInfo{ID: id, Machine: string(id), Roles: protocol.RoleGateway}, Incarnation: 1})
 	}
-	return batches
+	h.deliverMessage("a", &protocol.View{Map: &next, Leader: "a"})
+	return h
 }
 
-func (h *harness) acknowledgeBatch(node protocol.NodeID, id uint64) {
-	h.deliverMessage(node, &protocol.PrepareReply{ID: id, Incarnation: 1, Ready: protocol.PartitionSet{1}})
+// transferMessages delivers the sent messages of type M, and returns their number.
+func transferMessages[M protocol.Message](from, to *harness) int {
+	sent := machinetest.TakeMessages[M](from.env)
+	for _, envelope := range sent {
+		to.deliverMessage(from.env.Address().Node, envelope.Message)
+	}
+	return len(sent)
 }
 
-func TestForwardedCopyCountsTowardTheQuorum(t *testing.T) {
-	h, peers := newForwardingHarness(t)
+func TestForwardedEpochTakesOneFrameEachWay(t *testing.T) {
+	origin, forwarder := newForwardingHarness(t, "origin"), newForwardingHarness(t, "forwarder")
+	origin.submitAppend(newRequest("key", "x"))
+	require.Zero(t, origin.acknowledgePrepares()+origin.answerLookups(findNothing))
+	require.Equal(t, 1, transferMessages[*protocol.ForwardRequest](origin, forwarder))
+	require.Equal(t, 3, forwarder.acknowledgePrepares("a", "b"))
+	require.Zero(t, transferMessages[*protocol.ForwardReply](forwarder, origin), "the lookup is unanswered")
+	require.Equal(t, 1, forwarder.answerLookups(findNothing))
+	require.Equal(t, 1, transferMessages[*protocol.ForwardReply](forwarder, origin))
+	origin.takeCommitBatch()
+}
+
+func TestForwarderHoldsRepliesBrieflyAndGrantsNoQuorum(t *testing.T) {
+	origin, forwarder := newForwardingHarness(t, "origin"), newForwardingHarness(t, "forwarder")
+	origin.submitAppend(newRequest("", "x"))
+	transferMessages[*protocol.ForwardRequest](origin, forwarder)
+	forwarder.acknowledgePrepares("a")
+	forwarder.advanceTime(maxReplyHold)
+	require.Equal(t, 1, transferMessages[*protocol.ForwardReply](forwarder, origin))
+	require.Empty(t, origin.takeCommitBatches())
+}
+
+func TestSilentForwarderIsBypassed(t *testing.T) {
+	h := newForwardingHarness(t, "origin")
 	h.submitAppend(newRequest("", "x"))
-	sent := h.takePrepares()
-	require.Len(t, sent, 1)
-	forwarded := sent[peers[0].address.Node]
-	require.Len(t, forwarded.ForwardTo, 2)
-
-	h.acknowledgeBatch(peers[0].address.Node, forwarded.ID)
-	require.Empty(t, h.takeCommitBatches(), "the forwarder acknowledges only its own copy")
-	h.acknowledgeBatch(forwarded.ForwardTo[1].Node, forwarded.ForwardTo[1].ID)
-	require.Len(t, h.takeCommitBatch().Requests, 1)
-}
-
-func TestForwardedCopyIsResentOnlyWithoutQuorum(t *testing.T) {
-	for _, hasQuorum := range []bool{false, true} {
-		h, peers := newForwardingHarness(t)
-		forwarder := peers[0]
-		h.submitAppend(newRequest("key whose lookup stays unanswered", "x"))
-		forwarded := h.takePrepares()[forwarder.address.Node]
-		h.acknowledgeBatch(forwarder.address.Node, forwarded.ID)
-		expected := map[protocol.NodeID]*protocol.PrepareBatch{}
-		for _, target := range forwarded.ForwardTo {
-			expected[target.Node] = &protocol.PrepareBatch{ID: target.ID, Lease: firstLease, Records: forwarded.Records}
-		}
-		if hasQuorum {
-			h.acknowledgeBatch(forwarded.ForwardTo[0].Node, forwarded.ForwardTo[0].ID)
-			clear(expected)
-		}
-		h.advanceTime(forwardTimeout + machine.TickInterval)
-		require.Equal(t, expected, h.takePrepares())
-		require.Equal(t, hasQuorum, h.env.Time >= forwarder.noForwardingUntil)
-		require.Empty(t, h.gateway.forwarded)
-	}
-}
-
-func TestUnhealthyPeerDoesNotForward(t *testing.T) {
-	for name, degradePeer := range map[string]func(*peer){
-		"down":         func(p *peer) { p.down = true },
-		"unresponsive": func(p *peer) { p.recordRequest(-maxHedgeDelay / 2) },
-		"not storing":  func(p *peer) { p.answeredAt -= avoidDuration },
-	} {
-		t.Run(name, func(t *testing.T) {
-			h, peers := newForwardingHarness(t)
-			degradePeer(peers[0])
-			h.submitAppend(newRequest("", "x"))
-			require.Len(t, h.takePrepares()[peers[1].address.Node].ForwardTo, 2)
-		})
-	}
+	h.advanceTime(forwardTimeout - machine.TickInterval)
+	require.Zero(t, h.acknowledgePrepares())
+	h.advanceTime(machine.TickInterval)
+	require.Equal(t, 3, h.acknowledgePrepares("a", "b", "c"))
+	h.takeCommitBatch()
+	h.advanceTime(2 * avoidDuration)
+	h.submitAppend(newRequest("", "x"))
+	require.Equal(t, 3, h.acknowledgePrepares())
 }
 
 func TestBatchesAreSentDirectly(t *testing.T) {
-	withoutForwarder, _ := newForwardingHarness(t)
-	withoutForwarder.advanceTime(avoidDuration)
-	storing := newHarness(t)
-	storing.gateway.config.MinForwardedBytes = 1
-	for name, h := range map[string]*harness{"no peer can forward": withoutForwarder, "the node stores": storing, "the batch is small": newHarnessOn(t, "gateway")} {
+	withoutForwarder, small := newHarnessOn(t, "origin"), newForwardingHarness(t, "origin")
+	withoutForwarder.gateway.config.MinForwardedBytes, small.gateway.config.MinForwardedBytes = 1, defaultMinForwardedBytes
+	for name, h := range map[string]*harness{"no other gateway": withoutForwarder, "the node stores": newForwardingHarness(t, "a"), "the batch is small": small} {
 		h.submitAppend(newRequest("", "x"))
-		require.Len(t, h.takePrepares(), 3, name)
+		require.Equal(t, 3, h.acknowledgePrepares(), name)
 	}
 }

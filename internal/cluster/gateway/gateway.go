@@ -62,8 +62,8 @@ type Gateway struct {
 	epoch    epoch
 	stages   stageRecorder
 
-	// forwarded holds the forwarded batches of the last forwardTimeout.
-	forwarded    []forwardedBatch
+	forwards     forwardTable
+	forwardTasks forwardTasks
 	runningReads runningReads
 
 	// head is the highest position known to be committed.
@@ -107,6 +107,7 @@ func New(env machine.Environment, config Config) *Gateway {
 	g.locks = newLockLink(firstID)
 	g.lookups.scans.start = firstID
 	g.lookups.hedgeCursor = firstID
+	g.forwards.unanswered.start = firstID
 	g.lookups.sharedTotals = map[protocol.Fingerprint]*sharedTotal{}
 	g.heads.sentID, g.heads.answeredID = firstID, firstID
 	g.prepares = prepareTable{lastID: firstID, batches: map[uint64]*prepareBatch{}}
@@ -138,13 +139,15 @@ func (g *Gateway) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.HeadReply:
 		g.handleHeadReply(from.Node, message)
 	case *protocol.PrepareReply:
-		if p := g.recordReply(from.Node); p != nil {
-			p.avoidIfLagging(message, g.now)
-		}
-		g.handlePrepareReply(message)
+		g.forwardTasks.collectPrepareReply(from.Node, message, g.now)
+		g.handlePrepareReply(from.Node, message)
 	case *protocol.LookupReply:
-		g.recordReply(from.Node)
-		g.handleLookupReply(from.Node, message)
+		g.forwardTasks.collectLookupResults(from.Node, message.Results, g.now)
+		g.handleLookupResults(from.Node, message.Results)
+	case *protocol.ForwardRequest:
+		g.handleForwardRequest(from, message)
+	case *protocol.ForwardReply:
+		g.handleForwardReply(message)
 	}
 }
 
@@ -172,13 +175,14 @@ func (g *Gateway) Flush() {
 	g.hedgeLookups()
 	g.advanceAppends()
 	g.resendForwarded()
+	g.sendForwardReplies()
 	g.flushEpoch()
 	g.appendQuota.resumeStreams()
 }
 
 // GetIdleDuration implements machine.Idler.
 func (g *Gateway) GetIdleDuration() time.Duration {
-	if g.session.lease != 0 || g.locks.needsLease() || len(g.prepares.batches) > 0 || !g.appendQuota.isIdle() || !g.readQuota.isIdle() {
+	if g.session.lease != 0 || g.locks.needsLease() || len(g.prepares.batches)+len(g.forwardTasks) > 0 || !g.appendQuota.isIdle() || !g.readQuota.isIdle() {
 		return 0
 	}
 	return expiryInterval

@@ -120,12 +120,13 @@ func TestAcknowledgedKeyEntryDoesNotCountForAMovedTagPartition(t *testing.T) {
 	require.Len(t, h.takeCommitBatch().Requests, 1)
 }
 
-func TestBatchesWithDifferentKindsAreNotEqual(t *testing.T) {
-	split, entry := protocol.EncodeSplittableRecord("", nil, dcb.Receipt{}).Split(0), (&protocol.KeyEntryFields{}).Encode()
+func TestEpochListsEachRecordOnce(t *testing.T) {
+	var table prepareTable
+	record, keyEntry := protocol.Record("record"), protocol.Record("entry")
 	left, right := &peer{prepare: &prepareBatch{}}, &peer{prepare: &prepareBatch{}}
-	left.addRecord(1, split)
-	left.addRecord(2, entry)
-	right.addRecord(1, entry)
-	right.addRecord(2, split)
-	require.False(t, hasEqualBatch(left, right))
+	table.addRecord(left, 1, record)
+	table.addRecord(right, 1, keyEntry)
+	table.addRecord(right, 1, record)
+	require.Len(t, table.records, 2)
+	require.Equal(t, []protocol.PreparedRecord{{Sequence: 1, Record: keyEntry}, {Sequence: 1, Record: record}}, selectRecords(table.records, right.recordIndexes))
 }

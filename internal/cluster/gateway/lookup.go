@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
 // maxLookupBatchNames ends a batch after the lookup with which it has as many
@@ -54,16 +55,15 @@ func (g *Gateway) sendLookup(s *scan) {
 	s.peer.lookups = append(s.peer.lookups, s.request)
 }
 
-func (g *Gateway) sendLookupBatches(p *peer) {
+// sendLookups retains lookups.
+func sendLookups(env machine.Environment, replica protocol.Address, lookups []protocol.Lookup) {
 	start, nameCount := 0, 0
-	for index := range p.lookups {
-		if nameCount += countNames(p.lookups[index].Item); nameCount >= maxLookupBatchNames || index == len(p.lookups)-1 {
-			g.env.Send(p.address, &protocol.LookupBatch{Lookups: slices.Clone(p.lookups[start : index+1])})
+	for index := range lookups {
+		if nameCount += countNames(lookups[index].Item); nameCount >= maxLookupBatchNames || index == len(lookups)-1 {
+			env.Send(replica, &protocol.LookupBatch{Lookups: lookups[start : index+1 : index+1]})
 			start, nameCount = index+1, 0
 		}
 	}
-	clear(p.lookups)
-	p.lookups = p.lookups[:0]
 }
 
 // closeLookup forgets the lookup of s, and reports whether its owner still runs.
@@ -74,10 +74,11 @@ func (g *Gateway) closeLookup(s *scan) bool {
 	return !owner.finished
 }
 
-func (g *Gateway) handleLookupReply(from protocol.NodeID, reply *protocol.LookupReply) {
+func (g *Gateway) handleLookupResults(from protocol.NodeID, results []protocol.LookupResult) {
+	g.recordReply(from)
 	mayHoldLostCommits := g.topology.clusterMap != nil && g.topology.clusterMap.IsInEarlierHistory(from)
-	for index := range reply.Results {
-		result := &reply.Results[index]
+	for index := range results {
+		result := &results[index]
 		s := g.lookups.scans.getElement(result.ID)
 		if s == nil {
 			continue

@@ -32,6 +32,9 @@ type prepareBatch struct {
 type prepareTable struct {
 	lastID  uint64
 	batches map[uint64]*prepareBatch
+	// records holds each record of the next epoch once. hasSentEarly is set if a batch with some of them has been sent.
+	records      []protocol.PreparedRecord
+	hasSentEarly bool
 }
 
 // delivery is the membership of one append in one prepare batch.
@@ -99,19 +102,34 @@ func (g *Gateway) addToPrepareBatch(p *peer, a *appendOperation, parts recordPar
 	}
 	p.appends = append(p.appends, a)
 	if parts&partRecord != 0 {
-		p.addRecord(g.session.getSequence(a.serial), a.stored.record)
+		g.prepares.addRecord(p, g.session.getSequence(a.serial), a.stored.record)
 	}
 	if parts&partKeyEntry != 0 {
-		p.addRecord(g.session.getSequence(a.serial), a.stored.keyEntry)
+		g.prepares.addRecord(p, g.session.getSequence(a.serial), a.stored.keyEntry)
 	}
 	batch.waiterCount++
 	a.deliveries = append(a.deliveries, delivery{batch: batch, parts: parts})
 }
 
-// addRecord adds record to the open batch of p.
-func (p *peer) addRecord(sequence uint64, record protocol.Record) {
-	p.records = append(p.records, protocol.PreparedRecord{Sequence: sequence, Record: record})
+// addRecord adds record to the open batch of p. The at most two records of an append are added for all peers in a row.
+func (t *prepareTable) addRecord(p *peer, sequence uint64, record protocol.Record) {
+	index := max(0, len(t.records)-2)
+	for index < len(t.records) && (t.records[index].Sequence != sequence || &t.records[index].Record[0] != &record[0]) {
+		index++
+	}
+	if index == len(t.records) {
+		t.records = append(t.records, protocol.PreparedRecord{Sequence: sequence, Record: record})
+	}
+	p.recordIndexes = append(p.recordIndexes, uint32(index))
 	p.prepare.byteCount += len(record)
+}
+
+func selectRecords(records []protocol.PreparedRecord, indexes []uint32) []protocol.PreparedRecord {
+	selected := slices.Grow([]protocol.PreparedRecord(nil), len(indexes))
+	for _, index := range indexes {
+		selected = append(selected, records[index])
+	}
+	return selected
 }
 
 // openPrepareBatch starts a new batch for p, after sending its full one, if any.
@@ -119,6 +137,7 @@ func (g *Gateway) openPrepareBatch(p *peer) *prepareBatch {
 	g.topology.markPending(p)
 	if p.prepare != nil {
 		g.sendPrepareBatch(p)
+		g.prepares.hasSentEarly = true
 	}
 	g.prepares.lastID++
 	p.prepare = &prepareBatch{id: g.prepares.lastID, lease: g.session.lease, peer: p}
@@ -136,14 +155,11 @@ func (g *Gateway) closePrepareBatch(p *peer) *prepareBatch {
 }
 
 func (g *Gateway) sendPrepareBatch(p *peer) {
-	if batch, records := g.closePrepareBatch(p), takeElements(&p.records); batch.waiterCount > 0 {
-		g.sendRecords(batch, records, nil)
+	if batch := g.closePrepareBatch(p); batch.waiterCount > 0 {
+		p.recordRequest(g.now)
+		g.env.Send(p.address, &protocol.PrepareBatch{ID: batch.id, Lease: batch.lease, Records: selectRecords(g.prepares.records, p.recordIndexes)})
 	}
-}
-
-func (g *Gateway) sendRecords(batch *prepareBatch, records []protocol.PreparedRecord, targets []protocol.ForwardTarget) {
-	batch.peer.recordRequest(g.now)
-	g.env.Send(batch.peer.address, &protocol.PrepareBatch{ID: batch.id, Lease: batch.lease, Records: records, ForwardTo: targets})
+	p.recordIndexes = p.recordIndexes[:0]
 }
 
 // takeElements returns a copy of buffer, and empties it for reuse.
@@ -158,7 +174,10 @@ func clearElements[T any](buffer *[]T) {
 	*buffer = (*buffer)[:0]
 }
 
-func (g *Gateway) handlePrepareReply(reply *protocol.PrepareReply) {
+func (g *Gateway) handlePrepareReply(from protocol.NodeID, reply *protocol.PrepareReply) {
+	if p := g.recordReply(from); p != nil {
+		p.avoidIfLagging(reply, g.now)
+	}
 	batch := g.prepares.batches[reply.ID]
 	if batch == nil {
 		return

@@ -22,12 +22,10 @@ type peer struct {
 	// isPending is set while the peer is in topology.pending.
 	isPending bool
 	lookups   []protocol.Lookup
-	// prepare is the open batch. It holds appends and records.
-	prepare *prepareBatch
-	appends []*appendOperation
-	records []protocol.PreparedRecord
-	// noForwardingUntil is set when a batch that the peer was to forward timed out.
-	noForwardingUntil time.Duration
+	// prepare is the open batch. It holds appends, and the elements of prepareTable.records at recordIndexes.
+	prepare       *prepareBatch
+	appends       []*appendOperation
+	recordIndexes []uint32
 }
 
 func comparePeers(a, b *peer) int { return cmp.Compare(a.rank, b.rank) }
@@ -89,6 +87,7 @@ func (g *Gateway) installMap(clusterMap *protocol.ClusterMap) {
 		}
 	}
 	g.rankPeers()
+	g.forwards.setForwarders(g.env.Address().Node, g.leader.announced, t)
 	g.hasher.Store(&clusterMap.Hasher)
 }
 
@@ -126,8 +125,10 @@ func (g *Gateway) flushPeers() (frameCount int) {
 		if p.prepare != nil {
 			g.sendPrepareBatch(p)
 		}
-		g.sendLookupBatches(p)
+		sendLookups(g.env, p.address, takeElements(&p.lookups))
 	}
+	clearElements(&g.prepares.records)
+	g.prepares.hasSentEarly = false
 	g.topology.pending = g.topology.pending[:0]
 	return frameCount
 }

@@ -44,6 +44,8 @@ var messageConstructors = [256]func() Codable{
 	33: newMessage[PrepareReply],
 	34: newMessage[LookupBatch],
 	35: newMessage[LookupReply],
+	36: newMessage[ForwardRequest],
+	37: newMessage[ForwardReply],
 
 	48: newMessage[Register],
 	49: newMessage[Heartbeat],

@@ -8,10 +8,10 @@ import (
 )
 
 func TestLostForwarderDelaysAppendsByLessThan100ms(t *testing.T) {
-	runScenario(t, listSeparateRoles(3, 9, 1), func(s scenario) {
+	runScenario(t, listSeparateRoles(3, 9, 3), func(s scenario) {
 		var forwarder protocol.NodeID
 		s.network.intercept = func(sent envelope) bool {
-			if batch, isPrepare := sent.message.(*protocol.PrepareBatch); isPrepare && len(batch.ForwardTo) > 0 && forwarder == "" {
+			if _, isForwarded := sent.message.(*protocol.ForwardRequest); isForwarded && forwarder == "" {
 				forwarder = sent.to.Node
 			}
 			return sent.to.Node == forwarder || sent.from.Node == forwarder
@@ -21,8 +21,8 @@ func TestLostForwarderDelaysAppendsByLessThan100ms(t *testing.T) {
 			s.requireCommit(s.buildAppendTo(0))
 			s.Less(s.now-startTime, 100*time.Millisecond)
 		}
-		s.Equal(2, s.counters["gateway.forward_timeout"], "one batch is resent to two targets")
-		s.Greater(s.counters["gateway.prepare_forwarded"], 50, "another replica takes over")
+		s.Equal(1, s.counters["gateway.forward_timeout"], "one epoch is resent")
+		s.Greater(s.counters["gateway.prepare_forwarded"], 50, "another gateway takes over")
 		s.network.intercept = nil
 	})
 }
