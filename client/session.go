@@ -31,7 +31,7 @@ var (
 )
 
 // session is one Pipeline stream. A replaced session receives no new calls but
-// stays open for its pending ones, so that their outcomes remain known.
+// stays open for its pending ones, so that their outcomes remain known, unless its gateway has stalled.
 type session struct {
 	connection *connection
 	stream     tagstorev1.EventStore_PipelineClient
@@ -52,6 +52,8 @@ type session struct {
 	isFailing bool
 	// unhealthyTicks counts consecutive ticks at which the gateway was failing or not ready.
 	unhealthyTicks int
+	// stalledTicks counts consecutive ticks at which the gateway was not ready and had sent no result.
+	stalledTicks int
 }
 
 // openSession opens a stream and waits, as long as ctx lasts, for its first response.
@@ -197,11 +199,12 @@ func (c *Client) receiveResults(s *session) {
 }
 
 func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineResponse, completed *completions) {
-	if response.Gateway != nil && s == c.current {
-		s.info = response.Gateway
-		c.applyGatewayInfo(s.info)
+	s.info = cmp.Or(response.Gateway, s.info)
+	if len(response.Results) > 0 {
+		s.stalledTicks = 0
 	}
 	if s == c.current {
+		c.applyGatewayInfo(response.Gateway)
 		c.applyAdvice(response)
 	}
 	*completed = slices.Grow(*completed, len(response.Results))
@@ -286,6 +289,9 @@ func (c *Client) checkSession(s *session, now time.Time, completed *completions)
 	if s.info.GetReady() && !s.isFailing {
 		s.unhealthyTicks = 0
 	}
+	if s.stalledTicks++; s.info.GetReady() {
+		s.stalledTicks = 0
+	}
 	isUnresponsive := s.silentTicks >= maxSilentTicks
 	for unanswered := range s.pending.iterateCalls {
 		if cause := c.getCancellation(unanswered); cause != nil {
@@ -295,7 +301,7 @@ func (c *Client) checkSession(s *session, now time.Time, completed *completions)
 	}
 	if isUnresponsive {
 		s.cancel(errUnresponsive)
-	} else if s != c.current && len(s.pending) == 0 {
+	} else if s != c.current && (len(s.pending) == 0 || s.stalledTicks >= maxUnhealthyTicks && !c.config.DisableRetries) {
 		s.cancel(errReplaced)
 	}
 }

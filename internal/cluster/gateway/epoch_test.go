@@ -117,6 +117,9 @@ func TestOpenBatchTakesNoRecordOfTheNextLease(t *testing.T) {
 func (h *harness) takePrepares() map[protocol.NodeID]*protocol.PrepareBatch {
 	batches := map[protocol.NodeID]*protocol.PrepareBatch{}
 	for _, sent := range machinetest.TakeMessages[*protocol.PrepareBatch](h.env) {
+		if sent.Message.ID == probeBatchID {
+			continue
+		}
 		require.NotContains(h, batches, sent.To.Node)
 		batches[sent.To.Node] = sent.Message
 	}

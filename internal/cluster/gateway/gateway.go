@@ -53,14 +53,15 @@ type Gateway struct {
 	appendQuota quota
 	readQuota   quota
 
-	topology topology
-	leader   leaderLink
-	session  session
-	heads    headQueue
-	lookups  lookupTable
-	prepares prepareTable
-	epoch    epoch
-	stages   stageRecorder
+	topology  topology
+	isolation isolationDetector
+	leader    leaderLink
+	session   session
+	heads     headQueue
+	lookups   lookupTable
+	prepares  prepareTable
+	epoch     epoch
+	stages    stageRecorder
 
 	forwards     forwardTable
 	forwardTasks forwardTasks
@@ -119,6 +120,9 @@ func New(env machine.Environment, config Config) *Gateway {
 // Step implements machine.Machine.
 func (g *Gateway) Step(from protocol.Address, message protocol.Message) {
 	g.now = g.env.Now()
+	if from.Node != g.env.Address().Node {
+		g.isolation.recordReply(g.now)
+	}
 	switch message := message.(type) {
 	case *protocol.View:
 		g.handleView(message)
@@ -162,6 +166,7 @@ func (g *Gateway) Flush() {
 		g.sweepLocks()
 		g.sweepAppends()
 		g.rankPeers()
+		g.probePeers()
 		g.appendQuota.adjustLimit()
 		g.readQuota.adjustLimit()
 	}
@@ -191,15 +196,17 @@ func (g *Gateway) GetIdleDuration() time.Duration {
 // Status is a snapshot of a gateway lane.
 type Status struct {
 	// Ready is true once the lane knows the cluster map.
-	Ready   bool
-	HotTags []dcb.HotTag
+	Ready bool
+	// IsIsolated is set while no other node answers the lane.
+	IsIsolated bool
+	HotTags    []dcb.HotTag
 	// Stages is indexed by Stage.
 	Stages [stageCount]StageHistogram
 }
 
 // Status must be called as a step of the machine.
 func (g *Gateway) Status() Status {
-	return Status{Ready: g.topology.clusterMap != nil, HotTags: g.hotTags.published, Stages: g.stages.histograms}
+	return Status{Ready: g.topology.clusterMap != nil, IsIsolated: g.isolation.isIsolated(), HotTags: g.hotTags.published, Stages: g.stages.histograms}
 }
 
 // operation is the state that appends, reads and counts share.

@@ -26,6 +26,9 @@ type relayRoute struct {
 }
 
 func (g *Gateway) sendToSequencer(node protocol.NodeID, message protocol.Message) {
+	if node != g.env.Address().Node {
+		g.isolation.recordRequest(g.now)
+	}
 	if relay := g.chooseRelay(); relay != "" {
 		requests := &protocol.RelayRequests{Sequencer: node, Messages: []protocol.RelayedMessage{{Gateway: g.env.Address(), Message: message}}}
 		g.env.Send(protocol.Address{Node: relay, Actor: protocol.ActorMembership}, requests)

@@ -118,6 +118,7 @@ func (g *Gateway) flushPeers() (frameCount int) {
 	for _, p := range g.topology.pending {
 		if !p.isLocal() {
 			frameCount++
+			g.isolation.recordRequest(g.now)
 		}
 		if p.isPending = false; len(p.lookups) > 0 {
 			p.recordRequest(g.now)

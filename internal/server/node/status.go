@@ -102,6 +102,11 @@ func (n *Node) IsReady() bool { return n.checkHealth().IsReady }
 // message, and so does not tell how far the node is behind.
 func (n *Node) isServing() bool {
 	s := n.takeSnapshot()
+	for _, lane := range n.lanes {
+		if queryActor(s, lane, (*gateway.Gateway).Status).IsIsolated {
+			return false
+		}
+	}
 	return len(s.Faults) == 0 && s.Membership.Registered && s.Membership.Connected &&
 		(n.sequencer.loop == nil || s.Sequencer.Ready) && (n.replica.loop == nil || s.Replica.Ready)
 }
