@@ -13,6 +13,15 @@ import (
 // same time; when both are complete it is submitted to the sequencer.
 type appendOperation struct {
 	operation
+	// Every prepare reply reads the next three fields, so they lie next to operation.
+	quorums verifiedQuorums
+	// commitBatch is set while a commit request is outstanding. Only then can
+	// the append commit, so at any other time a refusal is definite.
+	commitBatch *commitBatch
+	// skipsWrite is set while a refusal is expected. A commit request then
+	// only resolves the idempotency key and confirms the refusal.
+	skipsWrite bool
+
 	call backend.AppendCall
 	// serial is the index in Gateway.appends.
 	serial uint64
@@ -36,9 +45,6 @@ type appendOperation struct {
 	fence     resend.Fence
 	arrivedAt time.Duration
 
-	// skipsWrite is set while a refusal is expected. A commit request then
-	// only resolves the idempotency key and confirms the refusal.
-	skipsWrite bool
 	// conflictPosition, when not 0, is a committed event that fails the guard
 	// at index conflictGuard.
 	conflictPosition uint64
@@ -55,9 +61,6 @@ type appendOperation struct {
 	epochNumber uint64
 	stages      stageTimes
 
-	// commitBatch is set while a commit request is outstanding. Only then can
-	// the append commit, so at any other time a refusal is definite.
-	commitBatch *commitBatch
 	// isUncertain is set when a commit request was outstanding as its lease
 	// expired. From then on only a key check gives a definite outcome.
 	isUncertain  bool

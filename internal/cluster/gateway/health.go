@@ -23,6 +23,8 @@ type peerHealth struct {
 	isAwaited                 bool
 	awaitedSince, requestedAt time.Duration
 	avoidUntil                time.Duration
+	// discardsUntil is set while the node answers PrepareNotReady.
+	discardsUntil time.Duration
 	// answeredID is the latest prepare batch that the node stored, at answeredAt.
 	answeredID uint64
 	answeredAt time.Duration
@@ -52,6 +54,9 @@ func (h *peerHealth) recordLatency(sample time.Duration) {
 // avoidIfLagging keeps lookups from a node that is current in no partition. It
 // would refuse them, but late, because catching up takes all its time.
 func (h *peerHealth) avoidIfLagging(reply *protocol.PrepareReply, now time.Duration) {
+	if h.discardsUntil = 0; reply.Status == protocol.PrepareNotReady {
+		h.discardsUntil = now + avoidDuration
+	}
 	if reply.Status == protocol.PrepareNotReady || reply.Status == protocol.PrepareStored && len(reply.Ready) == 0 {
 		h.avoidUntil = now + avoidDuration
 	}

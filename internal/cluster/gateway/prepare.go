@@ -58,9 +58,14 @@ func (g *Gateway) sendPrepares(a *appendOperation) {
 	if a.stored.record == nil {
 		g.chooseLayout(a)
 	}
+	isFirst := len(a.deliveries) == 0
 	for index, partition := range a.participants {
 		for _, p := range g.topology.replicas[partition] {
-			if !a.isAcknowledged(p, index) && !g.isQueuedAt(p, a) {
+			switch {
+			case isFirst && g.now < p.discardsUntil:
+				// The empty batch finds out when the node is ready.
+				g.addToPrepareBatch(p, a, 0)
+			case isFirst || !a.isAcknowledged(p, index) && !g.isQueuedAt(p, a):
 				g.addToPrepareBatch(p, a, g.getPartsForPeer(a, p, index))
 			}
 		}
@@ -82,6 +87,8 @@ func (a *appendOperation) getResendTime() time.Duration {
 func (g *Gateway) resendPrepares(a *appendOperation) {
 	partition, isMissing := g.findMissingQuorum(a)
 	if a.skipsWrite || !isMissing {
+		// A new map can complete a quorum without a reply.
+		g.scheduleAppend(a)
 		return
 	}
 	g.latePartitions.markLate(partition, g.now)
@@ -192,7 +199,9 @@ func (g *Gateway) handlePrepareReply(from protocol.NodeID, reply *protocol.Prepa
 		switch {
 		case a.finished || a.commitBatch != nil || a.skipsWrite:
 		case reply.Status == protocol.PrepareStored:
-			g.scheduleAppend(a)
+			if a.pendingScans == 0 && !g.hasVerifiedQuorums(a) {
+				g.scheduleAppend(a)
+			}
 		default:
 			g.handlePrepareRefusal(a, reply.Status)
 		}
@@ -225,5 +234,5 @@ func (g *Gateway) leavePrepareBatches(a *appendOperation) {
 		}
 	}
 	clear(a.inline.deliveries[:])
-	a.deliveries, a.prepareCount = a.inline.deliveries[:0], 0
+	a.deliveries, a.prepareCount, a.quorums = a.inline.deliveries[:0], 0, verifiedQuorums{}
 }

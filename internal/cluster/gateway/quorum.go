@@ -23,13 +23,29 @@ func (g *Gateway) hasQuorum(a *appendOperation, index int) bool {
 	return hasMajority(g.topology.replicas[a.participants[index]], func(p *peer) bool { return a.isAcknowledged(p, index) })
 }
 
+// verifiedQuorums counts the first participants of an append that have a quorum in the map with mapVersion.
+type verifiedQuorums struct {
+	mapVersion uint64
+	count      int32
+	isComplete bool
+}
+
+func (g *Gateway) hasVerifiedQuorums(a *appendOperation) bool {
+	return a.quorums.isComplete && a.quorums.mapVersion == g.topology.clusterMap.Version
+}
+
 // findMissingQuorum returns a participant of which no majority acknowledged a.
 func (g *Gateway) findMissingQuorum(a *appendOperation) (protocol.PartitionID, bool) {
-	for index, partition := range a.participants {
-		if !g.hasQuorum(a, index) {
-			return partition, true
+	q := &a.quorums
+	if version := g.topology.clusterMap.Version; q.mapVersion != version {
+		*q = verifiedQuorums{mapVersion: version}
+	}
+	for ; int(q.count) < len(a.participants); q.count++ {
+		if !g.hasQuorum(a, int(q.count)) {
+			return a.participants[q.count], true
 		}
 	}
+	q.isComplete = true
 	return 0, false
 }
 
