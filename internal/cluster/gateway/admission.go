@@ -12,10 +12,12 @@ import (
 // latePartitions holds, by partition, the time until which it counts as saturated.
 type latePartitions [protocol.MaxPartitionCount]time.Duration
 
-// markLate records that a request has waited for partition for at least prepareResendDelay.
-// The mark lasts until that request is visited again.
-func (l *latePartitions) markLate(partition protocol.PartitionID, now time.Duration) {
-	l[partition] = now + maxHedgeDelay
+// markIfLate takes the time for which a request has waited for partition. If all nodes are
+// that slow, the cause is this lane or the whole cluster, and pausing the streams is right.
+func (g *Gateway) markIfLate(partition protocol.PartitionID, delay time.Duration) {
+	if delay >= max(prepareResendDelay, hedgeLatencyFactor*g.topology.medianLatency) {
+		g.latePartitions[partition] = g.now + maxHedgeDelay
+	}
 }
 
 // admitByPartition returns false if it refused a.

@@ -10,6 +10,7 @@ import "time"
 // ready to commit, and the lane then sends one commit batch. The next epoch starts
 //
 //   - at once, if nothing that was sent is still unanswered, so a lone caller never waits;
+//   - at once, if it is large and another gateway can send its frames (forward.go);
 //   - otherwise when this one is complete, but not before Config.FrameInterval
 //     has passed for each of its frames;
 //   - and at the latest Config.MaxEpochWait after that, so a partition without a quorum delays no others.
@@ -24,9 +25,10 @@ type epoch struct {
 	nextAt time.Duration
 	// duration is the time from the start of this epoch to nextAt.
 	duration time.Duration
-	// incompleteCount counts the epoch's appends that are not ready to commit, and
-	// waitingCount the appends whose prepares wait for the next epoch.
-	incompleteCount, waitingCount int
+	// incompleteCounts holds, for the next epoch and the latest ones by number, how many of their appends are not ready to commit.
+	incompleteCounts [16]int
+	// hasCompleted is set if an epoch has become complete since the last flush.
+	hasCompleted bool
 	// firstWaitingLookup is the ID of the first lookup that waits for the next epoch.
 	firstWaitingLookup uint64
 }
@@ -35,20 +37,22 @@ type epoch struct {
 func (g *Gateway) joinEpoch(a *appendOperation) {
 	if a.epochNumber == 0 {
 		a.epochNumber = g.epoch.number + 1
-		g.epoch.waitingCount++
+		*g.epoch.getIncompleteCount(a.epochNumber)++
 	}
 }
 
 // leaveEpoch records that a is ready to commit, or finished.
 func (g *Gateway) leaveEpoch(a *appendOperation) {
-	switch e := &g.epoch; a.epochNumber {
-	case 0:
-	case e.number:
-		e.incompleteCount--
-	case e.number + 1:
-		e.waitingCount--
+	if e := &g.epoch; a.epochNumber != 0 && e.number+1-a.epochNumber < uint64(len(e.incompleteCounts)) {
+		count := e.getIncompleteCount(a.epochNumber)
+		*count--
+		e.hasCompleted = e.hasCompleted || *count == 0 && a.epochNumber <= e.number
 	}
 	a.epochNumber = 0
+}
+
+func (e *epoch) getIncompleteCount(number uint64) *int {
+	return &e.incompleteCounts[number%uint64(len(e.incompleteCounts))]
 }
 
 // isAwaitingPeers reports whether an operation waits for the answer to a frame.
@@ -59,13 +63,19 @@ func (g *Gateway) isAwaitingPeers() bool {
 // flushEpoch sends the commit batch of a complete epoch, and starts the next epoch if it is due.
 func (g *Gateway) flushEpoch() {
 	e := &g.epoch
-	isComplete, startAt := e.incompleteCount == 0, e.nextAt
+	isComplete, startAt := *e.getIncompleteCount(e.number) == 0, e.nextAt
 	if !isComplete {
 		startAt += g.config.MaxEpochWait
 	}
-	isDue := g.now >= startAt || !g.isAwaitingPeers()
-	g.flushSession(isComplete || isDue)
-	g.flushHeads(isComplete || isDue)
+	isLarge := g.prepares.maxByteCount >= g.config.MinForwardedBytes
+	if isLarge {
+		g.forwards.busyUntil = g.now + avoidDuration
+	}
+	isDue := g.now >= startAt || !g.isAwaitingPeers() || isLarge && g.forwards.hasForwarder(g.now)
+	mayCommit := isComplete || isDue || e.hasCompleted
+	e.hasCompleted = false
+	g.flushSession(mayCommit)
+	g.flushHeads(mayCommit)
 	if isDue && len(g.topology.pending) > 0 {
 		g.startEpoch()
 	} else if !isDue {
@@ -74,12 +84,16 @@ func (g *Gateway) flushEpoch() {
 }
 
 func (g *Gateway) startEpoch() {
-	g.forwardEpoch()
+	e := &g.epoch
+	isForwarded := g.forwardEpoch()
 	clear(g.lookups.sharedTotals)
-	duration := time.Duration(g.flushPeers()) * g.config.FrameInterval
-	g.epoch = epoch{
-		number: g.epoch.number + 1, nextAt: g.now + duration, duration: duration,
-		incompleteCount: g.epoch.waitingCount, firstWaitingLookup: g.lookups.scans.getEnd(),
+	e.number++
+	e.duration = time.Duration(g.flushPeers()) * g.config.FrameInterval
+	e.nextAt, e.firstWaitingLookup = g.now+e.duration, g.lookups.scans.getEnd()
+	if isForwarded {
+		// The next epoch does not add to the frames of this lane, so it need not wait for this one.
+		e.nextAt -= min(e.duration, g.config.MaxEpochWait)
 	}
-	g.stages.recordEpoch(g.epoch.number, g.now)
+	*e.getIncompleteCount(e.number + 1) = 0
+	g.stages.recordEpoch(e.number, g.now)
 }

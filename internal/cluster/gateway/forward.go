@@ -19,10 +19,11 @@ import (
 // See journal/chain-gateways.md.
 
 const (
-	// defaultMinForwardedBytes is the size of the largest prepare batch from which an epoch is forwarded.
+	// defaultMinForwardedBytes is the size of the largest prepare batch at which an epoch is forwarded. A larger epoch would
+	// take longer at each hop, and a smaller one would cost the storage nodes more frames.
 	defaultMinForwardedBytes = 64 << 10
-	// forwardTimeout bounds the pause that a lost forwarder causes.
-	forwardTimeout = 50 * time.Millisecond
+	// minForwardTimeout is the pause that a lost forwarder causes.
+	minForwardTimeout = 50 * time.Millisecond
 	// forwarderPenalty is how long a forwarder that timed out or is busy is not chosen.
 	forwarderPenalty = 3 * time.Second
 	// maxForwarderCount bounds a gateway's connections to others.
@@ -48,6 +49,8 @@ type forwardedEpoch struct {
 // forwardTable holds the forwarders of a lane, and its requests to them.
 type forwardTable struct {
 	forwarders []*forwarder
+	// all has the latency of all forwarders together.
+	all peerHealth
 	// unanswered is indexed by request ID.
 	unanswered ring[*forwardedEpoch]
 	// busyUntil follows the latest large epoch by avoidDuration.
@@ -73,12 +76,25 @@ func (t *forwardTable) setForwarders(self, leader protocol.NodeID, topology *top
 	}
 }
 
+func (f *forwarder) isAvailable(now time.Duration) bool {
+	return f.isPreferred(now, minForwardTimeout/2)
+}
+
+func (t *forwardTable) hasForwarder(now time.Duration) bool {
+	return slices.ContainsFunc(t.forwarders, func(f *forwarder) bool { return f.isAvailable(now) })
+}
+
+// getTimeout follows the latency, because a lane that is itself late must not lose all its forwarders.
+func (t *forwardTable) getTimeout() time.Duration {
+	return min(max(3*t.all.latency, minForwardTimeout), prepareResendDelay)
+}
+
 // chooseForwarder returns nil if none is available.
 func (t *forwardTable) chooseForwarder(now time.Duration, random *rand.Rand) (fastest *forwarder) {
 	random.Shuffle(len(t.forwarders), reflect.Swapper(t.forwarders))
 	sampleCount := 0
 	for _, f := range t.forwarders {
-		if sampleCount < forwarderSampleCount && f.isPreferred(now, maxReplyHold) {
+		if sampleCount < forwarderSampleCount && f.isAvailable(now) {
 			if sampleCount++; fastest == nil || f.latency < fastest.latency {
 				fastest = f
 			}
@@ -87,17 +103,13 @@ func (t *forwardTable) chooseForwarder(now time.Duration, random *rand.Rand) (fa
 	return fastest
 }
 
-// forwardEpoch passes the pending work to a forwarder if it is large. Resent and bulk lookups stay pending.
-func (g *Gateway) forwardEpoch() {
+// forwardEpoch passes the pending work to a forwarder if the lane is busy. Resent and bulk lookups stay pending.
+func (g *Gateway) forwardEpoch() (isForwarded bool) {
 	t := &g.forwards
-	if !slices.ContainsFunc(g.topology.pending, func(p *peer) bool { return p.prepare != nil && p.prepare.byteCount >= g.config.MinForwardedBytes }) {
-		return
+	if g.now >= t.busyUntil || g.prepares.hasSentEarly || !t.hasForwarder(g.now) {
+		return false
 	}
-	t.busyUntil = g.now + avoidDuration
 	chosen := t.chooseForwarder(g.now, g.env.Random())
-	if chosen == nil || g.prepares.hasSentEarly {
-		return
-	}
 	request := &protocol.ForwardRequest{Lease: g.session.lease, Records: slices.Clone(g.prepares.records)}
 	for _, p := range g.topology.pending {
 		frame := protocol.ForwardedFrame{Node: p.address.Node, Lookups: p.takeForwardedLookups(g.epoch.firstWaitingLookup)}
@@ -112,6 +124,7 @@ func (g *Gateway) forwardEpoch() {
 	chosen.recordRequest(g.now)
 	g.env.Probe("gateway.prepare_forwarded")
 	g.env.Send(protocol.Address{Node: chosen.node, Actor: protocol.ActorGateway}, request)
+	return true
 }
 
 // takeForwardedLookups removes the lookups from firstID on that name a key or a tag.
@@ -134,6 +147,7 @@ func (g *Gateway) handleForwardReply(reply *protocol.ForwardReply) {
 		removeElement(&g.forwards.unanswered, reply.ID)
 		sent.forwarder.recordReply(g.now)
 		sent.forwarder.recordLatency(g.now - sent.sentAt)
+		g.forwards.all.recordLatency(g.now - sent.sentAt)
 		if reply.IsBusy {
 			sent.forwarder.avoidUntil = g.now + forwarderPenalty
 		}
@@ -157,11 +171,11 @@ func (g *Gateway) handleForwardReply(reply *protocol.ForwardReply) {
 func (g *Gateway) resendForwarded() {
 	for unanswered := &g.forwards.unanswered; unanswered.length > 0; removeElement(unanswered, unanswered.start) {
 		sent := unanswered.getElement(unanswered.start)
-		if g.now-sent.sentAt < forwardTimeout {
+		if g.now-sent.sentAt < g.forwards.getTimeout() {
 			return
 		}
 		g.env.Probe("gateway.forward_timeout")
-		sent.forwarder.recordLatency(forwardTimeout)
+		sent.forwarder.recordLatency(g.now - sent.sentAt)
 		sent.forwarder.avoidUntil = g.now + forwarderPenalty
 		sendFrames(g.env, sent.request)
 	}

@@ -57,7 +57,7 @@ func TestForwarderHoldsRepliesBrieflyAndGrantsNoQuorum(t *testing.T) {
 func TestSilentForwarderIsBypassed(t *testing.T) {
 	h := newForwardingHarness(t, "origin")
 	h.submitAppend(newRequest("", "x"))
-	h.advanceTime(forwardTimeout - machine.TickInterval)
+	h.advanceTime(minForwardTimeout - machine.TickInterval)
 	require.Zero(t, h.acknowledgePrepares())
 	h.advanceTime(machine.TickInterval)
 	require.Equal(t, 3, h.acknowledgePrepares("a", "b", "c"))

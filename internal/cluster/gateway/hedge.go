@@ -107,8 +107,8 @@ func (g *Gateway) checkLateLookup(s *scan) {
 		return
 	}
 	// Other kinds can be late by their own cost.
-	if s.request.Kind == protocol.LookupKey && g.now-s.sentAt >= prepareResendDelay {
-		g.latePartitions.markLate(s.request.Partition, g.now)
+	if s.request.Kind == protocol.LookupKey {
+		g.markIfLate(s.request.Partition, g.now-s.sentAt)
 	}
 	if g.now >= s.resendAt && !g.hedgeLookup(s) {
 		s.resendAt = g.now + max(g.lookups.getHedgeDelay(), (g.now-s.sentAt)/2)

@@ -35,6 +35,8 @@ type prepareTable struct {
 	// records holds each record of the next epoch once. hasSentEarly is set if a batch with some of them has been sent.
 	records      []protocol.PreparedRecord
 	hasSentEarly bool
+	// maxByteCount is that of the largest batch of the next epoch.
+	maxByteCount int
 }
 
 // delivery is the membership of one append in one prepare batch.
@@ -91,7 +93,7 @@ func (g *Gateway) resendPrepares(a *appendOperation) {
 		g.scheduleAppend(a)
 		return
 	}
-	g.latePartitions.markLate(partition, g.now)
+	g.markIfLate(partition, g.now-a.startedAt)
 	if g.now >= a.getResendTime() {
 		g.env.Probe("gateway.prepare_resent")
 		g.sendPrepares(a)
@@ -129,6 +131,7 @@ func (t *prepareTable) addRecord(p *peer, sequence uint64, record protocol.Recor
 	}
 	p.recordIndexes = append(p.recordIndexes, uint32(index))
 	p.prepare.byteCount += len(record)
+	t.maxByteCount = max(t.maxByteCount, p.prepare.byteCount)
 }
 
 func selectRecords(records []protocol.PreparedRecord, indexes []uint32) []protocol.PreparedRecord {

@@ -33,11 +33,15 @@ func comparePeers(a, b *peer) int { return cmp.Compare(a.rank, b.rank) }
 // rankPeers orders each partition's replicas by their recent latency. The random factor
 // keeps all lanes from choosing the same one among about equal replicas.
 func (g *Gateway) rankPeers() {
+	latencies := make([]time.Duration, 1, 1+len(g.topology.sortedPeers))
 	for _, p := range g.topology.sortedPeers {
+		latencies = append(latencies, p.latency)
 		if !p.isLocal() {
 			p.rank = uint64(float64(p.latency+time.Millisecond) * (1 + g.env.Random().Float64()/2))
 		}
 	}
+	slices.Sort(latencies)
+	g.topology.medianLatency = latencies[len(latencies)/2]
 	for _, replicas := range g.topology.replicas {
 		slices.SortStableFunc(replicas, comparePeers)
 	}
@@ -50,7 +54,8 @@ type topology struct {
 	clusterMap *protocol.ClusterMap
 	peers      map[protocol.NodeID]*peer
 	// sortedPeers holds the values of peers in a deterministic order.
-	sortedPeers []*peer
+	sortedPeers   []*peer
+	medianLatency time.Duration
 	// replicas holds each partition's peers, sorted by rank.
 	replicas [][]*peer
 	// homeCounts holds, for each partition, the number of appends whose home this lane has made it.
@@ -129,7 +134,7 @@ func (g *Gateway) flushPeers() (frameCount int) {
 		sendLookups(g.env, p.address, takeElements(&p.lookups))
 	}
 	clearElements(&g.prepares.records)
-	g.prepares.hasSentEarly = false
+	g.prepares.hasSentEarly, g.prepares.maxByteCount = false, 0
 	g.topology.pending = g.topology.pending[:0]
 	return frameCount
 }

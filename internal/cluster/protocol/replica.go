@@ -10,24 +10,6 @@ type PrepareBatch struct {
 	ID      uint64
 	Lease   LeaseID
 	Records []PreparedRecord
-	// ForwardTo lists the nodes to which the receiver sends Records before it stores them.
-	ForwardTo []ForwardTarget
-	// Gateway is set only in a forwarded batch.
-	Gateway Address
-}
-
-// GetGateway returns the address that gets the reply to a batch received from sender.
-func (m *PrepareBatch) GetGateway(sender Address) Address {
-	if m.Gateway.Node != "" {
-		return m.Gateway
-	}
-	return sender
-}
-
-// ForwardTarget is a node that gets a copy of a PrepareBatch, with the ID of that copy.
-type ForwardTarget struct {
-	Node NodeID
-	ID   uint64
 }
 
 // PreparedRecord is the record of one attempt. A node may get both its split record and its key entry.

@@ -7,14 +7,6 @@ func (m *PrepareBatch) Code(c *Codec) {
 	c.Fixed64(&m.ID)
 	m.Lease.Code(c)
 	CodeSlice(c, &m.Records, (*PreparedRecord).Code)
-	CodeSlice(c, &m.ForwardTo, (*ForwardTarget).Code)
-	m.Gateway.Code(c)
-}
-
-// Code implements Codable.
-func (t *ForwardTarget) Code(c *Codec) {
-	CodeString(c, &t.Node)
-	c.Fixed64(&t.ID)
 }
 
 // Code implements Codable.

@@ -14,13 +14,7 @@ const (
 	diskFullRetryDelay = 200 * time.Millisecond
 )
 
-func (r *Replica) handlePrepareBatch(from protocol.Address, batch *protocol.PrepareBatch) {
-	gateway := batch.GetGateway(from)
-	// The targets can form a quorum even if this node refuses the batch.
-	for _, target := range batch.ForwardTo {
-		r.env.Send(protocol.Address{Node: target.Node, Actor: protocol.ActorReplica},
-			&protocol.PrepareBatch{ID: target.ID, Lease: batch.Lease, Records: batch.Records, Gateway: gateway})
-	}
+func (r *Replica) handlePrepareBatch(gateway protocol.Address, batch *protocol.PrepareBatch) {
 	if status := r.admitPrepare(batch); status != protocol.PrepareStored {
 		r.env.Send(gateway, &protocol.PrepareReply{ID: batch.ID, Status: status})
 		return

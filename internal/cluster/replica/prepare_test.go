@@ -148,23 +148,3 @@ func TestPreparesAreThrottled(t *testing.T) {
 		})
 	}
 }
-
-func TestBatchIsForwardedBeforeFsyncAndAcknowledgedToTheGateway(t *testing.T) {
-	c := startCluster(t, Config{})
-	attempt := c.newAttempt(0)
-	records := []protocol.PreparedRecord{{Sequence: attempt.commit.Attempt.Sequence, Record: attempt.record}}
-	c.a.replica.Step(gatewayAddress, &protocol.PrepareBatch{
-		ID: 1, Lease: testLease, Records: records, ForwardTo: []protocol.ForwardTarget{{Node: c.b.env.Address().Node, ID: 2}},
-	})
-	forwarded := machinetest.TakeMessages[*protocol.PrepareBatch](c.a.env)
-	require.Len(t, forwarded, 1)
-	require.Equal(t, c.b.env.Address(), forwarded[0].To)
-	require.Equal(t, &protocol.PrepareBatch{ID: 2, Lease: testLease, Records: records, Gateway: gatewayAddress}, forwarded[0].Message)
-
-	c.b.replica.Step(c.a.env.Address(), forwarded[0].Message)
-	c.runNode(c.b)
-	replies := machinetest.TakeMessages[*protocol.PrepareReply](c.b.env)
-	require.Len(t, replies, 1)
-	require.Equal(t, gatewayAddress, replies[0].To)
-	require.Equal(t, uint64(2), replies[0].Message.ID)
-}

@@ -34,7 +34,7 @@ func classifyMessage(message protocol.Message) (class trafficClass, size int) {
 	switch message.(type) {
 	case *protocol.TransferReply, *protocol.SnapshotChunk:
 		return classBulk, size
-	case *protocol.PrepareBatch, *protocol.LookupReply:
+	case *protocol.PrepareBatch, *protocol.LookupReply, *protocol.ForwardRequest, *protocol.ForwardReply:
 		if size >= payloadThresholdBytes {
 			return classPayload, size
 		}
@@ -46,6 +46,13 @@ func estimateContentBytes(message protocol.Message) int {
 	switch message := message.(type) {
 	case *protocol.PrepareBatch:
 		return sumSizes(message.Records, func(record *protocol.PreparedRecord) int { return len(record.Record) })
+	case *protocol.ForwardRequest:
+		return estimateContentBytes(&protocol.PrepareBatch{Records: message.Records}) +
+			sumSizes(message.Targets, func(frame *protocol.ForwardedFrame) int { return elementBytes * len(frame.Lookups) })
+	case *protocol.ForwardReply:
+		return sumSizes(message.Replies, func(reply *protocol.ForwardedReply) int {
+			return elementBytes + estimateContentBytes(&protocol.LookupReply{Results: reply.Results})
+		})
 	case *protocol.TransferReply:
 		return sumSizes(message.Records, func(record *protocol.CommittedRecord) int { return len(record.Record) })
 	case *protocol.LookupReply:

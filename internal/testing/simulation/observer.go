@@ -72,7 +72,7 @@ func newObserver() observer {
 func (c *cluster) observeMessage(sent envelope) {
 	switch message := sent.message.(type) {
 	case *protocol.PrepareBatch:
-		c.observePrepares(message.GetGateway(sent.from), message)
+		c.observePrepares(sent.from, message)
 	case *protocol.PrepareReply:
 		c.observeAcknowledgments(sent, message)
 	case *protocol.ProgressReport:
