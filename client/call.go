@@ -194,6 +194,9 @@ func (c *Client) expireUnsentCall(unsent *call, now time.Time, completed *comple
 		c.finishCall(unsent, nil, unsent.sends.GetFinalError(), completed)
 	} else if now.After(unsent.deadline) {
 		c.abortCall(unsent, errRetryTimeout, completed)
+	} else if s := c.current; s != nil && unsent.usesWindow() && s.window.isTooLate(unsent, now, c.config.RetryTimeout-unsent.deadline.Sub(now)) {
+		unsent.sends.RecordFailure(&dcb.Error{Code: dcb.CodeOverloaded, Message: "the append would not be answered before the deadline of its context", RetryAfter: maxQueueDelay})
+		c.finishCall(unsent, nil, unsent.sends.GetFinalError(), completed)
 	}
 	return unsent.isFinished
 }

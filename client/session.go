@@ -44,6 +44,7 @@ type session struct {
 
 	// Client.mutex guards the fields below once the session is installed.
 	pending pendingTable
+	window  appendWindow
 	info    *tagstorev1.GatewayInfo
 	// silentTicks counts the ticks since the connection had lastReadCount.
 	silentTicks   int
@@ -62,7 +63,7 @@ func (c *Client) openSession(ctx context.Context, address string) (*session, err
 	if err != nil {
 		return nil, err
 	}
-	s := &session{connection: shared, sendSignal: make(chan struct{}, 1), pending: pendingTable{}}
+	s := &session{connection: shared, sendSignal: make(chan struct{}, 1), pending: pendingTable{}, window: appendWindow{size: maxWindowSize}}
 	s.ctx, s.cancel = context.WithCancelCause(c.ctx)
 	stop := context.AfterFunc(ctx, func() { s.cancel(ctx.Err()) })
 	err = c.performHandshake(s)
@@ -165,9 +166,15 @@ func (c *Client) takeBatch(s *session, completed *completions) mem.BufferSlice {
 		if len(encodings) == maxBatchCalls || batchBytes > 0 && batchBytes+len(next.encoded) > tagstorev1.MaxBatchBytes {
 			break
 		}
+		if next.usesWindow() && s.window.isFull() {
+			break
+		}
 		takenCount++
 		if c.expireUnsentCall(next, now, completed) {
 			continue
+		}
+		if next.usesWindow() {
+			s.window.inFlightCount++
 		}
 		next.sends.RecordSend()
 		if next.sendTime = now; next.hasNoResult {
@@ -178,7 +185,12 @@ func (c *Client) takeBatch(s *session, completed *completions) mem.BufferSlice {
 		encodings = append(encodings, &next.encoded)
 		batchBytes += len(next.encoded)
 	}
-	c.queue = slices.Delete(c.queue, 0, takenCount)
+	clear(c.queue[:takenCount])
+	if takenCount == len(c.queue) {
+		c.queue = c.queue[:0]
+	} else {
+		c.queue = c.queue[takenCount:]
+	}
 	return encodings
 }
 
@@ -208,11 +220,14 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		c.applyAdvice(response)
 	}
 	*completed = slices.Grow(*completed, len(response.Results))
-	position := c.seenPosition.Load()
+	position, now, wasFull := c.seenPosition.Load(), time.Now(), s.window.isFull()
 	for _, result := range response.Results {
 		answered := s.pending.takeCall(result.Id)
 		if answered == nil {
 			continue
+		}
+		if answered.usesWindow() {
+			s.window.recordResult(now.Sub(answered.sendTime))
 		}
 		code := dcb.Code(result.Error.GetCode())
 		// A lock request fails in the same way when it is canceled.
@@ -233,6 +248,9 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		}
 	}
 	c.seenPosition.Store(position)
+	if wasFull {
+		c.notifySender()
+	}
 	c.handleYieldNotices(response.YieldNotices, completed)
 }
 
@@ -281,6 +299,7 @@ func waitForTick(ctx context.Context) {
 }
 
 func (c *Client) checkSession(s *session, now time.Time, completed *completions) {
+	s.window.adjustSize()
 	s.silentTicks++
 	if readCount := s.connection.readCount.Load(); readCount != s.lastReadCount {
 		s.silentTicks, s.lastReadCount = 0, readCount
