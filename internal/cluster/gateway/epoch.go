@@ -20,7 +20,8 @@ import "time"
 
 // epoch is the latest group of frames that the lane sent to storage nodes.
 type epoch struct {
-	number uint64
+	number      uint64
+	isForwarded bool
 	// nextAt is the earliest start of the next epoch of a busy lane.
 	nextAt time.Duration
 	// duration is the time from the start of this epoch to nextAt.
@@ -72,7 +73,8 @@ func (g *Gateway) flushEpoch() {
 		g.forwards.busyUntil = g.now + avoidDuration
 	}
 	isDue := g.now >= startAt || !g.isAwaitingPeers() || isLarge && g.forwards.hasForwarder(g.now)
-	mayCommit := isComplete || isDue || e.hasCompleted
+	// Forwarded epochs overlap, so the latest is rarely complete.
+	mayCommit := isComplete || isDue || e.hasCompleted && e.isForwarded
 	e.hasCompleted = false
 	g.flushSession(mayCommit)
 	g.flushHeads(mayCommit)
@@ -85,12 +87,12 @@ func (g *Gateway) flushEpoch() {
 
 func (g *Gateway) startEpoch() {
 	e := &g.epoch
-	isForwarded := g.forwardEpoch()
+	e.isForwarded = g.forwardEpoch()
 	clear(g.lookups.sharedTotals)
 	e.number++
 	e.duration = time.Duration(g.flushPeers()) * g.config.FrameInterval
 	e.nextAt, e.firstWaitingLookup = g.now+e.duration, g.lookups.scans.getEnd()
-	if isForwarded {
+	if e.isForwarded {
 		// The next epoch does not add to the frames of this lane, so it need not wait for this one.
 		e.nextAt -= min(e.duration, g.config.MaxEpochWait)
 	}
