@@ -1,6 +1,9 @@
 package decide
 
-import "slices"
+import (
+	"slices"
+	"unsafe"
+)
 
 const (
 	// minKeptEventCount is the size from which an entry is worth keeping after one use.
@@ -13,32 +16,29 @@ const (
 // entry for an item in use would be safe, but would conflict. Items that are used once and
 // cheap to read again are dropped at once, so that a stream of them does not evict long histories.
 type cache struct {
-	// Items with several tags are mostly short-lived. Their own map stays small enough for the CPU's cache.
-	entries, multiTagEntries map[cacheKey]*entry
+	// Items with several tags are mostly short-lived. Their own table stays small enough for the CPU's cache.
+	entries, multiTagEntries hashTable[entry]
 	// kept is a ring of at most capacity entries, evicted by the second-chance algorithm.
 	kept                  []*entry
 	capacity, oldestIndex int
 }
 
-type cacheKey struct {
-	fold *Fold
-	key  uint64
+func hashItem(item *Item) uint64 { return item.Key + uint64(uintptr(unsafe.Pointer(item.Fold))) }
+
+func newCache(capacity int, seed uint64) cache {
+	return cache{entries: newHashTable[entry](seed), multiTagEntries: newHashTable[entry](seed), capacity: capacity}
 }
 
-func newCache(capacity int) cache {
-	return cache{entries: map[cacheKey]*entry{}, multiTagEntries: map[cacheKey]*entry{}, capacity: capacity}
-}
-
-func (c *cache) selectMap(item *Item) map[cacheKey]*entry {
+func (c *cache) selectTable(item *Item) *hashTable[entry] {
 	if len(item.Tags) > 1 {
-		return c.multiTagEntries
+		return &c.multiTagEntries
 	}
-	return c.entries
+	return &c.entries
 }
 
 func (c *cache) findEntry(item Item) *entry {
-	cached := c.selectMap(&item)[cacheKey{item.Fold, item.Key}]
-	if cached != nil && (slices.Equal(cached.Tags, item.Tags) || containsAll(cached.Tags, item.Tags) && containsAll(item.Tags, cached.Tags)) {
+	cached := c.selectTable(&item).getValue(hashItem(&item))
+	if cached != nil && cached.Fold == item.Fold && (slices.Equal(cached.Tags, item.Tags) || containsAll(cached.Tags, item.Tags) && containsAll(item.Tags, cached.Tags)) {
 		return cached
 	}
 	return nil
@@ -54,7 +54,7 @@ func (c *cache) pinEntry(item Item) *entry {
 	added := &entry{Item: item, committed: version{state: item.Fold.Initial}, pinCount: 1}
 	// The tags may be a slice of the command, which must not stay in memory.
 	added.Tags = append(added.inlineTags[:0], item.Tags...) //nolint:gocritic // inlineTags is only the memory of Tags.
-	c.selectMap(&item)[cacheKey{item.Fold, item.Key}] = added
+	c.selectTable(&item).swapValue(hashItem(&item), added)
 	return added
 }
 
@@ -100,7 +100,7 @@ func (c *cache) dropIfUnused(item *entry) {
 	if item.isKept || item.pinCount > 0 {
 		return
 	}
-	if entries, key := c.selectMap(&item.Item), (cacheKey{item.Fold, item.Key}); entries[key] == item {
-		delete(entries, key)
+	if entries, hash := c.selectTable(&item.Item), hashItem(&item.Item); entries.getValue(hash) == item {
+		entries.deleteValue(hash)
 	}
 }

@@ -19,7 +19,7 @@ func useItems(c *cache, itemCount int, eventCount uint64) {
 
 func TestCacheKeepsLongHistoriesAndPinnedEntries(t *testing.T) {
 	const capacity = 64
-	c := newCache(capacity)
+	c := newCache(capacity, 0x9e3779b97f4a7c15)
 	long := c.pinEntry(newItem("a+b"))
 	long.committed.eventCount = 1000
 	c.unpinEntry(long)
@@ -29,7 +29,7 @@ func TestCacheKeepsLongHistoriesAndPinnedEntries(t *testing.T) {
 	require.Same(t, long, c.pinEntry(newItem("a+b")))
 	c.unpinEntry(long)
 	c.unpinEntry(long)
-	require.Equal(t, capacity, len(c.entries)+len(c.multiTagEntries))
+	require.Equal(t, capacity, c.entries.count+c.multiTagEntries.count)
 	require.NotSame(t, long, c.pinEntry(NewItem(&Fold{}, long.Tags)))
 }
 

@@ -56,8 +56,9 @@ type decision struct {
 	inlineLocks   [2]*lock
 	usedLockCount int
 
-	// heldKey is not empty while other decisions with that key must wait. keySuccessor is the next of those.
-	heldKey      string
+	// holdsKey is set while other decisions with that key must wait. keySuccessor is the next of those.
+	holdsKey     bool
+	keyHash      uint64
 	keySuccessor *decision
 
 	// requiredTags are those of the decision's lookups (screening.go).
@@ -88,7 +89,7 @@ func (e *Executor) Submit(command *Command) {
 	isOverloaded := e.scheduler.isOverloaded(e.now)
 	if e.scheduler.addDecision(d); isOverloaded {
 		e.failDecision(d, ErrOverloaded)
-	} else if e.keys.acquireKey(d) {
+	} else {
 		e.scheduler.queued.pushBack(d)
 	}
 }
@@ -102,7 +103,7 @@ func (e *Executor) advanceDecisions() {
 			return
 		}
 		if queue == &e.scheduler.queued {
-			e.items.prepareDecisions(queue.elements[queue.start:])
+			e.prepareDecisions(queue.elements[queue.start:])
 		}
 		switch d := queue.popFront(); d.state {
 		case stateQueued, stateDelayed:
@@ -126,6 +127,9 @@ func (e *Executor) restartDecision(d *decision) {
 }
 
 func (e *Executor) startAttempt(d *decision) {
+	if !e.keys.acquireKey(d) {
+		return
+	}
 	if d.command.QueryError != nil {
 		e.rejectDecision(d, d.command.QueryError)
 		return

@@ -116,8 +116,10 @@ type Executor struct {
 	// A decision moves to the second chain after two conflicts. Its locks then also stop the appends of the first.
 	chains [2]chain
 
-	freeDecisions freeList[decision]
-	freeMembers   freeList[Append]
+	// answeredMembers have replies that the next Flush applies.
+	answeredMembers []*Append
+	freeDecisions   freeList[decision]
+	freeMembers     freeList[Append]
 	// returned is the result of the last Flush, whose memory the next one reuses.
 	returned      Output
 	maintenanceAt time.Duration
@@ -126,7 +128,7 @@ type Executor struct {
 // NewExecutor returns an executor with an empty cache.
 func NewExecutor(config Config) *Executor {
 	assert(config.CodeHash != 0 && config.CacheItemCount > 0, "Config.CodeHash or CacheItemCount is 0")
-	e := &Executor{environment: environment{config: config}, keys: keyQueues{}}
+	e := &Executor{environment: environment{config: config}, keys: keyQueues{newHashTable[decision](config.Random.Uint64())}}
 	e.items = newItemStore(&e.environment, e.scheduler.resumeDecision, e.rejectDecision)
 	e.scheduler = scheduler{environment: &e.environment, maxRunCount: cmp.Or(config.MaxRunCount, defaultMaxRunCount)}
 	for i := range e.chains {
@@ -161,6 +163,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 	assert(now >= e.now, "the time of a Flush precedes that of the last one")
 	e.now = now
 	e.scheduler.window.advanceTime(now)
+	e.completeMembers()
 	e.completeBatch()
 	if now >= e.maintenanceAt {
 		e.maintenanceAt = now + maintenanceInterval
@@ -199,6 +202,7 @@ func (e *Executor) getFlushTime() time.Duration {
 // Close fails all commands with err, or with an unknown outcome that wraps it.
 // The next Flush returns them, and releases the locks.
 func (e *Executor) Close(err error) {
+	e.completeMembers()
 	for _, d := range slices.Backward(e.scheduler.decisions) {
 		e.failDecision(d, err)
 	}

@@ -17,7 +17,7 @@ type itemStore struct {
 
 func newItemStore(env *environment, resumeWaiter func(*decision), rejectWaiter func(*decision, error)) itemStore {
 	return itemStore{
-		environment: env, cache: newCache(env.config.CacheItemCount), notes: noteCodec{env}, resumeWaiter: resumeWaiter, rejectWaiter: rejectWaiter,
+		environment: env, cache: newCache(env.config.CacheItemCount, env.config.Random.Uint64()), notes: noteCodec{env}, resumeWaiter: resumeWaiter, rejectWaiter: rejectWaiter,
 		filter: tagFilter{secret: [2]uint64{env.config.Random.Uint64(), env.config.Random.Uint64()}},
 	}
 }
@@ -37,20 +37,6 @@ func (s *itemStore) failWaiters(item *entry, err error) {
 			s.rejectWaiter(d, err)
 		}
 	}
-}
-
-// prepareDecisions pins the inputs of the first few new decisions, unless the first has them.
-func (s *itemStore) prepareDecisions(queued []*decision) {
-	if queued[0].inputs != nil || queued[0].state == stateFinished {
-		return
-	}
-	queued = queued[:min(len(queued), prefetchCount)]
-	for _, d := range queued {
-		if d.inputs == nil && d.state != stateFinished && d.command.QueryError == nil {
-			s.pinInputs(d)
-		}
-	}
-	s.filter.prefetchWords(queued)
 }
 
 func (s *itemStore) pinInputs(d *decision) {

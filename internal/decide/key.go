@@ -97,18 +97,26 @@ func (e *Executor) buildReceipt(d *decision, run *Run) dcb.Receipt {
 }
 
 // keyQueues has the last decision in the queue of each held key.
-type keyQueues map[string]*decision
+// Keys with equal hashes share a queue, which only costs time.
+type keyQueues struct{ lastUsers hashTable[decision] }
+
+func (d *decision) getKeyHash() uint64 {
+	if d.keyHash == 0 {
+		d.keyHash = xxhash.Sum64String(d.command.Key)
+	}
+	return d.keyHash
+}
 
 // acquireKey reports whether d may start, or else queues it behind the decisions with its key. A caller that
 // times out repeats its key while the first run is in flight, where no lookup finds it. Two members with one key
 // would cut the chain, and the delay would make more callers time out.
-func (q keyQueues) acquireKey(d *decision) bool {
-	if !d.command.KeyMayBeUsed {
+func (q *keyQueues) acquireKey(d *decision) bool {
+	if d.holdsKey || !d.command.KeyMayBeUsed {
 		return true
 	}
-	last := q[d.command.Key]
-	if q[d.command.Key] = d; last == nil {
-		d.heldKey = d.command.Key
+	last := q.lastUsers.swapValue(d.getKeyHash(), d)
+	if last == nil {
+		d.holdsKey = true
 	} else {
 		last.keySuccessor = d
 	}
@@ -116,8 +124,8 @@ func (q keyQueues) acquireKey(d *decision) bool {
 }
 
 // releaseKey passes the key that d holds to the next unfinished decision, and returns that or nil.
-func (q keyQueues) releaseKey(d *decision) *decision {
-	if d.heldKey == "" {
+func (q *keyQueues) releaseKey(d *decision) *decision {
+	if !d.holdsKey {
 		return nil
 	}
 	next := d.keySuccessor
@@ -125,10 +133,10 @@ func (q keyQueues) releaseKey(d *decision) *decision {
 		next = next.keySuccessor
 	}
 	if next == nil {
-		delete(q, d.heldKey)
+		q.lastUsers.deleteValue(d.keyHash)
 		return nil
 	}
-	next.heldKey, next.needsLookup, d.keySuccessor = d.heldKey, true, nil
+	next.holdsKey, next.needsLookup, d.keySuccessor = true, true, nil
 	return next
 }
 

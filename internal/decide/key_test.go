@@ -51,7 +51,7 @@ func TestRepeatedKeyWaitsForTheAppendInFlight(t *testing.T) {
 			}
 			require.Equal(t, expectedVerdict, third.Answer.Verdict)
 			require.EqualValues(t, 10, third.Answer.DecidedAt)
-			require.Empty(t, h.keys)
+			require.Zero(t, h.keys.lastUsers.count)
 		})
 	}
 }

@@ -1,6 +1,10 @@
 package decide
 
-import "github.com/wildgate/tagstore/dcb"
+import (
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+)
 
 // This file takes a decision from its run to the reply to its member.
 
@@ -68,7 +72,19 @@ func (e *Executor) sendAppend(m *Append) {
 	e.sendRequest(m)
 }
 
-func (m *Append) applyReply(e *Executor) {
+func (m *Append) applyReply(e *Executor) { e.answeredMembers = append(e.answeredMembers, m) }
+
+func (e *Executor) completeMembers() {
+	for members := range slices.Chunk(e.answeredMembers, prefetchCount) {
+		e.prefetchMembers(members)
+		for _, m := range members {
+			e.completeMember(m)
+		}
+	}
+	e.answeredMembers = truncate(e.answeredMembers)
+}
+
+func (e *Executor) completeMember(m *Append) {
 	d := m.decision
 	assert(!m.isAnswered, "an append was completed twice")
 	m.isAnswered = true

@@ -17,8 +17,6 @@ const (
 	// The filter is emptied at maxShardTagCount tags in a shard, about 130 million in
 	// total, where a quarter of its answers are false positives.
 	maxShardTagCount = 16 * maxShardWordCount
-	// prefetchCount new decisions are prepared together.
-	prefetchCount = 32
 	// Only the narrow items of a route with largeRouteEventCount events make versionTable grow.
 	largeRouteEventCount = 1 << 14
 )
