@@ -24,7 +24,7 @@ var clusterMutations = []mutation{
 	forceCondition("split: key's partition holds no tag", "cluster/gateway/layout.go", "!a.stored.hasTagOnKeyPartition"),
 	forceCondition("split: key entry is shorter than the record", "cluster/gateway/layout.go", "len(entry) < len(stored.record)"),
 	forceCondition("split: layout is chosen once", "cluster/gateway/prepare.go", "a.stored.record == nil"),
-	forceCondition("split: forwarded batch has the same kinds", "cluster/gateway/forward.go", "a.Record.GetKind() == b.Record.GetKind()"),
+	disableCondition("split: epoch lists both kinds", "cluster/gateway/prepare.go", "&t.records[index].Record[0] != &record[0]"),
 	{"split: prepared record serves its own partitions", "cluster/replica/prepared.go", "layer[slot].servesPartition(partition)", "!layer[slot].isMissing()"},
 	disableCondition("split: node keeps both kinds", "cluster/replica/prepared.go", "(*layer)[slot].scope.Kind != kind"),
 	{"split: transferred record serves its own partitions", "cluster/replica/record_store.go", "found.servesPartition(p.id)", "!found.isMissing()"},
