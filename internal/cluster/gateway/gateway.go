@@ -129,7 +129,7 @@ func (g *Gateway) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.NotLeader:
 		g.handleNotLeader(from.Node)
 	case *protocol.UseRelay:
-		g.handleUseRelay()
+		g.handleUseRelay(message.Follower)
 	case *protocol.RelayReplies:
 		g.handleRelayReplies(message)
 	case *protocol.LeaseGrant:

@@ -17,6 +17,8 @@ const minRelayDuration = 3 * time.Second
 type relayRoute struct {
 	// The route applies for duration after renewedAt.
 	renewedAt, duration time.Duration
+	// follower, if set, is the only relay.
+	follower protocol.NodeID
 	// relays are this node's choices in the map with mapVersion. relayIndex selects one.
 	relays     []protocol.NodeID
 	relayIndex int
@@ -31,7 +33,11 @@ func (g *Gateway) sendToSequencer(node protocol.NodeID, message protocol.Message
 	}
 	if relay := g.chooseRelay(); relay != "" {
 		requests := &protocol.RelayRequests{Sequencer: node, Messages: []protocol.RelayedMessage{{Gateway: g.env.Address(), Message: message}}}
-		g.env.Send(protocol.Address{Node: relay, Actor: protocol.ActorMembership}, requests)
+		actor := protocol.ActorMembership
+		if relay == g.leader.route.follower {
+			actor = protocol.ActorSequencer
+		}
+		g.env.Send(protocol.Address{Node: relay, Actor: actor}, requests)
 	} else {
 		g.env.Send(protocol.Address{Node: node, Actor: protocol.ActorSequencer}, message)
 	}
@@ -42,6 +48,13 @@ func (g *Gateway) chooseRelay() protocol.NodeID {
 	r, clusterMap := &g.leader.route, g.topology.clusterMap
 	if g.now >= r.renewedAt+r.duration {
 		return ""
+	}
+	if r.follower != "" {
+		// A silent follower looks like a silent leader, and a new leader assigns its own.
+		if g.isLeaderSuspect() || r.follower == g.leader.node {
+			*r, g.session.resendAt = relayRoute{}, g.now
+		}
+		return r.follower
 	}
 	if r.mapVersion != clusterMap.Version {
 		r.mapVersion = clusterMap.Version
@@ -60,8 +73,8 @@ func (g *Gateway) chooseRelay() protocol.NodeID {
 	return r.relays[r.relayIndex]
 }
 
-func (g *Gateway) handleUseRelay() {
-	g.leader.route.renewedAt = g.now
+func (g *Gateway) handleUseRelay(follower protocol.NodeID) {
+	g.leader.route.renewedAt, g.leader.route.follower = g.now, follower
 	g.leader.route.duration = minRelayDuration + time.Duration(g.env.Random().Int64N(int64(minRelayDuration)))
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/requestrelay"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
@@ -61,7 +62,7 @@ type Agent struct {
 	seedPolls      seedPolls
 	upstream       upstream
 	relay          relay
-	requestRelay   requestRelay
+	requestRelay   *requestrelay.Relay
 	initialization *initialization
 	drains         []pendingDrain
 	companions     companions
@@ -80,7 +81,7 @@ func New(env machine.Environment, config Config) *Agent {
 		seedPolls:         seedPolls{dueAt: distantPast, nextSeedAt: distantPast, seedIndex: env.Random().IntN(max(len(config.Seeds), 1))},
 		upstream:          upstream{heardAt: distantPast, sentAt: distantPast},
 		relay:             newRelay(env),
-		requestRelay:      requestRelay{env: env},
+		requestRelay:      requestrelay.New(env),
 	}
 }
 
@@ -118,9 +119,9 @@ func (a *Agent) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.Heartbeat:
 		a.relayHeartbeat(from.Node, message)
 	case *protocol.RelayRequests:
-		a.requestRelay.addRequests(message)
+		a.requestRelay.AddRequests(message)
 	case *protocol.RelayReplies:
-		a.requestRelay.distributeReplies(message)
+		a.requestRelay.DistributeReplies(message)
 	case *protocol.ProgressReport:
 		a.relay.progress[a.config.Info.ID] = *message
 		// The leader has a bounded number of direct peers, so these need not wait.
@@ -131,7 +132,7 @@ func (a *Agent) Step(from protocol.Address, message protocol.Message) {
 // Flush implements machine.Machine.
 func (a *Agent) Flush() {
 	a.companions.Flush()
-	a.requestRelay.forwardRequestsIfDue()
+	a.requestRelay.ForwardIfDue()
 	a.flushDrains()
 	a.flushInitialization()
 	if !a.removed {
@@ -144,7 +145,7 @@ func (a *Agent) Flush() {
 
 // GetIdleDuration implements machine.Idler.
 func (a *Agent) GetIdleDuration() time.Duration {
-	if a.upstream.urgent || a.initialization != nil || len(a.drains) > 0 || len(a.requestRelay.pending) > 0 {
+	if a.upstream.urgent || a.initialization != nil || len(a.drains) > 0 {
 		return 0
 	}
 	dueAt := a.discovery.dueAt

@@ -1,10 +1,13 @@
 package protocol
 
 // This file holds the messages that carry a gateway's exchange with the
-// sequencer through a relay, which is the membership agent of another node.
+// sequencer through a relay, which is a follower or the membership agent of another node.
 
 // UseRelay tells a gateway lane that the leader has no room for another direct peer.
-type UseRelay struct{}
+type UseRelay struct {
+	// Follower, if set, is the voter that relays for the lane.
+	Follower NodeID
+}
 
 // RelayedMessage is a request from, or a reply to, the lane Gateway.
 type RelayedMessage struct {
@@ -29,7 +32,7 @@ type RelayReplies struct {
 }
 
 // Code implements Codable.
-func (*UseRelay) Code(*Codec) {}
+func (m *UseRelay) Code(c *Codec) { m.Follower.Code(c) }
 
 // Code implements Codable.
 func (m *RelayedMessage) Code(c *Codec) {

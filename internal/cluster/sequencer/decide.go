@@ -37,6 +37,7 @@ func (l *leader) handleCommitBatch(from protocol.Address, batch *protocol.Commit
 	case l.isOverloaded():
 		l.env.Probe("sequencer_overloaded")
 	default:
+		l.routes.batchCount++
 		l.decideBatch(from, batch, tracked)
 	}
 }

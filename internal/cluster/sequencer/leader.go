@@ -37,6 +37,7 @@ const (
 type leader struct {
 	env    machine.Environment
 	member *member
+	routes *gatewayRoutes
 	state  *state
 	term   uint64
 
@@ -88,10 +89,10 @@ type pendingReply struct {
 }
 
 // newLeader requires that m leads Raft and has applied its whole log.
-func newLeader(m *member) *leader {
+func newLeader(m *member, routes *gatewayRoutes) *leader {
 	s, config := m.state, m.config
 	l := &leader{
-		env: m.env, member: m, state: s, term: s.applied.Term,
+		env: m.env, member: m, routes: routes, state: s, term: s.applied.Term,
 		window:     window.New(s.head, config.WindowCapacity),
 		fences:     newFenceIndex(s.keyFences),
 		leases:     map[protocol.LeaseID]*leaderLease{},
@@ -156,9 +157,11 @@ func (l *leader) submitPendingWork() {
 	if l.nextMaintenance.renewIfDue(l.env.Now(), maintenanceInterval) && !l.isOverloaded() {
 		l.expireLeases()
 		l.trimFeeds()
+		l.routes.setFollowers(l.listRelayingFollowers())
 		l.maintainVoters()
 	}
-	if l.countUncommittedEntries() < maxPipelinedEntries {
+	// Relaying followers send their requests with each acknowledgment, so one entry in flight paces all frames.
+	if count := l.countUncommittedEntries(); count == 0 || count < maxPipelinedEntries && len(l.routes.followers) == 0 {
 		l.proposeIfNotEmpty()
 	}
 	// While entries flow, the next one confirms the leadership for head requests too.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/requestrelay"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer/raftlog"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
@@ -45,6 +46,7 @@ type member struct {
 	state  *state
 	roster *protocol.Roster
 	fences *peerFences
+	relay  *requestrelay.Relay
 	// pendingRecoveries belongs to the Sequencer.
 	pendingRecoveries *protocol.Recoveries
 
@@ -83,7 +85,7 @@ type contact struct {
 }
 
 func newMember(s *Sequencer) (*member, error) {
-	m := &member{env: s.env, config: &s.config, log: s.log, state: s.state, roster: &s.roster, fences: s.fences, id: s.memberID, contacts: map[uint64]contact{}}
+	m := &member{env: s.env, config: &s.config, log: s.log, state: s.state, roster: &s.roster, fences: s.fences, relay: s.relay, id: s.memberID, contacts: map[uint64]contact{}}
 	m.pendingRecoveries, m.nextProbeTimes, m.timersAdvancedAt = &s.pendingRecoveries, map[uint64]time.Duration{}, s.env.Now()
 	node, err := raft.NewRawNode(&raft.Config{
 		ID:                        m.id,
@@ -282,6 +284,8 @@ func (m *member) sendMessage(message *raftpb.Message) {
 		if term, err := m.log.Term(message.GetCommit()); err == nil {
 			message.LogTerm = &term
 		}
+	case raftpb.MsgAppResp:
+		m.relay.Forward()
 	case raftpb.MsgSnap:
 		m.startSnapshotUpload(message.GetTo())
 	case raftpb.MsgVoteResp:

@@ -14,10 +14,16 @@ const (
 	routeTimeout = 2 * time.Second
 	// maxRelayedRoutes bounds the routes. Further lanes are answered directly.
 	maxRelayedRoutes = maxLeases
+	// minRelayedRate is the commit batches per second from which followers relay them. A frame and its
+	// reply cost a small virtual machine about 300 µs. See journal/sequencer-throughput.md.
+	minRelayedRate = 400
 )
 
 // gatewayRoutes bounds the gateways with which a voter exchanges messages directly.
 // The first active ones get a direct slot, and the others are told to use relays.
+//
+// A busy leader with at least two gateways per follower has the followers relay for them all. Requests
+// then share the frames of Raft's acknowledgments, and replies those of its entries.
 //
 // It wraps the environment, so that a reply to a lane takes the path of that
 // lane's latest request. Routes affect only the path, never a reply's content.
@@ -30,6 +36,12 @@ type gatewayRoutes struct {
 	// unsent holds the replies of the current flush, by relay.
 	unsent     map[protocol.NodeID][]protocol.RelayedMessage
 	nextExpiry deadline
+
+	// followers is not empty while they relay. assigned holds the follower of each gateway node, out of assignedFollowers.
+	followers, assignedFollowers []protocol.NodeID
+	assigned                     map[protocol.NodeID]protocol.NodeID
+	// batchCount counts the decided batches since the last call of setFollowers.
+	batchCount int
 }
 
 type relayedRoute struct {
@@ -42,7 +54,35 @@ func newGatewayRoutes(env machine.Environment, maxDirectCount int) *gatewayRoute
 		Environment: env, maxDirectCount: maxDirectCount,
 		directSlots: map[protocol.NodeID]time.Duration{},
 		relayed:     map[protocol.Address]relayedRoute{},
+		assigned:    map[protocol.NodeID]protocol.NodeID{},
 		unsent:      map[protocol.NodeID][]protocol.RelayedMessage{},
+	}
+}
+
+// setFollowers takes the followers that can relay. The leader calls it every maintenanceInterval.
+func (r *gatewayRoutes) setFollowers(followers []protocol.NodeID) {
+	if r.batchCount < int(minRelayedRate*maintenanceInterval/time.Second) || len(r.directSlots) < 2*len(followers) || r.isFull() {
+		followers = nil
+	}
+	r.followers, r.batchCount = followers, 0
+}
+
+// assignFollower tells lane to use its follower, unless that is relay. The assignments stay balanced.
+func (r *gatewayRoutes) assignFollower(lane protocol.Address, relay protocol.NodeID) {
+	r.directSlots[lane.Node] = r.Now()
+	if len(r.followers) == 0 {
+		return
+	}
+	if !slices.Equal(r.assignedFollowers, r.followers) {
+		r.assignedFollowers = r.followers
+		clear(r.assigned)
+	}
+	if r.assigned[lane.Node] == "" {
+		r.assigned[lane.Node] = r.followers[len(r.assigned)%len(r.followers)]
+	}
+	if follower := r.assigned[lane.Node]; follower != relay {
+		r.Probe("sequencer_follower_assigned")
+		r.Environment.Send(lane, &protocol.UseRelay{Follower: follower})
 	}
 }
 
@@ -52,7 +92,7 @@ func (r *gatewayRoutes) isFull() bool { return len(r.directSlots) >= r.maxDirect
 func (r *gatewayRoutes) recordDirectRequest(lane protocol.Address) {
 	delete(r.relayed, lane)
 	if _, hasSlot := r.directSlots[lane.Node]; hasSlot || !r.isFull() {
-		r.directSlots[lane.Node] = r.Now()
+		r.assignFollower(lane, "")
 		return
 	}
 	r.Probe("sequencer_gateway_redirected")
@@ -62,6 +102,9 @@ func (r *gatewayRoutes) recordDirectRequest(lane protocol.Address) {
 func (r *gatewayRoutes) recordRelayedRequest(lane protocol.Address, relay protocol.NodeID) {
 	if delete(r.relayed, lane); len(r.relayed) < maxRelayedRoutes {
 		r.relayed[lane] = relayedRoute{relay, r.Now()}
+	}
+	if _, hasSlot := r.directSlots[lane.Node]; hasSlot {
+		r.assignFollower(lane, relay)
 	}
 }
 
@@ -79,7 +122,7 @@ func (r *gatewayRoutes) flushReplies() {
 		return
 	}
 	for _, relay := range slices.Sorted(maps.Keys(r.unsent)) {
-		replies := &protocol.RelayReplies{Sequencer: r.Address().Node, IsFull: r.isFull(), Messages: r.unsent[relay]}
+		replies := &protocol.RelayReplies{Sequencer: r.Address().Node, IsFull: r.isFull() || len(r.followers) > 0, Messages: r.unsent[relay]}
 		r.Environment.Send(protocol.Address{Node: relay, Actor: protocol.ActorMembership}, replies)
 	}
 	clear(r.unsent)

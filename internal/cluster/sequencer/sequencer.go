@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/cluster/requestrelay"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer/raftlog"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
@@ -28,6 +29,7 @@ type Sequencer struct {
 	// env is routes.
 	env    machine.Environment
 	routes *gatewayRoutes
+	relay  *requestrelay.Relay
 	config Config
 	// baseElectionTimeout is the configured value, from which adoptMap derives config.ElectionTimeout.
 	baseElectionTimeout time.Duration
@@ -71,7 +73,7 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 	}
 	config = config.applyDefaults()
 	routes := newGatewayRoutes(env, config.MaxDirectGateways)
-	s := &Sequencer{startNonce: generateNonce(env), env: routes, routes: routes, config: config, log: log, state: &state{getTime: env.Now}}
+	s := &Sequencer{startNonce: generateNonce(env), env: routes, routes: routes, relay: requestrelay.New(env), config: config, log: log, state: &state{getTime: env.Now}}
 	s.baseElectionTimeout, s.fences = s.config.ElectionTimeout, newPeerFences(env, &s.roster)
 	if err := s.state.loadLog(log); err != nil {
 		return nil, fmt.Errorf("load sequencer state from %s: %w", config.Directory, err)
@@ -102,6 +104,10 @@ func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
 		s.routes.recordDirectRequest(from)
 		s.routeToLeader(from, message)
 	case *protocol.RelayRequests:
+		if message.Sequencer != s.env.Address().Node {
+			s.relay.AddRequests(message)
+			return
+		}
 		for _, relayed := range message.Messages {
 			s.routes.recordRelayedRequest(relayed.Gateway, from.Node)
 			s.routeToLeader(relayed.Gateway, relayed.Message)
@@ -143,6 +149,7 @@ func (s *Sequencer) Flush() {
 			return
 		}
 	}
+	s.relay.ForwardIfDue()
 	s.routes.flushReplies()
 	s.routes.expireRoutesIfDue()
 	s.answerFeedPolls()
@@ -201,10 +208,11 @@ func (s *Sequencer) updateLeadership() {
 	}
 	if previous := s.leader; previous != nil && (!mayLead || previous.term != status.GetTerm() || previous.proposalDropped) {
 		s.leader = nil
+		s.routes.setFollowers(nil)
 		previous.redirectClients(s.getLeaderHint())
 	}
 	if s.leader == nil && mayLead && isApplied {
-		s.leader = newLeader(s.member)
+		s.leader = newLeader(s.member, s.routes)
 		s.env.Logger().Info("leading the sequencer", "term", s.leader.term, "head", s.state.head)
 	}
 	if s.leader != nil || !s.member.isRaftLeader() {

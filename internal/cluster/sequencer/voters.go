@@ -182,3 +182,20 @@ func (l *leader) transferLeadershipTo(successors []protocol.NodeID) bool {
 	}
 	return false
 }
+
+// listRelayingFollowers returns the followers that keep up and host no replicas.
+func (l *leader) listRelayingFollowers() (followers []protocol.NodeID) {
+	for _, voter := range l.listVoters() {
+		isHost := slices.ContainsFunc(l.clusterMap.Partitions, func(p protocol.Partition) bool { return slices.Contains(p.Replicas, voter.Node) })
+		if voter.MemberID != l.member.id && !isHost && l.isCaughtUp(voter.MemberID) {
+			followers = append(followers, voter.Node)
+		}
+	}
+	if len(followers) < minRelayingFollowers {
+		return nil
+	}
+	return followers
+}
+
+// minRelayingFollowers keeps one follower from getting all the frames that were too many for the leader.
+const minRelayingFollowers = 2

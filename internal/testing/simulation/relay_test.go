@@ -120,3 +120,40 @@ func TestGatewayLeavesItsRelayOnceTheLeaderHasRoom(t *testing.T) {
 		s.Contains(listVoterPeers(), lane)
 	})
 }
+
+func TestFollowersRelayOnlyForABusyLeader(t *testing.T) {
+	runScenario(t, listSeparateRoles(5, 3, 8), func(s scenario) {
+		gateways := s.nodes[8:]
+		callFor := func(duration time.Duration) (maxLatency time.Duration) {
+			for end := s.now + duration; s.now < end; {
+				maxLatency = max(maxLatency, s.callGateways(gateways))
+			}
+			return maxLatency
+		}
+		countDirectBatches := func() (count int) {
+			s.network.intercept = func(sent envelope) bool {
+				if batch, isBatch := sent.message.(*protocol.CommitBatch); isBatch && batch.Number != 0 {
+					count++
+				}
+				return false
+			}
+			s.callGateways(gateways)
+			s.network.intercept = nil
+			return count
+		}
+		callFor(400 * time.Millisecond)
+		s.Zero(countDirectBatches())
+
+		follower := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return n != s.findLeader() })]
+		reconnectFollower := s.isolateNodes(follower)
+		s.Less(callFor(700*time.Millisecond), 250*time.Millisecond)
+		s.Zero(countDirectBatches(), "the other followers take over")
+		reconnectLeader := s.isolateNodes(s.findLeader())
+		s.Less(callFor(100*time.Millisecond), time.Second)
+		reconnectFollower()
+		reconnectLeader()
+
+		s.advanceTime(7 * time.Second)
+		s.GreaterOrEqual(countDirectBatches(), len(gateways))
+	})
+}

@@ -1,4 +1,5 @@
-package membership
+// Package requestrelay carries the requests of gateways to the sequencer, and the replies back.
+package requestrelay
 
 import (
 	"slices"
@@ -17,10 +18,10 @@ const (
 	maxPendingWeight = 1 << 14
 )
 
-// requestRelay combines gateways' requests to the sequencer, and distributes
+// Relay combines gateways' requests to the sequencer, and distributes
 // the replies. It answers nothing itself and remembers nothing that it has
 // forwarded, so to both ends it is only a network that may delay or lose messages.
-type requestRelay struct {
+type Relay struct {
 	env machine.Environment
 	// pending has one batch per voter.
 	pending       []*protocol.RelayRequests
@@ -28,11 +29,15 @@ type requestRelay struct {
 	dueAt         time.Duration
 }
 
-func (r *requestRelay) addRequests(requests *protocol.RelayRequests) {
+// New returns a relay that sends through env.
+func New(env machine.Environment) *Relay { return &Relay{env: env} }
+
+// AddRequests queues requests.
+func (r *Relay) AddRequests(requests *protocol.RelayRequests) {
 	for _, relayed := range requests.Messages {
 		weight := measureWeight(relayed.Message)
 		if r.pendingWeight+weight > maxPendingWeight {
-			r.forwardRequests()
+			r.Forward()
 		}
 		index := slices.IndexFunc(r.pending, func(batch *protocol.RelayRequests) bool { return batch.Sequencer == requests.Sequencer })
 		if index < 0 {
@@ -59,20 +64,27 @@ func measureWeight(message protocol.Message) int {
 	return weight
 }
 
-func (r *requestRelay) forwardRequestsIfDue() {
-	if len(r.pending) > 0 && r.env.Now() >= r.dueAt {
-		r.forwardRequests()
+// ForwardIfDue must be called by each Flush.
+func (r *Relay) ForwardIfDue() {
+	switch {
+	case len(r.pending) == 0:
+	case r.env.Now() >= r.dueAt:
+		r.Forward()
+	default:
+		r.env.ScheduleFlush(r.dueAt)
 	}
 }
 
-func (r *requestRelay) forwardRequests() {
+// Forward sends the queued requests now.
+func (r *Relay) Forward() {
 	for _, batch := range r.pending {
-		r.env.Send(getSequencerAddress(batch.Sequencer), batch)
+		r.env.Send(protocol.Address{Node: batch.Sequencer, Actor: protocol.ActorSequencer}, batch)
 	}
 	r.pending, r.pendingWeight, r.dueAt = nil, 0, r.env.Now()+minForwardInterval
 }
 
-func (r *requestRelay) distributeReplies(replies *protocol.RelayReplies) {
+// DistributeReplies sends each reply to its lane.
+func (r *Relay) DistributeReplies(replies *protocol.RelayReplies) {
 	for index, relayed := range replies.Messages {
 		r.env.Send(relayed.Gateway, &protocol.RelayReplies{Sequencer: replies.Sequencer, IsFull: replies.IsFull, Messages: replies.Messages[index : index+1]})
 	}
