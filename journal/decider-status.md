@@ -10,4 +10,4 @@ A sale could stand still while `tagstore status` said "No problems", because it 
 | `health` | `degraded` for a stalled decider; unchanged | Unchanged. Scripts wait for `healthy` before they stop a node, and any token with the append right could hold them up |
 | Failures | A rate; a share | A share over all gateways. Callers with a timeout below 2 s never show a long delay, so the delay alone is not enough |
 
-Not covered: a member that reaches no gateway is forgotten, and its counts of that time are lost. An error that a decider returns counts as a refusal.
+Not covered: a member that reaches no gateway is forgotten, and its counts of that time are lost. A worker that refuses by throwing looks like one that fails.

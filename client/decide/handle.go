@@ -76,6 +76,7 @@ func startDriver(c *client.Client, r *rules, options Options) *driver.Driver {
 		Decoder:       router.Decoder{DecodeCommand: r.decodeCommand, DecodeResult: r.replyCodec.Decode},
 		Evaluate:      r.evaluateBatch,
 		DeliverAnswer: r.deliverAnswer,
+		FindException: findPanic,
 	})
 }
 

@@ -1,8 +1,11 @@
 package decide
 
 import (
+	"errors"
 	"fmt"
 	"runtime/debug"
+
+	core "github.com/wildgate/tagstore/internal/decide"
 )
 
 // PanicError reports a panic in a decider or fold. It fails only the commands
@@ -19,4 +22,11 @@ func recoverPanic(err *error) {
 	if value := recover(); value != nil {
 		*err = &PanicError{Value: value, Stack: debug.Stack()}
 	}
+}
+
+func findPanic(answer *core.Answer) error {
+	if found, isPanic := errors.AsType[*PanicError](answer.Err); isPanic {
+		return found
+	}
+	return nil
 }

@@ -25,7 +25,9 @@ func TestStatusAndMetricsShowABlockedDecider(t *testing.T) {
 		Name: "sell", Version: "7",
 		Query: func(show string) []decide.Item { return []decide.Item{count.Select(show)} },
 		Decide: func(show string, _ []decide.State) ([]dcb.Event, bool, error) {
-			<-unblocked
+			if <-unblocked; show == "unknown" {
+				panic("no such show")
+			}
 			return []dcb.Event{{Type: "Sold", Tags: []string{show}}}, true, nil
 		},
 	}, decide.Options{})
@@ -62,4 +64,7 @@ func TestStatusAndMetricsShowABlockedDecider(t *testing.T) {
 		`Health +healthy`, `Problem: Decider "sell" is stalled. 1 calls are unanswered`, `/\d+" +"7"`)
 	unblock()
 	waitForStatus(`tagstore_decider_calls_total{decider="sell",outcome="committed"} 1`, `"sell" +1 +1 +0 `, "No problems")
+	_, err = handle.Decide(t.Context(), "unknown")
+	require.Error(t, err)
+	waitForStatus(`tagstore_decider_calls_total{decider="sell",outcome="failed"} 1`, `Last error of "sell".*no such show`)
 }

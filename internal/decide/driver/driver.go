@@ -35,6 +35,8 @@ type Config struct {
 	// discards the batch, fails all commands with ErrClosed, and stops.
 	Evaluate      func(*core.Batch) error
 	DeliverAnswer func(*core.Command)
+	// FindException returns the panic or exception that caused a refusal, or nil. Status counts it as a failure.
+	FindException func(*core.Answer) error
 }
 
 // Driver connects the executor of one decider to the client, the group and the application's code.
@@ -215,7 +217,13 @@ func (d *Driver) sendRequests(requests []core.Request) {
 
 func (d *Driver) deliverAnswer(command *core.Command) {
 	d.callCount.Add(-1)
-	d.monitor.recordAnswer(command, command.Answer.Verdict, command.Answer.Err)
+	verdict, err := command.Answer.Verdict, command.Answer.Err
+	if verdict == core.Refused {
+		if err = d.config.FindException(&command.Answer); err != nil {
+			verdict = core.Failed
+		}
+	}
+	d.monitor.recordAnswer(command, verdict, err)
 	d.config.DeliverAnswer(command)
 }
 

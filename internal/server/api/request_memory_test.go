@@ -103,7 +103,7 @@ func TestUnansweredLargeRequestExcludesOnlyOtherLargeOnes(t *testing.T) {
 }
 
 func TestStalledUploadYieldsItsMemory(t *testing.T) {
-	server, _ := startSmallServer(t, new(apitest.Store).NewLane())
+	server, store := startSmallServer(t, new(apitest.Store).NewLane())
 	stalled, err := net.Dial("tcp", strings.TrimPrefix(server.URL, "http://"))
 	require.NoError(t, err)
 	defer stalled.Close()
@@ -117,8 +117,19 @@ func TestStalledUploadYieldsItsMemory(t *testing.T) {
 		require.Equal(t, expected, response.StatusCode)
 	}
 	requireStatus(http.StatusContinue)
-	require.Equal(t, http.StatusBadRequest, postSpaces(t, server, 2<<20, false))
+	// A stream waits without a timeout. Package requestbudget tests the timing for calls, on a simulated clock.
+	waiting, err := store.Pipeline(t.Context())
+	require.NoError(t, err)
+	request := apitest.NewAppend(2)
+	request.Events[0].Data, request.Events[1].Data = make([]byte, 1<<20), make([]byte, 1<<20)
+	require.NoError(t, waiting.Send(&tagstorev1.PipelineRequest{Calls: []*tagstorev1.PipelineCall{{Id: 1, Append: tagstorev1.FromAppendRequest(request)}}}))
 	requireStatus(http.StatusTooManyRequests)
+	var response *tagstorev1.PipelineResponse
+	for len(response.GetResults()) == 0 {
+		response, err = waiting.Recv()
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, 2, response.Results[0].GetAppend().GetLastPosition())
 }
 
 func TestSubscriptionsAreBoundedAndLeaveRoomForCalls(t *testing.T) {

@@ -72,6 +72,15 @@ func TestOnlySlowUploadsAreAborted(t *testing.T) {
 	}
 }
 
+func TestCallOutlastsAStalledUpload(t *testing.T) {
+	runWithBudget(t, func(t *testing.T, b *Budget) {
+		var stalled *Message
+		stalled = b.CallClass.NewMessage(func() { go stalled.Release() })
+		require.NoError(t, stalled.Reserve(t.Context(), testMaxMessageBytes, true))
+		require.NoError(t, b.CallClass.NewMessage(nil).Reserve(t.Context(), testMaxMessageBytes, true))
+	})
+}
+
 func TestMessageOfUnknownSizeKeepsOnlyItsSize(t *testing.T) {
 	b := New(testMemoryBytes, testMaxMessageBytes)
 	m := b.CallClass.NewMessage(nil)

@@ -210,9 +210,21 @@ func convertAnswer(answered *decide.Command) (*jsonapi.Outcome, error) {
 			return nil, failure
 		}
 		return nil, dcb.Errorf(dcb.CodeOutcomeUnknown, "the command with idempotency key %q may commit: %v", answered.Key, answer.Err)
-	case len(encoded) > 0 && encoded[0] == errorMarker:
-		return nil, newDeciderError(string(encoded[1:]))
+	default:
+		if exception := findException(answer); exception != nil {
+			return nil, exception
+		}
 	}
 	outcome.Receipt = jsonapi.FromReceipt(dcb.Receipt{Result: encoded})
 	return outcome, nil
+}
+
+func findException(answer *decide.Answer) error {
+	if encoded, _ := answer.Result.(result); len(encoded) > 0 && encoded[0] == errorMarker {
+		return newDeciderError(string(encoded[1:]))
+	}
+	if dcb.GetCode(answer.Err) == jsonapi.CodeDeciderFailed {
+		return answer.Err
+	}
+	return nil
 }

@@ -100,7 +100,7 @@ func (s *session) startDriver(head uint64, workerAddress string) {
 		Executor: decide.Config{CodeHash: codeHash, StateCodec: s, CacheItemCount: s.cacheItemCount, MaxRunCount: maxRunCount},
 		Router:   router.Config{EncodeCommand: encodeCommand, EncodeResult: encodeResult},
 		Decoder:  router.Decoder{DecodeCommand: s.decodeForwardedCommand, DecodeResult: decodeResult},
-		Evaluate: s.evaluateBatch, DeliverAnswer: s.deliverAnswer,
+		Evaluate: s.evaluateBatch, DeliverAnswer: s.deliverAnswer, FindException: findException,
 	})
 }
 
