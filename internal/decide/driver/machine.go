@@ -36,11 +36,13 @@ type Machine struct {
 	// drainDeadline is core.Never until Drain or Stop.
 	drainDeadline time.Duration
 	isStopped     bool
+	// busySince is the time of the last Flush if that returned runs, and otherwise core.Never.
+	busySince time.Duration
 }
 
 // NewMachine sets the Executor and Random of routing.
 func NewMachine(host Host, executor core.Config, routing router.Config) *Machine {
-	m := &Machine{Executor: core.NewExecutor(executor), host: host, drainDeadline: core.Never}
+	m := &Machine{Executor: core.NewExecutor(executor), host: host, drainDeadline: core.Never, busySince: core.Never}
 	routing.Executor, routing.Random = m.Executor, executor.Random
 	routing.OwnerCount = cmp.Or(routing.OwnerCount, router.DefaultOwnerCount)
 	m.Router = router.New(routing)
@@ -63,7 +65,11 @@ func (m *Machine) Submit(command *core.Command) {
 // nil, and call Flush again at flushAt or after an input, unless the machine has stopped.
 func (m *Machine) Flush(now time.Duration) (batch *core.Batch, flushAt time.Duration) {
 	if now < m.drainDeadline {
+		m.Router.RecordBusyTime(max(now-m.busySince, 0))
 		batch, flushAt = m.flushParts(now)
+		if m.busySince = core.Never; batch != nil && len(batch.Runs) > 0 {
+			m.busySince = now
+		}
 		if !m.IsDraining() || batch != nil || m.callCount > 0 || !m.Router.IsDrained() {
 			return batch, min(flushAt, m.drainDeadline)
 		}

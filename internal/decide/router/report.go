@@ -25,6 +25,12 @@ type reporter struct {
 	samples        [tagstorev1.MaxRouteSampleCount]routeSample
 	forwardedBytes uint64
 	appendAddress  string
+	// busyTime is the time in batches since the last report, which left at reportedAt with these totals.
+	busyTime, reportedAt time.Duration
+	intake               Timer
+	setWaitCount         uint64
+	// canHandOver is set if the last owned item had a snapshot.
+	canHandOver bool
 	// lastOwnedItem is the route of the latest owned command, so each item is that in proportion to its load.
 	lastOwnedItem decide.Item
 	// snapshotTimes has the time of the next snapshot by key, until that time.
@@ -39,7 +45,7 @@ type routeSample struct {
 // SetAppendAddress names the gateway that takes the appends of this process, which should not be a relay too.
 func (r *Router) SetAppendAddress(address string) { r.reporter.appendAddress = address }
 
-func (p *reporter) sampleCommand(command *decide.Command, linkedIndex int, random *rand.Rand) {
+func (p *reporter) sampleCommand(command *decide.Command, routes *routeChooser, random *rand.Rand) {
 	index := p.commandCount
 	if p.commandCount++; index >= tagstorev1.MaxRouteSampleCount {
 		if index = random.Uint32N(max(p.commandCount, 1)); index >= tagstorev1.MaxRouteSampleCount {
@@ -47,7 +53,7 @@ func (p *reporter) sampleCommand(command *decide.Command, linkedIndex int, rando
 		}
 	}
 	p.samples[index] = routeSample{key: command.Items[command.RouteIndex].Key}
-	if linkedIndex != noItem {
+	if linkedIndex := routes.findLinkedItem(command.Items, command.RouteIndex); linkedIndex != noItem {
 		p.samples[index].linkedKey, p.samples[index].isLinked = command.Items[linkedIndex].Key, true
 	}
 }
@@ -67,22 +73,41 @@ func (r *Router) queueReports(now time.Duration) {
 	r.reporter.dueAt = now + tagstorev1.RoutingHeartbeatInterval
 	r.output.FlushAt = r.reporter.dueAt
 	followed, snapshots := r.findCoordinatorSession(), r.takeSnapshots(now)
+	queueDelay := r.takeQueueDelay(now)
 	for _, gateway := range r.coordinators {
 		if s := r.findSession(gateway); s.isLive() {
-			s.report = r.buildReport()
+			s.report = r.buildReport(queueDelay)
 			if s.report.IsStandby, s.report.Snapshots = s != followed, snapshots; s.table != r.table {
 				s.report.Table, s.table = r.table, r.table
 			}
 		}
 	}
-	r.reporter.commandCount, r.reporter.forwardedBytes = 0, 0
+	r.reporter.commandCount, r.reporter.forwardedBytes, r.reporter.setWaitCount = 0, 0, r.config.Executor.GetSetWaitCount()
 }
 
-func (r *Router) buildReport() *tagstorev1.MemberReport {
+// RecordBusyTime takes time that the host has spent on running commands.
+func (r *Router) RecordBusyTime(duration time.Duration) { r.reporter.busyTime += duration }
+
+// takeQueueDelay returns the wait that a faster member would save. That is none if it would have
+// to read the history. The executor's queue does not count if the store or a lock causes it.
+func (r *Router) takeQueueDelay(now time.Duration) time.Duration {
+	p, intake := &r.reporter, r.timers.Intake
+	delay := (intake.Total - p.intake.Total) / time.Duration(max(intake.Count-p.intake.Count, 1))
+	if !p.canHandOver {
+		delay = 0
+	} else if p.busyTime > (now-p.reportedAt)/2 {
+		delay += r.config.Executor.GetQueueDelay()
+	}
+	p.intake, p.busyTime, p.reportedAt = intake, 0, now
+	return delay
+}
+
+func (r *Router) buildReport(queueDelay time.Duration) *tagstorev1.MemberReport {
 	p := &r.reporter
 	report := &tagstorev1.MemberReport{
 		OwnerCount: uint32(min(r.config.OwnerCount, tagstorev1.SlotCount)), IsLeaving: r.isLeaving, AppendAddress: p.appendAddress,
 		CommandCount: p.commandCount, ForwardedBytes: p.forwardedBytes, TableVersion: r.table.GetVersion(),
+		QueueDelayNanoseconds: int64(queueDelay), LockSetWaitCount: uint32(r.config.Executor.GetSetWaitCount() - p.setWaitCount),
 	}
 	for _, sample := range p.samples[:min(p.commandCount, tagstorev1.MaxRouteSampleCount)] {
 		message := &tagstorev1.RouteSample{Key: sample.key}
@@ -109,7 +134,7 @@ func (r *Router) takeSnapshots(now time.Duration) []*tagstorev1.StateSnapshot {
 	p.lastOwnedItem = decide.Item{}
 	snapshot := r.exportSnapshot(item)
 	p.snapshotTimes[item.Key] = now + snapshotInterval + snapshotInterval*time.Duration(len(snapshot.GetData()))/snapshotIntervalBytes
-	if snapshot == nil || len(snapshot.Data) > tagstorev1.MaxSnapshotBytes {
+	if p.canHandOver = snapshot != nil && len(snapshot.Data) <= tagstorev1.MaxSnapshotBytes; !p.canHandOver {
 		return nil
 	}
 	return []*tagstorev1.StateSnapshot{snapshot}

@@ -14,8 +14,6 @@ const (
 	// as frequent, plus hotterMargin, so that noise does not make processes disagree.
 	hotterRatio  = 2
 	hotterMargin = 16
-	// An item is hot from this count, which is about one command in 200.
-	hotCount = 32
 	// Two folds are equally common if their command counts differ by at most one part in occurrenceDivisor.
 	occurrenceDivisor = 16
 	// A fold is read-only after minCommitCount commits, if under one in readOnlyDivisor wrote to it.
@@ -79,8 +77,8 @@ func (f *foldFrequency) hasPriorityOver(other *foldFrequency) bool {
 func isHotter(count, otherCount uint64) bool { return count > hotterRatio*otherCount+hotterMargin }
 
 // chooseRoute records a command. It returns the index of its route item, which is the hottest of the
-// fold with priority, and that of another hot item by which commands may be routed, or noItem.
-func (c *routeChooser) chooseRoute(items []decide.Item) (routeIndex, linkedIndex int) {
+// fold with priority.
+func (c *routeChooser) chooseRoute(items []decide.Item) (routeIndex int) {
 	if c.commandCount++; c.commandCount%countHalfLife == 0 {
 		c.halveCounts()
 	}
@@ -88,37 +86,37 @@ func (c *routeChooser) chooseRoute(items []decide.Item) (routeIndex, linkedIndex
 		c.indexCounts[i]++
 	}
 	var routeFold *foldFrequency
-	routeCount, hotItemCount := uint64(0), 0
+	routeCount := uint64(0)
 	for i := range items {
 		fold, count := c.recordItem(&items[i])
 		if i == 0 || fold == routeFold && isHotter(count, routeCount) && !c.isOptional(i) || fold.hasPriorityOver(routeFold) {
 			routeIndex, routeCount, routeFold = i, count, fold
 		}
-		if count >= hotCount {
-			hotItemCount++
-		}
 	}
 	// The owner of an item derives those inside it without a read or a lock, however cold it is.
 	for i := 0; i < len(items) && len(items[routeIndex].Tags) > 1; i++ {
 		if count := len(items[i].Tags); 0 < count && count < len(items[routeIndex].Tags) && items[routeIndex].IsSubsetOf(items[i]) {
-			routeIndex, routeFold = i, c.findFold(items[i].Fold)
+			routeIndex = i
 		}
 	}
-	if hotItemCount < 2 {
-		return routeIndex, noItem
-	}
+	return routeIndex
+}
+
+// findLinkedItem returns the index of another item by which commands may be routed, or noItem.
+func (c *routeChooser) findLinkedItem(items []decide.Item, routeIndex int) int {
+	routeFold := c.findFold(items[routeIndex].Fold)
 	// The search starts at a changing index, so that every pair is sampled.
 	for offset := range items {
 		i := (offset + c.commandCount) % len(items)
 		item := items[i]
-		if item.Key == items[routeIndex].Key || c.getCount(item.Key) <= hotCount || item.IsSubsetOf(items[routeIndex]) {
+		if item.Key == items[routeIndex].Key || item.IsSubsetOf(items[routeIndex]) {
 			continue
 		}
 		if fold := c.findFold(item.Fold); fold.isEquallyCommon(routeFold) && !fold.isReadOnly() {
-			return routeIndex, i
+			return i
 		}
 	}
-	return routeIndex, noItem
+	return noItem
 }
 
 // isOptional reports whether most commands have no item at index. That tells an optional item from the others of its fold.

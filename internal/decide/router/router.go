@@ -36,6 +36,8 @@ type Executor interface {
 	SetPeerCount(int)
 	ObservePosition(uint64)
 	GetPosition() uint64
+	GetQueueDelay() time.Duration
+	GetSetWaitCount() uint64
 	GetFenceToken() dcb.FenceToken
 	RaiseFenceToken(dcb.FenceToken)
 	ExportSnapshot(decide.Item) (decide.Snapshot, bool)
@@ -151,13 +153,12 @@ func (r *Router) Submit(command *decide.Command) {
 		return
 	}
 	r.recordIntake(command)
-	var linkedIndex int
-	command.RouteIndex, linkedIndex = r.routes.chooseRoute(command.Items)
+	command.RouteIndex = r.routes.chooseRoute(command.Items)
 	if r.config.DisableForwarding {
 		r.executeCommand(command)
 		return
 	}
-	r.reporter.sampleCommand(command, linkedIndex, r.config.Random)
+	r.reporter.sampleCommand(command, &r.routes, r.config.Random)
 	if r.unansweredCount >= decide.MaxCommandCount {
 		r.answerCommand(command, decide.Answer{Err: decide.ErrOverloaded})
 		return

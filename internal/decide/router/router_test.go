@@ -35,6 +35,7 @@ type fakeExecutor struct {
 
 func (e *fakeExecutor) Submit(command *decide.Command)       { e.submitted = append(e.submitted, command) }
 func (e *fakeExecutor) ObservePosition(uint64)               {}
+func (e *fakeExecutor) GetSetWaitCount() uint64              { return 0 }
 func (e *fakeExecutor) GetPosition() uint64                  { return 0 }
 func (e *fakeExecutor) GetFenceToken() dcb.FenceToken        { return e.token }
 func (e *fakeExecutor) RaiseFenceToken(token dcb.FenceToken) { e.token = token }
@@ -367,7 +368,7 @@ func TestRouteIsTheHottestItemOfTheMostCommonFold(t *testing.T) {
 		newItems                    func(unique string) []decide.Item
 		expectedRoute, expectedLink int
 	}{
-		"HotterItem":  {func(unique string) []decide.Item { return newItems(unique, "hot") }, 1, noItem},
+		"HotterItem":  {func(unique string) []decide.Item { return newItems(unique, "hot") }, 1, 0},
 		"TwoHotItems": {func(string) []decide.Item { return newItems("hot", "other") }, 0, 1},
 		"HotNarrowItem": {func(string) []decide.Item {
 			return append(newItems("hot"), decide.NewItem(testFold, []string{"hot", "section"}))
@@ -391,7 +392,9 @@ func TestRouteIsTheHottestItemOfTheMostCommonFold(t *testing.T) {
 		chooser := routeChooser{folds: map[*decide.Fold]*foldFrequency{}}
 		var route, link int
 		for index := range 5001 {
-			route, link = chooser.chooseRoute(test.newItems(fmt.Sprint(index)))
+			items := test.newItems(fmt.Sprint(index))
+			route = chooser.chooseRoute(items)
+			link = chooser.findLinkedItem(items, route)
 		}
 		require.Equal(t, [2]int{test.expectedRoute, test.expectedLink}, [2]int{route, link}, name)
 	}
@@ -401,7 +404,7 @@ func TestUniqueItemNeverPassesForAHotOne(t *testing.T) {
 	chooser := routeChooser{folds: map[*decide.Fold]*foldFrequency{}}
 	for index := range 50_000 {
 		chooser.chooseRoute(newItems(fmt.Sprint("hot", index%50)))
-		route, _ := chooser.chooseRoute(newItems(fmt.Sprint("show", index), fmt.Sprint("customer", index)))
+		route := chooser.chooseRoute(newItems(fmt.Sprint("show", index), fmt.Sprint("customer", index)))
 		require.Zero(t, route)
 	}
 }

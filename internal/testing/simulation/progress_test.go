@@ -124,6 +124,7 @@ func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
 	}{
 		"Outage":     {disturb: func(s *sale) { s.stopAllNodes(3 * time.Second) }},
 		"OwnerCrash": {disturb: func(s *sale) { s.findHotOwner().endApplication(false) }},
+		"SlowOwner":  {disturb: func(s *sale) { s.findHotOwner().runCost *= 3 }},
 		"OwnerPause": {disturb: func(s *sale) {
 			defer s.findHotOwner().pauseProcess()()
 			s.advanceTime(2 * time.Second)

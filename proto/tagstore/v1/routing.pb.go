@@ -283,10 +283,12 @@ type MemberReport struct {
 	TableVersion uint64 `protobuf:"varint,10,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
 	// The member follows the other coordinator. A coordinator acts only while most members follow it.
 	IsStandby bool `protobuf:"varint,11,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
-	// How long commands wait in the member before they start.
+	// How long commands wait for the member's processor.
 	QueueDelayNanoseconds int64 `protobuf:"varint,12,opt,name=queue_delay_nanoseconds,json=queueDelayNanoseconds,proto3" json:"queue_delay_nanoseconds,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The attempts since the last report that waited for several locks.
+	LockSetWaitCount uint32 `protobuf:"varint,13,opt,name=lock_set_wait_count,json=lockSetWaitCount,proto3" json:"lock_set_wait_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
@@ -403,11 +405,18 @@ func (x *MemberReport) GetQueueDelayNanoseconds() int64 {
 	return 0
 }
 
+func (x *MemberReport) GetLockSetWaitCount() uint32 {
+	if x != nil {
+		return x.LockSetWaitCount
+	}
+	return 0
+}
+
 // A key is a hash of the tags of an item.
 type RouteSample struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   uint64                 `protobuf:"fixed64,1,opt,name=key,proto3" json:"key,omitempty"`
-	// A second hot item of the command. It should have the same owner.
+	// A second item that the command writes.
 	LinkedKey     *uint64 `protobuf:"fixed64,2,opt,name=linked_key,json=linkedKey,proto3,oneof" json:"linked_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1420,7 +1429,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\n" +
 	"gateway_id\x18\x05 \x01(\x06R\tgatewayId\x12\x1d\n" +
 	"\n" +
-	"is_proxied\x18\x06 \x01(\bR\tisProxied\"\x97\x04\n" +
+	"is_proxied\x18\x06 \x01(\bR\tisProxied\"\xc6\x04\n" +
 	"\fMemberReport\x12/\n" +
 	"\x05table\x18\x01 \x01(\v2\x19.tagstore.v1.RoutingTableR\x05table\x12\x1f\n" +
 	"\vowner_count\x18\x02 \x01(\rR\n" +
@@ -1438,7 +1447,8 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	" \x01(\x04R\ftableVersion\x12\x1d\n" +
 	"\n" +
 	"is_standby\x18\v \x01(\bR\tisStandby\x126\n" +
-	"\x17queue_delay_nanoseconds\x18\f \x01(\x03R\x15queueDelayNanoseconds\"R\n" +
+	"\x17queue_delay_nanoseconds\x18\f \x01(\x03R\x15queueDelayNanoseconds\x12-\n" +
+	"\x13lock_set_wait_count\x18\r \x01(\rR\x10lockSetWaitCount\"R\n" +
 	"\vRouteSample\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\"\n" +
 	"\n" +

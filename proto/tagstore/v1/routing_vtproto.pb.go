@@ -200,6 +200,11 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LockSetWaitCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockSetWaitCount))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.QueueDelayNanoseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayNanoseconds))
 		i--
@@ -1292,6 +1297,9 @@ func (m *MemberReport) SizeVT() (n int) {
 	if m.QueueDelayNanoseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueDelayNanoseconds))
 	}
+	if m.LockSetWaitCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockSetWaitCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2368,6 +2376,25 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.QueueDelayNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockSetWaitCount", wireType)
+			}
+			m.LockSetWaitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockSetWaitCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

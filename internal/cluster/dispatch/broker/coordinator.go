@@ -3,6 +3,7 @@ package broker
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -50,7 +51,10 @@ type member struct {
 	missedReports        int
 	hasReachedRelay      bool
 	latency              latencyMonitor
+	queue                queueMonitor
 }
+
+func (m *member) isFit() bool { return m.hasReachedRelay && !m.isLeaving && !m.latency.isSlow() }
 
 func newCoordinator(b *Broker, seed string) *coordinator {
 	return &coordinator{
@@ -101,6 +105,7 @@ func (c *coordinator) handleReport(s *Session, report *tagstorev1.MemberReport) 
 	startsLeaving := report.IsLeaving && !m.isLeaving
 	m.ownerCount, m.isLeaving, m.appendAddress = int(min(report.OwnerCount, tagstorev1.SlotCount)), report.IsLeaving, report.AppendAddress
 	m.roundTrips, m.missedReports, m.isStandby = report.RoundTrips, 0, report.IsStandby
+	m.queue.delay = min(max(time.Duration(report.QueueDelayNanoseconds), 0), time.Minute)
 	isNewCandidate := !m.hasReachedRelay && c.getBestRoundTrip(m) != unreachable
 	m.hasReachedRelay = m.hasReachedRelay || isNewCandidate
 	if len(report.Samples) > 0 {
@@ -108,6 +113,9 @@ func (c *coordinator) handleReport(s *Session, report *tagstorev1.MemberReport) 
 			c.load = &routeLoad{}
 		}
 		c.load.recordSamples(m.rank, report, len(c.members) > 1)
+	}
+	if c.load != nil {
+		c.load.links.waitRate += float64(report.LockSetWaitCount)
 	}
 	c.relays.recordBytes(report.ForwardedBytes)
 	for _, snapshot := range report.Snapshots {
@@ -180,7 +188,7 @@ func (c *coordinator) handleTick() {
 	c.relays.handleTick(c.table.Relays, c.members)
 	shouldMoveSlots := false
 	if c.load != nil {
-		shouldMoveSlots = c.load.handleTick(c.table)
+		shouldMoveSlots = c.load.handleTick(c.table, slices.ContainsFunc(c.members, func(m *member) bool { return m.queue.saturatedTicks > 0 }))
 	}
 	c.remainingAdoptionTicks = max(c.remainingAdoptionTicks-1, 0)
 	if c.updateTable(shouldMoveSlots); c.isActing() {
@@ -199,6 +207,7 @@ func (c *coordinator) monitorMembers() {
 	baseline := getLowerMedian(slices.Clone(roundTrips))
 	for i, m := range c.members {
 		m.latency.recordRoundTrip(roundTrips[i], baseline)
+		m.queue.handleTick()
 	}
 }
 
@@ -258,12 +267,13 @@ func (c *coordinator) updateTable(shouldMoveSlots bool) {
 	if c.load != nil {
 		next.IsRouting = c.load.sharing.shouldRoute(c.table.IsRouting)
 	}
-	hasSameOwners := slices.Equal(next.Owners, c.table.Owners)
-	if !hasSameOwners || shouldMoveSlots {
+	if !slices.Equal(next.Owners, c.table.Owners) || shouldMoveSlots {
 		next.Slots = assignSlots(c.table, next.Owners, c.load)
 	}
-	next.Relays, next.ActiveRelayCount = c.relays.chooseRelays(c.broker.gateways, c.table, c.sumAppendRates(next))
-	if !hasSameOwners || !slices.Equal(next.Slots, c.table.Slots) || next.IsRouting != c.table.IsRouting ||
+	rates := c.load.sumOwnerRates(next)
+	relieveOwner(c.members, next.Owners, rates)
+	next.Relays, next.ActiveRelayCount = c.relays.chooseRelays(c.broker.gateways, c.table, c.sumAppendRates(next, rates))
+	if !slices.Equal(next.Owners, c.table.Owners) || !slices.Equal(next.Slots, c.table.Slots) || next.IsRouting != c.table.IsRouting ||
 		next.ActiveRelayCount != c.table.ActiveRelayCount || !slices.EqualFunc(next.Relays, c.table.Relays, isSameGateway) {
 		c.publishTable(next)
 	}
@@ -274,14 +284,7 @@ func isSameGateway(a, b *tagstorev1.GatewayAddress) bool {
 }
 
 // sumAppendRates returns, by gateway address, the commands per second of the owners that append there.
-func (c *coordinator) sumAppendRates(table *tagstorev1.RoutingTable) map[string]float64 {
-	if c.load == nil {
-		return nil
-	}
-	ownerRates := make([]float64, len(table.Owners))
-	for slot, owner := range table.Slots {
-		ownerRates[owner] += c.load.slots[slot].rate
-	}
+func (c *coordinator) sumAppendRates(table *tagstorev1.RoutingTable, ownerRates []float64) map[string]float64 {
 	rates := map[string]float64{}
 	for _, m := range c.members {
 		if owner := slices.Index(table.Owners, m.session.memberID); owner >= 0 {

@@ -5,10 +5,12 @@ import tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 const (
 	// overloadTicks is how long an overload must last, so that sampling noise moves no slot.
 	overloadTicks = 3
-	// A slot is linked once linkRatio of its commands, and minLinkRate per second, have a
-	// second hot item, and until it falls to half of that.
+	// Linking starts when linkRatio of the commands with two written items, and minWaitRate per second, wait for their locks.
+	// A slot is then linked once linkRatio of its commands have such an item, and until that falls to half.
 	linkRatio   = 1.0 / 16
-	minLinkRate = 50
+	minWaitRate = 20
+	// Linking ends when an owner has been saturated for maxLinkedSaturationTicks.
+	maxLinkedSaturationTicks = 50
 
 	// recentKeyCount is the number of samples among which sharing is detected.
 	recentKeyCount = 1 << 14
@@ -22,12 +24,13 @@ const (
 type routeLoad struct {
 	slots           [tagstorev1.SlotCount]slotLoad
 	sharing         sharingEstimator
+	links           linkPolicy
 	overloadedTicks int
 }
 
 type slotLoad struct {
 	rate, linkRate float64
-	// isLinked is set if commands often need this slot and another hot one. All such slots have
+	// isLinked is set if commands often need this slot and another one. All such slots have
 	// one owner, which keeps their locks: between two owners, each command would wait for a handover.
 	isLinked bool
 }
@@ -38,6 +41,7 @@ func (l *routeLoad) recordSamples(rank uint32, report *tagstorev1.MemberReport, 
 		slot := &l.slots[sample.Key%tagstorev1.SlotCount]
 		slot.rate += weight
 		if sample.LinkedKey != nil {
+			l.links.commandRate += weight
 			slot.linkRate += weight
 			l.slots[*sample.LinkedKey%tagstorev1.SlotCount].linkRate += weight
 		}
@@ -48,11 +52,12 @@ func (l *routeLoad) recordSamples(rank uint32, report *tagstorev1.MemberReport, 
 }
 
 // handleTick reports whether slots should move between the owners of table.
-func (l *routeLoad) handleTick(table *tagstorev1.RoutingTable) bool {
+func (l *routeLoad) handleTick(table *tagstorev1.RoutingTable, hasSaturatedOwner bool) bool {
+	l.links.handleTick(hasSaturatedOwner)
 	for i := range l.slots {
 		slot := &l.slots[i]
-		threshold := max(slot.rate*linkRatio, minLinkRate)
-		slot.isLinked = slot.linkRate > threshold || slot.isLinked && slot.linkRate > threshold/2
+		threshold := (slot.rate + idleSlotRate) * linkRatio
+		slot.isLinked = l.links.isActive && (slot.linkRate > threshold || slot.isLinked && slot.linkRate > threshold/2)
 		slot.rate, slot.linkRate = slot.rate*rateDecay, slot.linkRate*rateDecay
 	}
 	if len(table.Owners) < 2 {
@@ -68,6 +73,36 @@ func (l *routeLoad) handleTick(table *tagstorev1.RoutingTable) bool {
 	}
 	l.overloadedTicks = 0
 	return true
+}
+
+// sumOwnerRates returns the rate of each owner of table. l may be nil.
+func (l *routeLoad) sumOwnerRates(table *tagstorev1.RoutingTable) []float64 {
+	rates := make([]float64, len(table.Owners))
+	if l != nil && table.IsRouting {
+		for slot, owner := range table.Slots {
+			rates[owner] += l.slots[slot].rate
+		}
+	}
+	return rates
+}
+
+// linkPolicy tells whether linked slots get one owner. That ends their lock waits, so only a lack of processor time reverses it.
+type linkPolicy struct {
+	isActive bool
+	// commandRate is that of the commands with two written items, and waitRate that of the waits for several locks.
+	commandRate, waitRate                 float64
+	saturatedTicks, remainingPenaltyTicks int
+}
+
+func (p *linkPolicy) handleTick(hasSaturatedOwner bool) {
+	if p.saturatedTicks++; !hasSaturatedOwner || !p.isActive {
+		p.saturatedTicks = max(p.saturatedTicks-2, 0)
+	}
+	if p.remainingPenaltyTicks = max(p.remainingPenaltyTicks-1, 0); p.saturatedTicks >= maxLinkedSaturationTicks {
+		p.remainingPenaltyTicks = penaltyTicks
+	}
+	p.isActive = p.remainingPenaltyTicks == 0 && (p.isActive || p.waitRate > max(p.commandRate*linkRatio, minWaitRate))
+	p.commandRate, p.waitRate = p.commandRate*rateDecay, p.waitRate*rateDecay
 }
 
 // sharingEstimator tells whether routing pays. If no other member uses a command's

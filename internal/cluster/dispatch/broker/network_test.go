@@ -77,6 +77,7 @@ type member struct {
 	running      []delayed[*decide.Command]
 	snapshots    map[uint64]decide.Snapshot
 	hasNoCallers bool
+	setWaitCount uint64
 	table        *tagstorev1.RoutingTable
 }
 
@@ -348,6 +349,9 @@ func (m *member) Submit(command *decide.Command) {
 	if last := n.lastRuns[tag]; last.value != m && last.dueAt > n.now {
 		n.overlapCount++
 	}
+	if len(command.Items) > 1 && slices.ContainsFunc(command.Items, func(item decide.Item) bool { return n.lastRuns[item.Tags[0]].value != m }) {
+		m.setWaitCount++
+	}
 	n.lastRuns[tag] = delayed[*member]{m, n.now + commitDuration}
 	if command.MayHaveCommitted {
 		n.resentCount++
@@ -367,6 +371,8 @@ func (m *member) ImportSnapshot(item decide.Item, snapshot decide.Snapshot) {
 	m.snapshots[item.Key] = snapshot
 }
 
+func (m *member) GetSetWaitCount() uint64        { return m.setWaitCount }
+func (m *member) GetQueueDelay() time.Duration   { return 0 }
 func (m *member) SetPeerCount(int)               {}
 func (m *member) ObservePosition(uint64)         {}
 func (m *member) GetPosition() uint64            { return 0 }

@@ -1,0 +1,70 @@
+package broker
+
+import (
+	"slices"
+	"time"
+)
+
+// One item can need a whole processor, so balancing rates does not help an owner on a slow or busy machine.
+// An owner whose commands queue exchanges all its slots with a member that has less work and no queue.
+
+const (
+	// An owner is saturated while its queue delay exceeds maxQueueDelay.
+	maxQueueDelay = 25 * time.Millisecond
+	// The first exchange follows minSaturatedTicks. Each recent one doubles that, since the item may be too much for any member.
+	minSaturatedTicks = 5
+	// A successor has at most this fraction of the saturated owner's rate.
+	maxSuccessorRateRatio = 2.0 / 3
+)
+
+// queueMonitor follows the queue delay of one member.
+type queueMonitor struct {
+	delay, meanDelay time.Duration
+	saturatedTicks   int
+	// remainingPenaltyTicks is positive for a member that was relieved recently.
+	remainingPenaltyTicks int
+}
+
+func (q *queueMonitor) handleTick() {
+	q.meanDelay += time.Duration((1 - rateDecay) * float64(q.delay-q.meanDelay))
+	q.remainingPenaltyTicks = max(q.remainingPenaltyTicks-1, 0)
+	if q.saturatedTicks++; q.delay <= maxQueueDelay {
+		q.saturatedTicks = 0
+	}
+}
+
+// relieveOwner exchanges at most one element of owners, whose rates are given, with another member.
+func relieveOwner(members []*member, owners []uint64, rates []float64) {
+	requiredTicks := minSaturatedTicks
+	for _, m := range members {
+		if m.queue.remainingPenaltyTicks > 0 {
+			requiredTicks *= 2
+		}
+	}
+	getRate := func(m *member) float64 {
+		if index := slices.Index(owners, m.session.memberID); index >= 0 {
+			return rates[index]
+		}
+		return 0
+	}
+	for _, saturated := range members {
+		if saturated.queue.saturatedTicks < requiredTicks {
+			continue
+		}
+		var successor *member
+		for _, m := range members {
+			if m.isFit() && m.queue.saturatedTicks+m.queue.remainingPenaltyTicks == 0 && getRate(m) < maxSuccessorRateRatio*getRate(saturated) &&
+				(successor == nil || m.queue.meanDelay < successor.queue.meanDelay) {
+				successor = m
+			}
+		}
+		if successor != nil {
+			from, to := slices.Index(owners, saturated.session.memberID), slices.Index(owners, successor.session.memberID)
+			if owners[from] = successor.session.memberID; to >= 0 {
+				owners[to] = saturated.session.memberID
+			}
+			saturated.queue.saturatedTicks, saturated.queue.remainingPenaltyTicks = 0, penaltyTicks
+			return
+		}
+	}
+}
