@@ -89,6 +89,8 @@ type Command struct {
 	IsOwned bool
 	// IsForwarded is set if Call is in another member of the group.
 	IsForwarded bool
+	// LostOwnerIDs has the last two members whose links ended before they had answered the command.
+	LostOwnerIDs [2]uint64
 
 	// Key and KeyCreatedAfter are as in dcb.AppendRequest. Key is not empty.
 	Key             string

@@ -15,8 +15,10 @@ const lingerTimeout = 200 * time.Millisecond
 
 // group has the streams of the router, which connect this process to the others of the decider. The loop owns it.
 type group struct {
-	driver  *Driver
-	streams map[router.SessionID]*stream
+	driver       *Driver
+	streams      map[router.SessionID]*stream
+	ticker       *time.Ticker
+	tickInterval time.Duration
 	// frameAt is the time of the router's next frame.
 	frameAt time.Duration
 	// flushedAt is the time of the last flush. The streams read it.
@@ -28,20 +30,19 @@ type group struct {
 }
 
 func newGroup(d *Driver) *group {
-	g := &group{driver: d, streams: map[router.SessionID]*stream{}}
+	g := &group{driver: d, streams: map[router.SessionID]*stream{}, ticker: time.NewTicker(tagstorev1.RoutingHeartbeatInterval)}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
 	go g.postTicks()
 	return g
 }
 
 func (g *group) postTicks() {
-	ticker := time.NewTicker(tagstorev1.RoutingHeartbeatInterval)
-	defer ticker.Stop()
+	defer g.ticker.Stop()
 	for {
 		select {
 		case <-g.lifetime.Done():
 			return
-		case <-ticker.C:
+		case <-g.ticker.C:
 			address := g.driver.client.CurrentGateway()
 			g.driver.post(func() {
 				g.driver.machine.Router.SetAppendAddress(address)
@@ -65,6 +66,10 @@ func (g *group) applyOutput(output *router.Output) {
 	}
 	if output.NeedsProbe {
 		go g.probeStore()
+	}
+	if interval := g.driver.machine.Router.GetTickInterval(); interval != g.tickInterval {
+		g.tickInterval = interval
+		g.ticker.Reset(interval)
 	}
 	g.frameAt = output.FlushAt
 }

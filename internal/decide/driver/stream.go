@@ -95,7 +95,7 @@ func (g *group) sendFrames(attached tagstorev1.Routing_AttachClient, frames <-ch
 	const maxInterval = tagstorev1.RoutingHeartbeatInterval * 5 / 4
 	heartbeat := time.NewTimer(maxInterval)
 	defer heartbeat.Stop()
-	for isOpen := true; isOpen; heartbeat.Reset(maxInterval) {
+	for isOpen := true; isOpen; {
 		var frame *tagstorev1.MemberFrame
 		select {
 		case <-attached.Context().Done():
@@ -105,6 +105,9 @@ func (g *group) sendFrames(attached tagstorev1.Routing_AttachClient, frames <-ch
 			if g.driver.getTime()-time.Duration(g.flushedAt.Load()) < maxFlushInterval {
 				frame = &tagstorev1.MemberFrame{}
 			}
+		}
+		if heartbeat.Stop(); !frame.GetIsIdle() {
+			heartbeat.Reset(maxInterval)
 		}
 		if frame != nil {
 			// The loop's own time would add its backlog to the round trip.

@@ -58,10 +58,24 @@ func (t *forwardTable) takeLostCommands() (commands []*decide.Command) {
 	for _, entry := range lost {
 		if entry.command != nil {
 			markPossiblyCommitted(entry.command)
+			if ids := &entry.command.LostOwnerIDs; ids[0] != entry.link.memberID {
+				*ids = [2]uint64{entry.link.memberID, ids[0]}
+			}
 			commands = append(commands, entry.command)
 		}
 	}
 	return commands
+}
+
+// checkLostOwners fails a command that was unanswered in two processes when they crashed or hung. It may be the cause.
+func (r *Router) checkLostOwners(command *decide.Command) error {
+	for _, memberID := range command.LostOwnerIDs {
+		if memberID == 0 || slices.Contains(r.table.GetOwners(), memberID) || r.chooseLink(memberID) != nil {
+			return nil
+		}
+	}
+	return dcb.Errorf(dcb.CodeOutcomeUnknown,
+		"two processes stopped responding while they had the command with idempotency key %q, so it is not sent to a third; it may have committed", command.Key)
 }
 
 func markPossiblyCommitted(command *decide.Command) {
@@ -165,8 +179,8 @@ func (r *Router) handleReply(sender *link, reply *receivedReply) {
 		} else {
 			r.answerCommand(command, decide.Answer{Verdict: decide.TokenOutdated, Err: dcb.NewFencedError(token, time.Duration(message.FenceAgeNanoseconds))})
 		}
-	} else if err := command.Call.Err(); err != nil {
-		r.answerCommand(command, decide.Answer{Err: err})
+	} else if cause := command.Call.Err(); cause != nil {
+		r.answerCommand(command, decide.Answer{Err: cause})
 	} else {
 		r.executeCommand(command)
 	}

@@ -70,7 +70,7 @@ func (r *Router) queueReports(now time.Duration) {
 		r.output.FlushAt = now + tagstorev1.RoutingEpoch
 		return
 	}
-	r.reporter.dueAt = now + tagstorev1.RoutingHeartbeatInterval
+	r.reporter.dueAt = now + r.GetTickInterval()
 	r.output.FlushAt = r.reporter.dueAt
 	followed, snapshots := r.findCoordinatorSession(), r.takeSnapshots(now)
 	queueDelay := r.takeQueueDelay(now)

@@ -128,7 +128,9 @@ type Router struct {
 	inbound         inboundQueue
 	handover        handover
 
-	isLeaving        bool
+	isLeaving bool
+	// idleTicks counts the ticks since the last command.
+	idleTicks        int
 	output, returned Output
 	encoder          batchEncoder
 }
@@ -168,6 +170,10 @@ func (r *Router) Submit(command *decide.Command) {
 
 // routeCommand submits command to the executor, forwards it, or makes it wait.
 func (r *Router) routeCommand(command *decide.Command) {
+	if err := r.checkLostOwners(command); err != nil {
+		r.answerCommand(command, decide.Answer{Err: err})
+		return
+	}
 	var target *link
 	command.IsOwned = false
 	if r.table != nil {
@@ -212,9 +218,10 @@ func (r *Router) answerCommand(command *decide.Command, answer decide.Answer) {
 	r.output.Answered = append(r.output.Answered, command)
 }
 
-// Tick must be called every tagstorev1.RoutingHeartbeatInterval, in one queue with the calls of
+// Tick must be called every GetTickInterval, in one queue with the calls of
 // Receive, so that a backlog in the host is not mistaken for an unresponsive gateway.
 func (r *Router) Tick() {
+	r.countIdleTick()
 	r.expireSessions()
 	r.maintainSessions()
 	r.submitHeldCommands(true)
@@ -267,6 +274,7 @@ func (r *Router) Flush(now time.Duration) *Output {
 // Leave asks the coordinator to assign the items of this process to others. The router keeps working.
 func (r *Router) Leave() {
 	r.isLeaving = true
+	r.endIdleness()
 	r.requestReport()
 }
 

@@ -381,7 +381,7 @@ func TestRouteIsTheHottestItemOfTheMostCommonFold(t *testing.T) {
 				return newItems(unique)
 			}
 			return newItems(unique, "promo")
-		}, 0, noItem},
+		}, 0, 1},
 		"OptionalHotItem": {func(unique string) []decide.Item {
 			if !strings.HasSuffix(unique, "0") {
 				return newItems(unique)
@@ -493,4 +493,21 @@ func TestFormerOwnerReturnsACommandOnlyOnce(t *testing.T) {
 	origin.receiveBatch(former.takeSent())
 	former.receiveBatch(origin.takeSent())
 	require.False(t, former.executor.submitted[0].MayHaveCommitted)
+}
+
+func TestCommandThatTwoLostOwnersHadIsNotSentToAThird(t *testing.T) {
+	f := newFixture(t)
+	var commands []*decide.Command
+	for index := range uint64(2) {
+		commands = append(commands, f.submitCommand(t.Context(), fmt.Sprint(index)))
+		require.Len(t, f.takeSent().Commands, len(commands))
+		f.receiveFrame(&tagstorev1.GatewayFrame{
+			Joined:         []*tagstorev1.PeerSession{{SessionId: peerSessionID + index + 1, MemberId: peerMemberID + index + 1}},
+			LeftSessionIds: []uint64{peerSessionID + index}, Table: newTable(index+2, peerMemberID+index+1),
+		})
+	}
+	sent := f.takeSent().Commands
+	require.Len(t, sent, 1)
+	require.Equal(t, "1", string(sent[0].Command))
+	require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(commands[0].Answer.Err))
 }

@@ -27,6 +27,8 @@ type session struct {
 	usesProxy bool
 	// isEstablished is set by the first frame. A session that hasEnded stays listed until the next tick.
 	isEstablished, hasEnded bool
+	// isDormant is that of the last frame.
+	isDormant bool
 	// table is the last one that was sent or received. report waits for the next frame.
 	table                         *tagstorev1.RoutingTable
 	report                        *tagstorev1.MemberReport
@@ -112,7 +114,7 @@ func (r *Router) openSession(gateway *tagstorev1.GatewayAddress, usesProxy bool)
 }
 
 func (r *Router) expireSessions() {
-	heartbeatLimit := r.detector.Tick()
+	heartbeatLimit, isDormant := r.detector.Tick(), r.isDormant()
 	for _, s := range r.sessions {
 		limit := heartbeatLimit
 		if !s.isEstablished {
@@ -122,7 +124,10 @@ func (r *Router) expireSessions() {
 		if s.unusedTicks++; r.isGatewayNeeded(s.gateway) {
 			s.unusedTicks = 0
 		}
-		if s.missedHeartbeats++; s.missedHeartbeats > limit || s.unusedTicks > maxUnusedTicks {
+		if !s.isDormant || !r.isIdle() || isDormant {
+			s.missedHeartbeats++
+		}
+		if s.missedHeartbeats > limit || s.unusedTicks > maxUnusedTicks {
 			if s.isLive() {
 				r.detector.RecordDelay(s.missedHeartbeats)
 			}
@@ -145,6 +150,9 @@ func (r *Router) EndSession(id SessionID) {
 	s := r.findSessionByID(id)
 	if s == nil {
 		return
+	}
+	if r.isDormant() {
+		r.endIdleness()
 	}
 	s.hasEnded, s.busyLinks = true, nil
 	r.output.Closed = append(r.output.Closed, id)
@@ -176,6 +184,10 @@ func (r *Router) Receive(id SessionID, frame *Frame) {
 		r.requestReport()
 	}
 	s.isEstablished, s.missedHeartbeats, r.hasDirectPath = true, 0, r.hasDirectPath || !s.usesProxy
+	if !message.IsDormant && r.isDormant() {
+		r.resumeHeartbeats()
+	}
+	s.isDormant = message.IsDormant
 	s.measureDelays(frame)
 	r.isCoordinatorLost = r.isCoordinatorLost && r.getCoordinatorIndex(s) != 0
 	isFromCoordinator := r.acceptsTables(s)
@@ -221,6 +233,7 @@ func (r *Router) followCoordinators(gateways []*tagstorev1.GatewayAddress) {
 	for _, s := range r.sessions {
 		s.table = nil
 	}
+	r.endIdleness()
 	r.maintainSessions()
 	r.requestReport()
 }
@@ -245,7 +258,7 @@ func (r *Router) flushSession(s *session, now time.Duration) {
 	}
 	if now >= s.pacer.GetNextFrameTime() && (s.hasPayloads() || s.report != nil || now >= s.heartbeatAt) {
 		frame := r.addFrame(s, now)
-		frame.Report, s.report, s.heartbeatAt = s.report, nil, now+tagstorev1.RoutingHeartbeatInterval
+		frame.Report, s.report, s.heartbeatAt = s.report, nil, now+r.GetTickInterval()
 		size := 0
 		for _, l := range s.busyLinks {
 			for _, payload := range l.takePayloads() {
@@ -269,7 +282,7 @@ func (r *Router) flushSession(s *session, now time.Duration) {
 }
 
 func (r *Router) addFrame(s *session, now time.Duration) *tagstorev1.MemberFrame {
-	frame := &tagstorev1.MemberFrame{SentAt: int64(now), Position: r.config.Executor.GetPosition()}
+	frame := &tagstorev1.MemberFrame{SentAt: int64(now), Position: r.config.Executor.GetPosition(), IsIdle: r.isIdle()}
 	r.output.Frames = append(r.output.Frames, OutgoingFrame{s.id, frame})
 	return frame
 }

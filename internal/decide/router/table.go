@@ -26,6 +26,7 @@ func isOwnerIn(table *tagstorev1.RoutingTable, memberID, key uint64) bool {
 func (r *Router) isOwner(key uint64) bool { return isOwnerIn(r.table, r.memberID, key) }
 
 func (r *Router) applyTable(frame *tagstorev1.GatewayFrame) {
+	r.endIdleness()
 	previous := r.table
 	r.table, r.rank = frame.Table, frame.Rank
 	r.startHandover(previous)

@@ -28,6 +28,7 @@ func (r *Router) GetTimers() Timers { return r.timers }
 func (r *Router) HasItems() bool { return slices.Contains(r.table.GetOwners(), r.memberID) }
 
 func (r *Router) recordIntake(command *decide.Command) {
+	r.endIdleness()
 	command.RoutedAt = r.now
 	r.timers.Intake.recordDuration(r.now - command.ArrivedAt)
 }

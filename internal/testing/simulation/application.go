@@ -35,7 +35,7 @@ type application struct {
 	evaluationDelay time.Duration
 	isEvaluating    bool
 	// flushAt is the earliest flush that is scheduled, in the cluster's time.
-	flushAt, startedAt time.Duration
+	flushAt, startedAt, tickedAt time.Duration
 	// Each run and each folded event occupies the process for its cost, until busyUntil.
 	runCost, eventCost, busyUntil, processorTime time.Duration
 	// calls are the unanswered ones.
@@ -104,7 +104,10 @@ func (a *application) runTicks() {
 	if a.checkSessions(); a.client.current != nil {
 		a.router.SetAppendAddress(string(a.client.current.gateway.node.info.ID))
 	}
-	a.router.Tick()
+	if a.now-a.tickedAt >= a.router.GetTickInterval() {
+		a.tickedAt = a.now
+		a.router.Tick()
+	}
 	if a.busyUntil > a.now {
 		// The goroutines of a driver's streams send these heartbeats.
 		for _, id := range slices.Sorted(maps.Keys(a.routingStreams)) {

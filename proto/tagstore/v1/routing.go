@@ -10,6 +10,8 @@ import (
 // The timing of a Routing session, on both of its sides.
 const (
 	RoutingHeartbeatInterval = 100 * time.Millisecond
+	// DormantTickCount multiplies that interval for a group without commands.
+	DormantTickCount = 20
 	// RoutingEpoch divides the gateway's clock. A busy session sends one frame per epoch.
 	RoutingEpoch = 5 * time.Millisecond
 )

@@ -101,7 +101,9 @@ type MemberFrame struct {
 	// The highest committed position that the member knows.
 	Position uint64 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	// Sent to both coordinators, every 100 ms.
-	Report        *MemberReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
+	Report *MemberReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
+	// The member has had no command for 2 s.
+	IsIdle        bool `protobuf:"varint,6,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -169,6 +171,13 @@ func (x *MemberFrame) GetReport() *MemberReport {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *MemberFrame) GetIsIdle() bool {
+	if x != nil {
+		return x.IsIdle
+	}
+	return false
 }
 
 type SessionRequest struct {
@@ -594,6 +603,8 @@ type GatewayFrame struct {
 	Position uint64 `protobuf:"varint,6,opt,name=position,proto3" json:"position,omitempty"`
 	// The coordinator and its standby according to this gateway's cluster map, every 100 ms.
 	Coordinators []*GatewayAddress `protobuf:"bytes,7,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
+	// All members on this gateway are idle, and heartbeats are 2 s apart until one is not.
+	IsDormant bool `protobuf:"varint,12,opt,name=is_dormant,json=isDormant,proto3" json:"is_dormant,omitempty"`
 	// The remaining fields come from an acting coordinator. member_count is set every 100 ms.
 	MemberCount uint32 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// Set when it has changed.
@@ -683,6 +694,13 @@ func (x *GatewayFrame) GetCoordinators() []*GatewayAddress {
 		return x.Coordinators
 	}
 	return nil
+}
+
+func (x *GatewayFrame) GetIsDormant() bool {
+	if x != nil {
+		return x.IsDormant
+	}
+	return false
 }
 
 func (x *GatewayFrame) GetMemberCount() uint32 {
@@ -1414,13 +1432,14 @@ var File_tagstore_v1_routing_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\n" +
-	"\x19tagstore/v1/routing.proto\x12\vtagstore.v1\"\xe1\x01\n" +
+	"\x19tagstore/v1/routing.proto\x12\vtagstore.v1\"\xfa\x01\n" +
 	"\vMemberFrame\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.tagstore.v1.SessionRequestR\arequest\x12\x17\n" +
 	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\x123\n" +
 	"\abatches\x18\x03 \x03(\v2\x19.tagstore.v1.RelayedBatchR\abatches\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x121\n" +
-	"\x06report\x18\x05 \x01(\v2\x19.tagstore.v1.MemberReportR\x06report\"\xb5\x01\n" +
+	"\x06report\x18\x05 \x01(\v2\x19.tagstore.v1.MemberReportR\x06report\x12\x17\n" +
+	"\ais_idle\x18\x06 \x01(\bR\x06isIdle\"\xb5\x01\n" +
 	"\x0eSessionRequest\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\x12\x18\n" +
 	"\adecider\x18\x02 \x01(\tR\adecider\x12\x18\n" +
@@ -1461,7 +1480,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\rStateSnapshot\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xe3\x03\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x82\x04\n" +
 	"\fGatewayFrame\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12*\n" +
 	"\x04echo\x18\x02 \x01(\v2\x16.tagstore.v1.FrameEchoR\x04echo\x120\n" +
@@ -1469,7 +1488,9 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\abatches\x18\x04 \x03(\v2\x19.tagstore.v1.RelayedBatchR\abatches\x12(\n" +
 	"\x10left_session_ids\x18\x05 \x03(\x04R\x0eleftSessionIds\x12\x1a\n" +
 	"\bposition\x18\x06 \x01(\x04R\bposition\x12?\n" +
-	"\fcoordinators\x18\a \x03(\v2\x1b.tagstore.v1.GatewayAddressR\fcoordinators\x12!\n" +
+	"\fcoordinators\x18\a \x03(\v2\x1b.tagstore.v1.GatewayAddressR\fcoordinators\x12\x1d\n" +
+	"\n" +
+	"is_dormant\x18\f \x01(\bR\tisDormant\x12!\n" +
 	"\fmember_count\x18\b \x01(\rR\vmemberCount\x12/\n" +
 	"\x05table\x18\t \x01(\v2\x19.tagstore.v1.RoutingTableR\x05table\x12\x12\n" +
 	"\x04rank\x18\n" +

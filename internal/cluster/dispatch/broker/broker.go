@@ -57,6 +57,8 @@ type group struct {
 	sessions []*Session
 	position uint64
 	detector tagstorev1.FailureDetector
+	// dormantTicks counts the ticks for which all sessions have been idle.
+	dormantTicks int
 	// coordinator is set only if this gateway is one of coordinators.
 	coordinators []*tagstorev1.GatewayAddress
 	coordinator  *coordinator
@@ -193,7 +195,7 @@ func (b *Broker) Receive(s *Session, frame *tagstorev1.MemberFrame, now time.Dur
 	g := s.group
 	g.detector.RecordDelay(s.missedHeartbeats)
 	s.missedHeartbeats, s.echo = 0, &tagstorev1.FrameEcho{SentAt: frame.SentAt, ReceivedAt: int64(now)}
-	g.position = max(g.position, frame.Position)
+	g.position, s.isIdle = max(g.position, frame.Position), frame.IsIdle
 	for _, batch := range frame.Batches {
 		b.relayBatch(s, batch)
 	}
@@ -217,6 +219,11 @@ func (b *Broker) Receive(s *Session, frame *tagstorev1.MemberFrame, now time.Dur
 // Tick must be called every tagstorev1.RoutingHeartbeatInterval.
 func (b *Broker) Tick() {
 	for _, g := range slices.Clone(b.groups) {
+		if g.dormantTicks++; slices.ContainsFunc(g.sessions, func(s *Session) bool { return !s.isIdle }) {
+			g.dormantTicks = 0
+		} else if g.dormantTicks%tagstorev1.DormantTickCount != 1 {
+			continue
+		}
 		limit := g.detector.Tick()
 		for _, s := range slices.Clone(g.sessions) {
 			s.editFrame().Coordinators = g.coordinators

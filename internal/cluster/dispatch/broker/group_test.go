@@ -292,3 +292,18 @@ func TestRoutingIsOffWhileMembersShareNoItems(t *testing.T) {
 	n.run(time.Second)
 	n.getOwner("hot")
 }
+
+func TestIdleGroupSendsFewFramesAndStillReplacesALostOwner(t *testing.T) {
+	n, owner := startHotTag(t)
+	for _, isOwnerLost := range []bool{false, true} {
+		n.arrivalInterval = time.Hour
+		n.run(3 * time.Second)
+		n.run(10 * time.Second)
+		require.LessOrEqual(t, n.frameCount, 6*2*4*5, "each of four sessions has one frame each way in 2 s")
+		owner.isPaused, n.arrivalInterval = isOwnerLost, 2*time.Millisecond
+		n.run(time.Second)
+		require.Equal(t, isOwnerLost, n.getOwner("hot") != owner)
+		require.Equal(t, isOwnerLost, n.maxLatency > 2*commitDuration)
+		require.Less(t, n.maxLatency, 700*time.Millisecond)
+	}
+}

@@ -266,13 +266,13 @@ func (n *network) stepMember(m *member) {
 			m.router.Receive(s.id, frame)
 		}
 	}
-	if m.isTickDue(n.now) {
+	if m.isTickDue(n.now) && (n.now+m.phase)%m.router.GetTickInterval() == 0 {
 		m.router.Tick()
 	}
 	if !m.hasNoCallers && (n.now+m.phase)%n.arrivalInterval == 0 {
 		n.lastKey++
 		value := n.newCommand()
-		m.router.Submit(&decide.Command{Value: value, Items: buildItems(value), Key: strconv.Itoa(n.lastKey), Call: &call{context.Background(), n.now}})
+		m.router.Submit(&decide.Command{Value: value, Items: buildItems(value), Key: strconv.Itoa(n.lastKey), ArrivedAt: n.now, Call: &call{context.Background(), n.now}})
 	}
 	for _, command := range takeDue(&m.running, n.now) {
 		if command.Answer = (decide.Answer{Verdict: decide.Committed, Result: command.Key, EventCount: 1}); command.IsForwarded {

@@ -34,6 +34,7 @@ type Session struct {
 	pacer            tagstorev1.FramePacer
 	echo             *tagstorev1.FrameEcho
 	missedHeartbeats int
+	isIdle           bool
 	// reportedTable awaits a coordinator. A member sends its table once, and a restarted gateway has no cluster map yet.
 	reportedTable *tagstorev1.RoutingTable
 }
@@ -88,6 +89,7 @@ func (b *Broker) TakeFrame(s *Session, now time.Duration) (frame *tagstorev1.Gat
 	s.queuedBytes -= size
 	b.queuedBytes -= size
 	frame = s.frame
+	frame.IsDormant = s.group.dormantTicks > 0
 	frame.SentAt, frame.Echo, frame.Position, frame.Batches = int64(now), s.echo, s.group.position, s.batches[:count:count]
 	if count < len(s.batches) {
 		// A departure must follow the last batch of that session.
