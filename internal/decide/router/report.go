@@ -29,7 +29,7 @@ type reporter struct {
 	busyTime, reportedAt time.Duration
 	intake               Timer
 	setWaitCount         uint64
-	// canHandOver is set if the last owned item had a snapshot.
+	// canHandOver is set if a successor could start from the state of the last owned item.
 	canHandOver bool
 	// lastOwnedItem is the route of the latest owned command, so each item is that in proportion to its load.
 	lastOwnedItem decide.Item
@@ -134,7 +134,7 @@ func (r *Router) takeSnapshots(now time.Duration) []*tagstorev1.StateSnapshot {
 	p.lastOwnedItem = decide.Item{}
 	snapshot := r.exportSnapshot(item)
 	p.snapshotTimes[item.Key] = now + snapshotInterval + snapshotInterval*time.Duration(len(snapshot.GetData()))/snapshotIntervalBytes
-	if p.canHandOver = snapshot != nil && len(snapshot.Data) <= tagstorev1.MaxSnapshotBytes; !p.canHandOver {
+	if p.canHandOver = item.Fold.IsPortable && len(snapshot.GetData()) <= tagstorev1.MaxSnapshotBytes; snapshot == nil || !p.canHandOver {
 		return nil
 	}
 	return []*tagstorev1.StateSnapshot{snapshot}
