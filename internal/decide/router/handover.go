@@ -73,6 +73,7 @@ func (r *Router) executeCommand(command *decide.Command) {
 		r.importSnapshot(command)
 	}
 	h.runningCounts[slot]++
+	r.reporter.startedCount++
 	r.config.Executor.Submit(command)
 	if command.IsOwned {
 		h.lastItems[slot] = command.Items[command.RouteIndex]
@@ -83,6 +84,7 @@ func (r *Router) executeCommand(command *decide.Command) {
 // finishExecution takes each command of executeCommand that the executor has answered.
 func (r *Router) finishExecution(command *decide.Command) {
 	r.handover.runningCounts[getSlot(command)]--
+	r.reporter.finishedCount++
 	r.timers.Execution.recordDuration(r.now - command.RoutedAt)
 }
 

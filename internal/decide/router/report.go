@@ -28,7 +28,9 @@ type reporter struct {
 	// busyTime is the time in batches since the last report, which left at reportedAt with these totals.
 	busyTime, reportedAt time.Duration
 	intake               Timer
-	setWaitCount         uint64
+	// startedCount and finishedCount count the commands that have entered and left the executor since then.
+	startedCount, finishedCount int
+	setWaitCount                uint64
 	// canHandOver is set if a successor could start from the state of the last owned item.
 	canHandOver bool
 	// lastOwnedItem is the route of the latest owned command, so each item is that in proportion to its load.
@@ -89,16 +91,16 @@ func (r *Router) queueReports(now time.Duration) {
 func (r *Router) RecordBusyTime(duration time.Duration) { r.reporter.busyTime += duration }
 
 // takeQueueDelay returns the wait that a faster member would save. That is none if it would have
-// to read the history. The executor's queue does not count if the store or a lock causes it.
+// to read the history, or if this one is working off a burst. The executor's queue does not count if the store or a lock causes it.
 func (r *Router) takeQueueDelay(now time.Duration) time.Duration {
 	p, intake := &r.reporter, r.timers.Intake
 	delay := (intake.Total - p.intake.Total) / time.Duration(max(intake.Count-p.intake.Count, 1))
-	if !p.canHandOver {
+	if isCatchingUp := p.finishedCount > p.startedCount+p.startedCount/4; isCatchingUp || !p.canHandOver {
 		delay = 0
 	} else if p.busyTime > (now-p.reportedAt)/2 {
 		delay += r.config.Executor.GetQueueDelay()
 	}
-	p.intake, p.busyTime, p.reportedAt = intake, 0, now
+	p.intake, p.busyTime, p.reportedAt, p.startedCount, p.finishedCount = intake, 0, now, 0, 0
 	return delay
 }
 
