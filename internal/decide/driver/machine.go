@@ -87,8 +87,7 @@ func (m *Machine) flushParts(now time.Duration) (*core.Batch, time.Duration) {
 	for _, command := range output.Answered {
 		if command.IsForwarded {
 			m.Router.HandleAnswer(command)
-		} else {
-			m.Router.RecordAnswer(command)
+		} else if m.Router.RecordAnswer(command) {
 			m.deliverAnswer(command, now)
 		}
 	}

@@ -20,6 +20,8 @@ type forwardTable struct {
 	entries      []forward
 	freeIDs      []uint64
 	lastSequence uint64
+	// sweepIndex is where the next search for ended calls starts.
+	sweepIndex int
 }
 
 type forward struct {
@@ -163,13 +165,13 @@ func (r *Router) handleReply(sender *link, reply *receivedReply) {
 		r.routes.recordWrites(command)
 		return
 	}
+	if message.MayHaveCommitted {
+		markPossiblyCommitted(command)
+	}
 	if message.Kind == tagstorev1.ReplyKind_REPLY_KIND_MOVED {
 		sender.movedVersion = message.TableVersion
 		r.routeCommand(command)
 		return
-	}
-	if message.MayHaveCommitted {
-		markPossiblyCommitted(command)
 	}
 	if message.Kind == tagstorev1.ReplyKind_REPLY_KIND_TOKEN_OUTDATED {
 		token := dcb.FenceToken{Position: message.FencePosition, LogIndex: message.FenceLogIndex}

@@ -8,13 +8,13 @@ import (
 )
 
 // While two owners append to an item, each conflict cuts a chain. So a new owner holds the commands
-// of a slot until the previous one has answered its last, has left, or has answered none for maxHandoverTicks.
-// The release carries the final states, so the new owner has no events to read.
+// of a slot until the previous one has answered its last, has left, or has taken maxHandoverTicks. The previous
+// owner completes only the appends in flight, and passes its backlog on. Its release carries the final states.
 
 const maxHandoverTicks = 10
 
 type handover struct {
-	// runningCounts counts the commands in the executor by slot.
+	// runningCounts counts the owned commands in the executor by slot.
 	runningCounts [tagstorev1.SlotCount]int32
 	// lastItems has the route of the last owned command of each slot, which is probably its hottest item.
 	lastItems [tagstorev1.SlotCount]decide.Item
@@ -29,8 +29,6 @@ type handover struct {
 
 	// lostSlots are released to successors once they are idle. Later commands for them return to their origins.
 	lostSlots, successors []uint64
-	// drainingCount is the number of commands in lostSlots at the last tick.
-	drainingCount int32
 
 	// remainingTicks ends both directions.
 	remainingTicks int
@@ -57,6 +55,7 @@ func (r *Router) startHandover(previous *tagstorev1.RoutingTable) {
 			h.heldSlots[slot], hasGained = true, true
 		}
 	}
+	r.withdrawLostCommands()
 	if hasGained {
 		h.awaitedMembers, h.awaitedVersion = slices.Concat(h.awaitedMembers, h.successors, previous.GetOwners()), r.table.Version
 	}
@@ -72,10 +71,10 @@ func (r *Router) executeCommand(command *decide.Command) {
 	if len(r.snapshots) > 0 {
 		r.importSnapshot(command)
 	}
-	h.runningCounts[slot]++
 	r.reporter.startedCount++
 	r.config.Executor.Submit(command)
 	if command.IsOwned {
+		h.runningCounts[slot]++
 		h.lastItems[slot] = command.Items[command.RouteIndex]
 		r.reporter.lastOwnedItem = h.lastItems[slot]
 	}
@@ -83,7 +82,9 @@ func (r *Router) executeCommand(command *decide.Command) {
 
 // finishExecution takes each command of executeCommand that the executor has answered.
 func (r *Router) finishExecution(command *decide.Command) {
-	r.handover.runningCounts[getSlot(command)]--
+	if command.IsOwned {
+		r.handover.runningCounts[getSlot(command)]--
+	}
 	r.reporter.finishedCount++
 	r.timers.Execution.recordDuration(r.now - command.RoutedAt)
 }
@@ -103,7 +104,7 @@ func (r *Router) resumeReleasedSlots() {
 	for _, command := range held {
 		// The slot may have moved again.
 		switch {
-		case !command.IsOwned || r.isOwner(getSlot(command)) || r.sessions == nil:
+		case !command.IsOwned || r.isOwner(getSlot(command)):
 			r.executeCommand(command)
 		case command.IsForwarded:
 			r.submitInbound(command.Call.(*inboundCall))
@@ -114,7 +115,8 @@ func (r *Router) resumeReleasedSlots() {
 }
 
 func (r *Router) handleRelease(sender *link, batch *tagstorev1.CommandBatch) {
-	if batch.IsDraining || batch.ReleasedVersion > 0 && r.handover.remainingTicks == 0 {
+	if batch.ReleasedVersion > 0 && r.handover.remainingTicks == 0 {
+		// The release has overtaken its table.
 		r.handover.remainingTicks = maxHandoverTicks
 	}
 	if batch.ReleasedVersion > 0 {
@@ -124,26 +126,21 @@ func (r *Router) handleRelease(sender *link, batch *tagstorev1.CommandBatch) {
 	}
 }
 
-// extendHandover keeps the successors waiting while this member works off a backlog.
-func (r *Router) extendHandover() {
-	h, count := &r.handover, int32(0)
-	for _, slot := range h.lostSlots {
-		count += h.runningCounts[slot]
+func (r *Router) hasCommandsInLostSlots() bool {
+	return slices.ContainsFunc(r.handover.lostSlots, func(slot uint64) bool { return r.handover.runningCounts[slot] > 0 && !r.isOwner(slot) })
+}
+
+func (r *Router) withdrawLostCommands() {
+	if r.hasCommandsInLostSlots() {
+		r.config.Executor.Withdraw(func(command *decide.Command) bool {
+			return command.IsOwned && !r.isOwner(getSlot(command)) && r.findOwner(getSlot(command)) != noOwner
+		})
 	}
-	if 0 < count && count < h.drainingCount {
-		h.remainingTicks = maxHandoverTicks
-		for _, memberID := range h.successors {
-			if l := r.chooseLink(memberID); l != nil {
-				r.encoder.enqueueHandover(l, 0, nil)
-			}
-		}
-	}
-	h.drainingCount = count
 }
 
 func (r *Router) expireHandover() {
 	h := &r.handover
-	r.extendHandover()
+	r.withdrawLostCommands()
 	if h.remainingTicks = max(h.remainingTicks-1, 0); h.remainingTicks == 0 {
 		r.resumeReleasedSlots()
 		clear(h.releasedVersions)
@@ -157,13 +154,13 @@ func (r *Router) releaseLostSlots() {
 	if len(h.successors) == 0 {
 		return
 	}
-	if slices.ContainsFunc(h.lostSlots, func(slot uint64) bool { return h.runningCounts[slot] > 0 && !r.isOwner(slot) }) {
+	if r.hasCommandsInLostSlots() {
 		return
 	}
 	h.successors = slices.DeleteFunc(h.successors, func(memberID uint64) bool {
 		l := r.chooseLink(memberID)
 		if l != nil {
-			r.encoder.enqueueHandover(l, r.table.Version, r.takeFinalSnapshots(memberID))
+			r.encoder.enqueueRelease(l, r.table.Version, r.takeFinalSnapshots(memberID))
 		}
 		return l != nil
 	})

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -71,9 +72,9 @@ func (r *Router) submitInbound(call *inboundCall) {
 	call.command.IsOwned = r.isOwner(call.getRouteKey())
 	if call.command.IsOwned || call.tableVersion >= r.table.GetVersion() {
 		r.executeCommand(&call.command)
-	} else if r.inbound.unansweredCount--; !call.origin.hasEnded {
-		r.encoder.reply = tagstorev1.RoutedReply{Id: call.id, Kind: tagstorev1.ReplyKind_REPLY_KIND_MOVED, TableVersion: r.table.Version}
-		r.encoder.enqueueReply(call.origin)
+	} else {
+		call.command.Answer.Err = decide.ErrWithdrawn
+		r.sendReply(call)
 	}
 }
 
@@ -135,7 +136,9 @@ func (r *Router) describeAnswer(answer *decide.Answer, reply *tagstorev1.RoutedR
 		reply.Kind, reply.FenceAgeNanoseconds = tagstorev1.ReplyKind_REPLY_KIND_TOKEN_OUTDATED, int64(failure.FenceAge)
 		reply.FencePosition, reply.FenceLogIndex = failure.FenceToken.Position, failure.FenceToken.LogIndex
 	case decide.Failed:
-		if failure, ok := answer.Err.(*dcb.Error); ok && failure.Code.IsTransient() { //nolint:errorlint // A wrapper would be lost.
+		if errors.Is(answer.Err, decide.ErrWithdrawn) {
+			reply.Kind, reply.TableVersion = tagstorev1.ReplyKind_REPLY_KIND_MOVED, r.table.Version
+		} else if failure, ok := answer.Err.(*dcb.Error); ok && failure.Code.IsTransient() { //nolint:errorlint // A wrapper would be lost.
 			reply.Kind, reply.ErrorCode = tagstorev1.ReplyKind_REPLY_KIND_FAILED, string(failure.Code)
 			reply.ErrorMessage, reply.RetryAfterNanoseconds = []byte(failure.Message), int64(failure.RetryAfter)
 		}

@@ -40,6 +40,10 @@ func (s *session) findLink(peerSessionID uint64) *link {
 
 // endLinks ends the links of s that isEnded accepts, and routes their commands again.
 func (r *Router) endLinks(s *session, isEnded func(*link) bool) {
+	if !slices.ContainsFunc(s.links, isEnded) {
+		// Sessions fail at every tick of an outage, which must not cost time for each waiting command.
+		return
+	}
 	s.links = slices.DeleteFunc(s.links, func(l *link) bool {
 		if l.hasEnded = isEnded(l); l.hasEnded {
 			r.handover.repeatRelease(l.memberID)
@@ -77,9 +81,8 @@ func (e *batchEncoder) enqueueReply(l *link) {
 	e.enqueueBatch(l)
 }
 
-// enqueueHandover announces a release or, with a releasedVersion of 0, that one will follow.
-func (e *batchEncoder) enqueueHandover(l *link, releasedVersion uint64, snapshots []*tagstorev1.StateSnapshot) {
-	e.batch = tagstorev1.CommandBatch{ReleasedVersion: releasedVersion, Snapshots: snapshots, IsDraining: releasedVersion == 0}
+func (e *batchEncoder) enqueueRelease(l *link, releasedVersion uint64, snapshots []*tagstorev1.StateSnapshot) {
+	e.batch = tagstorev1.CommandBatch{ReleasedVersion: releasedVersion, Snapshots: snapshots}
 	e.enqueueBatch(l)
 	e.batch = tagstorev1.CommandBatch{}
 }

@@ -14,6 +14,9 @@
 package router
 
 import (
+	"cmp"
+	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -28,11 +31,14 @@ const (
 	DefaultOwnerCount = 16
 	// MaxPayloadBytes bounds an encoded command or result. A command with a larger one runs where it was submitted.
 	MaxPayloadBytes = 256 << 10
+	// maxSweepCount bounds the calls of one queue that a tick checks for their end.
+	maxSweepCount = 2048
 )
 
 // Executor is the part of decide.Executor that the router uses.
 type Executor interface {
 	Submit(*decide.Command)
+	Withdraw(isSelected func(*decide.Command) bool)
 	SetPeerCount(int)
 	ObservePosition(uint64)
 	GetPosition() uint64
@@ -129,6 +135,8 @@ type Router struct {
 	handover        handover
 
 	isLeaving bool
+	// closeErr is set by Close.
+	closeErr error
 	// idleTicks counts the ticks since the last command.
 	idleTicks        int
 	output, returned Output
@@ -170,7 +178,7 @@ func (r *Router) Submit(command *decide.Command) {
 
 // routeCommand submits command to the executor, forwards it, or makes it wait.
 func (r *Router) routeCommand(command *decide.Command) {
-	if err := r.checkLostOwners(command); err != nil {
+	if err := cmp.Or(r.closeErr, r.checkLostOwners(command)); err != nil {
 		r.answerCommand(command, decide.Answer{Err: err})
 		return
 	}
@@ -203,13 +211,19 @@ func (r *Router) rerouteCommands(commands []*decide.Command) {
 	}
 }
 
-// RecordAnswer takes a command of Submit that the executor has answered.
-func (r *Router) RecordAnswer(command *decide.Command) {
+// RecordAnswer takes a command of Submit that the executor has answered. It reports false if it has routed the command again.
+func (r *Router) RecordAnswer(command *decide.Command) (isFinal bool) {
 	if command.QueryError != nil {
-		return
+		return true
 	}
 	r.finishExecution(command)
+	if errors.Is(command.Answer.Err, decide.ErrWithdrawn) {
+		command.Answer = decide.Answer{ExecutionCount: command.Answer.ExecutionCount}
+		r.routeCommand(command)
+		return false
+	}
 	r.routes.recordWrites(command)
+	return true
 }
 
 func (r *Router) answerCommand(command *decide.Command, answer decide.Answer) {
@@ -226,7 +240,7 @@ func (r *Router) Tick() {
 	r.maintainSessions()
 	r.submitHeldCommands(true)
 	r.expireHandover()
-	r.dropCommands(func(command *decide.Command) error { return command.Call.Err() })
+	r.dropCommands(maxSweepCount, func(command *decide.Command) error { return command.Call.Err() })
 	r.output.NeedsProbe = r.output.NeedsProbe || r.waiting.startProbe()
 }
 
@@ -239,16 +253,22 @@ func (r *Router) dropCommand(command *decide.Command, err error) bool {
 	return err != nil
 }
 
-// dropCommands answers the commands that wait for another member, if getError returns an error for them.
-func (r *Router) dropCommands(getError func(*decide.Command) error) {
+// dropCommands answers the commands that wait for another member, if getError returns an error for them. It checks maxCount of each queue.
+func (r *Router) dropCommands(maxCount int, getError func(*decide.Command) error) {
 	drop := func(command *decide.Command) bool { return r.dropCommand(command, getError(command)) }
-	r.waiting.commands = slices.DeleteFunc(r.waiting.commands, drop)
+	dropOldest := func(queue []*decide.Command) []*decide.Command {
+		count := min(maxCount, len(queue))
+		return slices.Delete(queue, len(slices.DeleteFunc(queue[:count], drop)), count)
+	}
+	r.waiting.commands = dropOldest(r.waiting.commands)
 	for _, l := range r.ownerLinks {
 		if l != nil {
-			l.queue = slices.DeleteFunc(l.queue, drop)
+			l.queue = dropOldest(l.queue)
 		}
 	}
-	for id := range r.forwards.entries {
+	for range min(maxCount, len(r.forwards.entries)) {
+		id := r.forwards.sweepIndex % len(r.forwards.entries)
+		r.forwards.sweepIndex = id + 1
 		// The ID stays in use until the owner has replied.
 		if entry := &r.forwards.entries[id]; entry.command != nil && drop(entry.command) {
 			entry.command = nil
@@ -290,7 +310,8 @@ func (r *Router) IsDrained() bool {
 // Close fails the commands that wait for other members with err, and ends all links, whose commands
 // their origins resend. The executor's answers and one Flush may follow. The host ends the streams.
 func (r *Router) Close(err error) {
-	r.dropCommands(func(*decide.Command) error { return err })
+	r.closeErr = err
+	r.dropCommands(math.MaxInt, func(*decide.Command) error { return err })
 	for _, s := range r.sessions {
 		for _, l := range s.links {
 			l.hasEnded = true

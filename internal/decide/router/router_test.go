@@ -27,18 +27,20 @@ var (
 // fakeExecutor records its input.
 type fakeExecutor struct {
 	Executor
-	submitted []*decide.Command
-	snapshot  decide.Snapshot
+	submitted   []*decide.Command
+	isWithdrawn func(*decide.Command) bool
+	snapshot    decide.Snapshot
 	// token is the current one, and minToken the earliest that is not outdated.
 	token dcb.FenceToken
 }
 
-func (e *fakeExecutor) Submit(command *decide.Command)       { e.submitted = append(e.submitted, command) }
-func (e *fakeExecutor) ObservePosition(uint64)               {}
-func (e *fakeExecutor) GetSetWaitCount() uint64              { return 0 }
-func (e *fakeExecutor) GetPosition() uint64                  { return 0 }
-func (e *fakeExecutor) GetFenceToken() dcb.FenceToken        { return e.token }
-func (e *fakeExecutor) RaiseFenceToken(token dcb.FenceToken) { e.token = token }
+func (e *fakeExecutor) Submit(command *decide.Command)                 { e.submitted = append(e.submitted, command) }
+func (e *fakeExecutor) ObservePosition(uint64)                         {}
+func (e *fakeExecutor) GetSetWaitCount() uint64                        { return 0 }
+func (e *fakeExecutor) Withdraw(isSelected func(*decide.Command) bool) { e.isWithdrawn = isSelected }
+func (e *fakeExecutor) GetPosition() uint64                            { return 0 }
+func (e *fakeExecutor) GetFenceToken() dcb.FenceToken                  { return e.token }
+func (e *fakeExecutor) RaiseFenceToken(token dcb.FenceToken)           { e.token = token }
 
 func (e *fakeExecutor) ImportSnapshot(_ decide.Item, snapshot decide.Snapshot) { e.snapshot = snapshot }
 
@@ -461,25 +463,21 @@ func TestEveryTableIsReleasedOnceTheLostSlotsAreIdle(t *testing.T) {
 	require.EqualValues(t, 3, getReleasedVersion())
 }
 
-func TestSuccessorWaitsForABacklogAndGetsTheFinalState(t *testing.T) {
+func TestSuccessorGetsTheBacklogAndTheFinalState(t *testing.T) {
 	previous, successor := newFixture(t), newFixture(t)
 	previous.receiveBatch(&tagstorev1.CommandBatch{ReleasedVersion: 2})
 	previous.receiveFrame(&tagstorev1.GatewayFrame{Table: newTable(2, previous.memberID)})
-	for range 3 * maxHandoverTicks {
-		previous.submitCommand(t.Context(), "command")
-	}
+	appending, queued := previous.submitCommand(t.Context(), "appending"), previous.submitCommand(t.Context(), "queued")
 	previous.receiveFrame(&tagstorev1.GatewayFrame{Table: newTable(3, peerMemberID)})
 	successor.receiveFrame(&tagstorev1.GatewayFrame{Table: newTable(3, successor.memberID)})
-	successor.submitCommand(t.Context(), "command")
-	for position, command := range previous.executor.submitted {
-		require.Empty(t, successor.executor.submitted)
-		previous.executor.snapshot = decide.Snapshot{Data: []byte("state"), Position: uint64(position)}
-		previous.RecordAnswer(command)
-		previous.Tick()
-		successor.Tick()
-		previous.receiveFrame(&tagstorev1.GatewayFrame{})
-		successor.receiveBatch(previous.takeSent())
-	}
+	require.True(t, previous.executor.isWithdrawn(queued))
+	queued.Answer.Err = decide.ErrWithdrawn
+	require.False(t, previous.RecordAnswer(queued))
+	successor.receiveBatch(previous.takeSent())
+	require.Empty(t, successor.executor.submitted)
+	previous.executor.snapshot = decide.Snapshot{Data: []byte("state"), Position: 1}
+	require.True(t, previous.RecordAnswer(appending))
+	successor.receiveBatch(previous.takeSent())
 	require.Len(t, successor.executor.submitted, 1)
 	require.Equal(t, previous.executor.snapshot, successor.executor.snapshot)
 }

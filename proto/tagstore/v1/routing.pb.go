@@ -36,7 +36,7 @@ const (
 	ReplyKind_REPLY_KIND_FAILED ReplyKind = 5
 	// The key is fenced. The sender may forward the command again, with the given FenceToken.
 	ReplyKind_REPLY_KIND_TOKEN_OUTDATED ReplyKind = 6
-	// A newer table names another owner, and the command has not run.
+	// A newer table names another owner, and the command has no append in flight.
 	ReplyKind_REPLY_KIND_MOVED ReplyKind = 7
 )
 
@@ -1037,9 +1037,7 @@ type CommandBatch struct {
 	// When not 0: the sender has answered all commands of the slots that it lost through this table version.
 	ReleasedVersion uint64 `protobuf:"varint,3,opt,name=released_version,json=releasedVersion,proto3" json:"released_version,omitempty"`
 	// With released_version: the final states of the recipient's new items.
-	Snapshots []*StateSnapshot `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	// The sender is still answering commands of the slots that it lost.
-	IsDraining    bool `protobuf:"varint,5,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	Snapshots     []*StateSnapshot `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1100,13 +1098,6 @@ func (x *CommandBatch) GetSnapshots() []*StateSnapshot {
 		return x.Snapshots
 	}
 	return nil
-}
-
-func (x *CommandBatch) GetIsDraining() bool {
-	if x != nil {
-		return x.IsDraining
-	}
-	return false
 }
 
 type RoutedCommand struct {
@@ -1518,14 +1509,12 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\fRelayedBatch\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\x80\x02\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\xdf\x01\n" +
 	"\fCommandBatch\x126\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1a.tagstore.v1.RoutedCommandR\bcommands\x122\n" +
 	"\areplies\x18\x02 \x03(\v2\x18.tagstore.v1.RoutedReplyR\areplies\x12)\n" +
 	"\x10released_version\x18\x03 \x01(\x04R\x0freleasedVersion\x128\n" +
-	"\tsnapshots\x18\x04 \x03(\v2\x1a.tagstore.v1.StateSnapshotR\tsnapshots\x12\x1f\n" +
-	"\vis_draining\x18\x05 \x01(\bR\n" +
-	"isDraining\"\xed\x03\n" +
+	"\tsnapshots\x18\x04 \x03(\v2\x1a.tagstore.v1.StateSnapshotR\tsnapshots\"\xed\x03\n" +
 	"\rRoutedCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12'\n" +

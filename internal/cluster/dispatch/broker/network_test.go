@@ -371,10 +371,11 @@ func (m *member) ImportSnapshot(item decide.Item, snapshot decide.Snapshot) {
 	m.snapshots[item.Key] = snapshot
 }
 
-func (m *member) GetSetWaitCount() uint64        { return m.setWaitCount }
-func (m *member) GetQueueDelay() time.Duration   { return 0 }
-func (m *member) SetPeerCount(int)               {}
-func (m *member) ObservePosition(uint64)         {}
-func (m *member) GetPosition() uint64            { return 0 }
-func (m *member) GetFenceToken() dcb.FenceToken  { return dcb.NewFenceToken(0) }
-func (m *member) RaiseFenceToken(dcb.FenceToken) {}
+func (m *member) GetSetWaitCount() uint64             { return m.setWaitCount }
+func (m *member) GetQueueDelay() time.Duration        { return 0 }
+func (m *member) Withdraw(func(*decide.Command) bool) {}
+func (m *member) SetPeerCount(int)                    {}
+func (m *member) ObservePosition(uint64)              {}
+func (m *member) GetPosition() uint64                 { return 0 }
+func (m *member) GetFenceToken() dcb.FenceToken       { return dcb.NewFenceToken(0) }
+func (m *member) RaiseFenceToken(dcb.FenceToken)      {}
