@@ -84,7 +84,7 @@ func (r *Router) queueReports(now time.Duration) {
 			}
 		}
 	}
-	r.reporter.commandCount, r.reporter.forwardedBytes, r.reporter.setWaitCount = 0, 0, r.config.Executor.GetSetWaitCount()
+	r.reporter.commandCount, r.reporter.forwardedBytes, r.reporter.busyTime, r.reporter.setWaitCount = 0, 0, 0, r.config.Executor.GetSetWaitCount()
 }
 
 // RecordBusyTime takes time that the host has spent on running commands.
@@ -100,7 +100,7 @@ func (r *Router) takeQueueDelay(now time.Duration) time.Duration {
 	} else if p.busyTime > (now-p.reportedAt)/2 {
 		delay += r.config.Executor.GetQueueDelay()
 	}
-	p.intake, p.busyTime, p.reportedAt, p.startedCount, p.finishedCount = intake, 0, now, 0, 0
+	p.intake, p.reportedAt, p.startedCount, p.finishedCount = intake, now, 0, 0
 	return delay
 }
 
@@ -110,6 +110,7 @@ func (r *Router) buildReport(queueDelay time.Duration) *tagstorev1.MemberReport 
 		OwnerCount: uint32(min(r.config.OwnerCount, tagstorev1.SlotCount)), IsLeaving: r.isLeaving, AppendAddress: p.appendAddress,
 		CommandCount: p.commandCount, ForwardedBytes: p.forwardedBytes, TableVersion: r.table.GetVersion(),
 		QueueDelayNanoseconds: int64(queueDelay), LockSetWaitCount: uint32(r.config.Executor.GetSetWaitCount() - p.setWaitCount),
+		BusyMicroseconds: uint32(p.busyTime.Microseconds()),
 	}
 	for _, sample := range p.samples[:min(p.commandCount, tagstorev1.MaxRouteSampleCount)] {
 		message := &tagstorev1.RouteSample{Key: sample.key}

@@ -210,6 +210,11 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BusyMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyMicroseconds))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.LockSetWaitCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockSetWaitCount))
 		i--
@@ -1312,6 +1317,9 @@ func (m *MemberReport) SizeVT() (n int) {
 	}
 	if m.LockSetWaitCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockSetWaitCount))
+	}
+	if m.BusyMicroseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyMicroseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2428,6 +2436,25 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LockSetWaitCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BusyMicroseconds", wireType)
+			}
+			m.BusyMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BusyMicroseconds |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -116,6 +116,7 @@ func (c *coordinator) handleReport(s *Session, report *tagstorev1.MemberReport) 
 	}
 	if c.load != nil {
 		c.load.links.waitRate += float64(report.LockSetWaitCount)
+		c.load.links.coreCount += float64(report.BusyMicroseconds) / 1e6
 	}
 	c.relays.recordBytes(report.ForwardedBytes)
 	for _, snapshot := range report.Snapshots {
@@ -188,7 +189,7 @@ func (c *coordinator) handleTick() {
 	c.relays.handleTick(c.table.Relays, c.members)
 	shouldMoveSlots := false
 	if c.load != nil {
-		shouldMoveSlots = c.load.handleTick(c.table, slices.ContainsFunc(c.members, func(m *member) bool { return m.queue.saturatedTicks > 0 }))
+		shouldMoveSlots = c.load.handleTick(c.table)
 	}
 	c.remainingAdoptionTicks = max(c.remainingAdoptionTicks-1, 0)
 	if c.updateTable(shouldMoveSlots); c.isActing() {

@@ -9,8 +9,8 @@ const (
 	// A slot is then linked once linkRatio of its commands have such an item, and until that falls to half.
 	linkRatio   = 1.0 / 16
 	minWaitRate = 20
-	// Linking ends when an owner has been saturated for maxLinkedSaturationTicks.
-	maxLinkedSaturationTicks = 50
+	// One owner has one core for its decisions. Linking starts only while the linked slots need less than startLinkingCores.
+	startLinkingCores, stopLinkingCores = 0.6, 0.8
 
 	// recentKeyCount is the number of samples among which sharing is detected.
 	recentKeyCount = 1 << 14
@@ -30,7 +30,7 @@ type routeLoad struct {
 
 type slotLoad struct {
 	rate, linkRate float64
-	// isLinked is set if commands often need this slot and another one. All such slots have
+	// isLinked is set if commands often need this slot and another one. With linkPolicy, all such slots have
 	// one owner, which keeps their locks: between two owners, each command would wait for a handover.
 	isLinked bool
 }
@@ -52,14 +52,18 @@ func (l *routeLoad) recordSamples(rank uint32, report *tagstorev1.MemberReport, 
 }
 
 // handleTick reports whether slots should move between the owners of table.
-func (l *routeLoad) handleTick(table *tagstorev1.RoutingTable, hasSaturatedOwner bool) bool {
-	l.links.handleTick(hasSaturatedOwner)
+func (l *routeLoad) handleTick(table *tagstorev1.RoutingTable) bool {
+	var totalRate, linkedRate float64
 	for i := range l.slots {
 		slot := &l.slots[i]
 		threshold := (slot.rate + idleSlotRate) * linkRatio
-		slot.isLinked = l.links.isActive && (slot.linkRate > threshold || slot.isLinked && slot.linkRate > threshold/2)
+		slot.isLinked = slot.linkRate > threshold || slot.isLinked && slot.linkRate > threshold/2
+		if totalRate += slot.rate; slot.isLinked {
+			linkedRate += slot.rate
+		}
 		slot.rate, slot.linkRate = slot.rate*rateDecay, slot.linkRate*rateDecay
 	}
+	l.links.handleTick(linkedRate / max(totalRate, 1))
 	if len(table.Owners) < 2 {
 		return false
 	}
@@ -90,19 +94,18 @@ func (l *routeLoad) sumOwnerRates(table *tagstorev1.RoutingTable) []float64 {
 type linkPolicy struct {
 	isActive bool
 	// commandRate is that of the commands with two written items, and waitRate that of the waits for several locks.
-	commandRate, waitRate                 float64
-	saturatedTicks, remainingPenaltyTicks int
+	commandRate, waitRate float64
+	// coreCount is the processor time that all members spend on decisions, per second.
+	coreCount float64
 }
 
-func (p *linkPolicy) handleTick(hasSaturatedOwner bool) {
-	if p.saturatedTicks++; !hasSaturatedOwner || !p.isActive {
-		p.saturatedTicks = max(p.saturatedTicks-2, 0)
+func (p *linkPolicy) handleTick(linkedFraction float64) {
+	if neededCores := p.coreCount * linkedFraction; p.isActive {
+		p.isActive = neededCores < stopLinkingCores
+	} else {
+		p.isActive = neededCores < startLinkingCores && p.waitRate > max(p.commandRate*linkRatio, minWaitRate)
 	}
-	if p.remainingPenaltyTicks = max(p.remainingPenaltyTicks-1, 0); p.saturatedTicks >= maxLinkedSaturationTicks {
-		p.remainingPenaltyTicks = penaltyTicks
-	}
-	p.isActive = p.remainingPenaltyTicks == 0 && (p.isActive || p.waitRate > max(p.commandRate*linkRatio, minWaitRate))
-	p.commandRate, p.waitRate = p.commandRate*rateDecay, p.waitRate*rateDecay
+	p.commandRate, p.waitRate, p.coreCount = p.commandRate*rateDecay, p.waitRate*rateDecay, p.coreCount*rateDecay
 }
 
 // sharingEstimator tells whether routing pays. If no other member uses a command's

@@ -26,7 +26,7 @@ const (
 	commitDuration = 20 * time.Millisecond
 )
 
-var fold = &decide.Fold{CodeHash: 1}
+var fold = &decide.Fold{CodeHash: 1, IsPortable: true}
 
 // network runs real brokers and routers in simulated time. Only the executors are fakes.
 type network struct {

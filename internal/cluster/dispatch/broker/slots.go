@@ -84,7 +84,9 @@ func (a *assignment) getRate(slot int) float64 {
 	return a.load.slots[slot].rate + idleSlotRate
 }
 
-func (a *assignment) isLinked(slot int) bool { return a.load != nil && a.load.slots[slot].isLinked }
+func (a *assignment) isLinked(slot int) bool {
+	return a.load != nil && a.load.links.isActive && a.load.slots[slot].isLinked
+}
 
 func (a *assignment) moveSlot(slot, owner int) {
 	if previous := a.owners[slot]; previous != unassigned {
