@@ -110,7 +110,7 @@ func (c *coordinator) handleReport(s *Session, report *tagstorev1.MemberReport) 
 	m.hasReachedRelay = m.hasReachedRelay || isNewCandidate
 	if len(report.Samples) > 0 {
 		if c.load == nil {
-			c.load = &routeLoad{}
+			c.load = &routeLoad{commandWeight: 1}
 		}
 		c.load.recordSamples(m.rank, report, len(c.members) > 1)
 	}
@@ -272,6 +272,11 @@ func (c *coordinator) updateTable(shouldMoveSlots bool) {
 		next.Slots = assignSlots(c.table, next.Owners, c.load)
 	}
 	rates := c.load.sumOwnerRates(next)
+	if !slices.Equal(next.Slots, c.table.Slots) {
+		for _, m := range c.members {
+			m.queue.saturatedTicks = 0
+		}
+	}
 	relieveOwner(c.members, next.Owners, rates)
 	next.Relays, next.ActiveRelayCount = c.relays.chooseRelays(c.broker.gateways, c.table, c.sumAppendRates(next, rates))
 	if !slices.Equal(next.Owners, c.table.Owners) || !slices.Equal(next.Slots, c.table.Slots) || next.IsRouting != c.table.IsRouting ||

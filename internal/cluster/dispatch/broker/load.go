@@ -4,7 +4,8 @@ import tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 
 const (
 	// overloadTicks is how long an overload must last, so that sampling noise moves no slot.
-	overloadTicks = 3
+	overloadTicks         = 3
+	typicalCommandSeconds = 50e-6
 	// Linking starts when linkRatio of the commands with two written items, and minWaitRate per second, wait for their locks.
 	// A slot is then linked once linkRatio of its commands have such an item, and until that falls to half.
 	linkRatio   = 1.0 / 16
@@ -26,6 +27,8 @@ type routeLoad struct {
 	sharing         sharingEstimator
 	links           linkPolicy
 	overloadedTicks int
+	// commandWeight is the cost of a command in units of typicalCommandSeconds, and at least 1. Slow rules thus get balanced at low rates.
+	commandWeight float64
 }
 
 type slotLoad struct {
@@ -63,6 +66,7 @@ func (l *routeLoad) handleTick(table *tagstorev1.RoutingTable) bool {
 		}
 		slot.rate, slot.linkRate = slot.rate*rateDecay, slot.linkRate*rateDecay
 	}
+	l.commandWeight = max(l.links.coreCount/max(totalRate, 1)/typicalCommandSeconds, 1)
 	l.links.handleTick(linkedRate / max(totalRate, 1))
 	if len(table.Owners) < 2 {
 		return false

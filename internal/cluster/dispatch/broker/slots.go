@@ -81,7 +81,7 @@ func (a *assignment) getRate(slot int) float64 {
 	if a.load == nil {
 		return idleSlotRate
 	}
-	return a.load.slots[slot].rate + idleSlotRate
+	return a.load.slots[slot].rate*a.load.commandWeight + idleSlotRate
 }
 
 func (a *assignment) isLinked(slot int) bool {
