@@ -68,10 +68,7 @@ func (g *Gateway) flushEpoch() {
 	if !isComplete {
 		startAt += g.config.MaxEpochWait
 	}
-	isLarge := g.prepares.maxByteCount >= g.config.MinForwardedBytes
-	if isLarge {
-		g.forwards.busyUntil = g.now + avoidDuration
-	}
+	isLarge := g.prepares.maxByteCount >= g.config.MinForwardedBytes && g.forwards.ownRate.reachesRate(g.config.MinForwardedBytes)
 	isDue := g.now >= startAt || !g.isAwaitingPeers() || isLarge && g.forwards.hasForwarder(g.now)
 	// Forwarded epochs overlap, so the latest is rarely complete.
 	mayCommit := isComplete || isDue || e.hasCompleted && e.isForwarded

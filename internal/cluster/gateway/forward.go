@@ -24,14 +24,28 @@ const (
 	defaultMinForwardedBytes = 64 << 10
 	// minForwardTimeout is the pause that a lost forwarder causes.
 	minForwardTimeout = 50 * time.Millisecond
-	// forwarderPenalty is how long a forwarder that timed out or is busy is not chosen.
+	// forwarderPenalty is how long a forwarder that timed out is not chosen.
 	forwarderPenalty = 3 * time.Second
+	// maxForwarderRate, in bytes per millisecond, bounds the prepares of a forwarder, its own included.
+	maxForwarderRate = 64 << 10
 	// maxForwarderCount bounds a gateway's connections to others.
 	maxForwarderCount = 12
 	// An epoch goes to the fastest of forwarderSampleCount random forwarders. That spreads
 	// the load, and keeps a chain from waiting for the slowest machines.
 	forwarderSampleCount = 3
 )
+
+// byteRate averages over about rateWindow, so that a burst does not make a lane busy.
+type byteRate struct{ byteCount int }
+
+const rateWindow = 8 * sweepInterval
+
+// decayCount runs every sweepInterval.
+func (r *byteRate) decayCount() { r.byteCount -= r.byteCount / int(rateWindow/sweepInterval) }
+
+func (r *byteRate) reachesRate(bytesPerMillisecond int) bool {
+	return r.byteCount > (bytesPerMillisecond-1)*int(rateWindow.Milliseconds())
+}
 
 // forwarder is another gateway.
 type forwarder struct {
@@ -53,8 +67,8 @@ type forwardTable struct {
 	all peerHealth
 	// unanswered is indexed by request ID.
 	unanswered ring[*forwardedEpoch]
-	// busyUntil follows the latest large epoch by avoidDuration.
-	busyUntil time.Duration
+	// ownRate measures the prepare batches of this lane, and totalRate also those that it forwards for others.
+	ownRate, totalRate byteRate
 }
 
 // setForwarders selects the preferred gateways that follow self. Nodes that
@@ -106,7 +120,7 @@ func (t *forwardTable) chooseForwarder(now time.Duration, random *rand.Rand) (fa
 // forwardEpoch passes the pending work to a forwarder if the lane is busy. Resent and bulk lookups stay pending.
 func (g *Gateway) forwardEpoch() (isForwarded bool) {
 	t := &g.forwards
-	if g.now >= t.busyUntil || g.prepares.hasSentEarly || !t.hasForwarder(g.now) {
+	if !t.ownRate.reachesRate(g.config.MinForwardedBytes) || g.prepares.hasSentEarly || !t.hasForwarder(g.now) {
 		return false
 	}
 	chosen := t.chooseForwarder(g.now, g.env.Random())
@@ -149,7 +163,7 @@ func (g *Gateway) handleForwardReply(reply *protocol.ForwardReply) {
 		sent.forwarder.recordLatency(g.now - sent.sentAt)
 		g.forwards.all.recordLatency(g.now - sent.sentAt)
 		if reply.IsBusy {
-			sent.forwarder.avoidUntil = g.now + forwarderPenalty
+			sent.forwarder.avoidUntil = max(sent.forwarder.avoidUntil, g.now+avoidDuration)
 		}
 		// A lost forwarder must not make its targets appear silent, so their requests count only now.
 		for index := range sent.request.Targets {

@@ -75,3 +75,12 @@ func TestBatchesAreSentDirectly(t *testing.T) {
 		require.Equal(t, 3, h.acknowledgePrepares(), name)
 	}
 }
+
+func TestBurstIsNotForwarded(t *testing.T) {
+	h := newForwardingHarness(t, "origin")
+	h.gateway.config.MinForwardedBytes = defaultMinForwardedBytes
+	request := newRequest("", "x")
+	request.Events[0].Data = make([]byte, 4*defaultMinForwardedBytes)
+	h.submitAppend(request)
+	require.Equal(t, 3, h.acknowledgePrepares())
+}

@@ -39,22 +39,26 @@ type forwardTask struct {
 // forwardTasks holds the unfinished tasks, oldest first.
 type forwardTasks []*forwardTask
 
-// sendFrames sends the batches of request to their storage nodes.
-func sendFrames(env machine.Environment, request *protocol.ForwardRequest) {
+// sendFrames sends the batches of request to their storage nodes, and returns the size of their records.
+func sendFrames(env machine.Environment, request *protocol.ForwardRequest) (byteCount int) {
 	for _, frame := range request.Targets {
 		replica := protocol.Address{Node: frame.Node, Actor: protocol.ActorReplica}
 		isMalformed := slices.ContainsFunc(frame.RecordIndexes, func(index uint32) bool { return int(index) >= len(request.Records) })
 		if frame.PrepareID != 0 && !isMalformed {
+			for _, index := range frame.RecordIndexes {
+				byteCount += len(request.Records[index].Record)
+			}
 			env.Send(replica, &protocol.PrepareBatch{ID: frame.PrepareID, Lease: request.Lease, Records: selectRecords(request.Records, frame.RecordIndexes)})
 		}
 		sendLookups(env, replica, frame.Lookups)
 	}
+	return byteCount
 }
 
 func (g *Gateway) handleForwardRequest(from protocol.Address, request *protocol.ForwardRequest) {
-	sendFrames(g.env, request)
+	g.forwards.totalRate.byteCount += sendFrames(g.env, request)
 	g.forwardTasks.addTask(from, request, g.now)
-	if g.now >= g.forwards.busyUntil {
+	if !g.forwards.ownRate.reachesRate(g.config.MinForwardedBytes) {
 		// The lane's own next epoch shares the frames.
 		g.epoch.nextAt = g.now - g.config.MaxEpochWait
 	}
@@ -121,7 +125,7 @@ func (g *Gateway) sendForwardReplies() {
 		t.hasQuorums = hadQuorums || t.lookupCount <= 0 && !slices.ContainsFunc(g.topology.replicas, t.lacksQuorum)
 		isFinished := t.hasQuorums && len(t.prepareIDs) == 0 || g.now >= t.expiresAt
 		if len(t.held) > 0 && (isFinished || t.hasQuorums != hadQuorums || g.now >= t.sendAt) {
-			g.env.Send(t.origin, &protocol.ForwardReply{ID: t.id, IsBusy: g.now < g.forwards.busyUntil, Replies: t.held})
+			g.env.Send(t.origin, &protocol.ForwardReply{ID: t.id, IsBusy: g.forwards.totalRate.reachesRate(maxForwarderRate), Replies: t.held})
 			t.held = nil
 		} else if len(t.held) > 0 {
 			g.env.ScheduleFlush(t.sendAt)

@@ -33,7 +33,7 @@ const (
 
 // Config tunes how a lane batches.
 type Config struct {
-	// MinForwardedBytes is the size from which a prepare batch may be forwarded. 0 selects the default.
+	// MinForwardedBytes is the size from which a prepare batch may be forwarded, by a lane that prepares as much per millisecond. 0 selects the default.
 	MinForwardedBytes int
 	// FrameInterval is the least mean time between two frames of a busy lane to storage nodes.
 	FrameInterval time.Duration
@@ -166,6 +166,8 @@ func (g *Gateway) Flush() {
 		g.sweepLocks()
 		g.sweepAppends()
 		g.rankPeers()
+		g.forwards.ownRate.decayCount()
+		g.forwards.totalRate.decayCount()
 		g.probePeers()
 		g.appendQuota.adjustLimit()
 		g.readQuota.adjustLimit()

@@ -110,12 +110,15 @@ func (g *Gateway) addToPrepareBatch(p *peer, a *appendOperation, parts recordPar
 		batch = g.openPrepareBatch(p)
 	}
 	p.appends = append(p.appends, a)
+	previousByteCount := batch.byteCount
 	if parts&partRecord != 0 {
 		g.prepares.addRecord(p, g.session.getSequence(a.serial), a.stored.record)
 	}
 	if parts&partKeyEntry != 0 {
 		g.prepares.addRecord(p, g.session.getSequence(a.serial), a.stored.keyEntry)
 	}
+	g.forwards.ownRate.byteCount += batch.byteCount - previousByteCount
+	g.forwards.totalRate.byteCount += batch.byteCount - previousByteCount
 	batch.waiterCount++
 	a.deliveries = append(a.deliveries, delivery{batch: batch, parts: parts})
 }

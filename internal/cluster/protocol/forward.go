@@ -24,7 +24,7 @@ type ForwardedFrame struct {
 // ForwardReply holds some of the replies to a ForwardRequest.
 type ForwardReply struct {
 	ID uint64
-	// IsBusy is set if the sender's own epochs are large enough to be forwarded.
+	// IsBusy is set if the sender has no capacity for further requests.
 	IsBusy  bool
 	Replies []ForwardedReply
 }
