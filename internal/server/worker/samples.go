@@ -25,6 +25,7 @@ const (
 
 var (
 	errDifferentFold  = errors.New("another worker gets different states from the same events")
+	errInitialState   = errors.New("the initial state is not worth its evidence")
 	errTooManySamples = errors.New("the fold has too many classes of events to compare it with that of another worker")
 )
 
@@ -95,6 +96,9 @@ func (f *foldSampler) recordEvent(event *dcb.Event, isIgnored bool) {
 
 // EncodeState implements decide.StateCodec.
 func (s *session) EncodeState(fold *decide.Fold, state any) ([]byte, error) {
+	if state == fold.Initial {
+		return nil, errInitialState
+	}
 	text, err := s.exportState(fold, state)
 	if err != nil {
 		return nil, err
