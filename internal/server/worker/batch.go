@@ -180,6 +180,9 @@ func checkReply(batch *decide.Batch, step *step, reply *jsonapi.StepReply) error
 	if reply.Err != nil || reply.Error != nil || slices.Contains(reply.Lost, true) {
 		return reply.Err
 	}
+	if len(reply.Items) > 0 || step.run == nil && len(reply.Append.Events)+len(reply.Append.Limits) > 0 {
+		return errors.New("the reply has items, events or limits, which its step does not take")
+	}
 	if len(reply.States) != step.getSlotCount() {
 		return fmt.Errorf("the reply has %d states; expected %d", len(reply.States), step.getSlotCount())
 	}
