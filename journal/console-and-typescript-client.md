@@ -31,3 +31,9 @@ concurrent callers and a load average near 100, three alternating runs of 2,560 
 
 So the client is within 20% of `fetch` itself. For 100,000 events, `read` took 0.6 s, `subscribe` 0.4 to
 0.5 s, and the paged fold of `decide` 2.0 to 2.3 s.
+
+## Hot tags
+
+One commit in 61 was sampled and weighted by 61, so a tag with one event showed 61/s, and a true 332/s read 140 to 506. A window of 10 s
+would still have only 54 samples of that tag. Now samples only nominate 32 candidates, which are counted exactly in the next second.
+That costs one lookup in a small map per tag of each commit.

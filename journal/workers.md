@@ -60,6 +60,5 @@ after the process started makes the identity unknown. An unknown identity equals
 
 ## States
 
-The gateway holds states as opaque strings, so the worker needs no cache and no eviction protocol. The worker decodes a private copy for each
-function call, which makes mutation harmless, at a cost that grows with the state. Plain JSON would turn a `Set` into `{}`, so other
-built-in types are tagged, and class instances are refused.
+At first the gateway held all states as opaque strings, so that the worker needed no cache and no eviction protocol.
+[typescript-states.md](typescript-states.md) has what was wrong with that.
