@@ -18,6 +18,9 @@ import (
 // errorMarker starts a result that is an error message. No JSON value starts with it.
 const errorMarker = '!'
 
+// suspectRetryDelay keeps clients from resending a command that may have crashed two workers.
+const suspectRetryDelay = time.Minute
+
 // command is the decide.Command.Value of a worker's decider.
 type command struct {
 	*jsonapi.Command
@@ -204,6 +207,8 @@ func convertAnswer(answered *decide.Command) (*jsonapi.Outcome, error) {
 		return nil, dcb.Errorf(dcb.CodeOutcomeUnknown, "the fence token is outdated, and an earlier run may have committed")
 	case answer.Verdict == decide.TokenOutdated:
 		return nil, dcb.Errorf(dcb.CodeUnavailable, "the fence token is outdated")
+	case dcb.GetCode(answer.Err) == dcb.CodeOutcomeUnknown && answered.LostOwnerIDs[1] != 0:
+		return nil, &dcb.Error{Code: dcb.CodeOutcomeUnknown, Message: dcb.ConvertError(answer.Err).Message, RetryAfter: suspectRetryDelay}
 	case answer.Err != nil:
 		// Any other error is that of a driver or a call that has ended, at any stage of the command.
 		if failure, isFinal := answer.Err.(*dcb.Error); isFinal { //nolint:errorlint // A wrapper adds such a cause.

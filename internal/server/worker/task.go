@@ -45,6 +45,8 @@ func (s *session) runTask(fields []byte, stepCount int) ([]jsonapi.StepReply, er
 			}
 			s.end(dcb.Errorf(dcb.CodeInvalidArgument, "the reply to task %s has %d lines; expected 1 to %d", id, len(lines), stepCount))
 		case <-s.lifetime.Done():
+			// A command may have crashed the worker. Its origin must count a lost owner, and get no reply that makes it run the command.
+			_ = s.client.Close()
 			return nil, context.Cause(s.lifetime)
 		}
 	}
