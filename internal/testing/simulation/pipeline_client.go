@@ -49,6 +49,8 @@ type pipelineCall struct {
 	submit     func(*pipelineSession)
 	fail       func(error)
 	isFinished bool
+	// failure is the gateway's answer to the last send, or nil.
+	failure *dcb.Error
 }
 
 // startCall queues call, for which submit runs in the gateway at each send. done runs once.
@@ -109,6 +111,7 @@ func (a *application) sendCall(call *pipelineCall) {
 		a.client.unsent = append(a.client.unsent, call)
 	default:
 		call.RecordSend()
+		call.failure = nil
 		if call.sentAt = a.now; call.fail != nil {
 			s.pending = append(s.pending, call)
 		}
@@ -120,8 +123,8 @@ func (a *application) handleCallFailure(call *pipelineCall, failure *dcb.Error) 
 	if call.isFinished {
 		return
 	}
-	if !call.RecordFailure(failure) && !call.Fence.RecordFailure(failure, a.now-call.startedAt) {
-		a.failCall(call, failure)
+	if call.failure = failure; !call.RecordFailure(failure) && !call.Fence.RecordFailure(failure, a.now-call.startedAt) {
+		a.failCall(call)
 		return
 	}
 	a.counters["client.resent_after_"+string(failure.Code)]++
@@ -133,15 +136,14 @@ func (a *application) handleCallFailure(call *pipelineCall, failure *dcb.Error) 
 func (a *application) abortCall(call *pipelineCall) {
 	if !call.isFinished {
 		call.RecordAbort(errUnsent)
-		a.failCall(call, nil)
+		a.failCall(call)
 	}
 }
 
-// failCall takes the error of the gateway, if that has ended the call.
-func (a *application) failCall(call *pipelineCall, refusal *dcb.Error) {
+func (a *application) failCall(call *pipelineCall) {
 	call.isFinished = true
 	err := call.GetFinalError()
-	if refusal != nil && err != refusal {
+	if call.failure != nil && err != call.failure {
 		a.counters["client.refusal_in_doubt"]++
 	}
 	call.fail(err)
