@@ -43,6 +43,8 @@ type Config struct {
 	GetProcessorTime func() time.Duration
 	// MeasureProcessor and GetSequencerBusyTime tell which voter should lead; see speed.go.
 	MeasureProcessor, GetSequencerBusyTime func() time.Duration
+	// GetLaneBusyTime, unless nil, returns the mean time for which the loops of the gateway lanes have run.
+	GetLaneBusyTime func() time.Duration
 	// IsReady reports whether the node accepts clients.
 	IsReady func() bool
 	// HandOver asks the local sequencer to pass the leadership to one of successors, best first.
@@ -72,8 +74,11 @@ type Balancer struct {
 	// mayLeadAt follows this node's latest handover by slownessPenalty.
 	mayLeadAt time.Duration
 
-	meter utilizationMeter
-	speed speedMeter
+	meter      utilizationMeter
+	speed      speedMeter
+	saturation saturationMeter
+	// mayRelocateAt follows the latest move from a saturated gateway by relocationInterval.
+	mayRelocateAt time.Duration
 }
 
 // peer is what this node knows of a node that it probes.
@@ -86,6 +91,8 @@ type peer struct {
 	slowUntil time.Duration
 	// mayReturnEarlyAt follows an early end of slowUntil by twice slownessPenalty.
 	mayReturnEarlyAt time.Duration
+	// mayBeTargetAt follows the move from this saturated gateway by slownessPenalty.
+	mayBeTargetAt time.Duration
 	// Until settledAt the reports do not yet reflect a move, and planned replaces them.
 	settledAt time.Duration
 	planned   protocol.GatewayLoad
@@ -223,6 +230,7 @@ func (b *Balancer) handleProbe(from protocol.Address, probe *protocol.LoadProbe)
 		report.ClientCount, report.Clients = b.config.Registry.sampleClients(report.Utilization, b.env.Now())
 		quorumDelay, isKnown := b.estimateQuorumDelay()
 		report.QuorumDelay, report.CanLead = quorumDelay.high, isKnown && b.env.Now() >= b.mayLeadAt
+		b.describeGateway(report)
 		report.BenchmarkTime = b.speed.getBenchmarkTime()
 	}
 	b.env.Send(from, report)
@@ -270,6 +278,7 @@ func (b *Balancer) balanceGateways() {
 	if planMoves(gateways); lacksCapacity(gateways) {
 		b.readmitGateway()
 	}
+	b.relocateClient(gateways)
 	table := make([]protocol.GatewayLoad, len(gateways))
 	for index, gateway := range gateways {
 		table[index] = gateway.GatewayLoad

@@ -173,6 +173,20 @@ func (r *Registry) sampleClients(utilization protocol.Utilization, now time.Dura
 	return stayingCount, candidates
 }
 
+// findSoleClient returns the ID of the only movable client, or 0.
+func (r *Registry) findSoleClient() (id uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, client := range r.clients {
+		if r.isStaying(client) && id != 0 {
+			return 0
+		} else if r.isStaying(client) {
+			id = client.id
+		}
+	}
+	return id
+}
+
 func (r *Registry) moveClient(id uint64, address string, now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

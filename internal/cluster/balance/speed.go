@@ -35,10 +35,14 @@ func (b *Balancer) measureSpeed() {
 	if len(b.voters) == 0 {
 		return
 	}
-	m.benchmarkTimes.addSample(min(b.config.MeasureProcessor(), b.config.MeasureProcessor()), b.roundStartedAt)
+	m.runBenchmark(b.config.MeasureProcessor, b.roundStartedAt)
 	total := b.config.GetSequencerBusyTime()
 	m.busyTimes.addSample(total-m.totalBusyTime, b.roundStartedAt)
 	m.totalBusyTime = total
+}
+
+func (m *speedMeter) runBenchmark(measure func() time.Duration, round time.Duration) {
+	m.benchmarkTimes.addSample(min(measure(), measure()), round)
 }
 
 // getBenchmarkTime returns the median, or 0 before there are enough samples.

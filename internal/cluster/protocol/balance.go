@@ -42,8 +42,11 @@ type LoadReport struct {
 	// the sender. It is meaningful only if CanLead is set.
 	QuorumDelay time.Duration
 	CanLead     bool
-	// BenchmarkTime is how long a fixed computation takes on a voter, or 0 if that is unknown.
+	// BenchmarkTime is how long a fixed computation takes on the sender, or 0 if that is unknown.
 	BenchmarkTime time.Duration
+	// SoleClientID is not 0 if the gateway has one movable client. IsSaturated is set while its lanes cannot keep up.
+	SoleClientID uint64
+	IsSaturated  bool
 }
 
 // ClientLoad is the part of a gateway's utilization that one client causes.
@@ -83,7 +86,8 @@ func (m *LoadReport) Code(c *Codec) {
 	c.Varint((*int64)(&m.Utilization))
 	CodeUint(c, &m.ClientCount)
 	CodeUint(c, &m.CoreCount)
-	c.Bool(&m.IsReady, &m.CanLead)
+	c.Bool(&m.IsReady, &m.CanLead, &m.IsSaturated)
+	c.Uvarint(&m.SoleClientID)
 	CodeSlice(c, &m.Clients, (*ClientLoad).Code)
 	c.Varint((*int64)(&m.QuorumDelay))
 	c.Varint((*int64)(&m.BenchmarkTime))

@@ -23,6 +23,12 @@ func (n *Node) startBalancer(server *api.Server) {
 			}
 			return n.sequencer.loop.BusyTime()
 		},
+		GetLaneBusyTime: func() (mean time.Duration) {
+			for _, lane := range n.lanes {
+				mean += lane.loop.BusyTime() / time.Duration(len(n.lanes))
+			}
+			return mean
+		},
 		IsReady: server.AcceptsClients,
 		HandOver: func(successors []protocol.NodeID) {
 			if n.sequencer.loop != nil {
