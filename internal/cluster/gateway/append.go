@@ -136,13 +136,13 @@ func (g *Gateway) advanceAppend(a *appendOperation) {
 		return
 	}
 	if !a.skipsWrite {
-		if _, isMissing := g.findMissingQuorum(a); isMissing {
+		if _, isMissing := g.topology.findMissingQuorum(a); isMissing {
 			return
 		}
 	}
 	if a.epochNumber != 0 {
 		a.stages = stageTimes{epochNumber: a.epochNumber, readyAt: g.now}
-		g.leaveEpoch(a)
+		g.epoch.leaveEpoch(a)
 	}
 	if g.waitForDependency(a) {
 		return
@@ -200,7 +200,7 @@ func (g *Gateway) isCheckAdvancing(a *appendOperation) bool {
 // renewAttempt stores a again under a new serial number and keeps its checks.
 // Waiting under the old one would hold back the watermark of all later appends.
 func (g *Gateway) renewAttempt(a *appendOperation) {
-	g.leavePrepareBatches(a)
+	g.prepares.leavePrepareBatches(a)
 	removeElement(&g.appends, a.serial)
 	a.serial, a.startedAt = g.appends.pushBack(a), g.now
 	a.renewalCount++
@@ -211,7 +211,7 @@ func (g *Gateway) explainTimeout(a *appendOperation) *dcb.Error {
 	if g.session.lease == 0 {
 		return newSequencerUnavailableError()
 	}
-	if partition, isMissing := g.findMissingQuorum(a); isMissing && a.prepareCount > 0 {
+	if partition, isMissing := g.topology.findMissingQuorum(a); isMissing && a.prepareCount > 0 {
 		return newNoQuorumError(partition, "did not acknowledge in time")
 	}
 	return dcb.Errorf(dcb.CodeUnavailable, "the checks on partitions %v did not finish within %v", a.participants, replicaTimeout)
@@ -232,9 +232,9 @@ func (g *Gateway) finishAppend(a *appendOperation, result dcb.AppendResult, err 
 		a.lastPosition = result.LastPosition
 	}
 	removeElement(&g.appends, a.serial)
-	g.leaveEpoch(a)
+	g.epoch.leaveEpoch(a)
 	g.leaveCommitBatch(a)
-	g.leavePrepareBatches(a)
+	g.prepares.leavePrepareBatches(a)
 	g.leaveChain(a)
 	g.leaveLocks(a)
 	g.leaveContendedItem(a, result.FirstPosition)

@@ -26,6 +26,9 @@ type chain struct {
 	usedAt  time.Duration
 }
 
+// chainTable holds the chains of a lane.
+type chainTable map[protocol.Writer]*chain
+
 // chainMember is the zero value for a member that failed or never arrived.
 type chainMember struct {
 	unfinished *appendOperation
@@ -52,7 +55,7 @@ func (g *Gateway) joinChain(a *appendOperation) bool {
 			a.failOperation(g, newOverloadedError("the gateway tracks %d chains", maxChainCount))
 			return false
 		}
-		c = g.createChain(a.commit.Writer, link.Index)
+		c = g.chains.createChain(a.commit.Writer, link.Index)
 	}
 	c.usedAt = g.now
 	for _, index := range link.DependsOn {
@@ -64,31 +67,31 @@ func (g *Gateway) joinChain(a *appendOperation) bool {
 	}
 	a.predecessor = c.members.getElement(link.Follows).unfinished
 	g.joinHandoffs(a, link.HandoffIDs)
-	c.addMember(link.Index, a, g.getChainCapacity())
+	c.addMember(link.Index, a, g.chains.getChainCapacity())
 	return true
 }
 
 func (a *appendOperation) markFailedDependency() { a.hasFailedDependency, a.skipsWrite = true, true }
 
 // findChainMember returns the zero value for a member that is unknown.
-func (g *Gateway) findChainMember(writer protocol.Writer, index uint64) chainMember {
-	if c := g.chains[writer]; c != nil {
+func (chains chainTable) findChainMember(writer protocol.Writer, index uint64) chainMember {
+	if c := chains[writer]; c != nil {
 		return c.members.getElement(index)
 	}
 	return chainMember{}
 }
 
 // getChainCapacity returns each chain's share of maxChainSlotCount, a power of 2.
-func (g *Gateway) getChainCapacity() uint64 {
-	return min(dcb.MaxChainDistance, uint64(maxChainSlotCount)>>bits.Len(uint(max(len(g.chains), 1)-1)))
+func (chains chainTable) getChainCapacity() uint64 {
+	return min(dcb.MaxChainDistance, uint64(maxChainSlotCount)>>bits.Len(uint(max(len(chains), 1)-1)))
 }
 
-func (g *Gateway) createChain(writer protocol.Writer, firstIndex uint64) *chain {
-	previousCapacity := g.getChainCapacity()
+func (chains chainTable) createChain(writer protocol.Writer, firstIndex uint64) *chain {
+	previousCapacity := chains.getChainCapacity()
 	created := &chain{members: ring[chainMember]{start: firstIndex}}
-	g.chains[writer] = created
-	if capacity := g.getChainCapacity(); capacity < previousCapacity {
-		for _, c := range g.chains {
+	chains[writer] = created
+	if capacity := chains.getChainCapacity(); capacity < previousCapacity {
+		for _, c := range chains {
 			if uint64(len(c.members.slots)) > capacity {
 				c.members.setCapacity(capacity)
 			}

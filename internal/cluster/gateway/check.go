@@ -42,7 +42,7 @@ func (g *Gateway) startChecks(a *appendOperation) {
 
 // checkKey searches the history up to at least minApplied for key.
 func (g *Gateway) checkKey(owner coordinator, key protocol.Fingerprint, minApplied uint64) {
-	g.startLookup(&scan{owner: owner, request: protocol.Lookup{
+	g.lookups.startLookup(&scan{owner: owner, request: protocol.Lookup{
 		Kind: protocol.LookupKey, Key: key, MinApplied: minApplied,
 		Partition: g.topology.clusterMap.Hasher.GetPartition(key),
 	}})
@@ -73,7 +73,7 @@ func (g *Gateway) checkGuard(a *appendOperation, index int, recent uint64) {
 		request.Through, request.MinApplied = g.head, g.head
 	}
 	if !g.shareTotal(a, index, request) {
-		g.createItemScans(a, index, request, g.startLookup)
+		g.lookups.createItemScans(a, index, request, g.lookups.startLookup)
 	}
 }
 
@@ -104,7 +104,7 @@ func (a *appendOperation) handleScanResult(g *Gateway, s *scan, result *protocol
 		a.addGuardResult(s.index, result)
 		if result.Status == protocol.LookupPartial && !a.isRefusalCertain() {
 			s.skipCovered(result)
-			g.startLookup(s)
+			g.lookups.startLookup(s)
 		}
 	case result.Position == 0:
 		a.commit.KeyChecked = result.Covered

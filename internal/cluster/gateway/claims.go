@@ -176,7 +176,7 @@ func (g *Gateway) releaseLock(c *lockClaim, release *dcb.LockRelease) {
 	}
 	c.operation.Kind, c.operation.Note, c.operation.Position = protocol.LockRelease, release.Note, release.NotePosition
 	if release.LastIndex != 0 {
-		member := g.findChainMember(c.operation.Writer, release.LastIndex)
+		member := g.chains.findChainMember(c.operation.Writer, release.LastIndex)
 		if a := member.unfinished; a != nil {
 			// The note may alias a large message.
 			c.operation.Note, a.releases = bytes.Clone(release.Note), append(a.releases, c)

@@ -21,6 +21,9 @@ const (
 	maxRetryDelay          = 250 * time.Millisecond
 )
 
+// contentionTable is indexed by getContentionKey.
+type contentionTable map[protocol.Fingerprint]*contendedItem
+
 // contendedItem is soft state about a guard that recently refused an append.
 // It saves work for appends that are sure to lose; the sequencer still decides
 // every commit.
@@ -52,11 +55,11 @@ func getContentionKey(guard *protocol.Guard) protocol.Fingerprint {
 
 // findContendedItem returns the state of the guard at index, or nil. Chain
 // members are exempt: they expect matching events after their position.
-func (g *Gateway) findContendedItem(a *appendOperation, index int) *contendedItem {
-	if len(g.contended) == 0 || a.getChainLink() != nil {
+func (items contentionTable) findContendedItem(a *appendOperation, index int) *contendedItem {
+	if len(items) == 0 || a.getChainLink() != nil {
 		return nil
 	}
-	return g.contended[getContentionKey(&a.commit.Guards[index])]
+	return items[getContentionKey(&a.commit.Guards[index])]
 }
 
 // admitByItem charges a to its busiest contended item. It returns false if it
@@ -64,7 +67,7 @@ func (g *Gateway) findContendedItem(a *appendOperation, index int) *contendedIte
 func (g *Gateway) admitByItem(a *appendOperation) bool {
 	var busiest *contendedItem
 	for index := range a.commit.Guards {
-		if item := g.findContendedItem(a, index); item != nil && (busiest == nil || item.weight > busiest.weight) {
+		if item := g.contended.findContendedItem(a, index); item != nil && (busiest == nil || item.weight > busiest.weight) {
 			busiest, a.admittedGuard = item, index
 		}
 	}
@@ -85,7 +88,7 @@ func (g *Gateway) admitByItem(a *appendOperation) bool {
 // beginAttempt starts the checks of a, and marks it if it is likely or certain to be refused.
 func (g *Gateway) beginAttempt(a *appendOperation) {
 	for index := 0; index < len(a.commit.Guards) && a.conflictPosition == 0; index++ {
-		switch item, guard := g.findContendedItem(a, index), &a.commit.Guards[index]; {
+		switch item, guard := g.contended.findContendedItem(a, index), &a.commit.Guards[index]; {
 		case item == nil:
 		case guard.IsLimit:
 			a.skipsWrite = true

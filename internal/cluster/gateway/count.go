@@ -42,7 +42,7 @@ func (c *countOperation) handleHead(g *Gateway, head uint64) {
 	if c.head = head; after < head {
 		for index, item := range c.items {
 			request := protocol.Lookup{Kind: protocol.LookupTotal, Item: item, After: after, Through: head, MinApplied: head}
-			g.createItemScans(c, index, request, g.startLookup)
+			g.lookups.createItemScans(c, index, request, g.lookups.startLookup)
 		}
 	}
 	c.finishIfComplete(g)
@@ -57,9 +57,9 @@ func (c *countOperation) handleScanResult(g *Gateway, s *scan, result *protocol.
 			upper := *s
 			s.request.Through -= half
 			upper.request.After = s.request.Through
-			g.startLookup(&upper)
+			g.lookups.startLookup(&upper)
 		}
-		g.startLookup(s)
+		g.lookups.startLookup(s)
 	}
 	c.finishIfComplete(g)
 }

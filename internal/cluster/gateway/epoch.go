@@ -35,16 +35,16 @@ type epoch struct {
 }
 
 // joinEpoch records that the next epoch carries the first prepares of a.
-func (g *Gateway) joinEpoch(a *appendOperation) {
+func (e *epoch) joinEpoch(a *appendOperation) {
 	if a.epochNumber == 0 {
-		a.epochNumber = g.epoch.number + 1
-		*g.epoch.getIncompleteCount(a.epochNumber)++
+		a.epochNumber = e.number + 1
+		*e.getIncompleteCount(a.epochNumber)++
 	}
 }
 
 // leaveEpoch records that a is ready to commit, or finished.
-func (g *Gateway) leaveEpoch(a *appendOperation) {
-	if e := &g.epoch; a.epochNumber != 0 && e.number+1-a.epochNumber < uint64(len(e.incompleteCounts)) {
+func (e *epoch) leaveEpoch(a *appendOperation) {
+	if a.epochNumber != 0 && e.number+1-a.epochNumber < uint64(len(e.incompleteCounts)) {
 		count := e.getIncompleteCount(a.epochNumber)
 		*count--
 		e.hasCompleted = e.hasCompleted || *count == 0 && a.epochNumber <= e.number
@@ -69,7 +69,7 @@ func (g *Gateway) flushEpoch() {
 		startAt += g.config.MaxEpochWait
 	}
 	isLarge := g.prepares.maxByteCount >= g.config.MinForwardedBytes && g.forwards.ownRate.reachesRate(g.config.MinForwardedBytes)
-	isDue := g.now >= startAt || !g.isAwaitingPeers() || isLarge && g.forwards.hasForwarder(g.now)
+	isDue := g.now >= startAt || !g.isAwaitingPeers() || isLarge && g.forwards.hasForwarder()
 	// Forwarded epochs overlap, so the latest is rarely complete.
 	mayCommit := isComplete || isDue || e.hasCompleted && e.isForwarded
 	e.hasCompleted = false

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"math/rand/v2"
 	"reflect"
 	"slices"
 	"time"
@@ -22,7 +21,7 @@ const (
 	// defaultMinForwardedBytes is the size of the largest prepare batch at which an epoch is forwarded. A larger epoch would
 	// take longer at each hop, and a smaller one would cost the storage nodes more frames.
 	defaultMinForwardedBytes = 64 << 10
-	// minForwardTimeout is the pause that a lost forwarder causes.
+	// minForwardTimeout is the usual pause that a lost forwarder causes.
 	minForwardTimeout = 50 * time.Millisecond
 	// forwarderPenalty is how long a forwarder that timed out is not chosen.
 	forwarderPenalty = 3 * time.Second
@@ -62,6 +61,7 @@ type forwardedEpoch struct {
 
 // forwardTable holds the forwarders of a lane, and its requests to them.
 type forwardTable struct {
+	*laneContext
 	forwarders []*forwarder
 	// all has the latency of all forwarders together.
 	all peerHealth
@@ -73,8 +73,8 @@ type forwardTable struct {
 
 // setForwarders selects the preferred gateways that follow self. Nodes that
 // store take no part, because that would only move the work between equals.
-func (t *forwardTable) setForwarders(self, leader protocol.NodeID, topology *topology) {
-	previous := t.forwarders
+func (t *forwardTable) setForwarders(leader protocol.NodeID) {
+	self, topology, previous := t.env.Address().Node, &t.topology, t.forwarders
 	t.forwarders = nil
 	gateways := placement.ChoosePreferredGateways(topology.clusterMap, leader)
 	start, _ := slices.BinarySearch(gateways, self)
@@ -94,8 +94,8 @@ func (f *forwarder) isAvailable(now time.Duration) bool {
 	return f.isPreferred(now, minForwardTimeout/2)
 }
 
-func (t *forwardTable) hasForwarder(now time.Duration) bool {
-	return slices.ContainsFunc(t.forwarders, func(f *forwarder) bool { return f.isAvailable(now) })
+func (t *forwardTable) hasForwarder() bool {
+	return slices.ContainsFunc(t.forwarders, func(f *forwarder) bool { return f.isAvailable(t.now) })
 }
 
 // getTimeout follows the latency, because a lane that is itself late must not lose all its forwarders.
@@ -104,11 +104,11 @@ func (t *forwardTable) getTimeout() time.Duration {
 }
 
 // chooseForwarder returns nil if none is available.
-func (t *forwardTable) chooseForwarder(now time.Duration, random *rand.Rand) (fastest *forwarder) {
-	random.Shuffle(len(t.forwarders), reflect.Swapper(t.forwarders))
+func (t *forwardTable) chooseForwarder() (fastest *forwarder) {
+	t.env.Random().Shuffle(len(t.forwarders), reflect.Swapper(t.forwarders))
 	sampleCount := 0
 	for _, f := range t.forwarders {
-		if sampleCount < forwarderSampleCount && f.isAvailable(now) {
+		if sampleCount < forwarderSampleCount && f.isAvailable(t.now) {
 			if sampleCount++; fastest == nil || f.latency < fastest.latency {
 				fastest = f
 			}
@@ -120,15 +120,15 @@ func (t *forwardTable) chooseForwarder(now time.Duration, random *rand.Rand) (fa
 // forwardEpoch passes the pending work to a forwarder if the lane is busy. Resent and bulk lookups stay pending.
 func (g *Gateway) forwardEpoch() (isForwarded bool) {
 	t := &g.forwards
-	if !t.ownRate.reachesRate(g.config.MinForwardedBytes) || g.prepares.hasSentEarly || !t.hasForwarder(g.now) {
+	if !t.ownRate.reachesRate(g.config.MinForwardedBytes) || g.prepares.hasSentEarly || !t.hasForwarder() {
 		return false
 	}
-	chosen := t.chooseForwarder(g.now, g.env.Random())
+	chosen := t.chooseForwarder()
 	request := &protocol.ForwardRequest{Lease: g.session.lease, Records: slices.Clone(g.prepares.records)}
 	for _, p := range g.topology.pending {
 		frame := protocol.ForwardedFrame{Node: p.address.Node, Lookups: p.takeForwardedLookups(g.epoch.firstWaitingLookup)}
 		if p.prepare != nil && p.prepare.lease == request.Lease {
-			frame.PrepareID, frame.RecordIndexes = g.closePrepareBatch(p).id, takeElements(&p.recordIndexes)
+			frame.PrepareID, frame.RecordIndexes = g.prepares.closePrepareBatch(p).id, takeElements(&p.recordIndexes)
 		}
 		if frame.PrepareID != 0 || len(frame.Lookups) > 0 {
 			request.Targets = append(request.Targets, frame)
@@ -182,15 +182,15 @@ func (g *Gateway) handleForwardReply(reply *protocol.ForwardReply) {
 }
 
 // resendForwarded sends the frames of a forwarder that has not answered, directly.
-func (g *Gateway) resendForwarded() {
-	for unanswered := &g.forwards.unanswered; unanswered.length > 0; removeElement(unanswered, unanswered.start) {
+func (t *forwardTable) resendForwarded() {
+	for unanswered := &t.unanswered; unanswered.length > 0; removeElement(unanswered, unanswered.start) {
 		sent := unanswered.getElement(unanswered.start)
-		if g.now-sent.sentAt < g.forwards.getTimeout() {
+		if t.now-sent.sentAt < t.getTimeout() {
 			return
 		}
-		g.env.Probe("gateway.forward_timeout")
-		sent.forwarder.recordLatency(g.now - sent.sentAt)
-		sent.forwarder.avoidUntil = g.now + forwarderPenalty
-		sendFrames(g.env, sent.request)
+		t.env.Probe("gateway.forward_timeout")
+		sent.forwarder.recordLatency(t.now - sent.sentAt)
+		sent.forwarder.avoidUntil = t.now + forwarderPenalty
+		sendFrames(t.env, sent.request)
 	}
 }

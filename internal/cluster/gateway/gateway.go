@@ -41,11 +41,18 @@ type Config struct {
 	MaxEpochWait time.Duration
 }
 
+// laneContext is all that the parts of a lane share. Each part owns the rest of its state.
+type laneContext struct {
+	env       machine.Environment
+	config    Config
+	now       time.Duration
+	topology  topology
+	isolation isolationDetector
+}
+
 // Gateway is one gateway lane. It implements machine.Machine.
 type Gateway struct {
-	env    machine.Environment
-	config Config
-	now    time.Duration
+	laneContext
 
 	// hasher, keys and the quotas are shared with the goroutines that submit calls.
 	hasher      atomic.Pointer[protocol.Hasher]
@@ -53,15 +60,13 @@ type Gateway struct {
 	appendQuota quota
 	readQuota   quota
 
-	topology  topology
-	isolation isolationDetector
-	leader    leaderLink
-	session   session
-	heads     headQueue
-	lookups   lookupTable
-	prepares  prepareTable
-	epoch     epoch
-	stages    stageRecorder
+	leader   leaderLink
+	session  session
+	heads    headQueue
+	lookups  lookupTable
+	prepares prepareTable
+	epoch    epoch
+	stages   stageRecorder
 
 	forwards     forwardTable
 	forwardTasks forwardTasks
@@ -83,8 +88,8 @@ type Gateway struct {
 	latePartitions  latePartitions
 	// runnable holds the appends whose state changed since the last Flush.
 	runnable  []*appendOperation
-	chains    map[protocol.Writer]*chain
-	contended map[protocol.Fingerprint]*contendedItem
+	chains    chainTable
+	contended contentionTable
 	hotTags   hotTagSampler
 	locks     lockLink
 
@@ -95,12 +100,10 @@ type Gateway struct {
 func New(env machine.Environment, config Config) *Gateway {
 	config.MinForwardedBytes = cmp.Or(config.MinForwardedBytes, defaultMinForwardedBytes)
 	g := &Gateway{
-		env:       env,
-		config:    config,
-		keys:      keyGenerator{prefix: drawKeyPrefix(env)},
-		now:       env.Now(),
-		chains:    map[protocol.Writer]*chain{},
-		contended: map[protocol.Fingerprint]*contendedItem{},
+		laneContext: laneContext{env: env, config: config, now: env.Now()},
+		keys:        keyGenerator{prefix: drawKeyPrefix(env)},
+		chains:      chainTable{},
+		contended:   contentionTable{},
 	}
 	// Request IDs start at a random number, so that a reply addressed to an
 	// earlier process start matches nothing.
@@ -112,6 +115,8 @@ func New(env machine.Environment, config Config) *Gateway {
 	g.lookups.sharedTotals = map[protocol.Fingerprint]*sharedTotal{}
 	g.heads.sentID, g.heads.answeredID = firstID, firstID
 	g.prepares = prepareTable{lastID: firstID, batches: map[uint64]*prepareBatch{}}
+	shared := &g.laneContext
+	g.leader.laneContext, g.lookups.laneContext, g.prepares.laneContext, g.forwards.laneContext = shared, shared, shared, shared
 	g.appends.start = 1
 	g.expiredAt = g.now
 	return g
@@ -127,9 +132,9 @@ func (g *Gateway) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.View:
 		g.handleView(message)
 	case *protocol.NotLeader:
-		g.handleNotLeader(from.Node)
+		g.leader.handleNotLeader(from.Node)
 	case *protocol.UseRelay:
-		g.handleUseRelay(message.Follower)
+		g.leader.handleUseRelay(message.Follower)
 	case *protocol.RelayReplies:
 		g.handleRelayReplies(message)
 	case *protocol.LeaseGrant:
@@ -181,7 +186,7 @@ func (g *Gateway) Flush() {
 	g.sendOverdueReplies()
 	g.hedgeLookups()
 	g.advanceAppends()
-	g.resendForwarded()
+	g.forwards.resendForwarded()
 	g.sendForwardReplies()
 	g.flushEpoch()
 	g.appendQuota.resumeStreams()

@@ -49,7 +49,7 @@ func (g *Gateway) flushHeads(mayRequest bool) {
 			consumer.failOperation(g, newSequencerUnavailableError())
 		}
 	}
-	searching := g.isLeaderSuspect() && (h.waiters.length > 0 || g.appends.length > 0 || g.session.lease != 0)
+	searching := g.leader.isLeaderSuspect() && (h.waiters.length > 0 || g.appends.length > 0 || g.session.lease != 0)
 	isDue := g.now >= h.resendAt
 	if h.waiters.length > 0 && mayRequest && (isDue || h.answeredID == h.sentID) || searching && isDue {
 		g.sendHeadRequest(searching)

@@ -32,10 +32,10 @@ const (
 )
 
 // recordReply ends the silence of node. It returns nil if node stores nothing.
-func (g *Gateway) recordReply(node protocol.NodeID) *peer {
-	p := g.topology.peers[node]
+func (t *lookupTable) recordReply(node protocol.NodeID) *peer {
+	p := t.topology.peers[node]
 	if p != nil {
-		g.lookups.peakSilence = max(g.lookups.peakSilence, min(p.recordReply(g.now), maxPeakSilence))
+		t.peakSilence = max(t.peakSilence, min(p.recordReply(t.now), maxPeakSilence))
 	}
 	return p
 }
@@ -49,8 +49,8 @@ func (t *lookupTable) getSilenceTimeout() time.Duration {
 }
 
 // isPreferred reports whether p may get the first copy of a lookup.
-func (g *Gateway) isPreferred(p *peer) bool {
-	return p.isPreferred(g.now, g.lookups.getSilenceTimeout())
+func (t *lookupTable) isPreferred(p *peer) bool {
+	return p.isPreferred(t.now, t.getSilenceTimeout())
 }
 
 // hedgeLookups resends late lookups, and fails those that timed out.
@@ -80,15 +80,15 @@ func (g *Gateway) hedgeLookups() {
 		}
 	}
 	for _, p := range g.topology.sortedPeers {
-		g.hedgeIfSilent(p)
+		g.lookups.hedgeIfSilent(p)
 	}
 }
 
 // hedgeIfSilent also drops the leading IDs of p.lateLookups that need no first hedge any more.
-func (g *Gateway) hedgeIfSilent(p *peer) {
+func (t *lookupTable) hedgeIfSilent(p *peer) {
 	for late := &p.lateLookups; late.length > 0; late.popFront() {
-		s := g.lookups.scans.getElement(late.getElement(late.start))
-		if s != nil && s.sendCount == 1 && (!p.isSilent(g.now, g.lookups.getSilenceTimeout()) || !g.hedgeLookup(s)) {
+		s := t.scans.getElement(late.getElement(late.start))
+		if s != nil && s.sendCount == 1 && (!p.isSilent(t.now, t.getSilenceTimeout()) || !t.hedgeLookup(s)) {
 			return
 		}
 	}
@@ -100,7 +100,7 @@ func (g *Gateway) checkLateLookup(s *scan) {
 	owner := s.owner.getOperation()
 	timeoutAt := max(s.sentAt, owner.answeredAt) + replicaTimeout
 	if owner.finished || g.now >= timeoutAt {
-		if g.closeLookup(s) {
+		if g.lookups.closeLookup(s) {
 			s.owner.failOperation(g, dcb.Errorf(dcb.CodeUnavailable,
 				"no current replica of partition %d answered within %v", s.request.Partition, replicaTimeout))
 		}
@@ -110,24 +110,23 @@ func (g *Gateway) checkLateLookup(s *scan) {
 	if s.request.Kind == protocol.LookupKey {
 		g.markIfLate(s.request.Partition, g.now-s.sentAt)
 	}
-	if g.now >= s.resendAt && !g.hedgeLookup(s) {
+	if g.now >= s.resendAt && !g.lookups.hedgeLookup(s) {
 		s.resendAt = g.now + max(g.lookups.getHedgeDelay(), (g.now-s.sentAt)/2)
 	}
 	g.lookups.deadlines.addID(s.request.ID, min(s.resendAt, timeoutAt))
 }
 
 // hedgeLookup returns false if no credits are left.
-func (g *Gateway) hedgeLookup(s *scan) bool {
-	t := &g.lookups
+func (t *lookupTable) hedgeLookup(s *scan) bool {
 	if t.spentCredits >= maxHedgeCredits {
 		return false
 	}
 	t.spentCredits += hedgeCost
-	g.env.Probe("gateway.lookup_hedged")
-	s.resendAt = g.now + min(t.getHedgeDelay()*time.Duration(s.sendCount), maxHedgeDelay)
+	t.env.Probe("gateway.lookup_hedged")
+	s.resendAt = t.now + min(t.getHedgeDelay()*time.Duration(s.sendCount), maxHedgeDelay)
 	if s.sendCount == 1 {
 		s.latePeer = s.peer
 	}
-	g.sendLookup(s)
+	t.sendLookup(s)
 	return true
 }

@@ -48,7 +48,7 @@ func TestAnsweringReplicaIsAvoidedOnlyAfterItLostToAHedge(t *testing.T) {
 	h.advanceTime(minHedgeDelay - machine.TickInterval)
 	require.Empty(t, h.takeLookupTargets())
 	h.advanceTime(machine.TickInterval)
-	require.True(t, h.gateway.isPreferred(h.gateway.topology.peers["a"]))
+	require.True(t, h.gateway.lookups.isPreferred(h.gateway.topology.peers["a"]))
 	require.Equal(t, 1, h.answerLookups(findNothing))
 
 	h.submitAppend(newRequest("next", "x"))
@@ -60,7 +60,7 @@ func TestReplicaThatIsCatchingUpGetsNoLookups(t *testing.T) {
 		h := newHarness(t)
 		h.deliverMessage("a", &protocol.PrepareReply{Status: status})
 		h.advanceTime(avoidDuration)
-		require.True(t, h.gateway.isPreferred(h.gateway.topology.peers["a"]))
+		require.True(t, h.gateway.lookups.isPreferred(h.gateway.topology.peers["a"]))
 
 		h.deliverMessage("a", &protocol.PrepareReply{Status: status})
 		h.submitAppend(newRequest("k", "x"))

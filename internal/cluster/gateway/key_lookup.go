@@ -31,7 +31,7 @@ type keyOperation struct {
 }
 
 func (k *keyOperation) startOperation(g *Gateway) {
-	if err := g.checkQuorums(k.requiredPartitions); err != nil {
+	if err := g.topology.checkQuorums(k.requiredPartitions); err != nil {
 		k.failOperation(g, err)
 		return
 	}

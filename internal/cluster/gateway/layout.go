@@ -31,8 +31,8 @@ const (
 )
 
 // chooseLayout splits the record of a if some node would store it only for its key.
-func (g *Gateway) chooseLayout(a *appendOperation) {
-	t, stored := &g.topology, &a.stored
+func (t *topology) chooseLayout(a *appendOperation) {
+	stored := &a.stored
 	keyPartition := t.clusterMap.Hasher.GetPartition(a.commit.Key)
 	home := keyPartition
 	stored.record = stored.encoded.GetWhole()
@@ -85,10 +85,10 @@ func (a *appendOperation) getNeededPart(index int) recordParts {
 
 // getPartsForPeer returns what p needs for the participant at index and for the
 // later ones. Storing partitions come first, so one delivery serves them all.
-func (g *Gateway) getPartsForPeer(a *appendOperation, p *peer, index int) recordParts {
+func (t *topology) getPartsForPeer(a *appendOperation, p *peer, index int) recordParts {
 	parts := a.getNeededPart(index)
 	for later := index + 1; a.stored.keyEntry != nil && later < len(a.commit.Partitions); later++ {
-		if part := a.getNeededPart(later); parts&part == 0 && slices.Contains(g.topology.replicas[a.participants[later]], p) {
+		if part := a.getNeededPart(later); parts&part == 0 && slices.Contains(t.replicas[a.participants[later]], p) {
 			parts |= part
 		}
 	}

@@ -13,6 +13,7 @@ const leaderTimeout = 150 * time.Millisecond
 // leaderLink tracks which sequencer voter leads. Only a leader answers a head
 // request, so the gateway finds a new one by sending that request to all voters.
 type leaderLink struct {
+	*laneContext
 	node protocol.NodeID
 	// announced is the leader of the latest view.
 	announced protocol.NodeID
@@ -35,13 +36,13 @@ func (g *Gateway) sendToLeader(message protocol.Message) {
 	}
 }
 
-func (g *Gateway) isLeaderSuspect() bool {
-	return g.leader.awaitingReply && g.now >= g.leader.suspectAt
+func (l *leaderLink) isLeaderSuspect() bool {
+	return l.awaitingReply && l.now >= l.suspectAt
 }
 
-func (g *Gateway) handleNotLeader(from protocol.NodeID) {
-	if from == g.leader.node {
-		g.leader.node, g.leader.awaitingReply, g.leader.suspectAt = "", true, g.now
+func (l *leaderLink) handleNotLeader(from protocol.NodeID) {
+	if from == l.node {
+		l.node, l.awaitingReply, l.suspectAt = "", true, l.now
 	}
 }
 

@@ -15,6 +15,7 @@ const maxLookupBatchNames = 1 << 16
 // lookupTable tracks outstanding lookups. Every copy of a hedged lookup has
 // the same ID, and the first answer is used.
 type lookupTable struct {
+	*laneContext
 	// scans holds the scan of each outstanding lookup by ID.
 	scans ring[*scan]
 	// hedgeCursor is the first ID that has not been outstanding for the silence
@@ -32,26 +33,26 @@ type lookupTable struct {
 }
 
 // startLookup sends s.request to the preferred replica of its partition.
-func (g *Gateway) startLookup(s *scan) {
+func (t *lookupTable) startLookup(s *scan) {
 	s.owner.getOperation().pendingScans++
-	g.lookups.spentCredits--
-	s.request.ID = g.lookups.scans.pushBack(s)
-	s.peer, s.latePeer, s.sendCount, s.sentAt = nil, nil, 0, g.now
-	g.sendLookup(s)
+	t.spentCredits--
+	s.request.ID = t.scans.pushBack(s)
+	s.peer, s.latePeer, s.sendCount, s.sentAt = nil, nil, 0, t.now
+	t.sendLookup(s)
 }
 
 // sendLookup sends the outstanding lookup of s to one more replica.
-func (g *Gateway) sendLookup(s *scan) {
-	replicas := g.topology.replicas[s.request.Partition]
+func (t *lookupTable) sendLookup(s *scan) {
+	replicas := t.topology.replicas[s.request.Partition]
 	next := slices.Index(replicas, s.peer) + 1
 	if s.peer == nil {
-		if next = slices.IndexFunc(replicas, g.isPreferred); next < 0 {
+		if next = slices.IndexFunc(replicas, t.isPreferred); next < 0 {
 			next = max(0, slices.IndexFunc(replicas, func(p *peer) bool { return !p.down }))
 		}
 	}
 	s.peer = replicas[next%len(replicas)]
 	s.sendCount++
-	g.topology.markPending(s.peer)
+	t.topology.markPending(s.peer)
 	s.peer.lookups = append(s.peer.lookups, s.request)
 }
 
@@ -67,15 +68,15 @@ func sendLookups(env machine.Environment, replica protocol.Address, lookups []pr
 }
 
 // closeLookup forgets the lookup of s, and reports whether its owner still runs.
-func (g *Gateway) closeLookup(s *scan) bool {
-	removeElement(&g.lookups.scans, s.request.ID)
+func (t *lookupTable) closeLookup(s *scan) bool {
+	removeElement(&t.scans, s.request.ID)
 	owner := s.owner.getOperation()
 	owner.pendingScans--
 	return !owner.finished
 }
 
 func (g *Gateway) handleLookupResults(from protocol.NodeID, results []protocol.LookupResult) {
-	g.recordReply(from)
+	g.lookups.recordReply(from)
 	mayHoldLostCommits := g.topology.clusterMap != nil && g.topology.clusterMap.IsInEarlierHistory(from)
 	for index := range results {
 		result := &results[index]
@@ -85,7 +86,7 @@ func (g *Gateway) handleLookupResults(from protocol.NodeID, results []protocol.L
 		}
 		if result.Status == protocol.LookupUnavailable || mayHoldLostCommits {
 			if from == s.peer.address.Node && s.sendCount < len(g.topology.replicas[s.request.Partition]) {
-				g.sendLookup(s)
+				g.lookups.sendLookup(s)
 			}
 			continue
 		}
@@ -95,12 +96,12 @@ func (g *Gateway) handleLookupResults(from protocol.NodeID, results []protocol.L
 		if s.latePeer != nil && s.latePeer.address.Node != from {
 			s.latePeer.avoidUntil = g.now + avoidDuration
 		}
-		if !g.closeLookup(s) {
+		if !g.lookups.closeLookup(s) {
 			continue
 		}
 		s.owner.getOperation().answeredAt = g.now
 		if result.Status == protocol.LookupTooCommon {
-			g.tryNextTag(s, result.PostingCount)
+			g.lookups.tryNextTag(s, result.PostingCount)
 		} else {
 			g.recordReadMatch(&s.request, result.Events)
 			s.owner.handleScanResult(g, s, result)

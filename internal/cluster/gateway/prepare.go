@@ -30,6 +30,7 @@ type prepareBatch struct {
 
 // prepareTable holds the unanswered batches that an append still waits for.
 type prepareTable struct {
+	*laneContext
 	lastID  uint64
 	batches map[uint64]*prepareBatch
 	// records holds each record of the next epoch once. hasSentEarly is set if a batch with some of them has been sent.
@@ -50,15 +51,15 @@ type delivery struct {
 // sendPrepares sends a to every replica of its participants whose
 // acknowledgment it lacks.
 func (g *Gateway) sendPrepares(a *appendOperation) {
-	if err := g.checkQuorums(a.participants); err != nil {
+	if err := g.topology.checkQuorums(a.participants); err != nil {
 		a.failOperation(g, err)
 		return
 	}
-	g.joinEpoch(a)
+	g.epoch.joinEpoch(a)
 	a.prepareCount++
 	a.preparedAt = g.now
 	if a.stored.record == nil {
-		g.chooseLayout(a)
+		g.topology.chooseLayout(a)
 	}
 	isFirst := len(a.deliveries) == 0
 	for index, partition := range a.participants {
@@ -67,8 +68,8 @@ func (g *Gateway) sendPrepares(a *appendOperation) {
 			case isFirst && g.now < p.discardsUntil:
 				// The empty batch finds out when the node is ready.
 				g.addToPrepareBatch(p, a, 0)
-			case isFirst || !a.isAcknowledged(p, index) && !g.isQueuedAt(p, a):
-				g.addToPrepareBatch(p, a, g.getPartsForPeer(a, p, index))
+			case isFirst || !a.isAcknowledged(p, index) && !g.prepares.isQueuedAt(p, a):
+				g.addToPrepareBatch(p, a, g.topology.getPartsForPeer(a, p, index))
 			}
 		}
 	}
@@ -76,8 +77,8 @@ func (g *Gateway) sendPrepares(a *appendOperation) {
 
 // isQueuedAt reports whether p is still working through batches that precede
 // one with a. A resend to such a peer would only add to its backlog.
-func (g *Gateway) isQueuedAt(p *peer, a *appendOperation) bool {
-	return g.now-p.answeredAt < prepareResendDelay && slices.ContainsFunc(a.deliveries, func(d delivery) bool {
+func (t *prepareTable) isQueuedAt(p *peer, a *appendOperation) bool {
+	return t.now-p.answeredAt < prepareResendDelay && slices.ContainsFunc(a.deliveries, func(d delivery) bool {
 		return d.batch.peer == p && d.batch.reply == nil && d.batch.id > p.answeredID
 	})
 }
@@ -87,7 +88,7 @@ func (a *appendOperation) getResendTime() time.Duration {
 }
 
 func (g *Gateway) resendPrepares(a *appendOperation) {
-	partition, isMissing := g.findMissingQuorum(a)
+	partition, isMissing := g.topology.findMissingQuorum(a)
 	if a.skipsWrite || !isMissing {
 		// A new map can complete a quorum without a reply.
 		g.scheduleAppend(a)
@@ -149,7 +150,7 @@ func selectRecords(records []protocol.PreparedRecord, indexes []uint32) []protoc
 func (g *Gateway) openPrepareBatch(p *peer) *prepareBatch {
 	g.topology.markPending(p)
 	if p.prepare != nil {
-		g.sendPrepareBatch(p)
+		g.prepares.sendPrepareBatch(p)
 		g.prepares.hasSentEarly = true
 	}
 	g.prepares.lastID++
@@ -158,19 +159,19 @@ func (g *Gateway) openPrepareBatch(p *peer) *prepareBatch {
 }
 
 // closePrepareBatch ends the open batch of p, and awaits its reply unless all its appends have finished.
-func (g *Gateway) closePrepareBatch(p *peer) *prepareBatch {
+func (t *prepareTable) closePrepareBatch(p *peer) *prepareBatch {
 	batch := p.prepare
-	p.prepare, batch.appends, batch.sentAt = nil, takeElements(&p.appends), g.now
+	p.prepare, batch.appends, batch.sentAt = nil, takeElements(&p.appends), t.now
 	if batch.waiterCount > 0 {
-		g.prepares.batches[batch.id] = batch
+		t.batches[batch.id] = batch
 	}
 	return batch
 }
 
-func (g *Gateway) sendPrepareBatch(p *peer) {
-	if batch := g.closePrepareBatch(p); batch.waiterCount > 0 {
-		p.recordRequest(g.now)
-		g.env.Send(p.address, &protocol.PrepareBatch{ID: batch.id, Lease: batch.lease, Records: selectRecords(g.prepares.records, p.recordIndexes)})
+func (t *prepareTable) sendPrepareBatch(p *peer) {
+	if batch := t.closePrepareBatch(p); batch.waiterCount > 0 {
+		p.recordRequest(t.now)
+		t.env.Send(p.address, &protocol.PrepareBatch{ID: batch.id, Lease: batch.lease, Records: selectRecords(t.records, p.recordIndexes)})
 	}
 	p.recordIndexes = p.recordIndexes[:0]
 }
@@ -188,7 +189,7 @@ func clearElements[T any](buffer *[]T) {
 }
 
 func (g *Gateway) handlePrepareReply(from protocol.NodeID, reply *protocol.PrepareReply) {
-	if p := g.recordReply(from); p != nil {
+	if p := g.lookups.recordReply(from); p != nil {
 		p.avoidIfLagging(reply, g.now)
 	}
 	batch := g.prepares.batches[reply.ID]
@@ -205,7 +206,7 @@ func (g *Gateway) handlePrepareReply(from protocol.NodeID, reply *protocol.Prepa
 		switch {
 		case a.finished || a.commitBatch != nil || a.skipsWrite:
 		case reply.Status == protocol.PrepareStored:
-			if a.pendingScans == 0 && !g.hasVerifiedQuorums(a) {
+			if a.pendingScans == 0 && !g.topology.hasVerifiedQuorums(a) {
 				g.scheduleAppend(a)
 			}
 		default:
@@ -217,7 +218,7 @@ func (g *Gateway) handlePrepareReply(from protocol.NodeID, reply *protocol.Prepa
 
 // handlePrepareRefusal fails a at once if a partition cannot reach a quorum.
 func (g *Gateway) handlePrepareRefusal(a *appendOperation, status protocol.PrepareStatus) {
-	partition, found := g.findBlockedPartition(a.participants, func(p *peer) bool {
+	partition, found := g.topology.findBlockedPartition(a.participants, func(p *peer) bool {
 		return p.down || slices.ContainsFunc(a.deliveries, func(d delivery) bool {
 			return d.batch.peer == p && d.batch.reply != nil && d.batch.reply.Status == status
 		})
@@ -232,11 +233,11 @@ func (g *Gateway) handlePrepareRefusal(a *appendOperation, status protocol.Prepa
 
 // leavePrepareBatches drops the acknowledgments of a, and forgets batches that
 // nobody waits for, so that a silent peer retains no memory.
-func (g *Gateway) leavePrepareBatches(a *appendOperation) {
+func (t *prepareTable) leavePrepareBatches(a *appendOperation) {
 	for _, d := range a.deliveries {
 		d.batch.waiterCount--
 		if d.batch.waiterCount == 0 && d.batch.reply == nil {
-			delete(g.prepares.batches, d.batch.id)
+			delete(t.batches, d.batch.id)
 		}
 	}
 	clear(a.inline.deliveries[:])

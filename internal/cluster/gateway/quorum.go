@@ -19,8 +19,8 @@ func (a *appendOperation) isAcknowledged(p *peer, index int) bool {
 }
 
 // hasQuorum reports whether a majority acknowledged a for the participant at index.
-func (g *Gateway) hasQuorum(a *appendOperation, index int) bool {
-	return hasMajority(g.topology.replicas[a.participants[index]], func(p *peer) bool { return a.isAcknowledged(p, index) })
+func (t *topology) hasQuorum(a *appendOperation, index int) bool {
+	return hasMajority(t.replicas[a.participants[index]], func(p *peer) bool { return a.isAcknowledged(p, index) })
 }
 
 // verifiedQuorums counts the first participants of an append that have a quorum in the map with mapVersion.
@@ -30,18 +30,18 @@ type verifiedQuorums struct {
 	isComplete bool
 }
 
-func (g *Gateway) hasVerifiedQuorums(a *appendOperation) bool {
-	return a.quorums.isComplete && a.quorums.mapVersion == g.topology.clusterMap.Version
+func (t *topology) hasVerifiedQuorums(a *appendOperation) bool {
+	return a.quorums.isComplete && a.quorums.mapVersion == t.clusterMap.Version
 }
 
 // findMissingQuorum returns a participant of which no majority acknowledged a.
-func (g *Gateway) findMissingQuorum(a *appendOperation) (protocol.PartitionID, bool) {
+func (t *topology) findMissingQuorum(a *appendOperation) (protocol.PartitionID, bool) {
 	q := &a.quorums
-	if version := g.topology.clusterMap.Version; q.mapVersion != version {
+	if version := t.clusterMap.Version; q.mapVersion != version {
 		*q = verifiedQuorums{mapVersion: version}
 	}
 	for ; int(q.count) < len(a.participants); q.count++ {
-		if !g.hasQuorum(a, int(q.count)) {
+		if !t.hasQuorum(a, int(q.count)) {
 			return a.participants[q.count], true
 		}
 	}
@@ -51,9 +51,9 @@ func (g *Gateway) findMissingQuorum(a *appendOperation) (protocol.PartitionID, b
 
 // findBlockedPartition returns a participant that has no majority without the
 // peers for which isBlocked holds.
-func (g *Gateway) findBlockedPartition(participants []protocol.PartitionID, isBlocked func(*peer) bool) (protocol.PartitionID, bool) {
+func (t *topology) findBlockedPartition(participants []protocol.PartitionID, isBlocked func(*peer) bool) (protocol.PartitionID, bool) {
 	for _, partition := range participants {
-		if !hasMajority(g.topology.replicas[partition], func(p *peer) bool { return !isBlocked(p) }) {
+		if !hasMajority(t.replicas[partition], func(p *peer) bool { return !isBlocked(p) }) {
 			return partition, true
 		}
 	}
@@ -61,8 +61,8 @@ func (g *Gateway) findBlockedPartition(participants []protocol.PartitionID, isBl
 }
 
 // checkQuorums fails if a majority of the replicas of a participant is known to be down.
-func (g *Gateway) checkQuorums(participants []protocol.PartitionID) *dcb.Error {
-	if partition, found := g.findBlockedPartition(participants, func(p *peer) bool { return p.down }); found {
+func (t *topology) checkQuorums(participants []protocol.PartitionID) *dcb.Error {
+	if partition, found := t.findBlockedPartition(participants, func(p *peer) bool { return p.down }); found {
 		return newNoQuorumError(partition, "are down")
 	}
 	return nil

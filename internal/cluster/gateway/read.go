@@ -146,7 +146,7 @@ func (r *readOperation) handleHead(g *Gateway, head uint64) {
 	for index, item := range r.items {
 		lookup.Item, lookup.After = item.Item, item.after
 		if item.after < r.through {
-			g.createItemScans(r, index, lookup, func(s *scan) { r.partial = append(r.partial, partialScan{scan: s}) })
+			g.lookups.createItemScans(r, index, lookup, func(s *scan) { r.partial = append(r.partial, partialScan{scan: s}) })
 		}
 	}
 	r.startRound(g)
@@ -204,7 +204,7 @@ func (r *readOperation) advanceRead(g *Gateway) {
 		s := r.queued[0]
 		r.queued = r.queued[1:]
 		if r.clampScan(s) {
-			g.startLookup(s)
+			g.lookups.startLookup(s)
 		}
 	}
 	if r.pendingScans > 0 {

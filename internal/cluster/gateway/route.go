@@ -51,7 +51,7 @@ func (g *Gateway) chooseRelay() protocol.NodeID {
 	}
 	if r.follower != "" {
 		// A silent follower looks like a silent leader, and a new leader assigns its own.
-		if g.isLeaderSuspect() || r.follower == g.leader.node {
+		if g.leader.isLeaderSuspect() || r.follower == g.leader.node {
 			*r, g.session.resendAt = relayRoute{}, g.now
 		}
 		return r.follower
@@ -66,16 +66,16 @@ func (g *Gateway) chooseRelay() protocol.NodeID {
 		return ""
 	}
 	// A silent relay looks like a silent leader.
-	if g.isLeaderSuspect() && g.now >= r.nextSwitchAt {
+	if g.leader.isLeaderSuspect() && g.now >= r.nextSwitchAt {
 		g.env.Probe("gateway.relay_switched")
 		r.relayIndex, r.nextSwitchAt, g.session.resendAt = (r.relayIndex+1)%len(r.relays), g.now+leaderTimeout, g.now
 	}
 	return r.relays[r.relayIndex]
 }
 
-func (g *Gateway) handleUseRelay(follower protocol.NodeID) {
-	g.leader.route.renewedAt, g.leader.route.follower = g.now, follower
-	g.leader.route.duration = minRelayDuration + time.Duration(g.env.Random().Int64N(int64(minRelayDuration)))
+func (l *leaderLink) handleUseRelay(follower protocol.NodeID) {
+	l.route.renewedAt, l.route.follower = l.now, follower
+	l.route.duration = minRelayDuration + time.Duration(l.env.Random().Int64N(int64(minRelayDuration)))
 }
 
 func (g *Gateway) handleRelayReplies(replies *protocol.RelayReplies) {

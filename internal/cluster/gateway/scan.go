@@ -48,9 +48,9 @@ func (s *scan) getMinHedgeDelay() time.Duration {
 
 // createItemScans calls visit with each scan that request.Item needs: one for
 // an item with tags, and otherwise one per partition.
-func (g *Gateway) createItemScans(owner coordinator, index int, request protocol.Lookup, visit func(*scan)) {
+func (t *lookupTable) createItemScans(owner coordinator, index int, request protocol.Lookup, visit func(*scan)) {
 	if len(request.Item.Tags) == 0 {
-		for partition := range g.topology.replicas {
+		for partition := range t.topology.replicas {
 			request.Partition = protocol.PartitionID(partition)
 			visit(&scan{owner: owner, index: index, request: request})
 		}
@@ -60,29 +60,29 @@ func (g *Gateway) createItemScans(owner coordinator, index int, request protocol
 	if len(request.Item.Tags) > 1 {
 		s.request.MaxPostings = rareTagPostings
 	}
-	g.setScanTags(s, g.lookups.frequencies.sortByRarity(request.Item.Tags))
+	t.topology.setScanTags(s, t.frequencies.sortByRarity(request.Item.Tags))
 	visit(s)
 }
 
 // setScanTags makes tags[0] the tag whose postings serve s.
-func (g *Gateway) setScanTags(s *scan, tags []protocol.Fingerprint) {
+func (t *topology) setScanTags(s *scan, tags []protocol.Fingerprint) {
 	s.request.Item.Tags = tags
-	s.request.Partition = g.topology.clusterMap.Hasher.GetPartition(tags[0])
+	s.request.Partition = t.clusterMap.Hasher.GetPartition(tags[0])
 }
 
 // tryNextTag moves a scan whose first tag is common to its next tag. When all
 // tags are common, the rarest one is scanned without a bound.
-func (g *Gateway) tryNextTag(s *scan, postingCount uint64) {
+func (t *lookupTable) tryNextTag(s *scan, postingCount uint64) {
 	tags := s.request.Item.Tags
-	g.lookups.frequencies.recordFrequency(tags[0], postingCount)
+	t.frequencies.recordFrequency(tags[0], postingCount)
 	s.commonTagCount++
 	if s.commonTagCount < len(tags) {
-		g.setScanTags(s, slices.Concat(tags[1:], tags[:1]))
+		t.topology.setScanTags(s, slices.Concat(tags[1:], tags[:1]))
 	} else {
 		s.request.MaxPostings = 0
-		g.setScanTags(s, g.lookups.frequencies.sortByRarity(tags))
+		t.topology.setScanTags(s, t.frequencies.sortByRarity(tags))
 	}
-	g.startLookup(s)
+	t.startLookup(s)
 }
 
 // skipCovered narrows the scan's range to what a partial result left.

@@ -89,7 +89,7 @@ func (g *Gateway) handleLeaseExpired(expired *protocol.LeaseExpired) {
 	}
 	g.env.Probe("gateway.lease_expired")
 	g.visitAppends(func(a *appendOperation) {
-		g.leavePrepareBatches(a)
+		g.prepares.leavePrepareBatches(a)
 		if a.commitBatch != nil {
 			a.isUncertain = true
 			g.recheckAppend(a)

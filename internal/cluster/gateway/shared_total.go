@@ -33,7 +33,7 @@ func (g *Gateway) shareTotal(a *appendOperation, guardIndex int, request protoco
 		g.env.Probe("gateway.total_shared")
 		shared = &sharedTotal{}
 		g.lookups.sharedTotals[name] = shared
-		g.createItemScans(shared, 0, request, g.startLookup)
+		g.lookups.createItemScans(shared, 0, request, g.lookups.startLookup)
 	}
 	shared.waiters = append(shared.waiters, totalWaiter{a, guardIndex})
 	a.pendingScans++
@@ -56,7 +56,7 @@ func (t *sharedTotal) handleScanResult(g *Gateway, s *scan, result *protocol.Loo
 	}
 	if isPartial && hasWaiter {
 		s.skipCovered(result)
-		g.startLookup(s)
+		g.lookups.startLookup(s)
 	}
 }
 

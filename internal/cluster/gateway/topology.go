@@ -92,7 +92,7 @@ func (g *Gateway) installMap(clusterMap *protocol.ClusterMap) {
 		}
 	}
 	g.rankPeers()
-	g.forwards.setForwarders(g.env.Address().Node, g.leader.announced, t)
+	g.forwards.setForwarders(g.leader.announced)
 	g.hasher.Store(&clusterMap.Hasher)
 }
 
@@ -129,7 +129,7 @@ func (g *Gateway) flushPeers() (frameCount int) {
 			p.recordRequest(g.now)
 		}
 		if p.prepare != nil {
-			g.sendPrepareBatch(p)
+			g.prepares.sendPrepareBatch(p)
 		}
 		sendLookups(g.env, p.address, takeElements(&p.lookups))
 	}

@@ -26,7 +26,7 @@ func (g *Gateway) handleUsedKey(a *appendOperation, position uint64, hasEqualDig
 
 // requestSummary looks up the record that holds key and starts at position.
 func (g *Gateway) requestSummary(owner coordinator, key protocol.Fingerprint, position uint64) {
-	g.startLookup(&scan{owner: owner, request: protocol.Lookup{
+	g.lookups.startLookup(&scan{owner: owner, request: protocol.Lookup{
 		Kind: protocol.LookupRecords, Summarizes: true, After: position - 1, Through: position, MinApplied: position,
 		Partition: g.topology.clusterMap.Hasher.GetPartition(key),
 	}})

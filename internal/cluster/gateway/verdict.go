@@ -94,7 +94,7 @@ func (g *Gateway) resubmitAppend(a *appendOperation) {
 		s.retryBarrier = s.batches.getEnd()
 	}
 	a.skipsWrite = a.isRefusalCertain() || len(a.commit.Events) == 0
-	if _, isMissing := g.findMissingQuorum(a); isMissing {
+	if _, isMissing := g.topology.findMissingQuorum(a); isMissing {
 		a.prepareCount = 0
 	}
 	g.recheckAppend(a)
@@ -125,7 +125,7 @@ func (g *Gateway) refuseConflict(a *appendOperation, guardIndex int, position ui
 		Code: dcb.CodeConflict, Message: "the condition matches the event at position " + strconv.FormatUint(position, 10), Position: position,
 		ItemIndex: guardIndex, FenceToken: g.getFenceToken(),
 	}
-	known := g.findContendedItem(a, guardIndex)
+	known := g.contended.findContendedItem(a, guardIndex)
 	conflict.RetryAfter = g.recordRefusal(a, guardIndex, position)
 	if known != nil && a.call.Caller.MayRead {
 		g.claimForRetry(a, guardIndex, known, conflict)
