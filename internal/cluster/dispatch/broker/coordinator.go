@@ -294,7 +294,7 @@ func (c *coordinator) sumAppendRates(table *tagstorev1.RoutingTable, ownerRates 
 	rates := map[string]float64{}
 	for _, m := range c.members {
 		if owner := slices.Index(table.Owners, m.session.memberID); owner >= 0 {
-			rates[m.appendAddress] += ownerRates[owner]
+			rates[m.appendAddress] += max(ownerRates[owner], minOwnerRate)
 		}
 	}
 	return rates

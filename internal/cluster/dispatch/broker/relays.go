@@ -18,21 +18,24 @@ const (
 	// The cost of a gateway is its append rate plus baseAppendRate. It counts half for
 	// an active relay, and in between for the standby, so that noise moves no role.
 	baseAppendRate = 5000
+	// An owner counts with at least minOwnerRate, so that the relays are on unused gateways before the load starts.
+	minOwnerRate = baseAppendRate * 5 / 4
 )
 
 // relayChooser picks the gateways through which the group sends the fewest appends.
 type relayChooser struct {
-	seed     string
-	byteRate float64
+	seed string
+	// byteRate follows an increase within one tick, since an on-sale starts at its full rate.
+	byteRate, tickByteCount float64
 	// monitors has the listed relays and the slow former ones, by ID.
 	monitors map[uint64]*latencyMonitor
 }
 
-func (r *relayChooser) recordBytes(byteCount uint64) { r.byteRate += float64(byteCount) }
+func (r *relayChooser) recordBytes(byteCount uint64) { r.tickByteCount += float64(byteCount) }
 
 // handleTick compares the median round trip of the members to each relay with that to the best relay.
 func (r *relayChooser) handleTick(relays []*tagstorev1.GatewayAddress, members []*member) {
-	r.byteRate *= rateDecay
+	r.byteRate, r.tickByteCount = max(r.byteRate+r.tickByteCount, r.tickByteCount/(1-rateDecay))*rateDecay, 0
 	medians, roundTrips := make([]int64, len(relays)), make([]int64, len(members))
 	for i, relay := range relays {
 		for j, m := range members {
