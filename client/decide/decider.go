@@ -48,7 +48,7 @@ type Outcome[Result any] struct {
 	// FirstPosition-1, or for a refusal the head at some moment of the call.
 	DecidedAt uint64
 	// ExecutionCount is the number of Decider.Decide calls for the command,
-	// without those of a process that was lost.
+	// without those of a process that was lost, and those that compare the rules of two processes.
 	ExecutionCount int
 }
 

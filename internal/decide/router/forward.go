@@ -126,6 +126,7 @@ func (r *Router) sendCommand(command *decide.Command, target *link) {
 		KeyMayBeUsed: command.KeyMayBeUsed, MayHaveCommitted: command.MayHaveCommitted,
 		FencePosition: token.Position, FenceLogIndex: token.LogIndex,
 		RouteIndex: uint32(command.RouteIndex), TableVersion: max(r.table.Version, target.movedVersion), FoldsHash: hashItems(command.Items),
+		TrialHash: r.takeTrialHash(command, &target.rules),
 	}
 	if command.Deadline != 0 {
 		r.encoder.command.TimeoutMilliseconds = uint32(min(max(command.Deadline-r.now, 0).Milliseconds()+1, math.MaxUint32))
@@ -160,7 +161,11 @@ func (r *Router) handleReply(sender *link, reply *receivedReply) {
 	r.reporter.forwardedBytes += uint64(len(message.Result))
 	r.timers.Transit.recordDuration(r.now - command.RoutedAt - time.Duration(message.OwnerMicroseconds)*time.Microsecond)
 	command.Answer.ExecutionCount += int(message.ExecutionCount)
+	if message.Kind == tagstorev1.ReplyKind_REPLY_KIND_DECLINED {
+		r.recordDecline()
+	}
 	if reply.isAnswer {
+		sender.rules.replyCount++
 		r.answerCommand(command, reply.answer)
 		r.routes.recordWrites(command)
 		return

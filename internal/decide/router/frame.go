@@ -67,7 +67,7 @@ func (d Decoder) DecodeFrame(message *tagstorev1.GatewayFrame, receivedAt time.D
 }
 
 func (d Decoder) decodeCall(routed *tagstorev1.RoutedCommand, receivedAt time.Duration) *inboundCall {
-	call := &inboundCall{id: routed.Id, tableVersion: routed.TableVersion}
+	call := &inboundCall{id: routed.Id, tableVersion: routed.TableVersion, trialHash: routed.TrialHash}
 	call.command = decide.Command{
 		Call: call, RouteIndex: int(routed.RouteIndex), IsForwarded: true, ArrivedAt: receivedAt,
 		Key: string(routed.IdempotencyKey), KeyCreatedAfter: routed.KeyCreatedAfter, Hash: routed.CommandHash,

@@ -15,11 +15,11 @@ const maxHoldTicks = 2
 
 // inboundCall is a command of another member. It is the Call of its own command.
 type inboundCall struct {
-	command          decide.Command
-	router           *Router
-	origin           *link
-	id, tableVersion uint64
-	heldTicks        int
+	command                     decide.Command
+	router                      *Router
+	origin                      *link
+	id, tableVersion, trialHash uint64
+	heldTicks                   int
 }
 
 // Err implements decide.Call.
@@ -48,6 +48,7 @@ func (r *Router) handleBatch(s *session, batch *receivedBatch) {
 	for _, call := range batch.calls {
 		call.router, call.origin = r, sender
 		r.recordIntake(&call.command)
+		r.checkTrial(call)
 		r.inbound.unansweredCount++
 		if call.tableVersion > r.table.GetVersion() && call.command.Items != nil && !r.isOwner(call.getRouteKey()) {
 			r.inbound.held = append(r.inbound.held, call)
@@ -109,7 +110,9 @@ func (r *Router) sendReply(call *inboundCall) {
 		MayHaveCommitted: command.MayHaveCommitted || answer.EventCount > 0, UnwrittenItems: answer.UnwrittenItems,
 		OwnerMicroseconds: uint32(max(r.now-command.ArrivedAt, 0).Microseconds()),
 	}
-	r.describeAnswer(answer, reply)
+	if r.describeAnswer(answer, reply); command.Items == nil {
+		reply.Kind = tagstorev1.ReplyKind_REPLY_KIND_DECLINED
+	}
 	r.encoder.enqueueReply(call.origin)
 }
 

@@ -63,6 +63,10 @@ type Config struct {
 	EncodeCommand, EncodeResult func(any) ([]byte, error)
 	// HasReplyFormat is set if the encoding of EncodeResult differs from Answer.EncodedResult.
 	HasReplyFormat bool
+	// HashTrial, if set, decides a command on the initial states of its items, and hashes the outcome (trial.go).
+	HashTrial func(*decide.Command) uint64
+	// OnDecline, if set, observes each command that runs here because its owner has other rules.
+	OnDecline func(error)
 }
 
 // Output is the work that a Flush leaves to the host, in the order of its fields. It is valid until the next Flush.

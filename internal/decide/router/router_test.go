@@ -272,7 +272,7 @@ func TestCommandThatCannotTravelRunsAtItsOrigin(t *testing.T) {
 		command := newRoutedCommand()
 		corrupt(command)
 		f.receiveBatch(&tagstorev1.CommandBatch{Commands: []*tagstorev1.RoutedCommand{command}})
-		require.Equal(t, tagstorev1.ReplyKind_REPLY_KIND_UNSPECIFIED, f.takeSent().Replies[0].Kind)
+		require.Equal(t, tagstorev1.ReplyKind_REPLY_KIND_DECLINED, f.takeSent().Replies[0].Kind)
 	}
 	require.Len(t, f.executor.submitted, 2)
 }

@@ -38,6 +38,8 @@ const (
 	ReplyKind_REPLY_KIND_TOKEN_OUTDATED ReplyKind = 6
 	// A newer table names another owner, and the command has no append in flight.
 	ReplyKind_REPLY_KIND_MOVED ReplyKind = 7
+	// The owner has other rules, so the sender runs the command.
+	ReplyKind_REPLY_KIND_DECLINED ReplyKind = 8
 )
 
 // Enum value maps for ReplyKind.
@@ -51,6 +53,7 @@ var (
 		5: "REPLY_KIND_FAILED",
 		6: "REPLY_KIND_TOKEN_OUTDATED",
 		7: "REPLY_KIND_MOVED",
+		8: "REPLY_KIND_DECLINED",
 	}
 	ReplyKind_value = map[string]int32{
 		"REPLY_KIND_UNSPECIFIED":    0,
@@ -61,6 +64,7 @@ var (
 		"REPLY_KIND_FAILED":         5,
 		"REPLY_KIND_TOKEN_OUTDATED": 6,
 		"REPLY_KIND_MOVED":          7,
+		"REPLY_KIND_DECLINED":       8,
 	}
 )
 
@@ -1131,8 +1135,10 @@ type RoutedCommand struct {
 	FoldsHash uint64 `protobuf:"fixed64,12,opt,name=folds_hash,json=foldsHash,proto3" json:"folds_hash,omitempty"`
 	// The time until the deadline of the call, rounded up, or 0 if it has none.
 	TimeoutMilliseconds uint32 `protobuf:"varint,13,opt,name=timeout_milliseconds,json=timeoutMilliseconds,proto3" json:"timeout_milliseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If not 0, it identifies the outcome of the command on the initial states. An owner with another declines.
+	TrialHash     uint64 `protobuf:"fixed64,14,opt,name=trial_hash,json=trialHash,proto3" json:"trial_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoutedCommand) Reset() {
@@ -1252,6 +1258,13 @@ func (x *RoutedCommand) GetFoldsHash() uint64 {
 func (x *RoutedCommand) GetTimeoutMilliseconds() uint32 {
 	if x != nil {
 		return x.TimeoutMilliseconds
+	}
+	return 0
+}
+
+func (x *RoutedCommand) GetTrialHash() uint64 {
+	if x != nil {
+		return x.TrialHash
 	}
 	return 0
 }
@@ -1524,7 +1537,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\bcommands\x18\x01 \x03(\v2\x1a.tagstore.v1.RoutedCommandR\bcommands\x122\n" +
 	"\areplies\x18\x02 \x03(\v2\x18.tagstore.v1.RoutedReplyR\areplies\x12)\n" +
 	"\x10released_version\x18\x03 \x01(\x04R\x0freleasedVersion\x128\n" +
-	"\tsnapshots\x18\x04 \x03(\v2\x1a.tagstore.v1.StateSnapshotR\tsnapshots\"\xed\x03\n" +
+	"\tsnapshots\x18\x04 \x03(\v2\x1a.tagstore.v1.StateSnapshotR\tsnapshots\"\x8c\x04\n" +
 	"\rRoutedCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12'\n" +
@@ -1541,7 +1554,9 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\rtable_version\x18\v \x01(\x04R\ftableVersion\x12\x1d\n" +
 	"\n" +
 	"folds_hash\x18\f \x01(\x06R\tfoldsHash\x121\n" +
-	"\x14timeout_milliseconds\x18\r \x01(\rR\x13timeoutMilliseconds\"\x84\x05\n" +
+	"\x14timeout_milliseconds\x18\r \x01(\rR\x13timeoutMilliseconds\x12\x1d\n" +
+	"\n" +
+	"trial_hash\x18\x0e \x01(\x06R\ttrialHash\"\x84\x05\n" +
 	"\vRoutedReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.tagstore.v1.ReplyKindR\x04kind\x12\x1b\n" +
@@ -1563,7 +1578,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\x0funwritten_items\x18\r \x01(\x04R\x0eunwrittenItems\x12-\n" +
 	"\x12owner_microseconds\x18\x0e \x01(\rR\x11ownerMicroseconds\x12#\n" +
 	"\rtable_version\x18\x10 \x01(\x04R\ftableVersionB\t\n" +
-	"\a_result*\xd9\x01\n" +
+	"\a_result*\xf2\x01\n" +
 	"\tReplyKind\x12\x1a\n" +
 	"\x16REPLY_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +
 	"\x14REPLY_KIND_COMMITTED\x10\x01\x12\x16\n" +
@@ -1572,7 +1587,8 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\x15REPLY_KIND_KEY_REUSED\x10\x04\x12\x15\n" +
 	"\x11REPLY_KIND_FAILED\x10\x05\x12\x1d\n" +
 	"\x19REPLY_KIND_TOKEN_OUTDATED\x10\x06\x12\x14\n" +
-	"\x10REPLY_KIND_MOVED\x10\a2L\n" +
+	"\x10REPLY_KIND_MOVED\x10\a\x12\x17\n" +
+	"\x13REPLY_KIND_DECLINED\x10\b2L\n" +
 	"\aRouting\x12A\n" +
 	"\x06Attach\x12\x18.tagstore.v1.MemberFrame\x1a\x19.tagstore.v1.GatewayFrame(\x010\x01B;Z9github.com/wildgate/tagstore/proto/tagstore/v1;tagstorev1b\x06proto3"
 

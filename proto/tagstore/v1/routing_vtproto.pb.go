@@ -988,6 +988,12 @@ func (m *RoutedCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TrialHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TrialHash))
+		i--
+		dAtA[i] = 0x71
+	}
 	if m.TimeoutMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMilliseconds))
 		i--
@@ -1619,6 +1625,9 @@ func (m *RoutedCommand) SizeVT() (n int) {
 	}
 	if m.TimeoutMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMilliseconds))
+	}
+	if m.TrialHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4277,6 +4286,16 @@ func (m *RoutedCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrialHash", wireType)
+			}
+			m.TrialHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TrialHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
