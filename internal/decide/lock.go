@@ -12,6 +12,8 @@ import (
 // From minLongChainLength appends in flight on a route, they would lose more time than the lock's other waiters gain.
 const minLongChainLength = 64
 
+func (d *decision) hasLongChain() bool { return len(d.route.tentative) >= minLongChainLength }
+
 // lockPolicy selects the items that an attempt locks.
 type lockPolicy uint8
 
@@ -24,7 +26,7 @@ const (
 	lockAll
 )
 
-// Acquisition asks for a lock. After an error, the decisions run without it.
+// Acquisition asks for a lock. After an error, the decisions run without it, unless their chain is long.
 type Acquisition struct {
 	Request dcb.LockRequest
 	// Grant and Err are the reply.
@@ -108,16 +110,25 @@ func (e *Executor) addLock(d *decision, in *input, name dcb.LockName) {
 		d.chain.locker.keepLock(l)
 	}
 	l.needsCommittedNote = l.needsCommittedNote || d.lockPolicy != lockWritten
-	l.servesLongChain = l.servesLongChain || len(d.route.tentative) >= minLongChainLength
+	l.servesLongChain = l.servesLongChain || d.hasLongChain()
 	in.lock, d.locks = l, append(d.locks, l)
 }
 
 // acquireLocks loads the inputs of d once it uses all its locks.
 func (e *Executor) acquireLocks(d *decision) {
 	d.state = stateLocking
-	if d.usedLockCount == len(d.locks) || d.chain.locker.useLocks(d) {
-		e.loadInputs(d)
+	if d.usedLockCount < len(d.locks) && !d.chain.locker.useLocks(d) {
+		return
 	}
+	for _, l := range d.locks {
+		if err := l.acquisition.Err; err != nil && !l.isKept && d.hasLongChain() && dcb.GetCode(err).IsTransient() {
+			// Without the lock, d would probably cut the chain.
+			e.leaveLocks(d)
+			e.retryAfterError(d, err)
+			return
+		}
+	}
+	e.loadInputs(d)
 }
 
 func (e *Executor) resumeLockUser(d *decision) { e.scheduler.resumeDecision(d) }

@@ -155,3 +155,21 @@ func TestBacklogQueuesAgainBeforeItsLockIsRevoked(t *testing.T) {
 	takeRequest[*Release](h)
 	h.takeLockRequests("promo")
 }
+
+func TestLongChainDoesNotRunADecisionWhoseLockFailed(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	for range minLongChainLength {
+		h.submitSale(unlimited, "show")
+	}
+	takeRequests[*Append](h)
+	h.submitSale(unlimited, "show", "promo")
+	a := takeRequest[*Acquisition](h)
+	require.True(t, a.Request.AwaitsVerdict)
+	a.Err = &dcb.Error{Code: dcb.CodeUnavailable}
+	h.completeRequest(a)
+	h.time += minRetryDelay
+	h.flushAll()
+	require.Empty(t, takeRequests[*Append](h))
+	h.takeLockRequests("promo")
+}

@@ -14,7 +14,7 @@ const deadlockTimeout = 150 * time.Millisecond
 type handoff struct {
 	chain            chainID
 	sequence, number uint64
-	deadline         time.Duration
+	startedAt        time.Duration
 	// locks drain until the attempt is decided. It is empty afterwards.
 	locks []*lock
 	// followers are the claims that received a note about the state after the attempt.
@@ -27,11 +27,11 @@ func (t *Table) startHandoff(l *lock, chain chainID, sequence uint64) *handoff {
 	attempt := protocol.AttemptID{Lease: chain.lease, Sequence: sequence}
 	h := t.handoffs[attempt]
 	if h == nil {
-		if len(t.handoffQueue) >= maxWaiterCount {
+		if len(t.handoffQueue)+len(t.lateHandoffs) >= maxWaiterCount {
 			return nil
 		}
 		t.handoffCount++
-		h = &handoff{chain: chain, sequence: sequence, number: t.handoffCount, deadline: t.host.Now() + dcb.LockYieldTimeout}
+		h = &handoff{chain: chain, sequence: sequence, number: t.handoffCount, startedAt: t.host.Now()}
 		h.locks = h.inlineLock[:0]
 		t.handoffs[attempt], t.handoffQueue = h, append(t.handoffQueue, h)
 	}
@@ -120,15 +120,23 @@ func (t *Table) failBlockedHandoffs() {
 	}
 }
 
+// expireHandoffs waits longer for an attempt whose gateway responds. In an overloaded cluster that attempt will still
+// commit, and the next holder would conflict with it. The repeated work of the cut chains would then prolong the overload.
 func (t *Table) expireHandoffs(now time.Duration) {
 	for len(t.handoffQueue) > 0 {
 		if h := t.handoffQueue[0]; len(h.locks) > 0 {
-			if now < h.deadline {
-				return
+			if now-h.startedAt < dcb.LockYieldTimeout {
+				break
 			}
-			t.host.Probe("lock_handoff_timeout")
-			t.finishHandoff(h, 0)
+			t.lateHandoffs = append(t.lateHandoffs, h)
 		}
 		t.handoffQueue[0], t.handoffQueue = nil, t.handoffQueue[1:]
 	}
+	t.lateHandoffs = slices.DeleteFunc(t.lateHandoffs, func(h *handoff) bool {
+		if len(h.locks) > 0 && (now-h.startedAt >= protocol.HandoffTimeout || !t.host.IsResponsive(h.chain.lease) || t.mayBeDeadlocked(h.chain)) {
+			t.host.Probe("lock_handoff_timeout")
+			t.finishHandoff(h, 0)
+		}
+		return len(h.locks) == 0
+	})
 }

@@ -19,10 +19,10 @@ var (
 type harness struct {
 	*Table
 	*require.Assertions
-	now                        time.Duration
-	committedHead, decidedHead uint64
-	expiredLease               protocol.LeaseID
-	notices                    []string
+	now                           time.Duration
+	committedHead, decidedHead    uint64
+	responsiveLease, expiredLease protocol.LeaseID
+	notices                       []string
 }
 
 func newHarness(t testing.TB) *harness {
@@ -35,6 +35,7 @@ func (h *harness) Now() time.Duration                              { return h.no
 func (h *harness) Probe(string)                                    {}
 func (h *harness) GetHeads() (uint64, uint64)                      { return h.committedHead, h.decidedHead }
 func (h *harness) BoundLatestPosition(protocol.Fingerprint) uint64 { return 50 }
+func (h *harness) IsResponsive(lease protocol.LeaseID) bool        { return lease == h.responsiveLease }
 func (h *harness) HasLease(lease protocol.LeaseID) bool            { return lease != h.expiredLease }
 
 func (h *harness) Notify(lease protocol.LeaseID, n protocol.LockNotice) {

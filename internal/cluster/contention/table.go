@@ -49,6 +49,8 @@ type Host interface {
 	// BoundLatestPosition returns an assigned position that no event with the tag or type name follows.
 	BoundLatestPosition(name protocol.Fingerprint) uint64
 	HasLease(lease protocol.LeaseID) bool
+	// IsResponsive reports whether lease exists, and its gateway has missed no heartbeats.
+	IsResponsive(lease protocol.LeaseID) bool
 	// Notify queues a notice for the gateway that holds lease.
 	Notify(lease protocol.LeaseID, notice protocol.LockNotice)
 }
@@ -78,6 +80,8 @@ type Table struct {
 	handoffs map[protocol.AttemptID]*handoff
 	// handoffQueue holds the handoffs by age, also finished ones behind an unfinished one.
 	handoffQueue []*handoff
+	// lateHandoffs have left that queue unfinished, after dcb.LockYieldTimeout.
+	lateHandoffs []*handoff
 	handoffCount uint64
 
 	// recentTypes is shared by the locks that have equal types, and spareClaims

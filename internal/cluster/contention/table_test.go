@@ -350,3 +350,15 @@ func TestTokenThatDoesNotReleaseDelaysASetOfAnotherOnlyOnce(t *testing.T) {
 	h.advanceTime(demotedYieldTimeout)
 	h.expectNotices("2: granted, unchanged in (50, 100], contended", "7: granted, unchanged in (50, 100], contended")
 }
+
+func TestLockDrainsLongerForAResponsiveGateway(t *testing.T) {
+	h := newHarness(t)
+	h.responsiveLease = 1
+	h.holdLock(1, "promo")
+	h.releaseLock(1, "promo", "", newMember(1, "promo"))
+	h.acquireLock(2, "promo")
+	h.advanceTime(protocol.HandoffTimeout - timerInterval)
+	h.expectNotices()
+	h.advanceTime(timerInterval)
+	h.expectNotices("2: granted, unchanged in (50, 100]")
+}

@@ -114,7 +114,7 @@ func (g *Gateway) sweepHandoffs() {
 		g.dropOldestHandoff()
 	}
 	for _, h := range l.handoffQueue {
-		if g.now-h.receivedAt < lockWaitTimeout {
+		if g.now-h.receivedAt < protocol.HandoffTimeout {
 			break
 		}
 		g.decideHandoff(h, 0)

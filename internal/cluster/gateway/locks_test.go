@@ -108,8 +108,10 @@ func TestMemberFailsWithoutItsHandoff(t *testing.T) {
 		"failure": func(h *lockHarness, id uint64) {
 			h.deliverNotices(firstGeneration, protocol.LockNotice{Kind: protocol.NoticeHandoffDecided, ID: id, HandoffNumber: 9})
 		},
-		"new leader":  func(h *lockHarness, _ uint64) { h.deliverNotices(firstGeneration + 1) },
-		"lost notice": func(h *lockHarness, _ uint64) { h.advanceTime(lockWaitTimeout + sweepInterval) },
+		"new leader": func(h *lockHarness, _ uint64) { h.deliverNotices(firstGeneration + 1) },
+		"lost notice": func(h *lockHarness, _ uint64) {
+			h.advanceTime(protocol.HandoffTimeout + sweepInterval)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h, id, _ := newHandoffHarness(t)

@@ -1,6 +1,9 @@
 package protocol
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // This file holds the messages of the lock queue; see package contention. Any of
 // them may be lost, repeated or reordered.
@@ -8,6 +11,9 @@ import "slices"
 const (
 	// MaxWaitCount is the CommitRequest.WaitCount from which a request ignores locks.
 	MaxWaitCount = 4
+	// HandoffTimeout bounds the wait for the verdict on the attempt that a release has named.
+	// It ends shortly before a gateway would fail the dependent append as unavailable.
+	HandoffTimeout = 1750 * time.Millisecond
 	// MaxLockMessageBytes ends a LockBatch or LockNotices after the element that reaches it.
 	MaxLockMessageBytes = 1 << 20
 	// lockElementBytes and fingerprintBytes estimate an encoding.

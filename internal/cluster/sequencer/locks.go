@@ -3,6 +3,7 @@ package sequencer
 import (
 	"time"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -75,6 +76,10 @@ func (h lockHost) BoundLatestPosition(name protocol.Fingerprint) uint64 {
 }
 
 func (h lockHost) HasLease(id protocol.LeaseID) bool { return h.leader.leases[id] != nil }
+
+func (h lockHost) IsResponsive(id protocol.LeaseID) bool {
+	return h.HasLease(id) && h.leader.leases[id].silence < dcb.LockYieldTimeout
+}
 
 func (h lockHost) Notify(id protocol.LeaseID, notice protocol.LockNotice) {
 	if tracked := h.leader.leases[id]; tracked != nil {
