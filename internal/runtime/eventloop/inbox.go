@@ -25,6 +25,8 @@ type step struct {
 type inbox struct {
 	wakeup       chan struct{}
 	droppedCount atomic.Uint64
+	// hasSteps changes under mutex, and may be read without it.
+	hasSteps atomic.Bool
 
 	mutex        sync.Mutex // guards the fields below
 	steps        []step
@@ -43,7 +45,9 @@ func (i *inbox) addStep(next step, size int) {
 		i.messageCount++
 		i.messageBytes += size
 	}
-	i.steps = append(i.steps, next)
+	if i.steps = append(i.steps, next); len(i.steps) == 1 {
+		i.hasSteps.Store(true)
+	}
 	i.mutex.Unlock()
 	select {
 	case i.wakeup <- struct{}{}:
@@ -57,6 +61,7 @@ func (i *inbox) swapSteps(finished []step) []step {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	queued := i.steps
+	i.hasSteps.Store(false)
 	i.steps, i.messageCount, i.messageBytes = finished[:0], 0, 0
 	return queued
 }

@@ -45,7 +45,7 @@ type Loop struct {
 	config  Config
 	machine machine.Machine
 	inbox   *inbox
-	// urgentInbox shares the wakeup of inbox, and is emptied at the start of each group.
+	// urgentInbox shares the wakeup of inbox, and is emptied before each other step.
 	urgentInbox *inbox
 	urgentSteps []step
 	origin      time.Time
@@ -142,20 +142,23 @@ func (l *Loop) getTickInterval() time.Duration {
 func (l *Loop) runSteps(steps []step) {
 	l.now = time.Since(l.origin)
 	groupStart := l.now
-	l.runUrgentSteps()
 	for index := 0; index < len(steps) && !l.stopping.Load(); index++ {
-		if next := &steps[index]; next.function != nil {
+		// The output of urgent steps does not wait for the backlog either.
+		if l.urgentInbox.hasSteps.Load() || l.now-groupStart >= maxGroupDuration {
+			l.runUrgentSteps()
+			l.finishGroup(groupStart)
+			groupStart = l.now
+		}
+		if next := &steps[index]; l.stopping.Load() {
+			break
+		} else if next.function != nil {
 			next.function()
 		} else {
 			l.machine.Step(next.from, next.message)
 		}
 		l.now = time.Since(l.origin)
-		if l.now-groupStart >= maxGroupDuration && index+1 < len(steps) {
-			l.finishGroup(groupStart)
-			groupStart = l.now
-			l.runUrgentSteps()
-		}
 	}
+	l.runUrgentSteps()
 	l.finishGroup(groupStart)
 }
 
