@@ -76,10 +76,15 @@ func (x *lockIndex) prefetchNames(names []protocol.Fingerprint) {
 	for _, name := range names {
 		checksum += x.buckets[name.Low%bucketCount].signatures
 	}
+	locks := make([]*lock, 0, 2*prefetchGroupLength)
 	for _, name := range names {
 		if l := x.findChain(name); l != nil {
-			checksum += l.name.Low + l.round + uint64(len(l.draining)) + l.note.position + uint64(l.enqueuedAt)
+			locks = append(locks, l)
 		}
+	}
+	// A loop without unpredictable branches keeps more loads in flight.
+	for _, l := range locks {
+		checksum += l.name.Low + l.round + uint64(len(l.draining)) + l.note.position + uint64(l.enqueuedAt)
 	}
 	runtime.KeepAlive(checksum)
 }

@@ -16,6 +16,8 @@ const maxCacheCount = 1 << 14
 
 type listCaches struct {
 	byList map[protocol.Fingerprint]*listCache
+	// mayHaveCache has a bit for each element of byList, which spares short lists the map.
+	mayHaveCache [1 << 9]uint64
 	// sweptStart is the start of the postings at the latest sweep.
 	sweptStart uint64
 	// recent is scratch space for extendCache.
@@ -33,10 +35,23 @@ type listCache struct {
 	firstType protocol.Fingerprint
 }
 
+func (c *listCaches) markList(list protocol.Fingerprint) {
+	c.mayHaveCache[list.Low/64%uint64(len(c.mayHaveCache))] |= 1 << (list.Low % 64)
+}
+
+// findCache returns the cache of list, or nil.
+func (c *listCaches) findCache(list protocol.Fingerprint) *listCache {
+	if c.mayHaveCache[list.Low/64%uint64(len(c.mayHaveCache))]&(1<<(list.Low%64)) == 0 {
+		return nil
+	}
+	return c.byList[list]
+}
+
 func (c *listCaches) createCache(list protocol.Fingerprint, head uint64) *listCache {
 	cache := &listCache{head: head, tail: head}
 	if len(c.byList) < maxCacheCount {
 		c.byList[list] = cache
+		c.markList(list)
 	}
 	return cache
 }
@@ -96,7 +111,9 @@ func (c *listCache) sumEvents(types []protocol.Fingerprint, after uint64) (resul
 // and the events at or before position from the others.
 func (c *listCaches) sweepCaches(position uint64) {
 	maps.DeleteFunc(c.byList, func(_ protocol.Fingerprint, cache *listCache) bool { return !cache.isUsed })
-	for _, cache := range c.byList {
+	clear(c.mayHaveCache[:])
+	for list, cache := range c.byList {
+		c.markList(list)
 		cache.isUsed = false
 		cache.all.trimThrough(position)
 		maps.DeleteFunc(cache.byType, func(_ protocol.Fingerprint, totals *runningTotals) bool {

@@ -75,7 +75,7 @@ func (w *Window) sumList(list protocol.Fingerprint, types []protocol.Fingerprint
 	if head < from.postingIndex {
 		return result
 	}
-	cache := w.caches.byList[list]
+	cache := w.caches.findCache(list)
 	if cache == nil {
 		visitCount := 0
 		if w.walkChain(list, head, from.postingIndex, func(index uint64, entry *posting) bool {

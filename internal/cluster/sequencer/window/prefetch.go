@@ -36,5 +36,16 @@ func (w *Window) Prefetch(requests []protocol.CommitRequest) {
 	for _, word := range words {
 		checksum += *word
 	}
+	// Stores that miss the cache would wait for each other.
+	const typicalPostingCount = 4
+	for _, tail := range [...][]posting{w.keys.getTail(len(requests)), w.postings.getTail(typicalPostingCount * len(requests))} {
+		for index := range tail {
+			checksum += tail[index].position
+		}
+	}
+	tail := w.boundaries.getTail(len(requests))
+	for index := range tail {
+		checksum += tail[index].keyIndex
+	}
 	runtime.KeepAlive(checksum)
 }

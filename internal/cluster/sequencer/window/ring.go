@@ -80,3 +80,9 @@ func (r *ring[T]) reservePagesIfDue(runInBackground func(work, done func())) {
 		r.isReserving = false
 	})
 }
+
+// getTail returns the elements that the next count pushes overwrite, as far as they are in the current page.
+func (r *ring[T]) getTail(count int) []T {
+	page, offset := *r.getPageSlot(r.end / pageLength), int(r.end%pageLength)
+	return page[min(offset, len(page)):min(offset+count, len(page))]
+}
