@@ -42,6 +42,8 @@ type gatewayRoutes struct {
 	assigned                     map[protocol.NodeID]protocol.NodeID
 	// batchCount counts the decided batches since the last call of setFollowers.
 	batchCount int
+	// busyUntil outlasts the pause that a lost follower causes.
+	busyUntil time.Duration
 }
 
 type relayedRoute struct {
@@ -61,7 +63,10 @@ func newGatewayRoutes(env machine.Environment, maxDirectCount int) *gatewayRoute
 
 // setFollowers takes the followers that can relay. The leader calls it every maintenanceInterval.
 func (r *gatewayRoutes) setFollowers(followers []protocol.NodeID) {
-	if r.batchCount < int(minRelayedRate*maintenanceInterval/time.Second) || len(r.directSlots) < 2*len(followers) || r.isFull() {
+	if r.batchCount >= int(minRelayedRate*maintenanceInterval/time.Second) {
+		r.busyUntil = r.Now() + routeTimeout/2
+	}
+	if r.Now() >= r.busyUntil || len(r.directSlots) < 2*len(followers) || r.isFull() {
 		followers = nil
 	}
 	r.followers, r.batchCount = followers, 0
