@@ -124,7 +124,7 @@ func TestWindowFollowsTheRateOfSuccesses(t *testing.T) {
 		w.advanceTime(now)
 		w.recordSuccess()
 	}
-	require.InDelta(t, 50_000*targetLatency.Seconds(), w.getSize(), 1)
+	require.InDelta(t, minWindowSize+50_000*targetLatency.Seconds(), w.getSize(), 1)
 	w.advanceTime(time.Minute)
 	require.Equal(t, minWindowSize, w.getSize())
 }
@@ -244,13 +244,14 @@ func TestSnapshotSavesTheHistoryAndTheFilterIsRebuilt(t *testing.T) {
 func TestQueueDelayRefusesNewCommands(t *testing.T) {
 	h := newHarness(t)
 	h.loadShow()
+	h.time = targetLatency
 	for range minWindowSize + 1 {
 		h.Submit(h.newSale(unlimited, "show"))
 	}
 	h.flushAll()
 	members := takeRequests[*Append](h)
 	require.Len(t, members, minWindowSize)
-	h.time = maxQueueDelay + 1
+	h.time += maxQueueDelay + 1
 	h.flushAll()
 	require.Equal(t, ErrOverloaded, h.submitSale(unlimited, "show").Answer.Err)
 

@@ -153,7 +153,7 @@ func (l *Lookup) applyReply(e *Executor) {
 	case d.state == stateFinished:
 	case l.Request.RequiredTags != nil && dcb.GetCode(l.Err) == dcb.CodeUnavailable:
 		// The commands that wait for a quorum must leave room for the others.
-		if e.screening.recordFailure(l.Err, e.now); len(e.scheduler.delayed) >= minWindowSize {
+		if e.screening.recordFailure(l.Err, e.now); len(e.scheduler.delayed) >= maxScreenedRetryCount {
 			d.failureCount = maxFailureCount
 		}
 		d.failureCount = max(d.failureCount, slowRetryFailureCount)

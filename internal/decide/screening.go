@@ -10,6 +10,8 @@ import (
 const (
 	keyScreeningDuration    = 10 * time.Second
 	quorumScreeningDuration = time.Second
+	// maxScreenedRetryCount bounds the commands that wait for a quorum.
+	maxScreenedRetryCount = 4096
 )
 
 // screening keeps commands that would fail, and cut all members behind them, out of the chains. Once a

@@ -8,13 +8,13 @@ import (
 
 const (
 	// With longer queues in the store, locks would time out and cause conflicts.
-	targetLatency = dcb.LockYieldTimeout * 3 / 5
-	// The minimum carries 50,000 decisions per second at 80 ms. The maximum keeps dependencies within dcb.MaxChainDistance.
-	minWindowSize, maxWindowSize = 4096, dcb.MaxChainDistance / 2
-	windowPeriodCount            = 6
+	targetLatency = dcb.LockYieldTimeout * 2 / 5
+	// From the minimum, the window doubles with each round trip. The maximum keeps dependencies within dcb.MaxChainDistance.
+	minWindowSize, maxWindowSize = 1024, dcb.MaxChainDistance / 2
+	windowPeriodCount            = 10
 )
 
-// window limits the work in flight to the number of members that have succeeded within the last targetLatency.
+// window limits the work in flight to minWindowSize plus the number of members that have succeeded within the last targetLatency.
 // By Little's law, that limit does not bind while the store answers faster, and shrinks while it answers more slowly.
 // Failed members do not count, so a chain that is often cut gets shorter.
 type window struct {
@@ -24,7 +24,7 @@ type window struct {
 	periodNumber  int64
 }
 
-func (w *window) getSize() int { return min(max(w.successCount, minWindowSize), maxWindowSize) }
+func (w *window) getSize() int { return min(minWindowSize+w.successCount, maxWindowSize) }
 
 func (w *window) recordSuccess() {
 	w.successCounts[w.periodNumber%windowPeriodCount]++
