@@ -13,7 +13,7 @@ const (
 	MaxWaitCount = 4
 	// HandoffTimeout bounds the wait for the verdict on the attempt that a release has named.
 	// It ends shortly before a gateway would fail the dependent append as unavailable.
-	HandoffTimeout = 1750 * time.Millisecond
+	HandoffTimeout = 2750 * time.Millisecond
 	// MaxLockMessageBytes ends a LockBatch or LockNotices after the element that reaches it.
 	MaxLockMessageBytes = 1 << 20
 	// lockElementBytes and fingerprintBytes estimate an encoding.
