@@ -194,7 +194,9 @@ func (e *Executor) sendAcquisition(l *lock, continuesSet bool) {
 	if request.Types = slices.Compact(request.Types); hasAllTypes || len(request.Types) > dcb.MaxItemTypes {
 		request.Types = nil
 	}
-	request.AwaitsVerdict = l.servesLongChain && !l.isInSet
+	// Chains that share several items depend on each other's handoffs, so that each further cut of one would cut them all.
+	mayBeCutAgain := (l.isInSet || l.isKept) && e.declinesHandoffsUntil != 0 && e.now < e.declinesHandoffsUntil+contentionDuration
+	request.AwaitsVerdict = l.servesLongChain && !l.isInSet || mayBeCutAgain
 	l.needsCommittedNote, l.servesLongChain = false, false
 	e.acquisitionCount++
 	l.acquisition = &Acquisition{Request: request, lock: l, stamp: e.takeStamp()}
