@@ -60,6 +60,9 @@ The copy after a cut takes about 30 ms for that set, and 160 to 270 ms for that 
 | Resident states (3f2f1df) | 6,586; 720; 2,076 |
 | The first fold stops encoding a large state (9f4a6cb, which also has changes of the engine) | 410; 520; 155; and later 179; 131; 308 |
 | `fetch` does not clone its request, and initial states are not shared | 64; 915; 75 |
+| With later changes of the router and locks (68734fc) | 126; 132; 59 |
+
+With a counter, the p99 was 46, 42 and 39 ms at ead39c6, and 68, 43 and 38 ms at 68734fc.
 
 The owner's thread is the limit, so the backlog from its first copies of `initialState` takes seconds to clear. My guess that cuts caused the delay was
 wrong: a trace had no copy at all. `redirect: "error"` with `window: null` took a request of 30 kB from 1.9 to 0.8 ms of CPU time, against 0.6 with `node:http`.
