@@ -61,13 +61,13 @@ func (c *cache) pinEntry(item Item) *entry {
 func (c *cache) unpinEntry(item *entry) {
 	item.pinCount--
 	assert(item.pinCount >= 0, "an entry was unpinned more often than pinned")
-	if !item.isKept && item.isWorthKeeping() {
+	if !item.isKept && item.isCacheable() {
 		c.keepEntry(item)
 	}
 	c.dropIfUnused(item)
 }
 
-func (item *entry) isWorthKeeping() bool {
+func (item *entry) isCacheable() bool {
 	switch {
 	case item.before != 0:
 		return false
