@@ -117,6 +117,16 @@ func (w *Window) intersectTags(item *protocol.Item, from rangeStart) (result mat
 }
 
 func (w *Window) findRarestTag(tags []protocol.Fingerprint, from rangeStart) (rarest protocol.Fingerprint) {
+	// Any short chain will do, and then no hot tag needs a cache.
+	for _, tag := range tags {
+		index := w.postings.findChain(tag)
+		for step := 0; step < maxUncachedCount && index >= from.postingIndex; step++ {
+			index -= uint64(w.postings.getElement(index).previous)
+		}
+		if index < from.postingIndex {
+			return tag
+		}
+	}
 	lowestCount := uint64(math.MaxUint64)
 	for _, tag := range tags {
 		if count := w.sumList(tag, nil, from).total.Count; count < lowestCount {
