@@ -67,7 +67,7 @@ over cores must still order the requests on a hot tag, which one purchase in six
 - **Entries are readable before they are durable.** Only votes and acknowledgments wait for the fsync.
   etcd raft's asynchronous mode otherwise applies only locally synced entries, so a leader's slow disk
   would delay every verdict although both followers had stored the entry.
-- **At most four entries are in flight.** Beyond that the open entry grows, so Raft's cost per entry is
+- **At most two entries are in flight.** Beyond that the open entry grows, so Raft's cost per entry is
   shared by more requests as load rises, and an idle leader proposes at once.
 - **One log file and one snapshot file**, each replaced by rename. Truncation rewrites the few entries
   after the snapshot, which avoids segment bookkeeping. One frame per fsync makes any intact frame after
@@ -113,3 +113,53 @@ Raft's work per entry is a large part of the loop in `onsale`, so entries and he
 In three alternating runs, server CPU per purchase went from 51.8, 49.2, 48.5 µs to 49.7, 47.1, 49.1, and the hot p50 from 20, 21, 24 ms to 21, 35, 24. Removed.
 
 Each follower reports one `sequencer_snapshot_installed` per run, whatever the load: the bootstrap snapshot can arrive from the leader before `init` sends it.
+
+## A leader with two cores
+
+On 48 machines of 2 cores at 310,000/s, the commit stage took 30 to 38 ms in the `limit` style, against 10 ms at 50,000/s. The figures
+below are single runs of 16 to 50 s with TLS. **Which machine leads matters more than any change**, so they show directions, not sizes.
+
+| Change, cumulative | Style | Commit stage, ms | Loop, share of wall time | Leader's machine, cores | Packets/s | Bytes in per request |
+|---|---|--:|--:|--:|--:|--:|
+| None (four runs) | `limit` | 30 to 38 | 0.73 to 0.83 | 1.53 to 1.60 | 5,500 | 106 |
+| Requests read in place, runs of verdicts, no empty appends | `limit` | 33 | 0.96 | 1.55 | 6,200 | 90 |
+| Limits with room skip the postings; a larger fence filter (two runs) | `limit` | 17, 18 | 0.80 | 1.54 | 7,700 | 97 |
+| The same (about 220,000/s) | `decide` | 80 | 1.01 | 1.53 | 7,300 | |
+| Followers relay (about 290,000/s, the same leader) | `decide` | 29 | 0.83 | 1.38 | 4,000 | |
+| A flush after urgent steps, more prefetching, and a fast machine as the leader | `limit` | 12 | 0.15 | 0.61 | 5,900 | 87 |
+| The same with two entries in flight (not kept) | `limit` | 11 | 0.17 | 0.76 | 8,000 | |
+
+The two `decide` runs also differed in the decision engine.
+
+- **Reading in place** takes 56 to 105 ns per request and no allocation. The generic decoder allocated 600 bytes. Alone it gained nothing:
+  it moved work onto the loop, which was the bottleneck. Half the bytes is out of reach, since a key, a digest and two tags are 56 random bytes.
+- **Saved time became packets.** A faster loop made smaller entries. A fit over these runs gives about 65 µs per packet in the tunnel alone, and a
+  leader at 127,000/s was as saturated as one at 310,000/s. Only the relay makes the frames independent of gateways and lock messages.
+- **Machines differ by more than the benchmark shows.** The last two rows ran on a voter that sorted 1.7 times as fast as the first leader, and its loop
+  took 0.46 µs of processor time per request, against 2.0 in the second row. A few minutes earlier that machine had been an ordinary one.
+- **A wrong first rule:** a saturated leader gave way to any voter of similar speed. Under load the leadership then circled, and each change made all
+  appends in flight recheck. A threshold of 12% also moved it three times in 20 s on noise. Both were tightened.
+- **Random campaign delays** split the vote often enough for a simulated failover to exceed 1 s. Followers now go in roster order.
+
+When the leader was paused at 310,000/s, and by accident its successor too, commits resumed within 0.9 s and no request failed.
+The p99 needed 7 s to return to its earlier value, because the cluster worked off the backlog at only 350,000 to 470,000/s.
+
+### Roofline
+
+| Per request, on the loop | Fast machine, `limit` | Slow machine, `decide` |
+|---|--:|--:|
+| Decoding | 0.07 µs | 0.13 µs |
+| Window, fences, verdicts | 0.25 µs | 1.1 µs |
+| Locks | 0 | 0.6 µs |
+| Raft and the feed | 0.14 µs | 0.3 µs |
+
+So one loop of the fast kind can decide about 2,000,000/s, and one of the slow kind 480,000/s. Nearly all of the slow machine's time is cache misses.
+A slow leader does not carry 310,000/s at half its speed; it can only hand over. 1,000,000/s on slow machines needs the window and the locks
+sharded over cores, as [scale-out.md](scale-out.md) plans. That was not built, and that rate was not tried.
+
+### Light load
+
+Three nodes on one idle 32-core machine use 3.3 to 3.5 cores at 1,000/s. Two changes together gained nothing in three alternating runs (3.38 to 3.44), and were dropped:
+raw system calls on all sockets, and leaving commit announcements to heartbeats. Half of a node's profile is in socket, epoll and fsync calls, and a quarter in the
+scheduler. At that rate each of nine lanes gets one append at a time, so nothing is batched. One core needs a wait of several milliseconds at the entry,
+which would slow every small group of sequential callers. It was not built.

@@ -234,9 +234,3 @@ func (c *Codec) readFingerprint() Fingerprint {
 	c.fingerprints[fingerprint.Low%fingerprintSlotCount] = fingerprint
 	return fingerprint
 }
-
-// codeLiteral bypasses the cache, for a fingerprint that does not repeat.
-func (f *Fingerprint) codeLiteral(c *Codec) {
-	c.Fixed64(&f.High)
-	c.Fixed64(&f.Low)
-}
