@@ -77,6 +77,8 @@ events unlike all samples goes unnoticed. Not sharing states would be exact, but
 ## Bursts and crashes
 
 400,000 concurrent appends timed out in socket queues, with unknown outcomes. With 4,096 in flight, 187,458 committed and the rest were refused unsent.
+On a busier machine those 4,096 still ended unknown. Creating and failing so many calls blocks the thread, so late waiters now fail in slices,
+and time before the first send does not count against the retry timeout.
 
 A command that exits its worker crashed 3, 5 and 6 of 6 workers. The router's limit of two lost owners needs two additions here. The error asks for a
 delay of a minute, or the client would resend it. And a session closes its connection before it fails its commands, or their origins would run them once more.

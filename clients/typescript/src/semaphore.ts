@@ -1,6 +1,9 @@
 import { TagstoreError } from "./error.js";
 import type { ClientOptions } from "./types.js";
 
+/** After this many late waiters, the event loop runs. Failing all at once would block it until the running calls time out. */
+const MAX_SKIPPED_COUNT = 1024;
+
 interface Waiter {
   permitCount: number;
   /** Reports false if the waiter no longer takes its permits. */
@@ -14,7 +17,7 @@ export class Semaphore {
   #first?: Waiter;
   #last?: Waiter;
   #onIdle?: () => void;
-  /** All late waiters of one release share it. A stack trace for each would block the thread until the running calls time out. */
+  /** All late waiters of one release share it. That saves a stack trace for each. */
   #timeoutError?: TagstoreError;
 
   constructor(
@@ -51,9 +54,15 @@ export class Semaphore {
 
   release(permitCount = 1): void {
     this.#usedCount -= permitCount;
+    let skippedCount = 0;
     for (let waiter = this.#first; waiter && this.#usedCount < this.maxPermitCount; waiter = this.#first) {
       this.#first = waiter.next;
       if (waiter.grantPermits()) this.#usedCount += waiter.permitCount;
+      else if (++skippedCount === MAX_SKIPPED_COUNT) {
+        // Holding all permits keeps other releases from continuing before the timer.
+        this.#usedCount += this.maxPermitCount;
+        setTimeout(() => this.release(this.maxPermitCount));
+      }
     }
     this.#timeoutError = undefined;
     if (this.#usedCount === 0) this.#onIdle?.();

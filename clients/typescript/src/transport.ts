@@ -81,7 +81,8 @@ export class Transport {
     call: Pick<Call, "signal" | "onFailure">,
     send: (index: number) => Promise<Result>,
   ): Promise<Result> {
-    const deadline = performance.now() + this.options.retryTimeoutMs;
+    const { attemptTimeoutMs, retryTimeoutMs } = this.options;
+    let deadline = performance.now() + retryTimeoutMs;
     for (let failureCount = 0; ; failureCount++) {
       call.signal?.throwIfAborted();
       const index = this.endpointIndex;
@@ -93,6 +94,8 @@ export class Transport {
         call.signal?.throwIfAborted();
         // Concurrent failures of one endpoint advance the index once.
         if (this.endpointIndex === index) this.endpointIndex = this.getNextIndex(index);
+        // The caller may have blocked the thread before the first send, as the loop of a burst does.
+        if (failureCount === 0) deadline = Math.max(deadline, performance.now() - attemptTimeoutMs + retryTimeoutMs);
         if (performance.now() + (error.retryAfterMs ?? 0) >= deadline) throw error;
         await waitForRetry(failureCount, error.retryAfterMs, call.signal);
       }

@@ -203,7 +203,7 @@ test("the part of a burst that cannot be sent in time is refused without being s
   };
   const options = { fetch: answerNothing, attemptTimeoutMs: 10, retryTimeoutMs: 0 };
   const client = new Client({ endpoints: ["http://unused.invalid"], ...options });
-  const appends = Array.from({ length: 5000 }, () => client.append(request).catch((error) => error.code));
+  const appends = Array.from({ length: 7000 }, () => client.append(request).catch((error) => error.code));
   const codes = await Promise.all(appends);
   assert.equal(sentCount, 4096);
   assert.deepEqual(new Set(codes.slice(sentCount)), new Set(["overloaded"]));
