@@ -74,9 +74,9 @@ type Balancer struct {
 	// mayLeadAt follows this node's latest handover by slownessPenalty.
 	mayLeadAt time.Duration
 
-	meter      utilizationMeter
-	speed      speedMeter
-	saturation saturationMeter
+	meter utilizationMeter
+	speed speedMeter
+	lanes laneMeter
 	// mayRelocateAt follows the latest move from a saturated gateway by relocationInterval.
 	mayRelocateAt time.Duration
 }
@@ -227,10 +227,10 @@ func (b *Balancer) handleProbe(from protocol.Address, probe *protocol.LoadProbe)
 	report := &protocol.LoadReport{ProbeSentAt: probe.SentAt, CoreCount: uint32(b.config.CoreCount)}
 	if from.Node == b.view.Leader {
 		report.Utilization, report.IsReady = b.measureUtilization(), b.config.IsReady()
-		report.ClientCount, report.Clients = b.config.Registry.sampleClients(report.Utilization, b.env.Now())
+		b.describeLanes(report)
+		report.ClientCount, report.Clients = b.config.Registry.sampleClients(report.GetLoad(), b.env.Now())
 		quorumDelay, isKnown := b.estimateQuorumDelay()
 		report.QuorumDelay, report.CanLead = quorumDelay.high, isKnown && b.env.Now() >= b.mayLeadAt
-		b.describeGateway(report)
 		report.BenchmarkTime = b.speed.getBenchmarkTime()
 	}
 	b.env.Send(from, report)
@@ -270,7 +270,7 @@ func (b *Balancer) balanceGateways() {
 		gateway := &plannedGateway{GatewayLoad: p.planned, isSettling: true}
 		if now >= p.settledAt {
 			gateway = &plannedGateway{coreCount: p.report.CoreCount, clients: slices.Clone(p.report.Clients)}
-			gateway.Utilization, gateway.ClientCount = p.report.Utilization, p.report.ClientCount
+			gateway.Utilization, gateway.ClientCount = p.report.GetLoad(), p.report.ClientCount
 		}
 		gateway.Node, gateway.IsSlow = id, isSlow
 		gateways = append(gateways, gateway)
@@ -307,8 +307,12 @@ func (b *Balancer) measureUtilization() protocol.Utilization {
 	if elapsed := now - m.measuredAt; elapsed >= RoundInterval/2 {
 		processorTime := b.config.GetProcessorTime()
 		share := float64(processorTime-m.processorTime) / float64(elapsed) / float64(b.config.CoreCount)
-		latest := protocol.Utilization(min(share, 1) * float64(protocol.FullUtilization))
-		*m = utilizationMeter{measuredAt: now, processorTime: processorTime, utilization: max((m.utilization+latest)/2, latest-maxSmoothedRise)}
+		*m = utilizationMeter{measuredAt: now, processorTime: processorTime, utilization: smoothUtilization(m.utilization, share)}
 	}
 	return m.utilization
+}
+
+func smoothUtilization(previous protocol.Utilization, share float64) protocol.Utilization {
+	latest := protocol.Utilization(min(share, 1) * float64(protocol.FullUtilization))
+	return max((previous+latest)/2, latest-maxSmoothedRise)
 }

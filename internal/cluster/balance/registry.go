@@ -173,18 +173,20 @@ func (r *Registry) sampleClients(utilization protocol.Utilization, now time.Dura
 	return stayingCount, candidates
 }
 
-// findSoleClient returns the ID of the only movable client, or 0.
-func (r *Registry) findSoleClient() (id uint64) {
+// findMainClient returns the ID of the movable client that makes over three quarters of the calls, or 0.
+func (r *Registry) findMainClient() uint64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	totalRate := int64(0)
 	for _, client := range r.clients {
-		if r.isStaying(client) && id != 0 {
-			return 0
-		} else if r.isStaying(client) {
-			id = client.id
+		totalRate += client.callRate
+	}
+	for _, client := range r.clients {
+		if r.isStaying(client) && 4*client.callRate > 3*totalRate {
+			return client.id
 		}
 	}
-	return id
+	return 0
 }
 
 func (r *Registry) moveClient(id uint64, address string, now time.Duration) {

@@ -44,9 +44,15 @@ type LoadReport struct {
 	CanLead     bool
 	// BenchmarkTime is how long a fixed computation takes on the sender, or 0 if that is unknown.
 	BenchmarkTime time.Duration
-	// SoleClientID is not 0 if the gateway has one movable client. IsSaturated is set while its lanes cannot keep up.
-	SoleClientID uint64
-	IsSaturated  bool
+	// LaneUtilization is the share of time for which the gateway's lanes run or wait for a core.
+	LaneUtilization Utilization
+	// SaturatingClientID, unless 0, is the client with which the lanes cannot keep up.
+	SaturatingClientID uint64
+}
+
+// GetLoad returns the utilization of whichever resource limits the gateway.
+func (m *LoadReport) GetLoad() Utilization {
+	return max(m.Utilization, m.LaneUtilization)
 }
 
 // ClientLoad is the part of a gateway's utilization that one client causes.
@@ -84,10 +90,11 @@ func (g *GatewayLoad) Code(c *Codec) {
 func (m *LoadReport) Code(c *Codec) {
 	c.Varint((*int64)(&m.ProbeSentAt))
 	c.Varint((*int64)(&m.Utilization))
+	c.Varint((*int64)(&m.LaneUtilization))
 	CodeUint(c, &m.ClientCount)
 	CodeUint(c, &m.CoreCount)
-	c.Bool(&m.IsReady, &m.CanLead, &m.IsSaturated)
-	c.Uvarint(&m.SoleClientID)
+	c.Bool(&m.IsReady, &m.CanLead)
+	c.Uvarint(&m.SaturatingClientID)
 	CodeSlice(c, &m.Clients, (*ClientLoad).Code)
 	c.Varint((*int64)(&m.QuorumDelay))
 	c.Varint((*int64)(&m.BenchmarkTime))
