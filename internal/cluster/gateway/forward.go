@@ -190,6 +190,7 @@ func (t *forwardTable) resendForwarded() {
 		}
 		t.env.Probe("gateway.forward_timeout")
 		sent.forwarder.recordLatency(t.now - sent.sentAt)
+		t.all.recordLatency(t.now - sent.sentAt)
 		sent.forwarder.avoidUntil = t.now + forwarderPenalty
 		sendFrames(t.env, sent.request)
 	}
