@@ -43,6 +43,18 @@ The slow first seconds of a cold cluster do not come from storage: on the hot no
 
 Writing a run costs about 10 ms per MB in `write`, 4.8% of the time. The likely cause is the first touch of page cache memory in a virtual machine.
 
+## A longer run
+
+In the `decide` style at 250,000/s for 170 s, the cluster committed 41.9 million events, and no replica abandoned a lookup. The final check of the answers was not collected.
+Ten minutes at the peak, and an index beyond memory, were not measured.
+
+| From second | Check stage, ms | Busy cores, median storage machine | `findSegments` | Merges |
+|--:|--:|--:|--:|--:|
+| 20 | 8 | 1.15 | 1.7% | none |
+| 155 | 9.5 | 1.23 | 2.0% | 11.5% |
+
+The disks then held 1,828 bytes per event. The goal of 1,300 still needs one of the format changes in [key-entries.md](key-entries.md).
+
 ## Catching up
 
 A node that was killed for 12 s needed 2 s for its replay, and was then 5.6 million positions behind. It was current 18 s later, at twice the head's speed. All purchases were
@@ -53,7 +65,7 @@ answered, at a p99 per second of 115 to 307 ms. It and both peers were saturated
 With `--memory 512MiB`, resident memory reached 570 MiB at 16 million events. The heap was constant; mapped index pages grew to 117 MiB, since a fault also maps
 cached blocks around each filter. Lowering the budget alone gave 544 MiB at 11 million. Mapping only the end of each run as well gave 490 MiB at 18 million.
 With 256 MiB the live heap was 171 of 195 MiB, including 26 MiB of sequencer log, and the collector took 38% of the CPU time. The shares now exclude a fixed 128 MiB.
-Before the mapping was changed, that setting still peaked at 351 MiB; it was not measured again.
+That setting then stays near 200 MiB under appends, but still peaks at 280 to 380 MiB, apparently in the benchmark's final read of the log. Bounding the bytes of the replica's running scans did not remove the peak.
 
 ## Rebuilds
 
