@@ -159,6 +159,5 @@ At load averages of 74 to 152, d0c2e4e reached 0.39 to 0.70 and 6f562e1 0.69 to 
 
 ## Open
 
-- Chains in many processes that each need several contended locks multiply their waits, because a lock is held while the next is awaited. Without
-  forwarding, `several-hot-items` commits under 100/s. The leader applies a frame's requests in order, so requesting a whole set at once would wait only once.
+- Decisions with several contended locks multiplied their waits. [lock-sets.md](lock-sets.md) replaced the order of names.
 - Plain writers race within their shared hold. One of eight loops went 5 s without a commit.

@@ -2,7 +2,7 @@
 """Draw DIRECTORY/NAME.svg for each plot in DIRECTORY/data.json.
 
 A series has one list of runs per x value. The line is their median, and the band their range.
-With "isOrdinal", the x values are evenly spaced.
+With "isOrdinal", the x values are evenly spaced. With "isLogarithmic", the y axis is logarithmic and starts at 1.
 """
 
 import argparse
@@ -31,14 +31,17 @@ def format_text(x, y, text, attributes='text-anchor="middle"'):
 
 def generate_elements(plot):
     x_ticks = plot["x"] if plot.get("isOrdinal") else choose_ticks(max(plot["x"]))
-    y_ticks = choose_ticks(max(max(map(max, runs)) for runs in plot["series"].values()))
+    maximum = max(max(map(max, runs)) for runs in plot["series"].values())
+    y_ticks, transform_y = choose_ticks(maximum), float
+    if plot.get("isLogarithmic"):
+        y_ticks, transform_y = [10**exponent for exponent in range(math.ceil(math.log10(maximum)) + 1)], math.log10
 
     def scale_x(value):
         fraction = x_ticks.index(value) / (len(x_ticks) - 1) if plot.get("isOrdinal") else value / x_ticks[-1]
         return LEFT + (RIGHT - LEFT) * fraction
 
     def scale_y(value):
-        return BOTTOM - (BOTTOM - TOP) * value / y_ticks[-1]
+        return BOTTOM - (BOTTOM - TOP) * transform_y(value) / transform_y(y_ticks[-1])
 
     def format_points(values):
         return [f"{scale_x(x):.1f},{scale_y(y):.1f}" for x, y in zip(plot["x"], values)]
