@@ -70,7 +70,7 @@ func (x *lockIndex) removeLock(removed *lock) {
 	x.count--
 }
 
-// prefetchNames loads the buckets of names, and then their first locks.
+// prefetchNames loads the buckets of names, then their first locks, and then what those point to.
 func (x *lockIndex) prefetchNames(names []protocol.Fingerprint) {
 	var checksum uint64
 	for _, name := range names {
@@ -85,6 +85,14 @@ func (x *lockIndex) prefetchNames(names []protocol.Fingerprint) {
 	// A loop without unpredictable branches keeps more loads in flight.
 	for _, l := range locks {
 		checksum += l.name.Low + l.round + uint64(len(l.draining)) + l.note.position + uint64(l.enqueuedAt)
+	}
+	for _, l := range locks {
+		if next := l.next; next != nil {
+			checksum += next.name.Low + next.round
+		}
+		if holder := l.holder; holder != nil {
+			checksum += uint64(holder.kind) + uint64(len(holder.members)) + uint64(holder.deadline)
+		}
 	}
 	runtime.KeepAlive(checksum)
 }

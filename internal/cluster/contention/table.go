@@ -150,7 +150,10 @@ func (t *Table) Advance() {
 		return
 	}
 	t.sendCommittedGrants()
-	if now := t.host.Now(); now-t.checkedAt >= timerInterval {
+	// The checks visit the whole backlog, so they become rarer as it grows. Otherwise they would prolong it.
+	const entriesPerInterval, maxIntervalCount = 256, 5
+	intervalCount := min(1+(len(t.watched)+len(t.handoffQueue))/entriesPerInterval, maxIntervalCount)
+	if now := t.host.Now(); now-t.checkedAt >= timerInterval*time.Duration(intervalCount) {
 		t.checkedAt = now
 		t.failBlockedHandoffs()
 		t.expireHandoffs(now)

@@ -36,6 +36,20 @@ func (w *Window) Prefetch(requests []protocol.CommitRequest) {
 	for _, word := range words {
 		checksum += *word
 	}
+	// A guard that expects recent events walks their postings.
+	words = words[:0]
+	for index := range requests {
+		for guardIndex := range min(len(requests[index].Guards), cap(words)-len(words)) {
+			if guard := &requests[index].Guards[guardIndex]; !guard.IsLimit && guard.MaxCount > 0 && len(guard.Item.Tags) == 1 {
+				if latest := w.postings.findChain(guard.Item.Tags[0]); latest >= w.postings.start {
+					words = append(words, &w.postings.getElement(latest).position)
+				}
+			}
+		}
+	}
+	for _, word := range words {
+		checksum += *word
+	}
 	// Stores that miss the cache would wait for each other.
 	const typicalPostingCount = 4
 	for _, tail := range [...][]posting{w.keys.getTail(len(requests)), w.postings.getTail(typicalPostingCount * len(requests))} {
