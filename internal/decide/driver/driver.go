@@ -17,6 +17,10 @@ import (
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
+// A batch is bounded, but the inputs of an iteration are not. Batches may follow them for flushTimeRatio
+// times as long, so that a process which is flooded with commands still runs some.
+const flushTimeRatio = 2
+
 // Config configures a Driver.
 type Config struct {
 	Client *client.Client
@@ -146,9 +150,14 @@ func (d *Driver) runLoop() {
 	defer timer.Stop()
 	var inputs []any
 	for timerAt := core.Never; ; {
+		startedAt := d.getTime()
 		inputs = d.handleInputs(d.inbox.takeInputs(inputs, false))
 		now := d.getTime()
 		flushAt := d.flush(now)
+		for end := now + flushTimeRatio*(now-startedAt); flushAt <= now && d.getTime() < end; {
+			now = d.getTime()
+			flushAt = d.flush(now)
+		}
 		if d.machine.IsStopped() {
 			break
 		}

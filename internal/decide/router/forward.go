@@ -165,7 +165,6 @@ func (r *Router) handleReply(sender *link, reply *receivedReply) {
 		r.recordDecline()
 	}
 	if reply.isAnswer {
-		sender.rules.replyCount++
 		r.answerCommand(command, reply.answer)
 		r.routes.recordWrites(command)
 		return

@@ -75,10 +75,10 @@ func (r *Router) queueReports(now time.Duration) {
 	r.reporter.dueAt = now + r.GetTickInterval()
 	r.output.FlushAt = r.reporter.dueAt
 	followed, snapshots := r.findCoordinatorSession(), r.takeSnapshots(now)
-	queueDelay := r.takeQueueDelay(now)
+	intakeDelay, queueDelay := r.takeDelays(now)
 	for _, gateway := range r.coordinators {
 		if s := r.findSession(gateway); s.isLive() {
-			s.report = r.buildReport(queueDelay)
+			s.report = r.buildReport(intakeDelay, queueDelay)
 			if s.report.IsStandby, s.report.Snapshots = s != followed, snapshots; s.table != r.table {
 				s.report.Table, s.table = r.table, r.table
 			}
@@ -90,27 +90,28 @@ func (r *Router) queueReports(now time.Duration) {
 // RecordBusyTime takes time that the host has spent on running commands.
 func (r *Router) RecordBusyTime(duration time.Duration) { r.reporter.busyTime += duration }
 
-// takeQueueDelay returns the wait that a faster member would save. That is none if it would have
+// takeDelays returns the mean intake, and the wait that a faster member would save. That is none if it would have
 // to read the history, or if this one is working off a burst. The executor's queue does not count if the store or a lock causes it.
-func (r *Router) takeQueueDelay(now time.Duration) time.Duration {
+func (r *Router) takeDelays(now time.Duration) (intakeDelay, delay time.Duration) {
 	p, intake := &r.reporter, r.timers.Intake
-	delay := (intake.Total - p.intake.Total) / time.Duration(max(intake.Count-p.intake.Count, 1))
-	if isCatchingUp := p.finishedCount > p.startedCount+p.startedCount/4; isCatchingUp || !p.canHandOver {
+	intakeDelay = (intake.Total - p.intake.Total) / time.Duration(max(intake.Count-p.intake.Count, 1))
+	delay = intakeDelay
+	if isCatchingUp := p.finishedCount > p.startedCount+p.startedCount/10; isCatchingUp || !p.canHandOver {
 		delay = 0
 	} else if p.busyTime > (now-p.reportedAt)/2 {
 		delay += r.config.Executor.GetQueueDelay()
 	}
 	p.intake, p.reportedAt, p.startedCount, p.finishedCount = intake, now, 0, 0
-	return delay
+	return intakeDelay, delay
 }
 
-func (r *Router) buildReport(queueDelay time.Duration) *tagstorev1.MemberReport {
+func (r *Router) buildReport(intakeDelay, queueDelay time.Duration) *tagstorev1.MemberReport {
 	p := &r.reporter
 	report := &tagstorev1.MemberReport{
 		OwnerCount: uint32(min(r.config.OwnerCount, tagstorev1.SlotCount)), IsLeaving: r.isLeaving, AppendAddress: p.appendAddress,
 		CommandCount: p.commandCount, ForwardedBytes: p.forwardedBytes, TableVersion: r.table.GetVersion(),
 		QueueDelayNanoseconds: int64(queueDelay), LockSetWaitCount: uint32(r.config.Executor.GetSetWaitCount() - p.setWaitCount),
-		BusyMicroseconds: uint32(p.busyTime.Microseconds()),
+		BusyMicroseconds: uint32(p.busyTime.Microseconds()), IntakeMicroseconds: uint32(intakeDelay.Microseconds()),
 	}
 	for _, sample := range p.samples[:min(p.commandCount, tagstorev1.MaxRouteSampleCount)] {
 		message := &tagstorev1.RouteSample{Key: sample.key}

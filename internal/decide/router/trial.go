@@ -11,8 +11,8 @@ import (
 // states, and the owner compares the outcomes before it appends. After one difference, the owner declines all commands of the link.
 
 const (
-	probationReplyCount = 8
-	trialInterval       = 256
+	initialTrialCount = 32
+	trialInterval     = 256
 )
 
 // ErrDifferentRules is the argument of Config.OnDecline.
@@ -21,13 +21,13 @@ var ErrDifferentRules = errors.New("its owner cannot decode it, or computes othe
 
 // ruleCheck is the state of one link.
 type ruleCheck struct {
-	sentCount, replyCount int
-	hasFailed             bool
+	sentCount int
+	hasFailed bool
 }
 
 // takeTrialHash returns 0 if command needs no trial.
 func (r *Router) takeTrialHash(command *decide.Command, check *ruleCheck) uint64 {
-	if check.sentCount++; r.config.HashTrial == nil || check.replyCount >= probationReplyCount && check.sentCount%trialInterval != 0 {
+	if check.sentCount++; r.config.HashTrial == nil || check.sentCount > initialTrialCount && check.sentCount%trialInterval != 0 {
 		return 0
 	}
 	return r.config.HashTrial(command) | 1

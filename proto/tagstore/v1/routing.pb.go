@@ -302,8 +302,10 @@ type MemberReport struct {
 	LockSetWaitCount uint32 `protobuf:"varint,13,opt,name=lock_set_wait_count,json=lockSetWaitCount,proto3" json:"lock_set_wait_count,omitempty"`
 	// The time since the last report in which the member ran commands.
 	BusyMicroseconds uint32 `protobuf:"varint,14,opt,name=busy_microseconds,json=busyMicroseconds,proto3" json:"busy_microseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The mean wait of inputs for the member's loop. It is shortest on the fastest machines.
+	IntakeMicroseconds uint32 `protobuf:"varint,15,opt,name=intake_microseconds,json=intakeMicroseconds,proto3" json:"intake_microseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MemberReport) Reset() {
@@ -430,6 +432,13 @@ func (x *MemberReport) GetLockSetWaitCount() uint32 {
 func (x *MemberReport) GetBusyMicroseconds() uint32 {
 	if x != nil {
 		return x.BusyMicroseconds
+	}
+	return 0
+}
+
+func (x *MemberReport) GetIntakeMicroseconds() uint32 {
+	if x != nil {
+		return x.IntakeMicroseconds
 	}
 	return 0
 }
@@ -1461,7 +1470,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\n" +
 	"gateway_id\x18\x05 \x01(\x06R\tgatewayId\x12\x1d\n" +
 	"\n" +
-	"is_proxied\x18\x06 \x01(\bR\tisProxied\"\xf3\x04\n" +
+	"is_proxied\x18\x06 \x01(\bR\tisProxied\"\xa4\x05\n" +
 	"\fMemberReport\x12/\n" +
 	"\x05table\x18\x01 \x01(\v2\x19.tagstore.v1.RoutingTableR\x05table\x12\x1f\n" +
 	"\vowner_count\x18\x02 \x01(\rR\n" +
@@ -1481,7 +1490,8 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"is_standby\x18\v \x01(\bR\tisStandby\x126\n" +
 	"\x17queue_delay_nanoseconds\x18\f \x01(\x03R\x15queueDelayNanoseconds\x12-\n" +
 	"\x13lock_set_wait_count\x18\r \x01(\rR\x10lockSetWaitCount\x12+\n" +
-	"\x11busy_microseconds\x18\x0e \x01(\rR\x10busyMicroseconds\"R\n" +
+	"\x11busy_microseconds\x18\x0e \x01(\rR\x10busyMicroseconds\x12/\n" +
+	"\x13intake_microseconds\x18\x0f \x01(\rR\x12intakeMicroseconds\"R\n" +
 	"\vRouteSample\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\"\n" +
 	"\n" +

@@ -210,6 +210,11 @@ func (m *MemberReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IntakeMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntakeMicroseconds))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.BusyMicroseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BusyMicroseconds))
 		i--
@@ -1326,6 +1331,9 @@ func (m *MemberReport) SizeVT() (n int) {
 	}
 	if m.BusyMicroseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BusyMicroseconds))
+	}
+	if m.IntakeMicroseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IntakeMicroseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2464,6 +2472,25 @@ func (m *MemberReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.BusyMicroseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntakeMicroseconds", wireType)
+			}
+			m.IntakeMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IntakeMicroseconds |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -3,7 +3,6 @@ package broker
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -105,7 +104,7 @@ func (c *coordinator) handleReport(s *Session, report *tagstorev1.MemberReport) 
 	startsLeaving := report.IsLeaving && !m.isLeaving
 	m.ownerCount, m.isLeaving, m.appendAddress = int(min(report.OwnerCount, tagstorev1.SlotCount)), report.IsLeaving, report.AppendAddress
 	m.roundTrips, m.missedReports, m.isStandby = report.RoundTrips, 0, report.IsStandby
-	m.queue.delay = min(max(time.Duration(report.QueueDelayNanoseconds), 0), time.Minute)
+	m.queue.recordReport(report)
 	isNewCandidate := !m.hasReachedRelay && c.getBestRoundTrip(m) != unreachable
 	m.hasReachedRelay = m.hasReachedRelay || isNewCandidate
 	if len(report.Samples) > 0 {
@@ -272,12 +271,7 @@ func (c *coordinator) updateTable(shouldMoveSlots bool) {
 		next.Slots = assignSlots(c.table, next.Owners, c.load)
 	}
 	rates := c.load.sumOwnerRates(next)
-	if !slices.Equal(next.Slots, c.table.Slots) {
-		for _, m := range c.members {
-			m.queue.saturatedTicks = 0
-		}
-	}
-	relieveOwner(c.members, next.Owners, rates)
+	relieveOwner(c.members, next.Owners, rates, shouldMoveSlots && !slices.Equal(next.Slots, c.table.Slots))
 	next.Relays, next.ActiveRelayCount = c.relays.chooseRelays(c.broker.gateways, c.table, c.sumAppendRates(next, rates))
 	if !slices.Equal(next.Owners, c.table.Owners) || !slices.Equal(next.Slots, c.table.Slots) || next.IsRouting != c.table.IsRouting ||
 		next.ActiveRelayCount != c.table.ActiveRelayCount || !slices.EqualFunc(next.Relays, c.table.Relays, isSameGateway) {

@@ -1,8 +1,11 @@
 package broker
 
 import (
+	"cmp"
 	"slices"
 	"time"
+
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // One item can need a whole processor, so balancing rates does not help an owner on a slow or busy machine.
@@ -11,7 +14,7 @@ import (
 const (
 	// An owner is saturated while its queue delay exceeds maxQueueDelay.
 	maxQueueDelay = 25 * time.Millisecond
-	// The first exchange follows minSaturatedTicks. Each recent one doubles that, since the item may be too much for any member.
+	// The first exchange follows minSaturatedTicks. Each recent one quadruples that, since the item may be too much for any member.
 	minSaturatedTicks = 5
 	// A successor has at most this fraction of the saturated owner's rate.
 	maxSuccessorRateRatio = 2.0 / 3
@@ -19,14 +22,24 @@ const (
 
 // queueMonitor follows the queue delay of one member.
 type queueMonitor struct {
-	delay, meanDelay time.Duration
-	saturatedTicks   int
+	// meanIntake is 0 until the member has had a command.
+	delay, meanIntake time.Duration
+	saturatedTicks    int
 	// remainingPenaltyTicks is positive for a member that was relieved recently.
 	remainingPenaltyTicks int
 }
 
+func (q *queueMonitor) recordReport(report *tagstorev1.MemberReport) {
+	q.delay = time.Duration(report.QueueDelayNanoseconds)
+	if intake := time.Duration(report.IntakeMicroseconds) * time.Microsecond; intake > 0 {
+		q.meanIntake = (3*cmp.Or(q.meanIntake, intake) + intake) / 4
+	}
+}
+
+// getRank is lowest for the best successor. A member of unknown speed comes after those that are known to keep up.
+func (q *queueMonitor) getRank() time.Duration { return cmp.Or(q.meanIntake, maxQueueDelay) }
+
 func (q *queueMonitor) handleTick() {
-	q.meanDelay += time.Duration((1 - rateDecay) * float64(q.delay-q.meanDelay))
 	q.remainingPenaltyTicks = max(q.remainingPenaltyTicks-1, 0)
 	if q.saturatedTicks++; q.delay <= maxQueueDelay {
 		q.saturatedTicks = 0
@@ -34,12 +47,16 @@ func (q *queueMonitor) handleTick() {
 }
 
 // relieveOwner exchanges at most one element of owners, whose rates are given, with another member.
-func relieveOwner(members []*member, owners []uint64, rates []float64) {
+// If slots move anyway, as at the start of an on-sale, the first exchange does not wait.
+func relieveOwner(members []*member, owners []uint64, rates []float64, areSlotsMoving bool) {
 	requiredTicks := minSaturatedTicks
 	for _, m := range members {
 		if m.queue.remainingPenaltyTicks > 0 {
-			requiredTicks *= 2
+			requiredTicks *= 4
 		}
+	}
+	if areSlotsMoving && requiredTicks == minSaturatedTicks {
+		requiredTicks = 1
 	}
 	getRate := func(m *member) float64 {
 		if index := slices.Index(owners, m.session.memberID); index >= 0 {
@@ -54,7 +71,7 @@ func relieveOwner(members []*member, owners []uint64, rates []float64) {
 		var successor *member
 		for _, m := range members {
 			if m.isFit() && m.queue.saturatedTicks+m.queue.remainingPenaltyTicks == 0 && getRate(m) < maxSuccessorRateRatio*getRate(saturated) &&
-				(successor == nil || m.queue.meanDelay < successor.queue.meanDelay) {
+				(successor == nil || m.queue.getRank() < successor.queue.getRank()) {
 				successor = m
 			}
 		}
