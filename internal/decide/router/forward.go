@@ -11,9 +11,13 @@ import (
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// ownerWindowBytes is divided among the links of a relay. It bounds the unanswered commands of all
-// members at one owner, and so keeps a burst in the senders' queues instead of overflowing the relay's.
-const ownerWindowBytes = 32 << 20
+const (
+	// An owner's window is divided among the links of a relay. It bounds the unanswered commands of all members at one owner. So
+	// a burst, or the backlog of an outage, stays in the senders' queues instead of flooding the relay and the owner's loop.
+	ownerWindowBytes, ownerWindowCount = 32 << 20, 1 << 15
+	// A link refuses new commands while the oldest in its queue has waited for maxQueueDelay, as an executor does.
+	maxQueueDelay = time.Second
+)
 
 // forwardTable has the commands that await a reply, at the index that is their ID.
 type forwardTable struct {
@@ -45,6 +49,7 @@ func (t *forwardTable) takeEntry(id uint64) forward {
 	entry := t.entries[id]
 	t.entries[id], t.freeIDs = forward{}, append(t.freeIDs, id)
 	entry.link.unansweredBytes -= entry.size
+	entry.link.unansweredCount--
 	return entry
 }
 
@@ -93,7 +98,19 @@ func hashItems(items []decide.Item) (hash uint64) {
 	return hash
 }
 
-func (l *link) isWindowFull() bool { return l.unansweredBytes*len(l.session.links) >= ownerWindowBytes }
+func (l *link) isWindowFull() bool {
+	return l.unansweredBytes*len(l.session.links) >= ownerWindowBytes || l.unansweredCount*len(l.session.links) >= ownerWindowCount
+}
+
+// isOverloaded reports whether a new command must be refused.
+func (r *Router) isOverloaded(command *decide.Command) bool {
+	if owner := r.findOwner(getSlot(command)); owner != noOwner {
+		if l := r.ownerLinks[owner]; l != nil && len(l.queue) > 0 && r.now-l.queue[0].RoutedAt > maxQueueDelay {
+			return true
+		}
+	}
+	return r.unansweredCount >= decide.MaxCommandCount
+}
 
 func (r *Router) forwardCommand(command *decide.Command, target *link) {
 	if len(target.queue) > 0 || target.isWindowFull() {
@@ -135,6 +152,7 @@ func (r *Router) sendCommand(command *decide.Command, target *link) {
 	r.forwards.lastSequence++
 	r.forwards.entries[id] = forward{link: target, command: command, size: size, sequence: r.forwards.lastSequence}
 	target.unansweredBytes += size
+	target.unansweredCount++
 	r.reporter.forwardedBytes += uint64(size)
 	r.unansweredCount++
 }

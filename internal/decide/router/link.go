@@ -26,8 +26,8 @@ type link struct {
 	payloads [][]byte
 	// lastPayloadBytes predicts the size of the next payload.
 	lastPayloadBytes int
-	// unansweredBytes is the size of the commands that await a reply.
-	unansweredBytes int
+	// unansweredCount commands of unansweredBytes await a reply.
+	unansweredCount, unansweredBytes int
 	// queue has the commands that exceed the link's window. Only the elements of Router.ownerLinks have any.
 	queue []*decide.Command
 }
@@ -52,7 +52,7 @@ func (r *Router) endLinks(s *session, isEnded func(*link) bool) {
 		return l.hasEnded
 	})
 	s.busyLinks = slices.DeleteFunc(s.busyLinks, func(l *link) bool { return l.hasEnded })
-	r.updateOwnerLinks(r.forwards.takeLostCommands())
+	r.updateOwnerLinks(r.forwards.takeLostCommands(), false)
 }
 
 func (l *link) takePayloads() [][]byte {

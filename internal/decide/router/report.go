@@ -98,7 +98,7 @@ func (r *Router) takeDelays(now time.Duration) (intakeDelay, delay time.Duration
 	delay = intakeDelay
 	if isCatchingUp := p.finishedCount > p.startedCount+p.startedCount/10; isCatchingUp || !p.canHandOver {
 		delay = 0
-	} else if p.busyTime > (now-p.reportedAt)/2 {
+	} else if p.busyTime > (now-p.reportedAt)*3/4 {
 		delay += r.config.Executor.GetQueueDelay()
 	}
 	p.intake, p.reportedAt, p.startedCount, p.finishedCount = intake, now, 0, 0

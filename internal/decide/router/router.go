@@ -173,7 +173,7 @@ func (r *Router) Submit(command *decide.Command) {
 		return
 	}
 	r.reporter.sampleCommand(command, &r.routes, r.config.Random)
-	if r.unansweredCount >= decide.MaxCommandCount {
+	if r.isOverloaded(command) {
 		r.answerCommand(command, decide.Answer{Err: decide.ErrOverloaded})
 		return
 	}

@@ -509,3 +509,15 @@ func TestCommandThatTwoLostOwnersHadIsNotSentToAThird(t *testing.T) {
 	require.Equal(t, "1", string(sent[0].Command))
 	require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(commands[0].Answer.Err))
 }
+
+func TestBacklogStaysAtItsOriginAndRefusesNewCommands(t *testing.T) {
+	f := newFixture(t)
+	for range ownerWindowCount + 1 {
+		f.submitCommand(t.Context(), "command")
+	}
+	require.Len(t, f.takeSent().Commands, ownerWindowCount)
+	f.SetTime(f.now + maxQueueDelay)
+	require.ErrorIs(t, f.submitCommand(t.Context(), "refused").Answer.Err, decide.ErrOverloaded)
+	f.receiveReply(&tagstorev1.RoutedReply{Kind: tagstorev1.ReplyKind_REPLY_KIND_REFUSED})
+	require.NoError(t, f.submitCommand(t.Context(), "queued").Answer.Err)
+}

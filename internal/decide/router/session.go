@@ -202,7 +202,7 @@ func (r *Router) Receive(id SessionID, frame *Frame) {
 		s.table = message.Table
 		r.applyTable(message)
 	} else if len(message.Joined) > 0 {
-		r.updateOwnerLinks(nil)
+		r.updateOwnerLinks(nil, false)
 	}
 	for i := range frame.batches {
 		r.handleBatch(s, &frame.batches[i])

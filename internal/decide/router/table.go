@@ -10,9 +10,9 @@ import (
 
 const noOwner = -1
 
-// findOwner requires a table. It returns an index in its owners, or noOwner if every member runs its own commands.
+// findOwner returns an index in the owners of the table, or noOwner if every member runs its own commands.
 func (r *Router) findOwner(key uint64) int {
-	if !r.table.IsRouting || len(r.table.Slots) == 0 {
+	if !r.table.GetIsRouting() || len(r.table.Slots) == 0 {
 		return noOwner
 	}
 	return int(r.table.Slots[key%tagstorev1.SlotCount])
@@ -34,17 +34,13 @@ func (r *Router) applyTable(frame *tagstorev1.GatewayFrame) {
 	maps.DeleteFunc(r.snapshots, func(key uint64, _ decide.Snapshot) bool { return !r.isOwner(key) })
 	r.maintainSessions()
 	r.submitHeldCommands(false)
-	r.updateOwnerLinks(nil)
+	r.updateOwnerLinks(nil, previous == nil || previous.IsRouting != r.table.IsRouting ||
+		!slices.Equal(previous.Owners, r.table.Owners) || !slices.Equal(previous.Slots, r.table.Slots))
 }
 
-// updateOwnerLinks routes lost again, and then the commands that have not been sent.
-func (r *Router) updateOwnerLinks(lost []*decide.Command) {
-	unsent := lost
-	for _, l := range r.ownerLinks {
-		if l != nil {
-			unsent, l.queue = append(unsent, l.queue...), nil
-		}
-	}
+// updateOwnerLinks routes lost again, and then the unsent commands whose owner or link may have changed.
+func (r *Router) updateOwnerLinks(lost []*decide.Command, hasNewOwners bool) {
+	unsent, previous := lost, r.ownerLinks
 	r.ownerLinks = make([]*link, len(r.table.GetOwners()))
 	isComplete := r.table != nil
 	for i, memberID := range r.table.GetOwners() {
@@ -56,7 +52,17 @@ func (r *Router) updateOwnerLinks(lost []*decide.Command) {
 	if isComplete {
 		r.waiting.probeCount = 0
 	}
-	unsent, r.waiting.commands = append(unsent, r.waiting.commands...), nil
+	hasNewLink := hasNewOwners
+	for i, l := range previous {
+		if l == nil {
+			hasNewLink = hasNewLink || r.ownerLinks[i] != nil
+		} else if hasNewOwners || l != r.ownerLinks[i] {
+			unsent, l.queue = append(unsent, l.queue...), nil
+		}
+	}
+	if hasNewLink {
+		unsent, r.waiting.commands = append(unsent, r.waiting.commands...), nil
+	}
 	r.resumeReleasedSlots()
 	r.rerouteCommands(unsent)
 }

@@ -39,7 +39,7 @@ func (r *Router) CompleteProbe(err error) {
 		q.commands = slices.DeleteFunc(q.commands, func(command *decide.Command) bool { return r.dropCommand(command, describeStoreFailure(command, err)) })
 	} else if len(q.commands) > 0 {
 		if q.probeCount++; q.isRoutingImpossible() {
-			r.updateOwnerLinks(nil)
+			r.updateOwnerLinks(nil, true)
 		}
 	}
 }
