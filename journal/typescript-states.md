@@ -82,3 +82,4 @@ and time before the first send does not count against the retry timeout.
 
 A command that exits its worker crashed 3, 5 and 6 of 6 workers. The router's limit of two lost owners needs two additions here. The error asks for a
 delay of a minute, or the client would resend it. And a session closes its connection before it fails its commands, or their origins would run them once more.
+Still, 10 of 48 runs crashed three or four: the router took a link that a slower relay had not ended yet as a sign of life. Without that, none of 48 did.

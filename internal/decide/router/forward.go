@@ -77,7 +77,8 @@ func (t *forwardTable) takeLostCommands() (commands []*decide.Command) {
 // checkLostOwners fails a command that was unanswered in two processes when they crashed or hung. It may be the cause.
 func (r *Router) checkLostOwners(command *decide.Command) error {
 	for _, memberID := range command.LostOwnerIDs {
-		if memberID == 0 || slices.Contains(r.table.GetOwners(), memberID) || r.chooseLink(memberID) != nil {
+		// A table may drop a crashed owner before all relays have ended its links.
+		if memberID == 0 || slices.Contains(r.table.GetOwners(), memberID) || !r.table.GetIsRouting() && r.chooseLink(memberID) != nil {
 			return nil
 		}
 	}
