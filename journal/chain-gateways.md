@@ -34,13 +34,15 @@ Half of the machine is not yet spare at 52,000/s, and 100,000/s is not reached. 
   Under overload its fixed timeout of 50 ms penalized every forwarder, and it made 39,000/s, less than before. An epoch now starts at 64 KiB per batch, and the timeout follows the latency.
 - The second version called a lane busy after one large batch. In a collapsing `decide` run, bursts made all gateways forward, and the two idle ones, being the
   fastest, got all of it: checks took 28 ms instead of 10. A lane now needs a sustained rate, and a forwarder reports when it is full. Checks returned to 11 ms.
+- That rate, 65 MB/s, was more than a slow machine reaches directly. At the `decide` peak the hot gateway, with 0.33 cores lost to its host, forwarded only at times,
+  and made 27,900/s with checks of 43 ms. The rate of the largest batch now counts too, which selects a hot chain from about 20,000/s.
 - Admission by late partition first refused appends whenever a lookup was 250 ms late, also when the lane itself was the cause. It now compares with the median node.
 
 ## The slow first seconds
 
 In a `limit` run with a p99 of 620 to 980 ms for four seconds, two gateways had answered 9% and 16% more appends than the rest over ten seconds, and two others as many fewer.
 Idle clients count like busy ones until the load starts, so two busy clients shared a gateway for 1 to 1.6 s. The balancer moves a client from 50% process
-utilization on, which a saturated small machine barely shows. It now also uses the busy time of the lanes.
+utilization on, which a saturated small machine barely shows. It now also uses the busy time of the lanes. The cause is inferred from those counts, and the gain was not measured.
 
 Moving idle clients to the machines with the best benchmark time (`9aa378e`) never triggered, and was removed.
 

@@ -68,7 +68,7 @@ func (g *Gateway) flushEpoch() {
 	if !isComplete {
 		startAt += g.config.MaxEpochWait
 	}
-	isLarge := g.prepares.maxByteCount >= g.config.MinForwardedBytes && g.forwards.ownRate.reachesRate(g.config.MinForwardedBytes)
+	isLarge := g.prepares.maxByteCount >= g.config.MinForwardedBytes && g.forwards.isBusy()
 	isDue := g.now >= startAt || !g.isAwaitingPeers() || isLarge && g.forwards.hasForwarder()
 	// Forwarded epochs overlap, so the latest is rarely complete.
 	mayCommit := isComplete || isDue || e.hasCompleted && e.isForwarded
@@ -84,6 +84,7 @@ func (g *Gateway) flushEpoch() {
 
 func (g *Gateway) startEpoch() {
 	e := &g.epoch
+	g.forwards.peakRate.byteCount += g.prepares.maxByteCount
 	e.isForwarded = g.forwardEpoch()
 	clear(g.lookups.sharedTotals)
 	e.number++

@@ -69,6 +69,8 @@ type forwardTable struct {
 	unanswered ring[*forwardedEpoch]
 	// ownRate measures the prepare batches of this lane, and totalRate also those that it forwards for others.
 	ownRate, totalRate byteRate
+	// peakRate measures only the largest batch of each epoch.
+	peakRate byteRate
 }
 
 // setForwarders selects the preferred gateways that follow self. Nodes that
@@ -92,6 +94,20 @@ func (t *forwardTable) setForwarders(leader protocol.NodeID) {
 
 func (f *forwarder) isAvailable(now time.Duration) bool {
 	return f.isPreferred(now, minForwardTimeout/2)
+}
+
+// isBusy reports whether the lane should forward. The chain of a hot tag shows as one batch that is far larger than the
+// others. It counts earlier, because a slow machine would saturate before its whole rate reached the threshold.
+func (t *forwardTable) isBusy() bool {
+	const maxPeakFactor = 10
+	peak := byteRate{t.peakRate.byteCount * min(len(t.topology.sortedPeers)/2, maxPeakFactor)}
+	return t.ownRate.reachesRate(t.config.MinForwardedBytes) || peak.reachesRate(t.config.MinForwardedBytes)
+}
+
+func (t *forwardTable) decayRates() {
+	t.ownRate.decayCount()
+	t.totalRate.decayCount()
+	t.peakRate.decayCount()
 }
 
 func (t *forwardTable) hasForwarder() bool {
@@ -120,7 +136,7 @@ func (t *forwardTable) chooseForwarder() (fastest *forwarder) {
 // forwardEpoch passes the pending work to a forwarder if the lane is busy. Resent and bulk lookups stay pending.
 func (g *Gateway) forwardEpoch() (isForwarded bool) {
 	t := &g.forwards
-	if !t.ownRate.reachesRate(g.config.MinForwardedBytes) || g.prepares.hasSentEarly || !t.hasForwarder() {
+	if !t.isBusy() || g.prepares.hasSentEarly || !t.hasForwarder() {
 		return false
 	}
 	chosen := t.chooseForwarder()

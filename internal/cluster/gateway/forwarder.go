@@ -58,7 +58,7 @@ func sendFrames(env machine.Environment, request *protocol.ForwardRequest) (byte
 func (g *Gateway) handleForwardRequest(from protocol.Address, request *protocol.ForwardRequest) {
 	g.forwards.totalRate.byteCount += sendFrames(g.env, request)
 	g.forwardTasks.addTask(from, request, g.now)
-	if !g.forwards.ownRate.reachesRate(g.config.MinForwardedBytes) {
+	if !g.forwards.isBusy() {
 		// The lane's own next epoch shares the frames.
 		g.epoch.nextAt = g.now - g.config.MaxEpochWait
 	}
