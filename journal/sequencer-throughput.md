@@ -129,7 +129,8 @@ below are single runs of 16 to 50 s with TLS. **Which machine leads matters more
 | A flush after urgent steps, more prefetching, and a fast machine as the leader | `limit` | 12 | 0.15 | 0.61 | 5,900 | 87 |
 | The same with two entries in flight (not kept) | `limit` | 11 | 0.17 | 0.76 | 8,000 | |
 
-The two `decide` runs also differed in the decision engine.
+The two `decide` runs also differed in the decision engine. In later `decide` runs the commit stage took 27 to 78 ms with four slow leaders, and 13 to 16 ms with a fast one.
+Those profiles had a tenth of the loop in scans for lock timeouts, which now become rarer as the backlog grows. That change and the further prefetching were not measured.
 
 - **Reading in place** takes 56 to 105 ns per request and no allocation. The generic decoder allocated 600 bytes. Alone it gained nothing:
   it moved work onto the loop, which was the bottleneck. Half the bytes is out of reach, since a key, a digest and two tags are 56 random bytes.

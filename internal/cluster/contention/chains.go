@@ -13,6 +13,8 @@ import (
 const (
 	demotionDuration    = 5 * time.Second
 	demotedYieldTimeout = dcb.LockYieldTimeout / 5
+	// A repeated request that arrives within grantDeliveryTime of its grant has probably crossed it.
+	grantDeliveryTime = 50 * time.Millisecond
 )
 
 // chainRequest is the part of a claim that only chains have.
@@ -21,8 +23,9 @@ type chainRequest struct {
 	acceptsHandoff, awaitsVerdict bool
 	// When the hold began, no matching event lay in (changedAt, decidedHead].
 	changedAt, decidedHead uint64
-	// isGranted is set once the grant has been sent.
+	// isGranted is set once the grant has been sent, at grantedAt.
 	isGranted bool
+	grantedAt time.Duration
 }
 
 // note is the state that a holder left.
@@ -58,7 +61,7 @@ func (t *Table) acquireForChain(lease protocol.LeaseID, operation *protocol.Lock
 	}
 	l := t.openLock(operation.Name)
 	if l.holder.isChainClaim(lease, operation.ID) {
-		if l.holder.chain.isGranted {
+		if granted := &l.holder.chain; granted.isGranted && t.host.Now()-granted.grantedAt >= grantDeliveryTime {
 			t.host.Probe("lock_grant_resent")
 			t.startChainHold(l, l.holder)
 		}
@@ -121,7 +124,7 @@ func (t *Table) sendGrant(l *lock, grant protocol.LockNotice) {
 	if len(l.queue) > 0 && c.deadline == 0 {
 		t.startYieldTimeout(c)
 	}
-	c.chain.isGranted, grant.IsContended = true, c.deadline != 0
+	c.chain.isGranted, c.chain.grantedAt, grant.IsContended = true, t.host.Now(), c.deadline != 0
 	t.notifyHolder(l, grant)
 }
 

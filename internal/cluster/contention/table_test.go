@@ -266,6 +266,8 @@ func TestAppendWaitsABoundedNumberOfTimes(t *testing.T) {
 func TestRepeatedAndCanceledRequests(t *testing.T) {
 	h := newHarness(t)
 	h.holdLock(1, "show")
+	h.acquireLock(1, "show") // This repetition has crossed the grant.
+	h.advanceTime(grantDeliveryTime)
 	for _, chain := range []uint64{2, 3, 2, 1} {
 		h.acquireLock(chain, "show")
 	}
