@@ -20,9 +20,10 @@ func (g *Gateway) markIfLate(partition protocol.PartitionID, delay time.Duration
 	}
 }
 
-// admitByPartition returns false if it refused a.
+// admitByPartition returns false if it refused a. It admits every chain member: a refusal
+// would fail all members behind it, and the writer has its own window.
 func (g *Gateway) admitByPartition(a *appendOperation) bool {
-	if !g.appendQuota.isHalfCongested() || continuesChain(a.call.Request) {
+	if !g.appendQuota.isHalfCongested() || a.getChainLink() != nil {
 		return true
 	}
 	for _, partition := range a.participants {
