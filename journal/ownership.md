@@ -85,8 +85,9 @@ were turns and reservations. The growth is the standby, the proxy, snapshots, th
 
 ## Open
 
+[owners-under-load.md](owners-under-load.md) has the later changes.
+
 - All linked slots go to one owner, also if they form independent sets.
-- Load is counted in commands, and a process with a slow processor but a fast network keeps its items.
 - Behind a load balancer an owner's commands and appends pass the same node, and the coordinator does not know which.
 - A command that the owner declines, such as for an error of the decider, makes its origin read the item's history.
 - Snapshots end with the group's last process.
