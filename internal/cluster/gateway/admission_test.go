@@ -50,4 +50,7 @@ func TestLargeAppendsNeitherPauseNorRefuseSmallOnes(t *testing.T) {
 	h.advanceTime(2 * replicaTimeout)
 	require.Zero(t, h.gateway.appendQuota.used.Load())
 	require.Zero(t, h.gateway.appendQuota.large.used.Load())
+	member := newConditionalRequest("x", initialHead)
+	member.Condition.Chain = &dcb.ChainLink{ID: 1, Index: 1}
+	require.False(t, h.submitAppend(member).done, "a chain member is admitted")
 }
