@@ -118,6 +118,41 @@ func TestCommandWithoutAQuorumStaysOutsideTheChain(t *testing.T) {
 	require.Empty(t, getCondition(takeRequest[*Append](h)).Chain.DependsOn)
 }
 
+func TestDecisionBehindACutNeedsNoReadOfItsNarrowItem(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show", "a+show")
+	h.failAppend(takeRequest[*Append](h), dcb.CodeDependencyFailed)
+	second := takeRequest[*Append](h)
+	require.Len(t, getCondition(second).ItemAfter, 1)
+
+	// During the next delay, a command that does not select the narrow item writes it.
+	h.failAppend(second, dcb.CodeOverloaded)
+	other := h.newSale(unlimited, "show")
+	other.Value = sale{[]string{"a", "show"}, unlimited}
+	h.Submit(other)
+	h.flushAll()
+	h.commitAppend(takeRequest[*Append](h), 11)
+	h.time += minRetryDelay
+	h.flushAll()
+	takeRequest[*Read](h)
+	require.Empty(t, h.requests)
+}
+
+func TestCheckThatPassesCutsNoLaterHandoffOfTheSameState(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(0, "show", "promo")
+	h.grantLock(dcb.LockGrant{Note: dcb.LockNote{Data: h.encodeCount("promo", 7), HandoffID: 5}})
+	check := takeRequest[*Append](h)
+	h.submitSale(unlimited, "show", "promo")
+	h.grantLock(dcb.LockGrant{Note: dcb.LockNote{Data: h.encodeCount("promo", 7), HandoffID: 6}})
+	purchase := takeRequest[*Append](h)
+	require.Equal(t, []uint64{0, 6}, getCondition(purchase).Chain.HandoffIDs)
+	h.passCheck(check, 20)
+	require.False(t, purchase.isCut)
+}
+
 func TestWindowFollowsTheRateOfSuccesses(t *testing.T) {
 	var w window
 	for now := time.Duration(0); now < time.Second; now += 20 * time.Microsecond {

@@ -51,6 +51,10 @@ func (e *Executor) startAppend(d *decision, run *Run) {
 		}
 	}
 	for i := range m.effects {
+		if f := &m.effects[i]; f.isImplied && f.isWrite() {
+			key := &f.entry.narrowKey
+			key.knownAt, key.knownEventCount, key.hasWriteFailed = m.stamp, f.entry.committed.eventCount, false
+		}
 		// A query may name an item twice.
 		if f := &m.effects[i]; f.isWrite() && f.entry.getLastWriter() != m {
 			e.items.addTentativeWrite(m, f)
@@ -98,6 +102,7 @@ func (e *Executor) completeMember(m *Append) {
 		e.items.applyCommit(m)
 	default:
 		e.items.cutMember(m)
+		m.markFailedWrites()
 	}
 	if d.state == stateFinished {
 		e.releaseDecision(d)
@@ -126,6 +131,18 @@ func (e *Executor) completeMember(m *Append) {
 		m.decision = nil
 		if e.freeDecisions.put(d); !m.hasLocks {
 			e.freeMembers.put(m)
+		}
+	}
+}
+
+// markFailedWrites tells the narrow items of m if its failure is definite.
+func (m *Append) markFailedWrites() {
+	if code := dcb.GetCode(m.Err); code != dcb.CodeDependencyFailed && code != dcb.CodeConflict && code != dcb.CodeOverloaded {
+		return
+	}
+	for i := range m.effects {
+		if key := &m.effects[i].entry.narrowKey; key.knownAt == m.stamp {
+			key.hasWriteFailed = true
 		}
 	}
 }

@@ -108,6 +108,10 @@ type narrowKey struct {
 	trackingID uint64
 	// extraTagCount is the number of such tags.
 	extraTagCount int
+	// knownAt is 0, or the stamp of the last member before which the item was known to have knownEventCount events on the route.
+	knownAt, knownEventCount uint64
+	// hasWriteFailed is set once that member is certain not to commit.
+	hasWriteFailed bool
 }
 
 // getNarrowKey returns nil unless the filter has all events of route, and item has a further tag.
@@ -158,6 +162,10 @@ func (f *tagFilter) findVersion(route, item *entry) (known version, isKnown bool
 	}
 	if word, mask := f.locateTag(key.low); *word&mask != mask {
 		return version{state: item.Fold.Initial}, true
+	}
+	if key.hasWriteFailed && len(item.tentative) == 0 && item.committed.eventCount == key.knownEventCount && !f.versions.isWrittenAfter(key.tagHash, key.knownAt) {
+		// Only the failed member has set the bits. Otherwise each decision behind a cut would need a read.
+		return item.committed, true
 	}
 	if key.extraTagCount > 1 {
 		return version{}, false

@@ -40,7 +40,9 @@ func (s *itemStore) applyCommit(m *Append) {
 			item.replaceVersion(f.next, m.Result.LastPosition)
 		}
 		item.position, item.loadedAt = m.Result.LastPosition, max(item.loadedAt, m.stamp)
-		if len(item.tentative) > 0 && item.tentative[0].eventCount <= item.committed.eventCount {
+		// A handoff after a member that has not written the item has that member's event count.
+		isHandoffCurrent := item.handoffID != 0 && item.tentative[0].eventCount == item.committed.eventCount
+		if len(item.tentative) > 0 && item.tentative[0].eventCount <= item.committed.eventCount && !isHandoffCurrent {
 			// It missed a member that was cut for an unknown outcome but has committed.
 			s.recordProbe("decide.commit_missed")
 			s.cutWrites(item, 0)

@@ -101,6 +101,11 @@ func (t *versionTable) removeVersion(hash tagHash, stamp uint64) {
 	}
 }
 
+// isWrittenAfter reports whether removeVersion may have been called for hash with a later stamp.
+func (t *versionTable) isWrittenAfter(hash tagHash, stamp uint64) bool {
+	return t.writeStamps[hash.high%writeStampCount] > stamp
+}
+
 // storePending first loads all buckets, so that their cache misses overlap. t may be nil.
 func (t *versionTable) storePending() {
 	if t == nil {
@@ -122,7 +127,7 @@ func (t *versionTable) storePending() {
 // route through stamp. Without mayGrow, a new item is more likely to evict another.
 func (t *versionTable) storeVersion(hash tagHash, committed storedVersion, stamp uint64, mayGrow bool) {
 	number := t.internVersion(committed)
-	if number == 0 || t.writeStamps[hash.high%writeStampCount] > stamp {
+	if number == 0 || t.isWrittenAfter(hash, stamp) {
 		return
 	}
 	bucket, index := t.findSlot(hash)
