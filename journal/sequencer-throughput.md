@@ -140,6 +140,8 @@ Those profiles had a tenth of the loop in scans for lock timeouts, which now bec
   took 0.46 µs of processor time per request, against 2.0 in the second row. A few minutes earlier that machine had been an ordinary one.
 - **A wrong first rule:** a saturated leader gave way to any voter of similar speed. Under load the leadership then circled, and each change made all
   appends in flight recheck. A threshold of 12% also moved it three times in 20 s on noise. Both were tightened.
+- **A quarter of the window** saved no time (1.52 s of deciding in 10 s, against 1.48). In that run 219,000 appends were retried and the hot show collapsed. The run with the
+  whole window answered all of `decide` at 302,600/s. Both had a fast leader with four threads, so they do not show why a slow leader's loop waits for a third of its busy time.
 - **Random campaign delays** split the vote often enough for a simulated failover to exceed 1 s. Followers now go in roster order.
 
 When the leader was paused at 310,000/s, and by accident its successor too, commits resumed within 0.9 s and no request failed.
