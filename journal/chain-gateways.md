@@ -24,6 +24,7 @@ So about 0.8 cores are fixed. They go into 1,500 to 1,800 frames/s to 24 storage
 |---|---|---|
 | One `limit` client offers 80,000/s | 43,400 appends/s; 67 MB/s sent; 921 frames/s | 64,600/s; 41 MB/s; 264 frames/s (on another machine) |
 | Hot show alone, 52,000 arrivals/s, `decide` | not run | all answered; 1.11 busy cores; 203 frames/s; p99 188 ms |
+| The `decide` peak, with a fast leader | not reached | 49,000/s, all answered; 1.17 busy cores; 40 ms before the commit request, against 32 on the next busiest gateway |
 
 Half of the machine is not yet spare at 52,000/s, and 100,000/s is not reached. At saturation 16 µs per append remain: 31% decoding and hashing,
 43% the lane, 13% peer frames. Only the second option removes most of those.
@@ -37,6 +38,7 @@ Half of the machine is not yet spare at 52,000/s, and 100,000/s is not reached. 
 - That rate, 65 MB/s, was more than a slow machine reaches directly. At the `decide` peak the hot gateway, with 0.33 cores lost to its host, forwarded only at times,
   and made 27,900/s with checks of 43 ms. The rate of the largest batch now counts too, which selects a hot chain from about 20,000/s.
 - Admission by late partition first refused appends whenever a lookup was 250 ms late, also when the lane itself was the cause. It now compares with the median node.
+  It also refused chain members without dependencies, and nine such refusals cut the hot chain. It now admits every member.
 
 ## The slow first seconds
 
