@@ -19,6 +19,9 @@ All servers are killed for 3 s. They serve again about 2 s after their start.
 | The same | 200,000 | The hot show sells nothing for 14 s. The table has 30 new versions |
 | Also the three changes below | 200,000 | 90% of the rate from 7 s, and of the hot show from 8 s. The table has 5 new versions |
 
+With the last design at 200,000/s, an outage of 30 s has its first commits 5 s after the start, and the hot show is back after 11 s. A paused leader stops the hot show for 2 s,
+and 72,000 commands get no verdict. In each case the hot owner keeps its item or has already got it, but runs few decisions for some seconds. The cause is not known.
+
 Waiting creates a backlog, of 70,000 commands per process in the second run. It showed three costs that grew with a queue:
 
 - Each session that joined routed all waiting commands again, and each tick checked all calls for their end (14% of a loop).
@@ -47,7 +50,7 @@ now waits for all. Returning late commands replaced the 20 ms delay before a rel
 |---|---|
 | Any queue delay counts | Simulated: after a burst the item moved again and again, and goodput stayed below 50% for 11 s. An owner that is catching up now reports none |
 | The successor has the least queue delay | That was a process without items on a slow machine: 264,000/s, with 15,000/s on the hot show |
-| The successor has the least intake delay (chosen) | It is 0.3 to 0.5 ms on fast machines and 1.4 ms on slow ones, also without items. The next run had 288,000/s and 36,000/s, but its first owner needed no exchange, so only the simulator confirms this rule |
+| The successor has the least intake delay (chosen) | It is 0.3 to 0.5 ms on fast machines and 1.4 ms on slow ones, also without items. The next run had 288,000/s and 36,000/s, but its first owner needed no exchange, so this rule has only a unit test |
 | Dismissing a saturated owner, as for a slow network | Rejected by argument: if the item is too much for every member, all are dismissed in turn |
 
 In the simulator, an owner that becomes three times slower holds goodput near 42%. With the exchange it is back above 90% after 2 to 3 s.
@@ -80,9 +83,9 @@ Trying every command until 8 replies had arrived took 9% of a flooded owner's lo
 | Lines of the driver, with its monitor | 586 | 885 |
 | Lines of the broker and its service | 1,383 | 1,601 |
 | Methods of `Router` | 54 | 79 |
-| Timeouts of the router | 6 | 6 |
+| Timeouts of the router, with the count of probes | 6 | 7 |
 
-The router grew. It lost the wait for an owner and the delay of a release, and gained the bound on a link's queue delay and the time to become idle; the count of probes is not a clock.
+The router grew. It lost the wait for an owner and the delay of a release, and gained the count of probes, the bound on a link's queue delay and the time to become idle.
 The adaptive backlog limit and the simulator's copy of the driver's loop are gone.
 
 ## Open
