@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -65,6 +66,27 @@ func TestSilentForwarderIsBypassed(t *testing.T) {
 	h.advanceTime(2 * avoidDuration)
 	h.submitAppend(newRequest("", "x"))
 	require.Equal(t, 3, h.acknowledgePrepares())
+}
+
+func TestUnhealthyGatewayDoesNotForward(t *testing.T) {
+	for name, degradeForwarder := range map[string]func(h *harness, requestID uint64){
+		"unresponsive": func(h *harness, _ uint64) { h.advanceTime(minForwardTimeout - machine.TickInterval) },
+		"busy": func(h *harness, requestID uint64) {
+			h.deliverMessage("forwarder", &protocol.ForwardReply{ID: requestID, IsBusy: true})
+		},
+		"down": func(h *harness, _ uint64) {
+			next := *h.gateway.topology.clusterMap
+			next.Version, next.Nodes = next.Version+1, slices.Clone(next.Nodes)
+			next.FindNode("forwarder").Down = true
+			h.deliverMessage("a", &protocol.View{Map: &next, Leader: "a"})
+		},
+	} {
+		h := newForwardingHarness(t, "origin")
+		h.submitAppend(newRequest("", "x"))
+		degradeForwarder(h, machinetest.TakeMessages[*protocol.ForwardRequest](h.env)[0].Message.ID)
+		h.submitAppend(newRequest("", "x"))
+		require.Equal(t, 3, h.acknowledgePrepares(), name)
+	}
 }
 
 func TestBatchesAreSentDirectly(t *testing.T) {

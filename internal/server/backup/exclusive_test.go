@@ -97,6 +97,20 @@ func TestUnfinishedWriteRefusesClientsAcrossRestarts(t *testing.T) {
 	}
 }
 
+func TestRestoreStopsAtAnAppendThatPrecedesItsExclusiveWrite(t *testing.T) {
+	source, target, path := startStore(t), startStore(t), t.TempDir()
+	populateStore(t, source.Client, 1, 10)
+	summary := writeTestBackup(t, source, path)
+	d, err := openBackup(path, 0)
+	require.NoError(t, err)
+	write, err := target.newExclusiveWrite(t.Context())
+	require.NoError(t, err)
+	_, err = target.Client.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "Foreign"}}})
+	require.NoError(t, err)
+	require.ErrorContains(t, target.beginRestore(t.Context(), write, d, summary.Position), "another client appended at position 1")
+	require.Len(t, readEvents(t, target.Client), 1)
+}
+
 func TestStagedRestoreStaysOfflineUntilItsLastRun(t *testing.T) {
 	source, target, path := startStore(t), startRestartableNode(t), t.TempDir()
 	populateStore(t, source.Client, 1, 100)

@@ -227,6 +227,9 @@ func (a *application) sendRequest(request decide.Request) {
 			a.completeRequest(r)
 		})
 	case *decide.Lookup:
+		if r.Request.Fence {
+			a.applications.fencedKeys[r.Request.IdempotencyKey] = true
+		}
 		a.startKeyLookup(&r.Request, func(status dcb.KeyStatus, err error) {
 			r.Status, r.Err = status, err
 			a.completeRequest(r)

@@ -32,6 +32,8 @@ var requiredCounters = map[uint64][]string{
 		"client.refusal_in_doubt", "client.resent_after_outcome_unknown", "client.resent_after_overloaded", "client.resent_after_unavailable",
 		"decide.commit_missed", "decide.conflict", "decide.cut_member_committed", "decide.handoff", "decide.refold", "decide.replay", "decide.run_outdated",
 		"decide.second_chain", "decide.unexpected_write", "decide.unportable_fold", "decide.writes_forgotten",
+		"check.committed_state.conflict", "check.committed_state.passed", "check.handoff.dependency_failed", "check.handoff.passed",
+		"check.tentative_state.dependency_failed", "check.tentative_state.passed",
 		"decision.committed", "decision.forwarded", "decision.key_reused", "decision.limit_exceeded", "decision.outcome_unknown",
 		"decision.refused", "decision.repeated", "decision.token_outdated", "decision.unavailable",
 		"subscription.detached", "subscription.group_update", "subscription.resumed", "subscription.shared_update",

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -40,8 +41,8 @@ func (a *application) recordAnswer(answered *decide.Command) {
 // its order in real time. The history gets no condition: checkDecisions checks what that has to ensure.
 func (a *application) recordDecisionAppend(request *dcb.AppendRequest) func(dcb.AppendResult, error) {
 	if len(request.Events) == 0 {
-		// The answer of its decision is checked.
-		return func(dcb.AppendResult, error) {}
+		a.applications.fencedKeys[request.IdempotencyKey] = true
+		return func(_ dcb.AppendResult, err error) { a.countCheck(request.Condition.Chain, err) }
 	}
 	finish := a.clients.history.BeginAppend(a.now, &dcb.AppendRequest{Events: request.Events, Limits: request.Limits, IdempotencyKey: request.IdempotencyKey})
 	return func(result dcb.AppendResult, err error) {
@@ -57,6 +58,17 @@ func (a *application) recordDecisionAppend(request *dcb.AppendRequest) func(dcb.
 			finish(a.now, result, err)
 		}
 	}
+}
+
+// countCheck counts the outcome of a member without events. checkRefusal checks the answer of its decision.
+func (a *application) countCheck(link *dcb.ChainLink, err error) {
+	basis := "committed_state"
+	if len(link.HandoffIDs) > 0 {
+		basis = "handoff"
+	} else if len(link.DependsOn) > 0 {
+		basis = "tentative_state"
+	}
+	a.counters[fmt.Sprintf("check.%s.%s", basis, cmp.Or(dcb.GetCode(err), "passed"))]++
 }
 
 // limitRefusal is an executor's append that exceeded a limit.
@@ -135,7 +147,7 @@ func (c *cluster) checkDecisions(events []dcb.SequencedEvent) error {
 		head += uint64(len(expected) - 1)
 	}
 	for _, call := range c.applications.calls {
-		if err := l.checkAnswer(call); err != nil {
+		if err := errors.Join(l.checkAnswer(call), c.applications.checkFenceCause(call)); err != nil {
 			return fmt.Errorf("%v: %w", call, err)
 		}
 	}
@@ -192,6 +204,15 @@ func (l *decisionLog) checkAnswer(call *decisionCall) error {
 		return nil
 	}
 	return l.checkCommittedAnswer(call, commit)
+}
+
+// checkFenceCause requires that a fenced call has a caller's key, for which a run has sent a fence.
+// That run may be one of the same call, whose refusal did not reach the origin.
+func (all *applications) checkFenceCause(call *decisionCall) error {
+	if call.answer == nil || call.answer.Verdict != decide.TokenOutdated || call.hasCallerKey && all.fencedKeys[call.key] {
+		return nil
+	}
+	return errors.New("the call was fenced, but its key is generated or has no fence")
 }
 
 func checkFailure(call *decisionCall, commit decisionCommit) error {

@@ -27,8 +27,9 @@ const (
 type decisionCall struct {
 	*command
 	// id is the index in applications.calls.
-	id      int
-	decider *decider
+	id           int
+	decider      *decider
+	hasCallerKey bool
 	// hash differs between calls whose commands differ, if only in metadata.
 	hash uint64
 	// A remote caller brings its own fence token, and the application does not learn of its cancellation.
@@ -206,7 +207,7 @@ func (a *application) submitWithRepetitions(cmd *command, hasCallerKey bool) {
 }
 
 func (a *application) submitCommand(cmd *command, hasCallerKey bool) *decisionCall {
-	call := &decisionCall{command: cmd, id: len(a.applications.calls), decider: a.decider, hash: decide.HasResultBit, startedAt: a.now, endedAt: decide.Never}
+	call := &decisionCall{command: cmd, id: len(a.applications.calls), decider: a.decider, hasCallerKey: hasCallerKey, hash: decide.HasResultBit, startedAt: a.now, endedAt: decide.Never}
 	submitted := &decide.Command{Value: call, Items: a.decider.listItems(cmd), Call: call, Key: cmd.key, KeyMayBeUsed: hasCallerKey, ArrivedAt: a.getTime()}
 	if hasCallerKey {
 		call.hash |= xxhash.Sum64String(fmt.Sprint(a.applications.getCommandID(cmd), a.drawOneIn(6)))

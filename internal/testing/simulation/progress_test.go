@@ -27,6 +27,8 @@ type sale struct {
 	scenario
 	// hasBaskets gives one purchase in four a second show.
 	hasBaskets bool
+	// burst has the calls that arrived together, none of which may be refused.
+	burst []*decisionCall
 }
 
 func (s *sale) startSale() {
@@ -134,9 +136,12 @@ func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
 			s.advanceTime(2 * time.Second)
 		}},
 		"Burst": {disturb: func(s *sale) {
+			firstIndex := len(s.applications.calls)
 			for range time.Second / saleArrivalInterval * 2 {
 				s.submitPurchase(drawElement(s.random, s.applications.running...))
 			}
+			s.burst = s.applications.calls[firstIndex:]
+			s.NotEmpty(s.burst)
 		}},
 		"Restart":           {disturb: func(s *sale) { s.replaceProcesses(s.applications.deciders[0]) }},
 		"DeployWithBaskets": {disturb: func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) }, hasBaskets: true},
@@ -144,13 +149,16 @@ func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {
-				s := &sale{cluster, test.hasBaskets}
+				s := &sale{scenario: cluster, hasBaskets: test.hasBaskets}
 				s.startSale()
 				s.advanceTime(time.Second)
 				s.GreaterOrEqual(s.measureGoodput(), 90, "goodput in percent before the disturbance")
 				test.disturb(s)
 				s.requireRecovery(t)
 				s.LessOrEqual(s.countRepeatedRuns(), maxRepeatedRunCount)
+				for _, call := range s.burst {
+					s.True(call.answer != nil && call.answer.EventCount > 0, "%v", call)
+				}
 				s.clients.isRunning = false
 			})
 		})
