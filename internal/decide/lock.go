@@ -144,10 +144,14 @@ func (e *Executor) leaveLocks(d *decision) {
 	}
 }
 
+// After maxSparingConflictCount conflicts outside its route, a decision locks the route too, which pauses that chain.
+const maxSparingConflictCount = 3
+
 // restartAfterConflict protects the next attempt of d more than the last.
 func (e *Executor) restartAfterConflict(d *decision, conflicting *input) {
 	e.foreignWriters.recordConflict(d, conflicting.entry, e.clock, e.now)
-	sparesRoute := d.lockPolicy == lockWritten && conflicting.entry != d.route && !conflicting.isNarrow
+	d.conflictCount++
+	sparesRoute := d.lockPolicy != lockAll && d.conflictCount <= maxSparingConflictCount && conflicting.entry != d.route && !conflicting.isNarrow
 	for _, in := range d.inputs {
 		if sparesRoute && (in.entry == d.route || in.isNarrow) {
 			continue
