@@ -36,6 +36,27 @@ The window is now 1,024 plus the successes of 200 ms. The added constant keeps a
 
 The window still has two uses, for requests and for the started commands of one route. One count for both would let a route that is loading stop all others.
 
+## What a cut costs
+
+The same counters found three things that made cuts worse.
+
+- After a cut, the filter still had the bits of the failed events, so each repeated decision read its narrow item. An entry now remembers that its own write has failed.
+  The first version assumed that for every cut member. The simulator found wrong decisions within 300 seeds, because a member with an unknown outcome can commit.
+- A check leaves its item's event count unchanged. Its success therefore looked as if the next handoff had missed a commit, and the executor cut its own chain.
+- A second conflict on a promo code locked the show. The route is now spared three times.
+
+310,000 arrivals/s on 48 two-core servers for 16 s, with per-second counters compiled in and no wrong answer. The router and the gateway also changed between the pairs, so this does not isolate these fixes.
+
+| Run | Purchases/s | Hot | Unanswered | Hot purchases; refusals, p50 / p99 in ms |
+|---|--:|--:|--:|---|
+| Before | 276,800 | 24,400 | 387,708 | |
+| Before, with large batches evaluated on a second goroutine | 284,300 | 32,800 | 225,484 | |
+| After | 301,100 | 47,000 | 33,743 | |
+| After | 303,000 | 48,500 | 0 | 75 / 299; 75 / 213 |
+
+The second goroutine was not kept: in seconds without cuts, its owner was no faster, on another machine. In the third run the hot show seems to have moved in the
+first second. Locks were revoked, all owners had promo conflicts, and recovery took 12 s. A move under load remains the open cause of cuts.
+
 ## Serial time
 
 `BenchmarkHotRoute`, in µs per purchase, old and new side by side three times on a loaded machine. The profile is flat and consists of cache misses.
