@@ -51,6 +51,7 @@ now waits for all. Returning late commands replaced the 20 ms delay before a rel
 | Any queue delay counts | Simulated: after a burst the item moved again and again, and goodput stayed below 50% for 11 s. An owner that is catching up now reports none |
 | The successor has the least queue delay | That was a process without items on a slow machine: 264,000/s, with 15,000/s on the hot show |
 | The successor has the least intake delay (chosen) | It is 0.3 to 0.5 ms on fast machines and 1.4 ms on slow ones, also without items. The next run had 288,000/s and 36,000/s, but its first owner needed no exchange, so this rule has only a unit test |
+| The first exchange is part of the first rebalancing (f63efc4) | It moved the show off a fast machine that still had its other slots. The successor had conflicts on narrow items, and 34,000 commands got no verdict; a run without a move answered all. Removed, without another run |
 | Dismissing a saturated owner, as for a slow network | Rejected by argument: if the item is too much for every member, all are dismissed in turn |
 
 In the simulator, an owner that becomes three times slower holds goodput near 42%. With the exchange it is back above 90% after 2 to 3 s.

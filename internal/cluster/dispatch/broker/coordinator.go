@@ -271,7 +271,13 @@ func (c *coordinator) updateTable(shouldMoveSlots bool) {
 		next.Slots = assignSlots(c.table, next.Owners, c.load)
 	}
 	rates := c.load.sumOwnerRates(next)
-	relieveOwner(c.members, next.Owners, rates, shouldMoveSlots && !slices.Equal(next.Slots, c.table.Slots))
+	if !slices.Equal(next.Slots, c.table.Slots) {
+		// An owner may keep up with its new slots, and moving a hot item cuts its chain several times.
+		for _, m := range c.members {
+			m.queue.saturatedTicks = 0
+		}
+	}
+	relieveOwner(c.members, next.Owners, rates)
 	next.Relays, next.ActiveRelayCount = c.relays.chooseRelays(c.broker.gateways, c.table, c.sumAppendRates(next, rates))
 	if !slices.Equal(next.Owners, c.table.Owners) || !slices.Equal(next.Slots, c.table.Slots) || next.IsRouting != c.table.IsRouting ||
 		next.ActiveRelayCount != c.table.ActiveRelayCount || !slices.EqualFunc(next.Relays, c.table.Relays, isSameGateway) {

@@ -47,16 +47,12 @@ func (q *queueMonitor) handleTick() {
 }
 
 // relieveOwner exchanges at most one element of owners, whose rates are given, with another member.
-// If slots move anyway, as at the start of an on-sale, the first exchange does not wait.
-func relieveOwner(members []*member, owners []uint64, rates []float64, areSlotsMoving bool) {
+func relieveOwner(members []*member, owners []uint64, rates []float64) {
 	requiredTicks := minSaturatedTicks
 	for _, m := range members {
 		if m.queue.remainingPenaltyTicks > 0 {
 			requiredTicks *= 4
 		}
-	}
-	if areSlotsMoving && requiredTicks == minSaturatedTicks {
-		requiredTicks = 1
 	}
 	getRate := func(m *member) float64 {
 		if index := slices.Index(owners, m.session.memberID); index >= 0 {
