@@ -29,6 +29,36 @@ Three more commits had changed tests without a review. A model that had not writ
 | `c792fa6`: only the end-to-end tests' nodes have the race detector | Broader than its reason, which concerned the benchmark. | Restored for all tests but the benchmark's. |
 | `c792fa6`: a voter loses the first map with its disk, instead of never receiving it | As strict. Since `efd3e26` a voter stores that map before it adopts a roster, so the old setup cannot reach the state. | None. Each of the two scenarios still detects its mutant. |
 
+## Edits after the third release
+
+A model that had written none of the code compared every test, simulator check, required counter, mutant and checker rule that was
+modified or deleted after `ead39c6` with its predecessor, and the later edits of new tests. The table omits renames, changed signatures and added assertions.
+
+| Edit | Finding | Change |
+|---|---|---|
+| The simulator accepted `fenced` for any `Decide` call; before, only for a remote caller | Weaker: nothing required a cause. | A fenced call needs a caller's key and a fence that was sent for it. See below. |
+| Three required counters of the old refusal proofs were removed | Weaker: nothing required the seeds to reach the checks that replaced them. | Six required counters: checks that pass and fail on committed, tentative and handed-off states. The rarest is in 36 of 400 seeds. |
+| Eight mutants of those proofs became one | Weaker, for the same reason. | Five mutants of checks, in the executor and the sequencer. |
+| `TestUnhealthyPeerDoesNotForward` was deleted when gateways replaced replicas as forwarders | Weaker: the rule still exists. | `TestUnhealthyGatewayDoesNotForward`: down, unresponsive and busy. |
+| `TestRestoreStopsAtForeignAppend` was deleted, since a restore now refuses clients | Weaker: an append just before the refusal begins had a guard and no test. | `TestRestoreStopsAtAnAppendThatPrecedesItsExclusiveWrite`. |
+| The tests of the backlog limit were deleted with it | Weaker: no test required that a burst is not refused. | Every command of the burst in `progress_test.go` must commit. |
+| Frames of busy routing streams: at most 2,880 a second instead of 2,760 | Looser by 4%, and the old limit fails with 2,810. A heartbeat no longer delays the next command by an epoch, so it is a frame of its own. | None. The new limit adds exactly the heartbeats, and the latency limit is unchanged. |
+| An exceeded quantity, and `fenced`, settle an unknown outcome (Go and TypeScript) | As strict. The refusal now fences the key, and the checker has a stricter rule for that, with a planted violation. | None. |
+| The checker accepts a `fenced` decision if its key has several calls | As strict, given that rule. | None. |
+| A resent verdict may differ in `FenceAge`; members without events are not commits | As strict. All decided fields are compared, and `checkRefusal` checks those members' answers. | None. |
+| `TestHandoffNeverRefuses` and the tests of refusal proofs and of the wide lock | Their mechanisms are gone. Checks and lock sets have tests of the same properties. | None. |
+| The codec's round trip has no pointers or named zones | As strict: they must now be refused. | None. |
+| The tests of merge pacing, of concurrent HTTP bodies and of the commit batch's encoding | Moved or replaced, with equal or stricter limits. Merges no longer yield, by design. | None. |
+| A projection no longer refuses another division | Replaced by two tests of resizing. | None. |
+| A lost forwarder: 3 gateways instead of 1, and 1 timeout instead of 2 | As strict. The limit is still 100 ms, and the probe now counts epochs. | None. |
+| `DeployWithBaskets` was removed from `progress_test.go` in `ed4b0ce` | Weaker until `5f6a052` restored it unchanged. No limit of that file was edited. | None. |
+| A stream, instead of a call, waits for a stalled upload's memory | As strict: `TestCallOutlastsAStalledUpload` has the call, on a simulated clock. | None. |
+
+The first replacement for the `fenced` rule was a wrong guess: it required another call with the key, and 26 of 310 seeds failed.
+In the two that were traced, an owner had refused the command and fenced its key, its answer did not reach the origin, and the next run gave events.
+At `ead39c6` that call committed. It now fails as `fenced`, because it cannot tell its own fence from another call's. The answer is true, and the manual
+states the case. The history checker still reports it as a `false_refusal`, so `tagstore verify` is stricter than the product here.
+
 ## Earlier fault campaigns
 
 A build with `-race` passed 20 faults without a report. Commit `f3cb007` passed 100 faults with 808,321 operations,
