@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -221,7 +222,9 @@ func (k *locker) useLocks(d *decision) bool {
 	return missing == nil
 }
 
+// resumeDecisions starts with the oldest, since a cut spares the members before it.
 func (k *locker) resumeDecisions(decisions []*decision) {
+	slices.SortFunc(decisions, func(a, b *decision) int { return cmp.Compare(a.arrivedAt, b.arrivedAt) })
 	for _, d := range decisions {
 		if d.state != stateFinished && k.useLocks(d) {
 			k.host.resumeLockUser(d)
@@ -322,7 +325,8 @@ func (k *locker) startSet() {
 // endSet serves all decisions that the set covers, also those that began after some of its grants.
 func (k *locker) endSet() {
 	set, stamp := k.set, k.host.takeStamp()
-	k.set, k.ungrantedCount = nil, 0
+	waiters := k.deferred
+	k.set, k.ungrantedCount, k.deferred = nil, 0, nil
 	for _, l := range set {
 		if l.isInSet = false; l.state == lockYielding {
 			l.yieldedAt, l.servesUntil = stamp, 0
@@ -330,10 +334,9 @@ func (k *locker) endSet() {
 			l.isContended = false
 		}
 		k.markChanged(l)
+		waiters, l.waiters = append(waiters, l.waiters...), nil
 	}
-	for _, l := range set {
-		k.resumeWaiters(l)
-	}
+	k.resumeDecisions(waiters)
 }
 
 // updateLocks runs at the end of a Flush, so that a release follows the appends that used the lock.

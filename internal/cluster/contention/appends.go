@@ -28,6 +28,8 @@ type appendWait struct {
 type chainWait struct {
 	memberCount int
 	startedAt   time.Duration
+	// lock is that of the latest wait.
+	lock *lock
 }
 
 type appendGroup struct {
@@ -54,7 +56,7 @@ func (t *Table) MustWait(lease protocol.LeaseID, request *protocol.CommitRequest
 	}
 	chain := chainID{lease, request.Writer}
 	for _, m := range t.matches {
-		if !m.lock.blocksEvent(chain, request, request.Events[m.eventIndex].Type) {
+		if !m.lock.blocksEvent(chain, request, request.Events[m.eventIndex].Type) || m.lock.admitsLateChain(chain, t.host.Now()) {
 			continue
 		}
 		if request.WaitCount >= protocol.MaxWaitCount || t.isFull() {
@@ -99,6 +101,9 @@ func (t *Table) joinGroup(l *lock, chain chainID, sequence uint64) {
 			}
 			t.waitingChains[chain].memberCount++
 		}
+	}
+	if waiting := t.waitingChains[chain]; waiting != nil {
+		waiting.lock = l
 	}
 	if group := (appendGroup{l, c}); !slices.Contains(wait.groups, group) {
 		wait.groups = append(wait.groups, group)

@@ -13,6 +13,8 @@ import (
 const (
 	demotionDuration    = 5 * time.Second
 	demotedYieldTimeout = dcb.LockYieldTimeout / 5
+	// A revocation cuts the holder's chain, which for a long one costs more than the waiters gain.
+	longChainExtension = 2 * dcb.LockYieldTimeout
 	// A repeated request that arrives within grantDeliveryTime of its grant has probably crossed it.
 	grantDeliveryTime = 50 * time.Millisecond
 )
@@ -136,7 +138,21 @@ func (l *lock) getHoldDeadline(now time.Duration) time.Duration {
 	if c.kind == ClaimChain && now < l.demotedUntil && c.owner.writer.Token == l.demotedToken && l.hasWaiterOfOtherToken(c) {
 		return c.deadline - dcb.LockYieldTimeout + demotedYieldTimeout
 	}
+	if c.chain.awaitsVerdict && !l.hasWaiterOfOtherToken(c) {
+		return c.deadline + longChainExtension
+	}
 	return c.deadline
+}
+
+func (l *lock) recordLateChain(chain chainID, now time.Duration) {
+	l.lateChain, l.lateUntil = chain, now+2*dcb.LockYieldTimeout
+}
+
+// admitsLateChain reports whether a member of chain may pass a holder with its token. One of the two will conflict.
+// If the member waited, it would first stall its chain for a whole pass through the queue.
+func (l *lock) admitsLateChain(chain chainID, now time.Duration) bool {
+	c := l.holder
+	return chain == l.lateChain && now < l.lateUntil && (c == nil || c.owner.writer.Token == chain.writer.Token && !c.chain.awaitsVerdict)
 }
 
 func (l *lock) hasWaiterOfOtherToken(c *claim) bool {

@@ -39,18 +39,25 @@ func (t *Table) startHandoff(l *lock, chain chainID, sequence uint64) *handoff {
 	return h
 }
 
-// mayBeDeadlocked reports whether members of chain have waited for locks for longer than a holder needs to yield.
-// Acting on every wait would pass on all its draining locks early, and each next holder would conflict.
-func (t *Table) mayBeDeadlocked(chain chainID) bool {
-	wait, isWaiting := t.waitingChains[chain]
-	return isWaiting && t.host.Now()-wait.startedAt >= deadlockTimeout
+// findBlockingLock returns the lock for which members of chain have waited for longer than a holder needs to yield, or nil.
+func (t *Table) findBlockingLock(chain chainID) *lock {
+	if wait := t.waitingChains[chain]; wait != nil && t.host.Now()-wait.startedAt >= deadlockTimeout {
+		return wait.lock
+	}
+	return nil
 }
 
-// isDrained ignores the attempts of a chain that may be deadlocked, since they may be
-// queued behind its waiting member. Two chains could otherwise wait for each other.
+// dependsOnLease reports whether a chain of lease holds l, has requested it, or makes it drain.
+func (l *lock) dependsOnLease(lease protocol.LeaseID) bool {
+	isOfLease := func(c *claim) bool { return c != nil && c.kind == ClaimChain && c.owner.lease == lease }
+	return isOfLease(l.holder) || slices.ContainsFunc(l.queue, isOfLease) || slices.ContainsFunc(l.draining, func(h *handoff) bool { return h.chain.lease == lease })
+}
+
+// isDrained ignores the attempts of a blocked chain if the queue of l has a writer that may be blocking it: waiting
+// appends, or a set. Other writers keep waiting, since each of them would conflict with those attempts.
 func (t *Table) isDrained(l *lock) bool {
 	for _, h := range l.draining {
-		if !t.mayBeDeadlocked(h.chain) {
+		if t.findBlockingLock(h.chain) == nil || !slices.ContainsFunc(l.queue, func(c *claim) bool { return c.kind == ClaimAppends || c.isInSet }) {
 			return false
 		}
 	}
@@ -90,6 +97,7 @@ func (t *Table) finishHandoff(h *handoff, lastPosition uint64) {
 		l.draining = slices.DeleteFunc(l.draining, func(other *handoff) bool { return other == h })
 		if lastPosition == 0 {
 			t.dropTentativeNotes(l)
+			l.recordLateChain(h.chain, t.host.Now())
 		} else if l.note.handoff == h {
 			l.note.handoff, l.note.position = nil, lastPosition
 		}
@@ -114,7 +122,11 @@ func (t *Table) dropTentativeNotes(l *lock) {
 // their chain. That member may wait for a lock which drains only after their followers.
 func (t *Table) failBlockedHandoffs() {
 	for index := 0; index < len(t.handoffQueue) && len(t.waitingChains) > 0; index++ {
-		if h := t.handoffQueue[index]; len(h.followers) > 0 && t.mayBeDeadlocked(h.chain) {
+		h := t.handoffQueue[index]
+		if slices.ContainsFunc(h.followers, func(follower member) bool {
+			blocking := t.findBlockingLock(h.chain)
+			return blocking != nil && blocking.dependsOnLease(follower.lease)
+		}) {
 			t.finishHandoff(h, 0)
 		}
 	}
@@ -133,7 +145,7 @@ func (t *Table) expireHandoffs(now time.Duration) {
 		t.handoffQueue[0], t.handoffQueue = nil, t.handoffQueue[1:]
 	}
 	t.lateHandoffs = slices.DeleteFunc(t.lateHandoffs, func(h *handoff) bool {
-		if len(h.locks) > 0 && (now-h.startedAt >= protocol.HandoffTimeout || !t.host.IsResponsive(h.chain.lease) || t.mayBeDeadlocked(h.chain)) {
+		if len(h.locks) > 0 && (now-h.startedAt >= protocol.HandoffTimeout || !t.host.IsResponsive(h.chain.lease)) {
 			t.host.Probe("lock_handoff_timeout")
 			t.finishHandoff(h, 0)
 		}

@@ -32,6 +32,9 @@ type lock struct {
 	// A chain of demotedToken failed to release the lock, demotionDuration before demotedUntil.
 	demotedToken uint64
 	demotedUntil time.Duration
+	// lateChain lost the lock before its appends were decided. They do not wait for it until lateUntil.
+	lateChain chainID
+	lateUntil time.Duration
 
 	// wasUsed is set by any use since enqueuedAt. isWatched is set while Table.watched has the lock.
 	enqueuedAt         time.Duration
@@ -229,6 +232,7 @@ func (t *Table) expireHolders(now time.Duration) {
 			}
 			if c.kind == ClaimChain {
 				l.demoteToken(c.owner.writer.Token, now)
+				l.recordLateChain(c.owner, now)
 			}
 			t.endHold(l)
 		}

@@ -364,3 +364,33 @@ func TestLockDrainsLongerForAResponsiveGateway(t *testing.T) {
 	h.advanceTime(timerInterval)
 	h.expectNotices("2: granted, unchanged in (50, 100]")
 }
+
+func TestBlockedChainKeepsItsLocksFromUninvolvedWriters(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "promo")
+	h.holdLock(2, "show")
+	last := newMember(1, "promo")
+	last.Sequence++
+	h.releaseLock(1, "promo", "one", last)
+	h.acquireLock(3, "promo", withHandoff)
+	h.releaseLock(3, "promo", "", nil)
+	h.acquireLock(4, "promo")
+	h.False(h.submitAttempt(newMember(1, "show")))
+	h.notices = nil
+	h.advanceTime(2 * deadlockTimeout)
+	h.expectNotices()
+}
+
+func TestLongChainIsRevokedLaterAndItsLateMemberDoesNotWait(t *testing.T) {
+	h := newHarness(t)
+	h.acquireLock(1, "promo", func(o *protocol.LockOperation) { o.AwaitsVerdict = true })
+	h.acquireLock(2, "promo")
+	h.notices = nil
+	h.advanceTime(longChainExtension)
+	h.expectNotices()
+	h.advanceTime(dcb.LockYieldTimeout)
+	h.expectNotices("2: granted, unchanged in (50, 100]")
+	h.True(h.submitAttempt(newMember(1, "promo")))
+	h.advanceTime(2 * dcb.LockYieldTimeout)
+	h.False(h.submitAttempt(newMember(1, "promo")))
+}
