@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// setTimeout bounds the wait for the rest of a set. After lost messages, the remains of two sets can wait for each other.
+	setTimeout          = 2 * time.Second
 	demotionDuration    = 5 * time.Second
 	demotedYieldTimeout = dcb.LockYieldTimeout / 5
 	// A revocation cuts the holder's chain, which for a long one costs more than the waiters gain.

@@ -220,7 +220,7 @@ func (t *Table) expireHolders(now time.Duration) {
 		switch c := l.holder; {
 		case c == nil:
 			t.advanceLock(l)
-		case c.deadline != 0 && c.isInSet && t.queuedSetCounts[c.owner] > 0 && !l.hasWaiterOfOtherToken(c):
+		case c.deadline != 0 && c.isInSet && t.queuedSetCounts[c.owner] > 0 && now-c.members[0].queuedAt < setTimeout && !l.hasWaiterOfOtherToken(c):
 			// The holder cannot use the lock before it has the rest of its set.
 			t.startYieldTimeout(c)
 		case c.deadline != 0 && now >= l.getHoldDeadline(now), c.kind == ClaimChain && !t.host.HasLease(c.owner.lease):

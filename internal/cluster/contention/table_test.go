@@ -394,3 +394,15 @@ func TestLongChainIsRevokedLaterAndItsLateMemberDoesNotWait(t *testing.T) {
 	h.advanceTime(2 * dcb.LockYieldTimeout)
 	h.False(h.submitAttempt(newMember(1, "promo")))
 }
+
+func TestSetsThatArrivedInPartsDoNotDeadlock(t *testing.T) {
+	h := newHarness(t)
+	h.acquireLock(1, "a", withSet)
+	h.acquireLock(2, "b", withSet)
+	h.acquireLock(1, "b", withSet)
+	h.acquireLock(2, "a", withSet)
+	h.advanceTime(dcb.LockYieldTimeout)
+	h.Len(h.queuedSetCounts, 2)
+	h.advanceTime(setTimeout)
+	h.Empty(h.queuedSetCounts)
+}
