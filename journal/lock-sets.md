@@ -76,6 +76,11 @@ The simulated progress test with 16 seeds, whose decisions cost 2 ms each. The t
 | Always lock the route | 16 | 7 | 0. Rejected: the on-sale would need a lock per purchase |
 | Sets and routes always await the verdict | 16 | 4 | 2 |
 | They do so for 2 s after a cut (chosen) | 16 | 4 | 1 |
+| Later, with the changes under "Late members" | 16 | 9 | 1 |
+| And after a conflict on a route, lock all routes that others have ever written (chosen) | 16 | 4 | 0 |
+| Instead lock all routes then; instead remember contention for 10 s | 15; 16 | 9; 9 | 1; 1 |
+
+The variants were chosen on these same seeds, and any change of timing moves the outliers. Expect about one seed in 16 to fail again.
 
 ## The on-sale's promo locks
 
@@ -96,9 +101,25 @@ On 48 machines of 2 cores, one run of 16 s each. Which machine leads differs bet
 - Under overload, appends took over 500 ms, their drains expired, the next holders conflicted, and the repeated work kept the overload going.
   A drain now lasts 2.75 s while its gateway responds, and a long chain repeats a failed lock request. Both have tests, but no run of their own.
 
+### Late members
+
+At 310,000/s the hot chain stalled twice for 1 s. The likely sequence: a promo lock is revoked, the member that used it arrives, and waits for a pass through the queue with the whole
+chain behind it. After 150 ms the guess at deadlocks then passes on all of that chain's draining locks, and other owners conflict. Three changes, measured together, with one
+run each and other changes to the engine between them: a long chain has 1.5 s to release; a revoked holder's members do not wait; the guess spares uninvolved writers.
+
+| | Purchases/s | Revocations | Appends that waited | Conflicts |
+|---|--:|--:|--:|--:|
+| Before, 16 s | 288,000 | 192 | 121 | 473 |
+| After, 20 s | 297,000 | 2 | 1 | 93 |
+
+**A second fault.** The leader at first postponed the revocation of a set's locks for as long as the set was incomplete, trusting the gateway's timeout. After lost
+releases the remains of a set waited for ever. The random simulation found it, and the wait now ends after 2 s.
+
 ## Open
 
 - The guess at deadlocks (150 ms) remains. Sets cannot form a cycle, but a member that writes an item without its lock can wait for a set, which waits for a lock that drains behind that member.
   If the member has a guard on the item it nearly always conflicts afterwards, so failing it at once would be better than either.
 - While a hot item and a popular promo code are both contended, other writers of the hot item wait for that code's queue.
 - The write-mostly item was not compared again with locks disabled.
+- With two releases, transfers among 8 hot tags and several cuts per second (exceeded limits, duplicate keys, cancellations), single commands wait 10 s and more.
+  Serving the oldest first halved that without transfers, but did not bound it.

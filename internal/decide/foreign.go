@@ -35,11 +35,11 @@ func (w *foreignWriters) invalidateInput(d *decision, in *input) {
 	}
 }
 
-// mayWriteRoute reports whether others probably write the route of d as a second item, as in a transfer between two accounts.
+// mayWriteRoute reports whether others probably write the route of d: they have done so
+// before, or it is idle and may be their second item, as in a transfer between two accounts.
 func (w *foreignWriters) mayWriteRoute(d *decision, now time.Duration) bool {
-	return now < w.routesUntil && slices.ContainsFunc(d.inputs, func(in input) bool {
-		return in.entry != d.route && !in.isNarrow && in.entry.Fold == d.route.Fold
-	})
+	hasFoldOfRoute := func(in input) bool { return in.entry != d.route && !in.isNarrow && in.entry.Fold == d.route.Fold }
+	return now < w.routesUntil && (d.route.sharedUntil != 0 || len(d.route.tentative) == 0 && slices.ContainsFunc(d.inputs, hasFoldOfRoute))
 }
 
 // suspect is an item that this executor may write blindly, in decisions that do not select it.

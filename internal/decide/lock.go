@@ -68,7 +68,7 @@ func (e *Executor) needsLockToWrite(d *decision, in *input) bool {
 		return true
 	case item == d.route:
 		// A busy route keeps its lock, so that the next foreign append waits and does not cut its chain.
-		return item.lockCount > 0 || len(item.tentative) == 0 && e.foreignWriters.mayWriteRoute(d, e.now)
+		return item.lockCount > 0 || e.foreignWriters.mayWriteRoute(d, e.now)
 	case containsAll(item.Tags, d.route.Tags):
 		return false
 	case e.hasPeers && (d.command.IsOwned || d.command.IsForwarded):
