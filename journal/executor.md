@@ -34,6 +34,9 @@ Counters per second on separate machines then showed how a sale collapses. No ch
 handoffs failed, and each owner had 5 to 20 cuts a second for the rest of the run. The likely cause is the tail of appends passing the 500 ms after which a handoff expired.
 The window is now 1,024 plus the successes of 200 ms. The added constant keeps an owner with a longer path from losing its whole share.
 
+With the leader paused for 3 s at 200,000 arrivals/s, this window left 45,330 commands unanswered, and one of at least 4,096 left 65,145 (one run each).
+In both, promo conflicts cut the hot chain for 2 s, probably because a new leader knows no locks. The larger window only made each cut longer.
+
 The window still has two uses, for requests and for the started commands of one route. One count for both would let a route that is loading stop all others.
 
 ## What a cut costs
@@ -78,7 +81,7 @@ Package `internal/decide` without tests. It includes lock sets, which grew at th
 
 | | Third release | Now |
 |---|--:|--:|
-| Lines | 3,324 | 4,418 |
+| Lines | 3,324 | 4,459 |
 | Methods of `Executor` | 95 | 65 |
 | Other large types | `entry` 17 | `itemStore` 27, `locker` 23, `entry` 18, `scheduler` 15 |
 | Constant durations | 8 | 9 |
