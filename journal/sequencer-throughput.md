@@ -142,6 +142,8 @@ Those profiles had a tenth of the loop in scans for lock timeouts, which now bec
   appends in flight recheck. A threshold of 12% also moved it three times in 20 s on noise. Both were tightened.
 - **A quarter of the window** saved no time (1.52 s of deciding in 10 s, against 1.48). In that run 219,000 appends were retried and the hot show collapsed. The run with the
   whole window answered all of `decide` at 302,600/s. Both had a fast leader with four threads, so they do not show why a slow leader's loop waits for a third of its busy time.
+- **The margin of a check** was an eighth of the window: 215 ms at peak, and 107 ms in that run. Four other collapsed `decide` runs had 7,000 to 11,000 retries each, and the
+  healthy one none. The margin is now half of the window, at the price of more lookups. That the retries were a cause, and not only an effect, is a guess.
 - **Random campaign delays** split the vote often enough for a simulated failover to exceed 1 s. Followers now go in roster order.
 
 When the leader was paused at 310,000/s, and by accident its successor too, commits resumed within 0.9 s and no request failed.

@@ -11,16 +11,9 @@ import (
 // partition, matches an item with several tags, which it does event by event.
 const maxWindowScan = 1 << 15
 
-// minWindowMargin is what about 100 ms commit at peak. It applies to a small
-// window, such as a new leader's, of which it takes half at most.
-const minWindowMargin = 1 << 15
-
-// getRecentPosition returns the position that a check must cover. It leaves a
-// margin for the window to slide before the commit request arrives.
-func (g *Gateway) getRecentPosition() uint64 {
-	length := g.head - g.windowStart
-	return g.windowStart + max(length/8, min(length/2, minWindowMargin))
-}
+// getRecentPosition returns the position that a check must cover. The window may slide by half its
+// length before the commit request arrives. A smaller margin turns a delay into retries, which stall whole chains.
+func (g *Gateway) getRecentPosition() uint64 { return g.windowStart + (g.head-g.windowStart)/2 }
 
 // startChecks asks partitions for whatever the conflict window cannot tell: the
 // history of the key and of each guard up to a recent position. It continues
