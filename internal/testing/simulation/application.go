@@ -36,8 +36,8 @@ type application struct {
 	isEvaluating    bool
 	// flushAt is the earliest flush that is scheduled, in the cluster's time.
 	flushAt, startedAt, tickedAt time.Duration
-	// Each run and each folded event occupies the process for its cost, until busyUntil.
-	runCost, eventCost, busyUntil, processorTime time.Duration
+	// Each run and each folded event occupies the process for its cost, from busySince to busyUntil.
+	runCost, eventCost, busySince, busyUntil, processorTime time.Duration
 	// calls are the unanswered ones.
 	calls         []*decisionCall
 	subscriptions []*clientSubscription
@@ -108,8 +108,9 @@ func (a *application) runTicks() {
 		a.tickedAt = a.now
 		a.router.Tick()
 	}
-	if a.busyUntil > a.now {
-		// The goroutines of a driver's streams send these heartbeats.
+	// The goroutines of a driver's streams send these heartbeats, until its loop counts as blocked.
+	const maxFlushInterval = 2 * time.Second
+	if a.now < min(a.busyUntil, a.busySince+maxFlushInterval) {
 		for _, id := range slices.Sorted(maps.Keys(a.routingStreams)) {
 			if s := a.routingStreams[id]; s.session != nil {
 				s.sendMemberFrame(&tagstorev1.MemberFrame{SentAt: int64(a.getTime())})
@@ -165,7 +166,7 @@ func (a *application) chargeProcessor(batch *decide.Batch) {
 	for _, slot := range batch.Slots {
 		cost += time.Duration(len(slot.Events)) * a.eventCost
 	}
-	a.busyUntil, a.processorTime = a.now+cost, a.processorTime+cost
+	a.busySince, a.busyUntil, a.processorTime = a.now, a.now+cost, a.processorTime+cost
 }
 
 // evaluateBatch rarely fails to fold the events of a read.

@@ -123,6 +123,8 @@ func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
 	for name, test := range map[string]struct {
 		disturb    func(s *sale)
 		hasBaskets bool
+		// forbidsCuts is set if no process fails and no item gets a second writer.
+		forbidsCuts bool
 	}{
 		"Outage":     {disturb: func(s *sale) { s.stopAllNodes(3 * time.Second) }},
 		"OwnerCrash": {disturb: func(s *sale) { s.findHotOwner().endApplication(false) }},
@@ -135,7 +137,7 @@ func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
 			defer s.findHotOwner().client.current.gateway.pauseProcess()()
 			s.advanceTime(2 * time.Second)
 		}},
-		"Burst": {disturb: func(s *sale) {
+		"Burst": {forbidsCuts: true, disturb: func(s *sale) {
 			firstIndex := len(s.applications.calls)
 			for range time.Second / saleArrivalInterval * 2 {
 				s.submitPurchase(drawElement(s.random, s.applications.running...))
@@ -143,7 +145,7 @@ func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
 			s.burst = s.applications.calls[firstIndex:]
 			s.NotEmpty(s.burst)
 		}},
-		"Restart":           {disturb: func(s *sale) { s.replaceProcesses(s.applications.deciders[0]) }},
+		"Restart":           {disturb: func(s *sale) { s.replaceProcesses(s.applications.deciders[0]) }, forbidsCuts: true},
 		"DeployWithBaskets": {disturb: func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) }, hasBaskets: true},
 		"Deploy":            {disturb: func(s *sale) { s.replaceProcesses(s.newDecider("sales", "2")) }},
 	} {
@@ -156,6 +158,9 @@ func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
 				test.disturb(s)
 				s.requireRecovery(t)
 				s.LessOrEqual(s.countRepeatedRuns(), maxRepeatedRunCount)
+				if test.forbidsCuts {
+					s.Zero(s.countRepeatedRuns())
+				}
 				for _, call := range s.burst {
 					s.True(call.answer != nil && call.answer.EventCount > 0, "%v", call)
 				}
