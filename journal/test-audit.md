@@ -44,7 +44,7 @@ modified or deleted after `ead39c6` with its predecessor, and the later edits of
 | The tests of the backlog limit were deleted with it | Weaker: no test required that a burst is not refused. | Every command of the burst in `progress_test.go` must commit. |
 | Frames of busy routing streams: at most 2,880 a second instead of 2,760 | Looser by 4%, and the old limit fails with 2,810. A heartbeat no longer delays the next command by an epoch, so it is a frame of its own. | None. The new limit adds exactly the heartbeats, and the latency limit is unchanged. |
 | An exceeded quantity, and `fenced`, settle an unknown outcome (Go and TypeScript) | As strict. The refusal now fences the key, and the checker has a stricter rule for that, with a planted violation. | None. |
-| The checker accepts a `fenced` decision if its key has several calls | As strict, given that rule. | None. |
+| The checker accepts a `fenced` decision if its key has several calls | Required by that rule, but it does not test the cause. | None: the simulator does. |
 | A resent verdict may differ in `FenceAge`; members without events are not commits | As strict. All decided fields are compared, and `checkRefusal` checks those members' answers. | None. |
 | `TestHandoffNeverRefuses` and the tests of refusal proofs and of the wide lock | Their mechanisms are gone. Checks and lock sets have tests of the same properties. | None. |
 | The codec's round trip has no pointers or named zones | As strict: they must now be refused. | None. |
@@ -52,12 +52,16 @@ modified or deleted after `ead39c6` with its predecessor, and the later edits of
 | A projection no longer refuses another division | Replaced by two tests of resizing. | None. |
 | A lost forwarder: 3 gateways instead of 1, and 1 timeout instead of 2 | As strict. The limit is still 100 ms, and the probe now counts epochs. | None. |
 | `DeployWithBaskets` was removed from `progress_test.go` in `ed4b0ce` | Weaker until `5f6a052` restored it unchanged. No limit of that file was edited. | None. |
+| A busy simulated process sends heartbeats, added after the outage scenario failed | The driver does so too, but only for 2 s. The simulator had no bound. | The same bound. |
+| Before its first commit, `progress_test.go` replaced bounds on conflicts by 500 repeated runs | The earlier bounds are not in the history. The new one is loose for scenarios that repeat no run. | A burst and a restart must repeat none. With 12 seeds instead of 2, 107 of 108 runs passed; one with baskets had 85% goodput before its disturbance. |
+| `client.refusal_in_doubt` also counts a call that its retry timeout ends | As strict: it counts the same branch of `GetFinalError`. | None. |
+| Commands wait for an owner, instead of running where they arrived once a session ends | A change of design. The new test bounds the wait by 20 answered probes, and another covers a store that does not answer. | None. |
 | A stream, instead of a call, waits for a stalled upload's memory | As strict: `TestCallOutlastsAStalledUpload` has the call, on a simulated clock. | None. |
 
 The first replacement for the `fenced` rule was a wrong guess: it required another call with the key, and 26 of 310 seeds failed.
 In the two that were traced, an owner had refused the command and fenced its key, its answer did not reach the origin, and the next run gave events.
 At `ead39c6` that call committed. It now fails as `fenced`, because it cannot tell its own fence from another call's. The answer is true, and the manual
-states the case. The history checker still reports it as a `false_refusal`, so `tagstore verify` is stricter than the product here.
+states the case. `tagstore verify` does not reveal it, because it repeats every failed call that has a caller's key.
 
 ## Earlier fault campaigns
 
