@@ -38,7 +38,7 @@ modified or deleted after `ead39c6` with its predecessor, and the later edits of
 |---|---|---|
 | The simulator accepted `fenced` for any `Decide` call; before, only for a remote caller | Weaker: nothing required a cause. | A fenced call needs a caller's key and a fence that was sent for it. See below. |
 | Three required counters of the old refusal proofs were removed | Weaker: nothing required the seeds to reach the checks that replaced them. | Six required counters: checks that pass and fail on committed, tentative and handed-off states. The rarest is in 36 of 400 seeds. |
-| Eight mutants of those proofs became one | Weaker, for the same reason. | Five mutants of checks, in the executor and the sequencer. |
+| Eight mutants of those proofs became one | Weaker, for the same reason. | Five mutants of checks, in the executor and the sequencer. The simulation detects them, and the eight other mutants that are new or have a new guard. |
 | `TestUnhealthyPeerDoesNotForward` was deleted when gateways replaced replicas as forwarders | Weaker: the rule still exists. | `TestUnhealthyGatewayDoesNotForward`: down, unresponsive and busy. |
 | `TestRestoreStopsAtForeignAppend` was deleted, since a restore now refuses clients | Weaker: an append just before the refusal begins had a guard and no test. | `TestRestoreStopsAtAnAppendThatPrecedesItsExclusiveWrite`. |
 | The tests of the backlog limit were deleted with it | Weaker: no test required that a burst is not refused. | Every command of the burst in `progress_test.go` must commit. |
