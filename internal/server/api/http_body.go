@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -25,6 +26,8 @@ type meteredBody struct {
 	io.ReadCloser
 	account *requestbudget.Account
 	message *requestbudget.Message
+	// isComplete is set once readAll has read the whole body.
+	isComplete atomic.Bool
 }
 
 // readAll takes a negative size if that is unknown.
@@ -36,8 +39,20 @@ func (b *meteredBody) readAll(ctx context.Context, size int64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	b.isComplete.Store(true)
 	b.message.FinishUpload(len(body))
 	return body, b.account.Charge(expansionFactor * min(len(body), requestbudget.SmallMessageBytes))
+}
+
+// abortRequest ends a request whose memory another one needs. A complete one holds that memory until its write fails.
+// An incomplete one releases it before its refusal is written, so that write needs no short timeout.
+func (b *meteredBody) abortRequest(controller *http.ResponseController) {
+	writeTimeout := bodyTimeout
+	if b.isComplete.Load() {
+		writeTimeout = time.Second
+	}
+	// Both fail only on a closed connection.
+	_, _ = controller.SetReadDeadline(time.Now()), controller.SetWriteDeadline(time.Now().Add(writeTimeout))
 }
 
 // HandleBody is Handle for a handler that calls ReadBody or ReadBatch, and either writes a response or returns an error.
@@ -53,13 +68,10 @@ func (s *Server) limitBody(handler FallibleHandler) FallibleHandler {
 		if err := account.Charge(streamCost); err != nil {
 			return err
 		}
-		message := s.requestBudget.CallClass.NewMessage(func() {
-			controller := http.NewResponseController(writer)
-			// Both fail only on a closed connection. The second leaves time to write the refusal.
-			_, _ = controller.SetReadDeadline(time.Now()), controller.SetWriteDeadline(time.Now().Add(time.Second))
-		})
-		defer message.Release()
-		request.Body = &meteredBody{http.MaxBytesReader(writer, request.Body, maxBodyBytes), account, message}
+		body := &meteredBody{ReadCloser: http.MaxBytesReader(writer, request.Body, maxBodyBytes), account: account}
+		body.message = s.requestBudget.CallClass.NewMessage(func() { body.abortRequest(http.NewResponseController(writer)) })
+		defer body.message.Release()
+		request.Body = body
 		return handler(writer, request)
 	}
 }
