@@ -56,6 +56,10 @@ modified or deleted after `ead39c6` with its predecessor, and the later edits of
 | Before its first commit, `progress_test.go` replaced bounds on conflicts by 500 repeated runs | The earlier bounds are not in the history. The new one is loose for scenarios that repeat no run. | A burst and a restart must repeat none. With 12 seeds instead of 2, 107 of 108 runs passed; one with baskets had 85% goodput before its disturbance. |
 | `client.refusal_in_doubt` also counts a call that its retry timeout ends | As strict: it counts the same branch of `GetFinalError`. | None. |
 | Commands wait for an owner, instead of running where they arrived once a session ends | A change of design. The new test bounds the wait by 20 answered probes, and another covers a store that does not answer. | None. |
+| A member with a lost handoff notice fails after 2.75 s instead of 1 s | Looser, by a change of design. The test waited for the product's own constant, so any timeout passed. | The test states the documented 2.75 s. |
+| A repeated lock request gets its grant again only after 50 ms | As strict. It also asserts that an earlier repetition gets none. | None. |
+| `TestQueueDelayRefusesNewCommands` uses the new window | As strict: the same 1 s, and exact counts. | None. |
+| Mutants whose code moved | As strict. A test detects each of 55: the new and moved ones, and all of the executor and the router. | None. |
 | A stream, instead of a call, waits for a stalled upload's memory | As strict: `TestCallOutlastsAStalledUpload` has the call, on a simulated clock. | None. |
 
 The first replacement for the `fenced` rule was a wrong guess: it required another call with the key, and 26 of 310 seeds failed.

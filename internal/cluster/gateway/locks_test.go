@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -110,7 +111,7 @@ func TestMemberFailsWithoutItsHandoff(t *testing.T) {
 		},
 		"new leader": func(h *lockHarness, _ uint64) { h.deliverNotices(firstGeneration + 1) },
 		"lost notice": func(h *lockHarness, _ uint64) {
-			h.advanceTime(protocol.HandoffTimeout + sweepInterval)
+			h.advanceTime(2750*time.Millisecond + sweepInterval)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
