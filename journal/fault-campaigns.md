@@ -37,7 +37,7 @@ repository injected the faults. Both runs missed the latency limits.
 
 ## Independent check of the promises
 
-A reviewer who wrote none of the code checked the promises of the README, `guarantees.md`, `contention.md` and `api.md` in two passes
+A model that had written none of the code checked the promises of the README, `guarantees.md`, `contention.md` and `api.md` in two passes
 on a busy 32-core machine. Neither found a wrong answer, lost data, a panic or a data race. Both found [starvation](#starvation-behind-repeated-cuts).
 
 | Check | Pass 1, from `b83f8ed` on, 6 cores | Pass 2, `d33556e`, 12 cores |
