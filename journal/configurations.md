@@ -12,7 +12,7 @@ Two registrations wrote each other's tags, and a state from before a rolling res
 | The owner compares the items of its own `Query` with the origin's | Chosen. It costs one multiplication per item, since the owner calls `Query` anyway. |
 | A second registration on one client, with other closures, gets a group of its own | Chosen. It covers equal items with different events. |
 | Never forward for a closure | Rejected: most deciders capture something, and would lose their owners. |
-| Run `Decide` on empty states in both processes, and compare | Not built. It triples the executions, and misses a threshold such as a capacity. |
+| Run `Decide` on empty states in both processes, and compare | Built later for a sample of Go commands ([owners-under-load.md](owners-under-load.md)). It misses a threshold such as a capacity. |
 
 ## States
 

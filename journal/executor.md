@@ -16,7 +16,7 @@ These are single runs at different rates and commits, so compare only within a r
   So that purchase `follows` it. Ordering all members behind all checks would have tied unrelated routes together.
 - Only the route is ordered. A check can still be overtaken on a promo code, and then runs again: about 7 per second at 310,000 arrivals/s. That cuts no chain.
 - The first version stored the check's key in the conflict window. The simulator found a refused key that was then reported as committed.
-- If the reply to a check is lost and the next run accepts the command, the call meets its own fence, and ends with `fenced`. That answer is true, but needless.
+- If the reply to a check is lost and the next run accepts the command, the call meets its own fence, and cannot commit. It first ended with `fenced`, which the rolling restart test reported as a false refusal. In Go it now ends with `unavailable`, like any lost reply. To let it continue, a fence would have to name its call.
 
 ## Partitions without a quorum
 

@@ -102,6 +102,8 @@ type Command struct {
 	// fence and startedAt are set by BeginCall.
 	fence     resend.Fence
 	startedAt time.Duration
+	// MayHaveFenced is set if a run of this call may have fenced Key without ending the call.
+	MayHaveFenced bool
 	// QueryError is set instead of Items. It is the answer unless Key has committed.
 	QueryError error
 	// KeyMayBeUsed is set if an earlier run with Key may have committed, or may yet.

@@ -37,13 +37,24 @@ func (c *Command) BeginCall(token dcb.FenceToken, now time.Duration) {
 	c.FenceToken, c.fence, c.startedAt = token, resend.Fence{Token: token}, now
 }
 
+var errLostRefusal = dcb.Errorf(dcb.CodeUnavailable, "the refusal of an earlier run of this call may have been lost; nothing was written, and a new call may use the idempotency key")
+
 // RenewFenceToken reports whether the answered command must run again, because its call may have begun after the fence.
+//
+// dcb.CodeFenced says that another call was refused. But if a run of this call has lost its
+// answer, that run may have made the fence. The call then fails as it does after any other lost reply.
 func (c *Command) RenewFenceToken(now time.Duration) bool {
-	if c.Answer.Verdict != TokenOutdated || !c.fence.RecordFailure(dcb.ConvertError(c.Answer.Err), now-c.startedAt) {
+	if c.Answer.Verdict != TokenOutdated || c.fence.Token.IsZero() {
 		return false
 	}
-	c.FenceToken = c.fence.Token
-	return true
+	if c.fence.RecordFailure(dcb.ConvertError(c.Answer.Err), now-c.startedAt) {
+		c.FenceToken = c.fence.Token
+		return true
+	}
+	if c.MayHaveCommitted || c.MayHaveFenced {
+		c.Answer.Verdict, c.Answer.Err = Failed, errLostRefusal
+	}
+	return false
 }
 
 // GetFenceToken returns the latest token that this process knows.

@@ -150,6 +150,7 @@ func (m *Append) markFailedWrites() {
 func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 	d := m.decision
 	if m.isCheck() && dcb.GetCode(m.Err) == dcb.CodeOutcomeUnknown {
+		d.command.MayHaveFenced = true
 		e.retryAfterError(d, dcb.Errorf(dcb.CodeUnavailable, "the refusal was not confirmed: %s", dcb.ConvertError(m.Err).Message))
 		return
 	}
