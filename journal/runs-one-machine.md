@@ -196,3 +196,38 @@ disk, so their fsyncs slow each other down.
 | append: 4 KiB | 256 | 30,900–40,600 |  | 6.17–8.19 | 10.6–13.3 | 176–211 |
 | append: 64 KiB | 32 | 3,420–3,490 |  | 9.15–9.28 | 13.6–14.3 | 1,560–1,710 |
 | append: 1 MiB | 4 | 206–237 |  | 16.2–18.8 | 29.2–32.4 | 26,200–31,100 |
+
+## The third release against the second
+
+"Previous" is `b08e98c`: the server and engine of `6f562e1` with the ordinary client. The two commits ran alternately. Latencies are in ms,
+"∞" means that over 1% of a class got no answer, and CPU is µs per purchase on servers + clients.
+
+`bench onsale --duration 8s` against `31f5010`. The host was busy: the CPUs waited 32, 271 and 99 s for it in the three rounds of the
+previous release, and 149, 1 and 284 s in the current ones.
+
+| Style, offered/s | Version | Purchases/s | p99 of each run | Runs within the limits | CPU |
+|---|---|--:|---|--:|---|
+| `decide`, 150,000 | previous | 147,100–147,656 | 63; 198; 65 | 2 | 65–78 + 82–85 |
+| | current | 147,281–147,668 | 51; 53; 116 | 2 | 64–72 + 63–69 |
+| `decide`, 220,000 | previous | 190,040–214,036 | 705; 3,883; 506 | 0 | 50–52 + 67–79 |
+| | current | 201,803–216,429 | 130; 112; ∞ | 0 | 50–54 + 55–63 |
+| `decide`, 310,000 | previous | 141,193–193,108 | ∞; ∞; ∞ | 0 | 46–65 + 82–111 |
+| | current | 158,000–266,020 | ∞; ∞; ∞ | 0 | 41–57 + 53–84 |
+| `limit`, 310,000 | previous | 114,661–304,194 | 1,020; ∞; 68 | 1 | 60–125 + 16–57 |
+| | current | 291,535–304,545 | 934; 29; 115 | 1 | 51–53 + 15 |
+| `limit`, 510,000 | previous | 78,704–149,028 | ∞; ∞; ∞ | 0 | 135–165 + 79–113 |
+| | current | 248,541–396,586 | 6,357; 3,899; 8,651 | 0 | 48–59 + 13–18 |
+
+Other commands against `7e48517`. The CPUs waited at most 29 s per round. Bold figures are worse than before.
+
+| Measurement | Previous | Current |
+|---|---|---|
+| One hot show | 98,259–98,669/s; p99 56; 75; 79 | 98,501–98,822/s; p99 **109**; 58; 65 |
+| Its CPU | 53–55 + 60–66 | 50–52 + 51–54 |
+| Its peak server memory, MiB | 1,511; 1,510; 1,511 | 1,517; **3,551**; 1,524 |
+| Idle append, p50: Go client | 1.85–1.96 | 1.79–1.94 |
+| The same: plain gRPC; HTTP | 1.77–1.98; 1.83–2.11 | **1.97–2.08; 2.08–2.37** |
+| Server CPU at 1,000/s | 3.2–3.3 cores | 3.1–3.3 cores |
+| Other shows at 1,000/s: p50; p99 | 4.7–5.0; 9.5–9.9 | **7.3–7.9; 16–17** |
+| Unique tags | 508,520–509,158/s; p99 19–46 | 508,566–508,998/s; p99 29–44 |
+| Storm: share of a lone writer's rate; others' p99 over its calm value | 77–98%; 1.25–1.34 | 92–98%; **1.49–1.66** |

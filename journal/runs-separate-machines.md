@@ -90,3 +90,40 @@ They are **small**: one of 200,000 tags and no data, 250 per append. A billion p
 | Disk, all replicas | 60 bytes per event, including the 8 million appends of that run |
 | Restart after `SIGKILL`, until ready | 1.4 s, with the page cache intact |
 | Rebuilding a wiped node of 6.3 GiB, without client load | 68 s |
+
+## The third release on 48 small machines
+
+Single runs, on commits from `8f24400` to `2fe510d`.
+
+| Measurement | Style | Target | Result |
+|---|---|---|---|
+| Peak, ten minutes | `limit` | 300,000/s within the limits | **Missed**: 277,675/s, 43,407/s hot; 13.2 million of 186 million arrivals unanswered. It held 302,000–306,000/s for 4 minutes, while the median p99 of a second rose from 115 to 221 ms. Then the lookups of one replica set saturated |
+| Peak, 20 s | `decide` | the same | **Missed**: 273,626/s, 39,303/s hot; 585,561 arrivals unanswered. From second 8 on, the p99 of a second was 226–385 ms over all shows. Another run made 150,895/s |
+| 220,000/s offered, 20 s | `decide` | | 209,730/s; 125,679 unanswered. From second 10 on, 134–193 ms |
+| 50,000/s offered, 20 s | `decide` | | 49,171/s at 52 / 100; other shows 58 / 136 |
+| 420,000/s offered, 12 s | `limit` | | 408,726/s at 94 / 430; all answered |
+| Highest rate on 3, 12 and 48 machines, at any latency | `limit` | Each step at 70% of linear | **Missed**: 74,758, 165,971 and 408,726/s, or 56 and 62%. `6f562e1`: 44,465, 84,283 and 157,788/s |
+| Storage node lost at peak | `limit` | No failed request; no pause over 100 ms | None failed, and p99 did not change. Pauses were not measured |
+| Gateway lost at peak | `limit` | Commits within 1 s; limits within 5 s | Worst p99 676 ms; former p99 after 3 s |
+| Leader lost at peak | `limit` | the same | None failed; worst p99 1.4 s; former p99 after 7 s: **missed** |
+| Gateway, then leader, 100 ms slower at peak | `limit` | Limits within 5 s | None failed; p99 at most 230 ms after 2 s and 5 s |
+| Storage node returns after 35 s at peak | `limit` | After 60 s down, current within 60 s while the limits hold | **Missed**: its lag fell from 11.3 to 1.8 million, but it was not current 42 s later. None failed; p99 190–720 ms |
+| Disk per purchase, all replicas, 24 storage machines | `limit` | 1,300 bytes | **Missed**: 1,610–1,680 bytes |
+
+## The leader's machine decides the peak
+
+With the code of `d33556e` and shortly before, `decide` at 310,000/s depended on little but the machine of the leader.
+
+| Leader | Its loop is busy | Purchases/s |
+|---|--:|--:|
+| On a quiet host | 0.17 in the `limit` style | 301,000 to 306,000 |
+| Ordinary | 0.75 | 294,000 |
+| Losing 7 to 11% of its processor time to the host | 1.0 | 218,000 and 237,000 |
+
+At the start of this work, `ead39c6` made 211,000/s on the second and third rows' set of machines, 28,000 of them on the hot show.
+So a saturated leader now costs the hot show more than it did. Slow commits stretch the holds of promo locks, and the cuts that follow waste further leader time.
+Locks take about 30% of that loop. Next: move the lock table to a follower, and choose voters by speed among all machines, not only the leader among the voters.
+
+Wrong guess: that the hot owner's processor was the main limit. It carried 50,000 decisions/s whenever commits were prompt.
+Five machines of the test cluster vanished during the last runs. Two of them were lost during the ten-minute runs that docs/scale.md reports.
+A second ten-minute `decide` run lost a client machine, and was abandoned unchecked at 284,000/s with 1.7 million failures.
