@@ -75,4 +75,7 @@ A cluster was ready during a restore: a seat sold again, and the restore could n
 | The export's range in every line | Chosen, for about 40 bytes per line. All 63 proper subsets of a 6-line export are refused |
 
 A restore compares the histories before it takes the cluster offline, so that a wrong endpoint causes no outage.
-Exports of earlier releases state no end, so a cut between two of their appends cannot be detected.
+
+Exports of earlier releases state no end, so no content can show a cut between two of their appends. The import now asks for the event count.
+Asking for it for every file without a range would break each program that generates its own lines, so it is required only for lines with the fields
+that every export has. A count detects a missing start and a gap too, which a last position does not. The first error omits the file's own count, which would invite copying it.

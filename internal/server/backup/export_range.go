@@ -1,8 +1,15 @@
 package backup
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 const partialExportAdvice = "repeat the export, or pass --allow-partial to import a part of it on purpose"
+
+var errUnknownExportEnd = errors.New("the file has the format of an earlier release's export, which does not state its end and may be truncated; " +
+	"pass --expected-events N, where N is the position that the export printed (the source cluster's head) minus its --after; " +
+	"or export again with this release; or pass --allow-partial to import the file unchecked")
 
 // exportRange states that an export has the events in (After, Through]. Every line
 // repeats it, so any part of an export shows what is missing, and each line is still an event.
@@ -17,11 +24,22 @@ type exportChecker struct {
 	// Through grows within an export that was resumed at a later head.
 	current  exportRange
 	position uint64
+	// hasExpectedCount states that the caller compares the number of lines with ImportOptions.ExpectedEventCount.
+	hasExpectedCount bool
 }
 
-// addLine ignores a line that states no range.
+// hasExportFields reports whether line has the fields that every release has exported.
+// The output of `tagstore read` has no keys.
+func (l *eventLine) hasExportFields() bool {
+	return l.Position != 0 && l.Timestamp != "" && (l.IdempotencyKey != "" || l.EventCount != 0)
+}
+
+// addLine ignores a line that is not from an export.
 func (c *exportChecker) addLine(line *eventLine) error {
 	if line.Export == (exportRange{}) {
+		if line.hasExportFields() && !c.hasExpectedCount {
+			return errUnknownExportEnd
+		}
 		return nil
 	}
 	if isResumed := line.Export.After == c.current.After && line.Position == c.position+1; !isResumed && c.checkEnd() == nil {

@@ -38,6 +38,9 @@ type ImportOptions struct {
 	KeepsPositions bool
 	// AllowsPartial accepts an export that lacks lines.
 	AllowsPartial bool
+	// ExpectedEventCount is the number of events that the file must have, or 0 if it is unknown.
+	// An export that does not state its range requires it or AllowsPartial.
+	ExpectedEventCount uint64
 	// IsOnline lets other clients use the store, and see a prefix of the file, during the import.
 	IsOnline bool
 }
@@ -96,6 +99,9 @@ func (s *Store) validateImport(ctx context.Context, plan *importPlan) (write *ex
 	}
 	if err := plan.validateInput(ctx, s.reportProgress); err != nil {
 		return nil, err
+	}
+	if expected := plan.options.ExpectedEventCount; expected != 0 && plan.eventCount != expected {
+		return nil, fmt.Errorf("the file has %d events; expected %d (--expected-events)", plan.eventCount, expected)
 	}
 	// The remaining checks need a store that serves clients. The run that began the write made them.
 	if write, err = s.newExclusiveWrite(ctx); err != nil || write.isInProgress() {

@@ -72,14 +72,37 @@ func TestExportWithoutEventCountsImports(t *testing.T) {
 	require.NotContains(t, earlierFormat, "eventCount")
 	store := startStore(t)
 	lines := slices.Collect(strings.Lines(earlierFormat))
-	_, err := store.ImportLines(t.Context(), strings.NewReader(lines[0]+lines[2]), ImportOptions{})
+	_, err := store.ImportLines(t.Context(), strings.NewReader(lines[0]+lines[2]), ImportOptions{ExpectedEventCount: 2})
 	require.ErrorContains(t, err, "line 2: position is 3; expected 2")
 
-	_, err = store.ImportLines(t.Context(), strings.NewReader(earlierFormat), ImportOptions{KeepsPositions: true})
+	_, err = store.ImportLines(t.Context(), strings.NewReader(earlierFormat), ImportOptions{KeepsPositions: true, ExpectedEventCount: 6})
 	require.NoError(t, err)
-	summary, err := store.ImportLines(t.Context(), strings.NewReader(exported+earlierFormat), ImportOptions{})
+	summary, err := store.ImportLines(t.Context(), strings.NewReader(exported+earlierFormat), ImportOptions{ExpectedEventCount: 12})
 	require.NoError(t, err)
 	require.Equal(t, Summary{SkippedCount: 12, Position: 6}, summary)
+}
+
+func TestTruncatedExportOfAnEarlierReleaseIsRefused(t *testing.T) {
+	exported, store := exportKeyedLines(t), startStore(t)
+	for _, newerFields := range []string{`"export":{.*?},`, `"eventIndex":\d,"eventCount":\d,"export":{.*?},`} {
+		lines := slices.Collect(strings.Lines(regexp.MustCompile(newerFields).ReplaceAllString(exported, "")))
+		for lineCount := 1; lineCount <= len(lines); lineCount++ {
+			_, err := store.ImportLines(t.Context(), strings.NewReader(strings.Join(lines[:lineCount], "")), ImportOptions{})
+			require.ErrorContains(t, err, "pass --expected-events N")
+		}
+		for _, part := range [][]string{lines[:3], lines[3:]} {
+			_, err := store.ImportLines(t.Context(), strings.NewReader(strings.Join(part, "")), ImportOptions{ExpectedEventCount: 6})
+			require.ErrorContains(t, err, "the file has 3 events; expected 6")
+		}
+	}
+	require.Empty(t, readEvents(t, store.Client))
+
+	const readOutput = `{"position":4,"timestamp":"2020-01-01T00:00:00Z","type":"A"}`
+	_, err := store.ImportLines(t.Context(), strings.NewReader(readOutput), ImportOptions{})
+	require.NoError(t, err)
+	_, err = store.ImportLines(t.Context(), strings.NewReader(`{"idempotencyKey":"k",`+readOutput[1:]), ImportOptions{AllowsPartial: true})
+	require.NoError(t, err)
+	require.Len(t, readEvents(t, store.Client), 2)
 }
 
 func TestImportWritesNothingUnlessEveryLineCanCommit(t *testing.T) {
@@ -106,7 +129,7 @@ func TestImportWritesNothingUnlessEveryLineCanCommit(t *testing.T) {
 
 	timestamp := `"timestamp":"` + events[5].Timestamp.UTC().Format("2006-01-02T15:04:05.999999Z") + `"`
 	movedKey := `{"type":"New","position":7,` + timestamp + "}\n" + `{"type":"B","idempotencyKey":"b","position":8,` + timestamp + "}"
-	_, err = store.ImportLines(t.Context(), strings.NewReader(movedKey), ImportOptions{KeepsPositions: true})
+	_, err = store.ImportLines(t.Context(), strings.NewReader(movedKey), ImportOptions{KeepsPositions: true, ExpectedEventCount: 2})
 	require.ErrorContains(t, err, `line 2: the store has idempotencyKey "b" at position 4; expected position 8`)
 
 	summary, err := store.ImportLines(t.Context(), strings.NewReader(keyedLines+first), ImportOptions{})

@@ -90,7 +90,7 @@ type lineParser struct {
 func parseLines(input io.Reader, options ImportOptions, visit func(lineNumber int, stored *storedAppend) error) error {
 	scanner := bufio.NewScanner(newTextReader(input))
 	scanner.Buffer(nil, maxLineBytes)
-	parser := lineParser{options: options}
+	parser := lineParser{options: options, exports: exportChecker{hasExpectedCount: options.ExpectedEventCount != 0}}
 	lineNumber, openLineNumber := 1, 0
 	for ; scanner.Scan(); lineNumber++ {
 		previous := parser.open

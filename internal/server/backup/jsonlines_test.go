@@ -113,7 +113,7 @@ func TestImportErrorsNameTheLine(t *testing.T) {
 		{`{"type":"A","position":2,"timestamp":"2020-01-01T00:00:00Z"}`, `timestamp "2020-01-01T00:00:00Z" precedes`},
 		{`{"type":"A","position":2,"timestamp":"2020-01-03T00:00:00Z","idempotencyKey":"k"}`, `timestamp "2020-01-03T00:00:00Z" differs`},
 	} {
-		_, err := store.ImportLines(t.Context(), strings.NewReader(firstLines+test.line), ImportOptions{KeepsPositions: true})
+		_, err := store.ImportLines(t.Context(), strings.NewReader(firstLines+test.line), ImportOptions{KeepsPositions: true, ExpectedEventCount: 2})
 		require.ErrorContains(t, err, "line 3: "+test.expected)
 	}
 	require.Empty(t, readEvents(t, store.Client))
