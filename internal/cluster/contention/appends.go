@@ -168,7 +168,9 @@ func (t *Table) RecordVerdict(lease protocol.LeaseID, request *protocol.CommitRe
 		}
 	}
 	if request.EndsHold {
-		t.finishHandoff(t.handoffs[attempt], lastPosition)
+		if h := t.handoffs[attempt]; h != nil && (verdict.Code == protocol.VerdictCommitted || !h.isReclaimed) {
+			t.finishHandoff(h, lastPosition)
+		}
 	}
 	if request.WaitCount > 0 && verdict.Code != protocol.VerdictWait {
 		t.leaveGroups(attempt)

@@ -18,8 +18,10 @@ type handoff struct {
 	// locks drain until the attempt is decided. It is empty afterwards.
 	locks []*lock
 	// followers are the claims that received a note about the state after the attempt.
-	followers  []member
-	inlineLock [1]*lock
+	followers []member
+	// isReclaimed keeps the locks draining after a refusal: a new leader makes most attempts repeat their checks.
+	isReclaimed bool
+	inlineLock  [1]*lock
 }
 
 // startHandoff makes l drain until the attempt with sequence is decided. It returns nil beyond the limit.

@@ -164,7 +164,7 @@ func (t *Table) dequeueClaim(l *lock, index int) *claim {
 
 // advanceLock grants a free lock, and asks a chain that others wait for to yield. It is idempotent.
 func (t *Table) advanceLock(l *lock) {
-	for l.holder == nil && len(l.queue) > 0 && (t.isDrained(l) || l.canHandOff(l.queue[0])) {
+	for l.holder == nil && len(l.queue) > 0 && !t.isInGracePeriod && (t.isDrained(l) || l.canHandOff(l.queue[0])) {
 		if c := t.dequeueClaim(l, 0); c.kind != ClaimChain || t.host.HasLease(c.owner.lease) {
 			t.startHold(l, c)
 		}

@@ -1,5 +1,5 @@
 // Package contention is the lock queue for contended items. The sequencer leader
-// runs one Table as soft state, and a new leader starts with an empty one.
+// runs one Table as soft state, and a new leader starts with the locks that gateways reclaim (reclaims.go).
 //
 // A lock is named by a tag or a type. It has one queue for three kinds of claims:
 //
@@ -66,6 +66,7 @@ type Table struct {
 	// those whose holder's grant waits for a commit.
 	watched, ungranted []*lock
 	checkedAt          time.Duration
+	isInGracePeriod    bool
 
 	// matches is the result of the latest call of MustWait.
 	matches []match
@@ -139,6 +140,8 @@ func (t *Table) applyOperation(lease protocol.LeaseID, operation *protocol.LockO
 		t.acquireForRetry(lease, operation)
 	case protocol.LockRelease:
 		t.releaseForChain(lease, operation)
+	case protocol.LockReclaim:
+		t.reclaimLock(lease, operation)
 	case protocol.LockAbandon:
 		t.finishHandoff(t.handoffs[protocol.AttemptID{Lease: lease, Sequence: operation.Sequence}], 0)
 	}

@@ -34,6 +34,8 @@ type lockClaim struct {
 	requestedAt, sentAt time.Duration
 	// isYielding is set once the client has been asked to release the lock, or has done so.
 	isYielding bool
+	// isReleased is set once the release has been sent, and isReclaimed once another leader has been told of its attempt.
+	isReleased, isReclaimed bool
 }
 
 func (c *lockClaim) getName() claimName { return claimName{c.operation.Writer, c.operation.Name} }
@@ -194,17 +196,36 @@ func (g *Gateway) releaseLock(c *lockClaim, release *dcb.LockRelease) {
 // commit request of a, so that it sees the release first, or that a has finished.
 func (g *Gateway) sendReleases(a *appendOperation) {
 	for _, c := range a.releases {
+		if c.isReleased {
+			continue
+		}
 		c.operation.Position = a.lastPosition
 		if !a.finished && g.session.lease != 0 {
 			c.operation.Sequence, a.commit.EndsHold = g.session.getSequence(a.serial), true
 		}
 		g.sendRelease(c)
 	}
-	a.releases = nil
+}
+
+// reclaimReleases makes the locks that were released behind a drain again.
+func (g *Gateway) reclaimReleases(a *appendOperation) {
+	for _, c := range a.releases {
+		if c.isReleased && !a.isRefusalCertain() {
+			c.isReclaimed, a.commit.EndsHold = true, true
+			g.sendReclaim(c, g.session.getSequence(a.serial))
+		}
+	}
+}
+
+func (g *Gateway) sendReclaim(c *lockClaim, sequence uint64) {
+	reclaim := c.operation
+	reclaim.Kind, reclaim.Sequence, reclaim.Note = protocol.LockReclaim, sequence, nil
+	g.queueLockOperation(reclaim)
 }
 
 func (g *Gateway) sendRelease(c *lockClaim) {
 	l, o := &g.locks, &c.operation
+	c.isReleased = true
 	delete(l.claims, o.ID)
 	if l.claimCounts[o.Writer.Token]--; l.claimCounts[o.Writer.Token] == 0 {
 		delete(l.claimCounts, o.Writer.Token)
@@ -214,10 +235,12 @@ func (g *Gateway) sendRelease(c *lockClaim) {
 
 // leaveLocks tells the leader what the locks that wait for the finished append a need to know.
 func (g *Gateway) leaveLocks(a *appendOperation) {
-	if a.commit.EndsHold && a.lastPosition == 0 {
+	// A reclaim may have followed the verdict.
+	if a.commit.EndsHold && (a.lastPosition == 0 || slices.ContainsFunc(a.releases, func(c *lockClaim) bool { return c.isReclaimed })) {
 		g.queueLockOperation(protocol.LockOperation{Kind: protocol.LockAbandon, Sequence: g.session.getSequence(a.serial)})
 	}
 	g.sendReleases(a)
+	a.releases = nil
 }
 
 func (g *Gateway) releaseClientLocks(client *backend.LockClient) {
@@ -228,12 +251,13 @@ func (g *Gateway) releaseClientLocks(client *backend.LockClient) {
 	}
 }
 
-// resetClaim repeats a request, and reports a held lock as lost.
+// resetClaim repeats a request, or reclaims a held lock. A reclaim has no reply, so the client is asked to release the lock.
 func (g *Gateway) resetClaim(c *lockClaim) {
 	if c.done != nil {
 		g.sendClaim(c)
 	} else {
 		g.env.Probe("gateway.lock_lost")
+		g.sendReclaim(c, 0)
 		c.askToYield()
 	}
 }

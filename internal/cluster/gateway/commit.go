@@ -108,7 +108,7 @@ func (g *Gateway) sendCommitBatch(batch *commitBatch) {
 	g.sendLockOperations()
 	g.sendToLeader(&protocol.CommitBatch{
 		Lease: s.lease, Number: batch.number, MapVersion: batch.mapVersion, Requests: batch.requests, Restored: batch.restored,
-		BatchWatermark: s.batches.start, Watermark: s.getSequence(g.appends.start),
+		BatchWatermark: s.batches.start, Watermark: s.getSequence(g.appends.start), Generation: g.locks.generation,
 	})
 }
 

@@ -13,7 +13,7 @@ import (
 // The member is prepared at once, but is submitted only when the leader has named
 // the position of that append. Its guard then starts at that position. The position
 // may not have committed, so the request names the leader's generation: the same
-// leader logs the member after that append, and any other leader refuses it.
+// leader logs the member after that append, and any other leader refuses it unless the position has committed.
 
 const (
 	// handoffLifetime and maxHandoffCount bound the handoffs that a lane remembers.
@@ -105,6 +105,7 @@ func (w handoffWaiter) applyHandoff(h *handoff) {
 		a.markFailedDependency()
 	} else if !a.hasFailedDependency {
 		a.commit.Guards[w.guardIndex].Checked, a.commit.Generation = max(w.after, h.position), h.generation
+		a.commit.HandoffPosition = max(a.commit.HandoffPosition, h.position)
 	}
 }
 

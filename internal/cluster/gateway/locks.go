@@ -92,6 +92,7 @@ func (g *Gateway) observeGeneration(generation uint64) bool {
 	if previous := g.locks.generation; generation > previous {
 		if g.locks.generation = generation; previous != 0 {
 			g.resetLocks()
+			g.session.sentAt = g.now - heartbeatInterval // The next commit batch ends the leader's wait for reclaims.
 		}
 	}
 	return generation == g.locks.generation
@@ -109,7 +110,10 @@ func (g *Gateway) resetLocks() {
 	for _, c := range listByID(g.locks.retryClaims) {
 		g.finishRetryClaim(c, false)
 	}
-	g.visitAppends(g.endWait)
+	g.visitAppends(func(a *appendOperation) {
+		g.reclaimReleases(a)
+		g.endWait(a)
+	})
 }
 
 // listByID returns the values of byID in an order that a simulation can repeat.

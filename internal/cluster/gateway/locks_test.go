@@ -167,6 +167,7 @@ func TestClaimsOutlastLostMessagesAndLeaders(t *testing.T) {
 	require.EqualValues(t, initialHead, grant.result.Position)
 	h.deliverNotices(firstGeneration + 2)
 	require.Equal(t, 1, h.yieldCount)
+	require.Equal(t, id, h.takeLockOperation(protocol.LockReclaim).ID)
 
 	h.submitLockCall(backend.LockCall{})
 	h.takeLockOperation(protocol.LockRelease)
@@ -177,6 +178,22 @@ func TestClaimsOutlastLostMessagesAndLeaders(t *testing.T) {
 	h.advanceTime(claimTimeout + sweepInterval)
 	require.Equal(t, dcb.CodeUnavailable, dcb.GetCode(grant.err))
 	require.False(t, h.gateway.locks.needsLease())
+}
+
+func TestDrainingLockIsReclaimedUntilItsAppendFinishes(t *testing.T) {
+	h := newLockHarness(t)
+	h.acquireLock(protocol.LockNotice{})
+	h.submitMember(0)
+	h.releaseAfterMember()
+	release := h.takeLockOperation(protocol.LockRelease)
+	h.acknowledgePrepares("a", "b")
+	batch := h.takeCommitBatch()
+
+	h.deliverNotices(firstGeneration + 1)
+	require.Equal(t, release.Sequence, h.takeLockOperation(protocol.LockReclaim).Sequence)
+	require.EqualValues(t, firstGeneration+1, machinetest.TakeMessages[*protocol.CommitBatch](h.env)[0].Message.Generation)
+	h.decideBatch(batch, protocol.Verdict{Position: 1001})
+	require.Equal(t, release.Sequence, h.takeLockOperation(protocol.LockAbandon).Sequence)
 }
 
 func TestWaitingAppendIsResubmittedWithoutAnotherWrite(t *testing.T) {

@@ -44,6 +44,8 @@ type CommitBatch struct {
 	Watermark uint64
 	// MapVersion is the map under which the gateway counted the quorums.
 	MapVersion uint64
+	// Generation is that of the latest leader to which the gateway has sent a LockReclaim for each of its locks.
+	Generation uint64
 	Requests   RequestList
 	// Restored extends the requests at the same indexes. It is empty except in a restore.
 	Restored []RestoredAppend
@@ -73,9 +75,9 @@ type CommitRequest struct {
 	// WaitCount is the number of times that the append got VerdictWait.
 	WaitCount uint8
 	Writer    Writer
-	// Generation, when not 0, is the only leader that may commit the request, because
-	// a guard starts at a position which that leader had assigned but not committed.
-	Generation uint64
+	// If Generation is not 0, a guard starts at HandoffPosition, which that leader had assigned but not
+	// committed. Another leader commits the request only if that assignment has committed.
+	Generation, HandoffPosition uint64
 	// DependsOn lists sequences of the same lease that must have committed.
 	DependsOn []uint64
 	Events    []EventSummary
@@ -144,7 +146,7 @@ const (
 	// VerdictWait: the request passed every check, but another writer holds a lock. The leader with the
 	// generation in LogIndex will send a NoticeResubmit. The gateway may submit the same attempt at any time.
 	VerdictWait
-	// VerdictLeaderChanged: Key is unused, and Generation is not that of the leader.
+	// VerdictLeaderChanged: Key is unused, and the leader with Generation is not known to have committed HandoffPosition.
 	VerdictLeaderChanged
 	// VerdictRestoreMismatch: ClusterMap.Restore does not admit the request.
 	VerdictRestoreMismatch

@@ -57,6 +57,7 @@ func (m *CommitBatch) Code(c *Codec) {
 	c.Uvarint(&m.BatchWatermark)
 	c.ID(&m.Watermark)
 	c.Uvarint(&m.MapVersion)
+	c.Uvarint(&m.Generation)
 	m.Requests.Code(c)
 	CodeSlice(c, &m.Restored, (*RestoredAppend).Code)
 }

@@ -141,7 +141,7 @@ func (w *RequestWriter) appendHeader(output []byte, r *CommitRequest) []byte {
 		getFlag(requestHasKeyChecked, r.KeyChecked != w.keyChecked) | getFlag(requestHasFenceToken, r.FenceToken != w.fenceToken) |
 		getFlag(requestHasWriter, r.Writer != w.writer) | getFlag(requestHasSequence, r.Sequence != w.sequence+1) |
 		getFlag(requestFencesRefusal, r.FencesRefusal) | getFlag(requestEndsHold, r.EndsHold) | getFlag(requestIsFence, r.IsFence) |
-		getFlag(requestHasLockState, r.WaitCount != 0 || r.Generation != 0)
+		getFlag(requestHasLockState, r.WaitCount != 0 || r.Generation|r.HandoffPosition != 0)
 	output = binary.AppendUvarint(output, flags)
 	if flags&requestHasSequence != 0 {
 		output = appendDelta(output, r.Sequence, &w.sequence)
@@ -162,7 +162,7 @@ func (w *RequestWriter) appendHeader(output []byte, r *CommitRequest) []byte {
 		output, w.writer = w.appendName(output, Fingerprint{r.Writer.Chain, r.Writer.Chain ^ r.Writer.Token}), r.Writer
 	}
 	if flags&requestHasLockState != 0 {
-		output = binary.AppendUvarint(append(output, r.WaitCount), r.Generation)
+		output = binary.AppendUvarint(binary.AppendUvarint(append(output, r.WaitCount), r.Generation), r.HandoffPosition)
 	}
 	return output
 }

@@ -176,9 +176,10 @@ func (r *RequestReader) readHeader(request *CommitRequest, offset int) int {
 		offset = r.readName(&name, offset)
 		r.writer = Writer{Token: name.High ^ name.Low, Chain: name.High}
 	}
-	if request.WaitCount, request.Generation = 0, 0; flags&requestHasLockState != 0 {
+	if request.WaitCount, request.Generation, request.HandoffPosition = 0, 0, 0; flags&requestHasLockState != 0 {
 		request.WaitCount, offset = input.readByte(offset)
 		request.Generation, offset = input.readUvarint(offset)
+		request.HandoffPosition, offset = input.readUvarint(offset)
 	}
 	request.Sequence, request.KeyChecked, request.FenceToken, request.Writer = r.sequence, r.keyChecked, r.fenceToken, r.writer
 	request.FencesRefusal, request.EndsHold, request.IsFence = flags&requestFencesRefusal != 0, flags&requestEndsHold != 0, flags&requestIsFence != 0

@@ -28,6 +28,8 @@ type command struct {
 	// fencedKeyHashes are the idempotency keys whose refusals in batches are final.
 	fencedKeyHashes []uint64
 	restoreChange   *protocol.RestoreChange
+	// generation is that of the proposing leader, or 0.
+	generation uint64
 }
 
 // decidedBatch is the outcome of a CommitBatch. With number 0 it only moves watermarks.
@@ -113,6 +115,9 @@ func (m *command) Code(c *protocol.Codec) {
 		m.recoveries.Code(c)
 		codeKeyHashes(&m.fencedKeyHashes, c)
 		protocol.CodeOptional(c, &m.restoreChange, (*protocol.RestoreChange).Code)
+	}
+	if !c.IsExhausted() {
+		c.Uvarint(&m.generation)
 	}
 }
 

@@ -34,6 +34,21 @@ func TestResendToNewLeaderReturnsRecordedVerdicts(t *testing.T) {
 	requireVerdict(c, dependent, protocol.VerdictCommitted)
 }
 
+func TestNewLeaderAcceptsOnlyHandoffPositionsThatCommitted(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	lease := c.grantLease()
+	generation := requireVerdict(c, buildBatch(lease, 1, 0), protocol.VerdictCommitted).Generation
+	leader, _ := c.waitForLeader()
+	leader.cutPower()
+	// The first dependent takes position 2 under the new leader.
+	for index, expected := range []protocol.VerdictCode{protocol.VerdictCommitted, protocol.VerdictLeaderChanged} {
+		position := uint64(index + 1)
+		dependent := buildBatch(lease, position+1, position)
+		changeRequest(dependent, func(r *protocol.CommitRequest) { r.Generation, r.HandoffPosition = generation, position })
+		requireVerdict(c, dependent, expected)
+	}
+}
+
 func TestPendingBatchIsDecidedOnce(t *testing.T) {
 	c := startCluster(t, 3, Config{})
 	batch := buildBatch(c.grantLease(), 1, 0)
@@ -147,7 +162,7 @@ func TestDroppedProposalLeavesNoWindowEntry(t *testing.T) {
 
 	// A handoff may have named the dropped position, although the term is the same.
 	dependent := buildBatch(lease, 2, 1)
-	changeRequest(dependent, func(r *protocol.CommitRequest) { r.Generation = generation })
+	changeRequest(dependent, func(r *protocol.CommitRequest) { r.Generation, r.HandoffPosition = generation, 1 })
 	require.Equal(t, generation>>32, requireVerdict(c, dependent, protocol.VerdictLeaderChanged).Generation>>32)
 }
 

@@ -23,6 +23,7 @@ func (l *leader) handleCommitBatch(from protocol.Address, batch *protocol.Commit
 		return
 	}
 	tracked.silence, tracked.address = 0, from
+	tracked.mayReclaim = tracked.mayReclaim && batch.Generation != l.generation
 	_, isPending := tracked.pendingBatches[batch.Number]
 	switch {
 	case batch.Number == 0:
@@ -141,7 +142,7 @@ func (l *leader) decideRequest(request *protocol.CommitRequest, tracked *leaderL
 		l.fenceKey(request.Key)
 		return protocol.Verdict{Code: protocol.VerdictKeyFenced}
 	}
-	if request.Generation != 0 && request.Generation != l.generation {
+	if request.Generation != 0 && request.Generation != l.generation && !l.state.generationEnds.hasCommitted(request.Generation, request.HandoffPosition) {
 		l.env.Probe("sequencer_handoff_lost")
 		if verdict, isUnused := l.window.CheckKey(request); !isUnused {
 			return verdict

@@ -49,6 +49,8 @@ type leader struct {
 
 	generation uint64
 	locks      *contention.Table
+	// graceEndsAt is not 0 during the grace period of locks.
+	graceEndsAt time.Duration
 	// notifiedLeases may have unsent lock notices, which are due at noticesDueAt.
 	notifiedLeases []protocol.LeaseID
 	noticesDueAt   time.Duration
@@ -108,7 +110,10 @@ func newLeader(m *member, routes *gatewayRoutes) *leader {
 	l.generation, l.locks = m.getNextGeneration(), contention.NewTable(lockHost{l})
 	for index := range s.leases {
 		l.trackLease(&s.leases[index])
+		l.leases[s.leases[index].id].mayReclaim = true
 	}
+	l.graceEndsAt = l.env.Now() + maxGracePeriod
+	l.locks.SetGracePeriod(true)
 	return l
 }
 
@@ -210,7 +215,7 @@ func (l *leader) proposeIfNotEmpty() {
 // proposeCommand proposes the open command and opens the next one.
 func (l *leader) proposeCommand() {
 	l.open.timestamp, l.proposedAt = l.env.WallTime().UnixMicro(), l.env.Now()
-	l.open.fencedKeyHashes = l.fences.closeGroup()
+	l.open.fencedKeyHashes, l.open.generation = l.fences.closeGroup(), l.generation
 	if len(l.open.batches) > 0 {
 		for _, request := range l.heads.takeWaiting() {
 			l.replies = append(l.replies, pendingReply{l.nextIndex, request.from, &protocol.HeadReply{ID: request.id}})

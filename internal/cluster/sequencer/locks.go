@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -14,6 +15,8 @@ const (
 	// notices. Up to maxNoticeBurst of them leave at once, so a lone handover never waits.
 	noticeFrameInterval = 2 * time.Millisecond
 	maxNoticeBurst      = 8
+	// maxGracePeriod bounds a new leader's wait for reclaimed locks. It exceeds the heartbeat interval of a gateway.
+	maxGracePeriod = 150 * time.Millisecond
 )
 
 // getNextGeneration returns a number that exceeds that of every earlier leader on
@@ -21,6 +24,36 @@ const (
 func (m *member) getNextGeneration() uint64 {
 	m.leaderCount++
 	return m.state.applied.Term<<32 | uint64(m.leaderCount)
+}
+
+// generationEnd is the head after the latest applied entry of one leader.
+type generationEnd struct{ generation, head uint64 }
+
+// generationEnds holds those of the latest leaders, newest first. Snapshots omit it.
+type generationEnds [4]generationEnd
+
+func (e *generationEnds) recordEntry(generation, head uint64) {
+	if e[0].generation != generation {
+		copy(e[1:], e[:])
+	}
+	e[0] = generationEnd{generation, head}
+}
+
+// hasCommitted reports whether position is known to have committed as the leader with generation assigned it.
+func (e *generationEnds) hasCommitted(generation, position uint64) bool {
+	return slices.ContainsFunc(e[:], func(end generationEnd) bool { return end.generation == generation && end.head >= position })
+}
+
+// advanceLocks ends the grace period once all gateways have reclaimed their locks.
+func (l *leader) advanceLocks() {
+	if l.graceEndsAt != 0 && (l.env.Now() >= l.graceEndsAt || !slices.ContainsFunc(l.state.leases, func(granted lease) bool {
+		tracked := l.leases[granted.id]
+		return tracked != nil && tracked.mayReclaim
+	})) {
+		l.graceEndsAt = 0
+		l.locks.SetGracePeriod(false)
+	}
+	l.locks.Advance()
 }
 
 func (l *leader) handleLockBatch(from protocol.Address, batch *protocol.LockBatch) {

@@ -181,7 +181,7 @@ func (s *Sequencer) advanceMember() error {
 		if err := s.member.processReady(); err != nil {
 			return err
 		}
-		s.leader.locks.Advance()
+		s.leader.advanceLocks()
 		s.leader.releaseReplies()
 		s.leader.flushLockNotices()
 	}

@@ -33,7 +33,8 @@ type state struct {
 	leases []lease
 	feeds  []partitionFeed
 	// termStarts is sorted by position.
-	termStarts []termStart
+	termStarts     []termStart
+	generationEnds generationEnds
 }
 
 // lease is a live gateway lease.
@@ -122,6 +123,7 @@ func (s *state) applyCommand(c *command) error {
 			return err
 		}
 	}
+	s.generationEnds.recordEntry(c.generation, s.head)
 	if len(c.expired) > 0 {
 		s.leases = slices.DeleteFunc(s.leases, func(l lease) bool { return slices.Contains(c.expired, l.id) })
 	}

@@ -20,6 +20,7 @@ type handover string
 const (
 	afterResults handover = "after-results"
 	afterCommit  handover = "after-commit"
+	afterVerdict handover = "after-verdict"
 	tentatively  handover = "tentative"
 )
 
@@ -50,7 +51,8 @@ func (i *sharedItem) runCommands(commandCount int, meanInterval time.Duration) {
 func (i *sharedItem) requestLock(process int) {
 	lanes := i.listLanes()
 	h := &lockHolder{cluster: i.cluster, lane: lanes[process%len(lanes)], request: dcb.LockRequest{
-		ChainID: i.random.Uint64() | 1, Name: dcb.LockName{Tag: "promo"}, NoteFormat: 1, AcceptsHandoff: i.handover == tentatively,
+		ChainID: i.random.Uint64() | 1, Name: dcb.LockName{Tag: "promo"}, NoteFormat: 1,
+		AcceptsHandoff: i.handover == tentatively || i.handover == afterVerdict, AwaitsVerdict: i.handover == afterVerdict,
 	}}
 	h.client.Yield = func(uint64, dcb.LockName) {}
 	h.useLock = func() {
@@ -87,6 +89,28 @@ func TestHandoversCauseNoConflictAndNeedNoTimeout(t *testing.T) {
 				s.Equal(kind == tentatively, s.counters["gateway.handoff_awaited"] > 0)
 				for _, timeout := range []string{"lock_revoked", "lock_handoff_timeout", "lock_grant_resent", "lock_append_waited"} {
 					s.Zero(s.counters[timeout], timeout)
+				}
+			})
+		})
+	}
+}
+
+func TestChangeOfLeaderCutsNoChain(t *testing.T) {
+	for name, test := range map[string]struct {
+		kind         handover
+		changeLeader func(s scenario)
+	}{
+		"Transfer": {afterVerdict, func(s scenario) { s.startHandover(s.findLeader().process) }},
+		"Pause":    {afterCommit, func(s scenario) { s.scheduleAction(600*time.Millisecond, s.findLeader().process.pauseProcess()) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, listSeparateRoles(3, 3, 3), func(s scenario) {
+				for range 6 {
+					previous := s.findLeader()
+					s.scheduleAction(s.addJitter(50*time.Millisecond), func() { test.changeLeader(s) })
+					(&sharedItem{scenario: s, handover: test.kind, clientDelay: time.Millisecond}).runCommands(40, 4*time.Millisecond)
+					s.waitUntilConverged()
+					s.NotSame(previous, s.findLeader())
 				}
 			})
 		})

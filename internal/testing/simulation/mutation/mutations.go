@@ -77,6 +77,7 @@ var clusterMutations = []mutation{
 	{"fsync of the Raft directory", "cluster/sequencer/raftlog/directory.go", "err = parent.Sync()", ""},
 
 	disableCondition("lock: handoff needs the same leader", "cluster/sequencer/decide.go", "request.Generation != 0 && request.Generation != l.generation"),
+	forceCondition("lock: handoff of an earlier leader has committed", "cluster/sequencer/locks.go", "end.head >= position"),
 	{"lock: each leader of a term has a generation", "cluster/sequencer/locks.go", "m.leaderCount++", ""},
 	disableCondition("lock: grant waits for the last change", "cluster/contention/chains.go", "committedHead < c.chain.changedAt"),
 	disableCondition("lock: grant waits for its note", "cluster/contention/chains.go", "committedHead < l.note.position"),
