@@ -21,9 +21,21 @@ Values of over 2 KiB are treated like mutable ones, because that bounds their nu
 
 ## Writes by Decide
 
-Go has no read-only map, so an exact check costs the state's size per call. The guard hashes a state's memory before and after
-`Decide`: always up to 64 steps, and beyond that within about 5% of a core. A finding discards the state, and makes the check exhaustive from then on.
-The run still counts, since it saw an exact state, so a false finding costs only time. **A `Decide` that modifies a large state on a rare path, at a high rate, can go unnoticed.**
+Go has no read-only map, so an exact check costs the state's size. The guard hashes a small state's memory before and after each
+`Decide`. A finding discards the state. The run still counts, since it saw an exact state, so a false finding costs only time.
+
+Larger states were first scanned within 5% of a core, which missed a write on a rare path. Now a reference copy folds the same events, and the two are compared
+once per batch, before any result of it is used. A difference discards the batch. `BenchmarkSeatMap`, 80,000 to 120,000 seats, 2,000 calls in flight, one run each on a busy machine:
+
+| Check | Per batch | Per decision |
+|---|--:|--:|
+| Sampling (wrong answers), or `TrustsDecide` | 0 | 10 µs |
+| `reflect.DeepEqual`, whose lookups miss the cache three times per entry | 75 ms | 123 µs |
+| A content hash of each copy, with keys loaded in groups (chosen) | 29 ms | 43 µs, less with more calls in flight |
+| Compare the raw groups of two clones of the map | | Not built: it depends on the runtime's private layout |
+| Decide again on the committed copy | | Not built: the append has committed by then, and the write would reach that copy too |
+
+**What remains:** a write that another run sees, and that is undone or overwritten before the batch ends. Only a scan per call finds that, at about 100 decisions/s for this map.
 A write through a closure is never seen. A fold that starts from a package-level map is found through a state that is never passed to it.
 
 ## Numbers

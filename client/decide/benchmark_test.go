@@ -16,7 +16,7 @@ import (
 	"github.com/wildgate/tagstore/tagstoretest"
 )
 
-func appendSeats(b *testing.B, c *client.Client, count int) {
+func appendSeats(b testing.TB, c *client.Client, count int) {
 	for first := 0; first < count; first += 2000 {
 		var events []dcb.Event
 		for seat := range 2000 {

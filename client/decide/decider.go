@@ -62,6 +62,10 @@ type Options struct {
 	// theirs. The default is 16. Raise it if Decide needs more than 16 cores in
 	// total. The largest value among the processes applies.
 	OwnerCount int
+	// TrustsDecide omits the checks that Decider.Decide neither modifies a state nor returns a pointer into one, either
+	// of which then gives wrong answers. It saves about 0.25 µs per map entry and batch of decisions. Set it for very large
+	// states, once Stats.RebuiltStateCount has stayed 0 in tests without it. See journal/in-place-states.md.
+	TrustsDecide bool
 	// DisableChains makes a decision wait for the in-flight appends on its items.
 	DisableChains bool
 	// DisableForwarding runs every command in the process that received it.

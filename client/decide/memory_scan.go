@@ -1,11 +1,10 @@
 package decide
 
 import (
-	"math"
+	"cmp"
 	"reflect"
 	"slices"
 	"strings"
-	"time"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
@@ -13,11 +12,10 @@ import (
 
 // Go cannot make a map read-only, so the engine compares the memory of a mutable state before
 // and after the application could write to it. A scan takes one step per map entry, reference
-// or bytesPerStep bytes. Small states are always scanned, and others within a budget.
+// or bytesPerStep bytes. A state that needs more than maxRunStepCount is compared with a reference instead.
 const (
-	bytesPerStep   = 256
-	freeStepCount  = 64
-	stepsPerSecond = 1 << 20 // about 5% of a core
+	bytesPerStep    = 256
+	maxRunStepCount = 64
 )
 
 // memoryScan describes all memory that a value refers to.
@@ -28,19 +26,32 @@ type memoryScan struct {
 	ranges     []addressRange
 }
 
-func (s *memoryScan) overlaps(other *memoryScan) bool {
-	return slices.ContainsFunc(s.ranges, func(r addressRange) bool { return slices.ContainsFunc(other.ranges, r.overlaps) })
+// overlaps sorts the ranges of both scans.
+func (s memoryScan) overlaps(other memoryScan) bool {
+	first, second := s.ranges, other.ranges
+	if len(first) > 0 {
+		sortRanges(first)
+		sortRanges(second)
+	}
+	for len(first) > 0 && len(second) > 0 {
+		switch {
+		case first[0].overlaps(second[0]):
+			return true
+		case first[0].end <= second[0].end:
+			first = first[1:]
+		default:
+			second = second[1:]
+		}
+	}
+	return false
 }
 
-// memoryScanner scans values within its budget.
-type memoryScanner struct {
-	// isUnlimited is set once the application has been caught writing to a state.
-	isUnlimited bool
-	// budget is the number of steps that were available at budgetAt.
-	budget   int
-	budgetAt time.Time
+func sortRanges(ranges []addressRange) {
+	slices.SortFunc(ranges, func(a, b addressRange) int { return cmp.Compare(a.start, b.start) })
+}
 
-	// The fields below belong to the current scan.
+// memoryScanner holds the state of the current scan.
+type memoryScanner struct {
 	remainingStepCount int
 	scan               memoryScan
 	visited            map[visitedReference]struct{}
@@ -51,27 +62,11 @@ type visitedReference struct {
 	address, size uintptr
 }
 
-// scanWithinBudget pays for the scan, and for its repetition by scanValue.
-func (s *memoryScanner) scanWithinBudget(value any) memoryScan {
-	if s.isUnlimited {
-		return s.scanValue(value, math.MaxInt)
-	}
-	if scan := s.scanValue(value, freeStepCount); scan.isComplete {
-		return scan
-	}
-	now := time.Now()
-	s.budget, s.budgetAt = min(s.budget+int(min(now.Sub(s.budgetAt).Seconds(), 1)*stepsPerSecond), stepsPerSecond/2), now
-	limit := max(s.budget/2, 0)
-	scan := s.scanValue(value, limit)
-	s.budget -= 2 * (limit - s.remainingStepCount)
-	return scan
-}
-
 func (s *memoryScanner) scanValue(value any, maxStepCount int) memoryScan {
 	if value == nil || !isMutable(reflect.TypeOf(value)) {
 		return memoryScan{isComplete: true}
 	}
-	if clear(s.visited); s.visited == nil || len(s.scan.ranges) > freeStepCount {
+	if clear(s.visited); s.visited == nil || len(s.scan.ranges) > maxRunStepCount {
 		s.visited = map[visitedReference]struct{}{}
 	}
 	s.remainingStepCount, s.scan = maxStepCount, memoryScan{}

@@ -54,7 +54,7 @@ func eraseDecider[Command, Result any](decider Decider[Command, Result], options
 			}
 		},
 	}
-	r.guard.canaries = map[*core.Fold]*canary{}
+	r.guard = newStateGuard(options.TrustsDecide)
 	r.counters.initialize(options.Logger, decider.Name)
 	if resultType := reflect.TypeFor[Result](); !decider.ResultCodec.isComplete() && hasJSONPointer(resultType, map[reflect.Type]bool{}) {
 		// The caller would get the stored result, whose pointers are not those that Decide returned.
@@ -107,7 +107,11 @@ func (r *rules) hashIdentity() uint64 {
 }
 
 func (r *rules) evaluateBatch(batch *core.Batch) error {
+	r.guard.startBatch(batch)
 	batch.Evaluate(r)
+	if cause := r.guard.finishBatch(); cause != nil {
+		r.counters.rebuilds.recordUse(cause)
+	}
 	if err := r.guard.checkCanaries(); err != nil {
 		batch.Fail(err)
 	}

@@ -16,12 +16,20 @@ var (
 
 // stateGuard finds the writes to mutable states that are not those of their own fold.
 type stateGuard struct {
-	scanner memoryScanner
-	// inputScans describes the states of the current run before Decider.Decide.
+	trustsDecide bool
+	scanner      memoryScanner
+	batch        *core.Batch
+	// isScannedPerRun has the folds whose states have differed from their references.
+	isScannedPerRun map[*core.Fold]bool
+	// inputScans describes the states of the current run before Decider.Decide. Those with a reference are incomplete.
 	inputScans []memoryScan
 	canaries   map[*core.Fold]*canary
 	// usedCanaries are those whose folds have run in the current batch.
 	usedCanaries []*canary
+}
+
+func newStateGuard(trustsDecide bool) stateGuard {
+	return stateGuard{trustsDecide: trustsDecide, canaries: map[*core.Fold]*canary{}, isScannedPerRun: map[*core.Fold]bool{}}
 }
 
 // canary is a state that is never passed to its fold. It changes only if the fold
@@ -37,32 +45,40 @@ type canary struct {
 func (g *stateGuard) scanInputs(run *core.Run) {
 	g.inputScans = g.inputScans[:0]
 	for _, input := range run.Inputs {
-		var scan memoryScan
-		if getFunctions(input.Fold).hasReferences {
-			scan = g.scanner.scanWithinBudget(input.State)
-		}
-		g.inputScans = append(g.inputScans, scan)
+		g.inputScans = append(g.inputScans, g.scanSlot(&g.batch.Slots[input.SlotIndex]))
 	}
+}
+
+func (g *stateGuard) scanSlot(slot *core.Slot) memoryScan {
+	if g.trustsDecide || !getFunctions(slot.Item.Fold).hasReferences || slot.Attachment != nil {
+		return memoryScan{isComplete: slot.Attachment == nil}
+	}
+	if scan := g.scanner.scanValue(slot.State, maxRunStepCount); scan.isComplete || g.attachReference(slot) {
+		return scan
+	}
+	return g.scanner.scanValue(slot.State, math.MaxInt)
 }
 
 // dropTaintedInputs makes the engine abandon each state that run has modified since
 // scanInputs, or that its caller can reach, and returns a reason. The run itself saw exact states.
 func (g *stateGuard) dropTaintedInputs(run *core.Run) (cause error) {
 	for i, before := range g.inputScans {
+		input := &run.Inputs[i]
+		if !before.isComplete {
+			g.recordRun(run, input)
+		}
 		if !before.isComplete || len(before.ranges) == 0 {
 			continue
 		}
-		input := &run.Inputs[i]
 		if g.scanner.scanValue(input.State, math.MaxInt).checksum != before.checksum {
 			input.State, cause = core.NoState, errModifiedState
 		}
 		for _, output := range [...]any{run.Result, run.Err} {
-			if scan := g.scanner.scanValue(output, math.MaxInt); scan.overlaps(&before) {
+			if scan := g.scanner.scanValue(output, math.MaxInt); scan.overlaps(before) {
 				input.State, cause = core.NoState, errAliasedState
 			}
 		}
 	}
-	g.scanner.isUnlimited = g.scanner.isUnlimited || cause != nil
 	return cause
 }
 
@@ -89,7 +105,7 @@ func (g *stateGuard) watchFold(fold *core.Fold, event *dcb.Event) error {
 func (g *stateGuard) checkCanaries() (err error) {
 	for _, c := range g.usedCanaries {
 		c.isUsed = false
-		if scan := g.scanner.scanWithinBudget(c.state); scan.isComplete && scan.checksum != c.checksum {
+		if g.scanner.scanValue(c.state, math.MaxInt).checksum != c.checksum {
 			c.err = dcb.Errorf(dcb.CodeInvalidArgument,
 				"the fold %s modifies memory that the states of different items share; it must allocate each state's own maps and slices", c.functions.name)
 			err = c.err

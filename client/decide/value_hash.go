@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"sync"
 	"time"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -52,7 +53,19 @@ func hashFieldNames(t reflect.Type) (hashes []uint64) {
 	return hashes
 }
 
-type valueHasher struct{ hasFailed bool }
+// hasEqualContent is reflect.DeepEqual, but several times faster for large maps, and true for equal NaNs.
+func hasEqualContent(first, second any) bool {
+	// Pointers to one large value would each hash it again.
+	h := valueHasher{failsAtPointer: true}
+	hasEqualHash := h.hashValue(reflect.ValueOf(&first).Elem(), 0) == h.hashValue(reflect.ValueOf(&second).Elem(), 0)
+	return hasEqualHash && !h.hasFailed || h.hasFailed && reflect.DeepEqual(first, second)
+}
+
+type valueHasher struct {
+	failsAtPointer, hasFailed bool
+	// prefetchedSum keeps the compiler from removing the loads of hashMap.
+	prefetchedSum byte
+}
 
 // hashValue requires an addressable value.
 func (h *valueHasher) hashValue(value reflect.Value, depth int) (hash uint64) {
@@ -81,6 +94,7 @@ func (h *valueHasher) hashValue(value reflect.Value, depth int) (hash uint64) {
 func (h *valueHasher) hashComposite(value reflect.Value, depth int) (hash uint64) {
 	switch value.Kind() {
 	case reflect.Pointer:
+		h.hasFailed = h.failsAtPointer
 		return combineHashes(1, h.hashValue(value.Elem(), depth))
 	case reflect.Interface:
 		return combineHashes(xxhash.Sum64String(value.Elem().Type().String()), h.hashValue(copyValue(value.Elem()), depth))
@@ -91,9 +105,7 @@ func (h *valueHasher) hashComposite(value reflect.Value, depth int) (hash uint64
 			}
 		}
 	case reflect.Map:
-		for name, element := range value.Seq2() {
-			hash += combineHashes(h.hashValue(copyValue(name), depth), h.hashValue(copyValue(element), depth))
-		}
+		return h.hashMap(value, depth)
 	case reflect.Slice, reflect.Array:
 		if value.Type().Elem().Kind() == reflect.Uint8 && value.Len() > 0 {
 			return xxhash.Sum64(value.Bytes())
@@ -103,6 +115,32 @@ func (h *valueHasher) hashComposite(value reflect.Value, depth int) (hash uint64
 		}
 	default:
 		h.hasFailed = true
+	}
+	return hash
+}
+
+// hashMap takes the entries in groups, so that the cache misses on their keys overlap.
+func (h *valueHasher) hashMap(value reflect.Value, depth int) (hash uint64) {
+	groupSize := min(value.Len(), 64)
+	keys := reflect.MakeSlice(reflect.SliceOf(value.Type().Key()), groupSize, groupSize)
+	elements := reflect.MakeSlice(reflect.SliceOf(value.Type().Elem()), groupSize, groupSize)
+	iterator := value.MapRange()
+	for remainingCount := value.Len(); remainingCount > 0 && !h.hasFailed; remainingCount -= groupSize {
+		groupSize = min(groupSize, remainingCount)
+		for i := 0; i < groupSize && iterator.Next(); i++ {
+			keys.Index(i).SetIterKey(iterator)
+			elements.Index(i).SetIterValue(iterator)
+		}
+		if value.Type().Key().Kind() == reflect.String {
+			for _, key := range unsafe.Slice((*string)(keys.UnsafePointer()), groupSize) {
+				if key != "" {
+					h.prefetchedSum += key[0]
+				}
+			}
+		}
+		for i := range groupSize {
+			hash += combineHashes(h.hashValue(keys.Index(i), depth), h.hashValue(elements.Index(i), depth))
+		}
 	}
 	return hash
 }

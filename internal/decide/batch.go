@@ -11,6 +11,8 @@ import (
 type Batch struct {
 	Slots []Slot
 	Runs  []Run
+	// The host may set PreferredRunCount to raise Config.MaxRunCount for the next batch, if each batch has a fixed cost.
+	PreferredRunCount int
 }
 
 // NoState replaces a state that is not available.
@@ -28,6 +30,8 @@ type Slot struct {
 	// Events all match Item. The host folds them into State, or sets Err.
 	Events []*dcb.Event
 	Err    error
+	// Attachment belongs to the host. The next slot that continues with the same mutable State has it again.
+	Attachment any
 }
 
 // Run is one execution of the decider.
@@ -94,8 +98,16 @@ func (b *Batch) Fail(err error) {
 	for i := range b.Slots {
 		b.Slots[i].Err = err
 	}
+	b.DiscardRuns()
+}
+
+// DiscardRuns makes the executor repeat all runs, on states that none of them has seen.
+func (b *Batch) DiscardRuns() {
 	for i := range b.Runs {
 		b.Runs[i].Events, b.Runs[i].IsSkipped = nil, true
+		for _, input := range b.Runs[i].Inputs {
+			b.Slots[input.SlotIndex].State = NoState
+		}
 	}
 }
 

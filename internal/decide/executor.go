@@ -128,9 +128,10 @@ type Executor struct {
 // NewExecutor returns an executor with an empty cache.
 func NewExecutor(config Config) *Executor {
 	assert(config.CodeHash != 0 && config.CacheItemCount > 0, "Config.CodeHash or CacheItemCount is 0")
+	config.MaxRunCount = cmp.Or(config.MaxRunCount, defaultMaxRunCount)
 	e := &Executor{environment: environment{config: config}, keys: keyQueues{newHashTable[decision](config.Random.Uint64())}}
 	e.items = newItemStore(&e.environment, e.scheduler.resumeDecision, e.rejectDecision)
-	e.scheduler = scheduler{environment: &e.environment, maxRunCount: cmp.Or(config.MaxRunCount, defaultMaxRunCount)}
+	e.scheduler = scheduler{environment: &e.environment, maxRunCount: config.MaxRunCount}
 	for i := range e.chains {
 		e.chains[i] = chain{id: config.Random.Uint64() | 1, locker: newLocker(e, &e.chains[i])}
 	}
