@@ -21,8 +21,13 @@ and it knows no leader. Of two unformed clusters the lower ID yields. 18 of 3,00
 
 Calls with too small a node count could choose no voter in common, and both succeed. Two calls that reach a common node now meet, since it names
 the earlier caller to the later one, which is refused if they share no voter. Refusing it always let a call with a dead first voter block all others for a minute.
-Calls that reach no common node cannot meet. For them a
-call needs more nodes than half of its seeds. It counts any nodes, because a seed may be a name for several of them.
+Calls that reach no common node cannot meet. The first rule for them counted any nodes against half of the seeds, because a seed may be a name
+for several. Two groups of three nodes with the same three seeds both passed it, as did any two groups behind one name.
+Now the seeds themselves must answer: a majority of the list of every node found, so lists may differ. The initializer dials the
+addresses of a name to learn their nodes. Requiring all seeds was rejected, since one dead seed would then block `init`.
+
+Two majorities share a node, but that node may be cut off before it hears of the first cluster. So it remembers who queried it, and a later call
+needs that initializer's answer. The memory is not durable, which makes a restart the way out when the initializer is lost.
 
 ## Discovery
 

@@ -22,6 +22,9 @@ type Config struct {
 	Info protocol.NodeInfo
 	// Seeds are nodes to ask for the cluster. Any node will do.
 	Seeds []protocol.NodeID
+	// IdentifySeed calls done, as a step of the agent, with the nodes at a majority of the addresses
+	// of seed, or with none if too few answer. If it is nil, every seed is the ID of a node.
+	IdentifySeed func(seed protocol.NodeID, done func([]protocol.NodeID))
 	// ClusterID, unless 0, is the cluster to which the node's data belongs. The
 	// agent then joins no other cluster, and takes part in no initialization.
 	ClusterID uint64
@@ -35,9 +38,9 @@ type Config struct {
 type Agent struct {
 	env    machine.Environment
 	config Config
-	// seedCount includes this node, which config.Seeds omits.
-	seedCount int
-	nonce     uint64
+	// allSeeds may include this node, which config.Seeds omits.
+	allSeeds []protocol.NodeID
+	nonce    uint64
 
 	// clusterID never changes if it is configured, or while the agent has a map.
 	clusterID uint64
@@ -70,10 +73,10 @@ type Agent struct {
 
 // New returns the agent of a process that has just started.
 func New(env machine.Environment, config Config) *Agent {
-	seedCount := len(slices.Compact(slices.Sorted(slices.Values(config.Seeds))))
+	allSeeds := slices.Compact(slices.Sorted(slices.Values(config.Seeds)))
 	config.Seeds = slices.DeleteFunc(slices.Clone(config.Seeds), func(id protocol.NodeID) bool { return id == config.Info.ID })
 	return &Agent{
-		env: env, config: config, seedCount: seedCount,
+		env: env, config: config, allSeeds: allSeeds,
 		nonce:             generateID(env),
 		clusterID:         config.ClusterID,
 		awaitingSequencer: config.Info.Roles&protocol.RoleSequencer != 0,

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -162,4 +163,44 @@ func TestDrainedNodeIsRemovedUntilItRestarts(t *testing.T) {
 	c.waitUntilConverged()
 	c.stopNode(c.nodes[1])
 	require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(drainNode(added.info.ID)))
+}
+
+// newClusterWithSeeds starts one node for each list of seed indexes.
+func newClusterWithSeeds(t *testing.T, seedIndexes ...[]int) *testCluster {
+	c := newTestCluster(t, len(seedIndexes))
+	for index, node := range c.nodes {
+		node.seeds = nil
+		for _, seedIndex := range seedIndexes[index] {
+			node.seeds = append(node.seeds, c.nodes[seedIndex].info.ID)
+		}
+		c.startNode(node)
+	}
+	return c
+}
+
+func TestInitializeNeedsAMajorityOfTheSeedsOfEveryNode(t *testing.T) {
+	for name, seedIndexes := range map[string][][]int{
+		"equal lists":     slices.Repeat([][]int{{0, 1, 2}}, 5),
+		"different lists": {{1}, {0}, {1}, {2}, {3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithSeeds(t, seedIndexes...)
+			c.nodes[0].agent, c.nodes[1].agent = nil, nil
+			require.ErrorContains(t, c.initializeFrom(c.nodes[4], 8, 3), "could form a second cluster")
+			require.Nil(t, c.clusterMap)
+			c.startNode(c.nodes[0])
+			c.startNode(c.nodes[1])
+			require.NoError(t, c.initializeFrom(c.nodes[4], 8, 3))
+		})
+	}
+}
+
+func TestInitializeNeedsTheAnswerOfAnEarlierInitializer(t *testing.T) {
+	c := newClusterWithSeeds(t, slices.Repeat([][]int{{0, 1, 2}}, 4)...)
+	c.nodes[3].agent.Initialize(8, 5, func(uint64, error) {})
+	c.runFor(time.Second)
+	c.nodes[3].agent = nil
+	require.ErrorContains(t, c.initializeFrom(c.nodes[0], 8, 3), "may have created a cluster")
+	c.startNode(c.nodes[3])
+	require.NoError(t, c.initializeFrom(c.nodes[0], 8, 3))
 }

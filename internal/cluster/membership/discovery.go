@@ -27,6 +27,8 @@ type discovery struct {
 	interval time.Duration
 	// peers are the uninitialized nodes heard from. It is empty once a cluster is known.
 	peers map[protocol.NodeID]bool
+	// initializers are the peers that have queried this node for an initialization.
+	initializers []protocol.NodeID
 	// invitationIndex is the index in the map of the node considered last for an invitation.
 	invitationIndex int
 	// foreignNode is the latest node that named another cluster.
@@ -54,16 +56,25 @@ func (a *Agent) handleDiscover(from protocol.Address, request *protocol.Discover
 		return
 	}
 	a.handleAdvertisement(&request.Advertisement)
-	reply := &protocol.DiscoverReply{Advertisement: a.buildAdvertisement(from.Node), RetryDelayMilliseconds: uint16(a.reserveSeedPoll().Milliseconds())}
-	if request.IncludePeers {
+	if request.IncludePeers && a.discovery.peers[from.Node] && !slices.Contains(a.discovery.initializers, from.Node) {
+		a.discovery.initializers = append(a.discovery.initializers, from.Node)
+	}
+	reply := a.buildDiscoverReply(from.Node, request.IncludePeers)
+	reply.RetryDelayMilliseconds = uint16(a.reserveSeedPoll().Milliseconds())
+	a.env.Send(from, reply)
+}
+
+func (a *Agent) buildDiscoverReply(receiver protocol.NodeID, includesPeers bool) *protocol.DiscoverReply {
+	reply := &protocol.DiscoverReply{Advertisement: a.buildAdvertisement(receiver), IncludesPeers: includesPeers}
+	if includesPeers {
 		if a.isBootstrapping() {
 			for _, voter := range a.initialization.initialMap.Voters {
 				reply.InitialVoters = append(reply.InitialVoters, voter.Node)
 			}
 		}
-		reply.Peers = slices.Sorted(maps.Keys(a.discovery.peers))
+		reply.Peers, reply.Seeds, reply.Initializers = slices.Sorted(maps.Keys(a.discovery.peers)), a.allSeeds, slices.Clone(a.discovery.initializers)
 	}
-	a.env.Send(from, reply)
+	return reply
 }
 
 func (a *Agent) handleAdvertisement(advertisement *protocol.Advertisement) {

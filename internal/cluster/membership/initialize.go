@@ -33,10 +33,12 @@ type initialization struct {
 	done              func(clusterID uint64, err error)
 	startedAt         time.Duration
 	resendAt          time.Duration
-	// nodes have stated, during this call, that they know of no cluster.
-	nodes map[protocol.NodeID]protocol.NodeInfo
-	// rivalVoters has the latest DiscoverReply.InitialVoters of each of them.
-	rivalVoters map[protocol.NodeID][]protocol.NodeID
+	// replies has the latest answer of each node that has stated, during this call, that it knows of no cluster.
+	replies map[protocol.NodeID]*protocol.DiscoverReply
+	// seedIdentities has an entry for every seed of those nodes.
+	seedIdentities map[protocol.NodeID]seedIdentity
+	// lastFoundAt is when replies last grew.
+	lastFoundAt time.Duration
 	// unqueried are the remaining targets of the current round of queries.
 	unqueried []protocol.NodeID
 	// initialMap is nil during discovery.
@@ -62,7 +64,7 @@ func (a *Agent) Initialize(partitionCount, expectedNodeCount int, done func(clus
 	a.initialization = &initialization{
 		partitionCount: partitionCount, expectedNodeCount: expectedNodeCount, done: done,
 		startedAt: a.env.Now(), resendAt: distantPast, voterNonces: map[protocol.NodeID]uint64{},
-		nodes: map[protocol.NodeID]protocol.NodeInfo{a.config.Info.ID: a.config.Info}, rivalVoters: map[protocol.NodeID][]protocol.NodeID{},
+		replies: map[protocol.NodeID]*protocol.DiscoverReply{}, seedIdentities: map[protocol.NodeID]seedIdentity{},
 	}
 }
 
@@ -96,11 +98,18 @@ func (a *Agent) finishInitialization(clusterID uint64, err error) {
 
 func (a *Agent) recordDiscoveredNode(reply *protocol.DiscoverReply) {
 	call := a.initialization
-	if call == nil || reply.ClusterID != 0 || len(call.nodes) >= placement.MaxNodeCount {
+	if call == nil || reply.ClusterID != 0 || !reply.IncludesPeers || len(call.replies) >= placement.MaxNodeCount {
 		return
 	}
-	call.rivalVoters[reply.Info.ID] = reply.InitialVoters
-	call.nodes[reply.Info.ID] = reply.Info
+	if call.isMissing(reply.Info.ID) {
+		call.lastFoundAt = a.env.Now()
+	}
+	call.replies[reply.Info.ID] = reply
+	for _, seed := range reply.Seeds {
+		if _, isKnown := call.seedIdentities[seed]; !isKnown {
+			call.seedIdentities[seed] = seedIdentity{}
+		}
+	}
 	for _, id := range reply.Peers {
 		a.addPeer(id)
 	}
@@ -129,7 +138,7 @@ func (call *initialization) describeTimeout() error {
 		return fmt.Errorf("initial voter %s did not answer within %v", call.pendingVoters[0].Node, initializeTimeout)
 	}
 	return fmt.Errorf("discovered %d of %d expected nodes within %v: check that each node is running and has a reachable seed",
-		len(call.nodes), call.expectedNodeCount, initializeTimeout)
+		len(call.replies), call.expectedNodeCount, initializeTimeout)
 }
 
 // discoverInitialNodes queries the nodes that have not answered, and bootstraps the
@@ -148,17 +157,20 @@ func (a *Agent) discoverInitialNodes() {
 
 func (a *Agent) startQueryRound() {
 	call := a.initialization
-	for _, id := range a.config.Seeds {
-		a.addPeer(id)
+	a.recordDiscoveredNode(a.buildDiscoverReply(a.config.Info.ID, true))
+	for _, seed := range slices.Sorted(maps.Keys(call.seedIdentities)) {
+		a.identifySeed(seed)
 	}
-	peers := slices.Sorted(maps.Keys(a.discovery.peers))
-	unanswered := slices.DeleteFunc(slices.Clone(peers), func(id protocol.NodeID) bool {
-		_, answered := call.nodes[id]
-		return answered
-	})
-	if len(call.nodes) >= call.expectedNodeCount && (len(unanswered) == 0 || a.env.Now()-call.startedAt >= peerReplyTimeout) {
-		a.bootstrapCluster()
-		return
+	now, peers := a.env.Now(), slices.Sorted(maps.Keys(a.discovery.peers))
+	unanswered := slices.DeleteFunc(slices.Clone(peers), func(id protocol.NodeID) bool { return !call.isMissing(id) })
+	if len(call.replies) >= call.expectedNodeCount && (len(unanswered) == 0 && call.hasFoundAllSeeds() || now-call.startedAt >= peerReplyTimeout) {
+		if err := call.checkSeedQuorums(); err == nil {
+			a.bootstrapCluster()
+			return
+		} else if now-call.lastFoundAt >= seedQuorumTimeout {
+			a.finishInitialization(0, err)
+			return
+		}
 	}
 	// A node that starts late is known only to its own seed, which is usually
 	// one of config.Seeds but may be any peer.
@@ -173,7 +185,11 @@ func (a *Agent) startQueryRound() {
 func (a *Agent) bootstrapCluster() {
 	call, random := a.initialization, a.env.Random()
 	hasher := protocol.Hasher{Secret: [2]uint64{random.Uint64(), random.Uint64()}, PartitionCount: uint16(call.partitionCount)}
-	initialMap, err := placement.NewInitialMap(generateID(a.env), hasher, slices.Collect(maps.Values(call.nodes)))
+	var nodes []protocol.NodeInfo
+	for _, reply := range call.replies {
+		nodes = append(nodes, reply.Info)
+	}
+	initialMap, err := placement.NewInitialMap(generateID(a.env), hasher, nodes)
 	if err == nil {
 		err = a.checkSingleCluster(initialMap.Voters)
 	}
@@ -188,12 +204,8 @@ func (a *Agent) bootstrapCluster() {
 // checkSingleCluster fails if another call could succeed too. With a voter in common, one of two clusters yields.
 func (a *Agent) checkSingleCluster(voters []protocol.Voter) error {
 	call := a.initialization
-	if 2*len(call.nodes) <= a.seedCount {
-		return fmt.Errorf("found %d nodes, which is no majority of the %d seeds, so the others could form a second cluster: "+
-			"start or reconnect them, or remove them from join", len(call.nodes), a.seedCount)
-	}
-	for _, id := range slices.Sorted(maps.Keys(call.rivalVoters)) {
-		rivals := call.rivalVoters[id]
+	for _, id := range slices.Sorted(maps.Keys(call.replies)) {
+		rivals := call.replies[id].InitialVoters
 		if len(rivals) > 0 && !slices.ContainsFunc(voters, func(voter protocol.Voter) bool { return slices.Contains(rivals, voter.Node) }) {
 			return fmt.Errorf("node %s is creating a cluster with the voters %v: %w", id, rivals, ErrAlreadyInitialized)
 		}

@@ -110,11 +110,15 @@ type Discover struct {
 // DiscoverReply answers Discover.
 type DiscoverReply struct {
 	Advertisement
-	// Peers, set on request, are the uninitialized nodes known to the sender.
-	Peers []NodeID
+	// IncludesPeers repeats Discover.IncludePeers. Without it, all lists are empty.
+	IncludesPeers bool
+	// Peers are the uninitialized nodes known to the sender, and Initializers those that have asked it for Peers.
+	Peers, Initializers []NodeID
+	// Seeds are the sender's configured seeds.
+	Seeds []NodeID
 	// RetryDelayMilliseconds is how long a receiver without a map should wait before it asks a seed again.
 	RetryDelayMilliseconds uint16
-	// InitialVoters, set with Peers, are those of a cluster that the sender is creating.
+	// InitialVoters are those of a cluster that the sender is creating.
 	InitialVoters []NodeID
 }
 

@@ -160,7 +160,10 @@ func (m *Discover) Code(c *Codec) {
 // Code implements Codable.
 func (m *DiscoverReply) Code(c *Codec) {
 	m.Advertisement.Code(c)
+	c.Bool(&m.IncludesPeers)
 	CodeSlice(c, &m.Peers, (*NodeID).Code)
+	CodeSlice(c, &m.Initializers, (*NodeID).Code)
+	CodeSlice(c, &m.Seeds, (*NodeID).Code)
 	CodeUint(c, &m.RetryDelayMilliseconds)
 	CodeSlice(c, &m.InitialVoters, (*NodeID).Code)
 }

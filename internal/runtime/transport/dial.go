@@ -19,7 +19,7 @@ const (
 // dialPeer returns the first connection that completes its handshake. Each
 // attempt resolves the name again and tries all of its addresses, since any of
 // them may be dead or belong to another node by now.
-func (t *Transport) dialPeer(key linkKey) (*connection, error) {
+func (t *Transport) dialPeer(ctx context.Context, key linkKey) (*connection, error) {
 	// A slow handshake indicates a busy peer, so later attempts do not add another.
 	var addressesInHandshake sync.Map
 	dialAddress := func(ctx context.Context, address string) (*connection, error) {
@@ -39,7 +39,7 @@ func (t *Transport) dialPeer(key linkKey) (*connection, error) {
 		defer addressesInHandshake.Delete(address)
 		return t.openConnection(ctx, socket, key)
 	}
-	return dialWithOverlap(t.ctx, func(ctx context.Context) (*connection, error) {
+	return dialWithOverlap(ctx, func(ctx context.Context) (*connection, error) {
 		if key.seedAddress != "" {
 			return dialAddress(ctx, key.seedAddress)
 		}

@@ -131,7 +131,7 @@ func (l *link) getConnection() *connection {
 			return accepted.(*connection)
 		}
 	}
-	dialed, err := t.dialPeer(l.linkKey)
+	dialed, err := t.dialPeer(t.ctx, l.linkKey)
 	if l.dialed = dialed; err != nil {
 		t.config.Logger.Debug("cannot connect to peer", "peer", l.peer, "error", err)
 		l.redialDelay = min(max(2*l.redialDelay, minRedialDelay), maxRedialDelay)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -80,4 +81,21 @@ func TestSeedNameReachesEveryAddressAndIsResolvedAgain(t *testing.T) {
 	replacement := startTestNode(t, 0)
 	record.setAddresses(replacement.address)
 	sendUntilDelivered(t, sender, &protocol.Discover{}, replacement)
+}
+
+func TestSeedIsIdentifiedOnlyByAMajorityOfOneAddressFamily(t *testing.T) {
+	var record testRecord
+	sender, first, second := startTestNode(t, 0, record.installResolver), startTestNode(t, 0), startTestNode(t, 0)
+	listener, closed := openListener(t)
+	require.NoError(t, listener.Close())
+	identifySeed := func(addresses ...protocol.Address) []protocol.NodeID {
+		record.setAddresses(addresses...)
+		results := make(chan []protocol.NodeID)
+		sender.IdentifySeed(namedAddress.Node, func(nodes []protocol.NodeID) { results <- nodes })
+		return <-results
+	}
+	require.Empty(t, identifySeed(first.address, closed))
+	require.ElementsMatch(t, []protocol.NodeID{first.address.Node, second.address.Node}, identifySeed(first.address, closed, second.address))
+	closedIPv6 := protocol.Address{Node: protocol.NodeID(strings.Replace(string(closed.Node), "127.0.0.1", "[::ffff:127.0.0.1]", 1))}
+	require.Equal(t, []protocol.NodeID{first.address.Node}, identifySeed(first.address, closedIPv6))
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"strings"
 	"testing"
 	"time"
 
@@ -17,7 +18,8 @@ func TestInterruptedInitializationCreatesNothingAndCanBeRepeated(t *testing.T) {
 	require.ErrorIs(t, first.Initialize(interrupted, admin.InitRequest{NodeCount: 2, PartitionCount: 1}), context.Canceled)
 
 	config := newTestConfig(t)
-	config.Seeds = []string{string(first.Info().ID)}
+	// The seed is an alias, which the initializer must identify.
+	config.Seeds = []string{strings.Replace(string(first.Info().ID), "127.0.0.1", "localhost", 1)}
 	startTestNode(t, config)
 	require.Never(t, first.IsReady, time.Second, testPollInterval)
 

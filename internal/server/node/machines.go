@@ -72,7 +72,12 @@ func (n *Node) startMachines() error {
 		n.lanes = append(n.lanes, startActor(n, loop, gateway.New(loop, laneConfig)))
 	}
 	loop := n.loops[protocol.ActorMembership]
-	agent := membership.New(loop, membership.Config{Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listSeeds(), OnView: n.publishView})
+	agent := membership.New(loop, membership.Config{
+		Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listSeeds(), OnView: n.publishView,
+		IdentifySeed: func(seed protocol.NodeID, done func([]protocol.NodeID)) {
+			n.transport.IdentifySeed(seed, func(nodes []protocol.NodeID) { loop.Post(func() { done(nodes) }) })
+		},
+	})
 	n.membership = startActor(n, loop, agent)
 	return nil
 }

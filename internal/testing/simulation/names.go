@@ -57,6 +57,15 @@ func (c *cluster) listDestinations(sender *process, name protocol.NodeID) (desti
 	return []protocol.NodeID{holder.info.ID}
 }
 
+// identifySeed implements membership.Config.IdentifySeed. For seedName it models
+// the worst case, a record that so far lists only the node itself.
+func (p *process) identifySeed(seed protocol.NodeID, done func([]protocol.NodeID)) {
+	if seed == seedName {
+		seed = p.node.info.ID
+	}
+	done([]protocol.NodeID{seed})
+}
+
 // changeAddresses restarts target and another node, or all nodes, on other addresses.
 func (c *cluster) changeAddresses(target *node) {
 	moved := drawElement(c.random, []*node{target, c.drawTarget()}, c.listMembers())

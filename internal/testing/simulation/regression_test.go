@@ -126,6 +126,11 @@ func TestInitializationEndsOnceItsNodeJoinsAnotherCluster(t *testing.T) {
 	runBootstrapScenario(t, repeatRoles(allRoles, 4), func(s scenario) {
 		// The first voter is unreachable from its first Bootstrap on. A second request then omits it.
 		lost := interceptMessages(s, func(to protocol.NodeID, _ *protocol.Bootstrap) bool { return to == s.nodes[0].info.ID })
+		// Node 0 can be omitted only if it has been no initializer, and node 1 has all three seeds.
+		for _, n := range s.nodes[:2] {
+			s.killProcess(n)
+			s.startProcess(n)
+		}
 		s.initializeCluster(s.nodes[1].process, 4)
 		s.waitForCondition("Bootstrap is sent", func() bool { return len(*lost) > 0 })
 		s.killProcess(s.nodes[0])
@@ -368,6 +373,8 @@ func (s scenario) replaceUnformedCluster(isLastMessage func(protocol.Message) bo
 	}
 	s.waitForCondition("the first cluster has stalled", func() bool { return isStalled })
 	s.replaceDisk(claimed, disk.New(s.random))
+	// With the list of seeds, the second initialization would be refused.
+	s.network.usesSeedName = true
 	s.addNode(allRoles)
 	initializer := s.addNode(allRoles)
 	reconnect := s.isolateNodes(s.nodes[0], s.nodes[2])
