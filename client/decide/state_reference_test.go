@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	initialSeatCount, saleCount = 2000, 200
+	initialSeatCount, saleCount = 2000, 600
 	// rareSeat selects the rare path of a rule, late in a burst.
 	rareSeat = initialSeatCount + saleCount - 50
 )
