@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/cursor"
 	"github.com/wildgate/tagstore/internal/runtime/paging"
 )
 
@@ -40,7 +41,8 @@ type Config struct {
 	// Token is the bearer token, if the cluster requires one.
 	Token string
 	// ClusterID, when not empty, is the Client.ClusterID that was stored with the
-	// application's cursors. Another cluster fails with dcb.CodeClusterChanged.
+	// application's positions. Another cluster fails with dcb.CodeClusterChanged. Without it, a
+	// restored or recovered cluster accepts only the positions that it has returned to this client.
 	ClusterID string
 	// DisableDiscovery restricts the client to Endpoints, tried in order.
 	DisableDiscovery bool
@@ -60,6 +62,8 @@ type Client struct {
 	lastCallID  atomic.Uint64
 	// clusterID is set once, to the cluster from which all of the client's positions come.
 	clusterID atomic.Pointer[string]
+	// received is nil in a cluster that has had no other history.
+	received atomic.Pointer[cursor.Received]
 	// seenPosition is a committed position from a recent result.
 	seenPosition atomic.Uint64
 	// refusalToken is the latest fence token of an error, or nil.

@@ -34,6 +34,7 @@ const (
 // one on loopback behind a port forward, never leads to another cluster.
 func (c *Client) applyGatewayInfo(info *tagstorev1.GatewayInfo) {
 	c.pinClusterID(info.GetClusterId())
+	c.applyHistory(info)
 	if !c.config.DisableDiscovery && len(info.GetGateways()) > 0 {
 		c.gateways = info.Gateways
 	}

@@ -43,15 +43,18 @@ func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, do
 			result.Duplicate = false
 			callerDone(result, err)
 		}
-	} else if !resend.TrustsKeyOrigins(ctx) {
+	} else if !resend.TrustsPositions(ctx) {
 		message.KeyCreatedAfter = 0
+	}
+	if request.Condition != nil {
+		done = recordAnswer(ctx, c, request.Condition.FailIfEventsMatch.Items, done, recordAppend)
 	}
 	started := &call{ctx: ctx, sends: resend.Call{IsAppend: true, IsChained: message.Condition.GetChain() != nil}, done: appendCallback(done)}
 	if request.FenceToken.IsZero() && request.NeedsFence() {
 		started.sends.Fence = resend.Fence{Token: c.getFenceToken(), IsNewKey: message.IsNewKey}
 		buffer.SetFenceToken(started.sends.Fence.Token)
 	}
-	return c.submitCall(started, request, &tagstorev1.PipelineCall{Append: message})
+	return c.submitCall(started, request, &tagstorev1.PipelineCall{Append: message, PositionOrigin: c.getOrigin(ctx, request)})
 }
 
 // Batch delays the client's calls until submit returns, so that the Async calls
@@ -86,10 +89,22 @@ func (c *Client) Read(ctx context.Context, request dcb.ReadRequest) (dcb.ReadPag
 // ReadPages yields the pages of a read, all evaluated at one head, also across
 // a failover. It ends with a page that has HasMore unset, or with an error.
 func (c *Client) ReadPages(ctx context.Context, request dcb.ReadRequest) iter.Seq2[dcb.ReadPage, error] {
-	return c.pageReader.IteratePages(request, paging.Source{
-		ReadPage:  func(page *dcb.ReadRequest) (dcb.ReadPage, error) { return awaitCall(ctx, c, page, c.startRead) },
-		ReadRange: func(page *dcb.ReadRequest) (dcb.ReadPage, error) { return c.readRange(ctx, page) },
-	})
+	return func(yield func(dcb.ReadPage, error) bool) {
+		// The bounds of later pages derive from request, so only its own positions can be bare.
+		trusted := resend.TrustPositions(ctx)
+		source := paging.Source{
+			ReadPage:  func(page *dcb.ReadRequest) (dcb.ReadPage, error) { return awaitCall(trusted, c, page, c.startRead) },
+			ReadRange: func(page *dcb.ReadRequest) (dcb.ReadPage, error) { return c.readRange(trusted, page) },
+		}
+		if c.hasBarePositions(ctx, &request) {
+			source.ReadFirstPage = func(page *dcb.ReadRequest) (dcb.ReadPage, error) { return awaitCall(ctx, c, page, c.startRead) }
+		}
+		for page, err := range c.pageReader.IteratePages(request, source) {
+			if c.recordPage(request.Query, &page); !yield(page, err) {
+				return
+			}
+		}
+	}
 }
 
 // ReadPageAsync reads one page; dcb.ReadRequest.ContinueAfter gives the request
@@ -99,8 +114,8 @@ func (c *Client) ReadPageAsync(ctx context.Context, request *dcb.ReadRequest, do
 }
 
 func (c *Client) startRead(ctx context.Context, request *dcb.ReadRequest, done func(dcb.ReadPage, error)) *call {
-	started := &call{ctx: ctx, done: readCallback(done)}
-	return c.submitCall(started, request, &tagstorev1.PipelineCall{Read: tagstorev1.FromReadRequest(request)})
+	started := &call{ctx: ctx, done: readCallback(recordAnswer(ctx, c, request.Query.Items, done, recordRead))}
+	return c.submitCall(started, request, &tagstorev1.PipelineCall{Read: tagstorev1.FromReadRequest(request), PositionOrigin: c.getOrigin(ctx, request)})
 }
 
 // Count returns the total of each item of request, all at one position.
@@ -114,8 +129,8 @@ func (c *Client) CountAsync(ctx context.Context, request *dcb.CountRequest, done
 }
 
 func (c *Client) startCount(ctx context.Context, request *dcb.CountRequest, done func(dcb.CountResult, error)) *call {
-	started := &call{ctx: ctx, done: countCallback(done)}
-	return c.submitCall(started, request, &tagstorev1.PipelineCall{Count: tagstorev1.FromCountRequest(request)})
+	started := &call{ctx: ctx, done: countCallback(recordAnswer(ctx, c, request.Items, done, recordCount))}
+	return c.submitCall(started, request, &tagstorev1.PipelineCall{Count: tagstorev1.FromCountRequest(request), PositionOrigin: c.getOrigin(ctx, request)})
 }
 
 // Head returns the position of the last committed event, or 0 for an empty store.

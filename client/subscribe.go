@@ -29,9 +29,13 @@ type SubscribeRequest = dcb.SubscribeRequest
 // dcb.CodeClusterChanged if the cursor or the client belongs to another history.
 func (c *Client) Subscribe(ctx context.Context, request SubscribeRequest) iter.Seq2[dcb.Update, error] {
 	return func(yield func(dcb.Update, error) bool) {
-		s := &subscription{Subscription: resend.NewSubscription(request), yield: yield, heartbeatTimeout: initialHeartbeatTimeout}
+		s := &subscription{Subscription: resend.NewSubscription(request), heartbeatTimeout: initialHeartbeatTimeout}
+		s.yield = func(update dcb.Update, err error) bool {
+			c.recordPage(request.Query, &dcb.ReadPage{Events: update.Events, Position: update.Position})
+			return yield(update, err)
+		}
 		err := request.Validate()
-		if request.After > 0 && c.config.ClusterID == "" {
+		if request.After > 0 && c.hasBarePositions(ctx, &dcb.ReadRequest{Query: request.Query, After: request.After}) {
 			// The cluster ID that the client sends does not tell where this position comes from.
 			s.Request.Cursor = strconv.FormatUint(request.After, 10)
 		}

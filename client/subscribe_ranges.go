@@ -7,6 +7,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/runtime/cursor"
 	"github.com/wildgate/tagstore/internal/runtime/paging"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
 // One gateway receives and sends every byte of a subscription's stream, besides
@@ -53,7 +54,7 @@ func (m *rateMeter) recordEvents(events []dcb.SequencedEvent, group *dcb.Group) 
 // followWithRanges returns when s is stopped or slow, or after any error. The
 // stream that follows reports an error that is permanent.
 func (c *Client) followWithRanges(ctx context.Context, s *subscription) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(resend.TrustPositions(ctx))
 	defer cancel()
 	source := paging.Source{ReadPage: func(request *dcb.ReadRequest) (dcb.ReadPage, error) { return c.readRange(ctx, request) }}
 	// A subscription becomes fast only after an update, so the server has written this cursor.

@@ -4,6 +4,14 @@ package dcb
 // which a request names the cluster from which its positions come.
 const ClusterIDHeader = "Tagstore-Cluster-Id"
 
+// A client library that sends ClusterIDHeader by itself uses these HTTP headers.
+const (
+	// BarePositionsHeader states that the positions of a request may come from another cluster than it names.
+	BarePositionsHeader = "Tagstore-Bare-Positions"
+	// SharedPositionHeader, in a response, is the position beyond which a restore or recovery has assigned positions again.
+	SharedPositionHeader = "Tagstore-Shared-Position"
+)
+
 // CheckClusterID returns nil if a caller that expects the cluster expectedID may
 // use a node of the cluster actualID. An empty expectedID accepts every node. An
 // empty actualID, that of a node that has not joined yet, is a transient error.

@@ -28,12 +28,29 @@ skipped 3% of the events. So subscriptions now have a cursor, and conditions kee
 | Question | Options | Choice |
 |---|---|---|
 | Bare positions | Refuse all; accept all; refuse the ambiguous ones | The last. Refusing all breaks every read followed by a subscription. A cluster knows where a restore or recovery forked, and a group's position is always ambiguous. An empty replacement knows no predecessor, so only a cursor detects it |
-| Bare positions in reads and conditions | The same rule | Not applied. Paging and read-decide-append over plain HTTP would stop at the first restore, for good |
+| Bare positions in reads and conditions | The same rule | At first not applied, which oversold. See the next section |
 | Resize | Restart from the lowest cursor; group state in the server; a list of marks | The list. The lowest cursor repeats events, which a read model counts twice. Marks are true statements on their own, so joining strings merges them in any language, and a second resize during the first needs no further rule |
 | The query in the cursor | Refuse another query | No. Adding an event type is the usual deploy, and its events are all new |
 
 A projection's split could have copied the members' positions. Its condition would then cover their tags, and busy members could starve it.
 It is only a fence instead, and new members read the final checkpoints before it, one read per previous member.
+
+## Bare positions in conditions
+
+A client that kept position 900 of a lost history appended after it on a cluster that was restored to 800 and had grown since.
+A restarted Go or TypeScript program did so too, since its client sent the new cluster's ID by itself.
+
+| Option | Verdict |
+|---|---|
+| Check the condition from the fork | Keeps uniqueness checks working, but not sound: the decision may rest on a lost refund |
+| The gateway remembers the positions that it has returned | For a hot tag it returns every number to somebody |
+| The same per connection | A proxy shares connections, and a pool splits one program over several |
+| A client accepts what is below the highest position that it has seen | Any read makes every old position acceptable |
+| A client remembers exact pairs of a position and an item's tags | Chosen. An old position passes only if the same client has received that very number for the same tags |
+| The client refuses by itself | A restore can finish between two sends of a call. So it only marks the call, and the gateway refuses |
+
+The head and positions of whole-log reads do not count for tags: a process that follows the log receives nearly every number.
+A plain HTTP program has no memory of this kind, so it must send the header. A planned migration loses nothing, and `restore --complete` says so.
 
 ## A forced recovery is a new history
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
 // CheckpointType is the event type of checkpoints.
@@ -76,7 +77,7 @@ func readProjectionCheckpoint(ctx context.Context, store *client.Client, name st
 // readCheckpoint has the bounds of a dcb.ReadRequest.
 func readCheckpoint(ctx context.Context, store *client.Client, name, tag string, after, before uint64) (checkpoint, error) {
 	latest := checkpoint{name: name, tag: tag}
-	page, err := store.Read(ctx, dcb.ReadRequest{Query: selectCheckpoints(tag), After: after, Before: before, Backwards: true, Limit: 1})
+	page, err := store.Read(resend.TrustPositions(ctx), dcb.ReadRequest{Query: selectCheckpoints(tag), After: after, Before: before, Backwards: true, Limit: 1})
 	if latest.readPosition = page.Position; err != nil || len(page.Events) == 0 {
 		return latest, err
 	}
@@ -105,7 +106,7 @@ func (c *checkpoint) commitSuccessor(ctx context.Context, store *client.Client, 
 	if err != nil {
 		return fmt.Errorf("encode the checkpoint: %w", err)
 	}
-	result, err := store.Append(ctx, dcb.AppendRequest{
+	result, err := store.Append(resend.TrustPositions(ctx), dcb.AppendRequest{
 		Events:    append(derived, dcb.Event{Type: CheckpointType, Tags: []string{c.tag}, Data: encoded}),
 		Condition: &dcb.AppendCondition{FailIfEventsMatch: selectCheckpoints(c.tag, checkpointTagPrefix+c.name), After: c.readPosition},
 	})

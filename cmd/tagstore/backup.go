@@ -86,8 +86,10 @@ func newRestoreCommand() *cobra.Command {
 	}
 	var options backup.RestoreOptions
 	command.Flags().BoolVar(&options.StaysOffline, "stay-offline", false, "keep refusing clients, because a later restore will add more events")
+	command.Flags().BoolVar(&options.IsComplete, "complete", false, "state that no client holds a position of an event that the backup lacks, so that positions need no cluster ID")
 	command.Flags().Uint64Var(&options.Through, "through", 0, "restore only the appends that end at or before this `position`")
 	setFlagRule(command.Flags(), refuseZero, "through")
+	command.MarkFlagsMutuallyExclusive("complete", "through")
 	return newCopyCommand(command, "Restored", func(ctx context.Context, store *backup.Store, path string) (backup.Summary, error) {
 		return store.RestoreBackup(ctx, path, options)
 	})

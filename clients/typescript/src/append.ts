@@ -12,6 +12,12 @@ export async function appendEvents(
   const request = { ...original, idempotencyKey: original.idempotencyKey || crypto.randomUUID() };
   const isNewKey = !original.idempotencyKey || undefined;
   const fields = encodeJSON({ ...request, events: request.events.map(encodeEvent), isNewKey }).slice(0, -1);
+  const { condition, limits } = request;
+  const items = condition?.failIfEventsMatch?.items;
+  const hasKnownPositions = transport.knowsPositions(() => [
+    { items, after: condition?.after },
+    ...(limits ?? []).map(({ item, after }) => ({ items: [item], after })),
+  ]);
   let isInDoubt = false;
   const onFailure = (error: unknown) => {
     isInDoubt ||= hasCode(error, "outcome_unknown");
@@ -24,12 +30,14 @@ export async function appendEvents(
       body,
       signal,
       isAppend: true,
+      hasKnownPositions,
       onFailure,
     });
   };
   try {
     const result = await transport.fenceTokens.runCall(isNewKey ?? false, sendAppend);
     transport.fenceTokens.recordPosition(result.lastPosition);
+    if (condition) transport.received?.recordAnswer(items, { position: result.lastPosition });
     return result;
   } catch (cause) {
     // These refusals also apply to an earlier send that is still delayed somewhere.

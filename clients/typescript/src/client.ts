@@ -60,10 +60,12 @@ export class Client<E extends Event = Event> {
     const call = {
       path: "/v1/read",
       operation: "read",
+      hasKnownPositions: this.#transport.knowsPositions(() => [{ ...request, items: request.query?.items }]),
       body: encodeJSON(request),
       signal: getSignal(options),
     } as const;
     const { events, position } = await this.#transport.executeCall<{ events: WireEvent[]; position: number }>(call);
+    this.#transport.received?.recordAnswer(request.query?.items, { events, position });
     return { events: events.map(decodeEvent<E>), position };
   }
 
@@ -72,10 +74,12 @@ export class Client<E extends Event = Event> {
     const call = {
       path: "/v1/count",
       operation: "count",
+      hasKnownPositions: this.#transport.knowsPositions(() => [request]),
       body: encodeJSON(request),
       signal: getSignal(options),
     } as const;
     const result = await this.#transport.executeCall<CountResult>(call);
+    this.#transport.received?.recordAnswer(request.items, result);
     result.totals.forEach(checkQuantity);
     return result;
   }

@@ -26,9 +26,8 @@ export async function* subscribeToEvents<E extends Event>(
   // The deadline applies until the first update, so that a wrong endpoint or certificate is reported.
   let deadline = performance.now() + transport.options.retryTimeoutMs;
   for (let index = transport.endpointIndex; !signal?.aborted; index = transport.getNextIndex(index)) {
-    // Only a cluster ID from the application tells where a bare position comes from.
-    const omitsClusterId = after !== 0 && !String(after).includes("@") && !transport.options.clusterId;
-    const call = { path: `/v1/subscribe?${selection}&after=${encodeURIComponent(after)}`, signal, omitsClusterId };
+    const hasKnownPositions = transport.knowsPositions(() => [{ items: query.items, after: Number(after) }]);
+    const call = { path: `/v1/subscribe?${selection}&after=${encodeURIComponent(after)}`, signal, hasKnownPositions };
     let retryAfterMs: number | undefined;
     try {
       for await (const update of parseUpdates<E>(
@@ -41,6 +40,7 @@ export async function* subscribeToEvents<E extends Event>(
         if (update.position <= position && !update.caughtUp) continue;
         hasCaughtUp ||= update.caughtUp;
         ({ cursor: after, position } = update);
+        transport.received?.recordAnswer(query.items, update);
         yield update;
       }
     } catch (error) {

@@ -3,10 +3,13 @@ import { Batcher } from "./batcher.js";
 import { isTransient, parseError, TagstoreError } from "./error.js";
 import { FenceTokens } from "./fence.js";
 import { parseJSON } from "./json.js";
+import { ReceivedPositions, type Bounds } from "./positions.js";
 import { Semaphore } from "./semaphore.js";
 import type { CallOptions, ClientOptions } from "./types.js";
 
 const CLUSTER_ID_HEADER = "Tagstore-Cluster-Id";
+const BARE_POSITIONS_HEADER = "Tagstore-Bare-Positions";
+const SHARED_POSITION_HEADER = "Tagstore-Shared-Position";
 const MAX_QUOTED_BODY_LENGTH = 200;
 /**
  * A running call has a permit per PERMIT_LENGTH of its body. The rest of a burst waits in the process,
@@ -26,8 +29,8 @@ export interface Call extends CallOptions {
   operation?: "append" | "read" | "count";
   /** True if a send without an answer may have committed. */
   isAppend?: boolean;
-  /** True if the call's position may come from another cluster than the client's. */
-  omitsClusterId?: boolean;
+  /** True if the call's positions come from the client's cluster. Otherwise the server refuses ambiguous ones. */
+  hasKnownPositions?: boolean;
   /** Receives the error of every failed send. */
   onFailure?: (error: unknown) => void;
 }
@@ -39,8 +42,10 @@ export class Transport {
   /** The cluster from which all of the client's positions come, or "" before the first answer. */
   clusterId: string;
   readonly fenceTokens = new FenceTokens();
-  /** Has one element per endpoint. */
-  readonly #batchers: Batcher[];
+  /** Is set once the cluster reports a restore or recovery. */
+  received?: ReceivedPositions;
+  /** Both have one element per endpoint. The second is for calls with known positions. */
+  readonly #batchers: [Batcher[], Batcher[]];
   readonly #appends: Semaphore;
   readonly #reads: Semaphore;
 
@@ -48,13 +53,25 @@ export class Transport {
     this.clusterId = options.clusterId;
     this.#appends = new Semaphore(MAX_PERMIT_COUNT, options);
     this.#reads = new Semaphore(MAX_PERMIT_COUNT, options);
-    this.#batchers = options.endpoints.map((_, index) => this.createBatcher(index, () => "/v1/batch"));
+    const createBatchers = (hasKnownPositions: boolean) =>
+      options.endpoints.map((_, index) => this.createBatcher(index, () => "/v1/batch", hasKnownPositions));
+    this.#batchers = [createBatchers(false), createBatchers(true)];
+  }
+
+  /** Returns Call.hasKnownPositions. `getBounds` runs only if the cluster has had another history. */
+  knowsPositions(getBounds: () => Bounds[]): boolean {
+    const { received } = this;
+    return !!received && getBounds().every((bounds) => received.containsBounds(bounds));
   }
 
   /** Returns a batcher for the endpoint at `index`. `getPath` runs at each send. */
-  createBatcher(index: number, getPath: () => string): Batcher {
+  createBatcher(index: number, getPath: () => string, hasKnownPositions = true): Batcher {
     return new Batcher((body, signal) =>
-      this.streamResponse(index, { path: getPath(), body, signal, isAppend: true }, this.options.attemptTimeoutMs),
+      this.streamResponse(
+        index,
+        { path: getPath(), body, signal, isAppend: true, hasKnownPositions },
+        this.options.attemptTimeoutMs,
+      ),
     );
   }
 
@@ -106,7 +123,12 @@ export class Transport {
     const { operation, body, signal, isAppend } = call;
     const sendAlone = () => this.fetchJSON(index, call);
     if (!operation) return sendAlone();
-    return this.#batchers[index]!.sendCall({ line: `{"${operation}":${body}}`, signal, isAppend, sendAlone });
+    return this.#batchers[call.hasKnownPositions ? 1 : 0][index]!.sendCall({
+      line: `{"${operation}":${body}}`,
+      signal,
+      isAppend,
+      sendAlone,
+    });
   }
 
   /** Sends `call` once, in a request of its own. */
@@ -136,7 +158,7 @@ export class Transport {
     let isComplete = false;
     try {
       const response = await applyTimeout(this.#sendRequest(index, call, controller.signal));
-      this.#pinClusterId(response, call);
+      this.#pinClusterId(response);
       if (!response.ok || !response.body) {
         const body = await applyTimeout(response.text());
         throw parseError(body) ?? new Error(`HTTP status ${response.status}: ${body.slice(0, MAX_QUOTED_BODY_LENGTH)}`);
@@ -161,20 +183,25 @@ export class Transport {
   }
 
   /** Fails only for a request without the cluster ID, since the server checks the others. */
-  #pinClusterId({ ok, headers }: Response, { omitsClusterId }: Call): void {
+  #pinClusterId({ ok, headers }: Response): void {
     const actual = headers.get(CLUSTER_ID_HEADER);
     this.clusterId ||= actual ?? "";
-    if (!ok || !actual || actual === this.clusterId) return;
-    const message = `cluster "${actual}" executed the request; expected cluster "${this.clusterId}"`;
-    throw omitsClusterId ? new TagstoreError("cluster_changed", message) : new Error(message);
+    if (actual === this.clusterId) {
+      const sharedPosition = headers.get(SHARED_POSITION_HEADER);
+      if (sharedPosition) this.received ??= new ReceivedPositions(Number(sharedPosition));
+    } else if (ok && actual) {
+      throw new Error(`cluster "${actual}" executed the request; expected cluster "${this.clusterId}"`);
+    }
   }
 
-  #sendRequest(index: number, { path, body, method, omitsClusterId }: Call, signal: AbortSignal): Promise<Response> {
-    const { endpoints, token } = this.options;
+  #sendRequest(index: number, { path, body, method, hasKnownPositions }: Call, signal: AbortSignal): Promise<Response> {
+    const { endpoints, token, clusterId } = this.options;
     const headers = {
       ...(body && { "Content-Type": "application/json" }),
       ...(token && { Authorization: `Bearer ${token}` }),
-      ...(this.clusterId && !omitsClusterId && { [CLUSTER_ID_HEADER]: this.clusterId }),
+      ...(this.clusterId && { [CLUSTER_ID_HEADER]: this.clusterId }),
+      // Only a cluster ID from the application tells where its stored positions come from.
+      ...(!clusterId && !hasKnownPositions && { [BARE_POSITIONS_HEADER]: "true" }),
     };
     return this.options.fetch(endpoints[index] + path, {
       method: method ?? (body ? "POST" : "GET"),

@@ -27,7 +27,7 @@ export async function waitUntil(description: string, isSatisfied: () => boolean 
 
 /** A `tagstore dev` cluster with tokens. TAGSTORE_BINARY names a binary that is already built. */
 export class Cluster {
-  nodes: { pid: number; httpAddress: string }[] = [];
+  nodes: { pid: number; httpAddress: string; grpcAddress: string }[] = [];
   readonly #directory = mkdtempSync(join(tmpdir(), "tagstore-test-"));
   #supervisor?: ChildProcess;
 
@@ -66,6 +66,19 @@ export class Cluster {
       return existsSync(manifestPath);
     });
     this.nodes = JSON.parse(readFileSync(manifestPath, "utf8")).nodes;
+  }
+
+  /** Copies the events of `source` into this empty cluster. */
+  restoreFrom(source: Cluster): void {
+    const runCommand = (command: string, { nodes }: Cluster) => {
+      const flags = ["--endpoints", nodes[0]!.grpcAddress, "--token", TOKENS.admin];
+      execFileSync(this.#supervisor!.spawnfile, [command, join(this.#directory, "backup"), ...flags], {
+        env: {},
+        stdio: "pipe",
+      });
+    };
+    runCommand("backup", source);
+    runCommand("restore", this);
   }
 
   signalNode(index: number, signal: NodeJS.Signals): void {

@@ -75,7 +75,7 @@ func Start(config Config) *Driver {
 		client: config.Client, config: config, inbox: inbox{wake: make(chan struct{}, 1)},
 		stopped: make(chan struct{}), startedAt: time.Now(),
 	}
-	d.lifetime, d.cancel = context.WithCancel(resend.TrustKeyOrigins(context.Background()))
+	d.lifetime, d.cancel = context.WithCancel(resend.TrustPositions(context.Background()))
 	d.sender = sender{driver: d, handoffs: make(chan []core.Request, maxHandoffCount)}
 	config.Executor.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	d.group = newGroup(d)

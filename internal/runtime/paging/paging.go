@@ -47,6 +47,8 @@ type ReadPageFunc func(*dcb.ReadRequest) (dcb.ReadPage, error)
 // Source supplies the pages of a read. Only ReadPage is required.
 type Source struct {
 	ReadPage ReadPageFunc
+	// ReadFirstPage, if set, gets the unchanged request, and must succeed before any other page is requested.
+	ReadFirstPage ReadPageFunc
 	// ReadRange replaces ReadPage for the pages that are requested concurrently.
 	ReadRange ReadPageFunc
 	// DiscardPage receives a page that was read ahead but has to be read again.
@@ -74,7 +76,11 @@ func (r *Reader) IteratePages(request dcb.ReadRequest, source Source) iter.Seq2[
 		source.ReadRange = source.ReadPage
 	}
 	return func(yield func(dcb.ReadPage, error) bool) {
-		for remaining, span := request, estimateSpan(&request); ; {
+		remaining, span, readPage := request, estimateSpan(&request), source.ReadPage
+		if source.ReadFirstPage != nil {
+			span, readPage = 0, source.ReadFirstPage
+		}
+		for ; ; readPage = source.ReadPage {
 			if span != 0 && !request.Backwards && request.Limit == 0 {
 				if depth := r.reserveDepth(); depth > 0 {
 					extraDepth := r.reserveExtraDepth(source.Depth - MaxDepth)
@@ -85,7 +91,7 @@ func (r *Reader) IteratePages(request dcb.ReadRequest, source Source) iter.Seq2[
 					return
 				}
 			}
-			page, err := source.ReadPage(new(remaining))
+			page, err := readPage(new(remaining))
 			if request.Backwards && !page.HasMore {
 				// The page reports the bound of its own request, which ContinueAfter has lowered.
 				page.Position = getLastPosition(&request, page.Head)

@@ -137,7 +137,7 @@ func (s *Server) authorizeMethod(ctx context.Context, info *tap.Info) (context.C
 	}
 	ctx, err := s.authenticator.authorizeCaller(ctx, strings.Join(info.Header.Get("authorization"), ","), required)
 	if err == nil {
-		err = s.checkClusterIDs(info.Header.Get(dcb.ClusterIDHeader))
+		ctx, err = s.checkClusterIDs(ctx, info.Header.Get(dcb.ClusterIDHeader))
 	}
 	return ctx, tagstorev1.ToGRPCError(err)
 }

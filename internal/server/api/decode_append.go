@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/wildgate/tagstore/dcb"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // The generated decoder and the conversion to package dcb allocate about 35
@@ -40,12 +41,13 @@ type appendDecoder struct {
 
 // decodeSmallAppend decodes a PipelineCall. It returns a nil request unless the
 // call is an append without metadata. It does not retain encoded.
-func decodeSmallAppend(encoded []byte) (callID uint64, request *dcb.AppendRequest) {
+func decodeSmallAppend(encoded []byte) (callID uint64, origin tagstorev1.PositionOrigin, request *dcb.AppendRequest) {
 	d := appendDecoder{rest: encoded}
 	callID, _ = d.readVarint(1)
 	content, isAppend := d.readBytes(2)
+	originNumber, _ := d.readVarint(8)
 	if !isAppend || len(d.rest) > 0 || len(encoded) > maxUncountedBytes {
-		return 0, nil
+		return 0, 0, nil
 	}
 	memory := new(smallAppend)
 	d = appendDecoder{rest: bytes.Clone(content), names: memory.names[:0], integers: memory.integers[:0], quantities: memory.quantity[:0]}
@@ -69,9 +71,9 @@ func decodeSmallAppend(encoded []byte) (callID uint64, request *dcb.AppendReques
 	isNewKey, _ := d.readVarint(10)
 	request.IsNewKey = isNewKey != 0
 	if d.hasFailed || len(d.rest) > 0 {
-		return 0, nil
+		return 0, 0, nil
 	}
-	return callID, request
+	return callID, tagstorev1.PositionOrigin(originNumber), request
 }
 
 func (d *appendDecoder) readEvent() (event dcb.Event) {

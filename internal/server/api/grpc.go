@@ -5,7 +5,6 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 
 	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -57,7 +56,7 @@ func (e *eventStoreService) ReadPage(message *tagstorev1.ReadPageRequest, stream
 	if expected, actual := message.ClusterId, e.server.config.GetClusterID(); expected != "" && expected != actual {
 		return tagstorev1.ToGRPCError(dcb.Errorf(dcb.CodeUnavailable, "clusterId is %.40q, but this node belongs to cluster %q", expected, actual))
 	}
-	ctx := stream.Context()
+	ctx := markHistory(stream.Context(), message.ClusterId)
 	request := cmp.Or(message.Read, new(tagstorev1.ReadRequest)).ToDCB()
 	return tagstorev1.ToGRPCError(e.server.readFirstPage(ctx, e.server.openStreamAccount(ctx), request, newPageSender(stream)))
 }
@@ -80,7 +79,7 @@ func (e *eventStoreService) Count(ctx context.Context, message *tagstorev1.Count
 
 func (e *eventStoreService) Subscribe(message *tagstorev1.SubscribeRequest, stream tagstorev1.EventStore_SubscribeServer) error {
 	ctx, request := stream.Context(), message.ToDCB()
-	start, err := e.server.resolveStart(ctx, &request, cmp.Or(metadata.ValueFromIncomingContext(ctx, dcb.ClusterIDHeader)...) != "")
+	start, err := e.server.resolveStart(ctx, &request)
 	if err != nil {
 		return tagstorev1.ToGRPCError(err)
 	}

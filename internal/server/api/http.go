@@ -88,7 +88,7 @@ func (s *Server) Handle(pattern string, right Right, handler http.Handler) {
 	s.mux.Handle(pattern, FallibleHandler(func(writer http.ResponseWriter, request *http.Request) error {
 		ctx, err := s.authenticator.authorizeCaller(request.Context(), request.Header.Get("Authorization"), right)
 		if err == nil && right != RightNone {
-			err = s.exchangeClusterID(writer, request)
+			ctx, err = s.exchangeClusterID(ctx, writer, request)
 		}
 		if err == nil {
 			handler.ServeHTTP(writer, request.WithContext(ctx))

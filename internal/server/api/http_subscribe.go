@@ -31,7 +31,7 @@ func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Reque
 		err = account.Charge(responseStreamCost + expansionFactor*len(request.URL.RawQuery))
 	}
 	if err == nil {
-		stream.start, err = s.resolveStart(request.Context(), &parsed, request.Header.Get(dcb.ClusterIDHeader) != "")
+		stream.start, err = s.resolveStart(request.Context(), &parsed)
 	}
 	if err == nil {
 		err = s.subscribeToEvents(request.Context(), s.openResponseAccount(writer), parsed, stream.start, stream.writeUpdate)

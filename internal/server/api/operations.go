@@ -81,7 +81,7 @@ func attachMissedEvents(conflict error, page dcb.ReadPage, readError error) erro
 func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest) (result dcb.AppendResult, err error) {
 	defer s.metrics.appends.observeSince(time.Now(), &err)
 	caller := getCaller(ctx)
-	if err := s.admitRequest(caller, RightAppend, request); err != nil {
+	if err := s.admitPositions(caller, RightAppend, request, namesHistory(ctx)); err != nil {
 		return result, err
 	}
 	if request.Condition != nil && request.Condition.Chain != nil {
@@ -106,7 +106,7 @@ func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest) (
 func (s *Server) readEvents(ctx context.Context, account *readbudget.Account, request *dcb.ReadRequest, deliver func(dcb.ReadPage) error) (err error) {
 	defer account.Close()
 	defer s.metrics.reads.observeSince(time.Now(), &err)
-	if err := s.admitRequest(getCaller(ctx), RightRead, request); err != nil {
+	if err := s.admitPositions(getCaller(ctx), RightRead, request, namesHistory(ctx)); err != nil {
 		return err
 	}
 	return account.DeliverPages(*request, paging.Source{ReadPage: s.newPageReader(ctx, account)}, deliver)
@@ -116,7 +116,7 @@ func (s *Server) readEvents(ctx context.Context, account *readbudget.Account, re
 func (s *Server) readFirstPage(ctx context.Context, account *readbudget.Account, request *dcb.ReadRequest, deliver func(dcb.ReadPage) error) (err error) {
 	defer account.Close()
 	defer s.metrics.reads.observeSince(time.Now(), &err)
-	if err := s.admitRequest(getCaller(ctx), RightRead, request); err != nil {
+	if err := s.admitPositions(getCaller(ctx), RightRead, request, namesHistory(ctx)); err != nil {
 		return err
 	}
 	page, err := s.newPageReader(ctx, account)(request)
@@ -134,7 +134,7 @@ func (s *Server) newPageReader(ctx context.Context, account *readbudget.Account)
 
 func (s *Server) countEvents(ctx context.Context, request *dcb.CountRequest) (result dcb.CountResult, err error) {
 	defer s.metrics.counts.observeSince(time.Now(), &err)
-	if err := s.admitRequest(getCaller(ctx), RightRead, request); err != nil {
+	if err := s.admitPositions(getCaller(ctx), RightRead, request, namesHistory(ctx)); err != nil {
 		return result, err
 	}
 	return backend.Await(ctx, s.selectLane(&s.unaryCallCount).SubmitCounts, request, dcb.CodeUnavailable)

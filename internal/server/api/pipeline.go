@@ -40,6 +40,8 @@ type pipeline struct {
 	caller   *Token
 	capacity *semaphore.Weighted
 	account  *readbudget.Account
+	// namesHistory is set if the stream or batch names the history of its calls' positions.
+	namesHistory bool
 
 	// lane is chosen at the first call, so streams used only for discovery do not skew the spread.
 	lane        backend.Backend
@@ -69,6 +71,7 @@ type pipelineCall struct {
 	startTime time.Time
 	metrics   *operationMetrics
 	request   *dcb.AppendRequest
+	origin    tagstorev1.PositionOrigin
 	// result gets page and err from the sender: callbacks run on the lane's
 	// goroutine, where converting events would delay other calls.
 	result tagstorev1.PipelineResult
@@ -80,7 +83,7 @@ type pipelineCall struct {
 
 func (s *Server) newPipeline(ctx context.Context, account *readbudget.Account) *pipeline {
 	p := &pipeline{
-		server: s, caller: getCaller(ctx), account: account,
+		server: s, caller: getCaller(ctx), account: account, namesHistory: namesHistory(ctx),
 		capacity: semaphore.NewWeighted(maxInFlightCost), sendSignal: make(chan struct{}, 1),
 	}
 	p.lockClient = backend.LockClient{Caller: p.caller.describeCaller(), Yield: p.enqueueYieldNotice}

@@ -11,6 +11,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // The field numbers of PipelineRequest.calls and PipelineCall.id.
@@ -133,7 +134,7 @@ func (d decodedCall) getResultCost() int {
 
 func (p *pipeline) decodeCall(call *pipelineCall, encoded []byte) (decoded decodedCall, err error) {
 	message, metrics := &p.message, p.server.metrics
-	if call.result.Id, decoded.append = decodeSmallAppend(encoded); decoded.append != nil {
+	if call.result.Id, call.origin, decoded.append = decodeSmallAppend(encoded); decoded.append != nil {
 		call.metrics = metrics.appends
 		return decoded, nil
 	}
@@ -142,7 +143,7 @@ func (p *pipeline) decodeCall(call *pipelineCall, encoded []byte) (decoded decod
 		call.result.Id = findCallID(encoded)
 		return decoded, err
 	}
-	call.result.Id = message.Id
+	call.result.Id, call.origin = message.Id, message.PositionOrigin
 	switch {
 	case countSetFields(message.Append != nil, message.Read != nil, message.Count != nil, message.LookupKey != nil,
 		message.AcquireLock != nil, message.ReleaseLock != nil) != 1:
@@ -177,26 +178,32 @@ func (p *pipeline) admitCall(call *pipelineCall, decoded decodedCall) error {
 	switch {
 	case decoded.append != nil:
 		call.request = decoded.append
-		return collectCall(p, &p.appends, RightAppend, decoded.append, call.finishAppend)
+		return collectCall(call, &p.appends, RightAppend, decoded.append, call.finishAppend)
 	case decoded.read != nil:
-		return collectCall(p, &p.reads, RightRead, decoded.read, call.finishRead)
+		return collectCall(call, &p.reads, RightRead, decoded.read, call.finishRead)
 	case decoded.lock != nil:
 		return p.collectLockRequest(call, decoded.lock)
 	case decoded.release != nil:
 		return p.collectLockRelease(call, decoded.release)
 	case decoded.key != nil:
-		return collectCall(p, &p.keyLookups, getKeyLookupRight(decoded.key), decoded.key, call.finishKeyLookup)
+		return collectCall(call, &p.keyLookups, getKeyLookupRight(decoded.key), decoded.key, call.finishKeyLookup)
 	default:
-		return collectCall(p, &p.counts, RightRead, decoded.count, call.finishCount)
+		return collectCall(call, &p.counts, RightRead, decoded.count, call.finishCount)
 	}
 }
 
+func (c *pipelineCall) admitRequest(right Right, request interface{ Validate() error }) error {
+	p := c.pipeline
+	isHistoryNamed := c.origin == tagstorev1.PositionOrigin_POSITION_ORIGIN_THIS_CLUSTER || c.origin == 0 && p.namesHistory
+	return p.server.admitPositions(p.caller, right, request, isHistoryNamed)
+}
+
 func collectCall[Request interface{ Validate() error }, Result any](
-	p *pipeline, calls *[]backend.Call[Request, Result], right Right, request Request, done func(Result, error),
+	call *pipelineCall, calls *[]backend.Call[Request, Result], right Right, request Request, done func(Result, error),
 ) error {
-	err := p.server.admitRequest(p.caller, right, request)
+	err := call.admitRequest(right, request)
 	if err == nil {
-		*calls = append(*calls, backend.Call[Request, Result]{Request: request, Done: done, Caller: p.lockClient.Caller})
+		*calls = append(*calls, backend.Call[Request, Result]{Request: request, Done: done, Caller: call.pipeline.lockClient.Caller})
 	}
 	return err
 }

@@ -8,13 +8,13 @@ import (
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 )
 
-// resolveStart admits request and returns where it starts. namesCluster tells whether its call has dcb.ClusterIDHeader.
-func (s *Server) resolveStart(ctx context.Context, request *dcb.SubscribeRequest, namesCluster bool) (*cursor.Resumption, error) {
+// resolveStart admits request and returns where it starts.
+func (s *Server) resolveStart(ctx context.Context, request *dcb.SubscribeRequest) (*cursor.Resumption, error) {
 	if err := s.admitRequest(getCaller(ctx), RightRead, request); err != nil {
 		return nil, err
 	}
 	if request.Cursor == "" {
-		return s.resolvePosition(request.After, request.Group, namesCluster)
+		return s.resolvePosition(request.After, request.Group, namesHistory(ctx))
 	}
 	// A client library sends the header by itself, so it passes a position of unknown origin as a cursor.
 	if position, isBare := cursor.ParsePosition(request.Cursor); isBare {

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"io"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
@@ -49,16 +50,23 @@ func (n *restartableNode) requireClientsRefused() {
 		{"count", `{"items":[{"tags":["seat:1"]}]}`},
 		{"key", `{"idempotencyKey":"k"}`},
 	} {
-		request, err := http.NewRequestWithContext(n.t.Context(), http.MethodPost, "http://"+n.running.Info().HTTPAddress+"/v1/"+call[0], strings.NewReader(call[1]))
-		require.NoError(n.t, err)
-		response, err := http.DefaultClient.Do(request)
-		require.NoError(n.t, err)
-		body, err := io.ReadAll(response.Body)
-		require.NoError(n.t, err)
-		require.NoError(n.t, response.Body.Close())
-		require.Contains(n.t, string(body), "a restore or import has not finished", call)
-		require.Contains(n.t, string(body), dcb.CodeUnavailable, call)
+		body := n.postRequest(call[0], call[1], nil)
+		require.Contains(n.t, body, "a restore or import has not finished", call)
+		require.Contains(n.t, body, dcb.CodeUnavailable, call)
 	}
+}
+
+// postRequest returns the body of the response.
+func (n *restartableNode) postRequest(route, body string, header http.Header) string {
+	request, err := http.NewRequestWithContext(n.t.Context(), http.MethodPost, "http://"+n.running.Info().HTTPAddress+"/v1/"+route, strings.NewReader(body))
+	require.NoError(n.t, err)
+	maps.Copy(request.Header, header)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(n.t, err)
+	answer, err := io.ReadAll(response.Body)
+	require.NoError(n.t, err)
+	require.NoError(n.t, response.Body.Close())
+	return string(answer)
 }
 
 func TestUnfinishedWriteRefusesClientsAcrossRestarts(t *testing.T) {

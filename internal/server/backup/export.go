@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/jsonfile"
 )
@@ -42,12 +43,17 @@ func (s *Store) ExportLines(ctx context.Context, output io.Writer, after uint64)
 
 // exportPages continues, from resumeAfter, the export of the events that follow after.
 func (s *Store) exportPages(ctx context.Context, after, resumeAfter uint64, write func(lines []byte, lastPosition uint64) error) (Summary, error) {
+	// A count refuses a position that may come from a lost history, unless the client has received it as the head.
+	_, refusal := s.Client.Count(ctx, dcb.CountRequest{After: after})
 	head, err := s.Client.Head(ctx)
 	if err != nil {
 		return Summary{}, err
 	}
 	if after > head {
 		return Summary{}, fmt.Errorf("--after is %d, but the store ends at position %d", after, head)
+	}
+	if refusal != nil {
+		return Summary{}, refusal
 	}
 	if after == head {
 		// A blank line distinguishes an export without events from one that failed at once.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
 // importPlan is the result of validating a whole file.
@@ -175,7 +176,7 @@ func (s *Store) checkPredecessor(ctx context.Context, first *storedAppend) error
 	if first.GetPosition() <= 1 {
 		return nil
 	}
-	switch page, err := s.Client.Read(ctx, dcb.ReadRequest{Before: first.Position, Backwards: true, Limit: 1}); {
+	switch page, err := s.Client.Read(resend.TrustPositions(ctx), dcb.ReadRequest{Before: first.Position, Backwards: true, Limit: 1}); {
 	case err != nil:
 		return err
 	case page.Head < first.Position-1:

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
 // Each key check in flight counts as at least minKeyCheckBytes of maxUnacknowledgedBytes.
@@ -79,7 +80,7 @@ func (s *Store) checkStoredKeys(ctx context.Context, plan *importPlan) error {
 func (s *Store) checkStoredKey(ctx context.Context, lineNumber int, stored *storedAppend, limits []dcb.Limit) error {
 	request := stored.ToDCB()
 	request.Limits = limits
-	switch result, err := s.Client.Append(ctx, request); {
+	switch result, err := s.Client.Append(resend.TrustPositions(ctx), request); {
 	case dcb.GetCode(err) == dcb.CodeLimitExceeded:
 		return nil
 	case err != nil && ctx.Err() != nil:

@@ -17,6 +17,8 @@ type RestoreOptions struct {
 	Through uint64
 	// StaysOffline leaves the restore unfinished, for a later run with an extended backup.
 	StaysOffline bool
+	// IsComplete states that no client holds a position of an event that the backup lacks, so that none is ambiguous.
+	IsComplete bool
 }
 
 // RestoreBackup commits the appends of the backup in path. The store must hold a prefix of
@@ -51,7 +53,7 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, options RestoreO
 	if err != nil || options.StaysOffline {
 		return summary, explainInterruption(err)
 	}
-	return summary, write.endWrite(ctx, true)
+	return summary, write.endWrite(ctx, !options.IsComplete)
 }
 
 // beginRestore compares the histories before it begins write, so that a wrong endpoint causes no outage.

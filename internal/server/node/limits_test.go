@@ -18,7 +18,7 @@ import (
 )
 
 func TestKeyCreatedAfterBeyondTheHeadIsRefused(t *testing.T) {
-	store, ctx := tagstoretest.Start(t).Client, resend.TrustKeyOrigins(t.Context())
+	store, ctx := tagstoretest.Start(t).Client, resend.TrustPositions(t.Context())
 	request := dcb.AppendRequest{Events: []dcb.Event{{Type: "T"}}, IdempotencyKey: "key", KeyCreatedAfter: 1}
 	_, err := store.Append(ctx, request)
 	require.Equal(t, dcb.CodeInvalidArgument, dcb.GetCode(err))

@@ -1660,6 +1660,11 @@ func (m *PipelineCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PositionOrigin != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PositionOrigin))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.ReleaseLock != nil {
 		size, err := m.ReleaseLock.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2242,6 +2247,11 @@ func (m *GatewayInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SharedPosition != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SharedPosition))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Gateways) > 0 {
 		for iNdEx := len(m.Gateways) - 1; iNdEx >= 0; iNdEx-- {
@@ -2927,6 +2937,9 @@ func (m *PipelineCall) SizeVT() (n int) {
 		l = m.ReleaseLock.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.PositionOrigin != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PositionOrigin))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3146,6 +3159,9 @@ func (m *GatewayInfo) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.SharedPosition != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.SharedPosition))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7446,6 +7462,25 @@ func (m *PipelineCall) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PositionOrigin", wireType)
+			}
+			m.PositionOrigin = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PositionOrigin |= PositionOrigin(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8855,6 +8890,26 @@ func (m *GatewayInfo) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Gateways = append(m.Gateways, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedPosition", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SharedPosition = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,22 +1,29 @@
 import { getElement, getInput } from "./dom.js";
 
 const TOKEN_STORAGE_KEY = "tagstore-token";
+const CLUSTER_ID_HEADER = "Tagstore-Cluster-Id";
+
+/** The console shows the current history, so its positions belong to the cluster of the latest response. */
+let clusterId = "";
 
 /**
  * Sends a GET, or a POST if `body` is given. A refused token opens the sign-in form.
  * @param {string} path
  * @param {number} timeoutMs
  * @param {object} [body]
+ * @returns {Promise<string>}
  */
 export async function fetchText(path, timeoutMs, body) {
+  if (body && !clusterId) await fetchText("v1/head", timeoutMs);
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     body: JSON.stringify(body),
-    headers: token ? { Authorization: `Bearer ${token}` } : {},
+    headers: { ...(token && { Authorization: `Bearer ${token}` }), ...(body && { [CLUSTER_ID_HEADER]: clusterId }) },
     cache: "no-store",
     signal: AbortSignal.timeout(timeoutMs),
   }).catch((error) => throwNetworkError(error, timeoutMs));
+  clusterId = response.headers.get(CLUSTER_ID_HEADER) ?? clusterId;
   if (response.ok) return response.text().catch((error) => throwNetworkError(error, timeoutMs));
   const failure = await response.json().catch(() => undefined);
   const message = failure?.error?.message ?? `HTTP status ${response.status}`;

@@ -1,0 +1,49 @@
+import assert from "node:assert/strict";
+import { after, before, test } from "node:test";
+import { Client } from "@wildgate/tagstore";
+import { Cluster, TOKENS } from "./cluster.js";
+
+const [original, restored] = [new Cluster(), new Cluster()];
+before(() => Promise.all([original.start(1), restored.start(1)]));
+after(() => Promise.all([original.stop(), restored.stop()]));
+
+const events = [{ type: "Sold", tags: ["show"] }];
+const query = { items: [{ tags: ["show"] }] };
+const sellAfter = (client: Client, after: number) =>
+  client.append({ events, condition: { failIfEventsMatch: query, after } });
+
+test("a restored cluster refuses a kept position, and accepts those that it has returned", async () => {
+  const writer = new Client({ endpoints: original.endpoints, token: TOKENS.admin });
+  await writer.append({ events });
+  restored.restoreFrom(original);
+  const { lastPosition: kept } = await writer.append({ events });
+  const options = { endpoints: restored.endpoints, token: TOKENS.admin };
+  const client = new Client(options);
+  await sellAfter(client, 1);
+
+  const restarted = new Client(options);
+  const expected = { code: "invalid_argument", message: /bare position 2.*clusterId/ };
+  await assert.rejects(sellAfter(restarted, kept), expected);
+  assert.equal(await restarted.head(), kept);
+  assert.equal((await restarted.read({ query: { items: [{ tags: ["other"] }] } })).position, kept);
+  const calls = [
+    sellAfter(restarted, kept),
+    restarted.append({ events, limits: [{ item: query.items[0]!, after: kept, maxCount: 1 }] }),
+    restarted.read({ query, after: kept }),
+    restarted.read({ query, before: kept + 1 }),
+    restarted.count({ ...query, after: kept }),
+  ];
+  await Promise.all(calls.map((call) => assert.rejects(call, expected)));
+
+  const decider = {
+    query,
+    initialState: 0,
+    evolve: (soldCount: number) => soldCount + 1,
+    decide: (soldCount: number) => ({ events: soldCount < 6 ? events : [], result: null }),
+  };
+  await Promise.all(Array.from({ length: 8 }, () => restarted.decide(decider)));
+  const { lastPosition } = await sellAfter(client, (await client.count(query)).position);
+  assert.equal(lastPosition, 7);
+  await sellAfter(client, lastPosition);
+  await sellAfter(new Client({ ...options, clusterId: client.clusterId }), 8);
+});
