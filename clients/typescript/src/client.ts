@@ -1,5 +1,7 @@
 import { appendEvents } from "./append.js";
+import { loadCaptureSearch } from "./captures.js";
 import { checkQuantity, decodeEvent, encodeJSON, type WireEvent } from "./codec.js";
+import { CommandCodec } from "./commands.js";
 import { runDecision, type DecideOptions, type Decider, type Outcome } from "./decide.js";
 import { TagstoreError } from "./error.js";
 import { checkFold, type Fold, type FoldDefinition, type FoldItem } from "./fold.js";
@@ -130,6 +132,8 @@ export class Client<E extends Event = Event> {
     const { maxStateBytes = 256 << 20 } = options;
     if (!(maxStateBytes >= 0))
       throw new TagstoreError("invalid_argument", `maxStateBytes is ${maxStateBytes}; expected 0 or more`);
-    return DeciderHandle.register(this.#transport, new Rules(decider, new ResidentStates(maxStateBytes)), options);
+    const commands = new CommandCodec(await loadCaptureSearch([decider]));
+    const rules = new Rules(decider, new ResidentStates(maxStateBytes), commands);
+    return DeciderHandle.register(this.#transport, rules, options);
   }
 }

@@ -22,7 +22,7 @@ export function findVariantIndex(client: object, name: string, functions: Functi
 }
 
 /** The variable hides the import from bundlers for other runtimes. */
-function importBuiltin(name: string): Promise<any> {
+export function importBuiltin(name: string): Promise<any> {
   const specifier = `node:${name}`;
   return import(/* webpackIgnore: true */ /* @vite-ignore */ specifier);
 }

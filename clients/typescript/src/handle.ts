@@ -1,11 +1,11 @@
 import { waitForRetry } from "./backoff.js";
 import { computeCodeId, findVariantIndex } from "./code_id.js";
 import { encodeJSON } from "./codec.js";
+import type { WireCommand } from "./commands.js";
 import type { Outcome } from "./decide.js";
 import { hasCode, TagstoreError } from "./error.js";
-import { classifyJSON } from "./json.js";
 import { RESIDENT_PREFIX } from "./resident.js";
-import { copyCommand, type Rules } from "./rules.js";
+import type { Rules } from "./rules.js";
 import { Semaphore } from "./semaphore.js";
 import { Session } from "./session.js";
 import { encodeState } from "./state.js";
@@ -77,17 +77,23 @@ export class DeciderHandle<Command, Result> {
    */
   async decide(command: Command, options: CommandOptions = {}): Promise<Outcome<Result>> {
     checkFields("the options", options, { idempotencyKey: true, signal: true });
-    let { idempotencyKey, signal } = options;
     if (this.#closed) throw new TagstoreError("invalid_argument", "the decider is closed");
-    const fidelity = classifyJSON(command);
-    if (fidelity === "invalid") throw new TagstoreError("invalid_argument", "the command is not a JSON value");
+    const encoded = this.rules.commands.encodeCommand(command);
+    try {
+      return await this.#runCommand(encoded, options);
+    } finally {
+      this.rules.commands.releaseCommand(encoded);
+    }
+  }
+
+  async #runCommand(encoded: WireCommand, { idempotencyKey, signal }: CommandOptions): Promise<Outcome<Result>> {
+    const { command, attachment } = encoded;
     const isNewKey = !idempotencyKey;
     idempotencyKey ||= crypto.randomUUID();
-    const attachment = fidelity === "exact" ? undefined : encodeState(command);
     let items: object[] | undefined;
     let queryError: unknown;
     try {
-      items = this.rules.selectItems(copyCommand({ command, attachment }));
+      items = this.rules.selectItems(this.rules.commands.decodeCommand(encoded));
     } catch (error) {
       // An earlier release may have committed the command. Without items, the gateway only looks its key up.
       if (isNewKey) throw error;

@@ -1,11 +1,11 @@
 import { encodeEvent, encodeJSON, type WireEvent } from "./codec.js";
+import type { CommandCodec, WireCommand } from "./commands.js";
 import { Constants } from "./constants.js";
 import { checkDecision, type Decision } from "./decide.js";
 import { TagstoreError } from "./error.js";
 import { FoldRunner, type Fold, type FoldItem, type Slot } from "./fold.js";
 import { classifyJSON, copyJSON } from "./json.js";
 import { RESIDENT_PREFIX, type ResidentStates } from "./resident.js";
-import { decodeState } from "./state.js";
 import type { Event } from "./types.js";
 import { refusePromise } from "./validation.js";
 import { Views } from "./view.js";
@@ -48,12 +48,7 @@ type Step =
   | ({ slots: number[] } & ({ events: WireEvent[] } | { copies: true } | { exports: true }))
   | RunStep;
 
-interface RunStep {
-  slots: number[];
-  command: unknown;
-  /** The exact encoding of a command that JSON only approximates. */
-  attachment?: string;
-}
+type RunStep = WireCommand & { slots: number[] };
 
 /** An item in the form of the protocol. */
 type WireItem = Omit<Slot, "state">;
@@ -73,6 +68,7 @@ export class Rules {
   constructor(
     readonly decider: CommandDecider<Event, unknown, readonly FoldItem[], unknown>,
     readonly residents: ResidentStates,
+    readonly commands: CommandCodec,
   ) {
     this.#constants = new Constants(Object.values(decider.folds).map((fold) => fold.initialState));
     for (const [name, fold] of Object.entries(decider.folds)) {
@@ -134,8 +130,10 @@ export class Rules {
   #runStep(step: Step, slots: Slot[]): string {
     if ("query" in step) return encodeJSON({ items: this.selectItems(step.query) });
     if ("command" in step) {
+      if (!this.commands.canDecode(step))
+        return JSON.stringify({ error: "the command refers to objects of another handle", isMismatch: true });
       // Equal code does not imply equal rules, since the functions may capture configuration.
-      const items = this.selectItems(copyCommand(step));
+      const items = this.selectItems(this.commands.decodeCommand(step));
       if (hasSameItems(items, slots)) return this.#foldEvents(this.#runCommand(step, slots), slots);
       const error = `query returned ${JSON.stringify(items)}, and other items for the same command before`;
       return JSON.stringify({ error, isMismatch: true });
@@ -181,7 +179,7 @@ export class Rules {
   #callDecide(step: RunStep, slots: Slot[], views?: Views): EncodedDecision {
     const states = slots.map((slot) => this.#runners.get(slot.fold)!.readState(slot, views));
     const { events, limits, result } = checkDecision(
-      refusePromise("decide", this.decider.decide(copyCommand(step), states)),
+      refusePromise("decide", this.decider.decide(this.commands.decodeCommand(step), states)),
     );
     if (result !== undefined && classifyJSON(result) === "invalid")
       throw new TypeError("the result is not a JSON value");
@@ -194,11 +192,6 @@ export class Rules {
     // The events may contain views of the states into which they are folded.
     return { fields, events: (views ? copyJSON(wireEvents) : wireEvents) as WireEvent[] };
   }
-}
-
-/** Returns a copy, which a function may change. */
-export function copyCommand({ command, attachment }: Omit<RunStep, "slots">): unknown {
-  return attachment ? decodeState(attachment) : copyJSON(command);
 }
 
 function hasSameItems(items: WireItem[], others: WireItem[]): boolean {

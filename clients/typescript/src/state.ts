@@ -5,6 +5,9 @@
 import type { Constants } from "./constants.js";
 import { checkCopyable, getKind, isNode, KINDS } from "./graph.js";
 
+/** Numbers the objects that keep their identity. */
+type References = Pick<Constants, "findIndex" | "getValue">;
+
 /** The first element of an array is its tag: an index into KINDS, or a name. */
 type Tagged = string | number | boolean | null | Tagged[];
 
@@ -17,7 +20,7 @@ export class Traversal {
 }
 
 /** Returns the text of `state`. Throws for a function, an accessor or a class instance. A symbol becomes its name. */
-export function encodeState(state: unknown, constants?: Constants, traversal?: Traversal): string {
+export function encodeState(state: unknown, constants?: References, traversal?: Traversal): string {
   if (Number.isFinite(state) && state !== 0) return `${state}`;
   if (!isNode(state)) return JSON.stringify(tagPrimitive(state));
   const { nodeIndexes } = (traversal ??= new Traversal());
@@ -54,7 +57,7 @@ export function hasSymbol(text: string): boolean {
 }
 
 /** Returns a new copy of the state that `text` encodes. */
-export function decodeState(text: string, constants?: Constants): unknown {
+export function decodeState(text: string, constants?: References): unknown {
   const root: Tagged = JSON.parse(text);
   if (!Array.isArray(root)) return root;
   const nodes: object[] = [];

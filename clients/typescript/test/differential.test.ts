@@ -119,6 +119,7 @@ function generateRules(seed: number, draw: (count: number) => number) {
         [
           details,
           details[0] === details[1],
+          SEATS.indexOf(details[0]),
           states.map((state) => mapParts((part, name) => part.observe(state[name], value))),
         ],
         {
@@ -132,13 +133,14 @@ function generateRules(seed: number, draw: (count: number) => number) {
 function generateCommand(draw: (count: number) => number, tags: string[], originIndex: number): Command {
   const shared = { id: 1 };
   const details = [[shared, shared], [shared, { ...shared }], [{ absent: undefined }, -0], [Object.create(null)]];
+  const localDetails = [[SEATS[draw(8)], { number: 0 }], [{ [POSTPONED]: 1 }], Object.assign([1], { named: 2 })];
   const kinds = ["refuse", "refuse", "mutate", "mutate", "unfoldable", "limited"] as const;
   return {
     tags: [tags[0]!, ...(draw(3) ? [] : [tags[1 + draw(tags.length - 1)]!])],
     value: draw(1000),
     kind: kinds[draw(40)] ?? "write",
     originIndex,
-    details: details[draw(details.length)],
+    details: draw(10) ? details[draw(details.length)] : localDetails[draw(localDetails.length)],
   };
 }
 
