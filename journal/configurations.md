@@ -19,11 +19,13 @@ Two registrations wrote each other's tags, and a state from before a rolling res
 | Option | Result |
 |---|---|
 | Send the last event and the state before it | Not built: the flag in the oversold show concerned one old event. |
-| Send one sample per class of event, and a hash of the states that they give | Chosen (`client/decide/fold_samples.go`). A class is a type, the numbers of tags and metadata entries, and whether the fold ignored the event. A receiver adopts the samples, so they outlive their first reader. |
+| Send one sample per class of event, and a hash of the states that they give | Chosen (`internal/decide/evidence`). A class is a type, the numbers of tags, metadata entries, JSON fields and true values, the sign of the quantity, and whether the fold ignored the event. A receiver adopts the samples, so they outlive their first reader. |
 | Hash the command line and the environment | Rejected: they differ between the processes of one deployment. |
 | Pass events instead of states | Exact, but each of 16 owners would read every use of a promo code, and a new owner millions of events. |
 
-A sample of a fold that only counts or sums is reduced to its type and quantity, because every note of a lock carries the samples.
+A usual sample of a fold that only counts or sums travels without its data, because every note of a lock carries the samples.
+Go and the workers first had a sampler each. Go's also dropped the tags, which hid a setting of the receiver alone, and adopted samples by a coarser class than
+it recorded them, so a third process could miss one. Now each sample travels with its class.
 
 Both checks test results, so they cannot prove equality. A setting that changes only a threshold of `Decide`, or only a fold's
 treatment of some values within a class, still belongs in `Version`.

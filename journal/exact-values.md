@@ -20,4 +20,14 @@ value lost that identity at a handover, and a canceled show sold 10,000 tickets.
 
 - `DecideAsync` copies a command that is itself a pointer, and pointers to numbers, strings and times, unless the linker allocated the target.
   Released programs reuse that memory. Rules that compare such a pointer with one from the heap see another address.
+  At the call, a buffer that will be reused and a constant that will be compared look the same, so no default serves both:
+
+  | Option | Why not |
+  |---|---|
+  | Share the target | A program that reuses it, as the released manual allows, gets wrong answers silently |
+  | Refuse such a command | It breaks every `DecideAsync` of a generated message or an optional field, for a rule that compares the address of a number |
+  | Block until the answer | Exact, but no longer asynchronous, and a deadlock from a callback |
+  | Run on the original while it equals the copy | A data race in programs that follow the manual, and a value can change back during the run |
+  | Compare both in the call, on initial states | It runs `Decide` on the callers' goroutines, and misses comparisons with later states |
+
 - A repeated key returns the stored JSON: equal content, new addresses, and a time without its location.

@@ -24,8 +24,18 @@ A first version also shared class instances of `initialState`. A change to a pri
 `Client.decide` copies nothing, since its caller may hold the state. It refuses an `initialState` that another call has changed.
 
 Commands and results stay JSON values, since they also arrive over HTTP and are stored. A command with repeated references, `undefined` or
-`-0` travels with an exact encoding beside its JSON. The identity of a module-level object inside a command is not kept: one call gives
-no second run to compare with, and keeping every command with a nested object in its process would end forwarding for all baskets.
+`-0` travels with an exact encoding beside its JSON. 
+A copy still failed `command.tier === VIP`.
+
+| Option | Result |
+|---|---|
+| Keep every command with a nested object in its process | Exact, but it ends forwarding for all baskets. It is the fallback where the search below is incomplete. |
+| Run the rules on the command and on its copy, with initial states | Misses a comparison that only a later state reaches. |
+| Keep the objects that an earlier command had | Misses their first use. |
+| Search the objects that the rules can reach, through the inspector's scopes (chosen, `captures.ts`) | Exact for pure rules. 12 to 44 ms once, and 190 ms with 80,000 seat objects. |
+
+The first search also entered Node's own modules and inspected every class instance: 4 to 9 s. V8 omits the `this` of an arrow function from its scopes.
+An object that the rules can reach only after the first command, such as through a cache that fills lazily, is still copied.
 
 ## Large states
 

@@ -50,6 +50,7 @@ type phase struct{ Name string }
 var (
 	// The phases have equal contents, so only their addresses distinguish them.
 	phases       = [2]*phase{{"phase"}, {"phase"}}
+	heapPhases   = make([]phase, 2)
 	errSuspended = errors.New("suspended")
 	easternZone  = time.FixedZone("east", 3600)
 )
@@ -233,6 +234,8 @@ var commandShapes = []commandShape{
 	}),
 	newCommandShape("Pointer", func(number int64) *phase { return []*phase{nil, phases[0], phases[1]}[number%3] },
 		func(value *phase) string { return fmt.Sprint(value == phases[0], value == phases[1]) }),
+	newCommandShape("HeapPointer", func(number int64) *phase { return &heapPhases[number%2] },
+		func(value *phase) string { return fmt.Sprint(value == &heapPhases[0], value == &heapPhases[1]) }),
 	newCommandShape("Interface", buildVariant, func(value any) string { return fmt.Sprintf("%T", value) }),
 	newCommandShape("UnexportedFields", func(number int64) hiddenFields {
 		return []hiddenFields{{}, {zero: math.Copysign(0, -1)}, {zero: math.NaN()}, {empty: []int{}}, {text: "\xff"}}[number%5]

@@ -159,7 +159,16 @@ func runDifferentialTest[P any](t *testing.T, cluster *localcluster.Cluster, see
 				_, err := s.observer.Append(s.ctx, dcb.AppendRequest{Events: []dcb.Event{foreign}})
 				assert.NoError(t, err)
 			}
-			c.outcome, c.err = handles[callerID%handleCount].DecideWithKey(s.ctx, []string{"", c.command.ID}[random.IntN(2)], c.command)
+			if handle, key := handles[callerID%handleCount], []string{"", c.command.ID}[random.IntN(2)]; callIndex%2 == 0 {
+				c.outcome, c.err = handle.DecideWithKey(s.ctx, key, c.command)
+			} else {
+				answered := make(chan struct{})
+				handle.DecideAsync(s.ctx, key, c.command, func(outcome decide.Outcome[string], err error) {
+					c.outcome, c.err = outcome, err
+					close(answered)
+				})
+				<-answered
+			}
 			mutex.Lock()
 			calls = append(calls, c)
 			mutex.Unlock()

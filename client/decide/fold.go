@@ -22,7 +22,8 @@ type foldFunctions struct {
 	hasReferences bool
 	applyEvent    func(state any, event *dcb.Event) (any, error)
 	copyState     func(state any) (copied any, isExact bool)
-	stateCodec    Codec[any]
+	// stateCodec adds evidence to plainCodec.
+	plainCodec, stateCodec Codec[any]
 }
 
 func getFunctions(fold *core.Fold) *foldFunctions { return fold.Function.(*foldFunctions) }
@@ -50,13 +51,10 @@ func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *F
 			return apply(castValue[S](state), event), nil
 		},
 		copyState:  func(state any) (any, bool) { return copyState(castValue[S](state)) },
-		stateCodec: eraseCodec(Codec[S]{}, newStateCodec[S]()),
+		plainCodec: eraseCodec(Codec[S]{}, newStateCodec[S]()),
 	}
 	isComparable := hasExactEquality(reflect.TypeFor[S]())
-	if isPortable {
-		sampler := &foldSampler{initial: initial, hasExactEquality: isComparable, apply: functions.applyEvent, codec: functions.stateCodec}
-		functions.applyEvent, functions.stateCodec = sampler.applyEvent, Codec[any]{sampler.encodeState, sampler.decodeState}
-	}
+	functions.addSampler(initial, isComparable)
 	return &Fold[S]{core.Fold{
 		Types: slices.Clone(types), Initial: initial, IsMutable: newMutabilityTest(reflect.TypeFor[S]()),
 		CodeHash:   xxhash.Sum64String(fmt.Sprintf("%s %d %q", describeFunction(apply), offset, types)),

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/decide/evidence"
 )
 
 // skipsEvent stands for a setting that a fold reads without capturing it.
@@ -41,8 +42,9 @@ func TestStatesPassOnlyBetweenFoldsWithEqualResults(t *testing.T) {
 			data, err := first.stateCodec.Encode(state)
 			require.NoError(t, err)
 
-			// The second process never reads the skipped event.
+			// The second process never reads the skipped event, and has a sample of its type.
 			second := startFoldProcess(test.setting)
+			_, _ = second.applyEvent(int64(0), &sold)
 			state, err = second.stateCodec.Decode(data)
 			require.NoError(t, err)
 			state, _ = second.applyEvent(state, &sold)
@@ -51,7 +53,32 @@ func TestStatesPassOnlyBetweenFoldsWithEqualResults(t *testing.T) {
 			require.NoError(t, err)
 
 			_, err = startFoldProcess(func(*dcb.Event) bool { return false }).stateCodec.Decode(data)
-			require.ErrorIs(t, err, errDifferentFold)
+			require.ErrorIs(t, err, evidence.ErrDifferentFold)
 		})
+	}
+}
+
+func TestReceiverThatSkipsAnEventRefusesTheState(t *testing.T) {
+	sold := dcb.Event{Type: "Sold", Tags: []string{"show"}, Data: []byte(`{"free":false}`)}
+	for name, unusual := range map[string]dcb.Event{
+		"Flag":   {Type: "Sold", Tags: sold.Tags, Data: []byte(`{"free":true}`)},
+		"Field":  {Type: "Sold", Tags: sold.Tags, Data: []byte(`{"free":false,"agency":1}`)},
+		"Tag":    {Type: "Sold", Tags: []string{"press", "show"}, Data: sold.Data},
+		"Refund": {Type: "Sold", Tags: sold.Tags, Data: sold.Data, Quantity: new(int64(-1))},
+	} {
+		sender := startFoldProcess(func(*dcb.Event) bool { return false })
+		state, _ := sender.applyEvent(int64(0), &sold)
+		state, _ = sender.applyEvent(state, &unusual)
+		data, err := sender.stateCodec.Encode(state)
+		require.NoError(t, err, name)
+		receiver := startFoldProcess(func(event *dcb.Event) bool {
+			return len(event.Tags) > 1 || event.GetQuantity() < 0 || event.Data != nil && string(event.Data) != string(sold.Data)
+		})
+		_, err = receiver.stateCodec.Decode(data)
+		require.ErrorIs(t, err, evidence.ErrDifferentFold, name)
+		for length := range data {
+			_, err = receiver.stateCodec.Decode(data[:length])
+			require.Error(t, err, name)
+		}
 	}
 }

@@ -106,6 +106,8 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 // DecideAsync is DecideWithKey without waiting; an empty key is generated.
 // done runs exactly once and must not block. It runs within the call if Query fails
 // without a key, or the handle is closed or overloaded, and soon after the end of ctx.
+// A command that is a pointer, and its optional numbers, strings and times, are passed
+// by value, so the caller may reuse them. Rules that compare their addresses need Decide.
 func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, command Command, done func(Outcome[Result], error)) {
 	h.startCall(&call[Result]{Context: ctx, done: done}, key, h.cloneAsyncCommand(command))
 }

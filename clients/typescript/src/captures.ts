@@ -89,7 +89,8 @@ class CaptureSearch {
 
   listReferences(node: object): unknown[] {
     const source = typeof node === "function" ? Function.prototype.toString.call(node) : "";
-    if (node === globalThis || ArrayBuffer.isView(node) || /^function \S.*\{ \[native code] }$/.test(source)) return [];
+    if (node === globalThis || ArrayBuffer.isView(node) || /^function [^(].*\{ \[native code] }$/.test(source))
+      return [];
     const prototype = Object.getPrototypeOf(node);
     const hidden = this.#hasHiddenValues(prototype) ? this.inspector?.inspectNode(node) : undefined;
     if (hidden?.url?.startsWith("node:")) return [];

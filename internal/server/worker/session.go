@@ -92,7 +92,7 @@ func (s *session) startDriver(head uint64, workerAddress string) {
 	for name, fold := range identity.Folds {
 		s.folds[name] = &decide.Fold{
 			Types: fold.Types, Initial: "", CodeHash: xxhash.Sum64String(fmt.Sprint(codeHash, " ", name)),
-			IsPortable: true, HasExactEquality: true, IsMutable: isResident, Function: newFoldSampler(name),
+			IsPortable: true, HasExactEquality: true, IsMutable: isResident, Function: s.newFoldSampler(name),
 		}
 	}
 	s.driver = driver.Start(driver.Config{
