@@ -8,6 +8,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
 )
 
 const (
@@ -23,8 +24,8 @@ const (
 
 // discovery is the state of the exchange of advertisements.
 type discovery struct {
-	dueAt    time.Duration
-	interval time.Duration
+	dueAt   time.Duration
+	backoff peerhealth.Backoff
 	// peers are the uninitialized nodes heard from. It is empty once a cluster is known.
 	peers map[protocol.NodeID]bool
 	// initializers are the peers that have queried this node for an initialization.
@@ -102,8 +103,7 @@ func (a *Agent) flushDiscovery() {
 	if now < a.discovery.dueAt {
 		return
 	}
-	a.discovery.interval = min(max(2*a.discovery.interval, minDiscoveryInterval), maxDiscoveryInterval)
-	a.discovery.dueAt = now + a.discovery.interval
+	a.discovery.dueAt = now + a.discovery.backoff.IncreaseDelay(minDiscoveryInterval, maxDiscoveryInterval)
 	if a.clusterMap == nil && a.config.Info.Roles&protocol.RoleSequencer != 0 {
 		a.env.Send(getSequencerAddress(a.config.Info.ID), &protocol.ClusterQuery{})
 	}

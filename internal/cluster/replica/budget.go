@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"sync/atomic"
 	"time"
+
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
 )
 
 // Flushes, merges and copies share the processor and the disk with requests. They
@@ -19,10 +21,9 @@ const (
 	// jobProcessorTime, divided by the core count, is the pause after a unit of an index job, which takes about 1 ms.
 	jobProcessorTime = 4 * time.Millisecond
 	slowPauseFactor  = 4
-	// The log is slow for slowLogDuration after the mean of about meanWriteCount
+	// The log is slow for slowLogDuration after the mean of recent
 	// writes took slowWriteFactor times as long as the fastest one, plus slowWriteMargin.
 	slowLogDuration = time.Second
-	meanWriteCount  = 8
 	slowWriteFactor = 4
 	slowWriteMargin = 4 * time.Millisecond
 	// slowCopyPause follows each range of a copy while the log is slow.
@@ -42,7 +43,8 @@ type backgroundBudget struct {
 	// sleep is nil if jobs do not pause.
 	sleep func(time.Duration)
 
-	minWriteDuration, meanWriteDuration time.Duration
+	minWriteDuration time.Duration
+	writes           peerhealth.Latency
 	// peerSlowUntil is slowUntil for the peers that supply a copy, which may share the disk.
 	slowUntil, peerSlowUntil time.Duration
 
@@ -70,8 +72,8 @@ type jobGroup struct {
 
 func (b *backgroundBudget) recordWrite(duration, now time.Duration) {
 	b.minWriteDuration = min(cmp.Or(b.minWriteDuration, duration), duration)
-	b.meanWriteDuration += (duration - b.meanWriteDuration) / meanWriteCount
-	if b.meanWriteDuration > slowWriteFactor*b.minWriteDuration+slowWriteMargin {
+	b.writes.RecordLatency(duration)
+	if b.writes.GetLatency() > slowWriteFactor*b.minWriteDuration+slowWriteMargin {
 		b.slowUntil = now + slowLogDuration
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
 )
 
 // This file decides which voter receives a poll, and when.
@@ -37,7 +38,7 @@ type feedPacing struct {
 	// dueAt is the earliest time of the next poll, and urgentAt that of an urgent one.
 	dueAt, urgentAt time.Duration
 	// timeoutCount counts the timeouts since the latest frame.
-	timeoutCount int
+	timeoutCount peerhealth.Backoff
 }
 
 func countHosts(clusterMap *protocol.ClusterMap) int {
@@ -60,7 +61,8 @@ func (p *feedPacing) getTimeout() time.Duration {
 	if !p.isActive() {
 		return feedTimeout
 	}
-	return (feedTimeout + p.getInterval()) << min(p.timeoutCount, maxFeedTimeoutShift)
+	timeout := feedTimeout + p.getInterval()
+	return p.timeoutCount.GetDelay(timeout, timeout<<maxFeedTimeoutShift)
 }
 
 func (p *feedPacing) recordFrame(frame *protocol.FeedFrame, now time.Duration) {
@@ -118,7 +120,7 @@ func (f *feedFollower) chooseFeedSource(sender protocol.NodeID, frame *protocol.
 func (f *feedFollower) getNextVoter(current protocol.NodeID) protocol.NodeID {
 	voters, pacing := f.view.Map.Voters, &f.pacing
 	index := slices.IndexFunc(voters, func(voter protocol.Voter) bool { return voter.Node == current }) + 1
-	if pacing.isActive() && pacing.timeoutCount < len(voters)-1 && voters[index%len(voters)].Node == f.view.Leader {
+	if pacing.isActive() && int(pacing.timeoutCount) < len(voters)-1 && voters[index%len(voters)].Node == f.view.Leader {
 		index++
 	}
 	return voters[index%len(voters)].Node

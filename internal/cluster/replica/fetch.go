@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
 )
 
 // This file requests single records from peers: those of commits whose prepare
@@ -64,7 +65,7 @@ type transferState struct {
 	// peerCursor selects the peer. It advances on each failure.
 	peerCursor int
 	// failureCount counts the consecutive failures of fetches and copies.
-	failureCount int
+	failureCount peerhealth.Backoff
 	// delayedPosition is the position up to which commits have had their fetchDelay.
 	delayedPosition uint64
 }
@@ -75,7 +76,7 @@ func (t *transferState) recordFailure() {
 }
 
 func (t *transferState) getBackoff(minimum time.Duration) time.Duration {
-	return min(minimum<<min(t.failureCount, maxBackoffShift), maxTransferTimeout)
+	return t.failureCount.GetDelay(minimum, min(minimum<<maxBackoffShift, maxTransferTimeout))
 }
 
 // getTimeout returns the timeout of a reply that is the last of outstandingBytes.

@@ -76,7 +76,7 @@ func (n *nodeState) getPath(name string) string { return n.config.FS.PathJoin(n.
 // marked down are included only after repeated failures, since the mark is only a hint.
 func (n *nodeState) listPeers(p *partition) []protocol.NodeID {
 	hosts := listHosts(&n.view.Map.Partitions[p.id])
-	skipsDown := p.transfer.failureCount < len(hosts)
+	skipsDown := int(p.transfer.failureCount) < len(hosts)
 	return slices.DeleteFunc(hosts, func(id protocol.NodeID) bool {
 		node := n.view.Map.FindNode(id)
 		return id == n.env.Address().Node || node == nil || node.Down && skipsDown

@@ -16,16 +16,17 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/requestrelay"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer/raftlog"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
 )
 
 const (
 	heartbeatsPerElectionTimeout = 6
 	// heartbeatsPerQuorumCheck also bounds a leadership transfer.
 	heartbeatsPerQuorumCheck = 8
-	// maxCampaignBackoffShift bounds the doubling of the delay between failed
+	// maxCampaignTimeouts election timeouts bound the doubling of the delay between failed
 	// campaigns, which lets an election finish on slow disks or links.
-	maxCampaignBackoffShift = 3
-	maxRaftMessageBytes     = 1 << 20
+	maxCampaignTimeouts = 4
+	maxRaftMessageBytes = 1 << 20
 	// maxInflightMessages and maxInflightBytes pause replication to a slow follower.
 	maxInflightMessages = 1024
 	maxInflightBytes    = 16 << 20
@@ -72,7 +73,7 @@ type member struct {
 	campaignTime      time.Duration
 	timersAdvancedAt  time.Duration
 	// campaignCount counts the campaigns since a leader was last known.
-	campaignCount int
+	campaignCount peerhealth.Backoff
 
 	// compactionPercent is the share of the configured limits at which the next snapshot is due.
 	compactionPercent int
@@ -180,8 +181,7 @@ func (m *member) advanceTimers(mayCampaign bool) {
 	}
 	// A member whose disk has stalled could not store its own vote.
 	if mayCampaign && now >= m.campaignTime && m.log.GetWriteDelay() == 0 {
-		m.scheduleCampaign(m.config.ElectionTimeout / 2 << min(m.campaignCount, maxCampaignBackoffShift))
-		m.campaignCount++
+		m.scheduleCampaign(m.campaignCount.IncreaseDelay(m.config.ElectionTimeout/2, maxCampaignTimeouts*m.config.ElectionTimeout))
 		_ = m.node.Campaign()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
 )
 
 const (
@@ -24,9 +25,9 @@ type Call struct {
 
 	isInFlight bool
 	// isInDoubt is set once a send of an append had an unknown outcome.
-	isInDoubt  bool
-	retryDelay time.Duration
-	lastError  *dcb.Error
+	isInDoubt bool
+	backoff   peerhealth.Backoff
+	lastError *dcb.Error
 }
 
 // RecordSend must precede each send.
@@ -59,8 +60,7 @@ func (c *Call) BuildUnansweredError(message string) *dcb.Error {
 
 // IncreaseDelay returns the server's delay after a failure, and the exponential bound of the jitter to add.
 func (c *Call) IncreaseDelay() (delay, maxJitter time.Duration) {
-	c.retryDelay = min(max(2*c.retryDelay, minRetryDelay), MaxRetryDelay)
-	return c.lastError.RetryAfter, c.retryDelay
+	return c.lastError.RetryAfter, c.backoff.IncreaseDelay(minRetryDelay, MaxRetryDelay)
 }
 
 // GetFinalError returns the last failure, unless that is a refusal which an earlier send,
