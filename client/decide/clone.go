@@ -115,9 +115,9 @@ func listClonedFields(t reflect.Type) (indexes []int) {
 	return indexes
 }
 
-// isHandle reports whether field points to a struct whose identity may matter.
+// isHandle reports whether field points to a struct whose identity may matter, or to an interned value.
 func isHandle(field reflect.StructField) bool {
-	return !field.IsExported() && field.Type.Kind() == reflect.Pointer && field.Type.Elem().Kind() == reflect.Struct
+	return !field.IsExported() && field.Type.Kind() == reflect.Pointer && (field.Type.Elem().Kind() == reflect.Struct || field.PkgPath == "unique")
 }
 
 // accessField returns field i of an addressable struct, even if it is unexported.
@@ -219,6 +219,9 @@ func (c *cloner) cloneReference(value reflect.Value) reflect.Value {
 	default:
 		c.copies[key] = reflect.MakeMapWithSize(key.valueType, value.Len())
 		for name, element := range value.Seq2() {
+			if name.Kind() == reflect.Pointer {
+				c.shared = append(c.shared, name.Pointer())
+			}
 			c.copies[key].SetMapIndex(name, c.cloneValue(element))
 		}
 	}
