@@ -2,8 +2,9 @@ package client
 
 import (
 	"context"
-	"crypto/rand"
+	cryptorand "crypto/rand"
 	"iter"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -11,6 +12,9 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/resend"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
+
+// keyNameLength base32 characters give generated keys 110 random bits.
+const keyNameLength = 22
 
 var appendBuffers = sync.Pool{New: func() any { return new(tagstorev1.AppendBuffer) }}
 
@@ -36,15 +40,13 @@ func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, do
 	defer appendBuffers.Put(buffer)
 	message := buffer.Convert(request)
 	if message.IdempotencyKey == "" {
-		message.IdempotencyKey, message.KeyCreatedAfter, message.IsNewKey = rand.Text(), c.seenPosition.Load(), true
+		message.IdempotencyKey, message.IsNewKey = resend.GenerateKey(cryptorand.Text()[:keyNameLength], c.ClusterID(), c.seenPosition.Load()), true
 		callerDone := done
 		done = func(result dcb.AppendResult, err error) {
 			// Only this call knows a generated key, so no earlier call used it.
 			result.Duplicate = false
 			callerDone(result, err)
 		}
-	} else if !resend.TrustsPositions(ctx) {
-		message.KeyCreatedAfter = 0
 	}
 	if request.Condition != nil {
 		done = recordAnswer(ctx, c, request.Condition.FailIfEventsMatch.Items, done, recordAppend)
@@ -53,6 +55,7 @@ func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, do
 	if request.FenceToken.IsZero() && request.NeedsFence() {
 		started.sends.Fence = resend.Fence{Token: c.getFenceToken(), IsNewKey: message.IsNewKey}
 		buffer.SetFenceToken(started.sends.Fence.Token)
+		message.CallId = rand.Uint32()
 	}
 	return c.submitCall(started, request, &tagstorev1.PipelineCall{Append: message, PositionOrigin: c.getOrigin(ctx, request)})
 }

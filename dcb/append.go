@@ -11,9 +11,9 @@ type AppendRequest struct {
 	// IdempotencyKey makes resends safe. One is generated when it is empty. A
 	// resend is a duplicate if its events differ at most in their metadata.
 	IdempotencyKey string
-	// KeyCreatedAfter is a position that had committed before IdempotencyKey was
-	// generated. The key is searched for only after it, which saves a lookup. The Go
-	// client sets it for the keys that it generates, and ignores an application's value.
+	// KeyCreatedAfter is ignored.
+	//
+	// Deprecated: a generated key contains its position.
 	KeyCreatedAfter uint64
 	// ReturnMissedEvents asks that a conflict error carry Error.Missed.
 	ReturnMissedEvents bool
@@ -22,8 +22,11 @@ type AppendRequest struct {
 	// FenceToken is the latest token that the caller knew when the call began. If
 	// it is zero, the client or else the gateway supplies one, and renews it.
 	FenceToken FenceToken `json:",omitzero"`
-	// IsNewKey states that no other call has or will have IdempotencyKey, which
-	// makes a conflict cheaper. The client sets it when it generates the key.
+	// CallID is 0, or a random number that all sends of one call share. The client supplies it
+	// with FenceToken. Error.FenceAge disregards the refusals of sends with the same ID.
+	CallID uint32 `json:",omitzero"`
+	// IsNewKey states that no other call has or will have IdempotencyKey, which makes a conflict
+	// cheaper. The client sets it when it generates the key, and it is ignored for other keys.
 	IsNewKey bool
 }
 

@@ -23,6 +23,8 @@ type KeyRequest struct {
 	IdempotencyKey string `json:"idempotencyKey"`
 	// Fence makes the answer "not committed" final for every earlier call with the key.
 	Fence bool `json:"-"`
+	// CallID is the AppendRequest.CallID of the call that sets the fence, or 0.
+	CallID uint32 `json:"-"`
 	// RequiredTags makes a lookup without Fence fail with CodeUnavailable while the gateway
 	// knows that an append with the key and these tags would lack a quorum.
 	RequiredTags []string `json:"-"`

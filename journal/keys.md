@@ -82,6 +82,51 @@ An owner does not fence an error that the origin must compute again, because the
 A failing query or fold now ends with a fencing lookup too. That made a decision replay from a snapshot run for the first time, and the
 simulation found that such an entry had no `changedAt`, so the replay started from a later state.
 
+### Why elapsed time stays
+
+The requirement has two halves: a call that began before a refusal of its key never commits, and a call that begins after it may.
+No protocol meets both without measuring time, at any number of round trips.
+
+1. In run E, process P begins a call, and all its messages are delayed. Another call with the key is refused. P's messages then arrive.
+2. In run L, the refusal comes first. P then begins the same call, and its messages arrive at the same moments as in E.
+3. P takes the same steps and receives the same messages in both, and so does every node. Only the time between P's steps differs.
+4. So without a clock both runs have one outcome. If it is a commit, E breaks the first half, and otherwise L breaks the second.
+
+A round trip at the start of each call does not help, since that is the delayed message. It only redefines the start of a call as
+the arrival of its first message, which is what a caller without a token gets already. Giving up the second half needs no clock. But the
+ordinary retry on another process would then fail with `fenced` until that process has heard of the refusal.
+
+So the clock stays, and decides only between two linearizable outcomes of calls that overlap. These hold with any clock: a key commits
+at most once, an ended call never commits after a refusal, and `fenced` means that no send of the call commits.
+
+## A fence names its call
+
+A call whose refusal was lost runs again. If it now had events, it met its own fence, which is younger than the call, and failed.
+86835b6 hid that in Go behind a flag and the code `unavailable`. Workers and plain appends with limits got an untrue `fenced`.
+
+| Option | Outcome |
+|---|---|
+| A fence admits the sends of its own call | Rejected. It exists to stop those too: a lost run would commit after a refusal that was delivered |
+| The verdict names the call of the latest fence | Rejected. A call's own fence would hide an earlier one of another call |
+| Every send has a random call ID, and the age in a verdict is that of the latest fence of another call | Chosen. The clients' rule is unchanged, and only a running call renews its token |
+
+The ID has 32 bits and costs 5 bytes in a commit request. Equal IDs for one key give the outcome of a wrong clock. The simulation now
+requires a fence of another call for every `fenced`.
+
+## The position belongs to the key
+
+`key_created_after` saved the lookup of a generated key, but a resend with a higher value committed twice. A worker could do the same with `isNewKey`
+and a later token.
+
+| Option | Outcome |
+|---|---|
+| Trust the field if the key ends with it | Rejected. A first send without the field may commit before that position |
+| Read the position from the key, in every send | Rejected. An import gives keys new positions, and a user's key may have that form |
+| The same, if the key also names this cluster | Chosen. The sequencer refuses a position beyond the head, so the key commits after it |
+
+Such a key is up to 20 bytes longer. `isNewKey` now counts only for it. The other fields that a caller supplies (positions, seen counts, tokens
+and call IDs) can weaken only the checks of its own call, and none can make a key commit twice.
+
 ## States
 
 A hash of the executable does not cover a fold that closes over configuration, and a wrong state outlives its sender. So states are

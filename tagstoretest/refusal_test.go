@@ -3,6 +3,7 @@ package tagstoretest_test
 import (
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -101,5 +102,18 @@ func TestCommittedKeyPrecedesErrorsOfQueryAndFold(t *testing.T) {
 		outcome, err = deployed.DecideWithKey(ctx, "unused", "show:1")
 		require.Error(t, err, version)
 		require.False(t, outcome.Committed, version)
+	}
+}
+
+func TestCallWhoseRefusalWasLostMayPassItsOwnFence(t *testing.T) {
+	store, ctx := tagstoretest.Start(t), t.Context()
+	request := newSale("order", "seat:1", "")
+	request.FenceToken, request.CallID = dcb.NewFenceToken(0), 1
+	for _, fencingCallID := range []uint32{1, 2} {
+		_, err := store.Client.LookupKey(ctx, dcb.KeyRequest{IdempotencyKey: "order", Fence: true, CallID: fencingCallID})
+		require.NoError(t, err)
+		_, err = store.Client.Append(ctx, request)
+		require.Equal(t, dcb.CodeFenced, dcb.GetCode(err))
+		require.Equal(t, fencingCallID == request.CallID, dcb.ConvertError(err).FenceAge > time.Hour)
 	}
 }

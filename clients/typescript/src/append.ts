@@ -9,7 +9,8 @@ export async function appendEvents(
   original: AppendRequest,
   signal?: AbortSignal,
 ): Promise<AppendResult> {
-  const request = { ...original, idempotencyKey: original.idempotencyKey || crypto.randomUUID() };
+  const idempotencyKey = original.idempotencyKey || transport.fenceTokens.generateKey(transport.clusterId);
+  const request = { ...original, idempotencyKey };
   const isNewKey = !original.idempotencyKey || undefined;
   const fields = encodeJSON({ ...request, events: request.events.map(encodeEvent), isNewKey }).slice(0, -1);
   const { condition, limits } = request;
@@ -22,8 +23,8 @@ export async function appendEvents(
   const onFailure = (error: unknown) => {
     isInDoubt ||= hasCode(error, "outcome_unknown");
   };
-  const sendAppend = (token: string) => {
-    const body = `${fields},"fenceToken":"${token}"}`;
+  const sendAppend = (fenceFields: string) => {
+    const body = `${fields},${fenceFields}}`;
     return transport.executeCall<AppendResult>({
       path: "/v1/append",
       operation: "append",

@@ -29,15 +29,21 @@ export class FenceTokens {
     return { token: this.latestToken, startTime: performance.now() };
   }
 
-  /** Runs `send`, and again after a fence that may precede the call. No other call has a new key. */
+  /** Returns a unique key, which the cluster `clusterId` need not search for before the latest position. */
+  generateKey(clusterId: string): string {
+    return crypto.randomUUID() + (clusterId && `@${clusterId.slice(0, 8)}:${this.#position}`);
+  }
+
+  /** Runs `send` with the JSON fields of a token, and again after a fence that may precede the call. */
   async runCall<Result>(
     isNewKey: boolean,
-    send: (token: string) => Promise<Result>,
+    send: (fenceFields: string) => Promise<Result>,
     { token, startTime } = this.startCall(),
   ): Promise<Result> {
+    const callId = Math.floor(Math.random() * 2 ** 32);
     for (let fencedCount = 0; ;) {
       try {
-        return await send(token);
+        return await send(`"fenceToken":"${token}","callId":${callId}`);
       } catch (error) {
         if (error instanceof TagstoreError) this.recordToken(error.fenceToken);
         if (!hasCode(error, "fenced")) throw error;

@@ -89,7 +89,7 @@ export class DeciderHandle<Command, Result> {
   async #runCommand(encoded: WireCommand, { idempotencyKey, signal }: CommandOptions): Promise<Outcome<Result>> {
     const { command, attachment } = encoded;
     const isNewKey = !idempotencyKey;
-    idempotencyKey ||= crypto.randomUUID();
+    idempotencyKey ||= this.transport.fenceTokens.generateKey(this.transport.clusterId);
     let items: object[] | undefined;
     let queryError: unknown;
     try {
@@ -104,12 +104,12 @@ export class DeciderHandle<Command, Result> {
     const onFailure = (error: unknown) => {
       isResend ||= hasCode(error, "outcome_unknown");
     };
-    const sendCommand = async (token: string) => {
+    const sendCommand = async (fence: string) => {
       const session = this.#session;
       await session.opened;
       signal?.throwIfAborted();
       if (session.failure) throw session.failure;
-      const line = `${fields.slice(0, -1)},"fenceToken":"${token}"${isResend ? ',"isResend":true' : ""}}`;
+      const line = `${fields.slice(0, -1)},${fence}${isResend ? ',"isResend":true' : ""}}`;
       return session.batcher.sendCall({ line, signal, isAppend: true });
     };
     const { transport } = this;
@@ -117,7 +117,7 @@ export class DeciderHandle<Command, Result> {
     const permit = this.#calls.acquire(signal);
     if (permit) await permit;
     try {
-      const sendRepeatedly = (token: string) => transport.repeatSend({ signal, onFailure }, () => sendCommand(token));
+      const sendRepeatedly = (fence: string) => transport.repeatSend({ signal, onFailure }, () => sendCommand(fence));
       return (await transport.fenceTokens.runCall(isNewKey, sendRepeatedly, start)) as Outcome<Result>;
     } catch (cause) {
       if (!items && hasCode(cause, "invalid_argument")) throw queryError;

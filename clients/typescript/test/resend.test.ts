@@ -79,7 +79,8 @@ test("an abort in flight is an unknown outcome that carries the request to resen
   assert.ok(error instanceof TagstoreError && error.request?.idempotencyKey);
   assert.equal(error.code, "outcome_unknown");
   assert.deepEqual(await client.append(error.request), result);
-  assert.deepEqual({ ...JSON.parse(received[1]!.body), isNewKey: true }, JSON.parse(received[0]!.body));
+  const [first, second] = received.map(({ body }) => JSON.parse(body));
+  assert.deepEqual({ ...second, isNewKey: true, callId: first.callId }, first);
 });
 
 test("a call passes a fence only if that is older", async (context) => {
@@ -97,6 +98,7 @@ test("a call passes a fence only if that is older", async (context) => {
     received.map(({ body }) => JSON.parse(body).fenceToken),
     [...Array(5).fill("0.1"), "7.3"],
   );
+  assert.equal(new Set(received.map(({ body }) => JSON.parse(body).callId)).size, 2);
 });
 
 test("a refused connection is a definite failure", async (context) => {

@@ -100,7 +100,7 @@ func (a *appendOperation) startOperation(g *Gateway) {
 	g.session.usedAt = g.now
 	if a.commit.FencesRefusal && a.commit.FenceToken.IsZero() {
 		a.fence.Token, a.arrivedAt = g.getFenceToken(), g.now
-		a.commit.FenceToken = a.fence.Token
+		a.commit.FenceToken, a.commit.CallID = a.fence.Token, g.env.Random().Uint32()
 	}
 	if g.joinChain(a) && g.admitByPartition(a) && g.admitByItem(a) {
 		g.beginAttempt(a)

@@ -105,7 +105,7 @@ func TestBatchIsResentUnchangedToNewLeader(t *testing.T) {
 func TestKeyTakesPrecedenceOverConflictFoundByPartition(t *testing.T) {
 	h := newHarness(t)
 	request := newConditionalRequest("x", 0)
-	request.IdempotencyKey, request.IsNewKey = "k", true
+	request.IdempotencyKey, request.IsNewKey = h.generateKey(0), true
 	result := h.submitAppend(request)
 	h.answerLookups(func(lookup protocol.Lookup) protocol.LookupResult {
 		if lookup.Kind == protocol.LookupKey {
@@ -276,10 +276,8 @@ func TestStreamsPauseBeforeAppendsAreRefused(t *testing.T) {
 func TestOnlyARecentlyCreatedKeySkipsItsLookup(t *testing.T) {
 	for createdAfter, expectedLookupCount := range map[uint64]int{0: 1, 1: 1, initialHead: 0} {
 		h := newHarness(t)
-		request := newRequest("key", "x")
-		request.KeyCreatedAfter = createdAfter
-		h.submitAppend(request)
-		require.Equal(t, expectedLookupCount, h.answerLookups(findNothing), "KeyCreatedAfter %d", createdAfter)
+		h.submitAppend(newRequest(h.generateKey(createdAfter), "x"))
+		require.Equal(t, expectedLookupCount, h.answerLookups(findNothing), "position %d", createdAfter)
 	}
 }
 

@@ -21,7 +21,7 @@ func BenchmarkChainedAppend(b *testing.B) {
 		tags, types := []string{"show:abcdefgh-1", "customer:abcdefgh-" + strconv.Itoa(index)}, []string{"TicketsPurchased"}
 		calls[index].Request = &dcb.AppendRequest{
 			Events:         []dcb.Event{{Type: types[0], Tags: tags, Data: make([]byte, 200)}},
-			IdempotencyKey: "abcdefghijklmnopq" + strconv.Itoa(index), KeyCreatedAfter: initialHead,
+			IdempotencyKey: "abcdefghijklmnopq" + strconv.Itoa(index) + h.generateKey(initialHead),
 			Condition: &dcb.AppendCondition{
 				FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{{Types: types, Tags: tags[:1]}, {Types: types, Tags: []string{tags[1], tags[0]}}}},
 				After:             initialHead, Chain: &dcb.ChainLink{ID: 1},

@@ -42,7 +42,7 @@ func TestContendersOfContendedItemSendNothing(t *testing.T) {
 func TestKnownConflictWaitsForAKeyLookupAtAFreshHead(t *testing.T) {
 	h := newContendedHarness(t)
 	request := newConditionalRequest("hot", 900)
-	request.IdempotencyKey, request.IsNewKey = "key", true
+	request.IdempotencyKey, request.IsNewKey = h.generateKey(0), true
 	refused := h.submitAppend(request)
 	require.Zero(t, h.answerLookups(findNothing))
 	h.answerHeads(initialHead)
@@ -71,7 +71,7 @@ func TestKnownConflictFencesACallersKey(t *testing.T) {
 func TestKnownConflictRefusesKeyCreatedBeyondTheHead(t *testing.T) {
 	h := newContendedHarness(t)
 	request := newConditionalRequest("hot", 900)
-	request.IdempotencyKey, request.IsNewKey, request.KeyCreatedAfter = "key", true, initialHead+1
+	request.IdempotencyKey, request.IsNewKey = h.generateKey(initialHead+1), true
 	refused := h.submitAppend(request)
 	h.answerHeads(initialHead)
 	require.Equal(t, dcb.CodeInvalidArgument, dcb.GetCode(refused.err))

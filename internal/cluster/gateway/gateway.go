@@ -54,8 +54,9 @@ type laneContext struct {
 type Gateway struct {
 	laneContext
 
-	// hasher, keys and the quotas are shared with the goroutines that submit calls.
+	// hasher, clusterID, keys and the quotas are shared with the goroutines that submit calls.
 	hasher      atomic.Pointer[protocol.Hasher]
+	clusterID   atomic.Pointer[string]
 	keys        keyGenerator
 	appendQuota quota
 	readQuota   quota

@@ -12,6 +12,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
 const (
@@ -173,4 +174,8 @@ func (h *harness) decideBatch(batch decodedBatch, verdicts ...protocol.Verdict) 
 		head = max(head, verdict.Position)
 	}
 	h.deliverMessage("a", &protocol.VerdictBatch{Lease: batch.Lease, Number: batch.Number, Verdicts: verdicts, Head: head, Map: h.clusterMap})
+}
+
+func (h *harness) generateKey(position uint64) string {
+	return resend.GenerateKey("key", *h.gateway.clusterID.Load(), position)
 }

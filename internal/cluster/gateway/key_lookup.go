@@ -68,7 +68,7 @@ func newFenceOperation(hasher protocol.Hasher, key protocol.Fingerprint, call ba
 	status := new(dcb.KeyStatus)
 	return &appendOperation{
 		operation: operation{weight: operationBytes}, keyStatus: status, skipsWrite: true,
-		commit: protocol.CommitRequest{Key: key, IsFence: true}, participants: []protocol.PartitionID{hasher.GetPartition(key)},
+		commit: protocol.CommitRequest{Key: key, IsFence: true, CallID: call.Request.CallID}, participants: []protocol.PartitionID{hasher.GetPartition(key)},
 		call: backend.AppendCall{Request: &dcb.AppendRequest{}, Done: func(_ dcb.AppendResult, err error) { call.Done(*status, err) }},
 	}
 }

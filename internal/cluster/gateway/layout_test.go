@@ -33,7 +33,7 @@ func (h *harness) newRequestOn(tagPartitions ...protocol.PartitionID) *dcb.Appen
 	hasher := h.clusterMap.Hasher
 	findName := func(hash func(string) protocol.Fingerprint, partition protocol.PartitionID) string {
 		for suffix := 0; ; suffix++ {
-			if name := fmt.Sprint(suffix); hasher.GetPartition(hash(name)) == partition {
+			if name := fmt.Sprint(suffix) + h.generateKey(initialHead); hasher.GetPartition(hash(name)) == partition {
 				return name
 			}
 		}
@@ -42,7 +42,7 @@ func (h *harness) newRequestOn(tagPartitions ...protocol.PartitionID) *dcb.Appen
 	for _, partition := range tagPartitions {
 		event.Tags = append(event.Tags, findName(hasher.HashTag, partition))
 	}
-	return &dcb.AppendRequest{IdempotencyKey: findName(hasher.HashKey, 0), KeyCreatedAfter: initialHead, Events: []dcb.Event{event}}
+	return &dcb.AppendRequest{IdempotencyKey: findName(hasher.HashKey, 0), Events: []dcb.Event{event}}
 }
 
 // describeBatches returns, for nodes a to f, the kinds that each receives: whole, split or key entry.

@@ -1,5 +1,7 @@
 package gateway
 
+import "github.com/wildgate/tagstore/internal/runtime/resend"
+
 // This file refuses an append whose conflict is known, without a commit request.
 //
 // A committed conflict is permanent, so only the idempotency key can still
@@ -7,6 +9,8 @@ package gateway
 // call and that includes the conflict, the refusal is linearizable at that head.
 // An earlier send with the same condition cannot commit after the conflict.
 // An earlier call may have another condition, so a key that is not new is fenced instead.
+
+const keyPositionParameter = "the position in idempotencyKey"
 
 // isRefusedLocally reports whether a needs no commit request. The dependents of a
 // failed chain member still send one, which usually checks their keys without a lookup.
@@ -32,8 +36,8 @@ func (g *Gateway) advanceRefusal(a *appendOperation) {
 func (a *appendOperation) isKeyUnused() bool { return a.hasGeneratedKey && !a.isUncertain }
 
 func (a *appendOperation) handleHead(g *Gateway, head uint64) {
-	if createdAfter := a.call.Request.KeyCreatedAfter; createdAfter > head && !a.hasGeneratedKey {
-		a.failOperation(g, newBeyondHeadError("keyCreatedAfter", createdAfter, head))
+	if position, _ := resend.ParseGeneratedKey(a.call.Request.IdempotencyKey, *g.clusterID.Load()); position > head {
+		a.failOperation(g, newBeyondHeadError(keyPositionParameter, position, head))
 		return
 	}
 	a.isAwaitingHead, a.refusalHead = false, head

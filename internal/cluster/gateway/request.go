@@ -7,6 +7,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
 // newAppendOperation translates a public request into a record and a commit
@@ -22,6 +23,7 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 	a.commit = protocol.CommitRequest{
 		Key:        hasher.HashKey(key),
 		FenceToken: request.FenceToken,
+		CallID:     request.CallID,
 		Writer:     protocol.Writer{Token: call.Caller.ID},
 		Events:     summarizeEvents(a.inline.events[:0], &names, request.Events),
 		Guards:     buildGuards(&names, request),
@@ -35,9 +37,9 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 		a.commit.Writer.Chain = link.ID
 	}
 	if !a.hasGeneratedKey {
-		// It may exceed the head that this gateway knows. The sequencer validates it.
-		a.commit.KeyChecked = request.KeyCreatedAfter
-		a.commit.FencesRefusal = request.NeedsFence()
+		// The position may exceed the head that this gateway knows. The sequencer validates it.
+		position, isGenerated := resend.ParseGeneratedKey(key, *l.gateway.clusterID.Load())
+		a.commit.KeyChecked, a.commit.FencesRefusal = position, request.NeedsFence() || !isGenerated && a.getChainLink() == nil
 	}
 	entryCount := 0
 	for index := range request.Events {

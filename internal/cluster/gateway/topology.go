@@ -93,6 +93,7 @@ func (g *Gateway) installMap(clusterMap *protocol.ClusterMap) {
 	}
 	g.rankPeers()
 	g.forwards.setForwarders(g.leader.announced)
+	g.clusterID.Store(new(clusterMap.FormatHistoryID()))
 	g.hasher.Store(&clusterMap.Hasher)
 }
 

@@ -78,7 +78,7 @@ func (g *Gateway) applyVerdict(a *appendOperation, verdict *protocol.Verdict) {
 
 func (a *appendOperation) explainBeyondHead(verdict *protocol.Verdict) error {
 	if a.commit.KeyChecked > verdict.Position {
-		return newBeyondHeadError("keyCreatedAfter", a.commit.KeyChecked, verdict.Position)
+		return newBeyondHeadError(keyPositionParameter, a.commit.KeyChecked, verdict.Position)
 	}
 	return newBeyondHeadError("after", a.commit.Guards[verdict.GuardIndex].Checked, verdict.Position)
 }

@@ -1,7 +1,6 @@
 package health
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -53,7 +52,7 @@ func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol
 
 // FormatClusterID returns dcb.Status.ClusterID.
 func FormatClusterID(view *protocol.View) string {
-	return fmt.Sprintf("%016x", view.Map.GetHistoryID())
+	return view.Map.FormatHistoryID()
 }
 
 // DescribeNodes returns what the map says of each node. That may be seconds

@@ -65,6 +65,8 @@ type CommitRequest struct {
 	KeyChecked uint64
 	// FenceToken is that of the append, or zero.
 	FenceToken dcb.FenceToken
+	// CallID is as in dcb.AppendRequest.
+	CallID uint32
 	// IsFence marks a request without events. If Key is unused, it is fenced, and the verdict is VerdictKeyFenced.
 	// A chain member is fenced only if it also passes the checks of an append, and then gets VerdictCommitted.
 	IsFence bool
@@ -141,7 +143,7 @@ const (
 	// VerdictBeyondHead: KeyChecked, or else Checked of guard GuardIndex, exceeds the head, Position.
 	VerdictBeyondHead
 	// VerdictKeyFenced: Key is unused and fenced. Unless the request has IsFence, it passed every other
-	// check, the token (Position, LogIndex) passes the fence, and the fence is at least FenceAge old.
+	// check, the token (Position, LogIndex) passes the fence, and those of other calls are at least FenceAge old.
 	VerdictKeyFenced
 	// VerdictWait: the request passed every check, but another writer holds a lock. The leader with the
 	// generation in LogIndex will send a NoticeResubmit. The gateway may submit the same attempt at any time.

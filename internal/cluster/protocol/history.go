@@ -1,6 +1,9 @@
 package protocol
 
-import "slices"
+import (
+	"fmt"
+	"slices"
+)
 
 // History tells apart the event sequences that a cluster has had. A forced
 // recovery of the sequencer may lose commits and assign their positions again, so
@@ -58,3 +61,6 @@ func (h *History) Code(c *Codec) {
 	c.Uvarint(&h.SharedPosition)
 	c.Uvarint(&h.LeaseOffset)
 }
+
+// FormatHistoryID returns dcb.Status.ClusterID.
+func (m *ClusterMap) FormatHistoryID() string { return fmt.Sprintf("%016x", m.GetHistoryID()) }

@@ -30,8 +30,9 @@ const (
 	requestHasKeyChecked
 	requestHasFenceToken
 	requestHasWriter
-	requestHasSequence
+	requestHasCallID
 	requestFencesRefusal
+	requestHasSequence
 	requestEndsHold
 	requestIsFence
 	requestHasLockState
@@ -141,7 +142,7 @@ func (w *RequestWriter) appendHeader(output []byte, r *CommitRequest) []byte {
 		getFlag(requestHasKeyChecked, r.KeyChecked != w.keyChecked) | getFlag(requestHasFenceToken, r.FenceToken != w.fenceToken) |
 		getFlag(requestHasWriter, r.Writer != w.writer) | getFlag(requestHasSequence, r.Sequence != w.sequence+1) |
 		getFlag(requestFencesRefusal, r.FencesRefusal) | getFlag(requestEndsHold, r.EndsHold) | getFlag(requestIsFence, r.IsFence) |
-		getFlag(requestHasLockState, r.WaitCount != 0 || r.Generation|r.HandoffPosition != 0)
+		getFlag(requestHasLockState, r.WaitCount != 0 || r.Generation|r.HandoffPosition != 0) | getFlag(requestHasCallID, r.CallID != 0)
 	output = binary.AppendUvarint(output, flags)
 	if flags&requestHasSequence != 0 {
 		output = appendDelta(output, r.Sequence, &w.sequence)
@@ -157,6 +158,9 @@ func (w *RequestWriter) appendHeader(output []byte, r *CommitRequest) []byte {
 	}
 	if flags&requestHasFenceToken != 0 {
 		output = appendDelta(appendDelta(output, r.FenceToken.Position, &w.fenceToken.Position), r.FenceToken.LogIndex, &w.fenceToken.LogIndex)
+	}
+	if flags&requestHasCallID != 0 {
+		output = binary.AppendUvarint(output, uint64(r.CallID))
 	}
 	if flags&requestHasWriter != 0 {
 		output, w.writer = w.appendName(output, Fingerprint{r.Writer.Chain, r.Writer.Chain ^ r.Writer.Token}), r.Writer

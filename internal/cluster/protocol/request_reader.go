@@ -171,6 +171,11 @@ func (r *RequestReader) readHeader(request *CommitRequest, offset int) int {
 	if flags&requestHasFenceToken != 0 {
 		offset = input.readDelta(&r.fenceToken.LogIndex, input.readDelta(&r.fenceToken.Position, offset))
 	}
+	if request.CallID = 0; flags&requestHasCallID != 0 {
+		var callID uint64
+		callID, offset = input.readUvarint(offset)
+		request.CallID = uint32(callID)
+	}
 	if flags&requestHasWriter != 0 {
 		var name Fingerprint
 		offset = r.readName(&name, offset)

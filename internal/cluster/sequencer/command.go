@@ -25,9 +25,9 @@ type command struct {
 	trims      []protocol.PartitionProgress
 	// recoveries, if not empty, start a new history.
 	recoveries protocol.Recoveries
-	// fencedKeyHashes are the idempotency keys whose refusals in batches are final.
-	fencedKeyHashes []uint64
-	restoreChange   *protocol.RestoreChange
+	// fences name the idempotency keys whose refusals in batches are final.
+	fences        []fence
+	restoreChange *protocol.RestoreChange
 	// generation is that of the proposing leader, or 0.
 	generation uint64
 }
@@ -113,7 +113,7 @@ func (m *command) Code(c *protocol.Codec) {
 	protocol.CodeSlice(c, &m.trims, (*protocol.PartitionProgress).Code)
 	if !c.IsExhausted() {
 		m.recoveries.Code(c)
-		codeKeyHashes(&m.fencedKeyHashes, c)
+		codeFences(&m.fences, c)
 		protocol.CodeOptional(c, &m.restoreChange, (*protocol.RestoreChange).Code)
 	}
 	if !c.IsExhausted() {

@@ -139,7 +139,7 @@ func (l *leader) decideRequest(request *protocol.CommitRequest, tracked *leaderL
 		if verdict, isUnused := l.window.CheckKey(request); !isUnused {
 			return verdict
 		}
-		l.fenceKey(request.Key)
+		l.fenceKey(request)
 		return protocol.Verdict{Code: protocol.VerdictKeyFenced}
 	}
 	if request.Generation != 0 && request.Generation != l.generation && !l.state.generationEnds.hasCommitted(request.Generation, request.HandoffPosition) {
@@ -153,14 +153,14 @@ func (l *leader) decideRequest(request *protocol.CommitRequest, tracked *leaderL
 		if verdict.Code == protocol.VerdictRetry && verdict.Position != 0 {
 			l.env.Probe("sequencer_scan_abandoned")
 		} else if verdict.Code == protocol.VerdictGuardFailed && request.FencesRefusal {
-			l.fenceKey(request.Key)
+			l.fenceKey(request)
 		}
 		return verdict
 	}
 	if request.IsFence {
-		l.fenceKey(request.Key)
-	} else if fence := l.fences.findFence(request.Key.Low, request.FenceToken); fence != nil {
-		return l.refuseAsFenced(fence)
+		l.fenceKey(request)
+	} else if l.fences.isFenced(request.Key.Low, request.FenceToken) {
+		return l.refuseAsFenced(request)
 	}
 	if l.locks.MustWait(batch.Lease, request) {
 		return protocol.Verdict{Code: protocol.VerdictWait, LogIndex: l.generation}

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"time"
@@ -16,15 +17,27 @@ import (
 // leader forgets none. Older ones are covered by the floor, which fences every key: dropping a
 // fence can refuse an append needlessly, but never admits one. The same holds for a collision of
 // the 64-bit key hashes.
+//
+// A fence also stops the delayed sends of its own call. If the refusal is lost, that call must be able to continue.
+// So a fence names its call, and the age in a verdict is that of the latest fence of any other call.
 
 // minFenceCount fences are remembered. The older ones are dropped when there are twice as many.
 const minFenceCount = 1 << 17
 
+// ownFenceAge is reported if no other call has fenced the key. It exceeds the age of every call.
+const ownFenceAge = 100 * 365 * 24 * time.Hour
+
+// fence is the refusal of a key to a call. callID is 0 if the call is unknown.
+type fence struct {
+	keyHash uint64
+	callID  uint32
+}
+
 // fenceGroup holds the keys that one log entry fences. It is immutable once that entry is proposed.
 type fenceGroup struct {
 	// token follows every token that a client could hold while the entry was open.
-	token     dcb.FenceToken
-	keyHashes []uint64
+	token  dcb.FenceToken
+	fences []fence
 	// knownAt is a local time by which the last key had been fenced. It is not replicated.
 	knownAt time.Duration
 }
@@ -39,13 +52,13 @@ type keyFences struct {
 
 // addGroup returns the groups that it drops. It changes no element of an earlier copy of f.
 func (f *keyFences) addGroup(group *fenceGroup) (dropped []*fenceGroup) {
-	f.groups, f.keyCount = append(f.groups, group), f.keyCount+len(group.keyHashes)
+	f.groups, f.keyCount = append(f.groups, group), f.keyCount+len(group.fences)
 	if f.keyCount < 2*minFenceCount {
 		return nil
 	}
 	count := 0
-	for ; f.keyCount-len(f.groups[count].keyHashes) >= minFenceCount; count++ {
-		f.keyCount -= len(f.groups[count].keyHashes)
+	for ; f.keyCount-len(f.groups[count].fences) >= minFenceCount; count++ {
+		f.keyCount -= len(f.groups[count].fences)
 		f.floor = fenceGroup{token: f.groups[count].token, knownAt: f.groups[count].knownAt}
 	}
 	dropped, f.groups = f.groups[:count], slices.Clone(f.groups[count:])
@@ -67,32 +80,44 @@ func (f *keyFences) Code(c *protocol.Codec) {
 			*group = new(fenceGroup)
 		}
 		protocol.CodeFenceToken(&(*group).token, c)
-		if codeKeyHashes(&(*group).keyHashes, c); c.IsDecoding() {
-			f.keyCount += len((*group).keyHashes)
+		if codeFences(&(*group).fences, c); c.IsDecoding() {
+			f.keyCount += len((*group).fences)
 		}
 	})
 }
 
-func codeKeyHashes(hashes *[]uint64, c *protocol.Codec) {
-	protocol.CodeSlice(c, hashes, func(hash *uint64, c *protocol.Codec) { c.Fixed64(hash) })
+func codeFences(fences *[]fence, c *protocol.Codec) {
+	protocol.CodeSlice(c, fences, func(coded *fence, c *protocol.Codec) {
+		c.Fixed64(&coded.keyHash)
+		protocol.CodeUint(c, &coded.callID)
+	})
 }
 
 // fenceIndex is the leader's speculative keyFences, with a search by key.
 type fenceIndex struct {
 	keyFences
 	// open belongs to the open command, or is nil.
-	open         *fenceGroup
-	latestGroups map[uint64]*fenceGroup
+	open   *fenceGroup
+	latest map[uint64]latestFence
+	// otherGroups has, by key, the latest fence of another call than that in latest.
+	otherGroups map[uint64]*fenceGroup
 	// latestPositions has, by a hash of the key, the position of the latest fence. It spares nearly all appends the map.
 	latestPositions [1 << 16]uint64
 }
 
+type latestFence struct {
+	group  *fenceGroup
+	callID uint32
+}
+
+func (l latestFence) belongsTo(callID uint32) bool { return callID != 0 && callID == l.callID }
+
 func newFenceIndex(applied keyFences) *fenceIndex {
-	f := &fenceIndex{keyFences: applied, latestGroups: make(map[uint64]*fenceGroup, applied.keyCount)}
+	f := &fenceIndex{keyFences: applied, latest: make(map[uint64]latestFence, applied.keyCount), otherGroups: map[uint64]*fenceGroup{}}
 	f.groups = slices.Clone(f.groups)
 	for _, group := range f.groups {
-		for _, keyHash := range group.keyHashes {
-			f.indexKey(keyHash, group)
+		for _, added := range group.fences {
+			f.indexFence(added, group)
 		}
 	}
 	return f
@@ -102,7 +127,7 @@ func (f *fenceIndex) findLatestPosition(keyHash uint64) *uint64 {
 	return &f.latestPositions[keyHash%uint64(len(f.latestPositions))]
 }
 
-// prefetchKeys overlaps the cache misses of findFence.
+// prefetchKeys overlaps the cache misses of isFenced.
 func (f *fenceIndex) prefetchKeys(requests []protocol.CommitRequest) {
 	var checksum uint64
 	for index := range requests {
@@ -111,58 +136,70 @@ func (f *fenceIndex) prefetchKeys(requests []protocol.CommitRequest) {
 	runtime.KeepAlive(checksum)
 }
 
-func (f *fenceIndex) indexKey(keyHash uint64, group *fenceGroup) {
-	f.latestGroups[keyHash], *f.findLatestPosition(keyHash) = group, group.token.Position
+func (f *fenceIndex) indexFence(added fence, group *fenceGroup) {
+	if previous, exists := f.latest[added.keyHash]; exists && !previous.belongsTo(added.callID) {
+		f.otherGroups[added.keyHash] = previous.group
+	}
+	f.latest[added.keyHash], *f.findLatestPosition(added.keyHash) = latestFence{group, added.callID}, group.token.Position
 }
 
 // addFence takes the token of the open command.
-func (f *fenceIndex) addFence(keyHash uint64, token dcb.FenceToken, now time.Duration) {
+func (f *fenceIndex) addFence(added fence, token dcb.FenceToken, now time.Duration) {
 	if f.open == nil {
 		f.open = &fenceGroup{token: token}
 	}
-	f.open.keyHashes, f.open.knownAt = append(f.open.keyHashes, keyHash), now
-	f.indexKey(keyHash, f.open)
+	f.open.fences, f.open.knownAt = append(f.open.fences, added), now
+	f.indexFence(added, f.open)
 }
 
-// closeGroup returns the keys that the open command fences.
-func (f *fenceIndex) closeGroup() (keyHashes []uint64) {
+// closeGroup returns the fences of the open command.
+func (f *fenceIndex) closeGroup() (fences []fence) {
 	if f.open == nil {
 		return nil
 	}
-	for _, dropped := range f.addGroup(f.open) {
-		for _, keyHash := range dropped.keyHashes {
-			if f.latestGroups[keyHash] == dropped {
-				delete(f.latestGroups, keyHash)
+	for _, group := range f.addGroup(f.open) {
+		for _, dropped := range group.fences {
+			if f.latest[dropped.keyHash].group == group {
+				delete(f.latest, dropped.keyHash)
+			}
+			if f.otherGroups[dropped.keyHash] == group {
+				delete(f.otherGroups, dropped.keyHash)
 			}
 		}
 	}
-	keyHashes, f.open = f.open.keyHashes, nil
-	return keyHashes
+	fences, f.open = f.open.fences, nil
+	return fences
 }
 
-// findFence returns the latest fence of a key if token precedes it, and otherwise nil.
-func (f *fenceIndex) findFence(keyHash uint64, token dcb.FenceToken) *fenceGroup {
+// isFenced reports whether token precedes the latest fence of a key.
+func (f *fenceIndex) isFenced(keyHash uint64, token dcb.FenceToken) bool {
 	if token.IsZero() || token.Position > max(f.floor.token.Position, *f.findLatestPosition(keyHash)) {
-		return nil
+		return false
 	}
-	latest := f.latestGroups[keyHash]
-	if latest == nil {
-		latest = &f.floor
-	}
-	if token.Precedes(latest.token) {
-		return latest
-	}
-	return nil
+	return token.Precedes(cmp.Or(f.latest[keyHash].group, &f.floor).token)
 }
 
-// fenceKey requires that key is unused.
-func (l *leader) fenceKey(key protocol.Fingerprint) {
-	l.fences.addFence(key.Low, dcb.FenceToken{Position: l.open.head, LogIndex: l.nextIndex}, l.env.Now())
+// findOtherFence returns the latest fence of a key that may belong to another call than callID.
+func (f *fenceIndex) findOtherFence(keyHash uint64, callID uint32) *fenceGroup {
+	latest := f.latest[keyHash]
+	if latest.belongsTo(callID) {
+		latest.group = f.otherGroups[keyHash]
+	}
+	return cmp.Or(latest.group, &f.floor)
+}
+
+// fenceKey requires that the key of request is unused.
+func (l *leader) fenceKey(request *protocol.CommitRequest) {
+	l.fences.addFence(fence{request.Key.Low, request.CallID}, dcb.FenceToken{Position: l.open.head, LogIndex: l.nextIndex}, l.env.Now())
 }
 
 // refuseAsFenced returns a token that passes no fence which follows this decision.
 // The age is that at time 0, until releaseVerdicts adds the time of the reply.
-func (l *leader) refuseAsFenced(fence *fenceGroup) protocol.Verdict {
+func (l *leader) refuseAsFenced(request *protocol.CommitRequest) protocol.Verdict {
 	l.env.Probe("sequencer_key_fenced")
-	return protocol.Verdict{Code: protocol.VerdictKeyFenced, Position: l.open.head, LogIndex: l.nextIndex - 1, FenceAge: -fence.knownAt}
+	verdict := protocol.Verdict{Code: protocol.VerdictKeyFenced, Position: l.open.head, LogIndex: l.nextIndex - 1, FenceAge: ownFenceAge}
+	if other := l.fences.findOtherFence(request.Key.Low, request.CallID); request.FenceToken.Precedes(other.token) {
+		verdict.FenceAge = -other.knownAt
+	}
+	return verdict
 }

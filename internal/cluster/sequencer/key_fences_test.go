@@ -41,7 +41,7 @@ func TestDroppedKeyFencesRaiseTheFloor(t *testing.T) {
 	getToken := func(keyHash uint64) dcb.FenceToken { return dcb.NewFenceToken(keyHash / groupSize) }
 	index := newFenceIndex(keyFences{})
 	for keyHash := range uint64(fenceCount) {
-		if index.addFence(keyHash, getToken(keyHash+groupSize), 0); (keyHash+1)%groupSize == 0 || keyHash == fenceCount-1 {
+		if index.addFence(fence{keyHash: keyHash}, getToken(keyHash+groupSize), 0); (keyHash+1)%groupSize == 0 || keyHash == fenceCount-1 {
 			index.closeGroup()
 		}
 	}
@@ -49,11 +49,32 @@ func TestDroppedKeyFencesRaiseTheFloor(t *testing.T) {
 	require.NoError(t, protocol.Decode(protocol.Encode(nil, &index.keyFences), &snapshot))
 	for _, fences := range []*fenceIndex{index, newFenceIndex(snapshot)} {
 		for keyHash := range uint64(fenceCount) {
-			if fences.findFence(keyHash, getToken(keyHash)) == nil {
+			if !fences.isFenced(keyHash, getToken(keyHash)) {
 				t.Fatalf("key %d admits token %v, which precedes its fence", keyHash, getToken(keyHash))
 			}
 		}
-		require.Less(t, len(fences.latestGroups), 2*minFenceCount)
-		require.Nil(t, fences.findFence(fenceCount, getToken(fenceCount-minFenceCount)), "recent tokens must pass for other keys")
+		require.Less(t, len(fences.latest), 2*minFenceCount)
+		require.False(t, fences.isFenced(fenceCount, getToken(fenceCount-minFenceCount)), "recent tokens must pass for other keys")
 	}
+}
+
+func TestFenceAgeDisregardsOnlyTheFencesOfTheSameCall(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	lease, number := c.grantLease(), uint64(0)
+	send := func(callID uint32, isFence bool) (mayContinue bool) {
+		number++
+		batch := buildBatch(lease, number, 0)
+		changeRequest(batch, func(sent *protocol.CommitRequest) {
+			sent.Key, sent.IsFence, sent.FenceToken, sent.CallID = protocol.Fingerprint{Low: 1}, isFence, dcb.NewFenceToken(0), callID
+		})
+		return requireVerdict(c, batch, protocol.VerdictKeyFenced).Verdicts[0].FenceAge >= ownFenceAge
+	}
+	send(1, true)
+	send(1, true)
+	leader, _ := c.waitForLeader()
+	leader.cutPower()
+	require.Equal(t, []bool{true, false, false}, []bool{send(1, false), send(2, false), send(0, false)})
+	send(2, true)
+	send(1, true)
+	require.False(t, send(1, false), "a later fence of call 1 must not hide that of call 2")
 }

@@ -215,7 +215,7 @@ func (l *leader) proposeIfNotEmpty() {
 // proposeCommand proposes the open command and opens the next one.
 func (l *leader) proposeCommand() {
 	l.open.timestamp, l.proposedAt = l.env.WallTime().UnixMicro(), l.env.Now()
-	l.open.fencedKeyHashes, l.open.generation = l.fences.closeGroup(), l.generation
+	l.open.fences, l.open.generation = l.fences.closeGroup(), l.generation
 	if len(l.open.batches) > 0 {
 		for _, request := range l.heads.takeWaiting() {
 			l.replies = append(l.replies, pendingReply{l.nextIndex, request.from, &protocol.HeadReply{ID: request.id}})

@@ -115,8 +115,8 @@ func (s *state) applyCommand(c *command) error {
 	}
 	s.timestamp = max(s.timestamp, c.timestamp)
 	s.recordTermStart()
-	if len(c.fencedKeyHashes) > 0 {
-		s.keyFences.addGroup(&fenceGroup{dcb.FenceToken{Position: s.head, LogIndex: s.applied.Index}, c.fencedKeyHashes, s.getTime()})
+	if len(c.fences) > 0 {
+		s.keyFences.addGroup(&fenceGroup{dcb.FenceToken{Position: s.head, LogIndex: s.applied.Index}, c.fences, s.getTime()})
 	}
 	for index := range c.batches {
 		if err := s.applyBatch(&c.batches[index]); err != nil {

@@ -133,6 +133,17 @@ func (d *Driver) BeginCall(command *core.Command) {
 	command.BeginCall(d.GetFenceToken(), now)
 }
 
+// GenerateKey turns a unique name into a key that needs no lookup.
+func (d *Driver) GenerateKey(name string) string {
+	return resend.GenerateKey(name, d.client.ClusterID(), d.GetFenceToken().Position)
+}
+
+// IsGeneratedKey reports whether key has the form of a result of GenerateKey.
+func (d *Driver) IsGeneratedKey(key string) bool {
+	_, isGenerated := resend.ParseGeneratedKey(key, d.client.ClusterID())
+	return isGenerated
+}
+
 // post runs step on the loop, unless that has stopped.
 func (d *Driver) post(step func()) { d.inbox.addInput(step, true) }
 

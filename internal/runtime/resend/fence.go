@@ -16,6 +16,7 @@ const maxFencedCount = 3
 // came during the call, and must end it, or came before it and was unknown to the process. No
 // message can tell these apart, so the call continues only if it is younger than the fence. A clock
 // that jumps can thus let a running call count as a later one. It cannot revive a call that has ended.
+// The fences of the call's own lost refusals have no part in the age.
 type Fence struct {
 	// Token is zero if this process does not supply the token of the call.
 	Token dcb.FenceToken

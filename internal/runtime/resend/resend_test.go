@@ -47,3 +47,14 @@ func TestTokenIsRenewedOnlyForACallThatFollowsTheFence(t *testing.T) {
 	require.Equal(t, []dcb.FenceToken{renewed, renewed}, []dcb.FenceToken{later.Token, private.Token})
 	require.False(t, new(Fence).RecordFailure(failure, 0), "the caller has supplied the token")
 }
+
+func TestOnlyItsOwnClusterAcceptsThePositionInAKey(t *testing.T) {
+	const clusterID = "0123456789abcdef"
+	key := GenerateKey("a@b", clusterID, 17)
+	position, isGenerated := ParseGeneratedKey(key, clusterID)
+	require.Equal(t, []any{"a@b@01234567:17", uint64(17), true}, []any{key, position, isGenerated})
+	for _, other := range []string{"order", "order@17", "order@:17", "order@0123:17", "order@01234567:", "order@01234567:99999999999999999999", GenerateKey("order", "", 17), GenerateKey("order", "f123456789abcdef", 17)} {
+		position, isGenerated = ParseGeneratedKey(other, clusterID)
+		require.Equal(t, []any{uint64(0), false}, []any{position, isGenerated}, other)
+	}
+}

@@ -2,13 +2,11 @@ package resend
 
 import "context"
 
-// An application's position may come from a lost history, and a resend with a higher
-// dcb.AppendRequest.KeyCreatedAfter than the first send's commits again. Code of this module
-// has its positions from the client's cluster, and keeps each with the key that it generates.
+// An application's position may come from a lost history. Code of this module has its positions from the client's cluster.
 
 type trustKey struct{}
 
-// TrustPositions returns a context whose calls have positions of the client's cluster, and keep their KeyCreatedAfter.
+// TrustPositions returns a context whose calls have positions of the client's cluster.
 func TrustPositions(ctx context.Context) context.Context {
 	return context.WithValue(ctx, trustKey{}, true)
 }

@@ -61,7 +61,6 @@ func decodeSmallAppend(encoded []byte) (callID uint64, origin tagstorev1.Positio
 	request.IdempotencyKey, _ = d.readString(4)
 	returnMissedEvents, _ := d.readVarint(5)
 	request.ReturnMissedEvents = returnMissedEvents != 0
-	request.KeyCreatedAfter, _ = d.readVarint(6)
 	request.Receipt.Result, _ = d.readBytes(7)
 	request.Receipt.CommandHash = d.readFixed64(8)
 	d.readMessage(9, func() {
@@ -70,6 +69,8 @@ func decodeSmallAppend(encoded []byte) (callID uint64, origin tagstorev1.Positio
 	})
 	isNewKey, _ := d.readVarint(10)
 	request.IsNewKey = isNewKey != 0
+	requestCallID, _ := d.readVarint(15)
+	request.CallID = uint32(requestCallID)
 	if d.hasFailed || len(d.rest) > 0 {
 		return 0, 0, nil
 	}

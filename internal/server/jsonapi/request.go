@@ -13,6 +13,7 @@ type appendRequest struct {
 	ReturnMissedEvents bool           `json:"returnMissedEvents"`
 	IsNewKey           bool           `json:"isNewKey"`
 	FenceToken         dcb.FenceToken `json:"fenceToken"`
+	CallID             uint32         `json:"callId"`
 	Receipt
 }
 
@@ -28,7 +29,7 @@ func DecodeAppendRequest(document []byte) (*dcb.AppendRequest, error) {
 	}
 	request := &dcb.AppendRequest{
 		Limits: body.Limits, IdempotencyKey: body.IdempotencyKey, ReturnMissedEvents: body.ReturnMissedEvents, Receipt: receipt,
-		IsNewKey: body.IsNewKey, FenceToken: body.FenceToken,
+		IsNewKey: body.IsNewKey, FenceToken: body.FenceToken, CallID: body.CallID,
 	}
 	if request.Events, err = convertEvents(body.Events); err != nil {
 		return nil, err

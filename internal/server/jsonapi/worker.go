@@ -72,6 +72,7 @@ type Command struct {
 	IsResend bool `json:"isResend,omitzero"`
 	// FenceToken, if not zero, dates from the start of the call and replaces that of the request.
 	FenceToken dcb.FenceToken `json:"fenceToken,omitzero"`
+	CallID     uint32         `json:"callId,omitzero"`
 }
 
 // DecodeCommand parses a Command. The caller validates its key and items.

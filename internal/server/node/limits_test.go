@@ -8,21 +8,22 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
-	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/runtime/resend"
-	"github.com/wildgate/tagstore/internal/server/api/apitest"
 	"github.com/wildgate/tagstore/internal/server/node"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 	"github.com/wildgate/tagstore/tagstoretest"
 )
 
-func TestKeyCreatedAfterBeyondTheHeadIsRefused(t *testing.T) {
-	store, ctx := tagstoretest.Start(t).Client, resend.TrustPositions(t.Context())
-	request := dcb.AppendRequest{Events: []dcb.Event{{Type: "T"}}, IdempotencyKey: "key", KeyCreatedAfter: 1}
+func TestKeyWithAPositionBeyondTheHeadIsRefused(t *testing.T) {
+	store, ctx := tagstoretest.Start(t).Client, t.Context()
+	request := dcb.AppendRequest{Events: []dcb.Event{{Type: "T"}}, IdempotencyKey: resend.GenerateKey("key", store.ClusterID(), 1)}
 	_, err := store.Append(ctx, request)
 	require.Equal(t, dcb.CodeInvalidArgument, dcb.GetCode(err))
-	require.ErrorContains(t, err, "keyCreatedAfter")
+	require.ErrorContains(t, err, "the position in idempotencyKey")
 
 	_, err = store.Append(t.Context(), dcb.AppendRequest{Events: request.Events})
 	require.NoError(t, err)
@@ -41,9 +42,12 @@ func TestResendWithARaisedKeyCreatedAfterIsADuplicate(t *testing.T) {
 		started, err := node.StartStandalone(t.Context(), config)
 		require.NoError(t, err)
 		config.AdvertiseAddress = string(started.Info().ID)
-		request := dcb.AppendRequest{Events: []dcb.Event{{Type: "T"}}, IdempotencyKey: "key", KeyCreatedAfter: uint64(createdAfter)}
-		result, err := apitest.Connect(t, client.Config{}, started.Info().GRPCAddress).Append(t.Context(), request)
-		require.NoError(t, errors.Join(err, started.Stop()))
+		connection, err := grpc.NewClient(started.Info().GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+		require.NoError(t, err)
+		request := &tagstorev1.AppendRequest{Events: []*tagstorev1.Event{{Type: "T"}}, IdempotencyKey: "key", KeyCreatedAfter: uint64(createdAfter), IsNewKey: true}
+		response, err := tagstorev1.NewEventStoreClient(connection).Append(t.Context(), request)
+		require.NoError(t, errors.Join(err, connection.Close(), started.Stop()))
+		result := response.ToDCB()
 		require.Equal(t, dcb.AppendResult{FirstPosition: 1, LastPosition: 1, Duplicate: isDuplicate}, result)
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/decide"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 	"github.com/wildgate/tagstore/internal/testing/verify/workload"
 )
 
@@ -207,6 +208,9 @@ func (a *application) submitWithRepetitions(cmd *command, hasCallerKey bool) {
 }
 
 func (a *application) submitCommand(cmd *command, hasCallerKey bool) *decisionCall {
+	if !hasCallerKey {
+		cmd.key = a.generateKey(cmd.key, a.executor.GetPosition())
+	}
 	call := &decisionCall{command: cmd, id: len(a.applications.calls), decider: a.decider, hasCallerKey: hasCallerKey, hash: decide.HasResultBit, startedAt: a.now, endedAt: decide.Never}
 	submitted := &decide.Command{Value: call, Items: a.decider.listItems(cmd), Call: call, Key: cmd.key, KeyMayBeUsed: hasCallerKey, ArrivedAt: a.getTime()}
 	if hasCallerKey {
@@ -221,6 +225,10 @@ func (a *application) submitCommand(cmd *command, hasCallerKey bool) *decisionCa
 	a.writeTrace("%s submits %v", a.name, call)
 	a.machine.Submit(submitted)
 	return call
+}
+
+func (c *cluster) generateKey(name string, position uint64) string {
+	return resend.GenerateKey(name, c.observer.latestMap.FormatHistoryID(), position)
 }
 
 // getCommandID numbers the distinct commands.
@@ -248,7 +256,7 @@ func (a *application) submitPlainAppend() {
 		request = a.buildAppend()
 		event := drawElement(a.random, a.drawSale(show), a.drawSale(show, a.drawCustomerTag()), a.drawSale(show, a.drawPromotionTag()), buildEvent(changedType, show))
 		event.Data = request.Events[0].Data
-		request.Events[0], request.KeyCreatedAfter = event, a.client.seenPosition
+		request.Events[0], request.IdempotencyKey = event, a.generateKey(request.IdempotencyKey, a.client.seenPosition)
 		switch a.random.IntN(4) {
 		case 0, 1:
 			request.Limits = a.drawSalesLimits(show)

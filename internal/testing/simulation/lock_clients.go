@@ -181,7 +181,7 @@ func (h *lockHolder) sendMembers() {
 
 func (h *lockHolder) sendMember(tags ...string) *outcome[dcb.AppendResult] {
 	request := h.buildAppend(tags...)
-	request.KeyCreatedAfter = h.clients.head
+	request.IdempotencyKey = h.generateKey(request.IdempotencyKey, h.clients.head)
 	request.Events[0].Type = lockedType
 	link := dcb.ChainLink{ID: h.request.ChainID, Index: h.sentCount + 1, SeenCounts: []uint64{h.sentCount}, HandoffIDs: []uint64{h.handoffID}}
 	if h.sentCount > 0 {

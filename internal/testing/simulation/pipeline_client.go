@@ -210,7 +210,8 @@ func (a *application) checkSessions() {
 func (a *application) startAppend(request *dcb.AppendRequest, done func(dcb.AppendResult, error)) *pipelineCall {
 	call := &pipelineCall{startedAt: a.now, Call: resend.Call{IsAppend: true, IsChained: request.Condition != nil && request.Condition.Chain != nil}}
 	if request.FenceToken.IsZero() && request.NeedsFence() {
-		call.Fence.Token = dcb.NewFenceToken(a.client.seenPosition)
+		request = new(*request)
+		call.Fence.Token, request.CallID = dcb.NewFenceToken(a.client.seenPosition), a.random.Uint32()
 	}
 	startCall(a, call, func(s *pipelineSession, reply func(dcb.AppendResult, error)) {
 		request := new(*request)

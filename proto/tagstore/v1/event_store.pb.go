@@ -614,8 +614,7 @@ type AppendRequest struct {
 	IdempotencyKey string                 `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Asks that a conflict error carry the events that the condition matches.
 	ReturnMissedEvents bool `protobuf:"varint,5,opt,name=return_missed_events,json=returnMissedEvents,proto3" json:"return_missed_events,omitempty"`
-	// A position that the caller had seen before it generated idempotency_key.
-	// The key is searched for only after it, which saves a lookup.
+	// Ignored. A generated key contains its position.
 	KeyCreatedAfter uint64 `protobuf:"varint,6,opt,name=key_created_after,json=keyCreatedAfter,proto3" json:"key_created_after,omitempty"`
 	// The receipt, which is stored with the events and returned by LookupKey: at
 	// most 64 KiB for the writer's own caller, and a hash of the command.
@@ -625,7 +624,11 @@ type AppendRequest struct {
 	// stops the append. Without a token, the call begins when the gateway receives it.
 	FenceToken *FenceToken `protobuf:"bytes,9,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
 	// No other call has or will have idempotency_key, which makes a conflict cheaper.
-	IsNewKey      bool `protobuf:"varint,10,opt,name=is_new_key,json=isNewKey,proto3" json:"is_new_key,omitempty"`
+	// It is ignored unless the key has the form of a generated one.
+	IsNewKey bool `protobuf:"varint,10,opt,name=is_new_key,json=isNewKey,proto3" json:"is_new_key,omitempty"`
+	// 0, or a random number that all sends of one call share. Error.fence_age_micros
+	// disregards the refusals of sends with the same ID.
+	CallId        uint32 `protobuf:"varint,15,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,6 +733,13 @@ func (x *AppendRequest) GetIsNewKey() bool {
 	return false
 }
 
+func (x *AppendRequest) GetCallId() uint32 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
+}
+
 // FenceToken is a moment in the sequencer's history: a committed position with
 // log_index 1, or the token of an error.
 type FenceToken struct {
@@ -792,7 +802,9 @@ type LookupKeyRequest struct {
 	Fence bool `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`
 	// Without fence: fail with "unavailable" while the gateway knows that an
 	// append with the key and these tags would lack a quorum.
-	RequiredTags  []string `protobuf:"bytes,3,rep,name=required_tags,json=requiredTags,proto3" json:"required_tags,omitempty"`
+	RequiredTags []string `protobuf:"bytes,3,rep,name=required_tags,json=requiredTags,proto3" json:"required_tags,omitempty"`
+	// With fence: the AppendRequest.call_id of the call that is refused, or 0.
+	CallId        uint32 `protobuf:"varint,15,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,6 +858,13 @@ func (x *LookupKeyRequest) GetRequiredTags() []string {
 		return x.RequiredTags
 	}
 	return nil
+}
+
+func (x *LookupKeyRequest) GetCallId() uint32 {
+	if x != nil {
+		return x.CallId
+	}
+	return 0
 }
 
 // LookupKeyResponse is empty unless the key has committed.
@@ -2571,7 +2590,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\r_min_quantity\"9\n" +
 	"\x05Total\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x1a\n" +
-	"\bquantity\x18\x02 \x01(\x12R\bquantity\"\xbd\x03\n" +
+	"\bquantity\x18\x02 \x01(\x12R\bquantity\"\xd6\x03\n" +
 	"\rAppendRequest\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.tagstore.v1.EventR\x06events\x12:\n" +
 	"\tcondition\x18\x02 \x01(\v2\x1c.tagstore.v1.AppendConditionR\tcondition\x12*\n" +
@@ -2585,15 +2604,17 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"fenceToken\x12\x1c\n" +
 	"\n" +
 	"is_new_key\x18\n" +
-	" \x01(\bR\bisNewKey\"E\n" +
+	" \x01(\bR\bisNewKey\x12\x17\n" +
+	"\acall_id\x18\x0f \x01(\rR\x06callId\"E\n" +
 	"\n" +
 	"FenceToken\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"v\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\x8f\x01\n" +
 	"\x10LookupKeyRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\bR\x05fence\x12#\n" +
-	"\rrequired_tags\x18\x03 \x03(\tR\frequiredTags\"\xb8\x01\n" +
+	"\rrequired_tags\x18\x03 \x03(\tR\frequiredTags\x12\x17\n" +
+	"\acall_id\x18\x0f \x01(\rR\x06callId\"\xb8\x01\n" +
 	"\x11LookupKeyResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12%\n" +
 	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12#\n" +
