@@ -28,21 +28,22 @@ func (h *harness) setReplicas(sets ...string) {
 	h.deliverMessage("a", &protocol.View{Map: &next, Leader: "a"})
 }
 
+func (h *harness) findName(hash func(string) protocol.Fingerprint, suffix string, partition protocol.PartitionID) string {
+	for number := 0; ; number++ {
+		if name := fmt.Sprint(number) + suffix; h.clusterMap.Hasher.GetPartition(hash(name)) == partition {
+			return name
+		}
+	}
+}
+
 // newRequestOn returns an append with its key on partition 0, and a tag on each of tagPartitions.
 func (h *harness) newRequestOn(tagPartitions ...protocol.PartitionID) *dcb.AppendRequest {
 	hasher := h.clusterMap.Hasher
-	findName := func(hash func(string) protocol.Fingerprint, partition protocol.PartitionID) string {
-		for suffix := 0; ; suffix++ {
-			if name := fmt.Sprint(suffix) + h.generateKey(initialHead); hasher.GetPartition(hash(name)) == partition {
-				return name
-			}
-		}
-	}
 	event := dcb.Event{Type: "T", Data: make([]byte, 100)}
 	for _, partition := range tagPartitions {
-		event.Tags = append(event.Tags, findName(hasher.HashTag, partition))
+		event.Tags = append(event.Tags, h.findName(hasher.HashTag, "", partition))
 	}
-	return &dcb.AppendRequest{IdempotencyKey: findName(hasher.HashKey, 0), Events: []dcb.Event{event}}
+	return &dcb.AppendRequest{IdempotencyKey: h.findName(hasher.HashKey, h.generateKey(initialHead), 0), Events: []dcb.Event{event}}
 }
 
 // describeBatches returns, for nodes a to f, the kinds that each receives: whole, split or key entry.
@@ -77,7 +78,7 @@ func TestLayoutOfAnAppend(t *testing.T) {
 			h.setReplicas("abc", "def", "cde", "abc")
 			request := h.newRequestOn(test.tagPartitions...)
 			if test.isTiny {
-				request.Events[0].Data = nil
+				request.Events[0].Data, request.IdempotencyKey = nil, h.findName(h.clusterMap.Hasher.HashKey, "", 0)
 			}
 			h.submitAppend(request)
 			require.Equal(t, test.expected, describeBatches(h.takePrepares()))

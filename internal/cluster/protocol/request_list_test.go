@@ -80,7 +80,7 @@ func TestEncodingIsStable(t *testing.T) {
 	batch := &CommitBatch{Lease: 3, Number: 4, Watermark: 5, Requests: EncodeRequests(CommitRequest{
 		Sequence: 6, KeyChecked: 7, Guards: []Guard{{Item: Item{Tags: []Fingerprint{tag, tag}}, Checked: 6, MaxCount: 9}},
 	})}
-	expected := "05" + "0604000a0000" + "0134" + "240c0e" + hex.EncodeToString(make([]byte, 24)) + "0000" +
+	expected := "05" + "0604000a0000" + "0135" + "84010c0e" + hex.EncodeToString(make([]byte, 24)) + "0000" +
 		"01" + "10" + "02" + "ff01000000000000000200000000000000" + "02" + "0c12" + "00"
 	require.Equal(t, expected, hex.EncodeToString(AppendMessage(nil, batch)))
 }

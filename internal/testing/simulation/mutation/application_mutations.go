@@ -38,7 +38,7 @@ var applicationMutations = []mutation{
 	{"executor: check depends on the writes that it saw", "decide/member.go", "m.decision.state = stateConfirming", "m.decision.state, m.dependsOn = stateConfirming, nil"},
 	{"executor: refusal holds at the position of its check", "decide/member.go", "DecidedAt: m.Result.LastPosition", "DecidedAt: d.route.position + 1"},
 	{"sequencer: check tests its guards", "cluster/sequencer/decide.go", "; !passed {", "; !passed && len(request.Events) > 0 {"},
-	{"sequencer: check fences its key", "cluster/sequencer/decide.go", "if request.IsFence {\n\t\tl.fenceKey(request.Key)", "if request.IsFence {"},
+	{"sequencer: check fences its key", "cluster/sequencer/decide.go", "if request.IsFence {\n\t\tl.fenceKey(request)", "if request.IsFence {"},
 	{"executor: refusal fences its key", "decide/refusal.go", "c.KeyMayBeUsed &&", "false &&"},
 	{"executor: ended call takes no token", "decide/key.go", "err := d.command.Call.Err(); err != nil", "err := d.command.Call.Err(); false"},
 	{"executor: remote caller's token is not renewed", "decide/key.go", "; d.fenceToken.IsZero() {", "; true {"},
