@@ -9,6 +9,27 @@ import (
 // Otherwise a backlog behind one stale entry would take all its locks at once, and keep them until
 // they are revoked. Each revocation cuts the chain, which makes the entry stale again.
 
+// A decision that needs a lock or a read rejoins its chain after the newer ones, and so lies behind the next cut too.
+// After starvingCutCount cuts it is starving, and its route admits no other decisions until it has finished.
+const starvingCutCount = 4
+
+func (d *decision) isStarving() bool { return d.cutCount >= starvingCutCount }
+
+// recordCut follows a failed dependency of d.
+func (d *decision) recordCut() {
+	if d.cutCount++; d.cutCount == starvingCutCount {
+		d.route.starvingCount++
+	}
+}
+
+// getRouteCapacity returns the number of decisions that route may admit.
+func (s *scheduler) getRouteCapacity(route *entry) int32 {
+	if route.starvingCount > 0 {
+		return 0
+	}
+	return int32(s.window.getSize())
+}
+
 // routeBacklog has the decisions that wait for admission to one route. Those that have had it before come first.
 type routeBacklog struct{ restarted, queued decisionQueue }
 
@@ -21,7 +42,7 @@ func (d *decision) isRouteOverloaded(now time.Duration) bool {
 func (s *scheduler) admitDecision(d *decision) bool {
 	switch route := d.route; {
 	case d.isAdmitted || d.isDetached():
-	case route.backlog == nil && route.admittedCount < s.window.getSize():
+	case route.backlog == nil && route.admittedCount < s.getRouteCapacity(route):
 		d.isAdmitted = true
 		route.admittedCount++
 	case d.failureCount > 0:
@@ -51,9 +72,9 @@ func (s *scheduler) getQueueDelay(now time.Duration) time.Duration {
 	return delay
 }
 
-// deferRestart reports whether d must wait for admission again, because the window has shrunk.
+// deferRestart reports whether d must wait for admission again, because the capacity of its route has shrunk.
 func (s *scheduler) deferRestart(d *decision) bool {
-	if !d.isAdmitted || d.route.admittedCount <= s.window.getSize() {
+	if !d.isAdmitted || d.isStarving() || d.route.admittedCount <= s.getRouteCapacity(d.route) {
 		return false
 	}
 	d.isAdmitted = false
@@ -68,8 +89,11 @@ func (s *scheduler) leaveRoute(d *decision) {
 		return
 	}
 	route := d.route
-	d.isAdmitted = false
-	for route.admittedCount--; route.backlog != nil && route.admittedCount < s.window.getSize(); {
+	if d.isStarving() {
+		route.starvingCount--
+	}
+	d.isAdmitted, d.cutCount = false, 0
+	for route.admittedCount--; route.backlog != nil && route.admittedCount < s.getRouteCapacity(route); {
 		queue := &route.backlog.restarted
 		if queue.isEmpty() {
 			queue = &route.backlog.queued

@@ -66,9 +66,9 @@ type decision struct {
 	// original is set while the decision is replayed on the log before the append that holds its key.
 	original *dcb.KeyStatus
 
-	executionCount, failureCount, conflictCount int
-	needsLookup, isAdmitted                     bool
-	lockPolicy                                  lockPolicy
+	executionCount, failureCount, conflictCount, cutCount int
+	needsLookup, isAdmitted                               bool
+	lockPolicy                                            lockPolicy
 }
 
 // input is an item of a decision.

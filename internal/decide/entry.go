@@ -52,9 +52,9 @@ type entry struct {
 	sharedUntil, contendedUntil time.Duration
 
 	waiters []*decision
-	// admittedCount counts the admitted decisions with this route. backlog is nil unless others wait.
-	admittedCount int
-	backlog       *routeBacklog
+	// admittedCount counts the admitted decisions with this route, and starvingCount those that starve. backlog is nil unless others wait.
+	admittedCount, starvingCount int32
+	backlog                      *routeBacklog
 	// lastCheckIndex is not 0 if the first chain's last member with this route is a check.
 	lastCheckIndex uint64
 	checkpoints    []checkpoint

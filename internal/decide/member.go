@@ -156,6 +156,7 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 	}
 	switch code := dcb.GetCode(m.Err); code {
 	case dcb.CodeDependencyFailed:
+		d.recordCut()
 		e.declinesHandoffsUntil = e.now + dcb.LockYieldTimeout
 		e.restartDecision(d)
 	case dcb.CodeConflict:

@@ -87,7 +87,7 @@ func (s *sale) requireRecovery(t *testing.T) {
 	t.Log("goodput in percent, by second:", percents, "repeated runs:", s.countRepeatedRuns())
 }
 
-func (s *sale) countRepeatedRuns() (count int) {
+func (s scenario) countRepeatedRuns() (count int) {
 	for _, call := range s.applications.calls {
 		if call.answer != nil {
 			count += max(call.answer.ExecutionCount-1, 0)

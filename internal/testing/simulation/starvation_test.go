@@ -1,0 +1,52 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/decide"
+)
+
+// newCuttingPurchase exceeds a limit, and so cuts its chain, in one of 12 cases. Others need a read or a lock before each run.
+func (s scenario) newCuttingPurchase() *command {
+	show := drawElement(s.random, "show:hot", "show:hot", "show:hot", s.drawShowTag())
+	cmd, tags := &command{key: s.clients.generator.GenerateKey(), items: []commandItem{{salesFold, []string{show}}}}, []string{show}
+	if s.drawOneIn(4) {
+		other := fmt.Sprint("promo:", s.random.IntN(20))
+		cmd.items, tags = append(cmd.items, commandItem{salesFold, []string{other}}), []string{other, show}
+	}
+	if cmd.events = []dcb.Event{buildEvent(soldType, tags...)}; s.drawOneIn(12) {
+		cmd.limits = []dcb.Limit{{Item: dcb.QueryItem{Tags: []string{show}}, MaxCount: new(uint64)}}
+	}
+	return cmd
+}
+
+func TestNoCommandStarvesBehindFrequentCuts(t *testing.T) {
+	const callerCount, duration, maxLatency = 100, 5 * time.Second, time.Second
+	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
+		s.clients.isRunning = true
+		s.startProcesses(applicationSettings{
+			processCount: 3, deciderCount: 1, ownerCount: 16, showCount: 8, executor: decide.Config{CacheItemCount: 1000},
+			retryTimeout: 10 * time.Second, isUniform: true, shapePercents: make([]int, len(commandShapes)),
+		})
+		var longest time.Duration
+		for end := s.now + duration; s.now < end; s.advanceTime(5 * time.Millisecond) {
+			idleCount := callerCount
+			for _, call := range s.applications.calls {
+				if call.answer == nil {
+					idleCount, longest = idleCount-1, max(longest, s.now-call.startedAt)
+				}
+			}
+			for range idleCount {
+				a := drawElement(s.random, s.applications.running...)
+				a.runStep(func() { a.submitCommand(s.newCuttingPurchase(), false) })
+			}
+		}
+		s.clients.isRunning = false
+		t.Log("commands:", len(s.applications.calls), "longest wait:", longest, "repeated runs:", s.countRepeatedRuns())
+		s.Less(longest, maxLatency)
+		s.Less(s.countRepeatedRuns(), 4*len(s.applications.calls))
+	})
+}
