@@ -13,6 +13,13 @@ Two registrations wrote each other's tags, and a state from before a rolling res
 | A second registration on one client, with other closures, gets a group of its own | Chosen. It covers equal items with different events. |
 | Never forward for a closure | Rejected: most deciders capture something, and would lose their owners. |
 | Run `Decide` on empty states in both processes, and compare | Built later for a sample of Go commands ([owners-under-load.md](owners-under-load.md)). It misses a threshold such as a capacity. |
+| The answer carries its states and a hash of its outcome, and the origin decides again (`internal/decide/witness`) | Chosen, for Go and workers. It finds a threshold at the first command that meets it. A commit can then only be reported, so the trial on initial states stays: it alone precedes the append. |
+| The owner appends only after the origin has confirmed | Exact, but rejected by argument: it adds a round trip through the relay to every command, and one paused origin stops the chain. |
+| The origin folds the log up to the answer, and decides on that | Rejected by argument: it covers states of any type, but each of 16 processes would read every event of a hot item. |
+
+The first version ran each trial of a worker as a task of its own, 64 round trips per link. The test that loses every 41st request then lost two owners
+under one command. Trials now run once per frame. Rules that iterate over a map can differ between two runs in one process. So a difference after a commit
+is an error only if 64 more runs agree with each other.
 
 ## States
 
@@ -27,8 +34,8 @@ A usual sample of a fold that only counts or sums travels without its data, beca
 Go and the workers first had a sampler each. Go's also dropped the tags, which hid a setting of the receiver alone, and adopted samples by a coarser class than
 it recorded them, so a third process could miss one. Now each sample travels with its class.
 
-Both checks test results, so they cannot prove equality. A setting that changes only a threshold of `Decide`, or only a fold's
-treatment of some values within a class, still belongs in `Version`.
+Both checks test results, so they cannot prove equality. A setting that changes only a fold's treatment of some values
+within a class, or a threshold on a state that cannot be encoded, is not found.
 
 ## The differential test
 

@@ -17,7 +17,7 @@ import (
 // randomness in the command.
 type Decider[Command, Result any] struct {
 	Name string
-	// Version must change with any configuration that the rules, folds or codecs read.
+	// Version must change with any configuration that the rules, folds or codecs read. Otherwise commands can fail with ErrDifferentRules.
 	Version string
 	// Query returns the items that the decision depends on.
 	Query func(command Command) []Item

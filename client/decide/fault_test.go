@@ -55,7 +55,7 @@ func testOwnerKilled(t *testing.T, cluster *localcluster.Cluster) {
 		s.waitForCommits(10)
 	}
 	countReadEvents := func() int64 {
-		return portableFoldCount.Load() - s.processes[0].executionCount.Load() - s.processes[1].executionCount.Load()
+		return portableFoldCount.Load() - s.processes[0].countExecutions() - s.processes[1].countExecutions()
 	}
 	initialReadCount := countReadEvents()
 	// Without its client the owner sends no replies, so the other process observes a crash with appends in flight.
@@ -98,7 +98,7 @@ func testOwnerPaused(t *testing.T, cluster *localcluster.Cluster) {
 	// The hot item stays with its new owner, but the resumed process gets other slots.
 	others := slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return p == owner })
 	stop = s.startLoad(others, func() reservation { return s.newCommand(1, unlimited, fmt.Sprint("show", rand.N(100))) })
-	for owner.executionCount.Store(0); owner.executionCount.Load() < 100; {
+	for start := owner.countExecutions(); owner.countExecutions() < start+100; {
 		s.waitForCommits(100)
 	}
 	stop()
@@ -158,9 +158,9 @@ func testOwnerClosedWhileSoldOut(t *testing.T, cluster *localcluster.Cluster) {
 	owner := s.waitForOwner()
 	stop()
 	other := s.processes[1-slices.Index(s.processes, owner)]
-	owner.executionCount.Store(0)
+	start := owner.countExecutions()
 	stop = s.startLoad([]*process{other}, func() reservation { return s.newCommand(1, 1, "hot") })
-	require.Eventually(t, func() bool { return owner.executionCount.Load() > 100 }, testTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return owner.countExecutions() > start+100 }, testTimeout, time.Millisecond)
 	owner.handle.Close()
 	stop()
 	s.checkCalls()

@@ -72,7 +72,7 @@ func startDriver(c *client.Client, r *rules, options Options) *driver.Driver {
 		Router: router.Config{
 			OwnerCount: options.OwnerCount, DisableForwarding: options.DisableForwarding,
 			EncodeCommand: r.commandCodec.Encode, EncodeResult: r.replyCodec.Encode, HasReplyFormat: true,
-			HashTrial: r.hashTrial, OnDecline: r.counters.commands.recordUse,
+			RunChecks: r.runChecks, OnDecline: r.counters.commands.recordUse,
 		},
 		Decoder:       router.Decoder{DecodeCommand: r.decodeCommand, DecodeResult: r.replyCodec.Decode},
 		Evaluate:      r.evaluateBatch,

@@ -53,9 +53,12 @@ type process struct {
 	// sharedFold, if set, replaces the fold that counts in foldCount.
 	sharedFold *decide.Fold[int64]
 	// beforeDecide, if set, runs at the start of each execution.
-	beforeDecide              atomic.Pointer[func(reservation) error]
-	executionCount, foldCount atomic.Int64
+	beforeDecide atomic.Pointer[func(reservation) error]
+	foldCount    atomic.Int64
 }
+
+// countExecutions returns the number of commands that p has run to their end.
+func (p *process) countExecutions() int64 { return int64(p.handle.Stages().Execution.Count) }
 
 func (p *process) buildDecider(name string) decide.Decider[reservation, receipt] {
 	total := cmp.Or(p.sharedFold, decide.NewFold(func(sum int64, event *dcb.Event) int64 {
@@ -74,7 +77,6 @@ func (p *process) buildDecider(name string) decide.Decider[reservation, receipt]
 			return items
 		},
 		Decide: func(command reservation, states []decide.State) ([]dcb.Event, receipt, error) {
-			p.executionCount.Add(1)
 			if hook := p.beforeDecide.Load(); hook != nil {
 				if err := (*hook)(command); err != nil {
 					return nil, receipt{}, err
@@ -216,11 +218,12 @@ func (s *scenario) waitForCommits(count int64) {
 func (s *scenario) waitForOwner() *process {
 	s.t.Helper()
 	for {
+		counts := map[*process]int64{}
 		for _, p := range s.processes {
-			p.executionCount.Store(0)
+			counts[p] = p.countExecutions()
 		}
 		s.waitForCommits(300)
-		active := slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return p.executionCount.Load() == 0 })
+		active := slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return p.countExecutions() == counts[p] })
 		if len(active) == 1 {
 			return active[0]
 		}

@@ -41,7 +41,7 @@ func testReadOnlyItem(t *testing.T, cluster *localcluster.Cluster) {
 	stop := s.startLoad(s.processes, func() reservation { return s.newCommand(1, unlimited, fmt.Sprint("show", rand.N(100))) })
 	s.waitForCommits(1000)
 	for _, p := range s.processes {
-		for p.executionCount.Store(0); p.executionCount.Load() < 100; {
+		for start := p.countExecutions(); p.countExecutions() < start+100; {
 			s.waitForCommits(100)
 		}
 	}

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/wildgate/tagstore/dcb"
 	core "github.com/wildgate/tagstore/internal/decide"
+	"github.com/wildgate/tagstore/internal/decide/witness"
 )
 
 // maxCommandBytes bounds a serialized command. A larger one runs in the process that received it.
@@ -28,6 +30,8 @@ type rules struct {
 	decodeStoredResult func(data []byte) (any, error)
 	counters           counters
 	guard              stateGuard
+	hashResult         func(result any) uint64
+	witnesses          witness.Codec
 	// states is the reused argument of decide.
 	states []State
 }
@@ -40,6 +44,8 @@ func eraseDecider[Command, Result any](decider Decider[Command, Result], options
 		resultCodec:        eraseCodec(decider.ResultCodec, newResultCodec[Result]()),
 		replyCodec:         eraseCodec(decider.ResultCodec, newBinaryCodec[Result]()),
 		decodeStoredResult: eraseCodec(decider.ResultCodec, Codec[Result]{Decode: decodeStoredJSON[Result]}).Decode,
+		hashResult:         func(result any) uint64 { return hashValue(castValue[Result](result)) },
+		witnesses:          newWitnessCodec(),
 		query: func(command any) (items []core.Item, err error) {
 			defer recoverPanic(&err)
 			return unwrapItems(decider.Query(castValue[Command](command)))
@@ -108,6 +114,7 @@ func (r *rules) hashIdentity() uint64 {
 
 func (r *rules) evaluateBatch(batch *core.Batch) error {
 	r.guard.startBatch(batch)
+	r.witnesses.StartBatch(time.Now())
 	batch.Evaluate(r)
 	if cause := r.guard.finishBatch(); cause != nil {
 		r.counters.rebuilds.recordUse(cause)
@@ -140,7 +147,13 @@ func (r *rules) Decide(run *core.Run) {
 		r.states = append(r.states, State{input.Fold, input.State})
 	}
 	r.guard.scanInputs(run)
-	r.decide(run, r.states)
+	hasWitness := r.witnesses.StartWitness(run)
+	if hasWitness {
+		r.witnesses.RecordStates(run)
+	}
+	if r.decide(run, r.states); hasWitness {
+		run.Witness.OutcomeHash = witness.HashOutcome(run, r.hashResult(run.Result))
+	}
 	if cause := r.guard.dropTaintedInputs(run); cause != nil {
 		r.counters.rebuilds.recordUse(cause)
 	}

@@ -39,6 +39,8 @@ type Run struct {
 	Command any
 	// Inputs has one element per item of the command's query.
 	Inputs []Input
+	// Witness is that of the command. The host overwrites it, unless it is nil.
+	Witness *Witness
 
 	// The host sets the fields below. Events is empty for a refusal, and with Err.
 	// The executor keeps their memory, and requires events in the form in which a read
@@ -51,6 +53,16 @@ type Run struct {
 	Err           error
 	// IsSkipped is set instead of all these if a slot of the run has Err or NoState.
 	IsSkipped bool
+}
+
+// MaxWitnessBytes bounds Witness.States.
+const MaxWitnessBytes = 256 << 10
+
+// Witness describes a run, so that another process can repeat it (package witness).
+type Witness struct {
+	// States encodes the state of each item before the run. It is empty if they were not recorded.
+	States      []byte
+	OutcomeHash uint64
 }
 
 // Input connects a run to a slot.

@@ -72,7 +72,7 @@ func (e *Executor) addRun(d *decision) {
 	}
 	d.state = stateRunning
 	r.decisions = append(r.decisions, d)
-	r.batch.Runs = append(r.batch.Runs, Run{Command: d.command.Value, Inputs: r.inputs[start:len(r.inputs):len(r.inputs)]})
+	r.batch.Runs = append(r.batch.Runs, Run{Command: d.command.Value, Witness: d.command.Witness, Inputs: r.inputs[start:len(r.inputs):len(r.inputs)]})
 }
 
 func (e *Executor) completeBatch() {

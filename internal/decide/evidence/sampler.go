@@ -35,6 +35,7 @@ var (
 	ErrDifferentFold = errors.New("another process gets different states from the same events; " +
 		"put the configuration that the fold reads into the decider's version")
 	errTooManyClasses = errors.New("the fold has too many classes of events to compare it with that of another process")
+	errUnrepeatable   = errors.New("the states of the fold have no repeatable hash, so it cannot be compared with that of another process")
 	errMalformed      = errors.New("the evidence of the encoded state is malformed")
 )
 
@@ -151,6 +152,9 @@ func (s *Sampler) encodeEvidence(samples []sample) ([]byte, error) {
 		evidence = protowire.AppendBytes(evidence, encodeEvent(*events[i]))
 	}
 	hash, err := s.hashSamples(events...)
+	if repeatedHash, _ := s.hashSamples(events...); err == nil && repeatedHash != hash {
+		return nil, errUnrepeatable
+	}
 	binary.LittleEndian.PutUint64(evidence, hash)
 	return evidence, err
 }

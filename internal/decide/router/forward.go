@@ -123,6 +123,11 @@ func (r *Router) forwardCommand(command *decide.Command, target *link) {
 }
 
 func (r *Router) sendCommand(command *decide.Command, target *link) {
+	if r.comparer.isDifferent(target) {
+		r.recordDecline()
+		r.executeCommand(command)
+		return
+	}
 	encoded, err := r.config.EncodeCommand(command.Value)
 	if err != nil || len(encoded) > MaxPayloadBytes {
 		r.executeCommand(command)
@@ -144,12 +149,12 @@ func (r *Router) sendCommand(command *decide.Command, target *link) {
 		KeyMayBeUsed: command.KeyMayBeUsed, MayHaveCommitted: command.MayHaveCommitted,
 		FencePosition: token.Position, FenceLogIndex: token.LogIndex,
 		RouteIndex: uint32(command.RouteIndex), TableVersion: max(r.table.Version, target.movedVersion), FoldsHash: hashItems(command.Items),
-		TrialHash: r.takeTrialHash(command, &target.rules),
 	}
 	if command.Deadline != 0 {
 		r.encoder.command.TimeoutMilliseconds = uint32(min(max(command.Deadline-r.now, 0).Milliseconds()+1, math.MaxUint32))
 	}
 	size := r.encoder.enqueueCommand(target)
+	target.trials.recordCommand(id, command)
 	r.forwards.lastSequence++
 	r.forwards.entries[id] = forward{link: target, command: command, size: size, sequence: r.forwards.lastSequence}
 	target.unansweredBytes += size
@@ -167,20 +172,33 @@ func (r *Router) sendQueuedCommands(l *link) {
 	}
 }
 
+func (r *Router) recordDecline() {
+	if r.config.OnDecline != nil {
+		r.config.OnDecline(ErrDifferentRules)
+	}
+}
+
+func (r *Router) handleReplies(sender *link, replies []receivedReply) {
+	for i := range replies {
+		if id := replies[i].message.Id; id < uint64(len(r.forwards.entries)) && r.forwards.entries[id].link == sender {
+			replies[i].command = r.forwards.takeEntry(id).command
+		}
+	}
+	r.comparer.checkReplies(sender, replies)
+	for i := range replies {
+		if replies[i].command != nil {
+			r.handleReply(sender, &replies[i])
+		}
+	}
+}
+
 func (r *Router) handleReply(sender *link, reply *receivedReply) {
-	message := reply.message
-	if message.Id >= uint64(len(r.forwards.entries)) || r.forwards.entries[message.Id].link != sender {
-		return
-	}
-	command := r.forwards.takeEntry(message.Id).command
-	if command == nil {
-		return
-	}
+	message, command := reply.message, reply.command
 	r.unansweredCount--
 	r.reporter.forwardedBytes += uint64(len(message.Result))
 	r.timers.Transit.recordDuration(r.now - command.RoutedAt - time.Duration(message.OwnerMicroseconds)*time.Microsecond)
 	command.Answer.ExecutionCount += int(message.ExecutionCount)
-	if message.Kind == tagstorev1.ReplyKind_REPLY_KIND_DECLINED {
+	if reply.isDeclined {
 		r.recordDecline()
 	}
 	if reply.isAnswer {

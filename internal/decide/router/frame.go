@@ -38,6 +38,10 @@ type receivedReply struct {
 	// answer lacks ExecutionCount. Without isAnswer, the command must run again.
 	answer   decide.Answer
 	isAnswer bool
+	// isDeclined is set if the owner has other rules.
+	isDeclined bool
+	// command is set by the router, unless its call has ended.
+	command *decide.Command
 }
 
 // DecodeFrame does not touch a Router, so a host can keep it off the goroutine of a hot
@@ -67,9 +71,9 @@ func (d Decoder) DecodeFrame(message *tagstorev1.GatewayFrame, receivedAt time.D
 }
 
 func (d Decoder) decodeCall(routed *tagstorev1.RoutedCommand, receivedAt time.Duration) *inboundCall {
-	call := &inboundCall{id: routed.Id, tableVersion: routed.TableVersion, trialHash: routed.TrialHash}
+	call := &inboundCall{id: routed.Id, tableVersion: routed.TableVersion}
 	call.command = decide.Command{
-		Call: call, RouteIndex: int(routed.RouteIndex), IsForwarded: true, ArrivedAt: receivedAt,
+		Call: call, RouteIndex: int(routed.RouteIndex), IsForwarded: true, Witness: &call.witness, ArrivedAt: receivedAt,
 		Key: string(routed.IdempotencyKey), KeyCreatedAfter: routed.KeyCreatedAfter, Hash: routed.CommandHash,
 		FenceToken:   dcb.FenceToken{Position: routed.FencePosition, LogIndex: routed.FenceLogIndex},
 		KeyMayBeUsed: routed.KeyMayBeUsed, MayHaveCommitted: routed.MayHaveCommitted,
@@ -86,7 +90,7 @@ func (d Decoder) decodeCall(routed *tagstorev1.RoutedCommand, receivedAt time.Du
 }
 
 func (d Decoder) decodeReply(message *tagstorev1.RoutedReply) receivedReply {
-	reply := receivedReply{message: message, isAnswer: true}
+	reply := receivedReply{message: message, isAnswer: true, isDeclined: message.Kind == tagstorev1.ReplyKind_REPLY_KIND_DECLINED}
 	answer := &reply.answer
 	answer.DecidedAt, answer.EventCount, answer.EncodedResult = message.DecidedAt, int(message.EventCount), message.Result
 	switch message.Kind {

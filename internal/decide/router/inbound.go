@@ -15,11 +15,12 @@ const maxHoldTicks = 2
 
 // inboundCall is a command of another member. It is the Call of its own command.
 type inboundCall struct {
-	command                     decide.Command
-	router                      *Router
-	origin                      *link
-	id, tableVersion, trialHash uint64
-	heldTicks                   int
+	command          decide.Command
+	witness          decide.Witness
+	router           *Router
+	origin           *link
+	id, tableVersion uint64
+	heldTicks        int
 }
 
 // Err implements decide.Call.
@@ -45,10 +46,10 @@ func (r *Router) handleBatch(s *session, batch *receivedBatch) {
 	if sender == nil {
 		return
 	}
+	r.comparer.checkTrials(sender, batch)
 	for _, call := range batch.calls {
 		call.router, call.origin = r, sender
 		r.recordIntake(&call.command)
-		r.checkTrial(call)
 		r.inbound.unansweredCount++
 		if call.tableVersion > r.table.GetVersion() && call.command.Items != nil && !r.isOwner(call.getRouteKey()) {
 			r.inbound.held = append(r.inbound.held, call)
@@ -56,9 +57,7 @@ func (r *Router) handleBatch(s *session, batch *receivedBatch) {
 			r.submitInbound(call)
 		}
 	}
-	for i := range batch.replies {
-		r.handleReply(sender, &batch.replies[i])
-	}
+	r.handleReplies(sender, batch.replies)
 	r.sendQueuedCommands(sender)
 	r.handleRelease(sender, batch.message)
 }
@@ -108,6 +107,7 @@ func (r *Router) sendReply(call *inboundCall) {
 	*reply = tagstorev1.RoutedReply{
 		Id: call.id, DecidedAt: answer.DecidedAt, EventCount: uint32(answer.EventCount), ExecutionCount: uint32(answer.ExecutionCount),
 		MayHaveCommitted: command.MayHaveCommitted || command.MayHaveFenced || answer.EventCount > 0, UnwrittenItems: answer.UnwrittenItems,
+		WitnessStates: call.witness.States, OutcomeHash: call.witness.OutcomeHash,
 		OwnerMicroseconds: uint32(max(r.now-command.ArrivedAt, 0).Microseconds()),
 	}
 	if r.describeAnswer(answer, reply); command.Items == nil {

@@ -21,7 +21,7 @@ type link struct {
 	hasEnded                bool
 	// movedVersion is the table version of the last REPLY_KIND_MOVED. Commands carry at least that, so none is returned twice for it.
 	movedVersion uint64
-	rules        ruleCheck
+	trials       trialQueue
 	// payloads are encoded CommandBatch messages for the next frame.
 	payloads [][]byte
 	// lastPayloadBytes predicts the size of the next payload.

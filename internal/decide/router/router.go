@@ -63,8 +63,8 @@ type Config struct {
 	EncodeCommand, EncodeResult func(any) ([]byte, error)
 	// HasReplyFormat is set if the encoding of EncodeResult differs from Answer.EncodedResult.
 	HasReplyFormat bool
-	// HashTrial, if set, decides a command on the initial states of its items, and hashes the outcome (trial.go).
-	HashTrial func(*decide.Command) uint64
+	// RunChecks, if set, lets members compare their rules (comparison.go). After an error, the host must stop.
+	RunChecks func([]Check) error
 	// OnDecline, if set, observes each command that runs here because its owner has other rules.
 	OnDecline func(error)
 }
@@ -131,6 +131,7 @@ type Router struct {
 	// snapshots are the states that earlier owners left, by key, until a command needs them.
 	snapshots map[uint64]decide.Snapshot
 
+	comparer comparer
 	forwards forwardTable
 	waiting  waitQueue
 	// unansweredCount counts the commands in waiting, in forwards and in the queues of links.
@@ -152,6 +153,7 @@ func New(config Config) *Router {
 	r := &Router{config: config, memberID: config.Random.Uint64() | 1, snapshots: map[uint64]decide.Snapshot{}}
 	r.routes.folds, r.reporter.snapshotTimes = map[*decide.Fold]*foldFrequency{}, map[uint64]time.Duration{}
 	r.handover.heldSlots, r.handover.releasedVersions = map[uint64]bool{}, map[uint64]uint64{}
+	r.comparer.runChecks = config.RunChecks
 	r.maintainSessions()
 	return r
 }

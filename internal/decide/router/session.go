@@ -261,7 +261,9 @@ func (r *Router) flushSession(s *session, now time.Duration) {
 		frame.Report, s.report, s.heartbeatAt = s.report, nil, now+r.GetTickInterval()
 		size := 0
 		for _, l := range s.busyLinks {
+			trials := r.comparer.encodeTrials(&l.trials)
 			for _, payload := range l.takePayloads() {
+				payload = append(payload, trials...)
 				if size >= tagstorev1.RoutingFrameBytes {
 					frame, size = r.addFrame(s, now), 0
 				}

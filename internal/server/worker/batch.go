@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/decide"
@@ -18,14 +19,17 @@ const (
 	maxStepEventCount = 64
 )
 
-// step is a run, or else folds events into a slot, or else copies the slot's resident state.
+// step is a run, or else folds events into a slot, or else exports or copies the slot's resident state.
 type step struct {
-	run       *decide.Run
-	slotIndex int
-	events    []*dcb.Event
+	run        *decide.Run
+	hasWitness bool
+	// exportedInput receives the exported state, for the witness of the next run.
+	exportedInput *decide.Input
+	slotIndex     int
+	events        []*dcb.Event
 }
 
-func (s *step) isCopy() bool { return s.run == nil && s.events == nil }
+func (s *step) isCopy() bool { return s.run == nil && s.events == nil && s.exportedInput == nil }
 
 func (s *step) getSlotCount() int {
 	if s.run == nil {
@@ -44,7 +48,11 @@ func (s *step) getSlotIndex(index int) int {
 // evaluateBatch does the work of decide.Batch.Evaluate through the worker. It
 // blocks the driver, as a Go decider does, so an unresponsive worker loses its items.
 func (s *session) evaluateBatch(batch *decide.Batch) error {
-	for steps, maxCount := listSteps(batch), maxStepCount; ; {
+	return s.runSteps(batch, s.listSteps(batch))
+}
+
+func (s *session) runSteps(batch *decide.Batch, steps []step) error {
+	for maxCount := maxStepCount; ; {
 		if steps = dropImpossibleSteps(batch, steps); len(steps) == 0 {
 			return nil
 		}
@@ -58,7 +66,7 @@ func (s *session) evaluateBatch(batch *decide.Batch) error {
 	}
 }
 
-func listSteps(batch *decide.Batch) []step {
+func (s *session) listSteps(batch *decide.Batch) []step {
 	steps := make([]step, 0, len(batch.Runs))
 	for i := range batch.Slots {
 		if batch.Slots[i].PreservesState {
@@ -68,8 +76,20 @@ func listSteps(batch *decide.Batch) []step {
 			steps = append(steps, step{slotIndex: i, events: events})
 		}
 	}
+	if len(batch.Runs) > 0 {
+		s.witnesses.StartBatch(time.Now())
+	}
 	for i := range batch.Runs {
-		steps = append(steps, step{run: &batch.Runs[i]})
+		run := &batch.Runs[i]
+		hasWitness := s.witnesses.StartWitness(run)
+		for j, input := range run.Inputs {
+			slot := &batch.Slots[input.SlotIndex]
+			// The slot's events may make its state resident.
+			if hasWitness && (isResident(slot.State) || len(slot.Events) > 0 && s.registration.ResidentPrefix != "") {
+				steps = append(steps, step{slotIndex: input.SlotIndex, exportedInput: &run.Inputs[j]})
+			}
+		}
+		steps = append(steps, step{run: run, hasWitness: hasWitness})
 	}
 	return steps
 }
@@ -102,6 +122,8 @@ func encodeSteps(batch *decide.Batch, steps []step) (fields []byte, stepCount in
 		switch {
 		case step.run != nil:
 			fields = step.run.Command.(*command).AppendFields(append(fields, "],"...))
+		case step.exportedInput != nil:
+			fields = append(fields, `],"exports":true`...)
 		case step.isCopy():
 			fields = append(fields, `],"copies":true`...)
 		default:
@@ -141,6 +163,15 @@ func (e *slotEncoder) appendIndex(fields []byte, slotIndex int) []byte {
 func (s *session) applyReplies(batch *decide.Batch, steps []step, replies []jsonapi.StepReply) int {
 	for i := range replies {
 		step, reply := &steps[i], &replies[i]
+		if step.exportedInput != nil {
+			if text, exists := s.parseExport(reply); exists {
+				step.exportedInput.State = text
+			}
+			continue
+		}
+		if step.hasWitness {
+			s.recordWitnessStates(batch, step.run)
+		}
 		if err := checkReply(batch, step, reply); err != nil {
 			discardSteps(batch, steps[i:len(replies)])
 			s.applyReply(batch, step, &jsonapi.StepReply{Error: new(dcb.ConvertError(err).Message)})
@@ -152,6 +183,19 @@ func (s *session) applyReplies(batch *decide.Batch, steps []step, replies []json
 		}
 	}
 	return len(replies)
+}
+
+func (s *session) recordWitnessStates(batch *decide.Batch, run *decide.Run) {
+	for i, input := range run.Inputs {
+		if input.State == nil {
+			run.Inputs[i].State = batch.Slots[input.SlotIndex].State
+		}
+		// The worker has already changed it.
+		if isResident(run.Inputs[i].State) {
+			return
+		}
+	}
+	s.witnesses.RecordStates(run)
 }
 
 // discardSteps gives up the resident states that the worker may have changed in steps.
@@ -230,5 +274,8 @@ func (s *session) applyReply(batch *decide.Batch, step *step, reply *jsonapi.Ste
 	default:
 		// As a result, the error is also the answer at another gateway.
 		run.Result = result(string(errorMarker) + *reply.Error)
+	}
+	if step.hasWitness {
+		step.run.Witness.OutcomeHash = hashOutcome(step.run)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/driver"
+	"github.com/wildgate/tagstore/internal/decide/router"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
 )
@@ -195,8 +196,11 @@ func convertAnswer(answered *decide.Command) (*jsonapi.Outcome, error) {
 	}
 	encoded, _ := answer.Result.(result)
 	switch {
-	case answer.Verdict == decide.KeyReused:
+	case answer.Verdict == decide.KeyReused || errors.Is(answer.Err, router.ErrDifferentRules):
 		failure := dcb.NewKeyReusedError(answered.Key, outcome.Commit.FirstPosition, outcome.Commit.LastPosition)
+		if answer.Err != nil {
+			failure.Message = dcb.ConvertError(answer.Err).Message + ", but " + router.ErrDifferentRules.Error()
+		}
 		failure.Receipt = &dcb.Receipt{Result: answer.EncodedResult}
 		return nil, failure
 	case answer.Verdict == decide.Repeated:

@@ -17,6 +17,7 @@ import (
 	"github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/driver"
 	"github.com/wildgate/tagstore/internal/decide/router"
+	"github.com/wildgate/tagstore/internal/decide/witness"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
 )
@@ -42,6 +43,7 @@ type session struct {
 	cacheItemCount int
 	client         *client.Client
 	driver         *driver.Driver
+	witnesses      witness.Codec
 
 	lifetime  context.Context
 	end       context.CancelCauseFunc
@@ -95,10 +97,11 @@ func (s *session) startDriver(head uint64, workerAddress string) {
 			IsPortable: true, HasExactEquality: true, IsMutable: isResident, Function: s.newFoldSampler(name),
 		}
 	}
+	s.witnesses = witness.Codec{Plain: textCodec{}, WithEvidence: s}
 	s.driver = driver.Start(driver.Config{
 		Client: s.client, Name: identity.Decider, Version: identity.Version, CodeHash: codeHash, Position: head, WorkerAddress: workerAddress,
 		Executor: decide.Config{CodeHash: codeHash, StateCodec: s, CacheItemCount: s.cacheItemCount, MaxRunCount: maxRunCount},
-		Router:   router.Config{EncodeCommand: encodeCommand, EncodeResult: encodeResult},
+		Router:   router.Config{EncodeCommand: encodeCommand, EncodeResult: encodeResult, RunChecks: s.runChecks},
 		Decoder:  router.Decoder{DecodeCommand: s.decodeForwardedCommand, DecodeResult: decodeResult},
 		Evaluate: s.evaluateBatch, DeliverAnswer: s.deliverAnswer, FindException: findException,
 	})

@@ -46,6 +46,13 @@ func (s *session) parseState(previous any, text string) any {
 	return text
 }
 
+func (s *session) parseExport(reply *jsonapi.StepReply) (text string, exists bool) {
+	if len(reply.States) == 1 && reply.States[0] != nil {
+		text = *reply.States[0]
+	}
+	return text, text != "" && !s.isResidentName(text)
+}
+
 // exportState returns the worker's encoding of state.
 func (s *session) exportState(fold *decide.Fold, state any) (string, error) {
 	if text, ok := state.(string); ok {
@@ -57,8 +64,8 @@ func (s *session) exportState(fold *decide.Fold, state any) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		if states := replies[0].States; len(states) == 1 && states[0] != nil && *states[0] != "" && !s.isResidentName(*states[0]) {
-			return *states[0], nil
+		if text, exists := s.parseExport(&replies[0]); exists {
+			return text, nil
 		}
 		resident.isUnexportable = true
 	}

@@ -1060,6 +1060,7 @@ type CommandBatch struct {
 	ReleasedVersion uint64 `protobuf:"varint,3,opt,name=released_version,json=releasedVersion,proto3" json:"released_version,omitempty"`
 	// With released_version: the final states of the recipient's new items.
 	Snapshots     []*StateSnapshot `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Trials        []*Trial         `protobuf:"bytes,5,rep,name=trials,proto3" json:"trials,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1122,6 +1123,66 @@ func (x *CommandBatch) GetSnapshots() []*StateSnapshot {
 	return nil
 }
 
+func (x *CommandBatch) GetTrials() []*Trial {
+	if x != nil {
+		return x.Trials
+	}
+	return nil
+}
+
+// The outcome of a command on the initial states. An owner with another declines all commands of the sender.
+type Trial struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CommandId     uint64                 `protobuf:"varint,1,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
+	OutcomeHash   uint64                 `protobuf:"fixed64,2,opt,name=outcome_hash,json=outcomeHash,proto3" json:"outcome_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trial) Reset() {
+	*x = Trial{}
+	mi := &file_tagstore_v1_routing_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trial) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trial) ProtoMessage() {}
+
+func (x *Trial) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_routing_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trial.ProtoReflect.Descriptor instead.
+func (*Trial) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_routing_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Trial) GetCommandId() uint64 {
+	if x != nil {
+		return x.CommandId
+	}
+	return 0
+}
+
+func (x *Trial) GetOutcomeHash() uint64 {
+	if x != nil {
+		return x.OutcomeHash
+	}
+	return 0
+}
+
 type RoutedCommand struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Id              uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1144,15 +1205,13 @@ type RoutedCommand struct {
 	FoldsHash uint64 `protobuf:"fixed64,12,opt,name=folds_hash,json=foldsHash,proto3" json:"folds_hash,omitempty"`
 	// The time until the deadline of the call, rounded up, or 0 if it has none.
 	TimeoutMilliseconds uint32 `protobuf:"varint,13,opt,name=timeout_milliseconds,json=timeoutMilliseconds,proto3" json:"timeout_milliseconds,omitempty"`
-	// If not 0, it identifies the outcome of the command on the initial states. An owner with another declines.
-	TrialHash     uint64 `protobuf:"fixed64,14,opt,name=trial_hash,json=trialHash,proto3" json:"trial_hash,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RoutedCommand) Reset() {
 	*x = RoutedCommand{}
-	mi := &file_tagstore_v1_routing_proto_msgTypes[13]
+	mi := &file_tagstore_v1_routing_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1164,7 +1223,7 @@ func (x *RoutedCommand) String() string {
 func (*RoutedCommand) ProtoMessage() {}
 
 func (x *RoutedCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_routing_proto_msgTypes[13]
+	mi := &file_tagstore_v1_routing_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1177,7 +1236,7 @@ func (x *RoutedCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutedCommand.ProtoReflect.Descriptor instead.
 func (*RoutedCommand) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_routing_proto_rawDescGZIP(), []int{13}
+	return file_tagstore_v1_routing_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RoutedCommand) GetId() uint64 {
@@ -1271,13 +1330,6 @@ func (x *RoutedCommand) GetTimeoutMilliseconds() uint32 {
 	return 0
 }
 
-func (x *RoutedCommand) GetTrialHash() uint64 {
-	if x != nil {
-		return x.TrialHash
-	}
-	return 0
-}
-
 type RoutedReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1303,14 +1355,18 @@ type RoutedReply struct {
 	// The time from the arrival of the command to this reply.
 	OwnerMicroseconds uint32 `protobuf:"varint,14,opt,name=owner_microseconds,json=ownerMicroseconds,proto3" json:"owner_microseconds,omitempty"`
 	// With REPLY_KIND_MOVED: the version of that table. The member runs every command with at least this table_version.
-	TableVersion  uint64 `protobuf:"varint,16,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
+	TableVersion uint64 `protobuf:"varint,16,opt,name=table_version,json=tableVersion,proto3" json:"table_version,omitempty"`
+	// With REPLY_KIND_COMMITTED or REPLY_KIND_REFUSED, unless the states are too large: the states
+	// of the decision, and a hash of its events, limits and result. The sender decides again, and compares.
+	WitnessStates []byte `protobuf:"bytes,17,opt,name=witness_states,json=witnessStates,proto3" json:"witness_states,omitempty"`
+	OutcomeHash   uint64 `protobuf:"fixed64,18,opt,name=outcome_hash,json=outcomeHash,proto3" json:"outcome_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoutedReply) Reset() {
 	*x = RoutedReply{}
-	mi := &file_tagstore_v1_routing_proto_msgTypes[14]
+	mi := &file_tagstore_v1_routing_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1378,7 @@ func (x *RoutedReply) String() string {
 func (*RoutedReply) ProtoMessage() {}
 
 func (x *RoutedReply) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_routing_proto_msgTypes[14]
+	mi := &file_tagstore_v1_routing_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1391,7 @@ func (x *RoutedReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutedReply.ProtoReflect.Descriptor instead.
 func (*RoutedReply) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_routing_proto_rawDescGZIP(), []int{14}
+	return file_tagstore_v1_routing_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RoutedReply) GetId() uint64 {
@@ -1450,6 +1506,20 @@ func (x *RoutedReply) GetTableVersion() uint64 {
 	return 0
 }
 
+func (x *RoutedReply) GetWitnessStates() []byte {
+	if x != nil {
+		return x.WitnessStates
+	}
+	return nil
+}
+
+func (x *RoutedReply) GetOutcomeHash() uint64 {
+	if x != nil {
+		return x.OutcomeHash
+	}
+	return 0
+}
+
 var File_tagstore_v1_routing_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_routing_proto_rawDesc = "" +
@@ -1542,12 +1612,17 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\fRelayedBatch\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\xdf\x01\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\x8b\x02\n" +
 	"\fCommandBatch\x126\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1a.tagstore.v1.RoutedCommandR\bcommands\x122\n" +
 	"\areplies\x18\x02 \x03(\v2\x18.tagstore.v1.RoutedReplyR\areplies\x12)\n" +
 	"\x10released_version\x18\x03 \x01(\x04R\x0freleasedVersion\x128\n" +
-	"\tsnapshots\x18\x04 \x03(\v2\x1a.tagstore.v1.StateSnapshotR\tsnapshots\"\x8c\x04\n" +
+	"\tsnapshots\x18\x04 \x03(\v2\x1a.tagstore.v1.StateSnapshotR\tsnapshots\x12*\n" +
+	"\x06trials\x18\x05 \x03(\v2\x12.tagstore.v1.TrialR\x06trials\"I\n" +
+	"\x05Trial\x12\x1d\n" +
+	"\n" +
+	"command_id\x18\x01 \x01(\x04R\tcommandId\x12!\n" +
+	"\foutcome_hash\x18\x02 \x01(\x06R\voutcomeHash\"\xed\x03\n" +
 	"\rRoutedCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12'\n" +
@@ -1564,9 +1639,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\rtable_version\x18\v \x01(\x04R\ftableVersion\x12\x1d\n" +
 	"\n" +
 	"folds_hash\x18\f \x01(\x06R\tfoldsHash\x121\n" +
-	"\x14timeout_milliseconds\x18\r \x01(\rR\x13timeoutMilliseconds\x12\x1d\n" +
-	"\n" +
-	"trial_hash\x18\x0e \x01(\x06R\ttrialHash\"\x84\x05\n" +
+	"\x14timeout_milliseconds\x18\r \x01(\rR\x13timeoutMilliseconds\"\xce\x05\n" +
 	"\vRoutedReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.tagstore.v1.ReplyKindR\x04kind\x12\x1b\n" +
@@ -1587,7 +1660,9 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\x15fence_age_nanoseconds\x18\x0f \x01(\x03R\x13fenceAgeNanoseconds\x12'\n" +
 	"\x0funwritten_items\x18\r \x01(\x04R\x0eunwrittenItems\x12-\n" +
 	"\x12owner_microseconds\x18\x0e \x01(\rR\x11ownerMicroseconds\x12#\n" +
-	"\rtable_version\x18\x10 \x01(\x04R\ftableVersionB\t\n" +
+	"\rtable_version\x18\x10 \x01(\x04R\ftableVersion\x12%\n" +
+	"\x0ewitness_states\x18\x11 \x01(\fR\rwitnessStates\x12!\n" +
+	"\foutcome_hash\x18\x12 \x01(\x06R\voutcomeHashB\t\n" +
 	"\a_result*\xf2\x01\n" +
 	"\tReplyKind\x12\x1a\n" +
 	"\x16REPLY_KIND_UNSPECIFIED\x10\x00\x12\x18\n" +
@@ -1615,7 +1690,7 @@ func file_tagstore_v1_routing_proto_rawDescGZIP() []byte {
 }
 
 var file_tagstore_v1_routing_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_tagstore_v1_routing_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tagstore_v1_routing_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_tagstore_v1_routing_proto_goTypes = []any{
 	(ReplyKind)(0),         // 0: tagstore.v1.ReplyKind
 	(*MemberFrame)(nil),    // 1: tagstore.v1.MemberFrame
@@ -1631,8 +1706,9 @@ var file_tagstore_v1_routing_proto_goTypes = []any{
 	(*RoutingTable)(nil),   // 11: tagstore.v1.RoutingTable
 	(*RelayedBatch)(nil),   // 12: tagstore.v1.RelayedBatch
 	(*CommandBatch)(nil),   // 13: tagstore.v1.CommandBatch
-	(*RoutedCommand)(nil),  // 14: tagstore.v1.RoutedCommand
-	(*RoutedReply)(nil),    // 15: tagstore.v1.RoutedReply
+	(*Trial)(nil),          // 14: tagstore.v1.Trial
+	(*RoutedCommand)(nil),  // 15: tagstore.v1.RoutedCommand
+	(*RoutedReply)(nil),    // 16: tagstore.v1.RoutedReply
 }
 var file_tagstore_v1_routing_proto_depIdxs = []int32{
 	2,  // 0: tagstore.v1.MemberFrame.request:type_name -> tagstore.v1.SessionRequest
@@ -1649,17 +1725,18 @@ var file_tagstore_v1_routing_proto_depIdxs = []int32{
 	11, // 11: tagstore.v1.GatewayFrame.table:type_name -> tagstore.v1.RoutingTable
 	6,  // 12: tagstore.v1.GatewayFrame.snapshots:type_name -> tagstore.v1.StateSnapshot
 	10, // 13: tagstore.v1.RoutingTable.relays:type_name -> tagstore.v1.GatewayAddress
-	14, // 14: tagstore.v1.CommandBatch.commands:type_name -> tagstore.v1.RoutedCommand
-	15, // 15: tagstore.v1.CommandBatch.replies:type_name -> tagstore.v1.RoutedReply
+	15, // 14: tagstore.v1.CommandBatch.commands:type_name -> tagstore.v1.RoutedCommand
+	16, // 15: tagstore.v1.CommandBatch.replies:type_name -> tagstore.v1.RoutedReply
 	6,  // 16: tagstore.v1.CommandBatch.snapshots:type_name -> tagstore.v1.StateSnapshot
-	0,  // 17: tagstore.v1.RoutedReply.kind:type_name -> tagstore.v1.ReplyKind
-	1,  // 18: tagstore.v1.Routing.Attach:input_type -> tagstore.v1.MemberFrame
-	7,  // 19: tagstore.v1.Routing.Attach:output_type -> tagstore.v1.GatewayFrame
-	19, // [19:20] is the sub-list for method output_type
-	18, // [18:19] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 17: tagstore.v1.CommandBatch.trials:type_name -> tagstore.v1.Trial
+	0,  // 18: tagstore.v1.RoutedReply.kind:type_name -> tagstore.v1.ReplyKind
+	1,  // 19: tagstore.v1.Routing.Attach:input_type -> tagstore.v1.MemberFrame
+	7,  // 20: tagstore.v1.Routing.Attach:output_type -> tagstore.v1.GatewayFrame
+	20, // [20:21] is the sub-list for method output_type
+	19, // [19:20] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_routing_proto_init() }
@@ -1668,14 +1745,14 @@ func file_tagstore_v1_routing_proto_init() {
 		return
 	}
 	file_tagstore_v1_routing_proto_msgTypes[3].OneofWrappers = []any{}
-	file_tagstore_v1_routing_proto_msgTypes[14].OneofWrappers = []any{}
+	file_tagstore_v1_routing_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_routing_proto_rawDesc), len(file_tagstore_v1_routing_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

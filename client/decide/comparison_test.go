@@ -52,3 +52,53 @@ func TestCommandKeepsTheSettingOfItsOwnProcess(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 20, counts.Totals[0].Count)
 }
+
+// Two processes differ in a capacity, which no initial state reaches. Each answer follows from the caller's own capacity, or is an error.
+func TestDifferentThresholdGivesNoSilentAnswer(t *testing.T) {
+	t.Parallel()
+	store := tagstoretest.Start(t)
+	counter := decide.NewFold(func(count int, _ *dcb.Event) int { return count + 1 })
+	list := decide.NewFold(func(types []string, event *dcb.Event) []string { return append(types, event.Type) })
+	const productCount = 24
+	for _, isRefusalFirst := range []bool{true, false} {
+		name, capacities := fmt.Sprint("threshold", isRefusalFirst), []int{2, 4}
+		var handles []*decide.Handle[string, int]
+		for _, capacity := range capacities {
+			handle, err := decide.Register(store.Connect(t), decide.Decider[string, int]{
+				Name: name,
+				Query: func(product string) []decide.Item {
+					return []decide.Item{counter.Select(product), list.Select(product)}
+				},
+				Decide: func(product string, states []decide.State) (events []dcb.Event, count int, _ error) {
+					if len(list.Get(states[1])) < capacity {
+						events = []dcb.Event{{Type: "Sold", Tags: []string{product}}}
+					}
+					return events, counter.Get(states[0]), nil
+				},
+			}, decide.Options{Logger: slog.New(slog.DiscardHandler)})
+			require.NoError(t, err)
+			defer handle.Close()
+			handles = append(handles, handle)
+		}
+		for index := 0; min(handles[0].Stages().Transit.Count, handles[1].Stages().Transit.Count) == 0; index++ {
+			_, err := handles[index%2].Decide(t.Context(), fmt.Sprint(name, "warmup", index/2))
+			require.NoError(t, err)
+		}
+		errorCount, callerIndex := 0, 0
+		if isRefusalFirst {
+			callerIndex = 1
+		}
+		for product := range productCount {
+			for _, index := range []int{0, 1, callerIndex} {
+				outcome, err := handles[index].Decide(t.Context(), fmt.Sprint(name, product))
+				if err != nil {
+					require.ErrorIs(t, err, decide.ErrDifferentRules)
+					errorCount++
+				}
+				require.Equal(t, err != nil || outcome.Result < capacities[index], outcome.Committed)
+			}
+		}
+		require.Equal(t, 1-callerIndex, errorCount, "the processes must stop sharing after the first difference")
+		require.Positive(t, handles[callerIndex].Stats().UnencodedCommandCount)
+	}
+}

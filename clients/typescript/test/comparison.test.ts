@@ -1,0 +1,46 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import type { Event, TagstoreError } from "@wildgate/tagstore";
+import { waitUntil } from "./cluster.js";
+import { closeAfter, createClient } from "./workers.js";
+
+for (const padding of ["", "x".repeat(200)])
+  for (const callerIndex of [0, 1])
+    test(`worker ${callerIndex} gets no answer of another capacity, with ${padding.length} extra bytes`, async (context) => {
+      const name = `capacity-${callerIndex}-${padding.length}`;
+      const capacities = [2, 4];
+      const foreignOrigins = new Set<number>();
+      const startWorker = (capacity: number, index: number) => {
+        const client = createClient<Event>(index);
+        const sold = client.defineFold({
+          initialState: { count: 0, padding },
+          evolve: ({ count }) => ({ count: count + 1, padding }),
+        });
+        const registration = client.register({
+          name,
+          folds: { sold },
+          query: ({ product }: { product: string; origin: number }) => [sold.select(name + product)],
+          decide({ product, origin }, [state]) {
+            if (origin !== index) foreignOrigins.add(origin);
+            const events = state!.count < capacity ? [{ type: "Sold", tags: [name + product] }] : [];
+            return { events, result: state!.count };
+          },
+        });
+        return closeAfter(context, registration);
+      };
+      const handles = await Promise.all(capacities.map(startWorker));
+      await waitUntil("both workers own items", async () => {
+        const product = crypto.randomUUID();
+        await Promise.all(handles.map((handle, origin) => handle.decide({ product, origin })));
+        return foreignOrigins.size === 2;
+      });
+      const errors: TagstoreError[] = [];
+      for (let product = 0; product < 24; product++)
+        for (const origin of [0, 1, callerIndex])
+          await handles[origin]!.decide({ product: `${product}`, origin }).then(
+            ({ commit, result }) => assert.equal(Boolean(commit), result! < capacities[origin]!),
+            (error) => errors.push(error),
+          );
+      assert.equal(errors.length, 1 - callerIndex);
+      for (const { message, position } of errors) assert.match(message, new RegExp(`positions ${position} .* version`));
+    });

@@ -1,0 +1,155 @@
+package router
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/decide"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+// Equal code does not imply equal rules: they may read a flag or a captured variable. Members compare them three times.
+//
+//  1. An owner computes the items of every command itself (frame.go).
+//  2. Both ends decide the first commands of a link, and a sample of the later ones, on the initial states. This
+//     trial precedes the append, so it prevents the commit of events that depend on a setting in every state.
+//  3. The origin decides every answered command again, on the states of its witness. That reveals a threshold.
+//     It runs a refused command itself, and can only report a committed one.
+//
+// After a difference in 2 or 3, the two members exchange no more commands.
+
+const (
+	initialTrialCount = 32
+	trialInterval     = 256
+	// A difference after a commit is an error unless repetitionCount more runs differ among
+	// themselves. Such rules, which may iterate over a map, could have given the owner's outcome.
+	repetitionCount = 64
+	// maxDifferentMemberCount bounds the memory of a member that outlives many others.
+	maxDifferentMemberCount = 4096
+)
+
+// ErrDifferentRules is the argument of Config.OnDecline. The error of a command that has committed under other rules wraps it.
+var ErrDifferentRules = errors.New("its owner computes other items, events, limits or results from it; " +
+	"the rules must be pure, and the version must include their configuration")
+
+// Check is one run of a command that has no effect.
+type Check struct {
+	Command *decide.Command
+	// The host sets OutcomeHash from States, or from the initial states if that is empty. It leaves 0 if the run fails.
+	decide.Witness
+}
+
+// comparer compares the rules of this member with those of the others.
+type comparer struct {
+	runChecks          func([]Check) error
+	differentMemberIDs map[uint64]bool
+	checks             []Check
+}
+
+func (c *comparer) isDifferent(l *link) bool { return c.differentMemberIDs[l.memberID] }
+
+func (c *comparer) recordDifference(l *link) {
+	if c.differentMemberIDs == nil || len(c.differentMemberIDs) == maxDifferentMemberCount {
+		c.differentMemberIDs = map[uint64]bool{}
+	}
+	c.differentMemberIDs[l.memberID] = true
+}
+
+// trialQueue has the commands in the payloads of a link that need a trial.
+type trialQueue struct {
+	sentCount int
+	ids       []uint64
+	checks    []Check
+}
+
+func (q *trialQueue) recordCommand(id uint64, command *decide.Command) {
+	if q.sentCount++; q.sentCount <= initialTrialCount || q.sentCount%trialInterval == 0 {
+		q.ids, q.checks = append(q.ids, id), append(q.checks, Check{Command: command})
+	}
+}
+
+// encodeTrials empties q, and returns an encoded CommandBatch.
+func (c *comparer) encodeTrials(q *trialQueue) []byte {
+	ids, checks := q.ids, q.checks
+	if q.ids, q.checks = nil, nil; len(checks) == 0 || c.runChecks == nil || c.runChecks(checks) != nil {
+		return nil
+	}
+	var batch tagstorev1.CommandBatch
+	for i, id := range ids {
+		batch.Trials = append(batch.Trials, &tagstorev1.Trial{CommandId: id, OutcomeHash: checks[i].OutcomeHash})
+	}
+	encoded, _ := batch.MarshalVT() // It has only numbers.
+	return encoded
+}
+
+// checkTrials removes the items of the calls that must run at their origin.
+func (c *comparer) checkTrials(sender *link, batch *receivedBatch) {
+	var checks []Check
+	var expected []uint64
+	hashes := map[uint64]uint64{}
+	for _, trial := range batch.message.Trials {
+		hashes[trial.CommandId] = trial.OutcomeHash
+	}
+	for _, call := range batch.calls {
+		if hash, exists := hashes[call.id]; exists && call.command.Items != nil {
+			checks, expected = append(checks, Check{Command: &call.command}), append(expected, hash)
+		}
+	}
+	if len(checks) > 0 && !c.isDifferent(sender) && c.runChecks != nil && c.runChecks(checks) == nil &&
+		!slices.EqualFunc(checks, expected, func(check Check, hash uint64) bool { return check.OutcomeHash == hash }) {
+		c.recordDifference(sender)
+	}
+	if c.isDifferent(sender) {
+		for _, call := range batch.calls {
+			call.command.Items = nil
+		}
+	}
+}
+
+// checkReplies changes the replies whose outcomes the rules of this member do not give.
+func (c *comparer) checkReplies(sender *link, replies []receivedReply) {
+	hasWitness := func(reply *receivedReply) bool {
+		return reply.command != nil && reply.isAnswer && len(reply.message.WitnessStates) > 0
+	}
+	checks := c.checks[:0]
+	for i := range replies {
+		if reply := &replies[i]; hasWitness(reply) {
+			checks = append(checks, Check{reply.command, decide.Witness{States: reply.message.WitnessStates}})
+		}
+	}
+	if c.checks = checks; len(checks) == 0 || c.runChecks == nil {
+		return
+	}
+	defer clear(checks)
+	err := c.runChecks(checks)
+	for i := range replies {
+		reply := &replies[i]
+		if !hasWitness(reply) {
+			continue
+		}
+		if err != nil {
+			reply.isAnswer = false
+		} else if checks[0].OutcomeHash != reply.message.OutcomeHash {
+			c.recordDifference(sender)
+			c.rejectReply(reply, checks[0])
+		}
+		checks = checks[1:]
+	}
+}
+
+func (c *comparer) rejectReply(reply *receivedReply, own Check) {
+	if reply.isDeclined = true; reply.answer.Verdict != decide.Committed {
+		reply.isAnswer = false
+		return
+	}
+	repetitions := slices.Repeat([]Check{{own.Command, decide.Witness{States: own.States}}}, repetitionCount)
+	if c.runChecks(repetitions) == nil && slices.ContainsFunc(repetitions, func(other Check) bool { return other.OutcomeHash != own.OutcomeHash }) {
+		return
+	}
+	answer := &reply.answer
+	committed := dcb.NewKeyReusedError(reply.command.Key, answer.DecidedAt+1, answer.DecidedAt+uint64(answer.EventCount))
+	committed.Message = fmt.Sprintf("the command committed in another process at positions %d to %d", committed.Position, committed.LastPosition)
+	answer.Err = fmt.Errorf("%w, but %w", committed, ErrDifferentRules)
+}
