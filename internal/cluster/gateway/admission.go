@@ -15,7 +15,8 @@ type latePartitions [protocol.MaxPartitionCount]time.Duration
 // markIfLate takes the time for which a request has waited for partition. If all nodes are
 // that slow, the cause is this lane or the whole cluster, and pausing the streams is right.
 func (g *Gateway) markIfLate(partition protocol.PartitionID, delay time.Duration) {
-	if delay >= max(prepareResendDelay, hedgeLatencyFactor*g.topology.medianLatency) {
+	const latencyFactor = 4
+	if delay >= max(prepareResendDelay, latencyFactor*g.topology.medianLatency) {
 		g.latePartitions[partition] = g.now + maxHedgeDelay
 	}
 }

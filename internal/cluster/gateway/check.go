@@ -66,7 +66,7 @@ func (g *Gateway) checkGuard(a *appendOperation, index int, recent uint64) {
 		request.Through, request.MinApplied = g.head, g.head
 	}
 	if !g.shareTotal(a, index, request) {
-		g.lookups.createItemScans(a, index, request, g.lookups.startLookup)
+		g.lookups.startLookup(g.lookups.newItemScan(a, index, request))
 	}
 }
 

@@ -42,7 +42,7 @@ func (c *countOperation) handleHead(g *Gateway, head uint64) {
 	if c.head = head; after < head {
 		for index, item := range c.items {
 			request := protocol.Lookup{Kind: protocol.LookupTotal, Item: item, After: after, Through: head, MinApplied: head}
-			g.lookups.createItemScans(c, index, request, g.lookups.startLookup)
+			g.lookups.startLookup(g.lookups.newItemScan(c, index, request))
 		}
 	}
 	c.finishIfComplete(g)

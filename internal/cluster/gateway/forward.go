@@ -116,7 +116,7 @@ func (t *forwardTable) hasForwarder() bool {
 
 // getTimeout follows the latency, because a lane that is itself late must not lose all its forwarders.
 func (t *forwardTable) getTimeout() time.Duration {
-	return min(max(3*t.all.latency, minForwardTimeout), prepareResendDelay)
+	return min(max(3*t.all.GetLatency(), minForwardTimeout), prepareResendDelay)
 }
 
 // chooseForwarder returns nil if none is available.
@@ -125,7 +125,7 @@ func (t *forwardTable) chooseForwarder() (fastest *forwarder) {
 	sampleCount := 0
 	for _, f := range t.forwarders {
 		if sampleCount < forwarderSampleCount && f.isAvailable(t.now) {
-			if sampleCount++; fastest == nil || f.latency < fastest.latency {
+			if sampleCount++; fastest == nil || f.GetLatency() < fastest.GetLatency() {
 				fastest = f
 			}
 		}
@@ -175,11 +175,11 @@ func (p *peer) takeForwardedLookups(firstID uint64) []protocol.Lookup {
 func (g *Gateway) handleForwardReply(reply *protocol.ForwardReply) {
 	if sent := g.forwards.unanswered.getElement(reply.ID); sent != nil {
 		removeElement(&g.forwards.unanswered, reply.ID)
-		sent.forwarder.recordReply(g.now)
-		sent.forwarder.recordLatency(g.now - sent.sentAt)
-		g.forwards.all.recordLatency(g.now - sent.sentAt)
+		sent.forwarder.RecordReply()
+		sent.forwarder.RecordLatency(g.now - sent.sentAt)
+		g.forwards.all.RecordLatency(g.now - sent.sentAt)
 		if reply.IsBusy {
-			sent.forwarder.avoidUntil = max(sent.forwarder.avoidUntil, g.now+avoidDuration)
+			sent.forwarder.RecordFailure(g.now, avoidDuration, avoidDuration)
 		}
 		// A lost forwarder must not make its targets appear silent, so their requests count only now.
 		for index := range sent.request.Targets {
@@ -205,9 +205,9 @@ func (t *forwardTable) resendForwarded() {
 			return
 		}
 		t.env.Probe("gateway.forward_timeout")
-		sent.forwarder.recordLatency(t.now - sent.sentAt)
-		t.all.recordLatency(t.now - sent.sentAt)
-		sent.forwarder.avoidUntil = t.now + forwarderPenalty
+		sent.forwarder.RecordLatency(t.now - sent.sentAt)
+		t.all.RecordLatency(t.now - sent.sentAt)
+		sent.forwarder.RecordFailure(t.now, forwarderPenalty, forwarderPenalty)
 		sendFrames(t.env, sent.request)
 	}
 }

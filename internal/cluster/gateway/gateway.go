@@ -111,7 +111,7 @@ func New(env machine.Environment, config Config) *Gateway {
 	firstID := env.Random().Uint64()>>2 + 1
 	g.locks = newLockLink(firstID)
 	g.lookups.scans.start = firstID
-	g.lookups.hedgeCursor = firstID
+	g.lookups.largeOperations = largeOperations{}
 	g.forwards.unanswered.start = firstID
 	g.lookups.sharedTotals = map[protocol.Fingerprint]*sharedTotal{}
 	g.heads.sentID, g.heads.answeredID = firstID, firstID
@@ -127,7 +127,7 @@ func New(env machine.Environment, config Config) *Gateway {
 func (g *Gateway) Step(from protocol.Address, message protocol.Message) {
 	g.now = g.env.Now()
 	if from.Node != g.env.Address().Node {
-		g.isolation.recordReply(g.now)
+		g.isolation.RecordReply()
 	}
 	switch message := message.(type) {
 	case *protocol.View:
@@ -213,7 +213,7 @@ type Status struct {
 
 // Status must be called as a step of the machine.
 func (g *Gateway) Status() Status {
-	return Status{Ready: g.topology.clusterMap != nil, IsIsolated: g.isolation.isIsolated(), HotTags: g.hotTags.published, Stages: g.stages.histograms}
+	return Status{Ready: g.topology.clusterMap != nil, IsIsolated: g.isolation.isIsolated(g.now), HotTags: g.hotTags.published, Stages: g.stages.histograms}
 }
 
 // operation is the state that appends, reads and counts share.

@@ -4,51 +4,34 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
 )
 
 const (
-	// avoidDuration is how long a peer that lost to a hedge, is catching up, or is silent
-	// and gets no requests, is not preferred.
+	// A peer that loses to a hedge is avoided for minAvoidDuration, and for up to maxAvoidDuration if that recurs.
+	minAvoidDuration = 50 * time.Millisecond
+	maxAvoidDuration = 800 * time.Millisecond
+	// avoidDuration is how long a peer that is busy, is catching up, or is silent and gets no requests, is not preferred.
 	avoidDuration = 250 * time.Millisecond
-	// latencySmoothing is the inverse weight of a sample in peerHealth.latency.
-	latencySmoothing = 4
 )
 
 // peerHealth is all that a lane knows about the responsiveness of one node.
 // Prepares go to every replica, so they test a silent one without delaying any lookup.
 type peerHealth struct {
+	peerhealth.Health
 	// down is copied from the current map.
-	down bool
-	// isAwaited is set from the first request after a reply, at awaitedSince, until the next reply.
-	isAwaited                 bool
-	awaitedSince, requestedAt time.Duration
-	avoidUntil                time.Duration
+	down        bool
+	requestedAt time.Duration
 	// discardsUntil is set while the node answers PrepareNotReady.
 	discardsUntil time.Duration
 	// answeredID is the latest prepare batch that the node stored, at answeredAt.
 	answeredID uint64
 	answeredAt time.Duration
-	// latency is the smoothed time from a request to its answer, which includes the node's queues.
-	latency time.Duration
 }
 
 func (h *peerHealth) recordRequest(now time.Duration) {
-	if !h.isAwaited {
-		h.isAwaited, h.awaitedSince = true, now
-	}
+	h.RecordRequest(now)
 	h.requestedAt = now
-}
-
-// recordReply returns the duration of the silence that it ends.
-func (h *peerHealth) recordReply(now time.Duration) (silence time.Duration) {
-	if h.isAwaited {
-		h.isAwaited, silence = false, now-h.awaitedSince
-	}
-	return silence
-}
-
-func (h *peerHealth) recordLatency(sample time.Duration) {
-	h.latency += (sample - h.latency) / latencySmoothing
 }
 
 // avoidIfLagging keeps lookups from a node that is current in no partition. It
@@ -58,15 +41,11 @@ func (h *peerHealth) avoidIfLagging(reply *protocol.PrepareReply, now time.Durat
 		h.discardsUntil = now + avoidDuration
 	}
 	if reply.Status == protocol.PrepareNotReady || reply.Status == protocol.PrepareStored && len(reply.Ready) == 0 {
-		h.avoidUntil = now + avoidDuration
+		h.RecordFailure(now, avoidDuration, avoidDuration)
 	}
-}
-
-func (h *peerHealth) isSilent(now, timeout time.Duration) bool {
-	return h.isAwaited && now-h.awaitedSince >= timeout && now-h.requestedAt < avoidDuration
 }
 
 // isPreferred reports whether the node may get work that another could do.
 func (h *peerHealth) isPreferred(now, silenceTimeout time.Duration) bool {
-	return !h.down && now >= h.avoidUntil && !h.isSilent(now, silenceTimeout)
+	return !h.down && !h.IsAvoided(now) && (h.GetSilence(now) < silenceTimeout || now-h.requestedAt >= avoidDuration)
 }

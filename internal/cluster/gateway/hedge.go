@@ -8,49 +8,72 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
-// This file repeats late lookups on other replicas. See journal/hedging.md.
+// This file repeats a lookup on another replica once it is late for its class. The timeout follows
+// the answers, so hedges add no load to a cluster that is slow because it is saturated. See journal/hedging.md.
+
+// lookupClass groups lookups with similar latencies.
+type lookupClass uint8
 
 const (
-	// A lookup goes to a second replica after hedgeLatencyFactor times the
-	// smoothed latency. Following the latency keeps hedges from adding load to
-	// a cluster that is slow because it is saturated.
-	hedgeLatencyFactor = 4
-	minHedgeDelay      = 30 * time.Millisecond
-	maxHedgeDelay      = 400 * time.Millisecond
-	// A saturated peer answers late but continuously. One that answers nothing for
-	// silenceMargin longer than the peak has stopped, so its lookups wait no longer.
-	silenceMargin = 15 * time.Millisecond
-	// The peak silence is the longest recent one, up to maxPeakSilence. Each pass
-	// reduces it by one part in silenceDecayDivisor, so it halves in about 2 s.
-	maxPeakSilence      = 40 * time.Millisecond
-	silenceDecayDivisor = 512
-	// Each lookup earns one credit and each hedge costs hedgeCost, which caps the
-	// load that hedges add. The balance covers the lookups lost with one replica.
-	hedgeCost           = 16
-	hedgeCreditsPerPass = 16 * hedgeCost
-	maxHedgeCredits     = 8192 * hedgeCost
+	// checkClass needs only what a replica has applied.
+	checkClass lookupClass = iota
+	// readClass may wait for the feed, or for the disk.
+	readClass
+	// longClass waits behind the others. Its replies are also late when links are full, and a hedge doubles them.
+	longClass
+	lookupClassCount
 )
+
+var minHedgeDelays = [lookupClassCount]time.Duration{15 * time.Millisecond, 30 * time.Millisecond, 250 * time.Millisecond}
+
+const (
+	maxHedgeDelay = 400 * time.Millisecond
+	// idleRequestCount is credited at each pass, so that a lane without new lookups still hedges.
+	idleRequestCount = 256
+)
+
+func (t *lookupTable) getHedgeDelay(class lookupClass) time.Duration {
+	if class == longClass {
+		return t.latencies[class].GetTimeout(minHedgeDelays[class], replicaTimeout/3)
+	}
+	return t.latencies[class].GetTimeout(minHedgeDelays[class], maxHedgeDelay)
+}
+
+// isPreferred reports whether p may get the first copy of a lookup.
+func (t *lookupTable) isPreferred(p *peer) bool {
+	return p.isPreferred(t.now, t.getHedgeDelay(checkClass))
+}
 
 // recordReply ends the silence of node. It returns nil if node stores nothing.
 func (t *lookupTable) recordReply(node protocol.NodeID) *peer {
 	p := t.topology.peers[node]
 	if p != nil {
-		t.peakSilence = max(t.peakSilence, min(p.recordReply(t.now), maxPeakSilence))
+		p.RecordReply()
 	}
 	return p
 }
 
-func (t *lookupTable) getHedgeDelay() time.Duration {
-	return min(max(hedgeLatencyFactor*t.latency, minHedgeDelay), maxHedgeDelay)
+// recordAnswer learns from the result of s. A long lookup can be late by its own cost, so it does not count against its replica.
+func (t *lookupTable) recordAnswer(s *scan, from protocol.NodeID) {
+	latency, isFromFirstPeer := t.now-s.sentAt, from == s.firstPeer.address.Node
+	if isFromFirstPeer {
+		t.latencies[s.class].RecordLatency(latency)
+	}
+	if s.class == checkClass {
+		s.firstPeer.RecordLatency(latency)
+	}
+	if !isFromFirstPeer && s.class != longClass && s.hedges > 0 {
+		s.firstPeer.RecordFailure(t.now, minAvoidDuration, maxAvoidDuration)
+	}
 }
 
-func (t *lookupTable) getSilenceTimeout() time.Duration {
-	return min(max(t.latency, t.peakSilence)+silenceMargin, maxHedgeDelay)
-}
-
-// isPreferred reports whether p may get the first copy of a lookup.
-func (t *lookupTable) isPreferred(p *peer) bool {
-	return p.isPreferred(t.now, t.getSilenceTimeout())
+// stampSentLookups starts the timeouts of the lookups that have just left.
+func (t *lookupTable) stampSentLookups() {
+	for t.sentCursor = max(t.sentCursor, t.scans.start); t.sentCursor < t.scans.getEnd(); t.sentCursor++ {
+		if s := t.scans.getElement(t.sentCursor); s != nil {
+			s.sentAt = t.now
+		}
+	}
 }
 
 // hedgeLookups resends late lookups, and fails those that timed out.
@@ -60,36 +83,19 @@ func (g *Gateway) hedgeLookups() {
 		return
 	}
 	t.hedgedAt = g.now
-	t.peakSilence -= t.peakSilence / silenceDecayDivisor
-	t.spentCredits = max(0, t.spentCredits-hedgeCreditsPerPass)
+	t.hedgeBudget.RecordRequests(idleRequestCount)
 	for _, id := range t.deadlines.takeDue(g.now) {
 		if s := t.scans.getElement(id); s != nil {
 			g.checkLateLookup(s)
 		}
 	}
-	for t.hedgeCursor = max(t.hedgeCursor, t.scans.start); t.hedgeCursor < t.scans.getEnd(); t.hedgeCursor++ {
+	for t.hedgeCursor = max(t.hedgeCursor, t.scans.start); t.hedgeCursor < t.sentCursor; t.hedgeCursor++ {
 		if s := t.scans.getElement(t.hedgeCursor); s != nil {
-			if g.now-s.sentAt < t.getSilenceTimeout() {
+			if g.now-s.sentAt < t.getHedgeDelay(checkClass) {
 				break
 			}
-			s.resendAt = s.sentAt + max(t.getHedgeDelay(), s.getMinHedgeDelay())
-			if s.getMinHedgeDelay() == 0 {
-				s.peer.lateLookups.pushBack(t.hedgeCursor)
-			}
+			s.resendAt = s.sentAt + t.getHedgeDelay(s.class)
 			g.checkLateLookup(s)
-		}
-	}
-	for _, p := range g.topology.sortedPeers {
-		g.lookups.hedgeIfSilent(p)
-	}
-}
-
-// hedgeIfSilent also drops the leading IDs of p.lateLookups that need no first hedge any more.
-func (t *lookupTable) hedgeIfSilent(p *peer) {
-	for late := &p.lateLookups; late.length > 0; late.popFront() {
-		s := t.scans.getElement(late.getElement(late.start))
-		if s != nil && s.sendCount == 1 && (!p.isSilent(t.now, t.getSilenceTimeout()) || !t.hedgeLookup(s)) {
-			return
 		}
 	}
 }
@@ -97,36 +103,27 @@ func (t *lookupTable) hedgeIfSilent(p *peer) {
 // checkLateLookup fails or hedges the lookup of s if that is due, and schedules the next check.
 // A lookup does not time out while it waits behind other lookups of the same call.
 func (g *Gateway) checkLateLookup(s *scan) {
-	owner := s.owner.getOperation()
+	t, owner := &g.lookups, s.owner.getOperation()
 	timeoutAt := max(s.sentAt, owner.answeredAt) + replicaTimeout
 	if owner.finished || g.now >= timeoutAt {
-		if g.lookups.closeLookup(s) {
+		if !owner.finished {
 			s.owner.failOperation(g, dcb.Errorf(dcb.CodeUnavailable,
 				"no current replica of partition %d answered within %v", s.request.Partition, replicaTimeout))
 		}
+		t.closeLookup(s)
 		return
 	}
 	// Other kinds can be late by their own cost.
 	if s.request.Kind == protocol.LookupKey {
 		g.markIfLate(s.request.Partition, g.now-s.sentAt)
 	}
-	if g.now >= s.resendAt && !g.lookups.hedgeLookup(s) {
-		s.resendAt = g.now + max(g.lookups.getHedgeDelay(), (g.now-s.sentAt)/2)
+	if g.now >= s.resendAt {
+		delay := t.getHedgeDelay(s.class)
+		s.resendAt = g.now + s.hedges.IncreaseDelay(delay, max(delay, maxHedgeDelay))
+		if t.hedgeBudget.AdmitRetry() {
+			t.env.Probe("gateway.lookup_hedged")
+			t.sendLookup(s)
+		}
 	}
-	g.lookups.deadlines.addID(s.request.ID, min(s.resendAt, timeoutAt))
-}
-
-// hedgeLookup returns false if no credits are left.
-func (t *lookupTable) hedgeLookup(s *scan) bool {
-	if t.spentCredits >= maxHedgeCredits {
-		return false
-	}
-	t.spentCredits += hedgeCost
-	t.env.Probe("gateway.lookup_hedged")
-	s.resendAt = t.now + min(t.getHedgeDelay()*time.Duration(s.sendCount), maxHedgeDelay)
-	if s.sendCount == 1 {
-		s.latePeer = s.peer
-	}
-	t.sendLookup(s)
-	return true
+	t.deadlines.addID(s.request.ID, min(s.resendAt, timeoutAt))
 }

@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,7 +25,7 @@ func TestSilentReplicaIsHedgedEarlyAndAvoidedUntilItAnswers(t *testing.T) {
 	h.submitAppend(newRequest("k", "x"))
 	h.acknowledgePrepares("b", "c")
 	require.Equal(t, []protocol.NodeID{"a"}, h.takeLookupTargets())
-	h.advanceTime(minHedgeDelay - machine.TickInterval)
+	h.advanceTime(minHedgeDelays[checkClass])
 	require.Equal(t, 1, h.answerLookups(findNothing))
 	h.takeCommitBatch()
 
@@ -45,7 +47,7 @@ func TestAnsweringReplicaIsAvoidedOnlyAfterItLostToAHedge(t *testing.T) {
 	h.submitAppend(newRequest("k", "x"))
 	h.acknowledgePrepares("a", "b", "c")
 	h.takeLookupTargets()
-	h.advanceTime(minHedgeDelay - machine.TickInterval)
+	h.advanceTime(machine.TickInterval)
 	require.Empty(t, h.takeLookupTargets())
 	h.advanceTime(machine.TickInterval)
 	require.True(t, h.gateway.lookups.isPreferred(h.gateway.topology.peers["a"]))
@@ -70,15 +72,32 @@ func TestReplicaThatIsCatchingUpGetsNoLookups(t *testing.T) {
 	}
 }
 
-func TestPeakSilenceCausesNoHedge(t *testing.T) {
-	h := newHarness(t)
-	h.submitAppend(newRequest("", "x"))
-	h.advanceTime(maxPeakSilence)
+// answerLate submits an append, and answers its lookups after delay. It returns their targets.
+func (h *harness) answerLate(delay time.Duration) (targets []protocol.NodeID) {
+	h.submitAppend(newRequest(fmt.Sprint(h.env.Now()), "x"))
 	h.acknowledgePrepares("a", "b", "c")
+	h.advanceTime(delay)
+	for _, sent := range machinetest.TakeMessages[*protocol.LookupBatch](h.env) {
+		result := findNothing(sent.Message.Lookups[0])
+		result.ID, targets = sent.Message.Lookups[0].ID, append(targets, sent.To.Node)
+		h.deliverMessage(sent.To.Node, &protocol.LookupReply{Results: []protocol.LookupResult{result}})
+	}
+	return targets
+}
 
-	h.submitAppend(newRequest("k", "x"))
-	h.advanceTime(maxPeakSilence)
-	require.Len(t, h.takeLookupTargets(), 1)
-	h.advanceTime(silenceMargin)
-	require.Len(t, h.takeLookupTargets(), 1)
+func TestUsualLatencyCausesNoHedge(t *testing.T) {
+	const latency = 40 * time.Millisecond
+	h := newHarness(t)
+	require.Greater(t, len(h.answerLate(latency)), 1)
+	for range 5 {
+		require.Len(t, h.answerLate(latency), 1)
+	}
+	require.Len(t, h.answerLate(4*latency), 2)
+}
+
+func TestReplicaWithFastPreparesAndSlowLookupsLosesItsRank(t *testing.T) {
+	h := newHarnessOn(t, "gateway")
+	slow := h.answerLate(sweepInterval)[0]
+	h.advanceTime(sweepInterval)
+	require.NotContains(t, h.answerLate(0), slow)
 }

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -22,14 +24,14 @@ type isolationDetector struct {
 	roundCount int
 }
 
-func (d *isolationDetector) isIsolated() bool {
-	return d.isAwaited && d.roundCount >= isolationRoundCount
+func (d *isolationDetector) isIsolated(now time.Duration) bool {
+	return d.GetSilence(now) > 0 && d.roundCount >= isolationRoundCount
 }
 
 // probePeers sends empty prepare batches while no node answers, which tells a lost leader or replica from isolation.
 func (g *Gateway) probePeers() {
 	d, peers := &g.isolation, g.topology.sortedPeers
-	if !d.isAwaited || g.now-d.awaitedSince < leaderTimeout || len(peers) < probesPerRound {
+	if d.GetSilence(g.now) < leaderTimeout || len(peers) < probesPerRound {
 		d.roundCount = 0
 		return
 	}

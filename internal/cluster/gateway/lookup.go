@@ -6,6 +6,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
 )
 
 // maxLookupBatchNames ends a batch after the lookup with which it has as many
@@ -18,27 +19,26 @@ type lookupTable struct {
 	*laneContext
 	// scans holds the scan of each outstanding lookup by ID.
 	scans ring[*scan]
-	// hedgeCursor is the first ID that has not been outstanding for the silence
-	// timeout. deadlines holds the earlier IDs that may still be outstanding.
-	hedgeCursor uint64
-	deadlines   deadlineQueue
-	hedgedAt    time.Duration
-	// spentCredits is the amount by which the hedge balance is below its maximum.
-	spentCredits int
-	latency      time.Duration
-	peakSilence  time.Duration
-	frequencies  tagFrequencies
+	// sentCursor is the first ID that has not left the lane, and hedgeCursor the first that
+	// is not late for any class. deadlines holds the earlier IDs that may still be outstanding.
+	sentCursor, hedgeCursor uint64
+	deadlines               deadlineQueue
+	hedgedAt                time.Duration
+	hedgeBudget             peerhealth.RetryBudget
+	latencies               [lookupClassCount]peerhealth.Latency
+	largeOperations         largeOperations
+	frequencies             tagFrequencies
 	// sharedTotals has the items of the limits that wait for the next epoch, so a shared scan has no result yet.
 	sharedTotals map[protocol.Fingerprint]*sharedTotal
 }
 
-// startLookup sends s.request to the preferred replica of its partition.
-func (t *lookupTable) startLookup(s *scan) {
-	s.owner.getOperation().pendingScans++
-	t.spentCredits--
+// openLookup sends s.request to the preferred replica of its partition.
+func (t *lookupTable) openLookup(s *scan) {
+	t.hedgeBudget.RecordRequests(1)
 	s.request.ID = t.scans.pushBack(s)
-	s.peer, s.latePeer, s.sendCount, s.sentAt = nil, nil, 0, t.now
+	s.peer, s.sendCount, s.hedges, s.sentAt = nil, 0, 0, t.now
 	t.sendLookup(s)
+	s.firstPeer = s.peer
 }
 
 // sendLookup sends the outstanding lookup of s to one more replica.
@@ -72,12 +72,17 @@ func (t *lookupTable) closeLookup(s *scan) bool {
 	removeElement(&t.scans, s.request.ID)
 	owner := s.owner.getOperation()
 	owner.pendingScans--
+	if s.window != nil {
+		s.window.openCount--
+		t.advanceWindow(owner, s.window)
+	}
 	return !owner.finished
 }
 
 func (g *Gateway) handleLookupResults(from protocol.NodeID, results []protocol.LookupResult) {
 	g.lookups.recordReply(from)
 	mayHoldLostCommits := g.topology.clusterMap != nil && g.topology.clusterMap.IsInEarlierHistory(from)
+	var isSampled [lookupClassCount]bool
 	for index := range results {
 		result := &results[index]
 		s := g.lookups.scans.getElement(result.ID)
@@ -90,11 +95,10 @@ func (g *Gateway) handleLookupResults(from protocol.NodeID, results []protocol.L
 			}
 			continue
 		}
-		if index == 0 {
-			g.lookups.latency += (g.now - s.sentAt - g.lookups.latency) / 16
-		}
-		if s.latePeer != nil && s.latePeer.address.Node != from {
-			s.latePeer.avoidUntil = g.now + avoidDuration
+		// The lookups of one frame are one sample.
+		if !isSampled[s.class] && (s.class == longClass || len(result.Events) < protocol.ShortLookupWork) {
+			isSampled[s.class] = true
+			g.lookups.recordAnswer(s, from)
 		}
 		if !g.lookups.closeLookup(s) {
 			continue

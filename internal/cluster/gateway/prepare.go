@@ -200,7 +200,7 @@ func (g *Gateway) handlePrepareReply(from protocol.NodeID, reply *protocol.Prepa
 	batch.reply = reply
 	if p := batch.peer; reply.Status == protocol.PrepareStored {
 		p.answeredID, p.answeredAt = max(p.answeredID, reply.ID), g.now
-		p.recordLatency(g.now - batch.sentAt)
+		p.RecordLatency(g.now - batch.sentAt)
 	}
 	for _, a := range batch.appends {
 		switch {

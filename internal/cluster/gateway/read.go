@@ -15,8 +15,6 @@ const (
 	// minEventBytes is the least that an event counts toward pageBytes. It bounds
 	// the decoded size of a page of tiny events.
 	minEventBytes = 128
-	// maxConcurrentScans bounds the outstanding lookups of one read.
-	maxConcurrentScans = 1024
 	// maxPageRounds bounds how often partial scans continue within one page.
 	maxPageRounds = 6
 )
@@ -52,8 +50,7 @@ type readOperation struct {
 	joinedReads []*readOperation
 
 	round int
-	// queued holds this round's unsent scans, and partial the next round's.
-	queued  []*scan
+	// partial holds the scans of the next round.
 	partial []partialScan
 }
 
@@ -143,13 +140,15 @@ func (r *readOperation) handleHead(g *Gateway, head uint64) {
 	if len(request.Query.Items) == 0 && request.Limit == 0 && r.after < r.through {
 		r.events = make([]protocol.StoredEvent, 0, min((r.through-r.after)/uint64(request.Group.GetMemberCount()), uint64(r.maxBytes/minEventBytes)))
 	}
+	scanCount := 0
 	for index, item := range r.items {
 		lookup.Item, lookup.After = item.Item, item.after
 		if item.after < r.through {
-			g.lookups.createItemScans(r, index, lookup, func(s *scan) { r.partial = append(r.partial, partialScan{scan: s}) })
+			s := g.lookups.newItemScan(r, index, lookup)
+			r.partial, scanCount = append(r.partial, partialScan{scan: s}), scanCount+1+s.laterPartitionCount
 		}
 	}
-	r.startRound(g)
+	r.startRound(g, scanCount)
 }
 
 // getUpperBound returns the highest position that the whole read selects.
@@ -160,8 +159,8 @@ func (r *readOperation) getUpperBound() uint64 {
 	return r.head
 }
 
-// startRound queues the partial scans whose next event it can afford.
-func (r *readOperation) startRound(g *Gateway) {
+// startRound continues the partial scans whose next event it can afford. They stand for scanCount lookups.
+func (r *readOperation) startRound(g *Gateway, scanCount int) {
 	r.round++
 	freeBytes, oversizedBytes := r.maxBytes-r.byteCount, 0
 	if r.call.MaxResultBytes == 0 {
@@ -169,9 +168,9 @@ func (r *readOperation) startRound(g *Gateway) {
 		freeBytes, oversizedBytes = max(freeBytes, pageBytes/4), pageBytes
 	}
 	scans := r.partial
-	share := uint32(max(1, freeBytes/max(1, len(scans))))
-	maxEvents := r.getMaxScanEvents(share)
-	r.queued, r.partial = make([]*scan, 0, len(scans)), scans[:0]
+	share := uint32(max(1, freeBytes/max(1, scanCount)))
+	maxEvents := r.getMaxScanEvents(share, scanCount)
+	r.partial = scans[:0]
 	for _, s := range scans {
 		if s.nextEventBytes > share {
 			if oversizedBytes <= 0 {
@@ -181,32 +180,25 @@ func (r *readOperation) startRound(g *Gateway) {
 			oversizedBytes -= int(s.nextEventBytes)
 		}
 		s.request.MaxBytes, s.request.MaxEvents, s.request.StrictMaxBytes = max(share, s.nextEventBytes), maxEvents, r.records == nil
-		r.queued = append(r.queued, s.scan)
+		g.lookups.startLookup(s.scan)
 	}
 	r.advanceRead(g)
 }
 
 // getMaxScanEvents assumes in the first round that the events up to the limit
 // are spread over the scans, so that not every scan returns that many.
-func (r *readOperation) getMaxScanEvents(share uint32) uint32 {
+func (r *readOperation) getMaxScanEvents(share uint32, scanCount int) uint32 {
 	maxEvents := uint64(share/minEventBytes + 1)
 	if limit := min(r.call.Request.Limit, pageBytes); limit != 0 {
 		maxEvents = min(maxEvents, limit)
 		if r.round == 1 {
-			maxEvents = min(maxEvents, 2*limit/uint64(max(1, len(r.partial)))+1)
+			maxEvents = min(maxEvents, 2*limit/uint64(max(1, scanCount))+1)
 		}
 	}
 	return uint32(maxEvents)
 }
 
 func (r *readOperation) advanceRead(g *Gateway) {
-	for len(r.queued) > 0 && r.pendingScans < maxConcurrentScans {
-		s := r.queued[0]
-		r.queued = r.queued[1:]
-		if r.clampScan(s) {
-			g.lookups.startLookup(s)
-		}
-	}
 	if r.pendingScans > 0 {
 		return
 	}
@@ -215,7 +207,7 @@ func (r *readOperation) advanceRead(g *Gateway) {
 		r.sortPartialScans()
 	}
 	if len(r.partial) > 0 && (r.round < maxPageRounds && r.hasPageCapacity() || r.needsProgress()) {
-		r.startRound(g)
+		r.startRound(g, len(r.partial))
 		return
 	}
 	for _, s := range r.partial {

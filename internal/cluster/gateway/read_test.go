@@ -206,22 +206,25 @@ func TestPagePassesLargeEventThatManyItemsShare(t *testing.T) {
 	}
 }
 
-func TestLookupsOfTheLargestCountAreSplitIntoMessages(t *testing.T) {
+func TestLargestCountIsSentInSmallParts(t *testing.T) {
 	h := newHarness(t)
 	var item dcb.QueryItem
 	for index := range dcb.MaxItemTypes {
 		item.Types = append(item.Types, fmt.Sprint(index))
 	}
 	request := &dcb.CountRequest{Items: slices.Repeat([]dcb.QueryItem{item}, dcb.MaxQueryItems)}
-	h.backend.SubmitCounts([]backend.CountCall{{Request: request}})
+	var count outcome[dcb.CountResult]
+	h.backend.SubmitCounts([]backend.CountCall{{Request: request, Done: count.recordResult}})
 	h.gateway.Flush()
 	h.answerHeads(initialHead)
 	lookupCount := 0
-	for _, sent := range machinetest.TakeMessages[*protocol.LookupBatch](h.env) {
-		require.Less(t, len(protocol.AppendMessage(nil, sent.Message)), 2<<20)
-		lookupCount += len(sent.Message.Lookups)
+	for !count.done {
+		partCount := h.answerLookups(findNothing)
+		require.True(t, partCount > 0 && partCount < 100, "%d lookups were outstanding", partCount)
+		lookupCount += partCount
 	}
 	require.Equal(t, dcb.MaxQueryItems, lookupCount)
+	require.Empty(t, h.gateway.lookups.largeOperations)
 }
 
 func TestLongCountIsSplitIntoDisjointRanges(t *testing.T) {
@@ -252,11 +255,11 @@ func TestLongCountIsSplitIntoDisjointRanges(t *testing.T) {
 func TestBulkReadIsHedgedLate(t *testing.T) {
 	h := newHarness(t)
 	read := h.submitRead(dcb.ReadRequest{})
-	h.answerHeads(initialHead + bulkScanPositions)
+	h.answerHeads(initialHead + 1024)
 	require.NotEmpty(t, machinetest.TakeMessages[*protocol.LookupBatch](h.env))
-	h.advanceTime(bulkHedgeDelay / 2)
+	h.advanceTime(minHedgeDelays[longClass] / 2)
 	require.Zero(t, h.answerLookups(findNothing))
-	h.advanceTime(bulkHedgeDelay / 2)
+	h.advanceTime(minHedgeDelays[longClass] / 2)
 	require.NotZero(t, h.answerLookups(findNothing))
 	require.True(t, read.done)
 }

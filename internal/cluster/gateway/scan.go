@@ -5,18 +5,12 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
 )
 
 // rareTagPostings is the posting count up to which a tag may serve an item
 // with several tags before the item's other tags were tried.
 const rareTagPostings = 8
-
-// A read of at least bulkScanPositions without tags is hedged only after
-// bulkHedgeDelay. Its replies are late when links are full, and a hedge doubles them.
-const (
-	bulkScanPositions = 1024
-	bulkHedgeDelay    = 250 * time.Millisecond
-)
 
 // scan is a series of lookups for one key, one tagged item, or one partition
 // of an item without tags.
@@ -27,41 +21,61 @@ type scan struct {
 	request protocol.Lookup
 	// commonTagCount counts the item's tags that were answered LookupTooCommon.
 	commonTagCount int
+	// laterPartitionCount is the number of further partitions for which the scan stands until it starts.
+	laterPartitionCount int
+	// hasReachedWorkBound is set once a replica has ended a lookup after a whole slice of work.
+	hasReachedWorkBound bool
 
 	// The remaining fields describe the outstanding lookup.
-	peer      *peer
-	sendCount int
-	sentAt    time.Duration
-	resendAt  time.Duration
-	// latePeer is the first peer, if the lookup was hedged.
-	latePeer *peer
+	class lookupClass
+	// window is nil unless the lookup belongs to a large operation.
+	window *waitingScans
+	// peer has received the latest copy.
+	firstPeer, peer  *peer
+	sendCount        int
+	hedges           peerhealth.Backoff
+	sentAt, resendAt time.Duration
 }
 
-func (s *scan) getMinHedgeDelay() time.Duration {
-	if len(s.request.Item.Tags) == 0 && s.request.Through >= s.request.After+bulkScanPositions {
-		if read, isRead := s.owner.(*readOperation); isRead && read.call.Request.Limit == 0 {
-			return bulkHedgeDelay
-		}
+// classifyScan predicts the class that the replica gives the next lookup of s.
+func (t *lookupTable) classifyScan(s *scan) lookupClass {
+	request := &s.request
+	isIntersection := len(request.Item.Tags) > 1 && request.MaxPostings == 0
+	switch {
+	case s.hasReachedWorkBound || request.EstimateLongWork(len(t.topology.replicas)) > 0,
+		isIntersection && 1<<t.frequencies.getMagnitude(request.Item.Tags[0]) > protocol.ShortLookupWork:
+		return longClass
+	case request.Through != 0:
+		return readClass
+	default:
+		return checkClass
 	}
-	return 0
 }
 
-// createItemScans calls visit with each scan that request.Item needs: one for
-// an item with tags, and otherwise one per partition.
-func (t *lookupTable) createItemScans(owner coordinator, index int, request protocol.Lookup, visit func(*scan)) {
-	if len(request.Item.Tags) == 0 {
-		for partition := range t.topology.replicas {
-			request.Partition = protocol.PartitionID(partition)
-			visit(&scan{owner: owner, index: index, request: request})
-		}
-		return
+// takePartition splits off the scan of the first partition of s. That of the last is s.
+func (s *scan) takePartition() *scan {
+	if s.laterPartitionCount == 0 {
+		return s
 	}
+	first := *s
+	first.laterPartitionCount = 0
+	s.request.Partition++
+	s.laterPartitionCount--
+	return &first
+}
+
+// newItemScan returns the scan for request.Item. One without tags covers all partitions.
+func (t *lookupTable) newItemScan(owner coordinator, index int, request protocol.Lookup) *scan {
 	s := &scan{owner: owner, index: index, request: request}
+	if len(request.Item.Tags) == 0 {
+		s.laterPartitionCount = len(t.topology.replicas) - 1
+		return s
+	}
 	if len(request.Item.Tags) > 1 {
 		s.request.MaxPostings = rareTagPostings
 	}
 	t.topology.setScanTags(s, t.frequencies.sortByRarity(request.Item.Tags))
-	visit(s)
+	return s
 }
 
 // setScanTags makes tags[0] the tag whose postings serve s.
@@ -87,6 +101,8 @@ func (t *lookupTable) tryNextTag(s *scan, postingCount uint64) {
 
 // skipCovered narrows the scan's range to what a partial result left.
 func (s *scan) skipCovered(result *protocol.LookupResult) {
+	isSizeBound := len(result.Events) > 0 || result.NextEventBytes > 0
+	s.hasReachedWorkBound = !isSizeBound || len(result.Events) >= protocol.ShortLookupWork
 	if s.request.Kind == protocol.LookupBackward {
 		s.request.Through = result.Covered - 1
 	} else {

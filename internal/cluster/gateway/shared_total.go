@@ -33,7 +33,7 @@ func (g *Gateway) shareTotal(a *appendOperation, guardIndex int, request protoco
 		g.env.Probe("gateway.total_shared")
 		shared = &sharedTotal{}
 		g.lookups.sharedTotals[name] = shared
-		g.lookups.createItemScans(shared, 0, request, g.lookups.startLookup)
+		g.lookups.startLookup(g.lookups.newItemScan(shared, 0, request))
 	}
 	shared.waiters = append(shared.waiters, totalWaiter{a, guardIndex})
 	a.pendingScans++

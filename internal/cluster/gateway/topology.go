@@ -35,9 +35,9 @@ func comparePeers(a, b *peer) int { return cmp.Compare(a.rank, b.rank) }
 func (g *Gateway) rankPeers() {
 	latencies := make([]time.Duration, 1, 1+len(g.topology.sortedPeers))
 	for _, p := range g.topology.sortedPeers {
-		latencies = append(latencies, p.latency)
+		latencies = append(latencies, p.GetLatency())
 		if !p.isLocal() {
-			p.rank = uint64(float64(p.latency+time.Millisecond) * (1 + g.env.Random().Float64()/2))
+			p.rank = uint64(float64(p.GetLatency()+time.Millisecond) * (1 + g.env.Random().Float64()/2))
 		}
 	}
 	slices.Sort(latencies)
@@ -134,6 +134,7 @@ func (g *Gateway) flushPeers() (frameCount int) {
 		}
 		sendLookups(g.env, p.address, takeElements(&p.lookups))
 	}
+	g.lookups.stampSentLookups()
 	clearElements(&g.prepares.records)
 	g.prepares.hasSentEarly, g.prepares.maxByteCount = false, 0
 	g.topology.pending = g.topology.pending[:0]

@@ -25,9 +25,16 @@ type waitingLookup struct {
 	position uint64
 	// isAwaited is set while the lookup counts in reply.awaitedCount.
 	isAwaited bool
+	// longWork is 0 unless the lookup is known to be long. admittedBy is set once it counts as running there.
+	longWork   int
+	admittedBy *longLookupQueue
 }
 
+// stopAwaiting ends the wait of other lookups for l: in its reply, and in the queue of long lookups.
 func (l *waitingLookup) stopAwaiting() {
+	if l.admittedBy != nil {
+		l.admittedBy.runningWork -= l.longWork
+	}
 	if l.isAwaited {
 		l.isAwaited = false
 		l.reply.awaitedCount--
@@ -62,11 +69,12 @@ func (r *Replica) handleLookupBatch(from protocol.Address, batch *protocol.Looku
 			r.replies.addResults(lookup.buildRefusal())
 			continue
 		}
-		if lookup.isAwaited = lookup.position <= r.feed.cursor; lookup.isAwaited {
+		lookup.longWork = estimateKnownWork(request, len(r.partitions))
+		if lookup.isAwaited = lookup.longWork == 0 && lookup.position <= r.feed.cursor; lookup.isAwaited {
 			reply.awaitedCount++
 		}
 		p.lookups.addLookup(lookup, p.applied)
-		if request.MaxBytes != 0 && len(request.Item.Tags) == 0 {
+		if lookup.longWork == 0 && request.MaxBytes != 0 && len(request.Item.Tags) == 0 {
 			p.expectedEventCount += int(min(uint64(request.MaxEvents), (request.Through-request.After)/uint64(len(r.partitions))))
 		}
 	}
@@ -99,8 +107,9 @@ func (t *taskScheduler) finishLookups(p *partition) {
 	t.replies.addResults(work.results...)
 	p.lookups.returnLookups(work.lookups, p.applied)
 	for _, planned := range work.scans {
-		planned.partition = p
-		planned.stopAwaiting()
+		if planned.partition = p; planned.admittedBy == nil {
+			planned.stopAwaiting()
+		}
 		p.scans = append(p.scans, planned)
 	}
 	for _, err := range work.lookupErrors {

@@ -21,8 +21,8 @@ const (
 	// sharedScanTaskBytes replaces it while the scans read the same part of the log.
 	scanTaskBytes       = 4 << 10
 	sharedScanTaskBytes = 2 << 20
-	// longLookupCount is the number of positions and of allowed events from which an intersection is long.
-	longLookupCount = 4096
+	// minScanWork makes a lookup a scan even within the tail, so that it does not delay its partition's commits.
+	minScanWork = 512
 	// maxQueuedScanBytes bounds what the queued scans will read. Further ones
 	// are answered as unavailable.
 	maxQueuedScanBytes = 256 << 20
@@ -38,20 +38,14 @@ type scanQueue struct {
 	queue       []queuedScan
 	queuedBytes int
 	taskCount   int
+	longLookups longLookupQueue
 }
 
 type queuedScan struct {
 	waitingLookup
 	partition *partition
-	scan      *index.DetachedScan
-}
-
-// isLongLookup reports whether request runs as a scan even within the tail: a
-// backup, or an unbounded intersection of common tags. Scans of one partition
-// run in parallel, and do not delay its commits.
-func isLongLookup(request *protocol.Lookup) bool {
-	isIntersection := len(request.Item.Tags) > 1 && request.MaxPostings == 0 && request.Through >= request.After+longLookupCount
-	return request.Kind == protocol.LookupRecords && !request.Summarizes || isIntersection && (request.MaxEvents == 0 || request.MaxEvents >= longLookupCount)
+	// scan is nil for a long lookup that has not been admitted.
+	scan *index.DetachedScan
 }
 
 // startScans queues the scans that the partitions' tasks planned, and starts the oldest ones.
@@ -60,6 +54,10 @@ func (s *scanQueue) startScans() {
 	previousCount := len(s.queue)
 	for _, p := range s.hosted {
 		for _, planned := range p.scans {
+			if planned.scan == nil {
+				s.longLookups.waiting = append(s.longLookups.waiting, planned.waitingLookup)
+				continue
+			}
 			if s.queuedBytes >= maxQueuedScanBytes {
 				refused = append(refused, planned.buildRefusal())
 				continue
@@ -69,6 +67,7 @@ func (s *scanQueue) startScans() {
 		}
 		p.scans = nil
 	}
+	s.admitLongLookups()
 	slices.SortStableFunc(s.queue[previousCount:], func(a, b queuedScan) int { return cmp.Compare(a.getSharedRange(), b.getSharedRange()) })
 	var snapshot *recordlog.Reader
 	for len(s.queue) > 0 && s.taskCount < maxScanTaskCount {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"runtime"
 
@@ -46,6 +45,8 @@ type indexWork struct {
 	results         []finishedLookup
 	scans           []queuedScan
 	lookupErrors    []error
+	// shortened is the buffer of shortenLookup.
+	shortened protocol.Lookup
 }
 
 // recordSource supplies records to the indexes of one goroutine.
@@ -92,24 +93,37 @@ func (w *indexWork) executeLookups(source *recordSource) {
 
 // executeLookup adds lookup to w.results or to w.scans, and returns its variable cost.
 func (w *indexWork) executeLookup(source *recordSource, lookup waitingLookup) (cost int) {
-	result, err := protocol.LookupResult{}, errNotInTail
-	if !isLongLookup(lookup.request) {
-		result, err = w.index.ExecuteLookup(lookup.request, w.applied, source.readTail)
-	}
-	if errors.Is(err, errNotInTail) {
-		planned := queuedScan{waitingLookup: lookup}
-		if planned.scan, err = w.index.PlanScan(lookup.request, w.applied); err == nil {
-			w.scans = append(w.scans, planned)
-			return planned.scan.GetReadBytes()
+	request := lookup.request
+	if lookup.admittedBy == nil {
+		if lookup.longWork > 0 {
+			w.scans = append(w.scans, queuedScan{waitingLookup: lookup})
+			return 0
 		}
+		request = shortenLookup(request, &w.shortened)
 	}
-	finished := lookup.attachResult(result)
-	if err != nil {
-		w.lookupErrors = append(w.lookupErrors, err)
-		finished = lookup.buildRefusal()
+	result, err := protocol.LookupResult{}, errNotInTail
+	if lookup.longWork < minScanWork {
+		result, err = w.index.ExecuteLookup(request, w.applied, source.readTail)
 	}
-	w.results = append(w.results, finished)
-	return finished.eventBytes + postingCost*int(min(result.PostingCount, uint64(cmp.Or(lookup.request.MaxPostings, maxLookupCost))))
+	finished, planned := lookup.attachResult(result), queuedScan{waitingLookup: lookup}
+	isCut := result.Status == protocol.LookupTooCommon || result.Status == protocol.LookupPartial && len(result.Events) == int(request.MaxEvents)
+	if errors.Is(err, errNotInTail) {
+		planned.scan, err = w.index.PlanScan(request, w.applied)
+		isCut = planned.scan.GetReadCount() >= protocol.ShortLookupWork
+	}
+	switch {
+	case err != nil:
+		w.lookupErrors, w.results = append(w.lookupErrors, err), append(w.results, lookup.buildRefusal())
+	case isCut && request != lookup.request:
+		lookup.longWork = estimateSliceWork(lookup.request, result.PostingCount)
+		w.scans = append(w.scans, queuedScan{waitingLookup: lookup})
+	case planned.scan != nil:
+		w.scans = append(w.scans, planned)
+		return planned.scan.GetReadCount() * postingCost
+	default:
+		w.results = append(w.results, finished)
+	}
+	return finished.eventBytes
 }
 
 // prefetchRecords overlaps the cache misses of the next commits: those of their summaries, or else of their log entries.
