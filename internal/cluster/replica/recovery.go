@@ -134,6 +134,11 @@ func (r *Replica) replayRange(p *partition, applied *appliedRange) error {
 		if record.Position <= p.index.GetLastPosition() {
 			continue
 		}
+		// The node has given up the partition since, and hosts it again.
+		if r.log.IsReclaimed(getLocation(record).getEntry()) {
+			r.env.Probe("replica.replay_gap")
+			return nil
+		}
 		if err := source.indexRecord(p.index, record); errors.Is(err, durablefs.ErrReadFailed) {
 			return err
 		} else if err != nil {
