@@ -16,8 +16,6 @@ type peer struct {
 	incarnation uint64
 	// rank orders replicas for lookups and forwarding, lowest first. It is 0 for the local node.
 	rank uint64
-	// lateLookups holds the IDs of the lookups that are hedged as soon as the peer is silent.
-	lateLookups ring[uint64]
 
 	// isPending is set while the peer is in topology.pending.
 	isPending bool
