@@ -86,6 +86,7 @@ func (e *Executor) Submit(command *Command) {
 	d := e.freeDecisions.take()
 	d.command, d.arrivedAt, d.queuedAt, d.chain, d.executionCount = command, e.takeStamp(), Never, &e.chains[0], command.Answer.ExecutionCount
 	e.screening.screenCommand(d, e.now)
+	e.scheduler.window.recordArrival()
 	isOverloaded := e.scheduler.isOverloaded(e.now)
 	if e.scheduler.addDecision(d); isOverloaded {
 		e.failDecision(d, ErrOverloaded)
@@ -224,7 +225,9 @@ func (e *Executor) loadInputs(d *decision) {
 // waitForEntry resumes d at the next change of item. It reports whether d had to leave its locks for that.
 func (e *Executor) waitForEntry(d *decision, item *entry) bool {
 	item.waiters = append(item.waiters, d)
-	if len(d.locks) == 0 || len(item.tentative) == 0 || item.isReading {
+	// A refold reads a whole history, and an append in flight may itself wait for a lock.
+	isRefold, awaitsAppend := item.before != 0, len(item.tentative) > 0 && !item.isReading
+	if len(d.locks) == 0 || !isRefold && !awaitsAppend {
 		return false
 	}
 	e.leaveLocks(d)
@@ -252,7 +255,8 @@ func (e *Executor) loadInput(d *decision, in *input) bool {
 		return true
 	}
 	// The position that an owner has seen covers its own appends, and a read there needs no round trip for the head.
-	e.items.requestRead(item, d.executionCount > 0 || item.staleAt > 0 || in.lock == nil && !d.command.IsOwned)
+	hasMissedAppends := d.route.staleAt > 0 && d.route.isStale()
+	e.items.requestRead(item, d.executionCount > 0 || item.staleAt > 0 || hasMissedAppends || in.lock == nil && !d.command.IsOwned)
 	return false
 }
 

@@ -110,7 +110,7 @@ type Executor struct {
 	foreignWriters foreignWriters
 	// catchingUp has the requested locks whose entries are read meanwhile.
 	catchingUp []*lock
-	// After a cut, other chains may be passing on states that depend on it. Taking
+	// After a cut, other chains may be passing on undecided states that depend on it. Taking
 	// those would cut this chain again, and its own notes would continue the cascade.
 	declinesHandoffsUntil time.Duration
 	// A decision moves to the second chain after two conflicts. Its locks then also stop the appends of the first.

@@ -164,6 +164,31 @@ func TestWindowFollowsTheRateOfSuccesses(t *testing.T) {
 	require.Equal(t, minWindowSize, w.getSize())
 }
 
+func TestSaturatedStoreIsSharedInProportionToArrivals(t *testing.T) {
+	const capacityPerMillisecond = 60
+	var windows [2]window
+	var inFlightCounts, successCounts [2]int
+	var queue []int
+	for now := time.Duration(0); now < 5*time.Second; now += time.Millisecond {
+		for owner, arrivalCount := range []int{20, 60} {
+			windows[owner].advanceTime(now)
+			for range arrivalCount {
+				if windows[owner].recordArrival(); inFlightCounts[owner] < windows[owner].getSize() {
+					inFlightCounts[owner]++
+					queue = append(queue, owner)
+				}
+			}
+		}
+		for _, owner := range queue[:capacityPerMillisecond] {
+			windows[owner].recordSuccess()
+			inFlightCounts[owner]--
+			successCounts[owner]++
+		}
+		queue = queue[capacityPerMillisecond:]
+	}
+	require.InEpsilon(t, 3*successCounts[0], successCounts[1], 0.15)
+}
+
 func TestRunIsDiscardedIfItsStateIsCutDuringTheBatch(t *testing.T) {
 	h := newHarness(t)
 	h.loadShow()
@@ -188,7 +213,7 @@ func TestHandoffReplacesAReadAndIsPassedOn(t *testing.T) {
 	require.Equal(t, h.encodeCount("promo", 8), release.Note)
 
 	h.failAppend(m, dcb.CodeDependencyFailed)
-	require.False(t, takeRequest[*Acquisition](h).Request.AcceptsHandoff, "the next handoff may depend on the same failure")
+	require.True(t, takeRequest[*Acquisition](h).Request.AwaitsVerdict, "the next handoff may depend on the same failure")
 }
 
 func TestRefusalDependsOnItsHandoff(t *testing.T) {
@@ -265,8 +290,9 @@ func TestSnapshotSavesTheHistoryAndTheFilterIsRebuilt(t *testing.T) {
 	h.ImportSnapshot(newItem("show"), Snapshot{Data: h.encodeCount("show", minKeptEventCount), Position: snapshot.Position})
 	h.submitSale(unlimited, "show", "first+show")
 	reads := takeRequests[*Read](h)
-	require.Len(t, reads, 3, "the filter's gap, the show, and the customer of whom the filter knows nothing yet")
-	require.Equal(t, []uint64{10}, reads[1].Request.ItemAfter)
+	require.Len(t, reads, 2, "the filter's gap, and the show with the customer of whom the filter knows nothing yet")
+	require.Equal(t, []uint64{10, 0}, reads[1].Request.ItemAfter)
+	require.Zero(t, reads[1].Request.Head, "the previous owner has written after the position that this one has seen")
 	for _, read := range slices.Backward(reads) {
 		read.Page = dcb.ReadPage{Events: []dcb.SequencedEvent{newEvent(10, "first", "show")}, Head: 10, Position: 10}
 		h.completeRequest(read)

@@ -179,7 +179,7 @@ func (e *Executor) restartAfterConflict(d *decision, conflicting *input) {
 
 func (e *Executor) sendAcquisition(l *lock, continuesSet bool) {
 	request := dcb.LockRequest{ChainID: l.chain.id, Name: l.name, NoteFormat: e.config.CodeHash, ReturnMissedEvents: !e.startCatchUp(l), ContinuesSet: continuesSet}
-	request.AcceptsHandoff = !l.needsCommittedNote && e.now >= e.declinesHandoffsUntil && !e.config.DisableHandoffs && !e.config.DisableChains
+	request.AcceptsHandoff = !l.needsCommittedNote && !e.config.DisableHandoffs && !e.config.DisableChains
 	hasAllTypes := l.name.Tag == ""
 	for i, item := range l.entries {
 		if request.Types = append(request.Types, item.Fold.Types...); i == 0 || item.position < request.After {
@@ -198,9 +198,12 @@ func (e *Executor) sendAcquisition(l *lock, continuesSet bool) {
 	if request.Types = slices.Compact(request.Types); hasAllTypes || len(request.Types) > dcb.MaxItemTypes {
 		request.Types = nil
 	}
-	// Chains that share several items depend on each other's handoffs, so that each further cut of one would cut them all.
-	mayBeCutAgain := (l.isInSet || l.isKept) && e.declinesHandoffsUntil != 0 && e.now < e.declinesHandoffsUntil+contentionDuration
-	request.AwaitsVerdict = l.servesLongChain && !l.isInSet || mayBeCutAgain
+	awaitsVerdictUntil := e.declinesHandoffsUntil
+	if (l.isInSet || l.isKept) && awaitsVerdictUntil != 0 {
+		// Chains that share several items depend on each other's handoffs, so that each further cut of one would cut them all.
+		awaitsVerdictUntil += contentionDuration
+	}
+	request.AwaitsVerdict = l.servesLongChain && !l.isInSet || e.now < awaitsVerdictUntil
 	l.needsCommittedNote, l.servesLongChain = false, false
 	e.acquisitionCount++
 	l.acquisition = &Acquisition{Request: request, lock: l, stamp: e.takeStamp()}

@@ -11,31 +11,44 @@ const (
 	targetLatency = dcb.LockYieldTimeout * 2 / 5
 	// From the minimum, the window doubles with each round trip. The maximum keeps dependencies within dcb.MaxChainDistance.
 	minWindowSize, maxWindowSize = 1024, dcb.MaxChainDistance / 2
+	maxBaseWindowSize            = 4 * minWindowSize
 	windowPeriodCount            = 10
 )
 
-// window limits the work in flight to minWindowSize plus the number of members that have succeeded within the last targetLatency.
+// window limits the work in flight to a base size plus the number of members that have succeeded within the last targetLatency.
 // By Little's law, that limit does not bind while the store answers faster, and shrinks while it answers more slowly.
 // Failed members do not count, so a chain that is often cut gets shorter.
+//
+// Executors share a saturated store in proportion to their base sizes, which therefore follow their arrivals.
 type window struct {
-	// successCounts is a ring of periods, and successCount their sum.
-	successCounts [windowPeriodCount]int
-	successCount  int
-	periodNumber  int64
+	// periods is a ring, and total its sum.
+	periods      [windowPeriodCount]windowCounts
+	total        windowCounts
+	periodNumber int64
 }
 
-func (w *window) getSize() int { return min(minWindowSize+w.successCount, maxWindowSize) }
+type windowCounts struct{ arrivalCount, successCount int }
+
+func (w *window) getSize() int {
+	baseSize := min(max(w.total.arrivalCount/4, minWindowSize), maxBaseWindowSize)
+	return min(baseSize+w.total.successCount, maxWindowSize)
+}
+
+func (w *window) recordArrival() {
+	w.periods[w.periodNumber%windowPeriodCount].arrivalCount++
+	w.total.arrivalCount++
+}
 
 func (w *window) recordSuccess() {
-	w.successCounts[w.periodNumber%windowPeriodCount]++
-	w.successCount++
+	w.periods[w.periodNumber%windowPeriodCount].successCount++
+	w.total.successCount++
 }
 
 func (w *window) advanceTime(now time.Duration) {
 	current := int64(now / (targetLatency / windowPeriodCount))
 	for number := max(w.periodNumber, current-windowPeriodCount) + 1; number <= current; number++ {
-		w.successCount -= w.successCounts[number%windowPeriodCount]
-		w.successCounts[number%windowPeriodCount] = 0
+		expired := &w.periods[number%windowPeriodCount]
+		w.total, *expired = windowCounts{w.total.arrivalCount - expired.arrivalCount, w.total.successCount - expired.successCount}, windowCounts{}
 	}
 	w.periodNumber = current
 }
