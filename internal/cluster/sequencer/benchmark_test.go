@@ -211,16 +211,23 @@ func reportAllDurable(s *Sequencer) {
 	}
 }
 
-// BenchmarkCommit measures 3 voters with loopback sockets and fsync. One
-// operation is one commit request. The load generators share the process.
-func BenchmarkCommit(b *testing.B) {
-	// Like a server, the process maps its heap in advance. Setting GOGC prevents that.
+// mapHeap maps the heap in advance, like a server. Setting GOGC prevents that.
+func mapHeap(b *testing.B) {
 	if os.Getenv("GOGC") == "" {
 		const heapBytes = 2<<30 - 1
 		prefault.MapHeap(heapBytes)
-		defer debug.SetGCPercent(debug.SetGCPercent(-1))
-		defer debug.SetMemoryLimit(debug.SetMemoryLimit(heapBytes + heapBytes/16))
+		percent, limit := debug.SetGCPercent(-1), debug.SetMemoryLimit(heapBytes+heapBytes/16)
+		b.Cleanup(func() {
+			debug.SetGCPercent(percent)
+			debug.SetMemoryLimit(limit)
+		})
 	}
+}
+
+// BenchmarkCommit measures 3 voters with loopback sockets and fsync. One
+// operation is one commit request. The load generators share the process.
+func BenchmarkCommit(b *testing.B) {
+	mapHeap(b)
 	for _, batchSize := range []int{32, 512} {
 		b.Run(fmt.Sprintf("batch=%d", batchSize), func(b *testing.B) {
 			measureCommits(b, loadShape{generatorCount: 4, pipelineDepth: 8, batchSize: batchSize})

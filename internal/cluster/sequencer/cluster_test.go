@@ -26,7 +26,7 @@ var clientAddress = protocol.Address{Node: "client", Actor: protocol.ActorGatewa
 
 // testCluster runs sequencers in lockstep rounds of simulated time.
 type testCluster struct {
-	t          *testing.T
+	t          testing.TB
 	config     Config
 	random     *rand.Rand
 	now        time.Duration
@@ -58,14 +58,19 @@ func buildNodeInfo(id protocol.NodeID) protocol.NodeInfo {
 
 // startCluster bootstraps a cluster and waits until every voter is ready.
 func startCluster(t *testing.T, voterCount int, config Config) *testCluster {
-	config.Directory, config.WindowCapacity, config.DownTimeout = testDirectory, 1024, time.Hour
+	config.WindowCapacity = 1024
+	return startPartitionedCluster(t, voterCount, protocol.Hasher{PartitionCount: testPartitionCount}, config)
+}
+
+func startPartitionedCluster(t testing.TB, voterCount int, hasher protocol.Hasher, config Config) *testCluster {
+	config.Directory, config.DownTimeout = testDirectory, time.Hour
 	c := &testCluster{t: t, config: config, random: rand.New(rand.NewPCG(1, 2))}
 	var infos []protocol.NodeInfo
 	for range voterCount {
 		infos = append(infos, buildNodeInfo(c.addNode().id))
 	}
 	var err error
-	c.initialMap, err = placement.NewInitialMap(testClusterID, protocol.Hasher{PartitionCount: testPartitionCount}, infos)
+	c.initialMap, err = placement.NewInitialMap(testClusterID, hasher, infos)
 	require.NoError(t, err)
 	for _, node := range c.nodes {
 		require.EqualValues(t, testClusterID, callNode[*protocol.BootstrapReply](c, node, &protocol.Bootstrap{Map: c.initialMap, Nonce: node.startNonce}).ClusterID)
