@@ -15,8 +15,10 @@ const (
 	// notices. Up to maxNoticeBurst of them leave at once, so a lone handover never waits.
 	noticeFrameInterval = 2 * time.Millisecond
 	maxNoticeBurst      = 8
-	// maxGracePeriod bounds a new leader's wait for reclaimed locks. It exceeds the heartbeat interval of a gateway.
-	maxGracePeriod = 150 * time.Millisecond
+	// maxGracePeriod bounds a new leader's wait for reclaimed locks. It does not wait for a gateway
+	// whose silence exceeds maxGraceSilence, which is two of its heartbeats.
+	maxGracePeriod  = dcb.LockYieldTimeout
+	maxGraceSilence = 2 * maintenanceInterval
 )
 
 // getNextGeneration returns a number that exceeds that of every earlier leader on
@@ -48,7 +50,7 @@ func (e *generationEnds) hasCommitted(generation, position uint64) bool {
 func (l *leader) advanceLocks() {
 	if l.graceEndsAt != 0 && (l.env.Now() >= l.graceEndsAt || !slices.ContainsFunc(l.state.leases, func(granted lease) bool {
 		tracked := l.leases[granted.id]
-		return tracked != nil && tracked.mayReclaim
+		return tracked != nil && tracked.mayReclaim && tracked.silence <= maxGraceSilence
 	})) {
 		l.graceEndsAt = 0
 		l.locks.SetGracePeriod(false)
