@@ -94,9 +94,9 @@ type Command struct {
 	// LostOwnerIDs has the last two members whose links ended before they had answered the command.
 	LostOwnerIDs [2]uint64
 
-	// Key and KeyCreatedAfter are as in dcb.AppendRequest. Key is not empty.
-	Key             string
-	KeyCreatedAfter uint64
+	// Key and CallID are as in dcb.AppendRequest. Key is not empty.
+	Key    string
+	CallID uint32
 	// Hash identifies the command in the receipt of its append. It has HasResultBit.
 	Hash uint64
 	// FenceToken is zero only for a generated key in the caller's process, where each run takes the latest token.
@@ -104,8 +104,6 @@ type Command struct {
 	// fence and startedAt are set by BeginCall.
 	fence     resend.Fence
 	startedAt time.Duration
-	// MayHaveFenced is set if a run of this call may have fenced Key without ending the call.
-	MayHaveFenced bool
 	// QueryError is set instead of Items. It is the answer unless Key has committed.
 	QueryError error
 	// KeyMayBeUsed is set if an earlier run with Key may have committed, or may yet.

@@ -32,17 +32,12 @@ type Lookup struct {
 	refusal Answer
 }
 
-// BeginCall takes the latest token and the time at the start of a call with a caller's key.
-func (c *Command) BeginCall(token dcb.FenceToken, now time.Duration) {
-	c.FenceToken, c.fence, c.startedAt = token, resend.Fence{Token: token}, now
+// BeginCall takes the latest token, a random ID and the time at the start of a call with a caller's key.
+func (c *Command) BeginCall(token dcb.FenceToken, callID uint32, now time.Duration) {
+	c.FenceToken, c.fence, c.CallID, c.startedAt = token, resend.Fence{Token: token}, callID, now
 }
 
-var errLostRefusal = dcb.Errorf(dcb.CodeUnavailable, "the refusal of an earlier run of this call may have been lost; nothing was written, and a new call may use the idempotency key")
-
-// RenewFenceToken reports whether the answered command must run again, because its call may have begun after the fence.
-//
-// dcb.CodeFenced says that another call was refused. But if a run of this call has lost its
-// answer, that run may have made the fence. The call then fails as it does after any other lost reply.
+// RenewFenceToken reports whether the answered command must run again, because its call may have begun after the fences of all other calls.
 func (c *Command) RenewFenceToken(now time.Duration) bool {
 	if c.Answer.Verdict != TokenOutdated || c.fence.Token.IsZero() {
 		return false
@@ -50,9 +45,6 @@ func (c *Command) RenewFenceToken(now time.Duration) bool {
 	if c.fence.RecordFailure(dcb.ConvertError(c.Answer.Err), now-c.startedAt) {
 		c.FenceToken = c.fence.Token
 		return true
-	}
-	if c.MayHaveCommitted || c.MayHaveFenced {
-		c.Answer.Verdict, c.Answer.Err = Failed, errLostRefusal
 	}
 	return false
 }

@@ -40,7 +40,7 @@ func (e *Executor) startAppend(d *decision, run *Run) {
 		m.request = dcb.AppendRequest{Events: run.Events, Limits: run.Limits, Receipt: e.buildReceipt(d, run), FenceToken: d.fenceToken}
 	}
 	if len(run.Events) > 0 || d.command.needsFence(run.Err) {
-		m.request.IdempotencyKey, m.request.KeyCreatedAfter = d.command.Key, d.command.KeyCreatedAfter
+		m.request.IdempotencyKey, m.request.CallID = d.command.Key, d.command.CallID
 	}
 	e.foreignWriters.observeAppend(d, run.Events, e.now)
 	d.chain.lastIndex++
@@ -150,7 +150,6 @@ func (m *Append) markFailedWrites() {
 func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 	d := m.decision
 	if m.isCheck() && dcb.GetCode(m.Err) == dcb.CodeOutcomeUnknown {
-		d.command.MayHaveFenced = true
 		e.retryAfterError(d, dcb.Errorf(dcb.CodeUnavailable, "the refusal was not confirmed: %s", dcb.ConvertError(m.Err).Message))
 		return
 	}

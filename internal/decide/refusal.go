@@ -15,9 +15,8 @@ func (c *Command) needsFence(err error) bool { return c.KeyMayBeUsed && (!c.IsFo
 // refuseDecision gives d an answer that follows from no state, unless its key has committed.
 func (e *Executor) refuseDecision(d *decision, answer Answer) {
 	if d.command.needsFence(answer.Err) {
-		d.command.MayHaveFenced = true
 		e.leaveLocks(d)
-		e.sendLookup(&Lookup{Request: dcb.KeyRequest{IdempotencyKey: d.command.Key, Fence: true}, decision: d, refusal: answer})
+		e.sendLookup(&Lookup{Request: dcb.KeyRequest{IdempotencyKey: d.command.Key, Fence: true, CallID: d.command.CallID}, decision: d, refusal: answer})
 	} else {
 		e.finishDecision(d, answer)
 	}

@@ -130,7 +130,7 @@ func (d *Driver) GetTimers() router.Timers {
 // BeginCall marks the start of a call with a caller's key. A refusal of the key from then on ends the call.
 func (d *Driver) BeginCall(command *core.Command) {
 	now := d.getTime()
-	command.BeginCall(d.GetFenceToken(), now)
+	command.BeginCall(d.GetFenceToken(), rand.Uint32(), now)
 }
 
 // GenerateKey turns a unique name into a key that needs no lookup.

@@ -51,12 +51,6 @@ func NewMachine(host Host, executor core.Config, routing router.Config) *Machine
 
 // Submit starts a command of this process, which then reaches Host.DeliverAnswer exactly once.
 func (m *Machine) Submit(command *core.Command) {
-	if !command.KeyMayBeUsed && command.FenceToken.IsZero() {
-		command.KeyCreatedAfter = m.Executor.GetPosition()
-	} else if !command.KeyMayBeUsed {
-		// A remote caller may have committed a resend while this send was delayed.
-		command.KeyCreatedAfter = command.FenceToken.Position
-	}
 	m.callCount++
 	m.Router.Submit(command)
 }

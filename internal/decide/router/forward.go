@@ -145,7 +145,7 @@ func (r *Router) sendCommand(command *decide.Command, target *link) {
 	id := r.forwards.allocateID()
 	r.encoder.command = tagstorev1.RoutedCommand{
 		Id: id, Command: encoded, IdempotencyKey: append(r.encoder.command.IdempotencyKey[:0], command.Key...),
-		KeyCreatedAfter: command.KeyCreatedAfter, CommandHash: command.Hash,
+		CallId: command.CallID, CommandHash: command.Hash,
 		KeyMayBeUsed: command.KeyMayBeUsed, MayHaveCommitted: command.MayHaveCommitted,
 		FencePosition: token.Position, FenceLogIndex: token.LogIndex,
 		RouteIndex: uint32(command.RouteIndex), TableVersion: max(r.table.Version, target.movedVersion), FoldsHash: hashItems(command.Items),

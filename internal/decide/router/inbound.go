@@ -106,7 +106,7 @@ func (r *Router) sendReply(call *inboundCall) {
 	answer, reply := &command.Answer, &r.encoder.reply
 	*reply = tagstorev1.RoutedReply{
 		Id: call.id, DecidedAt: answer.DecidedAt, EventCount: uint32(answer.EventCount), ExecutionCount: uint32(answer.ExecutionCount),
-		MayHaveCommitted: command.MayHaveCommitted || command.MayHaveFenced || answer.EventCount > 0, UnwrittenItems: answer.UnwrittenItems,
+		MayHaveCommitted: command.MayHaveCommitted || answer.EventCount > 0, UnwrittenItems: answer.UnwrittenItems,
 		WitnessStates: call.witness.States, OutcomeHash: call.witness.OutcomeHash,
 		OwnerMicroseconds: uint32(max(r.now-command.ArrivedAt, 0).Microseconds()),
 	}

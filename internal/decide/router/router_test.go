@@ -194,7 +194,7 @@ func TestAnswerReachesTheOriginOrMakesItRunTheCommand(t *testing.T) {
 func TestOwnerGetsTheKeyAndTheTokenOfTheOrigin(t *testing.T) {
 	origin, owner := newFixture(t), newFixture(t)
 	sent := decide.Command{
-		Value: "command", Items: newItems("hot"), Call: t.Context(), Key: "key", KeyCreatedAfter: 4, Hash: 9, KeyMayBeUsed: true, MayHaveCommitted: true,
+		Value: "command", Items: newItems("hot"), Call: t.Context(), Key: "key", CallID: 4, Hash: 9, KeyMayBeUsed: true, MayHaveCommitted: true,
 	}
 	origin.Submit(new(sent))
 	owner.receiveBatch(origin.takeSent())

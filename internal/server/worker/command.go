@@ -86,8 +86,9 @@ func (s *session) submitCall(c *call, decoded *jsonapi.Command, line []byte, tok
 		run.Items, run.QueryError = s.convertItems(decoded.Items)
 	}
 	run.Value, run.Call, run.FenceToken = &command{decoded, line}, c, cmp.Or(decoded.FenceToken, token)
+	run.CallID = cmp.Or(run.CallID, decoded.CallID)
 	run.Key, run.Hash = decoded.IdempotencyKey, decoded.Hash(s.registration.Decider)|decide.HasResultBit
-	run.KeyMayBeUsed, run.MayHaveCommitted = !decoded.IsNewKey || decoded.IsResend, decoded.IsResend
+	run.KeyMayBeUsed, run.MayHaveCommitted = !decoded.IsNewKey || decoded.IsResend || !s.driver.IsGeneratedKey(run.Key), decoded.IsResend
 	if err = s.driver.Submit(&c.command); errors.Is(err, driver.ErrClosed) {
 		return dcb.Errorf(dcb.CodeUnavailable, "the worker has closed")
 	}
@@ -162,7 +163,7 @@ func (s *session) handleCommand(writer http.ResponseWriter, request *http.Reques
 	answered := make(chan *call, 1)
 	c := &call{Context: request.Context(), answered: answered}
 	if decoded.IdempotencyKey == "" {
-		decoded.IdempotencyKey, decoded.IsNewKey = rand.Text(), true
+		decoded.IdempotencyKey, decoded.IsNewKey = s.driver.GenerateKey(rand.Text()), true
 	} else {
 		s.driver.BeginCall(&c.command)
 	}

@@ -229,7 +229,7 @@ func (a *application) sendRequest(request decide.Request) {
 		})
 	case *decide.Lookup:
 		if r.Request.Fence {
-			a.applications.fencedKeys[r.Request.IdempotencyKey] = true
+			a.applications.recordFence(r.Request.IdempotencyKey, r.Request.CallID)
 		}
 		a.startKeyLookup(&r.Request, func(status dcb.KeyStatus, err error) {
 			r.Status, r.Err = status, err

@@ -19,8 +19,8 @@ type applications struct {
 	commandIDs    map[*command]int
 	limitRefusals []limitRefusal
 	areClosed     bool
-	// fencedKeys has the keys of all checks and fencing lookups that were sent.
-	fencedKeys map[string]bool
+	// fencingCallIDs has, by key, the call IDs of all checks and fencing lookups that were sent.
+	fencingCallIDs map[string][]uint32
 }
 
 // applicationSettings are fixed for one simulation.
@@ -90,7 +90,7 @@ func drawApplicationSettings(s *scheduler) applicationSettings {
 func (c *cluster) startProcesses(settings applicationSettings) {
 	c.writeTrace("application settings %+v", settings)
 	deciders := []*decider{c.newDecider("sales", "1"), c.newDecider("sales", "2"), c.newDecider("refunds", "1")}
-	c.applications = applications{applicationSettings: settings, deciders: deciders[:settings.deciderCount], commandIDs: map[*command]int{}, fencedKeys: map[string]bool{}}
+	c.applications = applications{applicationSettings: settings, deciders: deciders[:settings.deciderCount], commandIDs: map[*command]int{}, fencingCallIDs: map[string][]uint32{}}
 	c.clients.logChecks = append(c.clients.logChecks, c.checkDecisions)
 	for range settings.processCount {
 		c.startAnyApplication()

@@ -41,7 +41,7 @@ func (a *application) recordAnswer(answered *decide.Command) {
 // its order in real time. The history gets no condition: checkDecisions checks what that has to ensure.
 func (a *application) recordDecisionAppend(request *dcb.AppendRequest) func(dcb.AppendResult, error) {
 	if len(request.Events) == 0 {
-		a.applications.fencedKeys[request.IdempotencyKey] = true
+		a.applications.recordFence(request.IdempotencyKey, request.CallID)
 		return func(_ dcb.AppendResult, err error) { a.countCheck(request.Condition.Chain, err) }
 	}
 	finish := a.clients.history.BeginAppend(a.now, &dcb.AppendRequest{Events: request.Events, Limits: request.Limits, IdempotencyKey: request.IdempotencyKey})
@@ -206,13 +206,18 @@ func (l *decisionLog) checkAnswer(call *decisionCall) error {
 	return l.checkCommittedAnswer(call, commit)
 }
 
-// checkFenceCause requires that a fenced call has a caller's key, for which a run has sent a fence.
-// That run may be one of the same call, whose refusal did not reach the origin.
+func (all *applications) recordFence(key string, callID uint32) {
+	all.fencingCallIDs[key] = append(all.fencingCallIDs[key], callID)
+}
+
+// checkFenceCause requires that a fenced call has a caller's key, for which another call has sent a fence.
+// A remote call has the ID 0 and does not renew its token, so its own fence ends it too.
 func (all *applications) checkFenceCause(call *decisionCall) error {
-	if call.answer == nil || call.answer.Verdict != decide.TokenOutdated || call.hasCallerKey && all.fencedKeys[call.key] {
+	isOtherCall := func(callID uint32) bool { return callID != uint32(call.id+1) }
+	if call.answer == nil || call.answer.Verdict != decide.TokenOutdated || call.hasCallerKey && slices.ContainsFunc(all.fencingCallIDs[call.key], isOtherCall) {
 		return nil
 	}
-	return errors.New("the call was fenced, but its key is generated or has no fence")
+	return errors.New("the call was fenced, but its key is generated or has no fence of another call")
 }
 
 func checkFailure(call *decisionCall, commit decisionCommit) error {

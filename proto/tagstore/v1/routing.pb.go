@@ -1184,11 +1184,12 @@ func (x *Trial) GetOutcomeHash() uint64 {
 }
 
 type RoutedCommand struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Id              uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Command         []byte                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
-	IdempotencyKey  []byte                 `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
-	KeyCreatedAfter uint64                 `protobuf:"varint,4,opt,name=key_created_after,json=keyCreatedAfter,proto3" json:"key_created_after,omitempty"`
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Id             uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Command        []byte                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
+	IdempotencyKey []byte                 `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// As in AppendRequest.
+	CallId uint32 `protobuf:"varint,4,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	// Identifies the command in the receipt of its append.
 	CommandHash uint64 `protobuf:"fixed64,5,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
 	// An earlier run with the key may have committed.
@@ -1260,9 +1261,9 @@ func (x *RoutedCommand) GetIdempotencyKey() []byte {
 	return nil
 }
 
-func (x *RoutedCommand) GetKeyCreatedAfter() uint64 {
+func (x *RoutedCommand) GetCallId() uint32 {
 	if x != nil {
-		return x.KeyCreatedAfter
+		return x.CallId
 	}
 	return 0
 }
@@ -1622,12 +1623,12 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\x05Trial\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12!\n" +
-	"\foutcome_hash\x18\x02 \x01(\x06R\voutcomeHash\"\xed\x03\n" +
+	"\foutcome_hash\x18\x02 \x01(\x06R\voutcomeHash\"\xda\x03\n" +
 	"\rRoutedCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12'\n" +
-	"\x0fidempotency_key\x18\x03 \x01(\fR\x0eidempotencyKey\x12*\n" +
-	"\x11key_created_after\x18\x04 \x01(\x04R\x0fkeyCreatedAfter\x12!\n" +
+	"\x0fidempotency_key\x18\x03 \x01(\fR\x0eidempotencyKey\x12\x17\n" +
+	"\acall_id\x18\x04 \x01(\rR\x06callId\x12!\n" +
 	"\fcommand_hash\x18\x05 \x01(\x06R\vcommandHash\x12%\n" +
 	"\x0fkey_may_be_used\x18\x06 \x01(\bR\fkeyMayBeUsed\x12,\n" +
 	"\x12may_have_committed\x18\a \x01(\bR\x10mayHaveCommitted\x12%\n" +

@@ -1106,8 +1106,8 @@ func (m *RoutedCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x29
 	}
-	if m.KeyCreatedAfter != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeyCreatedAfter))
+	if m.CallId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallId))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -1693,8 +1693,8 @@ func (m *RoutedCommand) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.KeyCreatedAfter != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeyCreatedAfter))
+	if m.CallId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallId))
 	}
 	if m.CommandHash != 0 {
 		n += 9
@@ -4348,9 +4348,9 @@ func (m *RoutedCommand) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeyCreatedAfter", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CallId", wireType)
 			}
-			m.KeyCreatedAfter = 0
+			m.CallId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4360,7 +4360,7 @@ func (m *RoutedCommand) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.KeyCreatedAfter |= uint64(b&0x7F) << shift
+				m.CallId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
