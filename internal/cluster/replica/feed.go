@@ -64,7 +64,7 @@ type feedUpdate struct {
 
 func (f *feedFollower) pollMainFeed() {
 	switch {
-	case f.main.request == nil && (len(f.hosted) > 0 || f.records.prepared.pageCount > 0) && f.admitMainPoll():
+	case f.main.request == nil && (len(f.hosted) > 0 || f.records.prepared.recordCount > 0) && f.admitMainPoll():
 		f.main.request = &protocol.FeedRequest{ID: f.newRequestID(), After: f.cursor, IncludeFences: f.now >= f.fencesDueAt, Reached: f.reached}
 		for _, p := range f.hosted {
 			f.main.request.Partitions.Add(p.id)
@@ -168,10 +168,7 @@ func (f *feedFollower) consumeFeedUpdate(p *partition, update feedUpdate) {
 		}
 	}
 	if max(update.from, update.trimmed) <= p.listed && len(p.pending) < f.config.MaxPendingCommits {
-		for index, commit := range update.commits {
-			if index%prefetchCount == 0 {
-				f.records.prepared.prefetchRecords(update.commits[index:])
-			}
+		for _, commit := range update.commits {
 			if commit.Position > p.listed {
 				p.pending = append(p.pending, locatedCommit{commit, f.records.locateCommit(p, commit)})
 			}

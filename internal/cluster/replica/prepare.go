@@ -56,7 +56,7 @@ func (r *Replica) admitPrepare(batch *protocol.PrepareBatch) protocol.PrepareSta
 	case r.writes.isLogBacklogged() || len(r.writes.prepares) >= maxWaitingPrepares:
 		r.env.Probe("replica.prepare_refused_write_backlog")
 		return protocol.PrepareOverloaded
-	case r.feed.head > r.feed.cursor+r.config.MaxFeedLag || r.records.prepared.countSlots() >= r.config.MaxPreparedRecords:
+	case r.feed.head > r.feed.cursor+r.config.MaxFeedLag || r.records.prepared.recordCount >= r.config.MaxPreparedRecords:
 		r.env.Probe("replica.prepare_refused_feed_lag")
 		return protocol.PrepareOverloaded
 	default:

@@ -4,24 +4,26 @@ import (
 	"cmp"
 	"iter"
 	"math"
-	"runtime"
 	"slices"
-	"sort"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-// pageRecordCount is the number of consecutive sequences in one page.
-const pageRecordCount = 32
+// pageSequenceCount is the number of consecutive sequences in one page.
+const pageSequenceCount = 128
 
 // preparedRecord is a slot of the prepared table.
 type preparedRecord struct {
 	// location is missing in an empty slot.
 	location
+	preparedAt time.Duration
+	// offset is the record's sequence modulo pageSequenceCount.
+	offset uint8
 	// isCommitted is set once a partition refers to the record.
 	isCommitted bool
-	preparedAt  time.Duration
+	// next is the number of the attempt's record of another kind, or 0.
+	next uint16
 }
 
 // markCommitted keeps the record's bytes in the log after its fence, and returns their location.
@@ -30,116 +32,104 @@ func (p *preparedRecord) markCommitted() location {
 	return p.location
 }
 
+func (p *preparedRecord) setLocation(stored location, now time.Duration) {
+	p.location, p.preparedAt = stored, now
+}
+
+// preparedPage is dense even if the node stores only a small share of a lease's records.
 type preparedPage struct {
-	number uint64
-	// layers[0] holds the first record of each attempt. layers[1] is nil until the
-	// node has both the split record and the key entry of an attempt.
-	layers [2]*[pageRecordCount]preparedRecord
+	// first holds the number of a record of each sequence, or 0. A record's number is its index plus 1.
+	first [pageSequenceCount]uint16
+	// records is in the order of arrival.
+	records []preparedRecord
 }
 
-// listRecords yields the records of the first slotCount attempts, with their slot numbers.
-func (p *preparedPage) listRecords(slotCount uint64) iter.Seq2[uint64, *preparedRecord] {
-	return func(yield func(uint64, *preparedRecord) bool) {
-		for slot := range slotCount {
-			for _, layer := range p.layers {
-				if layer != nil && !layer[slot].isMissing() && !yield(slot, &layer[slot]) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// preparedLease holds the records of one lease in pages sorted by number.
+// preparedLease holds the records of one lease.
 type preparedLease struct {
-	id    protocol.LeaseID
-	pages []preparedPage
+	// numbers holds the first sequence of each of pages, divided by pageSequenceCount, in ascending order.
+	numbers []uint64
+	pages   []*preparedPage
 }
 
-func (l *preparedLease) findPage(number uint64) (index int, found bool) {
-	// Pages are consecutive unless the node stores a small share of the lease's records.
-	if last := len(l.pages) - 1; last >= 0 {
-		if distance := l.pages[last].number - number; distance <= uint64(last) && l.pages[last-int(distance)].number == number {
-			return last - int(distance), true
-		}
-	}
-	return slices.BinarySearchFunc(l.pages, number, func(page preparedPage, number uint64) int { return cmp.Compare(page.number, number) })
+type pageID struct {
+	lease  protocol.LeaseID
+	number uint64
 }
 
 // preparedTable locates the records whose attempts are not fenced yet.
 type preparedTable struct {
-	// leases is sorted by ID.
-	leases    []preparedLease
-	pageCount int
+	// leaseIDs holds the ID of each of leases, in ascending order.
+	leaseIDs    []protocol.LeaseID
+	leases      []preparedLease
+	recordCount int
+	// activeLeaseCount is the number of leases of which the latest fences removed a record.
+	activeLeaseCount int
+	// recentPage, unless it is nil, is the page recentID. Prepares and commits arrive in runs of one lease.
+	recentID   pageID
+	recentPage *preparedPage
 	// fences is the newest lease table that was applied.
 	fences protocol.Fences
 }
 
-func (t *preparedTable) findLease(id protocol.LeaseID) (index int, found bool) {
-	index = sort.Search(len(t.leases), func(index int) bool { return t.leases[index].id >= id })
-	return index, index < len(t.leases) && t.leases[index].id == id
+func getPageID(attempt protocol.AttemptID) pageID {
+	return pageID{attempt.Lease, attempt.Sequence / pageSequenceCount}
 }
 
-// findLayers returns those of the page of attempt. Both are nil if there is none.
-func (t *preparedTable) findLayers(attempt protocol.AttemptID) (layers [2]*[pageRecordCount]preparedRecord) {
-	if index, found := t.findLease(attempt.Lease); found {
+// findPage returns nil if there is no page id.
+func (t *preparedTable) findPage(id pageID) *preparedPage {
+	if t.recentPage != nil && t.recentID == id {
+		return t.recentPage
+	}
+	t.recentID, t.recentPage = id, nil
+	if index, found := slices.BinarySearch(t.leaseIDs, id.lease); found {
 		lease := &t.leases[index]
-		if index, found = lease.findPage(attempt.Sequence / pageRecordCount); found {
-			return lease.pages[index].layers
+		if index, found = slices.BinarySearch(lease.numbers, id.number); found {
+			t.recentPage = lease.pages[index]
 		}
 	}
-	return layers
+	return t.recentPage
 }
 
-// prefetchRecords overlaps the cache misses of findRecord for up to prefetchCount commits.
-func (t *preparedTable) prefetchRecords(commits []protocol.Commit) {
-	records := make([]*preparedRecord, 0, prefetchCount)
-	for _, commit := range commits[:min(len(commits), prefetchCount)] {
-		if layer := t.findLayers(commit.Attempt)[0]; layer != nil {
-			records = append(records, &layer[commit.Attempt.Sequence%pageRecordCount])
-		}
+func (t *preparedTable) addPage(id pageID) *preparedPage {
+	index, found := slices.BinarySearch(t.leaseIDs, id.lease)
+	if !found {
+		t.leaseIDs, t.leases = slices.Insert(t.leaseIDs, index, id.lease), slices.Insert(t.leases, index, preparedLease{})
 	}
-	var loaded uint64
-	for _, record := range records {
-		loaded += record.address + uint64(record.preparedAt)
+	lease, page := &t.leases[index], new(preparedPage)
+	if index, _ = slices.BinarySearch(lease.numbers, id.number); index > 0 {
+		page.records = make([]preparedRecord, 0, len(lease.pages[index-1].records)*5/4)
 	}
-	runtime.KeepAlive(loaded)
+	lease.numbers, lease.pages = slices.Insert(lease.numbers, index, id.number), slices.Insert(lease.pages, index, page)
+	return page
 }
 
-// findRecord returns the record that partition stores of attempt, or nil.
+// findRecord returns the record that partition stores of attempt, or nil. The result is valid until the table changes.
 func (t *preparedTable) findRecord(attempt protocol.AttemptID, partition protocol.PartitionID) *preparedRecord {
-	for _, layer := range t.findLayers(attempt) {
-		if slot := attempt.Sequence % pageRecordCount; layer != nil && layer[slot].servesPartition(partition) {
-			return &layer[slot]
+	if page := t.findPage(getPageID(attempt)); page != nil {
+		for number := page.first[attempt.Sequence%pageSequenceCount]; number != 0; number = page.records[number-1].next {
+			if record := &page.records[number-1]; record.servesPartition(partition) {
+				return record
+			}
 		}
 	}
 	return nil
 }
 
-// reserveSlot returns the slot for the record of attempt with kind, which may be empty.
+// reserveSlot returns the slot for the record of attempt with kind. If it is empty, the caller fills it.
 func (t *preparedTable) reserveSlot(attempt protocol.AttemptID, kind protocol.RecordKind) *preparedRecord {
-	index, found := t.findLease(attempt.Lease)
-	if !found {
-		t.leases = slices.Insert(t.leases, index, preparedLease{id: attempt.Lease})
+	page, offset := t.findPage(getPageID(attempt)), uint8(attempt.Sequence%pageSequenceCount)
+	if page == nil {
+		page = t.addPage(getPageID(attempt))
 	}
-	lease, number := &t.leases[index], attempt.Sequence/pageRecordCount
-	if index, found = lease.findPage(number); !found {
-		lease.pages = slices.Insert(lease.pages, index, preparedPage{number: number})
-		t.pageCount++
+	for number := page.first[offset]; number != 0; number = page.records[number-1].next {
+		if record := &page.records[number-1]; record.scope.Kind == kind && !record.isMissing() {
+			return record
+		}
 	}
-	layers, slot := &lease.pages[index].layers, attempt.Sequence%pageRecordCount
-	layer := &layers[0]
-	if *layer != nil && !(*layer)[slot].isMissing() && (*layer)[slot].scope.Kind != kind {
-		layer = &layers[1]
-	}
-	if *layer == nil {
-		*layer = new([pageRecordCount]preparedRecord)
-	}
-	return &(*layer)[slot]
-}
-
-func (p *preparedRecord) setLocation(stored location, now time.Duration) {
-	p.location, p.preparedAt = stored, now
+	page.records = append(page.records, preparedRecord{offset: offset, next: page.first[offset]})
+	page.first[offset] = uint16(len(page.records))
+	t.recordCount++
+	return &page.records[len(page.records)-1]
 }
 
 // getWatermark returns the sequence below which the attempts of lease are fenced.
@@ -159,35 +149,47 @@ func (t *preparedTable) getWatermark(lease protocol.LeaseID) uint64 {
 
 // removeFenced adopts fences, and removes each fenced record after passing it to visit.
 func (t *preparedTable) removeFenced(fences *protocol.Fences, visit func(*preparedRecord)) {
-	t.fences = *fences
-	for index := range t.leases {
-		lease := &t.leases[index]
-		watermark, emptyCount := t.getWatermark(lease.id), 0
-		for _, page := range lease.pages {
-			first := page.number * pageRecordCount
-			if first >= watermark {
-				break
-			}
-			fencedCount := min(watermark-first, pageRecordCount)
-			for _, record := range page.listRecords(fencedCount) {
-				visit(record)
-				*record = preparedRecord{}
-			}
-			emptyCount += int(fencedCount / pageRecordCount)
+	t.fences, t.recentPage, t.activeLeaseCount = *fences, nil, 0
+	keptCount := 0
+	for index, id := range t.leaseIDs {
+		lease := t.leases[index]
+		removedCount := lease.removeRecords(t.getWatermark(id), visit)
+		t.recordCount -= removedCount
+		t.activeLeaseCount += min(removedCount, 1)
+		if len(lease.pages) > 0 {
+			t.leaseIDs[keptCount], t.leases[keptCount] = id, lease
+			keptCount++
 		}
-		lease.pages = slices.Delete(lease.pages, 0, emptyCount)
-		t.pageCount -= emptyCount
 	}
-	t.leases = slices.DeleteFunc(t.leases, func(lease preparedLease) bool { return len(lease.pages) == 0 })
+	t.leaseIDs, t.leases = t.leaseIDs[:keptCount], slices.Delete(t.leases, keptCount, len(t.leases))
 }
 
-// listRecords yields all records in the order of their attempts.
+// removeRecords removes each record below watermark after passing it to visit.
+func (l *preparedLease) removeRecords(watermark uint64, visit func(*preparedRecord)) (removedCount int) {
+	for pageIndex := 0; pageIndex < len(l.pages) && l.numbers[pageIndex]*pageSequenceCount < watermark; pageIndex++ {
+		records, fencedCount := l.pages[pageIndex].records, watermark-l.numbers[pageIndex]*pageSequenceCount
+		for index := range records {
+			if record := &records[index]; uint64(record.offset) < fencedCount && !record.isMissing() {
+				visit(record)
+				record.location = location{}
+				removedCount++
+			}
+		}
+	}
+	emptyCount, _ := slices.BinarySearch(l.numbers, watermark/pageSequenceCount)
+	l.numbers, l.pages = slices.Delete(l.numbers, 0, emptyCount), slices.Delete(l.pages, 0, emptyCount)
+	return removedCount
+}
+
+// listRecords yields all records in a deterministic order.
 func (t *preparedTable) listRecords() iter.Seq2[protocol.AttemptID, *preparedRecord] {
 	return func(yield func(protocol.AttemptID, *preparedRecord) bool) {
-		for _, lease := range t.leases {
-			for _, page := range lease.pages {
-				for slot, record := range page.listRecords(pageRecordCount) {
-					if !yield(protocol.AttemptID{Lease: lease.id, Sequence: page.number*pageRecordCount + slot}, record) {
+		for leaseIndex, lease := range t.leases {
+			for pageIndex, page := range lease.pages {
+				for index := range page.records {
+					record := &page.records[index]
+					attempt := protocol.AttemptID{Lease: t.leaseIDs[leaseIndex], Sequence: lease.numbers[pageIndex]*pageSequenceCount + uint64(record.offset)}
+					if !record.isMissing() && !yield(attempt, record) {
 						return
 					}
 				}
@@ -195,7 +197,3 @@ func (t *preparedTable) listRecords() iter.Seq2[protocol.AttemptID, *preparedRec
 		}
 	}
 }
-
-// countSlots approximates the table's size from below. It omits one page per
-// lease, since the last page of an idle lease stays allocated though empty.
-func (t *preparedTable) countSlots() int { return (t.pageCount - len(t.leases)) * pageRecordCount }
