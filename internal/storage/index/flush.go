@@ -28,13 +28,15 @@ func (x *Index) PlanFlush(force bool, throttle func()) *Job {
 		x.frozen, x.active = x.active, newMemtable(x.active.through)
 		x.flushBytes = x.config.MemtableBytes
 	}
-	frozen := x.frozen
+	frozen, prefixes := x.frozen, x.prefixSums.queue
+	var increments []postingSum
 	plan := runPlan{positionRange: frozen.positionRange, writeRows: func(writer *runWriter) error {
-		writer.output.throttle = throttle
+		writer.output.throttle, increments = throttle, frozen.computeIncrements(prefixes)
 		return frozen.writeRows(writer)
 	}}
 	return x.newWriteJob(&x.flushing, plan, nil, func(output *run) {
 		x.runs, x.frozen = append(x.runs, output), nil
+		advancePrefixSums(prefixes, increments, frozen.positionRange)
 		freeMemtables.returnObject(frozen)
 	})
 }

@@ -118,12 +118,9 @@ type Index struct {
 	scrubPassCount uint64
 	writtenBytes   uint64
 
-	// prefixSumKeys holds the keys of prefixSums, oldest first.
-	prefixSums    map[prefixSumKey]prefixSum
-	prefixSumKeys []prefixSumKey
-
-	parser  recordParser
-	scratch lookupScratch
+	prefixSums prefixSumTable
+	parser     recordParser
+	scratch    lookupScratch
 }
 
 // Open loads the runs in config.Directory and removes the files that an
@@ -136,7 +133,7 @@ func Open(config Config) (*Index, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open index %s: %w", config.Directory, err)
 	}
-	x := &Index{config: config, runs: runs, prefixSums: map[prefixSumKey]prefixSum{}}
+	x := &Index{config: config, runs: runs, prefixSums: prefixSumTable{byKey: map[prefixSumKey]*prefixSum{}}}
 	x.flushBytes = config.getFirstFlushBytes()
 	x.active = newMemtable(x.GetFlushedPosition())
 	x.assignMappings()

@@ -92,7 +92,7 @@ func (x *Index) visitCandidates(scan *eventScan, lookup *protocol.Lookup, positi
 	}
 	selected := newSelection(&lookup.Item, positions)
 	if len(scan.otherTags) > 0 {
-		candidates, _ := x.sumPostings(&selected)
+		candidates := x.sumPostings(&selected).total
 		result.PostingCount = candidates.Count
 		if candidates.Count == 0 {
 			return
@@ -102,7 +102,8 @@ func (x *Index) visitCandidates(scan *eventScan, lookup *protocol.Lookup, positi
 			return
 		}
 	} else if lookup.Kind == protocol.LookupTotal {
-		result.Total, result.Position = x.sumPostings(&selected)
+		sum := x.sumPostings(&selected)
+		result.Total, result.Position = sum.total, sum.latest
 		return
 	}
 	checksSlots := lookup.Group != nil && len(lookup.Item.Tags) == 0

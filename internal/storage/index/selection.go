@@ -80,16 +80,19 @@ func (x *Index) findSegments(table int, fingerprint protocol.Fingerprint, signat
 // findLists returns the whole lists of the selected tag and types in source.
 // The result is valid until the next call.
 func (x *Index) findLists(source segment, selected *selection) []postingList {
-	lists := x.scratch.lists[:0]
-	if len(selected.types) == 0 {
-		lists = source.appendLists(lists, selected.tag)
+	x.scratch.lists = selected.appendLists(x.scratch.lists[:0], source)
+	return x.scratch.lists
+}
+
+func (s *selection) appendLists(lists []postingList, source segment) []postingList {
+	if len(s.types) == 0 {
+		return source.appendLists(lists, s.tag)
 	}
-	for _, eventType := range selected.types {
-		if list, found := source.findList(selected.tag, eventType); found {
+	for _, eventType := range s.types {
+		if list, found := source.findList(s.tag, eventType); found {
 			lists = append(lists, list)
 		}
 	}
-	x.scratch.lists = lists
 	return lists
 }
 
@@ -108,26 +111,29 @@ func clipList(source segment, list postingList, positions positionRange) posting
 	return list
 }
 
-// sumSegments returns the total and the latest position of the selected
-// postings, from the running quantities at the two ends of each list.
-func (x *Index) sumSegments(selected *selection) (total protocol.Total, latest uint64) {
+func (x *Index) sumSegments(selected *selection) (sum postingSum) {
 	for _, source := range x.findSegments(termTable, selected.tag, selected.signature, selected.positionRange) {
-		for _, whole := range x.findLists(source, selected) {
-			list := clipList(source, whole, selected.positionRange)
-			if list.start >= list.end {
-				continue
-			}
-			if list.start > whole.start {
-				previous := source.getPosting(list.start - 1)
-				total = total.Subtract(previous.getQuantity())
-			}
-			last := source.getPosting(list.end - 1)
-			total = total.Add(last.getQuantity())
-			total.Count += uint64(list.end - list.start)
-			latest = max(latest, last[postingPosition])
-		}
+		sum = sum.addSum(sumLists(source, x.findLists(source, selected), selected.positionRange))
 	}
-	return total, latest
+	return sum
+}
+
+// sumLists describes the postings of lists in positions, from the running quantities at the two ends of each list.
+func sumLists(source segment, lists []postingList, positions positionRange) (sum postingSum) {
+	for _, whole := range lists {
+		list := clipList(source, whole, positions)
+		if list.start >= list.end {
+			continue
+		}
+		if list.start > whole.start {
+			previous := source.getPosting(list.start - 1)
+			sum.total = sum.total.Subtract(previous.getQuantity())
+		}
+		last := source.getPosting(list.end - 1)
+		sum = sum.addSum(postingSum{total: last.getQuantity(), latest: last[postingPosition]})
+		sum.total.Count += uint64(list.end - list.start)
+	}
+	return sum
 }
 
 // visitPostings calls visit for the selected postings in position order, or
