@@ -1,9 +1,13 @@
 package replica
 
 import (
+	"encoding/base64"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -15,69 +19,152 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
 )
 
-// buildRound returns the prepares, key lookups and commits of count two-tag appends after head.
-func buildRound(hasher protocol.Hasher, head, count uint64) (*protocol.PrepareBatch, *protocol.LookupBatch, *protocol.FeedFrame) {
-	prepares, lookups := &protocol.PrepareBatch{Lease: testLease}, &protocol.LookupBatch{}
-	frame := &protocol.FeedFrame{
-		From: head, To: head + count, Head: head + count,
-		Fences: &protocol.Fences{Leases: []protocol.LeaseFence{{Lease: testLease, Watermark: head}}},
-	}
-	for id := range protocol.PartitionID(hasher.PartitionCount) {
-		frame.Partitions = append(frame.Partitions, protocol.PartitionFeed{Partition: id})
-	}
-	for position := head + 1; position <= head+count; position++ {
-		key, tags := fmt.Sprintf("key-%020d", position), []string{fmt.Sprint("a:", rand.IntN(200_000)), fmt.Sprint("b:", rand.Int32())}
-		record := protocol.EncodeRecord(key, []dcb.Event{{Type: "Measured", Tags: tags, Data: make([]byte, 200)}})
-		prepares.Records = append(prepares.Records, protocol.PreparedRecord{Sequence: position, Record: record})
-		home := hasher.GetPartition(hasher.HashKey(key))
-		// Each of three replicas answers a third of the key checks.
-		if position%3 == 0 {
-			lookups.Lookups = append(lookups.Lookups, protocol.Lookup{Kind: protocol.LookupKey, Partition: home, Key: hasher.HashKey(key + "?")})
-		}
-		partitions := []protocol.PartitionID{home, hasher.GetPartition(hasher.HashTag(tags[0])), hasher.GetPartition(hasher.HashTag(tags[1]))}
-		slices.Sort(partitions)
-		for _, id := range slices.Compact(partitions) {
-			commit := protocol.Commit{Attempt: protocol.AttemptID{Lease: testLease, Sequence: position}, Position: position}
-			frame.Partitions[id].Commits = append(frame.Partitions[id].Commits, commit)
-		}
-	}
-	return prepares, lookups, frame
+var (
+	benchmarkHostedCount = flag.Int("hosted", 8, "partitions, of 64, on the node of BenchmarkNode")
+	benchmarkAppendCount = flag.Uint64("appends", 2_000_000, "appends to the whole cluster in BenchmarkNode")
+)
+
+const (
+	benchmarkLaneCount  = 16
+	epochAppendCount    = 240
+	benchmarkAppendTime = time.Second / 310_000
+)
+
+// nodeTraffic generates one node's share of appends with three limits, shaped like those of the on-sale.
+type nodeTraffic struct {
+	hasher protocol.Hasher
+	source *rand.ChaCha8
+	random *rand.Rand
+	shows  *rand.Zipf
+	head   uint64
+	// frame collects the commits of the current round.
+	frame *protocol.FeedFrame
 }
 
-// BenchmarkStoreAndApply splits the cost of a record, on a node with 64
-// partitions, into the machine's serial work and its background tasks, with their I/O.
-func BenchmarkStoreAndApply(b *testing.B) {
-	const roundRecordCount = 600
+func isHostedInBenchmark(id protocol.PartitionID) bool { return int(id) < *benchmarkHostedCount }
+
+// buildRound returns one epoch of each lane, and leaves their commits in n.frame.
+func (n *nodeTraffic) buildRound() (prepares, lookups []protocol.Message) {
+	n.frame = &protocol.FeedFrame{From: n.head, Fences: new(protocol.Fences)}
+	for id := range protocol.PartitionID(*benchmarkHostedCount) {
+		n.frame.Partitions = append(n.frame.Partitions, protocol.PartitionFeed{Partition: id})
+	}
+	firstSequence := n.head / benchmarkLaneCount
+	for lease := protocol.LeaseID(1); lease <= benchmarkLaneCount; lease++ {
+		prepare, lookup := &protocol.PrepareBatch{Lease: lease}, new(protocol.LookupBatch)
+		for offset := range uint64(epochAppendCount) {
+			n.addAppend(protocol.AttemptID{Lease: lease, Sequence: firstSequence + offset}, prepare, lookup)
+		}
+		prepares, lookups = append(prepares, prepare), append(lookups, lookup)
+		n.frame.Fences.Leases = append(n.frame.Fences.Leases, protocol.LeaseFence{Lease: lease, Watermark: firstSequence - min(firstSequence, 8*epochAppendCount)})
+	}
+	n.frame.To, n.frame.Head = n.head, n.head
+	return prepares, lookups
+}
+
+func (n *nodeTraffic) addAppend(attempt protocol.AttemptID, prepares *protocol.PrepareBatch, lookups *protocol.LookupBatch) {
+	n.head++
+	key := "0123456789ab" + strconv.FormatUint(n.head, 16)
+	names := []string{"customer:0123456789ab-" + strconv.Itoa(n.random.IntN(40_000_000)), "show:0123456789ab-hot"}
+	if n.random.IntN(6) > 0 {
+		names[1] = "show:0123456789ab-" + strconv.FormatUint(n.shows.Uint64(), 10)
+	}
+	// The fingerprints and partitions are those of the customer, the show and the key.
+	hashes := []protocol.Fingerprint{n.hasher.HashTag(names[0]), n.hasher.HashTag(names[1]), n.hasher.HashKey(key)}
+	partitions := []protocol.PartitionID{n.hasher.GetPartition(hashes[0]), n.hasher.GetPartition(hashes[1]), n.hasher.GetPartition(hashes[2])}
+	for index, id := range partitions {
+		if !isHostedInBenchmark(id) {
+			continue
+		}
+		if slices.Index(partitions, id) == index {
+			commit := protocol.Commit{Attempt: attempt, Position: n.head, Timestamp: (time.Duration(n.frame.From) * benchmarkAppendTime).Microseconds()}
+			n.frame.Partitions[id].Commits = append(n.frame.Partitions[id].Commits, commit)
+		}
+		// With one replica lost, each of the others answers half of the lookups.
+		if n.head%2 == 0 {
+			lookup := protocol.Lookup{Kind: protocol.LookupKey, Partition: id, Key: hashes[2]}
+			if index < len(names) {
+				lookup.Kind, lookup.Item = protocol.LookupTotal, protocol.Item{Types: []protocol.Fingerprint{n.hasher.HashType("TicketsPurchased")}, Tags: hashes[index:2]}
+			}
+			lookups.Lookups = append(lookups.Lookups, lookup)
+		}
+	}
+	for _, record := range n.encodeRecords(key, names, partitions) {
+		prepares.Records = append(prepares.Records, protocol.PreparedRecord{Sequence: attempt.Sequence, Record: record})
+	}
+}
+
+func (n *nodeTraffic) encodeRecords(key string, tags []string, partitions []protocol.PartitionID) (records []protocol.Record) {
+	isSplit := !slices.Contains(partitions[:2], partitions[2]) && *benchmarkHostedCount < int(n.hasher.PartitionCount)
+	if slices.ContainsFunc(partitions[:2], isHostedInBenchmark) {
+		var token [75]byte
+		_, _ = n.source.Read(token[:])
+		data := fmt.Appendf(nil, `{"purchase":%q,"tickets":2,"seen":"%014x","token":%q,"channel":"web-app"}`, key, n.random.Uint32N(1<<16), base64.RawURLEncoding.EncodeToString(token[:]))
+		encoded := protocol.EncodeSplittableRecord(key, []dcb.Event{{Type: "TicketsPurchased", Tags: tags, Data: data, Quantity: new(1 + n.random.Int64N(4))}}, dcb.Receipt{})
+		if records = append(records, encoded.GetWhole()); isSplit {
+			records[0] = encoded.Split(partitions[n.random.IntN(2)])
+		}
+	}
+	if isSplit && isHostedInBenchmark(partitions[2]) {
+		digest := n.random.Uint64()
+		entry := protocol.KeyEntryFields{Key: n.hasher.HashKey(key), Digest: digest, RecordSummary: protocol.RecordSummary{EventCount: 1, ContentDigest: digest}}
+		records = append(records, entry.Encode())
+	}
+	return records
+}
+
+// measureSteps returns the CPU time of messages and of all background work that follows them.
+func measureSteps(b *testing.B, r *Replica, env *machinetest.Environment, messages ...protocol.Message) time.Duration {
+	var before, after syscall.Rusage
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &before))
+	for _, message := range messages {
+		r.Step(gatewayAddress, message)
+	}
+	for r.Flush(); len(env.Tasks) > 0; r.Flush() {
+		env.CompleteTasks()
+	}
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &after))
+	return time.Duration(after.Utime.Nano() + after.Stime.Nano() - before.Utime.Nano() - before.Stime.Nano())
+}
+
+// BenchmarkNode reports one node's CPU time per append to the cluster, for each quarter of a growing store. Run it with -benchtime 1x.
+func BenchmarkNode(b *testing.B) {
+	traffic := &nodeTraffic{hasher: protocol.Hasher{PartitionCount: 64}, source: rand.NewChaCha8([32]byte{})}
+	traffic.random = rand.New(traffic.source)
+	traffic.shows = rand.NewZipf(traffic.random, 1.001, 1, 200_000)
 	clusterMap := &protocol.ClusterMap{
-		Hasher: protocol.Hasher{PartitionCount: 64}, Nodes: []protocol.Node{{NodeInfo: protocol.NodeInfo{ID: "a"}}},
-		Partitions: slices.Repeat([]protocol.Partition{{Replicas: []protocol.NodeID{"a"}}}, 64), Voters: []protocol.Voter{{Node: "a"}},
+		Hasher: traffic.hasher, Nodes: []protocol.Node{{NodeInfo: protocol.NodeInfo{ID: "a"}}},
+		Partitions: make([]protocol.Partition, 64), Voters: []protocol.Voter{{Node: "a"}},
+	}
+	for id := range *benchmarkHostedCount {
+		clusterMap.Partitions[id].Replicas = []protocol.NodeID{"a"}
 	}
 	env := machinetest.NewEnvironment(protocol.Address{Node: "a"}, 1)
-	r, err := New(env, Config{FS: vfs.Default, Directory: b.TempDir()})
+	r, err := New(env, Config{FS: vfs.Default, Directory: b.TempDir(), MemoryBytes: int64(min(*benchmarkHostedCount, 8)) * 80 << 20})
 	require.NoError(b, err)
-	r.Step(gatewayAddress, &protocol.View{Map: clusterMap})
-	r.Flush()
-	var totalTime, backgroundTime time.Duration
-	for b.Loop() {
-		prepares, lookups, frame := buildRound(clusterMap.Hasher, r.feed.cursor, roundRecordCount)
-		frame.ID = r.feed.main.request.ID
-		start := time.Now()
-		for _, message := range []protocol.Message{prepares, lookups, frame} {
-			r.Step(gatewayAddress, message)
-			for r.Flush(); len(env.Tasks) > 0; r.Flush() {
-				task, taskStart := env.Tasks[0], time.Now()
-				env.Tasks = env.Tasks[1:]
-				task.Work()
-				backgroundTime += time.Since(taskStart)
-				task.Done()
+	measureSteps(b, r, env, &protocol.View{Map: clusterMap})
+	for quarter := range uint64(4) {
+		b.Run(fmt.Sprint("Quarter", quarter+1), func(b *testing.B) {
+			start, times := traffic.head, map[string]time.Duration{}
+			for traffic.head < start+*benchmarkAppendCount/4 {
+				prepares, lookups := traffic.buildRound()
+				times["prepare"] += measureSteps(b, r, env, prepares...)
+				times["lookup"] += measureSteps(b, r, env, lookups...)
+				traffic.frame.ID = r.feed.main.request.ID
+				times["apply"] += measureSteps(b, r, env, traffic.frame)
+				env.Sent, env.Time = nil, time.Duration(traffic.head)*benchmarkAppendTime
+				times["maintenance"] += measureSteps(b, r, env)
 			}
-		}
-		totalTime += time.Since(start)
-		env.Sent, env.Time = nil, env.Time+2*time.Millisecond
+			require.Equal(b, traffic.head, r.Status().AppliedPosition)
+			for name, total := range times {
+				b.ReportMetric(float64(total)/float64(traffic.head-start), name+"-ns/append")
+			}
+			var indexBytes uint64
+			for _, p := range r.hosted {
+				indexBytes += p.index.GetStatistics().DiskBytes
+			}
+			b.ReportMetric(float64(indexBytes)/float64(traffic.head), "index-B/append")
+		})
 	}
-	recordCount := b.N * roundRecordCount
-	require.EqualValues(b, recordCount, r.Status().AppliedPosition)
-	b.ReportMetric(float64(totalTime-backgroundTime)/float64(recordCount), "serial-ns/record")
-	b.ReportMetric(float64(backgroundTime)/float64(recordCount), "background-ns/record")
 	require.NoError(b, r.Close())
 }
