@@ -14,6 +14,8 @@ const (
 	scrubRecordCount = 512
 	scrubRecordBytes = 2 << 20
 	scrubIndexBytes  = 1 << 20
+	// While the log grows faster than the scrub reads it, only one in busyScrubDivisor steps runs.
+	busyScrubDivisor = 8
 	// maxRebuildDelay bounds the wait of a damaged partition for the inspection of the others.
 	maxRebuildDelay = 2 * time.Second
 )
@@ -27,6 +29,9 @@ type scrubber struct {
 	dueAt     time.Duration
 	isRunning bool
 	cursor    int
+	// logEnd is the end of the log when the latest of dueCount steps was due.
+	logEnd   uint64
+	dueCount int
 	// urgentStepCount steps follow each other without a pause. Rebuilds wait for them, but not beyond rebuildDueAt.
 	urgentStepCount int
 	rebuildDueAt    time.Duration
@@ -49,8 +54,17 @@ func (s *scrubber) canStartRebuilds(partitions []*partition, now time.Duration) 
 	return now >= s.rebuildDueAt || s.urgentStepCount == 0 && !s.isRunning && !slices.ContainsFunc(partitions, isUndecided)
 }
 
+func (s *scrubber) isStepDue() bool {
+	if !s.isDue(&s.dueAt, s.config.ScrubInterval) {
+		return false
+	}
+	loggedBytes := s.log.GetEnd() - s.logEnd
+	s.logEnd, s.dueCount = s.log.GetEnd(), s.dueCount+1
+	return loggedBytes <= scrubRecordBytes || s.dueCount%busyScrubDivisor == 1
+}
+
 func (s *scrubber) startScrubStep() {
-	if s.isRunning || len(s.hosted) == 0 || s.urgentStepCount == 0 && !s.isDue(&s.dueAt, s.config.ScrubInterval) {
+	if s.isRunning || len(s.hosted) == 0 || s.urgentStepCount == 0 && !s.isStepDue() {
 		return
 	}
 	s.urgentStepCount = max(s.urgentStepCount-1, 0)

@@ -76,7 +76,7 @@ func Open(config Config, minimumEnd uint64) (*Log, error) {
 	}
 	end = alignToBlock(max(end, minimumEnd) + skippedSegmentCount*uint64(config.SegmentBytes))
 	return &Log{
-		config: config, Reader: Reader{codec: segments.codec, segments: segments},
+		config: config, Reader: Reader{codec: segments.codec, segments: segments, startAddress: end},
 		writer: &segmentWriter{segments: segments}, activeSegment: end, durable: end, end: end,
 	}, nil
 }

@@ -15,13 +15,15 @@ type Reader struct {
 	segments *segmentSet
 	// chunks is the tail, sorted by address.
 	chunks []chunk
+	// startAddress is that of the first entry that this process appended.
+	startAddress uint64
 	// device, if set, replaces the shared files of segments.
 	device *deviceReader
 }
 
 // NewSnapshot returns a reader of the entries appended so far. It is safe on any goroutine.
 func (l *Log) NewSnapshot() *Reader {
-	return &Reader{codec: l.codec, segments: l.segments, chunks: slices.Clone(l.chunks)}
+	return &Reader{codec: l.codec, segments: l.segments, chunks: slices.Clone(l.chunks), startAddress: l.startAddress}
 }
 
 // FindInTail returns length immutable, unverified bytes at address, or nil if
@@ -84,6 +86,10 @@ func classifyReadError(err error) error {
 // at address. It is immutable and may be retained. The errors are those of Read.
 func (r *Reader) ReadEntry(address uint64, payloadLength int) ([]byte, error) {
 	data := r.FindInTail(address, HeaderBytes+payloadLength)
+	if address >= r.startAddress && readEntrySize(data) == HeaderBytes+payloadLength {
+		// The checksum was computed from this very memory.
+		return data[HeaderBytes:], nil
+	}
 	if data == nil {
 		data = make([]byte, HeaderBytes+payloadLength)
 		if err := r.Read(address, data); err != nil {

@@ -1,6 +1,9 @@
 package recordlog
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math"
+)
 
 // An S2 block is its decoded length, followed by literals and by copies of earlier
 // output. A damaged copy can yield another event, whose own checksum is valid, so
@@ -22,15 +25,37 @@ const (
 	hashMultiplier = 0x9e3779b1
 )
 
+// elementShape holds the size of an element, and the bits of its first four bytes that are its header.
+type elementShape struct{ byteCount, headerMask uint32 }
+
+func newElementShape(word uint32) elementShape {
+	headerBytes, literalBytes := measureElement(word)
+	return elementShape{byteCount: headerBytes + literalBytes, headerMask: keepLowBytes(math.MaxUint32, headerBytes)}
+}
+
+// fixedShapes holds the shape for each first byte that determines it, and is otherwise zero.
+// It replaces a branch on the type, which the processor cannot predict.
+var fixedShapes = func() (shapes [256]elementShape) {
+	for first := range uint32(len(shapes)) {
+		if shape := newElementShape(first); shape == newElementShape(first|0xffffff00) {
+			shapes[first] = shape
+		}
+	}
+	return shapes
+}()
+
 // hashStructure covers all bytes of an S2 block but the contents of its literals.
 // In stored, checksumBytes follow the block.
 func hashStructure(stored []byte) (hash uint32) {
 	_, offset := binary.Uvarint(stored)
 	for offset > 0 && offset < len(stored)-checksumBytes {
 		word := binary.LittleEndian.Uint32(stored[offset:])
-		headerBytes, literalBytes := measureElement(word)
-		hash = (hash + keepLowBytes(word, headerBytes) + 1) * hashMultiplier
-		offset += int(headerBytes + literalBytes)
+		shape := fixedShapes[byte(word)]
+		if shape.byteCount == 0 {
+			shape = newElementShape(word)
+		}
+		hash = (hash + word&shape.headerMask + 1) * hashMultiplier
+		offset += int(shape.byteCount)
 	}
 	return hash
 }
