@@ -59,8 +59,9 @@ func (c *Config) applyDefaults() {
 	c.MaxPreparedRecords = cmp.Or(c.MaxPreparedRecords, 4<<20)
 	c.MaxPendingCommits = cmp.Or(c.MaxPendingCommits, 64<<10)
 	c.MaxFeedLag = cmp.Or(c.MaxFeedLag, 256<<10)
-	c.MaxTransferBytes = cmp.Or(c.MaxTransferBytes, 1<<20)
-	c.MinBackgroundWork = cmp.Or(c.MinBackgroundWork, 64)
 	c.CoreCount = cmp.Or(c.CoreCount, 8)
+	// A range occupies one core of the peer without a pause.
+	c.MaxTransferBytes = cmp.Or(c.MaxTransferBytes, min(c.CoreCount, 8)*128<<10)
+	c.MinBackgroundWork = cmp.Or(c.MinBackgroundWork, 64)
 	c.ScrubInterval = cmp.Or(c.ScrubInterval, 250*time.Millisecond)
 }

@@ -107,7 +107,7 @@ func (s *copyServer) advanceServedCopies() {
 		}
 		s.finishListingsWithoutTask(served)
 	}
-	for s.readingCount < maxReadingCopyCount {
+	for s.readingCount < min(maxReadingCopyCount, s.getTaskCoreCount()) {
 		slot := slices.IndexFunc(s.listStarted(), func(served *servedCopy) bool { return served.listings != nil && served.unfinishedCount == 0 })
 		if slot < 0 || s.hasLookupBacklog() && !s.isDue(&s.nextReadAt, backloggedCopyPause) {
 			return

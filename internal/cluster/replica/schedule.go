@@ -107,8 +107,8 @@ func (t *taskScheduler) startTasks(isGroupOpen bool) {
 	}
 }
 
-func (t *taskScheduler) getTaskCoreCount() int {
-	return min(max(t.config.CoreCount-1, 1), maxTaskCount)
+func (n *nodeState) getTaskCoreCount() int {
+	return min(max(n.config.CoreCount-1, 1), maxTaskCount)
 }
 
 // listRunnable returns the idle partitions that have work. The result is valid until the next call.
