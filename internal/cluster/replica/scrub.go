@@ -14,8 +14,9 @@ const (
 	scrubRecordCount = 512
 	scrubRecordBytes = 2 << 20
 	scrubIndexBytes  = 1 << 20
-	// While the log grows faster than the scrub reads it, only one in busyScrubDivisor steps runs.
-	busyScrubDivisor = 8
+	// While the log grows faster than busyLogBytesPerSecond, only one in busyScrubDivisor steps runs.
+	busyLogBytesPerSecond = 8 << 20
+	busyScrubDivisor      = 8
 	// maxRebuildDelay bounds the wait of a damaged partition for the inspection of the others.
 	maxRebuildDelay = 2 * time.Second
 )
@@ -58,9 +59,9 @@ func (s *scrubber) isStepDue() bool {
 	if !s.isDue(&s.dueAt, s.config.ScrubInterval) {
 		return false
 	}
-	loggedBytes := s.log.GetEnd() - s.logEnd
+	isBusy := float64(s.log.GetEnd()-s.logEnd) > busyLogBytesPerSecond*s.config.ScrubInterval.Seconds()
 	s.logEnd, s.dueCount = s.log.GetEnd(), s.dueCount+1
-	return loggedBytes <= scrubRecordBytes || s.dueCount%busyScrubDivisor == 1
+	return !isBusy || s.dueCount%busyScrubDivisor == 1
 }
 
 func (s *scrubber) startScrubStep() {
