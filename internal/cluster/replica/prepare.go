@@ -24,7 +24,7 @@ func (r *Replica) handlePrepareBatch(gateway protocol.Address, batch *protocol.P
 		r.writes.acknowledgePrepares([]waitingPrepare{waiting})
 		return
 	}
-	watermark, previousEnd := r.records.prepared.getWatermark(batch.Lease), r.log.GetEnd()
+	watermark := r.records.prepared.getWatermark(batch.Lease)
 	for _, record := range batch.Records {
 		if record.Sequence < watermark {
 			r.env.Probe("replica.prepare_after_fence")
@@ -35,9 +35,7 @@ func (r *Replica) handlePrepareBatch(gateway protocol.Address, batch *protocol.P
 			slot.setLocation(r.records.appendRecord(attempt, record.Record), r.now)
 		}
 	}
-	if waiting.logEnd = r.log.GetEnd(); waiting.logEnd > previousEnd {
-		r.writes.group.batchCount++
-	}
+	waiting.logEnd = r.log.GetEnd()
 	r.writes.prepares = append(r.writes.prepares, waiting)
 	// A resend may be durable already.
 	r.writes.releaseDurable()
