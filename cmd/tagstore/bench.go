@@ -99,6 +99,10 @@ func newWorkloadCommand(defaults workload.Parameters, description string) *cobra
 		flags.IntVar(&o.parameters.Concurrency, "concurrency", 0, "run a closed loop with this many operations in flight per process")
 		command.MarkFlagsMutuallyExclusive("rate", "concurrency")
 	}
+	if defaults.Workload == workload.Storm {
+		flags.StringVar(&o.parameters.Interface, "interface", workload.InterfaceGo, "interface of the contenders: go, grpc (unary calls) or http")
+		flags.BoolVar(&o.parameters.Rereads, "reread", false, "read the whole tag before each attempt")
+	}
 	o.registerMachineFlags(command)
 	return command
 }
@@ -174,6 +178,7 @@ func (o *benchOptions) resolveFlags(command *cobra.Command) error {
 	}
 	o.parameters.RunID = workload.NewRunID(runNumber)
 	o.parameters.Style = workload.Style(strings.ToLower(string(o.parameters.Style)))
+	o.parameters.Interface = strings.ToLower(o.parameters.Interface)
 	if err := o.parameters.Validate(); err != nil {
 		return fmt.Errorf("--%w", err)
 	}

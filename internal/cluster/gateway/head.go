@@ -38,6 +38,7 @@ func (g *Gateway) requestHead(consumer headConsumer) {
 
 // flushHeads fails the waiters that timed out, and requests a head if mayRequest is set.
 func (g *Gateway) flushHeads(mayRequest bool) {
+	g.advanceRereads()
 	h := &g.heads
 	for h.waiters.length > 0 {
 		consumer := h.waiters.getElement(h.waiters.start).consumer

@@ -39,6 +39,8 @@ type readOperation struct {
 	// which the read stops, when the page is full; truncated is then set.
 	after, through uint64
 	truncated      bool
+	// spreadLimit is the limit that the scans have to apply, or 0.
+	spreadLimit uint64
 
 	events    []protocol.StoredEvent
 	byteCount int
@@ -98,6 +100,8 @@ func (r *readOperation) mergeTypeOnlyItem(item readItem) bool {
 func (r *readOperation) startOperation(g *Gateway) {
 	if head := r.call.Request.Head; head != 0 && r.checkPositions(g.head) == nil {
 		r.handleHead(g, g.head)
+	} else if queue := g.runningReads.rereads.findQueue(r); queue != nil {
+		queue.addRead(g, r)
 	} else {
 		g.requestHead(r)
 	}
@@ -130,6 +134,10 @@ func (r *readOperation) handleHead(g *Gateway, head uint64) {
 		return
 	}
 	r.after, r.through = request.After, r.getUpperBound()
+	isDense := len(request.Query.Items) == 0 && request.Group == nil && r.records == nil
+	if r.spreadLimit = request.Limit; isDense && request.Limit != 0 {
+		r.applyLimitToRange()
+	}
 	lookup := protocol.Lookup{Kind: protocol.LookupForward, Through: r.through, MinApplied: r.through, Group: request.Group}
 	if request.Backwards {
 		lookup.Kind = protocol.LookupBackward
@@ -137,18 +145,29 @@ func (r *readOperation) handleHead(g *Gateway, head uint64) {
 		lookup.Kind = protocol.LookupRecords
 	}
 	r.partial = make([]partialScan, 0, len(r.items))
-	if len(request.Query.Items) == 0 && request.Limit == 0 && r.after < r.through {
+	if len(request.Query.Items) == 0 && r.spreadLimit == 0 && r.after < r.through {
 		r.events = make([]protocol.StoredEvent, 0, min((r.through-r.after)/uint64(request.Group.GetMemberCount()), uint64(r.maxBytes/minEventBytes)))
 	}
 	scanCount := 0
 	for index, item := range r.items {
-		lookup.Item, lookup.After = item.Item, item.after
-		if item.after < r.through {
+		lookup.Item, lookup.After = item.Item, max(item.after, r.after)
+		if lookup.After < r.through {
 			s := g.lookups.newItemScan(r, index, lookup)
 			r.partial, scanCount = append(r.partial, partialScan{scan: s}), scanCount+1+s.laterPartitionCount
 		}
 	}
 	r.startRound(g, scanCount)
+}
+
+// applyLimitToRange takes a read that matches every position, so that one round fetches exactly its events.
+func (r *readOperation) applyLimitToRange() {
+	excess := r.through - min(r.after, r.through)
+	if excess -= min(excess, r.spreadLimit); r.call.Request.Backwards {
+		r.after += excess
+	} else {
+		r.through -= excess
+	}
+	r.spreadLimit = 0
 }
 
 // getUpperBound returns the highest position that the whole read selects.
@@ -189,7 +208,7 @@ func (r *readOperation) startRound(g *Gateway, scanCount int) {
 // are spread over the scans, so that not every scan returns that many.
 func (r *readOperation) getMaxScanEvents(share uint32, scanCount int) uint32 {
 	maxEvents := uint64(share/minEventBytes + 1)
-	if limit := min(r.call.Request.Limit, pageBytes); limit != 0 {
+	if limit := min(r.spreadLimit, pageBytes); limit != 0 {
 		maxEvents = min(maxEvents, limit)
 		if r.round == 1 {
 			maxEvents = min(maxEvents, 2*limit/uint64(max(1, scanCount))+1)

@@ -6,7 +6,11 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/bulk"
 )
+
+// minBulkPageEvents is the length from which a page is decoded outside the lane, where it would delay appends.
+const minBulkPageEvents = 512
 
 func getPageBytes(event protocol.StoredEvent) int { return max(len(event.Event), minEventBytes) }
 
@@ -62,16 +66,36 @@ func (r *readOperation) finishRead(g *Gateway) {
 	if r.records != nil {
 		*r.records, r.events = r.events, nil
 	}
-	page.Events = make([]dcb.SequencedEvent, len(r.events))
-	var decoder protocol.EventDecoder
-	for index, stored := range r.events {
-		event, err := decoder.DecodeEvent(stored.Event)
-		if err != nil {
-			r.failOperation(g, dcb.Errorf(dcb.CodeUnavailable, "event at position %d: %v", stored.Position, err))
-			return
+	g.detectRereads(r)
+	var err error
+	decodePage := func() { page.Events, err = decodeEvents(r.events) }
+	answerPage := func() {
+		switch {
+		case r.finished:
+		case err != nil:
+			r.failOperation(g, dcb.ConvertError(err))
+		default:
+			g.readQuota.recordSuccess(g.now - r.startedAt)
+			r.answerCalls(g, page, nil)
 		}
-		page.Events[index] = dcb.SequencedEvent{Event: event, Position: stored.Position, Timestamp: time.UnixMicro(stored.Timestamp).UTC()}
 	}
-	g.readQuota.recordSuccess(g.now - r.startedAt)
-	r.answerCalls(g, page, nil)
+	if len(r.events) < minBulkPageEvents {
+		decodePage()
+		answerPage()
+	} else {
+		g.env.RunInBackground(func() { bulk.Run(decodePage) }, answerPage)
+	}
+}
+
+func decodeEvents(stored []protocol.StoredEvent) ([]dcb.SequencedEvent, error) {
+	events := make([]dcb.SequencedEvent, len(stored))
+	var decoder protocol.EventDecoder
+	for index, next := range stored {
+		event, err := decoder.DecodeEvent(next.Event)
+		if err != nil {
+			return nil, dcb.Errorf(dcb.CodeUnavailable, "event at position %d: %v", next.Position, err)
+		}
+		events[index] = dcb.SequencedEvent{Event: event, Position: next.Position, Timestamp: time.UnixMicro(next.Timestamp).UTC()}
+	}
+	return events, nil
 }

@@ -12,17 +12,20 @@ const (
 	maxJoinedReadCount = 64
 )
 
-// runningReads is a direct-mapped cache of the unfinished reads that have a
-// head. The contenders for a hot tag all send the same read, and at the same
-// head one page answers them all.
-type runningReads [runningReadSlotCount]*readOperation
+// runningReads relates the unfinished reads of a lane to each other.
+type runningReads struct {
+	// slots is a direct-mapped cache of those that have a head. The contenders for
+	// a hot tag all send the same read, and at the same head one page answers them all.
+	slots   [runningReadSlotCount]*readOperation
+	rereads rereadQueues
+}
 
 func (t *runningReads) findSlot(r *readOperation) **readOperation {
 	hash := r.head*31 + uint64(r.maxBytes)
 	for _, item := range r.items {
 		hash += item.after + sumNames(item.Item).Low
 	}
-	return &t[hash%runningReadSlotCount]
+	return &t.slots[hash%runningReadSlotCount]
 }
 
 // joinRead reports whether an identical read will answer r. Otherwise later reads can join r.

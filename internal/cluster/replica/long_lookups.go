@@ -2,6 +2,8 @@ package replica
 
 import (
 	"cmp"
+	"slices"
+	"sort"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -19,6 +21,8 @@ import (
 const (
 	// sliceWork, a few milliseconds, is the work of a lookup that reaches the index's bound.
 	sliceWork = index.DefaultMaxScanPostings
+	// maxWaitingLongLookups bounds the queue. Further lookups are answered as unavailable.
+	maxWaitingLongLookups = 8192
 	// coresPerSlice sets the share of the processor that long lookups get.
 	coresPerSlice = 4
 	// After stalledSliceDelay without an admission the running lookups wait for the disk, so another starts.
@@ -27,11 +31,21 @@ const (
 
 // longLookupQueue admits long lookups to the queues of their partitions.
 type longLookupQueue struct {
-	// waiting need no further commit.
+	// waiting need no further commit, and are sorted by getDueTime.
 	waiting []waitingLookup
 	// runningWork is the work of the admitted lookups that have no result yet.
 	runningWork int
 	admittedAt  time.Duration
+}
+
+// getDueTime lets a small lookup pass large ones, for up to half of their timeout.
+func (l *waitingLookup) getDueTime() time.Duration {
+	return l.reply.receivedAt + time.Duration(l.longWork)*lookupTimeout/2/sliceWork
+}
+
+func (q *longLookupQueue) addLookup(lookup waitingLookup) {
+	index := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].getDueTime() > lookup.getDueTime() })
+	q.waiting = slices.Insert(q.waiting, index, lookup)
 }
 
 // admitLongLookups also refuses those that have timed out.
@@ -72,12 +86,16 @@ func shortenLookup(request, buffer *protocol.Lookup) *protocol.Lookup {
 	return buffer
 }
 
-// estimateSliceWork takes a request that has turned out long, and the number of its candidates if that is known.
-func estimateSliceWork(request *protocol.Lookup, postingCount uint64) int {
-	if postingCount == 0 && request.Group == nil {
-		postingCount = uint64(request.MaxEvents)
+// estimateSliceWork counts the candidates of a request with tags that has turned out long.
+func estimateSliceWork(source *index.Index, request *protocol.Lookup, applied uint64) int {
+	item := protocol.Item{Types: request.Item.Types, Tags: request.Item.Tags[:1]}
+	// The lookup itself reports any damage.
+	candidates, _ := source.ExecuteLookup(&protocol.Lookup{Kind: protocol.LookupTotal, Item: item, After: request.After, Through: request.Through}, applied, nil)
+	work := min(cmp.Or(candidates.Total.Count, sliceWork), sliceWork)
+	if len(request.Item.Tags) == 1 && request.Group == nil && request.MaxEvents != 0 {
+		work = min(work, uint64(request.MaxEvents))
 	}
-	return int(min(cmp.Or(postingCount, sliceWork), sliceWork))
+	return int(work)
 }
 
 // estimateKnownWork returns the work of a request that is certain to be long, and otherwise 0.

@@ -9,7 +9,10 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
 )
 
-const longReadCount = 10
+const (
+	readsPerSlice = sliceWork / (2 * protocol.ShortLookupWork)
+	longReadCount = 4 * readsPerSlice
+)
 
 // startLongReads returns a cluster whose node a has received longReadCount long reads.
 func startLongReads(t *testing.T) *testCluster {
@@ -34,7 +37,7 @@ func (n *testNode) runStep() (results []protocol.LookupResult) {
 	return results
 }
 
-func TestLongLookupsRunOneAtATimeBehindShortOnes(t *testing.T) {
+func TestLongLookupsRunOneSliceAtATimeBehindShortOnes(t *testing.T) {
 	c := startLongReads(t)
 	var eventCounts []int
 	for step := 0; len(eventCounts) <= longReadCount; step++ {
@@ -44,9 +47,9 @@ func TestLongLookupsRunOneAtATimeBehindShortOnes(t *testing.T) {
 				c.a.replica.Step(gatewayAddress, &protocol.LookupBatch{Lookups: []protocol.Lookup{{Kind: protocol.LookupKey}}})
 			}
 		}
-		require.LessOrEqual(t, c.a.replica.scans.taskCount, 1)
+		require.LessOrEqual(t, c.a.replica.scans.taskCount, readsPerSlice)
 	}
-	require.Contains(t, eventCounts[:3], 0, "the key lookup passes the waiting reads")
+	require.Contains(t, eventCounts[:2*readsPerSlice], 0, "the key lookup passes the waiting reads")
 	require.Equal(t, 2*protocol.ShortLookupWork, eventCounts[longReadCount])
 	require.Zero(t, c.a.replica.scans.longLookups.runningWork)
 }
@@ -54,10 +57,20 @@ func TestLongLookupsRunOneAtATimeBehindShortOnes(t *testing.T) {
 func TestLongLookupsOfARetiredPartitionAreAnswered(t *testing.T) {
 	c := startLongReads(t)
 	for len(c.a.replica.scans.longLookups.waiting) == 0 {
-		require.Empty(t, c.a.runStep())
+		require.Zero(t, len(c.a.runStep()))
 	}
 	c.changeMap(func(next *protocol.ClusterMap) { next.Partitions[0].Replicas = []protocol.NodeID{"b", "c", "d"} })
 	c.runFor(settleDuration)
 	require.Zero(t, c.a.replica.replies.unansweredCount)
 	require.Zero(t, c.a.replica.scans.longLookups.runningWork)
+}
+
+func TestSmallLongLookupPassesOnlyRecentSlices(t *testing.T) {
+	var q longLookupQueue
+	old, recent := &replyBuilder{}, &replyBuilder{receivedAt: lookupTimeout / 2}
+	lookups := []waitingLookup{{reply: old, longWork: sliceWork}, {reply: recent, longWork: sliceWork}, {reply: recent, longWork: minScanWork}}
+	for _, lookup := range lookups {
+		q.addLookup(lookup)
+	}
+	require.Equal(t, []waitingLookup{lookups[0], lookups[2], lookups[1]}, q.waiting)
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/bulk"
 	"github.com/wildgate/tagstore/internal/storage/index"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
@@ -54,16 +55,15 @@ func (s *scanQueue) startScans() {
 	previousCount := len(s.queue)
 	for _, p := range s.hosted {
 		for _, planned := range p.scans {
-			if planned.scan == nil {
-				s.longLookups.waiting = append(s.longLookups.waiting, planned.waitingLookup)
-				continue
-			}
-			if s.queuedBytes >= maxQueuedScanBytes {
+			switch {
+			case planned.scan == nil && len(s.longLookups.waiting) < maxWaitingLongLookups:
+				s.longLookups.addLookup(planned.waitingLookup)
+			case planned.scan != nil && s.queuedBytes < maxQueuedScanBytes:
+				s.queue = append(s.queue, planned)
+				s.queuedBytes += planned.scan.GetReadBytes()
+			default:
 				refused = append(refused, planned.buildRefusal())
-				continue
 			}
-			s.queue = append(s.queue, planned)
-			s.queuedBytes += planned.scan.GetReadBytes()
 		}
 		p.scans = nil
 	}
@@ -107,6 +107,9 @@ func (s *queuedScan) getSharedRange() uint64 {
 }
 
 func (s *queuedScan) canJoinTask(task []queuedScan, taskBytes int) bool {
+	if len(task) > 0 && (s.longWork > 0) != (task[0].longWork > 0) {
+		return false
+	}
 	return taskBytes < scanTaskBytes ||
 		taskBytes < sharedScanTaskBytes && s.getSharedRange() != 0 && s.getSharedRange() == task[len(task)-1].getSharedRange()
 }
@@ -114,13 +117,18 @@ func (s *queuedScan) canJoinTask(task []queuedScan, taskBytes int) bool {
 func (s *scanQueue) runScans(task []queuedScan, log *recordlog.Reader) {
 	results, errs := make([]protocol.LookupResult, len(task)), make([]error, len(task))
 	s.taskCount++
-	s.env.RunInBackground(func() {
+	runAll := func() {
 		batch := scanBatches.Get().(*scanBatch)
 		defer scanBatches.Put(batch)
 		for index, read := range batch.loadEvents(task, log) {
 			results[index], errs[index] = task[index].scan.Run(read)
 		}
-	}, func() {
+	}
+	work := runAll
+	if len(task) > 0 && task[0].longWork > 0 {
+		work = func() { bulk.Run(runAll) }
+	}
+	s.env.RunInBackground(work, func() {
 		s.taskCount--
 		for index, queued := range task {
 			if errs[index] != nil && slices.Contains(s.hosted, queued.partition) {

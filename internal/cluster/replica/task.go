@@ -115,7 +115,7 @@ func (w *indexWork) executeLookup(source *recordSource, lookup waitingLookup) (c
 	case err != nil:
 		w.lookupErrors, w.results = append(w.lookupErrors, err), append(w.results, lookup.buildRefusal())
 	case isCut && request != lookup.request:
-		lookup.longWork = estimateSliceWork(lookup.request, result.PostingCount)
+		lookup.longWork = estimateSliceWork(w.index, lookup.request, w.applied)
 		w.scans = append(w.scans, queuedScan{waitingLookup: lookup})
 	case planned.scan != nil:
 		w.scans = append(w.scans, planned)

@@ -5,10 +5,14 @@ import (
 	"sync"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/bulk"
 )
 
 // partEventCount is the number of events that one goroutine encodes.
 const partEventCount = 512
+
+// minBulkEventCount is the length from which a page waits for package bulk.
+const minBulkEventCount = 256
 
 var partBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -25,11 +29,14 @@ func encodeEvents(events []dcb.SequencedEvent, appendEvent func([]byte, *dcb.Seq
 		}
 		*parts[part] = buffer
 	}
-	var encoders sync.WaitGroup
-	for part := 1; part < len(parts); part++ {
-		encoders.Go(func() { encodePart(part) })
+	if len(events) < minBulkEventCount {
+		encodePart(0)
+		return parts
 	}
-	encodePart(0)
+	var encoders sync.WaitGroup
+	for part := range parts {
+		encoders.Go(func() { bulk.Run(func() { encodePart(part) }) })
+	}
 	encoders.Wait()
 	return parts
 }

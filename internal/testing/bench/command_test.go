@@ -73,6 +73,7 @@ func TestCommandsShareOneCluster(t *testing.T) {
 	for _, arguments := range []string{
 		"onsale --rate 600 --seats 20 --buyers 10 --followers 3", "onsale --rate 600 --seats 20 --buyers 10 --style naive",
 		"onsale --rate 600 --seats 20 --buyers 10 --style limit", "storm --rate 500", "unique --concurrency 2",
+		"storm --concurrency 2 --interface grpc --reread", "storm --concurrency 2 --interface http",
 	} {
 		t.Run(arguments, func(t *testing.T) { requireCleanReport(t, startBench(t, arguments+flags)()) })
 	}

@@ -62,8 +62,13 @@ func connectWorker(ctx context.Context, worker *load.Worker, config WorkerConfig
 	}
 	releaseDecider := func() {}
 	if worker.Plan.Style != workload.StyleDecide {
-		worker.Driver = load.NewPlainDriver(worker.Plan, connection)
-	} else if releaseDecider, err = worker.RegisterDecider(connection, config.Decide); err != nil {
+		var store load.Store
+		store, err = worker.SelectStore(ctx, connection, config.Client)
+		worker.Driver = load.NewPlainDriver(worker.Plan, store)
+	} else {
+		releaseDecider, err = worker.RegisterDecider(connection, config.Decide)
+	}
+	if err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
 	return func() {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/testing/bench/plain"
 )
 
 // An append waits for the fsync of its record and then for that of its commit.
@@ -96,7 +97,7 @@ func (s *Suite) newAppendRow(name string, shape appendShape) row {
 type appendRun struct {
 	suite     *Suite
 	shape     appendShape
-	target    store
+	target    plain.Store
 	eventType string
 	data      []byte
 	// recentPosition is the last position of a recent append.
@@ -152,7 +153,7 @@ func (r *appendRun) appendEvents(ctx context.Context) (int, error) {
 // checkStoredEvents reads all events of the row, and compares them with the acknowledgments.
 func (r *appendRun) checkStoredEvents(ctx context.Context, expectedCount int) error {
 	count, positionSum := 0, uint64(0)
-	err := r.suite.interfaces[goInterface].readEvents(ctx, dcb.ReadRequest{Query: newTypeQuery(r.eventType)}, func(event *dcb.SequencedEvent) error {
+	_, err := r.suite.interfaces[goInterface].ReadEvents(ctx, dcb.ReadRequest{Query: newTypeQuery(r.eventType)}, func(event *dcb.SequencedEvent) error {
 		if !bytes.Equal(event.Data, r.data) {
 			return fmt.Errorf("the data at position %d differs from the appended data", event.Position)
 		}

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/testing/bench/plain"
 )
 
 const (
@@ -75,7 +76,7 @@ func (s *Suite) loadDataset(ctx context.Context) (*dataset, error) {
 	return d, group.Wait()
 }
 
-func (d *dataset) appendEvent(ctx context.Context, target store, index int) error {
+func (d *dataset) appendEvent(ctx context.Context, target plain.Store, index int) error {
 	tags := []string{d.hugeTag, d.rareTags[index%len(d.rareTags)]}
 	if index%2 == 0 {
 		tags = append(tags, d.halfTag)
@@ -104,7 +105,7 @@ func (d *dataset) listPositions(first, step int) (positions []uint64) {
 }
 
 // checkRead fails unless read visits exactly the events at expected, in that order.
-func (d *dataset) checkRead(expected []uint64, read func(eventVisitor) error) (eventCount int, err error) {
+func (d *dataset) checkRead(expected []uint64, read func(plain.EventVisitor) error) (eventCount int, err error) {
 	err = read(func(event *dcb.SequencedEvent) error {
 		if eventCount == len(expected) || event.Position != expected[eventCount] {
 			return fmt.Errorf("event %d of the read has the unexpected position %d", eventCount, event.Position)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/testing/bench/plain"
 )
 
 // readGenerator returns a request and the positions of its events.
@@ -45,14 +46,31 @@ func (s *Suite) listReplayRows() (rows []row) {
 	for _, name := range interfaceNames {
 		rows = append(rows, s.newReadRow("replay: "+name, name, 1, func(d *dataset) readGenerator {
 			return repeatRead(dcb.ReadRequest{After: d.start, Before: d.end + 1}, d.listPositions(0, 1))
-		}))
+		}), s.newPagingRow("paging: "+name, name, func(*dataset) dcb.Query { return dcb.Query{} }))
 	}
 	return append(rows,
+		s.newPagingRow("paging: huge tag", goInterface, func(d *dataset) dcb.Query { return newTagQuery(d.hugeTag) }),
 		s.newReadRow("replay: huge tag", goInterface, 1, func(d *dataset) readGenerator {
 			return repeatRead(dcb.ReadRequest{Query: newTagQuery(d.hugeTag)}, d.listPositions(0, 1))
 		}),
 		row{name: "replay: subscription", needsDataset: true, run: s.measureCatchUp},
 	)
+}
+
+// newPagingRow reads the data set in consecutive reads with a limit.
+func (s *Suite) newPagingRow(name, interfaceName string, newQuery func(*dataset) dcb.Query) row {
+	const maxPageLength = 1000
+	return s.newReadRow(name, interfaceName, 1, func(d *dataset) readGenerator {
+		var unread []uint64
+		return func() (dcb.ReadRequest, []uint64) {
+			if len(unread) == 0 {
+				unread = d.listPositions(0, 1)
+			}
+			page := unread[:min(len(unread), maxPageLength)]
+			unread = unread[len(page):]
+			return dcb.ReadRequest{Query: newQuery(d), After: page[0] - 1, Limit: uint64(len(page))}, page
+		}
+	})
 }
 
 func repeatRead(request dcb.ReadRequest, expected []uint64) readGenerator {
@@ -77,7 +95,10 @@ func (s *Suite) newReadRow(name, interfaceName string, concurrency int, prepare 
 		generate, target := prepare(s.dataset), s.interfaces[interfaceName]
 		return s.runClosedLoop(ctx, concurrency, func(ctx context.Context) (int, error) {
 			request, expected := generate()
-			return s.dataset.checkRead(expected, func(visit eventVisitor) error { return target.readEvents(ctx, request, visit) })
+			return s.dataset.checkRead(expected, func(visit plain.EventVisitor) error {
+				_, err := target.ReadEvents(ctx, request, visit)
+				return err
+			})
 		})
 	}}
 }
@@ -101,10 +122,10 @@ func (s *Suite) checkCount(ctx context.Context, request dcb.CountRequest, expect
 func (s *Suite) measureCatchUp(ctx context.Context) (measurement, error) {
 	d, expected := s.dataset, s.dataset.listPositions(0, 1)
 	return s.runClosedLoop(ctx, 1, func(ctx context.Context) (int, error) {
-		return d.checkRead(expected, func(visit eventVisitor) error {
+		return d.checkRead(expected, func(visit plain.EventVisitor) error {
 			for update, err := range s.client.Subscribe(ctx, dcb.SubscribeRequest{After: d.start}) {
 				if err == nil {
-					err = visitEvents(update.Events, visit)
+					err = plain.VisitEvents(update.Events, visit)
 				}
 				if err != nil || update.CaughtUp {
 					return err

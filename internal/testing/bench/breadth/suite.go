@@ -15,6 +15,7 @@ import (
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/internal/testing/bench"
 	"github.com/wildgate/tagstore/internal/testing/bench/measure"
+	"github.com/wildgate/tagstore/internal/testing/bench/plain"
 )
 
 // Options selects the rows and their sizes.
@@ -44,7 +45,7 @@ type Suite struct {
 	nameCount atomic.Uint64
 
 	client        *client.Client
-	interfaces    map[string]store
+	interfaces    map[string]plain.Store
 	scrapeServers func(context.Context) measure.ServerSample
 	hardware      measure.Hardware
 	dataset       *dataset

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/testing/bench/plain"
 	"github.com/wildgate/tagstore/tagstoretest"
 )
 
@@ -28,12 +29,12 @@ func TestWrongReadsAreDetected(t *testing.T) {
 	for message, positions := range map[string][]uint64{
 		"unexpected position 3": {1, 3}, "unexpected position 1": {1, 1}, "returned 2 events": {1, 2}, "position 3 differs": {1, 2, 3},
 	} {
-		_, err := d.checkRead([]uint64{1, 2, 3}, func(visit eventVisitor) error {
+		_, err := d.checkRead([]uint64{1, 2, 3}, func(visit plain.EventVisitor) error {
 			var events []dcb.SequencedEvent
 			for _, position := range positions {
 				events = append(events, dcb.SequencedEvent{Position: position})
 			}
-			return visitEvents(events, visit)
+			return plain.VisitEvents(events, visit)
 		})
 		require.ErrorContains(t, err, message)
 	}

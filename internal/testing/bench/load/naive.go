@@ -72,7 +72,9 @@ func (c *naiveCall) exchangeTotals() {
 }
 
 func (c *naiveCall) sendRead() {
-	c.exchangeTotals()
+	if !c.worker.Plan.Rereads {
+		c.exchangeTotals()
+	}
 	query := c.condition.FailIfEventsMatch
 	c.read = dcb.ReadRequest{Query: query, ItemAfter: c.positions[:len(query.Items)]}
 	c.client.store.ReadPageAsync(c.worker.ctx, &c.read, c.handlePage)

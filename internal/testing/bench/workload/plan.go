@@ -23,6 +23,13 @@ const (
 	Contention Name = "contention"
 )
 
+// The values of Parameters.Interface.
+const (
+	InterfaceGo   = "go"
+	InterfaceGRPC = "grpc"
+	InterfaceHTTP = "http"
+)
+
 // Style is the way in which clients make a decision.
 type Style string
 
@@ -69,6 +76,9 @@ type Parameters struct {
 	// HotShare is the fraction of arrivals for the hot show; 0 means one
 	// sixth, or less if that would exceed maxHotRate.
 	HotShare float64 `json:"hotShare,omitempty"`
+	// Interface is that of a storm's contenders. With Rereads, each attempt reads the whole tag.
+	Interface string `json:"interface,omitempty"`
+	Rereads   bool   `json:"rereads,omitempty"`
 }
 
 func (p Parameters) getHotShare() float64 {

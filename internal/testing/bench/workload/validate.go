@@ -34,6 +34,8 @@ func (p Parameters) Validate() error {
 		return fmt.Errorf("style is %q, expected decide or naive", p.Style)
 	case p.Workload == Contention && findScenario(p.ScenarioName) == nil:
 		return fmt.Errorf("scenario %q does not exist", p.ScenarioName)
+	case !slices.Contains([]string{"", InterfaceGo, InterfaceGRPC, InterfaceHTTP}, p.Interface):
+		return fmt.Errorf("interface is %q, expected go, grpc or http", p.Interface)
 	case p.HistoryCount > maxHistoryCount:
 		return fmt.Errorf("history is %d, expected at most %d", p.HistoryCount, maxHistoryCount)
 	case p.Duration < minDuration || p.Duration > maxDuration:

@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+func TestRereadsOfAContendedItemRunInTurnAtFreshHeads(t *testing.T) {
+	const historyLength = 256
+	const turnLength = turnEventCount / historyLength
+	h := newHarness(t)
+	refused := newConditionalRequest("x", initialHead)
+	h.submitAppend(refused)
+	h.acknowledgePrepares("a", "b", "c")
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: initialHead + 1})
+	findHistory := func(lookup protocol.Lookup) protocol.LookupResult {
+		result := findNothing(lookup)
+		for position := lookup.After + 1; position <= historyLength; position++ {
+			result.Events = append(result.Events, protocol.StoredEvent{Position: position, Event: encodeEvent(t, 1)})
+		}
+		return result
+	}
+	reread := dcb.ReadRequest{Query: refused.Condition.FailIfEventsMatch}
+	h.submitRead(reread)
+	h.answerHeads(initialHead + 1)
+	h.answerLookups(findHistory)
+
+	var reads []*outcome[dcb.ReadPage]
+	for range 1 + maxWaitingTurns*turnLength {
+		reads = append(reads, h.submitRead(reread))
+	}
+	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(h.submitRead(reread).err))
+	for turn := range 2 {
+		head, read := uint64(initialHead+2+turn), reads[turn*turnLength]
+		h.answerHeads(head)
+		require.Equal(t, 1, h.answerLookups(findHistory))
+		require.Equal(t, head, read.result.Position)
+	}
+
+	incremental := h.submitRead(dcb.ReadRequest{Query: reread.Query, After: 1})
+	for range 2 {
+		h.answerHeads(initialHead + 5)
+		h.answerLookups(findHistory)
+	}
+	require.Len(t, incremental.result.Events, historyLength-1)
+	require.False(t, reads[len(reads)-1].done)
+
+	h.advanceTime(contentionTimeout + expiryInterval)
+	h.answerHeads(initialHead + 5)
+	h.answerLookups(findHistory)
+	require.Len(t, reads[len(reads)-1].result.Events, historyLength)
+	require.Empty(t, h.gateway.runningReads.rereads)
+}
