@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/wildgate/tagstore/client/internal/await"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/runtime/paging"
 	"github.com/wildgate/tagstore/internal/runtime/resend"
@@ -159,17 +160,19 @@ func (c *Client) Status(ctx context.Context) (status dcb.Status, err error) {
 // awaitCall turns an operation with a callback into a blocking one.
 func awaitCall[Request, Result any](
 	ctx context.Context, c *Client, request Request, start func(context.Context, Request, func(Result, error)) *call,
-) (result Result, err error) {
-	finished := make(chan struct{})
-	started := start(ctx, request, func(callResult Result, callError error) {
-		result, err = callResult, callError
-		close(finished)
+) (Result, error) {
+	var answer struct {
+		result Result
+		err    error
+	}
+	finished := await.NewSignal()
+	started := start(ctx, request, func(result Result, err error) {
+		answer.result, answer.err = result, err
+		finished.Send()
 	})
-	select {
-	case <-finished:
-	case <-ctx.Done():
-		c.updateCalls(func(completed *completions) { c.abortCall(started, ctx.Err(), completed) })
+	if cause := finished.Wait(ctx); cause != nil {
+		c.updateCalls(func(completed *completions) { c.abortCall(started, cause, completed) })
 		<-finished
 	}
-	return result, err
+	return answer.result, answer.err
 }

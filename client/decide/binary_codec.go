@@ -1,7 +1,6 @@
 package decide
 
 import (
-	"bytes"
 	"encoding"
 	"encoding/binary"
 	"encoding/json"
@@ -25,40 +24,75 @@ var (
 	errSharedMemory   = errors.New("two parts of the value share a map, slice or number")
 )
 
-// newBinaryCodec is for commands and results, whose parts may share memory because nothing modifies them.
-func newBinaryCodec[T any]() Codec[T] { return compileCodec[T](false) }
+var readers = sync.Pool{New: func() any { return new(valueReader) }}
 
-// newStateCodec also refuses parts that share memory: a fold that modifies one would no longer modify the other.
-func newStateCodec[T any]() Codec[T] { return compileCodec[T](isMutable(reflect.TypeFor[T]())) }
-
-func compileCodec[T any](refusesSharing bool) Codec[T] {
-	coder := compileCoder(reflect.TypeFor[T](), map[reflect.Type]*coder{})
-	return Codec[T]{
-		Encode: func(value T) ([]byte, error) {
-			w := writers.Get().(*valueWriter)
-			defer writers.Put(w)
-			if *w = (valueWriter{data: w.data[:0]}); refusesSharing {
-				w.visited.ranges = map[uintptr]uintptr{}
-			}
-			if coder.encode(w, reflect.ValueOf(&value).Elem()); w.err != nil {
-				return nil, w.err
-			}
-			if refusesSharing && w.visited.hasOverlap() {
-				return nil, errSharedMemory
-			}
-			return bytes.Clone(w.data), nil
-		},
-		Decode: func(data []byte) (value T, err error) {
-			r := &valueReader{data: data}
-			if coder.decode(r, reflect.ValueOf(&value).Elem()); r.isMalformed || len(r.data) > 0 {
-				err = errMalformedValue
-			}
-			return value, err
-		},
-	}
+// typedCoder allocates nothing but the strings, slices and maps of decoded values.
+type typedCoder[T any] struct {
+	*coder
+	refusesSharing bool
+	variables      *variablePool[T]
 }
 
-var writers = sync.Pool{New: func() any { return new(valueWriter) }}
+// variablePool lends addressable memory. A local variable that reflection has seen is allocated at each call.
+type variablePool[T any] struct{ free sync.Pool }
+
+func (p *variablePool[T]) takeVariable(value T) *T {
+	variable, isReused := p.free.Get().(*T)
+	if !isReused {
+		variable = new(T)
+	}
+	*variable = value
+	return variable
+}
+
+// returnVariable returns the last value of variable.
+func (p *variablePool[T]) returnVariable(variable *T) (value T) {
+	value, *variable = *variable, value
+	p.free.Put(variable)
+	return value
+}
+
+func compileTypedCoder[T any](refusesSharing bool) typedCoder[T] {
+	return typedCoder[T]{compileCoder(reflect.TypeFor[T](), map[reflect.Type]*coder{}), refusesSharing, new(variablePool[T])}
+}
+
+func (c typedCoder[T]) encodeCopy(w *valueWriter, value T) ([]byte, error) {
+	variable := c.variables.takeVariable(value)
+	defer c.variables.returnVariable(variable)
+	return c.encodeValue(w, variable)
+}
+
+func (c typedCoder[T]) decodeCopy(data []byte) (value T, err error) {
+	variable := c.variables.takeVariable(value)
+	err = c.decodeValue(data, variable)
+	return c.variables.returnVariable(variable), err
+}
+
+// encodeValue returns data that is valid until the next use of w.
+func (c typedCoder[T]) encodeValue(w *valueWriter, value *T) ([]byte, error) {
+	if *w = (valueWriter{data: w.data[:0]}); c.refusesSharing {
+		w.visited.ranges = map[uintptr]uintptr{}
+	}
+	if c.encode(w, reflect.ValueOf(value).Elem()); w.err != nil {
+		return nil, w.err
+	}
+	if c.refusesSharing && w.visited.hasOverlap() {
+		return nil, errSharedMemory
+	}
+	return w.data, nil
+}
+
+// decodeValue takes a zero value, and does not retain data.
+func (c typedCoder[T]) decodeValue(data []byte, value *T) (err error) {
+	r := readers.Get().(*valueReader)
+	r.data = data
+	if c.decode(r, reflect.ValueOf(value).Elem()); r.isMalformed || len(r.data) > 0 {
+		err = errMalformedValue
+	}
+	*r = valueReader{}
+	readers.Put(r)
+	return err
+}
 
 type valueWriter struct {
 	data  []byte
@@ -93,8 +127,13 @@ func (w *valueWriter) writeReference(value reflect.Value, length int, writeEleme
 	}
 }
 
+// The strings in the last maxSharedTextBytes of a value share one allocation, which each of them retains.
+const maxSharedTextBytes = 256
+
 type valueReader struct {
-	data        []byte
+	data []byte
+	// text is empty, or a copy of an earlier value of data.
+	text        string
 	depth       int
 	isMalformed bool
 }
@@ -118,7 +157,17 @@ func (r *valueReader) readNumber() uint64 {
 	return number
 }
 
-func (r *valueReader) readString() string { return string(r.takeBytes(r.readNumber())) }
+func (r *valueReader) readString() string {
+	length := r.readNumber()
+	if length == 0 || len(r.data) > maxSharedTextBytes {
+		return string(r.takeBytes(length))
+	}
+	if r.text == "" {
+		r.text = string(r.data)
+	}
+	start := len(r.text) - len(r.data)
+	return r.text[start:][:len(r.takeBytes(length))]
+}
 
 // readReference calls readElements unless the reference is nil. Each element has at least one byte.
 func (r *valueReader) readReference(readElements func(length int)) {

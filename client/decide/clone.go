@@ -30,9 +30,7 @@ func cloneEvents(events []dcb.Event) []dcb.Event {
 	for i := range events {
 		event, clone := &events[i], dcb.Event{Type: events[i].Type}
 		if len(event.Tags) > 0 {
-			tags = append(tags[len(tags):], event.Tags...)
-			slices.Sort(tags)
-			clone.Tags = slices.Clip(slices.Compact(tags))
+			tags, clone.Tags = appendSortedTags(tags[len(tags):], event.Tags)
 		}
 		if len(event.Data) > 0 {
 			clone.Data = slices.Clip(bytes.Clone(event.Data))
@@ -47,6 +45,13 @@ func cloneEvents(events []dcb.Event) []dcb.Event {
 		clones = append(clones, clone)
 	}
 	return clones
+}
+
+// appendSortedTags returns buffer with the distinct elements of tags in order, and that part of it.
+func appendSortedTags(buffer, tags []string) (extended, sorted []string) {
+	extended = append(buffer, tags...) //nolint:gocritic // extended replaces buffer.
+	slices.Sort(extended[len(buffer):])
+	return extended, slices.Clip(slices.Compact(extended[len(buffer):]))
 }
 
 // pointerPolicy selects the pointers whose targets a cloner copies. It never copies a package-level variable.

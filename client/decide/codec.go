@@ -45,6 +45,36 @@ func eraseCodec[T any](codec, fallback Codec[T]) Codec[any] {
 	}
 }
 
+// newCommandCodec returns the codec of forwarded commands, which the engine has as a *Command.
+// As the router allows, its Encode is not safe for concurrent use, and overwrites its previous result.
+func newCommandCodec[Command any](custom Codec[Command]) Codec[any] {
+	if custom.isComplete() {
+		erased := eraseCodec(custom, custom)
+		return Codec[any]{
+			Encode: func(command any) ([]byte, error) { return erased.Encode(*command.(*Command)) },
+			Decode: func(data []byte) (any, error) {
+				command, err := erased.Decode(data)
+				return new(castValue[Command](command)), err
+			},
+		}
+	}
+	coder, writer := compileTypedCoder[Command](false), new(valueWriter)
+	return Codec[any]{
+		Encode: func(command any) ([]byte, error) { return coder.encodeValue(writer, command.(*Command)) },
+		Decode: func(data []byte) (_ any, err error) {
+			defer recoverPanic(&err)
+			command := new(Command)
+			return command, coder.decodeValue(data, command)
+		},
+	}
+}
+
+// newReplyCodec returns the codec of the results of forwarded commands. Its Encode is like that of newCommandCodec.
+func newReplyCodec[Result any](custom Codec[Result]) Codec[any] {
+	coder, writer := compileTypedCoder[Result](false), new(valueWriter)
+	return eraseCodec(custom, Codec[Result]{func(result Result) ([]byte, error) { return coder.encodeCopy(writer, result) }, coder.decodeCopy})
+}
+
 // hasJSONPointer reports whether JSON would decode a pointer in a value of t.
 func hasJSONPointer(t reflect.Type, visited map[reflect.Type]bool) bool {
 	if visited[t] {

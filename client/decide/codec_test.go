@@ -160,3 +160,11 @@ func TestOnlyPlainValuesAreInterned(t *testing.T) {
 		require.False(t, hasExactEquality(reflect.TypeOf(value)), "%T", value)
 	}
 }
+
+func newBinaryCodec[T any]() Codec[T] { return adaptCoder(compileTypedCoder[T](false)) }
+
+func newStateCodec[T any]() Codec[T] { return adaptCoder(compileTypedCoder[T](true)) }
+
+func adaptCoder[T any](coder typedCoder[T]) Codec[T] {
+	return Codec[T]{func(value T) ([]byte, error) { return coder.encodeCopy(new(valueWriter), value) }, coder.decodeCopy}
+}

@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"github.com/wildgate/tagstore/dcb"
 	core "github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/router"
 	"github.com/wildgate/tagstore/internal/decide/witness"
@@ -10,30 +11,38 @@ import (
 // this one give another outcome on the same states. The outcome has the positions and the result of that commit.
 var ErrDifferentRules = router.ErrDifferentRules
 
-// foldCodec is the core.StateCodec that uses one of the codecs of each fold.
-type foldCodec func(*foldFunctions) *Codec[any]
+// witnessCodec is a core.StateCodec for witnesses. It counts no failure, and without evidence it overwrites its previous encoding.
+type witnessCodec struct {
+	hasEvidence bool
+	writer      valueWriter
+}
 
 // EncodeState implements core.StateCodec.
-func (c foldCodec) EncodeState(fold *core.Fold, state any) ([]byte, error) {
-	return c(getFunctions(fold)).Encode(state)
+func (c *witnessCodec) EncodeState(fold *core.Fold, state any) ([]byte, error) {
+	if c.hasEvidence {
+		return getFunctions(fold).stateCodec.Encode(state)
+	}
+	return getFunctions(fold).writeState(&c.writer, state)
 }
 
 // DecodeState implements core.StateCodec.
-func (c foldCodec) DecodeState(fold *core.Fold, data []byte) (any, error) {
-	return c(getFunctions(fold)).Decode(data)
+func (c *witnessCodec) DecodeState(fold *core.Fold, data []byte) (any, error) {
+	if c.hasEvidence {
+		return getFunctions(fold).stateCodec.Decode(data)
+	}
+	return getFunctions(fold).readState(data)
 }
 
 func newWitnessCodec() witness.Codec {
-	return witness.Codec{
-		Plain:        foldCodec(func(f *foldFunctions) *Codec[any] { return &f.plainCodec }),
-		WithEvidence: foldCodec(func(f *foldFunctions) *Codec[any] { return &f.stateCodec }),
-	}
+	return witness.Codec{Plain: &witnessCodec{}, WithEvidence: &witnessCodec{hasEvidence: true}}
 }
 
 // runChecks is the router's Config.RunChecks.
 func (r *rules) runChecks(checks []router.Check) error {
 	var values []any
 	var run core.Run
+	var events []dcb.Event
+	var tags []string
 	for i := range checks {
 		check := &checks[i]
 		var err error
@@ -46,6 +55,11 @@ func (r *rules) runChecks(checks []router.Check) error {
 		}
 		run = core.Run{Command: check.Command.Value}
 		if r.decide(&run, r.states); run.Err == nil {
+			events, tags = append(events[:0], run.Events...), tags[:0]
+			for j := range events {
+				tags, events[j].Tags = appendSortedTags(tags, events[j].Tags)
+			}
+			run.Events = events
 			check.OutcomeHash = witness.HashOutcome(&run, r.hashResult(run.Result))
 		}
 	}

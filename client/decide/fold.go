@@ -22,8 +22,10 @@ type foldFunctions struct {
 	hasReferences bool
 	applyEvent    func(state any, event *dcb.Event) (any, error)
 	copyState     func(state any) (copied any, isExact bool)
-	// stateCodec adds evidence to plainCodec.
-	plainCodec, stateCodec Codec[any]
+	writeState    func(w *valueWriter, state any) ([]byte, error)
+	readState     func(data []byte) (any, error)
+	// stateCodec adds evidence to writeState and readState.
+	stateCodec Codec[any]
 }
 
 func getFunctions(fold *core.Fold) *foldFunctions { return fold.Function.(*foldFunctions) }
@@ -40,6 +42,8 @@ func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *F
 		offset = 0
 	}
 	hasReferences := isMutable(reflect.TypeFor[S]())
+	// A fold that modifies one of two parts that share memory would no longer modify the other in a copy.
+	coder := compileTypedCoder[S](hasReferences)
 	functions := &foldFunctions{
 		name: describeFunction(apply), hasReferences: hasReferences,
 		applyEvent: func(state any, event *dcb.Event) (next any, err error) {
@@ -51,7 +55,8 @@ func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *F
 			return apply(castValue[S](state), event), nil
 		},
 		copyState:  func(state any) (any, bool) { return copyState(castValue[S](state)) },
-		plainCodec: eraseCodec(Codec[S]{}, newStateCodec[S]()),
+		writeState: func(w *valueWriter, state any) ([]byte, error) { return coder.encodeCopy(w, castValue[S](state)) },
+		readState:  eraseCodec(Codec[S]{}, Codec[S]{Decode: coder.decodeCopy}).Decode,
 	}
 	isComparable := hasExactEquality(reflect.TypeFor[S]())
 	functions.addSampler(initial, isComparable)

@@ -29,7 +29,7 @@ func (f *foldFunctions) addSampler(initial any, hasExactEquality bool) {
 		return next, err
 	}
 	f.stateCodec.Encode = func(state any) ([]byte, error) {
-		data, err := f.plainCodec.Encode(state)
+		data, err := f.writeState(new(valueWriter), state)
 		if err != nil {
 			return nil, err
 		}
@@ -40,6 +40,6 @@ func (f *foldFunctions) addSampler(initial any, hasExactEquality bool) {
 		if err != nil {
 			return nil, err
 		}
-		return f.plainCodec.Decode(data)
+		return f.readState(data)
 	}
 }

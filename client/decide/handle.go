@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/wildgate/tagstore/client"
+	"github.com/wildgate/tagstore/client/internal/await"
 	"github.com/wildgate/tagstore/dcb"
 	core "github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/driver"
@@ -53,6 +54,11 @@ func Register[Command, Result any](c *client.Client, decider Decider[Command, Re
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Options.CacheItemCount is %d and OwnerCount is %d; expected 0 or more",
 			options.CacheItemCount, options.OwnerCount)
 	}
+	if observeConflict := options.OnConflict; observeConflict != nil {
+		options.OnConflict = func(command any, condition *dcb.AppendCondition, position uint64) {
+			observeConflict(*command.(*Command), condition, position)
+		}
+	}
 	r := eraseDecider(decider, options)
 	unregister := recordRegistration(c, r, options.Logger, listClosures(&decider))
 	return &Handle[Command, Result]{
@@ -93,14 +99,12 @@ func (h *Handle[Command, Result]) Decide(ctx context.Context, command Command) (
 // a deploy. If that run had another command and other events, the error then has
 // dcb.CodeIdempotencyKeyReused. After a refusal, no earlier call with the key can commit.
 func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string, command Command) (Outcome[Result], error) {
-	c := &call[Result]{Context: ctx, answered: make(chan struct{})}
-	h.startCall(c, key, h.cloneCommand(command))
-	select {
-	case <-c.answered:
-		return convertAnswer[Result](&c.command.Answer)
-	case <-ctx.Done():
-		return Outcome[Result]{}, ctx.Err()
+	c := &call[Command, Result]{Context: ctx, value: h.cloneCommand(command), answered: await.NewSignal()}
+	h.startCall(c, key)
+	if err := c.answered.Wait(ctx); err != nil {
+		return Outcome[Result]{}, err
 	}
+	return convertAnswer[Result](&c.command.Answer)
 }
 
 // DecideAsync is DecideWithKey without waiting; an empty key is generated.
@@ -109,17 +113,17 @@ func (h *Handle[Command, Result]) DecideWithKey(ctx context.Context, key string,
 // A command that is a pointer, and its optional numbers, strings and times, are passed
 // by value, so the caller may reuse them. Rules that compare their addresses need Decide.
 func (h *Handle[Command, Result]) DecideAsync(ctx context.Context, key string, command Command, done func(Outcome[Result], error)) {
-	h.startCall(&call[Result]{Context: ctx, done: done}, key, h.cloneAsyncCommand(command))
+	h.startCall(&call[Command, Result]{Context: ctx, value: h.cloneAsyncCommand(command), done: done}, key)
 }
 
-func (h *Handle[Command, Result]) startCall(c *call[Result], key string, command Command) {
-	c.command = core.Command{Value: command, Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit}
+func (h *Handle[Command, Result]) startCall(c *call[Command, Result], key string) {
+	c.command = core.Command{Value: &c.value, Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit}
 	if key != "" {
 		h.driver.BeginCall(&c.command)
-		c.command.Hash = hashCommand(h.rules.name, command)
+		c.command.Hash = hashCommand(h.rules.name, &c.value)
 	} else {
 		var buffer [2 * keyPrefixLength]byte
-		c.command.Key = string(strconv.AppendUint(append(buffer[:0], h.keyPrefix...), h.keyCount.Add(1), 36))
+		c.command.Key = h.driver.GenerateKey(string(strconv.AppendUint(append(buffer[:0], h.keyPrefix...), h.keyCount.Add(1), 36)))
 	}
 	c.command.Items, c.command.QueryError = h.rules.query(c.command.Value)
 	err := c.command.QueryError
@@ -133,19 +137,21 @@ func (h *Handle[Command, Result]) startCall(c *call[Result], key string, command
 }
 
 // call is the core.Call of a command of this process. It has either answered or done.
-type call[Result any] struct {
+type call[Command, Result any] struct {
 	context.Context
-	command  core.Command
-	answered chan struct{}
+	command core.Command
+	// value is the target of command.Value.
+	value    Command
+	answered await.Signal
 	done     func(Outcome[Result], error)
 }
 
 // answerReceiver is a call without its type parameter.
 type answerReceiver interface{ receiveAnswer(answer *core.Answer) }
 
-func (c *call[Result]) receiveAnswer(answer *core.Answer) {
+func (c *call[Command, Result]) receiveAnswer(answer *core.Answer) {
 	if c.answered != nil {
-		close(c.answered)
+		c.answered.Send()
 	} else {
 		c.done(convertAnswer[Result](answer))
 	}

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"slices"
 	"time"
+	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -17,7 +18,7 @@ import (
 // maxCommandBytes bounds a serialized command. A larger one runs in the process that received it.
 const maxCommandBytes = 256 << 10
 
-// rules is a Decider without type parameters, whose functions return panics as errors.
+// rules is a Decider without type parameters, whose functions return panics as errors. Its commands are of type *Command.
 type rules struct {
 	name, version string
 	codeHash      uint64
@@ -37,24 +38,27 @@ type rules struct {
 }
 
 func eraseDecider[Command, Result any](decider Decider[Command, Result], options Options) *rules {
-	cloneResult := newCloner[Result](copyNoPointers)
+	cloneResult, hashedResult := newCloner[Result](copyNoPointers), new(Result)
 	r := &rules{
 		name: decider.Name, version: decider.Version, codeHash: hashDecider(&decider),
-		commandCodec:       eraseCodec(decider.CommandCodec, newBinaryCodec[Command]()),
+		commandCodec:       newCommandCodec(decider.CommandCodec),
 		resultCodec:        eraseCodec(decider.ResultCodec, newResultCodec[Result]()),
-		replyCodec:         eraseCodec(decider.ResultCodec, newBinaryCodec[Result]()),
+		replyCodec:         newReplyCodec(decider.ResultCodec),
 		decodeStoredResult: eraseCodec(decider.ResultCodec, Codec[Result]{Decode: decodeStoredJSON[Result]}).Decode,
-		hashResult:         func(result any) uint64 { return hashValue(castValue[Result](result)) },
-		witnesses:          newWitnessCodec(),
+		hashResult: func(result any) uint64 {
+			*hashedResult = castValue[Result](result)
+			return hashTarget(hashedResult)
+		},
+		witnesses: newWitnessCodec(),
 		query: func(command any) (items []core.Item, err error) {
 			defer recoverPanic(&err)
-			return unwrapItems(decider.Query(castValue[Command](command)))
+			return unwrapItems(decider.Query(*command.(*Command)))
 		},
 		decide: func(run *core.Run, states []State) {
 			defer recoverPanic(&run.Err)
-			command := castValue[Command](run.Command)
+			command := *run.Command.(*Command)
 			events, result, err := decider.Decide(command, states)
-			run.Events, run.Result, run.Err = cloneEvents(events), cloneResult(result), err
+			run.Events, run.Result, run.Err = events, cloneResult(result), err
 			if decider.Limits != nil && len(events) > 0 && err == nil {
 				run.Limits = cloneLimits(decider.Limits(command))
 			}
@@ -98,13 +102,13 @@ func unwrapItems(items []Item) ([]core.Item, error) {
 	if len(items) == 0 || len(items) > dcb.MaxQueryItems {
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Decider.Query returned %d items; expected 1 to %d", len(items), dcb.MaxQueryItems)
 	}
-	unwrapped := make([]core.Item, len(items))
 	for i, item := range items {
-		if unwrapped[i] = item.item; item.item.Fold == nil {
+		if item.item.Fold == nil {
 			return nil, dcb.Errorf(dcb.CodeInvalidArgument, "item %d of Decider.Query was not made by Fold.Select", i)
 		}
 	}
-	return unwrapped, nil
+	// An Item has no other field.
+	return unsafe.Slice(&items[0].item, len(items)), nil
 }
 
 // hashIdentity is equal for the processes that may exchange states.
@@ -151,7 +155,8 @@ func (r *rules) Decide(run *core.Run) {
 	if hasWitness {
 		r.witnesses.RecordStates(run)
 	}
-	if r.decide(run, r.states); hasWitness {
+	r.decide(run, r.states)
+	if run.Events = cloneEvents(run.Events); hasWitness {
 		run.Witness.OutcomeHash = witness.HashOutcome(run, r.hashResult(run.Result))
 	}
 	if cause := r.guard.dropTaintedInputs(run); cause != nil {

@@ -18,17 +18,20 @@ import (
 const maxValueDepth = 100
 
 // hashCommand returns the command hash of a receipt.
-func hashCommand[Command any](deciderName string, command Command) uint64 {
-	return combineHashes(xxhash.Sum64String(deciderName), hashValue(command)) | core.HasResultBit
+func hashCommand[Command any](deciderName string, command *Command) uint64 {
+	return combineHashes(xxhash.Sum64String(deciderName), hashTarget(command)) | core.HasResultBit
 }
 
 // hashValue hashes the content of value, unexported fields included. Receipts
 // store it, so it must not change. It ignores the order of fields and those with
 // zero values, which lets a deploy add one, and a time.Time counts as its instant.
 // A value with a cycle, function or channel gets a random hash, which equals no other.
-func hashValue[T any](value T) uint64 {
+func hashValue[T any](value T) uint64 { return hashTarget(&value) }
+
+// hashTarget is hashValue without a copy.
+func hashTarget[T any](value *T) uint64 {
 	var h valueHasher
-	if hash := h.hashValue(reflect.ValueOf(&value).Elem(), 0); !h.hasFailed {
+	if hash := h.hashValue(reflect.ValueOf(value).Elem(), 0); !h.hasFailed {
 		return hash
 	}
 	return rand.Uint64()
@@ -46,8 +49,8 @@ func hashFieldNames(t reflect.Type) (hashes []uint64) {
 	if cached, found := fieldNameHashes.Load(t); found {
 		return castValue[[]uint64](cached)
 	}
-	for field := range t.Fields() {
-		hashes = append(hashes, xxhash.Sum64String(field.Name))
+	for i := range t.NumField() {
+		hashes = append(hashes, xxhash.Sum64String(t.Field(i).Name))
 	}
 	fieldNameHashes.Store(t, hashes)
 	return hashes

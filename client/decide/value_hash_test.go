@@ -27,7 +27,7 @@ func newHashedCommand() hashedCommand {
 
 // Receipts hold these hashes, so a change would turn repeated commands into reused keys.
 func TestCommandHashIsStableAndCoversEveryField(t *testing.T) {
-	require.Equal(t, uint64(0xf97322555137d7d7), hashCommand("purchase", newHashedCommand()))
+	require.Equal(t, uint64(0xf97322555137d7d7), hashCommand("purchase", new(newHashedCommand())))
 	changes := []func(*hashedCommand){
 		func(*hashedCommand) {},
 		func(c *hashedCommand) { c.ID, c.Show = c.Show, c.ID },
@@ -44,7 +44,7 @@ func TestCommandHashIsStableAndCoversEveryField(t *testing.T) {
 	for _, change := range changes {
 		command := newHashedCommand()
 		change(&command)
-		hashes[hashCommand("purchase", command)] = true
+		hashes[hashCommand("purchase", &command)] = true
 	}
 	require.Len(t, hashes, len(changes))
 }

@@ -26,6 +26,19 @@ const (
 // it reuses it, and its default pool has no tier between 32 KiB and 1 MiB.
 var bufferPool = mem.NewTieredBufferPool(1<<11, 1<<12, 1<<13, 1<<14, 1<<15, 1<<16, 1<<17, 1<<18, 1<<19, 1<<20, 1<<21)
 
+// NewMessageBuffer returns size bytes for the caller to fill. gRPC recycles them once it has sent them.
+func NewMessageBuffer(size int) mem.Buffer {
+	if mem.IsBelowBufferPoolingThreshold(size) || size > 2*MaxBatchBytes {
+		return make(mem.SliceBuffer, size)
+	}
+	return mem.NewBuffer(bufferPool.Get(size), bufferPool)
+}
+
+type marshaler interface {
+	SizeVT() int
+	MarshalToSizedBufferVT([]byte) (int, error)
+}
+
 // EncodedMessage is a message in wire format, which Codec sends unchanged.
 type EncodedMessage []byte
 
@@ -45,9 +58,10 @@ func (Codec) Marshal(message any) (mem.BufferSlice, error) {
 		return mem.BufferSlice{message}, nil
 	case EncodedMessage:
 		return mem.BufferSlice{mem.SliceBuffer(message)}, nil
-	case interface{ MarshalVT() ([]byte, error) }:
-		encoded, err := message.MarshalVT()
-		return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
+	case marshaler:
+		buffer := NewMessageBuffer(message.SizeVT())
+		_, err := message.MarshalToSizedBufferVT(buffer.ReadOnlyData())
+		return mem.BufferSlice{buffer}, err
 	default:
 		return encoding.GetCodecV2(proto.Name).Marshal(message)
 	}

@@ -89,7 +89,9 @@ func (m *Query) ToDCB() dcb.Query {
 }
 
 func fillLimit(m *Limit, limit *dcb.Limit) {
-	m.Item = new(QueryItem)
+	if m.Item == nil {
+		m.Item = new(QueryItem)
+	}
 	fillQueryItem(m.Item, &limit.Item)
 	m.After, m.MaxCount, m.MaxQuantity, m.MinQuantity = limit.After, limit.MaxCount, limit.MaxQuantity, limit.MinQuantity
 }
@@ -113,13 +115,14 @@ type AppendBuffer struct {
 	fenceToken FenceToken
 	events     messageList[Event]
 	items      messageList[QueryItem]
+	limits     messageList[Limit]
 }
 
 // Convert returns request as a message, which is valid until the next call.
 func (b *AppendBuffer) Convert(request *dcb.AppendRequest) *AppendRequest {
 	b.message = AppendRequest{
 		Events:             fillMessages(&b.events, request.Events, fillEvent),
-		Limits:             buildMessages(request.Limits, fillLimit),
+		Limits:             fillMessages(&b.limits, request.Limits, fillLimit),
 		IdempotencyKey:     request.IdempotencyKey,
 		CallId:             request.CallID,
 		ReturnMissedEvents: request.ReturnMissedEvents,
