@@ -73,8 +73,11 @@ export class FoldRunner {
 
   /** Returns the encoding of the resident state of `slot`, or null if no other worker can use it. */
   exportState(slot: Slot): string | null {
-    const { pair } = this.residents.findState(slot.state)!;
-    return this.#encodePair(pair[0], () => pair[1]).text;
+    const resident = this.residents.findState(slot.state)!;
+    const { pair, isUnexportable } = resident;
+    const text = isUnexportable ? null : this.#encodePair(pair[0], () => pair[1]).text;
+    resident.isUnexportable = text === null;
+    return text;
   }
 
   selectEvents({ tags }: Slot, events: readonly WireEvent[]): WireEvent[] {

@@ -21,6 +21,8 @@ export class ResidentState {
   /** An estimate, which is renewed whenever the events since the last one could have doubled it. */
   byteCount = 0;
   usedAt = 0;
+  /** Set once it was too large to export, or had an identity. Another attempt would cost milliseconds. */
+  isUnexportable = false;
   #unmeasuredEventCount = 0;
 
   constructor(
