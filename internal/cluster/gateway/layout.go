@@ -42,11 +42,11 @@ func (t *topology) chooseLayout(a *appendOperation) {
 		}}).Encode()
 		// Replicas tell the two apart by their lengths.
 		if len(entry) < len(stored.record) {
-			home = t.chooseHome(a.commit.Partitions, keyPartition)
+			home = t.homes.chooseHome(a.commit.Partitions, keyPartition)
 			stored.record, stored.keyEntry, stored.keyIndex = stored.encoded.Split(home), entry, slices.Index(a.participants, keyPartition)
 		}
 	}
-	t.homeCounts[home]++
+	t.homes.recordHome(home, t.replicas)
 }
 
 // hasKeyOnlyReplica reports whether a has tags, and a replica of keyPartition hosts the partition of none.
@@ -57,18 +57,6 @@ func (t *topology) hasKeyOnlyReplica(a *appendOperation, keyPartition protocol.P
 		})
 	}
 	return len(a.commit.Partitions) > 1 && !a.stored.hasTagOnKeyPartition && slices.ContainsFunc(t.replicas[keyPartition], isKeyOnly)
-}
-
-// chooseHome returns the tag partition that is the home of the fewest appends,
-// which spares the partition of a hot tag while the append has another.
-func (t *topology) chooseHome(partitions []protocol.PartitionID, keyPartition protocol.PartitionID) protocol.PartitionID {
-	home := keyPartition
-	for _, partition := range partitions {
-		if partition != keyPartition && (home == keyPartition || t.homeCounts[partition] < t.homeCounts[home]) {
-			home = partition
-		}
-	}
-	return home
 }
 
 // getNeededPart returns what the participant at index stores. It is empty for the partition of a guard.

@@ -56,8 +56,7 @@ type topology struct {
 	medianLatency time.Duration
 	// replicas holds each partition's peers, sorted by rank.
 	replicas [][]*peer
-	// homeCounts holds, for each partition, the number of appends whose home this lane has made it.
-	homeCounts [protocol.MaxPartitionCount]uint64
+	homes    homeBalancer
 	// pending holds the peers that have lookups or a prepare batch to send.
 	pending []*peer
 }
