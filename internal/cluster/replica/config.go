@@ -18,6 +18,8 @@ type Config struct {
 	MemoryBytes int64
 	// MappedBytes bounds the parts of the index files that are memory-mapped.
 	MappedBytes int64
+	// CacheableLogBytes bounds the part of the log that is written through the page cache for the sake of its reads.
+	CacheableLogBytes int64
 	// SegmentBytes is the size of one log file.
 	SegmentBytes int
 	// MaxReplayBytes bounds the log that a restart replays, by flushing indexes early.

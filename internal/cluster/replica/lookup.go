@@ -14,6 +14,8 @@ const (
 	maxPartitionLookups = 32 << 10
 	// lookupTimeout is how long a lookup waits for its MinApplied or for its turn.
 	lookupTimeout = time.Second
+	// maxAwaitedReadCount disk reads take about as long as an fsync, so their result still shares the frame of the acknowledgment.
+	maxAwaitedReadCount = 4
 	// timeoutCheckInterval bounds the number of times that a waiting lookup is visited.
 	timeoutCheckInterval = lookupTimeout / 4
 )
@@ -107,7 +109,8 @@ func (t *taskScheduler) finishLookups(p *partition) {
 	t.replies.addResults(work.results...)
 	p.lookups.returnLookups(work.lookups, p.applied)
 	for _, planned := range work.scans {
-		if planned.partition = p; planned.admittedBy == nil {
+		sharesFrame := planned.reply.hasPrepares && planned.scan != nil && planned.scan.GetReadCount() <= maxAwaitedReadCount
+		if planned.partition = p; planned.admittedBy == nil && !sharesFrame {
 			planned.stopAwaiting()
 		}
 		p.scans = append(p.scans, planned)

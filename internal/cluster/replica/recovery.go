@@ -42,7 +42,7 @@ func (r *Replica) openStore() error {
 	}
 	r.log, err = recordlog.Open(recordlog.Config{
 		FS: r.config.FS, Directory: r.getPath("log"), Salt: GetLogSalt(r.view.Map.Hasher),
-		SegmentBytes: r.config.SegmentBytes, TailBytes: int(r.config.MemoryBytes / 2),
+		SegmentBytes: r.config.SegmentBytes, TailBytes: int(r.config.MemoryBytes / 2), CacheableBytes: r.config.CacheableLogBytes,
 	}, stored.logEnd)
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 
 // This file answers a gateway's frame with one frame. The acknowledgment of its
 // prepares and the results of its lookups wait for each other, but not for
-// lookups that need the feed to advance or a scan of the log, and not for long.
+// lookups that need the feed to advance or a long scan of the log, and not for long.
 
 const (
 	// maxReplyDelay bounds the wait for a slow disk or an expensive lookup, from the arrival of the frame.
@@ -27,6 +27,7 @@ type replyBuilder struct {
 	awaitedCount    int
 	unansweredCount int
 	isQueued        bool
+	hasPrepares     bool
 
 	acknowledgment *protocol.PrepareReply
 	results        []protocol.LookupResult
@@ -48,7 +49,7 @@ func (q *replyQueue) openReply(gateway protocol.Address, lookupCount int, prepar
 	q.unansweredCount += lookupCount
 	if count := len(prepares); count > 0 {
 		if prepare := &prepares[count-1]; prepare.gateway == gateway && prepare.reply == nil {
-			prepare.reply, reply.awaitedCount = reply, 1
+			prepare.reply, reply.awaitedCount, reply.hasPrepares = reply, 1, true
 		}
 	}
 	return reply

@@ -135,6 +135,7 @@ func (n *Node) startReplica(loop *eventloop.Loop) error {
 	}
 	config := replica.Config{FS: vfs.Default, Directory: n.getPath("replica"), MemoryBytes: getReplicaBytes(n.config.MemoryBytes)}
 	config.Sleep, config.CoreCount = time.Sleep, runtime.GOMAXPROCS(0)
+	config.CacheableLogBytes = getCacheableLogBytes()
 	config.MappedBytes, config.Index.MemtableBytes = getMappedBytes(n.config.MemoryBytes), n.config.memtableBytes
 	opened, err := replica.New(loop, config)
 	if err == nil {

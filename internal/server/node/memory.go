@@ -52,6 +52,12 @@ func getMappedBytes(memoryBytes int64) int64 {
 	return getVariableBytes(memoryBytes) / mappedMemoryDivisor
 }
 
+// getCacheableLogBytes leaves most of the page cache to the index, whose misses delay whole partitions.
+func getCacheableLogBytes() int64 {
+	const availableMemoryDivisor, maxBytes = 8, 4 << 30
+	return min(prefault.GetAvailableBytes()/availableMemoryDivisor, maxBytes)
+}
+
 // getRuntimeBytes excludes what the Go runtime does not count. The kernel maps up
 // to a quarter more of the index files than is read, around each page fault.
 func getRuntimeBytes(memoryBytes int64) int64 {

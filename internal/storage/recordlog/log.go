@@ -36,6 +36,8 @@ type Config struct {
 	SegmentBytes int
 	// TailBytes bounds the durable bytes that are kept in memory.
 	TailBytes int
+	// CacheableBytes is the length of the end of the log that is worth keeping in the page cache.
+	CacheableBytes int64
 }
 
 // chunk is a part of the tail within one segment. Its bytes never change, so
@@ -74,6 +76,7 @@ func Open(config Config, minimumEnd uint64) (*Log, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open record log %s: %w", config.Directory, err)
 	}
+	segments.recentSegmentCount = int(config.CacheableBytes / int64(config.SegmentBytes))
 	end = alignToBlock(max(end, minimumEnd) + skippedSegmentCount*uint64(config.SegmentBytes))
 	return &Log{
 		config: config, Reader: Reader{codec: segments.codec, segments: segments, startAddress: end},

@@ -35,7 +35,7 @@ func (s *segmentSet) acquireSegment(address uint64) (acquiredSegment, error) {
 		}
 	}
 	target.reader.referenceCount.Add(1)
-	acquired := acquiredSegment{target.reader, target.base, math.MaxUint64, !target.isCompacted() && index >= len(s.list)-recentSegmentCount}
+	acquired := acquiredSegment{target.reader, target.base, math.MaxUint64, !target.isCompacted() && index >= len(s.list)-s.recentSegmentCount}
 	if index+1 < len(s.list) {
 		acquired.end = s.list[index+1].base
 	}

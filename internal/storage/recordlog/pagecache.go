@@ -3,15 +3,12 @@ package recordlog
 // Direct writes leave nothing in the page cache, so each event beyond the tail
 // costs a disk read, and those reads queue with the log's fsyncs. While recent
 // segments are read often, the log therefore writes through the page cache.
-// See journal/storage-performance.md.
+// That delays each write and displaces the index, so only Config.CacheableBytes count as recent.
+// See journal/storage-performance.md and journal/hot-replicas.md.
 
-const (
-	// recentSegmentCount is the number of latest segments that are worth caching.
-	recentSegmentCount = 64
-	// minBufferedReadCount is the number of reads of recent segments, during one
-	// segment's writes, from which the next segment is written through the cache.
-	minBufferedReadCount = 1024
-)
+// minBufferedReadCount is the number of reads of recent segments, during one
+// segment's writes, from which the next segment is written through the cache.
+const minBufferedReadCount = 1024
 
 // recordRead precedes a read of reader.
 func (s *segmentSet) recordRead(reader acquiredSegment) {

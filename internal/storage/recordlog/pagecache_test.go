@@ -18,6 +18,9 @@ func TestWritesUsePageCacheOnlyWhileRecentSegmentsAreRead(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
+	readOften(log.NewSnapshot())
+	require.True(t, log.segments.chooseDirectWrites(), "the page cache would not hold that segment")
+	log.segments.recentSegmentCount = len(log.segments.list)
 	readOften(log.NewDiskReader())
 	require.True(t, log.segments.chooseDirectWrites())
 	readOften(log.NewSnapshot())

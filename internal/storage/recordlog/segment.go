@@ -57,8 +57,9 @@ type segmentSet struct {
 	// also holds it to modify list or a segment's suffix.
 	mutex sync.Mutex
 	// opened lists the segments that have a reader, oldest first.
-	opened  []*segment
-	written writtenSegment
+	opened             []*segment
+	written            writtenSegment
+	recentSegmentCount int
 	// recentReadCount counts the reads of recent segments since the last one started.
 	recentReadCount atomic.Int64
 }
