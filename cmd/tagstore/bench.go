@@ -90,9 +90,7 @@ func newWorkloadCommand(defaults workload.Parameters, description string) *cobra
 	flags.Lookup(workerFlagName).Hidden = true
 	switch defaults.Workload {
 	case workload.Contention:
-		// A scenario's load balancer and history belong to one machine.
 		o.registerScenarioFlags(command)
-		return command
 	case workload.OnSale:
 		o.registerOnSaleFlags(command)
 	default:
@@ -197,6 +195,8 @@ func (o *benchOptions) resolveMachineFlags(hasEndpoints bool) (err error) {
 		return errors.New("--share must be given together with --send-records or --write-records")
 	case isDistributed && (o.startAt.IsZero() || !hasEndpoints):
 		return errors.New("a run on several machines needs --start-at and --endpoints")
+	case isDistributed && o.parameters.HistoryCount > 0:
+		return fmt.Errorf("--history is %d, expected 0 in a run on several machines", o.parameters.HistoryCount)
 	case !o.startAt.IsZero() && len(o.readPaths) == 0 && time.Now().After(o.startAt):
 		return fmt.Errorf("--start-at is %d (%v), which has passed", o.startAtUnix, o.startAt)
 	case isShare:

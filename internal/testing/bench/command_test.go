@@ -77,14 +77,16 @@ func TestCommandsShareOneCluster(t *testing.T) {
 	} {
 		t.Run(arguments, func(t *testing.T) { requireCleanReport(t, startBench(t, arguments+flags)()) })
 	}
-	t.Run("two shares", func(t *testing.T) {
-		run := fmt.Sprint("onsale --rate 600 --seats 20 --followers 3 --start-at ", time.Now().Unix()+4, flags)
-		paths := []string{filepath.Join(t.TempDir(), "0"), filepath.Join(t.TempDir(), "1")}
-		waitForFirst := startBench(t, run, "--share", "0/2", "--write-records", paths[0])
-		startBench(t, run, "--share", "1/2", "--write-records", paths[1])()
-		waitForFirst()
-		requireCleanReport(t, startBench(t, run, "--merge-files", strings.Join(paths, ","))())
-	})
+	for _, arguments := range []string{"onsale --rate 600 --seats 20 --followers 3", "contention mixed-writers --rate 200"} {
+		t.Run("two shares of "+arguments, func(t *testing.T) {
+			run := fmt.Sprint(arguments, " --start-at ", time.Now().Unix()+4, flags)
+			paths := []string{filepath.Join(t.TempDir(), "0"), filepath.Join(t.TempDir(), "1")}
+			waitForFirst := startBench(t, run, "--share", "0/2", "--write-records", paths[0])
+			startBench(t, run, "--share", "1/2", "--write-records", paths[1])()
+			waitForFirst()
+			requireCleanReport(t, startBench(t, run, "--merge-files", strings.Join(paths, ","))())
+		})
+	}
 }
 
 // TestScenariosGiveRightAnswers requires no rate: a writer may get no answer, but never a wrong one.
