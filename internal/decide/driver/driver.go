@@ -179,7 +179,7 @@ func (d *Driver) runLoop() {
 			timerAt = flushAt
 			timer.Reset(flushAt - now)
 		}
-		if d.group.frameAt <= now+tagstorev1.RoutingEpoch {
+		if d.group.frameAt <= now+tagstorev1.MaxFrameInterval {
 			d.inbox.awaitFrame()
 		}
 		select {

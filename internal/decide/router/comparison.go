@@ -48,13 +48,13 @@ type comparer struct {
 	checks             []Check
 }
 
-func (c *comparer) isDifferent(l *link) bool { return c.differentMemberIDs[l.memberID] }
+func (c *comparer) isDifferent(memberID uint64) bool { return c.differentMemberIDs[memberID] }
 
-func (c *comparer) recordDifference(l *link) {
+func (c *comparer) recordDifference(memberID uint64) {
 	if c.differentMemberIDs == nil || len(c.differentMemberIDs) == maxDifferentMemberCount {
 		c.differentMemberIDs = map[uint64]bool{}
 	}
-	c.differentMemberIDs[l.memberID] = true
+	c.differentMemberIDs[memberID] = true
 }
 
 // trialQueue has the commands in the payloads of a link that need a trial.
@@ -85,11 +85,11 @@ func (c *comparer) encodeTrials(q *trialQueue) []byte {
 }
 
 // checkTrials removes the items of the calls that must run at their origin.
-func (c *comparer) checkTrials(sender *link, batch *receivedBatch) {
+func (c *comparer) checkTrials(senderID uint64, batch *receivedBatch) {
 	var checks []Check
 	var expected []uint64
 	hashes := map[uint64]uint64{}
-	for _, trial := range batch.message.Trials {
+	for _, trial := range batch.rest.GetTrials() {
 		hashes[trial.CommandId] = trial.OutcomeHash
 	}
 	for _, call := range batch.calls {
@@ -97,11 +97,11 @@ func (c *comparer) checkTrials(sender *link, batch *receivedBatch) {
 			checks, expected = append(checks, Check{Command: &call.command}), append(expected, hash)
 		}
 	}
-	if len(checks) > 0 && !c.isDifferent(sender) && c.runChecks != nil && c.runChecks(checks) == nil &&
+	if len(checks) > 0 && !c.isDifferent(senderID) && c.runChecks != nil && c.runChecks(checks) == nil &&
 		!slices.EqualFunc(checks, expected, func(check Check, hash uint64) bool { return check.OutcomeHash == hash }) {
-		c.recordDifference(sender)
+		c.recordDifference(senderID)
 	}
-	if c.isDifferent(sender) {
+	if c.isDifferent(senderID) {
 		for _, call := range batch.calls {
 			call.command.Items = nil
 		}
@@ -109,7 +109,7 @@ func (c *comparer) checkTrials(sender *link, batch *receivedBatch) {
 }
 
 // checkReplies changes the replies whose outcomes the rules of this member do not give.
-func (c *comparer) checkReplies(sender *link, replies []receivedReply) {
+func (c *comparer) checkReplies(replies []receivedReply) {
 	hasWitness := func(reply *receivedReply) bool {
 		return reply.command != nil && reply.isAnswer && len(reply.message.WitnessStates) > 0
 	}
@@ -132,7 +132,7 @@ func (c *comparer) checkReplies(sender *link, replies []receivedReply) {
 		if err != nil {
 			reply.isAnswer = false
 		} else if checks[0].OutcomeHash != reply.message.OutcomeHash {
-			c.recordDifference(sender)
+			c.recordDifference(reply.owner.memberID)
 			c.rejectReply(reply, checks[0])
 		}
 		checks = checks[1:]

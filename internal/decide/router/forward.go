@@ -15,79 +15,117 @@ const (
 	// An owner's window is divided among the links of a relay. It bounds the unanswered commands of all members at one owner. So
 	// a burst, or the backlog of an outage, stays in the senders' queues instead of flooding the relay and the owner's loop.
 	ownerWindowBytes, ownerWindowCount = 32 << 20, 1 << 15
-	// A link refuses new commands while the oldest in its queue has waited for maxQueueDelay, as an executor does.
+	// New commands are refused while the oldest in the queue for their owner has waited for maxQueueDelay, as an executor does.
 	maxQueueDelay = time.Second
 )
 
-// forwardTable has the commands that await a reply, at the index that is their ID.
-type forwardTable struct {
-	entries      []forward
-	freeIDs      []uint64
-	lastSequence uint64
-	// sweepIndex is where the next search for ended calls starts.
-	sweepIndex int
+// forwarder takes each command of this process to its owner, which may be this member, and its answer back.
+type forwarder struct {
+	*environment
+	network  *network
+	handover *handover
+	reporter *reporter
+	comparer *comparer
+	routes   *routeChooser
+
+	// owners has an element for each owner of the table.
+	owners   []*remoteOwner
+	forwards forwardTable
+	waiting  waitQueue
+	// unansweredCount counts the commands in waiting, in forwards and in the queues of owners.
+	unansweredCount int
+	// closeErr is set by Router.Close.
+	closeErr error
+	// message is reused for each command.
+	message tagstorev1.RoutedCommand
 }
 
-type forward struct {
-	// link is nil in a free entry. command is nil too if its call has ended.
-	link     *link
-	command  *decide.Command
-	size     int
-	sequence uint64
+type remoteOwner struct {
+	memberID uint64
+	// link carries the commands, and replyLink their replies. Both are nil for this member, and for one that cannot be reached.
+	link, replyLink *link
+	// movedVersion is the table version of the last REPLY_KIND_MOVED. Commands carry at least that, so none is returned twice for it.
+	movedVersion uint64
+	// unansweredCount commands of unansweredBytes await a reply. queue has those that exceed the window.
+	unansweredCount, unansweredBytes int
+	queue                            []*decide.Command
 }
 
-func (t *forwardTable) allocateID() (id uint64) {
-	if len(t.freeIDs) == 0 {
-		t.entries = append(t.entries, forward{})
-		return uint64(len(t.entries) - 1)
+func (o *remoteOwner) isWindowFull() bool {
+	senderCount := len(o.link.session.links)
+	return o.unansweredBytes*senderCount >= ownerWindowBytes || o.unansweredCount*senderCount >= ownerWindowCount
+}
+
+// routeCommand submits command to the executor, forwards it, or makes it wait.
+func (f *forwarder) routeCommand(command *decide.Command) {
+	if err := cmp.Or(f.closeErr, f.checkLostOwners(command)); err != nil {
+		f.answerCommand(command, decide.Answer{Err: err})
+		return
 	}
-	id, t.freeIDs = t.freeIDs[len(t.freeIDs)-1], t.freeIDs[:len(t.freeIDs)-1]
-	return id
+	owner := f.findRemoteOwner(command)
+	command.IsOwned = owner != nil && owner.memberID == f.memberID
+	switch isReachable := owner != nil && owner.link != nil; {
+	case isReachable && len(owner.queue) == 0 && !owner.isWindowFull():
+		f.sendCommand(command, owner)
+	case isReachable:
+		f.unansweredCount++
+		owner.queue = append(owner.queue, command)
+	case command.IsOwned || owner == nil && f.table != nil || f.waiting.isRoutingImpossible():
+		f.handover.executeCommand(command)
+	default:
+		f.unansweredCount++
+		f.waiting.commands = append(f.waiting.commands, command)
+	}
 }
 
-func (t *forwardTable) takeEntry(id uint64) forward {
-	entry := t.entries[id]
-	t.entries[id], t.freeIDs = forward{}, append(t.freeIDs, id)
-	entry.link.unansweredBytes -= entry.size
-	entry.link.unansweredCount--
-	return entry
+func (f *forwarder) findRemoteOwner(command *decide.Command) *remoteOwner {
+	if index := findOwner(f.table, getSlot(command)); index != noOwner {
+		return f.owners[index]
+	}
+	return nil
 }
 
-// takeLostCommands returns the commands of the links that have ended, in the order in which they were sent.
-func (t *forwardTable) takeLostCommands() (commands []*decide.Command) {
-	var lost []forward
-	for id, entry := range t.entries {
-		if entry.link != nil && entry.link.hasEnded {
-			lost = append(lost, t.takeEntry(uint64(id)))
+// updateOwners follows each change of the table or the links. It routes lost again, and then the unsent commands whose owner or link may have changed.
+func (f *forwarder) updateOwners(lost []*decide.Command, hasNewOwners bool) {
+	unsent, previous := lost, map[uint64]*remoteOwner{}
+	for _, owner := range f.owners {
+		if previous[owner.memberID] = owner; hasNewOwners {
+			unsent, owner.queue = append(unsent, owner.queue...), nil
 		}
 	}
-	slices.SortFunc(lost, func(a, b forward) int { return cmp.Compare(a.sequence, b.sequence) })
-	for _, entry := range lost {
-		if entry.command != nil {
-			markPossiblyCommitted(entry.command)
-			if ids := &entry.command.LostOwnerIDs; ids[0] != entry.link.memberID {
-				*ids = [2]uint64{entry.link.memberID, ids[0]}
-			}
-			commands = append(commands, entry.command)
+	f.owners = nil
+	isComplete, hasNewLink := f.table != nil, hasNewOwners
+	for _, memberID := range f.table.GetOwners() {
+		owner := cmp.Or(previous[memberID], &remoteOwner{memberID: memberID})
+		if chosen := f.network.chooseLink(memberID, f.memberID); chosen != owner.link {
+			hasNewLink = hasNewLink || owner.link == nil
+			unsent, owner.queue, owner.link = append(unsent, owner.queue...), nil, chosen
 		}
+		owner.replyLink, f.owners = f.network.chooseLink(memberID, memberID), append(f.owners, owner)
+		isComplete = isComplete && (owner.link != nil || memberID == f.memberID)
 	}
-	return commands
+	if isComplete {
+		f.waiting.probeCount = 0
+	}
+	if hasNewLink {
+		unsent, f.waiting.commands = append(unsent, f.waiting.commands...), nil
+	}
+	f.unansweredCount -= len(unsent)
+	for _, command := range unsent {
+		f.routeCommand(command)
+	}
 }
 
 // checkLostOwners fails a command that was unanswered in two processes when they crashed or hung. It may be the cause.
-func (r *Router) checkLostOwners(command *decide.Command) error {
+func (f *forwarder) checkLostOwners(command *decide.Command) error {
 	for _, memberID := range command.LostOwnerIDs {
 		// A table may drop a crashed owner before all relays have ended its links.
-		if memberID == 0 || slices.Contains(r.table.GetOwners(), memberID) || !r.table.GetIsRouting() && r.chooseLink(memberID) != nil {
+		if memberID == 0 || slices.Contains(f.table.GetOwners(), memberID) || !f.table.GetIsRouting() && f.network.chooseLink(memberID, f.memberID) != nil {
 			return nil
 		}
 	}
 	return dcb.Errorf(dcb.CodeOutcomeUnknown,
 		"two processes stopped responding while they had the command with idempotency key %q, so it is not sent to a third; it may have committed", command.Key)
-}
-
-func markPossiblyCommitted(command *decide.Command) {
-	command.KeyMayBeUsed, command.MayHaveCommitted = true, true
 }
 
 // hashItems identifies the folds and tags of items, in order. Equal code does not imply equal
@@ -99,132 +137,108 @@ func hashItems(items []decide.Item) (hash uint64) {
 	return hash
 }
 
-func (l *link) isWindowFull() bool {
-	return l.unansweredBytes*len(l.session.links) >= ownerWindowBytes || l.unansweredCount*len(l.session.links) >= ownerWindowCount
-}
-
 // isOverloaded reports whether a new command must be refused.
-func (r *Router) isOverloaded(command *decide.Command) bool {
-	if owner := r.findOwner(getSlot(command)); owner != noOwner {
-		if l := r.ownerLinks[owner]; l != nil && len(l.queue) > 0 && r.now-l.queue[0].RoutedAt > maxQueueDelay {
-			return true
-		}
-	}
-	return r.unansweredCount >= decide.MaxCommandCount
+func (f *forwarder) isOverloaded(command *decide.Command) bool {
+	owner := f.findRemoteOwner(command)
+	return owner != nil && len(owner.queue) > 0 && f.now-owner.queue[0].RoutedAt > maxQueueDelay || f.unansweredCount >= decide.MaxCommandCount
 }
 
-func (r *Router) forwardCommand(command *decide.Command, target *link) {
-	if len(target.queue) > 0 || target.isWindowFull() {
-		r.unansweredCount++
-		target.queue = append(target.queue, command)
-	} else {
-		r.sendCommand(command, target)
-	}
-}
-
-func (r *Router) sendCommand(command *decide.Command, target *link) {
-	if r.comparer.isDifferent(target) {
-		r.recordDecline()
-		r.executeCommand(command)
+func (f *forwarder) sendCommand(command *decide.Command, owner *remoteOwner) {
+	if f.comparer.isDifferent(owner.link.memberID) {
+		f.recordDecline()
+		f.handover.executeCommand(command)
 		return
 	}
-	encoded, err := r.config.EncodeCommand(command.Value)
+	encoded, err := f.config.EncodeCommand(command.Value)
 	if err != nil || len(encoded) > MaxPayloadBytes {
-		r.executeCommand(command)
+		f.handover.executeCommand(command)
 		return
 	}
 	// The token must date from a moment at which the call was running.
 	token := command.FenceToken
 	if token.IsZero() {
-		token = r.config.Executor.GetFenceToken()
+		token = f.config.Executor.GetFenceToken()
 	}
 	if err := command.Call.Err(); err != nil {
-		r.answerCommand(command, decide.Answer{Err: err})
+		f.answerCommand(command, decide.Answer{Err: err})
 		return
 	}
-	id := r.forwards.allocateID()
-	r.encoder.command = tagstorev1.RoutedCommand{
-		Id: id, Command: encoded, IdempotencyKey: append(r.encoder.command.IdempotencyKey[:0], command.Key...),
+	entry := f.forwards.addEntry(command, owner)
+	f.message = tagstorev1.RoutedCommand{
+		Id: entry.id, ReplyLinkId: owner.replyLink.id, Command: encoded, IdempotencyKey: append(f.message.IdempotencyKey[:0], command.Key...),
 		CallId: command.CallID, CommandHash: command.Hash,
 		KeyMayBeUsed: command.KeyMayBeUsed, MayHaveCommitted: command.MayHaveCommitted,
 		FencePosition: token.Position, FenceLogIndex: token.LogIndex,
-		RouteIndex: uint32(command.RouteIndex), TableVersion: max(r.table.Version, target.movedVersion), FoldsHash: hashItems(command.Items),
+		RouteIndex: uint32(command.RouteIndex), TableVersion: max(f.table.Version, owner.movedVersion), FoldsHash: hashItems(command.Items),
 	}
 	if command.Deadline != 0 {
-		r.encoder.command.TimeoutMilliseconds = uint32(min(max(command.Deadline-r.now, 0).Milliseconds()+1, math.MaxUint32))
+		f.message.TimeoutMilliseconds = uint32(min(max(command.Deadline-f.now, 0).Milliseconds()+1, math.MaxUint32))
 	}
-	size := r.encoder.enqueueCommand(target)
-	target.trials.recordCommand(id, command)
-	r.forwards.lastSequence++
-	r.forwards.entries[id] = forward{link: target, command: command, size: size, sequence: r.forwards.lastSequence}
-	target.unansweredBytes += size
-	target.unansweredCount++
-	r.reporter.forwardedBytes += uint64(size)
-	r.unansweredCount++
+	entry.size = owner.link.enqueueMessage(commandsField, &f.message)
+	owner.link.trials.recordCommand(entry.id, command)
+	owner.unansweredBytes += entry.size
+	f.reporter.forwardedBytes += uint64(entry.size)
+	f.unansweredCount++
 }
 
-func (r *Router) sendQueuedCommands(l *link) {
-	for len(l.queue) > 0 && !l.isWindowFull() {
-		command := l.queue[0]
-		l.queue[0], l.queue = nil, l.queue[1:]
-		r.unansweredCount--
-		r.sendCommand(command, l)
+func (f *forwarder) recordDecline() {
+	if f.config.OnDecline != nil {
+		f.config.OnDecline(ErrDifferentRules)
 	}
 }
 
-func (r *Router) recordDecline() {
-	if r.config.OnDecline != nil {
-		r.config.OnDecline(ErrDifferentRules)
-	}
-}
-
-func (r *Router) handleReplies(sender *link, replies []receivedReply) {
+func (f *forwarder) handleReplies(s *session, replies []receivedReply) {
 	for i := range replies {
-		if id := replies[i].message.Id; id < uint64(len(r.forwards.entries)) && r.forwards.entries[id].link == sender {
-			replies[i].command = r.forwards.takeEntry(id).command
-		}
+		reply := &replies[i]
+		reply.owner, reply.command = f.forwards.takeAnswered(reply.message.Id, s.findLink(reply.senderID))
 	}
-	r.comparer.checkReplies(sender, replies)
+	f.comparer.checkReplies(replies)
 	for i := range replies {
 		if replies[i].command != nil {
-			r.handleReply(sender, &replies[i])
+			f.handleReply(&replies[i])
+		}
+		for owner := replies[i].owner; owner != nil && len(owner.queue) > 0 && !owner.isWindowFull(); {
+			command := owner.queue[0]
+			owner.queue[0], owner.queue = nil, owner.queue[1:]
+			f.unansweredCount--
+			f.sendCommand(command, owner)
 		}
 	}
 }
 
-func (r *Router) handleReply(sender *link, reply *receivedReply) {
-	message, command := reply.message, reply.command
-	r.unansweredCount--
-	r.reporter.forwardedBytes += uint64(len(message.Result))
-	r.timers.Transit.recordDuration(r.now - command.RoutedAt - time.Duration(message.OwnerMicroseconds)*time.Microsecond)
+func (f *forwarder) handleReply(reply *receivedReply) {
+	message, command := &reply.message, reply.command
+	f.unansweredCount--
+	f.reporter.forwardedBytes += uint64(len(message.Result))
+	f.timers.Transit.recordDuration(f.now - command.RoutedAt - time.Duration(message.OwnerMicroseconds)*time.Microsecond)
 	command.Answer.ExecutionCount += int(message.ExecutionCount)
 	if reply.isDeclined {
-		r.recordDecline()
+		f.recordDecline()
 	}
 	if reply.isAnswer {
-		r.answerCommand(command, reply.answer)
-		r.routes.recordWrites(command)
+		f.answerCommand(command, reply.answer)
+		f.routes.recordWrites(command)
 		return
 	}
 	if message.MayHaveCommitted {
 		markPossiblyCommitted(command)
 	}
 	if message.Kind == tagstorev1.ReplyKind_REPLY_KIND_MOVED {
-		sender.movedVersion = message.TableVersion
-		r.routeCommand(command)
+		reply.owner.movedVersion = message.TableVersion
+		f.routeCommand(command)
 		return
 	}
 	if message.Kind == tagstorev1.ReplyKind_REPLY_KIND_TOKEN_OUTDATED {
 		token := dcb.FenceToken{Position: message.FencePosition, LogIndex: message.FenceLogIndex}
-		r.config.Executor.RaiseFenceToken(token)
+		f.config.Executor.RaiseFenceToken(token)
 		if command.FenceToken.IsZero() {
-			r.routeCommand(command)
+			f.routeCommand(command)
 		} else {
-			r.answerCommand(command, decide.Answer{Verdict: decide.TokenOutdated, Err: dcb.NewFencedError(token, time.Duration(message.FenceAgeNanoseconds))})
+			f.answerCommand(command, decide.Answer{Verdict: decide.TokenOutdated, Err: dcb.NewFencedError(token, time.Duration(message.FenceAgeNanoseconds))})
 		}
 	} else if cause := command.Call.Err(); cause != nil {
-		r.answerCommand(command, decide.Answer{Err: cause})
+		f.answerCommand(command, decide.Answer{Err: cause})
 	} else {
-		r.executeCommand(command)
+		f.handover.executeCommand(command)
 	}
 }

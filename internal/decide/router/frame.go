@@ -1,8 +1,11 @@
 package router
 
 import (
+	"cmp"
 	"fmt"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/decide"
@@ -17,57 +20,87 @@ type Decoder struct {
 	DecodeResult func(data []byte) (any, error)
 }
 
-// Frame is a decoded frame of a gateway.
+// Frame is a decoded frame of a gateway. It can be reused once Router.Receive has returned.
 type Frame struct {
 	// ReceivedAt is the time at which the frame left the network.
 	ReceivedAt time.Duration
 	message    *tagstorev1.GatewayFrame
 	batches    []receivedBatch
-}
-
-type receivedBatch struct {
-	senderID uint64
-	message  *tagstorev1.CommandBatch
 	// A call without items could not be decoded.
 	calls   []*inboundCall
 	replies []receivedReply
 }
 
+type receivedBatch struct {
+	senderID uint64
+	calls    []*inboundCall
+	// rest has the fields other than commands and replies, or is nil.
+	rest *tagstorev1.CommandBatch
+}
+
 type receivedReply struct {
-	message *tagstorev1.RoutedReply
+	senderID uint64
+	message  tagstorev1.RoutedReply
 	// answer lacks ExecutionCount. Without isAnswer, the command must run again.
 	answer   decide.Answer
 	isAnswer bool
 	// isDeclined is set if the owner has other rules.
 	isDeclined bool
-	// command is set by the router, unless its call has ended.
+	// The router sets owner and, unless its call has ended, command.
+	owner   *remoteOwner
 	command *decide.Command
 }
 
-// DecodeFrame does not touch a Router, so a host can keep it off the goroutine of a hot
-// item's executor. It retains message. After an error, the host must end the stream.
+// DecodeFrame returns a new Frame; see Frame.Decode.
 func (d Decoder) DecodeFrame(message *tagstorev1.GatewayFrame, receivedAt time.Duration) (*Frame, error) {
+	frame := new(Frame)
+	return frame, frame.Decode(d, message, receivedAt)
+}
+
+// Decode does not touch a Router, so the streams of a host can run it in
+// parallel. It retains message. After an error, the host must end the stream.
+func (f *Frame) Decode(decoder Decoder, message *tagstorev1.GatewayFrame, receivedAt time.Duration) error {
+	clear(f.batches)
+	clear(f.calls)
+	clear(f.replies)
+	*f = Frame{receivedAt, message, f.batches[:0], f.calls[:0], f.replies[:0]}
+	for _, relayed := range message.Batches {
+		if err := f.decodeBatch(decoder, relayed); err != nil {
+			return fmt.Errorf("decode the batch of session %d: %w", relayed.SessionId, err)
+		}
+	}
 	if message.Table != nil {
-		if err := message.Table.Validate(); err != nil {
-			return nil, err
-		}
+		return message.Table.Validate()
 	}
-	frame := &Frame{ReceivedAt: receivedAt, message: message, batches: make([]receivedBatch, len(message.Batches))}
-	for i, relayed := range message.Batches {
-		var batch tagstorev1.CommandBatch
-		if err := batch.UnmarshalVT(relayed.Payload); err != nil {
-			return nil, fmt.Errorf("decode the batch of session %d: %w", relayed.SessionId, err)
+	return nil
+}
+
+func (f *Frame) decodeBatch(decoder Decoder, relayed *tagstorev1.RelayedBatch) (err error) {
+	batch, firstCall := receivedBatch{senderID: relayed.SessionId}, len(f.calls)
+	for data := relayed.Payload; len(data) > 0 && err == nil; {
+		field, _, size := protowire.ConsumeField(data)
+		if size < 0 {
+			return protowire.ParseError(size)
 		}
-		decoded := receivedBatch{relayed.SessionId, &batch, make([]*inboundCall, len(batch.Commands)), make([]receivedReply, len(batch.Replies))}
-		for j, command := range batch.Commands {
-			decoded.calls[j] = d.decodeCall(command, receivedAt)
+		switch value, _ := protowire.ConsumeBytes(data[1:size]); field {
+		case commandsField:
+			var command tagstorev1.RoutedCommand
+			err = command.UnmarshalVT(value)
+			f.calls = append(f.calls, decoder.decodeCall(&command, f.ReceivedAt))
+		case repliesField:
+			f.replies = append(f.replies, receivedReply{senderID: relayed.SessionId})
+			reply := &f.replies[len(f.replies)-1]
+			err = reply.message.UnmarshalVT(value)
+			decoder.decodeReply(reply)
+		default:
+			batch.rest = cmp.Or(batch.rest, &tagstorev1.CommandBatch{})
+			err = batch.rest.UnmarshalVT(data[:size])
 		}
-		for j, reply := range batch.Replies {
-			decoded.replies[j] = d.decodeReply(reply)
-		}
-		frame.batches[i] = decoded
+		data = data[size:]
 	}
-	return frame, nil
+	batch.calls = f.calls[firstCall:]
+	f.batches = append(f.batches, batch)
+	return err
 }
 
 func (d Decoder) decodeCall(routed *tagstorev1.RoutedCommand, receivedAt time.Duration) *inboundCall {
@@ -78,6 +111,7 @@ func (d Decoder) decodeCall(routed *tagstorev1.RoutedCommand, receivedAt time.Du
 		FenceToken:   dcb.FenceToken{Position: routed.FencePosition, LogIndex: routed.FenceLogIndex},
 		KeyMayBeUsed: routed.KeyMayBeUsed, MayHaveCommitted: routed.MayHaveCommitted,
 	}
+	call.replyLinkID, call.witness.States = routed.ReplyLinkId, call.inlineStates[:0]
 	if routed.TimeoutMilliseconds != 0 {
 		call.command.Deadline = receivedAt + time.Duration(routed.TimeoutMilliseconds)*time.Millisecond
 	}
@@ -89,9 +123,9 @@ func (d Decoder) decodeCall(routed *tagstorev1.RoutedCommand, receivedAt time.Du
 	return call
 }
 
-func (d Decoder) decodeReply(message *tagstorev1.RoutedReply) receivedReply {
-	reply := receivedReply{message: message, isAnswer: true, isDeclined: message.Kind == tagstorev1.ReplyKind_REPLY_KIND_DECLINED}
-	answer := &reply.answer
+func (d Decoder) decodeReply(reply *receivedReply) {
+	message, answer := &reply.message, &reply.answer
+	reply.isAnswer, reply.isDeclined = true, message.Kind == tagstorev1.ReplyKind_REPLY_KIND_DECLINED
 	answer.DecidedAt, answer.EventCount, answer.EncodedResult = message.DecidedAt, int(message.EventCount), message.Result
 	switch message.Kind {
 	case tagstorev1.ReplyKind_REPLY_KIND_COMMITTED, tagstorev1.ReplyKind_REPLY_KIND_REFUSED:
@@ -112,5 +146,4 @@ func (d Decoder) decodeReply(message *tagstorev1.RoutedReply) receivedReply {
 	default:
 		reply.isAnswer = false
 	}
-	return reply
 }

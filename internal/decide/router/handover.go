@@ -1,6 +1,7 @@
 package router
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/decide"
@@ -13,7 +14,16 @@ import (
 
 const maxHandoverTicks = 10
 
+// handover passes commands to the executor, once no other member runs their slots.
 type handover struct {
+	*environment
+	network  *network
+	reporter *reporter
+	// returnCommand takes a held command whose slot has moved again.
+	returnCommand func(*decide.Command)
+	// snapshots are the states that earlier owners left, by key, until a command needs them.
+	snapshots map[uint64]decide.Snapshot
+
 	// runningCounts counts the owned commands in the executor by slot.
 	runningCounts [tagstorev1.SlotCount]int32
 	// lastItems has the route of the last owned command of each slot, which is probably its hottest item.
@@ -34,20 +44,17 @@ type handover struct {
 	remainingTicks int
 }
 
-func getSlot(command *decide.Command) uint64 {
-	return command.Items[command.RouteIndex].Key % tagstorev1.SlotCount
-}
-
 // startHandover compares the current table with previous. Members skip different versions, so none
 // knows who has last run a slot. Each table is therefore released to all owners, and a new owner waits for all.
-func (r *Router) startHandover(previous *tagstorev1.RoutingTable) {
-	h := &r.handover
-	h.successors = slices.DeleteFunc(slices.Clone(r.table.Owners), func(memberID uint64) bool { return memberID == r.memberID })
+func (h *handover) startHandover(previous *tagstorev1.RoutingTable, snapshots []*tagstorev1.StateSnapshot) {
+	h.storeSnapshots(snapshots)
+	maps.DeleteFunc(h.snapshots, func(key uint64, _ decide.Snapshot) bool { return !h.isOwner(key % tagstorev1.SlotCount) })
+	h.successors = slices.DeleteFunc(slices.Clone(h.table.Owners), func(memberID uint64) bool { return memberID == h.memberID })
 	h.remainingTicks = maxHandoverTicks
 	hasGained := false
 	for slot := range uint64(tagstorev1.SlotCount) {
-		switch wasOwner := isOwnerIn(previous, r.memberID, slot); {
-		case wasOwner == r.isOwner(slot):
+		switch wasOwner := findOwnerID(previous, slot) == h.memberID; {
+		case wasOwner == h.isOwner(slot):
 		case wasOwner:
 			h.lostSlots = append(h.lostSlots, slot)
 			delete(h.heldSlots, slot)
@@ -55,45 +62,44 @@ func (r *Router) startHandover(previous *tagstorev1.RoutingTable) {
 			h.heldSlots[slot], hasGained = true, true
 		}
 	}
-	r.withdrawLostCommands()
+	h.withdrawLostCommands()
 	if hasGained {
-		h.awaitedMembers, h.awaitedVersion = slices.Concat(h.awaitedMembers, h.successors, previous.GetOwners()), r.table.Version
+		h.awaitedMembers, h.awaitedVersion = slices.Concat(h.awaitedMembers, h.successors, previous.GetOwners()), h.table.Version
 	}
 }
 
 // executeCommand is the only path to the executor.
-func (r *Router) executeCommand(command *decide.Command) {
-	h, slot := &r.handover, getSlot(command)
+func (h *handover) executeCommand(command *decide.Command) {
+	slot := getSlot(command)
 	if h.heldSlots[slot] {
 		h.held = append(h.held, command)
 		return
 	}
-	if len(r.snapshots) > 0 {
-		r.importSnapshot(command)
+	if len(h.snapshots) > 0 {
+		h.importSnapshot(command)
 	}
-	r.reporter.startedCount++
-	r.config.Executor.Submit(command)
+	h.reporter.startedCount++
+	h.config.Executor.Submit(command)
 	if command.IsOwned {
 		h.runningCounts[slot]++
 		h.lastItems[slot] = command.Items[command.RouteIndex]
-		r.reporter.lastOwnedItem = h.lastItems[slot]
+		h.reporter.lastOwnedItem = h.lastItems[slot]
 	}
 }
 
 // finishExecution takes each command of executeCommand that the executor has answered.
-func (r *Router) finishExecution(command *decide.Command) {
+func (h *handover) finishExecution(command *decide.Command) {
 	if command.IsOwned {
-		r.handover.runningCounts[getSlot(command)]--
+		h.runningCounts[getSlot(command)]--
 	}
-	r.reporter.finishedCount++
-	r.timers.Execution.recordDuration(r.now - command.RoutedAt)
+	h.reporter.finishedCount++
+	h.timers.Execution.recordDuration(h.now - command.RoutedAt)
 }
 
 // resumeReleasedSlots runs after a release, and after a change of the table or the links.
-func (r *Router) resumeReleasedSlots() {
-	h := &r.handover
+func (h *handover) resumeReleasedSlots() {
 	h.awaitedMembers = slices.DeleteFunc(h.awaitedMembers, func(memberID uint64) bool {
-		return h.remainingTicks == 0 || h.releasedVersions[memberID] >= h.awaitedVersion || r.chooseLink(memberID) == nil
+		return h.remainingTicks == 0 || h.releasedVersions[memberID] >= h.awaitedVersion || h.network.chooseLink(memberID, h.memberID) == nil
 	})
 	if len(h.awaitedMembers) > 0 {
 		return
@@ -102,65 +108,58 @@ func (r *Router) resumeReleasedSlots() {
 	held := h.held
 	h.held = nil
 	for _, command := range held {
-		// The slot may have moved again.
-		switch {
-		case !command.IsOwned || r.isOwner(getSlot(command)):
-			r.executeCommand(command)
-		case command.IsForwarded:
-			r.submitInbound(command.Call.(*inboundCall))
-		default:
-			r.routeCommand(command)
+		if !command.IsOwned || h.isOwner(getSlot(command)) {
+			h.executeCommand(command)
+		} else {
+			h.returnCommand(command)
 		}
 	}
 }
 
-func (r *Router) handleRelease(sender *link, batch *tagstorev1.CommandBatch) {
-	if batch.ReleasedVersion > 0 && r.handover.remainingTicks == 0 {
+func (h *handover) handleRelease(senderID uint64, batch *tagstorev1.CommandBatch) {
+	if h.remainingTicks == 0 {
 		// The release has overtaken its table.
-		r.handover.remainingTicks = maxHandoverTicks
+		h.remainingTicks = maxHandoverTicks
 	}
-	if batch.ReleasedVersion > 0 {
-		r.handover.releasedVersions[sender.memberID] = batch.ReleasedVersion
-		r.storeSnapshots(batch.Snapshots)
-		r.resumeReleasedSlots()
-	}
+	h.releasedVersions[senderID] = batch.ReleasedVersion
+	h.storeSnapshots(batch.Snapshots)
+	h.resumeReleasedSlots()
 }
 
-func (r *Router) hasCommandsInLostSlots() bool {
-	return slices.ContainsFunc(r.handover.lostSlots, func(slot uint64) bool { return r.handover.runningCounts[slot] > 0 && !r.isOwner(slot) })
+func (h *handover) hasCommandsInLostSlots() bool {
+	return slices.ContainsFunc(h.lostSlots, func(slot uint64) bool { return h.runningCounts[slot] > 0 && !h.isOwner(slot) })
 }
 
-func (r *Router) withdrawLostCommands() {
-	if r.hasCommandsInLostSlots() {
-		r.config.Executor.Withdraw(func(command *decide.Command) bool {
-			return command.IsOwned && !r.isOwner(getSlot(command)) && r.findOwner(getSlot(command)) != noOwner
+func (h *handover) withdrawLostCommands() {
+	if h.hasCommandsInLostSlots() {
+		table := h.table
+		h.config.Executor.Withdraw(func(command *decide.Command) bool {
+			return command.IsOwned && !slices.Contains([]uint64{0, h.memberID}, findOwnerID(table, getSlot(command)))
 		})
 	}
 }
 
-func (r *Router) expireHandover() {
-	h := &r.handover
-	r.withdrawLostCommands()
+func (h *handover) handleTick() {
+	h.withdrawLostCommands()
 	if h.remainingTicks = max(h.remainingTicks-1, 0); h.remainingTicks == 0 {
-		r.resumeReleasedSlots()
+		h.resumeReleasedSlots()
 		clear(h.releasedVersions)
 		h.lostSlots, h.successors = nil, nil
 	}
 }
 
 // releaseLostSlots runs in each Flush.
-func (r *Router) releaseLostSlots() {
-	h := &r.handover
+func (h *handover) releaseLostSlots() {
 	if len(h.successors) == 0 {
 		return
 	}
-	if r.hasCommandsInLostSlots() {
+	if h.hasCommandsInLostSlots() {
 		return
 	}
 	h.successors = slices.DeleteFunc(h.successors, func(memberID uint64) bool {
-		l := r.chooseLink(memberID)
+		l := h.network.chooseLink(memberID, h.memberID)
 		if l != nil {
-			r.encoder.enqueueRelease(l, r.table.Version, r.takeFinalSnapshots(memberID))
+			l.enqueueMessage(0, &tagstorev1.CommandBatch{ReleasedVersion: h.table.Version, Snapshots: h.takeFinalSnapshots(memberID)})
 		}
 		return l != nil
 	})
@@ -174,14 +173,14 @@ func (h *handover) repeatRelease(memberID uint64) {
 }
 
 // takeFinalSnapshots removes the slots of a successor from lostSlots, and returns their states.
-func (r *Router) takeFinalSnapshots(successorID uint64) (snapshots []*tagstorev1.StateSnapshot) {
-	h, byteCount := &r.handover, 0
+func (h *handover) takeFinalSnapshots(successorID uint64) (snapshots []*tagstorev1.StateSnapshot) {
+	byteCount := 0
 	h.lostSlots = slices.DeleteFunc(h.lostSlots, func(slot uint64) bool {
-		if owner := r.findOwner(slot); owner == noOwner || r.table.Owners[owner] != successorID {
+		if findOwnerID(h.table, slot) != successorID {
 			return false
 		}
 		if item := h.lastItems[slot]; item.Fold != nil && byteCount < tagstorev1.MaxSnapshotBytes {
-			snapshot := r.exportSnapshot(item)
+			snapshot := h.exportSnapshot(item)
 			if byteCount += len(snapshot.GetData()); snapshot != nil && len(snapshot.Data) <= tagstorev1.MaxSnapshotBytes {
 				snapshots = append(snapshots, snapshot)
 			}
@@ -190,4 +189,20 @@ func (r *Router) takeFinalSnapshots(successorID uint64) (snapshots []*tagstorev1
 		return true
 	})
 	return snapshots
+}
+
+func (h *handover) storeSnapshots(snapshots []*tagstorev1.StateSnapshot) {
+	for _, snapshot := range snapshots {
+		if snapshot.Position >= h.snapshots[snapshot.Key].Position {
+			h.snapshots[snapshot.Key] = decide.Snapshot{Data: snapshot.Data, Position: snapshot.Position}
+		}
+	}
+}
+
+func (h *handover) importSnapshot(command *decide.Command) {
+	item := command.Items[command.RouteIndex]
+	if snapshot, exists := h.snapshots[item.Key]; exists {
+		h.config.Executor.ImportSnapshot(item, snapshot)
+		delete(h.snapshots, item.Key)
+	}
 }

@@ -1,11 +1,6 @@
 package router
 
-import (
-	"slices"
-	"time"
-
-	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
-)
+import "slices"
 
 // Heartbeats are all that an unused decider costs. A member without commands marks its frames as idle, and a
 // gateway on which the whole group is idle marks its own as dormant. Both sides then tick less often. The first
@@ -13,36 +8,22 @@ import (
 
 const minIdleTicks = 20
 
-func (r *Router) isIdle() bool { return r.idleTicks >= minIdleTicks }
+func (n *network) isIdle() bool { return n.idleTicks >= minIdleTicks }
 
-func (r *Router) isDormant() bool {
-	return r.isIdle() && len(r.sessions) > 0 && !slices.ContainsFunc(r.sessions, func(s *session) bool { return !s.isLive() || !s.isDormant })
+func (n *network) isDormant() bool {
+	return n.isIdle() && len(n.sessions) > 0 && !slices.ContainsFunc(n.sessions, func(s *session) bool { return !s.isLive() || !s.isDormant })
 }
 
-// GetTickInterval returns the current interval of Tick, heartbeats and reports.
-func (r *Router) GetTickInterval() time.Duration {
-	if r.isDormant() {
-		return tagstorev1.DormantTickCount * tagstorev1.RoutingHeartbeatInterval
+func (n *network) endIdleness() {
+	if n.isIdle() {
+		n.resumeHeartbeats()
 	}
-	return tagstorev1.RoutingHeartbeatInterval
+	n.idleTicks = 0
 }
 
-func (r *Router) countIdleTick() {
-	if r.idleTicks++; r.unansweredCount+r.inbound.unansweredCount > 0 || r.isLeaving {
-		r.idleTicks = 0
-	}
-}
-
-func (r *Router) endIdleness() {
-	if r.isIdle() {
-		r.resumeHeartbeats()
-	}
-	r.idleTicks = 0
-}
-
-func (r *Router) resumeHeartbeats() {
-	r.requestReport()
-	for _, s := range r.sessions {
+func (n *network) resumeHeartbeats() {
+	n.needsReport = true
+	for _, s := range n.sessions {
 		s.heartbeatAt = 0
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/decide"
@@ -13,97 +14,90 @@ import (
 // maxHoldTicks bounds the wait of a command for the table that its sender already has.
 const maxHoldTicks = 2
 
+var errOriginLeft = errors.New("the link to the process that forwarded the command has ended")
+
 // inboundCall is a command of another member. It is the Call of its own command.
 type inboundCall struct {
-	command          decide.Command
-	witness          decide.Witness
-	router           *Router
-	origin           *link
-	id, tableVersion uint64
-	heldTicks        int
+	command                decide.Command
+	witness                decide.Witness
+	environment            *environment
+	link, replyLink        *link
+	id, tableVersion       uint64
+	replyLinkID, heldTicks uint32
+	inlineStates           [24]byte
 }
 
-// Err implements decide.Call.
+// isLost reports whether the origin sends the command again.
+func (c *inboundCall) isLost() bool { return c.link.hasEnded.Load() || c.replyLink.hasEnded.Load() }
+
+// Err implements decide.Call. It is safe for concurrent use.
 func (c *inboundCall) Err() error {
-	if c.origin.hasEnded {
+	if c.isLost() {
 		return errOriginLeft
 	}
-	if c.command.Deadline != 0 && c.router.now >= c.command.Deadline {
+	if c.command.Deadline != 0 && time.Duration(c.environment.sharedNow.Load()) >= c.command.Deadline {
 		return context.DeadlineExceeded
 	}
 	return nil
 }
 
-type inboundQueue struct {
+// responder runs the commands of other members, and sends their replies.
+type responder struct {
+	*environment
+	network  *network
+	handover *handover
 	// held commands wait for a newer table, which brings the previous owner's snapshot.
 	held []*inboundCall
 	// unansweredCount counts those and the commands in the executor.
 	unansweredCount int
+	// message is reused for each reply.
+	message tagstorev1.RoutedReply
 }
 
-func (r *Router) handleBatch(s *session, batch *receivedBatch) {
-	sender := s.findLink(batch.senderID)
-	if sender == nil {
-		return
+func (r *responder) handleCall(sender *link, call *inboundCall) {
+	call.environment, call.link, call.replyLink = r.environment, sender, r.network.findReplyLink(sender, call.replyLinkID)
+	r.unansweredCount++
+	if call.tableVersion > r.table.GetVersion() && call.command.Items != nil && !r.isOwner(getSlot(&call.command)) {
+		r.held = append(r.held, call)
+	} else {
+		r.submitCall(call)
 	}
-	r.comparer.checkTrials(sender, batch)
-	for _, call := range batch.calls {
-		call.router, call.origin = r, sender
-		r.recordIntake(&call.command)
-		r.inbound.unansweredCount++
-		if call.tableVersion > r.table.GetVersion() && call.command.Items != nil && !r.isOwner(call.getRouteKey()) {
-			r.inbound.held = append(r.inbound.held, call)
-		} else {
-			r.submitInbound(call)
-		}
-	}
-	r.handleReplies(sender, batch.replies)
-	r.sendQueuedCommands(sender)
-	r.handleRelease(sender, batch.message)
 }
 
-func (c *inboundCall) getRouteKey() uint64 { return c.command.Items[c.command.RouteIndex].Key }
-
-func (r *Router) submitInbound(call *inboundCall) {
+func (r *responder) submitCall(call *inboundCall) {
 	if call.command.Items == nil {
 		r.sendReply(call)
 		return
 	}
-	call.command.IsOwned = r.isOwner(call.getRouteKey())
+	call.command.IsOwned = r.isOwner(getSlot(&call.command))
 	if call.command.IsOwned || call.tableVersion >= r.table.GetVersion() {
-		r.executeCommand(&call.command)
+		r.handover.executeCommand(&call.command)
 	} else {
 		call.command.Answer.Err = decide.ErrWithdrawn
 		r.sendReply(call)
 	}
 }
 
-func (r *Router) submitHeldCommands(isTick bool) {
-	r.inbound.held = slices.DeleteFunc(r.inbound.held, func(call *inboundCall) bool {
+func (r *responder) submitHeldCommands(isTick bool) {
+	r.held = slices.DeleteFunc(r.held, func(call *inboundCall) bool {
 		if isTick {
 			call.heldTicks++
 		}
 		isDue := call.heldTicks >= maxHoldTicks || call.tableVersion <= r.table.GetVersion()
 		if isDue {
-			r.submitInbound(call)
+			r.submitCall(call)
 		}
 		return isDue
 	})
 }
 
-// HandleAnswer takes a command with IsForwarded that the executor has answered.
-func (r *Router) HandleAnswer(command *decide.Command) {
-	r.finishExecution(command)
-	r.sendReply(command.Call.(*inboundCall))
-}
-
-func (r *Router) sendReply(call *inboundCall) {
+func (r *responder) sendReply(call *inboundCall) {
 	command := &call.command
-	r.inbound.unansweredCount--
-	if call.origin.hasEnded {
+	r.unansweredCount--
+	if call.isLost() {
 		return
 	}
-	answer, reply := &command.Answer, &r.encoder.reply
+	answer, reply := &command.Answer, &r.message
 	*reply = tagstorev1.RoutedReply{
 		Id: call.id, DecidedAt: answer.DecidedAt, EventCount: uint32(answer.EventCount), ExecutionCount: uint32(answer.ExecutionCount),
 		MayHaveCommitted: command.MayHaveCommitted || answer.EventCount > 0, UnwrittenItems: answer.UnwrittenItems,
@@ -113,12 +107,12 @@ func (r *Router) sendReply(call *inboundCall) {
 	if r.describeAnswer(answer, reply); command.Items == nil {
 		reply.Kind = tagstorev1.ReplyKind_REPLY_KIND_DECLINED
 	}
-	r.encoder.enqueueReply(call.origin)
+	call.replyLink.enqueueMessage(repliesField, reply)
 }
 
 // describeAnswer leaves the kind unspecified for an error of the decider or a codec, since
 // only a run in the caller's process can give the caller that error with its type.
-func (r *Router) describeAnswer(answer *decide.Answer, reply *tagstorev1.RoutedReply) {
+func (r *responder) describeAnswer(answer *decide.Answer, reply *tagstorev1.RoutedReply) {
 	switch answer.Verdict {
 	case decide.Committed, decide.Refused:
 		result, err := answer.EncodedResult, answer.Err

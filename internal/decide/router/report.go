@@ -2,7 +2,6 @@ package router
 
 import (
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,6 +18,9 @@ const (
 
 // reporter collects the next report to the coordinators.
 type reporter struct {
+	*environment
+	network      *network
+	isLeaving    bool
 	dueAt        time.Duration
 	commandCount uint32
 	// samples is a reservoir sample of those commands.
@@ -44,13 +46,10 @@ type routeSample struct {
 	isLinked       bool
 }
 
-// SetAppendAddress names the gateway that takes the appends of this process, which should not be a relay too.
-func (r *Router) SetAppendAddress(address string) { r.reporter.appendAddress = address }
-
-func (p *reporter) sampleCommand(command *decide.Command, routes *routeChooser, random *rand.Rand) {
+func (p *reporter) sampleCommand(command *decide.Command, routes *routeChooser) {
 	index := p.commandCount
 	if p.commandCount++; index >= tagstorev1.MaxRouteSampleCount {
-		if index = random.Uint32N(max(p.commandCount, 1)); index >= tagstorev1.MaxRouteSampleCount {
+		if index = p.config.Random.Uint32N(max(p.commandCount, 1)); index >= tagstorev1.MaxRouteSampleCount {
 			return
 		}
 	}
@@ -60,57 +59,51 @@ func (p *reporter) sampleCommand(command *decide.Command, routes *routeChooser, 
 	}
 }
 
-func (r *Router) requestReport() { r.reporter.dueAt = 0 }
-
 // queueReports gives each coordinator a copy of the report, if that is due and the last one has left.
-func (r *Router) queueReports(now time.Duration) {
-	if now < r.reporter.dueAt {
-		r.output.FlushAt = r.reporter.dueAt
+func (p *reporter) queueReports() {
+	if p.now < p.dueAt && !p.network.needsReport {
+		p.output.FlushAt = p.dueAt
 		return
 	}
-	if slices.ContainsFunc(r.sessions, func(s *session) bool { return s.isLive() && s.report != nil }) {
-		r.output.FlushAt = now + tagstorev1.RoutingEpoch
+	if slices.ContainsFunc(p.network.sessions, func(s *session) bool { return s.isLive() && s.report != nil }) {
+		p.output.FlushAt = p.now + tagstorev1.MaxFrameInterval
 		return
 	}
-	r.reporter.dueAt = now + r.GetTickInterval()
-	r.output.FlushAt = r.reporter.dueAt
-	followed, snapshots := r.findCoordinatorSession(), r.takeSnapshots(now)
-	intakeDelay, queueDelay := r.takeDelays(now)
-	for _, gateway := range r.coordinators {
-		if s := r.findSession(gateway); s.isLive() {
-			s.report = r.buildReport(intakeDelay, queueDelay)
-			if s.report.IsStandby, s.report.Snapshots = s != followed, snapshots; s.table != r.table {
-				s.report.Table, s.table = r.table, r.table
+	p.dueAt, p.network.needsReport = p.now+p.network.getTickInterval(), false
+	p.output.FlushAt = p.dueAt
+	followed, snapshots := p.network.findCoordinatorSession(), p.takeSnapshots()
+	intakeDelay, queueDelay := p.takeDelays()
+	for _, gateway := range p.network.coordinators {
+		if s := p.network.findSession(gateway); s.isLive() {
+			s.report = p.buildReport(intakeDelay, queueDelay)
+			if s.report.IsStandby, s.report.Snapshots = s != followed, snapshots; s.table != p.table {
+				s.report.Table, s.table = p.table, p.table
 			}
 		}
 	}
-	r.reporter.commandCount, r.reporter.forwardedBytes, r.reporter.busyTime, r.reporter.setWaitCount = 0, 0, 0, r.config.Executor.GetSetWaitCount()
+	p.commandCount, p.forwardedBytes, p.busyTime, p.setWaitCount = 0, 0, 0, p.config.Executor.GetSetWaitCount()
 }
-
-// RecordBusyTime takes time that the host has spent on running commands.
-func (r *Router) RecordBusyTime(duration time.Duration) { r.reporter.busyTime += duration }
 
 // takeDelays returns the mean intake, and the wait that a faster member would save. That is none if it would have
 // to read the history, or if this one is working off a burst. The executor's queue does not count if the store or a lock causes it.
-func (r *Router) takeDelays(now time.Duration) (intakeDelay, delay time.Duration) {
-	p, intake := &r.reporter, r.timers.Intake
+func (p *reporter) takeDelays() (intakeDelay, delay time.Duration) {
+	intake := p.timers.Intake
 	intakeDelay = (intake.Total - p.intake.Total) / time.Duration(max(intake.Count-p.intake.Count, 1))
 	delay = intakeDelay
 	if isCatchingUp := p.finishedCount > p.startedCount+p.startedCount/10; isCatchingUp || !p.canHandOver {
 		delay = 0
-	} else if p.busyTime > (now-p.reportedAt)*3/4 {
-		delay += r.config.Executor.GetQueueDelay()
+	} else if p.busyTime > (p.now-p.reportedAt)*3/4 {
+		delay += p.config.Executor.GetQueueDelay()
 	}
-	p.intake, p.reportedAt, p.startedCount, p.finishedCount = intake, now, 0, 0
+	p.intake, p.reportedAt, p.startedCount, p.finishedCount = intake, p.now, 0, 0
 	return intakeDelay, delay
 }
 
-func (r *Router) buildReport(intakeDelay, queueDelay time.Duration) *tagstorev1.MemberReport {
-	p := &r.reporter
+func (p *reporter) buildReport(intakeDelay, queueDelay time.Duration) *tagstorev1.MemberReport {
 	report := &tagstorev1.MemberReport{
-		OwnerCount: uint32(min(r.config.OwnerCount, tagstorev1.SlotCount)), IsLeaving: r.isLeaving, AppendAddress: p.appendAddress,
-		CommandCount: p.commandCount, ForwardedBytes: p.forwardedBytes, TableVersion: r.table.GetVersion(),
-		QueueDelayNanoseconds: int64(queueDelay), LockSetWaitCount: uint32(r.config.Executor.GetSetWaitCount() - p.setWaitCount),
+		OwnerCount: uint32(min(p.config.OwnerCount, tagstorev1.SlotCount)), IsLeaving: p.isLeaving, AppendAddress: p.appendAddress,
+		CommandCount: p.commandCount, ForwardedBytes: p.forwardedBytes, TableVersion: p.table.GetVersion(),
+		QueueDelayNanoseconds: int64(queueDelay), LockSetWaitCount: uint32(p.config.Executor.GetSetWaitCount() - p.setWaitCount),
 		BusyMicroseconds: uint32(p.busyTime.Microseconds()), IntakeMicroseconds: uint32(intakeDelay.Microseconds()),
 	}
 	for _, sample := range p.samples[:min(p.commandCount, tagstorev1.MaxRouteSampleCount)] {
@@ -120,24 +113,23 @@ func (r *Router) buildReport(intakeDelay, queueDelay time.Duration) *tagstorev1.
 		}
 		report.Samples = append(report.Samples, message)
 	}
-	for _, s := range r.sessions {
-		if s.isLive() && r.isGatewayNeeded(s.gateway) {
+	for _, s := range p.network.sessions {
+		if s.isLive() && p.network.isGatewayNeeded(s.gateway) {
 			report.RoundTrips = append(report.RoundTrips, &tagstorev1.RoundTrip{GatewayId: s.gateway.Id, Nanoseconds: int64(s.roundTrip)})
 		}
 	}
 	return report
 }
 
-func (r *Router) takeSnapshots(now time.Duration) []*tagstorev1.StateSnapshot {
-	p := &r.reporter
-	maps.DeleteFunc(p.snapshotTimes, func(_ uint64, due time.Duration) bool { return due <= now })
+func (p *reporter) takeSnapshots() []*tagstorev1.StateSnapshot {
+	maps.DeleteFunc(p.snapshotTimes, func(_ uint64, due time.Duration) bool { return due <= p.now })
 	item := p.lastOwnedItem
-	if _, isRecent := p.snapshotTimes[item.Key]; item.Fold == nil || isRecent && !r.isLeaving {
+	if _, isRecent := p.snapshotTimes[item.Key]; item.Fold == nil || isRecent && !p.isLeaving {
 		return nil
 	}
 	p.lastOwnedItem = decide.Item{}
-	snapshot := r.exportSnapshot(item)
-	p.snapshotTimes[item.Key] = now + snapshotInterval + snapshotInterval*time.Duration(len(snapshot.GetData()))/snapshotIntervalBytes
+	snapshot := p.exportSnapshot(item)
+	p.snapshotTimes[item.Key] = p.now + snapshotInterval + snapshotInterval*time.Duration(len(snapshot.GetData()))/snapshotIntervalBytes
 	if p.canHandOver = item.Fold.IsPortable && len(snapshot.GetData()) <= tagstorev1.MaxSnapshotBytes; snapshot == nil || !p.canHandOver {
 		return nil
 	}

@@ -3,9 +3,9 @@
 //
 // The processes that run one decider are the members of a group. A member asks any node
 // for the group's coordinator and its standby, two gateways, and reports a sample of its
-// route items to both (report.go). The coordinator answers with a table of owners and relays
-// (table.go). The member keeps a session with each relay (session.go), and through it a link
-// to each other member, which carries commands (forward.go) and replies (inbound.go). A new
+// route items to both (report.go). The coordinator answers with a table of owners and relays.
+// The member keeps a session with each relay (network.go), and through it a link
+// to each other member. The links of its own relay carry its commands (forward.go) and replies (inbound.go). A new
 // owner waits for the previous one to finish (handover.go), and a command for a link (wait.go).
 //
 // A link either delivers in order or ends, and its commands are then routed again as
@@ -14,7 +14,6 @@
 package router
 
 import (
-	"cmp"
 	"errors"
 	"math"
 	"math/rand/v2"
@@ -35,7 +34,7 @@ const (
 	maxSweepCount = 2048
 )
 
-// Executor is the part of decide.Executor that the router uses.
+// Executor is the part of decide.Executor that the router uses. Calls without a result may take effect later, in order, on another goroutine.
 type Executor interface {
 	Submit(*decide.Command)
 	Withdraw(isSelected func(*decide.Command) bool)
@@ -82,6 +81,8 @@ type Output struct {
 	Answered []*decide.Command
 	// FlushAt is the time of the next Flush, unless an input comes first.
 	FlushAt time.Duration
+	// IsPacing is set if commands or replies wait for a frame. Further ones would too, so the host may keep them until FlushAt.
+	IsPacing bool
 }
 
 // SessionID identifies a stream of the Routing service.
@@ -104,62 +105,57 @@ type OutgoingFrame struct {
 	Frame *tagstorev1.MemberFrame
 }
 
-// Router routes the commands of one process. It has a single owner, which also owns the executor.
+// Router routes the commands of one process. It is not safe for concurrent use.
 type Router struct {
-	config   Config
-	memberID uint64
-	routes   routeChooser
-	reporter reporter
-	// now is the time of the last SetTime or Flush.
-	now    time.Duration
-	timers Timers
-
-	// sessions has at most one element per gateway.
-	sessions      []*session
-	lastSessionID SessionID
-	hasDirectPath bool
-	detector      tagstorev1.FailureDetector
-	// coordinators is empty until a node has named them. The standby is second.
-	coordinators []*tagstorev1.GatewayAddress
-	// isCoordinatorLost is set from the end of a session with the first of them until the next is established.
-	isCoordinatorLost bool
-	// table is nil until a coordinator has sent one, together with rank.
-	table *tagstorev1.RoutingTable
-	rank  uint32
-	// ownerLinks has an element for each owner of table. It is nil for this member, and for an owner without a link.
-	ownerLinks []*link
-	// snapshots are the states that earlier owners left, by key, until a command needs them.
-	snapshots map[uint64]decide.Snapshot
-
-	comparer comparer
-	forwards forwardTable
-	waiting  waitQueue
-	// unansweredCount counts the commands in waiting, in forwards and in the queues of links.
-	unansweredCount int
-	inbound         inboundQueue
-	handover        handover
-
-	isLeaving bool
-	// closeErr is set by Close.
-	closeErr error
-	// idleTicks counts the ticks since the last command.
-	idleTicks        int
-	output, returned Output
-	encoder          batchEncoder
+	environment
+	network   network
+	routes    routeChooser
+	forwarder forwarder
+	responder responder
+	handover  handover
+	reporter  reporter
+	comparer  comparer
+	// returned is the result of the last Flush, whose memory the next one reuses.
+	returned Output
 }
 
 // New returns a router, whose first Flush opens a session.
 func New(config Config) *Router {
-	r := &Router{config: config, memberID: config.Random.Uint64() | 1, snapshots: map[uint64]decide.Snapshot{}}
-	r.routes.folds, r.reporter.snapshotTimes = map[*decide.Fold]*foldFrequency{}, map[uint64]time.Duration{}
-	r.handover.heldSlots, r.handover.releasedVersions = map[uint64]bool{}, map[uint64]uint64{}
-	r.comparer.runChecks = config.RunChecks
-	r.maintainSessions()
+	r := &Router{environment: environment{config: config, memberID: config.Random.Uint64() | 1}, comparer: comparer{runChecks: config.RunChecks}}
+	shared := &r.environment
+	r.routes.folds = map[*decide.Fold]*foldFrequency{}
+	r.network = network{environment: shared, linksByMember: map[uint64][]*link{}}
+	r.forwarder = forwarder{environment: shared, network: &r.network, handover: &r.handover, reporter: &r.reporter, comparer: &r.comparer, routes: &r.routes}
+	r.responder = responder{environment: shared, network: &r.network, handover: &r.handover}
+	r.reporter = reporter{environment: shared, network: &r.network, snapshotTimes: map[uint64]time.Duration{}}
+	r.handover = handover{
+		environment: shared, network: &r.network, reporter: &r.reporter, returnCommand: r.returnCommand,
+		snapshots: map[uint64]decide.Snapshot{}, heldSlots: map[uint64]bool{}, releasedVersions: map[uint64]uint64{},
+	}
+	r.network.openMissingSessions()
 	return r
 }
 
 // SetTime dates the inputs that follow.
-func (r *Router) SetTime(now time.Duration) { r.now = now }
+func (r *Router) SetTime(now time.Duration) {
+	r.now = now
+	r.sharedNow.Store(int64(now))
+}
+
+// SetAppendAddress names the gateway that takes the appends of this process, which should not be a relay too.
+func (r *Router) SetAppendAddress(address string) { r.reporter.appendAddress = address }
+
+// RecordBusyTime takes time that the host has spent on running commands.
+func (r *Router) RecordBusyTime(duration time.Duration) { r.reporter.busyTime += duration }
+
+// GetTimers returns the sums since New.
+func (r *Router) GetTimers() Timers { return r.timers }
+
+// GetTickInterval returns the current interval of Tick, heartbeats and reports.
+func (r *Router) GetTickInterval() time.Duration { return r.network.getTickInterval() }
+
+// HasItems reports whether the routing table names this member as an owner.
+func (r *Router) HasItems() bool { return slices.Contains(r.table.GetOwners(), r.memberID) }
 
 // Submit takes a command of this process, with everything set except RoutedAt, RouteIndex, IsOwned and
 // IsForwarded. It comes back in Output.Answered, or in that of the executor. Answer.ExecutionCount then counts its runs elsewhere.
@@ -171,49 +167,27 @@ func (r *Router) Submit(command *decide.Command) {
 	r.recordIntake(command)
 	command.RouteIndex = r.routes.chooseRoute(command.Items)
 	if r.config.DisableForwarding {
-		r.executeCommand(command)
+		r.handover.executeCommand(command)
 		return
 	}
-	r.reporter.sampleCommand(command, &r.routes, r.config.Random)
-	if r.isOverloaded(command) {
+	if r.reporter.sampleCommand(command, &r.routes); r.forwarder.isOverloaded(command) {
 		r.answerCommand(command, decide.Answer{Err: decide.ErrOverloaded})
-		return
-	}
-	r.routeCommand(command)
-}
-
-// routeCommand submits command to the executor, forwards it, or makes it wait.
-func (r *Router) routeCommand(command *decide.Command) {
-	if err := cmp.Or(r.closeErr, r.checkLostOwners(command)); err != nil {
-		r.answerCommand(command, decide.Answer{Err: err})
-		return
-	}
-	var target *link
-	command.IsOwned = false
-	if r.table != nil {
-		owner := r.findOwner(command.Items[command.RouteIndex].Key)
-		if command.IsOwned = owner != noOwner && r.table.Owners[owner] == r.memberID; owner == noOwner || command.IsOwned {
-			r.executeCommand(command)
-			return
-		}
-		target = r.ownerLinks[owner]
-	}
-	switch {
-	case target != nil:
-		r.forwardCommand(command, target)
-	case !r.waiting.isRoutingImpossible():
-		r.unansweredCount++
-		r.waiting.commands = append(r.waiting.commands, command)
-	default:
-		r.executeCommand(command)
+	} else {
+		r.forwarder.routeCommand(command)
 	}
 }
 
-// rerouteCommands takes commands that unansweredCount includes.
-func (r *Router) rerouteCommands(commands []*decide.Command) {
-	r.unansweredCount -= len(commands)
-	for _, command := range commands {
-		r.routeCommand(command)
+func (r *Router) recordIntake(command *decide.Command) {
+	r.network.endIdleness()
+	command.RoutedAt = r.now
+	r.timers.Intake.recordDuration(r.now - command.ArrivedAt)
+}
+
+func (r *Router) returnCommand(command *decide.Command) {
+	if command.IsForwarded {
+		r.responder.submitCall(command.Call.(*inboundCall))
+	} else {
+		r.forwarder.routeCommand(command)
 	}
 }
 
@@ -222,75 +196,122 @@ func (r *Router) RecordAnswer(command *decide.Command) (isFinal bool) {
 	if command.QueryError != nil {
 		return true
 	}
-	r.finishExecution(command)
+	r.handover.finishExecution(command)
 	if errors.Is(command.Answer.Err, decide.ErrWithdrawn) {
 		command.Answer = decide.Answer{ExecutionCount: command.Answer.ExecutionCount}
-		r.routeCommand(command)
+		r.forwarder.routeCommand(command)
 		return false
 	}
 	r.routes.recordWrites(command)
 	return true
 }
 
-func (r *Router) answerCommand(command *decide.Command, answer decide.Answer) {
-	answer.ExecutionCount += command.Answer.ExecutionCount
-	command.Answer = answer
-	r.output.Answered = append(r.output.Answered, command)
+// HandleAnswer takes a command with IsForwarded that the executor has answered.
+func (r *Router) HandleAnswer(command *decide.Command) {
+	r.handover.finishExecution(command)
+	r.responder.sendReply(command.Call.(*inboundCall))
 }
+
+// Receive handles a frame of a session. It ignores sessions that have ended.
+func (r *Router) Receive(id SessionID, frame *Frame) {
+	s, message := r.network.findSessionByID(id), frame.message
+	if s == nil {
+		return
+	}
+	if r.network.handleFrame(s, frame); s.hasEnded {
+		return
+	}
+	r.config.Executor.ObservePosition(message.Position)
+	isFromCoordinator := r.network.acceptsTables(s)
+	if isFromCoordinator && message.MemberCount > 0 {
+		r.config.Executor.SetPeerCount(int(message.MemberCount) - 1)
+	}
+	if isFromCoordinator && message.Table != nil {
+		s.table = message.Table
+		r.applyTable(message)
+	} else if len(message.Joined) > 0 {
+		r.forwarder.updateOwners(nil, false)
+	}
+	for i := range frame.batches {
+		if sender := s.findLink(frame.batches[i].senderID); sender != nil {
+			r.handleBatch(sender, &frame.batches[i])
+		}
+	}
+	r.forwarder.handleReplies(s, frame.replies)
+	if left := message.LeftSessionIds; len(left) > 0 {
+		r.network.endLinks(s, func(l *link) bool { return slices.Contains(left, l.peerSessionID) })
+		r.handleEndedLinks()
+	}
+}
+
+func (r *Router) applyTable(frame *tagstorev1.GatewayFrame) {
+	previous := r.table
+	r.table, r.rank = frame.Table, frame.Rank
+	r.network.endIdleness()
+	r.network.openMissingSessions()
+	r.handover.startHandover(previous, frame.Snapshots)
+	r.responder.submitHeldCommands(false)
+	r.forwarder.updateOwners(nil, previous == nil || previous.IsRouting != r.table.IsRouting ||
+		!slices.Equal(previous.Owners, r.table.Owners) || !slices.Equal(previous.Slots, r.table.Slots))
+	r.handover.resumeReleasedSlots()
+}
+
+func (r *Router) handleBatch(sender *link, batch *receivedBatch) {
+	r.comparer.checkTrials(sender.memberID, batch)
+	for _, call := range batch.calls {
+		r.recordIntake(&call.command)
+		r.responder.handleCall(sender, call)
+	}
+	if batch.rest.GetReleasedVersion() > 0 {
+		r.handover.handleRelease(sender.memberID, batch.rest)
+	}
+}
+
+func (r *Router) handleEndedLinks() {
+	// Sessions fail at every tick of an outage, which must not cost time for each waiting command.
+	if len(r.network.endedLinks) == 0 {
+		return
+	}
+	for _, l := range r.network.endedLinks {
+		r.handover.repeatRelease(l.memberID)
+	}
+	r.network.endedLinks = nil
+	r.forwarder.updateOwners(r.forwarder.forwards.takeLostCommands(), false)
+	r.handover.resumeReleasedSlots()
+}
+
+// EndSession reports that the stream of a session has ended.
+func (r *Router) EndSession(id SessionID) {
+	if s := r.network.findSessionByID(id); s != nil {
+		r.network.endSession(s)
+		r.handleEndedLinks()
+	}
+}
+
+// CompleteProbe takes the outcome of the request that Output.NeedsProbe asked for. An error fails the commands that wait for an owner.
+func (r *Router) CompleteProbe(err error) { r.forwarder.completeProbe(err) }
 
 // Tick must be called every GetTickInterval, in one queue with the calls of
 // Receive, so that a backlog in the host is not mistaken for an unresponsive gateway.
 func (r *Router) Tick() {
-	r.countIdleTick()
-	r.expireSessions()
-	r.maintainSessions()
-	r.submitHeldCommands(true)
-	r.expireHandover()
-	r.dropCommands(maxSweepCount, func(command *decide.Command) error { return command.Call.Err() })
-	r.output.NeedsProbe = r.output.NeedsProbe || r.waiting.startProbe()
-}
-
-// dropCommand answers a command that unansweredCount includes, and reports true, unless err is nil.
-func (r *Router) dropCommand(command *decide.Command, err error) bool {
-	if err != nil {
-		r.unansweredCount--
-		r.answerCommand(command, decide.Answer{Err: err})
+	if r.network.idleTicks++; r.forwarder.unansweredCount+r.responder.unansweredCount > 0 || r.reporter.isLeaving {
+		r.network.idleTicks = 0
 	}
-	return err != nil
-}
-
-// dropCommands answers the commands that wait for another member, if getError returns an error for them. It checks maxCount of each queue.
-func (r *Router) dropCommands(maxCount int, getError func(*decide.Command) error) {
-	drop := func(command *decide.Command) bool { return r.dropCommand(command, getError(command)) }
-	dropOldest := func(queue []*decide.Command) []*decide.Command {
-		count := min(maxCount, len(queue))
-		return slices.Delete(queue, len(slices.DeleteFunc(queue[:count], drop)), count)
-	}
-	r.waiting.commands = dropOldest(r.waiting.commands)
-	for _, l := range r.ownerLinks {
-		if l != nil {
-			l.queue = dropOldest(l.queue)
-		}
-	}
-	for range min(maxCount, len(r.forwards.entries)) {
-		id := r.forwards.sweepIndex % len(r.forwards.entries)
-		r.forwards.sweepIndex = id + 1
-		// The ID stays in use until the owner has replied.
-		if entry := &r.forwards.entries[id]; entry.command != nil && drop(entry.command) {
-			entry.command = nil
-		}
-	}
+	r.network.handleTick()
+	r.handleEndedLinks()
+	r.responder.submitHeldCommands(true)
+	r.handover.handleTick()
+	r.forwarder.dropCommands(maxSweepCount, func(command *decide.Command) error { return command.Call.Err() })
+	r.output.NeedsProbe = r.output.NeedsProbe || r.forwarder.waiting.startProbe()
 }
 
 // Flush returns the frames that are due. It never calls Executor.Submit. now is the clock of
 // Frame.ReceivedAt. A member whose host sends no frame for 400 ms loses its sessions and its items.
 func (r *Router) Flush(now time.Duration) *Output {
-	r.now, r.output.FlushAt = now, decide.Never
-	r.queueReports(now)
-	r.releaseLostSlots()
-	for _, s := range r.sessions {
-		r.flushSession(s, now)
-	}
+	r.SetTime(now)
+	r.reporter.queueReports()
+	r.handover.releaseLostSlots()
+	r.network.sendFrames(r.comparer.encodeTrials)
 	clear(r.returned.Answered)
 	clear(r.returned.Frames)
 	r.returned, r.output = r.output, Output{Frames: r.returned.Frames[:0], Answered: r.returned.Answered[:0]}
@@ -299,30 +320,27 @@ func (r *Router) Flush(now time.Duration) *Output {
 
 // Leave asks the coordinator to assign the items of this process to others. The router keeps working.
 func (r *Router) Leave() {
-	r.isLeaving = true
-	r.endIdleness()
-	r.requestReport()
+	r.reporter.isLeaving, r.network.needsReport = true, true
+	r.network.endIdleness()
 }
 
 // IsDrained reports, after Leave and a Flush, whether the process can end without making anybody resend.
 // Commands that were sent to it before the senders had the new table are the exception.
 func (r *Router) IsDrained() bool {
-	if r.unansweredCount > 0 || r.inbound.unansweredCount > 0 || slices.ContainsFunc(r.sessions, (*session).hasPayloads) {
+	if r.forwarder.unansweredCount+r.responder.unansweredCount > 0 || slices.ContainsFunc(r.network.sessions, (*session).hasPayloads) {
 		return false
 	}
-	return r.findCoordinatorSession() == nil || !slices.Contains(r.table.GetOwners(), r.memberID)
+	return r.network.findCoordinatorSession() == nil || !r.HasItems()
 }
 
 // Close fails the commands that wait for other members with err, and ends all links, whose commands
 // their origins resend. The executor's answers and one Flush may follow. The host ends the streams.
 func (r *Router) Close(err error) {
-	r.closeErr = err
-	r.dropCommands(math.MaxInt, func(*decide.Command) error { return err })
-	for _, s := range r.sessions {
-		for _, l := range s.links {
-			l.hasEnded = true
-		}
+	r.forwarder.closeErr = err
+	r.forwarder.dropCommands(math.MaxInt, func(*decide.Command) error { return err })
+	for _, s := range r.network.sessions {
+		r.network.endLinks(s, func(*link) bool { return true })
 	}
-	r.sessions = nil
-	r.resumeReleasedSlots()
+	r.network.sessions = nil
+	r.handover.resumeReleasedSlots()
 }

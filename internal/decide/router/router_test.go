@@ -124,7 +124,7 @@ func (f *fixture) receiveReply(reply *tagstorev1.RoutedReply) {
 }
 
 func (f *fixture) flushEpoch() *Output {
-	f.now += 2 * tagstorev1.RoutingEpoch
+	f.now += 2 * tagstorev1.MaxFrameInterval
 	return f.Flush(f.now)
 }
 

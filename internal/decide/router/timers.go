@@ -1,11 +1,6 @@
 package router
 
-import (
-	"slices"
-	"time"
-
-	"github.com/wildgate/tagstore/internal/decide"
-)
+import "time"
 
 // Timer sums the durations of one stage.
 type Timer struct {
@@ -20,15 +15,3 @@ func (t *Timer) recordDuration(duration time.Duration) {
 
 // Timers has the stages of the commands that a process submits or runs. Package client/decide describes them.
 type Timers struct{ Intake, Transit, Execution Timer }
-
-// GetTimers returns the sums since New.
-func (r *Router) GetTimers() Timers { return r.timers }
-
-// HasItems reports whether the routing table names this member as an owner.
-func (r *Router) HasItems() bool { return slices.Contains(r.table.GetOwners(), r.memberID) }
-
-func (r *Router) recordIntake(command *decide.Command) {
-	r.endIdleness()
-	command.RoutedAt = r.now
-	r.timers.Intake.recordDuration(r.now - command.ArrivedAt)
-}

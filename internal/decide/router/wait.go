@@ -31,15 +31,14 @@ func (q *waitQueue) startProbe() bool {
 	return isDue
 }
 
-// CompleteProbe takes the outcome of the request that Output.NeedsProbe asked for. An error fails the waiting commands.
-func (r *Router) CompleteProbe(err error) {
-	q := &r.waiting
+func (f *forwarder) completeProbe(err error) {
+	q := &f.waiting
 	if q.isProbing = false; err != nil {
 		q.probeCount = 0
-		q.commands = slices.DeleteFunc(q.commands, func(command *decide.Command) bool { return r.dropCommand(command, describeStoreFailure(command, err)) })
+		q.commands = slices.DeleteFunc(q.commands, func(command *decide.Command) bool { return f.dropCommand(command, describeStoreFailure(command, err)) })
 	} else if len(q.commands) > 0 {
 		if q.probeCount++; q.isRoutingImpossible() {
-			r.updateOwnerLinks(nil, true)
+			f.updateOwners(nil, true)
 		}
 	}
 }
@@ -49,4 +48,27 @@ func describeStoreFailure(command *decide.Command, cause error) error {
 		return cause
 	}
 	return fmt.Errorf("%w: %w", dcb.Errorf(dcb.CodeOutcomeUnknown, "the command with idempotency key %q may have committed", command.Key), cause)
+}
+
+// dropCommand answers a command that unansweredCount includes, and reports true, unless err is nil.
+func (f *forwarder) dropCommand(command *decide.Command, err error) bool {
+	if err != nil {
+		f.unansweredCount--
+		f.answerCommand(command, decide.Answer{Err: err})
+	}
+	return err != nil
+}
+
+// dropCommands answers the commands that wait for another member, if getError returns an error for them. It checks maxCount of each queue.
+func (f *forwarder) dropCommands(maxCount int, getError func(*decide.Command) error) {
+	drop := func(command *decide.Command) bool { return f.dropCommand(command, getError(command)) }
+	dropOldest := func(queue []*decide.Command) []*decide.Command {
+		count := min(maxCount, len(queue))
+		return slices.Delete(queue, len(slices.DeleteFunc(queue[:count], drop)), count)
+	}
+	f.waiting.commands = dropOldest(f.waiting.commands)
+	for _, owner := range f.owners {
+		owner.queue = dropOldest(owner.queue)
+	}
+	f.forwards.sweepCommands(maxCount, drop)
 }

@@ -12,8 +12,11 @@ const (
 	RoutingHeartbeatInterval = 100 * time.Millisecond
 	// DormantTickCount multiplies that interval for a group without commands.
 	DormantTickCount = 20
-	// RoutingEpoch divides the gateway's clock. A busy session sends one frame per epoch.
-	RoutingEpoch = 5 * time.Millisecond
+	// A busy session waits from minFrameInterval to MaxFrameInterval between two frames.
+	minFrameInterval, MaxFrameInterval = 2 * time.Millisecond, 5 * time.Millisecond
+	// frameSpacing is the mean time between the frames of a group, in one direction of one relay.
+	// On a small machine, a frame takes over half of that in processor time.
+	frameSpacing = 280 * time.Microsecond
 )
 
 // The sizes of Routing messages.
@@ -30,18 +33,18 @@ const (
 	RoutingFrameBytes = 1 << 20
 )
 
-// GetNextEpoch returns the start of the epoch after that of clock.
-func GetNextEpoch(clock time.Duration) time.Duration {
-	return clock - (clock%RoutingEpoch+RoutingEpoch)%RoutingEpoch + RoutingEpoch
+// GetFrameInterval returns the interval of a busy session that is one of sessionCount in its direction at its relay.
+func GetFrameInterval(sessionCount int) time.Duration {
+	return min(max(time.Duration(sessionCount)*frameSpacing, minFrameInterval), MaxFrameInterval)
 }
 
-// busyMessageCount commands, replies or batches in one epoch make a session busy.
+// busyMessageCount commands, replies or batches in one interval make a session busy.
 const busyMessageCount = 2
 
 // FramePacer lets one side of a session send at once, unless the session is busy. Its next frame then
-// waits for the next epoch. Frames cost processor time, and waiting saves some only if they fill up.
+// waits for its end. Frames cost processor time, and waiting saves some only if they fill up.
 type FramePacer struct {
-	epochEnd     time.Duration
+	intervalEnd  time.Duration
 	messageCount int
 }
 
@@ -50,13 +53,13 @@ func (p *FramePacer) GetNextFrameTime() time.Duration {
 	if p.messageCount < busyMessageCount {
 		return math.MinInt64
 	}
-	return p.epochEnd
+	return p.intervalEnd
 }
 
-// RecordFrame takes a frame that was sent at now, in the epoch that ends at epochEnd.
-func (p *FramePacer) RecordFrame(now, epochEnd time.Duration, messageCount int) {
-	if now >= p.epochEnd {
-		*p = FramePacer{epochEnd: epochEnd}
+// RecordFrame takes a frame that was sent at now. It starts an interval, unless one is running.
+func (p *FramePacer) RecordFrame(now, interval time.Duration, messageCount int) {
+	if now >= p.intervalEnd {
+		*p = FramePacer{intervalEnd: now + interval}
 	}
 	p.messageCount += messageCount
 }

@@ -627,6 +627,8 @@ type GatewayFrame struct {
 	Coordinators []*GatewayAddress `protobuf:"bytes,7,rep,name=coordinators,proto3" json:"coordinators,omitempty"`
 	// All members on this gateway are idle, and heartbeats are 2 s apart until one is not.
 	IsDormant bool `protobuf:"varint,12,opt,name=is_dormant,json=isDormant,proto3" json:"is_dormant,omitempty"`
+	// The ID of this session, in the first frame.
+	SessionId uint64 `protobuf:"varint,13,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
 	// The remaining fields come from an acting coordinator. member_count is set every 100 ms.
 	MemberCount uint32 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// Set when it has changed.
@@ -723,6 +725,13 @@ func (x *GatewayFrame) GetIsDormant() bool {
 		return x.IsDormant
 	}
 	return false
+}
+
+func (x *GatewayFrame) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
 }
 
 func (x *GatewayFrame) GetMemberCount() uint32 {
@@ -1206,8 +1215,10 @@ type RoutedCommand struct {
 	FoldsHash uint64 `protobuf:"fixed64,12,opt,name=folds_hash,json=foldsHash,proto3" json:"folds_hash,omitempty"`
 	// The time until the deadline of the call, rounded up, or 0 if it has none.
 	TimeoutMilliseconds uint32 `protobuf:"varint,13,opt,name=timeout_milliseconds,json=timeoutMilliseconds,proto3" json:"timeout_milliseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Identifies the relay and the two sessions for the reply. An owner without them replies the way the command came.
+	ReplyLinkId   uint32 `protobuf:"fixed32,14,opt,name=reply_link_id,json=replyLinkId,proto3" json:"reply_link_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoutedCommand) Reset() {
@@ -1327,6 +1338,13 @@ func (x *RoutedCommand) GetFoldsHash() uint64 {
 func (x *RoutedCommand) GetTimeoutMilliseconds() uint32 {
 	if x != nil {
 		return x.TimeoutMilliseconds
+	}
+	return 0
+}
+
+func (x *RoutedCommand) GetReplyLinkId() uint32 {
+	if x != nil {
+		return x.ReplyLinkId
 	}
 	return 0
 }
@@ -1575,7 +1593,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\rStateSnapshot\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\x82\x04\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xa1\x04\n" +
 	"\fGatewayFrame\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12*\n" +
 	"\x04echo\x18\x02 \x01(\v2\x16.tagstore.v1.FrameEchoR\x04echo\x120\n" +
@@ -1585,7 +1603,9 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\bposition\x18\x06 \x01(\x04R\bposition\x12?\n" +
 	"\fcoordinators\x18\a \x03(\v2\x1b.tagstore.v1.GatewayAddressR\fcoordinators\x12\x1d\n" +
 	"\n" +
-	"is_dormant\x18\f \x01(\bR\tisDormant\x12!\n" +
+	"is_dormant\x18\f \x01(\bR\tisDormant\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\r \x01(\x04R\tsessionId\x12!\n" +
 	"\fmember_count\x18\b \x01(\rR\vmemberCount\x12/\n" +
 	"\x05table\x18\t \x01(\v2\x19.tagstore.v1.RoutingTableR\x05table\x12\x12\n" +
 	"\x04rank\x18\n" +
@@ -1623,7 +1643,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\x05Trial\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12!\n" +
-	"\foutcome_hash\x18\x02 \x01(\x06R\voutcomeHash\"\xda\x03\n" +
+	"\foutcome_hash\x18\x02 \x01(\x06R\voutcomeHash\"\xfe\x03\n" +
 	"\rRoutedCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12'\n" +
@@ -1640,7 +1660,8 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\rtable_version\x18\v \x01(\x04R\ftableVersion\x12\x1d\n" +
 	"\n" +
 	"folds_hash\x18\f \x01(\x06R\tfoldsHash\x121\n" +
-	"\x14timeout_milliseconds\x18\r \x01(\rR\x13timeoutMilliseconds\"\xce\x05\n" +
+	"\x14timeout_milliseconds\x18\r \x01(\rR\x13timeoutMilliseconds\x12\"\n" +
+	"\rreply_link_id\x18\x0e \x01(\aR\vreplyLinkId\"\xce\x05\n" +
 	"\vRoutedReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.tagstore.v1.ReplyKindR\x04kind\x12\x1b\n" +

@@ -31,7 +31,7 @@ const (
 // standby. A few gateways relay commands. All of this state is advisory and in memory.
 type RoutingClient interface {
 	// Attach opens a session. Each side sends a frame every 100 ms, and a busy one
-	// every 5 ms. A batch is lost only if the session of its sender or recipient ends.
+	// every 2 to 5 ms. A batch is lost only if the session of its sender or recipient ends.
 	Attach(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[MemberFrame, GatewayFrame], error)
 }
 
@@ -65,7 +65,7 @@ type Routing_AttachClient = grpc.BidiStreamingClient[MemberFrame, GatewayFrame]
 // standby. A few gateways relay commands. All of this state is advisory and in memory.
 type RoutingServer interface {
 	// Attach opens a session. Each side sends a frame every 100 ms, and a busy one
-	// every 5 ms. A batch is lost only if the session of its sender or recipient ends.
+	// every 2 to 5 ms. A batch is lost only if the session of its sender or recipient ends.
 	Attach(grpc.BidiStreamingServer[MemberFrame, GatewayFrame]) error
 	mustEmbedUnimplementedRoutingServer()
 }

@@ -496,6 +496,11 @@ func (m *GatewayFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SessionId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SessionId))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.IsDormant {
 		i--
 		if m.IsDormant {
@@ -1049,6 +1054,12 @@ func (m *RoutedCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplyLinkId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ReplyLinkId))
+		i--
+		dAtA[i] = 0x75
+	}
 	if m.TimeoutMilliseconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMilliseconds))
 		i--
@@ -1518,6 +1529,9 @@ func (m *GatewayFrame) SizeVT() (n int) {
 	if m.IsDormant {
 		n += 2
 	}
+	if m.SessionId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SessionId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1722,6 +1736,9 @@ func (m *RoutedCommand) SizeVT() (n int) {
 	}
 	if m.TimeoutMilliseconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMilliseconds))
+	}
+	if m.ReplyLinkId != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3285,6 +3302,25 @@ func (m *GatewayFrame) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDormant = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionId", wireType)
+			}
+			m.SessionId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SessionId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4520,6 +4556,16 @@ func (m *RoutedCommand) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplyLinkId", wireType)
+			}
+			m.ReplyLinkId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplyLinkId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -151,7 +151,8 @@ func (b *Broker) Open(request *tagstorev1.SessionRequest, credentials string, no
 	s := &Session{id: b.lastSessionID, memberID: request.MemberId, group: g, notify: notify}
 	peers := slices.Clone(g.sessions)
 	g.sessions = append(g.sessions, s)
-	s.editFrame().Coordinators = g.coordinators
+	first := s.editFrame()
+	first.SessionId, first.Coordinators = s.id, g.coordinators
 	for _, peer := range peers {
 		if peer.memberID == s.memberID {
 			b.Close(peer, errReplaced)

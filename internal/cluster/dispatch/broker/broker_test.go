@@ -31,7 +31,7 @@ func (f *fixture) openSession(memberID uint64, credentials string) *broker.Sessi
 }
 
 func (f *fixture) takeNextFrame(s *broker.Session) *tagstorev1.GatewayFrame {
-	f.now += tagstorev1.RoutingEpoch
+	f.now += tagstorev1.MaxFrameInterval
 	frame, _ := f.TakeFrame(s, f.now)
 	return frame
 }

@@ -96,7 +96,7 @@ func (b *Broker) TakeFrame(s *Session, now time.Duration) (frame *tagstorev1.Gat
 		s.frame, s.batches, frame.LeftSessionIds = &tagstorev1.GatewayFrame{LeftSessionIds: frame.LeftSessionIds}, s.batches[count:], nil
 	} else {
 		s.frame, s.batches = nil, nil
-		s.pacer.RecordFrame(now, tagstorev1.GetNextEpoch(now), count)
+		s.pacer.RecordFrame(now, tagstorev1.GetFrameInterval(len(s.group.sessions)), count)
 	}
 	return frame, 0
 }
