@@ -14,12 +14,10 @@ import (
 	core "github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/decide/router"
 	"github.com/wildgate/tagstore/internal/runtime/resend"
-	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// A batch is bounded, but the inputs of an iteration are not. Batches may follow them for flushTimeRatio
-// times as long, so that a process which is flooded with commands still runs some.
-const flushTimeRatio = 2
+// maxStepDuration is the time after which a loop counts as blocked. The streams then stop their heartbeats.
+const maxStepDuration = 2 * time.Second
 
 // Config configures a Driver.
 type Config struct {
@@ -35,7 +33,7 @@ type Config struct {
 	Executor core.Config
 	Router   router.Config
 	Decoder  router.Decoder
-	// Evaluate and DeliverAnswer run on the loop. After an error of Evaluate, the driver
+	// Evaluate runs on the executor's loop, and DeliverAnswer on the router's. After an error of Evaluate, the driver
 	// discards the batch, fails all commands with ErrClosed, and stops.
 	Evaluate      func(*core.Batch) error
 	DeliverAnswer func(*core.Command)
@@ -44,45 +42,49 @@ type Config struct {
 }
 
 // Driver connects the executor of one decider to the client, the group and the application's code.
-// One goroutine, the loop, owns the machine and the group. Others post their input to it.
+// One loop owns the executor. Another owns the rest of the machine, and the group.
 type Driver struct {
-	client  *client.Client
-	config  Config
-	machine *Machine
-	group   *group
-	inbox   inbox
-	sender  sender
-	monitor monitor
+	client    *client.Client
+	config    Config
+	machine   *Machine
+	group     *group
+	routing   *loop
+	execution execution
+	sender    sender
+	monitor   monitor
 
-	// lifetime ends after the loop has answered every command. stopped is closed after the last report.
-	lifetime  context.Context
-	cancel    context.CancelFunc
-	stopped   chan struct{}
-	startedAt time.Time
-	isClosing atomic.Bool
+	// lifetime ends after the loops have answered every command. stopped is closed after the last report.
+	lifetime             context.Context
+	cancel               context.CancelFunc
+	loopsClosed, stopped chan struct{}
+	startedAt            time.Time
+	isClosing            atomic.Bool
 
 	// callCount counts the unanswered commands of this process's callers.
 	callCount atomic.Int64
-	// mutex guards the fields below, which are the machine's as of the last Flush.
-	mutex      sync.Mutex
-	fenceToken dcb.FenceToken
-	timers     router.Timers
+	// rulesMutex is held during Config.Evaluate and Router.RunChecks.
+	rulesMutex sync.Mutex
+	// timers are the router's as of its last Flush.
+	timersMutex sync.Mutex
+	timers      router.Timers
 }
 
 // Start returns a running driver. The caller must Close it.
 func Start(config Config) *Driver {
 	d := &Driver{
-		client: config.Client, config: config, inbox: inbox{wake: make(chan struct{}, 1)},
+		client: config.Client, config: config, loopsClosed: make(chan struct{}),
 		stopped: make(chan struct{}), startedAt: time.Now(),
 	}
 	d.lifetime, d.cancel = context.WithCancel(resend.TrustPositions(context.Background()))
 	d.sender = sender{driver: d, handoffs: make(chan []core.Request, maxHandoffCount)}
 	config.Executor.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
-	d.group = newGroup(d)
-	d.machine = NewMachine(Host{SendRequests: d.sendRequests, ApplyRouting: d.group.applyOutput, DeliverAnswer: d.deliverAnswer}, config.Executor, config.Router)
-	d.machine.Executor.ObservePosition(config.Position)
-	d.fenceToken = d.machine.Executor.GetFenceToken()
-	go d.runLoop()
+	d.routing, d.group = newLoop(d.getTime, d.routeInputs), newGroup(d)
+	d.execution.driver, d.execution.loop = d, newLoop(d.getTime, d.execution.handleInputs)
+	d.execution.ObservePosition(config.Position)
+	config.Router.Executor, config.Router.Random = &d.execution, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+	config.Router.RunChecks = d.runChecks
+	d.machine = NewMachine(Host{SendRequests: d.sender.sendRequests, ApplyRouting: d.applyRouting, DeliverAnswer: d.deliverAnswer}, config.Executor, config.Router)
+	go d.runLoops()
 	go d.sendReports()
 	return d
 }
@@ -98,7 +100,7 @@ func (d *Driver) Submit(command *core.Command) (err error) {
 	d.monitor.recordCall(command)
 	if d.callCount.Add(1) > core.MaxCommandCount {
 		err = core.ErrOverloaded
-	} else if d.isClosing.Load() || !d.inbox.addInput(command, false) {
+	} else if d.isClosing.Load() || !d.routing.addInputs(false, command) {
 		err = ErrClosed
 	}
 	if err != nil {
@@ -109,23 +111,13 @@ func (d *Driver) Submit(command *core.Command) (err error) {
 }
 
 // ObservePosition reports a position that has committed.
-func (d *Driver) ObservePosition(position uint64) {
-	d.post(func() { d.machine.Executor.ObservePosition(position) })
-}
+func (d *Driver) ObservePosition(position uint64) { d.execution.ObservePosition(position) }
 
 // GetFenceToken returns a recent token for Command.FenceToken. It is current with respect to all delivered answers.
-func (d *Driver) GetFenceToken() dcb.FenceToken {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.fenceToken
-}
+func (d *Driver) GetFenceToken() dcb.FenceToken { return d.execution.GetFenceToken() }
 
 // GetTimers returns the stage times since Start.
-func (d *Driver) GetTimers() router.Timers {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	return d.timers
-}
+func (d *Driver) GetTimers() router.Timers { return loadLocked(&d.timersMutex, &d.timers) }
 
 // BeginCall marks the start of a call with a caller's key. A refusal of the key from then on ends the call.
 func (d *Driver) BeginCall(command *core.Command) {
@@ -144,95 +136,94 @@ func (d *Driver) IsGeneratedKey(key string) bool {
 	return isGenerated
 }
 
-// post runs step on the loop, unless that has stopped.
-func (d *Driver) post(step func()) { d.inbox.addInput(step, true) }
+// post runs step on the router's loop, unless that has stopped.
+func (d *Driver) post(step func()) { d.routing.addInputs(true, step) }
 
 // getTime returns the time for the state machines.
 func (d *Driver) getTime() time.Duration { return time.Since(d.startedAt) }
 
-func (d *Driver) runLoop() {
+func (d *Driver) runLoops() {
 	defer d.cancel()
 	defer d.group.close()
 	defer d.sender.start()()
 	for _, chainID := range d.machine.Executor.GetChainIDs() {
-		defer d.client.WatchLocks(chainID, func(name dcb.LockName) { d.post(func() { d.machine.Executor.Yield(chainID, name) }) })()
+		defer d.client.WatchLocks(chainID, func(name dcb.LockName) {
+			d.execution.loop.addInputs(true, func() { d.machine.Executor.Yield(chainID, name) })
+		})()
 	}
-	timer := time.NewTimer(core.Never)
-	defer timer.Stop()
-	var inputs []any
-	for timerAt := core.Never; ; {
-		startedAt := d.getTime()
-		inputs = d.handleInputs(d.inbox.takeInputs(inputs, false))
-		now := d.getTime()
-		flushAt := d.flush(now)
-		for end := now + flushTimeRatio*(now-startedAt); flushAt <= now && d.getTime() < end; {
-			now = d.getTime()
-			flushAt = d.flush(now)
-		}
-		if d.machine.IsStopped() {
-			break
-		}
-		if flushAt <= now {
-			continue
-		}
-		if flushAt < timerAt {
-			timerAt = flushAt
-			timer.Reset(flushAt - now)
-		}
-		if d.group.frameAt <= now+tagstorev1.MaxFrameInterval {
-			d.inbox.awaitFrame()
-		}
-		select {
-		case <-d.inbox.wake:
-		case <-timer.C:
-			timerAt = core.Never
-		}
-	}
-	for _, input := range d.inbox.takeInputs(inputs, true) {
-		if command, isCommand := input.(*core.Command); isCommand {
-			command.Answer.Err = ErrClosed
-			d.deliverAnswer(command)
-		}
-	}
+	go d.group.runTicks()
+	go d.execution.loop.runUntil(d.loopsClosed)
+	d.routing.runUntil(d.loopsClosed)
 }
 
-// handleInputs returns the memory of inputs.
-func (d *Driver) handleInputs(inputs []any) []any {
-	d.machine.Router.SetTime(d.getTime())
+func (d *Driver) routeInputs(inputs []any) (flushAt time.Duration, isPacing bool) {
+	if l := d.execution.loop; l.isBlocked() {
+		// A member whose decider blocks must become unresponsive, and so lose its items.
+		loadLocked(&l.stepMutex, &l.timerAt)
+	}
+	d.applyInputs(inputs)
+	now := d.getTime()
+	flushAt = d.machine.flushRouter(now)
+	d.machine.Router.RecordBusyTime(d.execution.passCommands())
+	if d.machine.shouldStop(now) {
+		d.machine.closeParts(d.closeLoops)
+		close(d.loopsClosed)
+	}
+	return flushAt, d.group.isPacing
+}
+
+func (d *Driver) applyInputs(inputs []any) {
+	now := d.getTime()
+	d.machine.Router.SetTime(now)
 	for _, input := range inputs {
 		switch input := input.(type) {
 		case *core.Command:
 			d.machine.Submit(input)
+		case answeredCommand:
+			d.machine.routeAnswers(now, input)
 		case func():
 			input()
-		case core.Request:
-			d.machine.Executor.Complete(input)
 		}
 	}
-	clear(inputs)
-	return inputs[:0]
 }
 
-// flush does the work of one Flush of the machine, and returns the time of the next.
-func (d *Driver) flush(now time.Duration) time.Duration {
-	batch, flushAt := d.machine.Flush(now)
-	if batch != nil {
-		if err := d.config.Evaluate(batch); err != nil {
-			d.monitor.recordError(err)
-			batch.Fail(err)
-			d.machine.Stop()
-		}
+// closeLoops applies their last inputs, from a step of the closed router.
+func (d *Driver) closeLoops() (now time.Duration) {
+	e := &d.execution
+	e.loop.stepMutex.Lock()
+	executorInputs, _ := e.loop.takeInputs(true)
+	e.loop.stepMutex.Unlock()
+	routerInputs, _ := d.routing.takeInputs(true)
+	d.applyInputs(routerInputs)
+	e.applyInputs(append(executorInputs, e.submitted...), d.getTime())
+	return d.getTime()
+}
+
+func (d *Driver) evaluateBatch(batch *core.Batch) {
+	d.rulesMutex.Lock()
+	defer d.rulesMutex.Unlock()
+	if err := d.config.Evaluate(batch); err != nil {
+		d.monitor.recordError(err)
+		batch.Fail(err)
+		d.machine.Executor.Close(ErrClosed)
+		d.post(d.machine.Stop)
 	}
-	return flushAt
 }
 
-// sendRequests precedes the answers of each Flush.
-func (d *Driver) sendRequests(requests []core.Request) {
-	d.mutex.Lock()
-	d.fenceToken, d.timers = d.machine.Executor.GetFenceToken(), d.machine.Router.GetTimers()
-	d.mutex.Unlock()
+func (d *Driver) runChecks(checks []router.Check) error {
+	// The executor need not wait for the checks.
+	d.machine.Router.RecordBusyTime(d.execution.passCommands())
+	d.rulesMutex.Lock()
+	defer d.rulesMutex.Unlock()
+	return d.config.Router.RunChecks(checks)
+}
+
+func (d *Driver) applyRouting(output *router.Output) {
+	d.timersMutex.Lock()
+	d.timers = d.machine.Router.GetTimers()
+	d.timersMutex.Unlock()
 	d.monitor.isOwner.Store(d.machine.Router.HasItems())
-	d.sender.sendRequests(requests)
+	d.group.applyOutput(output)
 }
 
 func (d *Driver) deliverAnswer(command *core.Command) {

@@ -3,7 +3,6 @@ package driver
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/decide/router"
@@ -13,16 +12,14 @@ import (
 // lingerTimeout bounds how long Close waits for the gateways to take the last replies.
 const lingerTimeout = 200 * time.Millisecond
 
-// group has the streams of the router, which connect this process to the others of the decider. The loop owns it.
+// group has the streams of the router, which connect this process to the others of the decider. The router's loop owns it.
 type group struct {
 	driver       *Driver
 	streams      map[router.SessionID]*stream
 	ticker       *time.Ticker
 	tickInterval time.Duration
-	// frameAt is the time of the router's next frame.
-	frameAt time.Duration
-	// flushedAt is the time of the last flush. The streams read it.
-	flushedAt atomic.Int64
+	// isPacing is that of the last output.
+	isPacing bool
 	// lifetime ends with close, and with it the ticker and all streams. running counts the streams.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -32,11 +29,10 @@ type group struct {
 func newGroup(d *Driver) *group {
 	g := &group{driver: d, streams: map[router.SessionID]*stream{}, ticker: time.NewTicker(tagstorev1.RoutingHeartbeatInterval)}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
-	go g.postTicks()
 	return g
 }
 
-func (g *group) postTicks() {
+func (g *group) runTicks() {
 	defer g.ticker.Stop()
 	for {
 		select {
@@ -44,7 +40,7 @@ func (g *group) postTicks() {
 			return
 		case <-g.ticker.C:
 			address := g.driver.client.CurrentGateway()
-			g.driver.post(func() {
+			g.driver.routing.runStep(func() {
 				g.driver.machine.Router.SetAppendAddress(address)
 				g.driver.machine.Router.Tick()
 			})
@@ -53,7 +49,6 @@ func (g *group) postTicks() {
 }
 
 func (g *group) applyOutput(output *router.Output) {
-	g.flushedAt.Store(int64(g.driver.getTime()))
 	for _, opening := range output.Opened {
 		g.streams[opening.ID] = g.openStream(opening)
 	}
@@ -71,7 +66,7 @@ func (g *group) applyOutput(output *router.Output) {
 		g.tickInterval = interval
 		g.ticker.Reset(interval)
 	}
-	g.frameAt = output.FlushAt
+	g.isPacing = output.IsPacing
 }
 
 func (g *group) probeStore() {

@@ -40,10 +40,10 @@ type Machine struct {
 	busySince time.Duration
 }
 
-// NewMachine sets the Executor and Random of routing.
+// NewMachine sets the Executor and Random of routing, unless they are set.
 func NewMachine(host Host, executor core.Config, routing router.Config) *Machine {
 	m := &Machine{Executor: core.NewExecutor(executor), host: host, drainDeadline: core.Never, busySince: core.Never}
-	routing.Executor, routing.Random = m.Executor, executor.Random
+	routing.Executor, routing.Random = cmp.Or[router.Executor](routing.Executor, m.Executor), cmp.Or(routing.Random, executor.Random)
 	routing.OwnerCount = cmp.Or(routing.OwnerCount, router.DefaultOwnerCount)
 	m.Router = router.New(routing)
 	return m
@@ -60,44 +60,64 @@ func (m *Machine) Submit(command *core.Command) {
 func (m *Machine) Flush(now time.Duration) (batch *core.Batch, flushAt time.Duration) {
 	if now < m.drainDeadline {
 		m.Router.RecordBusyTime(max(now-m.busySince, 0))
-		batch, flushAt = m.flushParts(now)
-		if m.busySince = core.Never; batch != nil && len(batch.Runs) > 0 {
+		output := m.flushExecutor(now)
+		if m.busySince = core.Never; output.Batch != nil && len(output.Batch.Runs) > 0 {
 			m.busySince = now
 		}
-		if !m.IsDraining() || batch != nil || m.callCount > 0 || !m.Router.IsDrained() {
-			return batch, min(flushAt, m.drainDeadline)
+		m.routeAnswers(now, output.Answered...)
+		if flushAt = m.flushRouter(now); output.Batch != nil || !m.shouldStop(now) {
+			return output.Batch, min(flushAt, output.FlushAt)
 		}
 	}
-	m.isStopped = true
-	m.Router.Close(ErrClosed)
-	m.Executor.Close(ErrClosed)
-	m.flushParts(now)
+	m.closeParts(func() time.Duration { return now })
 	return nil, core.Never
 }
 
-func (m *Machine) flushParts(now time.Duration) (*core.Batch, time.Duration) {
+// flushExecutor is the only method that does not touch the router, so it may run concurrently with the others.
+func (m *Machine) flushExecutor(now time.Duration) *core.Output {
 	output := m.Executor.Flush(now)
 	m.host.SendRequests(output.Requests)
-	for _, command := range output.Answered {
+	return output
+}
+
+func (m *Machine) shouldStop(now time.Duration) bool {
+	return now >= m.drainDeadline || m.IsDraining() && m.callCount == 0 && m.Router.IsDrained()
+}
+
+// closeParts answers all commands. After acquireExecutor, the executor has all commands of the router, and no other user.
+func (m *Machine) closeParts(acquireExecutor func() (now time.Duration)) {
+	m.isStopped = true
+	m.Router.Close(ErrClosed)
+	now := acquireExecutor()
+	m.Executor.Close(ErrClosed)
+	m.routeAnswers(now, m.flushExecutor(now).Answered...)
+	m.flushRouter(now)
+}
+
+func (m *Machine) routeAnswers(now time.Duration, commands ...*core.Command) {
+	for _, command := range commands {
 		if command.IsForwarded {
 			m.Router.HandleAnswer(command)
 		} else if m.Router.RecordAnswer(command) {
 			m.deliverAnswer(command, now)
 		}
 	}
+}
+
+func (m *Machine) flushRouter(now time.Duration) (flushAt time.Duration) {
 	routing := m.Router.Flush(now)
 	m.host.ApplyRouting(routing)
 	for _, command := range routing.Answered {
 		m.deliverAnswer(command, now)
 	}
 	if len(m.renewed) == 0 {
-		return output.Batch, min(output.FlushAt, routing.FlushAt)
+		return min(routing.FlushAt, m.drainDeadline)
 	}
 	for _, command := range m.renewed {
 		m.Router.Submit(command)
 	}
 	m.renewed = nil
-	return output.Batch, now
+	return now
 }
 
 func (m *Machine) deliverAnswer(command *core.Command, now time.Duration) {

@@ -94,9 +94,7 @@ func (s *sender) submitRequest(request core.Request) {
 func (d *Driver) postReply(request core.Request, err error) {
 	if err != nil && errors.Is(err, client.ErrClosed) {
 		// No retry can succeed.
-		d.post(func() { d.machine.Executor.Close(err) })
+		d.execution.loop.addInputs(true, func() { d.machine.Executor.Close(err) })
 	}
-	// Decisions, and the other writers of their items, wait for the replies to reads and acquisitions.
-	_, isAppend := request.(*core.Append)
-	d.inbox.addInput(request, !isAppend || err != nil)
+	d.execution.loop.addInputs(true, request)
 }

@@ -11,12 +11,8 @@ import (
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-const (
-	// maxQueuedFrames is 5 s of a busy stream. A gateway that takes none for so long is lost.
-	maxQueuedFrames = 1024
-	// maxFlushInterval is the time after which a loop counts as blocked, and its streams stop their heartbeats.
-	maxFlushInterval = 2 * time.Second
-)
+// maxQueuedFrames is about 5 s of a busy stream. A gateway that takes none for so long is lost.
+const maxQueuedFrames = 2048
 
 var errNoCluster = errors.New("the client has not reached a node of a cluster yet")
 
@@ -68,24 +64,24 @@ func (g *group) dialGateway(ctx context.Context, opening router.Opening) (tagsto
 	}})
 }
 
-// receiveFrames decodes on the stream's goroutine, to shorten the serial work of a hot item's owner. The
-// windows of the senders bound what waits for the loop, and a loop that stands still loses its sessions.
+// receiveFrames runs the router for each frame. The windows of the senders bound what waits meanwhile.
 func (g *group) receiveFrames(ctx context.Context, opening router.Opening, outgoing <-chan *tagstorev1.MemberFrame) error {
 	attached, err := g.dialGateway(ctx, opening)
 	if err != nil {
 		return err
 	}
 	go g.sendFrames(attached, outgoing)
+	var frame router.Frame
+	receiveFrame := func() { g.driver.machine.Router.Receive(opening.ID, &frame) }
 	for {
 		message, err := attached.Recv()
 		if err != nil {
 			return err
 		}
-		frame, err := g.driver.config.Decoder.DecodeFrame(message, g.driver.getTime())
-		if err != nil {
+		if err := frame.Decode(g.driver.config.Decoder, message, g.driver.getTime()); err != nil {
 			return err
 		}
-		g.driver.post(func() { g.driver.machine.Router.Receive(opening.ID, frame) })
+		g.driver.routing.runStep(receiveFrame)
 	}
 }
 
@@ -102,7 +98,7 @@ func (g *group) sendFrames(attached tagstorev1.Routing_AttachClient, frames <-ch
 			return
 		case frame, isOpen = <-frames:
 		case <-heartbeat.C:
-			if g.driver.getTime()-time.Duration(g.flushedAt.Load()) < maxFlushInterval {
+			if !g.driver.routing.isBlocked() && !g.driver.execution.loop.isBlocked() {
 				frame = &tagstorev1.MemberFrame{}
 			}
 		}

@@ -37,12 +37,12 @@ func TestJoiningMembersNeverRunAHotItem(t *testing.T) {
 	}
 }
 
-func TestBusyStreamsSendOncePerEpochAndPauseOncePerDirection(t *testing.T) {
+func TestBusyStreamsSendOncePerInterval(t *testing.T) {
 	n, _ := startHotTag(t)
-	// Each member has one busy stream at 200 frames/s each way. It and up to three others also have heartbeats.
-	require.LessOrEqual(t, n.frameCount, 6*2*(200+4*10))
-	// Each direction takes two hops, on average half an epoch at the sender, and the arrival margin.
-	const forwardedLatency = commitDuration + 2*(2*oneWayDelay+2500*time.Microsecond+2*time.Millisecond)
+	// Each member has one busy stream at 500 frames/s each way. It and up to three others also have heartbeats.
+	require.LessOrEqual(t, n.frameCount, 6*2*(500+4*10))
+	// Each direction takes two hops, and on average half an interval before each.
+	const forwardedLatency = commitDuration + 2*(2*oneWayDelay+2*time.Millisecond)
 	require.Less(t, n.totalLatency/time.Duration(n.answerCount), (5*forwardedLatency+commitDuration)/6)
 }
 

@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	// relayByteRate is the traffic per second for which a group gets one relay. Each relay
-	// costs every member a frame per epoch, so relays are added only for bandwidth.
-	relayByteRate = 35e6
+	// relayByteRate is the traffic per second for which a group gets one relay. Each relay costs every member a frame per interval.
+	relayByteRate = 45e6
+	// While gateways take none of its appends, a group has a relay per ownersPerRelay. An on-sale starts at its full rate.
+	ownersPerRelay = 5
 	// A relay is given up when the others can take its traffic with this much of relayByteRate.
 	relayShrinkRatio = 0.7
 	// The cost of a gateway is its append rate plus baseAppendRate. It counts half for
@@ -61,7 +62,7 @@ func (r *relayChooser) handleTick(relays []*tagstorev1.GatewayAddress, members [
 // chooseRelays returns the active relays, followed by one standby if a gateway is left.
 // Members that lose a relay move to another at once, without the coordinator.
 func (r *relayChooser) chooseRelays(
-	gateways []*tagstorev1.GatewayAddress, current *tagstorev1.RoutingTable, appendRates map[string]float64,
+	gateways []*tagstorev1.GatewayAddress, current *tagstorev1.RoutingTable, appendRates map[string]float64, ownerCount int,
 ) (relays []*tagstorev1.GatewayAddress, activeCount uint32) {
 	type candidate struct {
 		gateway *tagstorev1.GatewayAddress
@@ -88,6 +89,8 @@ func (r *relayChooser) chooseRelays(
 	})
 	needed := r.byteRate / relayByteRate
 	count := int(min(max(math.Ceil(needed), min(float64(current.ActiveRelayCount), math.Ceil(needed/relayShrinkRatio))), tagstorev1.MaxRelayCount-1))
+	unusedCount := len(slices.DeleteFunc(slices.Clone(candidates), func(c candidate) bool { return c.cost > baseAppendRate }))
+	count = max(count, min(ownerCount/ownersPerRelay, unusedCount))
 	count = min(max(min(count, fitCount), 1), len(candidates))
 	for _, chosen := range candidates[:min(count+1, len(candidates))] {
 		relays = append(relays, chosen.gateway)
