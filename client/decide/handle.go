@@ -1,11 +1,13 @@
 package decide
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
 	"strconv"
+	"sync"
 	"sync/atomic"
 
 	"github.com/wildgate/tagstore/client"
@@ -59,12 +61,27 @@ func Register[Command, Result any](c *client.Client, decider Decider[Command, Re
 			observeConflict(*command.(*Command), condition, position)
 		}
 	}
+	encoderMutex := new(sync.Mutex)
+	serializeEncoder(&decider.CommandCodec, encoderMutex)
+	serializeEncoder(&decider.ResultCodec, encoderMutex)
 	r := eraseDecider(decider, options)
 	unregister := recordRegistration(c, r, options.Logger, listClosures(&decider))
 	return &Handle[Command, Result]{
 		driver: startDriver(c, r, options), rules: r, unregister: unregister, keyPrefix: rand.Text()[:keyPrefixLength],
 		cloneCommand: newCloner[Command](copyNoPointers), cloneAsyncCommand: newCloner[Command](copyArgumentPointers[Command]),
 	}, nil
+}
+
+// serializeEncoder lets both loops of the driver call an encoder that reuses its buffer.
+func serializeEncoder[T any](c *Codec[T], mutex *sync.Mutex) {
+	if encode := c.Encode; encode != nil {
+		c.Encode = func(value T) ([]byte, error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			data, err := encode(value)
+			return bytes.Clone(data), err
+		}
+	}
 }
 
 func startDriver(c *client.Client, r *rules, options Options) *driver.Driver {
