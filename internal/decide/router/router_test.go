@@ -521,3 +521,28 @@ func TestBacklogStaysAtItsOriginAndRefusesNewCommands(t *testing.T) {
 	f.receiveReply(&tagstorev1.RoutedReply{Kind: tagstorev1.ReplyKind_REPLY_KIND_REFUSED})
 	require.NoError(t, f.submitCommand(t.Context(), "queued").Answer.Err)
 }
+
+// The owner is the second in the table, so it replies through the second relay.
+func TestCommandIsLostWithEitherLinkAndItsLateReplyIsIgnored(t *testing.T) {
+	for lostIndex := range 2 {
+		f, table := newFixture(t), newTable(2, peerMemberID)
+		table.Owners, table.Slots = []uint64{f.memberID, peerMemberID}, slices.Repeat([]uint32{1}, tagstorev1.SlotCount)
+		table.Relays, table.ActiveRelayCount = append(table.Relays, &tagstorev1.GatewayAddress{Id: 2}), 2
+		f.receiveFrame(&tagstorev1.GatewayFrame{Table: table})
+		sessionIDs := []SessionID{f.sessionID, f.flushEpoch().Opened[0].ID}
+		f.sessionID = sessionIDs[1]
+		f.receiveFrame(&tagstorev1.GatewayFrame{Joined: []*tagstorev1.PeerSession{{SessionId: peerSessionID, MemberId: peerMemberID}}})
+		command := f.submitCommand(t.Context(), "command")
+		sent := f.takeSent().Commands[0]
+		require.Equal(t, f.network.linksByMember[peerMemberID][1].id, sent.ReplyLinkId)
+
+		f.EndSession(sessionIDs[lostIndex])
+		f.sessionID = sessionIDs[1-lostIndex]
+		resent := f.takeSent().Commands[0]
+		require.True(t, resent.MayHaveCommitted)
+		f.receiveReply(&tagstorev1.RoutedReply{Id: sent.Id, Kind: tagstorev1.ReplyKind_REPLY_KIND_REFUSED})
+		require.Empty(t, f.flushEpoch().Answered)
+		f.receiveReply(&tagstorev1.RoutedReply{Id: resent.Id, Kind: tagstorev1.ReplyKind_REPLY_KIND_REFUSED})
+		require.Equal(t, []*decide.Command{command}, f.flushEpoch().Answered)
+	}
+}

@@ -46,12 +46,12 @@ var applicationMutations = []mutation{
 	forceCondition("executor: receipt is of the same command", "decide/key.go", "l.Status.Receipt.CommandHash == d.command.Hash"),
 	forceCondition("executor: replay starts before the original", "decide/entry.go", "item.changedAt < position"),
 
-	{"router: lost command may have committed", "decide/router/forward.go", "markPossiblyCommitted(entry.command)", ""},
+	{"router: lost command may have committed", "decide/router/forward_table.go", "markPossiblyCommitted(entry.command)", ""},
 	disableCondition("router: declined command may have committed", "decide/router/forward.go", "message.MayHaveCommitted"),
 	{"router: forwarded key may be used", "decide/router/frame.go", "KeyMayBeUsed: routed.KeyMayBeUsed,", ""},
 	{"router: forwarded command may have committed", "decide/router/frame.go", "MayHaveCommitted: routed.MayHaveCommitted,", ""},
 	{"router: ended call is not sent", "decide/router/forward.go", "err := command.Call.Err(); err != nil", "err := command.Call.Err(); false"},
-	{"router: lost commands are routed again", "decide/router/link.go", "r.forwards.takeLostCommands()", "nil"},
+	{"router: lost commands are routed again", "decide/router/router.go", "r.forwarder.forwards.takeLostCommands()", "nil"},
 
 	{"resend: unknown outcome is remembered", "runtime/resend/resend.go", "c.isInDoubt = c.isInDoubt || ", "c.isInDoubt = "},
 	{"resend: unanswered append is in doubt", "runtime/resend/resend.go", "if c.IsAppend {", "if false {"},
