@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,9 +17,8 @@ func TestProcessesWithOneAddressEachShareAnOwner(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), operatorTestTimeout)
 	defer cancel()
 	count := decide.NewFold(func(count int, _ *dcb.Event) int { return count + 1 })
-	var lastRunner atomic.Int64
 	var handles []*decide.Handle[int, int]
-	for index, endpoint := range c.GRPCEndpoints() {
+	for _, endpoint := range c.GRPCEndpoints() {
 		store, err := client.Connect(ctx, client.Config{Endpoints: []string{endpoint}, DisableDiscovery: true, TLS: c.clientTLS, Token: c.tokens[0].Secret})
 		require.NoError(t, err)
 		defer store.Close()
@@ -28,7 +26,6 @@ func TestProcessesWithOneAddressEachShareAnOwner(t *testing.T) {
 			Name:  "count",
 			Query: func(int) []decide.Item { return []decide.Item{count.Select("hot")} },
 			Decide: func(_ int, states []decide.State) ([]dcb.Event, int, error) {
-				lastRunner.Store(int64(index))
 				return []dcb.Event{{Type: "Counted", Tags: []string{"hot"}}}, count.Get(states[0]), nil
 			},
 		}, decide.Options{})
@@ -36,13 +33,19 @@ func TestProcessesWithOneAddressEachShareAnOwner(t *testing.T) {
 		defer handle.Close()
 		handles = append(handles, handle)
 	}
-	for commitCount, runners := 0, map[int64]bool{}; len(runners) != 1; {
+	executionCounts := make([]uint64, len(handles))
+	for commitCount, runners := 0, map[int]bool{}; len(runners) != 1; {
 		clear(runners)
 		for _, handle := range handles {
 			outcome, err := handle.Decide(ctx, 0)
 			require.NoError(t, err)
 			require.Equal(t, commitCount, outcome.Result)
-			commitCount, runners[lastRunner.Load()] = commitCount+1, true
+			commitCount++
+			for index, runner := range handles {
+				if count := runner.Stages().Execution.Count; count > executionCounts[index] {
+					executionCounts[index], runners[index] = count, true
+				}
+			}
 		}
 	}
 }
