@@ -14,19 +14,19 @@ import (
 
 const (
 	slotsPerBucket = 7
-	// indexBits lasts 57 years at 10 million postings a second.
-	indexBits     = 54
-	signatureBits = 64 - indexBits
+	offsetBits     = 3
+	// indexBits lasts one leader 14 years at 10 million postings a second.
+	indexBits     = 52
+	signatureBits = 64 - indexBits - offsetBits
 )
 
-// slot holds a chain's signature above the index of its latest posting.
+// slot holds a chain's signature above the index of its latest posting. Its lowest offsetBits are 0. A search
+// puts the slot's offset there and takes the minimum, since a branch per slot would be unpredictable.
 type slot uint64
 
 func newSlot(fingerprint protocol.Fingerprint, index uint64) slot {
-	return slot(fingerprint.Low<<indexBits | index)
+	return slot(fingerprint.Low<<indexBits|index) << offsetBits
 }
-
-func (s slot) getIndex() uint64 { return uint64(s) % (1 << indexBits) }
 
 // bucket fills one cache line.
 type bucket struct {
@@ -36,24 +36,20 @@ type bucket struct {
 	overflowHead uint64
 }
 
-// findSlot returns the slot with the signature of fingerprint and an index of at least start, or nil.
-func (b *bucket) findSlot(fingerprint protocol.Fingerprint, start uint64) *slot {
-	lowest, count := newSlot(fingerprint, start), slot(1<<indexBits-start)
-	for offset, candidate := range &b.slots {
-		if candidate-lowest < count {
-			return &b.slots[offset]
-		}
-	}
-	return nil
+// findSlot searches for the slot with the signature of fingerprint and an index of at least start.
+func (b *bucket) findSlot(fingerprint protocol.Fingerprint, start uint64) (offset, index uint64, isFound bool) {
+	s, low := &b.slots, newSlot(fingerprint, start)
+	nearest := uint64(min(s[0]-low, s[1]-low|1, s[2]-low|2, s[3]-low|3, s[4]-low|4, s[5]-low|5, s[6]-low|6))
+	index = start + nearest>>offsetBits
+	return nearest % (1 << offsetBits), index, index < 1<<indexBits
 }
 
 // findOldestSlot returns the offset of the slot with the lowest posting index, and that index.
 func (b *bucket) findOldestSlot() (offset, index uint64) {
-	// Replacing each signature with the slot's offset makes the search branch-free.
 	const shift = signatureBits
 	s := &b.slots
 	oldest := uint64(min(s[0]<<shift, s[1]<<shift|1, s[2]<<shift|2, s[3]<<shift|3, s[4]<<shift|4, s[5]<<shift|5, s[6]<<shift|6))
-	return oldest % (1 << shift), oldest >> shift
+	return oldest % (1 << offsetBits), oldest >> (shift + offsetBits)
 }
 
 // getBucket uses the high bits of Low, and the signature its low bits.
@@ -65,8 +61,8 @@ func (t *postingTable) getBucket(fingerprint protocol.Fingerprint) *bucket {
 // findChain returns the head of a chain with all live postings of fingerprint. The head may be evicted.
 func (t *postingTable) findChain(fingerprint protocol.Fingerprint) uint64 {
 	home := t.getBucket(fingerprint)
-	if found := home.findSlot(fingerprint, t.start); found != nil {
-		return found.getIndex()
+	if _, index, isFound := home.findSlot(fingerprint, t.start); isFound {
+		return index
 	}
 	return home.overflowHead
 }
@@ -75,8 +71,8 @@ func (t *postingTable) findChain(fingerprint protocol.Fingerprint) uint64 {
 func (t *postingTable) extendChain(fingerprint protocol.Fingerprint, index uint64) link {
 	home, head := t.getBucket(fingerprint), newSlot(fingerprint, index)
 	previous := home.overflowHead
-	if found := home.findSlot(fingerprint, t.start); found != nil {
-		previous, *found = found.getIndex(), head
+	if offset, latest, isFound := home.findSlot(fingerprint, t.start); isFound {
+		previous, home.slots[offset] = latest, head
 	} else if offset, oldest := home.findOldestSlot(); oldest < t.start {
 		home.slots[offset] = head
 	} else {

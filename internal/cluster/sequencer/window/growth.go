@@ -28,7 +28,7 @@ func allocateHashTables(capacity uint64) hashTables {
 // GrowIfDue maps memory in the background before the window needs it.
 // runInBackground must behave like that of machine.Environment.
 func (w *Window) GrowIfDue(runInBackground func(work, done func())) {
-	w.boundaries.reservePagesIfDue(runInBackground)
+	w.sums.reservePagesIfDue(runInBackground)
 	w.postings.reservePagesIfDue(runInBackground)
 	w.keys.reservePagesIfDue(runInBackground)
 	w.growHashTablesIfDue(runInBackground)
@@ -53,8 +53,7 @@ func (w *Window) growHashTablesIfDue(runInBackground func(work, done func())) {
 func (t *postingTable) rehashInto(buckets []bucket) {
 	t.buckets = buckets
 	for index := t.start; index < t.end; index++ {
-		entry := t.getElement(index)
-		entry.previous = t.extendChain(entry.fingerprint, index)
+		*t.links.getElement(index) = t.extendChain(t.getElement(index).fingerprint, index)
 	}
 }
 

@@ -15,6 +15,8 @@ const (
 	cacheMissCost    = 64
 	// maxUncachedCount is the number of postings above which a sum creates a listCache.
 	maxUncachedCount = 8
+	// maxLinkCount bounds the walk of hasShortChain. Beyond it a listCache is faster.
+	maxLinkCount = 24
 )
 
 // matches summarizes a set of events.
@@ -28,24 +30,41 @@ func (m matches) mergeMatches(other matches) matches {
 }
 
 func (m matches) addPosting(entry *posting) matches {
-	return m.mergeMatches(matches{total: protocol.NewTotal(entry.value), latestPosition: entry.position})
+	return m.mergeMatches(matches{total: protocol.NewTotal(entry.value), latestPosition: entry.getPosition()})
 }
 
 // rangeStart selects the events after a position. Their postings start at postingIndex.
 type rangeStart struct{ after, postingIndex uint64 }
 
+// findPostingAfter returns the index of the first posting after position.
+func (w *Window) findPostingAfter(position uint64) uint64 {
+	return w.postings.widenIndex(w.boundaries.getElement(position).postingIndex)
+}
+
+// getSpareCount returns how many recent events a condition on one tag admits, if that is at most maxLinkCount.
+func getSpareCount(guard *protocol.Guard) (count uint64, isSmall bool) {
+	count = guard.MaxCount - guard.Base.Count
+	return count, !guard.IsLimit && len(guard.Item.Tags) == 1 && guard.Base.Count <= guard.MaxCount && count <= maxLinkCount
+}
+
+// hasShortChain reports whether guard holds even if every recent posting in the chain of its tag matches.
+// That needs no posting, and is true of most conditions that hold.
+func (w *Window) hasShortChain(guard *protocol.Guard) bool {
+	count, isSmall := getSpareCount(guard)
+	return isSmall && w.postings.isChainShort(w.postings.findChain(guard.Item.Tags[0]), w.findPostingAfter(guard.Checked), count)
+}
+
 // matchItem returns the events in (after, head] that match item. after must be
 // in [Start, Head]. The result is incomplete if scanCost then exceeds ScanLimit.
 func (w *Window) matchItem(item *protocol.Item, after uint64) matches {
-	first := w.boundaries.getElement(after)
-	from := rangeStart{after, first.postingIndex}
+	from := rangeStart{after, w.findPostingAfter(after)}
 	switch {
 	case len(item.Tags) > 1:
 		return w.intersectTags(item, from)
 	case len(item.Tags) == 1:
 		return w.sumList(item.Tags[0], item.Types, from)
 	case len(item.Types) == 0 && after < w.Head():
-		return matches{total: w.boundaries.getElement(w.Head()).total.Subtract(first.total), latestPosition: w.Head()}
+		return matches{total: w.sums.getElement(w.Head()).total.Subtract(w.sums.getElement(after).total), latestPosition: w.Head()}
 	}
 	var result matches
 	for _, eventType := range item.Types {
@@ -63,8 +82,8 @@ func (w *Window) walkChain(list protocol.Fingerprint, index, lowest uint64, visi
 		if entry.fingerprint == list && !visit(index, entry) {
 			break
 		}
-		w.scanCost += uint64(min(entry.previous, cacheMissCost))
-		index -= uint64(entry.previous)
+		previous := w.postings.getPrevious(index)
+		w.scanCost, index = w.scanCost+min(index-previous, cacheMissCost), previous
 	}
 	return index
 }
@@ -108,7 +127,7 @@ func (w *Window) intersectTags(item *protocol.Item, from rangeStart) (result mat
 	}
 	rarest := w.findRarestTag(item.Tags, from)
 	w.walkChain(rarest, w.postings.findChain(rarest), from.postingIndex, func(index uint64, entry *posting) bool {
-		if w.hasAnyType(index, item.Types) && w.hasAllTags(index-uint64(entry.eventType), item.Tags) {
+		if w.hasAnyType(index, item.Types) && w.hasAllTags(index-entry.getTypeDistance(), item.Tags) {
 			result = result.addPosting(entry)
 		}
 		return true
@@ -119,11 +138,7 @@ func (w *Window) intersectTags(item *protocol.Item, from rangeStart) (result mat
 func (w *Window) findRarestTag(tags []protocol.Fingerprint, from rangeStart) (rarest protocol.Fingerprint) {
 	// Any short chain will do, and then no hot tag needs a cache.
 	for _, tag := range tags {
-		index := w.postings.findChain(tag)
-		for step := 0; step < maxUncachedCount && index >= from.postingIndex; step++ {
-			index -= uint64(w.postings.getElement(index).previous)
-		}
-		if index < from.postingIndex {
+		if w.postings.isChainShort(w.postings.findChain(tag), from.postingIndex, maxUncachedCount) {
 			return tag
 		}
 	}
@@ -139,7 +154,7 @@ func (w *Window) findRarestTag(tags []protocol.Fingerprint, from rangeStart) (ra
 // hasAllTags searches the tags of the event whose type is the posting typeIndex.
 func (w *Window) hasAllTags(typeIndex uint64, tags []protocol.Fingerprint) bool {
 	t, foundCount := &w.postings, 0
-	for index := typeIndex + 1; index < t.end && t.getElement(index).eventType != 0; index++ {
+	for index := typeIndex + 1; index < t.end && t.getElement(index).getTypeDistance() != 0; index++ {
 		if w.scanCost += uint64(len(tags)); slices.Contains(tags, t.getElement(index).fingerprint) {
 			foundCount++
 		}

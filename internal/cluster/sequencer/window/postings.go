@@ -9,13 +9,15 @@ type link uint32
 // posting records one type, tag or idempotency key of an event.
 type posting struct {
 	fingerprint protocol.Fingerprint
-	position    uint64
+	// location holds the position above a byte with the distance to the posting of the event's type, which those of its tags follow.
+	location uint64
 	// value is the quantity of the event, or the digest for a key.
-	value    int64
-	previous link
-	// eventType points to the posting of the event's type, which those of its tags follow.
-	eventType link
+	value int64
 }
+
+func (p *posting) getPosition() uint64 { return p.location >> 8 }
+
+func (p *posting) getTypeDistance() uint64 { return uint64(uint8(p.location)) }
 
 // postingTable maps each fingerprint to a chain of postings, latest first.
 //
@@ -24,34 +26,59 @@ type posting struct {
 // it, a slot that points below it is free, and nothing is ever deleted.
 type postingTable struct {
 	ring[posting]
+	// links has the same indexes. Most walks need nothing else, and 16 links share a cache line.
+	links   ring[link]
 	buckets []bucket
 }
 
-func (t *postingTable) insertPosting(fingerprint protocol.Fingerprint, position uint64, value int64, eventType link) {
-	previous := t.extendChain(fingerprint, t.end)
+func newPostingTable(maxLength int) postingTable {
+	return postingTable{ring: newRing[posting](1, maxLength), links: newRing[link](1, maxLength)}
+}
+
+func (t *postingTable) insertPosting(fingerprint protocol.Fingerprint, position uint64, value int64, typeDistance uint8) {
+	*t.links.pushElement() = t.extendChain(fingerprint, t.end)
 	entry := t.pushElement()
-	entry.fingerprint, entry.position, entry.value, entry.previous, entry.eventType = fingerprint, position, value, previous, eventType
+	entry.fingerprint, entry.location, entry.value = fingerprint, position<<8|uint64(typeDistance), value
 }
 
 func (t *postingTable) insertEvent(event *protocol.EventSummary, position uint64) {
 	t.insertPosting(event.Type, position, event.Quantity, 0)
 	for offset, tag := range event.Tags {
-		t.insertPosting(tag, position, event.Quantity, link(offset+1))
+		t.insertPosting(tag, position, event.Quantity, uint8(offset+1))
 	}
 }
 
+// widenIndex returns the latest index up to end with the given low bits.
+func (t *postingTable) widenIndex(low uint32) uint64 { return t.end - uint64(uint32(t.end)-low) }
+
+func (t *postingTable) evictBefore(low uint32) {
+	t.start = t.widenIndex(low)
+	t.links.start = t.start
+}
+
+// getPrevious returns the index that follows index in its chain.
+func (t *postingTable) getPrevious(index uint64) uint64 {
+	return index - uint64(*t.links.getElement(index))
+}
+
+// isChainShort reports whether the chain from index down to lowest has at most maxLength postings.
+func (t *postingTable) isChainShort(index, lowest, maxLength uint64) bool {
+	for ; maxLength > 0 && index >= lowest; maxLength-- {
+		index = t.getPrevious(index)
+	}
+	return index < lowest
+}
+
 func (t *postingTable) getEventType(index uint64) protocol.Fingerprint {
-	return t.getElement(index - uint64(t.getElement(index).eventType)).fingerprint
+	return t.getElement(index - t.getElement(index).getTypeDistance()).fingerprint
 }
 
 // findLatest returns the latest posting of fingerprint, or nil.
 func (t *postingTable) findLatest(fingerprint protocol.Fingerprint) *posting {
-	for index := t.findChain(fingerprint); index >= t.start; {
-		entry := t.getElement(index)
-		if entry.fingerprint == fingerprint {
+	for index := t.findChain(fingerprint); index >= t.start; index = t.getPrevious(index) {
+		if entry := t.getElement(index); entry.fingerprint == fingerprint {
 			return entry
 		}
-		index -= uint64(entry.previous)
 	}
 	return nil
 }

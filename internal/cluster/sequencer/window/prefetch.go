@@ -10,21 +10,22 @@ import (
 const maxPrefetchCount = 256
 
 // Prefetch is a hint that requests are decided next. It loads the buckets that they would extend,
-// since their guards usually name the same tags, and the boundaries that they would read or evict.
+// since their guards usually name the same tags, and what those guards would read.
 //
 // A decision is dominated by cache and TLB misses. They cost a tenth as much
 // when a short loop of independent loads lets the processor overlap them.
 func (w *Window) Prefetch(requests []protocol.CommitRequest) {
 	start, head := w.Start(), w.Head()
-	var checksum uint64
-	words := make([]*uint64, 0, maxPrefetchCount)
-	for index := range requests {
-		words = append(words, &w.keys.getBucket(requests[index].Key).overflowHead, &w.boundaries.getElement(min(start+uint64(index)+1, head)).keyIndex)
-	}
+	words, halfWords := make([]*uint64, 0, maxPrefetchCount), make([]*uint32, 0, maxPrefetchCount/2)
 	for index := range requests {
 		request := &requests[index]
-		for guardIndex := range min(len(request.Guards), cap(words)-len(words)) {
-			words = append(words, &w.boundaries.getElement(min(max(request.Guards[guardIndex].Checked, start), head)).postingIndex)
+		words = append(words, &w.keys.getBucket(request.Key).overflowHead)
+		for guardIndex := range min(len(request.Guards), cap(halfWords)-len(halfWords)) {
+			guard := &request.Guards[guardIndex]
+			checked := min(max(guard.Checked, start), head)
+			if halfWords = append(halfWords, &w.boundaries.getElement(checked).postingIndex); guard.IsLimit {
+				words = append(words, &w.sums.getElement(checked).magnitude)
+			}
 		}
 		for eventIndex := range request.Events {
 			tags := request.Events[eventIndex].Tags
@@ -33,33 +34,50 @@ func (w *Window) Prefetch(requests []protocol.CommitRequest) {
 			}
 		}
 	}
-	for _, word := range words {
-		checksum += *word
+	loadAll(words)
+	loadAll(halfWords)
+	w.prefetchLinks(requests)
+	// Stores that miss the cache would wait for each other.
+	const typicalPostingCount = 4
+	var checksum uint64
+	for _, tail := range [...][]posting{w.keys.getTail(len(requests)), w.postings.getTail(typicalPostingCount * len(requests))} {
+		for index := 0; index < len(tail); index += 2 {
+			checksum += tail[index].location
+		}
 	}
-	// A guard that expects recent events walks their postings.
-	words = words[:0]
+	for index, tail := 0, w.sums.getTail(len(requests)); index < len(tail); index += 2 {
+		checksum += tail[index].magnitude
+	}
+	runtime.KeepAlive(checksum)
+}
+
+// prefetchLinks makes the walks of hasShortChain in lockstep, so that their misses overlap.
+func (w *Window) prefetchLinks(requests []protocol.CommitRequest) {
+	type walk struct{ index, remainingCount uint64 }
+	walks := make([]walk, 0, maxPrefetchCount/8)
 	for index := range requests {
-		for guardIndex := range min(len(requests[index].Guards), cap(words)-len(words)) {
-			if guard := &requests[index].Guards[guardIndex]; !guard.IsLimit && guard.MaxCount > 0 && len(guard.Item.Tags) == 1 {
-				if latest := w.postings.findChain(guard.Item.Tags[0]); latest >= w.postings.start {
-					words = append(words, &w.postings.getElement(latest).position)
-				}
+		for guardIndex := range min(len(requests[index].Guards), cap(walks)-len(walks)) {
+			guard := &requests[index].Guards[guardIndex]
+			if count, isSmall := getSpareCount(guard); isSmall && count > 0 {
+				walks = append(walks, walk{w.postings.findChain(guard.Item.Tags[0]), count})
 			}
 		}
 	}
+	for len(walks) > 0 {
+		unfinished := walks[:0]
+		for _, next := range walks {
+			if next.remainingCount > 0 && next.index >= w.postings.start {
+				unfinished = append(unfinished, walk{w.postings.getPrevious(next.index), next.remainingCount - 1})
+			}
+		}
+		walks = unfinished
+	}
+}
+
+func loadAll[T uint32 | uint64](words []*T) {
+	var checksum T
 	for _, word := range words {
 		checksum += *word
-	}
-	// Stores that miss the cache would wait for each other.
-	const typicalPostingCount = 4
-	for _, tail := range [...][]posting{w.keys.getTail(len(requests)), w.postings.getTail(typicalPostingCount * len(requests))} {
-		for index := range tail {
-			checksum += tail[index].position
-		}
-	}
-	tail := w.boundaries.getTail(len(requests))
-	for index := range tail {
-		checksum += tail[index].keyIndex
 	}
 	runtime.KeepAlive(checksum)
 }

@@ -29,15 +29,15 @@ type runningTotal struct {
 
 // addEvent adds the event of entry, which must be later or earlier than all others.
 func (r *runningTotals) addEvent(entry *posting) {
-	if entry.position > r.latestPosition {
+	if entry.getPosition() > r.latestPosition {
 		if len(r.newer) == cap(r.newer) {
 			r.newer = slices.Grow(r.newer, len(r.newer)) // append alone would copy each event five times.
 		}
-		r.newer = append(r.newer, runningTotal{entry.position, r.end})
-		r.end, r.latestPosition = r.end.Add(protocol.NewTotal(entry.value)), entry.position
+		r.newer = append(r.newer, runningTotal{entry.getPosition(), r.end})
+		r.end, r.latestPosition = r.end.Add(protocol.NewTotal(entry.value)), entry.getPosition()
 	} else {
 		r.start, r.found = r.start.Subtract(protocol.NewTotal(entry.value)), runningTotal{}
-		r.older = append(r.older, runningTotal{entry.position, r.start})
+		r.older = append(r.older, runningTotal{entry.getPosition(), r.start})
 	}
 }
 

@@ -19,10 +19,11 @@ const (
 	maxAppendPostings = dcb.MaxAppendEvents * (1 + dcb.MaxEventTags)
 )
 
-// boundary is the state of the window just after one position.
-type boundary struct {
-	// postingIndex and keyIndex are the ends of the two posting tables.
-	postingIndex, keyIndex uint64
+// boundary holds the low bits of the ends of the two posting tables just after one position.
+type boundary struct{ postingIndex, keyIndex uint32 }
+
+// eventSums describes the events through one position.
+type eventSums struct {
 	// total covers all events since the window was created.
 	total protocol.Total
 	// magnitude sums the absolute quantities of those events, except the ones above maxSummedMagnitude. It may wrap.
@@ -34,8 +35,9 @@ type Window struct {
 	// capacity is below maxCapacity until the hash tables have grown.
 	capacity, maxCapacity uint64
 	isGrowing             bool
-	// boundaries is indexed by position, and holds [Start, Head].
+	// boundaries and sums are indexed by position, and hold [Start, Head].
 	boundaries ring[boundary]
+	sums       ring[eventSums]
 	// postings holds types and tags. Keys are separate, so that none shares the chain of a hot tag.
 	postings, keys postingTable
 	caches         listCaches
@@ -48,7 +50,7 @@ type Window struct {
 
 // New returns an empty window at position head. It retains the latest capacity
 // events, or fewer before GrowIfDue has completed or if they average more than
-// six tags. When full it takes 213 bytes per event of capacity and 40 per tag,
+// six tags. When full it takes 197 bytes per event of capacity and 36 per tag,
 // and about 100 more for each tag or type whose totals are cached.
 func New(head uint64, capacity int) *Window {
 	capacity = min(max(capacity, 1), maxCapacity)
@@ -57,16 +59,20 @@ func New(head uint64, capacity int) *Window {
 		capacity:    uint64(min(capacity, initialCapacity)),
 		maxCapacity: uint64(capacity),
 		boundaries:  newRing[boundary](head, capacity+1+dcb.MaxAppendEvents),
-		postings:    postingTable{ring: newRing[posting](1, capacity*postingsPerEvent+maxAppendPostings)},
-		keys:        postingTable{ring: newRing[posting](1, capacity+1)},
+		sums:        newRing[eventSums](head, capacity+1+dcb.MaxAppendEvents),
+		postings:    newPostingTable(capacity*postingsPerEvent + maxAppendPostings),
+		keys:        newPostingTable(capacity + 1),
 		caches:      listCaches{byList: map[protocol.Fingerprint]*listCache{}},
 		ScanLimit:   DefaultScanLimit,
 	}
 	tables := allocateHashTables(w.capacity)
 	w.postings.buckets, w.keys.buckets = tables.postings, tables.keys
-	*w.boundaries.pushElement() = boundary{postingIndex: w.postings.end, keyIndex: w.keys.end}
+	*w.boundaries.pushElement() = w.getBoundary()
+	*w.sums.pushElement() = eventSums{}
 	return w
 }
+
+func (w *Window) getBoundary() boundary { return boundary{uint32(w.postings.end), uint32(w.keys.end)} }
 
 // Start returns the lowest checked position that the window can extend.
 func (w *Window) Start() uint64 { return w.boundaries.start }
@@ -108,7 +114,7 @@ func (w *Window) Commit(request *protocol.CommitRequest) protocol.Verdict {
 // BoundLatestPosition returns a position, at most Head, that no event with the tag or type name follows.
 func (w *Window) BoundLatestPosition(name protocol.Fingerprint) uint64 {
 	if latest := w.postings.findLatest(name); latest != nil {
-		return latest.position
+		return latest.getPosition()
 	}
 	return w.Start()
 }
@@ -121,9 +127,9 @@ func (w *Window) CheckKey(request *protocol.CommitRequest) (verdict protocol.Ver
 	}
 	if original := w.keys.findLatest(request.Key); original != nil {
 		if uint64(original.value) != request.Digest {
-			return protocol.Verdict{Code: protocol.VerdictKeyReused, Position: original.position}, false
+			return protocol.Verdict{Code: protocol.VerdictKeyReused, Position: original.getPosition()}, false
 		}
-		return protocol.Verdict{Code: protocol.VerdictDuplicate, Position: original.position}, false
+		return protocol.Verdict{Code: protocol.VerdictDuplicate, Position: original.getPosition()}, false
 	}
 	// A key that committed at or before KeyChecked would be hidden from its resends.
 	if request.KeyChecked > w.Head() {
@@ -147,7 +153,7 @@ func (w *Window) checkGuards(request *protocol.CommitRequest) (refusal protocol.
 	w.scanCost = 0
 	for index := range request.Guards {
 		guard := &request.Guards[index]
-		if guard.IsLimit && w.hasRoomForAllEvents(guard) {
+		if guard.IsLimit && w.hasRoomForAllEvents(guard) || w.hasShortChain(guard) {
 			continue
 		}
 		recent := w.matchItem(&guard.Item, guard.Checked)
@@ -170,7 +176,7 @@ func (w *Window) hasRoomForAllEvents(limit *protocol.Guard) bool {
 		base.Quantity < limit.MinQuantity || base.Quantity > limit.MaxQuantity {
 		return false
 	}
-	magnitude := w.boundaries.getElement(w.Head()).magnitude - w.boundaries.getElement(limit.Checked).magnitude
+	magnitude := w.sums.getElement(w.Head()).magnitude - w.sums.getElement(limit.Checked).magnitude
 	return magnitude <= min(uint64(limit.MaxQuantity-base.Quantity), uint64(base.Quantity-limit.MinQuantity))
 }
 
@@ -183,14 +189,14 @@ func isWithinBounds(guard *protocol.Guard, total protocol.Total) bool {
 func (w *Window) insertAppend(request *protocol.CommitRequest) {
 	w.keys.insertPosting(request.Key, w.Head()+1, int64(request.Digest), 0)
 	for index := range request.Events {
-		event, previous := &request.Events[index], w.boundaries.getElement(w.Head())
+		event, previous := &request.Events[index], w.sums.getElement(w.Head())
 		w.postings.insertEvent(event, w.Head()+1)
 		magnitude := uint64(max(event.Quantity, -event.Quantity))
 		if magnitude > maxSummedMagnitude {
 			magnitude, w.unsummedPosition = 0, w.Head()+1
 		}
-		next := w.boundaries.pushElement()
-		next.postingIndex, next.keyIndex = w.postings.end, w.keys.end
+		*w.boundaries.pushElement() = w.getBoundary()
+		next := w.sums.pushElement()
 		next.total, next.magnitude = previous.total.Add(protocol.NewTotal(event.Quantity)), previous.magnitude+magnitude
 	}
 }
@@ -199,7 +205,9 @@ func (w *Window) evictEvents() {
 	for w.Head()-w.Start() > w.capacity || w.postings.end-w.postings.start > w.capacity*postingsPerEvent {
 		w.boundaries.start++
 		first := w.boundaries.getElement(w.Start())
-		w.postings.start, w.keys.start = first.postingIndex, first.keyIndex
+		w.sums.start = w.Start()
+		w.postings.evictBefore(first.postingIndex)
+		w.keys.evictBefore(first.keyIndex)
 	}
 	// A full window has at least capacity postings, so it is swept at least twice per turnover.
 	if w.postings.start-w.caches.sweptStart > w.capacity/2 {

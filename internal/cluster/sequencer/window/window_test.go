@@ -73,7 +73,7 @@ func TestLargestAppendCommitsAtAnyCapacity(t *testing.T) {
 }
 
 func TestMemoryFollowsTheLivePostings(t *testing.T) {
-	require.EqualValues(t, 40, unsafe.Sizeof(posting{}))
+	require.EqualValues(t, 32, unsafe.Sizeof(posting{}))
 	w := New(0, 1000)
 	for index := range 100_000 {
 		w.Decide(newRequest(w, fmt.Sprint(index), "hot", fmt.Sprint(index)), true)
