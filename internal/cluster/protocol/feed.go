@@ -51,7 +51,7 @@ type PartitionFeed struct {
 	// sequencer no longer holds. If it exceeds From, the replica must copy
 	// (From, Trimmed] from a peer before it applies Commits.
 	Trimmed uint64
-	Commits []Commit
+	Commits CommitList
 }
 
 // Commit assigns an attempt its first position.

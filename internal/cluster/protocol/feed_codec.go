@@ -32,7 +32,7 @@ func (m *FeedFrame) Code(c *Codec) {
 func (f *PartitionFeed) Code(c *Codec) {
 	f.Partition.Code(c)
 	c.Uvarint(&f.Trimmed)
-	CodeSlice(c, &f.Commits, (*Commit).Code)
+	f.Commits.Code(c)
 }
 
 // Code implements Codable.

@@ -159,7 +159,7 @@ func (r *faultRun) verifyFeeds() {
 		if findMemberID(leader.roster.Voters, node.id) == 0 {
 			continue
 		}
-		commits := callNode[*protocol.FeedFrame](r.testCluster, node, buildFeedRequest(0)).Partitions[0].Commits
+		commits := callNode[*protocol.FeedFrame](r.testCluster, node, buildFeedRequest(0)).Partitions[0].Commits.Decode()
 		for position, sequence := range r.acknowledged {
 			if position > uint64(len(commits)) || commits[position-1].Attempt.Sequence != sequence {
 				r.t.Fatalf("%s lacks sequence %d at position %d", node.id, sequence, position)

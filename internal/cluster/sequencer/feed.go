@@ -1,156 +1,143 @@
 package sequencer
 
 import (
-	"math"
-	"runtime"
-	"sort"
-
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/search"
 )
 
-// commitsPerChunk is large, because a frame must copy the commits that span two chunks.
-const commitsPerChunk = 1024
+// feedChunkBytes holds about 200 commits. A search decodes up to one chunk.
+const feedChunkBytes = 512
 
-// maxPrefetchedCommits keeps prefetchTails within the L2 cache.
-const maxPrefetchedCommits = 8192
-
-// partitionFeed is the queue of a partition's commits that a majority of its
-// replicas has not durably applied yet. It is chunked so that it grows and
-// shrinks without copying. A stored commit is never overwritten, so frames and
-// snapshots may alias the chunks.
+// partitionFeed is the queue of a partition's commits that a majority of its replicas has not durably
+// applied yet. Every voter adds every commit to several feeds. They hold the records of a protocol.CommitList,
+// so their ends stay in the processor's cache. A record is never overwritten, so frames and snapshots may alias it.
 type partitionFeed struct {
-	// trimmed is the last position of the latest commit that was removed.
-	trimmed uint64
-	chunks  []feedChunk
-	// The commits occupy slots [start, end) of the concatenated chunks.
-	start, end uint
-	// tail is the commits of the last chunk, and lastPosition the end of the latest
-	// stored commit. With them an append touches one cache line of a chunk, and an idle poll none.
-	tail         []protocol.Commit
-	lastPosition uint64
+	last protocol.ListedCommit
+	// count includes the trimmed commits.
+	count uint64
+	tail  feedChunk
+	// chunks precede tail. The first one may start with trimmed commits.
+	chunks []feedChunk
+	// trimmed is the last position of the first trimmedCount commits, which were removed.
+	trimmed, trimmedCount uint64
 }
 
 type feedChunk struct {
-	commits []protocol.Commit
-	// extraEventCounts holds each commit's events beyond the first. It is nil while there are none.
-	extraEventCounts []uint32
+	records []byte
+	// previous is the last of the previousCount commits before records.
+	previous      protocol.ListedCommit
+	previousCount uint64
 }
 
-func (f *partitionFeed) appendCommit(commit protocol.Commit, eventCount uint32) {
-	offset := f.end % commitsPerChunk
-	if offset == 0 {
-		f.tail = make([]protocol.Commit, commitsPerChunk)
-		f.chunks = append(f.chunks, feedChunk{commits: f.tail})
+// feedCursor is the rest of the chunk with chunkIndex.
+type feedCursor struct {
+	feedChunk
+	chunkIndex int
+}
+
+func (f *partitionFeed) appendCommit(commit *protocol.ListedCommit) {
+	if cap(f.tail.records)-len(f.tail.records) < protocol.MaxCommitRecordBytes {
+		f.startChunk(make([]byte, 0, feedChunkBytes))
 	}
-	if eventCount > 1 {
-		chunk := &f.chunks[len(f.chunks)-1]
-		if chunk.extraEventCounts == nil {
-			chunk.extraEventCounts = make([]uint32, commitsPerChunk)
+	f.tail.records = f.tail.records[:len(f.last.AppendRecord(f.tail.records, commit))]
+	f.count++
+}
+
+func (f *partitionFeed) startChunk(buffer []byte) {
+	if len(f.tail.records) > 0 {
+		f.chunks = append(f.chunks, f.tail)
+	}
+	f.tail = feedChunk{buffer, f.last, f.count}
+}
+
+func (f *partitionFeed) getChunk(index int) *feedChunk {
+	if index == len(f.chunks) {
+		return &f.tail
+	}
+	return &f.chunks[index]
+}
+
+// findCursor skips the commits that end at or before position, but no more than the first maxCount.
+func (f *partitionFeed) findCursor(position, maxCount uint64) feedCursor {
+	if position = max(position, f.trimmed); position >= f.last.GetLastPosition() && maxCount >= f.count {
+		return feedCursor{feedChunk{nil, f.last, f.count}, len(f.chunks)}
+	}
+	index := search.FindNear(0, len(f.chunks), len(f.chunks)-1, func(index int) bool {
+		next := f.getChunk(index + 1)
+		return next.previous.GetLastPosition() > position || next.previousCount > maxCount
+	})
+	cursor := feedCursor{*f.getChunk(index), index}
+	for next := cursor.previous; cursor.previousCount < maxCount; cursor.previousCount++ {
+		length := next.ReadRecord(cursor.records, 0)
+		if next.GetLastPosition() > position {
+			break
 		}
-		chunk.extraEventCounts[offset] = eventCount - 1
+		cursor.records, cursor.previous = cursor.records[length:], next
 	}
-	f.tail[offset] = commit
-	f.lastPosition = commit.Position + uint64(eventCount) - 1
-	f.end++
+	return cursor
 }
 
-// prefetchTails loads the slots that commitCount commits, spread evenly over feeds,
-// would take. The processor overlaps the cache misses of loads, but not those of stores.
-func prefetchTails(feeds []partitionFeed, commitCount int) {
-	slotCount, checksum := uint(min(commitCount, maxPrefetchedCommits)/max(len(feeds), 1)), uint64(0)
-	for index := 0; index < len(feeds) && slotCount > 0; index++ {
-		tail, start := feeds[index].tail, feeds[index].end%commitsPerChunk
-		for offset := start; offset < min(start+slotCount+2, uint(len(tail))); offset += 2 {
-			checksum += tail[offset].Position
-		}
-	}
-	runtime.KeepAlive(checksum)
+// countThrough counts the commits that are trimmed, or end at or before position.
+func (f *partitionFeed) countThrough(position uint64) uint64 {
+	return f.findCursor(position, f.count).previousCount
 }
 
-func (f *partitionFeed) getCommit(slot uint) (commit *protocol.Commit, eventCount uint32) {
-	chunk, offset := &f.chunks[slot/commitsPerChunk], slot%commitsPerChunk
-	if chunk.extraEventCounts == nil {
-		return &chunk.commits[offset], 1
-	}
-	return &chunk.commits[offset], 1 + chunk.extraEventCounts[offset]
-}
-
-func (f *partitionFeed) getLastPosition(slot uint) uint64 {
-	commit, eventCount := f.getCommit(slot)
-	return commit.Position + uint64(eventCount) - 1
+// findLastPosition returns the last position of the first count commits.
+func (f *partitionFeed) findLastPosition(count uint64) uint64 {
+	cursor := f.findCursor(f.getEndPosition(), count)
+	return cursor.previous.GetLastPosition()
 }
 
 // getEndPosition returns the last position of the latest commit, trimmed or not.
-func (f *partitionFeed) getEndPosition() uint64 { return max(f.trimmed, f.lastPosition) }
-
-// findSlotAfter returns the slot of the first commit that ends after position, or end.
-func (f *partitionFeed) findSlotAfter(position uint64) uint {
-	if position >= f.lastPosition {
-		return f.end
-	}
-	// Most searches are for the tail, so an exponential search from there
-	// bounds the binary search and avoids cold memory.
-	low, high := f.end, f.end
-	for step := uint(1); low > f.start && f.getLastPosition(low-1) > position; step *= 2 {
-		high = low - 1
-		low -= min(step, low-f.start)
-	}
-	return low + uint(sort.Search(int(high-low), func(offset int) bool { return f.getLastPosition(low+uint(offset)) > position }))
-}
+func (f *partitionFeed) getEndPosition() uint64 { return max(f.trimmed, f.last.GetLastPosition()) }
 
 // listCommits returns the commits that end in (after, through].
-func (f *partitionFeed) listCommits(after, through uint64) []protocol.Commit {
-	first, end := f.findSlotAfter(after), f.findSlotAfter(through)
-	var commits []protocol.Commit
-	for slot := first; slot < end; {
-		offset := slot % commitsPerChunk
-		count := min(end-slot, commitsPerChunk-offset)
-		part := f.chunks[slot/commitsPerChunk].commits[offset : offset+count : offset+count]
-		if count == end-first {
-			return part
-		}
-		if commits == nil {
-			commits = make([]protocol.Commit, 0, end-first)
-		}
-		commits = append(commits, part...)
-		slot += count
+func (f *partitionFeed) listCommits(after, through uint64) protocol.CommitList {
+	if after >= f.last.GetLastPosition() {
+		return protocol.CommitList{}
 	}
-	return commits
+	start, end := f.findCursor(after, f.count), f.findCursor(through, f.count)
+	records := start.records[:len(start.records):len(start.records)]
+	for index := start.chunkIndex + 1; index <= end.chunkIndex; index++ {
+		records = append(records, f.getChunk(index).records...)
+	}
+	// The next poll then starts at a chunk, and its search decodes nothing.
+	f.startChunk(f.tail.records[len(f.tail.records):])
+	return protocol.CommitList{Previous: start.previous, Records: records[:len(records)-len(end.records)], Count: end.previousCount - start.previousCount}
 }
 
 // canTrimThrough reports whether a commit ends at or before position.
 func (f *partitionFeed) canTrimThrough(position uint64) bool {
-	return f.start < f.end && f.getLastPosition(f.start) <= position
+	return position > f.trimmed && f.findCursor(position, f.trimmedCount+1).previousCount > f.trimmedCount
 }
 
 // trimThrough removes the commits that end at or before position.
 func (f *partitionFeed) trimThrough(position uint64) {
-	if !f.canTrimThrough(position) {
-		return
+	if cursor := f.findCursor(position, f.count); cursor.previousCount > f.trimmedCount {
+		clear(f.chunks[:cursor.chunkIndex])
+		f.chunks, f.trimmed, f.trimmedCount = f.chunks[cursor.chunkIndex:], cursor.previous.GetLastPosition(), cursor.previousCount
 	}
-	slot := f.findSlotAfter(position)
-	f.trimmed = f.getLastPosition(slot - 1)
-	chunkCount := slot / commitsPerChunk
-	clear(f.chunks[:chunkCount])
-	f.chunks, f.start, f.end = f.chunks[chunkCount:], slot%commitsPerChunk, f.end-chunkCount*commitsPerChunk
 }
 
 // Code writes each commit after its event count, and ends the list with a count of 0.
 func (f *partitionFeed) Code(c *protocol.Codec) {
 	c.Uvarint(&f.trimmed)
-	var decoded protocol.Commit
-	for slot := f.start; ; slot++ {
-		commit, eventCount := &decoded, uint32(0)
-		if slot < f.end {
-			commit, eventCount = f.getCommit(slot)
+	for index := range len(f.chunks) + 1 {
+		chunk := *f.getChunk(index)
+		for commit, offset := chunk.previous, 0; offset < len(chunk.records); {
+			if offset = commit.ReadRecord(chunk.records, offset); commit.Position > f.trimmed {
+				c.Uvarint(new(commit.ExtraEventCount + 1))
+				commit.Code(c)
+			}
 		}
+	}
+	for eventCount := uint32(0); ; {
 		if protocol.CodeUint(c, &eventCount); eventCount == 0 {
 			return
 		}
-		commit.Code(c)
-		if c.IsDecoding() {
-			c.Require(f.getEndPosition() < decoded.Position && decoded.Position <= math.MaxUint64-uint64(eventCount))
-			f.appendCommit(decoded, eventCount)
-		}
+		decoded := protocol.ListedCommit{ExtraEventCount: uint64(eventCount - 1)}
+		decoded.Code(c)
+		c.Require(f.getEndPosition() < decoded.Position && decoded.Position <= protocol.MaxCommitPosition)
+		f.appendCommit(&decoded)
 	}
 }

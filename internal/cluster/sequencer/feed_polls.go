@@ -75,7 +75,7 @@ func (s *state) buildFrame(request *protocol.FeedRequest, maxCommits int) *proto
 		if !request.Partitions.Contains(partition) {
 			continue
 		}
-		if commits := feed.listCommits(frame.From, frame.To); len(commits) > 0 || feed.trimmed > frame.From {
+		if commits := feed.listCommits(frame.From, frame.To); commits.Count > 0 || feed.trimmed > frame.From {
 			if frame.Partitions == nil {
 				frame.Partitions = make([]protocol.PartitionFeed, 0, countPartitions(request.Partitions))
 			}
@@ -102,17 +102,17 @@ func (s *state) chooseFrameEnd(request *protocol.FeedRequest, maxCommits int) ui
 	end := max(s.head, request.After)
 	for (end-request.After)*uint64(len(s.feeds)) > uint64(maxCommits) {
 		// middle is the position that halves the commits of the busiest partition.
-		totalCount, maxCount, middle := uint(0), uint(1), end
+		totalCount, maxCount, middle := uint64(0), uint64(1), end
 		for index := range s.feeds {
 			if feed := &s.feeds[index]; request.Partitions.Contains(protocol.PartitionID(index)) {
-				start := feed.findSlotAfter(request.After)
-				count := feed.findSlotAfter(end) - start
+				start := feed.countThrough(request.After)
+				count := feed.countThrough(end) - start
 				if totalCount += count; count > maxCount {
-					maxCount, middle = count, feed.getLastPosition(start+(count-1)/2)
+					maxCount, middle = count, feed.findLastPosition(start+(count+1)/2)
 				}
 			}
 		}
-		if totalCount <= uint(maxCommits) || middle == end {
+		if totalCount <= uint64(maxCommits) || middle == end {
 			break
 		}
 		end = middle

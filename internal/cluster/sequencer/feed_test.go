@@ -30,7 +30,7 @@ func TestFeedPollWaitsForCommitOrTimeout(t *testing.T) {
 	frame := callNode[*protocol.FeedFrame](c, followers[0], buildFeedRequest(0))
 	require.Less(t, c.now-startTime, feedPollTimeout)
 	require.Len(t, frame.Partitions, 1)
-	require.Equal(t, protocol.AttemptID{Lease: lease, Sequence: 1}, frame.Partitions[0].Commits[0].Attempt)
+	require.Equal(t, protocol.AttemptID{Lease: lease, Sequence: 1}, frame.Partitions[0].Commits.Decode()[0].Attempt)
 }
 
 func TestFrameCarriesFencesOnlyAtHead(t *testing.T) {
@@ -60,7 +60,7 @@ func TestFeedIsTrimmedAtMajorityAndNamesTheGap(t *testing.T) {
 	for _, node := range c.nodes {
 		feed := callNode[*protocol.FeedFrame](c, node, buildFeedRequest(0)).Partitions[0]
 		require.EqualValues(t, 3, feed.Trimmed)
-		require.Len(t, feed.Commits, 2)
+		require.Len(t, feed.Commits.Decode(), 2)
 	}
 }
 
@@ -74,9 +74,10 @@ func TestPartitionFeedMatchesSliceModel(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"append": func(t *rapid.T) {
 				eventCount := rapid.Uint64Range(1, 2).Draw(t, "eventCount")
-				for range rapid.IntRange(1, 2*commitsPerChunk).Draw(t, "count") {
-					model = append(model, protocol.Commit{Attempt: protocol.AttemptID{Sequence: eventCount}, Position: head + 2})
-					feed.appendCommit(model[len(model)-1], uint32(eventCount))
+				lease, timestamp := protocol.LeaseID(rapid.Uint64().Draw(t, "lease")), rapid.Int64().Draw(t, "timestamp")
+				for range rapid.IntRange(1, 4*feedChunkBytes).Draw(t, "count") {
+					model = append(model, protocol.Commit{Attempt: protocol.AttemptID{Lease: lease, Sequence: eventCount}, Position: head + 2, Timestamp: timestamp})
+					feed.appendCommit(&protocol.ListedCommit{Commit: model[len(model)-1], ExtraEventCount: eventCount - 1})
 					head += 1 + eventCount
 				}
 			},
@@ -96,7 +97,8 @@ func TestPartitionFeedMatchesSliceModel(t *testing.T) {
 				after := rapid.Uint64Range(0, head).Draw(t, "after")
 				through := rapid.Uint64Range(after, head).Draw(t, "through")
 				expected := slices.DeleteFunc(slices.Clone(model), func(commit protocol.Commit) bool { return getEnd(commit) <= after || getEnd(commit) > through })
-				require.True(t, slices.Equal(expected, feed.listCommits(after, through)))
+				listed := feed.listCommits(after, through)
+				require.True(t, slices.Equal(expected, listed.Decode()))
 				require.Equal(t, trimmed, feed.trimmed)
 			},
 		})

@@ -37,7 +37,7 @@ func requireUsableState(t *testing.T, s *state) {
 	require.Equal(t, encoded, protocol.Encode(nil, &restored))
 	for _, feed := range s.buildFrame(&protocol.FeedRequest{Partitions: protocol.PartitionSet{^uint64(0)}, IncludeFences: true}, 1<<10).Partitions {
 		previous := feed.Trimmed
-		for _, commit := range feed.Commits {
+		for _, commit := range feed.Commits.Decode() {
 			require.Greater(t, commit.Position, previous)
 			previous = commit.Position
 		}

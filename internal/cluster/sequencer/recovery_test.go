@@ -124,7 +124,7 @@ func TestEachVoterInTurnRecoversFromEmptyOrOldDisk(t *testing.T) {
 			}
 		}
 		for _, node := range c.nodes {
-			require.Len(t, callNode[*protocol.FeedFrame](c, node, buildFeedRequest(0)).Partitions[0].Commits, 60)
+			require.Len(t, callNode[*protocol.FeedFrame](c, node, buildFeedRequest(0)).Partitions[0].Commits.Decode(), 60)
 		}
 	}
 }

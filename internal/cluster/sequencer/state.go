@@ -169,9 +169,7 @@ func (s *state) applyBatch(batch *decidedBatch) error {
 
 // appendCommits gives commits the next positions and adds them to their partitions' feeds.
 func (s *state) appendCommits(id protocol.LeaseID, commits commitList) (isWellFormed bool) {
-	// A typical list has one partition per two bytes.
-	prefetchTails(s.feeds, len(commits)/2)
-	commit := protocol.Commit{Attempt: protocol.AttemptID{Lease: id}, Timestamp: s.timestamp}
+	commit := protocol.ListedCommit{Commit: protocol.Commit{Attempt: protocol.AttemptID{Lease: id}, Timestamp: s.timestamp}}
 	for len(commits) > 0 {
 		var zigzag, eventCount, partitionCount, partition uint64
 		zigzag, commits = commits.readUvarint()
@@ -185,7 +183,7 @@ func (s *state) appendCommits(id protocol.LeaseID, commits commitList) (isWellFo
 			return false
 		}
 		commit.Attempt.Sequence += uint64(value)
-		commit.Position = s.head + 1
+		commit.Position, commit.ExtraEventCount = s.head+1, eventCount-1
 		minPartition := uint64(0)
 		partitionCount, commits = commits.readUvarint()
 		for range partitionCount {
@@ -194,7 +192,7 @@ func (s *state) appendCommits(id protocol.LeaseID, commits commitList) (isWellFo
 				return false
 			}
 			minPartition = partition + 1
-			s.feeds[partition].appendCommit(commit, uint32(eventCount))
+			s.feeds[partition].appendCommit(&commit)
 		}
 		s.head += eventCount
 		commit.Timestamp = s.timestamp

@@ -58,7 +58,7 @@ func (s *Sequencer) Status() Status {
 		status.Locks = s.leader.locks.GetStatistics()
 	}
 	for index := range s.state.feeds {
-		status.FeedCommitCount += int(s.state.feeds[index].end - s.state.feeds[index].start)
+		status.FeedCommitCount += int(s.state.feeds[index].count - s.state.feeds[index].trimmedCount)
 	}
 	return status
 }

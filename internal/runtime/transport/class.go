@@ -60,7 +60,7 @@ func estimateContentBytes(message protocol.Message) int {
 			return elementBytes + sumSizes(result.Events, func(event *protocol.StoredEvent) int { return len(event.Event) })
 		})
 	case *protocol.FeedFrame:
-		return sumSizes(message.Partitions, func(feed *protocol.PartitionFeed) int { return elementBytes * len(feed.Commits) })
+		return sumSizes(message.Partitions, func(feed *protocol.PartitionFeed) int { return elementBytes + len(feed.Commits.Records) })
 	case *protocol.LookupBatch:
 		return elementBytes * len(message.Lookups)
 	case *protocol.CommitBatch:

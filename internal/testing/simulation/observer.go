@@ -88,7 +88,7 @@ func (c *cluster) observeMessage(sent envelope) {
 		c.observeRelayed(message.Messages)
 	case *protocol.FeedFrame:
 		for _, feed := range message.Partitions {
-			for _, commit := range feed.Commits {
+			for _, commit := range feed.Commits.Decode() {
 				c.observeCommit(commit.Attempt, commit.Position)
 			}
 		}
