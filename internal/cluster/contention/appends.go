@@ -168,7 +168,7 @@ func (t *Table) RecordVerdict(lease protocol.LeaseID, request *protocol.CommitRe
 		}
 	}
 	if request.EndsHold {
-		if h := t.handoffs[attempt]; h != nil && (verdict.Code == protocol.VerdictCommitted || !h.isReclaimed) {
+		if h := *t.handoffs.findLink(lease, request.Sequence); h != nil && (verdict.Code == protocol.VerdictCommitted || !h.isReclaimed) {
 			t.finishHandoff(h, lastPosition)
 		}
 	}

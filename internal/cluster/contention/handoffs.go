@@ -14,7 +14,9 @@ const deadlockTimeout = 150 * time.Millisecond
 type handoff struct {
 	chain            chainID
 	sequence, number uint64
-	startedAt        time.Duration
+	// next continues the chain of handoffIndex.
+	next      *handoff
+	startedAt time.Duration
 	// locks drain until the attempt is decided. It is empty afterwards.
 	locks []*lock
 	// followers are the claims that received a note about the state after the attempt.
@@ -26,8 +28,8 @@ type handoff struct {
 
 // startHandoff makes l drain until the attempt with sequence is decided. It returns nil beyond the limit.
 func (t *Table) startHandoff(l *lock, chain chainID, sequence uint64) *handoff {
-	attempt := protocol.AttemptID{Lease: chain.lease, Sequence: sequence}
-	h := t.handoffs[attempt]
+	link := t.handoffs.findLink(chain.lease, sequence)
+	h := *link
 	if h == nil {
 		if len(t.handoffQueue)+len(t.lateHandoffs) >= maxWaiterCount {
 			return nil
@@ -35,7 +37,7 @@ func (t *Table) startHandoff(l *lock, chain chainID, sequence uint64) *handoff {
 		t.handoffCount++
 		h = &handoff{chain: chain, sequence: sequence, number: t.handoffCount, startedAt: t.host.Now()}
 		h.locks = h.inlineLock[:0]
-		t.handoffs[attempt], t.handoffQueue = h, append(t.handoffQueue, h)
+		*link, t.handoffQueue = h, append(t.handoffQueue, h)
 	}
 	h.locks, l.draining = append(h.locks, l), append(l.draining, h)
 	return h
@@ -91,7 +93,7 @@ func (t *Table) finishHandoff(h *handoff, lastPosition uint64) {
 	if h == nil || len(h.locks) == 0 {
 		return
 	}
-	delete(t.handoffs, protocol.AttemptID{Lease: h.chain.lease, Sequence: h.sequence})
+	*t.handoffs.findLink(h.chain.lease, h.sequence), h.next = h.next, nil
 	for _, follower := range h.followers {
 		t.host.Notify(follower.lease, protocol.LockNotice{Kind: protocol.NoticeHandoffDecided, ID: follower.id, NotePosition: lastPosition, HandoffNumber: h.number})
 	}

@@ -9,7 +9,8 @@ import (
 const (
 	bucketCount = maxLockCount / 2
 	// prefetchGroupLength is the number of requests or operations that are prefetched together.
-	prefetchGroupLength = 32
+	prefetchGroupLength   = 32
+	prefetchedChainLength = 3
 )
 
 // lockIndex is a hash table of locks. The leader's loop misses the cache on nearly
@@ -70,7 +71,8 @@ func (x *lockIndex) removeLock(removed *lock) {
 	x.count--
 }
 
-// prefetchNames loads the buckets of names, then their first locks, and then what those point to.
+// prefetchNames loads the buckets of names, then their locks, and then what those point to.
+// Each loop has independent loads and few unpredictable branches, which keeps many loads in flight.
 func (x *lockIndex) prefetchNames(names []protocol.Fingerprint) {
 	var checksum uint64
 	for _, name := range names {
@@ -79,19 +81,26 @@ func (x *lockIndex) prefetchNames(names []protocol.Fingerprint) {
 	locks := make([]*lock, 0, 2*prefetchGroupLength)
 	for _, name := range names {
 		if l := x.findChain(name); l != nil {
-			locks = append(locks, l)
+			names[len(locks)], locks = name, append(locks, l)
 		}
 	}
-	// A loop without unpredictable branches keeps more loads in flight.
-	for _, l := range locks {
-		checksum += l.name.Low + l.round + uint64(len(l.draining)) + l.note.position + uint64(l.enqueuedAt)
+	for range prefetchedChainLength {
+		for _, l := range locks {
+			checksum += l.name.High + l.changedAt + l.round + l.note.token + uint64(l.enqueuedAt)
+		}
+		for index, l := range locks {
+			if l.name != names[index] && l.next != nil {
+				locks[index] = l.next
+			}
+		}
 	}
 	for _, l := range locks {
-		if next := l.next; next != nil {
-			checksum += next.name.Low + next.round
-		}
 		if holder := l.holder; holder != nil {
-			checksum += uint64(holder.kind) + uint64(len(holder.members)) + uint64(holder.deadline)
+			checksum += uint64(holder.kind) + uint64(holder.deadline) + holder.firstCommit + holder.inlineMember[0].id
+		} else if len(l.draining) > 0 {
+			checksum += l.draining[0].sequence + uint64(len(l.draining[0].followers))
+		} else if len(l.note.data) > 0 {
+			checksum += uint64(l.note.data[0])
 		}
 	}
 	runtime.KeepAlive(checksum)
@@ -120,4 +129,17 @@ func (t *Table) prefetchOperations(operations []protocol.LockOperation) {
 		names = append(names, operations[index].Name)
 	}
 	t.locks.prefetchNames(names)
+}
+
+// handoffIndex is a hash table of the undecided handoffs. Those of one batch are neighbors, unlike in a map.
+type handoffIndex [1 << 13]*handoff
+
+// findLink returns the pointer to the handoff of an attempt, or the nil pointer that ends its chain.
+func (x *handoffIndex) findLink(lease protocol.LeaseID, sequence uint64) **handoff {
+	const leaseStride, sequencesPerChain = 5063, 2
+	link := &x[(uint64(lease)*leaseStride+sequence/sequencesPerChain)%uint64(len(x))]
+	for h := *link; h != nil && (h.sequence != sequence || h.chain.lease != lease); h = *link {
+		link = &h.next
+	}
+	return link
 }

@@ -27,6 +27,13 @@ type lock struct {
 	// draining holds the undecided last attempts of earlier holders, oldest first.
 	draining []*handoff
 	note     note
+	// wasUsed is set by any use since enqueuedAt. isWatched is set while Table.watched has the lock.
+	wasUsed, isWatched bool
+	inlineQueue        [1]*claim
+	inlineDraining     [1]*handoff
+
+	// An uncontended use needs none of the remaining fields.
+	enqueuedAt time.Duration
 	// retriesBlockedUntil follows a retry claim that timed out.
 	retriesBlockedUntil time.Duration
 	// A chain of demotedToken failed to release the lock, demotionDuration before demotedUntil.
@@ -35,12 +42,6 @@ type lock struct {
 	// lateChain lost the lock before its appends were decided. They do not wait for it until lateUntil.
 	lateChain chainID
 	lateUntil time.Duration
-
-	// wasUsed is set by any use since enqueuedAt. isWatched is set while Table.watched has the lock.
-	enqueuedAt         time.Duration
-	wasUsed, isWatched bool
-	inlineQueue        [1]*claim
-	inlineDraining     [1]*handoff
 }
 
 // ClaimKind is the kind of writer that waits for a lock or holds it.

@@ -78,7 +78,7 @@ type Table struct {
 	// retryHoldCount counts the locks that a retry claim holds.
 	retryHoldCount int
 
-	handoffs map[protocol.AttemptID]*handoff
+	handoffs handoffIndex
 	// handoffQueue holds the handoffs by age, also finished ones behind an unfinished one.
 	handoffQueue []*handoff
 	// lateHandoffs have left that queue unfinished, after dcb.LockYieldTimeout.
@@ -112,7 +112,7 @@ type QueueStatistics struct {
 func NewTable(host Host) *Table {
 	return &Table{
 		host: host, spareClaims: make([]*claim, 0, maxSpareClaims), queuedSetCounts: map[chainID]int{},
-		waits: map[protocol.AttemptID]*appendWait{}, waitingChains: map[chainID]*chainWait{}, handoffs: map[protocol.AttemptID]*handoff{},
+		waits: map[protocol.AttemptID]*appendWait{}, waitingChains: map[chainID]*chainWait{},
 	}
 }
 
@@ -143,7 +143,7 @@ func (t *Table) applyOperation(lease protocol.LeaseID, operation *protocol.LockO
 	case protocol.LockReclaim:
 		t.reclaimLock(lease, operation)
 	case protocol.LockAbandon:
-		t.finishHandoff(t.handoffs[protocol.AttemptID{Lease: lease, Sequence: operation.Sequence}], 0)
+		t.finishHandoff(*t.handoffs.findLink(lease, operation.Sequence), 0)
 	}
 }
 

@@ -131,7 +131,7 @@ func TestRecheckContinuesWithoutRewriting(t *testing.T) {
 	batch := h.takeCommitBatch()
 	h.deliverMessage("a", &protocol.VerdictBatch{
 		Lease: firstLease, Number: batch.Number, Head: 9000, WindowStart: 5000,
-		Verdicts: []protocol.Verdict{{Code: protocol.VerdictRetry}},
+		Verdicts: protocol.ListVerdicts(protocol.Verdict{Code: protocol.VerdictRetry}),
 	})
 	require.Zero(t, h.acknowledgePrepares())
 	h.answerLookups(func(lookup protocol.Lookup) protocol.LookupResult {

@@ -173,7 +173,7 @@ func (h *harness) decideBatch(batch decodedBatch, verdicts ...protocol.Verdict) 
 	for _, verdict := range verdicts {
 		head = max(head, verdict.Position)
 	}
-	h.deliverMessage("a", &protocol.VerdictBatch{Lease: batch.Lease, Number: batch.Number, Verdicts: verdicts, Head: head, Map: h.clusterMap})
+	h.deliverMessage("a", &protocol.VerdictBatch{Lease: batch.Lease, Number: batch.Number, Verdicts: protocol.ListVerdicts(verdicts...), Head: head, Map: h.clusterMap})
 }
 
 func (h *harness) generateKey(position uint64) string {

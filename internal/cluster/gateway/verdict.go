@@ -27,13 +27,13 @@ func (g *Gateway) handleVerdicts(from protocol.NodeID, reply *protocol.VerdictBa
 	if batch == nil {
 		return
 	}
-	if len(reply.Verdicts) != len(batch.appends) {
-		g.env.Fail(fmt.Errorf("batch %d has %d requests but %d verdicts", batch.number, len(batch.appends), len(reply.Verdicts)))
+	if reply.Verdicts.Len() != len(batch.appends) {
+		g.env.Fail(fmt.Errorf("batch %d has %d requests but %d verdicts", batch.number, len(batch.appends), reply.Verdicts.Len()))
 		return
 	}
 	for index, a := range batch.appends {
 		if a.commitBatch == batch {
-			g.applyVerdict(a, &reply.Verdicts[index])
+			g.applyVerdict(a, new(reply.Verdicts.Get(index)))
 		}
 	}
 }

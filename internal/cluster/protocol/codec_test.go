@@ -21,6 +21,15 @@ func fillRandomly(random *rand.Rand, value reflect.Value) {
 		value.SetUint(number % MaxPartitionCount)
 	case value.Type() == reflect.TypeFor[RequestList]():
 		value.Set(reflect.ValueOf(EncodeRequests(generateRequests(random)...)))
+	case value.Type() == reflect.TypeFor[VerdictList]():
+		var refusal Verdict
+		fillRandomly(random, reflect.ValueOf(&refusal).Elem())
+		refusal.Code |= VerdictRetry
+		value.Set(reflect.ValueOf(ListVerdicts(Verdict{Position: number}, refusal)))
+	case value.Type() == reflect.TypeFor[CommitList]():
+		list := EncodeCommits(Commit{Position: 1})
+		fillRandomly(random, reflect.ValueOf(&list.Previous).Elem())
+		value.Set(reflect.ValueOf(list))
 	case value.CanUint():
 		value.SetUint(number)
 	case value.CanInt():

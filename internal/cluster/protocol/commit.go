@@ -168,7 +168,7 @@ type Verdict struct {
 type VerdictBatch struct {
 	Lease    LeaseID
 	Number   uint64
-	Verdicts []Verdict
+	Verdicts VerdictList
 	// Head is a committed position, and LogIndex a committed entry with that head.
 	Head, LogIndex uint64
 	// WindowStart is the lowest checked position that the leader accepts now.

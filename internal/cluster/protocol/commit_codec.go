@@ -72,7 +72,7 @@ func (item *Item) Code(c *Codec) {
 func (m *VerdictBatch) Code(c *Codec) {
 	m.Lease.Code(c)
 	c.Uvarint(&m.Number)
-	CodeVerdicts(&m.Verdicts, c)
+	m.Verdicts.Code(c)
 	c.Position(&m.Head)
 	c.Uvarint(&m.LogIndex)
 	c.Position(&m.WindowStart)
@@ -95,32 +95,36 @@ func (m *HeadReply) Code(c *Codec) {
 // maxVerdictRun keeps the length of a run in one byte, and bounds the memory that a short input claims.
 const maxVerdictRun = 127
 
-// CodeVerdicts codes each verdict after the length of the run before it, in which each position follows the previous one.
-func CodeVerdicts(list *[]Verdict, c *Codec) {
-	count := uint64(len(*list))
-	if c.Uvarint(&count); c.decoding && count > 0 {
-		if c.Require(count <= uint64(len(c.input.getRest()))*maxVerdictRun); c.input.failed {
-			return
+// Code codes each verdict after the length of the run before it.
+func (l *VerdictList) Code(c *Codec) {
+	count := uint64(l.count)
+	c.Uvarint(&count)
+	c.Require(count <= uint64(len(c.input.getRest()))*maxVerdictRun)
+	for index, runIndex := uint64(0), 0; index < count && !(c.decoding && c.input.failed); index++ {
+		maxLength := min(count-index, maxVerdictRun)
+		length := maxLength
+		if runIndex < len(l.runs) {
+			length = min(length, uint64(l.runs[runIndex].index)-index)
 		}
-		*list = make([]Verdict, count)
+		c.Uvarint(&length)
+		c.Require(length <= maxLength)
+		if index += length; index >= count {
+			break
+		}
+		var verdict Verdict
+		if !c.decoding {
+			verdict = l.Get(int(index))
+		}
+		if codeVerdict(&verdict, c); c.decoding {
+			l.count = int(index)
+			l.Add(&verdict)
+		}
+		if runIndex < len(l.runs) && l.runs[runIndex].index == int(index) {
+			runIndex++
+		}
 	}
-	verdicts, position := *list, uint64(0)
-	for len(verdicts) > 0 {
-		run, maxRun := uint64(0), uint64(min(len(verdicts), maxVerdictRun))
-		for !c.decoding && run < maxRun && verdicts[run] == (Verdict{Position: position + run + 1}) {
-			run++
-		}
-		if c.Uvarint(&run); run > maxRun {
-			c.Require(false)
-			return
-		}
-		for offset := uint64(0); c.decoding && offset < run; offset++ {
-			verdicts[offset].Position = position + offset + 1
-		}
-		if verdicts = verdicts[run:]; len(verdicts) > 0 {
-			codeVerdict(&verdicts[0], c)
-			position, verdicts = verdicts[0].Position, verdicts[1:]
-		}
+	if c.decoding {
+		l.count = int(count)
 	}
 }
 

@@ -112,8 +112,8 @@ func (g *loadGenerator) Step(_ protocol.Address, message protocol.Message) {
 		g.lease = message.Lease
 	case *protocol.VerdictBatch:
 		g.head, g.decidedBatches = message.Head, message.Number
-		for index := range message.Verdicts {
-			if message.Verdicts[index].Code == protocol.VerdictCommitted {
+		for index := range message.Verdicts.Len() {
+			if message.Verdicts.Get(index).Code == protocol.VerdictCommitted {
 				g.committedCount++
 			}
 		}

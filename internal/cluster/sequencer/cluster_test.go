@@ -256,7 +256,7 @@ func (c *testCluster) commitEvents(count uint64) {
 		head := leader.state.head
 		batch := buildBatch(lease, number, head)
 		batch.MapVersion = leader.state.clusterMap.Version
-		require.Equal(c.t, []protocol.Verdict{{Position: head + 1}}, callNode[*protocol.VerdictBatch](c, leader, batch).Verdicts)
+		require.Equal(c.t, protocol.ListVerdicts(protocol.Verdict{Position: head + 1}), callNode[*protocol.VerdictBatch](c, leader, batch).Verdicts)
 	}
 }
 

@@ -46,7 +46,7 @@ type watermarks struct{ sequence, batch uint64 }
 // recordedBatch answers resends of batch number.
 type recordedBatch struct {
 	number uint64
-	// verdicts is an encoded verdictList. Only a resend needs to decode it.
+	// verdicts is an encoded protocol.VerdictList. Only a resend needs to decode it.
 	verdicts []byte
 }
 
@@ -84,8 +84,6 @@ func (l commitList) readUvarint() (value uint64, rest commitList) {
 	}
 	return math.MaxUint64, nil
 }
-
-type verdictList []protocol.Verdict
 
 // advanceWatermarks raises w to other, and reports whether it moved.
 func (w *watermarks) advanceWatermarks(other watermarks) bool {
@@ -137,5 +135,3 @@ func (b *recordedBatch) Code(c *protocol.Codec) {
 	c.Uvarint(&b.number)
 	protocol.CodeBytes(c, &b.verdicts)
 }
-
-func (v *verdictList) Code(c *protocol.Codec) { protocol.CodeVerdicts((*[]protocol.Verdict)(v), c) }

@@ -12,8 +12,8 @@ import (
 func requireVerdict(c *testCluster, batch *protocol.CommitBatch, expected protocol.VerdictCode) *protocol.VerdictBatch {
 	c.t.Helper()
 	reply := callLeader[*protocol.VerdictBatch](c, batch)
-	require.Len(c.t, reply.Verdicts, 1)
-	require.Equal(c.t, expected, reply.Verdicts[0].Code)
+	require.Equal(c.t, 1, reply.Verdicts.Len())
+	require.Equal(c.t, expected, reply.Verdicts.Get(0).Code)
 	return reply
 }
 
@@ -158,7 +158,7 @@ func TestDroppedProposalLeavesNoWindowEntry(t *testing.T) {
 	c.runFor(time.Second)
 	require.Empty(t, takeReplies[*protocol.VerdictBatch](c))
 
-	require.EqualValues(t, 1, requireVerdict(c, buildBatch(lease, 1, 0), protocol.VerdictCommitted).Verdicts[0].Position)
+	require.EqualValues(t, 1, requireVerdict(c, buildBatch(lease, 1, 0), protocol.VerdictCommitted).Verdicts.Get(0).Position)
 
 	// A handoff may have named the dropped position, although the term is the same.
 	dependent := buildBatch(lease, 2, 1)

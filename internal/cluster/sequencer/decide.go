@@ -3,7 +3,6 @@ package sequencer
 import (
 	"bytes"
 	"fmt"
-	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
@@ -57,19 +56,19 @@ func (l *leader) resendVerdicts(to protocol.Address, batch *protocol.CommitBatch
 	if !found {
 		return false
 	}
-	var verdicts verdictList
+	var verdicts protocol.VerdictList
 	if err := protocol.Decode(holder.batches[index].verdicts, &verdicts); err != nil {
 		l.env.Fail(fmt.Errorf("decode verdicts of batch %d of lease %d: %w", batch.Number, batch.Lease, err))
 		return true
 	}
-	for index := range verdicts {
-		verdicts[index].FenceAge = 0 // It may refer to the clock of another node.
+	for _, verdict := range verdicts.FindRefusals(protocol.VerdictKeyFenced) {
+		verdict.FenceAge = 0 // It may refer to the clock of another node.
 	}
 	l.sendVerdicts(to, &protocol.VerdictBatch{Lease: batch.Lease, Number: batch.Number, Verdicts: verdicts}, batch.MapVersion)
 	// An earlier leader may have decided the batch. Its commits can still serve as dependencies.
 	requests := batch.Requests.Decode()
-	for index := range min(len(verdicts), len(requests)) {
-		if verdicts[index].Code == protocol.VerdictCommitted {
+	for index := range min(verdicts.Len(), len(requests)) {
+		if verdicts.Get(index).Code == protocol.VerdictCommitted {
 			l.leases[batch.Lease].committed.addSequence(requests[index].Sequence)
 		}
 	}
@@ -78,14 +77,14 @@ func (l *leader) resendVerdicts(to protocol.Address, batch *protocol.CommitBatch
 
 func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch, tracked *leaderLease) {
 	tracked.watermarks.advanceWatermarks(getWatermarks(batch))
-	verdicts := make(verdictList, batch.Requests.Count)
+	reply := &protocol.VerdictBatch{Lease: batch.Lease, Number: batch.Number}
 	commitsOffset, previousSequence := len(l.openCommits), uint64(0)
 	l.requests.Reset(batch.Requests)
 	var group []protocol.CommitRequest
-	for index := range verdicts {
+	for index := range int(batch.Requests.Count) {
 		if len(group) == 0 {
 			if group = l.requests.ReadGroup(requestGroupLength); len(group) == 0 {
-				verdicts[index].Code = protocol.VerdictRetry // The request is malformed.
+				reply.Verdicts.Add(&protocol.Verdict{Code: protocol.VerdictRetry}) // The request is malformed.
 				continue
 			}
 			l.window.Prefetch(group)
@@ -98,12 +97,13 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 		if index < len(batch.Restored) {
 			restored = batch.Restored[index]
 		}
-		verdicts[index].Code = protocol.VerdictRestoreMismatch
-		if l.clusterMap.Restore.AdmitsAppend(restored.Version) {
-			verdicts[index] = l.decideRequest(request, tracked, batch)
+		verdict := protocol.Verdict{Code: protocol.VerdictRestoreMismatch}
+		if l.clusterMap.Restore.AdmitsAppend(restored.Version) && l.checkRequest(request, tracked, batch, &verdict) {
+			verdict.Code, verdict.Position = protocol.VerdictCommitted, l.window.Commit(request)
 		}
-		l.locks.RecordVerdict(batch.Lease, request, &verdicts[index])
-		if verdicts[index].Code == protocol.VerdictCommitted {
+		l.locks.RecordVerdict(batch.Lease, request, &verdict)
+		reply.Verdicts.Add(&verdict)
+		if verdict.Code == protocol.VerdictCommitted {
 			tracked.committed.addSequence(request.Sequence)
 			if len(request.Events) == 0 {
 				continue
@@ -115,9 +115,9 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 		}
 	}
 	tracked.pendingBatches[batch.Number] = batch.MapVersion
-	l.pendingVerdictCount += len(verdicts)
-	l.replies = append(l.replies, pendingReply{l.nextIndex, from, &protocol.VerdictBatch{Lease: batch.Lease, Number: batch.Number, Verdicts: verdicts}})
-	l.buffer = protocol.Encode(l.buffer[:0], &verdicts)
+	l.pendingVerdictCount += reply.Verdicts.Len()
+	l.replies = append(l.replies, pendingReply{l.nextIndex, from, reply})
+	l.buffer = protocol.Encode(l.buffer[:0], &reply.Verdicts)
 	l.addBatch(decidedBatch{
 		lease:         batch.Lease,
 		watermarks:    tracked.watermarks,
@@ -126,46 +126,52 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 	})
 }
 
-func (l *leader) decideRequest(request *protocol.CommitRequest, tracked *leaderLease, batch *protocol.CommitBatch) protocol.Verdict {
-	if request.Sequence < tracked.watermarks.sequence {
+// checkRequest reports whether request commits, and otherwise sets refusal. Returning a
+// verdict would make every commit copy one, and each copy would wait for the stores to the window.
+func (l *leader) checkRequest(request *protocol.CommitRequest, tracked *leaderLease, batch *protocol.CommitBatch, refusal *protocol.Verdict) bool {
+	switch {
+	case request.Sequence < tracked.watermarks.sequence:
 		l.env.Probe("sequencer_attempt_fenced")
-		return protocol.Verdict{Code: protocol.VerdictFenced}
-	}
-	if !l.areQuorumsValid(request.Partitions, batch.MapVersion) {
+		*refusal = protocol.Verdict{Code: protocol.VerdictFenced}
+	case !l.areQuorumsValid(request.Partitions, batch.MapVersion):
 		l.env.Probe("sequencer_map_outdated")
-		return protocol.Verdict{Code: protocol.VerdictRetry}
-	}
-	if request.IsFence && request.Writer.Chain == 0 {
-		if verdict, isUnused := l.window.CheckKey(request); !isUnused {
-			return verdict
+		*refusal = protocol.Verdict{Code: protocol.VerdictRetry}
+	case request.IsFence && request.Writer.Chain == 0:
+		if l.window.CheckKey(request, refusal) {
+			l.fenceKey(request)
+			*refusal = protocol.Verdict{Code: protocol.VerdictKeyFenced}
 		}
-		l.fenceKey(request)
-		return protocol.Verdict{Code: protocol.VerdictKeyFenced}
-	}
-	if request.Generation != 0 && request.Generation != l.generation && !l.state.generationEnds.hasCommitted(request.Generation, request.HandoffPosition) {
-		l.env.Probe("sequencer_handoff_lost")
-		if verdict, isUnused := l.window.CheckKey(request); !isUnused {
-			return verdict
+	case request.Generation != 0 && request.Generation != l.generation && !l.state.generationEnds.hasCommitted(request.Generation, request.HandoffPosition):
+		if l.env.Probe("sequencer_handoff_lost"); l.window.CheckKey(request, refusal) {
+			*refusal = protocol.Verdict{Code: protocol.VerdictLeaderChanged}
 		}
-		return protocol.Verdict{Code: protocol.VerdictLeaderChanged}
+	default:
+		return l.checkConditions(request, tracked, batch.Lease, refusal)
 	}
-	if verdict, passed := l.window.Check(request, tracked.committed.containsAll(request.DependsOn)); !passed {
-		if verdict.Code == protocol.VerdictRetry && verdict.Position != 0 {
+	return false
+}
+
+// checkConditions is the part of checkRequest that consults the window, the key fences and the locks.
+func (l *leader) checkConditions(request *protocol.CommitRequest, tracked *leaderLease, id protocol.LeaseID, refusal *protocol.Verdict) bool {
+	if passed := l.window.Check(request, tracked.committed.containsAll(request.DependsOn), refusal); !passed {
+		if refusal.Code == protocol.VerdictRetry && refusal.Position != 0 {
 			l.env.Probe("sequencer_scan_abandoned")
-		} else if verdict.Code == protocol.VerdictGuardFailed && request.FencesRefusal {
+		} else if refusal.Code == protocol.VerdictGuardFailed && request.FencesRefusal {
 			l.fenceKey(request)
 		}
-		return verdict
+		return false
 	}
 	if request.IsFence {
 		l.fenceKey(request)
 	} else if l.fences.isFenced(request.Key.Low, request.FenceToken) {
-		return l.refuseAsFenced(request)
+		*refusal = l.refuseAsFenced(request)
+		return false
 	}
-	if l.locks.MustWait(batch.Lease, request) {
-		return protocol.Verdict{Code: protocol.VerdictWait, LogIndex: l.generation}
+	if l.locks.MustWait(id, request) {
+		*refusal = protocol.Verdict{Code: protocol.VerdictWait, LogIndex: l.generation}
+		return false
 	}
-	return l.window.Commit(request)
+	return true
 }
 
 // areQuorumsValid reports whether partitions are sorted and distinct, exist,
@@ -192,9 +198,9 @@ func (l *leader) addBatch(batch decidedBatch) {
 
 // releaseVerdicts sends the reply to a batch whose entry has been applied.
 func (l *leader) releaseVerdicts(to protocol.Address, reply *protocol.VerdictBatch) {
-	l.pendingVerdictCount -= len(reply.Verdicts)
-	for index := range reply.Verdicts {
-		if verdict := &reply.Verdicts[index]; verdict.Code == protocol.VerdictKeyFenced && verdict.LogIndex != 0 {
+	l.pendingVerdictCount -= reply.Verdicts.Len()
+	for _, verdict := range reply.Verdicts.FindRefusals(protocol.VerdictKeyFenced) {
+		if verdict.LogIndex != 0 {
 			verdict.FenceAge += l.env.Now()
 		}
 	}
@@ -208,8 +214,7 @@ func (l *leader) releaseVerdicts(to protocol.Address, reply *protocol.VerdictBat
 
 func (l *leader) sendVerdicts(to protocol.Address, reply *protocol.VerdictBatch, mapVersion uint64) {
 	reply.Head, reply.LogIndex, reply.WindowStart, reply.Generation = l.state.head, l.state.applied.Index, l.window.Start(), l.generation
-	isRetry := func(verdict protocol.Verdict) bool { return verdict.Code == protocol.VerdictRetry }
-	if mapVersion < l.state.clusterMap.Version && slices.ContainsFunc(reply.Verdicts, isRetry) {
+	if mapVersion < l.state.clusterMap.Version && len(reply.Verdicts.FindRefusals(protocol.VerdictRetry)) > 0 {
 		reply.Map = l.state.clusterMap
 	}
 	l.sendLockNotices(reply.Lease)

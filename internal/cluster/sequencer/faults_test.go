@@ -86,7 +86,7 @@ func (r *faultRun) sendBatches(duration time.Duration) {
 			}
 		}
 		for _, reply := range takeReplies[*protocol.VerdictBatch](r.testCluster) {
-			if verdict := reply.Verdicts[0]; verdict.Code == protocol.VerdictCommitted {
+			if verdict := reply.Verdicts.Get(0); verdict.Code == protocol.VerdictCommitted {
 				require.Zero(r.t, r.acknowledged[verdict.Position], "position %d was assigned twice", verdict.Position)
 				r.acknowledged[verdict.Position] = reply.Number
 			}

@@ -20,7 +20,7 @@ func TestKeyFenceOutlastsItsLeader(t *testing.T) {
 		changeRequest(batch, func(sent *protocol.CommitRequest) {
 			sent.Key, sent.IsFence, sent.FenceToken = protocol.Fingerprint{Low: 1 + request.Key.Low}, request.IsFence, request.FenceToken
 		})
-		verdict := requireVerdict(c, batch, expected).Verdicts[0]
+		verdict := requireVerdict(c, batch, expected).Verdicts.Get(0)
 		return dcb.FenceToken{Position: verdict.Position, LogIndex: verdict.LogIndex}
 	}
 	decide(protocol.CommitRequest{IsFence: true}, protocol.VerdictKeyFenced)
@@ -67,7 +67,7 @@ func TestFenceAgeDisregardsOnlyTheFencesOfTheSameCall(t *testing.T) {
 		changeRequest(batch, func(sent *protocol.CommitRequest) {
 			sent.Key, sent.IsFence, sent.FenceToken, sent.CallID = protocol.Fingerprint{Low: 1}, isFence, dcb.NewFenceToken(0), callID
 		})
-		return requireVerdict(c, batch, protocol.VerdictKeyFenced).Verdicts[0].FenceAge >= ownFenceAge
+		return requireVerdict(c, batch, protocol.VerdictKeyFenced).Verdicts.Get(0).FenceAge >= ownFenceAge
 	}
 	send(1, true)
 	send(1, true)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
 // This file connects the lock table to the leader.
@@ -71,13 +72,18 @@ func (l *leader) flushLockNotices() {
 	if len(l.notifiedLeases) == 0 {
 		return
 	}
-	if now < l.noticesDueAt {
-		l.env.ScheduleFlush(l.noticesDueAt)
+	// While followers relay, notices share the frames of the next entry.
+	isRelayed, dueAt := len(l.routes.followers) > 0, l.noticesDueAt
+	if isRelayed {
+		dueAt = l.proposedAt + machine.TickInterval
+	}
+	if now < dueAt && (!isRelayed || now != l.proposedAt) {
+		l.env.ScheduleFlush(dueAt)
 		return
 	}
 	l.noticesDueAt = max(l.noticesDueAt, now-maxNoticeBurst*noticeFrameInterval)
 	for _, id := range l.notifiedLeases {
-		if l.sendLockNotices(id) {
+		if l.sendLockNotices(id) && !isRelayed {
 			l.noticesDueAt += noticeFrameInterval
 		}
 	}

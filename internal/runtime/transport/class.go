@@ -66,7 +66,7 @@ func estimateContentBytes(message protocol.Message) int {
 	case *protocol.CommitBatch:
 		return len(message.Requests.Encoded)
 	case *protocol.VerdictBatch:
-		return elementBytes * len(message.Verdicts)
+		return elementBytes * message.Verdicts.Len()
 	case *protocol.RelayRequests:
 		return sumSizes(message.Messages, estimateRelayedBytes)
 	case *protocol.RelayReplies:

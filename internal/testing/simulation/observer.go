@@ -185,17 +185,21 @@ func (c *cluster) observeVerdicts(reply *protocol.VerdictBatch) {
 	if batch == nil {
 		return
 	}
+	verdicts := make([]protocol.Verdict, reply.Verdicts.Len())
+	for index := range verdicts {
+		verdicts[index] = reply.Verdicts.Get(index)
+	}
 	if batch.verdicts != nil {
-		if !slices.EqualFunc(batch.verdicts, reply.Verdicts, func(first, resent protocol.Verdict) bool {
+		if !slices.EqualFunc(batch.verdicts, verdicts, func(first, resent protocol.Verdict) bool {
 			first.FenceAge = resent.FenceAge // It describes the reply, and is no part of the decision.
 			return first == resent
 		}) {
-			c.reportViolation("batch %d of lease %d has the verdicts %+v and %+v", reply.Number, reply.Lease, batch.verdicts, reply.Verdicts)
+			c.reportViolation("batch %d of lease %d has the verdicts %+v and %+v", reply.Number, reply.Lease, batch.verdicts, verdicts)
 		}
 		return
 	}
-	batch.verdicts = reply.Verdicts
-	for index, verdict := range reply.Verdicts {
+	batch.verdicts = verdicts
+	for index, verdict := range verdicts {
 		if verdict.Code != protocol.VerdictCommitted || len(batch.requests[index].Events) == 0 {
 			continue
 		}

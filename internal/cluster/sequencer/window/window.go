@@ -80,35 +80,37 @@ func (w *Window) Start() uint64 { return w.boundaries.start }
 // Head returns the position of the latest event.
 func (w *Window) Head() uint64 { return w.boundaries.end - 1 }
 
-// Check reports whether request may commit at the head, and otherwise returns the
-// verdict. The request must respect the size limits of package dcb.
-func (w *Window) Check(request *protocol.CommitRequest, dependenciesCommitted bool) (verdict protocol.Verdict, passed bool) {
+// Check reports whether request may commit at the head, and otherwise sets
+// refusal. The request must respect the size limits of package dcb.
+func (w *Window) Check(request *protocol.CommitRequest, dependenciesCommitted bool, refusal *protocol.Verdict) bool {
 	// The key comes first: any refusal would be wrong for an append that has
 	// already committed, and a guard could fail on that append's own events.
-	if verdict, isUnused := w.CheckKey(request); !isUnused {
-		return verdict, false
+	if !w.CheckKey(request, refusal) {
+		return false
 	}
 	if !dependenciesCommitted {
-		return protocol.Verdict{Code: protocol.VerdictDependencyFailed}, false
+		*refusal = protocol.Verdict{Code: protocol.VerdictDependencyFailed}
+		return false
 	}
-	if refusal, passed := w.checkGuards(request); !passed {
-		return refusal, false
+	if !w.checkGuards(request, refusal) {
+		return false
 	}
 	if len(request.Partitions) == 0 && len(request.Events) > 0 {
-		return protocol.Verdict{Code: protocol.VerdictRetry}, false
+		*refusal = protocol.Verdict{Code: protocol.VerdictRetry}
+		return false
 	}
-	return protocol.Verdict{}, true
+	return true
 }
 
 // Commit inserts the events of request, which has just passed Check, at the next
 // positions. No event may repeat a tag. The window does not retain request.
-func (w *Window) Commit(request *protocol.CommitRequest) protocol.Verdict {
-	firstPosition := w.Head() + 1
+func (w *Window) Commit(request *protocol.CommitRequest) (firstPosition uint64) {
+	firstPosition = w.Head() + 1
 	if len(request.Events) > 0 {
 		w.insertAppend(request)
 		w.evictEvents()
 	}
-	return protocol.Verdict{Code: protocol.VerdictCommitted, Position: firstPosition}
+	return firstPosition
 }
 
 // BoundLatestPosition returns a position, at most Head, that no event with the tag or type name follows.
@@ -120,35 +122,41 @@ func (w *Window) BoundLatestPosition(name protocol.Fingerprint) uint64 {
 }
 
 // CheckKey reports whether the key of request is certainly unused at the head,
-// and otherwise returns the verdict.
-func (w *Window) CheckKey(request *protocol.CommitRequest) (verdict protocol.Verdict, isUnused bool) {
+// and otherwise sets refusal.
+func (w *Window) CheckKey(request *protocol.CommitRequest, refusal *protocol.Verdict) bool {
 	if request.KeyChecked < w.Start() {
-		return protocol.Verdict{Code: protocol.VerdictRetry}, false
+		*refusal = protocol.Verdict{Code: protocol.VerdictRetry}
+		return false
 	}
 	if original := w.keys.findLatest(request.Key); original != nil {
 		if uint64(original.value) != request.Digest {
-			return protocol.Verdict{Code: protocol.VerdictKeyReused, Position: original.getPosition()}, false
+			*refusal = protocol.Verdict{Code: protocol.VerdictKeyReused, Position: original.getPosition()}
+			return false
 		}
-		return protocol.Verdict{Code: protocol.VerdictDuplicate, Position: original.getPosition()}, false
+		*refusal = protocol.Verdict{Code: protocol.VerdictDuplicate, Position: original.getPosition()}
+		return false
 	}
 	// A key that committed at or before KeyChecked would be hidden from its resends.
 	if request.KeyChecked > w.Head() {
-		return protocol.Verdict{Code: protocol.VerdictBeyondHead, Position: w.Head()}, false
+		*refusal = protocol.Verdict{Code: protocol.VerdictBeyondHead, Position: w.Head()}
+		return false
 	}
-	return protocol.Verdict{}, true
+	return true
 }
 
-func (w *Window) checkGuards(request *protocol.CommitRequest) (refusal protocol.Verdict, passed bool) {
+func (w *Window) checkGuards(request *protocol.CommitRequest, refusal *protocol.Verdict) bool {
 	reachesWindow := true
 	for index := range request.Guards {
 		checked := request.Guards[index].Checked
 		if checked > w.Head() {
-			return protocol.Verdict{Code: protocol.VerdictBeyondHead, Position: w.Head(), GuardIndex: uint32(index)}, false
+			*refusal = protocol.Verdict{Code: protocol.VerdictBeyondHead, Position: w.Head(), GuardIndex: uint32(index)}
+			return false
 		}
 		reachesWindow = reachesWindow && checked >= w.Start()
 	}
 	if !reachesWindow {
-		return protocol.Verdict{Code: protocol.VerdictRetry}, false
+		*refusal = protocol.Verdict{Code: protocol.VerdictRetry}
+		return false
 	}
 	w.scanCost = 0
 	for index := range request.Guards {
@@ -158,14 +166,16 @@ func (w *Window) checkGuards(request *protocol.CommitRequest) (refusal protocol.
 		}
 		recent := w.matchItem(&guard.Item, guard.Checked)
 		if w.scanCost > w.ScanLimit {
-			return protocol.Verdict{Code: protocol.VerdictRetry, Position: w.Head()}, false
+			*refusal = protocol.Verdict{Code: protocol.VerdictRetry, Position: w.Head()}
+			return false
 		}
 		total := guard.Base.Add(recent.total)
 		if !isWithinBounds(guard, total) {
-			return protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: recent.latestPosition, GuardIndex: uint32(index), Total: total}, false
+			*refusal = protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: recent.latestPosition, GuardIndex: uint32(index), Total: total}
+			return false
 		}
 	}
-	return protocol.Verdict{}, true
+	return true
 }
 
 // hasRoomForAllEvents reports whether a limit holds whichever of the recent events match it.

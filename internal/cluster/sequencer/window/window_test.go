@@ -199,9 +199,9 @@ func TestAbandonedSumOfAHotTagResumesInTheNextRequest(t *testing.T) {
 }
 
 // Decide commits request if it passes its checks.
-func (w *Window) Decide(request *protocol.CommitRequest, dependenciesCommitted bool) protocol.Verdict {
-	if verdict, passed := w.Check(request, dependenciesCommitted); !passed {
-		return verdict
+func (w *Window) Decide(request *protocol.CommitRequest, dependenciesCommitted bool) (verdict protocol.Verdict) {
+	if w.Check(request, dependenciesCommitted, &verdict) {
+		verdict.Position = w.Commit(request)
 	}
-	return w.Commit(request)
+	return verdict
 }
