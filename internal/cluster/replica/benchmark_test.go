@@ -37,8 +37,9 @@ type nodeTraffic struct {
 	random *rand.Rand
 	shows  *rand.Zipf
 	head   uint64
-	// frame collects the commits of the current round.
-	frame *protocol.FeedFrame
+	// frame gets the commits of the current round, which are collected by partition.
+	frame   *protocol.FeedFrame
+	commits [][]protocol.Commit
 }
 
 func isHostedInBenchmark(id protocol.PartitionID) bool { return int(id) < *benchmarkHostedCount }
@@ -46,9 +47,7 @@ func isHostedInBenchmark(id protocol.PartitionID) bool { return int(id) < *bench
 // buildRound returns one epoch of each lane, and leaves their commits in n.frame.
 func (n *nodeTraffic) buildRound() (prepares, lookups []protocol.Message) {
 	n.frame = &protocol.FeedFrame{From: n.head, Fences: new(protocol.Fences)}
-	for id := range protocol.PartitionID(*benchmarkHostedCount) {
-		n.frame.Partitions = append(n.frame.Partitions, protocol.PartitionFeed{Partition: id})
-	}
+	n.commits = make([][]protocol.Commit, *benchmarkHostedCount)
 	firstSequence := n.head / benchmarkLaneCount
 	for lease := protocol.LeaseID(1); lease <= benchmarkLaneCount; lease++ {
 		prepare, lookup := &protocol.PrepareBatch{Lease: lease}, new(protocol.LookupBatch)
@@ -57,6 +56,9 @@ func (n *nodeTraffic) buildRound() (prepares, lookups []protocol.Message) {
 		}
 		prepares, lookups = append(prepares, prepare), append(lookups, lookup)
 		n.frame.Fences.Leases = append(n.frame.Fences.Leases, protocol.LeaseFence{Lease: lease, Watermark: firstSequence - min(firstSequence, 8*epochAppendCount)})
+	}
+	for id, commits := range n.commits {
+		n.frame.Partitions = append(n.frame.Partitions, protocol.PartitionFeed{Partition: protocol.PartitionID(id), Commits: protocol.EncodeCommits(commits...)})
 	}
 	n.frame.To, n.frame.Head = n.head, n.head
 	return prepares, lookups
@@ -78,7 +80,7 @@ func (n *nodeTraffic) addAppend(attempt protocol.AttemptID, prepares *protocol.P
 		}
 		if slices.Index(partitions, id) == index {
 			commit := protocol.Commit{Attempt: attempt, Position: n.head, Timestamp: (time.Duration(n.frame.From) * benchmarkAppendTime).Microseconds()}
-			n.frame.Partitions[id].Commits = append(n.frame.Partitions[id].Commits, commit)
+			n.commits[id] = append(n.commits[id], commit)
 		}
 		// With one replica lost, each of the others answers half of the lookups.
 		if n.head%2 == 0 {

@@ -149,7 +149,7 @@ func (f *feedFollower) distributeFrame(frame *protocol.FeedFrame, requested prot
 	updated := make(protocol.PartitionSet, 0, protocol.MaxPartitionCount/64)
 	for _, part := range frame.Partitions {
 		if p := f.findPartition(part.Partition); p != nil && requested.Contains(p.id) {
-			f.consumeFeedUpdate(p, feedUpdate{from: frame.From, to: frame.To, trimmed: part.Trimmed, commits: part.Commits, isMain: isMain})
+			f.consumeFeedUpdate(p, feedUpdate{from: frame.From, to: frame.To, trimmed: part.Trimmed, commits: part.Commits.Decode(), isMain: isMain})
 			updated.Add(p.id)
 		}
 	}

@@ -199,12 +199,13 @@ func (c *testCluster) buildFrame(request *protocol.FeedRequest) *protocol.FeedFr
 	}
 	for id := range protocol.PartitionID(testPartitionCount) {
 		feed := protocol.PartitionFeed{Partition: id, Trimmed: c.trimmed[id]}
+		var commits []protocol.Commit
 		for _, attempt := range c.listCommits(id) {
 			if position := attempt.commit.Position; position > max(request.After, feed.Trimmed) && position <= frame.To {
-				feed.Commits = append(feed.Commits, attempt.commit)
+				commits = append(commits, attempt.commit)
 			}
 		}
-		if request.Partitions.Contains(id) && (len(feed.Commits) > 0 || feed.Trimmed > request.After) {
+		if feed.Commits = protocol.EncodeCommits(commits...); request.Partitions.Contains(id) && (len(commits) > 0 || feed.Trimmed > request.After) {
 			frame.Partitions = append(frame.Partitions, feed)
 		}
 	}

@@ -47,9 +47,10 @@ var clusterMutations = []mutation{
 	disableCondition("chain dependencies", "cluster/sequencer/window/window.go", "!dependenciesCommitted"),
 	{"recent events count", "cluster/sequencer/window/window.go", "guard.Base.Add(recent.total)", "guard.Base"},
 	forceCondition("chain holds other fingerprints too", "cluster/sequencer/window/match.go", "entry.fingerprint == list"),
+	{"short chain has at most the spare count", "cluster/sequencer/window/match.go", "w.findPostingAfter(guard.Checked), count)", "w.findPostingAfter(guard.Checked), count+1)"},
 	disableCondition("incomplete scan decides nothing", "cluster/sequencer/window/window.go", "w.scanCost > w.ScanLimit"),
 	disableCondition("cached totals have no gap", "cluster/sequencer/window/caches.go", "tail > cache.head"),
-	forceCondition("all tags on one event", "cluster/sequencer/window/match.go", "w.hasAllTags(index-uint64(entry.eventType), item.Tags)"),
+	forceCondition("all tags on one event", "cluster/sequencer/window/match.go", "w.hasAllTags(index-entry.getTypeDistance(), item.Tags)"),
 
 	disableCondition("attempt watermark", "cluster/sequencer/decide.go", "request.Sequence < tracked.watermarks.sequence"),
 	disableCondition("batch watermark", "cluster/sequencer/decide.go", "batch.Number < tracked.watermarks.batch"),
