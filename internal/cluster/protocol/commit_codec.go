@@ -100,7 +100,7 @@ func (l *VerdictList) Code(c *Codec) {
 	count := uint64(l.count)
 	c.Uvarint(&count)
 	c.Require(count <= uint64(len(c.input.getRest()))*maxVerdictRun)
-	for index, runIndex := uint64(0), 0; index < count && !(c.decoding && c.input.failed); index++ {
+	for index, runIndex := uint64(0), 0; index < count && (!c.decoding || !c.input.failed); index++ {
 		maxLength := min(count-index, maxVerdictRun)
 		length := maxLength
 		if runIndex < len(l.runs) {
