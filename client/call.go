@@ -24,7 +24,14 @@ const (
 
 var errRetryTimeout = errors.New("retry timeout exceeded")
 
-// call is one operation. Until it finishes it is in Client.queue, in the
+// clockOrigin is the zero of the times in a PipelineRequest.
+var clockOrigin = time.Now()
+
+func readClock(at time.Time) (milliseconds uint64) {
+	return uint64(max(at.Sub(clockOrigin).Milliseconds(), 0))
+}
+
+// call is one operation. Until it finishes it is in Client.queue or Client.backlog, in the
 // pending table of one session, or waiting for a retry timer.
 type call struct {
 	ctx context.Context
@@ -109,6 +116,10 @@ func (c *Client) submitCall(started *call, request interface{ Validate() error }
 func (c *Client) admitCall(started *call, message *tagstorev1.PipelineCall) (err error) {
 	started.id, started.deadline = c.lastCallID.Add(1), time.Now().Add(c.config.RetryTimeout)
 	message.Id = started.id
+	if deadline, hasDeadline := started.ctx.Deadline(); hasDeadline {
+		// Rounding up lets the context end first.
+		message.DeadlineMs = readClock(deadline) + 2
+	}
 	batch := tagstorev1.PipelineRequest{Calls: []*tagstorev1.PipelineCall{message}}
 	if started.encoded, err = batch.MarshalVT(); err != nil {
 		return err
@@ -173,7 +184,7 @@ func (c *Client) handleFailure(failed *call, failure *dcb.Error, completed *comp
 		return false
 	}
 	mustResend = failed.sends.RecordFailure(failure) && !c.config.DisableRetries
-	if failed.sends.Fence.RecordFailure(failure, c.config.RetryTimeout-time.Until(failed.deadline)) {
+	if failed.sends.Fence.RecordFailure(failure, c.getAge(failed, time.Now())) {
 		c.outstandingBytes -= len(failed.encoded)
 		mustResend = failed.encodeFenceToken() == nil
 		c.outstandingBytes += len(failed.encoded)
@@ -194,8 +205,8 @@ func (c *Client) expireUnsentCall(unsent *call, now time.Time, completed *comple
 		c.finishCall(unsent, nil, unsent.sends.GetFinalError(), completed)
 	} else if now.After(unsent.deadline) {
 		c.abortCall(unsent, errRetryTimeout, completed)
-	} else if s := c.current; s != nil && unsent.usesWindow() && s.window.isTooLate(unsent, now, c.config.RetryTimeout-unsent.deadline.Sub(now)) {
-		unsent.sends.RecordFailure(&dcb.Error{Code: dcb.CodeOverloaded, Message: "the append would not be answered before the deadline of its context", RetryAfter: maxQueueDelay})
+	} else if c.mustShed(unsent, now) {
+		unsent.sends.RecordFailure(errBacklog)
 		c.finishCall(unsent, nil, unsent.sends.GetFinalError(), completed)
 	}
 	return unsent.isFinished
@@ -206,7 +217,12 @@ func (c *Client) scheduleResend(failed *call) {
 	delay, maxJitter := failed.sends.IncreaseDelay()
 	time.AfterFunc(delay+rand.N(maxJitter), func() {
 		c.updateCalls(func(completed *completions) {
-			if !c.expireUnsentCall(failed, time.Now(), completed) {
+			switch {
+			case c.expireUnsentCall(failed, time.Now(), completed):
+			case failed.sends.WasOverloaded():
+				c.backlog.refused = append(c.backlog.refused, failed)
+				c.resendRefusedCalls()
+			default:
 				c.enqueueCall(failed)
 			}
 		})

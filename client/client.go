@@ -82,7 +82,8 @@ type Client struct {
 	// sessions holds current, and replaced sessions that still await results.
 	sessions map[*session]struct{}
 	// queue holds the unsent calls in submission order.
-	queue []*call
+	queue   []*call
+	backlog backlog
 	// outstandingBytes is the cost of all unfinished calls.
 	outstandingBytes int
 	gateways         []string

@@ -65,3 +65,25 @@ func TestLostReplyCommitsOnce(t *testing.T) {
 	require.Equal(t, dcb.AppendResult{FirstPosition: 1, LastPosition: 1}, result)
 	require.Len(t, store.GetEvents(), 1)
 }
+
+func TestResendsOfOverloadedCallsAreBoundedUntilOneSucceeds(t *testing.T) {
+	const callCount = 5000
+	var sendCount atomic.Int64
+	var isRecovered atomic.Bool
+	c := connectToLane(t, &apitest.Lane{Append: func(*dcb.AppendRequest) (result dcb.AppendResult, err error) {
+		if sendCount.Add(1); !isRecovered.Load() {
+			err = &dcb.Error{Code: dcb.CodeOverloaded}
+		}
+		return result, err
+	}}, client.Config{RetryTimeout: time.Minute})
+	errs, start := make(chan error, callCount), time.Now()
+	for range callCount {
+		c.AppendAsync(t.Context(), apitest.NewAppend(1), func(_ dcb.AppendResult, err error) { errs <- err })
+	}
+	time.Sleep(500 * time.Millisecond)
+	require.Less(t, float64(sendCount.Load()), callCount+1100+640*time.Since(start).Seconds())
+	isRecovered.Store(true)
+	for range callCount {
+		require.NoError(t, <-errs)
+	}
+}

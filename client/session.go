@@ -63,7 +63,7 @@ func (c *Client) openSession(ctx context.Context, address string) (*session, err
 	if err != nil {
 		return nil, err
 	}
-	s := &session{connection: shared, sendSignal: make(chan struct{}, 1), pending: pendingTable{}, window: appendWindow{size: maxWindowSize}}
+	s := &session{connection: shared, sendSignal: make(chan struct{}, 1), pending: pendingTable{}}
 	s.ctx, s.cancel = context.WithCancelCause(c.ctx)
 	stop := context.AfterFunc(ctx, func() { s.cancel(ctx.Err()) })
 	err = c.performHandshake(s)
@@ -101,7 +101,7 @@ func (c *Client) performHandshake(s *session) (err error) {
 		_ = s.stream.CloseSend() // Always returns nil.
 		return c.performHandshake(s)
 	}
-	s.info, s.firstResponse = response.Gateway, response
+	s.info, s.firstResponse, s.window.size = response.Gateway, response, int(response.AppendWindow)
 	return dcb.CheckClusterID(c.ClusterID(), s.info.GetClusterId())
 }
 
@@ -149,7 +149,10 @@ func (c *Client) sendCalls(s *session) {
 			case <-s.sendSignal:
 			case <-s.ctx.Done():
 			}
-		} else if s.stream.SendMsg(encodings) != nil {
+			continue
+		}
+		clock, _ := (&tagstorev1.PipelineRequest{ClockMs: readClock(time.Now())}).MarshalVT() // Cannot fail.
+		if s.stream.SendMsg(slices.Insert(encodings, 0, mem.Buffer(mem.SliceBuffer(clock)))) != nil {
 			return // receiveResults gets the stream's error.
 		}
 	}
@@ -160,7 +163,7 @@ func (c *Client) takeBatch(s *session, completed *completions) mem.BufferSlice {
 	if c.current != s {
 		return nil
 	}
-	encodings := make(mem.BufferSlice, 0, min(len(c.queue), maxBatchCalls))
+	encodings := make(mem.BufferSlice, 0, min(len(c.queue), maxBatchCalls)+1)
 	now, batchBytes, takenCount := time.Now(), 0, 0
 	for _, next := range c.queue {
 		if len(encodings) == maxBatchCalls || batchBytes > 0 && batchBytes+len(next.encoded) > tagstorev1.MaxBatchBytes {
@@ -221,6 +224,7 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 	}
 	*completed = slices.Grow(*completed, len(response.Results))
 	position, now, wasFull := c.seenPosition.Load(), time.Now(), s.window.isFull()
+	s.window.size = cmp.Or(int(response.AppendWindow), s.window.size)
 	for _, result := range response.Results {
 		answered := s.pending.takeCall(result.Id)
 		if answered == nil {
@@ -230,8 +234,11 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 			s.window.recordResult(now.Sub(answered.sendTime))
 		}
 		code := dcb.Code(result.Error.GetCode())
-		// A lock request fails in the same way when it is canceled.
-		if _, isLockRequest := answered.done.(lockCallback); !isLockRequest {
+		if code != dcb.CodeOverloaded {
+			c.backlog.recordResult(answered)
+		}
+		// A call fails in the same way at its deadline, and a lock request when it is canceled.
+		if _, isLockRequest := answered.done.(lockCallback); !isLockRequest && (code == "" || answered.ctx.Err() == nil) {
 			s.isFailing = code == dcb.CodeUnavailable || code == dcb.CodeOutcomeUnknown
 		}
 		if result.AcquireLock != nil && s != c.current {
@@ -248,7 +255,7 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		}
 	}
 	c.seenPosition.Store(position)
-	if wasFull {
+	if c.resendRefusedCalls(); wasFull {
 		c.notifySender()
 	}
 	c.handleYieldNotices(response.YieldNotices, completed)
@@ -282,7 +289,10 @@ func (c *Client) runTimeouts() {
 		isClosed = c.ctx.Err() != nil
 		c.updateCalls(func(completed *completions) {
 			now := time.Now()
-			c.queue = slices.DeleteFunc(c.queue, func(unsent *call) bool { return c.expireUnsentCall(unsent, now, completed) })
+			isFinished := func(unsent *call) bool { return c.expireUnsentCall(unsent, now, completed) }
+			c.backlog.recordTick(c.countBlockedCalls(now))
+			c.queue, c.backlog.refused = slices.DeleteFunc(c.queue, isFinished), slices.DeleteFunc(c.backlog.refused, isFinished)
+			c.resendRefusedCalls()
 			c.notifySender() // A Batch that does not return must not delay other callers for ever.
 			for s := range c.sessions {
 				c.checkSession(s, now, completed)
@@ -299,7 +309,7 @@ func waitForTick(ctx context.Context) {
 }
 
 func (c *Client) checkSession(s *session, now time.Time, completed *completions) {
-	s.window.adjustSize()
+	s.window.latency = cmp.Or(s.window.current.TakeLatency(), s.window.latency)
 	s.silentTicks++
 	if readCount := s.connection.readCount.Load(); readCount != s.lastReadCount {
 		s.silentTicks, s.lastReadCount = 0, readCount

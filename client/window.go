@@ -1,63 +1,110 @@
 package client
 
-import "time"
+import (
+	"time"
 
-const (
-	// maxQueueDelay is how much longer than on an idle cluster the fastest append of a tick may take.
-	maxQueueDelay = 200 * time.Millisecond
-	// maxWindowSize is also the gateway's limit for one stream.
-	minWindowSize, maxWindowSize = 128, 32768
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 )
 
+// This file keeps the backlog of an overloaded cluster in the client, where a call can still be refused definitely
+// and at no cost to the cluster. In the buffers of a stream, it would delay all later calls.
+
+const (
+	minWindowSize = 16
+	// A backlog that has grown at sheddingTickCount ticks although results arrived is neither a burst nor a stall.
+	// Until it is empty, calls that are older than maxBacklogDelay are then refused.
+	sheddingTickCount = 20
+	maxBacklogDelay   = 3 * tickInterval
+	// The resend of an overloaded call costs resendCost. Each other result earns 1, and that of such a resend 2*resendCost.
+	resendCost          = 8
+	resendCreditPerTick = 8 * resendCost
+	maxResendCredit     = 1024 * resendCost
+)
+
+var errBacklog = credit.NewRefusal("the client has more calls than the cluster answers; this one would not be answered in time")
+
 // appendWindow bounds the unanswered appends of a session, except chain members, whose writer has its own window.
-// The backlog of an overloaded cluster thus stays in Client.queue, where a call can still be refused, and not in
-// the buffers of the stream, from which it would commit after its caller has timed out.
 type appendWindow struct {
+	// size is granted by the gateway, or 0.
 	size, inFlightCount int
-	// wasFull is set if the window was nearly full at the latest tick.
-	wasFull bool
-	// answeredCount and minLatency describe the current tick.
-	answeredCount int
-	minLatency    time.Duration
-	// latency is the minLatency of the latest tick with a result, and baseLatency the least of all.
-	latency, baseLatency time.Duration
+	// latency is the least of the latest tick with a result.
+	latency time.Duration
+	current credit.LeastLatency
 }
 
 func (k *call) usesWindow() bool { return k.sends.IsAppend && !k.sends.IsChained }
 
-func (w *appendWindow) isFull() bool { return w.inFlightCount >= w.size }
+func (w *appendWindow) isFull() bool {
+	return w.size != 0 && w.inFlightCount >= max(w.size, minWindowSize)
+}
 
 func (w *appendWindow) recordResult(latency time.Duration) {
-	if w.answeredCount == 0 || latency < w.minLatency {
-		w.minLatency = latency
-	}
 	w.inFlightCount--
-	w.answeredCount++
+	w.current.RecordLatency(latency)
 }
 
-// adjustSize runs at every tick.
-func (w *appendWindow) adjustSize() {
-	if w.wasFull = w.inFlightCount >= w.size*3/4; w.answeredCount == 0 {
-		return
-	}
-	if w.latency = w.minLatency; w.baseLatency == 0 || w.latency < w.baseLatency {
-		w.baseLatency = w.latency
-	}
-	target := w.baseLatency + maxQueueDelay
-	sizeForRate := int(time.Duration(w.answeredCount) * target / tickInterval)
-	if w.latency > target {
-		w.size = min(w.size, w.inFlightCount) * 3 / 4
-	} else {
-		w.size += w.size / 8
-	}
-	w.size, w.answeredCount = min(max(w.size, sizeForRate, minWindowSize), maxWindowSize), 0
+// isTooLate reports whether an append would time out before its result.
+func (w *appendWindow) isTooLate(unsent *call, now time.Time) bool {
+	deadline, hasDeadline := unsent.ctx.Deadline()
+	return hasDeadline && deadline.Sub(now) < 2*w.latency+credit.MaxQueueDelay
 }
 
-// isTooLate reports whether a call that has waited for waitTime would time out before its result.
-func (w *appendWindow) isTooLate(unsent *call, now time.Time, waitTime time.Duration) bool {
-	if waitTime < tickInterval || !w.wasFull {
+// backlog holds the calls that were refused as overloaded, and watches the number of all unsent calls.
+type backlog struct {
+	// refused wait for resendCredit, so that the cluster's refusals stay proportional to its useful work.
+	refused      []*call
+	resendCredit int
+	// hasResult describes the current tick. The other fields are zero while no call is unsent.
+	hasResult                   bool
+	peakLength, growthTickCount int
+}
+
+// recordResult takes a result other than an overload.
+func (b *backlog) recordResult(answered *call) {
+	earned := 1
+	if answered.sends.WasOverloaded() {
+		earned = 2 * resendCost
+	}
+	b.hasResult, b.resendCredit = true, min(b.resendCredit+earned, maxResendCredit)
+}
+
+// recordTick takes the number of calls that wait for the window.
+func (b *backlog) recordTick(blockedCount int) {
+	if length := blockedCount + len(b.refused); length == 0 {
+		b.peakLength, b.growthTickCount = 0, 0
+	} else if length > b.peakLength {
+		if b.peakLength = length + length/64; b.hasResult {
+			b.growthTickCount++
+		}
+	}
+	b.hasResult, b.resendCredit = false, min(b.resendCredit+resendCreditPerTick, maxResendCredit)
+}
+
+func (c *Client) getAge(k *call, now time.Time) time.Duration {
+	return c.config.RetryTimeout - k.deadline.Sub(now)
+}
+
+// countBlockedCalls returns 0 while the sender keeps up with the queue.
+func (c *Client) countBlockedCalls(now time.Time) int {
+	if len(c.queue) == 0 || c.getAge(c.queue[0], now) < tickInterval/2 {
+		return 0
+	}
+	return len(c.queue)
+}
+
+// mustShed reports whether an unsent call must fail as overloaded.
+func (c *Client) mustShed(unsent *call, now time.Time) bool {
+	if c.backlog.peakLength == 0 || c.current == nil || !unsent.usesWindow() && !unsent.sends.WasOverloaded() {
 		return false
 	}
-	deadline, hasDeadline := unsent.ctx.Deadline()
-	return hasDeadline && deadline.Sub(now) < w.baseLatency+3*maxQueueDelay
+	age := c.getAge(unsent, now)
+	return age > maxBacklogDelay && c.backlog.growthTickCount >= sheddingTickCount || age > tickInterval && c.current.window.isTooLate(unsent, now)
+}
+
+// resendRefusedCalls queues as many as the credit allows.
+func (c *Client) resendRefusedCalls() {
+	for b := &c.backlog; len(b.refused) > 0 && b.resendCredit >= resendCost; b.resendCredit -= resendCost {
+		c.enqueueCall(b.refused[0])
+		b.refused[0], b.refused = nil, b.refused[1:]
+	}
 }

@@ -6,32 +6,36 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
-// serveTicks models a full window on a cluster that answers at most countPerTick appends per tick.
-func serveTicks(w *appendWindow, tickCount, countPerTick int) {
-	for range tickCount {
-		latency := time.Duration(w.size) * tickInterval / time.Duration(countPerTick)
-		for range countPerTick {
-			w.recordResult(latency)
+func TestOnlyASustainedOverloadOrADeadlineShedsCalls(t *testing.T) {
+	for name, test := range map[string]struct {
+		growthPerTick int
+		hasResults    bool
+		timeout       time.Duration
+		expected      bool
+	}{
+		"overload":      {1000, true, time.Hour, true},
+		"stall":         {1000, false, time.Hour, false},
+		"burst":         {-100, true, time.Hour, false},
+		"closed loop":   {1, true, time.Hour, false},
+		"near deadline": {0, true, 300 * time.Millisecond, true},
+	} {
+		c, now := &Client{current: &session{window: appendWindow{latency: 150 * time.Millisecond}}}, time.Now()
+		ctx, cancel := context.WithDeadline(t.Context(), now.Add(test.timeout))
+		defer cancel()
+		mustShed := func(age time.Duration) bool {
+			return c.mustShed(&call{ctx: ctx, deadline: now.Add(-age), sends: resend.Call{IsAppend: true}}, now)
 		}
-		w.inFlightCount = w.size
-		w.adjustSize()
+		for tick := range 2 * sheddingTickCount {
+			c.backlog.hasResult = test.hasResults
+			c.backlog.recordTick(10_000 + tick*test.growthPerTick)
+		}
+		require.Equal(t, test.expected, mustShed(time.Second), name)
+		require.False(t, mustShed(0), "%s: the call has not waited", name)
+		c.backlog.recordTick(0)
+		require.False(t, mustShed(time.Second), "%s: the backlog has ended", name)
 	}
-}
-
-func TestWindowBoundsTheQueueDelayAndRefusesLateCalls(t *testing.T) {
-	w, now := &appendWindow{size: maxWindowSize, baseLatency: time.Millisecond}, time.Now()
-	ctx, cancel := context.WithDeadline(t.Context(), now.Add(maxQueueDelay))
-	defer cancel()
-	require.False(t, w.isTooLate(&call{ctx: ctx}, now, time.Second), "the cluster is not overloaded")
-
-	serveTicks(w, 20, 500)
-	require.InDelta(t, maxQueueDelay, w.latency, float64(maxQueueDelay/4))
-	require.True(t, w.isTooLate(&call{ctx: ctx}, now, time.Second))
-	require.False(t, w.isTooLate(&call{ctx: ctx}, now, 0), "the call has not waited")
-	require.False(t, w.isTooLate(&call{ctx: context.Background()}, now, time.Second), "the call has no deadline")
-
-	serveTicks(w, 2, maxWindowSize)
-	require.Equal(t, maxWindowSize, w.size)
 }

@@ -1,7 +1,12 @@
 // Package backend is the boundary between the public API and the gateway.
 package backend
 
-import "github.com/wildgate/tagstore/dcb"
+import (
+	"context"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+)
 
 // Call is one asynchronous operation. Request must be valid, and must not be
 // modified before Done runs. Done runs exactly once, within a few seconds,
@@ -13,9 +18,17 @@ type Call[Request, Result any] struct {
 	// MaxResultBytes, when not 0, is a strict bound on the events of a ReadCall's
 	// page. A page whose first event does not fit is empty and has HasMore set.
 	MaxResultBytes int
-	// Caller matters only for an AppendCall.
+	// Context, if set, and Timeout, if not 0, stop the call. An append whose commit request was sent continues.
+	Context context.Context
+	Timeout time.Duration
+	// Caller and IsLight matter only for an AppendCall.
 	Caller Caller
+	// IsLight is set if the caller's connection has so few unfinished appends that it causes no overload.
+	IsLight bool
 }
+
+// ErrCallEnded is the answer to a call whose Context or Timeout has ended.
+var ErrCallEnded = dcb.Errorf(dcb.CodeUnavailable, "the call was canceled, or its deadline has passed")
 
 // The calls of a Backend.
 type (
@@ -33,11 +46,9 @@ type (
 // Backend is one gateway lane. It is safe for concurrent use and never blocks
 // on the cluster. Calls submitted by one goroutine start in order, so all
 // members of a chain must use the same lane. It does not retain the slices.
+// Its callers bound the unfinished calls.
 type Backend interface {
 	SubmitAppends(calls []AppendCall)
-	// GetResumption returns nil unless the lane has a backlog of appends in the size class of appendBytes.
-	// Otherwise a stream should submit no more of them until the returned channel is closed.
-	GetResumption(appendBytes int) <-chan struct{}
 	SubmitReads(calls []ReadCall)
 	SubmitCounts(calls []CountCall)
 	SubmitKeyLookups(calls []KeyCall)

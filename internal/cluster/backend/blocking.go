@@ -7,14 +7,14 @@ import (
 )
 
 // Await submits one call and waits for its result. If ctx ends first, it
-// returns an error with interruptedCode while the call continues.
+// returns an error with interruptedCode, and the call may still finish.
 func Await[Request, Result any](
 	ctx context.Context, submit func([]Call[Request, Result]), request Request, interruptedCode dcb.Code,
 ) (Result, error) {
 	var result, zero Result
 	var err error
 	finished := make(chan struct{})
-	submit([]Call[Request, Result]{{Request: request, Done: func(callResult Result, callError error) {
+	submit([]Call[Request, Result]{{Request: request, Context: ctx, Done: func(callResult Result, callError error) {
 		result, err = callResult, callError
 		close(finished)
 	}}})

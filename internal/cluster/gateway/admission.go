@@ -4,35 +4,121 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 )
 
-// This file keeps the appends of a saturated replica set from filling the quota, which
-// would pause the streams of all clients. They get a part of it, and the rest are refused.
+// This file keeps one saturated partition or contended item from taking all credit of the node, which would pause the
+// streams of all clients. Each has its own window, which counts operations. Its queue delay is how much longer
+// its fastest operation takes than the lane's. If all are slow, no window shrinks, and pausing the streams is right.
 
-// latePartitions holds, by partition, the time until which it counts as saturated.
-type latePartitions [protocol.MaxPartitionCount]time.Duration
+const (
+	minAppendWindow = 64
+	maxAppendWindow = 1 << 15
+	// Items with equal hashes share a window.
+	itemWindowCount = 251
+)
 
-// markIfLate takes the time for which a request has waited for partition. If all nodes are
-// that slow, the cause is this lane or the whole cluster, and pausing the streams is right.
-func (g *Gateway) markIfLate(partition protocol.PartitionID, delay time.Duration) {
-	const latencyFactor = 4
-	if delay >= max(prepareResendDelay, latencyFactor*g.topology.medianLatency) {
-		g.latePartitions[partition] = g.now + maxHedgeDelay
+// resource is a partition or an item.
+type resource struct {
+	credit.Window
+	// progressedAt is the latest time at which an operation finished, or none was unfinished.
+	progressedAt time.Duration
+}
+
+func (r *resource) startOperation(now time.Duration) {
+	if r.Used++; r.Used == 1 {
+		r.progressedAt = now
 	}
 }
 
-// admitByPartition returns false if it refused a. It admits every chain member: a refusal
-// would fail all members behind it, and the writer has its own window.
-func (g *Gateway) admitByPartition(a *appendOperation) bool {
-	if !g.appendQuota.isHalfCongested() || a.getChainLink() != nil {
-		return true
+// finishOperation takes the latency 0 for an operation that has skipped a part of the work.
+func (r *resource) finishOperation(now, latency time.Duration) {
+	if r.Used, r.progressedAt = r.Used-1, now; latency != 0 {
+		r.RecordLatency(latency)
 	}
+}
+
+type resourceTable []resource
+
+func newResourceTable(count int) resourceTable {
+	table := make(resourceTable, count)
+	for index := range table {
+		table[index].Window = credit.NewWindow(minAppendWindow, maxAppendWindow)
+	}
+	return table
+}
+
+func (t resourceTable) adjustLimits(now, baseLatency time.Duration) {
+	for index := range t {
+		r := &t[index]
+		latency := r.TakeLatency()
+		if latency == 0 && r.Used > 0 {
+			latency = now - r.progressedAt
+		}
+		r.AdjustLimit(latency - baseLatency)
+	}
+}
+
+// admission holds the windows of one lane.
+type admission struct {
+	partitions, contendedItems resourceTable
+	commits                    credit.LeastLatency
+}
+
+func newAdmission() admission {
+	return admission{partitions: newResourceTable(protocol.MaxPartitionCount), contendedItems: newResourceTable(itemWindowCount)}
+}
+
+// adjustLimits runs every credit.Interval.
+func (m *admission) adjustLimits(now time.Duration) {
+	if latency := m.commits.TakeLatency(); latency != 0 {
+		m.partitions.adjustLimits(now, latency)
+		m.contendedItems.adjustLimits(now, latency)
+	}
+}
+
+var (
+	errPartitionOverloaded = credit.NewRefusal("the replicas of a partition of this append are saturated")
+	errItemOverloaded      = credit.NewRefusal("too many appends already contend for an item of this request")
+)
+
+// admitAppend returns false if it refused a. It admits every append of a light caller, and every chain
+// member: a refusal would fail all members behind it, and the writer has its own window.
+func (g *Gateway) admitAppend(a *appendOperation) bool {
+	mayRefuse := !a.call.IsLight && a.getChainLink() == nil
 	for _, partition := range a.participants {
-		if g.now < g.latePartitions[partition] {
+		if mayRefuse && g.admission.partitions[partition].IsFull() {
 			g.env.Probe("gateway.partition_overloaded")
-			a.failOperation(g, newOverloadedError("the replicas of partition %d are more than %v behind", partition, prepareResendDelay))
+			a.failOperation(g, errPartitionOverloaded)
 			return false
 		}
 	}
+	if g.joinContendedItem(a); a.admittedBy != nil {
+		item := &g.admission.contendedItems[getContentionKey(&a.commit.Guards[a.admittedGuard]).Low%itemWindowCount]
+		if mayRefuse && item.IsFull() {
+			g.env.Probe("gateway.item_overloaded")
+			a.failOperation(g, errItemOverloaded)
+			return false
+		}
+		item.startOperation(g.now)
+		a.admittedItem = item
+	}
+	for _, partition := range a.participants {
+		g.admission.partitions[partition].startOperation(g.now)
+	}
+	a.admittedPartitions = a.participants
 	return true
+}
+
+func (m *admission) leaveWindows(a *appendOperation, now time.Duration) {
+	latency := now - a.startedAt
+	if a.admittedItem != nil {
+		a.admittedItem.finishOperation(now, latency)
+	}
+	if a.skipsWrite {
+		latency = 0
+	}
+	for _, partition := range a.admittedPartitions {
+		m.partitions[partition].finishOperation(now, latency)
+	}
 }

@@ -1,13 +1,15 @@
 package gateway
 
 import (
-	"strconv"
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 func TestDeadlineQueueReturnsEachIDOnceWhenDue(t *testing.T) {
@@ -22,35 +24,89 @@ func TestDeadlineQueueReturnsEachIDOnceWhenDue(t *testing.T) {
 	require.Empty(t, queue.takeDue(3*time.Hour))
 }
 
-func TestLatePartitionCannotPauseStreams(t *testing.T) {
-	h := newHarness(t)
-	h.submitAppend(newRequest("", "x"))
-	h.advanceTime(prepareResendDelay + sweepInterval)
-	var last *outcome[dcb.AppendResult]
-	for index := range 100 {
-		request := newRequest("", strconv.Itoa(index))
-		request.Events[0].Data = make([]byte, 256<<10)
-		last = h.submitAppend(request)
-		require.False(t, index == 0 && last.done, "a late partition gets a part of the quota")
+// passTimeWithFastCommits stands for other appends of the lane that commit without delay.
+func (h *harness) passTimeWithFastCommits() {
+	for range 4 {
+		h.gateway.admission.commits.RecordLatency(time.Millisecond)
+		h.advanceTime(sweepInterval)
 	}
-	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(last.err))
-	require.Nil(t, h.backend.GetResumption(0))
 }
 
-func TestLargeAppendsNeitherPauseNorRefuseSmallOnes(t *testing.T) {
+func TestPartitionRefusesAppendsOnlyIfItIsSlowerThanTheLane(t *testing.T) {
 	h := newHarness(t)
-	large := newRequest("", "x")
-	large.Events[0].Data = make([]byte, dcb.MaxEventDataBytes)
-	for range quotaBytes / dcb.MaxEventDataBytes {
-		h.submitAppend(large)
+	h.setReplicas("abc", "def")
+	for range minAppendWindow {
+		h.submitAppend(h.newRequestOn(1))
 	}
-	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(h.submitAppend(large).err))
-	require.Nil(t, h.backend.GetResumption(100))
-	require.NoError(t, h.submitAppend(newRequest("", "y")).err)
-	h.advanceTime(2 * replicaTimeout)
-	require.Zero(t, h.gateway.appendQuota.used.Load())
-	require.Zero(t, h.gateway.appendQuota.large.used.Load())
-	member := newConditionalRequest("x", initialHead)
-	member.Condition.Chain = &dcb.ChainLink{ID: 1, Index: 1}
+	h.gateway.admission.commits.TakeLatency()
+	h.advanceTime(time.Second)
+	require.False(t, h.submitAppend(h.newRequestOn(1)).done, "the whole lane has stalled")
+
+	h.passTimeWithFastCommits()
+	require.Equal(t, errPartitionOverloaded, h.submitAppend(h.newRequestOn(1)).err)
+	member, light := h.newRequestOn(1), new(outcome[dcb.AppendResult])
+	member.Condition = &dcb.AppendCondition{After: initialHead, Chain: &dcb.ChainLink{ID: 1, Index: 1}}
 	require.False(t, h.submitAppend(member).done, "a chain member is admitted")
+	h.backend.SubmitAppends([]backend.AppendCall{{Request: h.newRequestOn(1), IsLight: true, Done: light.recordResult}})
+	require.False(t, light.done, "a light caller is admitted")
+
+	h.advanceTime(2 * replicaTimeout)
+	require.Zero(t, h.gateway.operationCount)
+	require.Zero(t, h.gateway.admission.partitions[1].Used)
+}
+
+func TestSlowContendedItemRefusesOnlyItsOwnAppends(t *testing.T) {
+	h := newContendedHarness(t)
+	for range minAppendWindow {
+		h.submitAppend(newConditionalRequest("hot", 950))
+	}
+	for range 4 {
+		h.gateway.admission.commits.RecordLatency(time.Millisecond)
+		h.gateway.admission.partitions[0].RecordLatency(time.Millisecond)
+		h.advanceTime(sweepInterval)
+	}
+	require.Equal(t, errItemOverloaded, h.submitAppend(newConditionalRequest("hot", 950)).err)
+	require.NoError(t, h.submitAppend(newConditionalRequest("other", 950)).err)
+}
+
+func TestEndedAppendStopsUnlessItsCommitWasRequested(t *testing.T) {
+	for _, isCanceled := range []bool{false, true} {
+		h := newHarness(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var submitted, prepared outcome[dcb.AppendResult]
+		submit := func(result *outcome[dcb.AppendResult]) {
+			call := backend.AppendCall{Request: newRequest("", "x"), Done: result.recordResult, Timeout: sweepInterval}
+			if isCanceled {
+				call.Context, call.Timeout = ctx, 0
+			}
+			h.backend.SubmitAppends([]backend.AppendCall{call})
+			h.gateway.Flush()
+		}
+		submit(&submitted)
+		h.acknowledgePrepares("a", "b", "c")
+		batch := h.takeCommitBatch()
+		submit(&prepared)
+		cancel()
+		h.advanceTime(2 * sweepInterval)
+		h.acknowledgePrepares("a", "b", "c")
+		require.Equal(t, backend.ErrCallEnded, prepared.err)
+		h.decideBatch(batch, protocol.Verdict{Position: initialHead + 1})
+		require.EqualValues(t, initialHead+1, submitted.result.FirstPosition)
+	}
+}
+
+func TestCanceledReadStopsUnlessAnotherHasJoinedIt(t *testing.T) {
+	for _, isJoined := range []bool{false, true} {
+		h := newHarness(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		var canceled outcome[dcb.ReadPage]
+		calls := []backend.ReadCall{{Request: &dcb.ReadRequest{Head: initialHead}, Done: canceled.recordResult, Context: ctx}}
+		if h.backend.SubmitReads(calls); isJoined {
+			h.submitRead(*calls[0].Request)
+		}
+		cancel()
+		h.advanceTime(time.Second)
+		require.Equal(t, !isJoined, canceled.done)
+	}
 }

@@ -26,6 +26,8 @@ type appendOperation struct {
 	// serial is the index in Gateway.appends.
 	serial uint64
 	stored storedForms
+	// commitBytes bounds the encoding of commit.
+	commitBytes int
 	// commit accumulates the results of checks.
 	commit          protocol.CommitRequest
 	participants    []protocol.PartitionID
@@ -80,6 +82,9 @@ type appendOperation struct {
 	// isWaiting is set from a VerdictWait to its notice, and mayResubmit if the notice came first.
 	isWaiting, mayResubmit bool
 
+	// admittedPartitions and admittedItem count the append; see admission.go.
+	admittedPartitions []protocol.PartitionID
+	admittedItem       *resource
 	// admittedBy is the contended item of the guard at index admittedGuard, or nil; see contention.go.
 	admittedBy    *contendedItem
 	admittedGuard int
@@ -102,7 +107,7 @@ func (a *appendOperation) startOperation(g *Gateway) {
 		a.fence.Token, a.arrivedAt = g.getFenceToken(), g.now
 		a.commit.FenceToken, a.commit.CallID = a.fence.Token, g.env.Random().Uint32()
 	}
-	if g.joinChain(a) && g.admitByPartition(a) && g.admitByItem(a) {
+	if g.joinChain(a) && g.admitAppend(a) {
 		g.beginAttempt(a)
 	}
 }
@@ -121,7 +126,7 @@ func (g *Gateway) advanceAppends() {
 
 // advanceAppend takes whichever step a is ready for. It is idempotent.
 func (g *Gateway) advanceAppend(a *appendOperation) {
-	if a.finished || a.isDeferred || a.isWaiting || a.isKeyUsed || a.commitBatch != nil || g.session.lease == 0 {
+	if a.finished || a.isDeferred || a.isWaiting || a.isKeyUsed || a.commitBatch != nil || g.session.lease == 0 || g.stopIfEnded(a) {
 		return
 	}
 	if a.isRefusedLocally() {
@@ -178,6 +183,7 @@ func (g *Gateway) checkLateAppend(serial uint64) {
 		if age >= verdictTimeout {
 			a.failOperation(g, newSequencerUnavailableError())
 		}
+	case g.stopIfEnded(a):
 	case age >= replicaTimeout && g.isCheckAdvancing(a) && a.renewalCount < maxRenewalCount:
 		g.renewAttempt(a)
 	case age >= replicaTimeout:
@@ -227,7 +233,8 @@ func (a *appendOperation) failOperation(g *Gateway, err *dcb.Error) {
 
 // finishAppend answers the caller. The watermark may now fence the attempt.
 func (g *Gateway) finishAppend(a *appendOperation, result dcb.AppendResult, err error) {
-	a.closeOperation(&g.appendQuota)
+	a.closeOperation(g)
+	g.admission.leaveWindows(a, g.now)
 	if err == nil && !result.Duplicate {
 		a.lastPosition = result.LastPosition
 	}

@@ -28,7 +28,7 @@ func TestAppendWithoutQuorumIsRefusedAndFenced(t *testing.T) {
 	}
 	require.Equal(t, uint64(3), batches[len(batches)-1].Message.Watermark)
 	require.Empty(t, h.gateway.prepares.batches)
-	require.Zero(t, h.gateway.appendQuota.getTotalWeight())
+	require.Zero(t, h.gateway.operationCount)
 }
 
 func TestUnansweredCommitRequestIsUnknown(t *testing.T) {
@@ -215,62 +215,6 @@ func TestUnknownDependencyIsNeverWritten(t *testing.T) {
 	require.Zero(t, h.acknowledgePrepares())
 	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictDependencyFailed})
 	require.Equal(t, dcb.CodeDependencyFailed, dcb.GetCode(result.err))
-}
-
-func TestAppendsBeyondQuotaAreRefused(t *testing.T) {
-	h := newHarness(t)
-	request := newRequest("", "x")
-	request.Events[0].Data = make([]byte, dcb.MaxEventDataBytes)
-	for range quotaBytes / dcb.MaxEventDataBytes {
-		h.submitAppend(request)
-	}
-	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(h.submitAppend(request).err))
-}
-
-func TestQuotaShrinksWhileAllOperationsAreSlow(t *testing.T) {
-	var limit quota
-	limit.used.Store(quotaBytes / 2)
-	limit.recordSuccess(2 * maxQueueDelay)
-	limit.adjustLimit()
-	require.True(t, limit.isExhausted(&limit.quotaClass, nil))
-
-	for range 3 {
-		limit.recordSuccess(maxQueueDelay)
-		limit.adjustLimit()
-	}
-	require.False(t, limit.isExhausted(&limit.quotaClass, nil))
-}
-
-func TestQuotaKeepsItsLimitAtTheBaseLatency(t *testing.T) {
-	var limit quota
-	for _, used := range []int64{1, quotaBytes / 4} {
-		limit.used.Store(used)
-		limit.recordSuccess(2 * maxQueueDelay)
-		limit.adjustLimit()
-		require.Zero(t, limit.withheld.Load())
-	}
-}
-
-func TestStreamsPauseBeforeAppendsAreRefused(t *testing.T) {
-	h := newHarness(t)
-	request := newRequest("", "x")
-	request.Events[0].Data = make([]byte, dcb.MaxEventDataBytes)
-	for h.backend.GetResumption(dcb.MaxEventDataBytes) == nil {
-		require.NoError(t, h.submitAppend(request).err)
-	}
-	resumption := h.backend.GetResumption(dcb.MaxEventDataBytes)
-	require.NoError(t, h.submitAppend(request).err)
-	select {
-	case <-resumption:
-		require.Fail(t, "the streams resumed during the backlog")
-	default:
-	}
-	h.advanceTime(replicaTimeout)
-	select {
-	case <-resumption:
-	default:
-		require.Fail(t, "the streams did not resume after the backlog")
-	}
 }
 
 func TestOnlyARecentlyCreatedKeySkipsItsLookup(t *testing.T) {

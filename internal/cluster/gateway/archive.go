@@ -12,11 +12,11 @@ func NewArchive(g *Gateway, post func(func())) backend.Archive {
 }
 
 func (l lane) SubmitRecordReads(calls []backend.RecordReadCall) {
-	submitCalls(l, &l.gateway.readQuota, calls, newRecordReadOperation)
+	submitCalls(l, calls, newRecordReadOperation)
 }
 
 func (l lane) SubmitRestores(calls []backend.RestoreCall) {
-	submitCalls(l, &l.gateway.appendQuota, calls, l.newRestoreOperation)
+	submitCalls(l, calls, l.newRestoreOperation)
 }
 
 // newRecordReadOperation returns a match-all read in which each append takes
@@ -61,8 +61,8 @@ func (b *commitBatch) setRestored(index int, restored protocol.RestoredAppend) {
 }
 
 func (l lane) SubmitRestoreChanges(calls []backend.RestoreChangeCall) {
-	submitCalls(l, &l.gateway.readQuota, calls, func(_ protocol.Hasher, call backend.RestoreChangeCall) *restoreChangeOperation {
-		return &restoreChangeOperation{operation: operation{weight: operationBytes, runsDuringRestore: true}, call: call}
+	submitCalls(l, calls, func(_ protocol.Hasher, call backend.RestoreChangeCall) *restoreChangeOperation {
+		return &restoreChangeOperation{operation: operation{runsDuringRestore: true}, call: call}
 	})
 }
 
@@ -80,7 +80,7 @@ func (r *restoreChangeOperation) handleHead(g *Gateway, head uint64) {
 		g.requestHead(r)
 		return
 	}
-	r.closeOperation(&g.readQuota)
+	r.closeOperation(g)
 	r.call.Done(backend.RestoreState{Restore: g.heads.restore, Head: head}, nil)
 }
 
@@ -88,7 +88,7 @@ func (r *restoreChangeOperation) handleHead(g *Gateway, head uint64) {
 func (*restoreChangeOperation) handleScanResult(*Gateway, *scan, *protocol.LookupResult) {}
 
 func (r *restoreChangeOperation) failOperation(g *Gateway, err *dcb.Error) {
-	r.closeOperation(&g.readQuota)
+	r.closeOperation(g)
 	r.call.Done(backend.RestoreState{}, err)
 }
 

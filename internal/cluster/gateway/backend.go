@@ -6,8 +6,7 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-// lane encodes, hashes and admits calls on the caller's goroutine, which keeps
-// that work off the state machine and bounds what is posted to it.
+// lane encodes and hashes calls on the caller's goroutine, which keeps that work off the state machine.
 type lane struct {
 	gateway *Gateway
 	post    func(func())
@@ -20,31 +19,19 @@ func NewBackend(g *Gateway, post func(func())) backend.Backend {
 }
 
 func (l lane) SubmitAppends(calls []backend.AppendCall) {
-	submitCalls(l, &l.gateway.appendQuota, calls, l.newAppendOperation)
-}
-
-func (l lane) GetResumption(appendBytes int) <-chan struct{} {
-	return l.gateway.appendQuota.getResumption(operationBytes + 2*int64(appendBytes))
+	submitCalls(l, calls, l.newAppendOperation)
 }
 
 func (l lane) SubmitReads(calls []backend.ReadCall) {
-	submitCalls(l, &l.gateway.readQuota, calls, newReadOperation)
+	submitCalls(l, calls, newReadOperation)
 }
 
 func (l lane) SubmitCounts(calls []backend.CountCall) {
-	submitCalls(l, &l.gateway.readQuota, calls, newCountOperation)
+	submitCalls(l, calls, newCountOperation)
 }
 
 func (l lane) SubmitKeyLookups(calls []backend.KeyCall) {
-	submitCalls(l, &l.gateway.appendQuota, calls, newKeyOperation)
-}
-
-// continuesChain reports whether request depends on an earlier chain member. It
-// may use the withheld part of the quota: a refusal would fail every member
-// behind it, so an overloaded lane would starve its hottest tag.
-func continuesChain(request any) bool {
-	a, isAppend := request.(*dcb.AppendRequest)
-	return isAppend && a.Condition != nil && a.Condition.Chain != nil && len(a.Condition.Chain.DependsOn) > 0
+	submitCalls(l, calls, newKeyOperation)
 }
 
 func newNotJoinedError() *dcb.Error {
@@ -57,7 +44,7 @@ type startable interface {
 }
 
 func submitCalls[Request, Result any, Operation startable](
-	l lane, limit *quota, calls []backend.Call[Request, Result],
+	l lane, calls []backend.Call[Request, Result],
 	newOperation func(protocol.Hasher, backend.Call[Request, Result]) Operation,
 ) {
 	g := l.gateway
@@ -69,17 +56,9 @@ func submitCalls[Request, Result any, Operation startable](
 			call.Done(noResult, newNotJoinedError())
 			continue
 		}
-		// A flood of small requests is refused without encoding them.
-		if !limit.isExhausted(&limit.quotaClass, call.Request) {
-			created := newOperation(*hasher, call)
-			weight := created.getOperation().weight
-			if class := limit.selectClass(weight); !limit.isExhausted(class, call.Request) {
-				class.used.Add(weight)
-				admitted = append(admitted, created)
-				continue
-			}
-		}
-		call.Done(noResult, newOverloadedError("the gateway has too many requests in flight"))
+		created := newOperation(*hasher, call)
+		created.getOperation().lifetime = lifetime{call.Context, call.Timeout}
+		admitted = append(admitted, created)
 	}
 	if len(admitted) == 0 {
 		return
@@ -87,7 +66,7 @@ func submitCalls[Request, Result any, Operation startable](
 	l.post(func() {
 		g.now = g.env.Now()
 		for _, created := range admitted {
-			created.getOperation().startedAt = g.now
+			created.getOperation().openOperation(g)
 			created.startOperation(g)
 		}
 	})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 )
 
 const (
@@ -52,7 +53,7 @@ func (g *Gateway) joinChain(a *appendOperation) bool {
 	c := g.chains[a.commit.Writer]
 	if c == nil {
 		if len(g.chains) >= maxChainCount {
-			a.failOperation(g, newOverloadedError("the gateway tracks %d chains", maxChainCount))
+			a.failOperation(g, credit.NewRefusal("the gateway tracks %d chains", maxChainCount))
 			return false
 		}
 		c = g.chains.createChain(a.commit.Writer, link.Index)

@@ -8,6 +8,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 )
 
 const (
@@ -94,7 +95,7 @@ func (g *Gateway) acquireLock(step *lockStep) {
 	l, request, token := &g.locks, step.call.Request, step.name.writer.Token
 	g.releaseLock(l.claimsByName[step.name], &dcb.LockRelease{})
 	if len(l.claims) >= maxClaimCount || l.claimCounts[token] >= maxTokenClaimCount {
-		step.call.Done(dcb.LockGrant{}, newOverloadedError("the gateway tracks %d locks, %d of them for this token", len(l.claims), l.claimCounts[token]))
+		step.call.Done(dcb.LockGrant{}, credit.NewRefusal("the gateway tracks %d locks, %d of them for this token", len(l.claims), l.claimCounts[token]))
 		return
 	}
 	c := &lockClaim{

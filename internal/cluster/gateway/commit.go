@@ -6,8 +6,13 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-// maxCommitBatchWeight ends a batch after the append whose weight reaches it.
-const maxCommitBatchWeight = 4 << 20
+const (
+	// maxCommitBatchBytes ends a commit batch, at about 1,500 small appends.
+	maxCommitBatchBytes = 768 << 10
+	// commitEntryBytes bounds the encoding of a request, event or guard without its names.
+	commitEntryBytes = 96
+	nameBytes        = 17
+)
 
 // commitBatch is one numbered CommitBatch. Its requests and map version are
 // the same in every resend.
@@ -17,7 +22,7 @@ type commitBatch struct {
 	requests   protocol.RequestList
 	restored   []protocol.RestoredAppend
 	appends    []*appendOperation
-	weight     int64
+	byteCount  int
 	// sentAt is the time of the first send.
 	sentAt time.Duration
 	// waiterCount counts the appends that still wait for the verdicts.
@@ -29,7 +34,7 @@ type commitBatch struct {
 func (g *Gateway) submitCommit(a *appendOperation) {
 	s := &g.session
 	batch := s.batches.getElement(s.batches.getEnd() - 1)
-	if batch == nil || batch.number < s.unsentNumber || batch.weight >= maxCommitBatchWeight {
+	if batch == nil || batch.number < s.unsentNumber || batch.byteCount >= maxCommitBatchBytes {
 		batch = &commitBatch{mapVersion: g.topology.clusterMap.Version}
 		batch.number = s.batches.pushBack(batch)
 	}
@@ -37,7 +42,7 @@ func (g *Gateway) submitCommit(a *appendOperation) {
 		batch.setRestored(len(batch.appends), a.restored)
 	}
 	batch.appends = append(batch.appends, a)
-	batch.weight += a.weight
+	batch.byteCount += a.commitBytes
 	batch.waiterCount++
 	a.commitBatch = batch
 }

@@ -12,9 +12,6 @@ const (
 	maxContendedItems = 1 << 14
 	// contentionTimeout is how long an item counts as contended after a refusal.
 	contentionTimeout = time.Second
-	// maxItemWeight is the share of the append quota that the appends of one
-	// contended item may take, so that they cannot starve other appends.
-	maxItemWeight = quotaBytes / 4
 	// A conflict suggests a random delay of up to retryDelayPerContender for each
 	// unfinished append on the item, so that the contenders do not return together.
 	retryDelayPerContender = time.Millisecond
@@ -35,9 +32,8 @@ type contendedItem struct {
 	// are therefore not written yet. This decides no order between writers: the lock does.
 	candidate *appendOperation
 	deferred  []*appendOperation
-	// appendCount and weight cover the unfinished appends admitted by the item.
+	// appendCount counts the unfinished appends admitted by the item.
 	appendCount int64
-	weight      int64
 	// retryClaim is the unanswered request for the item's lock, and isLocked is set if the previous one had to wait.
 	retryClaim  *retryClaim
 	isLocked    bool
@@ -62,27 +58,16 @@ func (items contentionTable) findContendedItem(a *appendOperation, index int) *c
 	return items[getContentionKey(&a.commit.Guards[index])]
 }
 
-// admitByItem charges a to its busiest contended item. It returns false if it
-// refused a.
-func (g *Gateway) admitByItem(a *appendOperation) bool {
-	var busiest *contendedItem
+// joinContendedItem adds a to its busiest contended item, if it has one.
+func (g *Gateway) joinContendedItem(a *appendOperation) {
 	for index := range a.commit.Guards {
-		if item := g.contended.findContendedItem(a, index); item != nil && (busiest == nil || item.weight > busiest.weight) {
-			busiest, a.admittedGuard = item, index
+		if item := g.contended.findContendedItem(a, index); item != nil && (a.admittedBy == nil || item.appendCount > a.admittedBy.appendCount) {
+			a.admittedBy, a.admittedGuard = item, index
 		}
 	}
-	if busiest == nil {
-		return true
+	if a.admittedBy != nil {
+		a.admittedBy.appendCount++
 	}
-	if busiest.weight >= maxItemWeight {
-		g.env.Probe("gateway.item_overloaded")
-		a.failOperation(g, newOverloadedError("%d appends already contend for one item of this request", busiest.appendCount))
-		return false
-	}
-	a.admittedBy = busiest
-	busiest.appendCount++
-	busiest.weight += a.weight
-	return true
 }
 
 // beginAttempt starts the checks of a, and marks it if it is likely or certain to be refused.
@@ -118,7 +103,6 @@ func (a *appendOperation) findOwnMatch() int {
 func (g *Gateway) leaveContendedItem(a *appendOperation, firstPosition uint64) {
 	if item := a.admittedBy; item != nil {
 		item.appendCount--
-		item.weight -= a.weight
 		if firstPosition != 0 && a.findOwnMatch() >= 0 {
 			item.lastMatch = max(item.lastMatch, firstPosition+uint64(a.findOwnMatch()))
 		}

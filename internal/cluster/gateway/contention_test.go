@@ -92,21 +92,3 @@ func TestReadThatFailsTheCandidateRestartsItsContenders(t *testing.T) {
 	requireConflict(t, outdated.err, 980)
 	require.Equal(t, 3, h.acknowledgePrepares())
 }
-
-func TestContendedItemGetsAQuarterOfTheQuota(t *testing.T) {
-	h := newContendedHarness(t)
-	submitLargeAppend := func(tag string) error {
-		request := newConditionalRequest(tag, 950)
-		request.Events[0].Data = make([]byte, dcb.MaxEventDataBytes)
-		return h.submitAppend(request).err
-	}
-	require.NoError(t, submitLargeAppend("hot"))
-	appendWeight := h.gateway.appendQuota.getTotalWeight()
-	var err error
-	for err == nil {
-		err = submitLargeAppend("hot")
-	}
-	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(err))
-	require.InDelta(t, quotaBytes/4, h.gateway.appendQuota.getTotalWeight(), float64(appendWeight))
-	require.NoError(t, submitLargeAppend("other"))
-}

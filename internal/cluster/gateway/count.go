@@ -21,12 +21,10 @@ type countOperation struct {
 
 func newCountOperation(hasher protocol.Hasher, call backend.CountCall) *countOperation {
 	c := &countOperation{call: call, totals: make([]protocol.Total, len(call.Request.Items))}
-	c.weight = operationBytes
 	names := fingerprinter{hasher: hasher}
 	for _, queryItem := range call.Request.Items {
 		item := names.hashItem(queryItem)
 		c.items = append(c.items, item)
-		c.weight += estimateScanBytes(hasher, item)
 	}
 	return c
 }
@@ -76,11 +74,11 @@ func (c *countOperation) finishIfComplete(g *Gateway) {
 			return
 		}
 	}
-	c.closeOperation(&g.readQuota)
+	c.closeOperation(g)
 	c.call.Done(result, nil)
 }
 
 func (c *countOperation) failOperation(g *Gateway, err *dcb.Error) {
-	c.closeOperation(&g.readQuota)
+	c.closeOperation(g)
 	c.call.Done(dcb.CountResult{}, err)
 }

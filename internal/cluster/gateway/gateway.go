@@ -13,6 +13,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
@@ -26,7 +27,7 @@ const (
 	// verdictTimeout bounds an append whose commit request is outstanding.
 	verdictTimeout = 4 * time.Second
 	// sweepInterval is the period of the checks of late appends, and of the ranking of peers.
-	sweepInterval = 50 * time.Millisecond
+	sweepInterval = credit.Interval
 	// expiryInterval is the period of the removal of idle soft state.
 	expiryInterval = time.Second
 )
@@ -54,12 +55,10 @@ type laneContext struct {
 type Gateway struct {
 	laneContext
 
-	// hasher, clusterID, keys and the quotas are shared with the goroutines that submit calls.
-	hasher      atomic.Pointer[protocol.Hasher]
-	clusterID   atomic.Pointer[string]
-	keys        keyGenerator
-	appendQuota quota
-	readQuota   quota
+	// hasher, clusterID and keys are shared with the goroutines that submit calls.
+	hasher    atomic.Pointer[protocol.Hasher]
+	clusterID atomic.Pointer[string]
+	keys      keyGenerator
 
 	leader   leaderLink
 	session  session
@@ -72,6 +71,9 @@ type Gateway struct {
 	forwards     forwardTable
 	forwardTasks forwardTasks
 	runningReads runningReads
+	admission    admission
+	// operationCount counts the unfinished calls.
+	operationCount int
 
 	// head is the highest position known to be committed.
 	head uint64
@@ -86,7 +88,6 @@ type Gateway struct {
 	// sweepCursor is the first serial number that is younger than prepareResendDelay. appendDeadlines holds the earlier ones.
 	sweepCursor     uint64
 	appendDeadlines deadlineQueue
-	latePartitions  latePartitions
 	// runnable holds the appends whose state changed since the last Flush.
 	runnable  []*appendOperation
 	chains    chainTable
@@ -105,6 +106,7 @@ func New(env machine.Environment, config Config) *Gateway {
 		keys:        keyGenerator{prefix: drawKeyPrefix(env)},
 		chains:      chainTable{},
 		contended:   contentionTable{},
+		admission:   newAdmission(),
 	}
 	// Request IDs start at a random number, so that a reply addressed to an
 	// earlier process start matches nothing.
@@ -174,8 +176,7 @@ func (g *Gateway) Flush() {
 		g.rankPeers()
 		g.forwards.decayRates()
 		g.probePeers()
-		g.appendQuota.adjustLimit()
-		g.readQuota.adjustLimit()
+		g.admission.adjustLimits(g.now)
 	}
 	if elapsed := g.now - g.expiredAt; elapsed >= expiryInterval {
 		g.expiredAt = g.now
@@ -189,12 +190,11 @@ func (g *Gateway) Flush() {
 	g.forwards.resendForwarded()
 	g.sendForwardReplies()
 	g.flushEpoch()
-	g.appendQuota.resumeStreams()
 }
 
 // GetIdleDuration implements machine.Idler.
 func (g *Gateway) GetIdleDuration() time.Duration {
-	if g.session.lease != 0 || g.locks.needsLease() || len(g.prepares.batches)+len(g.forwardTasks) > 0 || !g.appendQuota.isIdle() || !g.readQuota.isIdle() {
+	if g.session.lease != 0 || g.locks.needsLease() || len(g.prepares.batches)+len(g.forwardTasks)+g.operationCount > 0 {
 		return 0
 	}
 	return expiryInterval
@@ -224,8 +224,7 @@ type operation struct {
 	finished   bool
 	// runsDuringRestore marks the operations of the Backup service, which alone may see an incomplete history.
 	runsDuringRestore bool
-	// weight is the operation's share of its quota.
-	weight int64
+	lifetime          lifetime
 	// pendingScans counts the scans that have not delivered their last result.
 	pendingScans int
 }

@@ -105,17 +105,13 @@ func (g *Gateway) hedgeLookups() {
 func (g *Gateway) checkLateLookup(s *scan) {
 	t, owner := &g.lookups, s.owner.getOperation()
 	timeoutAt := max(s.sentAt, owner.answeredAt) + replicaTimeout
-	if owner.finished || g.now >= timeoutAt {
+	if owner.finished || g.stopIfEnded(s.owner) || g.now >= timeoutAt {
 		if !owner.finished {
 			s.owner.failOperation(g, dcb.Errorf(dcb.CodeUnavailable,
 				"no current replica of partition %d answered within %v", s.request.Partition, replicaTimeout))
 		}
 		t.closeLookup(s)
 		return
-	}
-	// Other kinds can be late by their own cost.
-	if s.request.Kind == protocol.LookupKey {
-		g.markIfLate(s.request.Partition, g.now-s.sentAt)
 	}
 	if g.now >= s.resendAt {
 		delay := t.getHedgeDelay(s.class)

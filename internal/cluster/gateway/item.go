@@ -40,15 +40,6 @@ func sumNames(item protocol.Item) (sum protocol.Fingerprint) {
 	return sum
 }
 
-// estimateScanBytes returns the quota weight of the scans that item needs.
-func estimateScanBytes(hasher protocol.Hasher, item protocol.Item) int64 {
-	weight := int64(max(scanBytes, nameBytes*countNames(item)))
-	if len(item.Tags) == 0 {
-		weight *= int64(hasher.PartitionCount)
-	}
-	return weight
-}
-
 const tagFrequencySlots = 1 << 14
 
 // tagFrequencies is a direct-mapped cache of the magnitude of tags' posting

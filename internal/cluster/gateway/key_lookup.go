@@ -11,7 +11,7 @@ func newKeyOperation(hasher protocol.Hasher, call backend.KeyCall) startable {
 	if call.Request.Fence {
 		return newFenceOperation(hasher, key, call)
 	}
-	k := &keyOperation{operation: operation{weight: operationBytes}, call: call, key: key}
+	k := &keyOperation{call: call, key: key}
 	for _, tag := range (&fingerprinter{hasher: hasher}).hashNames(tagName, call.Request.RequiredTags...) {
 		k.requiredPartitions = append(k.requiredPartitions, hasher.GetPartition(tag))
 	}
@@ -53,12 +53,12 @@ func (k *keyOperation) handleScanResult(g *Gateway, s *scan, result *protocol.Lo
 		k.failOperation(g, err)
 		return
 	}
-	k.closeOperation(&g.appendQuota)
+	k.closeOperation(g)
 	k.call.Done(status, nil)
 }
 
 func (k *keyOperation) failOperation(g *Gateway, err *dcb.Error) {
-	k.closeOperation(&g.appendQuota)
+	k.closeOperation(g)
 	k.call.Done(dcb.KeyStatus{}, err)
 }
 
@@ -67,7 +67,7 @@ func (k *keyOperation) failOperation(g *Gateway, err *dcb.Error) {
 func newFenceOperation(hasher protocol.Hasher, key protocol.Fingerprint, call backend.KeyCall) *appendOperation {
 	status := new(dcb.KeyStatus)
 	return &appendOperation{
-		operation: operation{weight: operationBytes}, keyStatus: status, skipsWrite: true,
+		commitBytes: commitEntryBytes, keyStatus: status, skipsWrite: true,
 		commit: protocol.CommitRequest{Key: key, IsFence: true, CallID: call.Request.CallID}, participants: []protocol.PartitionID{hasher.GetPartition(key)},
 		call: backend.AppendCall{Request: &dcb.AppendRequest{}, Done: func(_ dcb.AppendResult, err error) { call.Done(*status, err) }},
 	}

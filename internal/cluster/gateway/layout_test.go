@@ -9,6 +9,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
@@ -96,7 +97,7 @@ func TestHomeAvoidsThePartitionOfAHotTag(t *testing.T) {
 		for _, prepared := range h.takePrepares()["d"].Records {
 			homeCounts[prepared.Record.GetHome()]++
 		}
-		h.gateway.appends.getElement(h.gateway.appends.getEnd()-1).failOperation(h.gateway, newOverloadedError("ended by the test"))
+		h.gateway.appends.getElement(h.gateway.appends.getEnd()-1).failOperation(h.gateway, credit.NewRefusal("ended by the test"))
 	}
 	require.InDeltaSlice(t, []int{0, 10, 10, 10, 10}, homeCounts, 1)
 }

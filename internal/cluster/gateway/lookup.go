@@ -100,7 +100,7 @@ func (g *Gateway) handleLookupResults(from protocol.NodeID, results []protocol.L
 			isSampled[s.class] = true
 			g.lookups.recordAnswer(s, from)
 		}
-		if !g.lookups.closeLookup(s) {
+		if !g.lookups.closeLookup(s) || g.stopIfEnded(s.owner) {
 			continue
 		}
 		s.owner.getOperation().answeredAt = g.now

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 )
 
 const (
@@ -88,13 +89,12 @@ func (a *appendOperation) getResendTime() time.Duration {
 }
 
 func (g *Gateway) resendPrepares(a *appendOperation) {
-	partition, isMissing := g.topology.findMissingQuorum(a)
+	_, isMissing := g.topology.findMissingQuorum(a)
 	if a.skipsWrite || !isMissing {
 		// A new map can complete a quorum without a reply.
 		g.scheduleAppend(a)
 		return
 	}
-	g.markIfLate(partition, g.now-a.startedAt)
 	if g.now >= a.getResendTime() {
 		g.env.Probe("gateway.prepare_resent")
 		g.sendPrepares(a)
@@ -225,7 +225,7 @@ func (g *Gateway) handlePrepareRefusal(a *appendOperation, status protocol.Prepa
 	})
 	switch {
 	case found && status == protocol.PrepareOverloaded:
-		a.failOperation(g, newOverloadedError("the replicas of partition %d are overloaded", partition))
+		a.failOperation(g, credit.NewRefusal("the replicas of partition %d are overloaded", partition))
 	case found && status == protocol.PrepareDiskFull:
 		a.failOperation(g, newNoQuorumError(partition, "have a full disk"))
 	}

@@ -65,13 +65,12 @@ func newReadOperation(hasher protocol.Hasher, call backend.ReadCall) *readOperat
 	request := call.Request
 	queryItems := getQueryItems(request.Query)
 	r := &readOperation{call: call, items: make([]readItem, 0, len(queryItems))}
-	r.weight, r.maxBytes = operationBytes, min(cmp.Or(call.MaxResultBytes, pageBytes), pageBytes)
+	r.maxBytes = min(cmp.Or(call.MaxResultBytes, pageBytes), pageBytes)
 	names := fingerprinter{hasher: hasher}
 	for index, queryItem := range queryItems {
 		item := readItem{names.hashItem(queryItem), getItemAfter(request.After, request.ItemAfter, index)}
 		if !r.mergeTypeOnlyItem(item) {
 			r.items = append(r.items, item)
-			r.weight += estimateScanBytes(hasher, item.Item)
 		}
 	}
 	return r

@@ -75,7 +75,6 @@ func (r *readOperation) finishRead(g *Gateway) {
 		case err != nil:
 			r.failOperation(g, dcb.ConvertError(err))
 		default:
-			g.readQuota.recordSuccess(g.now - r.startedAt)
 			r.answerCalls(g, page, nil)
 		}
 	}

@@ -41,13 +41,12 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 		position, isGenerated := resend.ParseGeneratedKey(key, *l.gateway.clusterID.Load())
 		a.commit.KeyChecked, a.commit.FencesRefusal = position, request.NeedsFence() || !isGenerated && a.getChainLink() == nil
 	}
-	entryCount := 0
-	for index := range request.Events {
-		entryCount += 1 + len(request.Events[index].Tags) + len(request.Events[index].Metadata)
+	a.commitBytes = commitEntryBytes * (1 + len(a.commit.Events) + len(a.commit.Guards))
+	for index := range a.commit.Events {
+		a.commitBytes += nameBytes * len(a.commit.Events[index].Tags)
 	}
-	a.weight = int64(max(operationBytes, entryBytes*entryCount) + 2*len(a.stored.encoded))
 	for index := range a.commit.Guards {
-		a.weight += estimateScanBytes(hasher, a.commit.Guards[index].Item)
+		a.commitBytes += nameBytes * countNames(a.commit.Guards[index].Item)
 	}
 	// The cost is events times limits, which no state machine may spend.
 	sumOwnEvents(a.commit.Guards[len(a.commit.Guards)-len(request.Limits):], a.commit.Events)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 )
 
 // Naive contenders read an item's whole history before every attempt. Served together, those reads
@@ -64,7 +65,7 @@ func (queues rereadQueues) findQueue(r *readOperation) *rereadQueue {
 
 func (q *rereadQueue) addRead(g *Gateway, r *readOperation) {
 	if len(q.waiting) >= maxWaitingTurns*q.turnLength {
-		r.failOperation(g, newOverloadedError("%d reads of the whole history of a contended item are waiting; read only the new events", len(q.waiting)))
+		r.failOperation(g, credit.NewRefusal("%d reads of the whole history of a contended item are waiting; read only the new events", len(q.waiting)))
 		return
 	}
 	q.waiting = append(q.waiting, r)

@@ -32,7 +32,7 @@ func (t *runningReads) findSlot(r *readOperation) **readOperation {
 func (t *runningReads) joinRead(r *readOperation) bool {
 	slot := t.findSlot(r)
 	if running := *slot; running != nil && len(running.joinedReads) < maxJoinedReadCount && isSameRead(running, r) {
-		running.joinedReads = append(running.joinedReads, r)
+		running.joinedReads, running.lifetime = append(running.joinedReads, r), lifetime{}
 		return true
 	}
 	*slot = r
@@ -60,6 +60,6 @@ func (r *readOperation) answerCalls(g *Gateway, page dcb.ReadPage, err error) {
 		copied.Events = slices.Clone(page.Events)
 		joined.answerCalls(g, copied, err)
 	}
-	r.closeOperation(&g.readQuota)
+	r.closeOperation(g)
 	r.call.Done(page, err)
 }

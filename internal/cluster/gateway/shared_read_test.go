@@ -42,7 +42,7 @@ func TestOnlyIdenticalReadsShareALookup(t *testing.T) {
 		}), name)
 		require.Equal(t, first.result.Events, second.result.Events, name)
 		require.NotSame(t, &first.result.Events[0], &second.result.Events[0], name)
-		require.Zero(t, h.gateway.readQuota.getTotalWeight(), name)
+		require.Zero(t, h.gateway.operationCount, name)
 		require.Zero(t, h.gateway.runningReads, name)
 	}
 }

@@ -41,8 +41,8 @@ func (g *Gateway) handleVerdicts(from protocol.NodeID, reply *protocol.VerdictBa
 func (g *Gateway) applyVerdict(a *appendOperation, verdict *protocol.Verdict) {
 	switch verdict.Code {
 	case protocol.VerdictCommitted:
-		g.appendQuota.recordSuccess(g.now - a.startedAt)
 		if len(a.commit.Events) > 0 {
+			g.admission.commits.RecordLatency(g.now - a.startedAt)
 			g.stages.recordCommit(a, g.now)
 			g.hotTags.recordCommit(a.call.Request.Events)
 		}

@@ -8,6 +8,7 @@
 package paging
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"sync"
@@ -64,6 +65,9 @@ type Source struct {
 
 // Reader bounds the memory of read-ahead. Its zero value is ready for concurrent use.
 type Reader struct {
+	// MaxPageCount, if not 0, replaces MaxPagesAhead.
+	MaxPageCount int
+
 	mutex         sync.Mutex
 	reservedCount int
 	extraCount    int
@@ -122,10 +126,11 @@ func estimateSpan(request *dcb.ReadRequest) uint64 {
 func (r *Reader) reserveDepth() int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	depth := min(minDepth, MaxPagesAhead-r.reservedCount)
-	if r.reservedCount < MaxPagesAhead/2 {
+	depth, maxCount := minDepth, cmp.Or(r.MaxPageCount, MaxPagesAhead)
+	if r.reservedCount < maxCount/2 {
 		depth = MaxDepth
 	}
+	depth = min(depth, maxCount-r.reservedCount)
 	r.reservedCount += depth
 	return depth
 }

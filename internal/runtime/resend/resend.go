@@ -40,6 +40,11 @@ func (c *Call) RecordFailure(failure *dcb.Error) (mayResend bool) {
 	return failure.Code.IsTransient() && !c.IsChained
 }
 
+// WasOverloaded reports whether the latest failure has dcb.CodeOverloaded.
+func (c *Call) WasOverloaded() bool {
+	return c.lastError != nil && c.lastError.Code == dcb.CodeOverloaded
+}
+
 // RecordAbort ends the call in any state. unsent is the error of a call that was never sent.
 func (c *Call) RecordAbort(unsent *dcb.Error) {
 	switch {

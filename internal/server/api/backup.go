@@ -10,6 +10,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/server/readbudget"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -31,7 +32,7 @@ func (b *backupService) readPage(ctx context.Context, selected backend.RecordRan
 	if err := b.server.admitRequest(getCaller(ctx), RightBackup, selected); err != nil {
 		return nil, err
 	}
-	page, err := backend.Await(ctx, b.server.config.Archive.SubmitRecordReads, selected, dcb.CodeUnavailable)
+	page, err := runCall(ctx, b.server.pools.reads, readbudget.FullPageBytes, b.server.config.Archive.SubmitRecordReads, selected, dcb.CodeUnavailable)
 	if err != nil {
 		return nil, err
 	}

@@ -43,9 +43,7 @@ func TestUnsentCompressedPagesStayInTheReadBudget(t *testing.T) {
 		require.NoError(t, err)
 	}
 
-	// The stalled client is disconnected only if its pages exhaust the budget.
 	_, err = apitest.Connect(t, client.Config{}, address).Read(t.Context(), dcb.ReadRequest{})
 	require.NoError(t, err)
-	_, err = stalled.Recv()
-	require.Equal(t, codes.Unavailable, status.Code(err))
+	requireDisconnectionAtNextRead(t, connection)
 }

@@ -38,14 +38,16 @@ const (
 
 type connectionKey struct{}
 
-// getConnection returns the connection of an HTTP request or gRPC call, or nil.
-func getConnection(ctx context.Context) *connlimit.Connection {
+// getSocket returns the connection of an HTTP request or gRPC call, or nil.
+func getSocket(ctx context.Context) net.Conn {
 	if client, isGRPC := peer.FromContext(ctx); isGRPC {
-		return connlimit.Find(client.AuthInfo.(connectionInfo).connection)
+		return client.AuthInfo.(connectionInfo).connection
 	}
-	found, _ := ctx.Value(connectionKey{}).(*connlimit.Connection)
-	return found
+	socket, _ := ctx.Value(connectionKey{}).(net.Conn)
+	return socket
 }
+
+func getConnection(ctx context.Context) *connlimit.Connection { return connlimit.Find(getSocket(ctx)) }
 
 // estimateStreamCost counts decoded headers, of which HPACK can encode each in one byte.
 func estimateStreamCost(header map[string][]string) int64 {
@@ -91,7 +93,7 @@ func (s *Server) NewHTTPServer() *http.Server {
 			handler.ServeHTTP(writer, request)
 		}),
 		ConnContext: func(ctx context.Context, socket net.Conn) context.Context {
-			return context.WithValue(ctx, connectionKey{}, connlimit.Find(socket))
+			return context.WithValue(ctx, connectionKey{}, socket)
 		},
 		ConnState: func(socket net.Conn, state http.ConnState) {
 			if state == http.StateIdle {

@@ -39,15 +39,17 @@ type appendDecoder struct {
 	quantities []int64
 }
 
-// decodeSmallAppend decodes a PipelineCall. It returns a nil request unless the
+// decodeSmallAppend decodes a PipelineCall, whose other fields go to call. It returns a nil request unless the
 // call is an append without metadata. It does not retain encoded.
-func decodeSmallAppend(encoded []byte) (callID uint64, origin tagstorev1.PositionOrigin, request *dcb.AppendRequest) {
+func decodeSmallAppend(encoded []byte, call *pipelineCall) (request *dcb.AppendRequest) {
 	d := appendDecoder{rest: encoded}
-	callID, _ = d.readVarint(1)
+	call.result.Id, _ = d.readVarint(1)
 	content, isAppend := d.readBytes(2)
 	originNumber, _ := d.readVarint(8)
+	call.origin = tagstorev1.PositionOrigin(originNumber)
+	call.deadlineMilliseconds, _ = d.readVarint(9)
 	if !isAppend || len(d.rest) > 0 || len(encoded) > maxUncountedBytes {
-		return 0, 0, nil
+		return nil
 	}
 	memory := new(smallAppend)
 	d = appendDecoder{rest: bytes.Clone(content), names: memory.names[:0], integers: memory.integers[:0], quantities: memory.quantity[:0]}
@@ -72,9 +74,9 @@ func decodeSmallAppend(encoded []byte) (callID uint64, origin tagstorev1.Positio
 	requestCallID, _ := d.readVarint(15)
 	request.CallID = uint32(requestCallID)
 	if d.hasFailed || len(d.rest) > 0 {
-		return 0, 0, nil
+		return nil
 	}
-	return callID, tagstorev1.PositionOrigin(originNumber), request
+	return request
 }
 
 func (d *appendDecoder) readEvent() (event dcb.Event) {

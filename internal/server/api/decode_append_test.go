@@ -32,7 +32,8 @@ func encodeChainedAppend(t testing.TB) []byte {
 // compareDecoders reports whether decodeSmallAppend accepts encoded.
 func compareDecoders(t *testing.T, encoded []byte) bool {
 	input := bytes.Clone(encoded)
-	callID, origin, actual := decodeSmallAppend(input)
+	var decoded pipelineCall
+	actual := decodeSmallAppend(input, &decoded)
 	if actual == nil {
 		return false
 	}
@@ -41,7 +42,7 @@ func compareDecoders(t *testing.T, encoded []byte) bool {
 	require.NoError(t, call.UnmarshalVT(encoded))
 	expected, err := call.Append.ToDCB()
 	require.NoError(t, err)
-	require.True(t, call.Id == callID && call.PositionOrigin == origin && call.Read == nil && call.Count == nil)
+	require.True(t, call.Id == decoded.result.Id && call.PositionOrigin == decoded.origin && call.DeadlineMs == decoded.deadlineMilliseconds && call.Read == nil && call.Count == nil)
 	require.Equal(t, expected, actual)
 	return true
 }

@@ -141,13 +141,13 @@ func consumeField(encoded *[]byte) (number protowire.Number, content []byte, err
 	return number, content, nil
 }
 
-// findCallID returns the ID of an encoded PipelineCall that decodeMessage refused, or 0.
-func findCallID(encoded []byte) uint64 {
+// findVarint returns the first field of a message with fieldNumber, or 0.
+func findVarint(encoded []byte, fieldNumber protowire.Number) uint64 {
 	for {
 		number, content, err := consumeField(&encoded)
-		if err != nil || number == callIDFieldNumber {
-			id, _ := protowire.ConsumeVarint(content)
-			return id
+		if err != nil || number == fieldNumber {
+			value, _ := protowire.ConsumeVarint(content)
+			return value
 		}
 	}
 }

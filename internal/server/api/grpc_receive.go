@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
-	"github.com/wildgate/tagstore/internal/server/requestbudget"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -36,43 +36,43 @@ type receiver struct {
 	ctx       context.Context
 	transport transportStream
 	// account is charged for up to windowBytes of a message, which gRPC buffers while the call waits.
-	account     *requestbudget.Account
+	account     *credit.Account
 	windowBytes int64
 
 	// mutex guards the fields below, since a stream may still be receiving when it ends.
 	mutex sync.Mutex
 	// message has the latest message until the next one is requested.
-	message *requestbudget.Message
+	message *upload
 	header  [5]byte
 	size    int
 }
 
 // newReceiver takes no account for a stream of many messages.
-func (s *Server) newReceiver(ctx context.Context, class *requestbudget.Class, account *requestbudget.Account) *receiver {
+func (s *Server) newReceiver(ctx context.Context, account *credit.Account) *receiver {
 	return &receiver{
 		ctx: ctx, transport: grpc.ServerTransportStreamFromContext(ctx).(transportStream),
-		message: class.NewMessage(func() { closeGRPCConnection(ctx) }), account: account, windowBytes: s.getWindowBytes(),
+		message: s.newUpload(ctx, func() { closeGRPCConnection(ctx) }), account: account, windowBytes: s.getWindowBytes(),
 	}
 }
 
 func (r *receiver) releaseMessage() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.message.Release()
+	r.message.releaseCredit()
 }
 
 func (r *receiver) receiveMessage(message any) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.message.Release()
+	r.message.releaseCredit()
 	var data mem.BufferSlice
 	defer func() { data.Free() }()
 	if err := r.readMessage(&data); err != nil {
-		r.message.Release()
+		r.message.releaseCredit()
 		return err
 	}
 	r.size = data.Len()
-	r.message.FinishUpload(r.size)
+	r.message.finishUpload(r.size)
 	if generated, isGenerated := message.(generatedMessage); isGenerated {
 		message = decoderFunc(func(encoded []byte) error { return decodeMessage(encoded, generated) })
 	}
@@ -102,7 +102,7 @@ func (r *receiver) readMessage(data *mem.BufferSlice) error {
 			return err
 		}
 		*data = append(*data, chunk...)
-		r.message.RecordProgress(readChunkBytes)
+		r.message.recordProgress(readChunkBytes)
 	}
 	if isCompressed {
 		return r.decompressMessage(data)
@@ -111,12 +111,12 @@ func (r *receiver) readMessage(data *mem.BufferSlice) error {
 }
 
 func (r *receiver) reserveMemory(size int64, isCompressed bool) error {
-	if r.account != nil && size > requestbudget.SmallMessageBytes {
-		if err := r.account.Charge(int(min(size, r.windowBytes))); err != nil {
+	if r.account != nil && size > smallMessageBytes {
+		if err := r.account.Charge(min(size, r.windowBytes)); err != nil {
 			return err
 		}
 	}
-	return r.message.Reserve(r.ctx, size, !isCompressed)
+	return r.message.reserveBytes(size, !isCompressed)
 }
 
 func (r *receiver) decompressMessage(data *mem.BufferSlice) error {
@@ -132,9 +132,9 @@ func (r *receiver) decompressMessage(data *mem.BufferSlice) error {
 			defer closer.Close()
 		}
 		data.Free()
-		*data, err = mem.ReadAll(r.message.NewReader(r.ctx, io.LimitReader(source, tagstorev1.MaxMessageBytes+1)), mem.DefaultBufferPool())
+		*data, err = mem.ReadAll(&uploadReader{upload: r.message, source: io.LimitReader(source, tagstorev1.MaxMessageBytes+1)}, mem.DefaultBufferPool())
 	}
-	if requestbudget.IsRefusal(err) {
+	if isRefusal(err) {
 		return tagstorev1.ToGRPCError(err)
 	} else if err != nil {
 		return status.Errorf(codes.Internal, "decompressing a message: %v", err)
@@ -172,9 +172,9 @@ func (s *Server) meterService(service grpc.ServiceDesc) *grpc.ServiceDesc {
 		case method.ClientStreams:
 			service.Streams[index].Handler = s.meterClientStream(method.Handler)
 		case "/"+service.ServiceName+"/"+method.StreamName == tagstorev1.EventStore_Subscribe_FullMethodName:
-			service.Streams[index].Handler = s.meterServerStream(method.Handler, &s.requestBudget.Subscriptions)
+			service.Streams[index].Handler = s.meterServerStream(method.Handler, s.pools.subscriptions)
 		default:
-			service.Streams[index].Handler = s.meterServerStream(method.Handler, &s.requestBudget.Calls)
+			service.Streams[index].Handler = s.meterServerStream(method.Handler, s.pools.calls)
 		}
 	}
 	return &service
@@ -182,32 +182,32 @@ func (s *Server) meterService(service grpc.ServiceDesc) *grpc.ServiceDesc {
 
 func (s *Server) meterUnaryMethod(handle grpc.MethodHandler) grpc.MethodHandler {
 	return func(server any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
-		account := s.requestBudget.Calls.NewAccount(GetCallerName(ctx))
-		defer account.Close()
-		if err := account.Charge(streamCost); err != nil {
+		account, err := openAccount(ctx, s.pools.calls, streamCost)
+		if err != nil {
 			return nil, tagstorev1.ToGRPCError(err)
 		}
-		r := s.newReceiver(ctx, s.requestBudget.CallClass, account)
+		defer account.Close()
+		r := s.newReceiver(ctx, account)
 		defer r.releaseMessage()
 		return handle(server, ctx, func(message any) error {
 			if err := r.receiveMessage(message); err != nil {
 				return err
 			}
-			return tagstorev1.ToGRPCError(account.Charge(expansionFactor * min(r.size, requestbudget.SmallMessageBytes)))
+			return tagstorev1.ToGRPCError(account.Charge(expansionFactor * min(int64(r.size), smallMessageBytes)))
 		}, interceptor)
 	}
 }
 
 // meterServerStream moves the request to pool, because the client decides how long the response takes.
-func (s *Server) meterServerStream(handle grpc.StreamHandler, pool *requestbudget.Pool) grpc.StreamHandler {
+func (s *Server) meterServerStream(handle grpc.StreamHandler, pool *credit.Pool) grpc.StreamHandler {
 	return func(server any, stream grpc.ServerStream) error {
-		account := pool.NewAccount(GetCallerName(stream.Context()))
-		defer account.Close()
-		if err := account.Charge(responseStreamCost); err != nil {
+		account, err := openAccount(stream.Context(), pool, responseStreamCost)
+		if err != nil {
 			return tagstorev1.ToGRPCError(err)
 		}
+		defer account.Close()
 		return handle(server, meteredStream{stream, func(message any) error {
-			r := s.newReceiver(stream.Context(), s.requestBudget.CallClass, account)
+			r := s.newReceiver(stream.Context(), account)
 			defer r.releaseMessage()
 			if err := r.receiveMessage(message); err != nil {
 				return err
@@ -215,21 +215,22 @@ func (s *Server) meterServerStream(handle grpc.StreamHandler, pool *requestbudge
 			if err := r.transport.ReadMessageHeader(r.header[:]); !errors.Is(err, io.EOF) {
 				return status.Error(codes.Internal, "expected the end of the stream after one request message")
 			}
-			return tagstorev1.ToGRPCError(account.Charge(expansionFactor * r.size))
+			return tagstorev1.ToGRPCError(account.Charge(expansionFactor * int64(r.size)))
 		}})
 	}
 }
 
-// meterClientStream gives each method its own class, so that paused pipelines delay no routing frame.
+// meterClientStream gives each method its own pool of medium messages, so that paused pipelines delay no routing frame.
 func (s *Server) meterClientStream(handle grpc.StreamHandler) grpc.StreamHandler {
-	class := s.requestBudget.NewStreamClass()
+	mediumMessages := newMessagePool(s.config.MemoryBytes)
 	return func(server any, stream grpc.ServerStream) error {
-		account := s.requestBudget.Streams.NewAccount(GetCallerName(stream.Context()))
-		defer account.Close()
-		if err := account.Charge(clientStreamCost); err != nil {
+		account, err := openAccount(stream.Context(), s.pools.streams, clientStreamCost)
+		if err != nil {
 			return tagstorev1.ToGRPCError(err)
 		}
-		r := s.newReceiver(stream.Context(), class, nil)
+		defer account.Close()
+		r := s.newReceiver(stream.Context(), nil)
+		r.message.medium, r.message.timeout = mediumMessages, 0
 		context.AfterFunc(stream.Context(), r.releaseMessage)
 		return handle(server, meteredStream{stream, r.receiveMessage})
 	}

@@ -1,7 +1,10 @@
 package api_test
 
 import (
+	"context"
 	"io"
+	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -86,35 +89,43 @@ func (l *delayedLane) SubmitReads(calls []backend.ReadCall) {
 	}
 }
 
-// congestedLane has a backlog until resumption is closed.
-type congestedLane struct {
-	backend.Backend
-	resumption chan struct{}
+func TestPipelineWithoutCreditPausesAndThenDropsExpiredCalls(t *testing.T) {
+	lane := withholdingLane{new(apitest.Store).NewLane(), make(chan []backend.AppendCall)}
+	_, store := startSmallServer(t, lane)
+	stream, err := store.Pipeline(t.Context())
+	require.NoError(t, err)
+	small := tagstorev1.FromAppendRequest(apitest.NewAppend(1))
+	require.NoError(t, stream.Send(&tagstorev1.PipelineRequest{ClockMs: 5000, Calls: []*tagstorev1.PipelineCall{
+		{Id: 1, Append: newLargeAppend(3), DeadlineMs: 65_000}, {Id: 2, Append: newLargeAppend(2), DeadlineMs: 5010}, {Id: 3, Append: small},
+	}}))
+	withheld := <-lane.withheld
+	require.Len(t, withheld, 1)
+	require.Equal(t, time.Minute, withheld[0].Timeout)
+	time.Sleep(10 * time.Millisecond)
+	lane.Lane.SubmitAppends(withheld)
+	var results []*tagstorev1.PipelineResult
+	for len(results) < 3 {
+		response, err := stream.Recv()
+		require.NoError(t, err)
+		results = append(results, response.Results...)
+	}
+	require.Equal(t, backend.ErrCallEnded.Message, results[1].Error.GetMessage())
+	require.EqualValues(t, 4, results[2].Append.GetLastPosition())
 }
 
-func (l congestedLane) GetResumption(int) <-chan struct{} { return l.resumption }
-
-func TestPipelineSubmitsNoAppendDuringABacklog(t *testing.T) {
-	lane := congestedLane{new(apitest.Store).NewLane(), make(chan struct{})}
-	stream, err := tagstorev1.NewEventStoreClient(dialLane(t, lane)).Pipeline(t.Context())
-	require.NoError(t, err)
-	require.NoError(t, stream.Send(&tagstorev1.PipelineRequest{Calls: []*tagstorev1.PipelineCall{
-		{Id: 1, Read: &tagstorev1.ReadRequest{}},
-		{Id: 2, Append: &tagstorev1.AppendRequest{Events: []*tagstorev1.Event{{Type: "T"}}}},
-	}}))
-	receiveResult := func() *tagstorev1.PipelineResult {
-		for {
-			response, err := stream.Recv()
-			require.NoError(t, err)
-			if len(response.Results) > 0 {
-				require.Len(t, response.Results, 1)
-				return response.Results[0]
-			}
-		}
+func TestHTTPTimeoutEndsTheCall(t *testing.T) {
+	lane := withholdingLane{new(apitest.Store).NewLane(), make(chan []backend.AppendCall, 1)}
+	server, _ := startSmallServer(t, lane)
+	for timeout, expected := range map[string]int{"1s": http.StatusBadRequest, "10": http.StatusGatewayTimeout} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, server.URL+"/v1/append", strings.NewReader(`{"events":[{"type":"T"},{"type":"T"}]}`))
+		require.NoError(t, err)
+		request.Header.Set("Tagstore-Timeout-Ms", timeout)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, expected, response.StatusCode)
 	}
-	require.Zero(t, receiveResult().Read.Head)
-	close(lane.resumption)
-	require.EqualValues(t, 1, receiveResult().Append.LastPosition)
+	require.ErrorIs(t, (<-lane.withheld)[0].Context.Err(), context.DeadlineExceeded)
 }
 
 func TestPipelineBoundsCallsAndAnswersAllBeforeEnding(t *testing.T) {
@@ -130,7 +141,7 @@ func TestPipelineBoundsCallsAndAnswersAllBeforeEnding(t *testing.T) {
 	response, err := stream.Recv()
 	for ; err == nil; response, err = stream.Recv() {
 		for _, result := range response.Results {
-			require.LessOrEqual(t, result.Read.Position, uint64(2048))
+			require.LessOrEqual(t, result.Read.Position, uint64(1024))
 			answered[result.Id] = true
 		}
 	}

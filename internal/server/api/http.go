@@ -178,7 +178,7 @@ func (s *Server) handleRead(writer http.ResponseWriter, request *http.Request) e
 		return jsonapi.AppendEvent(buffer, event)
 	}
 	hasWritten := false
-	err = s.readEvents(request.Context(), s.openResponseAccount(writer), decoded, func(page dcb.ReadPage) error {
+	err = s.readEvents(request.Context(), s.openResponseAccount(request.Context(), writer), decoded, func(page dcb.ReadPage) error {
 		if !hasWritten {
 			hasWritten = true
 			_, _ = io.WriteString(writer, `{"events":[`) // The next write repeats an error.

@@ -13,6 +13,9 @@ import (
 // MaxUnwrittenBytes is the size from which encoded answers are written before further ones are encoded.
 const MaxUnwrittenBytes = 64 << 10
 
+// lineCost is assumed for a call that is not decoded yet.
+const lineCost = 2 * callCost
+
 // ReadBatch returns the calls in the body of a request to a route of HandleBody.
 // Until the handler returns, each counts against the node's bound on unanswered requests.
 func ReadBatch(writer http.ResponseWriter, request *http.Request) ([][]byte, error) {
@@ -24,7 +27,7 @@ func ReadBatch(writer http.ResponseWriter, request *http.Request) ([][]byte, err
 	if err != nil {
 		return nil, err
 	}
-	return lines, request.Body.(*meteredBody).account.Charge(len(lines) * plainCallCost)
+	return lines, request.Body.(*meteredBody).account.Charge(int64(len(lines)) * lineCost)
 }
 
 // WriteLines sends a part of a newline-delimited response at once. A client that does not read loses its connection.
@@ -51,8 +54,13 @@ func (s *Server) handleBatch(writer http.ResponseWriter, request *http.Request) 
 	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
-	p := s.newPipeline(ctx, s.openResponseAccount(writer))
-	defer p.account.Close()
+	p := s.newPipeline(ctx, s.openResponseAccount(ctx, writer))
+	defer p.closeAccounts()
+	// Unlike a stream, a batch can be refused as a whole.
+	if err := p.appendCredit.Acquire(ctx, int64(len(lines))*lineCost, creditTimeout); err != nil {
+		return err
+	}
+	p.appendCredit.Release(int64(len(lines)) * lineCost)
 	p.bindLane(s.selectAppendLane(int64(len(lines))))
 	defer s.unaryAppendsInFlight.Add(-int64(len(lines)))
 	go p.startLines(ctx, lines)
@@ -74,9 +82,9 @@ func (s *Server) handleBatch(writer http.ResponseWriter, request *http.Request) 
 
 func (p *pipeline) startLines(ctx context.Context, lines [][]byte) {
 	defer p.submitCalls()
-	now := time.Now()
+	p.now = time.Now()
 	for index, line := range lines {
-		call := &pipelineCall{pipeline: p, startTime: now}
+		call := &pipelineCall{pipeline: p}
 		call.result.Id = uint64(index)
 		decoded, err := p.decodeLine(call, line)
 		if p.startCall(ctx, call, len(line), decoded, err) != nil {
@@ -111,9 +119,9 @@ func (p *pipeline) writeAnswers(writer http.ResponseWriter, calls []*pipelineCal
 	buffer := partBuffers.Get().(*[]byte)
 	defer partBuffers.Put(buffer)
 	*buffer = (*buffer)[:0]
-	now, writtenCount := time.Now(), 0
+	p.observeResults(calls)
+	writtenCount := 0
 	for i, call := range calls {
-		call.observeResult(now)
 		if *buffer = call.appendAnswer(*buffer); len(*buffer) < MaxUnwrittenBytes && i < len(calls)-1 {
 			continue
 		}

@@ -6,11 +6,12 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/server/requestbudget"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -19,29 +20,31 @@ const (
 	maxBodyBytes = tagstorev1.MaxMessageBytes
 	// bodyTimeout bounds the time for which an incomplete body holds memory.
 	bodyTimeout = time.Minute
+	// timeoutHeader has the milliseconds after which the caller stops waiting.
+	timeoutHeader = "Tagstore-Timeout-Ms"
 )
 
 // meteredBody has the memory of a request. Only readAll reserves any, since a proxied body is never held as a whole.
 type meteredBody struct {
 	io.ReadCloser
-	account *requestbudget.Account
-	message *requestbudget.Message
+	account *credit.Account
+	message *upload
 	// isComplete is set once readAll has read the whole body.
 	isComplete atomic.Bool
 }
 
 // readAll takes a negative size if that is unknown.
-func (b *meteredBody) readAll(ctx context.Context, size int64) ([]byte, error) {
-	if err := b.message.Reserve(ctx, min(size, maxBodyBytes), true); err != nil {
+func (b *meteredBody) readAll(size int64) ([]byte, error) {
+	if err := b.message.reserveBytes(min(size, maxBodyBytes), true); err != nil {
 		return nil, err
 	}
-	body, err := io.ReadAll(b.message.NewReader(ctx, b))
+	body, err := io.ReadAll(&uploadReader{upload: b.message, source: b})
 	if err != nil {
 		return nil, err
 	}
 	b.isComplete.Store(true)
-	b.message.FinishUpload(len(body))
-	return body, b.account.Charge(expansionFactor * min(len(body), requestbudget.SmallMessageBytes))
+	b.message.finishUpload(len(body))
+	return body, b.account.Charge(expansionFactor * min(int64(len(body)), smallMessageBytes))
 }
 
 // abortRequest ends a request whose memory another one needs. A complete one holds that memory until its write fails.
@@ -60,17 +63,26 @@ func (s *Server) HandleBody(pattern string, right Right, handler func(http.Respo
 	s.Handle(pattern, right, s.limitBody(handler))
 }
 
-// limitBody applies the limits above and the request budget to a handler that calls ReadBody.
+// limitBody applies the limits above, the credit of a call and its timeout to a handler that calls ReadBody.
 func (s *Server) limitBody(handler FallibleHandler) FallibleHandler {
 	return func(writer http.ResponseWriter, request *http.Request) error {
-		account := s.requestBudget.Calls.NewAccount(GetCallerName(request.Context()))
-		defer account.Close()
-		if err := account.Charge(streamCost); err != nil {
+		if text := request.Header.Get(timeoutHeader); text != "" {
+			milliseconds, err := strconv.ParseUint(text, 10, 32)
+			if err != nil || milliseconds == 0 {
+				return dcb.Errorf(dcb.CodeInvalidArgument, "header %s is %.40q; expected a positive 32-bit integer", timeoutHeader, text)
+			}
+			ctx, cancel := context.WithTimeout(request.Context(), time.Duration(milliseconds)*time.Millisecond)
+			defer cancel()
+			request = request.WithContext(ctx)
+		}
+		account, err := openAccount(request.Context(), s.pools.calls, streamCost)
+		if err != nil {
 			return err
 		}
+		defer account.Close()
 		body := &meteredBody{ReadCloser: http.MaxBytesReader(writer, request.Body, maxBodyBytes), account: account}
-		body.message = s.requestBudget.CallClass.NewMessage(func() { body.abortRequest(http.NewResponseController(writer)) })
-		defer body.message.Release()
+		body.message = s.newUpload(request.Context(), func() { body.abortRequest(http.NewResponseController(writer)) })
+		defer body.message.releaseCredit()
 		request.Body = body
 		return handler(writer, request)
 	}
@@ -91,14 +103,14 @@ func ReadBody(writer http.ResponseWriter, request *http.Request) (body []byte, e
 	controller := http.NewResponseController(writer)
 	_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
 	if metered, isMetered := request.Body.(*meteredBody); isMetered {
-		body, err = metered.readAll(request.Context(), request.ContentLength)
+		body, err = metered.readAll(request.ContentLength)
 	} else {
 		body, err = io.ReadAll(request.Body)
 	}
 	switch _, isTooLarge := errors.AsType[*http.MaxBytesError](err); {
 	case isTooLarge:
 		return nil, &dcb.Error{Code: dcb.CodeInvalidArgument, TooLarge: true, Message: fmt.Sprintf("the request body exceeds %d bytes", maxBodyBytes)}
-	case requestbudget.IsRefusal(err):
+	case isRefusal(err):
 		// Many clients read no response until they have sent the whole body.
 		_, _ = io.Copy(io.Discard, request.Body)
 		return nil, err

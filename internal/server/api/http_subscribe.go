@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
@@ -25,16 +26,15 @@ const (
 func (s *Server) handleSubscribe(writer http.ResponseWriter, request *http.Request) error {
 	stream := eventStream{writer: writer, getClusterID: s.config.GetClusterID}
 	parsed, err := parseSubscribeRequest(request)
-	account := s.requestBudget.Subscriptions.NewAccount(GetCallerName(request.Context()))
-	defer account.Close()
-	if err == nil {
-		err = account.Charge(responseStreamCost + expansionFactor*len(request.URL.RawQuery))
+	account, refusal := openAccount(request.Context(), s.pools.subscriptions, responseStreamCost+expansionFactor*len(request.URL.RawQuery))
+	if refusal == nil {
+		defer account.Close()
 	}
-	if err == nil {
+	if err = cmp.Or(err, refusal); err == nil {
 		stream.start, err = s.resolveStart(request.Context(), &parsed)
 	}
 	if err == nil {
-		err = s.subscribeToEvents(request.Context(), s.openResponseAccount(writer), parsed, stream.start, stream.writeUpdate)
+		err = s.subscribeToEvents(request.Context(), s.openResponseAccount(request.Context(), writer), parsed, stream.start, stream.writeUpdate)
 	}
 	// Any status but 200 ends an EventSource permanently, while it reconnects after the end of a stream.
 	reconnects := strings.Contains(request.Header.Get("Accept"), eventStreamType) || request.Header.Get("Last-Event-ID") != ""

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -23,7 +22,7 @@ func (s *Server) lookupKey(ctx context.Context, request *dcb.KeyRequest) (status
 	if err := s.admitRequest(getCaller(ctx), getKeyLookupRight(request), request); err != nil {
 		return status, err
 	}
-	return backend.Await(ctx, s.selectLane(&s.unaryCallCount).SubmitKeyLookups, request, dcb.CodeUnavailable)
+	return runCall(ctx, s.pools.reads, receiptCost, s.selectLane(&s.unaryCallCount).SubmitKeyLookups, request, dcb.CodeUnavailable)
 }
 
 func (s *Server) lookupKeyAsJSON(ctx context.Context, request *dcb.KeyRequest) (jsonapi.KeyStatus, error) {

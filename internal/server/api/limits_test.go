@@ -100,7 +100,14 @@ func TestStalledSubscribersDoNotBlockLargeReads(t *testing.T) {
 	page, err := apitest.Connect(t, client.Config{}, address).Read(t.Context(), dcb.ReadRequest{})
 	require.NoError(t, err)
 	require.True(t, slices.Equal(data, page.Events[0].Data))
-	_, err = stalled.Recv()
+	requireDisconnectionAtNextRead(t, connection)
+}
+
+// requireDisconnectionAtNextRead fails unless the stalled pages of connection exhaust the budget.
+func requireDisconnectionAtNextRead(t *testing.T, connection *grpc.ClientConn) {
+	waiting, err := tagstorev1.NewEventStoreClient(connection).Read(t.Context(), &tagstorev1.ReadRequest{})
+	require.NoError(t, err)
+	_, err = waiting.Recv()
 	require.Equal(t, codes.Unavailable, status.Code(err))
 }
 

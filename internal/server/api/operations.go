@@ -89,14 +89,15 @@ func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest) (
 	}
 	lane := s.selectAppendLane(1)
 	defer s.unaryAppendsInFlight.Add(-1)
-	result, err = backend.Await(ctx, func(calls []backend.AppendCall) {
-		calls[0].Caller = caller.describeCaller()
-		lane.SubmitAppends(calls)
-	}, request, dcb.CodeOutcomeUnknown)
+	pool, cost := s.pools.appends, estimateAppendCost(request)
+	if cost >= minLargeAppendCost {
+		pool = s.pools.largeAppends
+	}
+	result, err = runCall(ctx, pool, cost, lane.SubmitAppends, request, dcb.CodeOutcomeUnknown)
 	if missed := getMissedRead(caller, request, err); missed != nil {
-		account := s.readBudget.OpenAccount(nil) // It never sends, so it cannot stall.
+		account := s.readBudget.OpenAccount(newClient(ctx, nil)) // It never sends, so it cannot stall.
 		defer account.Close()
-		page, readError := backend.Await(ctx, account.BindLane(lane), missed, dcb.CodeUnavailable)
+		page, readError := runCall(ctx, s.pools.reads, estimateReadCost(missed), account.BindLane(lane), missed, dcb.CodeUnavailable)
 		err = attachMissedEvents(err, page, readError)
 	}
 	return result, err
@@ -128,7 +129,7 @@ func (s *Server) readFirstPage(ctx context.Context, account *readbudget.Account,
 
 func (s *Server) newPageReader(ctx context.Context, account *readbudget.Account) paging.ReadPageFunc {
 	return func(request *dcb.ReadRequest) (dcb.ReadPage, error) {
-		return backend.Await(ctx, account.BindLane(s.selectLane(&s.unaryCallCount)), request, dcb.CodeUnavailable)
+		return runCall(ctx, s.pools.reads, estimateReadCost(request), account.BindLane(s.selectLane(&s.unaryCallCount)), request, dcb.CodeUnavailable)
 	}
 }
 
@@ -137,5 +138,5 @@ func (s *Server) countEvents(ctx context.Context, request *dcb.CountRequest) (re
 	if err := s.admitPositions(getCaller(ctx), RightRead, request, namesHistory(ctx)); err != nil {
 		return result, err
 	}
-	return backend.Await(ctx, s.selectLane(&s.unaryCallCount).SubmitCounts, request, dcb.CodeUnavailable)
+	return runCall(ctx, s.pools.reads, callCost+estimateItemsCost(request.Items), s.selectLane(&s.unaryCallCount).SubmitCounts, request, dcb.CodeUnavailable)
 }

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -13,39 +15,34 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-const (
-	heartbeatInterval = 100 * time.Millisecond
-	// maxInFlightCost bounds the calls of one stream whose results are unsent.
-	// At the bound the stream is not read, and flow control blocks the client.
-	// A call costs its size plus one of the amounts below, which allows at most
-	// 32,768 appends, or 2,048 calls that can return a page. A call whose small
-	// page is larger costs that instead, so one stream cannot use up the read budget.
-	maxInFlightCost = 64 << 20
-	plainCallCost   = 2 << 10
-	pageCallCost    = 32 << 10
-	// keyCallCost allows 8,192 key lookups, whose results are rarely near their limit.
-	keyCallCost = 8 << 10
-)
+const heartbeatInterval = 100 * time.Millisecond
 
 // pipeline serves one Pipeline stream, or one HTTP batch, for which stream is nil. One goroutine receives calls and submits
 // them, in order, to one lane. The lane's callbacks queue the outcomes. A second
 // goroutine converts and sends whatever has been queued since its last send.
 type pipeline struct {
-	server   *Server
-	stream   tagstorev1.EventStore_PipelineServer
-	caller   *Token
-	capacity *semaphore.Weighted
-	account  *readbudget.Account
+	server  *Server
+	stream  tagstorev1.EventStore_PipelineServer
+	caller  *Token
+	ctx     context.Context
+	account *readbudget.Account
+	// A call holds credit until its result is sent. Without credit the stream is not read, and flow control blocks the client.
+	appendCredit, largeAppendCredit, readCredit, otherCredit *credit.Account
+	// meanAppendCost converts credit to a number of appends.
+	meanAppendCost atomic.Int64
 	// namesHistory is set if the stream or batch names the history of its calls' positions.
 	namesHistory bool
 
 	// lane is chosen at the first call, so streams used only for discovery do not skew the spread.
 	lane        backend.Backend
 	submitReads func([]backend.ReadCall)
+	// now is the time at which the receiver last stopped waiting. clockOrigin is the zero of the deadlines in its batch.
+	now, clockOrigin time.Time
 	// The receiver decodes into message, and collects the admitted calls.
 	message    tagstorev1.PipelineCall
 	appends    []backend.AppendCall
@@ -62,16 +59,20 @@ type pipeline struct {
 	notices  []*tagstorev1.YieldNotice
 	// sendSignal wakes the sender when finished or notices becomes non-empty.
 	sendSignal chan struct{}
+	// unanswered has one permit per call that holds credit.
+	unanswered *semaphore.Weighted
 }
 
 // pipelineCall is one call from its receipt to the sending of its result.
 type pipelineCall struct {
-	pipeline  *pipeline
-	cost      int64
-	startTime time.Time
-	metrics   *operationMetrics
-	request   *dcb.AppendRequest
-	origin    tagstorev1.PositionOrigin
+	pipeline             *pipeline
+	credit               *credit.Account
+	cost                 int64
+	startTime            time.Time
+	deadlineMilliseconds uint64
+	metrics              *operationMetrics
+	request              *dcb.AppendRequest
+	origin               tagstorev1.PositionOrigin
 	// result gets page and err from the sender: callbacks run on the lane's
 	// goroutine, where converting events would delay other calls.
 	result tagstorev1.PipelineResult
@@ -84,10 +85,21 @@ type pipelineCall struct {
 func (s *Server) newPipeline(ctx context.Context, account *readbudget.Account) *pipeline {
 	p := &pipeline{
 		server: s, caller: getCaller(ctx), account: account, namesHistory: namesHistory(ctx),
-		capacity: semaphore.NewWeighted(maxInFlightCost), sendSignal: make(chan struct{}, 1),
+		ctx: ctx, unanswered: semaphore.NewWeighted(math.MaxInt64), sendSignal: make(chan struct{}, 1),
+		appendCredit: s.pools.appends.OpenAccount(account.Client), readCredit: s.pools.reads.OpenAccount(account.Client),
+		largeAppendCredit: s.pools.largeAppends.OpenAccount(account.Client), otherCredit: s.pools.calls.OpenAccount(account.Client),
 	}
+	p.meanAppendCost.Store(4 * callCost)
 	p.lockClient = backend.LockClient{Caller: p.caller.describeCaller(), Yield: p.enqueueYieldNotice}
 	return p
+}
+
+func (p *pipeline) closeAccounts() {
+	p.account.Close()
+	p.appendCredit.Close()
+	p.largeAppendCredit.Close()
+	p.readCredit.Close()
+	p.otherCredit.Close()
 }
 
 func (p *pipeline) bindLane(lane backend.Backend) {
@@ -99,10 +111,10 @@ func (s *Server) servePipeline(stream tagstorev1.EventStore_PipelineServer) erro
 	defer cancel(nil)
 	p := s.newPipeline(ctx, s.openStreamAccount(ctx))
 	p.stream = stream
-	defer p.account.Close()
-	// Holding the whole capacity proves that all results were sent, and admits no further call.
+	defer p.closeAccounts()
+	// Holding all permits proves that all results were sent, and admits no further call.
 	drainAndEnd := func(cause error) {
-		_ = p.capacity.Acquire(ctx, maxInFlightCost) // Fails only if the stream has already ended.
+		_ = p.unanswered.Acquire(ctx, math.MaxInt64) // Fails only if the stream has already ended.
 		cancel(cause)
 	}
 	// This status has no Error detail: it says nothing about unanswered calls.

@@ -36,7 +36,7 @@ func (p *pipeline) collectLockRequest(call *pipelineCall, request *dcb.LockReque
 func (p *pipeline) collectLockRelease(call *pipelineCall, release *dcb.LockRelease) error {
 	err := release.Validate()
 	if err == nil {
-		p.capacity.Release(call.cost)
+		p.releaseCalls([]*pipelineCall{call})
 		if p.hasRequestedLocks {
 			p.locks = append(p.locks, backend.LockCall{Client: &p.lockClient, Release: release})
 		}

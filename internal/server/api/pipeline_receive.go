@@ -10,24 +10,30 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// The field numbers of PipelineRequest.calls and PipelineCall.id.
+// The field numbers of PipelineRequest.calls, PipelineRequest.clock_ms and PipelineCall.id.
 const (
 	callsFieldNumber  = 1
+	clockFieldNumber  = 2
 	callIDFieldNumber = 1
 )
 
-// maxSubmittedAppends bounds the appends that a stream submits between two checks of its lane's backlog.
-// An append above maxUncheckedAppendBytes always causes a check.
 const (
-	maxSubmittedAppends     = 512
-	maxUncheckedAppendBytes = 64 << 10
+	// maxCollectedAppends bounds the appends that wait for the rest of their batch to be decoded.
+	maxCollectedAppends = 512
+	// maxClockMilliseconds keeps a client's time from overflowing.
+	maxClockMilliseconds = 1 << 42
 )
 
-// receiveCalls decodes a batch call by call, so that the stream's capacity also
+func convertClock(milliseconds uint64) time.Duration {
+	return time.Duration(min(milliseconds, maxClockMilliseconds)) * time.Millisecond
+}
+
+// receiveCalls decodes a batch call by call, so that the stream's credit also
 // bounds what has been decoded.
 func (p *pipeline) receiveCalls(ctx context.Context) error {
 	defer p.releaseAllLocks()
@@ -50,7 +56,9 @@ func (p *pipeline) receiveCalls(ctx context.Context) error {
 
 func (p *pipeline) startCalls(ctx context.Context, batch []byte) error {
 	defer p.submitCalls()
-	for now := time.Now(); len(batch) > 0; {
+	p.now = time.Now()
+	p.clockOrigin = p.now.Add(-convertClock(findVarint(batch, clockFieldNumber)))
+	for len(batch) > 0 {
 		number, encoded, malformed := consumeField(&batch)
 		if malformed != nil {
 			return status.Error(codes.InvalidArgument, malformed.Message)
@@ -58,7 +66,7 @@ func (p *pipeline) startCalls(ctx context.Context, batch []byte) error {
 		if number != callsFieldNumber {
 			continue
 		}
-		call := &pipelineCall{pipeline: p, startTime: now}
+		call := &pipelineCall{pipeline: p}
 		decoded, err := p.decodeCall(call, encoded)
 		if err := p.startCall(ctx, call, len(encoded), decoded, err); err != nil {
 			return err
@@ -67,42 +75,30 @@ func (p *pipeline) startCalls(ctx context.Context, batch []byte) error {
 	return nil
 }
 
-// startCall waits for capacity, and then collects call or answers it with failure. It fails only when ctx ends.
+// startCall waits for credit, and then collects call or answers it with failure. It fails only when ctx ends.
 func (p *pipeline) startCall(ctx context.Context, call *pipelineCall, size int, decoded decodedCall, failure error) error {
-	call.cost = int64(size + decoded.getResultCost())
-	if !p.capacity.TryAcquire(call.cost) {
+	account, cost := p.estimateCost(decoded)
+	call.credit, call.cost = account, int64(max(cost, 2*size))
+	// An admitted HTTP batch may exceed the window.
+	if !account.TryAcquire(call.cost) && (p.stream != nil || account.Charge(call.cost) != nil) {
 		p.submitCalls()
-		if err := p.capacity.Acquire(ctx, call.cost); err != nil {
-			return err
+		if account.Acquire(ctx, call.cost, 0) != nil {
+			return context.Canceled
 		}
+		p.now = time.Now()
 	}
-	if decoded.append != nil && (len(p.appends)%maxSubmittedAppends == 0 || size > maxUncheckedAppendBytes) {
-		if err := p.awaitLane(ctx, size); err != nil {
-			return err
-		}
+	if !p.unanswered.TryAcquire(1) {
+		p.submitCalls()
+		<-ctx.Done()
+		return ctx.Err()
 	}
-	if failure == nil {
+	if call.startTime = p.now; failure == nil {
 		failure = p.admitCall(call, decoded)
 	}
 	if failure != nil {
 		call.enqueueResult(failure)
-	}
-	return nil
-}
-
-// awaitLane pauses the stream while its lane has a backlog. Flow control then keeps further
-// calls in the client, whereas each refusal would cost a decoding and return as a resend.
-func (p *pipeline) awaitLane(ctx context.Context, appendBytes int) error {
-	if len(p.appends) > 0 {
+	} else if len(p.appends) == maxCollectedAppends {
 		p.submitCalls()
-	}
-	if resumption := p.lane.GetResumption(appendBytes); resumption != nil {
-		p.submitCalls()
-		select {
-		case <-resumption:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
 	}
 	return nil
 }
@@ -117,33 +113,41 @@ type decodedCall struct {
 	release *dcb.LockRelease
 }
 
-func (d decodedCall) getResultCost() int {
+func (p *pipeline) estimateCost(d decodedCall) (account *credit.Account, cost int) {
 	switch {
+	case d.append != nil:
+		cost = estimateAppendCost(d.append)
+		mean := p.meanAppendCost.Load()
+		p.meanAppendCost.Store(mean + (int64(cost)-mean)/64)
+		if cost >= minLargeAppendCost {
+			return p.largeAppendCredit, cost
+		}
+		return p.appendCredit, cost
 	case d.read != nil:
-		return max(pageCallCost, readbudget.GetSmallPageBytes(d.read.Query))
-	case d.append != nil && d.append.ReturnMissedEvents && d.append.Condition != nil:
-		return max(pageCallCost, readbudget.GetSmallPageBytes(d.append.Condition.FailIfEventsMatch))
-	case d.lock != nil:
-		return max(pageCallCost, readbudget.GetSmallPageBytes(dcb.Query{Items: []dcb.QueryItem{d.lock.GetItem()}}))
+		return p.readCredit, estimateReadCost(d.read)
+	case d.count != nil:
+		return p.readCredit, callCost + estimateItemsCost(d.count.Items)
 	case d.key != nil:
-		return keyCallCost
+		return p.readCredit, receiptCost
+	case d.lock != nil:
+		return p.otherCredit, receiptCost + readbudget.GetSmallPageBytes(dcb.Query{Items: []dcb.QueryItem{d.lock.GetItem()}})
 	default:
-		return plainCallCost
+		return p.otherCredit, callCost
 	}
 }
 
 func (p *pipeline) decodeCall(call *pipelineCall, encoded []byte) (decoded decodedCall, err error) {
 	message, metrics := &p.message, p.server.metrics
-	if call.result.Id, call.origin, decoded.append = decodeSmallAppend(encoded); decoded.append != nil {
+	if decoded.append = decodeSmallAppend(encoded, call); decoded.append != nil {
 		call.metrics = metrics.appends
 		return decoded, nil
 	}
 	defer message.Reset()
 	if err := decodeMessage(encoded, message); err != nil {
-		call.result.Id = findCallID(encoded)
+		call.result.Id = findVarint(encoded, callIDFieldNumber)
 		return decoded, err
 	}
-	call.result.Id, call.origin = message.Id, message.PositionOrigin
+	call.result.Id, call.origin, call.deadlineMilliseconds = message.Id, message.PositionOrigin, message.DeadlineMs
 	switch {
 	case countSetFields(message.Append != nil, message.Read != nil, message.Count != nil, message.LookupKey != nil,
 		message.AcquireLock != nil, message.ReleaseLock != nil) != 1:
@@ -201,21 +205,34 @@ func (c *pipelineCall) admitRequest(right Right, request interface{ Validate() e
 func collectCall[Request interface{ Validate() error }, Result any](
 	call *pipelineCall, calls *[]backend.Call[Request, Result], right Right, request Request, done func(Result, error),
 ) error {
-	err := call.admitRequest(right, request)
-	if err == nil {
-		*calls = append(*calls, backend.Call[Request, Result]{Request: request, Done: done, Caller: call.pipeline.lockClient.Caller})
+	if err := call.admitRequest(right, request); err != nil {
+		return err
 	}
-	return err
+	p := call.pipeline
+	collected := backend.Call[Request, Result]{Request: request, Done: done, Caller: p.lockClient.Caller, Context: p.ctx}
+	if call.deadlineMilliseconds != 0 {
+		if collected.Timeout = convertClock(call.deadlineMilliseconds) - p.now.Sub(p.clockOrigin); collected.Timeout <= 0 {
+			return backend.ErrCallEnded
+		}
+	}
+	*calls = append(*calls, collected)
+	return nil
 }
 
 func (p *pipeline) submitCalls() {
-	if p.lane != nil {
-		flushCalls(&p.appends, p.lane.SubmitAppends)
-		flushCalls(&p.locks, p.lane.SubmitLocks)
-		flushCalls(&p.reads, p.submitReads)
-		flushCalls(&p.counts, p.lane.SubmitCounts)
-		flushCalls(&p.keyLookups, p.lane.SubmitKeyLookups)
+	if p.lane == nil {
+		return
 	}
+	if len(p.appends) > 0 && p.appendCredit.GetConnectionCredit() <= credit.MaxLightBytes {
+		for index := range p.appends {
+			p.appends[index].IsLight = true
+		}
+	}
+	flushCalls(&p.appends, p.lane.SubmitAppends)
+	flushCalls(&p.locks, p.lane.SubmitLocks)
+	flushCalls(&p.reads, p.submitReads)
+	flushCalls(&p.counts, p.lane.SubmitCounts)
+	flushCalls(&p.keyLookups, p.lane.SubmitKeyLookups)
 }
 
 func flushCalls[Call any](calls *[]Call, submit func([]Call)) {

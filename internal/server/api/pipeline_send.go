@@ -6,6 +6,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -68,7 +69,7 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 	sentInfo := p.server.info.getFresh()
 	client, redirect := p.server.clients.AddClient(getMobility(ctx))
 	defer client.Close()
-	err := p.stream.Send(&tagstorev1.PipelineResponse{Gateway: sentInfo, MoveTo: redirect, FallbackGateway: client.GetFallback()})
+	err := p.stream.Send(&tagstorev1.PipelineResponse{Gateway: sentInfo, MoveTo: redirect, AppendWindow: p.getAppendWindow(), FallbackGateway: client.GetFallback()})
 	var calls []*pipelineCall
 	for heartbeats := time.Tick(heartbeatInterval); err == nil; {
 		select {
@@ -83,7 +84,7 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 		case address := <-client.Moves:
 			err = p.sendResponse(&tagstorev1.PipelineResponse{MoveTo: address})
 		case <-heartbeats:
-			heartbeat := &tagstorev1.PipelineResponse{FallbackGateway: client.GetFallback()}
+			heartbeat := &tagstorev1.PipelineResponse{FallbackGateway: client.GetFallback(), AppendWindow: p.getAppendWindow()}
 			if info := p.server.info.latest.Load(); info != sentInfo {
 				heartbeat.Gateway, sentInfo = info, info
 			}
@@ -97,7 +98,7 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 }
 
 func (p *pipeline) sendResults(calls []*pipelineCall) error {
-	now := time.Now()
+	p.observeResults(calls)
 	results := make([]*tagstorev1.PipelineResult, 0, len(calls))
 	size := 0
 	for i, call := range calls {
@@ -106,7 +107,6 @@ func (p *pipeline) sendResults(calls []*pipelineCall) error {
 		} else if call.page != nil {
 			call.result.Read = tagstorev1.FromReadPage(*call.page)
 		}
-		call.observeResult(now)
 		results = append(results, &call.result)
 		size += call.result.SizeVT()
 		if size < tagstorev1.MaxBatchBytes && i < len(calls)-1 {
@@ -125,19 +125,39 @@ func (p *pipeline) sendResponse(response *tagstorev1.PipelineResponse) error {
 	return p.account.Send(func() error { return p.stream.Send(response) })
 }
 
-func (c *pipelineCall) observeResult(now time.Time) {
-	if c.metrics != nil {
-		c.metrics.observeCall(now.Sub(c.startTime), c.err)
-	}
+func (p *pipeline) getAppendWindow() uint32 {
+	return uint32(max(p.appendCredit.GetAllowance()/p.meanAppendCost.Load(), 1))
 }
 
-// releaseCalls frees the capacity and the pages of sent calls, while the sender still refers to them.
+// observeResults reports the latencies of finished calls to the metrics and the pools.
+func (p *pipeline) observeResults(calls []*pipelineCall) {
+	now := time.Now()
+	var appends, reads credit.LeastLatency
+	for _, c := range calls {
+		latency := now.Sub(c.startTime)
+		if c.metrics != nil {
+			c.metrics.observeCall(latency, c.err)
+		}
+		if c.err == nil && c.credit == p.appendCredit {
+			appends.RecordLatency(latency)
+		} else if c.err == nil && c.credit == p.readCredit {
+			reads.RecordLatency(latency)
+		}
+	}
+	p.server.pools.appends.RecordLatency(appends.TakeLatency(), now)
+	p.server.pools.reads.RecordLatency(reads.TakeLatency(), now)
+}
+
+// releaseCalls frees the credit and the pages of sent calls, while the sender still refers to them.
 func (p *pipeline) releaseCalls(calls []*pipelineCall) {
 	var cost int64
-	for _, c := range calls {
-		cost += c.cost
+	for i, c := range calls {
+		if cost += c.cost; i == len(calls)-1 || calls[i+1].credit != c.credit {
+			c.credit.Release(cost)
+			cost = 0
+		}
 		p.account.ReleasePage(c.page)
 		c.page, c.err, c.result.Read, c.result.LookupKey, c.result.AcquireLock, c.result.Error = nil, nil, nil, nil, nil, nil
 	}
-	p.capacity.Release(cost)
+	p.unanswered.Release(int64(len(calls)))
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -34,7 +35,7 @@ type withholdingLane struct {
 
 func (l withholdingLane) SubmitAppends(calls []backend.AppendCall) {
 	if len(calls[0].Request.Events) > 1 {
-		l.withheld <- calls
+		l.withheld <- slices.Clone(calls)
 	} else {
 		l.Lane.SubmitAppends(calls)
 	}
@@ -50,12 +51,16 @@ func startSmallServer(t *testing.T, lane backend.Backend) (*apitest.Server, tags
 	return server, tagstorev1.NewEventStoreClient(connection)
 }
 
-func appendMebibytes(t *testing.T, store tagstorev1.EventStoreClient, count int, options ...grpc.CallOption) error {
-	request := apitest.NewAppend(count)
+func newLargeAppend(mebibyteCount int) *tagstorev1.AppendRequest {
+	request := apitest.NewAppend(mebibyteCount)
 	for index := range request.Events {
 		request.Events[index].Data = make([]byte, 1<<20)
 	}
-	_, err := store.Append(t.Context(), tagstorev1.FromAppendRequest(request), options...)
+	return tagstorev1.FromAppendRequest(request)
+}
+
+func appendMebibytes(t *testing.T, store tagstorev1.EventStoreClient, count int, options ...grpc.CallOption) error {
+	_, err := store.Append(t.Context(), newLargeAppend(count), options...)
 	return err
 }
 
@@ -117,12 +122,10 @@ func TestStalledUploadYieldsItsMemory(t *testing.T) {
 		require.Equal(t, expected, response.StatusCode)
 	}
 	requireStatus(http.StatusContinue)
-	// A stream waits without a timeout. Package requestbudget tests the timing for calls, on a simulated clock.
+	// A stream waits without a timeout.
 	waiting, err := store.Pipeline(t.Context())
 	require.NoError(t, err)
-	request := apitest.NewAppend(2)
-	request.Events[0].Data, request.Events[1].Data = make([]byte, 1<<20), make([]byte, 1<<20)
-	require.NoError(t, waiting.Send(&tagstorev1.PipelineRequest{Calls: []*tagstorev1.PipelineCall{{Id: 1, Append: tagstorev1.FromAppendRequest(request)}}}))
+	require.NoError(t, waiting.Send(&tagstorev1.PipelineRequest{Calls: []*tagstorev1.PipelineCall{{Id: 1, Append: newLargeAppend(2)}}}))
 	requireStatus(http.StatusTooManyRequests)
 	var response *tagstorev1.PipelineResponse
 	for len(response.GetResults()) == 0 {

@@ -21,7 +21,6 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/balance"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
-	"github.com/wildgate/tagstore/internal/server/requestbudget"
 	"github.com/wildgate/tagstore/internal/server/subscription"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -74,7 +73,7 @@ type Server struct {
 	metrics       *metrics
 	hub           *subscription.Hub
 	readBudget    *readbudget.Budget
-	requestBudget *requestbudget.Budget
+	pools         pools
 	info          gatewayInfoCache
 	clients       balance.Registry
 	grpcServer    *grpc.Server
@@ -110,7 +109,7 @@ func New(config Config) *Server {
 		metrics:       newMetrics(config.Registry),
 		hub:           subscription.NewHub(config.Lanes),
 		readBudget:    readbudget.New(config.MemoryBytes),
-		requestBudget: requestbudget.New(config.MemoryBytes, tagstorev1.MaxMessageBytes),
+		pools:         newPools(config.MemoryBytes, len(config.Lanes)),
 		mux:           http.NewServeMux(),
 		grpcRights: map[string]Right{
 			tagstorev1.EventStore_Append_FullMethodName:   RightAppend,

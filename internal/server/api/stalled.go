@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/peer"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
@@ -23,18 +22,17 @@ const maxQueuedMessageBytes = 8 << 10
 // openStreamAccount disconnects a stalled client by closing its connection.
 // Ending only the stream would leave its queued messages in memory.
 func (s *Server) openStreamAccount(ctx context.Context) *readbudget.Account {
-	return s.readBudget.OpenAccount(func() { closeGRPCConnection(ctx) })
+	return s.readBudget.OpenAccount(newClient(ctx, func() { closeGRPCConnection(ctx) }))
 }
 
 func closeGRPCConnection(ctx context.Context) {
-	client, _ := peer.FromContext(ctx)
-	_ = client.AuthInfo.(connectionInfo).connection.Close() // Fails only if it is closed already.
+	_ = getSocket(ctx).Close() // Fails only if it is closed already.
 }
 
-func (s *Server) openResponseAccount(writer http.ResponseWriter) *readbudget.Account {
-	return s.readBudget.OpenAccount(func() {
+func (s *Server) openResponseAccount(ctx context.Context, writer http.ResponseWriter) *readbudget.Account {
+	return s.readBudget.OpenAccount(newClient(ctx, func() {
 		_ = http.NewResponseController(writer).SetWriteDeadline(time.Now()) // Fails only on a closed connection.
-	})
+	}))
 }
 
 // connectionCredentials adds the connection to a peer's AuthInfo, since gRPC

@@ -1,67 +1,50 @@
-// Package readbudget bounds the memory of the pages that one node is reading
-// or has not sent yet.
+// Package readbudget chooses the size of each page that a node reads, and holds its credit until it is sent.
 //
 // The size of a page is unknown until it has been read. Reserving a full page
 // for each read would allow only a few dozen at once, although most return a
 // few events. So on a busy node a read first reserves a small page. If that
-// overflows, the read is repeated with a full page if one is free; otherwise the
+// overflows, the read is repeated with a full page if it has credit for one; otherwise the
 // small page is the result, and its reader continues as after any page. A read
 // waits for a full page only if its small page made no progress.
-//
-// Stalled clients can thus make other clients' pages smaller, but not stop
-// them: once a read waits or is refused, the clients that hold pages and have
-// not accepted one for stallTimeout are disconnected.
 package readbudget
 
 import (
+	"context"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 	"github.com/wildgate/tagstore/internal/runtime/paging"
 )
 
 const (
-	// All small pages get 1/smallPageMemoryDivisor of the node's memory, up to maxSmallBytes. Further reads are refused as overloaded.
-	smallPageMemoryDivisor = 12
-	maxSmallBytes          = 160 << 20
+	// Small pages get 1/memoryDivisor of the node's memory, up to maxPoolBytes, and the window of full pages as much.
+	memoryDivisor = 12
+	maxPoolBytes  = paging.MaxPagesAhead * FullPageBytes
 	// A small page has smallPageBytes, plus lookupBytes for each lookup that shares it.
 	smallPageBytes = 8 << 10
 	lookupBytes    = 2 << 10
-	// untaggedLookupCount is assumed for a query that reads every partition.
-	untaggedLookupCount = 64
-
-	// maxFullPages bounds the full pages, of 2 to 5 MiB each. Pages that are read
-	// ahead cannot hold all of them while they wait for an earlier page.
-	maxFullPages = paging.MaxPagesAhead
-	// maxAccountFullPages is the share of one client stream.
-	maxAccountFullPages = paging.MaxDepth + 8
-	// While fewer than maxSpeculativePages full pages are reserved, a read starts with one.
-	maxSpeculativePages = maxFullPages / 2
-
-	stallTimeout       = 2 * time.Second
-	stallCheckInterval = 100 * time.Millisecond
-	// fullPageTimeout bounds the wait for a full page. The read is then refused as overloaded.
-	fullPageTimeout = 2 * stallTimeout
+	// UntaggedLookupCount is assumed for a query that reads every partition.
+	UntaggedLookupCount = 64
+	// FullPageBytes is typical. A full page takes 2 to 5 MiB.
+	FullPageBytes = 3 << 20
 )
 
 // Budget is the read memory of one node. It is safe for concurrent use.
 type Budget struct {
-	maxSmallBytes int64
-	smallBytes    atomic.Int64
-	fullPages     slots
-	pageReader    paging.Reader
-
-	// mutex guards the fields below. It is taken before Account.mutex.
-	mutex          sync.Mutex
-	accounts       map[*Account]struct{}
-	stallCheckTime time.Time
+	smallPages, fullPages *credit.Pool
+	pageReader            paging.Reader
 }
 
 // New returns an unused budget for a node with memoryBytes.
 func New(memoryBytes int64) *Budget {
-	return &Budget{maxSmallBytes: min(memoryBytes/smallPageMemoryDivisor, maxSmallBytes), fullPages: make(slots, maxFullPages), accounts: map[*Account]struct{}{}}
+	poolBytes := min(memoryBytes/memoryDivisor, maxPoolBytes)
+	return &Budget{
+		smallPages: credit.NewFixedPool("reads", poolBytes), fullPages: credit.NewPool("unsent pages", poolBytes, poolBytes),
+		// Pages that are read ahead must not fill the window while they wait for an earlier page.
+		pageReader: paging.Reader{MaxPageCount: max(int(poolBytes/FullPageBytes)-1, 1)},
+	}
 }
 
 // GetSmallPageBytes returns the size of a small page of query.
@@ -71,37 +54,137 @@ func GetSmallPageBytes(query dcb.Query) int {
 		isUntagged = isUntagged || len(item.Tags) == 0
 	}
 	if isUntagged {
-		lookupCount += untaggedLookupCount
+		lookupCount += UntaggedLookupCount
 	}
 	return smallPageBytes + lookupBytes*lookupCount
 }
 
-func (b *Budget) disconnectStalledClients() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if time.Since(b.stallCheckTime) < stallCheckInterval {
+// Account holds the pages of one client stream or request. It is safe for concurrent use.
+type Account struct {
+	*credit.Client
+	budget                *Budget
+	smallPages, fullPages *credit.Account
+	// pages holds the reservation of each unreleased page by its first event.
+	pages sync.Map
+}
+
+type reservation struct {
+	account *credit.Account
+	cost    int64
+}
+
+// OpenAccount returns an account, which the caller must close.
+func (b *Budget) OpenAccount(client *credit.Client) *Account {
+	return &Account{Client: client, budget: b, smallPages: b.smallPages.OpenAccount(client), fullPages: b.fullPages.OpenAccount(client)}
+}
+
+// Close releases all pages, including those of reads that finish later.
+func (a *Account) Close() {
+	a.smallPages.Close()
+	a.fullPages.Close()
+}
+
+// DeliverPages passes each page of request to deliver and then releases it.
+// source must read through BindLane of this account.
+func (a *Account) DeliverPages(request dcb.ReadRequest, source paging.Source, deliver func(dcb.ReadPage) error) error {
+	source.DiscardPage = a.ReleasePage
+	for page, err := range a.budget.pageReader.IteratePages(request, source) {
+		if err == nil {
+			err = a.DeliverPage(page, deliver)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DeliverPage passes page to deliver and then releases it.
+func (a *Account) DeliverPage(page dcb.ReadPage, deliver func(dcb.ReadPage) error) error {
+	defer a.ReleasePage(&page)
+	return a.Send(func() error { return deliver(page) })
+}
+
+// ReleasePage returns the reservation of a page that has been sent. page may be nil.
+func (a *Account) ReleasePage(page *dcb.ReadPage) {
+	if page == nil || len(page.Events) == 0 {
 		return
 	}
-	b.stallCheckTime = time.Now()
-	for account := range b.accounts {
-		account.disconnectIfStalled()
+	if reserved, exists := a.pages.LoadAndDelete(&page.Events[0]); exists {
+		reserved.(reservation).releaseCredit()
 	}
 }
 
-func newOverloadedError() error {
-	return &dcb.Error{Code: dcb.CodeOverloaded, Message: "this node has no free memory for reads", RetryAfter: stallCheckInterval}
-}
+func (r reservation) releaseCredit() { r.account.Release(r.cost) }
 
-// slots is a counting semaphore.
-type slots chan struct{}
-
-func (s slots) tryAcquire() bool {
-	select {
-	case s <- struct{}{}:
-		return true
-	default:
-		return false
+// holdPage keeps as much of reserved as events need, until ReleasePage or Close.
+func (a *Account) holdPage(events []dcb.SequencedEvent, reserved reservation) {
+	size := int64(paging.EstimateMemory(events))
+	if size > smallPageBytes {
+		// The rest covers the frames that the events refer to, and their encoding.
+		size = reserved.cost
+	}
+	if reserved.account.Release(reserved.cost - size); size > 0 {
+		a.pages.Store(&events[0], reservation{reserved.account, size})
 	}
 }
 
-func (s slots) releaseSlot() { <-s }
+// BindLane returns lane.SubmitReads with every page charged to the account.
+func (a *Account) BindLane(lane backend.Backend) func([]backend.ReadCall) {
+	return func(calls []backend.ReadCall) {
+		reserved := make([]backend.ReadCall, 0, len(calls))
+		for _, call := range calls {
+			small := reservation{a.smallPages, int64(GetSmallPageBytes(call.Request.Query))}
+			if (a.budget.fullPages.IsMostlyFree() || exceedsSmallPage(call.Request)) && a.fullPages.TryAcquire(FullPageBytes) {
+				reserved = append(reserved, a.buildFullRead(call))
+			} else if err := a.smallPages.Charge(small.cost); err != nil {
+				call.Done(dcb.ReadPage{}, err)
+			} else {
+				reserved = append(reserved, a.buildSmallRead(lane, call, small))
+			}
+		}
+		lane.SubmitReads(reserved)
+	}
+}
+
+// exceedsSmallPage reports whether request is a range that selects more events than a small page holds.
+func exceedsSmallPage(request *dcb.ReadRequest) bool {
+	return len(request.Query.Items) == 0 && request.Limit == 0 && request.Before > request.After &&
+		request.Before-request.After > uint64(GetSmallPageBytes(request.Query)/paging.EventOverheadBytes)
+}
+
+// buildFullRead takes over the credit of a full page.
+func (a *Account) buildFullRead(call backend.ReadCall) backend.ReadCall {
+	done := call.Done
+	call.Done = func(page dcb.ReadPage, err error) {
+		a.holdPage(page.Events, reservation{a.fullPages, FullPageBytes})
+		done(page, err)
+	}
+	return call
+}
+
+func (a *Account) buildSmallRead(lane backend.Backend, call backend.ReadCall, reserved reservation) backend.ReadCall {
+	small := call
+	small.MaxResultBytes, small.Done = int(reserved.cost), func(page dcb.ReadPage, err error) {
+		hasFullPage := page.HasMore && a.fullPages.TryAcquire(FullPageBytes)
+		if !hasFullPage && (!page.HasMore || len(page.Events) > 0) {
+			a.holdPage(page.Events, reserved)
+			call.Done(page, err)
+			return
+		}
+		reserved.releaseCredit()
+		// A lane's callback must not wait, even for that lane's input queue.
+		go a.repeatRead(lane, call, hasFullPage)
+	}
+	return small
+}
+
+func (a *Account) repeatRead(lane backend.Backend, call backend.ReadCall, hasFullPage bool) {
+	if !hasFullPage {
+		if err := a.fullPages.Acquire(context.Background(), FullPageBytes, 2*credit.StallTimeout); err != nil {
+			call.Done(dcb.ReadPage{}, err)
+			return
+		}
+	}
+	lane.SubmitReads([]backend.ReadCall{a.buildFullRead(call)})
+}

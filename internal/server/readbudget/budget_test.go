@@ -13,10 +13,18 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 	"github.com/wildgate/tagstore/internal/runtime/paging"
 )
 
-const fullPageBytes = 2 << 20
+const (
+	fullPageBytes = 2 << 20
+	maxFullPages  = maxPoolBytes / FullPageBytes
+)
+
+func newClient(abort func()) *credit.Client {
+	return &credit.Client{Connection: new(int), Abort: abort}
+}
 
 var tagRead = &dcb.ReadRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"a"}}}}}
 
@@ -58,7 +66,7 @@ func (r *results) submitReads(account *Account, lane endlessLane, count int) {
 // openStalledAccount returns an account whose client accepts nothing until it is disconnected.
 func openStalledAccount(t *testing.T, budget *Budget) *Account {
 	ctx, disconnect := context.WithCancel(t.Context())
-	account := budget.OpenAccount(disconnect)
+	account := budget.OpenAccount(newClient(disconnect))
 	go func() {
 		defer account.Close()
 		_ = account.Send(func() error { <-ctx.Done(); return nil })
@@ -72,7 +80,7 @@ func TestUnsentPagesAreBoundedAndReleasedByClose(t *testing.T) {
 			budget, finished := New(2<<30), new(results)
 			var accounts []*Account
 			for range 20 {
-				accounts = append(accounts, budget.OpenAccount(nil))
+				accounts = append(accounts, budget.OpenAccount(newClient(nil)))
 				finished.submitReads(accounts[len(accounts)-1], endlessLane{data: make([]byte, dataBytes)}, 1000)
 			}
 			require.GreaterOrEqual(t, finished.pageCount, maxFullPages)
@@ -81,16 +89,18 @@ func TestUnsentPagesAreBoundedAndReleasedByClose(t *testing.T) {
 				account.Close()
 			}
 			synctest.Wait()
-			require.Zero(t, budget.smallBytes.Load())
-			require.Empty(t, budget.fullPages)
+			time.Sleep(time.Second)
+			account := budget.OpenAccount(newClient(nil))
+			require.EqualValues(t, maxPoolBytes*2/3, account.smallPages.GetAllowance())
+			require.EqualValues(t, maxPoolBytes, account.fullPages.GetAllowance())
 		})
 	}
 }
 
 func TestThousandsOfSmallReadsStayInFlight(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		account, finished := New(2<<30).OpenAccount(nil), new(results)
-		finished.submitReads(account, endlessLane{}, 16_000)
+		account, finished := New(2<<30).OpenAccount(newClient(nil)), new(results)
+		finished.submitReads(account, endlessLane{}, 12_500)
 		require.Zero(t, finished.overloadedCount)
 		finished.submitReads(account, endlessLane{}, 1000)
 		require.NotZero(t, finished.overloadedCount)
@@ -101,18 +111,20 @@ func TestStalledClientsAreDisconnectedOnlyIfTheyBlockARead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const stalledCount = 2 * maxFullPages
 		budget, smallEvents := New(2<<30), endlessLane{data: make([]byte, 1<<10)}
+		var stalled []*Account
 		for range stalledCount {
-			new(results).submitReads(openStalledAccount(t, budget), smallEvents, 1)
+			stalled = append(stalled, openStalledAccount(t, budget))
+			new(results).submitReads(stalled[len(stalled)-1], smallEvents, 1)
 		}
-		account, finished := budget.OpenAccount(nil), new(results)
+		account, finished := budget.OpenAccount(newClient(nil)), new(results)
 		finished.submitReads(account, smallEvents, 1)
 		require.Equal(t, 1, finished.pageCount)
 		time.Sleep(time.Hour)
-		require.Len(t, budget.accounts, stalledCount+1)
+		require.False(t, stalled[0].IsAborted())
 
 		finished.submitReads(account, endlessLane{data: make([]byte, 1<<20)}, 1)
 		require.Equal(t, 2, finished.pageCount)
-		require.Len(t, budget.accounts, 1)
+		require.True(t, stalled[0].IsAborted())
 	})
 }
 
@@ -120,12 +132,13 @@ func TestLongRangeStartsWithAFullPageOnABusyNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := New(2 << 30)
 		for range maxFullPages {
-			new(results).submitReads(budget.OpenAccount(nil), endlessLane{}, 1)
+			new(results).submitReads(budget.OpenAccount(newClient(nil)), endlessLane{}, 1)
 		}
-		budget.OpenAccount(nil).BindLane(endlessLane{})([]backend.ReadCall{
+		account := budget.OpenAccount(newClient(nil))
+		account.BindLane(endlessLane{})([]backend.ReadCall{
 			{Request: &dcb.ReadRequest{After: 5000, Before: 5010}},
 			{Request: &dcb.ReadRequest{After: 5000, Before: 9000}},
 		})
-		require.Len(t, budget.fullPages, maxSpeculativePages+1)
+		require.EqualValues(t, FullPageBytes, account.fullPages.GetConnectionCredit())
 	})
 }

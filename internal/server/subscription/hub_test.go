@@ -15,6 +15,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 	"github.com/wildgate/tagstore/internal/server/subscription"
@@ -58,7 +59,7 @@ func (f *fixture) startSubscriber(request dcb.SubscribeRequest, deliveryDelay ti
 	r := &recorder{request: request}
 	f.recorders = append(f.recorders, r)
 	go func() {
-		account := f.budget.OpenAccount(func() {})
+		account := f.budget.OpenAccount(new(credit.Client))
 		defer account.Close()
 		err := f.hub.Subscribe(f.ctx, account, request, func(update dcb.Update) error {
 			time.Sleep(deliveryDelay)
@@ -192,7 +193,7 @@ func TestIdleSubscribersReceiveHeartbeatsUntilTheHeadIsUnavailable(t *testing.T)
 			var updateCount atomic.Int64
 			for range subscriberCount {
 				go func() {
-					errs <- f.hub.Subscribe(f.ctx, f.budget.OpenAccount(func() {}), dcb.SubscribeRequest{}, func(dcb.Update) error {
+					errs <- f.hub.Subscribe(f.ctx, f.budget.OpenAccount(new(credit.Client)), dcb.SubscribeRequest{}, func(dcb.Update) error {
 						updateCount.Add(1)
 						return nil
 					})

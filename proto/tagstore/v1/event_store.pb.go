@@ -1783,8 +1783,10 @@ func (x *Error) GetItemIndex() int32 {
 }
 
 type PipelineRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Calls         []*PipelineCall        `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Calls []*PipelineCall        `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	// The time of sending, on the client's clock of PipelineCall.deadline_ms. With 0, each deadline is a timeout.
+	ClockMs       uint64 `protobuf:"varint,2,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1826,6 +1828,13 @@ func (x *PipelineRequest) GetCalls() []*PipelineCall {
 	return nil
 }
 
+func (x *PipelineRequest) GetClockMs() uint64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
 // PipelineCall has exactly one request. They are not a oneof,
 // which would cost one more allocation per call.
 type PipelineCall struct {
@@ -1841,8 +1850,10 @@ type PipelineCall struct {
 	// Has no result unless it is invalid.
 	ReleaseLock    *ReleaseLockRequest `protobuf:"bytes,7,opt,name=release_lock,json=releaseLock,proto3" json:"release_lock,omitempty"`
 	PositionOrigin PositionOrigin      `protobuf:"varint,8,opt,name=position_origin,json=positionOrigin,proto3,enum=tagstore.v1.PositionOrigin" json:"position_origin,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not 0, the call stops at this time with "unavailable". An append that is already being committed continues.
+	DeadlineMs    uint64 `protobuf:"varint,9,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PipelineCall) Reset() {
@@ -1929,6 +1940,13 @@ func (x *PipelineCall) GetPositionOrigin() PositionOrigin {
 		return x.PositionOrigin
 	}
 	return PositionOrigin_POSITION_ORIGIN_UNSPECIFIED
+}
+
+func (x *PipelineCall) GetDeadlineMs() uint64 {
+	if x != nil {
+		return x.DeadlineMs
+	}
+	return 0
 }
 
 // AcquireLockRequest queues a chain for the advisory lock of a tag or of a type.
@@ -2294,8 +2312,10 @@ func (x *YieldNotice) GetType() string {
 }
 
 type PipelineResponse struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Results []*PipelineResult      `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not 0, the number of unanswered appends up to which the gateway will probably keep reading the stream.
+	AppendWindow uint32            `protobuf:"varint,15,opt,name=append_window,json=appendWindow,proto3" json:"append_window,omitempty"`
+	Results      []*PipelineResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// Set in the first response and whenever it changes.
 	Gateway      *GatewayInfo   `protobuf:"bytes,2,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	YieldNotices []*YieldNotice `protobuf:"bytes,4,rep,name=yield_notices,json=yieldNotices,proto3" json:"yield_notices,omitempty"`
@@ -2336,6 +2356,13 @@ func (x *PipelineResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use PipelineResponse.ProtoReflect.Descriptor instead.
 func (*PipelineResponse) Descriptor() ([]byte, []int) {
 	return file_tagstore_v1_event_store_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *PipelineResponse) GetAppendWindow() uint32 {
+	if x != nil {
+		return x.AppendWindow
+	}
+	return 0
 }
 
 func (x *PipelineResponse) GetResults() []*PipelineResult {
@@ -2685,9 +2712,10 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"fenceToken\x12(\n" +
 	"\x10fence_age_micros\x18\x0f \x01(\x03R\x0efenceAgeMicros\x12\x1d\n" +
 	"\n" +
-	"item_index\x18\x10 \x01(\x05R\titemIndex\"B\n" +
+	"item_index\x18\x10 \x01(\x05R\titemIndex\"]\n" +
 	"\x0fPipelineRequest\x12/\n" +
-	"\x05calls\x18\x01 \x03(\v2\x19.tagstore.v1.PipelineCallR\x05calls\"\xbd\x03\n" +
+	"\x05calls\x18\x01 \x03(\v2\x19.tagstore.v1.PipelineCallR\x05calls\x12\x19\n" +
+	"\bclock_ms\x18\x02 \x01(\x04R\aclockMs\"\xde\x03\n" +
 	"\fPipelineCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\x06append\x18\x02 \x01(\v2\x1a.tagstore.v1.AppendRequestR\x06append\x12,\n" +
@@ -2697,7 +2725,9 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"lookup_key\x18\x05 \x01(\v2\x1d.tagstore.v1.LookupKeyRequestR\tlookupKey\x12B\n" +
 	"\facquire_lock\x18\x06 \x01(\v2\x1f.tagstore.v1.AcquireLockRequestR\vacquireLock\x12B\n" +
 	"\frelease_lock\x18\a \x01(\v2\x1f.tagstore.v1.ReleaseLockRequestR\vreleaseLock\x12D\n" +
-	"\x0fposition_origin\x18\b \x01(\x0e2\x1b.tagstore.v1.PositionOriginR\x0epositionOrigin\"\xc9\x02\n" +
+	"\x0fposition_origin\x18\b \x01(\x0e2\x1b.tagstore.v1.PositionOriginR\x0epositionOrigin\x12\x1f\n" +
+	"\vdeadline_ms\x18\t \x01(\x04R\n" +
+	"deadlineMs\"\xc9\x02\n" +
 	"\x12AcquireLockRequest\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\x06R\achainId\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
@@ -2732,8 +2762,9 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\vYieldNotice\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\x06R\achainId\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
-	"\x04type\x18\x03 \x01(\tR\x04type\"\x93\x02\n" +
-	"\x10PipelineResponse\x125\n" +
+	"\x04type\x18\x03 \x01(\tR\x04type\"\xb8\x02\n" +
+	"\x10PipelineResponse\x12#\n" +
+	"\rappend_window\x18\x0f \x01(\rR\fappendWindow\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.tagstore.v1.PipelineResultR\aresults\x122\n" +
 	"\agateway\x18\x02 \x01(\v2\x18.tagstore.v1.GatewayInfoR\agateway\x12=\n" +
 	"\ryield_notices\x18\x04 \x03(\v2\x18.tagstore.v1.YieldNoticeR\fyieldNotices\x12\x17\n" +

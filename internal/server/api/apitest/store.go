@@ -156,6 +156,3 @@ func executeCalls[Request, Result any](calls []backend.Call[Request, Result], ex
 		call.Done(execute(call.Request))
 	}
 }
-
-// GetResumption implements backend.Backend. The lane never has a backlog.
-func (l *Lane) GetResumption(int) <-chan struct{} { return nil }

@@ -1,0 +1,146 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
+	"github.com/wildgate/tagstore/internal/server/readbudget"
+)
+
+// This file defines the node's pools of credit, and what a call costs.
+
+// A pool's size is the node's memory divided by its divisor.
+const (
+	appendMemoryDivisor  = 16
+	readMemoryDivisor    = 24
+	messageMemoryDivisor = 32
+	callMemoryDivisor    = 8
+	streamMemoryDivisor  = 4
+)
+
+const (
+	// maxLaneAppendBytes bounds the window of appends, per lane.
+	maxLaneAppendBytes = 32 << 20
+	minLargeAppendCost = 2 * mediumMessageBytes
+	// A window can shrink to 1/minWindowDivisor of its size.
+	minWindowDivisor = 5
+	// A unary call waits for credit for at most creditTimeout. A stream cannot refuse cheaply, and is paused instead.
+	creditTimeout = 2 * credit.MaxQueueDelay
+
+	// callCost is the state of any call, and scanCost that of one lookup.
+	callCost = 1 << 10
+	scanCost = 384
+	// nameCost covers a type, tag or metadata entry in the decoded request, as a fingerprint, and in commit batches.
+	nameCost = 64
+	// receiptCost is reserved for a key's receipt or a lock's note, which are rarely near their limit.
+	receiptCost = 8 << 10
+)
+
+// pools has one pool per kind of use, so none can starve another. A call
+// that holds credit of one pool waits only for those that are listed later.
+type pools struct {
+	// streams has the calls on which a client sends many messages.
+	streams, subscriptions *credit.Pool
+	// The message pools count bytes on the wire; see upload.go.
+	mediumMessages, largeMessages *credit.Pool
+	// calls has the unanswered unary calls and lock requests.
+	calls *credit.Pool
+	// appends and reads have the work that lanes have accepted. Their windows follow the queue delay.
+	appends, reads *credit.Pool
+	// largeAppends has those from minLargeAppendCost, one of which could exhaust the pool of all others.
+	largeAppends *credit.Pool
+}
+
+func newPools(memoryBytes int64, laneCount int) pools {
+	appendBytes, readBytes := min(memoryBytes/appendMemoryDivisor, int64(max(laneCount, 1))*maxLaneAppendBytes), memoryBytes/readMemoryDivisor
+	return pools{
+		streams:        credit.NewFixedPool("streams", memoryBytes/streamMemoryDivisor),
+		subscriptions:  credit.NewFixedPool("subscriptions", memoryBytes/streamMemoryDivisor),
+		mediumMessages: newMessagePool(memoryBytes),
+		largeMessages:  newMessagePool(memoryBytes),
+		calls:          credit.NewFixedPool("unanswered requests", memoryBytes/callMemoryDivisor),
+		appends:        credit.NewPool("appends", appendBytes/minWindowDivisor, appendBytes),
+		largeAppends:   credit.NewPool("large appends", appendBytes, appendBytes),
+		reads:          credit.NewPool("reads", readBytes/minWindowDivisor, readBytes),
+	}
+}
+
+func newMessagePool(memoryBytes int64) *credit.Pool {
+	return credit.NewPool("large requests", memoryBytes/messageMemoryDivisor, memoryBytes/messageMemoryDivisor)
+}
+
+// newClient describes the call of ctx. abort may be nil.
+func newClient(ctx context.Context, abort func()) *credit.Client {
+	return &credit.Client{Token: GetCallerName(ctx), Connection: getSocket(ctx), Abort: abort}
+}
+
+// openAccount charges cost to pool. The caller must close the account.
+func openAccount(ctx context.Context, pool *credit.Pool, cost int) (*credit.Account, error) {
+	account := pool.OpenAccount(newClient(ctx, nil))
+	if err := account.Charge(int64(cost)); err != nil {
+		account.Close()
+		return nil, err
+	}
+	return account, nil
+}
+
+func estimateItemCost(item *dcb.QueryItem) int {
+	cost := max(scanCost, nameCost*(len(item.Types)+len(item.Tags)))
+	if len(item.Tags) == 0 {
+		cost += scanCost * readbudget.UntaggedLookupCount
+	}
+	return cost
+}
+
+func estimateItemsCost(items []dcb.QueryItem) (cost int) {
+	for index := range items {
+		cost += estimateItemCost(&items[index])
+	}
+	return cost
+}
+
+func estimateAppendCost(request *dcb.AppendRequest) int {
+	cost := callCost + 2*len(request.Receipt.Result)
+	for index := range request.Events {
+		event := &request.Events[index]
+		cost += 2*event.GetSize() + nameCost*(1+len(event.Tags)+len(event.Metadata))
+	}
+	for index := range request.Limits {
+		cost += estimateItemCost(&request.Limits[index].Item)
+	}
+	if condition := request.Condition; condition != nil {
+		cost += estimateItemsCost(condition.FailIfEventsMatch.Items)
+	}
+	return cost
+}
+
+func estimateReadCost(request *dcb.ReadRequest) int {
+	return estimateItemsCost(request.Query.Items) + readbudget.GetSmallPageBytes(request.Query)
+}
+
+// runCall submits one request, and holds its cost in pool until the result arrives.
+func runCall[Request, Result any](
+	ctx context.Context, pool *credit.Pool, cost int, submit func([]backend.Call[Request, Result]), request Request, interruptedCode dcb.Code,
+) (result Result, err error) {
+	account := pool.OpenAccount(newClient(ctx, nil))
+	if err := account.Acquire(ctx, int64(cost), creditTimeout); err != nil {
+		account.Close()
+		return result, err
+	}
+	return backend.Await(ctx, func(calls []backend.Call[Request, Result]) {
+		call, done, startTime := &calls[0], calls[0].Done, time.Now()
+		call.Caller, call.IsLight = getCaller(ctx).describeCaller(), account.GetConnectionCredit() <= credit.MaxLightBytes
+		// The work of a canceled call keeps its credit until it has stopped.
+		call.Done = func(result Result, err error) {
+			if now := time.Now(); err == nil {
+				pool.RecordLatency(now.Sub(startTime), now)
+			}
+			account.Close()
+			done(result, err)
+		}
+		submit(calls)
+	}, request, interruptedCode)
+}
