@@ -1,6 +1,13 @@
 package index
 
-import "container/heap"
+import (
+	"container/heap"
+	"slices"
+)
+
+// A run caches one block, so lists whose postings alternate would read a block for each. A cursor
+// therefore copies twice as many postings at each access, up to maxBufferedPostings.
+const maxBufferedPostings = 64
 
 // cursorHeap merges posting lists of one segment by position. After
 // sortCursors, cursors[0] holds the next posting.
@@ -12,7 +19,10 @@ type cursorHeap struct {
 
 // listCursor holds the next posting of a list and the postings beyond it.
 type listCursor struct {
-	posting   row
+	posting row
+	// buffer[next:] follow posting, and remaining follows them.
+	buffer    []row
+	next      int
 	remaining postingList
 }
 
@@ -21,8 +31,11 @@ func (h *cursorHeap) resetCursors(source segment, backward bool) {
 }
 
 func (h *cursorHeap) addList(list postingList) {
-	if cursor := (listCursor{remaining: list}); h.readNext(&cursor) {
-		h.cursors = append(h.cursors, cursor)
+	// The slot keeps its buffer from earlier lookups.
+	extended := slices.Grow(h.cursors, 1)[:len(h.cursors)+1]
+	cursor := &extended[len(h.cursors)]
+	if cursor.buffer, cursor.next, cursor.remaining = cursor.buffer[:0], 0, list; h.readNext(cursor) {
+		h.cursors = extended
 	}
 }
 
@@ -30,17 +43,26 @@ func (h *cursorHeap) sortCursors() { heap.Init(h) }
 
 // readNext moves cursor to its next posting, and reports whether there is one.
 func (h *cursorHeap) readNext(cursor *listCursor) bool {
-	list := &cursor.remaining
-	switch {
-	case list.start >= list.end:
-		return false
-	case h.backward:
-		list.end--
-		cursor.posting = h.source.getPosting(list.end)
-	default:
-		cursor.posting = h.source.getPosting(list.start)
-		list.start++
+	if cursor.next == len(cursor.buffer) {
+		list := &cursor.remaining
+		if list.start >= list.end {
+			return false
+		}
+		count := min(max(2*len(cursor.buffer), 1), maxBufferedPostings, list.end-list.start)
+		cursor.buffer, cursor.next = cursor.buffer[:0], 0
+		for range count {
+			number := list.start
+			if h.backward {
+				list.end--
+				number = list.end
+			} else {
+				list.start++
+			}
+			cursor.buffer = append(cursor.buffer, h.source.getPosting(number))
+		}
 	}
+	cursor.posting = cursor.buffer[cursor.next]
+	cursor.next++
 	return true
 }
 
