@@ -11,7 +11,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
@@ -110,7 +109,7 @@ type connectionPool struct {
 func newConnectionPool(config Config, getClusterID func() string) *connectionPool {
 	transport := insecure.NewCredentials()
 	if config.TLS != nil {
-		transport = credentials.NewTLS(config.TLS)
+		transport = tcp.NewTLSCredentials(config.TLS)
 	}
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(transport),

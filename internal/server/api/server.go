@@ -12,7 +12,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
@@ -20,6 +19,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/balance"
+	"github.com/wildgate/tagstore/internal/runtime/tcp"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 	"github.com/wildgate/tagstore/internal/server/subscription"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -134,7 +134,7 @@ func New(config Config) *Server {
 func (s *Server) buildGRPCOptions() []grpc.ServerOption {
 	security, readBufferBytes := insecure.NewCredentials(), tagstorev1.SocketBufferBytes
 	if s.config.TLS != nil {
-		security, readBufferBytes = credentials.NewTLS(s.config.TLS), tlsRecordBytes
+		security, readBufferBytes = tcp.NewTLSCredentials(s.config.TLS), tlsRecordBytes
 	}
 	return []grpc.ServerOption{
 		grpc.Creds(connectionCredentials{security}),
