@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/mem"
-
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/runtime/resend"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -36,9 +34,8 @@ func readClock(at time.Time) (milliseconds uint64) {
 type call struct {
 	ctx context.Context
 	id  uint64
-	// encoded is a PipelineRequest with only this call. Concatenated encodings
-	// form a batch, and a resend is independent of the caller's memory.
-	encoded  mem.SliceBuffer
+	// encoded is the result of encodeCall until the call finishes, so a resend is independent of the caller's memory.
+	encoded  []byte
 	deadline time.Time
 	// hasNoResult marks a call that is finished once it is sent.
 	hasNoResult bool
@@ -120,8 +117,7 @@ func (c *Client) admitCall(started *call, message *tagstorev1.PipelineCall) (err
 		// Rounding up lets the context end first.
 		message.DeadlineMs = readClock(deadline) + 2
 	}
-	batch := tagstorev1.PipelineRequest{Calls: []*tagstorev1.PipelineCall{message}}
-	if started.encoded, err = batch.MarshalVT(); err != nil {
+	if started.encoded, err = encodeCall(message); err != nil {
 		return err
 	}
 	c.mutex.Lock()
@@ -165,6 +161,8 @@ func (c *Client) finishCall(finished *call, result *tagstorev1.PipelineResult, e
 	}
 	finished.isFinished = true
 	c.outstandingBytes -= len(finished.encoded) + callOverheadBytes
+	recycleEncoding(finished.encoded)
+	finished.encoded = nil
 	*completed = append(*completed, completion{finished.done, result, err})
 }
 

@@ -142,9 +142,9 @@ func (c *Client) notifySender() {
 // sendCalls sends without delay. Batches form while the previous send is in progress.
 func (c *Client) sendCalls(s *session) {
 	for s.ctx.Err() == nil {
-		var encodings mem.BufferSlice
-		c.updateCalls(func(completed *completions) { encodings = c.takeBatch(s, completed) })
-		if len(encodings) == 0 {
+		var batch mem.Buffer
+		c.updateCalls(func(completed *completions) { batch = c.takeBatch(s, completed) })
+		if batch == nil {
 			select {
 			case <-s.sendSignal:
 			case <-s.ctx.Done():
@@ -152,21 +152,21 @@ func (c *Client) sendCalls(s *session) {
 			continue
 		}
 		clock, _ := (&tagstorev1.PipelineRequest{ClockMs: readClock(time.Now())}).MarshalVT() // Cannot fail.
-		if s.stream.SendMsg(slices.Insert(encodings, 0, mem.Buffer(mem.SliceBuffer(clock)))) != nil {
+		if s.stream.SendMsg(mem.BufferSlice{mem.SliceBuffer(clock), batch}) != nil {
 			return // receiveResults gets the stream's error.
 		}
 	}
 }
 
-// takeBatch moves calls from the queue to s.pending and returns their encodings.
-func (c *Client) takeBatch(s *session, completed *completions) mem.BufferSlice {
+// takeBatch moves calls from the queue to s.pending and returns their message, or nil.
+func (c *Client) takeBatch(s *session, completed *completions) mem.Buffer {
 	if c.current != s {
 		return nil
 	}
-	encodings := make(mem.BufferSlice, 0, min(len(c.queue), maxBatchCalls)+1)
+	sent := c.queue[:0]
 	now, batchBytes, takenCount := time.Now(), 0, 0
 	for _, next := range c.queue {
-		if len(encodings) == maxBatchCalls || batchBytes > 0 && batchBytes+len(next.encoded) > tagstorev1.MaxBatchBytes {
+		if len(sent) == maxBatchCalls || batchBytes > 0 && batchBytes+len(next.encoded) > tagstorev1.MaxBatchBytes {
 			break
 		}
 		if next.usesWindow() && s.window.isFull() {
@@ -180,13 +180,18 @@ func (c *Client) takeBatch(s *session, completed *completions) mem.BufferSlice {
 			s.window.inFlightCount++
 		}
 		next.sends.RecordSend()
+		sent, batchBytes = append(sent, next), batchBytes+len(next.encoded)
+	}
+	var batch mem.Buffer
+	if len(sent) > 0 {
+		batch = joinEncodings(sent, batchBytes)
+	}
+	for _, next := range sent {
 		if next.sendTime = now; next.hasNoResult {
 			c.finishCall(next, nil, nil, completed)
 		} else {
 			s.pending.addCall(next)
 		}
-		encodings = append(encodings, &next.encoded)
-		batchBytes += len(next.encoded)
 	}
 	clear(c.queue[:takenCount])
 	if takenCount == len(c.queue) {
@@ -194,7 +199,7 @@ func (c *Client) takeBatch(s *session, completed *completions) mem.BufferSlice {
 	} else {
 		c.queue = c.queue[takenCount:]
 	}
-	return encodings
+	return batch
 }
 
 func (c *Client) receiveResults(s *session) {

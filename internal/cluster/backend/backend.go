@@ -12,6 +12,7 @@ import (
 // modified before Done runs. Done runs exactly once, within a few seconds,
 // possibly on a state machine's goroutine: it must only enqueue the result and
 // never block. Its error is nil or a *dcb.Error.
+// The caller may then overwrite an append and its lists, but not its strings or bytes.
 type Call[Request, Result any] struct {
 	Request Request
 	Done    func(Result, error)

@@ -11,20 +11,21 @@ import (
 )
 
 // The generated decoder and the conversion to package dcb allocate about 35
-// times for a conditional append. decodeSmallAppend allocates twice. It accepts
+// times for a conditional append. decodeSmallAppend allocates once. It accepts
 // only fields in the order of their numbers, as encoders write them, and leaves
 // everything else, including all errors, to the generated decoder.
 
 // smallAppend is a request with room for its usual lists.
 type smallAppend struct {
-	request   dcb.AppendRequest
-	condition dcb.AppendCondition
-	chain     dcb.ChainLink
-	quantity  [1]int64
-	events    [1]dcb.Event
-	items     [2]dcb.QueryItem
-	names     [10]string
-	integers  [6]uint64
+	request    dcb.AppendRequest
+	condition  dcb.AppendCondition
+	chain      dcb.ChainLink
+	quantities [4]int64
+	limits     [3]dcb.Limit
+	events     [1]dcb.Event
+	items      [3]dcb.QueryItem
+	names      [10]string
+	integers   [6]uint64
 }
 
 // appendDecoder reads the fields of event_store.proto by their numbers, all below 16.
@@ -39,7 +40,7 @@ type appendDecoder struct {
 	quantities []int64
 }
 
-// decodeSmallAppend decodes a PipelineCall, whose other fields go to call. It returns a nil request unless the
+// decodeSmallAppend decodes a PipelineCall into call, which must be new. It returns a nil request unless the
 // call is an append without metadata. It does not retain encoded.
 func decodeSmallAppend(encoded []byte, call *pipelineCall) (request *dcb.AppendRequest) {
 	d := appendDecoder{rest: encoded}
@@ -51,15 +52,15 @@ func decodeSmallAppend(encoded []byte, call *pipelineCall) (request *dcb.AppendR
 	if !isAppend || len(d.rest) > 0 || len(encoded) > maxUncountedBytes {
 		return nil
 	}
-	memory := new(smallAppend)
-	d = appendDecoder{rest: bytes.Clone(content), names: memory.names[:0], integers: memory.integers[:0], quantities: memory.quantity[:0]}
+	memory := &call.appendMemory
+	d = appendDecoder{rest: bytes.Clone(content), names: memory.names[:0], integers: memory.integers[:0], quantities: memory.quantities[:0]}
 	request = &memory.request
 	events := memory.events[:0]
 	for d.readMessage(1, func() { events = append(events, d.readEvent()) }) {
 		request.Events = events
 	}
 	d.readMessage(2, func() { request.Condition = d.readCondition(memory) })
-	request.Limits = d.readLimits()
+	request.Limits = d.readLimits(memory)
 	request.IdempotencyKey, _ = d.readString(4)
 	returnMissedEvents, _ := d.readVarint(5)
 	request.ReturnMissedEvents = returnMissedEvents != 0
@@ -91,17 +92,10 @@ func (d *appendDecoder) readItem() dcb.QueryItem {
 	return dcb.QueryItem{Types: d.readStrings(1), Tags: d.readStrings(2)}
 }
 
-// smallLimits has room for the usual number of limits.
-type smallLimits struct {
-	limits [3]dcb.Limit
-	bounds [4]int64
-}
-
-func (d *appendDecoder) readLimits() (limits []dcb.Limit) {
+func (d *appendDecoder) readLimits(memory *smallAppend) (limits []dcb.Limit) {
 	readLimit := func() {
 		if limits == nil {
-			memory := new(smallLimits)
-			limits, d.quantities = memory.limits[:0], memory.bounds[:0]
+			limits = memory.limits[:0]
 		}
 		var limit dcb.Limit
 		hasItem := d.readMessage(1, func() { limit.Item = d.readItem() })

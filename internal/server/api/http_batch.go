@@ -84,7 +84,7 @@ func (p *pipeline) startLines(ctx context.Context, lines [][]byte) {
 	defer p.submitCalls()
 	p.now = time.Now()
 	for index, line := range lines {
-		call := &pipelineCall{pipeline: p}
+		call := p.newCall()
 		call.result.Id = uint64(index)
 		decoded, err := p.decodeLine(call, line)
 		if p.startCall(ctx, call, len(line), decoded, err) != nil {

@@ -78,8 +78,23 @@ type pipelineCall struct {
 	result tagstorev1.PipelineResult
 	page   *dcb.ReadPage
 	err    error
-	// appendResponse backs result.Append.
+	// appendResponse backs result.Append, and appendMemory may back request.
 	appendResponse tagstorev1.AppendResponse
+	appendMemory   smallAppend
+}
+
+// freeCalls has zero values. Recycled memory is still in the processor's cache, whereas new memory of a large heap is not.
+var freeCalls = sync.Pool{New: func() any { return new(pipelineCall) }}
+
+func (p *pipeline) newCall() *pipelineCall {
+	call := freeCalls.Get().(*pipelineCall)
+	call.pipeline = p
+	return call
+}
+
+func (c *pipelineCall) recycleMemory() {
+	*c = pipelineCall{}
+	freeCalls.Put(c)
 }
 
 func (s *Server) newPipeline(ctx context.Context, account *readbudget.Account) *pipeline {

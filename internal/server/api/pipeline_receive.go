@@ -66,7 +66,7 @@ func (p *pipeline) startCalls(ctx context.Context, batch []byte) error {
 		if number != callsFieldNumber {
 			continue
 		}
-		call := &pipelineCall{pipeline: p}
+		call := p.newCall()
 		decoded, err := p.decodeCall(call, encoded)
 		if err := p.startCall(ctx, call, len(encoded), decoded, err); err != nil {
 			return err

@@ -148,7 +148,7 @@ func (p *pipeline) observeResults(calls []*pipelineCall) {
 	p.server.pools.reads.RecordLatency(reads.TakeLatency(), now)
 }
 
-// releaseCalls frees the credit and the pages of sent calls, while the sender still refers to them.
+// releaseCalls frees the credit, the pages and the memory of sent calls.
 func (p *pipeline) releaseCalls(calls []*pipelineCall) {
 	var cost int64
 	for i, c := range calls {
@@ -157,7 +157,7 @@ func (p *pipeline) releaseCalls(calls []*pipelineCall) {
 			cost = 0
 		}
 		p.account.ReleasePage(c.page)
-		c.page, c.err, c.result.Read, c.result.LookupKey, c.result.AcquireLock, c.result.Error = nil, nil, nil, nil, nil, nil
+		c.recycleMemory()
 	}
 	p.unanswered.Release(int64(len(calls)))
 }

@@ -54,6 +54,9 @@ func (s *Store) Append(request *dcb.AppendRequest) (dcb.AppendResult, error) {
 	}
 	result := dcb.AppendResult{FirstPosition: uint64(len(s.events)) + 1, LastPosition: uint64(len(s.events) + len(request.Events))}
 	for i, event := range request.Events {
+		if event.Tags = slices.Clone(event.Tags); event.Quantity != nil {
+			event.Quantity = new(*event.Quantity)
+		}
 		s.events = append(s.events, dcb.SequencedEvent{Event: event, Position: result.FirstPosition + uint64(i), Timestamp: time.Now().UTC()})
 	}
 	if s.results == nil {
