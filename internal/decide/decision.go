@@ -189,6 +189,18 @@ func (e *Executor) releaseDecision(d *decision) {
 	}
 }
 
+// preloadInputs starts the first reads of an unlocked route and its narrow items, while d waits for other locks.
+func (e *Executor) preloadInputs(d *decision) {
+	if d.inputs[d.command.RouteIndex].lock != nil || !d.command.IsOwned {
+		return
+	}
+	for i := range d.inputs {
+		if in := &d.inputs[i]; (in.isNarrow || in.entry == d.route) && !in.entry.isLoaded() {
+			e.loadInput(d, in)
+		}
+	}
+}
+
 // loadInputs runs d, which has its locks, or makes it wait for the first entry that is not ready.
 func (e *Executor) loadInputs(d *decision) {
 	// A run that is discarded for a missing lookup would invalidate the later runs of its batch.

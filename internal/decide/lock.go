@@ -118,6 +118,7 @@ func (e *Executor) addLock(d *decision, in *input, name dcb.LockName) {
 func (e *Executor) acquireLocks(d *decision) {
 	d.state = stateLocking
 	if d.usedLockCount < len(d.locks) && !d.chain.locker.useLocks(d) {
+		e.preloadInputs(d)
 		return
 	}
 	for _, l := range d.locks {
