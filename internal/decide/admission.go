@@ -11,7 +11,7 @@ import (
 
 // A decision that needs a lock or a read rejoins its chain after the newer ones, and so lies behind the next cut too.
 // After starvingCutCount cuts it is starving, and its route admits no other decisions until it has finished.
-const starvingCutCount = 4
+const starvingCutCount = 8
 
 func (d *decision) isStarving() bool { return d.cutCount >= starvingCutCount }
 

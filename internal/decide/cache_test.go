@@ -96,5 +96,5 @@ func TestNarrowVersionLastsUntilTheNextEventWithItsTag(t *testing.T) {
 			evictedCount++
 		}
 	}
-	require.Less(t, evictedCount, customerCount/20)
+	require.Less(t, evictedCount, customerCount/500)
 }

@@ -9,10 +9,11 @@ import (
 // This file chooses the locks of a decision, and builds their requests. The chain's locker decides when those are sent.
 
 // A member that relies on an undecided handoff waits for another gateway, and so do all members behind it.
-// From minLongChainLength appends in flight on a route, they would lose more time than the lock's other waiters gain.
+// From minLongChainLength decisions on a route, they would lose more time than the lock's other waiters gain.
+// The appends in flight are no measure: they are few just after a cut, when a further one is most likely.
 const minLongChainLength = 64
 
-func (d *decision) hasLongChain() bool { return len(d.route.tentative) >= minLongChainLength }
+func (d *decision) hasLongChain() bool { return d.route.admittedCount >= minLongChainLength }
 
 // lockPolicy selects the items that an attempt locks.
 type lockPolicy uint8
@@ -26,7 +27,7 @@ const (
 	lockAll
 )
 
-// Acquisition asks for a lock. After an error, the decisions run without it, unless their chain is long.
+// Acquisition asks for a lock. After repeated errors, the decisions run without it, unless their chain is long.
 type Acquisition struct {
 	Request dcb.LockRequest
 	// Grant and Err are the reply.
@@ -36,7 +37,7 @@ type Acquisition struct {
 	lock  *lock
 	stamp uint64
 	// isLost is set by a yield notice that overtakes the reply.
-	isLost bool
+	isLost, isCanceled bool
 }
 
 // Release gives up a lock. It has no reply.
@@ -122,8 +123,12 @@ func (e *Executor) acquireLocks(d *decision) {
 		return
 	}
 	for _, l := range d.locks {
-		if err := l.acquisition.Err; err != nil && !l.isKept && d.hasLongChain() && dcb.GetCode(err).IsTransient() {
-			// Without the lock, d would probably cut the chain.
+		switch err := l.acquisition.Err; {
+		case l.acquisition.isCanceled:
+			e.restartDecision(d)
+			return
+		case err != nil && !l.isKept && (d.hasLongChain() || d.failureCount == 0) && dcb.GetCode(err).IsTransient():
+			// Without the lock, d would probably cut its chain, or that of the holder.
 			e.leaveLocks(d)
 			e.retryAfterError(d, err)
 			return
@@ -215,6 +220,9 @@ func (a *Acquisition) applyReply(e *Executor) {
 	l := a.lock
 	assert(l.state == lockRequested && l.acquisition == a, "an acquisition was completed twice")
 	e.acquisitionCount--
+	if a.isCanceled {
+		a.Grant, a.Err = dcb.LockGrant{}, errAcquisitionCanceled
+	}
 	e.ObservePosition(a.Grant.Position)
 	l.chain.locker.grantLock(l, a.Err != nil || a.Grant.MustYield || a.isLost)
 }

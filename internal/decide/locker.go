@@ -147,7 +147,7 @@ func (k *locker) expireLocks() {
 // enterLocks starts the interest of d in d.locks, from which it removes duplicates.
 func (k *locker) enterLocks(d *decision) {
 	if len(d.locks) > 1 {
-		slices.SortFunc(d.locks, func(a, b *lock) int { return a.name.Compare(b.name) })
+		slices.SortFunc(d.locks, compareLocks)
 		d.locks = slices.Compact(d.locks)
 	}
 	for _, l := range d.locks {
@@ -283,12 +283,17 @@ func (k *locker) yieldLocks(name dcb.LockName) {
 	if l := k.locks[name]; l != nil {
 		k.yieldLock(l)
 	} else if name == (dcb.LockName{}) {
-		for _, name := range slices.SortedFunc(maps.Keys(k.locks), dcb.LockName.Compare) {
-			k.yieldLock(k.locks[name])
+		for _, l := range k.listLocks() {
+			k.yieldLock(l)
 		}
 		k.endSet()
 	}
 }
+
+func compareLocks(a, b *lock) int { return a.name.Compare(b.name) }
+
+// listLocks returns the locks in an order that a simulation can repeat.
+func (k *locker) listLocks() []*lock { return slices.SortedFunc(maps.Values(k.locks), compareLocks) }
 
 func (k *locker) markChanged(l *lock) {
 	if !l.isChanged {

@@ -25,6 +25,8 @@ type scheduler struct {
 	// backlogs are those of the routes, each of which has a full window of decisions.
 	backlogs []*routeBacklog
 	window   window
+	// isSuspended stops new attempts.
+	isSuspended bool
 }
 
 // decisionQueue is first in, first out.
@@ -135,7 +137,7 @@ func (s *scheduler) chooseQueue(runCount int) *decisionQueue {
 		return nil
 	case !s.resumed.isEmpty():
 		return &s.resumed
-	case room <= s.acquisitionCount:
+	case room <= s.acquisitionCount || s.isSuspended:
 		// Acquisitions do not stop resumed decisions, since other writers may wait for their locks.
 		return nil
 	case !s.restarted.isEmpty():

@@ -91,7 +91,7 @@ func (f *tagFilter) addTag(hash tagHash, stamp uint64) {
 	}
 	*word |= mask
 	shard := &f.shards[hash.low%shardCount]
-	if shard.tagCount++; shard.tagCount >= getGrowthThreshold(len(shard.words), hash.low) && len(shard.words) < maxShardWordCount {
+	if shard.tagCount++; shard.tagCount >= getGrowthThreshold(len(shard.words)/2, hash.low) && len(shard.words) < maxShardWordCount {
 		// A tag's new word is a copy of its old one.
 		*shard = filterShard{words: slices.Repeat(shard.words, filterGrowthFactor)}
 	}

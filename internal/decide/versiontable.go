@@ -6,8 +6,8 @@ import (
 )
 
 const (
-	// The table grows from 512 KiB to 256 MiB, which holds 20 million items, shard by shard.
-	minShardBucketCount, maxShardBucketCount = 1 << 5, 1 << 14
+	// The table grows from 512 KiB to 512 MiB, which holds 30 million items, shard by shard.
+	minShardBucketCount, maxShardBucketCount = 1 << 5, 1 << 15
 	// slotsPerBucket slots fill one cache line.
 	slotsPerBucket = 5
 	// versionNumberMask bounds the distinct versions. An item with a further one is not stored.
@@ -19,6 +19,8 @@ const (
 // plus one tag. Most such items have one of a few states, which are stored once. Items are
 // told apart by 92 bits of their keyed hash, so a lookup in a full table matches another
 // item with a probability of under 1 in 10^20.
+//
+// An item goes to the emptier of two buckets, so a table that is two thirds full evicts almost none.
 //
 // A stored version is exact at the route's position: every later event of the
 // route with that tag, committed or tentative, removes it.
@@ -69,20 +71,21 @@ func newVersionTable() *versionTable {
 	return t
 }
 
-func (t *versionTable) findBucket(hash tagHash) *tableBucket {
-	buckets := t.shards[hash.low%shardCount].buckets
-	return &buckets[hash.high&uint64(len(buckets)-1)]
+func (s *tableShard) findBuckets(hash uint64) [2]*tableBucket {
+	mask := uint64(len(s.buckets) - 1)
+	return [2]*tableBucket{&s.buckets[hash&mask], &s.buckets[hash>>32&mask]}
 }
 
 // findSlot returns the index -1 if hash is absent.
 func (t *versionTable) findSlot(hash tagHash) (bucket *tableBucket, index int) {
-	bucket = t.findBucket(hash)
-	for i, value := range &bucket.values {
-		if bucket.hashes[i] == hash.high && value != 0 && value&^versionNumberMask == hash.getCheck() {
-			return bucket, i
+	for _, bucket := range t.shards[hash.low%shardCount].findBuckets(hash.high) {
+		for i, value := range &bucket.values {
+			if bucket.hashes[i] == hash.high && value != 0 && value&^versionNumberMask == hash.getCheck() {
+				return bucket, i
+			}
 		}
 	}
-	return bucket, -1
+	return nil, -1
 }
 
 func (t *versionTable) findVersion(hash tagHash, fold *Fold) (stored version, exists bool) {
@@ -114,7 +117,8 @@ func (t *versionTable) storePending() {
 	var checksum uint64
 	for i := range t.pending {
 		hash := t.pending[i].hash
-		checksum += t.findBucket(hash).hashes[0] + t.writeStamps[hash.high%writeStampCount]
+		buckets := t.shards[hash.low%shardCount].findBuckets(hash.high)
+		checksum += buckets[0].hashes[0] + buckets[1].hashes[0] + t.writeStamps[hash.high%writeStampCount]
 	}
 	runtime.KeepAlive(checksum)
 	for _, p := range t.pending {
@@ -135,9 +139,10 @@ func (t *versionTable) storeVersion(hash tagHash, committed storedVersion, stamp
 		bucket.values[index] = hash.getCheck() | number
 		return
 	}
-	bucket.addValue(hash.high, hash.getCheck()|number)
+	shard := &t.shards[hash.low%shardCount]
+	shard.addValue(hash.high, hash.getCheck()|number)
 	if mayGrow && committed.eventCount == 1 {
-		t.shards[hash.low%shardCount].countAddition(hash.low)
+		shard.countAddition(hash.low)
 	}
 }
 
@@ -152,7 +157,19 @@ func (t *versionTable) internVersion(committed storedVersion) uint32 {
 	return number
 }
 
-func (b *tableBucket) addValue(hash uint64, value uint32) {
+func (b *tableBucket) countValues() (count uint32) {
+	for _, value := range &b.values {
+		count += min(value, 1)
+	}
+	return count
+}
+
+func (s *tableShard) addValue(hash uint64, value uint32) {
+	buckets := s.findBuckets(hash)
+	b := buckets[0]
+	if buckets[1].countValues() < b.countValues() {
+		b = buckets[1]
+	}
 	index := slices.Index(b.values[:], 0)
 	if index < 0 {
 		index = int(hash % slotsPerBucket)
@@ -162,16 +179,16 @@ func (b *tableBucket) addValue(hash uint64, value uint32) {
 
 func (s *tableShard) countAddition(shardHash uint64) {
 	s.growthCount++
-	if s.growthCount < getGrowthThreshold(len(s.buckets)*slotsPerBucket/2, shardHash) || len(s.buckets) == maxShardBucketCount {
+	if s.growthCount < getGrowthThreshold(len(s.buckets)*slotsPerBucket*2/3, shardHash) || len(s.buckets) == maxShardBucketCount {
 		return
 	}
-	grown := make([]tableBucket, 2*len(s.buckets))
-	for _, bucket := range s.buckets {
+	previous := s.buckets
+	s.buckets = make([]tableBucket, 2*len(previous))
+	for _, bucket := range previous {
 		for i, hash := range bucket.hashes {
 			if value := bucket.values[i]; value != 0 {
-				grown[hash&uint64(len(grown)-1)].addValue(hash, value)
+				s.addValue(hash, value)
 			}
 		}
 	}
-	s.buckets = grown
 }
