@@ -94,6 +94,7 @@ type Client struct {
 	assignedGateway, fallbackGateway string
 	// lockWatchers holds the arguments of WatchLocks by chain ID.
 	lockWatchers map[uint64]func(dcb.LockName)
+	moveWatchers map[MoveWatcher]struct{}
 	// connectionError is the reason why current is nil.
 	connectionError error
 	// connectionRefusal is set while current is nil and an endpoint refuses the

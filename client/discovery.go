@@ -212,7 +212,7 @@ func (c *Client) connectToAny(ctx context.Context, addresses []string, mustBeRea
 		selected.cancel(errReplaced)
 		return nil, err
 	}
-	c.installSession(selected)
+	c.moveToSession(selected)
 	return selected, nil
 }
 

@@ -189,6 +189,18 @@ func TestSaturatedStoreIsSharedInProportionToArrivals(t *testing.T) {
 	require.InEpsilon(t, 3*successCounts[0], successCounts[1], 0.15)
 }
 
+func TestStarvingDecisionClosesItsRouteUntilItFinishes(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show")
+	for range starvingCutCount {
+		h.failAppend(takeRequest[*Append](h), dcb.CodeDependencyFailed)
+	}
+	h.submitSale(unlimited, "show")
+	h.commitAppend(takeRequest[*Append](h), 11)
+	takeRequest[*Append](h)
+}
+
 func TestRunIsDiscardedIfItsStateIsCutDuringTheBatch(t *testing.T) {
 	h := newHarness(t)
 	h.loadShow()

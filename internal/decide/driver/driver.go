@@ -151,6 +151,7 @@ func (d *Driver) runLoops() {
 			d.execution.loop.addInputs(true, func() { d.machine.Executor.Yield(chainID, name) })
 		})()
 	}
+	defer d.client.WatchMoves(&d.execution)()
 	go d.group.runTicks()
 	go d.execution.loop.runUntil(d.loopsClosed)
 	d.routing.runUntil(d.loopsClosed)

@@ -22,6 +22,8 @@ type execution struct {
 	loop   *loop
 	// submitted has the inputs that the router's current step has produced, and answered those of the executor's.
 	submitted, answered []any
+	// idleSignal is not nil while a move waits for the executor.
+	idleSignal chan struct{}
 
 	// mutex guards the fields below. Both loops raise position and fenceToken.
 	mutex                sync.Mutex
@@ -44,6 +46,10 @@ func (e *execution) handleInputs(inputs []any) (flushAt time.Duration, isPacing 
 			isBusy = isBusy || len(output.Batch.Runs) > 0
 			d.evaluateBatch(output.Batch)
 		}
+	}
+	if e.idleSignal != nil && executor.IsIdle() {
+		close(e.idleSignal)
+		e.idleSignal = nil
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
@@ -110,6 +116,19 @@ func (e *execution) Withdraw(isSelected func(*core.Command) bool) {
 func (e *execution) ImportSnapshot(item core.Item, snapshot core.Snapshot) {
 	e.submitted = append(e.submitted, func() { e.driver.machine.Executor.ImportSnapshot(item, snapshot) })
 }
+
+// Suspend implements client.MoveWatcher, on any goroutine.
+func (e *execution) Suspend() <-chan struct{} {
+	idleSignal := make(chan struct{})
+	e.loop.addInputs(true, func() {
+		e.idleSignal = idleSignal
+		e.driver.machine.Executor.Suspend()
+	})
+	return idleSignal
+}
+
+// Resume implements client.MoveWatcher.
+func (e *execution) Resume() { e.loop.addInputs(true, e.driver.machine.Executor.Resume) }
 
 // ExportSnapshot waits for the end of the executor's step. The router calls it a few times per second.
 func (e *execution) ExportSnapshot(item core.Item) (core.Snapshot, bool) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -25,8 +26,8 @@ const (
 // sale is the load.
 type sale struct {
 	scenario
-	// hasBaskets gives one purchase in four a second show.
-	hasBaskets bool
+	// hasBaskets gives one purchase in four a second show, and hasPromos one in ten a promo code.
+	hasBaskets, hasPromos bool
 	// burst has the calls that arrived together, none of which may be refused.
 	burst []*decisionCall
 }
@@ -54,6 +55,9 @@ func (s *sale) submitPurchase(a *application) {
 	shows := []string{drawElement(s.random, "show:hot", s.drawShowTag())}
 	if s.hasBaskets && s.drawOneIn(4) {
 		shows = append(shows, s.drawShowTag())
+	}
+	if s.hasPromos && s.drawOneIn(10) {
+		shows = append(shows, fmt.Sprint("promo:", s.random.IntN(5)))
 	}
 	for _, show := range shows {
 		cmd.items, cmd.events = append(cmd.items, commandItem{salesFold, []string{show}}), append(cmd.events, buildEvent(soldType, show))
@@ -119,10 +123,25 @@ func (s *sale) replaceProcesses(successor *decider) {
 	}
 }
 
+// moveToAnotherGateway does what the client does on a gateway's advice.
+func (s *sale) moveToAnotherGateway(a *application) {
+	a.runStep(a.executor.Suspend)
+	for deadline := s.now + 300*time.Millisecond; ; {
+		if s.advanceTime(10 * time.Millisecond); a.executor.IsIdle() {
+			break
+		}
+		s.Less(s.now, deadline)
+	}
+	a.runStep(func() {
+		a.replaceSession()
+		a.executor.Resume()
+	})
+}
+
 func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
 	for name, test := range map[string]struct {
-		disturb    func(s *sale)
-		hasBaskets bool
+		disturb               func(s *sale)
+		hasBaskets, hasPromos bool
 		// forbidsCuts is set if no process fails and no item gets a second writer.
 		forbidsCuts bool
 	}{
@@ -136,6 +155,14 @@ func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
 		"GatewayPause": {disturb: func(s *sale) {
 			defer s.findHotOwner().client.current.gateway.pauseProcess()()
 			s.advanceTime(2 * time.Second)
+		}},
+		"GatewayMoves": {hasPromos: true, disturb: func(s *sale) {
+			runCount := s.countRepeatedRuns()
+			for _, a := range slices.Repeat(s.applications.running, 3) {
+				s.moveToAnotherGateway(a)
+				s.advanceTime(100 * time.Millisecond)
+			}
+			s.Equal(runCount, s.countRepeatedRuns())
 		}},
 		"Burst": {forbidsCuts: true, disturb: func(s *sale) {
 			firstIndex := len(s.applications.calls)
@@ -151,7 +178,7 @@ func TestSaleRecoversWhileTheLoadContinues(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {
-				s := &sale{scenario: cluster, hasBaskets: test.hasBaskets}
+				s := &sale{scenario: cluster, hasBaskets: test.hasBaskets, hasPromos: test.hasPromos}
 				s.startSale()
 				s.advanceTime(time.Second)
 				s.GreaterOrEqual(s.measureGoodput(), 90, "goodput in percent before the disturbance")
