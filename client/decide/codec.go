@@ -53,7 +53,7 @@ func newCommandCodec[Command any](custom Codec[Command]) Codec[any] {
 		return Codec[any]{
 			Encode: func(command any) ([]byte, error) { return erased.Encode(*command.(*Command)) },
 			Decode: func(data []byte) (any, error) {
-				command, err := erased.Decode(data)
+				command, err := erased.Decode(bytes.Clone(data))
 				return new(castValue[Command](command)), err
 			},
 		}

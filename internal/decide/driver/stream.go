@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/grpc/mem"
+
 	"github.com/wildgate/tagstore/internal/decide/router"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -74,11 +76,12 @@ func (g *group) receiveFrames(ctx context.Context, opening router.Opening, outgo
 	var frame router.Frame
 	receiveFrame := func() { g.driver.machine.Router.Receive(opening.ID, &frame) }
 	for {
-		message, err := attached.Recv()
-		if err != nil {
+		var message mem.Buffer
+		if err := attached.RecvMsg(&message); err != nil {
 			return err
 		}
-		if err := frame.Decode(g.driver.config.Decoder, message, g.driver.getTime()); err != nil {
+		err := frame.Decode(g.driver.config.Decoder, message.ReadOnlyData(), g.driver.getTime())
+		if message.Free(); err != nil {
 			return err
 		}
 		g.driver.routing.runStep(receiveFrame)
@@ -111,6 +114,7 @@ func (g *group) sendFrames(attached tagstorev1.Routing_AttachClient, frames <-ch
 			if attached.Send(frame) != nil {
 				return
 			}
+			router.ReleaseFrame(frame)
 		}
 	}
 	_ = attached.CloseSend() // It always returns nil.

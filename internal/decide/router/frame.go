@@ -2,7 +2,6 @@ package router
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -14,7 +13,7 @@ import (
 
 // Decoder turns the opaque bytes of other members into values.
 type Decoder struct {
-	// DecodeCommand returns Command.Value and Command.Items. After an error, the origin runs the command.
+	// DecodeCommand returns Command.Value and Command.Items, which must not alias data. After an error, the origin runs the command.
 	DecodeCommand func(data []byte) (value any, items []decide.Item, err error)
 	// DecodeResult returns Answer.Result. After an error, this process runs the command.
 	DecodeResult func(data []byte) (any, error)
@@ -29,6 +28,9 @@ type Frame struct {
 	// A call without items could not be decoded.
 	calls   []*inboundCall
 	replies []receivedReply
+	// relayed and command are reused for each element.
+	relayed tagstorev1.RelayedBatch
+	command tagstorev1.RoutedCommand
 }
 
 type receivedBatch struct {
@@ -51,42 +53,55 @@ type receivedReply struct {
 	command *decide.Command
 }
 
-// DecodeFrame returns a new Frame; see Frame.Decode.
+// DecodeFrame returns a new Frame, which retains message. After an error, the host must end the stream.
 func (d Decoder) DecodeFrame(message *tagstorev1.GatewayFrame, receivedAt time.Duration) (*Frame, error) {
-	frame := new(Frame)
-	return frame, frame.Decode(d, message, receivedAt)
+	frame := &Frame{ReceivedAt: receivedAt, message: message}
+	for _, relayed := range message.Batches {
+		if err := frame.decodeBatch(d, relayed); err != nil {
+			return nil, err
+		}
+	}
+	return frame, message.Table.Validate()
 }
 
-// Decode does not touch a Router, so the streams of a host can run it in
-// parallel. It retains message. After an error, the host must end the stream.
-func (f *Frame) Decode(decoder Decoder, message *tagstorev1.GatewayFrame, receivedAt time.Duration) error {
+// Decode is Decoder.DecodeFrame for an encoded GatewayFrame, and reuses the memory
+// of f. It does not touch a Router, so the streams of a host can run it in parallel.
+func (f *Frame) Decode(decoder Decoder, data []byte, receivedAt time.Duration) error {
 	clear(f.batches)
 	clear(f.calls)
 	clear(f.replies)
-	*f = Frame{receivedAt, message, f.batches[:0], f.calls[:0], f.replies[:0]}
-	for _, relayed := range message.Batches {
-		if err := f.decodeBatch(decoder, relayed); err != nil {
-			return fmt.Errorf("decode the batch of session %d: %w", relayed.SessionId, err)
+	f.ReceivedAt, f.message, f.batches, f.calls, f.replies = receivedAt, &tagstorev1.GatewayFrame{}, f.batches[:0], f.calls[:0], f.replies[:0]
+	err := visitFields(data, func(number protowire.Number, field, value []byte) error {
+		if number != batchesField {
+			return f.message.UnmarshalVT(field)
 		}
-	}
-	if message.Table != nil {
-		return message.Table.Validate()
-	}
-	return nil
+		f.relayed = tagstorev1.RelayedBatch{Payload: f.relayed.Payload[:0]}
+		return cmp.Or(f.relayed.UnmarshalVT(value), f.decodeBatch(decoder, &f.relayed))
+	})
+	return cmp.Or(err, f.message.Table.Validate())
 }
 
-func (f *Frame) decodeBatch(decoder Decoder, relayed *tagstorev1.RelayedBatch) (err error) {
-	batch, firstCall := receivedBatch{senderID: relayed.SessionId}, len(f.calls)
-	for data := relayed.Payload; len(data) > 0 && err == nil; {
-		field, _, size := protowire.ConsumeField(data)
+// visitFields passes each field of a message to visit. value is valid for an embedded message whose number is below 16.
+func visitFields(data []byte, visit func(number protowire.Number, field, value []byte) error) (err error) {
+	for len(data) > 0 && err == nil {
+		number, _, size := protowire.ConsumeField(data)
 		if size < 0 {
 			return protowire.ParseError(size)
 		}
-		switch value, _ := protowire.ConsumeBytes(data[1:size]); field {
+		value, _ := protowire.ConsumeBytes(data[1:size])
+		data, err = data[size:], visit(number, data[:size], value)
+	}
+	return err
+}
+
+func (f *Frame) decodeBatch(decoder Decoder, relayed *tagstorev1.RelayedBatch) error {
+	batch, firstCall := receivedBatch{senderID: relayed.SessionId}, len(f.calls)
+	err := visitFields(relayed.Payload, func(number protowire.Number, field, value []byte) (err error) {
+		switch number {
 		case commandsField:
-			var command tagstorev1.RoutedCommand
-			err = command.UnmarshalVT(value)
-			f.calls = append(f.calls, decoder.decodeCall(&command, f.ReceivedAt))
+			f.command = tagstorev1.RoutedCommand{Command: f.command.Command[:0], IdempotencyKey: f.command.IdempotencyKey[:0]}
+			err = f.command.UnmarshalVT(value)
+			f.calls = append(f.calls, decoder.decodeCall(&f.command, f.ReceivedAt))
 		case repliesField:
 			f.replies = append(f.replies, receivedReply{senderID: relayed.SessionId})
 			reply := &f.replies[len(f.replies)-1]
@@ -94,10 +109,10 @@ func (f *Frame) decodeBatch(decoder Decoder, relayed *tagstorev1.RelayedBatch) (
 			decoder.decodeReply(reply)
 		default:
 			batch.rest = cmp.Or(batch.rest, &tagstorev1.CommandBatch{})
-			err = batch.rest.UnmarshalVT(data[:size])
+			err = batch.rest.UnmarshalVT(field)
 		}
-		data = data[size:]
-	}
+		return err
+	})
 	batch.calls = f.calls[firstCall:]
 	f.batches = append(f.batches, batch)
 	return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
@@ -12,11 +13,19 @@ import (
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// minPayloadCapacity holds a command and a reply.
-const minPayloadCapacity = 512
+// The fields of tagstorev1.CommandBatch and GatewayFrame that are encoded or decoded one element at a time.
+const commandsField, repliesField, batchesField protowire.Number = 1, 2, 4
 
-// The fields of tagstorev1.CommandBatch that are encoded and decoded one element at a time.
-const commandsField, repliesField protowire.Number = 1, 2
+// payloadBuffers has empty *tagstorev1.RelayedBatch values whose payloads have capacity.
+var payloadBuffers = sync.Pool{New: func() any { return new(tagstorev1.RelayedBatch) }}
+
+// ReleaseFrame lets routers reuse the memory of an OutgoingFrame that the host has sent. It is optional, and safe for concurrent use.
+func ReleaseFrame(frame *tagstorev1.MemberFrame) {
+	for _, batch := range frame.Batches {
+		batch.Payload = batch.Payload[:0]
+		payloadBuffers.Put(batch)
+	}
+}
 
 // link is another member, as reached through one relay. It ends with either member's session there.
 type link struct {
@@ -27,10 +36,8 @@ type link struct {
 	// hasEnded is also read by the executor's goroutine.
 	hasEnded atomic.Bool
 	// payloads are encoded CommandBatch messages for the next frame, and trials has some of their commands.
-	payloads [][]byte
+	payloads []*tagstorev1.RelayedBatch
 	trials   trialQueue
-	// lastPayloadBytes predicts the size of the next payload.
-	lastPayloadBytes int
 }
 
 func newLink(s *session, peer *tagstorev1.PeerSession) *link {
@@ -58,10 +65,11 @@ func (l *link) enqueueMessage(field protowire.Number, message encodable) int {
 	if len(l.payloads) == 0 {
 		l.session.busyLinks = append(l.session.busyLinks, l)
 	}
-	if len(l.payloads) == 0 || len(l.payloads[len(l.payloads)-1]) >= tagstorev1.RoutingFrameBytes {
-		l.payloads = append(l.payloads, make([]byte, 0, max(minPayloadCapacity, l.lastPayloadBytes*5/4)))
+	if len(l.payloads) == 0 || len(l.payloads[len(l.payloads)-1].Payload) >= tagstorev1.RoutingFrameBytes {
+		l.payloads = append(l.payloads, payloadBuffers.Get().(*tagstorev1.RelayedBatch))
 	}
-	payload, size := l.payloads[len(l.payloads)-1], message.SizeVT()
+	batch := l.payloads[len(l.payloads)-1]
+	payload, size := batch.Payload, message.SizeVT()
 	if field != 0 {
 		payload = protowire.AppendVarint(protowire.AppendTag(payload, field, protowire.BytesType), uint64(size))
 	}
@@ -70,6 +78,6 @@ func (l *link) enqueueMessage(field protowire.Number, message encodable) int {
 	if _, err := message.MarshalToSizedBufferVT(payload); err != nil {
 		panic(err)
 	}
-	l.payloads[len(l.payloads)-1] = payload
+	batch.SessionId, batch.Payload = l.peerSessionID, payload
 	return size
 }

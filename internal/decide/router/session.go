@@ -56,17 +56,15 @@ func (s *session) takeFrames(addFrame func() *tagstorev1.MemberFrame, encodeTria
 	frame, size := addFrame(), 0
 	frame.Report, s.report = s.report, nil
 	frame.Batches = make([]*tagstorev1.RelayedBatch, 0, len(s.busyLinks))
-	batches := make([]tagstorev1.RelayedBatch, 0, len(s.busyLinks))
 	for _, l := range s.busyLinks {
 		trials := encodeTrials(&l.trials)
-		for _, payload := range l.payloads {
+		for _, batch := range l.payloads {
 			if size >= tagstorev1.RoutingFrameBytes {
 				frame, size = addFrame(), 0
 			}
-			batches = append(batches, tagstorev1.RelayedBatch{SessionId: l.peerSessionID, Payload: append(payload, trials...)})
-			frame.Batches, size = append(frame.Batches, &batches[len(batches)-1]), size+len(payload)
+			batch.Payload = append(batch.Payload, trials...)
+			frame.Batches, size = append(frame.Batches, batch), size+len(batch.Payload)
 		}
-		l.lastPayloadBytes = len(l.payloads[0])
 		clear(l.payloads)
 		l.payloads = l.payloads[:0]
 	}

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
@@ -67,6 +68,7 @@ func (s *session) convertItems(selected []jsonapi.FoldItem) ([]decide.Item, erro
 }
 
 func (s *session) decodeForwardedCommand(line []byte) (any, []decide.Item, error) {
+	line = bytes.Clone(line)
 	decoded, err := jsonapi.DecodeCommand(line)
 	if err != nil {
 		return nil, nil, err

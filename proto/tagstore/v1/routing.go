@@ -64,8 +64,11 @@ func (p *FramePacer) RecordFrame(now, interval time.Duration, messageCount int) 
 	p.messageCount += messageCount
 }
 
-// Validate reports whether every index in t is in range.
+// Validate reports whether every index in t is in range. t may be nil.
 func (t *RoutingTable) Validate() error {
+	if t == nil {
+		return nil
+	}
 	ownerCount, slotCount := len(t.Owners), min(len(t.Owners), 1)*SlotCount
 	switch {
 	case ownerCount > SlotCount || len(t.Slots) != slotCount:

@@ -80,10 +80,7 @@ func validateReport(report *tagstorev1.MemberReport) error {
 			return fmt.Errorf("report.%s has length %d; expected at most %d", limit.name, limit.size, limit.bound)
 		}
 	}
-	if report.Table != nil {
-		return report.Table.Validate()
-	}
-	return nil
+	return report.Table.Validate()
 }
 
 func (c *coordinator) handleReport(s *Session, report *tagstorev1.MemberReport) {
