@@ -21,6 +21,7 @@ type cache struct {
 	// kept is a ring of at most capacity entries, evicted by the second-chance algorithm.
 	kept                  []*entry
 	capacity, oldestIndex int
+	freeEntries           freeList[entry]
 }
 
 func hashItem(item *Item) uint64 { return item.Key + uint64(uintptr(unsafe.Pointer(item.Fold))) }
@@ -51,7 +52,8 @@ func (c *cache) pinEntry(item Item) *entry {
 		cached.pinCount++
 		return cached
 	}
-	added := &entry{Item: item, committed: version{state: item.Fold.Initial}, pinCount: 1}
+	added := c.freeEntries.take()
+	added.Item, added.committed.state, added.pinCount = item, item.Fold.Initial, 1
 	// The tags may be a slice of the command, which must not stay in memory.
 	added.Tags = append(added.inlineTags[:0], item.Tags...) //nolint:gocritic // inlineTags is only the memory of Tags.
 	c.selectTable(&item).swapValue(hashItem(&item), added)
@@ -65,6 +67,18 @@ func (c *cache) unpinEntry(item *entry) {
 		c.keepEntry(item)
 	}
 	c.dropIfUnused(item)
+}
+
+// recycleEntries takes a member that has committed on its decision's first run, and to which nothing refers any more.
+// An implied item that no other decision has used then has no other reference either. Most commands have one.
+func (c *cache) recycleEntries(m *Append) {
+	for i := range m.effects {
+		item := m.effects[i].entry
+		isReferenced := item.pinCount > 0 || item.isKept || item.isRecentlyUsed || item.isReading || item.slotNumber != 0 || item.copies != nil
+		if m.effects[i].isImplied && !isReferenced {
+			c.freeEntries.put(item)
+		}
+	}
 }
 
 func (item *entry) isCacheable() bool {

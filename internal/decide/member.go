@@ -128,7 +128,9 @@ func (e *Executor) completeMember(m *Append) {
 	}
 	// A decision that was waiting for this reply is in no queue.
 	if m.chain != nil && m.hasCommitted() {
-		m.decision = nil
+		if m.decision = nil; !m.hasLocks && d.executionCount == 1 {
+			e.items.cache.recycleEntries(m)
+		}
 		if e.freeDecisions.put(d); !m.hasLocks {
 			e.freeMembers.put(m)
 		}
