@@ -59,11 +59,11 @@ func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *F
 		readState:  eraseCodec(Codec[S]{}, Codec[S]{Decode: coder.decodeCopy}).Decode,
 	}
 	isComparable := hasExactEquality(reflect.TypeFor[S]())
-	functions.addSampler(initial, isComparable)
+	sampler := functions.addSampler(initial, isComparable)
 	return &Fold[S]{core.Fold{
 		Types: slices.Clone(types), Initial: initial, IsMutable: newMutabilityTest(reflect.TypeFor[S]()),
 		CodeHash:   xxhash.Sum64String(fmt.Sprintf("%s %d %q", describeFunction(apply), offset, types)),
-		IsPortable: isPortable, HasExactEquality: isComparable, Function: functions,
+		IsPortable: isPortable, HasExactEquality: isComparable, AbbreviateState: sampler.AbbreviateEvidence, Function: functions,
 	}}
 }
 

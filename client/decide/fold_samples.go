@@ -6,7 +6,7 @@ import (
 )
 
 // addSampler makes f record the events that it folds, and sets its stateCodec, which sends and checks them as evidence.
-func (f *foldFunctions) addSampler(initial any, hasExactEquality bool) {
+func (f *foldFunctions) addSampler(initial any, hasExactEquality bool) *evidence.Sampler {
 	applyEvent := f.applyEvent
 	sampler := evidence.NewSampler(func(sequences [][]*dcb.Event) (hash uint64, _ error) {
 		for _, events := range sequences {
@@ -42,4 +42,5 @@ func (f *foldFunctions) addSampler(initial any, hasExactEquality bool) {
 		}
 		return f.readState(data)
 	}
+	return sampler
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	core "github.com/wildgate/tagstore/internal/decide"
+	"github.com/wildgate/tagstore/internal/decide/evidence"
 	"github.com/wildgate/tagstore/internal/decide/witness"
 )
 
@@ -179,7 +180,7 @@ func (r *rules) EncodeState(fold *core.Fold, state any) ([]byte, error) {
 // DecodeState implements core.StateCodec.
 func (r *rules) DecodeState(fold *core.Fold, data []byte) (any, error) {
 	state, err := fold.Function.(*foldFunctions).stateCodec.Decode(data)
-	if err != nil {
+	if err != nil && !errors.Is(err, evidence.ErrUnknownEvidence) {
 		r.counters.states.recordUse(err)
 	}
 	return state, err

@@ -23,6 +23,8 @@ type Fold struct {
 	HasExactEquality bool
 	// IsMutable reports whether the host may modify state in place (state.go). It is nil if the host never does.
 	IsMutable func(state any) bool
+	// AbbreviateState, if set, shortens a result of StateCodec.EncodeState, at the risk that some receivers cannot decode it.
+	AbbreviateState func(encoded []byte) []byte
 	// Function belongs to the host, which evaluates a Batch with it.
 	Function any
 }

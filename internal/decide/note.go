@@ -12,6 +12,9 @@ import (
 // records, each with an item's identity, its event count and its state. Only processes with
 // the same Config.CodeHash exchange them, and only for portable folds.
 
+// A receiver that cannot decode an abbreviated state reads its events, so there must be few.
+const maxAbbreviatedEventCount = 2048
+
 // StateCodec serializes states for processes with the same code.
 type StateCodec interface {
 	// EncodeState fails unless DecodeState would return an indistinguishable state.
@@ -52,6 +55,9 @@ func (c noteCodec) appendRecord(data []byte, item Item, v version) []byte {
 	state, err := c.config.StateCodec.EncodeState(item.Fold, v.state)
 	if err != nil {
 		return data
+	}
+	if item.Fold.AbbreviateState != nil && v.eventCount <= maxAbbreviatedEventCount {
+		state = item.Fold.AbbreviateState(state)
 	}
 	return appendField(appendField(data, c.encodeIdentity(item)), append(binary.AppendUvarint(nil, v.eventCount), state...))
 }

@@ -28,6 +28,10 @@ const (
 	maxDataShapeCount   = 8
 	maxVerifiedSetCount = 1024
 	hashBytes           = 8
+	// AbbreviateEvidence leaves introductionCount states complete after each new set of samples, and then one in completeInterval.
+	introductionCount, completeInterval = 128, 32
+	// abbreviationMarker replaces the length of the evidence, which is at least hashBytes. Its hash follows.
+	abbreviationMarker = 0
 )
 
 var (
@@ -36,7 +40,9 @@ var (
 		"put the configuration that the fold reads into the decider's version")
 	errTooManyClasses = errors.New("the fold has too many classes of events to compare it with that of another process")
 	errUnrepeatable   = errors.New("the states of the fold have no repeatable hash, so it cannot be compared with that of another process")
-	errMalformed      = errors.New("the evidence of the encoded state is malformed")
+	// ErrUnknownEvidence is returned for an abbreviated state that precedes a complete one of its sender.
+	ErrUnknownEvidence = errors.New("the state names evidence that this process has not received yet")
+	errMalformed       = errors.New("the evidence of the encoded state is malformed")
 )
 
 // HashFunction folds each of sequences from the initial state, and returns a hash of the states. A sample
@@ -85,6 +91,8 @@ type Sampler struct {
 	evidenceSamples *[]sample
 	// verifiedSets has the result of adoptSamples, by the hash of its argument.
 	verifiedSets map[uint64]error
+	// abbreviationCount counts the calls of AbbreviateEvidence since the last new set, own or received.
+	abbreviationCount int
 }
 
 // NewSampler returns a sampler without samples.
@@ -131,12 +139,26 @@ func (s *Sampler) AttachEvidence(state []byte) ([]byte, error) {
 	defer s.mutex.Unlock()
 	if samples := s.samples.Load(); samples != s.evidenceSamples {
 		s.evidence, s.evidenceError = s.encodeEvidence(*samples)
-		s.evidenceSamples = samples
+		s.evidenceSamples, s.abbreviationCount = samples, 0
+		s.verifiedSets[xxhash.Sum64(s.evidence)] = s.evidenceError
 	}
 	if s.evidenceError != nil {
 		return nil, s.evidenceError
 	}
 	return append(protowire.AppendBytes(make([]byte, 0, protowire.SizeBytes(len(s.evidence))+len(state)), s.evidence), state...), nil
+}
+
+// AbbreviateEvidence takes a result of AttachEvidence, and usually replaces the evidence in it by its hash. A receiver
+// refuses that state unless an earlier one has brought the evidence, so it suits frequent states that are cheap to do without.
+func (s *Sampler) AbbreviateEvidence(data []byte) []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.abbreviationCount++; s.abbreviationCount <= introductionCount || s.abbreviationCount%completeInterval == 0 {
+		return data
+	}
+	evidence, size := protowire.ConsumeBytes(data)
+	key := xxhash.Sum64(evidence)
+	return append(binary.LittleEndian.AppendUint64(append(data[:0], abbreviationMarker), key), data[size:]...)
 }
 
 func (s *Sampler) encodeEvidence(samples []sample) ([]byte, error) {
@@ -188,20 +210,26 @@ func (s *Sampler) hashSamples(events ...*dcb.Event) (uint64, error) {
 
 // CheckEvidence returns the state in data, which another process's AttachEvidence has returned.
 func (s *Sampler) CheckEvidence(data []byte) (state []byte, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(data) > hashBytes && data[0] == abbreviationMarker {
+		if err, isKnown := s.verifiedSets[binary.LittleEndian.Uint64(data[1:])]; isKnown {
+			return data[1+hashBytes:], err
+		}
+		return nil, ErrUnknownEvidence
+	}
 	evidence, size := protowire.ConsumeBytes(data)
 	if len(evidence) < hashBytes {
 		return nil, errMalformed
 	}
 	key := xxhash.Sum64(evidence)
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	err, isKnown := s.verifiedSets[key]
 	if !isKnown {
 		if len(s.verifiedSets) == maxVerifiedSetCount {
 			clear(s.verifiedSets)
 		}
 		err = s.adoptSamples(evidence)
-		s.verifiedSets[key] = err
+		s.verifiedSets[key], s.abbreviationCount = err, 0
 	}
 	return data[size:], err
 }

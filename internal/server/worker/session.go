@@ -92,9 +92,10 @@ func (s *session) startDriver(head uint64, workerAddress string) {
 	codeHash := xxhash.Sum64(encoded) | 1
 	s.folds = map[string]*decide.Fold{}
 	for name, fold := range identity.Folds {
+		sampler := s.newFoldSampler(name)
 		s.folds[name] = &decide.Fold{
 			Types: fold.Types, Initial: "", CodeHash: xxhash.Sum64String(fmt.Sprint(codeHash, " ", name)),
-			IsPortable: true, HasExactEquality: true, IsMutable: isResident, Function: s.newFoldSampler(name),
+			IsPortable: true, HasExactEquality: true, IsMutable: isResident, AbbreviateState: sampler.AbbreviateEvidence, Function: sampler,
 		}
 	}
 	s.witnesses = witness.Codec{Plain: textCodec{}, WithEvidence: s}
