@@ -70,9 +70,22 @@ func (l *loop) runUntil(done <-chan struct{}) {
 	}
 }
 
-// runStep adds input, unless it is nil, and runs a step on the calling goroutine. That saves waking the loop's own.
+// runStep adds input, unless it is nil, and runs a step on the calling goroutine.
 func (l *loop) runStep(input func()) {
 	l.stepMutex.Lock()
+	l.runLockedStep(input)
+}
+
+// runOrPost is runStep, which saves waking the loop's goroutine, unless a step is running.
+func (l *loop) runOrPost(input func()) {
+	if l.stepMutex.TryLock() {
+		l.runLockedStep(input)
+	} else {
+		l.addInputs(true, input)
+	}
+}
+
+func (l *loop) runLockedStep(input func()) {
 	defer l.stepMutex.Unlock()
 	inputs, isOpen := l.takeInputs(false)
 	if !isOpen {

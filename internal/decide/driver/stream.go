@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"strconv"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/mem"
@@ -17,6 +18,8 @@ import (
 const maxQueuedFrames = 2048
 
 var errNoCluster = errors.New("the client has not reached a node of a cluster yet")
+
+var decodedFrames = sync.Pool{New: func() any { return new(router.Frame) }}
 
 // stream carries one session of the router.
 type stream struct {
@@ -66,25 +69,27 @@ func (g *group) dialGateway(ctx context.Context, opening router.Opening) (tagsto
 	}})
 }
 
-// receiveFrames runs the router for each frame. The windows of the senders bound what waits meanwhile.
+// receiveFrames never waits for the router, whose backlog would count as a slow network. The windows of the senders bound that backlog.
 func (g *group) receiveFrames(ctx context.Context, opening router.Opening, outgoing <-chan *tagstorev1.MemberFrame) error {
 	attached, err := g.dialGateway(ctx, opening)
 	if err != nil {
 		return err
 	}
 	go g.sendFrames(attached, outgoing)
-	var frame router.Frame
-	receiveFrame := func() { g.driver.machine.Router.Receive(opening.ID, &frame) }
 	for {
 		var message mem.Buffer
 		if err := attached.RecvMsg(&message); err != nil {
 			return err
 		}
+		frame := decodedFrames.Get().(*router.Frame)
 		err := frame.Decode(g.driver.config.Decoder, message.ReadOnlyData(), g.driver.getTime())
 		if message.Free(); err != nil {
 			return err
 		}
-		g.driver.routing.runStep(receiveFrame)
+		g.driver.routing.runOrPost(func() {
+			g.driver.machine.Router.Receive(opening.ID, frame)
+			decodedFrames.Put(frame)
+		})
 	}
 }
 

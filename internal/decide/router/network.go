@@ -60,6 +60,10 @@ func (n *network) chooseLink(peerID, senderID uint64) *link {
 	}
 	for i := range n.table.GetRelays() {
 		if i < activeCount {
+			// The senders of a lost relay spread over the others.
+			if i > 0 {
+				i = 1 + (i+first/activeCount)%(activeCount-1)
+			}
 			i = (i + first) % activeCount
 		}
 		for _, l := range slices.Backward(n.linksByMember[peerID]) {

@@ -203,7 +203,7 @@ func (c *coordinator) monitorMembers() {
 	}
 	baseline := getLowerMedian(slices.Clone(roundTrips))
 	for i, m := range c.members {
-		m.latency.recordRoundTrip(roundTrips[i], baseline)
+		m.latency.recordRoundTrip(roundTrips[i], baseline, slowMemberTicks)
 		m.queue.handleTick()
 	}
 }

@@ -218,7 +218,7 @@ func TestRelaysFollowTheBytesAndAvoidTheGatewayOfTheHotOwner(t *testing.T) {
 	ownerGateway := n.listUsedRelays()[0]
 	n.getOwner("hot").router.SetAppendAddress(ownerGateway.address.Address)
 	// Six members forward 2,000 commands/s each.
-	for _, step := range []struct{ paddingBytes, relayCount int }{{0, 1}, {9000, 3}, {0, 1}} {
+	for _, step := range []struct{ paddingBytes, relayCount int }{{0, 1}, {13_000, 3}, {0, 1}} {
 		n.paddingBytes = step.paddingBytes
 		n.run(2500 * time.Millisecond)
 		require.Zero(t, n.resentCount)

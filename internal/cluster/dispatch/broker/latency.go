@@ -10,10 +10,11 @@ const (
 	// unreachable is the round trip of a missing session.
 	unreachable = math.MaxInt64
 	// A member or relay is slow once its round trip has exceeded that of its peers by
-	// slowMargin for slowTicks in a row. It stays so for penaltyTicks after the last of them.
-	slowMargin   = 50 * time.Millisecond
-	slowTicks    = 20
-	penaltyTicks = 300
+	// slowMargin for several ticks in a row. It stays so for penaltyTicks after the last of them.
+	slowMargin = 50 * time.Millisecond
+	// Replacing a relay costs nothing, but a new owner starts with an empty cache.
+	slowRelayTicks, slowMemberTicks = 8, 12
+	penaltyTicks                    = 300
 )
 
 // latencyMonitor judges one member or relay. Members take the time on their stream's
@@ -21,7 +22,7 @@ const (
 type latencyMonitor struct{ exceededTicks, remainingPenaltyTicks int }
 
 // recordRoundTrip runs once per tick.
-func (m *latencyMonitor) recordRoundTrip(roundTrip, baseline int64) {
+func (m *latencyMonitor) recordRoundTrip(roundTrip, baseline int64, slowTicks int) {
 	m.remainingPenaltyTicks = max(m.remainingPenaltyTicks-1, 0)
 	if m.exceededTicks++; roundTrip != unreachable && roundTrip-baseline <= int64(slowMargin) {
 		m.exceededTicks = 0

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// relayByteRate is the traffic per second for which a group gets one relay. Each relay costs every member a frame per interval.
-	relayByteRate = 45e6
+	// relayByteRate is the traffic per second for which a group gets one relay. That is more than a gateway can add to
+	// its appends, so the unused ones share the traffic of a lost relay.
+	relayByteRate = 65e6
 	// While gateways take none of its appends, a group has a relay per ownersPerRelay. An on-sale starts at its full rate.
 	ownersPerRelay = 5
 	// A relay is given up when the others can take its traffic with this much of relayByteRate.
@@ -48,14 +49,14 @@ func (r *relayChooser) handleTick(relays []*tagstorev1.GatewayAddress, members [
 		if indexOfGateway(relays, id) >= 0 {
 			return false
 		}
-		monitor.recordRoundTrip(0, 0)
+		monitor.recordRoundTrip(0, 0, slowRelayTicks)
 		return !monitor.isSlow()
 	})
 	for i, relay := range relays {
 		if r.monitors[relay.Id] == nil {
 			r.monitors[relay.Id] = &latencyMonitor{}
 		}
-		r.monitors[relay.Id].recordRoundTrip(medians[i], slices.Min(medians))
+		r.monitors[relay.Id].recordRoundTrip(medians[i], slices.Min(medians), slowRelayTicks)
 	}
 }
 

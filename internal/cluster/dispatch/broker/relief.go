@@ -22,22 +22,24 @@ const (
 
 // queueMonitor follows the queue delay of one member.
 type queueMonitor struct {
-	// meanIntake is 0 until the member has had a command.
-	delay, meanIntake time.Duration
-	saturatedTicks    int
+	// meanBusyTime is that of one report, with the wait for the router. It is 0 until the member has had a command.
+	delay, meanBusyTime time.Duration
+	saturatedTicks      int
 	// remainingPenaltyTicks is positive for a member that was relieved recently.
 	remainingPenaltyTicks int
 }
 
 func (q *queueMonitor) recordReport(report *tagstorev1.MemberReport) {
 	q.delay = time.Duration(report.QueueDelayNanoseconds)
-	if intake := time.Duration(report.IntakeMicroseconds) * time.Microsecond; intake > 0 {
-		q.meanIntake = (3*cmp.Or(q.meanIntake, intake) + intake) / 4
+	if busyTime := (time.Duration(report.BusyMicroseconds) + time.Duration(report.IntakeMicroseconds)) * time.Microsecond; busyTime > 0 {
+		q.meanBusyTime = (3*cmp.Or(q.meanBusyTime, busyTime) + busyTime) / 4
 	}
 }
 
 // getRank is lowest for the best successor. A member of unknown speed comes after those that are known to keep up.
-func (q *queueMonitor) getRank() time.Duration { return cmp.Or(q.meanIntake, maxQueueDelay) }
+func (q *queueMonitor) getRank() time.Duration {
+	return cmp.Or(q.meanBusyTime, tagstorev1.RoutingHeartbeatInterval/2)
+}
 
 func (q *queueMonitor) handleTick() {
 	q.remainingPenaltyTicks = max(q.remainingPenaltyTicks-1, 0)
