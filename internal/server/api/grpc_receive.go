@@ -35,8 +35,8 @@ type transportStream interface {
 type receiver struct {
 	ctx       context.Context
 	transport transportStream
-	// account is charged for up to windowBytes of a message, which gRPC buffers while the call waits.
-	account     *credit.Account
+	// pool is charged for up to windowBytes of a message, which gRPC buffers while the call waits.
+	pool        *credit.Pool
 	windowBytes int64
 
 	// mutex guards the fields below, since a stream may still be receiving when it ends.
@@ -47,11 +47,10 @@ type receiver struct {
 	size    int
 }
 
-// newReceiver takes no account for a stream of many messages.
-func (s *Server) newReceiver(ctx context.Context, account *credit.Account) *receiver {
+func (s *Server) newReceiver(ctx context.Context, pool *credit.Pool) *receiver {
 	return &receiver{
 		ctx: ctx, transport: grpc.ServerTransportStreamFromContext(ctx).(transportStream),
-		message: s.newUpload(ctx, func() { closeGRPCConnection(ctx) }), account: account, windowBytes: s.getWindowBytes(),
+		message: s.newUpload(ctx, func() { closeGRPCConnection(ctx) }), pool: pool, windowBytes: s.getWindowBytes(),
 	}
 }
 
@@ -111,10 +110,12 @@ func (r *receiver) readMessage(data *mem.BufferSlice) error {
 }
 
 func (r *receiver) reserveMemory(size int64, isCompressed bool) error {
-	if r.account != nil && size > smallMessageBytes {
-		if err := r.account.Charge(min(size, r.windowBytes)); err != nil {
+	if size > smallMessageBytes {
+		account, err := openAccount(r.ctx, r.pool, int(min(size, r.windowBytes)))
+		if err != nil {
 			return err
 		}
+		defer account.Close()
 	}
 	return r.message.reserveBytes(size, !isCompressed)
 }
@@ -187,7 +188,7 @@ func (s *Server) meterUnaryMethod(handle grpc.MethodHandler) grpc.MethodHandler 
 			return nil, tagstorev1.ToGRPCError(err)
 		}
 		defer account.Close()
-		r := s.newReceiver(ctx, account)
+		r := s.newReceiver(ctx, s.pools.calls)
 		defer r.releaseMessage()
 		return handle(server, ctx, func(message any) error {
 			if err := r.receiveMessage(message); err != nil {
@@ -207,7 +208,7 @@ func (s *Server) meterServerStream(handle grpc.StreamHandler, pool *credit.Pool)
 		}
 		defer account.Close()
 		return handle(server, meteredStream{stream, func(message any) error {
-			r := s.newReceiver(stream.Context(), account)
+			r := s.newReceiver(stream.Context(), pool)
 			defer r.releaseMessage()
 			if err := r.receiveMessage(message); err != nil {
 				return err
@@ -229,7 +230,7 @@ func (s *Server) meterClientStream(handle grpc.StreamHandler) grpc.StreamHandler
 			return tagstorev1.ToGRPCError(err)
 		}
 		defer account.Close()
-		r := s.newReceiver(stream.Context(), nil)
+		r := s.newReceiver(stream.Context(), s.pools.streams)
 		r.message.medium, r.message.timeout = mediumMessages, 0
 		context.AfterFunc(stream.Context(), r.releaseMessage)
 		return handle(server, meteredStream{stream, r.receiveMessage})
