@@ -11,6 +11,8 @@ import (
 
 const (
 	minWindowSize = 16
+	// maxExpectedLatency keeps the results that follow a stall from predicting another.
+	maxExpectedLatency = 3 * credit.MaxQueueDelay
 	// A backlog that has grown at sheddingTickCount ticks although results arrived is neither a burst nor a stall.
 	// Until it is empty, calls that are older than maxBacklogDelay are then refused.
 	sheddingTickCount = 20
@@ -46,7 +48,7 @@ func (w *appendWindow) recordResult(latency time.Duration) {
 // isTooLate reports whether an append would time out before its result.
 func (w *appendWindow) isTooLate(unsent *call, now time.Time) bool {
 	deadline, hasDeadline := unsent.ctx.Deadline()
-	return hasDeadline && deadline.Sub(now) < 2*w.latency+credit.MaxQueueDelay
+	return hasDeadline && deadline.Sub(now) < 2*min(w.latency, maxExpectedLatency)+credit.MaxQueueDelay
 }
 
 // backlog holds the calls that were refused as overloaded, and watches the number of all unsent calls.

@@ -217,7 +217,10 @@ func (a *application) startAppend(request *dcb.AppendRequest, done func(dcb.Appe
 		request := new(*request)
 		request.FenceToken = request.FenceToken.Max(call.Fence.Token)
 		submitCall(a.cluster, s.lane, func(calls []backend.AppendCall) {
-			calls[0].Caller = a.client.caller
+			if calls[0].Caller = a.client.caller; !call.IsChained && a.drawOneIn(8) {
+				// The deadline falls into any stage of the append.
+				calls[0].Timeout = a.addJitter(a.getAppendLatency())
+			}
 			s.lane.SubmitAppends(calls)
 		}, request, reply)
 	}, func(result dcb.AppendResult, err error) {
