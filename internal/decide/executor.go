@@ -116,6 +116,8 @@ type Executor struct {
 	// A decision moves to the second chain after two conflicts. Its locks then also stop the appends of the first.
 	chains [2]chain
 
+	// appendCount counts the appends in flight.
+	appendCount int
 	// answeredMembers have replies that the next Flush applies.
 	answeredMembers []*Append
 	freeDecisions   freeList[decision]
@@ -162,8 +164,10 @@ func (e *Executor) Complete(request Request) { request.applyReply(e) }
 // now is monotonic time since any origin, and is not negative.
 func (e *Executor) Flush(now time.Duration) *Output {
 	assert(now >= e.now, "the time of a Flush precedes that of the last one")
+	if e.appendCount > 0 {
+		e.scheduler.window.addBusyTime(now - e.now)
+	}
 	e.now = now
-	e.scheduler.window.advanceTime(now)
 	e.completeMembers()
 	e.completeBatch()
 	if now >= e.maintenanceAt {

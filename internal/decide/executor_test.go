@@ -155,13 +155,24 @@ func TestCheckThatPassesCutsNoLaterHandoffOfTheSameState(t *testing.T) {
 
 func TestWindowFollowsTheRateOfSuccesses(t *testing.T) {
 	var w window
-	for now := time.Duration(0); now < time.Second; now += 20 * time.Microsecond {
-		w.advanceTime(now)
+	for range 50_000 - 1 {
+		w.addBusyTime(20 * time.Microsecond)
 		w.recordSuccess()
 	}
 	require.InDelta(t, minWindowSize+50_000*targetLatency.Seconds(), w.getSize(), 1)
-	w.advanceTime(time.Minute)
+	w.addBusyTime(time.Minute)
 	require.Equal(t, minWindowSize, w.getSize())
+}
+
+func TestWindowKeepsItsSizeWhileNoAppendIsInFlight(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show")
+	h.commitAppend(takeRequest[*Append](h), 11)
+	h.submitSale(unlimited, "show", "promo")
+	h.time += 2 * targetLatency
+	h.flushAll()
+	require.Equal(t, minWindowSize+1, h.scheduler.window.getSize())
 }
 
 func TestSaturatedStoreIsSharedInProportionToArrivals(t *testing.T) {
@@ -169,9 +180,9 @@ func TestSaturatedStoreIsSharedInProportionToArrivals(t *testing.T) {
 	var windows [2]window
 	var inFlightCounts, successCounts [2]int
 	var queue []int
-	for now := time.Duration(0); now < 5*time.Second; now += time.Millisecond {
+	for range 5000 {
 		for owner, arrivalCount := range []int{20, 60} {
-			windows[owner].advanceTime(now)
+			windows[owner].addBusyTime(time.Millisecond)
 			for range arrivalCount {
 				if windows[owner].recordArrival(); inFlightCounts[owner] < windows[owner].getSize() {
 					inFlightCounts[owner]++
@@ -317,7 +328,6 @@ func TestSnapshotSavesTheHistoryAndTheFilterIsRebuilt(t *testing.T) {
 func TestQueueDelayRefusesNewCommands(t *testing.T) {
 	h := newHarness(t)
 	h.loadShow()
-	h.time = targetLatency
 	for range minWindowSize + 1 {
 		h.Submit(h.newSale(unlimited, "show"))
 	}

@@ -152,7 +152,7 @@ func (h *harness) loadShow() {
 	h.submitSale(1, "show", "first+show")
 	h.answerRead(9)
 	h.commitAppend(takeRequest[*Append](h), 10)
-	h.answered = nil
+	h.answered, h.scheduler.window = nil, window{}
 }
 
 func (h *harness) encodeCount(tags string, count int) []byte {

@@ -73,6 +73,7 @@ func (e *Executor) sendAppend(m *Append) {
 		m.decision.state = stateConfirming
 	}
 	e.requestCount++
+	e.appendCount++
 	e.sendRequest(m)
 }
 
@@ -93,6 +94,7 @@ func (e *Executor) completeMember(m *Append) {
 	assert(!m.isAnswered, "an append was completed twice")
 	m.isAnswered = true
 	e.requestCount--
+	e.appendCount--
 	e.ObservePosition(m.Result.LastPosition)
 	hadSuccessors := len(d.route.tentative) > 1
 	switch {

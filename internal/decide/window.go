@@ -19,12 +19,16 @@ const (
 // By Little's law, that limit does not bind while the store answers faster, and shrinks while it answers more slowly.
 // Failed members do not count, so a chain that is often cut gets shorter.
 //
+// Only time with appends in flight counts. A wait for a lock says nothing about the store, and a window that shrank
+// meanwhile would leave most of the backlog for the next hold.
+//
 // Executors share a saturated store in proportion to their base sizes, which therefore follow their arrivals.
 type window struct {
 	// periods is a ring, and total its sum.
 	periods      [windowPeriodCount]windowCounts
 	total        windowCounts
 	periodNumber int64
+	busyTime     time.Duration
 }
 
 type windowCounts struct{ arrivalCount, successCount int }
@@ -44,8 +48,9 @@ func (w *window) recordSuccess() {
 	w.total.successCount++
 }
 
-func (w *window) advanceTime(now time.Duration) {
-	current := int64(now / (targetLatency / windowPeriodCount))
+func (w *window) addBusyTime(duration time.Duration) {
+	w.busyTime += duration
+	current := int64(w.busyTime / (targetLatency / windowPeriodCount))
 	for number := max(w.periodNumber, current-windowPeriodCount) + 1; number <= current; number++ {
 		expired := &w.periods[number%windowPeriodCount]
 		w.total, *expired = windowCounts{w.total.arrivalCount - expired.arrivalCount, w.total.successCount - expired.successCount}, windowCounts{}
