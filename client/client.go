@@ -48,6 +48,9 @@ type Config struct {
 	DisableDiscovery bool
 	// DisableRetries sends each call at most once. Subscriptions still resume.
 	DisableRetries bool
+	// DisableSocketTuning keeps the system's congestion control and Go's system calls. By default, on
+	// Linux, Reno replaces BBR, and reads and writes bypass the runtime's accounting. See journal/transport.md.
+	DisableSocketTuning bool
 	// RetryTimeout bounds the time after which a call is neither sent nor
 	// resent. The default is 10 s.
 	RetryTimeout time.Duration

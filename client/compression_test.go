@@ -49,3 +49,10 @@ func TestOnlyRemoteGatewaysUseCompression(t *testing.T) {
 		checkTraffic("Subscribe")
 	}
 }
+
+func TestCallsWorkWithoutSocketTuning(t *testing.T) {
+	_, addresses := startGateways(t, new(apitest.Store))
+	result, err := apitest.Connect(t, client.Config{DisableSocketTuning: true}, addresses...).Append(t.Context(), *apitest.NewAppend(3))
+	require.NoError(t, err)
+	require.EqualValues(t, 3, result.LastPosition)
+}

@@ -27,7 +27,7 @@ type connection struct {
 	*grpc.ClientConn
 	address   string
 	readCount atomic.Uint64
-	usesTLS   bool
+	socketOptions
 	// isCompressible is the policy for the current socket. isCompressed is set once its gateway has agreed.
 	isCompressible, isCompressed atomic.Bool
 }
@@ -54,14 +54,23 @@ func (c *connection) interceptStream(
 
 func (c *connection) dialSocket(ctx context.Context, _ string) (net.Conn, error) {
 	_, socketAddress := splitAddress(c.address)
-	socket, err := tcp.Dial(ctx, socketAddress)
+	var dialer net.Dialer
+	if c.isTuned {
+		dialer = tcp.NewDialer()
+	}
+	socket, err := dialer.DialContext(ctx, "tcp", socketAddress)
 	if err != nil {
 		return nil, err
 	}
 	c.isCompressed.Store(false)
 	c.isCompressible.Store(shouldCompress(socket, c.usesTLS))
-	return &monitoredSocket{Conn: tcp.UseRawSyscalls(socket), readCount: &c.readCount}, nil
+	if c.isTuned {
+		socket = tcp.UseRawSyscalls(socket)
+	}
+	return &monitoredSocket{Conn: socket, readCount: &c.readCount}, nil
 }
+
+type socketOptions struct{ usesTLS, isTuned bool }
 
 type monitoredSocket struct {
 	net.Conn
@@ -94,10 +103,10 @@ func (callMetadata) RequireTransportSecurity() bool { return false }
 
 // connectionPool holds one lazily established connection per address.
 type connectionPool struct {
-	options     []grpc.DialOption
-	usesTLS     bool
-	endpoints   []string
-	resolveName func(context.Context, string) ([]string, error)
+	options       []grpc.DialOption
+	socketOptions socketOptions
+	endpoints     []string
+	resolveName   func(context.Context, string) ([]string, error)
 
 	mutex sync.Mutex
 	// fallbacks is indexed like endpoints.
@@ -126,7 +135,8 @@ func newConnectionPool(config Config, getClusterID func() string) *connectionPoo
 		grpc.WithPerRPCCredentials(callMetadata{config.Token, getClusterID}),
 	}
 	return &connectionPool{
-		options: options, usesTLS: config.TLS != nil, byAddress: map[string]*connection{},
+		options: options, socketOptions: socketOptions{usesTLS: config.TLS != nil, isTuned: !config.DisableSocketTuning},
+		byAddress: map[string]*connection{},
 		endpoints: config.Endpoints, resolveName: resolveName, fallbacks: make([][]string, len(config.Endpoints)),
 	}
 }
@@ -140,7 +150,7 @@ func (p *connectionPool) getConnection(address string) (*connection, error) {
 	if existing := p.byAddress[address]; existing != nil {
 		return existing, nil
 	}
-	created := &connection{address: address, usesTLS: p.usesTLS}
+	created := &connection{address: address, socketOptions: p.socketOptions}
 	options := append([]grpc.DialOption{grpc.WithContextDialer(created.dialSocket), grpc.WithStreamInterceptor(created.interceptStream)}, p.options...)
 	name, _ := splitAddress(address)
 	var err error

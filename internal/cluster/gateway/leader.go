@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
 )
 
 // leaderTimeout is how long the leader may leave all requests unanswered
@@ -17,39 +18,35 @@ type leaderLink struct {
 	node protocol.NodeID
 	// announced is the leader of the latest view.
 	announced protocol.NodeID
-	// suspectAt is when the leader counts as lost. It is meaningful only while
-	// awaitingReply is set.
-	awaitingReply bool
-	suspectAt     time.Duration
-	route         relayRoute
+	health    peerhealth.Health
+	route     relayRoute
 	// requests and dependencyBuffer are reused for each commit batch.
 	requests         protocol.RequestWriter
 	dependencyBuffer [4]uint64
 }
 
 func (g *Gateway) sendToLeader(message protocol.Message) {
-	if !g.leader.awaitingReply {
-		g.leader.awaitingReply, g.leader.suspectAt = true, g.now+leaderTimeout
-	}
+	g.leader.health.RecordRequest(g.now)
 	if g.leader.node != "" {
 		g.sendToSequencer(g.leader.node, message)
 	}
 }
 
 func (l *leaderLink) isLeaderSuspect() bool {
-	return l.awaitingReply && l.now >= l.suspectAt
+	return l.health.GetSilence(l.now) >= leaderTimeout
 }
 
 func (l *leaderLink) handleNotLeader(from protocol.NodeID) {
 	if from == l.node {
-		l.node, l.awaitingReply, l.suspectAt = "", true, l.now
+		l.node, l.health = "", peerhealth.Health{}
+		l.health.RecordRequest(l.now - leaderTimeout) // The search starts at once.
 	}
 }
 
 // setLeader records a sign of life from node, which leads. After a change of
 // leader, the next Flush resends everything that is outstanding.
 func (g *Gateway) setLeader(node protocol.NodeID) {
-	g.leader.awaitingReply = false
+	g.leader.health.RecordReply()
 	if node != g.leader.node {
 		g.leader.node = node
 		g.session.resendAt, g.heads.resendAt = g.now, g.now

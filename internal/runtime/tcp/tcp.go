@@ -11,9 +11,12 @@ import (
 	"net"
 )
 
+// NewDialer returns the dialer of Dial.
+func NewDialer() net.Dialer { return net.Dialer{Control: replaceBBR} }
+
 // Dial connects to address.
 func Dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Control: replaceBBR}
+	dialer := NewDialer()
 	return dialer.DialContext(ctx, "tcp", address)
 }
 

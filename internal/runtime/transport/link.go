@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
 )
 
 const (
@@ -35,10 +36,10 @@ type link struct {
 
 	// The remaining fields belong to the link's goroutine.
 	// dialed is the connection that the link opened, or nil.
-	dialed      *connection
-	redialDelay time.Duration
-	buffer      []byte
-	scratch     []byte
+	dialed       *connection
+	dialFailures peerhealth.Backoff
+	buffer       []byte
+	scratch      []byte
 }
 
 func (l *link) runSender() {
@@ -134,11 +135,10 @@ func (l *link) getConnection() *connection {
 	dialed, err := t.dialPeer(t.ctx, l.linkKey)
 	if l.dialed = dialed; err != nil {
 		t.config.Logger.Debug("cannot connect to peer", "peer", l.peer, "error", err)
-		l.redialDelay = min(max(2*l.redialDelay, minRedialDelay), maxRedialDelay)
-		t.sleepUnlessClosed(l.redialDelay)
+		t.sleepUnlessClosed(l.dialFailures.IncreaseDelay(minRedialDelay, maxRedialDelay))
 		return nil
 	}
-	l.redialDelay = 0
+	l.dialFailures = 0
 	// The next message finds the connection closed and dials again, so the cause does not matter.
 	t.goroutines.Go(func() { _ = dialed.receiveFrames() })
 	return dialed
