@@ -23,6 +23,10 @@ const (
 	responseTimeout = 20 * time.Second
 	// maxBatchCalls and tagstorev1.MaxBatchBytes bound one message. Further calls go in the next.
 	maxBatchCalls = 4096
+	// A batch below largeBatchBytes is followed by a pause of an append's latency divided by sendPauseDivisor.
+	largeBatchBytes  = 256 << 10
+	sendPauseDivisor = 8
+	maxSendPause     = 3 * time.Millisecond
 )
 
 var (
@@ -139,11 +143,12 @@ func (c *Client) notifySender() {
 	}
 }
 
-// sendCalls sends without delay. Batches form while the previous send is in progress.
+// sendCalls sends a call at once, unless the previous send or the pause after it is in progress.
 func (c *Client) sendCalls(s *session) {
 	for s.ctx.Err() == nil {
 		var batch mem.Buffer
-		c.updateCalls(func(completed *completions) { batch = c.takeBatch(s, completed) })
+		var latency time.Duration
+		c.updateCalls(func(completed *completions) { batch, latency = c.takeBatch(s, completed), s.window.latency })
 		if batch == nil {
 			select {
 			case <-s.sendSignal:
@@ -151,11 +156,23 @@ func (c *Client) sendCalls(s *session) {
 			}
 			continue
 		}
+		pause := getSendPause(batch.Len(), latency)
 		clock, _ := (&tagstorev1.PipelineRequest{ClockMs: readClock(time.Now())}).MarshalVT() // Cannot fail.
 		if s.stream.SendMsg(mem.BufferSlice{mem.SliceBuffer(clock), batch}) != nil {
 			return // receiveResults gets the stream's error.
 		}
+		time.Sleep(pause)
 	}
+}
+
+// getSendPause trades a small part of an append's latency for fewer packets, each of which
+// costs a small gateway as much as ten appends. See journal/append-latency.md.
+func getSendPause(batchBytes int, latency time.Duration) time.Duration {
+	// Timers may round a shorter pause up to a millisecond.
+	if pause := latency / sendPauseDivisor; pause >= time.Millisecond && batchBytes < largeBatchBytes {
+		return min(pause, maxSendPause)
+	}
+	return 0
 }
 
 // takeBatch moves calls from the queue to s.pending and returns their message, or nil.
@@ -236,7 +253,10 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 			continue
 		}
 		if answered.usesWindow() {
-			s.window.recordResult(now.Sub(answered.sendTime))
+			s.window.inFlightCount--
+		}
+		if answered.sends.IsAppend {
+			s.window.current.RecordLatency(now.Sub(answered.sendTime))
 		}
 		code := dcb.Code(result.Error.GetCode())
 		if code != dcb.CodeOverloaded {

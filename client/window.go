@@ -40,11 +40,6 @@ func (w *appendWindow) isFull() bool {
 	return w.size != 0 && w.inFlightCount >= max(w.size, minWindowSize)
 }
 
-func (w *appendWindow) recordResult(latency time.Duration) {
-	w.inFlightCount--
-	w.current.RecordLatency(latency)
-}
-
 // isTooLate reports whether an append would time out before its result.
 func (w *appendWindow) isTooLate(unsent *call, now time.Time) bool {
 	deadline, hasDeadline := unsent.ctx.Deadline()

@@ -40,6 +40,8 @@ type Config struct {
 	FrameInterval time.Duration
 	// MaxEpochWait bounds how long an incomplete epoch delays the next.
 	MaxEpochWait time.Duration
+	// KeepaliveInterval, unless 0, is the period of the messages that keep the connections of an idle node open.
+	KeepaliveInterval time.Duration
 }
 
 // laneContext is all that the parts of a lane share. Each part owns the rest of its state.
@@ -96,6 +98,9 @@ type Gateway struct {
 	locks     lockLink
 
 	sweptAt, expiredAt time.Duration
+	// The next keepalives are due at keepaliveAt, or once the map is newer than keepaliveMapVersion.
+	keepaliveAt         time.Duration
+	keepaliveMapVersion uint64
 }
 
 // New returns a gateway that refuses calls until it receives a protocol.View.
@@ -181,6 +186,7 @@ func (g *Gateway) Flush() {
 	if elapsed := g.now - g.expiredAt; elapsed >= expiryInterval {
 		g.expiredAt = g.now
 		g.expireChains()
+		g.keepLinksOpen()
 		g.expireContendedItems()
 		g.hotTags.publishRates(elapsed)
 	}

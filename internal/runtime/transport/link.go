@@ -44,7 +44,7 @@ type link struct {
 
 func (l *link) runSender() {
 	defer l.closeConnection()
-	idleTicker := time.NewTicker(idleTimeout)
+	idleTicker := time.NewTicker(IdleTimeout)
 	defer idleTicker.Stop()
 	var pending []envelope
 	isIdle := false

@@ -32,11 +32,11 @@ const (
 	// of a write, instead of waiting through TCP's exponential retransmission backoff.
 	keepaliveInterval = 500 * time.Millisecond
 	keepaliveTimeout  = 2 * time.Second
-	// idleTimeout closes a link that has had nothing to send.
-	idleTimeout = 30 * time.Second
-	// A link closes its connection within three times idleTimeout of the last frame,
+	// IdleTimeout closes a link that has had nothing to send.
+	IdleTimeout = 30 * time.Second
+	// A link closes its connection within three times IdleTimeout of the last frame,
 	// so a peer that is quiet for maxQuietDuration has vanished or leaked it.
-	maxQuietDuration = 4 * idleTimeout
+	maxQuietDuration = 4 * IdleTimeout
 	// warningInterval limits the rate of log records about bad connections.
 	warningInterval = 5 * time.Second
 )

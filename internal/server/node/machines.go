@@ -20,8 +20,8 @@ import (
 
 const (
 	// frameProcessorTime is the processor time of the machine that passes per frame from its lanes to storage nodes.
-	// A frame and its reply take up to a quarter of that at each end. See journal/epochs.md.
-	frameProcessorTime = time.Millisecond
+	// A frame and its reply take up to a fifth of that at each end. See journal/epochs.md.
+	frameProcessorTime = 1300 * time.Microsecond
 	maxEpochWait       = 5 * time.Millisecond
 )
 
@@ -65,8 +65,9 @@ func (n *Node) startMachines() error {
 		return fmt.Errorf("open the replica: %w", err)
 	}
 	laneConfig := gateway.Config{
-		FrameInterval: frameProcessorTime * time.Duration(n.config.LaneCount) / time.Duration(runtime.GOMAXPROCS(0)),
-		MaxEpochWait:  maxEpochWait,
+		FrameInterval:     frameProcessorTime * time.Duration(n.config.LaneCount) / time.Duration(runtime.GOMAXPROCS(0)),
+		MaxEpochWait:      maxEpochWait,
+		KeepaliveInterval: transport.IdleTimeout * 2 / 3,
 	}
 	for _, loop := range n.loops[protocol.ActorGateway:] {
 		n.lanes = append(n.lanes, startActor(n, loop, gateway.New(loop, laneConfig)))
