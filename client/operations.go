@@ -111,6 +111,14 @@ func (c *Client) ReadPages(ctx context.Context, request dcb.ReadRequest) iter.Se
 	}
 }
 
+// ReadPageAtAnyGateway reads one page through the gateways in turn, so that many or large reads do not delay the client's other calls.
+func (c *Client) ReadPageAtAnyGateway(ctx context.Context, request dcb.ReadRequest) (dcb.ReadPage, error) {
+	if c.hasBarePositions(ctx, &request) {
+		return awaitCall(ctx, c, &request, c.startRead)
+	}
+	return c.readRange(ctx, &request)
+}
+
 // ReadPageAsync reads one page; dcb.ReadRequest.ContinueAfter gives the request
 // for the next. The rules of AppendAsync apply to request, done and ctx.
 func (c *Client) ReadPageAsync(ctx context.Context, request *dcb.ReadRequest, done func(dcb.ReadPage, error)) {

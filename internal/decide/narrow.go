@@ -1,6 +1,10 @@
 package decide
 
-import "github.com/wildgate/tagstore/dcb"
+import (
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+)
 
 // A narrow item lies inside the route, as (customer AND show) does inside (show). It has
 // only events that the executor has folded into the route. So the tag filter and the
@@ -31,7 +35,7 @@ func (t *tracking) skipEvents(after, through uint64) {
 func (s *itemStore) deriveFromRoute(route, item *entry) bool {
 	if t := route.tracking; s.filter.isTracking(route) && t.hasGap() && !t.isReading {
 		t.isReading = true
-		s.sendRequest(&Read{entries: []*entry{route}, backfill: t, Request: dcb.ReadRequest{
+		s.sendRequest(&Read{entries: []*entry{route}, backfill: t, IsBulk: s.now < s.reader.bulkUntil, Request: dcb.ReadRequest{
 			Query: dcb.Query{Items: []dcb.QueryItem{route.toQueryItem()}}, After: t.gapAfter, Head: t.gapThrough,
 		}})
 	}
@@ -58,5 +62,7 @@ func (s *itemStore) applyBackfill(r *Read) {
 	for i := range r.Page.Events {
 		s.filter.addEvent(route, &r.Page.Events[i].Event, stamp)
 	}
-	t.gapAfter = r.Page.Position
+	if t.gapAfter = r.Page.Position; r.Page.HasMore {
+		s.reader.bulkUntil = s.now + time.Second
+	}
 }

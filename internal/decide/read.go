@@ -2,6 +2,7 @@ package decide
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 )
@@ -12,6 +13,8 @@ const maxEntriesPerRead = 32
 // Read asks for one page of events.
 type Read struct {
 	Request dcb.ReadRequest
+	// IsBulk is set for the reads of a route whose tag filter is incomplete. Together with its appends, they would saturate one gateway.
+	IsBulk bool
 	// Page and Err are the reply.
 	Page dcb.ReadPage
 	Err  error
@@ -29,6 +32,8 @@ type reader struct {
 	atHead, atSeenPosition []*entry
 	folds                  []pendingFold
 	aheads                 []*readAhead
+	// bulkUntil is shortly after the last page of a backfill that had more.
+	bulkUntil time.Duration
 }
 
 // hasWork reports whether the next Flush can fold a page.
@@ -77,7 +82,7 @@ func (s *itemStore) sendReads() {
 
 // sendRead reads at head, or at a fresh head if that is 0.
 func (s *itemStore) sendRead(entries []*entry, head uint64) {
-	r := &Read{entries: entries, stamp: s.takeStamp(), Request: dcb.ReadRequest{
+	r := &Read{entries: entries, stamp: s.takeStamp(), IsBulk: len(entries) >= maxEntriesPerRead/4 && s.now < s.reader.bulkUntil, Request: dcb.ReadRequest{
 		Query: dcb.Query{Items: make([]dcb.QueryItem, len(entries))}, ItemAfter: make([]uint64, len(entries)), Head: head, Before: entries[0].before,
 	}}
 	for i, item := range entries {

@@ -70,10 +70,15 @@ func (s *sender) submitRequest(request core.Request) {
 			d.postReply(r, err)
 		})
 	case *core.Read:
-		d.client.ReadPageAsync(d.lifetime, &r.Request, func(page dcb.ReadPage, err error) {
+		done := func(page dcb.ReadPage, err error) {
 			r.Page, r.Err = page, err
 			d.postReply(r, err)
-		})
+		}
+		if r.IsBulk {
+			go func() { done(d.client.ReadPageAtAnyGateway(d.lifetime, r.Request)) }()
+		} else {
+			d.client.ReadPageAsync(d.lifetime, &r.Request, done)
+		}
 	case *core.Lookup:
 		d.client.LookupKeyAsync(d.lifetime, &r.Request, func(status dcb.KeyStatus, err error) {
 			r.Status, r.Err = status, err

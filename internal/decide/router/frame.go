@@ -119,7 +119,8 @@ func (f *Frame) decodeBatch(decoder Decoder, relayed *tagstorev1.RelayedBatch) e
 }
 
 func (d Decoder) decodeCall(routed *tagstorev1.RoutedCommand, receivedAt time.Duration) *inboundCall {
-	call := &inboundCall{id: routed.Id, tableVersion: routed.TableVersion}
+	call := freeCalls.Get().(*inboundCall)
+	*call = inboundCall{id: routed.Id, tableVersion: routed.TableVersion}
 	call.command = decide.Command{
 		Call: call, RouteIndex: int(routed.RouteIndex), IsForwarded: true, Witness: &call.witness, ArrivedAt: receivedAt,
 		Key: string(routed.IdempotencyKey), CallID: routed.CallId, Hash: routed.CommandHash,

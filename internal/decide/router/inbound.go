@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -15,6 +16,9 @@ import (
 const maxHoldTicks = 2
 
 var errOriginLeft = errors.New("the link to the process that forwarded the command has ended")
+
+// freeCalls has committed calls, to which nothing refers any more.
+var freeCalls = sync.Pool{New: func() any { return new(inboundCall) }}
 
 // inboundCall is a command of another member. It is the Call of its own command.
 type inboundCall struct {
@@ -108,6 +112,9 @@ func (r *responder) sendReply(call *inboundCall) {
 		reply.Kind = tagstorev1.ReplyKind_REPLY_KIND_DECLINED
 	}
 	call.replyLink.enqueueMessage(repliesField, reply)
+	if answer.Verdict == decide.Committed {
+		freeCalls.Put(call)
+	}
 }
 
 // describeAnswer leaves the kind unspecified for an error of the decider or a codec, since
