@@ -17,9 +17,8 @@ type environment struct {
 	// now is the time of the last SetTime or Flush. sharedNow is a copy for the executor's goroutine.
 	now       time.Duration
 	sharedNow atomic.Int64
-	// table is nil until a coordinator has sent one, together with rank. It is immutable.
+	// table is nil until a coordinator has sent one. It is immutable.
 	table  *tagstorev1.RoutingTable
-	rank   uint32
 	timers Timers
 	output Output
 }

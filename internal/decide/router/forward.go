@@ -97,11 +97,11 @@ func (f *forwarder) updateOwners(lost []*decide.Command, hasNewOwners bool) {
 	isComplete, hasNewLink := f.table != nil, hasNewOwners
 	for _, memberID := range f.table.GetOwners() {
 		owner := cmp.Or(previous[memberID], &remoteOwner{memberID: memberID})
-		if chosen := f.network.chooseLink(memberID, f.memberID); chosen != owner.link {
+		if chosen := f.network.chooseLink(memberID); chosen != owner.link {
 			hasNewLink = hasNewLink || owner.link == nil
 			unsent, owner.queue, owner.link = append(unsent, owner.queue...), nil, chosen
 		}
-		owner.replyLink, f.owners = f.network.chooseLink(memberID, memberID), append(f.owners, owner)
+		owner.replyLink, f.owners = f.network.chooseReplyLink(memberID), append(f.owners, owner)
 		isComplete = isComplete && (owner.link != nil || memberID == f.memberID)
 	}
 	if isComplete {
@@ -120,7 +120,7 @@ func (f *forwarder) updateOwners(lost []*decide.Command, hasNewOwners bool) {
 func (f *forwarder) checkLostOwners(command *decide.Command) error {
 	for _, memberID := range command.LostOwnerIDs {
 		// A table may drop a crashed owner before all relays have ended its links.
-		if memberID == 0 || slices.Contains(f.table.GetOwners(), memberID) || !f.table.GetIsRouting() && f.network.chooseLink(memberID, f.memberID) != nil {
+		if memberID == 0 || slices.Contains(f.table.GetOwners(), memberID) || !f.table.GetIsRouting() && f.network.chooseLink(memberID) != nil {
 			return nil
 		}
 	}

@@ -99,7 +99,7 @@ func (h *handover) finishExecution(command *decide.Command) {
 // resumeReleasedSlots runs after a release, and after a change of the table or the links.
 func (h *handover) resumeReleasedSlots() {
 	h.awaitedMembers = slices.DeleteFunc(h.awaitedMembers, func(memberID uint64) bool {
-		return h.remainingTicks == 0 || h.releasedVersions[memberID] >= h.awaitedVersion || h.network.chooseLink(memberID, h.memberID) == nil
+		return h.remainingTicks == 0 || h.releasedVersions[memberID] >= h.awaitedVersion || h.network.chooseLink(memberID) == nil
 	})
 	if len(h.awaitedMembers) > 0 {
 		return
@@ -157,7 +157,7 @@ func (h *handover) releaseLostSlots() {
 		return
 	}
 	h.successors = slices.DeleteFunc(h.successors, func(memberID uint64) bool {
-		l := h.network.chooseLink(memberID, h.memberID)
+		l := h.network.chooseLink(memberID)
 		if l != nil {
 			l.enqueueMessage(0, &tagstorev1.CommandBatch{ReleasedVersion: h.table.Version, Snapshots: h.takeFinalSnapshots(memberID)})
 		}

@@ -51,40 +51,6 @@ func (n *network) findSessionByID(id SessionID) *session {
 	return nil
 }
 
-// chooseLink returns the link on which senderID, which is this member or peerID, should send to the other. It may return nil.
-// A member sends everything through one relay, so its frames are few and can be frequent. The other active relays follow, then the standby.
-func (n *network) chooseLink(peerID, senderID uint64) *link {
-	first, activeCount := slices.Index(n.table.GetOwners(), senderID), int(n.table.GetActiveRelayCount())
-	if first < 0 {
-		first = int(n.rank)
-	}
-	for i := range n.table.GetRelays() {
-		if i < activeCount {
-			// The senders of a lost relay spread over the others.
-			if i > 0 {
-				i = 1 + (i+first/activeCount)%(activeCount-1)
-			}
-			i = (i + first) % activeCount
-		}
-		for _, l := range slices.Backward(n.linksByMember[peerID]) {
-			if l.session.gateway.Id == n.table.Relays[i].Id {
-				return l
-			}
-		}
-	}
-	return nil
-}
-
-// findReplyLink returns the link with id to the member of arrival. If this end does not have it, that is arrival.
-func (n *network) findReplyLink(arrival *link, id uint32) *link {
-	for _, l := range n.linksByMember[arrival.memberID] {
-		if l.id == id {
-			return l
-		}
-	}
-	return arrival
-}
-
 func (n *network) listGateways() []*tagstorev1.GatewayAddress {
 	return slices.Concat(n.coordinators, n.table.GetRelays())
 }
@@ -213,8 +179,7 @@ func (n *network) sendFrames(encodeTrials func(*trialQueue) []byte) {
 			continue
 		}
 		if n.now >= s.getFrameTime() {
-			senderCount := (len(s.links) + 1) / max(int(n.table.GetActiveRelayCount()), 1)
-			s.pacer.RecordFrame(n.now, tagstorev1.GetFrameInterval(senderCount), s.messageCount)
+			s.pacer.RecordFrame(n.now, tagstorev1.GetFrameInterval(n.countSenders(s)), s.messageCount)
 			s.heartbeatAt = n.now + n.getTickInterval()
 			s.takeFrames(func() *tagstorev1.MemberFrame {
 				frame := &tagstorev1.MemberFrame{SentAt: int64(n.now), Position: n.config.Executor.GetPosition(), IsIdle: n.isIdle()}

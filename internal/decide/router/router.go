@@ -5,7 +5,7 @@
 // for the group's coordinator and its standby, two gateways, and reports a sample of its
 // route items to both (report.go). The coordinator answers with a table of owners and relays.
 // The member keeps a session with each relay (network.go), and through it a link
-// to each other member. The links of its own relay carry its commands (forward.go) and replies (inbound.go). A new
+// to each other member (relays.go). Links carry commands (forward.go) and replies (inbound.go). A new
 // owner waits for the previous one to finish (handover.go), and a command for a link (wait.go).
 //
 // A link either delivers in order or ends, and its commands are then routed again as
@@ -246,7 +246,7 @@ func (r *Router) Receive(id SessionID, frame *Frame) {
 
 func (r *Router) applyTable(frame *tagstorev1.GatewayFrame) {
 	previous := r.table
-	r.table, r.rank = frame.Table, frame.Rank
+	r.table = frame.Table
 	r.network.endIdleness()
 	r.network.openMissingSessions()
 	r.handover.startHandover(previous, frame.Snapshots)

@@ -15,8 +15,8 @@ const (
 	// A busy session waits from minFrameInterval to MaxFrameInterval between two frames.
 	minFrameInterval, MaxFrameInterval = 2 * time.Millisecond, 5 * time.Millisecond
 	// frameSpacing is the mean time between the frames of a group, in one direction of one relay.
-	// On a small machine, a frame takes over half of that in processor time.
-	frameSpacing = 280 * time.Microsecond
+	// On a small machine, a frame takes about half of that in processor time.
+	frameSpacing = 380 * time.Microsecond
 )
 
 // The sizes of Routing messages.
@@ -32,6 +32,14 @@ const (
 	// RoutingFrameBytes is the payload size from which further batches go into another frame.
 	RoutingFrameBytes = 1 << 20
 )
+
+// GetRelayColumnCount returns the number of columns in the grid of relayCount active relays.
+func GetRelayColumnCount(relayCount int) int {
+	if relayCount >= 4 && relayCount%2 == 0 {
+		return 2
+	}
+	return 1
+}
 
 // GetFrameInterval returns the interval of a busy session that is one of sessionCount in its direction at its relay.
 func GetFrameInterval(sessionCount int) time.Duration {

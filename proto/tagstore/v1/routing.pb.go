@@ -633,8 +633,6 @@ type GatewayFrame struct {
 	MemberCount uint32 `protobuf:"varint,8,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	// Set when it has changed.
 	Table *RoutingTable `protobuf:"bytes,9,opt,name=table,proto3" json:"table,omitempty"`
-	// With table: the member sends commands through relays[rank mod active_relay_count].
-	Rank uint32 `protobuf:"varint,10,opt,name=rank,proto3" json:"rank,omitempty"`
 	// With table: the latest states of items that the member has just been assigned.
 	Snapshots     []*StateSnapshot `protobuf:"bytes,11,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -746,13 +744,6 @@ func (x *GatewayFrame) GetTable() *RoutingTable {
 		return x.Table
 	}
 	return nil
-}
-
-func (x *GatewayFrame) GetRank() uint32 {
-	if x != nil {
-		return x.Rank
-	}
-	return 0
 }
 
 func (x *GatewayFrame) GetSnapshots() []*StateSnapshot {
@@ -1593,7 +1584,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\rStateSnapshot\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xa1\x04\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\x8d\x04\n" +
 	"\fGatewayFrame\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12*\n" +
 	"\x04echo\x18\x02 \x01(\v2\x16.tagstore.v1.FrameEchoR\x04echo\x120\n" +
@@ -1607,9 +1598,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\n" +
 	"session_id\x18\r \x01(\x04R\tsessionId\x12!\n" +
 	"\fmember_count\x18\b \x01(\rR\vmemberCount\x12/\n" +
-	"\x05table\x18\t \x01(\v2\x19.tagstore.v1.RoutingTableR\x05table\x12\x12\n" +
-	"\x04rank\x18\n" +
-	" \x01(\rR\x04rank\x128\n" +
+	"\x05table\x18\t \x01(\v2\x19.tagstore.v1.RoutingTableR\x05table\x128\n" +
 	"\tsnapshots\x18\v \x03(\v2\x1a.tagstore.v1.StateSnapshotR\tsnapshots\"E\n" +
 	"\tFrameEcho\x12\x17\n" +
 	"\asent_at\x18\x01 \x01(\x03R\x06sentAt\x12\x1f\n" +

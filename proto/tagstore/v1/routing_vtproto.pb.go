@@ -523,11 +523,6 @@ func (m *GatewayFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x5a
 		}
 	}
-	if m.Rank != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rank))
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.Table != nil {
 		size, err := m.Table.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1516,9 +1511,6 @@ func (m *GatewayFrame) SizeVT() (n int) {
 	if m.Table != nil {
 		l = m.Table.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Rank != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Rank))
 	}
 	if len(m.Snapshots) > 0 {
 		for _, e := range m.Snapshots {
@@ -3229,25 +3221,6 @@ func (m *GatewayFrame) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Rank", wireType)
-			}
-			m.Rank = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Rank |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Snapshots", wireType)

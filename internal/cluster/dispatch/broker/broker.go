@@ -56,7 +56,9 @@ type group struct {
 	// sessions is sorted by ID.
 	sessions []*Session
 	position uint64
-	detector tagstorev1.FailureDetector
+	// recipientCount is the number of sessions that got batches in the last tick.
+	recipientCount int
+	detector       tagstorev1.FailureDetector
 	// dormantTicks counts the ticks for which all sessions have been idle.
 	dormantTicks int
 	// coordinator is set only if this gateway is one of coordinators.
@@ -225,8 +227,13 @@ func (b *Broker) Tick() {
 		} else if g.dormantTicks%tagstorev1.DormantTickCount != 1 {
 			continue
 		}
+		g.recipientCount = 0
 		limit := g.detector.Tick()
 		for _, s := range slices.Clone(g.sessions) {
+			if s.isRecipient {
+				g.recipientCount++
+				s.isRecipient = false
+			}
 			s.editFrame().Coordinators = g.coordinators
 			if s.missedHeartbeats++; s.missedHeartbeats > limit {
 				g.detector.RecordDelay(s.missedHeartbeats)

@@ -311,7 +311,7 @@ func (c *coordinator) publishTable(table *tagstorev1.RoutingTable) {
 
 func (c *coordinator) sendTable(m *member) {
 	frame := m.session.editFrame()
-	frame.Table, frame.Rank, frame.MemberCount = c.table, m.rank, uint32(len(c.members))
+	frame.Table, frame.MemberCount = c.table, uint32(len(c.members))
 }
 
 // findOwner returns a member ID, or 0 if table has no owners.

@@ -14,7 +14,7 @@ const (
 	// its appends, so the unused ones share the traffic of a lost relay.
 	relayByteRate = 65e6
 	// While gateways take none of its appends, a group has a relay per ownersPerRelay. An on-sale starts at its full rate.
-	ownersPerRelay = 5
+	ownersPerRelay = 4
 	// A relay is given up when the others can take its traffic with this much of relayByteRate.
 	relayShrinkRatio = 0.7
 	// The cost of a gateway is its append rate plus baseAppendRate. It counts half for

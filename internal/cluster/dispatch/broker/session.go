@@ -35,6 +35,8 @@ type Session struct {
 	echo             *tagstorev1.FrameEcho
 	missedHeartbeats int
 	isIdle           bool
+	// isRecipient is set by a batch, until the next tick.
+	isRecipient bool
 	// reportedTable awaits a coordinator. A member sends its table once, and a restarted gateway has no cluster map yet.
 	reportedTable *tagstorev1.RoutingTable
 }
@@ -69,6 +71,7 @@ func (b *Broker) relayBatch(sender *Session, batch *tagstorev1.RelayedBatch) {
 		b.Close(recipient, errQueueFull)
 		return
 	}
+	recipient.isRecipient = true
 	recipient.editFrame()
 	recipient.batches = append(recipient.batches, &tagstorev1.RelayedBatch{SessionId: sender.id, Payload: batch.Payload})
 }
@@ -96,7 +99,7 @@ func (b *Broker) TakeFrame(s *Session, now time.Duration) (frame *tagstorev1.Gat
 		s.frame, s.batches, frame.LeftSessionIds = &tagstorev1.GatewayFrame{LeftSessionIds: frame.LeftSessionIds}, s.batches[count:], nil
 	} else {
 		s.frame, s.batches = nil, nil
-		s.pacer.RecordFrame(now, tagstorev1.GetFrameInterval(len(s.group.sessions)), count)
+		s.pacer.RecordFrame(now, tagstorev1.GetFrameInterval(cmp.Or(s.group.recipientCount, len(s.group.sessions))), count)
 	}
 	return frame, 0
 }
