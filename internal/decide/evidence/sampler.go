@@ -225,7 +225,7 @@ func (s *Sampler) CheckEvidence(data []byte) (state []byte, err error) {
 	key := xxhash.Sum64(evidence)
 	err, isKnown := s.verifiedSets[key]
 	if !isKnown {
-		if len(s.verifiedSets) == maxVerifiedSetCount {
+		if len(s.verifiedSets) >= maxVerifiedSetCount {
 			clear(s.verifiedSets)
 		}
 		err = s.adoptSamples(evidence)
