@@ -58,6 +58,18 @@ func BenchmarkCounter(b *testing.B) {
 
 func BenchmarkSeatMap(b *testing.B) { sellSeats(b, 80_000, countSeat) }
 
+// BenchmarkResoldSeats keeps the map at 80,000 seats.
+func BenchmarkResoldSeats(b *testing.B) {
+	sellSeats(b, 80_000, func(orders map[int]string, event *dcb.Event) map[int]string {
+		if orders == nil {
+			orders = map[int]string{}
+		}
+		number, _ := strconv.Atoi(string(event.Data))
+		orders[number%80_000] = string(event.Data)
+		return orders
+	})
+}
+
 func BenchmarkCopiedMegabyte(b *testing.B) {
 	sellSeats(b, 0, func(state []byte, _ *dcb.Event) []byte {
 		return slices.Grow(slices.Clone(state), 1<<20-len(state))[:1<<20]

@@ -59,9 +59,18 @@ func hashFieldNames(t reflect.Type) (hashes []uint64) {
 // hasEqualContent is reflect.DeepEqual, but several times faster for large maps, and true for equal NaNs.
 func hasEqualContent(first, second any) bool {
 	// Pointers to one large value would each hash it again.
-	h := valueHasher{failsAtPointer: true}
-	hasEqualHash := h.hashValue(reflect.ValueOf(&first).Elem(), 0) == h.hashValue(reflect.ValueOf(&second).Elem(), 0)
-	return hasEqualHash && !h.hasFailed || h.hasFailed && reflect.DeepEqual(first, second)
+	hashContent := func(value any) uint64 {
+		h := valueHasher{failsAtPointer: true}
+		if hash := h.hashValue(reflect.ValueOf(&value).Elem(), 0); !h.hasFailed {
+			return hash | 1
+		}
+		return 0
+	}
+	secondHash := make(chan uint64, 1)
+	// The decisions of the item wait meanwhile, and both walks mostly wait for memory.
+	go func() { secondHash <- hashContent(second) }()
+	firstHash := hashContent(first)
+	return firstHash == <-secondHash && (firstHash != 0 || reflect.DeepEqual(first, second))
 }
 
 type valueHasher struct {
