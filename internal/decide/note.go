@@ -2,6 +2,7 @@ package decide
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
@@ -38,13 +39,17 @@ func cutField(data []byte) (field, rest []byte) {
 	return data[size:][:length], data[size:][length:]
 }
 
-func (c noteCodec) encodeIdentity(item Item) []byte {
+// identityBytes is small because every note passes the sequencer twice.
+const identityBytes = 12
+
+func (c noteCodec) hashIdentity(item Item) [identityBytes]byte {
 	identity := binary.LittleEndian.AppendUint64(make([]byte, 0, 64), item.Fold.CodeHash)
 	identity = binary.LittleEndian.AppendUint64(identity, c.config.CodeHash)
 	for _, tag := range item.Tags {
 		identity = appendField(identity, []byte(tag))
 	}
-	return identity
+	digest := sha256.Sum256(identity)
+	return [identityBytes]byte(digest[:])
 }
 
 // appendRecord adds nothing if the state cannot be exchanged.
@@ -59,7 +64,8 @@ func (c noteCodec) appendRecord(data []byte, item Item, v version) []byte {
 	if item.Fold.AbbreviateState != nil && v.eventCount <= maxAbbreviatedEventCount {
 		state = item.Fold.AbbreviateState(state)
 	}
-	return appendField(appendField(data, c.encodeIdentity(item)), append(binary.AppendUvarint(nil, v.eventCount), state...))
+	identity := c.hashIdentity(item)
+	return appendField(appendField(data, identity[:]), append(binary.AppendUvarint(nil, v.eventCount), state...))
 }
 
 // findRecord returns the version of item in data, with a new ID.
@@ -67,11 +73,11 @@ func (c noteCodec) findRecord(data []byte, item Item) (version, bool) {
 	if len(data) == 0 || !item.Fold.IsPortable {
 		return version{}, false
 	}
-	for expected := c.encodeIdentity(item); len(data) > 0; {
+	for expected := c.hashIdentity(item); len(data) > 0; {
 		var identity, value []byte
 		identity, data = cutField(data)
 		value, data = cutField(data)
-		if eventCount, size := binary.Uvarint(value); size > 0 && bytes.Equal(identity, expected) {
+		if eventCount, size := binary.Uvarint(value); size > 0 && bytes.Equal(identity, expected[:]) {
 			state, err := c.config.StateCodec.DecodeState(item.Fold, value[size:])
 			return version{state, eventCount, c.takeStamp()}, err == nil
 		}
