@@ -33,7 +33,7 @@ var applicationMutations = []mutation{
 	disableCondition("executor: run saw the latest version", "decide/run.go", "item.getLatestVersion().id != source.versionID"),
 	{"executor: discarded run invalidates its successors", "decide/run.go", "source.versionID = discardedID", ""},
 	{"executor: note is of the same code", "decide/note.go", "identity = binary.LittleEndian.AppendUint64(identity, c.config.CodeHash)", ""},
-	forceCondition("executor: note is of the same item", "decide/note.go", "bytes.Equal(identity, expected)"),
+	forceCondition("executor: note is of the same item", "decide/note.go", "bytes.Equal(identity, expected[:])"),
 	{"executor: refusal needs a passed check", "decide/member.go", "case m.hasCommitted() && m.isCheck():", "case m.isCheck():"},
 	{"executor: check depends on the writes that it saw", "decide/member.go", "m.decision.state = stateConfirming", "m.decision.state, m.dependsOn = stateConfirming, nil"},
 	{"executor: refusal holds at the position of its check", "decide/member.go", "DecidedAt: m.Result.LastPosition", "DecidedAt: d.route.position + 1"},
