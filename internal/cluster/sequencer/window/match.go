@@ -13,6 +13,10 @@ const (
 	// costs 1, and following a link its length, up to cacheMissCost.
 	DefaultScanLimit = 1 << 22
 	cacheMissCost    = 64
+	// The intersections of all requests share one ScanLimit, and each new posting returns intersectionCostPerPosting
+	// of it. When it is spent, an intersection still gets the part 1/minIntersectionDivisor.
+	intersectionCostPerPosting = 32
+	minIntersectionDivisor     = 32
 	// maxUncachedCount is the number of postings above which a sum creates a listCache.
 	maxUncachedCount = 8
 	// maxLinkCount bounds the walk of hasShortChain. Beyond it a listCache is faster.
@@ -60,7 +64,7 @@ func (w *Window) matchItem(item *protocol.Item, after uint64) matches {
 	from := rangeStart{after, w.findPostingAfter(after)}
 	switch {
 	case len(item.Tags) > 1:
-		return w.intersectTags(item, from)
+		return w.intersectWithinBudget(item, from)
 	case len(item.Tags) == 1:
 		return w.sumList(item.Tags[0], item.Types, from)
 	case len(item.Types) == 0 && after < w.Head():
@@ -71,6 +75,25 @@ func (w *Window) matchItem(item *protocol.Item, after uint64) matches {
 		result = result.mergeMatches(w.sumList(eventType, nil, from))
 	}
 	return result
+}
+
+// intersectWithinBudget keeps a series of expensive requests from taking the leader's time.
+// Unlike a sum, an intersection leaves no cache that would make the next one cheap.
+func (w *Window) intersectWithinBudget(item *protocol.Item, from rangeStart) matches {
+	previousCost := w.scanCost
+	w.scanCost += w.intersectionDebt
+	result := w.intersectTags(item, from)
+	if w.intersectionCost += w.scanCost - w.intersectionDebt - previousCost; w.scanCost <= w.ScanLimit {
+		w.scanCost -= w.intersectionDebt
+	}
+	return result
+}
+
+// resetScanCost precedes the guards of a request.
+func (w *Window) resetScanCost() {
+	earned := w.postings.end * intersectionCostPerPosting
+	w.intersectionDebt = min(max(w.intersectionCost, earned)-earned, w.ScanLimit-w.ScanLimit/minIntersectionDivisor)
+	w.scanCost, w.intersectionCost = 0, earned+w.intersectionDebt
 }
 
 // walkChain calls visit with each posting of list in the chain from index down to

@@ -46,6 +46,8 @@ type Window struct {
 	// scanCost measures the work on the current request. Beyond ScanLimit, its verdict is VerdictRetry.
 	scanCost  uint64
 	ScanLimit uint64
+	// intersectionDebt is the part of the running intersectionCost that the events before the current request have not returned.
+	intersectionCost, intersectionDebt uint64
 }
 
 // New returns an empty window at position head. It retains the latest capacity
@@ -158,7 +160,7 @@ func (w *Window) checkGuards(request *protocol.CommitRequest, refusal *protocol.
 		*refusal = protocol.Verdict{Code: protocol.VerdictRetry}
 		return false
 	}
-	w.scanCost = 0
+	w.resetScanCost()
 	for index := range request.Guards {
 		guard := &request.Guards[index]
 		if guard.IsLimit && w.hasRoomForAllEvents(guard) || w.hasShortChain(guard) {

@@ -198,6 +198,24 @@ func TestAbandonedSumOfAHotTagResumesInTheNextRequest(t *testing.T) {
 	require.Zero(t, w.scanCost)
 }
 
+func TestExpensiveIntersectionsShareOneBudget(t *testing.T) {
+	const eventCount = 1000
+	w := New(0, 4*eventCount)
+	w.ScanLimit = 15 * eventCount
+	for range 2 {
+		request := newRequest(w, fmt.Sprint("guarded", w.Head()))
+		request.Guards = []protocol.Guard{{Item: protocol.Item{Tags: hashTags("a", "b")}, Checked: w.Head()}}
+		for range eventCount {
+			w.Decide(newRequest(w, fmt.Sprint(w.Head()), "a", "b"), true)
+		}
+		require.EqualValues(t, eventCount, w.Decide(request, true).Total.Count)
+		w.Decide(request, true)
+		require.Equal(t, protocol.VerdictRetry, w.Decide(request, true).Code)
+		request.Guards[0].Checked = w.Head() - 10
+		require.EqualValues(t, 10, w.Decide(request, true).Total.Count, "a short intersection still runs")
+	}
+}
+
 // Decide commits request if it passes its checks.
 func (w *Window) Decide(request *protocol.CommitRequest, dependenciesCommitted bool) (verdict protocol.Verdict) {
 	if w.Check(request, dependenciesCommitted, &verdict) {
