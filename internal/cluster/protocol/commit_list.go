@@ -3,24 +3,19 @@ package protocol
 import (
 	"encoding/binary"
 	"math"
-	"math/bits"
 )
 
 const (
-	// A record has one flag each for the lease, the timestamp, the event count and the sequence.
-	commitFlagCount = 4
+	shortRecordBytes = 4
 	// MaxCommitRecordBytes bounds the encoding of one commit.
-	MaxCommitRecordBytes = (1 + commitFlagCount) * binary.MaxVarintLen64
-	// MaxCommitPosition is the highest position that a record can hold.
-	MaxCommitPosition = math.MaxUint64 >> commitFlagCount
+	MaxCommitRecordBytes = 2 + 5*binary.MaxVarintLen64
 )
 
-// CommitList holds consecutive commits of one partition, in the form that voters keep and send.
+// CommitList holds consecutive commits of one partition, in the form that voters keep and send. Each field
+// is the difference from the previous commit. Most records are short, and take no unpredictable branch.
 //
-//	record = uvarint(position gap << 4 | flags) [varint(difference) for each set flag]
-//
-// A flag is set if its field differs from that of the previous commit. The sequence is instead expected
-// to grow by the position gap, as it does in a batch of single events. A record takes about two bytes.
+//	record = position:uint16 sequence:int16
+//	       | 0:uint16 varint(position) varint(sequence) varint(lease) varint(timestamp) varint(event count)
 type CommitList struct {
 	// Previous is the commit before the first record.
 	Previous ListedCommit
@@ -39,18 +34,15 @@ func (c *ListedCommit) GetLastPosition() uint64 { return c.Position + c.ExtraEve
 
 // AppendRecord appends the record of next, which follows c, and advances c to next.
 func (c *ListedCommit) AppendRecord(records []byte, next *ListedCommit) []byte {
-	gap, flagsOffset := next.Position-c.Position, len(records)
-	lease, timestamp := uint64(next.Attempt.Lease-c.Attempt.Lease), uint64(next.Timestamp-c.Timestamp)
-	extraCount, sequence := next.ExtraEventCount-c.ExtraEventCount, next.Attempt.Sequence-c.Attempt.Sequence-gap
-	records = binary.AppendUvarint(records, gap<<commitFlagCount)
-	if c.Position, c.Attempt.Sequence = next.Position, next.Attempt.Sequence; lease|timestamp|extraCount|sequence == 0 {
-		return records
+	gap, sequence := next.Position-c.Position, int64(next.Attempt.Sequence-c.Attempt.Sequence)
+	lease, timestamp, extraCount := int64(next.Attempt.Lease-c.Attempt.Lease), next.Timestamp-c.Timestamp, int64(next.ExtraEventCount-c.ExtraEventCount)
+	c.Position, c.Attempt.Sequence = next.Position, next.Attempt.Sequence
+	if lease|timestamp|extraCount == 0 && gap-1 < math.MaxUint16 && sequence == int64(int16(sequence)) {
+		return binary.LittleEndian.AppendUint32(records, uint32(gap)|uint32(sequence)<<16)
 	}
-	for flagIndex, difference := range &[commitFlagCount]uint64{lease, timestamp, extraCount, sequence} {
-		if difference != 0 {
-			records[flagsOffset] |= 1 << flagIndex
-			records = binary.AppendVarint(records, int64(difference))
-		}
+	records = append(records, 0, 0)
+	for _, difference := range &[...]int64{int64(gap), sequence, lease, timestamp, extraCount} {
+		records = binary.AppendVarint(records, difference)
 	}
 	c.Attempt.Lease, c.Timestamp, c.ExtraEventCount = next.Attempt.Lease, next.Timestamp, next.ExtraEventCount
 	return records
@@ -58,15 +50,18 @@ func (c *ListedCommit) AppendRecord(records []byte, next *ListedCommit) []byte {
 
 // ReadRecord advances c to the commit at offset, and returns the next offset. That is beyond the end after a malformed record.
 func (c *ListedCommit) ReadRecord(records []byte, offset int) int {
-	input := requestBytes(records)
-	header, offset := input.readUvarint(offset)
-	var differences [commitFlagCount]uint64
-	for flags := header % (1 << commitFlagCount); flags != 0; flags &= flags - 1 {
-		offset = input.readDelta(&differences[bits.TrailingZeros64(flags)], offset)
+	if offset+shortRecordBytes > len(records) {
+		return len(records) + 1
 	}
-	gap := header >> commitFlagCount
-	c.Attempt.Lease, c.Timestamp = c.Attempt.Lease+LeaseID(differences[0]), c.Timestamp+int64(differences[1])
-	c.Position, c.ExtraEventCount, c.Attempt.Sequence = c.Position+gap, c.ExtraEventCount+differences[2], c.Attempt.Sequence+differences[3]+gap
+	if record := binary.LittleEndian.Uint32(records[offset:]); uint16(record) != 0 {
+		c.Position, c.Attempt.Sequence = c.Position+uint64(uint16(record)), c.Attempt.Sequence+uint64(int32(record)>>16)
+		return offset + shortRecordBytes
+	}
+	timestamp, offset := uint64(c.Timestamp), offset+2
+	for _, field := range &[...]*uint64{&c.Position, &c.Attempt.Sequence, (*uint64)(&c.Attempt.Lease), &timestamp, &c.ExtraEventCount} {
+		offset = requestBytes(records).readDelta(field, offset)
+	}
+	c.Timestamp = int64(timestamp)
 	return offset
 }
 
@@ -95,5 +90,5 @@ func (l *CommitList) Code(c *Codec) {
 	c.Uvarint(&l.Previous.ExtraEventCount)
 	CodeBytes(c, &l.Records)
 	c.Uvarint(&l.Count)
-	c.Require(l.Count <= uint64(len(l.Records)))
+	c.Require(l.Count <= uint64(len(l.Records)/shortRecordBytes))
 }

@@ -160,7 +160,7 @@ func (w *RequestWriter) appendHeader(output []byte, r *CommitRequest) []byte {
 		output = appendDelta(appendDelta(output, r.FenceToken.Position, &w.fenceToken.Position), r.FenceToken.LogIndex, &w.fenceToken.LogIndex)
 	}
 	if flags&requestHasCallID != 0 {
-		output = binary.AppendUvarint(output, uint64(r.CallID))
+		output = binary.LittleEndian.AppendUint32(output, r.CallID)
 	}
 	if flags&requestHasWriter != 0 {
 		output, w.writer = w.appendName(output, Fingerprint{r.Writer.Chain, r.Writer.Chain ^ r.Writer.Token}), r.Writer

@@ -105,6 +105,13 @@ func (b requestBytes) readDelta(base *uint64, offset int) int {
 // limitCount bounds the memory that a malformed count claims. Reading that many elements then fails.
 func (b requestBytes) limitCount(count uint64) int { return int(min(count, uint64(len(b)))) }
 
+func (b requestBytes) readFixed32(offset int) (uint32, int) {
+	if offset+4 > len(b) {
+		return 0, len(b) + 1
+	}
+	return binary.LittleEndian.Uint32(b[offset : offset+4]), offset + 4
+}
+
 func (b requestBytes) readFixed64(offset int) (uint64, int) {
 	if offset+8 > len(b) {
 		return 0, len(b) + 1
@@ -172,9 +179,7 @@ func (r *RequestReader) readHeader(request *CommitRequest, offset int) int {
 		offset = input.readDelta(&r.fenceToken.LogIndex, input.readDelta(&r.fenceToken.Position, offset))
 	}
 	if request.CallID = 0; flags&requestHasCallID != 0 {
-		var callID uint64
-		callID, offset = input.readUvarint(offset)
-		request.CallID = uint32(callID)
+		request.CallID, offset = input.readFixed32(offset)
 	}
 	if flags&requestHasWriter != 0 {
 		var name Fingerprint

@@ -1,12 +1,14 @@
 package sequencer
 
 import (
+	"math"
+
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/search"
 )
 
 // feedChunkBytes holds about 200 commits. A search decodes up to one chunk.
-const feedChunkBytes = 512
+const feedChunkBytes = 1024
 
 // partitionFeed is the queue of a partition's commits that a majority of its replicas has not durably
 // applied yet. Every voter adds every commit to several feeds. They hold the records of a protocol.CommitList,
@@ -137,7 +139,7 @@ func (f *partitionFeed) Code(c *protocol.Codec) {
 		}
 		decoded := protocol.ListedCommit{ExtraEventCount: uint64(eventCount - 1)}
 		decoded.Code(c)
-		c.Require(f.getEndPosition() < decoded.Position && decoded.Position <= protocol.MaxCommitPosition)
+		c.Require(f.getEndPosition() < decoded.Position && decoded.Position <= math.MaxUint64-uint64(eventCount))
 		f.appendCommit(&decoded)
 	}
 }

@@ -75,7 +75,7 @@ func TestPartitionFeedMatchesSliceModel(t *testing.T) {
 			"append": func(t *rapid.T) {
 				eventCount := rapid.Uint64Range(1, 2).Draw(t, "eventCount")
 				lease, timestamp := protocol.LeaseID(rapid.Uint64().Draw(t, "lease")), rapid.Int64().Draw(t, "timestamp")
-				for range rapid.IntRange(1, 4*feedChunkBytes).Draw(t, "count") {
+				for range rapid.IntRange(1, 2*feedChunkBytes).Draw(t, "count") {
 					model = append(model, protocol.Commit{Attempt: protocol.AttemptID{Lease: lease, Sequence: eventCount}, Position: head + 2, Timestamp: timestamp})
 					feed.appendCommit(&protocol.ListedCommit{Commit: model[len(model)-1], ExtraEventCount: eventCount - 1})
 					head += 1 + eventCount

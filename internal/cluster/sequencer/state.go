@@ -187,7 +187,11 @@ func (s *state) appendCommits(id protocol.LeaseID, commits commitList) (isWellFo
 		minPartition := uint64(0)
 		partitionCount, commits = commits.readUvarint()
 		for range partitionCount {
-			partition, commits = commits.readUvarint()
+			if len(commits) > 1 && commits[0] < 0x80 {
+				partition, commits = uint64(commits[0]), commits[1:]
+			} else {
+				partition, commits = commits.readUvarint()
+			}
 			if partition < minPartition || partition >= uint64(len(s.feeds)) {
 				return false
 			}

@@ -63,14 +63,14 @@ func (w *Window) prefetchLinks(requests []protocol.CommitRequest) {
 			}
 		}
 	}
-	for len(walks) > 0 {
-		unfinished := walks[:0]
+	// A branch on a loaded link would serialize the misses.
+	for t := &w.postings; len(walks) > 0 && t.start < t.end; {
+		unfinishedCount := uint64(0)
 		for _, next := range walks {
-			if next.remainingCount > 0 && next.index >= w.postings.start {
-				unfinished = append(unfinished, walk{w.postings.getPrevious(next.index), next.remainingCount - 1})
-			}
+			walks[unfinishedCount] = walk{t.getPrevious(max(next.index, t.start)), next.remainingCount - 1}
+			unfinishedCount += (1 - next.remainingCount) >> 63
 		}
-		walks = unfinished
+		walks = walks[:unfinishedCount]
 	}
 }
 
