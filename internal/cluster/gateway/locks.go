@@ -16,6 +16,9 @@ import (
 // It exceeds dcb.LockYieldTimeout, so it expires only in a long queue or after a lost message.
 const lockWaitTimeout = time.Second
 
+// relayedLockInterval is about the time between two frames from a follower to the leader.
+const relayedLockInterval = 4 * time.Millisecond
+
 // lockLink holds state that is valid for one lease and one leader.
 type lockLink struct {
 	generation  uint64
@@ -67,9 +70,14 @@ func (g *Gateway) queueLockOperation(operation protocol.LockOperation) {
 }
 
 // flushLockOperations sends the operations that no commit batch has taken along. They
-// get a frame of their own at most once per epoch, and at once in an idle lane.
+// get a frame of their own at most once per epoch, and at once in an idle lane. Frames
+// to a relaying follower cost the leader nothing, so those may be more frequent.
 func (g *Gateway) flushLockOperations() {
-	if dueAt := g.locks.sentAt + g.epoch.duration; g.now >= dueAt || !g.isAwaitingPeers() {
+	interval := g.epoch.duration
+	if g.leader.route.usesFollower(g.now) {
+		interval = min(interval, relayedLockInterval)
+	}
+	if dueAt := g.locks.sentAt + interval; g.now >= dueAt || !g.isAwaitingPeers() {
 		g.sendLockOperations()
 	} else if len(g.locks.unsent) > 0 {
 		g.env.ScheduleFlush(dueAt)

@@ -114,3 +114,8 @@ type View struct {
 	// Incarnation belongs to this process start; Map already contains it.
 	Incarnation uint64
 }
+
+// HostsReplicas reports whether the node id has a replica of any partition.
+func (m *ClusterMap) HostsReplicas(id NodeID) bool {
+	return slices.ContainsFunc(m.Partitions, func(p Partition) bool { return slices.Contains(p.Replicas, id) })
+}

@@ -186,8 +186,7 @@ func (l *leader) transferLeadershipTo(successors []protocol.NodeID) bool {
 // listRelayingFollowers returns the followers that keep up and host no replicas.
 func (l *leader) listRelayingFollowers() (followers []protocol.NodeID) {
 	for _, voter := range l.listVoters() {
-		isHost := slices.ContainsFunc(l.clusterMap.Partitions, func(p protocol.Partition) bool { return slices.Contains(p.Replicas, voter.Node) })
-		if voter.MemberID != l.member.id && !isHost && l.isCaughtUp(voter.MemberID) {
+		if voter.MemberID != l.member.id && !l.clusterMap.HostsReplicas(voter.Node) && l.isCaughtUp(voter.MemberID) {
 			followers = append(followers, voter.Node)
 		}
 	}

@@ -73,8 +73,14 @@ func (n *Node) startMachines() error {
 		n.lanes = append(n.lanes, startActor(n, loop, gateway.New(loop, laneConfig)))
 	}
 	loop := n.loops[protocol.ActorMembership]
+	threads := new(leaderThreads)
+	n.addCleanup(threads.restoreDefault)
+	onView := func(view *protocol.View) {
+		threads.adoptView(view, n.info.ID)
+		n.publishView(view)
+	}
 	agent := membership.New(loop, membership.Config{
-		Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listSeeds(), OnView: n.publishView,
+		Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listSeeds(), OnView: onView,
 		IdentifySeed: func(seed protocol.NodeID, done func([]protocol.NodeID)) {
 			n.transport.IdentifySeed(seed, func(nodes []protocol.NodeID) { loop.Post(func() { done(nodes) }) })
 		},
