@@ -23,6 +23,15 @@ func MeasureProcessor() time.Duration {
 	return time.Since(start)
 }
 
+// MeasureBestTime returns the least result of MeasureProcessor in about 10 ms. Other work hardly affects it.
+func MeasureBestTime() time.Duration {
+	best := MeasureProcessor()
+	for range 200 {
+		best = min(best, MeasureProcessor())
+	}
+	return best
+}
+
 // speedMeter holds one sample per round.
 type speedMeter struct {
 	// benchmarkTimes are results of MeasureProcessor, and busyTimes the time for which the sequencer's loop ran.

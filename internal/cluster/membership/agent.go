@@ -28,6 +28,8 @@ type Config struct {
 	// ClusterID, unless 0, is the cluster to which the node's data belongs. The
 	// agent then joins no other cluster, and takes part in no initialization.
 	ClusterID uint64
+	// BenchmarkTime is that of protocol.DiscoverReply.
+	BenchmarkTime time.Duration
 	// OnView is called, as a step of the agent, once the process has registered
 	// and whenever the map or the leader changes. It must not block.
 	OnView func(*protocol.View)

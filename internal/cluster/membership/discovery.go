@@ -66,7 +66,7 @@ func (a *Agent) handleDiscover(from protocol.Address, request *protocol.Discover
 }
 
 func (a *Agent) buildDiscoverReply(receiver protocol.NodeID, includesPeers bool) *protocol.DiscoverReply {
-	reply := &protocol.DiscoverReply{Advertisement: a.buildAdvertisement(receiver), IncludesPeers: includesPeers}
+	reply := &protocol.DiscoverReply{Advertisement: a.buildAdvertisement(receiver), IncludesPeers: includesPeers, BenchmarkTime: a.config.BenchmarkTime}
 	if includesPeers {
 		if a.isBootstrapping() {
 			for _, voter := range a.initialization.initialMap.Voters {

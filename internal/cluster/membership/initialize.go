@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -189,7 +190,7 @@ func (a *Agent) bootstrapCluster() {
 	for _, reply := range call.replies {
 		nodes = append(nodes, reply.Info)
 	}
-	initialMap, err := placement.NewInitialMap(generateID(a.env), hasher, nodes)
+	initialMap, err := placement.NewInitialMap(generateID(a.env), hasher, nodes, call.findFastVoter()...)
 	if err == nil {
 		err = a.checkSingleCluster(initialMap.Voters)
 	}
@@ -199,6 +200,25 @@ func (a *Agent) bootstrapCluster() {
 	}
 	call.initialMap, call.pendingVoters = initialMap, slices.Clone(initialMap.Voters)
 	a.sendBootstrap()
+}
+
+// findFastVoter returns the fastest node that may vote, if its machine is clearly faster than the median one. Every append passes through
+// the leader, and machines of one type can have different processors. With only one such node, concurrent calls still have a voter in common.
+func (call *initialization) findFastVoter() []protocol.NodeID {
+	candidates := slices.DeleteFunc(slices.Collect(maps.Values(call.replies)), func(reply *protocol.DiscoverReply) bool {
+		return reply.Info.Roles&protocol.RoleSequencer == 0 || reply.BenchmarkTime == 0
+	})
+	if len(candidates) == 0 {
+		return nil
+	}
+	slices.SortFunc(candidates, func(a, b *protocol.DiscoverReply) int {
+		return cmp.Or(cmp.Compare(a.BenchmarkTime, b.BenchmarkTime), cmp.Compare(a.Info.ID, b.Info.ID))
+	})
+	fastest, median := candidates[0], candidates[len(candidates)/2]
+	if fastest.BenchmarkTime > median.BenchmarkTime*4/5 || fastest.Info.Machine == median.Info.Machine {
+		return nil
+	}
+	return []protocol.NodeID{fastest.Info.ID}
 }
 
 // checkSingleCluster fails if another call could succeed too. With a voter in common, one of two clusters yields.

@@ -30,7 +30,8 @@ func CheckPartitionCount(partitionCount int) error {
 }
 
 // NewInitialMap returns version 1 of a cluster's map, in which no node has registered yet.
-func NewInitialMap(clusterID uint64, hasher protocol.Hasher, nodes []protocol.NodeInfo) (*protocol.ClusterMap, error) {
+// preferredVoters vote unless that narrows the spread over failure domains.
+func NewInitialMap(clusterID uint64, hasher protocol.Hasher, nodes []protocol.NodeInfo, preferredVoters ...protocol.NodeID) (*protocol.ClusterMap, error) {
 	if err := CheckPartitionCount(int(hasher.PartitionCount)); err != nil {
 		return nil, err
 	}
@@ -43,7 +44,11 @@ func NewInitialMap(clusterID uint64, hasher protocol.Hasher, nodes []protocol.No
 	if roles&protocol.RoleSequencer == 0 || roles&protocol.RoleStorage == 0 {
 		return nil, errors.New("a cluster needs a node with the sequencer role and a node with the storage role")
 	}
-	for index, id := range ChooseVoters(m) {
+	preferred := *m
+	for _, id := range preferredVoters {
+		preferred.Voters = append(preferred.Voters, protocol.Voter{Node: id})
+	}
+	for index, id := range ChooseVoters(&preferred) {
 		m.Voters = append(m.Voters, protocol.Voter{Node: id, MemberID: uint64(index + 1)})
 	}
 	m.Partitions = make([]protocol.Partition, hasher.PartitionCount)

@@ -1,5 +1,7 @@
 package protocol
 
+import "time"
+
 // This file holds the messages of the membership agents.
 
 // Register asks the leader for a new incarnation. The sender learns the
@@ -120,6 +122,8 @@ type DiscoverReply struct {
 	RetryDelayMilliseconds uint16
 	// InitialVoters are those of a cluster that the sender is creating.
 	InitialVoters []NodeID
+	// BenchmarkTime is as in LoadReport, but measured once at the start of the process.
+	BenchmarkTime time.Duration
 }
 
 // MapChange is a batch of changes to the cluster map, stored in one log entry.

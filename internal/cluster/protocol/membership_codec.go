@@ -166,6 +166,7 @@ func (m *DiscoverReply) Code(c *Codec) {
 	CodeSlice(c, &m.Seeds, (*NodeID).Code)
 	CodeUint(c, &m.RetryDelayMilliseconds)
 	CodeSlice(c, &m.InitialVoters, (*NodeID).Code)
+	c.Varint((*int64)(&m.BenchmarkTime))
 }
 
 // Code implements Codable.

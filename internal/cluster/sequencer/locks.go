@@ -97,7 +97,7 @@ func (l *leader) sendLockNotices(id protocol.LeaseID) bool {
 		return false
 	}
 	l.env.Send(tracked.address, &protocol.LockNotices{Lease: id, Generation: l.generation, Notices: tracked.notices})
-	tracked.notices, tracked.noticeBytes = make([]protocol.LockNotice, 0, len(tracked.notices)), 0
+	tracked.notices, tracked.noticeBytes = make([]protocol.LockNotice, 0, len(tracked.notices)*3/2), 0
 	return true
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wildgate/tagstore/internal/cluster/balance"
 	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/cluster/membership"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -80,7 +81,7 @@ func (n *Node) startMachines() error {
 		n.publishView(view)
 	}
 	agent := membership.New(loop, membership.Config{
-		Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listSeeds(), OnView: onView,
+		Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listSeeds(), OnView: onView, BenchmarkTime: balance.MeasureBestTime(),
 		IdentifySeed: func(seed protocol.NodeID, done func([]protocol.NodeID)) {
 			n.transport.IdentifySeed(seed, func(nodes []protocol.NodeID) { loop.Post(func() { done(nodes) }) })
 		},

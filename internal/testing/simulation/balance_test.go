@@ -301,3 +301,19 @@ func TestFastestVoterLeadsUntilItIsStarved(t *testing.T) {
 		s.Same(followers[1], s.findLeader())
 	})
 }
+
+func TestFastestMachineOfANewClusterLeads(t *testing.T) {
+	runBootstrapScenario(t, repeatRoles(allRoles, 8), func(s scenario) {
+		fastest := s.nodes[len(s.nodes)-1]
+		for _, n := range s.nodes {
+			if n.benchmarkTime = 60 * time.Microsecond; n == fastest {
+				n.benchmarkTime = 35 * time.Microsecond
+			}
+			s.killProcess(n)
+			s.startProcess(n)
+		}
+		s.waitUntilConverged()
+		s.advanceTime(4 * time.Second)
+		s.Same(fastest, s.findLeader())
+	})
+}

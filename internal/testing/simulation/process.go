@@ -101,7 +101,7 @@ func (p *process) createMachines() (err error) {
 		env.machine, p.lanes = created, append(p.lanes, &gatewayLane{Backend: gateway.NewBackend(created, env.postStep)})
 	}
 	env := p.addEnvironment(protocol.ActorMembership)
-	p.agent = membership.New(env, membership.Config{Info: p.node.info, Seeds: p.cluster.listSeeds(), IdentifySeed: p.identifySeed, OnView: p.publishView})
+	p.agent = membership.New(env, membership.Config{Info: p.node.info, Seeds: p.cluster.listSeeds(), IdentifySeed: p.identifySeed, OnView: p.publishView, BenchmarkTime: p.node.benchmarkTime})
 	env.machine, p.checker = p.agent, health.New(env, p.takeSnapshot)
 	p.agent.AttachCompanion(p.checker)
 	p.agent.AttachCompanion(balance.New(env, balance.Config{

@@ -10,7 +10,7 @@ import (
 const maxPrefetchCount = 256
 
 // Prefetch is a hint that requests are decided next. It loads the buckets that they would extend,
-// since their guards usually name the same tags, and what those guards would read.
+// since their guards usually name the same tags, what those guards would read, and the boundaries to evict.
 //
 // A decision is dominated by cache and TLB misses. They cost a tenth as much
 // when a short loop of independent loads lets the processor overlap them.
@@ -33,6 +33,10 @@ func (w *Window) Prefetch(requests []protocol.CommitRequest) {
 				words = append(words, &w.postings.getBucket(tag).overflowHead)
 			}
 		}
+	}
+	const boundariesPerLine = 8
+	for offset := 0; offset < len(requests); offset += boundariesPerLine {
+		halfWords = append(halfWords, &w.boundaries.getElement(min(start+uint64(offset)+boundariesPerLine, head)).keyIndex)
 	}
 	loadAll(words)
 	loadAll(halfWords)
