@@ -43,12 +43,22 @@ type Config struct {
 	GetProcessorTime func() time.Duration
 	// MeasureProcessor and GetSequencerBusyTime tell which voter should lead; see speed.go.
 	MeasureProcessor, GetSequencerBusyTime func() time.Duration
-	// GetLaneBusyTime, unless nil, returns the mean time for which the loops of the gateway lanes have run.
-	GetLaneBusyTime func() time.Duration
+	// Lanes may be nil. GetMachineBusyTime is then unused.
+	Lanes Lanes
+	// GetMachineBusyTime returns the mean time for which the machine's cores were not idle, or 0 if that is unknown.
+	GetMachineBusyTime func() time.Duration
 	// IsReady reports whether the node accepts clients.
 	IsReady func() bool
 	// HandOver asks the local sequencer to pass the leadership to one of successors, best first.
 	HandOver func(successors []protocol.NodeID)
+}
+
+// Lanes are the gateway lanes of the node. The methods must not block.
+type Lanes interface {
+	// GetBusyTime returns the mean time for which their loops have run.
+	GetBusyTime() time.Duration
+	// SetShedding tells them whether to pass their epochs to other gateways.
+	SetShedding(isShedding bool)
 }
 
 // Balancer is the balancing machine of one process, and a companion of its
@@ -76,7 +86,10 @@ type Balancer struct {
 
 	meter utilizationMeter
 	speed speedMeter
-	lanes laneMeter
+	load  loadMeter
+	// ownsMachine is set if no other node of the map shares the machine.
+	ownsMachine bool
+	isShedding  bool
 	// mayRelocateAt follows the latest move from a saturated gateway by relocationInterval.
 	mayRelocateAt time.Duration
 }
@@ -157,6 +170,7 @@ func (b *Balancer) sendToNode(id protocol.NodeID, message protocol.Message) {
 func (b *Balancer) adoptView(view *protocol.View) {
 	wasLeading := len(b.gateways) > 0
 	b.view, b.voters, b.gateways = view, nil, nil
+	b.ownsMachine = isOnlyNodeOnMachine(view.Map, b.getNodeID())
 	isVoter := false
 	for _, voter := range view.Map.Voters {
 		if voter.Node == b.getNodeID() {
@@ -227,7 +241,7 @@ func (b *Balancer) handleProbe(from protocol.Address, probe *protocol.LoadProbe)
 	report := &protocol.LoadReport{ProbeSentAt: probe.SentAt, CoreCount: uint32(b.config.CoreCount)}
 	if from.Node == b.view.Leader {
 		report.Utilization, report.IsReady = b.measureUtilization(), b.config.IsReady()
-		b.describeLanes(report)
+		b.describeLoad(report)
 		report.ClientCount, report.Clients = b.config.Registry.sampleClients(report.GetLoad(), b.env.Now())
 		quorumDelay, isKnown := b.estimateQuorumDelay()
 		report.QuorumDelay, report.CanLead = quorumDelay.high, isKnown && b.env.Now() >= b.mayLeadAt

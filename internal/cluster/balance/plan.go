@@ -10,7 +10,7 @@ import (
 // This file plans the moves of one round. A move cuts the client's chains, so
 // there are only two reasons for one:
 //
-//   - It lowers the utilization of a busy gateway, and leaves the target clearly below that.
+//   - It lowers the utilization of a busy gateway, or uses a nearly idle one, and leaves the target clearly below the source.
 //   - It evens out the numbers of clients, and leaves the target no busier than
 //     the source was. Idle clients are thus spread before their load begins.
 //
@@ -72,7 +72,7 @@ func compareClientCount(a, b *plannedGateway) int {
 func planUtilizationMove(gateways []*plannedGateway) (hasMoved bool) {
 	slices.SortStableFunc(gateways, compareUtilization)
 	for _, source := range slices.Backward(gateways) {
-		if source.Utilization < busyUtilization {
+		if source.Utilization < busyUtilization && gateways[0].Utilization > minGain {
 			break
 		}
 		for index, client := range source.clients {

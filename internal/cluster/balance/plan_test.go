@@ -63,7 +63,8 @@ func TestPlannedMoves(t *testing.T) {
 			before: assignment{{500, 490}, {480, 470}, nil, {0, 0}}, expected: assignment{{500}, {480}, {490}, {470, 0, 0}},
 			adjust: func(g []*plannedGateway) { g[3].clients = nil },
 		},
-		"idle clients spread by count": {before: assignment{{0, 0, 0, 0}, nil, nil}, expected: assignment{{0, 0}, {0}, {0}}},
+		"moderate clients use an idle gateway": {before: assignment{{200, 190}, {0}}, expected: assignment{{200}, {190, 0}}},
+		"idle clients spread by count":         {before: assignment{{0, 0, 0, 0}, nil, nil}, expected: assignment{{0, 0}, {0}, {0}}},
 		"the heaviest client gets a gateway of its own": {
 			before: assignment{{800, 100, 100}, {100, 100, 100}, {100, 100, 100}}, expected: assignment{{800}, {100, 100, 100, 100}, {100, 100, 100, 100}},
 		},

@@ -174,7 +174,7 @@ func (r *Registry) sampleClients(utilization protocol.Utilization, now time.Dura
 }
 
 // findMainClient returns the ID of the movable client that makes over three quarters of the calls, or 0.
-func (r *Registry) findMainClient() uint64 {
+func (r *Registry) findMainClient() (id, callRate uint64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	totalRate := int64(0)
@@ -183,10 +183,10 @@ func (r *Registry) findMainClient() uint64 {
 	}
 	for _, client := range r.clients {
 		if r.isStaying(client) && 4*client.callRate > 3*totalRate {
-			return client.id
+			return client.id, uint64(client.callRate)
 		}
 	}
-	return 0
+	return 0, 0
 }
 
 func (r *Registry) moveClient(id uint64, address string, now time.Duration) {

@@ -10,27 +10,28 @@ import (
 )
 
 func TestMainClientLeavesOnlyASaturatedGateway(t *testing.T) {
+	type report = protocol.LoadReport
+	saturated := report{BenchmarkTime: 100, Utilization: 800, IsSaturated: true, MainClientID: 7, CallRate: 50}
+	unused := report{BenchmarkTime: 100}
+	move, reverseMove := protocol.ClientMove{ClientID: 7, Target: "target"}, protocol.ClientMove{ClientID: 8, Target: "source"}
 	for name, test := range map[string]struct {
-		source            protocol.LoadReport
-		expectedMoveCount int
+		source, target report
+		expectedMoves  []protocol.ClientMove
 	}{
-		"busy on a slower machine":         {protocol.LoadReport{BenchmarkTime: 150, Utilization: 400}, 0},
-		"saturated":                        {protocol.LoadReport{BenchmarkTime: 100, Utilization: 400, SaturatingClientID: 7}, 1},
-		"saturated on the fastest machine": {protocol.LoadReport{BenchmarkTime: 50, Utilization: 400, SaturatingClientID: 7}, 0},
+		"busy on a slower machine":         {report{BenchmarkTime: 150, Utilization: 400, MainClientID: 7}, unused, nil},
+		"saturated":                        {saturated, unused, []protocol.ClientMove{move}},
+		"saturated on the fastest machine": {saturated, report{BenchmarkTime: 200}, nil},
+		"the target has other work":        {saturated, report{BenchmarkTime: 100, Utilization: 500}, nil},
+		"the target has an equal client":   {saturated, report{BenchmarkTime: 100, Utilization: 300, MainClientID: 8, CallRate: 45}, nil},
+		"the target has a lighter client": {
+			saturated, report{BenchmarkTime: 100, Utilization: 300, MainClientID: 8, CallRate: 20}, []protocol.ClientMove{move, reverseMove},
+		},
 	} {
 		b := New(machinetest.NewEnvironment(protocol.Address{Node: "leader"}, 1), Config{})
-		b.peers["source"], b.peers["unused"] = &peer{report: test.source}, &peer{report: protocol.LoadReport{BenchmarkTime: 100}}
+		b.peers["source"], b.peers["target"] = &peer{report: test.source}, &peer{report: test.target}
 		source := &plannedGateway{GatewayLoad: protocol.GatewayLoad{Node: "source", ClientCount: 1, Utilization: test.source.Utilization}}
-		b.relocateClient([]*plannedGateway{source, {GatewayLoad: protocol.GatewayLoad{Node: "unused"}}})
-		require.Len(t, source.moves, test.expectedMoveCount, name)
+		target := &plannedGateway{GatewayLoad: protocol.GatewayLoad{Node: "target", ClientCount: 1, Utilization: test.target.Utilization}}
+		b.relocateClient([]*plannedGateway{source, target})
+		require.Equal(t, test.expectedMoves, append(source.moves, target.moves...), name)
 	}
-}
-
-func TestLaneLoadShowsInOneRound(t *testing.T) {
-	var meter laneMeter
-	meter.addSample(RoundInterval*6/10, RoundInterval)
-	require.Greater(t, meter.utilization, busyUtilization)
-	require.Zero(t, meter.saturatedRoundCount)
-	meter.addSample(meter.busyTime+RoundInterval, 2*RoundInterval)
-	require.Equal(t, 1, meter.saturatedRoundCount)
 }

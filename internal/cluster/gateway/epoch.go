@@ -85,14 +85,16 @@ func (g *Gateway) flushEpoch() {
 func (g *Gateway) startEpoch() {
 	e := &g.epoch
 	g.forwards.peakRate.byteCount += g.prepares.maxByteCount
-	e.isForwarded = g.forwardEpoch()
+	targetCount := len(g.topology.pending)
+	e.isForwarded, g.lookups.forwardLatency = g.forwardEpoch(), 0
 	clear(g.lookups.sharedTotals)
 	e.number++
 	e.duration = time.Duration(g.flushPeers()) * g.config.FrameInterval
 	e.nextAt, e.firstWaitingLookup = g.now+e.duration, g.lookups.scans.getEnd()
 	if e.isForwarded {
-		// The next epoch does not add to the frames of this lane, so it need not wait for this one.
-		e.nextAt -= min(e.duration, g.config.MaxEpochWait)
+		// The forwarder's own epoch shares these frames, so they count half. The next epoch need not wait for this one.
+		e.nextAt = g.now + max(time.Duration(targetCount)*g.config.FrameInterval/2-g.config.MaxEpochWait, 0)
+		g.lookups.forwardLatency = g.forwards.all.GetLatency()
 	}
 	*e.getIncompleteCount(e.number + 1) = 0
 	g.stages.recordEpoch(e.number, g.now)

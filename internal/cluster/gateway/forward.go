@@ -28,7 +28,7 @@ const (
 	// maxForwarderRate, in bytes per millisecond, bounds the prepares of a forwarder, its own included.
 	maxForwarderRate = 64 << 10
 	// maxForwarderCount bounds a gateway's connections to others.
-	maxForwarderCount = 12
+	maxForwarderCount = 20
 	// An epoch goes to the fastest of forwarderSampleCount random forwarders. That spreads
 	// the load, and keeps a chain from waiting for the slowest machines.
 	forwarderSampleCount = 3
@@ -71,6 +71,8 @@ type forwardTable struct {
 	ownRate, totalRate byteRate
 	// peakRate measures only the largest batch of each epoch.
 	peakRate byteRate
+	// isShedding is set while this machine has far less spare processor time than the other gateways.
+	isShedding bool
 }
 
 // setForwarders selects the preferred gateways that follow self. Nodes that
@@ -101,8 +103,11 @@ func (f *forwarder) isAvailable(now time.Duration) bool {
 func (t *forwardTable) isBusy() bool {
 	const maxPeakFactor = 10
 	peak := byteRate{t.peakRate.byteCount * min(len(t.topology.sortedPeers)/2, maxPeakFactor)}
-	return t.ownRate.reachesRate(t.config.MinForwardedBytes) || peak.reachesRate(t.config.MinForwardedBytes)
+	return t.isShedding || t.ownRate.reachesRate(t.config.MinForwardedBytes) || peak.reachesRate(t.config.MinForwardedBytes)
 }
+
+// SetShedding makes the lane forward its epochs at any rate, and decline those of others. It must be called as a step of the machine.
+func (g *Gateway) SetShedding(isShedding bool) { g.forwards.isShedding = isShedding }
 
 func (t *forwardTable) decayRates() {
 	t.ownRate.decayCount()
@@ -142,7 +147,7 @@ func (g *Gateway) forwardEpoch() (isForwarded bool) {
 	chosen := t.chooseForwarder()
 	request := &protocol.ForwardRequest{Lease: g.session.lease, Records: slices.Clone(g.prepares.records)}
 	for _, p := range g.topology.pending {
-		frame := protocol.ForwardedFrame{Node: p.address.Node, Lookups: p.takeForwardedLookups(g.epoch.firstWaitingLookup)}
+		frame := protocol.ForwardedFrame{Node: p.address.Node, Lookups: g.lookups.takeForwardedLookups(p, g.epoch.firstWaitingLookup)}
 		if p.prepare != nil && p.prepare.lease == request.Lease {
 			frame.PrepareID, frame.RecordIndexes = g.prepares.closePrepareBatch(p).id, takeElements(&p.recordIndexes)
 		}
@@ -157,11 +162,12 @@ func (g *Gateway) forwardEpoch() (isForwarded bool) {
 	return true
 }
 
-// takeForwardedLookups removes the lookups from firstID on that name a key or a tag.
-func (p *peer) takeForwardedLookups(firstID uint64) []protocol.Lookup {
+// takeForwardedLookups removes the short lookups of p from firstID on.
+func (t *lookupTable) takeForwardedLookups(p *peer, firstID uint64) []protocol.Lookup {
 	taken, kept := make([]protocol.Lookup, 0, len(p.lookups)), p.lookups[:0]
 	for index := range p.lookups {
-		if lookup := &p.lookups[index]; lookup.ID >= firstID && (lookup.Kind == protocol.LookupKey || len(lookup.Item.Tags) > 0) {
+		lookup := &p.lookups[index]
+		if s := t.scans.getElement(lookup.ID); lookup.ID >= firstID && s != nil && s.class != longClass && (lookup.Kind == protocol.LookupKey || len(lookup.Item.Tags) > 0) {
 			taken = append(taken, *lookup)
 		} else {
 			kept = append(kept, *lookup)

@@ -106,3 +106,24 @@ func TestBurstIsNotForwarded(t *testing.T) {
 	h.submitAppend(request)
 	require.Equal(t, 3, h.acknowledgePrepares())
 }
+
+func TestSheddingLaneForwardsSmallEpochsAndDeclinesThoseOfOthers(t *testing.T) {
+	origin, forwarder := newForwardingHarness(t, "origin"), newForwardingHarness(t, "forwarder")
+	origin.gateway.config.MinForwardedBytes = defaultMinForwardedBytes
+	origin.gateway.SetShedding(true)
+	forwarder.gateway.SetShedding(true)
+	origin.submitAppend(newRequest("", "x"))
+	require.Equal(t, 1, transferMessages[*protocol.ForwardRequest](origin, forwarder))
+	forwarder.acknowledgePrepares("a", "b")
+	require.True(t, machinetest.TakeMessages[*protocol.ForwardReply](forwarder.env)[0].Message.IsBusy)
+}
+
+func TestForwardedLookupIsNotHedgedWithinTheUsualLatency(t *testing.T) {
+	h := newForwardingHarness(t, "origin")
+	for range 100 {
+		h.gateway.forwards.all.RecordLatency(minForwardTimeout / 2)
+	}
+	h.submitAppend(newRequest("key", "x"))
+	h.advanceTime(minForwardTimeout - machine.TickInterval)
+	require.Zero(t, h.answerLookups(findNothing))
+}

@@ -27,8 +27,10 @@ type forwardTask struct {
 	expiresAt time.Duration
 	// prepareIDs holds the unanswered prepare batches.
 	prepareIDs map[protocol.NodeID]uint64
-	// lookupCount lookups are unanswered. All have IDs from firstLookup to lastLookup.
-	lookupCount             int
+	// All lookups have IDs from firstLookup to lastLookup. Those in readIDs may wait for the
+	// feed, so no reply waits for them. Of the others, checkCount are unanswered.
+	readIDs                 map[uint64]bool
+	checkCount              int
 	firstLookup, lastLookup uint64
 	// held is sent at sendAt, or when hasQuorums becomes true.
 	held       []protocol.ForwardedReply
@@ -67,14 +69,18 @@ func (g *Gateway) handleForwardRequest(from protocol.Address, request *protocol.
 func (tasks *forwardTasks) addTask(origin protocol.Address, request *protocol.ForwardRequest, now time.Duration) {
 	t := &forwardTask{
 		origin: origin, id: request.ID, expiresAt: now + forwardTaskTimeout,
-		prepareIDs: make(map[protocol.NodeID]uint64, len(request.Targets)), firstLookup: math.MaxUint64,
+		prepareIDs: make(map[protocol.NodeID]uint64, len(request.Targets)), readIDs: map[uint64]bool{}, firstLookup: math.MaxUint64,
 	}
 	for _, frame := range request.Targets {
 		if frame.PrepareID != 0 {
 			t.prepareIDs[frame.Node] = frame.PrepareID
 		}
-		t.lookupCount += len(frame.Lookups)
 		for index := range frame.Lookups {
+			if lookup := &frame.Lookups[index]; lookup.Through == 0 {
+				t.checkCount++
+			} else {
+				t.readIDs[lookup.ID] = true
+			}
 			t.firstLookup, t.lastLookup = min(t.firstLookup, frame.Lookups[index].ID), max(t.lastLookup, frame.Lookups[index].ID)
 		}
 	}
@@ -102,10 +108,13 @@ func (tasks forwardTasks) collectLookupResults(from protocol.NodeID, results []p
 		start := 0
 		for end := range len(results) + 1 {
 			if end < len(results) && results[end].ID >= t.firstLookup && results[end].ID <= t.lastLookup {
+				if !t.readIDs[results[end].ID] {
+					t.checkCount--
+				}
+				delete(t.readIDs, results[end].ID)
 				continue
 			}
 			if end > start {
-				t.lookupCount -= end - start
 				t.holdReply(protocol.ForwardedReply{Node: from, Results: results[start:end]}, now)
 			}
 			start = end + 1
@@ -122,10 +131,11 @@ func (t *forwardTask) lacksQuorum(replicas []*peer) bool {
 func (g *Gateway) sendForwardReplies() {
 	g.forwardTasks = slices.DeleteFunc(g.forwardTasks, func(t *forwardTask) bool {
 		hadQuorums := t.hasQuorums
-		t.hasQuorums = hadQuorums || t.lookupCount <= 0 && !slices.ContainsFunc(g.topology.replicas, t.lacksQuorum)
-		isFinished := t.hasQuorums && len(t.prepareIDs) == 0 || g.now >= t.expiresAt
+		t.hasQuorums = hadQuorums || t.checkCount <= 0 && !slices.ContainsFunc(g.topology.replicas, t.lacksQuorum)
+		isFinished := t.hasQuorums && len(t.prepareIDs)+len(t.readIDs) == 0 || g.now >= t.expiresAt
 		if len(t.held) > 0 && (isFinished || t.hasQuorums != hadQuorums || g.now >= t.sendAt) {
-			g.env.Send(t.origin, &protocol.ForwardReply{ID: t.id, IsBusy: g.forwards.totalRate.reachesRate(maxForwarderRate), Replies: t.held})
+			isBusy := g.forwards.isShedding || g.forwards.totalRate.reachesRate(maxForwarderRate)
+			g.env.Send(t.origin, &protocol.ForwardReply{ID: t.id, IsBusy: isBusy, Replies: t.held})
 			t.held = nil
 		} else if len(t.held) > 0 {
 			g.env.ScheduleFlush(t.sendAt)

@@ -36,7 +36,7 @@ func (t *lookupTable) getHedgeDelay(class lookupClass) time.Duration {
 	if class == longClass {
 		return t.latencies[class].GetTimeout(minHedgeDelays[class], replicaTimeout/3)
 	}
-	return t.latencies[class].GetTimeout(minHedgeDelays[class], maxHedgeDelay)
+	return t.latencies[class].GetTimeout(max(minHedgeDelays[class], 2*t.forwardLatency), maxHedgeDelay)
 }
 
 // isPreferred reports whether p may get the first copy of a lookup.

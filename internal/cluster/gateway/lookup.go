@@ -28,6 +28,9 @@ type lookupTable struct {
 	latencies               [lookupClassCount]peerhealth.Latency
 	largeOperations         largeOperations
 	frequencies             tagFrequencies
+	// forwardLatency is that of the forwarders while the lane uses them, or 0. Their replies
+	// come together, so latencies would see no deviation, and hedge every slower epoch whole.
+	forwardLatency time.Duration
 	// sharedTotals has the items of the limits that wait for the next epoch, so a shared scan has no result yet.
 	sharedTotals map[protocol.Fingerprint]*sharedTotal
 }

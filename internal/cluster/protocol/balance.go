@@ -44,15 +44,17 @@ type LoadReport struct {
 	CanLead     bool
 	// BenchmarkTime is how long a fixed computation takes on the sender, or 0 if that is unknown.
 	BenchmarkTime time.Duration
-	// LaneUtilization is the share of time for which the gateway's lanes run or wait for a core.
-	LaneUtilization Utilization
-	// SaturatingClientID, unless 0, is the client with which the lanes cannot keep up.
-	SaturatingClientID uint64
+	// MachineUtilization is that of the gateway's lanes or of its whole machine, whichever is higher.
+	MachineUtilization Utilization
+	// IsSaturated is set while the lanes cannot keep up.
+	IsSaturated bool
+	// MainClientID, unless 0, is the client that makes most calls, about CallRate in two rounds.
+	MainClientID, CallRate uint64
 }
 
 // GetLoad returns the utilization of whichever resource limits the gateway.
 func (m *LoadReport) GetLoad() Utilization {
-	return max(m.Utilization, m.LaneUtilization)
+	return max(m.Utilization, m.MachineUtilization)
 }
 
 // ClientLoad is the part of a gateway's utilization that one client causes.
@@ -90,11 +92,13 @@ func (g *GatewayLoad) Code(c *Codec) {
 func (m *LoadReport) Code(c *Codec) {
 	c.Varint((*int64)(&m.ProbeSentAt))
 	c.Varint((*int64)(&m.Utilization))
-	c.Varint((*int64)(&m.LaneUtilization))
+	c.Varint((*int64)(&m.MachineUtilization))
 	CodeUint(c, &m.ClientCount)
 	CodeUint(c, &m.CoreCount)
 	c.Bool(&m.IsReady, &m.CanLead)
-	c.Uvarint(&m.SaturatingClientID)
+	c.Bool(&m.IsSaturated)
+	c.Uvarint(&m.MainClientID)
+	c.Uvarint(&m.CallRate)
 	CodeSlice(c, &m.Clients, (*ClientLoad).Code)
 	c.Varint((*int64)(&m.QuorumDelay))
 	c.Varint((*int64)(&m.BenchmarkTime))

@@ -5,7 +5,10 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/wildgate/tagstore/internal/cluster/balance"
+	"github.com/wildgate/tagstore/internal/cluster/gateway"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/server/api"
 )
@@ -23,13 +26,9 @@ func (n *Node) startBalancer(server *api.Server) {
 			}
 			return n.sequencer.loop.BusyTime()
 		},
-		GetLaneBusyTime: func() (mean time.Duration) {
-			for _, lane := range n.lanes {
-				mean += lane.loop.BusyTime() / time.Duration(len(n.lanes))
-			}
-			return mean
-		},
-		IsReady: server.AcceptsClients,
+		Lanes:              laneGroup(n.lanes),
+		GetMachineBusyTime: getMachineBusyTime,
+		IsReady:            server.AcceptsClients,
 		HandOver: func(successors []protocol.NodeID) {
 			if n.sequencer.loop != nil {
 				n.sequencer.loop.Post(func() { n.sequencer.machine.StartHandoverTo(successors) })
@@ -43,4 +42,35 @@ func getProcessorTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for an invalid argument.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// getMachineBusyTime includes the time that a hypervisor withheld. It returns 0 without Linux's /proc.
+func getMachineBusyTime() time.Duration {
+	fs, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	statistics, err := fs.Stat()
+	if err != nil {
+		return 0
+	}
+	total := statistics.CPUTotal
+	seconds := total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ + total.Steal
+	return time.Duration(seconds * float64(time.Second) / float64(max(len(statistics.CPU), 1)))
+}
+
+// laneGroup implements balance.Lanes.
+type laneGroup []actor[*gateway.Gateway]
+
+func (lanes laneGroup) GetBusyTime() (mean time.Duration) {
+	for _, lane := range lanes {
+		mean += lane.loop.BusyTime() / time.Duration(len(lanes))
+	}
+	return mean
+}
+
+func (lanes laneGroup) SetShedding(isShedding bool) {
+	for _, lane := range lanes {
+		lane.loop.Post(func() { lane.machine.SetShedding(isShedding) })
+	}
 }

@@ -1,0 +1,89 @@
+package balance
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// This file measures how close a gateway is to its limit. The processor time of its process does not show that: it omits the
+// kernel's network processing, other processes and the host, so a small virtual machine saturates when it is about 40%.
+
+const (
+	// A lane that runs for saturatedLaneShare of the time counts as fully utilized, because it also waits for its input.
+	saturatedLaneShare = 0.8
+	// Only the busiest of every sheddingDivisor gateways start to shed, since the others take over their work.
+	sheddingDivisor = 4
+)
+
+// loadMeter tracks the utilization of the lanes or of the whole machine, whichever is higher.
+type loadMeter struct {
+	measuredAt, laneTime, machineTime time.Duration
+	utilization                       protocol.Utilization
+	// saturatedRoundCount counts consecutive rounds.
+	saturatedRoundCount int
+}
+
+// addSample takes the total busy times per lane and per core.
+func (m *loadMeter) addSample(laneTime, machineTime, now time.Duration) {
+	if now-m.measuredAt < RoundInterval/2 {
+		return
+	}
+	busyTime := float64(laneTime-m.laneTime) / saturatedLaneShare
+	if m.machineTime != 0 {
+		busyTime = max(busyTime, float64(machineTime-m.machineTime))
+	}
+	m.utilization = smoothUtilization(m.utilization, busyTime/float64(now-m.measuredAt))
+	if m.saturatedRoundCount++; m.utilization < overloadUtilization {
+		m.saturatedRoundCount = 0
+	}
+	m.measuredAt, m.laneTime, m.machineTime = now, laneTime, machineTime
+}
+
+// describeLoad applies to a gateway that does not vote.
+func (b *Balancer) describeLoad(report *protocol.LoadReport) {
+	if len(b.voters) > 0 || b.config.Lanes == nil {
+		return
+	}
+	var machineTime time.Duration
+	if b.ownsMachine {
+		machineTime = b.config.GetMachineBusyTime()
+	}
+	b.speed.runBenchmark(b.config.MeasureProcessor, b.env.Now())
+	b.load.addSample(b.config.Lanes.GetBusyTime(), machineTime, b.env.Now())
+	report.MachineUtilization, report.IsSaturated = b.load.utilization, b.load.saturatedRoundCount >= delaySampleCount
+	report.MainClientID, report.CallRate = b.config.Registry.findMainClient()
+	if isShedding := shouldShed(&b.load, b.table, b.isShedding); isShedding != b.isShedding {
+		if b.isShedding = isShedding; isShedding {
+			b.env.Probe("balance.shedding")
+		}
+		b.config.Lanes.SetShedding(isShedding)
+	}
+}
+
+// shouldShed reports whether the lanes should pass their epochs to other gateways. That
+// needs no spare gateway and moves no client, but it adds a round trip to each append.
+func shouldShed(load *loadMeter, table []protocol.GatewayLoad, isShedding bool) bool {
+	if len(table) < sheddingDivisor {
+		return false
+	}
+	loads := make([]protocol.Utilization, len(table))
+	for index, gateway := range table {
+		loads[index] = gateway.Utilization
+	}
+	slices.Sort(loads)
+	median := loads[len(loads)/2]
+	if isShedding {
+		// Shedding saves about a third.
+		return load.utilization >= busyUtilization && load.utilization+minGain > median
+	}
+	return load.saturatedRoundCount >= 2 && load.utilization >= max(median+minGain, loads[len(loads)-len(loads)/sheddingDivisor])
+}
+
+// isOnlyNodeOnMachine reports whether the load of the machine of self says something about that node.
+func isOnlyNodeOnMachine(clusterMap *protocol.ClusterMap, self protocol.NodeID) bool {
+	own := clusterMap.FindNode(self)
+	return own != nil && own.Machine != "" &&
+		!slices.ContainsFunc(clusterMap.Nodes, func(node protocol.Node) bool { return node.ID != self && node.Machine == own.Machine })
+}
