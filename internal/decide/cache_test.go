@@ -98,3 +98,15 @@ func TestNarrowVersionLastsUntilTheNextEventWithItsTag(t *testing.T) {
 	}
 	require.Less(t, evictedCount, customerCount/500)
 }
+
+func TestItemsThatShareAWriteStampAreToldApart(t *testing.T) {
+	table := newVersionTable()
+	first, second := tagHash{high: 1}, tagHash{high: 1 + writeStampCount}
+	table.removeVersion(first, 5)
+	require.False(t, table.isWrittenAfter(second, 4))
+	table.removeVersion(second, 6)
+	table.removeVersion(second, 7)
+	require.True(t, table.isWrittenAfter(first, 4))
+	require.False(t, table.isWrittenAfter(first, 5))
+	require.True(t, table.isWrittenAfter(second, 6))
+}

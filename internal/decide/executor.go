@@ -112,7 +112,7 @@ type Executor struct {
 	catchingUp []*lock
 	// After a cut, other chains may be passing on undecided states that depend on it. Taking
 	// those would cut this chain again, and its own notes would continue the cascade.
-	declinesHandoffsUntil time.Duration
+	awaitsVerdictsUntil time.Duration
 	// A decision moves to the second chain after two conflicts. Its locks then also stop the appends of the first.
 	chains [2]chain
 

@@ -204,7 +204,7 @@ func (e *Executor) sendAcquisition(l *lock, continuesSet bool) {
 	if request.Types = slices.Compact(request.Types); hasAllTypes || len(request.Types) > dcb.MaxItemTypes {
 		request.Types = nil
 	}
-	awaitsVerdictUntil := e.declinesHandoffsUntil
+	awaitsVerdictUntil := e.awaitsVerdictsUntil
 	if (l.isInSet || l.isKept) && awaitsVerdictUntil != 0 {
 		// Chains that share several items depend on each other's handoffs, so that each further cut of one would cut them all.
 		awaitsVerdictUntil += contentionDuration

@@ -160,7 +160,7 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 	switch code := dcb.GetCode(m.Err); code {
 	case dcb.CodeDependencyFailed:
 		d.recordCut()
-		e.declinesHandoffsUntil = e.now + dcb.LockYieldTimeout
+		e.awaitsVerdictsUntil = e.now + dcb.LockYieldTimeout
 		e.restartDecision(d)
 	case dcb.CodeConflict:
 		e.recordProbe(ProbeConflict)

@@ -12,7 +12,7 @@ const (
 	slotsPerBucket = 5
 	// versionNumberMask bounds the distinct versions. An item with a further one is not stored.
 	versionNumberMask = 1<<12 - 1
-	writeStampCount   = 1 << 16
+	writeStampCount   = 1 << 15
 )
 
 // versionTable caches, in 13 bytes each, the versions of items that are a tracked route
@@ -29,10 +29,12 @@ type versionTable struct {
 	versions []storedVersion
 	// versionNumbers has the index in versions, plus 1.
 	versionNumbers map[storedVersion]uint32
-	// writeStamps has the stamp of the last removal among the items that share an element.
-	writeStamps [writeStampCount]uint64
-	pending     []pendingVersion
+	writeStamps    [writeStampCount]writeStamp
+	pending        []pendingVersion
 }
+
+// writeStamp describes the removals of the items that share it: the last, which was that of hash, and the last of any other item.
+type writeStamp struct{ hash, stamp, otherStamp uint64 }
 
 // pendingVersion holds the arguments of storeVersion.
 type pendingVersion struct {
@@ -98,7 +100,11 @@ func (t *versionTable) findVersion(hash tagHash, fold *Fold) (stored version, ex
 
 // removeVersion records an event with the tag of hash, folded into the route at stamp.
 func (t *versionTable) removeVersion(hash tagHash, stamp uint64) {
-	t.writeStamps[hash.high%writeStampCount] = stamp
+	last := &t.writeStamps[hash.high%writeStampCount]
+	if last.hash != hash.high {
+		last.hash, last.otherStamp = hash.high, last.stamp
+	}
+	last.stamp = stamp
 	if bucket, index := t.findSlot(hash); index >= 0 {
 		bucket.values[index] = 0
 	}
@@ -106,7 +112,8 @@ func (t *versionTable) removeVersion(hash tagHash, stamp uint64) {
 
 // isWrittenAfter reports whether removeVersion may have been called for hash with a later stamp.
 func (t *versionTable) isWrittenAfter(hash tagHash, stamp uint64) bool {
-	return t.writeStamps[hash.high%writeStampCount] > stamp
+	last := &t.writeStamps[hash.high%writeStampCount]
+	return last.otherStamp > stamp || last.hash == hash.high && last.stamp > stamp
 }
 
 // storePending first loads all buckets, so that their cache misses overlap. t may be nil.
@@ -118,7 +125,7 @@ func (t *versionTable) storePending() {
 	for i := range t.pending {
 		hash := t.pending[i].hash
 		buckets := t.shards[hash.low%shardCount].findBuckets(hash.high)
-		checksum += buckets[0].hashes[0] + buckets[1].hashes[0] + t.writeStamps[hash.high%writeStampCount]
+		checksum += buckets[0].hashes[0] + buckets[1].hashes[0] + t.writeStamps[hash.high%writeStampCount].stamp
 	}
 	runtime.KeepAlive(checksum)
 	for _, p := range t.pending {
