@@ -85,9 +85,11 @@ var (
 // admitAppend returns false if it refused a. It admits every append of a light caller, and every chain
 // member: a refusal would fail all members behind it, and the writer has its own window.
 func (g *Gateway) admitAppend(a *appendOperation) bool {
-	mayRefuse := !a.call.IsLight && a.getChainLink() == nil
+	if a.getChainLink() != nil {
+		return true
+	}
 	for _, partition := range a.participants {
-		if mayRefuse && g.admission.partitions[partition].IsFull() {
+		if !a.call.IsLight && g.admission.partitions[partition].IsFull() {
 			g.env.Probe("gateway.partition_overloaded")
 			a.failOperation(g, errPartitionOverloaded)
 			return false
@@ -95,7 +97,7 @@ func (g *Gateway) admitAppend(a *appendOperation) bool {
 	}
 	if g.joinContendedItem(a); a.admittedBy != nil {
 		item := &g.admission.contendedItems[getContentionKey(&a.commit.Guards[a.admittedGuard]).Low%itemWindowCount]
-		if mayRefuse && item.IsFull() {
+		if !a.call.IsLight && item.IsFull() {
 			g.env.Probe("gateway.item_overloaded")
 			a.failOperation(g, errItemOverloaded)
 			return false
