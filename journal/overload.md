@@ -48,3 +48,5 @@ The limit shrinks when the fastest append waits 100 ms longer than it does witho
 
 After the loss of the leader, p99 now returns to its former level in 7 s. A send window in the Go client was the alternative. It was not
 built, because every other client would need the same.
+
+That quota was later replaced by [one controller](credit.md).

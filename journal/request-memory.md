@@ -45,3 +45,5 @@ charging 4 MiB to each would allow 100 clients. It shrinks with `memory` instead
 - Three appends of 8 MiB filled a lane's quota, and 69 of 108 small appends beside them were refused. With a separate count for large operations, 0 of 153 were.
 - Each routing session is announced to all others of its group, so thousands in one group cost their square. With 512 per group, another decider's
   p90 was 152 ms beside 6,000 attempted sessions on each one-core gateway, and 64 ms without them.
+
+The pools described here later became those of [one controller](credit.md).
