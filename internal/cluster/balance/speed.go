@@ -66,18 +66,19 @@ func (m *speedMeter) getBenchmarkTime() time.Duration {
 //
 // Load slows the benchmark through shared cores, and a handover under load delays the appends in flight.
 // So small differences count only while the leader is nearly idle. A saturated leader gives way to a much
-// faster voter. One that is also starved, so that its loop mostly waits for a core, gives way to an equal one.
+// faster voter. A starved one, whose loop is busy for much longer than its whole process runs, counts as slower by that factor.
 func (b *Balancer) findFasterVoters() []protocol.NodeID {
 	maxTime := b.speed.getBenchmarkTime()
-	switch busyTime := b.speed.busyTimes.estimateDelay(saturatedUtilization); {
+	processorTime := RoundInterval * time.Duration(b.meter.utilization) * time.Duration(b.config.CoreCount) / time.Duration(protocol.FullUtilization)
+	switch busyTime := b.speed.busyTimes.estimateDelay(busyUtilization); {
 	case b.speed.benchmarkTimes.sampleCount < delaySampleCount*3/2:
 		return nil // The fastest voter may have started a little later.
 	case busyTime.high < RoundInterval/8:
 		maxTime -= maxTime / 5
+	case busyTime.low >= RoundInterval*3/5 && processorTime < busyTime.low*3/4:
+		maxTime = maxTime * busyTime.low / max(processorTime, busyTime.low/4)
 	case busyTime.low < RoundInterval*9/10:
 		return nil
-	case b.meter.utilization*protocol.Utilization(b.config.CoreCount) < protocol.FullUtilization*3/5:
-		maxTime += maxTime / 4
 	default:
 		maxTime -= maxTime / 3
 	}

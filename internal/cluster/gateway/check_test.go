@@ -35,12 +35,26 @@ func requireGuardMovesToPartition(t *testing.T, tags ...string) {
 }
 
 func TestEqualLimitsOfAnEpochShareAScan(t *testing.T) {
+	requireSharedScan(t, protocol.Total{Count: 3, QuantityLow: 6}, func(uint64) *dcb.AppendRequest {
+		request := newRequest("", "x")
+		request.Limits = []dcb.Limit{{Item: dcb.QueryItem{Tags: []string{"x"}}, MaxCount: new(uint64(99))}}
+		return request
+	})
+}
+
+func TestChainMembersWithEqualPositionsShareAScan(t *testing.T) {
+	requireSharedScan(t, protocol.Total{Count: 2, QuantityLow: 5}, func(index uint64) *dcb.AppendRequest {
+		request := newConditionalRequest("x", 0)
+		request.Condition.Chain = &dcb.ChainLink{ID: 1, Index: index + 1, SeenCounts: []uint64{index + 2}}
+		return request
+	})
+}
+
+func requireSharedScan(t *testing.T, expected protocol.Total, buildRequest func(index uint64) *dcb.AppendRequest) {
 	h := newHarness(t)
 	calls := make([]backend.AppendCall, 5)
 	for index := range calls {
-		request := newRequest("", "x")
-		request.Limits = []dcb.Limit{{Item: dcb.QueryItem{Tags: []string{"x"}}, MaxCount: new(uint64(99))}}
-		calls[index] = backend.AppendCall{Request: request, Done: func(dcb.AppendResult, error) {}}
+		calls[index] = backend.AppendCall{Request: buildRequest(uint64(index)), Done: func(dcb.AppendResult, error) {}}
 	}
 	h.backend.SubmitAppends(calls)
 	h.gateway.Flush()
@@ -57,7 +71,7 @@ func TestEqualLimitsOfAnEpochShareAScan(t *testing.T) {
 	}
 	require.Len(t, requests, len(calls))
 	for _, request := range requests {
-		require.Equal(t, protocol.Total{Count: 3, QuantityLow: 6}, request.Guards[0].Base)
+		require.Equal(t, expected, request.Guards[0].Base)
 		require.Equal(t, uint64(initialHead), request.Guards[0].Checked)
 	}
 }

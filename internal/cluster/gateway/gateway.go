@@ -120,7 +120,7 @@ func New(env machine.Environment, config Config) *Gateway {
 	g.lookups.scans.start = firstID
 	g.lookups.largeOperations = largeOperations{}
 	g.forwards.unanswered.start = firstID
-	g.lookups.sharedTotals = map[protocol.Fingerprint]*sharedTotal{}
+	g.lookups.sharedTotals = map[totalRange]*sharedTotal{}
 	g.heads.sentID, g.heads.answeredID = firstID, firstID
 	g.prepares = prepareTable{lastID: firstID, batches: map[uint64]*prepareBatch{}}
 	shared := &g.laneContext

@@ -31,8 +31,8 @@ type lookupTable struct {
 	// forwardLatency is that of the forwarders while the lane uses them, or 0. Their replies
 	// come together, so latencies would see no deviation, and hedge every slower epoch whole.
 	forwardLatency time.Duration
-	// sharedTotals has the items of the limits that wait for the next epoch, so a shared scan has no result yet.
-	sharedTotals map[protocol.Fingerprint]*sharedTotal
+	// sharedTotals has the totals that wait for the next epoch, so a shared scan has no result yet.
+	sharedTotals map[totalRange]*sharedTotal
 }
 
 // openLookup sends s.request to the preferred replica of its partition.

@@ -5,8 +5,14 @@ import (
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
-// sharedTotal is one scan for the equal limits of one epoch. Without it, one
-// replica would sum a hot tag once for each of that tag's appends.
+// totalRange is an item, as sumNames, and the position after which its events count.
+type totalRange struct {
+	item  protocol.Fingerprint
+	after uint64
+}
+
+// sharedTotal is one scan for the limits and chain members of one epoch that need the same total. Without it, one
+// replica would sum a hot tag once for each of that tag's appends: always for limits, and for a chain after a change of leader.
 type sharedTotal struct {
 	operation
 	waiters []totalWaiter
@@ -20,10 +26,11 @@ type totalWaiter struct {
 // shareTotal reports whether the guard of a at guardIndex receives the result of a shared scan.
 // The first request of an epoch for an item is not shared, since most items have no second.
 func (g *Gateway) shareTotal(a *appendOperation, guardIndex int, request protocol.Lookup) bool {
-	if !a.commit.Guards[guardIndex].IsLimit || len(request.Item.Tags) != 1 || request.After != 0 || a.requiredCheckEnd != 0 {
+	// The scan of a plain condition ends at its first match.
+	if guard := &a.commit.Guards[guardIndex]; !guard.IsLimit && guard.MaxCount == 0 || len(request.Item.Tags) != 1 || a.requiredCheckEnd != 0 {
 		return false
 	}
-	name := sumNames(request.Item)
+	name := totalRange{sumNames(request.Item), request.After}
 	shared, isRepeated := g.lookups.sharedTotals[name]
 	if !isRepeated {
 		g.lookups.sharedTotals[name] = nil
@@ -31,7 +38,7 @@ func (g *Gateway) shareTotal(a *appendOperation, guardIndex int, request protoco
 	}
 	if shared == nil {
 		g.env.Probe("gateway.total_shared")
-		shared = &sharedTotal{}
+		shared, request.MaxEvents = &sharedTotal{}, 0
 		g.lookups.sharedTotals[name] = shared
 		g.lookups.startLookup(g.lookups.newItemScan(shared, 0, request))
 	}

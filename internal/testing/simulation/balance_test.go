@@ -302,6 +302,24 @@ func TestFastestVoterLeadsUntilItIsStarved(t *testing.T) {
 	})
 }
 
+func TestBusyLeaderHandsOverOnlyIfItLacksProcessorTime(t *testing.T) {
+	runScenario(t, listSeparateRoles(3, 3, 1), func(s scenario) {
+		leader := s.findLeader()
+		for _, voter := range s.nodes[:3] {
+			voter.benchmarkTime = 60 * time.Microsecond
+		}
+		leader.benchmarkTime = 45 * time.Microsecond
+		for _, processorTime := range []time.Duration{80 * time.Millisecond, 40 * time.Millisecond} {
+			s.Same(leader, s.findLeader())
+			for range 30 {
+				leader.sequencerBusyTime, leader.process.processorTime = leader.sequencerBusyTime+75*time.Millisecond, leader.process.processorTime+processorTime
+				s.advanceTime(100 * time.Millisecond)
+			}
+		}
+		s.NotSame(leader, s.findLeader())
+	})
+}
+
 func TestFastestMachineOfANewClusterLeads(t *testing.T) {
 	runBootstrapScenario(t, repeatRoles(allRoles, 8), func(s scenario) {
 		fastest := s.nodes[len(s.nodes)-1]
