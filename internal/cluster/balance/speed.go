@@ -32,6 +32,23 @@ func MeasureBestTime() time.Duration {
 	return best
 }
 
+// stealWeight converts stolen time into slowness. A host that withholds a tenth of the time also has busy
+// sibling threads and caches, and its guests' loops take about 40% longer. See journal/sequencer-throughput.md.
+const stealWeight = 4
+
+// IncludeStolenTime returns measure, scaled by the recent share of time that the hypervisor withheld.
+// The benchmark itself is too short to notice that. getStolenTime returns the total per core.
+func IncludeStolenTime(measure, getStolenTime, getTime func() time.Duration) func() time.Duration {
+	share, stolenTime, sampledAt := 0.0, getStolenTime(), getTime()
+	return func() time.Duration {
+		if now := getTime(); now-sampledAt >= 2*RoundInterval {
+			latest := getStolenTime()
+			share, stolenTime, sampledAt = float64(max(latest-stolenTime, 0))/float64(now-sampledAt), latest, now
+		}
+		return time.Duration(float64(measure()) * (1 + stealWeight*share))
+	}
+}
+
 // speedMeter holds one sample per round.
 type speedMeter struct {
 	// benchmarkTimes are results of MeasureProcessor, and busyTimes the time for which the sequencer's loop ran.
@@ -65,7 +82,7 @@ func (m *speedMeter) getBenchmarkTime() time.Duration {
 // findFasterVoters returns the voters on other machines that should lead instead of this node, fastest first.
 //
 // Load slows the benchmark through shared cores, and a handover under load delays the appends in flight.
-// So small differences count only while the leader is nearly idle. A saturated leader gives way to a much
+// So small differences count only while the leader is nearly idle. A busy leader gives way to a much
 // faster voter. A starved one, whose loop is busy for much longer than its whole process runs, counts as slower by that factor.
 func (b *Balancer) findFasterVoters() []protocol.NodeID {
 	maxTime := b.speed.getBenchmarkTime()
@@ -77,7 +94,7 @@ func (b *Balancer) findFasterVoters() []protocol.NodeID {
 		maxTime -= maxTime / 5
 	case busyTime.low >= RoundInterval*3/5 && processorTime < busyTime.low*3/4:
 		maxTime = maxTime * busyTime.low / max(processorTime, busyTime.low/4)
-	case busyTime.low < RoundInterval*9/10:
+	case busyTime.low < RoundInterval*3/4:
 		return nil
 	default:
 		maxTime -= maxTime / 3

@@ -15,11 +15,12 @@ import (
 
 // startBalancer reports the clients of server to the leader, and plans the moves while this node leads.
 func (n *Node) startBalancer(server *api.Server) {
+	startTime := time.Now()
 	balancer := balance.New(n.membership.loop, balance.Config{
 		Registry:         server.Clients(),
 		CoreCount:        runtime.GOMAXPROCS(0),
 		GetProcessorTime: getProcessorTime,
-		MeasureProcessor: balance.MeasureProcessor,
+		MeasureProcessor: balance.IncludeStolenTime(balance.MeasureProcessor, getStolenTime, func() time.Duration { return time.Since(startTime) }),
 		GetSequencerBusyTime: func() time.Duration {
 			if n.sequencer.loop == nil {
 				return 0
@@ -44,8 +45,19 @@ func getProcessorTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// getMachineBusyTime includes the time that a hypervisor withheld. It returns 0 without Linux's /proc.
+// getMachineBusyTime includes the time that a hypervisor withheld.
 func getMachineBusyTime() time.Duration {
+	return readTimePerCore(func(total procfs.CPUStat) float64 {
+		return total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ + total.Steal
+	})
+}
+
+func getStolenTime() time.Duration {
+	return readTimePerCore(func(total procfs.CPUStat) float64 { return total.Steal })
+}
+
+// readTimePerCore returns 0 without Linux's /proc.
+func readTimePerCore(selectSeconds func(procfs.CPUStat) float64) time.Duration {
 	fs, err := procfs.NewDefaultFS()
 	if err != nil {
 		return 0
@@ -54,9 +66,7 @@ func getMachineBusyTime() time.Duration {
 	if err != nil {
 		return 0
 	}
-	total := statistics.CPUTotal
-	seconds := total.User + total.Nice + total.System + total.IRQ + total.SoftIRQ + total.Steal
-	return time.Duration(seconds * float64(time.Second) / float64(max(len(statistics.CPU), 1)))
+	return time.Duration(selectSeconds(statistics.CPUTotal) * float64(time.Second) / float64(max(len(statistics.CPU), 1)))
 }
 
 // laneGroup implements balance.Lanes.
