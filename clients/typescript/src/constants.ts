@@ -34,6 +34,10 @@ export class Constants {
     for (const state of initialStates) this.#addNodes(state, true);
   }
 
+  get templateCount(): number {
+    return this.#templateCount;
+  }
+
   /** Watches an object that `evolve` has put into a state. */
   watchNode(node: object): void {
     if (this.#discoveredCount < MAX_DISCOVERED_COUNT) this.#addNodes(node, false);

@@ -1,7 +1,7 @@
 import { checkQuantity, decodeEvent, type WireEvent } from "./codec.js";
 import type { Constants } from "./constants.js";
 import { copyJSON, parseJSON } from "./json.js";
-import { copyPair, type ResidentStates, type StatePair } from "./resident.js";
+import { copyPair, RESIDENT_PREFIX, type ResidentStates, type StatePair } from "./resident.js";
 import { decodeState, encodeState, hasSymbol, Traversal } from "./state.js";
 import type { Event } from "./types.js";
 import { checkDefinition, refusePromise } from "./validation.js";
@@ -41,6 +41,9 @@ const MAX_ENCODED_LENGTH = 128;
 /** A larger resident state is not passed to other workers, which fold it from the log. */
 const MAX_ENCODED_VALUE_COUNT = 8192;
 
+/** `decide` gets a view of a larger initial state. */
+const MAX_COPIED_VALUE_COUNT = 64;
+
 /** The state of one item in a task. `state` is an encoding, the name of a resident state, or absent for the initial one. */
 export interface Slot {
   fold: string;
@@ -50,19 +53,41 @@ export interface Slot {
 
 /** Runs one fold of a registered decider. No slot that it receives has a lost state. */
 export class FoldRunner {
+  readonly #hasLargeInitialState: boolean;
+  /** Backs the views of the initial state. It was copied when the constants had `templateCount`. */
+  #initial?: { pair: StatePair; templateCount: number };
+
   constructor(
     private readonly name: string,
     private readonly fold: Fold,
     private readonly constants: Constants,
     private readonly residents: ResidentStates,
-  ) {}
+  ) {
+    const traversal = new Traversal(MAX_COPIED_VALUE_COUNT);
+    encodeState(fold.initialState, undefined, traversal);
+    this.#hasLargeInitialState = traversal.remainingCount < 0;
+  }
 
-  /** Returns the state of `slot`: a view if it is resident and there are `views`, and else a private copy. */
+  isCopyExpensive({ state }: Slot): boolean {
+    return state === undefined ? this.#hasLargeInitialState : state[0] === RESIDENT_PREFIX;
+  }
+
+  /** Returns the state of `slot`: a view if a copy is expensive and there are `views`, and else a private copy. */
   readState({ state }: Slot, views?: Views): unknown {
+    if (state === undefined && views && this.#hasLargeInitialState) return views.getView(...this.#getInitialPair());
     if (state === undefined) return this.constants.copyTemplates(this.fold.initialState);
     const pair = this.residents.findState(state)?.pair;
     if (!pair) return decodeState(state, this.constants);
     return views ? views.getView(pair[0], pair[1]) : copyPair(pair)[0];
+  }
+
+  #getInitialPair(): StatePair {
+    const { templateCount } = this.constants;
+    if (this.#initial?.templateCount !== templateCount) {
+      const { initialState } = this.fold;
+      this.#initial = { pair: [this.constants.copyTemplates(initialState), initialState], templateCount };
+    }
+    return this.#initial.pair;
   }
 
   /** Returns the name of a copy of the resident state of `slot`. */

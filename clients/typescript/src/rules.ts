@@ -48,7 +48,7 @@ type Step =
   | ({ slots: number[] } & ({ events: WireEvent[] } | { copies: true } | { exports: true }))
   | RunStep;
 
-type RunStep = WireCommand & { slots: number[] };
+type RunStep = WireCommand & { slots: number[]; isTrial?: true };
 
 /** An item in the form of the protocol. */
 type WireItem = Omit<Slot, "state">;
@@ -134,7 +134,7 @@ export class Rules {
         return JSON.stringify({ error: "the command refers to objects of another handle", isMismatch: true });
       // Equal code does not imply equal rules, since the functions may capture configuration.
       const items = this.selectItems(this.commands.decodeCommand(step));
-      if (hasSameItems(items, slots)) return this.#foldEvents(this.#runCommand(step, slots), slots);
+      if (hasSameItems(items, slots)) return this.#foldEvents(this.#runCommand(step, slots), step.isTrial ? [] : slots);
       const error = `query returned ${JSON.stringify(items)}, and other items for the same command before`;
       return JSON.stringify({ error, isMismatch: true });
     }
@@ -165,7 +165,7 @@ export class Rules {
   }
 
   #runCommand(step: RunStep, slots: Slot[]): EncodedDecision {
-    const views = slots.some(({ state }) => state?.[0] === RESIDENT_PREFIX) ? new Views() : undefined;
+    const views = slots.some((slot) => this.#runners.get(slot.fold)!.isCopyExpensive(slot)) ? new Views() : undefined;
     try {
       const decision = this.#callDecide(step, slots, views);
       if (!views?.needsCopy) return decision;

@@ -23,6 +23,8 @@ const (
 type step struct {
 	run        *decide.Run
 	hasWitness bool
+	// isTrial is set if nothing needs the states after run.
+	isTrial bool
 	// exportedInput receives the exported state, for the witness of the next run.
 	exportedInput *decide.Input
 	slotIndex     int
@@ -122,6 +124,9 @@ func encodeSteps(batch *decide.Batch, steps []step) (fields []byte, stepCount in
 		switch {
 		case step.run != nil:
 			fields = step.run.Command.(*command).AppendFields(append(fields, "],"...))
+			if step.isTrial {
+				fields = append(fields, `,"isTrial":true`...)
+			}
 		case step.exportedInput != nil:
 			fields = append(fields, `],"exports":true`...)
 		case step.isCopy():
@@ -212,7 +217,7 @@ func discardSteps(batch *decide.Batch, steps []step) {
 	}
 }
 
-// checkReply verifies that reply has a new state for exactly the slots that its step changes.
+// checkReply verifies that reply has a new state for exactly the slots that its step changes. It drops those of a trial.
 func checkReply(batch *decide.Batch, step *step, reply *jsonapi.StepReply) error {
 	for i, isLost := range reply.Lost {
 		if i >= step.getSlotCount() {
@@ -226,6 +231,10 @@ func checkReply(batch *decide.Batch, step *step, reply *jsonapi.StepReply) error
 	}
 	if len(reply.Items) > 0 || step.run == nil && len(reply.Append.Events)+len(reply.Append.Limits) > 0 {
 		return errors.New("the reply has items, events or limits, which its step does not take")
+	}
+	if step.isTrial {
+		reply.States = make([]*string, step.getSlotCount())
+		return nil
 	}
 	if len(reply.States) != step.getSlotCount() {
 		return fmt.Errorf("the reply has %d states; expected %d", len(reply.States), step.getSlotCount())

@@ -40,7 +40,7 @@ func (s *session) runChecks(checks []router.Check) error {
 			continue
 		}
 		run := &batch.Runs[i]
-		run.Command, steps = check.Command.Value, append(steps, step{run: run})
+		run.Command, steps = check.Command.Value, append(steps, step{run: run, isTrial: len(check.States) == 0})
 		for j, item := range check.Command.Items {
 			run.Inputs = append(run.Inputs, decide.Input{SlotIndex: len(batch.Slots), Fold: item.Fold})
 			batch.Slots = append(batch.Slots, decide.Slot{Item: item, State: states[j]})
