@@ -98,11 +98,23 @@ export class FoldRunner {
 
   /** Returns the encoding of the resident state of `slot`, or null if no other worker can use it. */
   exportState(slot: Slot): string | null {
-    const resident = this.residents.findState(slot.state)!;
+    const resident = this.residents.findState(slot.state);
+    if (!resident) return null;
     const { pair, isUnexportable } = resident;
     const text = isUnexportable ? null : this.#encodePair(pair[0], () => pair[1]).text;
     resident.isUnexportable = text === null;
     return text;
+  }
+
+  /** Returns a text that does not depend on which constants have become templates here, or null for a large state. */
+  encodeContents(slot: Slot): string | null {
+    const traversal = new Traversal(MAX_ENCODED_VALUE_COUNT);
+    const text = encodeState(
+      this.residents.findState(slot.state)?.pair[0] ?? this.readState(slot),
+      undefined,
+      traversal,
+    );
+    return traversal.remainingCount < 0 ? null : text;
   }
 
   selectEvents({ tags }: Slot, events: readonly WireEvent[]): WireEvent[] {

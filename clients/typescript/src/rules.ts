@@ -45,7 +45,7 @@ export interface Task {
 
 type Step =
   | { query: unknown }
-  | ({ slots: number[] } & ({ events: WireEvent[] } | { copies: true } | { exports: true }))
+  | ({ slots: number[] } & ({ events: WireEvent[] } | { copies: true } | { exports: true; isCanonical?: true }))
   | RunStep;
 
 type RunStep = WireCommand & { slots: number[]; isTrial?: true };
@@ -140,7 +140,10 @@ export class Rules {
     }
     const [slot] = slots as [Slot];
     const runner = this.#runners.get(slot.fold)!;
-    if ("exports" in step) return JSON.stringify({ states: [runner.exportState(slot)] });
+    if ("exports" in step)
+      return JSON.stringify({
+        states: [(step.isCanonical && runner.encodeContents(slot)) || runner.exportState(slot)],
+      });
     if ("copies" in step) return JSON.stringify({ states: [(slot.state = runner.copyState(slot))] });
     return this.#foldEvents({ events: step.events, fields: "" }, slots);
   }

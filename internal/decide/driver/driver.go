@@ -176,8 +176,10 @@ func (d *Driver) routeInputs(inputs []any) (flushAt time.Duration, isPacing bool
 func (d *Driver) applyInputs(inputs []any) {
 	now := d.getTime()
 	d.machine.Router.SetTime(now)
-	for _, input := range inputs {
+	for i, input := range inputs {
 		switch input := input.(type) {
+		case receivedFrame:
+			input.applyFrame(d.machine.Router, inputs[i+1:])
 		case *core.Command:
 			d.machine.Submit(input)
 		case answeredCommand:

@@ -71,13 +71,13 @@ func (l *loop) runUntil(done <-chan struct{}) {
 }
 
 // runStep adds input, unless it is nil, and runs a step on the calling goroutine.
-func (l *loop) runStep(input func()) {
+func (l *loop) runStep(input any) {
 	l.stepMutex.Lock()
 	l.runLockedStep(input)
 }
 
 // runOrPost is runStep, which saves waking the loop's goroutine, unless a step is running.
-func (l *loop) runOrPost(input func()) {
+func (l *loop) runOrPost(input any) {
 	if l.stepMutex.TryLock() {
 		l.runLockedStep(input)
 	} else {
@@ -85,7 +85,7 @@ func (l *loop) runOrPost(input func()) {
 	}
 }
 
-func (l *loop) runLockedStep(input func()) {
+func (l *loop) runLockedStep(input any) {
 	defer l.stepMutex.Unlock()
 	inputs, isOpen := l.takeInputs(false)
 	if !isOpen {

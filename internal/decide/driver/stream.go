@@ -86,11 +86,27 @@ func (g *group) receiveFrames(ctx context.Context, opening router.Opening, outgo
 		if message.Free(); err != nil {
 			return err
 		}
-		g.driver.routing.runOrPost(func() {
-			g.driver.machine.Router.Receive(opening.ID, frame)
-			decodedFrames.Put(frame)
-		})
+		g.driver.routing.runOrPost(receivedFrame{opening.ID, frame})
 	}
+}
+
+// receivedFrame is an input of the router's loop.
+type receivedFrame struct {
+	sessionID router.SessionID
+	*router.Frame
+}
+
+// applyFrame leaves the replies to the session's next frame among laterInputs. Each check of replies costs
+// a remote worker a round trip, which may exceed the interval of frames. So a backlog makes each reply cheaper.
+func (f receivedFrame) applyFrame(r *router.Router, laterInputs []any) {
+	for _, input := range laterInputs {
+		if next, isFrame := input.(receivedFrame); isFrame && next.sessionID == f.sessionID {
+			f.MoveReplies(next.Frame)
+			break
+		}
+	}
+	r.Receive(f.sessionID, f.Frame)
+	decodedFrames.Put(f.Frame)
 }
 
 // sendFrames leaves a failure to be reported by the stream's Recv. It adds heartbeats while the loop

@@ -81,6 +81,15 @@ func (f *Frame) Decode(decoder Decoder, data []byte, receivedAt time.Duration) e
 	return cmp.Or(err, f.message.Table.Validate())
 }
 
+// MoveReplies puts the replies of f before those of next, a later frame of its session, unless f ends a link.
+func (f *Frame) MoveReplies(next *Frame) {
+	if len(f.message.LeftSessionIds) == 0 {
+		f.replies, next.replies = next.replies, append(f.replies, next.replies...) //nolint:gocritic // The frames exchange their memory.
+		clear(f.replies)
+		f.replies = f.replies[:0]
+	}
+}
+
 // visitFields passes each field of a message to visit. value is valid for an embedded message whose number is below 16.
 func visitFields(data []byte, visit func(number protowire.Number, field, value []byte) error) (err error) {
 	for len(data) > 0 && err == nil {

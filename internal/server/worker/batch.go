@@ -25,6 +25,8 @@ type step struct {
 	hasWitness bool
 	// isTrial is set if nothing needs the states after run.
 	isTrial bool
+	// isEvidence marks the steps that fold samples, and export their states for a hash.
+	isEvidence bool
 	// exportedInput receives the exported state, for the witness of the next run.
 	exportedInput *decide.Input
 	slotIndex     int
@@ -127,6 +129,8 @@ func encodeSteps(batch *decide.Batch, steps []step) (fields []byte, stepCount in
 			if step.isTrial {
 				fields = append(fields, `,"isTrial":true`...)
 			}
+		case step.exportedInput != nil && step.isEvidence:
+			fields = append(fields, `],"exports":true,"isCanonical":true`...)
 		case step.exportedInput != nil:
 			fields = append(fields, `],"exports":true`...)
 		case step.isCopy():
@@ -259,7 +263,9 @@ func (s *session) applyReply(batch *decide.Batch, step *step, reply *jsonapi.Ste
 	for i := range step.getSlotCount() {
 		slot := &batch.Slots[step.getSlotIndex(i)]
 		if isDone && reply.States[i] != nil {
-			recordSamples(slot, step.events, reply.Append.Events, slot.State == *reply.States[i])
+			if !step.isEvidence {
+				recordSamples(slot, step.events, reply.Append.Events, slot.State == *reply.States[i])
+			}
 			slot.State = s.parseState(slot.State, *reply.States[i])
 		} else if i < len(reply.Lost) && reply.Lost[i] {
 			slot.State, slot.PreservesState = decide.NoState, slot.PreservesState && !step.isCopy()

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/cespare/xxhash/v2"
@@ -12,12 +13,10 @@ import (
 
 var errInitialState = errors.New("the initial state is not worth its evidence")
 
-// foldSampler is the decide.Fold.Function of a worker's fold. Only the driver's loop uses it.
+// foldSampler is the decide.Fold.Function of a worker's fold.
 type foldSampler struct {
 	*evidence.Sampler
 	name string
-	// isHashing is set while the worker folds the samples themselves.
-	isHashing bool
 }
 
 func (s *session) newFoldSampler(name string) *foldSampler {
@@ -31,9 +30,6 @@ func getSampler(fold *decide.Fold) *foldSampler { return fold.Function.(*foldSam
 // recordSamples takes the events that a step has folded into slot: those from the log, or those of a decision.
 func recordSamples(slot *decide.Slot, stored []*dcb.Event, decided []dcb.Event, isIgnored bool) {
 	f := getSampler(slot.Item.Fold)
-	if f.isHashing {
-		return
-	}
 	for _, event := range stored {
 		f.RecordEvent(event, isIgnored)
 	}
@@ -68,18 +64,28 @@ func (s *session) DecodeState(fold *decide.Fold, data []byte) (any, error) {
 // hashStates is the evidence.HashFunction of fold.
 func (s *session) hashStates(fold *decide.Fold, sequences [][]*dcb.Event) (hash uint64, err error) {
 	var batch decide.Batch
-	for _, events := range sequences {
-		batch.Slots = append(batch.Slots, decide.Slot{Item: decide.Item{Fold: fold}, State: fold.Initial, Events: events})
+	var steps []step
+	exports := make([]decide.Input, len(sequences))
+	for i, events := range sequences {
+		batch.Slots = append(batch.Slots, decide.Slot{Item: decide.Item{Fold: fold}, State: fold.Initial})
+		if len(events) > 0 {
+			steps = append(steps, step{slotIndex: i, events: events, isEvidence: true})
+		}
+		if len(events) > 0 && s.registration.ResidentPrefix != "" {
+			steps = append(steps, step{slotIndex: i, exportedInput: &exports[i], isEvidence: true})
+		}
 	}
-	getSampler(fold).isHashing = true
-	err = s.evaluateBatch(&batch)
-	getSampler(fold).isHashing = false
-	for i := 0; i < len(batch.Slots) && err == nil; i++ {
-		var text string
-		if batch.Slots[i].Err == nil {
-			text, err = s.exportState(fold, batch.Slots[i].State)
+	if err := s.runSteps(&batch, steps); err != nil {
+		return 0, err
+	}
+	for i, slot := range batch.Slots {
+		text, isEncoded := cmp.Or(exports[i].State, slot.State).(string)
+		if slot.Err != nil {
+			text = ""
+		} else if !isEncoded {
+			return 0, errUnexportableState
 		}
 		hash = 31*hash + xxhash.Sum64String(text)
 	}
-	return hash, err
+	return hash, nil
 }
