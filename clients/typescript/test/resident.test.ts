@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { types } from "node:util";
 import type { Event, RegisterOptions } from "@wildgate/tagstore";
 import { waitUntil } from "./cluster.js";
 import { closeAfter, createClient } from "./workers.js";
@@ -136,4 +137,26 @@ test("a slow fold is answered in parts", async (context) => {
   });
   assert.equal((await (await closeAfter(context, registration)).decide(null)).result, 300);
   assert.deepEqual([...repliedCounts], [0, 64, 128, 192, 256, 300]);
+});
+
+test("decisions without events do not copy a large initial state", async (context) => {
+  const client = createClient<Event>();
+  const seenSeats = new Set<unknown>();
+  const seatMap = client.defineFold({
+    initialState: Array.from({ length: 1000 }, () => false),
+    evolve: (seats, { data }) => ((seats[data as number] = true), seats),
+  });
+  const registration = client.register({
+    name: "initial",
+    folds: { seatMap },
+    query: (seat: number) => [seatMap.select(`initial:${seat}`)],
+    decide(seat, [seats]) {
+      if (!types.isProxy(seats)) seenSeats.add(seats);
+      return { events: seat > 0 ? [] : [{ type: "Sold", tags: ["initial:0"], data: 0 }], result: seats[0] };
+    },
+  });
+  const handle = await closeAfter(context, registration);
+  for (let seat = 0; seat < 10; seat++) assert.equal((await handle.decide(seat)).result, false);
+  assert.equal((await handle.decide(0)).result, true);
+  assert.deepEqual([...seenSeats], [seatMap.initialState]);
 });

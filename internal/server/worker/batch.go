@@ -85,7 +85,10 @@ func (s *session) listSteps(batch *decide.Batch) []step {
 	}
 	for i := range batch.Runs {
 		run := &batch.Runs[i]
-		hasWitness := s.witnesses.StartWitness(run)
+		hasWitness := s.witnesses.StartWitness(run) && !slices.ContainsFunc(run.Inputs, func(input decide.Input) bool {
+			resident, ok := batch.Slots[input.SlotIndex].State.(*residentState)
+			return ok && resident.isUnexportable
+		})
 		for j, input := range run.Inputs {
 			slot := &batch.Slots[input.SlotIndex]
 			// The slot's events may make its state resident.
@@ -175,6 +178,8 @@ func (s *session) applyReplies(batch *decide.Batch, steps []step, replies []json
 		if step.exportedInput != nil {
 			if text, exists := s.parseExport(reply); exists {
 				step.exportedInput.State = text
+			} else if resident, ok := batch.Slots[step.slotIndex].State.(*residentState); ok {
+				resident.isUnexportable = true
 			}
 			continue
 		}
