@@ -74,3 +74,18 @@ Single values are one run, and ranges are two to four.
   with encoder parts of 1,024 events, and at 1.82 million/s with 512.
 - Splitting a count into 8 ranges gave only 94 to 110 ms, since one partition's task ran them in turn. Running them as scans gave the rest.
 - Server CPU per replayed event fell from 2.2 to 1.7 µs, and the client's rose from 1.2 to 1.5 µs.
+
+## What the follower costs the sale
+
+On 48 machines at 305,000/s it takes about 7% of the gateways' processor time and as much of the storage nodes'; half of the gateways' part is TLS and socket writes.
+The guess was that its pages of 1.2 MB delay the appends that share their links. In one `decide` run at 280,000/s, a test follower changed its method every 2 s:
+
+| Follower | Purchases' p99 against the surrounding 15 s, median of 16 to 18 seconds | A range's p50 / p99 ms |
+|---|--:|--:|
+| None | 0 ms | |
+| Ranges of 4,096 through the gateways | −1 ms | 56 / 148 |
+| Ranges of 1,024 | +1 ms | 34 / 94 |
+| Ranges of 4,096 through the storage nodes | −3 ms | 55 / 145 |
+
+Single seconds vary by 20 ms, so an effect below about 10 ms would not show. Nothing was changed, except that its lookups
+no longer hold a frame's acknowledgment and its pages are decoded outside the lane ([long-lookups.md](long-lookups.md)).

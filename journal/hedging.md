@@ -21,3 +21,13 @@ Single runs on a shared machine.
 
 The second policy took every wait for a core for a fault: at saturation it sent 11,000 hedges a second. With the third, the longest pause
 at 280,000/s was 25, 32 and 41 ms in three runs.
+
+## One timeout
+
+Those were two detectors with seven constants, and one average for all kinds of lookups. Replicas were ranked by their prepares alone, so two that stored
+quickly but queued lookups for a second kept their share. Now each class of lookup has the timeout of RFC 6298, from `peerhealth`, counted from the send instead of
+the wait for the epoch. Lookups count in a replica's rank, and one that loses to hedges is avoided for 50 to 800 ms.
+
+On 48 machines that hedges 6,000 to 9,000 lookups/s at the peak, against about 150 before. The guess was that earlier hedges would shorten the tail.
+They did not: with the floor of the timeout changing every 2 s within one `decide` run at 280,000/s, the median p99 of 28 seconds each was 134 ms at 8 ms, 142 at 15 and 130 at 50,
+and within 4 ms after removing the trend. The floor of 15 ms stays because it bounds the pause that a stopped replica causes. The new ranking was not timed alone.

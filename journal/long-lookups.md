@@ -36,6 +36,8 @@ or another. The changes were measured together. Cancelled work still continued a
 | 200 readers of a tag with 3,000 events | 1,214, 1,008 | 251, 15 |
 
 The two rows near 250 ms moved 80 to 95 MB/s, close to the limit of the link, to the machine that also ran the light client. Nothing paces the bytes of reads.
+The link was not the only cause: readers without a full page get many small ones, which bypassed the limit on cores. Including them took the light client's median from
+99–116 to 13 ms in two pairs of runs on a shared machine, and halved the readers' throughput.
 
 ## Intersections and paging
 

@@ -19,7 +19,8 @@ var partBuffers = sync.Pool{New: func() any { return new([]byte) }}
 // encodeEvents returns consecutive parts of the encoding of events, at least one.
 // They are encoded in parallel, since a stream's single sender would otherwise
 // limit a replay. The caller returns each part to partBuffers.
-func encodeEvents(events []dcb.SequencedEvent, appendEvent func([]byte, *dcb.SequencedEvent) []byte) []*[]byte {
+// hasMore marks a page of a long read, which waits for package bulk at any length.
+func encodeEvents(events []dcb.SequencedEvent, hasMore bool, appendEvent func([]byte, *dcb.SequencedEvent) []byte) []*[]byte {
 	parts := make([]*[]byte, max(1, len(events)/partEventCount))
 	encodePart := func(part int) {
 		parts[part] = partBuffers.Get().(*[]byte)
@@ -29,7 +30,7 @@ func encodeEvents(events []dcb.SequencedEvent, appendEvent func([]byte, *dcb.Seq
 		}
 		*parts[part] = buffer
 	}
-	if len(events) < minBulkEventCount {
+	if len(events) < minBulkEventCount && !hasMore {
 		encodePart(0)
 		return parts
 	}
@@ -42,8 +43,8 @@ func encodeEvents(events []dcb.SequencedEvent, appendEvent func([]byte, *dcb.Seq
 }
 
 // writeEvents writes the encoding of events, followed by trailer.
-func writeEvents(writer io.Writer, events []dcb.SequencedEvent, appendEvent func([]byte, *dcb.SequencedEvent) []byte, trailer string) error {
-	for _, part := range encodeEvents(events, appendEvent) {
+func writeEvents(writer io.Writer, events []dcb.SequencedEvent, hasMore bool, appendEvent func([]byte, *dcb.SequencedEvent) []byte, trailer string) error {
+	for _, part := range encodeEvents(events, hasMore, appendEvent) {
 		if _, err := writer.Write(*part); err != nil {
 			return err
 		}

@@ -63,7 +63,7 @@ func (e *eventStoreService) ReadPage(message *tagstorev1.ReadPageRequest, stream
 
 func newPageSender(stream grpc.ServerStream) func(dcb.ReadPage) error {
 	return func(page dcb.ReadPage) error {
-		return sendEvents(stream, page.Events, &tagstorev1.ReadResponse{Position: page.Position, Head: page.Head, HasMore: page.HasMore})
+		return sendEvents(stream, page.Events, page.HasMore, &tagstorev1.ReadResponse{Position: page.Position, Head: page.Head, HasMore: page.HasMore})
 	}
 }
 
@@ -84,7 +84,7 @@ func (e *eventStoreService) Subscribe(message *tagstorev1.SubscribeRequest, stre
 		return tagstorev1.ToGRPCError(err)
 	}
 	return tagstorev1.ToGRPCError(e.server.subscribeToEvents(ctx, e.server.openStreamAccount(ctx), request, start, func(update dcb.Update) error {
-		return sendEvents(stream, update.Events, &tagstorev1.SubscribeResponse{Position: update.Position, Cursor: update.Cursor, CaughtUp: update.CaughtUp})
+		return sendEvents(stream, update.Events, false, &tagstorev1.SubscribeResponse{Position: update.Position, Cursor: update.Cursor, CaughtUp: update.CaughtUp})
 	}))
 }
 

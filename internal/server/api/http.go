@@ -190,7 +190,7 @@ func (s *Server) handleRead(writer http.ResponseWriter, request *http.Request) e
 		if !page.HasMore {
 			trailer = fmt.Sprintf("],\"position\":%d}\n", page.Position)
 		}
-		return writeEvents(writer, page.Events, appendElement, trailer)
+		return writeEvents(writer, page.Events, page.HasMore, appendElement, trailer)
 	})
 	if err != nil && hasWritten {
 		panic(http.ErrAbortHandler)

@@ -82,7 +82,7 @@ func (s *eventStream) writeUpdate(update dcb.Update) error {
 		// The further marks of the first event's cursor remain true for the later events.
 		s.idSuffix = strings.TrimLeft(s.start.FormatCursor(update.Events[0].Position, s.getClusterID()), "0123456789")
 		for events := range slices.Chunk(update.Events, maxEncodedIDBytes/len(s.idSuffix)) {
-			if err := writeEvents(s.writer, events, s.appendEvent, ""); err != nil {
+			if err := writeEvents(s.writer, events, false, s.appendEvent, ""); err != nil {
 				return err
 			}
 		}

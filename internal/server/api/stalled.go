@@ -54,12 +54,12 @@ func (c connectionCredentials) ServerHandshake(connection net.Conn) (net.Conn, c
 // sendEvents sends one message that has events and the fields of trailer. It
 // returns when a large message has been written. SendMsg alone only queues it,
 // so each stalled stream would keep one page outside the read budget.
-func sendEvents(stream grpc.ServerStream, events []dcb.SequencedEvent, trailer interface{ MarshalVT() ([]byte, error) }) error {
+func sendEvents(stream grpc.ServerStream, events []dcb.SequencedEvent, hasMore bool, trailer interface{ MarshalVT() ([]byte, error) }) error {
 	encodedTrailer, err := trailer.MarshalVT()
 	if err != nil {
 		return err
 	}
-	parts := encodeEvents(events, tagstorev1.AppendEventsField)
+	parts := encodeEvents(events, hasMore, tagstorev1.AppendEventsField)
 	written, unwrittenCount := make(releaseSignal, len(parts)), 0
 	var message mem.BufferSlice
 	for _, part := range parts {
