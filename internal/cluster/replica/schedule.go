@@ -31,6 +31,11 @@ const (
 	stalledTaskDelay = 2 * time.Millisecond
 	// maxTaskCount bounds the running tasks.
 	maxTaskCount = 16
+	// A feed frame brings milliseconds of commits, for which most lookups need not wait. A task therefore applies
+	// only a slice of them: commitSliceWork per core over all partitions, or a fraction of a longer backlog.
+	commitSliceWork    = fullTaskWork / 4
+	commitSliceDivisor = 4
+	minCommitSlice     = prefetchCount
 	// maxCommitsPerTask bounds how long a partition's commits delay its lookups.
 	maxCommitsPerTask = 8 << 10
 	maxLookupsPerTask = maxLookupCost / lookupBaseCost
@@ -145,7 +150,9 @@ func (t *taskScheduler) getCommitLimit(p *partition) int {
 	if len(p.pending) == 0 || !t.records.ensureLocated(p, &p.pending[0]) || p.index.IsBacklogged() {
 		return 0
 	}
-	return min(len(p.pending), maxCommitsPerTask)
+	awaitedCount, _ := searchCommits(p.pending, p.lookups.maxPosition+1)
+	sliceCount := max(commitSliceWork*t.getTaskCoreCount()/len(t.hosted), len(p.pending)/commitSliceDivisor, minCommitSlice)
+	return min(len(p.pending), max(awaitedCount, sliceCount), maxCommitsPerTask)
 }
 
 // splitIntoTasks starts tasks with about equal shares of totalWork.

@@ -78,3 +78,28 @@ func TestLookupWaitsForTheCommitsThatItsTaskCouldNotApply(t *testing.T) {
 	require.NoError(t, target.InstallJob(flush))
 	c.requireCaughtUp(c.a)
 }
+
+func TestLookupWaitsOnlyForTheCommitsThatItNeeds(t *testing.T) {
+	const commitCount = 4 * commitSliceWork
+	c := startCluster(t, Config{CoreCount: 2})
+	c.commitRecords(1, c.a)
+	r, appliedHead := c.a.replica, c.head
+	r.partitions[0].index.SetMemoryLimits(1<<30, 0)
+	c.frameLimit = c.head
+	for range commitCount {
+		c.commitAttempt(c.newAttempt(0), c.a)
+	}
+	c.frameLimit = 0
+	r.Flush()
+	r.Step(protocol.Address{Node: "leader"}, c.buildFrame(r.feed.main.request))
+	for _, step := range []struct {
+		minApplied   uint64
+		pendingCount int
+	}{{appliedHead, commitCount - commitCount/commitSliceDivisor}, {c.head, 0}} {
+		r.Step(gatewayAddress, &protocol.LookupBatch{Lookups: []protocol.Lookup{{Kind: protocol.LookupKey, MinApplied: step.minApplied}}})
+		r.tasks.startTasks()
+		c.a.env.CompleteTasks()
+		require.Zero(t, r.replies.unansweredCount)
+		require.Len(t, r.partitions[0].pending, step.pendingCount)
+	}
+}
