@@ -213,7 +213,7 @@ func (f *feedFollower) applyFences() {
 		return
 	}
 	hasDropped := false
-	f.records.prepared.removeFenced(fences, func(record *preparedRecord) {
+	f.writes.group.laneCount = f.records.prepared.removeFenced(fences, func(record *preparedRecord) {
 		// An index may refer to a replayed record without having marked it.
 		if !record.isCommitted && record.address >= f.writes.startAddress {
 			f.log.Discard(record.getEntry())

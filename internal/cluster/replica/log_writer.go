@@ -19,6 +19,7 @@ type logWriter struct {
 	// prepares and callbacks are sorted by logEnd.
 	prepares  []waitingPrepare
 	callbacks []durabilityCallback
+	group     prepareGroup
 	// startAddress separates the entries of this process start from replayed ones.
 	startAddress uint64
 	// outOfSpace is set from a write that found no space until one succeeds.
@@ -77,8 +78,13 @@ func (w *logWriter) startWrite() (isStarted bool) {
 	if w.now < w.retryAt || w.failed {
 		return false
 	}
+	if w.group.isOpen(w.now) {
+		w.env.ScheduleFlush(w.group.dueAt)
+		return false
+	}
 	write := w.log.StartWrite()
 	if write != nil {
+		w.group.recordWrite(w.now)
 		startedAt := w.now
 		w.env.RunInBackground(write.Run, func() {
 			if len(w.prepares) > 0 {

@@ -62,7 +62,7 @@ func (l waitingLookup) buildRefusal() finishedLookup {
 }
 
 func (r *Replica) handleLookupBatch(from protocol.Address, batch *protocol.LookupBatch) {
-	reply := r.replies.openReply(from, len(batch.Lookups), r.writes.prepares)
+	reply := r.replies.openReply(from, len(batch.Lookups), r.writes.prepares, r.writes.group.getStartTime(r.now))
 	for index := range batch.Lookups {
 		request := &batch.Lookups[index]
 		lookup := waitingLookup{request: request, reply: reply, position: max(request.MinApplied, request.Through)}

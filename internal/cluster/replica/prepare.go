@@ -24,7 +24,7 @@ func (r *Replica) handlePrepareBatch(gateway protocol.Address, batch *protocol.P
 		r.writes.acknowledgePrepares([]waitingPrepare{waiting})
 		return
 	}
-	watermark := r.records.prepared.getWatermark(batch.Lease)
+	watermark, previousEnd := r.records.prepared.getWatermark(batch.Lease), r.log.GetEnd()
 	for _, record := range batch.Records {
 		if record.Sequence < watermark {
 			r.env.Probe("replica.prepare_after_fence")
@@ -35,7 +35,9 @@ func (r *Replica) handlePrepareBatch(gateway protocol.Address, batch *protocol.P
 			slot.setLocation(r.records.appendRecord(attempt, record.Record), r.now)
 		}
 	}
-	waiting.logEnd = r.log.GetEnd()
+	if waiting.logEnd = r.log.GetEnd(); waiting.logEnd > previousEnd {
+		r.writes.group.batchCount++
+	}
 	r.writes.prepares = append(r.writes.prepares, waiting)
 	// A resend may be durable already.
 	r.writes.releaseDurable()

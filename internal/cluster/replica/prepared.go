@@ -62,8 +62,6 @@ type preparedTable struct {
 	leaseIDs    []protocol.LeaseID
 	leases      []preparedLease
 	recordCount int
-	// activeLeaseCount is the number of leases of which the latest fences removed a record.
-	activeLeaseCount int
 	// recentPage, unless it is nil, is the page recentID. Prepares and commits arrive in runs of one lease.
 	recentID   pageID
 	recentPage *preparedPage
@@ -148,20 +146,22 @@ func (t *preparedTable) getWatermark(lease protocol.LeaseID) uint64 {
 }
 
 // removeFenced adopts fences, and removes each fenced record after passing it to visit.
-func (t *preparedTable) removeFenced(fences *protocol.Fences, visit func(*preparedRecord)) {
-	t.fences, t.recentPage, t.activeLeaseCount = *fences, nil, 0
+// It returns the number of leases that had such a record.
+func (t *preparedTable) removeFenced(fences *protocol.Fences, visit func(*preparedRecord)) (activeLeaseCount int) {
+	t.fences, t.recentPage = *fences, nil
 	keptCount := 0
 	for index, id := range t.leaseIDs {
 		lease := t.leases[index]
 		removedCount := lease.removeRecords(t.getWatermark(id), visit)
 		t.recordCount -= removedCount
-		t.activeLeaseCount += min(removedCount, 1)
+		activeLeaseCount += min(removedCount, 1)
 		if len(lease.pages) > 0 {
 			t.leaseIDs[keptCount], t.leases[keptCount] = id, lease
 			keptCount++
 		}
 	}
 	t.leaseIDs, t.leases = t.leaseIDs[:keptCount], slices.Delete(t.leases, keptCount, len(t.leases))
+	return activeLeaseCount
 }
 
 // removeRecords removes each record below watermark after passing it to visit.

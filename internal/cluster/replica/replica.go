@@ -55,6 +55,7 @@ func New(env machine.Environment, config Config) (*Replica, error) {
 	r.budget = backgroundBudget{basePause: jobProcessorTime / time.Duration(config.CoreCount), sleep: config.Sleep}
 	r.diskErrors = diskErrorReporter{nodeState: node}
 	r.writes = logWriter{nodeState: node, replies: &r.replies, budget: &r.budget, diskErrors: &r.diskErrors, freeBytes: math.MaxUint64}
+	r.writes.group.interval = groupProcessorTime / time.Duration(config.CoreCount)
 	r.records = recordStore{nodeState: node}
 	r.scrub = scrubber{nodeState: node, diskErrors: &r.diskErrors}
 	r.fetches = fetcher{nodeState: node, writes: &r.writes, records: &r.records, scrub: &r.scrub, diskErrors: &r.diskErrors}
@@ -105,7 +106,7 @@ func (r *Replica) Flush() {
 	r.feed.pollMainFeed()
 	r.records.startSummaries(summaryBatchCount)
 	r.copyServer.advanceServedCopies()
-	r.tasks.startTasks()
+	r.tasks.startTasks(r.writes.group.isOpen(r.now))
 	r.scans.startScans()
 	r.replies.sendReplies()
 	r.feed.applyFences()

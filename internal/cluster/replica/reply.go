@@ -13,7 +13,7 @@ import (
 // lookups that need the feed to advance or a long scan of the log, and not for long.
 
 const (
-	// maxReplyDelay bounds the wait for a slow disk or an expensive lookup, from the arrival of the frame.
+	// maxReplyDelay bounds the wait for a slow disk or an expensive lookup, from the start of the frame's work.
 	maxReplyDelay = 5 * time.Millisecond
 	// maxReplyBytes ends a reply after the result that reaches it.
 	maxReplyBytes = 2 << 20
@@ -23,6 +23,8 @@ const (
 type replyBuilder struct {
 	gateway    protocol.Address
 	receivedAt time.Duration
+	// sendAt is the time from which the parts no longer wait for each other.
+	sendAt time.Duration
 	// awaitedCount counts the unanswered lookups that the others wait for, and the prepare batch until it is durable.
 	awaitedCount    int
 	unansweredCount int
@@ -44,8 +46,8 @@ type replyQueue struct {
 }
 
 // openReply returns the reply to lookupCount lookups. It is joined to the last of prepares if that preceded them in their frame.
-func (q *replyQueue) openReply(gateway protocol.Address, lookupCount int, prepares []waitingPrepare) *replyBuilder {
-	reply := &replyBuilder{gateway: gateway, receivedAt: q.env.Now(), unansweredCount: lookupCount}
+func (q *replyQueue) openReply(gateway protocol.Address, lookupCount int, prepares []waitingPrepare, startAt time.Duration) *replyBuilder {
+	reply := &replyBuilder{gateway: gateway, receivedAt: q.env.Now(), sendAt: startAt + maxReplyDelay, unansweredCount: lookupCount}
 	q.unansweredCount += lookupCount
 	if count := len(prepares); count > 0 {
 		if prepare := &prepares[count-1]; prepare.gateway == gateway && prepare.reply == nil {
@@ -92,8 +94,8 @@ func (q *replyQueue) addResults(results ...finishedLookup) {
 // sendReplies sends the replies that are complete or have waited long enough.
 func (q *replyQueue) sendReplies() {
 	q.unsent = slices.DeleteFunc(q.unsent, func(reply *replyBuilder) bool {
-		if sendAt := reply.receivedAt + maxReplyDelay; reply.awaitedCount > 0 && q.env.Now() < sendAt {
-			q.env.ScheduleFlush(sendAt)
+		if reply.awaitedCount > 0 && q.env.Now() < reply.sendAt {
+			q.env.ScheduleFlush(reply.sendAt)
 			return false
 		}
 		reply.isQueued = false

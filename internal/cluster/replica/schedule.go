@@ -93,11 +93,11 @@ func (r *Replica) shouldSummarize() bool {
 	return len(r.hosted)*summarizedShareDivisor > len(r.partitions) && backlog < r.records.summaries.GetSlotCount()/2
 }
 
-// startTasks starts the work of the partitions that no task owns.
-func (t *taskScheduler) startTasks() {
+// startTasks starts the work of the partitions that no task owns. While isGroupOpen, only a full task starts.
+func (t *taskScheduler) startTasks(isGroupOpen bool) {
 	runnable, totalWork := t.listRunnable()
 	switch {
-	case len(runnable) == 0 || t.runningCount == maxTaskCount:
+	case len(runnable) == 0 || t.runningCount == maxTaskCount || isGroupOpen && totalWork < fullTaskWork:
 	case totalWork < t.config.MinBackgroundWork && t.runningCount == 0:
 		source := t.planTask(runnable, &t.log.Reader)
 		runTask(runnable, source)
