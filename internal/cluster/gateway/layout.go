@@ -46,7 +46,7 @@ func (t *topology) chooseLayout(a *appendOperation) {
 			stored.record, stored.keyEntry, stored.keyIndex = stored.encoded.Split(home), entry, slices.Index(a.participants, keyPartition)
 		}
 	}
-	t.homes.recordHome(home, t.replicas)
+	t.homes.recordHome(home, t)
 }
 
 // hasKeyOnlyReplica reports whether a has tags, and a replica of keyPartition hosts the partition of none.

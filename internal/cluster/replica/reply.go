@@ -98,7 +98,8 @@ func (q *replyQueue) sendReplies() {
 			q.env.ScheduleFlush(reply.sendAt)
 			return false
 		}
-		reply.isQueued = false
+		// Doubling the wait keeps a node that is behind from sending a frame per task.
+		reply.isQueued, reply.sendAt = false, max(reply.sendAt, 2*q.env.Now()-reply.receivedAt)
 		q.sendReply(reply)
 		return true
 	})

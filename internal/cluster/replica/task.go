@@ -79,6 +79,11 @@ func (w *indexWork) applyRecord(source *recordSource, summarySlot uint32, record
 
 // executeLookups executes the oldest lookups until it has spent maxLookupCost.
 func (w *indexWork) executeLookups(source *recordSource) {
+	var loaded uint64
+	for index := range w.lookups {
+		loaded += w.index.PrefetchLookup(w.lookups[index].request)
+	}
+	runtime.KeepAlive(loaded)
 	remaining, cost := w.lookups[:0], 0
 	for _, lookup := range w.lookups {
 		if lookup.position > w.applied || cost >= maxLookupCost {

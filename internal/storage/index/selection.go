@@ -41,6 +41,14 @@ type lookupScratch struct {
 	arena []byte
 }
 
+// PrefetchLookup loads the first cache lines that lookup needs in the memtable, so that the misses of several lookups overlap.
+func (x *Index) PrefetchLookup(lookup *protocol.Lookup) (loaded uint64) {
+	if len(lookup.Item.Tags) > 0 {
+		return x.active.termTable.loadSlot(lookup.Item.Tags[0].Low)
+	}
+	return x.active.keyTable.loadSlot(lookup.Key.Low)
+}
+
 // findSegments returns, oldest first, the segments that overlap positions and
 // may hold fingerprint with signature in table. The result is valid until the next call.
 func (x *Index) findSegments(table int, fingerprint protocol.Fingerprint, signature uint64, positions positionRange) []segment {
