@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,4 +42,22 @@ func TestAcknowledgmentDoesNotWaitForLookupThatIsAheadOfTheFeed(t *testing.T) {
 	c.a.env.CompleteTasks()
 	c.a.replica.Flush()
 	require.Len(t, machinetest.TakeMessages[*protocol.PrepareReply](c.a.env), 1)
+}
+
+func TestLateReplyTakesFewFrames(t *testing.T) {
+	const lookupCount = 100
+	env := machinetest.NewEnvironment(protocol.Address{}, 1)
+	replies := replyQueue{env: env}
+	reply := replies.openReply(gatewayAddress, lookupCount, nil, 0)
+	reply.awaitedCount = lookupCount
+	for range lookupCount {
+		env.Time += time.Millisecond
+		replies.addResults(finishedLookup{waitingLookup: waitingLookup{reply: reply, isAwaited: true}})
+		replies.sendReplies()
+	}
+	var resultCounts []int
+	for _, sent := range machinetest.TakeMessages[*protocol.LookupReply](env) {
+		resultCounts = append(resultCounts, len(sent.Message.Results))
+	}
+	require.Equal(t, []int{5, 5, 10, 20, 40, 20}, resultCounts)
 }

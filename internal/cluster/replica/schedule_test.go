@@ -97,7 +97,7 @@ func TestLookupWaitsOnlyForTheCommitsThatItNeeds(t *testing.T) {
 		pendingCount int
 	}{{appliedHead, commitCount - commitCount/commitSliceDivisor}, {c.head, 0}} {
 		r.Step(gatewayAddress, &protocol.LookupBatch{Lookups: []protocol.Lookup{{Kind: protocol.LookupKey, MinApplied: step.minApplied}}})
-		r.tasks.startTasks()
+		r.tasks.startTasks(false)
 		c.a.env.CompleteTasks()
 		require.Zero(t, r.replies.unansweredCount)
 		require.Len(t, r.partitions[0].pending, step.pendingCount)
