@@ -4,7 +4,7 @@ import "time"
 
 // Stages shows where the commands that a process submits or runs have spent their time.
 type Stages struct {
-	// Intake is the wait of a command for the decider's goroutine, in the caller's process and again in the owner's.
+	// Intake is the wait of a command for the decider's router, in the caller's process and again in the owner's.
 	// It grows when the process lacks processor time.
 	Intake Stage `json:"intake"`
 	// Transit is the time that a forwarded command needs to reach its owner, plus that of the answer to return.

@@ -106,8 +106,10 @@ func (p *reporter) buildReport(intakeDelay, queueDelay time.Duration) *tagstorev
 		QueueDelayNanoseconds: int64(queueDelay), LockSetWaitCount: uint32(p.config.Executor.GetSetWaitCount() - p.setWaitCount),
 		BusyMicroseconds: uint32(p.busyTime.Microseconds()), IntakeMicroseconds: uint32(intakeDelay.Microseconds()),
 	}
-	for _, sample := range p.samples[:min(p.commandCount, tagstorev1.MaxRouteSampleCount)] {
-		message := &tagstorev1.RouteSample{Key: sample.key}
+	messages := make([]tagstorev1.RouteSample, min(p.commandCount, tagstorev1.MaxRouteSampleCount))
+	for i, sample := range p.samples[:len(messages)] {
+		message := &messages[i]
+		message.Key = sample.key
 		if sample.isLinked {
 			message.LinkedKey = new(sample.linkedKey)
 		}

@@ -25,8 +25,8 @@ const (
 	SlotCount = 1 << 10
 	// MaxRelayCount bounds RoutingTable.Relays.
 	MaxRelayCount = 64
-	// MaxRouteSampleCount bounds MemberReport.Samples.
-	MaxRouteSampleCount = 32
+	// MaxRouteSampleCount bounds MemberReport.Samples. With that many, one round of reports gives each owner's rate within 10%.
+	MaxRouteSampleCount = 128
 	// MaxSnapshotBytes bounds the data of all of MemberReport.Snapshots.
 	MaxSnapshotBytes = 1 << 20
 	// RoutingFrameBytes is the payload size from which further batches go into another frame.

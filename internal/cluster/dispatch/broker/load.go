@@ -3,8 +3,6 @@ package broker
 import tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 
 const (
-	// overloadTicks is how long an overload must last, so that sampling noise moves no slot.
-	overloadTicks         = 3
 	typicalCommandSeconds = 50e-6
 	// Linking starts when linkRatio of the commands with two written items, and minWaitRate per second, wait for their locks.
 	// A slot is then linked once linkRatio of its commands have such an item, and until that falls to half.
@@ -23,10 +21,9 @@ const (
 
 // routeLoad estimates the group's commands from the members' samples.
 type routeLoad struct {
-	slots           [tagstorev1.SlotCount]slotLoad
-	sharing         sharingEstimator
-	links           linkPolicy
-	overloadedTicks int
+	slots   [tagstorev1.SlotCount]slotLoad
+	sharing sharingEstimator
+	links   linkPolicy
 	// commandWeight is the cost of a command in units of typicalCommandSeconds, and at least 1. Slow rules thus get balanced at low rates.
 	commandWeight float64
 }
@@ -72,15 +69,8 @@ func (l *routeLoad) handleTick(table *tagstorev1.RoutingTable) bool {
 		return false
 	}
 	current := newAssignment(table, table.Owners, l)
-	l.overloadedTicks++
-	if isOverloaded, _ := current.classifyOwners(); !isOverloaded {
-		l.overloadedTicks = 0
-	}
-	if l.overloadedTicks < overloadTicks && !current.splitsLinkedSlots() {
-		return false
-	}
-	l.overloadedTicks = 0
-	return true
+	isOverloaded, _ := current.classifyOwners()
+	return isOverloaded || current.splitsLinkedSlots()
 }
 
 // sumOwnerRates returns the rate of each owner of table. l may be nil.

@@ -67,7 +67,7 @@ func assignSlots(table *tagstorev1.RoutingTable, owners []uint64, load *routeLoa
 	}
 	if isOverloaded, isUnderloaded := a.classifyOwners(); isOverloaded || isUnderloaded {
 		for range maxPassCount {
-			a.balanceSlots(order)
+			a.balanceSlots(order, isUnderloaded)
 		}
 	}
 	slots := make([]uint32, tagstorev1.SlotCount)
@@ -162,13 +162,14 @@ func (a *assignment) classifyOwners() (isOverloaded, isUnderloaded bool) {
 	return isOverloaded, isUnderloaded
 }
 
-// balanceSlots takes the slots by descending rate.
-func (a *assignment) balanceSlots(order []int) {
+// balanceSlots takes the slots by descending rate. Unless an owner is underloaded, those near the target keep theirs.
+func (a *assignment) balanceSlots(order []int, isUnderloaded bool) {
 	isFixed, fixedRates := a.findFixedSlots()
 	target := a.getTargetRate(fixedRates)
+	previousRates := slices.Clone(a.rates)
 	for _, slot := range order {
 		owner, rate := a.owners[slot], a.getRate(slot)
-		if isFixed[slot] || a.rates[owner]-target <= rate/2 {
+		if isFixed[slot] || a.rates[owner]-target <= rate/2 || !isUnderloaded && previousRates[owner] < target*(1+loadTolerance/2) {
 			continue
 		}
 		if recipient := a.findLeastLoaded(); a.rates[recipient]+rate < a.rates[owner] || rate > target && recipient != owner {
