@@ -46,6 +46,8 @@ type remoteOwner struct {
 	link, replyLink *link
 	// movedVersion is the table version of the last REPLY_KIND_MOVED. Commands carry at least that, so none is returned twice for it.
 	movedVersion uint64
+	// awaitsPing closes the window.
+	awaitsPing bool
 	// unansweredCount commands of unansweredBytes await a reply. queue has those that exceed the window.
 	unansweredCount, unansweredBytes int
 	queue                            []*decide.Command
@@ -53,7 +55,7 @@ type remoteOwner struct {
 
 func (o *remoteOwner) isWindowFull() bool {
 	senderCount := len(o.link.session.links)
-	return o.unansweredBytes*senderCount >= ownerWindowBytes || o.unansweredCount*senderCount >= ownerWindowCount
+	return o.awaitsPing || o.unansweredBytes*senderCount >= ownerWindowBytes || o.unansweredCount*senderCount >= ownerWindowCount
 }
 
 // routeCommand submits command to the executor, forwards it, or makes it wait.
@@ -64,7 +66,13 @@ func (f *forwarder) routeCommand(command *decide.Command) {
 	}
 	owner := f.findRemoteOwner(command)
 	command.IsOwned = owner != nil && owner.memberID == f.memberID
-	switch isReachable := owner != nil && owner.link != nil; {
+	isReachable := owner != nil && owner.link != nil
+	if lostID := command.LostOwnerIDs[0]; isReachable && lostID != 0 && lostID != owner.memberID && !owner.awaitsPing {
+		// An owner that was lost together with the first must not count as the second. It declines the empty command at once.
+		owner.awaitsPing = true
+		owner.link.enqueueMessage(commandsField, &tagstorev1.RoutedCommand{Id: f.forwards.addEntry(nil, owner).id})
+	}
+	switch {
 	case isReachable && len(owner.queue) == 0 && !owner.isWindowFull():
 		f.sendCommand(command, owner)
 	case isReachable:
@@ -89,7 +97,8 @@ func (f *forwarder) findRemoteOwner(command *decide.Command) *remoteOwner {
 func (f *forwarder) updateOwners(lost []*decide.Command, hasNewOwners bool) {
 	unsent, previous := lost, map[uint64]*remoteOwner{}
 	for _, owner := range f.owners {
-		if previous[owner.memberID] = owner; hasNewOwners {
+		// Only a reply advances a queue, and none follows once the commands in its window are lost.
+		if previous[owner.memberID] = owner; hasNewOwners || owner.link != nil && !owner.isWindowFull() {
 			unsent, owner.queue = append(unsent, owner.queue...), nil
 		}
 	}

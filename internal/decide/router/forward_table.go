@@ -25,8 +25,9 @@ type forward struct {
 	command *decide.Command
 	// The command is lost with either link.
 	link, replyLink *link
-	size            int
-	id, sequence    uint64
+	// size is 0 for a ping.
+	size         int
+	id, sequence uint64
 }
 
 // addEntry returns an entry that is valid until the next call.
@@ -59,6 +60,7 @@ func (t *forwardTable) freeEntry(nextID uint64) {
 	entry := &t.entries[nextID%generationStep]
 	entry.owner.unansweredBytes -= entry.size
 	entry.owner.unansweredCount--
+	entry.owner.awaitsPing = entry.owner.awaitsPing && entry.size > 0
 	*entry, t.freeIDs = forward{}, append(t.freeIDs, nextID)
 }
 

@@ -140,9 +140,11 @@ func (d Decoder) decodeCall(routed *tagstorev1.RoutedCommand, receivedAt time.Du
 	if routed.TimeoutMilliseconds != 0 {
 		call.command.Deadline = receivedAt + time.Duration(routed.TimeoutMilliseconds)*time.Millisecond
 	}
+	if call.command.Key == "" || call.command.FenceToken.IsZero() {
+		return call
+	}
 	value, items, err := d.DecodeCommand(routed.Command)
-	if err == nil && uint64(routed.RouteIndex) < uint64(len(items)) && hashItems(items) == routed.FoldsHash &&
-		call.command.Key != "" && !call.command.FenceToken.IsZero() {
+	if err == nil && uint64(routed.RouteIndex) < uint64(len(items)) && hashItems(items) == routed.FoldsHash {
 		call.command.Value, call.command.Items = value, items
 	}
 	return call

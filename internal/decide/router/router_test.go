@@ -496,14 +496,27 @@ func TestFormerOwnerReturnsACommandOnlyOnce(t *testing.T) {
 func TestCommandThatTwoLostOwnersHadIsNotSentToAThird(t *testing.T) {
 	f := newFixture(t)
 	var commands []*decide.Command
-	for index := range uint64(2) {
-		commands = append(commands, f.submitCommand(t.Context(), fmt.Sprint(index)))
-		require.Len(t, f.takeSent().Commands, len(commands))
+	answerPing := func(index uint64) {
+		sent := f.takeSent().Commands
+		require.Len(t, sent, 1)
+		payload, _ := (&tagstorev1.CommandBatch{Replies: []*tagstorev1.RoutedReply{{Id: sent[0].Id}}}).MarshalVT()
+		f.receiveFrame(&tagstorev1.GatewayFrame{Batches: []*tagstorev1.RelayedBatch{{SessionId: peerSessionID + index, Payload: payload}}})
+	}
+	// The second owner was lost together with the first, and never gets a command.
+	for index := range uint64(3) {
+		if index == 2 {
+			answerPing(index)
+		}
+		if index != 1 {
+			commands = append(commands, f.submitCommand(t.Context(), fmt.Sprint(len(commands))))
+			require.Len(t, f.takeSent().Commands, len(commands))
+		}
 		f.receiveFrame(&tagstorev1.GatewayFrame{
 			Joined:         []*tagstorev1.PeerSession{{SessionId: peerSessionID + index + 1, MemberId: peerMemberID + index + 1}},
 			LeftSessionIds: []uint64{peerSessionID + index}, Table: newTable(index+2, peerMemberID+index+1),
 		})
 	}
+	answerPing(3)
 	sent := f.takeSent().Commands
 	require.Len(t, sent, 1)
 	require.Equal(t, "1", string(sent[0].Command))
@@ -533,6 +546,9 @@ func TestCommandIsLostWithEitherLinkAndItsLateReplyIsIgnored(t *testing.T) {
 		f.sessionID = sessionIDs[1]
 		f.receiveFrame(&tagstorev1.GatewayFrame{Joined: []*tagstorev1.PeerSession{{SessionId: peerSessionID, MemberId: peerMemberID}}})
 		command := f.submitCommand(t.Context(), "command")
+		for range ownerWindowCount {
+			f.submitCommand(t.Context(), "the last of these exceeds the window")
+		}
 		sent := f.takeSent().Commands[0]
 		require.Equal(t, f.network.linksByMember[peerMemberID][1].id, sent.ReplyLinkId)
 

@@ -203,7 +203,12 @@ func (c *coordinator) monitorMembers() {
 	}
 	baseline := getLowerMedian(slices.Clone(roundTrips))
 	for i, m := range c.members {
-		m.latency.recordRoundTrip(roundTrips[i], baseline, slowMemberTicks)
+		slowTicks := slowMemberTicks
+		if !m.hasReachedRelay {
+			// After an outage, a member may reach the coordinator well before a relay.
+			slowTicks += adoptionTicks
+		}
+		m.latency.recordRoundTrip(roundTrips[i], baseline, slowTicks)
 		m.queue.handleTick()
 	}
 }
