@@ -168,9 +168,7 @@ func (t *Table) RecordVerdict(lease protocol.LeaseID, request *protocol.CommitRe
 		}
 	}
 	if request.EndsHold {
-		if h := *t.handoffs.findLink(lease, request.Sequence); h != nil && (verdict.Code == protocol.VerdictCommitted || !h.isReclaimed) {
-			t.finishHandoff(h, lastPosition)
-		}
+		t.recordHandoffVerdict(*t.handoffs.findLink(lease, request.Sequence), verdict.Code, lastPosition)
 	}
 	if request.WaitCount > 0 && verdict.Code != protocol.VerdictWait {
 		t.leaveGroups(attempt)

@@ -20,18 +20,17 @@ type handoff struct {
 	// locks drain until the attempt is decided. It is empty afterwards.
 	locks []*lock
 	// followers are the claims that received a note about the state after the attempt.
-	followers []member
-	// isReclaimed keeps the locks draining after a refusal: a new leader makes most attempts repeat their checks.
-	isReclaimed bool
-	inlineLock  [1]*lock
+	followers  []member
+	inlineLock [1]*lock
 }
 
-// startHandoff makes l drain until the attempt with sequence is decided. It returns nil beyond the limit.
+// startHandoff makes l drain until the attempt with sequence is decided. It returns nil
+// beyond the limit, or if the attempt has overtaken the release.
 func (t *Table) startHandoff(l *lock, chain chainID, sequence uint64) *handoff {
 	link := t.handoffs.findLink(chain.lease, sequence)
 	h := *link
 	if h == nil {
-		if len(t.handoffQueue)+len(t.lateHandoffs) >= maxWaiterCount {
+		if len(t.handoffQueue)+len(t.lateHandoffs) >= maxWaiterCount || t.host.IsSettled(protocol.AttemptID{Lease: chain.lease, Sequence: sequence}) {
 			return nil
 		}
 		t.handoffCount++
@@ -94,9 +93,7 @@ func (t *Table) finishHandoff(h *handoff, lastPosition uint64) {
 		return
 	}
 	*t.handoffs.findLink(h.chain.lease, h.sequence), h.next = h.next, nil
-	for _, follower := range h.followers {
-		t.host.Notify(follower.lease, protocol.LockNotice{Kind: protocol.NoticeHandoffDecided, ID: follower.id, NotePosition: lastPosition, HandoffNumber: h.number})
-	}
+	t.notifyFollowers(h, lastPosition)
 	for _, l := range h.locks {
 		l.draining = slices.DeleteFunc(l.draining, func(other *handoff) bool { return other == h })
 		if lastPosition == 0 {
@@ -107,7 +104,30 @@ func (t *Table) finishHandoff(h *handoff, lastPosition uint64) {
 		}
 		t.advanceLock(l)
 	}
-	h.locks, h.followers = nil, nil
+	h.locks = nil
+}
+
+func (t *Table) notifyFollowers(h *handoff, lastPosition uint64) {
+	for _, follower := range h.followers {
+		t.host.Notify(follower.lease, protocol.LockNotice{Kind: protocol.NoticeHandoffDecided, ID: follower.id, NotePosition: lastPosition, HandoffNumber: h.number})
+	}
+	h.followers = nil
+}
+
+// recordHandoffVerdict keeps the locks of h draining if the gateway may submit the attempt again, since the next
+// holder would then conflict with it. Otherwise the gateway abandons the attempt. h may be nil.
+func (t *Table) recordHandoffVerdict(h *handoff, code protocol.VerdictCode, lastPosition uint64) {
+	switch {
+	case h == nil || code == protocol.VerdictRetry:
+	case code == protocol.VerdictDependencyFailed && t.waitingChains[h.chain] == nil:
+		// The dependency is being retried, was overtaken, or has failed. In the last case its state must not spread.
+		t.notifyFollowers(h, 0)
+		for _, l := range h.locks {
+			t.dropTentativeNotes(l)
+		}
+	default:
+		t.finishHandoff(h, lastPosition)
+	}
 }
 
 // dropTentativeNotes follows a failed attempt. The later states of l derive from it,
@@ -149,7 +169,8 @@ func (t *Table) expireHandoffs(now time.Duration) {
 		t.handoffQueue[0], t.handoffQueue = nil, t.handoffQueue[1:]
 	}
 	t.lateHandoffs = slices.DeleteFunc(t.lateHandoffs, func(h *handoff) bool {
-		if len(h.locks) > 0 && (now-h.startedAt >= protocol.HandoffTimeout || !t.host.IsResponsive(h.chain.lease)) {
+		attempt := protocol.AttemptID{Lease: h.chain.lease, Sequence: h.sequence}
+		if len(h.locks) > 0 && (now-h.startedAt >= protocol.HandoffTimeout || !t.host.IsResponsive(attempt.Lease) || t.host.IsSettled(attempt)) {
 			t.host.Probe("lock_handoff_timeout")
 			t.finishHandoff(h, 0)
 		}

@@ -22,6 +22,7 @@ type harness struct {
 	now                           time.Duration
 	committedHead, decidedHead    uint64
 	responsiveLease, expiredLease protocol.LeaseID
+	settledAttempt                protocol.AttemptID
 	notices                       []string
 }
 
@@ -37,6 +38,8 @@ func (h *harness) GetHeads() (uint64, uint64)                      { return h.co
 func (h *harness) BoundLatestPosition(protocol.Fingerprint) uint64 { return 50 }
 func (h *harness) IsResponsive(lease protocol.LeaseID) bool        { return lease == h.responsiveLease }
 func (h *harness) HasLease(lease protocol.LeaseID) bool            { return lease != h.expiredLease }
+
+func (h *harness) IsSettled(attempt protocol.AttemptID) bool { return attempt == h.settledAttempt }
 
 func (h *harness) Notify(lease protocol.LeaseID, n protocol.LockNotice) {
 	text := map[protocol.LockNoticeKind]string{

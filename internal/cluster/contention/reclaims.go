@@ -23,9 +23,7 @@ func (t *Table) reclaimLock(lease protocol.LeaseID, operation *protocol.LockOper
 	t.host.Probe("lock_reclaimed")
 	l, chain := t.openLock(operation.Name), chainID{lease, operation.Writer}
 	if operation.Sequence != 0 {
-		if h := t.startHandoff(l, chain, operation.Sequence); h != nil {
-			h.isReclaimed = true
-		}
+		t.startHandoff(l, chain, operation.Sequence)
 	} else if l.holder == nil {
 		l.holder = &claim{
 			kind: ClaimChain, owner: chain, types: slices.Clone(operation.Item.Types), members: []member{{lease: lease, id: operation.ID}},

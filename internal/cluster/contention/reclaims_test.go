@@ -36,3 +36,26 @@ func TestReclaimedLockDrainsBeyondARetry(t *testing.T) {
 	h.Advance()
 	h.expectNotices("2: granted, unchanged in (101, 101]")
 }
+
+func TestFailedDependencyEndsTheHandoffButNotTheDrain(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "a")
+	last := newMember(1, "a")
+	h.releaseLock(1, "a", "state", last)
+	h.RecordVerdict(1, &last.CommitRequest, &protocol.Verdict{Code: protocol.VerdictDependencyFailed})
+	h.acquireLock(2, "a", withHandoff)
+	h.expectNotices()
+	h.applyOperation(1, &protocol.LockOperation{Kind: protocol.LockAbandon, Sequence: last.Sequence})
+	h.expectNotices("2: granted, unchanged in (50, 100]")
+}
+
+func TestLockDoesNotDrainForAnAttemptThatOvertookItsRelease(t *testing.T) {
+	h := newHarness(t)
+	h.holdLock(1, "a")
+	last := newMember(1, "a")
+	h.True(h.submitAttempt(last))
+	h.committedHead, h.settledAttempt = h.decidedHead, protocol.AttemptID{Lease: 1, Sequence: last.Sequence}
+	h.releaseLock(1, "a", "state", last)
+	h.acquireLock(2, "a", withHandoff)
+	h.expectNotices("2: granted, unchanged in (101, 101]")
+}

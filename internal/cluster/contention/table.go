@@ -51,6 +51,8 @@ type Host interface {
 	HasLease(lease protocol.LeaseID) bool
 	// IsResponsive reports whether lease exists, and its gateway has missed no heartbeats.
 	IsResponsive(lease protocol.LeaseID) bool
+	// IsSettled reports whether attempt is known to have committed, or to be finished at its gateway.
+	IsSettled(attempt protocol.AttemptID) bool
 	// Notify queues a notice for the gateway that holds lease.
 	Notify(lease protocol.LeaseID, notice protocol.LockNotice)
 }
@@ -143,8 +145,13 @@ func (t *Table) applyOperation(lease protocol.LeaseID, operation *protocol.LockO
 	case protocol.LockReclaim:
 		t.reclaimLock(lease, operation)
 	case protocol.LockAbandon:
-		t.finishHandoff(*t.handoffs.findLink(lease, operation.Sequence), 0)
+		t.EndDrain(protocol.AttemptID{Lease: lease, Sequence: operation.Sequence})
 	}
+}
+
+// EndDrain passes on the locks that drain for attempt, which will get no further verdict.
+func (t *Table) EndDrain(attempt protocol.AttemptID) {
+	t.finishHandoff(*t.handoffs.findLink(attempt.Lease, attempt.Sequence), 0)
 }
 
 // Advance sends the grants whose positions have committed, and applies the timeouts.

@@ -35,8 +35,8 @@ type lockClaim struct {
 	requestedAt, sentAt time.Duration
 	// isYielding is set once the client has been asked to release the lock, or has done so.
 	isYielding bool
-	// isReleased is set once the release has been sent, and isReclaimed once another leader has been told of its attempt.
-	isReleased, isReclaimed bool
+	// isReleased is set once the release has been sent.
+	isReleased bool
 }
 
 func (c *lockClaim) getName() claimName { return claimName{c.operation.Writer, c.operation.Name} }
@@ -212,7 +212,7 @@ func (g *Gateway) sendReleases(a *appendOperation) {
 func (g *Gateway) reclaimReleases(a *appendOperation) {
 	for _, c := range a.releases {
 		if c.isReleased && !a.isRefusalCertain() {
-			c.isReclaimed, a.commit.EndsHold = true, true
+			a.commit.EndsHold = true
 			g.sendReclaim(c, g.session.getSequence(a.serial))
 		}
 	}
@@ -236,8 +236,7 @@ func (g *Gateway) sendRelease(c *lockClaim) {
 
 // leaveLocks tells the leader what the locks that wait for the finished append a need to know.
 func (g *Gateway) leaveLocks(a *appendOperation) {
-	// A reclaim may have followed the verdict.
-	if a.commit.EndsHold && (a.lastPosition == 0 || slices.ContainsFunc(a.releases, func(c *lockClaim) bool { return c.isReclaimed })) {
+	if a.commit.EndsHold && a.lastPosition == 0 {
 		g.queueLockOperation(protocol.LockOperation{Kind: protocol.LockAbandon, Sequence: g.session.getSequence(a.serial)})
 	}
 	g.sendReleases(a)

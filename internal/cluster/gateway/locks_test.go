@@ -192,7 +192,7 @@ func TestDrainingLockIsReclaimedUntilItsAppendFinishes(t *testing.T) {
 	h.deliverNotices(firstGeneration + 1)
 	require.Equal(t, release.Sequence, h.takeLockOperation(protocol.LockReclaim).Sequence)
 	require.EqualValues(t, firstGeneration+1, machinetest.TakeMessages[*protocol.CommitBatch](h.env)[0].Message.Generation)
-	h.decideBatch(batch, protocol.Verdict{Position: 1001})
+	h.decideBatch(batch, protocol.Verdict{Code: protocol.VerdictGuardFailed, Position: 1001})
 	require.Equal(t, release.Sequence, h.takeLockOperation(protocol.LockAbandon).Sequence)
 }
 

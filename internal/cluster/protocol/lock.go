@@ -47,7 +47,7 @@ const (
 	// LockRelease ends claim ID on the lock Name. If Sequence is not 0, that attempt is
 	// undecided, and Note is the state after it. Otherwise Note is the state at Position.
 	LockRelease
-	// LockAbandon states that the attempt with Sequence, which a release or a reclaim named, will not be submitted again.
+	// LockAbandon states that the attempt with Sequence, which a release or a reclaim named, has failed.
 	LockAbandon
 	// LockReclaim tells a new leader that claim ID, which has the fields of a LockAcquire, holds the lock Name.
 	// If Sequence is not 0, the claim has ended, and the lock drains until that attempt commits or is abandoned.

@@ -65,11 +65,12 @@ func (l *leader) resendVerdicts(to protocol.Address, batch *protocol.CommitBatch
 		verdict.FenceAge = 0 // It may refer to the clock of another node.
 	}
 	l.sendVerdicts(to, &protocol.VerdictBatch{Lease: batch.Lease, Number: batch.Number, Verdicts: verdicts}, batch.MapVersion)
-	// An earlier leader may have decided the batch. Its commits can still serve as dependencies.
+	// An earlier leader may have decided the batch. Its commits can still serve as dependencies, and reclaimed locks may drain for them.
 	requests := batch.Requests.Decode()
 	for index := range min(verdicts.Len(), len(requests)) {
 		if verdicts.Get(index).Code == protocol.VerdictCommitted {
 			l.leases[batch.Lease].committed.addSequence(requests[index].Sequence)
+			l.locks.EndDrain(protocol.AttemptID{Lease: batch.Lease, Sequence: requests[index].Sequence})
 		}
 	}
 	return true

@@ -78,6 +78,7 @@ type leader struct {
 	heads           headRequests
 	controller      *placement.Controller
 	voters          voterChanges
+	delays          followerDelays
 	nextMaintenance deadline
 	// sampledHead is renewed every trimDelay. delayedHead is its previous value.
 	sampledHead, delayedHead uint64
@@ -100,6 +101,7 @@ func newLeader(m *member, routes *gatewayRoutes) *leader {
 		leases:     map[protocol.LeaseID]*leaderLease{},
 		leaseIDs:   map[uint64]protocol.LeaseID{},
 		clusterMap: s.clusterMap,
+		delays:     followerDelays{byMember: map[uint64]followerDelay{}},
 		open:       command{head: s.head},
 		nextIndex:  s.applied.Index + 1,
 		controller: placement.NewController(m.env, placement.ControllerConfig{
@@ -235,6 +237,7 @@ func (l *leader) proposeEntry(propose func() error) {
 		l.env.Probe("sequencer_proposal_dropped")
 		l.proposalDropped = true
 	}
+	*l.delays.findProposalTime(l.nextIndex) = l.env.Now()
 	l.nextIndex++
 }
 

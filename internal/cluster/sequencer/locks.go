@@ -122,6 +122,11 @@ func (h lockHost) IsResponsive(id protocol.LeaseID) bool {
 	return h.HasLease(id) && h.leader.leases[id].silence < dcb.LockYieldTimeout
 }
 
+func (h lockHost) IsSettled(attempt protocol.AttemptID) bool {
+	tracked := h.leader.leases[attempt.Lease]
+	return tracked == nil || attempt.Sequence < tracked.watermarks.sequence || tracked.committed.containsAll([]uint64{attempt.Sequence})
+}
+
 func (h lockHost) Notify(id protocol.LeaseID, notice protocol.LockNotice) {
 	if tracked := h.leader.leases[id]; tracked != nil {
 		if tracked.notices = append(tracked.notices, notice); len(tracked.notices) == 1 {

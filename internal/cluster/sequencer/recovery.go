@@ -289,6 +289,10 @@ func (s *Sequencer) handleRaftMessage(from protocol.Address, envelope *protocol.
 			s.env.Probe("sequencer_vote_below_floor")
 			return
 		}
+	case raftpb.MsgAppResp:
+		if s.leader != nil && !message.GetReject() {
+			s.leader.recordAcknowledgment(message.GetFrom(), message.GetIndex())
+		}
 	case raftpb.MsgTimeoutNow:
 		if !s.isElectable(s.log.GetLastEntryID()) {
 			return

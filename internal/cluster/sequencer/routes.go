@@ -37,9 +37,9 @@ type gatewayRoutes struct {
 	unsent     map[protocol.NodeID][]protocol.RelayedMessage
 	nextExpiry deadline
 
-	// followers is not empty while they relay. assigned holds the follower of each gateway node, out of assignedFollowers.
-	followers, assignedFollowers []protocol.NodeID
-	assigned                     map[protocol.NodeID]protocol.NodeID
+	// followers is not empty while they relay. assigned holds the follower of each gateway node.
+	followers []protocol.NodeID
+	assigned  map[protocol.NodeID]protocol.NodeID
 	// batchCount counts the decided batches since the last call of setFollowers.
 	batchCount int
 	// busyUntil outlasts the pause that a lost follower causes.
@@ -69,21 +69,43 @@ func (r *gatewayRoutes) setFollowers(followers []protocol.NodeID) {
 	if r.Now() >= r.busyUntil || len(r.directSlots) < 2*len(followers) || r.isFull() {
 		followers = nil
 	}
-	r.followers, r.batchCount = followers, 0
+	if r.followers, r.batchCount = followers, 0; len(followers) > 0 {
+		r.balanceAssignments()
+	}
 }
 
-// assignFollower tells lane to use its follower, unless that is relay. The assignments stay balanced.
+// balanceAssignments moves as few gateways as possible, since the requests on a new path can overtake earlier ones.
+func (r *gatewayRoutes) balanceAssignments() {
+	maps.DeleteFunc(r.assigned, func(node, follower protocol.NodeID) bool {
+		_, hasSlot := r.directSlots[node]
+		return !hasSlot || !slices.Contains(r.followers, follower)
+	})
+	idlest, counts := r.findIdlestFollower()
+	for _, node := range slices.Sorted(maps.Keys(r.assigned)) {
+		if counts[r.assigned[node]] > counts[idlest]+1 {
+			r.assigned[node] = idlest
+			return
+		}
+	}
+}
+
+// findIdlestFollower returns the follower with the fewest gateways, and the counts of all.
+func (r *gatewayRoutes) findIdlestFollower() (protocol.NodeID, map[protocol.NodeID]int) {
+	counts := map[protocol.NodeID]int{}
+	for _, follower := range r.assigned {
+		counts[follower]++
+	}
+	return slices.MinFunc(r.followers, func(a, b protocol.NodeID) int { return counts[a] - counts[b] }), counts
+}
+
+// assignFollower tells lane to use its follower, unless that is relay.
 func (r *gatewayRoutes) assignFollower(lane protocol.Address, relay protocol.NodeID) {
 	r.directSlots[lane.Node] = r.Now()
 	if len(r.followers) == 0 {
 		return
 	}
-	if !slices.Equal(r.assignedFollowers, r.followers) {
-		r.assignedFollowers = r.followers
-		clear(r.assigned)
-	}
 	if r.assigned[lane.Node] == "" {
-		r.assigned[lane.Node] = r.followers[len(r.assigned)%len(r.followers)]
+		r.assigned[lane.Node], _ = r.findIdlestFollower()
 	}
 	if follower := r.assigned[lane.Node]; follower != relay {
 		r.Probe("sequencer_follower_assigned")

@@ -182,19 +182,3 @@ func (l *leader) transferLeadershipTo(successors []protocol.NodeID) bool {
 	}
 	return false
 }
-
-// listRelayingFollowers returns the followers that keep up and host no replicas.
-func (l *leader) listRelayingFollowers() (followers []protocol.NodeID) {
-	for _, voter := range l.listVoters() {
-		if voter.MemberID != l.member.id && !l.clusterMap.HostsReplicas(voter.Node) && l.isCaughtUp(voter.MemberID) {
-			followers = append(followers, voter.Node)
-		}
-	}
-	if len(followers) < minRelayingFollowers {
-		return nil
-	}
-	return followers
-}
-
-// minRelayingFollowers keeps one follower from getting all the frames that were too many for the leader.
-const minRelayingFollowers = 2

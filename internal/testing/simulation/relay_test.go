@@ -157,3 +157,29 @@ func TestFollowersRelayOnlyForABusyLeader(t *testing.T) {
 		s.GreaterOrEqual(countDirectBatches(), len(gateways))
 	})
 }
+
+func TestSlowFollowerStopsRelaying(t *testing.T) {
+	runScenario(t, listSeparateRoles(5, 3, 8), func(s scenario) {
+		const delay = 15 * time.Millisecond
+		callFor := func(duration time.Duration) {
+			for end := s.now + duration; s.now < end; {
+				s.callGateways(s.nodes[8:])
+			}
+		}
+		callFor(400 * time.Millisecond)
+		follower := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return n != s.findLeader() })]
+		s.setMachineDelay(follower, delay)
+		callFor(800 * time.Millisecond)
+		relays := map[protocol.NodeID]bool{}
+		interceptMessages(s, func(to protocol.NodeID, requests *protocol.RelayRequests) bool {
+			if to != requests.Sequencer {
+				relays[to] = true
+			}
+			return false
+		})
+		callFor(50 * time.Millisecond)
+		s.Len(relays, 3)
+		s.NotContains(relays, follower.info.ID)
+		s.setMachineDelay(follower, 0)
+	})
+}
