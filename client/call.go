@@ -126,8 +126,8 @@ func (c *Client) admitCall(started *call, message *tagstorev1.PipelineCall) (err
 		return fmt.Errorf("%w (%w)", c.buildUnsentError(), cause)
 	}
 	if c.outstandingBytes >= maxOutstandingBytes {
-		message := fmt.Sprintf("the client's unfinished calls exceed %d bytes", maxOutstandingBytes)
-		return &dcb.Error{Code: dcb.CodeOverloaded, Message: message, RetryAfter: tickInterval}
+		c.backlog.hasOverflowed = true
+		return errOverflow
 	}
 	c.outstandingBytes += len(started.encoded) + callOverheadBytes
 	c.enqueueCall(started)

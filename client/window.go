@@ -23,7 +23,10 @@ const (
 	maxResendCredit     = 1024 * resendCost
 )
 
-var errBacklog = credit.NewRefusal("the client has more calls than the cluster answers; this one would not be answered in time")
+var (
+	errBacklog  = credit.NewRefusal("the client has more calls than the cluster answers; this one would not be answered in time")
+	errOverflow = credit.NewRefusal("the client's unfinished calls exceed %d bytes", maxOutstandingBytes)
+)
 
 // appendWindow bounds the unanswered appends of a session, except chain members, whose writer has its own window.
 type appendWindow struct {
@@ -51,8 +54,9 @@ type backlog struct {
 	// refused wait for resendCredit, so that the cluster's refusals stay proportional to its useful work.
 	refused      []*call
 	resendCredit int
-	// hasResult describes the current tick. The other fields are zero while no call is unsent.
-	hasResult                   bool
+	// hasResult and hasOverflowed describe the current tick. An overflow of maxOutstandingBytes counts as growth.
+	hasResult, hasOverflowed bool
+	// peakLength and growthTickCount are zero while no call waits.
 	peakLength, growthTickCount int
 }
 
@@ -69,12 +73,12 @@ func (b *backlog) recordResult(answered *call) {
 func (b *backlog) recordTick(blockedCount int) {
 	if length := blockedCount + len(b.refused); length == 0 {
 		b.peakLength, b.growthTickCount = 0, 0
-	} else if length > b.peakLength {
+	} else if length > b.peakLength || b.hasOverflowed {
 		if b.peakLength = length + length/64; b.hasResult {
 			b.growthTickCount++
 		}
 	}
-	b.hasResult, b.resendCredit = false, min(b.resendCredit+resendCreditPerTick, maxResendCredit)
+	b.hasResult, b.hasOverflowed, b.resendCredit = false, false, min(b.resendCredit+resendCreditPerTick, maxResendCredit)
 }
 
 func (c *Client) getAge(k *call, now time.Time) time.Duration {

@@ -12,16 +12,17 @@ import (
 
 func TestOnlyASustainedOverloadOrADeadlineShedsCalls(t *testing.T) {
 	for name, test := range map[string]struct {
-		growthPerTick int
-		hasResults    bool
-		timeout       time.Duration
-		expected      bool
+		growthPerTick         int
+		hasResults, overflows bool
+		timeout               time.Duration
+		expected              bool
 	}{
-		"overload":      {1000, true, time.Hour, true},
-		"stall":         {1000, false, time.Hour, false},
-		"burst":         {-100, true, time.Hour, false},
-		"closed loop":   {1, true, time.Hour, false},
-		"near deadline": {0, true, 300 * time.Millisecond, true},
+		"overload":      {1000, true, false, time.Hour, true},
+		"full client":   {0, true, true, time.Hour, true},
+		"stall":         {1000, false, true, time.Hour, false},
+		"burst":         {-100, true, false, time.Hour, false},
+		"closed loop":   {1, true, false, time.Hour, false},
+		"near deadline": {0, true, false, 300 * time.Millisecond, true},
 	} {
 		c, now := &Client{current: &session{window: appendWindow{latency: 150 * time.Millisecond}}}, time.Now()
 		ctx, cancel := context.WithDeadline(t.Context(), now.Add(test.timeout))
@@ -30,7 +31,7 @@ func TestOnlyASustainedOverloadOrADeadlineShedsCalls(t *testing.T) {
 			return c.mustShed(&call{ctx: ctx, deadline: now.Add(-age), sends: resend.Call{IsAppend: true}}, now)
 		}
 		for tick := range 2 * sheddingTickCount {
-			c.backlog.hasResult = test.hasResults
+			c.backlog.hasResult, c.backlog.hasOverflowed = test.hasResults, test.overflows
 			c.backlog.recordTick(10_000 + tick*test.growthPerTick)
 		}
 		require.Equal(t, test.expected, mustShed(time.Second), name)
