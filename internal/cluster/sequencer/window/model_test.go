@@ -171,6 +171,15 @@ func TestWindowAgreesWithModel(t *testing.T) {
 		capacity := rapid.SampledFrom([]int{1, 3, 40, 700}).Draw(t, "capacity")
 		expected := &model{start: rapid.SampledFrom([]uint64{0, pageLength - 1, 1<<32 - 5}).Draw(t, "head")}
 		w := New(expected.start, capacity)
+		// Unused slots then point to live postings.
+		if rapid.Bool().Draw(t, "wrapsIndexes") {
+			for _, table := range []*postingTable{&w.postings, &w.keys} {
+				const firstIndex = 1<<32 - 50
+				maxLength := capacity*postingsPerEvent + maxAppendPostings
+				table.ring, table.links = newRing[posting](firstIndex, maxLength), newRing[link](firstIndex, maxLength)
+			}
+			*w.boundaries.getElement(w.Start()) = w.getBoundary()
+		}
 		scanLimit := rapid.SampledFrom([]uint64{100, 2000, DefaultScanLimit}).Draw(t, "scanLimit")
 		for range rapid.SampledFrom([]int{10, 200, 5000}).Draw(t, "requestCount") {
 			request, dependenciesCommitted := generator.generateRequest(expected), generator.IntN(20) > 0
