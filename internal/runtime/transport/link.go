@@ -121,16 +121,17 @@ func (l *link) sendMessages(pending []envelope) {
 }
 
 // getConnection returns a live connection, or nil after a failed dial. Replies use the connection that the
-// peer dialed, so that TCP's acknowledgments ride on them and need no packets of their own.
+// peer dialed, so that TCP's acknowledgments ride on them and need no packets of their own. If both
+// nodes have dialed, as voters do when they start together, both use the connection of the one with the lower ID.
 func (l *link) getConnection() *connection {
 	t := l.transport
-	if l.dialed.isAlive() {
-		return l.dialed
-	}
-	if l.class == classControl {
+	if l.class == classControl && (l.peer < t.config.Node || !l.dialed.isAlive()) {
 		if accepted, found := t.accepted.Load(l.peer); found && accepted.(*connection).isAlive() {
 			return accepted.(*connection)
 		}
+	}
+	if l.dialed.isAlive() {
+		return l.dialed
 	}
 	dialed, err := t.dialPeer(t.ctx, l.linkKey)
 	if l.dialed = dialed; err != nil {

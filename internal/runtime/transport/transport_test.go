@@ -201,6 +201,16 @@ func TestReplyUsesTheConnectionOfItsRequest(t *testing.T) {
 	require.Equal(t, delivery{server.address, protocol.ActorGateway, &protocol.HeadReply{ID: 1}}, client.receiveDelivery(t))
 }
 
+func TestNodesThatHaveBothDialedShareOneConnection(t *testing.T) {
+	for _, peer := range []protocol.NodeID{"a:1", "c:1"} {
+		node := startTestNode(t, 1, func(config *Config) { config.Node = "b:1" })
+		dialed, accepted := &connection{ctx: t.Context()}, &connection{ctx: t.Context()}
+		node.accepted.Store(peer, accepted)
+		control := &link{linkKey: linkKey{peer: peer, class: classControl}, transport: node.Transport, dialed: dialed}
+		require.Equal(t, peer == "a:1", control.getConnection() == accepted)
+	}
+}
+
 func TestKeepalivesPreserveAConnectionWithoutReplies(t *testing.T) {
 	sender, receiver := startTestNode(t, 1), startTestNode(t, 1)
 	sender.Send(protocol.ActorGateway, receiver.address, &protocol.HeadRequest{ID: 1})
