@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -116,10 +117,31 @@ func (g *Gateway) checkLateLookup(s *scan) {
 	if g.now >= s.resendAt {
 		delay := t.getHedgeDelay(s.class)
 		s.resendAt = g.now + s.hedges.IncreaseDelay(delay, max(delay, maxHedgeDelay))
-		if t.hedgeBudget.AdmitRetry() {
+		if target := t.chooseHedgeTarget(s); target != nil && t.hedgeBudget.AdmitRetry() {
 			t.env.Probe("gateway.lookup_hedged")
-			t.sendLookup(s)
+			t.sendLookupTo(s, target)
 		}
 	}
 	t.deadlines.addID(s.request.ID, min(s.resendAt, timeoutAt))
+}
+
+// chooseHedgeTarget returns nil while the replica of s answers, and no other is likely to be faster. The budget
+// covers all partitions, so it alone would let hedges add half to the lookups of one saturated replica set.
+func (t *lookupTable) chooseHedgeTarget(s *scan) *peer {
+	replicas, age := t.topology.replicas[s.request.Partition], t.now-s.sentAt
+	next := slices.Index(replicas, s.peer) + 1
+	if age < maxHedgeDelay {
+		isSilent := s.peer.GetSilence(t.now) >= t.getHedgeDelay(checkClass)
+		for offset := range replicas {
+			p := replicas[(next+offset)%len(replicas)]
+			if p != s.peer && !p.down && t.now >= p.discardsUntil && (isSilent || p.GetLatency() < t.getHedgeDelay(s.class)) {
+				return p
+			}
+		}
+		if !isSilent {
+			return nil
+		}
+	}
+	// The lookup may be lost, and what the lane knows of the replicas may be outdated.
+	return replicas[next%len(replicas)]
 }

@@ -101,3 +101,16 @@ func TestReplicaWithFastPreparesAndSlowLookupsLosesItsRank(t *testing.T) {
 	h.advanceTime(sweepInterval)
 	require.NotContains(t, h.answerLate(0), slow)
 }
+
+func TestSaturatedReplicaSetGetsNoEarlyHedges(t *testing.T) {
+	h := newHarness(t)
+	h.submitAppend(newRequest("k", "x"))
+	h.acknowledgePrepares("a", "b", "c")
+	require.Equal(t, []protocol.NodeID{"a"}, h.takeLookupTargets())
+	h.gateway.topology.peers["b"].RecordLatency(time.Second)
+	h.gateway.topology.peers["c"].down = true
+	h.advanceTime(maxHedgeDelay - machine.TickInterval)
+	require.Empty(t, h.takeLookupTargets())
+	h.advanceTime(maxHedgeDelay / 2)
+	require.Len(t, h.takeLookupTargets(), 1, "the lookup may be lost")
+}

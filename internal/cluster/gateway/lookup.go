@@ -53,7 +53,11 @@ func (t *lookupTable) sendLookup(s *scan) {
 			next = max(0, slices.IndexFunc(replicas, func(p *peer) bool { return !p.down }))
 		}
 	}
-	s.peer = replicas[next%len(replicas)]
+	t.sendLookupTo(s, replicas[next%len(replicas)])
+}
+
+func (t *lookupTable) sendLookupTo(s *scan, replica *peer) {
+	s.peer = replica
 	s.sendCount++
 	t.topology.markPending(s.peer)
 	s.peer.lookups = append(s.peer.lookups, s.request)

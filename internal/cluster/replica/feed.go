@@ -168,7 +168,10 @@ func (f *feedFollower) consumeFeedUpdate(p *partition, update feedUpdate) {
 		}
 	}
 	if max(update.from, update.trimmed) <= p.listed && len(p.pending) < f.config.MaxPendingCommits {
-		for _, commit := range update.commits {
+		for index, commit := range update.commits {
+			if index%prefetchCount == 0 {
+				f.records.prepared.prefetchRecords(update.commits[index:])
+			}
 			if commit.Position > p.listed {
 				p.pending = append(p.pending, locatedCommit{commit, f.records.locateCommit(p, commit)})
 			}

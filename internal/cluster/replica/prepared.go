@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
@@ -99,6 +100,23 @@ func (t *preparedTable) addPage(id pageID) *preparedPage {
 	}
 	lease.numbers, lease.pages = slices.Insert(lease.numbers, index, id.number), slices.Insert(lease.pages, index, page)
 	return page
+}
+
+// prefetchRecords overlaps the cache misses of findRecord for up to prefetchCount commits.
+func (t *preparedTable) prefetchRecords(commits []protocol.Commit) {
+	var pages [prefetchCount]*preparedPage
+	commits = commits[:min(len(commits), prefetchCount)]
+	for index := range commits {
+		pages[index] = t.findPage(getPageID(commits[index].Attempt))
+	}
+	var loaded uint64
+	for index := range commits {
+		if page := pages[index]; page != nil {
+			record := &page.records[max(page.first[commits[index].Attempt.Sequence%pageSequenceCount], 1)-1]
+			loaded += record.address + uint64(record.next)
+		}
+	}
+	runtime.KeepAlive(loaded)
 }
 
 // findRecord returns the record that partition stores of attempt, or nil. The result is valid until the table changes.
