@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -49,4 +50,35 @@ func TestLocksRequireReadAndAppendAndEndWithTheirStream(t *testing.T) {
 		require.Equal(t, backend.LockCall{Client: holder}, <-lane.calls)
 	}
 	require.Len(t, callers, 2)
+}
+
+// queuingLane grants no lock, and reports the releases that reach it.
+type queuingLane struct {
+	*apitest.Lane
+	releases chan *dcb.LockRelease
+}
+
+func (l queuingLane) SubmitLocks(calls []backend.LockCall) {
+	for _, call := range calls {
+		if call.Release != nil {
+			l.releases <- call.Release
+		}
+	}
+}
+
+func TestReleaseIsReadBehindMoreLockRequestsThanMemoryAllows(t *testing.T) {
+	lane := queuingLane{new(apitest.Store).NewLane(), make(chan *dcb.LockRelease, 1)}
+	c := apitest.Connect(t, client.Config{}, apitest.StartServer(t, lane, api.Config{MemoryBytes: 64 << 20}).GRPCAddress)
+	const requestCount = 5000
+	name, errs := dcb.LockName{Tag: "show"}, make(chan error, requestCount)
+	for chainID := range uint64(requestCount) {
+		c.AcquireLockAsync(t.Context(), &dcb.LockRequest{ChainID: chainID + 1, Name: name}, func(_ dcb.LockGrant, err error) { errs <- err })
+	}
+	c.ReleaseLock(&dcb.LockRelease{ChainID: 1, Name: name})
+	select {
+	case <-lane.releases:
+	case <-time.After(10 * time.Second):
+		require.FailNow(t, "the stream paused before the release")
+	}
+	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(<-errs))
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
-	"github.com/wildgate/tagstore/internal/server/readbudget"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -79,8 +78,16 @@ func (p *pipeline) startCalls(ctx context.Context, batch []byte) error {
 func (p *pipeline) startCall(ctx context.Context, call *pipelineCall, size int, decoded decodedCall, failure error) error {
 	account, cost := p.estimateCost(decoded)
 	call.credit, call.cost = account, int64(max(cost, 2*size))
+	switch {
+	case decoded.release != nil:
+		call.cost = 0
+	case decoded.lock != nil:
+		// Lock requests keep their credit until releases arrive, so a paused stream could wait for itself.
+		if failure = account.Charge(call.cost); failure != nil {
+			call.cost = 0
+		}
 	// An admitted HTTP batch may exceed the window.
-	if !account.TryAcquire(call.cost) && (p.stream != nil || account.Charge(call.cost) != nil) {
+	case !account.TryAcquire(call.cost) && (p.stream != nil || account.Charge(call.cost) != nil):
 		p.submitCalls()
 		if account.Acquire(ctx, call.cost, 0) != nil {
 			return context.Canceled
@@ -130,7 +137,8 @@ func (p *pipeline) estimateCost(d decodedCall) (account *credit.Account, cost in
 	case d.key != nil:
 		return p.readCredit, receiptCost
 	case d.lock != nil:
-		return p.otherCredit, receiptCost + readbudget.GetSmallPageBytes(dcb.Query{Items: []dcb.QueryItem{d.lock.GetItem()}})
+		// The read of the missed events is charged when it starts.
+		return p.otherCredit, 2 * callCost
 	default:
 		return p.otherCredit, callCost
 	}
