@@ -21,6 +21,7 @@ A relay's machine is 1.2 to 1.4 cores busy. A fit over all machines gives about 
 | Both intervals halved (alternating, 250,000/s) | 15.2 / 50 instead of 14.7 / 35 | The relay's queue takes what the wait gave. So forwarding on arrival, with four times the frames, was not built |
 | Both 1.75 times as long (alternating) | 19.2 / 36 | |
 | Four relays as a 2 x 2 grid (chosen) | 14 / 25 to 35 | 8 senders and 8 recipients, every 3 ms |
+| An interval of at least the mean round trip, so that a slow relay gets fewer frames (chosen; alternating, two runs) | 15.5 / 40 and 16.1 / 36 instead of 15.6 / 45 and 15.4 / 38 | Measured with a bound of 8 ms, and built with 5. 1.5 round trips added 2 ms to the median |
 | 12 owners, which frees gateways for a 3 x 2 grid | 12 / 24 | Rejected: the remaining gateways added 7 ms to an append |
 | Direct connections between members | estimated 8 / 20 | Not built: every application process would have to listen on a port |
 | Compression | | Not built: the benchmark's commands are mostly a random token, and a batch has two or three of them |
@@ -59,4 +60,7 @@ At 250,000/s:
 | A relay is paused | Other shows are normal after 1.5 s |
 | The hot owner's packets take 100 ms longer | It loses the show after 1.5 s, which then stalls for 0.5 s |
 | After such a move | The successor needs a read per customer until it has read the show's history, at 25,000 events/s. With those reads its gateway saturated at 40,000 appends/s, and the backlog stayed for 13 s or more |
+| The same, with those reads spread over all gateways (chosen) | 40,000 to 73,000/s. The backlog still stayed for the remaining 8 s of a run in which the previous owner was starved |
+| The hot owner shares its machine with a second process, at 310,000/s | It kept the show for 120 s. Answers come in bursts, so it never seemed saturated in five reports in a row; that is a guess from the code. The signal is now smoothed, and must last 1.2 s, since moves in a cold start cost 4 s |
+| All servers are down for 3 s, at 310,000/s | Other shows have their rate 4 s after the start, and the hot show after 7 s. The backlog is gone after 12 s |
 | Passing the tag filter to the successor | Not built: it has up to 64 MiB, answers depend on it, and it does not help after a crash |

@@ -77,7 +77,7 @@ func (t *forwardTable) takeLostCommands() (commands []*decide.Command) {
 	for _, entry := range lost {
 		if entry.command != nil {
 			markPossiblyCommitted(entry.command)
-			if ids := &entry.command.LostOwnerIDs; ids[0] != entry.link.memberID {
+			if ids := &entry.command.LostOwnerIDs; ids[0] != entry.link.memberID && !entry.link.isPeerLeaving && !entry.replyLink.isPeerLeaving {
 				*ids = [2]uint64{entry.link.memberID, ids[0]}
 			}
 			commands = append(commands, entry.command)

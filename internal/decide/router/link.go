@@ -34,7 +34,8 @@ type link struct {
 	// id is the same at both ends.
 	id uint32
 	// hasEnded is also read by the executor's goroutine.
-	hasEnded atomic.Bool
+	hasEnded      atomic.Bool
+	isPeerLeaving bool
 	// payloads are encoded CommandBatch messages for the next frame, and trials has some of their commands.
 	payloads []*tagstorev1.RelayedBatch
 	trials   trialQueue

@@ -179,10 +179,11 @@ func (n *network) sendFrames(encodeTrials func(*trialQueue) []byte) {
 			continue
 		}
 		if n.now >= s.getFrameTime() {
-			s.pacer.RecordFrame(n.now, tagstorev1.GetFrameInterval(n.countSenders(s)), s.messageCount)
+			s.pacer.RecordFrame(n.now, tagstorev1.GetFrameInterval(n.countSenders(s), s.meanRoundTrip), s.messageCount)
 			s.heartbeatAt = n.now + n.getTickInterval()
 			s.takeFrames(func() *tagstorev1.MemberFrame {
 				frame := &tagstorev1.MemberFrame{SentAt: int64(n.now), Position: n.config.Executor.GetPosition(), IsIdle: n.isIdle()}
+				frame.RoundTripMicroseconds = uint32(s.meanRoundTrip.Microseconds())
 				n.output.Frames = append(n.output.Frames, OutgoingFrame{s.id, frame})
 				return frame
 			}, encodeTrials)

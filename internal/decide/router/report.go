@@ -16,6 +16,8 @@ const (
 	snapshotIntervalBytes = 128 << 10
 )
 
+const smoothedReportCount = 5
+
 // reporter collects the next report to the coordinators.
 type reporter struct {
 	*environment
@@ -30,7 +32,8 @@ type reporter struct {
 	// busyTime is the time in batches since the last report, which left at reportedAt with these totals.
 	busyTime, reportedAt time.Duration
 	intake               Timer
-	// startedCount and finishedCount count the commands that have entered and left the executor since then.
+	// startedCount and finishedCount count the commands that have entered and left the executor. Like busyFraction, they cover about smoothedReportCount reports.
+	busyFraction                float64
 	startedCount, finishedCount int
 	setWaitCount                uint64
 	// canHandOver is set if a successor could start from the state of the last owned item.
@@ -90,12 +93,16 @@ func (p *reporter) takeDelays() (intakeDelay, delay time.Duration) {
 	intake := p.timers.Intake
 	intakeDelay = (intake.Total - p.intake.Total) / time.Duration(max(intake.Count-p.intake.Count, 1))
 	delay = intakeDelay
+	// Answers come in bursts, so one interval says little.
+	p.busyFraction += (float64(p.busyTime)/float64(max(p.now-p.reportedAt, tagstorev1.RoutingHeartbeatInterval)) - p.busyFraction) / smoothedReportCount
 	if isCatchingUp := p.finishedCount > p.startedCount+p.startedCount/10; isCatchingUp || !p.canHandOver {
 		delay = 0
-	} else if p.busyTime > (p.now-p.reportedAt)*3/4 {
+	} else if p.busyFraction > 2.0/3 || intakeDelay > tagstorev1.MaxFrameInterval {
 		delay += p.config.Executor.GetQueueDelay()
 	}
-	p.intake, p.reportedAt, p.startedCount, p.finishedCount = intake, p.now, 0, 0
+	p.intake, p.reportedAt = intake, p.now
+	p.startedCount -= p.startedCount / smoothedReportCount
+	p.finishedCount -= p.finishedCount / smoothedReportCount
 	return intakeDelay, delay
 }
 

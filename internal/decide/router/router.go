@@ -262,6 +262,7 @@ func (r *Router) handleBatch(sender *link, batch *receivedBatch) {
 		r.recordIntake(&call.command)
 		r.responder.handleCall(sender, call)
 	}
+	sender.isPeerLeaving = sender.isPeerLeaving || batch.rest.GetIsLeaving()
 	if batch.rest.GetReleasedVersion() > 0 {
 		r.handover.handleRelease(sender.memberID, batch.rest)
 	}
@@ -322,6 +323,11 @@ func (r *Router) Flush(now time.Duration) *Output {
 func (r *Router) Leave() {
 	r.reporter.isLeaving, r.network.needsReport = true, true
 	r.network.endIdleness()
+	for _, s := range r.network.sessions {
+		for _, l := range s.links {
+			l.enqueueMessage(0, &tagstorev1.CommandBatch{IsLeaving: true})
+		}
+	}
 }
 
 // IsDrained reports, after Leave and a Flush, whether the process can end without making anybody resend.

@@ -562,3 +562,29 @@ func TestCommandIsLostWithEitherLinkAndItsLateReplyIsIgnored(t *testing.T) {
 		require.Equal(t, []*decide.Command{command}, f.flushEpoch().Answered)
 	}
 }
+
+func (e *fakeExecutor) GetQueueDelay() time.Duration { return time.Second }
+
+func TestSaturatedOwnerReportsItsQueueAlthoughAnswersComeInBursts(t *testing.T) {
+	f := newFixture(t)
+	f.reporter.canHandOver = true
+	for index := range 40 {
+		f.SetTime(f.Router.now + tagstorev1.RoutingHeartbeatInterval)
+		f.reporter.startedCount += 5000
+		f.reporter.finishedCount += 3000 + index%2*4000
+		f.RecordBusyTime(time.Duration(60+index%2*40) * time.Millisecond)
+		if _, delay := f.reporter.takeDelays(); index > 10 {
+			require.Equal(t, time.Second, delay)
+		}
+	}
+}
+
+func TestOwnerThatClosesDoesNotCountAsLost(t *testing.T) {
+	origin, owner := newFixture(t), newFixture(t)
+	command := origin.submitCommand(t.Context(), "command")
+	owner.Leave()
+	origin.receiveBatch(owner.takeSent())
+	origin.receiveFrame(&tagstorev1.GatewayFrame{LeftSessionIds: []uint64{peerSessionID}})
+	require.True(t, command.MayHaveCommitted)
+	require.Zero(t, command.LostOwnerIDs)
+}

@@ -27,7 +27,7 @@ type session struct {
 	links, busyLinks []*link
 
 	// roundTrip is 0 until it is measured.
-	roundTrip time.Duration
+	roundTrip, meanRoundTrip time.Duration
 	// pacer has the earliest time of the next frame, and heartbeatAt is the latest. messageCount counts its messages.
 	pacer        tagstorev1.FramePacer
 	heartbeatAt  time.Duration
@@ -41,6 +41,7 @@ func (s *session) hasPayloads() bool { return len(s.busyLinks) > 0 }
 func (s *session) measureRoundTrip(frame *Frame) {
 	if echo := frame.message.Echo; echo != nil {
 		s.roundTrip = max(frame.ReceivedAt-time.Duration(echo.SentAt+frame.message.SentAt-echo.ReceivedAt), 1)
+		s.meanRoundTrip += (min(s.roundTrip, 4*tagstorev1.MaxFrameInterval) - s.meanRoundTrip) / 16
 	}
 }
 

@@ -42,8 +42,9 @@ func GetRelayColumnCount(relayCount int) int {
 }
 
 // GetFrameInterval returns the interval of a busy session that is one of sessionCount in its direction at its relay.
-func GetFrameInterval(sessionCount int) time.Duration {
-	return min(max(time.Duration(sessionCount)*frameSpacing, minFrameInterval), MaxFrameInterval)
+// The round trip to a relay on a slow machine grows with its frames, so it then gets fewer.
+func GetFrameInterval(sessionCount int, roundTrip time.Duration) time.Duration {
+	return min(max(time.Duration(sessionCount)*frameSpacing, minFrameInterval, roundTrip), MaxFrameInterval)
 }
 
 // busyMessageCount commands, replies or batches in one interval make a session busy.

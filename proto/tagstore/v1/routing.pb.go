@@ -107,9 +107,11 @@ type MemberFrame struct {
 	// Sent to both coordinators, every 100 ms.
 	Report *MemberReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
 	// The member has had no command for 2 s.
-	IsIdle        bool `protobuf:"varint,6,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsIdle bool `protobuf:"varint,6,opt,name=is_idle,json=isIdle,proto3" json:"is_idle,omitempty"`
+	// The recent mean of the session, for the pacing of both directions.
+	RoundTripMicroseconds uint32 `protobuf:"varint,7,opt,name=round_trip_microseconds,json=roundTripMicroseconds,proto3" json:"round_trip_microseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *MemberFrame) Reset() {
@@ -182,6 +184,13 @@ func (x *MemberFrame) GetIsIdle() bool {
 		return x.IsIdle
 	}
 	return false
+}
+
+func (x *MemberFrame) GetRoundTripMicroseconds() uint32 {
+	if x != nil {
+		return x.RoundTripMicroseconds
+	}
+	return 0
 }
 
 type SessionRequest struct {
@@ -1059,8 +1068,10 @@ type CommandBatch struct {
 	// When not 0: the sender has answered all commands of the slots that it lost through this table version.
 	ReleasedVersion uint64 `protobuf:"varint,3,opt,name=released_version,json=releasedVersion,proto3" json:"released_version,omitempty"`
 	// With released_version: the final states of the recipient's new items.
-	Snapshots     []*StateSnapshot `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	Trials        []*Trial         `protobuf:"bytes,5,rep,name=trials,proto3" json:"trials,omitempty"`
+	Snapshots []*StateSnapshot `protobuf:"bytes,4,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	Trials    []*Trial         `protobuf:"bytes,5,rep,name=trials,proto3" json:"trials,omitempty"`
+	// The sender is closing, so the end of this link is no crash.
+	IsLeaving     bool `protobuf:"varint,6,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1128,6 +1139,13 @@ func (x *CommandBatch) GetTrials() []*Trial {
 		return x.Trials
 	}
 	return nil
+}
+
+func (x *CommandBatch) GetIsLeaving() bool {
+	if x != nil {
+		return x.IsLeaving
+	}
+	return false
 }
 
 // The outcome of a command on the initial states. An owner with another declines all commands of the sender.
@@ -1534,14 +1552,15 @@ var File_tagstore_v1_routing_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\n" +
-	"\x19tagstore/v1/routing.proto\x12\vtagstore.v1\"\xfa\x01\n" +
+	"\x19tagstore/v1/routing.proto\x12\vtagstore.v1\"\xb2\x02\n" +
 	"\vMemberFrame\x125\n" +
 	"\arequest\x18\x01 \x01(\v2\x1b.tagstore.v1.SessionRequestR\arequest\x12\x17\n" +
 	"\asent_at\x18\x02 \x01(\x03R\x06sentAt\x123\n" +
 	"\abatches\x18\x03 \x03(\v2\x19.tagstore.v1.RelayedBatchR\abatches\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\x04R\bposition\x121\n" +
 	"\x06report\x18\x05 \x01(\v2\x19.tagstore.v1.MemberReportR\x06report\x12\x17\n" +
-	"\ais_idle\x18\x06 \x01(\bR\x06isIdle\"\xb5\x01\n" +
+	"\ais_idle\x18\x06 \x01(\bR\x06isIdle\x126\n" +
+	"\x17round_trip_microseconds\x18\a \x01(\rR\x15roundTripMicroseconds\"\xb5\x01\n" +
 	"\x0eSessionRequest\x12\x14\n" +
 	"\x05scope\x18\x01 \x01(\tR\x05scope\x12\x18\n" +
 	"\adecider\x18\x02 \x01(\tR\adecider\x12\x18\n" +
@@ -1622,13 +1641,15 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\fRelayedBatch\x12\x1d\n" +
 	"\n" +
 	"session_id\x18\x01 \x01(\x04R\tsessionId\x12\x18\n" +
-	"\apayload\x18\x02 \x01(\fR\apayload\"\x8b\x02\n" +
+	"\apayload\x18\x02 \x01(\fR\apayload\"\xaa\x02\n" +
 	"\fCommandBatch\x126\n" +
 	"\bcommands\x18\x01 \x03(\v2\x1a.tagstore.v1.RoutedCommandR\bcommands\x122\n" +
 	"\areplies\x18\x02 \x03(\v2\x18.tagstore.v1.RoutedReplyR\areplies\x12)\n" +
 	"\x10released_version\x18\x03 \x01(\x04R\x0freleasedVersion\x128\n" +
 	"\tsnapshots\x18\x04 \x03(\v2\x1a.tagstore.v1.StateSnapshotR\tsnapshots\x12*\n" +
-	"\x06trials\x18\x05 \x03(\v2\x12.tagstore.v1.TrialR\x06trials\"I\n" +
+	"\x06trials\x18\x05 \x03(\v2\x12.tagstore.v1.TrialR\x06trials\x12\x1d\n" +
+	"\n" +
+	"is_leaving\x18\x06 \x01(\bR\tisLeaving\"I\n" +
 	"\x05Trial\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12!\n" +

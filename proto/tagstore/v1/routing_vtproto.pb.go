@@ -49,6 +49,11 @@ func (m *MemberFrame) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RoundTripMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RoundTripMicroseconds))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsIdle {
 		i--
 		if m.IsIdle {
@@ -919,6 +924,16 @@ func (m *CommandBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsLeaving {
+		i--
+		if m.IsLeaving {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.Trials) > 0 {
 		for iNdEx := len(m.Trials) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Trials[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1311,6 +1326,9 @@ func (m *MemberFrame) SizeVT() (n int) {
 	if m.IsIdle {
 		n += 2
 	}
+	if m.RoundTripMicroseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RoundTripMicroseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1662,6 +1680,9 @@ func (m *CommandBatch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsLeaving {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1997,6 +2018,25 @@ func (m *MemberFrame) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsIdle = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RoundTripMicroseconds", wireType)
+			}
+			m.RoundTripMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RoundTripMicroseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4137,6 +4177,26 @@ func (m *CommandBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLeaving", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLeaving = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,8 +14,9 @@ import (
 const (
 	// An owner is saturated while its queue delay exceeds maxQueueDelay.
 	maxQueueDelay = 25 * time.Millisecond
-	// The first exchange follows minSaturatedTicks. Each recent one quadruples that, since the item may be too much for any member.
-	minSaturatedTicks = 5
+	// The first exchange follows once saturated ticks outnumber the others by minSaturatedTicks, which a cold start does not reach.
+	// Each recent one quadruples that, since the item may be too much for any member.
+	minSaturatedTicks = 12
 	// A successor has at most this fraction of the saturated owner's rate.
 	maxSuccessorRateRatio = 2.0 / 3
 )
@@ -43,8 +44,8 @@ func (q *queueMonitor) getRank() time.Duration {
 
 func (q *queueMonitor) handleTick() {
 	q.remainingPenaltyTicks = max(q.remainingPenaltyTicks-1, 0)
-	if q.saturatedTicks++; q.delay <= maxQueueDelay {
-		q.saturatedTicks = 0
+	if q.saturatedTicks = min(q.saturatedTicks+1, penaltyTicks); q.delay <= maxQueueDelay {
+		q.saturatedTicks = max(q.saturatedTicks-2, 0)
 	}
 }
 
@@ -63,7 +64,7 @@ func relieveOwner(members []*member, owners []uint64, rates []float64) {
 		return 0
 	}
 	for _, saturated := range members {
-		if saturated.queue.saturatedTicks < requiredTicks {
+		if saturated.queue.saturatedTicks < requiredTicks || saturated.queue.delay <= maxQueueDelay {
 			continue
 		}
 		var successor *member

@@ -33,6 +33,7 @@ type Session struct {
 	queuedBytes      int
 	pacer            tagstorev1.FramePacer
 	echo             *tagstorev1.FrameEcho
+	roundTrip        time.Duration
 	missedHeartbeats int
 	isIdle           bool
 	// isRecipient is set by a batch, until the next tick.
@@ -99,7 +100,7 @@ func (b *Broker) TakeFrame(s *Session, now time.Duration) (frame *tagstorev1.Gat
 		s.frame, s.batches, frame.LeftSessionIds = &tagstorev1.GatewayFrame{LeftSessionIds: frame.LeftSessionIds}, s.batches[count:], nil
 	} else {
 		s.frame, s.batches = nil, nil
-		s.pacer.RecordFrame(now, tagstorev1.GetFrameInterval(cmp.Or(s.group.recipientCount, len(s.group.sessions))), count)
+		s.pacer.RecordFrame(now, tagstorev1.GetFrameInterval(cmp.Or(s.group.recipientCount, len(s.group.sessions)), s.roundTrip), count)
 	}
 	return frame, 0
 }
