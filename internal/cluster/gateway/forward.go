@@ -37,7 +37,7 @@ const (
 // byteRate averages over about rateWindow, so that a burst does not make a lane busy.
 type byteRate struct{ byteCount int }
 
-const rateWindow = 8 * sweepInterval
+const rateWindow = 4 * sweepInterval
 
 // decayCount runs every sweepInterval.
 func (r *byteRate) decayCount() { r.byteCount -= r.byteCount / int(rateWindow/sweepInterval) }
