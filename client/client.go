@@ -120,7 +120,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		gateways:     slices.Compact(slices.Sorted(slices.Values(config.Endpoints))),
 		failureTimes: map[string]time.Time{},
 		moveSignal:   make(chan struct{}, 1),
-		ranges:       rangeRouter{failureTimes: map[string]time.Time{}},
+		ranges:       rangeRouter{failureTimes: map[string]time.Time{}, busyTimes: map[string]time.Time{}},
 	}
 	c.pinClusterID(config.ClusterID)
 	c.connections = newConnectionPool(config, c.ClusterID)

@@ -89,7 +89,6 @@ type Balancer struct {
 	load  loadMeter
 	// ownsMachine is set if no other node of the map shares the machine.
 	ownsMachine bool
-	isShedding  bool
 	// mayRelocateAt follows the latest move from a saturated gateway by relocationInterval.
 	mayRelocateAt time.Duration
 }

@@ -43,6 +43,8 @@ type Gateway struct {
 // Registry holds the clients of a node and the latest table. It connects the
 // API to the Balancer, and is safe for concurrent use. The zero value is empty.
 type Registry struct {
+	isShedding atomic.Bool
+
 	mutex   sync.Mutex
 	clients map[uint64]*Client
 	lastID  uint64
@@ -121,6 +123,9 @@ func (r *Registry) chooseRedirect() (address string) {
 func (r *Registry) isStaying(client *Client) bool {
 	return client.isMovable && r.sampledAt >= client.leavingUntil
 }
+
+// IsShedding reports whether this gateway has far less spare processor time than the others.
+func (r *Registry) IsShedding() bool { return r.isShedding.Load() }
 
 // GetGateways returns the preferred gateways that answer the leader, idlest
 // first. The caller must not modify them. Only preferred gateways and voters

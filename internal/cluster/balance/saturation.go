@@ -54,8 +54,9 @@ func (b *Balancer) describeLoad(report *protocol.LoadReport) {
 	b.load.addSample(b.config.Lanes.GetBusyTime(), machineTime, b.env.Now())
 	report.MachineUtilization, report.IsSaturated = b.load.utilization, b.load.saturatedRoundCount >= delaySampleCount
 	report.MainClientID, report.CallRate = b.config.Registry.findMainClient()
-	if isShedding := shouldShed(&b.load, b.table, b.isShedding); isShedding != b.isShedding {
-		if b.isShedding = isShedding; isShedding {
+	isShedding := shouldShed(&b.load, b.table, b.config.Registry.IsShedding())
+	if b.config.Registry.isShedding.Swap(isShedding) != isShedding {
+		if isShedding {
 			b.env.Probe("balance.shedding")
 		}
 		b.config.Lanes.SetShedding(isShedding)

@@ -13,7 +13,7 @@ import (
 // same time; when both are complete it is submitted to the sequencer.
 type appendOperation struct {
 	operation
-	// Every prepare reply reads the next three fields, so they lie next to operation.
+	// Every prepare reply reads the next four fields, so they lie next to operation.
 	quorums verifiedQuorums
 	// commitBatch is set while a commit request is outstanding. Only then can
 	// the append commit, so at any other time a refusal is definite.
@@ -21,6 +21,8 @@ type appendOperation struct {
 	// skipsWrite is set while a refusal is expected. A commit request then
 	// only resolves the idempotency key and confirms the refusal.
 	skipsWrite bool
+	// isRunnable is set while scheduleAppend has the append in Gateway.runnable.
+	isRunnable bool
 
 	call backend.AppendCall
 	// serial is the index in Gateway.appends.
@@ -113,12 +115,19 @@ func (a *appendOperation) startOperation(g *Gateway) {
 }
 
 // scheduleAppend makes the next Flush advance a.
-func (g *Gateway) scheduleAppend(a *appendOperation) { g.runnable = append(g.runnable, a) }
+func (g *Gateway) scheduleAppend(a *appendOperation) {
+	if !a.isRunnable {
+		a.isRunnable, g.runnable = true, append(g.runnable, a)
+	}
+}
 
 func (g *Gateway) advanceAppends() {
 	// Advancing one append can schedule others.
 	for index := 0; index < len(g.runnable); index++ {
-		g.advanceAppend(g.runnable[index])
+		prefetchAppends(g.runnable, index)
+		a := g.runnable[index]
+		a.isRunnable = false
+		g.advanceAppend(a)
 	}
 	clear(g.runnable)
 	g.runnable = g.runnable[:0]

@@ -103,7 +103,8 @@ func (g *Gateway) sendCommitBatch(batch *commitBatch) {
 	s := &g.session
 	if len(batch.appends) > int(batch.requests.Count) {
 		var request protocol.CommitRequest
-		for _, a := range batch.appends {
+		for index, a := range batch.appends {
+			prefetchGuards(prefetchAppends(batch.appends, index))
 			g.fillCommitRequest(&request, a, g.leader.dependencyBuffer[:0])
 			g.leader.requests.AddRequest(&request)
 		}

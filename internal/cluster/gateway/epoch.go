@@ -93,7 +93,8 @@ func (g *Gateway) startEpoch() {
 	e.nextAt, e.firstWaitingLookup = g.now+e.duration, g.lookups.scans.getEnd()
 	if e.isForwarded {
 		// The forwarder's own epoch shares these frames, so they count half. The next epoch need not wait for this one.
-		e.nextAt = g.now + max(time.Duration(targetCount)*g.config.FrameInterval/2-g.config.MaxEpochWait, 0)
+		e.duration = time.Duration(targetCount) * g.config.FrameInterval / 2
+		e.nextAt = g.now + max(e.duration-g.config.MaxEpochWait, 0)
 		g.lookups.forwardLatency = g.forwards.all.GetLatency()
 	}
 	*e.getIncompleteCount(e.number + 1) = 0

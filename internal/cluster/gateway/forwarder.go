@@ -134,7 +134,7 @@ func (g *Gateway) sendForwardReplies() {
 		t.hasQuorums = hadQuorums || t.checkCount <= 0 && !slices.ContainsFunc(g.topology.replicas, t.lacksQuorum)
 		isFinished := t.hasQuorums && len(t.prepareIDs)+len(t.readIDs) == 0 || g.now >= t.expiresAt
 		if len(t.held) > 0 && (isFinished || t.hasQuorums != hadQuorums || g.now >= t.sendAt) {
-			isBusy := g.forwards.isShedding || g.forwards.totalRate.reachesRate(maxForwarderRate)
+			isBusy := g.forwards.isBusy() || g.forwards.totalRate.reachesRate(maxForwarderRate)
 			g.env.Send(t.origin, &protocol.ForwardReply{ID: t.id, IsBusy: isBusy, Replies: t.held})
 			t.held = nil
 		} else if len(t.held) > 0 {

@@ -32,6 +32,7 @@ func (g *Gateway) handleVerdicts(from protocol.NodeID, reply *protocol.VerdictBa
 		return
 	}
 	for index, a := range batch.appends {
+		prefetchTags(prefetchAppends(batch.appends, index))
 		if a.commitBatch == batch {
 			g.applyVerdict(a, new(reply.Verdicts.Get(index)))
 		}

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
@@ -98,5 +99,11 @@ func getMobility(ctx context.Context) balance.Mobility {
 		return balance.Assigned
 	default:
 		return balance.Pinned
+	}
+}
+
+func (s *Server) reportBusy(stream grpc.ServerStream) {
+	if s.clients.IsShedding() {
+		_ = stream.SetHeader(metadata.Pairs(tagstorev1.BusyHeader, "true")) // It fails only once the header was sent.
 	}
 }
