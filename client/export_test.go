@@ -55,3 +55,13 @@ func SetHeartbeatTimeout(t *testing.T, timeout time.Duration) {
 	initialHeartbeatTimeout = timeout
 	t.Cleanup(func() { initialHeartbeatTimeout = original })
 }
+
+// ListBusyGateways returns the gateways that have asked to be spared.
+func (c *Client) ListBusyGateways() (addresses []string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for address := range c.ranges.busyTimes {
+		addresses = append(addresses, address)
+	}
+	return addresses
+}

@@ -127,6 +127,11 @@ func (r *Registry) isStaying(client *Client) bool {
 // IsShedding reports whether this gateway has far less spare processor time than the others.
 func (r *Registry) IsShedding() bool { return r.isShedding.Load() }
 
+// SetShedding reports whether it changed the result of IsShedding.
+func (r *Registry) SetShedding(isShedding bool) bool {
+	return r.isShedding.Swap(isShedding) != isShedding
+}
+
 // GetGateways returns the preferred gateways that answer the leader, idlest
 // first. The caller must not modify them. Only preferred gateways and voters
 // have this table. It is at most a few rounds old, or else empty.

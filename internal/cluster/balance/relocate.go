@@ -13,6 +13,8 @@ import (
 const (
 	// relocationInterval keeps a client that saturates every gateway from moving all the time.
 	relocationInterval = 10 * time.Second
+	// Between equal machines, a smaller difference follows the clients. A move delays a hot chain for seconds.
+	minExchangeGain = protocol.FullUtilization * 35 / 100
 	// A gateway without a main client and above maxIdleUtilization has other work, such as relaying commands.
 	maxIdleUtilization = protocol.FullUtilization * 35 / 100
 )
@@ -50,7 +52,7 @@ func (b *Balancer) relocateClient(gateways []*plannedGateway) {
 
 func shouldRelocate(source, target *protocol.LoadReport) bool {
 	isIdle := target.MainClientID == 0 && target.GetLoad() <= maxIdleUtilization
-	isLighter := target.MainClientID != 0 && 2*target.CallRate <= source.CallRate && target.GetLoad()+minGain <= source.GetLoad()
+	isLighter := target.MainClientID != 0 && 2*target.CallRate <= source.CallRate && target.GetLoad()+minExchangeGain <= source.GetLoad()
 	return source.IsSaturated && source.MainClientID != 0 && (isIdle || isLighter) &&
 		target.CoreCount >= source.CoreCount && target.BenchmarkTime <= source.BenchmarkTime*5/4
 }

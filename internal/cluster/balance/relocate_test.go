@@ -23,6 +23,7 @@ func TestMainClientLeavesOnlyASaturatedGateway(t *testing.T) {
 		"saturated on the fastest machine": {saturated, report{BenchmarkTime: 200}, nil},
 		"the target has other work":        {saturated, report{BenchmarkTime: 100, Utilization: 500}, nil},
 		"the target has an equal client":   {saturated, report{BenchmarkTime: 100, Utilization: 300, MainClientID: 8, CallRate: 45}, nil},
+		"the target is hardly idler":       {saturated, report{BenchmarkTime: 100, Utilization: 550, MainClientID: 8, CallRate: 20}, nil},
 		"the target has a lighter client": {
 			saturated, report{BenchmarkTime: 100, Utilization: 300, MainClientID: 8, CallRate: 20}, []protocol.ClientMove{move, reverseMove},
 		},

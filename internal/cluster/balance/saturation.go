@@ -55,7 +55,7 @@ func (b *Balancer) describeLoad(report *protocol.LoadReport) {
 	report.MachineUtilization, report.IsSaturated = b.load.utilization, b.load.saturatedRoundCount >= delaySampleCount
 	report.MainClientID, report.CallRate = b.config.Registry.findMainClient()
 	isShedding := shouldShed(&b.load, b.table, b.config.Registry.IsShedding())
-	if b.config.Registry.isShedding.Swap(isShedding) != isShedding {
+	if b.config.Registry.SetShedding(isShedding) {
 		if isShedding {
 			b.env.Probe("balance.shedding")
 		}
