@@ -57,8 +57,8 @@ type Config struct {
 type Lanes interface {
 	// GetBusyTime returns the mean time for which their loops have run.
 	GetBusyTime() time.Duration
-	// SetShedding tells them whether to pass their epochs to other gateways.
-	SetShedding(isShedding bool)
+	// SetLoads tells them whether to pass all their epochs to other gateways, and which of those to spare.
+	SetLoads(isShedding bool, busyNodes []protocol.NodeID)
 }
 
 // Balancer is the balancing machine of one process, and a companion of its

@@ -1,6 +1,7 @@
 package balance
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -55,12 +56,28 @@ func (b *Balancer) describeLoad(report *protocol.LoadReport) {
 	report.MachineUtilization, report.IsSaturated = b.load.utilization, b.load.saturatedRoundCount >= delaySampleCount
 	report.MainClientID, report.CallRate = b.config.Registry.findMainClient()
 	isShedding := shouldShed(&b.load, b.table, b.config.Registry.IsShedding())
-	if b.config.Registry.SetShedding(isShedding) {
-		if isShedding {
-			b.env.Probe("balance.shedding")
-		}
-		b.config.Lanes.SetShedding(isShedding)
+	if b.config.Registry.SetShedding(isShedding) && isShedding {
+		b.env.Probe("balance.shedding")
 	}
+	if isShedding {
+		// The relief must not make the gateway a target for clients or for the epochs of others.
+		report.MachineUtilization = max(report.MachineUtilization, overloadUtilization)
+	}
+	b.config.Lanes.SetLoads(isShedding, listBusiestGateways(b.table))
+}
+
+// listBusiestGateways returns the slow gateways, and the busy ones among the busiest two fifths.
+func listBusiestGateways(table []protocol.GatewayLoad) (nodes []protocol.NodeID) {
+	for index, gateway := range sortByUtilization(table) {
+		if gateway.IsSlow || gateway.Utilization >= busyUtilization && 5*index >= 3*len(table) {
+			nodes = append(nodes, gateway.Node)
+		}
+	}
+	return nodes
+}
+
+func sortByUtilization(table []protocol.GatewayLoad) []protocol.GatewayLoad {
+	return slices.SortedStableFunc(slices.Values(table), func(a, b protocol.GatewayLoad) int { return cmp.Compare(a.Utilization, b.Utilization) })
 }
 
 // shouldShed reports whether the lanes should pass their epochs to other gateways. That
@@ -69,17 +86,13 @@ func shouldShed(load *loadMeter, table []protocol.GatewayLoad, isShedding bool) 
 	if len(table) < sheddingDivisor {
 		return false
 	}
-	loads := make([]protocol.Utilization, len(table))
-	for index, gateway := range table {
-		loads[index] = gateway.Utilization
-	}
-	slices.Sort(loads)
-	median := loads[len(loads)/2]
+	table = sortByUtilization(table)
+	median := table[len(table)/2].Utilization
 	if isShedding {
 		// Shedding saves about a third.
 		return load.utilization >= busyUtilization && load.utilization+minGain > median
 	}
-	return load.saturatedRoundCount >= 2 && load.utilization >= max(median+minGain, loads[len(loads)-len(loads)/sheddingDivisor])
+	return load.saturatedRoundCount >= 2 && load.utilization >= max(median+minGain, table[len(table)-len(table)/sheddingDivisor].Utilization)
 }
 
 // isOnlyNodeOnMachine reports whether the load of the machine of self says something about that node.

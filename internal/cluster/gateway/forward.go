@@ -25,8 +25,6 @@ const (
 	minForwardTimeout = 50 * time.Millisecond
 	// forwarderPenalty is how long a forwarder that timed out is not chosen.
 	forwarderPenalty = 3 * time.Second
-	// maxForwarderRate, in bytes per millisecond, bounds the prepares of a forwarder, its own included.
-	maxForwarderRate = 64 << 10
 	// maxForwarderCount bounds a gateway's connections to others.
 	maxForwarderCount = 20
 	// An epoch goes to the fastest of forwarderSampleCount random forwarders. That spreads
@@ -49,7 +47,8 @@ func (r *byteRate) reachesRate(bytesPerMillisecond int) bool {
 // forwarder is another gateway.
 type forwarder struct {
 	peerHealth
-	node protocol.NodeID
+	node   protocol.NodeID
+	isBusy bool
 }
 
 // forwardedEpoch is a request without any reply so far.
@@ -67,8 +66,8 @@ type forwardTable struct {
 	all peerHealth
 	// unanswered is indexed by request ID.
 	unanswered ring[*forwardedEpoch]
-	// ownRate measures the prepare batches of this lane, and totalRate also those that it forwards for others.
-	ownRate, totalRate byteRate
+	// ownRate measures the prepare batches of this lane.
+	ownRate byteRate
 	// peakRate measures only the largest batch of each epoch.
 	peakRate byteRate
 	// isShedding is set while this machine has far less spare processor time than the other gateways.
@@ -95,7 +94,7 @@ func (t *forwardTable) setForwarders(leader protocol.NodeID) {
 }
 
 func (f *forwarder) isAvailable(now time.Duration) bool {
-	return f.isPreferred(now, minForwardTimeout/2)
+	return !f.isBusy && f.isPreferred(now, minForwardTimeout/2)
 }
 
 // isBusy reports whether the lane should forward. The chain of a hot tag shows as one batch that is far larger than the
@@ -106,12 +105,16 @@ func (t *forwardTable) isBusy() bool {
 	return t.isShedding || t.ownRate.reachesRate(t.config.MinForwardedBytes) || peak.reachesRate(t.config.MinForwardedBytes)
 }
 
-// SetShedding makes the lane forward its epochs at any rate, and decline those of others. It must be called as a step of the machine.
-func (g *Gateway) SetShedding(isShedding bool) { g.forwards.isShedding = isShedding }
+// SetLoads must be called as a step of the machine. With isShedding, the lane forwards its epochs at any rate. It sends none to busyNodes.
+func (g *Gateway) SetLoads(isShedding bool, busyNodes []protocol.NodeID) {
+	g.forwards.isShedding = isShedding
+	for _, f := range g.forwards.forwarders {
+		f.isBusy = slices.Contains(busyNodes, f.node)
+	}
+}
 
 func (t *forwardTable) decayRates() {
 	t.ownRate.decayCount()
-	t.totalRate.decayCount()
 	t.peakRate.decayCount()
 }
 
@@ -184,9 +187,6 @@ func (g *Gateway) handleForwardReply(reply *protocol.ForwardReply) {
 		sent.forwarder.RecordReply()
 		sent.forwarder.RecordLatency(g.now - sent.sentAt)
 		g.forwards.all.RecordLatency(g.now - sent.sentAt)
-		if reply.IsBusy {
-			sent.forwarder.RecordFailure(g.now, avoidDuration, avoidDuration)
-		}
 		// A lost forwarder must not make its targets appear silent, so their requests count only now.
 		for index := range sent.request.Targets {
 			if p := g.topology.peers[sent.request.Targets[index].Node]; p != nil {

@@ -69,12 +69,10 @@ func TestSilentForwarderIsBypassed(t *testing.T) {
 }
 
 func TestUnhealthyGatewayDoesNotForward(t *testing.T) {
-	for name, degradeForwarder := range map[string]func(h *harness, requestID uint64){
-		"unresponsive": func(h *harness, _ uint64) { h.advanceTime(minForwardTimeout - machine.TickInterval) },
-		"busy": func(h *harness, requestID uint64) {
-			h.deliverMessage("forwarder", &protocol.ForwardReply{ID: requestID, IsBusy: true})
-		},
-		"down": func(h *harness, _ uint64) {
+	for name, degradeForwarder := range map[string]func(h *harness){
+		"unresponsive": func(h *harness) { h.advanceTime(minForwardTimeout - machine.TickInterval) },
+		"busy":         func(h *harness) { h.gateway.SetLoads(false, []protocol.NodeID{"forwarder"}) },
+		"down": func(h *harness) {
 			next := *h.gateway.topology.clusterMap
 			next.Version, next.Nodes = next.Version+1, slices.Clone(next.Nodes)
 			next.FindNode("forwarder").Down = true
@@ -83,7 +81,7 @@ func TestUnhealthyGatewayDoesNotForward(t *testing.T) {
 	} {
 		h := newForwardingHarness(t, "origin")
 		h.submitAppend(newRequest("", "x"))
-		degradeForwarder(h, machinetest.TakeMessages[*protocol.ForwardRequest](h.env)[0].Message.ID)
+		degradeForwarder(h)
 		h.submitAppend(newRequest("", "x"))
 		require.Equal(t, 3, h.acknowledgePrepares(), name)
 	}
@@ -107,15 +105,12 @@ func TestBurstIsNotForwarded(t *testing.T) {
 	require.Equal(t, 3, h.acknowledgePrepares())
 }
 
-func TestSheddingLaneForwardsSmallEpochsAndDeclinesThoseOfOthers(t *testing.T) {
-	origin, forwarder := newForwardingHarness(t, "origin"), newForwardingHarness(t, "forwarder")
-	origin.gateway.config.MinForwardedBytes = defaultMinForwardedBytes
-	origin.gateway.SetShedding(true)
-	forwarder.gateway.SetShedding(true)
-	origin.submitAppend(newRequest("", "x"))
-	require.Equal(t, 1, transferMessages[*protocol.ForwardRequest](origin, forwarder))
-	forwarder.acknowledgePrepares("a", "b")
-	require.True(t, machinetest.TakeMessages[*protocol.ForwardReply](forwarder.env)[0].Message.IsBusy)
+func TestSheddingLaneForwardsSmallEpochs(t *testing.T) {
+	h := newForwardingHarness(t, "origin")
+	h.gateway.config.MinForwardedBytes = defaultMinForwardedBytes
+	h.gateway.SetLoads(true, nil)
+	h.submitAppend(newRequest("", "x"))
+	require.Len(t, machinetest.TakeMessages[*protocol.ForwardRequest](h.env), 1)
 }
 
 func TestForwardedLookupIsNotHedgedWithinTheUsualLatency(t *testing.T) {

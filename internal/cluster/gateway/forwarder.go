@@ -41,24 +41,20 @@ type forwardTask struct {
 // forwardTasks holds the unfinished tasks, oldest first.
 type forwardTasks []*forwardTask
 
-// sendFrames sends the batches of request to their storage nodes, and returns the size of their records.
-func sendFrames(env machine.Environment, request *protocol.ForwardRequest) (byteCount int) {
+// sendFrames sends the batches of request to their storage nodes.
+func sendFrames(env machine.Environment, request *protocol.ForwardRequest) {
 	for _, frame := range request.Targets {
 		replica := protocol.Address{Node: frame.Node, Actor: protocol.ActorReplica}
 		isMalformed := slices.ContainsFunc(frame.RecordIndexes, func(index uint32) bool { return int(index) >= len(request.Records) })
 		if frame.PrepareID != 0 && !isMalformed {
-			for _, index := range frame.RecordIndexes {
-				byteCount += len(request.Records[index].Record)
-			}
 			env.Send(replica, &protocol.PrepareBatch{ID: frame.PrepareID, Lease: request.Lease, Records: selectRecords(request.Records, frame.RecordIndexes)})
 		}
 		sendLookups(env, replica, frame.Lookups)
 	}
-	return byteCount
 }
 
 func (g *Gateway) handleForwardRequest(from protocol.Address, request *protocol.ForwardRequest) {
-	g.forwards.totalRate.byteCount += sendFrames(g.env, request)
+	sendFrames(g.env, request)
 	g.forwardTasks.addTask(from, request, g.now)
 	if !g.forwards.isBusy() {
 		// The lane's own next epoch shares the frames.
@@ -134,8 +130,7 @@ func (g *Gateway) sendForwardReplies() {
 		t.hasQuorums = hadQuorums || t.checkCount <= 0 && !slices.ContainsFunc(g.topology.replicas, t.lacksQuorum)
 		isFinished := t.hasQuorums && len(t.prepareIDs)+len(t.readIDs) == 0 || g.now >= t.expiresAt
 		if len(t.held) > 0 && (isFinished || t.hasQuorums != hadQuorums || g.now >= t.sendAt) {
-			isBusy := g.forwards.isBusy() || g.forwards.totalRate.reachesRate(maxForwarderRate)
-			g.env.Send(t.origin, &protocol.ForwardReply{ID: t.id, IsBusy: isBusy, Replies: t.held})
+			g.env.Send(t.origin, &protocol.ForwardReply{ID: t.id, Replies: t.held})
 			t.held = nil
 		} else if len(t.held) > 0 {
 			g.env.ScheduleFlush(t.sendAt)

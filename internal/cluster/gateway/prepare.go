@@ -119,7 +119,6 @@ func (g *Gateway) addToPrepareBatch(p *peer, a *appendOperation, parts recordPar
 		g.prepares.addRecord(p, g.session.getSequence(a.serial), a.stored.keyEntry)
 	}
 	g.forwards.ownRate.byteCount += batch.byteCount - previousByteCount
-	g.forwards.totalRate.byteCount += batch.byteCount - previousByteCount
 	batch.waiterCount++
 	a.deliveries = append(a.deliveries, delivery{batch: batch, parts: parts})
 }

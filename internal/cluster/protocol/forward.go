@@ -23,9 +23,7 @@ type ForwardedFrame struct {
 
 // ForwardReply holds some of the replies to a ForwardRequest.
 type ForwardReply struct {
-	ID uint64
-	// IsBusy is set if the sender has no capacity for further requests.
-	IsBusy  bool
+	ID      uint64
 	Replies []ForwardedReply
 }
 
@@ -55,7 +53,6 @@ func (f *ForwardedFrame) Code(c *Codec) {
 // Code implements Codable.
 func (m *ForwardReply) Code(c *Codec) {
 	c.Fixed64(&m.ID)
-	c.Bool(&m.IsBusy)
 	CodeSlice(c, &m.Replies, (*ForwardedReply).Code)
 }
 

@@ -79,8 +79,8 @@ func (lanes laneGroup) GetBusyTime() (mean time.Duration) {
 	return mean
 }
 
-func (lanes laneGroup) SetShedding(isShedding bool) {
+func (lanes laneGroup) SetLoads(isShedding bool, busyNodes []protocol.NodeID) {
 	for _, lane := range lanes {
-		lane.loop.Post(func() { lane.machine.SetShedding(isShedding) })
+		lane.loop.Post(func() { lane.machine.SetLoads(isShedding, busyNodes) })
 	}
 }
