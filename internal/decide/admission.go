@@ -11,13 +11,14 @@ import (
 
 // A decision that needs a lock or a read rejoins its chain after the newer ones, and so lies behind the next cut too.
 // After starvingCutCount cuts it is starving, and its route admits no other decisions until it has finished.
-const starvingCutCount = 8
-
-func (d *decision) isStarving() bool { return d.cutCount >= starvingCutCount }
+// A route with a full window allows twice as many, since it may then pause for as long as its slowest lock takes.
+const starvingCutCount = 4
 
 // recordCut follows a failed dependency of d.
 func (d *decision) recordCut() {
-	if d.cutCount++; d.cutCount == starvingCutCount {
+	d.cutCount++
+	if !d.isStarving && (d.cutCount >= 2*starvingCutCount || d.cutCount >= starvingCutCount && d.route.admittedCount < minWindowSize) {
+		d.isStarving = true
 		d.route.starvingCount++
 	}
 }
@@ -74,7 +75,7 @@ func (s *scheduler) getQueueDelay(now time.Duration) time.Duration {
 
 // deferRestart reports whether d must wait for admission again, because the capacity of its route has shrunk.
 func (s *scheduler) deferRestart(d *decision) bool {
-	if !d.isAdmitted || d.isStarving() || d.route.admittedCount <= s.getRouteCapacity(d.route) {
+	if !d.isAdmitted || d.isStarving || d.route.admittedCount <= s.getRouteCapacity(d.route) {
 		return false
 	}
 	d.isAdmitted = false
@@ -89,10 +90,10 @@ func (s *scheduler) leaveRoute(d *decision) {
 		return
 	}
 	route := d.route
-	if d.isStarving() {
+	if d.isStarving {
 		route.starvingCount--
 	}
-	d.isAdmitted, d.cutCount = false, 0
+	d.isAdmitted, d.isStarving, d.cutCount = false, false, 0
 	for route.admittedCount--; route.backlog != nil && route.admittedCount < s.getRouteCapacity(route); {
 		queue := &route.backlog.restarted
 		if queue.isEmpty() {

@@ -67,7 +67,7 @@ type decision struct {
 	original *dcb.KeyStatus
 
 	executionCount, failureCount, conflictCount, cutCount int
-	needsLookup, isAdmitted                               bool
+	needsLookup, isAdmitted, isStarving                   bool
 	lockPolicy                                            lockPolicy
 }
 
