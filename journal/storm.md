@@ -42,3 +42,23 @@ Together, at `204778a`, which also has other work on the heap and the sockets: t
 | 50,000, old code | 219–291 | 219–295 | 10–12 | 7.5–7.9 | 1.28–1.51 |
 
 A ratio below 1 is a disturbed calm phase. Against the median calm p99, 8.4 ms, the ratio at 50,000/s is 1.1 to 1.2.
+
+## Plain clients that reread the tag
+
+50,000 attempts/s for 8 s, with the load on its own machines, 2-core servers, no TLS, and one run per cell. Each cell has the commit rate as a share of
+the lone writer's, and the bystanders' p99 over its calm value. Reading the whole tag at that rate would take several GB/s, so nearly all such attempts must be refused.
+
+| Servers | Design | Go | Unary gRPC | gRPC, rereading | HTTP, rereading |
+|--:|---|--:|--:|--:|--:|
+| 18 | Before | 135%, 1.52 | 135%, 4.1 | did not finish | did not finish |
+| 18 | One reread at a time per lane, which takes its head after waiting | 110%, 1.37 | 71%, 6.6 | 100%, 5.6 | 47%, 6.5 |
+| 42 | Turns of 2,048 events (`b726200`) | 98%, 1.32 | 85%, 1.61 | 59%, 1.13 | 50%, 1.21 |
+
+- With 18 servers, the few gateways were saturated by unary calls and their refusals. The profile is gRPC's and `net/http`'s own work.
+- A client that reads only new events also starts with whole reads. Single turns starved some of those for 10 s, so a turn got several reads.
+- In the third row, a read whose small page overflowed went through the queue twice, and was usually refused the second time. Full pages now go first,
+  and turns are smaller and more frequent.
+- A cache of hot histories in the gateway would spare the replicas, but not the links to the clients. It was not built.
+
+HTTP appends to one node of three held 7,000 to 11,000/s with 12,000 to 50,000/s offered, from a client with at most 8,000 calls in flight. A client without that
+bound and with a 2 s timeout fell to 900/s on a shared machine, without one `overloaded`: its calls probably expired in its own queue, and each timeout closes a connection.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/placement"
@@ -17,19 +18,22 @@ const (
 	// minRereadEvents is the page length from which the reads of a contended item wait for each other.
 	minRereadEvents = 32
 	// turnEventCount bounds the events that the reads of one turn return, unless it has only one.
-	turnEventCount = 2048
-	// maxWaitingTurns bounds the reads that wait for one item. Further ones are refused.
-	maxWaitingTurns = 4
-	maxRereadItems  = 64
+	turnEventCount = 768
+	// A read is refused after maxRereadWait, or at once if it has a small page and maxWaitingRereads wait.
+	maxRereadWait     = time.Second
+	maxWaitingRereads = 256
+	maxRereadItems    = 64
 	// An item has few replicas however many gateways read it. So after each turn, a lane
 	// pauses for that turn's duration per gatewaysPerPause other gateways, up to maxPauseFactor times.
 	gatewaysPerPause = 3
-	maxPauseFactor   = 4
+	maxPauseFactor   = 2
 )
 
 // rereadQueue orders the reads of one item.
 type rereadQueue struct {
-	item    protocol.Fingerprint
+	item protocol.Fingerprint
+	// waiting starts with the reads that have a full page, whose number the node's memory bounds.
+	// The others return in that form if their page overflows, and must not lose a second turn.
 	waiting []*readOperation
 	// turnLength is the number of reads in a turn.
 	turnLength int
@@ -63,12 +67,27 @@ func (queues rereadQueues) findQueue(r *readOperation) *rereadQueue {
 	return nil
 }
 
+var errTooManyRereads = credit.NewRefusal("too many reads of the whole history of a contended item are waiting; read only the new events")
+
 func (q *rereadQueue) addRead(g *Gateway, r *readOperation) {
-	if len(q.waiting) >= maxWaitingTurns*q.turnLength {
-		r.failOperation(g, credit.NewRefusal("%d reads of the whole history of a contended item are waiting; read only the new events", len(q.waiting)))
-		return
+	switch {
+	case r.call.MaxResultBytes == 0:
+		fullCount := sort.Search(len(q.waiting), func(index int) bool { return q.waiting[index].call.MaxResultBytes != 0 })
+		q.waiting = slices.Insert(q.waiting, fullCount, r)
+	case len(q.waiting) < maxWaitingRereads:
+		q.waiting = append(q.waiting, r)
+	default:
+		r.failOperation(g, errTooManyRereads)
 	}
-	q.waiting = append(q.waiting, r)
+}
+
+func (q *rereadQueue) refuseLateReads(g *Gateway) {
+	q.waiting = slices.DeleteFunc(q.waiting, func(r *readOperation) bool {
+		if g.now-r.startedAt >= maxRereadWait {
+			r.failOperation(g, errTooManyRereads)
+		}
+		return r.finished
+	})
 }
 
 // detectRereads opens a queue if the page of r is the long history of a contended item.
@@ -79,7 +98,9 @@ func (g *Gateway) detectRereads(r *readOperation) {
 	}
 	turnLength := max(turnEventCount/len(r.events), 1)
 	if q := queues.findQueue(r); q != nil {
-		q.turnLength = turnLength
+		if r.call.MaxResultBytes == 0 || !r.truncated {
+			q.turnLength = turnLength
+		}
 		return
 	}
 	for item := range r.iterateWholeItems {
@@ -110,6 +131,7 @@ func (g *Gateway) advanceRereads() {
 		default:
 			q.running, q.startedAt = q.waiting[0], g.now
 			q.startReads(g, min(q.turnLength, len(q.waiting)))
+			q.refuseLateReads(g)
 		}
 		return false
 	})

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -29,11 +30,15 @@ func TestRereadsOfAContendedItemRunInTurnAtFreshHeads(t *testing.T) {
 	h.answerHeads(initialHead + 1)
 	h.answerLookups(findHistory)
 
-	var reads []*outcome[dcb.ReadPage]
-	for range 1 + maxWaitingTurns*turnLength {
+	reads := []*outcome[dcb.ReadPage]{h.submitRead(reread)}
+	smallReads := make([]outcome[dcb.ReadPage], maxWaitingRereads+1)
+	for index := range smallReads {
+		h.backend.SubmitReads([]backend.ReadCall{{Request: &reread, MaxResultBytes: 1000, Done: smallReads[index].recordResult}})
+	}
+	for range 4 * turnLength {
 		reads = append(reads, h.submitRead(reread))
 	}
-	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(h.submitRead(reread).err))
+	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(smallReads[maxWaitingRereads].err))
 	for turn := range 2 {
 		head, read := uint64(initialHead+2+turn), reads[turn*turnLength]
 		h.answerHeads(head)
@@ -48,6 +53,8 @@ func TestRereadsOfAContendedItemRunInTurnAtFreshHeads(t *testing.T) {
 	}
 	require.Len(t, incremental.result.Events, historyLength-1)
 	require.False(t, reads[len(reads)-1].done)
+
+	require.False(t, smallReads[0].done, "reads with a full page go first")
 
 	h.advanceTime(contentionTimeout + expiryInterval)
 	h.answerHeads(initialHead + 5)
