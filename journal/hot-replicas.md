@@ -55,6 +55,47 @@ Ten minutes at the peak, and an index beyond memory, were not measured.
 
 The disks then held 1,828 bytes per event. The goal of 1,300 still needs one of the format changes in [key-entries.md](key-entries.md).
 
+## Long runs
+
+A ten-minute `limit` run held 305,000/s for three minutes, and then two replicas saturated for good. They were first taken for the hot set. They were an ordinary
+set, with two slow machines and a lost third one.
+
+These costs grow with the data. Shares are of the storage processes' time, at 20 and at 312 s of one run:
+
+| Work | Early | Late | Why |
+|---|--:|--:|---|
+| Reading old events | 0.6% | 8.1% | More buyers have already bought that show. Their events are beyond the tail: about 1,750 disk reads per second and node after ten minutes, by calculation |
+| Filters | 2.9% | 5.3% | More runs |
+| Index blocks | 1.7% | 3.6% | The same buyers, and false positives |
+| Merges | 0 | 4.4% | |
+
+| Change | Alone |
+|---|---|
+| Each flush adds its memtable to the prefix sums | A repeated total reads no run. Loading the sums falls from 3.4% at 20 s to 1.2%. No gain within the first 12 million appends of `BenchmarkNode` |
+| Dense pages in the prepared table | 6% less time per prepare in `BenchmarkNode`. The search for sparse pages had taken 8% of the hot set during resends |
+| The log uses the page cache only for an eighth of the memory | By calculation it had switched to buffered writes after 150 s, which cost [0.07 cores and 1.2 ms](group-commit.md) and displace the index |
+| `readahead` for all scattered reads of a batch, then the reads | In a microbenchmark with batches of 5: 20 to 28 µs of CPU per read, instead of 75. `O_DIRECT` took 44 to 72 µs. On the cluster only 8.1% to 6.7% |
+| A late reply doubles its wait after each part | Replicas that were behind had sent up to 2,100 frames a second instead of 1,200, each for about 0.15 ms |
+| A short scan shares the acknowledgment's frame | Not measured alone |
+| A feed frame is applied in slices | Lookup p99 8.8 instead of 10.7 ms at equal CPU time, rotating within one run |
+| Homes avoid hot, slow and incomplete replica sets | Not measured alone |
+| No hedge to a replica that is as late as the first | The budget is a sixteenth of all lookups, which is half of one set's. Not measured alone |
+| The scrub yields to a busy log | Disk reads 6 to 1 MB/s |
+| No second checksum of an entry that never left memory; a table in `hashStructure` | 2% of the profile; 2.3 to 1.9 µs per block |
+
+Starting the task before the write, so that the write gets the loop's core, changed nothing. Four threads lowered the acknowledgment's p99 by 1.3 ms, for 0.04 more busy cores.
+
+Two runs of 325 s in the `limit` style, on different machines, with one storage node down from second 190 to 250. The answers were not checked.
+The first had neither groups, `readahead` nor the doubling wait, and lost a further machine near its end. The second lacked only the rule for hedges.
+
+| Check stage, ms (median busy cores) | Second 20 | 175 | 270 | 312 | The node was current |
+|---|--:|--:|--:|--:|---|
+| First | 9 (1.21) | 17 (1.28) | 40 (1.43) | 62 (1.46) | Never; the lag stayed at 20 million |
+| Second | 10 (1.12) | 13 (1.25) | 18 (1.33) | 42 (1.34) | After about 80 s, as the load ended |
+
+Not built: exact fingerprints of an event's other tags in each posting. They would spare a total its disk reads, for 8 bytes or more per posting, but `Decide` needs the events anyway.
+Moving partitions off the hot machines would copy gigabytes during the peak.
+
 ## Catching up
 
 A node that was killed for 12 s needed 2 s for its replay, and was then 5.6 million positions behind. It was current 18 s later, at twice the head's speed. All purchases were
