@@ -93,7 +93,11 @@ The first had neither groups, `readahead` nor the doubling wait, and lost a furt
 | First | 9 (1.21) | 17 (1.28) | 40 (1.43) | 62 (1.46) | Never; the lag stayed at 20 million |
 | Second | 10 (1.12) | 13 (1.25) | 18 (1.33) | 42 (1.34) | After about 80 s, as the load ended |
 
-Not built: exact fingerprints of an event's other tags in each posting. They would spare a total its disk reads, for 8 bytes or more per posting, but `Decide` needs the events anyway.
+A third run, in the `decide` style with all changes, had a check stage of 12, 9 and 10 ms at seconds 20, 175 and 225, and 1.10 to 1.20 busy cores. Its profiles show no reads of old events.
+The returning node, one of the slowest machines, was itself saturated, and current after 72 s. Another machine was lost meanwhile; copying its partitions raised the median machine to 1.43 busy cores
+and the check stage to 21 ms. **The hot set has no slack:** it stayed near 1.45 busy cores, and after a stall of the whole cluster at second 152 its lookups were late for 8 s.
+
+Not built: exact fingerprints of an event's other tags in each posting. They would spare a total its disk reads, for 8 bytes or more per posting and a new run format.
 Moving partitions off the hot machines would copy gigabytes during the peak.
 
 ## Catching up

@@ -57,6 +57,9 @@ at a load average of 120; it was not repeated.
 | S2's better mode | 1,660 | 2,310 bytes in 8.3 µs |
 | The payload only on the home, and postings on the other partitions | 1,300 | A read of one tag would need the homes of all its events, and a second round trip |
 
+The last row is the only one that reaches the goal. It stays rejected: a partition without a quorum would then stop the reads of nearly every tag.
+[Groups](group-commit.md) halve the padding, which saves about 50 bytes by calculation.
+
 ## Checks
 
 - With 600,000 events of one single tag on 12 nodes, most have one home. Four alternating whole-log reads took 2.2 to 2.7 s before and
