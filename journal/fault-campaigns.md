@@ -65,7 +65,7 @@ Not checked: rates near the peak, separate machines, power loss outside the simu
 
 ### Starvation behind repeated cuts
 
-This is open. With 300 callers, exceeded limits, racing keys and other writers cut the hottest chain up to 15 times a second. About 300 commands a second
+[decision-tail.md](decision-tail.md#starvation) has the later fix. With 300 callers, exceeded limits, racing keys and other writers cut the hottest chain up to 15 times a second. About 300 commands a second
 were answered, but some of that route's reached their deadline of 30 s. Without any fault, waits reached 17 s. `ead39c6` has it too: 13 s in a run of 15 s, against 14 s.
 
 Traces show over 60 consecutive `dependency_failed` for one command, mostly with a narrow item that many commands share. The probable cause is that such
