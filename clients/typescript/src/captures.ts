@@ -2,7 +2,7 @@
 // a copy of the command would fail that. A pure function gets such an object only through the variables that
 // its source text names. So the objects that these variables reach are the only ones whose identity can matter.
 
-import { importBuiltin } from "./code_id.js";
+import { importBuiltin } from "./builtin.js";
 import { isNode } from "./graph.js";
 
 const IDENTIFIER = /[\p{ID_Start}$_][\p{ID_Continue}$]*/gu;

@@ -1,6 +1,8 @@
 // The source text of a decider's functions omits the helpers and constants that they use. So
 // code is identified as in the Go client, by the whole program: every module that is loaded at the registration.
 
+import { importBuiltin } from "./builtin.js";
+
 /** Returns a hash of the program and of `parts`, or "" if there is no `programId` and the modules are unknown. */
 export async function computeCodeId(programId: string | undefined, parts: unknown[]): Promise<string> {
   programId ||= await hashProgram().catch(() => "");
@@ -19,12 +21,6 @@ export function findVariantIndex(client: object, name: string, functions: Functi
   variantsByClient.set(client, variantsByName.set(name, variants));
   const index = variants.findIndex((variant) => variant.every((element, index) => element === functions[index]));
   return index >= 0 ? index : variants.push(functions) - 1;
-}
-
-/** The variable hides the import from bundlers for other runtimes. */
-export function importBuiltin(name: string): Promise<any> {
-  const specifier = `node:${name}`;
-  return import(/* webpackIgnore: true */ /* @vite-ignore */ specifier);
 }
 
 async function hashValue(value: unknown): Promise<string> {

@@ -5,8 +5,10 @@ import { checkFields } from "./validation.js";
 /** setTimeout treats a longer delay as 1 ms. */
 const MAX_TIMEOUT_MS = 2 ** 31 - 1;
 
+export type ResolvedOptions = Required<Omit<ClientOptions, "fetch">> & Pick<ClientOptions, "fetch">;
+
 /** Validates `options` and applies the defaults. */
-export function resolveOptions(options: ClientOptions): Required<ClientOptions> {
+export function resolveOptions(options: ClientOptions): ResolvedOptions {
   checkFields("the client's options", options, {
     endpoints: true,
     token: true,
@@ -30,8 +32,7 @@ export function resolveOptions(options: ClientOptions): Required<ClientOptions> 
       options.subscriptionIdleTimeoutMs ?? 10_000,
       1,
     ),
-    // Browsers refuse a call of fetch as a method of another object.
-    fetch: (input, init) => (options.fetch ?? fetch)(input, init),
+    fetch: options.fetch,
   };
 }
 

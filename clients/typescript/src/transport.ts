@@ -2,10 +2,12 @@ import { waitForRetry } from "./backoff.js";
 import { Batcher } from "./batcher.js";
 import { isTransient, parseError, TagstoreError } from "./error.js";
 import { FenceTokens } from "./fence.js";
+import { sendRequest, type HttpResponse } from "./http.js";
 import { parseJSON } from "./json.js";
+import type { ResolvedOptions } from "./options.js";
 import { ReceivedPositions, type Bounds } from "./positions.js";
 import { Semaphore } from "./semaphore.js";
-import type { CallOptions, ClientOptions } from "./types.js";
+import type { CallOptions } from "./types.js";
 
 const CLUSTER_ID_HEADER = "Tagstore-Cluster-Id";
 const BARE_POSITIONS_HEADER = "Tagstore-Bare-Positions";
@@ -24,7 +26,7 @@ const CONNECT_SYSTEM_CALLS: unknown[] = ["connect", "getaddrinfo"];
 export interface Call extends CallOptions {
   path: string;
   body?: string;
-  method?: "DELETE";
+  method?: "GET" | "POST" | "DELETE";
   /** The name of the call in a batch, if it may be part of one. */
   operation?: "append" | "read" | "count";
   /** True if a send without an answer may have committed. */
@@ -49,7 +51,7 @@ export class Transport {
   readonly #appends: Semaphore;
   readonly #reads: Semaphore;
 
-  constructor(readonly options: Required<ClientOptions>) {
+  constructor(readonly options: ResolvedOptions) {
     this.clusterId = options.clusterId;
     this.#appends = new Semaphore(MAX_PERMIT_COUNT, options);
     this.#reads = new Semaphore(MAX_PERMIT_COUNT, options);
@@ -159,23 +161,21 @@ export class Transport {
     try {
       const response = await applyTimeout(this.#sendRequest(index, call, controller.signal));
       this.#pinClusterId(response);
-      if (!response.ok || !response.body) {
-        const body = await applyTimeout(response.text());
-        throw parseError(body) ?? new Error(`HTTP status ${response.status}: ${body.slice(0, MAX_QUOTED_BODY_LENGTH)}`);
-      }
-      const reader = response.body.getReader();
-      // Node.js 20 forgets the signal of a request that it has not cloned, once the headers have arrived.
-      controller.signal.addEventListener("abort", () => reader.cancel().catch(() => {}));
-      const decoder = new TextDecoder();
-      for (;;) {
-        const { done, value } = await applyTimeout(reader.read());
+      let errorBody = "";
+      while (!isComplete) {
+        const text = await applyTimeout(response.readText());
         controller.signal.throwIfAborted();
-        isComplete = done;
-        if (done) return;
-        yield decoder.decode(value, { stream: true });
+        if (text === undefined) isComplete = true;
+        else if (response.status < 300) yield text;
+        else errorBody += text;
       }
+      if (response.status >= 300)
+        throw (
+          parseError(errorBody) ??
+          new Error(`HTTP status ${response.status}: ${errorBody.slice(0, MAX_QUOTED_BODY_LENGTH)}`)
+        );
     } catch (error) {
-      throw this.#convertFailure(index, call, error);
+      throw this.#convertFailure(index, call, controller.signal.reason ?? error);
     } finally {
       call.signal?.removeEventListener("abort", abortRequest);
       if (!isComplete) abortRequest(); // Closes the connection when the consumer stops early.
@@ -183,18 +183,22 @@ export class Transport {
   }
 
   /** Fails only for a request without the cluster ID, since the server checks the others. */
-  #pinClusterId({ ok, headers }: Response): void {
-    const actual = headers.get(CLUSTER_ID_HEADER);
+  #pinClusterId({ status, getHeader }: HttpResponse): void {
+    const actual = getHeader(CLUSTER_ID_HEADER);
     this.clusterId ||= actual ?? "";
     if (actual === this.clusterId) {
-      const sharedPosition = headers.get(SHARED_POSITION_HEADER);
+      const sharedPosition = getHeader(SHARED_POSITION_HEADER);
       if (sharedPosition) this.received ??= new ReceivedPositions(Number(sharedPosition));
-    } else if (ok && actual) {
+    } else if (status < 300 && actual) {
       throw new Error(`cluster "${actual}" executed the request; expected cluster "${this.clusterId}"`);
     }
   }
 
-  #sendRequest(index: number, { path, body, method, hasKnownPositions }: Call, signal: AbortSignal): Promise<Response> {
+  #sendRequest(
+    index: number,
+    { path, body, method, hasKnownPositions }: Call,
+    signal: AbortSignal,
+  ): Promise<HttpResponse> {
     const { endpoints, token, clusterId } = this.options;
     const headers = {
       ...(body && { "Content-Type": "application/json" }),
@@ -203,15 +207,8 @@ export class Transport {
       // Only a cluster ID from the application tells where its stored positions come from.
       ...(!clusterId && !hasKnownPositions && { [BARE_POSITIONS_HEADER]: "true" }),
     };
-    return this.options.fetch(endpoints[index] + path, {
-      method: method ?? (body ? "POST" : "GET"),
-      headers,
-      body,
-      signal,
-      // With any other values, fetch clones the request, which doubles its CPU time.
-      redirect: "error",
-      window: null,
-    });
+    method ??= body ? "POST" : "GET";
+    return sendRequest({ url: endpoints[index] + path, method, headers, body, signal }, this.options.fetch);
   }
 
   #convertFailure(index: number, call: Call, error: unknown): TagstoreError {

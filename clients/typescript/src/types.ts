@@ -152,6 +152,6 @@ export interface ClientOptions {
   retryTimeoutMs?: number;
   /** Time without response bytes after which a subscription reconnects. Default 10,000; heartbeats come every 3,000. */
   subscriptionIdleTimeoutMs?: number;
-  /** Replaces the global `fetch`, for example to add tracing or a certificate authority. */
+  /** Replaces node:http or the global `fetch`, for example to add tracing or a certificate authority. */
   fetch?: typeof fetch;
 }

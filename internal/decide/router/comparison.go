@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,8 +22,8 @@ import (
 // After a difference in 2 or 3, the two members exchange no more commands.
 
 const (
-	initialTrialCount = 32
-	trialInterval     = 256
+	initialTrialCount    = 32
+	defaultTrialInterval = 256
 	// A difference after a commit is an error unless repetitionCount more runs differ among
 	// themselves. Such rules, which may iterate over a map, could have given the owner's outcome.
 	repetitionCount = 64
@@ -64,8 +65,8 @@ type trialQueue struct {
 	checks    []Check
 }
 
-func (q *trialQueue) recordCommand(id uint64, command *decide.Command) {
-	if q.sentCount++; q.sentCount <= initialTrialCount || q.sentCount%trialInterval == 0 {
+func (q *trialQueue) recordCommand(id uint64, command *decide.Command, interval int) {
+	if q.sentCount++; q.sentCount <= initialTrialCount || q.sentCount%cmp.Or(interval, defaultTrialInterval) == 0 {
 		q.ids, q.checks = append(q.ids, id), append(q.checks, Check{Command: command})
 	}
 }

@@ -184,7 +184,7 @@ func (f *forwarder) sendCommand(command *decide.Command, owner *remoteOwner) {
 		f.message.TimeoutMilliseconds = uint32(min(max(command.Deadline-f.now, 0).Milliseconds()+1, math.MaxUint32))
 	}
 	entry.size = owner.link.enqueueMessage(commandsField, &f.message)
-	owner.link.trials.recordCommand(entry.id, command)
+	owner.link.trials.recordCommand(entry.id, command, f.config.TrialInterval)
 	owner.unansweredBytes += entry.size
 	f.reporter.forwardedBytes += uint64(entry.size)
 	f.unansweredCount++

@@ -64,6 +64,8 @@ type Config struct {
 	HasReplyFormat bool
 	// RunChecks, if set, lets members compare their rules (comparison.go). After an error, the host must stop.
 	RunChecks func([]Check) error
+	// TrialInterval, unless 0, is the number of commands per trial after the first ones of a link.
+	TrialInterval int
 	// OnDecline, if set, observes each command that runs here because its owner has other rules.
 	OnDecline func(error)
 }

@@ -8,6 +8,9 @@ import (
 	"github.com/wildgate/tagstore/internal/decide/witness"
 )
 
+// trialInterval exceeds maxRunCount, because a trial is a task of its own that interrupts the batches of a hot item.
+const trialInterval = 4 * maxRunCount
+
 // textCodec is the decide.StateCodec of the states that are already in the worker's encoding.
 type textCodec struct{}
 
