@@ -1,0 +1,67 @@
+# CPU time of a purchase in the client
+
+## Problem
+
+One 32-core machine with 3 nodes and 16 ordinary clients has 106 µs of CPU time per purchase at 300,000/s, and needs about 75 to hold the latency limits.
+It took 48 µs on the servers and 53 on the clients. On 48 machines each client collected garbage six times a second, which added about 20 ms to the p99 of forwarding.
+
+The client's profile (16 processes, 310,000/s, separate machines) was flat, and most samples were first accesses to new memory:
+
+| Part | Share |
+|---|--:|
+| Allocation, with assists | 16.6% |
+| Background marking and sweeping | 10.7% |
+| The scheduler | 9.1% |
+| System calls for sockets | 5.4% |
+| `select`, mostly on the callers' shared context | 4.9% |
+| Stack growth of the callers' goroutines | 3.7% |
+| Encoding appends | 1.7% |
+
+## Changes
+
+Bytes are per purchase, from allocation profiles or type sizes. The hosts withheld up to half of the CPU time during this work, so no change could be timed alone.
+
+| Change | Gain |
+|---|---|
+| The call holds the command, and codecs and the hash take its address | Three copies of the command, about 300 bytes |
+| Commands, replies and witnesses are encoded into reused buffers | About 300 bytes |
+| A decoded command's strings share one allocation; query items are not copied | 5 allocations, 155 bytes |
+| The second decision of a forwarded command does not clone its events | 337 bytes |
+| Encodings of calls and gRPC messages are pooled | About 700 bytes |
+| The entry of an item that one decision has used is reused | 467 bytes |
+| The gateway recycles its call and decoded request, but not their strings | About 1,000 bytes on the server |
+| A waiting call reserves 768 bytes of stack, so the runtime starts goroutines with 4 KiB | Building the command fell from 8.2 to 4.7% of the profile |
+
+Together with the router's reuse of frames, marking fell to 4.3% and allocation to 11.1% of a client's profile on one machine. In the same period the origin began
+to decide each forwarded command again, which costs about 7%. The net gain is small: 48 + 53 µs became 46 + 48 in the quietest run of each.
+
+## Not built, or no gain
+
+| Option | Why |
+|---|---|
+| A compact wire form for consecutive chain members | Decoding was 5.7% of a gateway's CPU time, and mostly allocation. Repeated names are about 100 of a member's bytes. Recycling removed more than a second format could |
+| Recycling the request's bytes too | Its strings alias them, and any later use of a tag in the gateway would silently corrupt it |
+| Recycling the caller's `Decide` call (460 bytes) | Trials and finished decisions may refer to it after its answer |
+| A ballast in the library | It would cut the collections, but changes the memory of every application |
+| One watcher per context, in place of `select` | It helps only callers that share a context, as the benchmark does |
+| Profile-guided optimization of the binary | Server 43 to 45 µs in three of four runs, against 43 to 50 without. The noise was larger than the difference, and a build took 50 s against 20 |
+
+The server's profile is as flat: after system calls (14.5%), no function has over 3.2%. Reaching 75 µs needs fewer steps per purchase, not cheaper ones.
+
+## Evidence in lock notes
+
+Samples with their tags made a note 128 to 300 bytes in place of 40, and raised the leader's commit stage from 23 to 30 ms. A note now names its evidence
+by a hash, except in the first 128 after a new set and in one of 32. A receiver that lacks the set reads the item's events, so only states of at most 2,048 events are abbreviated.
+
+## Workers
+
+| Finding | Change |
+|---|---|
+| Each trial copied an initial state of 80,000 seats three times, until the workers lost their sessions | A trial does not fold, and `decide` gets a view of a large initial state |
+| Each witness tried to export that map, at 7 ms | A refusal is remembered in the worker and the gateway |
+| Each frame of replies cost the origin a task | The replies of queued frames share one |
+| Half of the owner's tasks were trials | One per 4,096 commands in place of 256 |
+| `fetch` and its streams took a quarter of the owner's thread | `node:http` |
+| Equal folds counted as different, because an encoding depends on which constants a worker has seen change | The evidence hashes a canonical encoding |
+
+A Go map of 80,000 seats costs 36 µs per decision against 6.3 for a counter (`BenchmarkResoldSeats`, 2,000 calls in flight), with both copies hashed in parallel once per batch.
