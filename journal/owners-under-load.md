@@ -91,6 +91,8 @@ The adaptive backlog limit and the simulator's copy of the driver's loop are gon
 
 ## Open
 
+[relays.md](relays.md) and [configurations.md](configurations.md) have the later changes.
+
 - A deploy with baskets does not recover within 10 s for 2 of 10 simulator seeds. Their states have no exact copy, so each cut folds a history again, on saturated processes.
 - The hot owner also serves its own 19,000 callers a second. Its loop is 50% busy at 55,000 decisions/s, and up to 95% in other half seconds, probably during garbage collection.
 - A command that was merely in flight to two lost owners fails like the one that crashed them.

@@ -64,3 +64,23 @@ At 250,000/s:
 | The hot owner shares its machine with a second process, at 310,000/s | It kept the show for 120 s. Answers come in bursts, so it never seemed saturated in five reports in a row; that is a guess from the code. The signal is now smoothed, and must last 1.2 s, since moves in a cold start cost 4 s |
 | All servers are down for 3 s, at 310,000/s | Other shows have their rate 4 s after the start, and the hot show after 7 s. The backlog is gone after 12 s |
 | Passing the tag filter to the successor | Not built: it has up to 64 MiB, answers depend on it, and it does not help after a crash |
+| All servers are down for 30 s, at 310,000/s | Other shows have their rate after 5 s, and the hot show after 9.7 s. Relays that returned late were then avoided for 30 s, which left two, with a transit of 40 ms. That penalty is now 2 s, without another run |
+| Three busy loops beside a hot owner that is 58% busy, at 310,000/s | The show moves after 1.5 s. Its successor sells only about 42,000/s for the remaining 17 s, with its executor half idle |
+
+## Size
+
+| | Before | Now |
+|---|--:|--:|
+| Lines of the router, with the comparison of rules | 2,004 | 2,364 |
+| Lines of the driver | 885 | 1,167 |
+| Methods of `Router` | 79 | 22 |
+| Methods of its largest part | | 25 |
+
+The router now has parts that own their state: `network`, `forwarder`, `responder`, `handover`, `reporter` and `comparer`. It did not get shorter.
+
+## Open
+
+- Relays are the gateways that no client uses, which are now often those with 20 to 60% stolen processor time. Transit was then 20 to 25 / 45 to 60 ms.
+  A relay's share does not follow its speed.
+- A moved hot item does not regain the peak's rate within 5 s.
+- The first second still has a 99th percentile of 240 to 450 ms, mostly in the appends of the hot item.

@@ -14,7 +14,9 @@ const (
 	slowMargin = 50 * time.Millisecond
 	// Replacing a relay costs nothing, but a new owner starts with an empty cache.
 	slowRelayTicks, slowMemberTicks = 8, 12
-	penaltyTicks                    = 300
+	// Members skip a relay that they cannot reach, so it can be tried again soon. After an outage, that is most of them.
+	unreachablePenaltyTicks = 20
+	penaltyTicks            = 300
 )
 
 // latencyMonitor judges one member or relay. Members take the time on their stream's
@@ -27,7 +29,9 @@ func (m *latencyMonitor) recordRoundTrip(roundTrip, baseline int64, slowTicks in
 	if m.exceededTicks++; roundTrip != unreachable && roundTrip-baseline <= int64(slowMargin) {
 		m.exceededTicks = 0
 	}
-	if m.exceededTicks >= slowTicks {
+	if m.exceededTicks >= slowTicks && roundTrip == unreachable {
+		m.remainingPenaltyTicks = max(m.remainingPenaltyTicks, unreachablePenaltyTicks)
+	} else if m.exceededTicks >= slowTicks {
 		m.remainingPenaltyTicks = penaltyTicks
 	}
 }
