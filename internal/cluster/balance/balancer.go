@@ -103,7 +103,7 @@ type peer struct {
 	slowUntil time.Duration
 	// mayReturnEarlyAt follows an early end of slowUntil by twice slownessPenalty.
 	mayReturnEarlyAt time.Duration
-	// mayBeTargetAt follows the move from this saturated gateway by slownessPenalty.
+	// mayBeTargetAt follows the move from this saturated gateway by saturationPenalty.
 	mayBeTargetAt time.Duration
 	// Until settledAt the reports do not yet reflect a move, and planned replaces them.
 	settledAt time.Duration

@@ -13,6 +13,8 @@ import (
 const (
 	// relocationInterval keeps a client that saturates every gateway from moving all the time.
 	relocationInterval = 10 * time.Second
+	// saturationPenalty keeps such a client from returning to a gateway that it has saturated.
+	saturationPenalty = 5 * time.Minute
 	// Between equal machines, a smaller difference follows the clients. A move delays a hot chain for seconds.
 	minExchangeGain = protocol.FullUtilization * 35 / 100
 	// A gateway without a main client and above maxIdleUtilization has other work, such as relaying commands.
@@ -38,7 +40,7 @@ func (b *Balancer) relocateClient(gateways []*plannedGateway) {
 		if index < 0 {
 			continue
 		}
-		from.mayBeTargetAt, b.mayRelocateAt = now+slownessPenalty, now+relocationInterval
+		from.mayBeTargetAt, b.mayRelocateAt = now+saturationPenalty, now+relocationInterval
 		b.env.Probe("balance.client_relocated")
 		target := gateways[index]
 		source.clients = []protocol.ClientLoad{{ID: from.report.MainClientID, Utilization: source.Utilization}}

@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"reflect"
+	"math"
 	"slices"
 	"time"
 
@@ -27,9 +27,6 @@ const (
 	forwarderPenalty = 3 * time.Second
 	// maxForwarderCount bounds a gateway's connections to others.
 	maxForwarderCount = 20
-	// An epoch goes to the fastest of forwarderSampleCount random forwarders. That spreads
-	// the load, and keeps a chain from waiting for the slowest machines.
-	forwarderSampleCount = 3
 )
 
 // byteRate averages over about rateWindow, so that a burst does not make a lane busy.
@@ -127,15 +124,17 @@ func (t *forwardTable) getTimeout() time.Duration {
 	return min(max(3*t.all.GetLatency(), minForwardTimeout), prepareResendDelay)
 }
 
-// chooseForwarder returns nil if none is available.
+// chooseForwarder returns the fastest available one, or nil. One with an unanswered epoch counts as
+// half as fast. The random factor spreads the load among about equal ones, and renews their latencies.
 func (t *forwardTable) chooseForwarder() (fastest *forwarder) {
-	t.env.Random().Shuffle(len(t.forwarders), reflect.Swapper(t.forwarders))
-	sampleCount := 0
+	leastCost := math.Inf(1)
 	for _, f := range t.forwarders {
-		if sampleCount < forwarderSampleCount && f.isAvailable(t.now) {
-			if sampleCount++; fastest == nil || f.GetLatency() < fastest.GetLatency() {
-				fastest = f
-			}
+		cost := float64(f.GetLatency()+time.Millisecond) * (1 + t.env.Random().Float64()/3)
+		if f.GetSilence(t.now) > 0 && t.now-f.requestedAt < avoidDuration {
+			cost += float64(t.all.GetLatency() + time.Millisecond)
+		}
+		if cost < leastCost && f.isAvailable(t.now) {
+			fastest, leastCost = f, cost
 		}
 	}
 	return fastest

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 const (
@@ -23,33 +24,44 @@ const (
 // only choose the candidates of the next period, whose appends are counted exactly.
 type hotTagSampler struct {
 	commitCount         int
-	candidates, sampled map[string]*tagCounter
+	candidates, sampled map[uint64]*tagCounter
 	published           []dcb.HotTag
 }
 
 type tagCounter struct {
-	tag string
+	tag  string
+	hash uint64
 	// lastCommit is the commitCount of the last append that appendCount includes.
 	appendCount, lastCommit int
 }
 
-func (s *hotTagSampler) recordCommit(events []dcb.Event) {
+// recordCommit reads request only for a sample, because it has left the processor's cache.
+func (s *hotTagSampler) recordCommit(summaries []protocol.EventSummary, request *dcb.AppendRequest, hasher protocol.Hasher) {
 	s.commitCount++
-	isSampled := s.sampled != nil && (s.commitCount <= minSampleCount || s.commitCount%samplingStride == 0)
-	for i := range events {
-		for _, tag := range events[i].Tags {
-			counter := s.candidates[tag]
-			if counter == nil && isSampled {
-				if counter = s.sampled[tag]; counter == nil && len(s.sampled) < maxSampledTags {
-					// The tag may alias a large request buffer.
-					counter = &tagCounter{tag: strings.Clone(tag)}
-					s.sampled[counter.tag] = counter
-				}
-			}
-			if counter != nil && counter.lastCommit != s.commitCount {
-				counter.appendCount, counter.lastCommit = counter.appendCount+1, s.commitCount
-			}
+	for index := range summaries {
+		for _, tag := range summaries[index].Tags {
+			s.candidates[tag.Low].countCommit(s.commitCount)
 		}
+	}
+	if s.sampled == nil || s.commitCount > minSampleCount && s.commitCount%samplingStride != 0 {
+		return
+	}
+	for index := range request.Events {
+		for _, tag := range request.Events[index].Tags {
+			hash := hasher.HashTag(tag).Low
+			if s.candidates[hash] == nil && s.sampled[hash] == nil && len(s.sampled) < maxSampledTags {
+				// The tag may alias a large request buffer.
+				s.sampled[hash] = &tagCounter{tag: strings.Clone(tag), hash: hash}
+			}
+			s.sampled[hash].countCommit(s.commitCount)
+		}
+	}
+}
+
+// countCommit accepts a nil counter.
+func (c *tagCounter) countCommit(commitCount int) {
+	if c != nil && c.lastCommit != commitCount {
+		c.appendCount, c.lastCommit = c.appendCount+1, commitCount
 	}
 }
 
@@ -57,16 +69,16 @@ func (s *hotTagSampler) recordCommit(events []dcb.Event) {
 func (s *hotTagSampler) publishRates(elapsed time.Duration) {
 	kept := slices.DeleteFunc(selectMostFrequent(s.candidates, hotTagCount), func(counter *tagCounter) bool { return counter.appendCount == 0 })
 	added := selectMostFrequent(s.sampled, candidateCount-len(kept))
-	*s = hotTagSampler{candidates: map[string]*tagCounter{}, sampled: map[string]*tagCounter{}}
+	*s = hotTagSampler{candidates: map[uint64]*tagCounter{}, sampled: map[uint64]*tagCounter{}}
 	for _, counter := range kept {
 		s.published = append(s.published, dcb.HotTag{Tag: counter.tag, AppendsPerSecond: float64(counter.appendCount) / elapsed.Seconds()})
 	}
 	for _, counter := range slices.Concat(kept, added) {
-		s.candidates[counter.tag] = &tagCounter{tag: counter.tag}
+		s.candidates[counter.hash] = &tagCounter{tag: counter.tag, hash: counter.hash}
 	}
 }
 
-func selectMostFrequent(counters map[string]*tagCounter, count int) []*tagCounter {
+func selectMostFrequent(counters map[uint64]*tagCounter, count int) []*tagCounter {
 	return slices.SortedFunc(maps.Values(counters), func(a, b *tagCounter) int {
 		return cmp.Or(cmp.Compare(b.appendCount, a.appendCount), cmp.Compare(a.lastCommit, b.lastCommit), cmp.Compare(a.tag, b.tag))
 	})[:min(len(counters), count)]

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
 func TestHotTagsHaveExactRatesAndOmitTagsWithOneAppend(t *testing.T) {
@@ -18,7 +19,7 @@ func TestHotTagsHaveExactRatesAndOmitTagsWithOneAppend(t *testing.T) {
 			if i%30 == 0 {
 				events = append(events, dcb.Event{Tags: []string{"show"}}, dcb.Event{Tags: []string{"show"}})
 			}
-			sampler.recordCommit(events)
+			sampler.recordCommit(summarizeEvents(nil, &fingerprinter{}, events), &dcb.AppendRequest{Events: events}, protocol.Hasher{})
 		}
 		sampler.publishRates(time.Second)
 	}

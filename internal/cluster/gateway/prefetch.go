@@ -39,16 +39,3 @@ func prefetchGuards(appends []*appendOperation) {
 	}
 	runtime.KeepAlive(checksum)
 }
-
-// prefetchTags loads the first tag in the request of each of appends.
-func prefetchTags(appends []*appendOperation) {
-	var checksum byte
-	for _, a := range appends {
-		if request := a.call.Request; request != nil && len(request.Events) > 0 {
-			if tags := request.Events[0].Tags; len(tags) > 0 && tags[0] != "" {
-				checksum += tags[0][0]
-			}
-		}
-	}
-	runtime.KeepAlive(checksum)
-}

@@ -32,7 +32,7 @@ func (g *Gateway) handleVerdicts(from protocol.NodeID, reply *protocol.VerdictBa
 		return
 	}
 	for index, a := range batch.appends {
-		prefetchTags(prefetchAppends(batch.appends, index))
+		prefetchAppends(batch.appends, index)
 		if a.commitBatch == batch {
 			g.applyVerdict(a, new(reply.Verdicts.Get(index)))
 		}
@@ -45,7 +45,7 @@ func (g *Gateway) applyVerdict(a *appendOperation, verdict *protocol.Verdict) {
 		if len(a.commit.Events) > 0 {
 			g.admission.commits.RecordLatency(g.now - a.startedAt)
 			g.stages.recordCommit(a, g.now)
-			g.hotTags.recordCommit(a.call.Request.Events)
+			g.hotTags.recordCommit(a.commit.Events, a.call.Request, g.topology.clusterMap.Hasher)
 		}
 		g.acknowledgeAppend(a, verdict.Position, false)
 	case protocol.VerdictDuplicate, protocol.VerdictKeyReused:
