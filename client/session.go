@@ -255,10 +255,10 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		if answered.usesWindow() {
 			s.window.inFlightCount--
 		}
-		if answered.sends.IsAppend {
-			s.window.current.RecordLatency(now.Sub(answered.sendTime))
-		}
 		code := dcb.Code(result.Error.GetCode())
+		if answered.sends.IsAppend {
+			s.window.recordResult(code, now.Sub(answered.sendTime))
+		}
 		if code != dcb.CodeOverloaded {
 			c.backlog.recordResult(answered)
 		}
@@ -334,7 +334,7 @@ func waitForTick(ctx context.Context) {
 }
 
 func (c *Client) checkSession(s *session, now time.Time, completed *completions) {
-	s.window.latency = cmp.Or(s.window.current.TakeLatency(), s.window.latency)
+	s.window.recordTick()
 	s.silentTicks++
 	if readCount := s.connection.readCount.Load(); readCount != s.lastReadCount {
 		s.silentTicks, s.lastReadCount = 0, readCount

@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"time"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/runtime/credit"
 )
 
@@ -10,8 +12,9 @@ import (
 // and at no cost to the cluster. In the buffers of a stream, it would delay all later calls.
 
 const (
-	minWindowSize = 16
-	// maxExpectedLatency keeps the results that follow a stall from predicting another.
+	minWindowSize    = 128
+	initialRateLimit = 2048
+	// maxExpectedLatency is the queue delay at which the client limits itself.
 	maxExpectedLatency = 3 * credit.MaxQueueDelay
 	// A backlog that has grown at sheddingTickCount ticks although results arrived is neither a burst nor a stall.
 	// Until it is empty, calls that are older than maxBacklogDelay are then refused.
@@ -32,21 +35,44 @@ var (
 type appendWindow struct {
 	// size is granted by the gateway, or 0.
 	size, inFlightCount int
-	// latency is the least of the latest tick with a result.
-	latency time.Duration
-	current credit.LeastLatency
+	// rateLimit is what the cluster answers within maxExpectedLatency, or 0 before the first
+	// result. A gateway learns of a queue only after it has formed, which takes seconds on a slow cluster.
+	rateLimit, answeredCount int
+	// latency is the least of the latest tick with a result, and baseLatency the least of all.
+	latency, baseLatency time.Duration
+	current              credit.LeastLatency
 }
 
 func (k *call) usesWindow() bool { return k.sends.IsAppend && !k.sends.IsChained }
 
 func (w *appendWindow) isFull() bool {
-	return w.size != 0 && w.inFlightCount >= max(w.size, minWindowSize)
+	return w.size != 0 && w.inFlightCount >= max(min(w.size, cmp.Or(w.rateLimit, initialRateLimit)), minWindowSize)
+}
+
+// recordResult takes the code "" for a success. A refusal says nothing about the latency, and an expiry nothing about the rate.
+func (w *appendWindow) recordResult(code dcb.Code, latency time.Duration) {
+	if !code.IsTransient() {
+		w.answeredCount++
+	}
+	if code != dcb.CodeOverloaded {
+		w.current.RecordLatency(latency)
+	}
+}
+
+func (w *appendWindow) recordTick() {
+	latency := w.current.TakeLatency()
+	if latency == 0 {
+		return
+	}
+	w.latency, w.baseLatency = latency, min(cmp.Or(w.baseLatency, latency), latency)
+	sizeForRate := int(time.Duration(w.answeredCount) * (w.baseLatency + maxExpectedLatency) / tickInterval)
+	w.rateLimit, w.answeredCount = max(sizeForRate, cmp.Or(w.rateLimit, initialRateLimit)*3/4, minWindowSize), 0
 }
 
 // isTooLate reports whether an append would time out before its result.
 func (w *appendWindow) isTooLate(unsent *call, now time.Time) bool {
 	deadline, hasDeadline := unsent.ctx.Deadline()
-	return hasDeadline && deadline.Sub(now) < 2*min(w.latency, maxExpectedLatency)+credit.MaxQueueDelay
+	return hasDeadline && deadline.Sub(now) < w.baseLatency+2*maxExpectedLatency
 }
 
 // backlog holds the calls that were refused as overloaded, and watches the number of all unsent calls.

@@ -24,7 +24,7 @@ func TestOnlyASustainedOverloadOrADeadlineShedsCalls(t *testing.T) {
 		"closed loop":   {1, true, false, time.Hour, false},
 		"near deadline": {0, true, false, 300 * time.Millisecond, true},
 	} {
-		c, now := &Client{current: &session{window: appendWindow{latency: 150 * time.Millisecond}}}, time.Now()
+		c, now := &Client{current: new(session)}, time.Now()
 		ctx, cancel := context.WithDeadline(t.Context(), now.Add(test.timeout))
 		defer cancel()
 		mustShed := func(age time.Duration) bool {
@@ -39,4 +39,25 @@ func TestOnlyASustainedOverloadOrADeadlineShedsCalls(t *testing.T) {
 		c.backlog.recordTick(0)
 		require.False(t, mustShed(time.Second), "%s: the backlog has ended", name)
 	}
+}
+
+func TestWindowBoundsTheQueueDelayOfASlowCluster(t *testing.T) {
+	w := &appendWindow{size: 10_000, baseLatency: time.Millisecond}
+	serveTicks := func(tickCount, countPerTick int) {
+		for range tickCount {
+			for !w.isFull() {
+				w.inFlightCount++
+			}
+			latency := time.Duration(w.inFlightCount) * tickInterval / time.Duration(countPerTick)
+			for range min(countPerTick, w.inFlightCount) {
+				w.inFlightCount--
+				w.recordResult("", latency)
+			}
+			w.recordTick()
+		}
+	}
+	serveTicks(40, 500)
+	require.InEpsilon(t, maxExpectedLatency, w.latency, 0.25)
+	serveTicks(3, w.size)
+	require.Greater(t, w.rateLimit, w.size)
 }

@@ -50,6 +50,21 @@ arrival process multiplied the rate twice for 8 s. Goodput is the mean of the la
 The run is too short for the old collapse, whose refusals grow with the backlog. Its bound is now a property of the client, with its own test.
 Admission and deadlines took 0.6% of the servers' processor time at peak. Two thirds of that were the partition windows, which chain members now skip.
 
+Later runs had no old counterpart. The load machines saturate at the highest rates.
+
+| Servers, style, commit | Base rate | Offered | Purchases/s | Former latency after the burst |
+|---|--:|--:|--:|--:|
+| 48, `limit`, 5183d95; unchecked, since a load machine was lost | 180,000 | 900,000 | 528,000 | 1 s |
+| 48, `limit`, 6867587 | 180,000 | 1,080,000 | 490,000 | 5 s |
+| | | 2,520,000 | 508,000 | over 5 s |
+| 48, `decide`, 5183d95 | 180,000 | 720,000 | 448,000 | 3 s |
+| | | 1,800,000 | 373,000 | 4 s or more |
+| 12, `decide`, 6867587; unchecked, since it was fetched too early | 55,000 | 330,000 | 155,000 | 2 s |
+| | | 825,000 | 140,000 | over 4 s |
+
+In `decide`, the hot show gets far less than its sixth: 4,000 to 37,000/s on 48 servers, and 0 to 4,000/s at five times the capacity of 12.
+In `limit`, the client scans its backlog at every tick, so ticks probably lengthen and shedding starts late. That was not fixed.
+
 ## The mechanisms
 
 The parts landed together, so only the gains that a row names were measured alone.
@@ -61,7 +76,7 @@ The parts landed together, so only the gains that a row names were measured alon
 | Shedding of a decider's backlog; its windows per route and per engine | Merged earlier into the [executor's window](decision-engine.md) | It stays separate, since it also bounds the length of a chain |
 | Delayed appends | Deleted earlier, with the reservations | |
 | Lane quotas; the semaphore of a stream | Merged into the pools of appends and reads | Pausing gained [251,000 to 327,000/s](overload.md#streams-pause-instead-of-being-refused) |
-| The Go client's adaptive window | Deleted. The gateway grants the size | |
+| The Go client's adaptive window | Replaced by the gateway's grant, and 300 ms of recent answers | See [below](#what-failed) |
 | Quota per item; the rule for late partitions | Merged into one window each | The p50 above. The item window was never measured to refuse anything |
 | The quota's exemption of chain members | Deleted. Their stream pauses like any other | |
 | Request budget; the slots and the stall detection of the read budget | Merged into pools with fixed windows | [1,168 to 202 MiB](request-memory.md#results) |
@@ -85,6 +100,9 @@ In the last row the other nodes reach 243 to 384 MiB too. One such append takes 
 
 ## What failed
 
+- Lock requests first paused their stream when their pool was full. The releases behind them were then never read, and transfers fell to nothing.
+- The gateway's grant alone did not replace the client's window. A gateway starts at its largest window, which was 10 s of work for three slow cores. With timeouts
+  of 1 s, about 30,000 calls timed out before it shrank, as with the old window. With the client's bound by the recent rate it was 7,700 and 28,700, on a very busy machine.
 - A stream that waits for credit can still fill its flow control window. Charging that window, and refusing calls once no further stream may
   pause, did not lower the peak of 800 streams (184 and 183 MiB with a stalled cluster; 190 and 304 without). It was removed.
 - A light client has no failures beside these clients, except the last. But its p99 does not stay within 3 times its calm value. In the one quiet run
