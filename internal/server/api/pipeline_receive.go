@@ -79,7 +79,8 @@ func (p *pipeline) startCall(ctx context.Context, call *pipelineCall, size int, 
 	account, cost := p.estimateCost(decoded)
 	call.credit, call.cost = account, int64(max(cost, 2*size))
 	switch {
-	case decoded.release != nil:
+	// An invalid release has an answer, which needs credit.
+	case decoded.release != nil && decoded.release.Validate() == nil:
 		call.cost = 0
 	case decoded.lock != nil:
 		// Lock requests keep their credit until releases arrive, so a paused stream could wait for itself.
