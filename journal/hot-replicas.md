@@ -97,6 +97,8 @@ A third run, in the `decide` style with all changes, had a check stage of 12, 9 
 The returning node, one of the slowest machines, was itself saturated, and current after 72 s. Another machine was lost meanwhile; copying its partitions raised the median machine to 1.43 busy cores
 and the check stage to 21 ms. **The hot set has no slack:** it stayed near 1.45 busy cores, and after a stall of the whole cluster at second 152 its lookups were late for 8 s.
 
+In a checked `limit` run of 30 s, a storage node was frozen from second 15 on. No request failed. The p99 of that second was 162 ms, against 80 to 137 ms before it and 78 to 115 ms after.
+
 Not built: exact fingerprints of an event's other tags in each posting. They would spare a total its disk reads, for 8 bytes or more per posting and a new run format.
 Moving partitions off the hot machines would copy gigabytes during the peak.
 
