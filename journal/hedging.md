@@ -31,3 +31,4 @@ the wait for the epoch. Lookups count in a replica's rank, and one that loses to
 On 48 machines that hedges 6,000 to 9,000 lookups/s at the peak, against about 150 before. The guess was that earlier hedges would shorten the tail.
 They did not: with the floor of the timeout changing every 2 s within one `decide` run at 280,000/s, the median p99 of 28 seconds each was 134 ms at 8 ms, 142 at 15 and 130 at 50,
 and within 4 ms after removing the trend. The floor of 15 ms stays because it bounds the pause that a stopped replica causes. The new ranking was not timed alone.
+The code did not shrink: hedging and health went from 204 to 198 lines, and `peerhealth` adds 116.

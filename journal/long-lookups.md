@@ -39,6 +39,9 @@ The two rows near 250 ms moved 80 to 95 MB/s, close to the limit of the link, to
 The link was not the only cause: readers without a full page get many small ones, which bypassed the limit on cores. Including them took the light client's median from
 99–116 to 13 ms in two pairs of runs on a shared machine, and halved the readers' throughput.
 
+At `b726200`, with cancellation and a calm p99 of 24 and 18 ms, the large queries gave 25 to 33 and 16 to 20 ms. On the heavy client's gateway, one whole-log read gave 58 ms,
+eight gave 283 and the 200 readers 152; on the other gateway at most 18.
+
 ## Intersections and paging
 
 An intersection was slower in the data set with 10 events per append for two reasons. Its events had eight types, and a run cached one block, so merging

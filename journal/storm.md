@@ -57,7 +57,7 @@ the lone writer's, and the bystanders' p99 over its calm value. Reading the whol
 - With 18 servers, the few gateways were saturated by unary calls and their refusals. The profile is gRPC's and `net/http`'s own work.
 - A client that reads only new events also starts with whole reads. Single turns starved some of those for 10 s, so a turn got several reads.
 - In the third row, a read whose small page overflowed went through the queue twice, and was usually refused the second time. Full pages now go first,
-  and turns are smaller and more frequent.
+  and turns are smaller and more frequent (`3dc4a13`). That state has no measurement on separate machines.
 - A cache of hot histories in the gateway would spare the replicas, but not the links to the clients. It was not built.
 
 HTTP appends to one node of three held 7,000 to 11,000/s with 12,000 to 50,000/s offered, from a client with at most 8,000 calls in flight. A client without that

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/peerhealth"
 )
 
 const (
@@ -286,7 +287,8 @@ func (e *Executor) retryAfterError(d *decision, err error) {
 		return
 	}
 	e.scheduler.leaveRoute(d)
-	e.scheduler.delayDecision(d, e.now+max(min(minRetryDelay<<(d.failureCount-1), maxRetryDelay), storeError.RetryAfter))
+	backoff := peerhealth.Backoff(d.failureCount - 1)
+	e.scheduler.delayDecision(d, e.now+max(backoff.GetDelay(minRetryDelay, maxRetryDelay), storeError.RetryAfter))
 }
 
 func (e *Executor) failAbandonedDecisions() {
