@@ -168,3 +168,63 @@ Three nodes on one idle 32-core machine use 3.3 to 3.5 cores at 1,000/s. Two cha
 raw system calls on all sockets, and leaving commit announcements to heartbeats. Half of a node's profile is in socket, epoll and fsync calls, and a quarter in the
 scheduler. At that rate each of nine lanes gets one append at a time, so nothing is batched. One core needs a wait of several milliseconds at the entry,
 which would slow every small group of sequential callers. It was not built.
+
+## The commit stage in `decide`
+
+The aim was a loop under 45% busy and a commit stage of 8 ms, on an ordinary machine at 310,000/s. **It is missed.** Runs on 48 machines of 2 cores:
+
+| Leader | Runs | Loop | Commit stage, ms | Lock at the gateway, median ms |
+|---|--:|--:|--:|--:|
+| Ordinary, at 2026802 | 2 | 0.73, 0.79 | 23 | 27 |
+| Ordinary, with the changes below | 4 | 0.64 to 0.82 | 17 to 26 | 14 to 21 |
+| The best ordinary one of its cluster | 1 | | 14 | 12 |
+| One with a newer processor, which `init` now selects | 3 | 0.20 to 0.23 | 11 to 13 | 12 |
+
+About one machine in 48 has that processor, so some clusters have none. One run of the last row was at 280,000/s.
+
+### Where the time goes
+
+A private build stamped each batch at every step, and changed one setting each second, so that all variants met the same machines. Medians in ms, for a stage of 16.4:
+
+| Gateway to follower and back | Wait at the follower | Follower to leader and back | Queue and wait for the next entry | Replication, with a sync of 0.8 |
+|--:|--:|--:|--:|--:|
+| 3.5 | 1.9 | 2.9 | 4.1 | 4.0 |
+
+Three round trips of about 3 ms put the floor with relays above 8 ms. The loop's unexplained wait is the kernel's run queue: the threads' `schedstat`
+showed more time runnable than running, since the tunnel takes 0.5 to 0.6 of the two cores. A dependent load from 16 MB takes 210 to 590 ns there.
+
+| Setting | Commit stage, ms | Lock, ms | |
+|---|--:|--:|---|
+| Four Go threads instead of two | 30.8 to 24.1; 18.5 to 16.4 | 24 to 19; 15 to 14 | Kept for the leader. In a trace, senders had waited 1.9 ms for a thread |
+| Eight threads | 16.4 to 16.7 | the same | |
+| Lock frames to a follower every 3 ms instead of once per epoch | | 31 to 24 | Kept, at 4 ms |
+| Notices with every entry | | 27 to 21, in separate runs and together with the previous row | Kept |
+| Two entries in flight | 16.4 to 15.6; 13.4 to 14 and 17 | | Longer tails |
+| Deciding all arrived requests before the next entry | 16.4 to 17.5 | | The cycle grows by as much as the wait shrinks |
+| Also syncing the leader's log only every 40 ms | 17.5 to 17.3 | | |
+| Two relays, and entries for the other followers every 15 ms | 16.4 to 21.4 | | |
+| No relays | 26 to 48; 13.4 to 12 and 16 | 11.5 to 17 and 21 | Twice the packets |
+
+Two costs had nothing to do with the design. Voters that start together each dialed the other, and then used one connection per direction: 900 of the leader's
+4,600 packets/s were bare acknowledgments. And for a while every note carried a sample event, which added 9 MB/s in each direction.
+
+### Work on the loop
+
+`BenchmarkLeaderLoop` replays chained purchases with locks. **The guess that the loop is nearly all cache misses, and could be halved, was wrong**: the profile is flat.
+
+| Change | Gain |
+|---|---|
+| Conditions decided from a dense ring of links; verdicts as runs; handoffs without a map; the feed as 4-byte records | Together, median 1,000 to 940 ns in 35 alternating runs on six machines, with overlapping ranges. In the cluster, 5.7 to 4.6 s of each 10 s, on different machines. Checks fell from 1.13 to 0.6 s |
+| The feed as variable-length records | 0.35 to 0.44 s, through unpredictable branches; with a fixed width 0.26 s. Followers no longer encode frames, which took 0.48 s |
+| A bucket's signatures in one word | 1,364 to 1,204 ns in one run; not visible in the cluster |
+| Tables a half or a quarter as large; groups of 16 or 64; walks of 8 or 64 links | Within 4%, on eight machines each |
+| A 128 KiB filter before the lock index | About 2% in a profile, and nothing in the benchmark. Dropped |
+
+Not built:
+
+- **Locks on a follower.** They are a quarter of the loop. But the table must see every commit and hold back foreign appends, so the leader would keep a second table,
+  and each step of a contended queue would wait for a commit. The estimate was 6 ms less for a free lock, and no gain for a contended one.
+- **Replacing voters in a running cluster.** At idle, neither sorting nor memory latency predicted a machine's cost under load, except for the newer processor. `init` finds that one.
+- **1,000,000/s.** An ordinary machine of 8 cores needs 0.74 to 1.04 µs per purchase in the benchmark, and the fastest machine 0.36. The newer processor takes 0.6 beside its tunnel. So only that one could lead at this rate; it was not tried.
+
+A follower that acknowledges slowly now stops relaying. That was only tested in the simulator; it fired up to twice per run on the cluster.
