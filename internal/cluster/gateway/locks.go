@@ -16,8 +16,8 @@ import (
 // It exceeds dcb.LockYieldTimeout, so it expires only in a long queue or after a lost message.
 const lockWaitTimeout = time.Second
 
-// relayedLockInterval is about the time between two frames from a follower to the leader.
-const relayedLockInterval = 4 * time.Millisecond
+// shortLockInterval is about the time between two frames from a follower to the leader.
+const shortLockInterval = 4 * time.Millisecond
 
 // lockLink holds state that is valid for one lease and one leader.
 type lockLink struct {
@@ -25,6 +25,8 @@ type lockLink struct {
 	unsent      []protocol.LockOperation
 	unsentBytes int
 	sentAt      time.Duration
+	// maySendOften is the latest VerdictBatch.AcceptsFrequentFrames.
+	maySendOften bool
 	// lastID is that of the latest claim of any kind.
 	lastID uint64
 
@@ -70,12 +72,12 @@ func (g *Gateway) queueLockOperation(operation protocol.LockOperation) {
 }
 
 // flushLockOperations sends the operations that no commit batch has taken along. They
-// get a frame of their own at most once per epoch, and at once in an idle lane. Frames
-// to a relaying follower cost the leader nothing, so those may be more frequent.
+// get a frame of their own at most once per epoch, and at once in an idle lane. A leader
+// with spare capacity or with relays allows more.
 func (g *Gateway) flushLockOperations() {
 	interval := g.epoch.duration
-	if g.leader.route.usesFollower(g.now) {
-		interval = min(interval, relayedLockInterval)
+	if g.locks.maySendOften {
+		interval = min(interval, shortLockInterval)
 	}
 	if dueAt := g.locks.sentAt + interval; g.now >= dueAt || !g.isAwaitingPeers() {
 		g.sendLockOperations()

@@ -27,10 +27,6 @@ type relayRoute struct {
 	nextSwitchAt time.Duration
 }
 
-func (r *relayRoute) usesFollower(now time.Duration) bool {
-	return r.follower != "" && now < r.renewedAt+r.duration
-}
-
 func (g *Gateway) sendToSequencer(node protocol.NodeID, message protocol.Message) {
 	if node != g.env.Address().Node {
 		g.isolation.recordRequest(g.now)

@@ -16,6 +16,7 @@ func (g *Gateway) handleVerdicts(from protocol.NodeID, reply *protocol.VerdictBa
 		g.setLeader(from)
 	}
 	g.observeGeneration(reply.Generation)
+	g.locks.maySendOften = reply.AcceptsFrequentFrames
 	g.head = max(g.head, reply.Head)
 	g.verdictToken = g.verdictToken.Max(dcb.FenceToken{Position: reply.Head, LogIndex: reply.LogIndex})
 	// The window also holds undecided appends, so it may start beyond the head.

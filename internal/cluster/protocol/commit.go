@@ -175,6 +175,8 @@ type VerdictBatch struct {
 	WindowStart uint64
 	// Generation grows with every new leader, which knows no locks.
 	Generation uint64
+	// AcceptsFrequentFrames states that lock operations need not wait for the lane's next epoch.
+	AcceptsFrequentFrames bool
 	// Map is set when the batch's MapVersion caused a VerdictRetry.
 	Map *ClusterMap
 }

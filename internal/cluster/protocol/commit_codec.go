@@ -73,6 +73,7 @@ func (m *VerdictBatch) Code(c *Codec) {
 	m.Lease.Code(c)
 	c.Uvarint(&m.Number)
 	m.Verdicts.Code(c)
+	c.Bool(&m.AcceptsFrequentFrames)
 	c.Position(&m.Head)
 	c.Uvarint(&m.LogIndex)
 	c.Position(&m.WindowStart)

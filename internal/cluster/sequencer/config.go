@@ -35,6 +35,8 @@ type Config struct {
 	MaxFrameCommits int
 	// MaxDirectGateways bounds the gateway nodes that reach the leader without a relay.
 	MaxDirectGateways int
+	// GetBusyTime returns the total time for which the machine has run. If it is nil, the rate of batches alone decides whether followers relay.
+	GetBusyTime func() time.Duration
 	// ElectionTimeout is the silence after which a follower abandons its leader.
 	// It campaigns after a delay of up to half as much again. In a large
 	// cluster placement.ScaleTimeout extends it.

@@ -218,6 +218,7 @@ func (l *leader) sendVerdicts(to protocol.Address, reply *protocol.VerdictBatch,
 	if mapVersion < l.state.clusterMap.Version && len(reply.Verdicts.FindRefusals(protocol.VerdictRetry)) > 0 {
 		reply.Map = l.state.clusterMap
 	}
+	reply.AcceptsFrequentFrames = l.routes.canRelay
 	l.sendLockNotices(reply.Lease)
 	l.env.Send(to, reply)
 }

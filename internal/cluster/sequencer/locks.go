@@ -16,6 +16,8 @@ const (
 	// notices. Up to maxNoticeBurst of them leave at once, so a lone handover never waits.
 	noticeFrameInterval = 2 * time.Millisecond
 	maxNoticeBurst      = 8
+	// shortNoticeFrameInterval applies if followers would relay as soon as those frames made the leader busy.
+	shortNoticeFrameInterval = noticeFrameInterval / 10
 	// maxGracePeriod bounds a new leader's wait for reclaimed locks. It does not wait for a gateway
 	// whose silence exceeds maxGraceSilence, which is two of its heartbeats.
 	maxGracePeriod  = dcb.LockYieldTimeout
@@ -81,10 +83,14 @@ func (l *leader) flushLockNotices() {
 		l.env.ScheduleFlush(dueAt)
 		return
 	}
-	l.noticesDueAt = max(l.noticesDueAt, now-maxNoticeBurst*noticeFrameInterval)
+	interval := noticeFrameInterval
+	if l.routes.canRelay {
+		interval = shortNoticeFrameInterval
+	}
+	l.noticesDueAt = max(l.noticesDueAt, now-maxNoticeBurst*interval)
 	for _, id := range l.notifiedLeases {
 		if l.sendLockNotices(id) && !isRelayed {
-			l.noticesDueAt += noticeFrameInterval
+			l.noticesDueAt += interval
 		}
 	}
 	l.notifiedLeases = l.notifiedLeases[:0]

@@ -17,6 +17,10 @@ const (
 	// minRelayedRate is the commit batches per second from which followers relay them. A frame and its
 	// reply cost a small virtual machine about 300 µs. See journal/sequencer-throughput.md.
 	minRelayedRate = 400
+	// Relays add two round trips, so they start only once the loop is minRelayedUtilization busy. They
+	// end relayHoldTime after it was last maxDirectUtilization busy with them.
+	minRelayedUtilization, maxDirectUtilization = 0.55, 0.35
+	relayHoldTime                               = 5 * time.Second
 )
 
 // gatewayRoutes bounds the gateways with which a voter exchanges messages directly.
@@ -44,6 +48,31 @@ type gatewayRoutes struct {
 	batchCount int
 	// busyUntil outlasts the pause that a lost follower causes.
 	busyUntil time.Duration
+	// canRelay is set if followers relay, or would as soon as the loop is busy. Frames are then no scarce resource.
+	canRelay bool
+	meter    loopMeter
+}
+
+// loopMeter tells whether the sequencer's loop needs relays.
+type loopMeter struct {
+	getBusyTime          func() time.Duration
+	busyTime, measuredAt time.Duration
+	// utilization is smoothed over about three calls of measureIsBusy.
+	utilization float64
+	busyUntil   time.Duration
+}
+
+func (m *loopMeter) measureIsBusy(now time.Duration) bool {
+	if m.getBusyTime == nil {
+		return true
+	}
+	busyTime := m.getBusyTime()
+	m.utilization += (min(float64(busyTime-m.busyTime)/float64(max(now-m.measuredAt, 1)), 1) - m.utilization) / 3
+	m.busyTime, m.measuredAt = busyTime, now
+	if m.utilization >= minRelayedUtilization || now < m.busyUntil && m.utilization >= maxDirectUtilization {
+		m.busyUntil = now + relayHoldTime
+	}
+	return now < m.busyUntil
 }
 
 type relayedRoute struct {
@@ -51,9 +80,9 @@ type relayedRoute struct {
 	requestTime time.Duration
 }
 
-func newGatewayRoutes(env machine.Environment, maxDirectCount int) *gatewayRoutes {
+func newGatewayRoutes(env machine.Environment, config *Config) *gatewayRoutes {
 	return &gatewayRoutes{
-		Environment: env, maxDirectCount: maxDirectCount,
+		Environment: env, maxDirectCount: config.MaxDirectGateways, meter: loopMeter{getBusyTime: config.GetBusyTime},
 		directSlots: map[protocol.NodeID]time.Duration{},
 		relayed:     map[protocol.Address]relayedRoute{},
 		assigned:    map[protocol.NodeID]protocol.NodeID{},
@@ -66,7 +95,8 @@ func (r *gatewayRoutes) setFollowers(followers []protocol.NodeID) {
 	if r.batchCount >= int(minRelayedRate*maintenanceInterval/time.Second) {
 		r.busyUntil = r.Now() + routeTimeout/2
 	}
-	if r.Now() >= r.busyUntil || len(r.directSlots) < 2*len(followers) || r.isFull() {
+	r.canRelay = len(followers) > 0 && len(r.directSlots) >= 2*len(followers) && !r.isFull()
+	if isLoopBusy := r.meter.measureIsBusy(r.Now()); r.Now() >= r.busyUntil || !isLoopBusy || !r.canRelay {
 		followers = nil
 	}
 	if r.followers, r.batchCount = followers, 0; len(followers) > 0 {

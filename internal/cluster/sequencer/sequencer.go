@@ -72,7 +72,7 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 		return nil, err
 	}
 	config = config.applyDefaults()
-	routes := newGatewayRoutes(env, config.MaxDirectGateways)
+	routes := newGatewayRoutes(env, &config)
 	s := &Sequencer{startNonce: generateNonce(env), env: routes, routes: routes, relay: requestrelay.New(env), config: config, log: log, state: &state{getTime: env.Now}}
 	s.baseElectionTimeout, s.fences = s.config.ElectionTimeout, newPeerFences(env, &s.roster)
 	if err := s.state.loadLog(log); err != nil {

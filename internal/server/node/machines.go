@@ -129,6 +129,7 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 		SnapshotBytes:  int(min(n.config.MemoryBytes, api.DefaultMemoryBytes) / sequencerLogMemoryDivisor),
 		DeadTimeout:    n.config.DeadTimeout,
 		IsLogCurrent:   n.config.isSequencerLogCurrent,
+		GetBusyTime:    loop.BusyTime,
 	})
 	if err == nil {
 		n.closers = append(n.closers, opened.Close)

@@ -183,3 +183,36 @@ func TestSlowFollowerStopsRelaying(t *testing.T) {
 		s.setMachineDelay(follower, 0)
 	})
 }
+
+func TestFollowersRelayOnlyWhileTheLoopIsBusy(t *testing.T) {
+	runBootstrapScenario(t, listSeparateRoles(5, 3, 8), func(s scenario) {
+		var busyTime time.Duration
+		s.settings.sequencer.GetBusyTime = func() time.Duration { return busyTime }
+		for _, voter := range s.nodes[:5] {
+			s.killProcess(voter)
+			s.startProcess(voter)
+		}
+		s.waitUntilConverged()
+		relaysAfter := func(duration time.Duration, busyPercent time.Duration) (isRelayed bool) {
+			for end := s.now + duration; s.now < end; {
+				start := s.now
+				if end-start > 500*time.Millisecond {
+					s.advanceTime(50 * time.Millisecond)
+				} else {
+					s.callGateways(s.nodes[8:])
+				}
+				busyTime += (s.now - start) * busyPercent / 100
+			}
+			interceptMessages(s, func(protocol.NodeID, *protocol.RelayRequests) bool {
+				isRelayed = true
+				return false
+			})
+			s.callGateways(s.nodes[8:])
+			return isRelayed
+		}
+		s.False(relaysAfter(time.Second, 45))
+		s.True(relaysAfter(time.Second, 80))
+		s.True(relaysAfter(12*time.Second, 45))
+		s.False(relaysAfter(12*time.Second, 25))
+	})
+}
