@@ -167,8 +167,8 @@ func (l *leader) submitPendingWork() {
 		l.routes.setFollowers(l.listRelayingFollowers())
 		l.maintainVoters()
 	}
-	// Relaying followers send their requests with each acknowledgment, so one entry in flight paces all frames.
-	if count := l.countUncommittedEntries(); count == 0 || count < maxPipelinedEntries && len(l.routes.followers) == 0 {
+	// With many gateways a second entry would always be in flight, and double the frames of Raft and of the relays.
+	if count := l.countUncommittedEntries(); count == 0 || count < maxPipelinedEntries && !l.routes.canRelay {
 		l.proposeIfNotEmpty()
 	}
 	// While entries flow, the next one confirms the leadership for head requests too.

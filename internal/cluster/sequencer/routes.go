@@ -48,7 +48,7 @@ type gatewayRoutes struct {
 	batchCount int
 	// busyUntil outlasts the pause that a lost follower causes.
 	busyUntil time.Duration
-	// canRelay is set if followers relay, or would as soon as the loop is busy. Frames are then no scarce resource.
+	// canRelay is set if followers relay, or would as soon as the loop is busy.
 	canRelay bool
 	meter    loopMeter
 }
