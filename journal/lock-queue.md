@@ -94,6 +94,7 @@ Claim: if B commits, B's writer decided on the fold of I over the whole log befo
 2. G sent that notice only on giving A's attempt the verdict `committed`, with P as its last position. A duplicate does not count.
 3. Only G accepts B, and it does so after deciding A. G's verdicts enter the log in order, and it proposes nothing after a dropped proposal.
    So if B's entry commits, A's has. A generation is a term and a counter, because one term can have several leaders.
+   [leader-change.md](leader-change.md) extends this step to later leaders.
 4. A passed its own guard, so S is the fold through P. If A relied on a handoff itself, this follows by induction on log order.
 5. B's guard admits, after P, only the events of its own chain that it saw, which is the ordinary rule for a chain member.
 

@@ -176,11 +176,14 @@ The aim was a loop under 45% busy and a commit stage of 8 ms, on an ordinary mac
 | Leader | Runs | Loop | Commit stage, ms | Lock at the gateway, median ms |
 |---|--:|--:|--:|--:|
 | Ordinary, at 2026802 | 2 | 0.73, 0.79 | 23 | 27 |
-| Ordinary, with the changes below | 4 | 0.64 to 0.82 | 17 to 26 | 14 to 21 |
+| Ordinary, with most changes below | 4 | 0.64 to 0.82 | 17 to 26 | 14 to 21 |
+| Ordinary, also with shared connections | 2 | 0.56, 0.59 | 15, 16 | 15 |
 | The best ordinary one of its cluster | 1 | | 14 | 12 |
 | One with a newer processor, which `init` now selects | 3 | 0.20 to 0.23 | 11 to 13 | 12 |
+| The same without relays | 1 | 0.41 | 7 | 7 |
 
-About one machine in 48 has that processor, so some clusters have none. One run of the last row was at 280,000/s.
+About one machine in 48 has that processor, so some clusters have none. One of its runs with relays was at 280,000/s.
+It takes over only while the leader is nearly idle or 75% busy, so not in a run whose load began 2 s after `init`.
 
 ### Where the time goes
 
@@ -203,7 +206,12 @@ showed more time runnable than running, since the tunnel takes 0.5 to 0.6 of the
 | Deciding all arrived requests before the next entry | 16.4 to 17.5 | | The cycle grows by as much as the wait shrinks |
 | Also syncing the leader's log only every 40 ms | 17.5 to 17.3 | | |
 | Two relays, and entries for the other followers every 15 ms | 16.4 to 21.4 | | |
-| No relays | 26 to 48; 13.4 to 12 and 16 | 11.5 to 17 and 21 | Twice the packets |
+| No relays, ordinary leader | 26 to 48; 13.4 to 12 and 16 | 11.5 to 17 and 21 | Twice the packets. With frequent lock frames, 32 and 62 ms |
+| No relays, newer processor | 10.7 to 5.3 | 9.7 to 11 | |
+| The same with frequent lock frames | 10.7 to 6.0 | 9.7 to 4.9 | Kept: relays now start only when the loop is busy |
+| Entries at least 2.5 ms apart, newer processor | 10.7 to 10.4; 6.0 to 6.2 | | |
+
+The run without relays in the first table had two entries in flight, and 21,000 packets/s. It is now one, as in the second table; that final build was not run with such a leader.
 
 Two costs had nothing to do with the design. Voters that start together each dialed the other, and then used one connection per direction: 900 of the leader's
 4,600 packets/s were bare acknowledgments. And for a while every note carried a sample event, which added 9 MB/s in each direction.
