@@ -16,7 +16,8 @@ const (
 	maxReportedClients = 32
 	// moveTimeout is how long a client that was told to move counts as gone. One
 	// that cannot reach other gateways thus leaves the moves to the other clients.
-	moveTimeout = 10 * time.Second
+	moveTimeout         = 10 * time.Second
+	usualRateRoundCount = 32
 )
 
 // Mobility is what a client has declared about following advice.
@@ -68,8 +69,10 @@ type Client struct {
 	callCount atomic.Int64
 
 	// registry.mutex guards the fields below. callRate is smoothed like the utilization.
-	callRate     int64
-	leavingUntil time.Duration
+	callRate int64
+	// usualCallRate averages callRate over usualRateRoundCount rounds. It shows the demand that a slowed gateway no longer serves.
+	usualCallRate int64
+	leavingUntil  time.Duration
 	// rank is the number of movable clients that are heavier.
 	rank int
 }
@@ -160,6 +163,7 @@ func (r *Registry) sampleClients(utilization protocol.Utilization, now time.Dura
 	totalRate := int64(0)
 	for _, client := range r.clients {
 		client.callRate = client.callRate/2 + client.callCount.Swap(0)
+		client.usualCallRate += (client.callRate - client.usualCallRate) / usualRateRoundCount
 		totalRate += client.callRate
 	}
 	clients := slices.SortedFunc(maps.Values(r.clients), func(a, b *Client) int {
@@ -193,7 +197,7 @@ func (r *Registry) findMainClient() (id, callRate uint64) {
 	}
 	for _, client := range r.clients {
 		if r.isStaying(client) && 4*client.callRate > 3*totalRate {
-			return client.id, uint64(client.callRate)
+			return client.id, uint64(max(client.callRate, client.usualCallRate))
 		}
 	}
 	return 0, 0

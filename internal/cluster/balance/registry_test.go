@@ -55,3 +55,18 @@ func TestSampleOffersNeitherTheHeaviestNorPinnedNorLeavingClients(t *testing.T) 
 	_, candidates = registry.sampleClients(800, time.Second+moveTimeout)
 	require.Len(t, candidates, 1, "a client that did not move is offered again")
 }
+
+func TestMainClientKeepsItsRateWhileTheGatewayIsSlow(t *testing.T) {
+	var registry Registry
+	client, _ := registry.AddClient(Assigned)
+	runRounds := func(roundCount, callCount int) (callRate uint64) {
+		for range roundCount {
+			client.AddCalls(callCount)
+			registry.sampleClients(0, time.Second)
+		}
+		_, callRate = registry.findMainClient()
+		return callRate
+	}
+	usualRate := runRounds(100, 10_000)
+	require.Greater(t, runRounds(delaySampleCount, 3000), usualRate*3/4)
+}

@@ -54,7 +54,7 @@ func (b *Balancer) relocateClient(gateways []*plannedGateway) {
 
 func shouldRelocate(source, target *protocol.LoadReport) bool {
 	isIdle := target.MainClientID == 0 && target.GetLoad() <= maxIdleUtilization
-	isLighter := target.MainClientID != 0 && 2*target.CallRate <= source.CallRate && target.GetLoad()+minExchangeGain <= source.GetLoad()
+	isLighter := target.MainClientID != 0 && 3*target.CallRate <= 2*source.CallRate && target.GetLoad()+minExchangeGain <= source.GetLoad()
 	return source.IsSaturated && source.MainClientID != 0 && (isIdle || isLighter) &&
 		target.CoreCount >= source.CoreCount && target.BenchmarkTime <= source.BenchmarkTime*5/4
 }
