@@ -38,10 +38,11 @@ a snapshot. Without it, the dependent is refused as before. A reclaimed hold lea
 |---|---|--:|---|
 | Leader paused | `limit` | under 0.6 s | All answered. p99 by second: 82, 979, 489, 138, 88 ms |
 | Leader paused (three runs) | `decide` | under 0.6 s | The total rate was back in the next second. The hot show needed 3 s in one run; in two it had a backlog before the fault and kept it |
+| Leader paused (final build) | `decide` | under 0.6 s | All later arrivals answered. p99 was near 1.2 s for 7 s, while the hot show caught up at up to 74,000/s. It was 200 to 700 ms before, with a slow client machine |
 | Three busy loops on the leader | `decide` | 0.9 s | 390 failed dependencies in the whole run, so the hot chain was not cut. But the hot show stayed near 20,000/s: catching up saturated its gateway, and its client was moved again and again |
 
 ## Open
 
-- A crash loses the positions that the leader had announced but not replicated: 0, 56 and 104 requests were refused for that in the three runs. Handoffs that are undecided at any change fail too.
+- A crash loses the positions that the leader had announced but not replicated: 0, 56, 104 and 10 requests were refused for that in the four runs. Handoffs that are undecided at any change fail too.
   Naming a handoff by its attempt, and not by a position, would let the dependent wait for the new verdict.
 - A change of relay lets requests overtake earlier ones. That is harmless now, but costs retries.

@@ -180,7 +180,7 @@ The aim was a loop under 45% busy and a commit stage of 8 ms, on an ordinary mac
 | Ordinary, also with shared connections | 2 | 0.56, 0.59 | 15, 16 | 15 |
 | The best ordinary one of its cluster | 1 | | 14 | 12 |
 | One with a newer processor, which `init` now selects | 3 | 0.20 to 0.23 | 11 to 13 | 12 |
-| The same without relays | 1 | 0.41 | 7 | 7 |
+| The same without relays | 2 | 0.41, 0.33 | 7, 8 | 7, 12 |
 
 About one machine in 48 has that processor, so some clusters have none. One of its runs with relays was at 280,000/s.
 It takes over only while the leader is nearly idle or 75% busy, so not in a run whose load began 2 s after `init`.
@@ -211,7 +211,8 @@ showed more time runnable than running, since the tunnel takes 0.5 to 0.6 of the
 | The same with frequent lock frames | 10.7 to 6.0 | 9.7 to 4.9 | Kept: relays now start only when the loop is busy |
 | Entries at least 2.5 ms apart, newer processor | 10.7 to 10.4; 6.0 to 6.2 | | |
 
-The run without relays in the first table had two entries in flight, and 21,000 packets/s. It is now one, as in the second table; that final build was not run with such a leader.
+The first run without relays in the first table had two entries in flight, and 21,000 packets/s. The second, like the code now, had one, and 18,000.
+One of its client machines lost half its time to the host.
 
 Two costs had nothing to do with the design. Voters that start together each dialed the other, and then used one connection per direction: 900 of the leader's
 4,600 packets/s were bare acknowledgments. And for a while every note carried a sample event, which added 9 MB/s in each direction.
