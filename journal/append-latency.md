@@ -39,7 +39,7 @@ We expected garbage collection in the tail. It is not: 7% of the 100 ms interval
 | A forwarder without an unanswered epoch is preferred | Checks of the hot chain 28 to 25 ms, in a prototype with a slightly different rule |
 | A saturated gateway forwards all its epochs | About 80% to 50% of its machine. Doubling its epochs instead gave a cluster-wide p99 of 172 ms against 94 |
 | The heaviest client is exchanged for a lighter one | From 83% of one machine to 45% of a fast one, where the hot chain was as fast as other appends: 40 / 70 ms |
-| Idle gateways keep their connections; a sudden load shows sooner | First frames had waited 75 ms for handshakes. With all changes, the first second of `limit` had a p99 of 72 and 89 ms |
+| Idle gateways keep their connections; a sudden load shows sooner | First frames had waited 75 ms for handshakes. With all changes, the first second of `limit` had a p99 of 72, 89 and 166 ms |
 | Long reads avoid a saturated gateway; hot tags are counted by fingerprint | Not measured alone. They were 7% of a gateway, and 3% of the hot one's process |
 
 ## What failed
@@ -60,6 +60,18 @@ We expected garbage collection in the tail. It is not: 7% of the 100 ms interval
 
 Two mistakes in the exchange of clients showed only on the cluster. A gateway that forwards looks idle, so the hot client was moved to the slowest machines.
 And on a starved gateway that client got so few answers that it looked light, and stayed for 6 s.
+
+## Result
+
+Single runs of 34 to 50 s, with the other roles' changes of the same day. All answers were checked.
+
+| Run | Result |
+|---|---|
+| `limit`, three runs; p50 / p99 of the slowest class | 47 / 91, 53 / 115 and 68 / 128 ms. In the last, the leader's machine was slow and commits took 31 ms instead of 14. None met the limit in every window |
+| The first of those had a gateway beside two busy loops, and then one paused | p99 103 ms and 565 ms for one second each; no failure |
+| `decide`, two runs | p99 by second 120 to 230 ms, once 330; 285 and 379 in the first second |
+| Its hot gateway is paused | The rate is back after 1 s, and the former latency after 3 s |
+| Its hot gateway runs beside two busy loops | After 2 and 6 s, without a failure. Before the last fix, 134,000 commands were refused in a run with both faults |
 
 ## One machine
 

@@ -60,5 +60,6 @@ A gateway that was paused at the `limit` peak failed no request. The p99 was 627
 
 ## Open
 
+- [append-latency.md](append-latency.md) continues this work, and replaces the choice of forwarders.
 - A member still takes 530 bytes on the client's link.
 - An append waits 7 ms for its epoch, 12 for checks and 3 for order, before its commit request. The budget for all, with the commit, is 25 ms.
