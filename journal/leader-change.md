@@ -14,7 +14,7 @@ handover. So a slow leader could not be replaced under load either.
 | A `retry` verdict ended a drain, although the append was about to commit | By reading | Only a commit, a final refusal or the gateway ends it |
 | Each rechecked chain member summed the hot tag by itself | 8,000 hot purchases/s for 3 s, and 150,000 hedges on one gateway | Members with equal positions share a lookup. Its gain was not isolated |
 | A leader beside three busy loops stayed: its loop was just under 90% busy | Commit stage 50 ms for 12 s | A leader whose process runs for under 3/4 of its loop's busy time counts as slower by that factor. It then handed over 0.9 s after the fault |
-| A leader that lost 15% of its time to the host stayed | Loop 89% busy, commit stage 38 ms | Stolen time scales the benchmark. Unit test only: no later run had such a leader |
+| A leader that lost 15% of its time to the host stayed | Loop 89% busy, commit stage 38 ms | Stolen time scales the benchmark. Unit test only. A later leader with the same loss stayed, at a commit stage of 31 ms, since its loop was 65% busy and the rule needs 75% |
 
 The first grace period was a fixed 150 ms, which a busy gateway can exceed. It now lasts while a gateway that has not reclaimed still sends, up to 500 ms.
 
