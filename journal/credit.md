@@ -20,7 +20,7 @@ Package `credit` has one window, which shrinks while its fastest operation queue
 | | Equal shares at all times | Rejected. A hundred light clients would leave 1% to the hot chain |
 | | Equal shares only while the window is full | Chosen |
 | A saturated replica set | A fixed part of the quota from 250 ms of lateness, as before | It still queued thousands of appends per gateway at those replicas |
-| | A window per partition, whose base is the lane's fastest commit | Chosen. It counts appends, because one large append would fill a window of bytes |
+| | A window per partition, whose base is the lane's fastest commit | Chosen. It counts appends, because one large append would fill a window of bytes. Each 192 KiB counts as a further one: 64 appends of 1 MiB took all credit |
 | Resends after `overloaded` | Fail when a token bucket is empty | Rejected. A bulk load beside one slow replica set would fail |
 | | Wait for the bucket, which successes fill | Chosen |
 | The client's backlog | Refuse from a fixed age | Rejected. A burst or an outage would fail calls that succeed today |

@@ -14,6 +14,9 @@ import (
 const (
 	minAppendWindow = 64
 	maxAppendWindow = 1 << 15
+	// An append counts once more for each windowUnitBytes of its events. So the smallest
+	// window holds more than the largest append, but less than the lane's credit.
+	windowUnitBytes = 192 << 10
 	// Items with equal hashes share a window.
 	itemWindowCount = 251
 )
@@ -25,15 +28,15 @@ type resource struct {
 	progressedAt time.Duration
 }
 
-func (r *resource) startOperation(now time.Duration) {
-	if r.Used++; r.Used == 1 {
+func (r *resource) startOperation(weight int64, now time.Duration) {
+	if r.Used += weight; r.Used == weight {
 		r.progressedAt = now
 	}
 }
 
 // finishOperation takes the latency 0 for an operation that has skipped a part of the work.
-func (r *resource) finishOperation(now, latency time.Duration) {
-	if r.Used, r.progressedAt = r.Used-1, now; latency != 0 {
+func (r *resource) finishOperation(weight int64, now, latency time.Duration) {
+	if r.Used, r.progressedAt = r.Used-weight, now; latency != 0 {
 		r.RecordLatency(latency)
 	}
 }
@@ -95,6 +98,11 @@ func (g *Gateway) admitAppend(a *appendOperation) bool {
 			return false
 		}
 	}
+	eventBytes := 0
+	for index := range a.call.Request.Events {
+		eventBytes += a.call.Request.Events[index].GetSize()
+	}
+	a.admittedWeight = int64(1 + eventBytes/windowUnitBytes)
 	if g.joinContendedItem(a); a.admittedBy != nil {
 		item := &g.admission.contendedItems[getContentionKey(&a.commit.Guards[a.admittedGuard]).Low%itemWindowCount]
 		if !a.call.IsLight && item.IsFull() {
@@ -102,11 +110,11 @@ func (g *Gateway) admitAppend(a *appendOperation) bool {
 			a.failOperation(g, errItemOverloaded)
 			return false
 		}
-		item.startOperation(g.now)
+		item.startOperation(a.admittedWeight, g.now)
 		a.admittedItem = item
 	}
 	for _, partition := range a.participants {
-		g.admission.partitions[partition].startOperation(g.now)
+		g.admission.partitions[partition].startOperation(a.admittedWeight, g.now)
 	}
 	a.admittedPartitions = a.participants
 	return true
@@ -115,12 +123,12 @@ func (g *Gateway) admitAppend(a *appendOperation) bool {
 func (m *admission) leaveWindows(a *appendOperation, now time.Duration) {
 	latency := now - a.startedAt
 	if a.admittedItem != nil {
-		a.admittedItem.finishOperation(now, latency)
+		a.admittedItem.finishOperation(a.admittedWeight, now, latency)
 	}
 	if a.skipsWrite {
 		latency = 0
 	}
 	for _, partition := range a.admittedPartitions {
-		m.partitions[partition].finishOperation(now, latency)
+		m.partitions[partition].finishOperation(a.admittedWeight, now, latency)
 	}
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"strconv"
 	"testing"
 	"time"
 
@@ -53,6 +54,28 @@ func TestPartitionRefusesAppendsOnlyIfItIsSlowerThanTheLane(t *testing.T) {
 	h.advanceTime(2 * replicaTimeout)
 	require.Zero(t, h.gateway.operationCount)
 	require.Zero(t, h.gateway.admission.partitions[1].Used)
+}
+
+func TestLatePartitionCannotPauseStreams(t *testing.T) {
+	// The API server charges twice the data against at most 32 MiB per lane.
+	const pausingBytes = 16 << 20
+	for _, dataBytes := range []int{256 << 10, dcb.MaxEventDataBytes} {
+		h := newHarness(t)
+		h.submitAppend(newRequest("", "x"))
+		h.passTimeWithFastCommits()
+		admittedBytes := 0
+		for index := range 100 {
+			request := newRequest("", strconv.Itoa(index))
+			request.Events[0].Data = make([]byte, dataBytes)
+			if result := h.submitAppend(request); result.done {
+				require.Equal(t, errPartitionOverloaded, result.err)
+			} else {
+				admittedBytes += dataBytes
+			}
+		}
+		require.Positive(t, admittedBytes)
+		require.Less(t, admittedBytes, pausingBytes, "appends of %d bytes", dataBytes)
+	}
 }
 
 func TestSlowContendedItemRefusesOnlyItsOwnAppends(t *testing.T) {

@@ -84,9 +84,10 @@ type appendOperation struct {
 	// isWaiting is set from a VerdictWait to its notice, and mayResubmit if the notice came first.
 	isWaiting, mayResubmit bool
 
-	// admittedPartitions and admittedItem count the append; see admission.go.
+	// admittedPartitions and admittedItem count the append as admittedWeight; see admission.go.
 	admittedPartitions []protocol.PartitionID
 	admittedItem       *resource
+	admittedWeight     int64
 	// admittedBy is the contended item of the guard at index admittedGuard, or nil; see contention.go.
 	admittedBy    *contendedItem
 	admittedGuard int
