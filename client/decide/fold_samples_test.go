@@ -42,18 +42,22 @@ func TestStatesPassOnlyBetweenFoldsWithEqualResults(t *testing.T) {
 			data, err := first.stateCodec.Encode(state)
 			require.NoError(t, err)
 
-			// The second process never reads the skipped event, and has a sample of its type.
-			second := startFoldProcess(test.setting)
-			_, _ = second.applyEvent(int64(0), &sold)
-			state, err = second.stateCodec.Decode(data)
-			require.NoError(t, err)
-			state, _ = second.applyEvent(state, &sold)
-			require.Equal(t, int64(3), state)
-			data, err = second.stateCodec.Encode(state)
-			require.NoError(t, err)
+			// The second process never reads the skipped event, but may have a sample of its type.
+			for _, hasSample := range []bool{false, true} {
+				second := startFoldProcess(test.setting)
+				if hasSample {
+					_, _ = second.applyEvent(int64(0), &sold)
+				}
+				state, err = second.stateCodec.Decode(data)
+				require.NoError(t, err)
+				state, _ = second.applyEvent(state, &sold)
+				require.Equal(t, int64(3), state)
+				forwarded, err := second.stateCodec.Encode(state)
+				require.NoError(t, err)
 
-			_, err = startFoldProcess(func(*dcb.Event) bool { return false }).stateCodec.Decode(data)
-			require.ErrorIs(t, err, evidence.ErrDifferentFold)
+				_, err = startFoldProcess(func(*dcb.Event) bool { return false }).stateCodec.Decode(forwarded)
+				require.ErrorIs(t, err, evidence.ErrDifferentFold)
+			}
 		})
 	}
 }

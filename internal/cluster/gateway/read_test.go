@@ -227,6 +227,18 @@ func TestLargestCountIsSentInSmallParts(t *testing.T) {
 	require.Empty(t, h.gateway.lookups.largeOperations)
 }
 
+func TestLookupsWithManyNamesAreSplitIntoMessages(t *testing.T) {
+	env := machinetest.NewEnvironment(protocol.Address{}, 1)
+	lookup := protocol.Lookup{Item: protocol.Item{Types: make([]protocol.Fingerprint, dcb.MaxItemTypes)}}
+	sendLookups(env, protocol.Address{}, slices.Repeat([]protocol.Lookup{lookup}, dcb.MaxQueryItems))
+	lookupCount := 0
+	for _, sent := range machinetest.TakeMessages[*protocol.LookupBatch](env) {
+		require.Less(t, len(protocol.AppendMessage(nil, sent.Message)), 2<<20)
+		lookupCount += len(sent.Message.Lookups)
+	}
+	require.Equal(t, dcb.MaxQueryItems, lookupCount)
+}
+
 func TestLongCountIsSplitIntoDisjointRanges(t *testing.T) {
 	const maxCoveredCount = 7
 	h := newHarness(t)

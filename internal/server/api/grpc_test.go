@@ -96,19 +96,25 @@ func TestPipelineWithoutCreditPausesAndThenDropsExpiredCalls(t *testing.T) {
 	require.NoError(t, err)
 	small := tagstorev1.FromAppendRequest(apitest.NewAppend(1))
 	require.NoError(t, stream.Send(&tagstorev1.PipelineRequest{ClockMs: 5000, Calls: []*tagstorev1.PipelineCall{
-		{Id: 1, Append: newLargeAppend(3), DeadlineMs: 65_000}, {Id: 2, Append: newLargeAppend(2), DeadlineMs: 5010}, {Id: 3, Append: small},
+		{Id: 1, Append: newLargeAppend(3), DeadlineMs: 65_000}, {Id: 4, Read: &tagstorev1.ReadRequest{}},
+		{Id: 2, Append: newLargeAppend(2), DeadlineMs: 5010}, {Id: 3, Append: small},
 	}}))
 	withheld := <-lane.withheld
 	require.Len(t, withheld, 1)
 	require.Equal(t, time.Minute, withheld[0].Timeout)
 	time.Sleep(10 * time.Millisecond)
-	lane.Lane.SubmitAppends(withheld)
-	var results []*tagstorev1.PipelineResult
-	for len(results) < 3 {
-		response, err := stream.Recv()
-		require.NoError(t, err)
-		results = append(results, response.Results...)
+	receiveResults := func(count int) (results []*tagstorev1.PipelineResult) {
+		for len(results) < count {
+			response, err := stream.Recv()
+			require.NoError(t, err)
+			results = append(results, response.Results...)
+		}
+		require.Len(t, results, count)
+		return results
 	}
+	require.NotNil(t, receiveResults(1)[0].Read, "a read before the paused append is answered during the pause")
+	lane.Lane.SubmitAppends(withheld)
+	results := receiveResults(3)
 	require.Equal(t, backend.ErrCallEnded.Message, results[1].Error.GetMessage())
 	require.EqualValues(t, 4, results[2].Append.GetLastPosition())
 }

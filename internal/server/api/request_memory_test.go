@@ -11,6 +11,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -105,6 +106,26 @@ func TestUnansweredLargeRequestExcludesOnlyOtherLargeOnes(t *testing.T) {
 	err := appendMebibytes(t, store, 25, grpc.UseCompressor(compression.Encoding))
 	require.Equal(t, codes.ResourceExhausted, status.Code(err))
 	require.ErrorContains(t, err, "a message exceeds")
+}
+
+func TestAppendsBeyondTheWindowAreRefusedOnlyOnTheirConnection(t *testing.T) {
+	lane := withholdingLane{new(apitest.Store).NewLane(), make(chan []backend.AppendCall, 1)}
+	server, store := startSmallServer(t, lane)
+	// Two of these fill the window of 4 MiB.
+	request := newLargeAppend(2)
+	request.Events[1].Data = nil
+	stream, err := store.Pipeline(t.Context())
+	require.NoError(t, err)
+	for id := range uint64(2) {
+		require.NoError(t, stream.Send(&tagstorev1.PipelineRequest{Calls: []*tagstorev1.PipelineCall{{Id: id + 1, Append: request}}}))
+		defer lane.Lane.SubmitAppends(<-lane.withheld)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	_, err = store.Append(ctx, request)
+	require.Equal(t, dcb.CodeOverloaded, dcb.GetCode(tagstorev1.FromGRPCError(err)))
+	status, _ := sendRequest(t, server.URL+"/v1/append", `{"events":[{"type":"T"}]}`)
+	require.Equal(t, http.StatusOK, status)
 }
 
 func TestStalledUploadYieldsItsMemory(t *testing.T) {

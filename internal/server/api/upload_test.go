@@ -45,3 +45,32 @@ func TestMessageOfUnknownSizeKeepsOnlyItsSize(t *testing.T) {
 	require.Equal(t, size, u.account.GetConnectionCredit())
 	require.Zero(t, u.medium.OpenAccount(u.client).GetConnectionCredit())
 }
+
+func TestCallOutlastsAStalledUpload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := newPools(256<<20, 1)
+		stalled, call := newTestUpload(t, shared), newTestUpload(t, shared)
+		stalled.client.Abort, call.timeout = func() { go stalled.releaseCredit() }, uploadTimeout
+		require.NoError(t, stalled.reserveBytes(tagstorev1.MaxMessageBytes, true))
+		require.NoError(t, call.reserveBytes(tagstorev1.MaxMessageBytes, true))
+	})
+}
+
+func TestFullPoolRefusesOnlyItsOwnClass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := newPools(256<<20, 1)
+		reserveBytes := func(size int64) error {
+			call := newTestUpload(t, shared)
+			call.timeout = uploadTimeout
+			defer call.finishUpload(int(size))
+			return call.reserveBytes(size, true)
+		}
+		require.NoError(t, reserveBytes(tagstorev1.MaxMessageBytes))
+		require.True(t, isRefusal(reserveBytes(mediumMessageBytes+1)))
+		for range 8 {
+			require.NoError(t, reserveBytes(1<<20))
+		}
+		require.True(t, isRefusal(reserveBytes(smallMessageBytes+1)))
+		require.NoError(t, reserveBytes(smallMessageBytes))
+	})
+}

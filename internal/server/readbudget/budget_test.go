@@ -120,11 +120,20 @@ func TestStalledClientsAreDisconnectedOnlyIfTheyBlockARead(t *testing.T) {
 		finished.submitReads(account, smallEvents, 1)
 		require.Equal(t, 1, finished.pageCount)
 		time.Sleep(time.Hour)
-		require.False(t, stalled[0].IsAborted())
+		var holders []*Account
+		for _, candidate := range stalled {
+			require.False(t, candidate.IsAborted())
+			if candidate.fullPages.GetConnectionCredit() > 0 {
+				holders = append(holders, candidate)
+			}
+		}
+		require.NotEmpty(t, holders)
 
 		finished.submitReads(account, endlessLane{data: make([]byte, 1<<20)}, 1)
 		require.Equal(t, 2, finished.pageCount)
-		require.True(t, stalled[0].IsAborted())
+		for _, holder := range holders {
+			require.True(t, holder.IsAborted())
+		}
 	})
 }
 

@@ -47,5 +47,6 @@ func TestNoCommandStarvesBehindFrequentCuts(t *testing.T) {
 		s.clients.isRunning = false
 		t.Log("commands:", len(s.applications.calls), "longest wait:", longest, "repeated runs:", s.countRepeatedRuns())
 		s.Less(longest, maxLatency)
+		s.Less(s.countRepeatedRuns(), 4*len(s.applications.calls))
 	})
 }
