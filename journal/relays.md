@@ -66,6 +66,7 @@ At 250,000/s:
 | Passing the tag filter to the successor | Not built: it has up to 64 MiB, answers depend on it, and it does not help after a crash |
 | All servers are down for 30 s, at 310,000/s | Other shows have their rate after 5 s, and the hot show after 9.7 s. Relays that returned late were then avoided for 30 s, which left two, with a transit of 40 ms. That penalty is now 2 s, without another run |
 | Three busy loops beside a hot owner that is 58% busy, at 310,000/s | The show moves after 1.5 s. Its successor sells only about 42,000/s for the remaining 17 s, with its executor half idle |
+| Five busy loops for 4 s, and the successor reads the history in six concurrent ranges (chosen) | It sells 70,000/s from 3 s after the move. Latency is as before 8 s after the fault at 310,000/s, with 43,000 commands refused, and 5 s after it at 250,000/s, with 4,600. The history had only about 300,000 events |
 
 ## Size
 
@@ -82,5 +83,5 @@ The router now has parts that own their state: `network`, `forwarder`, `responde
 
 - Relays are the gateways that no client uses, which are now often those with 20 to 60% stolen processor time. Transit was then 20 to 25 / 45 to 60 ms.
   A relay's share does not follow its speed.
-- A moved hot item does not regain the peak's rate within 5 s.
+- A moved hot item stays below the peak's rate until its successor has read the history, which takes longer as the sale goes on.
 - The first second still has a 99th percentile of 240 to 450 ms, mostly in the appends of the hot item.

@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -10,34 +11,41 @@ import (
 // only events that the executor has folded into the route. So the tag filter and the
 // stored versions usually give its state at the route's position, without a read.
 
+// maxGapCount bounds the concurrent reads of one route's history.
+const maxGapCount = 6
+
 // tracking is the state of a route in the tag filter.
 type tracking struct {
 	id uint64
-	// The filter lacks the events in (gapAfter, gapThrough], which a note or snapshot has skipped.
-	gapAfter, gapThrough uint64
-	isReading            bool
+	// gaps has the events that the filter lacks, because a note or snapshot has skipped them. It is sorted.
+	gaps []*gap
 }
 
-func (t *tracking) hasGap() bool { return t.gapAfter < t.gapThrough }
+// gap is the nonempty range (after, through].
+type gap struct {
+	tracking       *tracking
+	after, through uint64
+	isReading      bool
+}
+
+func (t *tracking) hasGap() bool { return len(t.gaps) > 0 }
 
 // skipEvents does nothing if t is nil.
 func (t *tracking) skipEvents(after, through uint64) {
-	if t == nil {
-		return
+	switch {
+	case t == nil || after >= through:
+	case t.hasGap():
+		last := t.gaps[len(t.gaps)-1]
+		last.through = max(last.through, through)
+	default:
+		t.gaps = append(t.gaps, &gap{tracking: t, after: after, through: through})
 	}
-	if !t.hasGap() {
-		t.gapAfter = after
-	}
-	t.gapThrough = through
 }
 
 // deriveFromRoute reports whether item, which has no tentative writes, is as current as route.
 func (s *itemStore) deriveFromRoute(route, item *entry) bool {
-	if t := route.tracking; s.filter.isTracking(route) && t.hasGap() && !t.isReading {
-		t.isReading = true
-		s.sendRequest(&Read{entries: []*entry{route}, backfill: t, IsBulk: s.now < s.reader.bulkUntil, Request: dcb.ReadRequest{
-			Query: dcb.Query{Items: []dcb.QueryItem{route.toQueryItem()}}, After: t.gapAfter, Head: t.gapThrough,
-		}})
+	if s.filter.isTracking(route) {
+		s.requestBackfills(route)
 	}
 	known, isKnown := s.filter.findVersion(route, item)
 	// A decision waits for a stale route anyway, and asks again.
@@ -52,17 +60,34 @@ func (s *itemStore) deriveFromRoute(route, item *entry) bool {
 	return true
 }
 
-// applyBackfill narrows a gap. The next decision that needs the filter requests the next page.
+func (s *itemStore) requestBackfills(route *entry) {
+	for _, g := range route.tracking.gaps {
+		if !g.isReading {
+			g.isReading = true
+			s.sendRequest(&Read{entries: []*entry{route}, backfill: g, IsBulk: s.now < s.reader.bulkUntil, Request: dcb.ReadRequest{
+				Query: dcb.Query{Items: []dcb.QueryItem{route.toQueryItem()}}, After: g.after, Head: g.through,
+			}})
+		}
+	}
+}
+
+// applyBackfill narrows a gap, and divides a long one. The next decision that needs the filter requests the next page.
 func (s *itemStore) applyBackfill(r *Read) {
-	route, t := r.entries[0], r.backfill
-	if t.isReading = false; r.Err != nil || route.tracking != t {
+	route, g, t := r.entries[0], r.backfill, r.backfill.tracking
+	if g.isReading = false; r.Err != nil || route.tracking != t {
 		return
 	}
 	stamp := s.takeStamp()
 	for i := range r.Page.Events {
 		s.filter.addEvent(route, &r.Page.Events[i].Event, stamp)
 	}
-	if t.gapAfter = r.Page.Position; r.Page.HasMore {
+	index := slices.Index(t.gaps, g)
+	if g.after = r.Page.Position; g.after >= g.through {
+		t.gaps = slices.Delete(t.gaps, index, index+1)
+	} else if r.Page.HasMore {
 		s.reader.bulkUntil = s.now + time.Second
+		if middle := (g.after + g.through) / 2; middle > g.after && len(t.gaps) < maxGapCount {
+			t.gaps, g.through = slices.Insert(t.gaps, index+1, &gap{tracking: t, after: middle, through: g.through}), middle
+		}
 	}
 }

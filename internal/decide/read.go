@@ -22,7 +22,7 @@ type Read struct {
 	entries []*entry
 	stamp   uint64
 	// backfill is set if the events are only for the tag filter of the one entry.
-	backfill *tracking
+	backfill *gap
 	// isRange is set for a part of a readAhead, which has no entries.
 	isRange, isAnswered bool
 }

@@ -53,7 +53,8 @@ func (f *tagFilter) trackRoute(route *entry) {
 		}
 	}
 	f.lastID++
-	route.tracking = &tracking{id: f.lastID, gapThrough: route.changedAt}
+	route.tracking = &tracking{id: f.lastID}
+	route.tracking.skipEvents(0, route.changedAt)
 }
 
 func (f *tagFilter) isTracking(route *entry) bool {

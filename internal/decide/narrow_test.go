@@ -1,0 +1,38 @@
+package decide
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+func TestConcurrentBackfillsCoverEverySkippedPosition(t *testing.T) {
+	const pageSize, skippedCount = 7, 1200
+	random := rand.New(rand.NewPCG(1, 2))
+	s := newItemStore(&environment{config: Config{Random: random, CacheItemCount: 1}}, nil, nil)
+	route := &entry{Item: NewItem(&Fold{}, []string{"show"})}
+	route.changedAt = 1000
+	s.filter.trackRoute(route)
+	readPositions, maxReadCount := map[uint64]bool{}, 0
+	for pageIndex := 0; route.tracking.hasGap(); pageIndex++ {
+		s.requestBackfills(route)
+		if pageIndex == 20 {
+			route.tracking.skipEvents(1000, skippedCount)
+		}
+		index := random.IntN(len(s.output.Requests))
+		read := s.output.Requests[index].(*Read)
+		maxReadCount, s.output.Requests = max(maxReadCount, len(s.output.Requests)), slices.Delete(s.output.Requests, index, index+1)
+		end := min(read.Request.After+pageSize, read.Request.Head)
+		for position := read.Request.After + 1; position <= end; position++ {
+			readPositions[position] = true
+		}
+		read.Page = dcb.ReadPage{Position: end, HasMore: end < read.Request.Head}
+		s.applyBackfill(read)
+	}
+	require.Len(t, readPositions, skippedCount)
+	require.Equal(t, maxGapCount, maxReadCount)
+}
