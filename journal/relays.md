@@ -43,6 +43,8 @@ The router and the executor now have a goroutine each. A stream runs the router 
 At 52,000 decisions/s the executor is 25% busy on a fast machine and 50 to 60% on a slow one; the router adds 10 to 25%.
 Beside four busy loops on its machine, an owner that was 35% busy kept up with 42,000/s, at a 99th percentile of about 180 ms. One that was 55% busy lost the show after 1 s.
 A stream that waited for the router hid the router's backlog in its socket, where it looked like a slow network. It now queues the frame instead.
+With shorter waits, the replies of an owner whose client was being closed left before its connections ended, in 9 of 20 runs of a fault test. Their origin then ran the commands,
+and once read the whole history before the snapshot arrived. Such an owner now sends nothing.
 
 ## The first second
 

@@ -59,6 +59,8 @@ type Driver struct {
 	loopsClosed, stopped chan struct{}
 	startedAt            time.Time
 	isClosing            atomic.Bool
+	// isClientClosed ends the streams. A reply with that error would make its origin run the command, before it has this member's states.
+	isClientClosed atomic.Bool
 
 	// callCount counts the unanswered commands of this process's callers.
 	callCount atomic.Int64

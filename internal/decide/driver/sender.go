@@ -99,6 +99,7 @@ func (s *sender) submitRequest(request core.Request) {
 func (d *Driver) postReply(request core.Request, err error) {
 	if err != nil && errors.Is(err, client.ErrClosed) {
 		// No retry can succeed.
+		d.isClientClosed.Store(true)
 		d.execution.loop.addInputs(true, func() { d.machine.Executor.Close(err) })
 	}
 	d.execution.loop.addInputs(true, request)

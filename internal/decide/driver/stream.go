@@ -132,7 +132,7 @@ func (g *group) sendFrames(attached tagstorev1.Routing_AttachClient, frames <-ch
 		if frame != nil {
 			// The loop's own time would add its backlog to the round trip.
 			frame.SentAt = int64(g.driver.getTime())
-			if attached.Send(frame) != nil {
+			if g.driver.isClientClosed.Load() || attached.Send(frame) != nil {
 				return
 			}
 			router.ReleaseFrame(frame)
