@@ -64,8 +64,33 @@ modified or deleted after `ead39c6` with its predecessor, and the later edits of
 
 The first replacement for the `fenced` rule was a wrong guess: it required another call with the key, and 26 of 310 seeds failed.
 In the two that were traced, an owner had refused the command and fenced its key, its answer did not reach the origin, and the next run gave events.
-At `ead39c6` that call committed. It now fails as `fenced`, because it cannot tell its own fence from another call's. The answer is true, and the manual
-states the case. `tagstore verify` does not reveal it, because it repeats every failed call that has a caller's key.
+At `ead39c6` that call committed. It then failed as `fenced`, because it could not tell its own fence from another call's, until `14aa74d`
+gave commands a call ID. `tagstore verify` did not reveal it, because it repeats every failed call that has a caller's key.
+
+## Edits after `2026802`
+
+The method is the same, again by a model that had written none of the code. An asterisk marks an edit that its author had not listed for review.
+
+| Edit | Finding | Change |
+|---|---|---|
+| `TestLatePartitionCannotPauseStreams` was deleted with the quotas | Weaker, and it hid a fault. The new windows counted appends, at least 64. A late partition thus held 15.75 MiB of the original's 256 KiB appends, just below the 16 MiB that pause a stream, and 63 MiB of 1 MiB ones. | Restored with both sizes. An append counts once more per 192 KiB, also in an item's window. |
+| The six other quota tests | The tests of `credit` and of the item window cover four. None required a refusal, or another caller's progress, once 1 MiB appends fill the window. | `TestAppendsBeyondTheWindowAreRefusedOnlyOnTheirConnection`. By design, small appends on that same connection now wait too. |
+| The five tests of `requestbudget` | Three moved. `TestCallOutlastsAStalledUpload` and `TestFullPoolRefusesOnlyItsOwnClass` were lost. | Restored, the second for unary calls only. |
+| `TestPipelineSubmitsNoAppendDuringABacklog` became a test of credit | Weaker: no read was answered during the pause. | Restored. |
+| `TestNoCommandStarvesBehindFrequentCuts` failed at `e5d6610` with 1.155 s | `2345e7e` changed only the product: four cuts instead of eight. It is not fitted to the 2 seeds: 16 seeds wait 375 to 660 ms. | None. |
+| That test lost its bound of 4 repeated runs per command in `b4c6b68` | Weaker. The 16 seeds have 2.3 to 2.8. Without the starvation rule there are 4.9, while one of the 2 seeds passes the latency bound. | Restored. |
+| Two tests of stalled readers cause the disconnection by a further read on the stalled connection | As strict: another client now has its fair share, and needs no disconnection. But `readbudget` examined only the first stalled account. | It examines all. |
+| * The largest count's test lost its bound on a message's size | Weaker: the count is now sent in parts, so the split of messages lost its test. | `TestLookupsWithManyNamesAreSplitIntoMessages`. |
+| * A fold's second process got a sample of its own | Another case, which replaced the first. | Both run. |
+| * Busy routing streams may send 6,480 frames a second instead of 2,880 | Looser, by design: 2 ms between frames instead of 5. The latency bound is 5 ms lower. | None. |
+| * Three relays need commands of 13,000 bytes instead of 7,000 | It follows the higher threshold per relay, in two steps. It is no fault test. | None. |
+| * Hedge tests; `TestPeakSilenceCausesNoHedge` is deleted | As strict: 15 ms instead of 20, and three tests of the rule that replaced it. | None. |
+| 12,500 small reads in flight instead of 16,000 | A lower capacity, by design: one token gets 7/8. Both sides are still asserted. | None. |
+| 1,024 reads per stream instead of 2,048; a `fenced` call needs another call's fence | Stricter. The `MayHaveFenced` test went with its flag. | None. |
+| Two `init` scenarios restart nodes or use a seed name | Needed, since `init` now refuses the old setups; `membership` tests those refusals. The assertions are unchanged. | None. |
+| Owners are found by `Stages` instead of by calls of `Decide`, also in * its fault tests | As strict: the origin now calls the function too. All counts and timeouts are unchanged. | None. |
+| Four executor tests (handoff, snapshot, queue delay, window), the client's window, a TypeScript resend | As strict: exact values of the changed designs. | None. |
+| * Import tests pass an event count; key tests put the position in the key | They follow the stricter rules, which have their own tests. | None. |
 
 ## Earlier fault campaigns
 
