@@ -35,8 +35,11 @@ func (s *scheduler) getRouteCapacity(route *entry) int32 {
 type routeBacklog struct{ restarted, queued decisionQueue }
 
 // isRouteOverloaded reports whether d would join a backlog that is already too old.
+// A route with less than a window of decisions is only waiting for a starving one.
 func (d *decision) isRouteOverloaded(now time.Duration) bool {
-	return !d.isAdmitted && d.route.backlog != nil && d.route.backlog.queued.getDelay(now) > maxQueueDelay
+	backlog := d.route.backlog
+	return !d.isAdmitted && backlog != nil && backlog.queued.getDelay(now) > maxQueueDelay &&
+		int(d.route.admittedCount)+backlog.queued.getLength() >= minWindowSize
 }
 
 // admitDecision reports whether d may start an attempt. Otherwise it defers d.

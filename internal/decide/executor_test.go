@@ -212,6 +212,21 @@ func TestStarvingDecisionClosesItsRouteUntilItFinishes(t *testing.T) {
 	takeRequest[*Append](h)
 }
 
+func TestClosedRouteRefusesCommandsOnlyWithAFullWindow(t *testing.T) {
+	h := newHarness(t)
+	h.loadShow()
+	h.submitSale(unlimited, "show")
+	for range starvingCutCount {
+		h.failAppend(takeRequest[*Append](h), dcb.CodeDependencyFailed)
+	}
+	h.submitSale(unlimited, "show")
+	h.time += maxQueueDelay + 1
+	for range minWindowSize - 2 {
+		require.NoError(t, h.submitSale(unlimited, "show").Answer.Err)
+	}
+	require.Equal(t, ErrOverloaded, h.submitSale(unlimited, "show").Answer.Err)
+}
+
 func TestRunIsDiscardedIfItsStateIsCutDuringTheBatch(t *testing.T) {
 	h := newHarness(t)
 	h.loadShow()

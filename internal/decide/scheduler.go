@@ -35,7 +35,9 @@ type decisionQueue struct {
 	start    int
 }
 
-func (q *decisionQueue) isEmpty() bool { return q.start == len(q.elements) }
+func (q *decisionQueue) getLength() int { return len(q.elements) - q.start }
+
+func (q *decisionQueue) isEmpty() bool { return q.getLength() == 0 }
 
 func (q *decisionQueue) getDelay(now time.Duration) time.Duration {
 	if q.isEmpty() {
