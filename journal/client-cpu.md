@@ -33,18 +33,39 @@ Bytes are per purchase, from allocation profiles or type sizes. The hosts withhe
 | A waiting call reserves 768 bytes of stack, so the runtime starts goroutines with 4 KiB | Building the command fell from 8.2 to 4.7% of the profile |
 
 Together with the router's reuse of frames, marking fell to 4.3% and allocation to 11.1% of a client's profile on one machine. In the same period the origin began
-to decide each forwarded command again, which costs about 7%. The net gain is small: 48 + 53 µs became 46 + 48 in the quietest run of each.
+to decide each forwarded command again, which costs about 7%. The net gain is small: at 240,000/s, 50–51 + 52–54 µs became 52 + 48–49.
+
+## Runs on one machine
+
+`bench onsale --duration 8s` at `d40354e`, on a quiet host. The first two rows ran alternately. p99 is that of hot purchases.
+
+| Offered/s | Variant | Purchases/s | p99 ms | CPU µs |
+|--:|---|--:|---|---|
+| 240,000 | `2026802` | 235,384–235,569 | 93; 103; 75 | 50–51 + 52–54 |
+| 240,000 | | 235,135–235,875 | 69; 59; 80 | 52 + 48–49 |
+| 280,000 | | 275,068 | 113 | 46 + 45 |
+| 308,000 | | 299,545–301,462 | 206; 151; 202 | 43–44 + 42–43 |
+| 308,000 | profile-guided build | 300,754–301,896 | 256; 134; 122 | 43 + 41–43 |
+| 308,000 | 8 threads per node | 300,368–301,533 | 218; 140; 185 | 41–42 + 43–44 |
+| 308,000 | `limit` | 302,412–302,817 | 31; 35; 31 | 53 + 26 |
+| 410,000 | `limit` | 401,370 | 165 | 43 + 20 |
+| 510,000 | `limit` | 376,287 | no answer | 44 + 25 |
+| 200,000 | 100 processes | 195,554 | 313 | 52 + 89 |
+| 308,000 | 100 processes | 184,533 | no answer | 51 + 95 |
+
+Two runs of 60 s were on a host that withheld 286 and 171 s of CPU time. Both left over 9% unanswered: `limit` made 265,578 of 310,000/s, and `decide` 228,950 of 260,000/s.
+Whether the host, its disk or the growing index caused that is not known.
 
 ## Not built, or no gain
 
 | Option | Why |
 |---|---|
-| A compact wire form for consecutive chain members | Decoding was 5.7% of a gateway's CPU time, and mostly allocation. Repeated names are about 100 of a member's bytes. Recycling removed more than a second format could |
+| A compact wire form for consecutive chain members | Decoding was 5.7% of a gateway's CPU time, and mostly allocation. I estimate repeated names at 100 of a member's 530 bytes, too few for a second format |
 | Recycling the request's bytes too | Its strings alias them, and any later use of a tag in the gateway would silently corrupt it |
 | Recycling the caller's `Decide` call (460 bytes) | Trials and finished decisions may refer to it after its answer |
 | A ballast in the library | It would cut the collections, but changes the memory of every application |
 | One watcher per context, in place of `select` | It helps only callers that share a context, as the benchmark does |
-| Profile-guided optimization of the binary | Server 43 to 45 µs in three of four runs, against 43 to 50 without. The noise was larger than the difference, and a build took 50 s against 20 |
+| Profile-guided optimization of the binary | Up to 3% of CPU time (above), part of it in the benchmark's clients, which an application would not get |
 
 The server's profile is as flat: after system calls (14.5%), no function has over 3.2%. Reaching 75 µs needs fewer steps per purchase, not cheaper ones.
 
