@@ -83,7 +83,7 @@ The method is the same, again by a model that had written none of the code. An a
 | * The largest count's test lost its bound on a message's size | Weaker: the count is now sent in parts, so the split of messages lost its test. | `TestLookupsWithManyNamesAreSplitIntoMessages`. |
 | * A fold's second process got a sample of its own | Another case, which replaced the first. | Both run. |
 | * Busy routing streams may send 6,480 frames a second instead of 2,880 | Looser, by design: 2 ms between frames instead of 5. The latency bound is 5 ms lower. | None. |
-| * Three relays need commands of 13,000 bytes instead of 7,000 | It follows the higher threshold per relay, in two steps. It is no fault test. | None. |
+| * Three relays need commands of 13,000 bytes instead of 7,000 | It follows the threshold per relay, from 35 to 65 MB/s. It is no fault test. | None. |
 | * Hedge tests; `TestPeakSilenceCausesNoHedge` is deleted | As strict: 15 ms instead of 20, and three tests of the rule that replaced it. | None. |
 | 12,500 small reads in flight instead of 16,000 | A lower capacity, by design: one token gets 7/8. Both sides are still asserted. | None. |
 | 1,024 reads per stream instead of 2,048; a `fenced` call needs another call's fence | Stricter. The `MayHaveFenced` test went with its flag. | None. |
@@ -91,6 +91,7 @@ The method is the same, again by a model that had written none of the code. An a
 | Owners are found by `Stages` instead of by calls of `Decide`, also in * its fault tests | As strict: the origin now calls the function too. All counts and timeouts are unchanged. | None. |
 | Four executor tests (handoff, snapshot, queue delay, window), the client's window, a TypeScript resend | As strict: exact values of the changed designs. | None. |
 | * Import tests pass an event count; key tests put the position in the key | They follow the stricter rules, which have their own tests. | None. |
+| Eight mutants moved with their code, and two are new | As strict. A test detects each of the ten. | None. |
 
 ## Earlier fault campaigns
 
