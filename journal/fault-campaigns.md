@@ -82,3 +82,47 @@ Each figure is from one run. No option was shown to bound the wait, and their co
 ### Other observations
 
 - With `--memory 128MiB` on 6 busy cores, the last step of `tagstore verify` took 67 to 82 s, in `ead39c6` too. Checking the history takes 6 s of that, so the rest is probably the read of the final log.
+
+## Independent check of deadlines, credit and recycled memory
+
+A model that had written none of the code repeated the check for the changes after `2026802`, on a 32-core machine with load averages of about 50 to 200.
+It found no wrong answer, lost data or data race. Its progress check failed five times: [starvation remains](#starvation-under-overload).
+
+| Check | Pass 1, `c7e2041` and `9b66dfc` | Pass 2, `119802d` |
+|---|---|---|
+| The separate checker, on 3 to 11 nodes | 1,630,179 calls; 164 faults, 60 of the leader and 16 of all nodes | 1,756,449 calls; 41 faults, 17 of the leader and 5 of all nodes |
+| Its appends that got `unavailable` or `overloaded`. None committed | 381,626 | 578,652 |
+| `tagstore verify`, 21 faults | Seed 92001: 145,108 operations | Seed 93001: 134,151 operations |
+| `bench onsale --seats` at 5,000/s, with kills and pauses. Each run sold out exactly | Decide style: 175,049 answers | Decide and limit styles: 350,365 answers |
+| Simulation | 2,000 seeds from 92000000 | 2,000 seeds from 93000000 |
+| Data of `ead39c6` after SIGTERM and after SIGKILL, opened twice | 40,403 keys | 40,561 keys |
+| Restore into 7 partitions; bare positions before and after a kill of all nodes | 159,522 events | 196,526 events |
+
+The checker gained these loads and checks:
+
+- Bursts of up to 4,000 appends with short deadlines, cancellations and closed streams. Two thirds of the senders used a raw `Pipeline`,
+  since the Go client's context ends before the gateway's answer arrives.
+- Data and metadata that are unique to each append, compared with the log and with the missed events of conflicts.
+- Reads, counts and plain conditions against the model, the order of each subscription, and commands with a second hot item.
+
+Probes confirmed stopped calls, saturated partitions, shared totals, handoffs, forwarding and relaying. One run of pass 1 had the race detector.
+
+| Planted bug | Result |
+|---|---|
+| A commit after its deadline is answered `unavailable` | 6,122 refused appends in the log |
+| A flush adds nothing to the cached totals of one type | 59 wrong counts and 4 false `limit_exceeded` |
+| A decoded request shares the receive buffer | 6 wrong pages of missed events |
+| A condition ignores one link of its chain | An assertion of `Decide` ended the run before the history check |
+
+Not checked: rates near the peak, separate machines, power loss outside the simulation, HTTP deadlines, TypeScript and workers, forced recovery, TLS.
+
+### Starvation under overload
+
+The checker requires an answer for every caller within 25 s after a fault has healed. That failed three times in pass 1 and twice in pass 2.
+Four of the failures had one load: 150 callers, two decider versions, frequent cuts and bursts of 4,000. Six other runs of pass 1 did not wait for the callers, to inject more faults.
+
+The faults are not the cause. Under that load without any, a command on two hot items reached its deadline of 30 s, while 839 newer commands of its first item were answered.
+Without the bursts, the longest wait was 5 to 12 s. Without any of the new loads, `c7e2041` and `d33556e` both reached about 10 s, side by side in a run of 12 s.
+
+The probable cause, from the code and not from a trace: only failed dependencies count as cuts, and a starving command closes only its own route in its own process.
+Counting its age instead, and keeping its locks until it has an answer, has not been tried.
