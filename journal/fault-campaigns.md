@@ -105,7 +105,8 @@ The checker gained these loads and checks:
 - Data and metadata that are unique to each append, compared with the log and with the missed events of conflicts.
 - Reads, counts and plain conditions against the model, the order of each subscription, and commands with a second hot item.
 
-Probes confirmed stopped calls, saturated partitions, shared totals, handoffs, forwarding and relaying. One run of pass 1 had the race detector.
+Probes confirmed stopped calls, saturated partitions, shared totals, handoffs and forwarding. One run of pass 1 had the race detector.
+Followers relayed only at `c7e2041`. Later commits relay only while the leader is busy, and no probe showed that in these runs.
 
 | Planted bug | Result |
 |---|---|
