@@ -110,3 +110,9 @@ with `GOMAXPROCS=3` and `--recovery-timeout 30s`.
 | 13 | 4 | 16 | 800 | `-- --dead-timeout 4s` | 100 | 304,590 |
 | 21 | 5 | 16 | 800 | `-- --dead-timeout 4s --memory 128MiB` | 80 | 241,699 |
 | 24 | 7 | 16 | 600 | | 80 | 214,869 |
+
+## Packages in parallel under the race detector
+
+Two overlapping runs of `.ci/run`, on a machine that lost up to 40% of its CPU time to the host, failed in `client/decide` and `endtoend` with timeouts and repeated elections.
+Three of those tests, run alone, passed, and `NoChains` took as long as at `2026802` (19.7 against 17.9 s). The run with the race detector now tests four packages at a time.
+No test changed. This change had no independent review.
