@@ -127,3 +127,22 @@ Locks take about 30% of that loop. Next: move the lock table to a follower, and 
 Wrong guess: that the hot owner's processor was the main limit. It carried 50,000 decisions/s whenever commits were prompt.
 Five machines of the test cluster vanished during the last runs. Two of them were lost during the ten-minute runs that docs/scale.md reports.
 A second ten-minute `decide` run lost a client machine, and was abandoned unchecked at 284,000/s with 1.7 million failures.
+
+## Ten minutes at the peak
+
+[docs/scale.md](../docs/scale.md) has the runs of `5746641`. Shortly before it, three builds ran in turn on two sets of machines, for 16 s at 310,000/s.
+Figures are the p99 of the hot show / of the others, in ms.
+
+| Build | `limit`, A | `limit`, B | `decide`, A | `decide`, B |
+|---|---|---|---|---|
+| `d33556e` | 130 / 120 | 141 / 136 | unanswered / 322 | 373 / 627 |
+| Current | 90 / 86 | 111 / 110 | 229 / 166 | 309 / 177 |
+| The same without the client's pause, and with hedges after 40 ms | 84 / 86 | 123 / 119 | 230 / 184 | 336 / 226 |
+
+We had suspected a regression, because the earlier code had a p99 of 90 to 100 ms in `limit` on nearly the same machines 90 minutes before. The machines had become slower.
+So figures from different hours do not compare, and the third build was dropped.
+
+- At 310,000/s the benchmark starts 17 processes by default. On 16 client machines, one then had two, and a hot owner there sold 32,000/s for two minutes. Later runs pass `--processes 16`.
+- One client machine that lost 55% of its CPU time probably caused the failures in set C. It was not replaced before those runs.
+- After the last arrival of the ten-minute `decide` run, about 500 commands finished over 10 s, and 178 never. No command had failed before. The cause is not known; processes close at that time.
+- On 128 machines only 48 store, and those saturate first: 1.53 busy cores at 848,000/s, where the leader's loop is 77% busy. More storage machines need fewer frames per epoch, so two levels of fan-out come next.
