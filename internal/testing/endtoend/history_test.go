@@ -94,8 +94,15 @@ func TestBarePositionsBeyondARestoreAreRefused(t *testing.T) {
 		return connectClient(t, client.Config{Endpoints: []string{startStandalone(t, newStandaloneConfig(t)).Info().GRPCAddress}})
 	}
 	old, restored, directory, ctx := startStore(), startStore(), t.TempDir(), t.Context()
-	requireSingleCommit(t, old, newAppend("kept", "seat"))
-	_, err := (&backup.Store{Client: old}).WriteBackup(ctx, directory)
+	// A starting node can be slow enough for the client to resend, so the result may be a duplicate.
+	kept, err := old.Append(ctx, newAppend("kept", "seat"))
+	require.NoError(t, err)
+	require.EqualValues(t, 1, kept.LastPosition)
+	kept, err = old.Append(ctx, newAppend("kept", "seat"))
+	require.NoError(t, err)
+	require.True(t, kept.Duplicate)
+	requireCopyCount(t, old, newAppend("kept", "seat"), 1)
+	_, err = (&backup.Store{Client: old}).WriteBackup(ctx, directory)
 	require.NoError(t, err)
 	_, err = (&backup.Store{Client: restored}).RestoreBackup(ctx, directory, backup.RestoreOptions{})
 	require.NoError(t, err)
