@@ -42,3 +42,8 @@ within a class, or a threshold on a state that cannot be encoded, is not found.
 `TestDifferential` runs 16 state types and 8 command types through forwarding, handovers and cuts, against a plain fold of the log.
 15 of its first 16 seeds failed at `ead39c6`. After the fixes it found one more wrong answer, which the fixes' own tests had missed:
 when a state had no exact copy, one batch folded the pending events into it twice, once for a run and once for the committed copy.
+
+## A false difference
+
+The TypeScript test of lost requests once returned the error for different rules, although they were equal. Checking a witness's evidence is a task of
+the worker. If the worker disconnected during it, the failure counted as another outcome. It is now an error of the check. The cause was found by reading, and has a unit test.
