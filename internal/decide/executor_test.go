@@ -200,25 +200,26 @@ func TestSaturatedStoreIsSharedInProportionToArrivals(t *testing.T) {
 	require.InEpsilon(t, 3*successCounts[0], successCounts[1], 0.15)
 }
 
-func TestStarvingDecisionClosesItsRouteUntilItFinishes(t *testing.T) {
+// startStarvingDecision cuts one sale of "show" until it starves.
+func startStarvingDecision(t *testing.T) *harness {
 	h := newHarness(t)
 	h.loadShow()
 	h.submitSale(unlimited, "show")
 	for range starvingCutCount {
 		h.failAppend(takeRequest[*Append](h), dcb.CodeDependencyFailed)
 	}
+	return h
+}
+
+func TestStarvingDecisionClosesItsRouteUntilItFinishes(t *testing.T) {
+	h := startStarvingDecision(t)
 	h.submitSale(unlimited, "show")
 	h.commitAppend(takeRequest[*Append](h), 11)
 	takeRequest[*Append](h)
 }
 
 func TestClosedRouteRefusesCommandsOnlyWithAFullWindow(t *testing.T) {
-	h := newHarness(t)
-	h.loadShow()
-	h.submitSale(unlimited, "show")
-	for range starvingCutCount {
-		h.failAppend(takeRequest[*Append](h), dcb.CodeDependencyFailed)
-	}
+	h := startStarvingDecision(t)
 	h.submitSale(unlimited, "show")
 	h.time += maxQueueDelay + 1
 	for range minWindowSize - 2 {
