@@ -30,4 +30,4 @@ value lost that identity at a handover, and a canceled show sold 10,000 tickets.
   | Run on the original while it equals the copy | A data race in programs that follow the manual, and a value can change back during the run |
   | Compare both in the call, on initial states | It runs `Decide` on the callers' goroutines, and misses comparisons with later states |
 
-- A repeated key returns the stored JSON: equal content, new addresses, and a time without its location.
+- A repeated key returned the stored JSON: equal content, new addresses, and a time without its location ([since fixed](bug-decide-result-loses-location.md)).

@@ -2,14 +2,8 @@ package decide
 
 import (
 	"bytes"
-	"cmp"
-	"encoding"
-	"encoding/json"
-	"fmt"
 	"reflect"
 	"slices"
-	"strings"
-	"unicode/utf8"
 )
 
 // Codec serializes values that travel between processes, and the results that
@@ -91,81 +85,4 @@ func hasJSONPointer(t reflect.Type, visited map[reflect.Type]bool) bool {
 	default:
 		return t.Kind() == reflect.Pointer
 	}
-}
-
-func pointsToPackageLevel[T any](value T) bool {
-	c := cloner{policy: copyAllPointers, copies: map[reference]reflect.Value{}}
-	c.detachValue(reflect.ValueOf(&value).Elem())
-	return c.sharesPackageLevel
-}
-
-// newResultCodec is for stored results. It returns JSON, which later releases can read. It also accepts
-// a round trip that changes only the representation of a time.Time.
-func newResultCodec[T any]() Codec[T] {
-	isPlain := isPlainJSON(reflect.TypeFor[T](), 0)
-	return Codec[T]{Decode: decodeJSON[T], Encode: func(value T) ([]byte, error) {
-		if isPlain {
-			// JSON replaces invalid UTF-8.
-			if data, err := json.Marshal(value); err != nil || !bytes.Contains(data, []byte(`\ufffd`)) && !bytes.ContainsRune(data, utf8.RuneError) {
-				return data, err
-			}
-		}
-		return encodeVerifiedJSON(value, func(decoded T) bool {
-			return (reflect.DeepEqual(decoded, value) || hashValue(decoded) == hashValue(value)) && !pointsToPackageLevel(value)
-		})
-	}}
-}
-
-// isPlainJSON reports whether every value of t with valid UTF-8 survives a JSON round trip, which then needs no check.
-func isPlainJSON(t reflect.Type, depth int) bool {
-	switch kind := t.Kind(); {
-	case t == timeType:
-		return true
-	case depth > maxPlainDepth || t == reflect.TypeFor[json.Number]() || slices.ContainsFunc(customJSONTypes, reflect.PointerTo(t).Implements):
-		return false
-	case kind == reflect.Slice || kind == reflect.Array:
-		return isPlainJSON(t.Elem(), depth+1)
-	case kind != reflect.Struct:
-		return kind == reflect.String || kind >= reflect.Bool && kind <= reflect.Float64
-	}
-	names := map[string]bool{}
-	for field := range t.Fields() {
-		name, options, _ := strings.Cut(field.Tag.Get("json"), ",")
-		if name = cmp.Or(name, field.Name); !field.IsExported() || field.Anonymous || name == "-" || names[name] ||
-			options != "" && field.Type.Kind() == reflect.Slice || !isPlainJSON(field.Type, depth+1) {
-			return false
-		}
-		names[name] = true
-	}
-	return true
-}
-
-const maxPlainDepth = 4
-
-var customJSONTypes = []reflect.Type{
-	reflect.TypeFor[json.Marshaler](), reflect.TypeFor[json.Unmarshaler](), reflect.TypeFor[encoding.TextMarshaler](), reflect.TypeFor[encoding.TextUnmarshaler](),
-}
-
-func encodeVerifiedJSON[T any](value T, isEqual func(decoded T) bool) ([]byte, error) {
-	data, err := json.Marshal(value)
-	if err != nil {
-		return nil, err
-	}
-	if decoded, err := decodeJSON[T](data); err != nil || !isEqual(decoded) {
-		return nil, fmt.Errorf("a JSON round trip changes this value of type %T", value)
-	}
-	return data, nil
-}
-
-func decodeJSON[T any](data []byte) (value T, err error) {
-	err = json.Unmarshal(data, &value)
-	return value, err
-}
-
-// decodeStoredJSON reports a field that T has lost or renamed since data was stored.
-func decodeStoredJSON[T any](data []byte) (value T, err error) {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	err = decoder.Decode(&value)
-	return value, err
 }

@@ -142,7 +142,7 @@ func TestRepeatedKeyAfterDeploy(t *testing.T) {
 			OrderedAt             time.Time
 		}
 		handle := registerRule(t, c, newWeightedCount(1), func(extendedOrder, int) ([]dcb.Event, invoice) { return newEvents("v3", nil), invoice{} })
-		outcome, err := handle.DecideWithKey(t.Context(), "order", extendedOrder{"", "A1", "first", original.OrderedAt.UTC()})
+		outcome, err := handle.DecideWithKey(t.Context(), "order", extendedOrder{"", "A1", "first", original.OrderedAt.Round(0)})
 		require.NoError(t, err)
 		require.Equal(t, 2, outcome.Result.Fee)
 	})

@@ -29,7 +29,7 @@ const (
 var ErrClosed = driver.ErrClosed
 
 // ErrResultUnavailable is wrapped by the error for a repeated key whose original
-// result was not stored or cannot be decoded. The outcome has the original positions.
+// result was not stored or cannot be decoded. The outcome has Committed set, and the original positions.
 var ErrResultUnavailable = errors.New("the original result is unavailable")
 
 // Handle runs the commands of one registered decider. It is safe for concurrent use.

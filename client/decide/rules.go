@@ -29,7 +29,8 @@ type rules struct {
 	commandCodec, resultCodec Codec[any]
 	// replyCodec carries the result of a forwarded command, which resultCodec stores.
 	replyCodec         Codec[any]
-	decodeStoredResult func(data []byte) (any, error)
+	isEncodingLossy    func(result any, data []byte) bool
+	hashUnstoredResult func(result any) uint64
 	counters           counters
 	guard              stateGuard
 	hashResult         func(result any) uint64
@@ -45,7 +46,8 @@ func eraseDecider[Command, Result any](decider Decider[Command, Result], options
 		commandCodec:       newCommandCodec(decider.CommandCodec),
 		resultCodec:        eraseCodec(decider.ResultCodec, newResultCodec[Result]()),
 		replyCodec:         newReplyCodec(decider.ResultCodec),
-		decodeStoredResult: eraseCodec(decider.ResultCodec, Codec[Result]{Decode: decodeStoredJSON[Result]}).Decode,
+		isEncodingLossy:    newLossTest(decider.ResultCodec),
+		hashUnstoredResult: hashUnstoredResult[Result],
 		hashResult: func(result any) uint64 {
 			*hashedResult = castValue[Result](result)
 			return hashTarget(hashedResult)
@@ -164,7 +166,11 @@ func (r *rules) Decide(run *core.Run) {
 		r.counters.rebuilds.recordUse(cause)
 	}
 	if len(run.Events) > 0 && run.Err == nil {
-		run.EncodedResult, _ = r.resultCodec.Encode(run.Result) // The receipt then has no result.
+		if data, err := r.resultCodec.Encode(run.Result); err == nil {
+			run.EncodedResult, run.IsEncodingLossy = data, r.isEncodingLossy(run.Result, data)
+		} else {
+			run.ResultHash = r.hashUnstoredResult(run.Result)
+		}
 	}
 }
 
@@ -206,17 +212,17 @@ func (r *rules) deliverAnswer(command *core.Command) {
 func (r *rules) decodeStoredAnswer(key string, answer *core.Answer) {
 	err := errors.New("ResultCodec could not encode it within dcb.MaxResultBytes")
 	if answer.EncodedResult != nil {
-		if answer.Result, err = r.decodeStoredResult(answer.EncodedResult); err != nil {
+		if answer.Result, err = r.resultCodec.Decode(answer.EncodedResult); err != nil {
 			answer.Result = nil
 		}
 	}
-	if answer.Verdict == core.Repeated && err == nil {
-		return
-	}
-	reused := dcb.NewKeyReusedError(key, answer.DecidedAt+1, answer.DecidedAt+uint64(answer.EventCount))
-	// The result of a reused key may be that of another decider, so it need not decode.
-	if answer.Err = reused; answer.Verdict == core.Repeated {
-		reused.Message = fmt.Sprintf("the command committed with idempotency key %q at positions %d to %d", key, reused.Position, reused.LastPosition)
-		answer.Err = fmt.Errorf("%w, but %w: %w", reused, ErrResultUnavailable, err)
+	firstPosition, lastPosition := answer.DecidedAt+1, answer.DecidedAt+uint64(answer.EventCount)
+	if answer.Verdict == core.KeyReused {
+		// The result of a reused key may be that of another decider, so it need not decode.
+		answer.Err = dcb.NewKeyReusedError(key, firstPosition, lastPosition)
+	} else if err != nil {
+		// The commit may be that of this call, so the error must not have the code of a refusal.
+		committed := dcb.Errorf(dcb.CodeOutcomeUnknown, "the command committed with idempotency key %q at positions %d to %d", key, firstPosition, lastPosition)
+		answer.Err = fmt.Errorf("%w, but %w: %w", committed, ErrResultUnavailable, err)
 	}
 }

@@ -50,7 +50,11 @@ type Run struct {
 	Result any
 	// EncodedResult is the stored form of Result, or nil if it has none. A refusal needs none.
 	EncodedResult []byte
-	Err           error
+	// IsEncodingLossy is set if EncodedResult has the content of Result, but decodes to a value that a program can tell from it.
+	IsEncodingLossy bool
+	// ResultHash identifies a Result without EncodedResult. It is 0 if there is no such hash.
+	ResultHash uint64
+	Err        error
 	// IsSkipped is set instead of all these if a slot of the run has Err or NoState.
 	IsSkipped bool
 }
@@ -136,6 +140,10 @@ func (b *Batch) evaluateRun(run *Run, rules Rules) {
 		if !hasState(input.State) {
 			b.Slots[input.SlotIndex].State = NoState
 		}
+	}
+	if run.Err == nil && len(run.Events) > 0 {
+		// An invalid append follows from the states as an error of the decider does, so the sequencer must check it as one.
+		run.Err = (&dcb.AppendRequest{Events: run.Events, Limits: run.Limits}).Validate()
 	}
 	if run.Err == nil {
 		b.applyRun(run, rules)

@@ -66,6 +66,8 @@ type decision struct {
 	requiredTags []string
 	// original is set while the decision is replayed on the log before the append that holds its key.
 	original *dcb.KeyStatus
+	// lastRun is that replay, or else a run whose append may be the one that holds the key (receipt.go).
+	lastRun *recordedRun
 
 	executionCount, failureCount, conflictCount, cutCount int
 	needsLookup, isAdmitted, isStarving                   bool

@@ -1,7 +1,6 @@
 package decide
 
 import (
-	"encoding/binary"
 	"errors"
 	"time"
 
@@ -11,11 +10,7 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
-// Every append stores a receipt, from which a repetition of its key is answered. If the receipt
-// has another command hash or no result, the command is replayed: it runs on the log before
-// that append, and its events are resent with the used key, so that the store compares them.
-//
-// Every append also carries a fence token. With a caller's key it dates from the start of the
+// Every append carries a fence token. With a caller's key it dates from the start of the
 // call, and otherwise from any moment at which the call was running. A command whose key an earlier
 // run may hold is refused only after a fence for that key, which follows the tokens of all
 // earlier calls and of this call's lost runs. So none of those can commit after the refusal.
@@ -79,24 +74,15 @@ func (e *Executor) handleFencedAppend(d *decision, failure *dcb.Error) {
 
 // rejectDecision answers d with an error of its query or of a fold, unless its key has committed.
 func (e *Executor) rejectDecision(d *decision, err error) {
-	if failure, isStoreError := errors.AsType[*dcb.Error](err); isStoreError && failure.Code.IsTransient() || !d.command.KeyMayBeUsed || d.original != nil {
+	failure, isStoreError := errors.AsType[*dcb.Error](err)
+	switch isTransient := isStoreError && failure.Code.IsTransient(); {
+	case !isTransient && d.original != nil && d.command.hasReceipt(d.original):
+		e.finishDecision(d, newStoredAnswer(Repeated, d.original))
+	case isTransient || !d.command.KeyMayBeUsed || d.original != nil:
 		e.failDecision(d, err)
-		return
+	default:
+		e.refuseDecision(d, Answer{Err: err})
 	}
-	e.refuseDecision(d, Answer{Err: err})
-}
-
-// getResultlessHash returns the command hash of a receipt without a result. It
-// includes the code, since only the same code can compute that result again.
-func (e *Executor) getResultlessHash(d *decision) uint64 {
-	return xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, d.command.Hash), e.config.CodeHash)) &^ HasResultBit
-}
-
-func (e *Executor) buildReceipt(d *decision, run *Run) dcb.Receipt {
-	if run.EncodedResult == nil || len(run.EncodedResult) > dcb.MaxResultBytes {
-		return dcb.Receipt{CommandHash: e.getResultlessHash(d)}
-	}
-	return dcb.Receipt{Result: run.EncodedResult, CommandHash: d.command.Hash}
 }
 
 // keyQueues has the last decision in the queue of each held key.
@@ -168,53 +154,7 @@ func (l *Lookup) applyReply(e *Executor) {
 	case !l.Status.Committed:
 		d.needsLookup = false
 		e.restartDecision(d)
-	case l.Status.Receipt.CommandHash == d.command.Hash || d.command.QueryError != nil && l.Status.Receipt.CommandHash&HasResultBit == 0:
-		e.finishDecision(d, newStoredAnswer(Repeated, &l.Status))
-	case d.command.QueryError != nil:
-		e.finishDecision(d, newStoredAnswer(KeyReused, &l.Status))
 	default:
-		// The command may differ only in what becomes metadata.
-		e.startReplay(d, &l.Status)
-	}
-}
-
-func newStoredAnswer(verdict Verdict, original *dcb.KeyStatus) Answer {
-	answer := newCommitAnswer(verdict, original.FirstPosition, original.LastPosition)
-	if original.Receipt.CommandHash&HasResultBit != 0 {
-		answer.EncodedResult = append([]byte{}, original.Receipt.Result...)
-	}
-	return answer
-}
-
-// startReplay runs d on the log before original.
-func (e *Executor) startReplay(d *decision, original *dcb.KeyStatus) {
-	e.recordProbe("decide.replay")
-	e.detachInputs(d, original.FirstPosition)
-	d.original, d.needsLookup = original, false
-	e.restartDecision(d)
-}
-
-// verifyReplay resends the recomputed events with the used key. The store
-// cannot commit them, and answers whether they equal the committed ones.
-func (e *Executor) verifyReplay(d *decision, run *Run) {
-	if len(run.Events) == 0 {
-		e.finishDecision(d, newStoredAnswer(KeyReused, d.original))
-		return
-	}
-	e.sendAppend(&Append{decision: d, result: run.Result, request: dcb.AppendRequest{Events: run.Events, IdempotencyKey: d.command.Key}})
-}
-
-func (e *Executor) finishReplay(d *decision, m *Append) {
-	switch hash := d.original.Receipt.CommandHash; {
-	case dcb.GetCode(m.Err) == dcb.CodeIdempotencyKeyReused:
-		e.finishDecision(d, newStoredAnswer(KeyReused, d.original))
-	case m.Err != nil:
-		e.failDecision(d, m.Err)
-	case hash == 0 || hash == e.getResultlessHash(d):
-		answer := newCommitAnswer(Committed, d.original.FirstPosition, d.original.LastPosition)
-		answer.Result = m.result
-		e.finishDecision(d, answer)
-	default:
-		e.finishDecision(d, newStoredAnswer(Repeated, d.original))
+		e.answerFromReceipt(d, &l.Status)
 	}
 }

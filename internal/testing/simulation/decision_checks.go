@@ -256,9 +256,7 @@ func (l *decisionLog) checkRefusal(call *decisionCall, commit decisionCommit) er
 func (l *decisionLog) checkCommittedAnswer(call *decisionCall, commit decisionCommit) error {
 	answer := call.answer
 	events, _, _ := l.applyRule(call, commit.decidedAt)
-	// A receipt without a result identifies the command only together with the code.
-	isSameCommand := call.hash == commit.call.hash && !commit.result.isLocal ||
-		len(events) == answer.EventCount && l.hasEventsAfter(commit.decidedAt, events)
+	isSameCommand := call.hash == commit.call.hash || len(events) == answer.EventCount && l.hasEventsAfter(commit.decidedAt, events)
 	if isSameCommand == (answer.Verdict == decide.KeyReused) {
 		return fmt.Errorf("the key was committed by %v, and it is %t that the command is the same", commit.call, isSameCommand)
 	}
