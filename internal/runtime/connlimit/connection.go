@@ -33,9 +33,19 @@ type Connection struct {
 	element    *list.Element
 	acceptTime time.Duration
 	cost       int64
-	isClosed   bool
+	// requests holds the charged requests of an anonymous connection, oldest first.
+	requests []chargedRequest
+	isClosed bool
 	// credentials holds the functions that stop watching each credential.
 	credentials map[context.Context]func() bool
+}
+
+// chargedRequest is the part of Connection.cost that belongs to one request.
+type chargedRequest struct {
+	lifetime context.Context
+	cost     int64
+	// readCost is that of the bytes read between this request and the next. They may belong to any earlier request too.
+	readCost int64
 }
 
 // Find returns the Connection that socket is or that it secures, or nil.
@@ -55,7 +65,7 @@ func (c *Connection) Read(buffer []byte) (int, error) {
 	c.recordRead()
 	// The server sees the bytes only after they are charged.
 	for byteCount > 0 && !c.isTrusted.Load() {
-		isCharged, err := c.limiter.chargeConnection(c, costPerByte*int64(byteCount))
+		isCharged, err := c.limiter.chargeConnection(c, costPerByte*int64(byteCount), nil)
 		if err != nil {
 			return 0, &net.OpError{Op: "read", Net: "tcp", Addr: c.RemoteAddr(), Err: err}
 		}
@@ -122,22 +132,42 @@ func (c *Connection) RefundCharges() {
 	c.limiter.mutex.Lock()
 	defer c.limiter.mutex.Unlock()
 	if c.element != nil {
+		c.requests = nil
 		c.limiter.setCost(c, c.limiter.baseCost)
 	}
 }
 
-// ChargeRequest accounts for an open request without a credential. If cost
-// exceeds the budget, it closes the connection and returns false. It cannot wait
-// as Read does, because the request already holds its memory.
-func (c *Connection) ChargeRequest(cost int64) bool {
+// ChargeRequest accounts for a request without a credential, until lifetime ends or RefundCharges
+// resets the cost. If cost exceeds the budget, it closes the connection and returns false. It cannot
+// wait as Read does, because the request already holds its memory.
+func (c *Connection) ChargeRequest(lifetime context.Context, cost int64) bool {
 	if c == nil || c.isTrusted.Load() {
 		return true
 	}
-	isCharged, _ := c.limiter.chargeConnection(c, cost) // An error leaves isCharged false.
+	isCharged, _ := c.limiter.chargeConnection(c, cost, lifetime) // An error leaves isCharged false.
 	if !isCharged {
 		_ = c.Close() // Fails only if it is closed already.
 	}
 	return isCharged
+}
+
+// dropFinishedRequests returns the cost that it has released. The caller holds Limiter.mutex.
+func (c *Connection) dropFinishedRequests() (releasedCost int64) {
+	open := c.requests[:0]
+	for _, request := range c.requests {
+		switch {
+		case request.lifetime.Err() == nil:
+			open = append(open, request)
+		case len(open) == 0:
+			releasedCost += request.cost + request.readCost
+		default:
+			releasedCost += request.cost
+			open[len(open)-1].readCost += request.readCost
+		}
+	}
+	clear(c.requests[len(open):])
+	c.requests = open
+	return releasedCost
 }
 
 // Authenticate records a request with a valid credential. The connection is

@@ -141,11 +141,15 @@ func (l *Limiter) admitConnection(c *Connection) bool {
 }
 
 // chargeConnection reports whether c may allocate cost now. It fails once c is closed.
-func (l *Limiter) chargeConnection(c *Connection, cost int64) (bool, error) {
+// lifetime is that of a new request, or nil for received bytes.
+func (l *Limiter) chargeConnection(c *Connection, cost int64, lifetime context.Context) (bool, error) {
 	var evicted evictions
 	defer evicted.closeSockets()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if lifetime != nil {
+		l.setCost(c, c.cost-c.dropFinishedRequests())
+	}
 	budget := l.config.AnonymousBytes
 	if c.cost+cost > largeCost {
 		budget /= largeBudgetDivisor
@@ -160,6 +164,11 @@ func (l *Limiter) chargeConnection(c *Connection, cost int64) (bool, error) {
 	}
 	if c.element != nil {
 		l.setCost(c, c.cost+cost)
+		if lifetime != nil {
+			c.requests = append(c.requests, chargedRequest{lifetime: lifetime, cost: cost})
+		} else if len(c.requests) > 0 {
+			c.requests[len(c.requests)-1].readCost += cost
+		}
 	}
 	return true, nil
 }
@@ -250,7 +259,7 @@ func (l *Limiter) removeConnection(c *Connection) {
 	if c.element != nil {
 		l.anonymous.Remove(c.element)
 		l.setCost(c, 0)
-		c.element = nil
+		c.element, c.requests = nil, nil
 	}
 	delete(l.authenticated, c)
 }

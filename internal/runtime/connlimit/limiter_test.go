@@ -102,7 +102,7 @@ func TestOnlyFinishedAnonymousRequestsAreRefunded(t *testing.T) {
 			probe.BeginRequest()
 			defer probe.RefundCharges()
 			defer probe.EndRequest()
-			return probe.ChargeRequest(largeCost / 2)
+			return probe.ChargeRequest(t.Context(), largeCost/2)
 		}
 		for range 100 {
 			require.True(t, runRequest())
@@ -178,4 +178,22 @@ func TestReadOnReadyReturnsDataAndThenEOF(t *testing.T) {
 	require.NoError(t, client.Close())
 	_, _, err = Find(accepted).ReadOnReady(100, mem.DefaultBufferPool())
 	require.ErrorIs(t, err, io.EOF)
+}
+
+func TestBytesStayChargedWhileAnEarlierRequestIsOpen(t *testing.T) {
+	probe := acceptConnection(t, New(Config{MaxCount: 100, AnonymousBytes: 1 << 20}))
+	const requestCost, byteCount = 1000, 100
+	startRequest := func() context.CancelFunc {
+		lifetime, cancel := context.WithCancel(t.Context())
+		require.True(t, probe.ChargeRequest(lifetime, requestCost))
+		require.NoError(t, probe.receiveBytes(byteCount))
+		return cancel
+	}
+	endFirst := startRequest()
+	startRequest()()
+	startRequest()()
+	require.EqualValues(t, plainCost+2*requestCost+3*byteCount*costPerByte, probe.cost)
+	endFirst()
+	startRequest()()
+	require.EqualValues(t, plainCost+requestCost+byteCount*costPerByte, probe.cost)
 }

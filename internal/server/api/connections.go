@@ -70,7 +70,7 @@ func (s *Server) admitCall(ctx context.Context, info *tap.Info) (context.Context
 		connection.RefundCharges()
 	})
 	ctx, err := s.authorizeMethod(ctx, info)
-	if err == nil && !connection.ChargeRequest(estimateStreamCost(info.Header)) {
+	if err == nil && !connection.ChargeRequest(ctx, estimateStreamCost(info.Header)) {
 		err = tagstorev1.ToGRPCError(dcb.Errorf(dcb.CodeOverloaded, "too many calls without a token are open"))
 	}
 	return ctx, err
@@ -86,8 +86,12 @@ func (s *Server) NewHTTPServer() *http.Server {
 			defer connection.EndRequest()
 			// An HTTP/1 connection has one request at a time, which its own cost covers.
 			if request.ProtoMajor > 1 {
-				if _, err := s.authenticator.findGrant(request.Header.Get("Authorization")); err != nil && !connection.ChargeRequest(estimateStreamCost(request.Header)) {
-					return
+				if _, err := s.authenticator.findGrant(request.Header.Get("Authorization")); err != nil {
+					if !connection.ChargeRequest(request.Context(), estimateStreamCost(request.Header)) {
+						return
+					}
+					// The charge ends with the handler, so the response must be written by then.
+					defer func() { _ = http.NewResponseController(writer).Flush() }() // Fails only on a closed stream.
 				}
 			}
 			handler.ServeHTTP(writer, request)
