@@ -50,6 +50,17 @@ func FromKeyStatus(status dcb.KeyStatus) KeyStatus {
 	return KeyStatus{Committed: status.Committed, FirstPosition: status.FirstPosition, LastPosition: status.LastPosition, Receipt: FromReceipt(status.Receipt)}
 }
 
+// convertOptionalKey refuses an empty key: its sender expects that a resend is safe, but each send would get a new key.
+func convertOptionalKey(key *string) (string, error) {
+	switch {
+	case key == nil:
+		return "", nil
+	case *key == "":
+		return "", dcb.Errorf(dcb.CodeInvalidArgument, "idempotencyKey is empty; expected at least 1 byte, or no such field")
+	}
+	return *key, nil
+}
+
 // DecodeKeyRequest parses the body of POST /v1/key. The caller validates the result.
 func DecodeKeyRequest(document []byte) (*dcb.KeyRequest, error) {
 	request := new(dcb.KeyRequest)

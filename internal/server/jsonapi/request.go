@@ -9,7 +9,7 @@ type appendRequest struct {
 		After             uint64     `json:"after"`
 	} `json:"condition"`
 	Limits             []dcb.Limit    `json:"limits"`
-	IdempotencyKey     string         `json:"idempotencyKey"`
+	IdempotencyKey     *string        `json:"idempotencyKey"`
 	ReturnMissedEvents bool           `json:"returnMissedEvents"`
 	IsNewKey           bool           `json:"isNewKey"`
 	FenceToken         dcb.FenceToken `json:"fenceToken"`
@@ -27,8 +27,12 @@ func DecodeAppendRequest(document []byte) (*dcb.AppendRequest, error) {
 	if err != nil {
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "%v", err)
 	}
+	key, err := convertOptionalKey(body.IdempotencyKey)
+	if err != nil {
+		return nil, err
+	}
 	request := &dcb.AppendRequest{
-		Limits: body.Limits, IdempotencyKey: body.IdempotencyKey, ReturnMissedEvents: body.ReturnMissedEvents, Receipt: receipt,
+		Limits: body.Limits, IdempotencyKey: key, ReturnMissedEvents: body.ReturnMissedEvents, Receipt: receipt,
 		IsNewKey: body.IsNewKey, FenceToken: body.FenceToken, CallID: body.CallID,
 	}
 	if request.Events, err = convertEvents(body.Events); err != nil {

@@ -29,6 +29,8 @@ type Registration struct {
 	} `json:"folds"`
 	// ResidentPrefix, unless it is empty, starts the names of the states that stay in the worker.
 	ResidentPrefix string `json:"residentPrefix,omitzero"`
+	// AcceptsRepeatedSlots is set if the worker folds events once into a slot that a step names several times.
+	AcceptsRepeatedSlots bool `json:"acceptsRepeatedSlots,omitzero"`
 }
 
 // DecodeRegistration parses and validates a Registration.
@@ -88,12 +90,16 @@ func DecodeCommand(line []byte) (*Command, error) {
 func DecodeClientCommand(document []byte) (*Command, error) {
 	var body struct {
 		Value          jsontext.Value `json:"command"`
-		IdempotencyKey string         `json:"idempotencyKey"`
+		IdempotencyKey *string        `json:"idempotencyKey"`
 	}
 	if err := Decode(document, &body); err != nil {
 		return nil, err
 	}
-	command := &Command{Value: body.Value, IdempotencyKey: body.IdempotencyKey}
+	key, err := convertOptionalKey(body.IdempotencyKey)
+	if err != nil {
+		return nil, err
+	}
+	command := &Command{Value: body.Value, IdempotencyKey: key}
 	return command, command.compactValue()
 }
 
@@ -172,6 +178,15 @@ func AppendSlot(buffer []byte, fold string, tags []string, state string) []byte 
 	buffer = appendTags(appendString(append(buffer, `{"fold":`...), fold), tags)
 	if state != "" {
 		buffer = appendString(append(buffer, `,"state":`...), state)
+	}
+	return append(buffer, '}')
+}
+
+// AppendFoldedEvent appends an event of a step, which always has a quantity.
+func AppendFoldedEvent(buffer []byte, event *dcb.Event) []byte {
+	buffer = AppendEventFields(append(buffer, '{'), event)
+	if event.Quantity == nil {
+		buffer = append(buffer, `,"quantity":1`...)
 	}
 	return append(buffer, '}')
 }

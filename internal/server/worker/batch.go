@@ -31,6 +31,8 @@ type step struct {
 	exportedInput *decide.Input
 	slotIndex     int
 	events        []*dcb.Event
+	// repeatedStates has, by the index of an input of run, the state of a separate slot in the task.
+	repeatedStates map[int]string
 }
 
 func (s *step) isCopy() bool { return s.run == nil && s.events == nil && s.exportedInput == nil }
@@ -60,7 +62,7 @@ func (s *session) runSteps(batch *decide.Batch, steps []step) error {
 		if steps = dropImpossibleSteps(batch, steps); len(steps) == 0 {
 			return nil
 		}
-		replies, err := s.runTask(encodeSteps(batch, steps[:min(maxCount, len(steps), maxStepCount)]))
+		replies, err := s.runFirstSteps(batch, steps[:min(maxCount, len(steps), maxStepCount)])
 		if err != nil {
 			return err
 		}
@@ -68,6 +70,18 @@ func (s *session) runSteps(batch *decide.Batch, steps []step) error {
 		// Steps that were sent in vain are at most twice those that advanced.
 		steps, maxCount = steps[count:], 2*count
 	}
+}
+
+// runFirstSteps returns the replies to the first steps, at least one.
+func (s *session) runFirstSteps(batch *decide.Batch, steps []step) ([]jsonapi.StepReply, error) {
+	if !s.registration.AcceptsRepeatedSlots {
+		index := findRepeatedSlot(batch, steps)
+		if index == 0 {
+			return s.runStepWithRepeatedSlots(batch, steps[0])
+		}
+		steps = steps[:index]
+	}
+	return s.runTask(encodeSteps(batch, steps))
 }
 
 func (s *session) listSteps(batch *decide.Batch) []step {
@@ -124,7 +138,11 @@ func encodeSteps(batch *decide.Batch, steps []step) (fields []byte, stepCount in
 		step := &steps[stepCount]
 		fields = append(jsonapi.AppendSeparator(fields), `{"slots":[`...)
 		for i := range step.getSlotCount() {
-			fields = slots.appendIndex(fields, step.getSlotIndex(i))
+			if state, isRepeated := step.repeatedStates[i]; isRepeated {
+				fields = appendSlotNumber(fields, slots.addSlot(step.getSlotIndex(i), state))
+			} else {
+				fields = slots.appendIndex(fields, step.getSlotIndex(i))
+			}
 		}
 		switch {
 		case step.run != nil:
@@ -141,7 +159,7 @@ func encodeSteps(batch *decide.Batch, steps []step) (fields []byte, stepCount in
 		default:
 			fields = append(fields, `],"events":[`...)
 			for _, event := range step.events {
-				fields = append(jsonapi.AppendEventFields(append(jsonapi.AppendSeparator(fields), '{'), event), '}')
+				fields = jsonapi.AppendFoldedEvent(jsonapi.AppendSeparator(fields), event)
 			}
 			fields = append(fields, ']')
 		}
@@ -162,12 +180,21 @@ type slotEncoder struct {
 // appendIndex appends to fields the index in the task of a slot of the batch.
 func (e *slotEncoder) appendIndex(fields []byte, slotIndex int) []byte {
 	if e.numbers[slotIndex] == 0 {
-		e.count++
-		e.numbers[slotIndex] = e.count
-		slot := &e.batch.Slots[slotIndex]
-		e.encoded = jsonapi.AppendSlot(jsonapi.AppendSeparator(e.encoded), getSampler(slot.Item.Fold).name, slot.Item.Tags, formatState(slot.State))
+		e.numbers[slotIndex] = e.addSlot(slotIndex, formatState(e.batch.Slots[slotIndex].State))
 	}
-	return strconv.AppendInt(jsonapi.AppendSeparator(fields), int64(e.numbers[slotIndex]-1), 10)
+	return appendSlotNumber(fields, e.numbers[slotIndex])
+}
+
+// addSlot returns the index in the task plus 1.
+func (e *slotEncoder) addSlot(slotIndex int, state string) (number int) {
+	item := e.batch.Slots[slotIndex].Item
+	e.encoded = jsonapi.AppendSlot(jsonapi.AppendSeparator(e.encoded), getSampler(item.Fold).name, item.Tags, state)
+	e.count++
+	return e.count
+}
+
+func appendSlotNumber(fields []byte, number int) []byte {
+	return strconv.AppendInt(jsonapi.AppendSeparator(fields), int64(number-1), 10)
 }
 
 // applyReplies returns the number of steps that are done. It stops after an invalid reply or
