@@ -30,7 +30,7 @@ func readClock(at time.Time) (milliseconds uint64) {
 }
 
 // call is one operation. Until it finishes it is in Client.queue or Client.backlog, in the
-// pending table of one session, or waiting for a retry timer.
+// pending table of one session, or in Client.delayed.
 type call struct {
 	ctx context.Context
 	id  uint64
@@ -182,10 +182,14 @@ func (c *Client) handleFailure(failed *call, failure *dcb.Error, completed *comp
 		return false
 	}
 	mustResend = failed.sends.RecordFailure(failure) && !c.config.DisableRetries
-	if failed.sends.Fence.RecordFailure(failure, c.getAge(failed, time.Now())) {
-		c.outstandingBytes -= len(failed.encoded)
-		mustResend = failed.encodeFenceToken() == nil
-		c.outstandingBytes += len(failed.encoded)
+	if sentToken := failed.sends.Fence.Token; failed.sends.Fence.RecordFailure(failure, c.getAge(failed, time.Now())) {
+		if !c.config.DisableRetries {
+			c.outstandingBytes -= len(failed.encoded)
+			mustResend = failed.encodeFenceToken() == nil
+			c.outstandingBytes += len(failed.encoded)
+		} else if failed.sends.Fence.Token != sentToken {
+			failed.sends.RecordFailure(dcb.Errorf(dcb.CodeUnavailable, "the fence token of the client was outdated, and has been renewed for the next call"))
+		}
 	}
 	if !mustResend {
 		c.finishCall(failed, nil, failed.sends.GetFinalError(), completed)
@@ -213,8 +217,10 @@ func (c *Client) expireUnsentCall(unsent *call, now time.Time, completed *comple
 // scheduleResend queues a call after the server's delay plus exponential jitter.
 func (c *Client) scheduleResend(failed *call) {
 	delay, maxJitter := failed.sends.IncreaseDelay()
+	c.delayed[failed] = struct{}{}
 	time.AfterFunc(delay+rand.N(maxJitter), func() {
 		c.updateCalls(func(completed *completions) {
+			delete(c.delayed, failed)
 			switch {
 			case c.expireUnsentCall(failed, time.Now(), completed):
 			case failed.sends.WasOverloaded():

@@ -87,6 +87,8 @@ type Client struct {
 	// queue holds the unsent calls in submission order.
 	queue   []*call
 	backlog backlog
+	// delayed holds the calls that wait for the timer of a resend.
+	delayed map[*call]struct{}
 	// outstandingBytes is the cost of all unfinished calls.
 	outstandingBytes int
 	gateways         []string
@@ -117,6 +119,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		config:       config,
 		rankingSeed:  maphash.MakeSeed(),
 		sessions:     map[*session]struct{}{},
+		delayed:      map[*call]struct{}{},
 		gateways:     slices.Compact(slices.Sorted(slices.Values(config.Endpoints))),
 		failureTimes: map[string]time.Time{},
 		moveSignal:   make(chan struct{}, 1),

@@ -65,3 +65,10 @@ func (c *Client) ListBusyGateways() (addresses []string) {
 	}
 	return addresses
 }
+
+// CountDelayedCalls returns the number of calls that wait for the timer of a resend.
+func (c *Client) CountDelayedCalls() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.delayed)
+}

@@ -93,6 +93,7 @@ func (c *Client) Read(ctx context.Context, request dcb.ReadRequest) (dcb.ReadPag
 // ReadPages yields the pages of a read, all evaluated at one head, also across
 // a failover. It ends with a page that has HasMore unset, or with an error.
 func (c *Client) ReadPages(ctx context.Context, request dcb.ReadRequest) iter.Seq2[dcb.ReadPage, error] {
+	request = cloneReadRequest(request)
 	return func(yield func(dcb.ReadPage, error) bool) {
 		// The bounds of later pages derive from request, so only its own positions can be bare.
 		trusted := resend.TrustPositions(ctx)
@@ -113,6 +114,7 @@ func (c *Client) ReadPages(ctx context.Context, request dcb.ReadRequest) iter.Se
 
 // ReadPageAtAnyGateway reads one page through the gateways in turn, so that many or large reads do not delay the client's other calls.
 func (c *Client) ReadPageAtAnyGateway(ctx context.Context, request dcb.ReadRequest) (dcb.ReadPage, error) {
+	request = cloneReadRequest(request)
 	if c.hasBarePositions(ctx, &request) {
 		return awaitCall(ctx, c, &request, c.startRead)
 	}

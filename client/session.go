@@ -317,6 +317,11 @@ func (c *Client) runTimeouts() {
 			isFinished := func(unsent *call) bool { return c.expireUnsentCall(unsent, now, completed) }
 			c.backlog.recordTick(c.countBlockedCalls(now))
 			c.queue, c.backlog.refused = slices.DeleteFunc(c.queue, isFinished), slices.DeleteFunc(c.backlog.refused, isFinished)
+			for waiting := range c.delayed {
+				if cause := c.getCancellation(waiting); cause != nil {
+					c.abortCall(waiting, cause, completed)
+				}
+			}
 			c.resendRefusedCalls()
 			c.notifySender() // A Batch that does not return must not delay other callers for ever.
 			for s := range c.sessions {

@@ -28,6 +28,7 @@ type SubscribeRequest = dcb.SubscribeRequest
 // The sequence ends only when the caller stops it or with an error, which is
 // dcb.CodeClusterChanged if the cursor or the client belongs to another history.
 func (c *Client) Subscribe(ctx context.Context, request SubscribeRequest) iter.Seq2[dcb.Update, error] {
+	request.Query.Items, request.Group = cloneItems(request.Query.Items), cloneGroup(request.Group)
 	return func(yield func(dcb.Update, error) bool) {
 		s := &subscription{Subscription: resend.NewSubscription(request), heartbeatTimeout: initialHeartbeatTimeout}
 		s.yield = func(update dcb.Update, err error) bool {

@@ -95,7 +95,7 @@ func (c *Client) deliverRanges(s *subscription, head uint64, source paging.Sourc
 	for page, err := range c.pageReader.IteratePages(dcb.ReadRequest{Query: s.Request.Query, Group: s.Request.Group, After: s.Request.After, Head: head}, source) {
 		// Once delivered, the events belong to the caller.
 		s.rate.recordEvents(page.Events, s.Request.Group)
-		if err != nil || len(page.Events) > 0 && !deliver(dcb.Update{Events: page.Events, Position: page.Position}) {
+		if err != nil || c.ctx.Err() != nil || len(page.Events) > 0 && !deliver(dcb.Update{Events: page.Events, Position: page.Position}) {
 			return false
 		}
 		s.Request.After = page.Position

@@ -50,7 +50,8 @@ func (c *Call) RecordAbort(unsent *dcb.Error) {
 	switch {
 	case c.isInFlight:
 		c.RecordFailure(c.BuildUnansweredError("the gateway has not answered"))
-	case c.lastError == nil:
+	case c.lastError == nil || c.lastError.Code == dcb.CodeFenced:
+		// A call that continued after a fence has no evidence that its key was refused during the call.
 		c.RecordFailure(unsent)
 	}
 }

@@ -1,0 +1,13 @@
+# A Go call that waited for its resend ignored its context
+
+**Found by:** independent tester (a model), Go client; the two errors about fences were its leads.
+
+**How it showed.** Callbacks of canceled `Async` calls ran up to 487 ms late, against the promised 100 ms. A call that was canceled after a renewal of its fence token reported `fenced`, although its key was not refused during the call. And that renewal resent the call despite `DisableRetries`.
+
+**Cause.** Only the timer of the resend knew the call. An abort reported the last error, whatever it was.
+
+**Fix.** The client keeps those calls in a set, which each tick checks. An abort after a renewal is `unavailable`, or `outcome_unknown` if an earlier send was in doubt. With `DisableRetries`, an outdated token is `unavailable`, and the next call has the new token.
+
+**Test.** `TestCallThatWaitsForItsResendEndsWithItsContext` and `TestDisableRetriesAlsoAppliesToAnOutdatedFenceToken`. In the first case, the last callback now ran after 84 ms.
+
+**Cost.** One map entry per waiting call.
