@@ -47,10 +47,10 @@ func (l lane) newRestoreOperation(hasher protocol.Hasher, call backend.RestoreCa
 	restore, request := call.Request, call.Request.Append
 	a := l.newAppendOperation(hasher, backend.AppendCall{Request: &request, Done: call.Done})
 	request.Condition, a.commit.Writer.Chain = &dcb.AppendCondition{Chain: &restore.Link}, restore.Link.ID
-	if restore.Position != 0 {
-		a.commit.Guards = []protocol.Guard{{Checked: restore.Position - 1}}
-	}
 	a.restored, a.isRestore = protocol.RestoredAppend{Version: restore.RestoreVersion, Timestamp: restore.Timestamp}, true
+	if restore.Position != 0 {
+		a.commit.Guards, a.restored.KeyAfter = []protocol.Guard{{Checked: restore.Position - 1}}, restore.Position-1
+	}
 	return a
 }
 

@@ -20,10 +20,10 @@ func (g *Gateway) getRecentPosition() uint64 { return g.windowStart + (g.head-g.
 // from earlier results, so it also serves a recheck.
 func (g *Gateway) startChecks(a *appendOperation) {
 	recent := g.getRecentPosition()
-	if a.isKeyUnused() {
+	if a.isKeyUnused() || a.isRestore && a.restored.KeyAfter >= g.head {
 		a.commit.KeyChecked = g.head
-	} else if a.commit.KeyChecked < recent && !a.isRefusedLocally() {
-		g.checkKey(a, a.commit.Key, recent)
+	} else if a.commit.KeyChecked = max(a.commit.KeyChecked, a.restored.KeyAfter); a.commit.KeyChecked < recent && !a.isRefusedLocally() {
+		g.checkKeyAfter(a, a.commit.Key, a.restored.KeyAfter, recent)
 	}
 	if !a.isRefusalCertain() {
 		for index := range a.commit.Guards {
@@ -35,8 +35,13 @@ func (g *Gateway) startChecks(a *appendOperation) {
 
 // checkKey searches the history up to at least minApplied for key.
 func (g *Gateway) checkKey(owner coordinator, key protocol.Fingerprint, minApplied uint64) {
+	g.checkKeyAfter(owner, key, 0, minApplied)
+}
+
+// checkKeyAfter is checkKey for the positions beyond after.
+func (g *Gateway) checkKeyAfter(owner coordinator, key protocol.Fingerprint, after, minApplied uint64) {
 	g.lookups.startLookup(&scan{owner: owner, request: protocol.Lookup{
-		Kind: protocol.LookupKey, Key: key, MinApplied: minApplied,
+		Kind: protocol.LookupKey, Key: key, After: after, MinApplied: minApplied,
 		Partition: g.topology.clusterMap.Hasher.GetPartition(key),
 	}})
 }

@@ -45,6 +45,9 @@ type RestoredAppend struct {
 	Version uint64
 	// Timestamp, unless 0, replaces the leader's.
 	Timestamp int64
+	// KeyAfter is the position through which an earlier use of the key does not count. An append
+	// with a position of its own sets it to the position before, since a history may have a key twice.
+	KeyAfter uint64
 }
 
 // ApplyRestoreChange returns the map after the log entry at index, which holds
@@ -80,4 +83,5 @@ func (m *RestoreChange) Code(c *Codec) {
 func (a *RestoredAppend) Code(c *Codec) {
 	c.Uvarint(&a.Version)
 	c.Timestamp(&a.Timestamp)
+	c.Position(&a.KeyAfter)
 }

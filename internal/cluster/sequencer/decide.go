@@ -98,6 +98,7 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 		if index < len(batch.Restored) {
 			restored = batch.Restored[index]
 		}
+		l.window.KeyAfter = restored.KeyAfter
 		verdict := protocol.Verdict{Code: protocol.VerdictRestoreMismatch}
 		if l.clusterMap.Restore.AdmitsAppend(restored.Version) && l.checkRequest(request, tracked, batch, &verdict) {
 			verdict.Code, verdict.Position = protocol.VerdictCommitted, l.window.Commit(request)

@@ -46,6 +46,8 @@ type Window struct {
 	// scanCost measures the work on the current request. Beyond ScanLimit, its verdict is VerdictRetry.
 	scanCost  uint64
 	ScanLimit uint64
+	// KeyAfter is protocol.RestoredAppend.KeyAfter of the current request.
+	KeyAfter uint64
 	// intersectionDebt is the part of the running intersectionCost that the events before the current request have not returned.
 	intersectionCost, intersectionDebt uint64
 }
@@ -130,7 +132,7 @@ func (w *Window) CheckKey(request *protocol.CommitRequest, refusal *protocol.Ver
 		*refusal = protocol.Verdict{Code: protocol.VerdictRetry}
 		return false
 	}
-	if original := w.keys.findLatest(request.Key); original != nil {
+	if original := w.keys.findLatest(request.Key); original != nil && original.getPosition() > w.KeyAfter {
 		if uint64(original.value) != request.Digest {
 			*refusal = protocol.Verdict{Code: protocol.VerdictKeyReused, Position: original.getPosition()}
 			return false
