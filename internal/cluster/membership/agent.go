@@ -107,6 +107,9 @@ func (a *Agent) Step(from protocol.Address, message protocol.Message) {
 	if reply, ok := message.(*protocol.BootstrapReply); ok {
 		a.handleBootstrapReply(from.Node, reply)
 	}
+	if request, ok := message.(*protocol.RecoveryRequest); ok && a.config.Info.Roles&protocol.RoleSequencer == 0 {
+		a.sendRoster(from, request.Nonce)
+	}
 	if a.awaitingSequencer || a.removed {
 		return
 	}
@@ -132,6 +135,15 @@ func (a *Agent) Step(from protocol.Address, message protocol.Message) {
 		// The leader has a bounded number of direct peers, so these need not wait.
 		a.upstream.urgent = a.upstream.urgent || a.upstream.address.Actor == protocol.ActorSequencer
 	}
+}
+
+// sendRoster answers the only voter, which asks its seeds whether the cluster has others.
+func (a *Agent) sendRoster(to protocol.Address, nonce uint64) {
+	reply := &protocol.RecoveryReply{Nonce: nonce}
+	if a.clusterMap != nil {
+		reply.Roster = a.clusterMap.GetRoster()
+	}
+	a.env.Send(to, reply)
 }
 
 // Flush implements machine.Machine.

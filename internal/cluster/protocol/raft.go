@@ -18,6 +18,11 @@ type Roster struct {
 	Voters    []Voter
 }
 
+// GetRoster returns the roster of m.
+func (m *ClusterMap) GetRoster() Roster {
+	return Roster{ClusterID: m.ClusterID, Version: m.Version, Voters: m.Voters}
+}
+
 // RecoveryRequest asks a voter for its term and the end of its log. A member
 // sends it after every start, since it cannot tell whether its own disk is old.
 type RecoveryRequest struct {
@@ -30,13 +35,15 @@ type RecoveryRequest struct {
 	Reporters []NodeID
 }
 
-// RecoveryReply answers a RecoveryRequest.
+// RecoveryReply answers a RecoveryRequest. On a node without a sequencer, the membership agent answers with Nonce and Roster.
 type RecoveryReply struct {
-	Nonce     uint64
-	Roster    Roster
-	Term      uint64
-	LastTerm  uint64
-	LastIndex uint64
+	Nonce  uint64
+	Roster Roster
+	// PendingRoster follows from the voter changes that the sender has logged and not applied. Without any, its version is 0.
+	PendingRoster Roster
+	Term          uint64
+	LastTerm      uint64
+	LastIndex     uint64
 	// Intact is false if the sender's disk was empty or damaged at its start,
 	// and it has not heard from enough voters since.
 	Intact bool
@@ -92,6 +99,7 @@ func (m *RecoveryRequest) Code(c *Codec) {
 func (m *RecoveryReply) Code(c *Codec) {
 	c.Fixed64(&m.Nonce)
 	m.Roster.Code(c)
+	m.PendingRoster.Code(c)
 	c.Uvarint(&m.Term)
 	c.Uvarint(&m.LastTerm)
 	c.Uvarint(&m.LastIndex)

@@ -41,7 +41,7 @@ func (s *Sequencer) storeInitialMap(clusterMap *protocol.ClusterMap) {
 		return
 	}
 	// Recovery spreads the roster, and other voters may yield to it, so it waits for the sync.
-	s.roster.ClusterID = clusterMap.ClusterID
+	s.roster.ClusterID, s.hasStoredInitialMap = clusterMap.ClusterID, true
 	s.log.AfterSync(func() { s.adoptMap(clusterMap) })
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/cluster/placement"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/cluster/sequencer/window"
 )
 
@@ -21,6 +22,10 @@ type Config struct {
 	// IsLogCurrent is the Sequencer.IsLogCurrent of a predecessor that this process has just closed. The
 	// directory then cannot be an old copy, so the member does not wait for the other voters' reports.
 	IsLogCurrent bool
+	// Seeds are the configured seeds, and KnownPeers the nodes that the data directory names outside Directory.
+	Seeds, KnownPeers []protocol.NodeID
+	// IdentifySeed is that of membership.Config, except that done runs as a step of the sequencer.
+	IdentifySeed func(seed protocol.NodeID, done func([]protocol.NodeID))
 	// WindowCapacity is the event capacity of the leader's conflict window.
 	WindowCapacity int
 	// ScanLimit is the window's limit on the work for one request.

@@ -29,6 +29,7 @@ func TestFeedRefusesLostHistoryAfterTheHeadHasPassedIt(t *testing.T) {
 		frame := pollFeed(protocol.HistoryPoint{})
 		return protocol.HistoryPoint{Position: frame.To, Timestamp: frame.Timestamp}
 	}
+	c.registerClient()
 	c.commitEvents(2)
 	kept, oldDisk := getReached(), node.copyDisk()
 	c.commitEvents(3)

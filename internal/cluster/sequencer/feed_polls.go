@@ -34,10 +34,12 @@ func (s *Sequencer) handleFeedRequest(from protocol.Address, request *protocol.F
 	switch {
 	case !s.isInRoster() || s.recovery != nil:
 		s.env.Send(from, &protocol.NotLeader{Leader: s.getLeaderHint()})
-	case request.After > s.state.head && s.leader != nil && len(s.roster.Voters) == 1:
+	case request.After > s.state.head && s.leader != nil && s.hasOnlyVote():
 		// Only this voter can have published that position, so its disk is old.
-		s.env.Fail(s.log.RecordDivergence(fmt.Errorf("%w: %s has applied position %d, but the log of the only voter ends at %d",
-			errDivergentHistory, from.Node, request.After, s.state.head)))
+		s.stopOnlyVoter(fmt.Sprintf("%s has applied position %d", from.Node, request.After))
+	case s.state.contradicts(request.Reached) && s.state.clusterMap.FindNode(from.Node) == nil && s.hasOnlyVote():
+		// The sender joined after the copy of this disk was taken, and may belong to a cluster with other voters.
+		s.stopOnlyVoter(fmt.Sprintf("%s, which is not in its map, has applied other commits", from.Node))
 	case len(s.polls.waiting) < maxFeedPolls:
 		s.polls.waiting = append(s.polls.waiting, feedPoll{from, request, s.env.Now() + feedPollTimeout})
 		s.polls.lowestAfter = min(s.polls.lowestAfter, request.After)

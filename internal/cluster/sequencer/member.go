@@ -186,11 +186,15 @@ func (m *member) advanceTimers(mayCampaign bool) {
 	}
 }
 
+func isLeaderMessage(message *raftpb.Message) bool {
+	messageType := message.GetType()
+	return messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgSnap
+}
+
 func (m *member) receiveMessage(from protocol.NodeID, message *raftpb.Message) {
 	m.contacts[message.GetFrom()] = contact{from, m.env.Now()}
 	messageType := message.GetType()
-	isFromLeader := messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgSnap
-	if isFromLeader && message.GetTerm() >= m.log.GetHardState().Term {
+	if isLeaderMessage(message) && message.GetTerm() >= m.log.GetHardState().Term {
 		if err := m.verifyAppliedEntries(message); err != nil {
 			m.env.Fail(m.log.RecordDivergence(err))
 			return

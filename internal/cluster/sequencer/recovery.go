@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -25,7 +26,9 @@ const (
 //
 //  1. The member stays out of Raft until enough other voters to intersect every
 //     majority have reported their term and last entry, and have fenced every
-//     voter that has not (see peerFences).
+//     voter that has not (see peerFences). One of them has logged the next change
+//     of the voters, if that has committed, so the same applies to every newer
+//     or pending roster that they report. For a roster of one, see only_voter.go.
 //  2. It joins in the highest reported term, with that term's vote spent, so it
 //     neither votes twice nor follows a deposed leader.
 //  3. Until its log reaches the highest reported entry, the floor, it supports
@@ -39,6 +42,9 @@ type recovery struct {
 	round       recoveryRound
 	reports     map[protocol.NodeID]voterReport
 	highestTerm uint64
+	// pendingRosters holds the latest RecoveryReply.PendingRoster of each reporter.
+	pendingRosters map[protocol.NodeID]protocol.Roster
+	survey         rosterSurvey
 	// leaderLast is the last entry in the first report of a leader after step 2, or nil.
 	leaderLast *raftlog.EntryID
 	// forced skips step 1 on the operator's command, or with Config.IsLogCurrent.
@@ -47,13 +53,18 @@ type recovery struct {
 	syncing bool
 }
 
+func newRecovery() *recovery {
+	return &recovery{reports: map[protocol.NodeID]voterReport{}, pendingRosters: map[protocol.NodeID]protocol.Roster{}, survey: newRosterSurvey()}
+}
+
 // recoveryRound is one attempt to collect a report from each of reporters.
 type recoveryRound struct {
 	nonce uint64
-	// voters were the other voters at startTime. reporters is a subset.
-	voters, reporters []protocol.NodeID
-	startTime         time.Duration
-	nextRequest       deadline
+	// voterSets is the result of listVoterSets at startTime. reporters is a subset of their union.
+	voterSets   [][]protocol.NodeID
+	reporters   []protocol.NodeID
+	startTime   time.Duration
+	nextRequest deadline
 }
 
 // voterReport merges one voter's replies in one round. Each is a sufficient bound,
@@ -96,9 +107,11 @@ func (s *Sequencer) isElectable(last raftlog.EntryID) bool {
 // stores a term, so term 0 marks an empty disk.
 func (s *Sequencer) isLogIntact() bool { return s.log.GetHardState().Term > 0 && !s.log.IsDamaged() }
 
-func (s *Sequencer) listOtherVoters() []protocol.NodeID {
+func (s *Sequencer) listOtherVoters() []protocol.NodeID { return s.listOtherVotersOf(&s.roster) }
+
+func (s *Sequencer) listOtherVotersOf(roster *protocol.Roster) []protocol.NodeID {
 	var nodes []protocol.NodeID
-	for _, voter := range s.roster.Voters {
+	for _, voter := range roster.Voters {
 		if !voter.Learner && voter.Node != s.env.Address().Node {
 			nodes = append(nodes, voter.Node)
 		}
@@ -106,25 +119,48 @@ func (s *Sequencer) listOtherVoters() []protocol.NodeID {
 	return nodes
 }
 
-// listAwaitedVoters returns the voters without a usable report, and how many
-// of them must still report. Two members that both lost their logs cannot
-// vouch for each other, unless no voter has ever stored an entry.
-func (s *Sequencer) listAwaitedVoters() (awaited []protocol.NodeID, missingCount int) {
-	others := s.listOtherVoters()
-	isNewCluster := !s.isLogIntact() && s.recovery.getFloor().Compare(bootstrapEntry) <= 0 && s.roster.Version <= bootstrapEntry.Index
-	for _, node := range others {
-		if !s.recovery.hasReported(node) || !s.recovery.reports[node].intact && !s.isLogIntact() && !isNewCluster {
-			awaited = append(awaited, node)
+// listVoterSets returns the other voters of the roster and, until the member has joined Raft, of each pending one.
+func (s *Sequencer) listVoterSets() [][]protocol.NodeID {
+	sets := [][]protocol.NodeID{s.listOtherVoters()}
+	for _, node := range slices.Sorted(maps.Keys(s.recovery.pendingRosters)) {
+		pending := s.recovery.pendingRosters[node]
+		voters := s.listOtherVotersOf(&pending)
+		if s.member == nil && pending.Version > s.roster.Version && !slices.ContainsFunc(sets, func(set []protocol.NodeID) bool { return slices.Equal(set, voters) }) {
+			sets = append(sets, voters)
 		}
 	}
-	requiredCount := min(len(others), len(others)/2+1)
-	if isNewCluster {
-		requiredCount = len(others)
+	return sets
+}
+
+// mergeVoterSets returns the union of sets, in the order of first occurrence.
+func mergeVoterSets(sets [][]protocol.NodeID) (union []protocol.NodeID) {
+	for _, node := range slices.Concat(sets...) {
+		if !slices.Contains(union, node) {
+			union = append(union, node)
+		}
 	}
-	if s.log.IsDamaged() {
-		requiredCount = max(requiredCount, 1)
+	return union
+}
+
+// listAwaitedVoters returns the voters without a usable report, in the sets that need more
+// reports, and whether all sets have enough. Two members that both lost their logs cannot
+// vouch for each other, unless no voter has ever stored an entry.
+func (s *Sequencer) listAwaitedVoters() (awaited []protocol.NodeID, hasQuorum bool) {
+	isNewCluster := !s.isLogIntact() && s.recovery.getFloor().Compare(bootstrapEntry) <= 0 && s.roster.Version <= bootstrapEntry.Index
+	hasQuorum = true
+	for _, others := range s.listVoterSets() {
+		missing := slices.DeleteFunc(slices.Clone(others), func(node protocol.NodeID) bool {
+			return s.recovery.hasReported(node) && (s.recovery.reports[node].intact || s.isLogIntact() || isNewCluster)
+		})
+		requiredCount := min(len(others), len(others)/2+1)
+		if isNewCluster {
+			requiredCount = len(others)
+		}
+		if len(others)-len(missing) < requiredCount {
+			awaited, hasQuorum = mergeVoterSets([][]protocol.NodeID{awaited, missing}), false
+		}
 	}
-	return awaited, max(0, requiredCount-(len(others)-len(awaited)))
+	return awaited, hasQuorum && (!s.log.IsDamaged() || len(s.listOtherVoters()) > 0)
 }
 
 func (s *Sequencer) advanceRecovery() {
@@ -136,9 +172,10 @@ func (s *Sequencer) advanceRecovery() {
 		s.advanceRound()
 	}
 	if (s.member == nil || s.isInRoster()) && r.round.nextRequest.renewIfDue(s.env.Now(), recoveryRequestInterval) {
-		for _, node := range s.listOtherVoters() {
+		for _, node := range mergeVoterSets(s.listVoterSets()) {
 			s.env.Send(getSequencerAddress(node), &protocol.RecoveryRequest{Nonce: r.round.nonce, Roster: s.roster, Reporters: r.round.reporters})
 		}
+		s.sendSurveyRequests()
 	}
 	if s.hasCaughtUp() {
 		r.syncing = true
@@ -161,18 +198,20 @@ func (s *Sequencer) hasCaughtUp() bool {
 // advanceRound joins Raft once a round is complete. The first round awaits all
 // voters. If only a quorum answers, the next round awaits that quorum.
 func (s *Sequencer) advanceRound() {
-	r, voters := s.recovery, s.listOtherVoters()
+	r, voterSets := s.recovery, s.listVoterSets()
+	voters := mergeVoterSets(voterSets)
 	startRound := func(reporters []protocol.NodeID) {
-		r.round = recoveryRound{nonce: generateNonce(s.env), voters: voters, reporters: reporters, startTime: s.env.Now()}
+		r.round = recoveryRound{nonce: generateNonce(s.env), voterSets: voterSets, reporters: reporters, startTime: s.env.Now()}
 	}
-	if r.round.nonce == 0 || !slices.Equal(voters, r.round.voters) {
+	if r.round.nonce == 0 || !slices.EqualFunc(voterSets, r.round.voterSets, slices.Equal) {
 		startRound(voters)
 	}
-	_, missingCount := s.listAwaitedVoters()
+	_, hasQuorum := s.listAwaitedVoters()
+	hasQuorum = hasQuorum && s.isSurveyComplete()
 	switch {
-	case r.forced || missingCount == 0 && len(r.selectReported(r.round.reporters)) == len(r.round.reporters):
+	case r.forced || hasQuorum && len(r.selectReported(r.round.reporters)) == len(r.round.reporters):
 		s.joinRaft()
-	case missingCount == 0 && s.env.Now()-r.round.startTime >= recoveryRoundTimeouts*s.config.ElectionTimeout:
+	case hasQuorum && s.env.Now()-r.round.startTime >= recoveryRoundTimeouts*s.config.ElectionTimeout:
 		s.env.Probe("sequencer_silent_voter_fenced")
 		startRound(r.selectReported(voters))
 	}
@@ -218,7 +257,7 @@ func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protoc
 	s.fences.applyRequest(from.Node, request)
 	last := s.log.GetLastEntryID()
 	reply := &protocol.RecoveryReply{
-		Nonce: request.Nonce, Roster: s.roster, Intact: s.isLogIntact(), PendingRecoveries: s.pendingRecoveries,
+		Nonce: request.Nonce, Roster: s.roster, PendingRoster: s.findPendingRoster(), Intact: s.isLogIntact(), PendingRecoveries: s.pendingRecoveries,
 		Term: max(s.log.GetHardState().Term, last.Term), LastTerm: last.Term, LastIndex: last.Index,
 	}
 	if clusterMap := s.state.clusterMap; request.Roster.Version == 0 && clusterMap != nil && !hasFormed(&s.roster) {
@@ -239,6 +278,16 @@ func (s *Sequencer) handleRecoveryReply(from protocol.Address, reply *protocol.R
 		}
 		return
 	}
+	if s.isRoundReply(reply) && s.needsSurvey() {
+		// The sender need not be a voter, nor belong to a cluster, so only its roster counts.
+		survey := &s.recovery.survey
+		survey.hasAnswered[from.Node] = true
+		survey.isConfirmed = s.adoptRoster(reply.Roster) && reply.Roster.Version != 0 || survey.isConfirmed
+		return
+	}
+	if from.Actor != protocol.ActorSequencer {
+		return
+	}
 	if !s.adoptRoster(reply.Roster) {
 		s.yieldToCluster(from.Node, reply)
 		return
@@ -251,14 +300,22 @@ func (s *Sequencer) handleRecoveryReply(from protocol.Address, reply *protocol.R
 		s.env.Probe("sequencer_fenced_leader_deposed")
 		s.member.requestNewTerm(s.member.leaderID, reply.Term)
 	}
-	if s.recovery != nil && reply.Nonce != 0 && reply.Nonce == s.recovery.round.nonce {
+	if s.isRoundReply(reply) {
 		s.recordReport(from.Node, reply)
 	}
+}
+
+func (s *Sequencer) isRoundReply(reply *protocol.RecoveryReply) bool {
+	return s.recovery != nil && reply.Nonce != 0 && reply.Nonce == s.recovery.round.nonce
 }
 
 func (s *Sequencer) recordReport(node protocol.NodeID, reply *protocol.RecoveryReply) {
 	r := s.recovery
 	report := voterReport{nonce: reply.Nonce, last: raftlog.EntryID{Term: reply.LastTerm, Index: reply.LastIndex}, intact: reply.Intact}
+	if s.member == nil && !slices.Contains(s.listOtherVoters(), node) {
+		// A learner whose promotion is pending cannot be elected, so its log could be a floor that no candidate reaches.
+		report.last = raftlog.EntryID{}
+	}
 	if r.leaderLast == nil && s.member != nil && reply.IsLeader && reply.Term >= s.log.GetHardState().Term {
 		r.leaderLast = new(report.last)
 	}
@@ -267,13 +324,14 @@ func (s *Sequencer) recordReport(node protocol.NodeID, reply *protocol.RecoveryR
 	}
 	report.hasLeader, report.receiveTime = reply.HasLeader, s.env.Now()
 	r.reports[node], r.highestTerm = report, max(r.highestTerm, reply.Term)
+	r.pendingRosters[node] = reply.PendingRoster
 }
 
 // handleRaftMessage passes to Raft the messages that recovery permits.
 func (s *Sequencer) handleRaftMessage(from protocol.Address, envelope *protocol.RaftMessage) {
 	message := &raftpb.Message{}
 	if !s.adoptRoster(protocol.Roster{ClusterID: envelope.ClusterID}) || proto.Unmarshal(envelope.Payload, message) != nil ||
-		!s.recordRecoveries(envelope.PendingRecoveries) {
+		!s.recordRecoveries(envelope.PendingRecoveries) || !s.admitLeaderMessage(from.Node, message) {
 		return
 	}
 	if message.GetTo() > s.memberID {
@@ -320,6 +378,7 @@ func (s *Sequencer) ForceRecovery() bool {
 			delete(s.recovery.reports, node)
 		}
 	}
+	s.resetRosterIfAlone()
 	return true
 }
 

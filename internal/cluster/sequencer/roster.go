@@ -1,7 +1,12 @@
 package sequencer
 
 import (
+	"fmt"
+	"math"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -34,8 +39,26 @@ func (s *Sequencer) isInRoster() bool {
 func (s *Sequencer) adoptMap(clusterMap *protocol.ClusterMap) {
 	if clusterMap != nil {
 		s.config.ElectionTimeout = placement.ScaleTimeout(s.baseElectionTimeout, clusterMap)
-		s.adoptRoster(protocol.Roster{ClusterID: clusterMap.ClusterID, Version: clusterMap.Version, Voters: clusterMap.Voters})
+		s.adoptRoster(clusterMap.GetRoster())
 	}
+}
+
+// findPendingRoster returns the roster after the voter changes that are logged and not applied. Without any, its version is 0.
+func (s *Sequencer) findPendingRoster() (pending protocol.Roster) {
+	// The only possible error is ErrUnavailable, for a log without entries.
+	entries, _ := s.log.Entries(s.state.applied.Index+1, s.log.GetLastEntryID().Index+1, math.MaxUint64)
+	clusterMap := s.state.clusterMap
+	for _, entry := range entries {
+		if entry.GetType() != raftpb.EntryConfChange || clusterMap == nil {
+			continue
+		}
+		// An undecodable change stops the node when it is applied.
+		if change := new(raftpb.ConfChange); proto.Unmarshal(entry.GetData(), change) == nil {
+			clusterMap = applyVoterChange(clusterMap, change, entry.GetIndex())
+			pending = clusterMap.GetRoster()
+		}
+	}
+	return pending
 }
 
 // mayJoin reports whether the node belongs to roster's cluster, or is free to.
@@ -56,9 +79,13 @@ func (s *Sequencer) adoptRoster(roster protocol.Roster) bool {
 	if roster.Version <= s.roster.Version {
 		return true
 	}
+	if s.hasOnlyVote() && roster.Version > s.state.clusterMap.Version {
+		s.stopOnlyVoter(fmt.Sprintf("another node has version %d of the map, and this one has version %d", roster.Version, s.state.clusterMap.Version))
+		return false
+	}
 	s.roster = roster
 	if memberID := findMemberID(roster.Voters, s.env.Address().Node); memberID > s.memberID {
-		s.memberID, s.member, s.leader, s.recovery = memberID, nil, nil, &recovery{reports: map[protocol.NodeID]voterReport{}}
+		s.memberID, s.member, s.leader, s.recovery = memberID, nil, nil, newRecovery()
 	}
 	return true
 }

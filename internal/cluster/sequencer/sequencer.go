@@ -39,6 +39,10 @@ type Sequencer struct {
 	roster protocol.Roster
 	// startNonce identifies this process start to an initialization.
 	startNonce uint64
+	// hasStoredInitialMap is set if this process has created the log, which then cannot be an old copy.
+	hasStoredInitialMap bool
+	// isStopped is set by stopOnlyVoter.
+	isStopped bool
 	// abandonedClusterID is set by yieldToCluster, and refused until abandonedUntil.
 	abandonedClusterID uint64
 	abandonedUntil     time.Duration
@@ -99,6 +103,9 @@ func (s *Sequencer) Close() error { return s.log.Close() }
 
 // Step implements machine.Machine.
 func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
+	if s.isStopped {
+		return
+	}
 	switch message := message.(type) {
 	case *protocol.CommitBatch, *protocol.LockBatch, *protocol.LeaseRequest, *protocol.HeadRequest:
 		s.routes.recordDirectRequest(from)
@@ -142,6 +149,9 @@ func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
 
 // Flush implements machine.Machine.
 func (s *Sequencer) Flush() {
+	if s.isStopped {
+		return
+	}
 	s.advanceRecovery()
 	if s.member != nil {
 		if err := s.advanceMember(); err != nil {

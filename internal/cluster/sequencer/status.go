@@ -96,9 +96,8 @@ func (s *Sequencer) trackDurability() {
 func (s *Sequencer) listBlockingVoters() []protocol.NodeID {
 	switch phase := s.getPhase(); {
 	case phase == PhaseVerifying:
-		if awaited, missingCount := s.listAwaitedVoters(); missingCount > 0 {
-			return awaited
-		}
+		awaited, _ := s.listAwaitedVoters()
+		return awaited
 	case phase == PhaseCatchingUp && s.member.leaderID == 0:
 		return slices.DeleteFunc(s.listOtherVoters(), func(node protocol.NodeID) bool {
 			return s.recovery.reports[node].last.Compare(s.log.GetLastEntryID()) <= 0
@@ -152,6 +151,12 @@ func (s *Sequencer) listProblems() []dcb.Problem {
 		addProblem("the disk of the sequencer log in "+s.config.Directory+" is full", "free disk space; the sequencer then resumes")
 	}
 	switch phase, blocking := s.getPhase(), s.listBlockingVoters(); {
+	case s.needsSurvey() && s.isBehindRoster() && !s.log.IsDamaged():
+		addProblem(fmt.Sprintf("its sequencer is the only voter, and its log ends at index %d, but another node has seen index %d", s.log.GetLastEntryID().Index, s.roster.Version),
+			"put its current data directory back, or reconnect the other voters if there are any. Otherwise restore a backup")
+	case len(s.listUnsurveyedNodes()) > 0:
+		addProblem(fmt.Sprintf("its sequencer is the only voter that its disk names, and may not lead until %v have confirmed that the cluster has no others", s.listUnsurveyedNodes()),
+			"start or reconnect those nodes; an empty node at the address of a lost one counts. If one has never been a member, remove it from join and restart this node")
 	case len(blocking) > 0:
 		action := "start or reconnect those voters, with their data directories intact"
 		if s.needsForcedRecovery() {

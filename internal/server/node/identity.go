@@ -83,12 +83,16 @@ func (n *Node) rewriteIdentity() error {
 
 func (n *Node) getPath(name string) string { return filepath.Join(n.config.DataDirectory, name) }
 
-// listSeeds returns the configured and the remembered peers.
-func (n *Node) listSeeds() []protocol.NodeID {
-	seeds := slices.Clone(n.identity.KnownPeers)
+func (n *Node) listConfiguredSeeds() (seeds []protocol.NodeID) {
 	for _, seed := range n.config.Seeds {
 		seeds = append(seeds, protocol.NodeID(seed))
 	}
+	return seeds
+}
+
+// listSeeds returns the configured and the remembered peers.
+func (n *Node) listSeeds() []protocol.NodeID {
+	seeds := slices.Concat(n.identity.KnownPeers, n.listConfiguredSeeds())
 	slices.Sort(seeds)
 	return slices.Compact(seeds)
 }

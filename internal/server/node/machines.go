@@ -82,12 +82,17 @@ func (n *Node) startMachines() error {
 	}
 	agent := membership.New(loop, membership.Config{
 		Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listSeeds(), OnView: onView, BenchmarkTime: balance.MeasureBestTime(),
-		IdentifySeed: func(seed protocol.NodeID, done func([]protocol.NodeID)) {
-			n.transport.IdentifySeed(seed, func(nodes []protocol.NodeID) { loop.Post(func() { done(nodes) }) })
-		},
+		IdentifySeed: n.newSeedIdentifier(loop),
 	})
 	n.membership = startActor(n, loop, agent)
 	return nil
+}
+
+// newSeedIdentifier returns the IdentifySeed function of the machine on loop.
+func (n *Node) newSeedIdentifier(loop *eventloop.Loop) func(protocol.NodeID, func([]protocol.NodeID)) {
+	return func(seed protocol.NodeID, done func([]protocol.NodeID)) {
+		n.transport.IdentifySeed(seed, func(nodes []protocol.NodeID) { loop.Post(func() { done(nodes) }) })
+	}
 }
 
 func (n *Node) createLoops() {
@@ -130,6 +135,9 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 		DeadTimeout:    n.config.DeadTimeout,
 		IsLogCurrent:   n.config.isSequencerLogCurrent,
 		GetBusyTime:    loop.BusyTime,
+		Seeds:          n.listConfiguredSeeds(),
+		KnownPeers:     n.identity.KnownPeers,
+		IdentifySeed:   n.newSeedIdentifier(loop),
 	})
 	if err == nil {
 		n.closers = append(n.closers, opened.Close)

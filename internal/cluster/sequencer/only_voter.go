@@ -1,0 +1,156 @@
+package sequencer
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// A roster with one voter may come from a copy of the disk that predates the growth of the
+// cluster. That voter committed the growth alone, so the roster names nobody who must know of it.
+// Before it joins Raft, it therefore asks every node that may have become a voter for its roster:
+// the nodes that its disk names, its seeds, and any leader that contacts it. A newer roster turns
+// this into an ordinary recovery.
+//
+// If none of those is a later voter, and no later voter reaches it in time, the start is
+// indistinguishable from that of a one-node cluster. The member then leads, and stops as
+// divergent at the first contact, before it can affect the others.
+
+// contactTimeouts, in election timeouts, is how long the only voter listens for a leader. It exceeds
+// the transport's longest redial delay plus the interval of heartbeats.
+const contactTimeouts = 2
+
+// rosterSurvey is the only voter's search for a newer roster.
+type rosterSurvey struct {
+	// hasAnswered has a key for each node that has answered or has sent a leader's message.
+	hasAnswered map[protocol.NodeID]bool
+	// isConfirmed is set once a member of the cluster has answered. A seed that the map has declared dead is then not awaited.
+	isConfirmed bool
+	// seedNodes holds the latest result of Config.IdentifySeed, and pendingSeeds the unfinished calls.
+	seedNodes    map[protocol.NodeID][]protocol.NodeID
+	pendingSeeds map[protocol.NodeID]bool
+}
+
+func newRosterSurvey() rosterSurvey {
+	return rosterSurvey{hasAnswered: map[protocol.NodeID]bool{}, seedNodes: map[protocol.NodeID][]protocol.NodeID{}, pendingSeeds: map[protocol.NodeID]bool{}}
+}
+
+func (s *Sequencer) isOnlyVoterOfRoster() bool {
+	return s.isInRoster() && len(s.listOtherVoters()) == 0
+}
+
+// needsSurvey reports whether the member is the only voter, has not joined Raft, and may have an old disk.
+func (s *Sequencer) needsSurvey() bool {
+	return s.member == nil && !s.hasStoredInitialMap && s.isOnlyVoterOfRoster()
+}
+
+// isBehindRoster reports whether the log lacks the entry that made the roster. The only voter has stored every such entry.
+func (s *Sequencer) isBehindRoster() bool { return s.roster.Version > s.log.GetLastEntryID().Index }
+
+// isUnsurveyed reports whether node may be a voter, and has not answered.
+func (s *Sequencer) isUnsurveyed(node protocol.NodeID) bool {
+	if node == s.env.Address().Node || s.recovery.survey.hasAnswered[node] {
+		return false
+	}
+	if s.state.clusterMap == nil {
+		return true
+	}
+	known := s.state.clusterMap.FindNode(node)
+	return known == nil || known.Roles&protocol.RoleSequencer != 0 && (!known.Dead || !s.recovery.survey.isConfirmed)
+}
+
+// listKnownNodes returns the nodes that the disk names, except those that its map has declared dead.
+func (s *Sequencer) listKnownNodes() []protocol.NodeID {
+	nodes, clusterMap := slices.Clone(s.config.KnownPeers), s.state.clusterMap
+	if clusterMap == nil {
+		return nodes
+	}
+	for index := range clusterMap.Nodes {
+		nodes = append(nodes, clusterMap.Nodes[index].ID)
+	}
+	return slices.DeleteFunc(nodes, func(id protocol.NodeID) bool {
+		node := clusterMap.FindNode(id)
+		return node != nil && node.Dead
+	})
+}
+
+// listUnsurveyedNodes returns the nodes and seeds whose answer the only voter awaits.
+func (s *Sequencer) listUnsurveyedNodes() []protocol.NodeID {
+	if !s.needsSurvey() {
+		return nil
+	}
+	nodes := slices.AppendSeq(s.listKnownNodes(), maps.Keys(s.recovery.survey.hasAnswered))
+	for _, seed := range s.config.Seeds {
+		if identified := s.recovery.survey.seedNodes[seed]; len(identified) > 0 {
+			nodes = append(nodes, identified...)
+		} else {
+			nodes = append(nodes, seed)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(node protocol.NodeID) bool { return !s.isUnsurveyed(node) })
+}
+
+func (s *Sequencer) isSurveyComplete() bool {
+	return !s.needsSurvey() || !s.isBehindRoster() && len(s.listUnsurveyedNodes()) == 0 &&
+		s.env.Now()-s.recovery.round.startTime >= contactTimeouts*s.config.ElectionTimeout
+}
+
+// sendSurveyRequests also asks the membership agents, which answer for nodes without the sequencer role.
+// The requests omit the voters, so that no node adopts a roster that may be old.
+func (s *Sequencer) sendSurveyRequests() {
+	request := &protocol.RecoveryRequest{Nonce: s.recovery.round.nonce, Roster: protocol.Roster{ClusterID: s.roster.ClusterID}}
+	for _, node := range s.listUnsurveyedNodes() {
+		s.env.Send(getSequencerAddress(node), request)
+		s.env.Send(protocol.Address{Node: node, Actor: protocol.ActorMembership}, request)
+	}
+	if !s.needsSurvey() || s.config.IdentifySeed == nil {
+		return
+	}
+	survey := s.recovery.survey
+	for _, seed := range s.config.Seeds {
+		nodes := survey.seedNodes[seed]
+		if !survey.pendingSeeds[seed] && s.isUnsurveyed(seed) && (len(nodes) == 0 || slices.ContainsFunc(nodes, s.isUnsurveyed)) {
+			survey.pendingSeeds[seed] = true
+			s.config.IdentifySeed(seed, func(nodes []protocol.NodeID) { survey.seedNodes[seed], survey.pendingSeeds[seed] = nodes, false })
+		}
+	}
+}
+
+// hasOnlyVote reports whether the member has joined Raft as the only voter, and has logged no change of the voters since.
+func (s *Sequencer) hasOnlyVote() bool {
+	return s.member != nil && s.state.countVoters() == 1 && s.isOnlyVoterOfRoster() && s.findPendingRoster().Version == 0
+}
+
+// admitLeaderMessage handles the evidence in message that the cluster has other voters. It returns false after it has stopped the node.
+func (s *Sequencer) admitLeaderMessage(from protocol.NodeID, message *raftpb.Message) bool {
+	switch {
+	case !isLeaderMessage(message) || message.GetTerm() < s.log.GetHardState().Term:
+	case s.hasOnlyVote():
+		s.stopOnlyVoter(fmt.Sprintf("%s leads in term %d", from, message.GetTerm()))
+		return false
+	case s.needsSurvey() && !s.recovery.survey.hasAnswered[from]:
+		s.recovery.survey.hasAnswered[from] = false
+	}
+	return true
+}
+
+// stopOnlyVoter ends a member that has led on an old disk. Its entries may have the IDs of
+// others in the true log, so it cannot catch up, and it must answer nothing more.
+func (s *Sequencer) stopOnlyVoter(evidence string) {
+	s.member, s.leader, s.polls, s.isStopped = nil, nil, feedPolls{}, true
+	s.env.Fail(s.log.RecordDivergence(fmt.Errorf("%w: this node has led as the only voter up to position %d, but %s", errDivergentHistory, s.state.head, evidence)))
+}
+
+// resetRosterIfAlone follows a forced recovery in which no other voter takes part. If the
+// applied map has one voter, the member leads alone, and a newer roster belongs to the lost history.
+func (s *Sequencer) resetRosterIfAlone() {
+	if clusterMap := s.state.clusterMap; s.member == nil && len(s.recovery.reports) == 0 && s.state.countVoters() == 1 &&
+		s.isBehindRoster() && findMemberID(clusterMap.Voters, s.env.Address().Node) == s.memberID {
+		s.roster = clusterMap.GetRoster()
+	}
+}

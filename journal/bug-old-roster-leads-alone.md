@@ -1,0 +1,47 @@
+# A voter trusted the roster on its own old disk
+
+**Found by** an independent tester (a model), membership. The developers found the case of a pending roster while they looked for the same mistake.
+
+## How it showed
+
+A cluster grew from one node to three. The first node restarted on a copy of its directory from before the growth, and elected itself under the
+same cluster ID. A read returned 10 of 30 events, a seat was sold twice, and an acknowledged append was lost. Once, the two current nodes stopped as divergent.
+
+## Cause
+
+Recovery collects reports from enough voters to intersect every majority of the roster, and took that roster from the disk that it distrusts.
+
+- With several voters that nearly works: a majority has logged the next change of the voters, so a reporter knows of it. But reports named only the
+  applied roster. A reporter that had logged a change without learning of its commit hid the later voters.
+- With one voter it needs no report, since that voter commits the next change alone.
+
+## Fix
+
+| Case | Now |
+|---|---|
+| A reporter has logged a change of the voters | Its report names the pending roster, and the member needs a quorum of that one too |
+| The roster has one voter | It first asks its seeds, the nodes of its map and the peers in `identity.json` for their roster. The last covers an old `sequencer/` alone. A newer roster starts an ordinary recovery, and one beyond its log keeps it from leading |
+| It knows nobody to ask | It listens for 600 ms, in which a running leader reaches it |
+| It has led all the same | It stops as divergent at another leader's message, at a later map, or at a feed request of an unknown node with other commits. It used to join the others with conflicting entries, or to make their replicas stop |
+
+## What remains
+
+A node with a copy from its time alone, no later voter in `join`, and no message from the others has the same disk, settings and messages as a
+one-node cluster that restarts. That one must serve, so no protocol can stop this one. The docs tell operators to set `join`.
+`TestOnlyVoterWithoutSeedsOrContactDoesNotLeadOnAnOldDisk` is the expected failure.
+
+Two narrower cases remain on paper. A seed that the old map has declared dead is not awaited once another member has answered, because an abandoned growth
+would otherwise block every restart. And the log of a learner with a pending promotion sets no floor, because nobody could be elected with it; it can be the second
+holder of an entry only while the promotion from an even number of voters commits.
+
+## Tests
+
+`internal/cluster/sequencer/old_roster_test.go` restarts the first voter on its disk after every map version of the growth. Each test but the expected failure and
+`TestOnlyVoterLeadsOnceItsSeedsKnowOfNoOtherVoter` failed with the checks removed. The simulator now gives its sequencers the seeds.
+`TestFeedRefusesLostHistoryAfterTheHeadHasPassedIt` now registers its client, since the same request from an unknown node stops the voter.
+
+## Cost
+
+- A cluster with one voter serves 600 ms later after a restart. The first start is unchanged.
+- That voter waits while a seed, or a member with the sequencer role, is absent. Status names it.
+- `RecoveryReply` has a new field: peer wire version 10. Speed was not measured; no request path changed.
