@@ -28,6 +28,7 @@ Recovery collects reports from enough voters to intersect every majority of the 
 
 A node with a copy from its time alone, no later voter in `join`, and no message from the others has the same disk, settings and messages as a
 one-node cluster that restarts. That one must serve, so no protocol can stop this one. The docs tell operators to set `join`.
+Refusing to grow until `join` is set was rejected: it stops the released procedure for adding a node, needs a restart of the only node, and helps no cluster that has grown.
 `TestOnlyVoterWithoutSeedsOrContactDoesNotLeadOnAnOldDisk` is the expected failure.
 
 Two narrower cases remain on paper. A seed that the old map has declared dead is not awaited once another member has answered, because an abandoned growth
