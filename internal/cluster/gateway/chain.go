@@ -1,8 +1,10 @@
 package gateway
 
 import (
+	"encoding/binary"
 	"maps"
 	"math/bits"
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -59,13 +61,18 @@ func (g *Gateway) joinChain(a *appendOperation) bool {
 		c = g.chains.createChain(a.commit.Writer, link.Index)
 	}
 	c.usedAt = g.now
-	for _, index := range link.DependsOn {
+	indexes := link.DependsOn
+	if len(indexes) > 1 {
+		indexes = slices.Compact(slices.Sorted(slices.Values(indexes)))
+	}
+	for _, index := range indexes {
 		if member := c.members.getElement(index); member.unfinished != nil {
 			a.dependencies = append(a.dependencies, member.unfinished)
 		} else if member.lastPosition == 0 {
 			a.markFailedDependency()
 		}
 	}
+	a.commitBytes += binary.MaxVarintLen64 * len(a.dependencies)
 	a.predecessor = c.members.getElement(link.Follows).unfinished
 	g.joinHandoffs(a, link.HandoffIDs)
 	c.addMember(link.Index, a, g.chains.getChainCapacity())

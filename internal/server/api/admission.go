@@ -35,6 +35,8 @@ const (
 	scanCost = 384
 	// nameCost covers a type, tag or metadata entry in the decoded request, as a fingerprint, and in commit batches.
 	nameCost = 64
+	// dependencyCost covers an element of a chain member's DependsOn in the request, the lane and commit batches.
+	dependencyCost = 32
 	// receiptCost is reserved for a key's receipt or a lock's note, which are rarely near their limit.
 	receiptCost = 8 << 10
 )
@@ -113,6 +115,9 @@ func estimateAppendCost(request *dcb.AppendRequest) int {
 	}
 	if condition := request.Condition; condition != nil {
 		cost += estimateItemsCost(condition.FailIfEventsMatch.Items)
+		if condition.Chain != nil {
+			cost += dependencyCost * len(condition.Chain.DependsOn)
+		}
 	}
 	return cost
 }

@@ -110,25 +110,35 @@ func (s *Server) getVisibleStatus(ctx context.Context) dcb.Status {
 }
 
 // Registrar returns a registrar for gRPC services whose methods require right.
-func (s *Server) Registrar(right Right) grpc.ServiceRegistrar { return registrar{s, right} }
+func (s *Server) Registrar(right Right) grpc.ServiceRegistrar {
+	return registrar{s, right, tagstorev1.MaxMessageBytes}
+}
 
 type registrar struct {
 	server *Server
 	right  Right
+	// maxStreamedBytes bounds each message of a client stream.
+	maxStreamedBytes int64
 }
 
 func (r registrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
 	r.server.grpcRights[description.ServiceName] = r.right
-	if r.right != RightAdmin { // A restore sends many appends in one message.
-		description = r.server.meterService(*description)
+	metered := r.server.meterService(*description, r.maxStreamedBytes)
+	if r.right == RightAdmin { // A restore sends many appends in one message.
+		metered.Streams = description.Streams
 	}
-	r.server.grpcServer.RegisterService(description, implementation)
+	r.server.grpcServer.RegisterService(metered, implementation)
+}
+
+// GetServiceInfo makes a registrar a reflection.GRPCServer.
+func (r registrar) GetServiceInfo() map[string]grpc.ServiceInfo {
+	return r.server.grpcServer.GetServiceInfo()
 }
 
 // authorizeMethod runs when the headers of a gRPC call arrive, so a message
 // from an unauthorized caller is never buffered or decoded.
 func (s *Server) authorizeMethod(ctx context.Context, info *tap.Info) (context.Context, error) {
-	required, ok := s.grpcRights[info.FullMethodName]
+	required, ok := s.grpcRights["/"+strings.TrimPrefix(info.FullMethodName, "/")]
 	if !ok {
 		service, _, _ := strings.Cut(strings.TrimPrefix(info.FullMethodName, "/"), "/")
 		if required, ok = s.grpcRights[service]; !ok {

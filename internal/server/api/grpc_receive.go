@@ -24,6 +24,9 @@ import (
 // readChunkBytes is the step in which the progress of an upload is recorded.
 const readChunkBytes = 128 << 10
 
+// maxReflectionBytes fits any name of a symbol. The response repeats the request, and holds no credit until it is read.
+const maxReflectionBytes = 4 << 10
+
 // transportStream is the part of gRPC's server stream that RecvMsg uses. Every gRPC test fails if an upgrade changes it.
 type transportStream interface {
 	ReadMessageHeader(header []byte) error
@@ -38,6 +41,8 @@ type receiver struct {
 	// pool is charged for up to windowBytes of a message, which gRPC buffers while the call waits.
 	pool        *credit.Pool
 	windowBytes int64
+	// maxBytes bounds a message, also after decompression.
+	maxBytes int64
 
 	// mutex guards the fields below, since a stream may still be receiving when it ends.
 	mutex sync.Mutex
@@ -51,6 +56,7 @@ func (s *Server) newReceiver(ctx context.Context, pool *credit.Pool) *receiver {
 	return &receiver{
 		ctx: ctx, transport: grpc.ServerTransportStreamFromContext(ctx).(transportStream),
 		message: s.newUpload(ctx, func() { closeGRPCConnection(ctx) }), pool: pool, windowBytes: s.getWindowBytes(),
+		maxBytes: tagstorev1.MaxMessageBytes,
 	}
 }
 
@@ -87,7 +93,7 @@ func (r *receiver) readMessage(data *mem.BufferSlice) error {
 		return err
 	}
 	isCompressed, size := r.header[0] != 0, int64(binary.BigEndian.Uint32(r.header[1:]))
-	if err := checkMessageSize(size); err != nil {
+	if err := r.checkMessageSize(size); err != nil {
 		return err
 	}
 	if err := r.reserveMemory(size, isCompressed); err != nil {
@@ -133,19 +139,19 @@ func (r *receiver) decompressMessage(data *mem.BufferSlice) error {
 			defer closer.Close()
 		}
 		data.Free()
-		*data, err = mem.ReadAll(&uploadReader{upload: r.message, source: io.LimitReader(source, tagstorev1.MaxMessageBytes+1)}, mem.DefaultBufferPool())
+		*data, err = mem.ReadAll(&uploadReader{upload: r.message, source: io.LimitReader(source, r.maxBytes+1)}, mem.DefaultBufferPool())
 	}
 	if isRefusal(err) {
 		return tagstorev1.ToGRPCError(err)
 	} else if err != nil {
 		return status.Errorf(codes.Internal, "decompressing a message: %v", err)
 	}
-	return checkMessageSize(int64(data.Len()))
+	return r.checkMessageSize(int64(data.Len()))
 }
 
-func checkMessageSize(size int64) error {
-	if size > tagstorev1.MaxMessageBytes {
-		return status.Errorf(codes.ResourceExhausted, "a message exceeds %d bytes", tagstorev1.MaxMessageBytes)
+func (r *receiver) checkMessageSize(size int64) error {
+	if size > r.maxBytes {
+		return status.Errorf(codes.ResourceExhausted, "a message exceeds %d bytes", r.maxBytes)
 	}
 	return nil
 }
@@ -163,7 +169,7 @@ type meteredStream struct {
 func (s meteredStream) RecvMsg(message any) error { return s.receive(message) }
 
 // meterService returns a copy of service whose calls are charged to the request budget, and decoded by decodeMessage.
-func (s *Server) meterService(service grpc.ServiceDesc) *grpc.ServiceDesc {
+func (s *Server) meterService(service grpc.ServiceDesc, maxStreamedBytes int64) *grpc.ServiceDesc {
 	service.Methods, service.Streams = slices.Clone(service.Methods), slices.Clone(service.Streams)
 	for index, method := range service.Methods {
 		service.Methods[index].Handler = s.meterUnaryMethod(method.Handler)
@@ -171,7 +177,7 @@ func (s *Server) meterService(service grpc.ServiceDesc) *grpc.ServiceDesc {
 	for index, method := range service.Streams {
 		switch {
 		case method.ClientStreams:
-			service.Streams[index].Handler = s.meterClientStream(method.Handler)
+			service.Streams[index].Handler = s.meterClientStream(method.Handler, maxStreamedBytes)
 		case "/"+service.ServiceName+"/"+method.StreamName == tagstorev1.EventStore_Subscribe_FullMethodName:
 			service.Streams[index].Handler = s.meterServerStream(method.Handler, s.pools.subscriptions)
 		default:
@@ -222,7 +228,7 @@ func (s *Server) meterServerStream(handle grpc.StreamHandler, pool *credit.Pool)
 }
 
 // meterClientStream gives each method its own pool of medium messages, so that paused pipelines delay no routing frame.
-func (s *Server) meterClientStream(handle grpc.StreamHandler) grpc.StreamHandler {
+func (s *Server) meterClientStream(handle grpc.StreamHandler, maxBytes int64) grpc.StreamHandler {
 	mediumMessages := newMessagePool(s.config.MemoryBytes)
 	return func(server any, stream grpc.ServerStream) error {
 		account, err := openAccount(stream.Context(), s.pools.streams, clientStreamCost)
@@ -231,7 +237,7 @@ func (s *Server) meterClientStream(handle grpc.StreamHandler) grpc.StreamHandler
 		}
 		defer account.Close()
 		r := s.newReceiver(stream.Context(), s.pools.streams)
-		r.message.medium, r.message.timeout = mediumMessages, 0
+		r.message.medium, r.message.timeout, r.maxBytes = mediumMessages, 0, maxBytes
 		context.AfterFunc(stream.Context(), r.releaseMessage)
 		return handle(server, meteredStream{stream, r.receiveMessage})
 	}

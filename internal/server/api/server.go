@@ -116,8 +116,6 @@ func New(config Config) *Server {
 			tagstorev1.EventStore_Status_FullMethodName:   RightMonitor,
 			tagstorev1.Backup_ReadAppends_FullMethodName:  RightBackup,
 			tagstorev1.EventStore_Pipeline_FullMethodName: rightConnect, // Each call is checked.
-			"grpc.reflection.v1.ServerReflection":         rightConnect,
-			"grpc.reflection.v1alpha.ServerReflection":    rightConnect,
 		},
 	}
 	s.info.build = s.buildGatewayInfo
@@ -126,7 +124,7 @@ func New(config Config) *Server {
 	tagstorev1.RegisterEventStoreServer(s.Registrar(RightRead), &eventStoreService{server: s})
 	s.registerHealthService()
 	tagstorev1.RegisterBackupServer(s.Registrar(RightAdmin), &backupService{server: s})
-	reflection.Register(s.grpcServer)
+	reflection.Register(registrar{s, rightConnect, maxReflectionBytes})
 	s.registerRoutes()
 	return s
 }
