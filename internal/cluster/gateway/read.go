@@ -188,6 +188,14 @@ func (r *readOperation) startRound(g *Gateway, scanCount int) {
 	scans := r.partial
 	share := uint32(max(1, freeBytes/max(1, scanCount)))
 	maxEvents := r.getMaxScanEvents(share, scanCount)
+	if r.call.MaxResultBytes != 0 && len(r.events) == 0 && len(scans) > 0 && scans[0].nextEventBytes > share && int(scans[0].nextEventBytes) <= freeBytes {
+		// The first event fits into the page, although not into its scan's share.
+		first := scans[0]
+		r.partial = scans[1:]
+		first.request.MaxBytes, first.request.MaxEvents, first.request.StrictMaxBytes = uint32(freeBytes), maxEvents, r.records == nil
+		g.lookups.startLookup(first.scan)
+		return
+	}
 	r.partial = scans[:0]
 	for _, s := range scans {
 		if s.nextEventBytes > share {

@@ -126,6 +126,9 @@ func TestPagesConcatenateToModelRead(t *testing.T) {
 			if maxBytes != 0 {
 				require.LessOrEqual(property, len(page.result.Events)*len(event), maxBytes)
 			}
+			if page.result.HasMore && len(event) <= maxBytes {
+				require.NotEmpty(property, page.result.Events, "the first event fits")
+			}
 			for _, read := range page.result.Events {
 				actual = append(actual, read.Position)
 			}

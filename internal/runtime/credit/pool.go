@@ -181,6 +181,13 @@ func (p *Pool) grantShare(f *flow) {
 	}
 }
 
+// AbortStalledClients is for a caller that lacks credit, and does not wait for it.
+func (p *Pool) AbortStalledClients() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.abortStalledClients()
+}
+
 // abortStalledClients runs whenever somebody lacks credit.
 func (p *Pool) abortStalledClients() {
 	if now := time.Now(); now.Sub(p.searchedAt) >= Interval {

@@ -4,8 +4,9 @@
 // for each read would allow only a few dozen at once, although most return a
 // few events. So on a busy node a read first reserves a small page. If that
 // overflows, the read is repeated with a full page if it has credit for one; otherwise the
-// small page is the result, and its reader continues as after any page. A read
-// waits for a full page only if its small page made no progress.
+// small page is the result, and its reader continues as after any page. A small
+// page that its first event does not fit is repeated with more of the same pool, so a
+// read waits for a full page, which slow clients may hold, only if that pool is used up too.
 package readbudget
 
 import (
@@ -25,6 +26,9 @@ const (
 	// A small page has smallPageBytes, plus lookupBytes for each lookup that shares it.
 	smallPageBytes = 8 << 10
 	lookupBytes    = 2 << 10
+	// A small page without an event grows by pageGrowthFactor, up to maxGrownPageBytes, which fit any event.
+	pageGrowthFactor  = 4
+	maxGrownPageBytes = 2 << 20
 	// UntaggedLookupCount is assumed for a query that reads every partition.
 	UntaggedLookupCount = 64
 	// FullPageBytes is typical. A full page takes 2 to 5 MiB.
@@ -174,12 +178,19 @@ func (a *Account) buildSmallRead(lane backend.Backend, call backend.ReadCall, re
 		}
 		reserved.releaseCredit()
 		// A lane's callback must not wait, even for that lane's input queue.
-		go a.repeatRead(lane, call, hasFullPage)
+		go a.repeatRead(lane, call, hasFullPage, reserved.cost)
 	}
 	return small
 }
 
-func (a *Account) repeatRead(lane backend.Backend, call backend.ReadCall, hasFullPage bool) {
+func (a *Account) repeatRead(lane backend.Backend, call backend.ReadCall, hasFullPage bool, previousBytes int64) {
+	if !hasFullPage && previousBytes < maxGrownPageBytes {
+		a.budget.fullPages.AbortStalledClients()
+		if grown := (reservation{a.smallPages, min(pageGrowthFactor*previousBytes, maxGrownPageBytes)}); a.smallPages.TryAcquire(grown.cost) {
+			lane.SubmitReads([]backend.ReadCall{a.buildSmallRead(lane, call, grown)})
+			return
+		}
+	}
 	if !hasFullPage {
 		if err := a.fullPages.Acquire(context.Background(), FullPageBytes, 2*credit.StallTimeout); err != nil {
 			call.Done(dcb.ReadPage{}, err)

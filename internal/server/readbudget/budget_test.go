@@ -151,3 +151,18 @@ func TestLongRangeStartsWithAFullPageOnABusyNode(t *testing.T) {
 		require.EqualValues(t, FullPageBytes, account.fullPages.GetConnectionCredit())
 	})
 }
+
+func TestLargeEventDoesNotWaitForPagesOfSlowClients(t *testing.T) {
+	for _, dataBytes := range []int{16 << 10, 1 << 20} {
+		synctest.Test(t, func(t *testing.T) {
+			budget, lane := New(512<<20), endlessLane{data: make([]byte, 1<<10)}
+			for range 30 {
+				new(results).submitReads(budget.OpenAccount(newClient(nil)), lane, 1)
+			}
+			account, finished := budget.OpenAccount(newClient(nil)), new(results)
+			defer time.Sleep(time.Minute) // A waiting read ends.
+			finished.submitReads(account, endlessLane{data: make([]byte, dataBytes)}, 1)
+			require.Equal(t, 1, finished.pageCount)
+		})
+	}
+}

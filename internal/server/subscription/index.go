@@ -19,17 +19,16 @@ type indexKey struct {
 type queryIndex struct {
 	items map[indexKey]map[*Follower][]dcb.QueryItem
 	keys  map[*Follower][]indexKey
-	// groups counts the subscribers of each group, with MemberIndex 0. An event is
-	// hashed once per group, whatever the number of members.
-	groups map[dcb.Group]int
+	// groups has, for each key without its group, the groups that have items under it, with MemberIndex 0 and the number of
+	// those items. An event is hashed once per such group, whatever the number of members, and not at all for other groups.
+	groups map[indexKey]map[dcb.Group]int
 }
 
 func newQueryIndex() queryIndex {
-	return queryIndex{items: map[indexKey]map[*Follower][]dcb.QueryItem{}, keys: map[*Follower][]indexKey{}, groups: map[dcb.Group]int{}}
+	return queryIndex{items: map[indexKey]map[*Follower][]dcb.QueryItem{}, keys: map[*Follower][]indexKey{}, groups: map[indexKey]map[dcb.Group]int{}}
 }
 
 func (x queryIndex) addSubscriber(s *Follower) {
-	x.countMember(s.group, 1)
 	if len(s.query.Items) == 0 {
 		x.addItem(indexKey{}, s, dcb.QueryItem{})
 	}
@@ -58,13 +57,16 @@ func (k indexKey) withGroup(group *dcb.Group) indexKey {
 	return k
 }
 
-func (x queryIndex) countMember(member *dcb.Group, increment int) {
-	if member == nil {
-		return
+func (x queryIndex) countItem(key indexKey, increment int) {
+	group := dcb.Group{TagPrefix: key.group.TagPrefix, MemberCount: key.group.MemberCount}
+	if key.group = (dcb.Group{}); x.groups[key] == nil {
+		x.groups[key] = map[dcb.Group]int{}
 	}
-	group := dcb.Group{TagPrefix: member.TagPrefix, MemberCount: member.MemberCount}
-	if x.groups[group] += increment; x.groups[group] == 0 {
-		delete(x.groups, group)
+	if x.groups[key][group] += increment; x.groups[key][group] == 0 {
+		delete(x.groups[key], group)
+	}
+	if len(x.groups[key]) == 0 {
+		delete(x.groups, key)
 	}
 }
 
@@ -74,13 +76,12 @@ func (x queryIndex) addItem(key indexKey, s *Follower, item dcb.QueryItem) {
 	}
 	x.items[key][s] = append(x.items[key][s], item)
 	x.keys[s] = append(x.keys[s], key)
+	x.countItem(key, 1)
 }
 
 func (x queryIndex) removeSubscriber(s *Follower) {
-	if x.keys[s] != nil {
-		x.countMember(s.group, -1)
-	}
 	for _, key := range x.keys[s] {
+		x.countItem(key, -1)
 		if delete(x.items[key], s); len(x.items[key]) == 0 {
 			delete(x.items, key)
 		}
@@ -90,19 +91,15 @@ func (x queryIndex) removeSubscriber(s *Follower) {
 
 // visitMatches calls visit at least once for each subscriber that event matches.
 func (x queryIndex) visitMatches(event *dcb.SequencedEvent, visit func(*Follower, *dcb.SequencedEvent)) {
-	x.visitMemberMatches(dcb.Group{}, event, visit)
-	for group := range x.groups {
-		group.MemberIndex = group.FindMember(event.Tags)
-		x.visitMemberMatches(group, event, visit)
-	}
-}
-
-func (x queryIndex) visitMemberMatches(member dcb.Group, event *dcb.SequencedEvent, visit func(*Follower, *dcb.SequencedEvent)) {
 	visitKey := func(key indexKey) {
-		key.group = member
-		for s, items := range x.items[key] {
-			if (dcb.Query{Items: items}).Matches(&event.Event) {
-				visit(s, event)
+		for member := range x.groups[key] {
+			if member.MemberCount > 0 {
+				member.MemberIndex = member.FindMember(event.Tags)
+			}
+			for s, items := range x.items[key.withGroup(&member)] {
+				if (dcb.Query{Items: items}).Matches(&event.Event) {
+					visit(s, event)
+				}
 			}
 		}
 	}

@@ -65,7 +65,7 @@ var applicationMutations = []mutation{
 	forceCondition("subscription: queued event follows the cursor", "server/subscription/follower.go", "event.Position > f.cursor"),
 	{"subscription: tail does not move the cursor back", "server/subscription/follower.go", "max(position, f.cursor)", "position"},
 	{"subscription: own read has the group", "server/subscription/follower.go", "Group: f.group, ", ""},
-	{"subscription: index has the group", "server/subscription/index.go", "group.MemberIndex = group.FindMember(event.Tags)", ""},
+	{"subscription: index has the group", "server/subscription/index.go", "member.MemberIndex = member.FindMember(event.Tags)", ""},
 	{"subscription: event is queued once", "server/subscription/fanout.go", "f.queue[len(f.queue)-1] != event", "true"},
 	{"subscription: gap detaches all", "server/subscription/fanout.go", "t.DetachFollower(f)\n\t}\n\tt.position = position", "_ = f\n\t}\n\tt.position = position"},
 	{"subscription: detached follower takes no position", "server/subscription/fanout.go", "t.index.keys[f] != nil", "true"},
