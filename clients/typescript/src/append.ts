@@ -1,5 +1,7 @@
-import { encodeEvent, encodeJSON } from "./codec.js";
-import { hasCode, TagstoreError } from "./error.js";
+import { isAbortReason } from "./abort.js";
+import { decodeEvent, encodeEvent, encodeJSON } from "./codec.js";
+import { formatCause, hasCode, TagstoreError } from "./error.js";
+import { copyAppendRequest } from "./request.js";
 import type { Transport } from "./transport.js";
 import type { AppendRequest, AppendResult } from "./types.js";
 
@@ -9,9 +11,9 @@ export async function appendEvents(
   original: AppendRequest,
   signal?: AbortSignal,
 ): Promise<AppendResult> {
-  const idempotencyKey = original.idempotencyKey || transport.fenceTokens.generateKey(transport.clusterId);
-  const request = { ...original, idempotencyKey };
-  const isNewKey = !original.idempotencyKey || undefined;
+  const request = copyAppendRequest(original);
+  const isNewKey = !request.idempotencyKey || undefined;
+  request.idempotencyKey ||= transport.fenceTokens.generateKey(transport.clusterId);
   const fields = encodeJSON({ ...request, events: request.events.map(encodeEvent), isNewKey }).slice(0, -1);
   const { condition, limits } = request;
   const items = condition?.failIfEventsMatch?.items;
@@ -36,14 +38,21 @@ export async function appendEvents(
     });
   };
   try {
-    const result = await transport.fenceTokens.runCall(isNewKey ?? false, sendAppend);
+    const result = await transport.fenceTokens.runCall({ isNewKey, signal }, sendAppend);
     transport.fenceTokens.recordPosition(result.lastPosition);
     if (condition) transport.received?.recordAnswer(items, { position: result.lastPosition });
     return result;
   } catch (cause) {
     // These refusals also apply to an earlier send that is still delayed somewhere.
-    if (!isInDoubt || hasCode(cause, "conflict", "limit_exceeded", "fenced", "idempotency_key_reused")) throw cause;
-    const message = `the append with idempotencyKey "${request.idempotencyKey}" may commit; its last send failed with ${cause}`;
-    throw new TagstoreError("outcome_unknown", message, { cause, request });
+    const isFinal = hasCode(cause, "conflict", "limit_exceeded", "fenced", "idempotency_key_reused");
+    if (!isInDoubt || (isFinal && !isAbortReason(cause, signal))) throw cause;
+    const message = `the append with idempotencyKey "${request.idempotencyKey}" may commit; its last send failed with ${formatCause(cause)}`;
+    throw new TagstoreError("outcome_unknown", message, { cause, request: decodeRequest(`${fields}}`) });
   }
+}
+
+/** Returns the request that `text` encodes. The caller may have changed its own objects since. */
+function decodeRequest(text: string): AppendRequest {
+  const { isNewKey, events, ...fields } = JSON.parse(text);
+  return { ...fields, events: events.map(decodeEvent) };
 }

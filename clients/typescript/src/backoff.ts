@@ -1,3 +1,5 @@
+import { addAbortListener, removeAbortListener } from "./abort.js";
+
 const INITIAL_DELAY_MS = 5;
 const MAX_DELAY_MS = 500;
 
@@ -7,10 +9,10 @@ export function waitForRetry(failureCount: number, minimumMs = 0, signal?: Abort
   return new Promise((resolve) => {
     const endWait = () => {
       clearTimeout(timer);
-      signal?.removeEventListener("abort", endWait);
+      removeAbortListener(signal, endWait);
       resolve();
     };
     const timer = setTimeout(endWait, signal?.aborted ? 0 : delayMs);
-    signal?.addEventListener("abort", endWait);
+    addAbortListener(signal, endWait);
   });
 }

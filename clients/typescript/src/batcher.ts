@@ -1,4 +1,5 @@
-import { convertError, hasCode, TagstoreError } from "./error.js";
+import { addAbortListener, removeAbortListener } from "./abort.js";
+import { convertError, formatCause, hasCode, TagstoreError } from "./error.js";
 import { parseLines } from "./lines.js";
 
 /** The server's limit. */
@@ -114,8 +115,8 @@ function watchSignals(unanswered: Map<number, PendingCall>, request: AbortContro
     }
     if (unanswered.size === 0) request.abort();
   };
-  for (const signal of signals) signal?.addEventListener("abort", failAbortedCalls);
-  return () => signals.forEach((signal) => signal?.removeEventListener("abort", failAbortedCalls));
+  for (const signal of signals) addAbortListener(signal, failAbortedCalls);
+  return () => signals.forEach((signal) => removeAbortListener(signal, failAbortedCalls));
 }
 
 function deliverAnswer({ call, resolve, reject }: PendingCall, { result, error, tooLarge }: Answer): void {
@@ -137,5 +138,5 @@ function failCall({ call, resolve, reject }: PendingCall, failure: unknown): voi
 }
 
 function buildUnansweredError({ isAppend }: BatchedCall, cause: unknown): TagstoreError {
-  return new TagstoreError(isAppend ? "outcome_unknown" : "unavailable", `${cause}`, { cause });
+  return new TagstoreError(isAppend ? "outcome_unknown" : "unavailable", formatCause(cause), { cause });
 }

@@ -7,6 +7,7 @@ import { TagstoreError } from "./error.js";
 import { checkFold, type Fold, type FoldDefinition, type FoldItem } from "./fold.js";
 import { DeciderHandle, type RegisterOptions } from "./handle.js";
 import { resolveOptions } from "./options.js";
+import { copyCountRequest, copyGroup, copyQuery, copyReadRequest } from "./request.js";
 import { ResidentStates } from "./resident.js";
 import { Rules, type CommandDecider } from "./rules.js";
 import { subscribeToEvents } from "./subscribe.js";
@@ -59,6 +60,7 @@ export class Client<E extends Event = Event> {
 
   /** Returns all selected events in memory. A truncated response is read again, never returned. */
   async read(request: ReadRequest = {}, options: CallOptions = {}): Promise<ReadResult<E>> {
+    request = copyReadRequest(request);
     const call = {
       path: "/v1/read",
       operation: "read",
@@ -73,6 +75,7 @@ export class Client<E extends Event = Event> {
 
   /** Returns the total of each item without reading its events. */
   async count(request: CountRequest, options: CallOptions = {}): Promise<CountResult> {
+    request = copyCountRequest(request);
     const call = {
       path: "/v1/count",
       operation: "count",
@@ -99,11 +102,12 @@ export class Client<E extends Event = Event> {
   async *subscribe(request: SubscribeRequest = {}, options: CallOptions = {}): AsyncGenerator<Update<E>, void> {
     checkFields("the request", request, { query: true, group: true, after: true });
     const { query = { items: [] }, group, after = 0 } = request;
+    const selection = { query: copyQuery(query), group: group && copyGroup(group) };
     const signal = getSignal(options);
     try {
       // A fixed position, unlike the server's fromNow, survives the loss of the first connection.
       const start = after === "now" ? `${await this.head({ signal })}@${this.clusterId}` : after;
-      yield* subscribeToEvents<E>(this.#transport, { query, group }, start, signal);
+      yield* subscribeToEvents<E>(this.#transport, selection, start, signal);
     } catch (error) {
       if (!signal?.aborted) throw error;
     }
@@ -117,7 +121,10 @@ export class Client<E extends Event = Event> {
   /** Returns a fold for the deciders of `register`. */
   defineFold<State>(definition: FoldDefinition<E, State>): Fold<State> {
     checkFold("the fold", definition as Fold);
-    const fold: Fold<State> = { ...definition, select: (...tags) => ({ fold, tags }) };
+    // A spread omits the getters and methods of a class.
+    const { types, initialState, evolve } = definition;
+    const fold: Fold<State> = { ...definition, types, initialState, evolve, select: (...tags) => ({ fold, tags }) };
+    Object.setPrototypeOf(fold, Object.getPrototypeOf(definition));
     return fold;
   }
 

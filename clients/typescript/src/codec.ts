@@ -1,4 +1,5 @@
-import { TagstoreError } from "./error.js";
+import { formatCause, TagstoreError } from "./error.js";
+import { isReadAsBigInt } from "./json.js";
 import type { Event, SequencedEvent } from "./types.js";
 
 /** An event in a response. */
@@ -7,26 +8,47 @@ export type WireEvent = SequencedEvent & { dataBase64?: string };
 /** Bounds the argument count of String.fromCharCode. */
 const BASE64_CHUNK_BYTES = 8192;
 
-const LOSSY_CLASSES = [Map, Set, RegExp, Promise, ArrayBuffer];
+/** Replaces a number until the text is complete. */
+let numberMarker: string | undefined;
 
-/** Serializes a request, or throws `invalid_argument`. */
+/** Serializes a request, or throws `invalid_argument`. parseJSON returns each number in it as the same number. */
 export function encodeJSON(request: object): string {
+  let hasMarkers = false;
+  const replaceValue = (key: string, value: unknown) => {
+    refuseLossyValue(key, value);
+    if (typeof value !== "number" || !isReadAsBigInt(value)) return value;
+    hasMarkers = true;
+    return (numberMarker ??= crypto.randomUUID()) + value;
+  };
   try {
-    // A replacer is slow, and has nothing to refuse unless a null, an empty object or an object with indexes was written.
-    const text = JSON.stringify(request);
-    return /null|{}|{"0":/.test(text) ? JSON.stringify(request, refuseLossyValue) : text;
+    const text = JSON.stringify(request, replaceValue);
+    return hasMarkers ? text.replace(new RegExp(`"${numberMarker}(-?\\d+)"`, "g"), "$1.0") : text;
   } catch (cause) {
-    throw new TagstoreError("invalid_argument", `the request is not serializable as JSON: ${cause}`, { cause });
+    const message = `the request is not serializable as JSON: ${formatCause(cause)}`;
+    throw new TagstoreError("invalid_argument", message, { cause });
   }
 }
 
-/** JSON.stringify would write null or {}, which changes event data and turns a limit's bound off. */
-function refuseLossyValue(key: string, value: unknown): unknown {
+/** JSON.stringify would write null or omit fields, which changes event data and turns a limit's bound off. */
+function refuseLossyValue(key: string, value: unknown): void {
   if (typeof value === "number" && !Number.isFinite(value))
     throw new RangeError(`"${key}" is ${value}; expected a finite number`);
-  if (LOSSY_CLASSES.some((type) => value instanceof type) || ArrayBuffer.isView(value))
-    throw new TypeError(`"${key}" is a ${value!.constructor.name}; expected a JSON value`);
-  return value;
+  if (typeof value !== "object" || value === null || Array.isArray(value)) return;
+  let prototype = Object.getPrototypeOf(value);
+  if (prototype === Object.prototype) return;
+  if (value instanceof Promise || value instanceof Error)
+    throw new TypeError(`"${key}" is a ${value.constructor.name}; expected a JSON value`);
+  // The getters include the size of a Map or Set, and the length of a buffer.
+  for (; prototype !== null; prototype = Object.getPrototypeOf(prototype)) {
+    for (const name of Object.getOwnPropertyNames(prototype)) {
+      const { get, enumerable, value: inherited } = Object.getOwnPropertyDescriptor(prototype, name)!;
+      const isField = get ? name !== "__proto__" : enumerable && typeof inherited !== "function";
+      if (isField && !Object.hasOwn(value, name))
+        throw new TypeError(
+          `"${key}" is a ${value.constructor?.name} with the inherited field "${name}"; expected a JSON value or a toJSON method`,
+        );
+    }
+  }
 }
 
 /** Moves binary `data` to `dataBase64`. */

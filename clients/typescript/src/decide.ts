@@ -1,7 +1,9 @@
+import { isAbortReason } from "./abort.js";
 import { waitForRetry } from "./backoff.js";
 import type { Client } from "./client.js";
 import { hasCode, TagstoreError } from "./error.js";
 import { takeSnapshots } from "./graph.js";
+import { copyQuery } from "./request.js";
 import { checkDefinition, checkFields, refusePromise } from "./validation.js";
 import type { AppendResult, CallOptions, Event, Limit, Query, SequencedEvent } from "./types.js";
 
@@ -80,7 +82,8 @@ export async function runDecision<E extends Event, State, Result>(
   checkFields("the options", options, { signal: true, maxExecutionCount: true });
   checkDefinition("the decider", decider, { query: true, initialState: true, evolve: true, decide: true });
   const { signal, maxExecutionCount = DEFAULT_MAX_EXECUTION_COUNT } = options;
-  const { query } = decider;
+  // The condition must be the query that was read, also if the caller reuses its object.
+  const query = copyQuery(decider.query);
   const checkInitialState = watchInitialState(decider.initialState);
   let state = decider.initialState;
   let after = 0;
@@ -105,7 +108,8 @@ export async function runDecision<E extends Event, State, Result>(
       );
       return { ...outcome, commit };
     } catch (error) {
-      if (!(hasCode(error, "conflict") && executionCount < maxExecutionCount)) throw error;
+      const isConflict = hasCode(error, "conflict") && !isAbortReason(error, signal);
+      if (!(isConflict && executionCount < maxExecutionCount)) throw error;
       for (const snapshot of snapshots.values()) snapshot.restoreNode();
       await waitForRetry(executionCount - 1, error.retryAfterMs, signal);
     }

@@ -1,3 +1,4 @@
+import { parseJSON } from "./json.js";
 import type { AppendRequest, Total } from "./types.js";
 
 const TRANSIENT_CODES = ["overloaded", "unavailable", "outcome_unknown"] as const;
@@ -68,6 +69,15 @@ export class TagstoreError extends Error {
   }
 }
 
+/** Returns the text of any thrown value or abort reason, and never throws. */
+export function formatCause(cause: unknown): string {
+  try {
+    return String(cause);
+  } catch {
+    return `a value of type ${typeof cause}`;
+  }
+}
+
 /** Reports whether `error` is a TagstoreError with one of `codes`. */
 export function hasCode(error: unknown, ...codes: ErrorCode[]): error is TagstoreError {
   return error instanceof TagstoreError && codes.includes(error.code);
@@ -81,7 +91,7 @@ export function isTransient(error: unknown): error is TagstoreError {
 /** Returns the error in a response body, or undefined if it has no known code, as in a proxy's error page. */
 export function parseError(body: string): TagstoreError | undefined {
   try {
-    return convertError(JSON.parse(body).error);
+    return convertError(parseJSON(body).error);
   } catch {
     return undefined;
   }

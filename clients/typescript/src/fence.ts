@@ -2,6 +2,7 @@
 // token that its process knew at its start. A fence that follows it either came during the call, and must
 // end it, or came before and was unknown to the process. So a call continues only if it is younger than the fence.
 
+import { isAbortReason } from "./abort.js";
 import { hasCode, TagstoreError } from "./error.js";
 
 /** A delayed answer makes a call seem older, so one comparison does not end it. */
@@ -36,7 +37,7 @@ export class FenceTokens {
 
   /** Runs `send` with the JSON fields of a token, and again after a fence that may precede the call. */
   async runCall<Result>(
-    isNewKey: boolean,
+    { isNewKey, signal }: { isNewKey?: boolean; signal?: AbortSignal },
     send: (fenceFields: string) => Promise<Result>,
     { token, startTime } = this.startCall(),
   ): Promise<Result> {
@@ -45,9 +46,12 @@ export class FenceTokens {
       try {
         return await send(`"fenceToken":"${token}","callId":${callId}`);
       } catch (error) {
+        if (isAbortReason(error, signal)) throw error;
         if (error instanceof TagstoreError) this.recordToken(error.fenceToken);
         if (!hasCode(error, "fenced")) throw error;
-        if (isNewKey || performance.now() - startTime < (error.fenceAgeMs ?? 0)) token = this.latestToken;
+        // The latest token may also pass a fence that was set after this error, and whose age is unknown.
+        if (isNewKey) token = this.latestToken;
+        else if (error.fenceToken && performance.now() - startTime < (error.fenceAgeMs ?? 0)) token = error.fenceToken;
         else if (++fencedCount === MAX_FENCED_COUNT) throw error;
       }
     }

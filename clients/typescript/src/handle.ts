@@ -1,9 +1,10 @@
+import { isAbortReason } from "./abort.js";
 import { waitForRetry } from "./backoff.js";
 import { computeCodeId, findVariantIndex } from "./code_id.js";
 import { encodeJSON } from "./codec.js";
 import type { WireCommand } from "./commands.js";
 import type { Outcome } from "./decide.js";
-import { hasCode, TagstoreError } from "./error.js";
+import { formatCause, hasCode, isTransient, TagstoreError } from "./error.js";
 import { RESIDENT_PREFIX } from "./resident.js";
 import type { Rules } from "./rules.js";
 import { Semaphore } from "./semaphore.js";
@@ -18,6 +19,9 @@ import { checkFields } from "./validation.js";
  * use up the thread that also runs the decider, and the overload would sustain itself.
  */
 const MAX_RUNNING_COMMAND_COUNT = 2048;
+
+/** Separates the registrations that a gateway refuses for a lasting reason, such as a removed token. */
+const REFUSED_REGISTRATION_DELAY_MS = 1000;
 
 /** The options of Client.register. */
 export interface RegisterOptions {
@@ -94,10 +98,12 @@ export class DeciderHandle<Command, Result> {
     let queryError: unknown;
     try {
       items = this.rules.selectItems(this.rules.commands.decodeCommand(encoded));
-    } catch (error) {
+    } catch (cause) {
+      queryError = hasCode(cause, "invalid_argument")
+        ? cause
+        : new TagstoreError("decider_failed", `query failed with ${formatCause(cause)}`, { cause });
       // An earlier release may have committed the command. Without items, the gateway only looks its key up.
-      if (isNewKey) throw error;
-      queryError = error;
+      if (isNewKey) throw queryError;
     }
     const fields = encodeJSON({ command, attachment, items, idempotencyKey, isNewKey });
     let isResend = false;
@@ -118,13 +124,14 @@ export class DeciderHandle<Command, Result> {
     if (permit) await permit;
     try {
       const sendRepeatedly = (fence: string) => transport.repeatSend({ signal, onFailure }, () => sendCommand(fence));
-      return (await transport.fenceTokens.runCall(isNewKey, sendRepeatedly, start)) as Outcome<Result>;
+      return (await transport.fenceTokens.runCall({ isNewKey, signal }, sendRepeatedly, start)) as Outcome<Result>;
     } catch (cause) {
-      if (!items && hasCode(cause, "invalid_argument")) throw queryError;
+      const isAborted = isAbortReason(cause, signal);
+      if (!items && !isAborted && hasCode(cause, "invalid_argument")) throw queryError;
       // The gateway answers a resend with these codes only once no earlier send can commit.
-      if (!isResend || hasCode(cause, "decider_failed", "limit_exceeded", "fenced", "idempotency_key_reused"))
-        throw cause;
-      const message = `the command with idempotencyKey "${idempotencyKey}" may commit; its last send failed with ${cause}`;
+      const isFinal = hasCode(cause, "decider_failed", "limit_exceeded", "fenced", "idempotency_key_reused");
+      if (!isResend || (isFinal && !isAborted)) throw cause;
+      const message = `the command with idempotencyKey "${idempotencyKey}" may commit; its last send failed with ${formatCause(cause)}`;
       throw new TagstoreError("outcome_unknown", message, { cause, idempotencyKey });
     } finally {
       this.#calls.release();
@@ -147,19 +154,32 @@ export class DeciderHandle<Command, Result> {
     return this.#session.opened;
   }
 
-  /** Registers again, indefinitely. Meanwhile each send fails with the last session's error. */
+  /**
+   * Registers again, indefinitely. Meanwhile each send fails with the last session's error. A worker may
+   * have no calls of its own, so a refusal that needs an operator is also logged, once until the next session.
+   */
   async #replaceLostSessions(index: number): Promise<void> {
     const { signal } = this.#closing;
-    for (let failureCount = 0; ;) {
+    let reportedCode: string | undefined;
+    for (let failureCount = 0, delayMs = 0; ;) {
       await this.#session.ended;
       this.rules.residents.dropAllStates();
-      await waitForRetry(failureCount, 0, signal);
+      await waitForRetry(failureCount, delayMs, signal);
       if (signal.aborted) return;
       index = this.transport.getNextIndex(index);
-      failureCount = await this.#openSession(index).then(
-        () => 0,
-        () => failureCount + 1,
-      );
+      try {
+        await this.#openSession(index);
+        [failureCount, delayMs, reportedCode] = [0, 0, undefined];
+      } catch (error) {
+        failureCount++;
+        delayMs = isTransient(error) ? 0 : REFUSED_REGISTRATION_DELAY_MS;
+        const { code, message } = error as TagstoreError;
+        if (delayMs === 0 || code === reportedCode) continue;
+        reportedCode = code;
+        console.warn(
+          `tagstore: decider "${this.rules.decider.name}" runs no commands until it can register: ${message}`,
+        );
+      }
     }
   }
 }

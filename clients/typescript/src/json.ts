@@ -38,10 +38,34 @@ export function classifyJSON(value: unknown): "exact" | "approximate" | "invalid
 
 export function copyJSON<Value>(value: Value): Value {
   if (typeof value !== "object" || value === null) return value;
-  if (Array.isArray(value)) return value.map(copyJSON) as Value;
-  const copy = { ...value };
-  for (const name in copy) copy[name] = copyJSON(copy[name]);
-  return copy;
+  return replaceValues(value, (field) =>
+    Array.isArray(field) ? field.slice() : typeof field === "object" && field !== null ? { ...field } : field,
+  );
+}
+
+/** Replaces `root`, and then each value within it in place. It has no recursion, since `data` may have 10,000 levels. */
+function replaceValues(root: unknown, replaceValue: (value: unknown) => unknown): any {
+  const holder = [root];
+  const pending: any[] = [holder];
+  for (let node; (node = pending.pop());) {
+    for (const key of Array.isArray(node) ? node.keys() : Object.keys(node)) {
+      const value = (node[key] = replaceValue(node[key]));
+      if (typeof value === "object" && value !== null) pending.push(value);
+    }
+  }
+  return holder[0];
+}
+
+/** Reports whether `token` is an integer from which the value or the text of its number differs. */
+function isRoundedInteger(token: string): boolean {
+  if (!/^-?\d{16,}$/.test(token)) return false;
+  const number = Number(token);
+  return `${number}` !== token || BigInt(number) !== BigInt(token);
+}
+
+/** Reports whether JSON.stringify writes `number` as an integer that differs from its value. */
+export function isReadAsBigInt(number: number): boolean {
+  return Math.abs(number) > Number.MAX_SAFE_INTEGER && isRoundedInteger(`${number}`);
 }
 
 /** Is JSON.parse, except that an integer which a number would round, such as a 64-bit ID, becomes a bigint. */
@@ -50,9 +74,10 @@ export function parseJSON(text: string): any {
   if (!SIXTEEN_DIGITS.test(text) || !/(?:^|[\s:,[-])\d{16}/.test(text)) return value;
   const marker = crypto.randomUUID();
   const marked = text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|[-+.\deE]+/g, (token) =>
-    /^-?\d{16,}$/.test(token) && `${Number(token)}` !== token ? `"${marker}${token}"` : token,
+    isRoundedInteger(token) ? `"${marker}${token}"` : token,
   );
-  return JSON.parse(marked, (_key, field) =>
+  if (marked.length === text.length) return value;
+  return replaceValues(JSON.parse(marked), (field) =>
     typeof field === "string" && field.startsWith(marker) ? BigInt(field.slice(marker.length)) : field,
   );
 }

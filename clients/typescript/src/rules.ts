@@ -6,6 +6,7 @@ import { TagstoreError } from "./error.js";
 import { FoldRunner, type Fold, type FoldItem, type Slot } from "./fold.js";
 import { classifyJSON, copyJSON } from "./json.js";
 import { RESIDENT_PREFIX, type ResidentStates } from "./resident.js";
+import { copyEvent, copyLimit } from "./request.js";
 import type { Event } from "./types.js";
 import { refusePromise } from "./validation.js";
 import { Views } from "./view.js";
@@ -186,8 +187,8 @@ export class Rules {
     );
     if (result !== undefined && classifyJSON(result) === "invalid")
       throw new TypeError("the result is not a JSON value");
-    const wireEvents = events?.map(encodeEvent) ?? [];
-    const encoded = encodeJSON({ events: wireEvents, limits, result });
+    const wireEvents = events?.map((event) => encodeEvent(copyEvent(event))) ?? [];
+    const encoded = encodeJSON({ events: wireEvents, limits: limits?.map(copyLimit), result });
     if (encoded.length > MAX_LINE_LENGTH)
       throw new RangeError(`the decision has ${encoded.length} characters; the maximum is ${MAX_LINE_LENGTH}`);
     const fields = encoded.slice(1, -1) + ",";

@@ -1,3 +1,4 @@
+import { addAbortListener, removeAbortListener } from "./abort.js";
 import { TagstoreError } from "./error.js";
 import type { ClientOptions } from "./types.js";
 
@@ -33,9 +34,9 @@ export class Semaphore {
     const deadline = performance.now() + timeoutMs;
     return new Promise((resolve, reject) => {
       const abortWait = () => reject(signal?.reason);
-      signal?.addEventListener("abort", abortWait);
+      addAbortListener(signal, abortWait);
       const grantPermits = () => {
-        signal?.removeEventListener("abort", abortWait);
+        removeAbortListener(signal, abortWait);
         const isLate = performance.now() > deadline;
         if (!isLate) resolve();
         else

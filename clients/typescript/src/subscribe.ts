@@ -43,6 +43,10 @@ export async function* subscribeToEvents<E extends Event>(
         transport.received?.recordAnswer(query.items, update);
         yield update;
       }
+      throw new TagstoreError(
+        "unavailable",
+        `${transport.options.endpoints[index]}: the subscription's response has ended`,
+      );
     } catch (error) {
       if (!isTransient(error) || performance.now() >= deadline) throw error;
       retryAfterMs = error.retryAfterMs;

@@ -1,6 +1,7 @@
+import { addAbortListener, removeAbortListener } from "./abort.js";
 import { waitForRetry } from "./backoff.js";
 import { Batcher } from "./batcher.js";
-import { isTransient, parseError, TagstoreError } from "./error.js";
+import { formatCause, isTransient, parseError, TagstoreError } from "./error.js";
 import { FenceTokens } from "./fence.js";
 import { sendRequest, type HttpResponse } from "./http.js";
 import { parseJSON } from "./json.js";
@@ -141,7 +142,7 @@ export class Transport {
     try {
       return parseJSON(body);
     } catch (error) {
-      throw this.#convertFailure(index, call, error);
+      throw this.#buildSendError(index, call.isAppend, error);
     }
   }
 
@@ -156,10 +157,13 @@ export class Transport {
       const timer = setTimeout(() => controller.abort(new Error(`no response within ${timeoutMs} ms`)), timeoutMs);
       return pending.finally(() => clearTimeout(timer));
     };
-    call.signal?.addEventListener("abort", abortRequest);
+    addAbortListener(call.signal, abortRequest);
     let isComplete = false;
+    let isConnected = false;
+    let refusal: TagstoreError | undefined;
     try {
       const response = await applyTimeout(this.#sendRequest(index, call, controller.signal));
+      isConnected = true;
       this.#pinClusterId(response);
       let errorBody = "";
       while (!isComplete) {
@@ -169,15 +173,18 @@ export class Transport {
         else if (response.status < 300) yield text;
         else errorBody += text;
       }
-      if (response.status >= 300)
-        throw (
-          parseError(errorBody) ??
-          new Error(`HTTP status ${response.status}: ${errorBody.slice(0, MAX_QUOTED_BODY_LENGTH)}`)
-        );
+      if (response.status < 300) return;
+      refusal = parseError(errorBody);
+      throw new Error(`HTTP status ${response.status}: ${errorBody.slice(0, MAX_QUOTED_BODY_LENGTH)}`);
     } catch (error) {
-      throw this.#convertFailure(index, call, controller.signal.reason ?? error);
+      // Only the response tells the outcome. An abort reason or an error of `fetch` may be that of another call.
+      if (refusal) throw refusal;
+      if (controller.signal.aborted) throw this.#buildSendError(index, call.isAppend, controller.signal.reason);
+      const cause = (error instanceof Error && error.cause) || error;
+      const isUnsent = !isConnected && !(error instanceof TagstoreError) && isConnectFailure(cause);
+      throw this.#buildSendError(index, call.isAppend && !isUnsent, cause);
     } finally {
-      call.signal?.removeEventListener("abort", abortRequest);
+      removeAbortListener(call.signal, abortRequest);
       if (!isComplete) abortRequest(); // Closes the connection when the consumer stops early.
     }
   }
@@ -211,11 +218,9 @@ export class Transport {
     return sendRequest({ url: endpoints[index] + path, method, headers, body, signal }, this.options.fetch);
   }
 
-  #convertFailure(index: number, call: Call, error: unknown): TagstoreError {
-    if (error instanceof TagstoreError) return error;
-    const cause = (error instanceof Error && error.cause) || error;
-    const code = call.isAppend && !isConnectFailure(cause) ? "outcome_unknown" : "unavailable";
-    return new TagstoreError(code, `${this.options.endpoints[index]}: ${cause}`, { cause });
+  #buildSendError(index: number, mayCommit: boolean | undefined, cause: unknown): TagstoreError {
+    const message = `${this.options.endpoints[index]}: ${formatCause(cause)}`;
+    return new TagstoreError(mayCommit ? "outcome_unknown" : "unavailable", message, { cause });
   }
 }
 

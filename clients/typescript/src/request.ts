@@ -1,0 +1,71 @@
+// A spread and JSON.stringify skip the getters of a class, although such an object satisfies the type of a request.
+// So each input is read once, by the names of its fields, into plain objects that its caller cannot change.
+
+import type { AppendCondition, AppendRequest, CountRequest, Event, Group, Limit } from "./types.js";
+import type { Query, QueryItem, ReadRequest } from "./types.js";
+
+type Copier = (value: any) => unknown;
+
+/** Returns a function that copies a Value. It keeps unknown fields and values of a wrong type, for the server to refuse. */
+function defineCopier<Value>(copiers: Record<keyof Value, Copier>): <Actual extends Value>(value: Actual) => Actual {
+  const entries = Object.entries<Copier>(copiers);
+  return (value: any) => {
+    if (typeof value !== "object" || value === null || Symbol.iterator in value) return value;
+    const copy = { ...(typeof value.toJSON === "function" ? value.toJSON() : value) };
+    for (const [name, copyField] of entries) {
+      const field = Object.hasOwn(copy, name) ? copy[name] : value[name];
+      if (field !== undefined) copy[name] = copyField(field);
+    }
+    return copy;
+  };
+}
+
+const keepValue: Copier = (value) => value;
+
+function defineListCopier(copyElement: Copier): Copier {
+  return (list) => (Array.isArray(list) ? Array.from(list, copyElement) : list);
+}
+
+const copyStrings = defineListCopier(keepValue);
+const copyItem = defineCopier<QueryItem>({ types: copyStrings, tags: copyStrings });
+
+export const copyQuery = defineCopier<Query>({ items: defineListCopier(copyItem) });
+
+export const copyGroup = defineCopier<Group>({ tagPrefix: keepValue, memberCount: keepValue, memberIndex: keepValue });
+
+/** The copy shares `data` and `metadata`. */
+export const copyEvent = defineCopier<Event>({
+  type: keepValue,
+  tags: copyStrings,
+  data: keepValue,
+  metadata: keepValue,
+  quantity: keepValue,
+});
+
+export const copyLimit = defineCopier<Limit>({
+  item: copyItem,
+  after: keepValue,
+  maxCount: keepValue,
+  maxQuantity: keepValue,
+  minQuantity: keepValue,
+});
+
+/** The copy shares `result`, and the `data` and `metadata` of its events. */
+export const copyAppendRequest = defineCopier<AppendRequest>({
+  events: defineListCopier(copyEvent),
+  condition: defineCopier<AppendCondition>({ failIfEventsMatch: copyQuery, after: keepValue }),
+  limits: defineListCopier(copyLimit),
+  idempotencyKey: keepValue,
+  result: keepValue,
+});
+
+export const copyReadRequest = defineCopier<ReadRequest>({
+  query: copyQuery,
+  after: keepValue,
+  before: keepValue,
+  backwards: keepValue,
+  limit: keepValue,
+  group: copyGroup,
+});
+
+export const copyCountRequest = defineCopier<CountRequest>({ items: defineListCopier(copyItem), after: keepValue });
