@@ -100,6 +100,7 @@ func buildGuards(names *fingerprinter, request *dcb.AppendRequest) []protocol.Gu
 	for _, limit := range request.Limits {
 		guards = append(guards, protocol.Guard{
 			Item: names.hashItem(limit.Item), Checked: limit.After, IsLimit: true,
+			AllowsUnderflow: limit.MinQuantity == nil, AllowsOverflow: limit.MaxQuantity == nil,
 			MaxCount:    getBound(limit.MaxCount, math.MaxUint64),
 			MinQuantity: getBound(limit.MinQuantity, math.MinInt64),
 			MaxQuantity: getBound(limit.MaxQuantity, math.MaxInt64),

@@ -141,8 +141,8 @@ func (g *Gateway) refuseLimit(a *appendOperation, verdict *protocol.Verdict) {
 	total, fits := verdict.Total.Narrow()
 	err := dcb.Errorf(dcb.CodeLimitExceeded, "limits[%d]: %s", limitIndex, describeViolatedBound(&a.call.Request.Limits[limitIndex], total))
 	if !fits {
-		total.Quantity = 0
-		err.Message = fmt.Sprintf("limits[%d]: the sum of quantities would overflow 64 bits", limitIndex)
+		// CodeLimitExceeded must report the total, which does not fit into dcb.Total.
+		err, total = dcb.Errorf(dcb.CodeInvalidArgument, "limits[%d] would be exceeded, and the sum of its quantities overflows 64 bits", limitIndex), dcb.Total{}
 	}
 	err.LimitIndex, err.Total, err.FenceToken = limitIndex, total, g.getFenceToken()
 	g.finishAppend(a, dcb.AppendResult{}, err)

@@ -112,9 +112,11 @@ type Guard struct {
 	// MaxCount bounds the count.
 	MaxCount uint64
 	// IsLimit enables MinQuantity and MaxQuantity.
-	IsLimit     bool
-	MinQuantity int64
-	MaxQuantity int64
+	IsLimit bool
+	// AllowsUnderflow and AllowsOverflow admit a sum below and above the range of int64. They are set for an absent bound.
+	AllowsUnderflow, AllowsOverflow bool
+	MinQuantity                     int64
+	MaxQuantity                     int64
 }
 
 // VerdictCode is the decision on one CommitRequest.

@@ -46,6 +46,8 @@ const (
 	guardHasBase
 	guardHasMaxCount
 	guardHasQuantities
+	guardAllowsUnderflow
+	guardAllowsOverflow
 )
 
 const (
@@ -176,7 +178,8 @@ func (w *RequestWriter) appendGuard(output []byte, g *Guard, previous *guardCont
 	flags := getFlag(guardIsLimit, g.IsLimit) | getFlag(guardHasTypes, !slices.Equal(g.Item.Types, previous.types)) |
 		getFlag(guardHasTagRange, start >= 0 && max(start, len(g.Item.Tags)) < tagRangeBase) |
 		getFlag(guardHasBase, g.Base != Total{}) | getFlag(guardHasMaxCount, g.MaxCount != previous.maxCount) |
-		getFlag(guardHasQuantities, g.MinQuantity != previous.minQuantity || g.MaxQuantity != previous.maxQuantity)
+		getFlag(guardHasQuantities, g.MinQuantity != previous.minQuantity || g.MaxQuantity != previous.maxQuantity) |
+		getFlag(guardAllowsUnderflow, g.AllowsUnderflow) | getFlag(guardAllowsOverflow, g.AllowsOverflow)
 	if output = append(output, byte(flags)); flags&guardHasTypes != 0 {
 		output, previous.types = w.appendNames(output, g.Item.Types), g.Item.Types
 	}

@@ -227,6 +227,7 @@ func (r *RequestReader) readGuard(g *Guard, previous *guardContext, eventTags []
 	}
 	g.Item.Types, g.Checked, g.MaxCount, g.IsLimit = previous.types, previous.checked, previous.maxCount, flags&guardIsLimit != 0
 	g.MinQuantity, g.MaxQuantity = previous.minQuantity, previous.maxQuantity
+	g.AllowsUnderflow, g.AllowsOverflow = flags&guardAllowsUnderflow != 0, flags&guardAllowsOverflow != 0
 	return offset
 }
 

@@ -195,9 +195,18 @@ func (w *Window) hasRoomForAllEvents(limit *protocol.Guard) bool {
 }
 
 func isWithinBounds(guard *protocol.Guard, total protocol.Total) bool {
-	narrow, fits := total.Narrow()
-	return total.Count <= guard.MaxCount &&
-		(!guard.IsLimit || fits && guard.MinQuantity <= narrow.Quantity && narrow.Quantity <= guard.MaxQuantity)
+	return total.Count <= guard.MaxCount && (!guard.IsLimit || isQuantityWithinBounds(guard, total))
+}
+
+func isQuantityWithinBounds(limit *protocol.Guard, total protocol.Total) bool {
+	switch narrow, fits := total.Narrow(); {
+	case fits:
+		return limit.MinQuantity <= narrow.Quantity && narrow.Quantity <= limit.MaxQuantity
+	case total.QuantityHigh < 0:
+		return limit.AllowsUnderflow
+	default:
+		return limit.AllowsOverflow
+	}
 }
 
 func (w *Window) insertAppend(request *protocol.CommitRequest) {
