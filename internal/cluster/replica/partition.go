@@ -37,6 +37,8 @@ type partition struct {
 	isUnconfirmed bool
 	// required is the durable position at which the partition has caught up.
 	required uint64
+	// replayEnd is the highest applied position that the replayed batches and the checkpoint name.
+	replayEnd uint64
 
 	// listed is the position up to which every commit is applied or pending.
 	listed uint64

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -102,10 +103,38 @@ func (r *Replica) replayLog(stored *checkpoint) error {
 				readFailure = r.replayBatch(logged.batch, entry.Address)
 				r.feed.reached = logged.reached
 			}
-			r.log.Discard(entry.Address, len(entry.Payload))
+			// A batch behind a gap may be the only source of its records' positions.
+			if !slices.ContainsFunc(logged.batch, r.isAheadOfReplay) {
+				r.log.Discard(entry.Address, len(entry.Payload))
+			}
 		}
 	})
-	return cmp.Or(err, readFailure, r.replayBatch(stored.applied, stored.replayFrom))
+	if err = cmp.Or(err, readFailure, r.replayBatch(stored.applied, stored.replayFrom)); err == nil {
+		r.reportReplayGaps()
+	}
+	return err
+}
+
+// isAheadOfReplay reports whether the replay has not brought the partition of applied to its end.
+func (r *Replica) isAheadOfReplay(applied appliedRange) bool {
+	p := r.findPartition(applied.partition)
+	return p != nil && p.applied < applied.through
+}
+
+// reportReplayGaps compares what was replayed with what the log and the checkpoint name.
+// The missing commits then come from the feed and from peers, and the partition answers nothing meanwhile.
+func (r *Replica) reportReplayGaps() {
+	if gaps := r.log.ListReplayGaps(); len(gaps) > 0 {
+		r.env.Probe("replica.replay_skipped_bytes")
+		r.env.Logger().Warn("record log has torn or damaged ranges", "count", len(gaps), "first_start", gaps[0].Start, "first_end", gaps[0].End)
+	}
+	for _, p := range r.hosted {
+		if replayed := max(p.applied, p.lastPosition); replayed < p.replayEnd {
+			r.env.Probe("replica.replay_incomplete")
+			r.env.Logger().Error("replay ended before the position that the partition had applied",
+				"partition", p.id, "replayed_position", replayed, "expected_position", p.replayEnd)
+		}
+	}
 }
 
 func (r *Replica) replayBatch(batch appliedBatch, address uint64) error {
@@ -113,6 +142,7 @@ func (r *Replica) replayBatch(batch appliedBatch, address uint64) error {
 	r.env.RunInParallel(len(batch), func(index int) {
 		if p := r.findPartition(batch[index].partition); p != nil && p.damage == nil {
 			previousLast := p.index.GetLastPosition()
+			p.replayEnd = max(p.replayEnd, batch[index].through)
 			readFailures[index] = r.replayRange(p, &batch[index])
 			if p.lastPosition = p.index.GetLastPosition(); p.lastPosition > previousLast {
 				p.addUnflushedBatch(address, r.now)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"iter"
+	"slices"
 
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
@@ -78,24 +79,30 @@ func (c entryCodec) decodeEntry(address uint64, data []byte) (Entry, bool) {
 }
 
 // scanEntries yields the intact entries of data, which starts at address base.
-// After an invalid entry it resumes behind it if its length leads to a valid
-// one, and otherwise at the next block, since every write starts with an entry.
+//
+// Where it finds no entry, the next one may start at a block, as every write does, or
+// where the damaged entry's length points. That length is unverified: padding shorter
+// than a header yields an arbitrary one. The scan therefore tries all candidates in
+// ascending order, and never passes a block boundary outside a valid entry.
 func (c entryCodec) scanEntries(base uint64, data []byte) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
+		// candidates holds offsets in ascending order.
+		var candidates []uint64
 		for offset := uint64(0); offset < uint64(len(data)); {
-			entry, valid := c.decodeEntry(base+offset, data[offset:])
-			if !valid {
-				next := offset + uint64(readEntrySize(data[offset:]))
-				entry, valid = c.decodeEntry(base+next, data[next:])
-			}
-			if !valid {
-				offset = alignToBlock(base+offset+1) - base
+			end := offset + uint64(readEntrySize(data[offset:]))
+			if entry, valid := c.decodeEntry(base+offset, data[offset:]); valid {
+				if !yield(entry) {
+					return
+				}
+				offset, candidates = end, candidates[:0]
 				continue
 			}
-			if !yield(entry) {
-				return
+			for _, candidate := range []uint64{end, alignToBlock(base+offset+1) - base} {
+				if index, found := slices.BinarySearch(candidates, candidate); !found && candidate > offset {
+					candidates = slices.Insert(candidates, index, candidate)
+				}
 			}
-			offset = entry.Address + HeaderBytes + uint64(len(entry.Payload)) - base
+			offset, candidates = candidates[0], candidates[1:]
 		}
 	}
 }

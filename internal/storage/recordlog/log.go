@@ -67,7 +67,11 @@ type Log struct {
 	allocating  bool
 	// compactionCursor is the index of the next segment to consider for compaction.
 	compactionCursor int
+	replayGaps       []Gap
 }
+
+// Gap is a range [Start, End) of addresses that holds neither intact entries nor padding.
+type Gap struct{ Start, End uint64 }
 
 // Open opens the log. Appends go to a new segment, at or above minimumEnd, so
 // that a torn tail is never overwritten and a lost file's addresses are not reused.
@@ -85,8 +89,8 @@ func Open(config Config, minimumEnd uint64) (*Log, error) {
 }
 
 // Replay calls visit for each intact entry at or after the address from, in
-// order, skipping torn and damaged ones. visit may read the log. Replay must
-// precede the first Append.
+// order. ListReplayGaps accounts for all other bytes. visit may read the log.
+// Replay must precede the first Append.
 func (l *Log) Replay(from uint64, visit func(Entry)) error {
 	for _, segment := range l.segments.list[max(0, l.segments.findIndex(from)):] {
 		if segment.isCompacted() {
@@ -105,17 +109,28 @@ func (l *Log) Replay(from uint64, visit func(Entry)) error {
 		segment.end = start + uint64(len(data))
 		previousEnd := start
 		for entry := range l.codec.scanEntries(start, data) {
-			// A gap that is not padding may hold a damaged entry, which Repair restores.
-			if isPadding(previousEnd, data[previousEnd-start:entry.Address-start]) {
-				l.discardRange(previousEnd, entry.Address)
-			}
+			l.classifySkippedBytes(previousEnd, data[previousEnd-start:entry.Address-start])
 			previousEnd = entry.Address + uint64(HeaderBytes+len(entry.Payload))
 			visit(entry)
 		}
+		l.classifySkippedBytes(previousEnd, data[previousEnd-start:])
 		l.evictChunks()
 	}
 	return nil
 }
+
+// classifySkippedBytes takes the bytes at address that precede an entry or the end of a segment.
+// A gap is not garbage, since it may hold a damaged entry that Repair restores.
+func (l *Log) classifySkippedBytes(address uint64, data []byte) {
+	if end := address + uint64(len(data)); isPadding(address, data) {
+		l.discardRange(address, end)
+	} else if end > address {
+		l.replayGaps = append(l.replayGaps, Gap{Start: address, End: end})
+	}
+}
+
+// ListReplayGaps returns the torn and damaged ranges that Replay has found.
+func (l *Log) ListReplayGaps() []Gap { return l.replayGaps }
 
 // GetEnd returns an address above all entries and at or below the next one.
 func (l *Log) GetEnd() uint64 { return l.end }
