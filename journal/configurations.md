@@ -1,5 +1,7 @@
 # Equal code, different rules
 
+The comparisons below now apply only with `TrustsPeers`, and the samples are gone: see [the exact default](bug-decide-foreign-settings.md) and [the samples' own bug](bug-fold-samples.md).
+
 ## Problem
 
 Processes with one executable exchanged commands and states. But a closure can capture a tenant, and a fold can read a flag.

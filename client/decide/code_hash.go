@@ -15,7 +15,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 )
 
-// Processes run each other's commands only if their code is the same, whatever Decider.Version
+// Processes that trust their peers run each other's commands only if their code is the same, whatever Decider.Version
 // says. No hash covers the variables that a closure captures, and a wrong state would
 // outlive its sender. So they exchange only the states of folds that capture nothing.
 

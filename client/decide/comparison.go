@@ -7,34 +7,21 @@ import (
 	"github.com/wildgate/tagstore/internal/decide/witness"
 )
 
-// ErrDifferentRules is wrapped by the error for a command that another process has committed, although the rules of
-// this one give another outcome on the same states. The outcome has the positions and the result of that commit.
+// ErrDifferentRules occurs only with Options.TrustsPeers. It is wrapped by the error for a command that another process has committed,
+// although the rules of this one give another outcome on the same states. The outcome has Committed set, and the positions and the result of that commit.
 var ErrDifferentRules = router.ErrDifferentRules
 
-// witnessCodec is a core.StateCodec for witnesses. It counts no failure, and without evidence it overwrites its previous encoding.
-type witnessCodec struct {
-	hasEvidence bool
-	writer      valueWriter
-}
+// witnessCodec is a core.StateCodec for witnesses. It counts no failure, and overwrites its previous encoding.
+type witnessCodec struct{ writer valueWriter }
 
 // EncodeState implements core.StateCodec.
 func (c *witnessCodec) EncodeState(fold *core.Fold, state any) ([]byte, error) {
-	if c.hasEvidence {
-		return getFunctions(fold).stateCodec.Encode(state)
-	}
 	return getFunctions(fold).writeState(&c.writer, state)
 }
 
 // DecodeState implements core.StateCodec.
 func (c *witnessCodec) DecodeState(fold *core.Fold, data []byte) (any, error) {
-	if c.hasEvidence {
-		return getFunctions(fold).stateCodec.Decode(data)
-	}
 	return getFunctions(fold).readState(data)
-}
-
-func newWitnessCodec() witness.Codec {
-	return witness.Codec{Plain: &witnessCodec{}, WithEvidence: &witnessCodec{hasEvidence: true}}
 }
 
 // runChecks is the router's Config.RunChecks.

@@ -34,7 +34,7 @@ func TestCommandKeepsTheSettingOfItsOwnProcess(t *testing.T) {
 				Limits: func(product int) []dcb.Limit {
 					return []dcb.Limit{{Item: dcb.QueryItem{Tags: []string{fmt.Sprint(part, product)}}, MaxCount: new(100 * (1 - settings["limit"]))}}
 				},
-			}, decide.Options{Logger: slog.New(slog.DiscardHandler)})
+			}, decide.Options{TrustsPeers: true, Logger: slog.New(slog.DiscardHandler)})
 			require.NoError(t, err)
 			defer handle.Close()
 			handles = append(handles, handle)
@@ -75,7 +75,7 @@ func TestDifferentThresholdGivesNoSilentAnswer(t *testing.T) {
 					}
 					return events, counter.Get(states[0]), nil
 				},
-			}, decide.Options{Logger: slog.New(slog.DiscardHandler)})
+			}, decide.Options{TrustsPeers: true, Logger: slog.New(slog.DiscardHandler)})
 			require.NoError(t, err)
 			defer handle.Close()
 			handles = append(handles, handle)
@@ -93,6 +93,7 @@ func TestDifferentThresholdGivesNoSilentAnswer(t *testing.T) {
 				outcome, err := handles[index].Decide(t.Context(), fmt.Sprint(name, product))
 				if err != nil {
 					require.ErrorIs(t, err, decide.ErrDifferentRules)
+					require.Equal(t, dcb.CodeOutcomeUnknown, dcb.GetCode(err), "any other code says that the call did not commit")
 					errorCount++
 				}
 				require.Equal(t, err != nil || outcome.Result < capacities[index], outcome.Committed)

@@ -57,12 +57,13 @@ func (s *scenario) newMixedCommand() reservation {
 
 func testMechanisms(t *testing.T, cluster *localcluster.Cluster) {
 	for name, options := range map[string]decide.Options{
-		"All":          {},
-		"NoChains":     {DisableChains: true},
-		"NoForwarding": {DisableForwarding: true},
-		"NoTurns":      {DisableTurns: true},
-		"ChainsOnly":   {DisableForwarding: true, DisableTurns: true},
-		"TinyCache":    {CacheItemCount: 4},
+		"Default":      {},
+		"All":          {TrustsPeers: true},
+		"NoChains":     {TrustsPeers: true, DisableChains: true},
+		"NoForwarding": {TrustsPeers: true, DisableForwarding: true},
+		"NoTurns":      {TrustsPeers: true, DisableTurns: true},
+		"ChainsOnly":   {TrustsPeers: true, DisableForwarding: true, DisableTurns: true},
+		"TinyCache":    {TrustsPeers: true, CacheItemCount: 4},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, cluster, 3, options)
@@ -81,7 +82,7 @@ func testMechanisms(t *testing.T, cluster *localcluster.Cluster) {
 
 func testSellOut(t *testing.T, cluster *localcluster.Cluster) {
 	const seatCount = 2000
-	s := newScenario(t, cluster, 4, decide.Options{})
+	s := newScenario(t, cluster, 4, trustingOptions)
 	newCommand := func() reservation { return s.newCommand(1, seatCount, "show") }
 	before, err := s.observer.Head(s.ctx)
 	require.NoError(t, err)
@@ -111,7 +112,7 @@ func (s *scenario) tryPlainAppend() error {
 }
 
 func testPlainClient(t *testing.T, cluster *localcluster.Cluster) {
-	s := newScenario(t, cluster, 2, decide.Options{})
+	s := newScenario(t, cluster, 2, trustingOptions)
 	stop := s.startLoad(s.processes, s.newHotCommand)
 	s.waitForOwner()
 	for commitCount := 0; commitCount < 3; {
@@ -126,7 +127,7 @@ func testPlainClient(t *testing.T, cluster *localcluster.Cluster) {
 }
 
 func testPlainStorm(t *testing.T, cluster *localcluster.Cluster) {
-	s := newScenario(t, cluster, 2, decide.Options{})
+	s := newScenario(t, cluster, 2, trustingOptions)
 	storm, endStorm := context.WithCancel(s.ctx)
 	var plainClients sync.WaitGroup
 	defer plainClients.Wait()
@@ -176,7 +177,7 @@ func testPlainLoop(t *testing.T, cluster *localcluster.Cluster) {
 
 func testWideCommand(t *testing.T, cluster *localcluster.Cluster) {
 	const hotTagCount = 6
-	s := newScenario(t, cluster, 3, decide.Options{})
+	s := newScenario(t, cluster, 3, trustingOptions)
 	var names []string
 	for i := range 300 {
 		names = append(names, fmt.Sprint("account", i))
@@ -193,7 +194,7 @@ func testWideCommand(t *testing.T, cluster *localcluster.Cluster) {
 func testVersions(t *testing.T, cluster *localcluster.Cluster) {
 	s := newScenario(t, cluster, 0, decide.Options{})
 	for _, version := range []int64{1, 1, 2, 2} {
-		p := s.addProcess(decide.Options{}, func(d *decide.Decider[reservation, receipt]) { d.Version = fmt.Sprint(version) })
+		p := s.addProcess(trustingOptions, func(d *decide.Decider[reservation, receipt]) { d.Version = fmt.Sprint(version) })
 		p.beforeDecide.Store(new(func(command reservation) error {
 			if command.Amount != version {
 				t.Errorf("version %d ran a command of version %d", version, command.Amount)

@@ -12,12 +12,12 @@ import (
 )
 
 // Decider holds the rules for one command type. Query and Decide must be pure
-// and fast: they may run several times per command, in any process with the
-// same executable that registered the same Name and Version. Put time and
+// and fast: they may run several times per command, and with Options.TrustsPeers in any
+// process with the same executable that registered the same Name and Version. Put time and
 // randomness in the command.
 type Decider[Command, Result any] struct {
 	Name string
-	// Version must change with any configuration that the rules, folds or codecs read. Otherwise commands can fail with ErrDifferentRules.
+	// With Options.TrustsPeers, Version must change with any configuration that the rules, folds or codecs read.
 	Version string
 	// Query returns the items that the decision depends on.
 	Query func(command Command) []Item
@@ -58,7 +58,12 @@ type Outcome[Result any] struct {
 type Options struct {
 	// CacheItemCount bounds the cached item states. The default is 131,072.
 	CacheItemCount int
-	// OwnerCount bounds the processes that run contended commands; the others forward
+	// TrustsPeers declares that all processes with this executable, Name, Version and token have the same rules, folds and codecs,
+	// whatever settings those read. They then send the commands of a hot item to one owner, and pass states to each other. That makes an item
+	// which many processes write several times faster; see journal/bug-decide-foreign-settings.md. If the declaration is false, a command can
+	// commit under another process's setting. Without it, a process decides its own commands, on states that it has folded itself.
+	TrustsPeers bool
+	// OwnerCount bounds the processes that run contended commands with TrustsPeers; the others forward
 	// theirs. The default is 16. Raise it if Decide needs more than 16 cores in
 	// total. The largest value among the processes applies.
 	OwnerCount int
@@ -68,7 +73,7 @@ type Options struct {
 	TrustsDecide bool
 	// DisableChains makes a decision wait for the in-flight appends on its items.
 	DisableChains bool
-	// DisableForwarding runs every command in the process that received it.
+	// DisableForwarding runs every command in the process that received it, also with TrustsPeers.
 	DisableForwarding bool
 	// DisableTurns runs decisions without advisory locks on contended items.
 	DisableTurns bool

@@ -26,7 +26,7 @@ func registerRule[Command, State, Result any](
 			events, result := rule(command, fold.Get(states[0]))
 			return events, result, nil
 		},
-	}, decide.Options{})
+	}, trustingOptions)
 	require.NoError(t, err)
 	t.Cleanup(handle.Close)
 	return handle

@@ -137,7 +137,7 @@ func runDifferentialTest[P any](t *testing.T, cluster *localcluster.Cluster, see
 	handles := make([]*decide.Handle[generatedCommand[P], string], handleCount)
 	registerHandle := func(index int) {
 		var err error
-		handles[index], err = decide.Register(s.connectClient(), rules.buildDecider(t.Name()), decide.Options{Logger: slog.New(slog.DiscardHandler)})
+		handles[index], err = decide.Register(s.connectClient(), rules.buildDecider(t.Name()), decide.Options{TrustsPeers: true, Logger: slog.New(slog.DiscardHandler)})
 		require.NoError(t, err)
 		t.Cleanup(handles[index].Close)
 	}

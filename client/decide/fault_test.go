@@ -43,7 +43,7 @@ func testOwnerKilled(t *testing.T, cluster *localcluster.Cluster) {
 	s.sharedFold = portableTotal
 	for range 2 {
 		// A lock's note would also bring the state.
-		s.addProcess(decide.Options{DisableTurns: true}, func(*decide.Decider[reservation, receipt]) {})
+		s.addProcess(decide.Options{TrustsPeers: true, DisableTurns: true}, func(*decide.Decider[reservation, receipt]) {})
 	}
 	stop := s.startLoad(s.processes, s.newHotCommand)
 	owner := s.waitForOwner()
@@ -85,7 +85,7 @@ func pauseProcess(t *testing.T, p *process) (resume func()) {
 }
 
 func testOwnerPaused(t *testing.T, cluster *localcluster.Cluster) {
-	s := newScenario(t, cluster, 3, decide.Options{})
+	s := newScenario(t, cluster, 3, trustingOptions)
 	stop := s.startLoad(s.processes, s.newHotCommand)
 	owner := s.waitForOwner()
 	resume := pauseProcess(t, owner)
@@ -106,7 +106,7 @@ func testOwnerPaused(t *testing.T, cluster *localcluster.Cluster) {
 }
 
 func testOwnerSlow(t *testing.T, cluster *localcluster.Cluster) {
-	s := newScenario(t, cluster, 3, decide.Options{})
+	s := newScenario(t, cluster, 3, trustingOptions)
 	stop := s.startLoad(s.processes, s.newHotCommand)
 	s.waitForOwner().beforeDecide.Store(new(func(reservation) error {
 		time.Sleep(rand.N(10 * time.Millisecond))
@@ -119,7 +119,7 @@ func testOwnerSlow(t *testing.T, cluster *localcluster.Cluster) {
 
 // The owner pauses while it accepts a command. The call ends, and another process refuses the same key.
 func testRefusalBehindPausedOwner(t *testing.T, cluster *localcluster.Cluster) {
-	s := newScenario(t, cluster, 2, decide.Options{})
+	s := newScenario(t, cluster, 2, trustingOptions)
 	stop := s.startLoad(s.processes, s.newHotCommand)
 	owner := s.waitForOwner()
 	other := s.processes[1-slices.Index(s.processes, owner)]
@@ -137,7 +137,7 @@ func testRefusalBehindPausedOwner(t *testing.T, cluster *localcluster.Cluster) {
 	require.ErrorIs(t, err, context.Canceled)
 
 	// Its rule is stricter and it is in no group, so nothing but the fence can stop the paused run.
-	deployed := s.addProcess(decide.Options{}, func(d *decide.Decider[reservation, receipt]) {
+	deployed := s.addProcess(trustingOptions, func(d *decide.Decider[reservation, receipt]) {
 		d.Decide = func(reservation, []decide.State) ([]dcb.Event, receipt, error) { return nil, receipt{}, nil }
 	})
 	outcome, err := deployed.handle.DecideWithKey(s.ctx, key, command)
@@ -153,7 +153,7 @@ func testRefusalBehindPausedOwner(t *testing.T, cluster *localcluster.Cluster) {
 
 // The commands that the owner holds when it closes are refused elsewhere, and those refusals are final.
 func testOwnerClosedWhileSoldOut(t *testing.T, cluster *localcluster.Cluster) {
-	s := newScenario(t, cluster, 2, decide.Options{})
+	s := newScenario(t, cluster, 2, trustingOptions)
 	stop := s.startLoad(s.processes, s.newHotCommand)
 	owner := s.waitForOwner()
 	stop()
@@ -167,7 +167,7 @@ func testOwnerClosedWhileSoldOut(t *testing.T, cluster *localcluster.Cluster) {
 }
 
 func testGatewayKilled(t *testing.T, cluster *localcluster.Cluster) {
-	s := newScenario(t, cluster, 3, decide.Options{})
+	s := newScenario(t, cluster, 3, trustingOptions)
 	for index := range cluster.Nodes() {
 		stop := s.startLoad(s.processes, s.newMixedCommand)
 		s.waitForCommits(500)

@@ -24,8 +24,6 @@ type foldFunctions struct {
 	copyState     func(state any) (copied any, isExact bool)
 	writeState    func(w *valueWriter, state any) ([]byte, error)
 	readState     func(data []byte) (any, error)
-	// stateCodec adds evidence to writeState and readState.
-	stateCodec Codec[any]
 }
 
 func getFunctions(fold *core.Fold) *foldFunctions { return fold.Function.(*foldFunctions) }
@@ -33,7 +31,7 @@ func getFunctions(fold *core.Fold) *foldFunctions { return fold.Function.(*foldF
 // NewFold returns a fold over the events of the given types, or of all types
 // if none is given. It starts from the zero S. apply may modify state in place, but
 // nothing else, and must depend only on its arguments. If apply captures no variables, processes
-// pass the states of contended items to each other and save reading their events.
+// with Options.TrustsPeers pass the states of contended items to each other and save reading their events.
 func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *Fold[S] {
 	var initial S
 	offset := getFunctionOffset(apply)
@@ -58,12 +56,10 @@ func NewFold[S any](apply func(state S, event *dcb.Event) S, types ...string) *F
 		writeState: func(w *valueWriter, state any) ([]byte, error) { return coder.encodeCopy(w, castValue[S](state)) },
 		readState:  eraseCodec(Codec[S]{}, Codec[S]{Decode: coder.decodeCopy}).Decode,
 	}
-	isComparable := hasExactEquality(reflect.TypeFor[S]())
-	sampler := functions.addSampler(initial, isComparable)
 	return &Fold[S]{core.Fold{
 		Types: slices.Clone(types), Initial: initial, IsMutable: newMutabilityTest(reflect.TypeFor[S]()),
 		CodeHash:   xxhash.Sum64String(fmt.Sprintf("%s %d %q", describeFunction(apply), offset, types)),
-		IsPortable: isPortable, HasExactEquality: isComparable, AbbreviateState: sampler.AbbreviateEvidence, Function: functions,
+		IsPortable: isPortable, HasExactEquality: hasExactEquality(reflect.TypeFor[S]()), Function: functions,
 	}}
 }
 

@@ -43,8 +43,8 @@ type Handle[Command, Result any] struct {
 	keyCount                        atomic.Uint64
 }
 
-// Register starts decider on c. From then until Close, the process may also
-// run commands that other processes received.
+// Register starts decider on c. With Options.TrustsPeers, the process may also
+// run commands that other processes received, until Close.
 func Register[Command, Result any](c *client.Client, decider Decider[Command, Result], options Options) (*Handle[Command, Result], error) {
 	switch {
 	case decider.Name == "" || max(len(decider.Name), len(decider.Version)) > dcb.MaxNameBytes:
@@ -65,7 +65,10 @@ func Register[Command, Result any](c *client.Client, decider Decider[Command, Re
 	serializeEncoder(&decider.CommandCodec, encoderMutex)
 	serializeEncoder(&decider.ResultCodec, encoderMutex)
 	r := eraseDecider(decider, options)
-	unregister := recordRegistration(c, r, options.Logger, listClosures(&decider))
+	unregister := func() {}
+	if options.TrustsPeers {
+		unregister = recordRegistration(c, r, options.Logger, listClosures(&decider))
+	}
 	return &Handle[Command, Result]{
 		driver: startDriver(c, r, options), rules: r, unregister: unregister, keyPrefix: rand.Text()[:keyPrefixLength],
 		cloneCommand: newCloner[Command](copyNoPointers), cloneAsyncCommand: newCloner[Command](copyArgumentPointers[Command]),
@@ -86,7 +89,7 @@ func serializeEncoder[T any](c *Codec[T], mutex *sync.Mutex) {
 
 func startDriver(c *client.Client, r *rules, options Options) *driver.Driver {
 	return driver.Start(driver.Config{
-		Client: c, Name: r.name, Version: r.version, CodeHash: r.codeHash,
+		Client: c, Name: r.name, Version: r.version, CodeHash: r.codeHash, TrustsPeers: options.TrustsPeers,
 		Executor: core.Config{
 			CodeHash: r.hashIdentity(), StateCodec: r, CacheItemCount: cmp.Or(options.CacheItemCount, defaultCacheItemCount),
 			DisableChains: options.DisableChains, DisableLocks: options.DisableTurns, DisableHandoffs: options.DisableHandoffs,

@@ -25,7 +25,7 @@ func TestHandle(t *testing.T) {
 }
 
 func testRepeatedKey(t *testing.T, cluster *localcluster.Cluster) {
-	s := newScenario(t, cluster, 2, decide.Options{})
+	s := newScenario(t, cluster, 2, trustingOptions)
 	// With capacity 1 the repetition would be refused because of its own event.
 	for key, command := range map[string]reservation{"last seat": s.newCommand(1, 1, "small"), "any seat": s.newCommand(1, 9, "large")} {
 		original := s.runCommand(s.processes[0], key, command).outcome
@@ -66,7 +66,7 @@ func testOutdatedCache(t *testing.T, cluster *localcluster.Cluster) {
 func testDeciderErrors(t *testing.T, cluster *localcluster.Cluster) {
 	const failingAmount, panickingAmount = 2, 3
 	errRule := errors.New("rule error")
-	s := newScenario(t, cluster, 2, decide.Options{})
+	s := newScenario(t, cluster, 2, trustingOptions)
 	hook := func(command reservation) error {
 		switch command.Amount {
 		case failingAmount:
@@ -96,7 +96,7 @@ func testDeciderErrors(t *testing.T, cluster *localcluster.Cluster) {
 func testBadInput(t *testing.T, cluster *localcluster.Cluster) {
 	s := newScenario(t, cluster, 1, decide.Options{})
 	p := s.processes[0]
-	_, err := decide.Register(p.client, p.buildDecider(""), decide.Options{})
+	_, err := decide.Register(p.client, p.buildDecider(""), trustingOptions)
 	require.ErrorContains(t, err, "Decider.Name")
 
 	// The fold panics on an event without data.
@@ -120,7 +120,7 @@ func testUnserializableResult(t *testing.T, cluster *localcluster.Cluster) {
 	encodeFailed, reportFailure := context.WithCancel(s.ctx)
 	defer reportFailure()
 	for range 2 {
-		s.addProcess(decide.Options{}, func(d *decide.Decider[reservation, receipt]) {
+		s.addProcess(trustingOptions, func(d *decide.Decider[reservation, receipt]) {
 			d.ResultCodec.Decode = func([]byte) (receipt, error) { return receipt{}, nil }
 			d.ResultCodec.Encode = func(receipt) ([]byte, error) {
 				reportFailure()

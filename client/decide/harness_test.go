@@ -21,6 +21,9 @@ import (
 
 const testTimeout = 30 * time.Second
 
+// trustingOptions make processes forward commands and exchange states.
+var trustingOptions = decide.Options{TrustsPeers: true}
+
 // reservation adds Amount, which may be negative, to the total of each of
 // Tags, unless a total would leave the range from 0 to Capacity. Tags beyond
 // the limit of one event are only checked.

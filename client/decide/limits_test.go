@@ -46,7 +46,7 @@ func testOversizedCommand(t *testing.T, cluster *localcluster.Cluster) {
 	defer reportEncoding()
 	var decodeCount atomic.Int64
 	for range 2 {
-		s.addProcess(decide.Options{}, func(d *decide.Decider[reservation, receipt]) {
+		s.addProcess(trustingOptions, func(d *decide.Decider[reservation, receipt]) {
 			d.CommandCodec.Encode = func(command reservation) ([]byte, error) {
 				reportEncoding()
 				data, err := json.Marshal(command)
@@ -70,7 +70,7 @@ func testOversizedCommand(t *testing.T, cluster *localcluster.Cluster) {
 func testFinalRefusal(t *testing.T, cluster *localcluster.Cluster) {
 	s := newScenario(t, cluster, 0, decide.Options{})
 	for range 2 {
-		s.addProcess(decide.Options{}, func(d *decide.Decider[reservation, receipt]) { d.RefusalsAreFinal = true })
+		s.addProcess(trustingOptions, func(d *decide.Decider[reservation, receipt]) { d.RefusalsAreFinal = true })
 	}
 	stop := s.startLoad(s.processes, s.newHotCommand)
 	owner := s.waitForOwner()

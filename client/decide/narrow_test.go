@@ -33,7 +33,7 @@ func testNarrowItems(t *testing.T, cluster *localcluster.Cluster) {
 	}
 	var callers sync.WaitGroup
 	for range 3 {
-		handle, err := decide.Register(s.connectClient(), decider, decide.Options{})
+		handle, err := decide.Register(s.connectClient(), decider, trustingOptions)
 		require.NoError(t, err)
 		t.Cleanup(handle.Close)
 		for range 16 {
@@ -94,7 +94,7 @@ func newInvitationDecider(room string) decide.Decider[invitation, int] {
 func testUnqueriedTags(t *testing.T, cluster *localcluster.Cluster) {
 	const personCount, callerCount, callsPerCaller = 150, 16, 100
 	s := newScenario(t, cluster, 0, decide.Options{})
-	handle, err := decide.Register(s.observer, newInvitationDecider(t.Name()), decide.Options{})
+	handle, err := decide.Register(s.observer, newInvitationDecider(t.Name()), trustingOptions)
 	require.NoError(t, err)
 	defer handle.Close()
 	var hosts [callerCount * callsPerCaller]string
@@ -150,7 +150,7 @@ func testNestedRoutes(t *testing.T, cluster *localcluster.Cluster) {
 			}
 			return events, eventCount, nil
 		},
-	}, decide.Options{})
+	}, trustingOptions)
 	require.NoError(t, err)
 	defer handle.Close()
 

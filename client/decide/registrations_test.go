@@ -37,7 +37,7 @@ func TestCommandsStayInTheirConfiguration(t *testing.T) {
 				if !sharesClient {
 					connection, tagPrefix = store.Connect(t), region
 				}
-				handle, err := decide.Register(connection, buildRegionalDecider(region, tagPrefix), decide.Options{})
+				handle, err := decide.Register(connection, buildRegionalDecider(region, tagPrefix), trustingOptions)
 				require.NoError(t, err)
 				t.Cleanup(handle.Close)
 				for account := range 16 {

@@ -28,7 +28,7 @@ func testReadOnlyItem(t *testing.T, cluster *localcluster.Cluster) {
 	settings := decide.NewFold(func(bool, *dcb.Event) bool { return true }, "SettingsChanged")
 	s := newScenario(t, cluster, 0, decide.Options{})
 	for range 2 {
-		s.addProcess(decide.Options{}, func(d *decide.Decider[reservation, receipt]) {
+		s.addProcess(trustingOptions, func(d *decide.Decider[reservation, receipt]) {
 			query, run := d.Query, d.Decide
 			d.Query = func(command reservation) []decide.Item {
 				return append([]decide.Item{settings.Select("settings")}, query(command)...)
@@ -50,7 +50,7 @@ func testReadOnlyItem(t *testing.T, cluster *localcluster.Cluster) {
 }
 
 func testBusyOwner(t *testing.T, cluster *localcluster.Cluster) {
-	s := newScenario(t, cluster, 2, decide.Options{})
+	s := newScenario(t, cluster, 2, trustingOptions)
 	stop := s.startLoad(s.processes, s.newHotCommand)
 	owner := s.waitForOwner()
 	var once sync.Once
@@ -66,7 +66,7 @@ func testBusyOwner(t *testing.T, cluster *localcluster.Cluster) {
 
 // No command fails, except those that a closed handle never took.
 func testOwnersClose(t *testing.T, cluster *localcluster.Cluster) {
-	s := newScenario(t, cluster, 4, decide.Options{})
+	s := newScenario(t, cluster, 4, trustingOptions)
 	stop := s.startLoad(s.processes, s.newHotCommand)
 	for range 3 {
 		s.waitForOwner().handle.Close()

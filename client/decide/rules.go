@@ -12,7 +12,6 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	core "github.com/wildgate/tagstore/internal/decide"
-	"github.com/wildgate/tagstore/internal/decide/evidence"
 	"github.com/wildgate/tagstore/internal/decide/witness"
 )
 
@@ -52,7 +51,7 @@ func eraseDecider[Command, Result any](decider Decider[Command, Result], options
 			*hashedResult = castValue[Result](result)
 			return hashTarget(hashedResult)
 		},
-		witnesses: newWitnessCodec(),
+		witnesses: witness.Codec{States: &witnessCodec{}},
 		query: func(command any) (items []core.Item, err error) {
 			defer recoverPanic(&err)
 			return unwrapItems(decider.Query(*command.(*Command)))
@@ -176,7 +175,7 @@ func (r *rules) Decide(run *core.Run) {
 
 // EncodeState implements core.StateCodec.
 func (r *rules) EncodeState(fold *core.Fold, state any) ([]byte, error) {
-	data, err := fold.Function.(*foldFunctions).stateCodec.Encode(state)
+	data, err := getFunctions(fold).writeState(new(valueWriter), state)
 	if err != nil {
 		r.counters.states.recordUse(err)
 	}
@@ -185,8 +184,8 @@ func (r *rules) EncodeState(fold *core.Fold, state any) ([]byte, error) {
 
 // DecodeState implements core.StateCodec.
 func (r *rules) DecodeState(fold *core.Fold, data []byte) (any, error) {
-	state, err := fold.Function.(*foldFunctions).stateCodec.Decode(data)
-	if err != nil && !errors.Is(err, evidence.ErrUnknownEvidence) {
+	state, err := getFunctions(fold).readState(data)
+	if err != nil {
 		r.counters.states.recordUse(err)
 	}
 	return state, err

@@ -65,7 +65,7 @@ func newDecideTransfer(b *testing.B, c *client.Client, release int) transferFunc
 			}
 			return buildPostings(accounts), true, nil
 		},
-	}, decide.Options{})
+	}, trustingOptions)
 	require.NoError(b, err)
 	b.Cleanup(func() { handle.Close() })
 	return func(ctx context.Context, accounts []string) error {

@@ -28,7 +28,7 @@ func TestProcessesWithOneAddressEachShareAnOwner(t *testing.T) {
 			Decide: func(_ int, states []decide.State) ([]dcb.Event, int, error) {
 				return []dcb.Event{{Type: "Counted", Tags: []string{"hot"}}}, count.Get(states[0]), nil
 			},
-		}, decide.Options{})
+		}, decide.Options{TrustsPeers: true})
 		require.NoError(t, err)
 		defer handle.Close()
 		handles = append(handles, handle)

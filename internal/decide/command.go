@@ -17,14 +17,12 @@ type Fold struct {
 	Initial any
 	// CodeHash is equal for the folds of two processes only if they have the same source.
 	CodeHash uint64
-	// IsPortable is set if an equal CodeHash implies equal behavior, so that other processes may use the fold's states.
+	// IsPortable is set unless the fold is known to depend on its process. Executors with a StateCodec exchange its states.
 	IsPortable bool
 	// HasExactEquality is set if states are comparable, and equal ones may replace each other.
 	HasExactEquality bool
 	// IsMutable reports whether the host may modify state in place (state.go). It is nil if the host never does.
 	IsMutable func(state any) bool
-	// AbbreviateState, if set, shortens a result of StateCodec.EncodeState, at the risk that some receivers cannot decode it.
-	AbbreviateState func(encoded []byte) []byte
 	// Function belongs to the host, which evaluates a Batch with it.
 	Function any
 }

@@ -24,6 +24,11 @@ func (e *environment) ObservePosition(position uint64) {
 // GetPosition returns the highest position that is known to have committed.
 func (e *environment) GetPosition() uint64 { return e.seenPosition }
 
+// exchangesStates reports whether the states of fold pass between this process and others.
+func (e *environment) exchangesStates(fold *Fold) bool {
+	return e.config.StateCodec != nil && fold.IsPortable
+}
+
 func (e *environment) takeStamp() uint64 {
 	e.clock++
 	return e.clock

@@ -66,7 +66,7 @@ type Config struct {
 	Random *rand.Rand
 	// CodeHash identifies the decider's name, version and code. It is not 0.
 	CodeHash uint64
-	// StateCodec serializes the states of portable folds.
+	// StateCodec serializes the states of portable folds. If it is nil, the executor uses only states that it has folded itself.
 	StateCodec StateCodec
 	// CacheItemCount bounds the cached items that no decision uses. It is at least 1.
 	CacheItemCount int

@@ -195,7 +195,7 @@ func (e *Executor) sendAcquisition(l *lock, continuesSet bool) {
 		// They would include the chain's own events in flight, or far more than those of an item with further tags.
 		request.ReturnMissedEvents = request.ReturnMissedEvents && len(item.tentative) == 0 && len(item.Tags) <= 1
 		// The tag filter needs the events that a note would skip.
-		if !item.Fold.IsPortable || item.tracking != nil && item.isLoaded() {
+		if !e.exchangesStates(item.Fold) || item.tracking != nil && item.isLoaded() {
 			request.NoteFormat = 0
 		}
 		request.AcceptsHandoff = request.AcceptsHandoff && request.NoteFormat != 0 && item.tracking == nil

@@ -11,10 +11,7 @@ import (
 
 // A note or snapshot spares another process the events behind a state. It is a sequence of
 // records, each with an item's identity, its event count and its state. Only processes with
-// the same Config.CodeHash exchange them, and only for portable folds.
-
-// A receiver that cannot decode an abbreviated state reads its events, so there must be few.
-const maxAbbreviatedEventCount = 2048
+// the same Config.CodeHash and a StateCodec exchange them, and only for portable folds.
 
 // StateCodec serializes states for processes with the same code.
 type StateCodec interface {
@@ -54,15 +51,12 @@ func (c noteCodec) hashIdentity(item Item) [identityBytes]byte {
 
 // appendRecord adds nothing if the state cannot be exchanged.
 func (c noteCodec) appendRecord(data []byte, item Item, v version) []byte {
-	if !item.Fold.IsPortable || !hasState(v.state) {
+	if !c.exchangesStates(item.Fold) || !hasState(v.state) {
 		return data
 	}
 	state, err := c.config.StateCodec.EncodeState(item.Fold, v.state)
 	if err != nil {
 		return data
-	}
-	if item.Fold.AbbreviateState != nil && v.eventCount <= maxAbbreviatedEventCount {
-		state = item.Fold.AbbreviateState(state)
 	}
 	identity := c.hashIdentity(item)
 	return appendField(appendField(data, identity[:]), append(binary.AppendUvarint(nil, v.eventCount), state...))
@@ -70,7 +64,7 @@ func (c noteCodec) appendRecord(data []byte, item Item, v version) []byte {
 
 // findRecord returns the version of item in data, with a new ID.
 func (c noteCodec) findRecord(data []byte, item Item) (version, bool) {
-	if len(data) == 0 || !item.Fold.IsPortable {
+	if len(data) == 0 || !c.exchangesStates(item.Fold) {
 		return version{}, false
 	}
 	for expected := c.hashIdentity(item); len(data) > 0; {
@@ -87,7 +81,7 @@ func (c noteCodec) findRecord(data []byte, item Item) (version, bool) {
 
 // encodeNote returns the states of the entries of l just after m, whose condition covers them.
 func (c noteCodec) encodeNote(l *lock, m *Append) (note []byte) {
-	if len(l.entries) > 0 && !l.entries[0].Fold.IsPortable {
+	if c.config.StateCodec != nil && len(l.entries) > 0 && !l.entries[0].Fold.IsPortable {
 		c.recordProbe(ProbeUnportableFold)
 	}
 	if l.acquisition.Request.NoteFormat == 0 || m.isCut {

@@ -128,12 +128,12 @@ export class Client<E extends Event = Event> {
     return fold;
   }
 
-  /** Makes this process a worker of `decider`. Until the handle is closed, it may also run the commands of others. */
+  /** Makes this process a worker of `decider`. With `trustsPeers` it may also run the commands of others, until the handle is closed. */
   async register<Command, const Items extends readonly FoldItem[], Result>(
     decider: CommandDecider<E, Command, Items, Result>,
     options: RegisterOptions = {},
   ): Promise<DeciderHandle<Command, Result>> {
-    checkFields("the options", options, { codeId: true, maxStateBytes: true });
+    checkFields("the options", options, { codeId: true, maxStateBytes: true, trustsPeers: true });
     checkDefinition("the decider", decider, { name: true, version: true, folds: true, query: true, decide: true });
     for (const [name, fold] of Object.entries(decider.folds)) checkFold(`fold "${name}"`, fold);
     const { maxStateBytes = 256 << 20 } = options;

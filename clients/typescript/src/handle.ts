@@ -29,6 +29,12 @@ export interface RegisterOptions {
   codeId?: string;
   /** The estimated memory of large states beyond which idle ones are dropped. Default 256 MiB. */
   maxStateBytes?: number;
+  /**
+   * Declares that all processes with this code, name, version and token have the same rules, whatever settings those read.
+   * They then send the commands of a hot item to one owner and pass states to each other, which is faster. If the
+   * declaration is false, a command can commit under another process's setting. Default false.
+   */
+  trustsPeers?: boolean;
 }
 
 /** The options of DeciderHandle.decide. */
@@ -68,6 +74,7 @@ export class DeciderHandle<Command, Result> {
       codeId,
       folds: types,
       residentPrefix: RESIDENT_PREFIX,
+      trustsPeers: options.trustsPeers,
     });
     const handle = new DeciderHandle<Command, Result>(transport, rules, registration);
     const index = await transport.repeatSend({}, (index) => handle.#openSession(index).then(() => index));

@@ -26,6 +26,7 @@ const { values: flags } = parseArgs({
     processes: { type: "string", default: "4" },
     seats: { type: "string", default: "1000000000" },
     "seat-map": { type: "string", default: "0" },
+    "trust-peers": { type: "boolean", default: false },
     endpoints: { type: "string" },
     token: { type: "string", default: TOKENS.admin },
   },
@@ -66,7 +67,10 @@ async function buyWithLimits(client: Client<Purchased>, purchase: Purchase): Pro
 
 async function runBuyers(endpoints: string[], show: string): Promise<Report> {
   const client = new Client<Purchased>({ endpoints, token: flags.token });
-  const shop = flags.style === "decide" ? await registerShop(client, "purchase", Number(flags["seat-map"])) : undefined;
+  const shop =
+    flags.style === "decide"
+      ? await registerShop(client, "purchase", Number(flags["seat-map"]), flags["trust-peers"])
+      : undefined;
   const report: Report = {
     answers: [],
     latenciesMs: [],
@@ -149,6 +153,7 @@ async function runBenchmark(endpoints: string[]): Promise<void> {
   const sumField = (name: "purchaseCount" | "overloadedCount" | "executionCount" | "cpuSeconds") =>
     reports.reduce((total, report) => total + report[name], 0);
   const summary = {
+    trustsPeers: flags["trust-peers"],
     ...{ style: flags.style, processCount, offeredPerSecond: rate, soldSeats, checkedAnswerCount: answers.length },
     purchasesPerSecond: Math.round(sumField("purchaseCount") / seconds),
     ...{ p50Ms, p99Ms, p999Ms, isWithinLimits: p99Ms! <= MAX_P99_MS && p999Ms! <= MAX_P999_MS },

@@ -16,16 +16,19 @@ for (const padding of ["", "x".repeat(200)])
           initialState: { count: 0, padding },
           evolve: ({ count }) => ({ count: count + 1, padding }),
         });
-        const registration = client.register({
-          name,
-          folds: { sold },
-          query: ({ product }: { product: string; origin: number }) => [sold.select(name + product)],
-          decide({ product, origin }, [state]) {
-            if (origin !== index) foreignOrigins.add(origin);
-            const events = state!.count < capacity ? [{ type: "Sold", tags: [name + product] }] : [];
-            return { events, result: state!.count };
+        const registration = client.register(
+          {
+            name,
+            folds: { sold },
+            query: ({ product }: { product: string; origin: number }) => [sold.select(name + product)],
+            decide({ product, origin }, [state]) {
+              if (origin !== index) foreignOrigins.add(origin);
+              const events = state!.count < capacity ? [{ type: "Sold", tags: [name + product] }] : [];
+              return { events, result: state!.count };
+            },
           },
-        });
+          { trustsPeers: true },
+        );
         return closeAfter(context, registration);
       };
       const handles = await Promise.all(capacities.map(startWorker));
@@ -42,5 +45,8 @@ for (const padding of ["", "x".repeat(200)])
             (error) => errors.push(error),
           );
       assert.equal(errors.length, 1 - callerIndex);
-      for (const { message, position } of errors) assert.match(message, new RegExp(`positions ${position} .* version`));
+      for (const { code, message } of errors) {
+        assert.equal(code, "outcome_unknown");
+        assert.match(message, /committed in another process at positions \d+ to .* version/);
+      }
     });

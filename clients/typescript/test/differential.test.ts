@@ -153,20 +153,23 @@ for (const seed of (process.env.TAGSTORE_SEEDS ?? "1,2,3").split(",").map(Number
     const startWorker = (index: number) => {
       const client = createClient<Changed>(index);
       const fold = client.defineFold({ initialState: rules.createState(), evolve: rules.evolve });
-      const registration = client.register({
-        name: `generated-${seed}`,
-        folds: { fold },
-        query: (command: Command) => command.tags.map((tag) => fold.select(tag)),
-        decide(command, states) {
-          const { kind, tags, value } = command;
-          if (command.originIndex !== index) ownerIndex = index;
-          const result = rules.computeResult(command, states);
-          if (kind === "mutate") rules.evolve(states[0], { type: "Changed", data: command.value++ });
-          const event: Changed = { type: kind === "unfoldable" ? "Unfoldable" : "Changed", tags, data: value };
-          const limits = kind === "limited" ? [{ item: { tags }, maxCount: 0 }] : [];
-          return { events: kind === "refuse" ? [] : [event], limits, result };
+      const registration = client.register(
+        {
+          name: `generated-${seed}`,
+          folds: { fold },
+          query: (command: Command) => command.tags.map((tag) => fold.select(tag)),
+          decide(command, states) {
+            const { kind, tags, value } = command;
+            if (command.originIndex !== index) ownerIndex = index;
+            const result = rules.computeResult(command, states);
+            if (kind === "mutate") rules.evolve(states[0], { type: "Changed", data: command.value++ });
+            const event: Changed = { type: kind === "unfoldable" ? "Unfoldable" : "Changed", tags, data: value };
+            const limits = kind === "limited" ? [{ item: { tags }, maxCount: 0 }] : [];
+            return { events: kind === "refuse" ? [] : [event], limits, result };
+          },
         },
-      });
+        { trustsPeers: true },
+      );
       return closeAfter(context, registration);
     };
     const workers = await Promise.all([0, 1, 2].map(startWorker));

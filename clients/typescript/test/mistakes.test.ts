@@ -7,16 +7,19 @@ import { waitUntil } from "./cluster.js";
 import { closeAfter, cluster, createClient, postCommand } from "./workers.js";
 
 /** Registers a decider that counts the events with the tag `name`. `fold` and `decider` replace its fields. */
-function registerCounter(name: string, fold: object = {}, decider: object = {}, gatewayIndex = 0) {
+function registerCounter(name: string, fold: object = {}, decider: object = {}, gatewayIndex = 0, trustsPeers = true) {
   const client = createClient<Event>(gatewayIndex);
   const counter = client.defineFold({ initialState: 0, evolve: (count) => count + 1, ...fold });
-  return client.register({
-    name,
-    folds: { counter },
-    query: (_command: any) => [counter.select(name)],
-    decide: (data, [count]) => ({ events: [{ type: "Counted", tags: [name], data }], result: count }),
-    ...decider,
-  });
+  return client.register(
+    {
+      name,
+      folds: { counter },
+      query: (_command: any) => [counter.select(name)],
+      decide: (data, [count]) => ({ events: [{ type: "Counted", tags: [name], data }], result: count }),
+      ...decider,
+    },
+    { trustsPeers },
+  );
 }
 
 test("an unknown field in any input is refused, and nothing is written", async (context) => {
@@ -159,15 +162,21 @@ test("registrations that capture different tenants write only their own tags", a
   const registerTenant = (tenant: string, gatewayIndex: number) => {
     const client = createClient<Event>(gatewayIndex);
     const counter = client.defineFold({ initialState: 0, evolve: (count) => count + 1 });
-    const registration = client.register({
-      name: "tenants",
-      folds: { counter },
-      query(origin: string) {
-        hasForwarded ||= origin !== tenant;
-        return [counter.select("tenants"), counter.select(tenant)];
+    const registration = client.register(
+      {
+        name: "tenants",
+        folds: { counter },
+        query(origin: string) {
+          hasForwarded ||= origin !== tenant;
+          return [counter.select("tenants"), counter.select(tenant)];
+        },
+        decide: (origin) => ({
+          events: [{ type: "Counted", tags: ["tenants", tenant], data: origin }],
+          result: tenant,
+        }),
       },
-      decide: (origin) => ({ events: [{ type: "Counted", tags: ["tenants", tenant], data: origin }], result: tenant }),
-    });
+      { trustsPeers: true },
+    );
     return closeAfter(context, registration);
   };
   const tenants = ["tenant:a", "tenant:b"];
@@ -213,9 +222,9 @@ test("one client's registrations with different closures have different code IDs
 });
 
 for (const padding of ["", "resident".repeat(50)]) {
-  test(`a successor takes a state of ${padding.length} extra bytes only if its fold has the same setting`, async (context) => {
+  test(`a successor takes a state of ${padding.length} extra bytes only if it trusts its peers`, async (context) => {
     const name = `weighted-${padding.length}`;
-    const startWorker = async (weight: number, gatewayIndex: number) => {
+    const startWorker = async (weight: number, gatewayIndex: number, trustsPeers = true) => {
       const worker = { foldedCount: 0, hasForeignCommand: false };
       const evolve = ({ total }: any, { data }: any) => (
         data < historyLength && worker.foldedCount++,
@@ -225,7 +234,13 @@ for (const padding of ["", "resident".repeat(50)]) {
         worker.hasForeignCommand ||= origin !== gatewayIndex;
         return { events: [{ type: "Counted", tags: [name], data: total / weight }] };
       };
-      const registration = registerCounter(name, { initialState: { total: 0 }, evolve }, { decide }, gatewayIndex);
+      const registration = registerCounter(
+        name,
+        { initialState: { total: 0 }, evolve },
+        { decide },
+        gatewayIndex,
+        trustsPeers,
+      );
       return Object.assign(worker, { gatewayIndex, handle: await closeAfter(context, registration) });
     };
     type Worker = Awaited<ReturnType<typeof startWorker>>;
@@ -243,16 +258,19 @@ for (const padding of ["", "resident".repeat(50)]) {
         events: Array.from({ length: 4000 }, () => ({ type: "Counted", tags: [name], data: data++ })),
       });
     let workers: Worker[] = [];
-    const replaceWorkers = async (weight: number) => {
-      const successors = await Promise.all([0, 1].map((index) => startWorker(weight, index)));
+    const replaceWorkers = async () => {
+      const successors = await Promise.all([0, 1].map((index) => startWorker(1, index)));
       await Promise.all(workers.map(({ handle }) => handle.close()));
       workers = successors;
       // The owner publishes its state with its next report.
       for (const endTime = performance.now() + 1000; performance.now() < endTime;) await runUntilForwarded(workers);
       return workers.every((worker) => worker.foldedCount < historyLength);
     };
-    await waitUntil("successors start from their predecessor's state", () => replaceWorkers(1));
-    assert.equal(await replaceWorkers(2), false);
+    await waitUntil("successors start from their predecessor's state", replaceWorkers);
+    const reconfigured = await startWorker(2, 0, false);
+    await Promise.all(workers.map(({ handle }) => handle.close()));
+    await Promise.all(Array.from({ length: 50 }, () => reconfigured.handle.decide(0)));
+    assert.ok(reconfigured.foldedCount >= historyLength);
     const { events } = await client.read({ query: { items: [{ tags: [name] }] } });
     events.forEach(({ data }, index) => assert.equal(data, index));
   });

@@ -28,7 +28,7 @@ export function buildEvent({ order, show, customer, quantity, details }: Purchas
  * Each event and result records the state that its decision saw, so that the log can confirm it.
  * With `seatCount`, the show's state also has the latest order of each seat, and purchases take the seats in turn.
  */
-export function registerShop(client: Client<Purchased>, name = "purchase", seatCount = 0) {
+export function registerShop(client: Client<Purchased>, name = "purchase", seatCount = 0, trustsPeers = true) {
   const tickets = client.defineFold({
     types: ["TicketsPurchased"],
     initialState: 0,
@@ -42,19 +42,22 @@ export function registerShop(client: Client<Purchased>, name = "purchase", seatC
       return state;
     },
   });
-  return client.register({
-    name,
-    folds: { tickets, seatMap },
-    query: ({ show, customer }: Purchase) => [
-      (seatCount > 0 ? seatMap : tickets).select(show),
-      tickets.select(show, customer),
-    ],
-    decide: (purchase, [seats, customerTickets]) => {
-      const seatsBefore = typeof seats === "number" ? seats : seats.total;
-      const result = { seatsBefore, customerTickets };
-      if (seatsBefore + purchase.quantity > purchase.capacity) return { result };
-      if (customerTickets + purchase.quantity > MAX_CUSTOMER_TICKETS) return { result };
-      return { events: [buildEvent(purchase, seatsBefore)], result };
+  return client.register(
+    {
+      name,
+      folds: { tickets, seatMap },
+      query: ({ show, customer }: Purchase) => [
+        (seatCount > 0 ? seatMap : tickets).select(show),
+        tickets.select(show, customer),
+      ],
+      decide: (purchase, [seats, customerTickets]) => {
+        const seatsBefore = typeof seats === "number" ? seats : seats.total;
+        const result = { seatsBefore, customerTickets };
+        if (seatsBefore + purchase.quantity > purchase.capacity) return { result };
+        if (customerTickets + purchase.quantity > MAX_CUSTOMER_TICKETS) return { result };
+        return { events: [buildEvent(purchase, seatsBefore)], result };
+      },
     },
-  });
+    { trustsPeers },
+  );
 }

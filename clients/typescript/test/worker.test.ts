@@ -248,7 +248,7 @@ async function startCounterProcess(context: TestContext, decider: string, module
     const handle = await client.register({
       name: "${decider}", folds: { counter }, query: () => [counter.select("${decider}")],
       decide: (_, [state]) => ({ events: [{ type: "Counted", tags: ["${decider}"], data: state[field] ?? 0 }] }),
-    });
+    }, { trustsPeers: true });
     console.log(codeId);
     for (let index = 0; index < 8; index++) void (async () => { for (;;) await handle.decide(null); })();`;
   writeFileSync(getPath("counter.mjs"), source);

@@ -22,9 +22,11 @@ const maxStepDuration = 2 * time.Second
 // Config configures a Driver.
 type Config struct {
 	Client *client.Client
-	// The drivers with equal Name, Version, CodeHash and token run each other's commands.
+	// The drivers with equal Name, Version, CodeHash, TrustsPeers and token form a group.
 	Name, Version string
 	CodeHash      uint64
+	// TrustsPeers lets the members run each other's commands and use each other's states; see IsolateMember.
+	TrustsPeers bool
 	// WorkerAddress names a remote worker in status. It is empty if the decider's code runs in this process.
 	WorkerAddress string
 	// Position has committed, or is 0.
@@ -85,6 +87,9 @@ func Start(config Config) *Driver {
 	d.execution.ObservePosition(config.Position)
 	config.Router.Executor, config.Router.Random = &d.execution, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	config.Router.RunChecks = d.runChecks
+	if !config.TrustsPeers {
+		IsolateMember(&config.Executor, &config.Router)
+	}
 	d.machine = NewMachine(Host{SendRequests: d.sender.sendRequests, ApplyRouting: d.applyRouting, DeliverAnswer: d.deliverAnswer}, config.Executor, config.Router)
 	go d.runLoops()
 	go d.sendReports()

@@ -40,6 +40,12 @@ type Machine struct {
 	busySince time.Duration
 }
 
+// IsolateMember configures a member whose every answer follows from its own rules and folds: it forwards no command, and
+// takes no state from another. Equal code may read different settings, and no comparison short of folding every event can rule that out.
+func IsolateMember(executor *core.Config, routing *router.Config) {
+	executor.StateCodec, routing.DisableForwarding = nil, true
+}
+
 // NewMachine sets the Executor and Random of routing, unless they are set.
 func NewMachine(host Host, executor core.Config, routing router.Config) *Machine {
 	m := &Machine{Executor: core.NewExecutor(executor), host: host, drainDeadline: core.Never, busySince: core.Never}

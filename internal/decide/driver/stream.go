@@ -63,8 +63,12 @@ func (g *group) dialGateway(ctx context.Context, opening router.Opening) (tagsto
 	if err != nil {
 		return nil, err
 	}
+	scope := c.ClusterID() + "/" + strconv.FormatUint(config.CodeHash, 16)
+	if !config.TrustsPeers {
+		scope += "/isolated"
+	}
 	return attached, attached.Send(&tagstorev1.MemberFrame{Request: &tagstorev1.SessionRequest{
-		Scope: c.ClusterID() + "/" + strconv.FormatUint(config.CodeHash, 16), Decider: config.Name, Version: config.Version,
+		Scope: scope, Decider: config.Name, Version: config.Version,
 		MemberId: opening.MemberID, GatewayId: opening.Gateway.GetId(),
 	}})
 }

@@ -11,7 +11,8 @@ import (
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// Equal code does not imply equal rules: they may read a flag or a captured variable. Members compare them three times.
+// Equal code does not imply equal rules: they may read a flag or a captured variable. A member forwards commands only if its
+// application has declared them equal. Three comparisons, none of which is a proof, reveal most mistakes in that declaration.
 //
 //  1. An owner computes the items of every command itself (frame.go).
 //  2. Both ends decide the first commands of a link, and a sample of the later ones, on the initial states. This
@@ -150,7 +151,7 @@ func (c *comparer) rejectReply(reply *receivedReply, own Check) {
 		return
 	}
 	answer := &reply.answer
-	committed := dcb.NewKeyReusedError(reply.command.Key, answer.DecidedAt+1, answer.DecidedAt+uint64(answer.EventCount))
-	committed.Message = fmt.Sprintf("the command committed in another process at positions %d to %d", committed.Position, committed.LastPosition)
+	// Every other code says that the call did not commit.
+	committed := dcb.Errorf(dcb.CodeOutcomeUnknown, "the command committed in another process at positions %d to %d", answer.DecidedAt+1, answer.DecidedAt+uint64(answer.EventCount))
 	answer.Err = fmt.Errorf("%w, but %w", committed, ErrDifferentRules)
 }

@@ -22,22 +22,14 @@ const (
 	failureBytes = 64 << 10
 )
 
-// decide.Witness.States has one of these fields per item.
-const (
-	plainField protowire.Number = iota + 1
-	evidenceField
-)
-
 var errMalformedStates = errors.New("the states of a witness are malformed")
 
 // Codec writes and reads the states of witnesses. It has a single owner.
 type Codec struct {
-	// WithEvidence also lets the receiver compare its fold with the sender's. It encodes the first witness of each batch.
-	Plain, WithEvidence decide.StateCodec
+	States decide.StateCodec
 
-	budgets     map[*decide.Fold]*budget
-	batchTime   time.Time
-	hasEvidence bool
+	budgets   map[*decide.Fold]*budget
+	batchTime time.Time
 }
 
 type budget struct {
@@ -47,7 +39,7 @@ type budget struct {
 }
 
 // StartBatch precedes the runs of each batch.
-func (c *Codec) StartBatch(now time.Time) { c.batchTime, c.hasEvidence = now, false }
+func (c *Codec) StartBatch(now time.Time) { c.batchTime = now }
 
 func (c *Codec) getBudget(fold *decide.Fold) *budget {
 	b := c.budgets[fold]
@@ -85,23 +77,15 @@ func (c *Codec) StartWitness(run *decide.Run) bool {
 
 // RecordStates encodes the state of each input, as it is before run. The witness has no states if one cannot be encoded.
 func (c *Codec) RecordStates(run *decide.Run) {
-	field, codec := plainField, c.Plain
-	if !c.hasEvidence {
-		field, codec, c.hasEvidence = evidenceField, c.WithEvidence, true
-	}
 	states := run.Witness.States[:0]
 	for _, input := range run.Inputs {
-		field, b := field, c.getBudget(input.Fold)
-		data, err := codec.EncodeState(input.Fold, input.State)
-		if err != nil && field == evidenceField {
-			field = plainField
-			data, err = c.Plain.EncodeState(input.Fold, input.State)
-		}
+		b := c.getBudget(input.Fold)
+		data, err := c.States.EncodeState(input.Fold, input.State)
 		if b.lastStateBytes = len(data); err != nil || len(states)+len(data) > decide.MaxWitnessBytes {
 			b.lastStateBytes = max(len(data), failureBytes)
 			return
 		}
-		states = protowire.AppendBytes(protowire.AppendTag(states, field, protowire.BytesType), data)
+		states = protowire.AppendBytes(states, data)
 	}
 	run.Witness.States = states
 }
@@ -115,20 +99,15 @@ func (c *Codec) DecodeStates(states []any, items []decide.Item, data []byte) ([]
 		return states, nil
 	}
 	for _, item := range items {
-		field, _, tagBytes := protowire.ConsumeTag(data)
-		encoded, valueBytes := protowire.ConsumeBytes(data[max(tagBytes, 0):])
-		if tagBytes < 0 || valueBytes < 0 {
+		encoded, size := protowire.ConsumeBytes(data)
+		if size < 0 {
 			return nil, errMalformedStates
 		}
-		codec := c.Plain
-		if field == evidenceField {
-			codec = c.WithEvidence
-		}
-		state, err := codec.DecodeState(item.Fold, encoded)
+		state, err := c.States.DecodeState(item.Fold, encoded)
 		if err != nil {
 			return nil, err
 		}
-		states, data = append(states, state), data[tagBytes+valueBytes:]
+		states, data = append(states, state), data[size:]
 	}
 	return states, nil
 }

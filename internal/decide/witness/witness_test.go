@@ -21,7 +21,7 @@ func (textCodec) DecodeState(_ *decide.Fold, data []byte) (any, error) { return 
 func TestSmallStatesAreAlwaysRecordedAndLargeOnesWithinTheBudget(t *testing.T) {
 	const runCount = 50_000
 	for stateBytes, expectedCount := range map[int]int{bytesPerRun: runCount, 100 * bytesPerRun: (maxBudgetBytes/bytesPerRun + runCount) / 100} {
-		codec, fold, state := Codec{Plain: textCodec{}, WithEvidence: textCodec{}}, &decide.Fold{}, strings.Repeat("x", stateBytes)
+		codec, fold, state := Codec{States: textCodec{}}, &decide.Fold{}, strings.Repeat("x", stateBytes)
 		codec.StartBatch(time.Now())
 		recordedCount := 0
 		for range runCount {

@@ -29,6 +29,8 @@ type Registration struct {
 	} `json:"folds"`
 	// ResidentPrefix, unless it is empty, starts the names of the states that stay in the worker.
 	ResidentPrefix string `json:"residentPrefix,omitzero"`
+	// TrustsPeers lets workers with equal registrations run each other's commands and use each other's states.
+	TrustsPeers bool `json:"trustsPeers,omitzero"`
 	// AcceptsRepeatedSlots is set if the worker folds events once into a slot that a step names several times.
 	AcceptsRepeatedSlots bool `json:"acceptsRepeatedSlots,omitzero"`
 }

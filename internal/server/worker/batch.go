@@ -25,8 +25,6 @@ type step struct {
 	hasWitness bool
 	// isTrial is set if nothing needs the states after run.
 	isTrial bool
-	// isEvidence marks the steps that fold samples, and export their states for a hash.
-	isEvidence bool
 	// exportedInput receives the exported state, for the witness of the next run.
 	exportedInput *decide.Input
 	slotIndex     int
@@ -150,8 +148,6 @@ func encodeSteps(batch *decide.Batch, steps []step) (fields []byte, stepCount in
 			if step.isTrial {
 				fields = append(fields, `,"isTrial":true`...)
 			}
-		case step.exportedInput != nil && step.isEvidence:
-			fields = append(fields, `],"exports":true,"isCanonical":true`...)
 		case step.exportedInput != nil:
 			fields = append(fields, `],"exports":true`...)
 		case step.isCopy():
@@ -188,7 +184,7 @@ func (e *slotEncoder) appendIndex(fields []byte, slotIndex int) []byte {
 // addSlot returns the index in the task plus 1.
 func (e *slotEncoder) addSlot(slotIndex int, state string) (number int) {
 	item := e.batch.Slots[slotIndex].Item
-	e.encoded = jsonapi.AppendSlot(jsonapi.AppendSeparator(e.encoded), getSampler(item.Fold).name, item.Tags, state)
+	e.encoded = jsonapi.AppendSlot(jsonapi.AppendSeparator(e.encoded), getFoldName(item.Fold), item.Tags, state)
 	e.count++
 	return e.count
 }
@@ -295,9 +291,6 @@ func (s *session) applyReply(batch *decide.Batch, step *step, reply *jsonapi.Ste
 	for i := range step.getSlotCount() {
 		slot := &batch.Slots[step.getSlotIndex(i)]
 		if isDone && reply.States[i] != nil {
-			if !step.isEvidence {
-				recordSamples(slot, step.events, reply.Append.Events, slot.State == *reply.States[i])
-			}
 			slot.State = s.parseState(slot.State, *reply.States[i])
 		} else if i < len(reply.Lost) && reply.Lost[i] {
 			slot.State, slot.PreservesState = decide.NoState, slot.PreservesState && !step.isCopy()

@@ -14,7 +14,7 @@ import (
 // applyLines answers a batch whose steps copy the resident state @1, fold an event into it, and run a command.
 func applyLines(lines string) (slot *decide.Slot, run *decide.Run) {
 	s := &session{registration: &jsonapi.Registration{ResidentPrefix: "@"}}
-	item := decide.NewItem(&decide.Fold{Function: new(session).newFoldSampler("fold")}, nil)
+	item := decide.NewItem(&decide.Fold{Function: "fold"}, nil)
 	batch := &decide.Batch{
 		Slots: []decide.Slot{{Item: item, State: &residentState{name: "@1"}, PreservesState: true, Events: []*dcb.Event{{Type: "Sold"}}}},
 		Runs:  []decide.Run{{Inputs: []decide.Input{{}}}},

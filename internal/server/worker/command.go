@@ -199,11 +199,12 @@ func convertAnswer(answered *decide.Command) (*jsonapi.Outcome, error) {
 	}
 	encoded, _ := answer.Result.(result)
 	switch {
-	case answer.Verdict == decide.KeyReused || errors.Is(answer.Err, router.ErrDifferentRules):
+	case errors.Is(answer.Err, router.ErrDifferentRules):
+		// The delay makes a client report the error. An immediate resend would return the commit, and hide it.
+		message := dcb.ConvertError(answer.Err).Message + ", but " + router.ErrDifferentRules.Error()
+		return nil, &dcb.Error{Code: dcb.CodeOutcomeUnknown, Message: message, RetryAfter: suspectRetryDelay}
+	case answer.Verdict == decide.KeyReused:
 		failure := dcb.NewKeyReusedError(answered.Key, outcome.Commit.FirstPosition, outcome.Commit.LastPosition)
-		if answer.Err != nil {
-			failure.Message = dcb.ConvertError(answer.Err).Message + ", but " + router.ErrDifferentRules.Error()
-		}
 		failure.Receipt = &dcb.Receipt{Result: answer.EncodedResult}
 		return nil, failure
 	case answer.Verdict == decide.Repeated:

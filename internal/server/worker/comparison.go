@@ -1,8 +1,6 @@
 package worker
 
 import (
-	"context"
-
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/wildgate/tagstore/internal/decide"
@@ -42,10 +40,6 @@ func (s *session) runChecks(checks []router.Check) error {
 	for i, check := range checks {
 		states, err := s.witnesses.DecodeStates(nil, check.Command.Items, check.States)
 		if err != nil {
-			if s.lifetime.Err() != nil {
-				// Checking the evidence needs the worker, so this failure is no difference in the rules.
-				return context.Cause(s.lifetime)
-			}
 			continue
 		}
 		run := &batch.Runs[i]

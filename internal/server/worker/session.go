@@ -84,7 +84,7 @@ func (h *Host) startSession(request *http.Request, id string, registration *json
 	return s, nil
 }
 
-// startDriver gives equal code hashes only to equal registrations with a code ID. Only those exchange commands and states.
+// startDriver gives equal code hashes only to equal registrations with a code ID. Only those can exchange commands and states.
 func (s *session) startDriver(head uint64, workerAddress string) {
 	identity := *s.registration
 	identity.CodeID = cmp.Or(identity.CodeID, s.id)
@@ -92,19 +92,19 @@ func (s *session) startDriver(head uint64, workerAddress string) {
 	codeHash := xxhash.Sum64(encoded) | 1
 	s.folds = map[string]*decide.Fold{}
 	for name, fold := range identity.Folds {
-		sampler := s.newFoldSampler(name)
 		s.folds[name] = &decide.Fold{
 			Types: fold.Types, Initial: "", CodeHash: xxhash.Sum64String(fmt.Sprint(codeHash, " ", name)),
-			IsPortable: true, HasExactEquality: true, IsMutable: isResident, AbbreviateState: sampler.AbbreviateEvidence, Function: sampler,
+			IsPortable: true, HasExactEquality: true, IsMutable: isResident, Function: name,
 		}
 	}
-	s.witnesses = witness.Codec{Plain: textCodec{}, WithEvidence: s}
+	s.witnesses = witness.Codec{States: textCodec{}}
 	s.driver = driver.Start(driver.Config{
 		Client: s.client, Name: identity.Decider, Version: identity.Version, CodeHash: codeHash, Position: head, WorkerAddress: workerAddress,
-		Executor: decide.Config{CodeHash: codeHash, StateCodec: s, CacheItemCount: s.cacheItemCount, MaxRunCount: maxRunCount},
-		Router:   router.Config{EncodeCommand: encodeCommand, EncodeResult: encodeResult, RunChecks: s.runChecks, TrialInterval: trialInterval},
-		Decoder:  router.Decoder{DecodeCommand: s.decodeForwardedCommand, DecodeResult: decodeResult},
-		Evaluate: s.evaluateBatch, DeliverAnswer: s.deliverAnswer, FindException: findException,
+		TrustsPeers: identity.TrustsPeers,
+		Executor:    decide.Config{CodeHash: codeHash, StateCodec: s, CacheItemCount: s.cacheItemCount, MaxRunCount: maxRunCount},
+		Router:      router.Config{EncodeCommand: encodeCommand, EncodeResult: encodeResult, RunChecks: s.runChecks, TrialInterval: trialInterval},
+		Decoder:     router.Decoder{DecodeCommand: s.decodeForwardedCommand, DecodeResult: decodeResult},
+		Evaluate:    s.evaluateBatch, DeliverAnswer: s.deliverAnswer, FindException: findException,
 	})
 }
 

@@ -53,13 +53,26 @@ func (s *session) parseExport(reply *jsonapi.StepReply) (text string, exists boo
 	return text, text != "" && !s.isResidentName(text)
 }
 
+func getFoldName(fold *decide.Fold) string { return fold.Function.(string) }
+
+// EncodeState implements decide.StateCodec.
+func (s *session) EncodeState(fold *decide.Fold, state any) ([]byte, error) {
+	text, err := s.exportState(fold, state)
+	return []byte(text), err
+}
+
+// DecodeState implements decide.StateCodec.
+func (s *session) DecodeState(_ *decide.Fold, data []byte) (any, error) {
+	return s.parseState(nil, string(data)), nil
+}
+
 // exportState returns the worker's encoding of state.
 func (s *session) exportState(fold *decide.Fold, state any) (string, error) {
 	if text, ok := state.(string); ok {
 		return text, nil
 	}
 	if resident, ok := state.(*residentState); ok && !resident.isUnexportable {
-		fields := jsonapi.AppendSlot([]byte(`"steps":[{"slots":[0],"exports":true}],"slots":[`), getSampler(fold).name, nil, resident.name)
+		fields := jsonapi.AppendSlot([]byte(`"steps":[{"slots":[0],"exports":true}],"slots":[`), getFoldName(fold), nil, resident.name)
 		replies, err := s.runTask(append(fields, ']'), 1)
 		if err != nil {
 			return "", err

@@ -97,7 +97,7 @@ func TestScenariosGiveRightAnswers(t *testing.T) {
 			t.Parallel()
 			// With this seed and rate, the wide writer has an arrival.
 			rate := cmp.Or(map[string]int{"wide-decisions": 2000}[scenario.Name], 200)
-			flags := fmt.Sprintf("contention %s --style %s --rate %d --seats 350 --history 5000 --seed 1 --json", scenario.Name, style, rate)
+			flags := fmt.Sprintf("contention %s --style %s --trust-peers --rate %d --seats 350 --history 5000 --seed 1 --json", scenario.Name, style, rate)
 			output := startBench(t, flags, "--endpoints", endpoints)()
 			var report struct {
 				CommitCount, ViolationCount int

@@ -57,6 +57,9 @@ func (t textReport) writeSetup() {
 	if t.Style != "" {
 		name += ", " + string(t.Style) + " style"
 	}
+	if t.TrustsPeers {
+		name += " with TrustsPeers"
+	}
 	if t.Concurrency > 0 {
 		load = t.printer.Sprintf("%d in flight per process", t.Concurrency)
 	}

@@ -38,7 +38,7 @@ func RunWorker(ctx context.Context, config WorkerConfig, input io.Reader, output
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(task.ThreadCount)
 	}
-	config.Client.Endpoints = task.Endpoints
+	config.Client.Endpoints, config.Decide.TrustsPeers = task.Endpoints, task.Parameters.TrustsPeers
 	worker := &load.Worker{Plan: workload.NewPlan(task.Parameters), Index: task.Worker, Sink: newWorkerSink(output)}
 	disconnect, err := connectWorker(ctx, worker, config)
 	if err != nil {

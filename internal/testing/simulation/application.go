@@ -65,10 +65,14 @@ func (c *cluster) startApplication(rules *decider) *application {
 		c.counters[name]++
 		c.writeTrace("%s probe %s", a.name, name)
 	}
-	a.machine = driver.NewMachine(driver.Host{SendRequests: a.sendRequests, ApplyRouting: a.applyRouting, DeliverAnswer: a.recordAnswer}, config, router.Config{
+	routing := router.Config{
 		OwnerCount: all.ownerCount, DisableForwarding: c.drawPercent(all.unroutedPercent),
 		EncodeCommand: encodeCommand, EncodeResult: encodeResult,
-	})
+	}
+	if all.isIsolated {
+		driver.IsolateMember(&config, &routing)
+	}
+	a.machine = driver.NewMachine(driver.Host{SendRequests: a.sendRequests, ApplyRouting: a.applyRouting, DeliverAnswer: a.recordAnswer}, config, routing)
 	a.executor, a.router = a.machine.Executor, a.machine.Router
 	a.decoder = router.Decoder{DecodeResult: decodeResult, DecodeCommand: func(data []byte) (any, []decide.Item, error) {
 		c.counters["decision.forwarded"]++

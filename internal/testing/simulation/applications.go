@@ -30,6 +30,8 @@ type applicationSettings struct {
 	usesLoadBalancer                       bool
 	// isUniform gives all processes one token, and portable folds.
 	isUniform bool
+	// isIsolated is the default of an application: no process trusts its peers.
+	isIsolated bool
 	// maxPageBytes is 0 for full pages.
 	maxPageBytes int
 	retryTimeout time.Duration

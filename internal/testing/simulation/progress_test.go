@@ -28,15 +28,21 @@ type sale struct {
 	scenario
 	// hasBaskets gives one purchase in four a second show, and hasPromos one in ten a promo code.
 	hasBaskets, hasPromos bool
+	// isIsolated makes every process fold all events of the hot show and take its lock in turn, on processors four times as fast.
+	isIsolated bool
 	// burst has the calls that arrived together, none of which may be refused.
 	burst []*decisionCall
 }
 
 func (s *sale) startSale() {
 	s.clients.isRunning = true
+	runCost := saleRunCost
+	if s.isIsolated {
+		runCost /= 4
+	}
 	s.startProcesses(applicationSettings{
 		processCount: 4, deciderCount: 1, ownerCount: 16, showCount: 8, executor: decide.Config{CacheItemCount: 1000, MaxRunCount: 16},
-		retryTimeout: 10 * time.Second, runCost: saleRunCost, eventCost: saleRunCost / 4, isUniform: true, shapePercents: make([]int, len(commandShapes)),
+		retryTimeout: 10 * time.Second, runCost: runCost, eventCost: runCost / 4, isUniform: true, isIsolated: s.isIsolated, shapePercents: make([]int, len(commandShapes)),
 	})
 	s.submitArrivals()
 }

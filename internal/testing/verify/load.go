@@ -103,7 +103,7 @@ func registerDecider(store *client.Client) (*decide.Handle[string, string], erro
 			events, result := rule.Decide(command, []history.State{fold.Get(states[0]), fold.Get(states[1])})
 			return events, result, nil
 		},
-	}, decide.Options{})
+	}, decide.Options{TrustsPeers: true})
 }
 
 func (l *load) addGateway(ctx context.Context, endpoint string) error {

@@ -54,6 +54,8 @@ type Parameters struct {
 	Workload     Name   `json:"workload"`
 	Style        Style  `json:"style,omitempty"`
 	ScenarioName string `json:"scenario,omitempty"`
+	// TrustsPeers is that of decide.Options.
+	TrustsPeers bool `json:"trustsPeers"`
 	// HistoryCount is the number of events that a scenario's hot tag has before the run.
 	HistoryCount uint32 `json:"historyCount,omitempty"`
 	// RunID is part of every tag and key, which isolates the run from the data

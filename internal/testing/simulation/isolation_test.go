@@ -1,0 +1,61 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// These tests run the default of applications, in which no process trusts its peers.
+
+func TestIsolatedApplicationsAnswerExactlyUnderFaults(t *testing.T) {
+	for seed := range getDefaultSeedCount() / 10 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			c := newCluster(seed, openTrace(t))
+			c.settings.simplifyCluster(&c.scheduler)
+			require.NoError(t, c.runScript(func() {
+				c.waitUntilReady()
+				c.startClients()
+				settings := drawApplicationSettings(&c.scheduler)
+				settings.isIsolated = true
+				c.startApplications(settings)
+				c.injectApplicationFaults(c.now + faultPhaseDuration)
+				c.injectFaults(faultPhaseDuration)
+			}).Err)
+			require.Zero(t, c.counters["decision.forwarded"])
+			require.Zero(t, c.counters["decide.handoff"])
+		})
+	}
+}
+
+func TestIsolatedSaleRecoversWhileTheLoadContinues(t *testing.T) {
+	for name, disturb := range map[string]func(s *sale){
+		"Outage": func(s *sale) { s.stopAllNodes(3 * time.Second) },
+		"Crash":  func(s *sale) { s.findHotOwner().endApplication(false) },
+		"Pause": func(s *sale) {
+			defer s.findHotOwner().pauseProcess()()
+			s.advanceTime(2 * time.Second)
+		},
+		"Burst": func(s *sale) {
+			for range time.Second / saleArrivalInterval * 2 {
+				s.submitPurchase(drawElement(s.random, s.applications.running...))
+			}
+		},
+		"Restart": func(s *sale) { s.replaceProcesses(s.applications.deciders[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {
+				s := &sale{scenario: cluster, isIsolated: true, hasPromos: true}
+				s.startSale()
+				s.advanceTime(time.Second)
+				s.GreaterOrEqual(s.measureGoodput(), 90, "goodput in percent before the disturbance")
+				disturb(s)
+				s.requireRecovery(t)
+				s.clients.isRunning = false
+			})
+		})
+	}
+}

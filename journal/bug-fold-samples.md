@@ -1,0 +1,14 @@
+# Folds received sample events in orders that no log has
+
+**Found by** an independent tester (a model), TypeScript client. The developers found the same in Go.
+
+**How it showed.** A fold spread each sale over the sections with room, and never ended for a sale before the show's opening. The gateway sent it one, and all workers hung.
+Another fold changed its state in place only for open shows. Samples made it change its module-level states, and two equal workers then reported different rules for a commit.
+
+**Cause.** Before a process took another's state, both folded one event of each class: alone, in pairs and twice in a row. A fold need only be valid on the prefixes of its item's log.
+
+**Fix.** The samples are deleted, with package `evidence` and the `isCanonical` step of workers. They could not prove two folds equal anyway. By default [no state passes between processes](bug-decide-foreign-settings.md).
+
+**Tests.** `TestFoldOfTrustingProcessesSeesOnlyTheOrderOfTheLog` in `client/decide`, and its counterpart in `settings.test.ts`.
+
+**Cost.** With `TrustsPeers`, a fold that reads another setting is no longer noticed. Notes are smaller; speed was not measured.
