@@ -115,6 +115,23 @@ func requireSingleCommit(t *testing.T, store *client.Client, request dcb.AppendR
 	requireCopyCount(t, store, request, 1)
 }
 
+// requireFirstCommit does its own resends, so it knows whether one of them explains a duplicate.
+func requireFirstCommit(t *testing.T, address string, request dcb.AppendRequest) dcb.AppendResult {
+	t.Helper()
+	store := connectClient(t, client.Config{Endpoints: []string{address}, DisableRetries: true})
+	for isInDoubt, deadline := false, time.Now().Add(waitTimeout); ; time.Sleep(10 * time.Millisecond) {
+		result, err := store.Append(t.Context(), request)
+		if code := dcb.GetCode(err); code.IsTransient() && time.Now().Before(deadline) {
+			isInDoubt = isInDoubt || code == dcb.CodeOutcomeUnknown
+			continue
+		}
+		if err != nil || result.Duplicate && !isInDoubt {
+			t.Fatalf("the append returned %+v and error %v; expected a commit, which is a duplicate only after an unknown outcome", result, err)
+		}
+		return result
+	}
+}
+
 func findNode(cluster *localcluster.Cluster, peerAddress string) int {
 	return slices.IndexFunc(cluster.Nodes(), func(node localcluster.Node) bool { return node.PeerAddress == peerAddress })
 }

@@ -90,15 +90,16 @@ func TestRunningNodeEntersANewHistoryWithoutTheLostVoter(t *testing.T) {
 
 func TestBarePositionsBeyondARestoreAreRefused(t *testing.T) {
 	t.Parallel()
-	startStore := func() *client.Client {
-		return connectClient(t, client.Config{Endpoints: []string{startStandalone(t, newStandaloneConfig(t)).Info().GRPCAddress}})
+	startStore := func() (*client.Client, string) {
+		address := startStandalone(t, newStandaloneConfig(t)).Info().GRPCAddress
+		return connectClient(t, client.Config{Endpoints: []string{address}}), address
 	}
-	old, restored, directory, ctx := startStore(), startStore(), t.TempDir(), t.Context()
-	// A starting node can be slow enough for the client to resend, so the result may be a duplicate.
-	kept, err := old.Append(ctx, newAppend("kept", "seat"))
-	require.NoError(t, err)
+	old, oldAddress := startStore()
+	restored, _ := startStore()
+	directory, ctx := t.TempDir(), t.Context()
+	kept := requireFirstCommit(t, oldAddress, newAppend("kept", "seat"))
 	require.EqualValues(t, 1, kept.LastPosition)
-	kept, err = old.Append(ctx, newAppend("kept", "seat"))
+	kept, err := old.Append(ctx, newAppend("kept", "seat"))
 	require.NoError(t, err)
 	require.True(t, kept.Duplicate)
 	requireCopyCount(t, old, newAppend("kept", "seat"), 1)
