@@ -124,6 +124,22 @@ func (g *Gateway) replaceCandidate(item *contendedItem) {
 	}
 }
 
+// dropLateCandidate starts the appends that are deferred behind a, if a waits for replicas, which they may not need.
+// None of them becomes the candidate, or each with the same problem would delay the rest again.
+func (g *Gateway) dropLateCandidate(a *appendOperation) {
+	item := a.admittedBy
+	if item == nil || item.candidate != a || a.commitBatch != nil || a.isWaiting {
+		return
+	}
+	deferred := item.deferred
+	item.candidate, item.deferred = nil, nil
+	for _, next := range deferred {
+		if next.isDeferred = false; !next.finished {
+			g.startChecks(next)
+		}
+	}
+}
+
 // recordReadMatch learns the latest match of a contended item from a read.
 func (g *Gateway) recordReadMatch(request *protocol.Lookup, events []protocol.StoredEvent) {
 	if len(g.contended) == 0 || len(events) == 0 || request.Kind != protocol.LookupForward {

@@ -89,6 +89,7 @@ func (a *appendOperation) getResendTime() time.Duration {
 }
 
 func (g *Gateway) resendPrepares(a *appendOperation) {
+	g.dropLateCandidate(a)
 	_, isMissing := g.topology.findMissingQuorum(a)
 	if a.skipsWrite || !isMissing {
 		// A new map can complete a quorum without a reply.
