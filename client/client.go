@@ -65,8 +65,7 @@ type Client struct {
 	lastCallID  atomic.Uint64
 	// clusterID is set once, to the cluster from which all of the client's positions come.
 	clusterID atomic.Pointer[string]
-	// received is nil in a cluster that has had no other history.
-	received atomic.Pointer[cursor.Received]
+	received  *cursor.Received
 	// seenPosition is a committed position from a recent result.
 	seenPosition atomic.Uint64
 	// refusalToken is the latest fence token of an error, or nil.
@@ -118,6 +117,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{
 		config:       config,
 		rankingSeed:  maphash.MakeSeed(),
+		received:     cursor.NewReceived(),
 		sessions:     map[*session]struct{}{},
 		delayed:      map[*call]struct{}{},
 		gateways:     slices.Compact(slices.Sorted(slices.Values(config.Endpoints))),

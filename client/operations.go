@@ -118,7 +118,9 @@ func (c *Client) ReadPageAtAnyGateway(ctx context.Context, request dcb.ReadReque
 	if c.hasBarePositions(ctx, &request) {
 		return awaitCall(ctx, c, &request, c.startRead)
 	}
-	return c.readRange(ctx, &request)
+	page, err := c.readRange(ctx, &request)
+	c.recordPage(request.Query, &page)
+	return page, err
 }
 
 // ReadPageAsync reads one page; dcb.ReadRequest.ContinueAfter gives the request

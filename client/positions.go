@@ -14,6 +14,7 @@ import (
 // has kept from an earlier process. So a call is marked unless its positions are known to come from this
 // cluster, and the gateway refuses a marked call where a restore or recovery has made them ambiguous.
 // The gateway decides, because a restore can finish between two sends of a call.
+// For the same reason the client records positions before it knows of any restore.
 
 // getOrigin returns the mark for a call with request.
 func (c *Client) getOrigin(ctx context.Context, request any) tagstorev1.PositionOrigin {
@@ -23,19 +24,15 @@ func (c *Client) getOrigin(ctx context.Context, request any) tagstorev1.Position
 	return tagstorev1.PositionOrigin_POSITION_ORIGIN_THIS_CLUSTER
 }
 
-// applyHistory requires Client.mutex. A node that is not ready may still learn of a fork, and answer calls before it reports that.
+// applyHistory ignores info if it is nil or has no fork.
 func (c *Client) applyHistory(info *tagstorev1.GatewayInfo) {
-	if info.GetReady() && info.SharedPosition == nil {
-		c.received.Store(nil)
-		return
+	if info != nil && info.SharedPosition != nil {
+		c.received.SetSharedPosition(*info.SharedPosition)
 	}
-	c.received.CompareAndSwap(nil, cursor.NewReceived())
-	c.received.Load().SetSharedPosition(info.GetSharedPosition())
 }
 
 func (c *Client) hasBarePositions(ctx context.Context, request any) bool {
-	received := c.received.Load()
-	return !c.trustsPositions(ctx) && (received == nil || !received.ContainsAll(request))
+	return !c.trustsPositions(ctx) && !c.received.ContainsAll(request)
 }
 
 func (c *Client) trustsPositions(ctx context.Context) bool {
@@ -46,8 +43,7 @@ func (c *Client) trustsPositions(ctx context.Context) bool {
 func recordAnswer[Result any](
 	ctx context.Context, c *Client, items []dcb.QueryItem, done func(Result, error), record func(*cursor.Received, []dcb.QueryItem, Result, error),
 ) func(Result, error) {
-	received := c.received.Load()
-	if received == nil || c.trustsPositions(ctx) {
+	if c.trustsPositions(ctx) {
 		return done
 	}
 	// The caller may reuse its request.
@@ -56,7 +52,7 @@ func recordAnswer[Result any](
 		copies[i] = dcb.QueryItem{Types: slices.Clone(item.Types), Tags: slices.Clone(item.Tags)}
 	}
 	return func(result Result, err error) {
-		record(received, copies, result, err)
+		record(c.received, copies, result, err)
 		done(result, err)
 	}
 }
@@ -78,9 +74,7 @@ func recordCount(received *cursor.Received, items []dcb.QueryItem, result dcb.Co
 }
 
 func (c *Client) recordPage(query dcb.Query, page *dcb.ReadPage) {
-	if received := c.received.Load(); received != nil {
-		received.RecordPage(query.Items, page)
-	}
+	c.received.RecordPage(query.Items, page)
 }
 
 func recordGrant(received *cursor.Received, items []dcb.QueryItem, grant dcb.LockGrant, _ error) {

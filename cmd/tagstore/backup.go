@@ -91,7 +91,15 @@ func newRestoreCommand() *cobra.Command {
 	setFlagRule(command.Flags(), refuseZero, "through")
 	command.MarkFlagsMutuallyExclusive("complete", "through")
 	return newCopyCommand(command, "Restored", func(ctx context.Context, store *backup.Store, path string) (backup.Summary, error) {
-		return store.RestoreBackup(ctx, path, options)
+		summary, err := store.RestoreBackup(ctx, path, options)
+		if err != nil || options.StaysOffline {
+			return summary, err
+		}
+		state, err := store.GetRestoreState(ctx)
+		if err == nil && state.SharedPosition != nil {
+			command.PrintErrf("Positions beyond %d need the cluster ID %s, because an earlier history may have had other events there.\n", *state.SharedPosition, state.ClusterId)
+		}
+		return summary, err
 	})
 }
 

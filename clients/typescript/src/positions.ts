@@ -25,8 +25,8 @@ export class ReceivedPositions {
   #newer = new Set<string>();
   #older = new Set<string>();
 
-  /** All histories of the cluster are equal through `sharedPosition`. */
-  constructor(readonly sharedPosition: number) {}
+  /** All histories of the cluster are equal through this position. It rises at the end of a restore. */
+  sharedPosition = 0;
 
   recordAnswer(items: Bounds["items"], { position, events }: Answer): void {
     const positions = [position, events?.[0]?.position, events?.at(-1)?.position];

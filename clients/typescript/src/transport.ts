@@ -195,7 +195,7 @@ export class Transport {
     this.clusterId ||= actual ?? "";
     if (actual === this.clusterId) {
       const sharedPosition = getHeader(SHARED_POSITION_HEADER);
-      if (sharedPosition) this.received ??= new ReceivedPositions(Number(sharedPosition));
+      if (sharedPosition) (this.received ??= new ReceivedPositions()).sharedPosition = Number(sharedPosition);
     } else if (status < 300 && actual) {
       throw new Error(`cluster "${actual}" executed the request; expected cluster "${this.clusterId}"`);
     }

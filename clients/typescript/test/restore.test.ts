@@ -47,3 +47,22 @@ test("a restored cluster refuses a kept position, and accepts those that it has 
   await sellAfter(client, lastPosition);
   await sellAfter(new Client({ ...options, clusterId: client.clusterId }), 8);
 });
+
+test("a client follows the shared position as it rises at the end of a restore", async () => {
+  let sharedPosition = 0;
+  const bareHeaders: (string | null)[] = [];
+  const client = new Client({
+    endpoints: ["http://127.0.0.1:1"],
+    fetch: async (_, init) => {
+      bareHeaders.push(new Headers(init?.headers).get("Tagstore-Bare-Positions"));
+      const headers = { "Tagstore-Cluster-Id": "c1", "Tagstore-Shared-Position": String(sharedPosition) };
+      return new Response(JSON.stringify({ totals: [], position: 20 }), { headers });
+    },
+  });
+  await client.count(query);
+  sharedPosition = 10;
+  await client.count(query);
+  await client.count({ ...query, after: 10 });
+  await client.count({ ...query, after: 11 });
+  assert.deepEqual(bareHeaders.slice(2), [null, "true"]);
+});

@@ -41,6 +41,13 @@ type RestoreRequest struct {
 type RestoreState struct {
 	protocol.Restore
 	Head uint64
+	// SharedPosition also accounts for recoveries. It may be protocol.NoFork.
+	SharedPosition uint64
+}
+
+// NewRestoreInProgressError refuses a call that needs the whole history.
+func NewRestoreInProgressError() *dcb.Error {
+	return dcb.Errorf(dcb.CodeUnavailable, "the cluster's history is incomplete, because a restore or import has not finished")
 }
 
 // Validate returns a dcb.CodeInvalidArgument error that names the first invalid field.

@@ -22,6 +22,9 @@ type Call[Request, Result any] struct {
 	// Context, if set, and Timeout, if not 0, stop the call. An append whose commit request was sent continues.
 	Context context.Context
 	Timeout time.Duration
+	// BarePosition is the highest position of an append, read or count whose caller has not named its history, or 0.
+	// The lane refuses the call if a restore has made that ambiguous, even one that ends while the call runs.
+	BarePosition uint64
 	// Caller and IsLight matter only for an AppendCall.
 	Caller Caller
 	// IsLight is set if the caller's connection has so few unfinished appends that it causes no overload.

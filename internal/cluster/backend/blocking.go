@@ -14,7 +14,7 @@ func Await[Request, Result any](
 	var result, zero Result
 	var err error
 	finished := make(chan struct{})
-	submit([]Call[Request, Result]{{Request: request, Context: ctx, Done: func(callResult Result, callError error) {
+	submit([]Call[Request, Result]{{Request: request, Context: ctx, BarePosition: getBarePosition(ctx), Done: func(callResult Result, callError error) {
 		result, err = callResult, callError
 		close(finished)
 	}}})

@@ -162,6 +162,10 @@ func (g *Gateway) advanceAppend(a *appendOperation) {
 	if g.waitForDependency(a) {
 		return
 	}
+	if err := g.checkBarePosition(a.call.BarePosition); err != nil {
+		a.failOperation(g, err)
+		return
+	}
 	g.submitCommit(a)
 	g.scheduleDependents(a)
 }

@@ -81,7 +81,7 @@ func (r *restoreChangeOperation) handleHead(g *Gateway, head uint64) {
 		return
 	}
 	r.closeOperation(g)
-	r.call.Done(backend.RestoreState{Restore: g.heads.restore, Head: head}, nil)
+	r.call.Done(backend.RestoreState{Restore: g.heads.restore, Head: head, SharedPosition: g.heads.restore.GetSharedPosition(&g.topology.clusterMap.History)}, nil)
 }
 
 // handleScanResult is never called, because the operation starts no scan.
@@ -93,14 +93,10 @@ func (r *restoreChangeOperation) failOperation(g *Gateway, err *dcb.Error) {
 }
 
 func (g *Gateway) handleRestoreMismatch(a *appendOperation) {
-	err := newRestoreInProgressError()
+	err := backend.NewRestoreInProgressError()
 	if a.isRestore {
 		err = dcb.Errorf(dcb.CodeFenced, "another command has started, taken over or ended a restore or import on this cluster")
 	}
 	g.leaveCommitBatch(a)
 	a.failOperation(g, err)
-}
-
-func newRestoreInProgressError() *dcb.Error {
-	return dcb.Errorf(dcb.CodeUnavailable, "the cluster's history is incomplete, because a restore or import has not finished")
 }

@@ -23,11 +23,11 @@ func (l lane) SubmitAppends(calls []backend.AppendCall) {
 }
 
 func (l lane) SubmitReads(calls []backend.ReadCall) {
-	submitCalls(l, calls, newReadOperation)
+	submitCalls(l, guardBarePositions(l.gateway, calls), newReadOperation)
 }
 
 func (l lane) SubmitCounts(calls []backend.CountCall) {
-	submitCalls(l, calls, newCountOperation)
+	submitCalls(l, guardBarePositions(l.gateway, calls), newCountOperation)
 }
 
 func (l lane) SubmitKeyLookups(calls []backend.KeyCall) {

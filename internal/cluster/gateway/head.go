@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -89,7 +90,7 @@ func (g *Gateway) handleHeadReply(from protocol.NodeID, reply *protocol.HeadRepl
 		switch waiting := waiter.consumer.getOperation(); {
 		case waiting.finished:
 		case reply.Restore.IsInProgress() && !waiting.runsDuringRestore:
-			waiter.consumer.failOperation(g, newRestoreInProgressError())
+			waiter.consumer.failOperation(g, backend.NewRestoreInProgressError())
 		default:
 			waiter.consumer.handleHead(g, reply.Head)
 		}

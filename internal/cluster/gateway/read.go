@@ -97,7 +97,7 @@ func (r *readOperation) mergeTypeOnlyItem(item readItem) bool {
 }
 
 func (r *readOperation) startOperation(g *Gateway) {
-	if head := r.call.Request.Head; head != 0 && r.checkPositions(g.head) == nil {
+	if head := r.call.Request.Head; head > r.call.BarePosition && r.checkPositions(g.head) == nil {
 		r.handleHead(g, g.head)
 	} else if queue := g.runningReads.rereads.findQueue(r); queue != nil {
 		queue.addRead(g, r)

@@ -138,6 +138,9 @@ func (l *leader) checkRequest(request *protocol.CommitRequest, tracked *leaderLe
 	case !l.areQuorumsValid(request.Partitions, batch.MapVersion):
 		l.env.Probe("sequencer_map_outdated")
 		*refusal = protocol.Verdict{Code: protocol.VerdictRetry}
+	case batch.MapVersion < l.clusterMap.Restore.Version:
+		// The gateway has checked the request's positions against an earlier fork.
+		*refusal = protocol.Verdict{Code: protocol.VerdictRetry}
 	case request.IsFence && request.Writer.Chain == 0:
 		if l.window.CheckKey(request, refusal) {
 			l.fenceKey(request)

@@ -53,9 +53,22 @@ func iterateUsages(request any, sharedPosition uint64) iter.Seq[usage] {
 // histories agree on them. They do through sharedPosition. request points to a request of package dcb.
 func CheckBarePositions(request any, sharedPosition uint64) error {
 	for used := range iterateUsages(request, sharedPosition) {
-		return dcb.Errorf(dcb.CodeInvalidArgument, "%s is the bare position %d, but a restore or recovery has assigned the positions beyond %d again; "+
-			"send the ID of the cluster that returned the position in the header %s (Go: Config.ClusterID, TypeScript: clusterId, command line: --cluster-id)",
-			used.field, used.position, sharedPosition, dcb.ClusterIDHeader)
+		return NewBarePositionError(used.field, used.position, sharedPosition)
 	}
 	return nil
+}
+
+// GetHighestPosition returns the least sharedPosition with which request passes CheckBarePositions.
+func GetHighestPosition(request any) (highest uint64) {
+	for used := range iterateUsages(request, 0) {
+		highest = max(highest, used.position)
+	}
+	return highest
+}
+
+// NewBarePositionError refuses position, the value of field, which exceeds sharedPosition.
+func NewBarePositionError(field string, position, sharedPosition uint64) *dcb.Error {
+	return dcb.Errorf(dcb.CodeInvalidArgument, "%s is the bare position %d, but a restore or recovery has assigned the positions beyond %d again; "+
+		"send the ID of the cluster that returned the position in the header %s (Go: Config.ClusterID, TypeScript: clusterId, command line: --cluster-id)",
+		field, position, sharedPosition, dcb.ClusterIDHeader)
 }

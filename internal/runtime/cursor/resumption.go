@@ -8,10 +8,12 @@ import (
 )
 
 // Resumption continues one subscriber from marks, which may come from another
-// division of the events. It is immutable.
+// division of the events. Its methods do not modify it.
 type Resumption struct {
 	// Start is the position through which all of the subscriber's events were delivered.
-	Start  uint64
+	Start uint64
+	// IsBare is set if the subscriber has not named the history of Start.
+	IsBare bool
 	member *dcb.Group
 	// overlapping holds the marks that may cover events of member.
 	overlapping []Mark

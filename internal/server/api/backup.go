@@ -68,13 +68,23 @@ func decodeRecord(record protocol.CommittedRecord) (*tagstorev1.StoredAppend, er
 }
 
 func (b *backupService) GetRestoreState(ctx context.Context, _ *tagstorev1.GetRestoreStateRequest) (*tagstorev1.RestoreState, error) {
-	return b.submitRestoreChange(ctx, nil)
+	return b.submitRestoreChange(ctx, RightAdmin, nil)
+}
+
+func (b *backupService) GetSourceState(ctx context.Context, _ *tagstorev1.GetRestoreStateRequest) (*tagstorev1.RestoreState, error) {
+	state, err := b.submitRestoreChange(ctx, RightBackup, nil)
+	if state.GetSourceId() != 0 {
+		return nil, tagstorev1.ToGRPCError(backend.NewRestoreInProgressError())
+	}
+	return state, err
 }
 
 func (b *backupService) ChangeRestoreState(ctx context.Context, request *tagstorev1.ChangeRestoreStateRequest) (*tagstorev1.RestoreState, error) {
-	return b.submitRestoreChange(ctx, &protocol.RestoreChange{
-		ExpectedVersion: request.ExpectedVersion, SourceID: request.SourceId, InheritsPositions: request.InheritsPositions,
-	})
+	change := &protocol.RestoreChange{ExpectedVersion: request.ExpectedVersion, SourceID: request.SourceId, InheritsPositions: request.InheritsPositions}
+	if request.SharedPosition != nil {
+		change.Fork = new(protocol.NewFork(*request.SharedPosition))
+	}
+	return b.submitRestoreChange(ctx, RightAdmin, change)
 }
 
 // validRequest stands for a request that has no invalid values.
@@ -82,15 +92,21 @@ type validRequest struct{}
 
 func (validRequest) Validate() error { return nil }
 
-func (b *backupService) submitRestoreChange(ctx context.Context, change *protocol.RestoreChange) (*tagstorev1.RestoreState, error) {
-	if err := b.server.admitRequest(getCaller(ctx), RightAdmin, validRequest{}); err != nil {
+func (b *backupService) submitRestoreChange(ctx context.Context, right Right, change *protocol.RestoreChange) (*tagstorev1.RestoreState, error) {
+	if err := b.server.admitRequest(getCaller(ctx), right, validRequest{}); err != nil {
 		return nil, tagstorev1.ToGRPCError(err)
 	}
 	state, err := backend.Await(ctx, b.server.config.Archive.SubmitRestoreChanges, change, dcb.CodeOutcomeUnknown)
 	if err != nil {
 		return nil, tagstorev1.ToGRPCError(err)
 	}
-	return &tagstorev1.RestoreState{Version: state.Version, SourceId: state.SourceID, ChangePosition: state.Position, Head: state.Head}, nil
+	response := &tagstorev1.RestoreState{
+		Version: state.Version, SourceId: state.SourceID, ChangePosition: state.Position, Head: state.Head, ClusterId: b.server.config.GetClusterID(),
+	}
+	if state.SharedPosition != protocol.NoFork {
+		response.SharedPosition = &state.SharedPosition
+	}
+	return response, nil
 }
 
 // pendingBatch collects the results of one AppendBatch.

@@ -3,12 +3,16 @@ package api
 import (
 	"cmp"
 	"context"
-	"math"
 	"net/http"
 	"strconv"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/cursor"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // A restored, recovered or new cluster assigns the positions of its predecessor again, so a
@@ -54,24 +58,52 @@ func (s *Server) exchangeClusterID(ctx context.Context, writer http.ResponseWrit
 	return marked, err
 }
 
-// getFork reports whether the node knows of an earlier history, and through which position that equals the current one.
+// getFork reports whether the node knows of an earlier history, and through which position that certainly equals the current one.
 func (s *Server) getFork() (sharedPosition uint64, isForked bool) {
-	sharedPosition, err := s.config.GetSharedPosition()
-	return sharedPosition, err == nil && sharedPosition != math.MaxUint64
+	sharedPosition, _ = s.config.GetSharedPosition()
+	return sharedPosition, sharedPosition != protocol.NoFork
 }
 
-// admitPositions is admitRequest for a request with positions, whose history the caller may have named.
-func (s *Server) admitPositions(caller *Token, right Right, request interface{ Validate() error }, isHistoryNamed bool) error {
+// getFinalSharedPosition returns protocol.NoFork during a restore, whose end only the lanes learn in time.
+func (s *Server) getFinalSharedPosition() uint64 {
+	if shared, isFinal := s.config.GetSharedPosition(); isFinal {
+		return shared
+	}
+	return protocol.NoFork
+}
+
+// admitPositions is admitRequest for a request with positions, whose history the caller may
+// have named. The lane repeats the check of barePosition, which is for backend.Call.
+func (s *Server) admitPositions(caller *Token, right Right, request interface{ Validate() error }, isHistoryNamed bool) (barePosition uint64, err error) {
 	if err := s.admitRequest(caller, right, request); err != nil || isHistoryNamed {
-		return err
+		return 0, err
 	}
-	// Until the node knows its history, shared is 0.
-	shared, err := s.config.GetSharedPosition()
-	if shared == math.MaxUint64 {
-		return nil
+	barePosition = cursor.GetHighestPosition(request)
+	if shared := s.getFinalSharedPosition(); barePosition > shared {
+		return 0, cursor.CheckBarePositions(request, shared)
 	}
-	if refusal := cursor.CheckBarePositions(request, shared); refusal != nil {
-		return cmp.Or(err, refusal)
+	return barePosition, nil
+}
+
+// admitUnaryPositions is admitPositions for the caller of ctx. It returns the context for the calls to a lane.
+func (s *Server) admitUnaryPositions(ctx context.Context, right Right, request interface{ Validate() error }) (context.Context, error) {
+	barePosition, err := s.admitPositions(getCaller(ctx), right, request, namesHistory(ctx))
+	return backend.WithBarePosition(ctx, barePosition), err
+}
+
+// updateHistory returns info, or a copy if the node has since learned its cluster ID or another fork.
+func (s *Server) updateHistory(info *tagstorev1.GatewayInfo) *tagstorev1.GatewayInfo {
+	clusterID := info.ClusterId
+	if clusterID == "" {
+		clusterID = s.config.GetClusterID()
 	}
-	return nil
+	shared, isForked := s.getFork()
+	if clusterID == info.ClusterId && isForked == (info.SharedPosition != nil) && (!isForked || shared == info.GetSharedPosition()) {
+		return info
+	}
+	updated := proto.CloneOf(info)
+	if updated.ClusterId, updated.SharedPosition = clusterID, nil; isForked {
+		updated.SharedPosition = new(shared)
+	}
+	return updated
 }

@@ -81,7 +81,7 @@ func attachMissedEvents(conflict error, page dcb.ReadPage, readError error) erro
 func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest) (result dcb.AppendResult, err error) {
 	defer s.metrics.appends.observeSince(time.Now(), &err)
 	caller := getCaller(ctx)
-	if err := s.admitPositions(caller, RightAppend, request, namesHistory(ctx)); err != nil {
+	if ctx, err = s.admitUnaryPositions(ctx, RightAppend, request); err != nil {
 		return result, err
 	}
 	if request.Condition != nil && request.Condition.Chain != nil {
@@ -107,7 +107,7 @@ func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest) (
 func (s *Server) readEvents(ctx context.Context, account *readbudget.Account, request *dcb.ReadRequest, deliver func(dcb.ReadPage) error) (err error) {
 	defer account.Close()
 	defer s.metrics.reads.observeSince(time.Now(), &err)
-	if err := s.admitPositions(getCaller(ctx), RightRead, request, namesHistory(ctx)); err != nil {
+	if ctx, err = s.admitUnaryPositions(ctx, RightRead, request); err != nil {
 		return err
 	}
 	return account.DeliverPages(*request, paging.Source{ReadPage: s.newPageReader(ctx, account)}, deliver)
@@ -117,7 +117,7 @@ func (s *Server) readEvents(ctx context.Context, account *readbudget.Account, re
 func (s *Server) readFirstPage(ctx context.Context, account *readbudget.Account, request *dcb.ReadRequest, deliver func(dcb.ReadPage) error) (err error) {
 	defer account.Close()
 	defer s.metrics.reads.observeSince(time.Now(), &err)
-	if err := s.admitPositions(getCaller(ctx), RightRead, request, namesHistory(ctx)); err != nil {
+	if ctx, err = s.admitUnaryPositions(ctx, RightRead, request); err != nil {
 		return err
 	}
 	page, err := s.newPageReader(ctx, account)(request)
@@ -135,7 +135,7 @@ func (s *Server) newPageReader(ctx context.Context, account *readbudget.Account)
 
 func (s *Server) countEvents(ctx context.Context, request *dcb.CountRequest) (result dcb.CountResult, err error) {
 	defer s.metrics.counts.observeSince(time.Now(), &err)
-	if err := s.admitPositions(getCaller(ctx), RightRead, request, namesHistory(ctx)); err != nil {
+	if ctx, err = s.admitUnaryPositions(ctx, RightRead, request); err != nil {
 		return result, err
 	}
 	return runCall(ctx, s.pools.reads, callCost+estimateItemsCost(request.Items), s.selectLane(&s.unaryCallCount).SubmitCounts, request, dcb.CodeUnavailable)

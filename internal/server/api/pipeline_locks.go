@@ -22,7 +22,7 @@ func (t *Token) describeCaller() backend.Caller {
 }
 
 func (p *pipeline) collectLockRequest(call *pipelineCall, request *dcb.LockRequest) error {
-	err := call.admitRequest(lockRights, request)
+	_, err := call.admitRequest(lockRights, request)
 	if err == nil {
 		p.hasRequestedLocks = true
 		p.locks = append(p.locks, backend.LockCall{Client: &p.lockClient, Request: request, Done: func(grant dcb.LockGrant, err error) {

@@ -205,7 +205,7 @@ func (p *pipeline) admitCall(call *pipelineCall, decoded decodedCall) error {
 	}
 }
 
-func (c *pipelineCall) admitRequest(right Right, request interface{ Validate() error }) error {
+func (c *pipelineCall) admitRequest(right Right, request interface{ Validate() error }) (barePosition uint64, err error) {
 	p := c.pipeline
 	isHistoryNamed := c.origin == tagstorev1.PositionOrigin_POSITION_ORIGIN_THIS_CLUSTER || c.origin == 0 && p.namesHistory
 	return p.server.admitPositions(p.caller, right, request, isHistoryNamed)
@@ -214,11 +214,12 @@ func (c *pipelineCall) admitRequest(right Right, request interface{ Validate() e
 func collectCall[Request interface{ Validate() error }, Result any](
 	call *pipelineCall, calls *[]backend.Call[Request, Result], right Right, request Request, done func(Result, error),
 ) error {
-	if err := call.admitRequest(right, request); err != nil {
+	barePosition, err := call.admitRequest(right, request)
+	if err != nil {
 		return err
 	}
 	p := call.pipeline
-	collected := backend.Call[Request, Result]{Request: request, Done: done, Caller: p.lockClient.Caller, Context: p.ctx}
+	collected := backend.Call[Request, Result]{Request: request, Done: done, Caller: p.lockClient.Caller, Context: p.ctx, BarePosition: barePosition}
 	if call.deadlineMilliseconds != 0 {
 		if collected.Timeout = convertClock(call.deadlineMilliseconds) - p.now.Sub(p.clockOrigin); collected.Timeout <= 0 {
 			return backend.ErrCallEnded

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -66,7 +67,8 @@ func (p *pipeline) takeFinished(buffer []*pipelineCall) (calls []*pipelineCall, 
 }
 
 func (p *pipeline) sendResponses(ctx context.Context) error {
-	sentInfo := p.server.info.getFresh()
+	cachedInfo := p.server.info.getFresh()
+	sentInfo := p.server.updateHistory(cachedInfo)
 	client, redirect := p.server.clients.AddClient(getMobility(ctx))
 	defer client.Close()
 	err := p.stream.Send(&tagstorev1.PipelineResponse{Gateway: sentInfo, MoveTo: redirect, AppendWindow: p.getAppendWindow(), FallbackGateway: client.GetFallback()})
@@ -76,7 +78,11 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 		case <-p.sendSignal:
 			var notices []*tagstorev1.YieldNotice
 			calls, notices = p.takeFinished(calls)
-			if err = p.sendResults(calls); err == nil && len(notices) > 0 {
+			// A client needs the history of a position before the position.
+			if info := p.server.updateHistory(sentInfo); info != sentInfo {
+				sentInfo, err = info, p.sendResponse(&tagstorev1.PipelineResponse{Gateway: info})
+			}
+			if err = cmp.Or(err, p.sendResults(calls)); err == nil && len(notices) > 0 {
 				err = p.sendResponse(&tagstorev1.PipelineResponse{YieldNotices: notices})
 			}
 			client.AddCalls(len(calls))
@@ -85,8 +91,9 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 			err = p.sendResponse(&tagstorev1.PipelineResponse{MoveTo: address})
 		case <-heartbeats:
 			heartbeat := &tagstorev1.PipelineResponse{FallbackGateway: client.GetFallback(), AppendWindow: p.getAppendWindow()}
-			if info := p.server.info.latest.Load(); info != sentInfo {
-				heartbeat.Gateway, sentInfo = info, info
+			if info := p.server.info.latest.Load(); info != cachedInfo {
+				cachedInfo, sentInfo = info, p.server.updateHistory(info)
+				heartbeat.Gateway = sentInfo
 			}
 			p.server.info.startRefresh()
 			err = p.sendResponse(heartbeat)

@@ -46,8 +46,9 @@ type Config struct {
 	MemoryBytes int64
 	// GetClusterID, if set, returns the ClusterID of the status without blocking.
 	GetClusterID func() string
-	// GetSharedPosition, if set, returns the position beyond which an earlier history may have had other events.
-	GetSharedPosition func() (uint64, error)
+	// GetSharedPosition, if set, returns the position beyond which an earlier history may have had other events,
+	// or protocol.NoFork. Unless isFinal is set, a restore is in progress, which may end with a higher one.
+	GetSharedPosition func() (position uint64, isFinal bool)
 	// Archive serves the Backup service. It is set whenever Lanes is not empty.
 	Archive backend.Archive
 	// Tokens are the accepted credentials. Without any, every caller has all rights.
@@ -97,7 +98,7 @@ func New(config Config) *Server {
 		config.GetClusterID = func() string { return "" }
 	}
 	if config.GetSharedPosition == nil {
-		config.GetSharedPosition = func() (uint64, error) { return math.MaxUint64, nil }
+		config.GetSharedPosition = func() (uint64, bool) { return math.MaxUint64, true }
 	}
 	if config.HealthMetrics == nil {
 		config.HealthMetrics = prometheus.NewRegistry()
@@ -112,10 +113,11 @@ func New(config Config) *Server {
 		pools:         newPools(config.MemoryBytes, len(config.Lanes)),
 		mux:           http.NewServeMux(),
 		grpcRights: map[string]Right{
-			tagstorev1.EventStore_Append_FullMethodName:   RightAppend,
-			tagstorev1.EventStore_Status_FullMethodName:   RightMonitor,
-			tagstorev1.Backup_ReadAppends_FullMethodName:  RightBackup,
-			tagstorev1.EventStore_Pipeline_FullMethodName: rightConnect, // Each call is checked.
+			tagstorev1.EventStore_Append_FullMethodName:     RightAppend,
+			tagstorev1.EventStore_Status_FullMethodName:     RightMonitor,
+			tagstorev1.Backup_ReadAppends_FullMethodName:    RightBackup,
+			tagstorev1.Backup_GetSourceState_FullMethodName: RightBackup,
+			tagstorev1.EventStore_Pipeline_FullMethodName:   rightConnect, // Each call is checked.
 		},
 	}
 	s.info.build = s.buildGatewayInfo

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
 	"github.com/wildgate/tagstore/internal/runtime/cursor"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 )
@@ -36,17 +37,15 @@ func (s *Server) resolvePosition(position uint64, group *dcb.Group, namesCluster
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "after is the bare position %d, which does not tell for which group it is valid; pass the member's cursor, "+
 			"or %[1]d@CLUSTER_ID if all of this member's events through it were handled", position)
 	}
-	if position > 0 && !namesCluster {
-		shared, err := s.config.GetSharedPosition()
-		if err != nil {
-			return nil, err
-		}
-		if position > shared {
-			return nil, dcb.Errorf(dcb.CodeInvalidArgument, "after is the bare position %d, but a restore or recovery has assigned the positions beyond %d again; "+
-				"pass the subscription's cursor, or %[1]d@CLUSTER_ID with the ID of the cluster that returned the position", position, shared)
-		}
+	if shared := s.getFinalSharedPosition(); position > shared && !namesCluster {
+		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "after is the bare position %d, but a restore or recovery has assigned the positions beyond %d again; "+
+			"pass the subscription's cursor, or %[1]d@CLUSTER_ID with the ID of the cluster that returned the position", position, shared)
 	}
-	return cursor.Resume([]cursor.Mark{{Position: position}}, group)
+	start, err := cursor.Resume([]cursor.Mark{{Position: position}}, group)
+	if err == nil {
+		start.IsBare = !namesCluster
+	}
+	return start, err
 }
 
 // subscribeToEvents serves a request that resolveStart has accepted.
@@ -59,7 +58,9 @@ func (s *Server) subscribeToEvents(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.lifetime, cancel)()
-	request.After, request.Cursor = start.Start, ""
+	if request.After, request.Cursor = start.Start, ""; start.IsBare {
+		ctx = backend.WithBarePosition(ctx, start.Start)
+	}
 	err := s.hub.Subscribe(ctx, account, request, func(update dcb.Update) error {
 		return deliver(start.CompleteUpdate(update, s.config.GetClusterID()))
 	})

@@ -50,9 +50,11 @@ func (s *Store) beginBackup(ctx context.Context, path string) (*directory, error
 	if err := d.verifyChecksums(ctx, 0, d.getEnd()); err != nil {
 		return nil, fmt.Errorf("%w; replace that file with an intact copy, or back up into an empty directory", err)
 	}
-	if d.Position, err = s.Client.Head(ctx); err != nil {
+	source, err := s.getSourceState(ctx)
+	if err != nil {
 		return nil, err
 	}
+	d.Position, d.ClusterID, d.SharedPosition = source.Head, source.ClusterId, selectEarlierFork(d.SharedPosition, source.SharedPosition)
 	if d.Position < d.getEnd() {
 		return nil, fmt.Errorf("the store ends at position %d, before the backup's %d; use an empty directory", d.Position, d.getEnd())
 	}

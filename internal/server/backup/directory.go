@@ -29,6 +29,10 @@ type directory struct {
 	// Position is the head that the latest backup set out to reach. The backup
 	// is complete when Segments reach it.
 	Position uint64 `json:"position"`
+	// ClusterID is that of the latest source. The fourth release and earlier ones wrote neither it nor SharedPosition.
+	ClusterID string `json:"clusterId,omitempty"`
+	// SharedPosition, if set, is the position beyond which a predecessor of the source may have had other events.
+	SharedPosition *uint64 `json:"sharedPosition,omitempty"`
 	// Segments cover the positions from 1 without a gap.
 	Segments []segment `json:"segments"`
 }

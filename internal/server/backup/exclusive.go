@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -12,40 +14,74 @@ import (
 // histories themselves, so a backup that has been extended can resume it.
 const backupSourceID = 1
 
+var errOtherSource = errors.New("the cluster has an unfinished restore or import of other data; finish that, or run `tagstore cancel-restore`")
+
 // exclusiveWrite is a restore or import during which the cluster refuses all other
 // clients. That state is in the sequencer's log, so it outlasts this process and
 // any restart of the cluster. Each change fences the appends of earlier versions.
 type exclusiveWrite struct {
 	store *Store
-	// state is the latest one that the cluster reported.
-	state *tagstorev1.RestoreState
+	// state is the latest one that the cluster reported, and initial the first.
+	state, initial *tagstorev1.RestoreState
 }
 
 func (s *Store) newExclusiveWrite(ctx context.Context) (*exclusiveWrite, error) {
-	w := &exclusiveWrite{store: s}
-	return w, s.retryOnGateways(ctx, func(ctx context.Context, service tagstorev1.BackupClient, _ func()) (err error) {
-		w.state, err = service.GetRestoreState(ctx, &tagstorev1.GetRestoreStateRequest{})
-		return err
-	})
+	state, err := s.GetRestoreState(ctx)
+	return &exclusiveWrite{store: s, state: state, initial: state}, err
 }
 
 func (w *exclusiveWrite) isInProgress() bool { return w.state.SourceId != 0 }
 
+// getSharedPosition returns protocol.NoFork for nil.
+func getSharedPosition(position *uint64) uint64 {
+	if position == nil {
+		return protocol.NoFork
+	}
+	return *position
+}
+
+// selectEarlierFork returns the lower of two shared positions, either of which may be nil.
+func selectEarlierFork(first, second *uint64) *uint64 {
+	if getSharedPosition(second) < getSharedPosition(first) {
+		return second
+	}
+	return first
+}
+
 // beginWrite starts or resumes the write of sourceID. It replaces that of another source only if it has written nothing.
-func (w *exclusiveWrite) beginWrite(ctx context.Context, sourceID uint64) error {
-	if w.state.SourceId == sourceID {
+// sourceShared is the shared position of the source's history. The cluster records it first, so that it outlasts a cancellation.
+func (w *exclusiveWrite) beginWrite(ctx context.Context, sourceID uint64, sourceShared *uint64) error {
+	request := &tagstorev1.ChangeRestoreStateRequest{SourceId: sourceID}
+	if getSharedPosition(sourceShared) < getSharedPosition(w.state.SharedPosition) {
+		request.SharedPosition = sourceShared
+	} else if w.state.SourceId == sourceID {
 		return nil
 	}
-	return w.changeState(ctx, sourceID, false)
+	return w.changeState(ctx, request)
 }
 
-// endWrite lets the cluster serve clients again.
-func (w *exclusiveWrite) endWrite(ctx context.Context, inheritsPositions bool) error {
-	return explainInterruption(w.changeState(ctx, 0, inheritsPositions))
+// getInheritedPosition returns the shared position that remains once the store, which ended at
+// startPosition, continues the source. A fork at startPosition is void: no position was assigned again.
+func (w *exclusiveWrite) getInheritedPosition(startPosition uint64, sourceShared *uint64) uint64 {
+	if own := getSharedPosition(w.state.SharedPosition); own < startPosition {
+		return min(own, getSharedPosition(sourceShared))
+	}
+	return getSharedPosition(sourceShared)
 }
 
-func (w *exclusiveWrite) changeState(ctx context.Context, sourceID uint64, inheritsPositions bool) error {
-	request := &tagstorev1.ChangeRestoreStateRequest{ExpectedVersion: w.state.Version, SourceId: sourceID, InheritsPositions: inheritsPositions}
+// endCopy ends a write that has kept the positions of its source. Unless isComplete is set, the source may have had further events.
+func (w *exclusiveWrite) endCopy(ctx context.Context, sourceShared *uint64, isComplete bool) error {
+	inherited := w.getInheritedPosition(w.state.ChangePosition, sourceShared)
+	return explainInterruption(w.changeState(ctx, &tagstorev1.ChangeRestoreStateRequest{SharedPosition: &inherited, InheritsPositions: !isComplete}))
+}
+
+// endWrite lets the cluster serve clients again, with the shared position that it had before this run.
+func (w *exclusiveWrite) endWrite(ctx context.Context) error {
+	return explainInterruption(w.changeState(ctx, &tagstorev1.ChangeRestoreStateRequest{SharedPosition: new(getSharedPosition(w.initial.SharedPosition))}))
+}
+
+func (w *exclusiveWrite) changeState(ctx context.Context, request *tagstorev1.ChangeRestoreStateRequest) error {
+	request.ExpectedVersion = w.state.Version
 	err := w.store.retryOnGateways(ctx, func(ctx context.Context, service tagstorev1.BackupClient, _ func()) error {
 		state, err := service.ChangeRestoreState(ctx, request)
 		if err == nil {
@@ -53,16 +89,19 @@ func (w *exclusiveWrite) changeState(ctx context.Context, sourceID uint64, inher
 		}
 		return err
 	})
-	if err == nil && w.state.SourceId != sourceID {
-		return errors.New("the cluster has an unfinished restore or import of other data; finish that, or run `tagstore cancel-restore`")
+	if err == nil && w.state.SourceId != request.SourceId {
+		return errOtherSource
 	}
 	return err
 }
 
 // explainInterruption adds to err, unless it is nil, the state in which it leaves the cluster.
 func explainInterruption(err error) error {
-	if err == nil {
-		return nil
+	switch {
+	case err == nil || errors.Is(err, errOtherSource):
+		return err
+	case dcb.GetCode(err) == dcb.CodeFenced:
+		return fmt.Errorf("%w; `tagstore status` shows whether one is still unfinished", err)
 	}
 	return fmt.Errorf("%w; the cluster refuses clients until this command succeeds, or until `tagstore cancel-restore`", err)
 }
@@ -76,9 +115,8 @@ func (s *Store) CancelRestore(ctx context.Context) (head uint64, err error) {
 	if !w.isInProgress() {
 		return 0, errors.New("the cluster has no unfinished restore or import")
 	}
-	err = w.endWrite(ctx, keepsSourcePositions(w.state.SourceId) && w.state.Head > w.state.ChangePosition)
+	err = explainInterruption(w.changeState(ctx, &tagstorev1.ChangeRestoreStateRequest{
+		SharedPosition: new(getSharedPosition(w.state.SharedPosition)), InheritsPositions: (&protocol.Restore{SourceID: w.state.SourceId}).KeepsPositions(),
+	}))
 	return w.state.Head, err
 }
-
-// keepsSourcePositions decodes the lowest bit of a source ID.
-func keepsSourcePositions(sourceID uint64) bool { return sourceID&1 == 1 }

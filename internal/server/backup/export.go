@@ -17,6 +17,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/jsonfile"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
 // encoderCount is the number of goroutines that encode one page.
@@ -43,24 +44,28 @@ func (s *Store) ExportLines(ctx context.Context, output io.Writer, after uint64)
 
 // exportPages continues, from resumeAfter, the export of the events that follow after.
 func (s *Store) exportPages(ctx context.Context, after, resumeAfter uint64, write func(lines []byte, lastPosition uint64) error) (Summary, error) {
-	// A count refuses a position that may come from a lost history, unless the client has received it as the head.
-	_, refusal := s.Client.Count(ctx, dcb.CountRequest{After: after})
-	head, err := s.Client.Head(ctx)
+	source, err := s.getSourceState(ctx)
 	if err != nil {
 		return Summary{}, err
 	}
+	head := source.Head
 	if after > head {
 		return Summary{}, fmt.Errorf("--after is %d, but the store ends at position %d", after, head)
 	}
-	if refusal != nil {
-		return Summary{}, refusal
+	// A count refuses a position that may come from a lost history, unless the client is configured with the cluster ID.
+	err = s.retryOnGateways(ctx, func(ctx context.Context, _ tagstorev1.BackupClient, _ func()) error {
+		_, err := s.Client.Count(ctx, dcb.CountRequest{After: after})
+		return err
+	})
+	if err != nil {
+		return Summary{}, err
 	}
 	if after == head {
 		// A blank line distinguishes an export without events from one that failed at once.
 		return Summary{Position: head}, write([]byte("\n"), head)
 	}
 	return Summary{EventCount: head - resumeAfter, Position: head}, s.readAppends(ctx, resumeAfter, head, func(page []*storedAppend) error {
-		lines, err := encodePage(page, exportRange{After: after, Through: head})
+		lines, err := encodePage(page, exportRange{After: after, Through: head, SharedPosition: source.SharedPosition})
 		if err != nil {
 			return err
 		}
@@ -137,15 +142,15 @@ func (s *Store) completeFile(ctx context.Context, file *os.File, checkpointPath 
 // checkpoint is missing, belongs to another export or does not match the file.
 // It writes the bytes that remain to checksum.
 func (s *Store) restoreCheckpoint(ctx context.Context, file *os.File, checksum hash.Hash, path string, after uint64) (checkpoint exportCheckpoint, err error) {
-	status, statusError := s.Client.Status(ctx)
+	source, stateError := s.getSourceState(ctx)
 	_, readError := jsonfile.Read(path, &checkpoint)
 	_, copyError := io.Copy(checksum, io.NewSectionReader(file, 0, checkpoint.ByteCount))
-	if err := errors.Join(statusError, readError, copyError); err != nil {
+	if err := errors.Join(stateError, readError, copyError); err != nil {
 		return checkpoint, err
 	}
-	if checkpoint.ClusterID != status.ClusterID || checkpoint.After != after || checkpoint.SHA256 != hex.EncodeToString(checksum.Sum(nil)) {
+	if checkpoint.ClusterID != source.ClusterId || checkpoint.After != after || checkpoint.SHA256 != hex.EncodeToString(checksum.Sum(nil)) {
 		checksum.Reset()
-		checkpoint = exportCheckpoint{ClusterID: status.ClusterID, After: after, Position: after}
+		checkpoint = exportCheckpoint{ClusterID: source.ClusterId, After: after, Position: after}
 	}
 	return checkpoint, errors.Join(jsonfile.Write(path, checkpoint), file.Truncate(checkpoint.ByteCount))
 }

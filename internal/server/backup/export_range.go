@@ -16,6 +16,8 @@ var errUnknownExportEnd = errors.New("the file has the format of an earlier rele
 type exportRange struct {
 	After   uint64 `json:"after"`
 	Through uint64 `json:"through"`
+	// SharedPosition is as in a backup's manifest.
+	SharedPosition *uint64 `json:"sharedPosition,omitempty"`
 }
 
 // exportChecker verifies that a file has all lines of each export in it, in order.

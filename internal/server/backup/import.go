@@ -26,6 +26,8 @@ type importPlan struct {
 	first      *storedAppend
 	eventCount uint64
 	hasKeys    bool
+	// sharedPosition is that of the exported history, if the import keeps its positions.
+	sharedPosition *uint64
 	// keyPrefix is derived from all events and keys of the file, and not from
 	// its formatting. It starts the key of each line that has none.
 	keyPrefix string
@@ -61,18 +63,22 @@ func (s *Store) ImportLines(ctx context.Context, input io.ReadSeeker, options Im
 		}
 		return summary, err
 	}
-	if err := write.beginWrite(ctx, plan.sourceID); err != nil {
+	if err := write.beginWrite(ctx, plan.sourceID, plan.sharedPosition); err != nil {
 		return Summary{}, err
 	}
 	summary, err := s.writeLines(ctx, plan, write.state.Version)
 	switch {
 	case isLineRefused(err) && summary == Summary{}:
-		return summary, errors.Join(err, write.endWrite(ctx, false))
+		return summary, errors.Join(err, write.endWrite(ctx))
 	case err != nil:
 		return summary, explainInterruption(err)
 	}
 	// A repetition of a finished import inherits no positions.
-	err = write.endWrite(ctx, options.KeepsPositions && plan.first.Position+plan.eventCount-1 > write.state.ChangePosition)
+	if options.KeepsPositions && plan.first.Position+plan.eventCount-1 > write.state.ChangePosition {
+		err = write.endCopy(ctx, plan.sharedPosition, false)
+	} else {
+		err = write.endWrite(ctx)
+	}
 	summary.Position = write.state.Head
 	return summary, err
 }
@@ -118,7 +124,12 @@ func (p *importPlan) parseInput(visit func(lineNumber int, stored *storedAppend)
 	if _, err := p.input.Seek(0, io.SeekStart); err != nil {
 		return err
 	}
-	return parseLines(io.LimitReader(p.input, p.inputBytes), p.options, visit)
+	return parseLines(io.LimitReader(p.input, p.inputBytes), p.options, func(parsed parsedAppend) error {
+		if p.options.KeepsPositions {
+			p.sharedPosition = selectEarlierFork(p.sharedPosition, parsed.export.SharedPosition)
+		}
+		return visit(parsed.lineNumber, parsed.storedAppend)
+	})
 }
 
 func (p *importPlan) validateInput(ctx context.Context, onProgress func(doneCount, totalCount uint64)) error {

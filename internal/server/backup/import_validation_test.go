@@ -52,7 +52,7 @@ func TestDamagedExportNeverYieldsPartOfAnAppend(t *testing.T) {
 	expectedCounts, appendCount := map[string]int{"a": 3, "b": 1, "c": 2}, 0
 	for _, content := range damaged {
 		// Only the appends that the parser yields matter, whether or not it fails later.
-		_ = parseLines(strings.NewReader(content), ImportOptions{AllowsPartial: true}, func(_ int, stored *storedAppend) error {
+		_ = parseLines(strings.NewReader(content), ImportOptions{AllowsPartial: true}, func(stored parsedAppend) error {
 			require.Len(t, stored.Events, expectedCounts[stored.IdempotencyKey], "%q", content)
 			appendCount++
 			return nil

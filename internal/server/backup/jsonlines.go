@@ -73,54 +73,57 @@ func appendLines(buffer []byte, stored *storedAppend, exported exportRange) ([]b
 	return buffer, nil
 }
 
+// parsedAppend is an append of a file, with what its first line tells about its origin.
+type parsedAppend struct {
+	*storedAppend
+	lineNumber int
+	export     exportRange
+}
+
 // lineParser validates lines and groups them into appends.
 type lineParser struct {
 	options ImportOptions
 	exports exportChecker
 	// open is the append of the latest line. openBytes is the size of its
 	// events, and openDataBytes that of their data.
-	open                     *storedAppend
+	open                     parsedAppend
 	openBytes, openDataBytes int
 	// previous is the latest line.
 	previous eventLine
 }
 
-// parseLines passes each append of input, with the number of its first line, to
-// visit. Positions and timestamps are 0 unless options.KeepsPositions is set.
-func parseLines(input io.Reader, options ImportOptions, visit func(lineNumber int, stored *storedAppend) error) error {
+// parseLines passes each append of input to visit.
+// Positions and timestamps are 0 unless options.KeepsPositions is set.
+func parseLines(input io.Reader, options ImportOptions, visit func(parsedAppend) error) error {
 	scanner := bufio.NewScanner(newTextReader(input))
 	scanner.Buffer(nil, maxLineBytes)
 	parser := lineParser{options: options, exports: exportChecker{hasExpectedCount: options.ExpectedEventCount != 0}}
-	lineNumber, openLineNumber := 1, 0
+	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
 		previous := parser.open
-		if err := parser.addLine(scanner.Bytes()); err != nil {
+		if err := parser.addLine(lineNumber, scanner.Bytes()); err != nil {
 			return fmt.Errorf("line %d: %s", lineNumber, strings.TrimPrefix(dcb.ConvertError(err).Message, "events[0]."))
 		}
-		if parser.open == previous {
-			continue
-		}
-		if previous != nil {
-			if err := visit(openLineNumber, previous); err != nil {
+		if parser.open.storedAppend != previous.storedAppend && previous.storedAppend != nil {
+			if err := visit(previous); err != nil {
 				return err
 			}
 		}
-		openLineNumber = lineNumber
 	}
 	switch err := scanner.Err(); {
 	case errors.Is(err, bufio.ErrTooLong):
 		return fmt.Errorf("line %d: the line exceeds %d bytes", lineNumber, maxLineBytes)
-	case err != nil || parser.open == nil:
+	case err != nil || parser.open.storedAppend == nil:
 		return err
 	case parser.expectsLine():
 		return fmt.Errorf("line %d: the file ends after %d of the %d events of the append that starts here",
-			openLineNumber, len(parser.open.Events), parser.previous.EventCount)
+			parser.open.lineNumber, len(parser.open.Events), parser.previous.EventCount)
 	default:
-		return cmp.Or(parser.exports.checkEnd(), visit(openLineNumber, parser.open))
+		return cmp.Or(parser.exports.checkEnd(), visit(parser.open))
 	}
 }
 
-func (p *lineParser) addLine(text []byte) error {
+func (p *lineParser) addLine(lineNumber int, text []byte) error {
 	switch trimmed := bytes.TrimSpace(bytes.TrimPrefix(text, []byte("\ufeff"))); {
 	case len(trimmed) == 0:
 		return nil
@@ -155,7 +158,8 @@ func (p *lineParser) addLine(text []byte) error {
 		return err
 	}
 	if p.previous = line; !continuesAppend {
-		p.open, p.openBytes, p.openDataBytes = stored, event.GetSize(), len(event.Data)
+		p.open = parsedAppend{storedAppend: stored, lineNumber: lineNumber, export: line.Export}
+		p.openBytes, p.openDataBytes = event.GetSize(), len(event.Data)
 		return nil
 	}
 	p.open.Events, p.openBytes = append(p.open.Events, stored.Events...), p.openBytes+event.GetSize()
@@ -199,7 +203,7 @@ func (p *lineParser) setPosition(stored *storedAppend, line *eventLine) error {
 	switch {
 	case line.Position == 0:
 		return errors.New("position is missing; --keep-positions requires it")
-	case p.open != nil && line.Position != p.open.GetLastPosition()+1:
+	case p.open.storedAppend != nil && line.Position != p.open.GetLastPosition()+1:
 		return fmt.Errorf("position is %d; expected %d", line.Position, p.open.GetLastPosition()+1)
 	case err != nil || stored.TimestampUnixMicros <= 0 || time.Until(timestamp) > maxClockSkew:
 		return fmt.Errorf("timestamp is %.60q; expected an RFC 3339 time between 1970 and now", line.Timestamp)

@@ -34,6 +34,9 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, options RestoreO
 		return Summary{}, err
 	}
 	head := write.state.Head
+	if !write.needsRestore(d, through, options) {
+		return Summary{SkippedCount: head, Position: head}, s.compareHistory(ctx, d, head, restoreAdvice)
+	}
 	if err := s.beginRestore(ctx, write, d, through); err != nil {
 		return Summary{}, err
 	}
@@ -53,7 +56,23 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, options RestoreO
 	if err != nil || options.StaysOffline {
 		return summary, explainInterruption(err)
 	}
-	return summary, write.endWrite(ctx, !options.IsComplete)
+	return summary, write.endCopy(ctx, d.SharedPosition, options.IsComplete)
+}
+
+// needsRestore is false if a restore would neither add an event nor change which positions are ambiguous.
+func (w *exclusiveWrite) needsRestore(d *directory, through uint64, options RestoreOptions) bool {
+	switch head := w.state.Head; {
+	case w.isInProgress() || head != through:
+		return true
+	case d.ClusterID == w.state.ClusterId:
+		return false
+	case options.StaysOffline:
+		return true
+	case options.IsComplete:
+		return w.getInheritedPosition(head, d.SharedPosition) != getSharedPosition(w.state.SharedPosition)
+	default:
+		return head == 0
+	}
 }
 
 // beginRestore compares the histories before it begins write, so that a wrong endpoint causes no outage.
@@ -66,7 +85,7 @@ func (s *Store) beginRestore(ctx context.Context, write *exclusiveWrite, d *dire
 	if err := s.compareHistory(ctx, d, head, restoreAdvice); err != nil {
 		return err
 	}
-	if err := write.beginWrite(ctx, backupSourceID); err != nil {
+	if err := write.beginWrite(ctx, backupSourceID, d.SharedPosition); err != nil {
 		return err
 	}
 	err := fmt.Errorf("another client appended at position %d; %s", head+1, restoreAdvice)
@@ -76,5 +95,5 @@ func (s *Store) beginRestore(ctx context.Context, write *exclusiveWrite, d *dire
 	if err == nil || isResumed || ctx.Err() != nil {
 		return explainInterruption(err)
 	}
-	return errors.Join(fmt.Errorf("%w; nothing was restored", err), write.endWrite(ctx, false))
+	return errors.Join(fmt.Errorf("%w; nothing was restored", err), write.endWrite(ctx))
 }

@@ -90,6 +90,24 @@ func (s *Store) retryOnGateways(ctx context.Context, run attempt) error {
 	}
 }
 
+// GetRestoreState returns the head, the shared position and the cluster ID, also during a restore.
+func (s *Store) GetRestoreState(ctx context.Context) (state *tagstorev1.RestoreState, err error) {
+	err = s.retryOnGateways(ctx, func(ctx context.Context, service tagstorev1.BackupClient, _ func()) (err error) {
+		state, err = service.GetRestoreState(ctx, &tagstorev1.GetRestoreStateRequest{})
+		return err
+	})
+	return state, err
+}
+
+// getSourceState is GetRestoreState for a store that is copied. It treats an unfinished restore as an outage.
+func (s *Store) getSourceState(ctx context.Context) (state *tagstorev1.RestoreState, err error) {
+	err = s.retryOnGateways(ctx, func(ctx context.Context, service tagstorev1.BackupClient, _ func()) (err error) {
+		state, err = service.GetSourceState(ctx, &tagstorev1.GetRestoreStateRequest{})
+		return err
+	})
+	return state, err
+}
+
 // sendValue sends value on channel unless ctx ends first.
 func sendValue[T any](ctx context.Context, channel chan<- T, value T) error {
 	select {

@@ -1,12 +1,10 @@
 package node
 
 import (
-	"cmp"
 	"context"
-	"math"
 
-	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/health"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/eventloop"
 )
 
@@ -19,16 +17,16 @@ func (n *Node) getClusterID() string {
 }
 
 // getSharedPosition implements api.Config.GetSharedPosition.
-func (n *Node) getSharedPosition() (uint64, error) {
+func (n *Node) getSharedPosition() (position uint64, isFinal bool) {
 	view := n.view.Load()
 	if view == nil {
-		return 0, dcb.Errorf(dcb.CodeUnavailable, "the node has not joined a cluster yet")
+		return protocol.NoFork, false
 	}
-	shared := cmp.Or(view.Map.Restore.InheritedPosition, math.MaxUint64)
-	if history := view.Map.History; history.Version != 0 {
-		shared = min(shared, history.SharedPosition)
+	restore := &view.Map.Restore
+	if position = restore.GetSharedPosition(&view.Map.History); restore.KeepsPositions() {
+		return min(position, restore.Position), false
 	}
-	return shared, nil
+	return position, true
 }
 
 // HistoryChanges delivers a value when the cluster has started a new history. The receiver must call Restart.

@@ -17,7 +17,8 @@ const (
 	// from oldestFormatVersion is read as it is. Version 2 changed the index runs and the log segments.
 	// Version 3 added the evidence of divergent history to the snapshot, the applied batches and the checkpoint.
 	// Version 4 added the history to the sequencer's entries and snapshot.
-	formatVersion       = 4
+	// Version 5 added a fork at position 0, and the fork of a restore's source, to both.
+	formatVersion       = 5
 	oldestFormatVersion = 1
 	// maxKnownPeerCount bounds the remembered peers, besides the voters.
 	maxKnownPeerCount = 8

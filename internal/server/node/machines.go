@@ -177,11 +177,12 @@ func (n *Node) deliverMessage(from protocol.Address, to protocol.Actor, message 
 // publishView runs as a step of the membership machine.
 func (n *Node) publishView(view *protocol.View) {
 	n.transport.SetClusterID(view.Map.ClusterID)
+	// The API must know the cluster ID before any lane answers a call.
+	n.view.Store(view)
 	for _, loop := range n.loops[protocol.ActorMembership+1:] {
 		if loop != nil {
 			loop.PostMessage(protocol.Address{Node: n.info.ID, Actor: protocol.ActorMembership}, view)
 		}
 	}
-	n.view.Store(view)
 	n.updateIdentity()
 }

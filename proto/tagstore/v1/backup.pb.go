@@ -366,10 +366,13 @@ type ChangeRestoreStateRequest struct {
 	ExpectedVersion uint64 `protobuf:"varint,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	// The next source_id of the state. 0 ends the restore.
 	SourceId uint64 `protobuf:"fixed64,2,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
-	// Records that the positions through the head come from another cluster's history.
+	// Records that another cluster's history may have had other events beyond the head.
 	InheritsPositions bool `protobuf:"varint,3,opt,name=inherits_positions,json=inheritsPositions,proto3" json:"inherits_positions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If set, replaces the shared_position of the state, as far as restores have caused it.
+	// inherits_positions then only lowers that. 2^64 - 1 removes it.
+	SharedPosition *uint64 `protobuf:"varint,4,opt,name=shared_position,json=sharedPosition,proto3,oneof" json:"shared_position,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ChangeRestoreStateRequest) Reset() {
@@ -423,15 +426,25 @@ func (x *ChangeRestoreStateRequest) GetInheritsPositions() bool {
 	return false
 }
 
+func (x *ChangeRestoreStateRequest) GetSharedPosition() uint64 {
+	if x != nil && x.SharedPosition != nil {
+		return *x.SharedPosition
+	}
+	return 0
+}
+
 type RestoreState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Increases with each change.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Identifies the data that is being restored. It is 0 unless a restore is in progress.
 	SourceId uint64 `protobuf:"fixed64,2,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
-	// The head at the latest change.
+	// The head at the latest change of source_id.
 	ChangePosition uint64 `protobuf:"varint,3,opt,name=change_position,json=changePosition,proto3" json:"change_position,omitempty"`
 	Head           uint64 `protobuf:"varint,4,opt,name=head,proto3" json:"head,omitempty"`
+	// If set, an earlier history may have had other events beyond this position.
+	SharedPosition *uint64 `protobuf:"varint,5,opt,name=shared_position,json=sharedPosition,proto3,oneof" json:"shared_position,omitempty"`
+	ClusterId      string  `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -494,6 +507,20 @@ func (x *RestoreState) GetHead() uint64 {
 	return 0
 }
 
+func (x *RestoreState) GetSharedPosition() uint64 {
+	if x != nil && x.SharedPosition != nil {
+		return *x.SharedPosition
+	}
+	return 0
+}
+
+func (x *RestoreState) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 var File_tagstore_v1_backup_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_backup_proto_rawDesc = "" +
@@ -518,20 +545,27 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\x14WriteAppendsResponse\x12-\n" +
 	"\x12acknowledged_count\x18\x01 \x01(\rR\x11acknowledgedCount\x122\n" +
 	"\x15duplicate_event_count\x18\x02 \x01(\x04R\x13duplicateEventCount\"\x18\n" +
-	"\x16GetRestoreStateRequest\"\x92\x01\n" +
+	"\x16GetRestoreStateRequest\"\xd4\x01\n" +
 	"\x19ChangeRestoreStateRequest\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x12-\n" +
-	"\x12inherits_positions\x18\x03 \x01(\bR\x11inheritsPositions\"\x82\x01\n" +
+	"\x12inherits_positions\x18\x03 \x01(\bR\x11inheritsPositions\x12,\n" +
+	"\x0fshared_position\x18\x04 \x01(\x04H\x00R\x0esharedPosition\x88\x01\x01B\x12\n" +
+	"\x10_shared_position\"\xe3\x01\n" +
 	"\fRestoreState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tsource_id\x18\x02 \x01(\x06R\bsourceId\x12'\n" +
 	"\x0fchange_position\x18\x03 \x01(\x04R\x0echangePosition\x12\x12\n" +
-	"\x04head\x18\x04 \x01(\x04R\x04head2\xd7\x02\n" +
+	"\x04head\x18\x04 \x01(\x04R\x04head\x12,\n" +
+	"\x0fshared_position\x18\x05 \x01(\x04H\x00R\x0esharedPosition\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x06 \x01(\tR\tclusterIdB\x12\n" +
+	"\x10_shared_position2\xa9\x03\n" +
 	"\x06Backup\x12P\n" +
 	"\vReadAppends\x12\x1f.tagstore.v1.ReadAppendsRequest\x1a .tagstore.v1.ReadAppendsResponse\x12O\n" +
 	"\fWriteAppends\x12\x18.tagstore.v1.AppendBatch\x1a!.tagstore.v1.WriteAppendsResponse(\x010\x01\x12Q\n" +
-	"\x0fGetRestoreState\x12#.tagstore.v1.GetRestoreStateRequest\x1a\x19.tagstore.v1.RestoreState\x12W\n" +
+	"\x0fGetRestoreState\x12#.tagstore.v1.GetRestoreStateRequest\x1a\x19.tagstore.v1.RestoreState\x12P\n" +
+	"\x0eGetSourceState\x12#.tagstore.v1.GetRestoreStateRequest\x1a\x19.tagstore.v1.RestoreState\x12W\n" +
 	"\x12ChangeRestoreState\x12&.tagstore.v1.ChangeRestoreStateRequest\x1a\x19.tagstore.v1.RestoreStateB;Z9github.com/wildgate/tagstore/proto/tagstore/v1;tagstorev1b\x06proto3"
 
 var (
@@ -565,13 +599,15 @@ var file_tagstore_v1_backup_proto_depIdxs = []int32{
 	2, // 3: tagstore.v1.Backup.ReadAppends:input_type -> tagstore.v1.ReadAppendsRequest
 	1, // 4: tagstore.v1.Backup.WriteAppends:input_type -> tagstore.v1.AppendBatch
 	5, // 5: tagstore.v1.Backup.GetRestoreState:input_type -> tagstore.v1.GetRestoreStateRequest
-	6, // 6: tagstore.v1.Backup.ChangeRestoreState:input_type -> tagstore.v1.ChangeRestoreStateRequest
-	3, // 7: tagstore.v1.Backup.ReadAppends:output_type -> tagstore.v1.ReadAppendsResponse
-	4, // 8: tagstore.v1.Backup.WriteAppends:output_type -> tagstore.v1.WriteAppendsResponse
-	7, // 9: tagstore.v1.Backup.GetRestoreState:output_type -> tagstore.v1.RestoreState
-	7, // 10: tagstore.v1.Backup.ChangeRestoreState:output_type -> tagstore.v1.RestoreState
-	7, // [7:11] is the sub-list for method output_type
-	3, // [3:7] is the sub-list for method input_type
+	5, // 6: tagstore.v1.Backup.GetSourceState:input_type -> tagstore.v1.GetRestoreStateRequest
+	6, // 7: tagstore.v1.Backup.ChangeRestoreState:input_type -> tagstore.v1.ChangeRestoreStateRequest
+	3, // 8: tagstore.v1.Backup.ReadAppends:output_type -> tagstore.v1.ReadAppendsResponse
+	4, // 9: tagstore.v1.Backup.WriteAppends:output_type -> tagstore.v1.WriteAppendsResponse
+	7, // 10: tagstore.v1.Backup.GetRestoreState:output_type -> tagstore.v1.RestoreState
+	7, // 11: tagstore.v1.Backup.GetSourceState:output_type -> tagstore.v1.RestoreState
+	7, // 12: tagstore.v1.Backup.ChangeRestoreState:output_type -> tagstore.v1.RestoreState
+	8, // [8:13] is the sub-list for method output_type
+	3, // [3:8] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
 	3, // [3:3] is the sub-list for extension extendee
 	0, // [0:3] is the sub-list for field type_name
@@ -583,6 +619,8 @@ func file_tagstore_v1_backup_proto_init() {
 		return
 	}
 	file_tagstore_v1_event_store_proto_init()
+	file_tagstore_v1_backup_proto_msgTypes[6].OneofWrappers = []any{}
+	file_tagstore_v1_backup_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -22,6 +22,7 @@ const (
 	Backup_ReadAppends_FullMethodName        = "/tagstore.v1.Backup/ReadAppends"
 	Backup_WriteAppends_FullMethodName       = "/tagstore.v1.Backup/WriteAppends"
 	Backup_GetRestoreState_FullMethodName    = "/tagstore.v1.Backup/GetRestoreState"
+	Backup_GetSourceState_FullMethodName     = "/tagstore.v1.Backup/GetSourceState"
 	Backup_ChangeRestoreState_FullMethodName = "/tagstore.v1.Backup/ChangeRestoreState"
 )
 
@@ -40,8 +41,10 @@ type BackupClient interface {
 	WriteAppends(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AppendBatch, WriteAppendsResponse], error)
 	// GetRestoreState returns the current state, which is linearizable.
 	GetRestoreState(ctx context.Context, in *GetRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error)
+	// GetSourceState is GetRestoreState for the backup right. It is unavailable during a restore.
+	GetSourceState(ctx context.Context, in *GetRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error)
 	// ChangeRestoreState starts, takes over or ends a restore, and returns the state
-	// afterwards. During a restore the cluster refuses all calls but this service's.
+	// afterwards. During a restore the cluster answers only this service and Status.
 	ChangeRestoreState(ctx context.Context, in *ChangeRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error)
 }
 
@@ -86,6 +89,16 @@ func (c *backupClient) GetRestoreState(ctx context.Context, in *GetRestoreStateR
 	return out, nil
 }
 
+func (c *backupClient) GetSourceState(ctx context.Context, in *GetRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestoreState)
+	err := c.cc.Invoke(ctx, Backup_GetSourceState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *backupClient) ChangeRestoreState(ctx context.Context, in *ChangeRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RestoreState)
@@ -111,8 +124,10 @@ type BackupServer interface {
 	WriteAppends(grpc.BidiStreamingServer[AppendBatch, WriteAppendsResponse]) error
 	// GetRestoreState returns the current state, which is linearizable.
 	GetRestoreState(context.Context, *GetRestoreStateRequest) (*RestoreState, error)
+	// GetSourceState is GetRestoreState for the backup right. It is unavailable during a restore.
+	GetSourceState(context.Context, *GetRestoreStateRequest) (*RestoreState, error)
 	// ChangeRestoreState starts, takes over or ends a restore, and returns the state
-	// afterwards. During a restore the cluster refuses all calls but this service's.
+	// afterwards. During a restore the cluster answers only this service and Status.
 	ChangeRestoreState(context.Context, *ChangeRestoreStateRequest) (*RestoreState, error)
 	mustEmbedUnimplementedBackupServer()
 }
@@ -132,6 +147,9 @@ func (UnimplementedBackupServer) WriteAppends(grpc.BidiStreamingServer[AppendBat
 }
 func (UnimplementedBackupServer) GetRestoreState(context.Context, *GetRestoreStateRequest) (*RestoreState, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRestoreState not implemented")
+}
+func (UnimplementedBackupServer) GetSourceState(context.Context, *GetRestoreStateRequest) (*RestoreState, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSourceState not implemented")
 }
 func (UnimplementedBackupServer) ChangeRestoreState(context.Context, *ChangeRestoreStateRequest) (*RestoreState, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeRestoreState not implemented")
@@ -200,6 +218,24 @@ func _Backup_GetRestoreState_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Backup_GetSourceState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRestoreStateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BackupServer).GetSourceState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Backup_GetSourceState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BackupServer).GetSourceState(ctx, req.(*GetRestoreStateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Backup_ChangeRestoreState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChangeRestoreStateRequest)
 	if err := dec(in); err != nil {
@@ -232,6 +268,10 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetRestoreState",
 			Handler:    _Backup_GetRestoreState_Handler,
+		},
+		{
+			MethodName: "GetSourceState",
+			Handler:    _Backup_GetSourceState_Handler,
 		},
 		{
 			MethodName: "ChangeRestoreState",

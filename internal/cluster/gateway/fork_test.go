@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/backend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
+)
+
+const sharedPosition = initialHead - 10
+
+// endedRestore is later than the map of a harness.
+var endedRestore = protocol.Restore{Version: 5, Position: sharedPosition, Fork: protocol.NewFork(sharedPosition)}
+
+func (h *harness) answerHeadsAfterRestore() {
+	h.gateway.Flush()
+	for _, sent := range machinetest.TakeMessages[*protocol.HeadRequest](h.env) {
+		h.deliverMessage("a", &protocol.HeadReply{ID: sent.Message.ID, Head: initialHead, Restore: endedRestore})
+	}
+}
+
+func TestCountChecksItsBarePositionAtItsHead(t *testing.T) {
+	for position, expected := range map[uint64]dcb.Code{sharedPosition: "", sharedPosition + 1: dcb.CodeInvalidArgument} {
+		h, counted := newHarness(t), &outcome[dcb.CountResult]{}
+		h.backend.SubmitCounts([]backend.CountCall{{Request: &dcb.CountRequest{}, BarePosition: position, Done: counted.recordResult}})
+		h.answerHeadsAfterRestore()
+		require.True(t, counted.done)
+		require.Equal(t, expected, dcb.GetCode(counted.err))
+	}
+}
+
+func TestReadChecksItsBarePositionAtItsHead(t *testing.T) {
+	for _, request := range []dcb.ReadRequest{{After: initialHead}, {After: initialHead, Head: initialHead}} {
+		h, read := newHarness(t), &outcome[dcb.ReadPage]{}
+		h.backend.SubmitReads([]backend.ReadCall{{Request: &request, BarePosition: initialHead, Done: read.recordResult}})
+		h.answerHeadsAfterRestore()
+		require.ErrorContains(t, read.err, "is the bare position 1000", "head %d", request.Head)
+	}
+}
+
+func TestRetriedAppendChecksItsBarePositionAgain(t *testing.T) {
+	h, appended := newHarness(t), &outcome[dcb.AppendResult]{}
+	h.backend.SubmitAppends([]backend.AppendCall{{Request: newConditionalRequest("seat", initialHead), BarePosition: initialHead, Done: appended.recordResult}})
+	h.gateway.Flush()
+	h.acknowledgePrepares("a", "b", "c")
+	restored := *h.clusterMap
+	restored.Version, restored.Restore = endedRestore.Version, endedRestore
+	h.clusterMap = &restored
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictRetry})
+	require.ErrorContains(t, appended.err, "is the bare position 1000")
+	require.Empty(t, h.takeCommitBatches())
+}

@@ -1,0 +1,176 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/client"
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/server/api/apitest"
+)
+
+func appendShowEvents(t *testing.T, store *Store, eventCount int) {
+	t.Helper()
+	_, err := store.Client.Append(t.Context(), *apitest.NewAppend(eventCount, "show"))
+	require.NoError(t, err)
+}
+
+func restoreTestBackup(t *testing.T, store *Store, path string, options RestoreOptions) {
+	t.Helper()
+	_, err := store.RestoreBackup(t.Context(), path, options)
+	require.NoError(t, err)
+}
+
+// requireLastBarePosition appends events, and then checks up to which position a program without the cluster ID can read.
+func (n *restartableNode) requireLastBarePosition(expected uint64) {
+	n.t.Helper()
+	appendShowEvents(n.t, n.Store, 30)
+	require.Contains(n.t, n.postRequest("count", fmt.Sprintf(`{"after":%d}`, expected), nil), `"position"`)
+	require.Contains(n.t, n.postRequest("count", fmt.Sprintf(`{"after":%d}`, expected+1), nil), fmt.Sprintf("assigned the positions beyond %d again", expected))
+}
+
+func (n *restartableNode) requireNoFork() {
+	n.t.Helper()
+	appendShowEvents(n.t, n.Store, 30)
+	state, err := n.GetRestoreState(n.t.Context())
+	require.NoError(n.t, err)
+	require.Nil(n.t, state.SharedPosition)
+	require.NoError(n.t, n.running.Stop()) // A running node's map may lag.
+	n.startNode()
+	require.Contains(n.t, n.postRequest("count", fmt.Sprintf(`{"after":%d}`, state.Head), nil), `"position"`)
+}
+
+func TestForkIsInheritedByEveryCopy(t *testing.T) {
+	first, second, path := startStore(t), startStore(t), t.TempDir()
+	appendShowEvents(t, first, 10)
+	writeTestBackup(t, first, path)
+	restoreTestBackup(t, second, path, RestoreOptions{})
+	appendShowEvents(t, second, 20)
+	writeTestBackup(t, second, path)
+	var exported strings.Builder
+	_, err := second.ExportLines(t.Context(), &exported, 0)
+	require.NoError(t, err)
+	for name, copyStore := range map[string]func(*testing.T, *Store){
+		"Restore":         func(t *testing.T, s *Store) { restoreTestBackup(t, s, path, RestoreOptions{}) },
+		"CompleteRestore": func(t *testing.T, s *Store) { restoreTestBackup(t, s, path, RestoreOptions{IsComplete: true}) },
+		"CanceledRestore": func(t *testing.T, s *Store) {
+			restoreTestBackup(t, s, path, RestoreOptions{StaysOffline: true})
+			_, err := s.CancelRestore(t.Context())
+			require.NoError(t, err)
+		},
+		"Import": func(t *testing.T, s *Store) {
+			_, err := s.ImportLines(t.Context(), strings.NewReader(exported.String()), ImportOptions{KeepsPositions: true})
+			require.NoError(t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			third := startRestartableNode(t)
+			copyStore(t, third.Store)
+			third.requireLastBarePosition(10)
+		})
+	}
+}
+
+func TestRestoreOfAnEmptyBackupForksAtZero(t *testing.T) {
+	source, target, path := startStore(t), startRestartableNode(t), t.TempDir()
+	writeTestBackup(t, source, path)
+	restoreTestBackup(t, target.Store, path, RestoreOptions{})
+	require.NoError(t, target.running.Stop())
+	target.startNode()
+	target.requireLastBarePosition(0)
+}
+
+func TestRestoreIntoTheSourceChangesNothing(t *testing.T) {
+	for _, eventCount := range []int{0, 10} {
+		source, path := startRestartableNode(t), t.TempDir()
+		if eventCount > 0 {
+			appendShowEvents(t, source.Store, eventCount)
+		}
+		writeTestBackup(t, source.Store, path)
+		for _, options := range []RestoreOptions{{}, {StaysOffline: true}} {
+			restoreTestBackup(t, source.Store, path, options)
+		}
+		source.requireNoFork()
+	}
+}
+
+func TestLastRestoreDecidesTheFork(t *testing.T) {
+	source, shortPath, longPath := startStore(t), t.TempDir(), t.TempDir()
+	appendShowEvents(t, source, 10)
+	writeTestBackup(t, source, shortPath)
+	appendShowEvents(t, source, 10)
+	writeTestBackup(t, source, longPath)
+	restoreTwice := func(firstOptions RestoreOptions, path string, options RestoreOptions) *restartableNode {
+		target := startRestartableNode(t)
+		restoreTestBackup(t, target.Store, shortPath, firstOptions)
+		restoreTestBackup(t, target.Store, path, options)
+		return target
+	}
+	complete := RestoreOptions{IsComplete: true}
+	restoreTwice(RestoreOptions{}, longPath, complete).requireNoFork()
+	restoreTwice(RestoreOptions{}, shortPath, complete).requireNoFork()
+	restoreTwice(complete, shortPath, RestoreOptions{}).requireNoFork()
+	target := restoreTwice(RestoreOptions{}, longPath, RestoreOptions{})
+	require.NoError(t, target.running.Stop())
+	target.startNode()
+	target.requireLastBarePosition(20)
+}
+
+// The subscription retries its first call until the restore has ended. Position 11 is then beyond the head, or names a new event.
+func TestSubscriptionThatOutlastsARestoreChecksItsPosition(t *testing.T) {
+	source, target, path := startStore(t), startRestartableNode(t), t.TempDir()
+	appendShowEvents(t, source, 10)
+	writeTestBackup(t, source, path)
+	restoreTestBackup(t, target.Store, path, RestoreOptions{StaysOffline: true})
+	const subscriberCount = 8
+	outcomes := make(chan error, subscriberCount)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for range subscriberCount {
+		go func() {
+			for _, err := range target.Client.Subscribe(ctx, dcb.SubscribeRequest{After: 11}) {
+				outcomes <- err
+				return
+			}
+		}()
+	}
+	target.requireClientsRefused()
+	restoreTestBackup(t, target.Store, path, RestoreOptions{})
+	appendShowEvents(t, target.Store, 10)
+	for range subscriberCount {
+		require.Equal(t, dcb.CodeInvalidArgument, dcb.GetCode(<-outcomes))
+	}
+}
+
+func TestReceivedAndSharedPositionsCombine(t *testing.T) {
+	_, connect := startForkedNode(t, RestoreOptions{})
+	for name, read := range map[string]func(*client.Client, context.Context, dcb.ReadRequest) (dcb.ReadPage, error){
+		"Read": (*client.Client).Read, "ReadPageAtAnyGateway": (*client.Client).ReadPageAtAnyGateway,
+	} {
+		store := connect(client.Config{})
+		_, err := store.Head(t.Context())
+		require.NoError(t, err)
+		page, err := read(store, t.Context(), dcb.ReadRequest{Query: showQuery})
+		require.NoError(t, err)
+		sale := newSale(page.Position)
+		sale.Limits = []dcb.Limit{{Item: showQuery.Items[0], After: forkPosition - 1, MaxCount: new(uint64(100))}}
+		_, err = store.Append(t.Context(), sale)
+		require.NoError(t, err, name)
+	}
+}
+
+func TestFencedRestoreDoesNotClaimAnOutage(t *testing.T) {
+	source, target, path := startStore(t), startStore(t), t.TempDir()
+	populateStore(t, source.Client, 1, interruptibleCount)
+	writeTestBackup(t, source, path)
+	var otherError error
+	runAtProgress(target, 1, func() { _, otherError = (&Store{Client: target.Client}).CancelRestore(t.Context()) })
+	_, err := target.RestoreBackup(t.Context(), path, RestoreOptions{})
+	require.NoError(t, otherError)
+	require.Equal(t, dcb.CodeFenced, dcb.GetCode(err))
+	require.NotContains(t, err.Error(), "refuses clients")
+}
