@@ -1,6 +1,6 @@
 # A voter trusted the roster on its own old disk
 
-**Found by** an independent tester (a model), membership. The developers found the case of a pending roster while they looked for the same mistake.
+**Found by** an independent tester (a model), membership.
 
 ## How it showed
 
@@ -19,7 +19,7 @@ Recovery collects reports from enough voters to intersect every majority of the 
 
 | Case | Now |
 |---|---|
-| A reporter has logged a change of the voters | Its report names the pending roster, and the member needs a quorum of that one too |
+| A reporter has logged a change of the voters | The member needs a quorum of that [pending roster](bug-removed-voter-vouches.md) too |
 | The roster has one voter | It first asks its seeds, the nodes of its map and the peers in `identity.json` for their roster. The last covers an old `sequencer/` alone. A newer roster starts an ordinary recovery, and one beyond its log keeps it from leading |
 | It knows nobody to ask | It listens for 600 ms, in which a running leader reaches it |
 | It has led all the same | It stops as divergent at another leader's message, at a later map, or at a feed request of an unknown node with other commits. It used to join the others with conflicting entries, or to make their replicas stop |

@@ -14,13 +14,20 @@ type RaftMessage struct {
 // Roster is the membership of the Raft group in the map with Version.
 type Roster struct {
 	ClusterID uint64
-	Version   uint64
-	Voters    []Voter
+	// RecoveryCount counts the forced recoveries of the history, each of which may reuse versions.
+	RecoveryCount uint64
+	Version       uint64
+	Voters        []Voter
 }
 
 // GetRoster returns the roster of m.
 func (m *ClusterMap) GetRoster() Roster {
-	return Roster{ClusterID: m.ClusterID, Version: m.Version, Voters: m.Voters}
+	return Roster{ClusterID: m.ClusterID, RecoveryCount: uint64(len(m.History.Recoveries)), Version: m.Version, Voters: m.Voters}
+}
+
+// IsNewerThan compares two rosters of one cluster.
+func (r *Roster) IsNewerThan(other *Roster) bool {
+	return r.RecoveryCount > other.RecoveryCount || r.RecoveryCount == other.RecoveryCount && r.Version > other.Version
 }
 
 // RecoveryRequest asks a voter for its term and the end of its log. A member
@@ -84,6 +91,7 @@ func (m *RaftMessage) Code(c *Codec) {
 // Code implements Codable.
 func (r *Roster) Code(c *Codec) {
 	c.Fixed64(&r.ClusterID)
+	c.Uvarint(&r.RecoveryCount)
 	c.Uvarint(&r.Version)
 	CodeSlice(c, &r.Voters, (*Voter).Code)
 }

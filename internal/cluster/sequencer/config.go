@@ -19,6 +19,8 @@ type Config struct {
 	FS vfs.FS
 	// Directory holds the Raft log and its snapshot.
 	Directory string
+	// ClusterID, unless 0, is the cluster of the node's other data. New refuses the directory of another one.
+	ClusterID uint64
 	// IsLogCurrent is the Sequencer.IsLogCurrent of a predecessor that this process has just closed. The
 	// directory then cannot be an old copy, so the member does not wait for the other voters' reports.
 	IsLogCurrent bool

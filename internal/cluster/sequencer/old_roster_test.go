@@ -152,7 +152,7 @@ func TestOnlyVoterDoesNotLeadIfAnotherNodeHasSeenALaterEntry(t *testing.T) {
 	c.config.Seeds = []protocol.NodeID{other.id}
 	c.startNode(voter, oldDisk)
 	c.requireNoLeaderFor(3 * time.Second)
-	require.Contains(t, voter.Status().Problems[0].Description, "another node has seen index")
+	require.Contains(t, voter.Status().Problems[0].Description, "is old or missing")
 }
 
 func TestOnlyVoterLeadsOnceItsSeedsKnowOfNoOtherVoter(t *testing.T) {

@@ -48,8 +48,11 @@ func (s *Sequencer) needsSurvey() bool {
 	return s.member == nil && !s.hasStoredInitialMap && s.isOnlyVoterOfRoster()
 }
 
-// isBehindRoster reports whether the log lacks the entry that made the roster. The only voter has stored every such entry.
-func (s *Sequencer) isBehindRoster() bool { return s.roster.Version > s.log.GetLastEntryID().Index }
+// isBehindRoster reports whether the log lacks the entry that made the roster, or the term in which
+// that was committed, as when the log file is missing. The only voter has stored both.
+func (s *Sequencer) isBehindRoster() bool {
+	return s.roster.Version > s.log.GetLastEntryID().Index || hasFormed(&s.roster) && !s.isLogIntact()
+}
 
 // isUnsurveyed reports whether node may be a voter, and has not answered.
 func (s *Sequencer) isUnsurveyed(node protocol.NodeID) bool {
@@ -144,13 +147,4 @@ func (s *Sequencer) admitLeaderMessage(from protocol.NodeID, message *raftpb.Mes
 func (s *Sequencer) stopOnlyVoter(evidence string) {
 	s.member, s.leader, s.polls, s.isStopped = nil, nil, feedPolls{}, true
 	s.env.Fail(s.log.RecordDivergence(fmt.Errorf("%w: this node has led as the only voter up to position %d, but %s", errDivergentHistory, s.state.head, evidence)))
-}
-
-// resetRosterIfAlone follows a forced recovery in which no other voter takes part. If the
-// applied map has one voter, the member leads alone, and a newer roster belongs to the lost history.
-func (s *Sequencer) resetRosterIfAlone() {
-	if clusterMap := s.state.clusterMap; s.member == nil && len(s.recovery.reports) == 0 && s.state.countVoters() == 1 &&
-		s.isBehindRoster() && findMemberID(clusterMap.Voters, s.env.Address().Node) == s.memberID {
-		s.roster = clusterMap.GetRoster()
-	}
 }

@@ -125,7 +125,7 @@ func (s *Sequencer) listVoterSets() [][]protocol.NodeID {
 	for _, node := range slices.Sorted(maps.Keys(s.recovery.pendingRosters)) {
 		pending := s.recovery.pendingRosters[node]
 		voters := s.listOtherVotersOf(&pending)
-		if s.member == nil && pending.Version > s.roster.Version && !slices.ContainsFunc(sets, func(set []protocol.NodeID) bool { return slices.Equal(set, voters) }) {
+		if s.member == nil && pending.IsNewerThan(&s.roster) && !slices.ContainsFunc(sets, func(set []protocol.NodeID) bool { return slices.Equal(set, voters) }) {
 			sets = append(sets, voters)
 		}
 	}
@@ -378,7 +378,6 @@ func (s *Sequencer) ForceRecovery() bool {
 			delete(s.recovery.reports, node)
 		}
 	}
-	s.resetRosterIfAlone()
 	return true
 }
 

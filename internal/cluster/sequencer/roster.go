@@ -76,10 +76,10 @@ func (s *Sequencer) adoptRoster(roster protocol.Roster) bool {
 		s.env.Probe("sequencer_foreign_cluster")
 		return false
 	}
-	if roster.Version <= s.roster.Version {
+	if !roster.IsNewerThan(&s.roster) {
 		return true
 	}
-	if s.hasOnlyVote() && roster.Version > s.state.clusterMap.Version {
+	if s.hasOnlyVote() && roster.IsNewerThan(new(s.state.clusterMap.GetRoster())) {
 		s.stopOnlyVoter(fmt.Sprintf("another node has version %d of the map, and this one has version %d", roster.Version, s.state.clusterMap.Version))
 		return false
 	}

@@ -37,6 +37,7 @@ type Sequencer struct {
 	state               *state
 	// roster is the newest membership known from any source. It may be ahead of state.
 	roster protocol.Roster
+	stored storedRoster
 	// startNonce identifies this process start to an initialization.
 	startNonce uint64
 	// hasStoredInitialMap is set if this process has created the log, which then cannot be an old copy.
@@ -89,9 +90,19 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 	s.pendingRecoveries = recoveries.Subtract(s.state.getRecoveries())
 	if log.IsDamaged() {
 		env.Probe("sequencer_log_damaged")
-		env.Logger().Warn("sequencer log is damaged; recovering it from the other voters", "directory", config.Directory)
+		env.Logger().Warn("sequencer log is damaged; it can be recovered only from other voters", "directory", config.Directory)
+	}
+	if s.stored.roster, err = log.LoadRoster(); err != nil {
+		return nil, fmt.Errorf("load the roster from %s: %w", config.Directory, err)
 	}
 	s.adoptMap(s.state.clusterMap)
+	if hasFormed(&s.stored.roster) {
+		s.adoptRoster(s.stored.roster)
+	}
+	if config.ClusterID != 0 && hasFormed(&s.roster) && s.roster.ClusterID != config.ClusterID {
+		return nil, fmt.Errorf("%s belongs to cluster %016x, but this node to cluster %016x: put its own directory back, or remove this one",
+			config.Directory, s.roster.ClusterID, config.ClusterID)
+	}
 	if s.recovery != nil {
 		s.recovery.forced = config.IsLogCurrent && s.isLogIntact()
 	}
@@ -144,6 +155,7 @@ func (s *Sequencer) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.View:
 		s.viewLeader = message.Leader
 		s.adoptMap(message.Map)
+		s.storeRosterIfDue()
 	}
 }
 
@@ -152,6 +164,7 @@ func (s *Sequencer) Flush() {
 	if s.isStopped {
 		return
 	}
+	s.storeRosterIfDue()
 	s.advanceRecovery()
 	if s.member != nil {
 		if err := s.advanceMember(); err != nil {

@@ -30,7 +30,7 @@ const (
 // Status describes a Sequencer.
 type Status struct {
 	Phase Phase
-	// Ready is false while a member recovers. A dormant node is ready.
+	// Ready is false while a member recovers. A dormant node is ready once it has stored the roster.
 	Ready        bool
 	IsLeader     bool
 	Term         uint64
@@ -50,7 +50,7 @@ type Status struct {
 // Status returns the current status. It must be called as a step of the machine.
 func (s *Sequencer) Status() Status {
 	status := Status{
-		Phase: s.getPhase(), Ready: s.recovery == nil || !s.isInRoster(), IsLeader: s.leader != nil,
+		Phase: s.getPhase(), Ready: (s.recovery == nil || !s.isInRoster()) && !s.mustStoreRoster(), IsLeader: s.leader != nil,
 		Term: s.log.GetHardState().Term, AppliedIndex: s.state.applied.Index, Head: s.state.head, LeaseCount: len(s.state.leases),
 		DurableIndex: s.durability.index, Problems: s.listProblems(),
 	}
@@ -147,12 +147,19 @@ func (s *Sequencer) listProblems() []dcb.Problem {
 	if isFormerVoter := s.roster.Version != 0 && !s.isInRoster(); s.log.IsDamaged() && !isFormerVoter {
 		addProblem("the sequencer log in "+s.config.Directory+" is damaged", "keep the other voters running: they repair it. If there are none, restore a backup")
 	}
+	if s.mustStoreRoster() {
+		description := "its sequencer has not stored the list of voters in " + s.config.Directory
+		if s.stored.err != nil {
+			description += ": " + s.stored.err.Error()
+		}
+		addProblem(description, "if it persists, free disk space or check the disk")
+	}
 	if s.log.IsDiskFull() {
 		addProblem("the disk of the sequencer log in "+s.config.Directory+" is full", "free disk space; the sequencer then resumes")
 	}
 	switch phase, blocking := s.getPhase(), s.listBlockingVoters(); {
 	case s.needsSurvey() && s.isBehindRoster() && !s.log.IsDamaged():
-		addProblem(fmt.Sprintf("its sequencer is the only voter, and its log ends at index %d, but another node has seen index %d", s.log.GetLastEntryID().Index, s.roster.Version),
+		addProblem(fmt.Sprintf("its sequencer is the only voter, and its log in %s is old or missing: it ends at index %d", s.config.Directory, s.log.GetLastEntryID().Index),
 			"put its current data directory back, or reconnect the other voters if there are any. Otherwise restore a backup")
 	case len(s.listUnsurveyedNodes()) > 0:
 		addProblem(fmt.Sprintf("its sequencer is the only voter that its disk names, and may not lead until %v have confirmed that the cluster has no others", s.listUnsurveyedNodes()),

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
@@ -62,7 +63,12 @@ func (d directory) replaceFile(name string, content []byte) (vfs.File, error) {
 }
 
 func (d directory) writeSnapshot(snapshot *Snapshot) error {
-	file, err := d.replaceFile(snapshotFileName, encodeFrame(nil, snapshot))
+	return d.writeFrame(snapshotFileName, snapshot)
+}
+
+// writeFrame replaces the file called name with the frame of value.
+func (d directory) writeFrame(name string, value protocol.Codable) error {
+	file, err := d.replaceFile(name, encodeFrame(nil, value))
 	if err != nil {
 		return err
 	}

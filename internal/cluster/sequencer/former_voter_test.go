@@ -1,0 +1,133 @@
+package sequencer
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// replaceVoter drains voter in favor of a new node on the same machine.
+func (c *testCluster) replaceVoter(voter *testNode) (successor *testNode) {
+	leader, _ := c.waitForLeader()
+	successor = c.addNode()
+	info := buildNodeInfo(successor.id)
+	info.Machine = string(voter.id)
+	leader.Step(protocol.Address{Node: successor.id}, &protocol.Register{Info: info, Nonce: 1, MapVersion: leader.roster.Version})
+	c.runFor(100 * time.Millisecond)
+	leader.Step(clientAddress, &protocol.Drain{Node: voter.id})
+	return successor
+}
+
+func (c *testCluster) waitForRemoval(voter *testNode) {
+	c.waitUntil("the voter is removed", func() bool {
+		leader, _ := c.waitForLeader()
+		return findMemberID(leader.state.clusterMap.Voters, voter.id) == 0
+	})
+}
+
+// The removed voter has logged its removal, but never learns that it has committed.
+func TestRemovedVoterDoesNotVouchForAnEmptiedOne(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	emptied, followers := c.waitForLeader()
+	lagging, removed := followers[0], followers[1]
+	holder := c.replaceVoter(removed)
+	c.waitUntil("there are four voters", func() bool { return lagging.state.countVoters() == 4 })
+	lagging.cutPower()
+	c.isDeliverable = func(_, to *testNode, _ protocol.Message) bool {
+		return to != removed || removed.findPendingRoster().Version == 0
+	}
+	c.waitForRemoval(removed)
+	c.commitEvents(5)
+
+	for _, node := range []*testNode{emptied, removed, holder} {
+		node.cutPower()
+	}
+	c.isDeliverable = nil
+	c.startNode(emptied, vfs.NewCrashableMem())
+	c.startNode(lagging, lagging.fs)
+	c.startNode(removed, removed.fs)
+	require.True(t, removed.isInRoster())
+	c.requireNoLeaderFor(5 * time.Second)
+	c.startNode(holder, holder.fs)
+	c.requireConvergedHead(5)
+}
+
+func TestFormerVotersRememberTheirRemoval(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	first, formerVoters := c.waitForLeader()
+	oldDisk := first.copyDisk()
+	var successors []*testNode
+	for index, former := range formerVoters {
+		former.cutPower()
+		successors = append(successors, c.replaceVoter(former))
+		c.waitForRemoval(former)
+		c.startNode(former, []*vfs.MemFS{former.fs, vfs.NewCrashableMem()}[index])
+		former.Step(clientAddress, &protocol.View{Map: first.state.clusterMap})
+		require.Empty(t, former.Status().Problems)
+	}
+	c.commitEvents(5)
+
+	for _, node := range c.nodes {
+		node.cutPower()
+	}
+	c.startNode(first, oldDisk)
+	for _, former := range formerVoters {
+		c.startNode(former, former.fs)
+	}
+	c.requireNoLeaderFor(5 * time.Second)
+	for _, successor := range successors {
+		c.startNode(successor, successor.fs)
+	}
+	c.requireConvergedHead(5)
+}
+
+func TestRosterOfALaterHistoryReplacesAStoredOneWithAHigherVersion(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	lost, current := *c.initialMap, *c.initialMap
+	lost.Version, lost.Voters = 900, append(slices.Clone(lost.Voters), protocol.Voter{Node: "lost", MemberID: 2})
+	current.Version, current.History.Recoveries = 10, protocol.Recoveries{1}
+	node := c.addNode()
+	for _, clusterMap := range []*protocol.ClusterMap{&lost, &current} {
+		node.Step(clientAddress, &protocol.View{Map: clusterMap})
+		c.startNode(node, node.copyDisk())
+		require.Equal(t, clusterMap.GetRoster(), node.roster)
+	}
+}
+
+func TestDirectoryOfAnotherClusterIsRefused(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	c.registerClient()
+	c.commitEvents(1)
+	node := c.nodes[0]
+	_, err := New(node.env, Config{FS: node.copyDisk(), Directory: testDirectory, ClusterID: testClusterID})
+	require.NoError(t, err)
+	_, err = New(node.env, Config{FS: node.copyDisk(), Directory: testDirectory, ClusterID: testClusterID + 1})
+	require.ErrorContains(t, err, "belongs to cluster 000000000000004d")
+}
+
+func TestNodeThatCannotStoreTheRosterIsNotReady(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	c.registerClient()
+	node, syncError := c.addNode(), error(syscall.ENOSPC)
+	var err error
+	node.Sequencer, err = New(node.env, Config{Directory: testDirectory, FS: errorfs.Wrap(node.fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData {
+			return syncError
+		}
+		return nil
+	}))})
+	require.NoError(t, err)
+	node.Step(clientAddress, &protocol.View{Map: c.nodes[0].state.clusterMap})
+	c.runFor(time.Second)
+	require.False(t, node.Status().Ready)
+	require.Contains(t, node.Status().Problems[0].Description, syscall.ENOSPC.Error())
+	syncError = nil
+	c.waitUntil("the node is ready", func() bool { return node.Status().Ready })
+}

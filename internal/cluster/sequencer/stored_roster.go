@@ -1,0 +1,38 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// Recovery relies on a reporter of an old roster having logged the next change. A former voter
+// breaks that: it was absent during its removal, or has been emptied since, and no leader repairs
+// its log. So a node outside the roster stores the newest one that it knows, and is ready only then.
+
+const rosterRetryInterval = 500 * time.Millisecond
+
+// storedRoster is the state of the roster file.
+type storedRoster struct {
+	roster protocol.Roster
+	// err is the result of the latest write.
+	err       error
+	nextWrite deadline
+}
+
+func (s *Sequencer) mustStoreRoster() bool {
+	stored := &s.stored.roster
+	return hasFormed(&s.roster) && !s.isInRoster() && (s.roster.RecoveryCount != stored.RecoveryCount || !slices.Equal(s.roster.Voters, stored.Voters))
+}
+
+// storeRosterIfDue blocks the loop, which has no other work on such a node.
+func (s *Sequencer) storeRosterIfDue() {
+	stored := &s.stored
+	if !s.mustStoreRoster() || stored.err != nil && !stored.nextWrite.renewIfDue(s.env.Now(), rosterRetryInterval) {
+		return
+	}
+	if stored.err = s.log.StoreRoster(&s.roster); stored.err == nil {
+		stored.roster = s.roster
+	}
+}
