@@ -4,6 +4,7 @@
 package membership
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -28,6 +29,8 @@ type Config struct {
 	// ClusterID, unless 0, is the cluster to which the node's data belongs. The
 	// agent then joins no other cluster, and takes part in no initialization.
 	ClusterID uint64
+	// Nonce identifies this process start in the map. If it is 0, the agent chooses one.
+	Nonce uint64
 	// BenchmarkTime is that of protocol.DiscoverReply.
 	BenchmarkTime time.Duration
 	// OnView is called, as a step of the agent, once the process has registered
@@ -79,7 +82,7 @@ func New(env machine.Environment, config Config) *Agent {
 	config.Seeds = slices.DeleteFunc(slices.Clone(config.Seeds), func(id protocol.NodeID) bool { return id == config.Info.ID })
 	return &Agent{
 		env: env, config: config, allSeeds: allSeeds,
-		nonce:             generateID(env),
+		nonce:             cmp.Or(config.Nonce, generateID(env)),
 		clusterID:         config.ClusterID,
 		awaitingSequencer: config.Info.Roles&protocol.RoleSequencer != 0,
 		discovery:         discovery{peers: map[protocol.NodeID]bool{}, dueAt: distantPast},

@@ -105,6 +105,10 @@ func (c *connection) receiveFrames() error {
 		if err := t.checkClusterID(clusterID); err != nil {
 			return err
 		}
+		// The buffer may still hold frames of a process that has been replaced.
+		if !c.isAlive() {
+			return io.EOF
+		}
 		if err := decodeMessages(body, deliver); err != nil {
 			return err
 		}

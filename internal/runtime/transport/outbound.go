@@ -25,6 +25,9 @@ func (t *Transport) openConnection(dialContext context.Context, socket net.Conn,
 	if err == nil && key.class != classSeed {
 		err = hello.CheckNode(key.peer)
 	}
+	if c.peer = protocol.NodeID(hello.Node); err == nil {
+		err = t.processes.addConnection(c, hello.Process)
+	}
 	if err != nil {
 		c.cancel()
 		if dialContext.Err() == nil {
@@ -32,6 +35,5 @@ func (t *Transport) openConnection(dialContext context.Context, socket net.Conn,
 		}
 		return nil, err
 	}
-	c.peer = protocol.NodeID(hello.Node)
 	return c, nil
 }

@@ -32,10 +32,13 @@ func (t *Transport) serveConnection(socket net.Conn) {
 		c.Conn = tls.Server(c.socket, t.getTLSConfig(c.ctx, c.cancel))
 	}
 	hello, err := t.exchangeHello(c.Conn, false)
+	if c.peer = protocol.NodeID(hello.Node); err == nil {
+		err = t.processes.addConnection(c, hello.Process)
+	}
 	if err == nil {
 		connlimit.Find(socket).Exempt()
 		_ = c.SetReadDeadline(time.Now().Add(maxQuietDuration)) // Read reports a closed socket.
-		if c.peer = protocol.NodeID(hello.Node); hello.IsShared {
+		if hello.IsShared {
 			defer t.shareConnection(c)()
 		}
 		err = c.receiveFrames()

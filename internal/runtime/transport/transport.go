@@ -47,6 +47,8 @@ type Config struct {
 	Listener net.Listener
 	// ClusterID is 0 until the node has joined a cluster.
 	ClusterID uint64
+	// Nonce is that of the process's registration. With 0, peers do not tell it from other processes of Node.
+	Nonce uint64
 	// Seeds are the names at which any node may answer a Discover message.
 	Seeds []string
 	// Resolve returns at least one IP address with port for a "host:port". It defaults to tcp.Resolve.
@@ -78,7 +80,8 @@ type Transport struct {
 	goroutines  sync.WaitGroup
 
 	// accepted maps a protocol.NodeID to the latest control *connection that it dialed.
-	accepted sync.Map
+	accepted  sync.Map
+	processes processTable
 
 	mutex sync.Mutex // guards links and their queues
 	links map[linkKey]*link
@@ -90,9 +93,10 @@ func Start(config Config) *Transport {
 		config.Resolve = tcp.Resolve
 	}
 	t := &Transport{
-		config:   config,
-		warnings: rate.Sometimes{Interval: warningInterval},
-		links:    map[linkKey]*link{},
+		config:    config,
+		warnings:  rate.Sometimes{Interval: warningInterval},
+		links:     map[linkKey]*link{},
+		processes: processTable{own: handshake.Process{Nonce: config.Nonce}, connections: map[protocol.NodeID]map[*connection]handshake.Process{}},
 	}
 	t.clusterID.Store(config.ClusterID)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -163,7 +167,8 @@ func (t *Transport) exchangeHello(connection net.Conn, isShared bool) (hello han
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return hello, err
 	}
-	if err := handshake.Write(connection, handshake.Hello{ClusterID: t.clusterID.Load(), Node: string(t.config.Node), IsShared: isShared}); err != nil {
+	own := handshake.Hello{ClusterID: t.clusterID.Load(), Node: string(t.config.Node), IsShared: isShared, Process: t.processes.getOwnProcess()}
+	if err := handshake.Write(connection, own); err != nil {
 		return hello, err
 	}
 	if hello, err = handshake.Read(connection); err != nil {

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"time"
 
@@ -49,10 +50,12 @@ func getActorName(id protocol.Actor) string {
 // a machine that is still opening its files.
 func (n *Node) startMachines() error {
 	n.createLoops()
+	nonce := rand.Uint64() | 1
 	n.transport = transport.Start(transport.Config{
 		Node:      n.info.ID,
 		Listener:  n.listeners.peer,
 		ClusterID: n.identity.ClusterID,
+		Nonce:     nonce,
 		Seeds:     n.config.Seeds,
 		TLS:       n.newPeerTLS(),
 		Logger:    n.config.Logger,
@@ -82,7 +85,7 @@ func (n *Node) startMachines() error {
 	}
 	agent := membership.New(loop, membership.Config{
 		Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listSeeds(), OnView: onView, BenchmarkTime: balance.MeasureBestTime(),
-		IdentifySeed: n.newSeedIdentifier(loop),
+		IdentifySeed: n.newSeedIdentifier(loop), Nonce: nonce,
 	})
 	n.membership = startActor(n, loop, agent)
 	return nil
@@ -179,6 +182,7 @@ func (n *Node) publishView(view *protocol.View) {
 	n.transport.SetClusterID(view.Map.ClusterID)
 	// The API must know the cluster ID before any lane answers a call.
 	n.view.Store(view)
+	n.transport.SetView(view)
 	for _, loop := range n.loops[protocol.ActorMembership+1:] {
 		if loop != nil {
 			loop.PostMessage(protocol.Address{Node: n.info.ID, Actor: protocol.ActorMembership}, view)

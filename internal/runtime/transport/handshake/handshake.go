@@ -1,6 +1,6 @@
 // Package handshake encodes the first bytes that each end of a peer connection sends:
 //
-//	"TAGS" version:uint16 cluster:uint64 length:uint16 shared:uint8 node
+//	"TAGS" version:uint16 cluster:uint64 length:uint16 shared:uint8 node nonce:uint64 history:uint64 incarnation:uint64
 //
 // Integers are little-endian.
 package handshake
@@ -26,6 +26,15 @@ type Hello struct {
 	Node string
 	// IsShared invites the accepting end to send its control messages on this connection.
 	IsShared bool
+	Process  Process
+}
+
+// Process tells apart the processes that have run as one node.
+type Process struct {
+	// Nonce is that of the process's registration.
+	Nonce uint64
+	// HistoryID and Incarnation are 0 until the process knows that it has registered.
+	HistoryID, Incarnation uint64
 }
 
 // CheckNode fails unless the sender of h is expected. After nodes exchange IP
@@ -45,7 +54,10 @@ func Write(writer io.Writer, hello Hello) error {
 	if buffer = append(buffer, 0); hello.IsShared {
 		buffer[headerBytes-1] = 1
 	}
-	_, err := writer.Write(append(buffer, hello.Node...))
+	buffer, err := binary.Append(append(buffer, hello.Node...), binary.LittleEndian, hello.Process)
+	if err == nil {
+		_, err = writer.Write(buffer)
+	}
 	return err
 }
 
@@ -65,5 +77,9 @@ func Read(reader io.Reader) (Hello, error) {
 	if _, err := io.ReadFull(reader, node); err != nil {
 		return Hello{}, err
 	}
-	return Hello{ClusterID: binary.LittleEndian.Uint64(header[6:]), Node: string(node), IsShared: header[headerBytes-1] != 0}, nil
+	hello := Hello{ClusterID: binary.LittleEndian.Uint64(header[6:]), Node: string(node), IsShared: header[headerBytes-1] != 0}
+	if err := binary.Read(reader, binary.LittleEndian, &hello.Process); err != nil {
+		return Hello{}, err
+	}
+	return hello, nil
 }

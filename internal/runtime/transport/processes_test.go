@@ -1,0 +1,81 @@
+package transport
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
+)
+
+const replacedNode = "replaced:1"
+
+// connectProcess plays a process of replacedNode.
+func (n *testNode) connectProcess(t *testing.T, process handshake.Process) net.Conn {
+	socket, err := net.Dial("tcp", string(n.address.Node))
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = socket.Close() })
+	require.NoError(t, socket.SetDeadline(time.Now().Add(testTimeout)))
+	require.NoError(t, handshake.Write(socket, handshake.Hello{Node: replacedNode, IsShared: true, Process: process}))
+	_, err = handshake.Read(socket)
+	require.NoError(t, err)
+	return socket
+}
+
+func (n *testNode) registerProcess(nonce, incarnation uint64) {
+	replaced := protocol.Node{NodeInfo: protocol.NodeInfo{ID: replacedNode}, Nonce: nonce, Incarnation: incarnation}
+	n.SetView(&protocol.View{Map: &protocol.ClusterMap{ClusterID: 1, Nodes: []protocol.Node{replaced}}, Incarnation: 1})
+}
+
+func (n *testNode) requireConnected(t *testing.T, socket net.Conn) {
+	frame, _ := encodeFrame(nil, 0, []envelope{{message: &protocol.HeadRequest{ID: 7}}})
+	_, err := socket.Write(frame)
+	require.NoError(t, err)
+	require.Equal(t, &protocol.HeadRequest{ID: 7}, n.receiveDelivery(t).message)
+}
+
+func requireDisconnected(t *testing.T, socket net.Conn) {
+	_, err := io.Copy(io.Discard, socket)
+	require.NoError(t, err)
+}
+
+func TestOnlyTheLatestProcessOfAPeerStaysConnected(t *testing.T) {
+	node := startTestNode(t, 1)
+	original := node.connectProcess(t, handshake.Process{Nonce: 11})
+	node.requireConnected(t, original)
+	node.registerProcess(11, 5)
+	node.requireConnected(t, original)
+	resumed := handshake.Process{Nonce: 11, HistoryID: 1, Incarnation: 5}
+
+	// The replacement votes before it registers.
+	replacement := node.connectProcess(t, handshake.Process{Nonce: 22})
+	node.requireConnected(t, replacement)
+	requireDisconnected(t, original)
+	requireDisconnected(t, node.connectProcess(t, resumed))
+
+	node.registerProcess(22, 9)
+	node.requireConnected(t, replacement)
+	require.NoError(t, replacement.(*net.TCPConn).CloseWrite())
+	requireDisconnected(t, replacement)
+	requireDisconnected(t, node.connectProcess(t, resumed))
+}
+
+func TestProcessThatNeverRegisteredDoesNotExcludeALaterOne(t *testing.T) {
+	node := startTestNode(t, 1)
+	node.registerProcess(11, 5)
+	vanished := node.connectProcess(t, handshake.Process{Nonce: 22})
+	node.requireConnected(t, vanished)
+	node.registerProcess(33, 9)
+	requireDisconnected(t, vanished)
+	node.requireConnected(t, node.connectProcess(t, handshake.Process{Nonce: 33, HistoryID: 1, Incarnation: 9}))
+}
+
+func TestIncarnationOfAnotherHistoryIsNotOutdated(t *testing.T) {
+	node := startTestNode(t, 1)
+	node.registerProcess(11, 500)
+	node.requireConnected(t, node.connectProcess(t, handshake.Process{Nonce: 22, HistoryID: 2, Incarnation: 9}))
+}
