@@ -53,8 +53,10 @@ func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, do
 		done = recordAnswer(ctx, c, request.Condition.FailIfEventsMatch.Items, done, recordAppend)
 	}
 	started := &call{ctx: ctx, sends: resend.Call{IsAppend: true, IsChained: message.Condition.GetChain() != nil}, done: appendCallback(done)}
-	if request.FenceToken.IsZero() && request.NeedsFence() {
-		started.sends.Fence = resend.Fence{Token: c.getFenceToken(), IsNewKey: message.IsNewKey}
+	// A lookup can fence any key of the caller. A generated key has a token so that the client, unlike the gateway, always renews it.
+	isGenerated := request.IdempotencyKey == ""
+	if request.FenceToken.IsZero() && !started.sends.IsChained && (!isGenerated || !c.config.DisableRetries || request.NeedsFence()) {
+		started.sends.Fence = resend.Fence{Token: c.getFenceToken(), IsNewKey: isGenerated}
 		buffer.SetFenceToken(started.sends.Fence.Token)
 		message.CallId = rand.Uint32()
 	}

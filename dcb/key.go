@@ -2,6 +2,8 @@ package dcb
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -65,17 +67,19 @@ func (t FenceToken) Max(other FenceToken) FenceToken {
 	return t
 }
 
-const fenceTokenFormat = "%d.%d"
-
 // String returns the form that the HTTP interface uses.
-func (t FenceToken) String() string { return fmt.Sprintf(fenceTokenFormat, t.Position, t.LogIndex) }
+func (t FenceToken) String() string { return fmt.Sprintf("%d.%d", t.Position, t.LogIndex) }
 
 // MarshalText implements encoding.TextMarshaler.
 func (t FenceToken) MarshalText() ([]byte, error) { return []byte(t.String()), nil }
 
 // UnmarshalText implements encoding.TextUnmarshaler. It refuses the zero token.
 func (t *FenceToken) UnmarshalText(text []byte) error {
-	if _, err := fmt.Sscanf(string(text), fenceTokenFormat, &t.Position, &t.LogIndex); err != nil || t.IsZero() {
+	positionText, indexText, _ := strings.Cut(string(text), ".")
+	var positionError, indexError error
+	t.Position, positionError = strconv.ParseUint(positionText, 10, 64)
+	t.LogIndex, indexError = strconv.ParseUint(indexText, 10, 64)
+	if positionError != nil || indexError != nil || t.IsZero() {
 		return Errorf(CodeInvalidArgument, "parameter fenceToken is %.60q; expected POSITION.INDEX, as in a heartbeat or an error", text)
 	}
 	return nil

@@ -25,8 +25,10 @@ type Call[Request, Result any] struct {
 	// BarePosition is the highest position of an append, read or count whose caller has not named its history, or 0.
 	// The lane refuses the call if a restore has made that ambiguous, even one that ends while the call runs.
 	BarePosition uint64
-	// Caller and IsLight matter only for an AppendCall.
-	Caller Caller
+	// ReceivedAt, Caller and IsLight matter only for an AppendCall. ReceivedAt is when the node had read
+	// the call, which is its start unless it has a fence token. If it is zero, the call starts in the lane.
+	ReceivedAt time.Time
+	Caller     Caller
 	// IsLight is set if the caller's connection has so few unfinished appends that it causes no overload.
 	IsLight bool
 }

@@ -45,7 +45,7 @@ type appendOperation struct {
 	keyStatus *dcb.KeyStatus
 	// isKeyUsed is set while the record that holds the key is looked up; see used_key.go.
 	isKeyUsed bool
-	// fence has a token if the caller sent none, and the call thus began at this gateway, at arrivedAt.
+	// fence has a token if the caller sent none, and the call thus began at this gateway; see call_start.go.
 	fence     resend.Fence
 	arrivedAt time.Duration
 
@@ -106,10 +106,7 @@ type appendOperation struct {
 func (a *appendOperation) startOperation(g *Gateway) {
 	a.serial = g.appends.pushBack(a)
 	g.session.usedAt = g.now
-	if a.commit.FencesRefusal && a.commit.FenceToken.IsZero() {
-		a.fence.Token, a.arrivedAt = g.getFenceToken(), g.now
-		a.commit.FenceToken, a.commit.CallID = a.fence.Token, g.env.Random().Uint32()
-	}
+	g.markCallStart(a)
 	if g.joinChain(a) && g.admitAppend(a) {
 		g.beginAttempt(a)
 	}

@@ -81,6 +81,7 @@ type Gateway struct {
 	head uint64
 	// verdictToken is the moment of the latest verdicts.
 	verdictToken dcb.FenceToken
+	tokenHistory ring[learnedToken]
 	// windowStart is the leader's last reported conflict window start.
 	windowStart uint64
 
@@ -166,6 +167,7 @@ func (g *Gateway) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.ForwardReply:
 		g.handleForwardReply(message)
 	}
+	g.recordFenceToken()
 }
 
 // Flush implements machine.Machine.

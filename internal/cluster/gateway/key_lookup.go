@@ -88,7 +88,7 @@ func (g *Gateway) handleFenceVerdict(a *appendOperation, verdict *protocol.Verdi
 		return
 	}
 	failure := dcb.NewFencedError(dcb.FenceToken{Position: verdict.Position, LogIndex: verdict.LogIndex}, verdict.FenceAge)
-	if !a.fence.RecordFailure(failure, g.env.Now()-a.arrivedAt) {
+	if !a.fence.RecordFailure(failure, g.getCallAge(a)) {
 		g.finishAppend(a, dcb.AppendResult{}, failure)
 		return
 	}

@@ -19,6 +19,8 @@ func (g *Gateway) handleVerdicts(from protocol.NodeID, reply *protocol.VerdictBa
 	g.locks.maySendOften = reply.AcceptsFrequentFrames
 	g.head = max(g.head, reply.Head)
 	g.verdictToken = g.verdictToken.Max(dcb.FenceToken{Position: reply.Head, LogIndex: reply.LogIndex})
+	// A call that follows one of these refusals must find the token.
+	g.recordFenceToken()
 	// The window also holds undecided appends, so it may start beyond the head.
 	g.windowStart = min(max(g.windowStart, reply.WindowStart), g.head)
 	if reply.Map != nil {
@@ -82,7 +84,10 @@ func (a *appendOperation) explainBeyondHead(verdict *protocol.Verdict) error {
 	if a.commit.KeyChecked > verdict.Position {
 		return newBeyondHeadError(keyPositionParameter, a.commit.KeyChecked, verdict.Position)
 	}
-	return newBeyondHeadError("after", a.commit.Guards[verdict.GuardIndex].Checked, verdict.Position)
+	if guards := a.commit.Guards; len(guards) > 0 && guards[verdict.GuardIndex].Checked > verdict.Position {
+		return newBeyondHeadError("after", guards[verdict.GuardIndex].Checked, verdict.Position)
+	}
+	return dcb.Errorf(dcb.CodeInvalidArgument, "fenceToken is %v, which this cluster has not reached; its head is %d", a.commit.FenceToken, verdict.Position)
 }
 
 // retryAppend submits a again. Acknowledgments that are still valid are kept.

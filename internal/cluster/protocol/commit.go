@@ -142,7 +142,7 @@ const (
 	// VerdictGuardFailed: guard GuardIndex is out of bounds with Total. Position
 	// is the latest match after Guard.Checked, or 0 if there is none.
 	VerdictGuardFailed
-	// VerdictBeyondHead: KeyChecked, or else Checked of guard GuardIndex, exceeds the head, Position.
+	// VerdictBeyondHead: KeyChecked, or else Checked of guard GuardIndex, or else FenceToken, exceeds the head, Position.
 	VerdictBeyondHead
 	// VerdictKeyFenced: Key is unused and fenced. Unless the request has IsFence, it passed every other
 	// check, the token (Position, LogIndex) passes the fence, and those of other calls are at least FenceAge old.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
 
@@ -168,6 +169,10 @@ func (l *leader) checkConditions(request *protocol.CommitRequest, tracked *leade
 	}
 	if request.IsFence {
 		l.fenceKey(request)
+	} else if !request.FenceToken.Precedes(dcb.FenceToken{Position: l.window.Head(), LogIndex: l.nextIndex}) {
+		// No client can have learned this token, and it would pass every fence.
+		*refusal = protocol.Verdict{Code: protocol.VerdictBeyondHead, Position: l.window.Head()}
+		return false
 	} else if l.fences.isFenced(request.Key.Low, request.FenceToken) {
 		*refusal = l.refuseAsFenced(request)
 		return false

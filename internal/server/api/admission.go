@@ -130,13 +130,14 @@ func estimateReadCost(request *dcb.ReadRequest) int {
 func runCall[Request, Result any](
 	ctx context.Context, pool *credit.Pool, cost int, submit func([]backend.Call[Request, Result]), request Request, interruptedCode dcb.Code,
 ) (result Result, err error) {
-	account := pool.OpenAccount(newClient(ctx, nil))
+	account, receivedAt := pool.OpenAccount(newClient(ctx, nil)), time.Now()
 	if err := account.Acquire(ctx, int64(cost), creditTimeout); err != nil {
 		account.Close()
 		return result, err
 	}
 	return backend.Await(ctx, func(calls []backend.Call[Request, Result]) {
 		call, done, startTime := &calls[0], calls[0].Done, time.Now()
+		call.ReceivedAt = receivedAt
 		call.Caller, call.IsLight = getCaller(ctx).describeCaller(), account.GetConnectionCredit() <= credit.MaxLightBytes
 		// The work of a canceled call keeps its credit until it has stopped.
 		call.Done = func(result Result, err error) {

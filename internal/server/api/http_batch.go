@@ -56,6 +56,7 @@ func (s *Server) handleBatch(writer http.ResponseWriter, request *http.Request) 
 	defer cancel()
 	p := s.newPipeline(ctx, s.openResponseAccount(ctx, writer))
 	defer p.closeAccounts()
+	p.receivedAt = time.Now()
 	// Unlike a stream, a batch can be refused as a whole.
 	if err := p.appendCredit.Acquire(ctx, int64(len(lines))*lineCost, creditTimeout); err != nil {
 		return err

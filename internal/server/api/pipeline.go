@@ -43,6 +43,8 @@ type pipeline struct {
 	submitReads func([]backend.ReadCall)
 	// now is the time at which the receiver last stopped waiting. clockOrigin is the zero of the deadlines in its batch.
 	now, clockOrigin time.Time
+	// receivedAt is the time at which that batch had been read.
+	receivedAt time.Time
 	// The receiver decodes into message, and collects the admitted calls.
 	message    tagstorev1.PipelineCall
 	appends    []backend.AppendCall

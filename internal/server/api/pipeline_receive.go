@@ -56,7 +56,7 @@ func (p *pipeline) receiveCalls(ctx context.Context) error {
 func (p *pipeline) startCalls(ctx context.Context, batch []byte) error {
 	defer p.submitCalls()
 	p.now = time.Now()
-	p.clockOrigin = p.now.Add(-convertClock(findVarint(batch, clockFieldNumber)))
+	p.receivedAt, p.clockOrigin = p.now, p.now.Add(-convertClock(findVarint(batch, clockFieldNumber)))
 	for len(batch) > 0 {
 		number, encoded, malformed := consumeField(&batch)
 		if malformed != nil {
@@ -219,7 +219,7 @@ func collectCall[Request interface{ Validate() error }, Result any](
 		return err
 	}
 	p := call.pipeline
-	collected := backend.Call[Request, Result]{Request: request, Done: done, Caller: p.lockClient.Caller, Context: p.ctx, BarePosition: barePosition}
+	collected := backend.Call[Request, Result]{Request: request, Done: done, Caller: p.lockClient.Caller, Context: p.ctx, ReceivedAt: p.receivedAt, BarePosition: barePosition}
 	if call.deadlineMilliseconds != 0 {
 		if collected.Timeout = convertClock(call.deadlineMilliseconds) - p.now.Sub(p.clockOrigin); collected.Timeout <= 0 {
 			return backend.ErrCallEnded

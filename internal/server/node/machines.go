@@ -133,6 +133,7 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 	opened, err := sequencer.New(loop, sequencer.Config{
 		FS:             vfs.Default,
 		Directory:      n.getPath("sequencer"),
+		ClusterID:      n.identity.ClusterID,
 		WindowCapacity: int(n.config.MemoryBytes / windowMemoryDivisor / windowEventBytes),
 		SnapshotBytes:  int(min(n.config.MemoryBytes, api.DefaultMemoryBytes) / sequencerLogMemoryDivisor),
 		DeadTimeout:    n.config.DeadTimeout,
