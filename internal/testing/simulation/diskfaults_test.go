@@ -17,7 +17,11 @@ func restartAfterFailedLogSync(s scenario, space disk.Space) {
 		s.advanceTime(time.Second)
 		storage.process.mount.FailsNextSync, storage.process.mount.FailingSuffix = true, ".frames"
 		s.submitAppend(s.getGateway().lanes[0], s.buildAppend("a"))
-		s.waitForCondition("the storage node stops", func() bool { return storage.process == nil })
+		// The supervisor may start the node again within one pollInterval.
+		for deadline := s.now + recoveryTimeout; storage.process != nil && s.err == nil && s.now < deadline; {
+			s.advanceTime(100 * time.Microsecond)
+		}
+		s.True(storage.process == nil, "expected that the storage node stops")
 		storage.disk.Space = space
 		s.startProcess(storage)
 		for storage.process.view == nil && s.err == nil {
