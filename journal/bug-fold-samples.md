@@ -9,6 +9,8 @@ Another fold changed its state in place only for open shows. Samples made it cha
 
 **Fix.** The samples are deleted, with package `evidence` and the `isCanonical` step of workers. They could not prove two folds equal anyway. By default [no state passes between processes](bug-decide-foreign-settings.md).
 
-**Tests.** `TestFoldOfTrustingProcessesSeesOnlyTheOrderOfTheLog` in `client/decide`, and its counterpart in `settings.test.ts`.
+Go's check for memory that states share had the same mistake: it folded any event into the initial state. It now repeats only a step that the log has.
+
+**Tests.** `TestFoldOfTrustingProcessesSeesOnlyTheOrderOfTheLog` and `TestCheckOfSharedMemoryFoldsOnlyInTheOrderOfTheLog` in `client/decide`, and the counterpart of the first in `settings.test.ts`.
 
 **Cost.** With `TrustsPeers`, a fold that reads another setting is no longer noticed. Notes are smaller; speed was not measured.

@@ -21,6 +21,8 @@ Values of over 2 KiB are treated like mutable ones, because that bounds their nu
 
 ## Writes by Decide
 
+The reference copies of this section have since been replaced by [a scan per call](bug-decide-unnoticed-writes.md).
+
 Go has no read-only map, so an exact check costs the state's size. The guard hashes a small state's memory before and after each
 `Decide`. A finding discards the state. The run still counts, since it saw an exact state, so a false finding costs only time.
 

@@ -68,8 +68,8 @@ type Options struct {
 	// total. The largest value among the processes applies.
 	OwnerCount int
 	// TrustsDecide omits the checks that Decider.Decide neither modifies a state nor returns a pointer into one, either
-	// of which then gives wrong answers. It saves about 0.25 µs per map entry and batch of decisions. Set it for very large
-	// states, once Stats.RebuiltStateCount has stayed 0 in tests without it. See journal/in-place-states.md.
+	// of which then gives wrong answers. It saves about 0.2 µs per map entry and decision. Set it for large
+	// states, once Stats.RebuiltStateCount has stayed 0 in tests without it. See journal/bug-decide-unnoticed-writes.md.
 	TrustsDecide bool
 	// DisableChains makes a decision wait for the in-flight appends on its items.
 	DisableChains bool

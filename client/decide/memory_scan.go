@@ -11,20 +11,25 @@ import (
 )
 
 // Go cannot make a map read-only, so the engine compares the memory of a mutable state before
-// and after the application could write to it. A scan takes one step per map entry, reference
-// or bytesPerStep bytes. A state that needs more than maxRunStepCount is compared with a reference instead.
-const (
-	bytesPerStep    = 256
-	maxRunStepCount = 64
-)
+// and after the application could write to it.
 
-// memoryScan describes all memory that a value refers to.
+// maxReusedRangeCount bounds the map of visited references that a scanner clears and reuses.
+const maxReusedRangeCount = 64
+
+const bytesPerStep = 1024
+
+// memoryScan describes the memory that a value refers to.
 type memoryScan struct {
-	// The other fields are valid only with isComplete.
-	isComplete bool
-	checksum   uint64
-	ranges     []addressRange
+	checksum uint64
+	ranges   []addressRange
+	// stepCount measures the work: one step per reference, map entry or bytesPerStep bytes.
+	stepCount int
+	// hasHiddenMemory is set if the value also refers to memory that no scan can read: the variables of a
+	// closure, the buffer of a channel, the target of an unsafe.Pointer, or a struct that other goroutines may be writing.
+	hasHiddenMemory bool
 }
+
+func (s memoryScan) hasReferences() bool { return len(s.ranges) > 0 || s.hasHiddenMemory }
 
 // overlaps sorts the ranges of both scans.
 func (s memoryScan) overlaps(other memoryScan) bool {
@@ -52,9 +57,10 @@ func sortRanges(ranges []addressRange) {
 
 // memoryScanner holds the state of the current scan.
 type memoryScanner struct {
-	remainingStepCount int
-	scan               memoryScan
-	visited            map[visitedReference]struct{}
+	scan    memoryScan
+	visited map[visitedReference]struct{}
+	// isShallow records the references of the value itself, and follows none.
+	isShallow bool
 }
 
 type visitedReference struct {
@@ -62,49 +68,61 @@ type visitedReference struct {
 	address, size uintptr
 }
 
-func (s *memoryScanner) scanValue(value any, maxStepCount int) memoryScan {
+func (s *memoryScanner) scanValue(value any) memoryScan {
 	if value == nil || !isMutable(reflect.TypeOf(value)) {
-		return memoryScan{isComplete: true}
+		return memoryScan{}
 	}
-	if clear(s.visited); s.visited == nil || len(s.scan.ranges) > maxRunStepCount {
+	if s.visited == nil || len(s.scan.ranges) > maxReusedRangeCount {
 		s.visited = map[visitedReference]struct{}{}
 	}
-	s.remainingStepCount, s.scan = maxStepCount, memoryScan{}
-	s.scan.isComplete = s.addReferences(copyValue(reflect.ValueOf(value)))
+	clear(s.visited)
+	s.scan = memoryScan{}
+	s.addReferences(copyValue(reflect.ValueOf(value)))
 	return s.scan
+}
+
+// hasReferences takes no time for the memory behind them.
+func (s *memoryScanner) hasReferences(value any) bool {
+	s.isShallow = true
+	defer func() { s.isShallow = false }()
+	return s.scanValue(value).hasReferences()
 }
 
 func hashMemory(address unsafe.Pointer, size uintptr) uint64 {
 	return xxhash.Sum64(unsafe.Slice((*byte)(address), size))
 }
 
-// addReferences scans what the addressable value refers to. It reports false if too few steps remain.
-func (s *memoryScanner) addReferences(value reflect.Value) bool {
-	if !isMutable(value.Type()) {
-		return true
-	}
-	switch value.Kind() {
-	case reflect.Struct:
-		for i := range value.NumField() {
-			if !s.addReferences(accessField(value, i)) {
-				return false
-			}
+// addReferences scans what the addressable value refers to.
+func (s *memoryScanner) addReferences(value reflect.Value) {
+	switch kind := value.Kind(); {
+	case !isMutable(value.Type()):
+	case kind == reflect.Struct:
+		for _, field := range listContentFields(value.Type()) {
+			s.addReferences(accessField(value, field.index))
 		}
-	case reflect.Array:
-		return s.addElements(value)
-	case reflect.Interface:
-		return value.IsNil() || s.addReferences(copyValue(value.Elem()))
-	case reflect.Pointer, reflect.Slice, reflect.Map:
-		return value.IsNil() || isSynchronized(value.Type().Elem()) || s.followReference(value)
+	case kind == reflect.Array:
+		s.addElements(value)
+	case value.IsNil():
+	case kind == reflect.Interface:
+		s.addReferences(copyValue(value.Elem()))
+	case kind == reflect.Func:
+		// A function without captured variables is a constant of the executable.
+		s.scan.hasHiddenMemory = s.scan.hasHiddenMemory || !isInExecutable(int64(*(*uintptr)(value.Addr().UnsafePointer()))-int64(value.Pointer()))
+	case kind == reflect.Chan || kind == reflect.UnsafePointer:
+		s.scan.hasHiddenMemory = true
+	case isSynchronized(value.Type().Elem()):
+		// A package-level object belongs to no state.
+		s.scan.hasHiddenMemory = s.scan.hasHiddenMemory || kind != reflect.Pointer || !isPackageLevel(value)
+	default:
+		s.followReference(value)
 	}
-	return true
 }
 
 // isSynchronized reports whether other goroutines may be writing to a t.
 func isSynchronized(t reflect.Type) bool {
 	if t.Kind() == reflect.Struct {
-		for field := range t.Fields() {
-			if strings.HasPrefix(field.Type.PkgPath()+"/", "sync/") || isSynchronized(field.Type) {
+		for _, field := range listContentFields(t) {
+			if fieldType := t.Field(field.index).Type; strings.HasPrefix(fieldType.PkgPath()+"/", "sync/") || isSynchronized(fieldType) {
 				return true
 			}
 		}
@@ -112,48 +130,44 @@ func isSynchronized(t reflect.Type) bool {
 	return false
 }
 
-func (s *memoryScanner) addElements(list reflect.Value) bool {
-	if !isMutable(list.Type().Elem()) {
-		return true
+func (s *memoryScanner) addElements(list reflect.Value) {
+	if isMutable(list.Type().Elem()) {
+		for i := range list.Len() {
+			s.addReferences(list.Index(i))
+		}
 	}
-	isComplete := s.takeSteps(list.Len())
-	for i := 0; i < list.Len() && isComplete; i++ {
-		isComplete = s.addReferences(list.Index(i))
-	}
-	return isComplete
-}
-
-func (s *memoryScanner) takeSteps(count int) bool {
-	if count > s.remainingStepCount {
-		return false
-	}
-	s.remainingStepCount -= count
-	return true
 }
 
 // followReference adds one term per reference or map entry to the checksum, so that their order does not matter.
-func (s *memoryScanner) followReference(value reflect.Value) bool {
+func (s *memoryScanner) followReference(value reflect.Value) {
 	key := visitedReference{value.Type(), value.Pointer(), value.Type().Elem().Size()}
 	if value.Kind() == reflect.Slice {
+		// A function can reach the elements between the length and the capacity.
+		value = value.Slice(0, value.Cap())
 		key.size *= uintptr(value.Len())
 	}
 	if _, isVisited := s.visited[key]; isVisited {
-		return true
+		return
 	}
-	s.visited[key], s.scan.ranges = struct{}{}, append(s.scan.ranges, getAddressRange(value))
+	if s.visited[key], s.scan.ranges = (struct{}{}), append(s.scan.ranges, getAddressRange(value)); s.isShallow {
+		return
+	}
 	if value.Kind() == reflect.Map {
-		return s.takeSteps(1+value.Len()) && visitMap(value, func(name, element reflect.Value) bool {
+		s.scan.stepCount += 1 + value.Len()
+		visitMap(value, func(name, element reflect.Value) bool {
 			nameHash := hashMemory(name.Addr().UnsafePointer(), name.Type().Size())
 			s.scan.checksum += combineHashes(uint64(key.address)+nameHash, hashMemory(element.Addr().UnsafePointer(), element.Type().Size()))
-			return s.addReferences(name) && s.addReferences(element)
+			s.addReferences(name)
+			s.addReferences(element)
+			return true
 		})
+		return
 	}
-	if !s.takeSteps(1 + int(key.size/bytesPerStep)) {
-		return false
-	}
+	s.scan.stepCount += 1 + int(key.size/bytesPerStep)
 	s.scan.checksum += combineHashes(uint64(key.address), hashMemory(value.UnsafePointer(), key.size))
 	if value.Kind() == reflect.Slice {
-		return s.addElements(value)
+		s.addElements(value)
+	} else {
+		s.addReferences(value.Elem())
 	}
-	return s.addReferences(value.Elem())
 }

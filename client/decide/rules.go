@@ -18,6 +18,12 @@ import (
 // maxCommandBytes bounds a serialized command. A larger one runs in the process that received it.
 const maxCommandBytes = 256 << 10
 
+// maxScanningBatchDuration bounds a batch whose runs scan large states, so that the executor keeps serving its locks.
+const maxScanningBatchDuration = dcb.LockYieldTimeout / 10
+
+// From minSlowStepCount, the scans of one decision take about a millisecond.
+const minSlowStepCount = 5000
+
 // rules is a Decider without type parameters, whose functions return panics as errors. Its commands are of type *Command.
 type rules struct {
 	name, version string
@@ -36,6 +42,9 @@ type rules struct {
 	witnesses          witness.Codec
 	// states is the reused argument of decide.
 	states []State
+	// isBatchFull leaves the remaining runs of the current batch to the next one.
+	isBatchFull    bool
+	batchStartedAt time.Time
 }
 
 func eraseDecider[Command, Result any](decider Decider[Command, Result], options Options) *rules {
@@ -99,15 +108,20 @@ func observeEncoder(encode func(any) ([]byte, error), maxBytes int, failures *sl
 	}
 }
 
-// unwrapItems checks what the executor relies on. The store validates tags and types.
+// unwrapItems validates items, since the executor neither reads nor locks all of them through the store.
 func unwrapItems(items []Item) ([]core.Item, error) {
 	if len(items) == 0 || len(items) > dcb.MaxQueryItems {
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "Decider.Query returned %d items; expected 1 to %d", len(items), dcb.MaxQueryItems)
 	}
+	query := dcb.Query{Items: make([]dcb.QueryItem, len(items))}
 	for i, item := range items {
 		if item.item.Fold == nil {
 			return nil, dcb.Errorf(dcb.CodeInvalidArgument, "item %d of Decider.Query was not made by Fold.Select", i)
 		}
+		query.Items[i] = dcb.QueryItem{Types: item.item.Fold.Types, Tags: item.item.Tags}
+	}
+	if err := (&dcb.ReadRequest{Query: query}).Validate(); err != nil {
+		return nil, err
 	}
 	// An Item has no other field.
 	return unsafe.Slice(&items[0].item, len(items)), nil
@@ -119,12 +133,9 @@ func (r *rules) hashIdentity() uint64 {
 }
 
 func (r *rules) evaluateBatch(batch *core.Batch) error {
-	r.guard.startBatch(batch)
-	r.witnesses.StartBatch(time.Now())
+	r.batchStartedAt, r.isBatchFull = time.Now(), false
+	r.witnesses.StartBatch(r.batchStartedAt)
 	batch.Evaluate(r)
-	if cause := r.guard.finishBatch(); cause != nil {
-		r.counters.rebuilds.recordUse(cause)
-	}
 	if err := r.guard.checkCanaries(); err != nil {
 		batch.Fail(err)
 	}
@@ -139,7 +150,7 @@ func (r *rules) CopyState(fold *core.Fold, state any) (copied any, isExact bool)
 // ApplyEvent implements core.Rules.
 func (r *rules) ApplyEvent(fold *core.Fold, state any, event *dcb.Event) (any, error) {
 	if getFunctions(fold).hasReferences {
-		if err := r.guard.watchFold(fold, event); err != nil {
+		if err := r.guard.watchFold(fold, state, event); err != nil {
 			return nil, err
 		}
 	}
@@ -148,11 +159,18 @@ func (r *rules) ApplyEvent(fold *core.Fold, state any, event *dcb.Event) (any, e
 
 // Decide implements core.Rules.
 func (r *rules) Decide(run *core.Run) {
+	if run.IsSkipped = r.isBatchFull; run.IsSkipped {
+		return
+	}
 	r.states = slices.Grow(r.states[:0], len(run.Inputs))
 	for _, input := range run.Inputs {
 		r.states = append(r.states, State{input.Fold, input.State})
 	}
-	r.guard.scanInputs(run)
+	stepCount := r.guard.scanInputs(run)
+	r.isBatchFull = stepCount > 0 && time.Since(r.batchStartedAt) > maxScanningBatchDuration
+	if stepCount > minSlowStepCount {
+		r.counters.scans.recordUse(errLargeState)
+	}
 	hasWitness := r.witnesses.StartWitness(run)
 	if hasWitness {
 		r.witnesses.RecordStates(run)

@@ -58,18 +58,10 @@ func copyState[S any](state S) (copied S, isExact bool) {
 	return state, isExact
 }
 
-// copyStateGraph also copies the targets of pointers, and keeps equal references equal. A fold that compares
-// addresses may treat the copy differently, but cannot reach the original through it if isIndependent is set.
-func copyStateGraph(state any) (copied any, isIndependent bool) {
-	isIndependent = stateCopier{copies: map[reference]reflect.Value{}}.detachValue(reflect.ValueOf(&state).Elem())
-	return state, isIndependent
-}
-
-// stateCopier has either ranges, for a tree, or copies, for a graph.
+// stateCopier copies one state.
 type stateCopier struct {
 	// ranges has the end of each address range that was copied, by its start.
 	ranges map[uintptr]uintptr
-	copies map[reference]reflect.Value
 }
 
 func (c stateCopier) hasOverlap() bool {
@@ -106,12 +98,8 @@ func (c stateCopier) detachValue(value reflect.Value) bool {
 		element := copyValue(value.Elem())
 		defer value.Set(element)
 		return c.detachValue(element)
-	case c.copies == nil:
-		return (kind == reflect.Slice || kind == reflect.Map) && c.addRange(value) && c.detachReference(value)
-	case kind == reflect.Pointer && isPackageLevel(value):
-		return true
 	default:
-		return (kind == reflect.Slice || kind == reflect.Map || kind == reflect.Pointer) && !isSynchronized(value.Type().Elem()) && c.detachReference(value)
+		return (kind == reflect.Slice || kind == reflect.Map) && c.addRange(value) && c.detachReference(value)
 	}
 }
 
@@ -137,39 +125,22 @@ func (c stateCopier) detachElements(list reflect.Value) bool {
 	return true
 }
 
-// detachReference takes a pointer, slice or map that is not nil.
+// detachReference takes a slice or map that is not nil.
 func (c stateCopier) detachReference(value reflect.Value) bool {
-	key, original := reference{valueType: value.Type(), address: value.UnsafePointer()}, copyValue(value)
 	if value.Kind() == reflect.Slice {
-		key.length = value.Len()
-	}
-	if copied, exists := c.copies[key]; exists {
-		value.Set(copied)
-		return true
-	}
-	setCopy := func(copied reflect.Value) {
-		if value.Set(copied); c.copies != nil {
-			c.copies[key] = copied
-		}
-	}
-	switch value.Kind() {
-	case reflect.Pointer:
-		setCopy(copyValue(value.Elem()).Addr())
-		return c.detachValue(value.Elem())
-	case reflect.Slice:
 		// A fold can reach the elements between the length and the capacity.
 		copied := reflect.MakeSlice(value.Type(), value.Cap(), value.Cap())
 		reflect.Copy(copied, value.Slice(0, value.Cap()))
-		setCopy(copied.Slice(0, value.Len()))
+		value.Set(copied.Slice(0, value.Len()))
 		return c.detachElements(copied)
-	default:
-		setCopy(reflect.MakeMapWithSize(value.Type(), value.Len()))
-		return visitMap(original, func(key, element reflect.Value) bool {
-			isDetached := c.detachValue(key) && c.detachValue(element)
-			value.SetMapIndex(key, element)
-			return isDetached
-		})
 	}
+	original := copyValue(value)
+	value.Set(reflect.MakeMapWithSize(value.Type(), value.Len()))
+	return visitMap(original, func(key, element reflect.Value) bool {
+		isDetached := c.detachValue(key) && c.detachValue(element)
+		value.SetMapIndex(key, element)
+		return isDetached
+	})
 }
 
 // visitMap passes addressable copies of the entries of value to visit, and reports whether that always returned true.

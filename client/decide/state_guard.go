@@ -2,7 +2,6 @@ package decide
 
 import (
 	"errors"
-	"math"
 
 	"github.com/wildgate/tagstore/dcb"
 	core "github.com/wildgate/tagstore/internal/decide"
@@ -10,7 +9,9 @@ import (
 
 var (
 	errModifiedState = errors.New("Decider.Decide modified it")
-	errAliasedState  = errors.New("the result or error of Decider.Decide points into it")
+	errAliasedState  = errors.New("the result or error of Decider.Decide may point into it")
+	errHiddenMemory  = errors.New("it has a closure, a channel or a pointer to a struct with a sync field, so a write by Decider.Decide would go unnoticed; " +
+		"remove that, or set Options.TrustsDecide")
 	errUncopiedState = errors.New("it has no exact copy, because of a pointer, function or channel, or two references to the same memory")
 )
 
@@ -18,10 +19,7 @@ var (
 type stateGuard struct {
 	trustsDecide bool
 	scanner      memoryScanner
-	batch        *core.Batch
-	// isScannedPerRun has the folds whose states have differed from their references.
-	isScannedPerRun map[*core.Fold]bool
-	// inputScans describes the states of the current run before Decider.Decide. Those with a reference are incomplete.
+	// inputScans describes the states of the current run before Decider.Decide.
 	inputScans []memoryScan
 	canaries   map[*core.Fold]*canary
 	// usedCanaries are those whose folds have run in the current batch.
@@ -29,7 +27,7 @@ type stateGuard struct {
 }
 
 func newStateGuard(trustsDecide bool) stateGuard {
-	return stateGuard{trustsDecide: trustsDecide, canaries: map[*core.Fold]*canary{}, isScannedPerRun: map[*core.Fold]bool{}}
+	return stateGuard{trustsDecide: trustsDecide, canaries: map[*core.Fold]*canary{}}
 }
 
 // canary is a state that is never passed to its fold. It changes only if the fold
@@ -42,54 +40,58 @@ type canary struct {
 	err       error
 }
 
-func (g *stateGuard) scanInputs(run *core.Run) {
+// scanInputs returns the sum of memoryScan.stepCount.
+func (g *stateGuard) scanInputs(run *core.Run) (stepCount int) {
 	g.inputScans = g.inputScans[:0]
 	for _, input := range run.Inputs {
-		g.inputScans = append(g.inputScans, g.scanSlot(&g.batch.Slots[input.SlotIndex]))
+		var scan memoryScan
+		if !g.trustsDecide && getFunctions(input.Fold).hasReferences {
+			scan = g.scanner.scanValue(input.State)
+		}
+		g.inputScans, stepCount = append(g.inputScans, scan), stepCount+scan.stepCount
 	}
+	return stepCount
 }
 
-func (g *stateGuard) scanSlot(slot *core.Slot) memoryScan {
-	if g.trustsDecide || !getFunctions(slot.Item.Fold).hasReferences || slot.Attachment != nil {
-		return memoryScan{isComplete: slot.Attachment == nil}
-	}
-	if scan := g.scanner.scanValue(slot.State, maxRunStepCount); scan.isComplete || g.attachReference(slot) {
-		return scan
-	}
-	return g.scanner.scanValue(slot.State, math.MaxInt)
-}
-
-// dropTaintedInputs makes the engine abandon each state that run has modified since
-// scanInputs, or that its caller can reach, and returns a reason. The run itself saw exact states.
+// dropTaintedInputs makes the engine abandon each state that run may have modified since
+// scanInputs, or that its caller may reach, and returns a reason. The run itself saw exact states.
 func (g *stateGuard) dropTaintedInputs(run *core.Run) (cause error) {
 	for i, before := range g.inputScans {
-		input := &run.Inputs[i]
-		if !before.isComplete {
-			g.recordRun(run, input)
-		}
-		if !before.isComplete || len(before.ranges) == 0 {
-			continue
-		}
-		if g.scanner.scanValue(input.State, math.MaxInt).checksum != before.checksum {
-			input.State, cause = core.NoState, errModifiedState
-		}
-		for _, output := range [...]any{run.Result, run.Err} {
-			if scan := g.scanner.scanValue(output, math.MaxInt); scan.overlaps(before) {
-				input.State, cause = core.NoState, errAliasedState
-			}
+		if err := g.findTaint(run, run.Inputs[i].State, before); err != nil {
+			run.Inputs[i].State, cause = core.NoState, err
 		}
 	}
 	return cause
 }
 
-// watchFold runs before a fold of mutable states takes event.
-func (g *stateGuard) watchFold(fold *core.Fold, event *dcb.Event) error {
+func (g *stateGuard) findTaint(run *core.Run, state any, before memoryScan) error {
+	switch {
+	case before.hasHiddenMemory:
+		return errHiddenMemory
+	case len(before.ranges) == 0:
+		return nil
+	case g.scanner.scanValue(state).checksum != before.checksum:
+		return errModifiedState
+	}
+	for _, output := range [...]any{run.Result, run.Err} {
+		if scan := g.scanner.scanValue(output); scan.hasHiddenMemory || scan.overlaps(before) {
+			return errAliasedState
+		}
+	}
+	return nil
+}
+
+// watchFold runs before a fold of mutable states applies event to state.
+func (g *stateGuard) watchFold(fold *core.Fold, state any, event *dcb.Event) error {
 	c := g.canaries[fold]
 	if c == nil {
+		// The fold gets only the events of a log, in order. It can take state twice only while that is a plain value.
+		if g.scanner.hasReferences(state) {
+			return nil
+		}
 		c = &canary{functions: getFunctions(fold)}
-		// A fold may reject event as the first of its item.
-		c.state, _ = c.functions.applyEvent(fold.Initial, event)
-		scan := g.scanner.scanValue(c.state, math.MaxInt)
+		c.state, _ = c.functions.applyEvent(state, event) // The caller gets the same error.
+		scan := g.scanner.scanValue(c.state)
 		if len(scan.ranges) == 0 {
 			return nil
 		}
@@ -105,7 +107,7 @@ func (g *stateGuard) watchFold(fold *core.Fold, event *dcb.Event) error {
 func (g *stateGuard) checkCanaries() (err error) {
 	for _, c := range g.usedCanaries {
 		c.isUsed = false
-		if g.scanner.scanValue(c.state, math.MaxInt).checksum != c.checksum {
+		if g.scanner.scanValue(c.state).checksum != c.checksum {
 			c.err = dcb.Errorf(dcb.CodeInvalidArgument,
 				"the fold %s modifies memory that the states of different items share; it must allocate each state's own maps and slices", c.functions.name)
 			err = c.err

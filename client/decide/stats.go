@@ -20,13 +20,13 @@ type Stats struct {
 	UnsharedStateCount uint64
 	// ConflictCount counts the appends that met an event which their decision had not seen.
 	ConflictCount uint64
-	// RebuiltStateCount counts the states that were refolded because they have no exact copy, or replaced because Decide modified or returned them.
+	// RebuiltStateCount counts the states that were refolded because they have no exact copy, or replaced because Decide may have modified or returned them.
 	RebuiltStateCount uint64
 }
 
 type counters struct {
-	commands, results, states, rebuilds slowPath
-	conflictCount                       atomic.Uint64
+	commands, results, states, rebuilds, scans slowPath
+	conflictCount                              atomic.Uint64
 }
 
 // slowPath counts its uses, and logs the first.
@@ -48,10 +48,12 @@ func (c *counters) initialize(logger *slog.Logger, deciderName string) {
 	c.results.logger, c.results.message = logger, "tagstore: a result cannot be serialized, so other processes and repeated keys must compute it again"
 	c.states.logger, c.states.message = logger, "tagstore: the state of a contended item cannot be shared, so each process reads the item's events"
 	c.rebuilds.logger, c.rebuilds.message = logger, "tagstore: the state of an item had to be computed again"
+	c.scans.logger, c.scans.message = logger, "tagstore: the checks that Decide modifies no state limit the rate of decisions; see Options.TrustsDecide"
 }
 
 var (
 	errCapturingFold = errors.New("the function of its fold captures variables or is a method value")
+	errLargeState    = errors.New("each decision scans its states twice")
 	errOversizedNote = errors.New("its encoding exceeds dcb.MaxLockNoteBytes")
 )
 

@@ -7,7 +7,6 @@ import (
 	"reflect"
 	"sync"
 	"time"
-	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -42,47 +41,36 @@ func combineHashes(first, second uint64) uint64 {
 	return xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer[:0], first), second))
 }
 
-// fieldNameHashes caches hashFieldNames by type.
-var fieldNameHashes sync.Map
-
-func hashFieldNames(t reflect.Type) (hashes []uint64) {
-	if cached, found := fieldNameHashes.Load(t); found {
-		return castValue[[]uint64](cached)
-	}
-	for i := range t.NumField() {
-		hashes = append(hashes, xxhash.Sum64String(t.Field(i).Name))
-	}
-	fieldNameHashes.Store(t, hashes)
-	return hashes
+// contentField is a field of a struct that holds a part of its content.
+type contentField struct {
+	index    int
+	nameHash uint64
 }
 
-// hasEqualContent is reflect.DeepEqual, but several times faster for large maps, and true for equal NaNs.
-func hasEqualContent(first, second any) bool {
-	// Pointers to one large value would each hash it again.
-	hashContent := func(value any) uint64 {
-		h := valueHasher{failsAtPointer: true}
-		if hash := h.hashValue(reflect.ValueOf(&value).Elem(), 0); !h.hasFailed {
-			return hash | 1
-		}
-		return 0
+// contentFields caches listContentFields by type.
+var contentFields sync.Map
+
+func listContentFields(t reflect.Type) (fields []contentField) {
+	if cached, found := contentFields.Load(t); found {
+		return castValue[[]contentField](cached)
 	}
-	secondHash := make(chan uint64, 1)
-	// The decisions of the item wait meanwhile, and both walks mostly wait for memory.
-	go func() { secondHash <- hashContent(second) }()
-	firstHash := hashContent(first)
-	return firstHash == <-secondHash && (firstHash != 0 || reflect.DeepEqual(first, second))
+	for field := range t.Fields() {
+		if !isProtobufCache(t, field) {
+			fields = append(fields, contentField{field.Index[0], xxhash.Sum64String(field.Name)})
+		}
+	}
+	contentFields.Store(t, fields)
+	return fields
 }
 
 type valueHasher struct {
-	failsAtPointer, hasFailed bool
+	hasFailed bool
 	// ignoresRepresentation hashes a time.Time as its instant, and an empty slice or map as nil.
 	ignoresRepresentation bool
 	// failsAtSharedMemory is for a value that may point to an object of the process, whose content is no part of it.
 	failsAtSharedMemory bool
 	// hasIdentity is set by a pointer, other than to the digits of a number, and by a time.Time outside UTC.
 	hasIdentity bool
-	// prefetchedSum keeps the compiler from removing the loads of hashMap.
-	prefetchedSum byte
 }
 
 // hashValue requires an addressable value.
@@ -124,19 +112,22 @@ func (h *valueHasher) hashComposite(value reflect.Value, depth int) (hash uint64
 	switch value.Kind() {
 	case reflect.Pointer:
 		target := value.Type().Elem()
-		h.hasFailed = h.failsAtPointer || h.failsAtSharedMemory && (value.Type() == locationType || isSynchronized(target))
+		h.hasFailed = h.failsAtSharedMemory && (value.Type() == locationType || isSynchronized(target))
 		h.hasIdentity = h.hasIdentity || target.PkgPath() != "math/big"
 		return combineHashes(1, h.hashValue(value.Elem(), depth))
 	case reflect.Interface:
 		return combineHashes(xxhash.Sum64String(value.Elem().Type().String()), h.hashValue(copyValue(value.Elem()), depth))
 	case reflect.Struct:
-		for i, nameHash := range hashFieldNames(value.Type()) {
-			if fieldHash := h.hashValue(accessField(value, i), depth); fieldHash != 0 {
-				hash += combineHashes(nameHash, fieldHash)
+		for _, field := range listContentFields(value.Type()) {
+			if fieldHash := h.hashValue(accessField(value, field.index), depth); fieldHash != 0 {
+				hash += combineHashes(field.nameHash, fieldHash)
 			}
 		}
 	case reflect.Map:
-		return h.hashMap(value, depth)
+		visitMap(value, func(key, element reflect.Value) bool {
+			hash += combineHashes(h.hashValue(key, depth), h.hashValue(element, depth))
+			return !h.hasFailed
+		})
 	case reflect.Slice, reflect.Array:
 		if value.Type().Elem().Kind() == reflect.Uint8 && value.Len() > 0 {
 			return xxhash.Sum64(value.Bytes())
@@ -150,28 +141,8 @@ func (h *valueHasher) hashComposite(value reflect.Value, depth int) (hash uint64
 	return hash
 }
 
-// hashMap takes the entries in groups, so that the cache misses on their keys overlap.
-func (h *valueHasher) hashMap(value reflect.Value, depth int) (hash uint64) {
-	groupSize := min(value.Len(), 64)
-	keys := reflect.MakeSlice(reflect.SliceOf(value.Type().Key()), groupSize, groupSize)
-	elements := reflect.MakeSlice(reflect.SliceOf(value.Type().Elem()), groupSize, groupSize)
-	iterator := value.MapRange()
-	for remainingCount := value.Len(); remainingCount > 0 && !h.hasFailed; remainingCount -= groupSize {
-		groupSize = min(groupSize, remainingCount)
-		for i := 0; i < groupSize && iterator.Next(); i++ {
-			keys.Index(i).SetIterKey(iterator)
-			elements.Index(i).SetIterValue(iterator)
-		}
-		if value.Type().Key().Kind() == reflect.String {
-			for _, key := range unsafe.Slice((*string)(keys.UnsafePointer()), groupSize) {
-				if key != "" {
-					h.prefetchedSum += key[0]
-				}
-			}
-		}
-		for i := range groupSize {
-			hash += combineHashes(h.hashValue(keys.Index(i), depth), h.hashValue(elements.Index(i), depth))
-		}
-	}
-	return hash
+// isProtobufCache reports whether package proto fills field of owner on its own, so that it is no part of a message's content.
+func isProtobufCache(owner reflect.Type, field reflect.StructField) bool {
+	isMessage := owner.Field(0).Type.PkgPath() == "google.golang.org/protobuf/internal/impl"
+	return isMessage && (field.Index[0] == 0 || field.Name == "sizeCache") || field.Name == "XXX_sizecache"
 }

@@ -11,8 +11,6 @@ import (
 type Batch struct {
 	Slots []Slot
 	Runs  []Run
-	// The host may set PreferredRunCount to raise Config.MaxRunCount for the next batch, if each batch has a fixed cost.
-	PreferredRunCount int
 }
 
 // NoState replaces a state that is not available.
@@ -30,8 +28,6 @@ type Slot struct {
 	// Events all match Item. The host folds them into State, or sets Err.
 	Events []*dcb.Event
 	Err    error
-	// Attachment belongs to the host. The next slot that continues with the same mutable State has it again.
-	Attachment any
 }
 
 // Run is one execution of the decider.
@@ -55,7 +51,7 @@ type Run struct {
 	// ResultHash identifies a Result without EncodedResult. It is 0 if there is no such hash.
 	ResultHash uint64
 	Err        error
-	// IsSkipped is set instead of all these if a slot of the run has Err or NoState.
+	// IsSkipped is set instead of all these if a slot of the run has Err or NoState, or if the host leaves the run to a later batch.
 	IsSkipped bool
 }
 
@@ -87,6 +83,7 @@ type Rules interface {
 	ApplyEvent(fold *Fold, state any, event *dcb.Event) (any, error)
 	// Decide sets the results of run, except Input.State, which holds the state of each item.
 	// It sets that to NoState if it has modified the state, or has handed it to the application.
+	// It may set Run.IsSkipped instead, and must then do so for the remaining runs of the batch.
 	Decide(run *Run)
 }
 
@@ -114,11 +111,6 @@ func (b *Batch) Fail(err error) {
 	for i := range b.Slots {
 		b.Slots[i].Err = err
 	}
-	b.DiscardRuns()
-}
-
-// DiscardRuns makes the executor repeat all runs, on states that none of them has seen.
-func (b *Batch) DiscardRuns() {
 	for i := range b.Runs {
 		b.Runs[i].Events, b.Runs[i].IsSkipped = nil, true
 		for _, input := range b.Runs[i].Inputs {
@@ -135,7 +127,9 @@ func (b *Batch) evaluateRun(run *Run, rules Rules) {
 			return
 		}
 	}
-	rules.Decide(run)
+	if rules.Decide(run); run.IsSkipped {
+		return
+	}
 	for _, input := range run.Inputs {
 		if !hasState(input.State) {
 			b.Slots[input.SlotIndex].State = NoState

@@ -76,7 +76,7 @@ type Call interface {
 type Command struct {
 	// Value is opaque to the executor.
 	Value any
-	// Items is the command's query, with 1 to dcb.MaxQueryItems elements.
+	// Items is the command's query, with 1 to dcb.MaxQueryItems elements that are valid in a read.
 	Items []Item
 	Call  Call
 	// The call ends at Deadline, unless that is 0. The command reached this process at ArrivedAt, and

@@ -78,9 +78,6 @@ func (e *Executor) addRun(d *decision) {
 func (e *Executor) completeBatch() {
 	e.items.filter.versions.storePending()
 	r := &e.runner
-	if len(r.decisions) > 0 {
-		e.scheduler.maxRunCount = max(e.config.MaxRunCount, r.batch.PreferredRunCount)
-	}
 	for i, d := range r.decisions {
 		e.completeRun(d, &r.batch.Runs[i])
 	}

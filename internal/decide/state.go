@@ -19,8 +19,6 @@ const copyUpdateEventCount = 512
 type stateCopy struct {
 	state  any
 	events []*dcb.Event
-	// attachment is the Slot.Attachment of state.
-	attachment any
 	// position is one at which state is exact, or 0. It is set only while there are events.
 	position uint64
 	// isInBatch is set while the host may read or modify state.
@@ -138,7 +136,7 @@ func (r *runner) addCopySlots(s *itemStore) {
 		item.copies.isQueued = false
 		for _, target := range [...]*stateCopy{item.copies.committed, item.copies.working} {
 			if target.isReadable() && len(target.events) > min(len(item.tentative), 1)*copyUpdateEventCount {
-				r.addSlot(slotSource{entry: item, source: target, isCopyUpdate: true}, Slot{State: target.state, Events: target.events, Attachment: target.attachment})
+				r.addSlot(slotSource{entry: item, source: target, isCopyUpdate: true}, Slot{State: target.state, Events: target.events})
 				target.events, target.isInBatch = nil, true
 			}
 		}
@@ -153,7 +151,7 @@ func (r *runner) addRunSlot(item *entry) {
 	switch {
 	case hasState(latest.state):
 	case item.hasWorkingCopy():
-		slot = Slot{State: item.copies.working.state, Events: item.copies.working.events, Attachment: item.copies.working.attachment}
+		slot = Slot{State: item.copies.working.state, Events: item.copies.working.events}
 		item.copies.working = nil
 	default:
 		base, events := item.traceState(len(item.tentative))
@@ -172,14 +170,14 @@ func (s *itemStore) returnCopies(source *slotSource, slot *Slot) {
 	isIntact := slot.Err == nil && hasState(slot.State)
 	if latest := item.getLatestVersion(); isIntact && !source.isCopyUpdate && latest.id == source.versionID && !hasState(latest.state) {
 		copies := item.openCopies()
-		copies.working, copies.workingID = &stateCopy{state: slot.State, attachment: slot.Attachment}, latest.id
+		copies.working, copies.workingID = &stateCopy{state: slot.State}, latest.id
 	}
 	if base == nil {
 		return
 	}
 	switch base.isInBatch = false; {
 	case source.isCopyUpdate && isIntact:
-		base.state, base.attachment = slot.State, slot.Attachment
+		base.state = slot.State
 	case slot.PreservesState:
 		s.addEvents(item, base, nil)
 	case base == item.copies.working:

@@ -113,7 +113,9 @@ func (c *comparer) checkTrials(senderID uint64, batch *receivedBatch) {
 // checkReplies changes the replies whose outcomes the rules of this member do not give.
 func (c *comparer) checkReplies(replies []receivedReply) {
 	hasWitness := func(reply *receivedReply) bool {
-		return reply.command != nil && reply.isAnswer && len(reply.message.WitnessStates) > 0
+		// The witness of any other answer is that of a run which did not count, and which may have returned an error.
+		isOutcome := reply.answer.Verdict == decide.Committed || reply.answer.Verdict == decide.Refused
+		return reply.command != nil && reply.isAnswer && isOutcome && len(reply.message.WitnessStates) > 0
 	}
 	checks := c.checks[:0]
 	for i := range replies {

@@ -92,7 +92,7 @@ func TestRareWriteToLargeGraphAffectsNoAnswer(t *testing.T) {
 	}, requireEventCount(t))
 }
 
-func TestUnmodifiedLargeGraphEqualsItsReference(t *testing.T) {
+func TestUnmodifiedLargeGraphIsNotRebuilt(t *testing.T) {
 	stats := sellSeatsInBurst(t, linkSeat, func(_ int, graph *seatGraph) int { return graph.first.eventCount }, requireEventCount(t))
 	require.Zero(t, stats.RebuiltStateCount)
 }
