@@ -37,6 +37,16 @@ type RestoreRequest struct {
 	RestoreVersion uint64
 }
 
+// KeyUse describes the committed append that holds the key of a RestoreRequest.
+type KeyUse struct {
+	// Position is its first one, or 0 if the key is unused.
+	Position uint64
+	// HasSameEvents takes metadata into account.
+	HasSameEvents bool
+	// CommandHash is set only if the request has one.
+	CommandHash uint64
+}
+
 // RestoreState is the state of the latest restore at a linearizable head.
 type RestoreState struct {
 	protocol.Restore
@@ -67,6 +77,8 @@ type (
 	RecordReadCall = Call[RecordRange, RecordPage]
 	// RestoreCall commits one append of a restore or an import.
 	RestoreCall = Call[*RestoreRequest, dcb.AppendResult]
+	// KeyUseCall looks up the key of an append at a linearizable head, also during a restore.
+	KeyUseCall = Call[*RestoreRequest, KeyUse]
 	// RestoreChangeCall applies its change, unless that is nil or void, and returns the state afterwards.
 	RestoreChangeCall = Call[*protocol.RestoreChange, RestoreState]
 )
@@ -76,5 +88,6 @@ type (
 type Archive interface {
 	SubmitRecordReads(calls []RecordReadCall)
 	SubmitRestores(calls []RestoreCall)
+	SubmitKeyUses(calls []KeyUseCall)
 	SubmitRestoreChanges(calls []RestoreChangeCall)
 }

@@ -166,22 +166,35 @@ func (b *backupService) receiveBatches(stream tagstorev1.Backup_WriteAppendsServ
 	}
 }
 
-// submitBatch gives link to the first append of message, and advances it past the last.
-func (b *backupService) submitBatch(caller *Token, message *tagstorev1.AppendBatch, link *dcb.ChainLink) (*pendingBatch, error) {
+func (b *backupService) admitBatch(caller *Token, message *tagstorev1.AppendBatch) ([]backend.RestoreRequest, error) {
 	count := len(message.Appends)
 	if count == 0 || count > tagstorev1.MaxBatchAppends {
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "appends has %d entries; expected 1 to %d", count, tagstorev1.MaxBatchAppends)
 	}
-	batch := &pendingBatch{requests: make([]backend.RestoreRequest, count), results: make([]dcb.AppendResult, count), errs: make([]error, count)}
-	calls := make([]backend.RestoreCall, count)
+	requests := make([]backend.RestoreRequest, count)
 	for index, stored := range message.Appends {
-		request := &batch.requests[index]
-		*request = backend.RestoreRequest{
-			Append: stored.ToDCB(), Link: *link, Position: stored.Position, Timestamp: stored.TimestampUnixMicros, RestoreVersion: message.RestoreVersion,
+		requests[index] = backend.RestoreRequest{
+			Append: stored.ToDCB(), Position: stored.Position, Timestamp: stored.TimestampUnixMicros, RestoreVersion: message.RestoreVersion,
 		}
-		if err := b.server.admitRequest(caller, RightAdmin, request); err != nil {
+		if err := b.server.admitRequest(caller, RightAdmin, &requests[index]); err != nil {
 			return nil, err
 		}
+	}
+	return requests, nil
+}
+
+// submitBatch gives link to the first append of message, and advances it past the last.
+func (b *backupService) submitBatch(caller *Token, message *tagstorev1.AppendBatch, link *dcb.ChainLink) (*pendingBatch, error) {
+	requests, err := b.admitBatch(caller, message)
+	if err != nil {
+		return nil, err
+	}
+	count := len(requests)
+	batch := &pendingBatch{requests: requests, results: make([]dcb.AppendResult, count), errs: make([]error, count)}
+	calls := make([]backend.RestoreCall, count)
+	for index := range requests {
+		request := &requests[index]
+		request.Link = *link
 		link.Index, link.DependsOn = link.Index+1, []uint64{link.Index}
 		calls[index] = backend.RestoreCall{Request: request, Done: func(result dcb.AppendResult, err error) {
 			batch.results[index], batch.errs[index] = result, err
@@ -211,4 +224,50 @@ func (p *pendingBatch) awaitResponse() (*tagstorev1.WriteAppendsResponse, error)
 		response.AcknowledgedCount++
 	}
 	return response, nil
+}
+
+func (b *backupService) FindKeys(stream tagstorev1.Backup_FindKeysServer) error {
+	for {
+		message, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		uses, err := b.findKeyUses(getCaller(stream.Context()), message)
+		if err != nil {
+			return tagstorev1.ToGRPCError(err)
+		}
+		if err := stream.Send(&tagstorev1.FindKeysResponse{Uses: uses}); err != nil {
+			return err
+		}
+	}
+}
+
+func (b *backupService) findKeyUses(caller *Token, message *tagstorev1.AppendBatch) ([]*tagstorev1.KeyUse, error) {
+	requests, err := b.admitBatch(caller, message)
+	if err != nil {
+		return nil, err
+	}
+	count := len(requests)
+	calls, uses, errs := make([]backend.KeyUseCall, count), make([]*tagstorev1.KeyUse, count), make(chan error, count)
+	for index := range requests {
+		calls[index] = backend.KeyUseCall{Request: &requests[index], Done: func(use backend.KeyUse, err error) {
+			uses[index] = &tagstorev1.KeyUse{Position: use.Position, HasSameEvents: use.HasSameEvents, CommandHash: use.CommandHash}
+			errs <- err
+		}}
+	}
+	b.server.config.Archive.SubmitKeyUses(calls)
+	for range count {
+		select {
+		case err = <-errs:
+		case <-b.server.lifetime.Done():
+			err = newShutdownError()
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return uses, nil
 }

@@ -80,6 +80,18 @@ func (w *exclusiveWrite) endWrite(ctx context.Context) error {
 	return explainInterruption(w.changeState(ctx, &tagstorev1.ChangeRestoreStateRequest{SharedPosition: new(getSharedPosition(w.initial.SharedPosition))}))
 }
 
+// endIfUnwritten is endWrite, unless any run of the write has committed an append.
+func (w *exclusiveWrite) endIfUnwritten(ctx context.Context) (hasEnded bool, err error) {
+	// The sequencer admits another source only while nothing is written. That fences the appends in flight.
+	const otherSourceBit = 1 << 63
+	if err := w.changeState(ctx, &tagstorev1.ChangeRestoreStateRequest{SourceId: w.state.SourceId ^ otherSourceBit}); errors.Is(err, errOtherSource) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, w.endWrite(ctx)
+}
+
 func (w *exclusiveWrite) changeState(ctx context.Context, request *tagstorev1.ChangeRestoreStateRequest) error {
 	request.ExpectedVersion = w.state.Version
 	err := w.store.retryOnGateways(ctx, func(ctx context.Context, service tagstorev1.BackupClient, _ func()) error {

@@ -2,94 +2,98 @@ package backup
 
 import (
 	"context"
-	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
+	"errors"
 	"fmt"
-	"slices"
+	"io"
 
-	"github.com/cespare/xxhash/v2"
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
-
-	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/runtime/resend"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// Each key check in flight counts as at least minKeyCheckBytes of maxUnacknowledgedBytes.
-const minKeyCheckBytes = 4 << 10
-
-// keyUses holds the first use of each idempotency key of a file, by the key's digest.
-type keyUses map[[16]byte]keyUse
-
-type keyUse struct {
-	lineNumber int
-	recordHash uint64
-}
-
-// addAppend refuses a key that the store would refuse because of an earlier
-// line. An exact repetition is a duplicate, unless it has a position of its own.
-func (u keyUses) addAppend(lineNumber int, stored *storedAppend, record []byte) error {
-	if stored.IdempotencyKey == "" {
-		return nil
-	}
-	digest := sha256.Sum256([]byte(stored.IdempotencyKey))
-	use := keyUse{lineNumber: lineNumber, recordHash: xxhash.Sum64(slices.Concat(record, stored.Result)) ^ stored.CommandHash}
-	switch first, exists := u[[16]byte(digest[:])]; {
-	case !exists:
-		u[[16]byte(digest[:])] = use
-	case first.recordHash != use.recordHash || stored.Position != 0:
-		return fmt.Errorf("line %d: idempotencyKey %q belongs to another append at line %d; the lines of one append must be consecutive",
-			lineNumber, stored.IdempotencyKey, first.lineNumber)
-	}
-	return nil
-}
-
-// checkStoredKeys fails if the store has a key of the file for another append.
+// This file gives a key to each line that has none, so that no import repeats it.
 //
-// It sends each append with a limit that cannot hold: a minimum quantity for a
-// random tag. The store tests the key first, and a refusal leaves it unused.
-func (s *Store) checkStoredKeys(ctx context.Context, plan *importPlan) error {
-	head, err := s.Client.Head(ctx)
-	if err != nil || head == 0 || !plan.hasKeys {
-		return err
+// A content key names the event and its number among the equal events of the file, and the append's command hash
+// names the file. An import can thus tell its own lines from the equal ones of another file, whose
+// meaning only the user knows. A file key names the file and the append's index, and matches no other file.
+
+// keyAssigner sets the key of an append that has none. It must see each such append of a file once, in order.
+type keyAssigner func(parsed parsedAppend)
+
+func newFileKeyAssigner(digest [sha256.Size]byte) keyAssigner {
+	return func(parsed parsedAppend) {
+		parsed.IdempotencyKey = fmt.Sprintf("import:%x:%d", digest[:16], parsed.index+1)
 	}
-	limits := []dcb.Limit{{Item: dcb.QueryItem{Tags: []string{"import:" + rand.Text()}}, After: head, MinQuantity: new(int64(1))}}
-	group, ctx := errgroup.WithContext(ctx)
-	budget := semaphore.NewWeighted(maxUnacknowledgedBytes)
-	var eventCount uint64
-	group.Go(func() error {
-		return plan.parseInput(func(lineNumber int, stored *storedAppend) error {
-			eventCount += uint64(len(stored.Events))
-			if s.reportProgress(eventCount, 0); stored.IdempotencyKey == "" {
-				return nil
-			}
-			weight := int64(min(max(stored.SizeVT(), minKeyCheckBytes), maxUnacknowledgedBytes))
-			if err := budget.Acquire(ctx, weight); err != nil {
-				return err
-			}
-			group.Go(func() error {
-				defer budget.Release(weight)
-				return s.checkStoredKey(ctx, lineNumber, stored, limits)
-			})
-			return nil
-		})
-	})
-	return group.Wait()
 }
 
-func (s *Store) checkStoredKey(ctx context.Context, lineNumber int, stored *storedAppend, limits []dcb.Limit) error {
-	request := stored.ToDCB()
-	request.Limits = limits
-	switch result, err := s.Client.Append(resend.TrustPositions(ctx), request); {
-	case dcb.GetCode(err) == dcb.CodeLimitExceeded:
-		return nil
-	case err != nil && ctx.Err() != nil:
-		return context.Cause(ctx)
-	case err != nil:
-		return fmt.Errorf("line %d: %w", lineNumber, err)
-	case stored.Position != 0 && result.FirstPosition != stored.Position:
-		return fmt.Errorf("line %d: the store has idempotencyKey %q at position %d; expected position %d",
-			lineNumber, stored.IdempotencyKey, result.FirstPosition, stored.Position)
+func (f *importFile) newContentKeyAssigner() keyAssigner {
+	counts := map[[16]byte]uint64{}
+	return func(parsed parsedAppend) {
+		digest := sha256.Sum256(protocol.EncodeRecord("", parsed.ToDCB().Events))
+		content := [16]byte(digest[:])
+		counts[content]++
+		parsed.IdempotencyKey, parsed.CommandHash = fmt.Sprintf("import:%x#%d", content, counts[content]), binary.BigEndian.Uint64(f.digest[:])|1
 	}
-	return nil
+}
+
+// keyScheme selects the keyAssigner of a file. The zero value has content keys.
+type keyScheme struct {
+	// fileDigest, if set, selects file keys.
+	fileDigest *[sha256.Size]byte
+}
+
+func (k keyScheme) newAssigner(f *importFile) keyAssigner {
+	if k.fileDigest != nil {
+		return newFileKeyAssigner(*k.fileDigest)
+	}
+	return f.newContentKeyAssigner()
+}
+
+// selectKeyScheme prefers the scheme with which the store has the file already.
+func (s *Store) selectKeyScheme(ctx context.Context, f *importFile) (keyScheme, error) {
+	contentKeys, fileKeys := keyScheme{}, keyScheme{fileDigest: &f.digest}
+	if f.firstUnkeyed.storedAppend == nil || f.options.KeepsPositions {
+		return fileKeys, nil // Positions identify the lines.
+	}
+	// The fourth release and earlier ones derived file keys from eventsDigest.
+	schemes := []keyScheme{fileKeys, {fileDigest: &f.eventsDigest}, contentKeys}
+	var candidates []*storedAppend
+	for _, scheme := range schemes {
+		candidate := f.firstUnkeyed
+		candidate.storedAppend = &storedAppend{Events: candidate.Events}
+		scheme.newAssigner(f)(candidate)
+		candidates = append(candidates, candidate.storedAppend)
+	}
+	for index, candidate := range candidates {
+		uses, err := s.findKeys(ctx, []*storedAppend{candidate})
+		if err != nil || uses[0].Position != 0 && uses[0].CommandHash == candidate.CommandHash {
+			return schemes[index], err
+		}
+	}
+	if f.hasUnkeyedReceipt || f.options.EqualEvents == AppendEqualEvents {
+		return fileKeys, nil
+	}
+	return contentKeys, nil
+}
+
+// findKeys returns the use of the key of each of appends, which must fit in a batch.
+func (s *Store) findKeys(ctx context.Context, appends []*storedAppend) (uses []*tagstorev1.KeyUse, err error) {
+	if len(appends) == 0 {
+		return nil, nil
+	}
+	err = s.retryOnGateways(ctx, func(ctx context.Context, service tagstorev1.BackupClient, _ func()) error {
+		stream, err := service.FindKeys(ctx)
+		if err != nil {
+			return err
+		}
+		// After io.EOF, Recv returns the cause.
+		if err := stream.Send(&tagstorev1.AppendBatch{Appends: appends}); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		response, err := stream.Recv()
+		uses = response.GetUses()
+		return err
+	})
+	return uses, err
 }

@@ -76,9 +76,17 @@ func appendLines(buffer []byte, stored *storedAppend, exported exportRange) ([]b
 // parsedAppend is an append of a file, with what its first line tells about its origin.
 type parsedAppend struct {
 	*storedAppend
-	lineNumber int
-	export     exportRange
+	// index counts the appends of the file from 0. importFile sets it.
+	index, lineNumber int
+	// linePosition and lineTimestamp are set also without ImportOptions.KeepsPositions.
+	linePosition  uint64
+	lineTimestamp string
+	export        exportRange
+	// hasDerivedKey is set once the import has given a key to a line without one.
+	hasDerivedKey bool
 }
+
+func (a *parsedAppend) isExported() bool { return a.export != exportRange{} }
 
 // lineParser validates lines and groups them into appends.
 type lineParser struct {
@@ -158,7 +166,7 @@ func (p *lineParser) addLine(lineNumber int, text []byte) error {
 		return err
 	}
 	if p.previous = line; !continuesAppend {
-		p.open = parsedAppend{storedAppend: stored, lineNumber: lineNumber, export: line.Export}
+		p.open = parsedAppend{storedAppend: stored, lineNumber: lineNumber, linePosition: line.Position, lineTimestamp: line.Timestamp, export: line.Export}
 		p.openBytes, p.openDataBytes = event.GetSize(), len(event.Data)
 		return nil
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,6 +75,17 @@ func TestRepeatedKeysAreRestored(t *testing.T) {
 		_, err = target.RestoreBackup(t.Context(), path, RestoreOptions{})
 		require.NoError(t, err)
 		requireStoredAppends(t, target.Store, appends)
+	})
+	t.Run("Export", func(t *testing.T) {
+		source, target, continued := startStore(t), startStore(t), startStore(t)
+		restoreTestBackup(t, source, path, RestoreOptions{})
+		requireImport(t, target, exportText(t, source, 0), ImportOptions{KeepsPositions: true}, Summary{EventCount: 5, Position: 5})
+		requireStoredAppends(t, target, appends)
+		restoreTestBackup(t, continued, path, RestoreOptions{Through: 1})
+		later := exportText(t, source, 1)
+		requireRefusedImport(t, continued, later, keepPositions, `line 3: the store has idempotencyKey "repeated" at position 1`)
+		equalRepetition, _, _ := strings.Cut(later, "\n")
+		requireImport(t, continued, equalRepetition, keepPositions, Summary{EventCount: 1, Position: 2})
 	})
 }
 

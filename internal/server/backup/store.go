@@ -9,6 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/wildgate/tagstore/client"
 	"github.com/wildgate/tagstore/dcb"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -79,6 +82,8 @@ func (s *Store) retryOnGateways(ctx context.Context, run attempt) error {
 		switch code := dcb.GetCode(err); {
 		case err != nil && ctx.Err() != nil:
 			return context.Cause(ctx)
+		case status.Code(err) == codes.Unimplemented:
+			return fmt.Errorf("the cluster runs an earlier release; use that release's command: %w", err)
 		case !code.IsTransient() && code != dcb.CodeDependencyFailed:
 			return err
 		case time.Since(progressTime) > retryTimeout:

@@ -26,6 +26,11 @@ type batch struct {
 	byteCount int
 }
 
+// hasRoom reports whether an append of byteCount bytes may join b.
+func (b *batch) hasRoom(byteCount int) bool {
+	return len(b.appends) == 0 || len(b.appends) < maxBatchAppends && b.byteCount+byteCount <= tagstorev1.MaxBatchBytes
+}
+
 // batchWriter is the state of a bulk write that survives the failure of a stream.
 type batchWriter struct {
 	restoreVersion uint64
@@ -53,7 +58,7 @@ func buildBatches(ctx context.Context, produce func(emit func(*storedAppend) err
 	var open batch
 	err := produce(func(stored *storedAppend) (err error) {
 		size := stored.SizeVT()
-		if len(open.appends) == maxBatchAppends || len(open.appends) > 0 && open.byteCount+size > tagstorev1.MaxBatchBytes {
+		if !open.hasRoom(size) {
 			err = sendValue(ctx, queue, open)
 			open = batch{}
 		}

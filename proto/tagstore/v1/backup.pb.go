@@ -324,6 +324,114 @@ func (x *WriteAppendsResponse) GetDuplicateEventCount() uint64 {
 	return 0
 }
 
+type FindKeysResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One per append of the batch.
+	Uses          []*KeyUse `protobuf:"bytes,1,rep,name=uses,proto3" json:"uses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindKeysResponse) Reset() {
+	*x = FindKeysResponse{}
+	mi := &file_tagstore_v1_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindKeysResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindKeysResponse) ProtoMessage() {}
+
+func (x *FindKeysResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindKeysResponse.ProtoReflect.Descriptor instead.
+func (*FindKeysResponse) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *FindKeysResponse) GetUses() []*KeyUse {
+	if x != nil {
+		return x.Uses
+	}
+	return nil
+}
+
+type KeyUse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first position of the append that holds the key, or 0 if there is none.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// That append has the same events, with the same metadata.
+	HasSameEvents bool `protobuf:"varint,2,opt,name=has_same_events,json=hasSameEvents,proto3" json:"has_same_events,omitempty"`
+	// Its command_hash. It is set only if the append of the batch has one.
+	CommandHash   uint64 `protobuf:"fixed64,3,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyUse) Reset() {
+	*x = KeyUse{}
+	mi := &file_tagstore_v1_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyUse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyUse) ProtoMessage() {}
+
+func (x *KeyUse) ProtoReflect() protoreflect.Message {
+	mi := &file_tagstore_v1_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyUse.ProtoReflect.Descriptor instead.
+func (*KeyUse) Descriptor() ([]byte, []int) {
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *KeyUse) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *KeyUse) GetHasSameEvents() bool {
+	if x != nil {
+		return x.HasSameEvents
+	}
+	return false
+}
+
+func (x *KeyUse) GetCommandHash() uint64 {
+	if x != nil {
+		return x.CommandHash
+	}
+	return 0
+}
+
 type GetRestoreStateRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -332,7 +440,7 @@ type GetRestoreStateRequest struct {
 
 func (x *GetRestoreStateRequest) Reset() {
 	*x = GetRestoreStateRequest{}
-	mi := &file_tagstore_v1_backup_proto_msgTypes[5]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +452,7 @@ func (x *GetRestoreStateRequest) String() string {
 func (*GetRestoreStateRequest) ProtoMessage() {}
 
 func (x *GetRestoreStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_backup_proto_msgTypes[5]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +465,7 @@ func (x *GetRestoreStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRestoreStateRequest.ProtoReflect.Descriptor instead.
 func (*GetRestoreStateRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 type ChangeRestoreStateRequest struct {
@@ -377,7 +485,7 @@ type ChangeRestoreStateRequest struct {
 
 func (x *ChangeRestoreStateRequest) Reset() {
 	*x = ChangeRestoreStateRequest{}
-	mi := &file_tagstore_v1_backup_proto_msgTypes[6]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +497,7 @@ func (x *ChangeRestoreStateRequest) String() string {
 func (*ChangeRestoreStateRequest) ProtoMessage() {}
 
 func (x *ChangeRestoreStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_backup_proto_msgTypes[6]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +510,7 @@ func (x *ChangeRestoreStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRestoreStateRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRestoreStateRequest) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChangeRestoreStateRequest) GetExpectedVersion() uint64 {
@@ -451,7 +559,7 @@ type RestoreState struct {
 
 func (x *RestoreState) Reset() {
 	*x = RestoreState{}
-	mi := &file_tagstore_v1_backup_proto_msgTypes[7]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +571,7 @@ func (x *RestoreState) String() string {
 func (*RestoreState) ProtoMessage() {}
 
 func (x *RestoreState) ProtoReflect() protoreflect.Message {
-	mi := &file_tagstore_v1_backup_proto_msgTypes[7]
+	mi := &file_tagstore_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +584,7 @@ func (x *RestoreState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreState.ProtoReflect.Descriptor instead.
 func (*RestoreState) Descriptor() ([]byte, []int) {
-	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_tagstore_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RestoreState) GetVersion() uint64 {
@@ -544,7 +652,13 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\acovered\x18\x02 \x01(\x04R\acovered\"y\n" +
 	"\x14WriteAppendsResponse\x12-\n" +
 	"\x12acknowledged_count\x18\x01 \x01(\rR\x11acknowledgedCount\x122\n" +
-	"\x15duplicate_event_count\x18\x02 \x01(\x04R\x13duplicateEventCount\"\x18\n" +
+	"\x15duplicate_event_count\x18\x02 \x01(\x04R\x13duplicateEventCount\";\n" +
+	"\x10FindKeysResponse\x12'\n" +
+	"\x04uses\x18\x01 \x03(\v2\x13.tagstore.v1.KeyUseR\x04uses\"o\n" +
+	"\x06KeyUse\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12&\n" +
+	"\x0fhas_same_events\x18\x02 \x01(\bR\rhasSameEvents\x12!\n" +
+	"\fcommand_hash\x18\x03 \x01(\x06R\vcommandHash\"\x18\n" +
 	"\x16GetRestoreStateRequest\"\xd4\x01\n" +
 	"\x19ChangeRestoreStateRequest\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12\x1b\n" +
@@ -560,10 +674,11 @@ const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\x0fshared_position\x18\x05 \x01(\x04H\x00R\x0esharedPosition\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x06 \x01(\tR\tclusterIdB\x12\n" +
-	"\x10_shared_position2\xa9\x03\n" +
+	"\x10_shared_position2\xf2\x03\n" +
 	"\x06Backup\x12P\n" +
 	"\vReadAppends\x12\x1f.tagstore.v1.ReadAppendsRequest\x1a .tagstore.v1.ReadAppendsResponse\x12O\n" +
-	"\fWriteAppends\x12\x18.tagstore.v1.AppendBatch\x1a!.tagstore.v1.WriteAppendsResponse(\x010\x01\x12Q\n" +
+	"\fWriteAppends\x12\x18.tagstore.v1.AppendBatch\x1a!.tagstore.v1.WriteAppendsResponse(\x010\x01\x12G\n" +
+	"\bFindKeys\x12\x18.tagstore.v1.AppendBatch\x1a\x1d.tagstore.v1.FindKeysResponse(\x010\x01\x12Q\n" +
 	"\x0fGetRestoreState\x12#.tagstore.v1.GetRestoreStateRequest\x1a\x19.tagstore.v1.RestoreState\x12P\n" +
 	"\x0eGetSourceState\x12#.tagstore.v1.GetRestoreStateRequest\x1a\x19.tagstore.v1.RestoreState\x12W\n" +
 	"\x12ChangeRestoreState\x12&.tagstore.v1.ChangeRestoreStateRequest\x1a\x19.tagstore.v1.RestoreStateB;Z9github.com/wildgate/tagstore/proto/tagstore/v1;tagstorev1b\x06proto3"
@@ -580,37 +695,42 @@ func file_tagstore_v1_backup_proto_rawDescGZIP() []byte {
 	return file_tagstore_v1_backup_proto_rawDescData
 }
 
-var file_tagstore_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_tagstore_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_tagstore_v1_backup_proto_goTypes = []any{
 	(*StoredAppend)(nil),              // 0: tagstore.v1.StoredAppend
 	(*AppendBatch)(nil),               // 1: tagstore.v1.AppendBatch
 	(*ReadAppendsRequest)(nil),        // 2: tagstore.v1.ReadAppendsRequest
 	(*ReadAppendsResponse)(nil),       // 3: tagstore.v1.ReadAppendsResponse
 	(*WriteAppendsResponse)(nil),      // 4: tagstore.v1.WriteAppendsResponse
-	(*GetRestoreStateRequest)(nil),    // 5: tagstore.v1.GetRestoreStateRequest
-	(*ChangeRestoreStateRequest)(nil), // 6: tagstore.v1.ChangeRestoreStateRequest
-	(*RestoreState)(nil),              // 7: tagstore.v1.RestoreState
-	(*Event)(nil),                     // 8: tagstore.v1.Event
+	(*FindKeysResponse)(nil),          // 5: tagstore.v1.FindKeysResponse
+	(*KeyUse)(nil),                    // 6: tagstore.v1.KeyUse
+	(*GetRestoreStateRequest)(nil),    // 7: tagstore.v1.GetRestoreStateRequest
+	(*ChangeRestoreStateRequest)(nil), // 8: tagstore.v1.ChangeRestoreStateRequest
+	(*RestoreState)(nil),              // 9: tagstore.v1.RestoreState
+	(*Event)(nil),                     // 10: tagstore.v1.Event
 }
 var file_tagstore_v1_backup_proto_depIdxs = []int32{
-	8, // 0: tagstore.v1.StoredAppend.events:type_name -> tagstore.v1.Event
-	0, // 1: tagstore.v1.AppendBatch.appends:type_name -> tagstore.v1.StoredAppend
-	0, // 2: tagstore.v1.ReadAppendsResponse.appends:type_name -> tagstore.v1.StoredAppend
-	2, // 3: tagstore.v1.Backup.ReadAppends:input_type -> tagstore.v1.ReadAppendsRequest
-	1, // 4: tagstore.v1.Backup.WriteAppends:input_type -> tagstore.v1.AppendBatch
-	5, // 5: tagstore.v1.Backup.GetRestoreState:input_type -> tagstore.v1.GetRestoreStateRequest
-	5, // 6: tagstore.v1.Backup.GetSourceState:input_type -> tagstore.v1.GetRestoreStateRequest
-	6, // 7: tagstore.v1.Backup.ChangeRestoreState:input_type -> tagstore.v1.ChangeRestoreStateRequest
-	3, // 8: tagstore.v1.Backup.ReadAppends:output_type -> tagstore.v1.ReadAppendsResponse
-	4, // 9: tagstore.v1.Backup.WriteAppends:output_type -> tagstore.v1.WriteAppendsResponse
-	7, // 10: tagstore.v1.Backup.GetRestoreState:output_type -> tagstore.v1.RestoreState
-	7, // 11: tagstore.v1.Backup.GetSourceState:output_type -> tagstore.v1.RestoreState
-	7, // 12: tagstore.v1.Backup.ChangeRestoreState:output_type -> tagstore.v1.RestoreState
-	8, // [8:13] is the sub-list for method output_type
-	3, // [3:8] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	10, // 0: tagstore.v1.StoredAppend.events:type_name -> tagstore.v1.Event
+	0,  // 1: tagstore.v1.AppendBatch.appends:type_name -> tagstore.v1.StoredAppend
+	0,  // 2: tagstore.v1.ReadAppendsResponse.appends:type_name -> tagstore.v1.StoredAppend
+	6,  // 3: tagstore.v1.FindKeysResponse.uses:type_name -> tagstore.v1.KeyUse
+	2,  // 4: tagstore.v1.Backup.ReadAppends:input_type -> tagstore.v1.ReadAppendsRequest
+	1,  // 5: tagstore.v1.Backup.WriteAppends:input_type -> tagstore.v1.AppendBatch
+	1,  // 6: tagstore.v1.Backup.FindKeys:input_type -> tagstore.v1.AppendBatch
+	7,  // 7: tagstore.v1.Backup.GetRestoreState:input_type -> tagstore.v1.GetRestoreStateRequest
+	7,  // 8: tagstore.v1.Backup.GetSourceState:input_type -> tagstore.v1.GetRestoreStateRequest
+	8,  // 9: tagstore.v1.Backup.ChangeRestoreState:input_type -> tagstore.v1.ChangeRestoreStateRequest
+	3,  // 10: tagstore.v1.Backup.ReadAppends:output_type -> tagstore.v1.ReadAppendsResponse
+	4,  // 11: tagstore.v1.Backup.WriteAppends:output_type -> tagstore.v1.WriteAppendsResponse
+	5,  // 12: tagstore.v1.Backup.FindKeys:output_type -> tagstore.v1.FindKeysResponse
+	9,  // 13: tagstore.v1.Backup.GetRestoreState:output_type -> tagstore.v1.RestoreState
+	9,  // 14: tagstore.v1.Backup.GetSourceState:output_type -> tagstore.v1.RestoreState
+	9,  // 15: tagstore.v1.Backup.ChangeRestoreState:output_type -> tagstore.v1.RestoreState
+	10, // [10:16] is the sub-list for method output_type
+	4,  // [4:10] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_tagstore_v1_backup_proto_init() }
@@ -619,15 +739,15 @@ func file_tagstore_v1_backup_proto_init() {
 		return
 	}
 	file_tagstore_v1_event_store_proto_init()
-	file_tagstore_v1_backup_proto_msgTypes[6].OneofWrappers = []any{}
-	file_tagstore_v1_backup_proto_msgTypes[7].OneofWrappers = []any{}
+	file_tagstore_v1_backup_proto_msgTypes[8].OneofWrappers = []any{}
+	file_tagstore_v1_backup_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tagstore_v1_backup_proto_rawDesc), len(file_tagstore_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

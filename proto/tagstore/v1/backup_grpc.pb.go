@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Backup_ReadAppends_FullMethodName        = "/tagstore.v1.Backup/ReadAppends"
 	Backup_WriteAppends_FullMethodName       = "/tagstore.v1.Backup/WriteAppends"
+	Backup_FindKeys_FullMethodName           = "/tagstore.v1.Backup/FindKeys"
 	Backup_GetRestoreState_FullMethodName    = "/tagstore.v1.Backup/GetRestoreState"
 	Backup_GetSourceState_FullMethodName     = "/tagstore.v1.Backup/GetSourceState"
 	Backup_ChangeRestoreState_FullMethodName = "/tagstore.v1.Backup/ChangeRestoreState"
@@ -39,6 +40,8 @@ type BackupClient interface {
 	// error of the first append that fails. After a transient error or
 	// dependency_failed, resend the unacknowledged appends on a new stream.
 	WriteAppends(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AppendBatch, WriteAppendsResponse], error)
+	// FindKeys answers each batch with the uses of its appends' keys. It writes nothing, and ignores restore_version.
+	FindKeys(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AppendBatch, FindKeysResponse], error)
 	// GetRestoreState returns the current state, which is linearizable.
 	GetRestoreState(ctx context.Context, in *GetRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error)
 	// GetSourceState is GetRestoreState for the backup right. It is unavailable during a restore.
@@ -78,6 +81,19 @@ func (c *backupClient) WriteAppends(ctx context.Context, opts ...grpc.CallOption
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Backup_WriteAppendsClient = grpc.BidiStreamingClient[AppendBatch, WriteAppendsResponse]
+
+func (c *backupClient) FindKeys(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AppendBatch, FindKeysResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Backup_ServiceDesc.Streams[1], Backup_FindKeys_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[AppendBatch, FindKeysResponse]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_FindKeysClient = grpc.BidiStreamingClient[AppendBatch, FindKeysResponse]
 
 func (c *backupClient) GetRestoreState(ctx context.Context, in *GetRestoreStateRequest, opts ...grpc.CallOption) (*RestoreState, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -122,6 +138,8 @@ type BackupServer interface {
 	// error of the first append that fails. After a transient error or
 	// dependency_failed, resend the unacknowledged appends on a new stream.
 	WriteAppends(grpc.BidiStreamingServer[AppendBatch, WriteAppendsResponse]) error
+	// FindKeys answers each batch with the uses of its appends' keys. It writes nothing, and ignores restore_version.
+	FindKeys(grpc.BidiStreamingServer[AppendBatch, FindKeysResponse]) error
 	// GetRestoreState returns the current state, which is linearizable.
 	GetRestoreState(context.Context, *GetRestoreStateRequest) (*RestoreState, error)
 	// GetSourceState is GetRestoreState for the backup right. It is unavailable during a restore.
@@ -144,6 +162,9 @@ func (UnimplementedBackupServer) ReadAppends(context.Context, *ReadAppendsReques
 }
 func (UnimplementedBackupServer) WriteAppends(grpc.BidiStreamingServer[AppendBatch, WriteAppendsResponse]) error {
 	return status.Error(codes.Unimplemented, "method WriteAppends not implemented")
+}
+func (UnimplementedBackupServer) FindKeys(grpc.BidiStreamingServer[AppendBatch, FindKeysResponse]) error {
+	return status.Error(codes.Unimplemented, "method FindKeys not implemented")
 }
 func (UnimplementedBackupServer) GetRestoreState(context.Context, *GetRestoreStateRequest) (*RestoreState, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRestoreState not implemented")
@@ -199,6 +220,13 @@ func _Backup_WriteAppends_Handler(srv interface{}, stream grpc.ServerStream) err
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Backup_WriteAppendsServer = grpc.BidiStreamingServer[AppendBatch, WriteAppendsResponse]
+
+func _Backup_FindKeys_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(BackupServer).FindKeys(&grpc.GenericServerStream[AppendBatch, FindKeysResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Backup_FindKeysServer = grpc.BidiStreamingServer[AppendBatch, FindKeysResponse]
 
 func _Backup_GetRestoreState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetRestoreStateRequest)
@@ -282,6 +310,12 @@ var Backup_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "WriteAppends",
 			Handler:       _Backup_WriteAppends_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
+		{
+			StreamName:    "FindKeys",
+			Handler:       _Backup_FindKeys_Handler,
 			ServerStreams: true,
 			ClientStreams: true,
 		},

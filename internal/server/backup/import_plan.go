@@ -1,0 +1,202 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/wildgate/tagstore/client/projection"
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const takenPositionFormat = "position %d holds another event"
+
+// importPlan is the result of checking a file against a store.
+type importPlan struct {
+	file *importFile
+	keys keyScheme
+	// isNew marks, by index, the appends that the store lacks. Sending the others
+	// would be slow: each duplicate fails the rest of its stream's chain.
+	isNew         []bool
+	newEventCount uint64
+}
+
+// visitAppends passes each append to visit, with a key.
+func (p *importPlan) visitAppends(visit func(parsedAppend) error) error {
+	assignKey := p.keys.newAssigner(p.file)
+	return p.file.parseInput(func(parsed parsedAppend) error {
+		if parsed.hasDerivedKey = parsed.IdempotencyKey == ""; parsed.hasDerivedKey {
+			assignKey(parsed)
+		}
+		return visit(parsed)
+	})
+}
+
+func (p *importPlan) visitNewAppends(visit func(parsedAppend) error) error {
+	return p.visitAppends(func(parsed parsedAppend) error {
+		if !p.isNew[parsed.index] {
+			return nil
+		}
+		return visit(parsed)
+	})
+}
+
+// importPlanner checks the appends of a file in order, one batch at a time.
+type importPlanner struct {
+	importPlan
+	store *Store
+	head  uint64
+	// isShifted is set once an append is, or may be, at another position than its line has.
+	isShifted bool
+}
+
+// planImport fails with a lineError unless a store that ends at head can take every line. It also works during a restore.
+func (s *Store) planImport(ctx context.Context, file *importFile, head uint64) (plan *importPlan, err error) {
+	p := &importPlanner{importPlan: importPlan{file: file, isNew: make([]bool, len(file.isRepetition))}, store: s, head: head}
+	if p.keys, err = s.selectKeyScheme(ctx, file); err != nil {
+		return nil, err
+	}
+	var open batch
+	var pending []parsedAppend
+	var eventCount uint64
+	err = p.visitAppends(func(parsed parsedAppend) (err error) {
+		eventCount += uint64(len(parsed.Events))
+		if s.reportProgress(eventCount, 0); file.isRepetition[parsed.index] {
+			return nil
+		}
+		size := parsed.SizeVT()
+		if !open.hasRoom(size) {
+			err = p.checkBatch(ctx, pending, open.appends)
+			open, pending = batch{}, pending[:0]
+		}
+		open.appends, open.byteCount, pending = append(open.appends, parsed.storedAppend), open.byteCount+size, append(pending, parsed)
+		return err
+	})
+	if err == nil && len(pending) > 0 {
+		err = p.checkBatch(ctx, pending, open.appends)
+	}
+	return &p.importPlan, err
+}
+
+// checkBatch takes the same appends in two forms.
+func (p *importPlanner) checkBatch(ctx context.Context, lines []parsedAppend, appends []*storedAppend) (err error) {
+	checkKeyUse := p.checkMovableAppend
+	if p.file.options.KeepsPositions {
+		storedCount, err := p.checkPositions(ctx, lines)
+		if err != nil {
+			return err
+		}
+		lines, appends, checkKeyUse = lines[storedCount:], appends[storedCount:], p.checkPinnedAppend
+	}
+	uses := slices.Repeat([]*tagstorev1.KeyUse{{}}, len(lines))
+	if p.head > 0 {
+		if uses, err = p.store.findKeys(ctx, appends); err != nil {
+			return err
+		}
+	}
+	for index, parsed := range lines {
+		if err := checkKeyUse(parsed, uses[index]); err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
+func (p *importPlanner) addNewAppend(parsed parsedAppend) {
+	p.isNew[parsed.index] = true
+	p.newEventCount += uint64(len(parsed.Events))
+}
+
+// checkMovableAppend checks an append to which the store assigns the position.
+func (p *importPlanner) checkMovableAppend(parsed parsedAppend, use *tagstorev1.KeyUse) error {
+	switch {
+	case use.Position == 0:
+		p.isShifted = p.isShifted || p.file.options.IsOnline || parsed.linePosition != p.head+p.newEventCount+1
+		p.addNewAppend(parsed)
+		if p.isShifted && slices.ContainsFunc(parsed.Events, func(event *tagstorev1.Event) bool { return event.Type == projection.CheckpointType }) {
+			return refuseLine(parsed, "the append has a projection's checkpoint, which names positions that this import would not keep; "+
+				"import the whole export into an empty cluster without --online, or remove every append with a checkpoint so that the projection derives its events again")
+		}
+		return nil
+	case !use.HasSameEvents:
+		return refuseLine(parsed, "%w", dcb.Errorf(dcb.CodeIdempotencyKeyReused, "the store has idempotencyKey %q for other events, at position %d", parsed.IdempotencyKey, use.Position))
+	case parsed.hasDerivedKey && p.keys.fileDigest == nil && use.CommandHash != parsed.CommandHash && p.file.options.EqualEvents != SkipEqualEvents:
+		return refuseLine(parsed, "an import of another file has added an equal event at position %d, and the line has no idempotencyKey; "+
+			"pass --equal-events %s if such lines are the same events, or --equal-events %s if they are new ones", use.Position, SkipEqualEvents, AppendEqualEvents)
+	}
+	p.isShifted = p.isShifted || parsed.linePosition != use.Position
+	// An earlier run may still commit appends after head was read. The next new append follows them.
+	p.head = max(p.head, use.Position+uint64(len(parsed.Events))-1)
+	return nil
+}
+
+// checkPinnedAppend checks an append whose own position is beyond the head. Its key may be in an earlier
+// line, which the file's validation has accepted, or in an earlier part of the exported history.
+func (p *importPlanner) checkPinnedAppend(parsed parsedAppend, use *tagstorev1.KeyUse) error {
+	p.addNewAppend(parsed)
+	if use.Position == 0 || use.Position >= p.file.firstPosition || use.HasSameEvents && parsed.isExported() {
+		return nil
+	}
+	return refuseLine(parsed, "the store has idempotencyKey %q at position %d; expected position %d", parsed.IdempotencyKey, use.Position, parsed.Position)
+}
+
+// checkPositions verifies that lines continue the store, and returns how many of them it already holds.
+func (p *importPlanner) checkPositions(ctx context.Context, lines []parsedAppend) (storedCount int, err error) {
+	if first := lines[0]; first.index == 0 && first.Position > p.head {
+		return 0, p.checkPredecessor(ctx, first)
+	}
+	for through := min(p.head, lines[len(lines)-1].Position); storedCount < len(lines) && lines[storedCount].Position <= through; {
+		page, err := p.store.readPage(ctx, lines[storedCount].Position-1, through)
+		if err != nil {
+			return 0, err
+		}
+		for index := 0; storedCount < len(lines) && lines[storedCount].Position <= page.Covered; index, storedCount = index+1, storedCount+1 {
+			if parsed := lines[storedCount]; index == len(page.Appends) || !isStoredAs(parsed, page.Appends[index]) {
+				return 0, refuseLine(parsed, takenPositionFormat, parsed.Position)
+			}
+		}
+	}
+	return storedCount, nil
+}
+
+// isStoredAs ignores a derived key, and the order of tags.
+func isStoredAs(parsed parsedAppend, stored *storedAppend) bool {
+	encodeAppend := func(request dcb.AppendRequest) []byte {
+		if parsed.hasDerivedKey {
+			request.IdempotencyKey = ""
+		}
+		return protocol.EncodeRecordWithReceipt(request.IdempotencyKey, request.Events, request.Receipt)
+	}
+	return parsed.Position == stored.Position && parsed.TimestampUnixMicros == stored.TimestampUnixMicros &&
+		bytes.Equal(encodeAppend(parsed.ToDCB()), encodeAppend(stored.ToDCB()))
+}
+
+// checkPredecessor verifies that the store ends just before first, with a timestamp that is not later.
+func (p *importPlanner) checkPredecessor(ctx context.Context, first parsedAppend) error {
+	if first.Position > p.head+1 {
+		return refuseLine(first, "the file starts at position %d, but the store ends at position %d", first.Position, p.head)
+	}
+	// A page has the appends that start in its range, so the search steps back until it reaches the start of the last one.
+	for through, length := p.head, uint64(1); through > 0; length *= 2 {
+		var last *storedAppend
+		start := through - min(through, length)
+		for after := start; after < through; {
+			page, err := p.store.readPage(ctx, after, through)
+			if err != nil {
+				return err
+			}
+			if after = page.Covered; len(page.Appends) > 0 {
+				last = page.Appends[len(page.Appends)-1]
+			}
+		}
+		if last.GetTimestampUnixMicros() > first.TimestampUnixMicros {
+			return refuseLine(first, "the timestamp precedes that of the store's event at position %d", p.head)
+		}
+		if through = start; last != nil {
+			break
+		}
+	}
+	return nil
+}

@@ -1,0 +1,39 @@
+package backup
+
+import (
+	"io"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wildgate/tagstore/client"
+)
+
+// An unfinished restore stands for the outage. It lasts far longer than the client's own retries.
+func TestCommandsOutlastTheRetryTimeoutOfTheirClient(t *testing.T) {
+	const clientRetryTimeout = 100 * time.Millisecond
+	source, target, path := startStore(t), startRestartableNode(t), t.TempDir()
+	appendShowEvents(t, source, 10)
+	writeTestBackup(t, source, path)
+	restoreTestBackup(t, target.Store, path, RestoreOptions{StaysOffline: true})
+	var commands errgroup.Group
+	for _, run := range []func(*Store) (Summary, error){
+		func(s *Store) (Summary, error) { return s.WriteBackup(t.Context(), t.TempDir()) },
+		func(s *Store) (Summary, error) { return s.ExportLines(t.Context(), io.Discard, 0) },
+		func(s *Store) (Summary, error) {
+			return s.ExportFile(t.Context(), filepath.Join(t.TempDir(), "events.jsonl"), 0)
+		},
+	} {
+		store := connectStore(t, client.Config{Endpoints: []string{target.running.Info().GRPCAddress}, RetryTimeout: clientRetryTimeout})
+		commands.Go(func() error {
+			_, err := run(store)
+			return err
+		})
+	}
+	time.Sleep(10 * clientRetryTimeout)
+	restoreTestBackup(t, target.Store, path, RestoreOptions{})
+	require.NoError(t, commands.Wait())
+}
