@@ -20,6 +20,8 @@ type leaderLink struct {
 	announced protocol.NodeID
 	health    peerhealth.Health
 	route     relayRoute
+	// fallbackRelay is protocol.View.Relay. It takes precedence over route.
+	fallbackRelay protocol.NodeID
 	// requests and dependencyBuffer are reused for each commit batch.
 	requests         protocol.RequestWriter
 	dependencyBuffer [4]uint64

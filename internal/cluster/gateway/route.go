@@ -46,8 +46,8 @@ func (g *Gateway) sendToSequencer(node protocol.NodeID, message protocol.Message
 // chooseRelay returns the relay for the next request, or "" for the direct path.
 func (g *Gateway) chooseRelay() protocol.NodeID {
 	r, clusterMap := &g.leader.route, g.topology.clusterMap
-	if g.now >= r.renewedAt+r.duration {
-		return ""
+	if g.leader.fallbackRelay != "" || g.now >= r.renewedAt+r.duration {
+		return g.leader.fallbackRelay
 	}
 	if r.follower != "" {
 		// A silent follower looks like a silent leader, and a new leader assigns its own.

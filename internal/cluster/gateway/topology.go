@@ -63,6 +63,7 @@ type topology struct {
 
 func (g *Gateway) handleView(view *protocol.View) {
 	g.installMap(view.Map)
+	g.leader.fallbackRelay = view.Relay
 	if view.Leader != "" && view.Leader != g.leader.announced {
 		g.leader.announced = view.Leader
 		g.setLeader(view.Leader)

@@ -267,9 +267,11 @@ func (a *Agent) handleMapUpdate(from protocol.Address, update *protocol.MapUpdat
 	if changed {
 		a.upstream.contacts = a.listContacts(a.config.Info.ID)
 		a.relay.publisher.Publish(a.clusterMap, a.leader, a.term)
-		a.updateView()
 	}
 	a.recordUpstream(from)
+	if changed || a.view != nil && a.view.Relay != a.getFallbackRelay() {
+		a.updateView()
+	}
 }
 
 func (a *Agent) updateView() {
@@ -284,7 +286,7 @@ func (a *Agent) updateView() {
 		a.env.Logger().Warn("this process is no longer a member of the cluster and can be stopped", "drained", self == nil)
 		return
 	}
-	view := protocol.View{Map: a.clusterMap, Leader: a.leader, Incarnation: self.Incarnation}
+	view := protocol.View{Map: a.clusterMap, Leader: a.leader, Incarnation: self.Incarnation, Relay: a.getFallbackRelay()}
 	if a.view == nil || *a.view != view {
 		a.view = &view
 		a.companions.Step(a.env.Address(), a.view)

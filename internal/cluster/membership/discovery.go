@@ -89,6 +89,9 @@ func (a *Agent) handleAdvertisement(advertisement *protocol.Advertisement) {
 	}
 	if a.acceptCluster(advertisement.Info.ID, advertisement.ClusterID) {
 		a.setHints(advertisement.Contacts)
+		if contacts := advertisement.Contacts; len(contacts) > 0 && contacts[0].Actor == protocol.ActorSequencer && contacts[0].Node != advertisement.Info.ID {
+			a.upstream.advertiser = advertisement.Info.ID
+		}
 	}
 }
 

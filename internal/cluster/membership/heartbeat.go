@@ -26,6 +26,9 @@ type upstream struct {
 	contacts []protocol.Address
 	// hints are contacts learned from other nodes, which may have a newer map.
 	hints []protocol.Address
+	// advertiser sent the latest hints. firstHintAt is when an agent without a map received the first.
+	advertiser  protocol.NodeID
+	firstHintAt time.Duration
 	// redirect is a leader named by a follower, to be tried with the next heartbeat.
 	redirect protocol.NodeID
 
@@ -58,7 +61,18 @@ func (a *Agent) recordUpstream(address protocol.Address) {
 	}
 }
 
+// getFallbackRelay returns the upstream node if it stands in for a direct connection to the leader, and otherwise "".
+func (a *Agent) getFallbackRelay() protocol.NodeID {
+	if u := &a.upstream; u.address.Actor == protocol.ActorMembership && len(u.contacts) > 0 && u.contacts[0].Actor == protocol.ActorSequencer {
+		return u.address.Node
+	}
+	return ""
+}
+
 func (a *Agent) setHints(hints []protocol.Address) {
+	if len(a.upstream.hints) == 0 {
+		a.upstream.firstHintAt = a.env.Now()
+	}
 	if len(hints) > 0 && !slices.Equal(hints, a.upstream.hints) {
 		a.upstream.hints = hints
 		a.upstream.urgent = a.upstream.urgent || !a.isUpstreamResponsive()
@@ -111,9 +125,17 @@ func (a *Agent) listHeartbeatTargets() []protocol.Address {
 		if a.config.Info.Roles&protocol.RoleSequencer != 0 {
 			targets = append(targets, getSequencerAddress(a.config.Info.ID))
 		}
+		// Only the link to the leader may be cut. The node that named the leader then relays.
+		if u := &a.upstream; u.advertiser != "" && a.env.Now()-u.firstHintAt >= failoverTimeout {
+			targets = append(targets, getAgentAddress(u.advertiser))
+		}
 	} else if a.tree.GetRelays(a.config.Info.ID) == nil {
 		for _, voter := range a.clusterMap.Voters {
 			targets = append(targets, getSequencerAddress(voter.Node))
+			// If only the link to the leader is cut, the agents of the other voters relay.
+			if voter.Node != a.leader && voter.Node != a.config.Info.ID {
+				targets = append(targets, getAgentAddress(voter.Node))
+			}
 		}
 	}
 	return targets

@@ -72,7 +72,8 @@ func applyNodeChange(m *protocol.ClusterMap, change protocol.NodeChange) (change
 	case protocol.NodeDead:
 		node.Down, node.Dead = true, true
 	case protocol.NodeDraining:
-		node.Draining = CheckDrain(m, node.ID) == nil
+		// The result of a logged entry must not differ between releases, so nodes that are down count here.
+		node.Draining = checkDrainedMap(m, node, true) == nil
 	case protocol.NodeRemoved:
 		if isDrained(m, node) {
 			deleteNode(m, node.ID)
@@ -84,34 +85,39 @@ func applyNodeChange(m *protocol.ClusterMap, change protocol.NodeChange) (change
 
 // CheckDrain returns an error if node id is unknown, or if the cluster could
 // not keep its replica count and fault tolerance without it. It returns nil
-// for a node that is already draining.
+// for a node that is already draining. Nodes that are down can take over from
+// no running node, but do not prevent the drain of another that is down.
 func CheckDrain(m *protocol.ClusterMap, id protocol.NodeID) error {
 	node := m.FindNode(id)
 	if node == nil {
 		return fmt.Errorf("node %q is not a member of the cluster", id)
 	}
+	return checkDrainedMap(m, node, node.Down)
+}
+
+func checkDrainedMap(m *protocol.ClusterMap, node *protocol.Node, countsDownNodes bool) error {
 	replicaCount := 0
 	for index := range m.Partitions {
 		replicaCount = max(replicaCount, len(m.Partitions[index].Replicas))
 	}
-	if err := checkRemainingNodes(m, node, protocol.RoleStorage, "storage", replicaCount); err != nil {
+	if err := checkRemainingNodes(m, node, protocol.RoleStorage, "storage", replicaCount, countsDownNodes); err != nil {
 		return err
 	}
-	return checkRemainingNodes(m, node, protocol.RoleSequencer, "sequencer", min(len(m.Voters), smallVoterCount))
+	return checkRemainingNodes(m, node, protocol.RoleSequencer, "sequencer", min(len(m.Voters), smallVoterCount), countsDownNodes)
 }
 
-func checkRemainingNodes(m *protocol.ClusterMap, node *protocol.Node, role protocol.Roles, roleName string, requiredCount int) error {
+func checkRemainingNodes(m *protocol.ClusterMap, node *protocol.Node, role protocol.Roles, roleName string, requiredCount int, countsDownNodes bool) error {
 	if isRetiring(node, role) {
 		return nil
 	}
 	remainingCount := 0
 	for index := range m.Nodes {
-		if other := &m.Nodes[index]; other != node && !isRetiring(other, role) {
+		if other := &m.Nodes[index]; other != node && !isRetiring(other, role) && (countsDownNodes || !other.Down) {
 			remainingCount++
 		}
 	}
 	if remainingCount < requiredCount {
-		return fmt.Errorf("draining %s would leave %d %s nodes, and %d are required: add a node first", node.ID, remainingCount, roleName, requiredCount)
+		return fmt.Errorf("draining %s would leave %d %s nodes, and %d are required: add a node first, or start one that is down", node.ID, remainingCount, roleName, requiredCount)
 	}
 	return nil
 }

@@ -16,6 +16,7 @@ const (
 // The health ranks of a voter candidate, best first.
 const (
 	healthGood = iota
+	healthDraining
 	healthDead
 	healthRetiring
 )
@@ -42,7 +43,11 @@ func ChooseVoters(m *protocol.ClusterMap) []protocol.NodeID {
 	candidates := listVoterCandidates(m)
 	var voters []protocol.NodeID
 	var domains []failureDomain
-	for range chooseVoterCount(candidates) {
+	voterCount := chooseVoterCount(candidates)
+	if voterCount == smallVoterCount {
+		candidates = addDrainingCandidates(m, candidates)
+	}
+	for range voterCount {
 		best := slices.MinFunc(candidates, func(a, b voterCandidate) int {
 			return cmp.Or(a.health-b.health, a.domain.measureOverlap(domains)-b.domain.measureOverlap(domains), a.membership-b.membership)
 		})
@@ -70,6 +75,19 @@ func listVoterCandidates(m *protocol.ClusterMap) []voterCandidate {
 			candidate.health = healthDead
 		}
 		candidates = append(candidates, candidate)
+	}
+	return candidates
+}
+
+// addDrainingCandidates ranks the running nodes that drain before dead ones. With a dead voter
+// among three, the restart of another would stop the cluster, so the drain waits for a new node.
+func addDrainingCandidates(m *protocol.ClusterMap, candidates []voterCandidate) []voterCandidate {
+	for index := range m.Nodes {
+		node := &m.Nodes[index]
+		membership := getMembership(m, node.ID)
+		if node.Draining && !node.Dead && node.Roles&protocol.RoleSequencer != 0 && (!node.Down || membership != membershipNone) {
+			candidates = append(candidates, voterCandidate{id: node.ID, domain: getFailureDomain(node), health: healthDraining, membership: membership})
+		}
 	}
 	return candidates
 }

@@ -113,6 +113,8 @@ type View struct {
 	Leader NodeID
 	// Incarnation belongs to this process start; Map already contains it.
 	Incarnation uint64
+	// Relay is set while Leader answers the node only through that node.
+	Relay NodeID
 }
 
 // HostsReplicas reports whether the node id has a replica of any partition.

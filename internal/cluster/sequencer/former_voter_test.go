@@ -131,3 +131,16 @@ func TestNodeThatCannotStoreTheRosterIsNotReady(t *testing.T) {
 	syncError = nil
 	c.waitUntil("the node is ready", func() bool { return node.Status().Ready })
 }
+
+func TestFormerVoterRefusesAForcedRecovery(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	leader, followers := c.waitForLeader()
+	former := followers[0]
+	former.cutPower()
+	c.replaceVoter(former)
+	c.waitForRemoval(former)
+	c.startNode(former, former.fs)
+	former.Step(clientAddress, &protocol.View{Map: leader.state.clusterMap})
+	require.False(t, former.ForceRecovery())
+	require.Empty(t, former.pendingRecoveries)
+}

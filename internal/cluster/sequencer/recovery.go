@@ -361,9 +361,9 @@ func (s *Sequencer) handleRaftMessage(from protocol.Address, envelope *protocol.
 
 // ForceRecovery makes a recovering member proceed with the voters that still
 // answer. Commits that only the others hold are lost, so the cluster starts a new
-// history. It returns false, and does nothing, unless the member is recovering.
+// history. It returns false, and does nothing, unless the member is in the roster and recovering.
 func (s *Sequencer) ForceRecovery() bool {
-	if s.recovery == nil {
+	if s.recovery == nil || !s.isInRoster() {
 		return false
 	}
 	s.env.Logger().Warn("operator forced sequencer recovery")

@@ -1,0 +1,33 @@
+package placement
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+func TestDrainOfARunningNodeNeedsEnoughRunningOnes(t *testing.T) {
+	m := newTestMap(t, 4, 4, 4, 1)
+	m.Nodes[1].Down = true
+	require.ErrorContains(t, CheckDrain(m, getNodeID(2)), "would leave 2 storage nodes")
+	require.NoError(t, CheckDrain(m, getNodeID(1)))
+	m.Nodes[0].Down = true
+	require.NoError(t, CheckDrain(m, getNodeID(1)), "a lost node can be drained beside another")
+
+	// Earlier releases have logged such entries.
+	logged := protocol.MapChange{Nodes: []protocol.NodeChange{{Kind: protocol.NodeDraining, Node: getNodeID(2)}}}
+	require.True(t, Apply(m, logged, 2, 0).Nodes[2].Draining)
+}
+
+func TestDrainingNodeVotesInPlaceOfADeadOne(t *testing.T) {
+	m := newTestMap(t, 4, 4, 4, 1)
+	m.Nodes[1].Down, m.Nodes[1].Dead, m.Nodes[2].Draining = true, true, true
+	expected := []protocol.NodeID{getNodeID(0), getNodeID(2), getNodeID(3)}
+	require.Equal(t, expected, ChooseVoters(m))
+	m.Voters = []protocol.Voter{{Node: getNodeID(0)}, {Node: getNodeID(1)}, {Node: getNodeID(3)}}
+	require.Equal(t, expected, ChooseVoters(m), "it regains its vote")
+	m.Nodes[1].Down, m.Nodes[1].Dead = false, false
+	require.NotContains(t, ChooseVoters(m), getNodeID(2))
+}
