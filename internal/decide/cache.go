@@ -48,7 +48,7 @@ func (c *cache) findEntry(item Item) *entry {
 // pinEntry returns the entry of item, which stays cached until unpinEntry.
 func (c *cache) pinEntry(item Item) *entry {
 	if cached := c.findEntry(item); cached != nil {
-		cached.isRecentlyUsed = true
+		cached.isRecentlyUsed, cached.isReused = true, true
 		cached.pinCount++
 		return cached
 	}
@@ -74,7 +74,7 @@ func (c *cache) unpinEntry(item *entry) {
 func (c *cache) recycleEntries(m *Append) {
 	for i := range m.effects {
 		item := m.effects[i].entry
-		isReferenced := item.pinCount > 0 || item.isKept || item.isRecentlyUsed || item.isReading || item.slotNumber != 0 || item.copies != nil
+		isReferenced := item.pinCount > 0 || item.isKept || item.isReused || item.isReading || item.slotNumber != 0 || item.copies != nil
 		if m.effects[i].isImplied && !isReferenced {
 			c.freeEntries.put(item)
 		}

@@ -70,6 +70,8 @@ type entry struct {
 	pinCount, lockCount int32
 	// isKept is set while the entry is in cache.kept.
 	isKept, isRecentlyUsed bool
+	// isReused is set for good by a second pinEntry. A suspect or a read may then refer to the entry without a pin.
+	isReused bool
 	// isReading is set from the request of a read until its events are folded.
 	isReading bool
 	// isReadingAhead is set while the entry has a readAhead.

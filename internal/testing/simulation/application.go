@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
 	"time"
 
@@ -214,10 +215,22 @@ func (a *application) sendRequests(requests []decide.Request) {
 	}
 }
 
+// copyQuery stands for the client's encoding. A delayed send may reach its gateway after a resend has been answered, when the executor may reuse the tags.
+func copyQuery(query dcb.Query) dcb.Query {
+	query.Items = slices.Clone(query.Items)
+	for index, item := range query.Items {
+		query.Items[index].Tags = slices.Clone(item.Tags)
+	}
+	return query
+}
+
 func (a *application) sendRequest(request decide.Request) {
 	switch r := request.(type) {
 	case *decide.Append:
 		sent := r.BuildRequest(new(decide.AppendBuffer))
+		if sent.Condition != nil {
+			sent.Condition.FailIfEventsMatch = copyQuery(sent.Condition.FailIfEventsMatch)
+		}
 		a.traceValue("sends an append", sent)
 		record := a.recordDecisionAppend(sent)
 		a.startAppend(sent, func(result dcb.AppendResult, err error) {
@@ -227,7 +240,12 @@ func (a *application) sendRequest(request decide.Request) {
 			a.completeRequest(r)
 		})
 	case *decide.Read:
-		a.startRead(&r.Request, func(page dcb.ReadPage, err error) {
+		sent := r.Request
+		sent.Query = copyQuery(sent.Query)
+		a.startRead(&sent, func(page dcb.ReadPage, err error) {
+			if !reflect.DeepEqual(sent.Query, r.Request.Query) {
+				a.reportViolation("%s has changed the query of a read in flight from %v to %v", a.name, sent.Query, r.Request.Query)
+			}
 			r.Page, r.Err = page, err
 			a.completeRequest(r)
 		})
