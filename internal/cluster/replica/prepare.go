@@ -61,6 +61,9 @@ func (r *Replica) admitPrepare(batch *protocol.PrepareBatch) protocol.PrepareSta
 	case r.feed.head > r.feed.cursor+r.config.MaxFeedLag || r.records.prepared.recordCount >= r.config.MaxPreparedRecords:
 		r.env.Probe("replica.prepare_refused_feed_lag")
 		return protocol.PrepareOverloaded
+	case r.records.largeBacklog.refusesBatch(batch):
+		r.env.Probe("replica.prepare_refused_large_backlog")
+		return protocol.PrepareOverloaded
 	default:
 		return protocol.PrepareStored
 	}

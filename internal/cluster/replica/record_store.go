@@ -17,6 +17,7 @@ type recordStore struct {
 	usesSummaries, isSummarizing bool
 	// meanRecordBytes is a moving average over the logged records.
 	meanRecordBytes int
+	largeBacklog    largeBacklog
 }
 
 // storeRecord logs a transferred record unless the log has an intact copy.
@@ -35,6 +36,9 @@ func (s *recordStore) appendRecord(attempt protocol.AttemptID, record protocol.R
 	s.meanRecordBytes += (len(record) - s.meanRecordBytes) / meanRecordCount
 	prefix := encodeAttempt(attempt)
 	stored := newLocation(s.log.Append(kindRecord, prefix[:], record), record, s.view.Map.Hasher)
+	if len(record) >= minLargeRecordBytes {
+		s.largeBacklog.smallRecordsStart = s.log.GetEnd()
+	}
 	if s.usesSummaries {
 		stored.summarySlot = s.summaries.QueueRecord(stored.address, record)
 	}

@@ -22,6 +22,10 @@ const (
 	// sharedScanTaskBytes replaces it while the scans read the same part of the log.
 	scanTaskBytes       = 4 << 10
 	sharedScanTaskBytes = 2 << 20
+	// A scan holds up to three copies of what it reads. Those from minLargeScanBytes therefore have a queue of their own,
+	// and one starts only while the running ones read less than 1/largeScanMemoryDivisor of Config.MemoryBytes.
+	minLargeScanBytes      = 256 << 10
+	largeScanMemoryDivisor = 8
 	// minScanWork makes a lookup a scan even within the tail, so that it does not delay its partition's commits.
 	minScanWork = 512
 	// maxQueuedScanBytes bounds what the queued scans will read. Further ones
@@ -40,6 +44,9 @@ type scanQueue struct {
 	queuedBytes int
 	taskCount   int
 	longLookups longLookupQueue
+
+	largeQueue                          []queuedScan
+	queuedLargeBytes, runningLargeBytes int
 }
 
 type queuedScan struct {
@@ -58,7 +65,10 @@ func (s *scanQueue) startScans() {
 			switch {
 			case planned.scan == nil && len(s.longLookups.waiting) < maxWaitingLongLookups:
 				s.longLookups.addLookup(planned.waitingLookup)
-			case planned.scan != nil && s.queuedBytes < maxQueuedScanBytes:
+			case planned.isLarge() && s.queuedLargeBytes < maxQueuedScanBytes:
+				s.largeQueue = append(s.largeQueue, planned)
+				s.queuedLargeBytes += planned.scan.GetReadBytes()
+			case planned.scan != nil && !planned.isLarge() && s.queuedBytes < maxQueuedScanBytes:
 				s.queue = append(s.queue, planned)
 				s.queuedBytes += planned.scan.GetReadBytes()
 			default:
@@ -68,6 +78,7 @@ func (s *scanQueue) startScans() {
 		p.scans = nil
 	}
 	s.admitLongLookups()
+	s.admitLargeScans()
 	slices.SortStableFunc(s.queue[previousCount:], func(a, b queuedScan) int { return cmp.Compare(a.getSharedRange(), b.getSharedRange()) })
 	var snapshot *recordlog.Reader
 	for len(s.queue) > 0 && s.taskCount < maxScanTaskCount {
@@ -76,6 +87,7 @@ func (s *scanQueue) startScans() {
 			if next := s.popScan(); s.now < next.reply.receivedAt+lookupTimeout {
 				task, taskBytes = append(task, next), taskBytes+next.scan.GetReadBytes()
 			} else {
+				s.releaseScan(&next)
 				refused = append(refused, next.buildRefusal())
 			}
 		}
@@ -87,6 +99,27 @@ func (s *scanQueue) startScans() {
 	if refused != nil {
 		s.env.Probe("replica.scan_refused")
 		s.replies.addResults(refused...)
+	}
+}
+
+func (s *queuedScan) isLarge() bool {
+	return s.scan != nil && s.scan.GetReadBytes() >= minLargeScanBytes
+}
+
+func (s *scanQueue) admitLargeScans() {
+	for len(s.largeQueue) > 0 && s.runningLargeBytes <= int(s.config.MemoryBytes/largeScanMemoryDivisor) {
+		next := s.largeQueue[0]
+		s.largeQueue[0], s.largeQueue, s.queue = queuedScan{}, s.largeQueue[1:], append(s.queue, next)
+		byteCount := next.scan.GetReadBytes()
+		s.queuedLargeBytes, s.queuedBytes, s.runningLargeBytes = s.queuedLargeBytes-byteCount, s.queuedBytes+byteCount, s.runningLargeBytes+byteCount
+	}
+}
+
+// releaseScan lets further large scans start after one that has ended.
+func (s *scanQueue) releaseScan(ended *queuedScan) {
+	if ended.isLarge() {
+		s.runningLargeBytes -= ended.scan.GetReadBytes()
+		s.requestFlush()
 	}
 }
 
@@ -131,6 +164,7 @@ func (s *scanQueue) runScans(task []queuedScan, log *recordlog.Reader) {
 	s.env.RunInBackground(work, func() {
 		s.taskCount--
 		for index, queued := range task {
+			s.releaseScan(&queued)
 			if errs[index] != nil && slices.Contains(s.hosted, queued.partition) {
 				s.scrub.recordDamage(queued.partition, errs[index])
 			}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -102,7 +103,7 @@ func (t *taskScheduler) startTasks(isGroupOpen bool) {
 		source := t.planTask(runnable, &t.log.Reader)
 		runTask(runnable, source)
 		t.finishTask(runnable, source)
-		if slices.ContainsFunc(runnable, func(p *partition) bool { return t.estimateWork(p) > 0 }) {
+		if t.records.largeBacklog.horizon != math.MaxUint64 || slices.ContainsFunc(runnable, func(p *partition) bool { return t.estimateWork(p) > 0 }) {
 			t.requestFlush()
 		}
 	case t.runningCount >= t.getTaskCoreCount() && t.now < t.lastStartedAt+stalledTaskDelay:
@@ -118,6 +119,7 @@ func (n *nodeState) getTaskCoreCount() int {
 
 // listRunnable returns the idle partitions that have work. The result is valid until the next call.
 func (t *taskScheduler) listRunnable() (runnable []*partition, totalWork int) {
+	t.records.updateLargeBacklog()
 	runnable = t.runnable[:0]
 	for _, p := range t.hosted {
 		t.abandonLookups(p)
@@ -152,7 +154,7 @@ func (t *taskScheduler) getCommitLimit(p *partition) int {
 	}
 	awaitedCount, _ := searchCommits(p.pending, p.lookups.maxPosition+1)
 	sliceCount := max(commitSliceWork*t.getTaskCoreCount()/len(t.hosted), len(p.pending)/commitSliceDivisor, minCommitSlice)
-	return min(len(p.pending), max(awaitedCount, sliceCount), maxCommitsPerTask)
+	return min(t.records.largeBacklog.countCommitsWithinHorizon(p), max(awaitedCount, sliceCount), maxCommitsPerTask)
 }
 
 // splitIntoTasks starts tasks with about equal shares of totalWork.

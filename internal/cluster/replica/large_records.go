@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"math"
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// The other limits of a replica count commits, but a record of many events and tags takes as long to index as
+// thousands of small ones. It belongs to most partitions, which share one parse of it only while index.ParseCache
+// holds it. This file keeps the partitions that close together, and bounds the backlog of such records.
+
+const (
+	minLargeRecordBytes = 64 << 10
+	// maxLeadBytes is half of what an index.ParseCache holds.
+	maxLeadBytes = 4 << 20
+	// maxLargeBacklogBytes takes about a second to index at worst.
+	maxLargeBacklogBytes = 8 << 20
+)
+
+// largeBacklog describes the large records among the pending commits.
+type largeBacklog struct {
+	// smallRecordsStart is the address from which the log has no large record. It is 0 before the first update.
+	smallRecordsStart uint64
+	// horizon is the last position that any partition may apply, or math.MaxUint64.
+	horizon uint64
+	isFull  bool
+}
+
+// updateLargeBacklog ignores a partition that waits for a peer, since it would stop the others for as long.
+func (s *recordStore) updateLargeBacklog() {
+	b := &s.largeBacklog
+	if b.horizon, b.isFull = math.MaxUint64, false; b.smallRecordsStart == 0 && len(s.hosted) > 0 {
+		b.smallRecordsStart = s.log.GetEnd()
+	}
+	for _, p := range s.hosted {
+		if len(p.pending) == 0 || p.pending[0].location.address >= b.smallRecordsStart ||
+			p.damage != nil || p.isCopying() || p.isMissingRecord() || p.pending[0].Position == p.unreadablePosition {
+			continue
+		}
+		byteCount := 0
+		for index := 0; index < len(p.pending) && byteCount <= maxLargeBacklogBytes; index++ {
+			if commit := &p.pending[index]; commit.location.length >= minLargeRecordBytes {
+				if byteCount += int(commit.location.length); byteCount > maxLeadBytes {
+					b.horizon = min(b.horizon, commit.Position)
+				}
+			}
+		}
+		b.isFull = b.isFull || byteCount > maxLargeBacklogBytes
+	}
+}
+
+// countCommitsWithinHorizon returns the number of pending commits that p may apply.
+func (b *largeBacklog) countCommitsWithinHorizon(p *partition) int {
+	if b.horizon == math.MaxUint64 {
+		return len(p.pending)
+	}
+	count, _ := searchCommits(p.pending, b.horizon+1)
+	return count
+}
+
+func (b *largeBacklog) refusesBatch(batch *protocol.PrepareBatch) bool {
+	return b.isFull && slices.ContainsFunc(batch.Records, func(prepared protocol.PreparedRecord) bool { return len(prepared.Record) >= minLargeRecordBytes })
+}

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
+)
+
+const largeTestRecordBytes = 1 << 20
+
+func (c *testCluster) newLargeAttempt() *testAttempt {
+	attempt := c.newAttempt(0, 1)
+	attempt.data = bytes.Repeat([]byte{byte(c.sequence)}, largeTestRecordBytes/2)
+	event := dcb.Event{Type: "Tested", Tags: []string{getTag(0), getTag(1)}, Data: attempt.data}
+	attempt.record = protocol.EncodeRecord(findName(fmt.Sprint("large", c.sequence), testHasher.HashKey, 0), []dcb.Event{event, event})
+	return attempt
+}
+
+func TestBacklogOfLargeRecordsIsBoundedAndAppliedTogether(t *testing.T) {
+	c := startCluster(t, Config{MinBackgroundWork: 1})
+	c.commitRecords(3, c.a, c.b)
+	resume := c.stallTask(c.a, 0)
+	for range maxLargeBacklogBytes / largeTestRecordBytes {
+		c.commitAttempt(c.newLargeAttempt(), c.a, c.b)
+		c.runFor(50 * time.Millisecond)
+	}
+	require.Len(t, c.a.replica.partitions[1].pending, (maxLargeBacklogBytes-maxLeadBytes)/largeTestRecordBytes, "partition 1 waits for partition 0")
+	require.Equal(t, protocol.PrepareOverloaded, c.prepareAttempt(c.newLargeAttempt(), c.a).Status)
+	require.Equal(t, protocol.PrepareStored, c.prepareAttempt(c.newAttempt(0, 1), c.a).Status)
+
+	resume()
+	c.runFor(time.Second)
+	for _, p := range c.a.replica.hosted {
+		require.Equal(t, c.head, p.applied)
+	}
+	require.Equal(t, protocol.PrepareStored, c.prepareAttempt(c.newLargeAttempt(), c.a).Status)
+}
+
+func TestLargeScansRunWithinTheirShareOfMemory(t *testing.T) {
+	const scanCount = 5
+	c := startCluster(t, Config{})
+	c.commitAttempt(c.newLargeAttempt(), c.a, c.b)
+	c.commitRecords(200, c.a, c.b)
+	c.runFor(settleDuration)
+	for range scanCount {
+		c.a.sendRead(0, 2)
+	}
+	resultCount := 0
+	for step := 0; step < 1000 && resultCount < scanCount; step++ {
+		c.a.env.Time += time.Millisecond
+		c.a.replica.Flush()
+		require.LessOrEqual(t, c.a.replica.scans.taskCount, 1)
+		c.a.env.CompleteTasks()
+		for _, reply := range machinetest.TakeMessages[*protocol.LookupReply](c.a.env) {
+			for _, result := range reply.Message.Results {
+				require.NotEmpty(t, result.Events)
+				resultCount++
+			}
+		}
+	}
+	require.Equal(t, scanCount, resultCount)
+}
