@@ -1,0 +1,97 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+
+	"github.com/wildgate/tagstore/client"
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
+	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
+)
+
+const lostPositionSymptom = "a condition with a lost position committed"
+
+// checkLostPosition takes the error of an append whose condition has a position of a lost history.
+func checkLostPosition(appendError error) error {
+	switch dcb.GetCode(appendError) {
+	case dcb.CodeInvalidArgument, dcb.CodeClusterChanged:
+		return nil
+	case "":
+		return errors.New(lostPositionSymptom)
+	}
+	return appendError
+}
+
+func TestKnownBugLostPositionEqualsAReceivedOne(t *testing.T) {
+	_, connect := startForkedNode(t, RestoreOptions{})
+	store := connect(client.Config{})
+	page, err := store.Read(t.Context(), dcb.ReadRequest{Query: showQuery})
+	require.NoError(t, err)
+	require.EqualValues(t, keptPosition, page.Position)
+	_, err = store.Append(t.Context(), newSale(keptPosition))
+	knownbug.Expect(t, lostPositionSymptom, checkLostPosition(err))
+}
+
+// The client libraries of the third release send the ID of the cluster that they have reached with every position.
+func TestKnownBugLostPositionFromAnEarlierClientLibrary(t *testing.T) {
+	forked, _ := startForkedNode(t, RestoreOptions{})
+	connection, err := grpc.NewClient(forked.running.Info().GRPCAddress, grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer func() { require.NoError(t, connection.Close()) }()
+	ctx := metadata.AppendToOutgoingContext(t.Context(), dcb.ClusterIDHeader, forked.Client.ClusterID())
+	_, err = tagstorev1.NewEventStoreClient(connection).Append(ctx, tagstorev1.FromAppendRequest(new(newSale(keptPosition))))
+	knownbug.Expect(t, lostPositionSymptom, checkLostPosition(tagstorev1.FromGRPCError(err)))
+}
+
+func TestKnownBugLostPositionOnAnEmptyReplacement(t *testing.T) {
+	lost, replacement := startStore(t), startStore(t)
+	appendShowEvents(t, lost, 3)
+	lostPosition, err := lost.Client.Head(t.Context())
+	require.NoError(t, err)
+	appendShowEvents(t, replacement, 3)
+	_, err = replacement.Client.Append(t.Context(), newSale(lostPosition))
+	knownbug.Expect(t, lostPositionSymptom, checkLostPosition(err))
+}
+
+func TestKnownBugWiderQuerySkipsEarlierEvents(t *testing.T) {
+	store := startStore(t).Client
+	_, err := store.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "Refunded"}, {Type: "Sold"}}})
+	require.NoError(t, err)
+	catchUp := func(cursor string, types ...string) (eventCount int, reached string, err error) {
+		for update, err := range store.Subscribe(t.Context(), dcb.SubscribeRequest{Cursor: cursor, Query: dcb.Query{Items: []dcb.QueryItem{{Types: types}}}}) {
+			if eventCount += len(update.Events); err != nil || update.CaughtUp {
+				return eventCount, update.Cursor, err
+			}
+		}
+		return 0, "", errors.New("the subscription ended before it had caught up")
+	}
+	_, narrowCursor, err := catchUp("", "Sold")
+	require.NoError(t, err)
+	eventCount, _, err := catchUp(narrowCursor, "Sold", "Refunded")
+	if dcb.GetCode(err) == dcb.CodeInvalidArgument {
+		err = nil
+	} else if err == nil && eventCount != 1 {
+		err = fmt.Errorf("the wider subscription received %d events; expected the refund, or a refusal", eventCount)
+	}
+	knownbug.Expect(t, "the wider subscription received 0 events", err)
+}
+
+func TestKnownBugTruncatedFileWithoutAnEndImports(t *testing.T) {
+	truncated, _, _ := strings.Cut(formatLines(keyedLine, 1, 2), "\n")
+	summary, err := importText(t, startStore(t), truncated+"\n", ImportOptions{})
+	var checkError error
+	if err == nil {
+		checkError = fmt.Errorf("the import succeeded with %d of 2 events", summary.EventCount)
+	} else if !strings.Contains(err.Error(), "nothing was imported") {
+		checkError = err
+	}
+	knownbug.Expect(t, "the import succeeded with 1 of 2 events", checkError)
+}
