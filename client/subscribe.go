@@ -29,6 +29,7 @@ type SubscribeRequest = dcb.SubscribeRequest
 // dcb.CodeClusterChanged if the cursor or the client belongs to another history.
 func (c *Client) Subscribe(ctx context.Context, request SubscribeRequest) iter.Seq2[dcb.Update, error] {
 	request.Query.Items, request.Group = cloneItems(request.Query.Items), cloneGroup(request.Group)
+	request.Cursor = cursor.RemoveRepeatedMarks(request.Cursor)
 	return func(yield func(dcb.Update, error) bool) {
 		s := &subscription{Subscription: resend.NewSubscription(request), heartbeatTimeout: initialHeartbeatTimeout}
 		s.yield = func(update dcb.Update, err error) bool {

@@ -20,6 +20,8 @@ export async function* subscribeToEvents<E extends Event>(
   signal?: AbortSignal,
 ): AsyncGenerator<Update<E>, void> {
   const selection = `query=${encodeQuery(query)}` + (group ? `&group=${encodeURIComponent(encodeJSON(group))}` : "");
+  // Each of joined cursors may repeat the marks of all previous members.
+  if (typeof after === "string") after = [...new Set(after.split(","))].join(",");
   let position = 0;
   let hasCaughtUp = false;
   let failureCount = 0;

@@ -63,10 +63,30 @@ func ParsePosition(text string) (position uint64, isBare bool) {
 	return position, err == nil
 }
 
-// Parse ignores white space around marks, such as the line end of a file.
+// RemoveRepeatedMarks shortens joined cursors, each of which may repeat the marks of all previous members.
+// It stops as soon as the result exceeds the limit of Parse.
+func RemoveRepeatedMarks(text string) string {
+	if !strings.Contains(text, ",") {
+		return text
+	}
+	var distinct []string
+	isSeen, byteCount := map[string]bool{}, -1
+	for part := range strings.SplitSeq(text, ",") {
+		if part = strings.TrimSpace(part); isSeen[part] {
+			continue
+		}
+		isSeen[part], distinct = true, append(distinct, part)
+		if byteCount += 1 + len(part); byteCount > maxCursorBytes {
+			break
+		}
+	}
+	return strings.Join(distinct, ",")
+}
+
+// Parse ignores repeated marks, and white space around marks, such as the line end of a file.
 func Parse(text string) (parsed Cursor, err error) {
-	if len(text) > maxCursorBytes {
-		return Cursor{}, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor has %d bytes; the maximum is %d", len(text), maxCursorBytes)
+	if text = RemoveRepeatedMarks(text); len(text) > maxCursorBytes {
+		return Cursor{}, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor exceeds %d bytes, not counting repeated parts", maxCursorBytes)
 	}
 	tagPrefixes := map[string]bool{}
 	for part := range strings.SplitSeq(text, ",") {

@@ -20,9 +20,14 @@ func TestStoredTextRemainsReadable(t *testing.T) {
 }
 
 func TestMalformedCursorsAreRefused(t *testing.T) {
+	var distinctMarks strings.Builder
+	for position := 10; distinctMarks.Len() <= maxCursorBytes; position++ {
+		fmt.Fprintf(&distinctMarks, "%d@ab,", position)
+	}
+	oversized := distinctMarks.String()
 	for _, text := range []string{
 		"", "7", "7@", "-1@ab", "7@ab,", "7@ab,8", "7@ab,8@cd", "7@ab.1", "7@ab.4.4.YQ", "7@ab.0.257.YQ", "7@ab.0.1.", "7@ab.0.1.*",
-		strings.Repeat("7@ab,", maxCursorBytes/5+1) + "7@ab",
+		oversized + "7@ab",
 	} {
 		parsed, err := Parse(text)
 		if err == nil {
