@@ -105,6 +105,7 @@ func (d *Driver) sendReports() {
 	defer close(d.stopped)
 	hostName, _ := os.Hostname() // The process ID alone is still of use.
 	memberID, memberName := rand.Uint64(), cmp.Or(d.config.WorkerAddress, fmt.Sprintf("%s/%d", hostName, os.Getpid()))
+	sender := reportSender{send: d.sendReport}
 	var dueAt time.Time
 	var previous *tagstorev1.ReportDeciderRequest
 	for ticks := time.Tick(tagstorev1.DeciderReportInterval); ; {
@@ -118,24 +119,39 @@ func (d *Driver) sendReports() {
 		report.MemberId, report.MemberName, report.IsWorker = memberID, truncateText(memberName), d.config.WorkerAddress != ""
 		report.PendingCount = uint32(d.callCount.Load())
 		if hasStopped {
-			d.sendReport(context.Background(), lingerTimeout, report)
+			sender.sendToGateway(context.Background(), lingerTimeout, d.client.CurrentGateway(), report)
 			return
 		}
 		if !report.IsIdle() || !previous.IsIdle() || report.IsOwner != previous.GetIsOwner() || time.Now().After(dueAt) {
 			previous, dueAt = report, time.Now().Add(report.GetInterval())
-			d.sendReport(d.lifetime, tagstorev1.DeciderReportInterval, report)
+			sender.sendToGateway(d.lifetime, tagstorev1.DeciderReportInterval, d.client.CurrentGateway(), report)
 		}
 	}
 }
 
-// sendReport drops a report that no gateway takes. Status then shows the cluster's own problem.
-func (d *Driver) sendReport(ctx context.Context, timeout time.Duration, report *tagstorev1.ReportDeciderRequest) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	address := d.client.CurrentGateway()
+// reportSender keeps a member listed at one gateway, since status adds up the members of all.
+type reportSender struct {
+	send func(ctx context.Context, timeout time.Duration, address string, report *tagstorev1.ReportDeciderRequest)
+	// lastAddress is empty until the first report.
+	lastAddress string
+}
+
+// sendToGateway does nothing if address is empty.
+func (s *reportSender) sendToGateway(ctx context.Context, timeout time.Duration, address string, report *tagstorev1.ReportDeciderRequest) {
 	if address == "" {
 		return
 	}
+	if s.lastAddress != "" && s.lastAddress != address {
+		s.send(ctx, lingerTimeout, s.lastAddress, &tagstorev1.ReportDeciderRequest{Decider: report.Decider, MemberId: report.MemberId, HasStopped: true})
+	}
+	s.lastAddress = address
+	s.send(ctx, timeout, address, report)
+}
+
+// sendReport drops a report that no gateway takes. Status then shows the cluster's own problem.
+func (d *Driver) sendReport(ctx context.Context, timeout time.Duration, address string, report *tagstorev1.ReportDeciderRequest) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
 	if connection, err := d.client.Connection(address); err == nil {
 		_, _ = tagstorev1.NewMonitoringClient(connection).ReportDecider(ctx, report)
 	}

@@ -1,0 +1,22 @@
+# DecideAsync changes the address of an optional number (open)
+
+**Found by** the developers ([exact-values.md](exact-values.md)).
+
+**How it shows.** A command has a `*int` to a value on the heap, and the rule compares it with its own pointer to that value. `Decide` finds them equal, and `DecideAsync` does not.
+The same holds for a command that is itself a pointer, and for pointers to strings, times and big numbers.
+
+**Cause.** `DecideAsync` copies those targets, because the released manual lets the caller reuse them as soon as the call returns.
+
+**Why it is not fixed.** Take a rule that compares the pointer and also reads its target, and a caller that overwrites the target after the call has returned. The manual allows that caller.
+The rule needs states, so it runs later. An exact run then needs the old value at the original address, where the caller has stored another. So no implementation both returns at once and accepts every such command.
+At the call, this caller cannot be told from one that never overwrites. What remains is to change the contract:
+
+| Contract | Effect on programs that follow the released manual |
+|---|---|
+| Share the target, as `Decide` does | Those that reuse it get wrong answers, silently |
+| Block until the answer | No longer asynchronous, and a deadlock in a callback |
+| Refuse the command, unless an option selects copying or sharing | Exact. Every `DecideAsync` of a protobuf message or an optional field fails until the option is set, although such a program gains nothing: the manual already sends rules that compare addresses to `Decide` |
+
+None was built. The last is the one to take if a release may break those programs.
+
+**Test.** `TestDecideAsyncKeepsTheAddressOfAnOptionalNumber` in `client/decide`, as an expected failure.
