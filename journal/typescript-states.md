@@ -1,5 +1,8 @@
 # States of TypeScript deciders
 
+The templates, the read-only proxies and the copies of commands below gave wrong answers. The files `bug-typescript-constant-identity.md`,
+`bug-typescript-shared-object-changes.md`, `bug-typescript-state-views.md` and `bug-typescript-late-command-identity.md` describe what replaced them, and `trustsDecide`.
+
 ## The problem
 
 Each function got a private copy of its state, decoded from text. The copy was a tree, so it differed from the application's own value.

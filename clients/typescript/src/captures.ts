@@ -1,111 +1,88 @@
-// A rule may compare a part of its command with an object of its own, as in `command.tier === VIP`, and
-// a copy of the command would fail that. A pure function gets such an object only through the variables that
-// its source text names. So the objects that these variables reach are the only ones whose identity can matter.
+// A rule may compare a part of its command or state with an object of its own, as in `command.tier === VIP`, and
+// a copy would fail that. A pure function gets such an object only through the variables that its source text names.
 
-import { importBuiltin } from "./builtin.js";
 import { isNode } from "./graph.js";
+import { listIdentifiers, loadInspector, type Inspector, type Script } from "./inspector.js";
 
-const IDENTIFIER = /[\p{ID_Start}$_][\p{ID_Continue}$]*/gu;
 /** Matches the start of a function that has its own `this`, unlike an arrow function. */
 const OWN_RECEIVER = /^(?!(async\s*)?(\(|[\w$]+\s*=>))/;
-const BRIDGE_NAME = "__tagstoreBridge";
+
+/** Matches a function of the runtime, but neither a bound one nor one of WebAssembly, whose name is its index. */
+const BUILTIN_SOURCE = /^function [^(\d].*\{ \[native code] }$/;
+
+/** Has the results of Client.defineFold. */
+export const definedFolds = new WeakSet<object>();
 
 /** The objects that some functions reach. */
 export interface Captures {
-  nodes: WeakSet<object>;
+  nodes: Set<object>;
   /** False if they may reach more: without node:inspector, or through the `this` of an arrow function, which it omits. */
   isComplete: boolean;
+  /** True if they name a variable without a value, in which they may store an object later. */
+  hasUnsetVariable: boolean;
+  /** The code of the functions among `nodes`, apart from that of the runtime. */
+  scripts: Set<Script>;
 }
 
-/** The part of node:inspector's Session that is used here. On its own thread it answers synchronously. */
-interface InspectorSession {
-  connect(): void;
-  disconnect(): void;
-  on(event: string, listener: (message: { params: { scriptId: string; url: string } }) => void): void;
-  post(method: string, parameters: object, callback: (error: Error | null, result: unknown) => void): void;
-}
+/** Searches the objects that `roots` reach at its call. */
+export type SearchCaptures = (roots: unknown[]) => Captures;
 
-interface RemoteProperty {
-  name: string;
-  value?: { objectId?: string; value?: { scriptId?: string } };
-}
-
-/** Reads what reflection cannot: scopes, private fields, bound arguments and the entries of weak collections. */
-class Inspector {
-  /** Passes values between this code and the inspector. */
-  readonly #bridge: unknown[] = [];
-  readonly #bridgeId: string;
-  readonly #urls = new Map<string | undefined, string>();
-
-  constructor(readonly session: InspectorSession) {
-    session.connect();
-    session.on("Debugger.scriptParsed", ({ params }) => this.#urls.set(params.scriptId, params.url));
-    this.#postMessage("Debugger.enable", {});
-    Reflect.set(globalThis, BRIDGE_NAME, this.#bridge);
-    this.#bridgeId = this.#postMessage("Runtime.evaluate", { expression: BRIDGE_NAME }).result.objectId;
-    Reflect.deleteProperty(globalThis, BRIDGE_NAME);
-  }
-
-  /** Returns the hidden objects of `node` by name, and the script of a function. */
-  inspectNode(node: object): { values: Map<string, unknown>; url?: string } {
-    this.#bridge.push(node);
-    const request = { objectId: this.#callBridge("pop", []), ownProperties: true };
-    const { internalProperties = [], privateProperties = [] } = this.#postMessage("Runtime.getProperties", request);
-    const properties: RemoteProperty[] = [...internalProperties, ...privateProperties];
-    const location = properties.find(({ name }) => name === "[[FunctionLocation]]")?.value?.value;
-    const objects = properties.filter(({ value }) => value?.objectId);
-    this.#callBridge("push", objects);
-    const values = new Map(
-      objects.map(({ name }, index) => [name[0] === "#" ? `${index}` : name, this.#bridge[index]]),
-    );
-    this.#bridge.length = 0;
-    return { values, url: this.#urls.get(location?.scriptId) };
-  }
-
-  #callBridge(method: "push" | "pop", properties: RemoteProperty[]): string {
-    return this.#postMessage("Runtime.callFunctionOn", {
-      objectId: this.#bridgeId,
-      functionDeclaration: `function (...values) { return this.${method}(...values); }`,
-      arguments: properties.map(({ value }) => ({ objectId: value!.objectId })),
-    }).result.objectId;
-  }
-
-  #postMessage(method: string, parameters: object): any {
-    let answer: [Error | null, unknown] = [new Error(`the inspector has not answered ${method}`), undefined];
-    this.session.post(method, parameters, (error, result) => (answer = [error, result]));
-    if (answer[0]) throw answer[0];
-    return answer[1];
-  }
-}
-
-class CaptureSearch {
+class CaptureSearch implements Captures {
+  readonly nodes = new Set<object>();
   isComplete: boolean;
+  hasUnsetVariable = false;
+  readonly scripts = new Set<Script>();
   readonly #isHiddenByPrototype = new Map<object | null, boolean>([[null, false]]);
+  /** A fold often has the name of a parameter. So each of these fields of a fold counts only once a function mentions it. */
+  readonly #foldFields = new Map<PropertyKey, unknown[]>([
+    ["initialState", []],
+    ["evolve", []],
+  ]);
 
   constructor(private readonly inspector?: Inspector) {
     this.isComplete = inspector !== undefined;
     for (const { prototype } of [Function, WeakMap, WeakSet, WeakRef]) this.#isHiddenByPrototype.set(prototype, true);
   }
 
-  listReferences(node: object): unknown[] {
+  visitRoots(roots: unknown[]): void {
+    const addValue = (value: unknown) => isNode(value) && this.nodes.add(value);
+    roots.forEach(addValue);
+    for (const node of this.nodes) {
+      // A revoked proxy throws, and so does the prototype of a subclass of Map.
+      ignoreException(() => this.#listReferences(node))?.forEach(addValue);
+    }
+  }
+
+  #listReferences(node: object): unknown[] {
     const source = typeof node === "function" ? Function.prototype.toString.call(node) : "";
-    if (node === globalThis || ArrayBuffer.isView(node) || /^function [^(].*\{ \[native code] }$/.test(source))
-      return [];
+    if (node === globalThis || ArrayBuffer.isView(node) || BUILTIN_SOURCE.test(source)) return [];
     const prototype = Object.getPrototypeOf(node);
     const hidden = this.#hasHiddenValues(prototype) ? this.inspector?.inspectNode(node) : undefined;
-    if (hidden?.url?.startsWith("node:")) return [];
-    const names = new Set(source.match(IDENTIFIER));
-    if (names.has("this") && !OWN_RECEIVER.test(source) && !hidden?.url?.includes("node_modules"))
-      this.isComplete = false;
-    const scopes = Array.from((hidden?.values.get("[[Scopes]]") ?? []) as ArrayLike<{ object: object }>);
-    hidden?.values.delete("[[Scopes]]");
-    const readVariable = (name: string) =>
-      readProperty(scopes.find(({ object }) => name in object)?.object ?? {}, name);
+    if (hidden?.script?.url.startsWith("node:")) return [];
+    if (hidden?.script) this.scripts.add(hidden.script);
+    const isLibrary = hidden?.script?.url.includes("node_modules");
+    const names = listIdentifiers(source);
+    if (names.has("this") && !OWN_RECEIVER.test(source) && !isLibrary) this.isComplete = false;
+    const mentioned = [...this.#foldFields].filter(([key]) => source.includes(key as string));
+    for (const [key] of mentioned) this.#foldFields.delete(key);
+    const readVariable = (name: string) => {
+      const scope = hidden?.scopes.find(({ object }) => name in object);
+      const values = scope ? readProperty(scope.object, name) : [];
+      this.hasUnsetVariable ||= !!scope && scope.description !== "Global" && !isLibrary && values[0] == null;
+      return values;
+    };
+    const readField = (key: PropertyKey) => {
+      if (!this.#foldFields.has(key) || !definedFolds.has(node)) return readProperty(node, key);
+      this.#foldFields.get(key)!.push(...readProperty(node, key));
+      return [];
+    };
     return [
       prototype,
-      ...Reflect.ownKeys(node).flatMap((key) => readProperty(node, key)),
+      typeof WebAssembly === "object" && node instanceof WebAssembly.Instance && node.exports,
+      ...mentioned.flatMap(([, values]) => values),
+      ...Reflect.ownKeys(node).flatMap(readField),
       ...[...names].flatMap(readVariable),
-      ...(hidden?.values.values() ?? []),
+      ...(hidden ? [...hidden.internalValues, ...hidden.privateValues] : []),
       ...(node instanceof Map || node instanceof Set ? [...node.keys(), ...node.values()] : []),
     ];
   }
@@ -124,21 +101,28 @@ function readProperty(node: object, key: PropertyKey): unknown[] {
   return [descriptor?.get ?? descriptor?.value];
 }
 
-/** Returns a function that searches the objects that `roots` reach at its call. */
-export async function loadCaptureSearch(roots: object[]): Promise<() => Captures> {
-  const module = await importBuiltin("inspector").catch(() => undefined);
-  return () => {
-    const inspector = ignoreException(() => new Inspector(new module.Session()));
-    const [search, nodes] = [new CaptureSearch(inspector), new Set(roots)];
-    // A revoked proxy throws, and so does the prototype of a subclass of Map.
-    for (const node of nodes)
-      for (const value of ignoreException(() => search.listReferences(node)) ?? []) if (isNode(value)) nodes.add(value);
-    inspector?.session.disconnect();
-    return { nodes: new WeakSet(nodes), isComplete: search.isComplete };
+/** Returns the roots from which a call of `method` on `receiver` reaches objects. */
+export function listMethodRoots(receiver: object, method: Function): unknown[] {
+  return /\b(this|super)\b/.test(`${method}`) ? [method, receiver] : [method];
+}
+
+export async function loadCaptureSearch(): Promise<SearchCaptures> {
+  const connectInspector = await loadInspector();
+  return (roots) => {
+    const inspector = connectInspector();
+    try {
+      inspector?.listScripts();
+      const search = new CaptureSearch(inspector);
+      search.visitRoots(roots);
+      const { nodes, isComplete, hasUnsetVariable, scripts } = search;
+      return { nodes, isComplete, hasUnsetVariable, scripts };
+    } finally {
+      inspector?.disconnect();
+    }
   };
 }
 
-function ignoreException<Value>(compute: () => Value): Value | undefined {
+export function ignoreException<Value>(compute: () => Value): Value | undefined {
   try {
     return compute();
   } catch {

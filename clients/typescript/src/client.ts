@@ -1,5 +1,5 @@
 import { appendEvents } from "./append.js";
-import { loadCaptureSearch } from "./captures.js";
+import { definedFolds, loadCaptureSearch } from "./captures.js";
 import { checkQuantity, decodeEvent, encodeJSON, type WireEvent } from "./codec.js";
 import { CommandCodec } from "./commands.js";
 import { runDecision, type DecideOptions, type Decider, type Outcome } from "./decide.js";
@@ -125,6 +125,7 @@ export class Client<E extends Event = Event> {
     const { types, initialState, evolve } = definition;
     const fold: Fold<State> = { ...definition, types, initialState, evolve, select: (...tags) => ({ fold, tags }) };
     Object.setPrototypeOf(fold, Object.getPrototypeOf(definition));
+    definedFolds.add(fold);
     return fold;
   }
 
@@ -133,14 +134,17 @@ export class Client<E extends Event = Event> {
     decider: CommandDecider<E, Command, Items, Result>,
     options: RegisterOptions = {},
   ): Promise<DeciderHandle<Command, Result>> {
-    checkFields("the options", options, { codeId: true, maxStateBytes: true, trustsPeers: true });
+    checkFields("the options", options, { codeId: true, maxStateBytes: true, trustsDecide: true, trustsPeers: true });
     checkDefinition("the decider", decider, { name: true, version: true, folds: true, query: true, decide: true });
     for (const [name, fold] of Object.entries(decider.folds)) checkFold(`fold "${name}"`, fold);
     const { maxStateBytes = 256 << 20 } = options;
     if (!(maxStateBytes >= 0))
       throw new TagstoreError("invalid_argument", `maxStateBytes is ${maxStateBytes}; expected 0 or more`);
-    const commands = new CommandCodec(await loadCaptureSearch([decider]));
-    const rules = new Rules(decider, new ResidentStates(maxStateBytes), commands);
+    const searchCaptures = await loadCaptureSearch();
+    const roots = [decider, ...Object.values(decider.folds).flatMap((fold) => [fold.initialState, fold.evolve])];
+    const commands = new CommandCodec(options.trustsPeers ? () => searchCaptures(roots) : undefined);
+    const residents = new ResidentStates(maxStateBytes);
+    const rules = new Rules(decider, residents, commands, searchCaptures, options.trustsDecide === true);
     return DeciderHandle.register(this.#transport, rules, options);
   }
 }

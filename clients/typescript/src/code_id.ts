@@ -2,10 +2,18 @@
 // code is identified as in the Go client, by the whole program: every module that is loaded at the registration.
 
 import { importBuiltin } from "./builtin.js";
+import { loadInspector, type Script } from "./inspector.js";
 
-/** Returns a hash of the program and of `parts`, or "" if there is no `programId` and the modules are unknown. */
-export async function computeCodeId(programId: string | undefined, parts: unknown[]): Promise<string> {
-  programId ||= await hashProgram().catch(() => "");
+/**
+ * Returns a hash of the program and of `parts`, or "" if there is no `programId` and the modules are unknown.
+ * `listReachedScripts` returns the code that the rules reach, which includes WebAssembly and that of node:vm or eval.
+ */
+export async function computeCodeId(
+  programId: string | undefined,
+  parts: unknown[],
+  listReachedScripts: () => Iterable<Script>,
+): Promise<string> {
+  programId ||= await hashProgram(listReachedScripts).catch(() => "");
   return programId && hashValue([programId, parts]);
 }
 
@@ -28,19 +36,24 @@ async function hashValue(value: unknown): Promise<string> {
   return btoa(String.fromCharCode(...new Uint8Array(digest)));
 }
 
-async function hashProgram(): Promise<string> {
-  const [{ Session }, { createRequire }, { readFileSync, statSync }, { createHash }, { execPath }] = await Promise.all(
-    ["inspector", "module", "fs", "crypto", "process"].map(importBuiltin),
+async function hashProgram(listReachedScripts: () => Iterable<Script>): Promise<string> {
+  const [{ createRequire }, { readFileSync, statSync }, { createHash }, { execPath }] = await Promise.all(
+    ["module", "fs", "crypto", "process"].map(importBuiltin),
   );
   const hashes: string[] = [];
   // The directory may differ between machines.
   const addHash = (path: string, hash: string) => hashes.push(`${path.split(/[/\\]/).at(-1)} ${hash}`);
-  // Enabling the debugger reports, synchronously, the hash of the text from which each module was compiled.
-  const session = new Session();
-  session.connect();
-  session.on("Debugger.scriptParsed", ({ params }: any) => params.isModule && addHash(params.url, params.hash));
-  session.post("Debugger.enable");
-  session.disconnect();
+  // Whether V8 still has a script that is no module depends on the garbage collector, unless the rules reach it.
+  const reachedIds = new Set(Array.from(listReachedScripts(), ({ scriptId }) => scriptId));
+  const inspector = (await loadInspector())()!;
+  try {
+    for (const script of inspector.listScripts()) {
+      if (script.isModule) addHash(script.url, script.hash);
+      else if (reachedIds.has(script.scriptId)) addHash("", inspector.identifyScript(script));
+    }
+  } finally {
+    inspector.disconnect();
+  }
   // V8 discards a CommonJS script that defines no function, and never sees a JSON module.
   for (const path of Object.keys(createRequire(execPath).cache)) {
     // A deploy may have replaced the file since it was loaded.

@@ -1,14 +1,19 @@
-// A command reaches the rules through the gateway, as JSON. If JSON only approximates it, it has an attachment:
-// its exact encoding, or a reference to the objects of its caller, which only the caller's own handle can resolve.
+// A command reaches the rules through the gateway, as JSON. A rule may compare one of its objects with its own, as in
+// `command.tier === VIP`, so the handle keeps the caller's objects, and the command has an attachment that refers to them.
+// Another process can only get a copy. The attachment allows that if the rules reach none of those objects.
 
 import type { Captures } from "./captures.js";
 import { TagstoreError } from "./error.js";
-import { isNode, takeSnapshots } from "./graph.js";
+import { getJSONKind, isNode } from "./graph.js";
 import { classifyJSON, copyJSON } from "./json.js";
+import { copyNodes, findAncestors, listChanged, Snapshot, takeSnapshots, type Snapshots } from "./snapshot.js";
 import { decodeState, encodeState } from "./state.js";
 
-/** Starts the attachment of a local command. No encoding starts with it. */
-const LOCAL_PREFIX = "@";
+/** An attachment is one of these, a UUID, and for a portable command that JSON only approximates, its exact encoding. */
+const [LOCAL_PREFIX, PORTABLE_PREFIX] = ["@", "#"];
+const ENCODING_OFFSET = 37;
+/** A gateway may run a command until its deadline of 30 s, also after its call has ended with an unknown outcome. */
+const RETENTION_MS = 60_000;
 
 export interface WireCommand {
   command: unknown;
@@ -17,67 +22,77 @@ export interface WireCommand {
 
 /** Encodes the commands of one handle, and decodes those that its rules receive. */
 export class CommandCodec {
-  /** Has a function that returns the command, for each running call with a local one. */
-  readonly #localCommands = new Map<string | undefined, () => unknown>();
+  /** Has the objects of each command as they were at its call, by attachment. */
+  readonly #retained = new Map<string | undefined, { root: object; snapshots: Snapshots }>();
+  /** Has the time at which each command with an unknown outcome is released, in that order. */
+  readonly #releaseTimes = new Map<string, number>();
   /** Searched at the first use, when the program has initialized what its rules read. */
-  #captures?: Captures;
+  #captures?: { nodes: WeakSet<object>; isComplete: boolean };
 
-  constructor(private readonly searchCaptures: () => Captures) {}
+  /** Without `searchCaptures`, no other process runs the commands. */
+  constructor(private readonly searchCaptures?: () => Captures) {}
 
   /** The caller must pass the result to releaseCommand at the end of its call. */
   encodeCommand(command: unknown): WireCommand {
     const fidelity = classifyJSON(command);
     if (fidelity === "invalid") throw new TagstoreError("invalid_argument", "the command is not a JSON value");
-    const localNodes = this.#findLocalNodes(command, true, []);
-    if (localNodes.length === 0)
-      return { command, attachment: fidelity === "exact" ? undefined : encodeState(command) };
-    const attachment = LOCAL_PREFIX + crypto.randomUUID();
-    this.#localCommands.set(attachment, retainCommand(command, localNodes));
+    if (!isNode(command) && fidelity === "exact") return { command };
+    const snapshots = takeSnapshots(command, (node) => new Snapshot(node, getJSONKind(node)));
+    const attachment = this.#isPortable(snapshots)
+      ? PORTABLE_PREFIX + crypto.randomUUID() + (fidelity === "exact" ? "" : encodeState(command))
+      : LOCAL_PREFIX + crypto.randomUUID();
+    this.#retained.set(attachment, { root: command as object, snapshots });
     return { command, attachment };
   }
 
-  releaseCommand({ attachment }: WireCommand): void {
-    this.#localCommands.delete(attachment);
+  releaseCommand({ attachment }: WireCommand, mayStillRun: boolean): void {
+    const now = performance.now();
+    if (attachment && mayStillRun) this.#releaseTimes.set(attachment, now + RETENTION_MS);
+    else this.#retained.delete(attachment);
+    for (const [expired, releaseTime] of this.#releaseTimes) {
+      if (releaseTime > now) break;
+      this.#releaseTimes.delete(expired);
+      this.#retained.delete(expired);
+    }
   }
 
   /** Reports false for the local command of another handle, or of a call that has ended. */
   canDecode({ attachment }: WireCommand): boolean {
-    return attachment?.[0] !== LOCAL_PREFIX || this.#localCommands.has(attachment);
+    return attachment?.[0] !== LOCAL_PREFIX || this.#retained.has(attachment);
   }
 
-  /** Returns a copy, apart from the local objects. */
-  decodeCommand({ command, attachment }: WireCommand): unknown {
-    if (!attachment) return copyJSON(command);
-    return attachment[0] === LOCAL_PREFIX ? this.#localCommands.get(attachment)!() : decodeState(attachment);
+  /**
+   * Calls `use` with the command as it was at its call, and undoes its changes to that. A command of this
+   * handle has the caller's own objects, and copies of those that the caller has changed since.
+   */
+  useCommand<Result>({ command, attachment }: WireCommand, use: (command: unknown) => Result): Result {
+    const retained = this.#retained.get(attachment);
+    const encoding = attachment?.slice(ENCODING_OFFSET);
+    if (!retained) return use(encoding ? decodeState(encoding) : copyJSON(command));
+    const { root, snapshots } = retained;
+    const changed = listChanged(snapshots.values()).map(({ node }) => node);
+    const copied = findAncestors(changed, snapshots);
+    try {
+      return use(copied.size > 0 ? copyNodes(root, copied, snapshots) : root);
+    } finally {
+      for (const snapshot of snapshots.values()) if (!copied.has(snapshot.node)) snapshot.restoreNode();
+    }
   }
 
-  /** Appends to `found` the objects in `value` that the rules could distinguish from their copies. */
-  #findLocalNodes(value: unknown, isRoot: boolean, found: object[]): object[] {
-    if (!isNode(value)) return found;
-    const { nodes, isComplete } = (this.#captures ??= this.searchCaptures());
-    const children = Array.isArray(value) ? value : Object.values(value);
-    const hasOmittedKeys = Reflect.ownKeys(value).length !== children.length + (Array.isArray(value) ? 1 : 0);
-    if (nodes.has(value) || hasOmittedKeys || !(isComplete || isRoot)) found.push(value);
-    else for (const child of children) this.#findLocalNodes(child, false, found);
-    return found;
+  /** Reports whether the rules cannot distinguish the objects of a command from their copies. */
+  #isPortable(snapshots: Snapshots): boolean {
+    if (!this.searchCaptures) return false;
+    if (!this.#captures) {
+      const { nodes, isComplete } = this.searchCaptures();
+      this.#captures = { nodes: new WeakSet(nodes), isComplete };
+    }
+    const { nodes, isComplete } = this.#captures;
+    for (const node of snapshots.keys()) if (nodes.has(node) || hasOmittedKeys(node)) return false;
+    return isComplete || snapshots.size <= 1;
   }
 }
 
-/** Returns a function that copies `command` as it is now. The copy has each of `localNodes` itself, unless that has changed. */
-function retainCommand(command: unknown, localNodes: object[]): () => unknown {
-  const indexes = new Map(localNodes.map((node, index) => [node, index]));
-  const retained = localNodes.map((node) => ({
-    node,
-    copy: copyJSON(node),
-    snapshots: [...takeSnapshots(node).values()],
-  }));
-  const references = {
-    findIndex: (node: object) => indexes.get(node),
-    getValue(index: number) {
-      const { node, copy, snapshots } = retained[index]!;
-      return snapshots.some((snapshot) => snapshot.hasChanged()) ? copyJSON(copy) : node;
-    },
-  };
-  const text = encodeState(command, references);
-  return () => decodeState(text, references);
+/** Reports whether JSON omits a property of `node`, such as a symbol or the named property of an array. */
+function hasOmittedKeys(node: object): boolean {
+  return Reflect.ownKeys(node).length !== (Array.isArray(node) ? node.length + 1 : Object.keys(node).length);
 }

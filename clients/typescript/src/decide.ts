@@ -2,8 +2,10 @@ import { isAbortReason } from "./abort.js";
 import { waitForRetry } from "./backoff.js";
 import type { Client } from "./client.js";
 import { hasCode, TagstoreError } from "./error.js";
-import { takeSnapshots } from "./graph.js";
+import { loadInspector } from "./inspector.js";
 import { copyQuery } from "./request.js";
+import { takeSnapshots } from "./snapshot.js";
+import { UndoLog } from "./undo.js";
 import { checkDefinition, checkFields, refusePromise } from "./validation.js";
 import type { AppendResult, CallOptions, Event, Limit, Query, SequencedEvent } from "./types.js";
 
@@ -34,7 +36,10 @@ export interface Decider<E extends Event, State, Result> {
   initialState: State;
   /** Is called once per event, in position order. */
   evolve(state: State, event: SequencedEvent<E>): State;
-  /** Is called again after each conflict, so it must not have side effects. Its changes to `state` are undone. */
+  /**
+   * Is called again after each conflict, so it must not have side effects. Its changes to `state` are undone.
+   * If that is impossible, as for a private field, the conflict is thrown.
+   */
   decide(state: State): Decision<E, Result> | Promise<Decision<E, Result>>;
 }
 
@@ -86,6 +91,7 @@ export async function runDecision<E extends Event, State, Result>(
   const query = copyQuery(decider.query);
   const checkInitialState = watchInitialState(decider.initialState);
   let state = decider.initialState;
+  const connectInspector = await loadInspector();
   let after = 0;
   for (let executionCount = 1; ; executionCount++) {
     for (let hasMore = true; hasMore;) {
@@ -96,11 +102,12 @@ export async function runDecision<E extends Event, State, Result>(
       after = page.position;
       hasMore = page.events.length === PAGE_SIZE;
     }
-    const snapshots = takeSnapshots(state);
+    const undoLog = new UndoLog(state, connectInspector);
     const { events, limits, result } = checkDecision(await decider.decide(state));
     checkInitialState();
     const outcome = { result, decidedAt: after, executionCount };
     if (!events?.length) return outcome;
+    undoLog.recordChanges();
     try {
       const commit = await client.append(
         { events, limits, condition: { failIfEventsMatch: query, after } },
@@ -108,9 +115,13 @@ export async function runDecision<E extends Event, State, Result>(
       );
       return { ...outcome, commit };
     } catch (error) {
-      const isConflict = hasCode(error, "conflict") && !isAbortReason(error, signal);
-      if (!(isConflict && executionCount < maxExecutionCount)) throw error;
-      for (const snapshot of snapshots.values()) snapshot.restoreNode();
+      if (isAbortReason(error, signal) || !(hasCode(error, "conflict") && executionCount < maxExecutionCount))
+        throw error;
+      const obstacle = undoLog.undoChanges();
+      if (obstacle) {
+        const message = `the decision cannot be repeated, because ${obstacle}; call decide again with a new initialState`;
+        throw new TagstoreError("conflict", message, { cause: error, position: error.position });
+      }
       await waitForRetry(executionCount - 1, error.retryAfterMs, signal);
     }
   }

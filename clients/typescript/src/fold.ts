@@ -1,11 +1,16 @@
+import { listMethodRoots, type Captures, type SearchCaptures } from "./captures.js";
 import { checkQuantity, decodeEvent, type WireEvent } from "./codec.js";
-import type { Constants } from "./constants.js";
+import { formatCause } from "./error.js";
+import { Evolver, MAX_SMALL_SIZE } from "./evolve.js";
+import { InitialState, type Constants } from "./initial.js";
+import type { IsolatedState } from "./isolation.js";
 import { copyJSON, parseJSON } from "./json.js";
-import { copyPair, RESIDENT_PREFIX, type ResidentStates, type StatePair } from "./resident.js";
-import { decodeState, encodeState, hasSymbol, Traversal } from "./state.js";
+import { StatePair } from "./pair.js";
+import type { ResidentStates } from "./resident.js";
+import { originals, takeSnapshots, type Snapshot } from "./snapshot.js";
+import { decodeState, encodeState, hasSymbol } from "./state.js";
 import type { Event } from "./types.js";
 import { checkDefinition, refusePromise } from "./validation.js";
-import type { Views } from "./view.js";
 
 /** An event as a fold receives it. It may be in flight, so it has no position or timestamp. */
 export type FoldedEvent<E extends Event = Event> = E & { tags: readonly string[]; quantity: number };
@@ -39,10 +44,7 @@ export function checkFold(subject: string, fold: Fold): void {
 /** A longer state becomes resident. Encoding it for every decision would cost more than the decision. */
 const MAX_ENCODED_LENGTH = 128;
 /** A larger resident state is not passed to other workers, which fold it from the log. */
-const MAX_ENCODED_VALUE_COUNT = 8192;
-
-/** `decide` gets a view of a larger initial state. */
-const MAX_COPIED_VALUE_COUNT = 64;
+const MAX_EXPORTED_SIZE = 8192;
 
 /** The state of one item in a task. `state` is an encoding, the name of a resident state, or absent for the initial one. */
 export interface Slot {
@@ -51,70 +53,80 @@ export interface Slot {
   state?: string;
 }
 
+/** What the folds of one decider share. */
+export interface FoldContext {
+  constants: Constants;
+  residents: ResidentStates;
+  searchCaptures: SearchCaptures;
+  /** Throws, and makes all later steps fail: an object of the application may have lost its contents. */
+  reportDamage(message: string): never;
+}
+
 /** Runs one fold of a registered decider. No slot that it receives has a lost state. */
 export class FoldRunner {
-  readonly #hasLargeInitialState: boolean;
-  /** Backs the views of the initial state. It was copied when the constants had `templateCount`. */
-  #initial?: { pair: StatePair; templateCount: number };
+  readonly initial: InitialState;
+  readonly #evolver: Evolver;
+  #captures?: Captures;
 
   constructor(
     private readonly name: string,
     private readonly fold: Fold,
-    private readonly constants: Constants,
-    private readonly residents: ResidentStates,
+    private readonly context: FoldContext,
   ) {
-    const traversal = new Traversal(MAX_COPIED_VALUE_COUNT);
-    encodeState(fold.initialState, undefined, traversal);
-    this.#hasLargeInitialState = traversal.remainingCount < 0;
+    this.initial = new InitialState(name, fold.initialState, this.getCaptures);
+    this.#evolver = new Evolver(name, this.getCaptures, context.reportDamage);
+    context.constants.addNodes(this.initial);
   }
 
-  isCopyExpensive({ state }: Slot): boolean {
-    return state === undefined ? this.#hasLargeInitialState : state[0] === RESIDENT_PREFIX;
+  /** Returns what `evolve` can name. It searches at the first use, when the program has initialized that. */
+  readonly getCaptures = (): Captures =>
+    (this.#captures ??= this.context.searchCaptures(listMethodRoots(this.fold, this.fold.evolve)));
+
+  /** Returns the state of `slot`, which its caller must not change. With `needsOriginals`, see initial.ts. */
+  readState({ state }: Slot, needsOriginals: boolean): unknown {
+    if (state === undefined) return this.initial.getValue();
+    const pair = this.context.residents.findState(state)?.pair;
+    if (!pair) return decodeState(state, this.context.constants);
+    if (!needsOriginals) return pair.state;
+    this.#evolver.scanPair(pair);
+    return this.initial.restoreIdentities(pair.state, pair.snapshots);
   }
 
-  /** Returns the state of `slot`: a view if a copy is expensive and there are `views`, and else a private copy. */
-  readState({ state }: Slot, views?: Views): unknown {
-    if (state === undefined && views && this.#hasLargeInitialState) return views.getView(...this.#getInitialPair());
-    if (state === undefined) return this.constants.copyTemplates(this.fold.initialState);
-    const pair = this.residents.findState(state)?.pair;
-    if (!pair) return decodeState(state, this.constants);
-    return views ? views.getView(pair[0], pair[1]) : copyPair(pair)[0];
+  /** Is readState for a caller that may change the state. */
+  isolateState(slot: Slot, needsOriginals: boolean): IsolatedState {
+    const pair = this.context.residents.findState(slot.state)?.pair;
+    if (pair) this.#evolver.scanPair(pair);
+    const state = this.readState(slot, needsOriginals);
+    const known = pair?.snapshots ?? (slot.state === undefined ? this.initial.snapshots : undefined);
+    const snapshots = known && !(pair && needsOriginals) ? known : takeSnapshots(state);
+    return { state, snapshots, replaceDamaged: (damaged) => this.#replaceDamaged(damaged, pair) };
   }
 
-  #getInitialPair(): StatePair {
-    const { templateCount } = this.constants;
-    if (this.#initial?.templateCount !== templateCount) {
-      const { initialState } = this.fold;
-      this.#initial = { pair: [this.constants.copyTemplates(initialState), initialState], templateCount };
-    }
-    return this.#initial.pair;
+  #replaceDamaged(damaged: Snapshot[], pair?: StatePair): void {
+    const shared = new Set(pair?.shared.map(({ node }) => node));
+    const isShared = (node: object) => shared.has(node) || this.context.constants.findIndex(node) !== undefined;
+    if (damaged.some((snapshot) => isShared(snapshot.node) && snapshot.hasChanged()))
+      this.context.reportDamage("decide has changed and frozen a shared object; expected a copy of it");
+    if (!pair || damaged.every(({ node }) => isShared(node))) return;
+    pair.state = pair.copyState();
+    pair.isScanned = false;
   }
 
   /** Returns the name of a copy of the resident state of `slot`. */
   copyState(slot: Slot): string {
-    const { itemKey, pair } = this.residents.findState(slot.state)!;
-    return this.residents.addState(itemKey, copyPair(pair));
+    const { residents } = this.context;
+    const { itemKey, pair } = residents.findState(slot.state)!;
+    this.#evolver.scanPair(pair);
+    return residents.addState(itemKey, new StatePair(pair.copyState(), pair.copyState()));
   }
 
   /** Returns the encoding of the resident state of `slot`, or null if no other worker can use it. */
   exportState(slot: Slot): string | null {
-    const resident = this.residents.findState(slot.state);
+    const resident = this.context.residents.findState(slot.state);
     if (!resident) return null;
-    const { pair, isUnexportable } = resident;
-    const text = isUnexportable ? null : this.#encodePair(pair[0], () => pair[1]).text;
+    const text = resident.isUnexportable ? null : this.#encodePair(resident.pair, MAX_EXPORTED_SIZE);
     resident.isUnexportable = text === null;
     return text;
-  }
-
-  /** Returns a text that does not depend on which constants have become templates here, or null for a large state. */
-  encodeContents(slot: Slot): string | null {
-    const traversal = new Traversal(MAX_ENCODED_VALUE_COUNT);
-    const text = encodeState(
-      this.residents.findState(slot.state)?.pair[0] ?? this.readState(slot),
-      undefined,
-      traversal,
-    );
-    return traversal.remainingCount < 0 ? null : text;
   }
 
   selectEvents({ tags }: Slot, events: readonly WireEvent[]): WireEvent[] {
@@ -124,48 +136,58 @@ export class FoldRunner {
     );
   }
 
-  /** Returns the state of `slot` after `events`. A resident state changes, also if this throws. */
-  foldEvents(slot: Slot, events: readonly WireEvent[]): string {
-    const resident = this.residents.findState(slot.state);
+  /**
+   * Returns the state of `slot` after `events`. A resident state changes, also if this throws.
+   * With `isChecked`, it throws at once if that has become invalid, and not only at its next use.
+   */
+  foldEvents(slot: Slot, events: readonly WireEvent[], isChecked: boolean): string {
+    const { residents } = this.context;
+    const resident = residents.findState(slot.state);
+    const pair = resident?.pair ?? this.#createPair(slot);
+    this.#evolver.foldEvents(pair, events, this.#applyEvent);
     if (resident) {
-      const [state, twin] = resident.pair;
-      resident.pair = [events.reduce(this.#applyEvent, state), events.reduce(this.#applyEvent, twin)];
-      this.residents.recordEvents(slot.state!, events.length);
+      if (isChecked) this.#evolver.scanPair(pair);
+      residents.recordChange(slot.state!);
       return slot.state!;
     }
-    const state = events.reduce(this.#applyEvent, this.readState(slot));
-    if (typeof state === "number" || typeof state === "boolean") return encodeState(state);
-    const { text, pair } = this.#encodePair(state, () => events.reduce(this.#applyEvent, this.readState(slot)));
-    if (text !== null && text.length <= MAX_ENCODED_LENGTH) return text;
-    return this.residents.addState(JSON.stringify([slot.fold, slot.tags]), pair);
+    const text = this.#encodePair(pair, MAX_SMALL_SIZE);
+    return text !== null && text.length <= MAX_ENCODED_LENGTH ? text : residents.addState(getItemKey(slot), pair);
   }
 
-  /** `text` is null if the state is too large, or has an identity that an encoding cannot keep. */
-  #encodePair(state: unknown, computeTwin: () => unknown): { text: string | null; pair: StatePair } {
-    const { constants } = this;
-    const traversal = new Traversal(MAX_ENCODED_VALUE_COUNT);
-    const text = encodeState(state, constants, traversal);
-    const nodes = [...traversal.nodeIndexes.keys()];
-    const twin = nodes.length > 0 ? computeTwin() : state;
-    if (traversal.remainingCount < 0) return { text: null, pair: [state, twin] };
-    const twinTraversal = nodes.length > 1 ? new Traversal() : undefined;
-    if (twinTraversal) encodeState(twin, constants, twinTraversal);
-    const shared = nodes.filter((node) => node === twin || twinTraversal?.nodeIndexes.has(node));
-    if (shared.length > 0 && encodeState(state, constants) !== text)
-      throw new TypeError(`evolve of fold "${this.name}" changes an object outside its state; expected a copy of it`);
-    for (const node of shared) constants.watchNode(node);
-    return { text: shared.length > 0 || hasSymbol(text) ? null : text, pair: [state, twin] };
+  #createPair({ state }: Slot): StatePair {
+    const { constants } = this.context;
+    if (state === undefined) return this.initial.createPair();
+    return new StatePair(decodeState(state, constants), decodeState(state, constants));
+  }
+
+  /** Returns null if the state is too large or too deep, or has an identity that an encoding cannot keep. */
+  #encodePair(pair: StatePair, maxSize: number): string | null {
+    const { constants } = this.context;
+    this.#evolver.scanPair(pair);
+    if (pair.size > maxSize || pair.shared.some(({ node }) => constants.findIndex(node) === undefined)) return null;
+    for (const node of pair.snapshots.keys()) if (originals.has(node)) return null;
+    try {
+      const text = encodeState(pair.state, constants);
+      return hasSymbol(text) ? null : text;
+    } catch (error) {
+      if (error instanceof RangeError) return null;
+      throw error;
+    }
   }
 
   readonly #applyEvent = (state: unknown, event: WireEvent): unknown => {
     try {
-      const next = refusePromise("evolve", this.fold.evolve(state, normalizeEvent(event)));
-      return next === state ? state : this.constants.detachState(next);
+      return refusePromise("evolve", this.fold.evolve(state, normalizeEvent(event)));
     } catch (cause) {
       const subject = `an event of type "${event.type}" with the tags ${JSON.stringify(event.tags ?? [])}`;
-      throw new Error(`evolve of fold "${this.name}" failed with ${cause}, on ${subject}`, { cause });
+      throw new Error(`evolve of fold "${this.name}" failed with ${formatCause(cause)}, on ${subject}`, { cause });
     }
   };
+}
+
+/** Identifies the item of `slot`. */
+export function getItemKey({ fold, tags }: Slot): string {
+  return JSON.stringify([fold, tags]);
 }
 
 /** Returns the distinct tags in order. For the few tags of an event, insertion is faster than sort. */

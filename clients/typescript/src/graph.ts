@@ -5,6 +5,8 @@ export interface Kind<Node extends object = any> {
   createEmpty(contentCount: number): Node;
   readContents(node: Node): unknown[];
   writeContents(node: Node, contents: any[]): void;
+  /** Compares the result of readContents with `contents`, without building it. */
+  hasContents?(node: Node, contents: any[]): boolean;
 }
 
 /** Its objects have only enumerable data properties with string keys, or else checkCopyable refuses them. */
@@ -21,12 +23,25 @@ function defineRecordKind(createEmpty: () => object): Kind {
       for (const key in node) delete node[key];
       for (let index = 0; index < contents.length; index += 2) setProperty(node, contents[index], contents[index + 1]);
     },
+    hasContents(node, contents) {
+      let index = 0;
+      for (const key in node) if (key !== contents[index++] || !Object.is(node[key], contents[index++])) return false;
+      return Array.isArray(node)
+        ? index + 2 === contents.length && node.length === contents[index + 1]
+        : index === contents.length;
+    },
   };
 }
 
 function setProperty(node: any, key: PropertyKey, value: unknown): void {
   if (key !== "__proto__") node[key] = value;
   else Object.defineProperty(node, key, { value, writable: true, enumerable: true, configurable: true });
+}
+
+export function haveSameElements(values: ArrayLike<unknown>, others: ArrayLike<unknown>): boolean {
+  if (values.length !== others.length) return false;
+  for (let index = 0; index < values.length; index++) if (!Object.is(values[index], others[index])) return false;
+  return true;
 }
 
 const DENSE_ARRAY: Kind<unknown[]> = {
@@ -36,6 +51,7 @@ const DENSE_ARRAY: Kind<unknown[]> = {
     array.length = 0;
     for (const element of contents) array.push(element);
   },
+  hasContents: haveSameElements,
 };
 
 /** An array with holes or named properties. */
@@ -44,13 +60,23 @@ const SPARSE_ARRAY = defineRecordKind(() => []);
 const MAP: Kind<Map<unknown, unknown>> = {
   createEmpty: () => new Map(),
   readContents(map) {
-    const contents: unknown[] = [];
-    map.forEach((value, key) => contents.push(key, value));
+    const contents = new Array(2 * map.size);
+    let index = 0;
+    map.forEach((value, key) => ((contents[index++] = key), (contents[index++] = value)));
     return contents;
   },
   writeContents(map, contents) {
     map.clear();
     for (let index = 0; index < contents.length; index += 2) map.set(contents[index], contents[index + 1]);
+  },
+  hasContents(map, contents) {
+    let index = 0;
+    let isEqual = 2 * map.size === contents.length;
+    if (isEqual)
+      map.forEach(
+        (value, key) => (isEqual &&= Object.is(key, contents[index++]) && Object.is(value, contents[index++])),
+      );
+    return isEqual;
   },
 };
 
@@ -60,6 +86,12 @@ const SET: Kind<Set<unknown>> = {
   writeContents(set, contents) {
     set.clear();
     for (const element of contents) set.add(element);
+  },
+  hasContents(set, contents) {
+    if (set.size !== contents.length) return false;
+    let index = 0;
+    for (const element of set) if (!Object.is(element, contents[index++])) return false;
+    return true;
   },
 };
 
@@ -87,6 +119,7 @@ const KINDS_BY_PROTOTYPE = new Map<object | null, Kind>([
       createEmpty: (length) => new TypedArray(length),
       readContents: (array) => Array.from(array),
       writeContents: (array, contents) => array.set(contents),
+      hasContents: haveSameElements,
     },
   ]),
 ]);
@@ -95,7 +128,7 @@ const KINDS_BY_PROTOTYPE = new Map<object | null, Kind>([
 export const KINDS: readonly Kind[] = [...KINDS_BY_PROTOTYPE.values(), SPARSE_ARRAY];
 
 /** Any object, as its own properties without calling a getter. It may have more contents, such as private fields. */
-const OPAQUE: Kind = {
+export const OPAQUE: Kind = {
   createEmpty() {
     throw new TypeError("an instance of a class cannot be copied");
   },
@@ -157,34 +190,27 @@ function findUncopyablePart(node: object, kind: Kind, buffers: Set<ArrayBufferLi
   return key && `a ${node.constructor.name} with the property "${key}"`;
 }
 
-/** The contents of one object at one moment. */
-export class Snapshot {
-  readonly kind: Kind;
-  readonly contents: unknown[];
-
-  constructor(readonly node: object) {
-    this.kind = getKind(node);
-    this.contents = this.kind.readContents(node);
-  }
-
-  hasChanged(): boolean {
-    const current = this.kind.readContents(this.node);
-    const { contents } = this;
-    return current.length !== contents.length || current.some((value, index) => !Object.is(value, contents[index]));
-  }
-
-  restoreNode(): void {
-    if (this.hasChanged()) this.kind.writeContents(this.node, this.contents);
-  }
+/** Returns the objects that `node` refers to. It is faster than a snapshot, but calls getters. */
+export function listChildren(node: object): object[] {
+  const children: object[] = [];
+  const addValue = (value: unknown) => isNode(value) && children.push(value);
+  if (node instanceof Map) node.forEach((value, key) => (addValue(key), addValue(value)));
+  else if (!ArrayBuffer.isView(node)) (node instanceof Set ? node : Object.values(node)).forEach(addValue);
+  return children;
 }
 
-/** Returns a snapshot of each object that `root` reaches without passing an excluded one, in breadth-first order. */
-export function takeSnapshots(root: unknown, isExcluded = (_node: object) => false): Map<object, Snapshot> {
-  const snapshots = new Map<object, Snapshot>();
-  const visitValue = (value: unknown) => {
-    if (isNode(value) && !snapshots.has(value) && !isExcluded(value)) snapshots.set(value, new Snapshot(value));
-  };
-  visitValue(root);
-  for (const { contents } of snapshots.values()) contents.forEach(visitValue);
-  return snapshots;
+/** Returns the objects that `root` reaches, including itself. */
+export function collectNodes(
+  root: unknown,
+  getChildren: (node: object) => readonly object[] = listChildren,
+): Set<object> {
+  const nodes = new Set<object>(isNode(root) ? [root] : []);
+  for (const node of nodes) for (const child of getChildren(node)) nodes.add(child);
+  return nodes;
+}
+
+/** Returns the kind of an array or plain object as JSON sees it: with the values of its getters. */
+export function getJSONKind(node: object): Kind {
+  const kind = getKind(node);
+  return kind === OPAQUE ? (KINDS_BY_PROTOTYPE.get(Object.getPrototypeOf(node)) ?? kind) : kind;
 }

@@ -30,6 +30,11 @@ export interface RegisterOptions {
   /** The estimated memory of large states beyond which idle ones are dropped. Default 256 MiB. */
   maxStateBytes?: number;
   /**
+   * Declares that `decide` changes no state, so that a decision does not cost the size of its states. It is off by default,
+   * since a change would then give wrong answers. Turn it on for a large, hot state; see journal/bug-typescript-state-views.md.
+   */
+  trustsDecide?: boolean;
+  /**
    * Declares that all processes with this code, name, version and token have the same rules, whatever settings those read.
    * They then send the commands of a hot item to one owner and pass states to each other, which is faster. If the
    * declaration is false, a command can commit under another process's setting. Default false.
@@ -64,7 +69,9 @@ export class DeciderHandle<Command, Result> {
     const functions = [query, decide, ...Object.values(folds).map((fold) => fold.evolve)];
     const sources = [functions.map(String), findVariantIndex(transport, JSON.stringify([name, version]), functions)];
     const initialStates = Object.values(folds).map((fold) => encodeState(fold.initialState));
-    const codeId = await computeCodeId(options.codeId, [sources, initialStates]);
+    const listReachedScripts = () =>
+      options.trustsPeers ? rules.searchCaptures([rules.decider, ...functions]).scripts : [];
+    const codeId = await computeCodeId(options.codeId, [sources, initialStates], listReachedScripts);
     if (!codeId)
       console.warn(`tagstore: the code of decider "${name}" cannot be identified, so it shares no work; set codeId`);
     const types = Object.fromEntries(Object.entries(folds).map(([name, { types }]) => [name, { types }]));
@@ -73,6 +80,7 @@ export class DeciderHandle<Command, Result> {
       version,
       codeId,
       folds: types,
+      acceptsRepeatedSlots: true,
       residentPrefix: RESIDENT_PREFIX,
       trustsPeers: options.trustsPeers,
     });
@@ -90,10 +98,14 @@ export class DeciderHandle<Command, Result> {
     checkFields("the options", options, { idempotencyKey: true, signal: true });
     if (this.#closed) throw new TagstoreError("invalid_argument", "the decider is closed");
     const encoded = this.rules.commands.encodeCommand(command);
+    let mayStillRun = false;
     try {
       return await this.#runCommand(encoded, options);
+    } catch (error) {
+      mayStillRun = hasCode(error, "outcome_unknown");
+      throw error;
     } finally {
-      this.rules.commands.releaseCommand(encoded);
+      this.rules.commands.releaseCommand(encoded, mayStillRun);
     }
   }
 
@@ -104,7 +116,7 @@ export class DeciderHandle<Command, Result> {
     let items: object[] | undefined;
     let queryError: unknown;
     try {
-      items = this.rules.selectItems(this.rules.commands.decodeCommand(encoded));
+      items = this.rules.selectItems(encoded);
     } catch (cause) {
       queryError = hasCode(cause, "invalid_argument")
         ? cause

@@ -1,53 +1,59 @@
 // A state that is large, or that refers to module-level objects, stays in the worker and is folded in place.
-// The gateway holds only its name. It is kept twice, and each event is folded into both copies:
-// an object that both contain is the application's own, so copies and views must keep its identity.
+// The gateway holds only its name.
 
-import { checkCopyable, getKind, isNode, type Kind } from "./graph.js";
+import { isNode } from "./graph.js";
+import type { StatePair } from "./pair.js";
 
 /** Starts the name of a resident state. No encoded state starts with it. */
 export const RESIDENT_PREFIX = "@";
 
 /** The gateway uses a working and a committed state of an item, and rarely an earlier one. Older ones are garbage. */
 const MAX_ITEM_STATE_COUNT = 4;
-/** A state is not evicted this soon after its use, so that a command whose states exceed the bounds still runs. */
+/** A state is idle this long after its last use. A changed one is also measured at this interval. */
 const MIN_IDLE_MS = 1000;
-const NODE_BYTES = 48;
-const VALUE_BYTES = 16;
-
-/** Two results of the same fold. */
-export type StatePair = [state: any, twin: any];
+/** The states of a step are kept this long after the last progress of a lost one. Its command may have ended. */
+const MAX_REBUILD_PAUSE_MS = 10_000;
+/** Each includes the state, its twin and its snapshots. */
+const NODE_BYTES = 400;
+const VALUE_BYTES = 40;
 
 export class ResidentState {
-  /** An estimate, which is renewed whenever the events since the last one could have doubled it. */
+  /** An estimate, as of the last measureState. */
   byteCount = 0;
   usedAt = 0;
   /** Set once it was too large to export, or had an identity. Another attempt would cost milliseconds. */
   isUnexportable = false;
-  #unmeasuredEventCount = 0;
 
   constructor(
     readonly itemKey: string,
-    public pair: StatePair,
+    readonly pair: StatePair,
   ) {}
 
   /** Returns the growth of byteCount. */
-  recordEvents(count: number): number {
-    if ((this.#unmeasuredEventCount += count) * 8 * NODE_BYTES < this.byteCount) return 0;
+  measureState(): number {
     const previous = this.byteCount;
-    this.byteCount = this.#unmeasuredEventCount = 0;
-    const nodes = new Set<object>([[this.pair[0]]]);
+    this.byteCount = 0;
+    const nodes = new Set<object>([[this.pair.state]]);
     const countValue = (value: unknown) => {
-      this.byteCount += 2 * VALUE_BYTES + (typeof value === "string" ? value.length : 0);
+      this.byteCount += VALUE_BYTES + (typeof value === "string" ? 2 * value.length : 0);
       if (isNode(value)) nodes.add(value);
     };
     for (const node of nodes) {
-      this.byteCount += 2 * NODE_BYTES;
-      if (ArrayBuffer.isView(node)) this.byteCount += 2 * node.byteLength;
+      this.byteCount += NODE_BYTES;
+      if (ArrayBuffer.isView(node)) this.byteCount += 2 * node.byteLength + 8 * (node as Uint8Array).length;
       else if (node instanceof Map) node.forEach((value, key) => (countValue(key), countValue(value)));
-      else (node instanceof Set ? node : Object.values(node)).forEach(countValue);
+      else if (node instanceof Set || Array.isArray(node)) node.forEach(countValue);
+      else for (const key in node) (countValue(key), countValue(Object.getOwnPropertyDescriptor(node, key)?.value));
     }
     return this.byteCount - previous;
   }
+}
+
+/** A step that could not run. Its other states must not be evicted while the gateway rebuilds the lost ones. */
+interface BlockedStep {
+  itemKeys: string[];
+  lostKeys: Set<string>;
+  progressTime: number;
 }
 
 /** The resident states of one decider. The gateway rebuilds one that is lost, so any may be dropped. */
@@ -55,6 +61,9 @@ export class ResidentStates {
   /** In the order of their last use. */
   readonly #states = new Map<string, ResidentState>();
   readonly #namesByItem = new Map<string, Set<string>>();
+  /** Has the time of the first change of each state since it was measured, in that order. */
+  readonly #changeTimes = new Map<string, number>();
+  readonly #blockedSteps = new Map<string, BlockedStep>();
   #lastNumber = 0;
   #byteCount = 0;
 
@@ -66,7 +75,7 @@ export class ResidentStates {
     const names = (this.#namesByItem.get(itemKey) ?? new Set()).add(name);
     this.#namesByItem.set(itemKey, names);
     this.#states.set(name, new ResidentState(itemKey, pair));
-    this.recordEvents(name, 0);
+    this.#byteCount += this.#states.get(name)!.measureState();
     this.markUsed(name);
     for (const other of names) if (names.size > MAX_ITEM_STATE_COUNT && this.#isIdle(other)) this.dropState(other);
     return name;
@@ -80,18 +89,40 @@ export class ResidentStates {
     const state = this.findState(name);
     if (!state) return;
     state.usedAt = performance.now();
+    // The application has run since the last task.
+    state.pair.isScanned = false;
     this.#states.delete(name!);
     this.#states.set(name!, state);
   }
 
-  recordEvents(name: string, count: number): void {
-    this.#byteCount += this.#states.get(name)!.recordEvents(count);
+  recordChange(name: string): void {
+    if (!this.#changeTimes.has(name)) this.#changeTimes.set(name, performance.now());
+  }
+
+  get hasBlockedSteps(): boolean {
+    return this.#blockedSteps.size > 0;
+  }
+
+  /** Keeps the states of `itemKeys` until a command has run on those items. */
+  recordLoss(itemKeys: string[], lostKeys: string[]): void {
+    this.#blockedSteps.set(`${itemKeys}`, { itemKeys, lostKeys: new Set(lostKeys), progressTime: performance.now() });
+  }
+
+  recordFold(itemKey: string): void {
+    for (const step of this.#blockedSteps.values())
+      if (step.lostKeys.has(itemKey)) step.progressTime = performance.now();
+  }
+
+  recordCommand(itemKeys: string[]): void {
+    this.#blockedSteps.delete(`${itemKeys}`);
+    for (const { lostKeys } of this.#blockedSteps.values()) for (const key of itemKeys) lostKeys.delete(key);
   }
 
   dropState(name: string | undefined): void {
     const state = this.findState(name);
     if (!state) return;
     this.#states.delete(name!);
+    this.#changeTimes.delete(name!);
     this.#byteCount -= state.byteCount;
     const names = this.#namesByItem.get(state.itemKey)!;
     if (names.delete(name!) && names.size === 0) this.#namesByItem.delete(state.itemKey);
@@ -99,55 +130,29 @@ export class ResidentStates {
 
   dropAllStates(): void {
     for (const name of this.#states.keys()) this.dropState(name);
+    this.#blockedSteps.clear();
   }
 
   /** Drops the least recently used states beyond maxByteCount. */
   evictStates(): void {
-    for (const name of this.#states.keys()) {
+    const now = performance.now();
+    for (const [name, changeTime] of this.#changeTimes) {
+      if (now - changeTime < MIN_IDLE_MS) break;
+      this.#changeTimes.delete(name);
+      this.#byteCount += this.#states.get(name)!.measureState();
+    }
+    const keptKeys = new Set<string>();
+    for (const [key, { itemKeys, progressTime }] of this.#blockedSteps) {
+      if (now - progressTime > MAX_REBUILD_PAUSE_MS) this.#blockedSteps.delete(key);
+      else for (const itemKey of itemKeys) keptKeys.add(itemKey);
+    }
+    for (const [name, { itemKey }] of this.#states) {
       if (this.#byteCount <= this.maxByteCount || !this.#isIdle(name)) return;
-      this.dropState(name);
+      if (!keptKeys.has(itemKey)) this.dropState(name);
     }
   }
 
   #isIdle(name: string): boolean {
     return performance.now() - this.#states.get(name)!.usedAt >= MIN_IDLE_MS;
   }
-}
-
-/** Returns an independent copy of a pair, which shares the objects that the pair shares. */
-export function copyPair(pair: StatePair): StatePair {
-  const copies = new Map<object, { kind: Kind; twin: unknown; copy: object; twinCopy: object }>();
-  const buffers = new Set<ArrayBufferLike>();
-  const replaceNodes = (contents: unknown[], twinContents: unknown[]) => {
-    twinContents.length = contents.length;
-    contents.forEach((value, index) => {
-      const twin = twinContents[index];
-      twinContents[index] = value;
-      if (!isNode(value) || value === twin) return;
-      let entry = copies.get(value);
-      if (!entry) {
-        const kind = getKind(value);
-        checkCopyable(value, kind, buffers);
-        const { length } = value as unknown[];
-        copies.set(value, (entry = { kind, twin, copy: kind.createEmpty(length), twinCopy: kind.createEmpty(length) }));
-      }
-      contents[index] = entry.copy;
-      twinContents[index] = entry.twinCopy;
-    });
-  };
-  const [root, twinRoot] = [[pair[0]], [pair[1]]];
-  replaceNodes(root, twinRoot);
-  copies.forEach(({ kind, twin, copy, twinCopy }, node) => {
-    const contents = kind.readContents(node);
-    const twinContents = contents.some(isNode) && haveSameClass(node, twin) ? kind.readContents(twin) : [];
-    replaceNodes(contents, twinContents);
-    kind.writeContents(copy, contents);
-    kind.writeContents(twinCopy, twinContents);
-  });
-  return [root[0], twinRoot[0]];
-}
-
-/** It is false only in the pair of a fold that is not deterministic. */
-export function haveSameClass(node: object, twin: unknown): boolean {
-  return isNode(twin) && Object.getPrototypeOf(node) === Object.getPrototypeOf(twin);
 }

@@ -1,15 +1,17 @@
+import { listMethodRoots, type Captures, type SearchCaptures } from "./captures.js";
 import { encodeEvent, encodeJSON, type WireEvent } from "./codec.js";
 import type { CommandCodec, WireCommand } from "./commands.js";
-import { Constants } from "./constants.js";
 import { checkDecision, type Decision } from "./decide.js";
-import { TagstoreError } from "./error.js";
-import { FoldRunner, type Fold, type FoldItem, type Slot } from "./fold.js";
-import { classifyJSON, copyJSON } from "./json.js";
+import { formatCause, TagstoreError } from "./error.js";
+import { FoldRunner, getItemKey, type Fold, type FoldItem, type Slot } from "./fold.js";
+import { collectNodes } from "./graph.js";
+import { Constants } from "./initial.js";
+import { runIsolated } from "./isolation.js";
+import { classifyJSON, copyJSON, parseJSON } from "./json.js";
 import { RESIDENT_PREFIX, type ResidentStates } from "./resident.js";
 import { copyEvent, copyLimit } from "./request.js";
 import type { Event } from "./types.js";
 import { refusePromise } from "./validation.js";
-import { Views } from "./view.js";
 
 /** A reply ends at this length or after this time, and the gateway sends the remaining steps again. */
 const FULL_REPLY_LENGTH = 2 << 20;
@@ -24,7 +26,8 @@ export type States<Items extends readonly FoldItem[]> = {
 
 /**
  * The rules for one command type. They must be pure and synchronous: they may run several times per command,
- * in any process with the same code. Commands and results are JSON values. Put time and randomness in the command.
+ * and with `trustsPeers` in any process with the same code.
+ * Commands and results are JSON values. Put time and randomness in the command.
  */
 export interface CommandDecider<E extends Event, Command, Items extends readonly FoldItem[], Result> {
   name: string;
@@ -46,7 +49,7 @@ export interface Task {
 
 type Step =
   | { query: unknown }
-  | ({ slots: number[] } & ({ events: WireEvent[] } | { copies: true } | { exports: true; isCanonical?: true }))
+  | ({ slots: number[] } & ({ events: WireEvent[] } | { copies: true } | { exports: true }))
   | RunStep;
 
 type RunStep = WireCommand & { slots: number[]; isTrial?: true };
@@ -64,62 +67,70 @@ interface EncodedDecision {
 export class Rules {
   readonly #foldNames = new Map<Fold, string>();
   readonly #runners = new Map<string, FoldRunner>();
-  readonly #constants: Constants;
+  /** Tells for a fold whether `decide` can get an object of its initial state in another way than through its states. */
+  readonly #hasNamedOriginals = new Map<FoldRunner, boolean>();
+  #decideCaptures?: Captures;
+  /** Set once an object of the application may have lost its contents. No answer is reliable after that. */
+  #damage?: TypeError;
 
   constructor(
     readonly decider: CommandDecider<Event, unknown, readonly FoldItem[], unknown>,
     readonly residents: ResidentStates,
     readonly commands: CommandCodec,
+    readonly searchCaptures: SearchCaptures,
+    private readonly trustsDecide: boolean,
   ) {
-    this.#constants = new Constants(Object.values(decider.folds).map((fold) => fold.initialState));
+    const reportDamage = (message: string) => {
+      throw (this.#damage = new TypeError(message));
+    };
+    const context = { constants: new Constants(), residents, searchCaptures, reportDamage };
     for (const [name, fold] of Object.entries(decider.folds)) {
       this.#foldNames.set(fold, name);
-      this.#runners.set(name, new FoldRunner(name, fold, this.#constants, residents));
+      this.#runners.set(name, new FoldRunner(name, fold, context));
     }
   }
 
   /** Returns the query of `command`. */
-  selectItems(command: unknown): WireItem[] {
-    return refusePromise("query", this.decider.query(command)).map(({ fold, tags }, index) => {
+  selectItems(command: WireCommand): WireItem[] {
+    const convertItem = ({ fold, tags }: FoldItem, index: number) => {
       const name = this.#foldNames.get(fold);
       if (name !== undefined) return { fold: name, tags };
       throw new TagstoreError("invalid_argument", `the fold of item ${index} of the query is not in folds`);
-    });
+    };
+    return this.commands.useCommand(command, (value) =>
+      refusePromise("query", this.decider.query(value)).map(convertItem),
+    );
   }
 
   /** Returns the reply to the first steps of `task`, one line for each. */
-  runTask({ slots, steps }: Task): string {
-    for (const { state } of slots) this.residents.markUsed(state);
+  runTask({ slots: taskSlots, steps }: Task): string {
+    for (const { state } of taskSlots) this.residents.markUsed(state);
     this.residents.evictStates();
-    for (let stepCount = steps.length; ;) {
-      const reply = this.#runSteps(
-        steps.slice(0, stepCount),
-        slots.map((slot) => ({ ...slot })),
-      );
-      const changes = this.#constants.undoChanges();
-      if (changes === "none") return reply;
-      // Any of them may have seen the change, or contain what is now a template.
-      this.residents.dropAllStates();
-      if (changes === "repeatable") continue;
-      if (stepCount === 1) return JSON.stringify({ error: "a function changes an object outside its arguments" });
-      stepCount = Math.ceil(stepCount / 2);
-    }
-  }
-
-  #runSteps(steps: Step[], taskSlots: Slot[]): string {
     const deadline = performance.now() + MAX_TASK_DURATION_MS;
     let reply = "";
     for (const step of steps) {
       const slots = "slots" in step ? step.slots.map((index) => taskSlots[index]!) : [];
       try {
-        reply += slots.some(this.#isLost) ? this.#encodeFailure(slots) : this.#runStep(step, slots);
+        reply += this.#trackLostStates(step, slots) ? this.#encodeFailure(slots) : this.#runStep(step, slots);
       } catch (error) {
-        reply += this.#encodeFailure(slots, `${error}`);
+        reply += this.#encodeFailure(slots, formatCause(error));
       }
       reply += "\n";
       if (reply.length >= FULL_REPLY_LENGTH || performance.now() >= deadline) break;
     }
     return reply;
+  }
+
+  /** Reports whether a state of `step` is lost, and tells the resident states which items a command waits for. */
+  #trackLostStates(step: Step, slots: Slot[]): boolean {
+    const { residents } = this;
+    const hasLoss = slots.some(this.#isLost);
+    if (!hasLoss && !residents.hasBlockedSteps) return false;
+    const itemKeys = slots.map(getItemKey);
+    if ("command" in step && hasLoss) residents.recordLoss(itemKeys, slots.filter(this.#isLost).map(getItemKey));
+    else if ("command" in step) residents.recordCommand(itemKeys);
+    else if ("events" in step && !hasLoss) residents.recordFold(itemKeys[0]!);
+    return hasLoss;
   }
 
   #encodeFailure(slots: Slot[], error?: string): string {
@@ -129,35 +140,36 @@ export class Rules {
   readonly #isLost = ({ state }: Slot) => state?.[0] === RESIDENT_PREFIX && !this.residents.findState(state);
 
   #runStep(step: Step, slots: Slot[]): string {
-    if ("query" in step) return encodeJSON({ items: this.selectItems(step.query) });
+    if (this.#damage) throw this.#damage;
+    if ("query" in step) return encodeJSON({ items: this.selectItems({ command: step.query }) });
     if ("command" in step) {
       if (!this.commands.canDecode(step))
         return JSON.stringify({ error: "the command refers to objects of another handle", isMismatch: true });
       // Equal code does not imply equal rules, since the functions may capture configuration.
-      const items = this.selectItems(this.commands.decodeCommand(step));
-      if (hasSameItems(items, slots)) return this.#foldEvents(this.#runCommand(step, slots), step.isTrial ? [] : slots);
+      const items = this.selectItems(step);
+      if (hasSameItems(items, slots))
+        return this.#foldEvents(this.#runCommand(step, slots), step.isTrial ? [] : slots, !this.trustsDecide);
       const error = `query returned ${JSON.stringify(items)}, and other items for the same command before`;
       return JSON.stringify({ error, isMismatch: true });
     }
     const [slot] = slots as [Slot];
     const runner = this.#runners.get(slot.fold)!;
-    if ("exports" in step)
-      return JSON.stringify({
-        states: [(step.isCanonical && runner.encodeContents(slot)) || runner.exportState(slot)],
-      });
+    if ("exports" in step) return JSON.stringify({ states: [runner.exportState(slot)] });
     if ("copies" in step) return JSON.stringify({ states: [(slot.state = runner.copyState(slot))] });
-    return this.#foldEvents({ events: step.events, fields: "" }, slots);
+    return this.#foldEvents({ events: step.events, fields: "" }, slots, false);
   }
 
   /** Returns the line of a step. If it throws, each slot has its previous state or a lost one. */
-  #foldEvents({ events, fields }: EncodedDecision, slots: Slot[]): string {
+  #foldEvents({ events, fields }: EncodedDecision, slots: Slot[], isChecked: boolean): string {
     const states: (string | null)[] = [];
     try {
       for (const slot of slots) {
         const runner = this.#runners.get(slot.fold)!;
         const matching = runner.selectEvents(slot, events);
         // A query may name an item twice.
-        states.push(matching.length > 0 ? (states[slots.indexOf(slot)] ?? runner.foldEvents(slot, matching)) : null);
+        states.push(
+          matching.length > 0 ? (states[slots.indexOf(slot)] ?? runner.foldEvents(slot, matching, isChecked)) : null,
+        );
       }
     } catch (error) {
       for (const [index, { state }] of slots.entries())
@@ -169,22 +181,50 @@ export class Rules {
   }
 
   #runCommand(step: RunStep, slots: Slot[]): EncodedDecision {
-    const views = slots.some((slot) => this.#runners.get(slot.fold)!.isCopyExpensive(slot)) ? new Views() : undefined;
-    try {
-      const decision = this.#callDecide(step, slots, views);
-      if (!views?.needsCopy) return decision;
-    } catch (error) {
-      // Built-in functions refuse a proxy with these.
-      if (!views || !(views.needsCopy || error instanceof TypeError || error instanceof DOMException)) throw error;
-    }
-    return this.#callDecide(step, slots);
+    const runners = slots.map((slot) => this.#runners.get(slot.fold)!);
+    const needsOriginals = slots.map((slot) => this.#needsOriginals(step, slot, slots));
+    const callDecide = (states: unknown[]) =>
+      this.commands.useCommand(step, (command) => this.#callDecide(command, states));
+    if (this.trustsDecide)
+      return callDecide(slots.map((slot, index) => runners[index]!.readState(slot, needsOriginals[index]!)));
+    const states = slots.map((slot, index) => runners[index]!.isolateState(slot, needsOriginals[index]!));
+    return runIsolated(
+      states,
+      callDecide,
+      (node) => this.#canDecideName(node) || this.#collectCommandNodes(step).has(node),
+    );
   }
 
-  #callDecide(step: RunStep, slots: Slot[], views?: Views): EncodedDecision {
-    const states = slots.map((slot) => this.#runners.get(slot.fold)!.readState(slot, views));
-    const { events, limits, result } = checkDecision(
-      refusePromise("decide", this.decider.decide(this.commands.decodeCommand(step), states)),
+  #canDecideName(node: object): boolean {
+    this.#decideCaptures ??= this.searchCaptures(listMethodRoots(this.decider, this.decider.decide));
+    return !this.#decideCaptures.isComplete || this.#decideCaptures.nodes.has(node);
+  }
+
+  #collectCommandNodes(step: RunStep): Set<object> {
+    return this.commands.useCommand(step, collectNodes);
+  }
+
+  /** Reports whether `decide` could tell the copies of a large initial state in `slot` from their originals. */
+  #needsOriginals(step: RunStep, slot: Slot, slots: Slot[]): boolean {
+    const runner = this.#runners.get(slot.fold)!;
+    if (slot.state?.[0] !== RESIDENT_PREFIX || runner.initial.copiedNodes.size === 0) return false;
+    const { copiedNodes } = runner.initial;
+    if (!this.#hasNamedOriginals.has(runner)) {
+      const others = [...this.#runners.values()].filter((other) => other !== runner);
+      const isInOther = (node: object, other: FoldRunner) =>
+        other.initial.snapshots.has(node) || !other.getCaptures().isComplete || other.getCaptures().nodes.has(node);
+      const isNamed = (node: object) => this.#canDecideName(node) || others.some((other) => isInOther(node, other));
+      this.#hasNamedOriginals.set(runner, [...copiedNodes].some(isNamed));
+    }
+    return (
+      this.#hasNamedOriginals.get(runner)! ||
+      slots.some((other) => other !== slot && other.fold === slot.fold) ||
+      [...this.#collectCommandNodes(step)].some((node) => copiedNodes.has(node))
     );
+  }
+
+  #callDecide(command: unknown, states: unknown[]): EncodedDecision {
+    const { events, limits, result } = checkDecision(refusePromise("decide", this.decider.decide(command, states)));
     if (result !== undefined && classifyJSON(result) === "invalid")
       throw new TypeError("the result is not a JSON value");
     const wireEvents = events?.map((event) => encodeEvent(copyEvent(event))) ?? [];
@@ -192,9 +232,9 @@ export class Rules {
     if (encoded.length > MAX_LINE_LENGTH)
       throw new RangeError(`the decision has ${encoded.length} characters; the maximum is ${MAX_LINE_LENGTH}`);
     const fields = encoded.slice(1, -1) + ",";
-    if (classifyJSON(wireEvents) !== "exact") return { fields, events: JSON.parse(encoded).events };
-    // The events may contain views of the states into which they are folded.
-    return { fields, events: (views ? copyJSON(wireEvents) : wireEvents) as WireEvent[] };
+    if (classifyJSON(wireEvents) !== "exact") return { fields, events: parseJSON(encoded).events };
+    // The events may contain parts of the states, which are restored and then folded.
+    return { fields, events: copyJSON(wireEvents) as WireEvent[] };
   }
 }
 

@@ -27,6 +27,7 @@ const { values: flags } = parseArgs({
     seats: { type: "string", default: "1000000000" },
     "seat-map": { type: "string", default: "0" },
     "trust-peers": { type: "boolean", default: false },
+    "trust-decide": { type: "boolean", default: false },
     endpoints: { type: "string" },
     token: { type: "string", default: TOKENS.admin },
   },
@@ -69,7 +70,10 @@ async function runBuyers(endpoints: string[], show: string): Promise<Report> {
   const client = new Client<Purchased>({ endpoints, token: flags.token });
   const shop =
     flags.style === "decide"
-      ? await registerShop(client, "purchase", Number(flags["seat-map"]), flags["trust-peers"])
+      ? await registerShop(client, "purchase", Number(flags["seat-map"]), {
+          trustsPeers: flags["trust-peers"],
+          trustsDecide: flags["trust-decide"],
+        })
       : undefined;
   const report: Report = {
     answers: [],
@@ -154,6 +158,7 @@ async function runBenchmark(endpoints: string[]): Promise<void> {
     reports.reduce((total, report) => total + report[name], 0);
   const summary = {
     trustsPeers: flags["trust-peers"],
+    trustsDecide: flags["trust-decide"],
     ...{ style: flags.style, processCount, offeredPerSecond: rate, soldSeats, checkedAnswerCount: answers.length },
     purchasesPerSecond: Math.round(sumField("purchaseCount") / seconds),
     ...{ p50Ms, p99Ms, p999Ms, isWithinLimits: p99Ms! <= MAX_P99_MS && p999Ms! <= MAX_P999_MS },

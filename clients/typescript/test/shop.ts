@@ -1,6 +1,6 @@
 // The application of the worker tests and of the benchmark.
 
-import type { Client } from "@wildgate/tagstore";
+import type { Client, RegisterOptions } from "@wildgate/tagstore";
 
 export type Purchased = {
   type: "TicketsPurchased";
@@ -28,7 +28,12 @@ export function buildEvent({ order, show, customer, quantity, details }: Purchas
  * Each event and result records the state that its decision saw, so that the log can confirm it.
  * With `seatCount`, the show's state also has the latest order of each seat, and purchases take the seats in turn.
  */
-export function registerShop(client: Client<Purchased>, name = "purchase", seatCount = 0, trustsPeers = true) {
+export function registerShop(
+  client: Client<Purchased>,
+  name = "purchase",
+  seatCount = 0,
+  options: RegisterOptions = { trustsPeers: true },
+) {
   const tickets = client.defineFold({
     types: ["TicketsPurchased"],
     initialState: 0,
@@ -58,6 +63,6 @@ export function registerShop(client: Client<Purchased>, name = "purchase", seatC
         return { events: [buildEvent(purchase, seatsBefore)], result };
       },
     },
-    { trustsPeers },
+    options,
   );
 }

@@ -1,0 +1,138 @@
+// Records the objects of a value, to find and undo changes to them, and to copy some of them.
+
+import { checkCopyable, getKind, haveSameElements, isNode, OPAQUE, type Kind } from "./graph.js";
+
+/** The contents of one object at one moment. */
+export class Snapshot {
+  readonly contents: unknown[];
+  /** The objects among the contents. */
+  readonly children: object[] = [];
+  readonly canChange: boolean;
+  readonly #prototype: object | null;
+  readonly #keyCount: number;
+  readonly #isExtensible: boolean;
+
+  constructor(
+    readonly node: object,
+    readonly kind: Kind = getKind(node),
+  ) {
+    this.contents = kind.readContents(node);
+    const { contents, children } = this;
+    for (let index = 0; index < contents.length; index++) {
+      const value = contents[index];
+      if (typeof value === "object" ? value !== null : typeof value === "function") children.push(value as object);
+    }
+    this.#prototype = Object.getPrototypeOf(node);
+    this.#keyCount = countKeys(node);
+    this.#isExtensible = Object.isExtensible(node);
+    // Object.freeze does not protect the contents of a Map, Set or Date.
+    this.canChange = !Object.isFrozen(node) || node instanceof Map || node instanceof Set || node instanceof Date;
+  }
+
+  hasChanged(): boolean {
+    const { node, kind, contents } = this;
+    if (!this.canChange) return false;
+    if (Object.getPrototypeOf(node) !== this.#prototype) return true;
+    const isEqual = kind.hasContents?.(node, contents) ?? haveSameElements(kind.readContents(node), contents);
+    return !isEqual || countKeys(node) !== this.#keyCount;
+  }
+
+  /** Reports whether the object was frozen or sealed since, which cannot be undone. */
+  hasLostExtensibility(): boolean {
+    return this.#isExtensible && !Object.isExtensible(this.node);
+  }
+
+  /** Reports false if the object refuses its previous contents, as a frozen one does. */
+  restoreNode(): boolean {
+    if (!this.hasChanged()) return true;
+    const { node, kind } = this;
+    try {
+      Object.setPrototypeOf(node, this.#prototype);
+      if (kind !== OPAQUE) for (const key of Reflect.ownKeys(node)) Reflect.deleteProperty(node, key);
+      kind.writeContents(node, this.contents);
+    } catch {
+      return false;
+    }
+    return !this.hasChanged();
+  }
+}
+
+/** Counts the properties that contents omit, with others. Listing the names of an array would cost a string per element. */
+function countKeys(node: object): number {
+  const isIndexed = Array.isArray(node) || ArrayBuffer.isView(node);
+  return (
+    (isIndexed ? Object.values(node) : Object.getOwnPropertyNames(node)).length +
+    Object.getOwnPropertySymbols(node).length
+  );
+}
+
+/** Has a snapshot of each object that a value reaches. */
+export type Snapshots = Map<object, Snapshot>;
+
+/** Returns the snapshots of `root` in breadth-first order. It omits an object for which `takeSnapshot` returns none. */
+export function takeSnapshots(
+  root: unknown,
+  takeSnapshot = (node: object): Snapshot | undefined => new Snapshot(node),
+): Snapshots {
+  const snapshots: Snapshots = new Map();
+  const visitNode = (node: object) => {
+    const snapshot = !snapshots.has(node) && takeSnapshot(node);
+    if (snapshot) snapshots.set(node, snapshot);
+  };
+  if (isNode(root)) visitNode(root);
+  for (const { children } of snapshots.values()) children.forEach(visitNode);
+  return snapshots;
+}
+
+/** Returns the snapshots of a state, and reuses the current ones of `previous`. Throws for what a state must not have. */
+export function takeStateSnapshots(state: unknown, previous?: Snapshots): Snapshots {
+  const buffers = new Set<ArrayBufferLike>();
+  return takeSnapshots(state, (node) => {
+    const known = previous?.get(node);
+    if (known && !known.hasChanged() && !known.hasLostExtensibility() && !ArrayBuffer.isView(node)) return known;
+    const kind = getKind(node);
+    checkCopyable(node, kind, buffers);
+    return new Snapshot(node, kind);
+  });
+}
+
+export function listChanged(snapshots: Iterable<Snapshot>): Snapshot[] {
+  const changed: Snapshot[] = [];
+  for (const snapshot of snapshots) if (snapshot.hasChanged()) changed.push(snapshot);
+  return changed;
+}
+
+/** Returns those of `nodes` that are in `snapshots`, and the objects in `snapshots` that reach them. */
+export function findAncestors(nodes: Iterable<object>, snapshots: Snapshots): Set<object> {
+  const ancestors = new Set([...nodes].filter((node) => snapshots.has(node)));
+  if (ancestors.size === 0) return ancestors;
+  const parents = new Map<object, object[]>();
+  for (const { node, children } of snapshots.values())
+    for (const child of children) parents.get(child)?.push(node) ?? parents.set(child, [node]);
+  for (const node of ancestors) for (const parent of parents.get(node) ?? []) ancestors.add(parent);
+  return ancestors;
+}
+
+/** Has the object of an initial state for which a copy stands; see initial.ts. A copy of a copy inherits it. */
+export const originals = new WeakMap<object, object>();
+
+/**
+ * Returns `root` with a copy in place of each of `nodes`, as `snapshots` have recorded them. `nodes` must include
+ * their ancestors. `replacements` receives the copies, and may start with substitutes for other objects.
+ */
+export function copyNodes(
+  root: unknown,
+  nodes: Iterable<object>,
+  snapshots: Snapshots,
+  replacements = new Map<unknown, object>(),
+): unknown {
+  const copied = Array.from(nodes, (node) => snapshots.get(node)!);
+  for (const { node, kind, contents } of copied) replacements.set(node, kind.createEmpty(contents.length));
+  const replaceValue = (value: unknown) => (isNode(value) && replacements.get(value)) || value;
+  for (const { node, kind, contents, children } of copied) {
+    const [copy, original] = [replacements.get(node)!, originals.get(node)];
+    kind.writeContents(copy, children.length > 0 ? contents.map(replaceValue) : contents);
+    if (original) originals.set(copy, original);
+  }
+  return replaceValue(root);
+}

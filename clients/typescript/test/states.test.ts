@@ -1,0 +1,252 @@
+// A registered decider answers as its rules do on a plain fold of the log, whatever the size of its states.
+
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { inspect, types } from "node:util";
+import type { Event, RegisterOptions } from "@wildgate/tagstore";
+import { closeAfter, createClient } from "./workers.js";
+
+interface Rules<State> {
+  initialState: State;
+  evolve(state: State, event: any): State;
+  /** Returns the result of a command, which is a refusal. */
+  observe(states: State[], command: any): unknown;
+}
+
+/** Registers `rules`. Each item is named by a letter. */
+async function registerRules<State>(context: TestContext, rules: Rules<State>, options?: RegisterOptions) {
+  const [client, name] = [createClient<Event>(), crypto.randomUUID()];
+  const { initialState, evolve, observe } = rules;
+  const fold = client.defineFold({ initialState, evolve });
+  const registration = client.register(
+    {
+      name,
+      folds: { fold },
+      query: ({ items }: { items: string }) => [...items].map((item) => fold.select(name + item)),
+      decide: (command, states) => ({ result: observe(states, command) }),
+    },
+    options,
+  );
+  const handle = await closeAfter(context, registration);
+  return {
+    appendEvents: (item: string, ...values: unknown[]) =>
+      client.append({ events: values.map((data) => ({ type: "Changed", tags: [name + item], data })) }),
+    getResult: async (items: string, fields = {}) => (await handle.decide({ items, ...fields })).result,
+  };
+}
+
+const createSeats = (length: number) => Array.from({ length }, () => ({ isSold: false }));
+const countSold = (seats: { isSold: boolean }[]) => seats.filter(({ isSold }) => isSold).length;
+const listIndexes = (length: number) => [...Array(length).keys()];
+
+for (const seatCount of [3, 3000]) {
+  test(`an unchanged part of an initial state with ${seatCount} seats keeps its identity`, async (context) => {
+    const [presalePrices, seats] = [[40, 60], createSeats(seatCount)];
+    const definition = {
+      initialState: { prices: presalePrices, seats },
+      evolve: (state: any, { data }: any) => ((state.seats[data].isSold = true), state),
+    };
+    const observers: Record<string, Rules<any>["observe"]> = {
+      "the rules": ([state]) => state.prices === presalePrices && seats.indexOf(state.seats[2]) === 2,
+      "the command": ([state], { prices, seat }) => state.prices === prices && state.seats[2] === seat,
+      "another state": ([state, other]) => state.prices === other.prices && state.seats[2] === other.seats[2],
+    };
+    for (const [source, observe] of Object.entries(observers)) {
+      const shop = await registerRules(context, { ...definition, observe });
+      await Promise.all([shop.appendEvents("a", 0), shop.appendEvents("b", 1)]);
+      const fields = source === "the command" ? { prices: presalePrices, seat: seats[2] } : {};
+      assert.equal(await shop.getResult(source === "another state" ? "ab" : "a", fields), true, source);
+    }
+    assert.equal(countSold(seats), 0);
+  });
+
+  for (const precedingCount of [0, 4000]) {
+    const subject = `a module-level layout of ${seatCount} seats that follows ${precedingCount} events`;
+
+    test(`decide does not change ${subject}`, async (context) => {
+      const layout = createSeats(seatCount);
+      const shop = await registerRules<any>(context, {
+        initialState: { notes: [] },
+        evolve: (state, { data }) => (data === "open" ? { ...state, seats: layout } : (state.notes.push(data), state)),
+        observe: ([{ seats }]) => [seats === layout, countSold(seats), (seats[2].isSold = true)],
+      });
+      for (const item of "ab") await shop.appendEvents(item, ...listIndexes(precedingCount), "open");
+      for (const item of "aab") assert.deepEqual(await shop.getResult(item), [true, 0, true]);
+      assert.equal(countSold(layout), 0);
+    });
+
+    test(`evolve changes its own copy of ${subject}`, async (context) => {
+      const layout = createSeats(seatCount);
+      const shop = await registerRules<any>(context, {
+        initialState: { notes: [] },
+        evolve(state, { data }) {
+          if (data === "open") state.seats = layout;
+          else if (state.seats) state.seats[data].isSold = true;
+          else state.notes.push(data);
+          return state;
+        },
+        observe: ([{ seats }]) => [countSold(seats), seats[2] === layout[2]],
+      });
+      await shop.appendEvents("a", ...listIndexes(precedingCount), "open", 0, 1);
+      await shop.appendEvents("b", ...listIndexes(precedingCount), "open");
+      assert.deepEqual(
+        [await shop.getResult("a"), await shop.getResult("b")],
+        [
+          [2, true],
+          [0, true],
+        ],
+      );
+      assert.equal(countSold(layout), 0);
+    });
+  }
+
+  test(`a change that the next decision would undo does not reach it, with ${seatCount} seats`, async (context) => {
+    const shop = await registerRules(context, {
+      initialState: createSeats(seatCount),
+      evolve: (seats) => seats,
+      observe: ([seats]) => (seats![0]!.isSold = !seats![0]!.isSold),
+    });
+    await shop.getResult("a");
+    assert.deepEqual(await Promise.all(listIndexes(20).map(() => shop.getResult("a"))), Array(20).fill(true));
+  });
+}
+
+test("decide gets real objects of a large state, and none of its changes stays", async (context) => {
+  const marker = Symbol("marker");
+  const changes: ((state: any) => unknown)[] = [
+    (state) => state.opened.setTime(5),
+    (state) => (state.seats.total = 1),
+    (state) => (state.owners.total = 1),
+    (state) => (state.seats[0][marker] = 1),
+    (state) => Object.defineProperty(state.seats[0], "hidden", { value: 1 }),
+    (state) => Object.setPrototypeOf(state.seats[0], null),
+    (state) => Object.freeze(state.seats.reverse()),
+    (state) => Object.freeze(state.seats),
+  ];
+  const shop = await registerRules<any>(context, {
+    initialState: undefined,
+    evolve(state = Object.freeze({ seats: [], owners: new Map(), opened: new Date(0) }), { data }) {
+      state.seats.push({ number: data });
+      state.owners.set(data, "ada");
+      return state;
+    },
+    observe([state], { changeIndex }) {
+      try {
+        assert.ok(!types.isProxy(state) && Map.prototype.has.call(state.owners, 0));
+        assert.deepEqual(structuredClone(state), state);
+        const text = inspect(state, { showHidden: true, maxArrayLength: null });
+        changes[changeIndex]?.(state);
+        return text;
+      } catch (error) {
+        return `${error}`;
+      }
+    },
+  });
+  await shop.appendEvents("a", ...listIndexes(100));
+  const expected = await shop.getResult("a");
+  assert.match(expected as string, /number: 99/);
+  for (const changeIndex of listIndexes(changes.length + 1))
+    assert.equal(await shop.getResult("a", { changeIndex }), expected);
+  await shop.appendEvents("a", 100);
+  assert.match((await shop.getResult("a")) as string, /number: 100/);
+});
+
+test("a change to a constant that two states share is refused if decide can name it", async (context) => {
+  const unknownAccount = { balance: 0 };
+  const shop = await registerRules(context, {
+    initialState: unknownAccount,
+    evolve: (account) => account,
+    observe: (accounts) => accounts.map((account) => [account === unknownAccount, ++account.balance]),
+  });
+  await assert.rejects(shop.getResult("ab"), { code: "decider_failed", message: /two of its states share/ });
+  assert.deepEqual(await shop.getResult("a"), [[true, 1]]);
+});
+
+test("a state may keep deeply nested data", async (context) => {
+  const shop = await registerRules<any>(context, {
+    initialState: null,
+    evolve: (_state, { data }) => data,
+    observe: ([state]) => Array.isArray(state),
+  });
+  await shop.appendEvents("a", new TextEncoder().encode("[".repeat(9000) + "]".repeat(9000)));
+  assert.equal(await shop.getResult("a"), true);
+});
+
+test("a command keeps the identity of an object that the rules reach only later", async (context) => {
+  const tiers = new Map<string, { uses: number }>();
+  const getTier = (name: string) => tiers.get(name) ?? tiers.set(name, { uses: 0 }).get(name)!;
+  const shop = await registerRules(context, {
+    initialState: 0,
+    evolve: (state) => state,
+    observe: (_states, { tier, name }) => [tier === getTier(name), ++tier.uses],
+  });
+  for (const name of ["silver", "gold", "gold"])
+    assert.deepEqual(await shop.getResult("a", { tier: getTier(name), name }), [true, 1]);
+});
+
+const soldCounts = new WeakMap<object, number>();
+
+/** Each returns an aggregate whose `increment` changes a count that no property has. */
+const AGGREGATES: Record<string, () => { increment(): number }> = {
+  "a private field": () =>
+    new (class {
+      #count = 0;
+      increment() {
+        return ++this.#count;
+      }
+    })(),
+  "a weak map": () =>
+    new (class {
+      increment() {
+        return soldCounts.set(this, (soldCounts.get(this) ?? 0) + 1).get(this)!;
+      }
+    })(),
+  "a closure": (count = 0) => ({ increment: () => ++count }),
+  "an object of a closure": (numbers: number[] = []) => ({ increment: () => numbers.push(0) }),
+  "a subclass of Set": () =>
+    new (class extends Set {
+      increment() {
+        return this.add(this.size).size;
+      }
+    })(),
+};
+
+/** Runs Client.decide on an aggregate, with one conflict. */
+function decideWithConflict<State>(initialState: State, observe: (state: State) => unknown) {
+  const [client, tags] = [createClient<Event>(), [crypto.randomUUID()]];
+  const events = [{ type: "Issued", tags }];
+  let hasConflict = false;
+  return client.decide({
+    query: { items: [{ tags }] },
+    initialState,
+    evolve: (state) => state,
+    async decide(state) {
+      if (!hasConflict) await client.append({ events });
+      hasConflict = true;
+      return { events, result: observe(state) };
+    },
+  });
+}
+
+for (const [name, createAggregate] of Object.entries(AGGREGATES)) {
+  test(`Client.decide does not decide again after a change to ${name}`, async () => {
+    const outcome = decideWithConflict(createAggregate(), (aggregate) => aggregate.increment());
+    await assert.rejects(outcome, { code: "conflict", message: /cannot be repeated/ });
+  });
+}
+
+test("Client.decide decides again if it can restore what a private field holds", async () => {
+  class Ledger {
+    readonly #numbers: number[] = [];
+    readonly #step = 1n;
+    issueNumber() {
+      return this.#numbers.push(0) * Number(this.#step);
+    }
+  }
+  const offset = 0;
+  const state = { ledger: new Ledger(), addOffset: (number: number) => number + offset };
+  const { result, executionCount } = await decideWithConflict(state, ({ ledger, addOffset }) =>
+    addOffset(ledger.issueNumber()),
+  );
+  assert.deepEqual([result, executionCount], [1, 2]);
+});
