@@ -122,6 +122,7 @@ func (a *Agent) Step(from protocol.Address, message protocol.Message) {
 	case *protocol.DiscoverReply:
 		a.delaySeedPolls(message)
 		a.recordDiscoveredNode(message)
+		a.recordRivalReply(message)
 		a.handleAdvertisement(&message.Advertisement)
 	case *protocol.NotLeader:
 		a.handleNotLeader(message.Leader)

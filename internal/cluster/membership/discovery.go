@@ -61,15 +61,16 @@ func (a *Agent) handleDiscover(from protocol.Address, request *protocol.Discover
 		a.discovery.initializers = append(a.discovery.initializers, from.Node)
 	}
 	reply := a.buildDiscoverReply(from.Node, request.IncludePeers)
-	reply.RetryDelayMilliseconds = uint16(a.reserveSeedPoll().Milliseconds())
+	reply.Nonce, reply.RetryDelayMilliseconds = request.Nonce, uint16(a.reserveSeedPoll().Milliseconds())
 	a.env.Send(from, reply)
 }
 
 func (a *Agent) buildDiscoverReply(receiver protocol.NodeID, includesPeers bool) *protocol.DiscoverReply {
 	reply := &protocol.DiscoverReply{Advertisement: a.buildAdvertisement(receiver), IncludesPeers: includesPeers, BenchmarkTime: a.config.BenchmarkTime}
 	if includesPeers {
-		if a.isBootstrapping() {
-			for _, voter := range a.initialization.initialMap.Voters {
+		if call := a.initialization; call != nil && call.initialMap != nil {
+			reply.IsCheckingRivals = len(call.uncheckedRivals) > 0
+			for _, voter := range call.initialMap.Voters {
 				reply.InitialVoters = append(reply.InitialVoters, voter.Node)
 			}
 		}

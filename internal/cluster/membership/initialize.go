@@ -44,6 +44,8 @@ type initialization struct {
 	unqueried []protocol.NodeID
 	// initialMap is nil during discovery.
 	initialMap *protocol.ClusterMap
+	// uncheckedRivals are the other initializers that have not answered since initialMap was chosen; see rivals.go.
+	uncheckedRivals []protocol.NodeID
 	// pendingVoters have not confirmed initialMap yet.
 	pendingVoters []protocol.Voter
 	// voterNonces holds the latest BootstrapReply.Nonce of each of them.
@@ -70,15 +72,15 @@ func (a *Agent) Initialize(partitionCount, expectedNodeCount int, done func(clus
 }
 
 // CancelInitialization ends a call of Initialize that is still discovering
-// nodes. One that has chosen a map continues, since a voter may have stored it.
+// nodes. One that has sent its map continues, since a voter may have stored it.
 func (a *Agent) CancelInitialization() {
-	if a.initialization != nil && a.initialization.initialMap == nil {
+	if a.initialization != nil && !a.isBootstrapping() {
 		a.finishInitialization(0, errors.New("initialization was cancelled"))
 	}
 }
 
 func (a *Agent) isBootstrapping() bool {
-	return a.initialization != nil && a.initialization.initialMap != nil
+	return a.initialization != nil && a.initialization.initialMap != nil && len(a.initialization.uncheckedRivals) == 0
 }
 
 func (a *Agent) checkInitialize(partitionCount, expectedNodeCount int) error {
@@ -135,6 +137,9 @@ func (a *Agent) flushInitialization() {
 }
 
 func (call *initialization) describeTimeout() error {
+	if len(call.uncheckedRivals) > 0 {
+		return fmt.Errorf("node %s began an initialization and did not answer within %v", call.uncheckedRivals[0], initializeTimeout)
+	}
 	if call.initialMap != nil {
 		return fmt.Errorf("initial voter %s did not answer within %v", call.pendingVoters[0].Node, initializeTimeout)
 	}
@@ -199,6 +204,7 @@ func (a *Agent) bootstrapCluster() {
 		return
 	}
 	call.initialMap, call.pendingVoters = initialMap, slices.Clone(initialMap.Voters)
+	call.uncheckedRivals = a.listOtherInitializers()
 	a.sendBootstrap()
 }
 
@@ -221,23 +227,15 @@ func (call *initialization) findFastVoter() []protocol.NodeID {
 	return []protocol.NodeID{fastest.Info.ID}
 }
 
-// checkSingleCluster fails if another call could succeed too. With a voter in common, one of two clusters yields.
-func (a *Agent) checkSingleCluster(voters []protocol.Voter) error {
-	call := a.initialization
-	for _, id := range slices.Sorted(maps.Keys(call.replies)) {
-		rivals := call.replies[id].InitialVoters
-		if len(rivals) > 0 && !slices.ContainsFunc(voters, func(voter protocol.Voter) bool { return slices.Contains(rivals, voter.Node) }) {
-			return fmt.Errorf("node %s is creating a cluster with the voters %v: %w", id, rivals, ErrAlreadyInitialized)
-		}
-	}
-	return nil
-}
-
 // sendBootstrap asks the first voter alone until it confirms. Of two concurrent
 // initializations of the same nodes, one is thus refused before it has
 // claimed any voter.
 func (a *Agent) sendBootstrap() {
 	call := a.initialization
+	if len(call.uncheckedRivals) > 0 {
+		a.queryRivals()
+		return
+	}
 	voters := call.pendingVoters
 	if len(voters) == len(call.initialMap.Voters) {
 		voters = voters[:1]

@@ -107,6 +107,8 @@ type Advertisement struct {
 type Discover struct {
 	Advertisement
 	IncludePeers bool
+	// Nonce is repeated in the reply.
+	Nonce uint64
 }
 
 // DiscoverReply answers Discover.
@@ -120,8 +122,10 @@ type DiscoverReply struct {
 	Seeds []NodeID
 	// RetryDelayMilliseconds is how long a receiver without a map should wait before it asks a seed again.
 	RetryDelayMilliseconds uint16
-	// InitialVoters are those of a cluster that the sender is creating.
-	InitialVoters []NodeID
+	// InitialVoters are those of a cluster that the sender is creating. With IsCheckingRivals, it has claimed none yet.
+	InitialVoters    []NodeID
+	IsCheckingRivals bool
+	Nonce            uint64
 	// BenchmarkTime is as in LoadReport, but measured once at the start of the process.
 	BenchmarkTime time.Duration
 }

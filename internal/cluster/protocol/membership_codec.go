@@ -155,12 +155,14 @@ func (a *Advertisement) Code(c *Codec) {
 func (m *Discover) Code(c *Codec) {
 	m.Advertisement.Code(c)
 	c.Bool(&m.IncludePeers)
+	c.Uvarint(&m.Nonce)
 }
 
 // Code implements Codable.
 func (m *DiscoverReply) Code(c *Codec) {
 	m.Advertisement.Code(c)
-	c.Bool(&m.IncludesPeers)
+	c.Bool(&m.IncludesPeers, &m.IsCheckingRivals)
+	c.Uvarint(&m.Nonce)
 	CodeSlice(c, &m.Peers, (*NodeID).Code)
 	CodeSlice(c, &m.Initializers, (*NodeID).Code)
 	CodeSlice(c, &m.Seeds, (*NodeID).Code)

@@ -81,7 +81,7 @@ var (
 )
 
 // mayAddNode lets overlapping initializations discover different nodes, unless
-// each would need only one voter: an operator can create two clusters that way.
+// each would need only one voter, which overlap_test.go covers.
 func (c *cluster) mayAddNode() bool {
 	hasOneInitialVoter := len(c.settings.nodeRoles) < placement.ReplicaCount && c.observer.latestMap.Version == 0
 	return !hasOneInitialVoter && len(c.nodes) < len(c.settings.nodeRoles)+maxAddedNodes

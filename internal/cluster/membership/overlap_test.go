@@ -1,0 +1,73 @@
+package membership
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
+)
+
+func (c *testCluster) checkSingleCluster() error {
+	var clusterIDs []uint64
+	for _, node := range c.nodes {
+		if node.storedClusterID != 0 && !slices.Contains(clusterIDs, node.storedClusterID) {
+			clusterIDs = append(clusterIDs, node.storedClusterID)
+		}
+	}
+	if len(clusterIDs) != 1 {
+		return fmt.Errorf("%d clusters exist", len(clusterIDs))
+	}
+	return nil
+}
+
+// cutNode drops the messages between node and others.
+func (c *testCluster) cutNode(node *testNode, others ...*testNode) {
+	c.isDropped = func(p *packet) bool {
+		from, to := c.byID[p.from.Node], c.byID[p.to.Node]
+		return from == node && slices.Contains(others, to) || to == node && slices.Contains(others, from)
+	}
+}
+
+// One call finds only the two seeds, and the other finds all nodes, so their voters differ.
+func TestCallsThatChooseTheirVotersAtOnceCreateOneCluster(t *testing.T) {
+	for delay := 1700 * time.Millisecond; delay <= 2300*time.Millisecond; delay += 10 * time.Millisecond {
+		for _, order := range [][2]int{{5, 6}, {6, 5}} {
+			c := newClusterWithSeeds(t, slices.Repeat([][]int{{5, 6}}, 7)...)
+			narrow, wide, late := c.nodes[order[0]], c.nodes[order[1]], c.nodes[0]
+			c.cutNode(narrow, c.nodes[:5]...)
+			c.runFor(5 * time.Second)
+			late.agent = nil
+			var errs []error
+			wide.agent.Initialize(8, 7, func(_ uint64, err error) { errs = append(errs, err) })
+			c.runFor(time.Second)
+			narrow.agent.Initialize(8, 2, func(_ uint64, err error) { errs = append(errs, err) })
+			c.runFor(delay)
+			c.startNode(late)
+			c.waitUntil(func() bool { return len(errs) == 2 })
+			require.True(t, (errs[0] == nil) != (errs[1] == nil), "expected one success with delay %v, got the errors %v", delay, errs)
+			require.NoError(t, c.checkSingleCluster(), "delay %v", delay)
+		}
+	}
+}
+
+func TestSeedThatRestartsBetweenTwoCallsCreatesOneCluster(t *testing.T) {
+	c := newClusterWithSeeds(t, slices.Repeat([][]int{{0, 1, 2}}, 3)...)
+	first, second, common := c.nodes[0], c.nodes[1], c.nodes[2]
+	c.cutNode(second, first, common)
+	require.NoError(t, c.initializeFrom(first, 8, 2))
+	c.cutNode(first, second, common)
+	c.startNode(common)
+	_ = c.initializeFrom(second, 8, 2)
+	knownbug.Expect(t, "2 clusters exist", c.checkSingleCluster())
+}
+
+func TestGroupsWithDisjointSeedsCreateOneCluster(t *testing.T) {
+	c := newClusterWithSeeds(t, []int{0}, []int{1})
+	require.NoError(t, c.initializeFrom(c.nodes[0], 8, 1))
+	_ = c.initializeFrom(c.nodes[1], 8, 1)
+	knownbug.Expect(t, "2 clusters exist", c.checkSingleCluster())
+}

@@ -1,0 +1,63 @@
+package membership
+
+// Two calls of Initialize can choose their voters at once, each from a reply that predates the other's
+// choice. With a voter in common, one cluster yields. Otherwise both would form. So a call first chooses,
+// which its replies then show, and afterwards asks every other initializer again before it claims a
+// voter. At least one of two calls sees the other's choice.
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// listOtherInitializers returns the nodes that have begun an initialization, according to any reply.
+func (a *Agent) listOtherInitializers() (ids []protocol.NodeID) {
+	for _, reply := range a.initialization.replies {
+		ids = append(ids, reply.Initializers...)
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id protocol.NodeID) bool { return id == a.config.Info.ID })
+}
+
+// checkSingleCluster fails if, according to the replies of the discovery, another call could succeed too.
+func (a *Agent) checkSingleCluster(voters []protocol.Voter) error {
+	call := a.initialization
+	for _, id := range slices.Sorted(maps.Keys(call.replies)) {
+		if err := checkCommonVoter(call.replies[id], voters); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkCommonVoter(reply *protocol.DiscoverReply, voters []protocol.Voter) error {
+	rivals := reply.InitialVoters
+	if len(rivals) > 0 && !slices.ContainsFunc(voters, func(voter protocol.Voter) bool { return slices.Contains(rivals, voter.Node) }) {
+		return fmt.Errorf("node %s is creating a cluster with the voters %v: %w", reply.Info.ID, rivals, ErrAlreadyInitialized)
+	}
+	return nil
+}
+
+func (a *Agent) queryRivals() {
+	call := a.initialization
+	for _, id := range call.uncheckedRivals {
+		a.env.Send(getAgentAddress(id), &protocol.Discover{Advertisement: a.buildAdvertisement(id), IncludePeers: true, Nonce: call.initialMap.ClusterID})
+	}
+}
+
+// recordRivalReply handles an answer to queryRivals. Of two calls that both still check, that of the higher node ID ends.
+func (a *Agent) recordRivalReply(reply *protocol.DiscoverReply) {
+	call := a.initialization
+	if call == nil || !slices.Contains(call.uncheckedRivals, reply.Info.ID) || reply.Nonce != call.initialMap.ClusterID || reply.ClusterID != 0 {
+		return
+	}
+	if err := checkCommonVoter(reply, call.initialMap.Voters); err == nil {
+		call.uncheckedRivals = slices.DeleteFunc(call.uncheckedRivals, func(id protocol.NodeID) bool { return id == reply.Info.ID })
+		call.resendAt = distantPast
+	} else if !reply.IsCheckingRivals || reply.Info.ID < a.config.Info.ID {
+		a.finishInitialization(0, err)
+	}
+}
