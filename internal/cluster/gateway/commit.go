@@ -32,6 +32,10 @@ type commitBatch struct {
 // submitCommit adds the commit request of a to an unsent batch. That may name an
 // older map than the one under which a counted its quorums, which can only cause a retry.
 func (g *Gateway) submitCommit(a *appendOperation) {
+	if g.now-a.startedAt >= lockWaitTimeout {
+		// It has spent that time behind a dependency or a rival, which may have waited for the same lock.
+		a.commit.WaitCount = protocol.MaxWaitCount
+	}
 	s := &g.session
 	batch := s.batches.getElement(s.batches.getEnd() - 1)
 	if batch == nil || batch.number < s.unsentNumber || batch.byteCount >= maxCommitBatchBytes {

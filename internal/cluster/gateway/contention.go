@@ -81,7 +81,8 @@ func (g *Gateway) beginAttempt(a *appendOperation) {
 			a.markConflict(index, item.lastMatch)
 		}
 	}
-	if item := a.admittedBy; item != nil && a.conflictPosition == 0 && !a.commit.Guards[a.admittedGuard].IsLimit {
+	// An append that expects to exceed a limit writes nothing, so deferring it would save nothing.
+	if item := a.admittedBy; item != nil && a.conflictPosition == 0 && !a.skipsWrite && !a.commit.Guards[a.admittedGuard].IsLimit {
 		if a.isDeferred = item.candidate != nil; a.isDeferred {
 			item.deferred = append(item.deferred, a)
 			return
@@ -106,6 +107,10 @@ func (g *Gateway) leaveContendedItem(a *appendOperation, firstPosition uint64) {
 		if firstPosition != 0 && a.findOwnMatch() >= 0 {
 			item.lastMatch = max(item.lastMatch, firstPosition+uint64(a.findOwnMatch()))
 		}
+		if item.candidate == a && firstPosition == 0 && item.lastMatch <= a.commit.Guards[a.admittedGuard].Checked {
+			// It failed for a reason that the deferred ones may share. One at a time, they would time out.
+			g.startDeferredAppends(item)
+		}
 		g.replaceCandidate(item)
 	}
 }
@@ -125,12 +130,14 @@ func (g *Gateway) replaceCandidate(item *contendedItem) {
 }
 
 // dropLateCandidate starts the appends that are deferred behind a, if a waits for replicas, which they may not need.
-// None of them becomes the candidate, or each with the same problem would delay the rest again.
 func (g *Gateway) dropLateCandidate(a *appendOperation) {
-	item := a.admittedBy
-	if item == nil || item.candidate != a || a.commitBatch != nil || a.isWaiting {
-		return
+	if item := a.admittedBy; item != nil && item.candidate == a && a.commitBatch == nil && !a.isWaiting {
+		g.startDeferredAppends(item)
 	}
+}
+
+// startDeferredAppends chooses no new candidate, or each append with the problem of the last one would delay the rest again.
+func (g *Gateway) startDeferredAppends(item *contendedItem) {
 	deferred := item.deferred
 	item.candidate, item.deferred = nil, nil
 	for _, next := range deferred {

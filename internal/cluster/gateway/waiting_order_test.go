@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
@@ -38,4 +40,44 @@ func TestAppendsAreNotDeferredBehindOneWithoutAQuorum(t *testing.T) {
 		requestCount += int(sent.Message.Requests.Count)
 	}
 	require.Equal(t, 3, requestCount)
+}
+
+func TestDeferredAppendsRunTogetherAfterTheirCandidateExceedsALimit(t *testing.T) {
+	const appendCount = 5
+	h := newContendedHarness(t)
+	submitPurchases := func() {
+		for range appendCount {
+			request := newConditionalRequest("hot", 950)
+			request.Limits = []dcb.Limit{{Item: dcb.QueryItem{Tags: []string{"hot"}}, After: 950, MaxCount: new(uint64(0))}}
+			h.submitAppend(request)
+		}
+	}
+	refuseSubmitted := func() (requestCount int) {
+		h.acknowledgePrepares("a", "b")
+		h.answerLookups(findNothing)
+		for _, sent := range h.takeCommitBatches() {
+			batch := decodeBatch(sent.Message)
+			h.decideBatch(batch, slices.Repeat([]protocol.Verdict{{Code: protocol.VerdictGuardFailed, GuardIndex: 1}}, len(batch.Requests))...)
+			requestCount += len(batch.Requests)
+		}
+		return requestCount
+	}
+	submitPurchases()
+	require.Equal(t, 1, refuseSubmitted())
+	require.Equal(t, appendCount-1, refuseSubmitted())
+	submitPurchases()
+	require.Equal(t, appendCount, refuseSubmitted(), "the limit is now known to refuse")
+}
+
+func TestMemberIgnoresLocksAfterItsDependencyHasUsedTheTimeout(t *testing.T) {
+	h := newHarness(t)
+	h.submitAppend(newChainMember("", 1))
+	h.acknowledgePrepares("a", "b")
+	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictWait})
+	h.submitAppend(newChainMember("", 2, 1))
+	h.acknowledgePrepares("a", "b")
+	h.advanceTime(lockWaitTimeout + prepareResendDelay)
+	requests := decodeBatch(h.takeCommitBatches()[0].Message).Requests
+	require.Len(t, requests, 2)
+	require.EqualValues(t, protocol.MaxWaitCount, requests[1].WaitCount)
 }
