@@ -9,6 +9,7 @@ const (
 	// MaxLockNoteBytes bounds LockNote.Data.
 	MaxLockNoteBytes = 64 << 10
 	// LockYieldTimeout is how long a chain may keep a lock that another writer waits for.
+	// docs/architecture.md lists the cases with more time, and the one with less: a token that has just exceeded it.
 	LockYieldTimeout = 500 * time.Millisecond
 )
 

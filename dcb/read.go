@@ -25,8 +25,8 @@ type ReadPage struct {
 	Events []SequencedEvent
 	// Head is the position at which the read is evaluated.
 	Head uint64
-	// Position, on the last page, is safe as a condition's After and as a
-	// cursor: the last event's position for a forward read cut by Limit, and
+	// Position, on the last page, is safe as a condition's After unless the read has a
+	// Group, and for Client.NewCursor: the last event's position for a forward read cut by Limit, and
 	// otherwise min(Head, Before-1). When HasMore is set it is the cursor that
 	// ReadRequest.ContinueAfter uses.
 	Position uint64
@@ -75,8 +75,8 @@ type SubscribeRequest struct {
 	// Cursor is a stored Update.Cursor. After a change of Group, it is the cursors
 	// of all previous members, joined by commas.
 	Cursor string
-	// After is an exclusive position. It is refused where it is ambiguous: with a
-	// Group, and if a restore or recovery has assigned it again.
+	// After is an exclusive position. It is refused where it is ambiguous: with a Group of several
+	// members, and if a restore or recovery has assigned it again and the client names no cluster ID.
 	After uint64
 	// FromNow starts at the current head.
 	FromNow bool

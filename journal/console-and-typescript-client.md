@@ -12,6 +12,7 @@ most 63 peers on demand with the caller's token. It showed 7,844 to 8,042 append
 
 The cluster map cannot mark a node down without a sequencer quorum, so a failed report also counts
 against a partition's majority. The cost is a false alarm if nodes cannot reach each other's HTTP port.
+That rule was later removed: the console shows the health that the status gives each partition, and a failed report is only listed as a problem.
 
 ## Live tail
 

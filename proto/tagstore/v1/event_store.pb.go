@@ -1233,8 +1233,8 @@ func (x *ReadPageRequest) GetClusterId() string {
 type ReadResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Events []*SequencedEvent      `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
-	// On the last page, safe as a condition's after and as a cursor. With
-	// has_more, the after (backwards: the before) of the next page.
+	// On the last page of a read without a group, safe as a condition's after, and as the
+	// position in a subscription's cursor. With has_more, the after (backwards: the before) of the next page.
 	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
 	// The position at which the read is evaluated.
 	Head          uint64 `protobuf:"varint,3,opt,name=head,proto3" json:"head,omitempty"`
@@ -1488,8 +1488,8 @@ func (x *CountResponse) GetPosition() uint64 {
 type SubscribeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Query *Query                 `protobuf:"bytes,1,opt,name=query,proto3" json:"query,omitempty"`
-	// An exclusive position. It is refused with a group, and without the metadata
-	// tagstore-cluster-id if a restore or recovery has assigned it again.
+	// An exclusive position. It is refused with a group of several members, and without
+	// the metadata tagstore-cluster-id if a restore or recovery has assigned it again.
 	After uint64 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Starts at the current head.
 	FromNow bool `protobuf:"varint,3,opt,name=from_now,json=fromNow,proto3" json:"from_now,omitempty"`
@@ -2250,7 +2250,7 @@ func (x *ReleaseLockRequest) GetNotePosition() uint64 {
 	return 0
 }
 
-// YieldNotice asks a chain to release a lock, which is revoked 500 ms later.
+// YieldNotice asks a chain to release a lock, which is usually revoked 500 ms later.
 type YieldNotice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ChainId       uint64                 `protobuf:"fixed64,1,opt,name=chain_id,json=chainId,proto3" json:"chain_id,omitempty"`
