@@ -86,6 +86,10 @@ func (f *fetcher) repairRecords(p *partition, records []protocol.CommittedRecord
 			f.stopDivergentNode("the record at position %d has %d bytes here and %d on a peer", damaged.Position, damaged.Length, len(record.Record))
 			return
 		}
+		if damaged.Hash.VerifyRecord(record.Record) != nil {
+			f.stopDivergentNode("the record at position %d has other content here than on a peer", damaged.Position)
+			return
+		}
 		address, _ := getLocation(damaged).getEntry()
 		prefix := encodeAttempt(record.Commit.Attempt)
 		entries = append(entries, recordlog.Entry{Address: address, Kind: kindRecord, Payload: slices.Concat(prefix[:], record.Record)})

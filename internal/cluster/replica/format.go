@@ -32,12 +32,14 @@ type location struct {
 	length  uint32
 	// summarySlot is where recordStore.summaries may hold the record's summary.
 	summarySlot uint32
+	// hash is set only in the location of an applied record.
+	hash index.ContentHash
 	// scope is unset in the location of an applied record.
 	scope protocol.RecordScope
 }
 
 func getLocation(record index.RecordLocation) location {
-	return location{address: record.Address, length: record.Length}
+	return location{address: record.Address, length: record.Length, hash: record.Hash}
 }
 
 func newLocation(entryAddress uint64, record protocol.Record, hasher protocol.Hasher) location {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/divergence"
 	"github.com/wildgate/tagstore/internal/storage/durablefs"
@@ -25,6 +27,13 @@ const (
 	maxSummaryBytes      = 16 << 20
 )
 
+// A node's log starts in one of addressRangeCount ranges, so that a segment of a peer is not taken for its own.
+// All lie above the addresses of data formats 1 to 4, whose index runs do not record their highest one.
+const (
+	addressRangeBytes = 1 << 48
+	addressRangeCount = 1<<14 - 1
+)
+
 // openStore recovers what the disk holds. Intact, old, torn and empty disks
 // take this one path; whatever is missing afterwards comes from the feed and from peers.
 func (r *Replica) openStore() error {
@@ -41,19 +50,19 @@ func (r *Replica) openStore() error {
 	if err := durablefs.CreateDirectory(r.config.FS, r.getPath("log")); err != nil {
 		return err
 	}
+	r.partitions = make([]*partition, len(r.view.Map.Partitions))
+	if err := r.reconcilePartitions(); err != nil {
+		return err
+	}
 	r.log, err = recordlog.Open(recordlog.Config{
 		FS: r.config.FS, Directory: r.getPath("log"), Salt: GetLogSalt(r.view.Map.Hasher),
 		SegmentBytes: r.config.SegmentBytes, TailBytes: int(r.config.MemoryBytes / 2), CacheableBytes: r.config.CacheableLogBytes,
-	}, stored.logEnd)
+	}, r.getMinimumLogEnd(stored))
 	if err != nil {
 		return err
 	}
 	r.writes.startAddress, r.checkpoints.replayFrom = r.log.GetEnd(), stored.replayFrom
 	r.records.summaries = index.NewSummaryCache(r.view.Map.Hasher, min(int(r.config.MemoryBytes/summaryMemoryDivisor), maxSummaryBytes)/index.SummaryBytes)
-	r.partitions = make([]*partition, len(r.view.Map.Partitions))
-	if err := r.reconcilePartitions(); err != nil {
-		return err
-	}
 	if err := r.replayLog(stored); err != nil {
 		return err
 	}
@@ -61,6 +70,17 @@ func (r *Replica) openStore() error {
 		return nil
 	}
 	return r.destroyUnhostedIndexes()
+}
+
+// getMinimumLogEnd returns an address above all that the checkpoint and the indexes refer to. Each
+// file bounds its own addresses, so none is assigned again, whichever other files are missing or old.
+func (r *Replica) getMinimumLogEnd(stored *checkpoint) uint64 {
+	rangeNumber := 1 + xxhash.Sum64String(string(r.env.Address().Node))%addressRangeCount
+	end := max(rangeNumber*addressRangeBytes, stored.logEnd)
+	for _, p := range r.hosted {
+		end = max(end, p.index.GetFlushedLogEnd())
+	}
+	return end
 }
 
 // GetLogSalt returns the recordlog.Config.Salt of a cluster.

@@ -113,7 +113,7 @@ func (s *scrubber) scrubRecords(p *partition, commits []locatedCommit, next uint
 		results = readEntries(log, commits)
 		for index := range results {
 			if read := &results[index]; read.Err == nil {
-				_, read.Err = log.VerifyEntry(read.Address, read.Buffer)
+				_, read.Err = verifyRecord(log, commits[index].location, read.Buffer)
 			}
 		}
 	}, func() {

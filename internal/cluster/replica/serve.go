@@ -128,6 +128,17 @@ func readEntries(log *recordlog.Reader, commits []locatedCommit) []recordlog.Bat
 	return reads
 }
 
+// verifyRecord returns the payload of entry, which was read for stored. It fails unless
+// the entry is intact, and holds the record that was indexed at this location.
+func verifyRecord(log *recordlog.Reader, stored location, entry []byte) ([]byte, error) {
+	address, _ := stored.getEntry()
+	payload, err := log.VerifyEntry(address, entry)
+	if err != nil {
+		return nil, err
+	}
+	return payload, stored.hash.VerifyRecord(payload[attemptBytes:])
+}
+
 // readCommittedRecords returns the records of commits, with their attempts. An
 // unreadable record is nil. It is damaged unless readFailure is set.
 func readCommittedRecords(log *recordlog.Reader, commits []locatedCommit) (records []protocol.CommittedRecord, readFailure error) {
@@ -137,7 +148,7 @@ func readCommittedRecords(log *recordlog.Reader, commits []locatedCommit) (recor
 		if errors.Is(read.Err, durablefs.ErrReadFailed) {
 			readFailure = read.Err
 		}
-		if payload, err := log.VerifyEntry(read.Address, read.Buffer); err == nil {
+		if payload, err := verifyRecord(log, commits[index].location, read.Buffer); err == nil {
 			records[index].Commit.Attempt, records[index].Record = decodeAttempt(payload), payload[attemptBytes:]
 		}
 	}

@@ -27,7 +27,8 @@ func newRecordDamage(location RecordLocation, cause error) error {
 // applyParsed indexes a record. tags are those of parsed that belong to the partition.
 func (x *Index) applyParsed(location RecordLocation, parsed *parsedRecord, tags []parsedTag) {
 	active, isHome := x.active, parsed.home == x.config.Partition
-	active.records = append(active.records, location)
+	location.Hash = parsed.hash
+	active.records, active.logEnd = append(active.records, location), max(active.logEnd, location.Address+uint64(location.Length))
 	if parsed.keyPartition == x.config.Partition {
 		active.addKey(parsed.key, location.Position, parsed.digest)
 	}
@@ -38,7 +39,7 @@ func (x *Index) applyParsed(location RecordLocation, parsed *parsedRecord, tags 
 		event := &parsed.events[index]
 		posting := memtablePosting{
 			recordIndex: uint32(len(active.records) - 1), eventIndex: uint32(index),
-			offset: uint32(event.offset), length: uint32(event.length), quantity: newRunningQuantity(event.quantity),
+			offset: uint32(event.offset), length: uint32(event.length), hash: event.hash, quantity: newRunningQuantity(event.quantity),
 		}
 		for ; len(tags) > 0 && tags[0].eventIndex == index; tags = tags[1:] {
 			posting.signature = uint32(tags[0].signature)
@@ -62,6 +63,7 @@ type parsedRecord struct {
 	key        protocol.Fingerprint
 	digest     uint64
 	eventCount int
+	hash       ContentHash
 	// events is empty for a key entry.
 	events []parsedEvent
 }
@@ -99,10 +101,11 @@ type parsedEvent struct {
 	quantity       int64
 	offset, length int
 	slots          groupSlots
+	hash           ContentHash
 }
 
 func (p *recordParser) parseRecord(config *Config, record protocol.Record) error {
-	p.events, p.tags = p.events[:0], p.tags[:0]
+	p.events, p.tags, p.hash = p.events[:0], p.tags[:0], HashRecord(record)
 	kind := record.GetKind()
 	if kind == protocol.KeyEntry {
 		entry, err := record.DecodeKeyEntry()
@@ -150,7 +153,7 @@ func (p *recordParser) parseEvent(config *Config, reader *protocol.RecordReader)
 			p.tags = append(p.tags, parsedTag{fingerprint: tag, signature: signature, eventIndex: len(p.events)})
 		}
 	}
-	parsed := parsedEvent{eventType: p.typeFingerprint, quantity: p.header.Quantity, offset: offset, length: len(event)}
+	parsed := parsedEvent{eventType: p.typeFingerprint, quantity: p.header.Quantity, offset: offset, length: len(event), hash: hashEvent(event)}
 	if p.isShared || p.home == config.Partition {
 		parsed.slots = computeGroupSlots(p.header.Tags)
 	}

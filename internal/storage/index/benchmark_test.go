@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"flag"
 	"math/rand/v2"
 	"path/filepath"
@@ -38,8 +39,9 @@ type workload struct {
 	head, address uint64
 	// entryCount counts the keys, postings and record listings that result.
 	entryCount int
-	// eventsByLength stands in for the log, whose cost is not measured.
-	eventsByLength [512]protocol.EncodedEvent
+	// These stand in for the log. They hold each record's event without its trailing zeros.
+	eventAddresses []uint64
+	events         []string
 	logReadCount   int
 }
 
@@ -68,8 +70,8 @@ func (w *workload) addPurchase(batches [][]purchase) {
 	event := dcb.Event{Type: "TicketsPurchased", Tags: tags, Data: make([]byte, 200), Quantity: new(1 + w.random.Int64N(4))}
 	record := protocol.EncodeRecord(formatKey(w.head), []dcb.Event{event})
 	reader, _ := record.Open()
-	encoded, _, _ := reader.ReadEvent()
-	w.eventsByLength[len(encoded)] = encoded
+	encoded, offset, _ := reader.ReadEvent()
+	w.eventAddresses, w.events = append(w.eventAddresses, w.address+uint64(offset)), append(w.events, string(bytes.TrimRight(encoded, "\x00")))
 
 	partitions := []protocol.PartitionID{benchmarkHasher.GetPartition(benchmarkHasher.HashKey(reader.Key))}
 	for _, tag := range tags {
@@ -112,9 +114,10 @@ func (w *workload) applyRecords(b *testing.B, apply func(partition int, batch []
 	b.ReportMetric(float64(cpuTime)/float64(w.entryCount), "cpu-ns/entry")
 }
 
-func (w *workload) readLog(_ uint64, buffer []byte) error {
+func (w *workload) readLog(address uint64, buffer []byte) error {
 	w.logReadCount++
-	copy(buffer, w.eventsByLength[len(buffer)])
+	index, _ := slices.BinarySearch(w.eventAddresses, address)
+	clear(buffer[copy(buffer, w.events[index]):])
 	return nil
 }
 

@@ -123,6 +123,9 @@ func (s *eventScan) examineEvent(posting *row, read LogReader, result *protocol.
 	}
 	event := protocol.EncodedEvent(s.scratch.arena[:length:length])
 	isMatch, err := false, read(location.Address, event)
+	if err == nil {
+		err = s.verifyContent(location.Hash, event)
+	}
 	if err == nil && s.summarizes {
 		result.Summary, err = protocol.Record(event).Summarize(s.hasher)
 	} else if err == nil {
@@ -143,6 +146,14 @@ func (s *eventScan) examineEvent(posting *row, read LogReader, result *protocol.
 	}
 	s.countMatch(length)
 	return nil
+}
+
+// verifyContent ties content, which is an event or a record, to the position of its posting.
+func (s *eventScan) verifyContent(expected ContentHash, content []byte) error {
+	if s.readsRecords || s.summarizes {
+		return expected.VerifyRecord(content)
+	}
+	return expected.verifyEvent(content)
 }
 
 // filtersEvents reports whether only the event can tell if a posting is a match.

@@ -30,7 +30,7 @@ func (x *Index) PlanFlush(force bool, throttle func()) *Job {
 	}
 	frozen, prefixes := x.frozen, x.prefixSums.queue
 	var increments []postingSum
-	plan := runPlan{positionRange: frozen.positionRange, writeRows: func(writer *runWriter) error {
+	plan := runPlan{positionRange: frozen.positionRange, logEnd: frozen.logEnd, writeRows: func(writer *runWriter) error {
 		writer.output.throttle, increments = throttle, frozen.computeIncrements(prefixes)
 		return frozen.writeRows(writer)
 	}}

@@ -184,6 +184,10 @@ func (x *Index) GetFlushedPosition() uint64 {
 	return x.runs[len(x.runs)-1].through
 }
 
+// GetFlushedLogEnd returns an address above all that the runs refer to, except
+// for the records that were indexed before format version 3.
+func (x *Index) GetFlushedLogEnd() uint64 { return getLogEnd(x.runs) }
+
 // IsBacklogged reports that both memtables are full. To bound memory, the
 // caller stops applying until the pending flush is installed.
 func (x *Index) IsBacklogged() bool {

@@ -20,6 +20,8 @@ const reserveDivisor = 32
 // The memtables of a node exceed the processor's caches, so their size is their cost.
 type memtable struct {
 	positionRange
+	// logEnd is the address behind the highest of records.
+	logEnd uint64
 	// records is the list of recordsTag, and homePostings that of homeTag.
 	records      []RecordLocation
 	homePostings []memtablePosting
@@ -62,6 +64,7 @@ type memtablePosting struct {
 	recordIndex, eventIndex uint32
 	offset, length          uint32
 	signature               uint32
+	hash                    ContentHash
 	// quantity is the event's own until the posting is linked.
 	quantity runningQuantity
 }
@@ -92,7 +95,7 @@ var freeMemtables = make(freeList[memtable], freeListCapacity)
 
 func newMemtable(after uint64) *memtable {
 	m := freeMemtables.takeObject()
-	m.positionRange = positionRange{after: after, through: after}
+	m.positionRange, m.logEnd = positionRange{after: after, through: after}, 0
 	m.records, m.homePostings, m.postings = m.records[:0], m.homePostings[:0], m.postings[:0]
 	m.references, m.terms, m.keys = m.references[:0], m.terms[:0], m.keys[:0]
 	m.termTable.clearSlots()

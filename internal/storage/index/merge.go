@@ -44,6 +44,7 @@ func (x *Index) PlanMerge(throttle func()) *Job {
 	plan := runPlan{
 		positionRange: positionRange{after: inputs[0].after, through: inputs[len(inputs)-1].through},
 		level:         inputs[0].footer.Level + 1,
+		logEnd:        getLogEnd(inputs),
 		writeRows: func(writer *runWriter) error {
 			writer.output.throttle = throttle
 			return catchDamage((&merger{inputs: inputs, writer: writer, canceled: &x.closed}).mergeTables)

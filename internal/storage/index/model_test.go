@@ -91,7 +91,7 @@ func (f *fixture) appendRecord(gap uint64, events ...dcb.Event) {
 	encoded := protocol.EncodeRecord(record.key, events)
 	record.RecordLocation = RecordLocation{
 		Position: f.head + gap + 1, Timestamp: 1_800_000_000_000_000 + int64(len(f.log))*977,
-		Address: uint64(len(f.log)), Length: uint32(len(encoded)),
+		Address: uint64(len(f.log)), Length: uint32(len(encoded)), Hash: HashRecord(encoded),
 	}
 	reader, err := encoded.Open()
 	require.NoError(f.t, err)

@@ -8,12 +8,15 @@ type RecordLocation struct {
 	Timestamp int64
 	Address   uint64
 	Length    uint32
+	// Hash is set by the index, and ignored in the arguments of its methods.
+	Hash ContentHash
 }
 
 func newRecordLocation(posting *row) RecordLocation {
 	return RecordLocation{
 		Position: posting[postingPosition], Timestamp: int64(posting[postingTimestamp]),
 		Address: posting[postingAddress], Length: uint32(posting[postingLength]),
+		Hash: ContentHash(posting[postingSignature] >> contentHashShift),
 	}
 }
 

@@ -11,7 +11,10 @@ const (
 	// runMagic reads "TSIX" in the file.
 	runMagic = 0x58495354
 	// Format version 2 added signatures to the term filter, FilterBitCount and termLastPosition.
-	formatVersion       = 2
+	// Version 3 added the content hashes, and the unit with the log's end before the footer.
+	formatVersion       = 3
+	logEndVersion       = 3
+	logEndUnitBytes     = 8 + checksumBytes
 	oldestFormatVersion = 1
 )
 
@@ -52,6 +55,8 @@ func computeOwner(config *Config) uint64 {
 // run is an immutable file that holds the entries of a position range.
 type run struct {
 	positionRange
+	// logEnd is above every log address in the run that logEndVersion or a later one has indexed.
+	logEnd uint64
 	// hasSignatures reports whether the term filter holds signatures.
 	hasSignatures bool
 	// filters and the readers belong to the index's owner. A merge creates its own readers.
@@ -111,6 +116,9 @@ func (r *run) readFooter(owner uint64) error {
 		r.verifyBounds(int(layout.DirectoryOffset), r.getBlockCount(table)*directoryEntryBytes)
 		r.verifyBounds(int(layout.FilterOffset), int(layout.FilterLineCount)*filterLineBytes)
 	}
+	if footer.Version >= logEndVersion {
+		r.logEnd = binary.LittleEndian.Uint64(r.readUnit(nil, r.size-footerBytes-logEndUnitBytes, logEndUnitBytes))
+	}
 	return nil
 }
 
@@ -142,6 +150,13 @@ func (r *run) countTermFilterBits() int {
 		return min(bitCount, int(r.footer.Tables[termTable].FilterBitCount))
 	}
 	return bitCount
+}
+
+func getLogEnd(runs []*run) (logEnd uint64) {
+	for _, r := range runs {
+		logEnd = max(logEnd, r.logEnd)
+	}
+	return logEnd
 }
 
 func releaseRuns(runs []*run) {

@@ -37,7 +37,7 @@ type row [maxColumns]uint64
 // Columns of a posting: the location of one event, or of one record. The
 // quantity is the 128-bit sum over its list, up to and including the posting.
 // Under a real tag, the signature covers the event's other tags. Under homeTag
-// and typedHomeTag it holds the event's groupSlots.
+// and typedHomeTag it holds the event's groupSlots. The ContentHash lies above either.
 const (
 	postingPosition = iota
 	postingTimestamp

@@ -7,19 +7,20 @@ import (
 )
 
 const (
-	// SummaryBytes is the size of a recordSummary: two cache lines.
-	SummaryBytes   = 128
+	// SummaryBytes is the size of a recordSummary.
+	SummaryBytes   = 136
 	maxSummaryTags = 3
 )
 
 // recordSummary is everything that any partition indexes of a record with one
 // event, or of its key entry. The event extends from eventOffset to the end of the record.
 type recordSummary struct {
-	address        uint64
-	key, eventType protocol.Fingerprint
-	digest         uint64
-	quantity       int64
-	tags           [maxSummaryTags]protocol.Fingerprint
+	address               uint64
+	key, eventType        protocol.Fingerprint
+	digest                uint64
+	quantity              int64
+	recordHash, eventHash ContentHash
+	tags                  [maxSummaryTags]protocol.Fingerprint
 	// signatures holds one byte of the event's groupSlots above each signature.
 	signatures  [maxSummaryTags]uint32
 	partitions  [maxSummaryTags]protocol.PartitionID
@@ -130,7 +131,7 @@ func (j *SummaryJob) summarizeRecord(queued queuedRecord) {
 	summary, kind := &j.summaries[queued.slot], queued.record.GetKind()
 	if kind == protocol.KeyEntry {
 		if parser.eventCount == 1 {
-			*summary = recordSummary{address: queued.address, key: parser.key, digest: parser.digest, home: noPartition, kind: kind}
+			*summary = recordSummary{address: queued.address, key: parser.key, digest: parser.digest, recordHash: parser.hash, home: noPartition, kind: kind}
 		}
 		return
 	}
@@ -141,6 +142,7 @@ func (j *SummaryJob) summarizeRecord(queued queuedRecord) {
 	*summary = recordSummary{
 		address: queued.address, key: parser.key, eventType: event.eventType, digest: parser.digest, quantity: event.quantity,
 		home: parser.home, eventOffset: uint16(event.offset), tagCount: uint8(len(parser.tags)), kind: kind,
+		recordHash: parser.hash, eventHash: event.hash,
 	}
 	for index, tag := range parser.tags {
 		summary.tags[index], summary.signatures[index] = tag.fingerprint, uint32(tag.signature)|uint32(event.slots)>>(8*index)<<signatureWidth
@@ -181,8 +183,8 @@ func (x *Index) ApplySummary(view *SummaryView, slot uint32, location RecordLoca
 		return false
 	}
 	summary := &view.summaries[slot]
-	parsed := parsedRecord{key: summary.key, home: summary.home, digest: summary.digest, eventCount: 1, events: []parsedEvent{{
-		eventType: summary.eventType, quantity: summary.quantity,
+	parsed := parsedRecord{key: summary.key, home: summary.home, digest: summary.digest, hash: summary.recordHash, eventCount: 1, events: []parsedEvent{{
+		eventType: summary.eventType, quantity: summary.quantity, hash: summary.eventHash,
 		offset: int(summary.eventOffset), length: int(location.Length) - int(summary.eventOffset),
 	}}}
 	switch summary.kind {

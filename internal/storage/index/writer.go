@@ -26,7 +26,8 @@ const (
 // runPlan describes a run before it is written.
 type runPlan struct {
 	positionRange
-	level uint8
+	level  uint8
+	logEnd uint64
 	// writeRows sizes the filters and adds all rows to the writer's tables, each table in order.
 	writeRows func(writer *runWriter) error
 }
@@ -76,7 +77,7 @@ func writeRunFile(config *Config, path string, plan runPlan) (err error) {
 	if err := plan.writeRows(writer); err != nil {
 		return err
 	}
-	return writer.output.finishFile(&runFooter{
+	return writer.output.finishFile(plan.logEnd, &runFooter{
 		After: plan.after, Through: plan.through, Owner: computeOwner(config),
 		Tables: [tableCount]tableLayout{
 			postingTable: writer.postings.finishTable(),
@@ -110,7 +111,7 @@ func (w *runWriter) startTerm(tag, eventType protocol.Fingerprint) termBuilder {
 func (t *termBuilder) countPosting(posting *row) {
 	t.row[termCount]++
 	t.row[termLastPosition] = posting[postingPosition]
-	t.signature |= posting[postingSignature]
+	t.signature |= uint64(uint32(posting[postingSignature]))
 }
 
 var freeRunWriters = make(freeList[runWriter], freeListCapacity)
@@ -168,8 +169,10 @@ func (w *fileWriter) flushBuffer() {
 	w.buffer = w.buffer[:0]
 }
 
-// finishFile writes footer and syncs the file.
-func (w *fileWriter) finishFile(footer *runFooter) (err error) {
+// finishFile writes logEnd and footer, and syncs the file.
+func (w *fileWriter) finishFile(logEnd uint64, footer *runFooter) (err error) {
+	w.buffer = append(binary.LittleEndian.AppendUint64(w.buffer, logEnd), make([]byte, checksumBytes)...)
+	w.finishUnit(w.getOffset() - logEndUnitBytes)
 	footer.BodyChecksum = updateBodyChecksum(w.checksum, w.buffer)
 	offset := w.getOffset()
 	if w.buffer, err = binary.Append(w.buffer, binary.LittleEndian, footer); err != nil {

@@ -18,8 +18,9 @@ import (
 
 const (
 	patchOffsetBytes = 4
-	// maxPatchCount bounds the patches of one segment, since each repair rewrites them all.
+	// These bound the patches of one segment, since each repair rewrites them all and each reader holds them.
 	maxPatchCount = 1024
+	maxPatchBytes = 16 << 20
 )
 
 // patch is an encoded entry at offset from its segment's base.
@@ -29,14 +30,18 @@ type patch struct {
 }
 
 // readPatches returns none if the file is absent or damaged. The entries are then repaired again.
-func readPatches(fs vfs.FS, path string) (patches []patch, err error) {
-	encoded, err := ReadCheckpoint(fs, path)
+// It omits an entry that belongs at another address: data formats 2 to 4 stored offsets modulo 2^32.
+func (s *segmentSet) readPatches(fs vfs.FS, base uint64) (patches []patch, err error) {
+	encoded, err := ReadCheckpoint(fs, s.getPath(base, patchSuffix))
 	if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
 	for len(encoded) > patchOffsetBytes {
 		end := patchOffsetBytes + readEntrySize(encoded[patchOffsetBytes:])
-		patches = append(patches, patch{uint64(binary.LittleEndian.Uint32(encoded)), encoded[patchOffsetBytes:end]})
+		stored := patch{uint64(binary.LittleEndian.Uint32(encoded)), encoded[patchOffsetBytes:end]}
+		if _, valid := s.codec.decodeEntry(base+stored.offset, stored.entry); valid {
+			patches = append(patches, stored)
+		}
 		encoded = encoded[end:]
 	}
 	return patches, nil
@@ -65,6 +70,9 @@ func (s *segmentSet) addPatches(target *segment, reader *segmentFile, added []pa
 	var encoded []byte
 	for _, repaired := range patches {
 		encoded = append(binary.LittleEndian.AppendUint32(encoded, uint32(repaired.offset)), repaired.entry...)
+	}
+	if len(encoded) > maxPatchBytes {
+		return fmt.Errorf("%w: the segment at address %d has more than %d bytes of damaged entries", ErrDamaged, target.base, maxPatchBytes)
 	}
 	return WriteCheckpoint(s.fs, s.getPath(target.base, patchSuffix), encoded)
 }

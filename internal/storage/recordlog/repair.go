@@ -33,6 +33,9 @@ func (l *Log) repairSegment(entries []Entry) (int, error) {
 		if l.segments.findIndex(entry.Address) != index {
 			break
 		}
+		if offset := entry.Address - reader.base; offset >= uint64(max(int64(l.config.SegmentBytes), reader.getSegmentBytes())) {
+			return 0, fmt.Errorf("%w: the segment of address %d is missing", ErrDamaged, entry.Address)
+		}
 		added = append(added, patch{entry.Address - reader.base, l.codec.appendEntry(nil, entry.Address, entry.Kind, nil, entry.Payload)})
 	}
 	if err := l.segments.verifyOffsetsOnDevice(entries[0].Address, added); err != nil {

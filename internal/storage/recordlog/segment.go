@@ -71,7 +71,7 @@ type writtenSegment struct {
 }
 
 // openSegmentSet lists the segments, removes what an interrupted compaction
-// left, and returns the address at which the last segment ends.
+// left, and returns an address above the last segment and above the base of each patch file.
 func openSegmentSet(fs vfs.FS, directory string, codec entryCodec) (set *segmentSet, end uint64, err error) {
 	set = &segmentSet{fs: fs, directory: directory, codec: codec}
 	names, err := fs.List(directory)
@@ -89,13 +89,16 @@ func openSegmentSet(fs vfs.FS, directory string, codec entryCodec) (set *segment
 			err = errors.Join(err, fs.Remove(fs.PathJoin(directory, name)))
 		case isOriginal || suffix == compactSuffix:
 			set.list = append(set.list, &segment{base: base, suffix: suffix})
+		case suffix == patchSuffix:
+			// If its segment is missing, it must not overlay a new one.
+			end = base + 1
 		}
 	}
 	if err != nil || len(set.list) == 0 {
-		return set, 0, err
+		return set, end, err
 	}
-	end, err = set.sealSegment(set.list[len(set.list)-1])
-	return set, end, err
+	sealedEnd, err := set.sealSegment(set.list[len(set.list)-1])
+	return set, max(end, sealedEnd), err
 }
 
 func parseFileName(name string) (base uint64, suffix string, err error) {

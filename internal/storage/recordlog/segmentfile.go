@@ -54,7 +54,7 @@ func (s *segmentSet) openFile(base uint64, suffix string, options ...vfs.OpenOpt
 
 // openFileIn is openFile through fs. It finds the frames' offsets if frameOffsets is nil.
 func (s *segmentSet) openFileIn(fs vfs.FS, base uint64, suffix string, frameOffsets *blockOffsets, options ...vfs.OpenOption) (*segmentFile, error) {
-	patches, err := readPatches(fs, s.getPath(base, patchSuffix))
+	patches, err := s.readPatches(fs, base)
 	if err != nil {
 		return nil, err
 	}
@@ -161,13 +161,19 @@ func (f *segmentFile) translateOffset(offset uint64, length int) (int64, error) 
 	return int64(offset), nil
 }
 
+// getSegmentBytes returns the number of addresses that the file covered when it was opened.
+func (f *segmentFile) getSegmentBytes() int64 {
+	if last := len(f.omissions) - 1; last >= 0 {
+		return f.contentBytes + int64(f.omissions[last].TotalBytes)
+	}
+	return f.contentBytes
+}
+
 // readSegment returns the segment's bytes by address, in buffer if they fit, with zeros for the omitted ones.
 func (f *segmentFile) readSegment(buffer []byte) ([]byte, error) {
-	size := f.contentBytes
-	if last := len(f.omissions) - 1; last >= 0 {
-		if size += int64(f.omissions[last].TotalBytes); size < int64(f.omissions[last].End) {
-			return nil, fmt.Errorf("%w: the segment has %d bytes, expected at least %d", ErrDamaged, size, f.omissions[last].End)
-		}
+	size := f.getSegmentBytes()
+	if last := len(f.omissions) - 1; last >= 0 && size < int64(f.omissions[last].End) {
+		return nil, fmt.Errorf("%w: the segment has %d bytes, expected at least %d", ErrDamaged, size, f.omissions[last].End)
 	}
 	if int64(cap(buffer)) < size {
 		// Unlike slices.Grow, make can be preempted while it clears, so it does not prolong a collection's pause.
