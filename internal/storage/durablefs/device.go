@@ -72,6 +72,9 @@ func (fs DeviceFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 	return directFile{file}, nil
 }
 
+// NewAlignedReader returns a view of file, for which direct I/O may be enabled, whose ReadAt accepts any offset and length.
+func NewAlignedReader(file vfs.File) vfs.File { return directFile{file} }
+
 type directFile struct{ vfs.File }
 
 var directBuffers = sync.Pool{New: func() any { return new(AllocateAligned(maxDirectReadBytes)) }}

@@ -41,13 +41,17 @@ func encodeLeadingEntry(version Kind, payload []byte) []byte {
 
 // replaceFile atomically and durably writes header and body to path.
 func replaceFile(fs vfs.FS, path string, header, body []byte) error {
+	return replaceFileWith(fs, path, func(file vfs.File) error { return writeAndSync(file, header, body) })
+}
+
+// replaceFileWith atomically and durably replaces path with a file that write fills and syncs.
+func replaceFileWith(fs vfs.FS, path string, write func(vfs.File) error) error {
 	temporaryPath := path + "." + temporarySuffix
 	file, err := fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return classifyWriteError(err)
 	}
-	err = writeAndSync(file, header, body)
-	if err = errors.Join(err, file.Close()); err == nil {
+	if err = errors.Join(write(file), file.Close()); err == nil {
 		err = classifyWriteError(fs.Rename(temporaryPath, path))
 	}
 	if err != nil {
@@ -69,6 +73,37 @@ func writeAndSync(file vfs.File, header, body []byte) error {
 		}
 	}
 	return nil
+}
+
+// visitParts passes the content of file to visit, in parts of maxUnsyncedFileBytes that share a buffer.
+func visitParts(file vfs.File, visit func(part []byte, offset int64) error) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	buffer := make([]byte, min(info.Size(), maxUnsyncedFileBytes))
+	for offset := int64(0); offset < info.Size() && err == nil; offset += maxUnsyncedFileBytes {
+		part := buffer[:min(maxUnsyncedFileBytes, info.Size()-offset)]
+		if err = readFull(file, part, offset); err == nil {
+			err = visit(part, offset)
+		}
+	}
+	return err
+}
+
+// copyAndSync durably writes the content of source to target, which may be the same file.
+func copyAndSync(target, source vfs.File) error {
+	return visitParts(source, func(part []byte, offset int64) error {
+		if _, err := target.WriteAt(part, offset); err != nil {
+			return classifyWriteError(err)
+		}
+		return durablefs.SyncFile(target)
+	})
+}
+
+// replaceWithCopy atomically and durably gives path the content of source.
+func replaceWithCopy(fs vfs.FS, path string, source vfs.File) error {
+	return replaceFileWith(fs, path, func(file vfs.File) error { return copyAndSync(file, source) })
 }
 
 func readLeadingEntry(file vfs.File, maxVersion Kind) (Entry, error) {

@@ -59,12 +59,15 @@ func (c entryCodec) appendEntry(buffer []byte, address uint64, kind Kind, prefix
 
 // readEntrySize returns the unverified size of the entry at the start of data,
 // or 0 if data cannot start with an entry.
-func readEntrySize(data []byte) int {
-	if len(data) < HeaderBytes || data[kindOffset] == 0 {
+func readEntrySize(data []byte) int { return parseEntrySize(data, uint64(len(data))) }
+
+// parseEntrySize is readEntrySize for the first bytes of availableBytes.
+func parseEntrySize(header []byte, availableBytes uint64) int {
+	if len(header) < HeaderBytes || header[kindOffset] == 0 {
 		return 0
 	}
-	size := HeaderBytes + int64(binary.LittleEndian.Uint32(data[checksumBytes:]))
-	if size > int64(len(data)) {
+	size := HeaderBytes + uint64(binary.LittleEndian.Uint32(header[checksumBytes:]))
+	if size > availableBytes {
 		return 0
 	}
 	return int(size)
@@ -79,30 +82,38 @@ func (c entryCodec) decodeEntry(address uint64, data []byte) (Entry, bool) {
 }
 
 // scanEntries yields the intact entries of data, which starts at address base.
+func (c entryCodec) scanEntries(base uint64, data []byte) iter.Seq[Entry] {
+	return scanAddresses(base, base+uint64(len(data)), func(address uint64) (Entry, int, bool) {
+		entry, valid := c.decodeEntry(address, data[address-base:])
+		return entry, readEntrySize(data[address-base:]), valid
+	})
+}
+
+// scanAddresses yields the entries in [start, end) that decode accepts. size is that of readEntrySize.
 //
 // Where it finds no entry, the next one may start at a block, as every write does, or
 // where the damaged entry's length points. That length is unverified: padding shorter
 // than a header yields an arbitrary one. The scan therefore tries all candidates in
 // ascending order, and never passes a block boundary outside a valid entry.
-func (c entryCodec) scanEntries(base uint64, data []byte) iter.Seq[Entry] {
+func scanAddresses(start, end uint64, decode func(address uint64) (entry Entry, size int, valid bool)) iter.Seq[Entry] {
 	return func(yield func(Entry) bool) {
-		// candidates holds offsets in ascending order.
+		// candidates holds addresses in ascending order.
 		var candidates []uint64
-		for offset := uint64(0); offset < uint64(len(data)); {
-			end := offset + uint64(readEntrySize(data[offset:]))
-			if entry, valid := c.decodeEntry(base+offset, data[offset:]); valid {
+		for address := start; address < end; {
+			entry, size, valid := decode(address)
+			if valid {
 				if !yield(entry) {
 					return
 				}
-				offset, candidates = end, candidates[:0]
+				address, candidates = address+uint64(size), candidates[:0]
 				continue
 			}
-			for _, candidate := range []uint64{end, alignToBlock(base+offset+1) - base} {
-				if index, found := slices.BinarySearch(candidates, candidate); !found && candidate > offset {
+			for _, candidate := range []uint64{address + uint64(size), alignToBlock(address + 1)} {
+				if index, found := slices.BinarySearch(candidates, candidate); !found && candidate > address {
 					candidates = slices.Insert(candidates, index, candidate)
 				}
 			}
-			offset, candidates = candidates[0], candidates[1:]
+			address, candidates = candidates[0], candidates[1:]
 		}
 	}
 }

@@ -88,11 +88,7 @@ func (c frameCodec) readOffsets(file io.ReaderAt, size int64) ([]uint32, error) 
 	if offsets := c.readFooter(file, size); len(offsets) > 0 {
 		return offsets, nil
 	}
-	data := make([]byte, size)
-	if err := readFull(file, data, 0); err != nil {
-		return nil, err
-	}
-	return c.scanFrames(data), nil
+	return c.scanFrames(file, size)
 }
 
 // readFooter returns nil unless the file has an intact footer.
@@ -116,15 +112,26 @@ func (c frameCodec) readFooter(file io.ReaderAt, size int64) []uint32 {
 }
 
 // scanFrames is readOffsets without a footer. A torn or damaged frame gets an empty range.
-func (c frameCodec) scanFrames(data []byte) (offsets []uint32) {
+func (c frameCodec) scanFrames(file io.ReaderAt, size int64) (offsets []uint32, err error) {
+	// data holds the file from offset on: at least one whole frame, or all that remains.
+	var data []byte
+	buffer := make([]byte, min(size, maxExtentBytes))
 	var end uint32
-	for offset := uint32(0); int(offset) < len(data); offset = max(offset+1, end) {
-		if index, block := c.decodeFrame(offset, data[offset:]); block != nil && index >= len(offsets) {
+	for offset := uint32(0); int64(offset) < size; {
+		if remainingBytes := size - int64(offset); int64(len(data)) < min(remainingBytes, frameHeaderBytes+blockBytes) {
+			data = buffer[:min(remainingBytes, int64(len(buffer)))]
+			if err := readFull(file, data, int64(offset)); err != nil {
+				return nil, err
+			}
+		}
+		if index, block := c.decodeFrame(offset, data); block != nil && index >= len(offsets) {
 			for len(offsets) <= index {
 				offsets = append(offsets, offset)
 			}
 			end = offset + uint32(frameHeaderBytes+len(block))
 		}
+		next := max(offset+1, end)
+		offset, data = next, data[next-offset:]
 	}
-	return append(offsets, end)
+	return append(offsets, end), nil
 }

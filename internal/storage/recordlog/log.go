@@ -66,12 +66,10 @@ type Log struct {
 	spareBuffer []byte
 	allocating  bool
 	// compactionCursor is the index of the next segment to consider for compaction.
-	compactionCursor int
-	replayGaps       []Gap
+	compactionCursor  int
+	replayGaps        []Gap
+	restoredFileCount int
 }
-
-// Gap is a range [Start, End) of addresses that holds neither intact entries nor padding.
-type Gap struct{ Start, End uint64 }
 
 // Open opens the log. Appends go to a new segment, at or above minimumEnd, so
 // that a torn tail is never overwritten and a lost file's addresses are not reused.
@@ -87,50 +85,6 @@ func Open(config Config, minimumEnd uint64) (*Log, error) {
 		writer: &segmentWriter{segments: segments}, activeSegment: end, durable: end, end: end,
 	}, nil
 }
-
-// Replay calls visit for each intact entry at or after the address from, in
-// order. ListReplayGaps accounts for all other bytes. visit may read the log.
-// Replay must precede the first Append.
-func (l *Log) Replay(from uint64, visit func(Entry)) error {
-	for _, segment := range l.segments.list[max(0, l.segments.findIndex(from)):] {
-		if segment.isCompacted() {
-			continue
-		}
-		start := max(from, segment.base)
-		data, err := l.segments.readSegment(segment.base, segment.suffix)
-		if err != nil {
-			return fmt.Errorf("replay record log from address %d: %w", start, err)
-		}
-		if start > segment.base {
-			data = slices.Clone(data[min(start-segment.base, uint64(len(data))):])
-		}
-		// Append would use any spare capacity of the last chunk.
-		l.addChunk(chunk{address: start, segment: segment.base, data: slices.Clip(data)})
-		segment.end = start + uint64(len(data))
-		previousEnd := start
-		for entry := range l.codec.scanEntries(start, data) {
-			l.classifySkippedBytes(previousEnd, data[previousEnd-start:entry.Address-start])
-			previousEnd = entry.Address + uint64(HeaderBytes+len(entry.Payload))
-			visit(entry)
-		}
-		l.classifySkippedBytes(previousEnd, data[previousEnd-start:])
-		l.evictChunks()
-	}
-	return nil
-}
-
-// classifySkippedBytes takes the bytes at address that precede an entry or the end of a segment.
-// A gap is not garbage, since it may hold a damaged entry that Repair restores.
-func (l *Log) classifySkippedBytes(address uint64, data []byte) {
-	if end := address + uint64(len(data)); isPadding(address, data) {
-		l.discardRange(address, end)
-	} else if end > address {
-		l.replayGaps = append(l.replayGaps, Gap{Start: address, End: end})
-	}
-}
-
-// ListReplayGaps returns the torn and damaged ranges that Replay has found.
-func (l *Log) ListReplayGaps() []Gap { return l.replayGaps }
 
 // GetEnd returns an address above all entries and at or below the next one.
 func (l *Log) GetEnd() uint64 { return l.end }

@@ -58,6 +58,15 @@ func (f *segmentFile) readPatched(buffer []byte, offset uint64) bool {
 	return false
 }
 
+// applyPatches overlays data, which starts at offset from the segment's base.
+func (f *segmentFile) applyPatches(data []byte, offset uint64) {
+	for _, repaired := range f.patches {
+		if start := max(offset, repaired.offset); start < min(offset+uint64(len(data)), repaired.offset+uint64(len(repaired.entry))) {
+			copy(data[start-offset:], repaired.entry[start-repaired.offset:])
+		}
+	}
+}
+
 // addPatches durably adds patches to target.
 func (s *segmentSet) addPatches(target *segment, reader *segmentFile, added []patch) error {
 	defer s.closeReader(target)

@@ -1,8 +1,9 @@
 package recordlog
 
 import (
+	"bytes"
 	"errors"
-	"math"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,12 +22,7 @@ func (s *segmentSet) sealSegment(last *segment) (end uint64, err error) {
 	if last.isCompacted() {
 		return last.base + 1, nil
 	}
-	path := s.getPath(last.base, last.suffix)
-	if err = replaceWithCopy(s.fs, path); errors.Is(err, ErrDiskFull) {
-		// Eviction needs no space, but it is only advice to the kernel, and specific to Linux.
-		err = discardUnwrittenPages(s.fs, path)
-	}
-	if err != nil {
+	if err = makeDurable(s.fs, s.getPath(last.base, last.suffix)); err != nil {
 		return 0, err
 	}
 	opened, err := s.openFile(last.base, last.suffix)
@@ -37,18 +33,45 @@ func (s *segmentSet) sealSegment(last *segment) (end uint64, err error) {
 	return last.base + uint64(max(opened.contentBytes, 1)), nil
 }
 
-func replaceWithCopy(fs vfs.FS, path string) error {
-	content, err := durablefs.ReadFile(fs, path, math.MaxInt)
-	if err != nil {
-		return err
-	}
-	return replaceFile(fs, path, nil, content)
-}
-
-func discardUnwrittenPages(fs vfs.FS, path string) error {
+// makeDurable leaves no readable byte in the file at path that the device lacks.
+func makeDurable(fs vfs.FS, path string) (err error) {
 	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	return errors.Join(durablefs.SyncAndEvict(file), file.Close())
+	defer func() { err = errors.Join(err, file.Close()) }()
+	if err = replaceWithCopy(fs, path, file); errors.Is(err, ErrDiskFull) {
+		// This overwrites acknowledged blocks, so it is only the second choice.
+		err = copyAndSync(file, file)
+	}
+	if errors.Is(err, ErrDiskFull) {
+		// A copy-on-write file system needs space even for that.
+		if err = durablefs.SyncAndEvict(file); err == nil {
+			err = verifyEviction(fs, path, file)
+		}
+	}
+	return err
+}
+
+// verifyEviction compares cached with the device, because eviction is only advice to the kernel.
+func verifyEviction(fs vfs.FS, path string, cached vfs.File) (err error) {
+	stored, err := fs.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, stored.Close()) }()
+	// A file without a descriptor has no page cache, unless it simulates one.
+	if !durablefs.EnableDirectIO(stored) && stored.Fd() != vfs.InvalidFd {
+		return fmt.Errorf("%w: %s can be neither rewritten nor read with O_DIRECT; free some space", ErrDiskFull, path)
+	}
+	device, buffer := durablefs.NewAlignedReader(stored), make([]byte, maxUnsyncedFileBytes)
+	return visitParts(cached, func(part []byte, offset int64) error {
+		if err := readFull(device, buffer[:len(part)], offset); err != nil {
+			return err
+		}
+		if !bytes.Equal(part, buffer[:len(part)]) {
+			return fmt.Errorf("%w: the page cache holds bytes of %s that were never written; free some space, or reboot", ErrDiskFull, path)
+		}
+		return nil
+	})
 }

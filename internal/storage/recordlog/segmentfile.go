@@ -187,9 +187,7 @@ func (f *segmentFile) readSegment(buffer []byte) ([]byte, error) {
 		clear(data[omitted.Start:omitted.End])
 		previous = omitted
 	}
-	for _, repaired := range f.patches {
-		copy(data[min(repaired.offset, uint64(size)):], repaired.entry)
-	}
+	f.applyPatches(data, 0)
 	return data, nil
 }
 

@@ -54,6 +54,7 @@ func (w *Write) Run() {
 // the state of the file is unknown, and the log must not be written again.
 func (l *Log) FinishWrite(write *Write) error {
 	l.writing = false
+	l.reopenRestoredSegments()
 	if write.err != nil {
 		return write.err
 	}
@@ -70,6 +71,8 @@ type segmentWriter struct {
 	// allocatedEnd is the file offset up to which preallocation was requested.
 	allocatedEnd int64
 	buffer       []byte
+	// restoredBases lists the segments that ensureFileLinked has restored during this Write.
+	restoredBases []uint64
 }
 
 func (w *segmentWriter) writeChunk(part chunk) error {
@@ -103,7 +106,10 @@ func (w *segmentWriter) finishSegment() error {
 	if _, err := w.file.WriteAt(w.buffer, int64(offsets[len(offsets)-1])); err != nil && !errors.Is(classifyWriteError(err), ErrDiskFull) {
 		return err
 	}
-	return errors.Join(w.syncFile(), w.closeFile())
+	if err := w.syncFile(); err != nil {
+		return err
+	}
+	return w.closeFile()
 }
 
 func (w *segmentWriter) startSegment(base uint64) error {
@@ -116,6 +122,9 @@ func (w *segmentWriter) startSegment(base uint64) error {
 	w.segments.mutex.Lock()
 	w.segments.written = w.writtenSegment
 	w.segments.mutex.Unlock()
+	if err := w.segments.ensureDirectory(); err != nil {
+		return err
+	}
 	// Linux reports a failed writeback only to descriptors that were open by then,
 	// and a compaction may sync the directory at any time.
 	directory, err := w.segments.fs.OpenDir(w.segments.directory)
@@ -138,7 +147,7 @@ func (w *segmentWriter) syncFile() error {
 	if err := w.file.SyncData(); err != nil {
 		return fmt.Errorf("%w: %s: %w", durablefs.ErrSyncFailed, w.segments.getPath(w.base, framedSuffix), err)
 	}
-	return nil
+	return w.ensureFileLinked()
 }
 
 func (w *segmentWriter) closeFile() error {
