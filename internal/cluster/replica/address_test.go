@@ -13,15 +13,6 @@ import (
 
 const testStorePath = "/data/replica/cluster-0000000000000001-v1/"
 
-func (c *testCluster) writeFile(node *testNode, path string, content []byte) {
-	file, err := node.disk.Create(path, vfs.WriteCategoryUnspecified)
-	require.NoError(c.t, err)
-	_, err = file.Write(content)
-	require.NoError(c.t, err)
-	require.NoError(c.t, file.Sync())
-	require.NoError(c.t, file.Close())
-}
-
 func TestAddressesThatOnlyTheIndexRemembersAreNotReused(t *testing.T) {
 	c := startCluster(t, Config{ScrubInterval: time.Hour})
 	c.commitRecords(40, c.a, c.b, c.c)

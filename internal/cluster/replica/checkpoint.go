@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/recordlog"
 )
@@ -28,11 +30,20 @@ type checkpointer struct {
 	writes     *logWriter
 	diskErrors *diskErrorReporter
 	records    *recordStore
+	scrub      *scrubber
 
 	appliedDueAt, checkpointDueAt     time.Duration
 	isLoggingApplied, isCheckpointing bool
 	// replayFrom is that of the durable checkpoint.
 	replayFrom uint64
+	// payloadHash is that of the file. It is 0 if there is none, or if a failed write may have replaced it.
+	payloadHash uint64
+	// isDamaged is set from a failed scrub of the checkpoint until it is written again.
+	isDamaged bool
+	// isOutOfSpace is set from a checkpoint that found no space until the next attempt ends.
+	isOutOfSpace bool
+	// batches lists the applied batches from replayFrom on.
+	batches []loggedBatch
 	// appliedBuffer is reused to encode applied batches.
 	appliedBuffer []byte
 }
@@ -67,6 +78,7 @@ func (k *checkpointer) logAppliedBatch() {
 	address := k.log.Append(kindApplied, nil, payload)
 	// Compaction stays below the checkpoint, where no applied batch is needed.
 	k.log.Discard(address, len(payload))
+	k.batches = append(k.batches, loggedBatch{address: address, payloadLength: len(payload)})
 	for _, p := range k.hosted {
 		if len(p.unlogged) > 0 {
 			p.addUnflushedBatch(address, k.now)
@@ -97,7 +109,7 @@ func (k *checkpointer) startCheckpoint() {
 			replayFrom = min(replayFrom, p.unflushed[0].address)
 		}
 	}
-	if replayFrom <= k.replayFrom {
+	if replayFrom <= k.replayFrom && !k.isDamaged {
 		return
 	}
 	k.isCheckpointing = true
@@ -105,14 +117,21 @@ func (k *checkpointer) startCheckpoint() {
 	k.writes.runWhenDurable(func() {
 		var err error
 		k.env.RunInBackground(func() { err = recordlog.WriteCheckpoint(k.config.FS, path, payload) }, func() {
-			k.isCheckpointing = false
+			k.isCheckpointing, k.isOutOfSpace = false, errors.Is(err, recordlog.ErrDiskFull)
 			if err == nil {
-				k.replayFrom = replayFrom
+				k.replayFrom, k.payloadHash, k.isDamaged = replayFrom, xxhash.Sum64(payload), false
+				k.batches = slices.Delete(k.batches, 0, countBatchesBelow(k.batches, replayFrom))
 			} else {
+				k.payloadHash = 0
 				k.diskErrors.handleWriteError(err)
 			}
 		})
 	})
+}
+
+// needsRepair reports whether a restart could miss commits that this node has reported as durable.
+func (k *checkpointer) needsRepair() bool {
+	return k.isDamaged || k.replayFrom < k.scrub.suspectLogEnd
 }
 
 func (k *checkpointer) buildCheckpoint(replayFrom uint64) *checkpoint {
@@ -141,6 +160,7 @@ func (k *checkpointer) readCheckpoint() (*checkpoint, error) {
 	stored := new(checkpoint)
 	switch {
 	case err == nil:
+		k.payloadHash = xxhash.Sum64(payload)
 		return stored, protocol.Decode(payload, stored)
 	case errors.Is(err, recordlog.ErrDamaged):
 		k.env.Probe("replica.checkpoint_damaged")

@@ -33,7 +33,7 @@ func (s *scrubber) recordDamage(p *partition, err error) {
 			if !slices.ContainsFunc(s.hosted, func(other *partition) bool { return other.damage != nil }) {
 				s.startInspection(s.hosted, p.getFirstRepairPosition(), s.now)
 			}
-			p.damage = err
+			p.damage, s.suspectLogEnd = err, s.log.GetEnd()
 		}
 	})
 }
@@ -67,7 +67,7 @@ func (s *scrubber) addRepair(p *partition, position uint64) {
 	} else if slot, isQueued := p.searchRepairs(record.Position); found && !isQueued {
 		s.env.Probe("replica.record_damaged")
 		s.env.Logger().Warn("record is damaged and will be fetched from a peer", "partition", p.id, "position", record.Position)
-		p.repairs = slices.Insert(p.repairs, slot, record)
+		p.repairs, s.suspectLogEnd = slices.Insert(p.repairs, slot, record), s.log.GetEnd()
 	}
 }
 

@@ -2,12 +2,14 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 	"github.com/wildgate/tagstore/internal/storage/index"
 )
 
@@ -25,7 +27,7 @@ func (r *Replica) handleView(view *protocol.View) {
 		r.feed.source = r.feed.getNextVoter("")
 		err = r.openStore()
 	} else if view.Map.Version != previous.Map.Version {
-		err = r.reconcilePartitions()
+		r.updatePartitions()
 	}
 	if err != nil {
 		r.failNode(err)
@@ -40,8 +42,26 @@ func listHosts(placement *protocol.Partition) []protocol.NodeID {
 	return slices.DeleteFunc(hosts, func(id protocol.NodeID) bool { return id == "" })
 }
 
-// reconcilePartitions makes the hosted partitions those of the map.
-func (r *Replica) reconcilePartitions() error {
+// updatePartitions is reconcilePartitions for a running node, which repeats it after a failure.
+func (r *Replica) updatePartitions() {
+	err := r.reconcilePartitions()
+	if r.maintenance.hasUnopenedPartitions = err != nil; err != nil {
+		r.postponeReplacements(err)
+	}
+}
+
+// postponeReplacements takes the error of opening or removing an index. Both may be repeated.
+func (r *Replica) postponeReplacements(err error) {
+	if errors.Is(err, durablefs.ErrSyncFailed) {
+		r.failNode(err)
+		return
+	}
+	r.diskErrors.reportDiskError(err)
+	r.maintenance.replacementDueAt = r.now + diskFullRetryDelay
+}
+
+// reconcilePartitions makes the hosted partitions those of the map. It opens no further index after a failure.
+func (r *Replica) reconcilePartitions() (err error) {
 	self := r.env.Address().Node
 	for number := range r.view.Map.Partitions {
 		id, placement := protocol.PartitionID(number), &r.view.Map.Partitions[number]
@@ -49,10 +69,8 @@ func (r *Replica) reconcilePartitions() error {
 		isRetired := slices.ContainsFunc(r.retired, func(p *partition) bool { return p.id == id })
 		if p := r.partitions[id]; p != nil && !isHost {
 			r.retirePartition(p)
-		} else if p == nil && isHost && !isRetired {
-			if err := r.addPartition(id); err != nil {
-				return err
-			}
+		} else if p == nil && isHost && !isRetired && err == nil {
+			err = r.addPartition(id)
 		}
 		if p := r.partitions[id]; p != nil {
 			wasReplica := p.isReplica
@@ -62,7 +80,7 @@ func (r *Replica) reconcilePartitions() error {
 		}
 	}
 	r.distributeMemory()
-	return nil
+	return err
 }
 
 // distributeMemory gives each hosted partition an equal share.
@@ -116,33 +134,38 @@ func (r *Replica) retirePartition(p *partition) {
 }
 
 // replacePartitions rebuilds damaged partitions and destroys one retired
-// partition, once no job uses their files.
-func (r *Replica) replacePartitions() error {
+// partition, once no job uses their files. It also repeats a failed updatePartitions.
+func (r *Replica) replacePartitions() {
+	if r.now < r.maintenance.replacementDueAt {
+		return
+	}
+	if r.maintenance.hasUnopenedPartitions {
+		r.updatePartitions()
+	}
 	for _, p := range r.hosted {
 		if p.canRebuild && p.index.GetJobCount() == 0 && r.scrub.canStartRebuilds(r.hosted, r.now) {
 			if err := r.rebuildPartition(p); err != nil {
-				return err
+				r.postponeReplacements(err)
+				return
 			}
 		}
 	}
 	if len(r.retired) == 0 || r.maintenance.isDestroying || r.retired[0].isBusy || r.retired[0].index.GetJobCount() > 0 {
-		return nil
+		return
 	}
 	r.maintenance.isDestroying = true
 	config := r.getIndexConfig(r.retired[0].id)
 	var err error
 	r.env.RunInBackground(func() { err = destroyMovedIndex(config) }, func() {
-		r.maintenance.isDestroying, r.retired = false, slices.Delete(r.retired, 0, 1)
+		if r.maintenance.isDestroying = false; err != nil {
+			r.postponeReplacements(err)
+			return
+		}
+		r.retired = slices.Delete(r.retired, 0, 1)
 		r.compactor.restartSweep()
-		if err == nil {
-			// The map may have assigned the partition to this node again.
-			err = r.reconcilePartitions()
-		}
-		if err != nil {
-			r.failNode(err)
-		}
+		// The map may have assigned the partition to this node again.
+		r.updatePartitions()
 	})
-	return nil
 }
 
 // destroyUnhostedIndexes removes the partitions that moved away while the node was down.

@@ -24,6 +24,8 @@ type logWriter struct {
 	startAddress uint64
 	// outOfSpace is set from a write that found no space until one succeeds.
 	outOfSpace bool
+	// lacksFileSpace is set while an index run or the checkpoint cannot be written.
+	lacksFileSpace bool
 	// freeBytes is the free disk space that was last measured.
 	freeBytes uint64
 	retryAt   time.Duration
@@ -50,7 +52,7 @@ type durabilityCallback struct {
 }
 
 func (w *logWriter) isDiskFull() bool {
-	return w.outOfSpace || w.freeBytes < w.config.MinFreeBytes
+	return w.outOfSpace || w.lacksFileSpace || w.freeBytes < w.config.MinFreeBytes
 }
 
 func (w *logWriter) isLogBacklogged() bool {
@@ -97,7 +99,12 @@ func (w *logWriter) startWrite() (isStarted bool) {
 }
 
 func (w *logWriter) finishWrite(write *recordlog.Write) {
+	previousCount := w.log.GetRestoredFileCount()
 	err := w.log.FinishWrite(write)
+	if w.log.GetRestoredFileCount() > previousCount {
+		w.env.Probe("replica.segment_restored")
+		w.env.Logger().Error("the active log segment was deleted or replaced, and has been restored from its open file")
+	}
 	w.outOfSpace = errors.Is(err, recordlog.ErrDiskFull)
 	switch {
 	case w.outOfSpace:

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -27,6 +28,10 @@ type maintenanceState struct {
 	// jobCursor rotates the partition that is first offered a job slot.
 	jobCursor    int
 	isDestroying bool
+	// hasUnopenedPartitions is set while the map assigns a partition whose index could not be opened.
+	hasUnopenedPartitions bool
+	// replacementDueAt ends the pause after an index could not be opened or removed.
+	replacementDueAt time.Duration
 }
 
 func (r *Replica) runMaintenance() {
@@ -35,18 +40,20 @@ func (r *Replica) runMaintenance() {
 		return
 	}
 	r.log.CloseIdleFiles()
-	if err := r.replacePartitions(); err != nil {
-		r.failNode(err)
+	if r.replacePartitions(); r.failed {
 		return
 	}
+	r.recordFileSpace()
 	r.checkpoints.logProgress()
 	if allocation := r.log.StartAllocation(); allocation != nil {
 		r.env.RunInBackground(allocation.Run, func() { r.log.FinishAllocation(allocation) })
 	}
 	r.records.usesSummaries = r.shouldSummarize()
 	r.startIndexJobs()
+	r.search.advanceSearch()
 	r.compactor.startCompaction()
 	r.scrub.startScrubStep()
+	r.replayScrub.startReplayScrub()
 	if r.isDue(&state.progressDueAt, progressInterval) {
 		r.reportProgress()
 	}
@@ -56,6 +63,16 @@ func (r *Replica) runMaintenance() {
 			r.writes.recordFreeSpace(usage.AvailBytes)
 		}
 	}
+}
+
+// recordFileSpace treats the disk as full while a flush or the checkpoint finds no
+// space. The measured free bytes show neither a lack of inodes nor an exhausted quota.
+func (r *Replica) recordFileSpace() {
+	isOutOfSpace := r.checkpoints.isOutOfSpace || slices.ContainsFunc(r.hosted, func(p *partition) bool { return p.isFlushOutOfSpace })
+	if isOutOfSpace && !r.writes.lacksFileSpace {
+		r.env.Logger().Warn("no space or no inode for an index run or the checkpoint, refusing appends", "directory", r.config.Directory)
+	}
+	r.writes.lacksFileSpace = isOutOfSpace
 }
 
 func (r *Replica) reportProgress() {
@@ -105,8 +122,11 @@ func (r *Replica) startPartitionJobs(p *partition) {
 
 // isHoldingCheckpoint reports whether p's unflushed records keep the checkpoint too far back.
 func (r *Replica) isHoldingCheckpoint(p *partition) bool {
-	return len(p.unflushed) > 0 &&
-		(r.log.GetEnd()-p.unflushed[0].address > r.config.MaxReplayBytes || r.now-p.unflushed[0].loggedAt > maxUnflushedAge)
+	if len(p.unflushed) == 0 {
+		return false
+	}
+	oldest := p.unflushed[0]
+	return r.log.GetEnd()-oldest.address > r.config.MaxReplayBytes || r.now-oldest.loggedAt > maxUnflushedAge || oldest.address < r.scrub.suspectLogEnd
 }
 
 // startIndexJob runs job, unless it is nil, once the records that it may refer to are durable.
@@ -122,7 +142,10 @@ func (r *Replica) startIndexJob(p *partition, job *index.Job, group *jobGroup) {
 
 func (r *Replica) finishIndexJob(p *partition, job *index.Job, group *jobGroup) {
 	group.runningCount--
-	switch err := p.index.InstallJob(job); {
+	err := p.index.InstallJob(job)
+	p.isFlushOutOfSpace = p.index.IsFlushOutOfSpace()
+	r.recordFileSpace()
+	switch {
 	case durablefs.IsOutOfSpace(err):
 		r.env.Probe("replica.index_out_of_space")
 		group.pausedUntil = r.env.Now() + diskFullRetryDelay

@@ -28,6 +28,8 @@ type partition struct {
 	estimatedWork int
 	// isAwaitingJobs is set while deferred holds a call that starts index jobs.
 	isAwaitingJobs bool
+	// isFlushOutOfSpace is that of index after its latest job.
+	isFlushOutOfSpace bool
 	// flushUrgency and mergeUrgency are those of index when it was last idle.
 	flushUrgency, mergeUrgency int
 
@@ -87,6 +89,8 @@ type partition struct {
 	// follows once a peer has confirmed that it holds everything that the index does.
 	damage     error
 	canRebuild bool
+	// searchedPosition is applied plus 1 as of the end of the latest search of the log.
+	searchedPosition uint64
 	// scrubbed is the position up to which the current scrub pass has come.
 	scrubbed uint64
 	// Each of these tracks one kind of read.

@@ -111,17 +111,20 @@ func (r *Replica) replayLog(stored *checkpoint) error {
 		}
 	}
 	var readFailure error
+	var replayed replayedRecords
 	r.feed.reached = stored.reached
 	err := r.log.Replay(stored.replayFrom, func(entry recordlog.Entry) {
 		switch {
 		case entry.Kind == kindRecord && len(entry.Payload) >= attemptBytes:
-			stored := newLocation(entry.Address, entry.Payload[attemptBytes:], r.view.Map.Hasher)
-			r.records.prepared.reserveSlot(decodeAttempt(entry.Payload), stored.scope.Kind).setLocation(stored, r.now)
+			replayed.addRecord(decodeAttempt(entry.Payload), newLocation(entry.Address, entry.Payload[attemptBytes:], r.view.Map.Hasher))
 		case entry.Kind == kindApplied && readFailure == nil:
+			r.checkpoints.batches = append(r.checkpoints.batches, loggedBatch{address: entry.Address, payloadLength: len(entry.Payload)})
 			var logged appliedEntry
 			if protocol.Decode(entry.Payload, &logged) == nil {
 				readFailure = r.replayBatch(logged.batch, entry.Address)
 				r.feed.reached = logged.reached
+				replayed.assignPositions(logged.batch)
+				replayed.removeApplied(r.hosted, r.config.MaxPendingCommits)
 			}
 			// A batch behind a gap may be the only source of its records' positions.
 			if !slices.ContainsFunc(logged.batch, r.isAheadOfReplay) {
@@ -129,6 +132,9 @@ func (r *Replica) replayLog(stored *checkpoint) error {
 			}
 		}
 	})
+	for _, record := range replayed.records {
+		r.records.prepared.reserveSlot(record.attempt, record.location.scope.Kind).setLocation(record.location, r.now)
+	}
 	if err = cmp.Or(err, readFailure, r.replayBatch(stored.applied, stored.replayFrom)); err == nil {
 		r.reportReplayGaps()
 	}

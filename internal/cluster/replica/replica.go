@@ -36,7 +36,9 @@ type Replica struct {
 	fetchServer fetchServer
 	scans       scanQueue
 	checkpoints checkpointer
+	replayScrub replayScrubber
 	compactor   compactor
+	search      logSearcher
 	tasks       taskScheduler
 
 	maintenance maintenanceState
@@ -64,8 +66,10 @@ func New(env machine.Environment, config Config) (*Replica, error) {
 	r.copyServer = copyServer{nodeState: node, scrub: &r.scrub, diskErrors: &r.diskErrors, budget: &r.budget}
 	r.fetchServer = fetchServer{nodeState: node, records: &r.records, scrub: &r.scrub, diskErrors: &r.diskErrors}
 	r.scans = scanQueue{nodeState: node, replies: &r.replies, scrub: &r.scrub}
-	r.checkpoints = checkpointer{nodeState: node, feed: &r.feed, writes: &r.writes, diskErrors: &r.diskErrors, records: &r.records}
+	r.checkpoints = checkpointer{nodeState: node, feed: &r.feed, writes: &r.writes, diskErrors: &r.diskErrors, records: &r.records, scrub: &r.scrub}
+	r.replayScrub = replayScrubber{nodeState: node, checkpoints: &r.checkpoints, scrub: &r.scrub, diskErrors: &r.diskErrors}
 	r.compactor = compactor{nodeState: node, checkpoints: &r.checkpoints, records: &r.records}
+	r.search = logSearcher{nodeState: node, compactor: &r.compactor, diskErrors: &r.diskErrors}
 	r.tasks = taskScheduler{nodeState: node, checkpoints: &r.checkpoints, diskErrors: &r.diskErrors, copyServer: &r.copyServer, records: &r.records, replies: &r.replies, scrub: &r.scrub}
 	return r, nil
 }
@@ -127,7 +131,7 @@ func (r *Replica) writeLog() {
 func (r *Replica) GetIdleDuration() time.Duration {
 	isBusy := func(p *partition) bool { return !p.canServe() || p.durable < r.feed.head }
 	switch poll := &r.feed.main; {
-	case r.replies.unansweredCount > 0 || len(r.retired) > 0 || len(r.copyServer.queue) > 0 || slices.ContainsFunc(r.hosted, isBusy):
+	case r.replies.unansweredCount > 0 || len(r.retired) > 0 || r.maintenance.hasUnopenedPartitions || len(r.copyServer.queue) > 0 || slices.ContainsFunc(r.hosted, isBusy):
 		return 0
 	case poll.request != nil:
 		return min(diskUsageInterval, poll.resendAt-r.now)

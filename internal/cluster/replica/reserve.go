@@ -37,7 +37,9 @@ func (w *logWriter) releaseReserve() {
 	w.hasReserve, w.diskUsageDueAt = false, 0
 }
 
-func (w *logWriter) hasSpaceForTransfers() bool { return w.freeBytes >= w.config.MinFreeBytes/2 }
+func (w *logWriter) hasSpaceForTransfers() bool {
+	return w.freeBytes >= w.config.MinFreeBytes/2 && !w.lacksFileSpace
+}
 
 func (w *logWriter) canStoreTransfers() bool {
 	return !w.outOfSpace && (w.hasSpaceForTransfers() || w.log.GetEnd() < w.transferEnd)

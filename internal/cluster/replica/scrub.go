@@ -36,6 +36,9 @@ type scrubber struct {
 	// urgentStepCount steps follow each other without a pause. Rebuilds wait for them, but not beyond rebuildDueAt.
 	urgentStepCount int
 	rebuildDueAt    time.Duration
+	// suspectLogEnd is the end of the log when damage was last found. The applied batches
+	// below it may be damaged too, and no peer can repair them, so replay must not need them.
+	suspectLogEnd uint64
 }
 
 // startInspection scrubs every partition at once, from position unless that is 0. One fault, such as
@@ -80,12 +83,15 @@ func (s *scrubber) scrubPartition(p *partition) {
 		return
 	}
 	s.scrubIndex(p)
-	listed, _ := s.listApplied(p, p.scrubbed, p.durable, scrubRecordCount+1)
+	listed, isListed := s.listApplied(p, p.scrubbed, p.durable, scrubRecordCount+1)
 	commits := limitCommits(listed, scrubRecordCount, scrubRecordBytes)
 	if len(commits) < len(listed) {
 		s.scrubRecords(p, commits, commits[len(commits)-1].Position)
 	} else if len(commits) > 0 {
 		s.scrubRecords(p, commits, 0)
+	} else if isListed {
+		// An inspection has moved the cursor beyond the last record.
+		p.scrubbed = 0
 	}
 }
 
@@ -138,6 +144,9 @@ func (s *scrubber) finishRecordScrub(p *partition, commits []locatedCommit, resu
 	for index, read := range results {
 		if read.Err != nil {
 			s.queueRepair(p, commits[index].Position)
+		} else if slot, isQueued := p.searchRepairs(commits[index].Position); isQueued && p.transfer.failureCount >= stuckFailureCount {
+			// No peer has supplied the record, but its file is back.
+			p.repairs = slices.Delete(p.repairs, slot, slot+1)
 		}
 	}
 }

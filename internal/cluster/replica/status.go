@@ -16,6 +16,7 @@ const stuckFailureCount = 8
 // Health is the part of Status whose cost does not depend on the load.
 type Health struct {
 	// Ready is true when the store is open and every partition, unless it is a learner, has caught up once.
+	// It is false until all known damage is repaired.
 	Ready bool
 	// Partitions holds the partitions in whose quorum the node is.
 	Partitions map[protocol.PartitionID]PartitionHealth
@@ -53,14 +54,15 @@ type Status struct {
 // GetHealth must be called as a step of the machine.
 func (r *Replica) GetHealth() Health {
 	health := Health{
-		Ready:      r.view != nil && !r.failed && !slices.ContainsFunc(r.hosted, r.isCatchingUp),
+		Ready: r.view != nil && !r.failed && !r.maintenance.hasUnopenedPartitions &&
+			!slices.ContainsFunc(r.hosted, r.isCatchingUp) && !r.isRepairing(),
 		Partitions: make(map[protocol.PartitionID]PartitionHealth, len(r.hosted)), AppliedPosition: r.feed.cursor,
 		DiskFull: r.writes.isDiskFull(), Problems: r.listProblems(),
 	}
 	if health.DiskFull {
 		health.Warnings = []dcb.Problem{{
 			Description: fmt.Sprintf("the disk of %s is full, so it refuses appends", r.config.Directory),
-			Action:      fmt.Sprintf("free more than %d MiB; the node resumes by itself", r.config.MinFreeBytes>>20),
+			Action:      fmt.Sprintf("free more than %d MiB, and check the free inodes and the quota; the node resumes by itself", r.config.MinFreeBytes>>20),
 		}}
 	}
 	if r.log != nil {
@@ -95,6 +97,11 @@ func (r *Replica) Status() Status {
 
 func (p *partition) hasDamage() bool { return p.damage != nil || len(p.repairs) > 0 }
 
+// isRepairing reports whether the disk lacks something that the node has acknowledged.
+func (r *Replica) isRepairing() bool {
+	return r.checkpoints.needsRepair() || slices.ContainsFunc(r.hosted, (*partition).hasDamage)
+}
+
 // isCatchingUp includes an outgoing replica, which may have held one of only two
 // copies of a record. Until it has that record again, no other disk may be lost.
 func (r *Replica) isCatchingUp(p *partition) bool {
@@ -116,10 +123,14 @@ func (r *Replica) listProblems() []dcb.Problem {
 	}
 	addProblem("have damaged data", "keep their other replicas running until the repair ends, and check the disk",
 		(*partition).hasDamage)
-	addProblem("need records that no reachable replica has", "start or reconnect their other replicas", func(p *partition) bool {
-		return p.transfer.failureCount >= stuckFailureCount && (p.isMissingRecord() || p.needsCopy())
-	})
+	addProblem("need records that no reachable replica has", "start or reconnect their other replicas", (*partition).isStuck)
 	addProblem("are catching up", "wait, and keep their other replicas running",
 		func(p *partition) bool { return p.damage == nil && r.isCatchingUp(p) })
+	if r.checkpoints.needsRepair() {
+		problems = append(problems, dcb.Problem{
+			Description: "the checkpoint is being replaced after damage",
+			Action:      "keep this node running until that ends, and check the disk",
+		})
+	}
 	return problems
 }

@@ -100,11 +100,11 @@ func removeObsoleteFile(fs vfs.FS, path string) { _ = fs.Remove(path) }
 // must be closed and have no jobs. After a crash during Destroy, Open finds a
 // valid prefix of the index or reports damage.
 func Destroy(fs vfs.FS, directory string) error {
-	if _, err := fs.Stat(directory); errors.Is(err, os.ErrNotExist) {
-		return nil
-	}
-	if err := fs.RemoveAll(directory); err != nil {
-		return err
+	// An earlier call may have removed the directory, and then failed before the sync.
+	if _, err := fs.Stat(directory); !errors.Is(err, os.ErrNotExist) {
+		if err := fs.RemoveAll(directory); err != nil {
+			return err
+		}
 	}
 	return durablefs.SyncParentDirectory(fs, directory)
 }

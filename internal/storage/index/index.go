@@ -109,6 +109,7 @@ type Index struct {
 	// At most one flush and one maintenance job (merge, release or scrub) are
 	// planned and not yet installed.
 	flushing, maintaining bool
+	isFlushOutOfSpace     bool
 	// mergeChecked is set while runs is known to need no merge.
 	mergeChecked bool
 	// closed also cancels a running merge.
@@ -189,10 +190,14 @@ func (x *Index) GetFlushedPosition() uint64 {
 func (x *Index) GetFlushedLogEnd() uint64 { return getLogEnd(x.runs) }
 
 // IsBacklogged reports that both memtables are full. To bound memory, the
-// caller stops applying until the pending flush is installed.
+// caller stops applying until the pending flush is installed. While flushes find no
+// space it is false, so that reads continue, and the caller must accept no new records instead.
 func (x *Index) IsBacklogged() bool {
-	return x.frozen != nil && x.active.getSize() >= x.config.MemtableBytes
+	return x.frozen != nil && !x.isFlushOutOfSpace && x.active.getSize() >= x.config.MemtableBytes
 }
+
+// IsFlushOutOfSpace is true from a flush that found no space until one succeeds.
+func (x *Index) IsFlushOutOfSpace() bool { return x.isFlushOutOfSpace }
 
 // GetFlushUrgency grows from 0 to maxFlushUrgency as the pending flush approaches a backlog.
 func (x *Index) GetFlushUrgency() int {

@@ -1,6 +1,10 @@
 package index
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
+)
 
 var errJobNotRun = errors.New("index job was installed without having run")
 
@@ -30,6 +34,9 @@ func (j *Job) Run() { j.err = j.work() }
 // planned again.
 func (x *Index) InstallJob(job *Job) error {
 	*job.pending = false
+	if job.pending == &x.flushing && (job.err == nil || durablefs.IsOutOfSpace(job.err)) {
+		x.isFlushOutOfSpace = job.err != nil
+	}
 	if job.err == nil {
 		job.commit()
 	}

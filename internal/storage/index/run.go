@@ -68,9 +68,10 @@ type run struct {
 
 // openRun opens the run of positions and verifies its footer.
 func openRun(config *Config, positions positionRange) (*run, error) {
-	file, err := openRunFile(config.FS, getRunPath(config, positions))
+	path := getRunPath(config, positions)
+	file, err := openRunFile(config.FS, path)
 	if err != nil {
-		return nil, err
+		return nil, classifyReadError(path, err)
 	}
 	r := &run{positionRange: positions, runFile: file}
 	if err = catchDamage(func() error { return r.readFooter(computeOwner(config)) }); err == nil {

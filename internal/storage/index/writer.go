@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"math"
 	"math/bits"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -45,6 +46,9 @@ func writeRun(config *Config, plan runPlan) (*run, error) {
 	}
 	if err != nil {
 		removeObsoleteFile(config.FS, temporaryPath)
+		if errors.Is(err, os.ErrNotExist) {
+			return nil, newIndexDamage("the directory of run %s, or its temporary file, was deleted: %w", path, err)
+		}
 		return nil, fmt.Errorf("write run %s: %w", path, err)
 	}
 	return openRun(config, plan.positionRange)

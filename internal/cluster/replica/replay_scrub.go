@@ -1,0 +1,138 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
+	"github.com/wildgate/tagstore/internal/storage/recordlog"
+)
+
+// The sequencer forgets a commit once it is in a durable applied batch. Until the index is flushed,
+// that batch is this node's only record of the position. Damage to it is repaired from memory:
+// all indexes are flushed, and a new checkpoint makes the replay start behind it.
+
+const (
+	// One step verifies this much of the applied batches.
+	scrubBatchCount = 128
+	scrubBatchBytes = 1 << 20
+)
+
+var errOldCheckpoint = errors.New("the checkpoint is not the one that was last written")
+
+// loggedBatch is the log entry of an applied batch.
+type loggedBatch struct {
+	address       uint64
+	payloadLength int
+}
+
+// replayScrubber verifies on the device what a restart needs besides records and runs:
+// the checkpoint, and the applied batches behind it.
+type replayScrubber struct {
+	*nodeState
+	checkpoints *checkpointer
+	scrub       *scrubber
+	diskErrors  *diskErrorReporter
+
+	batchesDueAt, checkpointDueAt time.Duration
+	isReadingBatches              bool
+	// cursor is the address at which the next step starts.
+	cursor                          uint64
+	batchFailure, checkpointFailure deviceFailure
+}
+
+func (s *replayScrubber) startReplayScrub() {
+	if !s.isReadingBatches && s.isDue(&s.batchesDueAt, s.config.ScrubInterval) {
+		s.scrubBatches()
+	}
+	if k := s.checkpoints; !k.isCheckpointing && k.payloadHash != 0 && s.isDue(&s.checkpointDueAt, max(s.config.ScrubInterval, checkpointInterval)) {
+		s.scrubCheckpoint()
+	}
+}
+
+// takeNextBatches advances the cursor, which returns to the start after the last durable batch.
+func (s *replayScrubber) takeNextBatches() (next []loggedBatch) {
+	batches, byteCount := s.checkpoints.batches, 0
+	start := max(s.cursor, s.scrub.suspectLogEnd)
+	s.cursor = 0
+	for _, batch := range batches[countBatchesBelow(batches, start):countBatchesBelow(batches, max(start, s.log.GetDurableEnd()))] {
+		if len(next) == scrubBatchCount || byteCount >= scrubBatchBytes {
+			s.cursor = batch.address
+			break
+		}
+		next, byteCount = append(next, batch), byteCount+batch.payloadLength
+	}
+	return next
+}
+
+func countBatchesBelow(batches []loggedBatch, address uint64) int {
+	count, _ := slices.BinarySearchFunc(batches, address, func(batch loggedBatch, address uint64) int { return cmp.Compare(batch.address, address) })
+	return count
+}
+
+func (s *replayScrubber) scrubBatches() {
+	batches := s.takeNextBatches()
+	if len(batches) == 0 {
+		return
+	}
+	var failed loggedBatch
+	var err error
+	log := s.log.NewDiskReader()
+	s.isReadingBatches = true
+	s.env.RunInBackground(func() {
+		defer log.Close()
+		for index := 0; index < len(batches) && err == nil; index++ {
+			failed = batches[index]
+			_, err = log.ReadEntry(failed.address, failed.payloadLength)
+		}
+	}, func() {
+		s.isReadingBatches = false
+		switch err := s.batchFailure.escalateError(err, s.now); {
+		case err == nil || failed.address < s.checkpoints.replayFrom: // A compaction may have removed it meanwhile.
+		case errors.Is(err, durablefs.ErrReadFailed):
+			s.cursor = failed.address
+			s.diskErrors.reportDiskError(err)
+		default:
+			s.env.Probe("replica.applied_batch_damaged")
+			s.env.Logger().Warn("applied batch is damaged, flushing all indexes", "error", err)
+			s.scrub.suspectLogEnd, s.batchFailure = s.log.GetEnd(), deviceFailure{}
+		}
+	})
+}
+
+// scrubCheckpoint keeps the checkpointer from replacing the file meanwhile.
+func (s *replayScrubber) scrubCheckpoint() {
+	k := s.checkpoints
+	k.isCheckpointing = true
+	var err error
+	path, expectedHash := s.getPath(checkpointFileName), k.payloadHash
+	s.env.RunInBackground(func() { err = verifyCheckpoint(s.config.FS, path, expectedHash) }, func() {
+		k.isCheckpointing = false
+		switch err := s.checkpointFailure.escalateError(err, s.now); {
+		case errors.Is(err, durablefs.ErrReadFailed):
+			s.diskErrors.reportDiskError(err)
+		case err != nil && !k.isDamaged:
+			s.env.Probe("replica.checkpoint_damaged")
+			s.env.Logger().Warn("checkpoint is damaged and will be written again", "error", err)
+			k.isDamaged, s.checkpointFailure = true, deviceFailure{}
+		}
+	})
+}
+
+// verifyCheckpoint returns an error that wraps durablefs.ErrReadFailed unless it is damage.
+func verifyCheckpoint(fs vfs.FS, path string, expectedHash uint64) error {
+	payload, err := recordlog.ReadCheckpoint(durablefs.DeviceFS{FS: fs}, path)
+	switch {
+	case err == nil && xxhash.Sum64(payload) != expectedHash:
+		return errOldCheckpoint
+	case err == nil || errors.Is(err, recordlog.ErrDamaged) || durablefs.IsMissingData(err):
+		return err
+	default:
+		return durablefs.NewReadFailure(err)
+	}
+}
