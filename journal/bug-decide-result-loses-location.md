@@ -3,17 +3,18 @@
 **Found by** an independent tester (a model), decision engine; for repeated keys, by the developers.
 
 **How it showed.** A result had a time in `Europe/Berlin`. A forwarded call, a resent one and a repeated key returned it with a fixed offset, so that `AddDate` was an hour off.
-Pointers lost their identity in the same way, and `omitempty` turned an empty slice into nil.
 
-**Cause.** The check of the stored JSON compared content only, and every answer from a receipt used that JSON.
+**Cause.** The check of the stored JSON took a time as its instant, and every answer from a receipt used that JSON.
 
-**Fix.** The JSON is still stored, since only that survives a deploy. The receipt of a result that it does not reproduce has another command hash (`internal/decide/receipt.go`).
-The executor then replays the command, and returns the computed value if that encodes to the stored bytes. A call whose own append was resent uses that run's result, so the loss of a gateway replays nothing.
+**Fix.** If the JSON loses a location, a second JSON value after it names the locations (`client/decide/stored_locations.go`). Earlier releases read only the first.
+A result whose times even that does not reproduce is not stored, and is computed again. A call whose own append was resent returns that run's result, with its addresses.
 
-Storing the names of the locations was the alternative. It needs an envelope around the JSON that earlier releases cannot read, and does not help pointers.
+**A first fix failed.** It marked each result with such a time or with a pointer, and replayed the command for a repeated key, which also kept the identity of pointers.
+An independent tester (a model) found that each repetition then read its item's whole history: 297 of 300 reached their deadline of 10 s on a show with 200,000 events. It also could not help after a deploy.
 
-**What remains.** Once the rules give another result, the original value no longer exists, and the answer is the decoded JSON. So it is for a receipt of an earlier release.
+**What remains.** A stored result has content and no addresses, so its pointers and locations are new objects. A receipt of an earlier release has no locations.
 
-**Tests.** `TestRepeatedKeyReturnsWhatJSONOmits`, `TestResentCommandKeepsLocationOfResult` and `TestForwardedCommandKeepsLocationOfResult` in `client/decide`.
+**Tests.** `TestRepeatedKeyKeepsLocationsWithoutAReplay`, `TestResentCommandKeepsLocationOfResult` and `TestForwardedCommandKeepsLocationOfResult` in `client/decide`.
 
-**Cost.** Repeating the key of such a result reads its items from the last checkpoint, or from the start. An earlier release treats the new hash as another command's, and compares the events. Not measured.
+**Cost.** Such a result is decoded up to twice when it is stored; not measured. Its receipt is longer and is no single JSON value, so the HTTP API shows it as bytes.
+A process without that location in its time zone database gets `ErrResultUnavailable`.

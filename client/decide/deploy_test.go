@@ -114,7 +114,7 @@ func requireOriginalPositions[Result any](t *testing.T, outcome decide.Outcome[R
 }
 
 func TestRepeatedKeyAfterDeploy(t *testing.T) {
-	c, original := tagstoretest.Start(t).Client, order{Seat: "A1", TraceID: "first", OrderedAt: time.Now()}
+	c, original := tagstoretest.Start(t).Client, order{Seat: "A1", TraceID: "first", OrderedAt: time.Now().UTC()}
 	charge := func(fee int) func(order) invoice { return func(o order) invoice { return invoice{fee, o.OrderedAt} } }
 	for _, step := range []struct {
 		name, format string
@@ -142,7 +142,7 @@ func TestRepeatedKeyAfterDeploy(t *testing.T) {
 			OrderedAt             time.Time
 		}
 		handle := registerRule(t, c, newWeightedCount(1), func(extendedOrder, int) ([]dcb.Event, invoice) { return newEvents("v3", nil), invoice{} })
-		outcome, err := handle.DecideWithKey(t.Context(), "order", extendedOrder{"", "A1", "first", original.OrderedAt.Round(0)})
+		outcome, err := handle.DecideWithKey(t.Context(), "order", extendedOrder{"", "A1", "first", original.OrderedAt.UTC()})
 		require.NoError(t, err)
 		require.Equal(t, 2, outcome.Result.Fee)
 	})

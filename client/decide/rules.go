@@ -34,7 +34,7 @@ type rules struct {
 	commandCodec, resultCodec Codec[any]
 	// replyCodec carries the result of a forwarded command, which resultCodec stores.
 	replyCodec         Codec[any]
-	isEncodingLossy    func(result any, data []byte) bool
+	hasResultCodec     bool
 	hashUnstoredResult func(result any) uint64
 	counters           counters
 	guard              stateGuard
@@ -54,7 +54,7 @@ func eraseDecider[Command, Result any](decider Decider[Command, Result], options
 		commandCodec:       newCommandCodec(decider.CommandCodec),
 		resultCodec:        eraseCodec(decider.ResultCodec, newResultCodec[Result]()),
 		replyCodec:         newReplyCodec(decider.ResultCodec),
-		isEncodingLossy:    newLossTest(decider.ResultCodec),
+		hasResultCodec:     decider.ResultCodec.isComplete(),
 		hashUnstoredResult: hashUnstoredResult[Result],
 		hashResult: func(result any) uint64 {
 			*hashedResult = castValue[Result](result)
@@ -184,7 +184,7 @@ func (r *rules) Decide(run *core.Run) {
 	}
 	if len(run.Events) > 0 && run.Err == nil {
 		if data, err := r.resultCodec.Encode(run.Result); err == nil {
-			run.EncodedResult, run.IsEncodingLossy = data, r.isEncodingLossy(run.Result, data)
+			run.EncodedResult = data
 		} else {
 			run.ResultHash = r.hashUnstoredResult(run.Result)
 		}
@@ -227,6 +227,11 @@ func (r *rules) deliverAnswer(command *core.Command) {
 
 // decodeStoredAnswer sets the result and the error of an answer from a receipt.
 func (r *rules) decodeStoredAnswer(key string, answer *core.Answer) {
+	// The result of the call's own run also has its addresses. A custom codec may omit more, in which the runs can differ.
+	if answer.Result != nil && !r.hasResultCodec {
+		return
+	}
+	answer.Result = nil
 	err := errors.New("ResultCodec could not encode it within dcb.MaxResultBytes")
 	if answer.EncodedResult != nil {
 		if answer.Result, err = r.resultCodec.Decode(answer.EncodedResult); err != nil {

@@ -14,8 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-// A result is stored as JSON, which later releases can read, if that keeps its content. JSON omits the location of a
-// time, the address of a pointer, and sometimes whether an empty slice is nil. The executor computes such a result again.
+// A result is stored as JSON, which later releases can read, if that keeps its content. The locations of its times follow the JSON (stored_locations.go).
 
 func pointsToPackageLevel[T any](value T) bool {
 	c := cloner{policy: copyAllPointers, copies: map[reference]reflect.Value{}}
@@ -26,40 +25,42 @@ func pointsToPackageLevel[T any](value T) bool {
 // newResultCodec is for stored results. Its Encode fails unless its Decode returns the same content.
 func newResultCodec[T any]() Codec[T] {
 	isPlain := isPlainJSON(reflect.TypeFor[T](), 0)
-	return Codec[T]{Decode: decodeStoredJSON[T], Encode: func(value T) ([]byte, error) {
+	hasNoTime := isPlain && !hasTime(reflect.TypeFor[T]())
+	return Codec[T]{Decode: decodeStoredResult[T], Encode: func(value T) ([]byte, error) {
 		data, err := json.Marshal(value)
 		// JSON replaces invalid UTF-8.
-		if err != nil || isPlain && !bytes.Contains(data, []byte(`\ufffd`)) && !bytes.ContainsRune(data, utf8.RuneError) {
+		isExact := isPlain && !bytes.Contains(data, []byte(`\ufffd`)) && !bytes.ContainsRune(data, utf8.RuneError)
+		if err != nil || isExact && hasNoTime {
 			return data, err
 		}
-		if decoded, err := decodeStoredJSON[T](data); err != nil || !hasSameContent(decoded, value) || pointsToPackageLevel(value) {
-			return nil, fmt.Errorf("a JSON round trip changes this value of type %T", value)
-		}
-		return data, nil
+		return verifyJSON(value, data, isExact)
 	}}
 }
 
-func hasSameContent[T any](first, second T) bool {
-	return reflect.DeepEqual(first, second) ||
-		hashWith(&valueHasher{ignoresRepresentation: true}, &first) == hashWith(&valueHasher{ignoresRepresentation: true}, &second)
+// verifyJSON returns the stored form of value, whose JSON is data. isExact says that data omits nothing but locations.
+func verifyJSON[T any](value T, data []byte, isExact bool) ([]byte, error) {
+	h := valueHasher{ignoresEmptiness: true}
+	expectedHash := hashWith(&h, &value)
+	isReproduced := func() bool {
+		decoded, err := decodeStoredResult[T](data)
+		return err == nil && (hashWith(&valueHasher{ignoresEmptiness: true}, &decoded) == expectedHash || reflect.DeepEqual(decoded, value)) && !pointsToPackageLevel(value)
+	}
+	if isExact && len(h.zonedTimes) == 0 || isReproduced() {
+		return data, nil
+	}
+	if data = appendLocations(data, h.zonedTimes); len(h.zonedTimes) > 0 && isReproduced() {
+		return data, nil
+	}
+	return nil, fmt.Errorf("a JSON round trip changes this value of type %T", value)
 }
 
-// newLossTest returns a function that sets core.Run.IsEncodingLossy, for a result and its encoding. A custom codec defines what is exact.
-func newLossTest[T any](custom Codec[T]) func(result any, data []byte) bool {
-	isPlain := isPlainJSON(reflect.TypeFor[T](), 0)
-	if custom.isComplete() || isPlain && !hasTime(reflect.TypeFor[T]()) {
-		return func(any, []byte) bool { return false }
+func decodeStoredResult[T any](data []byte) (T, error) {
+	data, locations, _ := bytes.Cut(data, []byte(locationsSeparator))
+	value, err := decodeStoredJSON[T](data)
+	if err == nil && len(locations) > 0 {
+		err = restoreLocations(reflect.ValueOf(&value).Elem(), locations)
 	}
-	decode := eraseCodec(custom, newResultCodec[T]()).Decode
-	return func(result any, data []byte) bool {
-		var h valueHasher
-		hash := hashWith(&h, new(castValue[T](result)))
-		if h.hasIdentity || isPlain {
-			return h.hasIdentity
-		}
-		decoded, err := decode(data)
-		return err != nil || hashValue(castValue[T](decoded)) != hash
-	}
+	return value, err
 }
 
 // hasTime takes a type for which isPlainJSON holds.

@@ -1,6 +1,7 @@
 package decide_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"testing"
@@ -43,53 +44,59 @@ func connectToDuplicatingStore(t *testing.T) *client.Client {
 }
 
 type booking struct {
-	Number int
-	Start  time.Time
-	Tier   *string
-	Extras []string `json:",omitempty"`
+	Start    time.Time
+	Entry    *time.Time
+	Stops    []time.Time
+	Closings map[time.Time]time.Time
 }
 
-func TestRepeatedKeyReturnsWhatJSONOmits(t *testing.T) {
-	winter, tier := time.Date(2030, time.January, 5, 20, 0, 0, 0, time.UTC), new("gold")
-	for name, template := range map[string]booking{
-		"Location":       {Start: winter.In(loadLocation(t, "America/Chicago"))},
-		"LocationAtZero": {Start: winter.In(loadLocation(t, "Europe/Lisbon"))},
-		"Pointer":        {Tier: tier},
-		"EmptySlice":     {Extras: []string{}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			handle := registerCounter(t, tagstoretest.Start(t).Client, func(_ string, count int) booking {
-				result := template
-				result.Number = count
-				return result
-			})
-			for _, traceID := range []string{"first", "first", "second"} {
-				outcome, err := handle.DecideWithKey(t.Context(), "booking", traceID)
-				require.NoError(t, err)
-				requireOriginalPositions(t, outcome)
-				require.Equal(t, template, outcome.Result)
-				require.True(t, template.Tier == outcome.Result.Tier)
-			}
-		})
+// describeTimes shows each time in its zone, and again half a year later.
+func (b booking) describeTimes() (descriptions []string) {
+	times := append([]time.Time{b.Start, *b.Entry}, b.Stops...)
+	for key, element := range b.Closings {
+		times = append(times, key, element)
 	}
+	for _, instant := range times {
+		descriptions = append(descriptions, fmt.Sprint(instant, instant.AddDate(0, 6, 0)))
+	}
+	return descriptions
 }
 
-func TestRepeatedKeyReturnsStoredJSONAfterRulesChange(t *testing.T) {
-	c, start := tagstoretest.Start(t).Client, time.Unix(1e9, 0).In(loadLocation(t, "America/Chicago"))
+func TestRepeatedKeyKeepsLocationsWithoutAReplay(t *testing.T) {
+	winter, chicago := time.Date(2030, time.January, 5, 20, 0, 0, 0, time.UTC), loadLocation(t, "America/Chicago")
+	original := booking{
+		Start: winter.In(chicago), Entry: new(winter.Add(-time.Hour).In(loadLocation(t, "Europe/Lisbon"))),
+		Stops:    []time.Time{winter, winter.In(time.FixedZone("CET", 3600)), winter.In(time.FixedZone("", 1800)), winter.AddDate(0, 7, 0).In(chicago)},
+		Closings: map[time.Time]time.Time{winter.Add(time.Hour).In(chicago): winter.Add(2 * time.Hour).Local()},
+	}
+	c := tagstoretest.Start(t).Client
+	// The second and third releases could not compute the result again.
 	for _, getResult := range []func(string, int) booking{
-		func(string, int) booking { return booking{Number: 7, Start: start} },
-		func(string, int) booking { return booking{Number: 8, Start: start} },
+		func(string, int) booking { return original },
+		func(string, int) booking { return booking{} },
 		func(string, int) booking { panic("the rule now fails") },
 	} {
 		outcome, err := registerCounter(t, c, getResult).DecideWithKey(t.Context(), "booking", "")
 		require.NoError(t, err)
-		require.Equal(t, 7, outcome.Result.Number)
-		require.True(t, start.Equal(outcome.Result.Start))
+		require.Equal(t, original.describeTimes(), outcome.Result.describeTimes())
+		require.Equal(t, 1, outcome.ExecutionCount, "a replay would read the item's history for each repetition")
 	}
-	failingFold := decide.NewFold(func(int, *dcb.Event) int { panic("the fold now fails") })
-	outcome, err := registerRule(t, c, failingFold, func(string, int) ([]dcb.Event, booking) { return nil, booking{} }).DecideWithKey(t.Context(), "booking", "")
+	status, err := c.LookupKey(t.Context(), dcb.KeyRequest{IdempotencyKey: "booking"})
 	require.NoError(t, err)
-	require.Equal(t, 7, outcome.Result.Number)
+	var decoded booking
+	require.NoError(t, json.NewDecoder(bytes.NewReader(status.Receipt.Result)).Decode(&decoded), "earlier releases read a receipt in this way")
+	require.True(t, original.Start.Equal(decoded.Start))
+}
+
+func TestTimesThatTheStoredLocationsCannotTellApartAreComputedAgain(t *testing.T) {
+	instant := time.Unix(1e9, 0)
+	original := [2]time.Time{instant.In(loadLocation(t, "Europe/Berlin")), instant.In(loadLocation(t, "Africa/Johannesburg"))}
+	handle := registerCounter(t, tagstoretest.Start(t).Client, func(string, int) [2]time.Time { return original })
+	for range 2 {
+		outcome, err := handle.DecideWithKey(t.Context(), "booking", "")
+		require.NoError(t, err)
+		require.Equal(t, original, outcome.Result)
+	}
 }
 
 func TestResentCommandKeepsLocationOfResult(t *testing.T) {
@@ -109,7 +116,7 @@ func TestForwardedCommandKeepsLocationOfResult(t *testing.T) {
 	for index := 0; handles[0].Stages().Transit.Count+handles[1].Stages().Transit.Count < 3; index++ {
 		outcome, err := handles[index%2].Decide(t.Context(), "")
 		require.NoError(t, err)
-		require.Same(t, start.Location(), outcome.Result.Location())
+		require.Equal(t, start.AddDate(0, 6, 0).String(), outcome.Result.AddDate(0, 6, 0).String())
 	}
 }
 

@@ -21,12 +21,9 @@ func hashCommand[Command any](deciderName string, command *Command) uint64 {
 	return combineHashes(xxhash.Sum64String(deciderName), hashTarget(command)) | core.HasResultBit
 }
 
-// hashValue hashes value, unexported fields included. Receipts store it, so it must not change. It ignores
+// hashTarget hashes *value, unexported fields included. Receipts store it, so it must not change. It ignores
 // the order of fields and those with zero values, which lets a deploy add one, and the monotonic reading of a time.Time.
 // A value with a cycle, function or channel gets a random hash, which equals no other.
-func hashValue[T any](value T) uint64 { return hashTarget(&value) }
-
-// hashTarget is hashValue without a copy.
 func hashTarget[T any](value *T) uint64 { return hashWith(&valueHasher{}, value) }
 
 func hashWith[T any](h *valueHasher, value *T) uint64 {
@@ -65,12 +62,12 @@ func listContentFields(t reflect.Type) (fields []contentField) {
 
 type valueHasher struct {
 	hasFailed bool
-	// ignoresRepresentation hashes a time.Time as its instant, and an empty slice or map as nil.
-	ignoresRepresentation bool
+	// ignoresEmptiness hashes an empty slice or map as nil.
+	ignoresEmptiness bool
 	// failsAtSharedMemory is for a value that may point to an object of the process, whose content is no part of it.
 	failsAtSharedMemory bool
-	// hasIdentity is set by a pointer, other than to the digits of a number, and by a time.Time outside UTC.
-	hasIdentity bool
+	// zonedTimes collects the times outside UTC.
+	zonedTimes []time.Time
 }
 
 // hashValue requires an addressable value.
@@ -90,7 +87,7 @@ func (h *valueHasher) hashValue(value reflect.Value, depth int) (hash uint64) {
 		return math.Float64bits(value.Float())
 	case value.Type() == timeType:
 		return h.hashTime(castValue[*time.Time](value.Addr().Interface()))
-	case (kind == reflect.Slice || kind == reflect.Map) && value.Len() == 0 && !h.ignoresRepresentation:
+	case (kind == reflect.Slice || kind == reflect.Map) && value.Len() == 0 && !h.ignoresEmptiness:
 		return 1
 	default:
 		return h.hashComposite(value, depth+1)
@@ -101,19 +98,17 @@ func (h *valueHasher) hashValue(value reflect.Value, depth int) (hash uint64) {
 func (h *valueHasher) hashTime(instant *time.Time) uint64 {
 	hash := combineHashes(uint64(instant.Unix()), uint64(instant.Nanosecond()))
 	name, offset := instant.Zone()
-	if isUTC := offset == 0 && (name == "UTC" || name == ""); isUTC || h.ignoresRepresentation {
+	if isUTC := offset == 0 && (name == "UTC" || name == ""); isUTC {
 		return hash
 	}
-	h.hasIdentity = true
+	h.zonedTimes = append(h.zonedTimes, *instant)
 	return combineHashes(hash, xxhash.Sum64String(instant.Location().String())+uint64(offset))
 }
 
 func (h *valueHasher) hashComposite(value reflect.Value, depth int) (hash uint64) {
 	switch value.Kind() {
 	case reflect.Pointer:
-		target := value.Type().Elem()
-		h.hasFailed = h.failsAtSharedMemory && (value.Type() == locationType || isSynchronized(target))
-		h.hasIdentity = h.hasIdentity || target.PkgPath() != "math/big"
+		h.hasFailed = h.failsAtSharedMemory && (value.Type() == locationType || isSynchronized(value.Type().Elem()))
 		return combineHashes(1, h.hashValue(value.Elem(), depth))
 	case reflect.Interface:
 		return combineHashes(xxhash.Sum64String(value.Elem().Type().String()), h.hashValue(copyValue(value.Elem()), depth))

@@ -20,7 +20,7 @@ type hashedCommand struct {
 
 func newHashedCommand() hashedCommand {
 	return hashedCommand{
-		ID: "order", Show: "show:1", Count: -2, At: time.Unix(5, 6), Data: []byte{1}, Prices: map[string]float64{"a": 1.5, "b": 0},
+		ID: "order", Show: "show:1", Count: -2, At: time.Unix(5, 6).UTC(), Data: []byte{1}, Prices: map[string]float64{"a": 1.5, "b": 0},
 		Next: &hashedCommand{}, Detail: uint8(1), flags: []bool{false, true},
 	}
 }

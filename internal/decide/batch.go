@@ -46,8 +46,6 @@ type Run struct {
 	Result any
 	// EncodedResult is the stored form of Result, or nil if it has none. A refusal needs none.
 	EncodedResult []byte
-	// IsEncodingLossy is set if EncodedResult has the content of Result, but decodes to a value that a program can tell from it.
-	IsEncodingLossy bool
 	// ResultHash identifies a Result without EncodedResult. It is 0 if there is no such hash.
 	ResultHash uint64
 	Err        error

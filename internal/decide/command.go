@@ -145,8 +145,8 @@ const (
 	Committed
 	// Refused has Result, and Err if the decider returned one or a limit was exceeded.
 	Refused
-	// Repeated is the answer to a command that has committed before. It has only
-	// EncodedResult, which another release may have written, or nil if none was stored.
+	// Repeated is the answer to a command that has committed before. It has EncodedResult, which another release
+	// may have written, or nil if none was stored. It also has Result if a run of this call has given that encoding.
 	Repeated
 	// KeyReused is like Repeated, but the key has committed another command.
 	KeyReused

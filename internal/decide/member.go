@@ -180,7 +180,7 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 	case "", dcb.CodeIdempotencyKeyReused, dcb.CodeOutcomeUnknown:
 		// After a lease expiry, a duplicate may be this very append.
 		d.command.KeyMayBeUsed, d.command.MayHaveCommitted, d.needsLookup = true, true, true
-		d.recordUnconfirmedRun(m)
+		d.lastRun = &recordedRun{m.request.Receipt, m.result}
 		for _, in := range d.inputs {
 			in.entry.staleAt = e.clock
 		}

@@ -10,20 +10,16 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 )
 
-// Every append stores a receipt, from which a repetition of its key is answered. Its command hash has one of three forms:
+// Every append stores a receipt, from which a repetition of its key is answered. With a result, its command hash is Command.Hash.
+// Without one, it has the high half of that, and the low half of a hash of the result, without HasResultBit.
 //
-//	Result  Command hash
-//	exact   Command.Hash
-//	lossy   Command.getLossyHash
-//	none    the high half of Command.Hash, and the low half of a hash of the result, without HasResultBit
-//
-// Unless the receipt has the first form and this command's hash, the command is replayed: it runs on the log before
-// that append. Its events are resent with the used key, so that the store compares them, and its result is the answer if the receipt confirms it.
+// If the receipt has another command hash or no result, the command is replayed: it runs on the log before that append. Its events
+// are resent with the used key, so that the store compares them. Its result is the answer if none is stored and the receipt confirms it.
 
 // commandHalfMask selects the bits that identify the command in a receipt without a result.
 const commandHalfMask uint64 = 0xffffffff << 32
 
-// recordedRun is a run whose append may have committed.
+// recordedRun is a run whose result may be that of the key's commit.
 type recordedRun struct {
 	receipt dcb.Receipt
 	result  any
@@ -34,15 +30,13 @@ func combineHashes(first, second uint64) uint64 {
 	return xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(buffer[:0], first), second))
 }
 
-func (c *Command) getLossyHash() uint64 { return combineHashes(c.Hash, 0) | HasResultBit }
-
 // hasReceipt reports whether original has committed a command with the hash of c.
 func (c *Command) hasReceipt(original *dcb.KeyStatus) bool {
 	hash := original.Receipt.CommandHash
 	if hash&HasResultBit == 0 {
 		return hash != 0 && hash&commandHalfMask == c.Hash&commandHalfMask
 	}
-	return hash == c.Hash || hash == c.getLossyHash()
+	return hash == c.Hash
 }
 
 // hashCommandAndCode stands for a result without Run.ResultHash, which only the same code computes again from the same command.
@@ -51,37 +45,24 @@ func (e *Executor) hashCommandAndCode(d *decision) uint64 {
 }
 
 func (e *Executor) buildReceipt(d *decision, run *Run) dcb.Receipt {
-	switch {
-	case run.EncodedResult == nil || len(run.EncodedResult) > dcb.MaxResultBytes:
+	if run.EncodedResult == nil || len(run.EncodedResult) > dcb.MaxResultBytes {
 		resultHash := cmp.Or(run.ResultHash, e.hashCommandAndCode(d))
 		return dcb.Receipt{CommandHash: d.command.Hash&commandHalfMask | resultHash&^commandHalfMask&^HasResultBit}
-	case run.IsEncodingLossy:
-		return dcb.Receipt{Result: run.EncodedResult, CommandHash: d.command.getLossyHash()}
 	}
 	return dcb.Receipt{Result: run.EncodedResult, CommandHash: d.command.Hash}
-}
-
-// recordUnconfirmedRun saves the replay of d if m, whose reply names no new commit, has stored a lossy result.
-func (d *decision) recordUnconfirmedRun(m *Append) {
-	if m.request.Receipt.CommandHash == d.command.getLossyHash() {
-		d.lastRun = &recordedRun{m.request.Receipt, m.result}
-	}
-}
-
-// hasLossyResultOf reports whether the run has a lossy result whose encoding original has stored.
-func (r *recordedRun) hasLossyResultOf(c *Command, original *dcb.KeyStatus) bool {
-	return r != nil && r.receipt.CommandHash == c.getLossyHash() && original.Receipt.CommandHash&HasResultBit != 0 && bytes.Equal(r.receipt.Result, original.Receipt.Result)
 }
 
 // answerFromReceipt answers or replays d, whose key has committed original.
 func (e *Executor) answerFromReceipt(d *decision, original *dcb.KeyStatus) {
 	switch c, hash := d.command, original.Receipt.CommandHash; {
-	case hash == c.Hash || c.QueryError != nil && (hash&HasResultBit == 0 || c.hasReceipt(original)):
-		e.finishDecision(d, newStoredAnswer(Repeated, original))
+	case hash == c.Hash || c.QueryError != nil && hash&HasResultBit == 0:
+		answer := newStoredAnswer(Repeated, original)
+		if run := d.lastRun; run != nil && run.receipt.CommandHash == hash && bytes.Equal(run.receipt.Result, answer.EncodedResult) {
+			answer.Result = run.result
+		}
+		e.finishDecision(d, answer)
 	case c.QueryError != nil:
 		e.finishDecision(d, newStoredAnswer(KeyReused, original))
-	case c.hasReceipt(original) && d.lastRun.hasLossyResultOf(c, original):
-		e.finishDecision(d, newComputedAnswer(d.lastRun.result, original))
 	default:
 		// The command may also differ only in what becomes metadata.
 		e.startReplay(d, original)
@@ -93,12 +74,6 @@ func newStoredAnswer(verdict Verdict, original *dcb.KeyStatus) Answer {
 	if original.Receipt.CommandHash&HasResultBit != 0 {
 		answer.EncodedResult = append([]byte{}, original.Receipt.Result...)
 	}
-	return answer
-}
-
-func newComputedAnswer(result any, original *dcb.KeyStatus) Answer {
-	answer := newCommitAnswer(Committed, original.FirstPosition, original.LastPosition)
-	answer.Result = result
 	return answer
 }
 
@@ -114,8 +89,7 @@ func (e *Executor) startReplay(d *decision, original *dcb.KeyStatus) {
 // cannot commit them, and answers whether they equal the committed ones.
 func (e *Executor) verifyReplay(d *decision, run *Run) {
 	d.lastRun = &recordedRun{e.buildReceipt(d, run), run.Result}
-	if len(run.Events) == 0 || d.original.Receipt.CommandHash == d.command.getLossyHash() {
-		// The command hash of a receipt with a result needs no comparison of the events.
+	if len(run.Events) == 0 {
 		e.answerReplay(d, false)
 		return
 	}
@@ -138,8 +112,10 @@ func (e *Executor) answerReplay(d *decision, hasSameEvents bool) {
 	switch {
 	case !hasSameEvents && !d.command.hasReceipt(original):
 		e.finishDecision(d, newStoredAnswer(KeyReused, original))
-	case hasSameEvents && confirmsResult || run.hasLossyResultOf(d.command, original):
-		e.finishDecision(d, newComputedAnswer(run.result, original))
+	case hasSameEvents && confirmsResult:
+		answer := newCommitAnswer(Committed, original.FirstPosition, original.LastPosition)
+		answer.Result = run.result
+		e.finishDecision(d, answer)
 	default:
 		e.finishDecision(d, newStoredAnswer(Repeated, original))
 	}
