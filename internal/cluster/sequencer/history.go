@@ -23,6 +23,13 @@ import (
 // maxLostEntryCount exceeds the entries that a recovery can lose: it is 3 years of 10,000 a second.
 const maxLostEntryCount = 1 << 40
 
+// A new history skips maxLostTermCount terms, and starts no lower than the Unix time in seconds,
+// up to maxClockTerm. Terms must stay below 2^32; see getNextGeneration.
+const (
+	maxLostTermCount = 1 << 20
+	maxClockTerm     = 3 << 30
+)
+
 // recoveryFileFormat names an empty file. It stays, since the applied state is not durable.
 const recoveryFileFormat = "forced-recovery-%016x"
 
@@ -59,8 +66,21 @@ func (s *Sequencer) recordRecoveries(recoveries protocol.Recoveries) bool {
 	return true
 }
 
-// proposeHistory requires that the member leads Raft and has applied its whole log.
-// The expiry of all leases ends the appends whose conditions belong to the previous history.
+// advanceHistory requires that the member leads Raft and has applied its whole log. It first moves to
+// a term beyond those of the lost history. A voter of that history may return, and would otherwise
+// win an election with the later last entry, and replace the commits of the new one.
+func (s *Sequencer) advanceHistory(term uint64) {
+	if s.historyTerm == 0 {
+		s.historyTerm = max(term+maxLostTermCount, uint64(min(max(s.env.WallTime().Unix(), 0), maxClockTerm)))
+	}
+	if term < s.historyTerm {
+		s.member.requestNewTerm(s.memberID, s.historyTerm-1)
+	} else {
+		s.proposeHistory()
+	}
+}
+
+// proposeHistory expires all leases, which ends the appends whose conditions belong to the previous history.
 func (s *Sequencer) proposeHistory() {
 	start := command{head: s.state.head, timestamp: s.env.WallTime().UnixMicro(), recoveries: s.pendingRecoveries}
 	for index := range s.state.leases {

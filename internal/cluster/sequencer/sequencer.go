@@ -59,6 +59,8 @@ type Sequencer struct {
 	fences   *peerFences
 	// pendingRecoveries are the known forced recoveries that the applied map lacks. Sent messages share its elements.
 	pendingRecoveries protocol.Recoveries
+	// historyTerm, unless 0, is the lowest term in which this member proposes their history.
+	historyTerm uint64
 
 	deferred   []deferredRequest
 	polls      feedPolls
@@ -225,9 +227,11 @@ func (s *Sequencer) updateLeadership() {
 	isApplied := s.state.applied == s.log.GetLastEntryID()
 	if s.pendingRecoveries = s.pendingRecoveries.Subtract(s.state.getRecoveries()); len(s.pendingRecoveries) > 0 {
 		if mayLead && isApplied {
-			s.proposeHistory()
+			s.advanceHistory(status.GetTerm())
 		}
 		mayLead = false
+	} else {
+		s.historyTerm = 0
 	}
 	if previous := s.leader; previous != nil && (!mayLead || previous.term != status.GetTerm() || previous.proposalDropped) {
 		s.leader = nil
