@@ -8,6 +8,6 @@
 
 **Fix.** Every call runs under the commands' retry loop. The head and the cluster ID come from `Backup.GetSourceState`.
 
-**Test.** `TestCommandsOutlastTheRetryTimeoutOfTheirClient`.
+**Test.** `TestCommandsOutlastTheRetryTimeoutOfTheirClient`, `TestKeyCheckOutlastsTheRetryTimeoutOfItsClient`.
 
 **Cost.** The commands need a cluster of the same release.

@@ -75,6 +75,8 @@ type pipelineCall struct {
 	metrics              *operationMetrics
 	request              *dcb.AppendRequest
 	origin               tagstorev1.PositionOrigin
+	// barePosition is backend.Call.BarePosition, also for the read of missed events.
+	barePosition uint64
 	// result gets page and err from the sender: callbacks run on the lane's
 	// goroutine, where converting events would delay other calls.
 	result tagstorev1.PipelineResult

@@ -22,7 +22,7 @@ func (t *Token) describeCaller() backend.Caller {
 }
 
 func (p *pipeline) collectLockRequest(call *pipelineCall, request *dcb.LockRequest) error {
-	_, err := call.admitRequest(lockRights, request)
+	err := call.admitRequest(lockRights, request)
 	if err == nil {
 		p.hasRequestedLocks = true
 		p.locks = append(p.locks, backend.LockCall{Client: &p.lockClient, Request: request, Done: func(grant dcb.LockGrant, err error) {
@@ -63,7 +63,7 @@ func (c *pipelineCall) finishLockRequest(request *dcb.LockRequest, grant dcb.Loc
 		return
 	}
 	// A lane's callback must not wait for that lane's input queue.
-	go c.pipeline.submitReads([]backend.ReadCall{{Request: missed, Done: func(page dcb.ReadPage, readError error) {
+	go c.pipeline.submitReads([]backend.ReadCall{{Request: missed, BarePosition: c.barePosition, Done: func(page dcb.ReadPage, readError error) {
 		if readError == nil {
 			c.page = &page
 		}

@@ -205,21 +205,21 @@ func (p *pipeline) admitCall(call *pipelineCall, decoded decodedCall) error {
 	}
 }
 
-func (c *pipelineCall) admitRequest(right Right, request interface{ Validate() error }) (barePosition uint64, err error) {
+func (c *pipelineCall) admitRequest(right Right, request interface{ Validate() error }) (err error) {
 	p := c.pipeline
 	isHistoryNamed := c.origin == tagstorev1.PositionOrigin_POSITION_ORIGIN_THIS_CLUSTER || c.origin == 0 && p.namesHistory
-	return p.server.admitPositions(p.caller, right, request, isHistoryNamed)
+	c.barePosition, err = p.server.admitPositions(p.caller, right, request, isHistoryNamed)
+	return err
 }
 
 func collectCall[Request interface{ Validate() error }, Result any](
 	call *pipelineCall, calls *[]backend.Call[Request, Result], right Right, request Request, done func(Result, error),
 ) error {
-	barePosition, err := call.admitRequest(right, request)
-	if err != nil {
+	if err := call.admitRequest(right, request); err != nil {
 		return err
 	}
 	p := call.pipeline
-	collected := backend.Call[Request, Result]{Request: request, Done: done, Caller: p.lockClient.Caller, Context: p.ctx, ReceivedAt: p.receivedAt, BarePosition: barePosition}
+	collected := backend.Call[Request, Result]{Request: request, Done: done, Caller: p.lockClient.Caller, Context: p.ctx, ReceivedAt: p.receivedAt, BarePosition: call.barePosition}
 	if call.deadlineMilliseconds != 0 {
 		if collected.Timeout = convertClock(call.deadlineMilliseconds) - p.now.Sub(p.clockOrigin); collected.Timeout <= 0 {
 			return backend.ErrCallEnded

@@ -17,7 +17,7 @@ func (c *pipelineCall) finishAppend(result dcb.AppendResult, err error) {
 		c.result.Append = c.appendResponse.SetResult(result)
 	} else if missed := getMissedRead(p.caller, c.request, err); missed != nil {
 		// A lane's callback must not wait for that lane's input queue.
-		go p.submitReads([]backend.ReadCall{{Request: missed, Done: func(page dcb.ReadPage, readError error) {
+		go p.submitReads([]backend.ReadCall{{Request: missed, BarePosition: c.barePosition, Done: func(page dcb.ReadPage, readError error) {
 			c.page = &page
 			c.enqueueResult(attachMissedEvents(err, page, readError))
 		}}})

@@ -37,3 +37,32 @@ func TestCommandsOutlastTheRetryTimeoutOfTheirClient(t *testing.T) {
 	restoreTestBackup(t, target.Store, path, RestoreOptions{})
 	require.NoError(t, commands.Wait())
 }
+
+func TestKeyCheckOutlastsTheRetryTimeoutOfItsClient(t *testing.T) {
+	const clientRetryTimeout = 100 * time.Millisecond
+	target := startRestartableNode(t)
+	appendShowEvents(t, target.Store, 1)
+	target.config.GRPCAddress = target.running.Info().GRPCAddress
+	store := connectStore(t, client.Config{Endpoints: []string{target.config.GRPCAddress}, RetryTimeout: clientRetryTimeout})
+	progressCount, stopped, finished := 0, make(chan error, 1), make(chan error, 1)
+	store.OnProgress = func(uint64, uint64) {
+		// The first report is of the file's validation, and the second precedes the key check.
+		if progressCount++; progressCount == 2 {
+			stopped <- target.running.Stop()
+		}
+	}
+	go func() {
+		_, err := importText(t, store, formatLines(keyedLine, 1, 1), ImportOptions{})
+		finished <- err
+	}()
+	select {
+	case err := <-stopped:
+		require.NoError(t, err)
+	case err := <-finished:
+		require.NotEmpty(t, stopped, "the import ended before its key check: %v", err)
+		finished <- err
+	}
+	time.Sleep(10 * clientRetryTimeout)
+	target.startNode()
+	require.NoError(t, <-finished)
+}
