@@ -31,12 +31,14 @@ type feedPoll struct {
 }
 
 func (s *Sequencer) handleFeedRequest(from protocol.Address, request *protocol.FeedRequest) {
+	if s.leader == nil && request.After > s.furthestPoll.position {
+		s.furthestPoll = polledPosition{from.Node, request.After}
+	}
 	switch {
 	case !s.isInRoster() || s.recovery != nil:
 		s.env.Send(from, &protocol.NotLeader{Leader: s.getLeaderHint()})
 	case request.After > s.state.head && s.leader != nil && s.hasOnlyVote():
-		// Only this voter can have published that position, so its disk is old.
-		s.stopOnlyVoter(fmt.Sprintf("%s has applied position %d", from.Node, request.After))
+		s.stopBehindReplica(polledPosition{from.Node, request.After})
 	case s.state.contradicts(request.Reached) && s.state.clusterMap.FindNode(from.Node) == nil && s.hasOnlyVote():
 		// The sender joined after the copy of this disk was taken, and may belong to a cluster with other voters.
 		s.stopOnlyVoter(fmt.Sprintf("%s, which is not in its map, has applied other commits", from.Node))

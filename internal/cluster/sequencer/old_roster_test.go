@@ -188,3 +188,21 @@ func TestVoterAwaitsTheVotersOfAPendingRoster(t *testing.T) {
 	third.isolated = false
 	c.requireConvergedHead(5)
 }
+
+func TestOnlyVoterAnswersNothingOnceAReplicaHasPolledBeyondItsLog(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	voter := c.nodes[0]
+	c.commitEvents(2)
+	oldDisk := voter.copyDisk()
+	c.commitEvents(3)
+	c.startNode(voter, oldDisk)
+	callNode[*protocol.NotLeader](c, voter, buildFeedRequest(5))
+	for end := c.now + 2*time.Second; c.now < end && voter.env.Failure == nil; {
+		c.runRound()
+		voter.Step(clientAddress, &protocol.HeadRequest{})
+		voter.env.CompleteTasks()
+		voter.Flush()
+	}
+	require.Empty(t, takeReplies[*protocol.HeadReply](c))
+	requireStaysStopped(t, voter)
+}

@@ -142,6 +142,17 @@ func (s *Sequencer) admitLeaderMessage(from protocol.NodeID, message *raftpb.Mes
 	return true
 }
 
+// polledPosition is a position that node has applied.
+type polledPosition struct {
+	node     protocol.NodeID
+	position uint64
+}
+
+// stopBehindReplica takes a position beyond the head. Only this voter can have published it, so its disk is old.
+func (s *Sequencer) stopBehindReplica(polled polledPosition) {
+	s.stopOnlyVoter(fmt.Sprintf("%s has applied position %d", polled.node, polled.position))
+}
+
 // stopOnlyVoter ends a member that has led on an old disk. Its entries may have the IDs of
 // others in the true log, so it cannot catch up, and it must answer nothing more.
 func (s *Sequencer) stopOnlyVoter(evidence string) {

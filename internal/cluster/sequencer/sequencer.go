@@ -62,9 +62,11 @@ type Sequencer struct {
 	// historyTerm, unless 0, is the lowest term in which this member proposes their history.
 	historyTerm uint64
 
-	deferred   []deferredRequest
-	polls      feedPolls
-	durability durability
+	deferred []deferredRequest
+	polls    feedPolls
+	// furthestPoll is the highest position that a replica has named while this member did not lead.
+	furthestPoll polledPosition
+	durability   durability
 }
 
 type deferredRequest struct {
@@ -201,6 +203,10 @@ func (s *Sequencer) advanceMember() error {
 		return err
 	}
 	s.updateLeadership()
+	if s.leader != nil && s.furthestPoll.position > s.state.head && s.hasOnlyVote() {
+		s.stopBehindReplica(s.furthestPoll)
+		return nil
+	}
 	if s.leader != nil {
 		s.leader.submitPendingWork()
 		if err := s.member.processReady(); err != nil {
