@@ -16,7 +16,6 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/testing/localcluster"
 	"github.com/wildgate/tagstore/internal/testing/localcluster/clustertest"
-	"github.com/wildgate/tagstore/internal/testing/race"
 )
 
 const unlimited = math.MaxInt32
@@ -68,12 +67,7 @@ func testMechanisms(t *testing.T, cluster *localcluster.Cluster) {
 		t.Run(name, func(t *testing.T) {
 			s := newScenario(t, cluster, 3, options)
 			stop := s.startLoad(s.processes, s.newMixedCommand)
-			commitCount := int64(600)
-			if race.IsEnabled && options.DisableChains {
-				// Each commit then takes its own round trips through instrumented nodes.
-				commitCount = 150
-			}
-			s.waitForCommits(commitCount)
+			s.waitForCommits(600)
 			stop()
 			s.checkCalls()
 		})

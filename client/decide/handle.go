@@ -149,6 +149,8 @@ func (h *Handle[Command, Result]) startCall(c *call[Command, Result], key string
 	err := c.command.QueryError
 	if err == nil || key != "" {
 		err = h.driver.Submit(&c.command)
+	} else {
+		h.driver.RecordFailure(&c.command, err)
 	}
 	if err != nil {
 		c.command.Answer.Err = err

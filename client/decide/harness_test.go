@@ -17,9 +17,18 @@ import (
 	"github.com/wildgate/tagstore/client/decide"
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/testing/localcluster"
+	"github.com/wildgate/tagstore/internal/testing/race"
 )
 
-const testTimeout = 30 * time.Second
+var testTimeout = getTestTimeout()
+
+func getTestTimeout() time.Duration {
+	if race.IsEnabled {
+		// Without chains, each of 600 commits takes its own round trips through instrumented nodes.
+		return 3 * time.Minute
+	}
+	return 30 * time.Second
+}
 
 // trustingOptions make processes forward commands and exchange states.
 var trustingOptions = decide.Options{TrustsPeers: true}

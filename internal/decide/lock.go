@@ -13,6 +13,9 @@ import (
 // The appends in flight are no measure: they are few just after a cut, when a further one is most likely.
 const minLongChainLength = 64
 
+// A lock with fewer than minRemovalEntryCount entries keeps them all, and so their states.
+const minRemovalEntryCount = 16
+
 func (d *decision) hasLongChain() bool { return d.route.admittedCount >= minLongChainLength }
 
 // lockPolicy selects the items that an attempt locks.
@@ -102,7 +105,10 @@ func (e *Executor) chooseLocks(d *decision) {
 
 func (e *Executor) addLock(d *decision, in *input, name dcb.LockName) {
 	l := d.chain.locker.openLock(name)
-	if !slices.Contains(l.entries, in.entry) {
+	if in.entry.lockCount == 0 || !slices.Contains(l.entries, in.entry) {
+		if len(l.entries) >= max(minRemovalEntryCount, 2*l.retainedEntryCount) {
+			e.removeUnusedEntries(l)
+		}
 		l.entries = append(l.entries, in.entry)
 		in.entry.pinCount++
 		in.entry.lockCount++
@@ -113,6 +119,19 @@ func (e *Executor) addLock(d *decision, in *input, name dcb.LockName) {
 	l.needsCommittedNote = l.needsCommittedNote || d.lockPolicy != lockWritten
 	l.servesLongChain = l.servesLongChain || d.hasLongChain()
 	in.lock, d.locks = l, append(d.locks, l)
+}
+
+// removeUnusedEntries bounds a lock that stays busy with ever new items, such as one per customer of a promo code.
+func (e *Executor) removeUnusedEntries(l *lock) {
+	l.entries = slices.DeleteFunc(l.entries, func(item *entry) bool {
+		isUnused := item.pinCount == item.lockCount
+		if isUnused {
+			e.items.dropUnusedHandoff(item)
+			e.unpinLockEntry(item)
+		}
+		return isUnused
+	})
+	l.retainedEntryCount = len(l.entries)
 }
 
 // acquireLocks loads the inputs of d once it uses all its locks.
@@ -255,7 +274,11 @@ func (e *Executor) sendRelease(l *lock) {
 
 func (e *Executor) unpinEntries(l *lock) {
 	for _, item := range l.entries {
-		item.lockCount--
-		e.items.cache.unpinEntry(item)
+		e.unpinLockEntry(item)
 	}
+}
+
+func (e *Executor) unpinLockEntry(item *entry) {
+	item.lockCount--
+	e.items.cache.unpinEntry(item)
 }

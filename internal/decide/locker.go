@@ -50,8 +50,9 @@ type lock struct {
 	interestCount, userCount int
 	// waiters are examined at the next grant. They may include finished decisions.
 	waiters []*decision
-	// entries are the items for which decisions have needed the lock.
-	entries []*entry
+	// entries are the items for which decisions have needed the lock. retainedEntryCount of them were in use at the last removal of the others.
+	entries            []*entry
+	retainedEntryCount int
 	// acquisition is the last request. grantedAt is the stamp of its reply.
 	acquisition *Acquisition
 	grantedAt   uint64

@@ -96,6 +96,11 @@ func Start(config Config) *Driver {
 	return d
 }
 
+// RecordFailure counts, for status, a call that has failed without Submit.
+func (d *Driver) RecordFailure(command *core.Command, err error) {
+	d.monitor.recordAnswer(command, core.Failed, err)
+}
+
 // Submit starts command, which then reaches Config.DeliverAnswer exactly once, unless Submit fails.
 func (d *Driver) Submit(command *core.Command) (err error) {
 	command.ArrivedAt = d.getTime()

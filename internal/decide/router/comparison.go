@@ -41,6 +41,8 @@ type Check struct {
 	Command *decide.Command
 	// The host sets OutcomeHash from States, or from the initial states if that is empty. It leaves 0 if the run fails.
 	decide.Witness
+	// The host sets IsSkipped if it cannot run the command, such as one that refers to objects of another process. That says nothing about the rules.
+	IsSkipped bool
 }
 
 // comparer compares the rules of this member with those of the others.
@@ -80,7 +82,9 @@ func (c *comparer) encodeTrials(q *trialQueue) []byte {
 	}
 	var batch tagstorev1.CommandBatch
 	for i, id := range ids {
-		batch.Trials = append(batch.Trials, &tagstorev1.Trial{CommandId: id, OutcomeHash: checks[i].OutcomeHash})
+		if !checks[i].IsSkipped {
+			batch.Trials = append(batch.Trials, &tagstorev1.Trial{CommandId: id, OutcomeHash: checks[i].OutcomeHash})
+		}
 	}
 	encoded, _ := batch.MarshalVT() // It has only numbers.
 	return encoded
@@ -100,7 +104,7 @@ func (c *comparer) checkTrials(senderID uint64, batch *receivedBatch) {
 		}
 	}
 	if len(checks) > 0 && !c.isDifferent(senderID) && c.runChecks != nil && c.runChecks(checks) == nil &&
-		!slices.EqualFunc(checks, expected, func(check Check, hash uint64) bool { return check.OutcomeHash == hash }) {
+		!slices.EqualFunc(checks, expected, func(check Check, hash uint64) bool { return check.IsSkipped || check.OutcomeHash == hash }) {
 		c.recordDifference(senderID)
 	}
 	if c.isDifferent(senderID) {
@@ -120,7 +124,7 @@ func (c *comparer) checkReplies(replies []receivedReply) {
 	checks := c.checks[:0]
 	for i := range replies {
 		if reply := &replies[i]; hasWitness(reply) {
-			checks = append(checks, Check{reply.command, decide.Witness{States: reply.message.WitnessStates}})
+			checks = append(checks, Check{Command: reply.command, Witness: decide.Witness{States: reply.message.WitnessStates}})
 		}
 	}
 	if c.checks = checks; len(checks) == 0 || c.runChecks == nil {
@@ -135,7 +139,7 @@ func (c *comparer) checkReplies(replies []receivedReply) {
 		}
 		if err != nil {
 			reply.isAnswer = false
-		} else if checks[0].OutcomeHash != reply.message.OutcomeHash {
+		} else if !checks[0].IsSkipped && checks[0].OutcomeHash != reply.message.OutcomeHash {
 			c.recordDifference(reply.owner.memberID)
 			c.rejectReply(reply, checks[0])
 		}
@@ -148,7 +152,7 @@ func (c *comparer) rejectReply(reply *receivedReply, own Check) {
 		reply.isAnswer = false
 		return
 	}
-	repetitions := slices.Repeat([]Check{{own.Command, decide.Witness{States: own.States}}}, repetitionCount)
+	repetitions := slices.Repeat([]Check{{Command: own.Command, Witness: decide.Witness{States: own.States}}}, repetitionCount)
 	if c.runChecks(repetitions) == nil && slices.ContainsFunc(repetitions, func(other Check) bool { return other.OutcomeHash != own.OutcomeHash }) {
 		return
 	}

@@ -51,7 +51,9 @@ func (s *session) runChecks(checks []router.Check) error {
 	}
 	err := s.runSteps(&batch, steps)
 	for i := range checks {
+		// An exception is a result, so a run without one is a mismatch, or has lost a state.
 		checks[i].OutcomeHash = hashOutcome(&batch.Runs[i])
+		checks[i].IsSkipped = checks[i].OutcomeHash == 0
 	}
 	return err
 }

@@ -1,6 +1,10 @@
 package history
 
-import "github.com/wildgate/tagstore/dcb"
+import (
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+)
 
 // CommandKeyField is the metadata field in which each event of a decision must
 // carry the command's idempotency key. Two runs of one command may produce
@@ -100,7 +104,7 @@ func (c *checker) checkDecision(call *decisionCall, rule Rule) {
 	switch {
 	case call.Code != "":
 		c.report.OperationCounts["decision."+string(call.Code)]++
-		if !call.Code.IsTransient() && (call.Code != dcb.CodeFenced || len(c.commands[call.Key].calls) == 1) {
+		if !call.Code.IsTransient() && (call.Code != dcb.CodeFenced || !slices.ContainsFunc(c.commands[call.Key].calls, call.mayBeFencedBy)) {
 			c.addViolation(KindFalseRefusal, call, "a valid command failed with code %s", call.Code)
 		}
 	case call.Outcome.Committed:
@@ -110,6 +114,12 @@ func (c *checker) checkDecision(call *decisionCall, rule Rule) {
 		c.report.OperationCounts["decision.refused"]++
 		c.checkRefusedDecision(call, rule)
 	}
+}
+
+// mayBeFencedBy reports whether other can have refused the key of call in time to stop it. Even a call that
+// commits may have done so, in a run whose answer was lost, but a call that starts after that commit finds it.
+func (call *decisionCall) mayBeFencedBy(other *decisionCall) bool {
+	return other != call && other.Start <= call.End && (!other.Outcome.Committed || other.End >= call.Start)
 }
 
 func (c *checker) checkCommittedDecision(call *decisionCall) {

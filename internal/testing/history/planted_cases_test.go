@@ -223,6 +223,17 @@ var readCases = []plantedCase{
 }
 
 var decisionCases = []plantedCase{
+	{"fenced before any other call", KindFalseRefusal, func(s *script, isFaulty bool) {
+		if !isFaulty {
+			s.BeginDecision(s.advanceTime(), "first", "first")
+		}
+		s.BeginDecision(s.advanceTime(), "first", "first")(s.advanceTime(), Outcome{}, dcb.Errorf(dcb.CodeFenced, "the key was refused"))
+		s.answerDecision("first", s.storeDecision("first", 2))
+	}},
+	{"fenced after the commit", KindFalseRefusal, func(s *script, isFaulty bool) {
+		s.answerDecision("first", s.storeDecision("first", 2))
+		s.BeginDecision(s.advanceTime(), "first", "first")(s.advanceTime(), Outcome{}, dcb.Errorf(chooseValue(isFaulty, dcb.CodeUnavailable, dcb.CodeFenced), "the call failed"))
+	}},
 	{"decision on a stale state", KindDecisionReplay, func(s *script, isFaulty bool) {
 		s.answerDecision("first", s.storeDecision("first", chooseValue[uint64](isFaulty, 2, 1)))
 	}},
