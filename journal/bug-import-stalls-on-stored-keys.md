@@ -11,4 +11,4 @@ The same case then took 1.2 s, and the node wrote 1 MiB (one run, three nodes on
 
 **Test.** `TestImportSendsOnlyTheMissingAppends`.
 
-**Cost.** Two bytes of memory per append. Lines without a key are now looked up too, if the store is not empty.
+**Cost.** Three bytes of memory per append. Lines without a key are now looked up too, if the store is not empty.

@@ -6,8 +6,10 @@
 
 **Cause.** Each restore forked the history at the head, whether or not it had copied anything.
 
-**Fix.** A restore that finds all its events in a serving cluster changes no state. The manifest names its source, which tells an empty source from an empty target.
+**Fix.** The manifest names its source, and a restore into that changes no state. Without that field, the source is a cluster whose last event came from no restore or import.
 
-**Test.** `TestRestoreIntoTheSourceChangesNothing`, and the third case of `TestLastRestoreDecidesTheFork`.
+The first fix skipped every restore that had nothing to write. An independent tester (a model) found in its review that a plain restore then no longer corrected a mistaken `--complete`.
+
+**Test.** `TestRestoreIntoTheSourceChangesNothing`, `TestRestoreWithoutASourceIDForksOnlyACopy`, `TestLastRestoreDecidesTheFork`.
 
 **Cost.** A field in the manifest.

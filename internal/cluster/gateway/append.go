@@ -39,12 +39,12 @@ type appendOperation struct {
 	requiredCheckEnd uint64
 	// restored is zero except in a restore.
 	restored protocol.RestoredAppend
-	// isRestore makes metadata count when the key has committed.
+	// isRestore makes metadata and a command hash count when the key has committed.
 	isRestore bool
 	// keyStatus receives the answer of a fence, and is nil for an append; see key_lookup.go.
 	keyStatus *dcb.KeyStatus
 	// isKeyUsed is set while the record that holds the key is looked up; see used_key.go.
-	isKeyUsed bool
+	isKeyUsed, hasEqualDigest bool
 	// fence has a token if the caller sent none, and the call thus began at this gateway; see call_start.go.
 	fence     resend.Fence
 	arrivedAt time.Duration

@@ -15,12 +15,13 @@ import (
 
 // handleUsedKey takes the first position of the append that holds the key of a.
 func (g *Gateway) handleUsedKey(a *appendOperation, position uint64, hasEqualDigest bool) {
-	if hasEqualDigest && len(a.commit.Events) > 0 {
+	// An import tells the equal events of two files apart by their command hashes.
+	if hasEqualDigest && len(a.commit.Events) > 0 && (!a.isRestore || a.call.Request.Receipt.CommandHash == 0) {
 		g.acknowledgeAppend(a, position, true)
 		return
 	}
 	g.leaveCommitBatch(a)
-	a.isKeyUsed = true
+	a.isKeyUsed, a.hasEqualDigest = true, hasEqualDigest
 	g.requestSummary(a, a.commit.Key, position)
 }
 
@@ -52,7 +53,8 @@ func (a *appendOperation) handleSummary(g *Gateway, s *scan, summary *protocol.R
 	case a.keyStatus != nil:
 		*a.keyStatus = status
 		g.finishAppend(a, dcb.AppendResult{}, nil)
-	case !a.isRestore && a.stored.contentDigest == summary.ContentDigest:
+	case !a.isRestore && a.stored.contentDigest == summary.ContentDigest,
+		a.isRestore && a.hasEqualDigest && a.call.Request.Receipt.CommandHash == status.Receipt.CommandHash:
 		g.acknowledgeAppend(a, status.FirstPosition, true)
 	default:
 		g.finishAppend(a, dcb.AppendResult{}, dcb.NewKeyReusedError(a.call.Request.IdempotencyKey, status.FirstPosition, status.LastPosition))

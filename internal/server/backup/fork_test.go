@@ -84,6 +84,28 @@ func TestRestoreOfAnEmptyBackupForksAtZero(t *testing.T) {
 	target.requireLastBarePosition(0)
 }
 
+func TestImportOfAnEmptyExportForksAtZero(t *testing.T) {
+	target := startRestartableNode(t)
+	requireImport(t, target.Store, exportText(t, startStore(t), 0), ImportOptions{KeepsPositions: true}, Summary{})
+	target.requireLastBarePosition(0)
+}
+
+// The manifest of an earlier release does not name its source.
+func TestRestoreWithoutASourceIDForksOnlyACopy(t *testing.T) {
+	source, target, path := startRestartableNode(t), startRestartableNode(t), t.TempDir()
+	appendShowEvents(t, source.Store, 10)
+	writeTestBackup(t, source.Store, path)
+	d, err := openBackup(path, 0)
+	require.NoError(t, err)
+	d.ClusterID = ""
+	require.NoError(t, d.writeManifest())
+	restoreTestBackup(t, source.Store, path, RestoreOptions{})
+	source.requireNoFork()
+	restoreTestBackup(t, target.Store, path, RestoreOptions{IsComplete: true})
+	restoreTestBackup(t, target.Store, path, RestoreOptions{})
+	target.requireLastBarePosition(10)
+}
+
 func TestRestoreIntoTheSourceChangesNothing(t *testing.T) {
 	for _, eventCount := range []int{0, 10} {
 		source, path := startRestartableNode(t), t.TempDir()
@@ -113,7 +135,7 @@ func TestLastRestoreDecidesTheFork(t *testing.T) {
 	complete := RestoreOptions{IsComplete: true}
 	restoreTwice(RestoreOptions{}, longPath, complete).requireNoFork()
 	restoreTwice(RestoreOptions{}, shortPath, complete).requireNoFork()
-	restoreTwice(complete, shortPath, RestoreOptions{}).requireNoFork()
+	restoreTwice(complete, shortPath, RestoreOptions{}).requireLastBarePosition(10)
 	target := restoreTwice(RestoreOptions{}, longPath, RestoreOptions{})
 	require.NoError(t, target.running.Stop())
 	target.startNode()

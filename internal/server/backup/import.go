@@ -53,7 +53,7 @@ func (s *Store) ImportLines(ctx context.Context, input io.ReadSeeker, options Im
 		return Summary{}, abandonImport(ctx, write, err)
 	case err != nil:
 		return Summary{}, explainUnchangedStore(err)
-	case plan.newEventCount == 0 && !isResumed:
+	case plan.newEventCount == 0 && !isResumed && !file.isCopyOfEmptyStore(state.Head):
 		return Summary{SkippedCount: file.eventCount, Position: state.Head}, nil
 	case !options.IsOnline:
 		return s.importExclusively(ctx, write, plan)
@@ -64,6 +64,11 @@ func (s *Store) ImportLines(ctx context.Context, input io.ReadSeeker, options Im
 		summary.Position = state.GetHead()
 	}
 	return summary, err
+}
+
+// isCopyOfEmptyStore reports whether an import into a store that ends at head forks the history although it writes nothing.
+func (f *importFile) isCopyOfEmptyStore(head uint64) bool {
+	return f.options.KeepsPositions && f.eventCount == 0 && head == 0
 }
 
 func explainUnchangedStore(err error) error { return fmt.Errorf("%w; nothing was imported", err) }
@@ -83,7 +88,7 @@ func (s *Store) importExclusively(ctx context.Context, write *exclusiveWrite, pl
 	switch {
 	case err != nil:
 		return summary, abandonImport(ctx, write, err)
-	case file.options.KeepsPositions && file.firstPosition+file.eventCount-1 > write.state.ChangePosition:
+	case file.isCopyOfEmptyStore(write.state.Head), file.options.KeepsPositions && file.firstPosition+file.eventCount > write.state.ChangePosition+1:
 		err = write.endCopy(ctx, file.sharedPosition, false)
 	default:
 		err = write.endWrite(ctx)
@@ -138,6 +143,8 @@ func (p *importPlan) explainRefusal(acknowledgedCount uint64, refusal error) err
 		}
 		if dcb.GetCode(refusal) == dcb.CodeConflict {
 			refusal = fmt.Errorf(takenPositionFormat, parsed.Position)
+		} else if parsed.getAlternateKey() != "" {
+			refusal = errEqualEvent
 		}
 		return refuseLine(parsed, "%w; no later line was imported", refusal)
 	})

@@ -31,8 +31,7 @@ type importFile struct {
 	// isRepetition marks, by index, each append that equals an earlier one with its key.
 	isRepetition []bool
 	// firstUnkeyed is the first append without a key, or zero.
-	firstUnkeyed      parsedAppend
-	hasUnkeyedReceipt bool
+	firstUnkeyed parsedAppend
 	// eventsDigest covers all events and keys. digest also covers the positions,
 	// timestamps and receipts, and equals it if there are none. Neither depends on formatting.
 	eventsDigest, digest [sha256.Size]byte
@@ -78,13 +77,9 @@ func (f *importFile) addAppend(parsed parsedAppend) {
 	if f.options.KeepsPositions {
 		f.firstPosition, f.sharedPosition = cmp.Or(f.firstPosition, parsed.Position), selectEarlierFork(f.sharedPosition, parsed.export.SharedPosition)
 	}
-	if parsed.IdempotencyKey != "" {
-		return
-	}
-	if f.firstUnkeyed.storedAppend == nil {
+	if parsed.IdempotencyKey == "" && f.firstUnkeyed.storedAppend == nil {
 		f.firstUnkeyed = parsed
 	}
-	f.hasUnkeyedReceipt = f.hasUnkeyedReceipt || !parsed.ToDCB().Receipt.IsZero()
 }
 
 // encodeOrigin returns the fields of parsed that its record omits, or nil if it has none.

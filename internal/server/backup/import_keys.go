@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
+	"strings"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
@@ -14,67 +16,95 @@ import (
 
 // This file gives a key to each line that has none, so that no import repeats it.
 //
-// A content key names the event and its number among the equal events of the file, and the append's command hash
-// names the file. An import can thus tell its own lines from the equal ones of another file, whose
-// meaning only the user knows. A file key names the file and the append's index, and matches no other file.
+//	import:FILE:INDEX        A file key matches no line of another file.
+//	import:EVENT#NUMBER      A content key counts the equal events of a file. The append's command hash names the file.
+//	import:EVENT#NUMBER/FILE A qualified key replaces a content key that another file has, or may take.
+//
+// Content keys show an import the equal events of another file, whose meaning only the user knows.
 
-// keyAssigner sets the key of an append that has none. It must see each such append of a file once, in order.
-type keyAssigner func(parsed parsedAppend)
+var contentKeyPattern = regexp.MustCompile(`^import:[0-9a-f]{32}#[0-9]+$`)
 
-func newFileKeyAssigner(digest [sha256.Size]byte) keyAssigner {
-	return func(parsed parsedAppend) {
-		parsed.IdempotencyKey = fmt.Sprintf("import:%x:%d", digest[:16], parsed.index+1)
-	}
+func formatQualifier(fileID uint64) string { return fmt.Sprintf("/%016x", fileID) }
+
+// hasContentKey is also true of a line that an export has taken from an import.
+func (a *parsedAppend) hasContentKey() bool {
+	return a.CommandHash != 0 && contentKeyPattern.MatchString(a.IdempotencyKey)
 }
 
-func (f *importFile) newContentKeyAssigner() keyAssigner {
-	counts := map[[16]byte]uint64{}
-	return func(parsed parsedAppend) {
-		digest := sha256.Sum256(protocol.EncodeRecord("", parsed.ToDCB().Events))
-		content := [16]byte(digest[:])
-		counts[content]++
-		parsed.IdempotencyKey, parsed.CommandHash = fmt.Sprintf("import:%x#%d", content, counts[content]), binary.BigEndian.Uint64(f.digest[:])|1
+// getAlternateKey returns the qualified key for a content key, the reverse, or else "".
+func (a *parsedAppend) getAlternateKey() string {
+	if a.CommandHash == 0 || !strings.HasPrefix(a.IdempotencyKey, "import:") {
+		return ""
 	}
+	base, isQualified := strings.CutSuffix(a.IdempotencyKey, formatQualifier(a.CommandHash))
+	switch {
+	case !contentKeyPattern.MatchString(base):
+		return ""
+	case isQualified:
+		return base
+	}
+	return base + formatQualifier(a.CommandHash)
 }
 
-// keyScheme selects the keyAssigner of a file. The zero value has content keys.
-type keyScheme struct {
-	// fileDigest, if set, selects file keys.
-	fileDigest *[sha256.Size]byte
-}
-
-func (k keyScheme) newAssigner(f *importFile) keyAssigner {
-	if k.fileDigest != nil {
-		return newFileKeyAssigner(*k.fileDigest)
-	}
-	return f.newContentKeyAssigner()
-}
-
-// selectKeyScheme prefers the scheme with which the store has the file already.
-func (s *Store) selectKeyScheme(ctx context.Context, f *importFile) (keyScheme, error) {
-	contentKeys, fileKeys := keyScheme{}, keyScheme{fileDigest: &f.digest}
-	if f.firstUnkeyed.storedAppend == nil || f.options.KeepsPositions {
-		return fileKeys, nil // Positions identify the lines.
-	}
-	// The fourth release and earlier ones derived file keys from eventsDigest.
-	schemes := []keyScheme{fileKeys, {fileDigest: &f.eventsDigest}, contentKeys}
-	var candidates []*storedAppend
-	for _, scheme := range schemes {
-		candidate := f.firstUnkeyed
-		candidate.storedAppend = &storedAppend{Events: candidate.Events}
-		scheme.newAssigner(f)(candidate)
-		candidates = append(candidates, candidate.storedAppend)
-	}
-	for index, candidate := range candidates {
-		uses, err := s.findKeys(ctx, []*storedAppend{candidate})
-		if err != nil || uses[0].Position != 0 && uses[0].CommandHash == candidate.CommandHash {
-			return schemes[index], err
+// newKeyAssigner returns a function that must see each append without a key once, in order.
+// It assigns the file keys of fileDigest, or content keys if that is nil.
+func (f *importFile) newKeyAssigner(fileDigest *[sha256.Size]byte) func(parsedAppend) {
+	if fileDigest != nil {
+		return func(parsed parsedAppend) {
+			parsed.IdempotencyKey = fmt.Sprintf("import:%x:%d", fileDigest[:16], parsed.index+1)
 		}
 	}
-	if f.hasUnkeyedReceipt || f.options.EqualEvents == AppendEqualEvents {
-		return fileKeys, nil
+	counts, fileID := map[[16]byte]uint64{}, binary.BigEndian.Uint64(f.digest[:])|1
+	return func(parsed parsedAppend) {
+		request := parsed.ToDCB()
+		digest := sha256.Sum256(protocol.EncodeRecordWithReceipt("", request.Events, request.Receipt))
+		content := [16]byte(digest[:])
+		counts[content]++
+		if parsed.IdempotencyKey = fmt.Sprintf("import:%x#%d", content, counts[content]); request.Receipt.IsZero() {
+			parsed.CommandHash = fileID
+		} else {
+			parsed.IdempotencyKey += formatQualifier(fileID) // The line's own receipt must stay.
+		}
 	}
-	return contentKeys, nil
+}
+
+// selectFileDigest returns the argument of newKeyAssigner with which the store has the file already, if it does.
+func (s *Store) selectFileDigest(ctx context.Context, f *importFile) (*[sha256.Size]byte, error) {
+	if f.firstUnkeyed.storedAppend == nil || f.options.KeepsPositions {
+		return &f.digest, nil // Positions identify the lines.
+	}
+	// The fourth release and earlier ones derived file keys from eventsDigest.
+	for _, digest := range []*[sha256.Size]byte{&f.digest, &f.eventsDigest} {
+		first := f.firstUnkeyed
+		first.storedAppend = &storedAppend{Events: first.Events}
+		f.newKeyAssigner(digest)(first)
+		if uses, err := s.findKeys(ctx, []*storedAppend{first.storedAppend}); err != nil || uses[0].Position != 0 {
+			return digest, err
+		}
+	}
+	return nil, nil
+}
+
+// findOwnUses is findKeys, but returns the use of a line's alternate key if only that comes from the line's file.
+func (s *Store) findOwnUses(ctx context.Context, lines []parsedAppend, appends []*storedAppend) ([]*tagstorev1.KeyUse, error) {
+	uses, err := s.findKeys(ctx, appends)
+	if err != nil {
+		return nil, err
+	}
+	var alternates []*storedAppend
+	var indexes []int
+	for index, parsed := range lines {
+		if key := parsed.getAlternateKey(); key != "" && uses[index].CommandHash != parsed.CommandHash {
+			alternates, indexes = append(alternates, &storedAppend{IdempotencyKey: key, Events: parsed.Events, CommandHash: parsed.CommandHash}), append(indexes, index)
+		}
+	}
+	alternateUses, err := s.findKeys(ctx, alternates)
+	for number, use := range alternateUses {
+		if use.CommandHash == alternates[number].CommandHash {
+			uses[indexes[number]] = use
+		}
+	}
+	return uses, err
 }
 
 // findKeys returns the use of the key of each of appends, which must fit in a batch.

@@ -3,6 +3,8 @@ package backup
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
+	"errors"
 	"slices"
 
 	"github.com/wildgate/tagstore/client/projection"
@@ -13,19 +15,25 @@ import (
 
 const takenPositionFormat = "position %d holds another event"
 
+var errEqualEvent = errors.New("an import of another file has added an equal event, and neither line had an idempotencyKey; " +
+	"pass --equal-events " + SkipEqualEvents + " if such lines are the same events, or --equal-events " + AppendEqualEvents + " if they are new ones")
+
 // importPlan is the result of checking a file against a store.
 type importPlan struct {
 	file *importFile
-	keys keyScheme
+	// fileDigest is the argument of newKeyAssigner.
+	fileDigest *[sha256.Size]byte
 	// isNew marks, by index, the appends that the store lacks. Sending the others
 	// would be slow: each duplicate fails the rest of its stream's chain.
-	isNew         []bool
+	isNew []bool
+	// isQualified marks the new appends whose content key is replaced.
+	isQualified   []bool
 	newEventCount uint64
 }
 
 // visitAppends passes each append to visit, with a key.
 func (p *importPlan) visitAppends(visit func(parsedAppend) error) error {
-	assignKey := p.keys.newAssigner(p.file)
+	assignKey := p.file.newKeyAssigner(p.fileDigest)
 	return p.file.parseInput(func(parsed parsedAppend) error {
 		if parsed.hasDerivedKey = parsed.IdempotencyKey == ""; parsed.hasDerivedKey {
 			assignKey(parsed)
@@ -38,6 +46,9 @@ func (p *importPlan) visitNewAppends(visit func(parsedAppend) error) error {
 	return p.visitAppends(func(parsed parsedAppend) error {
 		if !p.isNew[parsed.index] {
 			return nil
+		}
+		if p.isQualified[parsed.index] {
+			parsed.IdempotencyKey = parsed.getAlternateKey()
 		}
 		return visit(parsed)
 	})
@@ -54,8 +65,9 @@ type importPlanner struct {
 
 // planImport fails with a lineError unless a store that ends at head can take every line. It also works during a restore.
 func (s *Store) planImport(ctx context.Context, file *importFile, head uint64) (plan *importPlan, err error) {
-	p := &importPlanner{importPlan: importPlan{file: file, isNew: make([]bool, len(file.isRepetition))}, store: s, head: head}
-	if p.keys, err = s.selectKeyScheme(ctx, file); err != nil {
+	count := len(file.isRepetition)
+	p := &importPlanner{importPlan: importPlan{file: file, isNew: make([]bool, count), isQualified: make([]bool, count)}, store: s, head: head}
+	if p.fileDigest, err = s.selectFileDigest(ctx, file); err != nil {
 		return nil, err
 	}
 	var open batch
@@ -92,7 +104,7 @@ func (p *importPlanner) checkBatch(ctx context.Context, lines []parsedAppend, ap
 	}
 	uses := slices.Repeat([]*tagstorev1.KeyUse{{}}, len(lines))
 	if p.head > 0 {
-		if uses, err = p.store.findKeys(ctx, appends); err != nil {
+		if uses, err = p.store.findOwnUses(ctx, lines, appends); err != nil {
 			return err
 		}
 	}
@@ -111,8 +123,12 @@ func (p *importPlanner) addNewAppend(parsed parsedAppend) {
 
 // checkMovableAppend checks an append to which the store assigns the position.
 func (p *importPlanner) checkMovableAppend(parsed parsedAppend, use *tagstorev1.KeyUse) error {
+	action, hasContentKey := p.file.options.EqualEvents, parsed.hasContentKey()
+	isOfOtherFile := hasContentKey && use.HasSameEvents && use.CommandHash != parsed.CommandHash
 	switch {
-	case use.Position == 0:
+	case use.Position == 0 || isOfOtherFile && action == AppendEqualEvents:
+		// Beside an online import, another one may take the key at any time.
+		p.isQualified[parsed.index] = isOfOtherFile || hasContentKey && action == AppendEqualEvents && p.file.options.IsOnline
 		p.isShifted = p.isShifted || p.file.options.IsOnline || parsed.linePosition != p.head+p.newEventCount+1
 		p.addNewAppend(parsed)
 		if p.isShifted && slices.ContainsFunc(parsed.Events, func(event *tagstorev1.Event) bool { return event.Type == projection.CheckpointType }) {
@@ -122,9 +138,8 @@ func (p *importPlanner) checkMovableAppend(parsed parsedAppend, use *tagstorev1.
 		return nil
 	case !use.HasSameEvents:
 		return refuseLine(parsed, "%w", dcb.Errorf(dcb.CodeIdempotencyKeyReused, "the store has idempotencyKey %q for other events, at position %d", parsed.IdempotencyKey, use.Position))
-	case parsed.hasDerivedKey && p.keys.fileDigest == nil && use.CommandHash != parsed.CommandHash && p.file.options.EqualEvents != SkipEqualEvents:
-		return refuseLine(parsed, "an import of another file has added an equal event at position %d, and the line has no idempotencyKey; "+
-			"pass --equal-events %s if such lines are the same events, or --equal-events %s if they are new ones", use.Position, SkipEqualEvents, AppendEqualEvents)
+	case isOfOtherFile && action != SkipEqualEvents:
+		return refuseLine(parsed, "%w", errEqualEvent)
 	}
 	p.isShifted = p.isShifted || parsed.linePosition != use.Position
 	// An earlier run may still commit appends after head was read. The next new append follows them.

@@ -70,8 +70,10 @@ func (w *exclusiveWrite) needsRestore(d *directory, through uint64, options Rest
 		return true
 	case options.IsComplete:
 		return w.getInheritedPosition(head, d.SharedPosition) != getSharedPosition(w.state.SharedPosition)
+	case d.ClusterID == "" && w.state.ChangePosition != head:
+		return false // The manifest does not name its source, but the last event was appended in this cluster.
 	default:
-		return head == 0
+		return min(w.getInheritedPosition(head, d.SharedPosition), head) != getSharedPosition(w.state.SharedPosition)
 	}
 }
 

@@ -39,6 +39,7 @@ type BackupClient interface {
 	// earlier ones have. Each batch gets one response. The stream ends with the
 	// error of the first append that fails. After a transient error or
 	// dependency_failed, resend the unacknowledged appends on a new stream.
+	// An append is a duplicate only if its metadata, and its command_hash unless that is 0, are equal too.
 	WriteAppends(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AppendBatch, WriteAppendsResponse], error)
 	// FindKeys answers each batch with the uses of its appends' keys. It writes nothing, and ignores restore_version.
 	FindKeys(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AppendBatch, FindKeysResponse], error)
@@ -137,6 +138,7 @@ type BackupServer interface {
 	// earlier ones have. Each batch gets one response. The stream ends with the
 	// error of the first append that fails. After a transient error or
 	// dependency_failed, resend the unacknowledged appends on a new stream.
+	// An append is a duplicate only if its metadata, and its command_hash unless that is 0, are equal too.
 	WriteAppends(grpc.BidiStreamingServer[AppendBatch, WriteAppendsResponse]) error
 	// FindKeys answers each batch with the uses of its appends' keys. It writes nothing, and ignores restore_version.
 	FindKeys(grpc.BidiStreamingServer[AppendBatch, FindKeysResponse]) error

@@ -1,0 +1,59 @@
+package backup
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const sharedLine = `{"type":"Sold"}` + "\n"
+
+// Each file has two events that equal the other's, and one of its own.
+var (
+	firstFile  = strings.Repeat(sharedLine, 2) + `{"type":"First"}`
+	secondFile = strings.Repeat(sharedLine, 2) + `{"type":"Second"}`
+)
+
+func TestMergedExportKeepsEqualEventsOfAnotherFile(t *testing.T) {
+	first, second, third := startStore(t), startStore(t), startStore(t)
+	requireImport(t, first, firstFile, ImportOptions{}, Summary{EventCount: 3, Position: 3})
+	requireImport(t, second, secondFile, ImportOptions{}, Summary{EventCount: 3, Position: 3})
+	exported := exportText(t, second, 0)
+	requireRefusedImport(t, first, exported, ImportOptions{}, "line 1: an import of another file")
+	requireImport(t, first, exported, ImportOptions{EqualEvents: AppendEqualEvents}, Summary{EventCount: 3, Position: 6})
+	for _, same := range []string{exported, secondFile} {
+		requireImport(t, first, same, ImportOptions{}, Summary{SkippedCount: 3, Position: 6})
+	}
+	// The second file's events have other keys in this export than in their own store.
+	merged := exportText(t, first, 0)
+	requireImport(t, third, merged, ImportOptions{}, Summary{EventCount: 6, Position: 6})
+	requireImport(t, second, merged, ImportOptions{EqualEvents: AppendEqualEvents}, Summary{EventCount: 3, SkippedCount: 3, Position: 6})
+}
+
+func TestOnlineImportDoesNotSkipEqualEventsOfAConcurrentOne(t *testing.T) {
+	for _, action := range []string{"", AppendEqualEvents} {
+		store, options := startStore(t), ImportOptions{IsOnline: true, EqualEvents: action}
+		file, err := validateFile(t.Context(), strings.NewReader(secondFile), options, store.reportProgress)
+		require.NoError(t, err)
+		plan, err := store.planImport(t.Context(), file, 0)
+		require.NoError(t, err)
+		requireImport(t, store, firstFile, options, Summary{EventCount: 3, Position: 3})
+		summary, err := store.writeLines(t.Context(), plan, 0)
+		if action == AppendEqualEvents {
+			require.NoError(t, err)
+			require.Equal(t, Summary{EventCount: 3}, summary)
+			continue
+		}
+		require.ErrorContains(t, err, "line 1: an import of another file")
+		require.Len(t, readEvents(t, store.Client), 3)
+	}
+}
+
+func TestLineWithAReceiptLeavesTheOthersCompared(t *testing.T) {
+	store := startStore(t)
+	requireImport(t, store, firstFile, ImportOptions{}, Summary{EventCount: 3, Position: 3})
+	grown, options := `{"type":"New","result":1}`+"\n"+firstFile, ImportOptions{EqualEvents: SkipEqualEvents}
+	requireImport(t, store, grown, options, Summary{EventCount: 1, SkippedCount: 3, Position: 4})
+	requireImport(t, store, grown, options, Summary{SkippedCount: 4, Position: 4})
+}
