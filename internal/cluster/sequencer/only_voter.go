@@ -103,11 +103,17 @@ func (s *Sequencer) isSurveyComplete() bool {
 		s.env.Now()-s.recovery.round.startTime >= contactTimeouts*s.config.ElectionTimeout
 }
 
+// mayBeAlias reports whether name is a seed that is not known to be the ID of a node.
+func (s *Sequencer) mayBeAlias(name protocol.NodeID) bool {
+	return s.config.IdentifySeed != nil && slices.Contains(s.config.Seeds, name) &&
+		len(s.recovery.survey.seedNodes[name]) == 0 && !slices.Contains(s.listKnownNodes(), name)
+}
+
 // sendSurveyRequests also asks the membership agents, which answer for nodes without the sequencer role.
 // The requests omit the voters, so that no node adopts a roster that may be old.
 func (s *Sequencer) sendSurveyRequests() {
 	request := &protocol.RecoveryRequest{Nonce: s.recovery.round.nonce, Roster: protocol.Roster{ClusterID: s.roster.ClusterID}}
-	for _, node := range s.listUnsurveyedNodes() {
+	for _, node := range slices.DeleteFunc(s.listUnsurveyedNodes(), s.mayBeAlias) {
 		s.env.Send(getSequencerAddress(node), request)
 		s.env.Send(protocol.Address{Node: node, Actor: protocol.ActorMembership}, request)
 	}
