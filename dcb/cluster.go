@@ -10,6 +10,8 @@ const (
 	BarePositionsHeader = "Tagstore-Bare-Positions"
 	// SharedPositionHeader, in a response, is the position beyond which a restore or recovery has assigned positions again.
 	SharedPositionHeader = "Tagstore-Shared-Position"
+	// ProvisionalSharedPositionHeader replaces it during a restore, which may end with a higher position.
+	ProvisionalSharedPositionHeader = "Tagstore-Provisional-Shared-Position"
 )
 
 // CheckClusterID returns nil if a caller that expects the cluster expectedID may

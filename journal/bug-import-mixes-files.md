@@ -13,4 +13,5 @@ A file that an earlier release imported is still recognized by its old keys. An 
 **Test.** `TestUnfinishedImportResumesOnlyWithTheSameFile`, `TestImportWithPositionsComparesTheStoredEvents`, `TestEqualEventsImportAtLaterPositions`,
 `TestFileThatAnEarlierReleaseImportedAddsNothing`, `TestRepeatedKeysAreRestored/Export`.
 
-**Cost.** An import of a file with positions that the fourth release left unfinished counts as another file. Finish it before the upgrade.
+**Cost.** Not measured. At first, an import that the fourth release had left unfinished counted as another file, as the review by an independent tester (a model) found.
+It now resumes (`TestImportThatTheFourthReleaseBeganResumes`).

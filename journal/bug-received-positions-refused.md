@@ -8,6 +8,7 @@
 The TypeScript client kept the first shared position that it saw.
 
 **Fix.** Both clients take the latest reported value. A gateway reports a change before the next result, and reports a provisional value during a restore.
+In HTTP that has its own header: the review by an independent tester (a model) found that the released TypeScript client would keep it (`TestProvisionalSharedPositionHasItsOwnHeader`).
 The Go client records positions in every cluster, since a call may outlast a restore.
 
 **Test.** `TestReceivedAndSharedPositionsCombine`, and "a client follows the shared position as it rises at the end of a restore" in TypeScript.

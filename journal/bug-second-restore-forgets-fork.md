@@ -13,5 +13,6 @@ A backup that an earlier release wrote has no such field. One further run of `ba
 
 **Test.** `TestForkIsInheritedByEveryCopy`, for a restore, a complete one, a canceled one and an import.
 
-**Cost.** Data format 5: the sequencer's entry for a restore names the fork. The manifest stays at version 1, since earlier releases ignore the new fields.
-They refuse the export of a restored cluster.
+**Cost.** Data format 5: the sequencer's entry for a restore names the fork. Earlier releases refuse the export of a restored cluster, and its backup, which has version 2.
+At first it kept version 1, and the review by an independent tester (a model) showed that an old `backup` command then erased the field (`TestOnlyAManifestWithAForkExcludesEarlierReleases`).
+A directory that only old commands write still lacks it.

@@ -13,6 +13,7 @@ import type { CallOptions } from "./types.js";
 const CLUSTER_ID_HEADER = "Tagstore-Cluster-Id";
 const BARE_POSITIONS_HEADER = "Tagstore-Bare-Positions";
 const SHARED_POSITION_HEADER = "Tagstore-Shared-Position";
+const PROVISIONAL_POSITION_HEADER = "Tagstore-Provisional-Shared-Position";
 const MAX_QUOTED_BODY_LENGTH = 200;
 /**
  * A running call has a permit per PERMIT_LENGTH of its body. The rest of a burst waits in the process,
@@ -194,7 +195,7 @@ export class Transport {
     const actual = getHeader(CLUSTER_ID_HEADER);
     this.clusterId ||= actual ?? "";
     if (actual === this.clusterId) {
-      const sharedPosition = getHeader(SHARED_POSITION_HEADER);
+      const sharedPosition = getHeader(SHARED_POSITION_HEADER) ?? getHeader(PROVISIONAL_POSITION_HEADER);
       if (sharedPosition) (this.received ??= new ReceivedPositions()).sharedPosition = Number(sharedPosition);
     } else if (status < 300 && actual) {
       throw new Error(`cluster "${actual}" executed the request; expected cluster "${this.clusterId}"`);

@@ -55,14 +55,15 @@ test("a client follows the shared position as it rises at the end of a restore",
     endpoints: ["http://127.0.0.1:1"],
     fetch: async (_, init) => {
       bareHeaders.push(new Headers(init?.headers).get("Tagstore-Bare-Positions"));
-      const headers = { "Tagstore-Cluster-Id": "c1", "Tagstore-Shared-Position": String(sharedPosition) };
+      const name = sharedPosition ? "Tagstore-Shared-Position" : "Tagstore-Provisional-Shared-Position";
+      const headers = { "Tagstore-Cluster-Id": "c1", [name]: String(sharedPosition) };
       return new Response(JSON.stringify({ totals: [], position: 20 }), { headers });
     },
   });
   await client.count(query);
   sharedPosition = 10;
-  await client.count(query);
+  await client.count({ ...query, after: 20 });
   await client.count({ ...query, after: 10 });
   await client.count({ ...query, after: 11 });
-  assert.deepEqual(bareHeaders.slice(2), [null, "true"]);
+  assert.deepEqual(bareHeaders.slice(1), [null, null, "true"]);
 });

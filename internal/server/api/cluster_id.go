@@ -48,8 +48,12 @@ func (s *Server) exchangeClusterID(ctx context.Context, writer http.ResponseWrit
 	if clusterID := s.config.GetClusterID(); clusterID != "" {
 		writer.Header().Set(dcb.ClusterIDHeader, clusterID)
 	}
-	if shared, isForked := s.getFork(); isForked {
-		writer.Header().Set(dcb.SharedPositionHeader, strconv.FormatUint(shared, 10))
+	if shared, isFinal := s.config.GetSharedPosition(); shared != protocol.NoFork {
+		name := dcb.SharedPositionHeader
+		if !isFinal {
+			name = dcb.ProvisionalSharedPositionHeader
+		}
+		writer.Header().Set(name, strconv.FormatUint(shared, 10))
 	}
 	marked, err := s.checkClusterIDs(ctx, request.Header.Values(dcb.ClusterIDHeader))
 	if request.Header.Get(dcb.BarePositionsHeader) != "" {

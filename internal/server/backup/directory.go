@@ -14,8 +14,10 @@ import (
 const (
 	// formatVersion identifies the layout of the manifest and the segments.
 	formatVersion = 1
-	manifestName  = "manifest.json"
-	segmentSuffix = ".appends.zst"
+	// forkedFormatVersion marks a manifest with a SharedPosition, which a release that reads only version 1 would drop.
+	forkedFormatVersion = 2
+	manifestName        = "manifest.json"
+	segmentSuffix       = ".appends.zst"
 	// checksumWorkerCount is the number of segments that are read concurrently.
 	checksumWorkerCount = 4
 )
@@ -43,8 +45,8 @@ func loadDirectory(path string) (d *directory, exists bool, err error) {
 	if exists, err = jsonfile.Read(d.getManifestPath(), d); err != nil || !exists {
 		return &directory{path: path, FormatVersion: formatVersion}, false, err
 	}
-	if d.FormatVersion != formatVersion {
-		return nil, true, fmt.Errorf("%s has format version %d, but this binary reads version %d", path, d.FormatVersion, formatVersion)
+	if d.FormatVersion != formatVersion && (d.FormatVersion != forkedFormatVersion || d.SharedPosition == nil) {
+		return nil, true, fmt.Errorf("%s has format version %d, but this binary reads version %d, and version %d with a sharedPosition", path, d.FormatVersion, formatVersion, forkedFormatVersion)
 	}
 	var position uint64
 	for index, listed := range d.Segments {
@@ -91,7 +93,12 @@ func (d *directory) getEnd() uint64 {
 	return d.Segments[len(d.Segments)-1].Through
 }
 
-func (d *directory) writeManifest() error { return jsonfile.Write(d.getManifestPath(), d) }
+func (d *directory) writeManifest() error {
+	if d.SharedPosition != nil {
+		d.FormatVersion = forkedFormatVersion
+	}
+	return jsonfile.Write(d.getManifestPath(), d)
+}
 
 // selectSegments returns the segments that have an event in (after, through].
 func (d *directory) selectSegments(after, through uint64) []segment {

@@ -43,6 +43,7 @@ func (s *Store) ImportLines(ctx context.Context, input io.ReadSeeker, options Im
 		return Summary{}, explainUnchangedStore(err)
 	}
 	state := write.state
+	file.adoptEarlierImport(state.SourceId)
 	isResumed := !options.IsOnline && state.SourceId == file.sourceID
 	if !options.IsOnline && !isResumed && write.isInProgress() && state.Head > state.ChangePosition {
 		return Summary{}, errOtherSource

@@ -65,11 +65,25 @@ func validateFile(ctx context.Context, input io.ReadSeeker, options ImportOption
 		err = fmt.Errorf("the file has %d events; expected %d (--expected-events)", f.eventCount, expected)
 	}
 	eventsDigest.Sum(f.eventsDigest[:0])
-	// The second bit distinguishes the ID from 0 and from backupSourceID.
-	if f.sourceID = binary.BigEndian.Uint64(digest.Sum(f.digest[:0]))<<2 | 2; options.KeepsPositions {
-		f.sourceID |= 1
-	}
+	f.sourceID = f.deriveSourceID(digest.Sum(f.digest[:0])[8:])
 	return f, err
+}
+
+func (f *importFile) deriveSourceID(digest []byte) uint64 {
+	// The second bit distinguishes the ID from 0 and from backupSourceID.
+	sourceID := binary.BigEndian.Uint64(digest)<<2 | 2
+	if f.options.KeepsPositions {
+		sourceID |= 1
+	}
+	return sourceID
+}
+
+// adoptEarlierImport gives f the identity under which the fourth release has begun its import, if sourceID is that one.
+// The current ID comes from other bytes of the digest, so no later import can be mistaken for it.
+func (f *importFile) adoptEarlierImport(sourceID uint64) {
+	if sourceID == f.deriveSourceID(f.eventsDigest[:]) {
+		f.sourceID, f.digest = sourceID, f.eventsDigest
+	}
 }
 
 func (f *importFile) addAppend(parsed parsedAppend) {

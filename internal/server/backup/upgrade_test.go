@@ -1,0 +1,60 @@
+package backup
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// An earlier release would rewrite the manifest without its shared position, or restore without it.
+func TestOnlyAManifestWithAForkExcludesEarlierReleases(t *testing.T) {
+	first, second, path := startStore(t), startStore(t), t.TempDir()
+	appendShowEvents(t, first, 10)
+	for index, source := range []*Store{first, second} {
+		writeTestBackup(t, source, path)
+		d, err := openBackup(path, 0)
+		require.NoError(t, err)
+		require.Equal(t, index+1, d.FormatVersion)
+		restoreTestBackup(t, second, path, RestoreOptions{})
+	}
+}
+
+func TestImportThatTheFourthReleaseBeganResumes(t *testing.T) {
+	store, lines := startStore(t), formatLines(timedLine, 1, 2)
+	appends, digest := []*storedAppend{newStoredAppend(0, "key-1", "Sold"), newStoredAppend(0, "key-2", "Sold")}, sha256.New()
+	for _, stored := range appends {
+		stored.TimestampUnixMicros = 0
+		digest.Write(protocol.EncodeRecord(stored.IdempotencyKey, stored.ToDCB().Events))
+	}
+	write, err := store.newExclusiveWrite(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, write.beginWrite(t.Context(), binary.BigEndian.Uint64(digest.Sum(nil))<<2|2, nil))
+	_, err = store.writeAppends(t.Context(), write.state.Version, 1, func(emit func(*storedAppend) error) error { return emit(appends[0]) })
+	require.NoError(t, err)
+	requireImport(t, store, lines, ImportOptions{AllowsPartial: true}, Summary{EventCount: 1, SkippedCount: 1, Position: 2})
+	require.Len(t, readEvents(t, store.Client), 2)
+}
+
+// The TypeScript client of the fourth release keeps the first shared position that it receives.
+func TestProvisionalSharedPositionHasItsOwnHeader(t *testing.T) {
+	source, target, path := startStore(t), startRestartableNode(t), t.TempDir()
+	appendShowEvents(t, source, 10)
+	writeTestBackup(t, source, path)
+	restoreTestBackup(t, target.Store, path, RestoreOptions{StaysOffline: true})
+	require.NoError(t, target.running.Stop()) // A running node's map may lag.
+	target.startNode()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://"+target.running.Info().HTTPAddress+"/v1/count", strings.NewReader("{}"))
+	require.NoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	require.Empty(t, response.Header.Get(dcb.SharedPositionHeader))
+	require.Equal(t, "0", response.Header.Get("Tagstore-Provisional-Shared-Position"))
+}
