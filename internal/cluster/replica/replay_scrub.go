@@ -50,7 +50,7 @@ func (s *replayScrubber) startReplayScrub() {
 	if !s.isReadingBatches && s.isDue(&s.batchesDueAt, s.config.ScrubInterval) {
 		s.scrubBatches()
 	}
-	if k := s.checkpoints; !k.isCheckpointing && k.payloadHash != 0 && s.isDue(&s.checkpointDueAt, max(s.config.ScrubInterval, checkpointInterval)) {
+	if k := s.checkpoints; !k.isCheckpointing && k.payloadHash != 0 && s.now >= s.checkpointDueAt {
 		s.scrubCheckpoint()
 	}
 }
@@ -112,7 +112,8 @@ func (s *replayScrubber) scrubCheckpoint() {
 	var err error
 	path, expectedHash := s.getPath(checkpointFileName), k.payloadHash
 	s.env.RunInBackground(func() { err = verifyCheckpoint(s.config.FS, path, expectedHash) }, func() {
-		k.isCheckpointing = false
+		// The pause starts now, so that slow reads leave time for the checkpointer.
+		k.isCheckpointing, s.checkpointDueAt = false, s.env.Now()+max(s.config.ScrubInterval, checkpointInterval)
 		switch err := s.checkpointFailure.escalateError(err, s.now); {
 		case errors.Is(err, durablefs.ErrReadFailed):
 			s.diskErrors.reportDiskError(err)

@@ -16,7 +16,7 @@ import (
 // ensureFileLinked follows a sync of the written segment.
 func (w *segmentWriter) ensureFileLinked() error {
 	fs, path := w.segments.fs, w.segments.getPath(w.base, framedSuffix)
-	if !isUnlinked(fs, path, w.file) {
+	if w.needsRestore = w.needsRestore || isUnlinked(fs, path, w.file); !w.needsRestore {
 		return nil
 	}
 	if err := w.segments.ensureDirectory(); err != nil {
@@ -25,13 +25,12 @@ func (w *segmentWriter) ensureFileLinked() error {
 	if err := replaceWithCopy(fs, path, durablefs.NewAlignedReader(w.file)); err != nil {
 		return err
 	}
-	// If this fails, the next write extends the old file, and so causes another copy.
 	restored, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	unlinked := w.file
-	w.file, w.restoredBases = restored, append(w.restoredBases, w.base)
+	w.file, w.needsRestore, w.restoredBases = restored, false, append(w.restoredBases, w.base)
 	return unlinked.Close()
 }
 

@@ -71,6 +71,8 @@ type segmentWriter struct {
 	// allocatedEnd is the file offset up to which preallocation was requested.
 	allocatedEnd int64
 	buffer       []byte
+	// needsRestore outlasts a failed restore, which may have left a copy whose name is not durable.
+	needsRestore bool
 	// restoredBases lists the segments that ensureFileLinked has restored during this Write.
 	restoredBases []uint64
 }
