@@ -19,6 +19,8 @@ type CopyRequest struct {
 	// Omitted holds partitions that other peers supply for the same range. A record
 	// that one of them stores is listed, but is not in TransferReply.Records.
 	Omitted PartitionSet
+	// IsOverdue is set if the copy is too slow to reach the head. The peer then does not delay it for its lookups.
+	IsOverdue bool
 }
 
 // TransferReply answers a FetchRequest or a CopyRequest, up to a size bound.
@@ -70,6 +72,7 @@ func (m *CopyRequest) Code(c *Codec) {
 	c.Position(&m.After)
 	c.Position(&m.Through)
 	m.Omitted.Code(c)
+	c.Bool(&m.IsOverdue)
 }
 
 // Code implements Codable.

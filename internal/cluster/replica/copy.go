@@ -29,6 +29,9 @@ const (
 	// From isolationFailureCount consecutive failures on, a partition copies one
 	// position at a time, and shares no range with partitions of other peers.
 	isolationFailureCount = 2
+	// Even from saturated peers, a copy gains one position on the head for each
+	// minCopyGainDivisor that the head advances. Otherwise load could keep a replica missing for ever.
+	minCopyGainDivisor = 4
 )
 
 // copier is the node's copy of all partitions.
@@ -59,6 +62,8 @@ type partitionCopy struct {
 	// failedPeers are avoided until all peers have failed.
 	failedPeers []protocol.NodeID
 	retryAt     time.Duration
+	// startListed and startHead are the positions of the partition and of the head when the copy started.
+	startListed, startHead uint64
 }
 
 // copyRange is the positions (after, through] of members.
@@ -100,6 +105,12 @@ func (p *partition) getCopyEnd() uint64 { return max(p.trimmed, p.copy.end) }
 func (p *partition) isCopying() bool { return p.listed < p.getCopyEnd() && p.damage == nil }
 
 func (p *partition) isIsolated() bool { return p.transfer.failureCount >= isolationFailureCount }
+
+// isCopyOverdue reports whether the copy of p has gained too little on head.
+func (p *partition) isCopyOverdue(head uint64) bool {
+	advance := head - p.copy.startHead
+	return p.listed < p.copy.startListed+advance+advance/minCopyGainDivisor
+}
 
 // canExtendCopy excludes a partition that cannot apply more, which would stop the other members of its ranges.
 func (k *copier) canExtendCopy(p *partition) bool {
@@ -284,6 +295,7 @@ func (k *copier) sendRange(c *copyRange, outstandingBytes int) {
 		message := &protocol.CopyRequest{ID: request.id, After: c.after, Through: c.through, Omitted: slices.Clone(omitted)}
 		for _, p := range request.partitions {
 			message.Partitions = append(message.Partitions, p.id)
+			message.IsOverdue = message.IsOverdue || p.isCopyOverdue(k.feed.head)
 			omitted.Add(p.id)
 			c.deadline = max(c.deadline, k.now+p.transfer.getTimeout(outstandingBytes))
 		}

@@ -109,7 +109,7 @@ func (s *copyServer) advanceServedCopies() {
 	}
 	for s.readingCount < min(maxReadingCopyCount, s.getTaskCoreCount()) {
 		slot := slices.IndexFunc(s.listStarted(), func(served *servedCopy) bool { return served.listings != nil && served.unfinishedCount == 0 })
-		if slot < 0 || s.hasLookupBacklog() && !s.isDue(&s.nextReadAt, backloggedCopyPause) {
+		if slot < 0 || s.hasLookupBacklog() && !s.hasOverdueRequest() && !s.isDue(&s.nextReadAt, backloggedCopyPause) {
 			return
 		}
 		served := s.queue[slot]
@@ -122,7 +122,11 @@ func (s *copyServer) advanceServedCopies() {
 	}
 }
 
-// hasLookupBacklog reports whether the checks of appends wait for this node. They come before any copy,
+func (s *copyServer) hasOverdueRequest() bool {
+	return slices.ContainsFunc(s.queue, func(served *servedCopy) bool { return served.request.IsOverdue })
+}
+
+// hasLookupBacklog reports whether the checks of appends wait for this node. They come before a copy that is not overdue,
 // since one saturated replica set fills the quota of every gateway.
 func (s *copyServer) hasLookupBacklog() bool {
 	return slices.ContainsFunc(s.hosted, func(p *partition) bool {

@@ -131,9 +131,9 @@ func (f *feedFollower) handleFeedFrame(from protocol.NodeID, frame *protocol.Fee
 		if poll.request == nil || poll.request.ID != frame.ID || !f.followHistory(poll.request, frame) {
 			continue
 		}
+		f.head = max(f.head, frame.Head)
 		f.distributeFrame(frame, poll.request.Partitions, poll == &f.main)
 		poll.request = nil
-		f.head = max(f.head, frame.Head)
 		if poll == &f.main {
 			f.cursor = max(f.cursor, frame.To)
 			f.pacing.recordFrame(frame, f.now)
@@ -162,6 +162,9 @@ func (f *feedFollower) distributeFrame(frame *protocol.FeedFrame, requested prot
 
 func (f *feedFollower) consumeFeedUpdate(p *partition, update feedUpdate) {
 	hadGap := p.needsCopy()
+	if !p.isCopying() {
+		p.copy.startListed, p.copy.startHead = p.listed, f.head
+	}
 	if p.trimmed = max(p.trimmed, update.trimmed); p.needsCopy() {
 		if p.copy.end = max(p.copy.end, update.to); !hadGap {
 			f.unlistMissingCommits(p)
