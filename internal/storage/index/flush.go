@@ -37,7 +37,10 @@ func (x *Index) PlanFlush(force bool, throttle func()) *Job {
 	return x.newWriteJob(&x.flushing, plan, nil, func(output *run) {
 		x.runs, x.frozen = append(x.runs, output), nil
 		advancePrefixSums(prefixes, increments, frozen.positionRange)
-		freeMemtables.returnObject(frozen)
+		// The arrays of a memtable that one record has overfilled would stay allocated.
+		if frozen.getSize() < 2*x.config.MemtableBytes {
+			freeMemtables.returnObject(frozen)
+		}
 	})
 }
 

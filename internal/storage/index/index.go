@@ -189,22 +189,28 @@ func (x *Index) GetFlushedPosition() uint64 {
 // for the records that were indexed before format version 3.
 func (x *Index) GetFlushedLogEnd() uint64 { return getLogEnd(x.runs) }
 
-// IsBacklogged reports that both memtables are full. To bound memory, the
-// caller stops applying until the pending flush is installed. While flushes find no
-// space it is false, so that reads continue, and the caller must accept no new records instead.
+// IsBacklogged reports that the entries in memory fill two memtables. To bound memory,
+// the caller stops applying until a flush is installed. While flushes find no space
+// it is false, so that reads continue, and the caller must accept no new records instead.
 func (x *Index) IsBacklogged() bool {
-	return x.frozen != nil && !x.isFlushOutOfSpace && x.active.getSize() >= x.config.MemtableBytes
+	return !x.isFlushOutOfSpace && x.getExcessBytes() >= x.config.MemtableBytes
+}
+
+// getExcessBytes returns the bytes in memory beyond the first memtable. That
+// one may be overfilled by a large record, or while it waits for its flush to start.
+func (x *Index) getExcessBytes() int {
+	if x.frozen == nil {
+		return max(x.active.getSize()-x.config.MemtableBytes, 0)
+	}
+	return max(x.frozen.getSize()-x.config.MemtableBytes, 0) + x.active.getSize()
 }
 
 // IsFlushOutOfSpace is true from a flush that found no space until one succeeds.
 func (x *Index) IsFlushOutOfSpace() bool { return x.isFlushOutOfSpace }
 
-// GetFlushUrgency grows from 0 to maxFlushUrgency as the pending flush approaches a backlog.
+// GetFlushUrgency grows from 0 to maxFlushUrgency as the index approaches a backlog.
 func (x *Index) GetFlushUrgency() int {
-	if x.frozen == nil {
-		return 0
-	}
-	return min(maxFlushUrgency*x.active.getSize()/x.config.MemtableBytes, maxFlushUrgency)
+	return min(maxFlushUrgency*x.getExcessBytes()/x.config.MemtableBytes, maxFlushUrgency)
 }
 
 // Statistics describes the resources of an index.

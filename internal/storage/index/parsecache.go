@@ -80,6 +80,14 @@ func (s *sharedRecord) parseOnce(config *Config, location RecordLocation, read f
 		return newRecordDamage(location, err)
 	}
 	s.tags = make([][]parsedTag, config.Hasher.PartitionCount)
+	// Growing each slice would allocate several times the size of the tags.
+	counts, unused := make([]int, len(s.tags)), make([]parsedTag, len(s.parser.tags))
+	for _, tag := range s.parser.tags {
+		counts[config.Hasher.GetPartition(tag.fingerprint)]++
+	}
+	for partition, count := range counts {
+		s.tags[partition], unused = unused[:0:count], unused[count:]
+	}
 	for _, tag := range s.parser.tags {
 		partition := config.Hasher.GetPartition(tag.fingerprint)
 		s.tags[partition] = append(s.tags[partition], tag)
