@@ -7,7 +7,7 @@
 **Cause.** A peer whose lookups wait served one range per 320 ms, however fast the head advanced.
 
 **Fix.** A copy request says whether its partition has advanced less than 1.25 times as far as the head since the copy started, and a peer then does not delay it.
-The factor is below the 1.7 that the slow rate achieved in the measured run, so that run would not be affected once its copy is under way.
+The factor is below the 1.7 that the slow rate averaged in the measured run.
 Serving at full speed had left millions of purchases unanswered. The fix cannot help a returning node whose own machine is too slow for the load.
 
 **Tests.** `TestCopyFromSaturatedPeersEndsUnderLoad`, in virtual time. It was not run again on separate machines.
