@@ -18,6 +18,7 @@ const (
 	// Version 3 added the evidence of divergent history to the snapshot, the applied batches and the checkpoint.
 	// Version 4 added the history to the sequencer's entries and snapshot.
 	// Version 5 added a fork at position 0, and the fork of a restore's source, to both.
+	// It also added content hashes and the log's end to the index runs.
 	formatVersion       = 5
 	oldestFormatVersion = 1
 	// maxKnownPeerCount bounds the remembered peers, besides the voters.
