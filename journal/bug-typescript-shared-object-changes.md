@@ -12,6 +12,9 @@ either the shared objects of its state are compared, or all that it can name; th
 refused: a shared object that is changed and frozen, one that `decide` names and changes through two states, and one that enters a large state unseen,
 from a place that the search could not read.
 
+A fourth came up afterwards: `(state.seats ??= LAYOUT)[index].isSold = true` changes the layout in the call that takes it. An object that enters a
+state is therefore compared with its earlier snapshot ("evolve cannot change a module-level object unnoticed in the call that takes it").
+
 **Test.** `clients/typescript/test/states.test.ts`: "decide does not change a module-level layout ...", "evolve changes its own copy of a module-level
 layout ...", "a change to a constant that two states share is refused if decide can name it".
 

@@ -5,11 +5,12 @@
 
 import { ignoreException, type Captures } from "./captures.js";
 import { collectNodes, getKind, isNode, listChildren, OPAQUE } from "./graph.js";
+import type { Constants } from "./initial.js";
 import type { StatePair } from "./pair.js";
 import { copyNodes, findAncestors, listChanged, Snapshot, takeSnapshots, takeStateSnapshots } from "./snapshot.js";
 import type { Snapshots } from "./snapshot.js";
 
-/** A state up to this size is always scanned, which saves the search for what `evolve` can name. */
+/** A state up to this size is always scanned. */
 export const MAX_SMALL_SIZE = 128;
 
 /** Objects outside the states that could become part of one. */
@@ -24,7 +25,7 @@ class WatchedObjects {
 
   constructor({ nodes, isComplete, hasUnsetVariable }: Captures) {
     this.isComplete = isComplete && !hasUnsetVariable;
-    if (this.isComplete) for (const node of nodes) this.addNode(node);
+    for (const node of nodes) this.addNode(node);
   }
 
   /** Adds the data that `root` reaches. */
@@ -62,6 +63,7 @@ export class Evolver {
   constructor(
     private readonly foldName: string,
     private readonly getCaptures: () => Captures,
+    private readonly constants: Constants,
     /** Receives the reason why an object of the application may have lost its contents, and throws. */
     private readonly reportDamage: (message: string) => never,
   ) {}
@@ -90,16 +92,16 @@ export class Evolver {
     events: readonly Event[],
     applyEvent: (state: unknown, event: Event) => unknown,
   ): void {
+    const watched = (this.#watched ??= new WatchedObjects(this.getCaptures()));
     if (pair.size === 0) this.scanPair(pair);
     let isWatching = false;
     for (const event of events) {
       const evolve = (state: unknown) => applyEvent(state, event);
-      if (this.#isScanCheaper(pair)) {
-        this.#foldScanned(pair, evolve);
+      if (!watched.isComplete || pair.size <= Math.max(MAX_SMALL_SIZE, watched.size)) {
+        this.#foldScanned(pair, evolve, watched);
         isWatching = false;
         continue;
       }
-      const watched = this.#watched!;
       if (!isWatching) watched.acceptChanges(listChanged(watched.snapshots.values()));
       if (pair.unscannedEventCount === 0) for (const { node } of pair.shared) watched.addNode(node);
       this.#foldWatched(pair, evolve, watched);
@@ -107,13 +109,7 @@ export class Evolver {
     }
   }
 
-  #isScanCheaper({ size }: StatePair): boolean {
-    if (size <= MAX_SMALL_SIZE) return true;
-    this.#watched ??= new WatchedObjects(this.getCaptures());
-    return !this.#watched.isComplete || size <= this.#watched.size;
-  }
-
-  #foldScanned(pair: StatePair, evolve: (state: unknown) => unknown): void {
+  #foldScanned(pair: StatePair, evolve: (state: unknown) => unknown, watched: WatchedObjects): void {
     if (isNode(pair.state)) this.scanPair(pair);
     const { shared, snapshots: previous } = pair;
     let written: Snapshot[] = [];
@@ -123,7 +119,13 @@ export class Evolver {
     const snapshots = takeStateSnapshots(pair.state, previous);
     pair.twin = this.#copyWritten(pair.twin, evolve, () => listChanged(written), previous);
     pair.scanState(snapshots);
-    for (const { node } of listChanged(pair.shared)) this.#outsideNodes.add(node);
+    // The call that has brought an object in may also have changed it.
+    for (const snapshot of pair.shared) {
+      const { node } = snapshot;
+      if (previous.has(node)) continue;
+      if (snapshot.hasChanged() || watched.snapshots.get(node)?.hasChanged()) this.#outsideNodes.add(node);
+      watched.addNode(node);
+    }
     this.#refuseOutsideNodes(pair);
   }
 
@@ -170,8 +172,12 @@ export class Evolver {
   }
 
   #refuseOutsideNodes(pair: StatePair): void {
-    if (!pair.shared.some(({ node }) => this.#outsideNodes.has(node))) return;
+    const changed = pair.shared.filter(({ node }) => this.#outsideNodes.has(node));
+    if (changed.length === 0) return;
     pair.isScanned = false;
-    throw new TypeError(`evolve of fold "${this.foldName}" changes an object outside its state; expected a copy of it`);
+    const message = `evolve of fold "${this.foldName}" changes an object outside its state, or the program does; expected a copy of it`;
+    // Encoded states refer to a constant too, and are not scanned.
+    if (changed.some(({ node }) => this.constants.findIndex(node) !== undefined)) this.reportDamage(message);
+    throw new TypeError(message);
   }
 }

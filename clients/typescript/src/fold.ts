@@ -74,7 +74,7 @@ export class FoldRunner {
     private readonly context: FoldContext,
   ) {
     this.initial = new InitialState(name, fold.initialState, this.getCaptures);
-    this.#evolver = new Evolver(name, this.getCaptures, context.reportDamage);
+    this.#evolver = new Evolver(name, this.getCaptures, context.constants, context.reportDamage);
     context.constants.addNodes(this.initial);
   }
 

@@ -111,6 +111,18 @@ for (const seatCount of [3, 3000]) {
   });
 }
 
+test("evolve cannot change a module-level object unnoticed in the call that takes it", async (context) => {
+  const layout = createSeats(3);
+  const shop = await registerRules<any>(context, {
+    initialState: {},
+    evolve: (state, { data }) => (((state.seats ??= layout)[data].isSold = true), state),
+    observe: ([{ seats }]) => countSold(seats),
+  });
+  await Promise.all([shop.appendEvents("a", 0), shop.appendEvents("b", 1)]);
+  for (const item of "ab")
+    await assert.rejects(shop.getResult(item), { code: "decider_failed", message: /outside its state/ });
+});
+
 test("decide gets real objects of a large state, and none of its changes stays", async (context) => {
   const marker = Symbol("marker");
   const changes: ((state: any) => unknown)[] = [
