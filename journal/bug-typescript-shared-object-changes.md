@@ -15,6 +15,9 @@ from a place that the search could not read.
 A fourth came up afterwards: `(state.seats ??= LAYOUT)[index].isSold = true` changes the layout in the call that takes it. An object that enters a
 state is therefore compared with its earlier snapshot ("evolve cannot change a module-level object unnoticed in the call that takes it").
 
+That made every fold search what its `evolve` can name. The search then entered a handle, and with it the results of earlier searches, and a test used 5 GB.
+It now stops at clients and handles ("what evolve can name does not include the states of a handle that it reaches").
+
 **Test.** `clients/typescript/test/states.test.ts`: "decide does not change a module-level layout ...", "evolve changes its own copy of a module-level
 layout ...", "a change to a constant that two states share is refused if decide can name it".
 

@@ -2,7 +2,7 @@
 // a copy would fail that. A pure function gets such an object only through the variables that its source text names.
 
 import { isNode } from "./graph.js";
-import { listIdentifiers, loadInspector, type Inspector, type Script } from "./inspector.js";
+import { listIdentifiers, loadInspector, type Inspector } from "./inspector.js";
 
 /** Matches the start of a function that has its own `this`, unlike an arrow function. */
 const OWN_RECEIVER = /^(?!(async\s*)?(\(|[\w$]+\s*=>))/;
@@ -13,6 +13,9 @@ const BUILTIN_SOURCE = /^function [^(\d].*\{ \[native code] }$/;
 /** Has the results of Client.defineFold. */
 export const definedFolds = new WeakSet<object>();
 
+/** Has the internals of clients, which rules cannot use. They hold the results of earlier searches. */
+export const unsearchedObjects = new WeakSet<object>();
+
 /** The objects that some functions reach. */
 export interface Captures {
   nodes: Set<object>;
@@ -21,7 +24,7 @@ export interface Captures {
   /** True if they name a variable without a value, in which they may store an object later. */
   hasUnsetVariable: boolean;
   /** The code of the functions among `nodes`, apart from that of the runtime. */
-  scripts: Set<Script>;
+  scriptIds: Set<string>;
 }
 
 /** Searches the objects that `roots` reach at its call. */
@@ -31,7 +34,7 @@ class CaptureSearch implements Captures {
   readonly nodes = new Set<object>();
   isComplete: boolean;
   hasUnsetVariable = false;
-  readonly scripts = new Set<Script>();
+  readonly scriptIds = new Set<string>();
   readonly #isHiddenByPrototype = new Map<object | null, boolean>([[null, false]]);
   /** A fold often has the name of a parameter. So each of these fields of a fold counts only once a function mentions it. */
   readonly #foldFields = new Map<PropertyKey, unknown[]>([
@@ -55,12 +58,14 @@ class CaptureSearch implements Captures {
 
   #listReferences(node: object): unknown[] {
     const source = typeof node === "function" ? Function.prototype.toString.call(node) : "";
-    if (node === globalThis || ArrayBuffer.isView(node) || BUILTIN_SOURCE.test(source)) return [];
+    if (node === globalThis || unsearchedObjects.has(node) || ArrayBuffer.isView(node) || BUILTIN_SOURCE.test(source))
+      return [];
     const prototype = Object.getPrototypeOf(node);
     const hidden = this.#hasHiddenValues(prototype) ? this.inspector?.inspectNode(node) : undefined;
-    if (hidden?.script?.url.startsWith("node:")) return [];
-    if (hidden?.script) this.scripts.add(hidden.script);
-    const isLibrary = hidden?.script?.url.includes("node_modules");
+    const url = hidden?.scriptId && this.inspector!.findScriptUrl(hidden.scriptId);
+    if (url?.startsWith("node:")) return [];
+    if (hidden?.scriptId) this.scriptIds.add(hidden.scriptId);
+    const isLibrary = url?.includes("node_modules");
     const names = listIdentifiers(source);
     if (names.has("this") && !OWN_RECEIVER.test(source) && !isLibrary) this.isComplete = false;
     const mentioned = [...this.#foldFields].filter(([key]) => source.includes(key as string));
@@ -111,11 +116,10 @@ export async function loadCaptureSearch(): Promise<SearchCaptures> {
   return (roots) => {
     const inspector = connectInspector();
     try {
-      inspector?.listScripts();
       const search = new CaptureSearch(inspector);
       search.visitRoots(roots);
-      const { nodes, isComplete, hasUnsetVariable, scripts } = search;
-      return { nodes, isComplete, hasUnsetVariable, scripts };
+      const { nodes, isComplete, hasUnsetVariable, scriptIds } = search;
+      return { nodes, isComplete, hasUnsetVariable, scriptIds };
     } finally {
       inspector?.disconnect();
     }

@@ -1,5 +1,5 @@
 import { appendEvents } from "./append.js";
-import { definedFolds, loadCaptureSearch } from "./captures.js";
+import { definedFolds, loadCaptureSearch, unsearchedObjects } from "./captures.js";
 import { checkQuantity, decodeEvent, encodeJSON, type WireEvent } from "./codec.js";
 import { CommandCodec } from "./commands.js";
 import { runDecision, type DecideOptions, type Decider, type Outcome } from "./decide.js";
@@ -34,6 +34,7 @@ export class Client<E extends Event = Event> {
 
   constructor(options: ClientOptions) {
     this.#transport = new Transport(resolveOptions(options));
+    unsearchedObjects.add(this).add(this.#transport);
   }
 
   /**
@@ -145,6 +146,7 @@ export class Client<E extends Event = Event> {
     const commands = new CommandCodec(options.trustsPeers ? () => searchCaptures(roots) : undefined);
     const residents = new ResidentStates(maxStateBytes);
     const rules = new Rules(decider, residents, commands, searchCaptures, options.trustsDecide === true);
+    unsearchedObjects.add(rules);
     return DeciderHandle.register(this.#transport, rules, options);
   }
 }

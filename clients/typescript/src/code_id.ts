@@ -2,16 +2,16 @@
 // code is identified as in the Go client, by the whole program: every module that is loaded at the registration.
 
 import { importBuiltin } from "./builtin.js";
-import { loadInspector, type Script } from "./inspector.js";
+import { loadInspector } from "./inspector.js";
 
 /**
  * Returns a hash of the program and of `parts`, or "" if there is no `programId` and the modules are unknown.
- * `listReachedScripts` returns the code that the rules reach, which includes WebAssembly and that of node:vm or eval.
+ * `listReachedScripts` returns the IDs of the code that the rules reach, which includes WebAssembly and that of node:vm or eval.
  */
 export async function computeCodeId(
   programId: string | undefined,
   parts: unknown[],
-  listReachedScripts: () => Iterable<Script>,
+  listReachedScripts: () => Iterable<string>,
 ): Promise<string> {
   programId ||= await hashProgram(listReachedScripts).catch(() => "");
   return programId && hashValue([programId, parts]);
@@ -36,7 +36,7 @@ async function hashValue(value: unknown): Promise<string> {
   return btoa(String.fromCharCode(...new Uint8Array(digest)));
 }
 
-async function hashProgram(listReachedScripts: () => Iterable<Script>): Promise<string> {
+async function hashProgram(listReachedScripts: () => Iterable<string>): Promise<string> {
   const [{ createRequire }, { readFileSync, statSync }, { createHash }, { execPath }] = await Promise.all(
     ["module", "fs", "crypto", "process"].map(importBuiltin),
   );
@@ -44,7 +44,7 @@ async function hashProgram(listReachedScripts: () => Iterable<Script>): Promise<
   // The directory may differ between machines.
   const addHash = (path: string, hash: string) => hashes.push(`${path.split(/[/\\]/).at(-1)} ${hash}`);
   // Whether V8 still has a script that is no module depends on the garbage collector, unless the rules reach it.
-  const reachedIds = new Set(Array.from(listReachedScripts(), ({ scriptId }) => scriptId));
+  const reachedIds = new Set(listReachedScripts());
   const inspector = (await loadInspector())()!;
   try {
     for (const script of inspector.listScripts()) {

@@ -1,5 +1,6 @@
 import { isAbortReason } from "./abort.js";
 import { waitForRetry } from "./backoff.js";
+import { unsearchedObjects } from "./captures.js";
 import { computeCodeId, findVariantIndex } from "./code_id.js";
 import { encodeJSON } from "./codec.js";
 import type { WireCommand } from "./commands.js";
@@ -61,6 +62,7 @@ export class DeciderHandle<Command, Result> {
     private readonly registration: string,
   ) {
     this.#calls = new Semaphore(MAX_RUNNING_COMMAND_COUNT, transport.options);
+    unsearchedObjects.add(this);
   }
 
   /** Implements Client.register. */
@@ -70,7 +72,7 @@ export class DeciderHandle<Command, Result> {
     const sources = [functions.map(String), findVariantIndex(transport, JSON.stringify([name, version]), functions)];
     const initialStates = Object.values(folds).map((fold) => encodeState(fold.initialState));
     const listReachedScripts = () =>
-      options.trustsPeers ? rules.searchCaptures([rules.decider, ...functions]).scripts : [];
+      options.trustsPeers ? rules.searchCaptures([rules.decider, ...functions]).scriptIds : [];
     const codeId = await computeCodeId(options.codeId, [sources, initialStates], listReachedScripts);
     if (!codeId)
       console.warn(`tagstore: the code of decider "${name}" cannot be identified, so it shares no work; set codeId`);

@@ -34,15 +34,18 @@ export interface HiddenValues {
   internalValues: unknown[];
   /** Copies of the variables around a function, innermost first. `description` starts with the type of the scope. */
   scopes: { description: string; object: object }[];
-  /** The source of a function, after listScripts. */
-  script?: Script;
+  /** Identifies the source of a function. */
+  scriptId?: string;
 }
+
+/** Listing the scripts costs the size of the program, so all sessions share the result. */
+const urlsByScriptId = new Map<string, string>();
 
 export class Inspector {
   /** Passes values between this code and the inspector. */
   readonly #bridge: unknown[] = [];
   readonly #bridgeId: string;
-  readonly #scripts = new Map<string | undefined, Script>();
+  #scripts?: Script[];
 
   constructor(private readonly session: InspectorSession) {
     session.connect();
@@ -53,9 +56,19 @@ export class Inspector {
 
   /** Enabling the debugger reports, synchronously, each script with the hash of the text from which it was compiled. */
   listScripts(): Script[] {
-    this.session.on("Debugger.scriptParsed", ({ params }) => this.#scripts.set(params.scriptId, params));
+    if (this.#scripts) return this.#scripts;
+    const scripts: Script[] = (this.#scripts = []);
+    this.session.on("Debugger.scriptParsed", ({ params }) => {
+      scripts.push(params);
+      if (params.url) urlsByScriptId.set(params.scriptId, params.url);
+    });
     this.#postMessage("Debugger.enable", {});
-    return [...this.#scripts.values()];
+    return scripts;
+  }
+
+  findScriptUrl(scriptId: string): string | undefined {
+    if (!urlsByScriptId.has(scriptId)) this.listScripts();
+    return urlsByScriptId.get(scriptId);
   }
 
   inspectNode(node: object): HiddenValues {
@@ -72,7 +85,7 @@ export class Inspector {
       privateValues: this.#bridge.splice(0, fields.length),
       internalValues: this.#bridge.splice(0, slots.length),
       scopes: Array.from((this.#bridge.pop() ?? []) as HiddenValues["scopes"]),
-      script: this.#scripts.get(location?.scriptId),
+      scriptId: location?.scriptId,
     };
   }
 

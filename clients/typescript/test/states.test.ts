@@ -262,3 +262,19 @@ test("Client.decide decides again if it can restore what a private field holds",
   );
   assert.deepEqual([result, executionCount], [1, 2]);
 });
+
+test("what evolve can name does not include the states of a handle that it reaches", async (context) => {
+  const client = createClient<Event>();
+  let readCount = 0;
+  const countReads = { ownKeys: (target: object) => (readCount++, Reflect.ownKeys(target)) };
+  const registerFold = (name: string, initialState: unknown, evolve: (state: unknown) => unknown) => {
+    const fold = client.defineFold({ initialState, evolve });
+    const decide = () => ({ events: [{ type: "Reached", tags: [name] }], result: null });
+    return closeAfter(context, client.register({ name, folds: { fold }, query: () => [fold.select(name)], decide }));
+  };
+  const first = await registerFold("reached", new Proxy({}, countReads), (state) => state);
+  const second = await registerFold("reaching", 0, () => Number(Boolean(first)));
+  readCount = 0;
+  await second.decide(null);
+  assert.equal(readCount, 0);
+});
