@@ -11,7 +11,8 @@ on an old copy. The three elected a leader with 10 of 30 events, and in 2 of 3 r
 A start takes the newer of that and its log. A forced recovery reuses versions, so rosters are now ordered by the number of recoveries first.
 
 **Test.** `TestFormerVotersRememberTheirRemoval`, `TestRosterOfALaterHistoryReplacesAStoredOneWithAHigherVersion` and `TestNodeThatCannotStoreTheRosterIsNotReady`,
-in `internal/cluster/sequencer`.
+in `internal/cluster/sequencer`. `TestRandomRosterChangesAndOldDisksLoseNoCommit` adds random changes of the voters, old disks and partial restarts. 2,000 seeds passed;
+without this fix and that of the [pending roster](bug-removed-voter-vouches.md), 5 of 300 assigned a position twice.
 
 **Cost.** One small file, written once per change of the voters. A node whose disk is full at that time is not ready until it has space.
 Data format 5 and peer wire version 10. Speed was not measured.
