@@ -15,4 +15,4 @@ A result that has no hash, because of a function, channel or mutex, still takes 
 
 **Tests.** `TestUnstoredResultIsReturnedOnlyIfEqual` and `TestOwnCommitWithoutResultHasNoRefusalCode` in `client/decide`. The simulator's checker now demands that such a receipt identifies its command under any code.
 
-**Cost.** Each such result is hashed; not measured. The halves have 32 and 31 bits. The earlier form of the hash is still read.
+**Cost.** Each such result is hashed; not measured. The halves have 32 and 31 bits.

@@ -125,3 +125,18 @@ func TestCheckOfSharedMemoryFoldsOnlyInTheOrderOfTheLog(t *testing.T) {
 	}
 	require.Zero(t, earlySaleCount.Load())
 }
+
+func TestStateWithAMutexIsScannedUnderItsLock(t *testing.T) {
+	stats := requireExactCounts(t, func(counter *lockedCounter, _ *dcb.Event) *lockedCounter {
+		if counter == nil {
+			counter = new(lockedCounter)
+		}
+		counter.incrementCount()
+		return counter
+	}, func(counter *lockedCounter) int {
+		counter.mutex.Lock()
+		defer counter.mutex.Unlock()
+		return counter.count
+	})
+	require.Zero(t, stats.RebuiltStateCount)
+}

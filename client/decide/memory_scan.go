@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"reflect"
 	"slices"
-	"strings"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
@@ -25,7 +24,7 @@ type memoryScan struct {
 	// stepCount measures the work: one step per reference, map entry or bytesPerStep bytes.
 	stepCount int
 	// hasHiddenMemory is set if the value also refers to memory that no scan can read: the variables of a
-	// closure, the buffer of a channel, the target of an unsafe.Pointer, or a struct that other goroutines may be writing.
+	// closure, the buffer of a channel, the target of an unsafe.Pointer, or a struct whose writers tryLockMutexes cannot exclude.
 	hasHiddenMemory bool
 }
 
@@ -111,23 +110,29 @@ func (s *memoryScanner) addReferences(value reflect.Value) {
 	case kind == reflect.Chan || kind == reflect.UnsafePointer:
 		s.scan.hasHiddenMemory = true
 	case isSynchronized(value.Type().Elem()):
-		// A package-level object belongs to no state.
-		s.scan.hasHiddenMemory = s.scan.hasHiddenMemory || kind != reflect.Pointer || !isPackageLevel(value)
+		s.followSynchronized(value)
 	default:
 		s.followReference(value)
 	}
 }
 
-// isSynchronized reports whether other goroutines may be writing to a t.
-func isSynchronized(t reflect.Type) bool {
-	if t.Kind() == reflect.Struct {
-		for _, field := range listContentFields(t) {
-			if fieldType := t.Field(field.index).Type; strings.HasPrefix(fieldType.PkgPath()+"/", "sync/") || isSynchronized(fieldType) {
-				return true
-			}
-		}
+// followSynchronized takes a reference to memory that other goroutines may be writing.
+func (s *memoryScanner) followSynchronized(value reflect.Value) {
+	if value.Kind() != reflect.Pointer {
+		s.scan.hasHiddenMemory = true
+		return
 	}
-	return false
+	// A package-level object belongs to no state.
+	if _, isVisited := s.visited[visitedReference{value.Type(), value.Pointer(), value.Type().Elem().Size()}]; isVisited || isPackageLevel(value) {
+		return
+	}
+	unlock, isLocked := tryLockMutexes(value.Elem())
+	defer unlock()
+	if isLocked {
+		s.followReference(value)
+	} else {
+		s.scan.hasHiddenMemory = true
+	}
 }
 
 func (s *memoryScanner) addElements(list reflect.Value) {

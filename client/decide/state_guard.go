@@ -10,7 +10,7 @@ import (
 var (
 	errModifiedState = errors.New("Decider.Decide modified it")
 	errAliasedState  = errors.New("the result or error of Decider.Decide may point into it")
-	errHiddenMemory  = errors.New("it has a closure, a channel or a pointer to a struct with a sync field, so a write by Decider.Decide would go unnoticed; " +
+	errHiddenMemory  = errors.New("it has a closure, a channel or a sync field other than a mutex, so a write by Decider.Decide would go unnoticed; " +
 		"remove that, or set Options.TrustsDecide")
 	errUncopiedState = errors.New("it has no exact copy, because of a pointer, function or channel, or two references to the same memory")
 )

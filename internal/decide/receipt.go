@@ -31,12 +31,12 @@ func combineHashes(first, second uint64) uint64 {
 }
 
 // hasReceipt reports whether original has committed a command with the hash of c.
-func (c *Command) hasReceipt(original *dcb.KeyStatus) bool {
+func (e *Executor) hasReceipt(c *Command, original *dcb.KeyStatus) bool {
 	hash := original.Receipt.CommandHash
 	if hash&HasResultBit == 0 {
 		return hash != 0 && hash&commandHalfMask == c.Hash&commandHalfMask
 	}
-	return hash == c.Hash
+	return hash == c.Hash || e.config.HasEarlierHash != nil && e.config.HasEarlierHash(c.Value, hash)
 }
 
 // hashCommandAndCode stands for a result without Run.ResultHash, which only the same code computes again from the same command.
@@ -55,7 +55,7 @@ func (e *Executor) buildReceipt(d *decision, run *Run) dcb.Receipt {
 // answerFromReceipt answers or replays d, whose key has committed original.
 func (e *Executor) answerFromReceipt(d *decision, original *dcb.KeyStatus) {
 	switch c, hash := d.command, original.Receipt.CommandHash; {
-	case hash == c.Hash || c.QueryError != nil && hash&HasResultBit == 0:
+	case hash&HasResultBit != 0 && e.hasReceipt(c, original) || hash&HasResultBit == 0 && c.QueryError != nil:
 		answer := newStoredAnswer(Repeated, original)
 		if run := d.lastRun; run != nil && run.receipt.CommandHash == hash && bytes.Equal(run.receipt.Result, answer.EncodedResult) {
 			answer.Result = run.result
@@ -107,10 +107,9 @@ func (e *Executor) finishReplay(d *decision, m *Append) {
 func (e *Executor) answerReplay(d *decision, hasSameEvents bool) {
 	original, run := d.original, d.lastRun
 	hash := original.Receipt.CommandHash
-	// Earlier releases stored hashCommandAndCode in all bits of a receipt without a result.
-	confirmsResult := hash == 0 || hash == e.hashCommandAndCode(d) || hash&HasResultBit == 0 && (hash^run.receipt.CommandHash)&^commandHalfMask == 0
+	confirmsResult := hash == 0 || hash&HasResultBit == 0 && (hash^run.receipt.CommandHash)&^commandHalfMask == 0
 	switch {
-	case !hasSameEvents && !d.command.hasReceipt(original):
+	case !hasSameEvents && !e.hasReceipt(d.command, original):
 		e.finishDecision(d, newStoredAnswer(KeyReused, original))
 	case hasSameEvents && confirmsResult:
 		answer := newCommitAnswer(Committed, original.FirstPosition, original.LastPosition)

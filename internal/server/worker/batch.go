@@ -210,12 +210,12 @@ func (s *session) applyReplies(batch *decide.Batch, steps []step, replies []json
 			s.recordWitnessStates(batch, step.run)
 		}
 		if err := checkReply(batch, step, reply); err != nil {
-			discardSteps(batch, steps[i:len(replies)])
+			discardSteps(batch, steps[i:], replies[i:])
 			s.applyReply(batch, step, &jsonapi.StepReply{Error: new(dcb.ConvertError(err).Message)})
 			return i + 1
 		}
 		if s.applyReply(batch, step, reply); step.run == nil && reply.Error != nil {
-			discardSteps(batch, steps[i+1:len(replies)])
+			discardSteps(batch, steps[i+1:], replies[i+1:])
 			return i + 1
 		}
 	}
@@ -235,18 +235,28 @@ func (s *session) recordWitnessStates(batch *decide.Batch, run *decide.Run) {
 	s.witnesses.RecordStates(run)
 }
 
-// discardSteps gives up the resident states that the worker may have changed in steps.
-func discardSteps(batch *decide.Batch, steps []step) {
-	// The steps after a discarded copy have changed only that copy.
+// discardSteps gives up the resident states that the worker may have changed in the steps that have replies.
+func discardSteps(batch *decide.Batch, steps []step, replies []jsonapi.StepReply) {
+	// The steps after a discarded copy have changed only that copy, unless it has failed.
 	isIntact := make([]bool, len(batch.Slots))
-	for _, step := range steps {
+	for stepIndex := range replies {
+		step, reply := &steps[stepIndex], &replies[stepIndex]
 		for i := range step.getSlotCount() {
 			index := step.getSlotIndex(i)
-			if isIntact[index] = isIntact[index] || step.isCopy(); !isIntact[index] && isResident(batch.Slots[index].State) {
-				batch.Slots[index].State = decide.NoState
+			slot := &batch.Slots[index]
+			if step.isCopy() {
+				isIntact[index] = checkReply(batch, step, reply) == nil && isStepDone(reply)
+				slot.PreservesState = isIntact[index]
+			}
+			if !isIntact[index] && isResident(slot.State) {
+				slot.State = decide.NoState
 			}
 		}
 	}
+}
+
+func isStepDone(reply *jsonapi.StepReply) bool {
+	return reply.Error == nil && !slices.Contains(reply.Lost, true)
 }
 
 // checkReply verifies that reply has a new state for exactly the slots that its step changes. It drops those of a trial.
@@ -287,13 +297,16 @@ func checkReply(batch *decide.Batch, step *step, reply *jsonapi.StepReply) error
 }
 
 func (s *session) applyReply(batch *decide.Batch, step *step, reply *jsonapi.StepReply) {
-	isDone := reply.Error == nil && !slices.Contains(reply.Lost, true)
+	isDone := isStepDone(reply)
 	for i := range step.getSlotCount() {
 		slot := &batch.Slots[step.getSlotIndex(i)]
 		if isDone && reply.States[i] != nil {
 			slot.State = s.parseState(slot.State, *reply.States[i])
+		} else if step.isCopy() {
+			// The worker's slot may still name the original, into which it has then folded the later steps.
+			slot.State, slot.PreservesState = decide.NoState, false
 		} else if i < len(reply.Lost) && reply.Lost[i] {
-			slot.State, slot.PreservesState = decide.NoState, slot.PreservesState && !step.isCopy()
+			slot.State = decide.NoState
 		}
 		if step.run != nil {
 			step.run.Inputs[i].State = slot.State
