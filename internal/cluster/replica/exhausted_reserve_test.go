@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"errors"
-	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -11,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // Another program takes the space of the reserve too.
@@ -31,9 +28,8 @@ func TestReplicasWithoutAnySpaceServeTheRecordsThatEachMissed(t *testing.T) {
 	c.runFor(time.Second)
 	c.frameLimit = 0
 	c.runFor(5 * time.Second)
-	var err error
-	if !slices.ContainsFunc(replicas, func(node *testNode) bool { return c.readPartition(node, 0) == protocol.LookupComplete }) {
-		err = errors.New("no replica serves the partition")
+	for _, node := range replicas {
+		require.Equal(t, protocol.LookupComplete, c.readPartition(node, 0))
+		require.Less(t, node.replica.partitions[0].durable, c.head)
 	}
-	knownbug.Expect(t, "no replica serves the partition", err)
 }

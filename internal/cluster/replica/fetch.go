@@ -102,7 +102,7 @@ func compareUrgency(left, right *partition) int {
 }
 
 func (f *fetcher) startFetches() {
-	if f.writes.isLogBacklogged() || !f.writes.canStoreTransfers() {
+	if !f.writes.admitTransfers() || f.writes.isLogBacklogged() {
 		return
 	}
 	var outstandingBytes [fetchClassCount]int

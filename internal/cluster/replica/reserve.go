@@ -17,9 +17,6 @@ func (w *logWriter) getReserveBytes() uint64 { return w.config.MinFreeBytes / 8 
 
 // recordFreeSpace takes a measurement, and renews the reserve once there is space.
 func (w *logWriter) recordFreeSpace(freeBytes uint64) {
-	if w.hasSpaceForTransfers() {
-		w.transferEnd = w.log.GetEnd() + w.getReserveBytes()/2
-	}
 	w.freeBytes = freeBytes
 	if w.hasReserve || w.isDiskFull() {
 		return
@@ -38,9 +35,14 @@ func (w *logWriter) releaseReserve() {
 }
 
 func (w *logWriter) hasSpaceForTransfers() bool {
-	return w.freeBytes >= w.config.MinFreeBytes/2 && !w.lacksFileSpace
+	return w.freeBytes >= w.config.MinFreeBytes/2 && !w.outOfSpace && !w.lacksFileSpace
 }
 
-func (w *logWriter) canStoreTransfers() bool {
-	return !w.outOfSpace && (w.hasSpaceForTransfers() || w.log.GetEnd() < w.transferEnd)
+// admitTransfers reports whether fetched records may be logged. Once space is short that holds
+// up to transferEnd, even if writes fail: the records are then served from the log's tail.
+func (w *logWriter) admitTransfers() bool {
+	if w.hasSpaceForTransfers() {
+		w.transferEnd = w.log.GetEnd() + w.getReserveBytes()/2
+	}
+	return w.log.GetEnd() < w.transferEnd
 }

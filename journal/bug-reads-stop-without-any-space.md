@@ -1,0 +1,14 @@
+# Reads stopped when another program took the reserve's space too
+
+**Found by** the developers.
+
+**How it showed.** If every replica of a partition lacked one record and no write succeeded, no replica answered until space returned.
+
+**Cause.** A node fetched nothing while its log found no space, although applying and serving a committed record need no write.
+
+**Fix.** The allowance of 8 MiB of fetches also holds while writes fail. Those records stay in the log's tail, and do not count as durable.
+Beyond the allowance, [reads still stop](bug-open-stalls-in-the-cluster.md).
+
+**Tests.** `TestReplicasWithoutAnySpaceServeTheRecordsThatEachMissed`, which was an expected failure.
+
+**Cost.** Up to 8 MiB more memory on a full disk, plus the fetches in flight. Not measured.
