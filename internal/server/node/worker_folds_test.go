@@ -137,3 +137,14 @@ func TestWorkerFoldsOnceIntoAnItemThatACommandRepeats(t *testing.T) {
 		})
 	}
 }
+
+func TestRepetitionsOfAnItemAreBounded(t *testing.T) {
+	c := startSecureCluster(t)
+	c.serveSums(&summingWorker{isResident: true})
+	submitItems := func(count int) string {
+		return c.sendPost(0, workerSecret, "/v1/deciders/sum", `{"command":["a"`+strings.Repeat(`,"a"`, count-1)+`]}`)
+	}
+	require.Contains(t, submitItems(1), `"result":[0]`)
+	require.Contains(t, submitItems(100), "register acceptsRepeatedSlots")
+	require.Contains(t, submitItems(2), `"result":[1,1]`)
+}

@@ -4,10 +4,17 @@ package worker
 // then fold them twice into one state. Unless it has registered that it does not, each repetition gets a slot of its own.
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/wildgate/tagstore/internal/decide"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
+)
+
+const (
+	// maxRepeatedStateBytes bounds the separate slots of one command. The copy of a resident state counts as residentCopyCost.
+	maxRepeatedStateBytes = 8 << 20
+	residentCopyCost      = maxRepeatedStateBytes / 64
 )
 
 // findRepeatedSlot returns the index of the first step that names a slot twice, or len(steps).
@@ -30,12 +37,20 @@ func (s *session) runStepWithRepeatedSlots(batch *decide.Batch, step step) ([]js
 	inputs := step.run.Inputs
 	firstIndexes := make([]int, len(inputs))
 	step.repeatedStates = map[int]string{}
+	byteCount := 0
 	for i, input := range inputs {
 		if firstIndexes[i] = slices.IndexFunc(inputs, func(other decide.Input) bool { return other.SlotIndex == input.SlotIndex }); firstIndexes[i] == i {
 			continue
 		}
 		state := batch.Slots[input.SlotIndex].State
 		step.repeatedStates[i] = formatState(state)
+		if byteCount += len(step.repeatedStates[i]); isResident(state) {
+			byteCount += residentCopyCost - len(step.repeatedStates[i])
+		}
+		if byteCount > maxRepeatedStateBytes {
+			return []jsonapi.StepReply{{Err: fmt.Errorf("the command repeats items with over %d bytes of states, or over %d resident ones; register acceptsRepeatedSlots",
+				maxRepeatedStateBytes, maxRepeatedStateBytes/residentCopyCost)}}, nil
+		}
 		if !isResident(state) {
 			continue
 		}
