@@ -12,6 +12,9 @@ They relay as in a large cluster. While that lasts the view names the relay, and
 
 The node's own health check still needs the direct link, so it fails `/readyz` and status names it.
 
-**Test.** `simulation.TestNodesCutOffOnlyFromTheLeaderKeepServing`.
+The first version caused a new bug, which a reviewer (a model) found. Such a node was chosen as the next voter, but Raft's messages are not relayed, so it never caught up
+and a dead or draining voter stayed. For the choice of voters, the leader now treats a node that it hears only through others as down, and as dead after `dead-timeout`.
 
-**Cost.** Up to four more heartbeats per node and interval while no leader answers. Such a node is no longer declared dead, so its replicas and its vote stay. Speed was not measured.
+**Test.** `simulation.TestNodesCutOffOnlyFromTheLeaderKeepServing`, `simulation.TestNodeCutOffFromTheLeaderDoesNotBlockTheDrainOfAVoter`.
+
+**Cost.** Up to four more heartbeats per node and interval while no leader answers. Such a node is no longer declared dead, so its replicas stay. Speed was not measured.

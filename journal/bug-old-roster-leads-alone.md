@@ -24,6 +24,9 @@ Recovery collects reports from enough voters to intersect every majority of the 
 | It knows nobody to ask | It listens for 600 ms, in which a running leader reaches it |
 | It has led all the same | It stops as divergent at another leader's message, at a later map, or at a feed request of an unknown node with other commits. It used to join the others with conflicting entries, or to make their replicas stop |
 
+The first version never awaited a seed without the sequencer role. A reviewer (a model) changed the roles after the copy, and the old disk led alone again.
+Such a seed is now awaited, and `identity.json` lists the voters, which count as seeds (`TestOnlyVoterAwaitsASeedThatHadNoSequencerRole`).
+
 ## What remains
 
 A node with a copy from its time alone, no later voter in `join`, and no message from the others has the same disk, settings and messages as a
@@ -31,8 +34,8 @@ one-node cluster that restarts. That one must serve, so no protocol can stop thi
 Refusing to grow until `join` is set was rejected: it stops the released procedure for adding a node, needs a restart of the only node, and helps no cluster that has grown.
 `TestOnlyVoterWithoutSeedsOrContactDoesNotLeadOnAnOldDisk` is the expected failure.
 
-Two narrower cases remain on paper. A seed that the old map has declared dead is not awaited once another member has answered, because an abandoned growth
-would otherwise block every restart. And the log of a learner with a pending promotion sets no floor, because nobody could be elected with it; it can be the second
+Two narrower cases remain on paper. A seed that the old map has declared dead, or lists without the sequencer role, is not awaited once another member has answered, because an abandoned growth
+or a retired gateway would otherwise block every restart. And the log of a learner with a pending promotion sets no floor, because nobody could be elected with it; it can be the second
 holder of an entry only while the promotion from an even number of voters commits.
 
 ## Tests

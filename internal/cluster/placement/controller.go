@@ -48,6 +48,9 @@ type Controller struct {
 	planner    movePlanner
 
 	liveness map[protocol.NodeID]liveness
+	// tree belongs to clusterMap. relayedSince holds the nodes that should report directly, and since when they do so only through others.
+	tree         RelayTree
+	relayedSince map[protocol.NodeID]time.Duration
 	// registrations and drains wait for the next change. Their senders repeat
 	// them until the map shows the outcome.
 	registrations map[protocol.NodeID]protocol.Register
@@ -78,12 +81,14 @@ func NewController(env machine.Environment, config ControllerConfig, m *protocol
 		publisher:      NewPublisher(env),
 		planner:        newMovePlanner(m),
 		liveness:       map[protocol.NodeID]liveness{},
+		tree:           NewRelayTree(m),
+		relayedSince:   map[protocol.NodeID]time.Duration{},
 		registrations:  map[protocol.NodeID]protocol.Register{},
 		drains:         map[protocol.NodeID]bool{},
 		removalVersion: m.Version,
 		plannedAt:      env.Now(),
 	}
-	for _, id := range NewRelayTree(m).direct {
+	for _, id := range c.tree.direct {
 		c.publisher.addSubscriber(id, m.Version)
 	}
 	c.publisher.Publish(m, env.Address().Node, config.Term)
@@ -98,8 +103,9 @@ func (c *Controller) Step(from protocol.Address, message protocol.Message) {
 		c.publisher.AnswerHeartbeat(from.Node, message.MapVersion)
 	case *protocol.Heartbeat:
 		c.recordHeartbeat(from.Node)
+		delete(c.relayedSince, from.Node)
 		for _, id := range message.Relayed {
-			c.recordHeartbeat(id)
+			c.recordRelayedHeartbeat(id)
 		}
 		for index := range message.Registrations {
 			c.queueRegistration(&message.Registrations[index])
@@ -119,6 +125,28 @@ func (c *Controller) recordHeartbeat(id protocol.NodeID) {
 	if c.clusterMap.FindNode(id) != nil {
 		c.liveness[id] = liveness{since: c.env.Now(), confirmed: true}
 	}
+}
+
+func (c *Controller) recordRelayedHeartbeat(id protocol.NodeID) {
+	c.recordHeartbeat(id)
+	if _, isListed := c.relayedSince[id]; !isListed && c.tree.isDirect(id) && c.clusterMap.FindNode(id) != nil {
+		c.relayedSince[id] = c.env.Now()
+	}
+}
+
+// MarkUnreachableNodes returns m as if the heartbeats of the nodes that cannot reach the
+// leader were not relayed. Raft's messages are not, so such a node cannot be a voter.
+func (c *Controller) MarkUnreachableNodes(m *protocol.ClusterMap) *protocol.ClusterMap {
+	if len(c.relayedSince) == 0 {
+		return m
+	}
+	marked := cloneMap(m, m.Version)
+	for id, since := range c.relayedSince {
+		if node := marked.FindNode(id); node != nil {
+			node.Down, node.Dead = true, node.Dead || c.env.Now()-since >= c.config.DeadTimeout
+		}
+	}
+	return marked
 }
 
 // isRegistrationCurrent also rejects a request that may predate the removal of
@@ -142,7 +170,8 @@ func (c *Controller) Flush(m *protocol.ClusterMap) []protocol.MapChange {
 		if slices.ContainsFunc(c.clusterMap.Nodes, func(node protocol.Node) bool { return node.Draining && m.FindNode(node.ID) == nil }) {
 			c.removalVersion = m.Version
 		}
-		c.clusterMap, c.awaitingProposal = m, false
+		c.clusterMap, c.tree, c.awaitingProposal = m, NewRelayTree(m), false
+		maps.DeleteFunc(c.relayedSince, func(id protocol.NodeID, _ time.Duration) bool { return m.FindNode(id) == nil || !c.tree.isDirect(id) })
 		c.planner.observeMap(m)
 		c.publisher.Publish(m, c.env.Address().Node, c.config.Term)
 	}

@@ -24,7 +24,7 @@ type Config struct {
 	// IsLogCurrent is the Sequencer.IsLogCurrent of a predecessor that this process has just closed. The
 	// directory then cannot be an old copy, so the member does not wait for the other voters' reports.
 	IsLogCurrent bool
-	// Seeds are the configured seeds, and KnownPeers the nodes that the data directory names outside Directory.
+	// Seeds are the configured seeds, and the voters that the data directory names outside Directory. KnownPeers are the other nodes that it names.
 	Seeds, KnownPeers []protocol.NodeID
 	// IdentifySeed is that of membership.Config, except that done runs as a step of the sequencer.
 	IdentifySeed func(seed protocol.NodeID, done func([]protocol.NodeID))

@@ -206,3 +206,24 @@ func TestOnlyVoterAnswersNothingOnceAReplicaHasPolledBeyondItsLog(t *testing.T) 
 	require.Empty(t, takeReplies[*protocol.HeadReply](c))
 	requireStaysStopped(t, voter)
 }
+
+func TestOnlyVoterAwaitsASeedThatHadNoSequencerRole(t *testing.T) {
+	c := startCluster(t, 1, Config{})
+	first := c.nodes[0]
+	for range 2 {
+		info := protocol.NodeInfo{ID: c.addNode().id, Roles: protocol.RoleGateway}
+		first.Step(protocol.Address{Node: info.ID}, &protocol.Register{Info: info, Nonce: 2, MapVersion: first.roster.Version})
+	}
+	c.runFor(time.Second)
+	c.commitEvents(2)
+	oldDisk := first.copyDisk()
+	c.registerNodes()
+	c.waitForVoters(c.nodes)
+	c.commitEvents(3)
+
+	c.config.Seeds = []protocol.NodeID{c.nodes[1].id, c.nodes[2].id}
+	resume := c.restartDuringSuspension(oldDisk)
+	c.requireNoLeaderFor(3 * time.Second)
+	resume()
+	c.requireConvergedHead(5)
+}

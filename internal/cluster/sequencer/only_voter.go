@@ -28,7 +28,7 @@ const contactTimeouts = 2
 type rosterSurvey struct {
 	// hasAnswered has a key for each node that has answered or has sent a leader's message.
 	hasAnswered map[protocol.NodeID]bool
-	// isConfirmed is set once a member of the cluster has answered. A seed that the map has declared dead is then not awaited.
+	// isConfirmed is set once a member of the cluster has answered. A seed that is an unlikely voter is then not awaited.
 	isConfirmed bool
 	// seedNodes holds the latest result of Config.IdentifySeed, and pendingSeeds the unfinished calls.
 	seedNodes    map[protocol.NodeID][]protocol.NodeID
@@ -54,31 +54,32 @@ func (s *Sequencer) isBehindRoster() bool {
 	return s.roster.Version > s.log.GetLastEntryID().Index || hasFormed(&s.roster) && !s.isLogIntact()
 }
 
-// isUnsurveyed reports whether node may be a voter, and has not answered.
-func (s *Sequencer) isUnsurveyed(node protocol.NodeID) bool {
-	if node == s.env.Address().Node || s.recovery.survey.hasAnswered[node] {
+// isUnlikelyVoter reports whether the map has declared id dead, or lists it without the sequencer role. Either may have changed since.
+func (s *Sequencer) isUnlikelyVoter(id protocol.NodeID) bool {
+	if s.state.clusterMap == nil {
 		return false
 	}
-	if s.state.clusterMap == nil {
-		return true
-	}
-	known := s.state.clusterMap.FindNode(node)
-	return known == nil || known.Roles&protocol.RoleSequencer != 0 && (!known.Dead || !s.recovery.survey.isConfirmed)
+	node := s.state.clusterMap.FindNode(id)
+	return node != nil && (node.Dead || node.Roles&protocol.RoleSequencer == 0)
 }
 
-// listKnownNodes returns the nodes that the disk names, except those that its map has declared dead.
+// isUnsurveyed reports whether the answer of node is still needed.
+func (s *Sequencer) isUnsurveyed(node protocol.NodeID) bool {
+	if hasAnswered, isListed := s.recovery.survey.hasAnswered[node]; isListed {
+		return !hasAnswered
+	}
+	return node != s.env.Address().Node && (!s.recovery.survey.isConfirmed || !s.isUnlikelyVoter(node))
+}
+
+// listKnownNodes returns the nodes that the disk names, except unlikely voters.
 func (s *Sequencer) listKnownNodes() []protocol.NodeID {
-	nodes, clusterMap := slices.Clone(s.config.KnownPeers), s.state.clusterMap
-	if clusterMap == nil {
-		return nodes
+	nodes := slices.Clone(s.config.KnownPeers)
+	if clusterMap := s.state.clusterMap; clusterMap != nil {
+		for index := range clusterMap.Nodes {
+			nodes = append(nodes, clusterMap.Nodes[index].ID)
+		}
 	}
-	for index := range clusterMap.Nodes {
-		nodes = append(nodes, clusterMap.Nodes[index].ID)
-	}
-	return slices.DeleteFunc(nodes, func(id protocol.NodeID) bool {
-		node := clusterMap.FindNode(id)
-		return node != nil && node.Dead
-	})
+	return slices.DeleteFunc(nodes, s.isUnlikelyVoter)
 }
 
 // listUnsurveyedNodes returns the nodes and seeds whose answer the only voter awaits.

@@ -32,9 +32,9 @@ type voterChanges struct {
 	// caughtUpIndex was the applied index at the previous maintenance run. A
 	// member that has stored it counts as caught up.
 	caughtUpIndex uint64
-	// desired is placement.ChooseVoters of the map with desiredVersion.
-	desired        []protocol.NodeID
-	desiredVersion uint64
+	// desired is placement.ChooseVoters of desiredMap.
+	desired    []protocol.NodeID
+	desiredMap *protocol.ClusterMap
 }
 
 // applyVoterChange returns clusterMap after change, which is logged at index.
@@ -65,8 +65,8 @@ func (s *state) countVoters() (count int) {
 
 func (l *leader) maintainVoters() {
 	v := &l.voters
-	if clusterMap := l.state.clusterMap; v.desiredVersion != clusterMap.Version {
-		v.desired, v.desiredVersion = placement.ChooseVoters(clusterMap), clusterMap.Version
+	if clusterMap := l.controller.MarkUnreachableNodes(l.state.clusterMap); clusterMap != v.desiredMap {
+		v.desired, v.desiredMap = placement.ChooseVoters(clusterMap), clusterMap
 	}
 	// A leader whose disk has stalled commits only while all of a majority of
 	// followers answer, and its unsynced entries accumulate.

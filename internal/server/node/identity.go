@@ -33,6 +33,8 @@ type identity struct {
 	ClusterID uint64 `json:"clusterId,string"`
 	// KnownPeers extend the seeds, which may all have been replaced.
 	KnownPeers []protocol.NodeID `json:"knownPeers"`
+	// KnownVoters tell a sequencer with an older directory whom to ask.
+	KnownVoters []protocol.NodeID `json:"knownVoters,omitempty"`
 }
 
 // openDataDirectory locks the directory and loads or creates its identity.
@@ -104,8 +106,9 @@ func (n *Node) listSeeds() []protocol.NodeID {
 func (n *Node) updateIdentity() {
 	clusterMap := n.view.Load().Map
 	updated := n.identity
-	updated.ClusterID, updated.KnownPeers = clusterMap.ClusterID, listKnownPeers(clusterMap)
-	if n.isWritingIdentity || updated.ClusterID == n.identity.ClusterID && slices.Equal(updated.KnownPeers, n.identity.KnownPeers) {
+	updated.ClusterID, updated.KnownPeers, updated.KnownVoters = clusterMap.ClusterID, listKnownPeers(clusterMap), listKnownVoters(clusterMap)
+	if n.isWritingIdentity || updated.ClusterID == n.identity.ClusterID && slices.Equal(updated.KnownPeers, n.identity.KnownPeers) &&
+		slices.Equal(updated.KnownVoters, n.identity.KnownVoters) {
 		return
 	}
 	n.isWritingIdentity = true
@@ -119,6 +122,15 @@ func (n *Node) updateIdentity() {
 		n.identity = updated
 		n.updateIdentity()
 	})
+}
+
+func listKnownVoters(clusterMap *protocol.ClusterMap) (voters []protocol.NodeID) {
+	for _, voter := range clusterMap.Voters {
+		if !voter.Learner {
+			voters = append(voters, voter.Node)
+		}
+	}
+	return voters
 }
 
 func listKnownPeers(clusterMap *protocol.ClusterMap) (peers []protocol.NodeID) {

@@ -139,7 +139,7 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 		DeadTimeout:    n.config.DeadTimeout,
 		IsLogCurrent:   n.config.isSequencerLogCurrent,
 		GetBusyTime:    loop.BusyTime,
-		Seeds:          n.listConfiguredSeeds(),
+		Seeds:          append(n.listConfiguredSeeds(), n.identity.KnownVoters...),
 		KnownPeers:     n.identity.KnownPeers,
 		IdentifySeed:   n.newSeedIdentifier(loop),
 	})

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -31,6 +32,22 @@ func TestNodesCutOffOnlyFromTheLeaderKeepServing(t *testing.T) {
 				s.waitUntilConverged()
 				s.advanceTime(time.Second)
 				s.Empty(gateway.process.view.Relay)
+			})
+		})
+	}
+}
+
+func TestNodeCutOffFromTheLeaderDoesNotBlockTheDrainOfAVoter(t *testing.T) {
+	for cutIndex := range 2 {
+		t.Run(fmt.Sprint(cutIndex), func(t *testing.T) {
+			runScenario(t, listSeparateRoles(7, 3, 1), func(s scenario) {
+				leader, cut := s.findLeader(), slices.DeleteFunc(slices.Clone(s.nodes), s.isVoter)[cutIndex]
+				reconnect := s.cutLinks(func(from, to *node) bool { return from == leader && to == cut || from == cut && to == leader })
+				defer reconnect()
+				s.advanceTime(5 * time.Second)
+				drained := s.nodes[slices.IndexFunc(s.nodes, func(n *node) bool { return n != leader && s.isVoter(n) })]
+				s.drainNode(leader.process, drained)
+				s.waitForCondition("the voter is drained", func() bool { return drained.isRetired })
 			})
 		})
 	}
