@@ -6,7 +6,7 @@
 
 **Cause.** A checkpoint's data names a position, and an import without `--keep-positions` assigns new ones.
 
-**Fix.** The import computes where each append will be, and refuses a checkpoint unless every line up to it keeps its position. It computes that again
+**Fix.** The import computes where each append will be, and refuses a checkpoint unless the file starts at position 1 and every line up to it keeps its position. It computes that again
 once the cluster is offline, if a client has appended meanwhile. Rewriting the checkpoint was rejected: it would mark the store's own earlier events as handled.
 
 **Test.** `TestImportRefusesACheckpointThatItWouldShift`, `TestImportChecksTheStoreAgainIfItHasGrown`.

@@ -75,9 +75,10 @@ func (w *exclusiveWrite) endCopy(ctx context.Context, sourceShared *uint64, isCo
 	return explainInterruption(w.changeState(ctx, &tagstorev1.ChangeRestoreStateRequest{SharedPosition: &inherited, InheritsPositions: !isComplete}))
 }
 
-// endWrite lets the cluster serve clients again, with the shared position that it had before this run.
-func (w *exclusiveWrite) endWrite(ctx context.Context) error {
-	return explainInterruption(w.changeState(ctx, &tagstorev1.ChangeRestoreStateRequest{SharedPosition: new(getSharedPosition(w.initial.SharedPosition))}))
+// endWrite lets the cluster serve clients again, with the shared position that it had before this run, or sourceShared if that is lower.
+func (w *exclusiveWrite) endWrite(ctx context.Context, sourceShared *uint64) error {
+	shared := getSharedPosition(selectEarlierFork(w.initial.SharedPosition, sourceShared))
+	return explainInterruption(w.changeState(ctx, &tagstorev1.ChangeRestoreStateRequest{SharedPosition: &shared}))
 }
 
 // endIfUnwritten is endWrite, unless any run of the write has committed an append.
@@ -89,7 +90,7 @@ func (w *exclusiveWrite) endIfUnwritten(ctx context.Context) (hasEnded bool, err
 	} else if err != nil {
 		return false, err
 	}
-	return true, w.endWrite(ctx)
+	return true, w.endWrite(ctx, nil)
 }
 
 func (w *exclusiveWrite) changeState(ctx context.Context, request *tagstorev1.ChangeRestoreStateRequest) error {

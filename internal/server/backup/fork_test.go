@@ -62,6 +62,9 @@ func TestForkIsInheritedByEveryCopy(t *testing.T) {
 			_, err := s.CancelRestore(t.Context())
 			require.NoError(t, err)
 		},
+		"ImportThatHappensToKeepPositions": func(t *testing.T, s *Store) {
+			requireImport(t, s, exported.String(), ImportOptions{}, Summary{EventCount: 30, Position: 30})
+		},
 		"Import": func(t *testing.T, s *Store) {
 			_, err := s.ImportLines(t.Context(), strings.NewReader(exported.String()), ImportOptions{KeepsPositions: true})
 			require.NoError(t, err)

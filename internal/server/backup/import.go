@@ -76,7 +76,7 @@ func explainUnchangedStore(err error) error { return fmt.Errorf("%w; nothing was
 
 func (s *Store) importExclusively(ctx context.Context, write *exclusiveWrite, plan *importPlan) (summary Summary, err error) {
 	file, plannedHead := plan.file, write.state.Head
-	if err := write.beginWrite(ctx, file.sourceID, file.sharedPosition); err != nil {
+	if err := write.beginWrite(ctx, file.sourceID, plan.getSharedPosition()); err != nil {
 		return Summary{}, err
 	}
 	if write.state.Head != plannedHead {
@@ -92,7 +92,7 @@ func (s *Store) importExclusively(ctx context.Context, write *exclusiveWrite, pl
 	case file.isCopyOfEmptyStore(write.state.Head), file.options.KeepsPositions && file.firstPosition+file.eventCount > write.state.ChangePosition+1:
 		err = write.endCopy(ctx, file.sharedPosition, false)
 	default:
-		err = write.endWrite(ctx)
+		err = write.endWrite(ctx, plan.getSharedPosition())
 	}
 	summary.Position = write.state.Head
 	return summary, err

@@ -25,7 +25,7 @@ type importFile struct {
 	options       ImportOptions
 
 	eventCount uint64
-	// firstPosition and sharedPosition are set only with ImportOptions.KeepsPositions.
+	// firstPosition and sharedPosition are those of the source, if the lines state them.
 	firstPosition  uint64
 	sharedPosition *uint64
 	// isRepetition marks, by index, each append that equals an earlier one with its key.
@@ -88,9 +88,7 @@ func (f *importFile) adoptEarlierImport(sourceID uint64) {
 
 func (f *importFile) addAppend(parsed parsedAppend) {
 	f.eventCount += uint64(len(parsed.Events))
-	if f.options.KeepsPositions {
-		f.firstPosition, f.sharedPosition = cmp.Or(f.firstPosition, parsed.Position), selectEarlierFork(f.sharedPosition, parsed.export.SharedPosition)
-	}
+	f.firstPosition, f.sharedPosition = cmp.Or(f.firstPosition, parsed.linePosition), selectEarlierFork(f.sharedPosition, parsed.export.SharedPosition)
 	if parsed.IdempotencyKey == "" && f.firstUnkeyed.storedAppend == nil {
 		f.firstUnkeyed = parsed
 	}
@@ -146,7 +144,7 @@ func (k fileKeys) addAppend(parsed parsedAppend, record []byte) (isRepetition bo
 	first, exists := k[[16]byte(digest[:])]
 	if !exists {
 		k[[16]byte(digest[:])] = use
-	} else if first.recordHash != use.recordHash && (parsed.Position == 0 || !parsed.isExported()) {
+	} else if first.recordHash != use.recordHash && (parsed.Position == 0 || !parsed.isExported) {
 		return false, fmt.Errorf("line %d: idempotencyKey %q belongs to another append at line %d; the lines of one append must be consecutive",
 			parsed.lineNumber, parsed.IdempotencyKey, first.lineNumber)
 	}

@@ -29,6 +29,16 @@ type importPlan struct {
 	// isQualified marks the new appends whose content key is replaced.
 	isQualified   []bool
 	newEventCount uint64
+	// isShifted is set once the store may differ from the file's source, at or before the position of a line.
+	isShifted bool
+}
+
+// getSharedPosition returns the source's shared position, if the store becomes a copy of the source.
+func (p *importPlan) getSharedPosition() *uint64 {
+	if p.isShifted {
+		return nil
+	}
+	return p.file.sharedPosition
 }
 
 // visitAppends passes each append to visit, with a key.
@@ -59,14 +69,13 @@ type importPlanner struct {
 	importPlan
 	store *Store
 	head  uint64
-	// isShifted is set once an append is, or may be, at another position than its line has.
-	isShifted bool
 }
 
 // planImport fails with a lineError unless a store that ends at head can take every line. It also works during a restore.
 func (s *Store) planImport(ctx context.Context, file *importFile, head uint64) (plan *importPlan, err error) {
 	count := len(file.isRepetition)
 	p := &importPlanner{importPlan: importPlan{file: file, isNew: make([]bool, count), isQualified: make([]bool, count)}, store: s, head: head}
+	p.isShifted = !file.options.KeepsPositions && file.firstPosition != 1
 	if p.fileDigest, err = s.selectFileDigest(ctx, file); err != nil {
 		return nil, err
 	}
@@ -151,7 +160,7 @@ func (p *importPlanner) checkMovableAppend(parsed parsedAppend, use *tagstorev1.
 // line, which the file's validation has accepted, or in an earlier part of the exported history.
 func (p *importPlanner) checkPinnedAppend(parsed parsedAppend, use *tagstorev1.KeyUse) error {
 	p.addNewAppend(parsed)
-	if use.Position == 0 || use.Position >= p.file.firstPosition || use.HasSameEvents && parsed.isExported() {
+	if use.Position == 0 || use.Position >= p.file.firstPosition || use.HasSameEvents && parsed.isExported {
 		return nil
 	}
 	return refuseLine(parsed, "the store has idempotencyKey %q at position %d; expected position %d", parsed.IdempotencyKey, use.Position, parsed.Position)

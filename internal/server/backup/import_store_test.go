@@ -103,6 +103,8 @@ func TestImportRefusesACheckpointThatItWouldShift(t *testing.T) {
 	requireRefusedImport(t, shifted, exported, ImportOptions{}, expected)
 	requireRefusedImport(t, empty, exported, onlineImport, expected)
 	requireRefusedImport(t, empty, exportText(t, source, 10), ImportOptions{}, "line 1: the append has a projection's checkpoint")
+	appendShowEvents(t, shifted, 5)
+	requireRefusedImport(t, shifted, exportText(t, source, 10), ImportOptions{}, "line 1: the append has a projection's checkpoint")
 
 	requireImport(t, empty, exported, ImportOptions{}, Summary{EventCount: 12, Position: 12})
 	requireImport(t, empty, exported, onlineImport, Summary{SkippedCount: 12, Position: 12})

@@ -82,11 +82,11 @@ type parsedAppend struct {
 	linePosition  uint64
 	lineTimestamp string
 	export        exportRange
+	// isExported is set for the lines of an export since the third release.
+	isExported bool
 	// hasDerivedKey is set once the import has given a key to a line without one.
 	hasDerivedKey bool
 }
-
-func (a *parsedAppend) isExported() bool { return a.export != exportRange{} }
 
 // lineParser validates lines and groups them into appends.
 type lineParser struct {
@@ -167,6 +167,7 @@ func (p *lineParser) addLine(lineNumber int, text []byte) error {
 	}
 	if p.previous = line; !continuesAppend {
 		p.open = parsedAppend{storedAppend: stored, lineNumber: lineNumber, linePosition: line.Position, lineTimestamp: line.Timestamp, export: line.Export}
+		p.open.isExported = line.EventCount != 0
 		p.openBytes, p.openDataBytes = event.GetSize(), len(event.Data)
 		return nil
 	}

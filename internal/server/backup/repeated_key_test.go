@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -81,6 +82,8 @@ func TestRepeatedKeysAreRestored(t *testing.T) {
 		restoreTestBackup(t, source, path, RestoreOptions{})
 		requireImport(t, target, exportText(t, source, 0), ImportOptions{KeepsPositions: true}, Summary{EventCount: 5, Position: 5})
 		requireStoredAppends(t, target, appends)
+		ofThirdRelease := regexp.MustCompile(`"export":{.*?},`).ReplaceAllString(exportText(t, source, 0), "")
+		requireImport(t, startStore(t), ofThirdRelease, ImportOptions{KeepsPositions: true, ExpectedEventCount: 5}, Summary{EventCount: 5, Position: 5})
 		restoreTestBackup(t, continued, path, RestoreOptions{Through: 1})
 		later := exportText(t, source, 1)
 		requireRefusedImport(t, continued, later, keepPositions, `line 3: the store has idempotencyKey "repeated" at position 1`)

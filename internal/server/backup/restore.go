@@ -97,5 +97,5 @@ func (s *Store) beginRestore(ctx context.Context, write *exclusiveWrite, d *dire
 	if err == nil || isResumed || ctx.Err() != nil {
 		return explainInterruption(err)
 	}
-	return errors.Join(fmt.Errorf("%w; nothing was restored", err), write.endWrite(ctx))
+	return errors.Join(fmt.Errorf("%w; nothing was restored", err), write.endWrite(ctx, nil))
 }
