@@ -6,7 +6,7 @@
 
 **Cause.** Each member's cursor repeats the marks of all previous members, so the joined text grows with the square of the group.
 
-**Fix.** The limit counts distinct marks only, and both clients omit the repeated ones before they send. The limit still refuses two groups of 256 members with prefixes near 255 bytes.
+**Fix.** The limit counts distinct marks only, and both clients omit the repeated ones before they send.
 
 **Test.** `TestJoinedCursorsOfASecondResizeAreAccepted`, and `joined_cursors.test.ts`. The oversized cursor of `TestMalformedCursorsAreRefused` now has distinct marks.
 

@@ -61,6 +61,7 @@ func printUpdate(output io.Writer, update dcb.Update, previous string, group *dc
 	if err := errors.Join(beforeError, reachedError, err); err != nil {
 		return err
 	}
+	start.Query = reached.Marks[0].Query
 	buffered := bufio.NewWriter(output)
 	for index := range update.Events {
 		event := &update.Events[index]

@@ -7,6 +7,8 @@
 //	POSITION@CLUSTER_ID
 //	POSITION@CLUSTER_ID.MEMBER_INDEX.MEMBER_COUNT.BASE64URL(TAG_PREFIX)
 //
+// A subscriber with a query has received only the events that match, so its CLUSTER_ID is followed by ~SIGNATURE.
+//
 // Each mark is a true statement on its own. The cursors of all members of a group,
 // joined by commas, are therefore the cursor from which any other group continues.
 package cursor
@@ -22,17 +24,22 @@ import (
 )
 
 const (
-	// maxCursorBytes has room for the marks of the largest group with the longest prefix.
-	maxCursorBytes = 128 << 10
+	// maxCursorBytes has room for the marks of the largest group with the longest prefix and signature.
+	maxCursorBytes = 256 << 10
+	// SignatureSeparator precedes a Signature. A client of the fourth release takes both for part of the cluster ID, and keeps them.
+	SignatureSeparator = "~"
+	// maxSignatures bounds the reads that check a cursor.
+	maxSignatures = 8
 	// maxTagPrefixes bounds the hashes that a subscription computes per event.
 	maxTagPrefixes = 8
 )
 
-// Mark states that every event of Member through Position was delivered.
+// Mark states that every event of Member and Query through Position was delivered.
 type Mark struct {
 	Position uint64
 	// Member is nil for a subscriber without a group.
 	Member *dcb.Group
+	Query  Signature
 }
 
 // Cursor is the progress of one or more subscribers in one history.
@@ -49,6 +56,9 @@ func (c Cursor) String() string {
 			text = append(text, ',')
 		}
 		text = append(append(strconv.AppendUint(text, mark.Position, 10), '@'), c.ClusterID...)
+		if mark.Query != "" {
+			text = append(append(text, SignatureSeparator...), mark.Query...)
+		}
 		if member := mark.Member; member != nil {
 			text = fmt.Appendf(text, ".%d.%d.", member.MemberIndex, member.MemberCount)
 			text = base64.RawURLEncoding.AppendEncode(text, []byte(member.TagPrefix))
@@ -88,7 +98,7 @@ func Parse(text string) (parsed Cursor, err error) {
 	if text = RemoveRepeatedMarks(text); len(text) > maxCursorBytes {
 		return Cursor{}, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor exceeds %d bytes, not counting repeated parts", maxCursorBytes)
 	}
-	tagPrefixes := map[string]bool{}
+	tagPrefixes, signatures := map[string]bool{}, map[Signature]bool{}
 	for part := range strings.SplitSeq(text, ",") {
 		mark, clusterID, isValid := parseMark(strings.TrimSpace(part))
 		if !isValid {
@@ -98,12 +108,15 @@ func Parse(text string) (parsed Cursor, err error) {
 			return Cursor{}, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor joins cursors of the clusters %.40q and %.40q", parsed.ClusterID, clusterID)
 		}
 		parsed = Cursor{ClusterID: clusterID, Marks: append(parsed.Marks, mark)}
-		if mark.Member != nil {
+		if signatures[mark.Query] = true; mark.Member != nil {
 			tagPrefixes[mark.Member.TagPrefix] = true
 		}
 	}
 	if len(tagPrefixes) > maxTagPrefixes {
 		return Cursor{}, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor has %d different tag prefixes; the maximum is %d", len(tagPrefixes), maxTagPrefixes)
+	}
+	if len(signatures) > maxSignatures {
+		return Cursor{}, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor joins cursors of %d different queries; the maximum is %d", len(signatures), maxSignatures)
 	}
 	return parsed, nil
 }
@@ -114,14 +127,15 @@ func parseMark(text string) (mark Mark, clusterID string, isValid bool) {
 		return mark, "", false
 	}
 	fields := strings.Split(origin, ".")
-	if len(fields) != 4 {
-		return mark, fields[0], len(fields) == 1
+	clusterID, signature, _ := strings.Cut(fields[0], SignatureSeparator)
+	if mark.Query = Signature(signature); len(fields) != 4 || !mark.Query.isValid() {
+		return mark, clusterID, len(fields) == 1 && mark.Query.isValid()
 	}
 	index, indexError := strconv.ParseUint(fields[1], 10, 32)
 	count, countError := strconv.ParseUint(fields[2], 10, 32)
 	prefix, prefixError := base64.RawURLEncoding.DecodeString(fields[3])
 	mark.Member = &dcb.Group{TagPrefix: string(prefix), MemberCount: uint32(count), MemberIndex: uint32(index)}
-	return mark, fields[0], errors.Join(indexError, countError, prefixError, mark.Member.Validate()) == nil
+	return mark, clusterID, errors.Join(indexError, countError, prefixError, mark.Member.Validate()) == nil
 }
 
 // CheckCluster returns an error unless c belongs to the cluster clusterID.

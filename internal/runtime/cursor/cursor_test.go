@@ -15,7 +15,7 @@ func TestStoredTextRemainsReadable(t *testing.T) {
 	const text = "7@ab,9@ab.1.4.c2hvdzo"
 	parsed, err := Parse(" 7@ab\r\n,9@ab.1.4.c2hvdzo\n")
 	require.NoError(t, err)
-	require.Equal(t, Cursor{"ab", []Mark{{7, nil}, {9, &dcb.Group{TagPrefix: "show:", MemberCount: 4, MemberIndex: 1}}}}, parsed)
+	require.Equal(t, Cursor{"ab", []Mark{{7, nil, ""}, {9, &dcb.Group{TagPrefix: "show:", MemberCount: 4, MemberIndex: 1}, ""}}}, parsed)
 	require.Equal(t, text, parsed.String())
 }
 
@@ -38,7 +38,7 @@ func TestMalformedCursorsAreRefused(t *testing.T) {
 }
 
 func TestMarkIsAcceptedOnlyIfItCoversTheMember(t *testing.T) {
-	marks := []Mark{{5, &dcb.Group{TagPrefix: "a", MemberCount: 2, MemberIndex: 1}}}
+	marks := []Mark{{5, &dcb.Group{TagPrefix: "a", MemberCount: 2, MemberIndex: 1}, ""}}
 	for member, expected := range map[*dcb.Group]bool{
 		{TagPrefix: "a", MemberCount: 2, MemberIndex: 1}: true,
 		{TagPrefix: "a", MemberCount: 4, MemberIndex: 3}: true,

@@ -14,6 +14,10 @@ type Resumption struct {
 	Start uint64
 	// IsBare is set if the subscriber has not named the history of Start.
 	IsBare bool
+	// Query is that of the subscriber, and of all marks that it writes. Resume takes it from the first mark.
+	Query Signature
+	// given holds the argument of Resume.
+	given  []Mark
 	member *dcb.Group
 	// overlapping holds the marks that may cover events of member.
 	overlapping []Mark
@@ -36,7 +40,10 @@ func ownsSlot(member *dcb.Group, tagPrefix string, slot int) bool {
 
 // Resume fails unless marks tell, for every event of member, whether it was delivered. member is valid or nil.
 func Resume(marks []Mark, member *dcb.Group) (*Resumption, error) {
-	r, isCovered := &Resumption{member: member}, false
+	r, isCovered := &Resumption{member: member, given: marks}, false
+	if len(marks) > 0 {
+		r.Query = marks[0].Query
+	}
 	for _, mark := range marks {
 		if mark.Member == nil {
 			r.Start, isCovered = max(r.Start, mark.Position), true
@@ -97,11 +104,26 @@ func (r *Resumption) isDelivered(event dcb.SequencedEvent) bool {
 	})
 }
 
+// ListEarlierQueries returns, for each signature other than Query, the highest mark that the subscriber relies on.
+func (r *Resumption) ListEarlierQueries() (highest []Mark) {
+	for _, mark := range r.given {
+		if mark.Position = min(mark.Position, max(r.Start, r.end)); mark.Query == "" || mark.Query == r.Query || mark.Position == 0 {
+			continue
+		}
+		if index := slices.IndexFunc(highest, func(other Mark) bool { return other.Query == mark.Query }); index < 0 {
+			highest = append(highest, mark)
+		} else if mark.Position > highest[index].Position {
+			highest[index] = mark
+		}
+	}
+	return highest
+}
+
 // GetMarks returns the subscriber's progress once it has reached position. The first mark is its own.
 func (r *Resumption) GetMarks(position uint64) []Mark {
-	marks := []Mark{{Position: position, Member: r.member}}
+	marks := []Mark{{Position: position, Member: r.member, Query: r.Query}}
 	for _, mark := range r.overlapping {
-		if mark.Position > position {
+		if mark.Query = r.Query; mark.Position > position {
 			marks = append(marks, mark)
 		}
 	}

@@ -61,9 +61,13 @@ func (s *Server) subscribeToEvents(
 	if request.After, request.Cursor = start.Start, ""; start.IsBare {
 		ctx = backend.WithBarePosition(ctx, start.Start)
 	}
-	err := s.hub.Subscribe(ctx, account, request, func(update dcb.Update) error {
-		return deliver(start.CompleteUpdate(update, s.config.GetClusterID()))
-	})
+	start.Query = cursor.SignQuery(request.Query)
+	err := s.checkChangedQuery(ctx, account, &request, start)
+	if err == nil {
+		err = s.hub.Subscribe(ctx, account, request, func(update dcb.Update) error {
+			return deliver(start.CompleteUpdate(update, s.config.GetClusterID()))
+		})
+	}
 	if s.lifetime.Err() != nil {
 		return newShutdownError()
 	}

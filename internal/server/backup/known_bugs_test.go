@@ -61,29 +61,6 @@ func TestKnownBugLostPositionOnAnEmptyReplacement(t *testing.T) {
 	knownbug.Expect(t, lostPositionSymptom, checkLostPosition(err))
 }
 
-func TestKnownBugWiderQuerySkipsEarlierEvents(t *testing.T) {
-	store := startStore(t).Client
-	_, err := store.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "Refunded"}, {Type: "Sold"}}})
-	require.NoError(t, err)
-	catchUp := func(cursor string, types ...string) (eventCount int, reached string, err error) {
-		for update, err := range store.Subscribe(t.Context(), dcb.SubscribeRequest{Cursor: cursor, Query: dcb.Query{Items: []dcb.QueryItem{{Types: types}}}}) {
-			if eventCount += len(update.Events); err != nil || update.CaughtUp {
-				return eventCount, update.Cursor, err
-			}
-		}
-		return 0, "", errors.New("the subscription ended before it had caught up")
-	}
-	_, narrowCursor, err := catchUp("", "Sold")
-	require.NoError(t, err)
-	eventCount, _, err := catchUp(narrowCursor, "Sold", "Refunded")
-	if dcb.GetCode(err) == dcb.CodeInvalidArgument {
-		err = nil
-	} else if err == nil && eventCount != 1 {
-		err = fmt.Errorf("the wider subscription received %d events; expected the refund, or a refusal", eventCount)
-	}
-	knownbug.Expect(t, "the wider subscription received 0 events", err)
-}
-
 func TestKnownBugTruncatedFileWithoutAnEndImports(t *testing.T) {
 	truncated, _, _ := strings.Cut(formatLines(keyedLine, 1, 2), "\n")
 	summary, err := importText(t, startStore(t), truncated+"\n", ImportOptions{})
