@@ -9,6 +9,7 @@ on an old copy. The three elected a leader with 10 of 30 events, and in 2 of 3 r
 
 **Fix.** A node with the sequencer role that is not in the roster stores it in `sequencer/roster` whenever the voters change, and reports a problem until it has.
 A start takes the newer of that and its log. A forced recovery reuses versions, so rosters are now ordered by the number of recoveries first.
+The first version also retried after a failed fsync; simulation seed 5326 showed that, and the node now stops as for any other file.
 
 **Test.** `TestFormerVotersRememberTheirRemoval`, `TestRosterOfALaterHistoryReplacesAStoredOneWithAHigherVersion` and `TestNodeThatCannotStoreTheRosterIsNotReady`,
 in `internal/cluster/sequencer`. `TestRandomRosterChangesAndOldDisksLoseNoCommit` adds random changes of the voters, old disks and partial restarts. 2,000 seeds passed;

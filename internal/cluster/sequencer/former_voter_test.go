@@ -130,6 +130,11 @@ func TestNodeThatCannotStoreTheRosterIsNotReady(t *testing.T) {
 	require.Contains(t, node.Status().Problems[0].Description, syscall.ENOSPC.Error())
 	syncError = nil
 	c.waitUntil("the node is ready", func() bool { return node.Status().Ready })
+
+	changed := *c.nodes[0].state.clusterMap
+	changed.Version, changed.Voters, syncError = changed.Version+1, []protocol.Voter{{Node: "other", MemberID: 2}}, syscall.EIO
+	node.Step(clientAddress, &protocol.View{Map: &changed})
+	require.ErrorIs(t, node.env.Failure, syscall.EIO, "a failed fsync stops the node")
 }
 
 func TestFormerVoterRefusesAForcedRecovery(t *testing.T) {

@@ -1,10 +1,12 @@
 package sequencer
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 // Recovery relies on a reporter of an old roster having logged the next change. A former voter
@@ -32,7 +34,10 @@ func (s *Sequencer) storeRosterIfDue() {
 	if !s.mustStoreRoster() || stored.err != nil && !stored.nextWrite.renewIfDue(s.env.Now(), rosterRetryInterval) {
 		return
 	}
-	if stored.err = s.log.StoreRoster(&s.roster); stored.err == nil {
+	switch stored.err = s.log.StoreRoster(&s.roster); {
+	case stored.err == nil:
 		stored.roster = s.roster
+	case !durablefs.IsOutOfSpace(stored.err) && !durablefs.IsOutOfResources(stored.err):
+		s.env.Fail(fmt.Errorf("store the roster in %s: %w", s.config.Directory, stored.err))
 	}
 }
