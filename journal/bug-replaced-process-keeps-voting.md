@@ -10,4 +10,4 @@
 
 **Test.** `TestOnlyTheLatestProcessOfAPeerStaysConnected`. Two further tests show that a dead process, or an incarnation of another history, excludes nobody.
 
-**Cost.** 24 bytes in the handshake, in wire version 10. Two processes that both have not registered are not ordered.
+**Cost.** 24 bytes in the handshake, in wire version 10. Two processes that both have not registered are ordered as [each peer meets them](bug-replaced-process-returns-to-lagging-voter.md).

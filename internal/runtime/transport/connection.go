@@ -20,6 +20,9 @@ const readBufferBytes = 16 << 10
 // connection is a socket to a peer. After the handshake both ends are alike: each reads
 // frames, may write frames, and confirms received data with a frame, an empty one if it has no other.
 type connection struct {
+	// earlierNonces are the processes that the next frame supersedes. After the handshake, only the reader uses it.
+	earlierNonces []uint64
+
 	// Conn is socket, or TLS on top of it.
 	net.Conn
 	socket    *coalescingSocket
@@ -105,6 +108,7 @@ func (c *connection) receiveFrames() error {
 		if err := t.checkClusterID(clusterID); err != nil {
 			return err
 		}
+		t.processes.supersedeEarlierProcesses(c)
 		// The buffer may still hold frames of a process that has been replaced.
 		if !c.isAlive() {
 			return io.EOF

@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -24,6 +25,7 @@ type processTable struct {
 	// clusterMap is nil until this process has registered.
 	clusterMap  *protocol.ClusterMap
 	connections map[protocol.NodeID]map[*connection]handshake.Process
+	peers       map[protocol.NodeID]peerProcesses
 }
 
 func (p *processTable) getOwnProcess() handshake.Process {
@@ -63,6 +65,9 @@ func (p *processTable) addConnection(c *connection, process handshake.Process) e
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	peer := c.peer
+	if slices.Contains(p.peers[peer].supersededNonces, process.Nonce) {
+		return fmt.Errorf("a later process has started as node %s; stop or restart the earlier one", peer)
+	}
 	if p.connections[peer] == nil {
 		p.connections[peer] = map[*connection]handshake.Process{}
 	}
@@ -83,6 +88,7 @@ func (p *processTable) addConnection(c *connection, process handshake.Process) e
 	if ranks[c] < latestRank {
 		return fmt.Errorf("a later process has started as node %s; stop the one with incarnation %d", peer, ranks[c])
 	}
+	p.recordHandshake(c, process.Nonce, ranks[c])
 	return nil
 }
 
@@ -104,7 +110,9 @@ func (t *Transport) SetView(view *protocol.View) {
 	for peer := range p.connections {
 		previousNonces[peer] = p.findRegistration(peer).Nonce
 	}
+	previousMap := p.clusterMap
 	p.clusterMap, p.own.HistoryID, p.own.Incarnation = view.Map, view.Map.GetHistoryID(), view.Incarnation
+	p.applyRegistrations(previousMap)
 	for peer, connections := range p.connections {
 		if registered, previous := p.findRegistration(peer), previousNonces[peer]; registered.Nonce != 0 && registered.Nonce != previous {
 			for c, process := range connections {

@@ -93,10 +93,13 @@ func Start(config Config) *Transport {
 		config.Resolve = tcp.Resolve
 	}
 	t := &Transport{
-		config:    config,
-		warnings:  rate.Sometimes{Interval: warningInterval},
-		links:     map[linkKey]*link{},
-		processes: processTable{own: handshake.Process{Nonce: config.Nonce}, connections: map[protocol.NodeID]map[*connection]handshake.Process{}},
+		config:   config,
+		warnings: rate.Sometimes{Interval: warningInterval},
+		links:    map[linkKey]*link{},
+		processes: processTable{
+			own:         handshake.Process{Nonce: config.Nonce},
+			connections: map[protocol.NodeID]map[*connection]handshake.Process{}, peers: map[protocol.NodeID]peerProcesses{},
+		},
 	}
 	t.clusterID.Store(config.ClusterID)
 	t.ctx, t.cancel = context.WithCancel(context.Background())

@@ -1,0 +1,80 @@
+package transport
+
+// A voter that has reported to a new process of a peer must never again count the previous one, even
+// if the new one is then cut off, and its registration never arrives. So the first frame of a process
+// supersedes those that were known at its handshake. A handshake alone does not, since it may have
+// waited in the listener's backlog while its process died and another one started.
+
+import (
+	"slices"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+// maxSupersededCount bounds the nonces that are remembered per peer.
+const maxSupersededCount = 16
+
+// peerProcesses is what a transport remembers of a peer beyond its connections.
+type peerProcesses struct {
+	// latestNonce and latestRank belong to the latest accepted handshake.
+	latestNonce, latestRank uint64
+	supersededNonces        []uint64
+}
+
+// recordHandshake takes the accepted process of c, and notes what its first frame supersedes. The caller holds the mutex.
+func (p *processTable) recordHandshake(c *connection, nonce, rank uint64) {
+	known := p.peers[c.peer]
+	if registered := p.findRegistration(c.peer); registered.Incarnation < rank {
+		c.earlierNonces = append(c.earlierNonces, registered.Nonce)
+	}
+	if known.latestRank <= rank {
+		c.earlierNonces = append(c.earlierNonces, known.latestNonce)
+	}
+	c.earlierNonces = slices.DeleteFunc(c.earlierNonces, func(earlier uint64) bool { return earlier == 0 || earlier == nonce })
+	known.latestNonce, known.latestRank = nonce, rank
+	p.peers[c.peer] = known
+}
+
+// supersedeEarlierProcesses precedes the delivery of each frame of c.
+func (p *processTable) supersedeEarlierProcesses(c *connection) {
+	if len(c.earlierNonces) == 0 {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	// A closed connection may belong to a process that has been superseded itself.
+	if !c.isAlive() {
+		return
+	}
+	known := p.peers[c.peer]
+	for _, nonce := range c.earlierNonces {
+		if !slices.Contains(known.supersededNonces, nonce) {
+			known.supersededNonces = append(known.supersededNonces, nonce)
+		}
+	}
+	known.supersededNonces = known.supersededNonces[max(0, len(known.supersededNonces)-maxSupersededCount):]
+	for other, process := range p.connections[c.peer] {
+		if slices.Contains(c.earlierNonces, process.Nonce) {
+			other.cancel()
+		}
+	}
+	p.peers[c.peer], c.earlierNonces = known, nil
+}
+
+// applyRegistrations readmits each process that has registered since previous, which may be nil, and forgets
+// the nodes that have left. The caller holds the mutex.
+func (p *processTable) applyRegistrations(previous *protocol.ClusterMap) {
+	for peer, known := range p.peers {
+		node := p.clusterMap.FindNode(peer)
+		switch {
+		case node == nil && len(p.connections[peer]) == 0:
+			delete(p.peers, peer)
+		case node == nil || previous == nil || len(known.supersededNonces) == 0:
+		default:
+			if before := previous.FindNode(peer); before == nil || before.Nonce != node.Nonce {
+				known.supersededNonces = slices.DeleteFunc(known.supersededNonces, func(nonce uint64) bool { return nonce == node.Nonce })
+				p.peers[peer] = known
+			}
+		}
+	}
+}

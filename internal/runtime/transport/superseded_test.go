@@ -1,0 +1,58 @@
+package transport
+
+import (
+	"net"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
+)
+
+// closeProcess returns once the node has dropped the connection.
+func closeProcess(t *testing.T, socket net.Conn) {
+	require.NoError(t, socket.(*net.TCPConn).CloseWrite())
+	requireDisconnected(t, socket)
+}
+
+func TestReplacedProcessStaysExcludedWithoutItsReplacement(t *testing.T) {
+	original := handshake.Process{Nonce: 11, HistoryID: 1, Incarnation: 5}
+	for name, replacement := range map[string]handshake.Process{"unregistered": {Nonce: 22}, "registered": {Nonce: 22, HistoryID: 1, Incarnation: 9}} {
+		for _, hasMap := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				node := startTestNode(t, 1)
+				if hasMap {
+					node.registerProcess(11, 5)
+				} else {
+					node.requireConnected(t, node.connectProcess(t, original))
+				}
+				socket := node.connectProcess(t, replacement)
+				node.requireConnected(t, socket)
+				closeProcess(t, socket)
+				requireDisconnected(t, node.connectProcess(t, original))
+				node.requireConnected(t, node.connectProcess(t, replacement))
+			})
+		}
+	}
+}
+
+// A paused node finds the handshakes of dead processes in its backlog.
+func TestHandshakeAloneExcludesNoProcessForLong(t *testing.T) {
+	node := startTestNode(t, 1)
+	node.registerProcess(33, 9)
+	closeProcess(t, node.connectProcess(t, handshake.Process{Nonce: 22}))
+	node.requireConnected(t, node.connectProcess(t, handshake.Process{Nonce: 33, HistoryID: 1, Incarnation: 9}))
+}
+
+func TestRegistrationReadmitsAnExcludedProcess(t *testing.T) {
+	node := startTestNode(t, 1)
+	node.registerProcess(11, 5)
+	first := node.connectProcess(t, handshake.Process{Nonce: 22})
+	node.requireConnected(t, first)
+	second := node.connectProcess(t, handshake.Process{Nonce: 33})
+	node.requireConnected(t, second)
+	requireDisconnected(t, first)
+	closeProcess(t, second)
+	node.registerProcess(22, 9)
+	node.requireConnected(t, node.connectProcess(t, handshake.Process{Nonce: 22, HistoryID: 1, Incarnation: 9}))
+}
