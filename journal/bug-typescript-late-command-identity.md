@@ -6,8 +6,9 @@
 
 **Cause.** A command kept only those of its objects that one search, at the first command, had found in the rules' reach.
 
-**Fix.** A handle keeps all objects of its own commands, and undoes the rules' changes to them. By default no other process runs a command, so nothing
-is searched.
+**Fix.** A handle keeps all objects of its own commands. The rules first run on copies of those that the search did not find, and then on the caller's own,
+unless they have changed or frozen a copy. Such rules still get copies of late objects.
+
 Still open with `trustsPeers`: the one search decides whether a peer may run the command on a copy. The origin now decides again on the real objects,
 so a difference can be detected, but after the commit. A search per command would be exact; it took 6 to 16 ms for two functions and about 200 ms with
 80,000 objects. Never forwarding an object is exact too, and is the default.
@@ -15,5 +16,4 @@ so a difference can be detected, but after the commit. A search per command woul
 **Test.** `clients/typescript/test/states.test.ts`: "a command keeps the identity of an object that the rules reach only later". The open case is an
 expected failure in `known_bugs.test.ts`.
 
-**Cost.** Each object command has an attachment of 37 bytes or more. Rules that write to a frozen command now throw. Speed is included in
-bug-typescript-state-views.md.
+**Cost.** Each object command has an attachment of 37 bytes or more, and `query` and `decide` run twice for it in its own process. The second run was not measured.

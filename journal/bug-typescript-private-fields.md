@@ -6,12 +6,15 @@
 
 **Cause.** The undo after a conflict saw only properties. Closures, weak maps and subclasses of `Map` and `Set` hid changes too.
 
-**Fix.** `undo.ts` reads those through the inspector before and after `decide`. It restores the objects that they hold. If a field or variable itself
-has changed, or cannot be read, the call throws the `conflict` with that reason. Folding again is no way out, since `evolve` may have changed the only
-`initialState`. The undo is also limited to what changed during `decide`.
+**Fix.** `undo.ts` reads those through the inspector before and after `decide`, and restores the objects that private fields hold. If a field, a variable
+or an object of a closure or bound function has changed, the call throws the `conflict` with that reason. Folding again is no way out, since `evolve` may
+have changed the only `initialState`.
+
+Still open: a change that cannot be read, through the `this` of an arrow function, in a weak collection, or without `node:inspector`. Throwing for the mere
+presence of such a value failed 7 of 8 valid contending calls, and was undone. The first form is an expected failure in `known_bugs.test.ts`.
 
 **Test.** `clients/typescript/test/states.test.ts`: "Client.decide does not decide again after a change to ...", "Client.decide decides again if it
 can restore what a private field holds".
 
-**Cost.** Availability: such a state gets `conflict` in place of a second execution, as does any class instance without `node:inspector`. Speed was
-not measured.
+**Cost.** Such a change gets `conflict` in place of a second execution. The reviewing tester measured about 600 µs of CPU time per decision for one instance with a
+private field, and 130 before; and 2.7 s for 3 contending calls on 2,000 instances, and 0.06 s before.

@@ -12,4 +12,4 @@ a number is now written with `.0`.
 **Test.** `clients/typescript/test/inputs.test.ts`: "every 64-bit ID is read with its value and its text". "a large number stays that number in data,
 commands, states and results" guards the second part.
 
-**Cost.** Format: such numbers in new events end in `.0`, and those in earlier events are read as `bigint`. Speed was not measured.
+**Cost.** Format: such numbers in new events end in `.0`, and those in earlier events are read as `bigint`. Its key, repeated across the upgrade, gets `idempotency_key_reused`. Speed was not measured.

@@ -7,18 +7,19 @@
 
 **Cause.** Only 1,024 shared objects were watched, only those of small states, and only once per task.
 
-**Fix.** All objects of a decision's states are compared after each call of `decide`, and restored (`isolation.ts`). After each call of `evolve`,
-either the shared objects of its state are compared, or all that it can name; the state keeps a copy of a changed one (`evolve.ts`). Three cases are
-refused: a shared object that is changed and frozen, one that `decide` names and changes through two states, and one that enters a large state unseen,
-from a place that the search could not read.
+**Fix.** All objects of a decision's states are compared after each call of `decide`, and restored (`isolation.ts`). After `evolve`, either the shared
+objects of its state are compared, or all that it can name (`evolve.ts`). A call that has changed a shared object is repeated on a copy. A change to one
+that was not yet in the state, as in `(state.seats ??= LAYOUT)[index].isSold = true`, is undone and refused.
 
-A fourth came up afterwards: `(state.seats ??= LAYOUT)[index].isSold = true` changes the layout in the call that takes it. An object that enters a
-state is therefore compared with its earlier snapshot ("evolve cannot change a module-level object unnoticed in the call that takes it").
+Two first versions were wrong. One searched into handles, and with them its own earlier results, until a test used 5 GB; the search now stops there.
+The other regressions are in bug-typescript-state-regressions.md.
 
-That made every fold search what its `evolve` can name. The search then entered a handle, and with it the results of earlier searches, and a test used 5 GB.
-It now stops at clients and handles ("what evolve can name does not include the states of a handle that it reaches").
+Still open: `evolve` can change an object that the search cannot see, such as one behind the `this` of an arrow function, before a scan has found it
+in a state. Scanning after every event made folds quadratic, and refusing late objects stopped valid programs. With over 1,024 watched values, a change
+that is undone within one step is also missed; that matters only to a call that reads the constant by name in between.
 
-**Test.** `clients/typescript/test/states.test.ts`: "decide does not change a module-level layout ...", "evolve changes its own copy of a module-level
-layout ...", "a change to a constant that two states share is refused if decide can name it".
+**Test.** `clients/typescript/test/states.test.ts`: "decide does not change a module-level layout ...", "evolve changes its own copy of a module-level layout ...",
+"evolve cannot change a module-level object unnoticed in the call that takes it", "a layout that enters, changes and leaves a large state within one step stays intact",
+"what evolve can name does not include the states of a handle that it reaches". The first open case is an expected failure in `known_bugs.test.ts`.
 
 **Cost.** See bug-typescript-state-views.md.

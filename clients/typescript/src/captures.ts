@@ -21,8 +21,6 @@ export interface Captures {
   nodes: Set<object>;
   /** False if they may reach more: without node:inspector, or through the `this` of an arrow function, which it omits. */
   isComplete: boolean;
-  /** True if they name a variable without a value, in which they may store an object later. */
-  hasUnsetVariable: boolean;
   /** The code of the functions among `nodes`, apart from that of the runtime. */
   scriptIds: Set<string>;
 }
@@ -33,7 +31,6 @@ export type SearchCaptures = (roots: unknown[]) => Captures;
 class CaptureSearch implements Captures {
   readonly nodes = new Set<object>();
   isComplete: boolean;
-  hasUnsetVariable = false;
   readonly scriptIds = new Set<string>();
   readonly #isHiddenByPrototype = new Map<object | null, boolean>([[null, false]]);
   /** A fold often has the name of a parameter. So each of these fields of a fold counts only once a function mentions it. */
@@ -72,9 +69,7 @@ class CaptureSearch implements Captures {
     for (const [key] of mentioned) this.#foldFields.delete(key);
     const readVariable = (name: string) => {
       const scope = hidden?.scopes.find(({ object }) => name in object);
-      const values = scope ? readProperty(scope.object, name) : [];
-      this.hasUnsetVariable ||= !!scope && scope.description !== "Global" && !isLibrary && values[0] == null;
-      return values;
+      return scope ? readProperty(scope.object, name) : [];
     };
     const readField = (key: PropertyKey) => {
       if (!this.#foldFields.has(key) || !definedFolds.has(node)) return readProperty(node, key);
@@ -118,8 +113,8 @@ export async function loadCaptureSearch(): Promise<SearchCaptures> {
     try {
       const search = new CaptureSearch(inspector);
       search.visitRoots(roots);
-      const { nodes, isComplete, hasUnsetVariable, scriptIds } = search;
-      return { nodes, isComplete, hasUnsetVariable, scriptIds };
+      const { nodes, isComplete, scriptIds } = search;
+      return { nodes, isComplete, scriptIds };
     } finally {
       inspector?.disconnect();
     }

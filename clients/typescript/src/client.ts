@@ -143,7 +143,7 @@ export class Client<E extends Event = Event> {
       throw new TagstoreError("invalid_argument", `maxStateBytes is ${maxStateBytes}; expected 0 or more`);
     const searchCaptures = await loadCaptureSearch();
     const roots = [decider, ...Object.values(decider.folds).flatMap((fold) => [fold.initialState, fold.evolve])];
-    const commands = new CommandCodec(options.trustsPeers ? () => searchCaptures(roots) : undefined);
+    const commands = new CommandCodec(() => searchCaptures(roots), options.trustsPeers === true);
     const residents = new ResidentStates(maxStateBytes);
     const rules = new Rules(decider, residents, commands, searchCaptures, options.trustsDecide === true);
     unsearchedObjects.add(rules);

@@ -8,15 +8,18 @@ export type WireEvent = SequencedEvent & { dataBase64?: string };
 /** Bounds the argument count of String.fromCharCode. */
 const BASE64_CHUNK_BYTES = 8192;
 
+/** Has the parts of requests with a large number that the server reads as an integer, such as the bound of a limit. */
+export const integerHolders = new WeakSet<object>();
+
 /** Replaces a number until the text is complete. */
 let numberMarker: string | undefined;
 
 /** Serializes a request, or throws `invalid_argument`. parseJSON returns each number in it as the same number. */
 export function encodeJSON(request: object): string {
   let hasMarkers = false;
-  const replaceValue = (key: string, value: unknown) => {
+  const replaceValue = function (this: object, key: string, value: unknown) {
     refuseLossyValue(key, value);
-    if (typeof value !== "number" || !isReadAsBigInt(value)) return value;
+    if (typeof value !== "number" || !isReadAsBigInt(value) || integerHolders.has(this)) return value;
     hasMarkers = true;
     return (numberMarker ??= crypto.randomUUID()) + value;
   };

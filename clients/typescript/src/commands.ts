@@ -5,6 +5,7 @@
 import type { Captures } from "./captures.js";
 import { TagstoreError } from "./error.js";
 import { getJSONKind, isNode } from "./graph.js";
+import { captureOutcome } from "./isolation.js";
 import { classifyJSON, copyJSON } from "./json.js";
 import { copyNodes, findAncestors, listChanged, Snapshot, takeSnapshots, type Snapshots } from "./snapshot.js";
 import { decodeState, encodeState } from "./state.js";
@@ -29,8 +30,10 @@ export class CommandCodec {
   /** Searched at the first use, when the program has initialized what its rules read. */
   #captures?: { nodes: WeakSet<object>; isComplete: boolean };
 
-  /** Without `searchCaptures`, no other process runs the commands. */
-  constructor(private readonly searchCaptures?: () => Captures) {}
+  constructor(
+    private readonly searchCaptures: () => Captures,
+    private readonly trustsPeers: boolean,
+  ) {}
 
   /** The caller must pass the result to releaseCommand at the end of its call. */
   encodeCommand(command: unknown): WireCommand {
@@ -38,9 +41,10 @@ export class CommandCodec {
     if (fidelity === "invalid") throw new TagstoreError("invalid_argument", "the command is not a JSON value");
     if (!isNode(command) && fidelity === "exact") return { command };
     const snapshots = takeSnapshots(command, (node) => new Snapshot(node, getJSONKind(node)));
-    const attachment = this.#isPortable(snapshots)
-      ? PORTABLE_PREFIX + crypto.randomUUID() + (fidelity === "exact" ? "" : encodeState(command))
-      : LOCAL_PREFIX + crypto.randomUUID();
+    const attachment =
+      this.trustsPeers && ![...snapshots.keys()].some((node) => this.#isNamed(node, command))
+        ? PORTABLE_PREFIX + crypto.randomUUID() + (fidelity === "exact" ? "" : encodeState(command))
+        : LOCAL_PREFIX + crypto.randomUUID();
     this.#retained.set(attachment, { root: command as object, snapshots });
     return { command, attachment };
   }
@@ -61,34 +65,54 @@ export class CommandCodec {
     return attachment?.[0] !== LOCAL_PREFIX || this.#retained.has(attachment);
   }
 
-  /**
-   * Calls `use` with the command as it was at its call, and undoes its changes to that. A command of this
-   * handle has the caller's own objects, and copies of those that the caller has changed since.
-   */
-  useCommand<Result>({ command, attachment }: WireCommand, use: (command: unknown) => Result): Result {
-    const retained = this.#retained.get(attachment);
-    const encoding = attachment?.slice(ENCODING_OFFSET);
-    if (!retained) return use(encoding ? decodeState(encoding) : copyJSON(command));
-    const { root, snapshots } = retained;
-    const changed = listChanged(snapshots.values()).map(({ node }) => node);
-    const copied = findAncestors(changed, snapshots);
-    try {
-      return use(copied.size > 0 ? copyNodes(root, copied, snapshots) : root);
-    } finally {
-      for (const snapshot of snapshots.values()) if (!copied.has(snapshot.node)) snapshot.restoreNode();
-    }
+  /** Returns the caller's objects in a command of this handle. */
+  listNodes({ attachment }: WireCommand): object[] {
+    return [...(this.#retained.get(attachment)?.snapshots.keys() ?? [])];
   }
 
-  /** Reports whether the rules cannot distinguish the objects of a command from their copies. */
-  #isPortable(snapshots: Snapshots): boolean {
-    if (!this.searchCaptures) return false;
+  /**
+   * Calls `use` with a function that returns the command as it was at its call. `use` first gets copies of the objects
+   * that the rules did not reach at the search. The rules may reach them by now, so it then runs on the caller's own
+   * objects, unless it has changed or frozen a copy.
+   */
+  useCommand<Result>({ command, attachment }: WireCommand, use: (getCommand: () => unknown) => Result): Result {
+    const retained = this.#retained.get(attachment);
+    const encoding = attachment?.slice(ENCODING_OFFSET);
+    if (!retained) return use(() => (encoding ? decodeState(encoding) : copyJSON(command)));
+    const { root, snapshots } = retained;
+    const changed = findAncestors(
+      listChanged(snapshots.values()).map(({ node }) => node),
+      snapshots,
+    );
+    const copies: Snapshot[] = [];
+    const runWithCopies = (copied: Set<object>) => {
+      const restoreOthers = () => snapshots.forEach((snapshot, node) => copied.has(node) || snapshot.restoreNode());
+      const getCommand = () => {
+        restoreOthers();
+        const replacements = new Map<unknown, object>();
+        const copy = copyNodes(root, copied, snapshots, replacements);
+        for (const [node, replacement] of replacements)
+          copies.push(new Snapshot(replacement, snapshots.get(node as object)!.kind));
+        return copy;
+      };
+      const getResult = captureOutcome(() => use(getCommand));
+      restoreOthers();
+      return getResult;
+    };
+    const copied = new Set([...snapshots.keys()].filter((node) => changed.has(node) || !this.#isNamed(node, root)));
+    const getResult = runWithCopies(copied);
+    const isTouched = copies.some((copy) => copy.hasChanged() || copy.hasLostExtensibility());
+    return (isTouched || copied.size === changed.size ? getResult : runWithCopies(changed))();
+  }
+
+  /** Reports whether the rules could distinguish `node`, which is in the command `root`, from its copy. */
+  #isNamed(node: object, root: unknown): boolean {
     if (!this.#captures) {
       const { nodes, isComplete } = this.searchCaptures();
       this.#captures = { nodes: new WeakSet(nodes), isComplete };
     }
     const { nodes, isComplete } = this.#captures;
-    for (const node of snapshots.keys()) if (nodes.has(node) || hasOmittedKeys(node)) return false;
-    return isComplete || snapshots.size <= 1;
+    return nodes.has(node) || hasOmittedKeys(node) || (!isComplete && node !== root);
   }
 }
 

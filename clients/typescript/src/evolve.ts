@@ -1,17 +1,21 @@
-// `evolve` may change its state in place, also a part that the application and other states share. After such a call,
-// the state gets a copy of the changed object, and the shared one gets its contents back. There are two exact
-// ways to know which objects to compare, and each event takes the cheaper one: scan the state for its shared objects,
-// or watch all objects that `evolve` can name.
+// `evolve` may change its state in place, also a part that the application and other states share. Such a call is
+// discarded: the shared object gets its contents back, the state gets a copy of it, and the call is repeated.
+// There are two ways to know which objects to compare, and each step takes the cheaper one: scan the state for its
+// shared objects after each event, or watch all objects that `evolve` can name.
 
 import { ignoreException, type Captures } from "./captures.js";
 import { collectNodes, getKind, isNode, listChildren, OPAQUE } from "./graph.js";
-import type { Constants } from "./initial.js";
+import { captureOutcome } from "./isolation.js";
 import type { StatePair } from "./pair.js";
 import { copyNodes, findAncestors, listChanged, Snapshot, takeSnapshots, takeStateSnapshots } from "./snapshot.js";
 import type { Snapshots } from "./snapshot.js";
 
 /** A state up to this size is always scanned. */
 export const MAX_SMALL_SIZE = 128;
+/** Larger watched objects are compared once per step. A comparison per event would make a fold quadratic. */
+const MAX_SIZE_PER_EVENT = 1024;
+
+type Evolve = (state: unknown) => unknown;
 
 /** Objects outside the states that could become part of one. */
 class WatchedObjects {
@@ -19,13 +23,14 @@ class WatchedObjects {
   readonly snapshots: Snapshots = new Map();
   /** The cost of comparing them, as StatePair.size. */
   size = 0;
-  /** False if `evolve` may get others. */
-  isComplete: boolean;
   readonly #visited = new WeakSet<object>();
 
-  constructor({ nodes, isComplete, hasUnsetVariable }: Captures) {
-    this.isComplete = isComplete && !hasUnsetVariable;
+  constructor({ nodes }: Captures) {
     for (const node of nodes) this.addNode(node);
+  }
+
+  hasNode(node: object): boolean {
+    return this.#visited.has(node);
   }
 
   /** Adds the data that `root` reaches. */
@@ -63,27 +68,18 @@ export class Evolver {
   constructor(
     private readonly foldName: string,
     private readonly getCaptures: () => Captures,
-    private readonly constants: Constants,
-    /** Receives the reason why an object of the application may have lost its contents, and throws. */
+    /** Receives the reason why an object of the application has lost its contents, and throws. */
     private readonly reportDamage: (message: string) => never,
   ) {}
 
   /** Scans `pair`, unless its last scan is current. */
   scanPair(pair: StatePair): void {
     if (pair.isScanned) return;
-    const { unscannedEventCount } = pair;
     pair.scanState();
-    this.#refuseOutsideNodes(pair);
-    const watched = this.#watched;
-    if (!watched || unscannedEventCount === 0) return;
-    if (pair.shared.every(({ node, canChange }) => !canChange || watched.snapshots.has(node))) return;
-    watched.isComplete = false;
-    // A later event than the one that brought the object in may have changed it.
-    if (unscannedEventCount > 1)
-      this.reportDamage(
-        `evolve of fold "${this.foldName}" has put a module-level object into a large state, and could not reach it at first; ` +
-          "expected one that is frozen or exists before register",
-      );
+    for (const { node } of pair.shared) this.#watched?.addNode(node);
+    if (!pair.shared.some(({ node }) => this.#outsideNodes.has(node))) return;
+    pair.isScanned = false;
+    this.#throwOutsideChange();
   }
 
   /** Changes `pair`, also if this throws. */
@@ -93,91 +89,101 @@ export class Evolver {
     applyEvent: (state: unknown, event: Event) => unknown,
   ): void {
     const watched = (this.#watched ??= new WatchedObjects(this.getCaptures()));
+    const calls = events.map((event) => (state: unknown) => applyEvent(state, event));
     if (pair.size === 0) this.scanPair(pair);
-    let isWatching = false;
-    for (const event of events) {
-      const evolve = (state: unknown) => applyEvent(state, event);
-      if (!watched.isComplete || pair.size <= Math.max(MAX_SMALL_SIZE, watched.size)) {
-        this.#foldScanned(pair, evolve, watched);
-        isWatching = false;
-        continue;
-      }
-      if (!isWatching) watched.acceptChanges(listChanged(watched.snapshots.values()));
-      if (pair.unscannedEventCount === 0) for (const { node } of pair.shared) watched.addNode(node);
-      this.#foldWatched(pair, evolve, watched);
-      isWatching = true;
-    }
+    const isScanCheaper = () => pair.size <= MAX_SMALL_SIZE || pair.size * calls.length <= watched.size;
+    while (calls.length > 0 && isScanCheaper()) this.#foldScanned(pair, calls.shift()!, watched);
+    if (calls.length === 0) return;
+    // The application has run since the last step.
+    watched.acceptChanges(listChanged(watched.snapshots.values()));
+    pair.isScanned = false;
+    if (watched.size > MAX_SIZE_PER_EVENT && this.#foldWatched(pair, calls, watched)) return;
+    for (const call of calls) while (!this.#foldWatched(pair, [call], watched));
   }
 
-  #foldScanned(pair: StatePair, evolve: (state: unknown) => unknown, watched: WatchedObjects): void {
+  #foldScanned(pair: StatePair, evolve: Evolve, watched: WatchedObjects): void {
     if (isNode(pair.state)) this.scanPair(pair);
-    const { shared, snapshots: previous } = pair;
-    let written: Snapshot[] = [];
+    const getNext = captureOutcome(() => evolve(pair.state));
+    const written = listChanged(pair.shared);
     pair.isScanned = false;
-    pair.state = this.#copyWritten(pair.state, evolve, () => (written = listChanged(shared)), previous);
-    if (!isNode(pair.state) && previous.size === 0) return void (pair.twin = pair.state);
-    const snapshots = takeStateSnapshots(pair.state, previous);
-    pair.twin = this.#copyWritten(pair.twin, evolve, () => listChanged(written), previous);
+    if (written.length > 0) {
+      this.#restoreNodes(written);
+      const copied = findAncestors(listNodes(written), pair.snapshots);
+      [pair.state, pair.twin] = [pair.copyState(copied), pair.copyState(copied)];
+      return this.#foldScanned(pair, evolve, watched);
+    }
+    const next = getNext();
+    const previous = pair.snapshots;
+    if (!isNode(next) && previous.size === 0) return void (pair.state = pair.twin = next);
+    const snapshots = takeStateSnapshots(next, previous);
+    // The call that brings an object in may also have changed it.
+    const entered = [...snapshots.keys()].flatMap((node) =>
+      previous.has(node) ? [] : (watched.snapshots.get(node) ?? []),
+    );
+    const stale = listChanged(entered);
+    if (stale.length > 0) this.#acceptUnlessWritten(stale, () => evolve(pair.copyState()), watched);
+    [pair.state, pair.twin] = [next, evolve(pair.twin)];
     pair.scanState(snapshots);
-    // The call that has brought an object in may also have changed it.
-    for (const snapshot of pair.shared) {
-      const { node } = snapshot;
-      if (previous.has(node)) continue;
-      if (snapshot.hasChanged() || watched.snapshots.get(node)?.hasChanged()) this.#outsideNodes.add(node);
-      watched.addNode(node);
-    }
-    this.#refuseOutsideNodes(pair);
+    for (const { node } of pair.shared) watched.addNode(node);
+    if (listChanged(pair.shared).length > 0) this.#throwOutsideChange();
   }
 
-  #foldWatched(pair: StatePair, evolve: (state: unknown) => unknown, watched: WatchedObjects): void {
-    let [written, outside]: [Snapshot[], Snapshot[]] = [[], []];
-    const findWritten = () => {
-      const changed = listChanged(watched.snapshots.values());
-      outside = changed;
-      if (changed.every(({ node }) => this.#outsideNodes.has(node))) return written;
-      // The twin is still the state before the event.
+  /** Tells a change by `repeatCall` from an earlier one by the application, by repeating it on the old contents. */
+  #acceptUnlessWritten(stale: Snapshot[], repeatCall: () => unknown, watched: WatchedObjects): void {
+    const current = stale.map(({ node }) => new Snapshot(node));
+    for (const snapshot of stale) snapshot.restoreNode();
+    const restored = stale.map(({ node }) => new Snapshot(node));
+    captureOutcome(repeatCall);
+    if (listChanged(restored).length > 0) {
+      this.#restoreNodes(restored);
+      this.#throwOutsideChange();
+    }
+    for (const snapshot of current) snapshot.restoreNode();
+    watched.acceptChanges(stale);
+  }
+
+  /** Reports false if `calls` have changed a shared object. `pair` is then as before, with a copy of it after a single call. */
+  #foldWatched(pair: StatePair, calls: Evolve[], watched: WatchedObjects): boolean {
+    const applyCalls = (state: unknown) => calls.reduce((state, call) => call(state), state);
+    let next: unknown;
+    const getNext = captureOutcome(() => (next = applyCalls(pair.state)));
+    const changed = listChanged(watched.snapshots.values());
+    if (!changed.every(({ node }) => this.#outsideNodes.has(node))) {
+      // The twin is still the state before the calls.
       const before = collectNodes(pair.twin, (node) => watched.snapshots.get(node)?.children ?? listChildren(node));
-      outside = changed.filter(({ node }) => !before.has(node));
-      return (written = changed.filter(({ node }) => before.has(node)));
-    };
-    pair.isScanned = false;
-    pair.unscannedEventCount++;
-    pair.state = this.#copyWritten(pair.state, evolve, findWritten, watched.snapshots);
-    for (const { node } of outside) this.#outsideNodes.add(node);
-    pair.twin = this.#copyWritten(pair.twin, evolve, () => listChanged(written), watched.snapshots);
-    watched.acceptChanges(outside);
-  }
-
-  /** Returns the result of `evolve`, with copies of the shared objects that it has changed, and restores those. */
-  #copyWritten(
-    state: unknown,
-    evolve: (state: unknown) => unknown,
-    findWritten: () => Snapshot[],
-    known: Snapshots,
-  ): unknown {
-    let written: Snapshot[] | undefined;
-    try {
-      const next = evolve(state);
-      written = findWritten();
-      if (written.length === 0) return next;
-      const snapshots = takeStateSnapshots(next, known);
-      const writtenNodes = written.map(({ node }) => node);
-      return copyNodes(next, findAncestors(writtenNodes, snapshots), snapshots);
-    } finally {
-      if ((written ?? findWritten()).filter((snapshot) => !snapshot.restoreNode()).length > 0)
-        this.reportDamage(
-          `evolve of fold "${this.foldName}" has changed and frozen a shared object; expected a copy of it`,
-        );
+      const after = collectNodes([pair.state, next]);
+      // Within several calls, an object may also have entered the state and left it.
+      const written = changed.filter(
+        ({ node }) => before.has(node) || after.has(node) || (calls.length > 1 && !this.#outsideNodes.has(node)),
+      );
+      if (written.length > 0) {
+        this.#restoreNodes(written);
+        if (calls.length === 1 && !written.some(({ node }) => before.has(node))) this.#throwOutsideChange();
+        const snapshots = takeStateSnapshots(pair.twin);
+        const copied = findAncestors(calls.length === 1 ? listNodes(written) : [], snapshots);
+        for (const node of snapshots.keys()) if (!watched.hasNode(node) && !after.has(node)) copied.add(node);
+        [pair.state, pair.twin] = [copyNodes(pair.twin, copied, snapshots), copyNodes(pair.twin, copied, snapshots)];
+        return false;
+      }
+      for (const { node } of changed) this.#outsideNodes.add(node);
     }
+    [pair.state, pair.twin] = [getNext(), applyCalls(pair.twin)];
+    watched.acceptChanges(changed);
+    return true;
   }
 
-  #refuseOutsideNodes(pair: StatePair): void {
-    const changed = pair.shared.filter(({ node }) => this.#outsideNodes.has(node));
-    if (changed.length === 0) return;
-    pair.isScanned = false;
-    const message = `evolve of fold "${this.foldName}" changes an object outside its state, or the program does; expected a copy of it`;
-    // Encoded states refer to a constant too, and are not scanned.
-    if (changed.some(({ node }) => this.constants.findIndex(node) !== undefined)) this.reportDamage(message);
-    throw new TypeError(message);
+  #restoreNodes(snapshots: Snapshot[]): void {
+    if (snapshots.filter((snapshot) => !snapshot.restoreNode()).length > 0)
+      this.reportDamage(
+        `evolve of fold "${this.foldName}" has changed and frozen a shared object; expected a copy of it`,
+      );
   }
+
+  #throwOutsideChange(): never {
+    throw new TypeError(`evolve of fold "${this.foldName}" changes an object outside its state; expected a copy of it`);
+  }
+}
+
+function listNodes(snapshots: Snapshot[]): object[] {
+  return snapshots.map(({ node }) => node);
 }

@@ -74,7 +74,7 @@ export class FoldRunner {
     private readonly context: FoldContext,
   ) {
     this.initial = new InitialState(name, fold.initialState, this.getCaptures);
-    this.#evolver = new Evolver(name, this.getCaptures, context.constants, context.reportDamage);
+    this.#evolver = new Evolver(name, this.getCaptures, context.reportDamage);
     context.constants.addNodes(this.initial);
   }
 
@@ -99,12 +99,14 @@ export class FoldRunner {
     const state = this.readState(slot, needsOriginals);
     const known = pair?.snapshots ?? (slot.state === undefined ? this.initial.snapshots : undefined);
     const snapshots = known && !(pair && needsOriginals) ? known : takeSnapshots(state);
-    return { state, snapshots, replaceDamaged: (damaged) => this.#replaceDamaged(damaged, pair) };
+    let shared: Set<object> | undefined;
+    const isShared = (node: object) =>
+      (shared ??= new Set(pair?.shared.map(({ node }) => node))).has(node) ||
+      this.context.constants.findIndex(node) !== undefined;
+    return { state, snapshots, isShared, replaceDamaged: (damaged) => this.#replaceDamaged(damaged, isShared, pair) };
   }
 
-  #replaceDamaged(damaged: Snapshot[], pair?: StatePair): void {
-    const shared = new Set(pair?.shared.map(({ node }) => node));
-    const isShared = (node: object) => shared.has(node) || this.context.constants.findIndex(node) !== undefined;
+  #replaceDamaged(damaged: Snapshot[], isShared: (node: object) => boolean, pair?: StatePair): void {
     if (damaged.some((snapshot) => isShared(snapshot.node) && snapshot.hasChanged()))
       this.context.reportDamage("decide has changed and frozen a shared object; expected a copy of it");
     if (!pair || damaged.every(({ node }) => isShared(node))) return;

@@ -35,8 +35,8 @@ export class InitialState {
   #findCopiedNodes(): Set<object> {
     const snapshots = [...this.snapshots.values()];
     if (snapshots.reduce((size, { contents }) => size + 1 + contents.length, 0) <= MAX_SHARED_SIZE) return new Set();
-    const { nodes, isComplete } = this.getEvolveCaptures();
-    const unnamed = isComplete ? snapshots.filter(({ node, canChange }) => canChange && !nodes.has(node)) : [];
+    const { nodes } = this.getEvolveCaptures();
+    const unnamed = snapshots.filter(({ node, canChange }) => canChange && !nodes.has(node));
     return findAncestors(
       unnamed.map(({ node }) => node),
       this.snapshots,
@@ -52,10 +52,13 @@ export class InitialState {
   createPair(): StatePair {
     const value = this.getValue();
     if (this.copiedNodes.size === 0) return new StatePair(value, value);
-    const copies = new Map<unknown, object>();
-    const state = copyNodes(value, this.copiedNodes, this.snapshots, copies);
-    for (const node of this.copiedNodes) originals.set(copies.get(node)!, node);
-    return new StatePair(state, copyNodes(value, this.copiedNodes, this.snapshots));
+    const createCopy = () => {
+      const copies = new Map<unknown, object>();
+      const state = copyNodes(value, this.copiedNodes, this.snapshots, copies);
+      for (const node of this.copiedNodes) originals.set(copies.get(node)!, node);
+      return state;
+    };
+    return new StatePair(createCopy(), createCopy());
   }
 
   /** Returns `state`, whose objects are in `snapshots`, with the original of each unchanged copy. It changes no object. */

@@ -32,6 +32,8 @@ export interface HiddenValues {
   privateValues: unknown[];
   /** The objects in internal slots, apart from `scopes`. */
   internalValues: unknown[];
+  /** The target, `this` and arguments of a bound function. */
+  boundValues: unknown[];
   /** Copies of the variables around a function, innermost first. `description` starts with the type of the scope. */
   scopes: { description: string; object: object }[];
   /** Identifies the source of a function. */
@@ -81,9 +83,17 @@ export class Inspector {
     const [fields, slots] = [(answer.privateProperties ?? []) as RemoteProperty[], selectObjects(false)];
     this.#callBridge("push", [...fields, ...slots, ...selectObjects(true)]);
     const location = internal.find(({ name }) => name === "[[FunctionLocation]]")?.value?.value;
+    const privateValues = this.#bridge.splice(0, fields.length);
+    const internalValues = this.#bridge.splice(0, slots.length);
+    const getSlot = (name: string) => internalValues[slots.findIndex((slot) => slot.name === name)];
     return {
-      privateValues: this.#bridge.splice(0, fields.length),
-      internalValues: this.#bridge.splice(0, slots.length),
+      privateValues,
+      internalValues,
+      boundValues: [
+        getSlot("[[TargetFunction]]"),
+        getSlot("[[BoundThis]]"),
+        ...((getSlot("[[BoundArgs]]") as unknown[]) ?? []),
+      ],
       scopes: Array.from((this.#bridge.pop() ?? []) as HiddenValues["scopes"]),
       scriptId: location?.scriptId,
     };
@@ -134,5 +144,5 @@ export async function loadInspector(): Promise<() => Inspector | undefined> {
 
 /** Returns a superset of the variables that `source` names. */
 export function listIdentifiers(source: string): Set<string> {
-  return new Set(source.match(IDENTIFIER));
+  return new Set(source.replace(/\b(globalThis|global)\??\./g, " ").match(IDENTIFIER));
 }

@@ -7,42 +7,41 @@ import { copyNodes, findAncestors, takeSnapshots, type Snapshot, type Snapshots 
 export interface IsolatedState {
   state: unknown;
   snapshots: Snapshots;
+  /** Reports whether the application has `node` too. */
+  isShared(node: object): boolean;
   /** Is called for objects that `decide` has frozen or sealed, or whose contents cannot be restored. */
   replaceDamaged(damaged: Snapshot[]): void;
 }
 
+/** Calls `compute`, and returns a function that returns its result or throws its exception. */
+export function captureOutcome<Result>(compute: () => Result): () => Result {
+  try {
+    const result = compute();
+    return () => result;
+  } catch (error) {
+    return () => {
+      throw error;
+    };
+  }
+}
+
 /**
  * Calls `decide` and undoes its changes to `states`. A change through one state must not show in another,
- * so `decide` then runs again with copies of the object. `isNamed` tells whether it could notice such a copy.
+ * or in a module-level constant, so `decide` then runs again with copies of the object.
  */
-export function runIsolated<Result>(
-  states: IsolatedState[],
-  decide: (states: unknown[]) => Result,
-  isNamed: (node: object) => boolean,
-): Result {
+export function runIsolated<Result>(states: IsolatedState[], decide: (states: unknown[]) => Result): Result {
   for (;;) {
-    let getResult: () => Result;
-    try {
-      const result = decide(states.map(({ state }) => state));
-      getResult = () => result;
-    } catch (error) {
-      getResult = () => {
-        throw error;
-      };
-    }
+    const getResult = captureOutcome(() => decide(states.map(({ state }) => state)));
     const aliased = undoChanges(states);
     if (aliased.length === 0) return getResult();
-    states = states.map(({ state, snapshots, replaceDamaged }) => {
-      const copied = findAncestors(aliased, snapshots);
-      if ([...copied].some(isNamed))
-        throw new TypeError("decide changes a module-level object that two of its states share; expected a copy of it");
-      const copy = copyNodes(state, copied, snapshots);
-      return { state: copy, snapshots: takeSnapshots(copy), replaceDamaged };
+    states = states.map((isolated) => {
+      const state = copyNodes(isolated.state, findAncestors(aliased, isolated.snapshots), isolated.snapshots);
+      return { ...isolated, state, snapshots: takeSnapshots(state) };
     });
   }
 }
 
-/** Returns the changed objects that several of `states` contain. */
+/** Returns the changed objects that the application or several of `states` have. */
 function undoChanges(states: IsolatedState[]): object[] {
   const changed: object[] = [];
   const damagedByState = states.map(({ snapshots }) => {
@@ -55,5 +54,8 @@ function undoChanges(states: IsolatedState[]): object[] {
     return damaged;
   });
   damagedByState.forEach((damaged, index) => damaged.length > 0 && states[index]!.replaceDamaged(damaged));
-  return changed.filter((node) => states.filter(({ snapshots }) => snapshots.has(node)).length > 1);
+  return changed.filter(
+    (node) =>
+      states.some(({ isShared }) => isShared(node)) || states.filter(({ snapshots }) => snapshots.has(node)).length > 1,
+  );
 }

@@ -15,8 +15,6 @@ export class StatePair {
   size = 0;
   /** False if the state, or an object of the application in it, may have changed since the last scan. */
   isScanned = false;
-  /** The number of events that were folded since the last scan. */
-  unscannedEventCount = 0;
 
   constructor(
     public state: unknown,
@@ -36,13 +34,12 @@ export class StatePair {
     for (const node of candidates) if (snapshots.has(node)) this.shared.push(snapshots.get(node)!);
     this.snapshots = snapshots;
     this.isScanned = true;
-    this.unscannedEventCount = 0;
   }
 
-  /** Returns a copy of the state as it was at the last scan. It has the shared objects themselves. */
-  copyState(): unknown {
+  /** Returns a copy of the state as it was at the last scan. It has the shared objects themselves, except `detached`. */
+  copyState(detached?: Set<object>): unknown {
     const privateNodes = new Set(this.snapshots.keys());
-    for (const { node } of this.shared) privateNodes.delete(node);
+    for (const { node } of this.shared) if (!detached?.has(node)) privateNodes.delete(node);
     return copyNodes(this.state, privateNodes, this.snapshots);
   }
 }

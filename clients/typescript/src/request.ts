@@ -1,6 +1,7 @@
 // A spread and JSON.stringify skip the getters of a class, although such an object satisfies the type of a request.
 // So each input is read once, by the names of its fields, into plain objects that its caller cannot change.
 
+import { integerHolders } from "./codec.js";
 import type { AppendCondition, AppendRequest, CountRequest, Event, Group, Limit } from "./types.js";
 import type { Query, QueryItem, ReadRequest } from "./types.js";
 
@@ -15,6 +16,8 @@ function defineCopier<Value>(copiers: Record<keyof Value, Copier>): <Actual exte
     for (const [name, copyField] of entries) {
       const field = Object.hasOwn(copy, name) ? copy[name] : value[name];
       if (field !== undefined) copy[name] = copyField(field);
+      if (typeof field === "number" && !Number.isSafeInteger(field) && name !== "data" && name !== "result")
+        integerHolders.add(copy);
     }
     return copy;
   };

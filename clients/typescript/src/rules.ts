@@ -4,7 +4,6 @@ import type { CommandCodec, WireCommand } from "./commands.js";
 import { checkDecision, type Decision } from "./decide.js";
 import { formatCause, TagstoreError } from "./error.js";
 import { FoldRunner, getItemKey, type Fold, type FoldItem, type Slot } from "./fold.js";
-import { collectNodes } from "./graph.js";
 import { Constants } from "./initial.js";
 import { runIsolated } from "./isolation.js";
 import { classifyJSON, copyJSON, parseJSON } from "./json.js";
@@ -97,8 +96,8 @@ export class Rules {
       if (name !== undefined) return { fold: name, tags };
       throw new TagstoreError("invalid_argument", `the fold of item ${index} of the query is not in folds`);
     };
-    return this.commands.useCommand(command, (value) =>
-      refusePromise("query", this.decider.query(value)).map(convertItem),
+    return this.commands.useCommand(command, (getCommand) =>
+      refusePromise("query", this.decider.query(getCommand())).map(convertItem),
     );
   }
 
@@ -183,25 +182,20 @@ export class Rules {
   #runCommand(step: RunStep, slots: Slot[]): EncodedDecision {
     const runners = slots.map((slot) => this.#runners.get(slot.fold)!);
     const needsOriginals = slots.map((slot) => this.#needsOriginals(step, slot, slots));
-    const callDecide = (states: unknown[]) =>
-      this.commands.useCommand(step, (command) => this.#callDecide(command, states));
-    if (this.trustsDecide)
-      return callDecide(slots.map((slot, index) => runners[index]!.readState(slot, needsOriginals[index]!)));
-    const states = slots.map((slot, index) => runners[index]!.isolateState(slot, needsOriginals[index]!));
-    return runIsolated(
-      states,
-      callDecide,
-      (node) => this.#canDecideName(node) || this.#collectCommandNodes(step).has(node),
-    );
+    return this.commands.useCommand(step, (getCommand) => {
+      const callDecide = (states: unknown[]) => this.#callDecide(getCommand(), states);
+      if (this.trustsDecide)
+        return callDecide(slots.map((slot, index) => runners[index]!.readState(slot, needsOriginals[index]!)));
+      return runIsolated(
+        slots.map((slot, index) => runners[index]!.isolateState(slot, needsOriginals[index]!)),
+        callDecide,
+      );
+    });
   }
 
   #canDecideName(node: object): boolean {
     this.#decideCaptures ??= this.searchCaptures(listMethodRoots(this.decider, this.decider.decide));
     return !this.#decideCaptures.isComplete || this.#decideCaptures.nodes.has(node);
-  }
-
-  #collectCommandNodes(step: RunStep): Set<object> {
-    return this.commands.useCommand(step, collectNodes);
   }
 
   /** Reports whether `decide` could tell the copies of a large initial state in `slot` from their originals. */
@@ -219,7 +213,7 @@ export class Rules {
     return (
       this.#hasNamedOriginals.get(runner)! ||
       slots.some((other) => other !== slot && other.fold === slot.fold) ||
-      [...this.#collectCommandNodes(step)].some((node) => copiedNodes.has(node))
+      this.commands.listNodes(step).some((node) => copiedNodes.has(node))
     );
   }
 

@@ -34,7 +34,8 @@ export class Snapshot {
     if (!this.canChange) return false;
     if (Object.getPrototypeOf(node) !== this.#prototype) return true;
     const isEqual = kind.hasContents?.(node, contents) ?? haveSameElements(kind.readContents(node), contents);
-    return !isEqual || countKeys(node) !== this.#keyCount;
+    // Immer freezes a collection by adding properties that hide its methods.
+    return !isEqual || (countKeys(node) !== this.#keyCount && !this.hasLostExtensibility());
   }
 
   /** Reports whether the object was frozen or sealed since, which cannot be undone. */

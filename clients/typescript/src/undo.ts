@@ -1,13 +1,11 @@
 // Client.decide folds into the caller's own objects, which may be instances of classes. After a conflict it must undo
 // what `decide` has changed. It cannot write a private field or a variable of a closure, so it finds out whether it would have to.
 
+import { unsearchedObjects } from "./captures.js";
 import { haveSameElements, isNode, OPAQUE } from "./graph.js";
-import { listIdentifiers, type Inspector } from "./inspector.js";
+import { listIdentifiers, type HiddenValues, type Inspector } from "./inspector.js";
 import { listChanged, Snapshot, takeSnapshots, type Snapshots } from "./snapshot.js";
 
-/** The prototypes of the runtime whose objects have no internal state that readHiddenValues or a snapshot omits. */
-const TRANSPARENT_CLASS_NAME =
-  /^(Object|Array|Map|Set|Date|RegExp|\w*Function|\w*Error|TypedArray|(Big)?(Int|Uint|Float)\d+\w*Array)$/;
 const OUTER_SCOPE = /^(Module|Script|Global)/;
 
 /** What the instances of a class have besides their properties. */
@@ -15,7 +13,6 @@ interface ClassInfo {
   hasPrivateFields: boolean;
   /** Those that its methods name. A compiler for an earlier target turns each private field into one. */
   weakMaps: WeakMap<object, unknown>[];
-  isTransparent: boolean;
 }
 
 const classesByPrototype = new WeakMap<object, ClassInfo>();
@@ -24,6 +21,9 @@ const classesByPrototype = new WeakMap<object, ClassInfo>();
 export class UndoLog {
   readonly #snapshots: Snapshots = new Map();
   readonly #hiddenValues = new Map<object, unknown[]>();
+  /** What closures of the state hold. It may belong to others, so it is compared but not restored. */
+  readonly #captured: Snapshots = new Map();
+  readonly #pendingCaptures: unknown[] = [];
   #changed: Snapshot[] = [];
   /** The reason why the changes cannot be undone. */
   #obstacle?: string;
@@ -34,7 +34,8 @@ export class UndoLog {
     private readonly connectInspector: () => Inspector | undefined,
   ) {
     try {
-      this.#recordValues([state]);
+      this.#recordValues([state], this.#snapshots);
+      this.#recordValues(this.#pendingCaptures, this.#captured);
     } finally {
       this.#disconnectInspector();
     }
@@ -43,6 +44,7 @@ export class UndoLog {
   /** Must follow `decide` directly. A later change to an object that the state shares is that of another caller. */
   recordChanges(): void {
     this.#changed = listChanged(this.#snapshots.values());
+    if (listChanged(this.#captured.values()).length > 0) this.#obstacle = "decide has changed an object of a closure";
     try {
       for (const [node, values] of this.#hiddenValues)
         if (!haveSameElements(this.#readHiddenValues(node), values))
@@ -59,56 +61,50 @@ export class UndoLog {
     return this.#obstacle;
   }
 
-  #recordValues(pending: unknown[]): void {
+  #recordValues(pending: unknown[], snapshots: Snapshots): void {
     // Some libraries of decimal numbers keep the class in each instance.
     const classes = new Set<unknown>();
     const takeSnapshot = (node: object) => {
-      if (this.#snapshots.has(node) || classes.has(node)) return undefined;
+      if (this.#snapshots.has(node) || this.#captured.has(node) || classes.has(node) || unsearchedObjects.has(node))
+        return undefined;
       const constructor = Object.getOwnPropertyDescriptor(node, "constructor")?.value;
       if (typeof constructor === "function") classes.add(constructor);
       return new Snapshot(node);
     };
     while (pending.length > 0) {
       for (const [node, snapshot] of takeSnapshots(pending.pop(), takeSnapshot)) {
-        this.#snapshots.set(node, snapshot);
+        snapshots.set(node, snapshot);
         if (snapshot.kind !== OPAQUE) continue;
         const values = this.#readHiddenValues(node);
         this.#hiddenValues.set(node, values);
-        for (const value of values) if (isNode(value)) pending.push(value);
+        const target = typeof node === "function" ? this.#pendingCaptures : pending;
+        for (const value of values) if (isNode(value)) target.push(value);
       }
     }
   }
 
   #readHiddenValues(node: object): unknown[] {
-    // A snapshot cannot see behind an accessor.
-    const accessors = Reflect.ownKeys(node).map((key) => Object.getOwnPropertyDescriptor(node, key)?.get);
-    const { hasPrivateFields, weakMaps, isTransparent } = this.#getClassInfo(node);
-    if (!isTransparent)
-      this.#obstacle ??= `the state contains a ${node.constructor?.name}, whose contents cannot be read`;
+    if (typeof node === "function") return this.#readClosure(node);
+    const { hasPrivateFields, weakMaps } = this.#getClassInfo(node);
     return [
-      ...this.#readClosures([node, ...accessors]),
+      ...Reflect.ownKeys(node).map((key) => Object.getOwnPropertyDescriptor(node, key)?.get),
       ...(hasPrivateFields ? this.#getInspector()!.inspectNode(node).privateValues : []),
       ...weakMaps.map((weakMap) => weakMap.get(node)),
       ...(node instanceof Map ? [...Map.prototype.entries.call(node)].flat() : []),
       ...(node instanceof Set ? Set.prototype.values.call(node) : []),
       ...(node instanceof Date ? [Date.prototype.getTime.call(node)] : []),
+      ...(node instanceof DataView ? [node.buffer] : []),
+      ...(node instanceof ArrayBuffer ? new Uint8Array(node) : []),
     ];
   }
 
-  /** Returns the primitive variables of the closures among `values`, and of the closures that those name. */
-  #readClosures(values: unknown[]): unknown[] {
-    const closures = new Set(values.filter((value) => typeof value === "function"));
-    const primitives: unknown[] = [];
-    for (const closure of closures) {
-      for (const { value, isOuter } of this.#obstacle ? [] : this.#listVariables(closure)) {
-        if (isOuter) continue;
-        if (typeof value === "function") closures.add(value);
-        // It may be part of the state, or a whole CommonJS module.
-        else if (isNode(value)) this.#obstacle ??= "the state contains a closure with an object that may have changed";
-        else primitives.push(value);
-      }
-    }
-    return primitives;
+  /** Returns what `closure` is bound to, and the variables of enclosing functions and blocks that it names. */
+  #readClosure(closure: Function): unknown[] {
+    const inspector = this.#getInspector();
+    const hidden = inspector?.inspectNode(closure);
+    if (!hidden || (hidden.scriptId && inspector!.findScriptUrl(hidden.scriptId)?.startsWith("node:"))) return [];
+    const variables = listVariables(closure, hidden).filter(({ isOuter }) => !isOuter);
+    return [...hidden.boundValues, ...variables.map(({ value }) => value)];
   }
 
   #getClassInfo(node: object): ClassInfo {
@@ -116,35 +112,17 @@ export class UndoLog {
     let info = classesByPrototype.get(key);
     if (info) return info;
     const inspector = this.#getInspector();
-    info = {
-      hasPrivateFields: !!inspector?.inspectNode(node).privateValues.length,
-      weakMaps: [],
-      isTransparent: !!inspector,
-    };
-    for (let prototype = key; prototype; prototype = Object.getPrototypeOf(prototype)) {
+    info = { hasPrivateFields: !!inspector?.inspectNode(node).privateValues.length, weakMaps: [] };
+    for (let prototype = key; inspector && prototype; prototype = Object.getPrototypeOf(prototype)) {
       const descriptors: PropertyDescriptorMap = Object.getOwnPropertyDescriptors(prototype);
-      const constructor = Object.getOwnPropertyDescriptor(prototype, "constructor")?.value;
-      const isNative = constructor
-        ? /\[native code]\s*}$/.test(`${constructor}`)
-        : Object.hasOwn(prototype, Symbol.toStringTag);
-      if (isNative) info.isTransparent &&= TRANSPARENT_CLASS_NAME.test(constructor?.name);
-      const methods = isNative ? [] : Object.values(descriptors).flatMap(({ value, get, set }) => [value, get, set]);
-      for (const method of methods)
-        for (const { value } of typeof method === "function" ? this.#listVariables(method) : [])
+      for (const method of Object.values(descriptors).flatMap(({ value, get, set }) => [value, get, set]))
+        for (const { value } of typeof method === "function"
+          ? listVariables(method, inspector.inspectNode(method))
+          : [])
           if (value instanceof WeakMap && !info.weakMaps.includes(value)) info.weakMaps.push(value);
     }
     classesByPrototype.set(key, info);
     return info;
-  }
-
-  /** Returns the variables around `method` that it names. `isOuter` is false for those of an enclosing function or block. */
-  #listVariables(method: Function): { value: unknown; isOuter: boolean }[] {
-    const scopes = this.#getInspector()?.inspectNode(method).scopes ?? [];
-    return [...listIdentifiers(Function.prototype.toString.call(method))].flatMap((name) => {
-      const scope = scopes.find(({ object }) => Object.hasOwn(object, name));
-      const value = scope && Object.getOwnPropertyDescriptor(scope.object, name)!.value;
-      return scope ? { value, isOuter: OUTER_SCOPE.test(scope.description) } : [];
-    });
   }
 
   #getInspector(): Inspector | undefined {
@@ -155,4 +133,13 @@ export class UndoLog {
     this.#inspector?.disconnect();
     this.#inspector = undefined;
   }
+}
+
+/** Returns the variables around `method` that it names. `isOuter` is false for those of an enclosing function or block. */
+function listVariables(method: Function, { scopes }: HiddenValues): { value: unknown; isOuter: boolean }[] {
+  return [...listIdentifiers(Function.prototype.toString.call(method))].flatMap((name) => {
+    const scope = scopes.find(({ object }) => Object.hasOwn(object, name));
+    const value = scope && Object.getOwnPropertyDescriptor(scope.object, name)!.value;
+    return scope ? { value, isOuter: OUTER_SCOPE.test(scope.description) } : [];
+  });
 }

@@ -6,7 +6,7 @@ import { createHash } from "node:crypto";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { inspect } from "node:util";
-import type { Event, Outcome, TagstoreError } from "@wildgate/tagstore";
+import type { Event, Outcome, RegisterOptions, TagstoreError } from "@wildgate/tagstore";
 import { waitUntil } from "./cluster.js";
 import { closeAfter, createClient } from "./workers.js";
 
@@ -144,31 +144,36 @@ function generateCommand(draw: (count: number) => number, tags: string[], origin
   };
 }
 
-for (const seed of (process.env.TAGSTORE_SEEDS ?? "1,2,3").split(",").map(Number)) {
-  test(`generated decider ${seed} answers as a loop over the log does`, async (context) => {
+const MODES: RegisterOptions[] = [{ trustsPeers: true }, {}, { trustsDecide: true }];
+const SEEDS = (process.env.TAGSTORE_SEEDS ?? "1,2,3").split(",").map(Number);
+
+for (const [seed, options] of MODES.flatMap((options) => SEEDS.map((seed) => [seed, options] as const))) {
+  const mode = Object.keys(options)[0] ?? "default options";
+  test(`generated decider ${seed} with ${mode} answers as a loop over the log does`, async (context) => {
     const draw = createRandom(seed);
     const rules = generateRules(seed, draw);
-    const tags = [0, 1, 2, 3].map((index) => `generated:${seed}:${index}`);
+    const tags = [0, 1, 2, 3].map((index) => `generated:${mode}:${seed}:${index}`);
     let ownerIndex: number | undefined;
     const startWorker = (index: number) => {
       const client = createClient<Changed>(index);
       const fold = client.defineFold({ initialState: rules.createState(), evolve: rules.evolve });
       const registration = client.register(
         {
-          name: `generated-${seed}`,
+          name: `generated-${mode}-${seed}`,
           folds: { fold },
           query: (command: Command) => command.tags.map((tag) => fold.select(tag)),
           decide(command, states) {
             const { kind, tags, value } = command;
             if (command.originIndex !== index) ownerIndex = index;
             const result = rules.computeResult(command, states);
-            if (kind === "mutate") rules.evolve(states[0], { type: "Changed", data: command.value++ });
+            if (kind === "mutate" && !options.trustsDecide)
+              rules.evolve(states[0], { type: "Changed", data: command.value++ });
             const event: Changed = { type: kind === "unfoldable" ? "Unfoldable" : "Changed", tags, data: value };
             const limits = kind === "limited" ? [{ item: { tags }, maxCount: 0 }] : [];
             return { events: kind === "refuse" ? [] : [event], limits, result };
           },
         },
-        { trustsPeers: true },
+        options,
       );
       return closeAfter(context, registration);
     };
@@ -198,6 +203,7 @@ for (const seed of (process.env.TAGSTORE_SEEDS ?? "1,2,3").split(",").map(Number
         const expectedCount = answers.length + 300;
         await waitUntil("a worker runs forwarded commands", () => {
           end.signal.throwIfAborted();
+          if (!options.trustsPeers) ownerIndex = handoverCount;
           return ownerIndex !== undefined && answers.length >= expectedCount;
         });
         const index = ownerIndex!;

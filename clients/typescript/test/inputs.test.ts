@@ -126,6 +126,16 @@ test("a large number stays that number in data, commands, states and results", a
   assert.deepEqual((await client.read({ query: selectTag("numbers") })).events[0]!.data, numbers);
 });
 
+test("a bound beyond 2^53 is sent as an integer", async () => {
+  const client = createClient<Event>();
+  const query = selectTag("bound");
+  await client.append({
+    events: [{ type: "Sold", tags: ["bound"] }],
+    limits: [{ item: query.items[0]!, maxCount: 2 ** 62 }],
+  });
+  assert.equal((await client.read({ query, before: 2 ** 62 })).events.length, 1);
+});
+
 test("data at the nesting limit with a large integer is read, subscribed to and folded", async (context) => {
   const client = createClient<Event>(0, { retryTimeoutMs: 0, attemptTimeoutMs: 60_000 });
   const [depth, id, query] = [9900, 2n ** 63n - 1n, selectTag("deep")];

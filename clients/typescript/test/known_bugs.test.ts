@@ -46,3 +46,50 @@ test("with trustsPeers, a command keeps the identity of an object that the rules
       assert.equal(totals[0]!.count, 0, "a peer has decided on a copy of the tier");
     }
   }));
+
+test("Client.decide undoes a change through the this of an arrow function, or throws the conflict", () =>
+  expectKnownBug(/the first execution's change has stayed/, async () => {
+    class Counter {
+      count = 0;
+      createFacade() {
+        return { increment: () => ++this.count };
+      }
+    }
+    const [client, tags] = [createClient<Event>(), ["facade"]];
+    const events = [{ type: "Issued", tags }];
+    let executionCount = 0;
+    const outcome = client.decide({
+      query: { items: [{ tags }] },
+      initialState: new Counter().createFacade(),
+      evolve: (state) => state,
+      async decide(state) {
+        if (++executionCount === 1) await client.append({ events });
+        return { events, result: state.increment() };
+      },
+    });
+    const { result } = await outcome.catch((error) => (assert.equal(error.code, "conflict"), { result: 1 }));
+    assert.equal(result, 1, "the first execution's change has stayed");
+  }));
+
+test("evolve does not change an object that it gets through the this of an arrow function", (context) =>
+  expectKnownBug(/the layout has changed/, async () => {
+    class Venue {
+      layout = [false];
+      sellSeat = (state: { seats?: boolean[] }) => (((state.seats ??= this.layout)[0] = true), state);
+    }
+    const [client, venue] = [createClient<Event>(), new Venue()];
+    const show = client.defineFold({ initialState: {}, evolve: venue.sellSeat });
+    const decide = () => ({ events: [{ type: "Sold", tags: ["venue"] }], result: null });
+    const registration = client.register({
+      name: "venue",
+      folds: { show },
+      query: () => [show.select("venue")],
+      decide,
+    });
+    await (
+      await closeAfter(context, registration)
+    )
+      .decide(null)
+      .catch((error) => assert.equal(error.code, "decider_failed"));
+    assert.deepEqual(venue.layout, [false], "the layout has changed");
+  }));

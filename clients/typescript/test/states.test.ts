@@ -68,7 +68,7 @@ for (const seatCount of [3, 3000]) {
       const shop = await registerRules<any>(context, {
         initialState: { notes: [] },
         evolve: (state, { data }) => (data === "open" ? { ...state, seats: layout } : (state.notes.push(data), state)),
-        observe: ([{ seats }]) => [seats === layout, countSold(seats), (seats[2].isSold = true)],
+        observe: ([{ seats }]) => [seats[0] === layout[0], countSold(seats), (seats[2].isSold = true)],
       });
       for (const item of "ab") await shop.appendEvents(item, ...listIndexes(precedingCount), "open");
       for (const item of "aab") assert.deepEqual(await shop.getResult(item), [true, 0, true]);
@@ -163,15 +163,124 @@ test("decide gets real objects of a large state, and none of its changes stays",
   assert.match((await shop.getResult("a")) as string, /number: 100/);
 });
 
-test("a change to a constant that two states share is refused if decide can name it", async (context) => {
+test("a change through one state shows neither in another nor in the constant", async (context) => {
   const unknownAccount = { balance: 0 };
   const shop = await registerRules(context, {
     initialState: unknownAccount,
     evolve: (account) => account,
-    observe: (accounts) => accounts.map((account) => [account === unknownAccount, ++account.balance]),
+    observe: (accounts) => accounts.map((account) => ++account.balance - unknownAccount.balance),
   });
-  await assert.rejects(shop.getResult("ab"), { code: "decider_failed", message: /two of its states share/ });
-  assert.deepEqual(await shop.getResult("a"), [[true, 1]]);
+  assert.deepEqual([await shop.getResult("ab"), await shop.getResult("a")], [[1, 1], [1]]);
+});
+
+for (const [precedingCount, priceCount] of [
+  [0, 2],
+  [300, 2],
+  [300, 2000],
+] as const) {
+  const subject = `${priceCount} prices after ${precedingCount} events`;
+
+  test(`a change by evolve does not show in the constant during its call, with ${subject}`, async (context) => {
+    const listPrices = Array(priceCount).fill(100);
+    const shop = await registerRules<any>(context, {
+      initialState: { prices: listPrices, notes: [], discountCount: 0 },
+      evolve(state, { data }) {
+        if (data !== "discount") state.notes.push(data);
+        else if ((state.prices[0] = 50) < listPrices[0]) state.discountCount++;
+        return state;
+      },
+      observe: ([{ notes, discountCount }]) => [notes.length, discountCount],
+    });
+    await shop.appendEvents("a", ...listIndexes(precedingCount), "discount", 0);
+    assert.deepEqual(await shop.getResult("a"), [precedingCount + 1, 1]);
+  });
+
+  test(`a refused change leaves its template intact, with ${subject}`, async (context) => {
+    const template = Array(priceCount).fill(100);
+    const definition: Rules<any> = {
+      initialState: [],
+      evolve: (state, { data }) => (
+        data === "open" ? (state.push(template), (template[0] = 0)) : state.push(data),
+        state
+      ),
+      observe: () => null,
+    };
+    const shop = await registerRules(context, definition, { trustsDecide: true });
+    await shop.appendEvents("a", ...listIndexes(precedingCount), "open");
+    await assert.rejects(shop.getResult("a"), /outside its state/);
+    assert.deepEqual([template[0], await shop.getResult("b")], [100, null]);
+  });
+}
+
+test("a layout that enters, changes and leaves a large state within one step stays intact", async (context) => {
+  const layout = createSeats(1000);
+  const shop = await registerRules<any>(context, {
+    initialState: { notes: [] },
+    evolve(state, { data }) {
+      if (data === "sell") state.seats[0].isSold = true;
+      else state.seats = data === "open" ? layout : state.notes.push(data);
+      return state;
+    },
+    observe: () => countSold(layout),
+  });
+  await shop.appendEvents("a", ...listIndexes(330), "open", "sell", ...listIndexes(100));
+  assert.equal(await shop.getResult("a"), 0);
+});
+
+test("an object that the application has changed, created late or frozen may enter a state", async (context) => {
+  const [tier, holds] = [{ price: 1 }, new Set()];
+  let lateTier: object | undefined;
+  // As Immer does.
+  const freezeSet = (set: Set<unknown>) =>
+    Object.isFrozen(set) || Object.freeze(Object.defineProperty(set, "add", { value: assert.fail }));
+  const shop = await registerRules<any>(context, {
+    initialState: { holds, tiers: [] },
+    evolve(state, { data }) {
+      freezeSet(state.holds);
+      state.tiers.push(data === "tier" ? tier : data === 250 ? (lateTier ??= {}) : data);
+      return state;
+    },
+    observe: ([{ tiers }]) => [tiers.at(-1) === tier && tier.price, !!lateTier && tiers.includes(lateTier)],
+  });
+  await shop.appendEvents("a", ...listIndexes(300));
+  assert.deepEqual(await shop.getResult("a"), [false, true]);
+  tier.price = 2;
+  await shop.appendEvents("b", "tier");
+  assert.deepEqual(await shop.getResult("b"), [2, false]);
+});
+
+test("a fold does not read its state or a large table for each event", async (context) => {
+  let readCount = 0;
+  const countReads = { getPrototypeOf: (target: object) => (readCount++, Reflect.getPrototypeOf(target)) };
+  const table = [new Proxy({}, countReads), ...createSeats(2000)];
+  let unsetVariable: unknown;
+  const shop = await registerRules<any[]>(context, {
+    initialState: [],
+    evolve: (state, { data }) => {
+      // The word this means nothing here.
+      state.push(unsetVariable ?? table[data]);
+      return state;
+    },
+    observe: ([state]) => state!.length,
+  });
+  await shop.appendEvents("a", ...listIndexes(2000));
+  assert.equal(await shop.getResult("a"), 2000);
+  assert.ok(readCount < 2000, `${readCount} reads`);
+});
+
+test("rules neither freeze nor change the caller's command", async (context) => {
+  const shop = await registerRules(context, {
+    initialState: 0,
+    evolve: (state) => state,
+    observe: (_states, { seats }) => (seats.push("A2"), Object.freeze(seats)),
+  });
+  for (const seats of [["A1"], Object.freeze(["A1"])]) {
+    const isFrozen = Object.isFrozen(seats);
+    assert.deepEqual(
+      [await shop.getResult("a", { seats }), seats, Object.isFrozen(seats)],
+      [["A1", "A2"], ["A1"], isFrozen],
+    );
+  }
 });
 
 test("a state may keep deeply nested data", async (context) => {
@@ -185,15 +294,15 @@ test("a state may keep deeply nested data", async (context) => {
 });
 
 test("a command keeps the identity of an object that the rules reach only later", async (context) => {
-  const tiers = new Map<string, { uses: number }>();
-  const getTier = (name: string) => tiers.get(name) ?? tiers.set(name, { uses: 0 }).get(name)!;
+  const tiers = new Map<string, object>();
+  const getTier = (name: string) => tiers.get(name) ?? tiers.set(name, {}).get(name)!;
   const shop = await registerRules(context, {
     initialState: 0,
     evolve: (state) => state,
-    observe: (_states, { tier, name }) => [tier === getTier(name), ++tier.uses],
+    observe: (_states, { tier, name }) => tier === getTier(name),
   });
   for (const name of ["silver", "gold", "gold"])
-    assert.deepEqual(await shop.getResult("a", { tier: getTier(name), name }), [true, 1]);
+    assert.deepEqual(await shop.getResult("a", { tier: getTier(name), name }), true);
 });
 
 const soldCounts = new WeakMap<object, number>();
@@ -215,6 +324,7 @@ const AGGREGATES: Record<string, () => { increment(): number }> = {
     })(),
   "a closure": (count = 0) => ({ increment: () => ++count }),
   "an object of a closure": (numbers: number[] = []) => ({ increment: () => numbers.push(0) }),
+  "the receiver of a bound method": () => ({ increment: Array.prototype.push.bind([], 0) }),
   "a subclass of Set": () =>
     new (class extends Set {
       increment() {
@@ -255,8 +365,12 @@ test("Client.decide decides again if it can restore what a private field holds",
       return this.#numbers.push(0) * Number(this.#step);
     }
   }
-  const offset = 0;
-  const state = { ledger: new Ledger(), addOffset: (number: number) => number + offset };
+  const offsets = [0];
+  const state = {
+    ledger: new Ledger(),
+    addOffset: (number: number) => number + offsets[0]!,
+    format: new Intl.NumberFormat(),
+  };
   const { result, executionCount } = await decideWithConflict(state, ({ ledger, addOffset }) =>
     addOffset(ledger.issueNumber()),
   );
