@@ -26,6 +26,8 @@ Recovery collects reports from enough voters to intersect every majority of the 
 
 The first version never awaited a seed without the sequencer role. A reviewer (a model) changed the roles after the copy, and the old disk led alone again.
 Such a seed is now awaited, and `identity.json` lists the voters, which count as seeds (`TestOnlyVoterAwaitsASeedThatHadNoSequencerRole`).
+That let one absent storage node block the only voter after a power loss, since no restarted agent had a map to confirm with. An agent now answers
+with the voters of its `identity.json` (`TestRestartedStorageNodeConfirmsOrRefutesTheOnlyVoter`). Earlier releases did not store those, so the first start after the upgrade needs all seeds.
 
 ## What remains
 

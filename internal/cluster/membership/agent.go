@@ -29,6 +29,8 @@ type Config struct {
 	// ClusterID, unless 0, is the cluster to which the node's data belongs. The
 	// agent then joins no other cluster, and takes part in no initialization.
 	ClusterID uint64
+	// KnownVoters are the voters of that cluster when the node last had a map.
+	KnownVoters []protocol.NodeID
 	// Nonce identifies this process start in the map. If it is 0, the agent chooses one.
 	Nonce uint64
 	// BenchmarkTime is that of protocol.DiscoverReply.
@@ -146,6 +148,11 @@ func (a *Agent) sendRoster(to protocol.Address, nonce uint64) {
 	reply := &protocol.RecoveryReply{Nonce: nonce}
 	if a.clusterMap != nil {
 		reply.Roster = a.clusterMap.GetRoster()
+	} else {
+		reply.Roster.ClusterID = a.config.ClusterID
+		for _, id := range a.config.KnownVoters {
+			reply.Roster.Voters = append(reply.Roster.Voters, protocol.Voter{Node: id})
+		}
 	}
 	a.env.Send(to, reply)
 }

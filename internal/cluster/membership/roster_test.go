@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
 )
 
 func TestAgentReportsTheRosterOnlyIfItsNodeHasNoSequencer(t *testing.T) {
@@ -20,4 +21,11 @@ func TestAgentReportsTheRosterOnlyIfItsNodeHasNoSequencer(t *testing.T) {
 	require.Empty(t, c.nodes[2].env.Sent)
 	require.Len(t, storage.env.Sent, 1)
 	require.Equal(t, &protocol.RecoveryReply{Nonce: 7, Roster: c.clusterMap.GetRoster()}, storage.env.Sent[0].Message)
+}
+
+func TestAgentWithoutAMapReportsTheVotersThatItsNodeRemembers(t *testing.T) {
+	env := machinetest.NewEnvironment(getAgentAddress("storage"), 1)
+	agent := New(env, Config{Info: protocol.NodeInfo{ID: "storage", Roles: protocol.RoleStorage}, ClusterID: 5, KnownVoters: []protocol.NodeID{"voter"}})
+	agent.Step(getSequencerAddress("voter"), &protocol.RecoveryRequest{Nonce: 7})
+	require.Equal(t, &protocol.RecoveryReply{Nonce: 7, Roster: protocol.Roster{ClusterID: 5, Voters: []protocol.Voter{{Node: "voter"}}}}, env.Sent[0].Message)
 }

@@ -26,7 +26,7 @@ const contactTimeouts = 2
 
 // rosterSurvey is the only voter's search for a newer roster.
 type rosterSurvey struct {
-	// hasAnswered has a key for each node that has answered or has sent a leader's message.
+	// hasAnswered has a key for each node that has answered, has sent a leader's message, or is a voter according to an answer.
 	hasAnswered map[protocol.NodeID]bool
 	// isConfirmed is set once a member of the cluster has answered. A seed that is an unlikely voter is then not awaited.
 	isConfirmed bool
@@ -127,6 +127,22 @@ func (s *Sequencer) sendSurveyRequests() {
 		if !survey.pendingSeeds[seed] && s.isUnsurveyed(seed) && (len(nodes) == 0 || slices.ContainsFunc(nodes, s.isUnsurveyed)) {
 			survey.pendingSeeds[seed] = true
 			s.config.IdentifySeed(seed, func(nodes []protocol.NodeID) { survey.seedNodes[seed], survey.pendingSeeds[seed] = nodes, false })
+		}
+	}
+}
+
+// recordSurveyAnswer takes the roster of a node that need not be a voter, nor belong to a cluster. An agent
+// without a map names the voters that its node remembers, with version 0.
+func (s *Sequencer) recordSurveyAnswer(node protocol.NodeID, roster *protocol.Roster) {
+	survey := &s.recovery.survey
+	survey.hasAnswered[node] = true
+	if !s.adoptRoster(*roster) || len(roster.Voters) == 0 {
+		return
+	}
+	survey.isConfirmed = true
+	for _, voter := range s.listOtherVotersOf(roster) {
+		if roster.Version == 0 && !survey.hasAnswered[voter] {
+			survey.hasAnswered[voter] = false
 		}
 	}
 }

@@ -279,10 +279,7 @@ func (s *Sequencer) handleRecoveryReply(from protocol.Address, reply *protocol.R
 		return
 	}
 	if s.isRoundReply(reply) && s.needsSurvey() {
-		// The sender need not be a voter, nor belong to a cluster, so only its roster counts.
-		survey := &s.recovery.survey
-		survey.hasAnswered[from.Node] = true
-		survey.isConfirmed = s.adoptRoster(reply.Roster) && reply.Roster.Version != 0 || survey.isConfirmed
+		s.recordSurveyAnswer(from.Node, &reply.Roster)
 		return
 	}
 	if from.Actor != protocol.ActorSequencer {

@@ -163,7 +163,7 @@ func (s *Sequencer) listProblems() []dcb.Problem {
 			"put its current data directory back, or reconnect the other voters if there are any. Otherwise restore a backup")
 	case len(s.listUnsurveyedNodes()) > 0:
 		addProblem(fmt.Sprintf("its sequencer is the only voter that its disk names, and may not lead until %v have confirmed that the cluster has no others", s.listUnsurveyedNodes()),
-			"start or reconnect those nodes; an empty node at the address of a lost one counts. If one has never been a member, remove it from join and restart this node")
+			"start or reconnect those nodes; an empty node at the address of a lost one counts. If one has never been a voter, remove it from join and restart this node")
 	case len(blocking) > 0:
 		action := "start or reconnect those voters, with their data directories intact"
 		if s.needsForcedRecovery() {
