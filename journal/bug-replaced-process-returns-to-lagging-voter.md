@@ -10,8 +10,11 @@ and both sides elected a leader: a seat was sold twice.
 **Fix.** The first frame of a process supersedes the peer's earlier processes for the life of the transport, so a report is always preceded by that exclusion.
 Only a new registration readmits a process. A handshake alone supersedes nobody, since it may come from a dead process.
 
-A voter that restarts forgets this until it has the map or meets the new process. One case thus remains on paper: it collects its reports from the old process and
-another voter, and is cut off with the old process before either happens.
+The reviewer then restarted that voter, which forgot the exclusion, and read stale data through the old process. A restarted voter's transport now starts with the
+registrations of its log (`node.TestRestartedVoterRefusesAProcessThatItsLogHasReplaced`).
+
+**Open.** A voter that restarts before it has logged the replacement's registration accepts the old process until it has the map or meets the new one. A fix must store the
+superseded nonces before each report. It was not built; `TestSupersededProcessStaysExcludedAfterARestart` is the expected failure.
 
 **Test.** `TestReplacedProcessStaysExcludedWithoutItsReplacement`, `TestHandshakeAloneExcludesNoProcessForLong` and `TestRegistrationReadmitsAnExcludedProcess`, in `internal/runtime/transport`.
 

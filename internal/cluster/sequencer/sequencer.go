@@ -113,6 +113,9 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 	return s, nil
 }
 
+// GetAppliedMap returns the map of the applied log, or nil. It must be called as a step of the machine, or before the first.
+func (s *Sequencer) GetAppliedMap() *protocol.ClusterMap { return s.state.clusterMap }
+
 // Close releases the log file. The machine and its background work must have stopped.
 func (s *Sequencer) Close() error { return s.log.Close() }
 

@@ -22,7 +22,7 @@ const unregisteredRank = math.MaxUint64
 type processTable struct {
 	mutex sync.Mutex
 	own   handshake.Process
-	// clusterMap is nil until this process has registered.
+	// clusterMap is the latest view's, or before that the sequencer's stored map or nil.
 	clusterMap  *protocol.ClusterMap
 	connections map[protocol.NodeID]map[*connection]handshake.Process
 	peers       map[protocol.NodeID]peerProcesses
@@ -121,5 +121,13 @@ func (t *Transport) SetView(view *protocol.View) {
 				}
 			}
 		}
+	}
+}
+
+// SetStoredMap applies the registrations of a map from the node's disk, which may be nil. It must precede SetView.
+// A restarted voter acts before it has a view, and must not count a process that its own log has replaced.
+func (t *Transport) SetStoredMap(clusterMap *protocol.ClusterMap) {
+	if clusterMap != nil {
+		t.SetView(&protocol.View{Map: clusterMap})
 	}
 }

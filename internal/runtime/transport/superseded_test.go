@@ -1,12 +1,16 @@
 package transport
 
 import (
+	"context"
+	"errors"
 	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/transport/handshake"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // closeProcess returns once the node has dropped the connection.
@@ -55,4 +59,31 @@ func TestRegistrationReadmitsAnExcludedProcess(t *testing.T) {
 	closeProcess(t, second)
 	node.registerProcess(22, 9)
 	node.requireConnected(t, node.connectProcess(t, handshake.Process{Nonce: 22, HistoryID: 1, Incarnation: 9}))
+}
+
+func TestStoredMapExcludesAReplacedProcessBeforeTheFirstView(t *testing.T) {
+	node := startTestNode(t, 1)
+	replaced := protocol.Node{NodeInfo: protocol.NodeInfo{ID: replacedNode}, Nonce: 22, Incarnation: 9}
+	node.SetStoredMap(&protocol.ClusterMap{ClusterID: 1, Nodes: []protocol.Node{replaced}})
+	requireDisconnected(t, node.connectProcess(t, handshake.Process{Nonce: 11, HistoryID: 1, Incarnation: 5}))
+	node.requireConnected(t, node.connectProcess(t, handshake.Process{Nonce: 33, HistoryID: 1, Incarnation: 12}))
+}
+
+// The node restarts before its log has the registration of the replacement.
+func TestSupersededProcessStaysExcludedAfterARestart(t *testing.T) {
+	original := protocol.Node{NodeInfo: protocol.NodeInfo{ID: replacedNode}, Nonce: 11, Incarnation: 5}
+	node := startTestNode(t, 1)
+	node.registerProcess(original.Nonce, original.Incarnation)
+	node.requireConnected(t, node.connectProcess(t, handshake.Process{Nonce: 22}))
+
+	restarted := startTestNode(t, 1)
+	restarted.SetStoredMap(&protocol.ClusterMap{ClusterID: 1, Nodes: []protocol.Node{original}})
+	resumed := &connection{peer: replacedNode}
+	resumed.ctx, resumed.cancel = context.WithCancel(t.Context())
+	defer resumed.cancel()
+	var err error
+	if restarted.processes.addConnection(resumed, handshake.Process{Nonce: 11, HistoryID: 1, Incarnation: 5}) == nil {
+		err = errors.New("the superseded process is accepted")
+	}
+	knownbug.Expect(t, "the superseded process is accepted", err)
 }

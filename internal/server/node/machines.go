@@ -145,6 +145,7 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 	})
 	if err == nil {
 		n.closers = append(n.closers, opened.Close)
+		n.transport.SetStoredMap(opened.GetAppliedMap())
 		n.sequencer = startActor(n, loop, opened)
 	}
 	return err
