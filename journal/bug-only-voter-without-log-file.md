@@ -11,7 +11,8 @@ With both `log` and `end` missing, the voter led from its snapshot and would hav
 **Cause.** Only the `end` file told that entries were missing.
 
 **Fix.** The only voter of a cluster that has formed has stored a term. Without one it does not lead, and status says that its log is missing.
-The warning about a damaged log no longer says that a single voter recovers from others.
+A reviewer (a model) showed that a young cluster, which still has its first snapshot, did not count as formed; the cluster ID in `identity.json` now proves
+that, for any number of voters (`TestVotersWithOnlyTheBootstrapSnapshotOfAFormedClusterDoNotLead`). The warning about a damaged log no longer says that a single voter recovers from others.
 
 **Test.** `sequencer.TestOnlyVoterHasEveryCommitOrDoesNotLeadAfterAFaultInItsFiles`. `raftlog.TestEntriesOfEverySizeAreReplayed` passed before too.
 

@@ -72,3 +72,21 @@ func TestOnlyVoterHasEveryCommitOrDoesNotLeadAfterAFaultInItsFiles(t *testing.T)
 	}
 	require.Positive(t, leadingCount, "a fault in the end file or in the padding loses nothing")
 }
+
+func TestVotersWithOnlyTheBootstrapSnapshotOfAFormedClusterDoNotLead(t *testing.T) {
+	for _, voterCount := range []int{1, 3} {
+		c := startCluster(t, voterCount, Config{})
+		c.registerClient()
+		c.commitEvents(1)
+		c.config.ClusterID = testClusterID
+		for _, node := range c.nodes {
+			node.cutPower()
+			replaceTestFile(t, node.fs, "log", nil)
+			if voterCount == 1 {
+				replaceTestFile(t, node.fs, "end", nil)
+			}
+			c.startNode(node, node.fs)
+		}
+		c.requireNoLeaderFor(3 * time.Second)
+	}
+}

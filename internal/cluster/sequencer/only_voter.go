@@ -51,7 +51,7 @@ func (s *Sequencer) needsSurvey() bool {
 // isBehindRoster reports whether the log lacks the entry that made the roster, or the term in which
 // that was committed, as when the log file is missing. The only voter has stored both.
 func (s *Sequencer) isBehindRoster() bool {
-	return s.roster.Version > s.log.GetLastEntryID().Index || hasFormed(&s.roster) && !s.isLogIntact()
+	return s.roster.Version > s.log.GetLastEntryID().Index || s.isClusterFormed() && !s.isLogIntact()
 }
 
 // isUnlikelyVoter reports whether the map has declared id dead, or lists it without the sequencer role. Either may have changed since.

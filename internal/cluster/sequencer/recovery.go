@@ -146,7 +146,7 @@ func mergeVoterSets(sets [][]protocol.NodeID) (union []protocol.NodeID) {
 // reports, and whether all sets have enough. Two members that both lost their logs cannot
 // vouch for each other, unless no voter has ever stored an entry.
 func (s *Sequencer) listAwaitedVoters() (awaited []protocol.NodeID, hasQuorum bool) {
-	isNewCluster := !s.isLogIntact() && s.recovery.getFloor().Compare(bootstrapEntry) <= 0 && s.roster.Version <= bootstrapEntry.Index
+	isNewCluster := !s.isLogIntact() && s.recovery.getFloor().Compare(bootstrapEntry) <= 0 && !s.isClusterFormed()
 	hasQuorum = true
 	for _, others := range s.listVoterSets() {
 		missing := slices.DeleteFunc(slices.Clone(others), func(node protocol.NodeID) bool {
