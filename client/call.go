@@ -182,14 +182,10 @@ func (c *Client) handleFailure(failed *call, failure *dcb.Error, completed *comp
 		return false
 	}
 	mustResend = failed.sends.RecordFailure(failure) && !c.config.DisableRetries
-	if sentToken := failed.sends.Fence.Token; failed.sends.Fence.RecordFailure(failure, c.getAge(failed, time.Now())) {
-		if !c.config.DisableRetries {
-			c.outstandingBytes -= len(failed.encoded)
-			mustResend = failed.encodeFenceToken() == nil
-			c.outstandingBytes += len(failed.encoded)
-		} else if failed.sends.Fence.Token != sentToken {
-			failed.sends.RecordFailure(dcb.Errorf(dcb.CodeUnavailable, "the fence token of the client was outdated, and has been renewed for the next call"))
-		}
+	if failed.sends.Fence.RecordFailure(failure, c.getAge(failed, time.Now())) {
+		c.outstandingBytes -= len(failed.encoded)
+		mustResend = failed.encodeFenceToken() == nil
+		c.outstandingBytes += len(failed.encoded)
 	}
 	if !mustResend {
 		c.finishCall(failed, nil, failed.sends.GetFinalError(), completed)

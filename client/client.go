@@ -46,7 +46,8 @@ type Config struct {
 	ClusterID string
 	// DisableDiscovery restricts the client to Endpoints, tried in order.
 	DisableDiscovery bool
-	// DisableRetries sends each call at most once. Subscriptions still resume.
+	// DisableRetries lets each call execute at most once, and reports its first failure. An append
+	// that was only refused for an outdated fence token is still sent with a new one. Subscriptions still resume.
 	DisableRetries bool
 	// DisableSocketTuning keeps the system's congestion control and Go's system calls. By default, on
 	// Linux, Reno replaces BBR, and reads and writes bypass the runtime's accounting. See journal/transport.md.

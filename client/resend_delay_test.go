@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,17 +33,18 @@ func TestCallThatWaitsForItsResendEndsWithItsContext(t *testing.T) {
 	}
 }
 
-func TestDisableRetriesAlsoAppliesToAnOutdatedFenceToken(t *testing.T) {
-	for fenceAge, expected := range map[time.Duration]dcb.Code{time.Hour: dcb.CodeUnavailable, 0: dcb.CodeFenced} {
-		var sendCount atomic.Int64
-		c := connectToLane(t, &apitest.Lane{Append: func(*dcb.AppendRequest) (dcb.AppendResult, error) {
-			sendCount.Add(1)
-			return dcb.AppendResult{}, &dcb.Error{Code: dcb.CodeFenced, FenceAge: fenceAge, FenceToken: dcb.FenceToken{Position: 9, LogIndex: 9}}
-		}}, client.Config{DisableRetries: true})
-		_, err := c.Append(t.Context(), *newKeyedAppend())
-		require.Equal(t, expected, dcb.GetCode(err))
-		require.EqualValues(t, 1, sendCount.Load())
-	}
+func TestDisableRetriesStillRenewsAnOutdatedFenceToken(t *testing.T) {
+	var store apitest.Store
+	floor := dcb.FenceToken{Position: 9, LogIndex: 9}
+	c := connectToLane(t, &apitest.Lane{Append: func(request *dcb.AppendRequest) (dcb.AppendResult, error) {
+		if request.FenceToken.Precedes(floor) {
+			return dcb.AppendResult{}, &dcb.Error{Code: dcb.CodeFenced, FenceAge: time.Hour, FenceToken: floor}
+		}
+		return store.Append(request)
+	}}, client.Config{DisableRetries: true})
+	_, err := c.Append(t.Context(), *newKeyedAppend())
+	require.NoError(t, err)
+	require.Len(t, store.GetEvents(), 1)
 }
 
 func newKeyedAppend() *dcb.AppendRequest {

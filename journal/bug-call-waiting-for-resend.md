@@ -6,8 +6,10 @@
 
 **Cause.** Only the timer of the resend knew the call. An abort reported the last error, whatever it was.
 
-**Fix.** The client keeps those calls in a set, which each tick checks. An abort after a renewal is `unavailable`, or `outcome_unknown` if an earlier send was in doubt. With `DisableRetries`, an outdated token is `unavailable`, and the next call has the new token.
+**Fix.** The client keeps those calls in a set, which each tick checks. An abort after a renewal is `unavailable`, or `outcome_unknown` if an earlier send was in doubt.
 
-**Test.** `TestCallThatWaitsForItsResendEndsWithItsContext` and `TestDisableRetriesAlsoAppliesToAnOutdatedFenceToken`. In the first case, the last callback now ran after 84 ms.
+Omitting the renewal under `DisableRetries` was tried and undone. A reviewing tester (a model) showed that, once a cluster has forgotten a fence, the first keyed append of every new client then fails. A send with an outdated token writes nothing, so the renewal stays, and the manual now says so.
+
+**Test.** `TestCallThatWaitsForItsResendEndsWithItsContext` and `TestDisableRetriesStillRenewsAnOutdatedFenceToken`. In the first case, the last callback now ran after 84 ms.
 
 **Cost.** One map entry per waiting call.
