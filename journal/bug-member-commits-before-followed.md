@@ -4,10 +4,10 @@
 
 **How it showed.** While another chain held a lock of member 1, member 2 with `follows: 1` committed first, in 10 of 10 pairs.
 
-**Cause.** The gateway submitted a follower as soon as its predecessor was submitted. The leader does not know the link, so a `wait` or `retry` verdict moved only the predecessor.
+**Cause.** The gateway submitted a follower as soon as its predecessor was submitted. The leader did not know the link, so a `wait` or `retry` verdict moved only the predecessor.
 
-**Fix.** A follower of a member with events is submitted when that member has finished. `Decide` only follows checks, which write nothing and never wait for a lock, and those keep the earlier rule.
+**Fix.** The commit request names the unfinished predecessor, and the leader answers `retry` until that has committed or been refused for good. The first fix only held the follower in the gateway until its predecessor had finished. A reviewing tester (a model) showed that 3,000 such members then took a round trip each and timed out, and that a follower still passed a check.
 
-**Test.** `TestMemberIsSubmittedAfterTheVerdictOfTheMemberThatItFollows`.
+**Test.** `TestMemberNamesTheMemberThatItFollowsUntilThatHasFinished` in the gateway, and `TestRequestIsRetriedUntilItsPredecessorIsDecided` in the sequencer.
 
-**Cost.** One round trip to the leader for such a follower; none in `Decide`.
+**Cost.** One field in a commit request, in wire version 10. The follower of a member that waits, or whose dependency failed, is submitted again.

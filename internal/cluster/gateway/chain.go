@@ -141,11 +141,6 @@ func (g *Gateway) waitForDependency(a *appendOperation) bool {
 			return true
 		}
 	}
-	if earlier := a.predecessor; earlier != nil && !earlier.finished && len(earlier.commit.Events) > 0 {
-		// The leader does not know the link, and would commit a while it makes earlier wait or retry.
-		earlier.dependents = append(earlier.dependents, a)
-		return true
-	}
 	return a.predecessor != nil && g.waitForSubmission(a, a.predecessor)
 }
 

@@ -70,6 +70,9 @@ func (g *Gateway) fillCommitRequest(request *protocol.CommitRequest, a *appendOp
 		request.IsFence, request.Events, request.Guards = true, nil, nil
 		return
 	}
+	if a.predecessor != nil && !a.predecessor.finished {
+		request.Follows = g.session.getSequence(a.predecessor.serial)
+	}
 	for _, dependency := range a.dependencies {
 		switch {
 		case !dependency.finished:

@@ -11,15 +11,21 @@ import (
 	"github.com/wildgate/tagstore/internal/runtime/machine"
 )
 
-func TestMemberIsSubmittedAfterTheVerdictOfTheMemberThatItFollows(t *testing.T) {
+func TestMemberNamesTheMemberThatItFollowsUntilThatHasFinished(t *testing.T) {
 	h := newHarness(t)
 	request := newChainMember("", 2)
 	request.Condition.Chain.Follows = 1
 	first, second := h.submitAppend(newChainMember("", 1)), h.submitAppend(request)
 	h.acknowledgePrepares("a", "b")
-	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Code: protocol.VerdictRetry})
-	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Position: initialHead + 1})
-	h.decideBatch(h.takeCommitBatch(), protocol.Verdict{Position: initialHead + 2})
+	sent := h.takeCommitBatches()
+	require.Len(t, sent, 2)
+	earlier, later := decodeBatch(sent[0].Message), decodeBatch(sent[1].Message)
+	require.Equal(t, earlier.Requests[0].Sequence, later.Requests[0].Follows)
+	h.decideBatch(earlier, protocol.Verdict{Position: initialHead + 1})
+	h.decideBatch(later, protocol.Verdict{Code: protocol.VerdictRetry})
+	batch := h.takeCommitBatch()
+	require.Zero(t, batch.Requests[0].Follows)
+	h.decideBatch(batch, protocol.Verdict{Position: initialHead + 2})
 	require.EqualValues(t, initialHead+1, first.result.FirstPosition)
 	require.EqualValues(t, initialHead+2, second.result.FirstPosition)
 }

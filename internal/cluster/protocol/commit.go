@@ -82,8 +82,10 @@ type CommitRequest struct {
 	Generation, HandoffPosition uint64
 	// DependsOn lists sequences of the same lease that must have committed.
 	DependsOn []uint64
-	Events    []EventSummary
-	Guards    []Guard
+	// Follows, unless 0, is a sequence of the same lease that must have committed or been refused for good. Otherwise the verdict is VerdictRetry.
+	Follows uint64
+	Events  []EventSummary
+	Guards  []Guard
 }
 
 // EventSummary is what the sequencer needs to match one event.

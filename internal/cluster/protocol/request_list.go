@@ -36,6 +36,7 @@ const (
 	requestEndsHold
 	requestIsFence
 	requestHasLockState
+	requestHasFollows
 )
 
 // The flags of a guard.
@@ -144,7 +145,8 @@ func (w *RequestWriter) appendHeader(output []byte, r *CommitRequest) []byte {
 		getFlag(requestHasKeyChecked, r.KeyChecked != w.keyChecked) | getFlag(requestHasFenceToken, r.FenceToken != w.fenceToken) |
 		getFlag(requestHasWriter, r.Writer != w.writer) | getFlag(requestHasSequence, r.Sequence != w.sequence+1) |
 		getFlag(requestFencesRefusal, r.FencesRefusal) | getFlag(requestEndsHold, r.EndsHold) | getFlag(requestIsFence, r.IsFence) |
-		getFlag(requestHasLockState, r.WaitCount != 0 || r.Generation|r.HandoffPosition != 0) | getFlag(requestHasCallID, r.CallID != 0)
+		getFlag(requestHasLockState, r.WaitCount != 0 || r.Generation|r.HandoffPosition != 0) | getFlag(requestHasCallID, r.CallID != 0) |
+		getFlag(requestHasFollows, r.Follows != 0)
 	output = binary.AppendUvarint(output, flags)
 	if flags&requestHasSequence != 0 {
 		output = appendDelta(output, r.Sequence, &w.sequence)
@@ -154,6 +156,9 @@ func (w *RequestWriter) appendHeader(output []byte, r *CommitRequest) []byte {
 		for _, dependency := range r.DependsOn {
 			output = binary.AppendVarint(output, int64(r.Sequence-dependency))
 		}
+	}
+	if flags&requestHasFollows != 0 {
+		output = binary.AppendVarint(output, int64(r.Sequence-r.Follows))
 	}
 	if flags&requestHasKeyChecked != 0 {
 		output = appendDelta(output, r.KeyChecked, &w.keyChecked)

@@ -172,6 +172,11 @@ func (r *RequestReader) readHeader(request *CommitRequest, offset int) int {
 			request.DependsOn[index] = r.sequence - uint64(distance)
 		}
 	}
+	if request.Follows = 0; flags&requestHasFollows != 0 {
+		var distance int64
+		distance, offset = input.readVarint(offset)
+		request.Follows = r.sequence - uint64(distance)
+	}
 	if flags&requestHasKeyChecked != 0 {
 		offset = input.readDelta(&r.keyChecked, offset)
 	}

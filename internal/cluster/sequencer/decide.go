@@ -106,6 +106,9 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 		}
 		l.locks.RecordVerdict(batch.Lease, request, &verdict)
 		reply.Verdicts.Add(&verdict)
+		if request.Writer.Chain != 0 && isFinalRefusal(verdict.Code) {
+			tracked.refused.addSequence(request.Sequence)
+		}
 		if verdict.Code == protocol.VerdictCommitted {
 			tracked.committed.addSequence(request.Sequence)
 			if len(request.Events) == 0 {
@@ -129,6 +132,14 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 	})
 }
 
+func isFinalRefusal(code protocol.VerdictCode) bool {
+	return code == protocol.VerdictGuardFailed || code == protocol.VerdictDuplicate || code == protocol.VerdictKeyReused
+}
+
+func (t *leaderLease) isDecided(sequence uint64) bool {
+	return t.committed.containsAll([]uint64{sequence}) || t.refused.containsAll([]uint64{sequence})
+}
+
 // checkRequest reports whether request commits, and otherwise sets refusal. Returning a
 // verdict would make every commit copy one, and each copy would wait for the stores to the window.
 func (l *leader) checkRequest(request *protocol.CommitRequest, tracked *leaderLease, batch *protocol.CommitBatch, refusal *protocol.Verdict) bool {
@@ -141,6 +152,8 @@ func (l *leader) checkRequest(request *protocol.CommitRequest, tracked *leaderLe
 		*refusal = protocol.Verdict{Code: protocol.VerdictRetry}
 	case batch.MapVersion < l.clusterMap.Restore.Version:
 		// The gateway has checked the request's positions against an earlier fork.
+		*refusal = protocol.Verdict{Code: protocol.VerdictRetry}
+	case request.Follows != 0 && !tracked.isDecided(request.Follows):
 		*refusal = protocol.Verdict{Code: protocol.VerdictRetry}
 	case request.IsFence && request.Writer.Chain == 0:
 		if l.window.CheckKey(request, refusal) {

@@ -18,6 +18,8 @@ type leaderLease struct {
 	// pendingBatches holds the MapVersion of each batch that is decided but not applied.
 	pendingBatches map[uint64]uint64
 	committed      sequenceSet
+	// refused holds the chain members that their gateway will not submit again.
+	refused sequenceSet
 	// mayReclaim is set for a lease of an earlier leader, until its gateway has reclaimed its locks.
 	mayReclaim bool
 	// notices are sent to address, the sender of the latest batch.
