@@ -1,18 +1,20 @@
-# Another command passed as a repetition
+# A command in another zone passes as a repetition (open)
 
 **Found by** an independent tester (a model), from the code; confirmed by the developers.
 
-**How it showed.** A key was repeated with the same instant in another zone, or with an empty slice for a nil one. The events differed, but the call returned the first result without an error.
+**How it shows.** A key is repeated with the same instant in another zone, or with an empty slice for a nil one, and the decider gives other events for it. The call returns the first result,
+with `Committed` and without `idempotency_key_reused`. Nothing is written twice.
 
-**Cause.** The command hash took a time as its instant, and an empty slice or map as nil.
+**Cause.** The command hash takes a time as its instant, and an empty slice or map as nil.
 
-**Fix.** An exact hash includes the offset and location of a time outside UTC, and tells empty from nil. Two such commands are now compared by their events, as any others are.
+**Two fixes were built and undone.** An independent tester (a model) showed that each gave `idempotency_key_reused` for the very same command after a deploy with other events, which is worse.
 
-The first version simply changed the hash of those values. An independent tester (a model) found that a key of the last release then got `idempotency_key_reused` after a deploy with other events.
-So a command type with times, slices, maps or interfaces stores its exact hash under another seed, and a receipt with the earlier hash still counts as the same command. Other types keep their hash.
+| Fix | What broke |
+|---|---|
+| Hash the zone and the emptiness | Keys of the last release, for every command with `time.Now()` outside UTC or a JSON `[]` |
+| The same under another seed, and accept the earlier hash too | Keys of the new release in a process of the last one, during a rolling deploy or after a rollback |
 
-The hash also read a struct behind a pointer without its mutex, which ends the process if another goroutine writes to a map in it. It now takes the mutex, or treats the command as unlike any other.
+To tell the two commands apart, a receipt must say that its writer hashed exactly, also for a command in UTC. It has only a hash, which the last release compares whole, and a result, which users read as JSON.
+So a fix needs a new field in the receipt, and with it in the log's format. Comparing the events of every repetition instead reads the item's history each time, and cannot tell another command from a deploy.
 
-**Tests.** `TestCommandsThatDifferInRepresentationAreCompared`, `TestReceiptOfAnEarlierReleaseIdentifiesItsCommand` and `TestMemoryBehindAHeldMutexIsNotRead` in `client/decide`.
-
-**Cost.** A process of an earlier release does not know the exact hash. During a rolling deploy or after a rollback it replays such a key, and answers `idempotency_key_reused`, with `Committed`, if its events differ.
+**Test.** `TestCommandsThatDifferInRepresentationAreCompared` in `client/decide`, as an expected failure. `TestReceiptOfAnEarlierReleaseIdentifiesItsCommand` guards the released hash.

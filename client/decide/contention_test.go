@@ -28,18 +28,26 @@ func runOnCluster(t *testing.T, tests map[string]func(*testing.T, *localcluster.
 	}
 }
 
+// inBothModes returns a test that runs test with the default options, and then with TrustsPeers.
+func inBothModes(test func(*testing.T, *localcluster.Cluster, decide.Options)) func(*testing.T, *localcluster.Cluster) {
+	return func(t *testing.T, cluster *localcluster.Cluster) {
+		t.Run("Default", func(t *testing.T) { test(t, cluster, decide.Options{}) })
+		t.Run("Trusting", func(t *testing.T) { test(t, cluster, trustingOptions) })
+	}
+}
+
 func TestContention(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *localcluster.Cluster){
 		"EveryMechanismGivesExactAnswers": testMechanisms,
-		"SellsOutExactly":                 testSellOut,
-		"PlainClientProgresses":           testPlainClient,
-		"ProgressesInPlainStorm":          testPlainStorm,
+		"SellsOutExactly":                 inBothModes(testSellOut),
+		"PlainClientProgresses":           inBothModes(testPlainClient),
+		"ProgressesInPlainStorm":          inBothModes(testPlainStorm),
 		"ProgressesBesidePlainLoop":       testPlainLoop,
-		"WideCommandProgresses":           testWideCommand,
+		"WideCommandProgresses":           inBothModes(testWideCommand),
 		"VersionsDoNotMix":                testVersions,
-		"NarrowStatesSeeUnqueriedTags":    testUnqueriedTags,
-		"NestedRoutesAreExact":            testNestedRoutes,
-		"NarrowItemsAreExact":             testNarrowItems,
+		"NarrowStatesSeeUnqueriedTags":    inBothModes(testUnqueriedTags),
+		"NestedRoutesAreExact":            inBothModes(testNestedRoutes),
+		"NarrowItemsAreExact":             inBothModes(testNarrowItems),
 	})
 }
 
@@ -74,9 +82,9 @@ func testMechanisms(t *testing.T, cluster *localcluster.Cluster) {
 	}
 }
 
-func testSellOut(t *testing.T, cluster *localcluster.Cluster) {
+func testSellOut(t *testing.T, cluster *localcluster.Cluster, options decide.Options) {
 	const seatCount = 2000
-	s := newScenario(t, cluster, 4, trustingOptions)
+	s := newScenario(t, cluster, 4, options)
 	newCommand := func() reservation { return s.newCommand(1, seatCount, "show") }
 	before, err := s.observer.Head(s.ctx)
 	require.NoError(t, err)
@@ -105,10 +113,10 @@ func (s *scenario) tryPlainAppend() error {
 	return err
 }
 
-func testPlainClient(t *testing.T, cluster *localcluster.Cluster) {
-	s := newScenario(t, cluster, 2, trustingOptions)
+func testPlainClient(t *testing.T, cluster *localcluster.Cluster, options decide.Options) {
+	s := newScenario(t, cluster, 2, options)
 	stop := s.startLoad(s.processes, s.newHotCommand)
-	s.waitForOwner()
+	s.waitForSteadyLoad(options)
 	for commitCount := 0; commitCount < 3; {
 		if err := s.tryPlainAppend(); dcb.GetCode(err) != dcb.CodeConflict {
 			require.NoError(t, err)
@@ -120,8 +128,8 @@ func testPlainClient(t *testing.T, cluster *localcluster.Cluster) {
 	s.checkCalls()
 }
 
-func testPlainStorm(t *testing.T, cluster *localcluster.Cluster) {
-	s := newScenario(t, cluster, 2, trustingOptions)
+func testPlainStorm(t *testing.T, cluster *localcluster.Cluster, options decide.Options) {
+	s := newScenario(t, cluster, 2, options)
 	storm, endStorm := context.WithCancel(s.ctx)
 	var plainClients sync.WaitGroup
 	defer plainClients.Wait()
@@ -169,9 +177,9 @@ func testPlainLoop(t *testing.T, cluster *localcluster.Cluster) {
 	s.checkCalls()
 }
 
-func testWideCommand(t *testing.T, cluster *localcluster.Cluster) {
+func testWideCommand(t *testing.T, cluster *localcluster.Cluster, options decide.Options) {
 	const hotTagCount = 6
-	s := newScenario(t, cluster, 3, trustingOptions)
+	s := newScenario(t, cluster, 3, options)
 	var names []string
 	for i := range 300 {
 		names = append(names, fmt.Sprint("account", i))

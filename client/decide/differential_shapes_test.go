@@ -212,12 +212,12 @@ var stateShapes = []stateShape{
 // commandShape runs the differential test with a command field of one type.
 type commandShape struct {
 	name    string
-	runTest func(t *testing.T, cluster *localcluster.Cluster, seed uint64)
+	runTest func(t *testing.T, cluster *localcluster.Cluster, options decide.Options, seed uint64)
 }
 
 func newCommandShape[P any](name string, build func(number int64) P, describe func(P) string) commandShape {
-	return commandShape{name, func(t *testing.T, cluster *localcluster.Cluster, seed uint64) {
-		runDifferentialTest(t, cluster, seed, build, describe)
+	return commandShape{name, func(t *testing.T, cluster *localcluster.Cluster, options decide.Options, seed uint64) {
+		runDifferentialTest(t, cluster, options, seed, build, describe)
 	}}
 }
 

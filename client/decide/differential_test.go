@@ -34,7 +34,10 @@ func TestDifferential(t *testing.T) {
 	for seed := *firstDifferentialSeed; seed < *firstDifferentialSeed+*differentialSeedCount; seed++ {
 		// Consecutive seeds cover every pair of shapes.
 		shape := commandShapes[(seed+seed/uint64(len(stateShapes)))%uint64(len(commandShapes))]
-		tests[fmt.Sprint(shape.name, seed)] = func(t *testing.T, cluster *localcluster.Cluster) { shape.runTest(t, cluster, seed) }
+		tests[fmt.Sprint(shape.name, seed)] = inBothModes(func(t *testing.T, cluster *localcluster.Cluster, options decide.Options) {
+			options.Logger = slog.New(slog.DiscardHandler)
+			shape.runTest(t, cluster, options, seed)
+		})
 	}
 	runOnCluster(t, tests)
 }
@@ -130,14 +133,14 @@ type generatedCall[P any] struct {
 	err     error
 }
 
-func runDifferentialTest[P any](t *testing.T, cluster *localcluster.Cluster, seed uint64, buildPayload func(int64) P, describePayload func(P) string) {
+func runDifferentialTest[P any](t *testing.T, cluster *localcluster.Cluster, options decide.Options, seed uint64, buildPayload func(int64) P, describePayload func(P) string) {
 	const handleCount, callerCount, callsPerCaller = 3, 24, 8
 	s := newScenario(t, cluster, 0, decide.Options{})
 	rules := generatedRules[P]{generateItems(t.Name(), seed, rand.New(rand.NewPCG(seed, 0))), describePayload}
 	handles := make([]*decide.Handle[generatedCommand[P], string], handleCount)
 	registerHandle := func(index int) {
 		var err error
-		handles[index], err = decide.Register(s.connectClient(), rules.buildDecider(t.Name()), decide.Options{TrustsPeers: true, Logger: slog.New(slog.DiscardHandler)})
+		handles[index], err = decide.Register(s.connectClient(), rules.buildDecider(t.Name()), options)
 		require.NoError(t, err)
 		t.Cleanup(handles[index].Close)
 	}

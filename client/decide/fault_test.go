@@ -24,7 +24,7 @@ func TestFaults(t *testing.T) {
 		"OwnerSlow":                testOwnerSlow,
 		"RefusalBehindPausedOwner": testRefusalBehindPausedOwner,
 		"OwnerClosedWhileSoldOut":  testOwnerClosedWhileSoldOut,
-		"EachGatewayKilled":        testGatewayKilled,
+		"EachGatewayKilled":        inBothModes(testGatewayKilled),
 	})
 }
 
@@ -166,8 +166,8 @@ func testOwnerClosedWhileSoldOut(t *testing.T, cluster *localcluster.Cluster) {
 	s.checkCalls()
 }
 
-func testGatewayKilled(t *testing.T, cluster *localcluster.Cluster) {
-	s := newScenario(t, cluster, 3, trustingOptions)
+func testGatewayKilled(t *testing.T, cluster *localcluster.Cluster, options decide.Options) {
+	s := newScenario(t, cluster, 3, options)
 	for index := range cluster.Nodes() {
 		stop := s.startLoad(s.processes, s.newMixedCommand)
 		s.waitForCommits(500)

@@ -38,7 +38,6 @@ type Handle[Command, Result any] struct {
 	rules  *rules
 	// cloneAsyncCommand copies more, because the caller of DecideAsync continues at once.
 	cloneCommand, cloneAsyncCommand func(Command) Command
-	hashCommand                     func(deciderName string, command *Command) uint64
 	unregister                      func()
 	keyPrefix                       string
 	keyCount                        atomic.Uint64
@@ -71,7 +70,7 @@ func Register[Command, Result any](c *client.Client, decider Decider[Command, Re
 		unregister = recordRegistration(c, r, options.Logger, listClosures(&decider))
 	}
 	return &Handle[Command, Result]{
-		driver: startDriver(c, r, options), rules: r, hashCommand: newCommandHasher[Command](), unregister: unregister, keyPrefix: rand.Text()[:keyPrefixLength],
+		driver: startDriver(c, r, options), rules: r, unregister: unregister, keyPrefix: rand.Text()[:keyPrefixLength],
 		cloneCommand: newCloner[Command](copyNoPointers), cloneAsyncCommand: newCloner[Command](copyArgumentPointers[Command]),
 	}, nil
 }
@@ -94,7 +93,7 @@ func startDriver(c *client.Client, r *rules, options Options) *driver.Driver {
 		Executor: core.Config{
 			CodeHash: r.hashIdentity(), StateCodec: r, CacheItemCount: cmp.Or(options.CacheItemCount, defaultCacheItemCount),
 			DisableChains: options.DisableChains, DisableLocks: options.DisableTurns, DisableHandoffs: options.DisableHandoffs,
-			HasEarlierHash: r.hasEarlierHash, OnConflict: options.OnConflict, Probe: r.counters.recordProbe,
+			OnConflict: options.OnConflict, Probe: r.counters.recordProbe,
 		},
 		Router: router.Config{
 			OwnerCount: options.OwnerCount, DisableForwarding: options.DisableForwarding,
@@ -141,7 +140,7 @@ func (h *Handle[Command, Result]) startCall(c *call[Command, Result], key string
 	c.command = core.Command{Value: &c.value, Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit}
 	if key != "" {
 		h.driver.BeginCall(&c.command)
-		c.command.Hash = h.hashCommand(h.rules.name, &c.value)
+		c.command.Hash = hashCommand(h.rules.name, &c.value)
 	} else {
 		var buffer [2 * keyPrefixLength]byte
 		c.command.Key = h.driver.GenerateKey(string(strconv.AppendUint(append(buffer[:0], h.keyPrefix...), h.keyCount.Add(1), 36)))

@@ -14,20 +14,20 @@ import (
 
 func TestHandle(t *testing.T) {
 	runOnCluster(t, map[string]func(*testing.T, *localcluster.Cluster){
-		"RepeatedKeyGivesOriginalOutcome": testRepeatedKey,
+		"RepeatedKeyGivesOriginalOutcome": inBothModes(testRepeatedKey),
 		"RepeatedKeyAfterLongHistory":     testOldKey,
 		"CachedStateNeverRefuses":         testOutdatedCache,
-		"ErrorsAndPanicsReachTheCaller":   testDeciderErrors,
+		"ErrorsAndPanicsReachTheCaller":   inBothModes(testDeciderErrors),
 		"BadInputFailsOneCommand":         testBadInput,
 		"UnserializableResult":            testUnserializableResult,
 		"CancellationAndClose":            testCancellation,
 	})
 }
 
-func testRepeatedKey(t *testing.T, cluster *localcluster.Cluster) {
-	s := newScenario(t, cluster, 2, trustingOptions)
+func testRepeatedKey(t *testing.T, cluster *localcluster.Cluster, options decide.Options) {
+	s := newScenario(t, cluster, 2, options)
 	// With capacity 1 the repetition would be refused because of its own event.
-	for key, command := range map[string]reservation{"last seat": s.newCommand(1, 1, "small"), "any seat": s.newCommand(1, 9, "large")} {
+	for key, command := range map[string]reservation{t.Name() + "last seat": s.newCommand(1, 1, "small"), t.Name() + "any seat": s.newCommand(1, 9, "large")} {
 		original := s.runCommand(s.processes[0], key, command).outcome
 		require.True(t, original.Committed)
 		for _, p := range s.processes {
@@ -63,10 +63,10 @@ func testOutdatedCache(t *testing.T, cluster *localcluster.Cluster) {
 	s.checkCalls()
 }
 
-func testDeciderErrors(t *testing.T, cluster *localcluster.Cluster) {
+func testDeciderErrors(t *testing.T, cluster *localcluster.Cluster, options decide.Options) {
 	const failingAmount, panickingAmount = 2, 3
 	errRule := errors.New("rule error")
-	s := newScenario(t, cluster, 2, trustingOptions)
+	s := newScenario(t, cluster, 2, options)
 	hook := func(command reservation) error {
 		switch command.Amount {
 		case failingAmount:
@@ -80,7 +80,7 @@ func testDeciderErrors(t *testing.T, cluster *localcluster.Cluster) {
 		p.beforeDecide.Store(&hook)
 	}
 	stop := s.startLoad(s.processes, s.newHotCommand)
-	s.waitForOwner()
+	s.waitForSteadyLoad(options)
 	for _, p := range s.processes {
 		_, err := p.handle.Decide(s.ctx, s.newCommand(failingAmount, unlimited, "hot"))
 		require.ErrorIs(t, err, errRule)

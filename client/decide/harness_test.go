@@ -242,6 +242,16 @@ func (s *scenario) waitForOwner() *process {
 	}
 }
 
+// waitForSteadyLoad is waitForOwner for processes that have one.
+func (s *scenario) waitForSteadyLoad(options decide.Options) {
+	s.t.Helper()
+	if options.TrustsPeers {
+		s.waitForOwner()
+	} else {
+		s.waitForCommits(300)
+	}
+}
+
 // checkCalls replays the log. Every answer must equal the rule applied at its
 // position, and a command must commit once if accepted and never if refused.
 func (s *scenario) checkCalls(allowedCodes ...dcb.Code) {

@@ -109,6 +109,7 @@ func (s *memoryScanner) addReferences(value reflect.Value) {
 		s.scan.hasHiddenMemory = s.scan.hasHiddenMemory || !isInExecutable(int64(*(*uintptr)(value.Addr().UnsafePointer()))-int64(value.Pointer()))
 	case kind == reflect.Chan || kind == reflect.UnsafePointer:
 		s.scan.hasHiddenMemory = true
+	case kind == reflect.Pointer && slices.Contains(mutexTypes, value.Type().Elem()):
 	case isSynchronized(value.Type().Elem()):
 		s.followSynchronized(value)
 	default:

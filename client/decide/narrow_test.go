@@ -17,7 +17,7 @@ import (
 
 // An item that lies inside the route item may be answered without a read. Each
 // event stores the count that its decision saw, while a plain client also writes.
-func testNarrowItems(t *testing.T, cluster *localcluster.Cluster) {
+func testNarrowItems(t *testing.T, cluster *localcluster.Cluster, options decide.Options) {
 	s := newScenario(t, cluster, 0, decide.Options{})
 	countEvents := func(count int, _ *dcb.Event) int { return count + 1 }
 	visits, visitsAndImports := decide.NewFold(countEvents, "Visited"), decide.NewFold(countEvents, "Visited", "Imported")
@@ -31,9 +31,11 @@ func testNarrowItems(t *testing.T, cluster *localcluster.Cluster) {
 			return []dcb.Event{{Type: "Visited", Tags: tags, Data: []byte(seen)}}, true, nil
 		},
 	}
+	head, err := s.observer.Head(s.ctx)
+	require.NoError(t, err)
 	var callers sync.WaitGroup
 	for range 3 {
-		handle, err := decide.Register(s.connectClient(), decider, trustingOptions)
+		handle, err := decide.Register(s.connectClient(), decider, options)
 		require.NoError(t, err)
 		t.Cleanup(handle.Close)
 		for range 16 {
@@ -46,7 +48,7 @@ func testNarrowItems(t *testing.T, cluster *localcluster.Cluster) {
 	}
 	callers.Wait()
 
-	log, err := s.observer.Read(s.ctx, dcb.ReadRequest{Query: dcb.Query{Items: []dcb.QueryItem{{Types: []string{"Visited", "Imported"}}}}})
+	log, err := s.observer.Read(s.ctx, dcb.ReadRequest{After: head, Query: dcb.Query{Items: []dcb.QueryItem{{Types: []string{"Visited", "Imported"}}}}})
 	require.NoError(t, err)
 	require.Len(t, log.Events, 3*16*30)
 	counts := map[string]int{}
@@ -60,7 +62,7 @@ func testNarrowItems(t *testing.T, cluster *localcluster.Cluster) {
 }
 
 func (s *scenario) writeVisit(handle *decide.Handle[[]string, bool]) (err error) {
-	tags := []string{fmt.Sprint("page", rand.N(4)), fmt.Sprint("visitor", rand.N(200))}
+	tags := []string{fmt.Sprint(s.t.Name(), "page", rand.N(4)), fmt.Sprint(s.t.Name(), "visitor", rand.N(200))}
 	if rand.N(10) > 0 {
 		_, err = handle.Decide(s.ctx, tags)
 		return err
@@ -91,10 +93,10 @@ func newInvitationDecider(room string) decide.Decider[invitation, int] {
 }
 
 // Commands change narrow items that they do not query, while others commit or are refused on those items.
-func testUnqueriedTags(t *testing.T, cluster *localcluster.Cluster) {
+func testUnqueriedTags(t *testing.T, cluster *localcluster.Cluster, options decide.Options) {
 	const personCount, callerCount, callsPerCaller = 150, 16, 100
 	s := newScenario(t, cluster, 0, decide.Options{})
-	handle, err := decide.Register(s.observer, newInvitationDecider(t.Name()), trustingOptions)
+	handle, err := decide.Register(s.observer, newInvitationDecider(t.Name()), options)
 	require.NoError(t, err)
 	defer handle.Close()
 	var hosts [callerCount * callsPerCaller]string
@@ -134,7 +136,7 @@ func testUnqueriedTags(t *testing.T, cluster *localcluster.Cluster) {
 
 // An item that takes its state from a wider route has not folded its own events,
 // so as the route of another command it proves nothing about narrower items.
-func testNestedRoutes(t *testing.T, cluster *localcluster.Cluster) {
+func testNestedRoutes(t *testing.T, cluster *localcluster.Cluster, options decide.Options) {
 	s := newScenario(t, cluster, 0, decide.Options{})
 	tags := []string{t.Name(), "customer", "seat"}
 	count := decide.NewFold(func(count int, _ *dcb.Event) int { return count + 1 }, "Seated")
@@ -150,7 +152,7 @@ func testNestedRoutes(t *testing.T, cluster *localcluster.Cluster) {
 			}
 			return events, eventCount, nil
 		},
-	}, trustingOptions)
+	}, options)
 	require.NoError(t, err)
 	defer handle.Close()
 

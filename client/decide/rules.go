@@ -26,11 +26,10 @@ const minSlowStepCount = 5000
 
 // rules is a Decider without type parameters, whose functions return panics as errors. Its commands are of type *Command.
 type rules struct {
-	name, version  string
-	codeHash       uint64
-	query          func(command any) ([]core.Item, error)
-	hasEarlierHash func(command any, hash uint64) bool
-	decide         func(run *core.Run, states []State)
+	name, version string
+	codeHash      uint64
+	query         func(command any) ([]core.Item, error)
+	decide        func(run *core.Run, states []State)
 	// commandCodec and resultCodec count their failures to encode.
 	commandCodec, resultCodec Codec[any]
 	// replyCodec carries the result of a forwarded command, which resultCodec stores.
@@ -62,9 +61,6 @@ func eraseDecider[Command, Result any](decider Decider[Command, Result], options
 			return hashTarget(hashedResult)
 		},
 		witnesses: witness.Codec{States: &witnessCodec{}},
-		hasEarlierHash: func(command any, hash uint64) bool {
-			return hash == hashCommandContent(decider.Name, command.(*Command)) || hash == hashCommand(decider.Name, command.(*Command))
-		},
 		query: func(command any) (items []core.Item, err error) {
 			defer recoverPanic(&err)
 			return unwrapItems(decider.Query(*command.(*Command)))

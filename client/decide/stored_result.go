@@ -12,6 +12,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/cespare/xxhash/v2"
+
+	core "github.com/wildgate/tagstore/internal/decide"
 )
 
 // A result is stored as JSON, which later releases can read, if that keeps its content. The locations of its times follow the JSON (stored_locations.go).
@@ -45,20 +47,22 @@ func verifyJSON[T any](value T, data []byte, isExact bool) ([]byte, error) {
 		decoded, err := decodeStoredResult[T](data)
 		return err == nil && (hashWith(&valueHasher{ignoresEmptiness: true}, &decoded) == expectedHash || reflect.DeepEqual(decoded, value)) && !pointsToPackageLevel(value)
 	}
-	if isExact && len(h.zonedTimes) == 0 || isReproduced() {
+	if isExact && !h.hasZonedTime || isReproduced() {
 		return data, nil
 	}
-	if data = appendLocations(data, h.zonedTimes); len(h.zonedTimes) > 0 && isReproduced() {
-		return data, nil
+	if h.hasZonedTime {
+		if data = appendLocations(data, reflect.ValueOf(&value).Elem()); isReproduced() {
+			return data, nil
+		}
 	}
 	return nil, fmt.Errorf("a JSON round trip changes this value of type %T", value)
 }
 
 func decodeStoredResult[T any](data []byte) (T, error) {
-	data, locations, _ := bytes.Cut(data, []byte(locationsSeparator))
+	data, locations, _ := bytes.Cut(data, []byte(core.LocationsPrefix))
 	value, err := decodeStoredJSON[T](data)
 	if err == nil && len(locations) > 0 {
-		err = restoreLocations(reflect.ValueOf(&value).Elem(), locations)
+		err = restoreLocations(reflect.ValueOf(&value).Elem(), bytes.TrimSuffix(locations, []byte("}")))
 	}
 	return value, err
 }

@@ -3,7 +3,11 @@ package decide_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 	_ "time/tzdata"
@@ -15,6 +19,8 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
+	"github.com/wildgate/tagstore/internal/server/jsonapi"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/tagstoretest"
 )
 
@@ -65,8 +71,9 @@ func (b booking) describeTimes() (descriptions []string) {
 func TestRepeatedKeyKeepsLocationsWithoutAReplay(t *testing.T) {
 	winter, chicago := time.Date(2030, time.January, 5, 20, 0, 0, 0, time.UTC), loadLocation(t, "America/Chicago")
 	original := booking{
-		Start: winter.In(chicago), Entry: new(winter.Add(-time.Hour).In(loadLocation(t, "Europe/Lisbon"))),
-		Stops:    []time.Time{winter, winter.In(time.FixedZone("CET", 3600)), winter.In(time.FixedZone("", 1800)), winter.AddDate(0, 7, 0).In(chicago)},
+		Start: winter.In(chicago), Entry: new(winter.In(loadLocation(t, "Europe/Lisbon"))),
+		Stops: []time.Time{winter, winter.In(time.FixedZone("CET", 3600)), winter.In(loadLocation(t, "Europe/Berlin")),
+			winter.In(time.FixedZone("", 1800)), winter.AddDate(0, 7, 0).In(chicago)},
 		Closings: map[time.Time]time.Time{winter.Add(time.Hour).In(chicago): winter.Add(2 * time.Hour).Local()},
 	}
 	c := tagstoretest.Start(t).Client
@@ -88,15 +95,25 @@ func TestRepeatedKeyKeepsLocationsWithoutAReplay(t *testing.T) {
 	require.True(t, original.Start.Equal(decoded.Start))
 }
 
-func TestTimesThatTheStoredLocationsCannotTellApartAreComputedAgain(t *testing.T) {
-	instant := time.Unix(1e9, 0)
-	original := [2]time.Time{instant.In(loadLocation(t, "Europe/Berlin")), instant.In(loadLocation(t, "Africa/Johannesburg"))}
-	handle := registerCounter(t, tagstoretest.Start(t).Client, func(string, int) [2]time.Time { return original })
-	for range 2 {
-		outcome, err := handle.DecideWithKey(t.Context(), "booking", "")
-		require.NoError(t, err)
-		require.Equal(t, original, outcome.Result)
-	}
+func TestKeyLookupOverHTTPShowsAResultWithLocationsAsJSON(t *testing.T) {
+	store, start := tagstoretest.Start(t), time.Unix(1e9, 0).In(loadLocation(t, "Europe/Berlin"))
+	_, err := registerCounter(t, store.Client, func(string, int) time.Time { return start }).DecideWithKey(t.Context(), "booking", "")
+	require.NoError(t, err)
+	response, err := http.Post("http://"+store.HTTPAddress+"/v1/key", "application/json", strings.NewReader(`{"idempotencyKey": "booking"}`))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	var shown jsonapi.KeyStatus
+	require.NoError(t, jsonapi.Decode(body, &shown))
+	require.JSONEq(t, `"2001-09-09T03:46:40+02:00"`, string(shown.Result))
+
+	// An export and its import use the same form.
+	stored, err := store.Client.LookupKey(t.Context(), dcb.KeyRequest{IdempotencyKey: "booking"})
+	require.NoError(t, err)
+	receipt, err := shown.ToReceipt()
+	require.NoError(t, err)
+	require.Equal(t, stored.Receipt, receipt)
 }
 
 func TestResentCommandKeepsLocationOfResult(t *testing.T) {
@@ -143,6 +160,7 @@ func TestStoredResultMayHaveDerivedFields(t *testing.T) {
 	require.Equal(t, extendedQuote{Prices: []price{{250}}}, outcome.Result)
 }
 
+// See journal/bug-decide-command-hash-ignores-zone.md.
 func TestCommandsThatDifferInRepresentationAreCompared(t *testing.T) {
 	type delivery struct {
 		At    time.Time
@@ -162,7 +180,12 @@ func TestCommandsThatDifferInRepresentationAreCompared(t *testing.T) {
 		"map":      {At: original.At, Notes: map[string]string{}},
 	} {
 		_, err := handle.DecideWithKey(t.Context(), "delivery", other)
-		require.Equal(t, dcb.CodeIdempotencyKeyReused, dcb.GetCode(err), name)
+		if err == nil {
+			err = errors.New("a command with another " + name + " passed as the same")
+		} else if dcb.GetCode(err) == dcb.CodeIdempotencyKeyReused {
+			err = nil
+		}
+		knownbug.Expect(t, "passed as the same", err)
 	}
 	_, err = handle.DecideWithKey(t.Context(), "delivery", delivery{At: original.At.In(time.FixedZone("", -3600))})
 	require.NoError(t, err, "a command with the same events is a repetition")

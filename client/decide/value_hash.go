@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,45 +16,14 @@ import (
 // maxValueDepth ends the traversal of a cyclic value.
 const maxValueDepth = 100
 
-// A receipt has one of two hashes of its command. The content hash ignores the zone of a time, and whether an empty slice or map
-// is nil. Earlier releases stored it for all commands. A type that has such values now stores the exact hash, which no content hash
-// equals. A repetition is the same command if the receipt has either, since a deploy may also add or remove the only such field.
-
-// newCommandHasher returns the function that gives the command hash of a receipt.
-func newCommandHasher[Command any]() func(deciderName string, command *Command) uint64 {
-	if hasRepresentations(reflect.TypeFor[Command](), map[reflect.Type]bool{}) {
-		return hashCommand[Command]
-	}
-	return hashCommandContent[Command]
-}
-
-// hashCommand returns the exact hash.
+// hashCommand returns the command hash of a receipt. Other releases compare it, so it must not change.
 func hashCommand[Command any](deciderName string, command *Command) uint64 {
-	return combineHashes(^xxhash.Sum64String(deciderName), hashTarget(command)) | core.HasResultBit
-}
-
-func hashCommandContent[Command any](deciderName string, command *Command) uint64 {
 	return combineHashes(xxhash.Sum64String(deciderName), hashWith(&valueHasher{ignoresEmptiness: true, ignoresZones: true}, command)) | core.HasResultBit
 }
 
-// hasRepresentations reports whether two values of t can differ in their exact hashes alone.
-func hasRepresentations(t reflect.Type, visited map[reflect.Type]bool) bool {
-	if visited[t] {
-		return false
-	}
-	switch visited[t] = true; t.Kind() {
-	case reflect.Pointer, reflect.Array:
-		return hasRepresentations(t.Elem(), visited)
-	case reflect.Struct:
-		return t == timeType || slices.ContainsFunc(listContentFields(t), func(field contentField) bool { return hasRepresentations(t.Field(field.index).Type, visited) })
-	default:
-		return t.Kind() == reflect.Slice || t.Kind() == reflect.Map || t.Kind() == reflect.Interface
-	}
-}
-
-// hashTarget hashes *value, unexported fields included. Receipts store it, so it must not change. It ignores
+// hashTarget hashes *value, unexported fields included. It ignores
 // the order of fields and those with zero values, which lets a deploy add one, and the monotonic reading of a time.Time.
-// A value with a cycle, function, channel or held mutex gets a random hash, which equals no other.
+// A value with a cycle, function or channel gets a random hash, which equals no other.
 func hashTarget[T any](value *T) uint64 { return hashWith(&valueHasher{}, value) }
 
 func hashWith[T any](h *valueHasher, value *T) uint64 {
@@ -98,15 +66,15 @@ type valueHasher struct {
 	ignoresEmptiness, ignoresZones bool
 	// failsAtSharedMemory is for a value that may point to an object of the process, whose content is no part of it.
 	failsAtSharedMemory bool
-	// zonedTimes collects the times outside UTC.
-	zonedTimes []time.Time
+	// hasZonedTime is set by a time outside UTC.
+	hasZonedTime bool
 }
 
 // hashValue requires an addressable value.
 func (h *valueHasher) hashValue(value reflect.Value, depth int) (hash uint64) {
 	h.hasFailed = h.hasFailed || depth > maxValueDepth
 	switch kind := value.Kind(); {
-	case h.hasFailed || slices.Contains(mutexTypes, value.Type()) || value.IsZero():
+	case h.hasFailed || value.IsZero():
 	case kind == reflect.String:
 		return xxhash.Sum64String(value.String())
 	case kind == reflect.Bool:
@@ -127,13 +95,18 @@ func (h *valueHasher) hashValue(value reflect.Value, depth int) (hash uint64) {
 	return 0
 }
 
+func isUTC(instant time.Time) bool {
+	name, offset := instant.Zone()
+	return offset == 0 && (name == "UTC" || name == "")
+}
+
 func (h *valueHasher) hashTime(instant *time.Time) uint64 {
 	hash := combineHashes(uint64(instant.Unix()), uint64(instant.Nanosecond()))
-	name, offset := instant.Zone()
-	if isUTC := offset == 0 && (name == "UTC" || name == ""); isUTC || h.ignoresZones {
+	if h.ignoresZones || isUTC(*instant) {
 		return hash
 	}
-	h.zonedTimes = append(h.zonedTimes, *instant)
+	h.hasZonedTime = true
+	_, offset := instant.Zone()
 	return combineHashes(hash, xxhash.Sum64String(instant.Location().String())+uint64(offset))
 }
 
@@ -141,11 +114,6 @@ func (h *valueHasher) hashComposite(value reflect.Value, depth int) (hash uint64
 	switch value.Kind() {
 	case reflect.Pointer:
 		h.hasFailed = h.failsAtSharedMemory && (value.Type() == locationType || isSynchronized(value.Type().Elem()))
-		if !h.hasFailed && isSynchronized(value.Type().Elem()) {
-			unlock, isLocked := tryLockMutexes(value.Elem())
-			defer unlock()
-			h.hasFailed = !isLocked
-		}
 		return combineHashes(1, h.hashValue(value.Elem(), depth))
 	case reflect.Interface:
 		return combineHashes(xxhash.Sum64String(value.Elem().Type().String()), h.hashValue(copyValue(value.Elem()), depth))

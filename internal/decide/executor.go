@@ -74,8 +74,6 @@ type Config struct {
 	MaxRunCount int
 	// These switches measure what a mechanism gains; see journal/decision-engine.md.
 	DisableChains, DisableLocks, DisableHandoffs bool
-	// HasEarlierHash, if set, reports whether hash is another form of the Command.Hash of command, which a receipt of an earlier deploy may have.
-	HasEarlierHash func(command any, hash uint64) bool
 	// OnConflict, if set, observes each conflict, with the condition's items in query order.
 	OnConflict func(command any, condition *dcb.AppendCondition, position uint64)
 	// Probe, if set, counts one execution of the rare branch called name.

@@ -76,7 +76,7 @@ func (e *Executor) handleFencedAppend(d *decision, failure *dcb.Error) {
 func (e *Executor) rejectDecision(d *decision, err error) {
 	failure, isStoreError := errors.AsType[*dcb.Error](err)
 	switch isTransient := isStoreError && failure.Code.IsTransient(); {
-	case !isTransient && d.original != nil && e.hasReceipt(d.command, d.original):
+	case !isTransient && d.original != nil && d.command.hasReceipt(d.original):
 		e.finishDecision(d, newStoredAnswer(Repeated, d.original))
 	case isTransient || !d.command.KeyMayBeUsed || d.original != nil:
 		e.failDecision(d, err)

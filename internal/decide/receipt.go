@@ -16,6 +16,9 @@ import (
 // If the receipt has another command hash or no result, the command is replayed: it runs on the log before that append. Its events
 // are resent with the used key, so that the store compares them. Its result is the answer if none is stored and the receipt confirms it.
 
+// LocationsPrefix and a closing brace enclose the list of time locations that a Go decider may store after the JSON of a result.
+const LocationsPrefix = "\n" + `{"locations":`
+
 // commandHalfMask selects the bits that identify the command in a receipt without a result.
 const commandHalfMask uint64 = 0xffffffff << 32
 
@@ -31,12 +34,12 @@ func combineHashes(first, second uint64) uint64 {
 }
 
 // hasReceipt reports whether original has committed a command with the hash of c.
-func (e *Executor) hasReceipt(c *Command, original *dcb.KeyStatus) bool {
+func (c *Command) hasReceipt(original *dcb.KeyStatus) bool {
 	hash := original.Receipt.CommandHash
 	if hash&HasResultBit == 0 {
 		return hash != 0 && hash&commandHalfMask == c.Hash&commandHalfMask
 	}
-	return hash == c.Hash || e.config.HasEarlierHash != nil && e.config.HasEarlierHash(c.Value, hash)
+	return hash == c.Hash
 }
 
 // hashCommandAndCode stands for a result without Run.ResultHash, which only the same code computes again from the same command.
@@ -55,7 +58,7 @@ func (e *Executor) buildReceipt(d *decision, run *Run) dcb.Receipt {
 // answerFromReceipt answers or replays d, whose key has committed original.
 func (e *Executor) answerFromReceipt(d *decision, original *dcb.KeyStatus) {
 	switch c, hash := d.command, original.Receipt.CommandHash; {
-	case hash&HasResultBit != 0 && e.hasReceipt(c, original) || hash&HasResultBit == 0 && c.QueryError != nil:
+	case hash&HasResultBit != 0 && c.hasReceipt(original) || hash&HasResultBit == 0 && c.QueryError != nil:
 		answer := newStoredAnswer(Repeated, original)
 		if run := d.lastRun; run != nil && run.receipt.CommandHash == hash && bytes.Equal(run.receipt.Result, answer.EncodedResult) {
 			answer.Result = run.result
@@ -109,7 +112,7 @@ func (e *Executor) answerReplay(d *decision, hasSameEvents bool) {
 	hash := original.Receipt.CommandHash
 	confirmsResult := hash == 0 || hash&HasResultBit == 0 && (hash^run.receipt.CommandHash)&^commandHalfMask == 0
 	switch {
-	case !hasSameEvents && !e.hasReceipt(d.command, original):
+	case !hasSameEvents && !d.command.hasReceipt(original):
 		e.finishDecision(d, newStoredAnswer(KeyReused, original))
 	case hasSameEvents && confirmsResult:
 		answer := newCommitAnswer(Committed, original.FirstPosition, original.LastPosition)

@@ -3,38 +3,54 @@ package jsonapi
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/decide"
 )
 
 // Receipt is the JSON form of dcb.Receipt. A result that is not compact JSON uses ResultBase64.
 type Receipt struct {
 	Result       jsontext.Value `json:"result,omitzero"`
 	ResultBase64 []byte         `json:"resultBase64,omitempty"`
+	// ResultLocations is the list that follows the JSON of a Go decider's result, if that has times with locations.
+	ResultLocations jsontext.Value `json:"resultLocations,omitzero"`
 	// CommandHash is a decimal string, because many JSON parsers round 64-bit numbers.
 	CommandHash uint64 `json:"commandHash,omitzero,string"`
 }
 
 // FromReceipt converts receipt to a form whose encoding keeps every byte.
 func FromReceipt(receipt dcb.Receipt) Receipt {
-	if compact := jsontext.Value(bytes.Clone(receipt.Result)); isEmbeddable(compact) && compact.Compact() == nil && bytes.Equal(compact, receipt.Result) {
-		return Receipt{Result: compact, CommandHash: receipt.CommandHash}
+	result, rest, hasLocations := bytes.Cut(bytes.Clone(receipt.Result), []byte(decide.LocationsPrefix))
+	locations, isClosed := bytes.CutSuffix(rest, []byte("}"))
+	if isCompactJSON(result) && (!hasLocations || isClosed && isCompactJSON(locations)) {
+		return Receipt{Result: result, ResultLocations: locations, CommandHash: receipt.CommandHash}
 	}
 	return Receipt{ResultBase64: receipt.Result, CommandHash: receipt.CommandHash}
+}
+
+func isCompactJSON(data []byte) bool {
+	compact := jsontext.Value(bytes.Clone(data))
+	return isEmbeddable(compact) && compact.Compact() == nil && bytes.Equal(compact, data)
 }
 
 // ToReceipt converts the receipt. It removes the whitespace between the tokens of Result.
 func (r *Receipt) ToReceipt() (dcb.Receipt, error) {
 	switch {
+	case r.Result == nil && r.ResultLocations != nil:
+		return dcb.Receipt{}, errors.New("resultLocations is set without result")
 	case r.Result == nil:
 		return dcb.Receipt{Result: r.ResultBase64, CommandHash: r.CommandHash}, nil
 	case r.ResultBase64 != nil:
 		return dcb.Receipt{}, errors.New("both result and resultBase64 are set; expected at most one")
 	}
-	err := r.Result.Compact()
-	return dcb.Receipt{Result: r.Result, CommandHash: r.CommandHash}, err
+	if err := r.Result.Compact(); err != nil || r.ResultLocations == nil {
+		return dcb.Receipt{Result: r.Result, CommandHash: r.CommandHash}, err
+	}
+	err := r.ResultLocations.Compact()
+	return dcb.Receipt{Result: slices.Concat(r.Result, []byte(decide.LocationsPrefix), r.ResultLocations, []byte("}")), CommandHash: r.CommandHash}, err
 }
 
 // KeyStatus is the JSON form of dcb.KeyStatus.

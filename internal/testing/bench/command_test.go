@@ -92,12 +92,12 @@ func TestCommandsShareOneCluster(t *testing.T) {
 // TestScenariosGiveRightAnswers requires no rate: a writer may get no answer, but never a wrong one.
 func TestScenariosGiveRightAnswers(t *testing.T) {
 	endpoints := strings.Join(clustertest.Start(t, localcluster.Config{}).GRPCEndpoints(), ",")
-	runScenario := func(scenario workload.Scenario, style workload.Style) {
-		t.Run(scenario.Name+"/"+string(style), func(t *testing.T) {
+	runScenario := func(scenario workload.Scenario, style workload.Style, trustsPeers bool) {
+		t.Run(fmt.Sprint(scenario.Name, "/", style, "/", trustsPeers), func(t *testing.T) {
 			t.Parallel()
 			// With this seed and rate, the wide writer has an arrival.
 			rate := cmp.Or(map[string]int{"wide-decisions": 2000}[scenario.Name], 200)
-			flags := fmt.Sprintf("contention %s --style %s --trust-peers --rate %d --seats 350 --history 5000 --seed 1 --json", scenario.Name, style, rate)
+			flags := fmt.Sprintf("contention %s --style %s --trust-peers=%t --rate %d --seats 350 --history 5000 --seed 1 --json", scenario.Name, style, trustsPeers, rate)
 			output := startBench(t, flags, "--endpoints", endpoints)()
 			var report struct {
 				CommitCount, ViolationCount int
@@ -117,9 +117,10 @@ func TestScenariosGiveRightAnswers(t *testing.T) {
 		})
 	}
 	for _, scenario := range workload.Scenarios {
-		runScenario(scenario, workload.StyleDecide)
+		runScenario(scenario, workload.StyleDecide, false)
+		runScenario(scenario, workload.StyleDecide, true)
 		if slices.Contains([]string{"hot-promo", "untagged-item", "rolling-restart"}, scenario.Name) {
-			runScenario(scenario, workload.StyleNaive)
+			runScenario(scenario, workload.StyleNaive, false)
 		}
 	}
 }
