@@ -8,7 +8,9 @@ and both sides elected a leader: a seat was sold twice.
 **Cause.** The old process was excluded only while a connection of the new one was alive, or once the map had the new registration.
 
 **Fix.** The first frame of a process supersedes the peer's earlier processes for the life of the transport, so a report is always preceded by that exclusion.
-Only a new registration readmits a process. A handshake alone supersedes nobody, since it may come from a dead process.
+Only a new registration readmits a process. It supersedes only processes that were known before the connection was opened. The first version took those known at
+the handshake, so the delayed bytes of a dead process could exclude its successor for good; the reviewer suspected that, and
+`TestDelayedFrameOfADeadProcessDoesNotSupersedeItsSuccessor` showed it.
 
 The reviewer then restarted that voter, which forgot the exclusion, and read stale data through the old process. A restarted voter's transport now starts with the
 registrations of its log (`node.TestRestartedVoterRefusesAProcessThatItsLogHasReplaced`).

@@ -22,6 +22,9 @@ const readBufferBytes = 16 << 10
 type connection struct {
 	// earlierNonces are the processes that the next frame supersedes. After the handshake, only the reader uses it.
 	earlierNonces []uint64
+	// openedAt and mapAtOpening tell which processes were known before this end's hello.
+	openedAt     time.Time
+	mapAtOpening *protocol.ClusterMap
 
 	// Conn is socket, or TLS on top of it.
 	net.Conn
@@ -50,6 +53,7 @@ func (t *Transport) newConnection(socket net.Conn) *connection {
 		isCompressed: compression.ShouldCompress(socket, t.config.TLS != nil),
 	}
 	c.Conn = c.socket
+	t.processes.recordOpening(c)
 	c.ctx, c.cancel = context.WithCancel(t.ctx)
 	context.AfterFunc(c.ctx, func() { _ = socket.Close() })
 	return c

@@ -2,11 +2,13 @@ package transport
 
 // A voter that has reported to a new process of a peer must never again count the previous one, even
 // if the new one is then cut off, and its registration never arrives. So the first frame of a process
-// supersedes those that were known at its handshake. A handshake alone does not, since it may have
-// waited in the listener's backlog while its process died and another one started.
+// supersedes those that were known when its connection was opened. A process sends frames only after it
+// has read this end's hello, so it was alive later than they started. Its bytes may arrive after its
+// death, so a process that became known since then may be its successor.
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 )
@@ -16,23 +18,38 @@ const maxSupersededCount = 16
 
 // peerProcesses is what a transport remembers of a peer beyond its connections.
 type peerProcesses struct {
-	// latestNonce and latestRank belong to the latest accepted handshake.
+	// latestNonce and latestRank belong to the latest accepted process, which has been known since latestSince.
 	latestNonce, latestRank uint64
+	latestSince             time.Time
 	supersededNonces        []uint64
+}
+
+// recordOpening precedes the hello of c.
+func (p *processTable) recordOpening(c *connection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	c.openedAt, c.mapAtOpening = time.Now(), p.clusterMap
 }
 
 // recordHandshake takes the accepted process of c, and notes what its first frame supersedes. The caller holds the mutex.
 func (p *processTable) recordHandshake(c *connection, nonce, rank uint64) {
-	known := p.peers[c.peer]
-	if registered := p.findRegistration(c.peer); registered.Incarnation < rank {
-		c.earlierNonces = append(c.earlierNonces, registered.Nonce)
+	if c.mapAtOpening != nil {
+		if node := c.mapAtOpening.FindNode(c.peer); node != nil && node.Nonce != nonce && node.Incarnation != 0 && node.Incarnation < rank {
+			c.earlierNonces = append(c.earlierNonces, node.Nonce)
+		}
+		c.mapAtOpening = nil
 	}
-	if known.latestRank <= rank {
-		c.earlierNonces = append(c.earlierNonces, known.latestNonce)
+	switch known := p.peers[c.peer]; {
+	case known.latestNonce == nonce:
+		known.latestRank = rank
+		p.peers[c.peer] = known
+	case known.latestSince.Before(c.openedAt):
+		if known.latestNonce != 0 && known.latestRank <= rank {
+			c.earlierNonces = append(c.earlierNonces, known.latestNonce)
+		}
+		known.latestNonce, known.latestRank, known.latestSince = nonce, rank, time.Now()
+		p.peers[c.peer] = known
 	}
-	c.earlierNonces = slices.DeleteFunc(c.earlierNonces, func(earlier uint64) bool { return earlier == 0 || earlier == nonce })
-	known.latestNonce, known.latestRank = nonce, rank
-	p.peers[c.peer] = known
 }
 
 // supersedeEarlierProcesses precedes the delivery of each frame of c.

@@ -87,3 +87,24 @@ func TestSupersededProcessStaysExcludedAfterARestart(t *testing.T) {
 	}
 	knownbug.Expect(t, "the superseded process is accepted", err)
 }
+
+// The node sends its hello first, so a process can send a frame, die, and have both arrive after its successor.
+func TestDelayedFrameOfADeadProcessDoesNotSupersedeItsSuccessor(t *testing.T) {
+	for _, successor := range []handshake.Process{{Nonce: 33}, {Nonce: 33, HistoryID: 1, Incarnation: 9}} {
+		node := startTestNode(t, 1)
+		node.registerProcess(11, 5)
+		delayed, err := net.Dial("tcp", string(node.address.Node))
+		require.NoError(t, err)
+		_, err = handshake.Read(delayed)
+		require.NoError(t, err)
+		node.requireConnected(t, node.connectProcess(t, handshake.Process{Nonce: 33}))
+		if successor.Incarnation != 0 {
+			node.registerProcess(successor.Nonce, successor.Incarnation)
+		}
+		require.NoError(t, handshake.Write(delayed, handshake.Hello{Node: replacedNode, Process: handshake.Process{Nonce: 22}}))
+		node.requireConnected(t, delayed)
+		closeProcess(t, delayed)
+		require.NoError(t, delayed.Close())
+		node.requireConnected(t, node.connectProcess(t, successor))
+	}
+}
