@@ -67,3 +67,37 @@ func TestLargeScansRunWithinTheirShareOfMemory(t *testing.T) {
 	}
 	require.Equal(t, scanCount, resultCount)
 }
+
+func TestBacklogOfMediumRecordsIsBoundedIfTheyHaveManyTags(t *testing.T) {
+	const recordBytes = 60 << 10
+	for tagCount, expected := range map[int]protocol.PrepareStatus{2: protocol.PrepareStored, dcb.MaxEventTags: protocol.PrepareOverloaded} {
+		c := startCluster(t, Config{MinBackgroundWork: 1, ScrubInterval: time.Hour})
+		c.crashNodes(c.b, c.c)
+		c.commitRecords(3, c.a)
+		newMediumAttempt := func() *testAttempt {
+			attempt := c.newAttempt(0, 1)
+			event := dcb.Event{Type: "Tested", Tags: []string{getTag(0), getTag(1)}, Data: make([]byte, recordBytes/2)}
+			for len(event.Tags) < tagCount {
+				event.Tags = append(event.Tags, fmt.Sprint(len(event.Tags)))
+			}
+			attempt.record = protocol.EncodeRecord(fmt.Sprint("medium", c.sequence), []dcb.Event{event, event})
+			return attempt
+		}
+		var attempts []*testAttempt
+		for range maxLargeBacklogBytes/recordBytes + 1 {
+			attempts = append(attempts, newMediumAttempt())
+			c.prepareAttempt(attempts[len(attempts)-1], c.a)
+		}
+		resume := c.stallTask(c.a, 0)
+		for _, attempt := range attempts {
+			c.commitAttempt(attempt)
+		}
+		c.runFor(time.Second)
+		require.Equal(t, expected, c.prepareAttempt(newMediumAttempt(), c.a).Status, "%d tags", tagCount)
+		require.Equal(t, expected == protocol.PrepareOverloaded, len(c.a.replica.partitions[1].pending) > 0, "partition 1 waits for partition 0")
+
+		resume()
+		c.runFor(time.Second)
+		require.Equal(t, protocol.PrepareStored, c.prepareAttempt(newMediumAttempt(), c.a).Status)
+	}
+}
