@@ -31,6 +31,10 @@ type Config struct {
 	ClusterID uint64
 	// KnownVoters are the voters of that cluster when the node last had a map.
 	KnownVoters []protocol.NodeID
+	// Initializers are those of the latest successful StoreInitializers. That makes its argument durable, and
+	// then calls done as a step of the agent. If it is nil, a restart forgets them.
+	Initializers      []protocol.NodeID
+	StoreInitializers func(initializers []protocol.NodeID, done func(error))
 	// Nonce identifies this process start in the map. If it is 0, the agent chooses one.
 	Nonce uint64
 	// BenchmarkTime is that of protocol.DiscoverReply.
@@ -87,7 +91,7 @@ func New(env machine.Environment, config Config) *Agent {
 		nonce:             cmp.Or(config.Nonce, generateID(env)),
 		clusterID:         config.ClusterID,
 		awaitingSequencer: config.Info.Roles&protocol.RoleSequencer != 0,
-		discovery:         discovery{peers: map[protocol.NodeID]bool{}, dueAt: distantPast},
+		discovery:         discovery{peers: map[protocol.NodeID]bool{}, initializers: slices.Clone(config.Initializers), dueAt: distantPast},
 		seedPolls:         seedPolls{dueAt: distantPast, nextSeedAt: distantPast, seedIndex: env.Random().IntN(max(len(config.Seeds), 1))},
 		upstream:          upstream{heardAt: distantPast, sentAt: distantPast},
 		relay:             newRelay(env),

@@ -30,6 +30,8 @@ type discovery struct {
 	peers map[protocol.NodeID]bool
 	// initializers are the peers that have queried this node for an initialization.
 	initializers []protocol.NodeID
+	// isStoring is set during Config.StoreInitializers.
+	isStoring bool
 	// invitationIndex is the index in the map of the node considered last for an invitation.
 	invitationIndex int
 	// foreignNode is the latest node that named another cluster.
@@ -58,11 +60,35 @@ func (a *Agent) handleDiscover(from protocol.Address, request *protocol.Discover
 	}
 	a.handleAdvertisement(&request.Advertisement)
 	if request.IncludePeers && a.discovery.peers[from.Node] && !slices.Contains(a.discovery.initializers, from.Node) {
-		a.discovery.initializers = append(a.discovery.initializers, from.Node)
+		a.recordInitializer(from.Node, func() { a.handleDiscover(from, request) })
+		return
 	}
 	reply := a.buildDiscoverReply(from.Node, request.IncludePeers)
 	reply.Nonce, reply.RetryDelayMilliseconds = request.Nonce, uint16(a.reserveSeedPoll().Milliseconds())
 	a.env.Send(from, reply)
+}
+
+// recordInitializer calls answer once a restart cannot forget id, which may create a cluster
+// with that answer. After a failure, or during another write, the initializer repeats its query.
+func (a *Agent) recordInitializer(id protocol.NodeID, answer func()) {
+	d := &a.discovery
+	if d.isStoring {
+		return
+	}
+	initializers := append(slices.Clone(d.initializers), id)
+	finishStore := func(err error) {
+		if d.isStoring = false; err != nil {
+			a.env.Logger().Warn("cannot store the node that runs init, and so cannot answer it", "initializer", id, "error", err)
+			return
+		}
+		d.initializers = initializers
+		answer()
+	}
+	if d.isStoring = true; a.config.StoreInitializers == nil {
+		finishStore(nil)
+	} else {
+		a.config.StoreInitializers(initializers, finishStore)
+	}
 }
 
 func (a *Agent) buildDiscoverReply(receiver protocol.NodeID, includesPeers bool) *protocol.DiscoverReply {

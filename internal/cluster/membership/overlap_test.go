@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
@@ -57,11 +58,34 @@ func TestCallsThatChooseTheirVotersAtOnceCreateOneCluster(t *testing.T) {
 func TestSeedThatRestartsBetweenTwoCallsCreatesOneCluster(t *testing.T) {
 	c := newClusterWithSeeds(t, slices.Repeat([][]int{{0, 1, 2}}, 3)...)
 	first, second, common := c.nodes[0], c.nodes[1], c.nodes[2]
+	var stored []protocol.NodeID
+	restartCommonNode := func() {
+		c.startNode(common)
+		config := common.agent.config
+		config.Seeds, config.Initializers = common.seeds, stored
+		config.StoreInitializers = func(initializers []protocol.NodeID, done func(error)) {
+			stored = initializers
+			done(nil)
+		}
+		common.agent = New(common.env, config)
+	}
+	restartCommonNode()
 	c.cutNode(second, first, common)
 	require.NoError(t, c.initializeFrom(first, 8, 2))
 	c.cutNode(first, second, common)
-	c.startNode(common)
-	_ = c.initializeFrom(second, 8, 2)
+	restartCommonNode()
+	require.ErrorContains(t, c.initializeFrom(second, 8, 2), "may have created a cluster")
+	require.NoError(t, c.checkSingleCluster())
+}
+
+// The first call's only voter is no seed, and is cut off once it has stored the map.
+func TestInitializerThatRestartsBetweenTwoCallsCreatesOneCluster(t *testing.T) {
+	c := newClusterWithSeeds(t, []int{1}, []int{1})
+	voter, initializer := c.nodes[0], c.nodes[1]
+	require.NoError(t, c.initializeFrom(initializer, 8, 2))
+	c.cutNode(voter, initializer)
+	c.startNode(initializer)
+	_ = c.initializeFrom(initializer, 8, 1)
 	knownbug.Expect(t, "2 clusters exist", c.checkSingleCluster())
 }
 

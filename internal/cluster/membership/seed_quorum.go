@@ -3,7 +3,7 @@ package membership
 // Groups of nodes that cannot reach each other must not both create a cluster. Their settings
 // show that they belong together only through their seeds. So an initialization needs a majority of the
 // seeds of every node that it found, and two groups with a list in common then share a node. That
-// node names the earlier initializer to the later one, which needs its answer too.
+// node stores the earlier initializer and names it to the later one, which needs its answer too.
 
 import (
 	"fmt"
@@ -50,7 +50,7 @@ func (call *initialization) checkSeedQuorums() error {
 		}
 		if index := slices.IndexFunc(reply.Initializers, call.isMissing); index >= 0 {
 			return fmt.Errorf("node %s began an initialization and does not answer, so it may have created a cluster: "+
-				"start or reconnect it, or restart all other nodes if it is permanently lost", reply.Initializers[index])
+				"start or reconnect it, or restart all other nodes on empty directories if it is permanently lost", reply.Initializers[index])
 		}
 	}
 	return nil

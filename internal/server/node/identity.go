@@ -35,6 +35,8 @@ type identity struct {
 	KnownPeers []protocol.NodeID `json:"knownPeers"`
 	// KnownVoters tell a sequencer with an older directory whom to ask.
 	KnownVoters []protocol.NodeID `json:"knownVoters,omitempty"`
+	// Initializers have queried the node for an init. They are dropped once it has registered.
+	Initializers []protocol.NodeID `json:"initializers,omitempty"`
 }
 
 // openDataDirectory locks the directory and loads or creates its identity.
@@ -111,16 +113,32 @@ func (n *Node) updateIdentity() {
 		slices.Equal(updated.KnownVoters, n.identity.KnownVoters) {
 		return
 	}
+	updated.Initializers = nil
+	n.storeIdentity(updated, func(err error) {
+		if err != nil {
+			n.config.Logger.Warn("cannot update the identity file", "error", err)
+		}
+	})
+}
+
+// storeInitializers implements membership.Config.StoreInitializers. An agent without a cluster has no view, so no other write is running.
+func (n *Node) storeInitializers(initializers []protocol.NodeID, done func(error)) {
+	updated := n.identity
+	updated.Initializers = initializers
+	n.storeIdentity(updated, done)
+}
+
+// storeIdentity calls done as a step of the membership machine. A success is followed by the update for the latest view.
+func (n *Node) storeIdentity(updated identity, done func(error)) {
 	n.isWritingIdentity = true
 	var err error
 	n.loops[protocol.ActorMembership].RunInBackground(func() { err = writeIdentity(n.config.DataDirectory, updated) }, func() {
-		n.isWritingIdentity = false
-		if err != nil {
-			n.config.Logger.Warn("cannot update the identity file", "error", err)
-			return
+		if n.isWritingIdentity = false; err == nil {
+			n.identity = updated
 		}
-		n.identity = updated
-		n.updateIdentity()
+		if done(err); err == nil && n.view.Load() != nil {
+			n.updateIdentity()
+		}
 	})
 }
 

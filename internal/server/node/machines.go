@@ -86,6 +86,7 @@ func (n *Node) startMachines() error {
 	agent := membership.New(loop, membership.Config{
 		Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listSeeds(), OnView: onView, BenchmarkTime: balance.MeasureBestTime(),
 		IdentifySeed: n.newSeedIdentifier(loop), Nonce: nonce, KnownVoters: n.identity.KnownVoters,
+		Initializers: n.identity.Initializers, StoreInitializers: n.storeInitializers,
 	})
 	n.membership = startActor(n, loop, agent)
 	return nil

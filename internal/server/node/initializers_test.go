@@ -1,0 +1,41 @@
+package node
+
+import (
+	"context"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/server/admin"
+)
+
+func TestRestartedNodeRemembersAnInitializer(t *testing.T) {
+	t.Parallel()
+	config := NewStandaloneConfig(t.TempDir())
+	seed, err := Start(config)
+	require.NoError(t, err)
+	initializerConfig := NewStandaloneConfig(t.TempDir())
+	initializerConfig.Seeds = []string{string(seed.Info().ID)}
+	initializer, err := Start(initializerConfig)
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	result := make(chan error)
+	go func() { result <- initializer.Initialize(ctx, admin.InitRequest{NodeCount: 3, PartitionCount: 1}) }()
+	require.Eventually(t, func() bool {
+		content, err := os.ReadFile(seed.getPath(identityNames[0]))
+		return err == nil && strings.Contains(string(content), string(initializer.Info().ID))
+	}, time.Minute, standalonePollInterval)
+	cancel()
+	require.ErrorIs(t, <-result, context.Canceled)
+	require.NoError(t, initializer.Stop())
+	require.NoError(t, seed.Stop())
+
+	config.PeerAddress = string(seed.Info().ID)
+	seed, err = Start(config)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, seed.Stop()) }()
+	require.ErrorContains(t, seed.Initialize(t.Context(), admin.InitRequest{NodeCount: 1, PartitionCount: 1}), "may have created a cluster")
+}
