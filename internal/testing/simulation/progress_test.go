@@ -88,12 +88,20 @@ func (s *sale) measureGoodput() int {
 	return 100 * count / int(time.Second/saleArrivalInterval)
 }
 
-func (s *sale) requireRecovery(t *testing.T) {
-	var percents []int
+// measureRecovery returns the goodput of each second, and an error if that does not become steady in time.
+func (s *sale) measureRecovery() (percents []int, _ error) {
 	for len(percents) < steadySeconds || slices.Min(percents[len(percents)-steadySeconds:]) < 90 {
-		s.Less(len(percents), maxRecoverySeconds+steadySeconds, "goodput in percent, by second: %v", percents)
+		if len(percents) >= maxRecoverySeconds+steadySeconds {
+			return percents, fmt.Errorf("no recovery; goodput in percent, by second: %v", percents)
+		}
 		percents = append(percents, s.measureGoodput())
 	}
+	return percents, nil
+}
+
+func (s *sale) requireRecovery(t *testing.T) {
+	percents, err := s.measureRecovery()
+	s.NoError(err)
 	t.Log("goodput in percent, by second:", percents, "repeated runs:", s.countRepeatedRuns())
 }
 

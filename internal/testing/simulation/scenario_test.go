@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"testing"
 	"time"
@@ -16,7 +17,7 @@ import (
 )
 
 // scenarioSeedCount is the number of message timings under which each scenario runs.
-const scenarioSeedCount = 2
+var scenarioSeedCount = flag.Uint64("scenario-seed-count", 2, "number of seeds of each scripted scenario")
 
 // scenario is a cluster with production timeouts, driven by a script.
 type scenario struct {
@@ -35,7 +36,7 @@ func runScenario(t *testing.T, nodeRoles []protocol.Roles, script func(s scenari
 // runBootstrapScenario starts script at the same time as the initialization.
 func runBootstrapScenario(t *testing.T, nodeRoles []protocol.Roles, script func(s scenario)) {
 	t.Parallel()
-	for seed := range uint64(scenarioSeedCount) {
+	for seed := range *scenarioSeedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			s := scenario{newCluster(seed, openTrace(t)), require.New(t)}
 			s.settings = settings{

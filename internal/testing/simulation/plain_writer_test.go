@@ -1,0 +1,58 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
+)
+
+// runPlainLoop reads the latest event of the hot show and appends after it, until the load ends. recordLatency gets the time that each commit took, and that of the last attempts.
+func (s *sale) runPlainLoop(a *application, startedAt time.Duration, recordLatency func(time.Duration)) {
+	if !s.clients.isRunning {
+		recordLatency(s.now - startedAt)
+		return
+	}
+	query := dcb.Query{Items: []dcb.QueryItem{{Tags: []string{"show:hot"}}}}
+	a.startRead(&dcb.ReadRequest{Query: query, Backwards: true, Limit: 1}, func(page dcb.ReadPage, err error) {
+		s.NoError(err)
+		request := a.buildAppend()
+		event := buildEvent(soldType, "show:hot")
+		event.Data = request.Events[0].Data
+		request.Events, request.Condition = []dcb.Event{event}, &dcb.AppendCondition{FailIfEventsMatch: query, After: page.Head}
+		finish := a.clients.history.BeginAppend(a.now, request)
+		a.startAppend(request, func(result dcb.AppendResult, err error) {
+			if finish(a.now, result, err); err == nil {
+				recordLatency(s.now - startedAt)
+				startedAt = s.now
+			}
+			s.runPlainLoop(a, startedAt, recordLatency)
+		})
+	})
+}
+
+// See journal/bug-decide-stalls-under-load.md.
+func TestNoPlainWriterStarvesBesideASale(t *testing.T) {
+	const writerCount, duration, maxLatency = 8, 5 * time.Second, time.Second
+	runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {
+		s := &sale{scenario: cluster, isIsolated: true}
+		s.startSale()
+		s.advanceTime(time.Second)
+		var checkError error
+		recordLatency := func(latency time.Duration) {
+			if latency > maxLatency {
+				checkError = fmt.Errorf("a plain writer waited %v; expected at most %v", latency, maxLatency)
+			}
+		}
+		a := s.applications.running[0]
+		for range writerCount {
+			a.runStep(func() { s.runPlainLoop(a, s.now, recordLatency) })
+		}
+		s.advanceTime(duration)
+		s.clients.isRunning = false
+		s.advanceTime(time.Second)
+		knownbug.Expect(t, "a plain writer waited", checkError)
+	})
+}
