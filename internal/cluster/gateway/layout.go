@@ -20,6 +20,7 @@ type storedForms struct {
 	// keyEntry is nil unless record is split. keyIndex is then the index of the key's participant.
 	keyEntry protocol.Record
 	keyIndex int
+	isLarge  bool
 }
 
 // recordParts is a set of the encodings in storedForms.
@@ -46,6 +47,7 @@ func (t *topology) chooseLayout(a *appendOperation) {
 			stored.record, stored.keyEntry, stored.keyIndex = stored.encoded.Split(home), entry, slices.Index(a.participants, keyPartition)
 		}
 	}
+	stored.isLarge = stored.record.IsLarge()
 	t.homes.recordHome(home, t)
 }
 

@@ -21,6 +21,8 @@ type prepareBatch struct {
 	lease     protocol.LeaseID
 	peer      *peer
 	byteCount int
+	// isLarge is that of all its appends. A replica that refuses a large record refuses its whole batch.
+	isLarge bool
 	// appends is set from the send until the reply.
 	appends []*appendOperation
 	// waiterCount counts the appends that still refer to the batch.
@@ -108,8 +110,9 @@ func (g *Gateway) addToPrepareBatch(p *peer, a *appendOperation, parts recordPar
 		return
 	}
 	// A batch stays open until the next epoch, so its lease may have expired.
-	if batch == nil || batch.lease != g.session.lease || batch.byteCount >= maxPrepareBatchBytes {
+	if batch == nil || batch.lease != g.session.lease || batch.byteCount >= maxPrepareBatchBytes || batch.isLarge != a.stored.isLarge {
 		batch = g.openPrepareBatch(p)
+		batch.isLarge = a.stored.isLarge
 	}
 	p.appends = append(p.appends, a)
 	previousByteCount := batch.byteCount

@@ -13,36 +13,11 @@ import (
 // holds it. This file keeps the partitions that close together, and bounds the backlog of such records.
 
 const (
-	// A record in the parse cache is large if it reaches either of these. With fewer tags, few partitions would parse it again.
-	minLargeRecordBytes = 64 << 10
-	minLargeRecordTags  = 16
 	// maxLeadBytes is half of what an index.ParseCache holds.
 	maxLeadBytes = 4 << 20
 	// maxLargeBacklogBytes takes about a second to index at worst.
 	maxLargeBacklogBytes = 8 << 20
 )
-
-func isLargeRecord(record protocol.Record) bool {
-	return len(record) >= minLargeRecordBytes || len(record) >= index.MinSharedRecordBytes && hasManyTags(record)
-}
-
-// hasManyTags is false for a key entry, and for a malformed record.
-func hasManyTags(record protocol.Record) bool {
-	if record.GetKind() == protocol.KeyEntry {
-		return false
-	}
-	reader, err := record.Open()
-	var header protocol.EventHeader
-	tagCount := 0
-	for remainingCount := reader.EventCount; err == nil && remainingCount > 0 && tagCount < minLargeRecordTags; remainingCount-- {
-		var event protocol.EncodedEvent
-		if event, _, err = reader.ReadEvent(); err == nil {
-			err = event.DecodeHeader(&header)
-		}
-		tagCount += len(header.Tags)
-	}
-	return err == nil && tagCount >= minLargeRecordTags
-}
 
 // largeBacklog describes the pending commits while a large record may be among them. It then
 // counts every record that passes through the parse cache, since each displaces the large ones.
@@ -87,5 +62,5 @@ func (b *largeBacklog) countCommitsWithinHorizon(p *partition) int {
 }
 
 func (b *largeBacklog) refusesBatch(batch *protocol.PrepareBatch) bool {
-	return b.isFull && slices.ContainsFunc(batch.Records, func(prepared protocol.PreparedRecord) bool { return isLargeRecord(prepared.Record) })
+	return b.isFull && slices.ContainsFunc(batch.Records, func(prepared protocol.PreparedRecord) bool { return prepared.Record.IsLarge() })
 }
