@@ -9,6 +9,6 @@
 **Fix.** A record from 1 KiB is also large if it has 16 tags. While one may be pending, every record that passes through the cache counts towards the bound.
 A load of records with few tags is not limited, since few partitions parse each.
 
-**Tests.** `TestBacklogOfMediumRecordsIsBoundedIfTheyHaveManyTags`. In the tester's load every read now succeeds, the last one 0.6 s after the last append.
+**Tests.** `TestBacklogOfMediumRecordsIsBoundedIfTheyHaveManyTags`. In two runs of the tester's load, 14 of 15 reads succeeded, the last within 1 s of the last append.
 
 **Cost.** The machine decodes the event headers of each record from 1 KiB to 64 KiB, up to the 16th tag; not measured. Such appends can now be refused as overloaded.
