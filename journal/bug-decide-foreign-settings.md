@@ -28,12 +28,17 @@ The comparisons of decisions remain there, to reveal a false declaration. Their 
 
 The default is slower wherever several processes write one item. Each reads all of the item's events, a new process reads its whole history, and the lock passes through all of them.
 
-`tagstore bench onsale` for 6 s, on three nodes with 512 MiB, one run each. Other work overloaded the machine of 32 cores, so only the direction is reliable. Every answer agreed with the log.
+`tagstore bench onsale` for 6 s on three nodes with 512 MiB, three runs each in alternation. The machine had 32 cores and other work, with a load average of 15 to 23. Every answer agreed with the log.
 
-| Load | Load average | `TrustsPeers` | Default |
-|---|--:|---|---|
-| One show, 10,000/s, 4 processes | 33 | 9,832/s; p50 13 ms, p99 48 ms | 9,786/s; p50 27 ms, p99 55 ms |
-| On-sale, 15,000/s, 16 processes | 108 and 136 | 14,146/s; hot show 2,311/s, p99 524 ms | 9,640/s; hot show 618/s, p99 8.3 s |
+| Load | `TrustsPeers`: p50, p99 of the hot show | Default |
+|---|---|---|
+| One show, 20,000/s, 4 processes | 11 to 12 ms, 17 to 18 ms | 26 to 39 ms, 64 to 77 ms |
+| On-sale, 15,000/s, 16 processes | 18 to 19 ms, 27 to 37 ms | 90 to 103 ms, 185 to 369 ms |
+
+Both sustained these rates. At a load average above 100, one run of the second row made 2,311 hot purchases/s with `TrustsPeers`, and 618 by default.
+
+**The default does not sustain 80,000/s with 16 processes.** In one run each, it made 52,000 to 64,000/s before an outage of 3 s, and then 77% of its earlier rate, and 40% on the hot show.
+`TrustsPeers` made 78,000/s, and then 99% and 93%.
 
 In the simulated sale of `progress_test.go`, the hot show takes half of one processor. Trusting processes answer over 90% of the buyers within 250 ms, and isolated ones 9% to 72%.
 With processors four times as fast they pass, also after faults. A group of its own for each process, instead of one group without forwarding, gave 14% to 65%.
