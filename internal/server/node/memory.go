@@ -3,6 +3,7 @@ package node
 import (
 	"os"
 	"runtime/debug"
+	"strings"
 
 	"github.com/wildgate/tagstore/internal/runtime/prefault"
 	"github.com/wildgate/tagstore/internal/server/api"
@@ -75,7 +76,15 @@ func getDefaultMemoryBytes(getContainerLimit func() (uint64, error)) int64 {
 
 // heapBallast is never written, so it occupies no physical memory. The
 // collector counts it as live, and therefore collects a small heap less often.
-var heapBallast []byte
+var heapBallast *strings.Builder
+
+// newBallast uses a strings.Builder, which does not clear its memory. make would write
+// all of it whenever the allocation happens to include one page that was used before.
+func newBallast(byteCount int64) *strings.Builder {
+	ballast := new(strings.Builder)
+	ballast.Grow(int(byteCount))
+	return ballast
+}
 
 // TuneGarbageCollector spends a share of memoryBytes on fewer collections, maps the
 // heap if shouldPreallocate is set, and sets the soft memory limit of the Go
@@ -89,12 +98,12 @@ func TuneGarbageCollector(memoryBytes int64, shouldPreallocate bool) {
 	if !shouldPreallocate {
 		ballastBytes /= ballastMemoryDivisor
 	}
-	heapBallast = make([]byte, ballastBytes)
+	heapBallast = newBallast(ballastBytes)
 	runtimeBytes := getRuntimeBytes(memoryBytes)
 	if shouldPreallocate {
 		// A sixteenth of the runtime's memory lies outside the heap.
 		prefault.MapHeap(int(min(runtimeBytes-runtimeBytes/16, maxPreallocatedBytes)))
 	}
 	debug.SetGCPercent(garbagePercent)
-	debug.SetMemoryLimit(runtimeBytes + int64(len(heapBallast)))
+	debug.SetMemoryLimit(runtimeBytes + int64(heapBallast.Cap()))
 }
