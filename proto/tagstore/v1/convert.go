@@ -128,6 +128,7 @@ func (b *AppendBuffer) Convert(request *dcb.AppendRequest) *AppendRequest {
 		ReturnMissedEvents: request.ReturnMissedEvents,
 		Result:             request.Receipt.Result,
 		CommandHash:        request.Receipt.CommandHash,
+		ExactCommandHash:   request.Receipt.ExactCommandHash,
 		FenceToken:         b.fenceToken.SetToken(request.FenceToken),
 		IsNewKey:           request.IsNewKey,
 	}
@@ -157,7 +158,7 @@ func (m *AppendRequest) ToDCB() (*dcb.AppendRequest, error) {
 		IdempotencyKey:     m.IdempotencyKey,
 		CallID:             m.CallId,
 		ReturnMissedEvents: m.ReturnMissedEvents,
-		Receipt:            dcb.Receipt{Result: m.Result, CommandHash: m.CommandHash},
+		Receipt:            dcb.Receipt{Result: m.Result, CommandHash: m.CommandHash, ExactCommandHash: m.ExactCommandHash},
 		FenceToken:         m.FenceToken.ToDCB(),
 		IsNewKey:           m.IsNewKey,
 	}

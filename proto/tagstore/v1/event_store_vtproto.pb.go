@@ -577,6 +577,12 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.ExactCommandHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactCommandHash))
+		i--
+		dAtA[i] = 0x71
+	}
 	if m.IsNewKey {
 		i--
 		if m.IsNewKey {
@@ -805,6 +811,12 @@ func (m *LookupKeyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExactCommandHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactCommandHash))
+		i--
+		dAtA[i] = 0x31
 	}
 	if m.CommandHash != 0 {
 		i -= 8
@@ -2556,6 +2568,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if m.IsNewKey {
 		n += 2
 	}
+	if m.ExactCommandHash != 0 {
+		n += 9
+	}
 	if m.CallId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallId))
 	}
@@ -2625,6 +2640,9 @@ func (m *LookupKeyResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CommandHash != 0 {
+		n += 9
+	}
+	if m.ExactCommandHash != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -4931,6 +4949,16 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsNewKey = bool(v != 0)
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactCommandHash", wireType)
+			}
+			m.ExactCommandHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExactCommandHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CallId", wireType)
@@ -5345,6 +5373,16 @@ func (m *LookupKeyResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.CommandHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactCommandHash", wireType)
+			}
+			m.ExactCommandHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExactCommandHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

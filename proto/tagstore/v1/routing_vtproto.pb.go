@@ -1064,6 +1064,12 @@ func (m *RoutedCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ExactCommandHash != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactCommandHash))
+		i--
+		dAtA[i] = 0x79
+	}
 	if m.ReplyLinkId != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ReplyLinkId))
@@ -1752,6 +1758,9 @@ func (m *RoutedCommand) SizeVT() (n int) {
 	}
 	if m.ReplyLinkId != 0 {
 		n += 5
+	}
+	if m.ExactCommandHash != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4599,6 +4608,16 @@ func (m *RoutedCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReplyLinkId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExactCommandHash", wireType)
+			}
+			m.ExactCommandHash = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExactCommandHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
