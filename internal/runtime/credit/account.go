@@ -107,6 +107,15 @@ func (a *Account) Charge(cost int64) error {
 	return nil
 }
 
+// ChargeAllocated takes cost for memory that exists already, also beyond the capacity. It does nothing after Close.
+func (a *Account) ChargeAllocated(cost int64) {
+	a.pool.mutex.Lock()
+	defer a.pool.mutex.Unlock()
+	if !a.isClosed {
+		a.pool.addCost(a, cost)
+	}
+}
+
 // TryAcquire is Acquire without waiting.
 func (a *Account) TryAcquire(cost int64) bool {
 	a.pool.mutex.Lock()

@@ -124,8 +124,10 @@ type registrar struct {
 func (r registrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
 	r.server.grpcRights[description.ServiceName] = r.right
 	metered := r.server.meterService(*description, r.maxStreamedBytes)
-	if r.right == RightAdmin { // A restore sends many appends in one message.
-		metered.Streams = description.Streams
+	for index, method := range description.Streams {
+		if r.right == RightAdmin && method.ClientStreams { // A restore sends many appends in one message.
+			metered.Streams[index] = method
+		}
 	}
 	r.server.grpcServer.RegisterService(metered, implementation)
 }

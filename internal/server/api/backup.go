@@ -5,7 +5,11 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"path"
+	"slices"
 	"sync"
+
+	"google.golang.org/grpc"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/backend"
@@ -23,15 +27,44 @@ type backupService struct {
 	server *Server
 }
 
-func (b *backupService) ReadAppends(ctx context.Context, request *tagstorev1.ReadAppendsRequest) (*tagstorev1.ReadAppendsResponse, error) {
-	response, err := b.readPage(ctx, backend.RecordRange{After: request.After, Through: request.Through})
-	return response, tagstorev1.ToGRPCError(err)
+// describeBackupService gives ReadAppends the handler of a stream, which is the same on the wire.
+// A unary handler ends before its response is written, and so cannot hold credit for it.
+func describeBackupService() *grpc.ServiceDesc {
+	service, name := tagstorev1.Backup_ServiceDesc, path.Base(tagstorev1.Backup_ReadAppends_FullMethodName)
+	service.Methods = slices.DeleteFunc(slices.Clone(service.Methods), func(method grpc.MethodDesc) bool { return method.MethodName == name })
+	service.Streams = append(slices.Clip(service.Streams), grpc.StreamDesc{StreamName: name, Handler: func(server any, stream grpc.ServerStream) error {
+		var request tagstorev1.ReadAppendsRequest
+		if err := stream.RecvMsg(&request); err != nil {
+			return err
+		}
+		return tagstorev1.ToGRPCError(server.(*backupService).sendPage(stream, backend.RecordRange{After: request.After, Through: request.Through}))
+	}})
+	return &service
+}
+
+func (b *backupService) sendPage(stream grpc.ServerStream, selected backend.RecordRange) error {
+	ctx := stream.Context()
+	if err := b.server.admitRequest(getCaller(ctx), RightBackup, selected); err != nil {
+		return err
+	}
+	account := b.server.openStreamAccount(ctx)
+	defer account.Close()
+	if err := account.AcquireFullPage(ctx); err != nil {
+		return err
+	}
+	response, err := b.readPage(ctx, selected)
+	if err != nil {
+		return err
+	}
+	encoded, err := response.MarshalVT()
+	if err != nil {
+		return err
+	}
+	account.ExtendFullPage(len(encoded))
+	return sendOnlyResponse(stream, account.Client, encoded)
 }
 
 func (b *backupService) readPage(ctx context.Context, selected backend.RecordRange) (*tagstorev1.ReadAppendsResponse, error) {
-	if err := b.server.admitRequest(getCaller(ctx), RightBackup, selected); err != nil {
-		return nil, err
-	}
 	page, err := runCall(ctx, b.server.pools.reads, readbudget.FullPageBytes, b.server.config.Archive.SubmitRecordReads, selected, dcb.CodeUnavailable)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/server/readbudget"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
@@ -25,8 +26,13 @@ func (e *eventStoreService) Append(ctx context.Context, message *tagstorev1.Appe
 	if err != nil {
 		return nil, tagstorev1.ToGRPCError(err)
 	}
-	result, err := e.server.appendEvents(ctx, request)
-	if err != nil {
+	var account *readbudget.Account
+	result, err := e.server.appendEvents(ctx, request, func() *readbudget.Account {
+		account = e.server.openStreamAccount(ctx)
+		return account
+	})
+	if account != nil {
+		defer account.Close()
 		truncateMissedEvents(dcb.ConvertError(err).Missed)
 	}
 	return tagstorev1.FromAppendResult(result), tagstorev1.ToGRPCError(err)

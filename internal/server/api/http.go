@@ -15,6 +15,7 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
+	"github.com/wildgate/tagstore/internal/server/readbudget"
 )
 
 var httpStatuses = map[dcb.Code]int{
@@ -34,7 +35,7 @@ var httpStatuses = map[dcb.Code]int{
 }
 
 func (s *Server) registerRoutes() {
-	s.Handle("POST /v1/append", RightAppend, s.limitBody(newJSONHandler(jsonapi.DecodeAppendRequest, s.appendEvents)))
+	s.Handle("POST /v1/append", RightAppend, s.limitBody(s.handleAppend))
 	s.Handle("POST /v1/count", RightRead, s.limitBody(newJSONHandler(jsonapi.DecodeCountRequest, s.countEvents)))
 	s.Handle("POST /v1/key", RightRead, s.limitBody(newJSONHandler(jsonapi.DecodeKeyRequest, s.lookupKeyAsJSON)))
 	s.Handle("POST /v1/read", RightRead, s.limitBody(s.handleRead))
@@ -144,6 +145,30 @@ func newJSONHandler[Request, Result any](
 		}
 		return err
 	}
+}
+
+// handleAppend keeps the credit of missed events until the conflict that has them is written.
+func (s *Server) handleAppend(writer http.ResponseWriter, request *http.Request) error {
+	decoded, err := decodeBody(writer, request, jsonapi.DecodeAppendRequest)
+	if err != nil {
+		return err
+	}
+	var account *readbudget.Account
+	result, err := s.appendEvents(request.Context(), decoded, func() *readbudget.Account {
+		account = s.openResponseAccount(request.Context(), writer)
+		return account
+	})
+	if account != nil {
+		defer account.Close()
+		return account.Send(func() error {
+			WriteError(writer, err)
+			return nil
+		})
+	}
+	if err == nil {
+		WriteJSON(writer, result)
+	}
+	return err
 }
 
 func (s *Server) handleHead(writer http.ResponseWriter, request *http.Request) error {

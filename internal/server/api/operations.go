@@ -78,7 +78,8 @@ func attachMissedEvents(conflict error, page dcb.ReadPage, readError error) erro
 	return &extended
 }
 
-func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest) (result dcb.AppendResult, err error) {
+// appendEvents calls openPageAccount if it reads missed events. The caller closes that account once it no longer holds them.
+func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest, openPageAccount func() *readbudget.Account) (result dcb.AppendResult, err error) {
 	defer s.metrics.appends.observeSince(time.Now(), &err)
 	caller := getCaller(ctx)
 	if ctx, err = s.admitUnaryPositions(ctx, RightAppend, request); err != nil {
@@ -95,9 +96,7 @@ func (s *Server) appendEvents(ctx context.Context, request *dcb.AppendRequest) (
 	}
 	result, err = runCall(ctx, pool, cost, lane.SubmitAppends, request, dcb.CodeOutcomeUnknown)
 	if missed := getMissedRead(caller, request, err); missed != nil {
-		account := s.readBudget.OpenAccount(newClient(ctx, nil)) // It never sends, so it cannot stall.
-		defer account.Close()
-		page, readError := runCall(ctx, s.pools.reads, estimateReadCost(missed), account.BindLane(lane), missed, dcb.CodeUnavailable)
+		page, readError := runCall(ctx, s.pools.reads, estimateReadCost(missed), openPageAccount().BindLane(lane), missed, dcb.CodeUnavailable)
 		err = attachMissedEvents(err, page, readError)
 	}
 	return result, err

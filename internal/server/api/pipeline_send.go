@@ -119,7 +119,12 @@ func (p *pipeline) sendResults(calls []*pipelineCall) error {
 		if size < tagstorev1.MaxBatchBytes && i < len(calls)-1 {
 			continue
 		}
-		if err := p.sendResponse(&tagstorev1.PipelineResponse{Results: results}); err != nil {
+		err := p.sendResponse(&tagstorev1.PipelineResponse{Results: results})
+		if err == nil && size > writeQuotaBytes {
+			// gRPC has only queued the results. They keep their credit until a further message fits behind them.
+			err = p.sendResponse(new(tagstorev1.PipelineResponse))
+		}
+		if err != nil {
 			return err
 		}
 		p.releaseCalls(calls[i+1-len(results) : i+1])

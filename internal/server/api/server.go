@@ -125,7 +125,7 @@ func New(config Config) *Server {
 	s.grpcServer = grpc.NewServer(s.buildGRPCOptions()...)
 	tagstorev1.RegisterEventStoreServer(s.Registrar(RightRead), &eventStoreService{server: s})
 	s.registerHealthService()
-	tagstorev1.RegisterBackupServer(s.Registrar(RightAdmin), &backupService{server: s})
+	s.Registrar(RightAdmin).RegisterService(describeBackupService(), &backupService{server: s})
 	reflection.Register(registrar{s, rightConnect, maxReflectionBytes})
 	s.registerRoutes()
 	return s

@@ -5,19 +5,28 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/credit"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
 
-// maxQueuedMessageBytes is the largest message that sendEvents leaves in gRPC's queue.
-const maxQueuedMessageBytes = 8 << 10
+const (
+	// maxQueuedMessageBytes is the largest message that sendEvents leaves in gRPC's queue.
+	maxQueuedMessageBytes = 8 << 10
+	// responsePartBytes is the step in which sendOnlyResponse observes progress.
+	responsePartBytes = maxFrameBytes
+	// writeQuotaBytes is how much of a stream gRPC queues before the next SendMsg blocks.
+	writeQuotaBytes = 64 << 10
+)
 
 // openStreamAccount disconnects a stalled client by closing its connection.
 // Ending only the stream would leave its queued messages in memory.
@@ -81,18 +90,55 @@ func sendEvents(stream grpc.ServerStream, events []dcb.SequencedEvent, hasMore b
 		return nil
 	}
 	for range unwrittenCount {
-		select {
-		case <-written:
-		case <-stream.Context().Done():
-			// A client may end the stream as soon as it has the message.
-			if len(written) == 0 {
-				return stream.Context().Err()
-			}
-			<-written
+		if err := waitForPart(stream.Context(), written); err != nil {
+			return err
 		}
 	}
 	return nil
 }
+
+// sendOnlyResponse sends the response of a unary call, and returns when it has been written.
+// client counts as stalled only while it accepts no part, so a slow link can finish a large response.
+func sendOnlyResponse(stream grpc.ServerStream, client *credit.Client, encoded []byte) error {
+	// gRPC would queue a compressed copy, whose progress is not visible.
+	if err := grpc.SetSendCompressor(stream.Context(), encoding.Identity); err != nil {
+		return err
+	}
+	written := make(sliceSignal, len(encoded)/responsePartBytes)
+	var message mem.BufferSlice
+	for part := range slices.Chunk(encoded, responsePartBytes) {
+		if len(part) < responsePartBytes {
+			message = append(message, mem.SliceBuffer(bytes.Clone(part)))
+		} else {
+			message = append(message, mem.NewBuffer(&part, written))
+		}
+	}
+	err := stream.SendMsg(message)
+	for partCount := 0; err == nil && partCount < cap(written); partCount++ {
+		err = client.Send(func() error { return waitForPart(stream.Context(), written) })
+	}
+	return err
+}
+
+func waitForPart(ctx context.Context, written <-chan struct{}) error {
+	select {
+	case <-written:
+	case <-ctx.Done():
+		// A client may end the stream as soon as it has the message.
+		if len(written) == 0 {
+			return ctx.Err()
+		}
+		<-written
+	}
+	return nil
+}
+
+// sliceSignal is releaseSignal for parts that share one array, and therefore are not reused.
+type sliceSignal chan struct{}
+
+func (sliceSignal) Get(length int) *[]byte { return new(make([]byte, length)) }
+
+func (s sliceSignal) Put(*[]byte) { s <- struct{}{} }
 
 // releaseSignal is the mem.BufferPool of one message. It receives a value for each part that gRPC frees.
 type releaseSignal chan struct{}

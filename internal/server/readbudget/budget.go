@@ -88,6 +88,16 @@ func (a *Account) Close() {
 	a.fullPages.Close()
 }
 
+// AcquireFullPage waits for the credit of one full page. Close releases it at the latest.
+func (a *Account) AcquireFullPage(ctx context.Context) error {
+	return a.fullPages.Acquire(ctx, FullPageBytes, 2*credit.StallTimeout)
+}
+
+// ExtendFullPage raises the credit of AcquireFullPage to pageBytes, until Close.
+func (a *Account) ExtendFullPage(pageBytes int) {
+	a.fullPages.ChargeAllocated(int64(max(pageBytes-FullPageBytes, 0)))
+}
+
 // DeliverPages passes each page of request to deliver and then releases it.
 // source must read through BindLane of this account.
 func (a *Account) DeliverPages(request dcb.ReadRequest, source paging.Source, deliver func(dcb.ReadPage) error) error {
@@ -192,7 +202,7 @@ func (a *Account) repeatRead(lane backend.Backend, call backend.ReadCall, hasFul
 		}
 	}
 	if !hasFullPage {
-		if err := a.fullPages.Acquire(context.Background(), FullPageBytes, 2*credit.StallTimeout); err != nil {
+		if err := a.AcquireFullPage(context.Background()); err != nil {
 			call.Done(dcb.ReadPage{}, err)
 			return
 		}
