@@ -126,7 +126,7 @@ func Connect(ctx context.Context, config Config) (*Client, error) {
 		moveSignal:   make(chan struct{}, 1),
 		ranges:       rangeRouter{failureTimes: map[string]time.Time{}, busyTimes: map[string]time.Time{}},
 	}
-	c.pinClusterID(config.ClusterID)
+	c.pinClusterID(cursor.RemoveSignature(config.ClusterID))
 	c.connections = newConnectionPool(config, c.ClusterID)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	first, err := c.connectToAny(ctx, config.Endpoints, false)

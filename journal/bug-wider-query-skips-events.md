@@ -6,19 +6,20 @@
 
 **Cause.** The cursor did not name the query.
 
-**Fix.** A cursor has a signature: a hash of 48 bits for each *term* of its query, which is an item's tags with one of its types. If the query has changed, the gateway reads
-for the first event before the cursor that matches a new term, and refuses the cursor if there is one.
+**Fix.** A cursor has a signature: a hash of 46 bits for each type and tag of each item. If the query has changed, the gateway reads the events before the cursor
+that may be new to it, evaluates the signed query on each, and refuses the cursor at the first that does not match.
 
 | Option | Verdict |
 |---|---|
-| One hash of the query, and a refusal on any change | Refuses the usual deploy, which adds a type without events. Kept for queries of more than 32 terms |
+| One hash of the query, and a refusal on any change | Refuses the usual deploy, which adds a type without events. Kept for queries of more than 128 types and tags |
 | The whole query in the cursor | Up to 1 MiB in the `id` of every event |
 | Deliver the skipped events | They would arrive out of order |
 
-The refusal errs on the safe side: the event may have been delivered through another tag, or precede the subscriber's first start.
+The first form had three bugs of its own: [bug-harmless-query-change-refused.md](bug-harmless-query-change-refused.md), [bug-cluster-id-from-cursor.md](bug-cluster-id-from-cursor.md)
+and [bug-resized-member-signs-foreign-marks.md](bug-resized-member-signs-foreign-marks.md). The fix stays, since what remains of them is a refusal with a remedy, and this bug was silent.
+
 A cursor without a signature, written by hand or by an earlier release, states that it holds for the query, and is not checked. A projection documents that a changed query applies to later events, and passes such a cursor.
 
 **Test.** `TestCursorIsRefusedIfAChangedQueryWouldSkipAnEvent`, `TestResizedGroupChecksItsChangedQuery`. `TestServerSentEventsResumeFromLastEventID` now expects the signature.
 
-**Cost.** A cursor, and so each `id` of a stream, grows by 8 bytes per term, up to 257. Its limit rose to 256 KiB. A changed query costs one read at the start. Not measured.
-A program that takes the cluster ID from a cursor must stop at `~`.
+**Cost.** A cursor, and so each `id` of a stream, grows by 8 bytes per type and tag, up to 1,024, and by two positions. Its limit rose to 512 KiB. A changed query costs reads at the start. Not measured.

@@ -61,7 +61,7 @@ func printUpdate(output io.Writer, update dcb.Update, previous string, group *dc
 	if err := errors.Join(beforeError, reachedError, err); err != nil {
 		return err
 	}
-	start.Query = reached.Marks[0].Query
+	start.Query, start.Origin = reached.Marks[0].Query, reached.Marks[0].Origin
 	buffered := bufio.NewWriter(output)
 	for index := range update.Events {
 		event := &update.Events[index]

@@ -7,7 +7,9 @@
 //	POSITION@CLUSTER_ID
 //	POSITION@CLUSTER_ID.MEMBER_INDEX.MEMBER_COUNT.BASE64URL(TAG_PREFIX)
 //
-// A subscriber with a query has received only the events that match, so its CLUSTER_ID is followed by ~SIGNATURE.
+// A subscriber with a query has received only the events that match, so its CLUSTER_ID is followed by ~SIGNATURE~ORIGIN-POSITION.
+// A program may take all of that for the cluster ID, and write it after another position. The two positions
+// then differ, and the mark counts as one without a signature.
 //
 // Each mark is a true statement on its own. The cursors of all members of a group,
 // joined by commas, are therefore the cursor from which any other group continues.
@@ -16,7 +18,6 @@ package cursor
 import (
 	"encoding/base64"
 	"errors"
-	"fmt"
 	"strconv"
 	"strings"
 
@@ -25,9 +26,9 @@ import (
 
 const (
 	// maxCursorBytes has room for the marks of the largest group with the longest prefix and signature.
-	maxCursorBytes = 256 << 10
-	// SignatureSeparator precedes a Signature. A client of the fourth release takes both for part of the cluster ID, and keeps them.
-	SignatureSeparator = "~"
+	maxCursorBytes = 512 << 10
+	// signatureSeparator precedes a Signature, and the range of positions for which it holds.
+	signatureSeparator = "~"
 	// maxSignatures bounds the reads that check a cursor.
 	maxSignatures = 8
 	// maxTagPrefixes bounds the hashes that a subscription computes per event.
@@ -40,6 +41,39 @@ type Mark struct {
 	// Member is nil for a subscriber without a group.
 	Member *dcb.Group
 	Query  Signature
+	// Origin is the position at which the subscriber first started. No query needs the events through it. It requires Query.
+	Origin uint64
+}
+
+// getOrigin returns the position through which m holds for every query.
+func (m Mark) getOrigin() uint64 {
+	if m.Query == "" {
+		return m.Position
+	}
+	return m.Origin
+}
+
+// AppendMark appends the text of mark to text.
+func AppendMark(text []byte, mark Mark, clusterID string) []byte {
+	text = append(append(strconv.AppendUint(text, mark.Position, 10), '@'), clusterID...)
+	if mark.Query != "" {
+		text = append(append(append(text, signatureSeparator...), mark.Query...), signatureSeparator...)
+		text = strconv.AppendUint(append(strconv.AppendUint(text, mark.Origin, 10), '-'), mark.Position, 10)
+	}
+	if member := mark.Member; member != nil {
+		text = strconv.AppendUint(append(text, '.'), uint64(member.MemberIndex), 10)
+		text = strconv.AppendUint(append(text, '.'), uint64(member.MemberCount), 10)
+		text = base64.RawURLEncoding.AppendEncode(append(text, '.'), []byte(member.TagPrefix))
+	}
+	return text
+}
+
+// RemoveSignature returns the cluster ID in text, which a program may have taken from a cursor together with its signature.
+func RemoveSignature(text string) (clusterID string) {
+	if index := strings.Index(text, signatureSeparator); index > 0 {
+		return text[:index]
+	}
+	return text
 }
 
 // Cursor is the progress of one or more subscribers in one history.
@@ -55,14 +89,7 @@ func (c Cursor) String() string {
 		if index > 0 {
 			text = append(text, ',')
 		}
-		text = append(append(strconv.AppendUint(text, mark.Position, 10), '@'), c.ClusterID...)
-		if mark.Query != "" {
-			text = append(append(text, SignatureSeparator...), mark.Query...)
-		}
-		if member := mark.Member; member != nil {
-			text = fmt.Appendf(text, ".%d.%d.", member.MemberIndex, member.MemberCount)
-			text = base64.RawURLEncoding.AppendEncode(text, []byte(member.TagPrefix))
-		}
+		text = AppendMark(text, mark, c.ClusterID)
 	}
 	return string(text)
 }
@@ -127,15 +154,27 @@ func parseMark(text string) (mark Mark, clusterID string, isValid bool) {
 		return mark, "", false
 	}
 	fields := strings.Split(origin, ".")
-	clusterID, signature, _ := strings.Cut(fields[0], SignatureSeparator)
-	if mark.Query = Signature(signature); len(fields) != 4 || !mark.Query.isValid() {
-		return mark, clusterID, len(fields) == 1 && mark.Query.isValid()
+	clusterID, suffix, isSigned := strings.Cut(fields[0], signatureSeparator)
+	if isValid = !isSigned || mark.parseSignature(suffix); len(fields) != 4 || !isValid {
+		return mark, clusterID, len(fields) == 1 && isValid
 	}
 	index, indexError := strconv.ParseUint(fields[1], 10, 32)
 	count, countError := strconv.ParseUint(fields[2], 10, 32)
 	prefix, prefixError := base64.RawURLEncoding.DecodeString(fields[3])
 	mark.Member = &dcb.Group{TagPrefix: string(prefix), MemberCount: uint32(count), MemberIndex: uint32(index)}
 	return mark, clusterID, errors.Join(indexError, countError, prefixError, mark.Member.Validate()) == nil
+}
+
+// parseSignature takes SIGNATURE~ORIGIN-POSITION.
+func (m *Mark) parseSignature(text string) (isValid bool) {
+	signature, signedRange, _ := strings.Cut(text, signatureSeparator)
+	first, last, _ := strings.Cut(signedRange, "-")
+	origin, hasOrigin := ParsePosition(first)
+	position, hasPosition := ParsePosition(last)
+	if position == m.Position {
+		m.Query, m.Origin = Signature(signature), origin
+	}
+	return hasOrigin && hasPosition && origin <= position && signature != "" && Signature(signature).isValid()
 }
 
 // CheckCluster returns an error unless c belongs to the cluster clusterID.

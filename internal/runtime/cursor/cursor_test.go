@@ -15,7 +15,7 @@ func TestStoredTextRemainsReadable(t *testing.T) {
 	const text = "7@ab,9@ab.1.4.c2hvdzo"
 	parsed, err := Parse(" 7@ab\r\n,9@ab.1.4.c2hvdzo\n")
 	require.NoError(t, err)
-	require.Equal(t, Cursor{"ab", []Mark{{7, nil, ""}, {9, &dcb.Group{TagPrefix: "show:", MemberCount: 4, MemberIndex: 1}, ""}}}, parsed)
+	require.Equal(t, Cursor{"ab", []Mark{{Position: 7}, {Position: 9, Member: &dcb.Group{TagPrefix: "show:", MemberCount: 4, MemberIndex: 1}}}}, parsed)
 	require.Equal(t, text, parsed.String())
 }
 
@@ -27,7 +27,7 @@ func TestMalformedCursorsAreRefused(t *testing.T) {
 	oversized := distinctMarks.String()
 	for _, text := range []string{
 		"", "7", "7@", "-1@ab", "7@ab,", "7@ab,8", "7@ab,8@cd", "7@ab.1", "7@ab.4.4.YQ", "7@ab.0.257.YQ", "7@ab.0.1.", "7@ab.0.1.*",
-		oversized + "7@ab",
+		oversized + "7@ab", "7@ab~", "7@ab~~0-7", "7@ab~AAAAAAAA", "7@ab~AAAA~0-7", "7@ab~AAAAAAAA~8-7", "7@ab~AAAAAAAA~7",
 	} {
 		parsed, err := Parse(text)
 		if err == nil {
@@ -38,7 +38,7 @@ func TestMalformedCursorsAreRefused(t *testing.T) {
 }
 
 func TestMarkIsAcceptedOnlyIfItCoversTheMember(t *testing.T) {
-	marks := []Mark{{5, &dcb.Group{TagPrefix: "a", MemberCount: 2, MemberIndex: 1}, ""}}
+	marks := []Mark{{Position: 5, Member: &dcb.Group{TagPrefix: "a", MemberCount: 2, MemberIndex: 1}}}
 	for member, expected := range map[*dcb.Group]bool{
 		{TagPrefix: "a", MemberCount: 2, MemberIndex: 1}: true,
 		{TagPrefix: "a", MemberCount: 4, MemberIndex: 3}: true,

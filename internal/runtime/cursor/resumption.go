@@ -8,14 +8,17 @@ import (
 )
 
 // Resumption continues one subscriber from marks, which may come from another
-// division of the events. Its methods do not modify it.
+// division of the events. Only ApplyQuery modifies it.
 type Resumption struct {
 	// Start is the position through which all of the subscriber's events were delivered.
 	Start uint64
 	// IsBare is set if the subscriber has not named the history of Start.
 	IsBare bool
-	// Query is that of the subscriber, and of all marks that it writes. Resume takes it from the first mark.
-	Query Signature
+	// Query and Origin are those of the subscriber's own marks. Resume takes them from the first mark.
+	Query  Signature
+	Origin uint64
+	// isCovered is set if marks exist for all events of member, and hasSignatures if any mark has a Query.
+	isCovered, hasSignatures bool
 	// given holds the argument of Resume.
 	given  []Mark
 	member *dcb.Group
@@ -40,29 +43,35 @@ func ownsSlot(member *dcb.Group, tagPrefix string, slot int) bool {
 
 // Resume fails unless marks tell, for every event of member, whether it was delivered. member is valid or nil.
 func Resume(marks []Mark, member *dcb.Group) (*Resumption, error) {
-	r, isCovered := &Resumption{member: member, given: marks}, false
-	if len(marks) > 0 {
-		r.Query = marks[0].Query
+	r := mergeMarks(marks, member)
+	if len(marks) == 0 {
+		return r, nil
 	}
-	for _, mark := range marks {
-		if mark.Member == nil {
-			r.Start, isCovered = max(r.Start, mark.Position), true
-		} else {
-			r.addMark(mark)
-		}
-	}
-	for _, table := range r.tables {
-		if start, isComplete := table.findStart(member); isComplete {
-			r.Start, isCovered = max(r.Start, start), true
-		}
-	}
-	if !isCovered && len(marks) > 0 {
+	if r.Query, r.Origin = marks[0].Query, marks[0].Origin; !r.isCovered {
 		source := marks[0].Member
 		return nil, dcb.Errorf(dcb.CodeInvalidArgument, "the cursor comes from memberIndex %d of a group with tagPrefix %q and memberCount %d, "+
 			"and does not cover all events of this subscriber; to change a group, pass the cursors of all its members, joined by commas",
 			source.MemberIndex, source.TagPrefix, source.MemberCount)
 	}
 	return r, nil
+}
+
+// mergeMarks is Resume for marks that need not cover member.
+func mergeMarks(marks []Mark, member *dcb.Group) *Resumption {
+	r := &Resumption{member: member, given: marks, hasSignatures: slices.ContainsFunc(marks, func(mark Mark) bool { return mark.Query != "" })}
+	for _, mark := range marks {
+		if mark.Member == nil {
+			r.Start, r.isCovered = max(r.Start, mark.Position), true
+		} else {
+			r.addMark(mark)
+		}
+	}
+	for _, table := range r.tables {
+		if start, isComplete := table.findStart(member); isComplete {
+			r.Start, r.isCovered = max(r.Start, start), true
+		}
+	}
+	return r
 }
 
 func (r *Resumption) addMark(mark Mark) {
@@ -74,7 +83,8 @@ func (r *Resumption) addMark(mark Mark) {
 	table, isRelevant := r.tables[index], false
 	for slot := range table.positions {
 		if ownsSlot(mark.Member, prefix, slot) {
-			isRelevant = isRelevant || mark.Position > table.positions[slot] && ownsSlot(r.member, prefix, slot)
+			// A lower mark may hold for more events than a higher one.
+			isRelevant = isRelevant || (mark.Position > table.positions[slot] || r.hasSignatures) && ownsSlot(r.member, prefix, slot)
 			table.positions[slot], table.isMarked[slot] = max(table.positions[slot], mark.Position), true
 		}
 	}
@@ -97,33 +107,19 @@ func (t *slotTable) findStart(member *dcb.Group) (start uint64, isComplete bool)
 	return start, true
 }
 
-// isDelivered reports whether the marks cover event, which follows Start.
+// isDelivered reports whether the marks cover event, which belongs to the subscriber, whatever their queries.
 func (r *Resumption) isDelivered(event dcb.SequencedEvent) bool {
-	return event.Position <= r.end && slices.ContainsFunc(r.tables, func(table *slotTable) bool {
+	return event.Position <= r.Start || event.Position <= r.end && slices.ContainsFunc(r.tables, func(table *slotTable) bool {
 		return event.Position <= table.positions[table.division.FindMember(event.Tags)]
 	})
 }
 
-// ListEarlierQueries returns, for each signature other than Query, the highest mark that the subscriber relies on.
-func (r *Resumption) ListEarlierQueries() (highest []Mark) {
-	for _, mark := range r.given {
-		if mark.Position = min(mark.Position, max(r.Start, r.end)); mark.Query == "" || mark.Query == r.Query || mark.Position == 0 {
-			continue
-		}
-		if index := slices.IndexFunc(highest, func(other Mark) bool { return other.Query == mark.Query }); index < 0 {
-			highest = append(highest, mark)
-		} else if mark.Position > highest[index].Position {
-			highest[index] = mark
-		}
-	}
-	return highest
-}
-
 // GetMarks returns the subscriber's progress once it has reached position. The first mark is its own.
+// The others keep their signatures, since they also cover events that this subscriber has not checked.
 func (r *Resumption) GetMarks(position uint64) []Mark {
-	marks := []Mark{{Position: position, Member: r.member, Query: r.Query}}
+	marks := []Mark{{Position: position, Member: r.member, Query: r.Query, Origin: r.Origin}}
 	for _, mark := range r.overlapping {
-		if mark.Query = r.Query; mark.Position > position {
+		if mark.Position > position {
 			marks = append(marks, mark)
 		}
 	}

@@ -1,9 +1,9 @@
 package cursor
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
-	"fmt"
 	"slices"
 	"strings"
 
@@ -11,77 +11,91 @@ import (
 )
 
 const (
-	// termHashBytes encode as termLength characters.
-	termHashBytes, termLength = 6, 8
-	// maxSignatureTerms bounds the length of a Signature.
-	maxSignatureTerms = 32
+	// nameHashBytes encode as nameLength characters.
+	nameHashBytes, nameLength = 6, 8
+	// maxSignatureNames bounds the length of a Signature.
+	maxSignatureNames = 128
+	// The flags replace two bits of a hash's first byte.
+	tagFlag, firstNameFlag = 1, 2
 )
 
-// Signature identifies the query for which a mark holds. It is empty if the mark holds for every query.
+// Signature describes the query for which a mark holds. It is empty if the mark holds for every query.
 //
-// A term is the tags of an item with one of its types, or with none. A signature lists the hashes
-// of a query's terms, so that a changed query can tell which of its terms are new.
-// A query with more than maxSignatureTerms has one hash, which matches no term.
+// It has a hash for each type and tag of each item, so it tells which events the query matches.
+// A query with more than maxSignatureNames has one hash, and counts as matching no event.
 type Signature string
 
-func hashText(text string) string {
-	digest := sha256.Sum256([]byte(text))
-	return base64.RawURLEncoding.EncodeToString(digest[:termHashBytes])
+// hashName returns nameHashBytes. Hashes of types and of tags differ.
+func hashName(name string, flags byte) string {
+	digest := sha256.Sum256([]byte(name))
+	digest[0] = digest[0]&^(tagFlag|firstNameFlag) | flags
+	return string(digest[:nameHashBytes])
 }
 
-func hashTags(tags ...string) string {
-	return hashText(fmt.Sprintf("%q", slices.Compact(slices.Sorted(slices.Values(tags)))))
-}
-
-// hashTerm takes "" for every type.
-func hashTerm(tagsHash, eventType string) string { return hashText(tagsHash + eventType) }
-
-func listTermTypes(item dcb.QueryItem) []string {
-	if len(item.Types) == 0 {
-		return []string{""}
+func hashNames(names []string, flags byte) []string {
+	hashes := make([]string, len(names))
+	for index, name := range names {
+		hashes[index] = hashName(name, flags)
 	}
-	return item.Types
+	slices.Sort(hashes)
+	return slices.Compact(hashes)
 }
 
-// SignQuery does not depend on the order of items, types and tags.
+// SignQuery takes a valid query. It does not depend on the order of items, types and tags.
 func SignQuery(query dcb.Query) Signature {
-	var terms []string
-	for _, item := range query.Items {
-		tagsHash := hashTags(item.Tags...)
-		for _, eventType := range listTermTypes(item) {
-			terms = append(terms, hashTerm(tagsHash, eventType))
-		}
+	items := make([][]byte, len(query.Items))
+	for index, item := range query.Items {
+		items[index] = []byte(strings.Join(append(hashNames(item.Types, 0), hashNames(item.Tags, tagFlag)...), ""))
+		items[index][0] |= firstNameFlag
 	}
-	slices.Sort(terms)
-	if terms = slices.Compact(terms); len(terms) > maxSignatureTerms {
-		return Signature(hashText("query:" + strings.Join(terms, "")))
+	slices.SortFunc(items, bytes.Compare)
+	encoded := slices.Concat(slices.CompactFunc(items, bytes.Equal)...)
+	if len(encoded) > maxSignatureNames*nameHashBytes {
+		encoded = []byte(hashName(string(encoded), 0)) // Without firstNameFlag, it belongs to no item.
 	}
-	return Signature(strings.Join(terms, ""))
+	return Signature(base64.RawURLEncoding.EncodeToString(encoded))
 }
 
 func (s Signature) isValid() bool {
-	_, err := base64.RawURLEncoding.DecodeString(string(s))
-	return err == nil && len(s)%termLength == 0 && len(s) <= maxSignatureTerms*termLength
+	decoded, err := base64.RawURLEncoding.DecodeString(string(s))
+	return err == nil && len(decoded)%nameHashBytes == 0 && len(s) <= maxSignatureNames*nameLength
 }
 
-// FindNewTerms returns a query for every event of query that the query with signature s may have omitted.
-// s must be neither empty nor the signature of query.
-func (s Signature) FindNewTerms(query dcb.Query) (added dcb.Query, exists bool) {
-	isSigned := map[string]bool{}
-	for term := range slices.Chunk([]byte(s), termLength) {
-		isSigned[string(term)] = true
+// signedQuery has the items of a Signature, with hashes for names.
+type signedQuery []dcb.QueryItem
+
+// decodeQuery requires that s is valid and not empty.
+func (s Signature) decodeQuery() (items signedQuery) {
+	decoded, _ := base64.RawURLEncoding.DecodeString(string(s))
+	for hash := range slices.Chunk(decoded, nameHashBytes) {
+		if hash[0]&firstNameFlag != 0 {
+			items = append(items, dcb.QueryItem{})
+		} else if len(items) == 0 {
+			return nil
+		}
+		hash[0] &^= firstNameFlag
+		if item := &items[len(items)-1]; hash[0]&tagFlag != 0 {
+			item.Tags = append(item.Tags, string(hash))
+		} else {
+			item.Types = append(item.Types, string(hash))
+		}
 	}
+	return items
+}
+
+// matchesEvent takes the result of hashNames for the event's tags.
+func (q signedQuery) matchesEvent(eventType string, tagHashes []string) bool {
+	hashed := dcb.Event{Type: hashName(eventType, 0), Tags: tagHashes}
+	return slices.ContainsFunc(q, func(item dcb.QueryItem) bool { return item.Matches(&hashed) })
+}
+
+// subtractFrom returns a query for every event of query that q may not match. exists is false if there can be none.
+func (q signedQuery) subtractFrom(query dcb.Query) (added dcb.Query, exists bool) {
 	for _, item := range query.Items {
-		// A term with all, one or none of the item's tags covers the item.
-		coveringTags := []string{hashTags(item.Tags...), hashTags()}
-		for _, tag := range item.Tags {
-			coveringTags = append(coveringTags, hashTags(tag))
-		}
-		isCovered := func(eventType string) bool {
-			return slices.ContainsFunc(coveringTags, func(tagsHash string) bool { return isSigned[hashTerm(tagsHash, eventType)] })
-		}
-		newTypes := slices.DeleteFunc(slices.Clone(item.Types), isCovered)
-		if !isCovered("") && (len(item.Types) == 0 || len(newTypes) > 0) {
+		tagHashes := hashNames(item.Tags, tagFlag)
+		isCovered := func(eventType string) bool { return q.matchesEvent(eventType, tagHashes) }
+		// No item names the empty type, so it stands for every type.
+		if newTypes := slices.DeleteFunc(slices.Clone(item.Types), isCovered); len(newTypes) > 0 || len(item.Types) == 0 && !isCovered("") {
 			added.Items = append(added.Items, dcb.QueryItem{Types: newTypes, Tags: item.Tags})
 		}
 	}

@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/runtime/cursor"
@@ -9,20 +11,24 @@ import (
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 )
 
-// checkChangedQuery refuses a cursor that was written for another query, if it has passed an event that only that of request may match.
-func (s *Server) checkChangedQuery(ctx context.Context, account *readbudget.Account, request *dcb.SubscribeRequest, start *cursor.Resumption) error {
-	for _, earlier := range start.ListEarlierQueries() {
-		added, exists := earlier.Query.FindNewTerms(request.Query)
-		if !exists {
-			continue
-		}
-		read := dcb.ReadRequest{Query: added, Group: request.Group, Before: earlier.Position + 1, Limit: 1}
+// queryCheckHeartbeatInterval is that of an idle subscription.
+const queryCheckHeartbeatInterval = 2 * time.Second
+
+// checkChangedQuery refuses a cursor that was written for another query, if it has passed an event that only the current one matches.
+// A long check calls sendHeartbeat, since a client would otherwise reconnect and start it again.
+func (s *Server) checkChangedQuery(ctx context.Context, account *readbudget.Account, change *cursor.QueryChange, sendHeartbeat func() error) error {
+	heartbeatTime := time.Now()
+	for _, read := range change.Reads {
 		err := account.DeliverPages(read, paging.Source{ReadPage: s.newPageReader(ctx, account)}, func(page dcb.ReadPage) error {
-			if len(page.Events) == 0 {
+			if index := slices.IndexFunc(page.Events, change.IsSkipped); index >= 0 {
+				return dcb.Errorf(dcb.CodeInvalidArgument, "the cursor comes from another query, and may have skipped the event at position %d, which this query matches; "+
+					"start from 0, or remove each ~SIGNATURE, up to the next dot or comma, from the cursor to apply this query to later events only", page.Events[index].Position)
+			}
+			if time.Since(heartbeatTime) < queryCheckHeartbeatInterval {
 				return nil
 			}
-			return dcb.Errorf(dcb.CodeInvalidArgument, "the cursor comes from another query, and may have skipped the event at position %d, which this query matches; "+
-				"start from 0, or remove %q from the cursor to apply this query to later events only", page.Events[0].Position, cursor.SignatureSeparator+string(earlier.Query))
+			heartbeatTime = time.Now()
+			return sendHeartbeat()
 		})
 		if err != nil {
 			return err

@@ -20,15 +20,24 @@ import (
 // cluster from which they have their positions. A Server keeps its cluster ID until
 // it closes, so one check at the start of a call covers a stream too.
 
-// namesHistoryKey marks the context of a request that names the history of its positions.
+// namesHistoryKey marks the context of a request that names the history of its positions. Its value is the request's cluster ID.
 type namesHistoryKey struct{}
 
 func namesHistory(ctx context.Context) bool { return ctx.Value(namesHistoryKey{}) != nil }
 
+// getReportedClusterID returns the node's cluster ID as the request of ctx has written it. That may
+// be with the signature of a cursor, and the clients of the fourth release compare the whole text.
+func (s *Server) getReportedClusterID(ctx context.Context) string {
+	if named, exists := ctx.Value(namesHistoryKey{}).(string); exists {
+		return named
+	}
+	return s.config.GetClusterID()
+}
+
 // checkClusterIDs checks the values of a request's dcb.ClusterIDHeader, and returns the context for namesHistory.
 func (s *Server) checkClusterIDs(ctx context.Context, expectedIDs []string) (context.Context, error) {
 	for _, expectedID := range expectedIDs {
-		if err := dcb.CheckClusterID(expectedID, s.config.GetClusterID()); err != nil {
+		if err := dcb.CheckClusterID(cursor.RemoveSignature(expectedID), s.config.GetClusterID()); err != nil {
 			return ctx, err
 		}
 	}
@@ -40,12 +49,13 @@ func markHistory(ctx context.Context, clusterID string) context.Context {
 	if clusterID == "" {
 		return ctx
 	}
-	return context.WithValue(ctx, namesHistoryKey{}, true)
+	return context.WithValue(ctx, namesHistoryKey{}, clusterID)
 }
 
 // exchangeClusterID is checkClusterIDs for HTTP. It describes the node's history in the response.
 func (s *Server) exchangeClusterID(ctx context.Context, writer http.ResponseWriter, request *http.Request) (context.Context, error) {
-	if clusterID := s.config.GetClusterID(); clusterID != "" {
+	marked, err := s.checkClusterIDs(ctx, request.Header.Values(dcb.ClusterIDHeader))
+	if clusterID := s.getReportedClusterID(marked); clusterID != "" {
 		writer.Header().Set(dcb.ClusterIDHeader, clusterID)
 	}
 	if shared, isFinal := s.config.GetSharedPosition(); shared != protocol.NoFork {
@@ -55,7 +65,6 @@ func (s *Server) exchangeClusterID(ctx context.Context, writer http.ResponseWrit
 		}
 		writer.Header().Set(name, strconv.FormatUint(shared, 10))
 	}
-	marked, err := s.checkClusterIDs(ctx, request.Header.Values(dcb.ClusterIDHeader))
 	if request.Header.Get(dcb.BarePositionsHeader) != "" {
 		return ctx, err
 	}
@@ -96,10 +105,10 @@ func (s *Server) admitUnaryPositions(ctx context.Context, right Right, request i
 }
 
 // updateHistory returns info, or a copy if the node has since learned its cluster ID or another fork.
-func (s *Server) updateHistory(info *tagstorev1.GatewayInfo) *tagstorev1.GatewayInfo {
+func (s *Server) updateHistory(ctx context.Context, info *tagstorev1.GatewayInfo) *tagstorev1.GatewayInfo {
 	clusterID := info.ClusterId
-	if clusterID == "" {
-		clusterID = s.config.GetClusterID()
+	if clusterID == "" || namesHistory(ctx) {
+		clusterID = s.getReportedClusterID(ctx)
 	}
 	shared, isForked := s.getFork()
 	if clusterID == info.ClusterId && isForked == (info.SharedPosition != nil) && (!isForked || shared == info.GetSharedPosition()) {

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/wildgate/tagstore/dcb"
+	"github.com/wildgate/tagstore/internal/runtime/cursor"
 	"github.com/wildgate/tagstore/internal/server/readbudget"
 	tagstorev1 "github.com/wildgate/tagstore/proto/tagstore/v1"
 )
@@ -60,7 +61,7 @@ func (e *eventStoreService) Read(message *tagstorev1.ReadRequest, stream tagstor
 func (e *eventStoreService) ReadPage(message *tagstorev1.ReadPageRequest, stream tagstorev1.EventStore_ReadPageServer) error {
 	e.server.reportBusy(stream)
 	offerCompression(stream)
-	if expected, actual := message.ClusterId, e.server.config.GetClusterID(); expected != "" && expected != actual {
+	if expected, actual := cursor.RemoveSignature(message.ClusterId), e.server.config.GetClusterID(); expected != "" && expected != actual {
 		return tagstorev1.ToGRPCError(dcb.Errorf(dcb.CodeUnavailable, "clusterId is %.40q, but this node belongs to cluster %q", expected, actual))
 	}
 	ctx := markHistory(stream.Context(), message.ClusterId)

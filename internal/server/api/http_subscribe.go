@@ -50,9 +50,10 @@ type eventStream struct {
 	writer       http.ResponseWriter
 	start        *cursor.Resumption
 	getClusterID func() string
-	// idSuffix follows the position in the id of each event of the current update.
-	idSuffix string
-	isOpen   bool
+	// The id of each event of the current update is ownMark at its position, followed by idSuffix.
+	ownMark             cursor.Mark
+	clusterID, idSuffix string
+	isOpen              bool
 }
 
 func (s *eventStream) openStream() {
@@ -72,7 +73,8 @@ func disableProxyBuffering(header http.Header) {
 }
 
 func (s *eventStream) appendEvent(buffer []byte, event *dcb.SequencedEvent) []byte {
-	buffer = append(strconv.AppendUint(append(buffer, "id: "...), event.Position, 10), s.idSuffix...)
+	s.ownMark.Position = event.Position
+	buffer = append(cursor.AppendMark(append(buffer, "id: "...), s.ownMark, s.clusterID), s.idSuffix...)
 	return append(jsonapi.AppendEvent(append(buffer, "\ndata: "...), event), "\n\n"...)
 }
 
@@ -80,8 +82,11 @@ func (s *eventStream) writeUpdate(update dcb.Update) error {
 	s.openStream()
 	if len(update.Events) > 0 {
 		// The further marks of the first event's cursor remain true for the later events.
-		s.idSuffix = strings.TrimLeft(s.start.FormatCursor(update.Events[0].Position, s.getClusterID()), "0123456789")
-		for events := range slices.Chunk(update.Events, maxEncodedIDBytes/len(s.idSuffix)) {
+		first := cursor.Cursor{ClusterID: s.getClusterID(), Marks: s.start.GetMarks(update.Events[0].Position)}
+		id := first.String()
+		s.ownMark, s.clusterID = first.Marks[0], first.ClusterID
+		s.idSuffix = id[len(cursor.AppendMark(nil, s.ownMark, s.clusterID)):]
+		for events := range slices.Chunk(update.Events, max(1, maxEncodedIDBytes/len(id))) {
 			if err := writeEvents(s.writer, events, false, s.appendEvent, ""); err != nil {
 				return err
 			}

@@ -68,7 +68,7 @@ func (p *pipeline) takeFinished(buffer []*pipelineCall) (calls []*pipelineCall, 
 
 func (p *pipeline) sendResponses(ctx context.Context) error {
 	cachedInfo := p.server.info.getFresh()
-	sentInfo := p.server.updateHistory(cachedInfo)
+	sentInfo := p.server.updateHistory(p.ctx, cachedInfo)
 	client, redirect := p.server.clients.AddClient(getMobility(ctx))
 	defer client.Close()
 	err := p.stream.Send(&tagstorev1.PipelineResponse{Gateway: sentInfo, MoveTo: redirect, AppendWindow: p.getAppendWindow(), FallbackGateway: client.GetFallback()})
@@ -79,7 +79,7 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 			var notices []*tagstorev1.YieldNotice
 			calls, notices = p.takeFinished(calls)
 			// A client needs the history of a position before the position.
-			if info := p.server.updateHistory(sentInfo); info != sentInfo {
+			if info := p.server.updateHistory(p.ctx, sentInfo); info != sentInfo {
 				sentInfo, err = info, p.sendResponse(&tagstorev1.PipelineResponse{Gateway: info})
 			}
 			if err = cmp.Or(err, p.sendResults(calls)); err == nil && len(notices) > 0 {
@@ -92,7 +92,7 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 		case <-heartbeats:
 			heartbeat := &tagstorev1.PipelineResponse{FallbackGateway: client.GetFallback(), AppendWindow: p.getAppendWindow()}
 			if info := p.server.info.latest.Load(); info != cachedInfo {
-				cachedInfo, sentInfo = info, p.server.updateHistory(info)
+				cachedInfo, sentInfo = info, p.server.updateHistory(p.ctx, info)
 				heartbeat.Gateway = sentInfo
 			}
 			p.server.info.startRefresh()

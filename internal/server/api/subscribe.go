@@ -58,13 +58,17 @@ func (s *Server) subscribeToEvents(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.lifetime, cancel)()
+	unchanged := dcb.Update{Position: start.Start, Cursor: request.Cursor}
 	if request.After, request.Cursor = start.Start, ""; start.IsBare {
 		ctx = backend.WithBarePosition(ctx, start.Start)
 	}
-	start.Query = cursor.SignQuery(request.Query)
-	err := s.checkChangedQuery(ctx, account, &request, start)
+	err := s.checkChangedQuery(ctx, account, start.ApplyQuery(request.Query), func() error { return deliver(unchanged) })
 	if err == nil {
+		needsOrigin := request.FromNow
 		err = s.hub.Subscribe(ctx, account, request, func(update dcb.Update) error {
+			if needsOrigin {
+				start.Origin, needsOrigin = update.Position, false
+			}
 			return deliver(start.CompleteUpdate(update, s.config.GetClusterID()))
 		})
 	}

@@ -1,0 +1,18 @@
+# A cluster ID taken from a cursor was refused
+
+**Found by** an independent tester (a model), in the review of query signatures.
+
+**Symptom.** The fourth release documents a cursor as `POSITION@CLUSTER_ID`. A program that sent the text after `@` as its cluster ID got `cluster_changed`.
+
+**Cause.** That text now ends in the signature.
+
+**Fix.** Gateways and the Go client ignore a signature after a cluster ID. A gateway reports the ID as the request has written it, since the released clients compare the whole text.
+The signature also repeats the position. Behind another position it is void, so a cursor that a program builds from the taken ID is still accepted with any query.
+
+No other place for the signature avoids this: before `@` it breaks the position, and the released Go client's parser.
+
+**Test.** `TestClusterIDMayBeTakenFromACursor`.
+
+**Cost.** A program that compares the text after `@` with another ID must cut it at `~`, and a stored cursor needs a wider column.
+The fourth release's Go client takes the marks of a resized group for those of different clusters. It then stays on one stream until it has passed them, and that release's `subscribe` command fails.
+In its fast mode that client voids the signature, so its cursor is not checked, as before.
