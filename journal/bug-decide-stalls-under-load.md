@@ -7,7 +7,6 @@ None of these loses data or gives a wrong answer. Each has a test that is expect
 |---|---|---|---|
 | A command is overtaken behind frequent cuts | In the simulator, with 150 callers, two versions, bursts of 4,000 and one command in 12 over a limit, the longest wait was 12 to 18 s, with or without `TrustsPeers` | A route commits about 12 commands per cut and round trip, so a traced command spent 13 s in the backlog. It then needed a lock, rejoined its chain last 26 times, and was overtaken for 5 s | `TestNoCommandIsOvertakenBehindFrequentCutsInABurst` |
 | A sale with baskets does not recover from a deploy within 10 s | 1 of 48 seeds of `DeployWithBaskets`; 8 of 8 with 10,000 earlier events | Probably: after a cut, a state without an exact copy is folded from the log, which blocks its process until its other locks are revoked, and that cuts again | `TestSaleWithBasketsAndAHistoryRecoversFromADeploy` |
-| Plain read-then-append loops starve beside `Decide` | 8 loops made 3 to 9 commits/s together, and one waited over 4.5 s, in 8 of 8 seeds. `bench contention mixed-writers` at 8,000/s on an overloaded machine gave them a p99 of 1.9 s, and 5.1 s with `TrustsPeers`, against 0.15 s for the other writers | Not traced | `TestNoPlainWriterStarvesBesideASale` |
 | With `TrustsPeers`, one command that blocks fails others | It blocked for 8 s, ran 4 times on 3 workers, and 30% of the other commands failed. By default it stays in its process, and 0.4% to 0.9% failed | The origin cannot tell which of its commands in flight blocked two owners, and fails them all | `TestTwoLostOwnersFailAtMostOneCommand` |
 | Status forgets a stalled process that reaches no gateway | It disappears after 3 s | A gateway cannot tell it from one that has crashed | `TestStalledMemberThatReachesNoGatewayStaysListed` |
 

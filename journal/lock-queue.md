@@ -161,4 +161,3 @@ At load averages of 74 to 152, d0c2e4e reached 0.39 to 0.70 and 6f562e1 0.69 to 
 ## Open
 
 - Decisions with several contended locks multiplied their waits. [lock-sets.md](lock-sets.md) replaced the order of names.
-- Plain writers race within their shared hold. One of eight loops went 5 s without a commit.

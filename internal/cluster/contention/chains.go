@@ -102,6 +102,9 @@ func (t *Table) sendCommittedGrants() {
 	committedHead, _ := t.host.GetHeads()
 	t.ungranted = slices.DeleteFunc(t.ungranted, func(l *lock) bool {
 		c := l.holder
+		if c != nil && c.kind == ClaimRetry {
+			return c.deadline != 0 || t.sendRetryGrant(l, committedHead)
+		}
 		return c == nil || c.kind != ClaimChain || c.chain.isGranted || t.sendGrantIfCommitted(l, committedHead)
 	})
 }

@@ -34,6 +34,10 @@ type lock struct {
 
 	// An uncontended use needs none of the remaining fields.
 	enqueuedAt time.Duration
+	// hasServedChain is set if a chain has held the lock since the last retry claim.
+	hasServedChain bool
+	// retryDuration sums the exclusive retry holds since their claim was last at the end of the queue.
+	retryDuration time.Duration
 	// retriesBlockedUntil follows a retry claim that timed out.
 	retriesBlockedUntil time.Duration
 	// A chain of demotedToken failed to release the lock, demotionDuration before demotedUntil.
@@ -92,6 +96,12 @@ type claim struct {
 	admitted protocol.AttemptID
 	// firstCommit is the position of the first append that used a ClaimRetry, or 0.
 	firstCommit uint64
+	// awaitsCommit is set if a member of a ClaimRetry has one attempt per grant, whose read must return all earlier events.
+	awaitsCommit bool
+	// grantPosition must have committed before a ClaimRetry is granted. deadline is 0 until then.
+	grantPosition uint64
+	// isExclusive is set for a ClaimRetry that holds the lock for one member. isShared prevents that.
+	isExclusive, isShared bool
 	// isInSet is that of protocol.LockOperation.
 	isInSet bool
 	// hasWaited is set if another writer delayed the claim.
@@ -185,6 +195,10 @@ func (l *lock) needsTimeout() bool {
 
 func (t *Table) startHold(l *lock, c *claim) {
 	l.holder, l.round = c, c.round
+	if c.kind == ClaimRetry && c.hasWaited && l.hasServedChain && !c.isShared {
+		t.splitRetryClaim(l, c)
+	}
+	l.hasServedChain = c.kind == ClaimChain || c.kind == ClaimAppends && l.hasServedChain
 	now, statistics := t.host.Now(), &t.statistics.Queues[c.kind]
 	for _, m := range c.members {
 		statistics.GrantCount++
@@ -196,7 +210,7 @@ func (t *Table) startHold(l *lock, c *claim) {
 	case ClaimAppends:
 		t.startAppendsHold(l, c)
 	default:
-		t.startRetryHold(c)
+		t.startRetryHold(l, c)
 	}
 }
 
@@ -229,7 +243,7 @@ func (t *Table) expireHolders(now time.Duration) {
 				t.host.Probe(timeoutProbes[c.kind])
 			}
 			if c.kind == ClaimRetry && c.firstCommit == 0 {
-				l.retriesBlockedUntil = now + retryBlockDuration
+				l.recordRetryTimeout(c, now)
 			}
 			if c.kind == ClaimChain {
 				l.demoteToken(c.owner.writer.Token, now)

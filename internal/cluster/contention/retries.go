@@ -43,7 +43,7 @@ func (t *Table) acquireForRetry(lease protocol.LeaseID, operation *protocol.Lock
 		t.host.Notify(lease, notice)
 		return
 	}
-	if c := l.holder; c != nil && c.kind == ClaimRetry {
+	if c := l.holder; c != nil && c.kind == ClaimRetry && (!c.isExclusive || c.admitsLease(lease) && c.deadline != 0 && !operation.AwaitsVerdict) {
 		notice.IsContended = c.hasWaited
 		t.host.Notify(lease, notice)
 		return
@@ -55,16 +55,59 @@ func (t *Table) acquireForRetry(lease protocol.LeaseID, operation *protocol.Lock
 	} else if !slices.Equal(c.types, operation.Item.Types) {
 		c.types = nil
 	}
+	c.awaitsCommit = c.awaitsCommit || operation.AwaitsVerdict
 	t.addMember(c, lease, operation.ID)
 	t.advanceLock(l)
 }
 
-func (t *Table) startRetryHold(c *claim) {
+// splitRetryClaim leaves the holder c of l to its oldest member, and queues the others again. Beside chains, a shared
+// hold is too short and too rare for all of its members, and the fastest one would win each race.
+func (t *Table) splitRetryClaim(l *lock, c *claim) {
+	for len(c.members) > 1 && t.host.Now()-c.members[0].queuedAt >= protocol.LockWaitTimeout {
+		c.members = c.members[1:]
+	}
+	if c.awaitsCommit {
+		c.grantPosition = l.touchedAt
+	}
+	if c.isExclusive = true; len(c.members) > 1 {
+		rest := t.enqueueClaim(l, ClaimRetry, c.owner, false)
+		rest.types, rest.awaitsCommit, rest.members, c.members = c.types, c.awaitsCommit, c.members[1:], c.members[:1]
+		t.statistics.Queues[ClaimRetry].WaiterCount += len(rest.members)
+	}
+}
+
+// admitsLease reports whether the retry claim c is for the writers of lease.
+func (c *claim) admitsLease(lease protocol.LeaseID) bool {
+	return !c.isExclusive || c.members[0].lease == lease
+}
+
+// recordRetryTimeout follows a hold of c without a commit. If only its one member has failed, all others share the next hold.
+func (l *lock) recordRetryTimeout(c *claim, now time.Duration) {
+	if rest := l.findQueuedClaim(ClaimRetry); rest != nil && c.isExclusive {
+		rest.isShared = true
+	} else {
+		l.retriesBlockedUntil = now + retryBlockDuration
+	}
+}
+
+func (t *Table) startRetryHold(l *lock, c *claim) {
 	t.retryHoldCount++
+	if committedHead, _ := t.host.GetHeads(); !t.sendRetryGrant(l, committedHead) {
+		t.ungranted = append(t.ungranted, l)
+	}
+}
+
+// sendRetryGrant reports whether it sent the grant.
+func (t *Table) sendRetryGrant(l *lock, committedHead uint64) bool {
+	c := l.holder
+	if committedHead < c.grantPosition {
+		return false
+	}
 	c.deadline = t.host.Now() + retryHoldTimeout
 	for _, m := range c.members {
 		t.host.Notify(m.lease, protocol.LockNotice{Kind: protocol.NoticeRetryGranted, ID: m.id, IsContended: c.hasWaited})
 	}
+	return true
 }
 
 // admitsRetry reports whether request is a plain append with a condition that l protects. It
@@ -76,7 +119,7 @@ func (l *lock) admitsRetry(lease protocol.LeaseID, request *protocol.CommitReque
 			l.holder.admitted = attempt
 		}
 	}
-	return l.holder.admitted == attempt
+	return l.holder.admitted == attempt && l.holder.deadline != 0 && l.holder.admitsLease(lease)
 }
 
 // endRetryHolds updates the retry claims that request, which committed at position, has used.
@@ -95,15 +138,33 @@ func (t *Table) endRetryHolds(request *protocol.CommitRequest, position uint64) 
 }
 
 // recordRetryCommit ends the hold, except that writers which had to queue get the same time again
-// for a second commit. They have caught up by then, so it costs far less than the first.
+// for a second commit, unless others wait for theirs. They have caught up by then, so it costs far less than the first.
 func (t *Table) recordRetryCommit(l *lock, position uint64) {
 	t.host.Probe("lock_retry_committed")
 	switch c, now := l.holder, t.host.Now(); {
+	case c.deadline == 0:
+		// The append has ignored the lock, whose member has no grant yet.
 	case c.firstCommit == position:
-	case c.hasWaited && c.firstCommit == 0:
+	case c.hasWaited && c.firstCommit == 0 && l.findQueuedClaim(ClaimRetry) == nil:
 		startedAt := c.deadline - retryHoldTimeout
 		c.firstCommit, c.deadline = position, min(c.deadline, now+(now-startedAt))
 	default:
+		if c.isExclusive && c.firstCommit == 0 {
+			l.promoteRetryClaim(now - (c.deadline - retryHoldTimeout))
+		}
 		t.endHold(l)
 	}
+}
+
+// promoteRetryClaim follows an exclusive hold of holdDuration. Until such holds have taken retryHoldTimeout, the next follows after one chain.
+// It never follows at once: the last writer's next attempt would race with it, and may have the same lease.
+func (l *lock) promoteRetryClaim(holdDuration time.Duration) {
+	chainIndex := slices.IndexFunc(l.queue, func(c *claim) bool { return c.kind == ClaimChain })
+	index := slices.IndexFunc(l.queue, func(c *claim) bool { return c.kind == ClaimRetry })
+	if l.retryDuration += holdDuration; l.retryDuration >= retryHoldTimeout || chainIndex < 0 || index < chainIndex {
+		l.retryDuration = 0
+		return
+	}
+	rest := l.queue[index]
+	rest.round, l.queue = l.queue[chainIndex].round, slices.Insert(slices.Delete(l.queue, index, index+1), chainIndex+1, rest)
 }

@@ -6,7 +6,7 @@
 //   - A chain acquires it explicitly, and keeps it until somebody else waits (chains.go).
 //   - Appends that met a held lock wait as one group, and are resubmitted together (appends.go).
 //   - Plain writers whose condition failed share one claim, during which they
-//     read and retry undisturbed (retries.go).
+//     read and retry undisturbed. Beside chains, each hold serves the oldest of them (retries.go).
 //
 // A chain releases a lock without waiting for its appends. The lock then drains:
 // other writers wait until the chain's last attempt is decided, except a chain
@@ -145,7 +145,9 @@ func (t *Table) applyOperation(lease protocol.LeaseID, operation *protocol.LockO
 	case protocol.LockReclaim:
 		t.reclaimLock(lease, operation)
 	case protocol.LockAbandon:
-		t.EndDrain(protocol.AttemptID{Lease: lease, Sequence: operation.Sequence})
+		attempt := protocol.AttemptID{Lease: lease, Sequence: operation.Sequence}
+		t.leaveGroups(attempt)
+		t.EndDrain(attempt)
 	}
 }
 

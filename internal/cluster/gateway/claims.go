@@ -236,7 +236,7 @@ func (g *Gateway) sendRelease(c *lockClaim) {
 
 // leaveLocks tells the leader what the locks that wait for the finished append a need to know.
 func (g *Gateway) leaveLocks(a *appendOperation) {
-	if a.commit.EndsHold && a.lastPosition == 0 {
+	if (a.commit.EndsHold || a.commit.WaitCount > 0) && a.lastPosition == 0 {
 		g.queueLockOperation(protocol.LockOperation{Kind: protocol.LockAbandon, Sequence: g.session.getSequence(a.serial)})
 	}
 	g.sendReleases(a)

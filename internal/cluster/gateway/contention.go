@@ -34,10 +34,12 @@ type contendedItem struct {
 	deferred  []*appendOperation
 	// appendCount counts the unfinished appends admitted by the item.
 	appendCount int64
-	// retryClaim is the unanswered request for the item's lock, and isLocked is set if the previous one had to wait.
-	retryClaim  *retryClaim
+	// retryClaims are the unanswered requests for the item's lock, oldest first. isLocked is set if the previous one had to wait.
+	retryClaims []*retryClaim
 	isLocked    bool
 	nextClaimAt time.Duration
+	// hasSeveralWriters is set once the item has had two retryClaims. A conflict can then not be attributed to the writer of an earlier one.
+	hasSeveralWriters bool
 }
 
 // getContentionKey identifies a guard's item and kind.
@@ -177,6 +179,6 @@ func (g *Gateway) recordRefusal(a *appendOperation, guardIndex int, position uin
 
 func (g *Gateway) expireContendedItems() {
 	maps.DeleteFunc(g.contended, func(_ protocol.Fingerprint, item *contendedItem) bool {
-		return g.now-item.refusedAt >= contentionTimeout
+		return g.now-item.refusedAt >= contentionTimeout && len(item.retryClaims) == 0
 	})
 }

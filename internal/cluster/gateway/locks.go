@@ -14,7 +14,7 @@ import (
 
 // lockWaitTimeout bounds how long a lock delays an append, and the life of a retry claim.
 // It exceeds dcb.LockYieldTimeout, so it expires only in a long queue or after a lost message.
-const lockWaitTimeout = time.Second
+const lockWaitTimeout = protocol.LockWaitTimeout
 
 // shortLockInterval is about the time between two frames from a follower to the leader.
 const shortLockInterval = 4 * time.Millisecond
@@ -43,9 +43,9 @@ type lockLink struct {
 	// handoffQueue holds the same handoffs, oldest first.
 	handoffQueue []*handoff
 
-	retryClaims       map[uint64]*retryClaim
-	delayedReplyCount int
-	repliesDueAt      time.Duration
+	retryClaims map[uint64]*retryClaim
+	// delayedReplies has the claims whose replies may still be waiting, oldest first.
+	delayedReplies []delayedReply
 }
 
 func newLockLink(firstID uint64) lockLink {
@@ -161,7 +161,9 @@ func (g *Gateway) sweepLocks() {
 	g.sweepHandoffs()
 	for _, c := range listByID(g.locks.retryClaims) {
 		if g.now-c.requestedAt >= lockWaitTimeout {
-			g.finishRetryClaim(c, false)
+			g.finishRetryClaim(c, len(c.item.retryClaims) > 1)
+		} else if c.isUrgent(g.now) {
+			c.sendReply()
 		}
 	}
 }

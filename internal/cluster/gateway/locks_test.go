@@ -286,3 +286,30 @@ func TestLockSetIsSentOnlyWhenItIsComplete(t *testing.T) {
 	h.submitLockCall(backend.LockCall{})
 	require.Empty(t, h.gateway.locks.openSets, "the end of a stream ends its incomplete set")
 }
+
+func TestConflictRepliesWaitForTheirOwnGrantsOrHalfOfTheirTimeouts(t *testing.T) {
+	h := newContendedHarness(t)
+	submitStaleAppend := func(timeout time.Duration) (result *outcome[dcb.AppendResult], grant protocol.LockNotice) {
+		result = &outcome[dcb.AppendResult]{}
+		h.backend.SubmitAppends([]backend.AppendCall{{
+			Request: newConditionalRequest("hot", 900), Done: result.recordResult, Caller: backend.Caller{MayRead: true}, Timeout: timeout,
+		}})
+		h.gateway.Flush()
+		h.gateway.Flush()
+		return result, protocol.LockNotice{Kind: protocol.NoticeRetryGranted, ID: h.takeLockOperation(protocol.LockAcquireForRetry).ID, IsContended: true}
+	}
+	_, grant := submitStaleAppend(0)
+	h.deliverNotices(firstGeneration, grant)
+	first, grant := submitStaleAppend(0)
+	second, _ := submitStaleAppend(0)
+	urgent, _ := submitStaleAppend(lockWaitTimeout)
+	h.advanceTime(maxReplyDelay)
+	require.False(t, first.done || second.done || urgent.done)
+	h.deliverNotices(firstGeneration, grant)
+	require.True(t, first.done)
+	h.advanceTime(lockWaitTimeout/2 - maxReplyDelay)
+	require.Equal(t, dcb.CodeConflict, dcb.GetCode(urgent.err))
+	require.False(t, second.done)
+	h.advanceTime(lockWaitTimeout)
+	require.Equal(t, dcb.CodeConflict, dcb.GetCode(second.err))
+}

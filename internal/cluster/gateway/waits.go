@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -10,8 +11,8 @@ import (
 // This file holds back the appends and conflict replies that wait for a lock.
 
 const (
-	// maxDelayedReplyCount bounds the conflict replies that wait. Further ones are sent at once.
-	maxDelayedReplyCount = 1 << 14
+	// These counts bound the conflict replies that wait, in a lane and for one item. Further ones are sent at once.
+	maxRetryClaimCount, maxItemRetryClaimCount = 1 << 14, 64
 	// retryClaimInterval separates the claims for an item whose latest claim did not have to wait.
 	retryClaimInterval = 25 * time.Millisecond
 	// maxReplyDelay lets a waiting writer keep up with the item's events. If it read them all
@@ -22,6 +23,10 @@ const (
 // handleWaitVerdict keeps the prepared record of a until the leader asks for it again.
 func (g *Gateway) handleWaitVerdict(a *appendOperation, generation uint64) {
 	a.commit.WaitCount++
+	if item := a.admittedBy; item != nil && item.candidate == a {
+		// The lock may pass to a plain writer first, whose append must not wait for a.
+		g.startDeferredAppends(item)
+	}
 	// The notice does not wait for the log, so it can overtake the verdict.
 	a.isWaiting, a.mayResubmit = !a.mayResubmit && generation == g.locks.generation, false
 	g.resubmitAppend(a)
@@ -48,62 +53,76 @@ func (g *Gateway) ignoreLocks(a *appendOperation) {
 	g.endWait(a)
 }
 
-// retryClaim requests the lock of an item for all plain writers of this lane that conflicted on it.
+// retryClaim requests the lock of an item for a plain writer that has conflicted on it.
 type retryClaim struct {
 	id          uint64
 	item        *contendedItem
 	requestedAt time.Duration
-	replies     []delayedReply
-}
-
-type delayedReply struct {
-	done     func(dcb.AppendResult, error)
+	// conflict is the reply for done. It is nil unless the writer waits for it.
 	conflict *dcb.Error
+	done     func(dcb.AppendResult, error)
+	// replyBy leaves the reply half of the time until its call's deadline.
+	replyBy time.Duration
 }
 
-// claimForRetry queues the writer of a, which conflicted on the guard at guardIndex, for the item's lock.
-// If that takes a while, the reply is delayed, since a retry before the grant is in vain.
+// isUrgent reports whether the next sweep would be too late for the reply.
+func (c *retryClaim) isUrgent(now time.Duration) bool { return now+sweepInterval >= c.replyBy }
+
+// delayedReply is outdated once claim has another conflict.
+type delayedReply struct {
+	claim    *retryClaim
+	conflict *dcb.Error
+	dueAt    time.Duration
+}
+
+// claimForRetry queues the writer of a, which conflicted on the guard at guardIndex, for the item's lock. While other
+// writers use that, the reply waits for the grant. Nothing else identifies a writer across attempts, so this is what orders them.
 func (g *Gateway) claimForRetry(a *appendOperation, guardIndex int, item *contendedItem, conflict *dcb.Error) {
 	l := &g.locks
-	if item.retryClaim == nil {
-		if g.now < item.nextClaimAt || g.session.lease == 0 {
+	index := slices.IndexFunc(item.retryClaims, func(c *retryClaim) bool { return c.conflict == nil })
+	if index < 0 {
+		if index = len(item.retryClaims); g.now < item.nextClaimAt || g.session.lease == 0 || index >= maxItemRetryClaimCount || len(l.retryClaims) >= maxRetryClaimCount {
 			return
 		}
 		c := &retryClaim{id: l.takeID(), item: item, requestedAt: g.now}
-		item.retryClaim, l.retryClaims[c.id] = c, c
-		g.queueLockOperation(protocol.LockOperation{Kind: protocol.LockAcquireForRetry, ID: c.id, Item: a.commit.Guards[guardIndex].Item, Writer: a.commit.Writer})
+		item.retryClaims, l.retryClaims[c.id] = append(item.retryClaims, c), c
+		item.hasSeveralWriters = item.hasSeveralWriters || index > 0
+		g.queueLockOperation(protocol.LockOperation{
+			Kind: protocol.LockAcquireForRetry, ID: c.id, Item: a.commit.Guards[guardIndex].Item, Writer: a.commit.Writer, AwaitsVerdict: item.hasSeveralWriters,
+		})
 	}
-	if item.isLocked && l.delayedReplyCount < maxDelayedReplyCount {
+	if c := item.retryClaims[index]; item.isLocked {
 		g.env.Probe("gateway.conflict_delayed")
-		if l.delayedReplyCount++; l.delayedReplyCount == 1 {
-			l.repliesDueAt = g.now + maxReplyDelay
+		if c.replyBy = g.now + 2*lockWaitTimeout; a.lifetime.deadline != 0 {
+			c.replyBy = (g.now + a.lifetime.deadline) / 2
 		}
-		item.retryClaim.replies = append(item.retryClaim.replies, delayedReply{a.call.Done, conflict})
+		c.conflict, c.done, l.delayedReplies = conflict, a.call.Done, append(l.delayedReplies, delayedReply{c, conflict, g.now + maxReplyDelay})
 		a.call.Done, conflict.RetryAfter = func(dcb.AppendResult, error) {}, 0
 	}
 }
 
-// finishRetryClaim sends the replies of c. hasWaited is set if another writer had the lock.
+// finishRetryClaim sends the reply of c. hasWaited is set if another writer had the lock.
 func (g *Gateway) finishRetryClaim(c *retryClaim, hasWaited bool) {
 	delete(g.locks.retryClaims, c.id)
-	if c.item.retryClaim, c.item.isLocked = nil, hasWaited; !hasWaited {
+	c.item.retryClaims = slices.DeleteFunc(c.item.retryClaims, func(other *retryClaim) bool { return other == c })
+	if c.item.isLocked = hasWaited; !hasWaited {
 		c.item.nextClaimAt = g.now + retryClaimInterval
 	}
-	g.sendDelayedReplies(c)
+	c.sendReply()
 }
 
+// sendOverdueReplies answers urgent calls, and a writer that is alone on its item and so finds its claim again at its next conflict.
 func (g *Gateway) sendOverdueReplies() {
-	if g.locks.delayedReplyCount > 0 && g.now >= g.locks.repliesDueAt {
-		for _, c := range listByID(g.locks.retryClaims) {
-			g.sendDelayedReplies(c)
+	for l := &g.locks; len(l.delayedReplies) > 0 && g.now >= l.delayedReplies[0].dueAt; l.delayedReplies = l.delayedReplies[1:] {
+		if reply := l.delayedReplies[0]; reply.claim.conflict == reply.conflict && (reply.claim.isUrgent(g.now) || !reply.claim.item.hasSeveralWriters) {
+			reply.claim.sendReply()
 		}
 	}
 }
 
-func (g *Gateway) sendDelayedReplies(c *retryClaim) {
-	g.locks.delayedReplyCount -= len(c.replies)
-	for _, reply := range c.replies {
-		reply.done(dcb.AppendResult{}, reply.conflict)
+func (c *retryClaim) sendReply() {
+	if conflict, done := c.conflict, c.done; conflict != nil {
+		c.conflict, c.done = nil, nil
+		done(dcb.AppendResult{}, conflict)
 	}
-	c.replies = nil
 }

@@ -11,6 +11,8 @@ import (
 const (
 	// MaxWaitCount is the CommitRequest.WaitCount from which a request ignores locks.
 	MaxWaitCount = 4
+	// LockWaitTimeout is the time after which a gateway gives up a LockAcquireForRetry, and lets an append ignore locks.
+	LockWaitTimeout = time.Second
 	// HandoffTimeout bounds the wait for the verdict on the attempt that a release has named.
 	// It ends shortly before a gateway would fail the dependent append as unavailable.
 	HandoffTimeout = 2750 * time.Millisecond
@@ -42,12 +44,13 @@ const (
 	// LockAcquire queues claim ID of the chain Writer for the lock Name, which Item.Types
 	// restricts. Position is the request's After. A repetition keeps its queue index.
 	LockAcquire LockOperationKind = iota
-	// LockAcquireForRetry queues claim ID for plain writers whose condition failed on Item.
+	// LockAcquireForRetry queues claim ID for a plain writer whose condition failed on Item.
+	// With AwaitsVerdict, it does not join the hold of another writer, and is granted after the earlier appends have committed.
 	LockAcquireForRetry
 	// LockRelease ends claim ID on the lock Name. If Sequence is not 0, that attempt is
 	// undecided, and Note is the state after it. Otherwise Note is the state at Position.
 	LockRelease
-	// LockAbandon states that the attempt with Sequence, which a release or a reclaim named, has failed.
+	// LockAbandon states that the attempt with Sequence, which has waited or which a release or a reclaim named, has failed.
 	LockAbandon
 	// LockReclaim tells a new leader that claim ID, which has the fields of a LockAcquire, holds the lock Name.
 	// If Sequence is not 0, the claim has ended, and the lock drains until that attempt commits or is abandoned.

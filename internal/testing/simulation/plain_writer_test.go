@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wildgate/tagstore/dcb"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
 // runPlainLoop reads the latest event of the hot show and appends after it, until the load ends. recordLatency gets the time that each commit took, and that of the last attempts.
@@ -33,26 +32,27 @@ func (s *sale) runPlainLoop(a *application, startedAt time.Duration, recordLaten
 	})
 }
 
-// See journal/bug-decide-stalls-under-load.md.
 func TestNoPlainWriterStarvesBesideASale(t *testing.T) {
 	const writerCount, duration, maxLatency = 8, 5 * time.Second, time.Second
-	runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {
-		s := &sale{scenario: cluster, isIsolated: true}
-		s.startSale()
-		s.advanceTime(time.Second)
-		var checkError error
-		recordLatency := func(latency time.Duration) {
-			if latency > maxLatency {
-				checkError = fmt.Errorf("a plain writer waited %v; expected at most %v", latency, maxLatency)
-			}
-		}
-		a := s.applications.running[0]
-		for range writerCount {
-			a.runStep(func() { s.runPlainLoop(a, s.now, recordLatency) })
-		}
-		s.advanceTime(duration)
-		s.clients.isRunning = false
-		s.advanceTime(time.Second)
-		knownbug.Expect(t, "a plain writer waited", checkError)
-	})
+	for _, processCount := range []int{1, 4} {
+		t.Run(fmt.Sprint("In", processCount, "Processes"), func(t *testing.T) {
+			runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {
+				s := &sale{scenario: cluster, isIsolated: true}
+				s.startSale()
+				s.advanceTime(time.Second)
+				var longest time.Duration
+				for index := range writerCount {
+					a := s.applications.running[index%processCount]
+					a.runStep(func() { s.runPlainLoop(a, s.now, func(latency time.Duration) { longest = max(longest, latency) }) })
+				}
+				for range duration / time.Second {
+					s.GreaterOrEqual(s.measureGoodput(), 90, "goodput of the sale in percent")
+				}
+				s.clients.isRunning = false
+				s.advanceTime(time.Second)
+				t.Log("longest wait:", longest)
+				s.LessOrEqual(longest, maxLatency)
+			})
+		})
+	}
 }
