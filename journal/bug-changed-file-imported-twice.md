@@ -10,7 +10,7 @@
 file is skipped. One of another file is ambiguous, since two files may describe two equal events. The import then refuses, and `--equal-events` states which is meant.
 Skipping by default would lose events silently, and a scan of the store would cost its whole size.
 
-Some lines have keys that name their file, and are recognized only in that file: lines with a receipt, and those imported by earlier releases, with `--keep-positions`, or with both `--online` and `append`.
+Some lines have keys that name their file, and are recognized only in that file, or by [`skip`](bug-skip-ignores-appended-events.md): lines with a receipt, and those imported by earlier releases, with `--keep-positions`, or with both `--online` and `append`.
 
 **The first fix lost events**, as an independent tester (a model) found in its review. Only the validation compared the command hash, and only for lines without a key. So two concurrent
 online imports, or the export of another store, had their equal events skipped. Now the gateway compares it too, and a content key counts wherever it comes from.

@@ -151,11 +151,11 @@ func newImportCommand() *cobra.Command {
 	}
 	var options backup.ImportOptions
 	command.Flags().BoolVar(&options.KeepsPositions, "keep-positions", false, "give each event the position and timestamp of its line")
-	command.Flags().BoolVar(&options.AllowsPartial, "allow-partial", false, "accept an export that was filtered, split or cut on purpose")
+	command.Flags().BoolVar(&options.AllowsPartial, "allow-partial", false, "accept an export, or the output of read, that was filtered, split or cut on purpose")
 	command.Flags().Uint64Var(&options.ExpectedEventCount, "expected-events", 0, "refuse a file with another `number` of events; required for an export of an earlier release")
 	setFlagRule(command.Flags(), refuseZero, "expected-events")
 	command.Flags().BoolVar(&options.IsOnline, "online", false, "keep serving clients, which then see the events of FILE arrive one append at a time")
-	command.Flags().StringVar(&options.EqualEvents, "equal-events", "", "`action`, skip or append, for lines without a key whose events an import of another file has added; by default such a file is refused")
+	command.Flags().StringVar(&options.EqualEvents, "equal-events", "", "`action`, skip or append, for lines without a key whose events an import of another file has added; by default such a file is refused; skip compares with all stored events")
 	command.MarkFlagsMutuallyExclusive("keep-positions", "online")
 	command.MarkFlagsMutuallyExclusive("keep-positions", "equal-events")
 	return newCopyCommand(command, "Imported", func(ctx context.Context, store *backup.Store, path string) (backup.Summary, error) {

@@ -3,7 +3,6 @@ package main
 import (
 	"bufio"
 	"context"
-	"io"
 
 	"github.com/spf13/cobra"
 
@@ -15,17 +14,19 @@ import (
 func newReadCommand() *cobra.Command {
 	var request dcb.ReadRequest
 	command := &cobra.Command{
-		Use:     "read",
-		Short:   "Print the matching events as JSON Lines",
-		Long:    "Print the matching events as JSON Lines. The read position, for `append --after`, goes to standard error.",
+		Use:   "read",
+		Short: "Print the matching events as JSON Lines",
+		Long: "Print the matching events as JSON Lines. Each line but the last has `nextPosition`, so that `import` refuses an incomplete output. " +
+			"The read position, for `append --after`, goes to standard error.",
 		Example: "  tagstore read --tag show:1 --backwards --limit 10",
 	}
 	getGroup := registerGroupFlags(command)
 	configureQueryCommand(command, func(ctx context.Context, store *client.Client, query dcb.Query) error {
 		request.Query, request.Group = query, getGroup()
+		printer := eventPrinter{output: bufio.NewWriter(command.OutOrStdout())}
 		for page, err := range store.ReadPages(ctx, request) {
 			if err == nil {
-				err = printEvents(command.OutOrStdout(), page.Events)
+				err = printer.printPage(page)
 			}
 			if err != nil {
 				return err
@@ -45,12 +46,36 @@ func newReadCommand() *cobra.Command {
 	return command
 }
 
-func printEvents(output io.Writer, events []dcb.SequencedEvent) error {
-	buffered := bufio.NewWriter(output)
-	for i := range events {
-		if err := jsonapi.WriteLine(buffered, jsonapi.FromSequencedEvent(&events[i])); err != nil {
+// readLine is one line of the output. Any prefix of the output ends with a NextPosition, or within a line.
+type readLine struct {
+	*jsonapi.SequencedEvent
+	NextPosition uint64 `json:"nextPosition,omitzero"`
+}
+
+// eventPrinter holds back each event until it knows whether another follows.
+type eventPrinter struct {
+	output  *bufio.Writer
+	pending *jsonapi.SequencedEvent
+}
+
+func (p *eventPrinter) printPending(nextPosition uint64) error {
+	if p.pending == nil {
+		return nil
+	}
+	return jsonapi.WriteLine(p.output, readLine{p.pending, nextPosition})
+}
+
+func (p *eventPrinter) printPage(page dcb.ReadPage) error {
+	for i := range page.Events {
+		if err := p.printPending(page.Events[i].Position); err != nil {
+			return err
+		}
+		p.pending = jsonapi.FromSequencedEvent(&page.Events[i])
+	}
+	if !page.HasMore {
+		if err := p.printPending(0); err != nil {
 			return err
 		}
 	}
-	return buffered.Flush()
+	return p.output.Flush()
 }

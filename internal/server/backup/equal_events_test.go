@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/dcb"
 )
 
 const sharedLine = `{"type":"Sold"}` + "\n"
@@ -56,4 +58,41 @@ func TestLineWithAReceiptLeavesTheOthersCompared(t *testing.T) {
 	grown, options := `{"type":"New","result":1}`+"\n"+firstFile, ImportOptions{EqualEvents: SkipEqualEvents}
 	requireImport(t, store, grown, options, Summary{EventCount: 1, SkippedCount: 3, Position: 4})
 	requireImport(t, store, grown, options, Summary{SkippedCount: 4, Position: 4})
+}
+
+var skipEqual = ImportOptions{EqualEvents: SkipEqualEvents}
+
+func TestSkipCountsEveryEqualEventOfTheStore(t *testing.T) {
+	for name, addTwoEvents := range map[string]func(*testing.T, *Store){
+		"Client": func(t *testing.T, store *Store) {
+			_, err := store.Client.Append(t.Context(), dcb.AppendRequest{Events: []dcb.Event{{Type: "Sold"}, {Type: "Sold"}}})
+			require.NoError(t, err)
+		},
+		"Append": func(t *testing.T, store *Store) {
+			requireImport(t, store, sharedLine, ImportOptions{}, Summary{EventCount: 1, Position: 1})
+			requireImport(t, store, `{"type":"Sold","position":7}`, ImportOptions{EqualEvents: AppendEqualEvents}, Summary{EventCount: 1, Position: 2})
+		},
+		"OnlineAppend": func(t *testing.T, store *Store) {
+			requireImport(t, store, sharedLine+sharedLine, ImportOptions{EqualEvents: AppendEqualEvents, IsOnline: true}, Summary{EventCount: 2, Position: 2})
+		},
+		"LaterContentKeys": func(t *testing.T, store *Store) {
+			source := startStore(t)
+			requireImport(t, source, strings.Repeat(sharedLine, 4), ImportOptions{}, Summary{EventCount: 4, Position: 4})
+			requireImport(t, store, exportText(t, source, 2), ImportOptions{}, Summary{EventCount: 2, Position: 2})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store, lines := startStore(t), strings.Repeat(sharedLine, 3)
+			addTwoEvents(t, store)
+			requireImport(t, store, lines, skipEqual, Summary{EventCount: 1, SkippedCount: 2, Position: 3})
+			requireImport(t, store, lines, skipEqual, Summary{SkippedCount: 3, Position: 3})
+		})
+	}
+}
+
+// The store is as after an interruption of the second import.
+func TestSkipMatchesNoLineWithTheEventOfAKeyedOne(t *testing.T) {
+	store, keyed := startStore(t), formatLines(keyedLine, 1, 1)
+	requireImport(t, store, keyed, skipEqual, Summary{EventCount: 1, Position: 1})
+	requireImport(t, store, keyed+sharedLine, skipEqual, Summary{EventCount: 1, SkippedCount: 1, Position: 2})
 }

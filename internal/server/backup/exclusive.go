@@ -14,6 +14,9 @@ import (
 // histories themselves, so a backup that has been extended can resume it.
 const backupSourceID = 1
 
+// unknownSharedPosition stands for that of a source which does not state it, as no backup or export of the fourth release does.
+const unknownSharedPosition uint64 = 0
+
 var errOtherSource = errors.New("the cluster has an unfinished restore or import of other data; finish that, or run `tagstore cancel-restore`")
 
 // exclusiveWrite is a restore or import during which the cluster refuses all other
@@ -23,6 +26,8 @@ type exclusiveWrite struct {
 	store *Store
 	// state is the latest one that the cluster reported, and initial the first.
 	state, initial *tagstorev1.RestoreState
+	// isRestore is set if the source is a backup, which holds the whole history.
+	isRestore bool
 }
 
 func (s *Store) newExclusiveWrite(ctx context.Context) (*exclusiveWrite, error) {
@@ -62,11 +67,17 @@ func (w *exclusiveWrite) beginWrite(ctx context.Context, sourceID uint64, source
 
 // getInheritedPosition returns the shared position that remains once the store, which ended at
 // startPosition, continues the source. A fork at startPosition is void: no position was assigned again.
+// A backup also replaces unknownSharedPosition. If that was a real fork at 0, the backup has it too.
 func (w *exclusiveWrite) getInheritedPosition(startPosition uint64, sourceShared *uint64) uint64 {
-	if own := getSharedPosition(w.state.SharedPosition); own < startPosition {
+	if own := getSharedPosition(w.state.SharedPosition); own < startPosition && (own != unknownSharedPosition || !w.isRestore) {
 		return min(own, getSharedPosition(sourceShared))
 	}
 	return getSharedPosition(sourceShared)
+}
+
+// changesFork reports whether endCopy, without isComplete, would change the shared position at the current head.
+func (w *exclusiveWrite) changesFork(sourceShared *uint64) bool {
+	return min(w.getInheritedPosition(w.state.Head, sourceShared), w.state.Head) != getSharedPosition(w.state.SharedPosition)
 }
 
 // endCopy ends a write that has kept the positions of its source. Unless isComplete is set, the source may have had further events.

@@ -7,6 +7,8 @@ import (
 
 const partialExportAdvice = "repeat the export, or pass --allow-partial to import a part of it on purpose"
 
+const exportVersion = 2
+
 var errUnknownExportEnd = errors.New("the file has the format of an earlier release's export, which does not state its end and may be truncated; " +
 	"pass --expected-events N, where N is the position that the export printed (the source cluster's head) minus its --after; " +
 	"or export again with this release; or pass --allow-partial to import the file unchecked")
@@ -16,6 +18,8 @@ var errUnknownExportEnd = errors.New("the file has the format of an earlier rele
 type exportRange struct {
 	After   uint64 `json:"after"`
 	Through uint64 `json:"through"`
+	// Version is 0 in an export of the fourth release, which omits SharedPosition even if the source has one.
+	Version int `json:"version"`
 	// SharedPosition is as in a backup's manifest.
 	SharedPosition *uint64 `json:"sharedPosition,omitempty"`
 }

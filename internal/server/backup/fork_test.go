@@ -106,7 +106,24 @@ func TestRestoreWithoutASourceIDForksOnlyACopy(t *testing.T) {
 	source.requireNoFork()
 	restoreTestBackup(t, target.Store, path, RestoreOptions{IsComplete: true})
 	restoreTestBackup(t, target.Store, path, RestoreOptions{})
-	target.requireLastBarePosition(10)
+	target.requireLastBarePosition(0)
+}
+
+func TestImportWithPositionsCorrectsACompleteRestore(t *testing.T) {
+	source, path := startRestartableNode(t), t.TempDir()
+	appendShowEvents(t, source.Store, 10)
+	writeTestBackup(t, source.Store, path)
+	exports, options := []string{exportText(t, source.Store, 0), exportText(t, source.Store, 10)}, ImportOptions{KeepsPositions: true}
+	for _, exported := range exports {
+		target := startRestartableNode(t)
+		restoreTestBackup(t, target.Store, path, RestoreOptions{IsComplete: true})
+		for _, store := range []*Store{target.Store, source.Store} {
+			_, err := importText(t, store, exported, options)
+			require.NoError(t, err)
+		}
+		target.requireLastBarePosition(10)
+	}
+	source.requireNoFork()
 }
 
 func TestRestoreIntoTheSourceChangesNothing(t *testing.T) {

@@ -28,6 +28,7 @@ type ImportOptions struct {
 	// IsOnline lets other clients use the store, and see a prefix of the file, during the import.
 	IsOnline bool
 	// EqualEvents treats a line without a key whose event an import of another file has added. By default the file is refused.
+	// SkipEqualEvents compares such lines with all events of the store.
 	EqualEvents string
 }
 
@@ -54,7 +55,7 @@ func (s *Store) ImportLines(ctx context.Context, input io.ReadSeeker, options Im
 		return Summary{}, abandonImport(ctx, write, err)
 	case err != nil:
 		return Summary{}, explainUnchangedStore(err)
-	case plan.newEventCount == 0 && !isResumed && !file.isCopyOfEmptyStore(state.Head):
+	case plan.newEventCount == 0 && !isResumed && !write.needsFork(file):
 		return Summary{SkippedCount: file.eventCount, Position: state.Head}, nil
 	case !options.IsOnline:
 		return s.importExclusively(ctx, write, plan)
@@ -67,9 +68,16 @@ func (s *Store) ImportLines(ctx context.Context, input io.ReadSeeker, options Im
 	return summary, err
 }
 
-// isCopyOfEmptyStore reports whether an import into a store that ends at head forks the history although it writes nothing.
-func (f *importFile) isCopyOfEmptyStore(head uint64) bool {
-	return f.options.KeepsPositions && f.eventCount == 0 && head == 0
+// isCopyThrough reports whether f has the positions of a source that has reached position. An empty export may follow any position.
+func (f *importFile) isCopyThrough(position uint64) bool {
+	return f.options.KeepsPositions && (f.eventCount == 0 || f.firstPosition+f.eventCount > position)
+}
+
+// needsFork reports whether an import of file changes the shared position although it writes nothing.
+// A store whose last event was appended by a client is the file's source, not a copy.
+func (w *exclusiveWrite) needsFork(file *importFile) bool {
+	head := w.state.Head
+	return file.isCopyThrough(head) && w.state.ChangePosition == head && (head == 0 || !w.isInProgress()) && w.changesFork(file.sharedPosition)
 }
 
 func explainUnchangedStore(err error) error { return fmt.Errorf("%w; nothing was imported", err) }
@@ -89,7 +97,7 @@ func (s *Store) importExclusively(ctx context.Context, write *exclusiveWrite, pl
 	switch {
 	case err != nil:
 		return summary, abandonImport(ctx, write, err)
-	case file.isCopyOfEmptyStore(write.state.Head), file.options.KeepsPositions && file.firstPosition+file.eventCount > write.state.ChangePosition+1:
+	case file.isCopyThrough(write.state.ChangePosition) && (file.eventCount > 0 || write.state.Head == plannedHead):
 		err = write.endCopy(ctx, file.sharedPosition, false)
 	default:
 		err = write.endWrite(ctx, plan.getSharedPosition())

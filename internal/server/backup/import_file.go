@@ -28,10 +28,14 @@ type importFile struct {
 	// firstPosition and sharedPosition are those of the source, if the lines state them.
 	firstPosition  uint64
 	sharedPosition *uint64
+	// isExported is set if any line comes from an export, and statesFork if from one that has every sharedPosition.
+	isExported, statesFork bool
 	// isRepetition marks, by index, each append that equals an earlier one with its key.
 	isRepetition []bool
 	// firstUnkeyed is the first append without a key, or zero.
 	firstUnkeyed parsedAppend
+	// equalEvents is empty without SkipEqualEvents.
+	equalEvents equalEvents
 	// eventsDigest covers all events and keys. digest also covers the positions,
 	// timestamps and receipts, and equals it if there are none. Neither depends on formatting.
 	eventsDigest, digest [sha256.Size]byte
@@ -50,6 +54,9 @@ func validateFile(ctx context.Context, input io.ReadSeeker, options ImportOption
 		return nil, errors.New("the input has 0 bytes, which a successful export never has; " + partialExportAdvice)
 	}
 	eventsDigest, digest, keys := sha256.New(), sha256.New(), fileKeys{}
+	if options.EqualEvents == SkipEqualEvents {
+		f.equalEvents = equalEvents{counts: map[[16]byte]uint64{}, fileKeys: keys}
+	}
 	err = f.parseInput(func(parsed parsedAppend) error {
 		f.addAppend(parsed)
 		onProgress(f.eventCount, 0)
@@ -63,6 +70,9 @@ func validateFile(ctx context.Context, input io.ReadSeeker, options ImportOption
 	})
 	if expected := options.ExpectedEventCount; err == nil && expected != 0 && f.eventCount != expected {
 		err = fmt.Errorf("the file has %d events; expected %d (--expected-events)", f.eventCount, expected)
+	}
+	if options.KeepsPositions && f.isExported && !f.statesFork {
+		f.sharedPosition = new(unknownSharedPosition)
 	}
 	eventsDigest.Sum(f.eventsDigest[:0])
 	f.sourceID = f.deriveSourceID(digest.Sum(f.digest[:0])[8:])
@@ -89,8 +99,15 @@ func (f *importFile) adoptEarlierImport(sourceID uint64) {
 func (f *importFile) addAppend(parsed parsedAppend) {
 	f.eventCount += uint64(len(parsed.Events))
 	f.firstPosition, f.sharedPosition = cmp.Or(f.firstPosition, parsed.linePosition), selectEarlierFork(f.sharedPosition, parsed.export.SharedPosition)
-	if parsed.IdempotencyKey == "" && f.firstUnkeyed.storedAppend == nil {
+	f.isExported, f.statesFork = f.isExported || parsed.isExported, f.statesFork || parsed.export.Version >= exportVersion
+	if parsed.IdempotencyKey != "" {
+		return
+	}
+	if f.firstUnkeyed.storedAppend == nil {
 		f.firstUnkeyed = parsed
+	}
+	if f.options.EqualEvents == SkipEqualEvents {
+		f.equalEvents.counts[digestEvent(parsed.Events[0])] = 0
 	}
 }
 
@@ -133,17 +150,22 @@ type fileKey struct {
 	recordHash uint64
 }
 
+func digestKey(key string) [16]byte {
+	digest := sha256.Sum256([]byte(key))
+	return [16]byte(digest[:])
+}
+
 // addAppend refuses a key that the store would refuse because of an earlier line. An exact repetition is a duplicate,
 // unless it has a position of its own. An export with such positions may repeat any key, since its source has committed both.
 func (k fileKeys) addAppend(parsed parsedAppend, record []byte) (isRepetition bool, err error) {
 	if parsed.IdempotencyKey == "" {
 		return false, nil
 	}
-	digest := sha256.Sum256([]byte(parsed.IdempotencyKey))
+	digest := digestKey(parsed.IdempotencyKey)
 	use := fileKey{lineNumber: parsed.lineNumber, recordHash: xxhash.Sum64(slices.Concat(record, parsed.Result)) ^ parsed.CommandHash}
-	first, exists := k[[16]byte(digest[:])]
+	first, exists := k[digest]
 	if !exists {
-		k[[16]byte(digest[:])] = use
+		k[digest] = use
 	} else if first.recordHash != use.recordHash && (parsed.Position == 0 || !parsed.isExported) {
 		return false, fmt.Errorf("line %d: idempotencyKey %q belongs to another append at line %d; the lines of one append must be consecutive",
 			parsed.lineNumber, parsed.IdempotencyKey, first.lineNumber)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/wildgate/tagstore/client/projection"
@@ -69,6 +70,8 @@ type importPlanner struct {
 	importPlan
 	store *Store
 	head  uint64
+	// unmatchedCounts starts as a copy of equalEvents.counts.
+	unmatchedCounts map[[16]byte]uint64
 }
 
 // planImport fails with a lineError unless a store that ends at head can take every line. It also works during a restore.
@@ -79,6 +82,10 @@ func (s *Store) planImport(ctx context.Context, file *importFile, head uint64) (
 	if p.fileDigest, err = s.selectFileDigest(ctx, file); err != nil {
 		return nil, err
 	}
+	if err := file.equalEvents.countStoredEvents(ctx, s, head); err != nil {
+		return nil, err
+	}
+	p.unmatchedCounts = maps.Clone(file.equalEvents.counts)
 	var open batch
 	var pending []parsedAppend
 	var eventCount uint64
@@ -134,8 +141,15 @@ func (p *importPlanner) addNewAppend(parsed parsedAppend) {
 func (p *importPlanner) checkMovableAppend(parsed parsedAppend, use *tagstorev1.KeyUse) error {
 	action, hasContentKey := p.file.options.EqualEvents, parsed.hasContentKey()
 	isOfOtherFile := hasContentKey && use.HasSameEvents && use.CommandHash != parsed.CommandHash
+	isCounted := action == SkipEqualEvents && parsed.hasDerivedKey
+	isMatched := isCounted && p.matchEqualEvent(parsed)
+	// If the counts include the event with this key, an earlier line has matched it.
+	isDistinct := action == AppendEqualEvents || isCounted && !isMatched && use.Position <= p.file.equalEvents.position
 	switch {
-	case use.Position == 0 || isOfOtherFile && action == AppendEqualEvents:
+	case isMatched && use.Position == 0:
+		p.isShifted = true
+		return nil
+	case use.Position == 0 || isOfOtherFile && isDistinct:
 		// Beside an online import, another one may take the key at any time.
 		p.isQualified[parsed.index] = isOfOtherFile || hasContentKey && action == AppendEqualEvents && p.file.options.IsOnline
 		p.isShifted = p.isShifted || p.file.options.IsOnline || parsed.linePosition != p.head+p.newEventCount+1

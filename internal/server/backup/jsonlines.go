@@ -36,6 +36,8 @@ type eventLine struct {
 	EventCount uint64 `json:"eventCount"`
 	// Export is zero in a line that another program or an earlier version wrote.
 	Export exportRange `json:"export"`
+	// NextPosition is that of the next line, in all but the last line of `tagstore read`.
+	NextPosition uint64 `json:"nextPosition,omitzero"`
 	// Receipt is set only in the first line of an append.
 	jsonapi.Receipt
 	jsonapi.Event
@@ -92,6 +94,7 @@ type parsedAppend struct {
 type lineParser struct {
 	options ImportOptions
 	exports exportChecker
+	reads   readChecker
 	// open is the append of the latest line. openBytes is the size of its
 	// events, and openDataBytes that of their data.
 	open                     parsedAppend
@@ -127,7 +130,7 @@ func parseLines(input io.Reader, options ImportOptions, visit func(parsedAppend)
 		return fmt.Errorf("line %d: the file ends after %d of the %d events of the append that starts here",
 			parser.open.lineNumber, len(parser.open.Events), parser.previous.EventCount)
 	default:
-		return cmp.Or(parser.exports.checkEnd(), visit(parser.open))
+		return cmp.Or(parser.exports.checkEnd(), parser.reads.checkEnd(), visit(parser.open))
 	}
 }
 
@@ -161,7 +164,7 @@ func (p *lineParser) addLine(lineNumber int, text []byte) error {
 	}
 	continuesAppend, err := p.checkGrouping(&line)
 	if err == nil && !p.options.AllowsPartial {
-		err = p.exports.addLine(&line)
+		err = cmp.Or(p.exports.addLine(&line), p.reads.addLine(&line))
 	}
 	if err != nil {
 		return err

@@ -29,10 +29,14 @@ func (s *Store) RestoreBackup(ctx context.Context, path string, options RestoreO
 		return Summary{}, err
 	}
 	through := cmp.Or(options.Through, d.Position)
+	if d.ClusterID == "" && d.SharedPosition == nil && !options.IsComplete {
+		d.SharedPosition = new(unknownSharedPosition)
+	}
 	write, err := s.newExclusiveWrite(ctx)
 	if err != nil {
 		return Summary{}, err
 	}
+	write.isRestore = true
 	head := write.state.Head
 	if !write.needsRestore(d, through, options) {
 		return Summary{SkippedCount: head, Position: head}, s.compareHistory(ctx, d, head, restoreAdvice)
@@ -73,7 +77,7 @@ func (w *exclusiveWrite) needsRestore(d *directory, through uint64, options Rest
 	case d.ClusterID == "" && w.state.ChangePosition != head:
 		return false // The manifest does not name its source, but the last event was appended in this cluster.
 	default:
-		return min(w.getInheritedPosition(head, d.SharedPosition), head) != getSharedPosition(w.state.SharedPosition)
+		return w.changesFork(d.SharedPosition)
 	}
 }
 

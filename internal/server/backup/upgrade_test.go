@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"net/http"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -57,4 +58,52 @@ func TestProvisionalSharedPositionHasItsOwnHeader(t *testing.T) {
 	require.NoError(t, response.Body.Close())
 	require.Empty(t, response.Header.Get(dcb.SharedPositionHeader))
 	require.Equal(t, "0", response.Header.Get("Tagstore-Provisional-Shared-Position"))
+}
+
+// writeReleasedBackup writes the manifest of the fourth release, which names neither the source nor its fork.
+func writeReleasedBackup(t *testing.T, source *Store, path string) {
+	writeTestBackup(t, source, path)
+	d, err := openBackup(path, 0)
+	require.NoError(t, err)
+	d.FormatVersion, d.ClusterID, d.SharedPosition = formatVersion, "", nil
+	require.NoError(t, d.writeManifest())
+}
+
+func TestCopyOfAnEarlierReleaseSharesNoPosition(t *testing.T) {
+	first, second, path := startStore(t), startStore(t), t.TempDir()
+	appendShowEvents(t, first, 10)
+	writeTestBackup(t, first, path)
+	restoreTestBackup(t, second, path, RestoreOptions{})
+	appendShowEvents(t, second, 20)
+	writeReleasedBackup(t, second, path)
+
+	imported, releasedExport := startRestartableNode(t), regexp.MustCompile(`("through":\d+)[^}]*`).ReplaceAllString(exportText(t, second, 0), "$1")
+	requireImport(t, imported.Store, releasedExport, ImportOptions{KeepsPositions: true}, Summary{EventCount: 30, Position: 30})
+	imported.requireLastBarePosition(0)
+
+	restored, continued := startRestartableNode(t), startRestartableNode(t)
+	restoreTestBackup(t, restored.Store, path, RestoreOptions{})
+	restored.requireLastBarePosition(0)
+	writeTestBackup(t, restored.Store, path)
+	restoreTestBackup(t, continued.Store, path, RestoreOptions{IsComplete: true})
+	continued.requireLastBarePosition(0)
+}
+
+func TestLaterRestoreReplacesAnUnknownFork(t *testing.T) {
+	source, releasedPath, path := startStore(t), t.TempDir(), t.TempDir()
+	appendShowEvents(t, source, 10)
+	writeReleasedBackup(t, source, releasedPath)
+	writeTestBackup(t, source, path)
+	for _, firstOptions := range []RestoreOptions{{}, {StaysOffline: true}} {
+		target := startRestartableNode(t)
+		restoreTestBackup(t, target.Store, releasedPath, firstOptions)
+		restoreTestBackup(t, target.Store, releasedPath, RestoreOptions{IsComplete: true})
+		target.requireNoFork()
+	}
+	target := startRestartableNode(t)
+	restoreTestBackup(t, target.Store, releasedPath, RestoreOptions{})
+	restoreTestBackup(t, target.Store, path, RestoreOptions{})
+	require.NoError(t, target.running.Stop()) // A running node's map may lag.
+	target.startNode()
+	target.requireLastBarePosition(10)
 }
