@@ -26,13 +26,14 @@ func (s *Sequencer) handleBootstrap(from protocol.Address, request *protocol.Boo
 		return
 	}
 	if request.Nonce == s.startNonce {
-		s.storeInitialMap(clusterMap)
+		s.storeInitialMap(clusterMap, true)
 	}
 	s.sendBootstrapReply(from)
 }
 
-// storeInitialMap does nothing unless the node is empty and a voter of clusterMap.
-func (s *Sequencer) storeInitialMap(clusterMap *protocol.ClusterMap) {
+// storeInitialMap does nothing unless the node is empty and a voter of clusterMap. isFirstStart is false if the
+// sender has logged an entry: the first election follows a report of every voter, so this one has then lost its disk.
+func (s *Sequencer) storeInitialMap(clusterMap *protocol.ClusterMap, isFirstStart bool) {
 	isEmpty := s.state.clusterMap == nil && s.member == nil && !s.log.IsDamaged()
 	if !isEmpty || findMemberID(clusterMap.Voters, s.env.Address().Node) == 0 || !s.mayJoin(&protocol.Roster{ClusterID: clusterMap.ClusterID}) {
 		return
@@ -44,7 +45,7 @@ func (s *Sequencer) storeInitialMap(clusterMap *protocol.ClusterMap) {
 		return
 	}
 	// Recovery spreads the roster, and other voters may yield to it, so it waits for the sync.
-	s.roster.ClusterID, s.hasStoredInitialMap = clusterMap.ClusterID, true
+	s.roster.ClusterID, s.hasStoredInitialMap, s.isFirstStart = clusterMap.ClusterID, true, isFirstStart
 	s.log.AfterSync(func() { s.adoptMap(clusterMap) })
 }
 
@@ -89,5 +90,5 @@ func (s *Sequencer) yieldToCluster(voter protocol.NodeID, reply *protocol.Recove
 	// The other cluster may vanish with one disk, and this one must then be able to form after all.
 	s.abandonedClusterID, s.abandonedUntil = s.roster.ClusterID, s.env.Now()+recoveryRoundTimeouts*s.config.ElectionTimeout
 	*s.state, s.roster, s.fences = state{getTime: s.env.Now}, protocol.Roster{}, newPeerFences(s.env, &s.roster)
-	s.memberID, s.member, s.leader, s.recovery = 0, nil, nil, nil
+	s.memberID, s.member, s.leader, s.recovery, s.isFirstStart = 0, nil, nil, nil, false
 }

@@ -144,11 +144,15 @@ func mergeVoterSets(sets [][]protocol.NodeID) (union []protocol.NodeID) {
 
 // listAwaitedVoters returns the voters without a usable report, in the sets that need more
 // reports, and whether all sets have enough. Two members that both lost their logs cannot
-// vouch for each other, unless no voter has ever stored an entry.
+// vouch for each other, unless no voter has ever stored an entry, or this is the first start of the
+// member. It then needs the reports of all voters, which include every commit unless a majority has lost it.
 func (s *Sequencer) listAwaitedVoters() (awaited []protocol.NodeID, hasQuorum bool) {
 	isNewCluster := !s.isLogIntact() && s.recovery.getFloor().Compare(bootstrapEntry) <= 0 && !s.isClusterFormed()
 	hasQuorum = true
 	for _, others := range s.listVoterSets() {
+		if s.isFirstStart && len(s.recovery.selectReported(others)) == len(others) {
+			continue
+		}
 		missing := slices.DeleteFunc(slices.Clone(others), func(node protocol.NodeID) bool {
 			return s.recovery.hasReported(node) && (s.recovery.reports[node].intact || s.isLogIntact() || isNewCluster)
 		})
@@ -274,7 +278,7 @@ func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protoc
 func (s *Sequencer) handleRecoveryReply(from protocol.Address, reply *protocol.RecoveryReply) {
 	if s.needsInitialMap(&reply.Roster) {
 		if reply.InitialMap != nil {
-			s.storeInitialMap(reply.InitialMap)
+			s.storeInitialMap(reply.InitialMap, reply.LastIndex <= bootstrapEntry.Index)
 		}
 		return
 	}

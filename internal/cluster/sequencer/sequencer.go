@@ -42,6 +42,8 @@ type Sequencer struct {
 	startNonce uint64
 	// hasStoredInitialMap is set if this process has created the log, which then cannot be an old copy.
 	hasStoredInitialMap bool
+	// isFirstStart is set if it has done so before the first election, as far as the sender of the map knew.
+	isFirstStart bool
 	// isStopped is set by stopOnlyVoter.
 	isStopped bool
 	// abandonedClusterID is set by yieldToCluster, and refused until abandonedUntil.

@@ -1,8 +1,7 @@
 package sequencer
 
 import (
-	"errors"
-	"slices"
+	"fmt"
 	"testing"
 	"time"
 
@@ -11,13 +10,13 @@ import (
 
 	"github.com/wildgate/tagstore/internal/cluster/placement"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
-	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
-func TestClusterFormsIfAVoterLosesItsDiskBeforeAnotherHasJoined(t *testing.T) {
+// startClusterWithoutLastVoter elects a leader while the last of three voters receives no report.
+func startClusterWithoutLastVoter(t *testing.T) *testCluster {
 	c := startCluster(t, 3, Config{})
 	require.EqualValues(t, placement.InitialMapVersion, c.getLeaderMap().Version)
-	emptied, unjoined := c.nodes[0], c.nodes[2]
+	unjoined := c.nodes[2]
 	c.isDeliverable = func(_, to *testNode, message protocol.Message) bool {
 		_, isReport := message.(*protocol.RecoveryReply)
 		return to != unjoined || !isReport
@@ -28,13 +27,36 @@ func TestClusterFormsIfAVoterLosesItsDiskBeforeAnotherHasJoined(t *testing.T) {
 	}
 	c.waitForLeader()
 	require.Equal(t, PhaseVerifying, unjoined.Status().Phase)
+	return c
+}
 
-	c.startNode(emptied, vfs.NewCrashableMem())
+func TestClusterFormsIfAVoterLosesItsDiskBeforeAnotherHasJoined(t *testing.T) {
+	for _, eventCount := range []uint64{0, 3} {
+		for emptiedIndex := range 2 {
+			t.Run(fmt.Sprintf("%d events, voter %d", eventCount, emptiedIndex), func(t *testing.T) {
+				c := startClusterWithoutLastVoter(t)
+				if eventCount > 0 {
+					c.registerClient()
+					c.commitEvents(eventCount)
+				}
+				c.startNode(c.nodes[emptiedIndex], vfs.NewCrashableMem())
+				c.isDeliverable = nil
+				c.requireConvergedHead(eventCount)
+			})
+		}
+	}
+}
+
+func TestUnjoinedAndEmptiedVoterWaitForTheOnlyCopy(t *testing.T) {
+	c := startClusterWithoutLastVoter(t)
+	c.registerClient()
+	c.commitEvents(3)
+	c.nodes[1].suspended = true
+	c.startNode(c.nodes[0], vfs.NewCrashableMem())
 	c.isDeliverable = nil
 	c.runFor(10 * time.Second)
-	var err error
-	if !slices.ContainsFunc(c.nodes, func(node *testNode) bool { return node.leader != nil }) {
-		err = errors.New("no voter leads")
-	}
-	knownbug.Expect(t, "no voter leads", err)
+	require.Nil(t, c.nodes[0].member)
+	require.Nil(t, c.nodes[2].member)
+	c.nodes[1].suspended = false
+	c.requireConvergedHead(3)
 }
