@@ -15,11 +15,15 @@
 **Fix.** A call chooses its voters, shows them in its replies, and then asks every other known initializer again before it claims a voter. Of two that both
 still ask, the higher node ID ends.
 
-**What remains.** An initializer that restarts forgets the voters that it has claimed. If all of those are unreachable and no seeds, a further call with fewer `--nodes` forms a second
-cluster. A fix must store them too, and a lost voter would then block `init`. That was not built.
+An initializer that restarted also forgot the voters that it had claimed. If all of those were unreachable and no seeds, a further call with fewer `--nodes` formed a second
+cluster. It now stores them before its first claim, and names them in its replies. A later call needs a voter in common with them, and prefers one of them for that reason.
+Requiring an answer of every stored voter was built first. It blocked the simulated scenario that leaves out a dead first voter, and an answer can predate a delayed claim.
 
-**Test.** `TestCallsThatChooseTheirVotersAtOnceCreateOneCluster` and `TestSeedThatRestartsBetweenTwoCallsCreatesOneCluster` in `internal/cluster/membership`, and `node.TestRestartedNodeRemembersAnInitializer`.
-The expected failures are `TestInitializerThatRestartsBetweenTwoCallsCreatesOneCluster` and `TestGroupsWithDisjointSeedsCreateOneCluster`.
+**What remains.** Only the disjoint lists. The inputs of each group equal those of a cluster that has no other nodes, so a protocol that refuses one refuses the other.
 
-**Cost.** One write per node during `init`, and one more round trip if another node has run it. If an initializer is lost before a cluster exists, the others must restart on
-empty directories, where a restart sufficed. Two new fields in discovery messages, in peer wire version 10, and one in `identity.json`, in data format 5.
+**Test.** `TestCallsThatChooseTheirVotersAtOnceCreateOneCluster`, `TestInitializerThatRestartsBetweenTwoCallsCreatesOneCluster`,
+`TestInitializerClaimsNoVoterThatItCannotStore` and `TestSeedThatRestartsBetweenTwoCallsCreatesOneCluster` in `internal/cluster/membership`, and `node.TestRestartedNodeRemembersAnInitializer` and `node.TestRestartedInitializerRemembersItsVoters`.
+The expected failure is `TestGroupsWithDisjointSeedsCreateOneCluster`.
+
+**Cost.** One write per node during `init`, and one more round trip if another node has run it. If an initializer or all of its voters are lost before a cluster exists, the others must restart on
+empty directories, where a restart sufficed. Three new fields in discovery messages, in peer wire version 10, and two in `identity.json`, in data format 5.

@@ -35,6 +35,9 @@ type Config struct {
 	// then calls done as a step of the agent. If it is nil, a restart forgets them.
 	Initializers      []protocol.NodeID
 	StoreInitializers func(initializers []protocol.NodeID, done func(error))
+	// ChosenVoters and StoreChosenVoters are the same for the voters of each of this node's initializations.
+	ChosenVoters      [][]protocol.NodeID
+	StoreChosenVoters func(voterSets [][]protocol.NodeID, done func(error))
 	// Nonce identifies this process start in the map. If it is 0, the agent chooses one.
 	Nonce uint64
 	// BenchmarkTime is that of protocol.DiscoverReply.
@@ -91,7 +94,7 @@ func New(env machine.Environment, config Config) *Agent {
 		nonce:             cmp.Or(config.Nonce, generateID(env)),
 		clusterID:         config.ClusterID,
 		awaitingSequencer: config.Info.Roles&protocol.RoleSequencer != 0,
-		discovery:         discovery{peers: map[protocol.NodeID]bool{}, initializers: slices.Clone(config.Initializers), dueAt: distantPast},
+		discovery:         discovery{peers: map[protocol.NodeID]bool{}, initializers: slices.Clone(config.Initializers), chosenVoters: config.ChosenVoters, dueAt: distantPast},
 		seedPolls:         seedPolls{dueAt: distantPast, nextSeedAt: distantPast, seedIndex: env.Random().IntN(max(len(config.Seeds), 1))},
 		upstream:          upstream{heardAt: distantPast, sentAt: distantPast},
 		relay:             newRelay(env),

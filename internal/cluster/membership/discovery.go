@@ -30,7 +30,9 @@ type discovery struct {
 	peers map[protocol.NodeID]bool
 	// initializers are the peers that have queried this node for an initialization.
 	initializers []protocol.NodeID
-	// isStoring is set during Config.StoreInitializers.
+	// chosenVoters has the voters of each call on this node that may have claimed one.
+	chosenVoters [][]protocol.NodeID
+	// isStoring is set during Config.StoreInitializers and Config.StoreChosenVoters.
 	isStoring bool
 	// invitationIndex is the index in the map of the node considered last for an invitation.
 	invitationIndex int
@@ -96,10 +98,11 @@ func (a *Agent) buildDiscoverReply(receiver protocol.NodeID, includesPeers bool)
 	if includesPeers {
 		if call := a.initialization; call != nil && call.initialMap != nil {
 			reply.IsCheckingRivals = len(call.uncheckedRivals) > 0
-			for _, voter := range call.initialMap.Voters {
-				reply.InitialVoters = append(reply.InitialVoters, voter.Node)
-			}
+			reply.InitialVoters = call.listVoterNodes()
 		}
+		reply.EarlierVoters = slices.DeleteFunc(slices.Clone(a.discovery.chosenVoters), func(voters []protocol.NodeID) bool {
+			return !reply.IsCheckingRivals && slices.Equal(voters, reply.InitialVoters)
+		})
 		reply.Peers, reply.Seeds, reply.Initializers = slices.Sorted(maps.Keys(a.discovery.peers)), a.allSeeds, slices.Clone(a.discovery.initializers)
 	}
 	return reply

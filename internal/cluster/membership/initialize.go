@@ -113,7 +113,7 @@ func (a *Agent) recordDiscoveredNode(reply *protocol.DiscoverReply) {
 			call.seedIdentities[seed] = seedIdentity{}
 		}
 	}
-	for _, id := range reply.Peers {
+	for _, id := range slices.Concat(reply.Peers, slices.Concat(reply.EarlierVoters...)) {
 		a.addPeer(id)
 	}
 }
@@ -195,7 +195,7 @@ func (a *Agent) bootstrapCluster() {
 	for _, reply := range call.replies {
 		nodes = append(nodes, reply.Info)
 	}
-	initialMap, err := placement.NewInitialMap(generateID(a.env), hasher, nodes, call.findFastVoter()...)
+	initialMap, err := placement.NewInitialMap(generateID(a.env), hasher, nodes, call.listPreferredVoters()...)
 	if err == nil {
 		err = a.checkSingleCluster(initialMap.Voters)
 	}
@@ -206,6 +206,23 @@ func (a *Agent) bootstrapCluster() {
 	call.initialMap, call.pendingVoters = initialMap, slices.Clone(initialMap.Voters)
 	call.uncheckedRivals = a.listOtherInitializers()
 	a.sendBootstrap()
+}
+
+// listPreferredVoters keeps a voter of an earlier call, without which checkSingleCluster would refuse this one.
+func (call *initialization) listPreferredVoters() []protocol.NodeID {
+	for _, id := range slices.Sorted(maps.Keys(call.replies)) {
+		if found := slices.DeleteFunc(slices.Concat(call.replies[id].EarlierVoters...), call.isMissing); len(found) > 0 {
+			return found[:1]
+		}
+	}
+	return call.findFastVoter()
+}
+
+func (call *initialization) listVoterNodes() (nodes []protocol.NodeID) {
+	for _, voter := range call.initialMap.Voters {
+		nodes = append(nodes, voter.Node)
+	}
+	return nodes
 }
 
 // findFastVoter returns the fastest node that may vote, if its machine is clearly faster than the median one. Every append passes through
@@ -234,6 +251,9 @@ func (a *Agent) sendBootstrap() {
 	call := a.initialization
 	if len(call.uncheckedRivals) > 0 {
 		a.queryRivals()
+		return
+	}
+	if !a.storeChosenVoters() {
 		return
 	}
 	voters := call.pendingVoters

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -82,11 +83,40 @@ func TestSeedThatRestartsBetweenTwoCallsCreatesOneCluster(t *testing.T) {
 func TestInitializerThatRestartsBetweenTwoCallsCreatesOneCluster(t *testing.T) {
 	c := newClusterWithSeeds(t, []int{1}, []int{1})
 	voter, initializer := c.nodes[0], c.nodes[1]
+	var stored [][]protocol.NodeID
+	initializer.agent.config.StoreChosenVoters = func(voterSets [][]protocol.NodeID, done func(error)) {
+		stored = voterSets
+		done(nil)
+	}
 	require.NoError(t, c.initializeFrom(initializer, 8, 2))
 	c.cutNode(voter, initializer)
 	c.startNode(initializer)
-	_ = c.initializeFrom(initializer, 8, 1)
-	knownbug.Expect(t, "2 clusters exist", c.checkSingleCluster())
+	config := initializer.agent.config
+	config.Seeds, config.ChosenVoters = initializer.seeds, stored
+	initializer.agent = New(initializer.env, config)
+	require.ErrorContains(t, c.initializeFrom(initializer, 8, 1), "may have created a cluster")
+	c.cutNode(voter)
+	require.ErrorIs(t, c.initializeFrom(initializer, 8, 1), ErrAlreadyInitialized)
+	require.NoError(t, c.checkSingleCluster())
+}
+
+func TestInitializerClaimsNoVoterThatItCannotStore(t *testing.T) {
+	c := newClusterWithSeeds(t, []int{1}, []int{1})
+	voter, initializer := c.nodes[0], c.nodes[1]
+	storeError := errors.New("the disk is full")
+	initializer.agent.config.StoreChosenVoters = func(_ [][]protocol.NodeID, done func(error)) { done(storeError) }
+	require.ErrorIs(t, c.initializeFrom(initializer, 8, 2), storeError)
+	require.Zero(t, voter.storedClusterID)
+}
+
+// The earlier call ended before it claimed its voter, which a new call would not choose by itself.
+func TestRepeatedCallKeepsAVoterOfTheEarlierOne(t *testing.T) {
+	c := newClusterWithSeeds(t, []int{1}, []int{1})
+	initializer := c.nodes[1]
+	initializer.agent.discovery.chosenVoters = [][]protocol.NodeID{{initializer.info.ID}}
+	require.NoError(t, c.initializeFrom(initializer, 8, 2))
+	require.NotZero(t, initializer.storedClusterID)
+	require.NoError(t, c.checkSingleCluster())
 }
 
 func TestGroupsWithDisjointSeedsCreateOneCluster(t *testing.T) {

@@ -3,7 +3,8 @@ package membership
 // Two calls of Initialize can choose their voters at once, each from a reply that predates the other's
 // choice. With a voter in common, one cluster yields. Otherwise both would form. So a call first chooses,
 // which its replies then show, and afterwards asks every other initializer again before it claims a
-// voter. At least one of two calls sees the other's choice.
+// voter. At least one of two calls sees the other's choice. A call stores its choice before the first
+// claim, since the voters can form their cluster after it has ended, or its node has restarted.
 
 import (
 	"fmt"
@@ -34,11 +35,42 @@ func (a *Agent) checkSingleCluster(voters []protocol.Voter) error {
 }
 
 func checkCommonVoter(reply *protocol.DiscoverReply, voters []protocol.Voter) error {
-	rivals := reply.InitialVoters
-	if len(rivals) > 0 && !slices.ContainsFunc(voters, func(voter protocol.Voter) bool { return slices.Contains(rivals, voter.Node) }) {
-		return fmt.Errorf("node %s is creating a cluster with the voters %v: %w", reply.Info.ID, rivals, ErrAlreadyInitialized)
+	isDisjoint := func(rivals []protocol.NodeID) bool {
+		return len(rivals) > 0 && !slices.ContainsFunc(voters, func(voter protocol.Voter) bool { return slices.Contains(rivals, voter.Node) })
+	}
+	if isDisjoint(reply.InitialVoters) {
+		return fmt.Errorf("node %s is creating a cluster with the voters %v: %w", reply.Info.ID, reply.InitialVoters, ErrAlreadyInitialized)
+	}
+	if index := slices.IndexFunc(reply.EarlierVoters, isDisjoint); index >= 0 {
+		return fmt.Errorf("node %s may have created a cluster with the voters %v: start or reconnect them, "+
+			"or restart all other nodes on empty directories if they are permanently lost", reply.Info.ID, reply.EarlierVoters[index])
 	}
 	return nil
+}
+
+// storeChosenVoters reports whether the voters of the call are durable, and otherwise starts that write.
+func (a *Agent) storeChosenVoters() (areStored bool) {
+	call, d := a.initialization, &a.discovery
+	voters := call.listVoterNodes()
+	if slices.ContainsFunc(d.chosenVoters, func(stored []protocol.NodeID) bool { return slices.Equal(stored, voters) }) {
+		return true
+	}
+	voterSets := append(slices.Clone(d.chosenVoters), voters)
+	if a.config.StoreChosenVoters == nil {
+		d.chosenVoters = voterSets
+		return true
+	}
+	if !d.isStoring {
+		d.isStoring = true
+		a.config.StoreChosenVoters(voterSets, func(err error) {
+			if d.isStoring = false; err == nil {
+				d.chosenVoters, call.resendAt = voterSets, distantPast
+			} else if a.initialization == call {
+				a.finishInitialization(0, fmt.Errorf("store the initial voters %v: %w", voters, err))
+			}
+		})
+	}
+	return false
 }
 
 func (a *Agent) queryRivals() {

@@ -125,7 +125,9 @@ type DiscoverReply struct {
 	// InitialVoters are those of a cluster that the sender is creating. With IsCheckingRivals, it has claimed none yet.
 	InitialVoters    []NodeID
 	IsCheckingRivals bool
-	Nonce            uint64
+	// EarlierVoters has the voters of each ended initialization of the sender that may have claimed one.
+	EarlierVoters [][]NodeID
+	Nonce         uint64
 	// BenchmarkTime is as in LoadReport, but measured once at the start of the process.
 	BenchmarkTime time.Duration
 }

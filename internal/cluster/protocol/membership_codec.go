@@ -168,6 +168,7 @@ func (m *DiscoverReply) Code(c *Codec) {
 	CodeSlice(c, &m.Seeds, (*NodeID).Code)
 	CodeUint(c, &m.RetryDelayMilliseconds)
 	CodeSlice(c, &m.InitialVoters, (*NodeID).Code)
+	CodeSlice(c, &m.EarlierVoters, func(voters *[]NodeID, c *Codec) { CodeSlice(c, voters, (*NodeID).Code) })
 	c.Varint((*int64)(&m.BenchmarkTime))
 }
 

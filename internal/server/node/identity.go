@@ -37,6 +37,8 @@ type identity struct {
 	KnownVoters []protocol.NodeID `json:"knownVoters,omitempty"`
 	// Initializers have queried the node for an init. They are dropped once it has registered.
 	Initializers []protocol.NodeID `json:"initializers,omitempty"`
+	// ChosenVoters has the voters of each init that ran on the node, for as long.
+	ChosenVoters [][]protocol.NodeID `json:"chosenVoters,omitempty"`
 }
 
 // openDataDirectory locks the directory and loads or creates its identity.
@@ -113,7 +115,7 @@ func (n *Node) updateIdentity() {
 		slices.Equal(updated.KnownVoters, n.identity.KnownVoters) {
 		return
 	}
-	updated.Initializers = nil
+	updated.Initializers, updated.ChosenVoters = nil, nil
 	n.storeIdentity(updated, func(err error) {
 		if err != nil {
 			n.config.Logger.Warn("cannot update the identity file", "error", err)
@@ -125,6 +127,13 @@ func (n *Node) updateIdentity() {
 func (n *Node) storeInitializers(initializers []protocol.NodeID, done func(error)) {
 	updated := n.identity
 	updated.Initializers = initializers
+	n.storeIdentity(updated, done)
+}
+
+// storeChosenVoters implements membership.Config.StoreChosenVoters, under the conditions of storeInitializers.
+func (n *Node) storeChosenVoters(voterSets [][]protocol.NodeID, done func(error)) {
+	updated := n.identity
+	updated.ChosenVoters = voterSets
 	n.storeIdentity(updated, done)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/server/admin"
 )
 
@@ -38,4 +39,27 @@ func TestRestartedNodeRemembersAnInitializer(t *testing.T) {
 	require.NoError(t, err)
 	defer func() { require.NoError(t, seed.Stop()) }()
 	require.ErrorContains(t, seed.Initialize(t.Context(), admin.InitRequest{NodeCount: 1, PartitionCount: 1}), "may have created a cluster")
+}
+
+func TestRestartedInitializerRemembersItsVoters(t *testing.T) {
+	t.Parallel()
+	config := NewStandaloneConfig(t.TempDir())
+	initializer, err := Start(config)
+	require.NoError(t, err)
+	absentVoter, err := Start(NewStandaloneConfig(t.TempDir()))
+	require.NoError(t, err)
+	absentVoter.transport.Close()
+	defer func() { require.NoError(t, absentVoter.Stop()) }()
+	stored := make(chan error)
+	initializer.membership.loop.Post(func() {
+		initializer.storeChosenVoters([][]protocol.NodeID{{absentVoter.Info().ID}}, func(err error) { stored <- err })
+	})
+	require.NoError(t, <-stored)
+	require.NoError(t, initializer.Stop())
+
+	config.PeerAddress = string(initializer.Info().ID)
+	initializer, err = Start(config)
+	require.NoError(t, err)
+	defer func() { require.NoError(t, initializer.Stop()) }()
+	require.ErrorContains(t, initializer.Initialize(t.Context(), admin.InitRequest{NodeCount: 1, PartitionCount: 1}), "may have created a cluster with the voters")
 }

@@ -87,6 +87,7 @@ func (n *Node) startMachines() error {
 		Info: n.info, ClusterID: n.identity.ClusterID, Seeds: n.listSeeds(), OnView: onView, BenchmarkTime: balance.MeasureBestTime(),
 		IdentifySeed: n.newSeedIdentifier(loop), Nonce: nonce, KnownVoters: n.identity.KnownVoters,
 		Initializers: n.identity.Initializers, StoreInitializers: n.storeInitializers,
+		ChosenVoters: n.identity.ChosenVoters, StoreChosenVoters: n.storeChosenVoters,
 	})
 	n.membership = startActor(n, loop, agent)
 	return nil
