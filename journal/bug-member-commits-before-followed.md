@@ -8,6 +8,9 @@
 
 **Fix.** The commit request names the unfinished predecessor, and the leader answers `retry` until that has committed or been refused for good. The first fix only held the follower in the gateway until its predecessor had finished. A reviewing tester (a model) showed that 3,000 such members then took a round trip each and timed out, and that a follower still passed a check.
 
-**Test.** `TestMemberNamesTheMemberThatItFollowsUntilThatHasFinished` in the gateway, and `TestRequestIsRetriedUntilItsPredecessorIsDecided` in the sequencer.
+An independent tester (a model), core, then showed that a failed dependency did not count as refused for good. In a chain of pairs, each round trip settled one pair and resubmitted
+the rest, and 2,600 of 3,000 members timed out. The leader now also knows which members fail their dependents. A used key does, unless it is generated, and so the member's own.
 
-**Cost.** One field in a commit request, in wire version 10. The follower of a member that waits, or whose dependency failed, is submitted again.
+**Test.** `TestFollowerOfAMemberWithAFailedDependencyNeedsNoRetry` in the sequencer, `TestMemberNamesTheMemberThatItFollowsUntilThatHasFinished` in the gateway, and `TestRequestIsRetriedUntilItsPredecessorIsDecided` in the sequencer.
+
+**Cost.** One field and one flag in a commit request, in wire version 10. The follower of a member that waits, or is fenced, is submitted again.

@@ -58,6 +58,7 @@ var neverCommitted = []uint64{0}
 func (g *Gateway) fillCommitRequest(request *protocol.CommitRequest, a *appendOperation, dependsOn []uint64) {
 	*request = a.commit
 	request.Sequence = g.session.getSequence(a.serial)
+	request.HasGeneratedKey = a.hasGeneratedKey && a.getChainLink() != nil
 	if a.skipsWrite {
 		request.Partitions = nil
 	}

@@ -72,6 +72,8 @@ type CommitRequest struct {
 	IsFence bool
 	// FencesRefusal fences Key if the verdict is VerdictGuardFailed.
 	FencesRefusal bool
+	// HasGeneratedKey is set for a chain member whose gateway counts an append with Key as its own commit.
+	HasGeneratedKey bool
 	// EndsHold is set if a LockRelease names this attempt.
 	EndsHold bool
 	// WaitCount is the number of times that the append got VerdictWait.

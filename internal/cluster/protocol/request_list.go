@@ -37,6 +37,7 @@ const (
 	requestIsFence
 	requestHasLockState
 	requestHasFollows
+	requestHasGeneratedKey
 )
 
 // The flags of a guard.
@@ -146,7 +147,7 @@ func (w *RequestWriter) appendHeader(output []byte, r *CommitRequest) []byte {
 		getFlag(requestHasWriter, r.Writer != w.writer) | getFlag(requestHasSequence, r.Sequence != w.sequence+1) |
 		getFlag(requestFencesRefusal, r.FencesRefusal) | getFlag(requestEndsHold, r.EndsHold) | getFlag(requestIsFence, r.IsFence) |
 		getFlag(requestHasLockState, r.WaitCount != 0 || r.Generation|r.HandoffPosition != 0) | getFlag(requestHasCallID, r.CallID != 0) |
-		getFlag(requestHasFollows, r.Follows != 0)
+		getFlag(requestHasFollows, r.Follows != 0) | getFlag(requestHasGeneratedKey, r.HasGeneratedKey)
 	output = binary.AppendUvarint(output, flags)
 	if flags&requestHasSequence != 0 {
 		output = appendDelta(output, r.Sequence, &w.sequence)

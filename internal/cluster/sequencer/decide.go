@@ -3,6 +3,7 @@ package sequencer
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -106,8 +107,8 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 		}
 		l.locks.RecordVerdict(batch.Lease, request, &verdict)
 		reply.Verdicts.Add(&verdict)
-		if request.Writer.Chain != 0 && isFinalRefusal(verdict.Code) {
-			tracked.refused.addSequence(request.Sequence)
+		if request.Writer.Chain != 0 {
+			tracked.recordRefusal(request, verdict.Code)
 		}
 		if verdict.Code == protocol.VerdictCommitted {
 			tracked.committed.addSequence(request.Sequence)
@@ -132,8 +133,29 @@ func (l *leader) decideBatch(from protocol.Address, batch *protocol.CommitBatch,
 	})
 }
 
-func isFinalRefusal(code protocol.VerdictCode) bool {
-	return code == protocol.VerdictGuardFailed || code == protocol.VerdictDuplicate || code == protocol.VerdictKeyReused
+// recordRefusal records the verdict of a chain member if no further submission of it can commit.
+func (t *leaderLease) recordRefusal(request *protocol.CommitRequest, code protocol.VerdictCode) {
+	switch code {
+	case protocol.VerdictDuplicate, protocol.VerdictKeyReused:
+		if request.HasGeneratedKey {
+			t.refused.addSequence(request.Sequence)
+			return
+		}
+	case protocol.VerdictDependencyFailed:
+		if !slices.ContainsFunc(request.DependsOn, t.hasFailed) {
+			return
+		}
+	case protocol.VerdictGuardFailed, protocol.VerdictLeaderChanged, protocol.VerdictBeyondHead:
+	default:
+		return
+	}
+	t.refused.addSequence(request.Sequence)
+	t.failed.addSequence(request.Sequence)
+}
+
+// hasFailed reports whether no dependent of sequence can commit. No attempt has sequence 0.
+func (t *leaderLease) hasFailed(sequence uint64) bool {
+	return sequence == 0 || t.failed.containsAll([]uint64{sequence})
 }
 
 func (t *leaderLease) isDecided(sequence uint64) bool {

@@ -18,8 +18,9 @@ type leaderLease struct {
 	// pendingBatches holds the MapVersion of each batch that is decided but not applied.
 	pendingBatches map[uint64]uint64
 	committed      sequenceSet
-	// refused holds the chain members that their gateway will not submit again.
-	refused sequenceSet
+	// refused holds the chain members that their gateway will not submit again, or only to be refused.
+	// failed omits those of them that it may count as committed by an earlier attempt.
+	refused, failed sequenceSet
 	// mayReclaim is set for a lease of an earlier leader, until its gateway has reclaimed its locks.
 	mayReclaim bool
 	// notices are sent to address, the sender of the latest batch.
