@@ -176,6 +176,14 @@ func (s *Sequencer) stopBehindReplica(polled polledPosition) {
 	s.stopOnlyVoter(fmt.Sprintf("%s has applied position %d", polled.node, polled.position))
 }
 
+// RecordLaterRegistration takes a registration of this node that peer knows, and that follows the one of this process.
+// The only voter has then registered in a log of its own, or been replaced. Such a peer sends it no other evidence.
+func (s *Sequencer) RecordLaterRegistration(peer protocol.NodeID, incarnation uint64) {
+	if s.hasOnlyVote() {
+		s.stopOnlyVoter(fmt.Sprintf("%s knows a later process of this node, with incarnation %d", peer, incarnation))
+	}
+}
+
 // stopOnlyVoter ends a member that has led on an old disk. Its entries may have the IDs of
 // others in the true log, so it cannot catch up, and it must answer nothing more.
 func (s *Sequencer) stopOnlyVoter(evidence string) {

@@ -34,6 +34,25 @@ func (p *processTable) getOwnProcess() handshake.Process {
 	return p.own
 }
 
+// getIncarnation returns the registration of id, or 0 unless the map is of historyID.
+func (p *processTable) getIncarnation(id protocol.NodeID, historyID uint64) uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if registered := p.findRegistration(id); registered.HistoryID == historyID {
+		return registered.Incarnation
+	}
+	return 0
+}
+
+// reportLaterRegistration takes the hello of a peer that has dialed. It is all that a refused process receives.
+func (t *Transport) reportLaterRegistration(hello *handshake.Hello) {
+	own := t.processes.getOwnProcess()
+	if t.config.OnLaterRegistration != nil && hello.DialedNode == string(t.config.Node) && hello.Process.HistoryID == own.HistoryID &&
+		own.Incarnation != 0 && own.Incarnation < hello.DialedIncarnation {
+		t.config.OnLaterRegistration(protocol.NodeID(hello.Node), hello.DialedIncarnation)
+	}
+}
+
 // findRegistration returns the zero value for a node that the map does not list.
 func (p *processTable) findRegistration(id protocol.NodeID) (registered handshake.Process) {
 	if p.clusterMap != nil {

@@ -79,3 +79,32 @@ func TestIncarnationOfAnotherHistoryIsNotOutdated(t *testing.T) {
 	node.registerProcess(11, 500)
 	node.requireConnected(t, node.connectProcess(t, handshake.Process{Nonce: 22, HistoryID: 2, Incarnation: 9}))
 }
+
+func TestRefusedProcessLearnsOfTheLaterRegistration(t *testing.T) {
+	incarnations := make(chan uint64, 1<<10)
+	refused, peer := startTestNode(t, 1, func(config *Config) {
+		config.Nonce, config.OnLaterRegistration = 11, func(_ protocol.NodeID, incarnation uint64) { incarnations <- incarnation }
+	}), startTestNode(t, 1)
+	buildView := func(nonce, incarnation uint64) *protocol.View {
+		registered := protocol.Node{NodeInfo: protocol.NodeInfo{ID: refused.address.Node}, Nonce: nonce, Incarnation: incarnation}
+		return &protocol.View{Map: &protocol.ClusterMap{ClusterID: 1, Nodes: []protocol.Node{registered}}, Incarnation: incarnation}
+	}
+	refused.SetView(buildView(11, 5))
+	peer.SetView(buildView(22, 9))
+
+	name, process := string(refused.address.Node), refused.processes.getOwnProcess()
+	for _, hello := range []handshake.Hello{
+		{DialedNode: name, DialedIncarnation: 5, Process: process},
+		{DialedNode: "other:1", DialedIncarnation: 6, Process: process},
+		{DialedNode: name, DialedIncarnation: 7, Process: handshake.Process{HistoryID: process.HistoryID + 1}},
+	} {
+		refused.reportLaterRegistration(&hello)
+	}
+	peer.Send(protocol.ActorSequencer, refused.address, &protocol.HeadRequest{})
+	select {
+	case incarnation := <-incarnations:
+		require.EqualValues(t, 9, incarnation)
+	case <-time.After(testTimeout):
+		require.FailNow(t, "the refused process has learned nothing")
+	}
+}

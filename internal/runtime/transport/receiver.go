@@ -31,8 +31,9 @@ func (t *Transport) serveConnection(socket net.Conn) {
 	if t.config.TLS != nil {
 		c.Conn = tls.Server(c.socket, t.getTLSConfig(c.ctx, c.cancel))
 	}
-	hello, err := t.exchangeHello(c.Conn, false)
+	hello, err := t.exchangeHello(c.Conn, "", false)
 	if c.peer = protocol.NodeID(hello.Node); err == nil {
+		t.reportLaterRegistration(&hello)
 		err = t.processes.addConnection(c, hello.Process)
 	}
 	if err == nil {

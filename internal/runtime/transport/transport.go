@@ -60,6 +60,9 @@ type Config struct {
 	// Deliver receives each message with its approximate size in bytes. It is
 	// called concurrently and must not block.
 	Deliver func(from protocol.Address, to protocol.Actor, message protocol.Message, size int)
+	// OnLaterRegistration, if set, is called under the same rules when peer dials this node, and its map has a later incarnation
+	// than this process's. That peer delivers nothing to this process.
+	OnLaterRegistration func(peer protocol.NodeID, incarnation uint64)
 }
 
 // Statistics are totals since the start. They exclude local messages.
@@ -165,12 +168,13 @@ func (t *Transport) Close() {
 	t.goroutines.Wait()
 }
 
-// exchangeHello runs the handshake, which is the same at both ends.
-func (t *Transport) exchangeHello(connection net.Conn, isShared bool) (hello handshake.Hello, err error) {
+// exchangeHello runs the handshake, which is the same at both ends. dialed is empty at the accepting one.
+func (t *Transport) exchangeHello(connection net.Conn, dialed protocol.NodeID, isShared bool) (hello handshake.Hello, err error) {
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return hello, err
 	}
 	own := handshake.Hello{ClusterID: t.clusterID.Load(), Node: string(t.config.Node), IsShared: isShared, Process: t.processes.getOwnProcess()}
+	own.DialedNode, own.DialedIncarnation = string(dialed), t.processes.getIncarnation(dialed, own.Process.HistoryID)
 	if err := handshake.Write(connection, own); err != nil {
 		return hello, err
 	}

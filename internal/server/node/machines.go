@@ -60,6 +60,8 @@ func (n *Node) startMachines() error {
 		TLS:       n.newPeerTLS(),
 		Logger:    n.config.Logger,
 		Deliver:   n.deliverMessage,
+
+		OnLaterRegistration: n.reportLaterRegistration,
 	})
 	n.addCleanup(n.transport.Close)
 	if err := n.startSequencer(n.loops[protocol.ActorSequencer]); err != nil {
@@ -178,6 +180,13 @@ func (n *Node) deliverMessage(from protocol.Address, to protocol.Actor, message 
 		n.loops[to].DeliverUrgently(from, message, size)
 	} else {
 		n.loops[to].Deliver(from, message, size)
+	}
+}
+
+// reportLaterRegistration follows the first view, and so the start of the sequencer.
+func (n *Node) reportLaterRegistration(peer protocol.NodeID, incarnation uint64) {
+	if loop := n.loops[protocol.ActorSequencer]; loop != nil {
+		loop.Post(func() { n.sequencer.machine.RecordLaterRegistration(peer, incarnation) })
 	}
 }
 

@@ -1,6 +1,7 @@
 // Package handshake encodes the first bytes that each end of a peer connection sends:
 //
 //	"TAGS" version:uint16 cluster:uint64 length:uint16 shared:uint8 node nonce:uint64 history:uint64 incarnation:uint64
+//	dialed-incarnation:uint64 length:uint16 dialed-node
 //
 // Integers are little-endian.
 package handshake
@@ -27,6 +28,9 @@ type Hello struct {
 	// IsShared invites the accepting end to send its control messages on this connection.
 	IsShared bool
 	Process  Process
+	// DialedNode is empty at the accepting end. DialedIncarnation is its registration in the sender's map, or 0.
+	DialedNode        string
+	DialedIncarnation uint64
 }
 
 // Process tells apart the processes that have run as one node.
@@ -56,7 +60,9 @@ func Write(writer io.Writer, hello Hello) error {
 	}
 	buffer, err := binary.Append(append(buffer, hello.Node...), binary.LittleEndian, hello.Process)
 	if err == nil {
-		_, err = writer.Write(buffer)
+		buffer = binary.LittleEndian.AppendUint64(buffer, hello.DialedIncarnation)
+		buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(hello.DialedNode)))
+		_, err = writer.Write(append(buffer, hello.DialedNode...))
 	}
 	return err
 }
@@ -78,8 +84,18 @@ func Read(reader io.Reader) (Hello, error) {
 		return Hello{}, err
 	}
 	hello := Hello{ClusterID: binary.LittleEndian.Uint64(header[6:]), Node: string(node), IsShared: header[headerBytes-1] != 0}
-	if err := binary.Read(reader, binary.LittleEndian, &hello.Process); err != nil {
+	var trailer struct {
+		Process           Process
+		DialedIncarnation uint64
+		DialedNodeBytes   uint16
+	}
+	if err := binary.Read(reader, binary.LittleEndian, &trailer); err != nil {
 		return Hello{}, err
 	}
+	dialedNode := make([]byte, trailer.DialedNodeBytes)
+	if _, err := io.ReadFull(reader, dialedNode); err != nil {
+		return Hello{}, err
+	}
+	hello.Process, hello.DialedNode, hello.DialedIncarnation = trailer.Process, string(dialedNode), trailer.DialedIncarnation
 	return hello, nil
 }
