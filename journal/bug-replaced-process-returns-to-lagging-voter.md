@@ -8,16 +8,21 @@ and both sides elected a leader: a seat was sold twice.
 **Cause.** The old process was excluded only while a connection of the new one was alive, or once the map had the new registration.
 
 **Fix.** The first frame of a process supersedes the peer's earlier processes for the life of the transport, so a report is always preceded by that exclusion.
-Only a new registration readmits a process. It supersedes only processes that were known before the connection was opened. The first version took those known at
+It supersedes only processes that were known before the connection was opened. The first version took those known at
 the handshake, so the delayed bytes of a dead process could exclude its successor for good; the reviewer suspected that, and
 `TestDelayedFrameOfADeadProcessDoesNotSupersedeItsSuccessor` showed it.
 
 The reviewer then restarted that voter, which forgot the exclusion, and read stale data through the old process. A restarted voter's transport now starts with the
 registrations of its log (`node.TestRestartedVoterRefusesAProcessThatItsLogHasReplaced`).
 
-**Open.** A voter that restarts before it has logged the replacement's registration accepts the old process until it has the map or meets the new one. A fix must store the
-superseded nonces before each report. It was not built; `TestSupersededProcessStaysExcludedAfterARestart` is the expected failure.
+That left a voter that restarts before it has logged the replacement's registration. A voter now stores each peer's latest and superseded processes in `sequencer/peers`, and
+answers a recovery round only after that write. A registration in a new map used to readmit a process. It no longer does, since a lagging voter may learn of an old registration only then.
 
-**Test.** `TestReplacedProcessStaysExcludedWithoutItsReplacement`, `TestHandshakeAloneExcludesNoProcessForLong` and `TestRegistrationReadmitsAnExcludedProcess`, in `internal/runtime/transport`.
+**Open.** A voter cannot refuse a process that it has never met, and whose registration it lacks. With three voters that takes a lost disk, since each start needs the reports of both others.
+`TestUnknownProcessIsExcludedByItsReplacement` is the expected failure.
 
-**Cost.** If a second process starts under a node's name and ends before it registers, the first one must be restarted. Speed was not measured.
+**Test.** `TestReplacedProcessStaysExcludedWithoutItsReplacement`, `TestHandshakeAloneExcludesNoProcessForLong`, `TestSupersededProcessStaysExcludedAfterARestart`,
+`TestStoredProcessIsSupersededAfterARestart` and `TestLateMapReadmitsNoSupersededProcess`, in `internal/runtime/transport`, and `sequencer.TestReportFollowsTheWriteOfTheSupersededProcesses`.
+
+**Cost.** If a second process starts under a node's name and ends before it registers, the first one must be restarted, also if it registers later. A restarted voter waits for one
+write on each reporter, and one more request interval of 50 ms. The file has reserved space, and a voter that cannot write it does not report. Speed was not measured.

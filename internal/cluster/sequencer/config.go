@@ -28,6 +28,8 @@ type Config struct {
 	Seeds, KnownPeers []protocol.NodeID
 	// IdentifySeed is that of membership.Config, except that done runs as a step of the sequencer.
 	IdentifySeed func(seed protocol.NodeID, done func([]protocol.NodeID))
+	// GetPeerProcesses is that of the transport, or nil if that does not tell processes apart.
+	GetPeerProcesses func(node protocol.NodeID) protocol.PeerProcesses
 	// WindowCapacity is the event capacity of the leader's conflict window.
 	WindowCapacity int
 	// ScanLimit is the window's limit on the work for one request.

@@ -258,6 +258,10 @@ func (s *Sequencer) handleRecoveryRequest(from protocol.Address, request *protoc
 		s.env.Send(from, &protocol.RecoveryReply{Nonce: request.Nonce, Roster: s.roster})
 		return
 	}
+	// A query that is no part of a round also starts the write, and needs no delay.
+	if !s.storePeer(from.Node) && len(request.Reporters) > 0 {
+		return
+	}
 	s.fences.applyRequest(from.Node, request)
 	last := s.log.GetLastEntryID()
 	reply := &protocol.RecoveryReply{

@@ -36,8 +36,9 @@ type Sequencer struct {
 	log                 *raftlog.Log
 	state               *state
 	// roster is the newest membership known from any source. It may be ahead of state.
-	roster protocol.Roster
-	stored storedRoster
+	roster      protocol.Roster
+	stored      storedRoster
+	storedPeers storedPeers
 	// startNonce identifies this process start to an initialization.
 	startNonce uint64
 	// hasStoredInitialMap is set if this process has created the log, which then cannot be an old copy.
@@ -100,6 +101,9 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 	}
 	if s.stored.roster, err = log.LoadRoster(); err != nil {
 		return nil, fmt.Errorf("load the roster from %s: %w", config.Directory, err)
+	}
+	if s.storedPeers.peers, err = log.LoadPeers(); err != nil {
+		return nil, fmt.Errorf("load the processes of the voters from %s: %w", config.Directory, err)
 	}
 	s.adoptMap(s.state.clusterMap)
 	if hasFormed(&s.stored.roster) {

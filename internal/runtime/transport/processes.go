@@ -129,9 +129,8 @@ func (t *Transport) SetView(view *protocol.View) {
 	for peer := range p.connections {
 		previousNonces[peer] = p.findRegistration(peer).Nonce
 	}
-	previousMap := p.clusterMap
 	p.clusterMap, p.own.HistoryID, p.own.Incarnation = view.Map, view.Map.GetHistoryID(), view.Incarnation
-	p.applyRegistrations(previousMap)
+	p.forgetRemovedPeers()
 	for peer, connections := range p.connections {
 		if registered, previous := p.findRegistration(peer), previousNonces[peer]; registered.Nonce != 0 && registered.Nonce != previous {
 			for c, process := range connections {

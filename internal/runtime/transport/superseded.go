@@ -4,9 +4,11 @@ package transport
 // if the new one is then cut off, and its registration never arrives. So the first frame of a process
 // supersedes those that were known when its connection was opened. A process sends frames only after it
 // has read this end's hello, so it was alive later than they started. Its bytes may arrive after its
-// death, so a process that became known since then may be its successor.
+// death, so a process that became known since then may be its successor. No registration readmits
+// a process: a node that lags cannot tell whether that preceded the start of the later one.
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -78,20 +80,32 @@ func (p *processTable) supersedeEarlierProcesses(c *connection) {
 	p.peers[c.peer], c.earlierNonces = known, nil
 }
 
-// applyRegistrations readmits each process that has registered since previous, which may be nil, and forgets
-// the nodes that have left. The caller holds the mutex.
-func (p *processTable) applyRegistrations(previous *protocol.ClusterMap) {
-	for peer, known := range p.peers {
-		node := p.clusterMap.FindNode(peer)
-		switch {
-		case node == nil && len(p.connections[peer]) == 0:
-			delete(p.peers, peer)
-		case node == nil || previous == nil || len(known.supersededNonces) == 0:
-		default:
-			if before := previous.FindNode(peer); before == nil || before.Nonce != node.Nonce {
-				known.supersededNonces = slices.DeleteFunc(known.supersededNonces, func(nonce uint64) bool { return nonce == node.Nonce })
-				p.peers[peer] = known
-			}
+// GetPeerProcesses returns what a restart must remember of node. It includes the effect of every delivered message.
+func (t *Transport) GetPeerProcesses(node protocol.NodeID) protocol.PeerProcesses {
+	p := &t.processes
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	known := p.peers[node]
+	return protocol.PeerProcesses{Node: node, LatestNonce: known.latestNonce, LatestRank: known.latestRank, SupersededNonces: slices.Clone(known.supersededNonces)}
+}
+
+// SetStoredPeers takes results of GetPeerProcesses from before a restart. It must follow SetStoredMap. It closes
+// the connections to those peers, since their handshakes have not been compared with these processes.
+func (t *Transport) SetStoredPeers(peers protocol.PeerProcessList) {
+	p := &t.processes
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, stored := range peers {
+		p.peers[stored.Node] = peerProcesses{latestNonce: stored.LatestNonce, latestRank: stored.LatestRank, supersededNonces: slices.Clone(stored.SupersededNonces)}
+		for c := range p.connections[stored.Node] {
+			c.cancel()
 		}
 	}
+}
+
+// forgetRemovedPeers drops the nodes that have left. The caller holds the mutex.
+func (p *processTable) forgetRemovedPeers() {
+	maps.DeleteFunc(p.peers, func(peer protocol.NodeID, _ peerProcesses) bool {
+		return p.clusterMap.FindNode(peer) == nil && len(p.connections[peer]) == 0
+	})
 }

@@ -48,17 +48,21 @@ func TestHandshakeAloneExcludesNoProcessForLong(t *testing.T) {
 	node.requireConnected(t, node.connectProcess(t, handshake.Process{Nonce: 33, HistoryID: 1, Incarnation: 9}))
 }
 
-func TestRegistrationReadmitsAnExcludedProcess(t *testing.T) {
+// The node lags, and learns of the original process's registration only after it has reported to the replacement.
+func TestLateMapReadmitsNoSupersededProcess(t *testing.T) {
 	node := startTestNode(t, 1)
 	node.registerProcess(11, 5)
-	first := node.connectProcess(t, handshake.Process{Nonce: 22})
-	node.requireConnected(t, first)
-	second := node.connectProcess(t, handshake.Process{Nonce: 33})
-	node.requireConnected(t, second)
-	requireDisconnected(t, first)
-	closeProcess(t, second)
+	original := node.connectProcess(t, handshake.Process{Nonce: 22})
+	node.requireConnected(t, original)
+	replacement := node.connectProcess(t, handshake.Process{Nonce: 33})
+	node.requireConnected(t, replacement)
+	requireDisconnected(t, original)
+	closeProcess(t, replacement)
 	node.registerProcess(22, 9)
-	node.requireConnected(t, node.connectProcess(t, handshake.Process{Nonce: 22, HistoryID: 1, Incarnation: 9}))
+	resumed := node.connectProcess(t, handshake.Process{Nonce: 22, HistoryID: 1, Incarnation: 9})
+	require.Contains(t, node.GetPeerProcesses(replacedNode).SupersededNonces, uint64(22))
+	requireDisconnected(t, resumed)
+	node.requireConnected(t, node.connectProcess(t, handshake.Process{Nonce: 44}))
 }
 
 func TestStoredMapExcludesAReplacedProcessBeforeTheFirstView(t *testing.T) {
@@ -78,11 +82,36 @@ func TestSupersededProcessStaysExcludedAfterARestart(t *testing.T) {
 
 	restarted := startTestNode(t, 1)
 	restarted.SetStoredMap(&protocol.ClusterMap{ClusterID: 1, Nodes: []protocol.Node{original}})
+	early := restarted.connectProcess(t, handshake.Process{Nonce: 11, HistoryID: 1, Incarnation: 5})
+	restarted.requireConnected(t, early)
+	restarted.SetStoredPeers(protocol.PeerProcessList{node.GetPeerProcesses(replacedNode)})
+	requireDisconnected(t, early)
+	requireDisconnected(t, restarted.connectProcess(t, handshake.Process{Nonce: 11, HistoryID: 1, Incarnation: 5}))
+	restarted.requireConnected(t, restarted.connectProcess(t, handshake.Process{Nonce: 22}))
+}
+
+// The node has reported to the original process, and restarted before it logged that one's registration.
+func TestStoredProcessIsSupersededAfterARestart(t *testing.T) {
+	node := startTestNode(t, 1)
+	node.SetStoredPeers(protocol.PeerProcessList{{Node: replacedNode, LatestNonce: 11, LatestRank: unregisteredRank}})
+	replacement := node.connectProcess(t, handshake.Process{Nonce: 22})
+	node.requireConnected(t, replacement)
+	closeProcess(t, replacement)
+	requireDisconnected(t, node.connectProcess(t, handshake.Process{Nonce: 11, HistoryID: 1, Incarnation: 5}))
+}
+
+// The node has missed the whole life of the original process, which takes five voters.
+func TestUnknownProcessIsExcludedByItsReplacement(t *testing.T) {
+	node := startTestNode(t, 1)
+	node.registerProcess(7, 3)
+	replacement := node.connectProcess(t, handshake.Process{Nonce: 22})
+	node.requireConnected(t, replacement)
+	closeProcess(t, replacement)
 	resumed := &connection{peer: replacedNode}
 	resumed.ctx, resumed.cancel = context.WithCancel(t.Context())
 	defer resumed.cancel()
 	var err error
-	if restarted.processes.addConnection(resumed, handshake.Process{Nonce: 11, HistoryID: 1, Incarnation: 5}) == nil {
+	if node.processes.addConnection(resumed, handshake.Process{Nonce: 11, HistoryID: 1, Incarnation: 5}) == nil {
 		err = errors.New("the superseded process is accepted")
 	}
 	knownbug.Expect(t, "the superseded process is accepted", err)

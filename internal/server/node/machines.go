@@ -146,10 +146,13 @@ func (n *Node) startSequencer(loop *eventloop.Loop) error {
 		Seeds:          append(n.listConfiguredSeeds(), n.identity.KnownVoters...),
 		KnownPeers:     n.identity.KnownPeers,
 		IdentifySeed:   n.newSeedIdentifier(loop),
+
+		GetPeerProcesses: n.transport.GetPeerProcesses,
 	})
 	if err == nil {
 		n.closers = append(n.closers, opened.Close)
 		n.transport.SetStoredMap(opened.GetAppliedMap())
+		n.transport.SetStoredPeers(opened.GetStoredPeers())
 		n.sequencer = startActor(n, loop, opened)
 	}
 	return err

@@ -7,10 +7,7 @@ const rosterFileName = "roster"
 
 // LoadRoster returns what StoreRoster has stored, or the zero value if the file is missing or damaged.
 func (l *Log) LoadRoster() (roster protocol.Roster, err error) {
-	data, err := l.directory.readFile(rosterFileName)
-	if err == nil && isSingleFrame(data) {
-		err = decodeFrame(data, &roster)
-	}
+	err = l.directory.readOptionalFrame(rosterFileName, &roster)
 	return roster, err
 }
 

@@ -1,0 +1,42 @@
+package sequencer
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wildgate/tagstore/internal/cluster/protocol"
+)
+
+func TestReportFollowsTheWriteOfTheSupersededProcesses(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.registerClient()
+	c.commitEvents(2)
+	replaced := c.nodes[0]
+	replacement := protocol.PeerProcesses{Node: replaced.id, LatestNonce: 22, LatestRank: 9, SupersededNonces: []uint64{11}}
+	for _, reporter := range c.nodes[1:] {
+		reporter.config.GetPeerProcesses = func(node protocol.NodeID) protocol.PeerProcesses {
+			if node == replaced.id {
+				return replacement
+			}
+			return protocol.PeerProcesses{Node: node, LatestNonce: 1}
+		}
+	}
+	c.startNode(replaced, vfs.NewCrashableMem())
+	reporters := map[*testNode]bool{}
+	c.isDeliverable = func(from, to *testNode, message protocol.Message) bool {
+		if reply, isReply := message.(*protocol.RecoveryReply); isReply && to == replaced && replaced.isRoundReply(reply) && !reporters[from] {
+			restarted := &testNode{id: from.id}
+			c.startNode(restarted, from.copyDisk())
+			require.True(t, slices.ContainsFunc(restarted.GetStoredPeers(), func(peer protocol.PeerProcesses) bool {
+				return peer.LatestNonce == 22 && slices.Equal(peer.SupersededNonces, []uint64{11})
+			}), "a restart of %s would forget the superseded process", from.id)
+			reporters[from] = true
+		}
+		return true
+	}
+	c.requireConvergedHead(2)
+	require.Len(t, reporters, 2)
+}
