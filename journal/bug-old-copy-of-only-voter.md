@@ -14,8 +14,20 @@ and stops before its first answer if that is beyond its head. It does not lead a
 
 **Cost.** That of the wait. Speed was not measured.
 
-## Open
+## A replica that returns late
 
-A replica that returns after the head has passed its position is recognized by time. That fails if the new leader's clock was earlier than the lost
-commits, or after 1,024 further terms. An exact check needs a random ID per term in the feed and in the replica's checkpoint, and a list of terms without a bound.
-It was not built. `TestLostHistoryIsContradictedWhateverFollowedIt` is the expected failure.
+A replica that returned after the head had passed its position was recognized by time. That failed if the new leader's clock was earlier than the lost
+commits, or after 1,024 further terms. It then served the lost events.
+
+**Fix.** The first command of each leader has a random nonce. Voters keep the first position and nonce of every leader with commits, without a bound. A feed frame names the leader
+of its last position, the replica stores that with its progress, and a voter refuses a poll that names another. The comparison of times stays for commits of earlier releases, and
+for a replica that had received but not applied the first commits of that leader. With an earlier clock as well, those two cases stay open. The first has no
+nonce to compare. For the second, frames would have to end at each change of leader, which was not built. `TestLostHistoryIsContradictedWithoutTheNonceOfItsLeader` is the expected failure.
+
+**Test.** `TestFeedRefusesLostHistoryWhateverItsTimestamps` and `TestLostHistoryIsContradictedWhateverFollowedIt` in the sequencer, and `replica.TestRestartedNodeNamesTheLeaderOfItsLatestCommit`.
+
+**Cost.** 32 bytes of memory per election with commits, about 10 bytes per poll, frame and applied batch, and 1 per log entry. Data format 5 and wire version 10. Speed was not measured.
+
+## What no node can know
+
+If no running node has applied a lost commit, the cluster is in the state of one that never had it, and continues. Only a restore from a backup or a node's copy brings the events back.

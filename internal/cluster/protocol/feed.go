@@ -14,6 +14,15 @@ type FeedRequest struct {
 	IncludeFences bool
 	// Reached is the latest point of the history that the replica has followed.
 	Reached HistoryPoint
+	// ReachedSpan is FeedFrame.Span of the frame that Reached was taken from.
+	ReachedSpan LeaderSpan
+}
+
+// LeaderSpan names the consecutive commits of one leader, which follow the position Start.
+type LeaderSpan struct {
+	Start uint64
+	// Nonce is random. It is 0 for commits from before data format 5.
+	Nonce uint64
 }
 
 // HistoryPoint states that the sequencer's timestamp was Timestamp at a time
@@ -33,6 +42,8 @@ type FeedFrame struct {
 	Head uint64
 	// Timestamp is that of the sender's applied state.
 	Timestamp int64
+	// Span contains To, if that is at most Head.
+	Span LeaderSpan
 	// IsDivergent reports that FeedRequest.Reached belongs to commits that the sequencer has lost.
 	// Of the other fields, only ID and Head are then set.
 	IsDivergent bool

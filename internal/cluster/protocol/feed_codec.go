@@ -7,6 +7,13 @@ func (m *FeedRequest) Code(c *Codec) {
 	m.Partitions.Code(c)
 	c.Bool(&m.IncludeFences)
 	m.Reached.Code(c)
+	m.ReachedSpan.Code(c)
+}
+
+// Code implements Codable.
+func (s *LeaderSpan) Code(c *Codec) {
+	c.Uvarint(&s.Start)
+	c.Fixed64(&s.Nonce)
 }
 
 // Code implements Codable.
@@ -22,6 +29,7 @@ func (m *FeedFrame) Code(c *Codec) {
 	c.Position(&m.To)
 	c.Position(&m.Head)
 	c.Timestamp(&m.Timestamp)
+	m.Span.Code(c)
 	c.Bool(&m.IsDivergent)
 	m.Leader.Code(c)
 	CodeSlice(c, &m.Partitions, (*PartitionFeed).Code)

@@ -56,7 +56,7 @@ func (f *feedFollower) followHistory(request *protocol.FeedRequest, frame *proto
 		}
 	}
 	if f.reached.Position < frame.To && frame.To <= frame.Head {
-		f.reached = protocol.HistoryPoint{Position: frame.To, Timestamp: frame.Timestamp}
+		f.reached, f.reachedSpan = protocol.HistoryPoint{Position: frame.To, Timestamp: frame.Timestamp}, frame.Span
 	}
 	return true
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -71,4 +72,21 @@ func TestNodeThatAppliedNoLostCommitRejoins(t *testing.T) {
 	c.crashNodes(c.b)
 	c.startNodes(c.b)
 	c.requireCaughtUp(c.b, c.c)
+}
+
+func TestRestartedNodeNamesTheLeaderOfItsLatestCommit(t *testing.T) {
+	c := startCluster(t, Config{})
+	for nonce, idleDuration := range []time.Duration{settleDuration, 2 * checkpointInterval} {
+		expected := protocol.LeaderSpan{Start: c.head, Nonce: uint64(7 + nonce)}
+		c.span = expected
+		c.commitAttempt(c.newAttempt(0, 1), c.a, c.b)
+		c.runFor(idleDuration)
+		c.crashNodes(c.a, c.b, c.c, c.d)
+		c.polledSpan = protocol.LeaderSpan{}
+		c.span.Nonce = 99
+		c.startNodes(c.a)
+		c.runFor(settleDuration)
+		require.Equal(t, expected, c.polledSpan)
+		c.startNodes(c.b, c.c)
+	}
 }

@@ -34,7 +34,8 @@ type feedFollower struct {
 	// head is the highest position known to be committed.
 	head uint64
 	// reached is the latest point of the history that a frame has covered.
-	reached protocol.HistoryPoint
+	reached     protocol.HistoryPoint
+	reachedSpan protocol.LeaderSpan
 	// source is the voter that receives the next poll.
 	source protocol.NodeID
 	pacing feedPacing
@@ -65,7 +66,7 @@ type feedUpdate struct {
 func (f *feedFollower) pollMainFeed() {
 	switch {
 	case f.main.request == nil && (len(f.hosted) > 0 || f.records.prepared.recordCount > 0) && f.admitMainPoll():
-		f.main.request = &protocol.FeedRequest{ID: f.newRequestID(), After: f.cursor, IncludeFences: f.now >= f.fencesDueAt, Reached: f.reached}
+		f.main.request = &protocol.FeedRequest{ID: f.newRequestID(), After: f.cursor, IncludeFences: f.now >= f.fencesDueAt, Reached: f.reached, ReachedSpan: f.reachedSpan}
 		for _, p := range f.hosted {
 			f.main.request.Partitions.Add(p.id)
 		}
@@ -99,7 +100,7 @@ func (f *feedFollower) pollCatchUpFeed() {
 	}
 	if behind != nil {
 		f.env.Probe("replica.feed_catch_up")
-		poll.request = &protocol.FeedRequest{ID: f.newRequestID(), After: after, Partitions: behind, Reached: f.reached}
+		poll.request = &protocol.FeedRequest{ID: f.newRequestID(), After: after, Partitions: behind, Reached: f.reached, ReachedSpan: f.reachedSpan}
 		f.sendPoll(poll)
 	}
 }

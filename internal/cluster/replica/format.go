@@ -103,18 +103,20 @@ type appliedBatch []appliedRange
 func (b *appliedBatch) Code(c *protocol.Codec) { protocol.CodeSlice(c, b, (*appliedRange).Code) }
 
 type appliedEntry struct {
-	batch   appliedBatch
-	reached protocol.HistoryPoint
+	batch       appliedBatch
+	reached     protocol.HistoryPoint
+	reachedSpan protocol.LeaderSpan
 }
 
 // Code implements protocol.Codable.
 func (e *appliedEntry) Code(c *protocol.Codec) {
 	e.batch.Code(c)
 	codeReached(&e.reached, c)
+	codeReached(&e.reachedSpan, c)
 }
 
-// codeReached codes a field of an applied entry or a checkpoint, which data format 3 added.
-func codeReached(reached *protocol.HistoryPoint, c *protocol.Codec) {
+// codeReached codes a field of an applied entry or a checkpoint, which data format 3 or 5 added.
+func codeReached(reached protocol.Codable, c *protocol.Codec) {
 	if !c.IsExhausted() {
 		reached.Code(c)
 	}
@@ -129,8 +131,9 @@ type checkpoint struct {
 	applied appliedBatch
 	// pinned records are not applied yet. Listing them lets replayFrom advance
 	// past a stuck partition or a stalled gateway.
-	pinned  []pinnedRecord
-	reached protocol.HistoryPoint
+	pinned      []pinnedRecord
+	reached     protocol.HistoryPoint
+	reachedSpan protocol.LeaderSpan
 }
 
 type pinnedRecord struct {
@@ -155,4 +158,5 @@ func (k *checkpoint) Code(c *protocol.Codec) {
 			k.pinned[index].location.scope.Code(c)
 		}
 	}
+	codeReached(&k.reachedSpan, c)
 }

@@ -50,9 +50,11 @@ type testCluster struct {
 	// A head below maxHead has lost commits, and starts a new term there.
 	maxHead   uint64
 	termStart protocol.HistoryPoint
-	commits   []*testAttempt
-	trimmed   [testPartitionCount]uint64
-	leases    []protocol.LeaseFence
+	// span is that of every frame, and polledSpan that of the latest poll.
+	span, polledSpan protocol.LeaderSpan
+	commits          []*testAttempt
+	trimmed          [testPartitionCount]uint64
+	leases           []protocol.LeaseFence
 	// silentVoter does not answer polls.
 	silentVoter protocol.NodeID
 	// frameLimit, unless 0, is the position at which frames end.
@@ -188,10 +190,10 @@ func (c *testCluster) countTransferredRecords(message protocol.Message) {
 }
 
 func (c *testCluster) buildFrame(request *protocol.FeedRequest) *protocol.FeedFrame {
-	if request.Reached.Position > c.termStart.Position && request.Reached.Timestamp < c.termStart.Timestamp {
+	if c.polledSpan = request.ReachedSpan; request.Reached.Position > c.termStart.Position && request.Reached.Timestamp < c.termStart.Timestamp {
 		return &protocol.FeedFrame{ID: request.ID, Head: c.head, IsDivergent: true}
 	}
-	frame := &protocol.FeedFrame{ID: request.ID, From: request.After, To: c.head, Head: c.head, Timestamp: int64(c.now), Leader: "leader"}
+	frame := &protocol.FeedFrame{ID: request.ID, From: request.After, To: c.head, Head: c.head, Timestamp: int64(c.now), Span: c.span, Leader: "leader"}
 	if c.frameLimit != 0 {
 		frame.To = c.frameLimit
 	} else if request.IncludeFences {

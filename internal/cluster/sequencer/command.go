@@ -30,6 +30,8 @@ type command struct {
 	restoreChange *protocol.RestoreChange
 	// generation is that of the proposing leader, or 0.
 	generation uint64
+	// leaderNonce is random in the first command of a leader, and otherwise 0.
+	leaderNonce uint64
 }
 
 // decidedBatch is the outcome of a CommitBatch. With number 0 it only moves watermarks.
@@ -116,6 +118,9 @@ func (m *command) Code(c *protocol.Codec) {
 	}
 	if !c.IsExhausted() {
 		c.Uvarint(&m.generation)
+	}
+	if !c.IsExhausted() {
+		c.Uvarint(&m.leaderNonce)
 	}
 }
 

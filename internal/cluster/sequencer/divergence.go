@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -14,48 +15,65 @@ import (
 // positions and terms. A node that applied those commits must stop, even if it
 // returns only after the head has passed them.
 //
-// A new history always starts with a new term. Timestamps never decrease, so
-// whatever follows that start in the true history is at least as late. The lost
-// commits follow it by position, but precede it in time. A wrong clock can hide
-// that contradiction, but cannot cause one.
-
-// maxTermStarts bounds state.termStarts. Further ones replace the oldest.
-const maxTermStarts = 1024
+// A new history always starts with a new leader, whose first command has a random nonce. A node
+// names the nonce of the leader that committed its latest position, and every voter knows that of
+// each position. The list grows by one element per leader with commits, and is never truncated.
+//
+// Earlier releases have no nonces. Timestamps never decrease, so whatever follows the start of a
+// term in the true history is at least as late. Lost commits follow it by position, but precede
+// it in time. A wrong clock can hide that contradiction, but cannot cause one.
 
 var errDivergentHistory = errors.New("divergent history")
 
-// termStart is the head before the first command of term, and that command's timestamp.
+// termStart is the head before the first command of a leader in term, and that command's timestamp and leaderNonce.
 type termStart struct {
-	term uint64
+	term, nonce uint64
 	protocol.HistoryPoint
 }
 
+// Code omits nonce, which follows later in a snapshot.
 func (t *termStart) Code(c *protocol.Codec) {
 	c.Uvarint(&t.term)
 	t.HistoryPoint.Code(c)
 }
 
 // recordTermStart precedes the commits of each command. It never modifies the elements, which snapshots share.
-func (s *state) recordTermStart() {
+func (s *state) recordTermStart(leaderNonce uint64) {
 	starts := s.termStarts
-	if last := len(starts) - 1; last >= 0 && starts[last].term == s.applied.Term {
+	if last := len(starts) - 1; last >= 0 && starts[last].term == s.applied.Term && leaderNonce == 0 {
 		return
 	} else if last >= 0 && starts[last].Position == s.head {
 		// The later start contradicts all that the earlier one does.
-		starts = starts[:last]
+		starts = slices.Clip(starts[:last])
 	}
-	added := termStart{s.applied.Term, protocol.HistoryPoint{Position: s.head, Timestamp: s.timestamp}}
-	s.termStarts = append(slices.Clone(starts[max(0, len(starts)+1-maxTermStarts):]), added)
+	s.termStarts = append(starts, termStart{s.applied.Term, leaderNonce, protocol.HistoryPoint{Position: s.head, Timestamp: s.timestamp}})
 }
 
-// contradicts reports whether point is certainly not a part of the committed history.
-func (s *state) contradicts(point protocol.HistoryPoint) bool {
-	for _, start := range slices.Backward(s.termStarts) {
-		if start.Position < point.Position {
-			return point.Timestamp < start.Timestamp
-		}
+// findTermStart returns the latest start before position, or nil.
+func (s *state) findTermStart(position uint64) *termStart {
+	if count := sort.Search(len(s.termStarts), func(index int) bool { return s.termStarts[index].Position >= position }); count > 0 {
+		return &s.termStarts[count-1]
 	}
-	return false
+	return nil
+}
+
+// findSpan returns the span that contains position, or the zero value.
+func (s *state) findSpan(position uint64) protocol.LeaderSpan {
+	if start := s.findTermStart(position); start != nil && position <= s.head {
+		return protocol.LeaderSpan{Start: start.Position, Nonce: start.nonce}
+	}
+	return protocol.LeaderSpan{}
+}
+
+// contradicts reports whether the point that request has reached is certainly not a part of the committed history.
+func (s *state) contradicts(request *protocol.FeedRequest) bool {
+	point, span := request.Reached, request.ReachedSpan
+	// A restarted replica may have moved point back, to before span.
+	if span.Nonce != 0 && span.Start < point.Position && point.Position <= s.head && s.findSpan(point.Position) != span {
+		return true
+	}
+	start := s.findTermStart(point.Position)
+	return start != nil && point.Timestamp < start.Timestamp
 }
 
 // verifyAppliedEntries compares the entries that a leader's message names with those that this member

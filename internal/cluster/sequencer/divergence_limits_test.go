@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
@@ -13,19 +15,62 @@ func TestLostHistoryIsContradictedWhateverFollowedIt(t *testing.T) {
 	for name, test := range map[string]struct {
 		firstTimestamp int64
 		termCount      uint64
-	}{"earlier clock": {900, 5}, "many terms": {2000, maxTermStarts + 3}} {
+	}{"earlier clock": {900, 5}, "many terms": {2000, 1027}} {
 		t.Run(name, func(t *testing.T) {
 			s := &state{head: 2}
 			for term := range test.termCount {
 				s.applied.Term, s.timestamp = term, test.firstTimestamp+int64(term)
-				s.recordTermStart()
+				s.recordTermStart(100 + term)
 				s.head++
 			}
-			var err error
-			if !s.contradicts(protocol.HistoryPoint{Position: 5, Timestamp: 1000}) {
-				err = errors.New("the feed accepts a point of the lost history")
-			}
-			knownbug.Expect(t, "the feed accepts a point of the lost history", err)
+			lost := &protocol.FeedRequest{Reached: protocol.HistoryPoint{Position: 5, Timestamp: 1000}, ReachedSpan: protocol.LeaderSpan{Nonce: 7}}
+			require.True(t, s.contradicts(lost))
 		})
 	}
+}
+
+func TestFeedRefusesLostHistoryWhateverItsTimestamps(t *testing.T) {
+	c := startCluster(t, 1, Config{SnapshotInterval: 3})
+	node := c.nodes[0]
+	// The replica's point has a later time than any commit of the new history.
+	buildPoll := func() *protocol.FeedRequest {
+		frame, request := callNode[*protocol.FeedFrame](c, node, buildFeedRequest(0)), buildFeedRequest(0)
+		request.Reached, request.ReachedSpan = protocol.HistoryPoint{Position: frame.To, Timestamp: 1 << 62}, frame.Span
+		return request
+	}
+	isRefused := func(request *protocol.FeedRequest) bool {
+		return callNode[*protocol.FeedFrame](c, node, request).IsDivergent
+	}
+	c.registerClient()
+	c.commitEvents(2)
+	kept, oldDisk := buildPoll(), node.copyDisk()
+	c.commitEvents(1)
+	lostInSameTerm := buildPoll()
+	c.startNode(node, node.copyDisk())
+	c.commitEvents(2)
+	lostInLaterTerm, unapplied := buildPoll(), buildPoll()
+	unapplied.Reached.Position = kept.Reached.Position
+
+	c.startNode(node, oldDisk)
+	c.commitEvents(10)
+	current := buildPoll()
+	c.startNode(node, node.copyDisk())
+	c.commitEvents(1)
+	require.True(t, isRefused(lostInSameTerm))
+	require.True(t, isRefused(lostInLaterTerm))
+	require.False(t, isRefused(kept))
+	require.False(t, isRefused(unapplied))
+	require.False(t, isRefused(current))
+}
+
+// The replica has applied lost commits through position 5, and only received those of their leader's successor.
+func TestLostHistoryIsContradictedWithoutTheNonceOfItsLeader(t *testing.T) {
+	s := &state{head: 2, timestamp: 900}
+	s.recordTermStart(100)
+	s.head = 6
+	var err error
+	if !s.contradicts(&protocol.FeedRequest{Reached: protocol.HistoryPoint{Position: 5, Timestamp: 1000}, ReachedSpan: protocol.LeaderSpan{Start: 7, Nonce: 8}}) {
+		err = errors.New("the feed accepts a point of the lost history")
+	}
+	knownbug.Expect(t, "the feed accepts a point of the lost history", err)
 }

@@ -64,12 +64,11 @@ func TestVoterStaysStoppedOnceALeaderReplacesAnAppliedEntry(t *testing.T) {
 	}
 }
 
-func TestTermStartsAreBounded(t *testing.T) {
+func TestTermsWithoutCommitsTakeNoSpace(t *testing.T) {
 	s := &state{}
-	for term := range uint64(3 * maxTermStarts) {
-		s.applied.Term, s.head, s.timestamp = term, term/2, int64(term)
-		s.recordTermStart()
+	for term := range uint64(3000) {
+		s.applied.Term, s.head, s.timestamp = term, term/1000, int64(term)
+		s.recordTermStart(term + 1)
 	}
-	require.Len(t, s.termStarts, maxTermStarts)
-	require.Equal(t, s.head-maxTermStarts+1, s.termStarts[0].Position)
+	require.Len(t, s.termStarts, 3)
 }

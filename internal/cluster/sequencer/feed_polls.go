@@ -39,7 +39,7 @@ func (s *Sequencer) handleFeedRequest(from protocol.Address, request *protocol.F
 		s.env.Send(from, &protocol.NotLeader{Leader: s.getLeaderHint()})
 	case request.After > s.state.head && s.leader != nil && s.hasOnlyVote():
 		s.stopBehindReplica(polledPosition{from.Node, request.After})
-	case s.state.contradicts(request.Reached) && s.state.clusterMap.FindNode(from.Node) == nil && s.hasOnlyVote():
+	case s.state.contradicts(request) && s.state.clusterMap.FindNode(from.Node) == nil && s.hasOnlyVote():
 		// The sender joined after the copy of this disk was taken, and may belong to a cluster with other voters.
 		s.stopOnlyVoter(fmt.Sprintf("%s, which is not in its map, has applied other commits", from.Node))
 	case len(s.polls.waiting) < maxFeedPolls:
@@ -71,7 +71,7 @@ func (s *Sequencer) answerFeedPolls() {
 
 func (s *state) buildFrame(request *protocol.FeedRequest, maxCommits int) *protocol.FeedFrame {
 	frame := &protocol.FeedFrame{ID: request.ID, From: request.After, To: s.chooseFrameEnd(request, maxCommits), Head: s.head, Timestamp: s.timestamp}
-	if s.contradicts(request.Reached) {
+	if frame.Span = s.findSpan(frame.To); s.contradicts(request) {
 		return &protocol.FeedFrame{ID: request.ID, Head: s.head, IsDivergent: true}
 	}
 	for index := range s.feeds {

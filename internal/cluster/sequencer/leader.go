@@ -102,7 +102,7 @@ func newLeader(m *member, routes *gatewayRoutes) *leader {
 		leaseIDs:   map[uint64]protocol.LeaseID{},
 		clusterMap: s.clusterMap,
 		delays:     followerDelays{byMember: map[uint64]followerDelay{}},
-		open:       command{head: s.head},
+		open:       command{head: s.head, leaderNonce: generateNonce(m.env)},
 		nextIndex:  s.applied.Index + 1,
 		controller: placement.NewController(m.env, placement.ControllerConfig{
 			Term: s.applied.Term, DownTimeout: config.DownTimeout, DeadTimeout: config.DeadTimeout,

@@ -114,7 +114,7 @@ func (s *state) applyCommand(c *command) error {
 		return fmt.Errorf("%w: entry %d follows position %d, but the head is %d", errDivergentHistory, s.applied.Index, c.head, s.head)
 	}
 	s.timestamp = max(s.timestamp, c.timestamp)
-	s.recordTermStart()
+	s.recordTermStart(c.leaderNonce)
 	if len(c.fences) > 0 {
 		s.keyFences.addGroup(&fenceGroup{dcb.FenceToken{Position: s.head, LogIndex: s.applied.Index}, c.fences, s.getTime()})
 	}
@@ -233,8 +233,9 @@ func (s *state) cloneState() *state {
 	return &frozen
 }
 
-// snapshotVersion starts every snapshot. Version 2 added termStarts, and version 3 the map's history and keyFences.
-const snapshotVersion = 3
+// snapshotVersion starts every snapshot. Version 2 added termStarts, version 3 the map's history and keyFences,
+// and version 4 the nonces of termStarts.
+const snapshotVersion = 4
 
 func (s *state) Code(c *protocol.Codec) {
 	version := uint64(snapshotVersion)
@@ -252,6 +253,11 @@ func (s *state) Code(c *protocol.Codec) {
 		s.clusterMap.History.Code(c)
 		s.keyFences.Code(c)
 		s.clusterMap.Restore.Code(c)
+	}
+	if version >= 4 {
+		for index := range s.termStarts {
+			c.Fixed64(&s.termStarts[index].nonce)
+		}
 	}
 	c.Require(s.clusterMap != nil && len(s.feeds) == len(s.clusterMap.Partitions))
 	for index := range s.feeds {

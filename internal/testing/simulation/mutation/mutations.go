@@ -126,7 +126,7 @@ var clusterMutations = []mutation{
 	{"exhausted quota is a full disk", "storage/durablefs/errors.go", "syscall.ENOSPC, syscall.EDQUOT", "syscall.ENOSPC"},
 	{"divergent replica stays stopped", "cluster/replica/recovery.go", "divergence.Check(r.config.FS, r.config.Directory); err != nil", "divergence.Check(r.config.FS, r.config.Directory); false"},
 	{"divergent voter stays stopped", "cluster/sequencer/raftlog/open.go", "l.checkDivergence, ", ""},
-	disableCondition("feed refuses lost history", "cluster/sequencer/feed_polls.go", "s.contradicts(request.Reached)"),
+	disableCondition("feed refuses lost history", "cluster/sequencer/feed_polls.go", "s.contradicts(request)"),
 	{"restarted replica awaits the check of its history", "cluster/replica/divergence.go", "f.reached.Position > 0", "false"},
 	{"fsync of the record log", "storage/recordlog/write.go", "w.err = w.writer.syncFile()", ""},
 	{"fsync of the record log directory", "storage/recordlog/write.go", "return durablefs.SyncFile(directory)", "_ = durablefs.SyncFile; return nil"},
