@@ -13,6 +13,10 @@ have changed the only `initialState`.
 Still open: a change that cannot be read, through the `this` of an arrow function, in a weak collection, or without `node:inspector`. Throwing for the mere
 presence of such a value failed 7 of 8 valid contending calls, and was undone. The first form is an expected failure in `known_bugs.test.ts`.
 
+Also open: the undo erases what `decide` or, during an `await`, the application has added by name to a module-level table within the state. A registered
+decider tells the two apart by a second call on a copy. Here `decide` may be asynchronous or random, and instances cannot be copied. Throwing the conflict
+for every change would end the documented undo. It is an expected failure in `known_bugs.test.ts`; keep such a table out of the state.
+
 **Test.** `clients/typescript/test/states.test.ts`: "Client.decide does not decide again after a change to ...", "Client.decide decides again if it
 can restore what a private field holds".
 

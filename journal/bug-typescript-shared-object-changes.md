@@ -7,19 +7,15 @@
 
 **Cause.** Only 1,024 shared objects were watched, only those of small states, and only once per task.
 
-**Fix.** All objects of a decision's states are compared after each call of `decide`, and restored (`isolation.ts`). After `evolve`, either the shared
-objects of its state are compared, or all that it can name (`evolve.ts`). A call that has changed a shared object is repeated on a copy. A change to one
-that was not yet in the state, as in `(state.seats ??= LAYOUT)[index].isSold = true`, is undone and refused.
+**Fix.** All objects of a decision's states are compared after each call of `decide`, and the shared objects of a state after `evolve` (`guard.ts`).
+A call that has changed a shared object through its state is undone, and repeated on a copy.
 
-Two first versions were wrong. One searched into handles, and with them its own earlier results, until a test used 5 GB; the search now stops there.
-The other regressions are in bug-typescript-state-regressions.md.
+Earlier versions also watched all objects that `evolve` can name. One searched into handles, and with them its own earlier results, until a test used 5 GB.
+Their other regressions are in bug-typescript-state-regressions.md and bug-typescript-watched-closures.md, which deleted that search.
 
-Still open: `evolve` can change an object that the search cannot see, such as one behind the `this` of an arrow function, before a scan has found it
-in a state. Scanning after every event made folds quadratic, and refusing late objects stopped valid programs. With over 1,024 watched values, a change
-that is undone within one step is also missed; that matters only to a call that reads the constant by name in between.
+Still open for `evolve`: bug-typescript-unseen-layout-change.md.
 
 **Test.** `clients/typescript/test/states.test.ts`: "decide does not change a module-level layout ...", "evolve changes its own copy of a module-level layout ...",
-"evolve cannot change a module-level object unnoticed in the call that takes it", "a layout that enters, changes and leaves a large state within one step stays intact",
-"what evolve can name does not include the states of a handle that it reaches". The first open case is an expected failure in `known_bugs.test.ts`.
+"evolve cannot change an object that a state has had unnoticed in the call that takes it", "a layout that enters, changes and leaves a large state within one step stays intact".
 
 **Cost.** See bug-typescript-state-views.md.

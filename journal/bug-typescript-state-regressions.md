@@ -12,8 +12,10 @@ refused whatever it could not prove safe.
 **Fix.** Such a call is repeated on a copy. Large states are no longer scanned per event, and large tables are compared per step. Late objects are
 accepted and watched from then on. Freezing a collection is no change. Commands are tried on copies first. Integer fields of requests get no suffix.
 
+bug-typescript-watched-closures.md describes the regressions of this version, and what replaced it.
+
 **Test.** `clients/typescript/test/states.test.ts`: "a change by evolve does not show in the constant during its call ...", "a change through one
-state shows neither in another nor in the constant", "a refused change leaves its template intact ...", "an object that the application has changed,
+state shows neither in another nor in the constant", "an object that the application has changed,
 created late or frozen may enter a state", "a fold does not read its state or a large table for each event", "rules neither freeze nor change the
 caller's command". `inputs.test.ts`: "a bound beyond 2^53 is sent as an integer". The differential test now runs in all three modes.
 

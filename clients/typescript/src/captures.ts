@@ -10,9 +10,6 @@ const OWN_RECEIVER = /^(?!(async\s*)?(\(|[\w$]+\s*=>))/;
 /** Matches a function of the runtime, but neither a bound one nor one of WebAssembly, whose name is its index. */
 const BUILTIN_SOURCE = /^function [^(\d].*\{ \[native code] }$/;
 
-/** Has the results of Client.defineFold. */
-export const definedFolds = new WeakSet<object>();
-
 /** Has the internals of clients, which rules cannot use. They hold the results of earlier searches. */
 export const unsearchedObjects = new WeakSet<object>();
 
@@ -33,11 +30,6 @@ class CaptureSearch implements Captures {
   isComplete: boolean;
   readonly scriptIds = new Set<string>();
   readonly #isHiddenByPrototype = new Map<object | null, boolean>([[null, false]]);
-  /** A fold often has the name of a parameter. So each of these fields of a fold counts only once a function mentions it. */
-  readonly #foldFields = new Map<PropertyKey, unknown[]>([
-    ["initialState", []],
-    ["evolve", []],
-  ]);
 
   constructor(private readonly inspector?: Inspector) {
     this.isComplete = inspector !== undefined;
@@ -48,12 +40,14 @@ class CaptureSearch implements Captures {
     const addValue = (value: unknown) => isNode(value) && this.nodes.add(value);
     roots.forEach(addValue);
     for (const node of this.nodes) {
-      // A revoked proxy throws, and so does the prototype of a subclass of Map.
+      // The prototype of a subclass of Map throws.
       ignoreException(() => this.#listReferences(node))?.forEach(addValue);
     }
   }
 
   #listReferences(node: object): unknown[] {
+    // The traps of a proxy can return new objects without end. Its target and handler reach all that it has.
+    if (this.inspector?.isProxy(node)) return this.inspector.inspectNode(node).internalValues;
     const source = typeof node === "function" ? Function.prototype.toString.call(node) : "";
     if (node === globalThis || unsearchedObjects.has(node) || ArrayBuffer.isView(node) || BUILTIN_SOURCE.test(source))
       return [];
@@ -65,22 +59,14 @@ class CaptureSearch implements Captures {
     const isLibrary = url?.includes("node_modules");
     const names = listIdentifiers(source);
     if (names.has("this") && !OWN_RECEIVER.test(source) && !isLibrary) this.isComplete = false;
-    const mentioned = [...this.#foldFields].filter(([key]) => source.includes(key as string));
-    for (const [key] of mentioned) this.#foldFields.delete(key);
     const readVariable = (name: string) => {
       const scope = hidden?.scopes.find(({ object }) => name in object);
       return scope ? readProperty(scope.object, name) : [];
     };
-    const readField = (key: PropertyKey) => {
-      if (!this.#foldFields.has(key) || !definedFolds.has(node)) return readProperty(node, key);
-      this.#foldFields.get(key)!.push(...readProperty(node, key));
-      return [];
-    };
     return [
       prototype,
       typeof WebAssembly === "object" && node instanceof WebAssembly.Instance && node.exports,
-      ...mentioned.flatMap(([, values]) => values),
-      ...Reflect.ownKeys(node).flatMap(readField),
+      ...Reflect.ownKeys(node).flatMap((key) => readProperty(node, key)),
       ...[...names].flatMap(readVariable),
       ...(hidden ? [...hidden.internalValues, ...hidden.privateValues] : []),
       ...(node instanceof Map || node instanceof Set ? [...node.keys(), ...node.values()] : []),
@@ -101,11 +87,6 @@ function readProperty(node: object, key: PropertyKey): unknown[] {
   return [descriptor?.get ?? descriptor?.value];
 }
 
-/** Returns the roots from which a call of `method` on `receiver` reaches objects. */
-export function listMethodRoots(receiver: object, method: Function): unknown[] {
-  return /\b(this|super)\b/.test(`${method}`) ? [method, receiver] : [method];
-}
-
 export async function loadCaptureSearch(): Promise<SearchCaptures> {
   const connectInspector = await loadInspector();
   return (roots) => {
@@ -121,7 +102,7 @@ export async function loadCaptureSearch(): Promise<SearchCaptures> {
   };
 }
 
-export function ignoreException<Value>(compute: () => Value): Value | undefined {
+function ignoreException<Value>(compute: () => Value): Value | undefined {
   try {
     return compute();
   } catch {

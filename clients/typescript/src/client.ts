@@ -1,5 +1,5 @@
 import { appendEvents } from "./append.js";
-import { definedFolds, loadCaptureSearch, unsearchedObjects } from "./captures.js";
+import { loadCaptureSearch, unsearchedObjects } from "./captures.js";
 import { checkQuantity, decodeEvent, encodeJSON, type WireEvent } from "./codec.js";
 import { CommandCodec } from "./commands.js";
 import { runDecision, type DecideOptions, type Decider, type Outcome } from "./decide.js";
@@ -126,7 +126,6 @@ export class Client<E extends Event = Event> {
     const { types, initialState, evolve } = definition;
     const fold: Fold<State> = { ...definition, types, initialState, evolve, select: (...tags) => ({ fold, tags }) };
     Object.setPrototypeOf(fold, Object.getPrototypeOf(definition));
-    definedFolds.add(fold);
     return fold;
   }
 

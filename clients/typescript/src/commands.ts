@@ -5,9 +5,17 @@
 import type { Captures } from "./captures.js";
 import { TagstoreError } from "./error.js";
 import { getJSONKind, isNode } from "./graph.js";
-import { captureOutcome } from "./isolation.js";
+import { captureOutcome, repeatOnCopies } from "./isolation.js";
 import { classifyJSON, copyJSON } from "./json.js";
-import { copyNodes, findAncestors, listChanged, Snapshot, takeSnapshots, type Snapshots } from "./snapshot.js";
+import {
+  copyNodes,
+  findAncestors,
+  listChanged,
+  listNodes,
+  Snapshot,
+  takeSnapshots,
+  type Snapshots,
+} from "./snapshot.js";
 import { decodeState, encodeState } from "./state.js";
 
 /** An attachment is one of these, a UUID, and for a portable command that JSON only approximates, its exact encoding. */
@@ -65,11 +73,6 @@ export class CommandCodec {
     return attachment?.[0] !== LOCAL_PREFIX || this.#retained.has(attachment);
   }
 
-  /** Returns the caller's objects in a command of this handle. */
-  listNodes({ attachment }: WireCommand): object[] {
-    return [...(this.#retained.get(attachment)?.snapshots.keys() ?? [])];
-  }
-
   /**
    * Calls `use` with a function that returns the command as it was at its call. `use` first gets copies of the objects
    * that the rules did not reach at the search. The rules may reach them by now, so it then runs on the caller's own
@@ -80,23 +83,23 @@ export class CommandCodec {
     const encoding = attachment?.slice(ENCODING_OFFSET);
     if (!retained) return use(() => (encoding ? decodeState(encoding) : copyJSON(command)));
     const { root, snapshots } = retained;
-    const changed = findAncestors(
-      listChanged(snapshots.values()).map(({ node }) => node),
-      snapshots,
-    );
+    const findChanged = () => findAncestors(listNodes(listChanged(snapshots.values())), snapshots);
+    const changed = findChanged();
     const copies: Snapshot[] = [];
     const runWithCopies = (copied: Set<object>) => {
-      const restoreOthers = () => snapshots.forEach((snapshot, node) => copied.has(node) || snapshot.restoreNode());
       const getCommand = () => {
-        restoreOthers();
         const replacements = new Map<unknown, object>();
-        const copy = copyNodes(root, copied, snapshots, replacements);
+        const copy = copyNodes(root, new Set([...copied, ...findChanged()]), snapshots, replacements);
         for (const [node, replacement] of replacements)
           copies.push(new Snapshot(replacement, snapshots.get(node as object)!.kind));
         return copy;
       };
       const getResult = captureOutcome(() => use(getCommand));
-      restoreOthers();
+      const written = listChanged(snapshots.values()).filter(({ node }) => !changed.has(node));
+      if (written.length === 0) return getResult;
+      const detached = new Set([...copied, ...findAncestors(listNodes(written), snapshots)]);
+      const { undone } = repeatOnCopies(written, (copyValue) => use(() => copyValue(root, detached, snapshots)));
+      for (const { node, kind } of written) if (!undone.has(node)) snapshots.set(node, new Snapshot(node, kind));
       return getResult;
     };
     const copied = new Set([...snapshots.keys()].filter((node) => changed.has(node) || !this.#isNamed(node, root)));

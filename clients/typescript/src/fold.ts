@@ -1,13 +1,10 @@
-import { listMethodRoots, type Captures, type SearchCaptures } from "./captures.js";
 import { checkQuantity, decodeEvent, type WireEvent } from "./codec.js";
 import { formatCause } from "./error.js";
 import { Evolver, MAX_SMALL_SIZE } from "./evolve.js";
-import { InitialState, type Constants } from "./initial.js";
-import type { IsolatedState } from "./isolation.js";
+import type { StateGuard } from "./guard.js";
 import { copyJSON, parseJSON } from "./json.js";
 import { StatePair } from "./pair.js";
 import type { ResidentStates } from "./resident.js";
-import { originals, takeSnapshots, type Snapshot } from "./snapshot.js";
 import { decodeState, encodeState, hasSymbol } from "./state.js";
 import type { Event } from "./types.js";
 import { checkDefinition, refusePromise } from "./validation.js";
@@ -53,78 +50,39 @@ export interface Slot {
   state?: string;
 }
 
-/** What the folds of one decider share. */
-export interface FoldContext {
-  constants: Constants;
-  residents: ResidentStates;
-  searchCaptures: SearchCaptures;
-  /** Throws, and makes all later steps fail: an object of the application may have lost its contents. */
-  reportDamage(message: string): never;
-}
-
 /** Runs one fold of a registered decider. No slot that it receives has a lost state. */
 export class FoldRunner {
-  readonly initial: InitialState;
-  readonly #evolver: Evolver;
-  #captures?: Captures;
+  /** Is never folded into. */
+  readonly #initialPair: StatePair;
+  readonly #evolver: Evolver<WireEvent>;
 
   constructor(
     private readonly name: string,
     private readonly fold: Fold,
-    private readonly context: FoldContext,
+    private readonly guard: StateGuard,
+    private readonly residents: ResidentStates,
+    trustsDecide: boolean,
   ) {
-    this.initial = new InitialState(name, fold.initialState, this.getCaptures);
-    this.#evolver = new Evolver(name, this.getCaptures, context.reportDamage);
-    context.constants.addNodes(this.initial);
+    const { initialState } = fold;
+    this.#initialPair = new StatePair(initialState, initialState);
+    this.#evolver = new Evolver(`evolve of fold "${name}"`, this.#applyEvent, guard, trustsDecide);
   }
 
-  /** Returns what `evolve` can name. It searches at the first use, when the program has initialized that. */
-  readonly getCaptures = (): Captures =>
-    (this.#captures ??= this.context.searchCaptures(listMethodRoots(this.fold, this.fold.evolve)));
-
-  /** Returns the state of `slot`, which its caller must not change. With `needsOriginals`, see initial.ts. */
-  readState({ state }: Slot, needsOriginals: boolean): unknown {
-    if (state === undefined) return this.initial.getValue();
-    const pair = this.context.residents.findState(state)?.pair;
-    if (!pair) return decodeState(state, this.context.constants);
-    if (!needsOriginals) return pair.state;
-    this.#evolver.scanPair(pair);
-    return this.initial.restoreIdentities(pair.state, pair.snapshots);
-  }
-
-  /** Is readState for a caller that may change the state. */
-  isolateState(slot: Slot, needsOriginals: boolean): IsolatedState {
-    const pair = this.context.residents.findState(slot.state)?.pair;
-    if (pair) this.#evolver.scanPair(pair);
-    const state = this.readState(slot, needsOriginals);
-    const known = pair?.snapshots ?? (slot.state === undefined ? this.initial.snapshots : undefined);
-    const snapshots = known && !(pair && needsOriginals) ? known : takeSnapshots(state);
-    let shared: Set<object> | undefined;
-    const isShared = (node: object) =>
-      (shared ??= new Set(pair?.shared.map(({ node }) => node))).has(node) ||
-      this.context.constants.findIndex(node) !== undefined;
-    return { state, snapshots, isShared, replaceDamaged: (damaged) => this.#replaceDamaged(damaged, isShared, pair) };
-  }
-
-  #replaceDamaged(damaged: Snapshot[], isShared: (node: object) => boolean, pair?: StatePair): void {
-    if (damaged.some((snapshot) => isShared(snapshot.node) && snapshot.hasChanged()))
-      this.context.reportDamage("decide has changed and frozen a shared object; expected a copy of it");
-    if (!pair || damaged.every(({ node }) => isShared(node))) return;
-    pair.state = pair.copyState();
-    pair.isScanned = false;
+  /** Returns the state of `slot`. Its caller must undo any change to it. */
+  readPair(slot: Slot): StatePair {
+    if (slot.state === undefined) return this.#initialPair;
+    return this.residents.findState(slot.state)?.pair ?? this.#createPair(slot);
   }
 
   /** Returns the name of a copy of the resident state of `slot`. */
   copyState(slot: Slot): string {
-    const { residents } = this.context;
-    const { itemKey, pair } = residents.findState(slot.state)!;
-    this.#evolver.scanPair(pair);
-    return residents.addState(itemKey, new StatePair(pair.copyState(), pair.copyState()));
+    const { itemKey, pair } = this.residents.findState(slot.state)!;
+    return this.residents.addState(itemKey, this.guard.copyPair(pair));
   }
 
   /** Returns the encoding of the resident state of `slot`, or null if no other worker can use it. */
   exportState(slot: Slot): string | null {
-    const resident = this.context.residents.findState(slot.state);
+    const resident = this.residents.findState(slot.state);
     if (!resident) return null;
     const text = resident.isUnexportable ? null : this.#encodePair(resident.pair, MAX_EXPORTED_SIZE);
     resident.isUnexportable = text === null;
@@ -138,38 +96,33 @@ export class FoldRunner {
     );
   }
 
-  /**
-   * Returns the state of `slot` after `events`. A resident state changes, also if this throws.
-   * With `isChecked`, it throws at once if that has become invalid, and not only at its next use.
-   */
-  foldEvents(slot: Slot, events: readonly WireEvent[], isChecked: boolean): string {
-    const { residents } = this.context;
+  /** Returns the state of `slot` after the first `stepCount` of `steps`. A resident state changes, also if this throws. */
+  foldSteps(slot: Slot, steps: WireEvent[][]): { state: string; stepCount: number } {
+    const { residents } = this;
     const resident = residents.findState(slot.state);
     const pair = resident?.pair ?? this.#createPair(slot);
-    this.#evolver.foldEvents(pair, events, this.#applyEvent);
+    const stepCount = this.#evolver.foldSteps(pair, steps);
     if (resident) {
-      if (isChecked) this.#evolver.scanPair(pair);
       residents.recordChange(slot.state!);
-      return slot.state!;
+      return { state: slot.state!, stepCount };
     }
     const text = this.#encodePair(pair, MAX_SMALL_SIZE);
-    return text !== null && text.length <= MAX_ENCODED_LENGTH ? text : residents.addState(getItemKey(slot), pair);
+    const isShort = text !== null && text.length <= MAX_ENCODED_LENGTH;
+    return { state: isShort ? text : residents.addState(getItemKey(slot), pair), stepCount };
   }
 
   #createPair({ state }: Slot): StatePair {
-    const { constants } = this.context;
-    if (state === undefined) return this.initial.createPair();
-    return new StatePair(decodeState(state, constants), decodeState(state, constants));
+    if (state === undefined) return new StatePair(this.#initialPair.state, this.#initialPair.state);
+    return new StatePair(decodeState(state, this.guard), decodeState(state, this.guard));
   }
 
   /** Returns null if the state is too large or too deep, or has an identity that an encoding cannot keep. */
   #encodePair(pair: StatePair, maxSize: number): string | null {
-    const { constants } = this.context;
-    this.#evolver.scanPair(pair);
-    if (pair.size > maxSize || pair.shared.some(({ node }) => constants.findIndex(node) === undefined)) return null;
-    for (const node of pair.snapshots.keys()) if (originals.has(node)) return null;
+    const { guard } = this;
+    guard.scanPair(pair);
+    if (pair.size > maxSize || pair.shared.some(({ node }) => guard.findIndex(node) === undefined)) return null;
     try {
-      const text = encodeState(pair.state, constants);
+      const text = encodeState(pair.state, guard);
       return hasSymbol(text) ? null : text;
     } catch (error) {
       if (error instanceof RangeError) return null;

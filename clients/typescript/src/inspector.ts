@@ -49,7 +49,10 @@ export class Inspector {
   readonly #bridgeId: string;
   #scripts?: Script[];
 
-  constructor(private readonly session: InspectorSession) {
+  constructor(
+    private readonly session: InspectorSession,
+    readonly isProxy: (node: object) => boolean,
+  ) {
     session.connect();
     Reflect.set(globalThis, BRIDGE_NAME, this.#bridge);
     this.#bridgeId = this.#postMessage("Runtime.evaluate", { expression: BRIDGE_NAME }).result.objectId;
@@ -128,14 +131,16 @@ export class Inspector {
   }
 }
 
-let inspectorModule: Promise<any> | undefined;
+let loadedModules: Promise<any[]> | undefined;
 
 /** Returns a function that connects an inspector, if the runtime has one. Its caller must disconnect it. */
 export async function loadInspector(): Promise<() => Inspector | undefined> {
-  const module = await (inspectorModule ??= importBuiltin("inspector").catch(() => undefined));
+  const [module, util] = await (loadedModules ??= Promise.all(["inspector", "util"].map(importBuiltin)).catch(
+    () => [],
+  ));
   return () => {
     try {
-      return new Inspector(new module.Session());
+      return new Inspector(new module.Session(), util.types.isProxy);
     } catch {
       return undefined;
     }

@@ -1,17 +1,8 @@
-// `decide` gets the real objects of its states, since a proxy or a copy would behave differently: in
-// `structuredClone`, or when compared with a constant. All of them are compared after each call, and restored.
+// The rules get the application's real objects, since a proxy or a copy would behave differently: in `structuredClone`,
+// or when compared with a constant. So a call can change one through its arguments, which must be undone. It can also
+// change the same object by its name, as when it fills a cache, which must stay. Only the first kind changes a copy too.
 
-import { copyNodes, findAncestors, takeSnapshots, type Snapshot, type Snapshots } from "./snapshot.js";
-
-/** A state for `decide`, and the current snapshots of its objects. */
-export interface IsolatedState {
-  state: unknown;
-  snapshots: Snapshots;
-  /** Reports whether the application has `node` too. */
-  isShared(node: object): boolean;
-  /** Is called for objects that `decide` has frozen or sealed, or whose contents cannot be restored. */
-  replaceDamaged(damaged: Snapshot[]): void;
-}
+import { copyNodes, Snapshot } from "./snapshot.js";
 
 /** Calls `compute`, and returns a function that returns its result or throws its exception. */
 export function captureOutcome<Result>(compute: () => Result): () => Result {
@@ -26,36 +17,25 @@ export function captureOutcome<Result>(compute: () => Result): () => Result {
 }
 
 /**
- * Calls `decide` and undoes its changes to `states`. A change through one state must not show in another,
- * or in a module-level constant, so `decide` then runs again with copies of the object.
+ * Undoes those changes of the last call that it has made through its arguments, and returns their objects as `undone`.
+ * `changed` are snapshots from before the call. `repeatCall` must replace their objects by means of `copyValue`.
  */
-export function runIsolated<Result>(states: IsolatedState[], decide: (states: unknown[]) => Result): Result {
-  for (;;) {
-    const getResult = captureOutcome(() => decide(states.map(({ state }) => state)));
-    const aliased = undoChanges(states);
-    if (aliased.length === 0) return getResult();
-    states = states.map((isolated) => {
-      const state = copyNodes(isolated.state, findAncestors(aliased, isolated.snapshots), isolated.snapshots);
-      return { ...isolated, state, snapshots: takeSnapshots(state) };
-    });
-  }
-}
-
-/** Returns the changed objects that the application or several of `states` have. */
-function undoChanges(states: IsolatedState[]): object[] {
-  const changed: object[] = [];
-  const damagedByState = states.map(({ snapshots }) => {
-    const damaged: Snapshot[] = [];
-    for (const snapshot of snapshots.values()) {
-      const hasChanged = snapshot.hasChanged();
-      if (hasChanged) changed.push(snapshot.node);
-      if ((hasChanged && !snapshot.restoreNode()) || snapshot.hasLostExtensibility()) damaged.push(snapshot);
-    }
-    return damaged;
-  });
-  damagedByState.forEach((damaged, index) => damaged.length > 0 && states[index]!.replaceDamaged(damaged));
-  return changed.filter(
-    (node) =>
-      states.some(({ isShared }) => isShared(node)) || states.filter(({ snapshots }) => snapshots.has(node)).length > 1,
+export function repeatOnCopies<Result>(
+  changed: Snapshot[],
+  repeatCall: (copyValue: typeof copyNodes) => Result,
+): { getResult: () => Result; undone: Set<object> } {
+  const current = changed.map(({ node, kind }) => new Snapshot(node, kind));
+  for (const snapshot of changed) snapshot.restoreNode();
+  const copies: [original: object, copy: Snapshot][] = [];
+  const getResult = captureOutcome(() =>
+    repeatCall((root, nodes, snapshots, replacements = new Map()) => {
+      const value = copyNodes(root, nodes, snapshots, replacements);
+      for (const { node, kind } of changed)
+        if (replacements.has(node)) copies.push([node, new Snapshot(replacements.get(node)!, kind)]);
+      return value;
+    }),
   );
+  const undone = new Set(copies.filter(([, copy]) => copy.hasChanged()).map(([original]) => original));
+  for (const snapshot of current) if (!undone.has(snapshot.node)) snapshot.restoreNode();
+  return { getResult, undone };
 }

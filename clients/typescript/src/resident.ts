@@ -89,8 +89,6 @@ export class ResidentStates {
     const state = this.findState(name);
     if (!state) return;
     state.usedAt = performance.now();
-    // The application has run since the last task.
-    state.pair.isScanned = false;
     this.#states.delete(name!);
     this.#states.set(name!, state);
   }

@@ -1,11 +1,10 @@
-import { listMethodRoots, type Captures, type SearchCaptures } from "./captures.js";
+import type { SearchCaptures } from "./captures.js";
 import { encodeEvent, encodeJSON, type WireEvent } from "./codec.js";
 import type { CommandCodec, WireCommand } from "./commands.js";
 import { checkDecision, type Decision } from "./decide.js";
 import { formatCause, TagstoreError } from "./error.js";
 import { FoldRunner, getItemKey, type Fold, type FoldItem, type Slot } from "./fold.js";
-import { Constants } from "./initial.js";
-import { runIsolated } from "./isolation.js";
+import { StateGuard } from "./guard.js";
 import { classifyJSON, copyJSON, parseJSON } from "./json.js";
 import { RESIDENT_PREFIX, type ResidentStates } from "./resident.js";
 import { copyEvent, copyLimit } from "./request.js";
@@ -66,11 +65,7 @@ interface EncodedDecision {
 export class Rules {
   readonly #foldNames = new Map<Fold, string>();
   readonly #runners = new Map<string, FoldRunner>();
-  /** Tells for a fold whether `decide` can get an object of its initial state in another way than through its states. */
-  readonly #hasNamedOriginals = new Map<FoldRunner, boolean>();
-  #decideCaptures?: Captures;
-  /** Set once an object of the application may have lost its contents. No answer is reliable after that. */
-  #damage?: TypeError;
+  readonly #guard: StateGuard;
 
   constructor(
     readonly decider: CommandDecider<Event, unknown, readonly FoldItem[], unknown>,
@@ -79,13 +74,10 @@ export class Rules {
     readonly searchCaptures: SearchCaptures,
     private readonly trustsDecide: boolean,
   ) {
-    const reportDamage = (message: string) => {
-      throw (this.#damage = new TypeError(message));
-    };
-    const context = { constants: new Constants(), residents, searchCaptures, reportDamage };
+    this.#guard = new StateGuard(Object.values(decider.folds).map((fold) => fold.initialState));
     for (const [name, fold] of Object.entries(decider.folds)) {
       this.#foldNames.set(fold, name);
-      this.#runners.set(name, new FoldRunner(name, fold, context));
+      this.#runners.set(name, new FoldRunner(name, fold, this.#guard, residents, trustsDecide));
     }
   }
 
@@ -105,16 +97,22 @@ export class Rules {
   runTask({ slots: taskSlots, steps }: Task): string {
     for (const { state } of taskSlots) this.residents.markUsed(state);
     this.residents.evictStates();
+    this.#guard.acceptChanges();
     const deadline = performance.now() + MAX_TASK_DURATION_MS;
     let reply = "";
-    for (const step of steps) {
+    for (let index = 0; index < steps.length;) {
+      const step = steps[index]!;
       const slots = "slots" in step ? step.slots.map((index) => taskSlots[index]!) : [];
+      let [line, stepCount] = ["", 1];
       try {
-        reply += this.#trackLostStates(step, slots) ? this.#encodeFailure(slots) : this.#runStep(step, slots);
+        if (this.#trackLostStates(step, slots)) line = this.#encodeFailure(slots);
+        else if ("events" in step) [line, stepCount] = this.#foldSteps(slots[0]!, listEventSteps(steps, index));
+        else line = this.#runStep(step, slots);
       } catch (error) {
-        reply += this.#encodeFailure(slots, formatCause(error));
+        line = this.#encodeFailure(slots, formatCause(error));
       }
-      reply += "\n";
+      reply += `${line}\n`.repeat(stepCount);
+      index += stepCount;
       if (reply.length >= FULL_REPLY_LENGTH || performance.now() >= deadline) break;
     }
     return reply;
@@ -139,27 +137,37 @@ export class Rules {
   readonly #isLost = ({ state }: Slot) => state?.[0] === RESIDENT_PREFIX && !this.residents.findState(state);
 
   #runStep(step: Step, slots: Slot[]): string {
-    if (this.#damage) throw this.#damage;
+    this.#guard.checkIntegrity();
     if ("query" in step) return encodeJSON({ items: this.selectItems({ command: step.query }) });
     if ("command" in step) {
       if (!this.commands.canDecode(step))
         return JSON.stringify({ error: "the command refers to objects of another handle", isMismatch: true });
       // Equal code does not imply equal rules, since the functions may capture configuration.
       const items = this.selectItems(step);
-      if (hasSameItems(items, slots))
-        return this.#foldEvents(this.#runCommand(step, slots), step.isTrial ? [] : slots, !this.trustsDecide);
+      if (hasSameItems(items, slots)) return this.#foldEvents(this.#runCommand(step, slots), step.isTrial ? [] : slots);
       const error = `query returned ${JSON.stringify(items)}, and other items for the same command before`;
       return JSON.stringify({ error, isMismatch: true });
     }
     const [slot] = slots as [Slot];
     const runner = this.#runners.get(slot.fold)!;
     if ("exports" in step) return JSON.stringify({ states: [runner.exportState(slot)] });
-    if ("copies" in step) return JSON.stringify({ states: [(slot.state = runner.copyState(slot))] });
-    return this.#foldEvents({ events: step.events, fields: "" }, slots, false);
+    return JSON.stringify({ states: [(slot.state = runner.copyState(slot))] });
+  }
+
+  /** Returns the line of each of the first `steps`, and their number. No other step can use the states in between. */
+  #foldSteps(slot: Slot, steps: WireEvent[][]): [line: string, stepCount: number] {
+    this.#guard.checkIntegrity();
+    try {
+      const { state, stepCount } = this.#runners.get(slot.fold)!.foldSteps(slot, steps);
+      return [JSON.stringify({ states: [(slot.state = state)] }), stepCount];
+    } catch (error) {
+      this.residents.dropState(slot.state);
+      throw error;
+    }
   }
 
   /** Returns the line of a step. If it throws, each slot has its previous state or a lost one. */
-  #foldEvents({ events, fields }: EncodedDecision, slots: Slot[], isChecked: boolean): string {
+  #foldEvents({ events, fields }: EncodedDecision, slots: Slot[]): string {
     const states: (string | null)[] = [];
     try {
       for (const slot of slots) {
@@ -167,7 +175,7 @@ export class Rules {
         const matching = runner.selectEvents(slot, events);
         // A query may name an item twice.
         states.push(
-          matching.length > 0 ? (states[slots.indexOf(slot)] ?? runner.foldEvents(slot, matching, isChecked)) : null,
+          matching.length > 0 ? (states[slots.indexOf(slot)] ?? runner.foldSteps(slot, [matching]).state) : null,
         );
       }
     } catch (error) {
@@ -180,41 +188,11 @@ export class Rules {
   }
 
   #runCommand(step: RunStep, slots: Slot[]): EncodedDecision {
-    const runners = slots.map((slot) => this.#runners.get(slot.fold)!);
-    const needsOriginals = slots.map((slot) => this.#needsOriginals(step, slot, slots));
     return this.commands.useCommand(step, (getCommand) => {
+      const pairs = slots.map((slot) => this.#runners.get(slot.fold)!.readPair(slot));
       const callDecide = (states: unknown[]) => this.#callDecide(getCommand(), states);
-      if (this.trustsDecide)
-        return callDecide(slots.map((slot, index) => runners[index]!.readState(slot, needsOriginals[index]!)));
-      return runIsolated(
-        slots.map((slot, index) => runners[index]!.isolateState(slot, needsOriginals[index]!)),
-        callDecide,
-      );
+      return this.trustsDecide ? callDecide(pairs.map(({ state }) => state)) : this.#guard.runDecide(pairs, callDecide);
     });
-  }
-
-  #canDecideName(node: object): boolean {
-    this.#decideCaptures ??= this.searchCaptures(listMethodRoots(this.decider, this.decider.decide));
-    return !this.#decideCaptures.isComplete || this.#decideCaptures.nodes.has(node);
-  }
-
-  /** Reports whether `decide` could tell the copies of a large initial state in `slot` from their originals. */
-  #needsOriginals(step: RunStep, slot: Slot, slots: Slot[]): boolean {
-    const runner = this.#runners.get(slot.fold)!;
-    if (slot.state?.[0] !== RESIDENT_PREFIX || runner.initial.copiedNodes.size === 0) return false;
-    const { copiedNodes } = runner.initial;
-    if (!this.#hasNamedOriginals.has(runner)) {
-      const others = [...this.#runners.values()].filter((other) => other !== runner);
-      const isInOther = (node: object, other: FoldRunner) =>
-        other.initial.snapshots.has(node) || !other.getCaptures().isComplete || other.getCaptures().nodes.has(node);
-      const isNamed = (node: object) => this.#canDecideName(node) || others.some((other) => isInOther(node, other));
-      this.#hasNamedOriginals.set(runner, [...copiedNodes].some(isNamed));
-    }
-    return (
-      this.#hasNamedOriginals.get(runner)! ||
-      slots.some((other) => other !== slot && other.fold === slot.fold) ||
-      this.commands.listNodes(step).some((node) => copiedNodes.has(node))
-    );
   }
 
   #callDecide(command: unknown, states: unknown[]): EncodedDecision {
@@ -230,6 +208,15 @@ export class Rules {
     // The events may contain parts of the states, which are restored and then folded.
     return { fields, events: copyJSON(wireEvents) as WireEvent[] };
   }
+}
+
+/** Returns the events of the consecutive steps from `start` that fold into one slot. */
+function listEventSteps(steps: Step[], start: number): WireEvent[][] {
+  const eventSteps: WireEvent[][] = [];
+  const [slotIndex] = (steps[start] as { slots: number[] }).slots;
+  for (let index = start, step; (step = steps[index++]) && "events" in step && step.slots[0] === slotIndex;)
+    eventSteps.push(step.events);
+  return eventSteps;
 }
 
 function hasSameItems(items: WireItem[], others: WireItem[]): boolean {

@@ -85,11 +85,11 @@ export function takeSnapshots(
   return snapshots;
 }
 
-/** Returns the snapshots of a state, and reuses the current ones of `previous`. Throws for what a state must not have. */
-export function takeStateSnapshots(state: unknown, previous?: Snapshots): Snapshots {
+/** Returns the snapshots of a state, and reuses the current ones of `findPrevious`. Throws for what a state must not have. */
+export function takeStateSnapshots(state: unknown, findPrevious?: (node: object) => Snapshot | undefined): Snapshots {
   const buffers = new Set<ArrayBufferLike>();
   return takeSnapshots(state, (node) => {
-    const known = previous?.get(node);
+    const known = findPrevious?.(node);
     if (known && !known.hasChanged() && !known.hasLostExtensibility() && !ArrayBuffer.isView(node)) return known;
     const kind = getKind(node);
     checkCopyable(node, kind, buffers);
@@ -103,6 +103,10 @@ export function listChanged(snapshots: Iterable<Snapshot>): Snapshot[] {
   return changed;
 }
 
+export function listNodes(snapshots: Snapshot[]): object[] {
+  return snapshots.map(({ node }) => node);
+}
+
 /** Returns those of `nodes` that are in `snapshots`, and the objects in `snapshots` that reach them. */
 export function findAncestors(nodes: Iterable<object>, snapshots: Snapshots): Set<object> {
   const ancestors = new Set([...nodes].filter((node) => snapshots.has(node)));
@@ -114,12 +118,9 @@ export function findAncestors(nodes: Iterable<object>, snapshots: Snapshots): Se
   return ancestors;
 }
 
-/** Has the object of an initial state for which a copy stands; see initial.ts. A copy of a copy inherits it. */
-export const originals = new WeakMap<object, object>();
-
 /**
  * Returns `root` with a copy in place of each of `nodes`, as `snapshots` have recorded them. `nodes` must include
- * their ancestors. `replacements` receives the copies, and may start with substitutes for other objects.
+ * their ancestors. `replacements` receives the copies.
  */
 export function copyNodes(
   root: unknown,
@@ -130,10 +131,7 @@ export function copyNodes(
   const copied = Array.from(nodes, (node) => snapshots.get(node)!);
   for (const { node, kind, contents } of copied) replacements.set(node, kind.createEmpty(contents.length));
   const replaceValue = (value: unknown) => (isNode(value) && replacements.get(value)) || value;
-  for (const { node, kind, contents, children } of copied) {
-    const [copy, original] = [replacements.get(node)!, originals.get(node)];
-    kind.writeContents(copy, children.length > 0 ? contents.map(replaceValue) : contents);
-    if (original) originals.set(copy, original);
-  }
+  for (const { node, kind, contents, children } of copied)
+    kind.writeContents(replacements.get(node)!, children.length > 0 ? contents.map(replaceValue) : contents);
   return replaceValue(root);
 }

@@ -7,6 +7,7 @@ import { listIdentifiers, type HiddenValues, type Inspector } from "./inspector.
 import { listChanged, Snapshot, takeSnapshots, type Snapshots } from "./snapshot.js";
 
 const OUTER_SCOPE = /^(Module|Script|Global)/;
+const LIBRARY_URL = /^node:|node_modules/;
 
 /** What the instances of a class have besides their properties. */
 interface ClassInfo {
@@ -16,6 +17,9 @@ interface ClassInfo {
 }
 
 const classesByPrototype = new WeakMap<object, ClassInfo>();
+
+/** Tells for a function whether it is code of the runtime or of a package. */
+const libraryFunctions = new WeakMap<Function, boolean>();
 
 /** The contents of a state before `decide`. */
 export class UndoLog {
@@ -62,10 +66,14 @@ export class UndoLog {
   }
 
   #recordValues(pending: unknown[], snapshots: Snapshots): void {
+    const isCaptured = snapshots === this.#captured;
     // Some libraries of decimal numbers keep the class in each instance.
     const classes = new Set<unknown>();
     const takeSnapshot = (node: object) => {
       if (this.#snapshots.has(node) || this.#captured.has(node) || classes.has(node) || unsearchedObjects.has(node))
+        return undefined;
+      // A logger or a connection changes with each use, and reaches much of the process.
+      if (typeof node === "function" ? this.#isLibraryFunction(node) : isCaptured && this.#isLibraryObject(node))
         return undefined;
       const constructor = Object.getOwnPropertyDescriptor(node, "constructor")?.value;
       if (typeof constructor === "function") classes.add(constructor);
@@ -81,6 +89,21 @@ export class UndoLog {
         for (const value of values) if (isNode(value)) target.push(value);
       }
     }
+  }
+
+  #isLibraryObject(node: object): boolean {
+    if (this.#getInspector()?.isProxy(node)) return true;
+    const constructor = Object.getPrototypeOf(node)?.constructor;
+    return typeof constructor === "function" && this.#isLibraryFunction(constructor);
+  }
+
+  #isLibraryFunction(node: Function): boolean {
+    if (!libraryFunctions.has(node)) {
+      const inspector = this.#getInspector();
+      const scriptId = inspector?.inspectNode(node).scriptId;
+      libraryFunctions.set(node, LIBRARY_URL.test((scriptId && inspector!.findScriptUrl(scriptId)) ?? ""));
+    }
+    return libraryFunctions.get(node)!;
   }
 
   #readHiddenValues(node: object): unknown[] {
@@ -100,9 +123,8 @@ export class UndoLog {
 
   /** Returns what `closure` is bound to, and the variables of enclosing functions and blocks that it names. */
   #readClosure(closure: Function): unknown[] {
-    const inspector = this.#getInspector();
-    const hidden = inspector?.inspectNode(closure);
-    if (!hidden || (hidden.scriptId && inspector!.findScriptUrl(hidden.scriptId)?.startsWith("node:"))) return [];
+    const hidden = this.#getInspector()?.inspectNode(closure);
+    if (!hidden) return [];
     const variables = listVariables(closure, hidden).filter(({ isOuter }) => !isOuter);
     return [...hidden.boundValues, ...variables.map(({ value }) => value)];
   }

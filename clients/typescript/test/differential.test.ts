@@ -2,12 +2,12 @@
 // answer with a plain loop over the log. TAGSTORE_SEEDS=7,8 selects other seeds.
 
 import assert from "node:assert/strict";
-import { createHash } from "node:crypto";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { inspect } from "node:util";
 import type { Event, Outcome, RegisterOptions, TagstoreError } from "@wildgate/tagstore";
 import { waitUntil } from "./cluster.js";
+import { createRandom, readSeeds } from "./random.js";
 import { closeAfter, createClient } from "./workers.js";
 
 type Changed = { type: "Changed" | "Unfoldable"; tags: string[]; data: number };
@@ -96,11 +96,6 @@ interface Command {
   details: any;
 }
 
-function createRandom(seed: number): (count: number) => number {
-  let drawCount = 0;
-  return (count) => createHash("sha256").update(`${seed} ${drawCount++}`).digest().readUInt32BE() % count;
-}
-
 /** Three consecutive seeds have all parts. */
 function generateRules(seed: number, draw: (count: number) => number) {
   const parts = Object.entries(PARTS).filter((_, index) => index % 3 === seed % 3 || draw(4) === 0);
@@ -145,7 +140,7 @@ function generateCommand(draw: (count: number) => number, tags: string[], origin
 }
 
 const MODES: RegisterOptions[] = [{ trustsPeers: true }, {}, { trustsDecide: true }];
-const SEEDS = (process.env.TAGSTORE_SEEDS ?? "1,2,3").split(",").map(Number);
+const SEEDS = readSeeds("1,2,3");
 
 for (const [seed, options] of MODES.flatMap((options) => SEEDS.map((seed) => [seed, options] as const))) {
   const mode = Object.keys(options)[0] ?? "default options";

@@ -71,25 +71,59 @@ test("Client.decide undoes a change through the this of an arrow function, or th
     assert.equal(result, 1, "the first execution's change has stayed");
   }));
 
-test("evolve does not change an object that it gets through the this of an arrow function", (context) =>
-  expectKnownBug(/the layout has changed/, async () => {
-    class Venue {
-      layout = [false];
-      sellSeat = (state: { seats?: boolean[] }) => (((state.seats ??= this.layout)[0] = true), state);
-    }
-    const [client, venue] = [createClient<Event>(), new Venue()];
-    const show = client.defineFold({ initialState: {}, evolve: venue.sellSeat });
-    const decide = () => ({ events: [{ type: "Sold", tags: ["venue"] }], result: null });
-    const registration = client.register({
-      name: "venue",
-      folds: { show },
-      query: () => [show.select("venue")],
-      decide,
+test("Client.decide keeps a table in its state that decide fills by name, or throws the conflict", () =>
+  expectKnownBug(/the table is erased/, async () => {
+    const [client, tags, prices] = [createClient<Event>(), ["table"], [] as number[]];
+    const events = [{ type: "Issued", tags }];
+    let isLoaded = false;
+    const outcome = client.decide({
+      query: { items: [{ tags }] },
+      initialState: { prices },
+      evolve: (state) => state,
+      async decide() {
+        if (!isLoaded) await client.append({ events });
+        isLoaded ||= prices.push(5) > 0;
+        return { events, result: null };
+      },
     });
-    await (
-      await closeAfter(context, registration)
-    )
-      .decide(null)
-      .catch((error) => assert.equal(error.code, "decider_failed"));
-    assert.deepEqual(venue.layout, [false], "the layout has changed");
+    await outcome.catch((error) => assert.equal(error.code, "conflict"));
+    assert.deepEqual(prices, [5], "the table is erased");
   }));
+
+/** Each has the size of a state, and the events that give it a layout from a cache and sell a seat. */
+const UNSEEN_CHANGES = {
+  "the call that first takes it": [0, ["Sold"]],
+  "the batch that first takes it into a large state": [100_000, ["Opened", "Sold"]],
+} as const;
+
+for (const [moment, [noteCount, types]] of Object.entries(UNSEEN_CHANGES)) {
+  test(`evolve does not change a layout of other items in ${moment}`, (context) =>
+    expectKnownBug(/another show has the sale/, async () => {
+      const [client, name] = [createClient<Event>(), crypto.randomUUID()];
+      let layout: boolean[] | undefined;
+      const shows = client.defineFold<{ notes: number[]; seats?: boolean[] }>({
+        initialState: { notes: Array(noteCount).fill(0) },
+        evolve(state, { type }) {
+          state.seats ??= layout ??= [false];
+          if (type === "Sold") state.seats[0] = true;
+          return state;
+        },
+      });
+      const registration = client.register({
+        name,
+        folds: { shows },
+        query: (show: string) => [shows.select(name + show)],
+        decide: (_show, [{ seats }]) => ({ result: seats![0] }),
+      });
+      const handle = await closeAfter(context, registration);
+      const checkSale = (show: string) =>
+        handle.decide(show).then(
+          ({ result }) => result,
+          (error) => (assert.equal(error.code, "decider_failed"), false),
+        );
+      await client.append({ events: types.map((type) => ({ type, tags: [name + "a"] })) });
+      await client.append({ events: [{ type: "Opened", tags: [name + "b"] }] });
+      await checkSale("a");
+      assert.equal(await checkSale("b"), false, "another show has the sale");
+    }));
+}
