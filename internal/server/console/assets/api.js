@@ -3,27 +3,38 @@ import { getElement, getInput } from "./dom.js";
 const TOKEN_STORAGE_KEY = "tagstore-token";
 const CLUSTER_ID_HEADER = "Tagstore-Cluster-Id";
 
-/** The console shows the current history, so its positions belong to the cluster of the latest response. */
-let clusterId = "";
+let latestClusterId = "";
+
+/**
+ * Returns the ID of the cluster of the latest response.
+ * @param {number} timeoutMs
+ */
+export async function getClusterId(timeoutMs) {
+  if (!latestClusterId) await fetchText("v1/head", timeoutMs);
+  return latestClusterId;
+}
 
 /**
  * Sends a GET, or a POST if `body` is given. A refused token opens the sign-in form.
  * @param {string} path
  * @param {number} timeoutMs
  * @param {object} [body]
+ * @param {string} [clusterId] The cluster from which the positions in `body` come.
  * @returns {Promise<string>}
  */
-export async function fetchText(path, timeoutMs, body) {
-  if (body && !clusterId) await fetchText("v1/head", timeoutMs);
+export async function fetchText(path, timeoutMs, body, clusterId) {
   const token = sessionStorage.getItem(TOKEN_STORAGE_KEY);
   const response = await fetch(path, {
     method: body ? "POST" : "GET",
     body: JSON.stringify(body),
-    headers: { ...(token && { Authorization: `Bearer ${token}` }), ...(body && { [CLUSTER_ID_HEADER]: clusterId }) },
+    headers: {
+      ...(token && { Authorization: `Bearer ${token}` }),
+      ...(clusterId && { [CLUSTER_ID_HEADER]: clusterId }),
+    },
     cache: "no-store",
     signal: AbortSignal.timeout(timeoutMs),
   }).catch((error) => throwNetworkError(error, timeoutMs));
-  clusterId = response.headers.get(CLUSTER_ID_HEADER) ?? clusterId;
+  latestClusterId = response.headers.get(CLUSTER_ID_HEADER) ?? latestClusterId;
   if (response.ok) return response.text().catch((error) => throwNetworkError(error, timeoutMs));
   const failure = await response.json().catch(() => undefined);
   const message = failure?.error?.message ?? `HTTP status ${response.status}`;

@@ -1,4 +1,4 @@
-import { fetchText } from "./api.js";
+import { fetchText, getClusterId } from "./api.js";
 import { createElement, getElement, getInput } from "./dom.js";
 import { formatCount } from "./format.js";
 import {
@@ -18,12 +18,12 @@ const READ_TIMEOUT_MS = 15_000;
 
 /**
  * `events` is newest first. `position` is the read position, from which the live tail continues.
- * The live tail has skipped events directly before `skippedBefore`.
- * @typedef {ReadResult & {hasNewer: boolean, hasOlder: boolean, skippedBefore?: number}} Page
+ * The live tail has skipped events directly before `skippedBefore`. All positions belong to `clusterId`.
+ * @typedef {ReadResult & {clusterId: string, hasNewer: boolean, hasOlder: boolean, skippedBefore?: number}} Page
  */
 
 /** @type {Page} */
-const EMPTY_PAGE = { events: [], position: 0, hasNewer: false, hasOlder: false };
+const EMPTY_PAGE = { events: [], position: 0, clusterId: "", hasNewer: false, hasOlder: false };
 let page = EMPTY_PAGE;
 /**
  * The latest load, while it is in flight. The results of earlier loads are discarded.
@@ -36,19 +36,22 @@ const rowsByEvent = new WeakMap();
 /**
  * Reads one event more than a page holds, to learn whether another page follows.
  * @param {PageRange & {backwards?: boolean}} range
+ * @param {string} clusterId
  */
-async function readEvents(range) {
+async function readEvents(range, clusterId) {
   return parseReadResult(
-    await fetchText("v1/read", READ_TIMEOUT_MS, { query: getQuery(), limit: PAGE_SIZE + 1, ...range }),
+    await fetchText("v1/read", READ_TIMEOUT_MS, { query: getQuery(), limit: PAGE_SIZE + 1, ...range }, clusterId),
   );
 }
 
-/** @param {PageRange} range @returns {Promise<Page>} */
-async function readPage({ after, before }) {
-  const { events, position } = await readEvents(after === undefined ? { before, backwards: true } : { after });
+/** @param {PageRange} range @param {string} [clusterId] By default, the current one. @returns {Promise<Page>} */
+async function readPage({ after, before }, clusterId) {
+  clusterId ||= await getClusterId(READ_TIMEOUT_MS);
+  const range = after === undefined ? { before, backwards: true } : { after };
+  const { events, position } = await readEvents(range, clusterId);
   const hasMore = events.splice(PAGE_SIZE).length > 0;
-  if (after === undefined) return { events, position, hasNewer: Boolean(before), hasOlder: hasMore };
-  return { events: events.reverse(), position, hasNewer: hasMore, hasOlder: after > 0 };
+  if (after === undefined) return { events, position, clusterId, hasNewer: Boolean(before), hasOlder: hasMore };
+  return { events: events.reverse(), position, clusterId, hasNewer: hasMore, hasOlder: after > 0 };
 }
 
 /**
@@ -58,11 +61,13 @@ async function readPage({ after, before }) {
  * @returns {Promise<Page>}
  */
 async function readTailPage(previous) {
-  const result = await readEvents({ after: previous.position, backwards: true });
+  const clusterId = await getClusterId(READ_TIMEOUT_MS);
+  if (clusterId !== previous.clusterId) return readPage({});
+  const result = await readEvents({ after: previous.position, backwards: true }, clusterId);
   const events = [...result.events, ...previous.events];
   const hasOlder = events.splice(PAGE_SIZE).length > 0 || previous.hasOlder;
   const skippedBefore = result.events.length > PAGE_SIZE ? events.at(-1)?.position : previous.skippedBefore;
-  return { events, position: result.position, hasNewer: false, hasOlder, skippedBefore };
+  return { events, position: result.position, clusterId, hasNewer: false, hasOlder, skippedBefore };
 }
 
 /**
@@ -171,7 +176,7 @@ function runQuery(fragment) {
 /** @param {PageRange} range */
 function changePage(range, isLive = false) {
   getInput("live-tail").checked = isLive;
-  void showPage(readPage(range), replaceRange(location.hash, range));
+  void showPage(readPage(range, isLive ? undefined : page.clusterId), replaceRange(location.hash, range));
 }
 
 export function clearMaxPosition() {

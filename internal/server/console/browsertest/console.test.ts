@@ -141,6 +141,25 @@ test("the live tail adds matching events and keeps the newest page", async () =>
   }
 });
 
+test("the live tail starts again when another cluster takes over the address", async (context) => {
+  const replacement = new Cluster();
+  context.after(() => replacement.stop());
+  await replacement.start(1);
+  const events = Array.from({ length: 5 }, (_, index) => ({ type: `New${index}`, tags: ["replaced"] }));
+  await new Client({ endpoints: replacement.endpoints, token: TOKENS.admin }).append({ events });
+  const oldTypes = await appendNumberedEvents("replaced", 3);
+  await queryTags("replaced");
+  await page.getByLabel("Live tail").check();
+  await waitForTypes(oldTypes);
+  await page.route("**/v1/**", async (route) => {
+    const [request, origin] = [route.request(), replacement.endpoints[0]];
+    const url = request.url().replace(cluster.endpoints[0], origin);
+    await route.fulfill({ response: await route.fetch({ url, headers: { ...request.headers(), origin } }) });
+  });
+  await waitForTypes(events.map((event) => event.type).reverse());
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("event text stays text, and large integers stay exact", async () => {
   const markup = "<b class=markup>bold</b><script>document.title=1</script>";
   const tag = ` ${markup}\n"&#`;
