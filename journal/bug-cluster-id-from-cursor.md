@@ -14,5 +14,6 @@ No other place for the signature avoids this: before `@` it breaks the position,
 **Test.** `TestClusterIDMayBeTakenFromACursor`.
 
 **Cost.** A program that compares the text after `@` with another ID must cut it at `~`, and a stored cursor needs a wider column.
-The fourth release's Go client takes the marks of a resized group for those of different clusters. It then stays on one stream until it has passed them, and that release's `subscribe` command fails.
+The fourth release's Go client takes the marks of a resized group for those of different clusters. It then stays on one stream until it has passed them, and that release's `subscribe` command fails,
+as an independent tester (a model) confirmed. Upgrade both before a resize. That parser has no room for a text per mark, and signing only on request would let plain gRPC programs skip events silently.
 In its fast mode that client voids the signature, so its cursor is not checked, as before.
