@@ -40,7 +40,7 @@ func BuildStatus(self protocol.NodeID, view *protocol.View, reports map[protocol
 	status.Partitions = describePartitions(view.Map, usable)
 	status.Problems = slices.Concat([]dcb.Problem{}, listClusterProblems(view.Map, &status), listNodeProblems(reporters, usable))
 	switch {
-	case status.Leader == "" || len(listPartitions(&status, dcb.HealthUnavailable)) > 0:
+	case status.Leader == "" || len(listPartitions(&status, dcb.HealthUnavailable)) > 0 || view.Map.Restore.IsInProgress():
 	case len(status.Problems) > 0:
 		status.Health = dcb.HealthDegraded
 	default:

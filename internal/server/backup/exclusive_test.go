@@ -2,12 +2,14 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"maps"
 	"net/http"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -181,4 +183,18 @@ func TestEveryIncompleteExportIsRefused(t *testing.T) {
 	summary, err = store.ImportLines(t.Context(), strings.NewReader(empty.String()), ImportOptions{})
 	require.NoError(t, err)
 	require.Equal(t, Summary{Position: 1}, summary)
+}
+
+func TestClusterIsUnavailableDuringARestore(t *testing.T) {
+	source, target, path := startStore(t), startRestartableNode(t), t.TempDir()
+	appendShowEvents(t, source, 1)
+	writeTestBackup(t, source, path)
+	restoreTestBackup(t, target.Store, path, RestoreOptions{StaysOffline: true})
+	var status dcb.Status
+	require.Eventually(t, func() bool {
+		var err error
+		status, err = target.Client.Status(t.Context())
+		return err == nil && status.Leader != "" && strings.Contains(fmt.Sprint(status.Problems), "a restore or import has not finished")
+	}, time.Minute, 10*time.Millisecond)
+	require.Equal(t, dcb.HealthUnavailable, status.Health)
 }

@@ -83,7 +83,7 @@ func (n *Node) collectHealthMetrics(sink metricSink) {
 		survey.Go(func() {
 			status := n.surveyCluster()
 			sink.addGauge("problems", "Problems that status reports.", float64(len(status.Problems)))
-			sink.addFlag("available", "1 if a leader commits and every partition has a quorum.", status.Health != dcb.HealthUnavailable)
+			sink.addFlag("available", "1 if a leader commits, every partition has a quorum, and no restore or import is unfinished.", status.Health != dcb.HealthUnavailable)
 		})
 	}
 	report := n.checkHealth()
