@@ -150,7 +150,7 @@ func (c *Client) buildUnsentError() *dcb.Error {
 
 func (c *Client) enqueueCall(unsent *call) {
 	c.queue = append(c.queue, unsent)
-	if len(c.queue) == 1 && c.openBatchCount.Load() == 0 {
+	if len(c.queue) == 1 && c.batches.count == 0 {
 		c.notifySender()
 	}
 }

@@ -70,8 +70,7 @@ type Client struct {
 	// seenPosition is a committed position from a recent result.
 	seenPosition atomic.Uint64
 	// refusalToken is the latest fence token of an error, or nil.
-	refusalToken   atomic.Pointer[dcb.FenceToken]
-	openBatchCount atomic.Int32
+	refusalToken atomic.Pointer[dcb.FenceToken]
 	// moveSignal wakes superviseSessions when assignedGateway has changed.
 	moveSignal chan struct{}
 	// ctx ends with Close.
@@ -87,6 +86,7 @@ type Client struct {
 	// queue holds the unsent calls in submission order.
 	queue   []*call
 	backlog backlog
+	batches openBatches
 	// delayed holds the calls that wait for the timer of a resend.
 	delayed map[*call]struct{}
 	// outstandingBytes is the cost of all unfinished calls.

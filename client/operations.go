@@ -63,19 +63,6 @@ func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, do
 	return c.submitCall(started, request, &tagstorev1.PipelineCall{Append: message, PositionOrigin: c.getOrigin(ctx, request)})
 }
 
-// Batch delays the client's calls until submit returns, so that the Async calls
-// that it makes share one frame. submit must be brief and must not wait for a call.
-func (c *Client) Batch(submit func()) {
-	c.openBatchCount.Add(1)
-	defer func() {
-		c.openBatchCount.Add(-1)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.notifySender()
-	}()
-	submit()
-}
-
 // Read returns all selected events as one page. Its Position is safe as the
 // After of a condition. Use ReadPages for results that may not fit in memory.
 func (c *Client) Read(ctx context.Context, request dcb.ReadRequest) (dcb.ReadPage, error) {

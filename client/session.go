@@ -186,7 +186,7 @@ func (c *Client) takeBatch(s *session, completed *completions) mem.Buffer {
 		if len(sent) == maxBatchCalls || batchBytes > 0 && batchBytes+len(next.encoded) > tagstorev1.MaxBatchBytes {
 			break
 		}
-		if next.usesWindow() && s.window.isFull() {
+		if next.usesWindow() && s.window.isFull() || c.batches.holdsCall(next, now) {
 			break
 		}
 		takenCount++
