@@ -309,13 +309,14 @@ func (c *Client) removeSession(s *session, completed *completions) {
 // runTimeouts checks all calls and sessions at each tick, which is cheaper than
 // a timer and a context registration per call. Its last pass follows Close.
 func (c *Client) runTimeouts() {
-	for isClosed := false; !isClosed; {
+	for isClosed, lastTickTime := false, time.Now(); !isClosed; {
 		waitForTick(c.ctx)
 		isClosed = c.ctx.Err() != nil
 		c.updateCalls(func(completed *completions) {
 			now := time.Now()
 			isFinished := func(unsent *call) bool { return c.expireUnsentCall(unsent, now, completed) }
-			c.backlog.recordTick(c.countBlockedCalls(now))
+			c.backlog.recordTick(c.countBlockedCalls(now), now.Sub(lastTickTime))
+			lastTickTime = now
 			c.queue, c.backlog.refused = slices.DeleteFunc(c.queue, isFinished), slices.DeleteFunc(c.backlog.refused, isFinished)
 			for waiting := range c.delayed {
 				if cause := c.getCancellation(waiting); cause != nil {

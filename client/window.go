@@ -16,10 +16,12 @@ const (
 	initialRateLimit = 2048
 	// maxExpectedLatency is the queue delay at which the client limits itself.
 	maxExpectedLatency = 3 * credit.MaxQueueDelay
-	// A backlog that has grown at sheddingTickCount ticks although results arrived is neither a burst nor a stall.
+	// A backlog that has grown for sheddingTickCount tick intervals although results arrived is neither a burst nor a stall.
 	// Until it is empty, calls that are older than maxBacklogDelay are then refused.
 	sheddingTickCount = 20
 	maxBacklogDelay   = 3 * tickInterval
+	// The scan of a large backlog lengthens a tick. Time beyond maxTickDuration is taken for a pause of the process.
+	maxTickDuration = 4 * tickInterval
 	// The resend of an overloaded call costs resendCost. Each other result earns 1, and that of such a resend 2*resendCost.
 	resendCost          = 8
 	resendCreditPerTick = 8 * resendCost
@@ -82,8 +84,9 @@ type backlog struct {
 	resendCredit int
 	// hasResult and hasOverflowed describe the current tick. An overflow of maxOutstandingBytes counts as growth.
 	hasResult, hasOverflowed bool
-	// peakLength and growthTickCount are zero while no call waits.
-	peakLength, growthTickCount int
+	// peakLength and growthDuration are zero while no call waits.
+	peakLength     int
+	growthDuration time.Duration
 }
 
 // recordResult takes a result other than an overload.
@@ -95,13 +98,13 @@ func (b *backlog) recordResult(answered *call) {
 	b.hasResult, b.resendCredit = true, min(b.resendCredit+earned, maxResendCredit)
 }
 
-// recordTick takes the number of calls that wait for the window.
-func (b *backlog) recordTick(blockedCount int) {
+// recordTick takes the number of calls that wait for the window, and the time since the previous tick.
+func (b *backlog) recordTick(blockedCount int, elapsed time.Duration) {
 	if length := blockedCount + len(b.refused); length == 0 {
-		b.peakLength, b.growthTickCount = 0, 0
+		b.peakLength, b.growthDuration = 0, 0
 	} else if length > b.peakLength || b.hasOverflowed {
 		if b.peakLength = length + length/64; b.hasResult {
-			b.growthTickCount++
+			b.growthDuration += min(elapsed, maxTickDuration)
 		}
 	}
 	b.hasResult, b.hasOverflowed, b.resendCredit = false, false, min(b.resendCredit+resendCreditPerTick, maxResendCredit)
@@ -125,7 +128,8 @@ func (c *Client) mustShed(unsent *call, now time.Time) bool {
 		return false
 	}
 	age := c.getAge(unsent, now)
-	return age > maxBacklogDelay && c.backlog.growthTickCount >= sheddingTickCount || age > tickInterval && c.current.window.isTooLate(unsent, now)
+	isOverloaded := c.backlog.growthDuration >= sheddingTickCount*tickInterval
+	return age > maxBacklogDelay && isOverloaded || age > tickInterval && c.current.window.isTooLate(unsent, now)
 }
 
 // resendRefusedCalls queues as many as the credit allows.

@@ -32,13 +32,27 @@ func TestOnlyASustainedOverloadOrADeadlineShedsCalls(t *testing.T) {
 		}
 		for tick := range 2 * sheddingTickCount {
 			c.backlog.hasResult, c.backlog.hasOverflowed = test.hasResults, test.overflows
-			c.backlog.recordTick(10_000 + tick*test.growthPerTick)
+			c.backlog.recordTick(10_000+tick*test.growthPerTick, tickInterval)
 		}
 		require.Equal(t, test.expected, mustShed(time.Second), name)
 		require.False(t, mustShed(0), "%s: the call has not waited", name)
-		c.backlog.recordTick(0)
+		c.backlog.recordTick(0, tickInterval)
 		require.False(t, mustShed(time.Second), "%s: the backlog has ended", name)
 	}
+}
+
+func TestLongTicksDoNotDelaySheddingAndAPauseDoesNotStartIt(t *testing.T) {
+	c, now, length := &Client{current: new(session)}, time.Now(), 0
+	growBacklog := func(elapsed time.Duration) (mustShed bool) {
+		c.backlog.hasResult, length = true, length+10_000
+		c.backlog.recordTick(length, elapsed)
+		return c.mustShed(&call{ctx: t.Context(), deadline: now.Add(-time.Second), sends: resend.Call{IsAppend: true}}, now)
+	}
+	for tick := 1; tick <= 8; tick++ {
+		require.Equal(t, tick == 8, growBacklog(250*time.Millisecond), "tick %d", tick)
+	}
+	c.backlog.recordTick(0, tickInterval)
+	require.False(t, growBacklog(time.Minute))
 }
 
 func TestWindowBoundsTheQueueDelayOfASlowCluster(t *testing.T) {
