@@ -30,9 +30,11 @@ type Connection struct {
 	lastCredential atomic.Pointer[context.Context]
 
 	// Limiter.mutex guards the remaining fields. element is nil unless the connection is anonymous.
-	element    *list.Element
-	acceptTime time.Duration
-	cost       int64
+	element *list.Element
+	// silentElement is set while the connection is in Limiter.silent.
+	silentElement *list.Element
+	acceptTime    time.Duration
+	cost          int64
 	// requests holds the charged requests of an anonymous connection, oldest first.
 	requests []chargedRequest
 	isClosed bool

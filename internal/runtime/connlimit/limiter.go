@@ -6,6 +6,8 @@
 // what they make a server allocate. When the budget or the descriptors run out,
 // the oldest is closed, but only after a grace period. Until then, accepting and
 // reading wait, so that a burst of real clients is slowed and not dropped.
+// For a connection that has sent nothing, that period includes its wait in the kernel's
+// backlog, so any number of those delays a new client by at most one period.
 // An anonymous connection never displaces an authenticated one.
 package connlimit
 
@@ -15,6 +17,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/wildgate/tagstore/internal/runtime/tcp"
 )
 
 const (
@@ -68,11 +72,15 @@ type Limiter struct {
 	baseCost              int64
 	maxAuthenticatedCount int
 	startTime             time.Time
+	// getSilence is tcp.GetInitialSilence, except in tests.
+	getSilence func(net.Conn) (age time.Duration, isSilent bool)
 
 	// mutex guards the fields below, and the accounting fields of each Connection.
 	mutex sync.Mutex
 	// anonymous holds *Connection, oldest first. totalCost is the sum of their costs.
-	anonymous     list.List
+	anonymous list.List
+	// silent holds those of anonymous that had sent nothing when they were last checked, in the same order.
+	silent        list.List
 	totalCost     int64
 	authenticated map[*Connection]struct{}
 	evictedCount  uint64
@@ -84,7 +92,7 @@ type Limiter struct {
 func New(config Config) *Limiter {
 	l := &Limiter{
 		config: config, baseCost: plainCost, startTime: time.Now(), authenticated: map[*Connection]struct{}{},
-		maxAuthenticatedCount: config.MaxCount - max(config.MaxCount/anonymousCountDivisor, 1),
+		maxAuthenticatedCount: config.MaxCount - max(config.MaxCount/anonymousCountDivisor, 1), getSilence: tcp.GetInitialSilence,
 	}
 	if config.UsesTLS {
 		l.baseCost = tlsCost
@@ -136,6 +144,7 @@ func (l *Limiter) admitConnection(c *Connection) bool {
 		}
 	}
 	c.acceptTime, c.element = l.getTime(), l.anonymous.PushBack(c)
+	c.silentElement = l.silent.PushBack(c)
 	l.setCost(c, l.baseCost)
 	return true
 }
@@ -242,11 +251,39 @@ func (e *evictions) closeSockets() {
 
 // evictOldest reports whether an anonymous connection had exceeded the grace period.
 func (l *Limiter) evictOldest(evicted *evictions) bool {
+	if silent := l.findExpiredSilentConnection(); silent != nil {
+		l.evictConnection(silent, evicted)
+		return true
+	}
 	if oldest := l.anonymous.Front(); oldest != nil && l.getTime()-oldest.Value.(*Connection).acceptTime >= l.getGracePeriod() {
 		l.evictConnection(oldest.Value.(*Connection), evicted)
 		return true
 	}
 	return false
+}
+
+// findExpiredSilentConnection returns the first connection that has sent nothing if it was established a grace period
+// ago, or nil. It asks the kernel, because a busy server may not have read what has arrived.
+func (l *Limiter) findExpiredSilentConnection() *Connection {
+	for l.silent.Len() > 0 {
+		oldest := l.silent.Front().Value.(*Connection)
+		switch age, isSilent := l.getSilence(oldest.Conn); {
+		case !isSilent:
+			l.removeFromSilent(oldest)
+		case age >= l.getGracePeriod():
+			return oldest
+		default:
+			return nil
+		}
+	}
+	return nil
+}
+
+func (l *Limiter) removeFromSilent(c *Connection) {
+	if c.silentElement != nil {
+		l.silent.Remove(c.silentElement)
+		c.silentElement = nil
+	}
 }
 
 func (l *Limiter) evictConnection(c *Connection, evicted *evictions) {
@@ -258,6 +295,7 @@ func (l *Limiter) evictConnection(c *Connection, evicted *evictions) {
 func (l *Limiter) removeConnection(c *Connection) {
 	if c.element != nil {
 		l.anonymous.Remove(c.element)
+		l.removeFromSilent(c)
 		l.setCost(c, 0)
 		c.element, c.requests = nil, nil
 	}
