@@ -9,9 +9,13 @@ memtable grew without bound, and one that a single record had overfilled still c
 
 **Fix.** The backlog counts all bytes beyond one memtable, overfilled memtables are not recycled, and the parse cache allocates a record's tags once.
 
-**Still open.** A record is indexed whole, so one such append takes about 34 MiB of memtables (calculated) whatever the setting. In four runs after the fix, the twelve nodes peaked at 206 to 237 MiB,
-except for one at 287 MiB, which also received the requests. `TestIndexOfOneAppendWithManyTagsStaysWithinItsMemtables` is expected to fail.
+Nodes then still reached 287 and 300 MiB. A heap profile showed 40 MB of parses of records that every partition had applied, and 75 MB of memtables, including the arrays that they had outgrown.
+The parse cache now drops applied records and takes 24 bytes per tag instead of 32, which gave a peak of 265 MiB. A memtable also grows only once for a record with many tags.
+With both, the nine nodes of three runs peaked at 182 to 242 MiB.
 
-**Tests.** `TestMemtableThatWaitsForAFlushIsBounded` and `TestRecordLargerThanBothMemtablesIsFlushedBeforeTheNext`.
+**Still open.** A record is indexed whole, so one such append takes about 34 MiB of memtables (calculated) whatever the setting. Bounding that needs runs that end within a record, which is a change of
+the disk format and of every lookup. `TestIndexOfOneAppendWithManyTagsStaysWithinItsMemtables` is expected to fail.
+
+**Tests.** `TestMemtableThatWaitsForAFlushIsBounded`, `TestRecordLargerThanBothMemtablesIsFlushedBeforeTheNext`, `TestParseOfARecordIsKeptUntilAllPartitionsHaveAppliedIt` and `TestMemtableGrowsOnceForARecordWithManyTags`.
 
 **Cost.** A partition whose flush is late now waits sooner. The twenty appends took no longer; other loads were not measured.

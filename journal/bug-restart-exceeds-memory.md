@@ -9,6 +9,10 @@
 **Fix.** All three read in parts of at most 4 MiB, or one entry. A longer entry is verified in parts before it is allocated. The replay drops each record
 that all partitions have passed.
 
-**Tests.** `TestRecoveryHoldsNoWholeSegmentInMemory` and `TestReplayKeepsOnlyRecordsThatMayStillBeApplied`. The reported restart now peaks at 83 MiB. The case without a checkpoint was not run again at its size.
+**Tests.** `TestRecoveryHoldsNoWholeSegmentInMemory` and `TestReplayKeepsOnlyRecordsThatMayStillBeApplied`. The reported restart now peaks at 83 MiB. The case without a checkpoint, with 9.8 million appends, peaks at 122 to 124 MiB.
 
-**Cost.** The time of a restart was not measured.
+**A sibling,** found by the developers. If the indexes were deleted too, that node reached 4,462 MiB, because a replay flushed nothing. It now flushes and merges a partition whose
+memtables are full, and peaks at 145 MiB. That start took 188 s instead of 100, in one run each on an overloaded machine. The test is `TestReplayOfTheWholeLogFlushesAndMergesItsIndexes`.
+Without a checkpoint, a replay still keeps the location of every uncommitted record that compaction has not removed; that was not measured.
+
+**Cost.** The time of an ordinary restart was not measured.

@@ -29,7 +29,7 @@ type largeBacklog struct {
 	isFull  bool
 }
 
-// updateLargeBacklog ignores a partition that waits for a peer, since it would stop the others for as long.
+// updateLargeBacklog ignores a partition that waits for a peer or for a failing disk operation, since it would stop the others for as long.
 func (s *recordStore) updateLargeBacklog() {
 	b := &s.largeBacklog
 	if b.horizon, b.isFull = math.MaxUint64, false; b.smallRecordsStart == 0 && len(s.hosted) > 0 {
@@ -37,7 +37,8 @@ func (s *recordStore) updateLargeBacklog() {
 	}
 	for _, p := range s.hosted {
 		if len(p.pending) == 0 || p.pending[0].location.address >= b.smallRecordsStart ||
-			p.damage != nil || p.isCopying() || p.isMissingRecord() || p.pending[0].Position == p.unreadablePosition {
+			p.damage != nil || p.isCopying() || p.isMissingRecord() || p.pending[0].Position == p.unreadablePosition ||
+			p.isFlushFailing && !p.isFlushOutOfSpace {
 			continue
 		}
 		byteCount := 0
@@ -50,6 +51,14 @@ func (s *recordStore) updateLargeBacklog() {
 		}
 		b.isFull = b.isFull || byteCount > maxLargeBacklogBytes
 	}
+}
+
+func (s *recordStore) trimParseCache() {
+	passed := uint64(math.MaxUint64)
+	for _, p := range s.hosted {
+		passed = min(passed, p.applied)
+	}
+	s.parseCache.RemoveThrough(passed)
 }
 
 // countCommitsWithinHorizon returns the number of pending commits that p may apply.

@@ -3,9 +3,12 @@ package replica
 import (
 	"bytes"
 	"fmt"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/dcb"
@@ -41,6 +44,42 @@ func TestBacklogOfLargeRecordsIsBoundedAndAppliedTogether(t *testing.T) {
 		require.Equal(t, c.head, p.applied)
 	}
 	require.Equal(t, protocol.PrepareStored, c.prepareAttempt(c.newLargeAttempt(), c.a).Status)
+}
+
+func TestPartitionWhoseFlushFailsDoesNotHoldUpTheOthers(t *testing.T) {
+	c := startSingleNode(t, Config{})
+	c.a.injectFault = func(operation errorfs.Op) error {
+		if strings.Contains(operation.Path, getIndexName(0)) {
+			return syscall.ENOMEM
+		}
+		return nil
+	}
+	failing, healthy := c.a.replica.partitions[0], c.a.replica.partitions[1]
+	for !failing.index.IsBacklogged() {
+		c.commitRecords(10, c.a)
+	}
+	for range 2 * maxLeadBytes / largeTestRecordBytes {
+		c.commitAttempt(c.newLargeAttempt(), c.a)
+	}
+	c.runFor(5 * time.Second)
+	require.Less(t, failing.applied, c.head)
+	require.Equal(t, c.head, healthy.applied)
+
+	c.a.injectFault = nil
+	c.runFor(5 * time.Second)
+	require.Equal(t, c.head, failing.applied)
+}
+
+func TestParseOfARecordIsKeptUntilAllPartitionsHaveAppliedIt(t *testing.T) {
+	c := startCluster(t, Config{MinBackgroundWork: 1})
+	c.commitRecords(3, c.a, c.b)
+	resume := c.stallTask(c.a, 0)
+	c.commitAttempt(c.newLargeAttempt(), c.a, c.b)
+	c.runFor(time.Second)
+	require.Greater(t, c.a.replica.records.parseCache.GetRecordBytes(), largeTestRecordBytes)
+	resume()
+	c.runFor(time.Second)
+	require.Zero(t, c.a.replica.records.parseCache.GetRecordBytes())
 }
 
 func TestLargeScansRunWithinTheirShareOfMemory(t *testing.T) {

@@ -80,6 +80,28 @@ func TestReplayKeepsOnlyRecordsThatMayStillBeApplied(t *testing.T) {
 	require.Equal(t, protocol.LookupComplete, c.readPartition(c.a, 0))
 }
 
+func TestReplayOfTheWholeLogFlushesAndMergesItsIndexes(t *testing.T) {
+	c := startSingleNode(t, Config{})
+	// Compaction would remove the applied batches of a full segment.
+	c.config.SegmentBytes, c.config.MemoryBytes = 4<<20, 16<<20
+	c.restartNodes(c.a)
+	for range 60 {
+		c.commitRecords(10, c.a)
+	}
+	c.crashNodes(c.a)
+	for _, name := range []string{checkpointFileName, getIndexName(0), getIndexName(1)} {
+		c.removeFile(c.a, testStorePath+name)
+	}
+	c.startNodes(c.a)
+	for _, p := range c.a.replica.hosted {
+		statistics := p.index.GetStatistics()
+		require.Equal(t, c.head, p.applied)
+		require.Less(t, int(statistics.MemtableBytes), 2*c.config.Index.MemtableBytes)
+		require.Less(t, statistics.RunCount, 6)
+	}
+	c.requireSelfSufficient(c.a)
+}
+
 func TestReplayOfReclaimedRecordIsAGapAndNotDamage(t *testing.T) {
 	c := startCluster(t, Config{ScrubInterval: 25 * time.Millisecond})
 	setThirdReplica := func(id protocol.NodeID) {

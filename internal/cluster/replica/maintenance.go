@@ -49,6 +49,7 @@ func (r *Replica) runMaintenance() {
 		r.env.RunInBackground(allocation.Run, func() { r.log.FinishAllocation(allocation) })
 	}
 	r.records.usesSummaries = r.shouldSummarize()
+	r.records.trimParseCache()
 	r.startIndexJobs()
 	r.search.advanceSearch()
 	r.compactor.startCompaction()
@@ -144,6 +145,9 @@ func (r *Replica) finishIndexJob(p *partition, job *index.Job, group *jobGroup) 
 	group.runningCount--
 	err := p.index.InstallJob(job)
 	p.isFlushOutOfSpace = p.index.IsFlushOutOfSpace()
+	if group == &r.budget.flushes {
+		p.isFlushFailing = err != nil
+	}
 	r.recordFileSpace()
 	switch {
 	case durablefs.IsOutOfSpace(err):

@@ -30,6 +30,8 @@ type partition struct {
 	isAwaitingJobs bool
 	// isFlushOutOfSpace is that of index after its latest job.
 	isFlushOutOfSpace bool
+	// isFlushFailing is set from a flush that failed until one succeeds.
+	isFlushFailing bool
 	// flushUrgency and mergeUrgency are those of index when it was last idle.
 	flushUrgency, mergeUrgency int
 

@@ -123,6 +123,7 @@ func (r *Replica) replayLog(stored *checkpoint) error {
 			if protocol.Decode(entry.Payload, &logged) == nil {
 				readFailure = r.replayBatch(logged.batch, entry.Address)
 				r.feed.reached, r.feed.reachedSpan = logged.reached, logged.reachedSpan
+				r.flushBackloggedIndexes()
 				replayed.assignPositions(logged.batch)
 				replayed.removeApplied(r.hosted, r.config.MaxPendingCommits)
 			}
@@ -139,6 +140,31 @@ func (r *Replica) replayLog(stored *checkpoint) error {
 		r.reportReplayGaps()
 	}
 	return err
+}
+
+// flushBackloggedIndexes bounds the memtables of a replay that is longer than usual, and the number of their runs.
+// The runs may refer to any replayed record, since those are durable.
+func (r *Replica) flushBackloggedIndexes() {
+	for _, p := range r.hosted {
+		if p.index.IsBacklogged() && r.runJobNow(p, &r.budget.flushes, func() *index.Job { return p.index.PlanFlush(false, nil) }) {
+			for r.runJobNow(p, &r.budget.merges, func() *index.Job { return p.index.PlanMerge(nil) }) {
+			}
+		}
+	}
+}
+
+// runJobNow reports whether it has run a job. It plans none in the pause after a failed one.
+func (r *Replica) runJobNow(p *partition, group *jobGroup, planJob func() *index.Job) bool {
+	if r.failed || p.damage != nil || r.env.Now() < group.pausedUntil {
+		return false
+	}
+	job := planJob()
+	if job != nil {
+		group.runningCount++
+		job.Run()
+		r.finishIndexJob(p, job, group)
+	}
+	return job != nil
 }
 
 // isAheadOfReplay reports whether the replay has not brought the partition of applied to its end.

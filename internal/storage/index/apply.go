@@ -29,20 +29,23 @@ func (x *Index) applyParsed(location RecordLocation, parsed *parsedRecord, tags 
 	active, isHome := x.active, parsed.home == x.config.Partition
 	location.Hash = parsed.hash
 	active.records, active.logEnd = append(active.records, location), max(active.logEnd, location.Address+uint64(location.Length))
+	if len(tags) >= minReservedPostings {
+		active.reservePostings(len(tags))
+	}
 	if parsed.keyPartition == x.config.Partition {
 		active.addKey(parsed.key, location.Position, parsed.digest)
 	}
 	for index := 0; index < len(parsed.events) && (isHome || len(tags) > 0); index++ {
 		if !isHome {
-			index = tags[0].eventIndex
+			index = int(tags[0].eventIndex)
 		}
 		event := &parsed.events[index]
 		posting := memtablePosting{
 			recordIndex: uint32(len(active.records) - 1), eventIndex: uint32(index),
 			offset: uint32(event.offset), length: uint32(event.length), hash: event.hash, quantity: newRunningQuantity(event.quantity),
 		}
-		for ; len(tags) > 0 && tags[0].eventIndex == index; tags = tags[1:] {
-			posting.signature = uint32(tags[0].signature)
+		for ; len(tags) > 0 && int(tags[0].eventIndex) == index; tags = tags[1:] {
+			posting.signature = tags[0].signature
 			active.addPosting(tags[0].fingerprint, event.eventType, &posting)
 		}
 		if isHome {
@@ -92,8 +95,8 @@ type recordParser struct {
 
 type parsedTag struct {
 	fingerprint protocol.Fingerprint
-	signature   uint64
-	eventIndex  int
+	signature   uint32
+	eventIndex  int32
 }
 
 type parsedEvent struct {
@@ -150,7 +153,7 @@ func (p *recordParser) parseEvent(config *Config, reader *protocol.RecordReader)
 	for index, tag := range p.eventTags {
 		if p.isShared || config.Hasher.GetPartition(tag) == config.Partition {
 			signature := computeSignature(p.eventTags[:index]) | computeSignature(p.eventTags[index+1:])
-			p.tags = append(p.tags, parsedTag{fingerprint: tag, signature: signature, eventIndex: len(p.events)})
+			p.tags = append(p.tags, parsedTag{fingerprint: tag, signature: uint32(signature), eventIndex: int32(len(p.events))})
 		}
 	}
 	parsed := parsedEvent{eventType: p.typeFingerprint, quantity: p.header.Quantity, offset: offset, length: len(event), hash: hashEvent(event)}

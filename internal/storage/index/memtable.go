@@ -16,6 +16,9 @@ const maxUnlinkedPostings = 64
 // reserveDivisor is the fraction of its final size at which a memtable reserves its arrays.
 const reserveDivisor = 32
 
+// minReservedPostings is the number of one record's postings from which a memtable grows for all of them at once.
+const minReservedPostings = 1024
+
 // memtable holds the entries of the latest records, in arrays without pointers.
 // The memtables of a node exceed the processor's caches, so their size is their cost.
 type memtable struct {
@@ -129,6 +132,11 @@ func (m *memtable) reserveCapacity(finalBytes int) {
 	m.terms = slices.Grow(m.terms, factor*len(m.terms))
 	m.keys = slices.Grow(m.keys, factor*len(m.keys))
 	m.isReserved = true
+}
+
+// reservePostings grows the arrays once for count postings of one record, each of which may start a term.
+func (m *memtable) reservePostings(count int) {
+	m.postings, m.references, m.terms = slices.Grow(m.postings, count), slices.Grow(m.references, count), slices.Grow(m.terms, count)
 }
 
 // getUnlinkedBit returns the bit of fingerprint in m.unlinkedFilter.

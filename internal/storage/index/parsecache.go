@@ -56,14 +56,35 @@ func (c *ParseCache) getEntry(location RecordLocation) *sharedRecord {
 	if c.entries == nil {
 		c.entries = map[RecordLocation]*sharedRecord{}
 	}
-	for ; c.recordBytes > maxCachedRecordBytes; c.queue = c.queue[1:] {
-		c.recordBytes -= int(c.queue[0].Length)
-		delete(c.entries, c.queue[0])
+	for c.recordBytes > maxCachedRecordBytes {
+		c.removeOldest()
 	}
 	entry := &sharedRecord{parser: recordParser{isShared: true}}
 	c.entries[location], c.queue = entry, append(c.queue, location)
 	c.recordBytes += int(location.Length)
 	return entry
+}
+
+// RemoveThrough takes a position that all partitions have applied. The parse of a record with short tags has four times its size.
+func (c *ParseCache) RemoveThrough(position uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(c.queue) > 0 && c.queue[0].Position <= position {
+		c.removeOldest()
+	}
+}
+
+// GetRecordBytes returns the total length of the cached records.
+func (c *ParseCache) GetRecordBytes() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.recordBytes
+}
+
+func (c *ParseCache) removeOldest() {
+	c.recordBytes -= int(c.queue[0].Length)
+	delete(c.entries, c.queue[0])
+	c.queue = c.queue[1:]
 }
 
 func (s *sharedRecord) parseOnce(config *Config, location RecordLocation, read func() (protocol.Record, error)) error {

@@ -145,7 +145,7 @@ func (j *SummaryJob) summarizeRecord(queued queuedRecord) {
 		recordHash: parser.hash, eventHash: event.hash,
 	}
 	for index, tag := range parser.tags {
-		summary.tags[index], summary.signatures[index] = tag.fingerprint, uint32(tag.signature)|uint32(event.slots)>>(8*index)<<signatureWidth
+		summary.tags[index], summary.signatures[index] = tag.fingerprint, tag.signature|uint32(event.slots)>>(8*index)<<signatureWidth
 		summary.partitions[index] = j.config.Hasher.GetPartition(tag.fingerprint)
 	}
 }
@@ -199,7 +199,7 @@ func (x *Index) ApplySummary(view *SummaryView, slot uint32, location RecordLoca
 	for index, partition := range summary.partitions[:summary.tagCount] {
 		parsed.events[0].slots |= groupSlots(summary.signatures[index] >> signatureWidth << (8 * index))
 		if partition == x.config.Partition {
-			tags = append(tags, parsedTag{fingerprint: summary.tags[index], signature: uint64(summary.signatures[index] & (1<<signatureWidth - 1))})
+			tags = append(tags, parsedTag{fingerprint: summary.tags[index], signature: summary.signatures[index] & (1<<signatureWidth - 1)})
 		}
 	}
 	x.applyParsed(location, &parsed, tags)
