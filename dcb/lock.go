@@ -11,6 +11,8 @@ const (
 	// LockYieldTimeout is how long a chain may keep a lock that another writer waits for.
 	// docs/architecture.md lists the cases with more time, and the one with less: a token that has just exceeded it.
 	LockYieldTimeout = 500 * time.Millisecond
+	// LockRequestTimeout ends a request without a grant. An equal request within LockYieldTimeout keeps its position in the queue.
+	LockRequestTimeout = 3 * time.Second
 )
 
 // LockName identifies an advisory lock: that of a tag or, for query items

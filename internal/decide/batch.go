@@ -11,6 +11,8 @@ import (
 type Batch struct {
 	Slots []Slot
 	Runs  []Run
+	// totals is for Evaluate, which runs on the goroutine of the executor.
+	totals knownTotals
 }
 
 // NoState replaces a state that is not available.
@@ -51,6 +53,8 @@ type Run struct {
 	Err        error
 	// IsSkipped is set instead of all these if a slot of the run has Err or NoState, or if the host leaves the run to a later batch.
 	IsSkipped bool
+	// probe has the Events and Limits of a run that will probably exceed a limit. Evaluate then leaves Events empty.
+	probe *dcb.AppendRequest
 }
 
 // MaxWitnessBytes bounds Witness.States.
@@ -138,6 +142,9 @@ func (b *Batch) evaluateRun(run *Run, rules Rules) {
 		run.Err = (&dcb.AppendRequest{Events: run.Events, Limits: run.Limits}).Validate()
 	}
 	if run.Err == nil {
+		if limits := b.totals.buildProbeLimits(run); limits != nil {
+			run.probe, run.Events = &dcb.AppendRequest{Events: run.Events, Limits: limits}, nil
+		}
 		b.applyRun(run, rules)
 	}
 	if run.Err != nil {

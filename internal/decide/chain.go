@@ -38,6 +38,8 @@ type Append struct {
 	stamp uint64
 	// isCut is set once the member's writes have been removed from its entries.
 	isCut, isAnswered bool
+	// isProbe is set for a member that has events and cannot commit (limit_probe.go).
+	isProbe bool
 	// hasLocks is set if a lock may refer to the member after its reply.
 	hasLocks bool
 }

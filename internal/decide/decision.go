@@ -141,7 +141,7 @@ func (e *Executor) startAttempt(d *decision) {
 	if d.inputs == nil {
 		e.items.pinInputs(d)
 	}
-	if d.isRouteOverloaded(e.now) {
+	if d.isRouteOverloaded(e.now) || d.exceedsRouteLimit(e.now) {
 		e.failDecision(d, ErrOverloaded)
 		return
 	}
@@ -233,6 +233,7 @@ func (e *Executor) loadInputs(d *decision) {
 	case d.chain.locker.admitRun(d, e.now):
 		e.addRun(d)
 	default:
+		d.recordMissedTurn(e.now)
 		e.restartDecision(d)
 	}
 }
@@ -325,7 +326,9 @@ func (e *Executor) failDecision(d *decision, err error) {
 // finishDecision answers d in any state but stateFinished. The lists in which it waits skip it.
 func (e *Executor) finishDecision(d *decision, answer Answer) {
 	assert(d.state != stateFinished, "a decision was answered twice")
-	e.leaveLocks(d)
+	if e.leaveLocks(d); d.isAdmitted && answer.Verdict != Failed {
+		d.recordAnswer(e.now)
+	}
 	e.scheduler.leaveRoute(d)
 	// The reply to an append in flight still needs the entries.
 	isAppending := d.state == stateAppending || d.state == stateConfirming

@@ -132,6 +132,7 @@ func NewExecutor(config Config) *Executor {
 	assert(config.CodeHash != 0 && config.CacheItemCount > 0, "Config.CodeHash or CacheItemCount is 0")
 	config.MaxRunCount = cmp.Or(config.MaxRunCount, defaultMaxRunCount)
 	e := &Executor{environment: environment{config: config}, keys: keyQueues{newHashTable[decision](config.Random.Uint64())}}
+	e.runner.batch.totals = knownTotals{}
 	e.items = newItemStore(&e.environment, e.scheduler.resumeDecision, e.rejectDecision)
 	e.scheduler = scheduler{environment: &e.environment, maxRunCount: config.MaxRunCount}
 	for i := range e.chains {

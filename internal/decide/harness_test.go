@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -24,6 +25,8 @@ type sale struct {
 
 // harness is the host of one executor. A test plays the store.
 type harness struct {
+	// rules replaces those of the harness, unless it is nil.
+	rules Rules
 	*Executor
 	t        testing.TB
 	time     time.Duration
@@ -87,7 +90,7 @@ func (h *harness) flushAll() {
 		output := h.Flush(h.time)
 		h.requests, h.answered = append(h.requests, output.Requests...), append(h.answered, output.Answered...)
 		if output.Batch != nil {
-			output.Batch.Evaluate(h)
+			output.Batch.Evaluate(cmp.Or[Rules](h.rules, h))
 		}
 		if output.FlushAt > h.time {
 			return

@@ -2,6 +2,7 @@ package decide
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wildgate/tagstore/dcb"
 )
@@ -15,6 +16,9 @@ const minLongChainLength = 64
 
 // A lock with fewer than minRemovalEntryCount entries keeps them all, and so their states.
 const minRemovalEntryCount = 16
+
+// After maxLockRepetitionCount repetitions of a request, its error reaches the decisions.
+const maxLockRepetitionCount = 3
 
 func (d *decision) hasLongChain() bool { return d.route.admittedCount >= minLongChainLength }
 
@@ -39,6 +43,9 @@ type Acquisition struct {
 
 	lock  *lock
 	stamp uint64
+	// The request was last sent at sentAt, and repeated repetitionCount times.
+	sentAt          time.Duration
+	repetitionCount int
 	// isLost is set by a yield notice that overtakes the reply.
 	isLost, isCanceled bool
 }
@@ -231,13 +238,26 @@ func (e *Executor) sendAcquisition(l *lock, continuesSet bool) {
 	request.AwaitsVerdict = l.servesLongChain && !l.isInSet || e.now < awaitsVerdictUntil
 	l.needsCommittedNote, l.servesLongChain = false, false
 	e.acquisitionCount++
-	l.acquisition = &Acquisition{Request: request, lock: l, stamp: e.takeStamp()}
+	l.acquisition = &Acquisition{Request: request, lock: l, stamp: e.takeStamp(), sentAt: e.now}
 	e.sendRequest(l.acquisition)
+}
+
+// shouldRepeat reports whether a has probably expired in a long queue, where a repetition keeps its position.
+// Without that, no writer would reach the front of a queue that takes longer than dcb.LockRequestTimeout.
+func (a *Acquisition) shouldRepeat(now time.Duration) bool {
+	return dcb.GetCode(a.Err) == dcb.CodeUnavailable && now-a.sentAt > dcb.LockRequestTimeout-dcb.LockYieldTimeout &&
+		a.repetitionCount < maxLockRepetitionCount && a.lock.interestCount > 0 && !a.isCanceled
 }
 
 func (a *Acquisition) applyReply(e *Executor) {
 	l := a.lock
 	assert(l.state == lockRequested && l.acquisition == a, "an acquisition was completed twice")
+	if a.shouldRepeat(e.now) {
+		e.recordProbe("decide.lock_request_repeated")
+		a.Request.ContinuesSet, a.Err, a.sentAt, a.repetitionCount = false, nil, e.now, a.repetitionCount+1
+		e.sendRequest(a)
+		return
+	}
 	e.acquisitionCount--
 	if a.isCanceled {
 		a.Grant, a.Err = dcb.LockGrant{}, errAcquisitionCanceled

@@ -39,7 +39,9 @@ func (e *Executor) startAppend(d *decision, run *Run) {
 	if len(run.Events) > 0 {
 		m.request = dcb.AppendRequest{Events: run.Events, Limits: run.Limits, Receipt: e.buildReceipt(d, run), FenceToken: d.fenceToken}
 	}
-	if len(run.Events) > 0 || d.command.needsFence(run.Err) {
+	if m.isProbe = run.probe != nil; m.isProbe {
+		m.request = *run.probe
+	} else if len(run.Events) > 0 || d.command.needsFence(run.Err) {
 		m.request.IdempotencyKey, m.request.CallID = d.command.Key, d.command.CallID
 	}
 	e.foreignWriters.observeAppend(d, run.Events, e.now)
@@ -157,6 +159,10 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 		e.retryAfterError(d, dcb.Errorf(dcb.CodeUnavailable, "the refusal was not confirmed: %s", dcb.ConvertError(m.Err).Message))
 		return
 	}
+	if m.isInconclusiveProbe() {
+		e.restartAfterProbe(m)
+		return
+	}
 	switch code := dcb.GetCode(m.Err); code {
 	case dcb.CodeDependencyFailed:
 		d.recordCut()
@@ -176,6 +182,7 @@ func (e *Executor) handleFailure(m *Append, hadSuccessors bool) {
 	case dcb.CodeFenced:
 		e.handleFencedAppend(d, dcb.ConvertError(m.Err))
 	case dcb.CodeLimitExceeded:
+		e.runner.batch.totals.recordRefusal(m, dcb.ConvertError(m.Err))
 		e.refuseDecision(d, Answer{Verdict: Refused, Err: m.Err})
 	case "", dcb.CodeIdempotencyKeyReused, dcb.CodeOutcomeUnknown:
 		// After a lease expiry, a duplicate may be this very append.

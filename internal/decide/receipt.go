@@ -95,6 +95,9 @@ func (e *Executor) startReplay(d *decision, original *dcb.KeyStatus) {
 // cannot commit them, and answers whether they equal the committed ones.
 func (e *Executor) verifyReplay(d *decision, run *Run) {
 	d.lastRun = &recordedRun{e.buildReceipt(d, run), run.Result}
+	if run.probe != nil {
+		run.Events = run.probe.Events
+	}
 	if len(run.Events) == 0 {
 		e.answerReplay(d, false)
 		return

@@ -6,7 +6,7 @@ import "github.com/wildgate/tagstore/dcb"
 // chain member without events. The sequencer tests its dependencies and its condition, and fences its key, in one step.
 // The next member on the route is ordered behind it, or would make it conflict, but does not depend on it.
 
-func (m *Append) isCheck() bool { return len(m.request.Events) == 0 }
+func (m *Append) isCheck() bool { return len(m.request.Events) == 0 || m.isProbe }
 
 // needsFence reports whether an earlier run with the key of c must be stopped before c is refused with err.
 // No error but a transient one reaches the origin of a forwarded command, which then runs it again.

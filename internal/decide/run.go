@@ -39,7 +39,7 @@ func (r *runner) addSlot(source slotSource, slot Slot) {
 }
 
 func (r *runner) reset() {
-	r.batch = Batch{Slots: truncate(r.batch.Slots), Runs: truncate(r.batch.Runs)}
+	r.batch = Batch{Slots: truncate(r.batch.Slots), Runs: truncate(r.batch.Runs), totals: r.batch.totals}
 	r.folds, r.slots, r.decisions, r.inputs = truncate(r.folds), truncate(r.slots), truncate(r.decisions), truncate(r.inputs)
 }
 

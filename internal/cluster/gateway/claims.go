@@ -16,7 +16,7 @@ const (
 	maxClaimCount      = 1 << 16
 	maxTokenClaimCount = maxClaimCount / 2
 	// claimTimeout bounds the wait for a grant.
-	claimTimeout = 3 * time.Second
+	claimTimeout = dcb.LockRequestTimeout
 )
 
 type claimName struct {
@@ -35,6 +35,8 @@ type lockClaim struct {
 	requestedAt, sentAt time.Duration
 	// isYielding is set once the client has been asked to release the lock, or has done so.
 	isYielding bool
+	// isExpired is set while a claim without a grant has been answered, and keeps its position for a repeated request.
+	isExpired bool
 	// isReleased is set once the release has been sent.
 	isReleased bool
 }
@@ -91,8 +93,21 @@ func newLockStep(hasher protocol.Hasher, call backend.LockCall) lockStep {
 	return step
 }
 
+// isResumedBy reports whether step repeats the request of c, which has expired.
+func (c *lockClaim) isResumedBy(step *lockStep) bool {
+	request, o := step.call.Request, &c.operation
+	return c.isExpired && c.client == step.call.Client && !request.ContinuesSet && slices.Equal(step.types, o.Item.Types) && request.After == o.Position &&
+		request.NoteFormat == o.NoteFormat && request.AcceptsHandoff == o.AcceptsHandoff && request.AwaitsVerdict == o.AwaitsVerdict
+}
+
 func (g *Gateway) acquireLock(step *lockStep) {
 	l, request, token := &g.locks, step.call.Request, step.name.writer.Token
+	if c := l.claimsByName[step.name]; c != nil && c.isResumedBy(step) && l.openSets[step.name.writer] == nil {
+		g.env.Probe("gateway.lock_request_resumed")
+		c.done, c.requestedAt, c.isExpired = step.call.Done, g.now, false
+		g.sendClaim(c)
+		return
+	}
 	g.releaseLock(l.claimsByName[step.name], &dcb.LockRelease{})
 	if len(l.claims) >= maxClaimCount || l.claimCounts[token] >= maxTokenClaimCount {
 		step.call.Done(dcb.LockGrant{}, credit.NewRefusal("the gateway tracks %d locks, %d of them for this token", len(l.claims), l.claimCounts[token]))
@@ -148,7 +163,7 @@ func (g *Gateway) handleClaimNotice(notice *protocol.LockNotice) {
 		g.queueLockOperation(protocol.LockOperation{Kind: protocol.LockRelease, ID: notice.ID, Name: notice.Name})
 	case notice.Kind == protocol.NoticeYield:
 		// Before the grant, the resent request gets a grant that says the same.
-		if c.done == nil {
+		if c.done == nil && !c.isExpired {
 			c.askToYield()
 		}
 	case c.done != nil:
@@ -174,8 +189,8 @@ func (g *Gateway) releaseLock(c *lockClaim, release *dcb.LockRelease) {
 		g.sendSet(c.operation.Writer)
 	}
 	delete(g.locks.claimsByName, c.getName())
-	if c.isYielding = true; c.done != nil {
-		c.answerRequest(dcb.LockGrant{}, dcb.Errorf(dcb.CodeUnavailable, "the lock request was canceled, replaced, or not granted within %v", claimTimeout))
+	if c.isYielding, c.isExpired = true, false; c.done != nil {
+		c.answerRequest(dcb.LockGrant{}, dcb.Errorf(dcb.CodeUnavailable, "the lock request was canceled or replaced"))
 	}
 	c.operation.Kind, c.operation.Note, c.operation.Position = protocol.LockRelease, release.Note, release.NotePosition
 	if release.LastIndex != 0 {
@@ -253,7 +268,7 @@ func (g *Gateway) releaseClientLocks(client *backend.LockClient) {
 
 // resetClaim repeats a request, or reclaims a held lock. A reclaim has no reply, so the client is asked to release the lock.
 func (g *Gateway) resetClaim(c *lockClaim) {
-	if c.done != nil {
+	if c.done != nil || c.isExpired {
 		g.sendClaim(c)
 	} else {
 		g.env.Probe("gateway.lock_lost")
@@ -265,12 +280,15 @@ func (g *Gateway) resetClaim(c *lockClaim) {
 func (g *Gateway) sweepClaims() {
 	g.locks.ungranted = slices.DeleteFunc(g.locks.ungranted, func(c *lockClaim) bool {
 		switch {
+		case c.isExpired && g.now-c.requestedAt >= claimTimeout+dcb.LockYieldTimeout:
+			g.releaseLock(c, &dcb.LockRelease{})
 		case c.done == nil:
 		case g.now-c.requestedAt >= claimTimeout:
-			g.releaseLock(c, &dcb.LockRelease{})
+			c.isExpired = true
+			c.answerRequest(dcb.LockGrant{}, dcb.Errorf(dcb.CodeUnavailable, "the lock request was not granted within %v", claimTimeout))
 		case g.now-c.sentAt >= sessionResendDelay:
 			g.sendClaim(c)
 		}
-		return c.done == nil
+		return c.done == nil && !c.isExpired
 	})
 }

@@ -177,7 +177,24 @@ func TestClaimsOutlastLostMessagesAndLeaders(t *testing.T) {
 	_, grant = h.requestLock()
 	h.advanceTime(claimTimeout + sweepInterval)
 	require.Equal(t, dcb.CodeUnavailable, dcb.GetCode(grant.err))
+	h.advanceTime(dcb.LockYieldTimeout)
 	require.False(t, h.gateway.locks.needsLease())
+}
+
+func TestRepeatedLockRequestKeepsThePositionOfAnExpiredOne(t *testing.T) {
+	h := newLockHarness(t)
+	id, expired := h.requestLock()
+	h.advanceTime(claimTimeout + sweepInterval)
+	require.Equal(t, dcb.CodeUnavailable, dcb.GetCode(expired.err))
+	h.deliverNotices(firstGeneration, protocol.LockNotice{ID: id, Position: initialHead}, protocol.LockNotice{Kind: protocol.NoticeYield, ID: id})
+	require.Zero(t, h.yieldCount)
+	for _, operation := range h.takeLockOperations() {
+		require.Equal(t, protocol.LockAcquire, operation.Kind)
+	}
+	repeatedID, grant := h.requestLock()
+	require.Equal(t, id, repeatedID)
+	h.deliverNotices(firstGeneration, protocol.LockNotice{ID: id, Position: initialHead, IsContended: true})
+	require.True(t, grant.result.MustYield)
 }
 
 func TestDrainingLockIsReclaimedUntilItsAppendFinishes(t *testing.T) {

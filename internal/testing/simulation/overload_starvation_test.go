@@ -12,8 +12,8 @@ import (
 )
 
 // newCuttingBasket is newCuttingPurchase, with a second show in one of four cases.
-func (s scenario) newCuttingBasket() *command {
-	cmd := s.newCuttingPurchase()
+func (s scenario) newCuttingBasket(hasUniqueLimit bool) *command {
+	cmd := s.newCuttingPurchase(hasUniqueLimit)
 	if show := drawElement(s.random, "show:second", "show:second", "show:hot"); s.drawOneIn(4) && show != cmd.items[0].tags[0] {
 		cmd.items, cmd.events = append(cmd.items, commandItem{salesFold, []string{show}}), append(cmd.events, buildEvent(soldType, show))
 	}
@@ -21,7 +21,7 @@ func (s scenario) newCuttingBasket() *command {
 }
 
 // runBurstBesideCallers returns the calls of the process that gets the burst, in order, once all are answered.
-func (s scenario) runBurstBesideCallers() (calls []*decisionCall) {
+func (s scenario) runBurstBesideCallers(hasUniqueLimits bool) (calls []*decisionCall) {
 	const callerCount, burstSize, duration = 150, 1500, 6 * time.Second
 	s.clients.isRunning = true
 	s.startProcesses(applicationSettings{
@@ -31,7 +31,7 @@ func (s scenario) runBurstBesideCallers() (calls []*decisionCall) {
 	var pending []*decisionCall
 	submitCommand := func(a *application) {
 		a.runStep(func() {
-			if pending = append(pending, a.submitCommand(s.newCuttingBasket(), false)); a == s.applications.running[0] {
+			if pending = append(pending, a.submitCommand(s.newCuttingBasket(hasUniqueLimits), false)); a == s.applications.running[0] {
 				calls = append(calls, pending[len(pending)-1])
 			}
 		})
@@ -64,10 +64,16 @@ func checkOvertaking(calls []*decisionCall) error {
 	return nil
 }
 
-// See journal/bug-decide-stalls-under-load.md.
 func TestNoCommandIsOvertakenBehindFrequentCutsInABurst(t *testing.T) {
 	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
-		knownbug.Expect(t, "was overtaken by", checkOvertaking(s.runBurstBesideCallers()))
+		s.NoError(checkOvertaking(s.runBurstBesideCallers(false)))
+	})
+}
+
+// See journal/bug-decide-stalls-under-load.md.
+func TestNoCommandIsOvertakenBehindUnpredictableCutsInABurst(t *testing.T) {
+	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
+		knownbug.Expect(t, "was overtaken by", checkOvertaking(s.runBurstBesideCallers(true)))
 	})
 }
 

@@ -9,8 +9,9 @@ import (
 	"github.com/wildgate/tagstore/internal/decide"
 )
 
-// newCuttingPurchase exceeds a limit, and so cuts its chain, in one of 12 cases. Others need a read or a lock before each run.
-func (s scenario) newCuttingPurchase() *command {
+// newCuttingPurchase exceeds a limit in one of 12 cases. Others need a read or a lock before each run.
+// With hasUniqueLimit, no earlier refusal predicts that, so it always cuts its chain.
+func (s scenario) newCuttingPurchase(hasUniqueLimit bool) *command {
 	show := drawElement(s.random, "show:hot", "show:hot", "show:hot", s.drawShowTag())
 	cmd, tags := &command{key: s.clients.generator.GenerateKey(), items: []commandItem{{salesFold, []string{show}}}}, []string{show}
 	if s.drawOneIn(4) {
@@ -19,11 +20,18 @@ func (s scenario) newCuttingPurchase() *command {
 	}
 	if cmd.events = []dcb.Event{buildEvent(soldType, tags...)}; s.drawOneIn(12) {
 		cmd.limits = []dcb.Limit{{Item: dcb.QueryItem{Tags: []string{show}}, MaxCount: new(uint64)}}
+		if hasUniqueLimit {
+			cmd.limits[0].Item.Types = []string{soldType, cmd.key}
+		}
 	}
 	return cmd
 }
 
-func TestNoCommandStarvesBehindFrequentCuts(t *testing.T) {
+func TestNoCommandStarvesBehindFrequentCuts(t *testing.T) { runCuttingCallers(t, true) }
+
+func TestNoCommandStarvesBehindRepeatedLimits(t *testing.T) { runCuttingCallers(t, false) }
+
+func runCuttingCallers(t *testing.T, hasUniqueLimits bool) {
 	const callerCount, duration, maxLatency = 100, 5 * time.Second, time.Second
 	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {
 		s.clients.isRunning = true
@@ -41,7 +49,7 @@ func TestNoCommandStarvesBehindFrequentCuts(t *testing.T) {
 			}
 			for range idleCount {
 				a := drawElement(s.random, s.applications.running...)
-				a.runStep(func() { a.submitCommand(s.newCuttingPurchase(), false) })
+				a.runStep(func() { a.submitCommand(s.newCuttingPurchase(hasUniqueLimits), false) })
 			}
 		}
 		s.clients.isRunning = false

@@ -1,0 +1,84 @@
+package decide
+
+import (
+	"slices"
+
+	"github.com/wildgate/tagstore/dcb"
+)
+
+// A member that exceeds a limit cuts its chain. Behind a limit that many commands exceed, a route would answer a few per round trip.
+// So a run that will probably exceed one is not folded into its states, and is sent as a probe: a member with a further limit, which
+// it always exceeds. A probe never commits, and nothing depends on it. If only that further limit fails, its decision runs again.
+
+// maxKnownTotalCount bounds knownTotals, which starts again when it is full.
+const maxKnownTotalCount = 4096
+
+// knownTotals has the committed totals that refusals have reported, by hashLimit.
+type knownTotals map[uint64]dcb.Total
+
+// hashLimit identifies the events that limit counts.
+func hashLimit(limit *dcb.Limit) uint64 {
+	return combineHashes(NewItem(nil, limit.Item.Types).Key+limit.After, NewItem(nil, limit.Item.Tags).Key)
+}
+
+func isWithinLimit(limit *dcb.Limit, count uint64, quantity int64) bool {
+	return (limit.MaxCount == nil || count <= *limit.MaxCount) &&
+		(limit.MaxQuantity == nil || quantity <= *limit.MaxQuantity) && (limit.MinQuantity == nil || quantity >= *limit.MinQuantity)
+}
+
+// sumMatches may overflow, which only causes a wrong prediction.
+func sumMatches(item dcb.QueryItem, events []dcb.Event) (total dcb.Total) {
+	for i := range events {
+		if item.Matches(&events[i]) {
+			total.Count, total.Quantity = total.Count+1, total.Quantity+events[i].GetQuantity()
+		}
+	}
+	return total
+}
+
+// buildProbeLimits returns nil unless the events of run will probably exceed one of its limits.
+func (totals knownTotals) buildProbeLimits(run *Run) []dcb.Limit {
+	for i := 0; i < len(run.Limits) && len(totals) > 0; i++ {
+		limit := &run.Limits[i]
+		known, isKnown := totals[hashLimit(limit)]
+		own := sumMatches(limit.Item, run.Events)
+		if !isKnown || own.Count == 0 || isWithinLimit(limit, known.Count+own.Count, known.Quantity+own.Quantity) {
+			continue
+		}
+		limits := append(slices.Clip(run.Limits), dcb.Limit{Item: limit.Item, After: limit.After, MaxCount: new(uint64)})
+		if (&dcb.AppendRequest{Events: run.Events, Limits: limits}).Validate() == nil {
+			return limits
+		}
+	}
+	return nil
+}
+
+// recordRefusal takes the failure of m for an exceeded limit.
+func (totals knownTotals) recordRefusal(m *Append, failure *dcb.Error) {
+	if uint(failure.LimitIndex) >= uint(len(m.request.Limits)) {
+		return
+	}
+	if len(totals) >= maxKnownTotalCount {
+		clear(totals)
+	}
+	limit := &m.request.Limits[failure.LimitIndex]
+	own := sumMatches(limit.Item, m.request.Events)
+	totals[hashLimit(limit)] = dcb.Total{Count: failure.Total.Count - own.Count, Quantity: failure.Total.Quantity - own.Quantity}
+}
+
+// isInconclusiveProbe reports whether m is a probe whose failure says nothing about the append that it stands for.
+func (m *Append) isInconclusiveProbe() bool {
+	switch code := dcb.GetCode(m.Err); {
+	case !m.isProbe || code == dcb.CodeConflict || code == dcb.CodeDependencyFailed || code.IsTransient():
+		return false
+	default:
+		return code != dcb.CodeLimitExceeded || dcb.ConvertError(m.Err).LimitIndex == len(m.request.Limits)-1
+	}
+}
+
+// restartAfterProbe forgets the total that has led to the inconclusive probe m.
+func (e *Executor) restartAfterProbe(m *Append) {
+	e.recordProbe("decide.probe_inconclusive")
+	delete(e.runner.batch.totals, hashLimit(&m.request.Limits[len(m.request.Limits)-1]))
+	e.restartDecision(m.decision)
+}

@@ -1,0 +1,21 @@
+# Above its capacity, the default mode queued commands for 10 to 20 s
+
+**Found by** the developers, with `tagstore bench onsale` after [the default had changed](bug-decide-foreign-settings.md).
+
+**How it showed.** 16 processes offered 14,400 purchases/s to the hot show, on a machine with a load average of about 200. Accepted commands took 10 to 19 s, and in some seconds none committed.
+The benchmark counts every error as unanswered: the 144,827 such commands were all `overloaded`.
+
+**Causes**, from a trace of each turn of the lock:
+
+1. Only commands that had not started counted as queued. Each process started over 1,024, which then waited for the lock, and accepted a further second of arrivals.
+2. A pass through the queue took over 3 s, after which a lock request expired and lost its position. In one trace 24 requests expired, and three processes had no turn for over 7 s.
+
+**Fix.** A route limits its commands by the rate of its answers (`internal/decide/route_load.go`). An expired request keeps its position for 500 ms, and the executor repeats it.
+
+**Tried and dropped.** Shorter turns after a long wait kept a pass under 3 s in the simulator, but each turn has a fixed cost: the rate fell by a quarter there, and by over half on real processes.
+Failing commands that have waited too long would refuse the bursts that the manual allows.
+
+**Tests.** `TestIsolatedSaleAboveItsCapacityRefusesTheExcessAtOnce` in the simulator, at twice the capacity: the longest wait is 3.7 s, and before, commands were unanswered after 8 s.
+`TestExpiredLockRequestIsRepeatedWithoutARelease` in `internal/decide`, and `TestRepeatedLockRequestKeepsThePositionOfAnExpiredOne` in `internal/cluster/gateway`.
+
+**Cost.** A program with over 64 concurrent commands on one slow item can get `overloaded` where it waited before. A lock request that nobody repeats stays in the queue for 500 ms more.
