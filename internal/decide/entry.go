@@ -76,6 +76,8 @@ type entry struct {
 	isReused bool
 	// isReading is set from the request of a read until its events are folded.
 	isReading bool
+	// isInsidePage is set between the slices of a page, when position may lie inside an append.
+	isInsidePage bool
 	// isReadingAhead is set while the entry has a readAhead.
 	isReadingAhead bool
 	// incompleteReadCount counts the last reads that failed or had more pages. The next one then delays no other entry.
@@ -107,7 +109,7 @@ func newPrivateEntry(item Item, start checkpoint, before uint64) *entry {
 
 func (item *entry) isLoaded() bool { return item.loadedAt > 0 }
 
-func (item *entry) isStale() bool { return item.loadedAt <= item.staleAt }
+func (item *entry) isStale() bool { return item.loadedAt <= item.staleAt || item.isInsidePage }
 
 func (item *entry) isFarBehind() bool { return item.incompleteReadCount > maxLockedPageCount }
 

@@ -178,6 +178,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 			e.chains[i].locker.expireLocks()
 		}
 	}
+	e.items.continueFolds()
 	e.items.continueReadAheads()
 	e.startFolds()
 	e.advanceDecisions()

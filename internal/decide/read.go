@@ -10,6 +10,10 @@ import (
 // maxEntriesPerRead bounds the items that share a read. Each returned event is matched against all of them.
 const maxEntriesPerRead = 32
 
+// maxFoldEventCount bounds the events of a page that one batch folds into an entry. A process that is
+// busy with a whole page serves no other item, loses its locks, and counts as blocked, so that its successor reads the page too.
+const maxFoldEventCount = 256
+
 // Read asks for one page of events.
 type Read struct {
 	Request dcb.ReadRequest
@@ -31,14 +35,16 @@ type Read struct {
 type reader struct {
 	atHead, atSeenPosition []*entry
 	folds                  []pendingFold
-	aheads                 []*readAhead
+	// slicedFolds have been applied, and their pages have further events.
+	slicedFolds []pendingFold
+	aheads      []*readAhead
 	// bulkUntil is shortly after the last page of a backfill that had more.
 	bulkUntil time.Duration
 }
 
 // hasWork reports whether the next Flush can fold a page.
 func (r *reader) hasWork() bool {
-	return len(r.folds) > 0 || slices.ContainsFunc(r.aheads, (*readAhead).isReady)
+	return len(r.folds)+len(r.slicedFolds) > 0 || slices.ContainsFunc(r.aheads, (*readAhead).isReady)
 }
 
 // pendingFold is what one page adds to the version of an entry with baseID and state.
@@ -50,6 +56,8 @@ type pendingFold struct {
 	// The page is complete through position. stamp is that of its request.
 	position, changedAt, stamp uint64
 	hasMore                    bool
+	// rest is nil unless the page continues after position.
+	rest *dcb.ReadPage
 }
 
 // requestRead reads item at a fresh head, or else at seenPosition. While the entry
@@ -130,6 +138,10 @@ func (s *itemStore) applyPage(item *entry, page *dcb.ReadPage, stamp uint64) {
 	fold := pendingFold{entry: item, baseID: item.committed.id, state: item.committed.state, position: page.Position, stamp: stamp, hasMore: page.HasMore}
 	for i := range page.Events {
 		if event := &page.Events[i]; event.Position > item.position && item.Matches(&event.Event) {
+			if len(fold.events) == maxFoldEventCount {
+				fold.position, fold.rest = fold.changedAt, &dcb.ReadPage{Events: page.Events[i:], Position: page.Position, HasMore: page.HasMore}
+				break
+			}
 			fold.events, fold.changedAt = append(fold.events, &event.Event), event.Position
 		}
 	}
@@ -141,14 +153,34 @@ func (s *itemStore) applyPage(item *entry, page *dcb.ReadPage, stamp uint64) {
 	s.reader.folds = append(s.reader.folds, fold)
 }
 
-// completeFold applies fold, whose events lead to state, or are left to the entry's copies. The waiters request another read if they need one.
-func (s *itemStore) completeFold(fold *pendingFold, state any) {
-	item := fold.entry
-	if item.isReading = false; !item.isReadingAhead {
+// continueFolds applies the next slice of each page.
+func (s *itemStore) continueFolds() {
+	folds := s.reader.slicedFolds
+	s.reader.slicedFolds = nil
+	for _, fold := range folds {
+		s.applyPage(fold.entry, fold.rest, fold.stamp)
+	}
+}
+
+// endFolding lets the waiters of item request another read if they need one.
+func (s *itemStore) endFolding(item *entry) {
+	if item.isReading, item.isInsidePage = false, false; !item.isReadingAhead {
 		s.wakeWaiters(item)
 	}
+}
+
+// completeFold applies fold, whose events lead to state, or are left to the entry's copies.
+func (s *itemStore) completeFold(fold *pendingFold, state any) {
+	item := fold.entry
 	if len(item.tentative) > 0 || item.committed.id != fold.baseID {
+		if item.isInsidePage {
+			item.staleAt = s.clock
+		}
+		s.endFolding(item)
 		return
+	}
+	if fold.rest == nil {
+		s.endFolding(item)
 	}
 	if len(fold.events) > 0 {
 		next := version{item.Fold.toVersionState(state), item.committed.eventCount + uint64(len(fold.events)), s.takeStamp()}
@@ -161,12 +193,18 @@ func (s *itemStore) completeFold(fold *pendingFold, state any) {
 			s.filter.addEvent(item, event, next.id)
 		}
 		if item.isLoaded() {
-			item.recordForeignWrite(s.now)
+			if fold.rest == nil {
+				item.recordForeignWrite(s.now)
+			}
 			item.readEventCount += len(fold.events)
 		}
 		item.replaceVersion(next, fold.changedAt)
 	}
-	if item.position = max(item.position, fold.position); fold.hasMore {
+	if item.position = max(item.position, fold.position); fold.rest != nil {
+		item.isReading, item.isInsidePage, s.reader.slicedFolds = true, true, append(s.reader.slicedFolds, *fold)
+		return
+	}
+	if fold.hasMore {
 		// The position may lie inside an append, where no decision may observe the log.
 		item.staleAt = s.clock
 		item.incompleteReadCount++

@@ -85,7 +85,7 @@ func (e *Executor) completeBatch() {
 		if slot := &r.batch.Slots[i]; slot.Err == nil {
 			e.items.completeFold(&r.folds[i], slot.State)
 		} else {
-			r.folds[i].entry.staleAt = e.clock
+			r.folds[i].entry.staleAt, r.folds[i].entry.isInsidePage = e.clock, false
 			e.items.failRead(r.folds[i].entry, slot.Err, true)
 		}
 	}

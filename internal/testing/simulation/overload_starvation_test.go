@@ -77,7 +77,7 @@ func TestNoCommandIsOvertakenBehindUnpredictableCutsInABurst(t *testing.T) {
 	})
 }
 
-// The history makes each read and refold longer, which gives every seed the stall that few have in TestSaleRecoversWhileTheLoadContinues.
+// The history fits into one page, which takes the new owner of the hot show over 5 s to fold.
 func TestSaleWithBasketsAndAHistoryRecoversFromADeploy(t *testing.T) {
 	const historyAppendCount, historyEventCount = 5, 2000
 	runScenario(t, repeatRoles(allRoles, 3), func(cluster scenario) {
@@ -97,8 +97,10 @@ func TestSaleWithBasketsAndAHistoryRecoversFromADeploy(t *testing.T) {
 		s.advanceTime(2 * time.Second)
 		s.GreaterOrEqual(s.measureGoodput(), 90, "goodput in percent before the deploy")
 		s.replaceProcesses(s.newDecider("sales", "2"))
-		_, err := s.measureRecovery()
-		knownbug.Expect(t, "no recovery", err)
+		s.requireRecovery(t)
+		for _, call := range s.applications.calls {
+			s.True(call.answer == nil || dcb.GetCode(call.answer.Err) != dcb.CodeOutcomeUnknown, "%v", call)
+		}
 		s.clients.isRunning = false
 	})
 }
