@@ -9,7 +9,8 @@ The same holds for a command that is itself a pointer, and for pointers to strin
 
 **Why it is not fixed.** Take a rule that compares the pointer and also reads its target, and a caller that overwrites the target after the call has returned. The manual allows that caller.
 The rule needs states, so it runs later. An exact run then needs the old value at the original address, where the caller has stored another. So no implementation both returns at once and accepts every such command.
-At the call, this caller cannot be told from one that never overwrites. What remains is to change the contract:
+Nor can it refuse only the rules that compare: it would have to know whether the rule's code can reach that address in another way, and Go lets a program scan neither its package-level variables nor a closure's.
+Running the rule on the original as well, to compare the outcomes, would race with the caller. And at the call, this caller cannot be told from one that never overwrites. What remains is to change the contract:
 
 | Contract | Effect on programs that follow the released manual |
 |---|---|

@@ -1,0 +1,15 @@
+# A new owner that folded a long history counted as blocked
+
+**Found by** the developers, in the simulator ([decision-tail.md](decision-tail.md)).
+
+**How it showed.** After a deploy, a sale with baskets and 10,000 earlier events did not recover within 10 s, in 8 of 8 seeds. No show sold for 7 s, and up to 625 commands failed with `outcome_unknown`.
+
+**Cause.** One page held the whole history, and one batch folded it, for 5.4 s. After 2 s the process counted as blocked, and lost the show. Its successor folded the same page, and then a third.
+The commands in flight had then lost two owners. The earlier guess, a refold after a cut, was wrong: those seeds had none.
+
+**Fix.** A batch folds at most 256 events of a page into a state. The owner stays responsive, and serves its other items in between.
+
+**Test.** `TestSaleWithBasketsAndAHistoryRecoversFromADeploy` was an expected failure. In 6 of 6 seeds one process now folds the history, no command fails, and the sale is steady after 8 to 9 s:
+the fold, and then its backlog at half of the processor.
+
+**Cost.** A worker gets one task per 256 events of a history, instead of one per page; not measured.
