@@ -153,7 +153,8 @@ func (e *Executor) GetQueueDelay() time.Duration { return e.scheduler.getQueueDe
 // ExportSnapshot returns the committed state of item, if it is cached and can be exchanged.
 func (e *Executor) ExportSnapshot(item Item) (Snapshot, bool) { return e.items.exportSnapshot(item) }
 
-// ImportSnapshot advances item to snapshot. It ignores one that is older, or of another item or code.
+// ImportSnapshot advances item to snapshot. It ignores one that is empty, older, or of another item or code.
+// In any case the next decision reads the events after the cached state.
 func (e *Executor) ImportSnapshot(item Item, snapshot Snapshot) {
 	e.items.importSnapshot(item, snapshot)
 }

@@ -192,6 +192,9 @@ func (s *itemStore) exportSnapshot(item Item) (Snapshot, bool) {
 }
 
 func (s *itemStore) importSnapshot(item Item, snapshot Snapshot) {
+	if cached := s.cache.findEntry(item); cached != nil && len(cached.tentative) == 0 {
+		cached.staleAt = s.clock
+	}
 	imported, exists := s.notes.findRecord(snapshot.Data, item)
 	if !exists {
 		return

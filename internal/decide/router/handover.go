@@ -29,6 +29,9 @@ type handover struct {
 	// lastItems has the route of the last owned command of each slot, which is probably its hottest item.
 	lastItems [tagstorev1.SlotCount]decide.Item
 
+	// isGained is set for a slot from its move to this member until its first command.
+	isGained [tagstorev1.SlotCount]bool
+
 	// The commands of heldSlots are held until each of awaitedMembers has released awaitedVersion.
 	heldSlots      map[uint64]bool
 	awaitedMembers []uint64
@@ -59,7 +62,7 @@ func (h *handover) startHandover(previous *tagstorev1.RoutingTable, snapshots []
 			h.lostSlots = append(h.lostSlots, slot)
 			delete(h.heldSlots, slot)
 		default:
-			h.heldSlots[slot], hasGained = true, true
+			h.heldSlots[slot], h.isGained[slot], hasGained = true, previous != nil, true
 		}
 	}
 	h.withdrawLostCommands()
@@ -75,7 +78,7 @@ func (h *handover) executeCommand(command *decide.Command) {
 		h.held = append(h.held, command)
 		return
 	}
-	if len(h.snapshots) > 0 {
+	if len(h.snapshots) > 0 || h.isGained[slot] {
 		h.importSnapshot(command)
 	}
 	h.reporter.startedCount++
@@ -199,10 +202,12 @@ func (h *handover) storeSnapshots(snapshots []*tagstorev1.StateSnapshot) {
 	}
 }
 
+// importSnapshot imports an empty snapshot if the slot has come without one. The executor may have a state from an earlier ownership.
 func (h *handover) importSnapshot(command *decide.Command) {
-	item := command.Items[command.RouteIndex]
-	if snapshot, exists := h.snapshots[item.Key]; exists {
+	item, slot := command.Items[command.RouteIndex], getSlot(command)
+	if snapshot, exists := h.snapshots[item.Key]; exists || h.isGained[slot] {
 		h.config.Executor.ImportSnapshot(item, snapshot)
 		delete(h.snapshots, item.Key)
 	}
+	h.isGained[slot] = false
 }
