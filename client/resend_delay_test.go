@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,6 +46,20 @@ func TestDisableRetriesStillRenewsAnOutdatedFenceToken(t *testing.T) {
 	_, err := c.Append(t.Context(), *newKeyedAppend())
 	require.NoError(t, err)
 	require.Len(t, store.GetEvents(), 1)
+}
+
+func TestDisableRetriesRenewsNoTokenBehindAFenceDuringTheCall(t *testing.T) {
+	fence := dcb.FenceToken{Position: 9, LogIndex: 9}
+	var hasPassedFence atomic.Bool
+	c := connectToLane(t, &apitest.Lane{Append: func(request *dcb.AppendRequest) (dcb.AppendResult, error) {
+		if !request.FenceToken.Precedes(fence) {
+			hasPassedFence.Store(true)
+		}
+		return dcb.AppendResult{}, &dcb.Error{Code: dcb.CodeFenced, FenceToken: fence}
+	}}, client.Config{DisableRetries: true})
+	_, err := c.Append(t.Context(), *newKeyedAppend())
+	require.Equal(t, dcb.CodeFenced, dcb.GetCode(err))
+	require.False(t, hasPassedFence.Load())
 }
 
 func newKeyedAppend() *dcb.AppendRequest {
