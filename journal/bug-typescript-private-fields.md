@@ -10,7 +10,7 @@
 or an object of a closure or bound function has changed, the call throws the `conflict` with that reason. Folding again is no way out, since `evolve` may
 have changed the only `initialState`.
 
-Still open: a change that cannot be read, through the `this` of an arrow function, in a weak collection, or without `node:inspector`. Throwing for the mere
+Still open: a change that cannot be read, through the `this` of an arrow function, in a weak collection, in the closure of a package's function, or without `node:inspector`. Throwing for the mere
 presence of such a value failed 7 of 8 valid contending calls, and was undone. The first form is an expected failure in `known_bugs.test.ts`.
 
 Also open: the undo erases what `decide` or, during an `await`, the application has added by name to a module-level table within the state. A registered

@@ -19,7 +19,8 @@ that the rules can name says nothing: caches, loggers and counters change all th
 **Fix.** States no longer use the search, nor the eager copies of initial states that depended on it. One rule remains: an object is protected from the
 first scan that finds it in a state (`guard.ts`). After a call has changed one, the call is repeated on a copy. If the copy changes, the write went through
 the state, and the original keeps its old contents. If not, the rules used its name, and it keeps the new ones (`isolation.ts`). Commands use the same test.
-Where the result is ambiguous, the handle refuses all further commands.
+Where the result is ambiguous, the handle refuses all further commands. That includes a memo within a constant if the call that adds an entry also
+puts the constant into its state, as in `({ venue: VENUE, price: getPrice(seat) })`: `(state.seats = LAYOUT)[seat] = true` has the same effect on all objects.
 
 The undo cannot go. `if (state.status === OPEN) state.lines.push(line)` writes only if it gets the real `OPEN`, and nothing tells `OPEN` from `lines`
 before that. So a change by name to an object in a state is reverted during the one repetition, and then put back.

@@ -30,6 +30,7 @@ export class Evolver<Event> {
 
   constructor(
     private readonly subject: string,
+    private readonly initialState: unknown,
     private readonly applyEvent: (state: unknown, event: Event) => unknown,
     private readonly guard: StateGuard,
     private readonly trustsRules: boolean,
@@ -79,22 +80,26 @@ export class Evolver<Event> {
     };
     const { getResult, detached } = guard.runCall(subject, [pair], applyEvents, () => end);
     if (detached.some((node) => this.#unverified.has(node))) guard.reportChange(subject);
-    const twin = detached.length > 0 ? pair.copyState(detached) : pair.twin;
-    pair.isScanned = false;
-    pair.state = getResult();
-    progress.foldedCount = end;
-    const snapshots = isReset || !this.#isTrusted(pair) ? guard.takeSnapshots(pair) : undefined;
-    pair.twin = snapshots?.size === 0 ? pair.state : events.slice(start, end).reduce(this.applyEvent, twin);
+    const isTrusted = this.#isTrusted(pair);
+    const state = getResult();
+    const repeatEvents = (state: unknown) => events.slice(start, end).reduce(this.applyEvent, state);
+    const snapshots = isReset || !isTrusted ? guard.takeSnapshots(pair, state) : undefined;
+    if (!isTrusted) guard.checkEntries(subject, pair, snapshots!, () => repeatEvents(pair.copyState(detached)));
+    pair.twin =
+      snapshots?.size === 0 ? state : repeatEvents(detached.length > 0 ? pair.copyState(detached) : pair.twin);
+    [pair.state, pair.isScanned, progress.foldedCount] = [state, false, end];
     if (!snapshots) return;
-    const discovered = guard.recordScan(pair, snapshots, () => guard.reportChange(subject));
+    const discovered = guard.recordScan(pair, snapshots);
     if (listChanged(pair.shared).length > 0) guard.reportChange(subject);
     if (end > start + 1) for (const node of discovered) this.#unverified.add(node);
   }
 
-  /** Reports whether `state` is a template, or has one as a new field, as in `INITIAL` and `{ ...INITIAL }`. */
+  /** Reports whether `state` is the initial one or a template, or has a template as a new field, as in `{ ...INITIAL }`. */
   #isReset(previous: unknown, state: unknown): boolean {
     if (state === previous || !isNode(state)) return false;
-    const templates = [state, ...listChildren(state)].filter((node) => this.guard.templates.has(node));
+    if (state === this.initialState) return true;
+    const known = this.guard.templates;
+    const templates = known ? [state, ...listChildren(state)].filter((node) => known.has(node)) : [];
     if (templates.length === 0) return false;
     const kept = new Set(isNode(previous) ? listChildren(previous) : []);
     return templates.some((node) => !kept.has(node));

@@ -65,7 +65,7 @@ export class FoldRunner {
   ) {
     const { initialState } = fold;
     this.#initialPair = new StatePair(initialState, initialState);
-    this.#evolver = new Evolver(`evolve of fold "${name}"`, this.#applyEvent, guard, trustsDecide);
+    this.#evolver = new Evolver(`evolve of fold "${name}"`, initialState, this.#applyEvent, guard, trustsDecide);
   }
 
   /** Returns the state of `slot`. Its caller must undo any change to it. */

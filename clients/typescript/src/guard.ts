@@ -2,15 +2,15 @@
 // So a state starts as `initialState` itself, and gets a copy of a shared object once a call changes that through the state.
 // Only objects that have been in a state are ever read here. What else the rules use is the application's concern.
 
-import { collectNodes, isNode } from "./graph.js";
+import { collectNodes } from "./graph.js";
 import { captureOutcome, repeatOnCopies } from "./isolation.js";
 import { StatePair } from "./pair.js";
 import { findAncestors, listChanged, listNodes, Snapshot, takeStateSnapshots, type Snapshots } from "./snapshot.js";
 
 /** Protects the objects that the states of one decider share with the application. */
 export class StateGuard {
-  /** Has the initial states, and the shared objects of which a state has got a copy. */
-  readonly templates = new WeakSet<object>();
+  /** Has the shared objects of which a state has got a copy, once there is one. */
+  templates?: WeakSet<object>;
   /** Has the latest snapshot of each shared object. */
   readonly #snapshots = new WeakMap<object, Snapshot>();
   /** Has the shared objects that can change, apart from those of the initial states. */
@@ -21,7 +21,6 @@ export class StateGuard {
   #damage?: TypeError;
 
   constructor(initialStates: unknown[]) {
-    for (const state of initialStates) if (isNode(state)) this.templates.add(state);
     for (const [node, snapshot] of initialStates.flatMap((state) => [...takeStateSnapshots(state)])) {
       if (!this.#initialIndexes.has(node)) this.#initialIndexes.set(node, this.#initialNodes.push(node) - 1);
       this.#snapshots.set(node, snapshot);
@@ -66,17 +65,26 @@ export class StateGuard {
     return new StatePair(pair.copyState(), pair.copyState());
   }
 
-  /** Returns the current snapshots of the state of `pair`. Throws for what a state must not have. */
-  takeSnapshots(pair: StatePair): Snapshots {
-    return takeStateSnapshots(pair.state, (node) => pair.snapshots.get(node) ?? this.#snapshots.get(node));
+  /** Returns the current snapshots of `state`, which is or follows that of `pair`. Throws for what a state must not have. */
+  takeSnapshots(pair: StatePair, state = pair.state): Snapshots {
+    return takeStateSnapshots(state, (node) => pair.snapshots.get(node) ?? this.#snapshots.get(node));
   }
 
   /**
-   * Returns the shared objects of `pair` that no state had before. `snapshots` are those of its state.
-   * `onChangedEntry` is called for one that has entered it, and has changed since acceptChanges.
+   * Throws if `evolve`, which has led from the state of `pair` to `snapshots`, has changed a shared object that it has
+   * brought in. An earlier call may also have changed that by name, so `evolve` is repeated on its old contents.
    */
-  recordScan(pair: StatePair, snapshots: Snapshots, onChangedEntry?: () => void): object[] {
-    const previous = pair.snapshots;
+  checkEntries(subject: string, pair: StatePair, snapshots: Snapshots, evolve: () => unknown): void {
+    const changed: Snapshot[] = [];
+    for (const [node, snapshot] of snapshots) {
+      const known = pair.snapshots.has(node) ? undefined : this.#snapshots.get(node);
+      if (known && known !== snapshot && this.findIndex(node) === undefined && known.hasChanged()) changed.push(known);
+    }
+    if (changed.length > 0 && repeatOnCopies(changed, evolve).repeated.size > 0) this.reportChange(subject);
+  }
+
+  /** Returns the shared objects of `pair` that no state had before. `snapshots` are those of its state. */
+  recordScan(pair: StatePair, snapshots: Snapshots): object[] {
     const discovered: object[] = [];
     pair.recordScan(snapshots);
     for (const snapshot of pair.shared) {
@@ -86,10 +94,8 @@ export class StateGuard {
       if (!known && snapshot.canChange) {
         discovered.push(node);
         this.#discovered.add(new WeakRef(node));
-      } else if (known?.hasChanged()) {
-        if (!previous.has(node)) onChangedEntry?.();
-        if (this.#initialIndexes.has(node))
-          throw (this.#damage = new TypeError("an initialState has changed since register; expected a constant"));
+      } else if (this.#initialIndexes.has(node) && known!.hasChanged()) {
+        throw (this.#damage = new TypeError("an initialState has changed since register; expected a constant"));
       }
       this.#snapshots.set(node, snapshot);
     }
@@ -107,38 +113,46 @@ export class StateGuard {
     call: (states: unknown[]) => Result,
     getEventCount = () => 0,
   ): { getResult(): Result; detached: object[] } {
-    const shared = pairs.length === 1 ? pairs[0]!.shared : pairs.flatMap((pair) => pair.shared);
-    const detached = new Set<object>();
+    let shared = pairs.length === 1 ? pairs[0]!.shared : pairs.flatMap((pair) => pair.shared);
+    const [detached, accepted] = [new Set<object>(), new Set<object>()];
+    const isInitial = (node: object) => this.#initialIndexes.has(node);
     let getResult = captureOutcome(() => call(pairs.map(({ state }) => state)));
     for (let changed; (changed = listChanged(shared)).length > 0;) {
       const nodes = listNodes(changed);
-      if (nodes.some((node) => detached.has(node))) this.reportChange(subject);
+      if (nodes.some((node) => detached.has(node) || accepted.has(node))) this.reportChange(subject);
+      this.templates ??= new WeakSet();
       for (const { snapshots } of pairs) for (const node of findAncestors(nodes, snapshots)) this.templates.add(node);
       const eventCount = getEventCount();
       let repeatedResult: unknown;
-      const repetition = repeatOnCopies(changed, (copyValue) => {
+      const { undone, repeated, ...repetition } = repeatOnCopies(changed, (copyValue) => {
         const result = call(pairs.map((pair) => pair.copyState([...detached, ...nodes], copyValue)));
         return (repeatedResult = result);
       });
-      const { undone } = repetition;
-      const isInitial = (node: object) => this.#initialIndexes.has(node);
       if (getEventCount() < eventCount) {
         // The first call went past a reset, whose template it had changed.
         if (undone.size === 0 && !nodes.every(isInitial)) this.reportChange(subject);
         for (const snapshot of changed) snapshot.restoreNode();
-        getResult = captureOutcome(() => call(pairs.map((pair) => pair.copyState([...detached]))));
-      } else if (undone.size > 0) {
-        if (!nodes.every((node) => undone.has(node))) this.reportChange(subject);
-        for (const node of nodes) detached.add(node);
-        getResult = repetition.getResult;
       } else {
-        // The call has changed them by name, as in a plain fold, unless it has put them into its state again.
+        for (const node of undone) detached.add(node);
+        const named = nodes.filter((node) => !undone.has(node));
+        if (named.length === 0) {
+          getResult = repetition.getResult;
+          continue;
+        }
+        // The call has changed these by name, as in a plain fold. But it may also have put one into its state
+        // again, or have taken a wrong path after reading an object that it had changed through its state.
         const resultNodes = collectNodes(repeatedResult);
-        if (nodes.some((node) => resultNodes.has(node) || isInitial(node))) this.reportChange(subject);
-        if (listChanged(shared).length > changed.length) this.reportChange(subject);
-        for (const node of nodes) this.#snapshots.set(node, new Snapshot(node));
-        break;
+        for (const node of named) {
+          if (isInitial(node) || resultNodes.has(node) || (undone.size > 0 && !repeated.has(node)))
+            this.reportChange(subject);
+          accepted.add(node);
+          this.#snapshots.set(node, new Snapshot(node));
+        }
+        shared = shared.map((snapshot) =>
+          accepted.has(snapshot.node) ? this.#snapshots.get(snapshot.node)! : snapshot,
+        );
       }
+      getResult = captureOutcome(() => call(pairs.map((pair) => pair.copyState([...detached]))));
     }
     return { getResult, detached: [...detached] };
   }

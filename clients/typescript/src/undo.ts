@@ -13,7 +13,7 @@ const LIBRARY_URL = /^node:|node_modules/;
 interface ClassInfo {
   hasPrivateFields: boolean;
   /** Those that its methods name. A compiler for an earlier target turns each private field into one. */
-  weakMaps: WeakMap<object, unknown>[];
+  weakMaps: WeakMap<any, unknown>[];
 }
 
 const classesByPrototype = new WeakMap<object, ClassInfo>();

@@ -180,6 +180,19 @@ export const PROGRAMS: Record<string, (size: number, isReference?: boolean) => P
       },
     ]),
   ),
+  "a memo within a constant of a state that changes in place"(size) {
+    const venue = { prices: {} as Record<number, number>, seats: createSeats(size) };
+    const getPrice = (value: number) => (venue.prices[value] ??= 2 * value);
+    return {
+      initialState: { sales: [], refunds: [] },
+      evolve(state, value) {
+        if (state.venue) (value % 100 ? state.sales : state.refunds).push(getPrice(value));
+        state.venue ??= venue;
+        return state;
+      },
+      observe: (state, value) => [state.venue === venue, state.sales, state.refunds, getPrice(value)],
+    };
+  },
   "objects from a growing cache"(size) {
     const getCustomer = memoize((id) => ({ id }));
     return {
