@@ -9,13 +9,16 @@ The benchmark counts every error as unanswered: the 144,827 such commands were a
 
 1. Only commands that had not started counted as queued. Each process started over 1,024, which then waited for the lock, and accepted a further second of arrivals.
 2. A pass through the queue took over 3 s, after which a lock request expired and lost its position. In one trace 24 requests expired, and three processes had no turn for over 7 s.
+3. A set of locks kept its promo codes for only 2 s while it waited for the show, and did not learn of their loss. A stale code then cut the whole turn of 1,000 commands, which kept the queue long.
+4. Before its first turn, a process read the others' events only after the grant, for up to 1.2 s.
 
-**Fix.** A route limits its commands by the rate of its answers (`internal/decide/route_load.go`). An expired request keeps its position for 500 ms, and the executor repeats it.
+**Fix.** A set keeps its locks while one of its queues advances, and a long chain reads while it waits. A route limits its commands by the rate of its answers (`internal/decide/route_load.go`). An expired request keeps its position for 500 ms, and the executor repeats it.
 
 **Tried and dropped.** Shorter turns after a long wait kept a pass under 3 s in the simulator, but each turn has a fixed cost: the rate fell by a quarter there, and by over half on real processes.
 Failing commands that have waited too long would refuse the bursts that the manual allows.
 
 **Tests.** `TestIsolatedSaleAboveItsCapacityRefusesTheExcessAtOnce` in the simulator, at twice the capacity: the longest wait is 3.7 s, and before, commands were unanswered after 8 s.
 `TestExpiredLockRequestIsRepeatedWithoutARelease` in `internal/decide`, and `TestRepeatedLockRequestKeepsThePositionOfAnExpiredOne` in `internal/cluster/gateway`.
+`TestSetKeepsItsLocksWhileAQueueAdvances` in `internal/cluster/contention`, and `TestLongChainThatWaitsForItsLockReadsAndRefusesNewCommands` in `internal/decide`.
 
-**Cost.** A program with over 64 concurrent commands on one slow item can get `overloaded` where it waited before. A lock request that nobody repeats stays in the queue for 500 ms more.
+**Cost.** A command that needs a promo code of a waiting set waits for a whole pass of the hot show's queue. A program with over 64 concurrent commands on one slow item can get `overloaded` where it waited before. A lock request that nobody repeats stays in the queue for 500 ms more.

@@ -3,6 +3,8 @@ package decide
 import (
 	"slices"
 	"time"
+
+	"github.com/wildgate/tagstore/dcb"
 )
 
 // A route admits one window of decisions at a time, and the others hold no locks.
@@ -38,8 +40,21 @@ type routeBacklog struct{ restarted, queued decisionQueue }
 // A route with less than a window of decisions is only waiting for a starving one.
 func (d *decision) isRouteOverloaded(now time.Duration) bool {
 	backlog := d.route.backlog
-	return !d.isAdmitted && backlog != nil && backlog.queued.getDelay(now) > maxQueueDelay &&
-		int(d.route.admittedCount)+backlog.queued.getLength() >= minWindowSize
+	return !d.isAdmitted && backlog != nil && int(d.route.admittedCount)+backlog.queued.getLength() >= minWindowSize &&
+		(backlog.queued.getDelay(now) > maxQueueDelay || d.isNew() && d.isRouteLockLate(now))
+}
+
+func (d *decision) isNew() bool {
+	return !d.isAdmitted && d.executionCount+d.failureCount == 0 && !d.command.MayHaveCommitted
+}
+
+// isRouteLockLate reports whether the admitted decisions have waited for maxQueueDelay for the lock of their route.
+func (d *decision) isRouteLockLate(now time.Duration) bool {
+	if len(d.route.Tags) == 0 {
+		return false
+	}
+	l := d.chain.locker.locks[dcb.LockName{Tag: d.route.Tags[0]}]
+	return l != nil && l.state == lockRequested && (l.acquisition.repetitionCount > 0 || now-l.acquisition.sentAt > maxQueueDelay)
 }
 
 // admitDecision reports whether d may start an attempt. Otherwise it defers d.

@@ -18,6 +18,18 @@ func (e *Executor) startCatchUp(l *lock) bool {
 	return eventCount >= minCatchUpEventCount
 }
 
+// startLateCatchUps also reads the entries of a long chain that has waited for maintenanceInterval, and will get no note.
+// Before its first turn nothing tells how much others write, and the whole queue would wait while it reads that.
+func (e *Executor) startLateCatchUps() {
+	for _, l := range e.chains[0].locker.locks {
+		if l.state == lockRequested && l.interestCount >= minLongChainLength && l.acquisition.Request.NoteFormat == 0 &&
+			e.now-l.acquisition.sentAt >= maintenanceInterval && !slices.Contains(e.catchingUp, l) {
+			e.catchingUp = append(e.catchingUp, l)
+		}
+	}
+	slices.SortFunc(e.catchingUp, compareLocks)
+}
+
 // continueCatchUps keeps one read in flight for each such entry, so that other writers do not wait for that work.
 func (e *Executor) continueCatchUps() {
 	e.catchingUp = slices.DeleteFunc(e.catchingUp, func(l *lock) bool { return l.state != lockRequested })

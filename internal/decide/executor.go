@@ -175,6 +175,7 @@ func (e *Executor) Flush(now time.Duration) *Output {
 	if now >= e.maintenanceAt {
 		e.maintenanceAt = now + maintenanceInterval
 		e.failAbandonedDecisions()
+		e.startLateCatchUps()
 		for i := range e.chains {
 			e.chains[i].locker.expireLocks()
 		}

@@ -255,6 +255,7 @@ func (a *Acquisition) applyReply(e *Executor) {
 	if a.shouldRepeat(e.now) {
 		e.recordProbe("decide.lock_request_repeated")
 		a.Request.ContinuesSet, a.Err, a.sentAt, a.repetitionCount = false, nil, e.now, a.repetitionCount+1
+		a.Request.ReturnMissedEvents = a.Request.ReturnMissedEvents && !slices.Contains(e.catchingUp, a.lock)
 		e.sendRequest(a)
 		return
 	}

@@ -27,3 +27,19 @@ func TestExpiredLockRequestIsRepeatedWithoutARelease(t *testing.T) {
 	expireRequest()
 	takeRequest[*Release](h)
 }
+
+func TestLongChainThatWaitsForItsLockReadsAndRefusesNewCommands(t *testing.T) {
+	h := newHarness(t)
+	h.config.StateCodec = nil
+	h.loadShow()
+	h.submitSale(unlimited, "show")
+	h.failAppend(takeRequest[*Append](h), dcb.CodeConflict)
+	takeRequest[*Acquisition](h)
+	h.time += maxQueueDelay
+	for range minWindowSize {
+		require.NoError(t, h.submitSale(unlimited, "show").Answer.Err)
+	}
+	h.time += maintenanceInterval
+	require.Equal(t, ErrOverloaded, h.submitSale(unlimited, "show").Answer.Err)
+	takeRequest[*Read](h)
+}

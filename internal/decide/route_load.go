@@ -77,8 +77,8 @@ func (d *decision) recordMissedTurn(now time.Duration) {
 
 // exceedsRouteLimit reports whether d is new and must be refused.
 func (d *decision) exceedsRouteLimit(now time.Duration) bool {
-	load, isNew := d.route.load, !d.isAdmitted && d.executionCount+d.failureCount == 0 && !d.command.MayHaveCommitted
-	if !isNew || load == nil || now >= load.limitedUntil || d.route.getPendingCount() < load.limit {
+	load := d.route.load
+	if load == nil || !d.isNew() || now >= load.limitedUntil || d.route.getPendingCount() < load.limit {
 		return false
 	}
 	load.setLimit(load.limit, now)

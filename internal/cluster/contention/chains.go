@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// setTimeout bounds the wait for the rest of a set. After lost messages, the remains of two sets can wait for each other.
+	// setTimeout bounds the wait for the rest of a set, while none of its queues advances. After lost messages, the remains of two sets can wait for each other.
 	setTimeout          = 2 * time.Second
 	demotionDuration    = 5 * time.Second
 	demotedYieldTimeout = dcb.LockYieldTimeout / 5

@@ -168,6 +168,7 @@ func (t *Table) dequeueClaim(l *lock, index int) *claim {
 	if c.isInSet {
 		if t.queuedSetCounts[c.owner]--; t.queuedSetCounts[c.owner] == 0 {
 			delete(t.queuedSetCounts, c.owner)
+			delete(t.setProgressTimes, c.owner)
 		}
 	}
 	return c
@@ -204,6 +205,11 @@ func (t *Table) startHold(l *lock, c *claim) {
 		statistics.GrantCount++
 		statistics.WaitDuration += now - m.queuedAt
 	}
+	for _, waiter := range l.queue {
+		if waiter.isInSet && now-waiter.members[0].queuedAt >= setTimeout/4 {
+			t.setProgressTimes[waiter.owner] = now
+		}
+	}
 	switch c.kind {
 	case ClaimChain:
 		t.startChainHold(l, c)
@@ -235,7 +241,7 @@ func (t *Table) expireHolders(now time.Duration) {
 		switch c := l.holder; {
 		case c == nil:
 			t.advanceLock(l)
-		case c.deadline != 0 && c.isInSet && t.queuedSetCounts[c.owner] > 0 && now-c.members[0].queuedAt < setTimeout && !l.hasWaiterOfOtherToken(c):
+		case c.deadline != 0 && c.isInSet && t.queuedSetCounts[c.owner] > 0 && now-max(c.members[0].queuedAt, t.setProgressTimes[c.owner]) < setTimeout && !l.hasWaiterOfOtherToken(c):
 			// The holder cannot use the lock before it has the rest of its set.
 			t.startYieldTimeout(c)
 		case c.deadline != 0 && now >= l.getHoldDeadline(now), c.kind == ClaimChain && !t.host.HasLease(c.owner.lease):

@@ -77,6 +77,8 @@ type Table struct {
 	waitingChains map[chainID]*chainWait
 	// queuedSetCounts counts the queued claims of sets by chain.
 	queuedSetCounts map[chainID]int
+	// setProgressTimes has, for such a chain, the latest grant to a claim ahead of one that it has long had queued.
+	setProgressTimes map[chainID]time.Duration
 	// retryHoldCount counts the locks that a retry claim holds.
 	retryHoldCount int
 
@@ -113,7 +115,7 @@ type QueueStatistics struct {
 // NewTable returns a table without locks.
 func NewTable(host Host) *Table {
 	return &Table{
-		host: host, spareClaims: make([]*claim, 0, maxSpareClaims), queuedSetCounts: map[chainID]int{},
+		host: host, spareClaims: make([]*claim, 0, maxSpareClaims), queuedSetCounts: map[chainID]int{}, setProgressTimes: map[chainID]time.Duration{},
 		waits: map[protocol.AttemptID]*appendWait{}, waitingChains: map[chainID]*chainWait{},
 	}
 }

@@ -406,3 +406,19 @@ func TestSetsThatArrivedInPartsDoNotDeadlock(t *testing.T) {
 	h.advanceTime(setTimeout)
 	h.Empty(h.queuedSetCounts)
 }
+
+func TestSetKeepsItsLocksWhileAQueueAdvances(t *testing.T) {
+	const writerCount = 12
+	h := newHarness(t)
+	for chain := uint64(1); chain <= writerCount; chain++ {
+		h.acquireLock(chain, "show")
+	}
+	h.acquireLock(writerCount+1, "promo", withSet)
+	h.acquireLock(writerCount+1, "show", withSet)
+	h.acquireLock(writerCount+2, "promo")
+	for chain := uint64(1); chain <= writerCount; chain++ {
+		h.advanceTime(setTimeout / 5)
+		h.releaseLock(chain, "show", "", nil)
+	}
+	h.True(h.submitAttempt(newMember(writerCount+1, "promo", "show")))
+}
