@@ -1,3 +1,7 @@
+// These scenarios run on one goroutine, and take many gigabytes under the race detector.
+
+//go:build !race
+
 package simulation
 
 import (

@@ -1,3 +1,7 @@
+// These scenarios run on one goroutine, and take many gigabytes under the race detector.
+
+//go:build !race
+
 package simulation
 
 import (
@@ -63,6 +67,8 @@ func checkOvertaking(calls []*decisionCall) error {
 	}
 	return nil
 }
+
+func TestNoCommandStarvesBehindRepeatedLimits(t *testing.T) { runCuttingCallers(t, false) }
 
 func TestNoCommandIsOvertakenBehindFrequentCutsInABurst(t *testing.T) {
 	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {

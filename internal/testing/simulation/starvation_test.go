@@ -29,8 +29,6 @@ func (s scenario) newCuttingPurchase(hasUniqueLimit bool) *command {
 
 func TestNoCommandStarvesBehindFrequentCuts(t *testing.T) { runCuttingCallers(t, true) }
 
-func TestNoCommandStarvesBehindRepeatedLimits(t *testing.T) { runCuttingCallers(t, false) }
-
 func runCuttingCallers(t *testing.T, hasUniqueLimits bool) {
 	const callerCount, duration, maxLatency = 100, 5 * time.Second, time.Second
 	runScenario(t, repeatRoles(allRoles, 3), func(s scenario) {

@@ -13,7 +13,7 @@ var applicationMutations = []mutation{
 	{"executor: late commit keeps the later writes", "decide/tentative.go", "item.dropWritesThrough(f.next.id)", "item.dropWritesThrough(s.clock)"},
 	disableCondition("executor: commit cuts the writes that missed it", "decide/tentative.go", "item.tentative[0].eventCount <= item.committed.eventCount"),
 	{"executor: read is ignored beside tentative writes", "decide/read.go", "len(item.tentative) > 0 || item.committed.id", "item.committed.id"},
-	{"executor: partial page is not used", "decide/read.go", "item.staleAt = s.clock", ""},
+	{"executor: partial page is not used", "decide/read.go", "item.staleAt = s.clock\n\t\titem.incompleteReadCount++", "item.incompleteReadCount++"},
 	{"executor: snapshot is ignored beside tentative writes", "decide/note.go", "len(cached.tentative) == 0 && ", ""},
 
 	disableCondition("executor: read is ignored after a change", "decide/read.go", "item.committed.id != fold.baseID"),
