@@ -24,6 +24,7 @@ import (
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/runtime/cursor"
 	"github.com/wildgate/tagstore/internal/runtime/paging"
+	"github.com/wildgate/tagstore/internal/runtime/resend"
 )
 
 const defaultRetryTimeout = 10 * time.Second
@@ -64,6 +65,7 @@ type Client struct {
 	rankingSeed maphash.Seed
 	pageReader  paging.Reader
 	lastCallID  atomic.Uint64
+	callIDs     resend.CallIDs
 	// clusterID is set once, to the cluster from which all of the client's positions come.
 	clusterID atomic.Pointer[string]
 	received  *cursor.Received

@@ -32,6 +32,9 @@ func (done keyCallback) deliverResult(result *tagstorev1.PipelineResult, err err
 	done(result.GetLookupKey().ToDCB(), err)
 }
 
+// AllocateCallID returns a CallScope and CallID for one call whose FenceToken the caller supplies.
+func (c *Client) AllocateCallID() (scope uint64, id uint32) { return c.callIDs.AllocateID() }
+
 // getFenceToken returns the latest token that the client knows. It passes the fences of the client's refused appends.
 func (c *Client) getFenceToken() dcb.FenceToken {
 	token := dcb.NewFenceToken(c.seenPosition.Load())

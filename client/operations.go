@@ -4,7 +4,6 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"iter"
-	"math/rand/v2"
 	"sync"
 
 	"github.com/wildgate/tagstore/client/internal/await"
@@ -58,7 +57,7 @@ func (c *Client) startAppend(ctx context.Context, request *dcb.AppendRequest, do
 	if request.FenceToken.IsZero() && !started.sends.IsChained && (!isGenerated || !c.config.DisableRetries || request.NeedsFence()) {
 		started.sends.Fence = resend.Fence{Token: c.getFenceToken(), IsNewKey: isGenerated}
 		buffer.SetFenceToken(started.sends.Fence.Token)
-		message.CallId = rand.Uint32()
+		message.CallScope, message.CallId = c.callIDs.AllocateID()
 	}
 	return c.submitCall(started, request, &tagstorev1.PipelineCall{Append: message, PositionOrigin: c.getOrigin(ctx, request)})
 }

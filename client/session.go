@@ -121,6 +121,7 @@ func (c *Client) installSession(s *session) {
 		c.assignedGateway = s.connection.address
 	}
 	c.applyAdvice(s.firstResponse)
+	c.callIDs.SetScope(s.firstResponse.CallScope)
 	c.notifySender()
 	go c.sendCalls(s)
 	go c.receiveResults(s)

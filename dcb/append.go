@@ -22,9 +22,11 @@ type AppendRequest struct {
 	// FenceToken is the latest token that the caller knew when the call began. If
 	// it is zero, the client or else the gateway supplies one, and renews it.
 	FenceToken FenceToken `json:",omitzero"`
-	// CallID is 0, or a random number that all sends of one call share. The client supplies it
+	// CallID is 0, or a number that all sends of one call share. The client supplies it
 	// with FenceToken. Error.FenceAge disregards the refusals of sends with the same ID.
 	CallID uint32 `json:",omitzero"`
+	// CallScope, unless 0, was issued by the cluster to one client, which uses each CallID with it for one call only.
+	CallScope uint64 `json:",omitzero"`
 	// IsNewKey states that no other call has or will have IdempotencyKey, which makes a conflict
 	// cheaper. The client sets it when it generates the key, and it is ignored for other keys.
 	IsNewKey bool

@@ -6,6 +6,8 @@ const ClusterIDHeader = "Tagstore-Cluster-Id"
 
 // A client library that sends ClusterIDHeader by itself uses these HTTP headers.
 const (
+	// CallScopeHeader, with any value in a request, asks for a new AppendRequest.CallScope in the same header of the response.
+	CallScopeHeader = "Tagstore-Call-Scope"
 	// BarePositionsHeader states that the positions of a request may come from another cluster than it names.
 	BarePositionsHeader = "Tagstore-Bare-Positions"
 	// SharedPositionHeader, in a response, is the position beyond which a restore or recovery has assigned positions again.

@@ -42,6 +42,12 @@ type Error struct {
 	FenceToken FenceToken `json:",omitzero"`
 	// FenceAge is a lower bound of the time since the key was fenced, for CodeFenced.
 	FenceAge time.Duration
+	// IsFenceAssumed is set for CodeFenced if the sequencer remembers no refusal of another call
+	// with the key since the token. FenceAge is then that of the refusals that it has forgotten.
+	IsFenceAssumed bool `json:",omitzero"`
+	// HasEqualCallID is set for CodeFenced if FenceAge disregards a later refusal, because it had the CallID of the request.
+	// That may have been another call, so the call must not continue. It is never set for a request with a CallScope.
+	HasEqualCallID bool `json:",omitzero"`
 	// RetryAfter is the suggested delay for CodeOverloaded and CodeConflict.
 	RetryAfter time.Duration
 	// ItemIndex is an item of the condition that the event at Position matches, for CodeConflict.

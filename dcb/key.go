@@ -31,6 +31,8 @@ type KeyRequest struct {
 	Fence bool `json:"-"`
 	// CallID is the AppendRequest.CallID of the call that sets the fence, or 0.
 	CallID uint32 `json:"-"`
+	// CallScope is that call's AppendRequest.CallScope.
+	CallScope uint64 `json:"-"`
 	// RequiredTags makes a lookup without Fence fail with CodeUnavailable while the gateway
 	// knows that an append with the key and these tags would lack a quorum.
 	RequiredTags []string `json:"-"`

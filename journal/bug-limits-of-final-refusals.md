@@ -1,26 +1,20 @@
-# Open: the limits of final refusals
+# Open: two limits of final refusals
 
-**Found by** the developers; see [keys.md](keys.md). A developer who had not written that file checked its arguments.
+**Found by** the developers; see [keys.md](keys.md). A developer who had not written that file checked its arguments. Two further cases are
+fixed: [equal call IDs](bug-equal-call-ids.md) and [a key that was never refused](bug-fenced-without-refusal.md).
 
 | Case | Why it stays |
 |---|---|
 | A send without a token that is delayed past a refusal commits | The node receives the same bytes at the same time as from a later call, which must commit. The Go and TypeScript clients send a token |
-| A running call whose clock stops or jumps counts as a later one | The argument in keys.md holds: without a clock, the earlier and the later call take the same steps and receive the same messages |
-| Two overlapping calls with one key and equal 32-bit call IDs | The ID is all that tells a call's own lost refusal from another call's. Wider IDs would make that rarer than 1 in 4 billion such pairs, and never impossible |
-| A call that outlasts 131,072 refusals is `fenced`, although its key was not refused | See below |
+| A running call whose clock stops counts as a later one | Without a clock, the earlier and the later call take the same steps and receive the same messages |
 
-In the first three, the calls overlap, so the commit is linearizable, and the key still commits at most once.
+In both, the calls overlap, so the commit is linearizable, and the key still commits at most once.
 
-## The floor
+## Refusing every call that cannot prove that it is later
 
-To answer exactly, the sequencer must know whether the key is among those refused since the call's token. A call can be delayed without
-bound while refusals continue, so bounded memory must forget a key, and must then either refuse a call needlessly or admit one that it should stop.
-It refuses: nothing commits, the message says "may have been refused", and a new call succeeds. These were considered and not built:
+That needs no clock: a call never renews its token. It was tried, by removing the comparison of ages from `resend.Fence`. It stops the earlier call, and with it every
+later one whose process has not heard of the refusal. A repetition on another process then fails without any fault, and once the floor exists, so does the first call of each
+idle client. A round trip at the start of a call does not help, since that message can be the delayed one. So one of the two promises must yield, and
+the clock keeps both whenever it runs. RESULT
 
-| Option | Why not |
-|---|---|
-| Keep fences for the 30 s of a call | Deadlines are the caller's choice. At 50,000 refusals a second that is also 1.5 million fences on every voter, whatever its memory setting |
-| Delay refusals while the table is full | It limits a sold-out show to about 4,400 answers a second |
-| A floor per group of keys, or a Bloom filter | They only make it rarer |
-
-**Expected failures.** `TestKeyThatWasNeverRefusedIsNotFenced` and `TestCallThatBeganBeforeARefusalDoesNotContinue`, in `internal/cluster/sequencer`.
+**Expected failure.** `TestCallWithAStoppedClockDoesNotContinue`, in `internal/cluster/sequencer`.

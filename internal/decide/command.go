@@ -94,9 +94,10 @@ type Command struct {
 	// LostOwnerIDs has the last two members whose links ended before they had answered the command.
 	LostOwnerIDs [2]uint64
 
-	// Key and CallID are as in dcb.AppendRequest. Key is not empty.
-	Key    string
-	CallID uint32
+	// Key, CallScope and CallID are as in dcb.AppendRequest. Key is not empty.
+	Key       string
+	CallScope uint64
+	CallID    uint32
 	// Hash identifies the command in the receipt of its append. It has HasResultBit.
 	Hash uint64
 	// ExactHash also covers what Hash ignores, or is 0. It is compared only with a receipt that has one.

@@ -27,9 +27,9 @@ type Lookup struct {
 	refusal Answer
 }
 
-// BeginCall takes the latest token, a random ID and the time at the start of a call with a caller's key.
-func (c *Command) BeginCall(token dcb.FenceToken, callID uint32, now time.Duration) {
-	c.FenceToken, c.fence, c.CallID, c.startedAt = token, resend.Fence{Token: token}, callID, now
+// BeginCall takes the latest token, the scope and ID, and the time at the start of a call with a caller's key.
+func (c *Command) BeginCall(token dcb.FenceToken, callScope uint64, callID uint32, now time.Duration) {
+	c.FenceToken, c.fence, c.CallScope, c.CallID, c.startedAt = token, resend.Fence{Token: token}, callScope, callID, now
 }
 
 // RenewFenceToken reports whether the answered command must run again, because its call may have begun after the fences of all other calls.
@@ -42,6 +42,14 @@ func (c *Command) RenewFenceToken(now time.Duration) bool {
 		return true
 	}
 	return false
+}
+
+// ConvertFencedAnswer follows RenewFenceToken if the command does not run again. It fails
+// the command as unavailable, unless another call is known to have been refused.
+func (c *Command) ConvertFencedAnswer() {
+	if failure := c.fence.ConvertFailure(dcb.ConvertError(c.Answer.Err)); failure.Code != dcb.CodeFenced {
+		c.Answer.Verdict, c.Answer.Err = Failed, failure
+	}
 }
 
 // GetFenceToken returns the latest token that this process knows.

@@ -55,3 +55,18 @@ func TestRepeatedKeyWaitsForTheAppendInFlight(t *testing.T) {
 		})
 	}
 }
+
+func TestCommandIsFencedOnlyByAKnownRefusal(t *testing.T) {
+	for isAssumed, expected := range map[bool]dcb.Code{false: dcb.CodeFenced, true: dcb.CodeUnavailable} {
+		var command Command
+		command.BeginCall(dcb.NewFenceToken(1), 1, 1, 0)
+		failure := dcb.NewFencedError(dcb.NewFenceToken(2), 0)
+		failure.IsFenceAssumed = isAssumed
+		command.Answer = Answer{Verdict: TokenOutdated, Err: failure}
+		for command.RenewFenceToken(1) {
+			require.Equal(t, dcb.NewFenceToken(1), command.FenceToken)
+		}
+		command.ConvertFencedAnswer()
+		require.Equal(t, expected, dcb.GetCode(command.Answer.Err))
+	}
+}

@@ -42,7 +42,7 @@ func (e *Executor) startAppend(d *decision, run *Run) {
 	if m.isProbe = run.probe != nil; m.isProbe {
 		m.request = *run.probe
 	} else if len(run.Events) > 0 || d.command.needsFence(run.Err) {
-		m.request.IdempotencyKey, m.request.CallID = d.command.Key, d.command.CallID
+		m.request.IdempotencyKey, m.request.CallScope, m.request.CallID = d.command.Key, d.command.CallScope, d.command.CallID
 	}
 	e.foreignWriters.observeAppend(d, run.Events, e.now)
 	d.chain.lastIndex++

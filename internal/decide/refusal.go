@@ -16,7 +16,8 @@ func (c *Command) needsFence(err error) bool { return c.KeyMayBeUsed && (!c.IsFo
 func (e *Executor) refuseDecision(d *decision, answer Answer) {
 	if d.command.needsFence(answer.Err) {
 		e.leaveLocks(d)
-		e.sendLookup(&Lookup{Request: dcb.KeyRequest{IdempotencyKey: d.command.Key, Fence: true, CallID: d.command.CallID}, decision: d, refusal: answer})
+		request := dcb.KeyRequest{IdempotencyKey: d.command.Key, Fence: true, CallScope: d.command.CallScope, CallID: d.command.CallID}
+		e.sendLookup(&Lookup{Request: request, decision: d, refusal: answer})
 	} else {
 		e.finishDecision(d, answer)
 	}

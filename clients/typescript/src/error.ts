@@ -24,6 +24,8 @@ type ErrorDetails = Pick<
   | "lastPosition"
   | "fenceToken"
   | "fenceAgeMs"
+  | "isFenceAssumed"
+  | "hasEqualCallId"
   | "result"
   | "retryAfterMs"
   | "limitIndex"
@@ -48,6 +50,8 @@ export class TagstoreError extends Error {
   /** The fence of the key, for `conflict`, `limit_exceeded` and `fenced`. The client uses them itself. */
   declare readonly fenceToken?: string;
   declare readonly fenceAgeMs?: number;
+  declare readonly isFenceAssumed?: boolean;
+  declare readonly hasEqualCallId?: boolean;
   /** The index of the violated limit, for `limit_exceeded`. */
   declare readonly limitIndex?: number;
   /** The total including the refused events, for `limit_exceeded`. */

@@ -8,10 +8,29 @@ import { hasCode, TagstoreError } from "./error.js";
 /** A delayed answer makes a call seem older, so one comparison does not end it. */
 const MAX_FENCED_COUNT = 3;
 
-/** Holds the latest fence token of a client. A token is `POSITION.INDEX`. */
+const MAX_CALL_ID = 2 ** 32 - 1;
+
+/** Holds the latest fence token of a client, and numbers its calls. A token is `POSITION.INDEX`. */
 export class FenceTokens {
   #position = 0;
   #index = 1;
+  /** A value that the cluster has issued to this client only, or "". */
+  #callScope = "";
+  #lastCallId = 0;
+
+  get needsCallScope(): boolean {
+    return !this.#callScope || this.#lastCallId === MAX_CALL_ID;
+  }
+
+  recordCallScope(scope: string | null | undefined): void {
+    if (this.needsCallScope && scope && /^[1-9]\d*$/.test(scope)) [this.#callScope, this.#lastCallId] = [scope, 0];
+  }
+
+  /** Returns the JSON fields that name a new call. Without a scope, another call may have the same ID. */
+  #allocateCallFields(): string {
+    if (this.needsCallScope) return `"callId":${Math.floor(Math.random() * 2 ** 32)}`;
+    return `"callScope":"${this.#callScope}","callId":${++this.#lastCallId}`;
+  }
 
   get latestToken(): string {
     return `${this.#position}.${this.#index}`;
@@ -41,19 +60,27 @@ export class FenceTokens {
     send: (fenceFields: string) => Promise<Result>,
     { token, startTime } = this.startCall(),
   ): Promise<Result> {
-    const callId = Math.floor(Math.random() * 2 ** 32);
+    const callFields = this.#allocateCallFields();
     for (let fencedCount = 0; ;) {
       try {
-        return await send(`"fenceToken":"${token}","callId":${callId}`);
+        return await send(`"fenceToken":"${token}",${callFields}`);
       } catch (error) {
         if (isAbortReason(error, signal)) throw error;
         if (error instanceof TagstoreError) this.recordToken(error.fenceToken);
         if (!hasCode(error, "fenced")) throw error;
+        const isLater = performance.now() - startTime < (error.fenceAgeMs ?? 0);
         // The latest token may also pass a fence that was set after this error, and whose age is unknown.
         if (isNewKey) token = this.latestToken;
-        else if (error.fenceToken && performance.now() - startTime < (error.fenceAgeMs ?? 0)) token = error.fenceToken;
-        else if (++fencedCount === MAX_FENCED_COUNT) throw error;
+        else if (error.fenceToken && isLater && !error.hasEqualCallId) token = error.fenceToken;
+        else if (++fencedCount === MAX_FENCED_COUNT)
+          throw isLater || error.isFenceAssumed ? buildUnprovenError() : error;
       }
     }
   }
+}
+
+/** The fence stops all sends of the call, but `fenced` would also state that the key was refused in another call. */
+function buildUnprovenError(): TagstoreError {
+  const message = "the cluster cannot tell whether another call with the idempotency key was refused during this one";
+  return new TagstoreError("unavailable", `${message}; the key is unused, and a new call may use it`);
 }

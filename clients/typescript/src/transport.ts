@@ -12,6 +12,7 @@ import type { CallOptions } from "./types.js";
 
 const CLUSTER_ID_HEADER = "Tagstore-Cluster-Id";
 const BARE_POSITIONS_HEADER = "Tagstore-Bare-Positions";
+const CALL_SCOPE_HEADER = "Tagstore-Call-Scope";
 const SHARED_POSITION_HEADER = "Tagstore-Shared-Position";
 const PROVISIONAL_POSITION_HEADER = "Tagstore-Provisional-Shared-Position";
 const MAX_QUOTED_BODY_LENGTH = 200;
@@ -166,6 +167,7 @@ export class Transport {
       const response = await applyTimeout(this.#sendRequest(index, call, controller.signal));
       isConnected = true;
       this.#pinClusterId(response);
+      this.fenceTokens.recordCallScope(response.getHeader(CALL_SCOPE_HEADER));
       let errorBody = "";
       while (!isComplete) {
         const text = await applyTimeout(response.readText());
@@ -210,6 +212,8 @@ export class Transport {
     const { endpoints, token, clusterId } = this.options;
     const headers = {
       ...(body && { "Content-Type": "application/json" }),
+      // A cache could give the response to a GET to several clients.
+      ...(body && this.fenceTokens.needsCallScope && { [CALL_SCOPE_HEADER]: "new" }),
       ...(token && { Authorization: `Bearer ${token}` }),
       ...(this.clusterId && { [CLUSTER_ID_HEADER]: this.clusterId }),
       // Only a cluster ID from the application tells where its stored positions come from.

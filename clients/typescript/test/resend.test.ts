@@ -101,6 +101,34 @@ test("a call passes a fence only if that is older", async (context) => {
   assert.equal(new Set(received.map(({ body }) => JSON.parse(body).callId)).size, 2);
 });
 
+test("a fence that may not be another call's ends the call as unavailable", async (context) => {
+  for (const details of [
+    { fenceAgeMs: 0, isFenceAssumed: true },
+    { fenceAgeMs: 60_000, hasEqualCallId: true },
+  ]) {
+    const fence = createRefusal("fenced", { fenceToken: "7.3", ...details });
+    const { client, received } = await startServer(context, Array(3).fill(fence));
+    await assert.rejects(client.append({ ...request, idempotencyKey: "key" }), { code: "unavailable" });
+    assert.deepEqual(
+      received.map(({ body }) => JSON.parse(body).fenceToken),
+      Array(3).fill("0.1"),
+    );
+  }
+});
+
+test("calls are numbered within the scope that the cluster has issued", async () => {
+  const sent: unknown[] = [];
+  const respond = async (_: unknown, init?: RequestInit) => {
+    const { callScope, callId } = JSON.parse(String(init?.body));
+    const isAsking = new Headers(init?.headers).has("Tagstore-Call-Scope");
+    sent.push(callScope ? [isAsking, callScope, callId] : [isAsking]);
+    return new Response("{}", { headers: isAsking ? { "Tagstore-Call-Scope": "18446744073709551615" } : {} });
+  };
+  const client = new Client({ endpoints: ["http://gateway.invalid"], fetch: respond });
+  for (let count = 0; count < 3; count++) await client.append(request);
+  assert.deepEqual(sent, [[true], [false, "18446744073709551615", 1], [false, "18446744073709551615", 2]]);
+});
+
 test("a refused connection is a definite failure", async (context) => {
   const { server, endpoints } = await startServer(context, []);
   await once(server.close(), "close");

@@ -46,7 +46,7 @@ func (g *Gateway) markCallStart(a *appendOperation) {
 	if !a.commit.FenceToken.IsZero() || !a.commit.FencesRefusal && (a.hasGeneratedKey || len(a.commit.Events) == 0) {
 		return
 	}
-	a.fence.Token, a.arrivedAt, a.commit.CallID = g.getFenceToken(), g.now, 0
+	a.fence.Token, a.arrivedAt, a.commit.CallScope, a.commit.CallID = g.getFenceToken(), g.now, 0, 0
 	if !a.call.ReceivedAt.IsZero() {
 		a.fence.Token = g.findFenceTokenBefore(a.call.ReceivedAt)
 	}

@@ -57,10 +57,11 @@ type laneContext struct {
 type Gateway struct {
 	laneContext
 
-	// hasher, clusterID and keys are shared with the goroutines that submit calls.
-	hasher    atomic.Pointer[protocol.Hasher]
-	clusterID atomic.Pointer[string]
-	keys      keyGenerator
+	// hasher, clusterID, callScopes and keys are shared with the goroutines that submit calls.
+	hasher     atomic.Pointer[protocol.Hasher]
+	clusterID  atomic.Pointer[string]
+	callScopes atomic.Pointer[callScopes]
+	keys       keyGenerator
 
 	leader   leaderLink
 	session  session

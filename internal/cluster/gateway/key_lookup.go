@@ -68,8 +68,9 @@ func newFenceOperation(hasher protocol.Hasher, key protocol.Fingerprint, call ba
 	status := new(dcb.KeyStatus)
 	return &appendOperation{
 		commitBytes: commitEntryBytes, keyStatus: status, skipsWrite: true,
-		commit: protocol.CommitRequest{Key: key, IsFence: true, CallID: call.Request.CallID}, participants: []protocol.PartitionID{hasher.GetPartition(key)},
-		call: backend.AppendCall{Request: &dcb.AppendRequest{}, Done: func(_ dcb.AppendResult, err error) { call.Done(*status, err) }},
+		commit:       protocol.CommitRequest{Key: key, IsFence: true, CallScope: call.Request.CallScope, CallID: call.Request.CallID},
+		participants: []protocol.PartitionID{hasher.GetPartition(key)},
+		call:         backend.AppendCall{Request: &dcb.AppendRequest{}, Done: func(_ dcb.AppendResult, err error) { call.Done(*status, err) }},
 	}
 }
 
@@ -88,8 +89,9 @@ func (g *Gateway) handleFenceVerdict(a *appendOperation, verdict *protocol.Verdi
 		return
 	}
 	failure := dcb.NewFencedError(dcb.FenceToken{Position: verdict.Position, LogIndex: verdict.LogIndex}, verdict.FenceAge)
+	failure.IsFenceAssumed, failure.HasEqualCallID = verdict.IsFenceAssumed, verdict.HasEqualCallID
 	if !a.fence.RecordFailure(failure, g.getCallAge(a)) {
-		g.finishAppend(a, dcb.AppendResult{}, failure)
+		g.finishAppend(a, dcb.AppendResult{}, a.fence.ConvertFailure(failure))
 		return
 	}
 	a.commit.FenceToken = a.fence.Token

@@ -24,6 +24,7 @@ func (l lane) newAppendOperation(hasher protocol.Hasher, call backend.AppendCall
 		Key:        hasher.HashKey(key),
 		FenceToken: request.FenceToken,
 		CallID:     request.CallID,
+		CallScope:  request.CallScope,
 		Writer:     protocol.Writer{Token: call.Caller.ID},
 		Events:     summarizeEvents(a.inline.events[:0], &names, request.Events),
 		Guards:     buildGuards(&names, request),

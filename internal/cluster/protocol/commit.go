@@ -65,8 +65,9 @@ type CommitRequest struct {
 	KeyChecked uint64
 	// FenceToken is that of the append, or zero.
 	FenceToken dcb.FenceToken
-	// CallID is as in dcb.AppendRequest.
-	CallID uint32
+	// CallScope and CallID are as in dcb.AppendRequest.
+	CallScope uint64
+	CallID    uint32
 	// IsFence marks a request without events. If Key is unused, it is fenced, and the verdict is VerdictKeyFenced.
 	// A chain member is fenced only if it also passes the checks of an append, and then gets VerdictCommitted.
 	IsFence bool
@@ -162,12 +163,14 @@ const (
 
 // Verdict is a decision with the details that its code defines.
 type Verdict struct {
-	Code       VerdictCode
-	Position   uint64
-	GuardIndex uint32
-	Total      Total
-	LogIndex   uint64
-	FenceAge   time.Duration
+	Code VerdictCode
+	// IsFenceAssumed and HasEqualCallID are as in dcb.Error.
+	IsFenceAssumed, HasEqualCallID bool
+	Position                       uint64
+	GuardIndex                     uint32
+	Total                          Total
+	LogIndex                       uint64
+	FenceAge                       time.Duration
 }
 
 // VerdictBatch answers a CommitBatch after its log entry has committed.

@@ -134,7 +134,7 @@ func codeVerdict(v *Verdict, c *Codec) {
 	CodeUint(c, &v.Code)
 	hasPosition, hasGuard := v.Position != 0, v.GuardIndex != 0 || v.Total != Total{}
 	hasLogIndex, hasFenceAge := v.LogIndex != 0, v.FenceAge != 0
-	c.Bool(&hasPosition, &hasGuard, &hasLogIndex, &hasFenceAge)
+	c.Bool(&hasPosition, &hasGuard, &hasLogIndex, &hasFenceAge, &v.IsFenceAssumed, &v.HasEqualCallID)
 	if hasFenceAge {
 		c.Varint((*int64)(&v.FenceAge))
 	}

@@ -38,6 +38,7 @@ const (
 	requestHasLockState
 	requestHasFollows
 	requestHasGeneratedKey
+	requestHasCallScope
 )
 
 // The flags of a guard.
@@ -71,6 +72,7 @@ func (l *RequestList) Code(c *Codec) {
 // requestContext is what the writer and the reader both remember of the earlier requests.
 type requestContext struct {
 	sequence, keyChecked uint64
+	callScope            uint64
 	fenceToken           dcb.FenceToken
 	writer               Writer
 	guards               [guardContextCount]guardContext
@@ -147,7 +149,7 @@ func (w *RequestWriter) appendHeader(output []byte, r *CommitRequest) []byte {
 		getFlag(requestHasWriter, r.Writer != w.writer) | getFlag(requestHasSequence, r.Sequence != w.sequence+1) |
 		getFlag(requestFencesRefusal, r.FencesRefusal) | getFlag(requestEndsHold, r.EndsHold) | getFlag(requestIsFence, r.IsFence) |
 		getFlag(requestHasLockState, r.WaitCount != 0 || r.Generation|r.HandoffPosition != 0) | getFlag(requestHasCallID, r.CallID != 0) |
-		getFlag(requestHasFollows, r.Follows != 0) | getFlag(requestHasGeneratedKey, r.HasGeneratedKey)
+		getFlag(requestHasFollows, r.Follows != 0) | getFlag(requestHasGeneratedKey, r.HasGeneratedKey) | getFlag(requestHasCallScope, r.CallScope != w.callScope)
 	output = binary.AppendUvarint(output, flags)
 	if flags&requestHasSequence != 0 {
 		output = appendDelta(output, r.Sequence, &w.sequence)
@@ -169,6 +171,9 @@ func (w *RequestWriter) appendHeader(output []byte, r *CommitRequest) []byte {
 	}
 	if flags&requestHasCallID != 0 {
 		output = binary.LittleEndian.AppendUint32(output, r.CallID)
+	}
+	if flags&requestHasCallScope != 0 {
+		output = appendDelta(output, r.CallScope, &w.callScope)
 	}
 	if flags&requestHasWriter != 0 {
 		output, w.writer = w.appendName(output, Fingerprint{r.Writer.Chain, r.Writer.Chain ^ r.Writer.Token}), r.Writer

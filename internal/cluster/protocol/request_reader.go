@@ -186,6 +186,9 @@ func (r *RequestReader) readHeader(request *CommitRequest, offset int) int {
 	if request.CallID = 0; flags&requestHasCallID != 0 {
 		request.CallID, offset = input.readFixed32(offset)
 	}
+	if flags&requestHasCallScope != 0 {
+		offset = input.readDelta(&r.callScope, offset)
+	}
 	if flags&requestHasWriter != 0 {
 		var name Fingerprint
 		offset = r.readName(&name, offset)
@@ -198,7 +201,7 @@ func (r *RequestReader) readHeader(request *CommitRequest, offset int) int {
 	}
 	request.Sequence, request.KeyChecked, request.FenceToken, request.Writer = r.sequence, r.keyChecked, r.fenceToken, r.writer
 	request.FencesRefusal, request.EndsHold, request.IsFence = flags&requestFencesRefusal != 0, flags&requestEndsHold != 0, flags&requestIsFence != 0
-	request.HasGeneratedKey = flags&requestHasGeneratedKey != 0
+	request.CallScope, request.HasGeneratedKey = r.callScope, flags&requestHasGeneratedKey != 0
 	return offset
 }
 

@@ -5,54 +5,101 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/runtime/resend"
 	"github.com/wildgate/tagstore/internal/testing/knownbug"
 )
 
-func TestKeyThatWasNeverRefusedIsNotFenced(t *testing.T) {
-	const unrefusedKey = 2 * minFenceCount
-	index := newFenceIndex(keyFences{})
-	for keyHash := range uint64(unrefusedKey) {
-		index.addFence(fence{keyHash: keyHash}, dcb.FenceToken{LogIndex: 2 + keyHash}, 0)
-		index.closeGroup()
-	}
-	var err error
-	if index.isFenced(unrefusedKey, dcb.NewFenceToken(0)) {
-		err = errors.New("the refusals of other keys have fenced the call")
-	}
-	knownbug.Expect(t, "the refusals of other keys have fenced the call", err)
+// delayedCall has begun a second before the first request to its cluster.
+type delayedCall struct {
+	*testCluster
+	lease       protocol.LeaseID
+	batchNumber uint64
+	fence       resend.Fence
+	startTime   time.Duration
 }
 
-func TestCallThatBeganBeforeARefusalDoesNotContinue(t *testing.T) {
-	const refusedCallID = 1
+func startDelayedCall(t *testing.T) *delayedCall {
+	c := startCluster(t, 1, Config{SnapshotInterval: 2})
+	call := &delayedCall{testCluster: c, lease: c.grantLease(), fence: resend.Fence{Token: dcb.NewFenceToken(0)}, startTime: c.now}
+	c.runFor(time.Second)
+	return call
+}
+
+func (d *delayedCall) sendRequest(keyHash uint64, id callID, isFence bool) protocol.Verdict {
+	d.batchNumber++
+	batch := buildBatch(d.lease, d.batchNumber, 0)
+	changeRequest(batch, func(sent *protocol.CommitRequest) {
+		sent.Key, sent.IsFence, sent.FenceToken = protocol.Fingerprint{Low: keyHash}, isFence, d.fence.Token
+		sent.CallScope, sent.CallID = id.scope, id.number
+	})
+	return requireVerdict(d.testCluster, batch, protocol.VerdictKeyFenced).Verdicts.Get(0)
+}
+
+// runCall sends key 1 as a client does. It returns the code with which the call ends, or "" once it has renewed its token.
+func (d *delayedCall) runCall(id callID, getAge func() time.Duration) dcb.Code {
+	for {
+		verdict := d.sendRequest(1, id, false)
+		failure := dcb.NewFencedError(dcb.FenceToken{Position: verdict.Position, LogIndex: verdict.LogIndex}, verdict.FenceAge)
+		failure.IsFenceAssumed, failure.HasEqualCallID = verdict.IsFenceAssumed, verdict.HasEqualCallID
+		if !d.fence.RecordFailure(failure, getAge()) {
+			return d.fence.ConvertFailure(failure).Code
+		}
+		if d.fence.Token != dcb.NewFenceToken(0) {
+			return ""
+		}
+	}
+}
+
+func (d *delayedCall) getAge() time.Duration { return d.now - d.startTime }
+
+func TestKeyThatWasNeverRefusedIsNotFenced(t *testing.T) {
+	call := startDelayedCall(t)
+	const batchLength = 1 << 14
+	for range 2 * minFenceCount / batchLength {
+		call.batchNumber++
+		batch, requests := buildBatch(call.lease, call.batchNumber, 0), make([]protocol.CommitRequest, batchLength)
+		for index := range requests {
+			number := call.batchNumber*batchLength + uint64(index)
+			requests[index] = protocol.CommitRequest{Sequence: number, Key: protocol.Fingerprint{Low: number}, IsFence: true}
+		}
+		batch.Requests = protocol.EncodeRequests(requests...)
+		callLeader[*protocol.VerdictBatch](call.testCluster, batch)
+	}
+	require.Equal(t, dcb.CodeUnavailable, call.runCall(callID{1, 1}, call.getAge))
+	call.fence = resend.Fence{Token: dcb.NewFenceToken(0)}
+	require.Empty(t, call.runCall(callID{1, 2}, func() time.Duration { return -1 }), "a later call must continue")
+}
+
+func TestCallContinuesOnlyAfterARefusalThatIsCertainlyItsOwn(t *testing.T) {
 	for name, test := range map[string]struct {
-		callID          uint32
-		hasStoppedClock bool
-	}{"equal call IDs": {callID: refusedCallID}, "stopped clock": {callID: 2, hasStoppedClock: true}} {
+		refused, delayed callID
+		expected         dcb.Code
+	}{
+		"equal random IDs":  {callID{0, 1}, callID{0, 1}, dcb.CodeUnavailable},
+		"other random ID":   {callID{0, 1}, callID{0, 2}, dcb.CodeFenced},
+		"other scope":       {callID{1 << 63, 1}, callID{8, 1}, dcb.CodeFenced},
+		"one without scope": {callID{1 << 63, 1}, callID{0, 1}, dcb.CodeFenced},
+		"equal ID in scope": {callID{1 << 63, 1}, callID{1 << 63, 1}, ""},
+	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, 1, Config{})
-			lease, earlier, startTime := c.grantLease(), resend.Fence{Token: dcb.NewFenceToken(0)}, c.now
-			c.runFor(time.Second)
-			sendRequest := func(number uint64, callID uint32, isFence bool) protocol.Verdict {
-				batch := buildBatch(lease, number, 0)
-				changeRequest(batch, func(sent *protocol.CommitRequest) {
-					sent.Key, sent.IsFence, sent.FenceToken, sent.CallID = protocol.Fingerprint{Low: 1}, isFence, earlier.Token, callID
-				})
-				return requireVerdict(c, batch, protocol.VerdictKeyFenced).Verdicts.Get(0)
-			}
-			sendRequest(1, refusedCallID, true)
-			verdict, callAge := sendRequest(2, test.callID, false), c.now-startTime
-			if test.hasStoppedClock {
-				callAge = 0
-			}
-			earlier.RecordFailure(dcb.NewFencedError(dcb.FenceToken{Position: verdict.Position, LogIndex: verdict.LogIndex}, verdict.FenceAge), callAge)
-			var err error
-			if earlier.Token != dcb.NewFenceToken(0) {
-				err = errors.New("the earlier call has renewed its token")
-			}
-			knownbug.Expect(t, "the earlier call has renewed its token", err)
+			call := startDelayedCall(t)
+			call.sendRequest(1, test.refused, true)
+			call.startNode(call.nodes[0], call.nodes[0].copyDisk())
+			require.Equal(t, test.expected, call.runCall(test.delayed, call.getAge))
 		})
 	}
+}
+
+func TestCallWithAStoppedClockDoesNotContinue(t *testing.T) {
+	call := startDelayedCall(t)
+	call.sendRequest(1, callID{1, 1}, true)
+	var err error
+	if call.runCall(callID{1, 2}, func() time.Duration { return 0 }) == "" {
+		err = errors.New("the earlier call has renewed its token")
+	}
+	knownbug.Expect(t, "the earlier call has renewed its token", err)
 }

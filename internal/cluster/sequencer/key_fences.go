@@ -18,8 +18,9 @@ import (
 // fence can refuse an append needlessly, but never admits one. The same holds for a collision of
 // the 64-bit key hashes.
 //
-// A fence also stops the delayed sends of its own call. If the refusal is lost, that call must be able to continue.
-// So a fence names its call, and the age in a verdict is that of the latest fence of any other call.
+// A fence also stops the delayed sends of its own call. So it names that call, and the age in a verdict is that of the
+// latest fence of any other call. The verdict also states whether that fence is only the floor, and whether one follows it whose
+// equal ID may be a coincidence. With a scope that the cluster has issued, IDs are unique.
 
 // minFenceCount fences are remembered. The older ones are dropped when there are twice as many.
 const minFenceCount = 1 << 17
@@ -27,10 +28,38 @@ const minFenceCount = 1 << 17
 // ownFenceAge is reported if no other call has fenced the key. It exceeds the age of every call.
 const ownFenceAge = 100 * 365 * 24 * time.Hour
 
-// fence is the refusal of a key to a call. callID is 0 if the call is unknown.
+// fence is the refusal of a key to a call.
 type fence struct {
 	keyHash uint64
-	callID  uint32
+	callID  callID
+}
+
+// callID has the CallScope and CallID of a request. number is 0 if the call is unknown.
+type callID struct {
+	scope  uint64
+	number uint32
+}
+
+func getCallID(request *protocol.CommitRequest) callID {
+	return callID{request.CallScope, request.CallID}
+}
+
+// scopeFlag follows the bits of an encoded number if a scope follows. Data format 4 has no scopes.
+const scopeFlag = 1 << 32
+
+func (id *callID) Code(c *protocol.Codec) {
+	flagged := uint64(id.number)
+	if id.scope != 0 {
+		flagged |= scopeFlag
+	}
+	c.Uvarint(&flagged)
+	if c.IsDecoding() {
+		id.number = uint32(flagged)
+		c.Require(flagged < 2*scopeFlag)
+	}
+	if flagged&scopeFlag != 0 {
+		c.Uvarint(&id.scope)
+	}
 }
 
 // fenceGroup holds the keys that one log entry fences. It is immutable once that entry is proposed.
@@ -89,7 +118,7 @@ func (f *keyFences) Code(c *protocol.Codec) {
 func codeFences(fences *[]fence, c *protocol.Codec) {
 	protocol.CodeSlice(c, fences, func(coded *fence, c *protocol.Codec) {
 		c.Fixed64(&coded.keyHash)
-		protocol.CodeUint(c, &coded.callID)
+		coded.callID.Code(c)
 	})
 }
 
@@ -107,10 +136,10 @@ type fenceIndex struct {
 
 type latestFence struct {
 	group  *fenceGroup
-	callID uint32
+	callID callID
 }
 
-func (l latestFence) belongsTo(callID uint32) bool { return callID != 0 && callID == l.callID }
+func (l latestFence) belongsTo(id callID) bool { return id.number != 0 && id == l.callID }
 
 func newFenceIndex(applied keyFences) *fenceIndex {
 	f := &fenceIndex{keyFences: applied, latest: make(map[uint64]latestFence, applied.keyCount), otherGroups: map[uint64]*fenceGroup{}}
@@ -179,10 +208,10 @@ func (f *fenceIndex) isFenced(keyHash uint64, token dcb.FenceToken) bool {
 	return token.Precedes(cmp.Or(f.latest[keyHash].group, &f.floor).token)
 }
 
-// findOtherFence returns the latest fence of a key that may belong to another call than callID.
-func (f *fenceIndex) findOtherFence(keyHash uint64, callID uint32) *fenceGroup {
+// findOtherFence returns the latest fence of a key that may belong to another call than id.
+func (f *fenceIndex) findOtherFence(keyHash uint64, id callID) *fenceGroup {
 	latest := f.latest[keyHash]
-	if latest.belongsTo(callID) {
+	if latest.belongsTo(id) {
 		latest.group = f.otherGroups[keyHash]
 	}
 	return cmp.Or(latest.group, &f.floor)
@@ -190,7 +219,7 @@ func (f *fenceIndex) findOtherFence(keyHash uint64, callID uint32) *fenceGroup {
 
 // fenceKey requires that the key of request is unused.
 func (l *leader) fenceKey(request *protocol.CommitRequest) {
-	l.fences.addFence(fence{request.Key.Low, request.CallID}, dcb.FenceToken{Position: l.open.head, LogIndex: l.nextIndex}, l.env.Now())
+	l.fences.addFence(fence{request.Key.Low, getCallID(request)}, dcb.FenceToken{Position: l.open.head, LogIndex: l.nextIndex}, l.env.Now())
 }
 
 // refuseAsFenced returns a token that passes no fence which follows this decision.
@@ -198,8 +227,9 @@ func (l *leader) fenceKey(request *protocol.CommitRequest) {
 func (l *leader) refuseAsFenced(request *protocol.CommitRequest) protocol.Verdict {
 	l.env.Probe("sequencer_key_fenced")
 	verdict := protocol.Verdict{Code: protocol.VerdictKeyFenced, Position: l.open.head, LogIndex: l.nextIndex - 1, FenceAge: ownFenceAge}
-	if other := l.fences.findOtherFence(request.Key.Low, request.CallID); request.FenceToken.Precedes(other.token) {
-		verdict.FenceAge = -other.knownAt
+	verdict.IsFenceAssumed, verdict.HasEqualCallID = true, request.CallScope == 0 && l.fences.latest[request.Key.Low].belongsTo(getCallID(request))
+	if other := l.fences.findOtherFence(request.Key.Low, getCallID(request)); request.FenceToken.Precedes(other.token) {
+		verdict.FenceAge, verdict.IsFenceAssumed = -other.knownAt, other == &l.fences.floor
 	}
 	return verdict
 }

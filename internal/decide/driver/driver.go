@@ -134,7 +134,8 @@ func (d *Driver) GetTimers() router.Timers { return loadLocked(&d.timersMutex, &
 // BeginCall marks the start of a call with a caller's key. A refusal of the key from then on ends the call.
 func (d *Driver) BeginCall(command *core.Command) {
 	now := d.getTime()
-	command.BeginCall(d.GetFenceToken(), rand.Uint32(), now)
+	scope, id := d.client.AllocateCallID()
+	command.BeginCall(d.GetFenceToken(), scope, id, now)
 }
 
 // GenerateKey turns a unique name into a key that needs no lookup.

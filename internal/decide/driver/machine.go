@@ -127,9 +127,12 @@ func (m *Machine) flushRouter(now time.Duration) (flushAt time.Duration) {
 }
 
 func (m *Machine) deliverAnswer(command *core.Command, now time.Duration) {
-	if command.Answer.Verdict == core.TokenOutdated && !m.isStopped && command.RenewFenceToken(now) {
-		command.ArrivedAt, m.renewed = now, append(m.renewed, command)
-		return
+	if command.Answer.Verdict == core.TokenOutdated {
+		if command.RenewFenceToken(now) && !m.isStopped {
+			command.ArrivedAt, m.renewed = now, append(m.renewed, command)
+			return
+		}
+		command.ConvertFencedAnswer()
 	}
 	m.callCount--
 	m.host.DeliverAnswer(command)

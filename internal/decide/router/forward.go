@@ -175,7 +175,7 @@ func (f *forwarder) sendCommand(command *decide.Command, owner *remoteOwner) {
 	entry := f.forwards.addEntry(command, owner)
 	f.message = tagstorev1.RoutedCommand{
 		Id: entry.id, ReplyLinkId: owner.replyLink.id, Command: encoded, IdempotencyKey: append(f.message.IdempotencyKey[:0], command.Key...),
-		CallId: command.CallID, CommandHash: command.Hash, ExactCommandHash: command.ExactHash,
+		CallScope: command.CallScope, CallId: command.CallID, CommandHash: command.Hash, ExactCommandHash: command.ExactHash,
 		KeyMayBeUsed: command.KeyMayBeUsed, MayHaveCommitted: command.MayHaveCommitted,
 		FencePosition: token.Position, FenceLogIndex: token.LogIndex,
 		RouteIndex: uint32(command.RouteIndex), TableVersion: max(f.table.Version, owner.movedVersion), FoldsHash: hashItems(command.Items),
@@ -243,7 +243,9 @@ func (f *forwarder) handleReply(reply *receivedReply) {
 		if command.FenceToken.IsZero() {
 			f.routeCommand(command)
 		} else {
-			f.answerCommand(command, decide.Answer{Verdict: decide.TokenOutdated, Err: dcb.NewFencedError(token, time.Duration(message.FenceAgeNanoseconds))})
+			failure := dcb.NewFencedError(token, time.Duration(message.FenceAgeNanoseconds))
+			failure.IsFenceAssumed, failure.HasEqualCallID = message.IsFenceAssumed, message.HasEqualCallId
+			f.answerCommand(command, decide.Answer{Verdict: decide.TokenOutdated, Err: failure})
 		}
 	} else if cause := command.Call.Err(); cause != nil {
 		f.answerCommand(command, decide.Answer{Err: cause})

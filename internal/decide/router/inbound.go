@@ -139,6 +139,7 @@ func (r *responder) describeAnswer(answer *decide.Answer, reply *tagstorev1.Rout
 		failure := dcb.ConvertError(answer.Err)
 		reply.Kind, reply.FenceAgeNanoseconds = tagstorev1.ReplyKind_REPLY_KIND_TOKEN_OUTDATED, int64(failure.FenceAge)
 		reply.FencePosition, reply.FenceLogIndex = failure.FenceToken.Position, failure.FenceToken.LogIndex
+		reply.IsFenceAssumed, reply.HasEqualCallId = failure.IsFenceAssumed, failure.HasEqualCallID
 	case decide.Failed:
 		if errors.Is(answer.Err, decide.ErrWithdrawn) {
 			reply.Kind, reply.TableVersion = tagstorev1.ReplyKind_REPLY_KIND_MOVED, r.table.Version

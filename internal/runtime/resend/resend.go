@@ -73,7 +73,7 @@ func (c *Call) IncreaseDelay() (delay, maxJitter time.Duration) {
 // still delayed somewhere, could contradict by committing.
 func (c *Call) GetFinalError() *dcb.Error {
 	if !c.isInDoubt || c.lastError.Code == dcb.CodeOutcomeUnknown || isFinal(c.lastError.Code) {
-		return c.lastError
+		return c.Fence.ConvertFailure(c.lastError)
 	}
 	return dcb.Errorf(dcb.CodeOutcomeUnknown, "an earlier send may still commit; the last resend failed with %v", c.lastError)
 }

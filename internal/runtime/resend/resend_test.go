@@ -1,6 +1,7 @@
 package resend
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -57,4 +58,28 @@ func TestOnlyItsOwnClusterAcceptsThePositionInAKey(t *testing.T) {
 		position, isGenerated = ParseGeneratedKey(other, clusterID)
 		require.Equal(t, []any{uint64(0), false}, []any{position, isGenerated}, other)
 	}
+}
+
+func TestUnprovenFenceEndsACallInDoubtAsUnavailable(t *testing.T) {
+	for _, isAssumed := range []bool{false, true} {
+		call := Call{IsAppend: true, Fence: Fence{Token: dcb.NewFenceToken(1)}}
+		call.RecordFailure(&dcb.Error{Code: dcb.CodeOutcomeUnknown})
+		failure := dcb.NewFencedError(dcb.NewFenceToken(2), time.Second)
+		failure.IsFenceAssumed = isAssumed
+		for mayResend := true; mayResend; mayResend = call.Fence.RecordFailure(failure, time.Minute) {
+			call.RecordFailure(failure)
+		}
+		require.Equal(t, map[bool]dcb.Code{false: dcb.CodeFenced, true: dcb.CodeUnavailable}[isAssumed], call.GetFinalError().Code)
+	}
+}
+
+func TestExhaustedCallScopeIsNotUsedAgain(t *testing.T) {
+	var ids CallIDs
+	ids.SetScope(7)
+	ids.SetScope(0)
+	ids.current.Load().lastID.Store(math.MaxUint32 - 1)
+	scope, id := ids.AllocateID()
+	require.Equal(t, []any{uint64(7), uint32(math.MaxUint32)}, []any{scope, id})
+	scope, _ = ids.AllocateID()
+	require.Zero(t, scope)
 }

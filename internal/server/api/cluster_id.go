@@ -65,6 +65,9 @@ func (s *Server) exchangeClusterID(ctx context.Context, writer http.ResponseWrit
 		}
 		writer.Header().Set(name, strconv.FormatUint(shared, 10))
 	}
+	if err == nil && request.Header.Get(dcb.CallScopeHeader) != "" {
+		writer.Header().Set(dcb.CallScopeHeader, strconv.FormatUint(s.config.IssueCallScope(), 10))
+	}
 	if request.Header.Get(dcb.BarePositionsHeader) != "" {
 		return ctx, err
 	}

@@ -23,7 +23,7 @@ func encodeChainedAppend(t testing.TB) []byte {
 			{Item: dcb.QueryItem{Tags: tags[:1]}, MinQuantity: new(int64(-1)), MaxQuantity: new(int64(9))},
 			{Item: dcb.QueryItem{Types: types[:1]}, After: 3, MaxCount: new(uint64(0))},
 		},
-		IdempotencyKey: "key", ReturnMissedEvents: true, CallID: 8,
+		IdempotencyKey: "key", ReturnMissedEvents: true, CallID: 8, CallScope: 1 << 40,
 	})}).MarshalVT()
 	require.NoError(t, err)
 	return encoded

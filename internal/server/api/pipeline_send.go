@@ -71,7 +71,9 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 	sentInfo := p.server.updateHistory(p.ctx, cachedInfo)
 	client, redirect := p.server.clients.AddClient(getMobility(ctx))
 	defer client.Close()
-	err := p.stream.Send(&tagstorev1.PipelineResponse{Gateway: sentInfo, MoveTo: redirect, AppendWindow: p.getAppendWindow(), FallbackGateway: client.GetFallback()})
+	err := p.stream.Send(&tagstorev1.PipelineResponse{
+		Gateway: sentInfo, MoveTo: redirect, AppendWindow: p.getAppendWindow(), FallbackGateway: client.GetFallback(), CallScope: p.server.config.IssueCallScope(),
+	})
 	var calls []*pipelineCall
 	for heartbeats := time.Tick(heartbeatInterval); err == nil; {
 		select {

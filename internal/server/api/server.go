@@ -49,6 +49,8 @@ type Config struct {
 	// GetSharedPosition, if set, returns the position beyond which an earlier history may have had other events,
 	// or protocol.NoFork. Unless isFinal is set, a restore is in progress, which may end with a higher one.
 	GetSharedPosition func() (position uint64, isFinal bool)
+	// IssueCallScope, if set, returns a new dcb.AppendRequest.CallScope without blocking, or 0.
+	IssueCallScope func() uint64
 	// Archive serves the Backup service. It is set whenever Lanes is not empty.
 	Archive backend.Archive
 	// Tokens are the accepted credentials. Without any, every caller has all rights.
@@ -96,6 +98,9 @@ func New(config Config) *Server {
 	}
 	if config.GetClusterID == nil {
 		config.GetClusterID = func() string { return "" }
+	}
+	if config.IssueCallScope == nil {
+		config.IssueCallScope = func() uint64 { return 0 }
 	}
 	if config.GetSharedPosition == nil {
 		config.GetSharedPosition = func() (uint64, bool) { return math.MaxUint64, true }

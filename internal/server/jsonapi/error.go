@@ -19,6 +19,8 @@ type errorBody struct {
 	RetryAfterMilliseconds float64        `json:"retryAfterMs,omitzero"`
 	FenceToken             dcb.FenceToken `json:"fenceToken,omitzero"`
 	FenceAgeMilliseconds   float64        `json:"fenceAgeMs,omitzero"`
+	IsFenceAssumed         bool           `json:"isFenceAssumed,omitzero"`
+	HasEqualCallID         bool           `json:"hasEqualCallId,omitzero"`
 	LimitIndex             *int           `json:"limitIndex,omitzero"`
 	Total                  *dcb.Total     `json:"total,omitzero"`
 	Missed                 *missedPage    `json:"missed,omitzero"`
@@ -37,6 +39,7 @@ func FromError(failure *dcb.Error) ErrorResponse {
 		Code: failure.Code, Message: failure.Message, Position: failure.Position, LastPosition: failure.LastPosition,
 		RetryAfterMilliseconds: float64(failure.RetryAfter) / float64(time.Millisecond),
 		FenceToken:             failure.FenceToken, FenceAgeMilliseconds: float64(failure.FenceAge) / float64(time.Millisecond),
+		IsFenceAssumed: failure.IsFenceAssumed, HasEqualCallID: failure.HasEqualCallID,
 	}
 	if failure.Code == dcb.CodeLimitExceeded {
 		body.LimitIndex, body.Total = &failure.LimitIndex, &failure.Total

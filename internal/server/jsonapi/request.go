@@ -14,6 +14,7 @@ type appendRequest struct {
 	IsNewKey           bool           `json:"isNewKey"`
 	FenceToken         dcb.FenceToken `json:"fenceToken"`
 	CallID             uint32         `json:"callId"`
+	CallScope          uint64         `json:"callScope,string"`
 	Receipt
 }
 
@@ -33,7 +34,7 @@ func DecodeAppendRequest(document []byte) (*dcb.AppendRequest, error) {
 	}
 	request := &dcb.AppendRequest{
 		Limits: body.Limits, IdempotencyKey: key, ReturnMissedEvents: body.ReturnMissedEvents, Receipt: receipt,
-		IsNewKey: body.IsNewKey, FenceToken: body.FenceToken, CallID: body.CallID,
+		IsNewKey: body.IsNewKey, FenceToken: body.FenceToken, CallID: body.CallID, CallScope: body.CallScope,
 	}
 	if request.Events, err = convertEvents(body.Events); err != nil {
 		return nil, err

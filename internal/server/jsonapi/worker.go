@@ -77,6 +77,7 @@ type Command struct {
 	// FenceToken, if not zero, dates from the start of the call and replaces that of the request.
 	FenceToken dcb.FenceToken `json:"fenceToken,omitzero"`
 	CallID     uint32         `json:"callId,omitzero"`
+	CallScope  uint64         `json:"callScope,omitzero,string"`
 }
 
 // DecodeCommand parses a Command. The caller validates its key and items.

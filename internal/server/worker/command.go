@@ -88,7 +88,9 @@ func (s *session) submitCall(c *call, decoded *jsonapi.Command, line []byte, tok
 		run.Items, run.QueryError = s.convertItems(decoded.Items)
 	}
 	run.Value, run.Call, run.FenceToken = &command{decoded, line}, c, cmp.Or(decoded.FenceToken, token)
-	run.CallID = cmp.Or(run.CallID, decoded.CallID)
+	if run.CallID == 0 {
+		run.CallScope, run.CallID = decoded.CallScope, decoded.CallID
+	}
 	run.Key, run.Hash = decoded.IdempotencyKey, decoded.Hash(s.registration.Decider)|decide.HasResultBit
 	run.KeyMayBeUsed, run.MayHaveCommitted = !decoded.IsNewKey || decoded.IsResend || !s.driver.IsGeneratedKey(run.Key), decoded.IsResend
 	if err = s.driver.Submit(&c.command); errors.Is(err, driver.ErrClosed) {

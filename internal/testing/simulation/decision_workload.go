@@ -219,7 +219,7 @@ func (a *application) submitCommand(cmd *command, hasCallerKey bool) *decisionCa
 	if submitted.Hash = call.hash; hasCallerKey && a.drawOneIn(8) {
 		call.isRemote, submitted.FenceToken = true, a.executor.GetFenceToken()
 	} else if hasCallerKey {
-		submitted.BeginCall(a.executor.GetFenceToken(), uint32(call.id+1), a.getTime())
+		submitted.BeginCall(a.executor.GetFenceToken(), 1, uint32(call.id+1), a.getTime())
 	}
 	a.applications.calls, a.calls = append(a.applications.calls, call), append(a.calls, call)
 	a.writeTrace("%s submits %v", a.name, call)

@@ -32,6 +32,7 @@ func FromError(err error) *Error {
 		Code: string(failure.Code), Message: strings.ToValidUTF8(failure.Message, "?"), Position: failure.Position, ItemIndex: int32(failure.ItemIndex),
 		RetryAfterMicros: failure.RetryAfter.Microseconds(), LimitIndex: int32(failure.LimitIndex), TooLarge: failure.TooLarge,
 		LastPosition: failure.LastPosition, FenceToken: new(FenceToken).SetToken(failure.FenceToken), FenceAgeMicros: failure.FenceAge.Microseconds(),
+		IsFenceAssumed: failure.IsFenceAssumed, HasEqualCallId: failure.HasEqualCallID,
 	}
 	if failure.Code == dcb.CodeLimitExceeded {
 		m.Total = new(Total)
@@ -50,6 +51,7 @@ func (m *Error) ToDCB() *dcb.Error {
 		RetryAfter: time.Duration(m.RetryAfterMicros) * time.Microsecond,
 		LimitIndex: int(m.LimitIndex), Total: m.Total.ToDCB(), TooLarge: m.TooLarge,
 		LastPosition: m.LastPosition, FenceToken: m.FenceToken.ToDCB(), FenceAge: time.Duration(m.FenceAgeMicros) * time.Microsecond,
+		IsFenceAssumed: m.IsFenceAssumed, HasEqualCallID: m.HasEqualCallId,
 	}
 	if m.Missed != nil {
 		failure.Missed = new(m.Missed.ToDCB())

@@ -628,9 +628,11 @@ type AppendRequest struct {
 	// No other call has or will have idempotency_key, which makes a conflict cheaper.
 	// It is ignored unless the key has the form of a generated one.
 	IsNewKey bool `protobuf:"varint,10,opt,name=is_new_key,json=isNewKey,proto3" json:"is_new_key,omitempty"`
-	// 0, or a random number that all sends of one call share. Error.fence_age_micros
-	// disregards the refusals of sends with the same ID.
-	CallId        uint32 `protobuf:"varint,15,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// 0, or a number that all sends of one call share. Error.fence_age_micros
+	// disregards the refusals of sends with the same ID and scope.
+	CallId uint32 `protobuf:"varint,15,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// 0, or a PipelineResponse.call_scope, with which the client uses each call_id for one call only.
+	CallScope     uint64 `protobuf:"varint,11,opt,name=call_scope,json=callScope,proto3" json:"call_scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -749,6 +751,13 @@ func (x *AppendRequest) GetCallId() uint32 {
 	return 0
 }
 
+func (x *AppendRequest) GetCallScope() uint64 {
+	if x != nil {
+		return x.CallScope
+	}
+	return 0
+}
+
 // FenceToken is a moment in the sequencer's history: a committed position with
 // log_index 1, or the token of an error.
 type FenceToken struct {
@@ -813,7 +822,9 @@ type LookupKeyRequest struct {
 	// append with the key and these tags would lack a quorum.
 	RequiredTags []string `protobuf:"bytes,3,rep,name=required_tags,json=requiredTags,proto3" json:"required_tags,omitempty"`
 	// With fence: the AppendRequest.call_id of the call that is refused, or 0.
-	CallId        uint32 `protobuf:"varint,15,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	CallId uint32 `protobuf:"varint,15,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	// That call's AppendRequest.call_scope.
+	CallScope     uint64 `protobuf:"varint,11,opt,name=call_scope,json=callScope,proto3" json:"call_scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -872,6 +883,13 @@ func (x *LookupKeyRequest) GetRequiredTags() []string {
 func (x *LookupKeyRequest) GetCallId() uint32 {
 	if x != nil {
 		return x.CallId
+	}
+	return 0
+}
+
+func (x *LookupKeyRequest) GetCallScope() uint64 {
+	if x != nil {
+		return x.CallScope
 	}
 	return 0
 }
@@ -1679,6 +1697,11 @@ type Error struct {
 	FenceToken *FenceToken `protobuf:"bytes,10,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
 	// With "fenced": a call that is younger than this began after the fence, and may continue with fence_token.
 	FenceAgeMicros int64 `protobuf:"varint,15,opt,name=fence_age_micros,json=fenceAgeMicros,proto3" json:"fence_age_micros,omitempty"`
+	// With "fenced": the sequencer remembers no refusal of another call with the key since the token.
+	IsFenceAssumed bool `protobuf:"varint,17,opt,name=is_fence_assumed,json=isFenceAssumed,proto3" json:"is_fence_assumed,omitempty"`
+	// With "fenced": fence_age_micros disregards a later refusal, because it had the call_id of the request.
+	// Without a call_scope that may have been another call, so the call must not continue.
+	HasEqualCallId bool `protobuf:"varint,18,opt,name=has_equal_call_id,json=hasEqualCallId,proto3" json:"has_equal_call_id,omitempty"`
 	// With "conflict": an item of the condition that the event at position matches.
 	ItemIndex     int32 `protobuf:"varint,16,opt,name=item_index,json=itemIndex,proto3" json:"item_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1790,6 +1813,20 @@ func (x *Error) GetFenceAgeMicros() int64 {
 		return x.FenceAgeMicros
 	}
 	return 0
+}
+
+func (x *Error) GetIsFenceAssumed() bool {
+	if x != nil {
+		return x.IsFenceAssumed
+	}
+	return false
+}
+
+func (x *Error) GetHasEqualCallId() bool {
+	if x != nil {
+		return x.HasEqualCallId
+	}
+	return false
 }
 
 func (x *Error) GetItemIndex() int32 {
@@ -2341,8 +2378,10 @@ type PipelineResponse struct {
 	MoveTo string `protobuf:"bytes,5,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
 	// The gateway to try first if this one fails, or drops out of GatewayInfo.gateways.
 	FallbackGateway string `protobuf:"bytes,6,opt,name=fallback_gateway,json=fallbackGateway,proto3" json:"fallback_gateway,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In the first response: 0, or a value for AppendRequest.call_scope that no other stream or request receives.
+	CallScope     uint64 `protobuf:"varint,7,opt,name=call_scope,json=callScope,proto3" json:"call_scope,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PipelineResponse) Reset() {
@@ -2415,6 +2454,13 @@ func (x *PipelineResponse) GetFallbackGateway() string {
 		return x.FallbackGateway
 	}
 	return ""
+}
+
+func (x *PipelineResponse) GetCallScope() uint64 {
+	if x != nil {
+		return x.CallScope
+	}
+	return 0
 }
 
 // PipelineResult has either error or the field that corresponds to the call.
@@ -2634,7 +2680,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\r_min_quantity\"9\n" +
 	"\x05Total\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x1a\n" +
-	"\bquantity\x18\x02 \x01(\x12R\bquantity\"\x84\x04\n" +
+	"\bquantity\x18\x02 \x01(\x12R\bquantity\"\xa3\x04\n" +
 	"\rAppendRequest\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.tagstore.v1.EventR\x06events\x12:\n" +
 	"\tcondition\x18\x02 \x01(\v2\x1c.tagstore.v1.AppendConditionR\tcondition\x12*\n" +
@@ -2650,16 +2696,20 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\n" +
 	"is_new_key\x18\n" +
 	" \x01(\bR\bisNewKey\x12\x17\n" +
-	"\acall_id\x18\x0f \x01(\rR\x06callId\"E\n" +
+	"\acall_id\x18\x0f \x01(\rR\x06callId\x12\x1d\n" +
+	"\n" +
+	"call_scope\x18\v \x01(\x04R\tcallScope\"E\n" +
 	"\n" +
 	"FenceToken\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x1b\n" +
-	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\x8f\x01\n" +
+	"\tlog_index\x18\x02 \x01(\x04R\blogIndex\"\xae\x01\n" +
 	"\x10LookupKeyRequest\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12\x14\n" +
 	"\x05fence\x18\x02 \x01(\bR\x05fence\x12#\n" +
 	"\rrequired_tags\x18\x03 \x03(\tR\frequiredTags\x12\x17\n" +
-	"\acall_id\x18\x0f \x01(\rR\x06callId\"\xe6\x01\n" +
+	"\acall_id\x18\x0f \x01(\rR\x06callId\x12\x1d\n" +
+	"\n" +
+	"call_scope\x18\v \x01(\x04R\tcallScope\"\xe6\x01\n" +
 	"\x11LookupKeyResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12%\n" +
 	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12#\n" +
@@ -2714,7 +2764,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x06events\x18\x01 \x03(\v2\x1b.tagstore.v1.SequencedEventR\x06events\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12\x1b\n" +
 	"\tcaught_up\x18\x03 \x01(\bR\bcaughtUp\x12\x16\n" +
-	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\xc2\x03\n" +
+	"\x06cursor\x18\x04 \x01(\tR\x06cursor\"\x97\x04\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1a\n" +
@@ -2729,7 +2779,9 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\vfence_token\x18\n" +
 	" \x01(\v2\x17.tagstore.v1.FenceTokenR\n" +
 	"fenceToken\x12(\n" +
-	"\x10fence_age_micros\x18\x0f \x01(\x03R\x0efenceAgeMicros\x12\x1d\n" +
+	"\x10fence_age_micros\x18\x0f \x01(\x03R\x0efenceAgeMicros\x12(\n" +
+	"\x10is_fence_assumed\x18\x11 \x01(\bR\x0eisFenceAssumed\x12)\n" +
+	"\x11has_equal_call_id\x18\x12 \x01(\bR\x0ehasEqualCallId\x12\x1d\n" +
 	"\n" +
 	"item_index\x18\x10 \x01(\x05R\titemIndex\"]\n" +
 	"\x0fPipelineRequest\x12/\n" +
@@ -2781,14 +2833,16 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\vYieldNotice\x12\x19\n" +
 	"\bchain_id\x18\x01 \x01(\x06R\achainId\x12\x10\n" +
 	"\x03tag\x18\x02 \x01(\tR\x03tag\x12\x12\n" +
-	"\x04type\x18\x03 \x01(\tR\x04type\"\xb8\x02\n" +
+	"\x04type\x18\x03 \x01(\tR\x04type\"\xd7\x02\n" +
 	"\x10PipelineResponse\x12#\n" +
 	"\rappend_window\x18\x0f \x01(\rR\fappendWindow\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.tagstore.v1.PipelineResultR\aresults\x122\n" +
 	"\agateway\x18\x02 \x01(\v2\x18.tagstore.v1.GatewayInfoR\agateway\x12=\n" +
 	"\ryield_notices\x18\x04 \x03(\v2\x18.tagstore.v1.YieldNoticeR\fyieldNotices\x12\x17\n" +
 	"\amove_to\x18\x05 \x01(\tR\x06moveTo\x12)\n" +
-	"\x10fallback_gateway\x18\x06 \x01(\tR\x0ffallbackGatewayJ\x04\b\x03\x10\x04R\vshould_move\"\xe4\x02\n" +
+	"\x10fallback_gateway\x18\x06 \x01(\tR\x0ffallbackGateway\x12\x1d\n" +
+	"\n" +
+	"call_scope\x18\a \x01(\x04R\tcallScopeJ\x04\b\x03\x10\x04R\vshould_move\"\xe4\x02\n" +
 	"\x0ePipelineResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x123\n" +
 	"\x06append\x18\x02 \x01(\v2\x1b.tagstore.v1.AppendResponseR\x06append\x12-\n" +

@@ -583,6 +583,11 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x71
 	}
+	if m.CallScope != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallScope))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.IsNewKey {
 		i--
 		if m.IsNewKey {
@@ -752,6 +757,11 @@ func (m *LookupKeyRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallId))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.CallScope != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallScope))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.RequiredTags) > 0 {
 		for iNdEx := len(m.RequiredTags) - 1; iNdEx >= 0; iNdEx-- {
@@ -1518,6 +1528,30 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasEqualCallId {
+		i--
+		if m.HasEqualCallId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
+	if m.IsFenceAssumed {
+		i--
+		if m.IsFenceAssumed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.ItemIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ItemIndex))
 		i--
@@ -2106,6 +2140,11 @@ func (m *PipelineResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.CallScope != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallScope))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.FallbackGateway) > 0 {
 		i -= len(m.FallbackGateway)
 		copy(dAtA[i:], m.FallbackGateway)
@@ -2568,6 +2607,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if m.IsNewKey {
 		n += 2
 	}
+	if m.CallScope != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallScope))
+	}
 	if m.ExactCommandHash != 0 {
 		n += 9
 	}
@@ -2612,6 +2654,9 @@ func (m *LookupKeyRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.CallScope != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallScope))
 	}
 	if m.CallId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallId))
@@ -2933,6 +2978,12 @@ func (m *Error) SizeVT() (n int) {
 	if m.ItemIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ItemIndex))
 	}
+	if m.IsFenceAssumed {
+		n += 3
+	}
+	if m.HasEqualCallId {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3154,6 +3205,9 @@ func (m *PipelineResponse) SizeVT() (n int) {
 	l = len(m.FallbackGateway)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CallScope != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallScope))
 	}
 	if m.AppendWindow != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppendWindow))
@@ -4949,6 +5003,25 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsNewKey = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallScope", wireType)
+			}
+			m.CallScope = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallScope |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 14:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExactCommandHash", wireType)
@@ -5202,6 +5275,25 @@ func (m *LookupKeyRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RequiredTags = append(m.RequiredTags, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallScope", wireType)
+			}
+			m.CallScope = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallScope |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CallId", wireType)
@@ -7207,6 +7299,46 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenceAssumed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenceAssumed = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasEqualCallId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasEqualCallId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8623,6 +8755,25 @@ func (m *PipelineResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FallbackGateway = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallScope", wireType)
+			}
+			m.CallScope = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallScope |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AppendWindow", wireType)

@@ -4,12 +4,12 @@ import "github.com/wildgate/tagstore/dcb"
 
 // FromKeyRequest converts request to a message.
 func FromKeyRequest(request *dcb.KeyRequest) *LookupKeyRequest {
-	return &LookupKeyRequest{IdempotencyKey: request.IdempotencyKey, Fence: request.Fence, CallId: request.CallID, RequiredTags: request.RequiredTags}
+	return &LookupKeyRequest{IdempotencyKey: request.IdempotencyKey, Fence: request.Fence, CallId: request.CallID, CallScope: request.CallScope, RequiredTags: request.RequiredTags}
 }
 
 // ToDCB converts the message.
 func (m *LookupKeyRequest) ToDCB() *dcb.KeyRequest {
-	return &dcb.KeyRequest{IdempotencyKey: m.IdempotencyKey, Fence: m.Fence, CallID: m.CallId, RequiredTags: m.RequiredTags}
+	return &dcb.KeyRequest{IdempotencyKey: m.IdempotencyKey, Fence: m.Fence, CallID: m.CallId, CallScope: m.CallScope, RequiredTags: m.RequiredTags}
 }
 
 // FromKeyStatus converts status to a message.

@@ -1207,7 +1207,8 @@ type RoutedCommand struct {
 	Command        []byte                 `protobuf:"bytes,2,opt,name=command,proto3" json:"command,omitempty"`
 	IdempotencyKey []byte                 `protobuf:"bytes,3,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// As in AppendRequest.
-	CallId uint32 `protobuf:"varint,4,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	CallId    uint32 `protobuf:"varint,4,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	CallScope uint64 `protobuf:"varint,20,opt,name=call_scope,json=callScope,proto3" json:"call_scope,omitempty"`
 	// Identifies the command in the receipt of its append.
 	CommandHash      uint64 `protobuf:"fixed64,5,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
 	ExactCommandHash uint64 `protobuf:"fixed64,15,opt,name=exact_command_hash,json=exactCommandHash,proto3" json:"exact_command_hash,omitempty"`
@@ -1285,6 +1286,13 @@ func (x *RoutedCommand) GetIdempotencyKey() []byte {
 func (x *RoutedCommand) GetCallId() uint32 {
 	if x != nil {
 		return x.CallId
+	}
+	return 0
+}
+
+func (x *RoutedCommand) GetCallScope() uint64 {
+	if x != nil {
+		return x.CallScope
 	}
 	return 0
 }
@@ -1386,6 +1394,8 @@ type RoutedReply struct {
 	FencePosition       uint64 `protobuf:"varint,11,opt,name=fence_position,json=fencePosition,proto3" json:"fence_position,omitempty"`
 	FenceLogIndex       uint64 `protobuf:"varint,12,opt,name=fence_log_index,json=fenceLogIndex,proto3" json:"fence_log_index,omitempty"`
 	FenceAgeNanoseconds int64  `protobuf:"varint,15,opt,name=fence_age_nanoseconds,json=fenceAgeNanoseconds,proto3" json:"fence_age_nanoseconds,omitempty"`
+	IsFenceAssumed      bool   `protobuf:"varint,19,opt,name=is_fence_assumed,json=isFenceAssumed,proto3" json:"is_fence_assumed,omitempty"`
+	HasEqualCallId      bool   `protobuf:"varint,20,opt,name=has_equal_call_id,json=hasEqualCallId,proto3" json:"has_equal_call_id,omitempty"`
 	// With REPLY_KIND_COMMITTED: bit i is set if no event matched item i.
 	UnwrittenItems uint64 `protobuf:"varint,13,opt,name=unwritten_items,json=unwrittenItems,proto3" json:"unwritten_items,omitempty"`
 	// The time from the arrival of the command to this reply.
@@ -1519,6 +1529,20 @@ func (x *RoutedReply) GetFenceAgeNanoseconds() int64 {
 		return x.FenceAgeNanoseconds
 	}
 	return 0
+}
+
+func (x *RoutedReply) GetIsFenceAssumed() bool {
+	if x != nil {
+		return x.IsFenceAssumed
+	}
+	return false
+}
+
+func (x *RoutedReply) GetHasEqualCallId() bool {
+	if x != nil {
+		return x.HasEqualCallId
+	}
+	return false
 }
 
 func (x *RoutedReply) GetUnwrittenItems() uint64 {
@@ -1661,12 +1685,14 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\x05Trial\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12!\n" +
-	"\foutcome_hash\x18\x02 \x01(\x06R\voutcomeHash\"\xac\x04\n" +
+	"\foutcome_hash\x18\x02 \x01(\x06R\voutcomeHash\"\xcb\x04\n" +
 	"\rRoutedCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\fR\x0eidempotencyKey\x12\x17\n" +
-	"\acall_id\x18\x04 \x01(\rR\x06callId\x12!\n" +
+	"\acall_id\x18\x04 \x01(\rR\x06callId\x12\x1d\n" +
+	"\n" +
+	"call_scope\x18\x14 \x01(\x04R\tcallScope\x12!\n" +
 	"\fcommand_hash\x18\x05 \x01(\x06R\vcommandHash\x12,\n" +
 	"\x12exact_command_hash\x18\x0f \x01(\x06R\x10exactCommandHash\x12%\n" +
 	"\x0fkey_may_be_used\x18\x06 \x01(\bR\fkeyMayBeUsed\x12,\n" +
@@ -1680,7 +1706,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\n" +
 	"folds_hash\x18\f \x01(\x06R\tfoldsHash\x121\n" +
 	"\x14timeout_milliseconds\x18\r \x01(\rR\x13timeoutMilliseconds\x12\"\n" +
-	"\rreply_link_id\x18\x0e \x01(\aR\vreplyLinkId\"\xce\x05\n" +
+	"\rreply_link_id\x18\x0e \x01(\aR\vreplyLinkId\"\xa3\x06\n" +
 	"\vRoutedReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.tagstore.v1.ReplyKindR\x04kind\x12\x1b\n" +
@@ -1698,7 +1724,9 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	" \x01(\x03R\x15retryAfterNanoseconds\x12%\n" +
 	"\x0efence_position\x18\v \x01(\x04R\rfencePosition\x12&\n" +
 	"\x0ffence_log_index\x18\f \x01(\x04R\rfenceLogIndex\x122\n" +
-	"\x15fence_age_nanoseconds\x18\x0f \x01(\x03R\x13fenceAgeNanoseconds\x12'\n" +
+	"\x15fence_age_nanoseconds\x18\x0f \x01(\x03R\x13fenceAgeNanoseconds\x12(\n" +
+	"\x10is_fence_assumed\x18\x13 \x01(\bR\x0eisFenceAssumed\x12)\n" +
+	"\x11has_equal_call_id\x18\x14 \x01(\bR\x0ehasEqualCallId\x12'\n" +
 	"\x0funwritten_items\x18\r \x01(\x04R\x0eunwrittenItems\x12-\n" +
 	"\x12owner_microseconds\x18\x0e \x01(\rR\x11ownerMicroseconds\x12#\n" +
 	"\rtable_version\x18\x10 \x01(\x04R\ftableVersion\x12%\n" +

@@ -1064,6 +1064,13 @@ func (m *RoutedCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallScope != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallScope))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ExactCommandHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactCommandHash))
@@ -1189,6 +1196,30 @@ func (m *RoutedReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasEqualCallId {
+		i--
+		if m.HasEqualCallId {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.IsFenceAssumed {
+		i--
+		if m.IsFenceAssumed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.OutcomeHash != 0 {
 		i -= 8
@@ -1762,6 +1793,9 @@ func (m *RoutedCommand) SizeVT() (n int) {
 	if m.ExactCommandHash != 0 {
 		n += 9
 	}
+	if m.CallScope != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CallScope))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1829,6 +1863,12 @@ func (m *RoutedReply) SizeVT() (n int) {
 	}
 	if m.OutcomeHash != 0 {
 		n += 10
+	}
+	if m.IsFenceAssumed {
+		n += 3
+	}
+	if m.HasEqualCallId {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4618,6 +4658,25 @@ func (m *RoutedCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ExactCommandHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallScope", wireType)
+			}
+			m.CallScope = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallScope |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5061,6 +5120,46 @@ func (m *RoutedReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OutcomeHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFenceAssumed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFenceAssumed = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasEqualCallId", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasEqualCallId = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
