@@ -15,6 +15,6 @@ In both, the calls overlap, so the commit is linearizable, and the key still com
 That needs no clock: a call never renews its token. It was tried, by removing the comparison of ages from `resend.Fence`. It stops the earlier call, and with it every
 later one whose process has not heard of the refusal. A repetition on another process then fails without any fault, and once the floor exists, so does the first call of each
 idle client. A round trip at the start of a call does not help, since that message can be the delayed one. So one of the two promises must yield, and
-the clock keeps both whenever it runs. RESULT
+the clock keeps both whenever it runs. `tagstoretest.TestRefusedAppendStopsOnlyEarlierCallsWithItsKey` failed in that attempt.
 
 **Expected failure.** `TestCallWithAStoppedClockDoesNotContinue`, in `internal/cluster/sequencer`.

@@ -49,5 +49,6 @@ holder of an entry only while the promotion from an even number of voters commit
 ## Cost
 
 - A cluster with one voter serves 600 ms later after a restart. The first start is unchanged.
-- That voter waits while a seed, or a member with the sequencer role, is absent. Status names it.
+- That voter waits while a seed, or a member with the sequencer role, is absent. Status names it. That includes a seed that has been drained, as an
+  independent tester (a model), operator, noted. It cannot be skipped: the address may have rejoined and become a voter after the copy.
 - `RecoveryReply` has a new field: peer wire version 10. Speed was not measured; no request path changed.

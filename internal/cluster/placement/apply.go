@@ -73,7 +73,7 @@ func applyNodeChange(m *protocol.ClusterMap, change protocol.NodeChange) (change
 		node.Down, node.Dead = true, true
 	case protocol.NodeDraining:
 		// The result of a logged entry must not differ between releases, so nodes that are down count here.
-		node.Draining = checkDrainedMap(m, node, true) == nil
+		node.Draining = checkDrainedMap(m, node, 0, true) == nil
 	case protocol.NodeRemoved:
 		if isDrained(m, node) {
 			deleteNode(m, node.ID)
@@ -92,11 +92,18 @@ func CheckDrain(m *protocol.ClusterMap, id protocol.NodeID) error {
 	if node == nil {
 		return fmt.Errorf("node %q is not a member of the cluster", id)
 	}
-	return checkDrainedMap(m, node, node.Down)
+	// Repairs add replicas on all eligible nodes, also while the drain is being logged.
+	eligibleCount := 0
+	for index := range m.Nodes {
+		if isEligible(&m.Nodes[index], protocol.RoleStorage) {
+			eligibleCount++
+		}
+	}
+	return checkDrainedMap(m, node, min(eligibleCount, ReplicaCount), node.Down)
 }
 
-func checkDrainedMap(m *protocol.ClusterMap, node *protocol.Node, countsDownNodes bool) error {
-	replicaCount := 0
+func checkDrainedMap(m *protocol.ClusterMap, node *protocol.Node, minReplicaCount int, countsDownNodes bool) error {
+	replicaCount := minReplicaCount
 	for index := range m.Partitions {
 		replicaCount = max(replicaCount, len(m.Partitions[index].Replicas))
 	}

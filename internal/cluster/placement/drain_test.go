@@ -31,3 +31,14 @@ func TestDrainingNodeVotesInPlaceOfADeadOne(t *testing.T) {
 	m.Nodes[1].Down, m.Nodes[1].Dead = false, false
 	require.NotContains(t, ChooseVoters(m), getNodeID(2))
 }
+
+// The second node is about to get a replica of each partition, after which the first could hand over none.
+func TestDrainCountsTheReplicasThatAreStillToBeAdded(t *testing.T) {
+	m := newTestMap(t, 1, 1, 1, 1)
+	added := m.Nodes[0]
+	added.ID = getNodeID(1)
+	putNode(m, added)
+	require.ErrorContains(t, CheckDrain(m, getNodeID(0)), "would leave 1 storage nodes, and 2 are required")
+	m.Nodes[1].Down, m.Nodes[1].Dead = true, true
+	require.NoError(t, CheckDrain(m, getNodeID(1)))
+}
