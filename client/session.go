@@ -281,6 +281,7 @@ func (c *Client) handleResponse(s *session, response *tagstorev1.PipelineRespons
 		}
 	}
 	c.seenPosition.Store(position)
+	c.callIDs.SetScope(response.CallScope)
 	if c.resendRefusedCalls(); wasFull {
 		c.notifySender()
 	}

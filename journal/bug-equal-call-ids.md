@@ -16,4 +16,4 @@ which [26 of 310 simulated seeds](test-audit.md) contain.
 **Test.** `sequencer.TestCallContinuesOnlyAfterARefusalThatIsCertainlyItsOwn`, `tagstoretest.TestClientsHaveDistinctCallScopes`, `resend.TestExhaustedCallScopeIsNotUsedAgain`, and two tests in `resend.test.ts`.
 
 **Cost.** About 6 bytes per append on the wire, and 8 more bytes of memory per remembered fence, twice on the leader. Data format 5 and wire version 10. Speed was not measured.
-A call without a scope that loses its refusal, and would then commit, is `unavailable`. That concerns the first calls of a TypeScript client, and calls without a token.
+A call without a scope that loses its refusal, and would then commit, is `unavailable`. That concerns the first calls of a TypeScript client or through a new gateway, and calls without a token.

@@ -2,6 +2,7 @@ package tagstoretest_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,9 +12,13 @@ import (
 
 func TestClientsHaveDistinctCallScopes(t *testing.T) {
 	store, ctx := tagstoretest.Start(t), t.Context()
-	// An append proves that the gateway has a lease, and so scopes.
+	// The first append gives the gateway a lease, and so scopes.
 	_, err := store.Client.Append(ctx, newSale("first", "seat:0", ""))
 	require.NoError(t, err)
+	require.Eventually(t, func() bool {
+		scope, _ := store.Client.AllocateCallID()
+		return scope != 0
+	}, time.Minute, 10*time.Millisecond, "a client that connected earlier gets its scope later")
 	request := newSale("order", "seat:1", "")
 	request.FenceToken = dcb.NewFenceToken(0)
 	request.CallScope, request.CallID = store.Connect(t).AllocateCallID()

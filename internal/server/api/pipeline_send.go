@@ -71,8 +71,9 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 	sentInfo := p.server.updateHistory(p.ctx, cachedInfo)
 	client, redirect := p.server.clients.AddClient(getMobility(ctx))
 	defer client.Close()
+	callScope := p.server.config.IssueCallScope()
 	err := p.stream.Send(&tagstorev1.PipelineResponse{
-		Gateway: sentInfo, MoveTo: redirect, AppendWindow: p.getAppendWindow(), FallbackGateway: client.GetFallback(), CallScope: p.server.config.IssueCallScope(),
+		Gateway: sentInfo, MoveTo: redirect, AppendWindow: p.getAppendWindow(), FallbackGateway: client.GetFallback(), CallScope: callScope,
 	})
 	var calls []*pipelineCall
 	for heartbeats := time.Tick(heartbeatInterval); err == nil; {
@@ -93,6 +94,10 @@ func (p *pipeline) sendResponses(ctx context.Context) error {
 			err = p.sendResponse(&tagstorev1.PipelineResponse{MoveTo: address})
 		case <-heartbeats:
 			heartbeat := &tagstorev1.PipelineResponse{FallbackGateway: client.GetFallback(), AppendWindow: p.getAppendWindow()}
+			if callScope == 0 {
+				callScope = p.server.config.IssueCallScope()
+				heartbeat.CallScope = callScope
+			}
 			if info := p.server.info.latest.Load(); info != cachedInfo {
 				cachedInfo, sentInfo = info, p.server.updateHistory(p.ctx, info)
 				heartbeat.Gateway = sentInfo

@@ -29,6 +29,16 @@ func (n *Node) getSharedPosition() (position uint64, isFinal bool) {
 	return position, true
 }
 
+// issueCallScope implements api.Config.IssueCallScope. A lane has scopes only from its first append on.
+func (n *Node) issueCallScope() uint64 {
+	for _, lane := range n.lanes {
+		if scope := lane.machine.IssueCallScope(); scope != 0 {
+			return scope
+		}
+	}
+	return 0
+}
+
 // HistoryChanges delivers a value when the cluster has started a new history. The receiver must call Restart.
 func (n *Node) HistoryChanges() <-chan error { return n.historyChanges }
 

@@ -2378,7 +2378,7 @@ type PipelineResponse struct {
 	MoveTo string `protobuf:"bytes,5,opt,name=move_to,json=moveTo,proto3" json:"move_to,omitempty"`
 	// The gateway to try first if this one fails, or drops out of GatewayInfo.gateways.
 	FallbackGateway string `protobuf:"bytes,6,opt,name=fallback_gateway,json=fallbackGateway,proto3" json:"fallback_gateway,omitempty"`
-	// In the first response: 0, or a value for AppendRequest.call_scope that no other stream or request receives.
+	// Not 0 in at most one response: a value for AppendRequest.call_scope that no other stream or request receives.
 	CallScope     uint64 `protobuf:"varint,7,opt,name=call_scope,json=callScope,proto3" json:"call_scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
