@@ -7,7 +7,7 @@
 **Cause.** The third voter had term 0, like one with an empty disk, and two emptied voters must not vouch for each other.
 
 **Fix.** The first election follows a report of every voter, and a voter reports only once it has the first map. So a process that got that map from `init`, or from a voter
-without entries, is at its first start. It joins once all voters have reported, whatever their logs. The floor of that recovery includes every commit unless a majority has lost it.
+without entries, is at its first start, unless its identity names a cluster. It joins once all voters have reported, whatever their logs. The floor of that recovery includes every commit unless a majority has lost it.
 A first version also took every cluster without a registration for new; `TestTwoWipedVotersWaitForOperator` refuted it.
 
 If the third voter restarts as well before it joins, its disk equals an old copy. An old and an empty disk of three are outside the fault model, and wait for `recover-sequencer`.

@@ -45,7 +45,7 @@ func (s *Sequencer) storeInitialMap(clusterMap *protocol.ClusterMap, isFirstStar
 		return
 	}
 	// Recovery spreads the roster, and other voters may yield to it, so it waits for the sync.
-	s.roster.ClusterID, s.hasStoredInitialMap, s.isFirstStart = clusterMap.ClusterID, true, isFirstStart
+	s.roster.ClusterID, s.hasStoredInitialMap, s.isFirstStart = clusterMap.ClusterID, true, isFirstStart && s.config.ClusterID == 0
 	s.log.AfterSync(func() { s.adoptMap(clusterMap) })
 }
 

@@ -60,3 +60,14 @@ func TestUnjoinedAndEmptiedVoterWaitForTheOnlyCopy(t *testing.T) {
 	c.nodes[1].suspended = false
 	c.requireConvergedHead(3)
 }
+
+// The identities prove a registration, so the voter with only the first map has lost its log.
+func TestEmptiedVotersOfAFormedClusterAreNotAtTheirFirstStart(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	c.config.ClusterID = testClusterID
+	for _, node := range c.nodes {
+		c.startNode(node, vfs.NewCrashableMem())
+	}
+	c.nodes[0].Step(clientAddress, &protocol.Bootstrap{Map: c.initialMap, Nonce: c.nodes[0].startNonce})
+	c.requireNoLeaderFor(5 * time.Second)
+}
