@@ -18,6 +18,9 @@ registrations of its log (`node.TestRestartedVoterRefusesAProcessThatItsLogHasRe
 That left a voter that restarts before it has logged the replacement's registration. A voter now stores each peer's latest and superseded processes in `sequencer/peers`, and
 answers a recovery round only after that write. A registration in a new map used to readmit a process. It no longer does, since a lagging voter may learn of an old registration only then.
 
+The first version replaced that file at each write. A reviewer (a model) showed that a program which keeps the disk full takes the freed space, and that this voter then
+blocked the restarts of the healthy ones. The file now has two slots that are overwritten in place (`raftlog.TestPeersAreOverwrittenInPlaceAndSurviveATornWrite`).
+
 **Open.** A voter cannot refuse a process that it has never met, and whose registration it lacks. With three voters that takes a lost disk, since each start needs the reports of both others.
 `TestUnknownProcessIsExcludedByItsReplacement` is the expected failure.
 
@@ -25,4 +28,4 @@ answers a recovery round only after that write. A registration in a new map used
 `TestStoredProcessIsSupersededAfterARestart` and `TestLateMapReadmitsNoSupersededProcess`, in `internal/runtime/transport`, and `sequencer.TestReportFollowsTheWriteOfTheSupersededProcesses`.
 
 **Cost.** If a second process starts under a node's name and ends before it registers, the first one must be restarted, also if it registers later. A restarted voter waits for one
-write on each reporter, and one more request interval of 50 ms. The file has reserved space, and a voter that cannot write it does not report. Speed was not measured.
+write on each reporter, and one more request interval of 50 ms. The file takes 32 KiB, and a voter that cannot write it does not report. Speed was not measured.

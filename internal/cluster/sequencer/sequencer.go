@@ -102,7 +102,7 @@ func New(env machine.Environment, config Config) (*Sequencer, error) {
 	if s.stored.roster, err = log.LoadRoster(); err != nil {
 		return nil, fmt.Errorf("load the roster from %s: %w", config.Directory, err)
 	}
-	if s.storedPeers.peers, err = log.LoadPeers(); err != nil {
+	if err = s.loadPeers(); err != nil {
 		return nil, fmt.Errorf("load the processes of the voters from %s: %w", config.Directory, err)
 	}
 	s.adoptMap(s.state.clusterMap)

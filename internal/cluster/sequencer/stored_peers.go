@@ -19,8 +19,17 @@ type storedPeers struct {
 	// peers is in the order of the writes.
 	peers     protocol.PeerProcessList
 	isWriting bool
+	// isDurable is set by the first write. An earlier process may not have synced what was loaded.
+	isDurable bool
 	// retryTime follows a failed write.
 	retryTime deadline
+}
+
+func (s *Sequencer) loadPeers() (err error) {
+	if s.config.GetPeerProcesses != nil {
+		s.storedPeers.peers, err = s.log.LoadPeers()
+	}
+	return err
 }
 
 // GetStoredPeers returns the processes that the transport must know. It must precede the first step of the machine.
@@ -32,7 +41,7 @@ func (s *Sequencer) storePeer(node protocol.NodeID) (isStored bool) {
 		return true
 	}
 	stored, current := &s.storedPeers, s.config.GetPeerProcesses(node)
-	if current.LatestNonce == 0 || slices.ContainsFunc(stored.peers, func(peer protocol.PeerProcesses) bool {
+	if current.LatestNonce == 0 || stored.isDurable && slices.ContainsFunc(stored.peers, func(peer protocol.PeerProcesses) bool {
 		return peer.Node == node && peer.LatestNonce == current.LatestNonce && slices.Equal(peer.SupersededNonces, current.SupersededNonces)
 	}) {
 		return true
@@ -46,7 +55,7 @@ func (s *Sequencer) storePeer(node protocol.NodeID) (isStored bool) {
 	s.env.RunInBackground(func() { err = s.log.StorePeers(peers) }, func() {
 		switch stored.isWriting = false; {
 		case err == nil:
-			stored.peers = peers
+			stored.peers, stored.isDurable = peers, true
 		case durablefs.IsOutOfSpace(err) || durablefs.IsOutOfResources(err):
 			s.env.Logger().Warn("cannot store the process of a voter, which cannot recover until that succeeds", "voter", node, "error", err)
 			stored.retryTime = deadline(s.env.Now() + rosterRetryInterval)

@@ -16,13 +16,14 @@ func TestReportFollowsTheWriteOfTheSupersededProcesses(t *testing.T) {
 	c.commitEvents(2)
 	replaced := c.nodes[0]
 	replacement := protocol.PeerProcesses{Node: replaced.id, LatestNonce: 22, LatestRank: 9, SupersededNonces: []uint64{11}}
-	for _, reporter := range c.nodes[1:] {
-		reporter.config.GetPeerProcesses = func(node protocol.NodeID) protocol.PeerProcesses {
-			if node == replaced.id {
-				return replacement
-			}
-			return protocol.PeerProcesses{Node: node, LatestNonce: 1}
+	c.config.GetPeerProcesses = func(node protocol.NodeID) protocol.PeerProcesses {
+		if node == replaced.id {
+			return replacement
 		}
+		return protocol.PeerProcesses{Node: node, LatestNonce: 1}
+	}
+	for _, reporter := range c.nodes[1:] {
+		reporter.config.GetPeerProcesses = c.config.GetPeerProcesses
 	}
 	c.startNode(replaced, vfs.NewCrashableMem())
 	reporters := map[*testNode]bool{}

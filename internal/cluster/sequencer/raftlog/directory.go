@@ -35,15 +35,6 @@ func (d directory) readFile(name string) ([]byte, error) {
 	return content, err
 }
 
-// readOptionalFrame leaves value unchanged if the file called name is missing or damaged.
-func (d directory) readOptionalFrame(name string, value protocol.Codable) error {
-	data, err := d.readFile(name)
-	if err == nil && isSingleFrame(data) {
-		err = decodeFrame(data, value)
-	}
-	return err
-}
-
 // replaceFile atomically and durably sets the content of the file called
 // name, and returns the file, open for writing. It may modify content.
 func (d directory) replaceFile(name string, content []byte) (vfs.File, error) {

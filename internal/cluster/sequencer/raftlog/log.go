@@ -39,6 +39,9 @@ func (id EntryID) Compare(other EntryID) int {
 
 // Log is a durable Raft log. It belongs to one machine.
 type Log struct {
+	// peers belongs to LoadPeers and StorePeers.
+	peers peersFile
+
 	// MemoryStorage holds every entry after the previous snapshot, synced or
 	// not. The owner only reads it.
 	*raft.MemoryStorage

@@ -10,7 +10,7 @@ import "github.com/cockroachdb/pebble/v2/vfs"
 
 // reservedBytes is keyed by file name. The log's share exceeds the default size
 // at which it is compacted. A snapshot can wait for space.
-var reservedBytes = map[string]int64{logFileName: 40 << 20, endFileName: 4 << 10, peersFileName: 16 << 10}
+var reservedBytes = map[string]int64{logFileName: 40 << 20, endFileName: 4 << 10}
 
 // openTemporaryFile returns the empty file that will replace the file called name.
 func (d directory) openTemporaryFile(name string) (file vfs.File, err error) {

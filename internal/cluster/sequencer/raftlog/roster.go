@@ -7,7 +7,10 @@ const rosterFileName = "roster"
 
 // LoadRoster returns what StoreRoster has stored, or the zero value if the file is missing or damaged.
 func (l *Log) LoadRoster() (roster protocol.Roster, err error) {
-	err = l.directory.readOptionalFrame(rosterFileName, &roster)
+	data, err := l.directory.readFile(rosterFileName)
+	if err == nil && isSingleFrame(data) {
+		err = decodeFrame(data, &roster)
+	}
 	return roster, err
 }
 
