@@ -6,12 +6,13 @@
 
 **Cause.** That text now ends in the signature.
 
-**Fix.** Gateways and the Go client ignore a signature after a cluster ID. A gateway reports the ID as the request has written it, since the released clients compare the whole text.
-The signature also repeats the position. Behind another position it is void, so a cursor that a program builds from the taken ID is still accepted with any query.
+**Fix.** Gateways and both clients ignore a signature after a cluster ID. A gateway reports the ID as the request has written it, since the released clients compare the whole text.
+The signature also repeats the position. Behind another position it is void, so a cursor that a program builds from the taken ID is accepted with any query.
+At the same position it is that cursor, and is checked as such. A second review showed that with `after: "now"` in TypeScript, whose option is now cut at `~`.
 
 No other place for the signature avoids this: before `@` it breaks the position, and the released Go client's parser.
 
-**Test.** `TestClusterIDMayBeTakenFromACursor`.
+**Test.** `TestClusterIDMayBeTakenFromACursor`; "an ID that was taken from a cursor ..." in `cluster_id.test.ts`.
 
 **Cost.** A program that compares the text after `@` with another ID must cut it at `~`, and a stored cursor needs a wider column.
 The fourth release's Go client takes the marks of a resized group for those of different clusters. It then stays on one stream until it has passed them, and that release's `subscribe` command fails,

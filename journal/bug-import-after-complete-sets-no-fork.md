@@ -8,6 +8,8 @@
 
 **Fix.** It follows the rule of a restore: if the file reaches the head, and no client has appended since the last restore or import, the history forks there.
 
-**Test.** `TestImportWithPositionsCorrectsACompleteRestore`.
+Its review found that a store's own export then forked it, if an import had written its last event. An export now names its source, as a backup does.
 
-**Cost.** Such an import takes the cluster offline for two changes of the restore state.
+**Test.** `TestImportWithPositionsCorrectsACompleteRestore`, `TestImportOfTheStoresOwnExportChangesNothing`.
+
+**Cost.** Such an import takes the cluster offline for two changes of the restore state. Each exported line is 31 bytes longer, and the exports of two clusters differ in `export`.

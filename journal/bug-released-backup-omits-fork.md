@@ -10,6 +10,9 @@ and so did a cluster restored from C's continuation of that backup.
 **Fix.** Such a source has the shared position 0, which is true whatever its ancestry. A manifest without `clusterId` is one. An export now has `"version":2`, and one without it is one too.
 A later restore replaces that 0, so `--complete` still ends a migration without a fork.
 
+A second review found that `tagstore read`, and exports without `eventCount`, still counted as having no fork. They are now unknown too (`TestOutputOfReadSharesNoPosition`).
+A file is recognized as the output of `read` by its `nextPosition`. One of a single line or of an earlier release equals a file of another program, whose positions are taken to have one history.
+
 Refusing the old `backup` command on a forked cluster was rejected: it stops scheduled backups, and does nothing for those that exist.
 
 **Test.** `TestCopyOfAnEarlierReleaseSharesNoPosition`, `TestLaterRestoreReplacesAnUnknownFork`. `TestRestoreWithoutASourceIDForksOnlyACopy` now expects 0.

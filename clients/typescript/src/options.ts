@@ -24,7 +24,8 @@ export function resolveOptions(options: ClientOptions): ResolvedOptions {
   return {
     endpoints: options.endpoints.map(parseEndpoint),
     token: parseHeaderValue("token", options.token),
-    clusterId: parseHeaderValue("clusterId", options.clusterId),
+    // An ID that a program has taken from a cursor ends with the signature of that cursor's query.
+    clusterId: parseHeaderValue("clusterId", options.clusterId).replace(/(?<=.)~.*/, ""),
     attemptTimeoutMs: checkTimeout("attemptTimeoutMs", options.attemptTimeoutMs ?? 3_000, 1),
     retryTimeoutMs: checkTimeout("retryTimeoutMs", options.retryTimeoutMs ?? 10_000, 0),
     subscriptionIdleTimeoutMs: checkTimeout(

@@ -46,6 +46,23 @@ test("positions of a replaced cluster are refused, also after the new history ha
   await assert.rejects(writer.read({ after: 4 }), { code: "invalid_argument" });
 });
 
+test("an ID that was taken from a cursor starts a subscription to another query", async () => {
+  const options = { endpoints: original.endpoints, token: TOKENS.admin };
+  const getFirstUpdate = async (client: Client, tag: string) => {
+    for await (const update of client.subscribe({ query: { items: [{ tags: [tag] }] }, after: "now" })) return update;
+    assert.fail("the subscription has ended");
+  };
+  const client = new Client(options);
+  const updates = client.subscribe({ query: { items: [{ tags: ["other"] }] }, after: await client.head() });
+  const { lastPosition } = await client.append({ events });
+  for await (const { cursor, position } of updates) {
+    if (position < lastPosition) continue;
+    const taken = new Client({ ...options, clusterId: cursor.split("@")[1] });
+    assert.equal((await getFirstUpdate(taken, "seat")).position, lastPosition);
+    break;
+  }
+});
+
 test("a resized group continues only from the cursors of all members, and receives each event once", async () => {
   const client = new Client({ endpoints: original.endpoints, token: TOKENS.admin });
   const orders = Array.from({ length: 50 }, (_, number) => ({ type: "Ordered", tags: [`customer:${number}`] }));

@@ -139,3 +139,8 @@ func (r *Resumption) CompleteUpdate(update dcb.Update, clusterID string) dcb.Upd
 func (r *Resumption) FormatCursor(position uint64, clusterID string) string {
 	return Cursor{ClusterID: clusterID, Marks: r.GetMarks(position)}.String()
 }
+
+// FormatGivenCursor returns the argument of Resume as a cursor, which has no white space.
+func (r *Resumption) FormatGivenCursor(clusterID string) string {
+	return Cursor{ClusterID: clusterID, Marks: r.given}.String()
+}

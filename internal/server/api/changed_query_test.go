@@ -83,7 +83,7 @@ func TestLongCheckOfAChangedQuerySendsHeartbeats(t *testing.T) {
 	_, err := store.Append(t.Context(), *apitest.NewAppend(1, "a", "b"))
 	require.NoError(t, err)
 	stored := receiveFirstUpdate(t, store, dcb.SubscribeRequest{Query: selectTag("a")}).Cursor
-	heartbeat := receiveFirstUpdate(t, store, dcb.SubscribeRequest{Query: selectTag("b"), Cursor: stored})
+	heartbeat := receiveFirstUpdate(t, store, dcb.SubscribeRequest{Query: selectTag("b"), Cursor: stored + "\n"})
 	require.False(t, heartbeat.CaughtUp)
 	require.Equal(t, stored, heartbeat.Cursor, "the new query is not confirmed yet")
 }

@@ -58,7 +58,7 @@ func (s *Server) subscribeToEvents(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.lifetime, cancel)()
-	unchanged := dcb.Update{Position: start.Start, Cursor: request.Cursor}
+	unchanged := dcb.Update{Position: start.Start, Cursor: start.FormatGivenCursor(s.config.GetClusterID())}
 	if request.After, request.Cursor = start.Start, ""; start.IsBare {
 		ctx = backend.WithBarePosition(ctx, start.Start)
 	}

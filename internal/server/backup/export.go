@@ -65,7 +65,7 @@ func (s *Store) exportPages(ctx context.Context, after, resumeAfter uint64, writ
 		return Summary{Position: head}, write([]byte("\n"), head)
 	}
 	return Summary{EventCount: head - resumeAfter, Position: head}, s.readAppends(ctx, resumeAfter, head, func(page []*storedAppend) error {
-		lines, err := encodePage(page, exportRange{After: after, Through: head, Version: exportVersion, SharedPosition: source.SharedPosition})
+		lines, err := encodePage(page, exportRange{After: after, Through: head, Version: exportVersion, ClusterID: source.ClusterId, SharedPosition: source.SharedPosition})
 		if err != nil {
 			return err
 		}

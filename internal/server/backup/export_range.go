@@ -20,7 +20,8 @@ type exportRange struct {
 	Through uint64 `json:"through"`
 	// Version is 0 in an export of the fourth release, which omits SharedPosition even if the source has one.
 	Version int `json:"version"`
-	// SharedPosition is as in a backup's manifest.
+	// ClusterID and SharedPosition are as in a backup's manifest.
+	ClusterID      string  `json:"clusterId,omitempty"`
 	SharedPosition *uint64 `json:"sharedPosition,omitempty"`
 }
 

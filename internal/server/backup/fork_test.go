@@ -126,6 +126,21 @@ func TestImportWithPositionsCorrectsACompleteRestore(t *testing.T) {
 	source.requireNoFork()
 }
 
+func TestImportOfTheStoresOwnExportChangesNothing(t *testing.T) {
+	source := startRestartableNode(t)
+	requireImport(t, source.Store, `{"type":"Sold"}`, ImportOptions{}, Summary{EventCount: 1, Position: 1})
+	requireImport(t, source.Store, exportText(t, source.Store, 0), ImportOptions{KeepsPositions: true}, Summary{SkippedCount: 1, Position: 1})
+	source.requireNoFork()
+}
+
+func TestOutputOfReadSharesNoPosition(t *testing.T) {
+	const lines = `{"position":1,"timestamp":"2026-01-01T00:00:00Z","type":"Sold","nextPosition":2}
+{"position":2,"timestamp":"2026-01-01T00:00:00Z","type":"Sold"}`
+	imported := startRestartableNode(t)
+	requireImport(t, imported.Store, lines, ImportOptions{KeepsPositions: true}, Summary{EventCount: 2, Position: 2})
+	imported.requireLastBarePosition(0)
+}
+
 func TestRestoreIntoTheSourceChangesNothing(t *testing.T) {
 	for _, eventCount := range []int{0, 10} {
 		source, path := startRestartableNode(t), t.TempDir()

@@ -77,7 +77,7 @@ func (f *importFile) isCopyThrough(position uint64) bool {
 // A store whose last event was appended by a client is the file's source, not a copy.
 func (w *exclusiveWrite) needsFork(file *importFile) bool {
 	head := w.state.Head
-	return file.isCopyThrough(head) && w.state.ChangePosition == head && (head == 0 || !w.isInProgress()) && w.changesFork(file.sharedPosition)
+	return file.clusterID != w.state.ClusterId && file.isCopyThrough(head) && w.state.ChangePosition == head && (head == 0 || !w.isInProgress()) && w.changesFork(file.sharedPosition)
 }
 
 func explainUnchangedStore(err error) error { return fmt.Errorf("%w; nothing was imported", err) }

@@ -28,8 +28,10 @@ type importFile struct {
 	// firstPosition and sharedPosition are those of the source, if the lines state them.
 	firstPosition  uint64
 	sharedPosition *uint64
-	// isExported is set if any line comes from an export, and statesFork if from one that has every sharedPosition.
-	isExported, statesFork bool
+	// clusterID is that of the last line's source, if it states one.
+	clusterID string
+	// isFromStore is set if any line comes from a store, and statesFork if from an export that has every sharedPosition.
+	isFromStore, statesFork bool
 	// isRepetition marks, by index, each append that equals an earlier one with its key.
 	isRepetition []bool
 	// firstUnkeyed is the first append without a key, or zero.
@@ -71,7 +73,7 @@ func validateFile(ctx context.Context, input io.ReadSeeker, options ImportOption
 	if expected := options.ExpectedEventCount; err == nil && expected != 0 && f.eventCount != expected {
 		err = fmt.Errorf("the file has %d events; expected %d (--expected-events)", f.eventCount, expected)
 	}
-	if options.KeepsPositions && f.isExported && !f.statesFork {
+	if options.KeepsPositions && f.isFromStore && !f.statesFork {
 		f.sharedPosition = new(unknownSharedPosition)
 	}
 	eventsDigest.Sum(f.eventsDigest[:0])
@@ -99,7 +101,8 @@ func (f *importFile) adoptEarlierImport(sourceID uint64) {
 func (f *importFile) addAppend(parsed parsedAppend) {
 	f.eventCount += uint64(len(parsed.Events))
 	f.firstPosition, f.sharedPosition = cmp.Or(f.firstPosition, parsed.linePosition), selectEarlierFork(f.sharedPosition, parsed.export.SharedPosition)
-	f.isExported, f.statesFork = f.isExported || parsed.isExported, f.statesFork || parsed.export.Version >= exportVersion
+	f.clusterID = parsed.export.ClusterID
+	f.isFromStore, f.statesFork = f.isFromStore || parsed.isFromStore, f.statesFork || parsed.export.Version >= exportVersion
 	if parsed.IdempotencyKey != "" {
 		return
 	}

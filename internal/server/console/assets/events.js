@@ -106,6 +106,7 @@ function setLoading(isLoading) {
  * @param {boolean} keepsOpenRows
  */
 function renderPage(next, keepsOpenRows) {
+  keepsOpenRows &&= next.clusterId === page.clusterId;
   page = next;
   getElement("newer").toggleAttribute("disabled", !page.hasNewer);
   getElement("older").toggleAttribute("disabled", !page.hasOlder);

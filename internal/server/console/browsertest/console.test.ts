@@ -151,6 +151,7 @@ test("the live tail starts again when another cluster takes over the address", a
   await queryTags("replaced");
   await page.getByLabel("Live tail").check();
   await waitForTypes(oldTypes);
+  await page.locator("#event-rows summary").first().click();
   await page.route("**/v1/**", async (route) => {
     const [request, origin] = [route.request(), replacement.endpoints[0]];
     const url = request.url().replace(cluster.endpoints[0], origin);
