@@ -15,10 +15,11 @@ The benchmark counts every error as unanswered: the 144,827 such commands were a
 **Fix.** A set keeps its locks while one of its queues advances, and a long chain reads while it waits. A route limits its commands by the rate of its answers (`internal/decide/route_load.go`). An expired request keeps its position for 500 ms, and the executor repeats it.
 
 **Tried and dropped.** Shorter turns after a long wait kept a pass under 3 s in the simulator, but each turn has a fixed cost: the rate fell by a quarter there, and by over half on real processes.
+A limit for any route with 64 commands refused the fixed callers of `NoChains` on a slow machine, which the manual does not allow. So the first 1,024 commands of each process are accepted, and may wait long.
 Failing commands that have waited too long would refuse the bursts that the manual allows.
 
-**Tests.** `TestIsolatedSaleAboveItsCapacityRefusesTheExcessAtOnce` in the simulator, at twice the capacity: the longest wait is 3.7 s, and before, commands were unanswered after 8 s.
+**Tests.** `TestIsolatedSaleAboveItsCapacityRefusesTheExcessAtOnce` in the simulator, at twice the capacity: commands wait at most 5 s at the onset, and 2 s later on.
 `TestExpiredLockRequestIsRepeatedWithoutARelease` in `internal/decide`, and `TestRepeatedLockRequestKeepsThePositionOfAnExpiredOne` in `internal/cluster/gateway`.
 `TestSetKeepsItsLocksWhileAQueueAdvances` in `internal/cluster/contention`, and `TestLongChainThatWaitsForItsLockReadsAndRefusesNewCommands` in `internal/decide`.
 
-**Cost.** A command that needs a promo code of a waiting set waits for a whole pass of the hot show's queue. A program with over 64 concurrent commands on one slow item can get `overloaded` where it waited before. A lock request that nobody repeats stays in the queue for 500 ms more.
+**Cost.** A command that needs a promo code of a waiting set waits for a whole pass of the hot show's queue. Once an item has 1,024 commands, `overloaded` comes earlier than before, and lasts until its queue is short. A lock request that nobody repeats stays in the queue for 500 ms more.

@@ -141,7 +141,7 @@ func (e *Executor) startAttempt(d *decision) {
 	if d.inputs == nil {
 		e.items.pinInputs(d)
 	}
-	if d.isRouteOverloaded(e.now) || d.exceedsRouteLimit(e.now) {
+	if d.exceedsRouteLimit(e.now) || d.isRouteOverloaded(e.now) {
 		e.failDecision(d, ErrOverloaded)
 		return
 	}

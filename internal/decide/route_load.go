@@ -12,7 +12,7 @@ const (
 	routeLimitDuration = 2 * maxQueueDelay
 )
 
-// routeLoad measures periods of maxQueueDelay, each of which starts with an answer. So an outage is part of none.
+// routeLoad measures periods of maxQueueDelay, each of which starts with an answer, except the first. So an outage lowers no rate.
 type routeLoad struct {
 	startedAt time.Duration
 	// pendingCount is the number of decisions at the period's last answer.
@@ -21,6 +21,8 @@ type routeLoad struct {
 	// limit applies until limitedUntil.
 	limit        int
 	limitedUntil time.Duration
+	// enforcedUntil follows a full window or a refusal. Fewer callers than a window bound their own queue, and are never refused.
+	enforcedUntil time.Duration
 }
 
 func isLate(latency time.Duration) bool { return latency > maxQueueDelay/2 }
@@ -77,10 +79,16 @@ func (d *decision) recordMissedTurn(now time.Duration) {
 
 // exceedsRouteLimit reports whether d is new and must be refused.
 func (d *decision) exceedsRouteLimit(now time.Duration) bool {
-	load := d.route.load
-	if load == nil || !d.isNew() || now >= load.limitedUntil || d.route.getPendingCount() < load.limit {
+	load, pendingCount := d.openRouteLoad(now), d.route.getPendingCount()
+	if load == nil || !d.isNew() || pendingCount < minWindowSize && now >= load.enforcedUntil {
 		return false
 	}
-	load.setLimit(load.limit, now)
-	return true
+	isExceeded := now < load.limitedUntil && pendingCount >= load.limit
+	if isExceeded {
+		load.setLimit(load.limit, now)
+	}
+	if isExceeded || pendingCount >= minWindowSize {
+		load.enforcedUntil = now + routeLimitDuration
+	}
+	return isExceeded
 }
