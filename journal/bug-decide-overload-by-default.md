@@ -22,4 +22,14 @@ Failing commands that have waited too long would refuse the bursts that the manu
 `TestExpiredLockRequestIsRepeatedWithoutARelease` in `internal/decide`, and `TestRepeatedLockRequestKeepsThePositionOfAnExpiredOne` in `internal/cluster/gateway`.
 `TestSetKeepsItsLocksWhileAQueueAdvances` in `internal/cluster/contention`, and `TestLongChainThatWaitsForItsLockReadsAndRefusesNewCommands` in `internal/decide`.
 
+**Measured**, one run each, with 36,000 hot purchases/s offered for 12 s, at a load average of about 35:
+
+| | Hot purchases/s | Attempts each | Accepted commands that the rule refused: p50, p99, maximum |
+|---|---|---|---|
+| Before | 13,874 | 1.21 | 2.8 s, 9.5 s, 12.3 s |
+| After | 17,959 | 1.07 | 1.2 s, 3.2 s, 5.4 s |
+
+**Not settled.** At 80,000/s, which is above the default's capacity, a sale resumed within 6 s of the end of a 3 s outage in both of two runs. Its later rate was 174% of the earlier one in one run, and 61% in the other.
+Other work on the machine varied in both, and the second run's rate had already fallen before its outage. That needs a quiet machine.
+
 **Cost.** A command that needs a promo code of a waiting set waits for a whole pass of the hot show's queue. Once an item has 1,024 commands, `overloaded` comes earlier than before, and lasts until its queue is short. A lock request that nobody repeats stays in the queue for 500 ms more.
