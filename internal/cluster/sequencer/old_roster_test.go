@@ -247,3 +247,46 @@ func TestRestartedStorageNodeConfirmsOrRefutesTheOnlyVoter(t *testing.T) {
 		require.Equal(t, otherVoters == nil, voter.leader != nil)
 	}
 }
+
+// restartWithUnappliedMap restarts the only voter after a change of the map whose commit index is not stored. It returns
+// that map's roster once the voter has joined Raft.
+func restartWithUnappliedMap(t *testing.T) (*testCluster, protocol.Roster) {
+	c := startCluster(t, 1, Config{})
+	voter := c.nodes[0]
+	c.commitEvents(2)
+	c.registerClient()
+	roster := voter.roster
+	voter.cutPower()
+	c.startNode(voter, voter.fs)
+	c.waitUntil("the voter has joined Raft", func() bool { return voter.member != nil })
+	require.Less(t, voter.state.applied.Index, roster.Version)
+	return c, roster
+}
+
+func TestOnlyVoterAcceptsItsOwnRosterBeforeItHasAppliedIt(t *testing.T) {
+	c, roster := restartWithUnappliedMap(t)
+	c.nodes[0].Step(getSequencerAddress("seed"), &protocol.RecoveryReply{Roster: roster})
+	c.requireConvergedHead(2)
+}
+
+func TestOnlyVoterStopsBeforeItLeadsIfItsLogDoesNotYieldARoster(t *testing.T) {
+	for name, changeRoster := range map[string]func(*protocol.Roster){
+		"later version": func(roster *protocol.Roster) { roster.Version += 10 },
+		"later history": func(roster *protocol.Roster) { roster.RecoveryCount++ },
+		"other voters":  func(roster *protocol.Roster) { roster.Voters = []protocol.Voter{{Node: "seed", MemberID: 9}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, roster := restartWithUnappliedMap(t)
+			voter := c.nodes[0]
+			changeRoster(&roster)
+			voter.Step(getSequencerAddress("seed"), &protocol.RecoveryReply{Roster: roster})
+			for range 1000 {
+				voter.env.Time += roundDuration
+				voter.env.CompleteTasks()
+				voter.Flush()
+				require.Nil(t, voter.leader)
+			}
+			requireStaysStopped(t, voter)
+		})
+	}
+}

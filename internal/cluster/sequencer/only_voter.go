@@ -165,6 +165,25 @@ func (s *Sequencer) admitLeaderMessage(from protocol.NodeID, message *raftpb.Mes
 	return true
 }
 
+// deferRoster keeps roster for compareDeferredRoster if it may be the result of an entry that the only voter has logged
+// and not applied. A commit index is stored only with the next write, so a restart leaves such entries.
+func (s *Sequencer) deferRoster(roster protocol.Roster) (isDeferred bool) {
+	isDeferred = s.leader == nil && slices.Equal(roster.Voters, s.roster.Voters) &&
+		s.state.applied.Index < roster.Version && roster.Version <= s.log.GetLastEntryID().Index
+	if isDeferred && roster.IsNewerThan(&s.deferredRoster) {
+		s.deferredRoster = roster
+	}
+	return isDeferred
+}
+
+// compareDeferredRoster stops the only voter if the applied entry has not resulted in that roster. It precedes the creation of a leader.
+func (s *Sequencer) compareDeferredRoster() {
+	if roster := s.deferredRoster; roster.Version != 0 && roster.Version <= s.state.applied.Index {
+		s.deferredRoster = protocol.Roster{}
+		s.adoptRoster(roster)
+	}
+}
+
 // polledPosition is a position that node has applied.
 type polledPosition struct {
 	node     protocol.NodeID

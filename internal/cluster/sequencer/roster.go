@@ -80,6 +80,9 @@ func (s *Sequencer) adoptRoster(roster protocol.Roster) bool {
 		return true
 	}
 	if s.hasOnlyVote() && roster.IsNewerThan(new(s.state.clusterMap.GetRoster())) {
+		if s.deferRoster(roster) {
+			return true
+		}
 		s.stopOnlyVoter(fmt.Sprintf("another node has version %d of the map, and this one has version %d", roster.Version, s.state.clusterMap.Version))
 		return false
 	}

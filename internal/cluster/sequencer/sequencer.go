@@ -45,6 +45,8 @@ type Sequencer struct {
 	hasStoredInitialMap bool
 	// isFirstStart is set if it has done so before the first election, as far as the sender of the map knew.
 	isFirstStart bool
+	// deferredRoster, unless its version is 0, is set by deferRoster.
+	deferredRoster protocol.Roster
 	// isStopped is set by stopOnlyVoter.
 	isStopped bool
 	// abandonedClusterID is set by yieldToCluster, and refused until abandonedUntil.
@@ -210,6 +212,9 @@ func (s *Sequencer) advanceMember() error {
 	// Applying first frees pipeline slots for the proposals of this flush.
 	if err := s.member.processReady(); err != nil {
 		return err
+	}
+	if s.compareDeferredRoster(); s.isStopped {
+		return nil
 	}
 	s.updateLeadership()
 	if s.leader != nil && s.furthestPoll.position > s.state.head && s.hasOnlyVote() {
