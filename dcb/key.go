@@ -15,14 +15,10 @@ type Receipt struct {
 	Result []byte
 	// CommandHash identifies the command that caused the append, or is 0.
 	CommandHash uint64
-	// ExactCommandHash distinguishes commands with equal CommandHash, or is 0.
-	ExactCommandHash uint64
 }
 
 // IsZero reports whether r has nothing to store.
-func (r Receipt) IsZero() bool {
-	return len(r.Result) == 0 && r.CommandHash == 0 && r.ExactCommandHash == 0
-}
+func (r Receipt) IsZero() bool { return len(r.Result) == 0 && r.CommandHash == 0 }
 
 // KeyRequest asks whether an append with IdempotencyKey has committed.
 type KeyRequest struct {

@@ -14,7 +14,7 @@ import (
 func newSale(key, seat, traceID string) dcb.AppendRequest {
 	event := dcb.Event{Type: "Sold", Tags: []string{seat}, Metadata: map[string]string{"trace": traceID}}
 	return dcb.AppendRequest{
-		IdempotencyKey: key, Events: []dcb.Event{event, event}, Receipt: dcb.Receipt{Result: []byte(traceID), CommandHash: 9, ExactCommandHash: 10},
+		IdempotencyKey: key, Events: []dcb.Event{event, event}, Receipt: dcb.Receipt{Result: []byte(traceID), CommandHash: 9},
 		Condition: &dcb.AppendCondition{FailIfEventsMatch: dcb.Query{Items: []dcb.QueryItem{{Tags: event.Tags}}}},
 	}
 }

@@ -140,7 +140,7 @@ func (h *Handle[Command, Result]) startCall(c *call[Command, Result], key string
 	c.command = core.Command{Value: &c.value, Call: c, Key: key, KeyMayBeUsed: key != "", Hash: core.HasResultBit}
 	if key != "" {
 		h.driver.BeginCall(&c.command)
-		c.command.Hash, c.command.ExactHash = hashCommand(h.rules.name, &c.value), hashCommandExactly(&c.value)
+		c.command.Hash = hashCommand(h.rules.name, &c.value)
 	} else {
 		var buffer [2 * keyPrefixLength]byte
 		c.command.Key = h.driver.GenerateKey(string(strconv.AppendUint(append(buffer[:0], h.keyPrefix...), h.keyCount.Add(1), 36)))

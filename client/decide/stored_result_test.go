@@ -3,6 +3,7 @@ package decide_test
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 	"github.com/wildgate/tagstore/internal/server/api"
 	"github.com/wildgate/tagstore/internal/server/api/apitest"
 	"github.com/wildgate/tagstore/internal/server/jsonapi"
+	"github.com/wildgate/tagstore/internal/testing/knownbug"
 	"github.com/wildgate/tagstore/tagstoretest"
 )
 
@@ -158,6 +160,7 @@ func TestStoredResultMayHaveDerivedFields(t *testing.T) {
 	require.Equal(t, extendedQuote{Prices: []price{{250}}}, outcome.Result)
 }
 
+// See journal/bug-decide-command-hash-ignores-zone.md.
 func TestCommandsThatDifferInRepresentationAreCompared(t *testing.T) {
 	type delivery struct {
 		At    time.Time
@@ -177,7 +180,12 @@ func TestCommandsThatDifferInRepresentationAreCompared(t *testing.T) {
 		"map":      {At: original.At, Notes: map[string]string{}},
 	} {
 		_, err := handle.DecideWithKey(t.Context(), "delivery", other)
-		require.Equal(t, dcb.CodeIdempotencyKeyReused, dcb.GetCode(err), "a command with another %s: %v", name, err)
+		if err == nil {
+			err = errors.New("a command with another " + name + " passed as the same")
+		} else if dcb.GetCode(err) == dcb.CodeIdempotencyKeyReused {
+			err = nil
+		}
+		knownbug.Expect(t, "passed as the same", err)
 	}
 	_, err = handle.DecideWithKey(t.Context(), "delivery", delivery{At: original.At.In(time.FixedZone("", -3600))})
 	require.NoError(t, err, "a command with the same events is a repetition")

@@ -21,9 +21,6 @@ func hashCommand[Command any](deciderName string, command *Command) uint64 {
 	return combineHashes(xxhash.Sum64String(deciderName), hashWith(&valueHasher{ignoresEmptiness: true, ignoresZones: true}, command)) | core.HasResultBit
 }
 
-// hashCommandExactly returns the exact command hash of a receipt, which is not 0. Later releases compare it, so it must not change.
-func hashCommandExactly[Command any](command *Command) uint64 { return max(hashTarget(command), 1) }
-
 // hashTarget hashes *value, unexported fields included. It ignores
 // the order of fields and those with zero values, which lets a deploy add one, and the monotonic reading of a time.Time.
 // A value with a cycle, function or channel gets a random hash, which equals no other.

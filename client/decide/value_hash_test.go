@@ -28,7 +28,6 @@ func newHashedCommand() hashedCommand {
 // Receipts hold these hashes, so a change would turn repeated commands into reused keys.
 func TestCommandHashIsStableAndCoversEveryField(t *testing.T) {
 	require.Equal(t, uint64(0xf97322555137d7d7), hashCommand("purchase", new(newHashedCommand())))
-	require.Equal(t, uint64(0x1ef4221a98051384), hashCommandExactly(new(newHashedCommand())))
 	changes := []func(*hashedCommand){
 		func(*hashedCommand) {},
 		func(c *hashedCommand) { c.ID, c.Show = c.Show, c.ID },

@@ -100,8 +100,6 @@ type Command struct {
 	CallID    uint32
 	// Hash identifies the command in the receipt of its append. It has HasResultBit.
 	Hash uint64
-	// ExactHash also covers what Hash ignores, or is 0. It is compared only with a receipt that has one.
-	ExactHash uint64
 	// FenceToken is zero only for a generated key in the caller's process, where each run takes the latest token.
 	FenceToken dcb.FenceToken
 	// fence and startedAt are set by BeginCall.

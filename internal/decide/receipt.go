@@ -35,9 +35,6 @@ func combineHashes(first, second uint64) uint64 {
 
 // hasReceipt reports whether original has committed a command with the hash of c.
 func (c *Command) hasReceipt(original *dcb.KeyStatus) bool {
-	if exactHash := original.Receipt.ExactCommandHash; exactHash != 0 && c.ExactHash != 0 && exactHash != c.ExactHash {
-		return false
-	}
 	hash := original.Receipt.CommandHash
 	if hash&HasResultBit == 0 {
 		return hash != 0 && hash&commandHalfMask == c.Hash&commandHalfMask
@@ -53,9 +50,9 @@ func (e *Executor) hashCommandAndCode(d *decision) uint64 {
 func (e *Executor) buildReceipt(d *decision, run *Run) dcb.Receipt {
 	if run.EncodedResult == nil || len(run.EncodedResult) > dcb.MaxResultBytes {
 		resultHash := cmp.Or(run.ResultHash, e.hashCommandAndCode(d))
-		return dcb.Receipt{CommandHash: d.command.Hash&commandHalfMask | resultHash&^commandHalfMask&^HasResultBit, ExactCommandHash: d.command.ExactHash}
+		return dcb.Receipt{CommandHash: d.command.Hash&commandHalfMask | resultHash&^commandHalfMask&^HasResultBit}
 	}
-	return dcb.Receipt{Result: run.EncodedResult, CommandHash: d.command.Hash, ExactCommandHash: d.command.ExactHash}
+	return dcb.Receipt{Result: run.EncodedResult, CommandHash: d.command.Hash}
 }
 
 // answerFromReceipt answers or replays d, whose key has committed original.

@@ -42,7 +42,7 @@ func convertSummary(s *scan, summary *protocol.RecordSummary) (dcb.KeyStatus, *d
 	return dcb.KeyStatus{
 		Committed: true, FirstPosition: position, LastPosition: position + uint64(summary.EventCount) - 1,
 		// The result would keep its whole network frame in memory.
-		Receipt: dcb.Receipt{Result: bytes.Clone(summary.Receipt.Result), CommandHash: summary.Receipt.CommandHash, ExactCommandHash: summary.Receipt.ExactCommandHash},
+		Receipt: dcb.Receipt{Result: bytes.Clone(summary.Receipt.Result), CommandHash: summary.Receipt.CommandHash},
 	}, nil
 }
 

@@ -14,8 +14,7 @@ import (
 // travel from the gateway to the log of every node that stores them:
 //
 //	record    = bytes(key) [extension] uvarint(event count) bytes(event)...
-//	extension = 0x00 0x01 receipt | 0x00 0x04 receipt fixed64(exact command hash)
-//	receipt   = fixed64(command hash) bytes(result)
+//	extension = 0x00 version(0x01) fixed64(command hash) bytes(result)
 //	bytes(x)  = uvarint(len(x)) x
 //
 // The event count is never 0, so the extension is unambiguous. It holds the
@@ -36,11 +35,10 @@ type EncodedEvent []byte
 var ErrCorruptRecord = errors.New("record is malformed or fails its checksum")
 
 const (
-	checksumBytes = 4
-	// The extension has exactHashVersion only if its ExactCommandHash is not 0. After an empty key, 2 and 3 would be a RecordKind.
-	extensionVersion, exactHashVersion = 1, 4
+	checksumBytes    = 4
+	extensionVersion = 1
 	// maxExtensionBytes excludes the result.
-	maxExtensionBytes = 2 + 8 + 8 + binary.MaxVarintLen32
+	maxExtensionBytes = 2 + 8 + binary.MaxVarintLen32
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -67,11 +65,7 @@ func EncodeSplittableRecord(key string, events []dcb.Event, receipt dcb.Receipt)
 	}
 	record := appendString(make([]byte, SplitPrefixBytes, capacity), key)
 	if !receipt.IsZero() {
-		version := byte(extensionVersion)
-		if receipt.ExactCommandHash != 0 {
-			version = exactHashVersion
-		}
-		record = appendReceipt(append(record, 0, version), receipt)
+		record = appendReceipt(append(record, 0, extensionVersion), receipt)
 	}
 	record = binary.AppendUvarint(record, uint64(len(events)))
 	for index := range events {
@@ -84,20 +78,13 @@ func EncodeSplittableRecord(key string, events []dcb.Event, receipt dcb.Receipt)
 }
 
 func appendReceipt(buffer []byte, receipt dcb.Receipt) []byte {
-	buffer = appendString(binary.LittleEndian.AppendUint64(buffer, receipt.CommandHash), viewString(receipt.Result))
-	if receipt.ExactCommandHash == 0 {
-		return buffer
-	}
-	return binary.LittleEndian.AppendUint64(buffer, receipt.ExactCommandHash)
+	return appendString(binary.LittleEndian.AppendUint64(buffer, receipt.CommandHash), viewString(receipt.Result))
 }
 
-func (r *fieldReader) readReceipt(hasExactHash bool) dcb.Receipt {
+func (r *fieldReader) readReceipt() dcb.Receipt {
 	receipt := dcb.Receipt{CommandHash: r.readFixed64()}
 	if result := r.readBytes(); len(result) > 0 {
 		receipt.Result = result
-	}
-	if hasExactHash {
-		receipt.ExactCommandHash = r.readFixed64()
 	}
 	return receipt
 }
@@ -144,9 +131,9 @@ type RecordReader struct {
 func (r Record) Open() (RecordReader, error) {
 	reader := RecordReader{fields: fieldReader{data: r.GetWhole()}, size: len(r)}
 	reader.Key = viewString(reader.fields.readBytes())
-	if rest := reader.fields.getRest(); len(rest) > 1 && rest[0] == 0 && (rest[1] == extensionVersion || rest[1] == exactHashVersion) {
+	if rest := reader.fields.getRest(); len(rest) > 1 && rest[0] == 0 && rest[1] == extensionVersion {
 		reader.fields.offset += 2
-		reader.Receipt = reader.fields.readReceipt(rest[1] == exactHashVersion)
+		reader.Receipt = reader.fields.readReceipt()
 	}
 	reader.events = reader.fields.getRest()
 	reader.EventCount = reader.fields.readLength()

@@ -9,7 +9,7 @@ import "encoding/binary"
 //
 //	split record = 0x00 0x00 0x02 fixed16(home) record
 //	key entry    = 0x00 0x00 0x03 fixed128(key) fixed64(digest) uvarint(event count) flags
-//	               [fixed64(content digest)] [fixed64(command hash) bytes(result) [fixed64(exact command hash)]]
+//	               [fixed64(content digest)] [fixed64(command hash) bytes(result)]
 //
 // No whole record starts like these. The key's partition of a split record holds
 // none of its tags, so all replicas of a partition store the same bytes.
@@ -29,14 +29,13 @@ const (
 	// SplitPrefixBytes is what a split record adds to the whole one.
 	SplitPrefixBytes = kindPrefixBytes + 2
 	// maxKeyEntryBytes excludes the result.
-	maxKeyEntryBytes = kindPrefixBytes + 16 + 8 + binary.MaxVarintLen32 + 1 + 8 + 8 + 8 + binary.MaxVarintLen32
+	maxKeyEntryBytes = kindPrefixBytes + 16 + 8 + binary.MaxVarintLen32 + 1 + 8 + 8 + binary.MaxVarintLen32
 )
 
 // The flags of a key entry name its optional fields.
 const (
 	flagContentDigest = 1 << iota
 	flagReceipt
-	flagExactCommandHash
 )
 
 // GetKind does not verify r.
@@ -97,9 +96,6 @@ func (f *KeyEntryFields) Encode() Record {
 		entry[flagsOffset] |= flagReceipt
 		entry = appendReceipt(entry, f.Receipt)
 	}
-	if f.Receipt.ExactCommandHash != 0 {
-		entry[flagsOffset] |= flagExactCommandHash
-	}
 	return entry
 }
 
@@ -114,7 +110,7 @@ func (r Record) DecodeKeyEntry() (decoded KeyEntryFields, err error) {
 		decoded.ContentDigest = fields.readFixed64()
 	}
 	if flags&flagReceipt != 0 {
-		decoded.Receipt = fields.readReceipt(flags&flagExactCommandHash != 0)
+		decoded.Receipt = fields.readReceipt()
 	}
 	if fields.failed || len(fields.getRest()) > 0 || eventCount == 0 || eventCount != uint64(decoded.EventCount) {
 		return KeyEntryFields{}, ErrCorruptRecord

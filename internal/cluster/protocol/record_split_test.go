@@ -13,7 +13,7 @@ func TestSplitRecordReadsLikeTheWholeOne(t *testing.T) {
 	hasher := Hasher{Secret: [2]uint64{1, 2}, PartitionCount: 64}
 	events := []dcb.Event{{Type: "A", Tags: []string{"x"}, Data: []byte("data")}, {Type: "B"}}
 	for _, key := range []string{"", "key"} {
-		for _, receipt := range []dcb.Receipt{{}, {CommandHash: 9, Result: []byte("result")}, {CommandHash: 9, ExactCommandHash: 10}} {
+		for _, receipt := range []dcb.Receipt{{}, {CommandHash: 9, Result: []byte("result")}} {
 			whole := EncodeRecordWithReceipt(key, events, receipt)
 			split := EncodeSplittableRecord(key, events, receipt).Split(300)
 			require.Equal(t, RecordScope{}, whole.GetScope(hasher))

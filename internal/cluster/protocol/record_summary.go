@@ -63,6 +63,5 @@ func (s *RecordSummary) Code(c *Codec) {
 	CodeUint(c, &s.EventCount)
 	c.Fixed64(&s.ContentDigest)
 	c.Fixed64(&s.Receipt.CommandHash)
-	c.Fixed64(&s.Receipt.ExactCommandHash)
 	CodeBytes(c, &s.Receipt.Result)
 }

@@ -20,7 +20,7 @@ func summarizeRecord(t *testing.T, record Record) *RecordSummary {
 func TestRecordWithoutExtensionKeepsItsEncodingAndDigest(t *testing.T) {
 	events := []dcb.Event{{Type: "T", Tags: []string{"a"}, Data: []byte("1"), Metadata: map[string]string{"trace": "x"}}}
 	require.Equal(t, "036b657901140f56923701540101610201057472616365017831", hex.EncodeToString(EncodeRecord("key", events)))
-	for _, receipt := range []dcb.Receipt{{}, {CommandHash: 7}, {ExactCommandHash: 8}, {Result: []byte("bought"), CommandHash: 1 << 63}} {
+	for _, receipt := range []dcb.Receipt{{}, {CommandHash: 7}, {Result: []byte("bought"), CommandHash: 1 << 63}} {
 		record := EncodeRecordWithReceipt("key", events, receipt)
 		reader, err := record.Open()
 		require.NoError(t, err)

@@ -175,7 +175,7 @@ func (f *forwarder) sendCommand(command *decide.Command, owner *remoteOwner) {
 	entry := f.forwards.addEntry(command, owner)
 	f.message = tagstorev1.RoutedCommand{
 		Id: entry.id, ReplyLinkId: owner.replyLink.id, Command: encoded, IdempotencyKey: append(f.message.IdempotencyKey[:0], command.Key...),
-		CallScope: command.CallScope, CallId: command.CallID, CommandHash: command.Hash, ExactCommandHash: command.ExactHash,
+		CallScope: command.CallScope, CallId: command.CallID, CommandHash: command.Hash,
 		KeyMayBeUsed: command.KeyMayBeUsed, MayHaveCommitted: command.MayHaveCommitted,
 		FencePosition: token.Position, FenceLogIndex: token.LogIndex,
 		RouteIndex: uint32(command.RouteIndex), TableVersion: max(f.table.Version, owner.movedVersion), FoldsHash: hashItems(command.Items),

@@ -132,7 +132,7 @@ func (d Decoder) decodeCall(routed *tagstorev1.RoutedCommand, receivedAt time.Du
 	*call = inboundCall{id: routed.Id, tableVersion: routed.TableVersion}
 	call.command = decide.Command{
 		Call: call, RouteIndex: int(routed.RouteIndex), IsForwarded: true, Witness: &call.witness, ArrivedAt: receivedAt,
-		Key: string(routed.IdempotencyKey), CallScope: routed.CallScope, CallID: routed.CallId, Hash: routed.CommandHash, ExactHash: routed.ExactCommandHash,
+		Key: string(routed.IdempotencyKey), CallScope: routed.CallScope, CallID: routed.CallId, Hash: routed.CommandHash,
 		FenceToken:   dcb.FenceToken{Position: routed.FencePosition, LogIndex: routed.FenceLogIndex},
 		KeyMayBeUsed: routed.KeyMayBeUsed, MayHaveCommitted: routed.MayHaveCommitted,
 	}

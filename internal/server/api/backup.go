@@ -96,7 +96,7 @@ func decodeRecord(record protocol.CommittedRecord) (*tagstorev1.StoredAppend, er
 	return &tagstorev1.StoredAppend{
 		IdempotencyKey: reader.Key, Events: tagstorev1.FromEvents(events),
 		Position: record.Commit.Position, TimestampUnixMicros: record.Commit.Timestamp,
-		Result: reader.Receipt.Result, CommandHash: reader.Receipt.CommandHash, ExactCommandHash: reader.Receipt.ExactCommandHash,
+		Result: reader.Receipt.Result, CommandHash: reader.Receipt.CommandHash,
 	}, nil
 }
 

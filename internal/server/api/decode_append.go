@@ -73,7 +73,6 @@ func decodeSmallAppend(encoded []byte, call *pipelineCall) (request *dcb.AppendR
 	isNewKey, _ := d.readVarint(10)
 	request.IsNewKey = isNewKey != 0
 	request.CallScope, _ = d.readVarint(11)
-	request.Receipt.ExactCommandHash = d.readFixed64(14)
 	requestCallID, _ := d.readVarint(15)
 	request.CallID = uint32(requestCallID)
 	if d.hasFailed || len(d.rest) > 0 {

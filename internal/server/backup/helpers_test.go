@@ -38,7 +38,7 @@ func populateStore(t *testing.T, store *client.Client, seed uint64, appendCount 
 		request := &appends[index].request
 		request.IdempotencyKey = fmt.Sprintf("key-%d-%d", seed, index)
 		if index%2 == 0 {
-			request.Receipt = dcb.Receipt{Result: []byte(sampleData[index/2%len(sampleData)]), CommandHash: uint64(index%3) * (1<<63 - 1), ExactCommandHash: uint64(index % 4)}
+			request.Receipt = dcb.Receipt{Result: []byte(sampleData[index/2%len(sampleData)]), CommandHash: uint64(index%3) * (1<<63 - 1)}
 		}
 		for range 1 + random.IntN(3) {
 			event := dcb.Event{Type: fmt.Sprint("Type", random.IntN(3)), Data: []byte(sampleData[random.IntN(len(sampleData))])}
@@ -77,8 +77,7 @@ func requireSameKeys(t *testing.T, store *client.Client, appends []committedAppe
 			return fmt.Errorf("key %s gave %+v; expected %+v", committed.request.IdempotencyKey, result, expected)
 		}
 		status, lookupError := store.LookupKey(t.Context(), dcb.KeyRequest{IdempotencyKey: committed.request.IdempotencyKey})
-		if receipt := committed.request.Receipt; !bytes.Equal(status.Receipt.Result, receipt.Result) || status.Receipt.CommandHash != receipt.CommandHash ||
-			status.Receipt.ExactCommandHash != receipt.ExactCommandHash {
+		if receipt := committed.request.Receipt; !bytes.Equal(status.Receipt.Result, receipt.Result) || status.Receipt.CommandHash != receipt.CommandHash {
 			return fmt.Errorf("key %s has receipt %+v; expected %+v", committed.request.IdempotencyKey, status.Receipt, receipt)
 		}
 		return errors.Join(err, lookupError)

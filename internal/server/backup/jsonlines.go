@@ -53,7 +53,7 @@ func appendLines(buffer []byte, stored *storedAppend, exported exportRange) ([]b
 			Event: jsonapi.FromSequencedEvent(&dcb.SequencedEvent{Event: event.ToDCB()}).Event,
 		}
 		if index == 0 {
-			line.Receipt = jsonapi.FromReceipt(dcb.Receipt{Result: stored.Result, CommandHash: stored.CommandHash, ExactCommandHash: stored.ExactCommandHash})
+			line.Receipt = jsonapi.FromReceipt(dcb.Receipt{Result: stored.Result, CommandHash: stored.CommandHash})
 		}
 		// An import must reproduce the bytes of data, or a resend with the same
 		// key would count as other events. The encoder would remove whitespace.
@@ -156,8 +156,7 @@ func (p *lineParser) addLine(lineNumber int, text []byte) error {
 		return err
 	}
 	stored := &storedAppend{
-		IdempotencyKey: line.IdempotencyKey, Events: tagstorev1.FromEvents(request.Events),
-		Result: receipt.Result, CommandHash: receipt.CommandHash, ExactCommandHash: receipt.ExactCommandHash,
+		IdempotencyKey: line.IdempotencyKey, Events: tagstorev1.FromEvents(request.Events), Result: receipt.Result, CommandHash: receipt.CommandHash,
 	}
 	if p.options.KeepsPositions {
 		if err := p.setPosition(stored, &line); err != nil {

@@ -17,9 +17,8 @@ type Receipt struct {
 	ResultBase64 []byte         `json:"resultBase64,omitempty"`
 	// ResultLocations is the list that follows the JSON of a Go decider's result, if that has times with locations.
 	ResultLocations jsontext.Value `json:"resultLocations,omitzero"`
-	// The hashes are decimal strings, because many JSON parsers round 64-bit numbers.
-	CommandHash      uint64 `json:"commandHash,omitzero,string"`
-	ExactCommandHash uint64 `json:"exactCommandHash,omitzero,string"`
+	// CommandHash is a decimal string, because many JSON parsers round 64-bit numbers.
+	CommandHash uint64 `json:"commandHash,omitzero,string"`
 }
 
 // FromReceipt converts receipt to a form whose encoding keeps every byte.
@@ -27,9 +26,9 @@ func FromReceipt(receipt dcb.Receipt) Receipt {
 	result, rest, hasLocations := bytes.Cut(bytes.Clone(receipt.Result), []byte(decide.LocationsPrefix))
 	locations, isClosed := bytes.CutSuffix(rest, []byte("}"))
 	if isCompactJSON(result) && (!hasLocations || isClosed && isCompactJSON(locations)) {
-		return Receipt{Result: result, ResultLocations: locations, CommandHash: receipt.CommandHash, ExactCommandHash: receipt.ExactCommandHash}
+		return Receipt{Result: result, ResultLocations: locations, CommandHash: receipt.CommandHash}
 	}
-	return Receipt{ResultBase64: receipt.Result, CommandHash: receipt.CommandHash, ExactCommandHash: receipt.ExactCommandHash}
+	return Receipt{ResultBase64: receipt.Result, CommandHash: receipt.CommandHash}
 }
 
 func isCompactJSON(data []byte) bool {
@@ -39,24 +38,19 @@ func isCompactJSON(data []byte) bool {
 
 // ToReceipt converts the receipt. It removes the whitespace between the tokens of Result.
 func (r *Receipt) ToReceipt() (dcb.Receipt, error) {
-	result, err := r.encodeResult()
-	return dcb.Receipt{Result: result, CommandHash: r.CommandHash, ExactCommandHash: r.ExactCommandHash}, err
-}
-
-func (r *Receipt) encodeResult() ([]byte, error) {
 	switch {
 	case r.Result == nil && r.ResultLocations != nil:
-		return nil, errors.New("resultLocations is set without result")
+		return dcb.Receipt{}, errors.New("resultLocations is set without result")
 	case r.Result == nil:
-		return r.ResultBase64, nil
+		return dcb.Receipt{Result: r.ResultBase64, CommandHash: r.CommandHash}, nil
 	case r.ResultBase64 != nil:
-		return nil, errors.New("both result and resultBase64 are set; expected at most one")
+		return dcb.Receipt{}, errors.New("both result and resultBase64 are set; expected at most one")
 	}
 	if err := r.Result.Compact(); err != nil || r.ResultLocations == nil {
-		return r.Result, err
+		return dcb.Receipt{Result: r.Result, CommandHash: r.CommandHash}, err
 	}
 	err := r.ResultLocations.Compact()
-	return slices.Concat(r.Result, []byte(decide.LocationsPrefix), r.ResultLocations, []byte("}")), err
+	return dcb.Receipt{Result: slices.Concat(r.Result, []byte(decide.LocationsPrefix), r.ResultLocations, []byte("}")), CommandHash: r.CommandHash}, err
 }
 
 // KeyStatus is the JSON form of dcb.KeyStatus.

@@ -12,7 +12,7 @@ func FromEvents(events []dcb.Event) []*Event { return buildMessages(events, fill
 func (m *StoredAppend) ToDCB() dcb.AppendRequest {
 	return dcb.AppendRequest{
 		IdempotencyKey: m.GetIdempotencyKey(), Events: buildValues(m.GetEvents(), (*Event).ToDCB),
-		Receipt: dcb.Receipt{Result: m.GetResult(), CommandHash: m.GetCommandHash(), ExactCommandHash: m.GetExactCommandHash()},
+		Receipt: dcb.Receipt{Result: m.GetResult(), CommandHash: m.GetCommandHash()},
 	}
 }
 

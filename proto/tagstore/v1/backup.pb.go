@@ -32,11 +32,10 @@ type StoredAppend struct {
 	Position            uint64 `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
 	TimestampUnixMicros int64  `protobuf:"varint,4,opt,name=timestamp_unix_micros,json=timestampUnixMicros,proto3" json:"timestamp_unix_micros,omitempty"`
 	// As in AppendRequest.
-	Result           []byte `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
-	CommandHash      uint64 `protobuf:"fixed64,6,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
-	ExactCommandHash uint64 `protobuf:"fixed64,7,opt,name=exact_command_hash,json=exactCommandHash,proto3" json:"exact_command_hash,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Result        []byte `protobuf:"bytes,5,opt,name=result,proto3" json:"result,omitempty"`
+	CommandHash   uint64 `protobuf:"fixed64,6,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredAppend) Reset() {
@@ -107,13 +106,6 @@ func (x *StoredAppend) GetResult() []byte {
 func (x *StoredAppend) GetCommandHash() uint64 {
 	if x != nil {
 		return x.CommandHash
-	}
-	return 0
-}
-
-func (x *StoredAppend) GetExactCommandHash() uint64 {
-	if x != nil {
-		return x.ExactCommandHash
 	}
 	return 0
 }
@@ -641,15 +633,14 @@ var File_tagstore_v1_backup_proto protoreflect.FileDescriptor
 
 const file_tagstore_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x18tagstore/v1/backup.proto\x12\vtagstore.v1\x1a\x1dtagstore/v1/event_store.proto\"\x9c\x02\n" +
+	"\x18tagstore/v1/backup.proto\x12\vtagstore.v1\x1a\x1dtagstore/v1/event_store.proto\"\xee\x01\n" +
 	"\fStoredAppend\x12'\n" +
 	"\x0fidempotency_key\x18\x01 \x01(\tR\x0eidempotencyKey\x12*\n" +
 	"\x06events\x18\x02 \x03(\v2\x12.tagstore.v1.EventR\x06events\x12\x1a\n" +
 	"\bposition\x18\x03 \x01(\x04R\bposition\x122\n" +
 	"\x15timestamp_unix_micros\x18\x04 \x01(\x03R\x13timestampUnixMicros\x12\x16\n" +
 	"\x06result\x18\x05 \x01(\fR\x06result\x12!\n" +
-	"\fcommand_hash\x18\x06 \x01(\x06R\vcommandHash\x12,\n" +
-	"\x12exact_command_hash\x18\a \x01(\x06R\x10exactCommandHash\"k\n" +
+	"\fcommand_hash\x18\x06 \x01(\x06R\vcommandHash\"k\n" +
 	"\vAppendBatch\x123\n" +
 	"\aappends\x18\x01 \x03(\v2\x19.tagstore.v1.StoredAppendR\aappends\x12'\n" +
 	"\x0frestore_version\x18\x02 \x01(\x04R\x0erestoreVersion\"D\n" +

@@ -49,12 +49,6 @@ func (m *StoredAppend) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ExactCommandHash != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactCommandHash))
-		i--
-		dAtA[i] = 0x39
-	}
 	if m.CommandHash != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CommandHash))
@@ -572,9 +566,6 @@ func (m *StoredAppend) SizeVT() (n int) {
 	if m.CommandHash != 0 {
 		n += 9
 	}
-	if m.ExactCommandHash != 0 {
-		n += 9
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -921,16 +912,6 @@ func (m *StoredAppend) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.CommandHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 7:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExactCommandHash", wireType)
-			}
-			m.ExactCommandHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ExactCommandHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

@@ -129,7 +129,6 @@ func (b *AppendBuffer) Convert(request *dcb.AppendRequest) *AppendRequest {
 		ReturnMissedEvents: request.ReturnMissedEvents,
 		Result:             request.Receipt.Result,
 		CommandHash:        request.Receipt.CommandHash,
-		ExactCommandHash:   request.Receipt.ExactCommandHash,
 		FenceToken:         b.fenceToken.SetToken(request.FenceToken),
 		IsNewKey:           request.IsNewKey,
 	}
@@ -160,7 +159,7 @@ func (m *AppendRequest) ToDCB() (*dcb.AppendRequest, error) {
 		CallID:             m.CallId,
 		CallScope:          m.CallScope,
 		ReturnMissedEvents: m.ReturnMissedEvents,
-		Receipt:            dcb.Receipt{Result: m.Result, CommandHash: m.CommandHash, ExactCommandHash: m.ExactCommandHash},
+		Receipt:            dcb.Receipt{Result: m.Result, CommandHash: m.CommandHash},
 		FenceToken:         m.FenceToken.ToDCB(),
 		IsNewKey:           m.IsNewKey,
 	}

@@ -620,8 +620,6 @@ type AppendRequest struct {
 	// most 64 KiB for the writer's own caller, and a hash of the command.
 	Result      []byte `protobuf:"bytes,7,opt,name=result,proto3" json:"result,omitempty"`
 	CommandHash uint64 `protobuf:"fixed64,8,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
-	// Distinguishes commands with equal command_hash, or is 0. It is part of the receipt.
-	ExactCommandHash uint64 `protobuf:"fixed64,14,opt,name=exact_command_hash,json=exactCommandHash,proto3" json:"exact_command_hash,omitempty"`
 	// The latest token that the caller knew when the call began. A later refusal of the key
 	// stops the append. Without a token, the call begins when the gateway receives it.
 	FenceToken *FenceToken `protobuf:"bytes,9,opt,name=fence_token,json=fenceToken,proto3" json:"fence_token,omitempty"`
@@ -719,13 +717,6 @@ func (x *AppendRequest) GetResult() []byte {
 func (x *AppendRequest) GetCommandHash() uint64 {
 	if x != nil {
 		return x.CommandHash
-	}
-	return 0
-}
-
-func (x *AppendRequest) GetExactCommandHash() uint64 {
-	if x != nil {
-		return x.ExactCommandHash
 	}
 	return 0
 }
@@ -896,15 +887,14 @@ func (x *LookupKeyRequest) GetCallScope() uint64 {
 
 // LookupKeyResponse is empty unless the key has committed.
 type LookupKeyResponse struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Committed        bool                   `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"`
-	FirstPosition    uint64                 `protobuf:"varint,2,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
-	LastPosition     uint64                 `protobuf:"varint,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
-	Result           []byte                 `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
-	CommandHash      uint64                 `protobuf:"fixed64,5,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
-	ExactCommandHash uint64                 `protobuf:"fixed64,6,opt,name=exact_command_hash,json=exactCommandHash,proto3" json:"exact_command_hash,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Committed     bool                   `protobuf:"varint,1,opt,name=committed,proto3" json:"committed,omitempty"`
+	FirstPosition uint64                 `protobuf:"varint,2,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	LastPosition  uint64                 `protobuf:"varint,3,opt,name=last_position,json=lastPosition,proto3" json:"last_position,omitempty"`
+	Result        []byte                 `protobuf:"bytes,4,opt,name=result,proto3" json:"result,omitempty"`
+	CommandHash   uint64                 `protobuf:"fixed64,5,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupKeyResponse) Reset() {
@@ -968,13 +958,6 @@ func (x *LookupKeyResponse) GetResult() []byte {
 func (x *LookupKeyResponse) GetCommandHash() uint64 {
 	if x != nil {
 		return x.CommandHash
-	}
-	return 0
-}
-
-func (x *LookupKeyResponse) GetExactCommandHash() uint64 {
-	if x != nil {
-		return x.ExactCommandHash
 	}
 	return 0
 }
@@ -2680,7 +2663,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\r_min_quantity\"9\n" +
 	"\x05Total\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12\x1a\n" +
-	"\bquantity\x18\x02 \x01(\x12R\bquantity\"\xa3\x04\n" +
+	"\bquantity\x18\x02 \x01(\x12R\bquantity\"\xf5\x03\n" +
 	"\rAppendRequest\x12*\n" +
 	"\x06events\x18\x01 \x03(\v2\x12.tagstore.v1.EventR\x06events\x12:\n" +
 	"\tcondition\x18\x02 \x01(\v2\x1c.tagstore.v1.AppendConditionR\tcondition\x12*\n" +
@@ -2689,8 +2672,7 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\x14return_missed_events\x18\x05 \x01(\bR\x12returnMissedEvents\x12*\n" +
 	"\x11key_created_after\x18\x06 \x01(\x04R\x0fkeyCreatedAfter\x12\x16\n" +
 	"\x06result\x18\a \x01(\fR\x06result\x12!\n" +
-	"\fcommand_hash\x18\b \x01(\x06R\vcommandHash\x12,\n" +
-	"\x12exact_command_hash\x18\x0e \x01(\x06R\x10exactCommandHash\x128\n" +
+	"\fcommand_hash\x18\b \x01(\x06R\vcommandHash\x128\n" +
 	"\vfence_token\x18\t \x01(\v2\x17.tagstore.v1.FenceTokenR\n" +
 	"fenceToken\x12\x1c\n" +
 	"\n" +
@@ -2709,14 +2691,13 @@ const file_tagstore_v1_event_store_proto_rawDesc = "" +
 	"\rrequired_tags\x18\x03 \x03(\tR\frequiredTags\x12\x17\n" +
 	"\acall_id\x18\x0f \x01(\rR\x06callId\x12\x1d\n" +
 	"\n" +
-	"call_scope\x18\v \x01(\x04R\tcallScope\"\xe6\x01\n" +
+	"call_scope\x18\v \x01(\x04R\tcallScope\"\xb8\x01\n" +
 	"\x11LookupKeyResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12%\n" +
 	"\x0efirst_position\x18\x02 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x03 \x01(\x04R\flastPosition\x12\x16\n" +
 	"\x06result\x18\x04 \x01(\fR\x06result\x12!\n" +
-	"\fcommand_hash\x18\x05 \x01(\x06R\vcommandHash\x12,\n" +
-	"\x12exact_command_hash\x18\x06 \x01(\x06R\x10exactCommandHash\"z\n" +
+	"\fcommand_hash\x18\x05 \x01(\x06R\vcommandHash\"z\n" +
 	"\x0eAppendResponse\x12%\n" +
 	"\x0efirst_position\x18\x01 \x01(\x04R\rfirstPosition\x12#\n" +
 	"\rlast_position\x18\x02 \x01(\x04R\flastPosition\x12\x1c\n" +

@@ -577,12 +577,6 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.ExactCommandHash != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactCommandHash))
-		i--
-		dAtA[i] = 0x71
-	}
 	if m.CallScope != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallScope))
 		i--
@@ -821,12 +815,6 @@ func (m *LookupKeyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ExactCommandHash != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactCommandHash))
-		i--
-		dAtA[i] = 0x31
 	}
 	if m.CommandHash != 0 {
 		i -= 8
@@ -2610,9 +2598,6 @@ func (m *AppendRequest) SizeVT() (n int) {
 	if m.CallScope != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallScope))
 	}
-	if m.ExactCommandHash != 0 {
-		n += 9
-	}
 	if m.CallId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallId))
 	}
@@ -2685,9 +2670,6 @@ func (m *LookupKeyResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.CommandHash != 0 {
-		n += 9
-	}
-	if m.ExactCommandHash != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -5022,16 +5004,6 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 14:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExactCommandHash", wireType)
-			}
-			m.ExactCommandHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ExactCommandHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CallId", wireType)
@@ -5465,16 +5437,6 @@ func (m *LookupKeyResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.CommandHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 6:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExactCommandHash", wireType)
-			}
-			m.ExactCommandHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ExactCommandHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

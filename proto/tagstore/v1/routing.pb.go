@@ -1210,8 +1210,7 @@ type RoutedCommand struct {
 	CallId    uint32 `protobuf:"varint,4,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
 	CallScope uint64 `protobuf:"varint,20,opt,name=call_scope,json=callScope,proto3" json:"call_scope,omitempty"`
 	// Identifies the command in the receipt of its append.
-	CommandHash      uint64 `protobuf:"fixed64,5,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
-	ExactCommandHash uint64 `protobuf:"fixed64,15,opt,name=exact_command_hash,json=exactCommandHash,proto3" json:"exact_command_hash,omitempty"`
+	CommandHash uint64 `protobuf:"fixed64,5,opt,name=command_hash,json=commandHash,proto3" json:"command_hash,omitempty"`
 	// An earlier run with the key may have committed.
 	KeyMayBeUsed bool `protobuf:"varint,6,opt,name=key_may_be_used,json=keyMayBeUsed,proto3" json:"key_may_be_used,omitempty"`
 	// That run belongs to the same call.
@@ -1300,13 +1299,6 @@ func (x *RoutedCommand) GetCallScope() uint64 {
 func (x *RoutedCommand) GetCommandHash() uint64 {
 	if x != nil {
 		return x.CommandHash
-	}
-	return 0
-}
-
-func (x *RoutedCommand) GetExactCommandHash() uint64 {
-	if x != nil {
-		return x.ExactCommandHash
 	}
 	return 0
 }
@@ -1685,7 +1677,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\x05Trial\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x01 \x01(\x04R\tcommandId\x12!\n" +
-	"\foutcome_hash\x18\x02 \x01(\x06R\voutcomeHash\"\xcb\x04\n" +
+	"\foutcome_hash\x18\x02 \x01(\x06R\voutcomeHash\"\x9d\x04\n" +
 	"\rRoutedCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\acommand\x18\x02 \x01(\fR\acommand\x12'\n" +
@@ -1693,8 +1685,7 @@ const file_tagstore_v1_routing_proto_rawDesc = "" +
 	"\acall_id\x18\x04 \x01(\rR\x06callId\x12\x1d\n" +
 	"\n" +
 	"call_scope\x18\x14 \x01(\x04R\tcallScope\x12!\n" +
-	"\fcommand_hash\x18\x05 \x01(\x06R\vcommandHash\x12,\n" +
-	"\x12exact_command_hash\x18\x0f \x01(\x06R\x10exactCommandHash\x12%\n" +
+	"\fcommand_hash\x18\x05 \x01(\x06R\vcommandHash\x12%\n" +
 	"\x0fkey_may_be_used\x18\x06 \x01(\bR\fkeyMayBeUsed\x12,\n" +
 	"\x12may_have_committed\x18\a \x01(\bR\x10mayHaveCommitted\x12%\n" +
 	"\x0efence_position\x18\b \x01(\x04R\rfencePosition\x12&\n" +

@@ -1071,12 +1071,6 @@ func (m *RoutedCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.ExactCommandHash != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExactCommandHash))
-		i--
-		dAtA[i] = 0x79
-	}
 	if m.ReplyLinkId != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ReplyLinkId))
@@ -1789,9 +1783,6 @@ func (m *RoutedCommand) SizeVT() (n int) {
 	}
 	if m.ReplyLinkId != 0 {
 		n += 5
-	}
-	if m.ExactCommandHash != 0 {
-		n += 9
 	}
 	if m.CallScope != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CallScope))
@@ -4648,16 +4639,6 @@ func (m *RoutedCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ReplyLinkId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
-		case 15:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ExactCommandHash", wireType)
-			}
-			m.ExactCommandHash = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ExactCommandHash = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CallScope", wireType)
