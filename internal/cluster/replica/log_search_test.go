@@ -2,9 +2,12 @@ package replica
 
 import (
 	"bytes"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
@@ -80,7 +83,44 @@ func TestReplayKeepsOnlyRecordsThatMayStillBeApplied(t *testing.T) {
 	require.Equal(t, protocol.LookupComplete, c.readPartition(c.a, 0))
 }
 
-func TestReplayOfTheWholeLogFlushesAndMergesItsIndexes(t *testing.T) {
+func TestReplayKeepsFewRecordsForAPartitionWithAGap(t *testing.T) {
+	const recordCount = 200
+	for name, isTrimmed := range map[string]bool{"commits trimmed": true, "commits in the feed": false} {
+		t.Run(name, func(t *testing.T) {
+			// The only node has the only copy of each record that its replay drops.
+			c, _ := startWithUnflushedRecords(t, startSingleNode, 0)
+			c.config.SegmentBytes = 4 << 20
+			c.restartNodes(c.a)
+			c.commitRecords(2, c.a)
+			c.skipTime(maxUnflushedAge)
+			inDoubt := c.newAttempt(0, 1)
+			c.prepareAttempt(inDoubt, c.a)
+			for range recordCount {
+				c.commitAttempt(c.newAttempt(0, 1), c.a)
+				c.runFor(2 * machine.TickInterval)
+			}
+			c.runFor(2 * appliedInterval)
+			if isTrimmed {
+				c.trimFeed(c.head)
+			}
+			c.crashNodes(c.a)
+			c.removeFile(c.a, testStorePath+getIndexName(0))
+			c.startNodes(c.a)
+			require.Positive(t, c.a.env.Probes["replica.replay_gap"])
+			require.Less(t, c.a.replica.records.prepared.recordCount, recordCount/2)
+
+			c.commitAttempt(inDoubt)
+			c.fenceAttempts()
+			for searchCount := 0; searchCount < recordCount && c.a.replica.partitions[0].applied < c.head; searchCount++ {
+				c.runFor(searchDuration)
+			}
+			c.requireSelfSufficient(c.a)
+		})
+	}
+}
+
+// crashAndKeepOnlyTheLog returns a stopped node whose replay has to flush each index several times.
+func crashAndKeepOnlyTheLog(t *testing.T) *testCluster {
 	c := startSingleNode(t, Config{})
 	// Compaction would remove the applied batches of a full segment.
 	c.config.SegmentBytes, c.config.MemoryBytes = 4<<20, 16<<20
@@ -92,6 +132,26 @@ func TestReplayOfTheWholeLogFlushesAndMergesItsIndexes(t *testing.T) {
 	for _, name := range []string{checkpointFileName, getIndexName(0), getIndexName(1)} {
 		c.removeFile(c.a, testStorePath+name)
 	}
+	return c
+}
+
+func TestFailingFlushDoesNotPauseTheOtherFlushesOfAReplay(t *testing.T) {
+	c := crashAndKeepOnlyTheLog(t)
+	c.a.injectFault = func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, getIndexName(0)) {
+			return syscall.ENOMEM
+		}
+		return nil
+	}
+	c.startNodes(c.a)
+	require.True(t, c.a.replica.partitions[0].isFlushFailing)
+	require.Less(t, int(c.a.replica.partitions[1].index.GetStatistics().MemtableBytes), 2*c.config.Index.MemtableBytes)
+	c.a.injectFault = nil
+	c.requireSelfSufficient(c.a)
+}
+
+func TestReplayOfTheWholeLogFlushesAndMergesItsIndexes(t *testing.T) {
+	c := crashAndKeepOnlyTheLog(t)
 	c.startNodes(c.a)
 	for _, p := range c.a.replica.hosted {
 		statistics := p.index.GetStatistics()

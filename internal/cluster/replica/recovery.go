@@ -145,17 +145,23 @@ func (r *Replica) replayLog(stored *checkpoint) error {
 // flushBackloggedIndexes bounds the memtables of a replay that is longer than usual, and the number of their runs.
 // The runs may refer to any replayed record, since those are durable.
 func (r *Replica) flushBackloggedIndexes() {
+	flushes, merges := &r.budget.flushes, &r.budget.merges
+	// A failed flush pauses only the partitions whose flushes fail. Otherwise the first one could keep all others paused.
+	isPaused := r.env.Now() < flushes.pausedUntil
 	for _, p := range r.hosted {
-		if p.index.IsBacklogged() && r.runJobNow(p, &r.budget.flushes, func() *index.Job { return p.index.PlanFlush(false, nil) }) {
-			for r.runJobNow(p, &r.budget.merges, func() *index.Job { return p.index.PlanMerge(nil) }) {
+		if !p.index.IsBacklogged() || isPaused && p.isFlushFailing {
+			continue
+		}
+		if r.runJobNow(p, flushes, func() *index.Job { return p.index.PlanFlush(false, nil) }) {
+			for r.env.Now() >= merges.pausedUntil && r.runJobNow(p, merges, func() *index.Job { return p.index.PlanMerge(nil) }) {
 			}
 		}
 	}
 }
 
-// runJobNow reports whether it has run a job. It plans none in the pause after a failed one.
+// runJobNow reports whether it has run a job.
 func (r *Replica) runJobNow(p *partition, group *jobGroup, planJob func() *index.Job) bool {
-	if r.failed || p.damage != nil || r.env.Now() < group.pausedUntil {
+	if r.failed || p.damage != nil {
 		return false
 	}
 	job := planJob()

@@ -41,15 +41,28 @@ func (r *replayedRecords) assignPositions(batch appliedBatch) {
 	}
 }
 
-// removeApplied drops the records that all of hosted have passed. It waits for minCount records, and for twice those that it last kept.
-func (r *replayedRecords) removeApplied(hosted []*partition, minCount int) {
-	if len(r.records) < max(minCount, 2*r.keptCount) {
+// removeApplied drops the records that all of hosted have passed. It waits for maxPendingCommits records, and for twice those that it last kept.
+//
+// A partition behind a gap passes none, so of the records that only some have passed, it keeps the newest 2*maxPendingCommits.
+// The others stay in the log, where logSearcher finds them if no peer has them.
+func (r *replayedRecords) removeApplied(hosted []*partition, maxPendingCommits int) {
+	if len(r.records) < max(maxPendingCommits, 2*r.keptCount) {
 		return
 	}
 	passed := uint64(math.MaxUint64)
 	for _, p := range hosted {
 		passed = min(passed, max(p.applied, p.index.GetLastPosition()))
 	}
-	r.records = slices.DeleteFunc(r.records, func(record replayedRecord) bool { return record.position != 0 && record.position <= passed })
+	start, awaitedCount := len(r.records), 0
+	for _, record := range slices.Backward(r.records) {
+		if record.position > passed {
+			awaitedCount++
+		}
+		if record.position == 0 || record.position > passed && awaitedCount <= 2*maxPendingCommits {
+			start--
+			r.records[start] = record
+		}
+	}
+	r.records = slices.Delete(r.records, 0, start)
 	r.keptCount = len(r.records)
 }
