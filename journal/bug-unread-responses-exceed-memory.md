@@ -17,4 +17,5 @@ handler of a stream, and observes each 16 KiB, so that a backup over a slow link
 
 **Tests.** `TestUnreadBackupResponsesHoldCredit`, `TestUnreadPipelineResultsHoldCredit` and `TestUnreadMissedEventsHoldCredit`.
 
-**Cost.** `ReadAppends` responses are never compressed, which the `backup` command did not ask for anyway. Backups share the window of full pages with reads. Speed was not measured.
+**Cost.** `ReadAppends` responses are never compressed, which the `backup` command did not ask for anyway. Backups share the window of full pages with reads. A backup therefore waits behind other clients' unread pages:
+an independent tester (a model) that reviewed the fix measured 54 s instead of 1.6 s for a backup beside clients that kept stalling. Speed was not measured otherwise.
