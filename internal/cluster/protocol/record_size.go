@@ -6,24 +6,30 @@ const (
 	// which partitions start to share its parse. With fewer tags, few partitions store it.
 	minTaggedRecordBytes = 1 << 10
 	minLargeRecordTags   = 16
+	// A record with minLargeShortRecordTags is large at any length: about half of all partitions would each hash all its tags.
+	minLargeShortRecordTags = 32
 )
 
 // IsLarge reports whether r is so costly to index that a replica with a backlog refuses it.
 func (r Record) IsLarge() bool {
-	return len(r) >= minLargeRecordBytes || len(r) >= minTaggedRecordBytes && r.GetKind() != KeyEntry && r.hasManyTags()
+	minTagCount := minLargeShortRecordTags
+	if len(r) >= minTaggedRecordBytes {
+		minTagCount = minLargeRecordTags
+	}
+	return len(r) >= minLargeRecordBytes || r.GetKind() != KeyEntry && r.hasTags(minTagCount)
 }
 
-// hasManyTags is false for a malformed record.
-func (r Record) hasManyTags() bool {
+// hasTags reports whether the events of r have at least minCount tags in all. It verifies no checksum.
+func (r Record) hasTags(minCount int) bool {
 	reader, err := r.Open()
-	var header EventHeader
 	tagCount := 0
-	for remainingCount := reader.EventCount; err == nil && remainingCount > 0 && tagCount < minLargeRecordTags; remainingCount-- {
+	for remainingCount := reader.EventCount; err == nil && remainingCount > 0 && tagCount < minCount; remainingCount-- {
 		var event EncodedEvent
-		if event, _, err = reader.ReadEvent(); err == nil {
-			err = event.DecodeHeader(&header)
+		if event, _, err = reader.ReadEvent(); len(event) > checksumBytes {
+			fields := fieldReader{data: event[checksumBytes:]}
+			fields.readBytes()
+			tagCount += fields.readLength()
 		}
-		tagCount += len(header.Tags)
 	}
-	return err == nil && tagCount >= minLargeRecordTags
+	return tagCount >= minCount
 }

@@ -36,6 +36,8 @@ type location struct {
 	hash index.ContentHash
 	// scope is unset in the location of an applied record.
 	scope protocol.RecordScope
+	// isLarge is protocol.Record.IsLarge. It is not stored, so it is set only by newLocation.
+	isLarge bool
 }
 
 func getLocation(record index.RecordLocation) location {
@@ -43,7 +45,10 @@ func getLocation(record index.RecordLocation) location {
 }
 
 func newLocation(entryAddress uint64, record protocol.Record, hasher protocol.Hasher) location {
-	return location{address: entryAddress + recordlog.HeaderBytes + attemptBytes, length: uint32(len(record)), scope: record.GetScope(hasher)}
+	return location{
+		address: entryAddress + recordlog.HeaderBytes + attemptBytes, length: uint32(len(record)),
+		scope: record.GetScope(hasher), isLarge: record.IsLarge(),
+	}
 }
 
 func (l location) isMissing() bool { return l.address == 0 }

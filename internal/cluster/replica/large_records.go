@@ -43,8 +43,8 @@ func (s *recordStore) updateLargeBacklog() {
 		}
 		byteCount := 0
 		for slot := 0; slot < len(p.pending) && byteCount <= maxLargeBacklogBytes; slot++ {
-			if commit := &p.pending[slot]; commit.location.length >= index.MinSharedRecordBytes {
-				if byteCount += int(commit.location.length); byteCount > maxLeadBytes {
+			if commit := &p.pending[slot]; commit.location.isLarge || commit.location.length >= index.MinSharedRecordBytes {
+				if byteCount += index.GetCachedBytes(commit.location.length); byteCount > maxLeadBytes {
 					b.horizon = min(b.horizon, commit.Position)
 				}
 			}

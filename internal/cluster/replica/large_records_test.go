@@ -13,7 +13,9 @@ import (
 
 	"github.com/wildgate/tagstore/dcb"
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/runtime/machine"
 	"github.com/wildgate/tagstore/internal/runtime/machine/machinetest"
+	"github.com/wildgate/tagstore/internal/storage/index"
 )
 
 const largeTestRecordBytes = 1 << 20
@@ -105,6 +107,48 @@ func TestLargeScansRunWithinTheirShareOfMemory(t *testing.T) {
 		}
 	}
 	require.Equal(t, scanCount, resultCount)
+}
+
+func TestBacklogOfSmallRecordsIsBoundedIfTheyHaveManyTags(t *testing.T) {
+	for tagCount, expected := range map[int]protocol.PrepareStatus{2: protocol.PrepareStored, dcb.MaxEventTags: protocol.PrepareOverloaded} {
+		c := startCluster(t, Config{MinBackgroundWork: 1, ScrubInterval: time.Hour})
+		c.crashNodes(c.b, c.c)
+		c.config.SegmentBytes, c.config.MemoryBytes, c.config.Index.MemtableBytes = 8<<20, 64<<20, 64<<20
+		c.config.MaxPendingCommits, c.config.MaxReplayBytes = 64<<10, 1<<40
+		c.restartNodes(c.a)
+		c.commitRecords(3, c.a)
+		event := dcb.Event{Type: "Tested", Tags: []string{getTag(0), getTag(1)}}
+		for len(event.Tags) < tagCount {
+			event.Tags = append(event.Tags, fmt.Sprint(len(event.Tags)))
+		}
+		newSmallAttempt := func() *testAttempt {
+			attempt := c.newAttempt(0, 1)
+			attempt.record = protocol.EncodeRecord(fmt.Sprint("small", c.sequence), []dcb.Event{event, event})
+			return attempt
+		}
+		var attempts []*testAttempt
+		batch := &protocol.PrepareBatch{}
+		for range maxLargeBacklogBytes/index.MinSharedRecordBytes + 1 {
+			attempt := newSmallAttempt()
+			attempts, batch.Lease = append(attempts, attempt), attempt.commit.Attempt.Lease
+			batch.Records = append(batch.Records, protocol.PreparedRecord{Sequence: attempt.commit.Attempt.Sequence, Record: attempt.record})
+		}
+		require.Less(t, len(attempts[0].record), index.MinSharedRecordBytes)
+		c.a.replica.Step(gatewayAddress, batch)
+		c.runFor(machine.TickInterval)
+		c.a.env.Sent = nil
+		resume := c.stallTask(c.a, 0)
+		for _, attempt := range attempts {
+			c.commitAttempt(attempt)
+		}
+		c.runFor(time.Second)
+		require.Equal(t, expected, c.prepareAttempt(newSmallAttempt(), c.a).Status, "%d tags", tagCount)
+		require.Equal(t, expected == protocol.PrepareOverloaded, c.a.replica.records.parseCache.GetRecordBytes() > 0, "the partitions share the parse")
+
+		resume()
+		c.runFor(time.Second)
+		require.Equal(t, protocol.PrepareStored, c.prepareAttempt(newSmallAttempt(), c.a).Status)
+	}
 }
 
 func TestBacklogOfMediumRecordsIsBoundedIfTheyHaveManyTags(t *testing.T) {

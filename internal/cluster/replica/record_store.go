@@ -36,7 +36,7 @@ func (s *recordStore) appendRecord(attempt protocol.AttemptID, record protocol.R
 	s.meanRecordBytes += (len(record) - s.meanRecordBytes) / meanRecordCount
 	prefix := encodeAttempt(attempt)
 	stored := newLocation(s.log.Append(kindRecord, prefix[:], record), record, s.view.Map.Hasher)
-	if record.IsLarge() {
+	if stored.isLarge {
 		s.largeBacklog.smallRecordsStart = s.log.GetEnd()
 	}
 	if s.usesSummaries {

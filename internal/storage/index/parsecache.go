@@ -7,12 +7,15 @@ import (
 )
 
 const (
-	// MinSharedRecordBytes is the record length from which ApplyShared is cheaper than ApplyRecord.
+	// MinSharedRecordBytes is the record length from which ApplyShared is cheaper than ApplyRecord, whatever the tag count.
 	MinSharedRecordBytes = 1 << 10
 	// maxCachedRecordBytes bounds the total length of the records in a
 	// ParseCache, besides the latest one.
 	maxCachedRecordBytes = 8 << 20
 )
+
+// GetCachedBytes returns what a record of recordLength counts in a ParseCache. The minimum covers the fixed size of an entry.
+func GetCachedBytes(recordLength uint32) int { return max(int(recordLength), MinSharedRecordBytes) }
 
 // ParseCache lets the partitions of one node read and parse a record once. An
 // append of many events has tags in most partitions, so each of its events would
@@ -20,7 +23,7 @@ const (
 type ParseCache struct {
 	mutex   sync.Mutex
 	entries map[RecordLocation]*sharedRecord
-	// queue holds the keys of entries, oldest first, and recordBytes their total length.
+	// queue holds the keys of entries, oldest first, and recordBytes the sum of their GetCachedBytes.
 	queue       []RecordLocation
 	recordBytes int
 }
@@ -61,7 +64,7 @@ func (c *ParseCache) getEntry(location RecordLocation) *sharedRecord {
 	}
 	entry := &sharedRecord{parser: recordParser{isShared: true}}
 	c.entries[location], c.queue = entry, append(c.queue, location)
-	c.recordBytes += int(location.Length)
+	c.recordBytes += GetCachedBytes(location.Length)
 	return entry
 }
 
@@ -74,7 +77,7 @@ func (c *ParseCache) RemoveThrough(position uint64) {
 	}
 }
 
-// GetRecordBytes returns the total length of the cached records.
+// GetRecordBytes returns the sum of GetCachedBytes over the cached records.
 func (c *ParseCache) GetRecordBytes() int {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -82,7 +85,7 @@ func (c *ParseCache) GetRecordBytes() int {
 }
 
 func (c *ParseCache) removeOldest() {
-	c.recordBytes -= int(c.queue[0].Length)
+	c.recordBytes -= GetCachedBytes(c.queue[0].Length)
 	delete(c.entries, c.queue[0])
 	c.queue = c.queue[1:]
 }
