@@ -21,6 +21,10 @@ answers a recovery round only after that write. A registration in a new map used
 The first version replaced that file at each write. A reviewer (a model) showed that a program which keeps the disk full takes the freed space, and that this voter then
 blocked the restarts of the healthy ones. The file now has two slots that are overwritten in place (`raftlog.TestPeersAreOverwrittenInPlaceAndSurviveATornWrite`).
 
+That reviewer had two more leads, which unit tests confirmed. After a kill before the sync, the next process overwrote the only durable slot, and a power loss could tear both. The first write of a
+process now syncs the file, and chooses the slot by a read from the device (`raftlog.TestDurablePeersSurviveTwoInterruptedWritesAndAPowerLoss`). And a process stayed "unregistered" in the file, so a successor that had
+registered did not supersede it. Its registration is now recorded, and stored with one more write (`transport.TestRegisteredSuccessorSupersedesAStoredProcess`, `sequencer.TestRankOfAPeerIsStoredOnceItHasRegistered`).
+
 **Open.** A voter cannot refuse a process that it has never met, and whose registration it lacks. With three voters that takes a lost disk, since each start needs the reports of both others.
 `TestUnknownProcessIsExcludedByItsReplacement` is the expected failure.
 

@@ -36,18 +36,21 @@ func (s *Sequencer) loadPeers() (err error) {
 func (s *Sequencer) GetStoredPeers() protocol.PeerProcessList { return s.storedPeers.peers }
 
 // storePeer reports whether the transport's knowledge of node is durable, and otherwise starts that write.
+// The rank of a process changes when it registers. That is stored too, but delays no report.
 func (s *Sequencer) storePeer(node protocol.NodeID) (isStored bool) {
 	if s.config.GetPeerProcesses == nil {
 		return true
 	}
 	stored, current := &s.storedPeers, s.config.GetPeerProcesses(node)
-	if current.LatestNonce == 0 || stored.isDurable && slices.ContainsFunc(stored.peers, func(peer protocol.PeerProcesses) bool {
-		return peer.Node == node && peer.LatestNonce == current.LatestNonce && slices.Equal(peer.SupersededNonces, current.SupersededNonces)
-	}) {
+	if current.LatestNonce == 0 {
 		return true
 	}
-	if stored.isWriting || deadline(s.env.Now()) < stored.retryTime {
-		return false
+	index := slices.IndexFunc(stored.peers, func(peer protocol.PeerProcesses) bool {
+		return peer.Node == node && peer.LatestNonce == current.LatestNonce && slices.Equal(peer.SupersededNonces, current.SupersededNonces)
+	})
+	isStored = stored.isDurable && index >= 0
+	if isStored && stored.peers[index].LatestRank == current.LatestRank || stored.isWriting || deadline(s.env.Now()) < stored.retryTime {
+		return isStored
 	}
 	peers := append(slices.DeleteFunc(slices.Clone(stored.peers), func(peer protocol.PeerProcesses) bool { return peer.Node == node }), current)
 	peers, stored.isWriting = peers[max(0, len(peers)-maxStoredPeerCount):], true
@@ -63,5 +66,5 @@ func (s *Sequencer) storePeer(node protocol.NodeID) (isStored bool) {
 			s.env.Fail(fmt.Errorf("store the processes of %s in %s: %w", node, s.config.Directory, err))
 		}
 	})
-	return false
+	return isStored
 }

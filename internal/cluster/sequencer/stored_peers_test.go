@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -40,4 +41,21 @@ func TestReportFollowsTheWriteOfTheSupersededProcesses(t *testing.T) {
 	}
 	c.requireConvergedHead(2)
 	require.Len(t, reporters, 2)
+}
+
+func TestRankOfAPeerIsStoredOnceItHasRegistered(t *testing.T) {
+	c := startCluster(t, 3, Config{})
+	voter, rank := c.nodes[0], uint64(math.MaxUint64)
+	c.config.GetPeerProcesses = func(node protocol.NodeID) protocol.PeerProcesses {
+		return protocol.PeerProcesses{Node: node, LatestNonce: 11, LatestRank: rank}
+	}
+	c.startNode(voter, voter.copyDisk())
+	c.runFor(3 * rosterQueryInterval)
+	rank = 5
+	c.runFor(3 * rosterQueryInterval)
+	c.startNode(voter, voter.copyDisk())
+	require.Len(t, voter.GetStoredPeers(), 2)
+	for _, peer := range voter.GetStoredPeers() {
+		require.Equal(t, rank, peer.LatestRank)
+	}
 }

@@ -131,6 +131,10 @@ func (t *Transport) SetView(view *protocol.View) {
 	}
 	p.clusterMap, p.own.HistoryID, p.own.Incarnation = view.Map, view.Map.GetHistoryID(), view.Incarnation
 	p.forgetRemovedPeers()
+	for peer := range p.peers {
+		registered := p.findRegistration(peer)
+		p.recordRank(peer, registered.Nonce, registered.Incarnation)
+	}
 	for peer, connections := range p.connections {
 		if registered, previous := p.findRegistration(peer), previousNonces[peer]; registered.Nonce != 0 && registered.Nonce != previous {
 			for c, process := range connections {

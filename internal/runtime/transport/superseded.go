@@ -43,14 +43,21 @@ func (p *processTable) recordHandshake(c *connection, nonce, rank uint64) {
 	}
 	switch known := p.peers[c.peer]; {
 	case known.latestNonce == nonce:
-		known.latestRank = rank
-		p.peers[c.peer] = known
+		p.recordRank(c.peer, nonce, rank)
 	case known.latestSince.Before(c.openedAt):
 		if known.latestNonce != 0 && known.latestRank <= rank {
 			c.earlierNonces = append(c.earlierNonces, known.latestNonce)
 		}
 		known.latestNonce, known.latestRank, known.latestSince = nonce, rank, time.Now()
 		p.peers[c.peer] = known
+	}
+}
+
+// recordRank takes the registration of a process, so that a registered successor supersedes it. The caller holds the mutex.
+func (p *processTable) recordRank(peer protocol.NodeID, nonce, rank uint64) {
+	if known := p.peers[peer]; nonce != 0 && known.latestNonce == nonce && rank != unregisteredRank {
+		known.latestRank = rank
+		p.peers[peer] = known
 	}
 }
 

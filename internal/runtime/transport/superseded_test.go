@@ -137,3 +137,19 @@ func TestDelayedFrameOfADeadProcessDoesNotSupersedeItsSuccessor(t *testing.T) {
 		node.requireConnected(t, node.connectProcess(t, successor))
 	}
 }
+
+// The node has seen the registration of the original process in a view, and restarts before it has logged it.
+func TestRegisteredSuccessorSupersedesAStoredProcess(t *testing.T) {
+	node := startTestNode(t, 1)
+	node.registerProcess(7, 3)
+	node.requireConnected(t, node.connectProcess(t, handshake.Process{Nonce: 11}))
+	node.registerProcess(11, 5)
+
+	restarted := startTestNode(t, 1)
+	restarted.SetStoredPeers(protocol.PeerProcessList{node.GetPeerProcesses(replacedNode)})
+	successor := restarted.connectProcess(t, handshake.Process{Nonce: 22, HistoryID: 1, Incarnation: 9})
+	restarted.requireConnected(t, successor)
+	closeProcess(t, successor)
+	require.Contains(t, restarted.GetPeerProcesses(replacedNode).SupersededNonces, uint64(11))
+	requireDisconnected(t, restarted.connectProcess(t, handshake.Process{Nonce: 11, HistoryID: 1, Incarnation: 5}))
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/storage/durablefs"
 )
 
 // The peers file is independent of the others. It changes at each restart of another voter, also on a full disk, and a replacement
@@ -21,10 +22,10 @@ const (
 	slotLengthBytes = 4
 )
 
-// peersFile is the state of that file. sequence is that of its latest slot.
+// peersFile is the state of that file. sequence is that of its latest durable slot, once isSynced is set.
 type peersFile struct {
-	exists   bool
-	sequence uint64
+	exists, isSynced bool
+	sequence         uint64
 }
 
 type peersSlot struct {
@@ -47,16 +48,29 @@ func (l *Log) LoadPeers() (protocol.PeerProcessList, error) {
 		_ = l.createPeersFile() // StorePeers repeats it, and reports the error.
 		return nil, nil
 	}
-	var latest peersSlot
-	for ; len(data) > 0; data = data[peersSlotBytes:] {
+	return findLatestSlot(data).peers, nil
+}
+
+func findLatestSlot(data []byte) (latest peersSlot) {
+	for ; len(data) >= peersSlotBytes; data = data[peersSlotBytes:] {
 		var slot peersSlot
 		frame := data[slotLengthBytes:][:min(binary.LittleEndian.Uint32(data), peersSlotBytes-slotLengthBytes)]
 		if isSingleFrame(frame) && decodeFrame(frame, &slot) == nil && slot.sequence > latest.sequence {
 			latest = slot
 		}
 	}
-	l.peers.sequence = latest.sequence
-	return latest.peers, nil
+	return latest
+}
+
+// syncPeersFile finds the slot that the first write must not overwrite. An earlier
+// process may have ended before its sync, or after a failed one, so the page cache does not tell.
+func (l *Log) syncPeersFile(file vfs.File, path string) error {
+	if err := errors.Join(file.SyncData(), durablefs.SyncDirectory(l.directory.fs, l.directory.path)); err != nil {
+		return err
+	}
+	data, err := durablefs.ReadFile(durablefs.DeviceFS{FS: l.directory.fs}, path, peersSlotCount*peersSlotBytes)
+	l.peers.sequence, l.peers.isSynced = findLatestSlot(data).sequence, err == nil
+	return err
 }
 
 func (l *Log) createPeersFile() error {
@@ -70,22 +84,34 @@ func (l *Log) createPeersFile() error {
 
 // StorePeers blocks until peers are durable. It must follow LoadPeers. One call at a time may run in the background.
 func (l *Log) StorePeers(peers protocol.PeerProcessList) error {
-	sequence := l.peers.sequence + 1
-	frame := encodeFrame(nil, &peersSlot{sequence, peers})
-	if len(frame) > peersSlotBytes-slotLengthBytes {
-		return fmt.Errorf("%d peers take %d bytes, and a slot has %d", len(peers), len(frame), peersSlotBytes)
-	}
 	if !l.peers.exists {
 		if err := l.createPeersFile(); err != nil {
 			return err
 		}
 	}
-	file, err := l.directory.fs.OpenReadWrite(l.directory.fs.PathJoin(l.directory.path, peersFileName), vfs.WriteCategoryUnspecified)
+	path := l.directory.fs.PathJoin(l.directory.path, peersFileName)
+	file, err := l.directory.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
+	if !l.peers.isSynced {
+		err = l.syncPeersFile(file, path)
+	}
+	if err == nil {
+		err = l.writeNextSlot(file, peers)
+	}
+	return errors.Join(err, file.Close())
+}
+
+func (l *Log) writeNextSlot(file vfs.File, peers protocol.PeerProcessList) error {
+	sequence := l.peers.sequence + 1
+	frame := encodeFrame(nil, &peersSlot{sequence, peers})
+	if len(frame) > peersSlotBytes-slotLengthBytes {
+		return fmt.Errorf("%d peers take %d bytes, and a slot has %d", len(peers), len(frame), peersSlotBytes)
+	}
 	content := append(binary.LittleEndian.AppendUint32(nil, uint32(len(frame))), frame...)
-	if err = errors.Join(writeAndSync(file, content, int(sequence%peersSlotCount)*peersSlotBytes), file.Close()); err == nil {
+	err := writeAndSync(file, content, int(sequence%peersSlotCount)*peersSlotBytes)
+	if err == nil {
 		l.peers.sequence = sequence
 	}
 	return err

@@ -1,14 +1,17 @@
 package raftlog
 
 import (
+	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
+	"github.com/wildgate/tagstore/internal/testing/simulation/disk"
 )
 
 func TestPeersAreOverwrittenInPlaceAndSurviveATornWrite(t *testing.T) {
@@ -43,4 +46,43 @@ func TestPeersAreOverwrittenInPlaceAndSurviveATornWrite(t *testing.T) {
 	require.NoError(t, err)
 	_, peers = openPeers()
 	require.Equal(t, buildPeers(2), peers)
+}
+
+// unsyncedFS ends each write of a file before its sync, as a kill does.
+type unsyncedFS struct{ vfs.FS }
+
+type unsyncedFile struct{ vfs.File }
+
+func (fs unsyncedFS) OpenReadWrite(path string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(path, category, options...)
+	return &unsyncedFile{file}, err
+}
+
+func (f *unsyncedFile) WriteAt(content []byte, offset int64) (int, error) {
+	count, _ := f.File.WriteAt(content, offset)
+	return count, os.ErrClosed
+}
+
+func TestDurablePeersSurviveTwoInterruptedWritesAndAPowerLoss(t *testing.T) {
+	for seed := range uint64(200) {
+		device := disk.New(rand.New(rand.NewPCG(seed, 0)))
+		mount := device.Mount(func(bool) {})
+		require.NoError(t, directory{mount, testDirectory}.createDirectory())
+		restartAndStore := func(fs vfs.FS, nonce uint64) error {
+			l := &Log{directory: directory{fs, testDirectory}}
+			_, err := l.LoadPeers()
+			require.NoError(t, err)
+			return l.StorePeers(protocol.PeerProcessList{{Node: "node", LatestNonce: nonce, SupersededNonces: slices.Repeat([]uint64{nonce}, 1000)}})
+		}
+		require.NoError(t, restartAndStore(mount, 1))
+		require.Error(t, restartAndStore(unsyncedFS{mount}, 2))
+		if seed%2 == 0 {
+			device.FailWriteback()
+		}
+		require.Error(t, restartAndStore(unsyncedFS{mount}, 3))
+		device.LosePower()
+		peers, err := (&Log{directory: directory{mount, testDirectory}}).LoadPeers()
+		require.NoError(t, err)
+		require.Len(t, peers, 1, "seed %d", seed)
+	}
 }
