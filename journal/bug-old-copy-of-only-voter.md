@@ -20,13 +20,17 @@ A replica that returned after the head had passed its position was recognized by
 commits, or after 1,024 further terms. It then served the lost events.
 
 **Fix.** The first command of each leader has a random nonce. Voters keep the first position and nonce of every leader with commits, without a bound. A feed frame names the leader
-of its last position, the replica stores that with its progress, and a voter refuses a poll that names another. The comparison of times stays for commits of earlier releases, and
-for a replica that had received but not applied the first commits of that leader. With an earlier clock as well, those two cases stay open. The first has no
-nonce to compare. For the second, frames would have to end at each change of leader, which was not built. `TestLostHistoryIsContradictedWithoutTheNonceOfItsLeader` is the expected failure.
+of its last position, the replica stores that with its progress, and a voter refuses a poll that names another. A restart returns to the highest applied position, which may precede that leader's commits.
+The first version then had no nonce to name, as a reviewer (a model) noted. A frame now lists every leader since the replica's point, and the replica stores those back to its lowest applied position.
 
-**Test.** `TestFeedRefusesLostHistoryWhateverItsTimestamps` and `TestLostHistoryIsContradictedWhateverFollowedIt` in the sequencer, and `replica.TestRestartedNodeNamesTheLeaderOfItsLatestCommit`.
+**Open.** Commits from before data format 5 have no nonce, on the replica or the voters, so only times can be compared, and an earlier clock hides the loss.
+`TestLostHistoryIsContradictedWithoutTheNonceOfItsLeader` is the expected failure. Times also decide if a restarted node is left only with partitions that it was still copying, below its stored leaders.
 
-**Cost.** 32 bytes of memory per election with commits, about 10 bytes per poll, frame and applied batch, and 1 per log entry. Data format 5 and wire version 10. Speed was not measured.
+**Test.** `TestFeedRefusesLostHistoryWhateverItsTimestamps` and `TestLostHistoryIsContradictedWhateverFollowedIt` in the sequencer, with `TestFrameListsEverySpanSinceTheReachedPoint`;
+`TestRestartedNodeNamesTheLeaderOfItsLatestCommit` and `TestRestartedNodeNamesTheLeaderOfItsAppliedPosition` in the replica. The earlier clock was not staged on real processes.
+
+**Cost.** 32 bytes of memory per election with commits, about 10 bytes per poll, frame and applied batch, and 1 per log entry.
+A new storage node receives about 12 bytes per earlier election with commits, and repeats them in each applied batch until its copies have passed them. Data format 5 and wire version 10. Speed was not measured.
 
 ## What no node can know
 

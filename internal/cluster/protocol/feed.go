@@ -14,7 +14,7 @@ type FeedRequest struct {
 	IncludeFences bool
 	// Reached is the latest point of the history that the replica has followed.
 	Reached HistoryPoint
-	// ReachedSpan is FeedFrame.Span of the frame that Reached was taken from.
+	// ReachedSpan contains Reached, or is the zero value.
 	ReachedSpan LeaderSpan
 }
 
@@ -24,6 +24,9 @@ type LeaderSpan struct {
 	// Nonce is random. It is 0 for commits from before data format 5.
 	Nonce uint64
 }
+
+// LeaderSpans is in order of Start. Each span ends where the next one starts.
+type LeaderSpans []LeaderSpan
 
 // HistoryPoint states that the sequencer's timestamp was Timestamp at a time
 // when its head was at least Position.
@@ -44,6 +47,8 @@ type FeedFrame struct {
 	Timestamp int64
 	// Span contains To, if that is at most Head.
 	Span LeaderSpan
+	// EarlierSpans precede Span, and contain all other positions between FeedRequest.Reached and To.
+	EarlierSpans LeaderSpans
 	// IsDivergent reports that FeedRequest.Reached belongs to commits that the sequencer has lost.
 	// Of the other fields, only ID and Head are then set.
 	IsDivergent bool

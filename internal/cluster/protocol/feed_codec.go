@@ -17,6 +17,9 @@ func (s *LeaderSpan) Code(c *Codec) {
 }
 
 // Code implements Codable.
+func (s *LeaderSpans) Code(c *Codec) { CodeSlice(c, s, (*LeaderSpan).Code) }
+
+// Code implements Codable.
 func (p *HistoryPoint) Code(c *Codec) {
 	c.Position(&p.Position)
 	c.Timestamp(&p.Timestamp)
@@ -30,6 +33,7 @@ func (m *FeedFrame) Code(c *Codec) {
 	c.Position(&m.Head)
 	c.Timestamp(&m.Timestamp)
 	m.Span.Code(c)
+	m.EarlierSpans.Code(c)
 	c.Bool(&m.IsDivergent)
 	m.Leader.Code(c)
 	CodeSlice(c, &m.Partitions, (*PartitionFeed).Code)

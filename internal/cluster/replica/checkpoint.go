@@ -73,7 +73,7 @@ func (k *checkpointer) logAppliedBatch() {
 	if batch == nil {
 		return
 	}
-	payload := protocol.Encode(k.appliedBuffer[:0], &appliedEntry{batch, k.feed.reached, k.feed.reachedSpan})
+	payload := protocol.Encode(k.appliedBuffer[:0], &appliedEntry{batch, k.feed.reached, k.feed.reachedSpan, k.feed.earlierSpans})
 	k.appliedBuffer = payload
 	address := k.log.Append(kindApplied, nil, payload)
 	// Compaction stays below the checkpoint, where no applied batch is needed.
@@ -135,7 +135,7 @@ func (k *checkpointer) needsRepair() bool {
 }
 
 func (k *checkpointer) buildCheckpoint(replayFrom uint64) *checkpoint {
-	built := &checkpoint{replayFrom: replayFrom, logEnd: k.log.GetEnd(), reached: k.feed.reached, reachedSpan: k.feed.reachedSpan}
+	built := &checkpoint{replayFrom: replayFrom, logEnd: k.log.GetEnd(), reached: k.feed.reached, reachedSpan: k.feed.reachedSpan, earlierSpans: k.feed.earlierSpans}
 	pinRecord := func(attempt protocol.AttemptID, stored location) {
 		if !stored.isMissing() && stored.address < replayFrom {
 			built.pinned = append(built.pinned, pinnedRecord{attempt: attempt, location: stored})

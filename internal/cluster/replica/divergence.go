@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/wildgate/tagstore/internal/cluster/protocol"
 	"github.com/wildgate/tagstore/internal/storage/divergence"
@@ -36,6 +37,13 @@ func (f *feedFollower) resumeHistory() bool {
 	}
 	// Commits that were listed but not applied have left no trace.
 	f.reached.Position = min(f.reached.Position, applied)
+	for f.reachedSpan.Start >= f.reached.Position && len(f.earlierSpans) > 0 {
+		last := len(f.earlierSpans) - 1
+		f.reachedSpan, f.earlierSpans = f.earlierSpans[last], f.earlierSpans[:last]
+	}
+	if f.reachedSpan.Start >= f.reached.Position {
+		f.reachedSpan = protocol.LeaderSpan{}
+	}
 	for _, p := range f.hosted {
 		p.isUnconfirmed = f.reached.Position > 0
 	}
@@ -56,9 +64,36 @@ func (f *feedFollower) followHistory(request *protocol.FeedRequest, frame *proto
 		}
 	}
 	if f.reached.Position < frame.To && frame.To <= frame.Head {
-		f.reached, f.reachedSpan = protocol.HistoryPoint{Position: frame.To, Timestamp: frame.Timestamp}, frame.Span
+		f.reached = protocol.HistoryPoint{Position: frame.To, Timestamp: frame.Timestamp}
+		for _, span := range frame.EarlierSpans {
+			f.appendSpan(span)
+		}
+		f.appendSpan(frame.Span)
 	}
+	f.dropAppliedSpans()
 	return true
+}
+
+// appendSpan ignores a span that another frame has already listed. A span without a nonce at position 0 is the zero value.
+func (f *feedFollower) appendSpan(span protocol.LeaderSpan) {
+	if f.reachedSpan == (protocol.LeaderSpan{}) {
+		f.reachedSpan = span
+	} else if span.Start > f.reachedSpan.Start {
+		f.reachedSpan, f.earlierSpans = span, append(f.earlierSpans, f.reachedSpan)
+	}
+}
+
+// dropAppliedSpans removes the earlier spans that end below the applied position of every partition.
+func (f *feedFollower) dropAppliedSpans() {
+	for ; len(f.earlierSpans) > 0; f.earlierSpans = f.earlierSpans[1:] {
+		end := f.reachedSpan.Start
+		if len(f.earlierSpans) > 1 {
+			end = f.earlierSpans[1].Start
+		}
+		if slices.ContainsFunc(f.hosted, func(p *partition) bool { return p.applied <= end }) {
+			return
+		}
+	}
 }
 
 // handleHeadReply detects lost commits while the head is below them, whatever the clocks did.

@@ -90,3 +90,27 @@ func TestRestartedNodeNamesTheLeaderOfItsLatestCommit(t *testing.T) {
 		c.startNodes(c.b, c.c)
 	}
 }
+
+// One frame lists the commits of three leaders. No node has the record of the last leader's commit.
+func TestRestartedNodeNamesTheLeaderOfItsAppliedPosition(t *testing.T) {
+	for _, idleDuration := range []time.Duration{settleDuration, 2 * checkpointInterval} {
+		c := startCluster(t, Config{})
+		c.span = protocol.LeaderSpan{Nonce: 7}
+		c.commitRecords(1, c.a, c.b, c.c)
+		c.crashNodes(c.b, c.c, c.d)
+		c.runFor(settleDuration)
+		c.crashNodes(c.a)
+		expected := protocol.LeaderSpan{Start: c.head, Nonce: 8}
+		c.earlierSpans, c.span = protocol.LeaderSpans{c.span, expected}, protocol.LeaderSpan{Start: c.head + 3, Nonce: 9}
+		c.head += 3
+		c.commitAttempt(c.newAttempt(0, 1))
+		c.startNodes(c.a)
+		c.runFor(idleDuration)
+		require.Equal(t, c.span, c.polledSpan)
+
+		c.crashNodes(c.a)
+		c.startNodes(c.a)
+		require.Equal(t, c.span.Start, c.a.replica.feed.reached.Position)
+		require.Equal(t, expected, c.a.replica.feed.reachedSpan)
+	}
+}

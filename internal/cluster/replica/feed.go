@@ -36,6 +36,8 @@ type feedFollower struct {
 	// reached is the latest point of the history that a frame has covered.
 	reached     protocol.HistoryPoint
 	reachedSpan protocol.LeaderSpan
+	// earlierSpans precede reachedSpan, back to the lowest applied position. A restart may return to any of them.
+	earlierSpans protocol.LeaderSpans
 	// source is the voter that receives the next poll.
 	source protocol.NodeID
 	pacing feedPacing

@@ -108,9 +108,10 @@ type appliedBatch []appliedRange
 func (b *appliedBatch) Code(c *protocol.Codec) { protocol.CodeSlice(c, b, (*appliedRange).Code) }
 
 type appliedEntry struct {
-	batch       appliedBatch
-	reached     protocol.HistoryPoint
-	reachedSpan protocol.LeaderSpan
+	batch        appliedBatch
+	reached      protocol.HistoryPoint
+	reachedSpan  protocol.LeaderSpan
+	earlierSpans protocol.LeaderSpans
 }
 
 // Code implements protocol.Codable.
@@ -118,6 +119,7 @@ func (e *appliedEntry) Code(c *protocol.Codec) {
 	e.batch.Code(c)
 	codeReached(&e.reached, c)
 	codeReached(&e.reachedSpan, c)
+	codeReached(&e.earlierSpans, c)
 }
 
 // codeReached codes a field of an applied entry or a checkpoint, which data format 3 or 5 added.
@@ -136,9 +138,10 @@ type checkpoint struct {
 	applied appliedBatch
 	// pinned records are not applied yet. Listing them lets replayFrom advance
 	// past a stuck partition or a stalled gateway.
-	pinned      []pinnedRecord
-	reached     protocol.HistoryPoint
-	reachedSpan protocol.LeaderSpan
+	pinned       []pinnedRecord
+	reached      protocol.HistoryPoint
+	reachedSpan  protocol.LeaderSpan
+	earlierSpans protocol.LeaderSpans
 }
 
 type pinnedRecord struct {
@@ -164,4 +167,5 @@ func (k *checkpoint) Code(c *protocol.Codec) {
 		}
 	}
 	codeReached(&k.reachedSpan, c)
+	codeReached(&k.earlierSpans, c)
 }

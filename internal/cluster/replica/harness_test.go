@@ -52,6 +52,7 @@ type testCluster struct {
 	termStart protocol.HistoryPoint
 	// span is that of every frame, and polledSpan that of the latest poll.
 	span, polledSpan protocol.LeaderSpan
+	earlierSpans     protocol.LeaderSpans
 	commits          []*testAttempt
 	trimmed          [testPartitionCount]uint64
 	leases           []protocol.LeaseFence
@@ -193,7 +194,7 @@ func (c *testCluster) buildFrame(request *protocol.FeedRequest) *protocol.FeedFr
 	if c.polledSpan = request.ReachedSpan; request.Reached.Position > c.termStart.Position && request.Reached.Timestamp < c.termStart.Timestamp {
 		return &protocol.FeedFrame{ID: request.ID, Head: c.head, IsDivergent: true}
 	}
-	frame := &protocol.FeedFrame{ID: request.ID, From: request.After, To: c.head, Head: c.head, Timestamp: int64(c.now), Span: c.span, Leader: "leader"}
+	frame := &protocol.FeedFrame{ID: request.ID, From: request.After, To: c.head, Head: c.head, Timestamp: int64(c.now), Span: c.span, EarlierSpans: c.earlierSpans, Leader: "leader"}
 	if c.frameLimit != 0 {
 		frame.To = c.frameLimit
 	} else if request.IncludeFences {

@@ -112,7 +112,7 @@ func (r *Replica) replayLog(stored *checkpoint) error {
 	}
 	var readFailure error
 	var replayed replayedRecords
-	r.feed.reached, r.feed.reachedSpan = stored.reached, stored.reachedSpan
+	r.feed.reached, r.feed.reachedSpan, r.feed.earlierSpans = stored.reached, stored.reachedSpan, stored.earlierSpans
 	err := r.log.Replay(stored.replayFrom, func(entry recordlog.Entry) {
 		switch {
 		case entry.Kind == kindRecord && len(entry.Payload) >= attemptBytes:
@@ -122,7 +122,7 @@ func (r *Replica) replayLog(stored *checkpoint) error {
 			var logged appliedEntry
 			if protocol.Decode(entry.Payload, &logged) == nil {
 				readFailure = r.replayBatch(logged.batch, entry.Address)
-				r.feed.reached, r.feed.reachedSpan = logged.reached, logged.reachedSpan
+				r.feed.reached, r.feed.reachedSpan, r.feed.earlierSpans = logged.reached, logged.reachedSpan, logged.earlierSpans
 				r.flushBackloggedIndexes()
 				replayed.assignPositions(logged.batch)
 				replayed.removeApplied(r.hosted, r.config.MaxPendingCommits)

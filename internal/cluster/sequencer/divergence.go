@@ -49,9 +49,13 @@ func (s *state) recordTermStart(leaderNonce uint64) {
 	s.termStarts = append(starts, termStart{s.applied.Term, leaderNonce, protocol.HistoryPoint{Position: s.head, Timestamp: s.timestamp}})
 }
 
+func (s *state) countStartsBefore(position uint64) int {
+	return sort.Search(len(s.termStarts), func(index int) bool { return s.termStarts[index].Position >= position })
+}
+
 // findTermStart returns the latest start before position, or nil.
 func (s *state) findTermStart(position uint64) *termStart {
-	if count := sort.Search(len(s.termStarts), func(index int) bool { return s.termStarts[index].Position >= position }); count > 0 {
+	if count := s.countStartsBefore(position); count > 0 {
 		return &s.termStarts[count-1]
 	}
 	return nil
@@ -65,10 +69,20 @@ func (s *state) findSpan(position uint64) protocol.LeaderSpan {
 	return protocol.LeaderSpan{}
 }
 
+// listEarlierSpans returns the spans with positions in (after, through], except the one that contains through.
+func (s *state) listEarlierSpans(after, through uint64) (spans protocol.LeaderSpans) {
+	if after >= through || through > s.head {
+		return nil
+	}
+	for index, end := max(s.countStartsBefore(after+1)-1, 0), s.countStartsBefore(through)-1; index < end; index++ {
+		spans = append(spans, protocol.LeaderSpan{Start: s.termStarts[index].Position, Nonce: s.termStarts[index].nonce})
+	}
+	return spans
+}
+
 // contradicts reports whether the point that request has reached is certainly not a part of the committed history.
 func (s *state) contradicts(request *protocol.FeedRequest) bool {
 	point, span := request.Reached, request.ReachedSpan
-	// A restarted replica may have moved point back, to before span.
 	if span.Nonce != 0 && span.Start < point.Position && point.Position <= s.head && s.findSpan(point.Position) != span {
 		return true
 	}

@@ -63,13 +63,28 @@ func TestFeedRefusesLostHistoryWhateverItsTimestamps(t *testing.T) {
 	require.False(t, isRefused(current))
 }
 
-// The replica has applied lost commits through position 5, and only received those of their leader's successor.
+func TestFrameListsEverySpanSinceTheReachedPoint(t *testing.T) {
+	s := &state{}
+	for term := range uint64(4) {
+		s.applied.Term = term
+		s.recordTermStart(100 + term)
+		s.head += 2
+	}
+	spans := protocol.LeaderSpans{{Start: 0, Nonce: 100}, {Start: 2, Nonce: 101}, {Start: 4, Nonce: 102}}
+	for reached, expected := range []protocol.LeaderSpans{spans, spans, spans[1:], spans[1:], spans[2:], spans[2:], nil, nil, nil, nil} {
+		frame := s.buildFrame(&protocol.FeedRequest{After: 7, Reached: protocol.HistoryPoint{Position: uint64(reached)}}, 100)
+		require.Equal(t, expected, frame.EarlierSpans, "reached position %d", reached)
+		require.Equal(t, protocol.LeaderSpan{Start: 6, Nonce: 103}, frame.Span)
+	}
+}
+
+// The replica has applied lost commits through position 5. They predate data format 5, so their leader has no nonce.
 func TestLostHistoryIsContradictedWithoutTheNonceOfItsLeader(t *testing.T) {
 	s := &state{head: 2, timestamp: 900}
 	s.recordTermStart(100)
 	s.head = 6
 	var err error
-	if !s.contradicts(&protocol.FeedRequest{Reached: protocol.HistoryPoint{Position: 5, Timestamp: 1000}, ReachedSpan: protocol.LeaderSpan{Start: 7, Nonce: 8}}) {
+	if !s.contradicts(&protocol.FeedRequest{Reached: protocol.HistoryPoint{Position: 5, Timestamp: 1000}}) {
 		err = errors.New("the feed accepts a point of the lost history")
 	}
 	knownbug.Expect(t, "the feed accepts a point of the lost history", err)

@@ -74,6 +74,7 @@ func (s *state) buildFrame(request *protocol.FeedRequest, maxCommits int) *proto
 	if frame.Span = s.findSpan(frame.To); s.contradicts(request) {
 		return &protocol.FeedFrame{ID: request.ID, Head: s.head, IsDivergent: true}
 	}
+	frame.EarlierSpans = s.listEarlierSpans(request.Reached.Position, frame.To)
 	for index := range s.feeds {
 		partition, feed := protocol.PartitionID(index), &s.feeds[index]
 		if !request.Partitions.Contains(partition) {
