@@ -12,4 +12,7 @@ The commands in flight had then lost two owners. The earlier guess, a refold aft
 **Test.** `TestSaleWithBasketsAndAHistoryRecoversFromADeploy` was an expected failure. In 6 of 6 seeds one process now folds the history, no command fails, and the sale is steady after 8 to 9 s:
 the fold, and then its backlog at half of the processor.
 
-**Cost.** A worker gets one task per 256 events of a history, instead of one per page; not measured.
+**The first version also sliced the pages of workers.** An independent tester (a model) measured 62 s instead of 5.4 for the first command on 1.2 million events in a `Set`, since each slice is a round trip and a scan.
+Workers get whole pages again (`TestPageOfAWorkerIsFoldedInOneBatch`). They can end a task early between its steps.
+
+**Cost.** In Go, 300,000 events took 1.1 s instead of 1.3, in one run each.

@@ -114,7 +114,7 @@ func requireOriginalPositions[Result any](t *testing.T, outcome decide.Outcome[R
 }
 
 func TestRepeatedKeyAfterDeploy(t *testing.T) {
-	c, original := tagstoretest.Start(t).Client, order{Seat: "A1", TraceID: "first", OrderedAt: time.Now().UTC()}
+	c, original := tagstoretest.Start(t).Client, order{Seat: "A1", TraceID: "first", OrderedAt: time.Now()}
 	charge := func(fee int) func(order) invoice { return func(o order) invoice { return invoice{fee, o.OrderedAt} } }
 	for _, step := range []struct {
 		name, format string

@@ -20,15 +20,7 @@ import (
 	"github.com/wildgate/tagstore/internal/testing/race"
 )
 
-var testTimeout = getTestTimeout()
-
-func getTestTimeout() time.Duration {
-	if race.IsEnabled {
-		// Without chains, each of 600 commits takes its own round trips through instrumented nodes.
-		return 3 * time.Minute
-	}
-	return 30 * time.Second
-}
+const testTimeout = 30 * time.Second
 
 // trustingOptions make processes forward commands and exchange states.
 var trustingOptions = decide.Options{TrustsPeers: true}
@@ -128,14 +120,20 @@ type scenario struct {
 
 	lastID, commitCount atomic.Int64
 	knownPosition       atomic.Uint64
+	timeout             time.Duration
 	mutex               sync.Mutex
 	calls               []call
 }
 
 func newScenario(t *testing.T, cluster *localcluster.Cluster, processCount int, options decide.Options) *scenario {
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	timeout := testTimeout
+	if race.IsEnabled && options.DisableChains {
+		// Each commit then takes its own round trips through instrumented nodes.
+		timeout = 3 * time.Minute
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	t.Cleanup(cancel)
-	s := &scenario{t: t, ctx: ctx, cluster: cluster}
+	s := &scenario{t: t, ctx: ctx, cluster: cluster, timeout: timeout}
 	s.observer = s.connectClient()
 	for range processCount {
 		s.addProcess(options, func(*decide.Decider[reservation, receipt]) {})
@@ -223,7 +221,7 @@ func (s *scenario) appendHotEvents(count int) {
 func (s *scenario) waitForCommits(count int64) {
 	s.t.Helper()
 	expected := s.commitCount.Load() + count
-	require.Eventually(s.t, func() bool { return s.commitCount.Load() >= expected }, testTimeout, time.Millisecond)
+	require.Eventually(s.t, func() bool { return s.commitCount.Load() >= expected }, s.timeout, time.Millisecond)
 }
 
 // waitForOwner returns the process that has become the only one to execute the running load.

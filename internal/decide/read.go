@@ -138,7 +138,7 @@ func (s *itemStore) applyPage(item *entry, page *dcb.ReadPage, stamp uint64) {
 	fold := pendingFold{entry: item, baseID: item.committed.id, state: item.committed.state, position: page.Position, stamp: stamp, hasMore: page.HasMore}
 	for i := range page.Events {
 		if event := &page.Events[i]; event.Position > item.position && item.Matches(&event.Event) {
-			if len(fold.events) == maxFoldEventCount {
+			if len(fold.events) == maxFoldEventCount && !s.config.FoldsWholePages {
 				fold.position, fold.rest = fold.changedAt, &dcb.ReadPage{Events: page.Events[i:], Position: page.Position, HasMore: page.HasMore}
 				break
 			}

@@ -17,8 +17,18 @@ func TestEmptySnapshotMakesTheNextDecisionRead(t *testing.T) {
 }
 
 func TestPageIsFoldedInSlicesBeforeAnyRun(t *testing.T) {
-	const eventCount = 2*maxFoldEventCount + 1
+	requireFoldedSlices(t, newHarness(t), maxFoldEventCount, maxFoldEventCount, 1)
+}
+
+func TestPageOfAWorkerIsFoldedInOneBatch(t *testing.T) {
 	h := newHarness(t)
+	h.config.FoldsWholePages = true
+	requireFoldedSlices(t, h, 2*maxFoldEventCount+1)
+}
+
+func requireFoldedSlices(t *testing.T, h *harness, sliceSizes ...int) {
+	t.Helper()
+	const eventCount = 2*maxFoldEventCount + 1
 	command := h.submitSale(unlimited, "show")
 	read := takeRequest[*Read](h)
 	read.Page = dcb.ReadPage{Position: eventCount, Head: eventCount}
@@ -26,7 +36,7 @@ func TestPageIsFoldedInSlicesBeforeAnyRun(t *testing.T) {
 		read.Page.Events = append(read.Page.Events, newEvent(position+1, "show"))
 	}
 	h.Complete(read)
-	for _, expected := range []int{maxFoldEventCount, maxFoldEventCount, 1} {
+	for _, expected := range sliceSizes {
 		output := h.Flush(h.time)
 		require.Empty(t, output.Requests)
 		require.Empty(t, output.Batch.Runs)
