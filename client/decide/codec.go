@@ -8,7 +8,7 @@ import (
 
 // Codec serializes values that travel between processes, and the results that
 // are stored with idempotency keys. The zero Codec is the default: a binary
-// form for commands, and JSON for results. A command or result
+// form between processes, and JSON for stored results. A command or result
 // that cannot be serialized is not an error: the command then runs in the
 // process that received it.
 type Codec[T any] struct {
