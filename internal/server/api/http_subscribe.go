@@ -72,9 +72,11 @@ func disableProxyBuffering(header http.Header) {
 	header.Set("X-Accel-Buffering", "no")
 }
 
+// appendEvent runs on several goroutines at once.
 func (s *eventStream) appendEvent(buffer []byte, event *dcb.SequencedEvent) []byte {
-	s.ownMark.Position = event.Position
-	buffer = append(cursor.AppendMark(append(buffer, "id: "...), s.ownMark, s.clusterID), s.idSuffix...)
+	mark := s.ownMark
+	mark.Position = event.Position
+	buffer = append(cursor.AppendMark(append(buffer, "id: "...), mark, s.clusterID), s.idSuffix...)
 	return append(jsonapi.AppendEvent(append(buffer, "\ndata: "...), event), "\n\n"...)
 }
 
